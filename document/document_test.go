@@ -87,6 +87,7 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		`{"transportDocumentReference":"A","isToOrder":"no"}`:       `isToOrder is "no"`,
 		strings.Repeat("[", 201) + strings.Repeat("]", 201):         "nested deeper",
 		strings.Repeat("[", 100_000) + strings.Repeat("]", 100_000): "nested deeper",
+		"[0." + strings.Repeat("0", 10_000) + "1e100005]":           "exponent beyond 400",
 		"\xff\xfe[\x00\"\x00\x00\xd8\"\x00]\x00":                    "lone surrogate",
 	} {
 		if _, err := document.Parse([]byte(content)); err == nil || !strings.Contains(err.Error(), want) {

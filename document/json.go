@@ -19,6 +19,9 @@ import (
 // ErrNotJSON means that content is not one JSON object or array.
 var ErrNotJSON = errors.New("not a JSON object or array")
 
+// maxExponent bounds the exponent with which a number other than zero is written.
+const maxExponent = 400
+
 var errTooDeep = fmt.Errorf("objects and arrays are nested deeper than the limit of %d", MaxDepth)
 
 // ParseJSON is Parse for content that must be JSON.
@@ -125,36 +128,17 @@ func checkNumber(number string) error {
 	if rounded := strconv.FormatFloat(value, 'g', -1, 64); significantDigits(rounded) != significantDigits(number) {
 		return fmt.Errorf("RFC 8785 would change the number %.80s to %s: write it as a string", number, jsontext.Float(value))
 	}
+	// strconv misreads a very long exponent or mantissa, which zeros can balance: it takes one spelling of
+	// 1e90004 for 0.1. No double needs an exponent beyond 324.
+	if _, exponent, ok := strings.Cut(strings.ToLower(number), "e"); ok && value != 0 {
+		if power, err := strconv.Atoi(exponent); err != nil || power < -maxExponent || power > maxExponent {
+			return fmt.Errorf("the number %.80s has an exponent beyond %d: write it as a string", number, maxExponent)
+		}
+	}
 	return nil
 }
 
 func significantDigits(number string) string {
 	mantissa, _, _ := strings.Cut(strings.ToLower(number), "e")
 	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
-}
-
-// readDCSA takes the number and kind from a DCSA transport document or issuance request. It goes
-// through maps because encoding/json would match a struct's fields whatever their case.
-func (d *Document) readDCSA(canonical []byte) error {
-	const numberField, orderField = "transportDocumentReference", "isToOrder"
-	var fields, wrapped map[string]json.RawMessage
-	if canonical[0] != '{' {
-		return nil
-	}
-	if err := json.Unmarshal(canonical, &fields); err != nil {
-		return err
-	}
-	if fields[numberField] == nil && json.Unmarshal(fields["document"], &wrapped) == nil {
-		fields = wrapped
-	}
-	if fields[numberField] == nil {
-		return nil
-	}
-	if json.Unmarshal(fields[numberField], &d.Number) != nil {
-		return fmt.Errorf("%s is %.80s, but DCSA makes it a string", numberField, fields[numberField])
-	}
-	if fields[orderField] != nil && json.Unmarshal(fields[orderField], &d.ToOrder) != nil {
-		return fmt.Errorf("%s is %.80s, but DCSA makes it true or false", orderField, fields[orderField])
-	}
-	return nil
 }
