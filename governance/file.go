@@ -3,8 +3,9 @@ package governance
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
+
+	jsonv2 "github.com/go-json-experiment/json"
 
 	"tidewater.example/tidewater/entry"
 )
@@ -19,18 +20,17 @@ func MarshalFile(v any) []byte {
 	return append(text.Bytes(), '\n')
 }
 
-// UnmarshalFile reads such a file. It refuses unknown fields, so a misspelling cannot pass unseen.
+// UnmarshalFile reads such a file, which a person may have written. It refuses a field that is unknown,
+// repeated or in another case, so that nothing in the file is dropped unseen.
 func UnmarshalFile(text []byte, into any) error {
+	return unmarshalWithin(text, into, func(text []byte, into any) error {
+		return jsonv2.Unmarshal(text, into, jsonv2.RejectUnknownMembers(true))
+	})
+}
+
+func unmarshalWithin(text []byte, into any, unmarshal func([]byte, any) error) error {
 	if len(text) > MaxFileSize {
 		return fmt.Errorf("it is larger than the limit of %d bytes", MaxFileSize)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
-		return err
-	}
-	if len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0 {
-		return errors.New("there is more text after the JSON value")
-	}
-	return nil
+	return unmarshal(text, into)
 }

@@ -106,7 +106,7 @@ func NewGenesis(c Charter, signatures []sig.Signature) (*Genesis, error) {
 // signature. The text's layout does not matter: hashes and signatures are over the canonical form.
 func ParseGenesis(text []byte) (*Genesis, error) {
 	var g Genesis
-	if err := UnmarshalFile(text, &g); err != nil {
+	if err := unmarshalWithin(text, &g, entry.UnmarshalStrict); err != nil {
 		return nil, fmt.Errorf("malformed genesis: %w", err)
 	}
 	checked, err := NewGenesis(g.Charter, g.Signatures)

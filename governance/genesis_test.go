@@ -35,6 +35,8 @@ func TestAGenesisNeedsEveryFoundersSignatureOnAllOfIt(t *testing.T) {
 	for words, changed := range map[string]string{
 		"bank1 has not signed":   strings.Replace(text, "n1.invalid", "n9.invalid", 1),
 		"unknown field":          strings.Replace(text, `"format"`, `"extra": 1, "format"`, 1),
+		"duplicate":              strings.Replace(text, `"name"`, `"name": "another", "name"`, 1),
+		`has no "start"`:         strings.Replace(text, `"start": 0,`, "", 1),
 		"more text":              text + "{}",
 		"format version 2":       strings.Replace(text, `"format": 1`, `"format": 2`, 1),
 		"2 signatures for 3":     string(governance.MarshalFile(governance.Genesis{Charter: g.Charter, Signatures: g.Signatures[:2]})),

@@ -51,6 +51,8 @@ func CheckConsistent(a, b entry.Checkpoint, proof *Consistency) error {
 		return fmt.Errorf("%w: two checkpoints of size %d have different roots", ErrFork, a.Size)
 	case a.Size == b.Size:
 		return nil
+	case a.Size == 0:
+		return fmt.Errorf("%w: no ledger is empty, so none joins a checkpoint of size 0", merkle.ErrProof)
 	case proof == nil || proof.Old != a.Size || proof.New != b.Size:
 		return fmt.Errorf("%w: a consistency proof from size %d to size %d is needed", merkle.ErrProof, a.Size, b.Size)
 	}
@@ -62,7 +64,7 @@ func CheckConsistent(a, b entry.Checkpoint, proof *Consistency) error {
 
 // VerifyAnchored is Verify for a verifier that has pinned an anchor. The receipt must fit the
 // anchor's lineage, so one that is newer is signed by the anchor's set or its successors. One that
-// is older needs a proof. A proof that is given is always checked.
+// is older needs a proof. A proof that is given is checked whenever the sizes differ.
 func VerifyAnchored(r *Receipt, id entry.ID, anchor *Anchor, proof *Consistency) (*Proved, error) {
 	trust, err := anchor.Verify(id)
 	if err != nil {

@@ -36,6 +36,8 @@ func (s *story) validScenarios() []scenario {
 		{name: "handover", receipt: s.receipt(s.joint.Size, s.middle).Marshal()},
 		{name: "after-two-changes", receipt: s.receipt(s.late, s.last).Marshal()},
 		{name: "reissued", receipt: s.receipt(s.issue, s.latest).Marshal()},
+		// As the JSON encoders of PHP and .NET write it.
+		{name: "escaped-base64", receipt: []byte(strings.NewReplacer("/", `\/`, "+", `\u002B`).Replace(string(s.receipt(s.issue, s.early).Marshal())))},
 		{name: "old-with-later-lineage", receipt: edited(s.receipt(s.issue, s.early), func(r *receipt.Receipt) { r.Lineage.Links = s.links })},
 	}
 }
@@ -65,6 +67,12 @@ func (s *story) damagedScenarios() []scenario {
 		return edited(base, func(r *r) { r.Certificate = s.Certify(r.Certificate.Checkpoint, nodes...) })
 	}
 	replaced := func(old, with string) []byte { return bytes.Replace(plain.Marshal(), []byte(old), []byte(with), 1) }
+	certified := func(e ...byte) []byte {
+		f := s.fork(1)
+		f.add(e)
+		return f.receipt(1, f.commit(0, false, "n1", "n2", "n3")).Marshal()
+	}
+	root := plain.Certificate.Root.String()
 	return []scenario{
 		{name: "later-format", reason: "malformed", receipt: replaced("receipt v1", "receipt v2")},
 		{name: "unknown-field", reason: "malformed", receipt: replaced(`"position"`, `"holder": "bank3", "position"`)},
@@ -72,6 +80,15 @@ func (s *story) damagedScenarios() []scenario {
 		{name: "field-in-another-case", reason: "malformed", receipt: replaced(`"position"`, `"position": 3, "Position"`)},
 		{name: "negative-position", reason: "malformed", receipt: replaced(`"position": `, `"position": -`)},
 		{name: "no-certificate", reason: "malformed", receipt: edited(plain, func(r *r) { r.Certificate = nil })},
+		{name: "missing-zero", reason: "malformed", receipt: replaced(`"set": 0,`, "")},
+		{name: "null-for-zero", reason: "malformed", receipt: replaced(`"set": 0`, `"set": null`)},
+		{name: "line-break-in-base64", reason: "malformed", receipt: replaced(`"entry": "`, `"entry": "\n`)},
+		{name: "unused-bits-in-base64", reason: "malformed", receipt: replaced(root, root[:42]+string(root[42]+1)+"=")},
+		{name: "inexact-position", reason: "malformed", receipt: edited(plain, func(r *r) { r.Position = 1 << 53 })},
+		{name: "transition-cut-short", reason: "malformed", receipt: certified(4, 1, 1)},
+		{name: "handover-cut-short", reason: "malformed", receipt: certified(5, 1, 1)},
+		{name: "root-entry-cut-short", reason: "malformed", receipt: certified(3, 1, 1)},
+		{name: "write-cut-short", reason: "malformed", receipt: certified(2, 1, 1)},
 		{name: "cut-short", reason: "malformed", receipt: plain.Marshal()[:500]},
 		{name: "other-ledger", reason: "other-ledger", receipt: other.receipt(other.issue, other.early).Marshal()},
 		{name: "first-set-changed", reason: "other-ledger", receipt: edited(plain, func(r *r) { r.Lineage.First.Voters[3].Owner = "bank9" })},

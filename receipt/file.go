@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 
-	strict "github.com/go-json-experiment/json"
+	"tidewater.example/tidewater/entry"
 )
 
 // MaxFileSize bounds a receipt, anchor or proof file. It holds some thousands of changes of node set.
 const MaxFileSize = 16 << 20
 
-// ErrMalformed means that a file does not have the form of a receipt, an anchor or a proof.
+// ErrMalformed means that a file does not have the form of a receipt, an anchor or a proof, or
+// that a receipt's entry does not have the form of its kind.
 var ErrMalformed = errors.New("malformed file")
 
 const (
@@ -80,9 +81,6 @@ func Parse(file []byte) (*Receipt, error) {
 	if err := decode(file, receiptFormat, &receiptFile{receiptFields: (*receiptFields)(r)}); err != nil {
 		return nil, err
 	}
-	if r.Certificate == nil {
-		return nil, fmt.Errorf("%w: the receipt has no certificate", ErrMalformed)
-	}
 	return r, nil
 }
 
@@ -98,9 +96,6 @@ func ParseAnchor(file []byte) (*Anchor, error) {
 	a := new(Anchor)
 	if err := decode(file, anchorFormat, &anchorFile{anchorFields: (*anchorFields)(a)}); err != nil {
 		return nil, err
-	}
-	if a.Certificate == nil {
-		return nil, fmt.Errorf("%w: the anchor has no certificate", ErrMalformed)
 	}
 	return a, nil
 }
@@ -123,15 +118,14 @@ func formatOf(file []byte) (string, error) {
 	return head.Format, err
 }
 
-// decode refuses a field that is unknown, repeated or in another case, since a reader might take it to be
-// verified. encoding/json would let the last two pass.
+// decode looks at the format first, so that a file of another kind or release is named as such.
 func decode(file []byte, want string, into any) error {
 	format, err := formatOf(file)
 	if err == nil && format != want {
 		err = fmt.Errorf("its format is %.40q, not %q", format, want)
 	}
 	if err == nil {
-		err = strict.Unmarshal(file, into, strict.RejectUnknownMembers(true))
+		err = entry.UnmarshalStrict(file, into)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)

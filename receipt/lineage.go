@@ -71,8 +71,12 @@ func (t *Trust) Merge(l Lineage) (*Trust, error) {
 		if link.Set.Number != uint64(i+1) {
 			return nil, fmt.Errorf("%w: link %d leads to set %d", ErrLineage, i+1, link.Set.Number)
 		}
+		var err error
+		if t, err = t.Extend(l.Links[i : i+1]); err != nil {
+			return nil, err
+		}
 	}
-	return t.Extend(l.Links)
+	return t, nil
 }
 
 // Extend returns the trust that further links give. They may begin with links that t has; if they
@@ -119,7 +123,7 @@ func (t *Trust) checkLink(link entry.Link) error {
 	if c == nil || !c.Joint || c.Set != from {
 		return fmt.Errorf("%w: it needs a certificate of sets %d and %d", ErrLineage, from, from+1)
 	}
-	if from > 0 && link.Position <= t.lineage.Links[from-1].Position {
+	if link.Position == 0 || from > 0 && link.Position <= t.lineage.Links[from-1].Position {
 		return fmt.Errorf("%w: set %d was replaced at position %d, before it began", ErrOutOfRange, from, link.Position)
 	}
 	if err := CheckSignatures(t.id, c, t.sets[from], link.Set); err != nil {

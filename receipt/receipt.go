@@ -23,6 +23,7 @@
 //     and nobody twice. The checkpoint's last entry lies between the transition to its newest set
 //     and the next transition.
 //  4. The RFC 6962 path leads from the entry, at its position, to the checkpoint's root.
+//  5. The entry has the form of its kind, if that is known.
 //
 // The salt is optional and proves nothing by itself. It opens a document's commitment in the entry.
 //
@@ -89,20 +90,44 @@ func (t *Trust) prove(r *Receipt) (*Proved, error) {
 		return nil, fmt.Errorf("the entry is not at position %d under the signed root: %w", r.Position, err)
 	}
 	p := &Proved{Ledger: t.id, Position: r.Position, Kind: entry.KindOf(r.Entry), Checkpoint: c.Checkpoint, Signers: t.signers(c)}
-	switch p.Kind {
-	case entry.KindWrite:
-		header, body, headerErr := entry.ParseHeader(r.Entry)
-		write, err := entry.ParseWrite(body)
-		if headerErr != nil || err != nil {
-			return nil, errors.Join(headerErr, err)
-		}
-		p.Time, p.Member, p.Write = header.Time, header.Member, write
-	case entry.KindRoot:
-		root, err := entry.ParseRoot(r.Entry)
-		if err != nil {
-			return nil, err
-		}
-		p.Time, p.Root = root.Time, root
+	if err := p.read(r.Entry); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return p, nil
+}
+
+// read fills in what the entry says. One of a kind that a later release has added says nothing, and is
+// no less committed.
+func (p *Proved) read(e []byte) (err error) {
+	var largest uint64 // of the numbers that a verifier shows
+	switch p.Kind {
+	case entry.KindGenesis:
+		_, err = entry.ParseGenesis(e)
+	case entry.KindWrite:
+		var header entry.Header
+		if header, e, err = entry.ParseHeader(e); err == nil {
+			p.Write, err = entry.ParseWrite(e)
+		}
+		p.Time, p.Member, largest = header.Time, header.Member, p.Write.Version
+	case entry.KindRoot:
+		if p.Root, err = entry.ParseRoot(e); err == nil {
+			p.Time, largest = p.Root.Time, p.Root.Term
+		}
+	case entry.KindTransition:
+		var set entry.NodeSet
+		set, err = entry.ParseTransition(e)
+		largest = set.Number
+	case entry.KindHandover:
+		var link entry.Link
+		link, err = entry.ParseHandover(e)
+		largest = link.Set.Number
+	default:
+		if len(e) > entry.MaxSize {
+			err = fmt.Errorf("the entry has %d bytes; the limit is %d", len(e), entry.MaxSize)
+		}
+	}
+	if err == nil && max(largest, uint64(p.Time)) > entry.MaxExactNumber {
+		return errors.New("the entry's time, version, term or set is above 2^53 − 1")
+	}
+	return err
 }

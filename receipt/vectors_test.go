@@ -59,35 +59,66 @@ var reasons = map[string]error{
 	"needs-proof": receipt.ErrNeedsProof, "fork": receipt.ErrFork, "document": errDocument,
 }
 
+// inputs is the content of a case's files. Those that are not given are nil.
+type inputs struct {
+	Receipt  []byte `json:"receipt"`
+	Anchor   []byte `json:"anchor"`
+	Proof    []byte `json:"proof"`
+	Document []byte `json:"document"`
+}
+
 func (v vector) run(id entry.ID) (facts, error) {
-	read := func(name string) []byte { return must(os.ReadFile(filepath.Join("testdata", name))) }
-	r, err := receipt.Parse(read(v.Receipt))
+	read := func(name string) []byte {
+		if name == "" {
+			return nil
+		}
+		return must(os.ReadFile(filepath.Join("testdata", name)))
+	}
+	p, err := inputs{read(v.Receipt), read(v.Anchor), read(v.Proof), read(v.Document)}.verify(id)
 	if err != nil {
 		return facts{}, err
 	}
-	var proof *receipt.Consistency
-	if v.Proof != "" {
-		proof = must(receipt.ParseConsistency(read(v.Proof)))
+	return factsOf(p), nil
+}
+
+func parseIfGiven[T any](file []byte, parse func([]byte) (*T, error)) (*T, error) {
+	if file == nil {
+		return nil, nil
+	}
+	return parse(file)
+}
+
+func (in inputs) verify(id entry.ID) (*receipt.Proved, error) {
+	r, receiptErr := receipt.Parse(in.Receipt)
+	anchor, anchorErr := parseIfGiven(in.Anchor, receipt.ParseAnchor)
+	proof, proofErr := parseIfGiven(in.Proof, receipt.ParseConsistency)
+	if err := errors.Join(receiptErr, anchorErr, proofErr); err != nil {
+		return nil, err
 	}
 	p, err := receipt.Verify(r, id)
-	if v.Anchor != "" {
-		p, err = receipt.VerifyAnchored(r, id, must(receipt.ParseAnchor(read(v.Anchor))), proof)
+	if anchor != nil {
+		p, err = receipt.VerifyAnchored(r, id, anchor, proof)
+	}
+	if err != nil || in.Document == nil {
+		return p, err
+	}
+	d, err := document.Parse(in.Document)
+	if err == nil {
+		err = d.Verify(p.Write, r.Salt)
 	}
 	if err != nil {
-		return facts{}, err
+		return nil, fmt.Errorf("%w: %w", errDocument, err)
 	}
-	if v.Document != "" {
-		d, err := document.Parse(read(v.Document))
-		if err == nil {
-			err = d.Verify(p.Write, r.Salt)
-		}
-		if err != nil {
-			return facts{}, fmt.Errorf("%w: %w", errDocument, err)
-		}
-	}
+	return p, nil
+}
+
+func factsOf(p *receipt.Proved) facts {
 	w := p.Write
-	event, _ := trade.ParseEvent(w) // other entries have no holder
-	return facts{p.Position, p.Kind.String(), p.Time, p.Member, w.Op, w.Document, w.Ref, w.Version, event.Holder.String()}, nil
+	f := facts{Position: p.Position, Kind: p.Kind.String(), Time: p.Time, Member: p.Member, Op: w.Op, Document: w.Document, Ref: w.Ref, Version: w.Version}
+	if event, err := trade.ParseEvent(w); err == nil {
+		f.Holder = event.Holder.String()
+	}
+	return f
 }
 
 func writeVectors(t *testing.T) {

@@ -56,7 +56,8 @@ export class Reader {
     return byte === 1;
   }
 
-  uint(): bigint {
+  /** Reads a number, which must not be above the limit. */
+  uint(limit = 2n ** 64n - 1n): bigint {
     let value = 0n;
     for (let shift = 0n; ; shift += 7n) {
       const byte = this.byte();
@@ -64,24 +65,28 @@ export class Reader {
       demand(shift < 64n && value < 1n << 64n, "malformed", "a number has more than 64 bits");
       if (byte >= 0x80) continue;
       demand(byte !== 0 || shift === 0n, "malformed", "a number is not in its shortest form");
+      demand(value <= limit, "malformed", `a number is ${value}, where the limit is ${limit}`);
       return value;
     }
   }
 
   /** Reads a `uint` that a double must hold exactly. */
-  integer(): number {
-    const value = Number(this.uint());
-    demand(Number.isSafeInteger(value), "malformed", "a number is above 2^53 − 1");
-    return value;
+  integer(limit = Number.MAX_SAFE_INTEGER): number {
+    return Number(this.uint(BigInt(limit)));
   }
 
-  text(): string {
-    return decodeText(this.bytes(this.integer()));
+  /** Reads at most `limit` bytes after their length. */
+  sized(limit: number): Uint8Array {
+    return this.bytes(this.integer(limit));
+  }
+
+  text(limit: number): string {
+    return decodeText(this.sized(limit));
   }
 
   /** Reads a name, or empty text. */
   optionalName(): string {
-    const name = this.text();
+    const name = this.text(32);
     demand(name === "" || isName(name), "malformed", "a name is not well formed");
     return name;
   }
@@ -92,10 +97,14 @@ export class Reader {
     return name;
   }
 
-  /** Reads a list. Every item takes at least a byte, so a false count soon runs out of input. */
-  list<T>(item: () => T): T[] {
-    const items = [];
-    for (let count = this.integer(); count > 0; count--) items.push(item());
-    return items;
+  /** Reads a list of at most `limit` items. */
+  list<T>(limit: number, item: () => T): T[] {
+    return Array.from({ length: this.integer(limit) }, item);
   }
+}
+
+/** Refuses values that are not in strictly ascending order. */
+export function checkAscending<T>(values: T[], what: string): void {
+  const isAscending = values.every((value, index) => index === 0 || values[index - 1]! < value);
+  demand(isAscending, "malformed", `${what} are repeated or out of order`);
 }

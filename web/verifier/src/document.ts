@@ -3,10 +3,12 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import canonicalize from "canonicalize";
 import { demand, Invalid } from "./invalid.js";
-import { checkTokens, quote } from "./json.js";
+import { checkTokens, isBottomless, parseContainer, quote } from "./json.js";
 
 /** The most that a document may hold. */
 export const maxDocumentBytes = 64 << 20;
+
+const maxExponent = 400;
 
 /** Checks that the file is the one to which an entry commits. */
 export function checkDocument(file: Uint8Array, salt?: Uint8Array, commitment?: Uint8Array): void {
@@ -25,7 +27,10 @@ export function checksum(file: Uint8Array): Uint8Array {
   const encoding = encodingOf(file);
   const text = new TextDecoder(encoding).decode(file);
   const value = parseContainer(text);
-  if (value === undefined) return sha256(file);
+  if (value === undefined) {
+    demand(!isBottomless(text), "document", "it begins as JSON that nests too deep to be read");
+    return sha256(file);
+  }
   try {
     new TextDecoder(encoding, { fatal: true }).decode(file);
   } catch {
@@ -34,10 +39,28 @@ export function checksum(file: Uint8Array): Uint8Array {
 
   checkTokens(text, "document", (spelling) => {
     const double = Number(spelling);
+    const exponent = Number(spelling.split(/e/i)[1] ?? 0);
+    demand(
+      double === 0 || Math.abs(exponent) <= maxExponent,
+      "document",
+      `the exponent of ${quote(spelling)} is out of range`,
+    );
     const isKept = Number.isFinite(double) && significantDigits(spelling) === significantDigits(String(double));
     if (!isKept) throw new Invalid("document", `RFC 8785 would change the number ${quote(spelling)} to ${double}`);
   });
+  checkTransportDocument(value);
   return sha256(utf8ToBytes(canonicalize(value)!));
+}
+
+/** Writers take a bill's number and kind from a DCSA transport document, so those must have the right types. */
+function checkTransportDocument(value: object): void {
+  type Fields = { transportDocumentReference?: unknown; isToOrder?: unknown; document?: Fields | null };
+  const outer: Fields = value;
+  const { transportDocumentReference: number, isToOrder } =
+    outer.transportDocumentReference === undefined ? (outer.document ?? {}) : outer;
+  if (number === undefined) return;
+  demand(typeof (number ?? "") === "string", "document", "its transportDocumentReference is not a string");
+  demand(typeof (isToOrder ?? false) === "boolean", "document", "its isToOrder is not true or false");
 }
 
 /** The format lets a byte-order mark choose the encoding. TextDecoder drops the mark. */
@@ -45,15 +68,6 @@ function encodingOf([first, second]: Uint8Array): string {
   if (first === 0xff && second === 0xfe) return "utf-16le";
   if (first === 0xfe && second === 0xff) return "utf-16be";
   return "utf-8";
-}
-
-function parseContainer(text: string): object | undefined {
-  try {
-    const value: unknown = JSON.parse(text);
-    return typeof value === "object" && value !== null ? value : undefined;
-  } catch {
-    return undefined;
-  }
 }
 
 function significantDigits(spelling: string): string {

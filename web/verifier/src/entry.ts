@@ -1,9 +1,11 @@
-import { Reader } from "./binary.js";
+import { checkAscending, decodeText, Reader } from "./binary.js";
 import { demand } from "./invalid.js";
-import { readSet } from "./nodeset.js";
+import { maxVoters, readSet } from "./nodeset.js";
 import { readPayload, type Payload } from "./payload.js";
 
 const maxEntryBytes = 65_535;
+const maxBodyBytes = 65_000;
+const maxWrites = 1000;
 
 /** A member's write. Its strings are the member's own, so show them only as text. */
 export interface Write extends Payload {
@@ -54,25 +56,32 @@ function readGenesisEntry(reader: Reader): Entry {
 function readWrite(reader: Reader): Write {
   const [time, member] = [reader.integer(), reader.name()];
   skipSeal(reader);
-  const [op, document, reference] = [reader.byte(), reader.text(), reader.text()];
-  const version = reference === "" ? reader.integer() : undefined;
-  return { kind: "write", time, member, op, document, reference, version, ...readPayload(op, reader.rest()) };
+  const bytes = reader.rest();
+  demand(bytes.length <= maxBodyBytes, "malformed", `its body has more than ${maxBodyBytes} bytes`);
+  const body = new Reader(bytes);
+  const [op, document, reference] = [body.byte(), body.sized(200), body.text(128)];
+  const version = reference === "" ? body.integer() : undefined;
+  const payload = readPayload(op, document, reference, body.rest());
+  return { kind: "write", time, member, op, document: decodeText(document), reference, version, ...payload };
 }
 
 /** The seal is the member's signature. Its key is ledger state, so only the nodes and a full audit can check it. */
 function skipSeal(reader: Reader): void {
-  if (reader.uint() === 0n) return;
-  reader.uint(); // key number
-  reader.uint(); // expiry
+  const entries = reader.integer(maxWrites);
+  if (entries === 0) return;
+  reader.uint(2n ** 32n - 2n); // key number
+  reader.uint(2n ** 63n - 2n); // expiry
   reader.bytes(64); // signature
-  reader.list(() => [reader.uint(), reader.bytes(32)]); // writes that made no entry
+  const omitted = reader.list(maxWrites - entries, () => ({ index: reader.integer(), hash: reader.bytes(32) }));
+  const indexes = [...omitted.map(({ index }) => index), entries + omitted.length];
+  checkAscending(indexes, "the writes that made no entry");
 }
 
 function readRoot(reader: Reader): Entry {
   const [term, leader, time] = [reader.integer(), reader.name(), reader.integer()];
   reader.bytes(3 * 32); // tree, state and directory
   reader.bool(); // snapshot
-  reader.list(() => reader.bytes(16)); // nonces
+  reader.list(64, () => reader.bytes(16)); // nonces
   reader.bytes(64); // signature
   return { kind: "root", time, term, leader };
 }
@@ -85,6 +94,11 @@ function readChange(reader: Reader, kind: "transition" | "handover"): Entry {
 function readHandover(reader: Reader): Entry {
   reader.uint(); // position of the transition
   const entry = readChange(reader, "handover");
-  reader.rest(); // the link's path and certificate
+  reader.list(64, () => reader.bytes(32)); // path
+  reader.uint(); // the certificate's size,
+  reader.bytes(32); // root,
+  reader.uint(); // set,
+  reader.bool(); // whether it is joint,
+  reader.list(2 * maxVoters, () => [reader.name(), reader.bytes(64)]); // and signers
   return entry;
 }

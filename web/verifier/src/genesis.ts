@@ -22,12 +22,14 @@ export interface Genesis {
 }
 
 /** A field that canonical JSON leaves out when it is zero or empty. */
-function omittedIfEmpty<T extends number | object>(shape: Shape<T>): Shape<T | undefined> {
+function omittedIf<T>(isZero: (value: T) => boolean, shape: Shape<T>): Shape<T | undefined> {
   return (value, where) => {
     const result = optional(shape)(value, where);
-    return result === 0 || (typeof result === "object" && Object.keys(result).length === 0) ? undefined : result;
+    return result === undefined || isZero(result) ? undefined : result;
   };
 }
+const isEmpty = (value: object) => Object.keys(value).length === 0;
+const isAllZero = (value: object) => Object.values(value).every((each) => each === 0);
 
 const [key, signature] = [bytes(32), bytes(64)];
 
@@ -43,9 +45,9 @@ const report = object({
   signature,
 });
 const rule = object({
-  count: omittedIfEmpty(integer),
-  more_than: optional(object({ numerator: integer, denominator: integer })),
-  minimums: omittedIfEmpty(map(integer)),
+  count: omittedIf((count) => count === 0, integer),
+  more_than: omittedIf(isAllZero, object({ numerator: integer, denominator: integer })),
+  minimums: omittedIf(isEmpty, map(integer)),
   lapse_seconds: integer,
 });
 const genesisShape = object({
@@ -53,8 +55,8 @@ const genesisShape = object({
     format: oneOf(1),
     name: string,
     members: list(object({ name: string, class: string, governance_key: key, writer_key: key })),
-    auditors: omittedIfEmpty(list(object({ name: string, key }))),
-    nodes: list(object({ report, address: string, signature: optional(signature) })),
+    auditors: omittedIf(isEmpty, list(object({ name: string, key }))),
+    nodes: list(object({ report, address: string, signature: omittedIf(isAllZero, signature) })),
     platforms: list(key),
     codes: list(object({ version: string, apply: integer })),
     rules: map(rule),

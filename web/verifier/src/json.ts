@@ -32,6 +32,31 @@ export function checkTokens(text: string, reason: Reason, checkNumber: (spelling
   }
 }
 
+/** Reports whether a text is valid JSON up to where it nests more than 10,000 deep, whatever follows. */
+export function isBottomless(text: string): boolean {
+  if (!/^\s*[[{]/.test(text)) return false;
+  const scanner = createScanner(text, true);
+  const closers: string[] = [];
+  while (closers.length <= 10_000) {
+    scanner.scan();
+    const first = text.charAt(scanner.getTokenOffset());
+    if (first === "") return false;
+    if (first === "{" || first === "[") closers.push(first === "{" ? "}" : "]");
+    if (first === "}" || first === "]") closers.pop();
+  }
+  return parseContainer(text.slice(0, scanner.getPosition()) + closers.reverse().join("")) !== undefined;
+}
+
+/** Parses a JSON object or array. Any other text gives undefined. */
+export function parseContainer(text: string): object | undefined {
+  try {
+    const value: unknown = JSON.parse(text);
+    return typeof value === "object" && value !== null ? value : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
 /** Quotes a piece of the input for a message, cut short if it is long. */
 export function quote(text: string): string {
   return JSON.stringify(text.length > 40 ? `${text.slice(0, 40)}…` : text);

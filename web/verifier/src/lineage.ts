@@ -19,8 +19,11 @@ export const lineageShape = object<Lineage>({
   links: list(object({ position: integer, set: nodeSetShape, path: list(bytes(32)), certificate: certificateShape })),
 });
 
-/** Checks that the lineage starts at the trusted ledger id, and that each set was certified by the one before. */
-export function checkLineage(ledger: string, lineage: Lineage): void {
+/**
+ * Checks that the lineage starts at the trusted ledger id, that each set was certified by the one before,
+ * and that it agrees with an anchor's lineage, which has been checked. Returns the longer of the two.
+ */
+export function checkLineage(ledger: string, lineage: Lineage, pinned?: Lineage): Lineage {
   const claimed = ledgerId(lineage.genesis, lineage.first);
   demand(claimed === ledger, "other-ledger", `it belongs to the ledger ${claimed}, and not to ${ledger}`);
   checkSet(lineage.first, 0);
@@ -36,8 +39,12 @@ export function checkLineage(ledger: string, lineage: Lineage): void {
       checkSignatures(ledger, certificate, [previous.set, set]);
       checkPath(concatBytes(Uint8Array.of(4, 1), encodeSet(set)), position, path, certificate);
     });
+    const rival = pinned?.links[set.number - 1] ?? link;
+    const agrees = rival.position === position && equalBytes(encodeSet(rival.set), encodeSet(set));
+    demand(agrees, "fork", `it and the anchor disagree about node set ${set.number}, which is proof of a fork`);
     previous = link;
   }
+  return pinned && pinned.links.length > lineage.links.length ? pinned : lineage;
 }
 
 /** Checks a certificate under a lineage that has been checked, and returns the one or two sets that signed. */
@@ -54,15 +61,4 @@ export function checkCertificate(ledger: string, lineage: Lineage, certificate: 
   const sets = [lineage.first, ...lineage.links.map((link) => link.set)].slice(set, newest + 1);
   checkSignatures(ledger, certificate, sets);
   return sets;
-}
-
-/** Returns the longer of two lineages that have been checked, if they agree. */
-export function longerOf(one: Lineage, other: Lineage): Lineage {
-  const [shorter, longer] = one.links.length < other.links.length ? [one, other] : [other, one];
-  shorter.links.forEach(({ position, set }, index) => {
-    const rival = longer.links[index]!;
-    const agrees = rival.position === position && equalBytes(encodeSet(rival.set), encodeSet(set));
-    demand(agrees, "fork", `it and the anchor disagree about node set ${set.number}, which is proof of a fork`);
-  });
-  return longer;
 }

@@ -1,10 +1,11 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { encodeText, encodeUint, isName, type Reader } from "./binary.js";
+import { checkAscending, encodeText, encodeUint, isName, type Reader } from "./binary.js";
 import { demand } from "./invalid.js";
 import { bytes, integer, list, object, string } from "./shape.js";
 
-const maxVoters = 64;
+/** The most voters that a set may have. */
+export const maxVoters = 64;
 
 /** The nodes that may sign a stretch of the ledger. */
 export interface NodeSet {
@@ -18,17 +19,23 @@ export const nodeSetShape = object<NodeSet>({
   voters: list(object({ name: string, owner: string, key: bytes(32) })),
 });
 
-/** Gives the bytes by which a set is hashed. */
-export function encodeSet({ number, voters }: NodeSet): Uint8Array {
-  demand(voters.length <= maxVoters, "lineage", `node set ${number} has more than ${maxVoters} voters`);
+function partsOf({ number, voters }: NodeSet): Uint8Array[] {
   const encoded = voters.flatMap(({ name, owner, key }) => [encodeText(name), encodeText(owner), key]);
-  return concatBytes(encodeUint(number), encodeUint(voters.length), ...encoded);
+  return [encodeUint(number), encodeUint(voters.length), ...encoded];
 }
+
+/** Gives the bytes by which a set is hashed. Its size must have been checked. */
+export const encodeSet = (set: NodeSet): Uint8Array => concatBytes(...partsOf(set));
 
 /** Reads a set inside an entry. */
 export function readSet(reader: Reader): NodeSet {
   const number = reader.integer();
-  return { number, voters: reader.list(() => ({ name: reader.name(), owner: reader.name(), key: reader.bytes(32) })) };
+  const voters = reader.list(maxVoters, () => ({ name: reader.name(), owner: reader.name(), key: reader.bytes(32) }));
+  checkAscending(
+    voters.map(({ name }) => name),
+    "its voters",
+  );
+  return { number, voters };
 }
 
 /** Checks that a set is well formed, and has the number that its place in the lineage gives it. */
@@ -47,5 +54,7 @@ export function checkSet({ number, voters }: NodeSet, expected: number): void {
 
 /** Gives the ledger id, in hex. It binds the first set, so that a receipt verifies from the id alone. */
 export function ledgerId(genesisHash: Uint8Array, first: NodeSet): string {
-  return bytesToHex(sha256(concatBytes(utf8ToBytes("tidewater ledger v1\n"), genesisHash, encodeSet(first))));
+  const hash = sha256.create().update(utf8ToBytes("tidewater ledger v1\n")).update(genesisHash);
+  for (const part of partsOf(first)) hash.update(part);
+  return bytesToHex(hash.digest());
 }

@@ -1,7 +1,8 @@
 // The table of ops in docs/formats.md.
 
-import { decodeText, Reader } from "./binary.js";
-import { Invalid } from "./invalid.js";
+import { checkAscending, decodeText, Reader } from "./binary.js";
+import { demand, Invalid } from "./invalid.js";
+import { isId, isNumber, isRecordKey, isReserved } from "./names.js";
 
 /** One thing that a write says, such as `{name: "holder", value: "bank1"}`. */
 export interface Fact {
@@ -29,42 +30,79 @@ function fact(name: string, read: (reader: Reader) => string): Field {
   };
 }
 
-function party(name: string, nobody = ""): Field {
+/** Reads text of at most `limit` bytes that passes a test. */
+function textThat(isValid: (text: string) => boolean, reader: Reader, limit: number): string {
+  const text = reader.text(limit);
+  demand(isValid(text), "malformed", "a text is not well formed");
+  return text;
+}
+
+/** Reads a party, or empty text for nobody. */
+function readParty(reader: Reader): string {
+  const member = reader.optionalName();
+  const customer = member && textThat((text) => /^[!-~]*$/.test(text), reader, 64);
+  return customer === "" ? member : `${member}:${customer}`;
+}
+
+const party = (name: string, nobody = "") => fact(name, (reader) => readParty(reader) || nobody);
+
+function somebody(name: string): Field {
   return fact(name, (reader) => {
-    const member = reader.optionalName();
-    if (member === "") return nobody;
-    const customer = reader.text();
-    return customer === "" ? member : `${member}:${customer}`;
+    const party = readParty(reader);
+    demand(party, "malformed", `it names no ${name}`);
+    return party;
   });
 }
 
 const choice = (name: string, no: string, yes: string) => fact(name, (reader) => (reader.bool() ? yes : no));
 const member = (name: string) => fact(name, (reader) => reader.optionalName());
-const rest = (name: string) => fact(name, (reader) => decodeText(reader.rest()));
+const content = fact("content", (reader) => decodeText(reader.rest()));
+const value = fact("value", (reader) => {
+  const bytes = reader.rest();
+  demand(bytes.length <= 64_000, "malformed", "a value is too long");
+  return decodeText(bytes);
+});
 
 /** A share is in billionths, so a percentage has seven decimals. */
 function share(name: string): Field {
   return fact(name, (reader) => {
-    const digits = reader.uint().toString().padStart(8, "0");
+    const digits = reader
+      .uint(10n ** 12n)
+      .toString()
+      .padStart(8, "0");
     const percent = `${digits.slice(0, -7)}.${digits.slice(-7)}`.replace(/\.?0*$/, "");
     return `${percent}% of the credit's original amount`;
   });
 }
 
-const expiry = fact("expiry", (reader) => {
-  const milliseconds = reader.uint();
-  return new Date(Number(milliseconds)).toJSON() ?? `${milliseconds} ms after 1970`;
-});
+const lastMomentOf9999 = 253_402_300_799_999;
+const expiry = fact("expiry", (reader) => new Date(reader.integer(lastMomentOf9999)).toJSON());
 const commitment: Field = (reader, into) => {
   into.commitment = reader.bytes(32);
 };
 const optionalCommitment: Field = (reader, into) => {
-  if (reader.bool()) commitment(reader, into);
+  if (!reader.bool()) return;
+  commitment(reader, into);
+  demand(into.commitment!.some(Boolean), "malformed", "a commitment is all zeros");
 };
-const holder = party("holder");
-const drawing = fact("drawing", (reader) => reader.text());
-const bills = fact("bills", (reader) => reader.list(() => `${reader.text()} (version ${reader.uint()})`).join(", "));
+const [holder, holderIfChanged] = [somebody("holder"), party("holder")];
+const surrenderer = fact("surrendered by", (reader) => reader.name());
+const drawing = fact("drawing", (reader) => textThat(isNumber, reader, 100));
+const bills = fact("bills", (reader) => {
+  const named = reader.list(100, () => ({ id: textThat(isId, reader, 200), version: reader.uint() }));
+  checkAscending(
+    named.map(({ id }) => id),
+    "its bills",
+  );
+  return named.map(({ id, version }) => `${id} (version ${version})`).join(", ");
+});
 
+const endorsement: Field = (reader, into) => {
+  const [endorsee, isNamed] = [readParty(reader), reader.bool()];
+  demand(endorsee || !isNamed, "malformed", "a named endorsement names no endorsee");
+  into.facts.push({ name: "endorsee", value: endorsee || "(blank)" });
+  into.facts.push({ name: "endorsement", value: isNamed ? "named" : "to order" });
+};
 const billIssue: Field = (reader, into) => {
   const isStraight = reader.bool();
   into.facts.push({ name: "kind", value: isStraight ? "straight" : "to order" });
@@ -76,14 +114,14 @@ const banks = [member("nominated bank"), member("advising bank"), member("confir
 const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x01: ["bill issue", commitment, billIssue],
   0x02: ["bill transfer", holder],
-  0x03: ["bill endorse", holder, party("endorsee", "(blank)"), choice("endorsement", "to order", "named")],
+  0x03: ["bill endorse", holderIfChanged, endorsement],
   0x04: ["bill pledge"],
-  0x05: ["bill release", holder],
+  0x05: ["bill release", holderIfChanged],
   0x06: ["bill surrender", choice("for", "delivery", "amendment")],
-  0x07: ["bill accept", member("surrendered by")],
-  0x08: ["bill reject", member("surrendered by")],
+  0x07: ["bill accept", surrenderer],
+  0x08: ["bill reject", surrenderer],
   0x09: ["bill note", commitment],
-  0x20: ["credit issue", commitment, party("beneficiary"), ...banks, expiry, share("cap")],
+  0x20: ["credit issue", commitment, somebody("beneficiary"), ...banks, expiry, share("cap")],
   0x21: ["credit advise"],
   0x22: ["credit confirm"],
   0x23: ["credit amend", commitment, expiry, share("cap")],
@@ -97,19 +135,30 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x2b: ["credit settle", drawing],
   0x2c: ["credit close"],
   0x2d: ["credit note", commitment],
-  0x40: ["record put", choice("shared", "", "yes"), rest("value")],
-  0x80: ["propose", rest("content")],
-  0x81: ["vote", rest("content")],
-  0x82: ["withdraw a proposal", rest("content")],
-  0x83: ["change writer keys", rest("content")],
-  0x84: ["set a node's address", rest("content")],
+  0x40: ["record put", choice("shared", "", "yes"), value],
+  0x80: ["propose", content],
+  0x81: ["vote", content],
+  0x82: ["withdraw a proposal", content],
+  0x83: ["change writer keys", content],
+  0x84: ["set a node's address", content],
 };
 
+const [recordPut, firstGovernanceOp] = [0x40, 0x80];
+const opsByReference = [0x09, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d];
+
+/** Reports whether a known op may act on that document, under that reference or, if it is empty, a version. */
+function isAddressed(op: number, document: Uint8Array, reference: string): boolean {
+  if (op >= firstGovernanceOp) return true;
+  if (isReserved(reference)) return false;
+  if (op === recordPut) return isRecordKey(document);
+  return isId(decodeText(document)) && opsByReference.includes(op) === (reference !== "");
+}
+
 /** Reads the payload of a write. One that it cannot read is shown by its op alone: the receipt is still valid. */
-export function readPayload(op: number, bytes: Uint8Array): Payload {
+export function readPayload(op: number, document: Uint8Array, reference: string, bytes: Uint8Array): Payload {
   const unread = { event: `op 0x${op.toString(16).padStart(2, "0")}`, facts: [] };
   const layout = ops[op];
-  if (!layout) return unread;
+  if (!layout || !isAddressed(op, document, reference)) return unread;
 
   const [event, ...fields] = layout;
   const reader = new Reader(bytes);

@@ -4,7 +4,7 @@ import { certificateShape, signersOf, type Signer } from "./certificate.js";
 import { checkDocument } from "./document.js";
 import { readEntry, type Entry } from "./entry.js";
 import { demand, within } from "./invalid.js";
-import { checkCertificate, checkLineage, lineageShape, longerOf } from "./lineage.js";
+import { checkCertificate, checkLineage, lineageShape } from "./lineage.js";
 import { bytes, integer, list, object, oneOf, optional, read, type Shape } from "./shape.js";
 import { checkConsistency, checkPath, type Tree } from "./tree.js";
 
@@ -59,20 +59,21 @@ const anchorOrReceiptShape: Shape<Omit<ReturnType<typeof anchorShape>, "format">
 /** Returns what the receipt proves, or throws an {@link Invalid} that names the first rule to fail. */
 export function verify({ ledger, ...files }: Inputs): Proved {
   demand(files.anchor || !files.proof, "malformed", "a consistency proof is of use only with an anchor");
-  const anchor = files.anchor && within("the anchor", () => readAnchor(ledger, files.anchor!));
+  const receipt = within("the receipt", () => read(files.receipt, receiptShape));
+  const anchor = files.anchor && within("the anchor", () => read(files.anchor!, anchorOrReceiptShape));
+  const proof = files.proof && within("the consistency proof", () => read(files.proof!, proofShape));
 
-  const { receipt, sets } = within("the receipt", () => {
-    const receipt = read(files.receipt, receiptShape);
-    checkLineage(ledger, receipt.lineage);
-    const lineage = anchor ? longerOf(receipt.lineage, anchor.lineage) : receipt.lineage;
-    const sets = checkCertificate(ledger, lineage, receipt.certificate);
-    checkPath(receipt.entry, receipt.position, receipt.path, receipt.certificate);
-    return { receipt, sets };
-  });
+  if (anchor)
+    within("the anchor", () => checkCertificate(ledger, checkLineage(ledger, anchor.lineage), anchor.certificate));
   const { certificate } = receipt;
-  const anchored = anchor && compareWithAnchor(certificate, anchor.certificate, files.proof);
-
+  const sets = within("the receipt", () => {
+    const sets = checkCertificate(ledger, checkLineage(ledger, receipt.lineage, anchor?.lineage), certificate);
+    checkPath(receipt.entry, receipt.position, receipt.path, certificate);
+    return sets;
+  });
   const entry = within("the entry", () => readEntry(receipt.entry));
+  const anchored = anchor && compareWithAnchor(certificate, anchor.certificate, proof);
+
   const commitment = entry.kind === "write" ? entry.commitment : undefined;
   if (files.document) within("the document", () => checkDocument(files.document!, receipt.salt, commitment));
 
@@ -87,20 +88,12 @@ export function verify({ ledger, ...files }: Inputs): Proved {
   };
 }
 
-function readAnchor(ledger: string, file: Uint8Array) {
-  const anchor = read(file, anchorOrReceiptShape);
-  checkLineage(ledger, anchor.lineage);
-  checkCertificate(ledger, anchor.lineage, anchor.certificate);
-  return anchor;
-}
-
-function compareWithAnchor(tree: Tree, anchor: Tree, proofFile?: Uint8Array): Proved["anchor"] {
+function compareWithAnchor(tree: Tree, anchor: Tree, proof?: ReturnType<typeof proofShape>): Proved["anchor"] {
   if (tree.size === anchor.size) {
     const message = `the receipt and the anchor have different roots for ${tree.size} entries, which is proof of a fork`;
     demand(equalBytes(tree.root, anchor.root), "fork", message);
-  } else if (proofFile) {
+  } else if (proof) {
     within("the consistency proof", () => {
-      const proof = read(proofFile, proofShape);
       const [older, newer] = tree.size < anchor.size ? [tree, anchor] : [anchor, tree];
       const message = `it joins sizes ${proof.old} and ${proof.new}, and not ${older.size} and ${newer.size}`;
       demand(proof.old === older.size && proof.new === newer.size, "path", message);

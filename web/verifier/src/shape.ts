@@ -43,8 +43,9 @@ export const string: Shape<string> = (value, where) => {
   return value;
 };
 
-/** A boolean that is left out when false. */
-export const flag: Shape<boolean> = (value = false, where) => {
+/** A boolean that is left out, or null, when false. */
+export const flag: Shape<boolean> = (given, where) => {
+  const value = given ?? false;
   expect(typeof value === "boolean", value, where, "true or false");
   return value;
 };

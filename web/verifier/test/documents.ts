@@ -45,4 +45,18 @@ export const documents: [name: string, file: Buffer, expected: { form: string } 
   ["underflow", text("[1e-999]"), "refused"],
   ["201 deep", text(nested(201)), "refused"],
   ["100,000 deep", text(nested(100_000)), "refused"],
+  ["10,000 deep, and never closed", text("[".repeat(10_000)), "bytes"],
+  ["10,001 deep, and never closed", text(`{"[":${"[".repeat(10_000)}`), "refused"],
+  ["10,001 deep after a slip", text(`[,${"[".repeat(10_001)}`), "bytes"],
+  ["an exponent of 400", text(`[0.${"0".repeat(399)}1e400, 0e100000]`), { form: "[1,0]" }],
+  ["an exponent of 401", text(`[1${"0".repeat(401)}e-401]`), "refused"],
+  ["an overflow behind many zeros", text(`[0.${"0".repeat(10_000)}1e100005]`), "refused"],
+  ["a DCSA number that is no string", text(`{"transportDocumentReference":7}`), "refused"],
+  ["a DCSA kind that is no flag", text(`{"document":{"isToOrder":0,"transportDocumentReference":null}}`), "refused"],
+  ["a kind with no DCSA number", text(`{"document":[],"isToOrder":0}`), { form: `{"document":[],"isToOrder":0}` }],
+  [
+    "DCSA fields that are null",
+    text(`{"isToOrder":null,"transportDocumentReference":null}`),
+    { form: `{"isToOrder":null,"transportDocumentReference":null}` },
+  ],
 ];

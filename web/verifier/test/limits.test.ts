@@ -8,8 +8,9 @@ import { encodeText, encodeUint, Reader } from "../src/binary.js";
 import { readEntry } from "../src/entry.js";
 import { verify } from "../src/index.js";
 import { isSigned } from "../src/signature.js";
-import { checkConsistency, leaf, node } from "../src/tree.js";
+import { checkConsistency } from "../src/tree.js";
 import { forge, madeUpLedger, signWithTorsion, write } from "./forge.js";
+import { proofOf, rootOf } from "./rfc6962.js";
 import { outcome, seeded, vectorFile, vectors } from "./support.js";
 
 const signers = madeUpLedger();
@@ -31,11 +32,13 @@ test("positions are exact up to 2^53 − 1, and refused beyond", () => {
 });
 
 test("a member's own large numbers are shown exactly", () => {
-  const amend = write(0x23, "bank1/C", new Uint8Array(32), encodeUint(2n ** 64n - 1n), encodeUint(2n ** 53n + 1n));
-  const { entry } = check(forge(signers, amend));
+  const bills = [encodeUint(1), encodeText("shipper1/A"), encodeUint(2n ** 64n - 1n)];
+  const present = write(0x27, "bank1/C", Uint8Array.of(0), encodeText("D"), encodeUint(10n ** 12n - 1n), ...bills);
+  const { entry } = check(forge(signers, present));
   assert.deepEqual(entry.kind === "write" && entry.facts.map(({ value }) => value), [
-    "18446744073709551615 ms after 1970",
-    "900719925.4740993% of the credit's original amount",
+    "D",
+    "99999.9999999% of the credit's original amount",
+    "shipper1/A (version 18446744073709551615)",
   ]);
   for (const bad of ["8000", "ffffffffffffffffff02", "8080808080808080808001", "80"]) {
     assert.throws(() => new Reader(hexToBytes(bad)).uint(), { reason: "malformed" }, bad);
@@ -81,25 +84,14 @@ test("signatures follow the rule without the cofactor", () => {
 });
 
 test("consistency proofs agree with RFC 6962's definition for every small pair of trees", () => {
-  const split = (size: number) => 2 ** Math.ceil(Math.log2(size) - 1);
-  const root = (from: number, end: number): Uint8Array =>
-    end - from === 1
-      ? leaf(Uint8Array.of(from))
-      : node(root(from, from + split(end - from)), root(from + split(end - from), end));
-  function prove(old: number, from: number, end: number): Uint8Array[] {
-    if (old === end) return from === 0 ? [] : [root(from, end)];
-    const middle = from + split(end - from);
-    return old <= middle
-      ? [...prove(old, from, middle), root(middle, end)]
-      : [...prove(old, middle, end), root(from, middle)];
-  }
+  const entries = Array.from({ length: 33 }, (_, index) => Uint8Array.of(index));
   for (let size = 2; size <= 33; size++) {
     for (let old = 1; old < size; old++) {
       const [older, newer] = [
-        { size: old, root: root(0, old) },
-        { size, root: root(0, size) },
+        { size: old, root: rootOf(entries.slice(0, old)) },
+        { size, root: rootOf(entries.slice(0, size)) },
       ];
-      const proof = prove(old, 0, size);
+      const proof = proofOf(entries.slice(0, size), old);
       checkConsistency(older, newer, proof);
       assert.throws(() => checkConsistency({ ...older, root: newer.root }, newer, proof), { reason: "path" });
       assert.throws(() => checkConsistency(older, newer, proof.slice(1)), { reason: "path" });

@@ -138,6 +138,12 @@ test("receipts crafted under the nodes' own keys get the same verdict", async (t
     "a write in an unknown format": [forge(signers, Uint8Array.of(2, 2, 0)), false],
     "an empty entry": [forge(signers, Uint8Array.of()), true],
     "a payload cut short": [forge(signers, write(0x01, "shipper1/A", Uint8Array.of(1))), true],
+    "a root entry cut short": [forge(signers, Uint8Array.of(3, 1, 1)), false],
+    "a transition cut short": [forge(signers, Uint8Array.of(4, 1, 1)), false],
+    "a handover cut short": [forge(signers, Uint8Array.of(5, 1, 1)), false],
+    "an entry cut short": [forge(signers, pledge.subarray(0, 12)), false],
+    "a missing field": [honest.replace(`"set":0,`, ""), false],
+    "base64 with a line break": [honest.replace(`"entry":"`, `"entry":"\\n`), false],
     "a repeated field": [honest.replace(`"position":5`, `"position":6,"position":5`), false],
     "a field in another case": [honest.replace(`"position":5`, `"position":6,"Position":5`), false],
   };

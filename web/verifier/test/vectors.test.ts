@@ -2,20 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { readGenesis, verify, type Proved } from "../src/index.js";
-import { outcome, seeded, vectorFile, vectors } from "./support.js";
+import { readGenesis, verify } from "../src/index.js";
+import { outcome, seeded, summary, vectorFile, vectors } from "./support.js";
 
 const { ledger } = vectors;
-
-function summary({ position, entry }: Proved) {
-  const fields: Record<string, unknown> = { position, kind: entry.kind, time: "time" in entry && entry.time };
-  if (entry.kind === "write") {
-    const { member, op, document, reference, version, facts } = entry;
-    const holder = facts.find(({ name }) => name === "holder")?.value;
-    Object.assign(fields, { member, op, document, ref: reference, version, holder });
-  }
-  return Object.fromEntries(Object.entries(fields).filter(([name, value]) => value || name === "position"));
-}
 
 test("every vector", async (t) => {
   assert.ok(vectors.vectors.length > 50);

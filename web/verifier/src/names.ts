@@ -1,0 +1,25 @@
+// What a bill, credit or record, and a write to one, may be called.
+
+import { isName } from "./binary.js";
+
+/** Reports whether the text can be the number of a bill, credit or drawing: printable ASCII, trimmed, in upper case. */
+export const isNumber = (text: string): boolean => /^[ -`{-~]{1,100}$/.test(text) && text === text.trim();
+
+/** Reports whether the text is ISSUER/NUMBER. */
+export function isId(text: string): boolean {
+  const slash = text.indexOf("/");
+  return slash >= 0 && isName(text.slice(0, slash)) && isNumber(text.slice(slash + 1));
+}
+
+/** Reports whether the bytes are UTF-8, not empty, and free of ASCII control characters. */
+export function isRecordKey(bytes: Uint8Array): boolean {
+  try {
+    return /^[^\0-\x1f\x7f]+$/.test(new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes));
+  } catch {
+    return false;
+  }
+}
+
+/** Reports whether only a governance write may name the reference. */
+export const isReserved = (reference: string): boolean =>
+  /^(vote\/[0-9a-f]{16}\/(yes|no)|withdraw\/[0-9a-f]{16}|add-key\/[0-9a-f]{64}|revoke-key\/[0-9]+)$/.test(reference);

@@ -1,0 +1,89 @@
+// Seeded entries of every kind, whose fields lie at or just past their limits now and then.
+
+import { concatBytes } from "@noble/curves/utils.js";
+import { encodeText, encodeUint } from "../src/binary.js";
+import { pick, type Random } from "./support.js";
+
+/** Draws an entry. Most of those that hold a commitment hold the one given. */
+export function drawEntry(random: Random, commitment: Uint8Array): Uint8Array {
+  const mostly = <T>(usual: T, ...odd: T[]) => (random(14) > 0 ? usual : pick(random, odd));
+  const zeros = (length: number) => new Uint8Array(length);
+  const around = (limit: bigint) => [limit - 1n, limit, limit + 1n];
+  const uint = (usual: number, ...limits: bigint[]) =>
+    encodeUint(mostly(BigInt(usual), 0n, 2n ** 64n - 1n, ...[2n ** 53n, 2n ** 63n - 1n, ...limits].flatMap(around)));
+  const text = (usual: string, limit: number, ...odd: string[]) =>
+    encodeText(
+      mostly(usual, "", " A", "A ", "a b", "é", "\x7f", usual.padEnd(limit, "1"), usual.padEnd(limit + 1, "1"), ...odd),
+    );
+  const list = (limit: number, item: (index: number) => Uint8Array) => {
+    const count = mostly(random(3), limit, limit + 1);
+    // A long list would otherwise nearly always hold a flaw of another sort.
+    const [flawed, draw] = [random, () => 1];
+    if (count > 2) random = draw;
+    const items = Array.from({ length: count }, (_, index) => item(mostly(index, 0)));
+    random = flawed;
+    return concatBytes(encodeUint(count), ...items);
+  };
+  const numbered = (index: number) => `${index}`.padStart(4, "0");
+
+  const name = (usual = "bank1") => text(usual, 32);
+  const flag = () => Uint8Array.of(mostly(random(2), 2));
+  const party = () => (random(4) > 0 ? concatBytes(name(), text(pick(random, ["", "c-7"]), 64)) : zeros(1));
+  const hash = () => mostly(commitment, zeros(32));
+  const optionalHash = () => (random(2) > 0 ? concatBytes(Uint8Array.of(1), hash()) : zeros(1));
+  const id = (index = 0) =>
+    text(`shipper1/A${numbered(index)}`, 109, "A/A", "a/", "a/a", "a/ A", "a".repeat(200), "a".repeat(201));
+  const share = () => uint(5, 10n ** 12n);
+  const limits = () => concatBytes(uint(5, 253402300799999n), share());
+  const drawing = () => text("D1", 100);
+  const bills = () => list(100, (index) => concatBytes(id(index), uint(1)));
+  const value = () => zeros(mostly(3, 64_000, 64_001, 64_990, 65_520));
+  const set = () =>
+    concatBytes(
+      uint(1),
+      list(64, (index) => concatBytes(name(`n${numbered(index)}`), name(), zeros(32))),
+    );
+
+  const payloads: Record<number, (() => Uint8Array)[]> = {
+    0x01: [hash, flag, party, party],
+    0x02: [party],
+    0x03: [party, party, flag],
+    0x05: [party],
+    0x06: [flag],
+    0x07: [name],
+    0x08: [name],
+    0x09: [hash],
+    0x20: [hash, party, name, name, name, limits],
+    0x23: [hash, limits],
+    0x27: [optionalHash, drawing, share, bills],
+    0x28: [drawing, bills],
+    0x29: [optionalHash, drawing],
+    0x2a: [drawing, bills],
+    0x2b: [drawing],
+    0x2d: [hash],
+    0x40: [flag, value],
+    0x81: [value],
+  };
+
+  function write(): Uint8Array[] {
+    const omitted = () => list(998, (index) => concatBytes(uint(index, 3n), zeros(32)));
+    const seal = random(2) > 0 ? [zeros(1)] : [uint(2, 1000n), uint(1, 2n ** 32n - 1n), uint(9), zeros(64), omitted()];
+    const op = random(4) > 0 ? Number(pick(random, Object.keys(payloads))) : random(0x30);
+    const reserved = [`vote/${"a".repeat(16)}/no`, `withdraw/${"0".repeat(16)}`, `add-key/${"f".repeat(64)}`];
+    const reference = random(2) > 0 ? zeros(1) : text("r", 128, "revoke-key/7", "revoke-key/7\n", ...reserved);
+    const address = [Uint8Array.of(op), id(), reference, ...(reference.length === 1 ? [uint(1)] : [])];
+    return [uint(9), name(), ...seal, ...address, ...(payloads[op] ?? []).map((field) => field())];
+  }
+  function handover(): Uint8Array[] {
+    const signers = list(128, () => concatBytes(name("n1"), zeros(64)));
+    return [uint(3), set(), list(64, () => zeros(32)), uint(9), zeros(32), uint(0), flag(), signers];
+  }
+  const kinds: Record<number, () => Uint8Array[]> = {
+    2: write,
+    3: () => [uint(1), name("n1"), uint(9), zeros(96), flag(), list(64, () => zeros(16)), zeros(64)],
+    4: () => [set()],
+    5: handover,
+  };
+  const kind = random(3) > 0 ? 2 : random(7);
+  return concatBytes(Uint8Array.of(kind, mostly(1, 0, 2)), ...(kinds[kind]?.() ?? [zeros(mostly(1, 65_533, 65_534))]));
+}
