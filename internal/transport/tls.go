@@ -70,7 +70,10 @@ func Secure(ctx context.Context, raw net.Conn, protocol string, key *sig.Private
 
 // Handshake returns the key that the other side has proved to hold. It closes conn on failure.
 func Handshake(ctx context.Context, conn *tls.Conn) (sig.PublicKey, error) {
-	err := conn.HandshakeContext(ctx)
+	err := openWindow(conn.NetConn())
+	if err == nil {
+		err = conn.HandshakeContext(ctx)
+	}
 	if err == nil {
 		if key, ok := conn.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
 			return sig.PublicKey(key), nil
