@@ -15,12 +15,19 @@ const (
 	lengthSize = 4 // a frame is a big-endian length and that many bytes
 	// A connection whose other side leaves this much unread is closed, so it cannot hold memory.
 	maxUnsentBytes = 64 << 20
-	// Larger send buffers are dropped after use, so that thousands of quiet connections stay small.
-	keptBufferBytes = 256 << 10
+	// Unsent frames gather in chunks of about this size, so a long queue is never copied to grow.
+	chunkBytes = 64 << 10
+	// A chunk that a frame has stretched past this is not used again.
+	keptChunkBytes = 1 << 20
 )
 
 // ErrFrameTooLarge is returned for a frame over the limit. Its bytes are left unread.
 var ErrFrameTooLarge = errors.New("frame too large")
+
+type chunk struct{ frames []byte }
+
+// spareChunks serves all connections, so that thousands of quiet ones hold no buffers.
+var spareChunks = sync.Pool{New: func() any { return new(chunk) }}
 
 // Conn sends and receives frames. Any goroutine may send; one at a time may read.
 type Conn struct {
@@ -30,8 +37,8 @@ type Conn struct {
 
 	mu      sync.Mutex
 	changed sync.Cond // unsent or closed has changed
-	unsent  []byte
-	writing int // bytes that the writer has taken and not finished
+	chunks  []*chunk  // that the writer has yet to take
+	unsent  int       // bytes, in those and in the ones that it has taken
 	closed  bool
 }
 
@@ -81,14 +88,20 @@ func (c *Conn) Send(build func(buffer []byte) []byte) bool {
 		c.mu.Unlock()
 		return false
 	}
-	start := len(c.unsent)
-	c.unsent = build(append(c.unsent, 0, 0, 0, 0))
-	binary.BigEndian.PutUint32(c.unsent[start:], uint32(len(c.unsent)-start-lengthSize))
-	full := len(c.unsent) > maxUnsentBytes
+	first := len(c.chunks) == 0
+	if first || len(c.chunks[len(c.chunks)-1].frames) >= chunkBytes {
+		c.chunks = append(c.chunks, spareChunks.Get().(*chunk))
+	}
+	last := c.chunks[len(c.chunks)-1]
+	start := len(last.frames)
+	last.frames = build(append(last.frames, 0, 0, 0, 0))
+	binary.BigEndian.PutUint32(last.frames[start:], uint32(len(last.frames)-start-lengthSize))
+	c.unsent += len(last.frames) - start
+	full := c.unsent > maxUnsentBytes
 	c.mu.Unlock()
 	if full {
 		_ = c.Close()
-	} else if start == 0 {
+	} else if first {
 		c.changed.Broadcast()
 	}
 	return !full
@@ -98,42 +111,45 @@ func (c *Conn) Send(build func(buffer []byte) []byte) bool {
 func (c *Conn) AwaitRoom(limit int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for !c.closed && len(c.unsent)+c.writing > limit {
+	for !c.closed && c.unsent > limit {
 		c.changed.Wait()
 	}
 	return !c.closed
 }
 
 func (c *Conn) write() {
-	var buffer []byte
-	for {
+	var taken []*chunk
+	for written := 0; ; {
 		c.mu.Lock()
-		c.writing = 0
+		c.unsent -= written
 		c.changed.Broadcast()
-		for !c.closed && len(c.unsent) == 0 {
+		for !c.closed && len(c.chunks) == 0 {
 			c.changed.Wait()
 		}
-		buffer, c.unsent = c.unsent, buffer[:0]
-		c.writing = len(buffer)
+		taken, c.chunks, written = c.chunks, taken[:0], 0
 		closed := c.closed
 		c.mu.Unlock()
 		if closed {
 			return
 		}
-		if _, err := c.conn.Write(buffer); err != nil {
-			_ = c.Close()
-			return
+		for _, next := range taken {
+			if _, err := c.conn.Write(next.frames); err != nil {
+				_ = c.Close()
+				return
+			}
+			written += len(next.frames)
+			if next.frames = next.frames[:0]; cap(next.frames) <= keptChunkBytes {
+				spareChunks.Put(next)
+			}
 		}
-		if cap(buffer) > keptBufferBytes {
-			buffer = nil
-		}
+		clear(taken)
 	}
 }
 
 // Close drops the connection at once, with any unsent frames, and ends a waiting ReadFrame.
 func (c *Conn) Close() error {
 	c.mu.Lock()
-	c.closed, c.unsent = true, nil
+	c.closed, c.chunks = true, nil
 	c.mu.Unlock()
 	c.changed.Broadcast()
 	if secured, ok := c.conn.(*tls.Conn); ok {
