@@ -3,6 +3,7 @@ package sig
 import (
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -27,6 +28,7 @@ type cache struct {
 
 	mutex    sync.Mutex
 	uses     map[PublicKey]int // of keys that have no table
+	wanted   []PublicKey       // their tables are to be built, in this order
 	building bool
 }
 
@@ -57,25 +59,61 @@ func (c *cache) lookup(key PublicKey) (base, negated *table) {
 	return set.base, found.table
 }
 
-// count notes a use of a key that has no table, and starts building one when it is earned.
-func (c *cache) count(key PublicKey, negated *edwards25519.Point) {
+// Expect has tables built in the background for keys that are about to be used much, as far as there
+// is room. Without its table a key's checks cost five times as much.
+func Expect(keys []PublicKey) { shared.expect(keys) }
+
+func (c *cache) expect(keys []PublicKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var held map[PublicKey]*keyTable
+	if set := c.tables.Load(); set != nil {
+		held = set.keys
+	}
+	for _, key := range keys {
+		if held[key] == nil && len(held)+len(c.wanted) < c.limit {
+			c.want(key)
+		}
+	}
+}
+
+// count notes a use of a key that has no table, and has one built when it is earned.
+func (c *cache) count(key PublicKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.uses == nil || len(c.uses) >= maxCounted {
 		c.uses = map[PublicKey]int{}
 	}
-	c.uses[key]++
-	if c.uses[key] < usesToEarnTable || c.building {
-		return
+	if c.uses[key]++; c.uses[key] >= usesToEarnTable && len(c.wanted) < c.limit {
+		c.want(key)
 	}
-	c.building = true
-	go func() {
-		c.add(key, negated)
+}
+
+// want needs c.mutex.
+func (c *cache) want(key PublicKey) {
+	if !slices.Contains(c.wanted, key) {
+		c.wanted = append(c.wanted, key)
+	}
+	if !c.building {
+		c.building = true
+		go c.build()
+	}
+}
+
+func (c *cache) build() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.wanted) > 0 {
+		key := c.wanted[0]
+		c.mutex.Unlock()
+		if negated, err := key.negated(); err == nil {
+			c.add(key, negated)
+		}
 		c.mutex.Lock()
-		defer c.mutex.Unlock()
+		c.wanted = c.wanted[1:]
 		delete(c.uses, key)
-		c.building = false
-	}()
+	}
+	c.building = false
 }
 
 var baseTable = sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint(), baseWidth) })

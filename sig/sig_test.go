@@ -250,3 +250,20 @@ func TestKeyFiles(t *testing.T) {
 		t.Error("the file holds another key, or others can read it")
 	}
 }
+
+func TestExpectedKeysGetTablesWhileThereIsRoom(t *testing.T) {
+	c, keys := &cache{limit: 3, building: true}, []PublicKey{{}} // the first is not a valid key
+	for seed := range byte(4) {
+		keys = append(keys, NewPrivateKey([32]byte{seed}).Public())
+	}
+	for range 3 {
+		c.expect(keys)
+		c.build()
+		c.building, keys[0] = true, keys[1]
+	}
+	for i, key := range keys {
+		if _, table := c.lookup(key); (table != nil) != (i < 4) {
+			t.Errorf("key %d has a table: %v", i, table != nil)
+		}
+	}
+}

@@ -84,6 +84,6 @@ func (c *cache) sum(p *point, check *Check) bool {
 		return false
 	}
 	p.set(new(edwards25519.Point).VarTimeDoubleScalarBaseMult(&k, negated, &s))
-	c.count(check.Key, negated)
+	c.count(check.Key)
 	return true
 }

@@ -7,6 +7,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/replica"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/sig"
 )
 
 // Standing is the node's place in the network. It changes rarely, and is replaced whole.
@@ -79,6 +80,9 @@ func (p *Pipeline) publish(now replica.Now) {
 		view := p.State.View()
 		committed = &Committed{Size: status.Commit, Certificate: certificate, Roster: view.Roster(), Outdated: make(chan struct{})}
 		view.Release()
+		if old == nil || old.Roster != committed.Roster {
+			sig.Expect(signingKeys(committed.Roster))
+		}
 		if p.committed.Store(committed); old != nil {
 			close(old.Outdated)
 		}
@@ -92,4 +96,20 @@ func (p *Pipeline) publish(now replica.Now) {
 			close(old.Outdated)
 		}
 	}
+}
+
+// signingKeys returns the keys that sign under load. A node gets ready for them while it waits for its
+// peers, since what follows a start is often a backlog.
+func signingKeys(roster *governance.Roster) (keys []sig.PublicKey) {
+	for _, voter := range roster.Current.Voters {
+		keys = append(keys, voter.Key)
+	}
+	for _, member := range roster.Members {
+		for _, key := range member.Keys {
+			if !member.Left && !key.Governance && !key.Revoked {
+				keys = append(keys, key.Public)
+			}
+		}
+	}
+	return keys
 }
