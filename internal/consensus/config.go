@@ -34,7 +34,7 @@ type Timing struct {
 	ElectionTimeout time.Duration
 	// Stagger separates the campaigns of voters that lost their leader at the same moment: 10 ms.
 	Stagger time.Duration
-	// RootInterval separates root entries, and rounds of reads, while one is in flight: 1 ms.
+	// RootInterval is the least time between root entries, or rounds of reads, while one is in flight: 1 ms.
 	RootInterval time.Duration
 	// OwnDiskWait is how long a start waits for the others before it trusts its disk: 600 ms.
 	OwnDiskWait time.Duration

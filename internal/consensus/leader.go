@@ -167,9 +167,17 @@ func (c *Core) seal() {
 	for _, p := range l.followers {
 		wanted = wanted || p.nonceWaits
 	}
-	if wanted && (c.commit == l.sealed || c.clock.due(l.sealedAt+c.timing.RootInterval)) {
+	if wanted && (c.commit == l.sealed || c.clock.due(l.sealedAt+c.rootInterval())) {
 		c.appendRoot()
 	}
+}
+
+// rootInterval grows with the number of root entries in flight, and so with the square root of the
+// time that a commit takes. Each costs every node a sync and some signatures, which on a long link or
+// under a backlog would save little of the wait, and take the time that the backlog needs.
+func (c *Core) rootInterval() time.Duration {
+	const promptRoots = 5
+	return c.timing.RootInterval * time.Duration(max(len(c.tail.checkpoints), promptRoots)) / promptRoots
 }
 
 func (c *Core) appendRoot() {

@@ -51,7 +51,7 @@ func (c *Core) replicate(p *progress) {
 	}
 	// A certificate waits a moment for an append to ride on.
 	certificateDue := p.link.up && c.certificateFor(p, p.next) != nil &&
-		(l.passing != nil || c.clock.due(p.sentAt+2*c.timing.RootInterval))
+		(l.passing != nil || c.clock.due(p.sentAt+2*c.rootInterval()))
 	if p.sentRound < l.round || certificateDue {
 		c.sendEmpty(p)
 	}
