@@ -111,7 +111,7 @@ func findVoter(roster *governance.Roster, name string) (entry.Voter, bool) {
 }
 
 func (m *Machine) checkRoot(u *Unit, tree Tree) error {
-	root, s := u.Root, &u.signed
+	root, s := u.Root, u.signed
 	leader, isVoter := findVoter(m.tip.roster, root.Leader)
 	if !s.trusted && (!s.checked || u.position != m.tip.size) {
 		s.check, s.checked = sig.Check{Message: root.Message(m.id, m.tip.size), Signature: root.Signature}, false

@@ -26,6 +26,8 @@ var (
 	benchWrites = flag.Int("writes", 500_000, "writes that a benchmark applies")
 	benchCache  = flag.Int64("cache", DefaultCacheBytes, "the cache of a benchmark's store, in bytes")
 	benchDir    = flag.String("keep", "", "a folder in which benchmarks keep their ledger from run to run")
+	benchBatch  = flag.Int("batch", entry.MaxWrites, "the most writes under one signature, after the cold bills")
+	benchCold   = flag.Bool("cold", false, "begin before the cache has filled, as a node that restarts does")
 )
 
 // writesPerRoot is about what a leader batches at 250,000 writes a second.
@@ -65,34 +67,36 @@ func (l benchLedger) generate() {
 	check(l.b, c.follow(c.people.Genesis.Entry()))
 	cast := must(workload.NewCast(c.Roster().Members))
 	traffic := workload.New(workload.Config{Cast: cast, Seed: 1, Salt: 1})
-	lead := func(count int, next func() workload.Step, done func(*workload.Step, Outcome)) {
+	lead := func(count, batch int, next func() workload.Step, done func(*workload.Step, Outcome)) {
 		steps := make([][]workload.Step, len(cast.Names))
 		for range count {
 			step := next()
 			steps[step.Member] = append(steps[step.Member], step)
 		}
-		for member, own := range steps {
-			r := &entry.Request{Member: cast.Names[member], Key: 1, Expiry: never}
-			for _, step := range own {
-				r.Bodies = append(r.Bodies, step.Write.Body())
-			}
-			r.Sign(c.id, c.people.Member(r.Member).Writer)
-			for i, outcome := range c.build(c.PrepareRequest(r)) {
-				done(&own[i], outcome)
+		for member := range steps {
+			for own := range slices.Chunk(steps[member], batch) {
+				r := &entry.Request{Member: cast.Names[member], Key: 1, Expiry: never}
+				for _, step := range own {
+					r.Bodies = append(r.Bodies, step.Write.Body())
+				}
+				r.Sign(c.id, c.people.Member(r.Member).Writer)
+				for i, outcome := range c.build(c.PrepareRequest(r)) {
+					done(&own[i], outcome)
+				}
 			}
 		}
 		c.root(false)
 		check(l.b, c.Advance())
 	}
 	for issued := uint64(0); issued < *benchBills; c.entries = nil {
-		lead(entry.MaxWrites, func() workload.Step { traffic.Adopt(issued); issued++; return cast.Stock(issued - 1) }, func(*workload.Step, Outcome) {})
+		lead(entry.MaxWrites, entry.MaxWrites, func() workload.Step { traffic.Adopt(issued); issued++; return cast.Stock(issued - 1) }, func(*workload.Step, Outcome) {})
 	}
 	check(l.b, c.Close())
 	c.Machine = l.openCopy()
 	f := must(os.Create(filepath.Join(l.dir, "entries")))
 	must(f.Write(append(entry.AppendBytes(nil, entry.AppendHashes(nil, c.tree.Hashes())), 0)))
 	for range *benchWrites / writesPerRoot {
-		lead(writesPerRoot, traffic.Next, func(step *workload.Step, o Outcome) {
+		lead(writesPerRoot, *benchBatch, traffic.Next, func(step *workload.Step, o Outcome) {
 			result := workload.Saved
 			if !o.isNew() {
 				result = workload.Conflict
@@ -135,9 +139,10 @@ func BenchmarkFollower(b *testing.B) {
 		r, first := bufio.NewReaderSize(f, 1<<20), m.Size()
 		edge := entry.NewReader(readStretch(r)[0])
 		tree := must(merkle.NewEdge(first, edge.Hashes(entry.MaxPathLength)))
-		opened := time.Now()
-		<-m.store.(*diskStore).warmed
-		b.ReportMetric(time.Since(opened).Seconds(), "warm-up-s")
+		if opened := time.Now(); !*benchCold {
+			<-m.store.(*diskStore).warmed
+			b.ReportMetric(time.Since(opened).Seconds(), "warm-up-s")
+		}
 		ballast := make([]byte, 64<<20) // as a node has
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

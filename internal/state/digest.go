@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"sync"
 
 	"tidewater.example/tidewater/internal/state/lthash"
@@ -54,17 +55,19 @@ func (d *digester) add(changes []*change) {
 	d.mutex.Unlock()
 }
 
+// differenceOf returns what the changes of some consecutive entries do to the sum. A value that they
+// both set and replace cancels out, so a hot row is hashed only twice.
 func differenceOf(changes []*change) lthash.Sum {
-	in, out := lthash.NewHasher(), lthash.NewHasher()
-	for _, c := range changes {
-		if c.value != nil {
-			in.Add(c.slot.key, c.value)
+	hasher, replaced := lthash.NewHasher(), map[*change]bool{}
+	for _, c := range slices.Backward(changes) {
+		if c.value != nil && !replaced[c] {
+			hasher.Add(c.slot.key, c.value)
 		}
-		if c.previous != nil {
-			out.Add(c.slot.key, c.previous)
+		if c.older.end >= changes[0].end {
+			replaced[c.older] = true
+		} else if c.previous != nil {
+			hasher.Remove(c.slot.key, c.previous)
 		}
 	}
-	added, removed := in.Finish(), out.Finish()
-	added.Subtract(&removed)
-	return added
+	return hasher.Finish()
 }

@@ -4,12 +4,17 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
 
-// fetcher brings rows into the table ahead of apply. It asks the store for all of them at once.
+// fetcher checks signatures and brings rows into the table, ahead of apply. It does each for many
+// writes at once, which is cheaper.
 type fetcher struct {
 	table   *table
+	all     []*signed
+	writes  int
+	checks  []sig.Check
 	slots   []*slot // carved up among the writes
 	made    []*slot // by this fetcher, and not yet loaded
 	scratch [256]byte
@@ -22,12 +27,43 @@ var fetchers = sync.Pool{New: func() any {
 	return f
 }}
 
-func (f *fetcher) begin(t *table, all []*signed) {
-	writes := 0
-	for _, s := range all {
-		writes += len(s.writes)
+func newFetcher(t *table) *fetcher {
+	f := fetchers.Get().(*fetcher)
+	f.table = t
+	return f
+}
+
+func (f *fetcher) add(s *signed) {
+	f.all, f.writes = append(f.all, s), f.writes+len(s.writes)
+	if s.checked {
+		f.checks = append(f.checks, s.check)
 	}
-	f.table, f.slots = t, make([]*slot, 0, writes+writes/2)
+}
+
+// finish checks the signatures whose keys are known, and fetches rows for all but the forgeries.
+// The fetcher must not be used again.
+func (f *fetcher) finish() {
+	sig.VerifyAll(f.checks)
+	checks := f.checks
+	f.slots = make([]*slot, 0, f.writes+(f.writes+1)/2)
+	for _, s := range f.all {
+		if s.checked {
+			s.check.OK, checks = checks[0].OK, checks[1:]
+		}
+		if !s.checked || s.check.OK {
+			f.fetch(s)
+		}
+	}
+	f.table.store.load(f.made)
+	f.table, f.writes, f.slots = nil, 0, nil
+	f.all, f.checks, f.made = emptied(f.all), emptied(f.checks), emptied(f.made)
+	fetchers.Put(f)
+}
+
+// emptied returns a slice for reuse, which keeps nothing alive.
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
 }
 
 func (f *fetcher) fetch(s *signed) {
@@ -54,10 +90,4 @@ func (f *fetcher) claim(key []byte) {
 	} else {
 		_ = f.table.fill(s)
 	}
-}
-
-func (f *fetcher) finish() {
-	f.table.store.load(f.made)
-	clear(f.made)
-	f.table, f.slots, f.made = nil, nil, f.made[:0]
 }

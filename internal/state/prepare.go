@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -21,16 +22,31 @@ type Unit struct {
 	Time    entry.Time  // of writes and root entries; 0 for the rest
 	Root    *entry.Root // of a root entry
 
-	signed   signed
-	position uint64 // for which a root entry's signature was checked
+	signed   *signed // nil if Build made the unit
+	position uint64  // for which a root entry's signature was checked
 }
 
-// Request is a member's request, ready to be built into entries.
+// Request is a member's request, ready to be built into entries, once.
 type Request struct {
 	*entry.Request
 	hashes []merkle.Hash
 	signed signed
 	denial *rules.Denial
+
+	// Room for what Build returns, so that the ordered goroutine need not allocate it.
+	built      Unit
+	oneOutcome [1]Outcome
+	oneEntry   [1][]byte
+	oneLeaf    [1]merkle.Hash
+}
+
+// sliceOf returns count zero values, in one if that is enough. Requests of a single write are the
+// costliest traffic, and so take a single allocation.
+func sliceOf[T any](one *[1]T, count int) []T {
+	if count == 1 {
+		return one[:]
+	}
+	return make([]T, count)
 }
 
 // signed is writes under one signature, or a root entry's signature alone.
@@ -42,6 +58,10 @@ type signed struct {
 	trusted bool      // the signature needs no check
 	checked bool      // check.OK is the answer for check.Key
 	check   sig.Check // Message and Signature are set unless trusted
+
+	// Room for the usual case.
+	oneWrite     [1]write
+	shortMessage [112]byte
 }
 
 type write struct {
@@ -75,17 +95,19 @@ func (m *Machine) PrepareRequest(r *entry.Request) *Request {
 
 // PrepareRequests is PrepareRequest for several, whose signatures it checks together.
 func (m *Machine) PrepareRequests(requests []*entry.Request) []*Request {
-	prepared, all := make([]*Request, len(requests)), make([]*signed, len(requests))
+	prepared, f := make([]*Request, len(requests)), newFetcher(m.table)
 	for i, r := range requests {
 		q := &Request{Request: r, hashes: r.BodyHashes()}
-		q.signed = signed{member: r.Member, key: r.Key, expiry: r.Expiry, writes: make([]write, len(r.Bodies))}
+		s := &q.signed
+		s.member, s.key, s.expiry, s.writes = r.Member, r.Key, r.Expiry, sliceOf(&s.oneWrite, len(r.Bodies))
 		for j, body := range r.Bodies {
-			q.signed.writes[j].Write, q.signed.writes[j].malformed = entry.ParseWrite(body)
+			s.writes[j].Write, s.writes[j].malformed = entry.ParseWrite(body)
 		}
-		m.expectSignature(&q.signed, merkle.RootOf(q.hashes), r.Signature)
-		prepared[i], all[i] = q, &q.signed
+		m.expectSignature(s, merkle.RootOf(q.hashes), r.Signature)
+		prepared[i] = q
+		f.add(s)
 	}
-	m.checkAndFetch(all)
+	f.finish()
 	for _, q := range prepared {
 		// A key that is not committed may be rolled back, and its number given to another.
 		if s, roster := &q.signed, m.committed.Load().roster; s.checked && !s.check.OK && roster != nil {
@@ -101,38 +123,12 @@ func (m *Machine) PrepareRequests(requests []*entry.Request) []*Request {
 func (r *Request) Denial() *rules.Denial { return r.denial }
 
 func (m *Machine) expectSignature(s *signed, writes merkle.Hash, signature sig.Signature) {
-	s.check.Message = entry.AppendRequestMessage(make([]byte, 0, 112), m.id, s.member, s.key, s.expiry, writes)
+	s.check.Message = entry.AppendRequestMessage(s.shortMessage[:0], m.id, s.member, s.key, s.expiry, writes)
 	s.check.Signature = signature
 	if roster := m.tipRoster.Load(); roster != nil {
 		key, known := roster.Key(s.member, s.key)
 		s.check.Key, s.checked = key.Public, known
 	}
-}
-
-// checkAndFetch checks the signatures whose keys are known, and brings the writes' rows into memory.
-func (m *Machine) checkAndFetch(all []*signed) {
-	var checks []sig.Check
-	for _, s := range all {
-		if s.checked {
-			if checks == nil {
-				checks = make([]sig.Check, 0, len(all))
-			}
-			checks = append(checks, s.check)
-		}
-	}
-	sig.VerifyAll(checks)
-	f := fetchers.Get().(*fetcher)
-	f.begin(m.table, all)
-	for _, s := range all {
-		if s.checked {
-			s.check.OK, checks = checks[0].OK, checks[1:]
-		}
-		if !s.checked || s.check.OK {
-			f.fetch(s)
-		}
-	}
-	f.finish()
-	fetchers.Put(f)
 }
 
 // PrepareEntries does all the work on whole units that needs no order, on several cores if that
@@ -164,13 +160,14 @@ func (m *Machine) PrepareEntriesAt(first uint64, entries [][]byte, checkSignatur
 	errs := make([]*EntryError, len(units))
 	forEach(shares, func(share int) {
 		from, to := share*len(units)/shares, (share+1)*len(units)/shares
-		all := make([]*signed, 0, to-from)
+		f, signatures := newFetcher(m.table), make([]signed, to-from)
 		for i := from; i < to; i++ {
+			units[i].signed = &signatures[i-from]
 			if errs[i] = m.parseUnit(units[i], checkSignatures); errs[i] == nil {
-				all = append(all, &units[i].signed)
+				f.add(units[i].signed)
 			}
 		}
-		m.checkAndFetch(all)
+		f.finish()
 	})
 	index := 0
 	for i, err := range errs {
@@ -207,6 +204,7 @@ func forEach(count int, do func(i int)) {
 
 func splitUnits(first uint64, entries [][]byte) (units []*Unit, err error) {
 	leaves := make([]merkle.Hash, len(entries))
+	var spare []Unit
 	for i := 0; i < len(entries); {
 		length := entry.UnitLength(entries[i])
 		if length == 0 {
@@ -216,11 +214,16 @@ func splitUnits(first uint64, entries [][]byte) (units []*Unit, err error) {
 		if end > len(entries) {
 			return units, &EntryError{i, fmt.Errorf("the request has %d entries, but only %d follow", length, len(entries)-i)}
 		}
-		u := &Unit{Entries: entries[i:end:end], Leaves: leaves[i:end:end], Kind: entry.KindOf(entries[i])}
+		if len(spare) == 0 { // enough for the rest, if they are as long as this one
+			spare = make([]Unit, (len(entries)-i)/length)
+			units = slices.Grow(units, len(spare))
+		}
+		u := &spare[0]
+		u.Entries, u.Leaves, u.Kind = entries[i:end:end], leaves[i:end:end], entry.KindOf(entries[i])
 		if first > 0 {
 			u.position = first + uint64(i)
 		}
-		units, i = append(units, u), end
+		units, spare, i = append(units, u), spare[1:], end
 	}
 	return units, nil
 }
@@ -263,8 +266,8 @@ func (m *Machine) expectRootSignature(u *Unit) {
 }
 
 func (m *Machine) parseWrites(u *Unit) *EntryError {
-	s := &u.signed
-	s.writes = make([]write, len(u.Entries))
+	s := u.signed
+	s.writes = sliceOf(&s.oneWrite, len(u.Entries))
 	var seal entry.Seal
 	var few [1]merkle.Hash
 	hashes := few[:0]

@@ -34,6 +34,7 @@ type slot struct {
 
 	// Room for the usual case, which then costs one allocation.
 	base     change // see found
+	first    change // see newChange
 	shortKey [40]byte
 }
 
@@ -115,6 +116,15 @@ func (t *table) fill(s *slot) error {
 func (s *slot) found(value []byte) {
 	s.base.slot, s.base.value = s, value
 	s.head.CompareAndSwap(nil, &s.base)
+}
+
+// newChange returns room for a change. Only the ordered goroutine calls it. The slot's own room serves
+// just once, since a view may still be passing through a change that has been undone.
+func (s *slot) newChange() *change {
+	if s.first.slot == nil {
+		return &s.first
+	}
+	return new(change)
 }
 
 func (t *table) claim(key []byte) (s *slot, made bool) {

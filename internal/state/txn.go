@@ -65,7 +65,8 @@ func (t *txn) head(key []byte) *change {
 func (t *txn) set(key, value []byte) {
 	for {
 		head := t.head(key)
-		c := &change{slot: head.slot, end: t.end, value: value, previous: head.value, older: head}
+		c := head.slot.newChange()
+		c.slot, c.end, c.value, c.previous, c.older = head.slot, t.end, value, head.value, head
 		if head.slot.head.CompareAndSwap(head, c) { // fails only if the slot has just been evicted
 			t.log = append(t.log, c)
 			return

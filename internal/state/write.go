@@ -123,7 +123,7 @@ func (m *Machine) runRules(c rules.Context, w entry.Write) (*governance.Roster, 
 // rules allow. It returns their unit, already applied, or nil if there are none. Ledger time never
 // runs backward, so a now before the tip's time counts as that.
 func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
-	outcomes, logged := make([]Outcome, len(r.Bodies)), len(m.txn.log)
+	outcomes, logged := sliceOf(&r.oneOutcome, len(r.Bodies)), len(m.txn.log)
 	now = max(now, m.tip.time)
 	saved := 0
 	err := m.atomically(func() error {
@@ -220,7 +220,8 @@ func (r *Request) unit(outcomes []Outcome, saved int, now entry.Time) *Unit {
 			header.Seal.Omitted = append(header.Seal.Omitted, entry.Omitted{Index: i, Hash: r.hashes[i]})
 		}
 	}
-	u := &Unit{Entries: make([][]byte, 0, saved), Leaves: make([]merkle.Hash, 0, saved), Kind: entry.KindWrite, Time: now}
+	u := &r.built
+	u.Entries, u.Leaves, u.Kind, u.Time = sliceOf(&r.oneEntry, saved)[:0], sliceOf(&r.oneLeaf, saved)[:0], entry.KindWrite, now
 	buffer := make([]byte, 0, size)
 	for i := range outcomes {
 		if !outcomes[i].isNew() {
@@ -239,15 +240,15 @@ func (r *Request) unit(outcomes []Outcome, saved int, now entry.Time) *Unit {
 
 // applyWrites applies the entries that a leader built.
 func (m *Machine) applyWrites(u *Unit) error {
-	if len(u.signed.writes) != len(u.Entries) {
+	if u.signed == nil {
 		panic("the unit did not come from PrepareEntries")
 	}
-	key, denial := m.authenticate(&u.signed)
+	key, denial := m.authenticate(u.signed)
 	if denial != nil {
 		return denial
 	}
 	for i := range u.signed.writes {
-		if err := m.applyWrite(&u.signed, &key, &u.signed.writes[i], u.Time); err != nil {
+		if err := m.applyWrite(u.signed, &key, &u.signed.writes[i], u.Time); err != nil {
 			return &EntryError{i, fmt.Errorf("the rules do not allow the write: %w", err)}
 		}
 	}

@@ -9,6 +9,7 @@
 package lthash
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -25,6 +26,7 @@ type Sum [Size]byte
 // Each 64-bit word holds four lanes, which are added at once.
 const (
 	laneTops  = 0x8000_8000_8000_8000
+	laneOnes  = 0x0001_0001_0001_0001
 	evenLanes = 0x0000_ffff_0000_ffff
 )
 
@@ -57,6 +59,7 @@ type Hasher struct {
 	sum      Sum
 	expanded [4]Sum
 	waiting  int
+	removed  uint16
 	row      []byte
 	seed     [sha256.Size]byte
 }
@@ -64,17 +67,27 @@ type Hasher struct {
 var (
 	hashers = sync.Pool{New: func() any { return new(Hasher) }}
 	zeros   Sum
+	ones    = Sum(bytes.Repeat([]byte{0xff}, Size))
 )
 
 // NewHasher returns a Hasher of the empty set.
 func NewHasher() *Hasher { return hashers.Get().(*Hasher) }
 
 // Add adds a row.
-func (h *Hasher) Add(key, value []byte) {
+func (h *Hasher) Add(key, value []byte) { h.expand(key, value, &zeros) }
+
+// Remove takes a row out. It adds each lane's complement, and Finish the 1 that makes that its negative.
+func (h *Hasher) Remove(key, value []byte) {
+	h.removed++
+	h.expand(key, value, &ones)
+}
+
+// expand adds a row's lanes, XORed with a mask.
+func (h *Hasher) expand(key, value []byte, mask *Sum) {
 	h.row = append(append(binary.AppendUvarint(h.row[:0], uint64(len(key))), key...), value...)
 	h.seed = sha256.Sum256(h.row)
 	block, _ := aes.NewCipher(h.seed[:16]) // fails only on a key of the wrong length
-	cipher.NewCTR(block, h.seed[16:]).XORKeyStream(h.expanded[h.waiting][:], zeros[:])
+	cipher.NewCTR(block, h.seed[16:]).XORKeyStream(h.expanded[h.waiting][:], mask[:])
 	if h.waiting++; h.waiting < len(h.expanded) {
 		return
 	}
@@ -93,7 +106,10 @@ func (h *Hasher) Finish() Sum {
 	for i := range h.waiting {
 		sum.Add(&h.expanded[i])
 	}
-	h.sum, h.waiting = Sum{}, 0
+	for i := 0; i <= Size-8; i += 8 {
+		sum.setWord(i, addLanes(sum.word(i), uint64(h.removed)*laneOnes))
+	}
+	h.sum, h.waiting, h.removed = Sum{}, 0, 0
 	hashers.Put(h)
 	return sum
 }

@@ -54,6 +54,22 @@ func TestAgreesWithNaiveTwin(t *testing.T) {
 	}
 }
 
+func TestRemoveUndoesAdd(t *testing.T) {
+	for _, count := range []int{1, 2, 7, 1<<16 + 3} {
+		h := NewHasher()
+		for i := range count {
+			h.Remove(fmt.Append(nil, i), []byte("gone"))
+		}
+		h.Add([]byte("key"), []byte("value"))
+		for i := range count {
+			h.Add(fmt.Append(nil, i), []byte("gone"))
+		}
+		if h.Finish() != sumOf([][2][]byte{{[]byte("key"), []byte("value")}}) {
+			t.Fatalf("removing and adding %d rows changes the sum", count)
+		}
+	}
+}
+
 func TestKeyAndValueDoNotBlend(t *testing.T) {
 	if sumOf([][2][]byte{{[]byte("ab"), []byte("c")}}) == sumOf([][2][]byte{{[]byte("a"), []byte("bc")}}) {
 		t.Fatal("moving a byte from key to value leaves the sum unchanged")
