@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"sync"
 	"time"
@@ -10,17 +9,13 @@ import (
 	"tidewater.example/tidewater/internal/transport"
 )
 
-const (
-	maxConnections   = 16384
-	handshakeTimeout = 5 * time.Second
-)
+const maxConnections = 16384
 
 // accept serves the node's one port until ctx ends, and returns when every connection has.
 func (s *session) accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	config := transport.ServerConfig(s.home.TLSKey)
 	slots := make(chan struct{}, maxConnections)
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
@@ -31,7 +26,7 @@ func (s *session) accept(ctx context.Context, listener net.Listener) {
 		select {
 		case slots <- struct{}{}:
 			connections.Go(func() {
-				s.serve(ctx, tls.Server(raw, config))
+				s.serve(ctx, raw.(*net.TCPConn))
 				_ = raw.Close()
 				<-slots
 			})
@@ -41,10 +36,8 @@ func (s *session) accept(ctx context.Context, listener net.Listener) {
 	}
 }
 
-func (s *session) serve(ctx context.Context, conn *tls.Conn) {
-	bounded, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	key, err := transport.Handshake(bounded, conn)
-	cancel()
+func (s *session) serve(ctx context.Context, raw *net.TCPConn) {
+	conn, key, err := s.mesh.Answer(ctx, raw)
 	if err != nil {
 		return
 	}

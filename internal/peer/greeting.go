@@ -14,12 +14,12 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
-	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/sig"
 )
 
 const (
 	maxGreetingSize = 4 << 20
+	greetTimeout    = 3 * time.Second
 	maxTroubles     = 1000
 )
 
@@ -30,17 +30,6 @@ type greeting struct {
 	Report governance.Report `json:"report"`
 	// Proof shows the sender's admission to a node that lags. The genesis needs none.
 	Proof *protocol.DirectoryReply `json:"proof,omitempty"`
-}
-
-func (m *Mesh) call(ctx context.Context, address, protocol string) (*tls.Conn, governance.Report, error) {
-	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
-	defer cancel()
-	conn, key, err := transport.Dial(ctx, address, protocol, m.Key)
-	if err != nil {
-		return nil, governance.Report{}, err
-	}
-	report, err := m.Greet(ctx, conn, key)
-	return conn, report, err
 }
 
 // Greet finds out which admitted node holds key, the TLS key at the other end of conn. It closes conn

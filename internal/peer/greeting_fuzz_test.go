@@ -35,7 +35,7 @@ func FuzzGreeting(f *testing.F) {
 		_, _ = readGreeting(bytes.NewReader(body)) // with whatever length it begins with
 		g, err := readGreeting(bytes.NewReader(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...)))
 		if err == nil {
-			err = NewMesh(Config{Report: people.Node("n1").Admission.Report, Register: register}).admit(g, caller.TLSKey.Public())
+			err = (&Mesh{Config: Config{Report: people.Node("n1").Admission.Report, Register: register}}).admit(g, caller.TLSKey.Public())
 		}
 		if err == nil && g.Report != caller.Admission.Report || register.Directory().Hash() != directory.Hash() {
 			t.Fatalf("a greeting was believed for more than it proves: %s", body)

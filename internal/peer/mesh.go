@@ -4,9 +4,7 @@ package peer
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,11 +19,8 @@ const (
 	tick = 100 * time.Millisecond
 	// A link that is silent for this many ticks is dropped and dialled again, since TCP could back off
 	// for many seconds after a partition. Counting ticks, not time, forgives this node's own pauses.
-	silentTicks = 12
-	pingTicks   = 2
-	// A dial that hangs gets company after this long, so that a lost packet costs no more than that.
-	redialAfter  = 300 * time.Millisecond
-	greetTimeout = 3 * time.Second
+	silentTicks  = 12
+	pingTicks    = 2
 	maxFrameSize = 16 << 20
 )
 
@@ -59,15 +54,16 @@ type link struct {
 
 // remote is another node. Both sides dial, so it may have more than one link; the newest carries frames.
 type remote struct {
-	links     []*link
-	dialling  int
-	dialledAt time.Time
+	links []*link
+	dials dials
 }
 
 // Mesh is safe for concurrent use.
 type Mesh struct {
 	Config
 	handler   Handler
+	turns     turns
+	answering *tls.Config
 	sentBytes atomic.Uint64
 
 	changing sync.Mutex // held while links change and the handler hears of it, so that it hears in order
@@ -78,7 +74,10 @@ type Mesh struct {
 
 // NewMesh returns a mesh with no links.
 func NewMesh(config Config) *Mesh {
-	return &Mesh{Config: config, remotes: map[string]*remote{}, trouble: map[string]string{}}
+	return &Mesh{
+		Config: config, turns: newTurns(), answering: transport.ServerConfig(config.Key),
+		remotes: map[string]*remote{}, trouble: map[string]string{},
+	}
 }
 
 // Handle names the handler. It must be called before Run and Accept.
@@ -163,27 +162,6 @@ func (m *Mesh) watchLinks(ping bool) {
 	}
 }
 
-// toDial returns the nodes to dial now. A retired node is never dialled, but may itself call to learn
-// of its retirement.
-func (m *Mesh) toDial() (names []string) {
-	if m.Register.Retired(m.Report.Node) {
-		return nil
-	}
-	nodes := m.Register.Directory().Nodes
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, node := range nodes {
-		if node.Name == m.Report.Node || node.Role == governance.Retired {
-			continue
-		}
-		if r := m.remote(node.Name); len(r.links) == 0 && (r.dialling == 0 || time.Since(r.dialledAt) > redialAfter) {
-			r.dialling, r.dialledAt = r.dialling+1, time.Now()
-			names = append(names, node.Name)
-		}
-	}
-	return names
-}
-
 func (m *Mesh) remote(name string) *remote {
 	if m.remotes[name] == nil {
 		m.remotes[name] = &remote{}
@@ -191,46 +169,15 @@ func (m *Mesh) remote(name string) *remote {
 	return m.remotes[name]
 }
 
-func (m *Mesh) dial(ctx context.Context, name string) {
-	conn, report, err := m.connect(ctx, name, transport.PeerProtocol)
+func (m *Mesh) withRemote(name string, use func(*remote)) {
 	m.mu.Lock()
-	m.remotes[name].dialling--
-	m.mu.Unlock()
-	if err == nil {
-		m.serve(ctx, conn, report)
-	} else if ctx.Err() == nil {
-		m.logOnce(name, err)
-	}
+	defer m.mu.Unlock()
+	use(m.remote(name))
 }
 
-// DialBulk opens a connection of its own to a node, for a snapshot or history.
-func (m *Mesh) DialBulk(ctx context.Context, name string) (net.Conn, error) {
-	conn, _, err := m.connect(ctx, name, transport.BulkProtocol)
-	if err != nil {
-		return nil, err
-	}
-	return conn, nil
-}
-
-func (m *Mesh) connect(ctx context.Context, name, protocol string) (*tls.Conn, governance.Report, error) {
-	node, _ := m.Register.Directory().Node(name)
-	address := node.Address
-	if override, ok := m.Dial[name]; ok {
-		address = override
-	}
-	conn, report, err := m.call(ctx, address, protocol)
-	if err == nil && report.Node != name {
-		_ = conn.NetConn().Close()
-		err = fmt.Errorf("node %s answers at its address", report.Node)
-	}
-	return conn, report, err
-}
-
-// askSeed greets whoever is at an address, only to learn its directory.
-func (m *Mesh) askSeed(ctx context.Context, address string) {
-	if conn, _, err := m.call(ctx, address, transport.BulkProtocol); err == nil {
-		_ = conn.NetConn().Close()
-	}
+func (m *Mesh) linked(name string) (linked bool) {
+	m.withRemote(name, func(r *remote) { linked = len(r.links) > 0 })
+	return linked
 }
 
 // Accept runs a link that another node has dialled, until it drops.

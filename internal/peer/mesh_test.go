@@ -15,7 +15,6 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/protocol"
-	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
 )
@@ -57,7 +56,7 @@ func meshOf(t *testing.T, c *governancetest.Consortium, node *governancetest.Nod
 }
 
 // listen hands each connection at a new address to serve, until the test ends or stop is called.
-func listen(t *testing.T, key *sig.PrivateKey, serve func(context.Context, *tls.Conn, sig.PublicKey)) (address string, stop func()) {
+func listen(t *testing.T, serve func(context.Context, *net.TCPConn)) (address string, stop func()) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -69,10 +68,7 @@ func listen(t *testing.T, key *sig.PrivateKey, serve func(context.Context, *tls.
 		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
 			all.Go(func() {
 				defer raw.Close()
-				conn := tls.Server(raw, transport.ServerConfig(key))
-				if theirs, err := transport.Handshake(ctx, conn); err == nil {
-					serve(ctx, conn, theirs)
-				}
+				serve(ctx, raw.(*net.TCPConn))
 			})
 		}
 	})
@@ -83,6 +79,15 @@ func listen(t *testing.T, key *sig.PrivateKey, serve func(context.Context, *tls.
 	}
 	t.Cleanup(stop)
 	return listener.Addr().String(), stop
+}
+
+// answer makes m secure each connection before serve gets it.
+func answer(m *Mesh, serve func(context.Context, *tls.Conn, sig.PublicKey)) func(context.Context, *net.TCPConn) {
+	return func(ctx context.Context, raw *net.TCPConn) {
+		if conn, key, err := m.Answer(ctx, raw); err == nil {
+			serve(ctx, conn, key)
+		}
+	}
 }
 
 // runAgainst runs n1's mesh with n2 at an address, and no way to reach n3.
@@ -97,7 +102,7 @@ func TestFramesTravelAndAClosedLinkIsNoticed(t *testing.T) {
 	c := governancetest.New(1, 12, 3)
 	one, heardByOne := meshOf(t, c, c.Node("n1"))
 	two, heardByTwo := meshOf(t, c, c.Node("n2"))
-	address, stop := listen(t, two.Key, two.Accept)
+	address, stop := listen(t, answer(two, two.Accept))
 	runAgainst(t, one, address)
 	heardByOne.await(t, "n2 up")
 	one.Send("n2", func(b []byte) []byte { return append(b, "hello"...) })
@@ -110,10 +115,10 @@ func TestASilentLinkIsDroppedAndDialledAgain(t *testing.T) {
 	c := governancetest.New(1, 12, 3)
 	one, heard := meshOf(t, c, c.Node("n1"))
 	two, _ := meshOf(t, c, c.Node("n2"))
-	address, _ := listen(t, two.Key, func(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
+	address, _ := listen(t, answer(two, func(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
 		_, _ = two.Greet(ctx, conn, key)
 		<-ctx.Done()
-	})
+	}))
 	runAgainst(t, one, address)
 	for _, event := range []string{"n2 up", "n2 down", "n2 up"} {
 		heard.await(t, event)

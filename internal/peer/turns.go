@@ -1,0 +1,75 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"runtime"
+)
+
+// turns shares the processor between TLS handshakes. Left to the scheduler, a crowd of them advances
+// in step, starves the pings of the links that are up, and times out together with nothing done.
+//
+// A handshake holds a turn only while it computes, never while it waits for the network, so a distant or
+// silent peer delays nobody.
+type turns struct {
+	computing chan struct{}
+	// beginning lets one dial at a time wait for its first turn. So handshakes that are under way go
+	// first, and a node begins new ones only as fast as it finishes them.
+	beginning chan struct{}
+}
+
+func newTurns() turns {
+	return turns{computing: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), beginning: make(chan struct{}, 1)}
+}
+
+// pacedConn takes a turn when bytes have come, and gives it up at the next Read or Write. After finish it
+// is a plain connection; until then it is for one goroutine.
+type pacedConn struct {
+	*net.TCPConn
+	turns    turns
+	holding  bool
+	finished bool
+}
+
+// begin waits for the turn in which a dialling side speaks first.
+func (c *pacedConn) begin(ctx context.Context) error {
+	select {
+	case c.turns.beginning <- struct{}{}:
+		c.take()
+		<-c.turns.beginning
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *pacedConn) Read(p []byte) (int, error) {
+	c.release()
+	n, err := c.TCPConn.Read(p)
+	if n > 0 && !c.finished {
+		c.take()
+	}
+	return n, err
+}
+
+func (c *pacedConn) Write(p []byte) (int, error) {
+	c.release()
+	return c.TCPConn.Write(p)
+}
+
+func (c *pacedConn) finish() {
+	c.release()
+	c.finished = true
+}
+
+func (c *pacedConn) take() {
+	c.turns.computing <- struct{}{}
+	c.holding = true
+}
+
+func (c *pacedConn) release() {
+	if c.holding {
+		c.holding = false
+		<-c.turns.computing
+	}
+}

@@ -1,0 +1,38 @@
+# Linking up when the processor is short
+
+## The problem
+
+Under the race detector on 2 cores, 25 nodes never elected a leader. A node's profile showed nothing but TLS handshakes. Every node
+dialled all 24 others at once, gave a dial company after 300 ms, and gave it up after 3 s. The scheduler shares the processor evenly,
+so the handshakes advanced in step and timed out together, and their crowd delayed the pings of the few links that were up.
+
+## Options
+
+25 nodes under the detector, `tidewater up`, one run of each unless noted. A full mesh is 600 "link up" lines.
+
+| design | 2 cores |
+|---|---|
+| as it was | one node had 12 links after 4 s; `up` did not return |
+| no company while the node is starved | did not cure it |
+| 15 s for a handshake, and no TLS on a dial whose peer has linked meanwhile | not up after 30 s; links dropped at up to 41 a second |
+| that, and handshakes take turns (chosen) | all 600 within 6 s and 9 s (two runs), and none dropped; up after 10 and 13 s |
+
+I expected the longer timeout to be enough. It is not, because the crowd still starves the pings, and each dropped link is a new handshake.
+
+Two usual cures were not built, since each costs time when the processor is not short. A limit on open dials makes a restarted node
+reach 24 distant peers in several rounds, and lets silent peers use the limit up. Back-off delays the link after a long partition.
+
+So the limit is on computing, not on waiting. A handshake takes a turn when bytes arrive and gives it up at its next read or write.
+Only one new dial at a time may wait for a turn, so a node begins handshakes as fast as it finishes them, and that needs no timer.
+On an idle machine a turn is free, and the timing is as before: company after 300 ms, counted from the dial's first word.
+Clients' handshakes take the same turns, so a crowd of them leaves half of the threads to commit.
+
+On one core the same test still fails: the idle network alone needs about 1.2 cores under the detector. Pinging every 400 ms
+instead of 200 did not lower that (1.27 cores against 1.18), so it was taken back.
+
+## Round trips from a start
+
+Counted from the code, not measured. TCP takes one round trip and TLS one more. The greeting leaves with the dialler's last TLS
+message, so the answering node has its link after 2.5 round trips and the dialler after 3. Both sides dial, so that neither waits for the
+other's timer. The node's report could ride in its TLS certificate, which would give the dialler its link after 2. That would change the
+format of the handshake to save half a round trip on the first exchange, and was not built.
