@@ -32,7 +32,7 @@ func TestOnlyAFoundedFolderIsTrusted(t *testing.T) {
 	for range 2 { // An interrupted founding can be repeated.
 		must(t, datadir.Found(config.FS, config.Dir, config.Genesis, counter))
 	}
-	_, _, _, err := counter.Begin()
+	_, err := counter.Begin()
 	must(t, err)
 	config.FS = config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 	for _, founded := range []bool{true, false} {

@@ -163,7 +163,7 @@ func stamp(node *nodedir.Node) error {
 	if err != nil {
 		return err
 	}
-	start, _, _, err := counter.Begin()
+	start, err := counter.Begin()
 	if err = errors.Join(err, counter.Close()); err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func (s *session) seeksState() bool {
 // It discards nothing, and serves its own history meanwhile. So even if every node is damaged, each in
 // another place, they all come back with all that they had vouched for.
 func (s *session) mend(stop context.Context) error {
-	start, _, _, err := s.counter.Begin()
+	start, err := s.counter.Begin()
 	if err != nil {
 		return fmt.Errorf("counting this start: %w", err)
 	}

@@ -86,7 +86,7 @@ func (n *node) runSession(stop context.Context) (err error) {
 
 // assemble counts the start, replays the ledger into the state, and builds the parts. It starts none.
 func (s *session) assemble() error {
-	start, _, _, err := s.counter.Begin()
+	start, err := s.counter.Begin()
 	if err != nil {
 		return fmt.Errorf("counting this start: %w", err)
 	}

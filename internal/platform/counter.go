@@ -105,21 +105,20 @@ func (c *Counter) Found() (Stamp, error) {
 	return first, c.save()
 }
 
-// Begin durably counts a start. It returns the start's number and the stamp that the counter last
-// advanced to; known is false if there is none. Use Trusts to judge a disk.
+// Begin durably counts a start, and returns its number.
 //
 // A counter that was lost begins again at a random number, so that no stamp from before the loss
 // falls among those that it hands out.
-func (c *Counter) Begin() (start uint64, last Stamp, known bool, err error) {
+func (c *Counter) Begin() (start uint64, err error) {
 	if c.writes == 0 {
 		var random uint32
 		if err := binary.Read(c.Random, binary.LittleEndian, &random); err != nil {
-			return 0, Stamp{}, false, fmt.Errorf("beginning the platform counter: %w", err)
+			return 0, fmt.Errorf("beginning the platform counter: %w", err)
 		}
 		c.start = (uint64(random) + 1) << startBits
 	}
 	c.start++
-	return c.start, c.last, c.last != Stamp{}, c.save()
+	return c.start, c.save()
 }
 
 // Trusts tells whether a disk with this stamp holds all that its node ever vouched for: the stamp is

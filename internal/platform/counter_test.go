@@ -19,12 +19,12 @@ func beginCounter(t testing.TB, fs vfs.FS) (c *Counter, start uint64, last Stamp
 	t.Helper()
 	c, err := OpenCounter(fs, "platform", "n1")
 	if err == nil {
-		start, last, _, err = c.Begin()
+		start, err = c.Begin()
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	return c, start, last
+	return c, start, c.last
 }
 
 func advance(t testing.TB, c *Counter, stamp Stamp) {

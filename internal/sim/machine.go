@@ -79,7 +79,7 @@ func (w *world) start(m *machine) {
 	p.counter, err = platform.OpenCounter(m.platform, counterDir, m.name)
 	must(err)
 	p.counter.Random = rand.NewChaCha8([32]byte{byte(m.id), byte(m.starts)})
-	start, _, _, err := p.counter.Begin()
+	start, err := p.counter.Begin()
 	must(err)
 	p.ledger, err = ledger.Open(errorfs.Wrap(m.disk.fs, errorfs.InjectorFunc(p.burnFuse)), ledgerDir, ledger.Tiny())
 	must(err)
