@@ -17,6 +17,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
@@ -130,6 +131,39 @@ func TestAnInterruptedUpdateKeepsTheExportAndResumes(t *testing.T) {
 	}
 	if report, err := l.audit(t, dir, nil); err != nil || report.Size != 2000 {
 		t.Fatalf("after resuming: %+v, %v", report, err)
+	}
+}
+
+// Two runs of a scheduled job may overlap. The slower would publish its older checkpoint last.
+func TestOneUpdateAtATime(t *testing.T) {
+	l, dir := found().grow("A", 300), t.TempDir()
+	var overlapping error
+	if _, _, err := Update(t.Context(), dir, l.id(), l, func(uint64, uint64) {
+		_, _, overlapping = Update(t.Context(), dir, l.id(), found().grow("A", 600), quietly)
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if size := must(Open(dir, l.id())).tiles.size; overlapping == nil && size < 600 {
+		t.Fatalf("the export went back from 600 entries to %d", size)
+	}
+	l.grow("A", 600).export(t, dir)
+}
+
+// A web server may be sending a tile, which its clients cache for ever, while a later run writes it again.
+func TestATileNeverChangesUnderItsReader(t *testing.T) {
+	l, dir := found().grow("A", 2000), t.TempDir()
+	l.failAt = 1000
+	if _, _, err := Update(t.Context(), dir, l.id(), l, quietly); !errors.Is(err, errDown) {
+		t.Fatal(err)
+	}
+	must(0, files.WriteJSON(filepath.Join(dir, unfinishedFile), unfinished{})) // as after a crash before the save
+	path := filepath.Join(dir, "tile/entries/000")
+	reader := must(os.Open(path))
+	defer reader.Close()
+	l.failAt = 0
+	l.export(t, dir)
+	if os.SameFile(must(reader.Stat()), must(os.Stat(path))) {
+		t.Error("the tile was emptied and written again in place")
 	}
 }
 

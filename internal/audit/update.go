@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/files"
@@ -33,17 +34,21 @@ func Update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	if err != nil {
 		return nil, 0, err
 	}
+	folder, err := lock(dir)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer folder.Close()
+
 	from := openTiles(dir, 0, merkle.RootOf(nil))
 	if old, err := Open(dir, id); err == nil {
-		if err := Compatible(id, old.Anchor, target); err != nil {
-			return nil, 0, err
-		}
-		if from = old.tiles; target.Certificate.Size <= from.size {
-			if err := old.Holds(target.Certificate.Checkpoint); err != nil {
-				return nil, 0, err
-			}
+		if from = old.tiles; target.Certificate.Size > from.size {
+			_, err = Join(ctx, id, node, old.Anchor, target)
+		} else if err = Compatible(id, old.Anchor, target); err == nil {
+			err = old.Holds(target.Certificate.Checkpoint)
 			target, trust = old.Anchor, old.Trust // publishing again finishes a run that crashed at its very end
-		} else if _, err := Join(ctx, id, node, old.Anchor, target); err != nil {
+		}
+		if err != nil {
 			return nil, 0, err
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -72,14 +77,28 @@ func Update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	return export, w.tree.Size() - first, err
 }
 
+// lock makes a folder, and keeps other updates out of it until the result is closed. Of two at once, the
+// one with the older checkpoint could publish last.
+func lock(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	// A network file system may have no such locks, and is still a good place for an export.
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, errors.Join(fmt.Errorf("another export into %s is running: wait for it to end", dir), folder.Close())
+	}
+	return folder, nil
+}
+
 // claim marks a folder as an export's, unless it holds something else.
 func claim(dir string) error {
 	marker := filepath.Join(dir, unfinishedFile)
 	if _, err := os.Stat(marker); err == nil {
 		return nil
-	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
 	}
 	if others, err := os.ReadDir(dir); err != nil {
 		return err

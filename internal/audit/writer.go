@@ -78,8 +78,8 @@ func (w *writer) append(e []byte) {
 	}
 }
 
-// write stores a tile in the background. flush reports a failure. It writes in place, since nothing
-// refers to the tile yet.
+// write stores a tile in the background. flush reports a failure. A tile gets its name only once it is
+// whole, since clients may ask for a full tile before any checkpoint needs it, and cache it for ever.
 func (w *writer) write(name tile, content []byte) {
 	for path := name.path(); path != "."; path = filepath.Dir(path) {
 		w.folders[filepath.Dir(path)] = true
@@ -89,12 +89,15 @@ func (w *writer) write(name tile, content []byte) {
 		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 			return err
 		}
-		f, err := os.Create(path)
+		f, err := os.Create(path + ".new") // what a crash leaves, the next run overwrites
 		if err != nil {
 			return err
 		}
 		_, err = f.Write(content)
-		return errors.Join(err, f.Sync(), f.Close())
+		if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+			return err
+		}
+		return os.Rename(f.Name(), path)
 	})
 }
 
