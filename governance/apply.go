@@ -8,7 +8,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/rules"
-	"tidewater.example/tidewater/sig"
 )
 
 // MaxChangesPerMinute bounds each member's proposals and changes of keys and addresses. They cost far
@@ -58,60 +57,6 @@ func pace(tx rules.Txn, c rules.Context) error {
 	}
 	tx.Put(key, entry.AppendUint(entry.AppendUint(nil, minute), used+1))
 	return nil
-}
-
-// changeKeys is open to a member that has left, which may still have to revoke a stolen key.
-func changeKeys(tx rules.Txn, c rules.Context, r *Roster, document string, change KeyChange) (*Roster, error) {
-	if document != "" || len(change.Add)+len(change.Revoke) == 0 {
-		return nil, rules.Refuse("malformed", "a change of keys names no document, and adds or revokes at least one key")
-	}
-	d := r.draft()
-	m := d.member(c.Member)
-	if m == nil {
-		return nil, rules.NotNow("unknown-member", "%s is not a member", c.Member)
-	}
-	for _, number := range change.Revoke {
-		i := slices.IndexFunc(m.Keys, func(k Key) bool { return k.Number == number })
-		switch {
-		case number >= m.NextKey:
-			return nil, rules.NotNow("unknown-key", "%s has no key %d", m.Name, number)
-		case i < 0 || m.Keys[i].Revoked:
-			return nil, rules.Refuse("key-revoked", "key %d of %s is already revoked", number, m.Name)
-		case m.Keys[i].Governance:
-			return nil, rules.Refuse("needs-vote", "key %d is the governance key of %s, which only a vote can replace", number, m.Name)
-		}
-		m.Keys[i].Revoked = true
-	}
-	if live := len(m.WriterKeys()) + len(change.Add); live < 1 || live > MaxWriterKeys {
-		return nil, rules.NotNow("key-count", "%s would have %d writer keys; it needs 1 to %d, so add a new key as you revoke the last", m.Name, live, MaxWriterKeys)
-	}
-	for _, key := range change.Add {
-		if !sig.Verify(key.Public, keyMessage(c.Ledger, c.Member), key.Proof) {
-			return nil, rules.Refuse("bad-key", "nothing proves that %s holds the key %s", m.Name, KeyText(key.Public))
-		}
-		if err := d.giveKey(m, Key{Public: key.Public}); err != nil {
-			return nil, err
-		}
-	}
-	return d.store(tx), nil
-}
-
-func setAddress(tx rules.Txn, c rules.Context, r *Roster, name, address string) (*Roster, error) {
-	if err := CheckAddress(address); err != nil {
-		return nil, err
-	}
-	d := r.draft()
-	n := d.node(name)
-	switch {
-	case n == nil:
-		return nil, rules.NotNow("unknown-node", "there is no node %.40q", name)
-	case n.Owner != c.Member:
-		return nil, rules.Refuse("not-owner", "node %s belongs to %s, which alone may change its address", name, n.Owner)
-	case n.Role == Retired:
-		return nil, rules.Refuse("node-retired", "node %s is retired for good", name)
-	}
-	n.Address = address
-	return d.store(tx), nil
 }
 
 func denial(err error) *rules.Denial {

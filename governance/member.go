@@ -29,20 +29,6 @@ const (
 	maxRevokedKeys = 32 // older ones are forgotten; their numbers stay used
 )
 
-// The numbers of the keys that a member is admitted with.
-const (
-	FirstGovernanceKey uint32 = 0
-	FirstWriterKey     uint32 = 1
-)
-
-// Key is one of a member's keys. A governance key signs governance ops, and a writer key all others.
-type Key struct {
-	Number     uint32        `json:"number"`
-	Public     sig.PublicKey `json:"public"`
-	Governance bool          `json:"governance,omitempty"`
-	Revoked    bool          `json:"revoked,omitempty"`
-}
-
 // Member is an organisation. It has exactly one unrevoked governance key.
 type Member struct {
 	Name    string `json:"name"`
@@ -166,26 +152,6 @@ func (r *Roster) present(name string) (*Member, error) {
 	return m, nil
 }
 
-func (r *Roster) giveKeys(m *Member, card Card) error {
-	if err := r.giveKey(m, Key{Public: card.GovernanceKey, Governance: true}); err != nil {
-		return err
-	}
-	return r.giveKey(m, Key{Public: card.WriterKey})
-}
-
-func (r *Roster) giveKey(m *Member, key Key) error {
-	if err := r.claimKey(key.Public, "the new key of "+m.Name); err != nil {
-		return err
-	}
-	key.Number = m.NextKey
-	m.Keys, m.NextKey = append(m.Keys, key), m.NextKey+1
-	for len(m.Keys) > 1+MaxWriterKeys+maxRevokedKeys {
-		oldest := slices.IndexFunc(m.Keys, func(k Key) bool { return k.Revoked })
-		m.Keys = slices.Delete(m.Keys, oldest, oldest+1)
-	}
-	return nil
-}
-
 // claimName checks a new member's or auditor's name. They share one space, as both name readers.
 func (r *Roster) claimName(name string) error {
 	if err := checkName(name); err != nil {
@@ -197,36 +163,9 @@ func (r *Roster) claimName(name string) error {
 	return nil
 }
 
-// claimKey checks a key that is new to the roster. One key has one holder and one use.
-func (r *Roster) claimKey(key sig.PublicKey, what string) error {
-	if err := key.Check(); err != nil {
-		return rules.Refuse("bad-key", "%s is unusable: %v", what, err)
-	}
-	if n, ok := find(r.Nodes, func(n Peer) bool { return n.Key == key || n.TLSKey == key }); ok {
-		return rules.Refuse("key-taken", "%s belongs to node %s (%s); a new node needs new keys", what, n.Name, n.Role)
-	}
-	if a, ok := find(r.Auditors, func(a Auditor) bool { return a.Key == key }); ok {
-		return rules.Refuse("key-taken", "%s belongs to auditor %s", what, a.Name)
-	}
-	for _, m := range r.Members {
-		// Not final, since a key that was revoked long ago is forgotten.
-		if k, ok := m.Find(key); ok {
-			return rules.NotNow("key-taken", "%s is already key %d of %s", what, k.Number, m.Name)
-		}
-	}
-	return nil
-}
-
 func checkName(name string) error {
 	if err := entry.CheckName(name); err != nil {
 		return rules.Refuse("malformed", "%v", err)
 	}
 	return nil
-}
-
-func find[T any](items []T, match func(T) bool) (item T, ok bool) {
-	if i := slices.IndexFunc(items, match); i >= 0 {
-		return items[i], true
-	}
-	return item, false
 }

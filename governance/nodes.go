@@ -1,8 +1,6 @@
 package governance
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -176,57 +174,24 @@ func (r *Roster) checkNodes() error {
 	return nil
 }
 
-// Transition applies a transition entry. Its set must be the one that the members voted for.
-func Transition(tx rules.Txn, r *Roster, position uint64, set entry.NodeSet) (*Roster, error) {
-	switch {
-	case r.Next != nil:
-		return nil, errors.New("a transition cannot begin before the handover of the last")
-	case r.Target == nil:
-		return nil, errors.New("no vote has decided on a change of nodes")
-	case !r.Target.Equal(set):
-		return nil, fmt.Errorf("the transition is not to the set that was voted for: set %d, of %s", r.Target.Number, list(Names(*r.Target)))
+func setAddress(tx rules.Txn, c rules.Context, r *Roster, name, address string) (*Roster, error) {
+	if err := CheckAddress(address); err != nil {
+		return nil, err
 	}
 	d := r.draft()
-	d.Next, d.NextProposals, d.Target, d.TargetProposals, d.ChangedAt = r.Target, r.TargetProposals, nil, nil, position
-	d.assignRoles()
-	return d.store(tx), nil
-}
-
-// Handover applies a handover entry. The caller has checked the link's path and signatures.
-func Handover(tx rules.Txn, r *Roster, position uint64, link entry.Link) (*Roster, error) {
+	n := d.node(name)
 	switch {
-	case r.Next == nil:
-		return nil, errors.New("a handover needs a transition before it")
-	case !r.Next.Equal(link.Set) || link.Position != r.ChangedAt:
-		return nil, fmt.Errorf("the handover is not for the transition to set %d at position %d", r.Next.Number, r.ChangedAt)
+	case n == nil:
+		return nil, rules.NotNow("unknown-node", "there is no node %.40q", name)
+	case n.Owner != c.Member:
+		return nil, rules.Refuse("not-owner", "node %s belongs to %s, which alone may change its address", name, n.Owner)
+	case n.Role == Retired:
+		return nil, rules.Refuse("node-retired", "node %s is retired for good", name)
 	}
-	for _, id := range r.NextProposals {
-		loadProposal(tx, id).end(tx, Applied, position, "")
-	}
-	d := r.draft()
-	d.Current, d.Next, d.NextProposals, d.ChangedAt = *r.Next, nil, nil, position
-	d.assignRoles()
-	tx.Put(LinkKey(link.Set.Number), entry.MarshalCanonical(link))
+	n.Address = address
 	return d.store(tx), nil
 }
 
 func sortVoters(voters []entry.Voter) {
 	slices.SortFunc(voters, func(a, b entry.Voter) int { return strings.Compare(a.Name, b.Name) })
-}
-
-func count[T any](items []T, match func(T) bool) (n int) {
-	for _, item := range items {
-		if match(item) {
-			n++
-		}
-	}
-	return n
-}
-
-func collect[T, U any](items []T, part func(T) U) []U {
-	parts := make([]U, len(items))
-	for i, item := range items {
-		parts[i] = part(item)
-	}
-	return parts
 }

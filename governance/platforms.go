@@ -94,9 +94,3 @@ func (r *Roster) checkContinuity(before *Roster) error {
 	}
 	return nil
 }
-
-// KeyText returns a key as people see it, in cards and in messages.
-func KeyText(key sig.PublicKey) string {
-	text, _ := key.MarshalText() // cannot fail
-	return string(text)
-}

@@ -48,14 +48,6 @@ type Bill struct {
 	History
 }
 
-// BillKey returns the key of a bill's row.
-func BillKey(id string) []byte { return Key(KindBill, id) }
-
-// Key returns the key of the row of a bill, credit or record.
-func Key(kind Kind, id string) []byte {
-	return append(append(make([]byte, 0, 1+len(id)), byte(kind)), id...)
-}
-
 // DecodeBill decodes a bill's row. The result shares memory with value.
 func DecodeBill(id string, value []byte) (Bill, error) {
 	var b Bill

@@ -3,19 +3,9 @@ package trade
 import (
 	"cmp"
 	"fmt"
-	"strings"
 	"time"
 
 	"tidewater.example/tidewater/entry"
-)
-
-// Share is an amount in billionths of a credit's original amount, which the ledger never learns.
-type Share uint64
-
-// The scale of a Share.
-const (
-	Whole    Share = 1_000_000_000 // the original amount
-	MaxShare Share = 1000 * Whole
 )
 
 // MaxExpiry is the last moment of the year 9999.
@@ -32,15 +22,6 @@ func ParseExpiry(text string) (entry.Time, error) {
 	}
 	return entry.TimeOf(moment), nil
 }
-
-// String returns the share as an exact percentage.
-func (s Share) String() string {
-	const percent = Whole / 100
-	digits := fmt.Sprintf("%d.%07d", uint64(s/percent), uint64(s%percent))
-	return strings.TrimSuffix(strings.TrimRight(digits, "0"), ".") + "%"
-}
-
-func readShare(r *entry.Reader) Share { return Share(r.Below(uint64(MaxShare) + 1)) }
 
 // CreditParties are those whom a credit names beside its issuer. No amendment changes them.
 type CreditParties struct {
@@ -124,9 +105,6 @@ type Credit struct {
 	OpenDrawings uint64    `json:"open_drawings"` // those that are neither settled nor withdrawn
 	History
 }
-
-// CreditKey returns the key of a credit's row.
-func CreditKey(id string) []byte { return Key(KindCredit, id) }
 
 // DecodeCredit decodes a credit's row. The result shares memory with value.
 func DecodeCredit(id string, value []byte) (Credit, error) {

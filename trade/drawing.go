@@ -43,13 +43,6 @@ type Drawing struct {
 	nominated, confirmer string
 }
 
-// DrawingKey returns the key of a drawing's row. With an empty number it is the prefix of all the
-// drawings of a credit.
-func DrawingKey(credit, number string) []byte {
-	key := append(make([]byte, 0, 2+len(credit)+len(number)), byte(KindDrawing))
-	return append(append(append(key, credit...), 0), number...)
-}
-
 // DecodeDrawing decodes a drawing's row. The result shares memory with value.
 func DecodeDrawing(credit, number string, value []byte) (Drawing, error) {
 	r := entry.NewReader(value)

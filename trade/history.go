@@ -48,13 +48,6 @@ func (h *History) recentVersion() uint64 {
 	return version
 }
 
-// PageKey returns the key of a page, counted from 0, of the document whose row has the given key.
-func PageKey(key []byte, page uint64) []byte {
-	b := make([]byte, 0, len(key)+10)
-	b = append(append(append(b, rules.HistoryPrefix), key...), 0)
-	return binary.BigEndian.AppendUint64(b, page)
-}
-
 // DecodePage decodes a page row: the version before its events, then those as in History.recent.
 func DecodePage(value []byte) ([]Mark, error) {
 	r := entry.NewReader(value)

@@ -26,15 +26,6 @@ func appendListPrefix(b []byte, list List, member string) []byte {
 	return append(append(append(b, rules.IndexPrefix, byte(list)), member...), 0)
 }
 
-// SplitKey returns what a row's key names: a bill, credit or record, or a credit's drawing.
-func SplitKey(key []byte) (kind Kind, id, drawing string) {
-	if len(key) == 0 {
-		return 0, "", ""
-	}
-	first, second, _ := bytes.Cut(key[1:], []byte{0})
-	return Kind(key[0]), string(first), string(second)
-}
-
 // Listing is one list of one member.
 type Listing struct {
 	List   List
@@ -119,52 +110,4 @@ func (c *Credit) awaited() (members [4]string) {
 		members[3] = c.Confirmer()
 	}
 	return members
-}
-
-// Keys visits the keys of the rows that a write by a member will read, except for history pages.
-// It may build them in scratch, so visit must not keep them.
-func Keys(scratch []byte, w entry.Write, visit func(key []byte)) {
-	op := &ops[w.Op]
-	if op.kind == 0 {
-		return
-	}
-	visit(append(append(scratch[:0], byte(op.kind)), w.Document...))
-	if op.fields&hasDrawing == 0 {
-		return
-	}
-	if e, err := ParseEvent(w); err == nil {
-		visit(DrawingKey(e.Document, e.Drawing))
-		for _, bill := range e.Bills {
-			visit(BillKey(bill.ID))
-		}
-	}
-}
-
-// Mentions reports whether a write names a member: as the issuer of a document that it touches, or in
-// its payload. The write's author is in the entry's header, and is for the caller to check.
-func Mentions(member string, w entry.Write) bool {
-	if kind := KindOf(w.Op); member == "" || kind != KindBill && kind != KindCredit {
-		return false
-	}
-	if Issuer(w.Document) == member {
-		return true
-	}
-	e, err := ParseEvent(w)
-	return err == nil && (e.Holder.Member == member || e.Endorsee.Member == member || e.Surrenderer == member || e.includes(member) ||
-		slices.ContainsFunc(e.Bills, func(bill BillVersion) bool { return Issuer(bill.ID) == member }))
-}
-
-// Concerns is Mentions, and also true for every event of a credit to which the member is a party. It
-// is the filter of a member's feed. get reads a row from any state that includes the write; a credit's
-// parties never change, so every node gives the same answer at any time.
-func Concerns(member string, w entry.Write, get func(key []byte) ([]byte, error)) (bool, error) {
-	if mentioned := Mentions(member, w); mentioned || member == "" || KindOf(w.Op) != KindCredit {
-		return mentioned, nil
-	}
-	value, err := get(CreditKey(w.Document))
-	if err != nil {
-		return false, err
-	}
-	c, err := DecodeCredit(w.Document, value)
-	return err == nil && c.IsParty(member), err
 }

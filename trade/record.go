@@ -16,9 +16,6 @@ type Record struct {
 	History
 }
 
-// RecordKey returns the key of a record's row.
-func RecordKey(key string) []byte { return Key(KindRecord, key) }
-
 // DecodeRecord decodes a record's row. The result shares memory with value.
 func DecodeRecord(key string, value []byte) (Record, error) {
 	r := entry.NewReader(value)

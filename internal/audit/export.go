@@ -24,19 +24,6 @@ type Export struct {
 	tiles  *tiles
 }
 
-// ReadFile reads a receipt, anchor or proof with the given parser.
-func ReadFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
-	file, err := readFile(path, receipt.MaxFileSize)
-	if err != nil {
-		return nil, err
-	}
-	parsed, err := parse(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return parsed, nil
-}
-
 // Open opens an export of a ledger. Tiles are checked as they are used.
 func Open(dir string, id entry.ID) (*Export, error) {
 	anchor, err := ReadFile(filepath.Join(dir, AnchorFile), receipt.ParseAnchor)

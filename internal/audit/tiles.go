@@ -7,9 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -59,25 +57,6 @@ func (t tile) path() string {
 		name += ".p/" + strconv.Itoa(t.width)
 	}
 	return "tile/" + level + "/" + name
-}
-
-// readFile reads a file that someone else made, and that should hold at most limit bytes.
-func readFile(path string, limit int) ([]byte, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	if !info.Mode().IsRegular() || info.Size() > int64(limit) {
-		return nil, fmt.Errorf("%s is not a file of at most %d bytes", path, limit)
-	}
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	content := make([]byte, info.Size())
-	_, err = io.ReadFull(f, content)
-	return content, err
 }
 
 // tiles reads a tree from a folder. All hashes that it gives out have been checked against the

@@ -3,8 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"io"
-	"mime"
 	"net/http"
 	"strconv"
 	"sync"
@@ -128,35 +126,6 @@ func (c *call) reference() (string, error) {
 		return "", malformed("an %s is 1 to %d printable ASCII characters, with no quote or backslash inside", keyHeader, entry.MaxRefLength)
 	}
 	return key, nil
-}
-
-// readBody reads a JSON body. Only the rare large one counts against the memory for documents.
-func (c *call) readBody(body *bytes.Buffer) error {
-	if kind := c.r.Header.Get("Content-Type"); kind != "application/json" {
-		if parsed, _, _ := mime.ParseMediaType(kind); parsed != "application/json" {
-			return refuse(http.StatusUnsupportedMediaType, "content-type", "send the body with 'Content-Type: application/json', not %.60q", kind)
-		}
-	}
-	limit, size := c.route.maxBody, c.r.ContentLength
-	var err error
-	if size <= maxBody { // also -1, for unknown
-		if _, err = body.ReadFrom(io.LimitReader(c.r.Body, maxBody+1)); body.Len() > maxBody {
-			size = limit
-		}
-	}
-	if err == nil && size > maxBody && size <= limit {
-		if err := c.take(c.fileBodies, size, "large documents"); err != nil {
-			return err
-		}
-		_, err = body.ReadFrom(io.LimitReader(c.r.Body, limit+1-int64(body.Len())))
-	}
-	if max(size, int64(body.Len())) > limit {
-		return refuse(http.StatusRequestEntityTooLarge, "too-large", "the body of this request may have %d bytes at most", limit)
-	}
-	if err != nil {
-		return malformed("reading the body: %v", err)
-	}
-	return nil
 }
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}

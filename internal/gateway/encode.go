@@ -73,3 +73,10 @@ func (e *encoder) shared(r *receipt.Receipt) []byte {
 	e.recent[e.turn.Add(1)%uint32(len(e.recent))].Store(&sharedText{r.Certificate, text})
 	return text
 }
+
+func mustEncode(text []byte, err error) []byte {
+	if err != nil {
+		panic(err) // every type that the gateway writes can be encoded
+	}
+	return text
+}

@@ -23,13 +23,6 @@ func OpenAPI() []byte { return append(mustEncode(json.MarshalIndent(describe(), 
 // openAPI30 is for the generators that cannot read 3.1.
 func openAPI30() []byte { return mustEncode(describe().Downgrade()) }
 
-func mustEncode(text []byte, err error) []byte {
-	if err != nil {
-		panic(err) // the description depends on no input
-	}
-	return text
-}
-
 func describe() *huma.OpenAPI {
 	registry, routes := newRegistry(), allRoutes()
 	api := &huma.OpenAPI{

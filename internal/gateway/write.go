@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"cmp"
-
 	"github.com/go-json-experiment/json/jsontext"
 
 	"tidewater.example/tidewater/client"
@@ -128,22 +126,4 @@ func (c *call) save(a *client.Action) (*Saved, error) {
 		saved.Checksum = &a.File.Checksum
 	}
 	return saved, nil
-}
-
-// Amount is a sum of money. It is text, so that no digit is lost, and never reaches the ledger.
-type Amount struct {
-	Amount   string `json:"amount,omitempty" doc:"A plain decimal, such as 74115.50. Give it with original, or else give percent."`
-	Original string `json:"original,omitempty" doc:"The amount with which the credit was issued."`
-	Percent  string `json:"percent,omitempty" doc:"A percentage of the original amount, as a plain decimal."`
-}
-
-func (m Amount) share(tolerance string) (trade.Share, error) {
-	if (m.Amount == "") != (m.Original == "") || (m.Amount == "") == (m.Percent == "") {
-		return 0, malformed(`give either "amount" with "original", or "percent"`)
-	}
-	share, err := document.CapOf(cmp.Or(m.Amount, m.Percent), cmp.Or(m.Original, "100"), cmp.Or(tolerance, "0"))
-	if err != nil {
-		return 0, malformed("%v", err)
-	}
-	return share, nil
 }

@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"mime"
+	"net/http"
+	"net/url"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// field is a parameter of a query, or a member of a body. Its json tag names it, and says whether it may
+// be left out. One that is required and may be 0 is a pointer.
+type field struct {
+	reflect.StructField
+	name     string
+	required bool
+}
+
+func fieldsOf(t reflect.Type) (fields []field) {
+	for _, f := range reflect.VisibleFields(t) {
+		if !f.Anonymous {
+			name, options, _ := strings.Cut(f.Tag.Get("json"), ",")
+			fields = append(fields, field{f, name, options == ""})
+		}
+	}
+	return fields
+}
+
+// decode fills in a route's input. It refuses what it does not know, so that a misspelt option cannot
+// pass for one that was left out.
+func (c *call) decode(in any, fields []field) (err error) {
+	value := reflect.ValueOf(in).Elem()
+	switch {
+	case c.route.method == http.MethodGet:
+		err = decodeQuery(c.r.URL.RawQuery, value, fields)
+	case c.r.URL.RawQuery != "":
+		err = malformed("%s takes no query; its fields go in the body", c.route.path)
+	default:
+		body := takeBuffer()
+		defer returnBuffer(body)
+		if err = c.readBody(body); err == nil {
+			err = decodeBody(body.Bytes(), in)
+		}
+	}
+	for i := 0; err == nil && i < len(fields); i++ {
+		if f := &fields[i]; f.required && value.FieldByIndex(f.Index).IsZero() {
+			err = malformed("%q is missing. %s", f.name, f.Tag.Get("doc"))
+		}
+	}
+	return err
+}
+
+// decodeBody is strict where encoding/json is not: a name twice or in another case, or bytes that are not
+// UTF-8, would let the caller and the gateway read one request in two ways.
+func decodeBody(body []byte, in any) error {
+	err := json.Unmarshal(body, in, json.RejectUnknownMembers(true))
+	if err == nil {
+		return nil
+	}
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return malformed("the body is not valid JSON at byte %d, in %.100q: %v", syntax.ByteOffset, syntax.JSONPointer, syntax.Err)
+	}
+	meaning, ok := errors.AsType[*json.SemanticError](err)
+	switch {
+	case !ok:
+		return malformed("%.300v", err.Error())
+	case meaning.Err == nil:
+		return malformed("%.100q has the wrong JSON type; /openapi.json gives the right one", meaning.JSONPointer)
+	}
+	return malformed("%.100q: %.300v", meaning.JSONPointer, meaning.Err.Error())
+}
+
+func decodeQuery(query string, in reflect.Value, fields []field) error {
+	values, err := url.ParseQuery(query)
+	if err != nil {
+		return malformed("the query is not valid: %v", err)
+	}
+	for name, texts := range values {
+		i := slices.IndexFunc(fields, func(f field) bool { return f.name == name })
+		switch {
+		case i < 0:
+			return malformed("there is no parameter %.40q", name)
+		case len(texts) > 1:
+			return malformed("the parameter %q is given twice", name)
+		}
+		if err := fields[i].set(in.FieldByIndex(fields[i].Index), texts[0]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// set parses a parameter, and holds it to the enum and maximum that the OpenAPI document shows.
+func (f *field) set(value reflect.Value, text string) error {
+	if value.Kind() == reflect.Pointer {
+		value.Set(reflect.New(value.Type().Elem()))
+		value = value.Elem()
+	}
+	switch value.Kind() {
+	case reflect.Bool:
+		if text != "true" && text != "false" {
+			return malformed("%q is true or false, not %.40q", f.name, text)
+		}
+		value.SetBool(text == "true")
+	case reflect.Uint64:
+		number, err := strconv.ParseUint(text, 10, 63)
+		if err != nil {
+			return malformed("%q is a whole number from 0 up, not %.40q", f.name, text)
+		}
+		if most, err := strconv.ParseUint(f.Tag.Get("maximum"), 10, 64); err == nil && number > most {
+			return malformed("%q is %d at most", f.name, most)
+		}
+		value.SetUint(number)
+	default:
+		if enum := f.Tag.Get("enum"); enum != "" && !slices.Contains(strings.Split(enum, ","), text) {
+			return malformed("%q is one of %s, not %.40q", f.name, enum, text)
+		}
+		value.SetString(text)
+	}
+	return nil
+}
+
+// readBody reads a JSON body. Only the rare large one counts against the memory for documents.
+func (c *call) readBody(body *bytes.Buffer) error {
+	if kind := c.r.Header.Get("Content-Type"); kind != "application/json" {
+		if parsed, _, _ := mime.ParseMediaType(kind); parsed != "application/json" {
+			return refuse(http.StatusUnsupportedMediaType, "content-type", "send the body with 'Content-Type: application/json', not %.60q", kind)
+		}
+	}
+	limit, size := c.route.maxBody, c.r.ContentLength
+	var err error
+	if size <= maxBody { // also -1, for unknown
+		if _, err = body.ReadFrom(io.LimitReader(c.r.Body, maxBody+1)); body.Len() > maxBody {
+			size = limit
+		}
+	}
+	if err == nil && size > maxBody && size <= limit {
+		if err := c.take(c.fileBodies, size, "large documents"); err != nil {
+			return err
+		}
+		_, err = body.ReadFrom(io.LimitReader(c.r.Body, limit+1-int64(body.Len())))
+	}
+	if max(size, int64(body.Len())) > limit {
+		return refuse(http.StatusRequestEntityTooLarge, "too-large", "the body of this request may have %d bytes at most", limit)
+	}
+	if err != nil {
+		return malformed("reading the body: %v", err)
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package trade
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/rules"
+)
+
+// Key returns the key of the row of a bill, credit or record.
+func Key(kind Kind, id string) []byte {
+	return append(append(make([]byte, 0, 1+len(id)), byte(kind)), id...)
+}
+
+// BillKey returns the key of a bill's row.
+func BillKey(id string) []byte { return Key(KindBill, id) }
+
+// CreditKey returns the key of a credit's row.
+func CreditKey(id string) []byte { return Key(KindCredit, id) }
+
+// RecordKey returns the key of a record's row.
+func RecordKey(key string) []byte { return Key(KindRecord, key) }
+
+// DrawingKey returns the key of a drawing's row. With an empty number it is the prefix of all the
+// drawings of a credit.
+func DrawingKey(credit, number string) []byte {
+	key := append(make([]byte, 0, 2+len(credit)+len(number)), byte(KindDrawing))
+	return append(append(append(key, credit...), 0), number...)
+}
+
+// PageKey returns the key of a page, counted from 0, of the document whose row has the given key.
+func PageKey(key []byte, page uint64) []byte {
+	b := make([]byte, 0, len(key)+10)
+	b = append(append(append(b, rules.HistoryPrefix), key...), 0)
+	return binary.BigEndian.AppendUint64(b, page)
+}
+
+// SplitKey returns what a row's key names: a bill, credit or record, or a credit's drawing.
+func SplitKey(key []byte) (kind Kind, id, drawing string) {
+	if len(key) == 0 {
+		return 0, "", ""
+	}
+	first, second, _ := bytes.Cut(key[1:], []byte{0})
+	return Kind(key[0]), string(first), string(second)
+}
+
+// Keys visits the keys of the rows that a write by a member will read, except for history pages.
+// It may build them in scratch, so visit must not keep them.
+func Keys(scratch []byte, w entry.Write, visit func(key []byte)) {
+	op := &ops[w.Op]
+	if op.kind == 0 {
+		return
+	}
+	visit(append(append(scratch[:0], byte(op.kind)), w.Document...))
+	if op.fields&hasDrawing == 0 {
+		return
+	}
+	if e, err := ParseEvent(w); err == nil {
+		visit(DrawingKey(e.Document, e.Drawing))
+		for _, bill := range e.Bills {
+			visit(BillKey(bill.ID))
+		}
+	}
+}
