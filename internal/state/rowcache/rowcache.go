@@ -8,6 +8,7 @@ package rowcache
 import (
 	"bytes"
 	"hash/maphash"
+	"math/bits"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,7 @@ type Cache struct {
 	seed     maphash.Seed
 	shards   []shard
 	memory   []byte
-	pages    []page // all shards' first pages, then their second, and so on
+	pages    []page // see page
 	complete atomic.Bool
 }
 
@@ -87,7 +88,15 @@ func (c *Cache) lock(h hash) (*shard, *page) {
 }
 
 func (c *Cache) pageOf(s *shard, h hash) *page {
-	return &c.pages[int(int64(h)&(s.pages.Load()-1))*len(c.shards)+c.shardOf(h)]
+	return c.page(c.shardOf(h), int(int64(h)&(s.pages.Load()-1)))
+}
+
+// page returns a shard's page. All shards' first pages lie together, then what each gains by its first
+// doubling, and so on. So the memory in use has no gaps, and one doubling touches one short stretch of
+// it. That matters: the first touch of a huge page takes milliseconds, with the shard locked.
+func (c *Cache) page(shard, number int) *page {
+	before := 1 << bits.Len(uint(number)) >> 1 // the shard's pages before it gained this one
+	return &c.pages[before*len(c.shards)+shard*max(before, 1)+number-before]
 }
 
 // TouchRows is how many rows Touch takes.
@@ -209,7 +218,7 @@ func (c *Cache) double(s *shard, number int) {
 	half := int(s.pages.Load())
 	s.pages.Add(int64(half))
 	for i := range half {
-		low, high := &c.pages[i*len(c.shards)+number], &c.pages[(half+i)*len(c.shards)+number]
+		low, high := c.page(number, i), c.page(number, half+i)
 		old := *low
 		low.marks[0].tag, high.absent = 0, old.absent
 		for j := range old.count() {
