@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/audit"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
@@ -179,13 +180,9 @@ func (a *app) checkBill(ctx context.Context, c *client.Client, read client.Read,
 	if err != nil {
 		return err
 	}
-	text, err := readAtMost(proofPath, receipt.MaxFileSize)
+	proof, err := audit.ReadFile(proofPath, receipt.Parse)
 	if err != nil {
 		return err
-	}
-	proof, err := receipt.Parse(text)
-	if err != nil {
-		return fmt.Errorf("%s: %w", proofPath, err)
 	}
 	bill, state, err := c.CheckBill(ctx, read, file, proof)
 	if err != nil {

@@ -77,7 +77,7 @@ func (f *feed) loadCursor() error {
 	if f.cursor == "" {
 		return nil
 	}
-	text, err := readAtMost(f.cursor, 32)
+	text, err := files.ReadAtMost(f.cursor, 32)
 	if errors.Is(err, fs.ErrNotExist) {
 		return f.storeCursor()
 	}

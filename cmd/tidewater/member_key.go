@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -120,10 +121,13 @@ func (a *app) keyRotateCommand() *cobra.Command {
 // addWriterKey puts a new key on the ledger and in profile, and calls keep to store that.
 func addWriterKey(ctx context.Context, c *client.Client, profile *client.Profile, keep func() error) (saved *client.Saved, err error) {
 	pending := filepath.Join(profile.Dir, pendingKeyFile)
-	if err := os.MkdirAll(profile.Dir, 0o700); err != nil {
+	if err := files.MakeDir(profile.Dir); err != nil {
 		return nil, err
 	}
 	if err := sig.WriteKeyFile(pending, sig.GenerateKey()); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	if err := files.SyncDir(profile.Dir); err != nil {
 		return nil, err
 	}
 	if profile.WriterKey, err = sig.ReadKeyFile(pending); err != nil {

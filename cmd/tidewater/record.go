@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
-	"os"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -38,24 +36,10 @@ func (a *app) recordPutCommand() *cobra.Command {
 		if err := checkReceiptPath(e.receipt, *path); err != nil {
 			return err
 		}
-		e.action.Value, err = readAtMost(*path, trade.MaxValueSize)
+		e.action.Value, err = files.ReadAtMost(*path, trade.MaxValueSize)
 		return err
 	}
 	return e.Command
-}
-
-// readAtMost reads a file, and refuses one that is too large without reading all of it.
-func readAtMost(path string, limit int) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, int64(limit)+1))
-	if len(content) > limit {
-		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, limit)
-	}
-	return content, err
 }
 
 func (a *app) recordGetCommand() *cobra.Command {

@@ -1,10 +1,11 @@
-// Package files reads and writes the small files that people handle: settings, cards and the genesis.
+// Package files reads and writes the small files that people handle: settings, cards, receipts and the genesis.
 package files
 
 import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -12,10 +13,19 @@ import (
 )
 
 // Replace leaves either the old content or the new, whatever happens, and the new once it returns.
+// It follows a link, and refuses anything but a plain file, which a rename would destroy.
 func Replace(path string, content []byte, mode os.FileMode) error {
+	if info, err := os.Stat(path); err == nil {
+		if !info.Mode().IsRegular() {
+			return fmt.Errorf("%s is not a plain file, so it cannot be replaced", path)
+		}
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
+	}
 	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
-		return err
+		return fmt.Errorf("writing %s: %w", path, errors.Unwrap(err)) // without the draft's random name
 	}
 	defer os.Remove(f.Name())
 	_, err = f.Write(content)
@@ -28,6 +38,23 @@ func Replace(path string, content []byte, mode os.FileMode) error {
 	return SyncDir(filepath.Dir(path))
 }
 
+// MakeDir durably creates a private folder and its missing parents. A sync of a new folder makes its
+// contents durable, but its own name takes a sync of its parent.
+func MakeDir(dir string) error {
+	dir = filepath.Clean(dir)
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return os.MkdirAll(dir, 0o700) // it says what is wrong, if dir is not a folder
+	}
+	parent := filepath.Dir(dir)
+	if err := MakeDir(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(parent)
+}
+
 // SyncDir makes the names in a folder durable.
 func SyncDir(dir string) error {
 	f, err := os.Open(dir)
@@ -37,17 +64,26 @@ func SyncDir(dir string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
+// ReadAtMost reads a file, and refuses one that is too large without reading all of it.
+func ReadAtMost(path string, limit int) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	content, err := io.ReadAll(io.LimitReader(f, int64(limit)+1))
+	if len(content) > limit {
+		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, limit)
+	}
+	return content, err
+}
+
 // WriteJSON replaces a file that holds no secret.
 func WriteJSON(path string, v any) error { return Replace(path, governance.MarshalFile(v), 0o644) }
 
 // ReadJSON reads such a file, and refuses unknown fields.
 func ReadJSON(path string, into any) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, governance.MaxFileSize+1))
+	text, err := ReadAtMost(path, governance.MaxFileSize)
 	if err != nil {
 		return err
 	}

@@ -87,14 +87,15 @@ func createProfile(p *client.Profile, card Card) (Card, error) {
 // NewNode makes a node's folder, and its card with a report from the platform that s names. The
 // platform gets a key if it has none. code is the version that the node will run, or empty for this build's.
 func NewNode(dir string, s nodedir.Settings, address, code string) (Card, error) {
-	if err := governance.CheckAddress(address); err != nil {
+	if err := errors.Join(governance.CheckAddress(address), s.Check()); err != nil {
 		return Card{}, err
 	}
-	n, err := nodedir.Create(dir, s)
+	// The platform comes first: a folder with keys and no card could be neither used nor made again.
+	host, err := platform.OpenOrCreate(s.PlatformDir(dir))
 	if err != nil {
 		return Card{}, err
 	}
-	host, err := platform.OpenOrCreate(n.Settings.Platform)
+	n, err := nodedir.Create(dir, s)
 	if err != nil {
 		return Card{}, err
 	}

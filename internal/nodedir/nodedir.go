@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -61,13 +62,13 @@ type Node struct {
 func Create(dir string, s Settings) (*Node, error) {
 	n := &Node{Dir: dir, SigningKey: sig.GenerateKey(), TLSKey: sig.GenerateKey()}
 	s.Key = n.SigningKey.Public()
-	if err := s.check(); err != nil {
+	if err := s.Check(); err != nil {
 		return nil, err
 	}
 	if _, err := os.Stat(n.path(settingsFile)); err == nil {
 		return nil, fmt.Errorf("%s holds a node already", dir)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := files.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(sig.WriteKeyFile(n.path(signingKeyFile), n.SigningKey), sig.WriteKeyFile(n.path(tlsKeyFile), n.TLSKey)); err != nil {
@@ -102,9 +103,7 @@ func LoadIdentity(dir string) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Dir: dir, DataDir: filepath.Join(dir, "data"), Settings: s}
-	if !filepath.IsAbs(s.Platform) {
-		n.Settings.Platform = n.path(s.Platform)
-	}
+	n.Settings.Platform = s.PlatformDir(dir)
 	if n.TLSKey, err = sig.ReadKeyFile(n.path(tlsKeyFile)); err != nil {
 		return nil, err
 	}
@@ -126,7 +125,7 @@ func EditSettings(dir string, edit func(*Settings)) error {
 		return err
 	}
 	edit(&s)
-	if err := s.check(); err != nil {
+	if err := s.Check(); err != nil {
 		return err
 	}
 	return files.WriteJSON(filepath.Join(dir, settingsFile), s)
@@ -162,18 +161,32 @@ func readSettings(dir string) (s Settings, err error) {
 	} else if err != nil {
 		return s, err
 	}
-	if err := s.check(); err != nil {
+	if err := s.Check(); err != nil {
 		return s, fmt.Errorf("%s: %w", path, err)
 	}
 	return s, nil
 }
 
-func (s Settings) check() error {
+// PlatformDir returns the platform's folder, for the node whose folder is dir.
+func (s Settings) PlatformDir(dir string) string {
+	if filepath.IsAbs(s.Platform) {
+		return s.Platform
+	}
+	return filepath.Join(dir, s.Platform)
+}
+
+// Check says what is wrong with the settings, if anything.
+func (s Settings) Check() error {
 	switch {
 	case s.Listen == "" || s.Platform == "":
 		return errors.New("a node needs an address to listen on, and its platform's folder")
 	case s.CacheBytes < 0 || s.Threads < 0:
 		return errors.New("cache_bytes and threads cannot be negative")
+	}
+	for _, address := range []string{s.Listen, s.Metrics} {
+		if _, _, err := net.SplitHostPort(address); err != nil && address != "" {
+			return fmt.Errorf("a node listens on HOST:PORT or :PORT: %w", err)
+		}
 	}
 	return errors.Join(entry.CheckName(s.Name), entry.CheckName(s.Owner))
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"tidewater.example/tidewater/governance"
@@ -37,7 +36,7 @@ func Open(dir string) (*Platform, error) {
 
 // OpenOrCreate first gives the folder a new key if it has none.
 func OpenOrCreate(dir string) (*Platform, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := files.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	if err := sig.WriteKeyFile(filepath.Join(dir, keyFile), sig.GenerateKey()); err != nil && !errors.Is(err, fs.ErrExist) {
