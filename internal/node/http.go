@@ -48,7 +48,7 @@ func check(probe func() error) http.HandlerFunc {
 func (n *node) ready() error {
 	switch s := n.current.Load(); {
 	case s == nil:
-		return errors.New("opening its stores")
+		return errors.New("opening or mending its stores")
 	case n.erased.Load():
 		return errors.New("retired")
 	case !s.pipeline.Standing().Confirmed:

@@ -35,22 +35,24 @@ type statusCollector struct{ *node }
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
-	s := c.current.Load()
-	if s == nil {
-		return
+	// A node that waits to mend its stores has no session, and must still raise the alerts.
+	status, s := c.closedStatus(), c.current.Load()
+	if s != nil {
+		status = s.status()
 	}
 	gauge := func(name, help string, value uint64, labels prometheus.Labels) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_"+name, help, nil, labels), prometheus.GaugeValue, float64(value))
 	}
-	status := s.status()
 	gauge("info", "Always 1.", 1, prometheus.Labels{"node": status.Name, "role": status.Role, "code": status.Code})
-	gauge("term", "The node's term. It rises with each election.", status.Term, nil)
 	gauge("has_leader", "1 if the node knows a leader.", count(status.Leader != ""), nil)
 	gauge("leads", "1 on the leader.", count(status.Leader == status.Name), nil)
 	gauge("confirmed", "1 once the node may vote, sign and answer reads.", count(status.Confirmed), nil)
 	gauge("history_whole", "1 if the node holds every entry undamaged.", count(status.Whole), nil)
-	gauge("log_entries", "Entries in the node's log.", status.Size, nil)
-	gauge("committed_entries", "Entries that the node knows to be committed.", status.Commit, nil)
+	if s != nil { // zeros would pass for an election, and for a loss of entries
+		gauge("term", "The node's term. It rises with each election.", status.Term, nil)
+		gauge("log_entries", "Entries in the node's log.", status.Size, nil)
+		gauge("committed_entries", "Entries that the node knows to be committed.", status.Commit, nil)
+	}
 	for _, p := range status.Peers {
 		if status.Leader != status.Name {
 			break // only the leader knows

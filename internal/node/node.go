@@ -81,7 +81,12 @@ func Run(ctx context.Context, dir string, options Options) error {
 	var flushLog func()
 	n.Log, flushLog = queueLog(options.Log)
 	defer flushLog()
-	n.erased.Store(home.SigningKey == nil)
+	if home.SigningKey == nil {
+		// A crash may have cut the erasing short.
+		if err := n.eraseKey(); err != nil {
+			return err
+		}
+	}
 	if n.platform, err = platform.Open(home.Settings.Platform); err != nil {
 		return err
 	}
@@ -107,6 +112,14 @@ func Run(ctx context.Context, dir string, options Options) error {
 		}
 		n.Log.Info("reopening the stores", "reason", again.reason)
 	}
+}
+
+func (n *node) eraseKey() error {
+	if err := n.home.EraseSigningKey(); err != nil {
+		return fmt.Errorf("erasing the signing key of a retired node: %w", err)
+	}
+	n.erased.Store(true)
+	return nil
 }
 
 // reopen ends a session so that its stores can be changed, and asks for another.

@@ -2,15 +2,19 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/localnet"
 	"tidewater.example/tidewater/internal/localnet/localnettest"
 	"tidewater.example/tidewater/internal/nodedir"
@@ -79,6 +83,22 @@ func TestWhatAnOperatorSees(t *testing.T) {
 	alive, _ := get(t, network, leader, "/healthz")
 	if ready, _ := get(t, network, leader, "/readyz"); alive != http.StatusOK || ready != http.StatusServiceUnavailable {
 		t.Errorf("without a majority, health is %d and readiness %d", alive, ready)
+	}
+}
+
+func TestAnErasingThatACrashCutShortIsFinished(t *testing.T) {
+	network := localnettest.Create(t, localnet.Options{Nodes: 3})
+	key := filepath.Join(network.NodeDir("n1"), "signing.key")
+	if err := errors.Join(os.Rename(key, key+".erasing"), network.Start("n1", "n2", "n3")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := network.Await(patient(t), func(status *client.Status) bool {
+		return slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.SafeToStop })
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if left, _ := filepath.Glob(key + "*"); left != nil {
+		t.Errorf("the node says that it is safe to switch off, but its key is in %v", left)
 	}
 }
 

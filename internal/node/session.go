@@ -151,10 +151,9 @@ func (s *session) followDirectory(ctx context.Context) error {
 			retry = time.After(100 * time.Millisecond)
 		}
 		if (told || s.register.Retired(s.home.Settings.Name)) && !s.erased.Load() {
-			if err := s.home.EraseSigningKey(); err != nil {
-				return fmt.Errorf("erasing the signing key of a retired node: %w", err)
+			if err := s.eraseKey(); err != nil {
+				return err
 			}
-			s.erased.Store(true)
 			s.Log.Info("retired: the signing key is erased, and this node is safe to switch off")
 		}
 		select {

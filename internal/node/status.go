@@ -10,19 +10,24 @@ import (
 	"tidewater.example/tidewater/internal/version"
 )
 
-func (s *session) status() *protocol.Status {
-	name := s.home.Settings.Name
-	core, peers, _ := s.pipeline.Inspect()
+// closedStatus is what a node knows of itself without its stores.
+func (n *node) closedStatus() *protocol.Status {
 	status := &protocol.Status{
-		Name: name, Role: "not admitted", Term: core.Term, Leader: core.Leader, Confirmed: core.Confirmed,
-		Size: core.Size, Commit: core.Commit, Time: s.pipeline.Time(), Whole: s.data.Ledger.Whole(),
-		Waiting: core.Waiting, Join: s.transfers.Progress(), SafeToStop: s.erased.Load(), Code: version.Code,
-		Platform: s.platform.Key(),
-		Usage:    protocol.Usage{PeerBytes: s.mesh.SentBytes()},
+		Name: n.home.Settings.Name, Role: "not admitted", SafeToStop: n.erased.Load(), Code: version.Code, Platform: n.platform.Key(),
 	}
-	if listed, ok := s.register.Directory().Node(name); ok {
+	if listed, ok := n.register.Directory().Node(status.Name); ok {
 		status.Role = string(listed.Role)
 	}
+	return status
+}
+
+func (s *session) status() *protocol.Status {
+	status := s.closedStatus()
+	core, peers, _ := s.pipeline.Inspect()
+	status.Term, status.Leader, status.Confirmed = core.Term, core.Leader, core.Confirmed
+	status.Size, status.Commit, status.Waiting = core.Size, core.Commit, core.Waiting
+	status.Time, status.Whole, status.Join = s.pipeline.Time(), s.data.Ledger.Whole(), s.transfers.Progress()
+	status.Usage.PeerBytes = s.mesh.SentBytes()
 	for _, p := range peers {
 		status.Peers = append(status.Peers, protocol.PeerStatus{
 			Name: p.Name, Match: p.Match, Up: p.Up, Confirmed: p.Confirmed, Whole: p.Whole,
