@@ -118,8 +118,8 @@ func completeBench(config *bench.Config, dir string) error {
 		return wrongCall("give either --dir or --member")
 	case !within(config.Rate, bench.MaxRate) || !within(config.Flood, bench.MaxRate):
 		return wrongCall("--rate and --flood are 0 to %d", bench.MaxRate)
-	case config.Duration <= 0 || config.Warmup < 0 || config.Departures < 0 || config.Timeout <= 0:
-		return wrongCall("--duration and --timeout must be positive, and --warmup and --departures not negative")
+	case config.Duration <= 0 || config.Warmup < 0 || config.Departures < 0:
+		return wrongCall("--duration must be positive, and --warmup and --departures not negative")
 	case config.Batch < 1 || config.Batch > entry.MaxWrites || config.Reads && config.Batch != 1:
 		return wrongCall("--batch is 1 to %d, and does not go with --reads", entry.MaxWrites)
 	case config.Connections < 1 || config.Connections > bench.MaxConnections:

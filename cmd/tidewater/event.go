@@ -10,7 +10,6 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
@@ -101,15 +100,6 @@ func (e *event) prepare(args []string) (err error) {
 		return wrongCall("this event moves title or changes terms, so it takes the --version that it builds on, not a --ref")
 	case e.action.HasVersion && !trade.NamesVersion(e.action.Op):
 		return wrongCall("this event builds on no version of its document, so it takes a --ref, not a --version")
-	}
-	var empty []string
-	e.Flags().Visit(func(flag *pflag.Flag) {
-		if flag.Value.String() == "" {
-			empty = append(empty, flag.Name)
-		}
-	})
-	if len(empty) > 0 { // most likely an unset variable, which must not pass for an endorsement in blank
-		return wrongCall("--%s is empty", empty[0])
 	}
 	if err := checkReceiptPath(e.receipt, e.file); err != nil {
 		return err

@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -102,11 +102,11 @@ func (a *app) historyCommand(kind trade.Kind) *cobra.Command {
 }
 
 func writeReceipts(folder string, events []client.Event) error {
-	if err := os.MkdirAll(folder, 0o700); err != nil {
+	if err := files.MakeDir(folder); err != nil {
 		return err
 	}
 	for _, e := range events {
-		if err := os.WriteFile(filepath.Join(folder, fmt.Sprint(e.Position, ".json")), e.Receipt.Marshal(), 0o600); err != nil {
+		if err := storeReceipt(filepath.Join(folder, fmt.Sprint(e.Position, ".json")), e.Receipt); err != nil {
 			return err
 		}
 	}

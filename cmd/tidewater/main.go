@@ -78,6 +78,9 @@ func (a *app) bounded(cmd *cobra.Command) (context.Context, context.CancelFunc) 
 func markRuns(cmd *cobra.Command, ran *bool) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			if err := checkFlags(cmd); err != nil {
+				return err
+			}
 			*ran = true
 			return run(cmd, args)
 		}
@@ -107,6 +110,7 @@ func run() int {
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	context.AfterFunc(ctx, stop) // so that a second signal ends a command that is slow to stop
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0

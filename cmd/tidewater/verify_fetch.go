@@ -79,7 +79,9 @@ func storeReceipt(path string, r *receipt.Receipt) error {
 		if !bytes.Equal(old.Entry, r.Entry) {
 			return wrongCall("%s holds the salt of the document at position %d: name another file", path, old.Position)
 		}
-		r.Salt = old.Salt
+		salted := *r
+		salted.Salt = old.Salt
+		r = &salted
 	}
 	return files.Replace(path, r.Marshal(), 0o600)
 }

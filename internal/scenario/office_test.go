@@ -153,3 +153,24 @@ func TestFeedAndListsHaveNoGapOrRepeatAcrossFailover(t *testing.T) {
 	slices.Sort(want)
 	d.equal("positions fed", fed, want)
 }
+
+func TestAnUnsetVariableSwitchesNothingOff(t *testing.T) {
+	d := newDesk(t)
+	d.script(`
+		shipper1 0 bill issue --file samples/bill.json --holder bank1 --receipt r.json
+		shipper1 2 bill issue --from samples/voyage.jsonl --holder bank1 --endorsee '' => --endorsee is empty
+		bank1    2 verify r.json --file '' => --file is empty
+		bank1    2 verify r.json --anchor '' => --anchor is empty
+		bank1    2 member create new --name bank9 --class '' => --class is empty
+		bank1    2 list --timeout 0s => above 0
+		bank1    0 list --after '' => 1 listed`)
+}
+
+func TestHistoryKeepsTheSaltOfAReceiptThatItRenews(t *testing.T) {
+	d := newDesk(t)
+	issued := d.json("shipper1", "bill issue --file samples/bill.json --holder bank1 --receipt r.json", 0)
+	kept := fmt.Sprintf("kept/%d.json", issued.Position)
+	d.write(kept, d.read("r.json"))
+	d.shell("bank1", "tidewater bill history shipper1/TWL-2027-000117 --receipts kept", 0)
+	d.shell("bank1", "tidewater verify --file samples/bill.json "+kept, 0, "matches")
+}
