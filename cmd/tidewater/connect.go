@@ -72,3 +72,31 @@ func (a *app) loadProfile() (*client.Profile, error) {
 	}
 	return client.LoadProfile(dir)
 }
+
+// reading gives a command the flags of every read, and runs it with a client, within --timeout.
+func (a *app) reading(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, read client.Read, args []string) error) *cobra.Command {
+	var read client.Read
+	cmd.Flags().BoolVar(&read.Stale, "stale", false, "take any node's answer that is not behind this profile's session")
+	cmd.Flags().StringVar(&read.Node, "node", "", "the node to ask")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return a.using(read.Node, func(c *client.Client) error {
+			ctx, cancel := a.bounded(cmd)
+			defer cancel()
+			return run(ctx, c, read, args)
+		})
+	}
+	return cmd
+}
+
+// profile returns the folder that --as names.
+func (a *app) profile() (string, error) {
+	if a.as == "" {
+		return "", wrongCall("say who you are with --as DIR or TIDEWATER_AS, such as --as net/members/bank1")
+	}
+	return a.as, nil
+}
+
+// bounded returns the context for one exchange with the network, which ends after --timeout.
+func (a *app) bounded(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(cmd.Context(), a.timeout)
+}

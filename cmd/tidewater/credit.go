@@ -201,10 +201,3 @@ func writeDrawings(w io.Writer, page *client.DrawingPage) {
 	}
 	writeNext(w, "after", page.Next)
 }
-
-func onlyIf(condition bool, text string) string {
-	if condition {
-		return text
-	}
-	return ""
-}

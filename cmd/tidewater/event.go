@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -111,24 +109,6 @@ func (e *event) prepare(args []string) (err error) {
 	}
 	if e.complete != nil {
 		return e.complete(args)
-	}
-	return nil
-}
-
-// checkReceiptPath finds, before anything is saved, the usual reasons why a receipt cannot be written.
-func checkReceiptPath(path, input string) error {
-	if path == "" {
-		return nil
-	}
-	if folder, err := os.Stat(filepath.Dir(path)); err != nil || !folder.IsDir() {
-		return wrongCall("the receipt cannot go in %s, which is not a folder", filepath.Dir(path))
-	}
-	existing, err := os.Stat(path)
-	if err != nil {
-		return nil
-	}
-	if in, err := os.Stat(input); !existing.Mode().IsRegular() || err == nil && os.SameFile(existing, in) {
-		return wrongCall("the receipt would replace %s, which is the document or not a plain file", path)
 	}
 	return nil
 }

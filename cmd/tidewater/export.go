@@ -1,8 +1,6 @@
 package main
 
 import (
-	"time"
-
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
@@ -35,20 +33,4 @@ that does not extend the one in the folder.`,
 		})
 	}
 	return cmd
-}
-
-// reportProgress returns a function that says how far a long job has got, every few seconds.
-func reportProgress(unit string) audit.Progress {
-	last, before := time.Now(), uint64(0)
-	return func(done, total uint64) {
-		if before == 0 {
-			last, before = time.Now(), done // a job may have resumed
-		}
-		if elapsed := time.Since(last); elapsed >= 2*time.Second {
-			rate := float64(done-before) / elapsed.Seconds()
-			left := time.Duration(float64(total-done)/rate) * time.Second
-			progress("%d of %d %s, %.0f/s, about %v left", done, total, unit, rate, left)
-			last, before = time.Now(), done
-		}
-	}
 }

@@ -25,3 +25,13 @@ func checkFlags(cmd *cobra.Command) (err error) {
 	}
 	return err
 }
+
+func require(cmd *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}
+
+func networkFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("dir", "net", "the local network's `folder`")
+}

@@ -176,9 +176,3 @@ func (a *app) printCard(dir, next string) error {
 	path := filepath.Join(dir, founding.CardFile)
 	return a.printf(map[string]string{"dir": dir, "card": path}, "Made %s. Its keys are secret; only %s is for others.\n%s", dir, path, next)
 }
-
-func writeItems(w io.Writer, items []string) {
-	for _, item := range items {
-		fmt.Fprintf(w, "  - %s\n", item)
-	}
-}

@@ -60,19 +60,6 @@ func (a *app) commands() []*cobra.Command {
 	}
 }
 
-// profile returns the folder that --as names.
-func (a *app) profile() (string, error) {
-	if a.as == "" {
-		return "", wrongCall("say who you are with --as DIR or TIDEWATER_AS, such as --as net/members/bank1")
-	}
-	return a.as, nil
-}
-
-// bounded returns the context for one exchange with the network, which ends after --timeout.
-func (a *app) bounded(cmd *cobra.Command) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(cmd.Context(), a.timeout)
-}
-
 // markRuns sets *ran once a command's own code starts; any earlier error is a wrong call. It also
 // makes a group of commands refuse a subcommand that it doesn't have.
 func markRuns(cmd *cobra.Command, ran *bool) {

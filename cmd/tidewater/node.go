@@ -2,8 +2,12 @@ package main
 
 import (
 	"context"
+	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
+
+	"tidewater.example/tidewater/internal/node"
 
 	"github.com/spf13/cobra"
 
@@ -139,8 +143,19 @@ func (a *app) nodeMoveCommand() *cobra.Command {
 	return cmd
 }
 
-func require(cmd *cobra.Command, flags ...string) {
-	for _, name := range flags {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
+func (a *app) nodeRunCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "run DIR",
+		Short: "Run a node until it is told to stop",
+		Long: "Run the node whose folder is DIR. It logs to standard error, as JSON lines with --json.\n" +
+			"On SIGTERM or SIGINT a leader passes the lead on before it stops.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var handler slog.Handler = slog.NewTextHandler(os.Stderr, nil)
+			if a.json {
+				handler = slog.NewJSONHandler(os.Stderr, nil)
+			}
+			return node.Run(cmd.Context(), args[0], node.Options{Log: slog.New(handler)})
+		},
 	}
 }

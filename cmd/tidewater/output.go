@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -8,7 +9,11 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 	"unicode"
+
+	"tidewater.example/tidewater/internal/audit"
+	"tidewater.example/tidewater/trade"
 )
 
 // print shows a command's result: value with --json, and otherwise what forPeople writes, in which
@@ -54,4 +59,51 @@ func inert(text string) string {
 		}
 	}
 	return b.String()
+}
+
+func onlyIf(condition bool, text string) string {
+	if condition {
+		return text
+	}
+	return ""
+}
+
+func writeItems(w io.Writer, items []string) {
+	for _, item := range items {
+		fmt.Fprintf(w, "  - %s\n", item)
+	}
+}
+
+func writeVersion(w io.Writer, h *trade.History, position uint64) {
+	fmt.Fprintf(w, "Version\t%d; its last event is at position %d\nAs of\tposition %d\n", h.Version, h.ChangedAt, position)
+}
+
+func writeNext(w io.Writer, flag, next string) {
+	if next != "" {
+		fmt.Fprintf(w, "For the next page, add --%s=%s\n", flag, shellQuote(next))
+	}
+}
+
+// invalid returns err, after printing a result that says more than it if JSON is wanted.
+func (a *app) invalid(result any, err error) error {
+	if a.json {
+		return cmp.Or(a.print(result, nil), err)
+	}
+	return err
+}
+
+// reportProgress returns a function that says how far a long job has got, every few seconds.
+func reportProgress(unit string) audit.Progress {
+	last, before := time.Now(), uint64(0)
+	return func(done, total uint64) {
+		if before == 0 {
+			last, before = time.Now(), done // a job may have resumed
+		}
+		if elapsed := time.Since(last); elapsed >= 2*time.Second {
+			rate := float64(done-before) / elapsed.Seconds()
+			left := time.Duration(float64(total-done)/rate) * time.Second
+			progress("%d of %d %s, %.0f/s, about %v left", done, total, unit, rate, left)
+			last, before = time.Now(), done
+		}
+	}
 }

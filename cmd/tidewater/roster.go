@@ -34,10 +34,10 @@ func writeRoster(w io.Writer, r *governance.Roster) {
 		for _, n := range r.NodesOf(m.Name) {
 			nodes = append(nodes, n.Name)
 		}
-		fmt.Fprintf(w, "%s\t%s%s\t%s\n", m.Name, m.Class, ifLeft(m.Left), strings.Join(nodes, ", "))
+		fmt.Fprintf(w, "%s\t%s%s\t%s\n", m.Name, m.Class, onlyIf(m.Left, " (has left)"), strings.Join(nodes, ", "))
 	}
 	for _, auditor := range r.Auditors {
-		fmt.Fprintf(w, "%s\tauditor%s\t\n", auditor.Name, ifLeft(auditor.Left))
+		fmt.Fprintf(w, "%s\tauditor%s\t\n", auditor.Name, onlyIf(auditor.Left, " (has left)"))
 	}
 	fmt.Fprintln(w, "\nPROPOSAL\tRULE\tTODAY")
 	for _, kind := range governance.Kinds {
@@ -50,11 +50,4 @@ func writeRoster(w io.Writer, r *governance.Roster) {
 	for _, key := range r.Platforms {
 		fmt.Fprintf(w, "Platform key\t%s\n", governance.KeyText(key))
 	}
-}
-
-func ifLeft(left bool) string {
-	if left {
-		return " (has left)"
-	}
-	return ""
 }

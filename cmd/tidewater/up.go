@@ -17,10 +17,6 @@ import (
 // upTimeout is how long a network gets to come up, unless --timeout is given.
 const upTimeout = time.Minute
 
-func networkFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("dir", "net", "the local network's `folder`")
-}
-
 func (a *app) upCommand() *cobra.Command {
 	options := localnet.Options{Detach: true}
 	cmd := &cobra.Command{

@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/audit"
@@ -20,35 +19,6 @@ import (
 )
 
 const noAnchorWarning = "No anchor was given, so this trusts that no retired set of nodes has signed a false history. Pin one with 'tidewater anchor'."
-
-// genesisFlag adds --genesis, and returns what reads it. A profile's own copy is the default.
-func (a *app) genesisFlag(cmd *cobra.Command) func() (*governance.Genesis, error) {
-	path := cmd.Flags().String("genesis", "", "the ledger's genesis `file`, from a source that you trust (default: the copy in --as)")
-	return func() (*governance.Genesis, error) {
-		if *path == "" && a.as == "" {
-			return nil, wrongCall("say which ledger you trust with --genesis FILE")
-		}
-		genesis, err := governance.ReadGenesis(cmp.Or(*path, filepath.Join(a.as, client.GenesisFile)))
-		return genesis, missingIsWrongCall(err)
-	}
-}
-
-// missingIsWrongCall keeps a mistyped path from looking like a forgery to a script.
-func missingIsWrongCall(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return wrongCall("%w", err)
-	}
-	return err
-}
-
-// readIfNamed reads the receipt, anchor or proof that an optional flag names.
-func readIfNamed[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
-	if path == "" {
-		return nil, nil
-	}
-	parsed, err := audit.ReadFile(path, parse)
-	return parsed, missingIsWrongCall(err)
-}
 
 // verification is what receipts are checked against. All but trust is optional.
 type verification struct {
@@ -113,14 +83,6 @@ from 'tidewater receipt'.`,
 		return a.print(result, result.write)
 	}
 	return cmd
-}
-
-// invalid returns err, after printing a result that says more than it if JSON is wanted.
-func (a *app) invalid(result any, err error) error {
-	if a.json {
-		return cmp.Or(a.print(result, nil), err)
-	}
-	return err
 }
 
 func newVerification(genesis *governance.Genesis, anchorPath, ledger string) (v *verification, err error) {

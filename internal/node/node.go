@@ -114,14 +114,6 @@ func Run(ctx context.Context, dir string, options Options) error {
 	}
 }
 
-func (n *node) eraseKey() error {
-	if err := n.home.EraseSigningKey(); err != nil {
-		return fmt.Errorf("erasing the signing key of a retired node: %w", err)
-	}
-	n.erased.Store(true)
-	return nil
-}
-
 // reopen ends a session so that its stores can be changed, and asks for another.
 type reopen struct {
 	reason string

@@ -137,16 +137,3 @@ func (a *app) compare(ctx context.Context, c *comparison) (proof *receipt.Consis
 	}
 	return proof, receipt.CheckConsistent(older, newer, proof)
 }
-
-// keepFork saves the evidence in dir if err is a fork, and adds where it is.
-func keepFork(dir string, err error) error {
-	fork, ok := errors.AsType[*audit.Fork](err)
-	if !ok {
-		return err
-	}
-	first, second, saveErr := fork.Save(dir)
-	if saveErr != nil {
-		return fmt.Errorf("%w; the proof could not be saved: %w", err, saveErr)
-	}
-	return fmt.Errorf("%w\nAnyone can check this offline: tidewater consistency %s %s --genesis genesis.json", err, shellQuote(first), shellQuote(second))
-}

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/audit"
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/receipt"
+)
+
+func (a *app) anchorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "anchor",
+		Short: "Pin the newest checkpoint, for verify and audit to hold later evidence to",
+		Long: `Pin the newest checkpoint, for verify and audit to hold later evidence to.
+
+If the file holds an anchor already, the new one must be proved to extend it.`,
+		Example: "  tidewater anchor --as net/auditors/auditor1 --out anchor.json",
+		Args:    cobra.NoArgs,
+	}
+	out := cmd.Flags().String("out", "anchor.json", "the anchor's `file`")
+	node := cmd.Flags().String("node", "", "ask this `node`")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		old, err := readPinned(*out)
+		if err != nil {
+			return err
+		}
+		return a.using(*node, func(c *client.Client) error {
+			id, source := c.Genesis().ID(), audit.Through(c)
+			if old != nil {
+				if _, err := old.Verify(id); err != nil {
+					return fmt.Errorf("%s: %w", *out, err)
+				}
+				c.Observe(old.Certificate.Size - 1)
+			}
+			anchor, err := source.Newest(cmd.Context())
+			if err == nil && old != nil {
+				_, err = audit.Join(cmd.Context(), id, source, old, anchor)
+			}
+			if err != nil {
+				return keepFork(filepath.Dir(*out), err)
+			}
+			if err := files.Replace(*out, anchor.Marshal(), 0o644); err != nil {
+				return err
+			}
+			pinned := anchor.Certificate.Checkpoint
+			return a.printf(pinned, "Pinned size %d, root %v, in %s.", pinned.Size, pinned.Root, *out)
+		})
+	}
+	return cmd
+}
+
+// readPinned reads an anchor that is about to be replaced, and returns nil if there is none yet.
+func readPinned(path string) (*receipt.Anchor, error) {
+	if err := spareReceipt(path); err != nil {
+		return nil, err
+	}
+	anchor, err := audit.ReadFile(path, receipt.ParseAnchor)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return anchor, err
+}
