@@ -47,6 +47,7 @@ func loadFlags(command *cobra.Command) *faults.Config {
 	flags.IntVar(&config.Batch, "batch", 1, "the most writes under one signature")
 	flags.IntVar(&config.Sessions, "sessions", 8, "clients that read, and do one thing at a time")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long to go on")
+	flags.StringVar(&config.Office, "office", "", "also check credits, feeds, and the gateway, export and audit of this tidewater `binary`")
 	return config
 }
 

@@ -28,22 +28,31 @@ func TestShortForm(t *testing.T) {
 	}
 	for _, short := range []struct {
 		scenario string
-		duration time.Duration // a millisecond is one round
+		duration time.Duration // 0 is one round
+		office   bool
 	}{
-		{"tail", time.Millisecond}, {"retire", time.Millisecond}, {"amnesia", time.Millisecond}, {"blackout", time.Millisecond},
-		{"mixed", 20 * time.Second},
+		{scenario: "tail"}, {scenario: "retire"}, {scenario: "amnesia"}, {scenario: "blackout"},
+		{scenario: "mixed", duration: 20 * time.Second},
+		{scenario: "newborn"}, {scenario: "stranded"}, {scenario: "rot"}, {scenario: "each", office: true},
 	} {
 		t.Run(short.scenario, func(t *testing.T) {
 			localnettest.TakeTurn(t)
 			config := Config{
 				Config: load.Config{Seed: 1, Rate: 40, Batch: 1, Sessions: 2}, Dir: t.TempDir(), Progress: t.Output(),
-				Scenario: short.scenario, Duration: max(short.duration, *duration), Voters: 5, NodeCommand: []string{self, "node"},
+				Scenario: short.scenario, Duration: max(time.Millisecond, short.duration, *duration), Voters: 5, NodeCommand: []string{self, "node"},
+			}
+			if short.office {
+				config.Office = localnettest.Binary(t)
 			}
 			report, err := Run(t.Context(), config)
 			t.Log(report)
 			if err != nil || len(report.Violations) > 0 || len(report.Faults) == 0 || report.Results["saved"] == 0 || report.Linearized == 0 {
 				t.Errorf("the run failed, or did nothing (error: %v)", err)
 				showLogs(t, config.Dir)
+			} else if short.office && min(report.CreditEvents, report.Denials, report.FeedEvents, report.Audited, report.Faults["kill-gateway"]) == 0 {
+				t.Error("a part of the back office did nothing")
+			} else if short.scenario == "rot" && report.Faults["flipped-bit"] == 0 {
+				t.Error("no bit was flipped")
 			}
 		})
 	}

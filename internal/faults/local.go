@@ -31,7 +31,7 @@ type local struct {
 
 // Run founds a network in config.Dir, plays a scenario on it under load, and judges the record.
 func Run(ctx context.Context, config Config) (*check.Report, error) {
-	round, known := scenarios[config.Scenario]
+	scenario, known := scenarios[config.Scenario]
 	if !known {
 		return nil, fmt.Errorf("there is no scenario %q; there are %v", config.Scenario, Scenarios())
 	}
@@ -42,12 +42,18 @@ func Run(ctx context.Context, config Config) (*check.Report, error) {
 	for _, name := range m.Nodes() {
 		err = errors.Join(err, m.launch(name))
 	}
+	if config.unborn = scenario.birth != nil; scenario.linked && err == nil {
+		config.dial, err = m.linkClients()
+	}
 	if err == nil {
 		err = conduct(ctx, config, m.Network, func(ctx context.Context, t *trial) {
 			l := &local{trial: t, machines: m, draw: rand.New(rand.NewPCG(config.Seed, 1)), retired: map[string]bool{}}
+			if config.unborn {
+				scenario.birth(l)
+			}
 			time.Sleep(time.Second) // so that even the first fault has saved writes to lose
 			for number := 0; l.settle() && (number == 0 || ctx.Err() == nil); number++ {
-				round(l, number)
+				scenario.round(l, number)
 				time.Sleep(between(l.draw, 200*time.Millisecond, 3*time.Second))
 			}
 		})
@@ -140,6 +146,9 @@ func (l *local) settle() bool {
 func (l *local) unsettled() error {
 	for _, name := range l.Nodes() {
 		if !l.retired[name] && !l.Running(name) {
+			if l.Crashed(name) == nil { // revive reports only a node that exited with a failure
+				l.Incident("%s ended unprovoked, by a signal or with status 0", name)
+			}
 			l.revive(name)
 		}
 	}

@@ -11,18 +11,31 @@ import (
 	"tidewater.example/tidewater/internal/faults/record"
 )
 
-// scenarios are played round after round until the time is up. A round starts on a settled network,
-// and leaves no fault in force.
-var scenarios = map[string]func(l *local, round int){
-	"calm":     func(*local, int) {},
-	"each":     eachAlone,
-	"mixed":    mixed,
-	"tail":     unsignedTail,
-	"retire":   retireWhileLeaderFails,
-	"join":     join,
-	"amnesia":  amnesia,
-	"blackout": blackout,
+// scenario is played round after round until the time is up.
+type scenario struct {
+	// round starts on a settled network, and leaves no fault in force.
+	round func(l *local, round int)
+	// birth, if set, is played at once, before the nodes and the clients have found each other.
+	birth func(l *local)
+	// linked clients reach the nodes through links that can fail.
+	linked bool
 }
+
+var scenarios = map[string]scenario{
+	"calm":     {round: calm},
+	"each":     {round: eachAlone},
+	"mixed":    {round: mixed},
+	"tail":     {round: unsignedTail},
+	"retire":   {round: retireWhileLeaderFails},
+	"join":     {round: join},
+	"amnesia":  {round: amnesia},
+	"blackout": {round: blackout},
+	"newborn":  {round: calm, birth: newborn},
+	"rot":      {round: rot},
+	"stranded": {round: stranded, linked: true},
+}
+
+func calm(*local, int) {}
 
 // Scenarios returns the names of the scenarios.
 func Scenarios() []string { return slices.Sorted(maps.Keys(scenarios)) }
@@ -164,4 +177,28 @@ func blackout(l *local, _ int) {
 	order, powerLoss := l.lineUp(l.draw.IntN(2) == 0), kindNamed("power-loss")
 	late := time.Duration(l.draw.IntN(2)) * (outlast + time.Second)
 	together(l.aim(powerLoss, time.Second+late, order[:l.minority()]), l.aim(powerLoss, time.Second, order[l.minority():]))
+}
+
+// newborn strikes a network within its first second, often before it has a leader or any entry but the
+// genesis. Half of the time every node loses power, and otherwise each of a minority has a fault of its own.
+func newborn(l *local) {
+	l.voters = l.Nodes()
+	l.leader = l.voters[0] // none is known yet, but it is usually this one
+	var steps []func()
+	for _, name := range l.voters {
+		end := l.begin(record.Fault{Kind: "first-start", Nodes: []string{name}, Down: []string{name}})
+		steps = append(steps, func() {
+			defer end()
+			await(time.Millisecond, func() bool { return l.listening(name) })
+		})
+	}
+	offset := between(l.draw, 0, between(l.draw, 0, time.Second))
+	if l.draw.IntN(2) == 0 {
+		steps = append(steps, after(offset, func() { blackout(l, 0) }))
+	} else {
+		for _, name := range l.lineUp(l.draw.IntN(3) > 0)[:l.minority()] {
+			steps = append(steps, after(offset, l.aim(catalog[l.draw.IntN(len(catalog))], outlast, []string{name})))
+		}
+	}
+	together(steps...)
 }

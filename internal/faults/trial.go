@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/faults/check"
 	"tidewater.example/tidewater/internal/faults/load"
+	"tidewater.example/tidewater/internal/faults/office"
 	"tidewater.example/tidewater/internal/faults/record"
 	"tidewater.example/tidewater/internal/localnet"
 )
@@ -32,12 +34,16 @@ type Config struct {
 	Dir      string        // takes the evidence
 	Duration time.Duration // no round of faults begins after it
 	Progress io.Writer     // takes a line for each fault and vote
+	Office   string        // if set, the tidewater binary with which the clients of package office run too
 
 	// The rest is for a network on this machine.
 	Scenario    string
 	Voters      int
 	RoundTrip   time.Duration // between any two nodes, before any fault
 	NodeCommand []string      // with a node's folder added, it must call RunNode
+
+	unborn bool // the load begins without waiting for the network
+	dial   func(ctx context.Context, node, address string) (net.Conn, error)
 }
 
 // trial is a network under load and under watch.
@@ -66,12 +72,21 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 		return err
 	}
 	defer t.observer.Close()
+	t.Dial = config.dial // the observer is the driver's, and always gets through
 	if t.load, err = load.New(config.Config, t.Witness, network.Genesis); err != nil {
 		return err
 	}
 	defer t.load.Close()
-	if err := t.connect(ctx); err != nil {
+	size, err := t.connect(ctx)
+	if err != nil {
 		return fmt.Errorf("before any fault: %w", err)
+	}
+	var offices *office.Office
+	if config.Office != "" {
+		if offices, err = office.New(office.Config{Config: config.Config, Binary: config.Office, Dir: config.Dir, From: size}, t.Witness, network); err != nil {
+			return err
+		}
+		defer offices.Close()
 	}
 	ctx, t.abort = context.WithCancelCause(ctx)
 	defer t.abort(nil)
@@ -83,7 +98,16 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 		func() { t.load.Run(loading) },
 		func() { t.watchProcessors(loading) },
 		func() { t.watchDisk(loading) },
+		func() {
+			if offices != nil {
+				t.must(offices.Run(loading))
+			}
+		},
 	)
+	if offices != nil && ctx.Err() == nil {
+		t.Say("exporting and auditing the ledger")
+		t.must(offices.Audit(ctx))
+	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -95,15 +119,18 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 	return errors.Join(t.Collect(ctx, t.observer, ledger), ledger.Close())
 }
 
-func (t *trial) connect(ctx context.Context) error {
+// connect waits for the network, and returns the size of its ledger.
+func (t *trial) connect(ctx context.Context) (size uint64, err error) {
+	if t.config.unborn {
+		return 0, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, load.Patience)
 	defer cancel()
-	_, size, err := t.Roster(ctx, t.observer)
-	if err != nil {
-		return err
+	if _, size, err = t.Roster(ctx, t.observer); err != nil {
+		return 0, err
 	}
 	t.Add(func(r *record.Record) { r.Before = size })
-	return t.load.Connect(ctx)
+	return size, t.load.Connect(ctx)
 }
 
 // must ends the run, with no verdict, if the driver itself has failed.

@@ -1,7 +1,7 @@
 // Package check judges the record of a fault run against the promises in docs/promises.md.
 //
 // It shares only parsers with the system under test. Trees and proofs are transparency-dev's,
-// signatures the standard library's, and votes are counted afresh.
+// signatures the standard library's, and votes and the rules of trade are worked out afresh.
 package check
 
 import (
@@ -38,6 +38,10 @@ const (
 	ValidWritesSaved Promise = "valid-writes-saved"
 	TwoSeconds       Promise = "two-seconds"
 	Recovers         Promise = "recovers"
+	TradeRules       Promise = "trade-rules"
+	FeedsWhole       Promise = "feeds-whole"
+	AuditAgrees      Promise = "audit-agrees"
+	DamageRepaired   Promise = "damage-repaired"
 )
 
 // examplesKept bounds the examples of each broken promise, since one fault can break millions of writes.
@@ -68,6 +72,11 @@ type Report struct {
 	Passed       int            `json:"proposals_passed"`
 	Faults       map[string]int `json:"faults"`
 
+	CreditEvents int `json:"credit_events,omitempty"`
+	Denials      int `json:"denials,omitempty"` // by rules of trade, judged again
+	FeedEvents   int `json:"feed_events,omitempty"`
+	Audited      int `json:"audited,omitempty"` // entries
+
 	MedianWait time.Duration `json:"median_wait_ns"`
 	P99Wait    time.Duration `json:"p99_wait_ns"`
 	WorstWait  time.Duration `json:"worst_wait_ns"`
@@ -97,6 +106,10 @@ func (r *Report) String() string {
 		r.Duration.Round(time.Second), r.Results, r.Duplicates, r.Reads, r.Linearized)
 	fmt.Fprintf(&b, "ledger  %d entries on %d nodes, %d certificates, %d proofs, %d terms, %d proposals passed, %d changes of nodes (%d elections inside one)\n",
 		r.Entries, r.Copies, r.Certificates, r.Proofs, r.Terms, r.Passed, r.Transitions, r.Interrupted)
+	if r.CreditEvents+r.Audited > 0 {
+		fmt.Fprintf(&b, "office  %d events of credits, %d denials judged again, %d events of feeds, %d entries audited\n",
+			r.CreditEvents, r.Denials, r.FeedEvents, r.Audited)
+	}
 	fmt.Fprintf(&b, "faults  %v\n", r.Faults)
 	fmt.Fprintf(&b, "wait    p50 %v, p99 %v, worst %v; worst with majorities up %v %s\n",
 		round(r.MedianWait), round(r.P99Wait), round(r.WorstWait), round(r.WorstAbleWait), r.WorstAbleWhen)
@@ -117,6 +130,7 @@ type run struct {
 	*Report
 	record  *record.Record
 	history *history
+	books   *books // nil unless the record has evidence that needs them
 }
 
 // Run judges a record against the ledger that the run ended with. An error means that it could not.
@@ -125,6 +139,9 @@ func Run(r *record.Record, ledger iter.Seq2[[]byte, error]) (*Report, error) {
 		Violations: map[Promise]*Violation{}, Results: map[string]int{}, Faults: map[string]int{},
 		Reads: len(r.Reads), Certificates: len(r.Certificates), Proofs: len(r.Proofs),
 	}}
+	if r.Office || len(r.Pages) > 0 {
+		c.books = openBooks(r)
+	}
 	if err := c.readLedger(ledger); err != nil {
 		return nil, err
 	}
@@ -137,6 +154,10 @@ func Run(r *record.Record, ledger iter.Seq2[[]byte, error]) (*Report, error) {
 	c.checkReads()
 	c.checkRegisters()
 	c.checkWaits()
+	c.checkFeeds()
+	c.checkDenialSizes()
+	c.checkAudits()
+	c.checkFlips()
 	for _, incident := range r.Incidents {
 		c.broke(Recovers, "%v: %s", incident.At, incident.What)
 	}

@@ -68,6 +68,16 @@ func TestWrites(t *testing.T) {
 			s.save("bank1", trade.Transfer("shipper1/A", 1, trade.Party{Member: "bank2"}), 0)
 			s.save("bank1", trade.Transfer("shipper1/A", 1, trade.Party{Member: "bank3"}), 0)
 		}, breaks(OneEntry)},
+		{"neither side of a race wins", func(s *story) { s.loseRace() }, breaks(OneEntry)},
+		{"one side of a race wins", func(s *story) { s.save("bank1", s.loseRace(), 0) }, nil},
+		{"two gateways each call their copy the first", func(s *story) {
+			s.put(0).First = true
+			s.Writes = append(s.Writes, s.Writes[0])
+		}, breaks(OneEntry)},
+		{"a write appears though no copy was in flight", func(s *story) {
+			w := s.put(0)
+			w.Result, w.AsOf, w.Contested = record.NotNow, never, true
+		}, breaks(RefusedAbsent)},
 		{"nobody sent a write", func(s *story) { s.put(0); s.Writes = nil }, breaks(OnlySent)},
 		{"a write lands behind a receipt", func(s *story) {
 			s.put(0).Register = false
@@ -174,6 +184,15 @@ func TestWaits(t *testing.T) {
 		{"a cut leaves no connected majority", func(s *story) { s.fail(long, three, [2]string{"n4", "n5"}); s.put(long) }, nil},
 		{"cuts leave one", func(s *story) {
 			s.fail(long, three[:2], [2]string{"n3", "n4"}, [2]string{"n5", "n4"})
+			s.put(long)
+		}, breaks(TwoSeconds)},
+		{"the clients cannot reach the leader", func(s *story) { s.strand(long, "n1"); s.put(long + time.Second) }, nil},
+		{"they wait on after they can", func(s *story) { s.strand(long, "n1"); s.put(2 * long) }, breaks(TwoSeconds)},
+		{"they cannot reach any follower", func(s *story) { s.strand(long, "n2", "n3", "n4", "n5", "n6", "n7"); s.put(long) }, breaks(TwoSeconds)},
+		{"they cannot reach a former leader", func(s *story) {
+			s.term, s.leader = 2, "n2"
+			s.commit()
+			s.strand(long, "n1")
 			s.put(long)
 		}, breaks(TwoSeconds)},
 		{"the new set lacks a majority", func(s *story) { s.vote(retireThree, 7); s.shrink(); s.fail(long, three[:2]); s.put(long) }, nil},

@@ -21,6 +21,12 @@ type era struct {
 	transition, handover uint64
 }
 
+// reign is a term's leader, and the ledger time of its first root entry.
+type reign struct {
+	leader string
+	from   record.Instant
+}
+
 // slot is what is kept of each entry.
 type slot struct {
 	kind  entry.Kind
@@ -36,6 +42,7 @@ type history struct {
 	roots     map[uint64]merkle.Hash        // by size, wherever something claims one
 	eras      []era
 	leaders   []signature // of the root entries
+	reigns    []reign
 	known     floor
 	calls     []record.Instant // when the write at each position was first sent
 
@@ -71,6 +78,9 @@ func (c *run) readLedger(ledger iter.Seq2[[]byte, error]) error {
 	for _, copied := range c.record.Copies {
 		claimed[copied.Size] = true
 	}
+	for _, audit := range c.record.Audits {
+		claimed[audit.Size], claimed[audit.Exported.Size] = true, true
+	}
 	for data, err := range ledger {
 		position := h.tree.Size()
 		h.slots = append(h.slots, slot{kind: entry.KindOf(data), leaf: record.FingerprintOf(string(data))})
@@ -81,6 +91,7 @@ func (c *run) readLedger(ledger iter.Seq2[[]byte, error]) error {
 			return fmt.Errorf("the ledger at position %d: %w", position, err)
 		}
 		h.tree.Append(data)
+		c.checkDenials(position + 1)
 		if claimed[position+1] || entry.KindOf(data) == entry.KindRoot {
 			h.roots[position+1] = h.tree.Root()
 		}
@@ -140,14 +151,14 @@ func (c *run) readWrite(position uint64, data []byte) error {
 		h.positions[id] = position
 	}
 	// The same write twice names the same reference or version twice, so this covers duplicates too.
-	claim := record.FingerprintOf("reference\x00" + header.Member + "\x00" + write.Ref)
-	if write.Ref == "" {
-		claim = record.FingerprintOf(string(entry.AppendUint([]byte("version\x00"+write.Document+"\x00"), write.Version)))
-	}
+	claim := record.Claim(header.Member, write)
 	if first, again := h.used[claim]; again {
 		c.broke(OneEntry, "positions %d and %d both use reference %q or version %d of %q", first, position, write.Ref, write.Version, write.Document)
 	}
 	h.used[claim] = position
+	if err := c.readTrade(position, header, write); err != nil {
+		return err
+	}
 	if write.Op >= entry.FirstGovernanceOp {
 		return c.readGovernance(position, header, write)
 	}
@@ -177,6 +188,9 @@ func (c *run) readRoot(position uint64, data []byte) error {
 		c.Interrupted += len(h.setsAt(position)) - 1
 	case root.Term < h.term || root.Leader != h.termOwner:
 		c.broke(OneOrder, "%s leads term %d at position %d, after %s led term %d", root.Leader, root.Term, position, h.termOwner, h.term)
+	}
+	if root.Term != h.term {
+		h.reigns = append(h.reigns, reign{root.Leader, record.Instant(root.Time.UTC().UnixNano())})
 	}
 	h.term, h.termOwner = root.Term, root.Leader
 	if voter, ok := findVoter(h.setsAt(position), root.Leader); ok {

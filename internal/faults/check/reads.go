@@ -22,6 +22,9 @@ func (c *run) checkReads() {
 	versions, sessions := c.versions(), c.sessions()
 	for _, r := range c.record.Reads {
 		all := versions[r.Key]
+		if r.Replayed {
+			all = c.books.versions[r.Key]
+		}
 		next, _ := slices.BinarySearchFunc(all, r.Size, func(v version, size uint64) int { return cmp.Compare(v.position, size) })
 		var want version
 		if next > 0 {

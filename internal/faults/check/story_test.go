@@ -122,6 +122,18 @@ func (s *story) fail(length time.Duration, down []string, cut ...[2]string) {
 	s.Faults = append(s.Faults, record.Fault{Kind: "test", From: s.now, To: s.now.Add(length), Down: down, Cut: cut})
 }
 
+// strand cuts the clients off from some nodes, from now on.
+func (s *story) strand(length time.Duration, nodes ...string) {
+	s.Faults = append(s.Faults, record.Fault{Kind: "test", From: s.now, To: s.now.Add(length), Unreached: nodes})
+}
+
+// loseRace records that one side of a race was refused, and returns the other side.
+func (s *story) loseRace() entry.Write {
+	rival := trade.Transfer("shipper1/A", 1, trade.Party{Member: "bank2"})
+	s.Writes = append(s.Writes, record.Write{ID: 1, Contested: true, Race: record.Claim("bank1", rival), Result: record.Refused, Call: s.tick(), Return: s.tick()})
+	return rival
+}
+
 func (s *story) judge(t *testing.T) *Report {
 	t.Helper()
 	report, err := Run(&s.Record, func(yield func([]byte, error) bool) {

@@ -54,6 +54,9 @@ func (c *run) able(needs []need, during span) bool {
 				out[name] = true
 			}
 			cuts = append(cuts, fault.Cut...)
+			if c.history.leads(fault.Unreached, span{fault.From, fault.To}) {
+				return false
+			}
 		}
 	}
 	var sets []entry.NodeSet
@@ -67,6 +70,17 @@ func (c *run) able(needs []need, during span) bool {
 		return !slices.ContainsFunc(sets, func(set entry.NodeSet) bool { return set.Has(name) })
 	}
 	return quorumExists(sets, out, slices.DeleteFunc(cuts, func(cut [2]string) bool { return outside(cut[0]) || outside(cut[1]) }))
+}
+
+// leads tells whether one of some nodes led at any moment of a span. It goes by ledger time, so it
+// suits only runs whose clocks are right.
+func (h *history) leads(nodes []string, during span) bool {
+	for i, r := range h.reigns {
+		if slices.Contains(nodes, r.leader) && r.from < during.to && (i == len(h.reigns)-1 || h.reigns[i+1].from > during.from) {
+			return true
+		}
+	}
+	return false
 }
 
 // quorumExists leaves out one end of each cut link, in every way, until the rest are connected.

@@ -11,6 +11,7 @@ import (
 func (c *run) checkWrites() {
 	h := c.history
 	sendings := make([]int32, len(h.slots))
+	firsts := map[record.Fingerprint]bool{}
 	for _, w := range c.record.Writes {
 		c.Results[w.Result.String()]++
 		position, present := h.positions[w.ID]
@@ -24,11 +25,18 @@ func (c *run) checkWrites() {
 			if w.Position >= c.Entries || h.slots[w.Position].write != w.ID || h.slots[w.Position].leaf != w.Leaf {
 				c.broke(SavedSurvives, "the write saved at %v is not at position %d (elsewhere: %t, %d)", w.Return, w.Position, present, position)
 			}
+			if w.First && firsts[w.ID] {
+				c.broke(OneEntry, "two answers each claim to be the first for position %d", w.Position)
+			} else if w.First {
+				firsts[w.ID] = true
+			}
 		case record.Refused:
 			if present {
 				c.broke(RefusedAbsent, "position %d was refused at %v: %s", position, w.Return, w.Reason)
 			} else if !w.Contested {
 				c.broke(ValidWritesSaved, "a valid write was refused at %v: %s", w.Return, w.Reason)
+			} else if _, won := h.used[w.Race]; w.Race != 0 && !won {
+				c.broke(OneEntry, "a write lost a race at %v that no write won: %s", w.Return, w.Reason)
 			}
 		case record.NotNow:
 			if present && position < w.AsOf {

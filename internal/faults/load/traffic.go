@@ -132,8 +132,11 @@ func (t *traffic) issue(due record.Instant) {
 
 func (t *traffic) transfer(b bill, from, to string, through int, contested bool, due record.Instant) {
 	after := bill{b.id, b.version + 1, to}
-	note := record.Write{Value: after.state(), Contested: contested}
-	t.send(sending{from, trade.Transfer(b.id, b.version, trade.Party{Member: to}), note}, through, due, &after)
+	write, note := trade.Transfer(b.id, b.version, trade.Party{Member: to}), record.Write{Value: after.state(), Contested: contested}
+	if contested && from == b.holder {
+		note.Race = record.Claim(from, write)
+	}
+	t.send(sending{from, write, note}, through, due, &after)
 }
 
 // state is what a read of the bill must show.

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +37,8 @@ type Witness struct {
 	*record.Recorder
 	profile  func(member string) string
 	progress io.Writer
+	// Dial, if set, connects the clients that are opened from then on.
+	Dial func(ctx context.Context, node, address string) (net.Conn, error)
 
 	seen  sync.Map // of certificateKey
 	first atomic.Pointer[client.Client]
@@ -65,7 +69,7 @@ func (w *Witness) Incident(format string, args ...any) {
 
 // Open returns a new client of a member, with a session of its own.
 func (w *Witness) Open(member string, batch int) (*client.Client, error) {
-	options := client.Options{MaxBatch: batch, Timeout: Patience, Ephemeral: true, ShareWith: w.first.Load()}
+	options := client.Options{MaxBatch: batch, Timeout: Patience, Ephemeral: true, ShareWith: w.first.Load(), Dial: w.Dial}
 	c, err := client.Open(w.profile(member), options)
 	if err == nil {
 		w.first.CompareAndSwap(nil, c)
@@ -77,16 +81,33 @@ func (w *Witness) Open(member string, batch int) (*client.Client, error) {
 func (w *Witness) Submit(c *client.Client, write entry.Write, note record.Write, done func(record.Write)) {
 	note.ID, note.Key = record.Identify(c.Profile().Name, write.Body()), record.FingerprintOf(write.Document)
 	c.Submit(context.Background(), []entry.Write{write}, func(_ int, saved *client.Saved, err error) {
-		note.Return = record.Now()
-		if err == nil {
-			note.Result, note.Position = record.Saved, saved.Position
-			note.Leaf = w.receipt(c, saved)
-		} else {
-			describe(&note, err)
-		}
+		w.answered(c, &note, saved, err)
 		w.Add(func(r *record.Record) { r.Writes = append(r.Writes, note) })
 		done(note)
 	})
+}
+
+// TryOnce sends a write that nobody else sends, and gives it up after a while. An answer which says
+// that no copy is in flight then means that it never appears.
+func (w *Witness) TryOnce(c *client.Client, write entry.Write, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	note := record.Write{ID: record.Identify(c.Profile().Name, write.Body()), Contested: true, Call: record.Now()}
+	saved, err := c.Write(ctx, write)
+	w.answered(c, &note, saved, err)
+	if failure, ok := errors.AsType[*client.Error](err); ok && !failure.MayBeSaved && note.Result != record.Refused {
+		note.Result, note.AsOf = record.NotNow, math.MaxUint64
+	}
+	w.Add(func(r *record.Record) { r.Writes = append(r.Writes, note) })
+}
+
+func (w *Witness) answered(c *client.Client, note *record.Write, saved *client.Saved, err error) {
+	note.Return = record.Now()
+	if err != nil {
+		describe(note, err)
+		return
+	}
+	note.Result, note.Position, note.Leaf = record.Saved, saved.Position, w.receipt(c, saved)
 }
 
 // Write sends a write now, and waits for the answer.
@@ -103,7 +124,7 @@ func describe(note *record.Write, err error) {
 	switch {
 	case !errors.As(err, &failure):
 	case failure.Result == client.Refused:
-		note.Result = record.Refused
+		note.Result, note.AsOf = record.Refused, failure.Position+1
 	case failure.Result == client.NotNow:
 		note.Result, note.AsOf = record.NotNow, failure.Position+1
 	}
@@ -113,15 +134,33 @@ func (w *Witness) receipt(c *client.Client, saved *client.Saved) (leaf record.Fi
 	r := saved.Receipt()
 	w.Certificate(r.Certificate)
 	if saved.Duplicate || r.Position%proofEvery == 0 {
-		proof := record.Proof{Position: saved.Position, Entry: r.Entry, Path: r.Path, Size: r.Certificate.Size, Root: r.Certificate.Root}
+		var offline *governance.Genesis
 		if r.Position%offlineEvery == 0 {
-			if _, err := receipt.Verify(r, c.Genesis().ID()); err != nil {
-				proof.Rejected = err.Error()
-			}
+			offline = c.Genesis()
 		}
-		w.Add(func(r *record.Record) { r.Proofs = append(r.Proofs, proof) })
+		w.Proof(saved.Position, r, offline)
 	}
 	return record.FingerprintOf(string(r.Entry))
+}
+
+// Proof keeps the receipt that was given for a position. With a genesis, it also verifies it from that alone.
+func (w *Witness) Proof(position uint64, r *receipt.Receipt, genesis *governance.Genesis) {
+	proof := record.Proof{Position: position, Entry: r.Entry, Path: r.Path, Size: r.Certificate.Size, Root: r.Certificate.Root}
+	if genesis != nil {
+		if _, err := receipt.Verify(r, genesis.ID()); err != nil {
+			proof.Rejected = err.Error()
+		}
+	}
+	w.Add(func(r *record.Record) { r.Proofs = append(r.Proofs, proof) })
+}
+
+// Page records what a member's feed gave to a reader that had got as far as from.
+func (w *Witness) Page(source, member string, from uint64, span *client.Span) {
+	page := record.Page{Source: source, Member: member, From: from, Next: span.Next}
+	for _, e := range span.Entries {
+		page.Positions, page.Leaves = append(page.Positions, e.Position), append(page.Leaves, record.FingerprintOf(string(e.Bytes)))
+	}
+	w.Add(func(r *record.Record) { r.Pages = append(r.Pages, page) })
 }
 
 // Certificate records a certificate, unless it has been seen before.

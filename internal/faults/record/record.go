@@ -44,6 +44,14 @@ func Identify(member string, body []byte) Fingerprint {
 	return FingerprintOf(member + "\x00" + string(body))
 }
 
+// Claim returns what a write uses up: its member's reference, or else a version of its document.
+func Claim(member string, write entry.Write) Fingerprint {
+	if write.Ref != "" {
+		return FingerprintOf("reference\x00" + member + "\x00" + write.Ref)
+	}
+	return FingerprintOf(string(entry.AppendUint([]byte("version\x00"+write.Document+"\x00"), write.Version)))
+}
+
 // Result is the answer to a write.
 type Result uint8
 
@@ -65,13 +73,17 @@ type Write struct {
 	Key, Value Fingerprint
 	// Contested marks a write that the rules may turn down, such as one side of a race.
 	Contested bool
+	// Race is the Claim that a valid write races another for. One of them must win it.
+	Race Fingerprint
 	// Register marks a plain put whose key goes to the linearizability checker.
-	Register     bool
+	Register bool
+	// First marks a gateway's answer that no earlier copy had been saved.
+	First        bool
 	Call, Return Instant // Call is the scheduled moment, so a late sender hides no wait
 	Result       Result
 	Position     uint64      // if saved
 	Leaf         Fingerprint // of the entry in the receipt, if saved
-	AsOf         uint64      // if not now: the number of entries that are said not to hold it
+	AsOf         uint64      // if denied: the number of entries that are said not to hold it
 	Reason       string      // if not saved
 }
 
@@ -81,6 +93,7 @@ type Read struct {
 	Node         string // empty if the client chose
 	Key, Value   Fingerprint
 	Linearizable bool
+	Replayed     bool // Value follows from the rules of trade, not from one Write
 	Call, Return Instant
 	Size         uint64 // the answer claims to be the state after this many entries
 }
@@ -116,7 +129,7 @@ type Copy struct {
 	Root merkle.Hash
 }
 
-// Fault is something done to the network. Only Down and Cut excuse a wait.
+// Fault is something done to the network. Only Down, Cut and Unreached excuse a wait.
 type Fault struct {
 	Kind  string      `json:"kind"`
 	From  Instant     `json:"from"`
@@ -124,6 +137,8 @@ type Fault struct {
 	Nodes []string    `json:"nodes,omitempty"` // whom it was aimed at
 	Down  []string    `json:"down,omitempty"`  // nodes that don't count as up meanwhile
 	Cut   [][2]string `json:"cut,omitempty"`   // pairs that don't count as connected meanwhile
+	// Unreached nodes are cut off from the clients alone. That excuses a wait only if one of them leads.
+	Unreached []string `json:"unreached,omitempty"`
 }
 
 func (f Fault) String() string { return fmt.Sprintf("%s %v %v–%v", f.Kind, f.Nodes, f.From, f.To) }
@@ -153,6 +168,12 @@ type Record struct {
 	Faults       []Fault
 	Incidents    []Incident
 	Pressure     []Pressure
+	Denials      []Denial
+	Pages        []Page
+	Audits       []Audit
+	Flips        []Flip
+	// Office says that the clients of package office ran, so that their evidence must be there.
+	Office bool
 	// Before is the size of the ledger when the run began. Other clients wrote those entries.
 	Before uint64
 }
@@ -168,5 +189,10 @@ func (r *Record) Merge(other *Record) {
 	r.Faults = append(r.Faults, other.Faults...)
 	r.Incidents = append(r.Incidents, other.Incidents...)
 	r.Pressure = append(r.Pressure, other.Pressure...)
+	r.Denials = append(r.Denials, other.Denials...)
+	r.Pages = append(r.Pages, other.Pages...)
+	r.Audits = append(r.Audits, other.Audits...)
+	r.Flips = append(r.Flips, other.Flips...)
+	r.Office = r.Office || other.Office
 	r.Before = max(r.Before, other.Before)
 }

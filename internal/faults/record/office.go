@@ -1,0 +1,61 @@
+package record
+
+import (
+	"fmt"
+
+	"tidewater.example/tidewater/merkle"
+)
+
+// Denial is a rule's answer to an event of trade, with all that is needed to judge the event again.
+type Denial struct {
+	Member string
+	Body   []byte
+	Call   Instant
+	Size   uint64 // the answer claims to hold after this many entries
+	Reason string
+}
+
+// Page is what a feed gave for a stretch of the ledger. From is the reader's own count of where it
+// had got to, so a gap or a repeat between two pages shows in the second.
+type Page struct {
+	Source     string // for people
+	Member     string // whose feed it is; empty for every entry
+	From, Next uint64
+	Positions  []uint64
+	Leaves     []Fingerprint // of those entries, unless the feed shows only their meaning
+}
+
+// Audit is the outcome of exporting the ledger and auditing that.
+type Audit struct {
+	Begun    Instant
+	Failure  string // what either command said, if it failed
+	Size     uint64 // as the audit reports it
+	Root     merkle.Hash
+	Exported Copy // the export's entries, as hashed by the driver
+}
+
+// Flip is one bit that was changed in a node's files.
+type Flip struct {
+	Node, File string
+	Offset     int64
+	At         Instant
+	Lasting    string // what was still wrong when the driver's patience ended, if anything
+}
+
+// CreditState returns what a read of a credit must show.
+func CreditState(state string, version, limit, drawn, openDrawings uint64, amending bool) Fingerprint {
+	return FingerprintOf(fmt.Sprintln(state, version, limit, drawn, openDrawings, amending))
+}
+
+// DrawingState returns what a read of a drawing must show.
+func DrawingState(state, payer string, share uint64, late bool) Fingerprint {
+	return FingerprintOf(fmt.Sprintln(state, payer, share, late))
+}
+
+// BillState returns what a read of a bill that is presented under a credit must show.
+func BillState(holder string, version uint64, locked bool) Fingerprint {
+	return FingerprintOf(fmt.Sprintln(holder, version, locked))
+}
+
+// DrawingKey returns the key of reads of a drawing.
+func DrawingKey(credit, number string) Fingerprint { return FingerprintOf(credit + "\x00" + number) }
