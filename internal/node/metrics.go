@@ -54,8 +54,8 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("committed_entries", "Entries that the node knows to be committed.", status.Commit, nil)
 	}
 	for _, p := range status.Peers {
-		if status.Leader != status.Name {
-			break // only the leader knows
+		if status.Leader != status.Name || c.register.Retired(p.Name) {
+			continue // only the leader knows, and a retired node is meant to be off
 		}
 		labels := prometheus.Labels{"peer": p.Name}
 		gauge("peer_up", "On the leader: 1 if the peer answers and is confirmed.", count(p.Up && p.Confirmed), labels)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/localnet"
 	"tidewater.example/tidewater/internal/localnet/localnettest"
 	"tidewater.example/tidewater/internal/nodedir"
@@ -83,6 +84,23 @@ func TestWhatAnOperatorSees(t *testing.T) {
 	alive, _ := get(t, network, leader, "/healthz")
 	if ready, _ := get(t, network, leader, "/readyz"); alive != http.StatusOK || ready != http.StatusServiceUnavailable {
 		t.Errorf("without a majority, health is %d and readiness %d", alive, ready)
+	}
+}
+
+func TestARetiredNodeRaisesNoAlert(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 4, Members: 4})
+	ctx := patient(t)
+	if _, err := network.Pass(ctx, governance.Action{Nodes: governance.NodeChange{Retire: []string{"n4"}}}); err != nil {
+		t.Fatal(err)
+	}
+	var metrics string
+	if _, err := network.Await(ctx, func(status *client.Status) bool {
+		if status.Leader != "" {
+			_, metrics = get(t, network, status.Leader, "/metrics")
+		}
+		return strings.Count(metrics, "tidewater_peer_up{") == 2 && !strings.Contains(metrics, `peer="n4"`)
+	}); err != nil {
+		t.Fatalf("%v; the leader reports %q", err, regexp.MustCompile(`tidewater_peer_up\{.*`).FindAllString(metrics, -1))
 	}
 }
 
