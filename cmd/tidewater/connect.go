@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -52,6 +55,9 @@ func (a *app) usingWith(options client.Options, work func(c *client.Client) erro
 	}
 	options.Timeout = a.timeout
 	c, err := client.Open(dir, options)
+	if missing, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(err, fs.ErrNotExist) && filepath.Base(missing.Path) == client.GenesisFile {
+		return wrongCall("%s has no genesis yet: run 'tidewater found install genesis.json --as %[1]s'", dir)
+	}
 	if err != nil {
 		return wrongCall("%w", err)
 	}

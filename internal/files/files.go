@@ -2,6 +2,7 @@
 package files
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -81,13 +82,13 @@ func ReadAtMost(path string, limit int) ([]byte, error) {
 // WriteJSON replaces a file that holds no secret.
 func WriteJSON(path string, v any) error { return Replace(path, governance.MarshalFile(v), 0o644) }
 
-// ReadJSON reads such a file, and refuses unknown fields.
+// ReadJSON reads such a file, which an editor may have given a byte-order mark. It refuses unknown fields.
 func ReadJSON(path string, into any) error {
 	text, err := ReadAtMost(path, governance.MaxFileSize)
 	if err != nil {
 		return err
 	}
-	if err := governance.UnmarshalFile(text, into); err != nil {
+	if err := governance.UnmarshalFile(bytes.TrimPrefix(text, []byte("\ufeff")), into); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

@@ -28,3 +28,12 @@ func TestReplaceKeepsLinksAndPipes(t *testing.T) {
 		t.Error("a file passed for a folder")
 	}
 }
+
+func TestReadJSONTakesAFileSavedOnWindows(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "edited.json")
+	var got struct{ Name string }
+	err := errors.Join(os.WriteFile(path, []byte("\ufeff{\r\n\"Name\": \"n1\"}\r\n"), 0o600), ReadJSON(path, &got))
+	if err != nil || got.Name != "n1" {
+		t.Fatal(got, err)
+	}
+}

@@ -248,6 +248,12 @@ func TestANodeCreateThatFailsCanBeRepeated(t *testing.T) {
 	s.ok(create + "--platform platform --metrics :9100")
 }
 
+func TestAProfileWithoutAGenesisNamesTheNextStep(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	s.ok("member create bank1 --name bank1 --class bank")
+	s.run(2, "found install genesis.json --as bank1", "status --as bank1")
+}
+
 func TestDemo(t *testing.T) {
 	localnettest.TakeTurn(t)
 	if verified := (shell{t, t.TempDir()}).field("verified", "demo"); verified != "5" {
