@@ -150,7 +150,8 @@ func BenchmarkFollower(b *testing.B) {
 		prepared := make(chan chan []*Unit, 4)
 		go func() {
 			defer close(prepared)
-			for entries := readStretch(r); entries != nil; entries = readStretch(r) {
+			for range *benchWrites / writesPerRoot {
+				entries := readStretch(r)
 				result := make(chan []*Unit, 1)
 				prepared <- result
 				go func() { result <- must(m.PrepareEntries(entries, false)) }()

@@ -80,6 +80,7 @@ type diskStore struct {
 	failure *failure
 	pins    *pins
 	cache   *rowcache.Cache
+	pace    pace
 	warmed  chan struct{}
 
 	mutex sync.RWMutex // held for writing only to close
@@ -99,10 +100,11 @@ func Open(config Config) (*Machine, error) {
 	}
 	s := &diskStore{config: config, failure: newFailure(), warmed: make(chan struct{})}
 	var err error
-	if s.db, err = openPebble(config.FS.PathJoin(config.Dir, rowsFolder), pebbleOptions(config, s.fail)); err != nil {
+	if s.db, err = openPebble(config.FS.PathJoin(config.Dir, rowsFolder), pebbleOptions(config, &s.pace, s.fail)); err != nil {
 		return nil, classify(err)
 	}
-	if s.cache, err = rowcache.New(config.CacheBytes - config.blockCacheBytes()); err != nil {
+	s.setPace()
+	if s.cache, err = rowcache.New(config.CacheBytes-config.blockCacheBytes(), isSpent); err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
 	m, err := s.start()
@@ -195,10 +197,13 @@ func (s *diskStore) write(rows []rowChange, at *progress) error {
 	}
 	if s.flushAt.due(at.size) {
 		s.flushAt = scheduleFlush(at.size)
+		s.setPace()
 		_, err = s.db.AsyncFlush()
 	}
 	return err
 }
+
+func (s *diskStore) setPace() { s.pace.setDepth(s.db.Metrics().Levels[0].Sublevels) }
 
 // flush puts all writes on disk. Pebble retries a failed flush for ever, so this does not wait for one.
 func (s *diskStore) flush() error {
@@ -222,6 +227,7 @@ func (s *diskStore) pin(size uint64) error {
 }
 
 func (s *diskStore) close() error {
+	s.pace.hurry() // Pebble closes only once its compactions have ended
 	err := s.failure.err()
 	if err == nil {
 		err = s.flush()

@@ -3,38 +3,12 @@ package state
 import (
 	"bytes"
 	"errors"
-	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/tidewater/internal/state/rowcache"
 )
-
-var errCacheFull = errors.New("the cache can learn no more")
-
-// warm shows the cache every row, after which it can also tell that a row does not exist. It ends
-// early if the store closes or fails, or has more rows than the cache's filters can hold.
-func (s *diskStore) warm() {
-	defer close(s.warmed)
-	shown := 0
-	for _, span := range stateSpans {
-		err := walk(s, span, func(key, value []byte) {
-			s.cache.Show(key, value)
-			shown++
-		}, func() error {
-			if shown > s.cache.Capacity() {
-				return errCacheFull
-			}
-			runtime.Gosched()
-			return nil
-		})
-		if err != nil {
-			return
-		}
-	}
-	s.cache.Complete()
-}
 
 // A read that misses the cache takes 20 microseconds or more, and far more if it waits for the disk.
 const (

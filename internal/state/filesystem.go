@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -19,6 +20,7 @@ var errLocked = errors.New("the store cannot be locked; is another process using
 type pebbleFS struct {
 	vfs.FS
 	logger *pebbleLogger
+	pace   *pace
 }
 
 func (f pebbleFS) Unwrap() vfs.FS { return f.FS }
@@ -58,6 +60,9 @@ func (f pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	file, err := f.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
+	}
+	if category == compactionWrites {
+		file = &pacedFile{file, f.pace, time.Now()}
 	}
 	return &tableFile{file, bufio.NewWriterSize(file, tableBufferBytes)}, nil
 }

@@ -71,7 +71,7 @@ func NewImport(config Config, size uint64, root *entry.Root, ranges []KeyRange) 
 		}
 		im.parts[i].span, end = r, r.End
 	}
-	im.options = pebbleOptions(im.config, func(err error) { _ = im.failure.set(err) })
+	im.options = pebbleOptions(im.config, new(pace), func(err error) { _ = im.failure.set(err) })
 	if err := im.Close(); err != nil {
 		return nil, err
 	}

@@ -9,10 +9,10 @@ import (
 )
 
 // pebbleOptions tunes Pebble for point reads of small rows. fail hears of errors in the background.
-func pebbleOptions(config Config, fail func(error)) *pebble.Options {
+func pebbleOptions(config Config, pace *pace, fail func(error)) *pebble.Options {
 	logger := &pebbleLogger{fail: fail, fatal: make(chan error, 1)}
 	o := &pebble.Options{
-		FS:                 pebbleFS{config.FS, logger},
+		FS:                 pebbleFS{config.FS, logger, pace},
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises, // the last with row-wise blocks, which compact faster here
 		DisableWAL:         true,
 		CacheSize:          config.blockCacheBytes(),
@@ -23,7 +23,7 @@ func pebbleOptions(config Config, fail func(error)) *pebble.Options {
 		},
 		MemTableSize:                uint64(min(32<<20, max(1<<20, config.blockCacheBytes()/4))),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       32, // Few reads get past the row cache, so many overlapping files cost less than merging them.
+		L0CompactionThreshold:       hurriedDepth, // Few reads get past the row cache, so many overlapping files cost less than merging them.
 		L0StopWritesThreshold:       1000,
 		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },

@@ -126,7 +126,7 @@ func (p *pins) acquire(size uint64) (*pin, error) {
 	}
 	if found.users == 0 {
 		// An error in a pin comes back from the read that meets it, and is no reason to stop the node.
-		options := pebbleOptions(p.config, func(error) {})
+		options := pebbleOptions(p.config, new(pace), func(error) {})
 		options.ReadOnly, options.CacheSize = true, pinCacheBytes
 		var err error
 		if found.db, err = openPebble(p.path(size), options); err != nil {

@@ -11,7 +11,7 @@ func BenchmarkGrow(b *testing.B) {
 	key, value := make([]byte, 24), make([]byte, 80)
 	var slowest time.Duration
 	for b.Loop() {
-		c, err := New(704 << 20)
+		c, err := New(704<<20, endsInZero)
 		if err != nil {
 			b.Fatal(err)
 		}

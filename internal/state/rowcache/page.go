@@ -12,13 +12,15 @@ const (
 	// A larger row would push out too many others.
 	maxRecordBytes = dataBytes / 4
 	maxKeyBytes    = math.MaxUint8
+
+	spentBit = 1 << 15 // of a record's tag
 )
 
 // page holds the rows whose keys hash to it, oldest first. Each record is the length of its key in
 // one byte, the key and the value. All zeros is an empty page.
 type page struct {
-	// Record i is data[marks[i].end:marks[i+1].end], and marks[i+1].tag is part of its key's hash.
-	// The first mark's tag is the number of records.
+	// Record i is data[marks[i].end:marks[i+1].end], and marks[i+1].tag is part of its key's hash,
+	// with spentBit. The first mark's tag is the number of records.
 	marks [maxRecords + 1]struct{ tag, end uint16 }
 	// absent is a Bloom filter of keys that the page has had to let go.
 	absent [filterWords]uint64
@@ -36,10 +38,22 @@ func (p *page) record(i int) (key, value []byte) {
 func (p *page) find(h hash, key []byte) int {
 	tag := h.tag()
 	for i, mark := range p.marks[1 : 1+p.count()] {
-		if mark.tag == tag {
+		if mark.tag&^spentBit == tag {
 			if found, _ := p.record(i); string(found) == string(key) {
 				return i
 			}
+		}
+	}
+	return -1
+}
+
+func (p *page) isSpent(i int) bool { return p.marks[i+1].tag&spentBit != 0 }
+
+// oldestSpent returns the index of the first spent record, or -1.
+func (p *page) oldestSpent() int {
+	for i := range p.count() {
+		if p.isSpent(i) {
+			return i
 		}
 	}
 	return -1
@@ -49,10 +63,13 @@ func (p *page) hasRoom(bytes int) bool {
 	return p.count() < maxRecords && int(p.marks[p.count()].end)+bytes <= dataBytes
 }
 
-func (p *page) add(h hash, key, value []byte) {
+func (p *page) add(h hash, key, value []byte, spent bool) {
 	n := p.count()
 	record := append(append(append(p.data[:p.marks[n].end], byte(len(key))), key...), value...)
 	p.marks[n+1].tag, p.marks[n+1].end = h.tag(), uint16(len(record))
+	if spent {
+		p.marks[n+1].tag |= spentBit
+	}
 	p.marks[0].tag++
 }
 

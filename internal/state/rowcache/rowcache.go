@@ -2,7 +2,7 @@
 //
 // A read of a log-structured store costs many times what the rest of a write does, whether or not it
 // finds a row. So the cache answers both ways. Each page keeps a Bloom filter of the keys that it has
-// no room for; once the cache has been shown every row, a key that is in neither does not exist.
+// no room for; once the cache has been shown every row up to it, a key that is in neither does not exist.
 package rowcache
 
 import (
@@ -20,11 +20,15 @@ const maxShardPages = 128
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	seed     maphash.Seed
-	shards   []shard
-	memory   []byte
-	pages    []page // see page
-	complete atomic.Bool
+	seed    maphash.Seed
+	shards  []shard
+	memory  []byte
+	pages   []page // see page
+	isSpent func(key, value []byte) bool
+
+	// Every row has been shown, or every row before a key.
+	complete    atomic.Bool
+	shownBefore atomic.Pointer[[]byte]
 }
 
 type shard struct {
@@ -38,14 +42,15 @@ type shard struct {
 // hash picks a shard with its top half, and a page and a tag with the rest.
 type hash uint64
 
-func (h hash) tag() uint16 { return uint16(h >> 8) }
+func (h hash) tag() uint16 { return uint16(h>>8) &^ spentBit }
 
 // Ticket lets a reader fill in the row that it has missed, unless it may have changed since.
 type Ticket uint64
 
-// New returns a cache that will grow to about size bytes.
-func New(size int64) (*Cache, error) {
-	c := &Cache{seed: maphash.MakeSeed(), shards: make([]shard, max(1, size/(maxShardPages*pageBytes)))}
+// New returns a cache that will grow to about size bytes. When it is full it lets go first of the
+// rows that isSpent picks, and then of those that were written longest ago.
+func New(size int64, isSpent func(key, value []byte) bool) (*Cache, error) {
+	c := &Cache{seed: maphash.MakeSeed(), isSpent: isSpent, shards: make([]shard, max(1, size/(maxShardPages*pageBytes)))}
 	count := len(c.shards) * maxShardPages
 	var err error
 	if c.memory, err = reserve(count * pageBytes); err != nil {
@@ -122,7 +127,7 @@ func (c *Cache) Touch(count int, key func(i int) []byte) {
 	var offsets [TouchRows]int
 	for i, p := range pages[:count] {
 		for j := range min(int(p.marks[0].tag), maxRecords) {
-			if p.marks[j+1].tag == tags[i] {
+			if p.marks[j+1].tag&^spentBit == tags[i] {
 				offsets[i] = min(int(p.marks[j].end), dataBytes-2*lineBytes)
 				break
 			}
@@ -148,7 +153,15 @@ func (c *Cache) Get(key []byte) (value []byte, known bool, ticket Ticket) {
 		_, value = p.record(i)
 		return bytes.Clone(value), true, 0
 	}
-	return nil, c.complete.Load() && !p.mayHaveLetGo(h), s.writes
+	return nil, c.hasBeenShown(key) && !p.mayHaveLetGo(h), s.writes
+}
+
+func (c *Cache) hasBeenShown(key []byte) bool {
+	if c.complete.Load() {
+		return true
+	}
+	next := c.shownBefore.Load()
+	return next != nil && bytes.Compare(key, *next) < 0
 }
 
 // Put records a change that the store has already taken. Nil deletes the row.
@@ -186,31 +199,37 @@ func (c *Cache) Show(key, value []byte) {
 	}
 }
 
+// ShownBefore declares that every row before a key has been shown or put. It keeps the key.
+func (c *Cache) ShownBefore(key []byte) { c.shownBefore.Store(&key) }
+
 // Complete declares that every row of the store has been shown or put.
 func (c *Cache) Complete() { c.complete.Store(true) }
 
-// insert leaves a key, which is not in its page, either there or in the filter.
-func (c *Cache) insert(s *shard, h hash, key, value []byte, evict bool) {
+// insert leaves a key, which is not in its page, either there or in the filter. Unless it is in use,
+// it takes the place only of spent rows.
+func (c *Cache) insert(s *shard, h hash, key, value []byte, inUse bool) {
 	p, size := c.pageOf(s, h), 1+len(key)+len(value)
 	if value == nil || size > maxRecordBytes || len(key) > maxKeyBytes {
 		p.letGo(h)
 		return
 	}
+	for !p.hasRoom(size) && s.pages.Load() < maxShardPages {
+		c.double(s, c.shardOf(h))
+		p = c.pageOf(s, h)
+	}
+	spent := c.isSpent(key, value)
 	for !p.hasRoom(size) {
-		switch {
-		case s.pages.Load() < maxShardPages:
-			c.double(s, c.shardOf(h))
-			p = c.pageOf(s, h)
-		case evict:
-			oldest, _ := p.record(0)
-			p.letGo(c.hashOf(oldest))
-			p.remove(0)
-		default:
+		i := p.oldestSpent()
+		if !inUse && (spent || i < 0) {
 			p.letGo(h)
 			return
 		}
+		i = max(i, 0)
+		victim, _ := p.record(i)
+		p.letGo(c.hashOf(victim))
+		p.remove(i)
 	}
-	p.add(h, key, value)
+	p.add(h, key, value, spent)
 }
 
 // double splits each page of a shard. Both halves inherit its filter.
@@ -224,7 +243,7 @@ func (c *Cache) double(s *shard, number int) {
 		for j := range old.count() {
 			key, value := old.record(j)
 			h := c.hashOf(key)
-			c.pageOf(s, h).add(h, key, value)
+			c.pageOf(s, h).add(h, key, value, old.isSpent(j))
 		}
 	}
 }

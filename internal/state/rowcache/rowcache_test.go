@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"unsafe"
 )
 
+// endsInZero picks the rows that count as spent.
+func endsInZero(_, value []byte) bool { return value[len(value)-1] == '0' }
+
 func newCache(t testing.TB, size int64) *Cache {
-	c, err := New(size)
+	c, err := New(size, endsInZero)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,7 +54,8 @@ func TestNeverAnswersWrongly(t *testing.T) {
 		for range keys / 2 {
 			store[string(anyKey())] = anyValue()
 		}
-		unshown := maps.Clone(store)
+		stale := maps.Clone(store)
+		unshown := slices.Sorted(maps.Keys(store))
 		var fills []func()
 		var hits, absent int
 		for range 300_000 {
@@ -64,14 +69,13 @@ func TestNeverAnswersWrongly(t *testing.T) {
 					fills = fills[:len(fills)-1]
 				}
 			case 2:
-				for key, value := range unshown {
-					c.Show([]byte(key), value)
-					delete(unshown, key)
-					break
-				}
 				if len(unshown) == 0 {
 					c.Complete()
+					break
 				}
+				c.ShownBefore([]byte(unshown[0]))
+				c.Show([]byte(unshown[0]), stale[unshown[0]])
+				unshown = unshown[1:]
 			case 3:
 				key = append(key, '?')
 				fallthrough
@@ -95,8 +99,46 @@ func TestNeverAnswersWrongly(t *testing.T) {
 	}
 }
 
+func TestRulesOutOnlyKeysThatTheWarmUpHasPassed(t *testing.T) {
+	c := newCache(t, 0)
+	c.ShownBefore([]byte("m"))
+	for key, want := range map[string]bool{"a": true, "lz": true, "m": false, "z": false} {
+		if _, known, _ := c.Get([]byte(key)); known != want {
+			t.Errorf("the cache knows of %q: %v", key, known)
+		}
+	}
+}
+
+func TestSpentRowsGoFirst(t *testing.T) {
+	const live, spent = 1000, 50_000 // a quarter of the cache, and ten times the cache
+	for _, warming := range []bool{false, true} {
+		c := newCache(t, 0)
+		add := c.Put
+		if warming {
+			add = c.Show
+		}
+		for i := range live + spent {
+			if number := i / (1 + spent/live); i%(1+spent/live) == 0 {
+				add(fmt.Append(nil, "live", number), bytes.Repeat([]byte("1"), 100))
+			} else {
+				add(fmt.Append(nil, "spent", i), bytes.Repeat([]byte("0"), 100))
+			}
+		}
+		kept := 0
+		for number := range live {
+			if _, known, _ := c.Get(fmt.Append(nil, "live", number)); known {
+				kept++
+			}
+		}
+		// Show takes a key that the crowded filter matches for one that has been put since.
+		if kept < live && !warming || kept < live/2 {
+			t.Errorf("warming: %v; the cache has kept %d of %d live rows", warming, kept, live)
+		}
+	}
+}
+
 func TestClosedCacheKnowsNothing(t *testing.T) {
-	c, err := New(0)
+	c, err := New(0, endsInZero)
 	if err != nil {
 		t.Fatal(err)
 	}
