@@ -27,7 +27,10 @@ Only one new dial at a time may wait for a turn, so a node begins handshakes as 
 On an idle machine a turn is free, and the timing is as before: company after 300 ms, counted from the dial's first word.
 Clients' handshakes take the same turns, so a crowd of them leaves half of the threads to commit.
 
-On one core the same test still fails: the idle network alone needs about 1.2 cores under the detector. Pinging every 400 ms
+Three nodes in network namespaces, with no delay, and one taken off the bridge for 1.5 to 11 s: it had both links again 13 to 180 ms
+after it was put back (8 cuts). After `kill -9`, it had both 22 to 26 ms after the new process began (5 restarts, empty ledger).
+
+On one core, 25 nodes under the detector still fail: the idle network alone needs about 1.2 cores under the detector. Pinging every 400 ms
 instead of 200 did not lower that (1.27 cores against 1.18), so it was taken back.
 
 ## Round trips from a start
