@@ -16,6 +16,10 @@ import (
 // Audit exports the ledger and audits it with the real commands, and hashes the export itself.
 // It keeps the export only if one of those fails.
 func (o *Office) Audit(ctx context.Context) error {
+	// The auditor has never connected, and the founding nodes may all have gone.
+	if err := o.network.Advertise(); err != nil {
+		return err
+	}
 	audit, folder := record.Audit{Begun: record.Now()}, filepath.Join(o.Dir, "export")
 	defer o.Add(func(r *record.Record) { r.Audits = append(r.Audits, audit) })
 	var verdict struct {
