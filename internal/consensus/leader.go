@@ -172,12 +172,13 @@ func (c *Core) seal() {
 	}
 }
 
-// rootInterval grows with the number of root entries in flight, and so with the square root of the
-// time that a commit takes. Each costs every node a sync and some signatures, which on a long link or
-// under a backlog would save little of the wait, and take the time that the backlog needs.
+// rootInterval grows once more root entries are in flight than the distance explains. Each costs every
+// node a sync and some signatures. Under a backlog that saves little of the wait, and takes time that
+// the backlog needs.
 func (c *Core) rootInterval() time.Duration {
-	const promptRoots = 5
-	return c.timing.RootInterval * time.Duration(max(len(c.tail.checkpoints), promptRoots)) / promptRoots
+	least := c.timing.RootInterval
+	usual := 5 + c.reach/(2*least)
+	return max(least, least*time.Duration(len(c.tail.checkpoints))/usual)
 }
 
 func (c *Core) appendRoot() {
