@@ -62,11 +62,12 @@ type Client struct {
 	credential *sig.PrivateKey
 	opened     time.Time
 
-	verifier *verifier
-	network  network
-	writer   writer
-	seen     atomic.Uint64 // the session: the largest committed size that an answer has shown
-	stored   uint64        // how much of that the profile has
+	verifier   *verifier
+	network    network
+	writer     writer
+	gatherings gatherings
+	seen       atomic.Uint64 // the session: the largest committed size that an answer has shown
+	stored     uint64        // how much of that the profile has
 
 	life       context.Context
 	end        context.CancelFunc

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -27,7 +28,9 @@ type fakes struct {
 	*governancetest.Consortium
 	t         *testing.T
 	roundTrip time.Duration
-	skew      time.Duration // of ledger time from the client's clock
+	near      map[string]time.Duration // the round trips of nodes that are nearer
+	stall     time.Duration            // of each handshake
+	skew      time.Duration            // of ledger time from the client's clock
 
 	mu        sync.Mutex
 	term      uint64
@@ -120,6 +123,8 @@ func (f *fakes) requestCount() int {
 	return len(f.requests)
 }
 
+func (f *fakes) tripTo(node string) time.Duration { return cmp.Or(f.near[node], f.roundTrip) }
+
 func (f *fakes) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	f.mu.Lock()
 	i := slices.IndexFunc(f.directory.Nodes, func(p governance.Peer) bool { return p.Address == address && !f.dead[p.Name] })
@@ -127,7 +132,8 @@ func (f *fakes) dial(ctx context.Context, _, address string) (net.Conn, error) {
 		f.mu.Unlock()
 		return nil, errors.New("connection refused")
 	}
-	node, delay := f.Node(f.directory.Nodes[i].Name), 2*f.roundTrip
+	node := f.Node(f.directory.Nodes[i].Name)
+	delay := 2*f.tripTo(node.Name) + f.stall
 	if f.paused[node.Name] {
 		delay = time.Hour
 	}
@@ -213,7 +219,7 @@ func (c *fakeCall) send(frames ...[]byte) {
 	if c.lost || c.fakes.paused[c.node] {
 		return
 	}
-	delay := c.fakes.roundTrip
+	delay := c.fakes.tripTo(c.node)
 	go func() {
 		time.Sleep(delay)
 		c.fakes.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/protocol"
@@ -50,6 +51,7 @@ type link struct {
 	conn      *transport.Conn
 	roundTrip time.Duration // an upper bound, from the handshake
 	learning  sync.Mutex
+	previews  atomic.Bool // they have been asked for
 
 	mu       sync.Mutex
 	calls    map[uint64]openCall
@@ -132,6 +134,7 @@ func (l *link) read() {
 
 func (l *link) deliver() error {
 	var certificate *certified
+	var partial *gathering
 	for {
 		bytes, err := l.conn.ReadFrame()
 		if err != nil {
@@ -144,12 +147,25 @@ func (l *link) deliver() error {
 		a := answer{body: frame.Body, certificate: certificate}
 		switch frame.Kind {
 		case protocol.KindReply:
-		case protocol.KindCertificate:
+		case protocol.KindCertificate, protocol.KindPartial:
 			c, err := protocol.ParseCertificate(frame.Body)
 			if err != nil {
 				return err
 			}
-			certificate = l.node.client.verifier.intern(c)
+			if frame.Kind == protocol.KindPartial {
+				partial = l.node.client.gather(c)
+			} else {
+				certificate = l.node.client.verifier.intern(c)
+			}
+			continue
+		case protocol.KindPreview:
+			l.mu.Lock()
+			l.silence, l.pinged = 0, 0
+			b, open := l.calls[frame.Call].waiter.(*batch)
+			l.mu.Unlock()
+			if open && partial != nil {
+				partial.add(preview{b, frame.Call, frame.Body})
+			}
 			continue
 		case protocol.KindFailure:
 			if a.err, err = protocol.ParseFailure(frame.Body); err != nil {
@@ -181,15 +197,19 @@ func (l *link) close(cause error) {
 }
 
 // check runs once a tick. It pings a link that has been silent too long, and then closes it. It
-// reports whether it did the latter.
-func (l *link) check(strikes int) bool {
+// reports whether it did the latter. It needs network.mu.
+func (l *link) check() bool {
+	roundTrip, strikes := l.roundTrip, l.node.strikes
+	if l.node.up {
+		roundTrip = min(roundTrip, l.node.roundTrip) // the handshake may have sat out a partition
+	}
 	l.mu.Lock()
 	if len(l.calls) == 0 || l.lost != nil {
 		l.mu.Unlock()
 		return false
 	}
 	l.silence += tick
-	limit := pingAfter + l.roundTrip
+	limit := pingAfter + roundTrip
 	if l.urgent == 0 {
 		limit += watchWait
 	}
@@ -198,7 +218,7 @@ func (l *link) check(strikes int) bool {
 		l.pinged = l.silence
 	}
 	silence := l.silence
-	dead := l.pinged > 0 && silence-l.pinged >= (closeAfter+2*l.roundTrip)<<strikes
+	dead := l.pinged > 0 && silence-l.pinged >= (closeAfter+2*roundTrip)<<strikes
 	l.mu.Unlock()
 	if ping {
 		l.ping()

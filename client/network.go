@@ -16,9 +16,10 @@ import (
 
 // network is what the client knows of the nodes: who they are, which are up, and which leads.
 type network struct {
-	client  *Client
-	leader  atomic.Pointer[node]
-	changed atomic.Pointer[chan struct{}] // closed and replaced when a node comes or goes, or the leader changes
+	client     *Client
+	leader     atomic.Pointer[node]
+	neighbours atomic.Pointer[[]*node]       // see findNeighbours
+	changed    atomic.Pointer[chan struct{}] // closed and replaced when a node comes or goes, or the leader changes
 
 	mu        sync.Mutex
 	nodes     map[string]*node
@@ -62,6 +63,10 @@ func (w *network) setUp(n *node, outlook protocol.Outlook, roundTrip time.Durati
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if n.up && n.outlook == outlook {
+		if n.roundTrip != roundTrip {
+			n.roundTrip = roundTrip
+			w.findNeighbours(w.leader.Load())
+		}
 		return
 	}
 	n.up, n.outlook, n.roundTrip, n.trouble = true, outlook, roundTrip, nil
@@ -123,6 +128,7 @@ func (w *network) update() {
 			leader = n
 		}
 	}
+	w.findNeighbours(leader)
 	if w.leader.Swap(leader) != leader {
 		w.client.writer.redirect(leader)
 	}
@@ -140,7 +146,7 @@ func (w *network) checkLinks() {
 		}
 		struck := false
 		for _, l := range n.openLinks() {
-			struck = l.check(n.strikes) || struck
+			struck = l.check() || struck
 		}
 		if struck && now-n.lastStrike > closeAfter {
 			n.strikes, n.lastStrike = min(n.strikes+1, maxStrikes), now

@@ -119,7 +119,8 @@ func (n *node) dial() (*link, error) {
 func (n *node) watch(l *link) error {
 	var call protocol.Watch
 	var checked merkle.Hash
-	for {
+	for roundTrip := l.roundTrip; ; {
+		asked := n.client.elapsed()
 		body, err := l.ask(n.life, protocol.KindWatch, &call, call.Wait > 0)
 		if err != nil {
 			return err
@@ -129,7 +130,11 @@ func (n *node) watch(l *link) error {
 			return err
 		}
 		n.setTime(pulse.Time)
-		n.client.network.setUp(n, pulse.Outlook, l.roundTrip)
+		// A Watch that ran its full time measures the distance. Queues only ever add to that.
+		if extra := n.client.elapsed() - asked - call.Wait; extra > 0 && (call.Wait == 0 || pulse.Outlook == call.Known) {
+			roundTrip = min(roundTrip, extra)
+		}
+		n.client.network.setUp(n, pulse.Outlook, roundTrip)
 		if pulse.Directory != checked && (pulse.Directory == n.client.network.directoryHash() || n.client.network.refresh(n.life, l) == nil) {
 			checked = pulse.Directory
 		}

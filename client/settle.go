@@ -179,10 +179,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		w.requeue(b, again, nil)
 		w.backOff(b, holdup, false)
 	} else if current {
-		w.widen(b)
-		if b.round == w.round {
-			w.pause, w.holdup = 0, nil
-		}
+		w.succeed(b)
 	}
 	w.rouse()
 	w.mu.Unlock()
@@ -227,6 +224,14 @@ func (b *batch) forbiddenTooLong() bool {
 		first.forbiddenUntil = now + forbiddenPatience
 	}
 	return now >= first.forbiddenUntil
+}
+
+// succeed acts on a flight that has a result for every write.
+func (w *writer) succeed(b *batch) {
+	w.widen(b)
+	if b.round == w.round {
+		w.pause, w.holdup = 0, nil
+	}
 }
 
 // widen grows the window after a success: gently while the leader is near its limit, and threefold each

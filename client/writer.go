@@ -250,6 +250,7 @@ func (w *writer) send(b *batch) {
 		}
 		request.Sign(w.client.verifier.trust.Load().ID(), key)
 	}
+	b.link.askForPreviews()
 	if _, err := b.link.send(protocol.KindWrite, request, openCall{waiter: b}); err != nil {
 		w.failed(b, err, true)
 	}

@@ -28,6 +28,7 @@ type leadership struct {
 	snapshot   bool // the next root entry should be a snapshot point
 	snapshotAt time.Duration
 	ripe       uint64 // the size of the newest checkpoint with a quorum of signatures
+	previewed  uint64 // the size of the newest checkpoint that Preview has shown
 
 	// Every append carries the round, and every ack the highest that its sender has seen. A new
 	// round is a heartbeat, and also what a read waits for.

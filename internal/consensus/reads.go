@@ -23,7 +23,7 @@ type ask struct {
 	from   string
 	nonce  entry.Nonce
 	ticket uint64
-	size   uint64 // the commit point when its round began
+	size   uint64 // what receipts could cover when its round began
 	round  uint64 // 0 until then
 }
 
@@ -83,12 +83,12 @@ func (c *Core) onAskRead(from string, m *Message) {
 	l.asks = append(l.asks, ask{from: from, nonce: m.Nonce, ticket: m.Ticket})
 }
 
-// serveReads is the leader's side. Only the leader assembles certificates, so its commit point covers
-// every receipt, unless a later leader exists. A majority that still answers in this term, to a round
-// begun after the request came, shows that none did.
+// serveReads is the leader's side. Every receipt lies under its commit point or a preview that it has
+// shown, unless a later leader exists. A majority that still answers in this term, to a round begun
+// after the request came, shows that none did. A preview may yet be dropped, so it must commit first.
 func (c *Core) serveReads() {
 	l := c.leading
-	for len(l.asks) > 0 && l.asks[0].round > 0 && c.roundAnswered(l.asks[0].round) {
+	for len(l.asks) > 0 && l.asks[0].round > 0 && l.asks[0].size <= c.commit && c.roundAnswered(l.asks[0].round) {
 		a := l.asks[0]
 		l.asks = l.asks[1:]
 		m := &Message{Kind: KindReadIndex, Nonce: a.nonce, Ticket: a.ticket, Size: a.size}
@@ -107,7 +107,7 @@ func (c *Core) serveReads() {
 	// The round's appends also carry the newest certificate, which the readers will need.
 	l.round, l.roundAt = l.round+1, c.clock.now
 	for i := len(l.asks) - 1; i >= 0 && l.asks[i].round == 0; i-- {
-		l.asks[i].size, l.asks[i].round = c.commit, l.round
+		l.asks[i].size, l.asks[i].round = max(c.commit, l.previewed), l.round
 	}
 }
 

@@ -23,7 +23,7 @@ func (n *node) closedStatus() *protocol.Status {
 
 func (s *session) status() *protocol.Status {
 	status := s.closedStatus()
-	core, peers, _ := s.pipeline.Inspect()
+	core, peers := s.pipeline.Inspect()
 	status.Term, status.Leader, status.Confirmed = core.Term, core.Leader, core.Confirmed
 	status.Size, status.Commit, status.Waiting = core.Size, core.Commit, core.Waiting
 	status.Time, status.Whole, status.Join = s.pipeline.Time(), s.data.Ledger.Whole(), s.transfers.Progress()

@@ -61,10 +61,12 @@ type Pipeline struct {
 	timeOffset atomic.Int64          // ledger time less the wall clock, in milliseconds
 
 	// Only the ordered goroutine touches these.
-	disk    *disk
-	pending []*Batch
-	rounds  []*round
-	served  uint64 // read tickets through this one are confirmed
+	disk           *disk
+	pending        []*Batch
+	previewable    []*Batch // those of pending that want a preview, and have had none
+	signatureWaits []signatureWait
+	rounds         []*round
+	served         uint64 // read tickets through this one are confirmed
 }
 
 // New returns a pipeline, which must then be Run.
@@ -114,7 +116,9 @@ func (p *Pipeline) carryOut(now replica.Now, effects *replica.Effects) {
 	}
 	p.publish(now)
 	p.finishRounds(now, effects.ReadsThrough)
+	p.preview()
 	p.settle()
+	p.giveSignatures(now)
 	for _, fetch := range effects.Fetch {
 		p.workers.Go(func() {
 			loaded := replica.Load(p.Ledger, fetch)
@@ -183,8 +187,8 @@ func (p *Pipeline) PassLead(ctx context.Context) {
 	}
 }
 
-// Inspect returns the replica's account of itself and its peers. ok is false once the pipeline has stopped.
-func (p *Pipeline) Inspect() (status replica.Status, peers []replica.PeerStatus, ok bool) {
+// Inspect returns the replica's account of itself and its peers, which is empty once the pipeline has stopped.
+func (p *Pipeline) Inspect() (replica.Status, []replica.PeerStatus) {
 	done := make(chan struct{})
 	var seen replica.Status
 	var seenPeers []replica.PeerStatus
@@ -194,8 +198,8 @@ func (p *Pipeline) Inspect() (status replica.Status, peers []replica.PeerStatus,
 	})
 	select {
 	case <-done:
-		return seen, seenPeers, true
+		return seen, seenPeers
 	case <-p.stopped:
-		return status, nil, false
+		return replica.Status{}, nil
 	}
 }

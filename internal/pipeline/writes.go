@@ -18,10 +18,12 @@ type Verdict struct {
 	Before uint64
 }
 
-// Owner hears how far its batch has got. Each method is called once, on the ordered goroutine, and must not wait.
+// Owner hears how far its batch has got. Each method is called at most once, on the ordered goroutine, and must not wait.
 type Owner interface {
 	// Applied says that the batch has its verdicts, which nobody may be told yet.
 	Applied()
+	// Previewed gives a checkpoint that covers the batch's entries, and lacks some signatures.
+	Previewed(partial *entry.Certificate)
 	// Settled says that they hold as of committed. If that is nil, this node lost the lead first and cannot tell.
 	Settled(committed *Committed)
 }
@@ -30,6 +32,7 @@ type Owner interface {
 type Batch struct {
 	Requests []*state.Request
 	Owner    Owner
+	Preview  bool // the owner would like one
 
 	Verdicts []Verdict
 	Time     entry.Time // the ledger time at which they were reached
@@ -62,6 +65,9 @@ func (p *Pipeline) propose(now replica.Now, b *Batch) {
 		b.ticket = p.Replica.Read(now)
 	}
 	p.pending = append(p.pending, b)
+	if appended && b.Preview {
+		p.previewable = append(p.previewable, b)
+	}
 }
 
 // settle releases the batches whose verdicts are committed, or never will be known here. No node

@@ -45,6 +45,8 @@ const (
 	KindConsistency                 // JSON: Consistency, ConsistencyReply
 	KindDirectory                   // no body; JSON: DirectoryReply
 	KindStatus                      // no body; JSON: Status
+	KindPreviews                    // no bodies; asks for KindPreview frames on this connection
+	KindSignature                   // AskSignature, a signature
 )
 
 // What a node sends.
@@ -54,6 +56,11 @@ const (
 	// KindCertificate has call number 0 and an entry.Certificate. The proofs in every later WriteReply
 	// on the connection lead to it, until the next one.
 	KindCertificate
+	// KindPartial is to previews what KindCertificate is to replies. It has too few signatures.
+	KindPartial
+	// KindPreview may come before the answer to a KindWrite call. It is a WriteReply in which every write
+	// that has no new entry is Unknown, and it proves nothing until its certificate is whole.
+	KindPreview
 )
 
 // Body is anything that can follow a frame's kind and call number.
@@ -78,7 +85,7 @@ func ParseFrame(b []byte) (Frame, error) {
 	return f, r.Finish("frame")
 }
 
-// ParseCertificate parses the body of a KindCertificate frame.
+// ParseCertificate parses the body of a KindCertificate or KindPartial frame.
 func ParseCertificate(b []byte) (*entry.Certificate, error) {
 	r := entry.NewReader(b)
 	c := r.Certificate()

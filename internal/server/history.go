@@ -36,14 +36,21 @@ func (c *session) takeBulkTurn() (end func()) {
 	return func() { <-c.bulk }
 }
 
-func (s *Server) receipt(call *protocol.Receipt) (protocol.Body, error) {
-	committed, err := s.catchUp(call.MinSize)
-	if err == nil && call.Position >= committed.Size {
-		// "Not found" is an answer about the present, so it is given only as a linearizable read.
-		if err = s.barrier(); err == nil {
-			committed, err = s.catchUp(call.MinSize)
-		}
+// reach is catchUp for a call that cites the first size entries. "Not found" is an answer about the
+// present, so a commit point that lacks them is returned only as a linearizable read.
+func (s *Server) reach(size, minSize uint64) (*pipeline.Committed, error) {
+	committed, err := s.catchUp(minSize)
+	if err != nil || committed.Size >= size {
+		return committed, err
 	}
+	if err := s.barrier(); err != nil {
+		return nil, err
+	}
+	return s.catchUp(minSize)
+}
+
+func (s *Server) receipt(call *protocol.Receipt) (protocol.Body, error) {
+	committed, err := s.reach(max(call.Position, call.Position+1), call.MinSize) // the sum may overflow
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +62,7 @@ func (s *Server) receipt(call *protocol.Receipt) (protocol.Body, error) {
 }
 
 func (s *Server) consistency(call *protocol.Consistency) (protocol.Body, error) {
-	committed, err := s.catchUp(call.MinSize)
+	committed, err := s.reach(max(call.OldSize, call.NewSize), call.MinSize)
 	if err != nil {
 		return nil, err
 	}

@@ -81,6 +81,9 @@ type session struct {
 	key  sig.PublicKey
 	open atomic.Int32 // calls that have a goroutine
 
+	previews atomic.Bool        // the client has asked for them
+	partial  *entry.Certificate // the last one sent; only the ordered goroutine uses it
+
 	// Only the reading goroutine uses these.
 	roster  *governance.Roster
 	reader  string // whose key it is, by that roster
@@ -168,6 +171,11 @@ func (c *session) dispatch(frame protocol.Frame, gets []getCall) []getCall {
 		err = protocol.Failf(protocol.CodeForbidden, "node %s knows no member or auditor with this connection's key", c.Name)
 	case kind == protocol.KindWrite:
 		err = c.write(frame)
+	case kind == protocol.KindPreviews:
+		c.previews.Store(true)
+		c.reply(frame.Call, protocol.Raw(nil), nil)
+	case kind == protocol.KindSignature:
+		err = parseAndAnswer(c, frame, protocol.ParseAskSignature, c.signature)
 	case kind == protocol.KindGet:
 		call := getCall{number: frame.Call}
 		if call.Get, err = protocol.ParseGet(frame.Body); err == nil {

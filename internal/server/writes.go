@@ -111,6 +111,7 @@ func (s *Server) prepare(tickets []*admission.Ticket[writeCall]) {
 			s.queue.Done(t)
 		} else {
 			f.tickets, f.Requests = append(f.tickets, t), append(f.Requests, prepared[i])
+			f.Preview = f.Preview || t.Request.session.previews.Load()
 		}
 	}
 	if len(f.tickets) > 0 {
@@ -157,11 +158,35 @@ func (s *Server) answerFlight(f *flight) {
 	s.queue.Done(slices.DeleteFunc(f.tickets, func(t *admission.Ticket[writeCall]) bool { return t == nil })...)
 }
 
-func (s *Server) answerWrite(call *writeCall, verdict *pipeline.Verdict, f *flight) {
-	committed, bodies := f.committed, call.request.Bodies
+// proveSaved returns a reply that has the writes which made entries, proved in the tree of the given
+// size. The others are left Unknown.
+func (f *flight) proveSaved(call *writeCall, verdict *pipeline.Verdict, size uint64) (_ *protocol.WriteReply, err error) {
+	bodies := call.request.Bodies
 	reply := &protocol.WriteReply{Size: verdict.Before, Time: f.Time, Results: make([]protocol.Result, len(bodies))}
-	var first, saved uint64
-	room := protocol.MaxPageSize
+	saved := uint64(0)
+	for i, outcome := range verdict.Outcomes {
+		if outcome.Earlier || outcome.Denial != nil {
+			reply.Results[i].Outcome = protocol.Unknown
+			continue
+		}
+		stored := verdict.Unit.Entries[saved]
+		reply.Results[i] = protocol.Result{Position: outcome.Position, Header: stored[:len(stored)-len(bodies[i])]}
+		saved++
+	}
+	if saved > 0 {
+		reply.Proof, err = merkle.ProveRange(f.server.Pipeline.Ledger, verdict.Before, verdict.Before+saved, size)
+	}
+	return reply, err
+}
+
+func (s *Server) answerWrite(call *writeCall, verdict *pipeline.Verdict, f *flight) {
+	c, committed := call.session, f.committed
+	reply, err := f.proveSaved(call, verdict, committed.Size)
+	if err != nil {
+		c.fail(call.number, protocol.Failf(protocol.CodeUnknown, "node %s cannot prove these writes: %v", s.Name, err))
+		return
+	}
+	saved, room := 0, protocol.MaxPageSize
 	for i, outcome := range verdict.Outcomes {
 		result := &reply.Results[i]
 		switch denial := outcome.Denial; {
@@ -172,24 +197,13 @@ func (s *Server) answerWrite(call *writeCall, verdict *pipeline.Verdict, f *flig
 		case outcome.Earlier && room < 0:
 			*result = protocol.Result{Outcome: protocol.Unknown, Rule: "reply-full", Reason: "the reply has no room for this result"}
 		case outcome.Earlier:
-			*result = s.judgeEarlier(call.request.Member, bodies[i], outcome, committed)
+			*result = s.judgeEarlier(call.request.Member, call.request.Bodies[i], outcome, committed)
 			room -= len(result.Header)
 		default:
-			stored := verdict.Unit.Entries[saved]
-			*result = protocol.Result{Position: outcome.Position, Header: stored[:len(stored)-len(bodies[i])]}
-			first, saved = outcome.Position-saved, saved+1
+			saved++
+			continue
 		}
-		if result.Outcome != protocol.Saved {
-			s.Metrics.results[result.Outcome].Inc()
-		}
-	}
-	c := call.session
-	if saved > 0 {
-		var err error
-		if reply.Proof, err = merkle.ProveRange(s.Pipeline.Ledger, first, first+saved, committed.Size); err != nil {
-			c.fail(call.number, protocol.Failf(protocol.CodeUnknown, "node %s cannot prove these writes: %v", s.Name, err))
-			return
-		}
+		s.Metrics.results[result.Outcome].Inc()
 	}
 	c.mu.Lock()
 	if c.certificate != committed.Certificate {

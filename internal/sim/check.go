@@ -13,6 +13,7 @@ type checker struct {
 	winners     map[uint64]win // by term
 	certified   []*record      // every certificate that could be assembled, whether or not one was
 	top, held   *record        // the highest of those, and the highest that a leader did assemble
+	previewed   []*record
 	transitions []*record
 	saved       map[string]uint64 // the position of each certified write
 	fresh       *record           // the last transition or handover to be made
@@ -175,6 +176,26 @@ func (w *world) sawCommit(p *process, was uint64) {
 		w.held = r
 		w.count("commits")
 	}
+}
+
+// sawPreview counts the leader's own signature, which leaves with it.
+func (w *world) sawPreview(p *process, partial *entry.Certificate) {
+	w.checkMessage(p, p.id, &replica.Message{Signatures: []consensus.Signed{{Size: partial.Size}}})
+	w.previewed = append(w.previewed, p.tip.prefix(partial.Size))
+	w.count("previews")
+}
+
+// receipted returns how many entries receipts may cover. A client that has a preview is taken to hold
+// every signature from the moment that it is made.
+func (w *world) receipted() uint64 {
+	size := w.held.size
+	for _, r := range w.previewed {
+		if r.certified && r.size > size {
+			size = r.size
+			w.count("reads behind a receipt from a preview")
+		}
+	}
+	return size
 }
 
 // sawTruncation lets a leader from before a certificate cut a copy that the certificate did not count

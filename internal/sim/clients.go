@@ -102,7 +102,7 @@ func (w *world) propose(p *process, requests ...*entry.Request) (outcomes []stat
 func (w *world) offer(p *process, request *entry.Request) { _, _ = w.propose(p, request) }
 
 func (w *world) read(p *process) {
-	w.input(p, func(now replica.Now) { p.reads = append(p.reads, read{p.Read(now), w.held.size}) })
+	w.input(p, func(now replica.Now) { p.reads = append(p.reads, read{p.Read(now), w.receipted()}) })
 }
 
 // vote has the members pass a change to the target set, and tells whether the rules let it.

@@ -123,3 +123,20 @@ func (w *world) heal() {
 		w.logf("links heal")
 	}
 }
+
+// spread puts the machines in three regions in turn. The distances differ by direction, so that a
+// client may learn of signatures long before the leader does.
+func (w *world) spread() {
+	w.weather.limits.WindowBytes = 0 // a window of a few entries could not cover such a distance in time
+	var between [3][3]time.Duration
+	for pair := range 9 {
+		if from, to := pair/3, pair%3; from != to {
+			between[from][to] = oneOf(w.random, 10*ms, 40*ms, 90*ms)
+		}
+	}
+	for from := range w.distance {
+		for to := range w.distance[from] {
+			w.distance[from][to] = between[from%3][to%3]
+		}
+	}
+}

@@ -128,7 +128,11 @@ var plantedBugs = []struct {
 	}},
 	// Clients get certificates before the leader does, as they would if any node could assemble one.
 	{"anyone-assembles", []edit{
-		{"internal/sim/clients.go", "read{p.Read(now), w.held.size}", "read{p.Read(now), w.top.size}"},
+		{"internal/sim/clients.go", "read{p.Read(now), w.receipted()}", "read{p.Read(now), w.top.size}"},
+	}},
+	// Reads do not wait for what a preview has shown.
+	{"read-past-preview", []edit{
+		inCore("reads.go", "max(c.commit, l.previewed)", "c.commit"),
 	}},
 	// Read ids begin again at each start.
 	{"read-id-reuse", []edit{

@@ -77,3 +77,31 @@ func TestReadsShareRounds(t *testing.T) {
 		s.expect(s.answers(2) && len(asks.caught) <= 2, "a thousand reads took %d requests", len(asks.caught))
 	})
 }
+
+func TestReadWaitsForWhatAPreviewHasShown(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 80*ms)
+		unheard := s.tamper(withoutSignatures, sentBy(2, 3, 5, 6))
+		began := s.now
+		s.write(1)
+		s.until("a client can hold a receipt", func() bool { return s.receipted() > s.held.size })
+		s.expect(s.now-began < 45*ms, "the signatures took %v, and need only the way out", s.now-began)
+		s.expect(!s.answers(1) && !s.answers(2), "no node has committed that write")
+		unheard.lifted = true
+		s.expect(s.answers(1) && s.answers(2), "now they have")
+	})
+}
+
+func TestPreviewThatIsDroppedHoldsUpNoRead(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 80*ms)
+		s.isolate(1, 4, 7)
+		previews := s.counts["previews"]
+		s.write(1)
+		s.until("n1 shows a preview", func() bool { return s.counts["previews"] > previews })
+		s.read(s.node(4))
+		s.until("another region leads", func() bool { return s.leader() != 1 && s.leader() != 0 })
+		s.recover()
+		s.expect(s.counts["truncations"] > 0 && s.answers(4), "the read moves to the new leader")
+	})
+}

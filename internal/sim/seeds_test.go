@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -20,9 +21,13 @@ var (
 	failMax = flag.Int("failures", 20, "stop after this many seeds have failed")
 )
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { playSeeds(t, Run) }
+
+func TestInRegions(t *testing.T) { playSeeds(t, RunInRegions, "reads behind a receipt from a preview") }
+
+func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...string) {
 	if *trace {
-		if v := Run(*from, os.Stdout).Violation; v != nil {
+		if v := run(*from, os.Stdout).Violation; v != nil {
 			t.Fatal(v)
 		}
 		return
@@ -39,7 +44,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < *seeds && failures.Load() < int64(*failMax); i = next.Add(1) - 1 {
-				result := Run(*from+i, nil)
+				result := run(*from+i, nil)
 				if result.Violation != nil {
 					failures.Add(1)
 					t.Errorf("seed %d: %v", *from+i, result.Violation)
@@ -57,7 +62,7 @@ func TestSeeds(t *testing.T) {
 	}
 	workers.Wait()
 	if t.Failed() {
-		t.Fatal("replay a seed with: go test ./internal/sim -run Seeds -story -v -from SEED")
+		t.Fatalf("replay a seed with: go test ./internal/sim -run %s -story -v -from SEED", t.Name())
 	}
 	for _, what := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d %s", counts[what], what)
@@ -66,10 +71,10 @@ func TestSeeds(t *testing.T) {
 		t.Logf("first write after the faults, in %d runs: median %v, worst %v", len(recoveries), recoveries[len(recoveries)/2], slices.Max(recoveries))
 	}
 	// A simulator that no longer reaches the hard cases would pass for the wrong reason.
-	for _, what := range []string{
+	for _, what := range append(reached,
 		"elections", "truncations", "commits", "reads", "handovers", "keys erased", "unsigned tails adopted",
 		"disks wiped", "disks restored", "snapshots installed", "progress demanded",
-	} {
+	) {
 		if counts[what] == 0 && *seeds >= 100 {
 			t.Errorf("no seed reached: %s", what)
 		}

@@ -47,9 +47,17 @@ func must(err error) {
 }
 
 // Run plays one seed, and tells its story to trace unless that is nil.
-func Run(seed uint64, trace io.Writer) Result {
+func Run(seed uint64, trace io.Writer) Result { return run(seed, trace, false) }
+
+// RunInRegions is Run with the machines spread over three regions, where leaders show previews.
+func RunInRegions(seed uint64, trace io.Writer) Result { return run(seed, trace, true) }
+
+func run(seed uint64, trace io.Writer, regions bool) Result {
 	random := rand.New(rand.NewPCG(seed, 1))
 	w := newWorld(drawWeather(seed, random), random, trace)
+	if regions {
+		w.spread()
+	}
 	violation := catch(func() {
 		w.found()
 		w.startClients()
