@@ -50,7 +50,7 @@ func CreateProfile(p *Profile, genesis []byte) error {
 	if _, err := os.Stat(p.path(settingsFile)); err == nil {
 		return fmt.Errorf("%s holds a profile already", p.Dir)
 	}
-	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
+	if err := files.MakeDir(p.Dir); err != nil {
 		return err
 	}
 	if p.SaltSecret == nil {
@@ -70,11 +70,11 @@ func LoadProfile(dir string) (*Profile, error) { return loadProfile(dir, true) }
 
 func loadProfile(dir string, withGovernanceKey bool) (*Profile, error) {
 	p := &Profile{Dir: dir}
-	text, err := os.ReadFile(p.path(settingsFile))
+	err := files.ReadJSON(p.path(settingsFile), p)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a member's or auditor's profile: %w", dir, err)
 	}
-	if err := errors.Join(json.Unmarshal(text, p), entry.CheckName(p.Name)); err != nil {
+	if err := entry.CheckName(p.Name); err != nil {
 		return nil, fmt.Errorf("%s: %w", p.path(settingsFile), err)
 	}
 	if p.WriterKey, err = sig.ReadKeyFile(p.WriterKeyPath()); err != nil {
