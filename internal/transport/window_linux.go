@@ -18,7 +18,7 @@ const windowBytes = 4 << 20
 // SO_RCVBUF would switch the kernel's own tuning off, and is cut to net.core.rmem_max, often 208 KiB.
 // Raising SO_RCVLOWAT enlarges the buffer and leaves tuning on, and lowering it again shrinks nothing.
 func openWindow(conn net.Conn) error {
-	socket, ok := conn.(*net.TCPConn)
+	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return nil
 	}
