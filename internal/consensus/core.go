@@ -130,7 +130,7 @@ func (c *Core) Step(now Now, from string, m *Message) {
 	case KindAskSnapshot:
 		c.onAskSnapshot()
 	case KindPing:
-		c.send(from, &Message{Kind: KindPong, SentAt: m.SentAt, Clock: now.Wall, Starting: c.starting()})
+		c.onPing(from, m)
 	case KindPong:
 		c.onPong(from, m)
 	default:

@@ -16,7 +16,8 @@ type link struct {
 	sampled    int
 	roundTrip  time.Duration // 0 until measured
 	answeredAt time.Duration
-	starting   bool // by that answer
+
+	startingUntil time.Duration // until then, its word that it is starting holds
 
 	// What it has said since this node last stood.
 	sharedLog   uint64 // how much of this node's log it held when it voted; 0 if it has not
@@ -76,7 +77,7 @@ func (c *Core) ping() {
 	}
 	for _, node := range roster.Directory().Nodes {
 		if node.Name != c.name && c.link(node.Name).up && (c.leading != nil || isVoter(roster, node.Name)) {
-			c.send(node.Name, &Message{Kind: KindPing, SentAt: c.clock.now})
+			c.send(node.Name, &Message{Kind: KindPing, SentAt: c.clock.now, Starting: c.starting()})
 		}
 	}
 }
@@ -94,11 +95,18 @@ func (c *Core) onPong(from string, m *Message) {
 	l.samples[l.sampled%len(l.samples)] = max(sample, time.Microsecond)
 	l.sampled++
 	l.roundTrip, l.answeredAt = slices.Min(l.samples[:min(l.sampled, len(l.samples))]), c.clock.now
-	if l.starting = m.Starting; l.starting {
+	if m.Starting {
 		c.loseLeader(from, "it has started again")
 	}
 	c.measureReach()
-	c.stopWaitingIfFutile()
+	c.heardStarting(from, m.Starting)
+}
+
+func (c *Core) onPing(from string, m *Message) {
+	c.send(from, &Message{Kind: KindPong, SentAt: m.SentAt, Clock: c.clock.reading.Wall, Starting: c.starting()})
+	if m.Starting { // that spares a start the round trip of its own ping
+		c.heardStarting(from, true)
+	}
 }
 
 // measureReach works out the round trip to the nearest majority, which is what a commit would cost

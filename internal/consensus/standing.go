@@ -44,12 +44,15 @@ func (c *Core) starting() bool {
 	return c.standing.key != nil && (!c.standing.confirmed || !c.standing.hadLeader)
 }
 
-// stopWaitingIfFutile ends the wait for the others once so many of them are starting too that the rest
-// are no quorum, as after a wide loss of power.
-func (c *Core) stopWaitingIfFutile() {
+// heardStarting ends the wait for the others once so many of them are starting too that the rest are no
+// quorum, as after a wide loss of power.
+func (c *Core) heardStarting(from string, starting bool) {
+	l := c.link(from)
+	if l.startingUntil = 0; starting {
+		l.startingUntil = c.clock.now + c.timing.OwnDiskWait
+	}
 	if !c.standing.confirmed && !quorum(c.log.Roster(), func(name string) bool {
-		l := c.link(name)
-		return name != c.name && (!l.starting || c.clock.since(l.answeredAt) > c.timing.OwnDiskWait)
+		return name != c.name && c.clock.now >= c.link(name).startingUntil
 	}) {
 		c.standing.ownDiskAt = c.clock.now
 	}
