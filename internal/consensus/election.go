@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -9,11 +10,17 @@ import (
 type election struct {
 	standAt      time.Duration // when to give the leader up or, without one, to campaign
 	loyalUntil   time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
-	yielded      bool          // it has let another candidate go first; it does so once
+	rivals       []rival       // that it has let go first in this term; it does so once for each
 	stopping     bool          // the node is about to stop, and stands no more
 	invitedUntil time.Duration // the leader has asked it to take over
+	rerunAt      time.Duration // when to stand again, if it has seen the vote split; otherwise 0
 	preVotes     map[string]bool
 	votes        map[string]bool // nil unless this start stood in this term
+}
+
+type rival struct {
+	name  string
+	since time.Duration
 }
 
 func (c *Core) enterTerm(term uint64) {
@@ -21,7 +28,7 @@ func (c *Core) enterTerm(term uint64) {
 	c.log.SetVote(c.term, c.votedFor)
 	c.role, c.leading, c.following = Follower, nil, nil
 	e := &c.election
-	e.votes, e.loyalUntil, e.invitedUntil, e.yielded = nil, 0, 0, false
+	e.votes, e.loyalUntil, e.invitedUntil, e.rerunAt, e.rivals = nil, 0, 0, 0, nil
 }
 
 func (c *Core) onHigherTerm(from string, m *Message) {
@@ -48,7 +55,7 @@ func (c *Core) sayOutdated(to string) {
 
 // electionTime is how long to leave a candidate to finish. It is random, to break ties.
 func (c *Core) electionTime() time.Duration {
-	return c.timing.ElectionTimeout/4 + c.jitter(c.timing.ElectionTimeout/4) + 2*c.reach
+	return c.timing.ElectionTimeout/4 + c.jitter(c.timing.ElectionTimeout/4) + 2*c.ballotTrip()
 }
 
 // watchLeader is the election timer.
@@ -56,7 +63,10 @@ func (c *Core) watchLeader() {
 	if leader := c.leader(); leader != "" && c.clock.due(c.election.standAt) {
 		c.loseLeader(leader, "it is silent")
 	}
-	if c.clock.due(c.election.standAt) && !c.disk.holdsMessages() {
+	if e := &c.election; c.role == Candidate && e.rerunAt > 0 && c.clock.due(e.rerunAt) && !c.disk.holdsMessages() && !c.givesWay() {
+		c.stand()
+	}
+	if c.clock.due(c.election.standAt) && !c.disk.holdsMessages() && !c.givesWay() {
 		c.seekPreVotes()
 	}
 }
@@ -134,11 +144,31 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	}
 	c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term})
 	// On long links campaigns overlap despite the stagger, and all but the best give way. Each does
-	// so only once, since the best may be unable to hear its answers.
-	if !loyal && !e.yielded && (c.role != PreCandidate || c.compareLog(m) > 0 || c.goesFirst(from)) {
-		c.role, e.yielded = Follower, true
-		e.standAt = max(e.standAt, c.clock.now+c.timing.Heartbeat+c.jitter(c.timing.Heartbeat)+2*c.reach)
+	// so only once for a rival, since that may be unable to hear its answers.
+	known := slices.ContainsFunc(e.rivals, func(r rival) bool { return r.name == from })
+	if !loyal && !known && (c.role != PreCandidate || c.compareLog(m) > 0 || c.goesFirst(from)) {
+		c.role, e.rivals = Follower, append(e.rivals, rival{from, c.clock.now + c.jitter(c.timing.Heartbeat)})
 	}
+}
+
+// givesWay tells whether a rival's request for votes could still be on its way. The time is worked out
+// anew at each call, since a node that has just started learns its distances only meanwhile.
+func (c *Core) givesWay() bool {
+	return slices.ContainsFunc(c.election.rivals, func(r rival) bool {
+		return !c.clock.due(r.since + c.timing.Heartbeat + 2*max(c.ballotTrip(), c.link(r.name).roundTrip))
+	})
+}
+
+// ballotTrip is the round trip to the voters that an election needs. It can be longer than the reach,
+// which counts nodes that may not vote, and only one set.
+func (c *Core) ballotTrip() time.Duration {
+	trip := c.reach
+	for name := range c.election.preVotes {
+		if name != c.name {
+			trip = max(trip, c.link(name).roundTrip)
+		}
+	}
+	return trip
 }
 
 func (c *Core) goesFirst(other string) bool {
@@ -151,11 +181,12 @@ func (c *Core) goesFirst(other string) bool {
 }
 
 func (c *Core) onPreVote(from string, m *Message) {
-	if c.role != PreCandidate && c.clock.now >= c.election.invitedUntil || m.AskedTerm != c.term {
+	invited := c.clock.now < c.election.invitedUntil
+	if c.role != PreCandidate && !invited || m.AskedTerm != c.term {
 		return
 	}
 	c.election.preVotes[from] = true
-	if quorum(c.log.Roster(), func(name string) bool { return c.election.preVotes[name] }) {
+	if quorum(c.log.Roster(), func(name string) bool { return c.election.preVotes[name] }) && (invited || !c.givesWay()) {
 		c.stand()
 	}
 }
@@ -177,7 +208,21 @@ func (c *Core) stand() {
 	}
 }
 
+// onSplit acts on meeting another candidate of the same term. The better of the two waits only until
+// it would have heard of a winner, and needs no new pre-votes. The other leaves it time for that.
+func (c *Core) onSplit(from string, m *Message) {
+	e, trip := &c.election, max(c.ballotTrip(), c.link(from).roundTrip)
+	if better := c.compareLog(m); better > 0 || better == 0 && c.goesFirst(from) {
+		e.rivals = append(e.rivals, rival{from, c.clock.now + c.timing.Heartbeat})
+	} else if e.rerunAt == 0 {
+		e.rerunAt = c.clock.now + c.timing.Heartbeat + trip
+	}
+}
+
 func (c *Core) onAskVote(from string, m *Message) {
+	if c.role == Candidate {
+		c.onSplit(from, m)
+	}
 	if !c.supports(m) || c.votedFor != "" && c.votedFor != from {
 		return
 	}

@@ -52,7 +52,7 @@ func (c *Core) follow(leader string) *following {
 	e := &c.election
 	e.standAt = c.clock.now + c.timing.ElectionTimeout
 	e.loyalUntil = e.standAt - c.timing.Heartbeat // another voter may have heard the leader a beat earlier
-	e.votes, e.yielded = nil, false
+	e.votes, e.rivals = nil, nil
 	return c.following
 }
 

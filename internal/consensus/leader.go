@@ -135,7 +135,7 @@ func (c *Core) checkQuorum() bool {
 		c.resign(4 * c.timing.ElectionTimeout)
 	case !quorum(roster, func(name string) bool { return name == c.name || c.answers(l.byName[name]) }):
 		c.eventf("no longer leading: no majority answers")
-		c.resign(c.timing.Heartbeat)
+		c.resign(c.timing.ElectionTimeout) // those who still hear it would give way to it in vain
 	case c.linksDegraded():
 		// Draining first would take more round trips over those very links.
 		c.eventf("no longer leading: the other voters answer late or not at all")
