@@ -31,6 +31,8 @@ const DefaultCacheBytes = 880 << 20
 // blockCacheBytes is Pebble's share of the cache. It is mostly for its memtables, filters and indexes.
 func (c Config) blockCacheBytes() int64 { return c.CacheBytes / 5 }
 
+func (c Config) rowCacheBytes() int64 { return c.CacheBytes - c.blockCacheBytes() }
+
 func (c Config) withDefaults() Config {
 	if c.FS == nil {
 		c.FS = vfs.Default
@@ -104,7 +106,7 @@ func Open(config Config) (*Machine, error) {
 		return nil, classify(err)
 	}
 	s.setPace()
-	if s.cache, err = rowcache.New(config.CacheBytes-config.blockCacheBytes(), isSpent); err != nil {
+	if s.cache, err = rowcache.New(config.rowCacheBytes(), isSpent); err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
 	m, err := s.start()

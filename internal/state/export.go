@@ -60,23 +60,14 @@ func (s *Snapshot) Close() error { return s.pins.release(s.pin, s.broken.Load())
 
 // Ranges cuts all keys into ranges of similar size. Every node can serve any node's ranges.
 func (s *Snapshot) Ranges() ([]KeyRange, error) {
-	levels, err := s.pin.db.SSTables()
+	cuts, total, err := tableStarts(s.pin.db)
 	if err != nil {
 		return nil, err
 	}
-	var cuts [][]byte
-	var total uint64
-	for _, table := range slices.Concat(levels...) {
-		if key := table.Smallest.UserKey; isStateKey(key) {
-			cuts = append(cuts, bytes.Clone(key))
-		}
-		total += table.Size
-	}
-	slices.SortFunc(cuts, bytes.Compare)
 	goal := max(rangeBytes, 2*total/MaxRanges)
 	var ranges []KeyRange
 	var next KeyRange
-	for _, cut := range append(slices.CompactFunc(cuts, bytes.Equal), nil) {
+	for _, cut := range append(cuts, nil) {
 		if next.End = cut; len(ranges) == MaxRanges-1 {
 			next.End = nil
 		}
@@ -91,6 +82,19 @@ func (s *Snapshot) Ranges() ([]KeyRange, error) {
 		}
 	}
 	return append(ranges, next), nil
+}
+
+// tableStarts returns, in order, the state keys at which a store's files begin, and the size of all files.
+func tableStarts(db *pebble.DB) (keys [][]byte, total uint64, err error) {
+	levels, err := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if key := table.Smallest.UserKey; isStateKey(key) {
+			keys = append(keys, bytes.Clone(key))
+		}
+		total += table.Size
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal), total, err
 }
 
 func (s *Snapshot) estimate(r KeyRange) (total uint64, err error) {

@@ -2,59 +2,121 @@ package state
 
 import (
 	"errors"
+	"math"
 	"runtime"
+	"sync"
+	"sync/atomic"
 
 	"tidewater.example/tidewater/internal/state/rowcache"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
 
+// maxWarmers bounds the goroutines that fill the cache.
+const maxWarmers = 8
+
 var errCacheFull = errors.New("the cache can learn no more")
 
-// warm shows the cache every row, in order, so that it can also tell which rows do not exist. It ends
-// early if the store closes or fails, or has more rows than the cache's filters can hold.
+// warmUp shows the cache every row after a start, so that it can also tell which rows do not exist.
+type warmUp struct {
+	store       *diskStore
+	spans       []KeyRange // in order; all state rows
+	taken       atomic.Int64
+	rows, bytes atomic.Int64 // shown
+
+	mutex    sync.Mutex
+	finished []bool
+	passed   int // spans before the first that is not finished
+}
+
+// warm ends early if the store closes or fails, or has more rows than the cache's filters can hold.
+//
+// A read that misses the cache costs as much as showing it eighty rows, and a node that restarts under
+// load has tens of thousands of those to make. So most cores help for as long as rows find room. The
+// rest only adds to the filters, and is left to one goroutine.
 func (s *diskStore) warm() {
 	defer close(s.warmed)
-	w := warmer{cache: s.cache}
-	for _, span := range stateSpans {
-		err := walk(s, span, w.add, func(next []byte) error {
-			w.show()
-			if s.cache.ShownBefore(next); w.shown > s.cache.Capacity() {
-				return errCacheFull
-			}
-			runtime.Gosched()
-			return nil
-		})
-		if err != nil {
+	w := &warmUp{store: s}
+	if s.use(w.plan) != nil {
+		return
+	}
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	for range min(runtime.GOMAXPROCS(0)-1, maxWarmers) - 1 {
+		helpers.Go(func() { w.showUpTo(s.config.rowCacheBytes()) })
+	}
+	w.showUpTo(math.MaxInt64)
+}
+
+func (w *warmUp) plan() error {
+	cuts, _, err := tableStarts(w.store.db)
+	var start []byte
+	for _, end := range append(cuts, nil) {
+		w.spans, start = append(w.spans, stateParts(KeyRange{Start: start, End: end})...), end
+	}
+	w.finished = make([]bool, len(w.spans))
+	return err
+}
+
+// showUpTo takes one span after another, until the cache has been shown some bytes in all.
+func (w *warmUp) showUpTo(bytes int64) {
+	group := rowGroup{warmUp: w}
+	for w.bytes.Load() < bytes {
+		i := int(w.taken.Add(1)) - 1
+		if i >= len(w.spans) || walk(w.store, w.spans[i], group.add, w.pause) != nil {
 			return
 		}
+		group.show()
+		w.finish(i)
 	}
-	w.show()
-	s.cache.Complete()
 }
 
-// warmer shows rows to the cache a few at a time, so that their waits for memory overlap.
-type warmer struct {
-	cache   *rowcache.Cache
-	rows    [rowcache.TouchRows]Row
-	waiting int
-	shown   int
+func (w *warmUp) pause() error {
+	if w.rows.Load() > int64(w.store.cache.Capacity()) {
+		return errCacheFull
+	}
+	runtime.Gosched()
+	return nil
 }
 
-func (w *warmer) add(key, value []byte) {
-	row := &w.rows[w.waiting]
+func (w *warmUp) finish(span int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for w.finished[span] = true; w.passed < len(w.spans) && w.finished[w.passed]; {
+		w.passed++
+	}
+	if w.passed == len(w.spans) {
+		w.store.cache.Complete()
+	} else {
+		w.store.cache.ShownBefore(w.spans[w.passed].Start)
+	}
+}
+
+// rowGroup shows rows to the cache a few at a time, so that their waits for memory overlap.
+type rowGroup struct {
+	warmUp *warmUp
+	rows   [rowcache.TouchRows]Row
+	count  int
+}
+
+func (g *rowGroup) add(key, value []byte) {
+	row := &g.rows[g.count]
 	row.Key, row.Value = append(row.Key[:0], key...), append(row.Value[:0], value...)
-	if w.waiting++; w.waiting == len(w.rows) {
-		w.show()
+	if g.count++; g.count == len(g.rows) {
+		g.show()
 	}
 }
 
-func (w *warmer) show() {
-	w.cache.Touch(w.waiting, func(i int) []byte { return w.rows[i].Key })
-	for _, row := range w.rows[:w.waiting] {
-		w.cache.Show(row.Key, row.Value)
+func (g *rowGroup) show() {
+	cache, bytes := g.warmUp.store.cache, 0
+	cache.Touch(g.count, func(i int) []byte { return g.rows[i].Key })
+	for _, row := range g.rows[:g.count] {
+		cache.Show(row.Key, row.Value)
+		bytes += len(row.Key) + len(row.Value)
 	}
-	w.shown, w.waiting = w.shown+w.waiting, 0
+	g.warmUp.rows.Add(int64(g.count))
+	g.warmUp.bytes.Add(int64(bytes))
+	g.count = 0
 }
 
 // isSpent tells whether only a repeated write, or a reader of history, is likely to want a row. Most

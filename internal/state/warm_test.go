@@ -1,0 +1,41 @@
+package state
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/trade"
+)
+
+// The warm-up shares the files among goroutines, and must leave no gap between them.
+func TestWarmUpShowsEveryRow(t *testing.T) {
+	const files, bills = 12, 100
+	config := configOn(vfs.NewMem(), newConsortium())
+	first := must(Open(config))
+	s, rows := first.store.(*diskStore), map[string][]byte{"a": nil, "k00": nil, "z": nil}
+	for file := range files { // Written past the progress row, with which every file would begin.
+		for number := range bills {
+			key := trade.RecordKey(issue(1000*file+number, "bank1").Document)
+			rows[string(key)] = key
+			check(t, s.db.Set(key, key, pebble.NoSync))
+		}
+		check(t, s.flush())
+	}
+	if starts, _, _ := tableStarts(s.db); len(starts) != files {
+		t.Fatalf("the store has %d places to cut at", len(starts))
+	}
+	check(t, first.Close())
+
+	m := must(Open(config))
+	defer m.Close()
+	s = m.store.(*diskStore)
+	<-s.warmed
+	for key, want := range rows {
+		if got, known, _ := s.cache.Get([]byte(key)); !known || !bytes.Equal(got, want) {
+			t.Fatalf("the cache has row %q as %q (known: %v), want %q", key, got, known, want)
+		}
+	}
+}
