@@ -26,6 +26,9 @@ const MaxExactNumber = 1<<53 - 1
 // A field's json tag names it. It may be absent or null only if it is a list, or has omitempty or
 // omitzero. Byte slices and arrays are base64.
 func UnmarshalStrict(text []byte, into any) error {
+	if bytes.HasPrefix(text, []byte("\uFEFF")) {
+		return errors.New("it begins with a byte-order mark: save it as UTF-8 without one")
+	}
 	d := jsontext.NewDecoder(bytes.NewBuffer(text))
 	err := readValue(d, reflect.ValueOf(into).Elem())
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {

@@ -35,6 +35,7 @@ func TestStrictRefusalsNameThePlace(t *testing.T) {
 		{`}}`, `}`, `not valid JSON`},
 		{`}}`, `}]`, `not valid JSON`},
 		{`}}`, `}} 1`, `more text`},
+		{`{`, "\uFEFF{", `byte-order mark`},
 		{sampleText, ` `, `empty`},
 	} {
 		err := entry.UnmarshalStrict([]byte(strings.Replace(sampleText, c.old, c.with, 1)), new(sample))

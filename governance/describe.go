@@ -70,7 +70,7 @@ func (a Action) Describe() []string {
 	}
 	for _, kind := range Kinds {
 		if rule, ok := a.Rules[kind]; ok {
-			say.add("make a %q proposal need %s", kind, rule)
+			say.add("make each %q proposal need %s", kind, rule)
 		}
 	}
 	admit := func(nodes []Admission, role string) {

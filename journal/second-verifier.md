@@ -16,9 +16,58 @@ What taught something was 30 awkward documents issued on a real network, and rec
 | JSON nested 100,000 deep | hashed as plain bytes | refused | **A fault in Go.** Past 10,000 its decoder reports a syntax error, which meant "not JSON". |
 | an entry of an unknown kind; a payload cut short | valid | malformed | My wrong guess. The docs were silent, and now say valid. |
 | a receipt with a byte-order mark | malformed | valid | The docs were silent. Both refuse it now. |
-| a missing zero; base64 with a line break; a transition or handover cut short | valid | malformed | Left open in the docs. None changes what is proved, and no node writes one. |
+| a missing zero; base64 with a line break; a transition or handover cut short | valid | malformed | At first left open in the docs, and the cases dropped. See the next section. |
 
 The Go code was first read to fix those three faults, after this verifier was finished.
+
+## Making the two agree
+
+Dropping those cases and loosening the page to fit was the wrong answer: "may refuse" lets one auditor accept what another
+rejects. We believed that four inputs differed. Instead of fixing four, I wrote seeded generators, had TypeScript judge each case,
+and had Go compare its verdict, its reason and the facts proved. The first run:
+
+| cases | different verdict | same verdict, other reason or facts |
+|---|---|---|
+| 2,000 vectors with one JSON value changed or respelled | 48 | 143 |
+| 1,000 such genesis files | 58 | not compared |
+| 2,000 odd entries under good signatures | 261 | 667 |
+| 500 odd histories under good signatures | 4 | 7 |
+| 10,000 changed documents | 9 | |
+
+Most need a majority's keys or a hand-edited file. Two do not:
+
+- **Go refused honest receipts.** `tlog.Hash` reads its raw JSON, so a hash with `\/` or `\u002B` in it failed. Some JSON
+  encoders write those escapes by default, so a receipt that had passed through one verified only in the browser.
+- **Two documents had one checksum in Go.** strconv stops reading an exponent at five digits, so `0.`, 10,000 zeros and `1e100005`
+  became 0.1, and the comparison of significant digits saw nothing wrong. That case came from reading, not from the generator.
+  An exponent beyond ±400 is now refused in both.
+
+**How Go became strict.** json v2 has no required fields. I weighed encoding the result again and comparing the trees (short, but its
+error cannot say what is wrong) and a hand-written reader for each type (a second list of all field names). `entry.UnmarshalStrict`
+walks the tokens by the types' own tags, and serves the genesis too.
+
+**Which side moved.** Wherever nodes have a rule, as on the limits of entries and payloads, TypeScript took it, since that is released.
+On spelling, Go took TypeScript's. No file that a release wrote is affected. Go's decoder gives up at depth 10,000 without learning
+whether a file is JSON, so that is now the specification: TypeScript closes the brackets there, and parses the prefix.
+
+**Can the comparison fail?** I planted 17 faults in the TypeScript, nearly all a limit off by one. The default cases caught 14. Making odd values
+more frequent made that worse, 12, since one flaw hid another. Now each entry has exactly one odd field, there are 4,000, and all 17 are caught.
+
+**Left.** Go holds a genesis to the rules of governance, and reads a code's `apply` above 2^53, as a founded ledger must keep opening.
+TypeScript checks the form and the founders' signatures.
+
+## Reading the standards
+
+The first checks were against other implementations. I then read RFC 6962 section 2.1, the last draft (42) of RFC 9162 section 2.1,
+RFC 8785 section 3, RFC 8032 sections 3.2 to 5.1.7, and C2SP's signed-note, tlog-checkpoint and tlog-tiles. No hash, proof or byte
+differed. What other implementations could not have shown:
+
+- tlog-checkpoint forbids a log to sign two checkpoints that conflict, and signed-note accepts any one known key. A voter signs before
+  the commit, so by design one key may do just that. Only a majority is the log. The format page now says so.
+- tlog-tiles lets a client fetch a full tile before a checkpoint needs it, and cache it for ever. Export wrote tiles in place, "since
+  nothing refers to the tile yet". It now renames them. Two overlapping exports could take a folder back
+  from 600 entries to 300, so the folder is locked.
+- We refuse RFC 8785's own example, whose `333333333.33333329` it rounds. That is deliberate, and is now stated.
 
 ## Choices
 

@@ -86,7 +86,7 @@ func Parse(file []byte) (*Receipt, error) {
 
 // ParseAnchor reads an anchor's file, or takes the anchor from a receipt's. It verifies nothing.
 func ParseAnchor(file []byte) (*Anchor, error) {
-	if format, _ := formatOf(file); format == receiptFormat {
+	if formatOf(file) == receiptFormat {
 		r, err := Parse(file)
 		if err != nil {
 			return nil, err
@@ -109,26 +109,28 @@ func ParseConsistency(file []byte) (*Consistency, error) {
 	return c, nil
 }
 
-func formatOf(file []byte) (string, error) {
-	if len(file) > MaxFileSize {
-		return "", fmt.Errorf("it is larger than %d MiB", MaxFileSize>>20)
-	}
+// formatOf returns the format that a file names, or "" if it names none or is not JSON.
+func formatOf(file []byte) string {
 	var head struct{ Format string }
-	err := json.Unmarshal(file, &head)
-	return head.Format, err
+	if len(file) <= MaxFileSize {
+		_ = json.Unmarshal(file, &head) // decode says what is wrong
+	}
+	return head.Format
 }
 
 // decode looks at the format first, so that a file of another kind or release is named as such.
 func decode(file []byte, want string, into any) error {
-	format, err := formatOf(file)
-	if err == nil && format != want {
-		err = fmt.Errorf("its format is %.40q, not %q", format, want)
+	if len(file) > MaxFileSize {
+		return fmt.Errorf("%w: it is larger than %d MiB", ErrMalformed, MaxFileSize>>20)
 	}
-	if err == nil {
-		err = entry.UnmarshalStrict(file, into)
+	format := formatOf(file)
+	if format == "" || format == want {
+		if err := entry.UnmarshalStrict(file, into); err != nil {
+			return fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	if format != want {
+		return fmt.Errorf("%w: its format is %.40q, not %q", ErrMalformed, format, want)
 	}
 	return nil
 }

@@ -71,6 +71,7 @@ function canonical(value: object): Uint8Array {
 /** Reads a genesis file, however it is laid out, and checks every founder's signature. */
 export function readGenesis(file: Uint8Array): Genesis {
   return within("the genesis", () => {
+    demand(file.length <= 1 << 20, "malformed", "the file is larger than 1 MiB");
     const genesis = read(file, genesisShape);
     const { charter, signatures } = genesis;
     const isComplete = signatures.length > 0 && signatures.length === charter.members.length;

@@ -88,7 +88,7 @@ const signers = madeUpLedger();
 const [document, salt] = [Buffer.from("a bill"), new Uint8Array(32).fill(3)];
 const commitment = sha256(concatBytes(salt, checksum(document)));
 
-compare("odd entries under good signatures", 2000, "valid malformed document", (random) => {
+compare("odd entries under good signatures", 4000, "valid malformed document", (random) => {
   const drawn = drawEntry(random, commitment);
   const forged = JSON.parse(forge(signers, random(6) > 0 ? drawn : mutateBytes(random, drawn)));
   const receipt = Buffer.from(JSON.stringify({ ...forged, salt: base64.encode(salt) }));

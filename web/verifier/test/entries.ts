@@ -1,27 +1,37 @@
-// Seeded entries of every kind, whose fields lie at or just past their limits now and then.
+// Seeded entries of every kind, each with one field at or just past a limit.
 
 import { concatBytes } from "@noble/curves/utils.js";
 import { encodeText, encodeUint } from "../src/binary.js";
-import { pick, type Random } from "./support.js";
+import { pick, seeded, type Random } from "./support.js";
 
-/** Draws an entry. Most of those that hold a commitment hold the one given. */
+/** Gives a field its usual value, or one of the odd ones. */
+type Mostly = <T>(usual: T, ...odd: T[]) => T;
+
+/**
+ * Draws an entry with one odd field, since a second flaw would hide the first. So it is built twice, first to
+ * count its fields. If it holds a commitment, that is mostly the one given.
+ */
 export function drawEntry(random: Random, commitment: Uint8Array): Uint8Array {
-  const mostly = <T>(usual: T, ...odd: T[]) => (random(14) > 0 ? usual : pick(random, odd));
+  const seed = 1 + random(2 ** 30);
+  let fields = 0;
+  build(seeded(seed), commitment, (usual) => (fields++, usual));
+  // The fields at the end differ most between entries, so they get more turns.
+  let before = Math.max(random(fields), random(fields));
+  return build(seeded(seed), commitment, (usual, ...odd) => (before-- === 0 ? pick(random, odd) : usual));
+}
+
+function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Array {
   const zeros = (length: number) => new Uint8Array(length);
-  const around = (limit: bigint) => [limit - 1n, limit, limit + 1n];
-  const uint = (usual: number, ...limits: bigint[]) =>
-    encodeUint(mostly(BigInt(usual), 0n, 2n ** 64n - 1n, ...[2n ** 53n, 2n ** 63n - 1n, ...limits].flatMap(around)));
+  const anyLimits = [0n, 2n ** 53n - 1n, 2n ** 53n, 2n ** 63n - 2n, 2n ** 63n - 1n, 2n ** 64n - 1n];
+  const uint = (usual: number, limit?: bigint) =>
+    encodeUint(mostly(BigInt(usual), ...(limit ? [limit - 1n, limit, limit + 1n] : anyLimits)));
   const text = (usual: string, limit: number, ...odd: string[]) =>
     encodeText(
       mostly(usual, "", " A", "A ", "a b", "é", "\x7f", usual.padEnd(limit, "1"), usual.padEnd(limit + 1, "1"), ...odd),
     );
   const list = (limit: number, item: (index: number) => Uint8Array) => {
     const count = mostly(random(3), limit, limit + 1);
-    // A long list would otherwise nearly always hold a flaw of another sort.
-    const [flawed, draw] = [random, () => 1];
-    if (count > 2) random = draw;
     const items = Array.from({ length: count }, (_, index) => item(mostly(index, 0)));
-    random = flawed;
     return concatBytes(encodeUint(count), ...items);
   };
   const numbered = (index: number) => `${index}`.padStart(4, "0");
@@ -70,7 +80,11 @@ export function drawEntry(random: Random, commitment: Uint8Array): Uint8Array {
     const seal = random(2) > 0 ? [zeros(1)] : [uint(2, 1000n), uint(1, 2n ** 32n - 1n), uint(9), zeros(64), omitted()];
     const op = random(4) > 0 ? Number(pick(random, Object.keys(payloads))) : random(0x30);
     const reserved = [`vote/${"a".repeat(16)}/no`, `withdraw/${"0".repeat(16)}`, `add-key/${"f".repeat(64)}`];
-    const reference = random(2) > 0 ? zeros(1) : text("r", 128, "revoke-key/7", "revoke-key/7\n", ...reserved);
+    const isByReference =
+      [0x09, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d, 0x81].includes(op) || (op === 0x40 && random(2) > 0);
+    const reference = mostly(!isByReference, isByReference)
+      ? zeros(1)
+      : text("r", 128, "revoke-key/7", "revoke-key/7\n", ...reserved);
     const address = [Uint8Array.of(op), id(), reference, ...(reference.length === 1 ? [uint(1)] : [])];
     return [uint(9), name(), ...seal, ...address, ...(payloads[op] ?? []).map((field) => field())];
   }
@@ -84,6 +98,6 @@ export function drawEntry(random: Random, commitment: Uint8Array): Uint8Array {
     4: () => [set()],
     5: handover,
   };
-  const kind = random(3) > 0 ? 2 : random(7);
+  const kind = random(4) > 0 ? pick(random, [2, 2, 2, 3, 5]) : random(7);
   return concatBytes(Uint8Array.of(kind, mostly(1, 0, 2)), ...(kinds[kind]?.() ?? [zeros(mostly(1, 65_533, 65_534))]));
 }

@@ -31,6 +31,7 @@ test("the genesis gives the ledger id in any layout, and only if its founders si
   const renamed = JSON.parse(text);
   renamed.charter.name = "another";
   assert.throws(() => readGenesis(Buffer.from(JSON.stringify(renamed))), { reason: "signature" });
+  assert.throws(() => readGenesis(Buffer.from(text.padEnd(2 ** 20 + 1))), /larger than 1 MiB/);
   assert.throws(() => readGenesis(vectorFile("cases/issue.json")), /the genesis: charter is missing/);
 });
 
