@@ -57,6 +57,7 @@ func runCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Scenario, "scenario", "mixed", "one of "+strings.Join(faults.Scenarios(), ", "))
 	command.Flags().IntVar(&config.Voters, "voters", 7, "the size of the first node set")
 	command.Flags().DurationVar(&config.RoundTrip, "round-trip", 0, "between any two nodes, before any fault")
+	command.Flags().DurationVar(&config.Regions, "regions", 0, "spread the nodes and clients over three regions, this round trip apart")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		self, err := os.Executable()
 		if err != nil {

@@ -136,8 +136,9 @@ func (b blow) restore() {
 	})
 }
 
-func (b blow) slowDisk() {
-	slowness := b.between(20*time.Millisecond, 3*time.Second)
+func (b blow) slowDisk() { b.slowBy(b.between(20*time.Millisecond, 3*time.Second)) }
+
+func (b blow) slowBy(slowness time.Duration) {
 	b.each(func(b blow, name string) {
 		b.set(name, hardware{Slowness: slowness})
 		time.Sleep(b.hold)

@@ -30,15 +30,17 @@ func TestShortForm(t *testing.T) {
 		scenario string
 		duration time.Duration // 0 is one round
 		office   bool
+		regions  time.Duration
 	}{
 		{scenario: "tail"}, {scenario: "retire"}, {scenario: "amnesia"}, {scenario: "blackout"},
 		{scenario: "mixed", duration: 20 * time.Second},
 		{scenario: "newborn"}, {scenario: "stranded"}, {scenario: "rot"}, {scenario: "each", office: true},
+		{scenario: "ahead", duration: 5 * time.Second, regions: 80 * time.Millisecond},
 	} {
 		t.Run(short.scenario, func(t *testing.T) {
 			localnettest.TakeTurn(t)
 			config := Config{
-				Config: load.Config{Seed: 1, Rate: 40, Batch: 1, Sessions: 2}, Dir: t.TempDir(), Progress: t.Output(),
+				Config: load.Config{Seed: 1, Rate: 40, Batch: 1, Sessions: 2, Regions: short.regions}, Dir: t.TempDir(), Progress: t.Output(),
 				Scenario: short.scenario, Duration: max(time.Millisecond, short.duration, *duration), Voters: 5, NodeCommand: []string{self, "node"},
 			}
 			if short.office {
@@ -53,6 +55,8 @@ func TestShortForm(t *testing.T) {
 				t.Error("a part of the back office did nothing")
 			} else if short.scenario == "rot" && report.Faults["flipped-bit"] == 0 {
 				t.Error("no bit was flipped")
+			} else if short.regions > 0 && report.Distant == 0 {
+				t.Error("no client was far from the leader")
 			}
 		})
 	}

@@ -39,15 +39,16 @@ func Run(ctx context.Context, config Config) (*check.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.unborn = scenario.birth != nil; scenario.linked || config.Regions > 0 {
+		config.place, err = m.spread(config.Regions)
+	}
 	for _, name := range m.Nodes() {
 		err = errors.Join(err, m.launch(name))
-	}
-	if config.unborn = scenario.birth != nil; scenario.linked && err == nil {
-		config.dial, err = m.linkClients()
 	}
 	if err == nil {
 		err = conduct(ctx, config, m.Network, func(ctx context.Context, t *trial) {
 			l := &local{trial: t, machines: m, draw: rand.New(rand.NewPCG(config.Seed, 1)), retired: map[string]bool{}}
+			l.noteRegions()
 			if config.unborn {
 				scenario.birth(l)
 			}

@@ -31,6 +31,7 @@ var scenarios = map[string]scenario{
 	"amnesia":  {round: amnesia},
 	"blackout": {round: blackout},
 	"newborn":  {round: calm, birth: newborn},
+	"ahead":    {round: ahead},
 	"rot":      {round: rot},
 	"stranded": {round: stranded, linked: true},
 }

@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"fmt"
-	"net"
 	"time"
 
 	"tidewater.example/tidewater/client"
@@ -11,24 +10,6 @@ import (
 	"tidewater.example/tidewater/internal/faults/record"
 	"tidewater.example/tidewater/trade"
 )
-
-// clients is the clients' end of the links that they use, if the scenario gives them any.
-const clients = "clients"
-
-// linkClients returns a dialer that reaches the founding nodes through links that can fail.
-func (m *machines) linkClients() (func(context.Context, string, string) (net.Conn, error), error) {
-	proxies := map[string]string{}
-	for _, name := range m.Nodes() {
-		address, err := m.links.Link(clients, name)
-		if err != nil {
-			return nil, err
-		}
-		proxies[m.Address(name)] = address
-	}
-	return func(ctx context.Context, _, address string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", proxies[address])
-	}, nil
-}
 
 // stranded cuts the clients off from the leader or from all but the leader, in one direction or both,
 // while the nodes stay connected. Without the leader they cannot write, but they can still read, and
@@ -42,11 +23,13 @@ func stranded(l *local, round int) {
 	end := l.begin(record.Fault{Kind: "strand", Nodes: victims, Unreached: victims})
 	var lifts []func()
 	for _, name := range victims {
-		if directions&1 != 0 {
-			lifts = append(lifts, l.links.Impose(clients, name, cut))
-		}
-		if directions&2 != 0 {
-			lifts = append(lifts, l.links.Impose(name, clients, cut))
+		for region := range regions {
+			if directions&1 != 0 {
+				lifts = append(lifts, l.links.Impose(clientsIn(region+1), name, cut))
+			}
+			if directions&2 != 0 {
+				lifts = append(lifts, l.links.Impose(name, clientsIn(region+1), cut))
+			}
 		}
 	}
 	l.tryStranded(round)

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -43,7 +42,7 @@ type Config struct {
 	NodeCommand []string      // with a node's folder added, it must call RunNode
 
 	unborn bool // the load begins without waiting for the network
-	dial   func(ctx context.Context, node, address string) (net.Conn, error)
+	place  load.Placer
 }
 
 // trial is a network under load and under watch.
@@ -72,7 +71,7 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 		return err
 	}
 	defer t.observer.Close()
-	t.Dial = config.dial // the observer is the driver's, and always gets through
+	t.Place = config.place // the observer is the driver's, and always gets through
 	if t.load, err = load.New(config.Config, t.Witness, network.Genesis); err != nil {
 		return err
 	}

@@ -77,6 +77,11 @@ type Report struct {
 	FeedEvents   int `json:"feed_events,omitempty"`
 	Audited      int `json:"audited,omitempty"` // entries
 
+	// Distant counts the new writes that were saved by a leader in another region than their client.
+	// Quick counts those of them that took less than one and a half round trips.
+	Distant int `json:"distant,omitempty"`
+	Quick   int `json:"quick,omitempty"`
+
 	MedianWait time.Duration `json:"median_wait_ns"`
 	P99Wait    time.Duration `json:"p99_wait_ns"`
 	WorstWait  time.Duration `json:"worst_wait_ns"`
@@ -109,6 +114,9 @@ func (r *Report) String() string {
 	if r.CreditEvents+r.Audited > 0 {
 		fmt.Fprintf(&b, "office  %d events of credits, %d denials judged again, %d events of feeds, %d entries audited\n",
 			r.CreditEvents, r.Denials, r.FeedEvents, r.Audited)
+	}
+	if r.Distant > 0 {
+		fmt.Fprintf(&b, "regions %d receipts from a distant leader, %.1f%% of them within 1.5 round trips\n", r.Distant, 100*float64(r.Quick)/float64(r.Distant))
 	}
 	fmt.Fprintf(&b, "faults  %v\n", r.Faults)
 	fmt.Fprintf(&b, "wait    p50 %v, p99 %v, worst %v; worst with majorities up %v %s\n",
@@ -154,6 +162,7 @@ func Run(r *record.Record, ledger iter.Seq2[[]byte, error]) (*Report, error) {
 	c.checkReads()
 	c.checkRegisters()
 	c.checkWaits()
+	c.countDistant()
 	c.checkFeeds()
 	c.checkDenialSizes()
 	c.checkAudits()

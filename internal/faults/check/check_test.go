@@ -172,6 +172,20 @@ func TestChanges(t *testing.T) {
 	})
 }
 
+func TestOnlyNewWritesFromAnotherRegionCountAsDistant(t *testing.T) {
+	s := newStory()
+	s.RoundTrip, s.Regions = 80*time.Millisecond, map[string]uint8{"n1": 1}
+	s.put(0).Region = 1
+	s.put(160 * time.Millisecond).Region = 2
+	s.put(80 * time.Millisecond).Region = 2
+	again := s.Writes[2]
+	again.Call, again.Return = s.tick(), s.tick()
+	s.Writes = append(s.Writes, again)
+	if report := s.judge(t); report.Distant != 2 || report.Quick != 1 {
+		t.Errorf("want 1 of 2 to be quick, got %d of %d", report.Quick, report.Distant)
+	}
+}
+
 func TestWaits(t *testing.T) {
 	const long = 5 * time.Second
 	three, four := []string{"n1", "n2", "n3"}, []string{"n1", "n2", "n3", "n4"}

@@ -171,6 +171,22 @@ func (c *run) checkWaits() {
 	c.reportLate(late)
 }
 
+// countDistant shows whether a run has used the quick path to a receipt. It judges nothing.
+func (c *run) countDistant() {
+	h := c.history
+	for _, w := range c.record.Writes {
+		if c.record.RoundTrip == 0 || w.Region == 0 || w.Result != record.Saved || w.Position >= c.Entries || w.Call != h.calls[w.Position] {
+			continue
+		}
+		next, _ := slices.BinarySearchFunc(h.reigns, w.Position, func(r reign, position uint64) int { return cmp.Compare(r.position, position) })
+		if next > 0 && c.record.Regions[h.reigns[next-1].leader] != w.Region {
+			if c.Distant++; w.Return.Sub(w.Call) < c.record.RoundTrip*3/2 {
+				c.Quick++
+			}
+		}
+	}
+}
+
 func longestOverlap(spans []span, wait span) (longest span) {
 	i, _ := slices.BinarySearchFunc(spans, wait.from, func(s span, at record.Instant) int { return cmp.Compare(s.to, at) })
 	for ; i < len(spans) && spans[i].from < wait.to; i++ {

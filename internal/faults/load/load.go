@@ -16,6 +16,7 @@ type Config struct {
 	Rate     int // new entries a second
 	Batch    int // the most writes under one signature
 	Sessions int
+	Regions  time.Duration // the round trip between regions, if the nodes and clients are spread over some
 }
 
 // Load is the clients of one run.

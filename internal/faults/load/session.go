@@ -55,8 +55,11 @@ func (l *Load) runSession(ctx context.Context, number int, c *client.Client) {
 	}
 }
 
+// patience allows for a read that goes to a distant node, on to the leader, and on to its majority.
+func (s *session) patience() time.Duration { return readPatience + 3*s.Regions }
+
 func (s *session) findNodes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	ctx, cancel := context.WithTimeout(ctx, s.patience())
 	defer cancel()
 	roster, _, err := s.Roster(ctx, s.client)
 	if err != nil {
@@ -71,7 +74,7 @@ func (s *session) findNodes(ctx context.Context) {
 }
 
 func (s *session) read(ctx context.Context, document string, key func(string) []byte, state func(string, []byte) (record.Fingerprint, error)) {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	ctx, cancel := context.WithTimeout(ctx, s.patience())
 	defer cancel()
 	read := record.Read{Session: s.number, Key: record.FingerprintOf(document), Linearizable: s.random.IntN(2) == 0, Call: record.Now()}
 	if i := s.random.IntN(len(s.nodes) + 1); i < len(s.nodes) {

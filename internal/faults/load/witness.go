@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"math"
 	"net"
@@ -19,7 +20,6 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/faults/record"
 	"tidewater.example/tidewater/receipt"
-	"tidewater.example/tidewater/sig"
 )
 
 // Patience is how long a write may stay pending. It outlasts every outage that a run causes.
@@ -32,23 +32,28 @@ const (
 	offlineEvery = 17 * proofEvery
 )
 
+// Placer returns the region, from 1, of a member's next client, and how that reaches the nodes.
+type Placer func(member string) (region uint8, dial func(ctx context.Context, node, address string) (net.Conn, error))
+
 // Witness records what clients see.
 type Witness struct {
 	*record.Recorder
 	profile  func(member string) string
 	progress io.Writer
-	// Dial, if set, connects the clients that are opened from then on.
-	Dial func(ctx context.Context, node, address string) (net.Conn, error)
+	// Place, if set, places the clients that are opened from then on.
+	Place Placer
 
-	seen  sync.Map // of certificateKey
-	first atomic.Pointer[client.Client]
+	seen    sync.Map // of certificateKey
+	regions sync.Map // of each client
+	first   atomic.Pointer[client.Client]
 }
 
 type certificateKey struct {
 	entry.Checkpoint
-	signers int
-	last    sig.Signature
+	signers uint64 // a hash of them all: one checkpoint can have several certificates
 }
+
+var signerSeed = maphash.MakeSeed()
 
 // NewWitness returns a witness that finds each member's folder through profile.
 func NewWitness(recorder *record.Recorder, profile func(member string) string, progress io.Writer) *Witness {
@@ -69,10 +74,15 @@ func (w *Witness) Incident(format string, args ...any) {
 
 // Open returns a new client of a member, with a session of its own.
 func (w *Witness) Open(member string, batch int) (*client.Client, error) {
-	options := client.Options{MaxBatch: batch, Timeout: Patience, Ephemeral: true, ShareWith: w.first.Load(), Dial: w.Dial}
+	options := client.Options{MaxBatch: batch, Timeout: Patience, Ephemeral: true, ShareWith: w.first.Load()}
+	var region uint8
+	if w.Place != nil {
+		region, options.Dial = w.Place(member)
+	}
 	c, err := client.Open(w.profile(member), options)
 	if err == nil {
 		w.first.CompareAndSwap(nil, c)
+		w.regions.Store(c, region)
 	}
 	return c, err
 }
@@ -102,7 +112,8 @@ func (w *Witness) TryOnce(c *client.Client, write entry.Write, patience time.Dur
 }
 
 func (w *Witness) answered(c *client.Client, note *record.Write, saved *client.Saved, err error) {
-	note.Return = record.Now()
+	region, _ := w.regions.Load(c)
+	note.Return, note.Region = record.Now(), region.(uint8)
 	if err != nil {
 		describe(note, err)
 		return
@@ -165,9 +176,9 @@ func (w *Witness) Page(source, member string, from uint64, span *client.Span) {
 
 // Certificate records a certificate, unless it has been seen before.
 func (w *Witness) Certificate(c *entry.Certificate) {
-	key := certificateKey{Checkpoint: c.Checkpoint, signers: len(c.Signers)}
-	if key.signers > 0 {
-		key.last = c.Signers[key.signers-1].Signature
+	key := certificateKey{Checkpoint: c.Checkpoint}
+	for _, signer := range c.Signers {
+		key.signers += maphash.Comparable(signerSeed, signer)
 	}
 	if _, again := w.seen.LoadOrStore(key, nil); !again {
 		seen := record.Certificate{Seen: record.Now(), Certificate: *c}

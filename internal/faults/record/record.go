@@ -77,6 +77,8 @@ type Write struct {
 	Race Fingerprint
 	// Register marks a plain put whose key goes to the linearizability checker.
 	Register bool
+	// Region is the client's, from 1, if the run has regions.
+	Region uint8
 	// First marks a gateway's answer that no earlier copy had been saved.
 	First        bool
 	Call, Return Instant // Call is the scheduled moment, so a late sender hides no wait
@@ -172,6 +174,9 @@ type Record struct {
 	Pages        []Page
 	Audits       []Audit
 	Flips        []Flip
+	// RoundTrip is that between any two of the Regions of the nodes, if the run has regions.
+	RoundTrip time.Duration
+	Regions   map[string]uint8
 	// Office says that the clients of package office ran, so that their evidence must be there.
 	Office bool
 	// Before is the size of the ledger when the run began. Other clients wrote those entries.
@@ -193,6 +198,9 @@ func (r *Record) Merge(other *Record) {
 	r.Pages = append(r.Pages, other.Pages...)
 	r.Audits = append(r.Audits, other.Audits...)
 	r.Flips = append(r.Flips, other.Flips...)
+	if other.Regions != nil {
+		r.RoundTrip, r.Regions = other.RoundTrip, other.Regions
+	}
 	r.Office = r.Office || other.Office
 	r.Before = max(r.Before, other.Before)
 }
