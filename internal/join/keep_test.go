@@ -95,6 +95,14 @@ func TestPacerYieldsToCommits(t *testing.T) {
 	}
 }
 
+func TestPacerTakesNoStaleCountForLoad(t *testing.T) {
+	now := time.Unix(1, 0)
+	p := pacer{sampledAt: now, committed: 100}
+	if p.delay(now.Add(loadWindow), 99, 0); !p.idle() {
+		t.Fatalf("a count from before the last sample gives a load of %v", p.load)
+	}
+}
+
 func TestProgressEstimatesTheTimeLeft(t *testing.T) {
 	var n Node
 	done := uint64(100)

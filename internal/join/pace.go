@@ -29,6 +29,7 @@ type pacer struct {
 func (p *pacer) delay(now time.Time, committed uint64, bytes int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	committed = max(committed, p.committed) // Another caller may have read it later, and got here first.
 	if elapsed := now.Sub(p.sampledAt); elapsed >= loadWindow {
 		load := min(1, float64(committed-p.committed)/elapsed.Seconds()/busyEntries)
 		// It falls slowly: a stall of commits, which bulk work may have caused, must not speed that up.

@@ -131,7 +131,11 @@ func (s *diskStore) start() (*Machine, error) {
 		return nil, err
 	}
 	s.flushAt, s.batch = scheduleFlush(at.size), s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(2*storeWriteBytes))
-	return newMachine(s.config.Genesis, s, at, s.failure, false)
+	m, err := newMachine(s.config.Genesis, s, at, s.failure, false)
+	if err != nil {
+		s.pins.close() // or their timers would remove the pins of a later store in this folder
+	}
+	return m, err
 }
 
 // classify tells damage from a refusal by the operating system, such as a full disk or a folder in

@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -105,6 +108,21 @@ func rowsOf(c *chain, size uint64) (rows []Row) {
 		return true
 	}))
 	return rows
+}
+
+// After a failed Open the folder may get a new store, with pins of the same names.
+func TestFailedOpenLeavesPinsAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		c := newChain(t, disk)
+		size := c.settle(true)
+		check(t, c.Close())
+		if _, err := Open(configOn(disk, governancetest.New(2, 12, 4))); err == nil {
+			t.Fatal("another ledger's store opens")
+		}
+		time.Sleep(2 * pinLifetime)
+		must(disk.Stat(fmt.Sprint("state/pins/", size)))
+	})
 }
 
 func TestBadSnapshotsAreRejectedAndCanBeReplaced(t *testing.T) {
