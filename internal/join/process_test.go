@@ -157,6 +157,25 @@ func (c *cluster) checkHolds(name string) {
 	}
 }
 
+func (c *cluster) checkAllHold() {
+	c.t.Helper()
+	for _, name := range c.Nodes() {
+		c.checkHolds(name)
+	}
+}
+
+const firstEntries = "ledger/archive/00000000000000000000.entries"
+
+// stoppedCluster returns three stopped nodes, each with the same history in its archive.
+func stoppedCluster(t *testing.T) *cluster {
+	c := startCluster(t, 3)
+	c.write(3000)
+	c.write(1)
+	c.checkAllHold()
+	c.must(c.Down())
+	return c
+}
+
 func TestJoinedNodesRecogniseTheOldestWrite(t *testing.T) {
 	c := startCluster(t, 5)
 	c.write(6000)
@@ -228,15 +247,9 @@ func TestFlippedBitInEachKindOfFileIsRepaired(t *testing.T) {
 
 // Every state must be replayed, and every replay meets damage.
 func TestEveryNodeDamagedInAnotherPlace(t *testing.T) {
-	c := startCluster(t, 3)
-	c.write(3000)
-	c.write(1)
-	for _, name := range c.Nodes() {
-		c.checkHolds(name)
-	}
-	c.must(c.Down())
+	c := stoppedCluster(t)
 	for i, name := range c.Nodes() {
-		path := filepath.Join(c.DataDir(name), "ledger/archive/00000000000000000000.entries")
+		path := filepath.Join(c.DataDir(name), firstEntries)
 		data, err := os.ReadFile(path)
 		c.must(err)
 		for _, sixteenth := range []int{1, 5, 9, 13} {
@@ -246,28 +259,19 @@ func TestEveryNodeDamagedInAnotherPlace(t *testing.T) {
 	}
 	c.must(c.Up(c.context()))
 	c.write(1)
-	for _, name := range c.Nodes() {
-		c.checkHolds(name)
-	}
+	c.checkAllHold()
 }
 
 // The hole is in every node, so it lasts until the test brings one copy back.
 func TestHoleGivesNotNowAndNeverAWrongAnswer(t *testing.T) {
-	c := startCluster(t, 3)
-	c.write(3000)
-	c.write(1)
-	for _, name := range c.Nodes() {
-		c.checkHolds(name)
-	}
-	c.must(c.Down())
-	const file = "ledger/archive/00000000000000000000.entries"
+	c := stoppedCluster(t)
 	var data []byte
 	var err error
 	for _, name := range c.Nodes() {
-		data, err = os.ReadFile(filepath.Join(c.DataDir(name), file))
+		data, err = os.ReadFile(filepath.Join(c.DataDir(name), firstEntries))
 		c.must(err)
 		data[100] ^= 1
-		c.must(os.WriteFile(filepath.Join(c.DataDir(name), file), data, 0o600))
+		c.must(os.WriteFile(filepath.Join(c.DataDir(name), firstEntries), data, 0o600))
 	}
 	c.must(c.Up(c.context()))
 	c.write(1)
@@ -285,13 +289,11 @@ func TestHoleGivesNotNowAndNeverAWrongAnswer(t *testing.T) {
 	}
 
 	last := c.Nodes()[len(c.Nodes())-1]
-	restored, err := os.OpenFile(filepath.Join(c.DataDir(last), file), os.O_WRONLY, 0)
+	restored, err := os.OpenFile(filepath.Join(c.DataDir(last), firstEntries), os.O_WRONLY, 0)
 	c.must(err)
 	_, err = restored.WriteAt([]byte{data[100] ^ 1}, 100)
 	c.must(errors.Join(err, restored.Close()))
-	for _, name := range c.Nodes() {
-		c.checkHolds(name)
-	}
+	c.checkAllHold()
 	if saved, err := c.writer.Write(c.context(), c.writes[oldest]); err != nil || saved.Position != c.saved[oldest] {
 		t.Fatalf("resending the oldest write gives %+v (%v)", saved, err)
 	}
@@ -321,9 +323,7 @@ func TestBug26WipedAndRestoredNodesDoNotVote(t *testing.T) {
 	}
 	c.must(c.Start(leader))
 	c.write(100)
-	for _, name := range c.Nodes() {
-		c.checkHolds(name)
-	}
+	c.checkAllHold()
 }
 
 func TestBug27StateAndLedgerAgreeAfterAllAreKilled(t *testing.T) {
@@ -334,7 +334,5 @@ func TestBug27StateAndLedgerAgreeAfterAllAreKilled(t *testing.T) {
 		c.must(c.Up(c.context()))
 	}
 	c.write(1) // Every voter checks the state digest in its root entry.
-	for _, name := range c.Nodes() {
-		c.checkHolds(name)
-	}
+	c.checkAllHold()
 }

@@ -114,7 +114,7 @@ func (s *session) prepare(q request) (func(b []byte) []byte, error) {
 		if err := s.pin(q.size); err != nil {
 			return nil, err
 		}
-		s.yield(s.ctx, 0)
+		s.yield(s.ctx, 0) // waits for the transfers ahead of it, but takes no turn from later ones
 		digest, err := s.pinned.Digest(q.keys)
 		return func(b []byte) []byte { return append(b, digest[:]...) }, err
 	case askHistory:

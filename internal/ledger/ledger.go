@@ -18,6 +18,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/platform"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -56,7 +57,7 @@ type Ledger struct {
 	upkeep     sync.Mutex // held while the archive or the base is written
 	sinceBase  int        // bytes filled in since the base was saved; under upkeep
 	failure    atomic.Pointer[error]
-	wake       chan struct{}
+	due        wake.Signal // wakes the goroutine that does the upkeep
 	background sync.WaitGroup
 }
 
@@ -219,10 +220,7 @@ func (l *Ledger) Write(batches ...*Batch) error {
 	case needs == upkeepOverdue || needs == upkeepDue && l.options.Inline:
 		return l.keepUp()
 	case needs == upkeepDue:
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+		l.due.Raise()
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/internal/disk"
 	"tidewater.example/tidewater/internal/platform"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -16,7 +17,7 @@ import (
 func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 	options = options.withDefaults()
 	l := &Ledger{
-		options: options, bases: &baseFiles{}, wake: make(chan struct{}, 1),
+		options: options, bases: &baseFiles{}, due: wake.New(),
 		log: &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
 	}
 	if err := l.load(fs, dir); err != nil {
@@ -24,7 +25,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 	}
 	if !options.Inline {
 		l.background.Go(func() {
-			for range l.wake {
+			for range l.due {
 				_ = l.keepUp() // The next Write reports the failure.
 			}
 		})
@@ -127,7 +128,7 @@ func leafHashes(entries [][]byte) []merkle.Hash {
 // Close archives what is committed, so that the next Open has little to replay. Changes that were not
 // passed to Write are lost, as in a crash. No other call may be running, or follow.
 func (l *Ledger) Close() error {
-	close(l.wake)
+	close(l.due)
 	l.background.Wait()
 	err := l.failed()
 	if err == nil {

@@ -182,7 +182,7 @@ func BenchmarkFollower(b *testing.B) {
 		b.ReportMetric(float64(stretches[len(stretches)*99/100].Microseconds()), "p99-us/root")
 		b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/writes, "allocated-B/write")
 		b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted-total.TableBytesIn+total.TableBytesIngested)/writes, "disk-B/write")
-		b.ReportMetric(float64(m.Misses())/writes, "misses/write")
+		b.ReportMetric(float64(m.txn.misses)/writes, "misses/write")
 		b.Log("\n", metrics)
 		runtime.KeepAlive(ballast)
 		check(b, m.Close())

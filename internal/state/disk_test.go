@@ -140,8 +140,8 @@ func rowsBeyondTheCacheAreRead(t *testing.T) {
 		c.save("shipper1", issues...)
 		c.settle(false)
 	}
-	if c.Misses() > 0 || c.Digest() != newTwin(c.people.Genesis).after(c.entries[1:]).digest() {
-		t.Fatalf("apply read %d rows itself, or the digest is not the twin's", c.Misses())
+	if c.txn.misses > 0 || c.Digest() != newTwin(c.people.Genesis).after(c.entries[1:]).digest() {
+		t.Fatalf("apply read %d rows itself, or the digest is not the twin's", c.txn.misses)
 	}
 }
 

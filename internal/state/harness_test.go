@@ -153,7 +153,7 @@ func (c *chain) settle(snapshot bool) uint64 {
 
 func (c *chain) waitForStore() {
 	for c.trailer.waitingBytes() > 0 && c.failure.err() == nil {
-		signal(c.trailer.wake)
+		c.trailer.due.Raise()
 		time.Sleep(100 * time.Microsecond)
 	}
 }

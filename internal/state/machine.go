@@ -119,9 +119,6 @@ func (m *Machine) Digest() merkle.Hash { return m.digest.settle(m.txn.log).Diges
 // Backlog returns the bytes of changes that are not yet in the store.
 func (m *Machine) Backlog() int64 { return m.tip.bytes - m.trailer.stored.Load().bytes }
 
-// Misses returns how often apply has had to read a row that no prefetch had brought. Any goroutine may call it.
-func (m *Machine) Misses() uint64 { return m.txn.misses.Load() }
-
 // Failed delivers the first failure, which wraps ErrStopped. The node must then stop.
 func (m *Machine) Failed() <-chan error { return m.failure.report }
 

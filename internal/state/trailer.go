@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
@@ -25,9 +27,9 @@ type trailer struct {
 
 	rows []rowChange // scratch
 
-	wake, advanced chan struct{}
-	stop, stopped  chan struct{}
-	stopping       sync.Once
+	due, advanced wake.Signal
+	stop, stopped chan struct{}
+	stopping      sync.Once
 }
 
 func (t *trailer) start(m *Machine, first *batch) {
@@ -36,7 +38,7 @@ func (t *trailer) start(m *Machine, first *batch) {
 	t.stored.Store(first)
 	t.durable.Store(first)
 	if !m.inline {
-		t.wake, t.advanced = make(chan struct{}, 1), make(chan struct{}, 1)
+		t.due, t.advanced = wake.New(), wake.New()
 		t.stop, t.stopped = make(chan struct{}), make(chan struct{})
 		go t.run()
 	}
@@ -56,14 +58,7 @@ func (t *trailer) allow(size uint64) {
 		t.catchUp()
 		t.machine.table.sweep(t.oldest.Load().size)
 	case snapshot || t.waitingBytes() >= storeWriteBytes:
-		signal(t.wake)
-	}
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+		t.due.Raise()
 	}
 }
 
@@ -73,7 +68,7 @@ func (t *trailer) run() {
 	defer ticker.Stop()
 	for ticks := 0; ; {
 		select {
-		case <-t.wake:
+		case <-t.due:
 		case <-ticker.C:
 			if ticks++; ticks%ticksPerSweep == 0 {
 				t.machine.table.sweep(t.oldest.Load().size)
@@ -95,7 +90,7 @@ func (t *trailer) catchUp() {
 			_ = t.machine.failure.set(err)
 		}
 		t.release()
-		signal(t.advanced)
+		t.advanced.Raise()
 	}
 	t.release()
 }

@@ -128,10 +128,10 @@ func TestPrefetchSparesApplyAllReads(t *testing.T) {
 	c := newChain(t, vfs.NewMem())
 	c.save("shipper1", issue(1, "bank1"))
 	c.settle(false)
-	before := c.Misses()
+	before := c.txn.misses
 	c.save("shipper1", issue(2, "bank1"))
 	c.save("bank1", note(1, "a"), transfer(1, 1, "bank2"))
-	if misses := c.Misses() - before; misses > 0 {
+	if misses := c.txn.misses - before; misses > 0 {
 		t.Fatalf("apply read the store %d times", misses)
 	}
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"fmt"
-	"sync/atomic"
 
 	"tidewater.example/tidewater/rules"
 )
@@ -18,7 +17,7 @@ type txn struct {
 	end     uint64    // the position of the entry being applied, plus one
 	fetched []*slot   // the rows that were prefetched for it
 	key     []byte    // scratch
-	misses  atomic.Uint64
+	misses  int       // rows that no prefetch had brought
 }
 
 // readFailure unwinds a rule whose row cannot be read, so that no rule takes it for a missing row.
@@ -54,7 +53,7 @@ func (t *txn) head(key []byte) *change {
 	if head := t.table.newest(key); head != nil {
 		return head
 	}
-	t.misses.Add(1)
+	t.misses++
 	head, err := t.table.load(key)
 	if err != nil {
 		panic(readFailure{err})
