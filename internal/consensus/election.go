@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
@@ -16,11 +15,6 @@ type election struct {
 	rerunAt      time.Duration // when to stand again, if it has seen the vote split; otherwise 0
 	preVotes     map[string]bool
 	votes        map[string]bool // nil unless this start stood in this term
-}
-
-type rival struct {
-	name  string
-	since time.Duration
 }
 
 func (c *Core) enterTerm(term uint64) {
@@ -139,45 +133,14 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 		c.sayOutdated(from)
 	}
 	loyal := c.leading != nil || c.clock.now < e.loyalUntil
-	if !c.supports(m) || loyal && !m.Invited || c.disk.holdsMessages() {
+	asker := campaign{from, m.LastTerm, m.Size}
+	if !c.supports(m) || !m.Invited && (loyal || c.awaitsBetter(asker)) || c.disk.holdsMessages() {
 		return
 	}
 	c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term})
-	// On long links campaigns overlap despite the stagger, and all but the best give way. Each does
-	// so only once for a rival, since that may be unable to hear its answers.
-	known := slices.ContainsFunc(e.rivals, func(r rival) bool { return r.name == from })
-	if !loyal && !known && (c.role != PreCandidate || c.compareLog(m) > 0 || c.goesFirst(from)) {
-		c.role, e.rivals = Follower, append(e.rivals, rival{from, c.clock.now + c.jitter(c.timing.Heartbeat)})
+	if !loyal {
+		c.meetRival(asker)
 	}
-}
-
-// givesWay tells whether a rival's request for votes could still be on its way. The time is worked out
-// anew at each call, since a node that has just started learns its distances only meanwhile.
-func (c *Core) givesWay() bool {
-	return slices.ContainsFunc(c.election.rivals, func(r rival) bool {
-		return !c.clock.due(r.since + c.timing.Heartbeat + 2*max(c.ballotTrip(), c.link(r.name).roundTrip))
-	})
-}
-
-// ballotTrip is the round trip to the voters that an election needs. It can be longer than the reach,
-// which counts nodes that may not vote, and only one set.
-func (c *Core) ballotTrip() time.Duration {
-	trip := c.reach
-	for name := range c.election.preVotes {
-		if name != c.name {
-			trip = max(trip, c.link(name).roundTrip)
-		}
-	}
-	return trip
-}
-
-func (c *Core) goesFirst(other string) bool {
-	for name := range voters(c.log.Roster()) {
-		if name == other || name == c.name {
-			return name == other
-		}
-	}
-	return false
 }
 
 func (c *Core) onPreVote(from string, m *Message) {
@@ -208,20 +171,9 @@ func (c *Core) stand() {
 	}
 }
 
-// onSplit acts on meeting another candidate of the same term. The better of the two waits only until
-// it would have heard of a winner, and needs no new pre-votes. The other leaves it time for that.
-func (c *Core) onSplit(from string, m *Message) {
-	e, trip := &c.election, max(c.ballotTrip(), c.link(from).roundTrip)
-	if better := c.compareLog(m); better > 0 || better == 0 && c.goesFirst(from) {
-		e.rivals = append(e.rivals, rival{from, c.clock.now + c.timing.Heartbeat})
-	} else if e.rerunAt == 0 {
-		e.rerunAt = c.clock.now + c.timing.Heartbeat + trip
-	}
-}
-
 func (c *Core) onAskVote(from string, m *Message) {
 	if c.role == Candidate {
-		c.onSplit(from, m)
+		c.onSplit(campaign{from, m.LastTerm, m.Size})
 	}
 	if !c.supports(m) || c.votedFor != "" && c.votedFor != from {
 		return
