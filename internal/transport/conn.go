@@ -38,7 +38,9 @@ type Conn struct {
 	mu      sync.Mutex
 	changed sync.Cond // unsent or closed has changed
 	chunks  []*chunk  // that the writer has yet to take
+	spare   []*chunk  // an empty list, to use again
 	unsent  int       // bytes, in those and in the ones that it has taken
+	writing bool      // a goroutine is at work on them; an idle connection has none, for the collector to scan
 	closed  bool
 }
 
@@ -46,7 +48,6 @@ type Conn struct {
 func NewConn(conn net.Conn, maxFrame int) *Conn {
 	c := &Conn{conn: conn, reader: bufio.NewReaderSize(conn, 8<<10), maxFrame: maxFrame}
 	c.changed.L = &c.mu
-	go c.write()
 	return c
 }
 
@@ -88,8 +89,7 @@ func (c *Conn) Send(build func(buffer []byte) []byte) bool {
 		c.mu.Unlock()
 		return false
 	}
-	first := len(c.chunks) == 0
-	if first || len(c.chunks[len(c.chunks)-1].frames) >= chunkBytes {
+	if len(c.chunks) == 0 || len(c.chunks[len(c.chunks)-1].frames) >= chunkBytes {
 		c.chunks = append(c.chunks, spareChunks.Get().(*chunk))
 	}
 	last := c.chunks[len(c.chunks)-1]
@@ -97,12 +97,13 @@ func (c *Conn) Send(build func(buffer []byte) []byte) bool {
 	last.frames = build(append(last.frames, 0, 0, 0, 0))
 	binary.BigEndian.PutUint32(last.frames[start:], uint32(len(last.frames)-start-lengthSize))
 	c.unsent += len(last.frames) - start
-	full := c.unsent > maxUnsentBytes
+	full, idle := c.unsent > maxUnsentBytes, !c.writing
+	c.writing = true
 	c.mu.Unlock()
 	if full {
 		_ = c.Close()
-	} else if first {
-		c.changed.Broadcast()
+	} else if idle {
+		go c.write()
 	}
 	return !full
 }
@@ -118,20 +119,8 @@ func (c *Conn) AwaitRoom(limit int) bool {
 }
 
 func (c *Conn) write() {
-	var taken []*chunk
-	for written := 0; ; {
-		c.mu.Lock()
-		c.unsent -= written
-		c.changed.Broadcast()
-		for !c.closed && len(c.chunks) == 0 {
-			c.changed.Wait()
-		}
-		taken, c.chunks, written = c.chunks, taken[:0], 0
-		closed := c.closed
-		c.mu.Unlock()
-		if closed {
-			return
-		}
+	for taken := c.exchange(nil, 0); len(taken) > 0; {
+		written := 0
 		for _, next := range taken {
 			if _, err := c.conn.Write(next.frames); err != nil {
 				_ = c.Close()
@@ -142,8 +131,23 @@ func (c *Conn) write() {
 				spareChunks.Put(next)
 			}
 		}
-		clear(taken)
+		taken = c.exchange(taken, written)
 	}
+}
+
+// exchange takes back the chunks that are written, and returns the next. With none, the writer must end.
+func (c *Conn) exchange(done []*chunk, written int) (taken []*chunk) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if done != nil {
+		clear(done)
+		c.spare, c.unsent = done[:0], c.unsent-written
+		c.changed.Broadcast()
+	}
+	if c.writing = len(c.chunks) > 0; c.writing {
+		taken, c.chunks, c.spare = c.chunks, c.spare, nil
+	}
+	return taken
 }
 
 // Close drops the connection at once, with any unsent frames, and ends a waiting ReadFrame.
