@@ -8,6 +8,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -124,7 +125,7 @@ func (w *network) endpointOf(peer governance.Peer) endpoint {
 }
 
 func (w *network) newNode(life context.Context, e endpoint) *node {
-	n := &node{endpoint: e, client: w.client, wake: make(chan struct{}, 1)}
+	n := &node{endpoint: e, client: w.client, wake: wake.New()}
 	n.life, n.end = context.WithCancel(life)
 	return n
 }

@@ -88,10 +88,7 @@ func (w *network) chase(n *node, term uint64) {
 	if links := n.openLinks(); n.up && n.outlook.Term < term && len(links) > 0 {
 		links[0].ping()
 	} else if !n.up {
-		select {
-		case n.wake <- struct{}{}:
-		default:
-		}
+		n.wake.Raise()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
 )
@@ -41,7 +42,7 @@ type node struct {
 	client *Client
 	life   context.Context
 	end    context.CancelFunc
-	wake   chan struct{} // cuts short the wait to dial again
+	wake   wake.Signal // cuts short the wait to dial again
 
 	links   atomic.Pointer[[]*link] // those that are open; replaced under network.mu
 	turn    atomic.Uint64

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater/internal/ledger"
 	"tidewater.example/tidewater/internal/platform"
 	"tidewater.example/tidewater/internal/replica"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // disk makes the ledger's batches durable in two stages: the ledger's sync, and then the platform
@@ -20,21 +21,21 @@ type disk struct {
 }
 
 func newDisk(p *Pipeline) *disk {
-	return &disk{Pipeline: p, unwritten: stage{filled: make(chan struct{}, 1)}, uncounted: stage{filled: make(chan struct{}, 1)}}
+	return &disk{Pipeline: p, unwritten: stage{filled: wake.New()}, uncounted: stage{filled: wake.New()}}
 }
 
 // stage is a queue whose writer never waits. The replica bounds what it leaves unsynced.
 type stage struct {
 	mu      sync.Mutex
 	batches []*ledger.Batch
-	filled  chan struct{}
+	filled  wake.Signal
 }
 
 func (s *stage) push(batches ...*ledger.Batch) {
 	s.mu.Lock()
 	s.batches = append(s.batches, batches...)
 	s.mu.Unlock()
-	signal(s.filled)
+	s.filled.Raise()
 }
 
 // take waits for batches, and returns none once ctx ends.

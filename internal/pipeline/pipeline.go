@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/platform"
 	"tidewater.example/tidewater/internal/replica"
 	"tidewater.example/tidewater/internal/state"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // A message with more entries than this is applied on another goroutine, while the next is prepared.
@@ -47,8 +48,8 @@ func (c Clock) Now() replica.Now {
 // Pipeline is safe for concurrent use.
 type Pipeline struct {
 	Config
-	// NeedSnapshot and EraseKey each get a value when the replica asks for that.
-	NeedSnapshot, EraseKey chan struct{}
+	// NeedSnapshot and EraseKey are each raised when the replica asks for that.
+	NeedSnapshot, EraseKey wake.Signal
 
 	turn    turn
 	fatal   chan error
@@ -72,7 +73,7 @@ type Pipeline struct {
 // New returns a pipeline, which must then be Run.
 func New(config Config) *Pipeline {
 	p := &Pipeline{
-		Config: config, NeedSnapshot: make(chan struct{}, 1), EraseKey: make(chan struct{}, 1),
+		Config: config, NeedSnapshot: wake.New(), EraseKey: wake.New(),
 		fatal: make(chan error, 1), stopped: make(chan struct{}),
 	}
 	p.disk = newDisk(p)
@@ -126,20 +127,13 @@ func (p *Pipeline) carryOut(now replica.Now, effects *replica.Effects) {
 		})
 	}
 	if effects.NeedSnapshot {
-		signal(p.NeedSnapshot)
+		p.NeedSnapshot.Raise()
 	}
 	if effects.EraseKey {
-		signal(p.EraseKey)
+		p.EraseKey.Raise()
 	}
 	for _, event := range effects.Events {
 		p.Log.Info(event)
-	}
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }
 
