@@ -9,12 +9,14 @@
 package admission
 
 import (
+	"math"
 	"sync"
 	"time"
 )
 
 const (
-	// A member whose line is this old, or this large, is told "busy".
+	// A member whose line is this old and would take this long again, or is this large, is told "busy". Age
+	// alone would turn it away until the very last of a burst was served, and the line would run dry.
 	maxBacklog      = 300 * time.Millisecond
 	maxBacklogBytes = 16 << 20
 	// A member gets no further turn while this many of its writes are taken and not yet applied. That is
@@ -66,10 +68,26 @@ func (f *fifo[T]) pop() *Ticket[T] {
 }
 
 type line[T any] struct {
-	waiting      fifo[T]
-	waitingBytes int
-	takenWrites  int
-	unapplied    int // of those
+	waiting       fifo[T]
+	waitingBytes  int
+	waitingWrites int
+	served        pace
+	takenWrites   int
+	unapplied     int // of those
+}
+
+// pace counts about the writes of the last maxBacklog, by letting older ones fade.
+type pace struct {
+	writes float64
+	at     time.Time
+}
+
+func (p pace) recent(now time.Time) float64 {
+	return p.writes * math.Exp(-float64(now.Sub(p.at))/float64(maxBacklog))
+}
+
+func (l *line[T]) overdue(now time.Time) bool {
+	return now.Sub(l.waiting.first.since) > maxBacklog && float64(l.waitingWrites) > l.served.recent(now)
 }
 
 // Queue is safe for concurrent use.
@@ -104,13 +122,13 @@ func (q *Queue[T]) Offer(member string, writes, bytes int, request T) bool {
 		l = &line[T]{}
 		q.members[member] = l
 	}
-	if first := l.waiting.first; first == nil {
+	if l.waiting.first == nil {
 		q.active = append(q.active, l)
-	} else if now.Sub(first.since) > maxBacklog || l.waitingBytes+bytes > maxBacklogBytes {
+	} else if l.overdue(now) || l.waitingBytes+bytes > maxBacklogBytes {
 		return false
 	}
 	l.waiting.push(&Ticket[T]{Request: request, line: l, writes: writes, bytes: bytes, since: now})
-	l.waitingBytes += bytes
+	l.waitingBytes, l.waitingWrites = l.waitingBytes+bytes, l.waitingWrites+writes
 	return true
 }
 
@@ -173,7 +191,8 @@ func (q *Queue[T]) next(now time.Time) *Ticket[T] {
 	if l.waiting.first == nil {
 		q.active = append(q.active[:best], q.active[best+1:]...)
 	}
-	l.waitingBytes -= t.bytes
+	l.waitingBytes, l.waitingWrites = l.waitingBytes-t.bytes, l.waitingWrites-t.writes
+	l.served = pace{l.served.recent(now) + float64(t.writes), now}
 	if l.takenWrites >= fewWrites {
 		q.taken.push(t)
 	}

@@ -127,3 +127,23 @@ func TestCloseEndsTake(t *testing.T) {
 		t.Fatalf("took %d tickets from an empty queue", len(tickets))
 	}
 }
+
+func TestAnOldLineThatIsNearlyServedTakesMore(t *testing.T) {
+	b := newBench()
+	b.offer("burst", 1000, 1) // served at one a millisecond
+	for served := 1; served < 1000; served++ {
+		b.pass(time.Millisecond)
+		ticket := b.next(b.clock)
+		b.Applied(ticket)
+		b.Done(ticket)
+		if served == 500 && b.Offer("burst", 1, 100, "burst") {
+			t.Error("a line with 500 ms to go took more")
+		}
+		if served == 800 && !b.Offer("burst", 1, 100, "burst") {
+			t.Error("a line with 200 ms to go is busy")
+		}
+	}
+	if b.pass(10 * maxBacklog); b.Offer("burst", 1, 100, "burst") {
+		t.Error("a line that has stalled took more")
+	}
+}
