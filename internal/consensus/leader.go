@@ -25,7 +25,8 @@ type leadership struct {
 
 	sealed     uint64 // the end of the last root entry
 	sealedAt   time.Duration
-	snapshot   bool // the next root entry should be a snapshot point
+	backlog    time.Duration // the longest that a request since then has waited for its turn
+	snapshot   bool          // the next root entry should be a snapshot point
 	snapshotAt time.Duration
 	ripe       uint64 // the size of the newest checkpoint with a quorum of signatures
 	previewed  uint64 // the size of the newest checkpoint that Preview has shown
@@ -173,13 +174,20 @@ func (c *Core) seal() {
 	}
 }
 
-// rootInterval grows once more root entries are in flight than the distance explains. Each costs every
-// node a sync and some signatures. Under a backlog that saves little of the wait, and takes time that
-// the backlog needs.
+// NoteBacklog reports that a request which has just been proposed had to wait this long for its turn.
+func (c *Core) NoteBacklog(waited time.Duration) {
+	if l := c.leading; l != nil {
+		l.backlog = max(l.backlog, waited)
+	}
+}
+
+// rootInterval grows under a backlog: in front of the leader, or behind it, where more root entries are
+// in flight than the distance explains. Each costs every node a sync and some signatures, and the leader
+// a pause for the state digest. Then that saves little of the wait, and takes time that the backlog needs.
 func (c *Core) rootInterval() time.Duration {
 	least := c.timing.RootInterval
 	usual := 5 + c.reach/(2*least)
-	return max(least, least*time.Duration(len(c.tail.checkpoints))/usual)
+	return max(least, min(c.leading.backlog/8, 8*least), least*time.Duration(len(c.tail.checkpoints))/usual)
 }
 
 func (c *Core) appendRoot() {
@@ -197,7 +205,7 @@ func (c *Core) appendRoot() {
 	}
 	root.Signature = c.standing.key.Sign(root.Message(c.config.Ledger, position))
 	c.appendOwn(root.Entry())
-	l.sealed, l.sealedAt = c.log.Size(), c.clock.now
+	l.sealed, l.sealedAt, l.backlog = c.log.Size(), c.clock.now, 0
 	c.disk.dirty = true
 }
 

@@ -8,6 +8,9 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
+// maxPreviewWait marks a backlog, which needs the time that previews would take.
+const maxPreviewWait = 20 * time.Millisecond
+
 // maxSignatureWait is far more than a sync takes. Later than that, the leader's own reply is as quick.
 const maxSignatureWait = 100 * time.Millisecond
 

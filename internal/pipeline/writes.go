@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/replica"
@@ -32,7 +33,8 @@ type Owner interface {
 type Batch struct {
 	Requests []*state.Request
 	Owner    Owner
-	Preview  bool // the owner would like one
+	Waited   time.Duration // for its turn, by the oldest request
+	Preview  bool          // the owner would like one
 
 	Verdicts []Verdict
 	Time     entry.Time // the ledger time at which they were reached
@@ -65,7 +67,8 @@ func (p *Pipeline) propose(now replica.Now, b *Batch) {
 		b.ticket = p.Replica.Read(now)
 	}
 	p.pending = append(p.pending, b)
-	if appended && b.Preview {
+	p.Replica.NoteBacklog(b.Waited)
+	if appended && b.Preview && b.Waited < maxPreviewWait {
 		p.previewable = append(p.previewable, b)
 	}
 }

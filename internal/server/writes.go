@@ -104,6 +104,7 @@ func (s *Server) prepare(tickets []*admission.Ticket[writeCall]) {
 	}
 	prepared := s.Pipeline.State.PrepareRequests(requests)
 	f := &flight{server: s, tickets: tickets[:0], Batch: pipeline.Batch{Requests: prepared[:0]}}
+	now := time.Now()
 	for i, t := range tickets {
 		if denial := prepared[i].Denial(); denial != nil {
 			t.Request.session.fail(t.Request.number, protocol.Failf(protocol.CodeInvalid, "%v", denial))
@@ -111,7 +112,7 @@ func (s *Server) prepare(tickets []*admission.Ticket[writeCall]) {
 			s.queue.Done(t)
 		} else {
 			f.tickets, f.Requests = append(f.tickets, t), append(f.Requests, prepared[i])
-			f.Preview = f.Preview || t.Request.session.previews.Load()
+			f.Waited, f.Preview = max(f.Waited, now.Sub(t.Request.arrived)), f.Preview || t.Request.session.previews.Load()
 		}
 	}
 	if len(f.tickets) > 0 {
