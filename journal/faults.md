@@ -32,9 +32,42 @@ and a power loss takes them back sector by sector.
 | the log and the counter are not synced | `blackout`, one round | `saved-survives`, `roots-consistent`, `one-order`, `exact-reads`, `two-seconds`, `valid-writes-saved` |
 | a wiped disk is trusted | `amnesia`, one round | the node that kept the writes stopped at the fork, which is an incident under `recovers`; the run was then ended by hand |
 
+## Beyond bills and records
+
+The first suite left credits, feeds, the gateway, the audit and flipped bits to tests that were written with the code. The runs
+that had missed the bound were to be repeated with their seeds, so all of that came in as a flag, `--office`, and as new scenarios.
+A flipped bit is not in the catalog of `mixed`, whose length shapes every seed's plan.
+
+**Credits are judged by a second set of books,** written from the manual's tables. The clients do not try to be right: they race
+on what they last knew, and about half of their events are denied. The books replay the ledger, and judge each denial again at the
+position that it names. A check of the cap alone would pass a system that honours nothing.
+
+**A flipped bit is aimed by content.** The SDK checks unfiltered entries against a certificate and asks another node, which would
+hide a node that serves damage. So the driver finds a known entry's bytes in the archive, flips one bit, and asks that node for it
+through a member's feed, which nothing verifies. The repair is proved by finding the sound bytes there again. For other files
+the repair is only the node's word, and the right answers that it gives afterwards.
+
+**Receipts ahead of the commit.** A distant client can finish a certificate before the leader does. Left alone, that window is half
+a round trip, and a read's own round trip outlasts it. The scenario `ahead` holds it open for up to 2.5 s, and strikes inside it.
+On a calm network with 80 ms between regions, 97% of the receipts from a distant leader came within 1.5 round trips.
+
+| planted | run | caught by |
+|---|---|---|
+| an honour may pass the cap by one billionth | `each --office`, 15 s | `trade-rules`, `exact-reads` |
+| the SDK's feed skips an entry when it changes nodes | `blackout --office`, 10 s | `feeds-whole`, 12 times |
+| a gateway's stream resumes one event early | `calm --office`, 8 s | `feeds-whole`, 5 times |
+| each gateway adds its own suffix to the idempotency key | `calm --office`, 3 s | `one-entry`, `only-sent`, `saved-survives`, `exact-reads` |
+| the SDK forgets that a copy is in flight | `stranded`, 5 s | `refused-absent`, 3 times |
+| reads do not wait for what a preview has shown | `ahead --regions 80ms`, 15 s | `fresh-reads` 32 times, `linearizable` once |
+| a bundle's checksum is ignored when it is served | `rot`, 50 s at 2,000 writes/s | `feeds-whole` |
+
+My first form of that last bug ignored the checksum everywhere. A run of 15 s at 500 writes/s did not catch it, presumably because a
+ledger that small is still in the log and in memory. A longer one ended with a node that stopped in its replay, and no verdict.
+So `rot` needs a ledger of some tens of thousands of entries, and its short form shows only that the scrub repairs.
+
 ## Bugs in the system
 
-Every one broke the 2 s bound. None lost a write, forked the ledger or gave a wrong answer.
+Each broke a bound of 2 s. None lost a write, forked the ledger or gave a wrong answer.
 
 **1. Admission took a longer round trip for a backlog.** Seeds 100 and 101: the leader's links turned lossy
 or slow while five other voters were well connected. Commit went on, but only about 400 to 1,600 of 2,000
@@ -77,6 +110,11 @@ and the leader took the median of the clocks that it knew. The four came back an
 holders had the longest logs, and won four elections in turn: 3.95 s. A leader now dates
 entries only as far as a majority of all clocks has reached, and the seed gives 0.67 s.
 
+**6. A link kept the distance of its handshake.** `stranded`, seed 1: the clients were cut off from the leader twice, 0.9 s apart,
+and at the second cut a linearizable read got no answer in 2 s, with four followers in reach. The SDK sets how long a link may be
+silent by its round trip, which it took from the handshake. One that had sat through the first cut made a loopback link count as
+250 ms long for life. Links now go by what they measure, and the same run holds.
+
 The system's authors wrote the regression tests:
 
 | bug | test |
@@ -86,6 +124,7 @@ The system's authors wrote the regression tests:
 | 3 | `TestVoterWithASlowClockStillHelpsCommit` |
 | 4 | `TestLeaderWithoutTheWholeHistoryPassesTheLead` |
 | 5 | `TestLeaderWithAFastClockCannotMoveLedgerTime` |
+| 6 | `TestHandshakeThatSatOutAPartitionIsNotTakenForDistance` |
 
 ## A distant leader
 
@@ -112,3 +151,10 @@ the read barrier, and then the SDK's window. It is mostly TCP. Runs of 15 s:
   that named too late a position. Writes sent too early now draw them: 71,000 in the last check.
 - **Ports.** Five runs died with "address already in use" on machines that pick ephemeral ports from
   16384, where the proxies took the ports of nodes that were not running. Local networks now stay below that.
+- **An auditor that knew no live node.** Seed 12 with `--office`: the export failed after nine changes of nodes, as the new member's vote
+  had. It gets seeds too, and the same seed then passed.
+- **The books were laxer than the ledger.** They let the first of two parties accept an amendment whose cap had been overtaken by
+  honours, since the manual said only that something must be pending. The ledger refuses that for good, and rightly.
+- **Three ways to pass wrongly,** found by reading the suite again. Both sides of a race could be refused, since each was allowed to lose.
+  A node that ended by a signal or with status 0 was restarted in silence. And of two certificates for one checkpoint, the second
+  was dropped unchecked if it had the same last signer, which mattered little until clients began to assemble their own.

@@ -81,7 +81,7 @@ func (o *Office) Run(ctx context.Context) error {
 	var writers, readers sync.WaitGroup
 	var failure error
 	writers.Go(func() { failure = pair.killInTurn(ctx, o.random(gatewayStream)) })
-	// Each desk and each caller makes up to about 100 writes a second.
+	// A desk and a caller together send about 250 writes a second.
 	for i := range min(1+o.Rate/1000, 8) {
 		writers.Go(func() { o.runDesk(ctx, deskStreams+i) })
 		writers.Go(func() { pair.runCaller(ctx, callerStreams+i) })
