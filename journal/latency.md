@@ -71,7 +71,8 @@ nothing asks for one. The change is in 4241cf4, whose subject names only the gen
 With the leader in another region than the client, p99 was a whole round trip over the two that are needed. It was TCP.
 At 80 ms, p99 was 291 to 399 ms under BBR with 12 or 64 connections, 280 to 352 ms under CUBIC with 64, and 189 ms in one run
 under CUBIC with 12. We did not force CUBIC on our sockets: an unprivileged process often may not, and on a lossy link it is
-the worse choice. docs/operations.md has the advice.
+the worse choice. docs/operations.md has the advice. A part of it was the receive window ([backlog.md](backlog.md)), and the second
+round trip itself later went ([previews.md](previews.md)).
 
 ## A burst from idle
 
@@ -79,11 +80,18 @@ On a new network, going from nothing to 25,000 writes/s gives a p99 of 51 to 65 
 when steady (three runs each, on a Zen 5 with little else running). After 6,000 writes at 2,000/s and a second's rest, the
 same burst gives 5.7 to 8.9 ms. So the cost is that of a node that has just started, not of idleness. The likely part is
 the signature tables, which a key earns after 100 checks and which are built one at a time; until then a check costs five times
-as much. Building them for the roster's keys at the start is the next thing to try.
+as much. Building them for the roster's keys at the start (e1126e2) bore that out. With the other changes up to d3dace7, the burst's p99 was
+9 to 11 ms against 97 to 126 (three runs each, Zen 3).
+
+## 5,000 connections
+
+The p50 was as with 64 connections, and the p99 four times as long. Each collection on the leader took 33 to 52 ms, two thirds of its
+work done by goroutines that were made to assist. We take the cause to be that a goroutine assists for at least 64 KB of scanning, and
+that thousands of them allocate in each cycle. A connection's writer now runs only while it has frames (93e95ab), which halves
+the stacks.
 
 ## Not built
 
-- The client's own node gathering the certificate, which would save a distant client half of its wait, and needs another rule for reads.
 - Writing a message to disk while its signatures are still being checked, which could hide about 0.6 ms at peak, but puts unchecked entries in the log.
 - Holding a flood below the machine's capacity. On one shared machine a flood takes every core, and the others' p99 rose from 10 to
   between 40 and 64 ms. Any cap that we could think of also caps an honest bulk load on a long link.

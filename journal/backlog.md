@@ -1,0 +1,65 @@
+# Draining a backlog within the 2 s bound
+
+The fault suite broke the bound five times at `23570fe`, by up to 0.34 s: after blackouts in three regions, after six full disks,
+and once, for no known reason, after the leader's region was cut off. We had put it down to the network's top rate, about
+47,000 writes/s with 13 voters, and meant to cut CPU everywhere.
+
+All figures are single runs on 8-core virtual machines (Zen 5) in three regions 80 ms apart, with BBR: 13 voters on ten machines,
+25,000 writes/s with a signature each, and a blackout that leaves about 70,000 waiting. "Wait" is the suite's worst wait with a majority up.
+
+## Wrong guess: the leader was short of CPU
+
+A line of counters every 100 ms showed the leader using three cores of eight, while followers in other regions fell 30,000 to
+70,000 entries behind. Three runs gave 2.27, 2.02 and 2.58 s.
+
+`ss` on the leader, every 80 ms, showed why. The receiver's window stood at 84 to 88 KB for three round trips, since Linux enlarges
+the buffer only after it has seen it filled. BBR takes three rounds without growth for a full pipe. It left its startup phase at
+35 Mbit/s, and had reached 53 Mbit/s 0.7 s later. That is 30,000 to 40,000 entries a second, little over the steady load.
+
+Every link between followers is idle until one of them leads, so every new leader met this. It is the likely cause of the
+unexplained failure too. Replies to distant clients had the same trouble.
+
+| option | |
+|---|---|
+| `SO_RCVBUF` | It turns the kernel's tuning off, and before Linux 6.18 is cut to 208 KiB by default, which would be far worse. Not tried. |
+| Raise `SO_RCVLOWAT`, and lower it again (f18155e) | The buffer grows and tuning stays on. Followers kept up. Wait 1.91 s. **Kept.** |
+| Several connections to each peer, or padding to warm them | Not tried, since the above was enough. |
+
+## Then it was the leader's one ordered goroutine
+
+It ran at 60,000 to 100,000 writes/s. A profile and an execution trace showed four costs that do not belong to a write:
+
+| cost | cure |
+|---|---|
+| A fifth of its time went to encoding for 12 followers, much of it copying send buffers as they grew. | Chunks from a pool (4f7704c). |
+| Signature tables were built on demand, while 0.54 CPU s went to checks without them. | They are built while the node waits for its peers (e1126e2). |
+| Each root entry costs a certificate's checks and a pause for the state digest, every millisecond. | Root entries are spaced out under a backlog; see below. |
+| 112 ms of 300 went to waiting for hashing goroutines that had not been scheduled. | The root entry takes such work back (6d7ae53). |
+
+With the first three, one run drained 160,000/s and gave 1.20 s. Another gave 1.85 s, with a leader that shared its machine.
+
+## When to space root entries out
+
+1. **By the number in flight** (020ccd5). That is 4 ms on 80 ms links, and it cured the drain. But it also moved the steady
+   p50 from 83.8 to 86.9 ms, for no gain.
+2. **By the number in flight beyond what the distance explains** (55a280b). The steady wait came back. But a leader that is
+   itself the bottleneck commits promptly, so this did nothing for the drain. With previews added, which took a quarter of the
+   ordered goroutine, it fell to 65,000 to 80,000/s, and four blackouts gave a wait of 2.19 s.
+3. **Also by how long requests have waited for admission** (81360e4): an eighth of that, up to 8 ms. Such requests get no previews.
+   The same four blackouts drained at about 110,000/s, and the worst gave 1.73 s, with the leader far from the clients and on a
+   shared machine that was 85 to 90% busy. **Kept.**
+
+We considered a full input queue as the signal. One pause for the collector fills it, so it would have added 8 ms to the steady p99.
+
+## "Busy" by age starved the end of a burst
+
+A member was "busy" while the head of its line was 300 ms old. After an outage its whole line is old, so it was turned away
+until the last request had been served. Its client had by then halved its window several times, and the last 15,000 writes
+went at 45,000 to 60,000/s. A line is now busy only if it would also take 300 ms to serve at its recent pace. We did not
+measure this change alone.
+
+## What is left
+
+The first answers come 0.6 to 0.8 s after the ports open: three round trips for the links, then pre-votes, votes and a commit.
+Members take turns, so the busiest member's old writes wait behind the others' new ones; oldest first would save about 0.2 s,
+but a node cannot know how long a client has held a write. A long enough outage at peak load still outlasts any drain.
