@@ -55,7 +55,7 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 			if l = c.network.choose(&q, tried); l != nil {
 				var err error
 				box, tried = make(mailbox, 1), append(tried, l.node)
-				if number, err = l.send(q.kind, q.body, openCall{box, q.wait > 0}); err != nil {
+				if number, err = l.send(q.kind, q.body, openCall{waiter: box, patient: q.wait > 0}); err != nil {
 					box.answered(answer{err: err})
 				}
 			} else if last != nil && last.final() && (q.node != "" || last.Rule != RuleForbidden) {

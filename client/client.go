@@ -66,7 +66,7 @@ type Client struct {
 	network    network
 	writer     writer
 	gatherings gatherings
-	seen       atomic.Uint64 // the session: the largest committed size that an answer has shown
+	seen       atomic.Uint64 // the session: the largest certified size that an answer has shown
 	stored     uint64        // how much of that the profile has
 
 	life       context.Context

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -41,8 +42,9 @@ type ignored struct{}
 func (ignored) answered(answer) {}
 
 type openCall struct {
-	waiter  waiter
-	patient bool // the node may rightly sit on it
+	waiter    waiter
+	patient   bool // the node may rightly sit on it
+	previewed bool
 }
 
 // link is one connection, over which calls are multiplexed.
@@ -86,7 +88,7 @@ func (l *link) send(kind protocol.Kind, body protocol.Body, call openCall) (uint
 // ask makes a call and waits for its answer.
 func (l *link) ask(ctx context.Context, kind protocol.Kind, body protocol.Body, patient bool) ([]byte, error) {
 	box := make(mailbox, 1)
-	number, err := l.send(kind, body, openCall{box, patient})
+	number, err := l.send(kind, body, openCall{waiter: box, patient: patient})
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +136,7 @@ func (l *link) read() {
 
 func (l *link) deliver() error {
 	var certificate *certified
-	var partial *gathering
+	var partial *entry.Certificate
 	for {
 		bytes, err := l.conn.ReadFrame()
 		if err != nil {
@@ -153,19 +155,13 @@ func (l *link) deliver() error {
 				return err
 			}
 			if frame.Kind == protocol.KindPartial {
-				partial = l.node.client.gather(c)
+				partial = c
 			} else {
 				certificate = l.node.client.verifier.intern(c)
 			}
 			continue
 		case protocol.KindPreview:
-			l.mu.Lock()
-			l.silence, l.pinged = 0, 0
-			b, open := l.calls[frame.Call].waiter.(*batch)
-			l.mu.Unlock()
-			if open && partial != nil {
-				partial.add(preview{b, frame.Call, frame.Body})
-			}
+			l.takePreview(frame, partial)
 			continue
 		case protocol.KindFailure:
 			if a.err, err = protocol.ParseFailure(frame.Body); err != nil {

@@ -17,8 +17,12 @@ import (
 // the rest. The result is an ordinary certificate, verified like any other. Whatever goes wrong here,
 // nothing is done about it, since the reply still follows.
 
-// leastPreviewTrip is the round trip to the leader from which previews are worth their bytes.
-const leastPreviewTrip = 10 * time.Millisecond
+const (
+	// leastPreviewTrip is the round trip to the leader from which previews are worth their bytes.
+	leastPreviewTrip = 10 * time.Millisecond
+	// A neighbour that owes this many answers is asked for no signature, since each open call holds previews.
+	maxOwed = 256
+)
 
 // findNeighbours notes the nodes that are much nearer than the leader, nearest first. It needs w.mu.
 func (w *network) findNeighbours(leader *node) {
@@ -38,6 +42,33 @@ func (l *link) askForPreviews() {
 	if len(*l.node.client.network.neighbours.Load()) > 0 && !l.previews.Swap(true) {
 		_, _ = l.send(protocol.KindPreviews, protocol.Raw(nil), openCall{waiter: ignored{}})
 	}
+}
+
+// takePreview heeds one preview for each open write, so that no node can make the client hold or ask
+// for more than its own writes account for.
+func (l *link) takePreview(frame protocol.Frame, partial *entry.Certificate) {
+	l.mu.Lock()
+	l.silence, l.pinged = 0, 0
+	call := l.calls[frame.Call]
+	b, writes := call.waiter.(*batch)
+	heeded := writes && !call.previewed && partial != nil
+	if heeded {
+		call.previewed = true
+		l.calls[frame.Call] = call
+	}
+	l.mu.Unlock()
+	if !heeded {
+		return
+	}
+	if g := l.node.client.gather(partial); g != nil {
+		g.add(preview{b, frame.Call, frame.Body})
+	}
+}
+
+func (l *link) owesLittle() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.urgent < maxOwed
 }
 
 // gathering is a certificate that lacks signatures, and the previews that lead to it.
@@ -80,14 +111,14 @@ func (c *Client) gather(partial *entry.Certificate) *gathering {
 		_, votes := set.Voter(n.name)
 		signed := slices.ContainsFunc(partial.Signers, func(s entry.Signer) bool { return s.Node == n.name })
 		// One more than are needed, so that one slow disk costs nothing.
-		if links := n.openLinks(); votes && !signed && len(links) > 0 && len(asked) <= missing {
+		if links := n.openLinks(); votes && !signed && len(links) > 0 && len(asked) <= missing && links[0].owesLittle() {
 			asked = append(asked, links[0])
 		}
 	}
 	if partial.Set != set.Number || missing <= 0 || len(asked) < missing {
 		return nil
 	}
-	*slot = &gathering{verifier: c.verifier, checkpoint: partial.Checkpoint, signers: partial.Signers, missing: missing}
+	*slot = &gathering{verifier: c.verifier, checkpoint: partial.Checkpoint, signers: slices.Clone(partial.Signers), missing: missing}
 	for _, l := range asked {
 		_, _ = l.send(protocol.KindSignature, protocol.AskSignature(partial.Size), openCall{waiter: signatureCall{*slot, l.node.name}})
 	}

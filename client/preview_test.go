@@ -110,3 +110,64 @@ func TestHandshakeThatSatOutAPartitionIsNotTakenForDistance(t *testing.T) {
 		}
 	})
 }
+
+// distantLeader is 80 ms away, and n2 is near. n2 counts the calls for its signature, and answers none.
+func distantLeader(t *testing.T) (f *fakes, asked func() int) {
+	f = newFakes(t)
+	f.roundTrip, f.near = 80*time.Millisecond, map[string]time.Duration{"n2": 2 * time.Millisecond}
+	count := 0
+	f.onCall = func(call *fakeCall) bool {
+		if call.Kind == protocol.KindSignature {
+			count++
+		}
+		return false
+	}
+	return f, func() (n int) {
+		f.change(func() { n = count })
+		return n
+	}
+}
+
+func (c *fakeCall) preview(reply *protocol.WriteReply, whole entry.Certificate) [][]byte {
+	whole.Signers = whole.Signers[:1]
+	return [][]byte{whole.Append(protocol.Begin(nil, protocol.KindPartial, 0)), reply.Append(protocol.Begin(nil, protocol.KindPreview, c.Call))}
+}
+
+func TestFloodOfPreviewsIsNeitherKeptNorPassedOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, asked := distantLeader(t)
+		f.onWrite = func(call *fakeCall, q *entry.Request) {
+			reply, certificate := f.save(q)
+			var frames [][]byte
+			for other := *certificate; len(frames) < 200; other.Size++ {
+				frames = append(frames, call.preview(reply, other)...)
+			}
+			call.send(frames...)
+			time.AfterFunc(f.roundTrip, func() { f.change(func() { call.answer(reply, certificate) }) })
+		}
+		member := f.open("", client.Options{})
+		time.Sleep(time.Second)
+		if save(t, member, record(0)); asked() != 1 {
+			t.Errorf("one write led to %d calls for a signature", asked())
+		}
+	})
+}
+
+func TestNeighbourThatSitsOnCallsIsAskedNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, asked := distantLeader(t)
+		f.onWrite = func(call *fakeCall, q *entry.Request) {
+			reply, certificate := f.save(q)
+			call.send(call.preview(reply, *certificate)...)
+			time.AfterFunc(f.roundTrip, func() { f.change(func() { call.answer(reply, certificate) }) })
+		}
+		member := f.open("", client.Options{})
+		time.Sleep(time.Second)
+		for i := range 300 {
+			save(t, member, record(i))
+		}
+		if n := asked(); n == 0 || n > 256 {
+			t.Errorf("it owes %d signatures, and the client holds the previews of each", n)
+		}
+	})
+}

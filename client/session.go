@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// sessionFolder holds empty files named by committed sizes, of which the largest counts. Adding a name
+// sessionFolder holds empty files named by certified sizes, of which the largest counts. Adding a name
 // and then removing smaller ones never lowers that, so processes share a profile without a lock.
 const sessionFolder = "session"
 
