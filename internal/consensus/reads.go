@@ -18,6 +18,9 @@ type reads struct {
 // grant says that tickets through one may be served once the commit point reaches size.
 type grant struct{ ticket, size uint64 }
 
+// maxAsks bounds the requests that pile up behind a preview while most disks stall.
+const maxAsks = 8192
+
 // ask is a request that waits at the leader.
 type ask struct {
 	from   string
@@ -79,6 +82,9 @@ func (c *Core) onAskRead(from string, m *Message) {
 			a.ticket = max(a.ticket, m.Ticket)
 			return
 		}
+	}
+	if len(l.asks) == maxAsks {
+		return // it will ask again
 	}
 	l.asks = append(l.asks, ask{from: from, nonce: m.Nonce, ticket: m.Ticket})
 }

@@ -105,3 +105,21 @@ func TestPreviewThatIsDroppedHoldsUpNoRead(t *testing.T) {
 		s.expect(s.counts["truncations"] > 0 && s.answers(4), "the read moves to the new leader")
 	})
 }
+
+func TestReadsBehindAPreviewDoNotPileUp(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 80*ms)
+		unheard := s.tamper(withoutSignatures, sentBy(2, 3, 5, 6))
+		s.write(1)
+		s.until("a client can hold a receipt", func() bool { return s.receipted() > s.held.size })
+		for range 6000 {
+			s.read(s.node(4))
+			s.read(s.node(7))
+			s.runFor(ms)
+		}
+		answers := s.record(kind(consensus.KindReadIndex))
+		unheard.lifted = true
+		s.expect(s.answers(4) && s.answers(7), "the reads go on once the preview has committed")
+		s.expect(len(answers.caught) < 8200, "the leader had kept %d requests", len(answers.caught))
+	})
+}
