@@ -64,6 +64,10 @@ func TestMemberThatHasLeftCanPassItsBillsOnButNotFollowTheLedger(t *testing.T) {
 	check(t, scan(trade.ListPrefix(trade.Held, "insurer3")))
 	must(former.Entries(within(t), client.Query{Member: "insurer3"}))(t)
 	must(former.Receipt(within(t), own))(t)
+	// A preview can give it a receipt before any node has committed that position, so no refusal may rest on that.
+	if _, err := former.Receipt(within(t), others+1000); client.ResultOf(err) != client.NotNow {
+		t.Errorf("asking for a position that is not committed: %v", err)
+	}
 	must(former.Do(within(t), client.Action{Event: trade.Event{Op: trade.OpTransfer, Document: "shipper1/1", Holder: trade.Party{Member: "bank1"}}}))(t)
 }
 

@@ -29,21 +29,30 @@ func (c *session) confine(frame protocol.Frame) error {
 	case protocol.KindEntries:
 		call, err := protocol.ParseEntries(frame.Body)
 		allowed = err != nil || call.Member == c.reader
-	case protocol.KindReceipt:
-		call, err := protocol.ParseJSON[protocol.Receipt](frame.Body)
-		allowed = err != nil || c.concernsReader(call.Position)
 	}
 	if allowed {
 		return nil
 	}
-	return protocol.Failf(protocol.CodeForbidden, "%s has left, and may read only its own lists, feed and receipts, and the bills and credits that it names", c.reader)
+	return confined(c.reader)
 }
 
-func (c *session) concernsReader(position uint64) bool {
-	if position >= c.Pipeline.Committed().Size {
-		return false
+func confined(member string) error {
+	return protocol.Failf(protocol.CodeForbidden, "%s has left, and may read only its own lists, feed and receipts, and the bills and credits that it names", member)
+}
+
+// formerReceipt is receipt for a member that has left. It judges only once the position is committed
+// here, since the member may hold a receipt for it before that.
+func (s *Server) formerReceipt(member string, call *protocol.Receipt) (protocol.Body, error) {
+	inclusion, err := s.include(call)
+	if err != nil {
+		return nil, err
 	}
-	stored, err := c.Pipeline.Ledger.Entry(position)
 	var reply protocol.EntriesReply
-	return err == nil && c.filter(&reply, [][]byte{stored}, protocol.Entries{Member: c.reader, Limit: 1}) == nil && len(reply.Entries) == 1
+	if err := s.filter(&reply, [][]byte{inclusion.Entry}, protocol.Entries{Member: member, Limit: 1}); err != nil {
+		return nil, err
+	}
+	if len(reply.Entries) == 0 {
+		return nil, confined(member)
+	}
+	return protocol.JSON(inclusion), nil
 }

@@ -50,15 +50,19 @@ func (s *Server) reach(size, minSize uint64) (*pipeline.Committed, error) {
 }
 
 func (s *Server) receipt(call *protocol.Receipt) (protocol.Body, error) {
+	inclusion, err := s.include(call)
+	return protocol.JSON(inclusion), err
+}
+
+func (s *Server) include(call *protocol.Receipt) (protocol.Inclusion, error) {
 	committed, err := s.reach(max(call.Position, call.Position+1), call.MinSize) // the sum may overflow
 	if err != nil {
-		return nil, err
+		return protocol.Inclusion{}, err
 	}
 	if call.Position >= committed.Size {
-		return nil, protocol.Failf(protocol.CodeNotFound, "position %d is not committed; the last is %d", call.Position, committed.Size-1)
+		return protocol.Inclusion{}, protocol.Failf(protocol.CodeNotFound, "position %d is not committed; the last is %d", call.Position, committed.Size-1)
 	}
-	inclusion, err := s.Pipeline.Prove(committed, call.Position)
-	return protocol.JSON(inclusion), err
+	return s.Pipeline.Prove(committed, call.Position)
 }
 
 func (s *Server) consistency(call *protocol.Consistency) (protocol.Body, error) {

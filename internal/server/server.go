@@ -185,6 +185,11 @@ func (c *session) dispatch(frame protocol.Frame, gets []getCall) []getCall {
 		err = parseAndAnswer(c, frame, protocol.ParseScan, c.scan)
 	case kind == protocol.KindEntries:
 		err = parseAndAnswer(c, frame, protocol.ParseEntries, c.entries)
+	case kind == protocol.KindReceipt && c.left:
+		member := c.reader
+		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Receipt], func(call *protocol.Receipt) (protocol.Body, error) {
+			return c.formerReceipt(member, call)
+		})
 	case kind == protocol.KindReceipt:
 		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Receipt], c.receipt)
 	case kind == protocol.KindConsistency:
