@@ -130,13 +130,6 @@ func (s *session) leave() {
 	if s.pipeline.Standing().Leads {
 		ctx, cancel := context.WithTimeout(context.Background(), passLeadTimeout)
 		defer cancel()
-		go func() {
-			// When a whole network is stopped at once, nobody is left to wait for.
-			for ctx.Err() == nil && len(s.mesh.Linked()) > 0 {
-				time.Sleep(farewell)
-			}
-			cancel()
-		}()
 		s.pipeline.PassLead(ctx)
 		time.Sleep(farewell)
 	}

@@ -61,20 +61,23 @@ type Pipeline struct {
 	round      atomic.Pointer[round] // the one that reads join; it has not begun
 	timeOffset atomic.Int64          // ledger time less the wall clock, in milliseconds
 
+	signatures signatureWaits
+	inspecting sync.Mutex // clients can ask for that, so it takes one place in the queue of inputs
+
 	// Only the ordered goroutine touches these.
-	disk           *disk
-	pending        []*Batch
-	previewable    []*Batch // those of pending that want a preview, and have had none
-	signatureWaits []signatureWait
-	rounds         []*round
-	served         uint64 // read tickets through this one are confirmed
+	disk        *disk
+	linked      map[string]bool
+	pending     []*Batch
+	previewable []*Batch // those of pending that want a preview, and have had none
+	rounds      []*round
+	served      uint64 // read tickets through this one are confirmed
 }
 
 // New returns a pipeline, which must then be Run.
 func New(config Config) *Pipeline {
 	p := &Pipeline{
 		Config: config, NeedSnapshot: wake.New(), EraseKey: wake.New(),
-		fatal: make(chan error, 1), stopped: make(chan struct{}),
+		fatal: make(chan error, 1), stopped: make(chan struct{}), linked: map[string]bool{},
 	}
 	p.disk = newDisk(p)
 	p.turn.changed.L, p.turn.passed = &p.turn.mu, make(chan struct{}, 1)
@@ -154,23 +157,28 @@ func (p *Pipeline) Receive(from string, frame []byte) error {
 }
 
 // LinkUp tells the replica that messages reach a node by a new link.
-func (p *Pipeline) LinkUp(name string) { p.do(func(replica.Now) { p.Replica.LinkUp(name) }) }
+func (p *Pipeline) LinkUp(name string) {
+	p.do(func(replica.Now) {
+		p.linked[name] = true
+		p.Replica.LinkUp(name)
+	})
+}
 
 // LinkDown tells the replica that no link to a node is left.
 func (p *Pipeline) LinkDown(name string) {
-	p.do(func(now replica.Now) { p.Replica.LinkDown(now, name) })
+	p.do(func(now replica.Now) {
+		delete(p.linked, name)
+		p.Replica.LinkDown(now, name)
+	})
 }
 
 // AskSnapshot asks the leader for a snapshot point.
 func (p *Pipeline) AskSnapshot() { p.do(p.Replica.AskSnapshot) }
 
-// PassLead returns once another node leads, if this one did, or when ctx ends.
+// PassLead returns once another node leads, or none is left to, as when a whole network stops, or ctx ends.
 func (p *Pipeline) PassLead(ctx context.Context) {
-	standing := p.Standing()
-	if !standing.Leads {
-		return
-	}
-	for p.do(p.Replica.PassLead); standing.Leads || standing.Leader == ""; standing = p.Standing() {
+	p.do(p.Replica.PassLead)
+	for standing := p.Standing(); !standing.Alone && (standing.Leads || standing.Leader == ""); standing = p.Standing() {
 		select {
 		case <-standing.Outdated:
 		case <-p.stopped:
@@ -183,6 +191,8 @@ func (p *Pipeline) PassLead(ctx context.Context) {
 
 // Inspect returns the replica's account of itself and its peers, which is empty once the pipeline has stopped.
 func (p *Pipeline) Inspect() (replica.Status, []replica.PeerStatus) {
+	p.inspecting.Lock()
+	defer p.inspecting.Unlock()
 	done := make(chan struct{})
 	var seen replica.Status
 	var seenPeers []replica.PeerStatus

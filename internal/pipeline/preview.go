@@ -2,17 +2,21 @@ package pipeline
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater.example/tidewater/internal/replica"
 	"tidewater.example/tidewater/sig"
 )
 
-// maxPreviewWait marks a backlog, which needs the time that previews would take.
-const maxPreviewWait = 20 * time.Millisecond
-
-// maxSignatureWait is far more than a sync takes. Later than that, the leader's own reply is as quick.
-const maxSignatureWait = 100 * time.Millisecond
+const (
+	// maxPreviewWait marks a backlog, which needs the time that previews would take.
+	maxPreviewWait = 20 * time.Millisecond
+	// maxSignatureWait is far more than a sync takes. Later than that, the leader's own reply is as quick.
+	maxSignatureWait = 100 * time.Millisecond
+	// maxSignatureWaits bounds what every burst must look through.
+	maxSignatureWaits = 512
+)
 
 // preview tells the batches that want it of a checkpoint that covers them and is partly signed.
 func (p *Pipeline) preview() {
@@ -30,19 +34,42 @@ func (p *Pipeline) preview() {
 	}
 }
 
+// signatureWaits stay out of the queue of inputs, where a flood of them would crowd out the peers' messages.
+type signatureWaits struct {
+	mu     sync.Mutex
+	waits  []signatureWait
+	waking bool // a burst will follow that looks at them
+}
+
 type signatureWait struct {
 	size     uint64
 	deadline time.Duration
 	answer   chan *sig.Signature
 }
 
+// add tells whether there was room, and whether the caller must see to a burst.
+func (s *signatureWaits) add(w signatureWait) (added, wake bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.waits) == maxSignatureWaits {
+		return false, false
+	}
+	wake = !s.waking
+	s.waits, s.waking = append(s.waits, w), true
+	return true, wake
+}
+
 // AwaitSignature returns this node's signature on its checkpoint of a size, if that is not committed
 // here yet and is signed soon, and otherwise nil.
 func (p *Pipeline) AwaitSignature(size uint64) *sig.Signature {
 	answer := make(chan *sig.Signature, 1)
-	p.do(func(now replica.Now) {
-		p.signatureWaits = append(p.signatureWaits, signatureWait{size, now.Elapsed + maxSignatureWait, answer})
-	})
+	added, wake := p.signatures.add(signatureWait{size, p.Clock.Now().Elapsed + maxSignatureWait, answer})
+	if !added {
+		return nil
+	}
+	if wake {
+		p.do(func(replica.Now) {})
+	}
 	select {
 	case signature := <-answer:
 		return signature
@@ -52,7 +79,11 @@ func (p *Pipeline) AwaitSignature(size uint64) *sig.Signature {
 }
 
 func (p *Pipeline) giveSignatures(now replica.Now) {
-	p.signatureWaits = slices.DeleteFunc(p.signatureWaits, func(w signatureWait) bool {
+	s := &p.signatures
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waking = false
+	s.waits = slices.DeleteFunc(s.waits, func(w signatureWait) bool {
 		signature, final := p.Replica.Signature(w.size)
 		if final = final || now.Elapsed > w.deadline; final {
 			w.answer <- signature

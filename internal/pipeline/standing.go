@@ -23,6 +23,7 @@ type place struct {
 	Leads     bool
 	Passing   bool // it leads, but takes no writes, because it is passing the lead on
 	Confirmed bool
+	Alone     bool        // it has a link to no other node
 	Directory merkle.Hash // of the committed directory
 }
 
@@ -89,7 +90,7 @@ func (p *Pipeline) publish(now replica.Now) {
 	}
 	here := place{
 		Term: status.Term, Leader: status.Leader, Leads: status.Leads, Passing: status.Passing,
-		Confirmed: status.Confirmed, Directory: committed.Roster.Directory().Hash(),
+		Confirmed: status.Confirmed, Alone: len(p.linked) == 0, Directory: committed.Roster.Directory().Hash(),
 	}
 	if old := p.Standing(); old == nil || old.place != here {
 		if p.standing.Store(&Standing{place: here, Outdated: make(chan struct{})}); old != nil {
