@@ -143,10 +143,10 @@ func (w *world) demandCompletion() {
 	up := w.where(func(m *machine) bool { return m.process != nil })
 	roster := func() *governance.Roster {
 		for _, p := range w.leaders() {
-			// On long links some write is always uncommitted, so only the roster must have settled.
+			// Between regions some write is always uncommitted, so there only the roster must have settled.
 			view := p.state.View()
-			settled := p.status.Commit == w.held.size && p.tip.term == w.held.term && view.Roster() == p.state.Roster()
-			if view.Release(); settled {
+			settled := p.tip == w.held || w.inRegions && p.tip.term == w.held.term && view.Roster() == p.state.Roster()
+			if view.Release(); settled && p.status.Commit == w.held.size {
 				return p.state.Roster()
 			}
 		}

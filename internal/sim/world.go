@@ -98,6 +98,7 @@ type world struct {
 	agenda          agenda
 	sequence        uint64
 	calm            bool // the faults have stopped
+	inRegions       bool
 	withholdHistory bool // no hole is filled in
 
 	trace       io.Writer
