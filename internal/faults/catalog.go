@@ -138,6 +138,11 @@ func (b blow) restore() {
 
 func (b blow) slowDisk() { b.slowBy(b.between(20*time.Millisecond, 3*time.Second)) }
 
+// slowDiskBy is the fault slow-disk, with a slowness that is not drawn.
+func slowDiskBy(slowness time.Duration) faultKind {
+	return faultKind{name: "slow-disk", strike: func(b blow) { b.slowBy(slowness) }}
+}
+
 func (b blow) slowBy(slowness time.Duration) {
 	b.each(func(b blow, name string) {
 		b.set(name, hardware{Slowness: slowness})

@@ -123,7 +123,7 @@ func ahead(l *local, round int) {
 			time.Sleep(hold)
 		})
 	} else {
-		steps = append(steps, l.aim(faultKind{name: "slow-disk", strike: func(b blow) { b.slowBy(400 * time.Millisecond) }}, hold, third))
+		steps = append(steps, l.aim(slowDiskBy(400*time.Millisecond), hold, third))
 	}
 	moment := time.Duration(l.draw.Int64N(int64(hold)))
 	minority := neighbours[:min(len(neighbours), l.minority())]

@@ -32,6 +32,7 @@ var scenarios = map[string]scenario{
 	"blackout": {round: blackout},
 	"newborn":  {round: calm, birth: newborn},
 	"ahead":    {round: ahead},
+	"starve":   {round: starve},
 	"rot":      {round: rot},
 	"stranded": {round: stranded, linked: true},
 }
@@ -202,4 +203,18 @@ func newborn(l *local) {
 		}
 	}
 	together(steps...)
+}
+
+// starve leaves the leader a majority only with voters whose disks are slow, though they answer at once.
+// Two sound voters that it hears late or never make a majority with its other followers.
+func starve(l *local, round int) {
+	const hold = 2 * outlast
+	followers := l.lineUp(true)[1:]
+	unheard, slow := followers[:2], followers[len(l.voters)/2+1:]
+	late := []proxy.Condition{cut, {Delay: 300 * time.Millisecond}}[round%2]
+	slowness := between(l.draw, 700*time.Millisecond, 3*time.Second)
+	together(l.aim(slowDiskBy(slowness), hold, slow), func() {
+		defer l.impose("mute", unheard, []string{l.leader}, late, clean)()
+		time.Sleep(hold)
+	})
 }
