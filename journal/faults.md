@@ -115,6 +115,11 @@ and at the second cut a linearizable read got no answer in 2 s, with four follow
 silent by its round trip, which it took from the handshake. One that had sat through the first cut made a loopback link count as
 250 ms long for life. Links now go by what they measure, and the same run holds.
 
+**7. A leader kept the lead on a majority of slow disks.** The worst wait in `ahead` was 1.6 to 1.7 s on four seeds in a row, which is four of
+its slow syncs. With slower ones it was 3.8 s. The scenario `starve` is that case alone: the leader cannot hear two sound voters, and two that it
+hears sync slowly. It has a majority of answers, so it stays, though four sound voters could commit without it. Seed 1 gave 5.0 s, the
+whole length of the fault. Three hours of `mixed` had not met it: its faults of links cut a node off from all or half of its peers, never from the leader alone.
+
 The system's authors wrote the regression tests:
 
 | bug | test |
