@@ -30,8 +30,18 @@ Clients' handshakes take the same turns, so a crowd of them leaves half of the t
 Three nodes in network namespaces, with no delay, and one taken off the bridge for 1.5 to 11 s: it had both links again 13 to 180 ms
 after it was put back (8 cuts). After `kill -9`, it had both 22 to 26 ms after the new process began (5 restarts, empty ledger).
 
-On one core, 25 nodes under the detector still fail: the idle network alone needs about 1.2 cores under the detector. Pinging every 400 ms
-instead of 200 did not lower that (1.27 cores against 1.18), so it was taken back.
+## Pings
+
+What is left is the idle cost, which is mostly pings: about 490 connections join the 300 pairs, since both sides dial. On one core, 25 nodes
+under the detector never come up. I first tried a ping every 400 ms instead of 200, saw no gain in one sample of `top` (1.27 cores
+against 1.18), and took it back. That was noise from a shared machine. Run side by side four times, swapping cores, and read over 10 s:
+
+| ping every | cores when idle |
+|---|---|
+| 200 ms | 1.82, 1.66, 1.81, 1.55 |
+| 400 ms (chosen) | 1.32, 1.26, 1.38, 1.21 |
+
+Closing the second connection of a pair was not built: frames in flight on it would be lost.
 
 ## Round trips from a start
 

@@ -19,8 +19,9 @@ const (
 	tick = 100 * time.Millisecond
 	// A link that is silent for this many ticks is dropped and dialled again, since TCP could back off
 	// for many seconds after a partition. Counting ticks, not time, forgives this node's own pauses.
-	silentTicks  = 12
-	pingTicks    = 2
+	silentTicks = 12
+	// Pings are most of what a large idle network sends. At this pace one can still be lost twice.
+	pingTicks    = 4
 	maxFrameSize = 16 << 20
 )
 
