@@ -43,6 +43,12 @@ against 1.18), and took it back. That was noise from a shared machine. Run side 
 
 Closing the second connection of a pair was not built: frames in flight on it would be lost.
 
+## Other work at the start
+
+The test of 25 nodes took 13 to 20 s once handshakes took turns. When nodes then began to build their signature tables at the start,
+it took 20 to 60 s, and failed once in 18 runs. I suspected the clients' dials; a profile of eight nodes showed the tables. With the head
+start given up after one slow table, it took 11 to 15 s, beside 27 to 35 s without. Whatever a node does at its start competes with its links.
+
 ## Round trips from a start
 
 Counted from the code, not measured. TCP takes one round trip and TLS one more. The greeting leaves with the dialler's last TLS
