@@ -139,6 +139,9 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	}
 	c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term})
 	if !loyal {
+		if m.Term > c.term { // else its own first campaign would be spent on learning that
+			c.onHigherTerm(from, m)
+		}
 		c.meetRival(asker)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/consensus"
+	"tidewater.example/tidewater/internal/replica"
 )
 
 // These run on simulated time with the default timing, so they are exact on any machine.
@@ -191,5 +192,22 @@ func TestOneWriteCostsThreeMessagesForEachFollower(t *testing.T) {
 		s.expect(s.now-began <= 2*s.weather.delay+s.weather.syncDelay*5/4, "it took %v: more than a round trip and a sync", s.now-began)
 		s.runFor(10 * ms)
 		s.expect(s.committedAt(5, write) && len(sent.caught) == 3*4, "%d messages", len(sent.caught))
+	})
+}
+
+// Otherwise it would give way, spend a campaign on learning the term, and then give way again.
+func TestVoterWithoutALeaderLearnsTheTermFromAPreVote(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.settle()
+		was := s.node(3).status
+		ask := replica.Message{Kind: consensus.KindAskPreVote, Term: was.Term + 1, LastTerm: was.Term, Size: was.Size}
+		s.forge(2, 3, ask)
+		s.settle()
+		s.expect(s.node(3).status.Term == was.Term, "while it hears its leader, a pre-vote changes nothing")
+		s.kill(1, 2)
+		s.settle()
+		s.forge(2, 3, ask)
+		s.runFor(ms)
+		s.expect(s.node(3).status.Term == ask.Term, "n3 is still in term %d", s.node(3).status.Term)
 	})
 }
