@@ -114,6 +114,7 @@ func (c *Core) heartbeat() {
 }
 
 // checkQuorum ends a leadership that cannot commit in time, so that clients and followers look elsewhere.
+// The node then abstains for a while, since those who still hear it would give way to it in vain.
 func (c *Core) checkQuorum() bool {
 	l, roster := c.leading, c.log.Roster()
 	refusal := func(name string) Refusal {
@@ -136,18 +137,19 @@ func (c *Core) checkQuorum() bool {
 		c.resign(4 * c.timing.ElectionTimeout)
 	case !quorum(roster, func(name string) bool { return name == c.name || c.answers(l.byName[name]) }):
 		c.eventf("no longer leading: no majority answers")
-		c.resign(c.timing.ElectionTimeout) // those who still hear it would give way to it in vain
+		c.resign(c.timing.ElectionTimeout)
 	case c.linksDegraded():
 		// Draining first would take more round trips over those very links.
 		c.eventf("no longer leading: the other voters answer late or not at all")
-		c.resign(c.timing.Heartbeat)
+		c.resign(c.timing.ElectionTimeout)
 	}
 	return c.leading != nil
 }
 
-// answers tells whether a follower has lately been heard from while it counted.
+// answers tells whether a follower has lately been heard from while it counted. The limit is that
+// of a follower, since those who still hear this leader elect no other until it has resigned.
 func (c *Core) answers(p *progress) bool {
-	return c.clock.since(p.countedAt) < c.timing.ElectionTimeout*3/2+p.link.roundTrip
+	return c.clock.since(p.countedAt) < c.timing.ElectionTimeout+p.link.roundTrip
 }
 
 // resign gives up the lead, and stays out of the next election for the given time.
