@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"filippo.io/edwards25519"
 )
@@ -16,6 +17,8 @@ const (
 	usesToEarnTable = 100
 	maxTables       = 96
 	maxCounted      = 4096
+	// A table that takes this long shows that the processor is short, and has none to spare for a head start.
+	slowBuild = 50 * time.Millisecond
 )
 
 var shared = &cache{limit: maxTables}
@@ -106,12 +109,16 @@ func (c *cache) build() {
 	for len(c.wanted) > 0 {
 		key := c.wanted[0]
 		c.mutex.Unlock()
+		began := time.Now()
 		if negated, err := key.negated(); err == nil {
 			c.add(key, negated)
 		}
 		c.mutex.Lock()
 		c.wanted = c.wanted[1:]
 		delete(c.uses, key)
+		if time.Since(began) > slowBuild {
+			c.wanted = slices.DeleteFunc(c.wanted, func(key PublicKey) bool { return c.uses[key] < usesToEarnTable })
+		}
 	}
 	c.building = false
 }
