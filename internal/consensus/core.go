@@ -102,7 +102,7 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 	c.disk.size = log.Size()
 	c.standing = standing{key: config.Key, erased: config.Key == nil, ownDiskAt: c.timing.OwnDiskWait}
 	for _, end := range found.Tail {
-		c.tail.add(end)
+		c.tail.add(end, c.clock.now)
 	}
 	if log.Term() > c.term { // a snapshot can be newer than the vote
 		c.enterTerm(log.Term())

@@ -19,7 +19,7 @@ type disk struct {
 	certificateWaits bool
 	certificateDueAt time.Duration
 
-	slowUntil time.Duration // this node makes a poor leader until then
+	slowAt time.Duration // when its last slow sync ended; 0 if none has
 }
 
 type pendingSync struct {
@@ -70,7 +70,7 @@ func (c *Core) Synced(now Now, sequence uint64) {
 			c.firstStampSynced()
 		}
 		if c.clock.since(done.startedAt) > c.timing.SlowSync {
-			d.slowUntil = c.clock.now + slowMemory*c.timing.SlowSync
+			d.slowAt = c.clock.now
 		}
 		if done.retired {
 			c.eraseKey()
@@ -127,7 +127,11 @@ func (d *disk) trails(now time.Duration) time.Duration {
 // unfit tells whether this node would make a poor leader: its storage has lagged of late, or it lacks
 // old entries, without which it cannot answer a resend.
 func (c *Core) unfit() bool {
+	return c.slowWithin(slowMemory*c.timing.SlowSync) || c.log.Congested() || !c.log.Whole()
+}
+
+// slowWithin tells whether a sync is overdue, or one has been within the given time.
+func (c *Core) slowWithin(memory time.Duration) bool {
 	d := &c.disk
-	stalled := len(d.pending) > 0 && c.clock.since(d.pending[0].startedAt) > c.timing.SlowSync
-	return stalled || c.clock.now < d.slowUntil || c.log.Congested() || !c.log.Whole()
+	return len(d.pending) > 0 && c.clock.since(d.pending[0].startedAt) > c.timing.SlowSync || d.slowAt > 0 && c.clock.since(d.slowAt) < memory
 }

@@ -12,7 +12,8 @@ type election struct {
 	rivals       []rival       // that it has let go first in this term; it does so once for each
 	stopping     bool          // the node is about to stop, and stands no more
 	invitedUntil time.Duration // the leader has asked it to take over
-	rerunAt      time.Duration // when to stand again, if it has seen the vote split; otherwise 0
+	askedAt      time.Duration // when it last asked for pre-votes
+	splitAt      time.Duration // when it met a worse candidate of its term; 0 if it has not
 	preVotes     map[string]bool
 	votes        map[string]bool // nil unless this start stood in this term
 }
@@ -22,7 +23,7 @@ func (c *Core) enterTerm(term uint64) {
 	c.log.SetVote(c.term, c.votedFor)
 	c.role, c.leading, c.following = Follower, nil, nil
 	e := &c.election
-	e.votes, e.loyalUntil, e.invitedUntil, e.rerunAt, e.rivals = nil, 0, 0, 0, nil
+	e.votes, e.loyalUntil, e.invitedUntil, e.splitAt, e.rivals = nil, 0, 0, 0, nil
 }
 
 func (c *Core) onHigherTerm(from string, m *Message) {
@@ -57,11 +58,16 @@ func (c *Core) watchLeader() {
 	if leader := c.leader(); leader != "" && c.clock.due(c.election.standAt) {
 		c.loseLeader(leader, "it is silent")
 	}
-	if e := &c.election; c.role == Candidate && e.rerunAt > 0 && c.clock.due(e.rerunAt) && !c.disk.holdsMessages() && !c.givesWay() {
+	if c.role == Candidate && c.rerunDue() && !c.disk.holdsMessages() && !c.givesWay() {
 		c.stand()
 	}
 	if c.clock.due(c.election.standAt) && !c.disk.holdsMessages() && !c.givesWay() {
 		c.seekPreVotes()
+	}
+	// The others lose their leader, or come back, a moment apart. One that was not ready when it was first
+	// asked should not have to wait out a round trip.
+	if c.role == PreCandidate && c.clock.due(c.election.askedAt+c.timing.Heartbeat/2) {
+		c.askRest(false)
 	}
 }
 
@@ -111,8 +117,15 @@ func (c *Core) seekPreVotes() {
 
 func (c *Core) askPreVotes(invited bool) {
 	c.election.preVotes = map[string]bool{c.name: true}
+	c.askRest(invited)
+}
+
+func (c *Core) askRest(invited bool) {
+	c.election.askedAt = c.clock.now
 	for name := range c.otherVoters() {
-		c.send(name, &Message{Kind: KindAskPreVote, LastTerm: c.log.Term(), Size: c.log.Size(), Invited: invited})
+		if !c.election.preVotes[name] {
+			c.send(name, &Message{Kind: KindAskPreVote, LastTerm: c.log.Term(), Size: c.log.Size(), Invited: invited})
+		}
 	}
 }
 
@@ -134,7 +147,11 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	}
 	loyal := c.leading != nil || c.clock.now < e.loyalUntil
 	asker := campaign{from, m.LastTerm, m.Size}
-	if !c.supports(m) || !m.Invited && (loyal || c.awaitsBetter(asker)) || c.disk.holdsMessages() {
+	refused := loyal || c.awaitsBetter(asker)
+	if m.Invited {
+		refused = c.slowWithin(c.timing.SlowSync) // an heir that needs this disk would do no better than the leader
+	}
+	if refused || !c.supports(m) || c.disk.holdsMessages() {
 		return
 	}
 	c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term})

@@ -17,7 +17,8 @@ var (
 
 // leadership is the state of one term's leader.
 type leadership struct {
-	began uint64 // the log's size when the term was won
+	began   uint64 // the log's size when the term was won
+	beganAt time.Duration
 
 	roster    *governance.Roster // that followers was made from
 	followers []*progress        // in the directory's order, so that a seed replays exactly
@@ -45,7 +46,7 @@ type leadership struct {
 
 func (c *Core) becomeLeader() {
 	c.role, c.election.votes, c.standing.hadLeader = Leader, nil, true
-	c.leading = &leadership{began: c.log.Size()}
+	c.leading = &leadership{began: c.log.Size(), beganAt: c.clock.now}
 	c.eventf("leading term %d, from position %d", c.term, c.log.Size())
 	c.reads.askAgain()
 	c.trackFollowers()

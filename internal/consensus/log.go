@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -66,6 +67,7 @@ type checkpoint struct {
 	root   *entry.Root
 	roster *governance.Roster // names the sets that must sign, whatever has been appended since
 	bytes  uint64             // tail.appended as of this entry
+	at     time.Duration      // when it was appended here
 	own    *sig.Signature
 	tally  []endorsement // at the leader
 }
@@ -78,10 +80,10 @@ type tail struct {
 	appended, committed uint64
 }
 
-func (t *tail) add(end RootEnd) {
+func (t *tail) add(end RootEnd, now time.Duration) {
 	t.checkpoints = append(t.checkpoints, &checkpoint{
 		Checkpoint: entry.Checkpoint{Size: end.Size, Root: end.Tree, Set: end.Roster.Current.Number, Joint: end.Roster.Next != nil},
-		root:       end.Root, roster: end.Roster, bytes: t.appended,
+		root:       end.Root, roster: end.Roster, bytes: t.appended, at: now,
 	})
 }
 
@@ -105,7 +107,7 @@ func (t *tail) at(size uint64) *checkpoint {
 func (c *Core) appended(unit *state.Unit) {
 	c.tail.appended += uint64(sizeOf(unit.Entries))
 	if unit.Root != nil {
-		c.tail.add(RootEnd{Size: c.log.Size(), Tree: c.log.Root(), Root: unit.Root, Roster: c.log.Roster()})
+		c.tail.add(RootEnd{Size: c.log.Size(), Tree: c.log.Root(), Root: unit.Root, Roster: c.log.Roster()}, c.clock.now)
 	}
 }
 

@@ -20,6 +20,7 @@ type passCause int
 
 const (
 	toImprove passCause = iota // failing that, it leads on
+	toUnstick                  // likewise, and it cannot drain its log first
 	toStop                     // failing that, it resigns
 	toLeave                    // the node set; it keeps trying, since only an heir can write the handover
 )
@@ -49,6 +50,10 @@ func (c *Core) passLead() {
 	if pass == nil {
 		return
 	}
+	if pass.cause == toUnstick && (c.commit == c.log.Size() || c.clock.due(pass.giveUpAt)) {
+		l.passing, l.placement.unstickAt = nil, c.clock.now+2*c.timing.ElectionTimeout
+		return
+	}
 	if pass.cause != toLeave && c.clock.due(pass.giveUpAt) {
 		c.eventf("no node took the lead")
 		l.passing, l.placement = nil, placement{restUntil: c.clock.now + 10*c.timing.ElectionTimeout}
@@ -58,7 +63,7 @@ func (c *Core) passLead() {
 		return
 	}
 	// Draining first gives every client that waits here its receipt.
-	if c.commit < c.log.Size() || !c.clock.due(pass.retryAt) {
+	if c.commit < c.log.Size() && pass.cause != toUnstick || !c.clock.due(pass.retryAt) {
 		return
 	}
 	heirs := c.heirs(pass.cause != toImprove)

@@ -12,6 +12,7 @@ type placement struct {
 	nearestSince time.Duration
 	relievedAt   time.Duration // when the state store was last seen to keep up; 0 before the first look
 	restUntil    time.Duration // no new attempt before then
+	unstickAt    time.Duration // the same, for a leader that is stuck on slow disks
 	probe        uint64        // a round that is being timed, since probeAt
 	probeAt      time.Duration
 }
@@ -30,6 +31,9 @@ func (c *Core) reconsiderLead() {
 	place := &l.placement
 	if !c.log.Congested() || place.relievedAt == 0 {
 		place.relievedAt = now
+	}
+	if l.passing == nil && now >= place.unstickAt && c.stuckOnSlowDisks() {
+		c.beginPassing(toUnstick, "", "its majority needs slow disks, and another node may hear voters that it does not")
 	}
 	if l.passing != nil || now < place.restUntil || !c.established() {
 		return
@@ -55,6 +59,18 @@ func (c *Core) reconsiderLead() {
 		c.beginPassing(toImprove, nearer[0].name, fmt.Sprintf("%s reaches a majority in %v, and this node in %v",
 			nearer[0].name, nearer[0].reach.Round(time.Millisecond), own.Round(time.Millisecond)))
 	}
+}
+
+// stuckOnSlowDisks tells whether commit waits for voters with slow disks, while the others
+// would be a quorum without this node if the silent ones are up. Only an heir can find that out.
+func (c *Core) stuckOnSlowDisks() bool {
+	l := c.leading
+	if len(c.tail.checkpoints) == 0 || c.clock.since(max(c.tail.checkpoints[0].at, l.beganAt)) < c.timing.ElectionTimeout+c.reach {
+		return false
+	}
+	slow := func(p *progress) bool { return c.up(p) && p.unfit && p.stored < c.tail.checkpoints[0].Size }
+	return !quorum(l.roster, func(name string) bool { return name == c.name || c.up(l.byName[name]) && !slow(l.byName[name]) }) &&
+		quorum(l.roster, func(name string) bool { return name != c.name && !slow(l.byName[name]) })
 }
 
 // linksDegraded tells whether the leader's own links have turned slow while the other voters could

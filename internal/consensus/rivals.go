@@ -51,9 +51,15 @@ func (c *Core) meetRival(other campaign) {
 func (c *Core) onSplit(other campaign) {
 	if e := &c.election; c.outranks(other, c.ownCampaign()) {
 		e.rivals = append(e.rivals, rival{other, c.clock.now + c.timing.Heartbeat})
-	} else if e.rerunAt == 0 {
-		e.rerunAt = c.clock.now + c.timing.Heartbeat + c.ballotTrip(other.name)
+	} else if e.splitAt == 0 {
+		e.splitAt = c.clock.now
 	}
+}
+
+// rerunDue allows for the farthest voter, since the rival's majority may be further than this node's.
+func (c *Core) rerunDue() bool {
+	splitAt := c.election.splitAt
+	return splitAt > 0 && c.clock.due(splitAt+c.timing.Heartbeat+c.ballotTrip(slices.Collect(c.otherVoters())...))
 }
 
 // awaits tells whether a rival's request for votes could still be on its way. The time is worked out

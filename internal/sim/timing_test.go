@@ -48,6 +48,14 @@ func TestLongestWaitWhenANodeFails(t *testing.T) {
 			}, kind(consensus.KindTakeLead))
 			s.input(s.node(1), s.node(1).PassLead)
 		}, 100 * ms, 1},
+		{"leader cannot hear two voters, and two that it hears have slow disks", func(s *stage) {
+			s.block(sentBy(2, 3), sentTo(1))
+			s.machine(6).syncDelay, s.machine(7).syncDelay = 3*time.Second, 3*time.Second
+		}, 700 * ms, 1},
+		{"two voters die, and two have slow disks", func(s *stage) { // no other leader could do better
+			s.kill(2, 3)
+			s.machine(6).syncDelay, s.machine(7).syncDelay = 700*ms, 700*ms
+		}, 1500 * ms, 0},
 		{"follower dies", func(s *stage) { s.kill(2) }, 10 * ms, 0},
 		{"follower's disk stalls", func(s *stage) { s.machine(2).syncDelay = time.Hour }, 10 * ms, 0},
 		{"one link drops", func(s *stage) { s.severed[0], s.severed[1] = nodes(2), nodes(1) }, 10 * ms, 0},
