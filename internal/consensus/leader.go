@@ -147,10 +147,11 @@ func (c *Core) checkQuorum() bool {
 	return c.leading != nil
 }
 
-// answers tells whether a follower has lately been heard from while it counted. The limit is that
-// of a follower, since those who still hear this leader elect no other until it has resigned.
+// answers tells whether a follower is connected, and has lately been heard from while it counted. Those
+// who still hear this leader elect no other until it has resigned, so it waits no longer than they would:
+// on a long link an election is quicker than a new connection.
 func (c *Core) answers(p *progress) bool {
-	return c.clock.since(p.countedAt) < c.timing.ElectionTimeout+p.link.roundTrip
+	return p.link.up && c.clock.since(p.countedAt) < c.timing.ElectionTimeout+p.link.roundTrip
 }
 
 // resign gives up the lead, and stays out of the next election for the given time.

@@ -219,3 +219,21 @@ func TestVoterWithoutALeaderLearnsTheTermFromAPreVote(t *testing.T) {
 		s.expect(s.node(3).status.Term == ask.Term, "n3 is still in term %d", s.node(3).status.Term)
 	})
 }
+
+func TestLeaderThatLosesItsLongLinksGivesWayAtOnce(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 180*ms)
+		longestWait := s.load(10 * ms)
+		s.runFor(time.Second)
+		for id := range nodes(2, 3, 5, 6).ids() {
+			near, far := s.node(1), s.machines[id].process
+			s.severed[0], s.severed[id] = s.severed[0]|setOf(id), nodes(1)
+			s.after(100*ms, func() {
+				s.input(near, func(now replica.Now) { near.LinkDown(now, far.name) })
+				s.input(far, func(now replica.Now) { far.LinkDown(now, near.name) })
+			})
+		}
+		s.runFor(2 * time.Second)
+		s.expect(longestWait() < 800*ms, "a write waited %v", longestWait())
+	})
+}
