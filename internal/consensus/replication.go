@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/merkle"
 )
@@ -29,6 +31,9 @@ type Loaded struct {
 // A hole from damage is usually repaired sooner.
 const lackingAfter = 3
 
+// manyEntries keep all of a follower's cores busy for milliseconds.
+const manyEntries = 1024
+
 // replicate sends a follower what it lacks, as far as its window allows, without waiting for acks.
 func (c *Core) replicate(p *progress) {
 	l := c.leading
@@ -41,7 +46,7 @@ func (c *Core) replicate(p *progress) {
 	if p.voter {
 		end = l.sealed
 	}
-	for p.next < end && p.link.up && !p.fetching && p.windowBytes < c.limits.WindowBytes && c.clock.due(p.pausedUntil) {
+	for p.next < end && p.link.up && !p.fetching && p.windowBytes < c.limits.WindowBytes && c.clock.due(p.pausedUntil) && !c.gathersFor(p, end) {
 		if !c.sendRecent(p, end) {
 			p.fetching = true
 			c.effects.Fetch = append(c.effects.Fetch, Fetch{
@@ -55,6 +60,18 @@ func (c *Core) replicate(p *progress) {
 	if p.sentRound < l.round || certificateDue {
 		c.sendEmpty(p)
 	}
+}
+
+// gathersFor tells whether a follower is so late that its entries had better wait, and go together. It
+// works through small messages one by one on a single core, barely faster than they come, and shares a
+// large one among all its cores. The wait is a small part of what it is late by already.
+func (c *Core) gathersFor(p *progress, end uint64) bool {
+	const lateAfter, longestWait = 16 * time.Millisecond, 50 * time.Millisecond
+	if len(p.window) == 0 || end-p.next >= manyEntries {
+		return false
+	}
+	late := c.clock.since(p.window[0].sentAt) - p.link.roundTrip
+	return late > lateAfter && !c.clock.due(p.window[len(p.window)-1].sentAt+min(late/8, longestWait))
 }
 
 // messageBytes lets a message be no larger than all those in flight before it. A message is of no

@@ -76,6 +76,20 @@ func TestBug03DeposedWinnerKeepsWhatItSigned(t *testing.T) {
 	})
 }
 
+func TestLongBacklogResumesBeforeWhatWasLost(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.write(1) // It leaves for n3 before the leader hears of the death.
+		s.kill(3)
+		for range 600 {
+			s.save(1)
+		}
+		rejections := s.record(sentBy(3), kind(consensus.KindAck), func(l letter) bool { return l.Epoch > 0 })
+		s.restart(3)
+		s.settle()
+		s.expect(s.node(1).Peers()[1].Match == s.held.size && len(rejections.caught) == 0, "n3 catches up, and rejects nothing, not %d times", len(rejections.caught))
+	})
+}
+
 // CCF #5324.
 func TestBug04DelayedRejectionMovesNothing(t *testing.T) {
 	story(t, 3, func(s *stage) {
