@@ -26,3 +26,18 @@ the state's cost.
 
 Lanes are added four to a word, and four rows at a time. Changes go to another core in shares of 128. Shares were 64 until
 we learnt that waking a core costs 15 to 30 µs. At 25,000 writes/s a root entry covers fewer, and they are hashed in place.
+
+## What the garbage really costs
+
+Later we measured the bound, by reusing one AES stream for every row, which gives a wrong digest and no garbage. In
+`BenchmarkFollower` with one signature a write, a write fell from 8.6 to 7.5 µs and from 3,500 to 1,270 allocated bytes (two
+quiet pairs of three, Zen 5). A whole follower spent 30 µs on that machine, so the prize is under 4%. The only way that we found
+to claim it is to write a key schedule into the standard library's private fields with `unsafe`. We left it.
+
+What was kept is smaller. A value that is set and replaced within one share is hashed neither in nor out, and one hasher serves
+both directions, by XORing the key stream with ones. Together with fewer allocations in prepare and apply (3df3062), a write went
+from 10.9 (10.7–11.8) to 10.0 (9.9–10.4) µs of CPU, and from 2.77 to 2.59 µs on the ordered goroutine: three alternating pairs
+on a busy machine. We had aimed for half. The profile is flat, and the heap is no smaller.
+
+On a contended machine the ordered goroutine spent 112 of 300 ms waiting for hashing goroutines that had no core yet. A root
+entry now takes such shares back (6d7ae53).
