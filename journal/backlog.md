@@ -63,3 +63,14 @@ measure this change alone.
 The first answers come 0.6 to 0.8 s after the ports open: three round trips for the links, then pre-votes, votes and a commit.
 Members take turns, so the busiest member's old writes wait behind the others' new ones; oldest first would save about 0.2 s,
 but a node cannot know how long a client has held a write. A long enough outage at peak load still outlasts any drain.
+
+So does too small a machine. With every node, the clients and the suite's proxies on 8 cores, a backlog drains at 15,000 to 100,000
+writes/s, by how much else goes on: the host took 10 to 20% of the time, and wiped nodes check every old signature as they catch up. A
+profile of such a run was flat, at about 400 µs a write in all: signatures 79, the state store 54, page faults 38. These runs broke the bound:
+
+| run, all on 8 cores | waiting | wait |
+|---|---|---|
+| `mixed`, seed 3080, 7 voters, 10,000/s, on two commits | 32,000 to 50,000 | 3.29 and 2.85 s |
+| `blackout`, seed 4, 7 voters, 15,000/s, beside other work | 32,000 | 2.15 s |
+| `mixed`, seed 3030, 7 voters, 5,000/s, `--regions 80ms`; an earlier commit gave 1.71 s | 26,000 | 2.17 s |
+| `mixed`, seed 3050, 13 voters, 2,000/s, `--regions 80ms`, while nine nodes replayed; other commits gave 1.74 and 1.47 s | 3,000 | 2.09 s |

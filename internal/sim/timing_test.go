@@ -225,7 +225,8 @@ func TestLeaderThatLosesItsLongLinksGivesWayAtOnce(t *testing.T) {
 		threeRegions(s, 180*ms)
 		longestWait := s.load(10 * ms)
 		s.runFor(time.Second)
-		for id := range nodes(2, 3, 5, 6).ids() {
+		s.kill(6) // so the others need one of its neighbours
+		for id := range nodes(2, 3, 5).ids() {
 			near, far := s.node(1), s.machines[id].process
 			s.severed[0], s.severed[id] = s.severed[0]|setOf(id), nodes(1)
 			s.after(100*ms, func() {
