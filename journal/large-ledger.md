@@ -34,8 +34,7 @@ A read that misses the row cache costs 30 to 47 µs, spread over up to 32 layers
 | 4 KB blocks, not 16 | 34.3 against 33.6 µs a write, uncached | no |
 | Reusing iterators | opening them is only a quarter of a single read's cost | not built |
 | A smaller block cache | With cgo, glibc grows it by `mprotect`. Replay of 15,000 entries: 0.40 s at 176 MB, 0.22 at 40, and 0.18 to 0.22 without cgo, as releases are built. | no: a large store needs the room for filters |
-| Pebble's own log, to spare the replay | as we recall, it panics when a full disk refuses a new log file | not built |
-| Filling the cache on several cores (e888ded) | full after about 2 s, when one core had done half; no shorter time to catch up that our runs could show | yes: it ends the uncached period sooner |
+| Filling the cache on several cores (e888ded) | full after about 2 s, when one core had done half; until ready took 10.1 s (1.7–11.5) against 7.1 (1.4–13.3) on one core, so no gain in that | yes, with doubts: p99 from the start was 17–18 ms against 16–231 |
 
 We had taken the slow catch-up for cold reads. Much of it was replication. A log of every message at the follower showed that
 the leader went on after the gap, so the follower checked 17,000 entries and rejected them. Then came one message for each root entry,
@@ -52,5 +51,5 @@ Seconds from the new process's start until `/readyz` answers, quiet, nine kills 
 | all three (kept) | 4.8 | 1.5–10.7 |
 
 The kept code resumes early only if over a thousand entries wait; the measured one always did. The third kill of a run was always the slowest
-(9.5 to 10.7 s, against 2.4 to 3.3 for the first), and we do not know why. Some of those ended only after the load had. Until confirmed took 3.4 s (1.0–7.7),
-so the aim of 2 s is still missed. Replay alone takes 1.2 to 1.8 s with cgo, and 0.4 to 0.5 without.
+(9.5 to 10.7 s, against 2.4 to 3.3 for the first), and we do not know why. Some of those ended only after the load had. Until confirmed took 3.4 s (1.0–7.7)
+against 2.6 (1.1–13.1) before, so that is no better, and the aim of 2 s is still missed. The five rows come from three machines. Replay alone takes 1.2 to 1.8 s with cgo, and 0.4 to 0.5 without.
