@@ -67,7 +67,7 @@ So `rot` needs a ledger of some tens of thousands of entries, and its short form
 
 ## Bugs in the system
 
-Each broke a bound of 2 s. None lost a write, forked the ledger or gave a wrong answer.
+Each broke a bound on waiting. None lost a write, forked the ledger or gave a wrong answer.
 
 **1. Admission took a longer round trip for a backlog.** Seeds 100 and 101: the leader's links turned lossy
 or slow while five other voters were well connected. Commit went on, but only about 400 to 1,600 of 2,000
@@ -96,6 +96,21 @@ stays as it was defined, and the manual reports the miss. Over the fixes, the wo
 7 voters went from 3.97 s to 2.76, 3.12 and 2.04 s. With the SDK's default batching it is 1.32 s. The clients' machine was
 about 40% busy during such a drain, and the busiest node's about 80%.
 
+Much of that "top rate" turned out to be TCP's receive window and the leader's one ordered goroutine; [backlog.md](backlog.md) tells it.
+The check was then repeated at `20cc6b3`, once for each run:
+
+| run | at `23570fe` | at `20cc6b3` |
+|---|---|---|
+| three regions, 7 voters, one blackout | 2.20 s | 1.26 s |
+| three regions, 7 voters, the whole plan | 2.04 s, with 69,000 waiting | 1.93 s, with 108,000 |
+| three regions, 13 voters, the leader's and clients' region cut off | 2.15 s | held |
+| three regions, 13 voters, blackouts | 2.06 s | **2.27 s** |
+| 8 cores, seed 1601 | 2.34 s | 1.37 s |
+| 8 cores, seed 1501 | 1.37 s | **2.03 s** |
+
+So the bug is smaller with 7 voters, and still open. The first check had only four minutes of `mixed` at 25,000/s, and they passed again. Of seven new seeds
+at that rate three failed, with 131,000 to 228,000 writes waiting and waits of up to 3.91 s. Those seeds were not run on the older code.
+
 **3. One slow clock took a voter out.** Seeds 1101 and 1201: a node whose clock had gone back by hours
 refused every entry as dated too far ahead. With a minority down as well, nothing committed for 3 s.
 Followers now also judge dates by the voters' median clock.
@@ -119,17 +134,27 @@ silent by its round trip, which it took from the handshake. One that had sat thr
 its slow syncs. With slower ones it was 3.8 s. The scenario `starve` is that case alone: the leader cannot hear two sound voters, and two that it
 hears sync slowly. It has a majority of answers, so it stays, though four sound voters could commit without it. Seed 1 gave 5.0 s, the
 whole length of the fault. Three hours of `mixed` had not met it: its faults of links cut a node off from all or half of its peers, never from the leader alone.
+A leader whose commit waits for slow disks, while other voters are unheard, now offers the lead (6800e11; [elections.md](elections.md) has the reasons).
+The same seed then gave 0.54 s, and `ahead` 1.34 s.
+
+**8. A leader with a hole waits for followers that wait for it. Open at `20cc6b3`.** The simulator's seeds 1067958 and 1099520, two of 100,000 new ones,
+committed nothing for 20 s. A node installs a snapshot, gets the longest log, and wins. Its followers have restarted, and know a commit point from before
+the snapshot. They reject its first append and name that point, though their logs agree with it up to the snapshot. It cannot read from there. Nor can it fill
+its hole from them, since a node serves only what it knows to be committed. It hears a majority, so it stays. The code of `6dc503f` passed 300,000 seeds
+from the same start, which suggests, but does not show, that this became possible or likelier since.
 
 The system's authors wrote the regression tests:
 
 | bug | test |
 |---|---|
 | 1 | `TestASuddenlyLongerCommitStarvesNobody`; the case "leader's links turn slow" in `internal/sim`; `TestBurstOverColdLongLinksCausesNoElection` |
-| 2 | `TestABacklogClearsQuicklyAfterAStall` |
+| 2 | `TestABacklogClearsQuicklyAfterAStall`; `TestBothEndsBeginWithAWideWindow`; `TestAnOldLineThatIsNearlyServedTakesMore` |
 | 3 | `TestVoterWithASlowClockStillHelpsCommit` |
 | 4 | `TestLeaderWithoutTheWholeHistoryPassesTheLead` |
 | 5 | `TestLeaderWithAFastClockCannotMoveLedgerTime` |
 | 6 | `TestHandshakeThatSatOutAPartitionIsNotTakenForDistance` |
+| 7 | the case "leader cannot hear two voters, and two that it hears have slow disks" in `internal/sim`; `starve` in the short form |
+| 8 | none yet |
 
 ## A distant leader
 
