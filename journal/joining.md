@@ -77,3 +77,14 @@ thing to try. Memory is not flat either: it grows with the state until the row c
 
 An estimate for 400 GB of history and, at this traffic's ratio, 100 GB of state: when idle, about 6 minutes until
 confirmed and 11 more until whole; at the peak rate, with six sources at 12 MiB/s each, about 22 and 90.
+
+## A leader with a hole, and followers that knew too little
+
+Two of 100,000 new simulator seeds (1067958 and 1099520) made no progress at all. A node won just after it had installed a snapshot.
+Its followers held the whole log, but vouched only for their commit point, which lay inside the leader's hole. The leader could not
+send from there, and they would not fill its hole with entries that they did not know to be committed. No real run had met it.
+
+The leader now shows its root at the first unit past the hole, in an empty append of epoch 0, which no follower rejects. Moving
+the follower's stream there instead would have been simpler, but each rejection resets the count of failed loads, so a follower that
+really lacks the entries would never have been sent to a snapshot. We did not find out whether the last release has this fault too; we
+see nothing in it that would prevent it.

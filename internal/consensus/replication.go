@@ -25,6 +25,8 @@ type Loaded struct {
 	// follower commit as it goes, in bounded memory.
 	Waypoint *entry.Certificate
 	Err      error
+	// With Err, Resume is the first unit past the hole, and After the root there. It is 0 if there is none.
+	Resume uint64
 }
 
 // lackingAfter is how many loads in a row must fail before a follower is sent to fetch a snapshot.
@@ -123,6 +125,11 @@ func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
 		return
 	}
 	p.pausedUntil = c.clock.now + c.timing.ElectionTimeout/2
+	if loaded.Resume > p.match {
+		// A follower vouches only for what it knows to be committed, and may hold far more. If it has all that
+		// this node lacks, it now learns so. If not, it stays silent: it never rejects epoch 0.
+		c.send(p.name, &Message{Kind: KindAppend, Size: loaded.Resume, Tree: loaded.After, Lacking: p.failedLoads >= lackingAfter})
+	}
 	if p.failedLoads++; p.failedLoads == lackingAfter {
 		c.eventf("%s needs a snapshot, or another leader: cannot read from position %d: %v", p.name, f.From, loaded.Err)
 	}

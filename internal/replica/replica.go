@@ -6,12 +6,14 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/consensus"
 	"tidewater.example/tidewater/internal/ledger"
 	"tidewater.example/tidewater/internal/state"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -126,7 +128,9 @@ func Load(l *ledger.Ledger, f Fetch) (loaded Loaded) {
 		end = min(end, waypoint.Size)
 	}
 	if loaded.Entries, loaded.Err = l.Read(f.From, end, f.MaxBytes); len(loaded.Entries) == 0 {
-		return Loaded{Err: cmp.Or(loaded.Err, ledger.ErrBeyond)}
+		loaded = Loaded{Err: cmp.Or(loaded.Err, ledger.ErrBeyond)}
+		loaded.Resume, loaded.After = pastHole(l, f)
+		return loaded
 	}
 	end = f.From + uint64(len(loaded.Entries))
 	if waypoint != nil && waypoint.Size == end {
@@ -136,4 +140,28 @@ func Load(l *ledger.Ledger, f Fetch) (loaded Loaded) {
 		loaded.After, loaded.Err = l.RootAt(end)
 	}
 	return loaded
+}
+
+// pastHole returns where the first unit after a Fetch's hole begins, and the root there, or 0.
+func pastHole(l *ledger.Ledger, f Fetch) (uint64, merkle.Hash) {
+	holes := l.Missing()
+	i := slices.IndexFunc(holes, func(hole ledger.Span) bool { return hole.End > f.From })
+	if i < 0 || holes[i].End > f.End {
+		return 0, merkle.Hash{}
+	}
+	position := holes[i].End
+	for ; position < f.End; position++ { // a hole may end within a request
+		e, err := l.Entry(position)
+		if err != nil {
+			return 0, merkle.Hash{}
+		}
+		if entry.UnitLength(e) > 0 {
+			break
+		}
+	}
+	root, err := l.RootAt(position)
+	if err != nil {
+		return 0, merkle.Hash{}
+	}
+	return position, root
 }

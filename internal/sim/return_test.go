@@ -232,6 +232,30 @@ func TestLeaderWithoutTheWholeHistoryPassesTheLead(t *testing.T) {
 	})
 }
 
+func TestLeaderWithAHoleFeedsAFollowerThatHoldsItUncommitted(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.kill(3)
+		uninformed := s.tamper(withoutCertificate, sentTo(2))
+		for range 20 {
+			s.save(1)
+		}
+		s.input(s.node(1), s.node(1).AskSnapshot)
+		s.settle()
+		base, err := s.node(1).ledger.Base(s.machine(1).disk.store.Snapshots()[0])
+		must(err)
+		s.install(s.machine(3), s.machine(1), base)
+		s.withholdHistory = true
+		s.settle()
+		s.kill(1)
+		uninformed.lifted = true
+		commit := s.node(2).status.Commit
+		s.tamper(func(l letter) { l.Size = commit }, kind(consensus.KindVote)) // as when the logs end in different terms
+		s.elect(3)
+		s.expect(commit < s.node(3).ledger.Missing()[0].End, "n2 vouches only for a part that ends within n3's hole")
+		s.until("n3 commits in its own term", func() bool { return s.held.term == s.node(3).status.Term })
+	})
+}
+
 func TestJoinerFarBehindStartsFromASnapshot(t *testing.T) {
 	story(t, 3, func(s *stage) {
 		first := s.save(1)
