@@ -74,3 +74,6 @@ profile of such a run was flat, at about 400 µs a write in all: signatures 79, 
 | `blackout`, seed 4, 7 voters, 15,000/s, beside other work | 32,000 | 2.15 s |
 | `mixed`, seed 3030, 7 voters, 5,000/s, `--regions 80ms`; an earlier commit gave 1.71 s | 26,000 | 2.17 s |
 | `mixed`, seed 3050, 13 voters, 2,000/s, `--regions 80ms`, while nine nodes replayed; other commits gave 1.74 and 1.47 s | 3,000 | 2.09 s |
+
+The last check added outages of 5 to 9 s at 25,000/s on one 32-core machine, which left 130,000 to 230,000 writes waiting, and took 2.4 to 3.9 s.
+A blackout with 13 voters on separate machines took 2.27 s, so the 1.73 s above was not the worst that it can do. docs/promises.md has them all.
