@@ -111,6 +111,12 @@ The check was then repeated at `20cc6b3`, once for each run:
 So the bug is smaller with 7 voters, and still open. The first check had only four minutes of `mixed` at 25,000/s, and they passed again. Of seven new seeds
 at that rate three failed, with 131,000 to 228,000 writes waiting and waits of up to 3.91 s. Those seeds were not run on the older code.
 
+The repeat at `f752600` looked like a regression: 7 of the 16 seeds from 1100 to 1801 broke the bound, where one had, and the blackouts in three regions
+took 2.84 s with 7 voters and 4.16 s with 13. So I ran `20cc6b3` on those very machines. Of the six seeds that had newly failed, it now failed four,
+though its worst wait was shorter on all six (which were picked for being bad on the new code). On 28 new seeds of `amnesia`, in alternating order, the old code failed five
+and the new three, and the medians of the worst waits were 1.50 and 1.49 s. So it is the machines and chance, as far as that shows, and one pass of a seed near the bound says little.
+The separate machines had no such control, but the 4.16 s came before any node had installed a snapshot, and the fix acts only at a leader with a hole.
+
 **3. One slow clock took a voter out.** Seeds 1101 and 1201: a node whose clock had gone back by hours
 refused every entry as dated too far ahead. With a minority down as well, nothing committed for 3 s.
 Followers now also judge dates by the voters' median clock.
@@ -137,11 +143,13 @@ whole length of the fault. Three hours of `mixed` had not met it: its faults of 
 A leader whose commit waits for slow disks, while other voters are unheard, now offers the lead (6800e11; [elections.md](elections.md) has the reasons).
 The same seed then gave 0.54 s, and `ahead` 1.34 s.
 
-**8. A leader with a hole waits for followers that wait for it. Open at `20cc6b3`.** The simulator's seeds 1067958 and 1099520, two of 100,000 new ones,
+**8. A leader with a hole waits for followers that wait for it.** The simulator's seeds 1067958 and 1099520, two of 100,000 new ones,
 committed nothing for 20 s. A node installs a snapshot, gets the longest log, and wins. Its followers have restarted, and know a commit point from before
 the snapshot. They reject its first append and name that point, though their logs agree with it up to the snapshot. It cannot read from there. Nor can it fill
 its hole from them, since a node serves only what it knows to be committed. It hears a majority, so it stays. The code of `6dc503f` passed 300,000 seeds
 from the same start, which suggests, but does not show, that this became possible or likelier since.
+Since `f752600` the leader shows its root just past the hole ([joining.md](joining.md)). Both seeds pass, as do the rest of those 100,000 and 50,000 new ones,
+and the regression test fails with the fix taken out.
 
 The system's authors wrote the regression tests:
 
@@ -154,7 +162,7 @@ The system's authors wrote the regression tests:
 | 5 | `TestLeaderWithAFastClockCannotMoveLedgerTime` |
 | 6 | `TestHandshakeThatSatOutAPartitionIsNotTakenForDistance` |
 | 7 | the case "leader cannot hear two voters, and two that it hears have slow disks" in `internal/sim`; `starve` in the short form |
-| 8 | none yet |
+| 8 | `TestLeaderWithAHoleFeedsAFollowerThatHoldsItUncommitted` |
 
 ## A distant leader
 
