@@ -165,54 +165,6 @@ func (c *Core) resign(abstain time.Duration) {
 	c.election.standAt += abstain
 }
 
-// seal appends a root entry if anything waits for one: at once if none is in flight, and otherwise at
-// a steady pace. Waiting for the one in flight would cost a long link a second round trip.
-func (c *Core) seal() {
-	l := c.leading
-	wanted := c.log.Size() > l.sealed || c.snapshotDue()
-	for _, p := range l.followers {
-		wanted = wanted || p.nonceWaits
-	}
-	if wanted && (c.commit == l.sealed || c.clock.due(l.sealedAt+c.rootInterval())) {
-		c.appendRoot()
-	}
-}
-
-// NoteBacklog reports that a request which has just been proposed had to wait this long for its turn.
-func (c *Core) NoteBacklog(waited time.Duration) {
-	if l := c.leading; l != nil {
-		l.backlog = max(l.backlog, waited)
-	}
-}
-
-// rootInterval grows under a backlog: in front of the leader, or behind it, where more root entries are
-// in flight than the distance explains. Each costs every node a sync and some signatures, and the leader
-// a pause for the state digest. Then that saves little of the wait, and takes time that the backlog needs.
-func (c *Core) rootInterval() time.Duration {
-	least := c.timing.RootInterval
-	usual := 5 + c.reach/(2*least)
-	return max(least, min(c.leading.backlog/8, 8*least), least*time.Duration(len(c.tail.checkpoints))/usual)
-}
-
-func (c *Core) appendRoot() {
-	l, position := c.leading, c.log.Size()
-	root := c.log.NextRoot(c.term, c.name, c.ledgerTime())
-	if c.snapshotDue() {
-		root.Snapshot, l.snapshot, l.snapshotAt = true, false, c.clock.now+c.timing.ElectionTimeout
-		c.eventf("position %d is a snapshot point", position)
-	}
-	for _, p := range l.followers {
-		if p.nonceWaits && len(root.Nonces) < entry.MaxNonces {
-			root.Nonces = append(root.Nonces, p.nonce)
-			p.nonceWaits, p.nonceEnd = false, position+1
-		}
-	}
-	root.Signature = c.standing.key.Sign(root.Message(c.config.Ledger, position))
-	c.appendOwn(root.Entry())
-	l.sealed, l.sealedAt, l.backlog = c.log.Size(), c.clock.now, 0
-	c.disk.dirty = true
-}
-
 func (c *Core) appendOwn(e []byte) {
 	unit, err := c.log.AppendOwn(e)
 	if err != nil {
