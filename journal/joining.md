@@ -31,6 +31,12 @@ ledger that race would burn cores for nothing. The feed cannot just stop: if tha
 majority, the snapshot point cannot commit without it. So the leader slows it to a trickle, unless commit
 needs it, and the joiner gives up a download that the log has overtaken.
 
+"Unless commit needs it" first meant that no quorum of the others was at the commit point at that instant. That failed
+`TestJoinOutlastsADeath` in 2 of about 90 runs with 32 threads a node on 8 cores. The leader's own record showed why: the wiped node had
+helped with the last commit, and two of the three others were 1 to 600 entries short of it. One such moment releases a whole window, and
+that ledger fits in one. We had suspected the early resume after a restart (6e67e78), which plays no part. A new leader that had not
+yet heard its voters did the same, in about a third of the runs. Now the others need only be further on than the node in question.
+
 ## Yielding
 
 Sources pace themselves by their own rate of commits. Pacing at the joiner would not bound the load of several

@@ -33,10 +33,14 @@ func (c *Core) farBehind(size, commit uint64) bool {
 
 // awaitsSnapshot tells whether a follower is about to start again from a snapshot, and commit can do
 // without it meanwhile. Its feed then slows to a trickle. It never stops, since the snapshot may fail.
+//
+// At full speed a whole window leaves within milliseconds, so the answer must not turn on a passing
+// moment. The others need only be ahead of this follower, not at the commit point, and a new leader
+// gives them time to be heard. Of several that are far behind, those that a quorum needs keep full speed.
 func (c *Core) awaitsSnapshot(p *progress) bool {
 	roster := c.log.Roster()
 	return c.farBehind(p.match, c.commit) && !p.retired && roster.Next == nil && quorum(roster, func(name string) bool {
 		other := c.leading.byName[name]
-		return name == c.name || other.confirmed && other.match >= c.commit && c.up(other)
+		return name == c.name || c.answers(other) && other.next > p.next
 	})
 }
