@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
@@ -136,6 +135,9 @@ func (w *writer) finish(outcomes []outcome, o outcome) []outcome {
 	}
 	o.write.finished = true
 	w.pending -= len(o.write.body) + writeCost
+	if o.write.unfinished--; o.write.unfinished == 0 {
+		w.forget(o.write.submission)
+	}
 	return append(outcomes, o)
 }
 
@@ -256,87 +258,4 @@ func (w *writer) backOff(b *batch, cause *Error, busy bool) {
 	}
 	w.pause, w.holdup = min(max(2*w.pause, firstPause), longestPause), cause
 	w.pausedUntil = w.client.elapsed() + w.pause/2 + rand.N(w.pause/2)
-}
-
-// abandon gives up on a write whose context has ended.
-func (w *writer) abandon(p *pending) {
-	obstacle := w.client.network.obstacle("")
-	w.mu.Lock()
-	outcomes := w.giveUp(nil, p, obstacle)
-	w.mu.Unlock()
-	deliver(outcomes)
-}
-
-func (w *writer) giveUp(outcomes []outcome, p *pending, obstacle *Error) []outcome {
-	if w.holdup != nil && (w.leader != nil || w.holdup.Rule == RuleBadAnswer) {
-		obstacle = w.holdup
-	}
-	return w.finish(outcomes, outcome{write: p, err: p.failure(gaveUp(p.ctx, obstacle), false)})
-}
-
-// eachPending visits the writes that have no result yet. It needs w.mu.
-func (w *writer) eachPending(visit func(*pending)) {
-	each := func(b *batch) {
-		for _, p := range b.writes {
-			if !p.finished {
-				visit(p)
-			}
-		}
-	}
-	for _, b := range w.queue {
-		each(b)
-	}
-	for b := range w.flights {
-		each(b)
-	}
-}
-
-// abandonOverdue runs once a tick.
-func (w *writer) abandonOverdue() {
-	var overdue []*pending
-	now := w.client.elapsed()
-	w.mu.Lock()
-	w.eachPending(func(p *pending) {
-		if p.deadline != 0 && now >= p.deadline || p.ctx.Err() != nil {
-			overdue = append(overdue, p)
-		}
-	})
-	w.dropDead()
-	w.mu.Unlock()
-	if len(overdue) == 0 {
-		return
-	}
-	obstacle := w.client.network.obstacle("")
-	var outcomes []outcome
-	w.mu.Lock()
-	for _, p := range overdue {
-		outcomes = w.giveUp(outcomes, p, obstacle)
-	}
-	w.mu.Unlock()
-	deliver(outcomes)
-}
-
-// dropDead frees batches that nobody waits for, which a long outage or a mute node would pile up.
-func (w *writer) dropDead() {
-	dead := func(b *batch) bool {
-		return !slices.ContainsFunc(b.writes, func(p *pending) bool { return !p.finished })
-	}
-	w.queue = slices.DeleteFunc(w.queue, dead)
-	for b := range w.flights {
-		if dead(b) {
-			w.land(b)
-		}
-	}
-	w.rouse()
-}
-
-func (w *writer) stop() {
-	var outcomes []outcome
-	w.mu.Lock()
-	w.stopped = true
-	w.alarm.Stop()
-	w.work.Broadcast()
-	w.eachPending(func(p *pending) { outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(errClosed(), false)}) })
-	w.mu.Unlock()
-	deliver(outcomes)
 }

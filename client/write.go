@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/list"
 	"context"
 	"slices"
 	"time"
@@ -45,6 +46,13 @@ type submission struct {
 	ctx      context.Context
 	deadline time.Duration // by Client.elapsed; 0 if the context has its own
 	done     func(index int, saved *Saved, err error)
+	attended bool // its caller waits, and sees for itself when the context ends
+	writes   []pending
+
+	// Guarded by writer.mu.
+	unfinished int
+	place      *list.Element // in patience.timed
+	unwatch    func() bool
 }
 
 // pending is a write that awaits its result.
@@ -68,14 +76,15 @@ func (c *Client) Write(ctx context.Context, write entry.Write) (*Saved, error) {
 	var saved *Saved
 	var failure error
 	finished := make(chan struct{})
-	writes := c.submit(ctx, []entry.Write{write}, func(_ int, s *Saved, err error) {
+	s := &submission{ctx: ctx, attended: true, done: func(_ int, s *Saved, err error) {
 		saved, failure = s, err
 		close(finished)
-	})
+	}}
+	c.submit(s, []entry.Write{write})
 	select {
 	case <-finished:
 	case <-ctx.Done():
-		c.writer.abandon(&writes[0])
+		c.writer.abandon(s)
 		<-finished
 	}
 	return saved, failure
@@ -87,12 +96,11 @@ func (c *Client) Write(ctx context.Context, write entry.Write) (*Saved, error) {
 // Writes that fit in one request are applied in their order. There is no order between requests, so a
 // write that builds on one in another call must await its result.
 func (c *Client) Submit(ctx context.Context, writes []entry.Write, done func(index int, saved *Saved, err error)) {
-	c.submit(ctx, writes, done)
+	c.submit(&submission{ctx: ctx, done: done}, writes)
 }
 
-func (c *Client) submit(ctx context.Context, writes []entry.Write, done func(int, *Saved, error)) []pending {
-	s := &submission{ctx: ctx, done: done}
-	if _, bounded := ctx.Deadline(); !bounded {
+func (c *Client) submit(s *submission, writes []entry.Write) {
+	if _, bounded := s.ctx.Deadline(); !bounded {
 		s.deadline = c.elapsed() + c.options.Timeout
 	}
 	size := 0
@@ -107,18 +115,18 @@ func (c *Client) submit(ctx context.Context, writes []entry.Write, done func(int
 		*p = pending{submission: s, index: i, body: slices.Clip(bodies[start:]), governing: writes[i].Op >= entry.FirstGovernanceOp}
 		if err := c.checkWrite(p); err != nil {
 			p.finished = true
-			done(i, nil, err)
+			s.done(i, nil, err)
 		}
 	}
-	if err := c.writer.accept(all); err != nil {
+	s.writes = all
+	if err := c.writer.accept(s); err != nil {
 		for i := range all {
 			if !all[i].finished {
 				all[i].finished = true
-				done(i, nil, err)
+				s.done(i, nil, err)
 			}
 		}
 	}
-	return all
 }
 
 // checkWrite keeps a write that would spoil its whole request away from the others.

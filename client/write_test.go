@@ -263,3 +263,38 @@ func TestQueueIsBounded(t *testing.T) {
 		wantError(t, <-refusals, client.NotNow, client.RuleBusy, false)
 	})
 }
+
+func TestEachSubmissionEndsOnItsOwnTimeAmidABacklog(t *testing.T) {
+	scenario(t, client.Options{MaxBatch: 1, Timeout: 3 * time.Second}, func(t *testing.T, f *fakes, c *client.Client) {
+		f.elect("")
+		synctest.Wait()
+		began := time.Now()
+		var ended sync.WaitGroup
+		submit := func(ctx context.Context, i int, want time.Duration, cause error) {
+			ended.Add(1)
+			c.Submit(ctx, []entry.Write{record(i)}, func(_ int, _ *client.Saved, err error) {
+				defer ended.Done()
+				if took := time.Since(began); took < want || took > want+100*time.Millisecond || !errors.Is(err, cause) {
+					t.Errorf("write %d ended after %v with %v; want %v and %v", i, took, err, want, cause)
+				}
+			})
+		}
+		cancelled, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Second, cancel)
+		early, cancelEarly := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancelEarly()
+		patient, cancelPatient := context.WithTimeout(t.Context(), time.Minute)
+		defer cancelPatient()
+		for i := 0; i < 400; i += 4 {
+			submit(patient, i, 4*time.Second, nil)
+			submit(context.Background(), i+1, 3*time.Second, context.DeadlineExceeded)
+			submit(early, i+2, 2*time.Second, context.DeadlineExceeded)
+			submit(cancelled, i+3, time.Second, context.Canceled)
+		}
+		time.Sleep(4 * time.Second)
+		f.elect("n2")
+		if ended.Wait(); len(f.saved) != 100 {
+			t.Errorf("%d writes were saved, and 100 were not given up", len(f.saved))
+		}
+	})
+}

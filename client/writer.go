@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -59,8 +58,8 @@ type writer struct {
 	signers  int
 	idle     int
 	leader   *node
-	queue    []*batch // by order
-	unsorted bool
+	queue    queue
+	patience patience
 	flights  map[*batch]struct{}
 	orders   uint64
 	pending  int // the cost of all unfinished writes
@@ -89,7 +88,7 @@ func (w *writer) start(c *Client) {
 
 // accept takes all of the writes that are not finished, or none. While the client is quiet, the caller
 // signs and sends its own request, which is quicker than waking a signer.
-func (w *writer) accept(writes []pending) (refusal *Error) {
+func (w *writer) accept(s *submission) (refusal *Error) {
 	var own *batch
 	w.mu.Lock()
 	switch {
@@ -98,7 +97,7 @@ func (w *writer) accept(writes []pending) (refusal *Error) {
 	case w.pending > maxPending:
 		refusal = errorf(NotNow, RuleBusy, "this client has too many writes waiting")
 	default:
-		if w.enqueue(writes); len(w.queue) == 1 && len(w.flights) < crowd {
+		if w.enqueue(s); w.queue.len() == 1 && len(w.flights) < crowd {
 			own = w.takeOff()
 		}
 		w.rouse()
@@ -110,11 +109,10 @@ func (w *writer) accept(writes []pending) (refusal *Error) {
 	return refusal
 }
 
-func (w *writer) enqueue(writes []pending) {
-	var open *batch
-	if last := len(w.queue) - 1; last >= 0 {
+func (w *writer) enqueue(s *submission) {
+	writes, open := s.writes, w.queue.newest()
+	if open != nil {
 		// Writes that were submitted together stay together.
-		open = w.queue[last]
 		bytes := open.bytes
 		for i := range writes {
 			bytes += len(writes[i].body)
@@ -133,21 +131,25 @@ func (w *writer) enqueue(writes []pending) {
 			}
 			w.orders++
 			open = &batch{writer: w, order: w.orders, writes: make([]*pending, 0, min(len(writes)-i, w.client.options.MaxBatch))}
-			w.queue = append(w.queue, open)
+			w.queue.pushFresh(open)
 		}
 		open.writes, open.bytes = append(open.writes, p), open.bytes+len(p.body)
 		open.full = alone || len(open.writes) == w.client.options.MaxBatch
 		w.pending += len(p.body) + writeCost
+		s.unfinished++
+	}
+	if s.unfinished > 0 {
+		w.watch(s)
 	}
 }
 
 // ready tells whether the head of the queue may leave, and sets the alarm if only time is lacking.
 func (w *writer) ready() bool {
-	if len(w.queue) == 0 || w.leader == nil || w.stopped || w.flying > 0 && w.flying >= w.window {
+	if w.queue.len() == 0 || w.leader == nil || w.stopped || w.flying > 0 && w.flying >= w.window {
 		return false
 	}
 	at := w.pausedUntil
-	if !w.queue[0].full && len(w.flights) >= crowd {
+	if !w.queue.first().full && len(w.flights) >= crowd {
 		at = max(at, w.lastSent+linger)
 	}
 	if at == 0 {
@@ -197,20 +199,12 @@ func (w *writer) sign() {
 
 // takeOff moves the head of the queue into flight. From here on its writes count as sent.
 func (w *writer) takeOff() *batch {
-	if w.unsorted {
-		slices.SortFunc(w.queue, func(a, b *batch) int { return cmp.Compare(a.order, b.order) })
-		w.unsorted = false
-	}
 	for w.ready() {
-		b := w.queue[0]
+		b := w.queue.first()
 		if b.link = w.leader.pick(); b.link == nil {
 			return nil // the network is about to say that this leader has gone
 		}
-		if w.queue[0] = nil; len(w.queue) == 1 {
-			w.queue = w.queue[:0] // keeps the array
-		} else {
-			w.queue = w.queue[1:]
-		}
+		w.queue.dropFirst()
 		if b.dropFinished(); len(b.writes) == 0 {
 			continue
 		}
@@ -273,7 +267,7 @@ func (w *writer) requeue(b *batch, writes []*pending, request *entry.Request) {
 	for _, p := range writes {
 		again.bytes += len(p.body)
 	}
-	w.queue, w.unsorted = append(w.queue, again), true
+	w.queue.pushAgain(again)
 }
 
 // redirect names the leader, or nil. Writes in flight to any other node are sent again at once, without
