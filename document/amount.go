@@ -25,11 +25,19 @@ func parseDecimal(what, text string) (*big.Rat, error) {
 }
 
 // ShareOf converts the amount of a drawing, given the credit's original amount. Both are decimals.
-func ShareOf(amount, original string) (trade.Share, error) { return CapOf(amount, original, "0") }
+func ShareOf(amount, original string) (trade.Share, error) { return convert(amount, original, "0") }
 
 // CapOf converts a credit's amount plus its tolerance in percent. For an issue, the amount is the
 // original amount; for an amendment it is the new total.
 func CapOf(amount, original, tolerancePercent string) (trade.Share, error) {
+	limit, err := convert(amount, original, tolerancePercent)
+	if err == nil && limit == 0 { // clients take a cap of 0 to mean that it stays as it is
+		err = fmt.Errorf("%s is less than a billionth of the original amount of %s, which is the least cap", amount, original)
+	}
+	return limit, err
+}
+
+func convert(amount, original, tolerancePercent string) (trade.Share, error) {
 	value, err := parseDecimal("amount", amount)
 	if err != nil {
 		return 0, err

@@ -45,11 +45,22 @@ type Document struct {
 	// A DCSA transport document, alone or inside an issuance request, also gives these.
 	Number  string // as written, not yet normalized
 	ToOrder *bool
+
+	slip error // why a file that is named as JSON is not
 }
 
 // Read reads a file. One that is named *.json must hold JSON: a slip in it is then reported, where it
 // would otherwise be hashed as plain bytes. The name never changes a checksum.
 func Read(path string) (*Document, error) {
+	d, err := ReadToCheck(path)
+	if err == nil && d.slip != nil {
+		return nil, d.slip
+	}
+	return d, err
+}
+
+// ReadToCheck reads a file for Verify. It takes any name, since the writer may have known the file by another.
+func ReadToCheck(path string) (*Document, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -59,13 +70,13 @@ func Read(path string) (*Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	parse := Parse
-	if strings.EqualFold(filepath.Ext(path), ".json") {
-		parse = ParseJSON
-	}
-	d, err := parse(content)
+	d, err := Parse(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if !d.JSON && strings.EqualFold(filepath.Ext(path), ".json") {
+		_, err = ParseJSON(content)
+		d.slip = fmt.Errorf("%s: %w", path, err)
 	}
 	return d, nil
 }
@@ -105,8 +116,10 @@ func (d *Document) Verify(w entry.Write, salt []byte) error {
 		return errors.New("the entry commits to no document: use the receipt of the document's issue")
 	case len(salt) != sha256.Size:
 		return errors.New("the receipt holds no salt: use the one that its writer got for the document, not one fetched by position")
-	case d.commitment(salt) != event.Commitment:
-		return fmt.Errorf("%w: its content, or the receipt's salt, has changed (its checksum is %v)", ErrMismatch, d.Checksum)
+	case d.commitment(salt) == event.Commitment:
+		return nil
+	case d.slip != nil:
+		return fmt.Errorf("%w: %w", ErrMismatch, d.slip)
 	}
-	return nil
+	return fmt.Errorf("%w: its content, or the receipt's salt, has changed (its checksum is %v)", ErrMismatch, d.Checksum)
 }

@@ -17,7 +17,10 @@ type Party struct {
 
 // ParseParty reads MEMBER or MEMBER:CUSTOMER.
 func ParseParty(text string) (Party, error) {
-	member, customer, _ := strings.Cut(text, ":")
+	member, customer, forCustomer := strings.Cut(text, ":")
+	if forCustomer && customer == "" { // most likely an unset variable, which must not give the member its customer's bill
+		return Party{}, fmt.Errorf("%.80q names no customer: add the reference, or drop the colon", text)
+	}
 	return Party{member, customer}, errors.Join(entry.CheckName(member), checkCustomer(customer))
 }
 

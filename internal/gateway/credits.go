@@ -47,15 +47,21 @@ type Amount struct {
 	Percent  string `json:"percent,omitempty" doc:"A percentage of the original amount, as a plain decimal."`
 }
 
-func (m Amount) share(tolerance string) (trade.Share, error) {
+func (m Amount) share(convert func(amount, original string) (trade.Share, error)) (trade.Share, error) {
 	if (m.Amount == "") != (m.Original == "") || (m.Amount == "") == (m.Percent == "") {
 		return 0, malformed(`give either "amount" with "original", or "percent"`)
 	}
-	share, err := document.CapOf(cmp.Or(m.Amount, m.Percent), cmp.Or(m.Original, "100"), cmp.Or(tolerance, "0"))
+	share, err := convert(cmp.Or(m.Amount, m.Percent), cmp.Or(m.Original, "100"))
 	if err != nil {
 		return 0, malformed("%v", err)
 	}
 	return share, nil
+}
+
+func (m Amount) capWith(tolerance string) (trade.Share, error) {
+	return m.share(func(amount, original string) (trade.Share, error) {
+		return document.CapOf(amount, original, cmp.Or(tolerance, "0"))
+	})
 }
 
 // NewCredit is a credit to open.
@@ -73,7 +79,7 @@ type NewCredit struct {
 func (n *NewCredit) fill(a *client.Action) (file *File, err error) {
 	a.Document, a.Expiry = n.Number, n.Expiry.Time
 	a.CreditParties = trade.CreditParties{Beneficiary: n.Beneficiary.Party, Nominated: n.Nominated, Advising: n.Advising, Confirming: n.Confirming}
-	a.Cap, err = Amount{Percent: "100"}.share(n.Tolerance)
+	a.Cap, err = Amount{Percent: "100"}.capWith(n.Tolerance)
 	return n.File, err
 }
 
@@ -89,7 +95,7 @@ type NewTerms struct {
 func (n *NewTerms) fill(a *client.Action) (file *File, err error) {
 	a.Document, a.Version, a.HasVersion, a.Expiry = n.ID, *n.Version, true, n.Expiry.Time
 	if n.Amount != (Amount{}) || n.Tolerance != "" {
-		a.Cap, err = n.share(n.Tolerance)
+		a.Cap, err = n.capWith(n.Tolerance)
 	}
 	return n.File, err
 }
@@ -111,7 +117,7 @@ func (p *Presentation) fill(a *client.Action) (file *File, err error) {
 	for _, id := range p.Bills {
 		a.Bills = append(a.Bills, trade.BillVersion{ID: id})
 	}
-	a.Share, err = p.share("")
+	a.Share, err = p.share(document.ShareOf)
 	return p.File, err
 }
 

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/localnet"
 	"tidewater.example/tidewater/internal/localnet/localnettest"
+	"tidewater.example/tidewater/internal/version"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/sig"
 )
@@ -159,6 +160,16 @@ func (w *world) governance(t *testing.T) {
 	expect(t, page["proposals"].([]any)[0].(object), object{"proposal": dropped, "state": "lapsed"})
 	expect(t, w.as("bank1").ok(t, "/v1/governance/proposals?state=open", nil), object{"proposals": []any{}})
 	w.as("bank1").send(t, "/v1/governance/proposal?id=none", nil).is(t, 404, "not now", "unknown-proposal", "no proposal")
+
+	change := func(key string, code object) object {
+		return object{"id": w.as("bank1").ok(t, "/v1/governance/propose", object{"action": object{"code": code}}, keyHeader, key)["id"], "yes": true}
+	}
+	accept := change("accept", object{"accept": []governance.Code{{Version: "9.0", Apply: 1}}})
+	for _, member := range w.Members()[:7] {
+		w.as(member).ok(t, "/v1/governance/vote", accept)
+	}
+	drop := change("drop", object{"drop": []string{version.Code}})
+	w.as("bank1").send(t, "/v1/governance/vote", drop).is(t, 424, "not now", "would-halt", "would stop the ledger")
 
 	added := governance.ProveKey(w.Genesis.ID(), "bank1", sig.GenerateKey())
 	w.twice(t, "bank1", "/v1/governance/keys", object{"add": []any{added}}, keyHeader, "key")

@@ -64,13 +64,13 @@ func statusOf(e *client.Error, reading bool) int {
 		return http.StatusGatewayTimeout
 	case missing && (reading || e.Result == client.Refused):
 		return http.StatusNotFound
-	case e.Result == client.NotNow && (e.Position > 0 || e.Rule == client.RuleNoNode):
+	case e.Result == client.NotNow && (e.Position > 0 || e.Rule == client.RuleNoNode || e.Rule == client.RuleWouldHalt):
 		return http.StatusFailedDependency
 	case e.Result == client.NotNow:
 		return http.StatusServiceUnavailable
 	case e.Rule == trade.RuleMalformed || e.Rule == "invalid":
 		return http.StatusBadRequest
-	case e.Rule == "forbidden" || e.Rule == "no-key":
+	case e.Rule == client.RuleForbidden || e.Rule == "no-key":
 		return http.StatusForbidden
 	case e.Rule == trade.RuleConflict || e.Rule == trade.RuleExists:
 		return http.StatusConflict
