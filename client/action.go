@@ -113,11 +113,15 @@ func (c *Client) do(ctx context.Context, a *Action) (*Done, error) {
 		return nil, err
 	}
 	done.Saved, err = c.send(ctx, a, e)
-	if e.Op == trade.OpIssueBill && pickVersion && isConflict(err) {
-		// Nearly every issue is the first of its number, so the state is read only once that has failed.
+	if e.Op != trade.OpIssueBill || !pickVersion {
+		return done, err
+	}
+	// Nearly every issue is the first of its number, so the state is read only once that has failed. Until
+	// then version 0 is a guess, to which a repeat must not be held.
+	if a.HasVersion = false; isConflict(err) {
 		switch version, found, readErr := c.versionToReissue(ctx, e); {
 		case readErr != nil:
-			a.HasVersion, err = false, readErr
+			err = readErr
 		case found:
 			e.Version = version
 			done.Saved, err = c.send(ctx, a, e)

@@ -22,6 +22,9 @@ type DrawingPage struct {
 // Drawings reads at most limit drawings whose numbers come after the given one. A limit of 0 is 1,000.
 func (c *Client) Drawings(ctx context.Context, read Read, credit, after string, limit int) (*DrawingPage, error) {
 	credit, err := trade.NormalizeID(credit)
+	if err == nil && after != "" {
+		after, err = trade.NormalizeNumber(after)
+	}
 	if err != nil {
 		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
 	}

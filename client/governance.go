@@ -105,7 +105,8 @@ func (c *Client) Vote(ctx context.Context, id string, yes bool) (*Saved, error) 
 			return nil, err
 		}
 		if risks.Halts {
-			return nil, errorf(NotNow, RuleWouldHalt, "no vote was cast: no majority of the nodes is up on a code version and platform key that proposal %s keeps", id)
+			return nil, errorf(NotNow, RuleWouldHalt, "no vote was cast: passing proposal %s now would stop the ledger, "+
+				"as no majority is up on a code version and platform key that it keeps; move the nodes first", id)
 		}
 	}
 	return c.Write(ctx, governance.Vote(p.Hash, yes))
