@@ -42,7 +42,7 @@ breaks a rule. It builds the ledger's state on disk, in --scratch, and removes i
 		}
 		export, err := audit.Open(args[0], g.ID())
 		if err != nil {
-			return missingIsWrongCall(err)
+			return unreadableIsWrongCall(err)
 		}
 		report, err := export.Audit(cmd.Context(), g, options)
 		if fault, ok := errors.AsType[*audit.Fault](err); ok {

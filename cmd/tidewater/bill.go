@@ -11,7 +11,6 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/audit"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
@@ -176,11 +175,11 @@ func (a *app) billShowCommand() *cobra.Command {
 }
 
 func (a *app) checkBill(ctx context.Context, c *client.Client, read client.Read, path, proofPath string) error {
-	file, err := document.Read(path)
+	file, err := document.ReadToCheck(path)
 	if err != nil {
-		return err
+		return unreadableIsWrongCall(err)
 	}
-	proof, err := audit.ReadFile(proofPath, receipt.Parse)
+	proof, err := readNamed(proofPath, receipt.Parse)
 	if err != nil {
 		return err
 	}

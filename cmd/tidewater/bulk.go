@@ -72,7 +72,7 @@ func (s *bulkSummary) String() string {
 func (a *app) issueMany(cmd *cobra.Command, c *client.Client, b *bulkIssue) error {
 	documents, err := b.documents()
 	if err != nil {
-		return err
+		return unreadableIsWrongCall(err)
 	}
 	if err := b.makeReceiptFolder(); err != nil {
 		return err
@@ -146,12 +146,24 @@ func (b *bulkIssue) issue(ctx context.Context, c *client.Client, bill client.New
 	if r.eventResult = &result; b.receipts == "" {
 		return nil
 	}
-	// Not synced, since running the command again writes them again.
-	_, number, _ := strings.Cut(result.ID, "/")
-	if err := os.WriteFile(filepath.Join(b.receipts, url.PathEscape(number)+".json"), done.Receipt().Marshal(), 0o600); err != nil {
-		return fmt.Errorf("it is saved at position %d, but its receipt could not be written: %w", done.Position, err)
+	if err := b.writeReceipt(done); err != nil {
+		return savedBut(done.Position, receiptNotWritten, err)
 	}
 	return nil
+}
+
+// writeReceipt does not sync, since running the command again writes the receipt again.
+func (b *bulkIssue) writeReceipt(done *client.Done) error {
+	_, number, _ := strings.Cut(done.Event.Document, "/")
+	path := filepath.Join(b.receipts, url.PathEscape(number)+".json")
+	if err := spareOtherFile(path); err != nil {
+		return err
+	}
+	err := os.WriteFile(path, done.Receipt().Marshal(), 0o600)
+	if err != nil {
+		_ = os.Truncate(path, 0) // the next run would spare a part of a receipt
+	}
+	return err
 }
 
 // claim returns the document listed last before this one under the same number, if any.
@@ -164,12 +176,9 @@ func (r *bulkResult) claim(claims map[string]*bulkResult, bill client.NewBill, r
 }
 
 func (r *bulkResult) finish(err error) {
-	if err != nil {
+	if r.Result = resultSaved; err != nil {
 		f := failureOf(err)
 		r.Result, r.Rule, r.Error = f.Result, f.Rule, f.Error
-	}
-	if r.eventResult != nil {
-		r.Result = "saved"
 	}
 	close(r.ready)
 }
@@ -193,9 +202,9 @@ func (a *app) printBulk(cmd *cobra.Command, b *bulkIssue, s *bulkSummary) error 
 	})
 	switch {
 	case err != nil:
-		return err
+		return toRepeat(err, a.commandLine(cmd))
 	case s.Unsettled > 0:
-		return exitError{exitNotNow, fmt.Errorf("%d of %d documents are not finished\nTo repeat it safely, run:\n  %s", s.Unsettled, len(s.Results), s.Repeat)}
+		return toRepeat(fmt.Errorf("%d of %d documents are not finished", s.Unsettled, len(s.Results)), s.Repeat)
 	case s.Refused > 0:
 		return fmt.Errorf("%d of %d documents were refused", s.Refused, len(s.Results))
 	}

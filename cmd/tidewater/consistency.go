@@ -18,10 +18,15 @@ import (
 // comparison is two checkpoints, and where a proof that joins them may come from.
 type comparison struct {
 	id                entry.ID
-	older, newer      *receipt.Anchor
-	newerPath         string
+	older, newer      *certified
 	proofPath, ledger string
 	node, out         string
+}
+
+// certified is a file that holds a checkpoint.
+type certified struct {
+	*receipt.Anchor
+	receipt *receipt.Receipt // nil if the file is an anchor
 }
 
 type comparisonResult struct {
@@ -75,27 +80,33 @@ files of a fork that 'tidewater monitor' has saved, which need no proof.`,
 	return cmd
 }
 
+func parseCertified(file []byte) (*certified, error) {
+	if r, err := receipt.Parse(file); err == nil {
+		return &certified{r.Anchor(), r}, nil
+	}
+	anchor, err := receipt.ParseAnchor(file)
+	return &certified{Anchor: anchor}, err
+}
+
 // read verifies two files, the whole of them if they are receipts.
 func (c *comparison) read(id entry.ID, paths []string) error {
-	var anchors [2]*receipt.Anchor
+	var both [2]*certified
 	for i, path := range paths {
-		anchor, err := audit.ReadFile(path, receipt.ParseAnchor)
+		file, err := readNamed(path, parseCertified)
 		if err != nil {
-			return missingIsWrongCall(err)
+			return err
 		}
-		if r, notReceipt := audit.ReadFile(path, receipt.Parse); notReceipt == nil {
-			_, err = receipt.Verify(r, id)
+		if both[i] = file; file.receipt != nil {
+			_, err = receipt.Verify(file.receipt, id)
 		} else {
-			_, err = anchor.Verify(id)
+			_, err = file.Verify(id)
 		}
 		if err != nil {
 			return fmt.Errorf("%s is not valid: %w", path, err)
 		}
-		anchors[i] = anchor
 	}
-	c.id, c.older, c.newer, c.newerPath = id, anchors[0], anchors[1], paths[1]
-	if c.older.Certificate.Size > c.newer.Certificate.Size {
-		c.older, c.newer, c.newerPath = c.newer, c.older, paths[0]
+	if c.id, c.older, c.newer = id, both[0], both[1]; c.older.Certificate.Size > c.newer.Certificate.Size {
+		c.older, c.newer = c.newer, c.older
 	}
 	return nil
 }
@@ -103,11 +114,11 @@ func (c *comparison) read(id entry.ID, paths []string) error {
 // compare returns the proof, checked. It may be nil if none is to be written.
 func (a *app) compare(ctx context.Context, c *comparison) (proof *receipt.Consistency, err error) {
 	older, newer := c.older.Certificate.Checkpoint, c.newer.Certificate.Checkpoint
-	if err := audit.Compatible(c.id, c.older, c.newer); err != nil {
+	if err := audit.Compatible(c.id, c.older.Anchor, c.newer.Anchor); err != nil {
 		return nil, err
 	}
-	if r, err := audit.ReadFile(c.newerPath, receipt.Parse); err == nil && r.Position == older.Size-1 {
-		if err := audit.Extends(c.id, c.older, r); err != nil || c.out == "" {
+	if r := c.newer.receipt; r != nil && r.Position == older.Size-1 {
+		if err := audit.Extends(c.id, c.older.Anchor, r); err != nil || c.out == "" {
 			return nil, err
 		}
 	}
@@ -115,11 +126,11 @@ func (a *app) compare(ctx context.Context, c *comparison) (proof *receipt.Consis
 	case older.Size == newer.Size:
 		proof = &receipt.Consistency{Old: older.Size, New: newer.Size}
 	case c.proofPath != "":
-		proof, err = readIfNamed(c.proofPath, receipt.ParseConsistency)
+		proof, err = readNamed(c.proofPath, receipt.ParseConsistency)
 	case c.ledger != "":
 		export, openErr := audit.Open(c.ledger, c.id)
 		if openErr != nil {
-			return nil, missingIsWrongCall(openErr)
+			return nil, unreadableIsWrongCall(openErr)
 		}
 		if err = cmp.Or(export.Holds(newer), export.Holds(older)); err == nil {
 			proof, err = export.Consistency(older.Size, newer.Size)
@@ -128,7 +139,7 @@ func (a *app) compare(ctx context.Context, c *comparison) (proof *receipt.Consis
 		err = wrongCall("the checkpoints have sizes %d and %d, so a proof is needed: give --proof, --ledger or --as", older.Size, newer.Size)
 	default:
 		err = a.using(c.node, func(session *client.Client) (err error) {
-			proof, err = audit.Join(ctx, c.id, audit.Through(session), c.older, c.newer)
+			proof, err = audit.Join(ctx, c.id, audit.Through(session), c.older.Anchor, c.newer.Anchor)
 			return keepFork(".", err)
 		})
 	}

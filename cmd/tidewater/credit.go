@@ -81,29 +81,32 @@ func (a *app) creditIssueCommand() *cobra.Command {
 	tolerance := flags.String("tolerance", "0", "by how many `percent` the drawings may exceed the amount")
 	require(e.Command, "file", "number", "beneficiary", "expiry")
 	e.complete = func([]string) (err error) {
-		e.action.Cap, err = toShare("100", "100", *tolerance)
+		e.action.Cap, err = capOf("100", "100", *tolerance)
 		return err
 	}
 	return e.Command
 }
 
-func toShare(amount, original, tolerance string) (trade.Share, error) {
-	share, err := document.CapOf(amount, original, strings.TrimSuffix(tolerance, "%"))
+func capOf(amount, original, tolerance string) (trade.Share, error) {
+	return converted(document.CapOf(amount, original, strings.TrimSuffix(tolerance, "%")))
+}
+
+func converted(share trade.Share, err error) (trade.Share, error) {
 	if err != nil {
 		return 0, wrongCall("%w", err)
 	}
 	return share, nil
 }
 
-// amountFlags adds the two ways to give an amount, and returns a function that converts it.
-func (e *event) amountFlags(what string) func(tolerance string) (trade.Share, error) {
+// amountFlags adds the two ways to give an amount, and returns a function that gives it with the original one.
+func (e *event) amountFlags(what string) func() (amount, original string) {
 	amount := e.Flags().String("amount", "", what+", such as 74115.50")
 	original := e.Flags().String("original", "", "the `amount` with which the credit was issued")
 	percent := e.Flags().String("percent", "", what+", as a percentage of the original amount")
 	e.MarkFlagsRequiredTogether("amount", "original")
 	e.MarkFlagsMutuallyExclusive("amount", "percent")
-	return func(tolerance string) (trade.Share, error) {
-		return toShare(cmp.Or(*amount, strings.TrimSuffix(*percent, "%")), cmp.Or(*original, "100"), tolerance)
+	return func() (string, string) {
+		return cmp.Or(*amount, strings.TrimSuffix(*percent, "%")), cmp.Or(*original, "100")
 	}
 }
 
@@ -112,11 +115,12 @@ func (a *app) amendCommand() *cobra.Command {
 	e.fileFlag("the new terms")
 	require(e.Command, "file")
 	e.expiryFlag("the new expiry")
-	convert := e.amountFlags("the credit's new amount")
+	amounts := e.amountFlags("the credit's new amount")
 	tolerance := e.Flags().String("tolerance", "0", "by how many `percent` the drawings may exceed the new amount")
 	e.complete = func([]string) (err error) {
 		if e.Flags().Changed("amount") || e.Flags().Changed("percent") {
-			e.action.Cap, err = convert(*tolerance)
+			amount, original := amounts()
+			e.action.Cap, err = capOf(amount, original, *tolerance)
 		} else if e.Flags().Changed("tolerance") {
 			err = wrongCall("the ledger holds only the cap, so --tolerance needs the amount too: add --percent 100 if that is still the original")
 		}
@@ -130,13 +134,13 @@ func (a *app) presentCommand() *cobra.Command {
 	bills := e.Flags().StringArray("bill", nil, "the `ID` of a bill that you hold; repeat the flag for more")
 	e.Flags().StringVar(&e.action.Drawing, "drawing", "", "a `number` for the drawing that is new to the credit (default: a random one)")
 	e.fileFlag("the other documents, such as the invoice")
-	convert := e.amountFlags("how much to draw")
+	amounts := e.amountFlags("how much to draw")
 	e.MarkFlagsOneRequired("amount", "percent")
 	e.complete = func([]string) (err error) {
 		for _, id := range *bills {
 			e.action.Bills = append(e.action.Bills, trade.BillVersion{ID: id})
 		}
-		e.action.Share, err = convert("0")
+		e.action.Share, err = converted(document.ShareOf(amounts()))
 		return err
 	}
 	return e.Command

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -12,7 +10,6 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -35,22 +32,6 @@ type eventResult struct {
 	Drawing   string             `json:"drawing,omitempty"`
 	Checksum  *document.Checksum `json:"checksum,omitempty"`
 	Duplicate bool               `json:"duplicate"`
-}
-
-// failure is what --json shows of a write that is not known to be saved.
-type failure struct {
-	Error  string `json:"error"`
-	Result string `json:"result"`
-	Rule   string `json:"rule,omitempty"`
-	Repeat string `json:"repeat,omitempty"`
-}
-
-func failureOf(err error) failure {
-	f := failure{Error: err.Error(), Result: client.Refused.String()}
-	if cause, ok := errors.AsType[*client.Error](err); ok {
-		f.Result, f.Rule = cause.Result.String(), cause.Rule
-	}
-	return f
 }
 
 // event returns the command for an op, whose first argument is the document's id unless it issues one.
@@ -104,7 +85,7 @@ func (e *event) prepare(args []string) (err error) {
 	}
 	if e.file != "" {
 		if e.action.File, err = document.Read(e.file); err != nil {
-			return err
+			return unreadableIsWrongCall(err)
 		}
 	}
 	if e.complete != nil {
@@ -116,19 +97,32 @@ func (e *event) prepare(args []string) (err error) {
 func (a *app) save(ctx context.Context, c *client.Client, e *event) error {
 	done, err := c.Do(ctx, e.action)
 	if failed, ok := errors.AsType[*client.ActionError](err); ok {
-		return a.failed(e, failureOf(err), failed.Again)
+		return a.failedWrite(e.Command, err, pinned(failed.Again)...)
 	}
-	if e.receipt != "" {
-		if err := files.Replace(e.receipt, done.Receipt().Marshal(), 0o600); err != nil {
-			text := fmt.Sprintf("the write is saved at position %d, but its receipt could not be written: %v", done.Position, err)
-			return a.failed(e, failure{Error: text, Result: "saved"}, client.Action{Event: done.Event, HasVersion: done.Event.Ref == ""})
-		}
+	if err := a.deliver(e, done); err != nil {
+		return a.failedWrite(e.Command, err, pinned(client.Action{Event: done.Event, HasVersion: done.Event.Ref == ""})...)
+	}
+	return nil
+}
+
+// deliver stores a saved write's receipt, and prints its result.
+func (a *app) deliver(e *event, done *client.Done) error {
+	if err := keepReceipt(e.receipt, done.Receipt); err != nil {
+		return err
 	}
 	how := "Saved"
 	if done.Duplicate {
 		how = "Already saved"
 	}
-	return a.printf(resultOf(done, e.action.File), "%s at position %d: %s", how, done.Position, trade.Describe(done.Event.Write()))
+	if err := a.printf(resultOf(done, e.action.File), "%s at position %d: %s", how, done.Position, trade.Describe(done.Event.Write())); err != nil {
+		return savedBut(done.Position, "that could not be printed", err)
+	}
+	return nil
+}
+
+// pinned returns the flags, with their values, that make a command the same write as an action.
+func pinned(a client.Action) []string {
+	return []string{"ref", a.Ref, "drawing", a.Drawing, "version", onlyIf(a.HasVersion, strconv.FormatUint(a.Version, 10))}
 }
 
 func resultOf(done *client.Done, file *document.Document) eventResult {
@@ -140,21 +134,4 @@ func resultOf(done *client.Done, file *document.Document) eventResult {
 		result.Checksum = &file.Checksum
 	}
 	return result
-}
-
-// failed reports a failure and, unless it is for good, the command that repeats the very same write.
-func (a *app) failed(e *event, f failure, again client.Action) error {
-	err := exitError{exitRefused, errors.New(f.Error)}
-	if f.Result != client.Refused.String() {
-		picked := []string{"ref", again.Ref, "drawing", again.Drawing}
-		if again.HasVersion {
-			picked = append(picked, "version", strconv.FormatUint(again.Version, 10))
-		}
-		f.Repeat = a.commandLine(e.Command, picked...)
-		err = exitError{exitNotNow, fmt.Errorf("%s\nTo repeat it safely, run:\n  %s", f.Error, f.Repeat)}
-	}
-	if a.json {
-		return cmp.Or(a.print(f, nil), error(err))
-	}
-	return err
 }

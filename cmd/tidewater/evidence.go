@@ -28,25 +28,37 @@ func (a *app) genesisFlag(cmd *cobra.Command) func() (*governance.Genesis, error
 			return nil, wrongCall("say which ledger you trust with --genesis FILE")
 		}
 		genesis, err := governance.ReadGenesis(cmp.Or(*path, filepath.Join(a.as, client.GenesisFile)))
-		return genesis, missingIsWrongCall(err)
+		return genesis, unreadableIsWrongCall(err)
 	}
 }
 
-// missingIsWrongCall keeps a mistyped path from looking like a forgery to a script.
-func missingIsWrongCall(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
+// unreadableIsWrongCall keeps a mistyped path from looking like a forgery or a refusal to a script.
+func unreadableIsWrongCall(err error) error {
+	if _, ok := errors.AsType[*fs.PathError](err); ok {
 		return wrongCall("%w", err)
 	}
 	return err
 }
 
-// readIfNamed reads the receipt, anchor or proof that an optional flag names.
+// readIfNamed is readNamed for an optional flag.
 func readIfNamed[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
 	if path == "" {
 		return nil, nil
 	}
-	parsed, err := audit.ReadFile(path, parse)
-	return parsed, missingIsWrongCall(err)
+	return readNamed(path, parse)
+}
+
+// readNamed reads the receipt, anchor or proof that the user has named, which may be a pipe.
+func readNamed[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
+	content, err := files.ReadAtMost(path, receipt.MaxFileSize)
+	if err != nil {
+		return nil, unreadableIsWrongCall(err)
+	}
+	parsed, err := parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
 }
 
 // checkReceiptPath finds, before anything is saved, the usual reasons why a receipt cannot be written.
@@ -63,6 +75,31 @@ func checkReceiptPath(path, input string) error {
 	}
 	if in, err := os.Stat(input); !existing.Mode().IsRegular() || err == nil && os.SameFile(existing, in) {
 		return wrongCall("the receipt would replace %s, which is the document or not a plain file", path)
+	}
+	return nil
+}
+
+// keepReceipt stores the receipt of a write that has just been saved, unless path is empty.
+func keepReceipt(path string, build func() *receipt.Receipt) error {
+	if path == "" {
+		return nil
+	}
+	r := build()
+	if err := files.Replace(path, r.Marshal(), 0o600); err != nil {
+		return savedBut(r.Position, receiptNotWritten, err)
+	}
+	return nil
+}
+
+const receiptNotWritten = "its receipt could not be written"
+
+// spareOtherFile is for a receipt whose name the command has picked, in a folder that may hold documents too.
+// An empty file is what a crash leaves of a receipt.
+func spareOtherFile(path string) error {
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+		if _, err := audit.ReadFile(path, receipt.Parse); err != nil {
+			return wrongCall("%s is not a receipt, and would be lost: move it, or name another folder", path)
+		}
 	}
 	return nil
 }

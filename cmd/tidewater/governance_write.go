@@ -1,15 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"crypto/rand"
-	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/files"
 )
 
 // governanceWrite is what the commands that write with the governance key have in common.
@@ -41,30 +37,14 @@ func (w *governanceWrite) run(write connectedFunc) runFunc {
 		if err == nil || exitStatus(err) == exitWrongCall {
 			return err
 		}
-		f := failureOf(err)
-		if exitStatus(err) == exitNotNow {
-			if errors.Is(err, errNoReceipt) {
-				f.Result = "saved"
-			}
-			f.Repeat = w.app.commandLine(cmd, "ref", w.ref)
-			err = fmt.Errorf("%w\nTo repeat it safely, run:\n  %s", err, f.Repeat)
-		}
-		if w.app.json {
-			return cmp.Or(w.app.print(f, nil), err)
-		}
-		return err
+		return w.app.failedWrite(cmd, err, "ref", w.ref)
 	}
 }
 
-var errNoReceipt = errors.New("its receipt could not be written")
-
 // keep passes on the result of a write, after storing its receipt if that was asked for.
 func (w *governanceWrite) keep(saved *client.Saved, err error) (*client.Saved, error) {
-	if err != nil || w.receipt == "" {
-		return saved, err
+	if err != nil {
+		return nil, err
 	}
-	if err := files.Replace(w.receipt, saved.Receipt().Marshal(), 0o600); err != nil {
-		return nil, exitError{exitNotNow, fmt.Errorf("the write is saved at position %d, but %w: %w", saved.Position, errNoReceipt, err)}
-	}
-	return saved, nil
+	return saved, keepReceipt(w.receipt, saved.Receipt)
 }

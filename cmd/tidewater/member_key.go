@@ -141,10 +141,13 @@ func addWriterKey(ctx context.Context, c *client.Client, profile *client.Profile
 	} else if err != nil {
 		return nil, err
 	}
-	if err := keep(); err != nil {
-		return nil, err
+	if err = keep(); err == nil {
+		err = os.Remove(pending)
 	}
-	return saved, os.Remove(pending)
+	if err != nil {
+		return nil, savedBut(saved.Position, "the change of key is not finished", err)
+	}
+	return saved, nil
 }
 
 func (a *app) keyRevokeCommand() *cobra.Command {

@@ -17,18 +17,22 @@ import (
 )
 
 // print shows a command's result: value with --json, and otherwise what forPeople writes, in which
-// tabs separate aligned columns.
-func (a *app) print(value any, forPeople func(w io.Writer)) error {
+// tabs separate aligned columns. A result that cannot be shown is not thereby refused or invalid.
+func (a *app) print(value any, forPeople func(w io.Writer)) (err error) {
 	if a.json {
 		a.printed = true
-		return json.NewEncoder(os.Stdout).Encode(value)
+		err = json.NewEncoder(os.Stdout).Encode(value)
+	} else {
+		var text strings.Builder
+		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+		forPeople(table)
+		_ = table.Flush() // a strings.Builder cannot fail
+		_, err = io.WriteString(os.Stdout, inert(text.String()))
 	}
-	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	forPeople(table)
-	_ = table.Flush() // a strings.Builder cannot fail
-	_, err := io.WriteString(os.Stdout, inert(text.String()))
-	return err
+	if err != nil {
+		return exitError{exitNotNow, err}
+	}
+	return nil
 }
 
 // printf is print for a result that one format string tells.

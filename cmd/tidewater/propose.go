@@ -11,8 +11,16 @@ import (
 	"tidewater.example/tidewater/governance"
 )
 
-// drafter turns a command's flags and arguments into an action, given the present roster.
-type drafter func(roster *governance.Roster, args []string) (governance.Action, error)
+// drafter turns a command's flags and arguments into an action.
+type drafter func(from basis, args []string) (governance.Action, error)
+
+// basis gives an action what its flags leave open.
+type basis struct {
+	roster *governance.Roster
+	// earlier is the action that has used the command's reference, if any. It comes before the roster, which may
+	// have changed since, because a repeat must be the same write.
+	earlier *governance.Action
+}
 
 func (a *app) proposeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -38,9 +46,15 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		action, err := draft(roster, args)
+		from := basis{roster: roster}
+		if cmd.Flags().Changed("ref") {
+			if from.earlier, err = proposedUnder(ctx, c, write.ref); err != nil {
+				return err
+			}
+		}
+		action, err := draft(from, args)
 		if err != nil {
-			return err
+			return unreadableIsWrongCall(err)
 		}
 		if len(action.Kinds()) == 0 {
 			return wrongCall("say what to change: see '%s --help'", cmd.CommandPath())
@@ -69,4 +83,43 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 		})
 	})
 	return cmd
+}
+
+// proposedUnder returns the action that the member has proposed under a reference, or nil.
+func proposedUnder(ctx context.Context, c *client.Client, ref string) (*governance.Action, error) {
+	proposals, err := c.Proposals(ctx, client.Read{})
+	if client.ResultOf(err) == client.Refused {
+		return nil, nil // a member that has left may not list them, but may still repeat a write
+	}
+	for _, p := range proposals {
+		if p.Proposer == c.Profile().Name && p.Ref == ref {
+			return &p.Action, nil
+		}
+	}
+	return nil, err
+}
+
+// rule returns the rule that flags edit.
+func (b basis) rule(kind governance.Kind) governance.Rule {
+	if b.earlier != nil {
+		if rule, ok := b.earlier.Rules[kind]; ok {
+			return rule
+		}
+	}
+	return b.roster.Rules[kind]
+}
+
+// nodesOf returns the nodes that must retire if these members leave.
+func (b basis) nodesOf(members []string) (names []string) {
+	if b.earlier != nil {
+		return b.earlier.Nodes.Retire
+	}
+	for _, member := range members {
+		for _, node := range b.roster.NodesOf(member) {
+			if node.Role == governance.Observer || b.roster.Intended().Has(node.Name) {
+				names = append(names, node.Name)
+			}
+		}
+	}
+	return names
 }

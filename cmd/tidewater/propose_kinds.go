@@ -26,7 +26,7 @@ func proposeNodes() (*cobra.Command, drafter) {
 	observe := cmd.Flags().StringSlice("observer", nil, "new observers, which replicate and serve reads: `folders` or cards")
 	cmd.Flags().StringSliceVar(&change.Promote, "promote", nil, "`names` of observers to make voters, or of voters to keep after all")
 	cmd.Flags().StringSliceVar(&change.Retire, "retire", nil, "`names` of nodes to retire for good")
-	return cmd, func(*governance.Roster, []string) (governance.Action, error) {
+	return cmd, func(basis, []string) (governance.Action, error) {
 		node := func(card founding.Card) *governance.Admission { return card.Node }
 		err := errors.Join(readCards(&change.Add, *add, "a node", node), readCards(&change.Observe, *observe, "a node", node))
 		return governance.Action{Nodes: change}, err
@@ -44,14 +44,8 @@ func proposeMember() (*cobra.Command, drafter) {
 	add := cmd.Flags().StringSlice("add", nil, "new members: their `cards`")
 	rekey := cmd.Flags().StringSlice("rekey", nil, "new `cards` of members whose governance key is lost or stolen")
 	cmd.Flags().StringSliceVar(&action.Members.Remove, "remove", nil, "`names` of members that leave")
-	return cmd, func(roster *governance.Roster, _ []string) (governance.Action, error) {
-		for _, member := range action.Members.Remove {
-			for _, node := range roster.NodesOf(member) {
-				if node.Role == governance.Observer || roster.Intended().Has(node.Name) {
-					action.Nodes.Retire = append(action.Nodes.Retire, node.Name)
-				}
-			}
-		}
+	return cmd, func(from basis, _ []string) (governance.Action, error) {
+		action.Nodes.Retire = from.nodesOf(action.Members.Remove)
 		member := func(card founding.Card) *governance.Card { return card.Member }
 		err := errors.Join(readCards(&action.Members.Admit, *add, "a member", member), readCards(&action.Members.Rekey, *rekey, "a member", member))
 		return action, err
@@ -63,7 +57,7 @@ func proposeAuditor() (*cobra.Command, drafter) {
 	var change governance.AuditorChange
 	add := cmd.Flags().StringSlice("add", nil, "new auditors: their `cards`")
 	cmd.Flags().StringSliceVar(&change.Remove, "remove", nil, "`names` of auditors that may read no more")
-	return cmd, func(*governance.Roster, []string) (governance.Action, error) {
+	return cmd, func(basis, []string) (governance.Action, error) {
 		err := readCards(&change.Admit, *add, "an auditor", func(card founding.Card) *governance.Auditor { return card.Auditor })
 		return governance.Action{Auditors: change}, err
 	}
@@ -83,14 +77,14 @@ func proposeRules() (*cobra.Command, drafter) {
 	}
 	kinds, rule := cmd.Flags().StringSlice("kind", all, "the `kinds` of proposal whose rule changes"), addRuleFlags(cmd)
 	cmd.MarkFlagsOneRequired("count", "more-than", "minimum", "lapse")
-	return cmd, func(roster *governance.Roster, _ []string) (action governance.Action, err error) {
+	return cmd, func(from basis, _ []string) (action governance.Action, err error) {
 		action.Rules = governance.Rules{}
 		for _, name := range *kinds {
 			if !slices.Contains(all, name) {
 				return action, wrongCall("--kind: %q is not one of %s", name, strings.Join(all, ", "))
 			}
 			kind := governance.Kind(name)
-			if action.Rules[kind], err = rule.applyTo(roster.Rules[kind]); err != nil {
+			if action.Rules[kind], err = rule.applyTo(from.rule(kind)); err != nil {
 				return action, err
 			}
 		}
@@ -102,7 +96,7 @@ func proposePlatform() (*cobra.Command, drafter) {
 	cmd := &cobra.Command{Use: "platform", Short: "Accept or drop the keys that sign nodes' reports", Args: cobra.NoArgs}
 	add := cmd.Flags().StringSlice("add", nil, "`keys` in base64, as in the \"platform\" field of a node's card")
 	remove := cmd.Flags().StringSlice("remove", nil, "`keys` to accept no more")
-	return cmd, func(*governance.Roster, []string) (action governance.Action, err error) {
+	return cmd, func(basis, []string) (action governance.Action, err error) {
 		err = errors.Join(parseKeys(&action.Platforms.Accept, *add), parseKeys(&action.Platforms.Drop, *remove))
 		return action, err
 	}
@@ -121,7 +115,7 @@ Only after that can a vote put a new version of apply, the rules that judge entr
 	supports := cmd.Flags().Int("supports", governance.MaxApplyVersion, "the newest `version` of apply that those can run")
 	cmd.Flags().StringSliceVar(&change.Drop, "remove", nil, "code `versions` to accept no more")
 	cmd.Flags().IntVar(&change.ApplyVersion, "apply", 0, "the `version` of apply to put in force")
-	return cmd, func(*governance.Roster, []string) (governance.Action, error) {
+	return cmd, func(basis, []string) (governance.Action, error) {
 		for _, version := range *add {
 			change.Accept = append(change.Accept, governance.Code{Version: version, Apply: *supports})
 		}
@@ -136,7 +130,7 @@ func proposeFile() (*cobra.Command, drafter) {
 		Long:  "Propose the action in a file. The other kinds print theirs with --dry-run --json, under \"action\".",
 		Args:  cobra.ExactArgs(1),
 	}
-	return cmd, func(_ *governance.Roster, args []string) (action governance.Action, err error) {
+	return cmd, func(_ basis, args []string) (action governance.Action, err error) {
 		err = files.ReadJSON(args[0], &action)
 		return action, err
 	}

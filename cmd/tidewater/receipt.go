@@ -46,7 +46,7 @@ that file is renewed in place.`,
 				return err
 			})
 		} else if export, openErr := audit.Open(*ledger, g.ID()); openErr != nil {
-			err = missingIsWrongCall(openErr)
+			err = unreadableIsWrongCall(openErr)
 		} else {
 			r, err = export.Receipt(position)
 		}

@@ -37,7 +37,7 @@ func (a *app) recordPutCommand() *cobra.Command {
 			return err
 		}
 		e.action.Value, err = files.ReadAtMost(*path, trade.MaxValueSize)
-		return err
+		return unreadableIsWrongCall(err)
 	}
 	return e.Command
 }

@@ -69,14 +69,18 @@ from 'tidewater receipt'.`,
 			return err
 		}
 		if *file != "" {
-			if v.document, err = document.Read(*file); err != nil {
-				return missingIsWrongCall(err)
+			if v.document, err = document.ReadToCheck(*file); err != nil {
+				return unreadableIsWrongCall(err)
 			}
 		}
 		if info.IsDir() {
 			return a.verifyFolder(cmd, v, args[0])
 		}
-		result := v.verdict(args[0])
+		r, err := readNamed(args[0], receipt.Parse)
+		if exitStatus(err) == exitWrongCall {
+			return err
+		}
+		result := v.verdict(args[0], r, err)
 		if !result.Valid {
 			return a.invalid(result, errors.New(result.Error))
 		}
@@ -102,7 +106,7 @@ func newVerification(genesis *governance.Genesis, anchorPath, ledger string) (v 
 		return v, nil
 	}
 	if v.export, err = audit.Open(ledger, genesis.ID()); err != nil {
-		return nil, missingIsWrongCall(err)
+		return nil, unreadableIsWrongCall(err)
 	}
 	if v.anchor != nil {
 		if err := cmp.Or(audit.Compatible(genesis.ID(), v.anchor, v.export.Anchor), v.export.Holds(v.anchor.Certificate.Checkpoint)); err != nil {
@@ -133,10 +137,9 @@ func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 	return proved, err
 }
 
-func (v *verification) verdict(path string) verdict {
-	r, err := audit.ReadFile(path, receipt.Parse)
-	if err != nil {
-		return verdict{File: path, Error: err.Error()}
+func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) verdict {
+	if readErr != nil {
+		return verdict{File: path, Error: readErr.Error()}
 	}
 	proved, err := v.check(r)
 	if err != nil {
@@ -166,7 +169,11 @@ func (a *app) verifyFolder(cmd *cobra.Command, v *verification, dir string) erro
 		return wrongCall("there is no *.json file under %s", dir)
 	}
 	result, report := folderVerdict{Anchored: v.anchor != nil, Invalid: []verdict{}}, reportProgress("receipts")
-	for one := range audit.InParallel(paths, v.verdict) {
+	judge := func(path string) verdict {
+		r, err := audit.ReadFile(path, receipt.Parse) // plain files only, since a pipe among them would never end
+		return v.verdict(path, r, err)
+	}
+	for one := range audit.InParallel(paths, judge) {
 		if !one.Valid {
 			result.Invalid = append(result.Invalid, one)
 		}

@@ -36,13 +36,10 @@ func (a *app) voteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if risks.Halts && args[1] == "yes" && !*anyway {
-			return fmt.Errorf("no vote was cast: passing proposal %s now would stop the ledger, as no majority is up on a code version and platform key that it keeps; move the nodes first", p.ID)
-		}
 		var briefing strings.Builder
 		writeItems(&briefing, slices.Concat(p.Does, p.Consequences, risks.Cautions))
 		progress("%s votes %s on proposal %s, by %s:\n%s", c.Profile().Name, args[1], p.ID, p.Proposer, strings.TrimRight(briefing.String(), "\n"))
-		saved, err := write.keep(c.Write(ctx, governance.Vote(p.Hash, args[1] == "yes")))
+		saved, err := write.keep(cast(ctx, c, p, args[1] == "yes", *anyway))
 		if err != nil {
 			return err
 		}
@@ -62,4 +59,11 @@ func (a *app) voteCommand() *cobra.Command {
 		})
 	})
 	return cmd
+}
+
+func cast(ctx context.Context, c *client.Client, p *client.Proposal, yes, anyway bool) (*client.Saved, error) {
+	if anyway {
+		return c.Write(ctx, governance.Vote(p.Hash, yes))
+	}
+	return c.Vote(ctx, p.ID, yes)
 }

@@ -194,7 +194,7 @@ func TestGoverningFromTheCommandLine(t *testing.T) {
 	s.pass("code --add 9.0", bank, shipper)
 	risky := s.field("proposal", "propose code --remove %s --as %s", version.Code, bank)
 	s.run(0, "would be shut out: n1, n2, n4", "proposal %s --as %s", risky, bank)
-	s.run(1, "would stop the ledger", "vote %s yes --as %s", risky, bank)
+	s.run(3, "would stop the ledger", "vote %s yes --as %s", risky, bank)
 	s.run(1, "only bank1", "proposal withdraw %s --as %s", risky, shipper)
 	s.ok("proposal withdraw %s --as %s", risky, bank)
 	s.run(0, risky+"  lapsed", "proposal list --as %s", bank)
@@ -204,7 +204,7 @@ func TestGoverningFromTheCommandLine(t *testing.T) {
 	s.must(err)
 	risky = s.field("proposal", "propose platform --remove %s --as %s", governance.KeyText(inUse.Key()), bank)
 	s.run(0, "would be shut out: n1, n2, n4", "proposal %s --as %s", risky, bank)
-	s.run(1, "would stop the ledger", "vote %s yes --as %s", risky, bank)
+	s.run(3, "would stop the ledger", "vote %s yes --as %s", risky, bank)
 
 	// Writer keys, without a vote.
 	server := s.field("key", "member key add server --as %s", bank)

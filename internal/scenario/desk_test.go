@@ -105,6 +105,7 @@ type answer struct {
 	Duplicate         any
 	Repeat, Value     string
 	State, Holder     string
+	Proposal          string
 	Saved, Refused    int
 	Results, Items    []map[string]any
 	Next              any

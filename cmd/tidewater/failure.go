@@ -1,0 +1,57 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/tidewater/client"
+)
+
+// failure is what --json shows of a write whose command did not finish.
+type failure struct {
+	Error  string `json:"error"`
+	Result string `json:"result"`
+	Rule   string `json:"rule,omitempty"`
+	Repeat string `json:"repeat,omitempty"`
+}
+
+const resultSaved = "saved"
+
+// afterSaving is a failure of what a command does once its write is saved. It must not pass for a refusal.
+type afterSaving struct{ error }
+
+func savedBut(position uint64, what string, cause error) error {
+	return afterSaving{fmt.Errorf("the write is saved at position %d, but %s: %w", position, what, cause)}
+}
+
+func failureOf(err error) failure {
+	f := failure{Error: err.Error(), Result: client.Refused.String()}
+	if _, saved := errors.AsType[afterSaving](err); saved {
+		f.Result = resultSaved
+	} else if cause, ok := errors.AsType[*client.Error](err); ok {
+		f.Result, f.Rule = cause.Result.String(), cause.Rule
+	} else if exitStatus(err) == exitNotNow {
+		f.Result = client.Unknown.String()
+	}
+	return f
+}
+
+// failedWrite reports a failure and, unless it is for good, the command that repeats the very same write.
+// picked is as for commandLine.
+func (a *app) failedWrite(cmd *cobra.Command, err error, picked ...string) error {
+	f := failureOf(err)
+	if f.Result != client.Refused.String() {
+		f.Repeat = a.commandLine(cmd, picked...)
+		err = toRepeat(err, f.Repeat)
+	}
+	if a.json && !a.printed {
+		_ = a.print(f, nil) // standard error and the exit status say the same
+	}
+	return err
+}
+
+func toRepeat(cause error, command string) error {
+	return exitError{exitNotNow, fmt.Errorf("%w\nTo repeat it safely, run:\n  %s", cause, command)}
+}
