@@ -151,7 +151,8 @@ func (w *world) governance(t *testing.T) {
 	w.twice(t, "insurer1", "/v1/governance/vote", object{"id": id, "yes": false})
 	w.as("bank1").send(t, "/v1/governance/vote", object{"id": id}).is(t, 400, "refused", "malformed", `"yes" is missing`)
 	expect(t, w.as("bank1").ok(t, "/v1/governance/proposal?id="+id, nil), object{"state": "open", "no": []string{"insurer1"}})
-	for _, member := range []string{"bank1", "bank2", "bank3", "bank4", "bank5", "shipper1", "shipper2"} {
+	majority := []string{"bank1", "bank2", "bank3", "bank4", "bank5", "shipper1", "shipper2"}
+	for _, member := range majority {
 		w.as(member).ok(t, "/v1/governance/vote", object{"id": id, "yes": true})
 	}
 	page := w.as("bank1").ok(t, "/v1/governance/proposals?limit=1", nil)
@@ -165,7 +166,7 @@ func (w *world) governance(t *testing.T) {
 		return object{"id": w.as("bank1").ok(t, "/v1/governance/propose", object{"action": object{"code": code}}, keyHeader, key)["id"], "yes": true}
 	}
 	accept := change("accept", object{"accept": []governance.Code{{Version: "9.0", Apply: 1}}})
-	for _, member := range w.Members()[:7] {
+	for _, member := range majority {
 		w.as(member).ok(t, "/v1/governance/vote", accept)
 	}
 	drop := change("drop", object{"drop": []string{version.Code}})
