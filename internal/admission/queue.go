@@ -112,7 +112,7 @@ func NewQueue[T any](now func() time.Time) *Queue[T] {
 }
 
 // Offer puts a request in its member's line. It returns false if the answer is "busy". It wakes no
-// taker: after its offers the caller must call either Wake or TakeReady.
+// taker: after its offers the caller must call Wake.
 func (q *Queue[T]) Offer(member string, writes, bytes int, request T) bool {
 	now := q.now()
 	q.mu.Lock()
@@ -147,13 +147,6 @@ func (q *Queue[T]) Take(writes int) []*Ticket[T] {
 		}
 	}
 	return nil
-}
-
-// TakeReady is Take without the wait.
-func (q *Queue[T]) TakeReady(writes int) []*Ticket[T] {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.take(writes)
 }
 
 func (q *Queue[T]) take(writes int) (tickets []*Ticket[T]) {

@@ -6,17 +6,17 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/internal/hub"
 	"tidewater.example/tidewater/internal/transport"
 )
 
-const maxConnections = 16384
-
-// accept serves the node's one port until ctx ends, and returns when every connection has.
+// accept serves the node's one port until ctx ends, and returns when every connection has ended or
+// is the server's.
 func (s *session) accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	slots := make(chan struct{}, maxConnections)
+	slots := make(chan struct{}, hub.MaxConnections)
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -25,10 +25,12 @@ func (s *session) accept(ctx context.Context, listener net.Listener) {
 		}
 		select {
 		case slots <- struct{}{}:
+			socket := hub.NewSocket(ctx, raw.(*net.TCPConn))
+			context.AfterFunc(socket.Context(), func() { <-slots })
 			connections.Go(func() {
-				s.serve(ctx, raw.(*net.TCPConn))
-				_ = raw.Close()
-				<-slots
+				if kept := s.serve(ctx, socket); !kept {
+					_ = socket.Close()
+				}
 			})
 		default:
 			_ = raw.Close()
@@ -36,18 +38,20 @@ func (s *session) accept(ctx context.Context, listener net.Listener) {
 	}
 }
 
-func (s *session) serve(ctx context.Context, raw *net.TCPConn) {
-	conn, key, err := s.mesh.Answer(ctx, raw)
+// serve tells whether the connection lives on, as a client's.
+func (s *session) serve(ctx context.Context, socket *hub.Socket) (kept bool) {
+	conn, key, err := s.mesh.Answer(ctx, socket)
 	if err != nil {
-		return
+		return false
 	}
 	asked := conn.ConnectionState().NegotiatedProtocol
 	if s.pipeline == nil && asked != transport.BulkProtocol { // The node is mending its stores.
-		return
+		return false
 	}
 	switch asked {
 	case transport.ClientProtocol:
-		s.server.Serve(ctx, conn, key)
+		s.server.Serve(conn, socket, key)
+		return true
 	case transport.PeerProtocol:
 		s.mesh.Accept(ctx, conn, key)
 	case transport.BulkProtocol:
@@ -55,4 +59,5 @@ func (s *session) serve(ctx context.Context, raw *net.TCPConn) {
 			s.serveBulk(ctx, conn)
 		}
 	}
+	return false
 }

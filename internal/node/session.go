@@ -59,9 +59,13 @@ func (n *node) runSession(stop context.Context) (err error) {
 	}
 
 	ctx, end := context.WithCancelCause(context.Background())
-	s.server = server.Start(ctx, server.Config{
+	s.server, err = server.Start(ctx, server.Config{
 		Name: settings.Name, Pipeline: s.pipeline, Status: s.status, Directory: n.register.Proof, Metrics: n.metrics.server,
 	})
+	if err != nil {
+		end(nil)
+		return errors.Join(err, listener.Close())
+	}
 	n.current.Store(s)
 	defer n.current.Store(nil)
 	var parts sync.WaitGroup

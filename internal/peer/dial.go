@@ -128,7 +128,7 @@ func (m *Mesh) connect(ctx context.Context, address string) (*pacedConn, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &pacedConn{TCPConn: raw.(*net.TCPConn), turns: m.turns}, nil
+	return &pacedConn{tcpConn: raw.(*net.TCPConn), turns: m.turns}, nil
 }
 
 // call secures a connection and greets the named node on it. It closes raw on failure.
@@ -150,10 +150,10 @@ func (m *Mesh) call(ctx context.Context, raw *pacedConn, protocol, name string) 
 
 // Answer secures a connection that came to the node's port, from a peer or a client, and returns the
 // caller's key. It closes raw on failure.
-func (m *Mesh) Answer(ctx context.Context, raw *net.TCPConn) (*tls.Conn, sig.PublicKey, error) {
+func (m *Mesh) Answer(ctx context.Context, raw tcpConn) (*tls.Conn, sig.PublicKey, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	paced := &pacedConn{TCPConn: raw, turns: m.turns}
+	paced := &pacedConn{tcpConn: raw, turns: m.turns}
 	defer paced.finish()
 	conn := tls.Server(paced, m.answering)
 	key, err := transport.Handshake(ctx, conn)

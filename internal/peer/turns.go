@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"runtime"
+	"syscall"
 )
 
 // turns shares the processor between TLS handshakes. Left to the scheduler, a crowd of them advances
@@ -22,10 +23,16 @@ func newTurns() turns {
 	return turns{computing: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), beginning: make(chan struct{}, 1)}
 }
 
+// tcpConn is a *net.TCPConn, or what wraps one.
+type tcpConn interface {
+	net.Conn
+	syscall.Conn
+}
+
 // pacedConn takes a turn when bytes have come, and gives it up at the next Read or Write. After finish it
 // is a plain connection; until then it is for one goroutine.
 type pacedConn struct {
-	*net.TCPConn
+	tcpConn
 	turns    turns
 	holding  bool
 	finished bool
@@ -45,7 +52,7 @@ func (c *pacedConn) begin(ctx context.Context) error {
 
 func (c *pacedConn) Read(p []byte) (int, error) {
 	c.release()
-	n, err := c.TCPConn.Read(p)
+	n, err := c.tcpConn.Read(p)
 	if n > 0 && !c.finished {
 		c.take()
 	}
@@ -54,7 +61,7 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 
 func (c *pacedConn) Write(p []byte) (int, error) {
 	c.release()
-	return c.TCPConn.Write(p)
+	return c.tcpConn.Write(p)
 }
 
 func (c *pacedConn) finish() {

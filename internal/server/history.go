@@ -2,6 +2,7 @@ package server
 
 import (
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/hub"
 	"tidewater.example/tidewater/internal/pipeline"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
@@ -31,7 +32,7 @@ func (s *Server) catchUp(minSize uint64) (*pipeline.Committed, error) {
 
 // takeBulkTurn waits until the client has read its earlier replies, and for a turn, which the result ends.
 func (c *session) takeBulkTurn() (end func()) {
-	c.conn.AwaitRoom(maxUnreadBytes)
+	c.conn.AwaitRoom(hub.MaxUnreadBytes)
 	c.bulk <- struct{}{}
 	return func() { <-c.bulk }
 }

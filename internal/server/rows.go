@@ -31,7 +31,12 @@ func (s *Server) view(minSize uint64) (state.View, error) {
 	return s.Pipeline.State.View(), nil
 }
 
-func (c *session) get(calls []getCall) {
+// moveGets begins on the gets that have been read.
+func (c *session) moveGets() {
+	calls := c.gets
+	if c.gets = nil; len(calls) == 0 {
+		return
+	}
 	err := c.spawn(len(calls), func() {
 		// Stale reads go first, so that they never wait for a leader.
 		linearizable := calls[:0]

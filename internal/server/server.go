@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/admission"
+	"tidewater.example/tidewater/internal/hub"
 	"tidewater.example/tidewater/internal/pipeline"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
@@ -26,8 +27,6 @@ const (
 	maxOpenStrangerCalls = 8
 	// Anyone can make such a key, so together they get only a few of the node's connections.
 	maxStrangers = 256
-	// A connection that leaves this much unread is not served until it catches up.
-	maxUnreadBytes = 8 << 20
 	// How long a node that is behind a session waits to catch up.
 	sessionWait = 250 * time.Millisecond
 )
@@ -47,8 +46,8 @@ type Server struct {
 	Config
 	queue     *admission.Queue[writeCall]
 	settled   chan *flight
-	threads   int32
-	preparing atomic.Int32 // goroutines that are preparing writes
+	hub       *hub.Hub
+	outlook   atomic.Pointer[outlook]
 	strangers atomic.Int32 // connections that were opened under an unknown key
 	// bulk bounds how many calls read old entries or scan at once, so that they cannot starve commits.
 	bulk    chan struct{}
@@ -56,101 +55,109 @@ type Server struct {
 }
 
 // Start returns a server that runs until ctx ends.
-func Start(ctx context.Context, config Config) *Server {
+func Start(ctx context.Context, config Config) (*Server, error) {
 	threads := runtime.GOMAXPROCS(0)
+	connections, err := hub.Start(ctx, threads)
+	if err != nil {
+		return nil, err
+	}
 	s := &Server{
-		Config: config, threads: int32(threads), queue: admission.NewQueue[writeCall](time.Now),
+		Config: config, hub: connections, queue: admission.NewQueue[writeCall](time.Now),
 		settled: make(chan *flight, admission.MaxTickets), bulk: make(chan struct{}, max(1, threads/4)),
 	}
 	context.AfterFunc(ctx, s.queue.Close)
+	outdate := s.announce(s.outlookOf(s.Pipeline.Standing()))
+	s.workers.Go(func() { s.followOutlook(ctx, outdate) })
 	for range threads {
 		s.workers.Go(s.prepareWrites)
 		s.workers.Go(func() { s.answerWrites(ctx) })
 	}
-	return s
+	return s, nil
 }
 
-// Wait returns once nothing of the server runs. Its context and every Serve must have ended.
-func (s *Server) Wait() { s.workers.Wait() }
+// Wait returns once nothing of the server runs. Its context must have ended.
+func (s *Server) Wait() {
+	s.hub.Wait()
+	s.workers.Wait()
+}
 
 // session is one client connection.
 type session struct {
 	*Server
 	ctx  context.Context
-	conn *transport.Conn
+	conn *hub.Conn
 	key  sig.PublicKey
-	open atomic.Int32 // calls that have a goroutine
+	open atomic.Int32 // calls other than writes
 
 	previews atomic.Bool        // the client has asked for them
 	partial  *entry.Certificate // the last one sent; only the ordered goroutine uses it
 
-	// Only the reading goroutine uses these.
+	// Only read uses these.
 	roster  *governance.Roster
-	reader  string // whose key it is, by that roster
-	left    bool   // whether that is a member that has left
-	offered int    // writes put in the queue since it was last woken
+	reader  string    // whose key it is, by that roster
+	left    bool      // whether that is a member that has left
+	offered int       // writes put in the queue since it was last woken
+	gets    []getCall // that have yet to begin
+	hungUp  bool
 
 	mu          sync.Mutex         // keeps a certificate and the reply that cites it together
 	certificate *entry.Certificate // the last one sent
 }
 
-// Serve answers the calls on a connection, whose other end holds key, until it closes or ctx ends.
-func (s *Server) Serve(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
+// Serve begins to answer the calls on a connection, whose other end holds key, until its socket closes.
+func (s *Server) Serve(conn *tls.Conn, socket *hub.Socket, key sig.PublicKey) {
+	ctx := socket.Context()
 	if _, known := s.Pipeline.Committed().Roster.Reader(key); !known {
-		defer s.strangers.Add(-1)
+		context.AfterFunc(ctx, func() { s.strangers.Add(-1) })
 		if s.strangers.Add(1) > maxStrangers {
+			_ = socket.Close()
 			return
 		}
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	c := &session{Server: s, ctx: ctx, conn: transport.NewConn(conn, protocol.MaxCallSize), key: key}
-	context.AfterFunc(ctx, func() { _ = c.conn.Close() })
 	s.Metrics.connections.Inc()
-	defer s.Metrics.connections.Dec()
+	context.AfterFunc(ctx, s.Metrics.connections.Dec)
+	c := &session{Server: s, ctx: ctx, conn: s.hub.Take(conn, socket, protocol.MaxCallSize), key: key}
+	c.conn.Listen(c.read)
+}
 
-	defer s.queue.Wake() // for writes that came just before a bad frame
-
-	var gets []getCall
-	for {
+// read starts on the calls that have come. Those that came together go on together: reads then share
+// one barrier and one goroutine.
+func (c *session) read() error {
+	defer c.moveWrites()
+	defer c.moveGets()
+	for !c.hungUp {
 		data, err := c.conn.ReadFrame()
+		if err != nil && !errors.Is(err, transport.ErrFrameTooLarge) {
+			return err
+		}
 		var frame protocol.Frame
 		if err == nil {
-			if frame, err = protocol.ParseFrame(data); err != nil {
-				c.hangUp(err)
-			}
-		} else if errors.Is(err, transport.ErrFrameTooLarge) {
-			c.hangUp(err)
+			frame, err = protocol.ParseFrame(data)
 		}
 		if err != nil {
-			return
+			c.hangUp(err)
+			break
 		}
-		gets = c.dispatch(frame, gets)
-		// Calls that arrived together go on together. Reads then share one barrier and one goroutine.
-		more := c.conn.Buffered()
-		if len(gets) > 0 && (!more || len(gets) == maxGetsTogether) {
-			c.get(gets)
-			gets = nil
+		if c.dispatch(frame); len(c.gets) == maxGetsTogether {
+			c.moveGets()
 		}
-		if c.offered > 0 && (!more || c.offered >= writesTogether) {
+		if c.offered >= writesTogether {
 			c.moveWrites()
 		}
-		if !more && !c.conn.AwaitRoom(maxUnreadBytes) {
-			return
-		}
 	}
+	return c.conn.Drain()
 }
 
 // hangUp says why the stream cannot go on, under call number 0, and gives the client a moment to read it.
 // Closing with input unread would reset the connection, and the reason could be lost.
 func (c *session) hangUp(why error) {
 	c.fail(0, protocol.Failf(protocol.CodeInvalid, "%v", why))
-	defer time.AfterFunc(time.Second, func() { _ = c.conn.Close() }).Stop()
-	c.conn.Drain()
+	c.hungUp = true
+	time.AfterFunc(time.Second, func() { _ = c.conn.Close() })
 }
 
 // dispatch starts on one call. It never waits, so a ping is answered whatever the backlog.
-func (c *session) dispatch(frame protocol.Frame, gets []getCall) []getCall {
+func (c *session) dispatch(frame protocol.Frame) {
 	if roster := c.Pipeline.Committed().Roster; roster != c.roster {
 		c.roster = roster
 		c.reader, _ = roster.Reader(c.key)
@@ -179,7 +186,7 @@ func (c *session) dispatch(frame protocol.Frame, gets []getCall) []getCall {
 	case kind == protocol.KindGet:
 		call := getCall{number: frame.Call}
 		if call.Get, err = protocol.ParseGet(frame.Body); err == nil {
-			gets = append(gets, call)
+			c.gets = append(c.gets, call)
 		}
 	case kind == protocol.KindScan:
 		err = parseAndAnswer(c, frame, protocol.ParseScan, c.scan)
@@ -202,7 +209,6 @@ func (c *session) dispatch(frame protocol.Frame, gets []getCall) []getCall {
 	if err != nil {
 		c.fail(frame.Call, asFailure(err, protocol.CodeInvalid))
 	}
-	return gets
 }
 
 func parseAndAnswer[T any](c *session, frame protocol.Frame, parse func([]byte) (T, error), work func(T) (protocol.Body, error)) error {
@@ -223,6 +229,18 @@ func (c *session) answer(call uint64, work func() (protocol.Body, error)) error 
 
 // spawn runs work, which answers the given number of calls, unless too many are open.
 func (c *session) spawn(calls int, work func()) error {
+	err := c.admit(calls)
+	if err == nil {
+		c.workers.Go(func() {
+			defer c.open.Add(-int32(calls))
+			work()
+		})
+	}
+	return err
+}
+
+// admit counts calls as open, unless that would make too many.
+func (c *session) admit(calls int) error {
 	limit := maxOpenCalls
 	if c.reader == "" {
 		limit = maxOpenStrangerCalls
@@ -231,10 +249,6 @@ func (c *session) spawn(calls int, work func()) error {
 		return protocol.Failf(protocol.CodeBusy, "this connection has too many calls open; the limit is %d", limit)
 	}
 	c.open.Add(int32(calls))
-	c.workers.Go(func() {
-		defer c.open.Add(-int32(calls))
-		work()
-	})
 	return nil
 }
 

@@ -62,24 +62,17 @@ func (c *session) write(frame protocol.Frame) error {
 	return nil
 }
 
-// moveWrites sees to it that the writes just offered are taken. If they are few and the node has time,
-// the reading goroutine prepares them itself, which spares each write the wake of another thread.
+// moveWrites sees to it that the writes just offered are taken.
 func (c *session) moveWrites() {
-	offered := c.offered
-	c.offered = 0
-	if offered < writesTogether {
-		defer c.preparing.Add(-1)
-		if c.preparing.Add(1) <= c.threads/2 {
-			c.prepare(c.queue.TakeReady(writesTogether))
-			return
-		}
+	if c.offered > 0 {
+		c.offered = 0
+		c.queue.Wake()
 	}
-	c.queue.Wake()
 }
 
 func (s *Server) noLeader() *protocol.Failure {
 	failure := protocol.Failf(protocol.CodeNoLeader, "node %s does not lead", s.Name)
-	if failure.Leader = s.outlook(s.Pipeline.Standing()).Leader; failure.Leader == "" {
+	if failure.Leader = s.outlookOf(s.Pipeline.Standing()).Leader; failure.Leader == "" {
 		failure.Reason += ", and knows of no leader"
 	}
 	return failure
@@ -87,17 +80,12 @@ func (s *Server) noLeader() *protocol.Failure {
 
 func (s *Server) prepareWrites() {
 	for tickets := s.queue.Take(writesTogether); tickets != nil; tickets = s.queue.Take(writesTogether) {
-		s.preparing.Add(1)
 		s.prepare(tickets)
-		s.preparing.Add(-1)
 	}
 }
 
 // prepare checks signatures and fetches rows, on many goroutines at once, and proposes what passes.
 func (s *Server) prepare(tickets []*admission.Ticket[writeCall]) {
-	if len(tickets) == 0 {
-		return
-	}
 	requests := make([]*entry.Request, 0, writesTogether)
 	for _, t := range tickets {
 		requests = append(requests, t.Request.request)

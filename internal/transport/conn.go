@@ -1,13 +1,14 @@
 package transport
 
 import (
-	"bufio"
+	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 )
 
@@ -32,52 +33,70 @@ var spareChunks = sync.Pool{New: func() any { return new(chunk) }}
 // Conn sends and receives frames. Any goroutine may send; one at a time may read.
 type Conn struct {
 	conn     net.Conn
-	reader   *bufio.Reader
 	maxFrame int
+	wake     func() // sees to it that Flush is called
 
-	mu      sync.Mutex
-	changed sync.Cond // unsent or closed has changed
-	chunks  []*chunk  // that the writer has yet to take
-	spare   []*chunk  // an empty list, to use again
-	unsent  int       // bytes, in those and in the ones that it has taken
-	writing bool      // a goroutine is at work on them; an idle connection has none, for the collector to scan
-	closed  bool
+	// The frame that is being read.
+	length [lengthSize]byte
+	frame  []byte // nil until its length is known
+	have   int    // bytes of the one or the other
+
+	mu       sync.Mutex
+	changed  sync.Cond // unsent or closed has changed
+	chunks   []*chunk  // that Flush has yet to take
+	unsent   int       // bytes, in those and in the one that it has taken
+	flushing bool      // a call of Flush is under way or due
+	closed   bool
 }
 
 // NewConn takes over conn. It reads frames of at most maxFrame bytes.
-func NewConn(conn net.Conn, maxFrame int) *Conn {
-	c := &Conn{conn: conn, reader: bufio.NewReaderSize(conn, 8<<10), maxFrame: maxFrame}
+func NewConn(conn net.Conn, maxFrame int) (c *Conn) {
+	flushAll := func() {
+		for more := true; more; {
+			more = c.Flush()
+		}
+	}
+	c = NewFlushedConn(conn, maxFrame, func() { go flushAll() })
+	return c
+}
+
+// NewFlushedConn is NewConn for an owner that writes on goroutines of its own. After each call of wake,
+// which must not wait, it must call Flush until that returns false.
+func NewFlushedConn(conn net.Conn, maxFrame int, wake func()) *Conn {
+	c := &Conn{conn: conn, maxFrame: maxFrame, wake: wake}
 	c.changed.L = &c.mu
 	return c
 }
 
-// ReadFrame waits for the next frame, which is the caller's to keep.
-func (c *Conn) ReadFrame() ([]byte, error) {
-	prefix, err := c.reader.Peek(lengthSize)
-	if err != nil {
+// ReadFrame returns the next frame, which is the caller's to keep. After a timeout it goes on where it was.
+func (c *Conn) ReadFrame() (frame []byte, err error) {
+	if c.frame == nil {
+		if err := c.fill(c.length[:]); err != nil {
+			return nil, err
+		}
+		size := int64(binary.BigEndian.Uint32(c.length[:]))
+		if size > int64(c.maxFrame) {
+			return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrFrameTooLarge, size, c.maxFrame)
+		}
+		c.frame, c.have = make([]byte, size), 0
+	}
+	if err := c.fill(c.frame); err != nil {
 		return nil, err
 	}
-	size := int64(binary.BigEndian.Uint32(prefix))
-	if size > int64(c.maxFrame) {
-		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrFrameTooLarge, size, c.maxFrame)
-	}
-	_, _ = c.reader.Discard(lengthSize)
-	frame := make([]byte, size)
-	_, err = io.ReadFull(c.reader, frame)
-	return frame, err
+	frame, c.frame, c.have = c.frame, nil, 0
+	return frame, nil
 }
 
-// Drain discards input until the connection ends.
-func (c *Conn) Drain() { _, _ = io.Copy(io.Discard, c.reader) }
+func (c *Conn) fill(b []byte) error {
+	n, err := io.ReadFull(c.conn, b[c.have:])
+	c.have += n
+	return err
+}
 
-// Buffered tells whether ReadFrame would return without waiting.
-func (c *Conn) Buffered() bool {
-	have := c.reader.Buffered() - lengthSize
-	if have < 0 {
-		return false
-	}
-	prefix, _ := c.reader.Peek(lengthSize)
-	return int64(binary.BigEndian.Uint32(prefix)) <= int64(have)
+// Drain discards input until reading fails, and returns why.
+func (c *Conn) Drain() error {
+	_, err := io.Copy(io.Discard, c.conn)
+	return cmp.Or(err, io.EOF)
 }
 
 // Send queues the frame that build appends to its argument, and reports whether the connection is
@@ -97,13 +116,13 @@ func (c *Conn) Send(build func(buffer []byte) []byte) bool {
 	last.frames = build(append(last.frames, 0, 0, 0, 0))
 	binary.BigEndian.PutUint32(last.frames[start:], uint32(len(last.frames)-start-lengthSize))
 	c.unsent += len(last.frames) - start
-	full, idle := c.unsent > maxUnsentBytes, !c.writing
-	c.writing = true
+	full, idle := c.unsent > maxUnsentBytes, !c.flushing
+	c.flushing = true
 	c.mu.Unlock()
 	if full {
 		_ = c.Close()
 	} else if idle {
-		go c.write()
+		c.wake()
 	}
 	return !full
 }
@@ -118,36 +137,38 @@ func (c *Conn) AwaitRoom(limit int) bool {
 	return !c.closed
 }
 
-func (c *Conn) write() {
-	for taken := c.exchange(nil, 0); len(taken) > 0; {
-		written := 0
-		for _, next := range taken {
-			if _, err := c.conn.Write(next.frames); err != nil {
-				_ = c.Close()
-				return
-			}
-			written += len(next.frames)
-			if next.frames = next.frames[:0]; cap(next.frames) <= keptChunkBytes {
-				spareChunks.Put(next)
-			}
-		}
-		taken = c.exchange(taken, written)
-	}
-}
-
-// exchange takes back the chunks that are written, and returns the next. With none, the writer must end.
-func (c *Conn) exchange(done []*chunk, written int) (taken []*chunk) {
+// Unsent returns the bytes that wait to be written.
+func (c *Conn) Unsent() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if done != nil {
-		clear(done)
-		c.spare, c.unsent = done[:0], c.unsent-written
-		c.changed.Broadcast()
+	return c.unsent
+}
+
+// Flush writes the oldest chunk of frames, and tells whether there are more.
+func (c *Conn) Flush() (more bool) {
+	c.mu.Lock()
+	if c.closed {
+		c.mu.Unlock()
+		return false
 	}
-	if c.writing = len(c.chunks) > 0; c.writing {
-		taken, c.chunks, c.spare = c.chunks, c.spare, nil
+	next := c.chunks[0]
+	c.chunks = slices.Delete(c.chunks, 0, 1)
+	c.mu.Unlock()
+
+	written, err := c.conn.Write(next.frames)
+	if err != nil {
+		_ = c.Close()
+		return false
 	}
-	return taken
+	if next.frames = next.frames[:0]; cap(next.frames) <= keptChunkBytes {
+		spareChunks.Put(next)
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unsent, c.flushing = c.unsent-written, len(c.chunks) > 0
+	c.changed.Broadcast()
+	return c.flushing
 }
 
 // Close drops the connection at once, with any unsent frames, and ends a waiting ReadFrame.

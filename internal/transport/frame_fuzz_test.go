@@ -6,12 +6,13 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"testing"
 
 	"tidewater.example/tidewater/internal/transport"
 )
 
-// trickle is a connection that gives its bytes a few at a time.
+// trickle is a connection that gives its bytes a few at a time, and times out before each few.
 type trickle struct {
 	net.Conn
 	rest  []byte
@@ -20,7 +21,10 @@ type trickle struct {
 }
 
 func (c *trickle) Read(b []byte) (int, error) {
-	if c.reads++; len(c.rest) == 0 {
+	if c.reads++; c.reads%2 == 1 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	if len(c.rest) == 0 {
 		return 0, io.EOF
 	}
 	n := copy(b, c.rest[:min(c.piece, len(c.rest))])
@@ -40,10 +44,9 @@ func FuzzFrames(f *testing.F) {
 		conn := transport.NewConn(source, limit)
 		defer conn.Close()
 		for {
-			buffered, reads := conn.Buffered(), source.reads
 			frame, err := conn.ReadFrame()
-			if buffered && source.reads != reads {
-				t.Fatal("a frame that was said to be buffered needed a read")
+			if errors.Is(err, os.ErrDeadlineExceeded) {
+				continue
 			}
 			size := int64(0)
 			if len(stream) >= 4 {

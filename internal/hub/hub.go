@@ -1,0 +1,107 @@
+// Package hub serves thousands of connections with a few goroutines.
+//
+// A goroutine for each connection costs little until the collector runs. It then scans every stack, and
+// makes each goroutine that allocates do a share of its work that is sized for a busy one. With 5,000
+// of them that takes all of a node's threads for tens of milliseconds.
+package hub
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"tidewater.example/tidewater/internal/transport"
+)
+
+const (
+	// MaxConnections is the most that a Hub may have open.
+	MaxConnections = 16384
+	// MaxUnreadBytes is what a connection may leave unread and still have its own input read.
+	MaxUnreadBytes = 8 << 20
+)
+
+// Hub is safe for concurrent use.
+type Hub struct {
+	readers []*reader
+	turn    atomic.Uint32
+	unsent  chan *Conn // each at most once
+	workers sync.WaitGroup
+}
+
+// Start returns a hub that works until ctx ends, and can keep so many threads busy.
+func Start(ctx context.Context, threads int) (*Hub, error) {
+	h := &Hub{unsent: make(chan *Conn, MaxConnections)}
+	for range max(1, threads/3) {
+		r, err := newReader(ctx)
+		if err != nil {
+			return nil, err
+		}
+		h.readers = append(h.readers, r)
+	}
+	for _, r := range h.readers {
+		h.workers.Go(r.run)
+	}
+	for range max(1, threads/2) {
+		h.workers.Go(func() { h.write(ctx) })
+	}
+	return h, nil
+}
+
+// Wait returns once the hub's context has ended, and it calls nothing any more.
+func (h *Hub) Wait() { h.workers.Wait() }
+
+// write gives the connections with unsent frames a chunk each in turn.
+func (h *Hub) write(ctx context.Context) {
+	for {
+		select {
+		case c := <-h.unsent:
+			if c.Flush() {
+				c.socket.whenDrained(c.enqueue)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Conn is a connection of a Hub. Its ReadFrame gives ErrNoInput rather than wait.
+type Conn struct {
+	*transport.Conn
+	socket  *Socket
+	reader  *reader
+	read    func() error
+	enqueue func()
+}
+
+// Take returns the connection, which runs over socket, as one of the hub's.
+func (h *Hub) Take(secured *tls.Conn, socket *Socket, maxFrame int) *Conn {
+	socket.raw, _ = socket.SyscallConn() // it fails only for a nil connection
+	c := &Conn{socket: socket, reader: h.readers[h.turn.Add(1)%uint32(len(h.readers))]}
+	c.enqueue = func() {
+		select {
+		case h.unsent <- c:
+		default: // Closed connections are still in the queue. Its own workers must not wait for it.
+			_ = c.Close()
+		}
+	}
+	c.Conn = transport.NewFlushedConn(secured, maxFrame, func() { socket.whenDrained(c.enqueue) })
+	context.AfterFunc(socket.life, func() { _ = c.Close() })
+	return c
+}
+
+// Listen has read called whenever there is input, one call at a time, until the connection closes.
+// read must not wait. It must read until ErrNoInput and return that; any other result closes the connection.
+func (c *Conn) Listen(read func() error) {
+	c.read = read
+	c.deliver(nil) // the handshake may have read ahead
+	c.reader.listen(c)
+}
+
+func (c *Conn) deliver(input []byte) {
+	c.socket.input = input
+	if err := c.read(); !errors.Is(err, ErrNoInput) {
+		_ = c.Close()
+	}
+}
