@@ -7,8 +7,9 @@ import (
 
 // queue holds the batches that wait to be sent, oldest first.
 type queue struct {
-	again byOrder  // sent before, and so older than any fresh one; they come back in any order
-	fresh []*batch // never sent
+	again  byOrder  // sent before, and so older than any fresh one; they come back in any order
+	fresh  []*batch // never sent
+	signed int      // this many of fresh have been given out by nextUnsigned
 }
 
 func (q *queue) len() int { return len(q.again) + len(q.fresh) }
@@ -31,6 +32,18 @@ func (q *queue) newest() *batch {
 	return q.fresh[len(q.fresh)-1]
 }
 
+// hasUnsigned tells whether a batch that takes no more writes has yet to be signed ahead.
+func (q *queue) hasUnsigned() bool { return q.signed < len(q.fresh) && q.fresh[q.signed].full }
+
+// nextUnsigned returns each such batch once, or nil.
+func (q *queue) nextUnsigned() *batch {
+	if !q.hasUnsigned() {
+		return nil
+	}
+	q.signed++
+	return q.fresh[q.signed-1]
+}
+
 func (q *queue) pushFresh(b *batch) { q.fresh = append(q.fresh, b) }
 
 func (q *queue) pushAgain(b *batch) { heap.Push(&q.again, b) }
@@ -38,7 +51,9 @@ func (q *queue) pushAgain(b *batch) { heap.Push(&q.again, b) }
 func (q *queue) dropFirst() {
 	if len(q.again) > 0 {
 		heap.Pop(&q.again)
-	} else if q.fresh[0] = nil; len(q.fresh) == 1 {
+		return
+	}
+	if q.fresh[0], q.signed = nil, max(0, q.signed-1); len(q.fresh) == 1 {
 		q.fresh = q.fresh[:0] // keeps the array
 	} else {
 		q.fresh = q.fresh[1:]
@@ -46,6 +61,11 @@ func (q *queue) dropFirst() {
 }
 
 func (q *queue) drop(unwanted func(*batch) bool) {
+	for _, b := range q.fresh[:q.signed] {
+		if unwanted(b) {
+			q.signed--
+		}
+	}
 	q.again, q.fresh = slices.DeleteFunc(q.again, unwanted), slices.DeleteFunc(q.fresh, unwanted)
 	heap.Init(&q.again)
 }

@@ -298,3 +298,28 @@ func TestEachSubmissionEndsOnItsOwnTimeAmidABacklog(t *testing.T) {
 		}
 	})
 }
+
+func TestWritesAreSignedWhileTheyWaitForALeader(t *testing.T) {
+	for outage, signedAhead := range map[time.Duration]bool{5 * time.Second: true, 20 * time.Second: false} {
+		scenario(t, client.Options{MaxBatch: 1, Timeout: time.Minute}, func(t *testing.T, f *fakes, c *client.Client) {
+			f.elect("")
+			synctest.Wait()
+			ctx, cancel := context.WithCancel(t.Context())
+			c.Submit(ctx, []entry.Write{record(-1)}, func(_ int, _ *client.Saved, err error) {
+				wantError(t, err, client.NotNow, client.RuleNoLeader, false)
+			})
+			time.AfterFunc(time.Second, cancel)
+			time.AfterFunc(outage, func() { f.elect("n2") })
+			saveAll(t, c, records(100))
+			if f.requestCount() != 100 {
+				t.Fatalf("%d requests were sent", f.requestCount())
+			}
+			for _, request := range f.requests {
+				left := time.Duration(request.Expiry-f.now()) * time.Millisecond
+				if left < 15*time.Second || left < 26*time.Second != signedAhead {
+					t.Fatalf("after an outage of %v, a request has %v to live", outage, left)
+				}
+			}
+		})
+	}
+}

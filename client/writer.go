@@ -38,7 +38,7 @@ type batch struct {
 	writes  []*pending
 	bytes   int
 	full    bool           // it takes no more writes
-	request *entry.Request // as signed for an earlier attempt, or for this one once it is sent
+	request *entry.Request // signed ahead or for an earlier attempt, or else once it is sent
 
 	link  *link
 	round uint64 // writer.round when it left
@@ -50,21 +50,22 @@ func (b *batch) cost() int { return b.bytes + writeCost*len(b.writes) }
 type writer struct {
 	client *Client
 
-	mu       sync.Mutex
-	work     sync.Cond // a signer may find something to send
-	alarm    *time.Timer
-	alarmAt  time.Duration
-	stopped  bool
-	signers  int
-	idle     int
-	leader   *node
-	queue    queue
-	patience patience
-	flights  map[*batch]struct{}
-	orders   uint64
-	pending  int // the cost of all unfinished writes
-	flying   int // the cost of the flights
-	lastSent time.Duration
+	mu         sync.Mutex
+	work       sync.Cond // a signer may find something to send
+	alarm      *time.Timer
+	alarmAt    time.Duration
+	stopped    bool
+	signers    int
+	idle       int
+	leader     *node
+	lastLeader *node // whose word on the ledger's time serves while none is in reach
+	queue      queue
+	patience   patience
+	flights    map[*batch]struct{}
+	orders     uint64
+	pending    int // the cost of all unfinished writes
+	flying     int // the cost of the flights
+	lastSent   time.Duration
 
 	// A node's "busy" halves the window and success widens it, so overload causes few resends. All
 	// failures of one round count as one.
@@ -169,30 +170,34 @@ func (w *writer) ready() bool {
 
 // rouse sees to it that a signer takes the head of the queue, if that may leave.
 func (w *writer) rouse() {
+	if w.ready() {
+		w.addSigner()
+	}
+}
+
+func (w *writer) addSigner() {
 	switch {
-	case !w.ready():
 	case w.idle > 0:
 		w.idle--
 		w.work.Signal()
 	case w.signers < min(maxSigners, runtime.GOMAXPROCS(0)):
 		w.signers++
-		w.client.background.Go(w.sign)
+		w.client.background.Go(w.runSigner)
 	}
 }
 
-func (w *writer) sign() {
+func (w *writer) runSigner() {
 	w.mu.Lock()
 	for !w.stopped {
-		b := w.takeOff()
-		if b == nil {
+		if b := w.takeOff(); b != nil {
+			w.rouse()
+			w.mu.Unlock()
+			w.send(b)
+			w.mu.Lock()
+		} else if !w.signAhead() {
 			w.idle++
 			w.work.Wait()
-			continue
 		}
-		w.rouse()
-		w.mu.Unlock()
-		w.send(b)
-		w.mu.Lock()
 	}
 	w.mu.Unlock()
 }
@@ -230,22 +235,13 @@ func (b *batch) dropFinished() {
 	})
 }
 
-// send signs a flight, unless an earlier attempt's signature still serves, and sends it.
+// send signs a flight, unless an earlier signature still serves, and sends it.
 func (w *writer) send(b *batch) {
-	request, profile := b.request, w.client.profile
-	if request.Bodies == nil {
-		key, number := profile.WriterKey, profile.WriterKeyNumber
-		if b.writes[0].governing {
-			key, number = profile.GovernanceKey, profile.GovernanceKeyNumber
-		}
-		request.Member, request.Key, request.Bodies = profile.Name, number, make([][]byte, len(b.writes))
-		for i, p := range b.writes {
-			request.Bodies[i] = p.body
-		}
-		request.Sign(w.client.verifier.trust.Load().ID(), key)
+	if b.request.Bodies == nil {
+		w.sign(b.request, b.writes)
 	}
 	b.link.askForPreviews()
-	if _, err := b.link.send(protocol.KindWrite, request, openCall{waiter: b}); err != nil {
+	if _, err := b.link.send(protocol.KindWrite, b.request, openCall{waiter: b}); err != nil {
 		w.failed(b, err, true)
 	}
 }
@@ -279,6 +275,7 @@ func (w *writer) redirect(leader *node) {
 		return
 	}
 	w.round++
+	w.lastLeader = leader
 	w.window, w.pause, w.pausedUntil, w.holdup = maxWindow, 0, 0, nil
 	for b := range w.flights {
 		if b.link.node != leader && w.land(b) {

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+)
+
+// sign completes a request, of which only the expiry is set.
+func (w *writer) sign(request *entry.Request, writes []*pending) {
+	profile := w.client.profile
+	key, number := profile.WriterKey, profile.WriterKeyNumber
+	if writes[0].governing {
+		key, number = profile.GovernanceKey, profile.GovernanceKeyNumber
+	}
+	request.Member, request.Key, request.Bodies = profile.Name, number, make([][]byte, len(writes))
+	for i, p := range writes {
+		request.Bodies[i] = p.body
+	}
+	request.Sign(w.client.verifier.trust.Load().ID(), key)
+}
+
+// signAhead signs one batch that cannot leave yet, if there is one. An outage leaves the time for that, and
+// its end does not. It needs w.mu, and lets go of it meanwhile.
+func (w *writer) signAhead() (found bool) {
+	if w.lastLeader == nil {
+		return false // the ledger's time is unknown
+	}
+	b := w.queue.nextUnsigned()
+	if b == nil {
+		return false
+	}
+	request, writes := &entry.Request{Expiry: w.lastLeader.time().Add(requestLifetime)}, slices.Clone(b.writes)
+	w.mu.Unlock()
+	w.sign(request, writes)
+	w.mu.Lock()
+	if b.link == nil { // else it has left without waiting for this
+		b.request = request
+	}
+	return true
+}
+
+// rouseToSignAhead runs once a tick, since a signer for each new write would cost more than it saves.
+func (w *writer) rouseToSignAhead() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.queue.hasUnsigned() && !w.stopped {
+		w.addSigner()
+	}
+}
