@@ -41,6 +41,7 @@ type leadership struct {
 
 	passing   *passing
 	placement placement
+	rush      rush
 	waiting   string // what a change of nodes waits for
 }
 
@@ -89,6 +90,7 @@ func (c *Core) lead() {
 	}
 	c.finishTransition()
 	c.trackFollowers()
+	c.chooseWaiting()
 	c.seal()
 	c.serveReads()
 	for _, p := range l.followers {

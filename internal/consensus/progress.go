@@ -27,6 +27,7 @@ type progress struct {
 	usualOffset           entry.Time    // link.clockOffset while rounds were prompt; late acks lower it
 	acceptedAt            time.Duration // when it began to refuse, or was last heard if it does not
 	heardAt, countedAt    time.Duration
+	storedAt              time.Duration // when it last said that it had synced an append
 
 	// Its start, while that is unconfirmed.
 	nonce      entry.Nonce
@@ -45,6 +46,7 @@ type progress struct {
 	certified   uint64 // the size of the last certificate sent
 
 	fetching    bool
+	waits       bool // for a rush to end
 	pausedUntil time.Duration
 	failedLoads int           // in a row
 	behindAt    time.Duration // when it was last seen not to keep pace
@@ -117,7 +119,7 @@ func (c *Core) onAck(from string, m *Message) {
 	}
 	for len(p.window) > 0 && p.window[0].end <= p.stored {
 		p.windowBytes -= p.window[0].bytes
-		p.window = p.window[1:]
+		p.window, p.storedAt = p.window[1:], c.clock.now
 	}
 
 	for _, s := range m.Signatures {

@@ -48,7 +48,7 @@ func (c *Core) replicate(p *progress) {
 	if p.voter {
 		end = l.sealed
 	}
-	for p.next < end && p.link.up && !p.fetching && p.windowBytes < c.limits.WindowBytes && c.clock.due(p.pausedUntil) && !c.gathersFor(p, end) {
+	for p.next < end && p.link.up && !p.fetching && !p.waits && p.windowBytes < c.limits.WindowBytes && c.clock.due(p.pausedUntil) && !c.gathersFor(p, end) {
 		if !c.sendRecent(p, end) {
 			p.fetching = true
 			c.effects.Fetch = append(c.effects.Fetch, Fetch{

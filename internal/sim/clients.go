@@ -94,6 +94,7 @@ func (w *world) propose(p *process, requests ...*entry.Request) (outcomes []stat
 				w.count("writes turned away")
 			}
 		}
+		p.NoteBacklog(w.weather.backlog)
 	})
 	return outcomes, err
 }

@@ -25,6 +25,8 @@ func TestSeeds(t *testing.T) { playSeeds(t, Run) }
 
 func TestInRegions(t *testing.T) { playSeeds(t, RunInRegions, "reads behind a receipt from a preview") }
 
+func TestUnderBacklog(t *testing.T) { playSeeds(t, RunUnderBacklog) }
+
 func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...string) {
 	if *trace {
 		if v := run(*from, os.Stdout).Violation; v != nil {

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func backlogged(w *weather) { w.backlog = time.Second }
+
+// fed returns the followers of n1 that hold a write soon after it is saved.
+func (s *stage) fed() (followers []int) {
+	request := s.save(1)
+	s.runFor(20 * ms)
+	for n := 2; n <= 7; n++ {
+		if s.node(n) != nil && s.holds(n, request) {
+			followers = append(followers, n)
+		}
+	}
+	return followers
+}
+
+func TestNewLeaderWithABacklogFeedsAQuorumAndOneMoreForAWhile(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		s.load(5 * ms)
+		fed := s.fed()
+		s.expect(len(fed) == 4, "%v are fed", fed)
+		s.runFor(time.Second)
+		s.expect(slices.Equal(s.fed(), fed), "the same are still fed")
+		s.runFor(time.Second)
+		s.expect(len(s.fed()) == 6, "all are fed, though the backlog lasts")
+	}, backlogged)
+}
+
+func TestNewLeaderWithNoBacklogFeedsAll(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		s.load(5 * ms)
+		s.expect(len(s.fed()) == 6, "all are fed")
+	})
+}
+
+func TestRushOutlastsTheLossOfFedVoters(t *testing.T) {
+	for name, lose := range map[string]func(*stage, ...int){"killed": (*stage).kill, "silent": (*stage).isolate} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 7, func(s *stage) {
+				longestWait := s.load(5 * ms)
+				lose(s, s.fed()[:3]...)
+				s.runFor(time.Second)
+				s.expect(longestWait() < 350*ms && s.leader() == 1, "writes waited %v, and n%d leads", longestWait(), s.leader())
+			}, backlogged)
+		})
+	}
+}
