@@ -97,6 +97,7 @@ func (c *Core) holdsPrefix(m *Message) bool {
 func (c *Core) takeEntries(m *Message) bool {
 	f, position := c.following, m.Size
 	f.matched = max(f.matched, position)
+	c.waiveCertified(m)
 	for _, unit := range m.units {
 		if position >= c.match() && !c.takeUnit(position, unit) {
 			return false

@@ -119,13 +119,13 @@ func (m *Message) Prepare(id entry.ID, machine *state.Machine) {
 		return
 	}
 	m.prepared = true
-	if len(m.Entries) > 0 {
-		m.units, m.malformed = machine.PrepareEntriesAt(m.Size, m.Entries, true)
-	}
 	roster := machine.Roster()
 	if c := m.Certificate; c != nil && c.Set == roster.Current.Number && c.Joint == (roster.Next != nil) {
 		if receipt.CheckSignatures(id, c, setsOf(roster)...) == nil {
 			m.certifiedBy = roster
 		}
+	}
+	if len(m.Entries) > 0 {
+		m.units, m.malformed = machine.PrepareCertified(m.Size, m.Entries, m.certifiedSize())
 	}
 }

@@ -16,7 +16,8 @@ type Options struct {
 	LogBytes int
 	// RecentBytes is how much of what is already archived stays in memory too.
 	RecentBytes int
-	// A certificate is kept as a waypoint once this many entries or bytes follow the last one.
+	// A certificate is kept as a waypoint once this many entries or bytes follow the last one. A message
+	// to a lagging node should reach the next, or that node must check every signature in it.
 	WaypointEntries, WaypointBytes int
 
 	// The rest is part of the stored format, and must be the same at every Open and on every node.
@@ -39,8 +40,8 @@ func (o Options) withDefaults() Options {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.LogBytes = cmp.Or(o.LogBytes, 8<<20)
 	o.RecentBytes = cmp.Or(o.RecentBytes, 32<<20)
-	o.WaypointEntries = cmp.Or(o.WaypointEntries, 8192)
-	o.WaypointBytes = cmp.Or(o.WaypointBytes, 4<<20)
+	o.WaypointEntries = cmp.Or(o.WaypointEntries, 1024)
+	o.WaypointBytes = cmp.Or(o.WaypointBytes, 192<<10)
 	o.BlockBytes = cmp.Or(o.BlockBytes, 4096)
 	o.BundleHeight = cmp.Or(o.BundleHeight, 5)
 	o.SegmentHeight = cmp.Or(o.SegmentHeight, 18)

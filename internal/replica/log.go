@@ -44,6 +44,8 @@ func (l *log) Root() merkle.Hash {
 
 func (l *log) RootAt(size uint64) (merkle.Hash, error) { return l.ledger.RootAt(size) }
 
+func (l *log) EdgeAt(size uint64) (*merkle.Edge, error) { return merkle.EdgeAt(l.ledger, size) }
+
 func (l *log) Holds(position uint64, unit *state.Unit) bool {
 	for i, leaf := range unit.Leaves {
 		if held, err := l.ledger.Node(0, position+uint64(i)); err != nil || held != leaf {

@@ -122,19 +122,19 @@ func (r *Replica) Ready(now Now) Effects {
 
 // Load reads what a Fetch asks for. Any goroutine may call it.
 func Load(l *ledger.Ledger, f Fetch) (loaded Loaded) {
-	// A message carries one certificate, so it stops at the first waypoint.
-	end, waypoint := f.End, l.Waypoint(f.From)
-	if waypoint != nil {
-		end = min(end, waypoint.Size)
-	}
-	if loaded.Entries, loaded.Err = l.Read(f.From, end, f.MaxBytes); len(loaded.Entries) == 0 {
+	if loaded.Entries, loaded.Err = l.Read(f.From, f.End, f.MaxBytes); len(loaded.Entries) == 0 {
 		loaded = Loaded{Err: cmp.Or(loaded.Err, ledger.ErrBeyond)}
 		loaded.Resume, loaded.After = pastHole(l, f)
 		return loaded
 	}
-	end = f.From + uint64(len(loaded.Entries))
-	if waypoint != nil && waypoint.Size == end {
-		loaded.Waypoint = waypoint
+	// A message stops at its last waypoint, which spares the follower the signatures of all that it holds.
+	end := f.From + uint64(len(loaded.Entries))
+	for next := l.Waypoint(f.From); next != nil && next.Size <= end; next = l.Waypoint(next.Size) {
+		loaded.Waypoint = next
+	}
+	if loaded.Waypoint != nil {
+		end = loaded.Waypoint.Size
+		loaded.Entries = loaded.Entries[:end-f.From]
 	}
 	if loaded.Before, loaded.Err = l.RootAt(f.From); loaded.Err == nil {
 		loaded.After, loaded.Err = l.RootAt(end)

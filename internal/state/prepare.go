@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -148,10 +149,25 @@ const (
 // PrepareEntriesAt is PrepareEntries for entries that begin at a known position other than 0. That
 // lets it check the signatures of root entries too, which would otherwise be left to Apply.
 func (m *Machine) PrepareEntriesAt(first uint64, entries [][]byte, checkSignatures bool) ([]*Unit, error) {
+	return m.prepareEntries(first, entries, checkSignatures, 0)
+}
+
+// PrepareCertified is PrepareEntriesAt for entries of which a certificate is said to cover those
+// below a size. It puts their signatures off: Apply checks each, unless the unit has been Waived.
+func (m *Machine) PrepareCertified(first uint64, entries [][]byte, certified uint64) ([]*Unit, error) {
+	return m.prepareEntries(first, entries, true, certified)
+}
+
+// Waive spares the unit the check of its signature, and no other. The caller must know that a majority
+// has certified this very unit after this very log.
+func (u *Unit) Waive() { u.signed.trusted = true }
+
+func (m *Machine) prepareEntries(first uint64, entries [][]byte, checkSignatures bool, certified uint64) ([]*Unit, error) {
 	units, splitErr := splitUnits(first, entries)
+	putOff := sort.Search(len(units), func(i int) bool { return units[i].position >= certified })
 	cost := entryCost * len(entries)
 	if checkSignatures {
-		cost += signatureCost * len(units)
+		cost += signatureCost * (len(units) - putOff)
 	}
 	shares := max(1, min(cost/shareCost, runtime.GOMAXPROCS(0), len(units)))
 	if m.inline {
@@ -164,6 +180,7 @@ func (m *Machine) PrepareEntriesAt(first uint64, entries [][]byte, checkSignatur
 		for i := from; i < to; i++ {
 			units[i].signed = &signatures[i-from]
 			if errs[i] = m.parseUnit(units[i], checkSignatures); errs[i] == nil {
+				units[i].signed.checked = units[i].signed.checked && i >= putOff
 				f.add(units[i].signed)
 			}
 		}
