@@ -53,8 +53,14 @@ whether a file is JSON, so that is now the specification: TypeScript closes the 
 **Can the comparison fail?** I planted 17 faults in the TypeScript, nearly all a limit off by one. The default cases caught 14. Making odd values
 more frequent made that worse, 12, since one flaw hid another. Now each entry has exactly one odd field, there are 4,000, and all 17 are caught.
 
-**Left.** Go holds a genesis to the rules of governance, and reads a code's `apply` above 2^53, as a founded ledger must keep opening.
-TypeScript checks the form and the founders' signatures.
+**The genesis.** Changing a signed file breaks its signatures, so those 1,000 cases could not show that only Go held a charter to the
+rules of governance. A generator that signs each odd charter did: 564 of its 1,000 got two verdicts, a ledger with one founder among them.
+Loosening Go's `verify` would have been shorter, but would call a receipt valid for a ledger that no node can run. So TypeScript took the
+rules, this time from reading the Go code, and the format page lists them. It also took two things that Go reads, since a founded ledger must
+keep opening: an `apply` above 2^53, and an auditor's `left`. All 6 limits that I then moved by one were caught.
+
+**A file's name.** Go refused a document named `*.json` that is not JSON, even when the gateway had issued those very bytes. The page
+knows no names, and accepted it. The name now matters only to a write.
 
 ## Reading the standards
 

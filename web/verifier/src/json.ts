@@ -1,4 +1,4 @@
-import { createScanner } from "jsonc-parser";
+import { createScanner, parseTree, type Node } from "jsonc-parser";
 import { demand, type Reason } from "./invalid.js";
 
 const maxDepth = 200;
@@ -30,6 +30,16 @@ export function checkTokens(text: string, reason: Reason, checkNumber: (spelling
       checkNumber(scanner.getTokenValue());
     }
   }
+}
+
+/** Is JSON.parse for a text of whole numbers, but gives a bigint for one that a double cannot hold. */
+export function parseExactly(text: string): unknown {
+  function valueOf({ type, value, children = [], offset, length }: Node): unknown {
+    if (type === "object") return Object.fromEntries(children.map((property) => property.children!.map(valueOf)));
+    if (type === "array") return children.map(valueOf);
+    return type === "number" && !Number.isSafeInteger(value) ? BigInt(text.slice(offset, offset + length)) : value;
+  }
+  return valueOf(parseTree(text)!);
 }
 
 /** Reports whether a text is valid JSON up to where it nests more than 10,000 deep, whatever follows. */

@@ -2,7 +2,7 @@
 
 import { base64 } from "@scure/base";
 import { demand, Invalid } from "./invalid.js";
-import { checkTokens, quote } from "./json.js";
+import { checkTokens, parseExactly, quote } from "./json.js";
 
 /** The most that a genesis, receipt, anchor or proof may hold. */
 export const maxFileBytes = 16 << 20;
@@ -10,7 +10,7 @@ export const maxFileBytes = 16 << 20;
 /** Checks and converts a parsed value. `where` names the value in a rejection. */
 export type Shape<T> = (value: unknown, where: string) => T;
 
-/** Reads a file of the given shape. A number that a double can't hold exactly is refused, never rounded. */
+/** Reads a file of the given shape. No number is ever rounded. */
 export function read<T>(file: Uint8Array, shape: Shape<T>): T {
   demand(file.length <= maxFileBytes, "malformed", "the file is larger than 16 MiB");
   let text: string, value: unknown;
@@ -20,22 +20,30 @@ export function read<T>(file: Uint8Array, shape: Shape<T>): T {
   } catch (error) {
     throw new Invalid("malformed", `the file is not JSON in UTF-8 (${String(error)})`);
   }
+  let isRounded = false;
   checkTokens(text, "malformed", (spelling) => {
-    const isExact = /^\d+$/.test(spelling) && Number.isSafeInteger(Number(spelling));
-    demand(isExact, "malformed", `the number ${quote(spelling)} is not a whole number from 0 to 2^53 − 1`);
+    demand(/^\d{1,19}$/.test(spelling), "malformed", outOfRange(spelling));
+    isRounded ||= !Number.isSafeInteger(Number(spelling));
   });
-  return shape(value, "");
+  return shape(isRounded ? parseExactly(text) : value, "");
 }
+
+const outOfRange = (spelling: string) => `the number ${quote(spelling)} is not a whole number from 0 to 2^53 − 1`;
 
 function expect(holds: boolean, value: unknown, where: string, what: string): asserts holds {
   demand(holds, "malformed", `${where || "the file"} ${value === undefined ? "is missing" : `is not ${what}`}`);
 }
 
-/** A whole number; {@link read} has checked its spelling and range. */
+/** A whole number that a double holds; {@link read} has checked its spelling. */
 export const integer: Shape<number> = (value, where) => {
+  if (typeof value === "bigint") throw new Invalid("malformed", outOfRange(`${value}`));
   expect(typeof value === "number", value, where, "a number");
   return value;
 };
+
+/** A whole number below 2^63. */
+export const longInteger: Shape<number | bigint> = (value, where) =>
+  typeof value === "bigint" && value < 2n ** 63n ? value : integer(value, where);
 
 /** Any string. */
 export const string: Shape<string> = (value, where) => {

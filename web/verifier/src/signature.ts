@@ -19,6 +19,9 @@ export function isSigned(key: Uint8Array, message: Uint8Array, signature: Uint8A
   return equalBytes(expected.toBytes(), commitment);
 }
 
+/** Reports whether any signature by the key could be valid. */
+export const isUsableKey = (key: Uint8Array): boolean => decodeKey(key) !== undefined;
+
 function decodeKey(key: Uint8Array) {
   try {
     const point = Point.fromBytes(key); // Throws unless the encoding is canonical.

@@ -12,6 +12,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { checksum, readGenesis, verify, type Inputs } from "../src/index.js";
+import { drawGenesis } from "./charters.js";
 import { documents } from "./documents.js";
 import { drawEntry } from "./entries.js";
 import { forge, madeUpLedger } from "./forge.js";
@@ -83,6 +84,8 @@ compare("changed receipts, anchors and proofs", 2000, "valid malformed other-led
 compare("changed genesis files", 1000, "valid invalid", (random) => ({
   genesis: mutateFile(random, vectorFile(vectors.genesis)),
 }));
+
+compare("odd charters under good signatures", 1000, "valid invalid", (random) => ({ genesis: drawGenesis(random) }));
 
 const signers = madeUpLedger();
 const [document, salt] = [Buffer.from("a bill"), new Uint8Array(32).fill(3)];
