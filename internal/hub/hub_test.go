@@ -25,6 +25,7 @@ type echo struct {
 	hub      *hub.Hub
 	listener net.Listener
 	key      *sig.PrivateKey
+	config   *tls.Config
 	taken    atomic.Int64 // bytes of all frames
 }
 
@@ -39,7 +40,8 @@ func newEcho(t *testing.T) *echo {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
-	return &echo{t: t, hub: h, listener: listener, key: sig.GenerateKey()}
+	key := sig.GenerateKey()
+	return &echo{t: t, hub: h, listener: listener, key: key, config: transport.ServerConfig(key)}
 }
 
 // connect returns a new client, and the hub's end of its connection. early runs before the hub takes that.
@@ -59,7 +61,7 @@ func (e *echo) connect(early func(*tls.Conn)) (*tls.Conn, *hub.Socket) {
 		e.t.Fatal(err)
 	}
 	socket := hub.NewSocket(e.t.Context(), raw.(*net.TCPConn))
-	secured := tls.Server(socket, transport.ServerConfig(e.key))
+	secured := tls.Server(socket, e.config)
 	_, err = transport.Handshake(e.t.Context(), secured)
 	if dialling.Wait(); err != nil || e.t.Failed() {
 		e.t.Fatal(err)

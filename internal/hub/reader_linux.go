@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 )
 
 const (
@@ -33,8 +34,10 @@ func newReader(ctx context.Context) (*reader, error) {
 	err = syscall.SetNonblock(fd, true)
 	file := os.NewFile(uintptr(fd), "epoll")
 	context.AfterFunc(ctx, func() { _ = file.Close() })
+	// NewFile keeps quiet if Go's poller turns the set down. run would then end at its first wait.
+	unpolled := file.SetDeadline(time.Time{})
 	set, rawErr := file.SyscallConn()
-	return &reader{set: set, conns: map[int32]*Conn{}}, errors.Join(err, rawErr)
+	return &reader{set: set, conns: map[int32]*Conn{}}, errors.Join(err, unpolled, rawErr)
 }
 
 func (r *reader) listen(c *Conn) {

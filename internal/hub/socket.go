@@ -14,6 +14,12 @@ import (
 // timeout, so TLS goes on where it was at the next read.
 var ErrNoInput = os.ErrDeadlineExceeded
 
+// maxOverflow bounds the TLS records that wait for room in the kernel. Frames are written only when
+// none wait, and the largest needs far fewer. The rest are what TLS sends by itself, one for each key update.
+const maxOverflow = 4096
+
+var errOverflow = errors.New("the other side asks for key updates and reads nothing")
+
 // Socket lies under TLS. It is a plain TCP connection until a Hub takes it, and from then on it never
 // waits. That must hold for writes too: TLS answers some input by itself, so one client that reads
 // nothing could otherwise stop a goroutine that serves thousands.
@@ -67,6 +73,10 @@ func (s *Socket) Write(b []byte) (int, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(s.overflow) == maxOverflow {
+		s.end() // TLS keeps this error for its next write, and would go on reading
+		return 0, errOverflow
+	}
 	written := 0
 	if len(s.overflow) == 0 {
 		var err error
