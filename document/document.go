@@ -120,6 +120,8 @@ func (d *Document) Verify(w entry.Write, salt []byte) error {
 		return nil
 	case d.slip != nil:
 		return fmt.Errorf("%w: %w", ErrMismatch, d.slip)
+	case !d.JSON:
+		return fmt.Errorf("%w: its bytes, which include its line ends, or the receipt's salt, have changed (its checksum is %v)", ErrMismatch, d.Checksum)
 	}
 	return fmt.Errorf("%w: its content, or the receipt's salt, has changed (its checksum is %v)", ErrMismatch, d.Checksum)
 }
