@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -52,7 +51,7 @@ to one history, and then moves that anchor forward. It runs until it is interrup
 		if *interval <= 0 {
 			return wrongCall("--interval must be above 0")
 		}
-		if err := os.MkdirAll(m.dir, 0o755); err != nil {
+		if err := files.MakeSharedDir(m.dir); err != nil {
 			return wrongCall("%w", err)
 		}
 		if m.Head, err = readPinned(m.anchorPath()); err != nil {

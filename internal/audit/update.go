@@ -80,7 +80,7 @@ func Update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 // lock makes a folder, and keeps other updates out of it until the result is closed. Of two at once, the
 // one with the older checkpoint could publish last.
 func lock(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := files.MakeSharedDir(dir); err != nil {
 		return nil, err
 	}
 	folder, err := os.Open(dir)

@@ -41,16 +41,23 @@ func Replace(path string, content []byte, mode os.FileMode) error {
 
 // MakeDir durably creates a private folder and its missing parents. A sync of a new folder makes its
 // contents durable, but its own name takes a sync of its parent.
-func MakeDir(dir string) error {
+//
+// The node's stores use disk.MakeDir, whose file system is Pebble's. The SDK must not depend on that.
+func MakeDir(dir string) error { return makeDir(dir, 0o700) }
+
+// MakeSharedDir is MakeDir for a folder that others may read, such as a web server.
+func MakeSharedDir(dir string) error { return makeDir(dir, 0o755) }
+
+func makeDir(dir string, mode os.FileMode) error {
 	dir = filepath.Clean(dir)
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return os.MkdirAll(dir, 0o700) // it says what is wrong, if dir is not a folder
+		return os.MkdirAll(dir, mode) // it says what is wrong, if dir is not a folder
 	}
 	parent := filepath.Dir(dir)
-	if err := MakeDir(parent); err != nil {
+	if err := makeDir(parent, mode); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := os.MkdirAll(dir, mode); err != nil {
 		return err
 	}
 	return SyncDir(parent)

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+
+	"tidewater.example/tidewater/internal/files"
 )
 
 // scope is what a token allows. Every token allows reading.
@@ -62,7 +64,7 @@ func loadToken(dir string, s scope) (string, error) {
 
 // createToken links a whole file into place, so that gateways which start together agree on one token.
 func createToken(path string) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := files.MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), ".token") // only its owner can read it
@@ -74,10 +76,10 @@ func createToken(path string) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err = os.Link(file.Name(), path); errors.Is(err, fs.ErrExist) {
-		return nil
+	if err = os.Link(file.Name(), path); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
 	}
-	return err
+	return files.SyncDir(filepath.Dir(path)) // or a power cut could replace a token that callers already hold
 }
 
 // scopeOf returns the scope of a request's token, or 0.
