@@ -89,3 +89,34 @@ The texts of the RFCs and of C2SP were not opened; those rows rest on reference 
 - A majority that accepts a release with a higher `--supports` than it has, and then raises the version of `apply`, stops each
   leader that takes the deciding vote. The vote never commits, so restarting the nodes recovers.
 - An unknown trade op is "refused", though a later version of `apply` might know it before the request expires.
+
+# A second review: the hub, the client's queue, and the runbooks
+
+The reviewer was again a model that had written none of the code. It read `internal/hub` and `internal/transport` beside Go 1.26's
+crypto/tls and internal/poll, then the client's queue and early signing, the waiver of certified signatures, the state store's use of
+Pebble, the gateway and the export.
+
+**Any key could grow a node's memory without bound.** TLS answers a key update by itself, below the frames, so the limits on unread
+replies did not see those answers. With a goroutine for each connection the write had simply blocked. The hub's socket never blocks, and
+queued them all: it still took more after 524,288. A connection is now closed at 4,096 waiting records. crypto/tls cannot begin a key
+update, so the test writes its own records. `TestUnreadAnswersToKeyUpdatesAreBounded`.
+
+| of | assumed | found |
+|---|---|---|
+| crypto/tls | a read that times out can be repeated | It keeps an error only if that is not `Temporary`, and a part of a record or of a key update waits in its buffers. Both are tested. A write's error is kept for good, so the socket never gives one that passes. |
+| crypto/tls | "no input" means that nothing is buffered | It reads from the socket only when it lacks a whole record. |
+| Go's poller | an epoll set can be waited on through it | It is edge-triggered, and the reader waits only after an empty `epoll_wait`. But `os.NewFile` hides a failure to register, after which a reader would have ended in silence. That now stops the start. It has no test. |
+| descriptors | none is used after it is closed | Every system call holds the descriptor through `RawConn`, and events carry the hub's own numbers. |
+| Pebble 2.1.7 | compactions' files are marked, and begin at half of `L0CompactionThreshold`; a committed batch may be reused | So says its source. |
+| fsync | a new name needs a sync of its folder | A gateway's token, and the folders of an export and a monitor, lacked that. No test cuts the power there. |
+
+The last release's bench ran against 3 nodes while each was upgraded and one was then wiped: 37,466 saved, none wrong or unknown, and
+its `audit` accepted the export of the wiped node. That was one run.
+
+**Left as it is**
+
+- A reader gives each connection 64 KiB in turn, whatever that costs. Many connections that send the smallest frames would delay the
+  others on that reader. This was read, not measured.
+- A bulk line with `"consignee": ""` names no party. Refusing it was drafted, since an empty cell could be a slip. But the gateway
+  itself writes `""` for none, and the last release took it.
+- `files.MakeDir` and `disk.MakeDir` stay twins: the second needs Pebble's file system, which the SDK does not link.
