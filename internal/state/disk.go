@@ -101,10 +101,13 @@ func Open(config Config) (*Machine, error) {
 		return nil, fmt.Errorf("%w: an earlier run met a corrupt file in %s", ErrDamaged, config.Dir)
 	}
 	s := &diskStore{config: config, failure: newFailure(), warmed: make(chan struct{})}
+	options, compactions := pebbleOptions(config, &s.pace, s.fail), newScheduler()
+	options.Experimental.CompactionScheduler = compactions
 	var err error
-	if s.db, err = openPebble(config.FS.PathJoin(config.Dir, rowsFolder), pebbleOptions(config, &s.pace, s.fail)); err != nil {
+	if s.db, err = openPebble(config.FS.PathJoin(config.Dir, rowsFolder), options); err != nil {
 		return nil, classify(err)
 	}
+	go compactions.run()
 	s.setPace()
 	if s.cache, err = rowcache.New(config.rowCacheBytes(), isSpent); err != nil {
 		return nil, errors.Join(err, s.db.Close())

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -18,6 +19,33 @@ func TestCompactionsRestLessAsTheyFallBehind(t *testing.T) {
 			if rested := time.Since(began); rested != want {
 				t.Errorf("at depth %d a millisecond's work is followed by a rest of %v", depth, rested)
 			}
+		}
+	})
+}
+
+func TestACompactionThatIsDueWaitsUntilAfterTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := configOn(vfs.NewMem(), newConsortium())
+		depth := func(m *Machine) int32 {
+			synctest.Wait()
+			return m.store.(*diskStore).db.Metrics().Levels[0].Sublevels
+		}
+		first := must(Open(config))
+		for range hurriedDepth {
+			s := first.store.(*diskStore)
+			check(t, s.db.Set([]byte("key"), []byte("value"), pebble.NoSync))
+			check(t, s.flush())
+		}
+		check(t, first.Close())
+
+		m := must(Open(config))
+		defer m.Close()
+		if got := depth(m); got != hurriedDepth {
+			t.Fatalf("after a start the top level has %d layers, want all %d", got, hurriedDepth)
+		}
+		time.Sleep(2 * startRespite)
+		if got := depth(m); got >= hurriedDepth/2 {
+			t.Fatalf("well after the start the top level still has %d layers", got)
 		}
 	})
 }
