@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -84,6 +85,8 @@ type diskStore struct {
 	cache   *rowcache.Cache
 	pace    pace
 	warmed  chan struct{}
+	// coldReaders counts the goroutines that are fetching rows from Pebble for coming writes.
+	coldReaders atomic.Int32
 
 	mutex sync.RWMutex // held for writing only to close
 	db    *pebble.DB   // nil once closed

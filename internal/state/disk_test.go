@@ -143,6 +143,9 @@ func rowsBeyondTheCacheAreRead(t *testing.T) {
 	if c.txn.misses > 0 || c.Digest() != newTwin(c.people.Genesis).after(c.entries[1:]).digest() {
 		t.Fatalf("apply read %d rows itself, or the digest is not the twin's", c.txn.misses)
 	}
+	if left := c.store.(*diskStore).coldReaders.Load(); left != 0 {
+		t.Fatalf("%d readers are still counted", left)
+	}
 }
 
 // If a failed read passed for a missing row, the bill would be issued twice.

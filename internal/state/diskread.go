@@ -36,8 +36,10 @@ func (s *diskStore) load(slots []*slot) {
 	// In order, neighbours share the work of opening each file. The cache gets the rows when they are written.
 	slices.SortFunc(cold, func(a, b *slot) int { return bytes.Compare(a.key, b.key) })
 	readers := min(max(1, len(cold)/coldShare), maxColdReaders)
+	s.coldReaders.Add(int32(readers))
 	forEach(readers, func(i int) {
 		_ = s.use(func() error { return s.readInOrder(cold[i*len(cold)/readers : (i+1)*len(cold)/readers]) })
+		s.coldReaders.Add(-1)
 	})
 }
 

@@ -6,14 +6,21 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/tidewater/internal/state/rowcache"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
 
-// maxWarmers bounds the goroutines that fill the cache.
-const maxWarmers = 8
+const (
+	// maxWarmers bounds the goroutines that fill the cache.
+	maxWarmers = 8
+	// A store of this size takes as long to show as the rows for 100,000 writes take to read one by one.
+	largeStoreBytes = 256 << 20
+	// maxGiveWay bounds the wait after each piece, so that the warm-up ends under any load.
+	maxGiveWay = 20 * time.Millisecond
+)
 
 var errCacheFull = errors.New("the cache can learn no more")
 
@@ -21,6 +28,7 @@ var errCacheFull = errors.New("the cache can learn no more")
 type warmUp struct {
 	store       *diskStore
 	spans       []KeyRange // in order; all state rows
+	large       bool
 	taken       atomic.Int64
 	rows, bytes atomic.Int64 // shown
 
@@ -49,7 +57,8 @@ func (s *diskStore) warm() {
 }
 
 func (w *warmUp) plan() error {
-	cuts, _, err := tableStarts(w.store.db)
+	cuts, bytes, err := tableStarts(w.store.db)
+	w.large = bytes > largeStoreBytes
 	var start []byte
 	for _, end := range append(cuts, nil) {
 		w.spans, start = append(w.spans, stateParts(KeyRange{Start: start, End: end})...), end
@@ -76,7 +85,16 @@ func (w *warmUp) pause() error {
 		return errCacheFull
 	}
 	runtime.Gosched()
+	w.giveWay()
 	return nil
+}
+
+// giveWay waits while writes have a use for every core. A large store takes too long to show for that
+// to help a node that is catching up.
+func (w *warmUp) giveWay() {
+	for end := time.Now().Add(maxGiveWay); w.large && int(w.store.coldReaders.Load()) >= runtime.GOMAXPROCS(0) && time.Now().Before(end); {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func (w *warmUp) finish(span int) {

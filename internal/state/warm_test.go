@@ -2,7 +2,10 @@ package state
 
 import (
 	"bytes"
+	"runtime"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,4 +41,21 @@ func TestWarmUpShowsEveryRow(t *testing.T) {
 			t.Fatalf("the cache has row %q as %q (known: %v), want %q", key, got, known, want)
 		}
 	}
+}
+
+func TestWarmUpOfALargeStoreGivesWayForALimitedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cores := int32(runtime.GOMAXPROCS(0))
+		for _, test := range []struct {
+			large   bool
+			readers int32
+			wait    time.Duration
+		}{{true, cores, maxGiveWay}, {true, cores - 1, 0}, {false, cores, 0}} {
+			w, began := &warmUp{store: new(diskStore), large: test.large}, time.Now()
+			w.store.coldReaders.Store(test.readers)
+			if w.giveWay(); time.Since(began) != test.wait {
+				t.Errorf("%+v: the warm-up waited %v", test, time.Since(began))
+			}
+		}
+	})
 }
