@@ -72,7 +72,7 @@ func (c *Core) finishTransition() {
 	}
 	if !roster.Next.Has(c.name) {
 		l.waiting = "a node of the new set to take the lead"
-		if l.passing == nil || l.passing.cause < toStop {
+		if l.passing == nil || l.passing.cause.failing == leadOn {
 			c.beginPassing(toLeave, "", "it is not in the new node set")
 		}
 		return

@@ -1,9 +1,6 @@
 package consensus
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // election is a node's part in choosing a leader.
 type election struct {
@@ -129,15 +126,10 @@ func (c *Core) askRest(invited bool) {
 	}
 }
 
-// compareLog compares a candidate's log with this node's, as Raft does.
-func (c *Core) compareLog(m *Message) int {
-	return cmp.Or(cmp.Compare(m.LastTerm, c.log.Term()), cmp.Compare(m.Size, c.log.Size()))
-}
-
 // supports goes by term and log alone. This node's log may not yet list the candidate as a voter, or
 // even itself, and its vote may be needed all the same.
-func (c *Core) supports(m *Message) bool {
-	return c.counts() && m.Term >= c.term && c.compareLog(m) >= 0
+func (c *Core) supports(term uint64, other campaign) bool {
+	return c.counts() && term >= c.term && other.compareLog(c.ownCampaign()) >= 0
 }
 
 func (c *Core) onAskPreVote(from string, m *Message) {
@@ -146,12 +138,12 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 		c.sayOutdated(from)
 	}
 	loyal := c.leading != nil || c.clock.now < e.loyalUntil
-	asker := campaign{from, m.LastTerm, m.Size}
+	asker := campaignOf(from, m)
 	refused := loyal || c.awaitsBetter(asker)
 	if m.Invited {
 		refused = c.slowWithin(c.timing.SlowSync) // an heir that needs this disk would do no better than the leader
 	}
-	if refused || !c.supports(m) || c.disk.holdsMessages() {
+	if refused || !c.supports(m.Term, asker) || c.disk.holdsMessages() {
 		return
 	}
 	c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term})
@@ -192,10 +184,11 @@ func (c *Core) stand() {
 }
 
 func (c *Core) onAskVote(from string, m *Message) {
+	asker := campaignOf(from, m)
 	if c.role == Candidate {
-		c.onSplit(campaign{from, m.LastTerm, m.Size})
+		c.onSplit(asker)
 	}
-	if !c.supports(m) || c.votedFor != "" && c.votedFor != from {
+	if !c.supports(m.Term, asker) || c.votedFor != "" && c.votedFor != from {
 		return
 	}
 	c.role, c.votedFor = Follower, from

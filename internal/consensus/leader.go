@@ -40,6 +40,7 @@ type leadership struct {
 	asks        []ask
 
 	passing   *passing
+	restUntil map[passCause]time.Duration // after an attempt to pass the lead has failed
 	placement placement
 	rush      rush
 	waiting   string // what a change of nodes waits for
@@ -47,7 +48,7 @@ type leadership struct {
 
 func (c *Core) becomeLeader() {
 	c.role, c.election.votes, c.standing.hadLeader = Leader, nil, true
-	c.leading = &leadership{began: c.log.Size(), beganAt: c.clock.now}
+	c.leading = &leadership{began: c.log.Size(), beganAt: c.clock.now, restUntil: map[passCause]time.Duration{}}
 	c.eventf("leading term %d, from position %d", c.term, c.log.Size())
 	c.reads.askAgain()
 	c.trackFollowers()

@@ -16,13 +16,28 @@ type passing struct {
 	giveUpAt  time.Duration
 }
 
-type passCause int
+// passCause is why the lead is passed, in the terms that shape the attempt.
+type passCause struct {
+	stuck   bool // the log cannot commit, so it is not drained first, and the attempt ends if it does
+	anyHeir bool // one that says it is unfit will do, if there is no other
+	failing fallback
+	rest    int // in election timeouts, before the next attempt for the same cause
+}
+
+// fallback is what a leader does when no heir takes over.
+type fallback int
 
 const (
-	toImprove passCause = iota // failing that, it leads on
-	toUnstick                  // likewise, and it cannot drain its log first
-	toStop                     // failing that, it resigns
-	toLeave                    // the node set; it keeps trying, since only an heir can write the handover
+	leadOn fallback = iota
+	stepDown
+	keepTrying
+)
+
+var (
+	toImprove = passCause{failing: leadOn, rest: 10}
+	toUnstick = passCause{stuck: true, anyHeir: true, failing: leadOn, rest: 2}
+	toStop    = passCause{anyHeir: true, failing: stepDown}
+	toLeave   = passCause{anyHeir: true, failing: keepTrying} // only an heir can write the handover
 )
 
 // PassLead prepares a planned stop. A leader lets its log commit, and then hands the lead on or
@@ -44,29 +59,36 @@ func (c *Core) beginPassing(cause passCause, favourite, why string) {
 	c.leading.passing = &passing{cause: cause, favourite: favourite, giveUpAt: c.clock.now + c.timing.ElectionTimeout/2 + 5*c.reach}
 }
 
-func (c *Core) passLead() {
+func (c *Core) mayPass(cause passCause) bool {
+	return c.leading.passing == nil && c.clock.now >= c.leading.restUntil[cause]
+}
+
+func (c *Core) endPassing() {
 	l := c.leading
-	pass := l.passing
+	cause := l.passing.cause
+	c.eventf("no node took the lead")
+	l.passing, l.placement.nearest = nil, ""
+	l.restUntil[cause] = c.clock.now + time.Duration(cause.rest)*c.timing.ElectionTimeout
+	if cause.failing == stepDown {
+		c.resign(0)
+	}
+}
+
+func (c *Core) passLead() {
+	pass := c.leading.passing
 	if pass == nil {
 		return
 	}
-	if pass.cause == toUnstick && (c.commit == c.log.Size() || c.clock.due(pass.giveUpAt)) {
-		l.passing, l.placement.unstickAt = nil, c.clock.now+2*c.timing.ElectionTimeout
-		return
-	}
-	if pass.cause != toLeave && c.clock.due(pass.giveUpAt) {
-		c.eventf("no node took the lead")
-		l.passing, l.placement = nil, placement{restUntil: c.clock.now + 10*c.timing.ElectionTimeout}
-		if pass.cause == toStop {
-			c.resign(0)
-		}
+	drained := c.commit == c.log.Size()
+	if pass.cause.stuck && drained || pass.cause.failing != keepTrying && c.clock.due(pass.giveUpAt) {
+		c.endPassing()
 		return
 	}
 	// Draining first gives every client that waits here its receipt.
-	if c.commit < c.log.Size() && pass.cause != toUnstick || !c.clock.due(pass.retryAt) {
+	if !drained && !pass.cause.stuck || !c.clock.due(pass.retryAt) {
 		return
 	}
-	heirs := c.heirs(pass.cause != toImprove)
+	heirs := c.heirs(pass.cause.anyHeir)
 	heirs = slices.DeleteFunc(heirs, func(p *progress) bool {
 		return p.stored < c.log.Size() || pass.favourite != "" && p.name != pass.favourite
 	})

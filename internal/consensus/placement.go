@@ -11,8 +11,6 @@ type placement struct {
 	nearest      string // the voter that has been clearly nearer to a majority since nearestSince
 	nearestSince time.Duration
 	relievedAt   time.Duration // when the state store was last seen to keep up; 0 before the first look
-	restUntil    time.Duration // no new attempt before then
-	unstickAt    time.Duration // the same, for a leader that is stuck on slow disks
 	probe        uint64        // a round that is being timed, since probeAt
 	probeAt      time.Duration
 }
@@ -32,10 +30,10 @@ func (c *Core) reconsiderLead() {
 	if !c.log.Congested() || place.relievedAt == 0 {
 		place.relievedAt = now
 	}
-	if l.passing == nil && now >= place.unstickAt && c.stuckOnSlowDisks() {
+	if c.mayPass(toUnstick) && c.stuckOnSlowDisks() {
 		c.beginPassing(toUnstick, "", "its majority needs slow disks, and another node may hear voters that it does not")
 	}
-	if l.passing != nil || now < place.restUntil || !c.established() {
+	if !c.mayPass(toImprove) || !c.established() {
 		return
 	}
 	heirs := slices.DeleteFunc(c.heirs(false), func(p *progress) bool { return !c.keepsPace(p) })

@@ -8,7 +8,7 @@ import (
 )
 
 // On long links campaigns overlap despite the stagger, and each split vote costs several round trips.
-// So all nodes rank campaigns alike, and give way to the best. No safety rule depends on any of this.
+// So all nodes rank campaigns alike, and give way to the best. No safety rule depends on the ranking.
 
 type campaign struct {
 	name           string
@@ -24,9 +24,16 @@ type rival struct {
 
 func (c *Core) ownCampaign() campaign { return campaign{c.name, c.log.Term(), c.log.Size()} }
 
+func campaignOf(name string, ask *Message) campaign { return campaign{name, ask.LastTerm, ask.Size} }
+
+// compareLog orders logs as Raft does. Votes go by this alone.
+func (a campaign) compareLog(b campaign) int {
+	return cmp.Or(cmp.Compare(a.lastTerm, b.lastTerm), cmp.Compare(a.size, b.size))
+}
+
 // outranks goes by log, and then by the order of the voters.
 func (c *Core) outranks(a, b campaign) bool {
-	if order := cmp.Or(cmp.Compare(a.lastTerm, b.lastTerm), cmp.Compare(a.size, b.size)); order != 0 {
+	if order := a.compareLog(b); order != 0 {
 		return order > 0
 	}
 	for name := range voters(c.log.Roster()) {

@@ -110,7 +110,7 @@ var plantedBugs = []struct {
 	// The leader takes writes, and does not wait for an heir to hold them, while it passes the lead.
 	{"eager-pass", []edit{
 		inCore("leader.go", "c.leading == nil || c.leading.passing != nil", "c.leading == nil"),
-		inCore("pass.go", "c.commit < c.log.Size() && pass.cause != toUnstick || ", ""),
+		inCore("pass.go", "!drained && !pass.cause.stuck || ", ""),
 		inCore("pass.go", "p.stored < c.log.Size() ||", "p.stored < c.commit ||"),
 	}},
 	// A leaving node erases its key once the transition commits.
