@@ -63,14 +63,16 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...stri
 		})
 	}
 	workers.Wait()
-	if t.Failed() {
-		t.Fatalf("replay a seed with: go test ./internal/sim -run %s -story -v -from SEED", t.Name())
-	}
 	for _, what := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d %s", counts[what], what)
 	}
 	if slices.Sort(recoveries); len(recoveries) > 0 {
-		t.Logf("first write after the faults, in %d runs: median %v, worst %v", len(recoveries), recoveries[len(recoveries)/2], slices.Max(recoveries))
+		at := func(share float64) time.Duration { return recoveries[int(share*float64(len(recoveries)-1))].Round(ms) }
+		t.Logf("first write after the faults, in %d runs: median %v, p90 %v, p99 %v, p99.9 %v, worst %v",
+			len(recoveries), at(0.5), at(0.9), at(0.99), at(0.999), at(1))
+	}
+	if t.Failed() {
+		t.Fatalf("replay a seed with: go test ./internal/sim -run %s -story -v -from SEED", t.Name())
 	}
 	// A simulator that no longer reaches the hard cases would pass for the wrong reason.
 	for _, what := range append(reached,
