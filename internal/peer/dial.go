@@ -1,12 +1,14 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"tidewater.example/tidewater/governance"
@@ -23,84 +25,126 @@ const (
 	handshakeTimeout = 15 * time.Second
 )
 
-var errLinked = errors.New("there is a link already")
-
 // dials is the state of the attempts to reach one node.
 type dials struct {
 	open   int
 	queued int       // connected, and waiting for this node's processor
 	latest time.Time // when one last began to wait for the other side
+	// unsecured have yet to finish TLS, so the other side cannot have taken them for links.
+	unsecured []*attempt
+}
+
+// attempt is one dial.
+type attempt struct {
+	name   string
+	cancel context.CancelFunc
 }
 
 func (d *dials) due() bool {
 	return d.open == 0 || d.queued == 0 && time.Since(d.latest) > redialAfter
 }
 
-// toDial returns the nodes to dial now. A retired node is never dialled, but may itself call to learn
+// release takes an attempt off the list, and tells whether it was still wanted.
+func (d *dials) release(a *attempt) bool {
+	at := slices.Index(d.unsecured, a)
+	if at >= 0 {
+		d.unsecured = slices.Delete(d.unsecured, at, at+1)
+	}
+	return at >= 0
+}
+
+// abandon ends the attempts that a quicker one has made needless. Those that piled up during a pause or a
+// partition would otherwise all go through when it ends, just as the processor is needed for an election.
+// And each would in turn become the link that carries frames, out of order with the last.
+func (d *dials) abandon() {
+	for _, a := range d.unsecured {
+		a.cancel()
+	}
+	d.unsecured = nil
+}
+
+// startDials dials the nodes that are due. A retired node is never dialled, but may itself call to learn
 // of its retirement.
-func (m *Mesh) toDial() (names []string) {
+func (m *Mesh) startDials(ctx context.Context, running *sync.WaitGroup) {
 	if m.Register.Retired(m.Report.Node) {
-		return nil
+		return
 	}
 	nodes := m.Register.Directory().Nodes
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, node := range nodes {
+	// Nodes that start together must not all call on the same one first.
+	for _, i := range rand.Perm(len(nodes)) {
+		node := nodes[i]
 		if node.Name == m.Report.Node || node.Role == governance.Retired {
 			continue
 		}
 		if r := m.remote(node.Name); len(r.links) == 0 && r.dials.due() {
+			wanted, cancel := context.WithCancel(ctx)
+			a := &attempt{name: node.Name, cancel: cancel}
 			r.dials.open++
-			r.dials.latest = time.Now()
-			names = append(names, node.Name)
+			r.dials.latest, r.dials.unsecured = time.Now(), append(r.dials.unsecured, a)
+			running.Go(func() {
+				defer cancel()
+				m.dial(wanted, a)
+			})
 		}
 	}
-	// Nodes that start together must not all call on the same one first.
-	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	return names
 }
 
-func (m *Mesh) dial(ctx context.Context, name string) {
-	conn, report, err := m.dialLink(ctx, name)
-	m.withRemote(name, func(r *remote) { r.dials.open-- })
+func (m *Mesh) dial(ctx context.Context, a *attempt) {
+	conn, report, err := m.dialLink(ctx, a)
+	m.withRemote(a.name, func(r *remote) {
+		r.dials.open--
+		r.dials.release(a)
+	})
 	if err == nil {
 		m.serve(ctx, conn, report)
-	} else if ctx.Err() == nil && !m.linked(name) {
-		m.logOnce(name, err)
+	} else if ctx.Err() == nil && !m.linked(a.name) {
+		m.logOnce(a.name, err)
 	}
 }
 
-func (m *Mesh) dialLink(ctx context.Context, name string) (*tls.Conn, governance.Report, error) {
-	raw, err := m.connect(ctx, m.address(name))
+func (m *Mesh) dialLink(ctx context.Context, a *attempt) (*tls.Conn, governance.Report, error) {
+	raw, err := m.connect(ctx, m.address(a.name))
 	if err != nil {
 		return nil, governance.Report{}, err
 	}
-	m.withRemote(name, func(r *remote) { r.dials.queued++ })
+	m.withRemote(a.name, func(r *remote) { r.dials.queued++ })
 	err = raw.begin(ctx)
-	m.withRemote(name, func(r *remote) {
+	m.withRemote(a.name, func(r *remote) {
 		r.dials.queued--
 		r.dials.latest = time.Now()
-		if len(r.links) > 0 {
-			err = errLinked
-		}
 	})
-	if err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		raw.finish()
 		_ = raw.Close()
 		return nil, governance.Report{}, err
 	}
-	return m.call(ctx, raw, transport.PeerProtocol, name)
+	conn, key, err := m.secure(ctx, raw, transport.PeerProtocol)
+	if err != nil {
+		return nil, governance.Report{}, err
+	}
+	m.withRemote(a.name, func(r *remote) {
+		if r.dials.release(a) {
+			r.dials.abandon()
+		}
+	})
+	if ctx.Err() != nil { // another finished at the same moment; a greeting would make this one a link too
+		_ = raw.Close()
+		return nil, governance.Report{}, ctx.Err()
+	}
+	report, err := m.greetNamed(ctx, conn, key, a.name)
+	return conn, report, err
 }
 
 // DialBulk opens a connection of its own to a node, for a snapshot or history.
 func (m *Mesh) DialBulk(ctx context.Context, name string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout) // the caller has other sources to try
 	defer cancel()
-	raw, err := m.connect(ctx, m.address(name))
-	if err != nil {
-		return nil, err
+	conn, key, err := m.dialBulk(ctx, m.address(name))
+	if err == nil {
+		_, err = m.greetNamed(ctx, conn, key, name)
 	}
-	conn, _, err := m.call(ctx, raw, transport.BulkProtocol, name)
 	if err != nil {
 		return nil, err
 	}
@@ -109,10 +153,18 @@ func (m *Mesh) DialBulk(ctx context.Context, name string) (net.Conn, error) {
 
 // askSeed greets whoever is at an address, only to learn its directory.
 func (m *Mesh) askSeed(ctx context.Context, address string) {
-	if raw, err := m.connect(ctx, address); err == nil {
-		_, _, _ = m.call(ctx, raw, transport.BulkProtocol, "") // the greeting teaches the register
-		_ = raw.Close()
+	if conn, key, err := m.dialBulk(ctx, address); err == nil {
+		_, _ = m.Greet(ctx, conn, key) // the greeting teaches the register
+		_ = conn.NetConn().Close()
 	}
+}
+
+func (m *Mesh) dialBulk(ctx context.Context, address string) (*tls.Conn, sig.PublicKey, error) {
+	raw, err := m.connect(ctx, address)
+	if err != nil {
+		return nil, sig.PublicKey{}, err
+	}
+	return m.secure(ctx, raw, transport.BulkProtocol)
 }
 
 func (m *Mesh) address(name string) string {
@@ -131,21 +183,22 @@ func (m *Mesh) connect(ctx context.Context, address string) (*pacedConn, error) 
 	return &pacedConn{tcpConn: raw.(*net.TCPConn), turns: m.turns}, nil
 }
 
-// call secures a connection and greets the named node on it. It closes raw on failure.
-func (m *Mesh) call(ctx context.Context, raw *pacedConn, protocol, name string) (*tls.Conn, governance.Report, error) {
-	bounded, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	conn, key, err := transport.Secure(bounded, raw, protocol, m.Key)
-	cancel()
-	raw.finish()
-	if err != nil {
-		return nil, governance.Report{}, err
-	}
+// secure closes raw on failure.
+func (m *Mesh) secure(ctx context.Context, raw *pacedConn, protocol string) (*tls.Conn, sig.PublicKey, error) {
+	defer raw.finish()
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	return transport.Secure(ctx, raw, protocol, m.Key)
+}
+
+// greetNamed is Greet for a caller that knows whom it wants.
+func (m *Mesh) greetNamed(ctx context.Context, conn *tls.Conn, key sig.PublicKey, name string) (governance.Report, error) {
 	report, err := m.Greet(ctx, conn, key)
 	if err == nil && report.Node != name {
-		_ = raw.Close()
+		_ = conn.NetConn().Close()
 		err = fmt.Errorf("node %s answers at its address", report.Node)
 	}
-	return conn, report, err
+	return report, err
 }
 
 // Answer secures a connection that came to the node's port, from a peer or a client, and returns the

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/transport"
 )
 
 func TestAStalledHandshakeHoldsNoTurnAndGetsCompany(t *testing.T) {
@@ -17,9 +18,10 @@ func TestAStalledHandshakeHoldsNoTurnAndGetsCompany(t *testing.T) {
 	two, _ := meshOf(t, c, c.Node("n2"))
 	one.turns.computing = make(chan struct{}, 1)
 	var calls atomic.Int32
-	var givenUp atomic.Bool
+	var givenUp, waited atomic.Bool
 	address, _ := listen(t, func(ctx context.Context, raw *net.TCPConn) {
 		if calls.Add(1) > 1 {
+			waited.Store(givenUp.Load())
 			answer(two, two.Accept)(ctx, raw)
 			return
 		}
@@ -28,7 +30,7 @@ func TestAStalledHandshakeHoldsNoTurnAndGetsCompany(t *testing.T) {
 	})
 	runAgainst(t, one, address)
 	heard.await(t, "n2 up")
-	if givenUp.Load() {
+	if waited.Load() {
 		t.Fatal("the second dial waited for the first to end")
 	}
 }
@@ -53,4 +55,47 @@ func TestADialThatWaitsForTheProcessorGetsNoCompany(t *testing.T) {
 		t.Errorf("with no turn free, there were %d dials and links to %v", dialled, linked)
 	}
 	heard.await(t, "n2 up")
+}
+
+func TestDialsThatPiledUpMakeOneLink(t *testing.T) {
+	c := governancetest.New(1, 12, 3)
+	one, heard := meshOf(t, c, c.Node("n1"))
+	two, _ := meshOf(t, c, c.Node("n2"))
+	const piled = 3
+	var calls atomic.Int32
+	resumed, ended := make(chan struct{}), make(diary, 100)
+	address, _ := listen(t, func(ctx context.Context, raw *net.TCPConn) {
+		if calls.Add(1) == piled {
+			close(resumed)
+		}
+		select {
+		case <-resumed:
+			answer(two, two.Accept)(ctx, raw)
+			ended <- "a call ends"
+		case <-ctx.Done():
+		}
+	})
+	runAgainst(t, one, address)
+	heard.await(t, "n2 up")
+	for range piled - 1 {
+		ended.await(t, "a call ends")
+	}
+	if len(heard) > 0 {
+		t.Errorf("after the first link: %s", <-heard)
+	}
+}
+
+func TestOnlyALinkThatLastedIsDialledAgainAtOnce(t *testing.T) {
+	c := governancetest.New(1, 12, 3)
+	m, _ := meshOf(t, c, c.Node("n1"))
+	for age, atOnce := range map[time.Duration]bool{-time.Hour: false, time.Hour: true} {
+		near, far := net.Pipe()
+		l := &link{conn: transport.NewConn(near, maxFrameSize), report: c.Node("n2").Admission.Report, began: time.Now().Add(-age)}
+		m.add(l)
+		m.remove(l)
+		_ = far.Close()
+		if raised := len(m.lost) > 0 && m.awaitLoss(t.Context(), nil); raised != atOnce {
+			t.Errorf("after a link of age %v, dialling at once is %v", age, raised)
+		}
+	}
 }

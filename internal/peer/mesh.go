@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -48,6 +49,7 @@ type Config struct {
 type link struct {
 	conn    *transport.Conn
 	report  governance.Report
+	began   time.Time
 	silence atomic.Int32 // ticks since the last frame came, or -1 while it is being handled
 	// admittedBy is the directory against which the report was last checked.
 	admittedBy *governance.Directory
@@ -66,6 +68,7 @@ type Mesh struct {
 	turns     turns
 	answering *tls.Config
 	sentBytes atomic.Uint64
+	lost      wake.Signal // a node is to be dialled without waiting for the tick
 
 	changing sync.Mutex // held while links change and the handler hears of it, so that it hears in order
 	mu       sync.Mutex
@@ -76,7 +79,7 @@ type Mesh struct {
 // NewMesh returns a mesh with no links.
 func NewMesh(config Config) *Mesh {
 	return &Mesh{
-		Config: config, turns: newTurns(), answering: transport.ServerConfig(config.Key),
+		Config: config, turns: newTurns(), lost: wake.New(), answering: transport.ServerConfig(config.Key),
 		remotes: map[string]*remote{}, trouble: map[string]string{},
 	}
 }
@@ -126,19 +129,27 @@ func (m *Mesh) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for ticks := 0; ctx.Err() == nil; ticks++ {
 		m.watchLinks(ticks%pingTicks == 0)
-		for _, name := range m.toDial() {
-			dials.Go(func() { m.dial(ctx, name) })
-		}
+		m.startDials(ctx, &dials)
 		if ticks%silentTicks == 0 && len(m.Linked()) == 0 {
 			for _, address := range m.Seeds {
 				dials.Go(func() { m.askSeed(ctx, address) })
 			}
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		for m.awaitLoss(ctx, ticker.C) {
+			m.startDials(ctx, &dials)
 		}
 	}
+}
+
+// awaitLoss tells whether a link was lost before the next tick.
+func (m *Mesh) awaitLoss(ctx context.Context, ticks <-chan time.Time) bool {
+	select {
+	case <-m.lost:
+		return true
+	case <-ticks:
+	case <-ctx.Done():
+	}
+	return false
 }
 
 func (m *Mesh) watchLinks(ping bool) {
@@ -189,7 +200,7 @@ func (m *Mesh) Accept(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
 }
 
 func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, report governance.Report) {
-	l := &link{conn: transport.NewConn(conn, maxFrameSize), report: report}
+	l := &link{conn: transport.NewConn(conn, maxFrameSize), report: report, began: time.Now()}
 	defer context.AfterFunc(ctx, func() { _ = l.conn.Close() })()
 	m.add(l)
 	defer m.remove(l)
@@ -221,6 +232,7 @@ func (m *Mesh) add(l *link) {
 		}
 	}
 	r.links = append(r.links, l)
+	r.dials.abandon()
 	first := len(r.links) == 1
 	delete(m.trouble, name)
 	m.mu.Unlock()
@@ -244,6 +256,9 @@ func (m *Mesh) remove(l *link) {
 	if left == 0 {
 		m.Log.Info("link down", "peer", name)
 		m.handler.LinkDown(name)
+		if time.Since(l.began) > tick { // else a peer that drops every link would be dialled without a pause
+			m.lost.Raise()
+		}
 	} else if at == left {
 		m.handler.LinkUp(name)
 	}
