@@ -45,6 +45,7 @@ type Core struct {
 	reads    reads
 	links    map[string]*link
 	pingAt   time.Duration
+	pingedAt time.Duration
 	reach    time.Duration // see measureReach
 
 	wantSnapshot bool // the owner has asked for a snapshot point, and no leader has been told yet
@@ -173,6 +174,7 @@ func (c *Core) Ready(now Now) Effects {
 		c.acknowledge()
 		c.watchLeader()
 	}
+	c.probe()
 	c.ping()
 	c.flush()
 

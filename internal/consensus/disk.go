@@ -19,7 +19,8 @@ type disk struct {
 	certificateWaits bool
 	certificateDueAt time.Duration
 
-	slowAt time.Duration // when its last slow sync ended; 0 if none has
+	syncTook time.Duration // the last one
+	slowAt   time.Duration // when its last slow sync ended; 0 if none has
 }
 
 type pendingSync struct {
@@ -69,7 +70,7 @@ func (c *Core) Synced(now Now, sequence uint64) {
 		if done.stamped && !c.standing.stamped {
 			c.firstStampSynced()
 		}
-		if c.clock.since(done.startedAt) > c.timing.SlowSync {
+		if d.syncTook = c.clock.since(done.startedAt); d.syncTook > c.timing.SlowSync {
 			d.slowAt = c.clock.now
 		}
 		if done.retired {

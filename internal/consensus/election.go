@@ -6,11 +6,10 @@ import "time"
 type election struct {
 	standAt      time.Duration // when to give the leader up or, without one, to campaign
 	loyalUntil   time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
-	rivals       []rival       // that it has let go first in this term; it does so once for each
+	rivals       []*rival
 	stopping     bool          // the node is about to stop, and stands no more
 	invitedUntil time.Duration // the leader has asked it to take over
 	askedAt      time.Duration // when it last asked for pre-votes
-	splitAt      time.Duration // when it met a worse candidate of its term; 0 if it has not
 	preVotes     map[string]bool
 	votes        map[string]bool // nil unless this start stood in this term
 }
@@ -20,7 +19,7 @@ func (c *Core) enterTerm(term uint64) {
 	c.log.SetVote(c.term, c.votedFor)
 	c.role, c.leading, c.following = Follower, nil, nil
 	e := &c.election
-	e.votes, e.loyalUntil, e.invitedUntil, e.splitAt, e.rivals = nil, 0, 0, 0, nil
+	e.votes, e.loyalUntil, e.invitedUntil, e.rivals = nil, 0, 0, nil
 }
 
 func (c *Core) onHigherTerm(from string, m *Message) {
@@ -33,6 +32,8 @@ func (c *Core) onHigherTerm(from string, m *Message) {
 		c.resign(0)
 	case c.leader() != "":
 		c.election.standAt = c.clock.now + c.electionTime()
+	case c.role == PreCandidate && m.Kind != KindAskVote:
+		c.election.standAt = c.clock.now // its pre-votes are void, but not its reason to ask
 	}
 	c.enterTerm(m.Term)
 }
@@ -55,10 +56,15 @@ func (c *Core) watchLeader() {
 	if leader := c.leader(); leader != "" && c.clock.due(c.election.standAt) {
 		c.loseLeader(leader, "it is silent")
 	}
-	if c.role == Candidate && c.rerunDue() && !c.disk.holdsMessages() && !c.givesWay() {
+	switch {
+	case c.disk.holdsMessages():
+	case c.role == Candidate && c.rerunDue():
 		c.stand()
-	}
-	if c.clock.due(c.election.standAt) && !c.disk.holdsMessages() && !c.givesWay() {
+	case c.role == PreCandidate && c.electable():
+		if !c.givesWay() {
+			c.stand()
+		}
+	case c.clock.due(c.election.standAt):
 		c.seekPreVotes()
 	}
 	// The others lose their leader, or come back, a moment apart. One that was not ready when it was first
@@ -87,7 +93,7 @@ func (c *Core) standInTurn(lost string) {
 		if name == c.name {
 			break
 		}
-		if name != lost && c.link(name).up {
+		if name != lost && c.inTouch(name) {
 			wait += c.timing.Stagger
 		}
 	}
@@ -118,6 +124,9 @@ func (c *Core) askPreVotes(invited bool) {
 }
 
 func (c *Core) askRest(invited bool) {
+	if !quorum(c.log.Roster(), c.inTouch) {
+		return // it cannot win, and those who hear it would give way in vain
+	}
 	c.election.askedAt = c.clock.now
 	for name := range c.otherVoters() {
 		if !c.election.preVotes[name] {
@@ -136,6 +145,8 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	e := &c.election
 	if m.Term < c.term {
 		c.sayOutdated(from)
+	} else {
+		c.loseLeader(from, "it is campaigning") // its resignation may have been lost with a connection
 	}
 	loyal := c.leading != nil || c.clock.now < e.loyalUntil
 	asker := campaignOf(from, m)
@@ -143,14 +154,14 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	if m.Invited {
 		refused = c.slowWithin(c.timing.SlowSync) // an heir that needs this disk would do no better than the leader
 	}
-	if refused || !c.supports(m.Term, asker) || c.disk.holdsMessages() {
-		return
+	granted := !refused && c.supports(m.Term, asker) && !c.disk.holdsMessages()
+	if granted {
+		c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term})
 	}
-	c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term})
-	if !loyal {
-		if m.Term > c.term { // else its own first campaign would be spent on learning that
-			c.onHigherTerm(from, m)
-		}
+	if !loyal && m.Term > c.term && (granted || c.role == PreCandidate) { // else a campaign would be spent on learning that
+		c.onHigherTerm(from, m)
+	}
+	if !loyal && m.Term == c.term && c.role != Candidate {
 		c.meetRival(asker)
 	}
 }
@@ -161,9 +172,13 @@ func (c *Core) onPreVote(from string, m *Message) {
 		return
 	}
 	c.election.preVotes[from] = true
-	if quorum(c.log.Roster(), func(name string) bool { return c.election.preVotes[name] }) && (invited || !c.givesWay()) {
+	if c.electable() && (invited || !c.givesWay()) {
 		c.stand()
 	}
+}
+
+func (c *Core) electable() bool {
+	return quorum(c.log.Roster(), func(name string) bool { return c.election.preVotes[name] })
 }
 
 func (c *Core) stand() {
@@ -186,7 +201,7 @@ func (c *Core) stand() {
 func (c *Core) onAskVote(from string, m *Message) {
 	asker := campaignOf(from, m)
 	if c.role == Candidate {
-		c.onSplit(asker)
+		c.meetRival(asker)
 	}
 	if !c.supports(m.Term, asker) || c.votedFor != "" && c.votedFor != from {
 		return
@@ -206,7 +221,7 @@ func (c *Core) onAskVote(from string, m *Message) {
 func (c *Core) ballotsLeft() {
 	if c.leader() == "" {
 		c.election.standAt = c.clock.now + c.electionTime()
-		c.election.loyalUntil = c.clock.now + c.timing.ElectionTimeout/4 + c.reach
+		c.election.loyalUntil = c.clock.now + c.timing.ElectionTimeout/4 + c.ballotTrip()
 	}
 }
 

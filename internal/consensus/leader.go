@@ -118,7 +118,7 @@ func (c *Core) heartbeat() {
 }
 
 // checkQuorum ends a leadership that cannot commit in time, so that clients and followers look elsewhere.
-// The node then abstains for a while, since those who still hear it would give way to it in vain.
+// A node that is still in touch with a quorum then abstains, since they would only elect it again.
 func (c *Core) checkQuorum() bool {
 	l, roster := c.leading, c.log.Roster()
 	refusal := func(name string) Refusal {
@@ -141,7 +141,7 @@ func (c *Core) checkQuorum() bool {
 		c.resign(4 * c.timing.ElectionTimeout)
 	case !quorum(roster, func(name string) bool { return name == c.name || c.answers(l.byName[name]) }):
 		c.eventf("no longer leading: no majority answers")
-		c.resign(c.timing.ElectionTimeout)
+		c.resign(0)
 	case c.linksDegraded():
 		// Draining first would take more round trips over those very links.
 		c.eventf("no longer leading: the other voters answer late or not at all")
@@ -154,7 +154,8 @@ func (c *Core) checkQuorum() bool {
 // who still hear this leader elect no other until it has resigned, so it waits no longer than they would:
 // on a long link an election is quicker than a new connection.
 func (c *Core) answers(p *progress) bool {
-	return p.link.up && c.clock.since(p.countedAt) < c.timing.ElectionTimeout+p.link.roundTrip
+	firstDue := c.leading.beganAt + p.link.roundTrip
+	return p.link.up && c.clock.since(max(p.countedAt, firstDue)) < c.timing.ElectionTimeout
 }
 
 // resign gives up the lead, and stays out of the next election for the given time.

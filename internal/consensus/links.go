@@ -16,6 +16,8 @@ type link struct {
 	sampled    int
 	roundTrip  time.Duration // 0 until measured
 	answeredAt time.Duration
+	owesPong   bool
+	owesSince  time.Duration // when the oldest unanswered ping left
 
 	startingUntil time.Duration // until then, its word that it is starting holds
 
@@ -36,7 +38,8 @@ func (c *Core) link(name string) *link {
 
 // LinkUp reports a new connection to a peer. Messages on the last one may have been lost.
 func (c *Core) LinkUp(name string) {
-	c.link(name).up = true
+	l := c.link(name)
+	l.up, l.owesPong = true, false
 	if c.pingAt = min(c.pingAt, c.clock.now+c.timing.Heartbeat); !c.standing.confirmed {
 		c.pingAt = c.clock.now // the answers may end its wait
 	}
@@ -75,20 +78,25 @@ func (c *Core) ping() {
 	if !c.clock.due(c.pingAt) {
 		return
 	}
-	c.pingAt = c.clock.now + c.timing.Ping
+	c.pingedAt, c.pingAt = c.clock.now, c.clock.now+c.timing.Ping
 	c.measureReach()
 	roster := c.log.Roster()
 	if c.standing.key == nil {
 		return
 	}
 	for _, node := range roster.Directory().Nodes {
-		if node.Name != c.name && c.link(node.Name).up && (c.leading != nil || isVoter(roster, node.Name)) {
+		if l := c.link(node.Name); node.Name != c.name && l.up && (c.leading != nil || isVoter(roster, node.Name)) {
+			if !l.owesPong {
+				l.owesPong, l.owesSince = true, c.clock.now
+			}
 			c.send(node.Name, &Message{Kind: KindPing, SentAt: c.clock.now, Starting: c.starting()})
 		}
 	}
 }
 
 func (c *Core) onPong(from string, m *Message) {
+	l := c.link(from)
+	l.owesPong = false
 	c.heardClock(from, m.Clock)
 	c.compareClocks()
 	// An answer that sat out a partition or a pause says nothing of the distance, and would stretch
@@ -97,7 +105,6 @@ func (c *Core) onPong(from string, m *Message) {
 	if sample < 0 || sample > c.timing.ElectionTimeout {
 		return
 	}
-	l := c.link(from)
 	l.samples[l.sampled%len(l.samples)] = max(sample, time.Microsecond)
 	l.sampled++
 	l.roundTrip, l.answeredAt = slices.Min(l.samples[:min(l.sampled, len(l.samples))]), c.clock.now

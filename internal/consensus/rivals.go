@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 )
@@ -15,11 +14,11 @@ type campaign struct {
 	lastTerm, size uint64 // of its log
 }
 
-// rival is a campaign that this node has let go first. It does so once in a term, and for a limited
-// time, since the rival may be unable to hear its answers.
+// rival is another node's campaign in this term. Every wait for one is bounded, since it may be unable to win.
 type rival struct {
 	campaign
-	since time.Duration
+	metAt, heardAt time.Duration
+	blockingSince  time.Duration // since when this node could have stood but for it; 0 if it could not yet
 }
 
 func (c *Core) ownCampaign() campaign { return campaign{c.name, c.log.Term(), c.log.Size()} }
@@ -44,53 +43,76 @@ func (c *Core) outranks(a, b campaign) bool {
 	return false
 }
 
-// meetRival acts on having granted a pre-vote.
+// meetRival acts on a request for a vote or a pre-vote.
 func (c *Core) meetRival(other campaign) {
 	e := &c.election
-	known := slices.ContainsFunc(e.rivals, func(r rival) bool { return r.name == other.name })
-	if !known && (c.role != PreCandidate || c.outranks(other, c.ownCampaign())) {
-		c.role, e.rivals = Follower, append(e.rivals, rival{other, c.clock.now + c.jitter(c.timing.Heartbeat)})
+	at := slices.IndexFunc(e.rivals, func(r *rival) bool { return r.name == other.name })
+	if at < 0 {
+		at, e.rivals = len(e.rivals), append(e.rivals, &rival{metAt: c.clock.now})
 	}
+	e.rivals[at].campaign, e.rivals[at].heardAt = other, c.clock.now
 }
 
-// onSplit acts on meeting another candidate of the same term. The better of the two waits only until
-// it would have heard of a winner, and needs no new pre-votes. The other leaves it time for that.
-func (c *Core) onSplit(other campaign) {
-	if e := &c.election; c.outranks(other, c.ownCampaign()) {
-		e.rivals = append(e.rivals, rival{other, c.clock.now + c.timing.Heartbeat})
-	} else if e.splitAt == 0 {
-		e.splitAt = c.clock.now
+// contends tells whether a rival may still stand.
+func (c *Core) contends(r *rival) bool {
+	return c.inTouch(r.name) && c.clock.since(r.heardAt) < c.timing.ElectionTimeout+c.syncTime()
+}
+
+// rivalTime is how long a rival that can win needs to show it. It is worked out anew at each call, since a
+// node that has just started learns its distances only meanwhile.
+func (c *Core) rivalTime() time.Duration { return c.timing.Heartbeat + c.syncTime() + c.ballotTrip() }
+
+// syncTime guesses for how long a rival is silent while it stores its vote. It goes by this node's own disk,
+// unless a stall of that is long over.
+func (c *Core) syncTime() time.Duration {
+	if took := c.disk.syncTook; took <= c.timing.SlowSync || c.slowWithin(2*took) {
+		return took
 	}
+	return 0
 }
 
-// rerunDue allows for the farthest voter, since the rival's majority may be further than this node's.
-func (c *Core) rerunDue() bool {
-	splitAt := c.election.splitAt
-	return splitAt > 0 && c.clock.due(splitAt+c.timing.Heartbeat+c.ballotTrip(slices.Collect(c.otherVoters())...))
+// givesWay is for a node that has the pre-votes to stand. It waits one turn for the worse rivals that it has
+// asked, until their pre-votes show that they wait for it. It waits one more for each better rival, so that
+// it outlasts that one's wait, and those who wait for one that cannot win do not all stand at once. The time
+// counts from now, since whatever has made this node electable may have done the same for them.
+func (c *Core) givesWay() bool {
+	const mostTurns = 3
+	turns, since := 1, time.Duration(0)
+	for _, r := range c.election.rivals {
+		better := c.outranks(r.campaign, c.ownCampaign())
+		unanswered := !c.election.preVotes[r.name] && isVoter(c.log.Roster(), r.name)
+		if c.contends(r) && (better || unanswered) {
+			r.blockingSince = cmp.Or(r.blockingSince, c.clock.now)
+			if since = max(since, r.blockingSince); better {
+				turns = min(turns+1, mostTurns)
+			}
+		}
+	}
+	return since > 0 && !c.clock.due(since+time.Duration(turns)*c.rivalTime())
 }
-
-// awaits tells whether a rival's request for votes could still be on its way. The time is worked out
-// anew at each call, since a node that has just started learns its distances only meanwhile.
-func (c *Core) awaits(r rival) bool {
-	return !c.clock.due(r.since + c.timing.Heartbeat + 2*c.ballotTrip(r.name))
-}
-
-func (c *Core) givesWay() bool { return slices.ContainsFunc(c.election.rivals, c.awaits) }
 
 // awaitsBetter keeps apart two campaigns that cannot hear each other.
 func (c *Core) awaitsBetter(other campaign) bool {
-	return slices.ContainsFunc(c.election.rivals, func(r rival) bool {
-		return r.name != other.name && c.outranks(r.campaign, other) && c.awaits(r)
+	return slices.ContainsFunc(c.election.rivals, func(r *rival) bool {
+		return r.name != other.name && c.outranks(r.campaign, other) && c.contends(r) && !c.clock.due(r.metAt+c.rivalTime())
 	})
 }
 
-// ballotTrip is the round trip to the named nodes, and to the voters that an election needs. It can be
-// longer than the reach, which counts nodes that may not vote, and only one set.
-func (c *Core) ballotTrip(names ...string) time.Duration {
-	trip := c.reach
-	for _, name := range slices.AppendSeq(names, maps.Keys(c.election.preVotes)) {
-		if name != c.name {
-			trip = max(trip, c.link(name).roundTrip)
+// rerunDue is for a candidate that has met others of its term. The best waits only until it would have
+// heard of a winner, and needs no new pre-votes.
+func (c *Core) rerunDue() bool {
+	rivals := c.election.rivals
+	better := func(r *rival) bool { return c.outranks(r.campaign, c.ownCampaign()) }
+	return len(rivals) > 0 && !slices.ContainsFunc(rivals, better) && c.clock.due(rivals[0].metAt+c.rivalTime())
+}
+
+// ballotTrip is the round trip to the farthest voter in touch. Any of them may be needed: the reach counts
+// nodes that may not vote, and only one set, and a rival's majority may be further than this node's.
+func (c *Core) ballotTrip() time.Duration {
+	trip := c.reach // which outlasts a short partition
+	for name := range c.otherVoters() {
+		if c.inTouch(name) {
+			trip = max(trip, c.likelyTrip(name))
 		}
 	}
 	return trip

@@ -1,0 +1,44 @@
+package consensus
+
+import (
+	"cmp"
+	"time"
+)
+
+// A connection that is open may still carry nothing, in one direction or both. A node that cannot hear a
+// quorum cannot win, yet those who hear it would give way to it. So a voter that doubts its leader, or as
+// leader its followers, pings the others often, and knows by the time of the election whom it can reach.
+// Pinging that often all the time would cost a large idle network too much.
+
+// doubtAfter is the silence that raises doubt, and then the time between pings.
+func (c *Core) doubtAfter() time.Duration { return 2 * c.timing.Heartbeat }
+
+// doubts tells whether an election may be near.
+func (c *Core) doubts() bool {
+	lately := func(at time.Duration) bool { return c.clock.since(at) < c.doubtAfter() }
+	if l := c.leading; l != nil {
+		return !quorum(l.roster, func(name string) bool { return name == c.name || lately(l.byName[name].countedAt) })
+	}
+	return c.leader() == "" || !lately(c.election.standAt-c.timing.ElectionTimeout)
+}
+
+// probe brings the next ping forward while there is doubt.
+func (c *Core) probe() {
+	if c.clock.since(c.pingedAt) >= c.doubtAfter() && c.doubts() && isVoter(c.log.Roster(), c.name) {
+		c.pingAt = c.clock.now
+	}
+}
+
+// inTouch tells whether messages get to a node and back, for all that this one knows.
+func (c *Core) inTouch(name string) bool {
+	if name == c.name {
+		return true
+	}
+	l := c.link(name)
+	return l.up && (!l.owesPong || c.clock.since(l.owesSince) < c.likelyTrip(name)+c.doubtAfter())
+}
+
+// likelyTrip is the round trip to a node. Until that is measured, it takes the node to be far.
+func (c *Core) likelyTrip(name string) time.Duration {
+	return cmp.Or(c.link(name).roundTrip, c.timing.ElectionTimeout*2/5)
+}
