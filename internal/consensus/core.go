@@ -165,6 +165,7 @@ func (c *Core) stepInTerm(from string, m *Message) {
 func (c *Core) Ready(now Now) Effects {
 	c.clock.advance(now)
 	c.clock.wake = c.clock.now + c.timing.Heartbeat
+	c.noteLeader()
 	c.confirmByOwnDisk()
 	c.askLeader()
 	if c.leading != nil {

@@ -102,7 +102,7 @@ type Message struct {
 	AskedTerm uint64        // PreVote
 	Ticket    uint64        // AskRead, ReadIndex
 	SentAt    time.Duration // Ping, Pong
-	Starting  bool          // Ping, Pong: the sender has helped to commit nothing since it started
+	Starting  bool          // Ping, Pong: the sender has helped to commit nothing since it started, or has long had no leader
 
 	// What Prepare found.
 	prepared    bool

@@ -13,6 +13,7 @@ type standing struct {
 	confirmed bool
 	stamped   bool            // a sync since then has stamped the disk, so the next start can trust it
 	hadLeader bool            // since this start
+	ledAt     time.Duration   // when it last had one
 	ownDiskAt time.Duration   // when to stop waiting for the others
 	key       *sig.PrivateKey // nil once the node knows that it is retired
 	erased    bool            // the owner has been told to erase the key
@@ -39,9 +40,18 @@ func (c *Core) confirmByOwnDisk() {
 	}
 }
 
-// starting tells whether this start cannot yet have helped to commit anything.
+// starting tells whether another start would wait in vain for this node's help: it has helped to commit
+// nothing since it started, or for as long as that wait lasts.
 func (c *Core) starting() bool {
-	return c.standing.key != nil && (!c.standing.confirmed || !c.standing.hadLeader)
+	s := &c.standing
+	longLeaderless := c.leader() == "" && c.clock.since(s.ledAt) >= c.timing.OwnDiskWait
+	return s.key != nil && (!s.confirmed || !s.hadLeader || longLeaderless)
+}
+
+func (c *Core) noteLeader() {
+	if c.leader() != "" {
+		c.standing.ledAt = c.clock.now
+	}
 }
 
 // heardStarting ends the wait for the others once so many of them are starting too that the rest are no

@@ -63,6 +63,26 @@ func TestOutageEndsWithoutASplitVote(t *testing.T) {
 	}, sevenMachines)
 }
 
+func TestStartDoesNotWaitForVotersThatHaveLongHadNoLeader(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		s.free = true
+		s.kill(1, 2, 3, 4)
+		s.runFor(time.Second)
+		s.restart(1)
+		s.expectNewLeader(50 * ms)
+	}, sevenMachines)
+}
+
+// The others may be about to elect a leader, who can confirm the start whatever has happened to its disk and its counter.
+func TestStartWaitsForVotersThatHaveJustLostTheirLeader(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		s.runFor(time.Second)
+		s.restart(1)
+		s.runFor(400 * ms)
+		s.expect(!s.node(1).status.Confirmed, "n1 trusts its own disk")
+	}, sevenMachines)
+}
+
 func TestLeaderThatResignedStandsOnceItHearsAQuorum(t *testing.T) {
 	story(t, 3, func(s *stage) {
 		s.free = true
