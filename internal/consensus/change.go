@@ -72,7 +72,8 @@ func (c *Core) finishTransition() {
 	}
 	if !roster.Next.Has(c.name) {
 		l.waiting = "a node of the new set to take the lead"
-		if l.passing == nil || l.passing.cause.failing == leadOn {
+		// Writes that have waited for this leader's election go first, or they would sit out two.
+		if (l.passing == nil || l.passing.cause.failing == leadOn) && c.clock.due(l.beganAt+4*c.reach) {
 			c.beginPassing(toLeave, "", "it is not in the new node set")
 		}
 		return

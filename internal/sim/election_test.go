@@ -149,3 +149,18 @@ func TestWorseCampaignOutwaitsTheBetter(t *testing.T) {
 		s.expectNewLeader(25*ms + 230*ms + 3*180*ms + 20*ms)
 	}, sevenMachines)
 }
+
+func TestLeavingLeaderFirstServesTheWritesThatWaitedForItsElection(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		place(s, []int{0, 1, 2, 0, 1, 2}, func(int, int) time.Duration { return 90 * ms })
+		s.block(kind(consensus.KindTakeLead))
+		s.decide(1, 4, 5, 6)
+		s.until("n2 holds the joint certificate", func() bool { return s.held.next != 0 && s.node(2).status.Commit == s.held.size })
+		s.kill(1)
+		s.filters = nil
+		s.elect(2)
+		s.runFor(2 * 180 * ms) // for a distant client to hear of it, and send
+		s.save(2)
+		s.awaitSet(4, 5, 6)
+	})
+}
