@@ -41,6 +41,11 @@ func (c *Core) awaitsSnapshot(p *progress) bool {
 	roster := c.log.Roster()
 	return c.farBehind(p.match, c.commit) && !p.retired && roster.Next == nil && quorum(roster, func(name string) bool {
 		other := c.leading.byName[name]
-		return name == c.name || c.answers(other) && other.next > p.next
+		return name == c.name || c.maySign(other) && other.next > p.next
 	})
+}
+
+// maySign tells whether a follower counts or, until its first acknowledgement, at least answers pings.
+func (c *Core) maySign(p *progress) bool {
+	return c.answers(p) && (p.confirmed || p.heardAt == 0 && c.inTouch(p.name))
 }

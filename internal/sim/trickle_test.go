@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/internal/consensus"
 )
@@ -55,5 +56,21 @@ func TestFarFollowerThatCommitNeedsIsFedAtFullSpeed(t *testing.T) {
 		began := s.now
 		s.recover()
 		s.expect(s.now-began < 2000*ms, "commit took %v", s.now-began)
+	}, farBehindAt40)
+}
+
+func TestNewLeaderCountsOnNoSilentVoterToSpareAFarFollower(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.kill(3)
+		s.longHistory()
+		s.block(sentTo(3), hasEntries)
+		s.restart(3)
+		s.runFor(time.Second)
+		s.isolate(1)
+		s.filters, s.free = s.filters[:1], true
+		s.until("n2 leads", func() bool { return s.leader() == 2 })
+		began := s.now
+		s.save(2)
+		s.expect(s.now-began < 100*ms, "commit took %v", s.now-began)
 	}, farBehindAt40)
 }
