@@ -39,8 +39,12 @@ func (c *Core) chooseWaiting() {
 	if rushing && l.passing == nil {
 		needed = c.crew()
 	}
+	// A whole window can leave before a new leader has heard from its crew. A node that is not confirmed
+	// had no part in the election, so a quorum does without it.
+	justElected := c.clock.since(l.beganAt) < 4*backlogWait+2*c.reach
 	for _, p := range l.followers {
-		p.waits = needed != nil && !slices.Contains(needed, p) && (backlog || p.next+longCatchUp < c.commit)
+		p.waits = needed != nil && !slices.Contains(needed, p) && (backlog || p.next+longCatchUp < c.commit) ||
+			justElected && p.heardAt > 0 && !p.confirmed && p.next+manyEntries < c.commit
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/consensus"
 )
 
 func backlogged(w *weather) { w.backlog = time.Second }
@@ -50,4 +52,21 @@ func TestRushOutlastsTheLossOfFedVoters(t *testing.T) {
 			}, backlogged)
 		})
 	}
+}
+
+func TestNewLeaderLetsAWipedNodeWaitThoughItKnowsNoCrewYet(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		for range 3 {
+			s.offer(s.node(1), s.newRequest(400))
+		}
+		s.settle()
+		s.kill(1)
+		s.restore(3, emptyImage())
+		unheard := s.block(sentBy(4, 5), kind(consensus.KindAck))
+		s.elect(2)
+		s.runFor(100 * ms)
+		s.expect(s.node(3).status.Size == 1, "n3 waits, but has %d entries", s.node(3).status.Size)
+		s.release(unheard)
+		s.recover()
+	})
 }
