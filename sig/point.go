@@ -64,6 +64,7 @@ type addend struct {
 
 // set converts a normalized point.
 func (a *addend) set(p *point) {
+	*a = addend{} // Fresh memory that is read before it is written takes two page faults, and the second stops other cores.
 	a.yPlusX.Add(&p.y, &p.x)
 	a.yMinusX.Subtract(&p.y, &p.x)
 	a.twiceDXY.Multiply(a.twiceDXY.Multiply(&p.x, &p.y), twiceD)
