@@ -11,7 +11,10 @@ package admission
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
@@ -73,7 +76,7 @@ type line[T any] struct {
 	waitingWrites int
 	served        pace
 	takenWrites   int
-	unapplied     int // of those
+	unapplied     atomic.Int64 // of those
 }
 
 // pace counts about the writes of the last maxBacklog, by letting older ones fade.
@@ -92,10 +95,10 @@ func (l *line[T]) overdue(now time.Time) bool {
 
 // Queue is safe for concurrent use.
 type Queue[T any] struct {
-	now func() time.Time
+	now     func() time.Time
+	changed wake.Signal // a Take may find something
 
 	mu      sync.Mutex
-	changed sync.Cond
 	members map[string]*line[T]
 	active  []*line[T] // the lines with a request waiting
 	closed  bool
@@ -106,9 +109,7 @@ type Queue[T any] struct {
 
 // NewQueue returns an empty queue that reads the time from now.
 func NewQueue[T any](now func() time.Time) *Queue[T] {
-	q := &Queue[T]{now: now, members: map[string]*line[T]{}}
-	q.changed.L = &q.mu
-	return q
+	return &Queue[T]{now: now, changed: wake.New(), members: map[string]*line[T]{}}
 }
 
 // Offer puts a request in its member's line. It returns false if the answer is "busy". It wakes no
@@ -133,34 +134,36 @@ func (q *Queue[T]) Offer(member string, writes, bytes int, request T) bool {
 }
 
 // Wake rouses a goroutine that waits in Take.
-func (q *Queue[T]) Wake() { q.changed.Signal() }
+func (q *Queue[T]) Wake() { q.changed.Raise() }
 
 // Take waits for a request that may enter the pipeline, and returns it with as many more as are ready,
 // up to about writes writes. It returns none once the queue is closed. Each ticket must be given to
 // Applied and then to Done.
 func (q *Queue[T]) Take(writes int) []*Ticket[T] {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for ; !q.closed; q.changed.Wait() {
-		if tickets := q.take(writes); len(tickets) > 0 {
+	for {
+		if tickets, closed := q.take(writes); closed || len(tickets) > 0 {
 			return tickets
 		}
+		<-q.changed
 	}
-	return nil
 }
 
-func (q *Queue[T]) take(writes int) (tickets []*Ticket[T]) {
-	for now := q.now(); writes > 0; {
+// take also wakes the next taker, if it leaves anything for that one to find.
+func (q *Queue[T]) take(writes int) (tickets []*Ticket[T], closed bool) {
+	now := q.now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for writes > 0 && !q.closed {
 		t := q.next(now)
 		if t == nil {
-			return tickets
+			return tickets, false
 		}
 		tickets, writes = append(tickets, t), writes-t.writes
 	}
-	if len(q.active) > 0 {
-		q.changed.Signal()
+	if len(q.active) > 0 || q.closed {
+		q.Wake()
 	}
-	return tickets
+	return tickets, q.closed
 }
 
 // next takes from the member with the fewest writes in the pipeline, among those with room.
@@ -171,7 +174,7 @@ func (q *Queue[T]) next(now time.Time) *Ticket[T] {
 	full := q.taken.first != nil && now.Sub(q.taken.first.since) > fullAfter
 	best := -1
 	for i, l := range q.active {
-		room := l.unapplied < maxUnapplied && (!full || l.takenWrites < fewWrites)
+		room := l.unapplied.Load() < maxUnapplied && (!full || l.takenWrites < fewWrites)
 		if room && (best < 0 || l.takenWrites < q.active[best].takenWrites) {
 			best = i
 		}
@@ -189,20 +192,19 @@ func (q *Queue[T]) next(now time.Time) *Ticket[T] {
 	if l.takenWrites >= fewWrites {
 		q.taken.push(t)
 	}
-	l.takenWrites, l.unapplied = l.takenWrites+t.writes, l.unapplied+t.writes
+	l.takenWrites += t.writes
+	l.unapplied.Add(int64(t.writes))
 	q.takenWrites, q.takenBytes, t.since = q.takenWrites+t.writes, q.takenBytes+t.bytes, now
 	return t
 }
 
-// Applied says that the leader has run these requests, or turned them down.
+// Applied says that the leader has run these requests, or turned them down. It takes no lock: the ordered
+// goroutine would lose its thread to the very workers that wait for it.
 func (q *Queue[T]) Applied(tickets ...*Ticket[T]) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
 	for _, t := range tickets {
-		t.line.unapplied -= t.writes
-	}
-	if len(q.active) > 0 {
-		q.changed.Signal()
+		if left := t.line.unapplied.Add(-int64(t.writes)); left < maxUnapplied && left+int64(t.writes) >= maxUnapplied {
+			q.Wake()
+		}
 	}
 }
 
@@ -219,7 +221,7 @@ func (q *Queue[T]) Done(tickets ...*Ticket[T]) {
 		q.taken.pop()
 	}
 	if len(q.active) > 0 {
-		q.changed.Signal()
+		q.Wake()
 	}
 }
 
@@ -228,5 +230,5 @@ func (q *Queue[T]) Close() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.closed = true
-	q.changed.Broadcast()
+	q.Wake()
 }
