@@ -49,11 +49,11 @@ type openCall struct {
 
 // link is one connection, over which calls are multiplexed.
 type link struct {
-	node      *node
-	conn      *transport.Conn
-	roundTrip time.Duration // an upper bound, from the handshake
-	learning  sync.Mutex
-	previews  atomic.Bool // they have been asked for
+	node               *node
+	conn               *transport.Conn
+	roundTrip          time.Duration // an upper bound, from the handshake
+	learning           sync.Mutex
+	previews, abridged atomic.Bool // whether they have been asked for
 
 	mu       sync.Mutex
 	calls    map[uint64]openCall
@@ -101,6 +101,13 @@ func (l *link) ask(ctx context.Context, kind protocol.Kind, body protocol.Body, 
 	}
 }
 
+// askOnce turns on an option of the connection. An older node refuses, and goes on without.
+func (l *link) askOnce(kind protocol.Kind, asked *atomic.Bool) {
+	if !asked.Load() && !asked.Swap(true) {
+		_, _ = l.send(kind, protocol.Raw(nil), openCall{waiter: ignored{}})
+	}
+}
+
 func (l *link) ping() {
 	_, _ = l.send(protocol.KindWatch, &protocol.Watch{}, openCall{waiter: ignored{}})
 }
@@ -137,12 +144,16 @@ func (l *link) read() {
 func (l *link) deliver() error {
 	var certificate *certified
 	var partial *entry.Certificate
+	var abridgers protocol.Abridgers
 	for {
 		bytes, err := l.conn.ReadFrame()
 		if err != nil {
 			return err
 		}
 		frame, err := protocol.ParseFrame(bytes)
+		if err == nil {
+			frame, err = abridgers.Restore(frame)
+		}
 		if err != nil {
 			return err
 		}

@@ -39,8 +39,8 @@ func (w *network) findNeighbours(leader *node) {
 
 // askForPreviews does so once, if they could be of use.
 func (l *link) askForPreviews() {
-	if len(*l.node.client.network.neighbours.Load()) > 0 && !l.previews.Swap(true) {
-		_, _ = l.send(protocol.KindPreviews, protocol.Raw(nil), openCall{waiter: ignored{}})
+	if len(*l.node.client.network.neighbours.Load()) > 0 {
+		l.askOnce(protocol.KindPreviews, &l.previews)
 	}
 }
 

@@ -240,6 +240,7 @@ func (w *writer) send(b *batch) {
 	if b.request.Bodies == nil {
 		w.sign(b.request, b.writes)
 	}
+	b.link.askOnce(protocol.KindAbridge, &b.link.abridged)
 	b.link.askForPreviews()
 	if _, err := b.link.send(protocol.KindWrite, b.request, openCall{waiter: b}); err != nil {
 		w.failed(b, err, true)

@@ -20,6 +20,9 @@ const (
 
 // preview tells the batches that want it of a checkpoint that covers them and is partly signed.
 func (p *Pipeline) preview() {
+	if len(p.previewable) == 0 {
+		return
+	}
 	status := p.Replica.Status()
 	for len(p.previewable) > 0 && (p.previewable[0].term != status.Term || p.previewable[0].size <= status.Commit || !status.Leads) {
 		p.previewable[0], p.previewable = nil, p.previewable[1:]

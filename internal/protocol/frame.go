@@ -47,6 +47,7 @@ const (
 	KindStatus                      // no body; JSON: Status
 	KindPreviews                    // no bodies; asks for KindPreview frames on this connection
 	KindSignature                   // AskSignature, a signature
+	KindAbridge                     // no bodies; asks for the answers to writes on this connection to be abridged
 )
 
 // What a node sends.
@@ -61,6 +62,9 @@ const (
 	// KindPreview may come before the answer to a KindWrite call. It is a WriteReply in which every write
 	// that has no new entry is Unknown, and it proves nothing until its certificate is whole.
 	KindPreview
+	// KindAbridgedReply and KindAbridgedPreview stand for a KindReply to a write, and a KindPreview. See Abridgers.
+	KindAbridgedReply
+	KindAbridgedPreview
 )
 
 // Body is anything that can follow a frame's kind and call number.

@@ -22,7 +22,7 @@ func (f *flight) Previewed(partial *entry.Certificate) {
 			c.partial = partial
 			c.send(protocol.KindPartial, 0, partial)
 		}
-		c.send(protocol.KindPreview, call.number, reply)
+		c.sendProofs(protocol.KindPreview, call.number, reply)
 	}
 }
 

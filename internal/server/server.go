@@ -92,6 +92,9 @@ type session struct {
 	previews atomic.Bool        // the client has asked for them
 	partial  *entry.Certificate // the last one sent; only the ordered goroutine uses it
 
+	abridged  atomic.Bool        // the client has asked for that
+	abridgers protocol.Abridgers // guarded by the connection's lock
+
 	// Only read uses these.
 	roster  *governance.Roster
 	reader  string    // whose key it is, by that roster
@@ -180,6 +183,9 @@ func (c *session) dispatch(frame protocol.Frame) {
 		err = c.write(frame)
 	case kind == protocol.KindPreviews:
 		c.previews.Store(true)
+		c.reply(frame.Call, protocol.Raw(nil), nil)
+	case kind == protocol.KindAbridge:
+		c.abridged.Store(true)
 		c.reply(frame.Call, protocol.Raw(nil), nil)
 	case kind == protocol.KindSignature:
 		err = parseAndAnswer(c, frame, protocol.ParseAskSignature, c.signature)

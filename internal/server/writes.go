@@ -154,7 +154,7 @@ func (f *flight) proveSaved(call *writeCall, verdict *pipeline.Verdict, size uin
 	reply := &protocol.WriteReply{Size: verdict.Before, Time: f.Time, Results: make([]protocol.Result, len(bodies))}
 	saved := uint64(0)
 	for i, outcome := range verdict.Outcomes {
-		if outcome.Earlier || outcome.Denial != nil {
+		if !outcome.IsNew() {
 			reply.Results[i].Outcome = protocol.Unknown
 			continue
 		}
@@ -199,10 +199,19 @@ func (s *Server) answerWrite(call *writeCall, verdict *pipeline.Verdict, f *flig
 		c.certificate = committed.Certificate
 		c.send(protocol.KindCertificate, 0, c.certificate)
 	}
-	c.send(protocol.KindReply, call.number, reply)
+	c.sendProofs(protocol.KindReply, call.number, reply)
 	c.mu.Unlock()
 	s.Metrics.results[protocol.Saved].Add(float64(saved))
 	s.Metrics.wait.Observe(time.Since(call.arrived).Seconds())
+}
+
+// sendProofs sends a reply or a preview.
+func (c *session) sendProofs(kind protocol.Kind, call uint64, reply *protocol.WriteReply) {
+	if c.abridged.Load() {
+		c.conn.Send(func(b []byte) []byte { return c.abridgers.Append(b, kind, call, reply) })
+	} else {
+		c.send(kind, call, reply)
+	}
 }
 
 // judgeEarlier tells a duplicate from a conflict, by the entry that used the write's version or reference.

@@ -98,7 +98,7 @@ func (l benchLedger) generate() {
 	for range *benchWrites / writesPerRoot {
 		lead(writesPerRoot, *benchBatch, traffic.Next, func(step *workload.Step, o Outcome) {
 			result := workload.Saved
-			if !o.isNew() {
+			if !o.IsNew() {
 				result = workload.Conflict
 			}
 			check(l.b, traffic.Done(step, result, o.Position))

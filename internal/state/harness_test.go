@@ -119,7 +119,7 @@ func (c *chain) submit(member string, writes ...entry.Write) []Outcome {
 func (c *chain) save(member string, writes ...entry.Write) {
 	c.t.Helper()
 	for _, o := range c.submit(member, writes...) {
-		if !o.isNew() {
+		if !o.IsNew() {
 			c.t.Fatalf("a write by %s was not saved: %+v", member, o)
 		}
 	}

@@ -132,7 +132,7 @@ func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
 			return denial
 		}
 		for i := range outcomes {
-			if outcomes[i] = m.buildWrite(&r.signed, &key, &r.signed.writes[i], now); outcomes[i].isNew() {
+			if outcomes[i] = m.buildWrite(&r.signed, &key, &r.signed.writes[i], now); outcomes[i].IsNew() {
 				saved++
 			}
 		}
@@ -151,7 +151,8 @@ func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
 	return r.unit(outcomes, saved, now), outcomes
 }
 
-func (o *Outcome) isNew() bool { return !o.Earlier && o.Denial == nil }
+// IsNew tells whether the write made an entry.
+func (o *Outcome) IsNew() bool { return !o.Earlier && o.Denial == nil }
 
 func (m *Machine) buildWrite(s *signed, key *governance.Key, w *write, now entry.Time) Outcome {
 	if w.malformed != nil {
@@ -213,7 +214,7 @@ func (r *Request) unit(outcomes []Outcome, saved int, now entry.Time) *Unit {
 	header.Seal = entry.Seal{Entries: saved, Key: r.Key, Expiry: r.Expiry, Signature: r.Signature}
 	size := maxSeal
 	for i := range outcomes {
-		if outcomes[i].isNew() {
+		if outcomes[i].IsNew() {
 			size += maxPlainHeader + len(r.Member) + len(r.Bodies[i])
 		} else {
 			size += maxOmitted
@@ -224,7 +225,7 @@ func (r *Request) unit(outcomes []Outcome, saved int, now entry.Time) *Unit {
 	u.Entries, u.Leaves, u.Kind, u.Time = sliceOf(&r.oneEntry, saved)[:0], sliceOf(&r.oneLeaf, saved)[:0], entry.KindWrite, now
 	buffer := make([]byte, 0, size)
 	for i := range outcomes {
-		if !outcomes[i].isNew() {
+		if !outcomes[i].IsNew() {
 			continue
 		}
 		start := len(buffer)

@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+const (
+	keptSize = 2
+	maxKept  = 2048 // a whole proof, and little for a connection to remember
+)
+
+// Abridgers is what either end of a connection remembers of the last abridged reply, and of the last such preview.
+//
+// A proof is most of a reply and comes last in it, and those of nearby positions end in the same hashes. So
+// a frame leaves out the bytes with which the last of its kind ended too. The kinds are kept apart, since
+// previews run a round trip ahead of replies.
+type Abridgers struct{ reply, preview ending }
+
+// ending is the last bytes of a body.
+type ending []byte
+
+func (e *ending) set(body []byte) { *e = append((*e)[:0], body[max(0, len(body)-maxKept):]...) }
+
+// shared returns how many bytes at the end of body are the same. It goes by whole hashes.
+func (e ending) shared(body []byte) (size int) {
+	const step = 32
+	for ; size+step <= min(len(e), len(body)); size += step {
+		if [step]byte(e[len(e)-size-step:]) != [step]byte(body[len(body)-size-step:]) {
+			break
+		}
+	}
+	return size
+}
+
+// Append appends the abridged form of a KindReply or KindPreview frame.
+func (a *Abridgers) Append(b []byte, kind Kind, call uint64, reply *WriteReply) []byte {
+	last, abridged := &a.reply, KindAbridgedReply
+	if kind == KindPreview {
+		last, abridged = &a.preview, KindAbridgedPreview
+	}
+	b = Begin(b, abridged, call)
+	start := len(b)
+	b = reply.Append(b)
+	kept := last.shared(b[start:])
+	last.set(b[start:])
+	return binary.BigEndian.AppendUint16(b[:len(b)-kept], uint16(kept))
+}
+
+// Restore returns the frame that an abridged one stands for, and any other as it is.
+func (a *Abridgers) Restore(f Frame) (Frame, error) {
+	var last *ending
+	switch f.Kind {
+	case KindAbridgedReply:
+		last, f.Kind = &a.reply, KindReply
+	case KindAbridgedPreview:
+		last, f.Kind = &a.preview, KindPreview
+	default:
+		return f, nil
+	}
+	head := len(f.Body) - keptSize
+	if head < 0 {
+		return f, errors.New("an abridged frame is cut short")
+	}
+	kept := int(binary.BigEndian.Uint16(f.Body[head:]))
+	if kept > len(*last) {
+		return f, errors.New("an abridged frame cites more than came before it")
+	}
+	f.Body = slices.Concat(f.Body[:head], (*last)[len(*last)-kept:])
+	last.set(f.Body)
+	return f, nil
+}
