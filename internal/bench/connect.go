@@ -128,22 +128,23 @@ func (s *session) dial(ctx context.Context, _, address string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	return countedConn{conn, &s.wire}, nil
+	return countedConn{conn.(*net.TCPConn), &s.wire}, nil
 }
 
+// countedConn shows its socket, so that the SDK tunes it as it would any other.
 type countedConn struct {
-	net.Conn
+	*net.TCPConn
 	bytes *atomic.Uint64
 }
 
 func (c countedConn) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
+	n, err := c.TCPConn.Read(b)
 	c.bytes.Add(uint64(n))
 	return n, err
 }
 
 func (c countedConn) Write(b []byte) (int, error) {
-	n, err := c.Conn.Write(b)
+	n, err := c.TCPConn.Write(b)
 	c.bytes.Add(uint64(n))
 	return n, err
 }
