@@ -80,5 +80,51 @@ A blackout with 13 voters on separate machines took 2.27 s, so the 1.73 s above 
 
 The check was repeated after an unrelated fix, on other machines, and did far worse: 25 violations in 83 runs, and 4.16 s after a blackout with
 13 voters. The commit before, run on the same soak machines, failed about as often. So the bound after an outage depends on the machine of the day,
-and the gains above are not enough. Untried: letting a node that catches up skip the signatures of entries that a certificate covers, sharing
+and the gains above are not enough.
 proof hashes between replies, and signing in the client while it waits for a leader.
+
+## A second attack
+
+Every miss above is CPU or bytes for each write, times the backlog. So we asked what a drain does that commit does not need.
+A profile of seed 5306 (13 voters on one machine, 219,000 waiting) gave 13 to 15 µs a write on each follower, 26 on the leader and 37 in the clients and
+the suite. Followers were four fifths of the nodes' share.
+
+| change | why | effect |
+|---|---|---|
+| The leader feeds a quorum and one more, for up to 2 s after a stall (`rush.go`) | Five of 12 followers are not needed. | On 20 cores, 200,000 writes took 1.9 s instead of 2.55 with 13 nodes, and 1.15 instead of 1.5 with 7. |
+| The client signs while it waits | For the first 500 ms it was signing, on 40% of the machine, and read few replies. | Not measured alone. |
+| The client's deadlines are a list, and its resends a heap | Each tick had looked at every waiting write. | 31% of its CPU in a drain. |
+| The ordered goroutine takes no lock in admission | A trace showed it running 62% of the time. It blocked at that lock 516 times in 0.8 s, and each time queued for a thread behind the workers. | See below. |
+| Replies leave out the hashes of the one before | Proofs were 500 of a reply's 650 bytes. | In steady traffic, 620 bytes a write on the wire instead of 840, and 1,140 instead of 1,630 with previews. |
+
+Then 13 voters on 13 machines of 8 cores, 80 ms apart, were all killed for 6 s, four times a run, which left 167,000 to 190,000 waiting.
+"Far" means that the clients' region came back 0.7 s late, so the leader was elsewhere. Each row is one run, and the leaders' hosts differed.
+
+| code | TCP | leader | worst wait, s | blackouts over 2 s |
+|---|---|---|---|---|
+| 2eb7eca | BBR | far | 3.04 | 4 |
+| signing ahead, no rush | BBR | far | 2.99 | 4 |
+| with the rush; two runs | BBR | far | 2.45, 2.67 | 4, 4 |
+| with quieter starts ([large-ledger.md](large-ledger.md)) | BBR | far | 2.10 | 3 |
+| all of the above | BBR | far | 1.93 | 0 |
+| the same; two runs | CUBIC | far | 2.39, 1.95 | 2, 0 |
+| 2eb7eca | BBR | near once, far three times | 2.65 | 3 |
+| all of the above | BBR | far once, near three times | 1.74 | 0 |
+| the same without the rush | BBR | near | 1.66 | 0 |
+
+So on separate machines with links of gigabits the rush gains little or nothing: there the leader's CPU is the limit, and few of its cycles go to followers.
+An early pair of runs with a near leader and 120,000 waiting even gave 1.60 s with it, and 1.32 s at 2eb7eca. We kept it for shared machines, where it is the
+largest gain, and for narrow uplinks, which we did not measure. It has two costs. Reads at the nodes that wait are late by up to 2 s, and if two of the fed voters
+fail, commit waits until another has caught up.
+
+Under CUBIC the last few hundred milliseconds are one connection, the busiest member's, whose slow start ended at 14 segments.
+
+### Not built
+
+- **Giving up on old writes in the SDK.** The brief allows refusing writes in an outage, and that would bound any backlog. But the caller would send them again, so it would only hide the wait from the checker.
+- **Joining waiting writes under one signature, whatever `MaxBatch` says.** The default already does so, which is why ordinary clients do not meet this. Overriding it would change the suite's workload and nobody's life.
+- **Ending a rush when a follower is later than the rest.** On narrow links all are late, and it would end just where it helps.
+- **Letting any backlog begin a rush.** A lasting flood would leave the other voters too far behind to stand in.
+- **Batch verification.** With a table for each key a check is about 450 multiplications, and a batch of 1,000 would still need 370 for each.
+
+The limit stands: at about 200,000 writes/s, a 25,000/s outage of more than 6 to 8 s leaves more than 2 s can drain.

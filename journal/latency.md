@@ -89,7 +89,7 @@ The p50 was as with 64 connections, and the p99 four times as long. Each collect
 work done by goroutines that were made to assist. We take the cause to be that a goroutine assists for at least 64 KB of scanning, and
 that thousands of them allocate in each cycle. A connection's writer now runs only while it has frames (93e95ab), which halves
 the stacks. It did not help: 42 ms (28–45) against 34 (33–35) before. The readers still allocate, and so now may each new writer.
-We kept it for the memory, which we did not measure, and because the code was frozen for the fault suite by then.
+We kept it for the memory, which we did not measure, and because the code was frozen for the fault suite by then. [connections.md](connections.md) has the cure.
 
 ## Not built
 

@@ -46,7 +46,8 @@ Seven voters on separate 8-core machines, 80 ms apart, 25,000 writes/s, all from
 | previews, CUBIC, 12 connections | 87 | 171; 90 to 99 in 15 seconds of 20 |
 
 The slow seconds under BBR look like its probe for the least round trip, which cuts a connection to four packets for 200 ms. Those under
-CUBIC we did not explain. docs/performance.md has the figures of record.
+CUBIC were the hosts': on quiet ones the same code gave a p99 of 90, and still 148 under BBR. Switching a socket to another algorithm and back every few
+seconds should keep BBR from probing. We did not build it, since that probe is how BBR shares a link. docs/performance.md has the figures of record.
 
 ## What failed
 
