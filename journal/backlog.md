@@ -81,7 +81,6 @@ A blackout with 13 voters on separate machines took 2.27 s, so the 1.73 s above 
 The check was repeated after an unrelated fix, on other machines, and did far worse: 25 violations in 83 runs, and 4.16 s after a blackout with
 13 voters. The commit before, run on the same soak machines, failed about as often. So the bound after an outage depends on the machine of the day,
 and the gains above are not enough.
-proof hashes between replies, and signing in the client while it waits for a leader.
 
 ## A second attack
 
@@ -125,6 +124,6 @@ Under CUBIC the last few hundred milliseconds are one connection, the busiest me
 - **Joining waiting writes under one signature, whatever `MaxBatch` says.** The default already does so, which is why ordinary clients do not meet this. Overriding it would change the suite's workload and nobody's life.
 - **Ending a rush when a follower is later than the rest.** On narrow links all are late, and it would end just where it helps.
 - **Letting any backlog begin a rush.** A lasting flood would leave the other voters too far behind to stand in.
-- **Batch verification.** With a table for each key a check is about 450 multiplications, and a batch of 1,000 would still need 370 for each.
+- **Batch verification.** By our estimate a check with tables is 450 multiplications, and a batch of 1,000 would still need 370 for each.
 
 The limit stands: at about 200,000 writes/s, a 25,000/s outage of more than 6 to 8 s leaves more than 2 s can drain.
