@@ -15,8 +15,10 @@ const (
 	// usesToEarnTable is about as many checks as building a table costs, so keys that come and go
 	// can at worst double the work, and a short-lived program builds none.
 	usesToEarnTable = 100
-	maxTables       = 96
-	maxCounted      = 4096
+	// usesIfExpected is enough for a key that was announced: once it is in use at all, it will be used much.
+	usesIfExpected = 4
+	maxTables      = 96
+	maxCounted     = 4096
 	// A table that takes this long shows that the processor is short, and has none to spare for a head start.
 	slowBuild = 50 * time.Millisecond
 )
@@ -31,7 +33,7 @@ type cache struct {
 
 	mutex    sync.Mutex
 	uses     map[PublicKey]int // of keys that have no table
-	wanted   []PublicKey       // their tables are to be built, in this order
+	wanted   []PublicKey       // their tables are to be built
 	building bool
 }
 
@@ -75,6 +77,7 @@ func (c *cache) expect(keys []PublicKey) {
 	}
 	for _, key := range keys {
 		if held[key] == nil && len(held)+len(c.wanted) < c.limit {
+			c.credit(key, max(0, usesToEarnTable-usesIfExpected-c.uses[key]))
 			c.want(key)
 		}
 	}
@@ -84,15 +87,21 @@ func (c *cache) expect(keys []PublicKey) {
 func (c *cache) count(key PublicKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.uses == nil || len(c.uses) >= maxCounted {
-		c.uses = map[PublicKey]int{}
-	}
-	if c.uses[key]++; c.uses[key] >= usesToEarnTable && len(c.wanted) < c.limit {
+	if c.credit(key, 1); c.earned(key) && len(c.wanted) < c.limit {
 		c.want(key)
 	}
 }
 
-// want needs c.mutex.
+// credit, earned and want need c.mutex.
+func (c *cache) credit(key PublicKey, uses int) {
+	if c.uses == nil || len(c.uses) >= maxCounted {
+		c.uses = map[PublicKey]int{}
+	}
+	c.uses[key] += uses
+}
+
+func (c *cache) earned(key PublicKey) bool { return c.uses[key] >= usesToEarnTable }
+
 func (c *cache) want(key PublicKey) {
 	if !slices.Contains(c.wanted, key) {
 		c.wanted = append(c.wanted, key)
@@ -107,20 +116,23 @@ func (c *cache) build() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for len(c.wanted) > 0 {
-		key := c.wanted[0]
+		key := c.next()
 		c.mutex.Unlock()
 		began := time.Now()
 		if negated, err := key.negated(); err == nil {
 			c.add(key, negated)
 		}
 		c.mutex.Lock()
-		c.wanted = c.wanted[1:]
 		delete(c.uses, key)
-		if time.Since(began) > slowBuild {
-			c.wanted = slices.DeleteFunc(c.wanted, func(key PublicKey) bool { return c.uses[key] < usesToEarnTable })
-		}
+		slow := time.Since(began) > slowBuild
+		c.wanted = slices.DeleteFunc(c.wanted, func(other PublicKey) bool { return other == key || slow && !c.earned(other) })
 	}
 	c.building = false
+}
+
+// next returns the wanted key that has been used most without its table. It needs c.mutex.
+func (c *cache) next() PublicKey {
+	return slices.MaxFunc(c.wanted, func(a, b PublicKey) int { return c.uses[a] - c.uses[b] })
 }
 
 var baseTable = sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint(), baseWidth) })

@@ -267,3 +267,16 @@ func TestExpectedKeysGetTablesWhileThereIsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExpectedKeyThatIsInUseSoonEarnsItsTableAndGoesFirst(t *testing.T) {
+	c := &cache{limit: 3, building: true}
+	idle, busy, stranger := PublicKey{1}, PublicKey{2}, PublicKey{3}
+	c.expect([]PublicKey{idle, busy})
+	for range usesIfExpected {
+		c.count(busy)
+		c.count(stranger)
+	}
+	if !c.earned(busy) || c.earned(idle) || c.earned(stranger) || c.next() != busy {
+		t.Fatalf("after the uses %v the next table is that of %v", c.uses, c.next())
+	}
+}
