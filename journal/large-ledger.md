@@ -53,3 +53,22 @@ Seconds from the new process's start until `/readyz` answers, quiet, nine kills 
 The kept code resumes early only if over a thousand entries wait; the measured one always did. The third kill of a run was always the slowest
 (9.5 to 10.7 s, against 2.4 to 3.3 for the first), and we do not know why. Some of those ended only after the load had. Until confirmed took 3.4 s (1.0–7.7)
 against 2.6 (1.1–13.1) before, so that is no better, and the aim of 2 s is still missed. The five rows come from three machines. Replay alone takes 1.2 to 1.8 s with cgo, and 0.4 to 0.5 without.
+
+## The slow kill was a compaction
+
+The node's log put 1 to 2 s between "starting" and the start of replay, in some starts only. Pebble begins any compaction that is due while it opens, and
+then waits for it before it looks for obsolete files. A kill during a compaction leaves one due. We take this for the slow third kill above, but did not repeat those runs.
+Our own scheduler now grants none for the first 2 s.
+
+A profile of the rest showed cold reads at about 40%, and the warm-up at 30%, though that needed far longer than the catch-up. It now gives way to the reads.
+We did not just put it off, since after a blackout a node with cores of its own can fill its cache while it waits for the election.
+
+Five nodes on a Zen 5, 11 to 12.5 million entries, 25,000/s. One follower, with two cores of its own, was killed nine times and started a second later, on each build in turn:
+
+| seconds until ready | |
+|---|---|
+| before | 1.51, 4.92, 1.99 |
+| no compaction at the start, and [no checks of certified signatures](recovering-nodes.md) | 1.98, 1.78, 2.32 |
+| and the warm-up gives way (kept) | 1.51, 1.18, 1.75 |
+
+With all five nodes and the load on the same eight cores, the last build took 1.59, 1.78 and 2.09 s, and the first 1.58, 2.92 and 1.46. What is left is cold reads, at about 25 µs a write.

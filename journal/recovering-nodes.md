@@ -1,0 +1,51 @@
+# What a recovering node costs
+
+After an outage, wiped and restarted nodes catch up on the same cores as the drain of the backlog, and the 2 s bound broke
+([backlog.md](backlog.md)). Eight cores of a Zen 5 held it, so these runs used four, with `perf` samples sorted by process and fifth of a second.
+"Wait" is the suite's worst wait with a majority up, and each figure is one run. Other cores of the machine were busy.
+
+## Wiped nodes
+
+`amnesia`, 13 voters, 2,000/s, 40 s. On eight cores, the six wiped nodes took 63% of all CPU in the two seconds after the outage,
+and signatures were 44% of the nodes' share.
+
+| | wait, s |
+|---|---|
+| before | 1.40, 1.30 |
+| no checks of certified signatures | 1.43, 1.50, 1.52 |
+| and the leader feeds only a quorum | 0.84, 0.82, 1.41, 1.06 |
+| and an unconfirmed node waits while a new leader finds that quorum (with that hour's changes to elections) | 0.40 to 0.50 in six runs |
+
+**Wrong guess: that a cheaper catch-up would shorten the wait.** Signatures fell to 22%, but a node that catches up takes all the CPU that it
+can get, only for less long. The wait fell only when the leader stopped feeding it. A log of the leader's choices showed the last leak: in the
+40 to 130 ms before it had heard a quorum, it sent wiped nodes up to 58,000 entries each, a whole window.
+
+We kept the cheaper catch-up, since it decides how soon a node is of use, and also serves any follower that falls behind.
+
+### How to know that entries are certified
+
+A majority has checked a committed entry's signature, and a snapshot already rests on such a word.
+
+| option | |
+|---|---|
+| Believe the leader's commit point. | One operator could then forge a write on any follower. No. |
+| Apply unchecked, and roll back unless a certificate follows. | Unchecked entries would reach the disk, where a replay trusts them and an election could adopt them. No. |
+| Send the newest certificate and a consistency proof with each message. | It covers old history too. But the last release rejects any new field, so peers would have to negotiate. Not built. |
+| End each message at a certificate, and match its root before applying anything. | No change on the wire. It needs a waypoint every 1,024 entries, not 8,192: by our estimate 0.2 to 0.3% more ledger. **Kept.** |
+
+Preparation only puts those checks off, and `apply` makes them unless the core has waived them. So a mistake in between costs time, and admits nothing.
+The price is in docs/threats.md: a lagging node no longer stops at a forged write that a majority has certified.
+
+## Restarted nodes
+
+After a blackout with a million entries (`mixed`, seeds 1200 and 1601, 7 voters, 5,000/s: 1.51 and 1.92 s), the first second went to filling the row
+cache (25 to 35%), to signature tables and checks without them (about 15%), and only then to the backlog.
+
+| tried | result | kept |
+|---|---|---|
+| Write to a new table's pages before reading them. | Half the page faults, and 3.4 to 3.5 ms a table against 3.9 to 4.1. | yes |
+| An expected key earns its table after 4 checks, not 100, and the busiest goes first. | `blackout`, 8,000/s, 25 rounds: 1.07 and 1.14 s against 1.34. That is weak evidence. In one profile of each, slow checks fell from 310 to 150 ms. | yes |
+| The warm-up rests when the machine is busy, for its first 4 s. | Cold reads took back part of what it saved: 1.15, 1.19 and 1.63 s, against 1.07 and 1.14. Replay was 15 to 35% quicker. The last of those followed one outage of twice the usual length, which we did not explain. | no |
+| Collect at 50% growth, not 200%, to touch less fresh memory. | In `amnesia`, page faults fell from 6.4 to 5.1 CPU s, and the collector rose from 1.3 to 3.4. | no |
+
+Page faults are the part that depends on the machine of the day: in two rounds of one run they took about 12% and 45% of the cores.
