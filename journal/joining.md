@@ -36,6 +36,7 @@ needs it, and the joiner gives up a download that the log has overtaken.
 helped with the last commit, and two of the three others were 1 to 600 entries short of it. One such moment releases a whole window, and
 that ledger fits in one. We had suspected the early resume after a restart (6e67e78), which plays no part. A new leader that had not
 yet heard its voters did the same, in about a third of the runs. Now the others need only be further on than the node in question.
+Under the same conditions the test then passed 150 times of 150.
 
 ## Yielding
 

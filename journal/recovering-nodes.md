@@ -1,7 +1,7 @@
 # What a recovering node costs
 
 After an outage, wiped and restarted nodes catch up on the same cores as the drain of the backlog, and the 2 s bound broke
-([backlog.md](backlog.md)). Eight cores of a Zen 5 held it, so these runs used four, with `perf` samples sorted by process and fifth of a second.
+([backlog.md](backlog.md)). Eight cores of a Zen 5 held it in three trial runs, so these runs used four, with `perf` samples sorted by process and fifth of a second.
 "Wait" is the suite's worst wait with a majority up, and each figure is one run. Other cores of the machine were busy.
 
 ## Wiped nodes
@@ -48,4 +48,11 @@ cache (25 to 35%), to signature tables and checks without them (about 15%), and 
 | The warm-up rests when the machine is busy, for its first 4 s. | Cold reads took back part of what it saved: 1.15, 1.19 and 1.63 s, against 1.07 and 1.14. Replay was 15 to 35% quicker. The last of those followed one outage of twice the usual length, which we did not explain. | no |
 | Collect at 50% growth, not 200%, to touch less fresh memory. | In `amnesia`, page faults fell from 6.4 to 5.1 CPU s, and the collector rose from 1.3 to 3.4. | no |
 
-Page faults are the part that depends on the machine of the day: in two rounds of one run they took about 12% and 45% of the cores.
+Page faults are the part that depends on the machine of the day: in two rounds of one run they took about 12% and 40% of the cores.
+
+## What is left
+
+With all that was kept, `mixed`, seed 1801, 7 voters, 5,000/s, **broke the bound on four cores**: 2.05 s, with 42,000 writes waiting after all seven
+disks had been full. The election took 60 ms. The rest was the drain, at about 25,000 writes/s beside seven cold starts, and the leader went down after 1.9 s of it.
+That run had no profile; those of seeds 1200 and 1601 point at the warm-up. Most of what it reads is references and history, which the
+cache needs only in its filters. Saving the filters with each flush, or filling them without storing the rows, is untried.
