@@ -40,6 +40,7 @@ func (c *Core) link(name string) *link {
 func (c *Core) LinkUp(name string) {
 	l := c.link(name)
 	l.up, l.owesPong = true, false
+	c.election.askedAt = 0 // links come back a moment apart, and a campaign may need the last
 	if c.pingAt = min(c.pingAt, c.clock.now+c.timing.Heartbeat); !c.standing.confirmed {
 		c.pingAt = c.clock.now // the answers may end its wait
 	}

@@ -164,3 +164,14 @@ func TestLeavingLeaderFirstServesTheWritesThatWaitedForItsElection(t *testing.T)
 		s.awaitSet(4, 5, 6)
 	})
 }
+
+func TestCampaignAsksOverANewLinkAtOnce(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.kill(1)
+		asks := s.block(sentBy(2), sentTo(3), kind(consensus.KindAskPreVote))
+		s.until("n2 asks", func() bool { return len(asks.caught) == 1 })
+		s.linkUp(s.node(2), s.node(3))
+		s.runFor(ms)
+		s.expect(len(asks.caught) == 2, "n2 has asked %d times", len(asks.caught))
+	})
+}
