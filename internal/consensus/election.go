@@ -6,6 +6,7 @@ import "time"
 type election struct {
 	standAt      time.Duration // when to give the leader up or, without one, to campaign
 	loyalUntil   time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
+	abstainUntil time.Duration // until then it asks for none
 	rivals       []*rival
 	stopping     bool          // the node is about to stop, and stands no more
 	invitedUntil time.Duration // the leader has asked it to take over
@@ -124,8 +125,8 @@ func (c *Core) askPreVotes(invited bool) {
 }
 
 func (c *Core) askRest(invited bool) {
-	if !quorum(c.log.Roster(), c.inTouch) {
-		return // it cannot win, and those who hear it would give way in vain
+	if !c.clock.due(c.election.abstainUntil) || !quorum(c.log.Roster(), c.inTouch) {
+		return // those who hear it would give way in vain
 	}
 	c.election.askedAt = c.clock.now
 	for name := range c.otherVoters() {

@@ -65,8 +65,16 @@ func (c *Core) LinkUp(name string) {
 // starts an election long before silence would.
 func (c *Core) LinkDown(now Now, name string) {
 	c.clock.advance(now)
-	c.link(name).up = false
+	wasConnected := c.connected()
+	if c.link(name).up = false; wasConnected && !c.connected() {
+		// Connections that have closed may close again, so the others get time to elect one of their own.
+		c.election.abstainUntil = c.clock.now + 3*c.reach
+	}
 	c.loseLeader(name, "the connection closed")
+}
+
+func (c *Core) connected() bool {
+	return quorum(c.log.Roster(), func(name string) bool { return name == c.name || c.link(name).up })
 }
 
 func (c *Core) heardClock(name string, wall entry.Time) {

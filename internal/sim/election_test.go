@@ -175,3 +175,42 @@ func TestCampaignAsksOverANewLinkAtOnce(t *testing.T) {
 		s.expect(len(asks.caught) == 2, "n2 has asked %d times", len(asks.caught))
 	})
 }
+
+// It has the best log, and its links are back before the others can stand. They are likely to close again.
+func TestNodeThatLostItsConnectionsLetsTheOthersElect(t *testing.T) {
+	for _, reset := range []int{1, 4} {
+		t.Run(nameOf(reset-1), func(t *testing.T) {
+			story(t, 7, func(s *stage) {
+				threeRegions(s, 180*ms)
+				s.block(sentBy(1), func(l letter) bool { return l.to != reset-1 }, hasEntries)
+				s.write(1)
+				s.runFor(5 * ms)
+				if reset != 1 {
+					s.kill(1)
+					s.runFor(91 * ms) // until all have noticed
+				}
+				s.reset(reset, 60*ms)
+				term := s.held.term
+				s.until("a new leader commits", func() bool { return s.held.term > term })
+				s.expect(s.leader() != reset, "n%d is elected", reset)
+			}, sevenMachines)
+		})
+	}
+}
+
+// reset closes a node's connections, and opens new ones after the given time.
+func (s *stage) reset(n int, closed time.Duration) {
+	s.era++ // what is on its way is lost
+	near, lost := s.node(n), s.block(func(l letter) bool { return l.from == n-1 || l.to == n-1 })
+	for _, m := range s.machines {
+		if far := m.process; far != nil && far != near {
+			s.input(near, func(now replica.Now) { near.LinkDown(now, far.name) })
+			s.input(far, func(now replica.Now) { far.LinkDown(now, near.name) })
+			s.after(closed, func() {
+				lost.lifted = true
+				s.input(near, func(replica.Now) { near.LinkUp(far.name) })
+				s.input(far, func(replica.Now) { far.LinkUp(near.name) })
+			})
+		}
+	}
+}
