@@ -111,7 +111,10 @@ update, so the test writes its own records. `TestUnreadAnswersToKeyUpdatesAreBou
 | fsync | a new name needs a sync of its folder | A gateway's token, and the folders of an export and a monitor, lacked that. No test cuts the power there. |
 
 The last release's bench ran against 3 nodes while each was upgraded and one was then wiped: 37,466 saved, none wrong or unknown, and
-its `audit` accepted the export of the wiped node. That was one run.
+its `audit` accepted the export of the wiped node. A second run, once replies were abridged, gave the same result.
+
+All 28 fuzz targets ran for 10 minutes each on one worker: 189 million inputs, and no failure. By default Go spends up to a minute
+on shrinking each input that finds new code, and `FuzzParse` tried 5 inputs in its first 50 s. `scripts/fuzz` now caps that.
 
 **Left as it is**
 
