@@ -55,12 +55,65 @@ allows for the farthest voter, the same 100,000 passed, with a worst of 1.81 s.
 version went by what the voters say of their fitness, and did nothing in one round of three: sound voters remember a slow sync for
 10 s. It now also looks at who has not stored the oldest uncommitted root.
 
-**Not fixed.** Seed 3109 has 13 voters 180 ms apart, and makes the leader and three others deaf at once. It took 2.2 to 2.8 s in three
-runs. Noticing takes 0.8 s. Then all give way for 0.45 s to deaf campaigns, which cannot know that they are deaf, and six round
-trips remain. Frequent pings between followers would tell them, but would cost 25 nodes far too much when idle.
+## Giving way to those who cannot win
+
+Three misses were left. Seed 3109 has 13 voters 180 ms apart, and makes the leader and three others deaf at once: 2.2 to 2.8 s.
+Simulated seeds 1025514 and 1064195 took 2.03 and 2.34 s. We had put those down to a split vote and a handover, but in their traces
+too voters give way to a well-ranked node that is deaf or half cut off. Such a node cannot know that it cannot win. We had ruled out
+frequent pings between followers as too costly for 25 idle nodes. They cost nothing when they begin only after 100 ms of silence.
+
+A change to elections sends a seed down another path, so a seed that now passes proves nothing. Each cause got a script, and we
+judged by distributions. These are 500 runs of each fault on seven voters, to the first commit, in ms. "Mixed" is 10, 40 or 90 ms each way.
+
+| fault | links | before: mean, p99, worst | after |
+|---|---|---|---|
+| The leader dies | mixed | 297, 653, 684 | 314, 642, 686 |
+| The leader and two others go deaf | mixed | 1,348, 2,665, 2,926 | 1,043, 1,398, 1,571 |
+| The leader and two others lose 60% of their links | 180 ms | 1,050, 2,019, 2,227 | 992, 1,327, 1,462 |
+| The same | mixed | 730, 1,338, 1,921 | 749, 1,234, **2,142** |
+| Five die, and two come back | mixed | 951, 1,353, 1,545 | 627, 999, 1,021 |
+| All lose power | mixed | 341, 729, 795 | 352, 731, 888 |
+| A three-way partition heals | 180 ms | 420, 829, 1,331 | 528, 813, 1,694 |
+
+The last row's worst led to a floor under the measured round trip, and its mean is the price of not asking over links that seem dead.
+The table was not taken again after that, or after the two last changes below.
+
+The first draft won on such faults and was no better on random seeds, so we read the slowest of those:
+
+| draft | seeds | p99 | p99.9 | worst |
+|---|---|---|---|---|
+| As released. | 8,000 | 1.15 s | 1.35 s | 1.58 s |
+| Contact, and waits that begin when a node could stand. | 8,000 | 1.15 s | 1.44 s | 1.72 s |
+| A new leader no longer counts on silent voters, and so feeds a far follower. That tail was not the election's at all. | 20,000 | 1.08 s | 1.30 s | 1.73 s |
+| A campaign goes on in a term that it learns of; an unmeasured link counts as far; a leaving leader first serves; candidates wait one round trip, not two. | 20,000 | 1.06 s | 1.32 s | **2.20 s** |
+| Two round trips again, since one cut off the rerun after a split. The worse rival outwaits the better. | 20,000 | 1.07 s | 1.25 s | 1.35 s |
+| Fresh seeds, and a campaign asks over a new link at once. | 50,000 | 1.06 s | 1.26 s | 1.62 s |
+
+**A wrong guess.** With contact known, a leader that resigned seemed to need no abstention. Seed 3109 held at 1.75 s, and in a second run
+took 3.11 s: a leader whose connections kept being reset was back before the others stood, and won twice. Our quicker redial had helped it.
+Now any node that loses its connections to a quorum sits out three round trips. One run since held, at 1.76 s.
+
+**Not fixed.** Two candidates that cannot hear each other can split the voters that they share twice in a row. That is the 2,142 ms above.
+
+## After an outage
+
+A start waited 600 ms for the others unless they were starting too. So when most nodes came back and the rest had stayed up, it waited
+for nothing. Voters that have long had no leader now say so: 660 ms fell to 91 on a local network, and 892 to 464 at 80 ms (simulated means).
+
+After a blackout or `amnesia` we gained nothing that shows. On real processes at 80 ms the worst waits were 0.70 and 0.64 s before, and 0.73 and
+0.68 s after, in one run each. In one blackout the links took 135 ms from the last open port, confirming 40, the stagger and pre-votes 117, votes 85,
+and the clients' receipts 285 more. These were tried in the simulator, 100 runs each at 80 ms, and dropped:
+
+| change | all come back: mean, from 438 ms | a bare majority: mean and worst, from 452 and 555 ms | why not |
+|---|---|---|---|
+| No stagger after a start | 431 | 439, 508 | Too little. |
+| Ask for pre-votes before being confirmed | 471 | 406, 484 | It loses as much as it gains. |
+| Take a worse rival's request as its pre-vote | 413 | 434, 508 | Twice the candidates after a kill at 180 ms. |
+| All three | 382 | 412, 813 | Split votes. |
 
 ## Not chosen
 
 - Giving way for a fixed 500 ms. It needs no distances, but a deaf candidate would then cost that much on a local network too.
 - Letting the worse candidate pass its own vote on within the term. It is safe, but the votes that it has had from others are
   lost, and a bare majority needs them all.
+- Not waiting for worse rivals, or keeping pre-votes for longer. Neither clearly shortened the tail of 500 runs.

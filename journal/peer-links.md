@@ -55,3 +55,9 @@ Counted from the code, not measured. TCP takes one round trip and TLS one more. 
 message, so the answering node has its link after 2.5 round trips and the dialler after 3. Both sides dial, so that neither waits for the
 other's timer. The node's report could ride in its TLS certificate, which would give the dialler its link after 2. That would change the
 format of the handshake to save half a round trip on the first exchange, and was not built.
+
+## Dials that pile up
+
+During a pause or a partition a new dial joins the hanging ones every 300 ms. When it ended they all went through, each at the cost of a handshake,
+and each in turn became the link that carries frames. Now the first to finish TLS ends the others. A lost link is also dialled at once, not at the next
+tick, unless it was younger than a tick. Both have tests, but their gain was not measured apart from the changes to [elections](elections.md).
