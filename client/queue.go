@@ -35,11 +35,8 @@ func (q *queue) newest() *batch {
 // hasUnsigned tells whether a batch that takes no more writes has yet to be signed ahead.
 func (q *queue) hasUnsigned() bool { return q.signed < len(q.fresh) && q.fresh[q.signed].full }
 
-// nextUnsigned returns each such batch once, or nil.
+// nextUnsigned returns each such batch once. There must be one.
 func (q *queue) nextUnsigned() *batch {
-	if !q.hasUnsigned() {
-		return nil
-	}
 	q.signed++
 	return q.fresh[q.signed-1]
 }

@@ -20,16 +20,19 @@ func (w *writer) sign(request *entry.Request, writes []*pending) {
 	request.Sign(w.client.verifier.trust.Load().ID(), key)
 }
 
-// signAhead signs one batch that cannot leave yet, if there is one. An outage leaves the time for that, and
-// its end does not. It needs w.mu, and lets go of it meanwhile.
-func (w *writer) signAhead() (found bool) {
-	if w.lastLeader == nil {
-		return false // the ledger's time is unknown
-	}
-	b := w.queue.nextUnsigned()
-	if b == nil {
+// maySignAhead is true in an outage, which leaves time for that where its end does not. A leader that is only
+// busy is no reason, since the whole queue would be signed at once, just when processors are short.
+// Without a last leader the ledger's time is unknown.
+func (w *writer) maySignAhead() bool {
+	return w.leader == nil && w.lastLeader != nil && w.queue.hasUnsigned() && !w.stopped
+}
+
+// signAhead signs one waiting batch, if it may. It needs w.mu, and lets go of it meanwhile.
+func (w *writer) signAhead() (signed bool) {
+	if !w.maySignAhead() {
 		return false
 	}
+	b := w.queue.nextUnsigned()
 	request, writes := &entry.Request{Expiry: w.lastLeader.time().Add(requestLifetime)}, slices.Clone(b.writes)
 	w.mu.Unlock()
 	w.sign(request, writes)
@@ -44,7 +47,7 @@ func (w *writer) signAhead() (found bool) {
 func (w *writer) rouseToSignAhead() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.queue.hasUnsigned() && !w.stopped {
+	if w.maySignAhead() {
 		w.addSigner()
 	}
 }
