@@ -36,6 +36,14 @@ up, sat idle for half a second beside a backlog of 110,000 writes.
 
 A request is applied as one unit on every node, so the SDK's default batch fell from 1,000 to 200.
 
+## The client had been hiding part of the flood
+
+After the client's work for a backlog became flat, the others' p99 under a flood rose from 35 to 63 ms on a 32-thread Zen 3. Old nodes with the new client
+showed it too, and new nodes with the old client did not. Wrong guess: that the flooding client's signing ahead took the cores. Confining that to outages (107cad3) left the p99
+at 39 to 56 ms, and only let the flood save more: 41,000 to 49,000 writes/s, against 28,000 to 35,000 before and 22,000 to 25,000 with the old client.
+So the old client had throttled itself, by scanning its whole queue on every tick, and the machine is now simply full. On a Zen 5 the same flood
+saves 84,000/s and leaves the others at 10 ms. Holding a flood below capacity is still not built.
+
 ## The client's side
 
 "Busy" halves the client's window. Under a stalled disk it halved down to one request and then grew 12% a round trip, so
