@@ -28,9 +28,10 @@ func TestAStalledHandshakeHoldsNoTurnAndGetsCompany(t *testing.T) {
 		_, _ = io.Copy(io.Discard, raw)
 		givenUp.Store(true)
 	})
+	began := time.Now()
 	runAgainst(t, one, address)
 	heard.await(t, "n2 up")
-	if waited.Load() {
+	if waited.Load() || time.Since(began) >= handshakeTimeout {
 		t.Fatal("the second dial waited for the first to end")
 	}
 }
