@@ -164,6 +164,44 @@ The system's authors wrote the regression tests:
 | 7 | the case "leader cannot hear two voters, and two that it hears have slow disks" in `internal/sim`; `starve` in the short form |
 | 8 | `TestLeaderWithAHoleFeedsAFollowerThatHoldsItUncommitted` |
 
+## The check after the work on backlogs and elections
+
+The check at `f752600` had 83 runs, 149 minutes and 59.0 million receipts, and broke only the bound, 25 times in 17 runs. The one at `20cc6b3` had 101 runs
+and 299 minutes, and broke it ten times in seven. At `107cad3` the 41 runs on one machine all held. Waits are in seconds; seeds are of `mixed`.
+
+| run | after | waiting at `f752600` | `20cc6b3` | `f752600` | `107cad3` |
+|---|---|---|---|---|---|
+| 32 cores, 13 voters, 25,000/s, seed 5306 | most were paused | 178,000 to 219,000 | 3.91; 3.67 | 3.34; 3.51 | 1.71 |
+| the same, seed 5304 | `amnesia` | 126,000 to 131,000 | 3.16 | 3.11 | 0.95 |
+| 32 cores, 7 voters, 25,000/s, seed 5307 | a blackout | 228,000 to 232,000 | 2.40 | 2.23 | 1.33 |
+| 8 cores, 7 voters, 10,000/s, seed 3080 | restarts; slow disks; `amnesia` | 32,000 to 53,000 | 2.97; 2.74; 2.14 | 3.19; 2.64; 2.51 | 0.95 |
+| 8 cores, 7 voters, 5,000/s, seed 1200 | a blackout | 38,000 | held | 2.82 | 0.78 |
+| the same, seeds 1601 and 1801 | full disks | 37,000 to 42,000 | 2.41; 2.27 | 2.64; 2.82 | 0.83; 0.89 |
+| 8 cores, 13 voters, 2,000/s, seed 1501 | `amnesia`; seven kills | 10,000 | 2.03 | 2.18; 2.05; 2.67 | 0.61 |
+| the same, seeds 1300, 1500 and 1701 | `amnesia` | 10,000 to 11,000 | 2.24; 2.32 | 2.47; 2.46 and 2.66; 2.13 | 0.87; 0.97; 0.88 |
+| the same, the scenario `amnesia` | | 10,000 | five of 28, 2.01 to 2.31 | 2.32; 2.40; 2.61 | 0.27 at worst, in six other seeds |
+| 8 cores, 13 voters 180 ms apart, seed 3109 | full disks; four deaf nodes | 8,000; 166 to 228 | held; 2.63 | 2.26; 2.25 | 1.72 |
+| separate machines, 7 voters, 25,000/s | a blackout | 127,000 | held | 2.84 | |
+| separate machines, 13 voters, 25,000/s | blackouts | 75,000 to 89,000 | 2.27 | 4.16; 3.03 | |
+
+**Much of that is the machine.** At `f752600` the hosts took 0.1 to 17% of the 8-core machines' time in the runs that failed, and 2 to 19% of the separate ones' busy time.
+This one was a Zen 5 that lost none. So I ran four of the seeds on it with `2eb7eca`, from before the work, once each. They held too:
+
+| seed | `2eb7eca` | `107cad3` |
+|---|---|---|
+| 3080 | 1.34 | 0.95 |
+| 1200 | 1.27 | 0.78 |
+| 1801 | 1.14 | 0.89 |
+| 1500 | 1.53 | 0.97 |
+
+The new code waits 22 to 39% less. That does not show that it would hold on the slower machines. The runs on 32 cores and seed 3109 had no such control.
+
+At `f752600` the simulator played 150,000 seeds each of `TestSeeds` and `TestInRegions`. Only 1025514 and 1064195 broke the bound, with 2.03 and 2.34 s; they now take 0.79 and 0.63.
+All 28 planted bugs were caught at `20cc6b3`, and this check did not build them again.
+
+**A changed test had lost half its force.** With a handshake planted to hold its turn while it waits, `TestAStalledHandshakeHoldsNoTurnAndGetsCompany` failed five times of
+five at `2eb7eca`, and passed five of five after its change. With the time limit of `57a4a8f` it catches that again.
+
 ## A distant leader
 
 With the leader 80 ms from the clients, a write needs 160 ms, but p99 at 25,000/s was 291 to 399 ms. I blamed
