@@ -126,4 +126,4 @@ Under CUBIC the last few hundred milliseconds are one connection, the busiest me
 - **Letting any backlog begin a rush.** A lasting flood would leave the other voters too far behind to stand in.
 - **Batch verification.** By our estimate a check with tables is 450 multiplications, and a batch of 1,000 would still need 370 for each.
 
-The limit stands: at about 200,000 writes/s, a 25,000/s outage of more than 6 to 8 s leaves more than 2 s can drain.
+The limit stands. We put it at an outage of 6 to 8 s at 25,000/s, and the [independent check](faults.md) then broke the bound after one of 5 s, on a larger ledger.

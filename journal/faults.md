@@ -181,8 +181,8 @@ and 299 minutes, and broke it ten times in seven. At `107cad3` the 41 runs on on
 | the same, seeds 1300, 1500 and 1701 | `amnesia` | 10,000 to 11,000 | 2.24; 2.32 | 2.47; 2.46 and 2.66; 2.13 | 0.87; 0.97; 0.88 |
 | the same, the scenario `amnesia` | | 10,000 | five of 28, 2.01 to 2.31 | 2.32; 2.40; 2.61 | 0.27 at worst, in six other seeds |
 | 8 cores, 13 voters 180 ms apart, seed 3109 | full disks; four deaf nodes | 8,000; 166 to 228 | held; 2.63 | 2.26; 2.25 | 1.72 |
-| separate machines, 7 voters, 25,000/s | a blackout | 127,000 | held | 2.84 | |
-| separate machines, 13 voters, 25,000/s | blackouts | 75,000 to 89,000 | 2.27 | 4.16; 3.03 | |
+| separate machines, 7 voters, 25,000/s | a blackout | 127,000 | held | 2.84 | 1.69; 1.92; **2.01** |
+| separate machines, 13 voters, 25,000/s | blackouts | 75,000 to 89,000 | 2.27 | 4.16; 3.03 | 1.51; 1.62; 1.83 |
 
 **Much of that is the machine.** At `f752600` the hosts took 0.1 to 17% of the 8-core machines' time in the runs that failed, and 2 to 19% of the separate ones' busy time.
 This one was a Zen 5 that lost none. So I ran four of the seeds on it with `2eb7eca`, from before the work, once each. They held too:
@@ -195,6 +195,11 @@ This one was a Zen 5 that lost none. So I ran four of the seeds on it with `2eb7
 | 1500 | 1.53 | 0.97 |
 
 The new code waits 22 to 39% less. That does not show that it would hold on the slower machines. The runs on 32 cores and seed 3109 had no such control.
+
+**On separate machines the bound still broke**, by 11 ms, with 7 voters and 146,000 writes waiting. The election took 0.42 s from the ports' opening, and the rest was the drain.
+Three blackouts of 8 s, run to find the edge, took 2.25 to 3.13 s. We have no fix yet, and did not run the plan again. In earlier drains the leader
+was the limit, at six cores of eight against the clients' three. Three things are untried: serving the longest line first for a moment after a stall, since the busiest member's
+old writes now finish last (by our estimate a tenth of the drain); saving the row cache's filters, so that no warm-up runs beside it; and hashing the tree's right edge once for each certificate (3% of the leader).
 
 At `f752600` the simulator played 150,000 seeds each of `TestSeeds` and `TestInRegions`. Only 1025514 and 1064195 broke the bound, with 2.03 and 2.34 s; they now take 0.79 and 0.63.
 All 28 planted bugs were caught at `20cc6b3`, and this check did not build them again.
