@@ -67,12 +67,32 @@ func (a author) seal(signers ...string) *entry.Certificate {
 	return a.people.Certify(entry.Checkpoint{Size: a.Size(), Root: a.Root(), Set: a.Roster().Current.Number}, signers...)
 }
 
-// send hands a follower the log from a position on.
-func (a author) send(to *Replica, from uint64, certificate *entry.Certificate) {
-	to.Step(Now{Wall: today}, "n1", &Message{
+// replaceN2 has the members vote n4 in and n2 out, and hands over to that set.
+func (a author) replaceN2() {
+	a.people.NewNode("n4", "bank4")
+	for _, step := range a.people.Pass(a.Roster(), a.people.ChangeNodes([]string{"n4"}, []string{"n2"})) {
+		a.AppendRequest(a.state.PrepareRequest(a.people.Request(step.Member, today+1000, step.Write)), today)
+	}
+	a.seal()
+	next, position := entry.NodeSet{Number: 1, Voters: a.Roster().Target.Voters}, a.Size()
+	must(a.AppendOwn(entry.Transition(next)))
+	joint := a.seal().Checkpoint
+	joint.Joint = true
+	link := entry.Link{Position: position, Set: next, Path: must(a.Prove(position, joint.Size)), Certificate: a.people.Certify(joint, "n1", "n3")}
+	must(a.AppendOwn(entry.Handover(link)))
+	a.seal()
+}
+
+// message holds the log from a position on.
+func (a author) message(from uint64, certificate *entry.Certificate) *Message {
+	return &Message{
 		Kind: consensus.KindAppend, Term: 1, Size: from, Tree: must(a.RootAt(from)),
 		Entries: must(a.ledger.Read(from, a.Size(), 1<<20)), Certificate: certificate,
-	})
+	}
+}
+
+func (a author) send(to *Replica, from uint64, certificate *entry.Certificate) {
+	to.Step(Now{Wall: today}, "n1", a.message(from, certificate))
 }
 
 // A write with no signature shows which ones a follower checks. Each log is the genesis, a good write, a
@@ -113,6 +133,24 @@ func TestOnlyACertificateForTheseVeryEntriesWaivesTheirSignatures(t *testing.T) 
 				}
 			}
 		})
+	}
+}
+
+// A message can be prepared while the one before it, which ends a node set, has yet to be applied.
+func TestAFormerSetsCertificateWaivesNothing(t *testing.T) {
+	a := newAuthor(t, ledger.Tiny())
+	follower := newReplica(t, a.people, "n3", ledger.Tiny())
+	a.replaceN2()
+	change, changed := a.message(1, nil), a.Size()
+	a.write("forged", false)
+	former := a.seal().Checkpoint
+	former.Set = 0
+	forged := a.message(changed, a.people.Certify(former, "n1", "n2"))
+	follower.Prepare(forged)
+	follower.Step(Now{Wall: today}, "n1", change)
+	follower.Step(Now{Wall: today}, "n1", forged)
+	if size := follower.Status().Size; size != changed {
+		t.Fatalf("the follower holds %d entries, want %d", size, changed)
 	}
 }
 
