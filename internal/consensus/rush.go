@@ -31,6 +31,9 @@ type rush struct {
 	backlogAt time.Duration // when one was last seen; 0 if none has been
 }
 
+// backlogShowsWithin is how long after a stall the clients may need to find the leader and hand over their writes.
+func (c *Core) backlogShowsWithin() time.Duration { return 4*backlogWait + 2*c.reach }
+
 // chooseWaiting marks the followers that are sent no entries for now.
 func (c *Core) chooseWaiting() {
 	l := c.leading
@@ -41,7 +44,7 @@ func (c *Core) chooseWaiting() {
 	}
 	// A whole window can leave before a new leader has heard from its crew. A node that is not confirmed
 	// had no part in the election, so a quorum does without it.
-	justElected := c.clock.since(l.beganAt) < 4*backlogWait+2*c.reach
+	justElected := c.clock.since(l.beganAt) < c.backlogShowsWithin()
 	for _, p := range l.followers {
 		p.waits = needed != nil && !slices.Contains(needed, p) && (backlog || p.next+longCatchUp < c.commit) ||
 			justElected && p.heardAt > 0 && !p.confirmed && p.next+manyEntries < c.commit
@@ -64,7 +67,7 @@ func (c *Core) watchRush() (rushing, backlog bool) {
 	}
 	age := c.clock.since(max(l.beganAt, r.resumedAt))
 	backlog = r.backlogAt > 0 && c.clock.since(r.backlogAt) < 2*backlogWait
-	return age < longestRush && (backlog || age < 4*backlogWait+2*c.reach), backlog
+	return age < longestRush && (backlog || age < c.backlogShowsWithin()), backlog
 }
 
 // crew returns the voters that make a quorum with the leader soonest, and one more. It returns nil if too
