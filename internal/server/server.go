@@ -66,8 +66,8 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 		settled: make(chan *flight, admission.MaxTickets), bulk: make(chan struct{}, max(1, threads/4)),
 	}
 	context.AfterFunc(ctx, s.queue.Close)
-	outdate := s.announce(s.outlookOf(s.Pipeline.Standing()))
-	s.workers.Go(func() { s.followOutlook(ctx, outdate) })
+	s.announce(s.outlookOf(s.Pipeline.Standing()))
+	s.workers.Go(func() { s.followOutlook(ctx) })
 	for range threads {
 		s.workers.Go(s.prepareWrites)
 		s.workers.Go(func() { s.answerWrites(ctx) })

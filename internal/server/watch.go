@@ -11,6 +11,7 @@ import (
 type outlook struct {
 	protocol.Outlook
 	current context.Context // ends when there is another
+	outdate context.CancelFunc
 }
 
 func (s *Server) outlookOf(standing *pipeline.Standing) protocol.Outlook {
@@ -21,21 +22,20 @@ func (s *Server) outlookOf(standing *pipeline.Standing) protocol.Outlook {
 	return o
 }
 
-// announce makes an outlook the present one, until outdate is called.
-func (s *Server) announce(o protocol.Outlook) (outdate func()) {
+// announce makes an outlook the present one, and only then ends the Watch calls on the last.
+func (s *Server) announce(o protocol.Outlook) {
 	current, outdate := context.WithCancel(context.Background())
-	s.outlook.Store(&outlook{o, current})
-	return outdate
+	if last := s.outlook.Swap(&outlook{o, current, outdate}); last != nil {
+		last.outdate()
+	}
 }
 
 // followOutlook announces every change until ctx ends.
-func (s *Server) followOutlook(ctx context.Context, outdate func()) {
+func (s *Server) followOutlook(ctx context.Context) {
 	for ctx.Err() == nil {
 		standing := s.Pipeline.Standing()
 		if o := s.outlookOf(standing); o != s.outlook.Load().Outlook {
-			old := outdate
-			outdate = s.announce(o)
-			old()
+			s.announce(o)
 		}
 		select {
 		case <-standing.Outdated:
