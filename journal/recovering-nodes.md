@@ -36,6 +36,12 @@ A majority has checked a committed entry's signature, and a snapshot already res
 Preparation only puts those checks off, and `apply` makes them unless the core has waived them. So a mistake in between costs time, and admits nothing.
 The price is in docs/threats.md: a lagging node no longer stops at a forged write that a majority has certified.
 
+The first waiver compared only the certificate's set number with the tip's. So past a transition entry the old set alone could waive, where
+commit needs both: when the entry was in the same message, or in one not yet applied when this one was prepared. A tail about to be dropped
+could lend its sets too, and the certificate did not have to end at a root entry. The waiver now builds the checkpoint that the entries would
+make, and asks commit's own function. It gives up on a message that changes the sets, which costs two messages' checks for each change.
+Working the later sets out from unapplied entries would have saved that, and been a second copy of the rules.
+
 ## Restarted nodes
 
 After a blackout with a million entries (`mixed`, seeds 1200 and 1601, 7 voters, 5,000/s: 1.51 and 1.92 s), the first second went to filling the row

@@ -107,20 +107,26 @@ func (c *Core) assemble(p *checkpoint) *entry.Certificate {
 	return certificate
 }
 
-// onCertificate commits on a follower. The certificate must match its own tree, so it can never
-// commit entries that merely sit at the same positions.
+// onCertificate commits on a follower.
 func (c *Core) onCertificate(m *Message) {
-	p := c.tail.at(m.Certificate.Size)
+	if p := c.tail.at(m.Certificate.Size); c.certifies(m, p) {
+		c.commitTo(p, m.Certificate)
+	}
+}
+
+// certifies tells whether a message's certificate proves a checkpoint committed. It must match this node's
+// own tree, so it never stands for entries that merely sit at the same positions.
+func (c *Core) certifies(m *Message, p *checkpoint) bool {
 	if p == nil || p.Checkpoint != m.Certificate.Checkpoint {
-		return
+		return false
 	}
 	if m.certifiedBy != p.roster {
 		if err := receipt.CheckSignatures(c.config.Ledger, m.Certificate, setsOf(p.roster)...); err != nil {
 			c.eventf("ignoring a certificate from %s: %v", c.following.leader, err)
-			return
+			return false
 		}
 	}
-	c.commitTo(p, m.Certificate)
+	return true
 }
 
 func (c *Core) commitTo(p *checkpoint, certificate *entry.Certificate) {

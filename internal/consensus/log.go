@@ -82,11 +82,17 @@ type tail struct {
 	appended, committed uint64
 }
 
-func (t *tail) add(end RootEnd, now time.Duration) {
-	t.checkpoints = append(t.checkpoints, &checkpoint{
+func (end RootEnd) checkpoint() *checkpoint {
+	return &checkpoint{
 		Checkpoint: entry.Checkpoint{Size: end.Size, Root: end.Tree, Set: end.Roster.Current.Number, Joint: end.Roster.Next != nil},
-		root:       end.Root, roster: end.Roster, bytes: t.appended, at: now,
-	})
+		root:       end.Root, roster: end.Roster,
+	}
+}
+
+func (t *tail) add(end RootEnd, now time.Duration) {
+	p := end.checkpoint()
+	p.bytes, p.at = t.appended, now
+	t.checkpoints = append(t.checkpoints, p)
 }
 
 // through returns how many checkpoints have at most the given size.

@@ -1,5 +1,7 @@
 package consensus
 
+import "tidewater.example/tidewater/entry"
+
 // certifiedSize is the size of the message's certificate if Prepare found that sound and it ends
 // within the entries. Otherwise it is 0.
 func (m *Message) certifiedSize() uint64 {
@@ -13,30 +15,34 @@ func (m *Message) certifiedSize() uint64 {
 // most of the cost of catching up. A majority has checked them, and is trusted for that as it is for
 // a snapshot. All other rules still run.
 //
-// The certificate's root must be that of this node's own log followed by those entries, and its set
-// still in force at the tip. That is settled before any of them is applied. If it fails, nothing is
+// The certificate must be one that would commit this node's own log followed by those entries. That is
+// settled before any of them is applied. So the sets that must sign are known only if they are those at
+// the tip, and neither these entries nor a tail that they may replace changes them. Otherwise nothing is
 // waived, and apply checks the signatures one by one.
 func (c *Core) waiveCertified(m *Message) {
-	size, position, units := m.certifiedSize(), m.Size, m.units
+	size, position, units, roster := m.certifiedSize(), m.Size, m.units, c.log.Roster()
 	for len(units) > 0 && position < c.match() {
 		position, units = position+uint64(len(units[0].Entries)), units[1:]
 	}
-	if size <= position || m.Certificate.Set != c.log.Roster().Current.Number {
+	if size <= position || roster.ChangedAt >= position {
 		return
 	}
 	tree, err := c.log.EdgeAt(position)
 	if err != nil {
 		return
 	}
-	covered := 0
-	for ; covered < len(units) && tree.Size() < size; covered++ {
-		for _, leaf := range units[covered].Leaves {
+	for i, unit := range units {
+		if unit.Kind == entry.KindTransition || unit.Kind == entry.KindHandover {
+			return
+		}
+		for _, leaf := range unit.Leaves {
 			tree.Append(leaf)
 		}
-	}
-	if tree.Size() == size && tree.Root() == m.Certificate.Root {
-		for _, unit := range units[:covered] {
-			unit.Waive()
+		if tree.Size() == size && unit.Root != nil && c.certifies(m, RootEnd{size, tree.Root(), unit.Root, roster}.checkpoint()) {
+			for _, covered := range units[:i+1] {
+				covered.Waive()
+			}
+			return
 		}
 	}
 }

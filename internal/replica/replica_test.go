@@ -67,20 +67,26 @@ func (a author) seal(signers ...string) *entry.Certificate {
 	return a.people.Certify(entry.Checkpoint{Size: a.Size(), Root: a.Root(), Set: a.Roster().Current.Number}, signers...)
 }
 
-// replaceN2 has the members vote n4 in and n2 out, and hands over to that set.
-func (a author) replaceN2() {
+// voteN2Out has the members vote n4 in and n2 out.
+func (a author) voteN2Out() {
 	a.people.NewNode("n4", "bank4")
 	for _, step := range a.people.Pass(a.Roster(), a.people.ChangeNodes([]string{"n4"}, []string{"n2"})) {
 		a.AppendRequest(a.state.PrepareRequest(a.people.Request(step.Member, today+1000, step.Write)), today)
 	}
 	a.seal()
-	next, position := entry.NodeSet{Number: 1, Voters: a.Roster().Target.Voters}, a.Size()
-	must(a.AppendOwn(entry.Transition(next)))
-	joint := a.seal().Checkpoint
+}
+
+func (a author) transition() {
+	must(a.AppendOwn(entry.Transition(entry.NodeSet{Number: 1, Voters: a.Roster().Target.Voters})))
+}
+
+func (a author) handOver() {
+	joint, roster := a.seal().Checkpoint, a.Roster()
 	joint.Joint = true
-	link := entry.Link{Position: position, Set: next, Path: must(a.Prove(position, joint.Size)), Certificate: a.people.Certify(joint, "n1", "n3")}
-	must(a.AppendOwn(entry.Handover(link)))
-	a.seal()
+	must(a.AppendOwn(entry.Handover(entry.Link{
+		Position: roster.ChangedAt, Set: *roster.Next,
+		Path: must(a.Prove(roster.ChangedAt, joint.Size)), Certificate: a.people.Certify(joint, "n1", "n3"),
+	})))
 }
 
 // message holds the log from a position on.
@@ -110,6 +116,7 @@ func TestOnlyACertificateForTheseVeryEntriesWaivesTheirSignatures(t *testing.T) 
 	beyond, laterSet := whole.Checkpoint, whole.Checkpoint
 	beyond.Size++
 	laterSet.Set++
+	unsealed := entry.Checkpoint{Size: 4, Root: must(a.RootAt(4))}
 	misdirected := &entry.Certificate{Checkpoint: whole.Checkpoint, Signers: another.Signers}
 	for name, test := range map[string]struct {
 		certificate  *entry.Certificate
@@ -119,6 +126,7 @@ func TestOnlyACertificateForTheseVeryEntriesWaivesTheirSignatures(t *testing.T) 
 		"none":                  {nil, 3, 1},
 		"one that ends before":  {early, 3, 3},
 		"one that ends beyond":  {a.people.Certify(beyond, "n1", "n2"), 3, 1},
+		"one at no root entry":  {a.people.Certify(unsealed, "n1", "n2"), 3, 1},
 		"another log's":         {another, 3, 1},
 		"another log's signers": {misdirected, 3, 1},
 		"a minority's":          {a.people.Certify(whole.Checkpoint, "n1"), 3, 1},
@@ -136,21 +144,60 @@ func TestOnlyACertificateForTheseVeryEntriesWaivesTheirSignatures(t *testing.T) 
 	}
 }
 
-// A message can be prepared while the one before it, which ends a node set, has yet to be applied.
-func TestAFormerSetsCertificateWaivesNothing(t *testing.T) {
-	a := newAuthor(t, ledger.Tiny())
-	follower := newReplica(t, a.people, "n3", ledger.Tiny())
-	a.replaceN2()
-	change, changed := a.message(1, nil), a.Size()
+// Each log is a change of nodes that has got so far, then a write with no signature, and a root entry. It
+// comes in two messages, and the second may be prepared while the first has yet to be applied.
+func TestOnlyTheSetsThatCommitNeedsWaiveSignatures(t *testing.T) {
+	steps := []func(author){author.voteN2Out, author.transition, author.handOver}
+	sets := []struct {
+		number  uint64
+		joint   bool
+		signers []string
+	}{{0, false, []string{"n1", "n2"}}, {0, true, []string{"n1", "n2", "n4"}}, {1, false, []string{"n1", "n4"}}}
+	for last := range steps {
+		a := newAuthor(t, ledger.Tiny())
+		ends := []uint64{}
+		for _, step := range steps[:last+1] {
+			step(a)
+			ends = append(ends, a.Size())
+		}
+		a.write("forged", false)
+		checkpoint := a.seal().Checkpoint
+		for signedAs, set := range sets {
+			checkpoint.Set, checkpoint.Joint = set.number, set.joint
+			for cut, end := range ends {
+				for _, early := range []bool{false, true} {
+					follower := newReplica(t, a.people, "n3", ledger.Tiny())
+					first, second := a.message(1, nil), a.message(end, a.people.Certify(checkpoint, set.signers...))
+					if first.Entries = first.Entries[:end-1]; early {
+						follower.Prepare(second)
+					}
+					follower.Step(Now{Wall: today}, "n1", first)
+					follower.Step(Now{Wall: today}, "n1", second)
+					waived := follower.Status().Size > ends[last]
+					if needed := signedAs == last; waived && !needed || !waived && needed && cut == last && !early {
+						t.Errorf("after step %d, cut after step %d, signed as after step %d, prepared early %v: waived %v", last, cut, signedAs, early, waived)
+					}
+				}
+			}
+		}
+	}
+}
+
+// The follower's tip is past a transition entry, which the leader's log replaces.
+func TestSetsOfATailThatIsDroppedWaiveNothing(t *testing.T) {
+	former, a := newAuthor(t, ledger.Tiny()), newAuthor(t, ledger.Tiny())
+	former.voteN2Out()
+	former.transition()
+	a.people.NewNode("n4", "bank4")
 	a.write("forged", false)
-	former := a.seal().Checkpoint
-	former.Set = 0
-	forged := a.message(changed, a.people.Certify(former, "n1", "n2"))
-	follower.Prepare(forged)
-	follower.Step(Now{Wall: today}, "n1", change)
-	follower.Step(Now{Wall: today}, "n1", forged)
-	if size := follower.Status().Size; size != changed {
-		t.Fatalf("the follower holds %d entries, want %d", size, changed)
+	joint := a.seal().Checkpoint
+	joint.Joint = true
+	follower := newReplica(t, a.people, "n3", ledger.Tiny())
+	former.send(follower, 1, nil)
+	m := a.message(1, a.people.Certify(joint, "n1", "n2", "n4"))
+	m.Term++
+	if follower.Step(Now{Wall: today}, "n1", m); follower.Status().Size != 1 {
+		t.Fatalf("the follower holds %d entries, want only the genesis", follower.Status().Size)
 	}
 }
 
@@ -158,8 +205,9 @@ func TestACertificateWaivesNoOtherRule(t *testing.T) {
 	a := newAuthor(t, ledger.Tiny())
 	a.write("once", true)
 	repeat := must(a.ledger.Entry(1))
-	a.ledger.Append([][]byte{repeat}, []merkle.Hash{merkle.LeafHash(repeat)})
-	certificate := a.people.Certify(entry.Checkpoint{Size: 3, Root: a.Root(), Set: a.Roster().Current.Number}, "n1", "n2")
+	root := a.NextRoot(1, "n1", today).Entry()
+	a.ledger.Append([][]byte{repeat, root}, []merkle.Hash{merkle.LeafHash(repeat), merkle.LeafHash(root)})
+	certificate := a.people.Certify(entry.Checkpoint{Size: 4, Root: a.Root(), Set: a.Roster().Current.Number}, "n1", "n2")
 	follower := newReplica(t, a.people, "n3", ledger.Tiny())
 	if a.send(follower, 1, certificate); follower.Status().Size != 2 {
 		t.Fatalf("the follower holds %d entries, want the 2 before a reference is used again", follower.Status().Size)
