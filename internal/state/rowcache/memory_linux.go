@@ -2,6 +2,8 @@ package rowcache
 
 import (
 	"fmt"
+	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +17,14 @@ func reserve(size int) ([]byte, error) {
 	}
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only saves address translations
 	return memory, nil
+}
+
+// populate has pages mapped, by a write that changes nothing whoever else is writing. MADV_POPULATE_WRITE
+// would hold the lock of the whole address space meanwhile, and stop the heap from growing.
+func populate(memory []byte) {
+	for at := 0; at < len(memory); at += pageBytes {
+		atomic.AddUint32((*uint32)(unsafe.Pointer(&memory[at])), 0)
+	}
 }
 
 // discard gives back the pages, and leaves the addresses valid.
