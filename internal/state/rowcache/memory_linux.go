@@ -2,8 +2,6 @@ package rowcache
 
 import (
 	"fmt"
-	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,16 +13,9 @@ func reserve(size int) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reserving %d bytes for the row cache: %w", size, err)
 	}
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only saves address translations
+	// The first touch of a huge page takes milliseconds, with a shard locked. Soon every user of the cache waits for it.
+	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE)
 	return memory, nil
-}
-
-// populate has pages mapped, by a write that changes nothing whoever else is writing. MADV_POPULATE_WRITE
-// would hold the lock of the whole address space meanwhile, and stop the heap from growing.
-func populate(memory []byte) {
-	for at := 0; at < len(memory); at += pageBytes {
-		atomic.AddUint32((*uint32)(unsafe.Pointer(&memory[at])), 0)
-	}
 }
 
 // discard gives back the pages, and leaves the addresses valid.

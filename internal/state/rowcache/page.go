@@ -59,12 +59,6 @@ func (p *page) oldestSpent() int {
 	return -1
 }
 
-// recordSize returns the room that a row takes, and whether a page may hold it at all.
-func recordSize(key, value []byte) (bytes int, fits bool) {
-	bytes = 1 + len(key) + len(value)
-	return bytes, value != nil && bytes <= maxRecordBytes && len(key) <= maxKeyBytes
-}
-
 func (p *page) hasRoom(bytes int) bool {
 	return p.count() < maxRecords && int(p.marks[p.count()].end)+bytes <= dataBytes
 }

@@ -8,7 +8,6 @@ package rowcache
 import (
 	"bytes"
 	"hash/maphash"
-	"math/bits"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -23,7 +22,7 @@ type Cache struct {
 	seed    maphash.Seed
 	shards  []shard
 	memory  []byte
-	pages   []page // see page
+	pages   []page // maxShardPages for each shard
 	isSpent func(key, value []byte) bool
 
 	// Every row has been shown, or every row before a key.
@@ -92,36 +91,11 @@ func (c *Cache) lock(h hash) (*shard, *page) {
 	return s, c.pageOf(s, h)
 }
 
-// lockWithRoom is lock, after growing the shard for as long as it can and the page has no room for a row.
-func (c *Cache) lockWithRoom(h hash, key, value []byte) (*shard, *page) {
-	size, fits := recordSize(key, value)
-	s, p := c.lock(h)
-	for fits && p != nil && !p.hasRoom(size) && s.pages.Load() < maxShardPages {
-		// The first touch of a huge page takes milliseconds. Under the lock, every user of the cache would
-		// soon be waiting for it.
-		pages := int(s.pages.Load())
-		s.mutex.Unlock()
-		populate(c.memory[c.pageIndex(c.shardOf(h), pages)*pageBytes:][:pages*pageBytes])
-		if _, p = c.lock(h); p != nil && int(s.pages.Load()) == pages {
-			c.double(s, c.shardOf(h))
-			p = c.pageOf(s, h)
-		}
-	}
-	return s, p
-}
-
 func (c *Cache) pageOf(s *shard, h hash) *page {
 	return c.page(c.shardOf(h), int(int64(h)&(s.pages.Load()-1)))
 }
 
-func (c *Cache) page(shard, number int) *page { return &c.pages[c.pageIndex(shard, number)] }
-
-// pageIndex places a shard's page. All shards' first pages lie together, then what each gains by its first
-// doubling, and so on. So the memory in use has no gaps, and one doubling touches one short stretch of it.
-func (c *Cache) pageIndex(shard, number int) int {
-	before := 1 << bits.Len(uint(number)) >> 1 // the shard's pages before it gained this one
-	return before*len(c.shards) + shard*max(before, 1) + number - before
-}
+func (c *Cache) page(shard, number int) *page { return &c.pages[shard*maxShardPages+number] }
 
 // TouchRows is how many rows Touch takes.
 const TouchRows = 16
@@ -186,7 +160,7 @@ func (c *Cache) hasBeenShown(key []byte) bool {
 // Put records a change that the store has already taken. Nil deletes the row.
 func (c *Cache) Put(key, value []byte) {
 	h := c.hashOf(key)
-	s, p := c.lockWithRoom(h, key, value)
+	s, p := c.lock(h)
 	defer s.mutex.Unlock()
 	if s.writes++; p == nil {
 		return
@@ -194,16 +168,16 @@ func (c *Cache) Put(key, value []byte) {
 	if i := p.find(h, key); i >= 0 {
 		p.remove(i)
 	}
-	c.insert(p, h, key, value, true)
+	c.insert(s, h, key, value, true)
 }
 
 // Fill adds a row that was read from the store after Get gave the ticket.
 func (c *Cache) Fill(key, value []byte, ticket Ticket) {
 	h := c.hashOf(key)
-	s, p := c.lockWithRoom(h, key, value)
+	s, p := c.lock(h)
 	defer s.mutex.Unlock()
 	if p != nil && value != nil && s.writes == ticket && p.find(h, key) < 0 {
-		c.insert(p, h, key, value, true)
+		c.insert(s, h, key, value, true)
 	}
 }
 
@@ -211,10 +185,10 @@ func (c *Cache) Fill(key, value []byte, ticket Ticket) {
 // has been Put since is in its page or in the filter, and is left alone.
 func (c *Cache) Show(key, value []byte) {
 	h := c.hashOf(key)
-	s, p := c.lockWithRoom(h, key, value)
+	s, p := c.lock(h)
 	defer s.mutex.Unlock()
 	if p != nil && p.find(h, key) < 0 && !p.mayHaveLetGo(h) {
-		c.insert(p, h, key, value, false)
+		c.insert(s, h, key, value, false)
 	}
 }
 
@@ -226,11 +200,15 @@ func (c *Cache) Complete() { c.complete.Store(true) }
 
 // insert leaves a key, which is not in its page, either there or in the filter. Unless it is in use,
 // it takes the place only of spent rows.
-func (c *Cache) insert(p *page, h hash, key, value []byte, inUse bool) {
-	size, fits := recordSize(key, value)
-	if !fits {
+func (c *Cache) insert(s *shard, h hash, key, value []byte, inUse bool) {
+	p, size := c.pageOf(s, h), 1+len(key)+len(value)
+	if value == nil || size > maxRecordBytes || len(key) > maxKeyBytes {
 		p.letGo(h)
 		return
+	}
+	for !p.hasRoom(size) && s.pages.Load() < maxShardPages {
+		c.double(s, c.shardOf(h))
+		p = c.pageOf(s, h)
 	}
 	spent := c.isSpent(key, value)
 	for !p.hasRoom(size) {

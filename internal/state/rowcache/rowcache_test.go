@@ -28,21 +28,6 @@ func TestLayout(t *testing.T) {
 	}
 }
 
-// A doubling that touched a huge page for each of its pages would lock its shard for a quarter of a second.
-func TestDoublingTouchesOneStretch(t *testing.T) {
-	c, next := newCache(t, 4<<20), 0
-	for from, to := 0, 1; to <= maxShardPages; from, to = to, 2*to {
-		for shard := range c.shards {
-			for number := from; number < to; number++ {
-				if c.page(shard, number) != &c.pages[next] {
-					t.Fatalf("page %d of shard %d does not follow the one before", number, shard)
-				}
-				next++
-			}
-		}
-	}
-}
-
 // TestNeverAnswersWrongly runs a cache that overflows beside a map, with a warm-up and fills that race with writes.
 func TestNeverAnswersWrongly(t *testing.T) {
 	for _, keys := range []int{50, 5000, 40_000} {
