@@ -93,6 +93,16 @@ func (l *line[T]) overdue(now time.Time) bool {
 	return now.Sub(l.waiting.first.since) > maxBacklog && float64(l.waitingWrites) > l.served.recent(now)
 }
 
+// share ranks the lines, and the least goes first. In a surge, a member's writes in the pipeline past
+// its first few count for less, the more it has waiting.
+func (l *line[T]) share(surging bool) float64 {
+	share := float64(l.takenWrites - fewWrites)
+	if surging && share > 0 {
+		share /= float64(l.waitingWrites)
+	}
+	return share
+}
+
 // Queue is safe for concurrent use.
 type Queue[T any] struct {
 	now     func() time.Time
@@ -102,6 +112,7 @@ type Queue[T any] struct {
 	members map[string]*line[T]
 	active  []*line[T] // the lines with a request waiting
 	closed  bool
+	surge   surge
 
 	taken                   fifo[T] // without each member's first few
 	takenWrites, takenBytes int
@@ -125,7 +136,7 @@ func (q *Queue[T]) Offer(member string, writes, bytes int, request T) bool {
 	}
 	if l.waiting.first == nil {
 		q.active = append(q.active, l)
-	} else if l.overdue(now) || l.waitingBytes+bytes > maxBacklogBytes {
+	} else if l.overdue(now) && !q.surge.lasts(now) || l.waitingBytes+bytes > maxBacklogBytes {
 		return false
 	}
 	l.waiting.push(&Ticket[T]{Request: request, line: l, writes: writes, bytes: bytes, since: now})
@@ -166,16 +177,16 @@ func (q *Queue[T]) take(writes int) (tickets []*Ticket[T], closed bool) {
 	return tickets, q.closed
 }
 
-// next takes from the member with the fewest writes in the pipeline, among those with room.
+// next takes from the member with the least share of the pipeline, among those with room.
 func (q *Queue[T]) next(now time.Time) *Ticket[T] {
 	if q.takenWrites >= maxWrites || q.takenBytes >= maxBytes {
 		return nil
 	}
 	full := q.taken.first != nil && now.Sub(q.taken.first.since) > fullAfter
-	best := -1
+	best, surging := -1, q.surge.lasts(now)
 	for i, l := range q.active {
 		room := l.unapplied.Load() < maxUnapplied && (!full || l.takenWrites < fewWrites)
-		if room && (best < 0 || l.takenWrites < q.active[best].takenWrites) {
+		if room && (best < 0 || l.share(surging) < q.active[best].share(surging)) {
 			best = i
 		}
 	}
@@ -183,6 +194,7 @@ func (q *Queue[T]) next(now time.Time) *Ticket[T] {
 		return nil
 	}
 	l := q.active[best]
+	q.surge.noteTake(now)
 	t := l.waiting.pop()
 	if l.waiting.first == nil {
 		q.active = append(q.active[:best], q.active[best+1:]...)

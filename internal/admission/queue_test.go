@@ -15,6 +15,7 @@ type bench struct {
 func newBench() *bench {
 	b := &bench{clock: time.Unix(1, 0)}
 	b.Queue = NewQueue[string](func() time.Time { return b.clock })
+	b.surge.tookAt = b.clock // it has been at work
 	return b
 }
 
