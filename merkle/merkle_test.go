@@ -209,3 +209,39 @@ func BenchmarkLeafHash(b *testing.B) {
 		LeafHash(data)
 	}
 }
+
+// countedTree counts the nodes that are asked of it.
+type countedTree struct {
+	*Tree
+	asked int
+}
+
+func (c *countedTree) Node(level int, index uint64) (Hash, error) {
+	c.asked++
+	return c.Tree.Node(level, index)
+}
+
+func TestAProverGivesTheSameProofsWithFewerReads(t *testing.T) {
+	const largest = 1000
+	tree, _ := twins(largest)
+	random := rand.New(rand.NewPCG(1, 2))
+	for size := uint64(1); size <= largest; size += 1 + size/16 {
+		prover := Prover{Nodes: tree, Size: size}
+		for range 300 {
+			first := random.Uint64N(size + 1)
+			end := first + 1 + random.Uint64N(1<<random.UintN(8))
+			got, err := prover.Range(first, end)
+			if want, wantErr := ProveRange(tree, first, end, size); !slices.Equal(got, want) || (err == nil) != (wantErr == nil) {
+				t.Fatalf("the proofs of %d to %d in %d differ: %v, %v", first, end, size, err, wantErr)
+			}
+		}
+	}
+	counted := &countedTree{Tree: tree}
+	prover := Prover{Nodes: counted, Size: largest}
+	for position := range uint64(largest) {
+		must(prover.Range(position, position+1))
+	}
+	if counted.asked > 3*largest {
+		t.Errorf("%d proofs in a row read %d nodes", largest, counted.asked)
+	}
+}

@@ -3,6 +3,7 @@ package merkle
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 )
 
 // Nodes gives the hashes of a tree's complete subtrees. Level 0 holds the leaves, and the node
@@ -45,11 +46,40 @@ func ProveInclusion(n Nodes, position, size uint64) ([]Hash, error) {
 // size leaves: from the bottom up, the left and then the right neighbour that each level needs. For
 // one leaf that is its RFC 6962 path.
 func ProveRange(n Nodes, first, end, size uint64) ([]Hash, error) {
-	if first >= end || end > size {
-		return nil, fmt.Errorf("positions %d to %d are not all in a tree of size %d", first, end-1, size)
-	}
-	return climb(n, make([]Hash, 0, proofLength(first, end-1, size-1)), 0, first, end-1, size)
+	p := Prover{Nodes: n, Size: size}
+	return p.Range(first, end)
 }
+
+// Prover makes one proof after another in the same tree. Those of nearby leaves end in the same hashes,
+// which it finds only once.
+type Prover struct {
+	Nodes Nodes
+	Size  uint64
+
+	low, high    uint64 // the leaves of the last proof
+	proof, spare []Hash // proof is nil if there is none
+}
+
+// Range is ProveRange, except that the proof serves only until the next call.
+func (p *Prover) Range(first, end uint64) ([]Hash, error) {
+	if first >= end || end > p.Size {
+		return nil, fmt.Errorf("positions %d to %d are not all in a tree of size %d", first, end-1, p.Size)
+	}
+	low, high, last := first, end-1, p.Size-1
+	joined := allLevels // from this level up, both proofs climb from the same node
+	if p.proof != nil {
+		joined = bits.Len64(min(low, p.low) ^ max(high, p.high))
+	}
+	proof, err := climb(p.Nodes, slices.Grow(p.spare[:0], proofLength(low, high, last)), 0, joined, low, high, p.Size)
+	if err != nil {
+		return nil, err
+	}
+	proof = append(proof, p.proof[len(p.proof)-proofLength(low>>joined, high>>joined, last>>joined):]...)
+	p.low, p.high, p.proof, p.spare = low, high, proof, p.proof
+	return proof, nil
+}
+
+const allLevels = 64
 
 // proofLength counts the neighbours of the nodes low to high, in a level that ends with last, and of their ancestors.
 func proofLength(low, high, last uint64) int {
@@ -57,9 +87,9 @@ func proofLength(low, high, last uint64) int {
 	return bits.OnesCount64(low) + bits.OnesCount64(^high&(1<<below-1))
 }
 
-// climb appends the neighbours of the nodes low to high of a level, and of their ancestors.
-func climb(n Nodes, proof []Hash, level int, low, high, size uint64) ([]Hash, error) {
-	for last := (size - 1) >> level; last > 0; level, low, high, last = level+1, low/2, high/2, last/2 {
+// climb appends the neighbours of the nodes low to high of a level, and of their ancestors below the level top.
+func climb(n Nodes, proof []Hash, level, top int, low, high, size uint64) ([]Hash, error) {
+	for last := (size - 1) >> level; last > 0 && level < top; level, low, high, last = level+1, low/2, high/2, last/2 {
 		if low%2 == 1 {
 			hash, err := n.Node(level, low-1)
 			if err != nil {
@@ -99,5 +129,5 @@ func ProveConsistency(n Nodes, old, size uint64) ([]Hash, error) {
 		}
 		proof = append(proof, hash)
 	}
-	return climb(n, proof, level, index, index, size)
+	return climb(n, proof, level, allLevels, index, index, size)
 }

@@ -8,13 +8,14 @@ import (
 // Previewed sends what a distant client needs to finish a certificate with its own neighbours. It
 // reads the uncommitted tree, which only the ordered goroutine may.
 func (f *flight) Previewed(partial *entry.Certificate) {
+	prover := f.server.prover(partial.Size)
 	for i, t := range f.tickets {
 		call, verdict := &t.Request, &f.Verdicts[i]
 		c := call.session
 		if verdict.Unit == nil || !c.previews.Load() {
 			continue
 		}
-		reply, err := f.proveSaved(call, verdict, partial.Size)
+		reply, err := f.proveSaved(call, verdict, prover)
 		if err != nil {
 			continue // the answer will say so
 		}

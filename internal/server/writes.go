@@ -121,6 +121,10 @@ func (s *Server) answerWrites(ctx context.Context) {
 }
 
 func (s *Server) answerFlight(f *flight) {
+	var prover *merkle.Prover
+	if f.committed != nil {
+		prover = s.prover(f.committed.Size)
+	}
 	for i, t := range f.tickets {
 		call, verdict := &t.Request, &f.Verdicts[i]
 		switch {
@@ -136,20 +140,24 @@ func (s *Server) answerFlight(f *flight) {
 			// It reads old entries, which must not hold up other replies. Its ticket stays out until it
 			// is done, which bounds such goroutines.
 			s.workers.Go(func() {
-				s.answerWrite(call, verdict, f)
+				s.answerWrite(call, verdict, f, s.prover(f.committed.Size))
 				s.queue.Done(t)
 			})
 			f.tickets[i] = nil
 		default:
-			s.answerWrite(call, verdict, f)
+			s.answerWrite(call, verdict, f, prover)
 		}
 	}
 	s.queue.Done(slices.DeleteFunc(f.tickets, func(t *admission.Ticket[writeCall]) bool { return t == nil })...)
 }
 
-// proveSaved returns a reply that has the writes which made entries, proved in the tree of the given
-// size. The others are left Unknown.
-func (f *flight) proveSaved(call *writeCall, verdict *pipeline.Verdict, size uint64) (_ *protocol.WriteReply, err error) {
+func (s *Server) prover(size uint64) *merkle.Prover {
+	return &merkle.Prover{Nodes: s.Pipeline.Ledger, Size: size}
+}
+
+// proveSaved returns a reply that has the writes which made entries, with their proof. The others are
+// left Unknown.
+func (f *flight) proveSaved(call *writeCall, verdict *pipeline.Verdict, prover *merkle.Prover) (_ *protocol.WriteReply, err error) {
 	bodies := call.request.Bodies
 	reply := &protocol.WriteReply{Size: verdict.Before, Time: f.Time, Results: make([]protocol.Result, len(bodies))}
 	saved := uint64(0)
@@ -163,14 +171,14 @@ func (f *flight) proveSaved(call *writeCall, verdict *pipeline.Verdict, size uin
 		saved++
 	}
 	if saved > 0 {
-		reply.Proof, err = merkle.ProveRange(f.server.Pipeline.Ledger, verdict.Before, verdict.Before+saved, size)
+		reply.Proof, err = prover.Range(verdict.Before, verdict.Before+saved)
 	}
 	return reply, err
 }
 
-func (s *Server) answerWrite(call *writeCall, verdict *pipeline.Verdict, f *flight) {
+func (s *Server) answerWrite(call *writeCall, verdict *pipeline.Verdict, f *flight, prover *merkle.Prover) {
 	c, committed := call.session, f.committed
-	reply, err := f.proveSaved(call, verdict, committed.Size)
+	reply, err := f.proveSaved(call, verdict, prover)
 	if err != nil {
 		c.fail(call.number, protocol.Failf(protocol.CodeUnknown, "node %s cannot prove these writes: %v", s.Name, err))
 		return
