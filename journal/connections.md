@@ -35,6 +35,26 @@ Seven voters at 25,000 writes/s, on 20 cores of a Zen 5 beside other work. Two r
 Two further runs of the old code gave 18.1 and 8.2, so it was erratic more than always slow. The nodes' CPU fell from about 315 to 290 s for a million
 writes. docs/performance.md has the figures of record.
 
+## A reader for each party
+
+Connections were dealt to the readers in turn. A turn is up to 64 KiB, which holds 10,000 six-byte calls, and a connection waited for a turn of
+every other on its reader. Anyone could open 256 under an unknown key. Three voters with two threads each, at 2,000 writes/s, while
+a program pipelined such calls to the leader and read the answers. One run each; the honest writes' waits, in ms:
+
+| flood | p50 before | after | p99 before | after |
+|---|---|---|---|---|
+| none | 1.3 | 1.1 | 2.1 | 1.8 |
+| 16 connections under an unknown key | 57 | 4.2 | 154 | 16 |
+| 250 of those | 2,249 | 4.9 | 5,456 | 21 |
+| 250 under an auditor's key | 135 | 3.3 | 310 | 8.9 |
+
+Shorter turns would only have divided the wait, which still grows with the number of connections. Fair shares by connection would have starved
+a gateway, whose one connection carries a whole member. Now each member or auditor has a reader, and strangers share one. A flood still takes up to
+a thread for reading, and more for its answers, which is probably the wait that is left. It delays its own party as before, and so a flood by strangers delays
+a client whose key the node did not yet know when it connected.
+
+Honest load did not notice. In three runs each at 25,000 writes/s, the median p99 was 9.7 ms before and 7.2 after over 64 connections, and 9.4 and 8.5 over 5,000.
+
 ## What it cost
 
 A call can no longer be run on its connection's goroutine, since that serves others too. So a lone write always changes goroutine once more on its way in.

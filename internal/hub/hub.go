@@ -10,7 +10,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -24,24 +23,19 @@ const (
 
 // Hub is safe for concurrent use.
 type Hub struct {
-	readers []*reader
-	turn    atomic.Uint32
+	ctx     context.Context
 	unsent  chan *Conn // each at most once
 	workers sync.WaitGroup
+
+	mu      sync.Mutex
+	readers map[string]*reader // by party
 }
 
 // Start returns a hub that works until ctx ends, and can keep so many threads busy.
 func Start(ctx context.Context, threads int) (*Hub, error) {
-	h := &Hub{unsent: make(chan *Conn, MaxConnections)}
-	for range max(1, threads/3) {
-		r, err := newReader(ctx)
-		if err != nil {
-			return nil, err
-		}
-		h.readers = append(h.readers, r)
-	}
-	for _, r := range h.readers {
-		h.workers.Go(r.run)
+	h := &Hub{ctx: ctx, unsent: make(chan *Conn, MaxConnections), readers: map[string]*reader{}}
+	if _, err := h.readerOf(""); err != nil { // A system that cannot run a reader should fail here.
+		return nil, err
 	}
 	for range max(1, threads/2) {
 		h.workers.Go(func() { h.write(ctx) })
@@ -49,8 +43,30 @@ func Start(ctx context.Context, threads int) (*Hub, error) {
 	return h, nil
 }
 
+// readerOf returns a party's reader, and starts it if need be. A turn of tiny frames takes milliseconds,
+// and a connection waits for a turn of every other on its reader. So parties never share one.
+func (h *Hub) readerOf(party string) (*reader, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r := h.readers[party]; r != nil || h.ctx.Err() != nil {
+		return r, h.ctx.Err()
+	}
+	r, err := newReader(h.ctx)
+	if err != nil {
+		return nil, err
+	}
+	h.readers[party] = r
+	h.workers.Go(r.run)
+	return r, nil
+}
+
 // Wait returns once the hub's context has ended, and it calls nothing any more.
-func (h *Hub) Wait() { h.workers.Wait() }
+func (h *Hub) Wait() {
+	<-h.ctx.Done()
+	h.mu.Lock() // so that no reader is just starting
+	defer h.mu.Unlock()
+	h.workers.Wait()
+}
 
 // write gives the connections with unsent frames a chunk each in turn.
 func (h *Hub) write(ctx context.Context) {
@@ -69,8 +85,8 @@ func (h *Hub) write(ctx context.Context) {
 // Conn is a connection of a Hub. Its ReadFrame gives ErrNoInput rather than wait.
 type Conn struct {
 	*transport.Conn
+	hub     *Hub
 	socket  *Socket
-	reader  *reader
 	read    func() error
 	enqueue func()
 }
@@ -78,7 +94,7 @@ type Conn struct {
 // Take returns the connection, which runs over socket, as one of the hub's.
 func (h *Hub) Take(secured *tls.Conn, socket *Socket, maxFrame int) *Conn {
 	socket.raw, _ = socket.SyscallConn() // it fails only for a nil connection
-	c := &Conn{socket: socket, reader: h.readers[h.turn.Add(1)%uint32(len(h.readers))]}
+	c := &Conn{hub: h, socket: socket}
 	c.enqueue = func() {
 		select {
 		case h.unsent <- c:
@@ -94,9 +110,14 @@ func (h *Hub) Take(secured *tls.Conn, socket *Socket, maxFrame int) *Conn {
 // Listen has read called whenever there is input, one call at a time, until the connection closes.
 // read must not wait. It must read until ErrNoInput and return that; any other result closes the connection.
 func (c *Conn) Listen(read func() error) {
+	r, err := c.hub.readerOf(c.socket.Party)
+	if err != nil {
+		_ = c.Close() // Out of descriptors, or stopping. The client dials again.
+		return
+	}
 	c.read = read
 	c.deliver(nil) // the handshake may have read ahead
-	c.reader.listen(c)
+	r.listen(c)
 }
 
 func (c *Conn) deliver(input []byte) {

@@ -19,7 +19,7 @@ import (
 
 const maxFrame = 1 << 20
 
-// echo is a hub with a single reader and writer, which sends every frame back.
+// echo is a hub with a single writer, which sends every frame back.
 type echo struct {
 	t        *testing.T
 	hub      *hub.Hub
@@ -27,6 +27,10 @@ type echo struct {
 	key      *sig.PrivateKey
 	config   *tls.Config
 	taken    atomic.Int64 // bytes of all frames
+
+	// These apply to the connections made from now on.
+	party   string
+	onFrame func() // runs on the reader
 }
 
 func newEcho(t *testing.T) *echo {
@@ -41,7 +45,7 @@ func newEcho(t *testing.T) *echo {
 	}
 	t.Cleanup(func() { _ = listener.Close() })
 	key := sig.GenerateKey()
-	return &echo{t: t, hub: h, listener: listener, key: key, config: transport.ServerConfig(key)}
+	return &echo{t: t, hub: h, listener: listener, key: key, config: transport.ServerConfig(key), onFrame: func() {}}
 }
 
 // connect returns a new client, and the hub's end of its connection. early runs before the hub takes that.
@@ -67,13 +71,15 @@ func (e *echo) connect(early func(*tls.Conn)) (*tls.Conn, *hub.Socket) {
 		e.t.Fatal(err)
 	}
 	e.t.Cleanup(func() { _ = client.NetConn().Close() })
-	conn := e.hub.Take(secured, socket, maxFrame)
+	socket.Party = e.party
+	conn, onFrame := e.hub.Take(secured, socket, maxFrame), e.onFrame
 	conn.Listen(func() error {
 		for {
 			frame, err := conn.ReadFrame()
 			if err != nil {
 				return err
 			}
+			onFrame()
 			e.taken.Add(int64(len(frame)))
 			send(conn.Conn, frame)
 		}
@@ -147,6 +153,24 @@ func TestAClientThatReadsNothingIsPausedAndDelaysNobody(t *testing.T) {
 	for range frames {
 		expect(t, conn, frame)
 	}
+}
+
+// The reader that is held up here stands for one with a long round of connections full of tiny frames.
+func TestAPartyThatKeepsItsReaderBusyDelaysNoOther(t *testing.T) {
+	e, busy := newEcho(t), make(chan struct{})
+	e.party, e.onFrame = "flooder", func() {
+		close(busy)
+		<-t.Context().Done()
+	}
+	flooder, _ := e.connect(nil)
+	e.party, e.onFrame = "other", func() {}
+	other, _ := e.connect(nil)
+	send(transport.NewConn(flooder, maxFrame), nil)
+	<-busy
+	_ = other.SetReadDeadline(time.Now().Add(10 * time.Second))
+	conn := transport.NewConn(other, maxFrame)
+	send(conn, []byte("hello"))
+	expect(t, conn, []byte("hello"))
 }
 
 // TLS answers a bad record with an alert, on the goroutine that reads.
