@@ -85,6 +85,21 @@ thing to try. Memory is not flat either: it grows with the state until the row c
 An estimate for 400 GB of history and, at this traffic's ratio, 100 GB of state: when idle, about 6 minutes until
 confirmed and 11 more until whole; at the peak rate, with six sources at 12 MiB/s each, about 22 and 90.
 
+## Why a busy network takes half a minute to settle
+
+Three fault runs at 25,000 writes/s took 18 to 45 s from their last fault until every node was whole. Each ended with three to six nodes that began
+empty, on a ledger of 2.5 million entries or so. The one with seed 6, run again with ten writes to a signature, took 36 s, and most of that is the pace:
+
+| joiners | entries each | at 132 bytes, in all | whole followers | at 12 MiB/s each | took |
+|---|---|---|---|---|---|
+| 3 | 1.80 million | 712 MB | 3 | 18.9 s | 19.0 s |
+| 3 | 2.53 million | 1,001 MB | 6, but 3 retired within 5 s | about 23 s | 16, 20 and 30 s |
+
+The snapshot before it took 6 to 8 s. The 30 s was a fault of ours. A pass picked its sources once, and one pass covers the whole history. So a joiner
+kept only what was left of its first six, which may include other joiners and retirees, or only the one link that was up first. On 400 GB, one source in place of six is
+nine hours in place of an hour and a half. A pass now makes up its number each second. Ending passes early would have been simpler, but each would then
+wait for its slowest source. With that change the same round took 21 s in place of 36, in one run.
+
 ## A leader with a hole, and followers that knew too little
 
 Two of 100,000 new simulator seeds (1067958 and 1099520) made no progress at all. A node won just after it had installed a snapshot.

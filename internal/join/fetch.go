@@ -138,8 +138,8 @@ func (d *download) lacking() (parts []int) {
 func (d *download) receiveAll(ctx context.Context) error {
 	stalled, refused := 0, 0
 	for parts := d.lacking(); len(parts) > 0; parts = d.lacking() {
-		names := d.sources(stalled, d.isBanned)
-		result := d.share(ctx, slices.Repeat(names, streamsPerSource), len(parts), func(l *link, job int) error {
+		pick := d.sources(stalled, d.isBanned)
+		result := d.share(ctx, pick, streamsPerSource, len(parts), func(l *link, job int) error {
 			return d.receive(l, parts[job])
 		})
 		if result.done > 0 && ctx.Err() == nil {
@@ -149,7 +149,7 @@ func (d *download) receiveAll(ctx context.Context) error {
 		if stalled++; result.refused {
 			refused++
 		}
-		if len(names) == 0 {
+		if len(pick()) == 0 {
 			d.pardon()
 		}
 		if !sleep(ctx, retryPause) {
@@ -195,7 +195,7 @@ func (d *download) correct(ctx context.Context) error {
 			continue
 		}
 		var replaced sync.Map
-		d.share(ctx, slices.Repeat([]string{name}, 2*streamsPerSource), len(d.parts), func(l *link, i int) error {
+		d.share(ctx, func() []string { return []string{name} }, 2*streamsPerSource, len(d.parts), func(l *link, i int) error {
 			p := &d.parts[i]
 			digest, err := ask(l, request{kind: askDigest, size: d.size, keys: p.keys}, (*entry.Reader).Hash)
 			if err != nil || digest == p.digest {

@@ -68,8 +68,8 @@ func (n *Node) fill(ctx context.Context) {
 		if err == nil {
 			jobs := chunks(n.Ledger.Missing())
 			slices.Reverse(jobs) // Recent history is asked for most, and older leftovers cannot be checked without it.
-			names := n.sources(stalled, func(string) bool { return false })
-			err = n.share(ctx, slices.Repeat(names, streamsPerSource), len(jobs), func(l *link, job int) error {
+			pick := n.sources(stalled, func(string) bool { return false })
+			err = n.share(ctx, pick, streamsPerSource, len(jobs), func(l *link, job int) error {
 				return n.fillChunk(ctx, l, trust, jobs[job])
 			}).err
 		}

@@ -24,7 +24,7 @@ func (f *fetch) findOffer(ctx context.Context) (found *offer, root *entry.Root) 
 	var askedAt time.Time
 	for stalled := 0; ; stalled++ {
 		// One job: the first source that has an offer ends the pass.
-		result := f.share(ctx, f.sources(stalled, f.isBanned), 1, func(l *link, _ int) (err error) {
+		result := f.share(ctx, f.sources(stalled, f.isBanned), 1, 1, func(l *link, _ int) (err error) {
 			found, root, err = f.askOffer(l)
 			return err
 		})
@@ -37,7 +37,7 @@ func (f *fetch) findOffer(ctx context.Context) (found *offer, root *entry.Root) 
 				f.pardon()
 			}
 			askedAt = time.Now()
-			f.share(ctx, f.sources(stalled, f.isBanned), 1, func(l *link, _ int) error {
+			f.share(ctx, f.sources(stalled, f.isBanned), 1, 1, func(l *link, _ int) error {
 				_, err := ask(l, request{kind: askPoint}, readListing)
 				return err
 			})

@@ -8,26 +8,31 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
 	maxSources = 6
 	// After this many passes in a row that brought nothing, the leader is asked too.
 	leaderAfterPasses = 3
-	// A source that refuses this many jobs in a row is left alone for the rest of the pass.
+	// A source that refuses this many jobs in a row loses its place.
 	maxRefusals = 16
+	// hireEvery is how often a pass that is short of sources looks for more.
+	hireEvery = time.Second
 )
 
-// sources picks whom to ask, given how many passes in a row have brought nothing.
-func (n *Node) sources(stalled int, banned func(name string) bool) []string {
-	followers, leader := n.Peers.Sources()
-	names := slices.DeleteFunc(slices.Clone(followers), banned)
-	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	names = names[:min(len(names), maxSources)]
-	if leader != "" && !banned(leader) && (len(names) == 0 || stalled >= leaderAfterPasses) {
-		names = append(names, leader)
+// sources returns what picks whom to ask, given how many passes in a row have brought nothing.
+func (n *Node) sources(stalled int, banned func(name string) bool) (pick func() []string) {
+	return func() []string {
+		followers, leader := n.Peers.Sources()
+		names := slices.DeleteFunc(slices.Clone(followers), banned)
+		rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		names = names[:min(len(names), maxSources)]
+		if leader != "" && !banned(leader) && (len(names) == 0 || stalled >= leaderAfterPasses) {
+			names = append(names, leader)
+		}
+		return names
 	}
-	return names
 }
 
 // pass is what came of one pass over some jobs.
@@ -37,10 +42,10 @@ type pass struct {
 	err     error // one of the failures, for the log
 }
 
-// share makes one pass over some jobs, with a connection for each name given. Each connection takes
-// the next job that no other has, so a quick source does more. A job that fails is free again; unless
+// share makes one pass over some jobs, with so many connections to each source that pick names. Each
+// takes the next job that no other has, so a quick source does more. A job that fails is free again; unless
 // it was refused, its connection is given up.
-func (n *Node) share(ctx context.Context, names []string, jobs int, do func(l *link, job int) error) pass {
+func (n *Node) share(ctx context.Context, pick func() []string, streams, jobs int, do func(l *link, job int) error) pass {
 	taken := make([]atomic.Bool, jobs)
 	var mutex sync.Mutex
 	var result pass
@@ -58,34 +63,69 @@ func (n *Node) share(ctx context.Context, names []string, jobs int, do func(l *l
 	defer finished()
 	var left atomic.Int64
 	left.Store(int64(jobs))
-	var workers sync.WaitGroup
-	for _, name := range names {
-		workers.Go(func() {
-			conn, err := n.Peers.Dial(dialling, name)
-			if err != nil {
-				note(name, err)
+	employ(pick, streams, left.Load, func(name string) {
+		conn, err := n.Peers.Dial(dialling, name)
+		if err != nil {
+			note(name, err)
+			return
+		}
+		l := newLink(ctx, name, conn)
+		defer l.close()
+		for job, refusals := 0, 0; job < jobs && refusals < maxRefusals; job++ {
+			if taken[job].Swap(true) {
+				continue
+			}
+			err := do(l, job)
+			if note(name, err); err == nil {
+				if refusals = 0; left.Add(-1) == 0 {
+					finished()
+				}
+				continue
+			}
+			if taken[job].Store(false); !errors.Is(err, errRefused) {
 				return
 			}
-			l := newLink(ctx, name, conn)
-			defer l.close()
-			for job, refusals := 0, 0; job < jobs && refusals < maxRefusals; job++ {
-				if taken[job].Swap(true) {
-					continue
-				}
-				err := do(l, job)
-				if note(name, err); err == nil {
-					if refusals = 0; left.Add(-1) == 0 {
-						finished()
-					}
-					continue
-				}
-				if taken[job].Store(false); !errors.Is(err, errRefused) {
-					return
-				}
-				refusals++
-			}
-		})
-	}
-	workers.Wait()
+			refusals++
+		}
+	})
 	return result
+}
+
+// employ runs work so many times at once for each source that pick names, until all have returned.
+//
+// A pass may last hours, and each source paces itself, so those that are lost or were not up yet are made
+// up for. That happens only while the jobs left grow fewer, so a pass that gets nowhere ends.
+func employ(pick func() []string, streams int, left func() int64, work func(name string)) {
+	working, ended := map[string]bool{}, make(chan string)
+	hire := func() {
+		names := pick()
+		for _, name := range names {
+			if working[name] || len(working) >= len(names) {
+				continue
+			}
+			working[name] = true
+			go func() {
+				var workers sync.WaitGroup
+				for range streams {
+					workers.Go(func() { work(name) })
+				}
+				workers.Wait()
+				ended <- name
+			}()
+		}
+	}
+	ticker := time.NewTicker(hireEvery)
+	defer ticker.Stop()
+	leftBefore := left()
+	for hire(); len(working) > 0; {
+		select {
+		case name := <-ended:
+			delete(working, name)
+		case <-ticker.C:
+			if now := left(); 0 < now && now < leftBefore {
+				leftBefore = now
+				hire()
+			}
+		}
+	}
 }
