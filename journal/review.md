@@ -82,7 +82,9 @@ peers out. Unknown keys now share 256. A flood of bare TCP connections still nee
 | RFC 6962 | leaf and node hashes, and proofs | The hashes are tlog's own. The proofs were read, and their tests compare them with transparency-dev/merkle. |
 | RFC 8785 | two documents never share a canonical form | Lone surrogates in escapes, and bytes that are not UTF-8, are refused. A lone surrogate in a UTF-16 file became U+FFFD, which the second verifier also found. |
 
-The texts of the RFCs and of C2SP were not opened; those rows rest on reference code and experiments.
+The last three rows were later read against the texts: the last draft of RFC 9162, the editor's copy of RFC 8785, and C2SP as of July 2026. No hash,
+proof or byte differs. Both canonicalizers give the 24 numbers of RFC 8785's appendix, and agree on 50,000 seeded documents with awkward keys and numbers.
+RFC 8785 asks for I-JSON, which has no noncharacters, and both accept them. Refusing them now would void receipts already given, so docs/formats.md lists the difference.
 
 ## Left as it is
 
