@@ -110,6 +110,9 @@ func TestOtherFilesAreHashedAsTheyAre(t *testing.T) {
 	if _, err := document.Read(path); !errors.Is(err, document.ErrNotJSON) || !strings.Contains(err.Error(), "line 3") {
 		t.Errorf("a broken file that is named as JSON gave %v", err)
 	}
+	if _, err := document.ParseJSON([]byte("// a comment\n{}")); !errors.Is(err, document.ErrNotJSON) || !strings.Contains(err.Error(), "does not begin with") {
+		t.Errorf("JSON after a comment gave %v", err)
+	}
 }
 
 // The vector is in docs/documents.md, and was computed with Python's hmac and hashlib.

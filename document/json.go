@@ -22,7 +22,10 @@ var ErrNotJSON = errors.New("not a JSON object or array")
 // maxExponent bounds the exponent with which a number other than zero is written.
 const maxExponent = 400
 
-var errTooDeep = fmt.Errorf("objects and arrays are nested deeper than the limit of %d", MaxDepth)
+var (
+	errNoOpening = fmt.Errorf("%w: it does not begin with { or [", ErrNotJSON)
+	errTooDeep   = fmt.Errorf("objects and arrays are nested deeper than the limit of %d", MaxDepth)
+)
 
 // ParseJSON is Parse for content that must be JSON.
 func ParseJSON(content []byte) (*Document, error) {
@@ -55,7 +58,7 @@ func ParseJSON(content []byte) (*Document, error) {
 
 func checkSyntax(text []byte) error {
 	if trimmed := bytes.TrimLeft(text, " \t\r\n"); len(trimmed) == 0 || trimmed[0] != '{' && trimmed[0] != '[' {
-		return ErrNotJSON
+		return errNoOpening
 	}
 	if json.Valid(text) {
 		return nil

@@ -3,9 +3,11 @@ package governance
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"tidewater.example/tidewater/entry"
 )
@@ -24,7 +26,16 @@ func MarshalFile(v any) []byte {
 // repeated or in another case, so that nothing in the file is dropped unseen.
 func UnmarshalFile(text []byte, into any) error {
 	return unmarshalWithin(text, into, func(text []byte, into any) error {
-		return jsonv2.Unmarshal(text, into, jsonv2.RejectUnknownMembers(true))
+		err := jsonv2.Unmarshal(text, into, jsonv2.RejectUnknownMembers(true))
+		var offset int64
+		if meaning, ok := errors.AsType[*jsonv2.SemanticError](err); ok {
+			offset = meaning.ByteOffset
+		} else if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+			offset = syntax.ByteOffset
+		} else {
+			return err
+		}
+		return fmt.Errorf("line %d: %w", 1+bytes.Count(text[:min(offset, int64(len(text)))], []byte("\n")), err)
 	})
 }
 

@@ -80,6 +80,9 @@ func (b *bulkIssue) lines(yield func(string, func() (client.NewBill, error)) boo
 // readLine takes a DCSA transport document, or a line that says where a document is and who gets it.
 func (b *bulkIssue) readLine(text []byte) (client.NewBill, error) {
 	file, err := document.ParseJSON(text)
+	if errors.Is(err, document.ErrNotJSON) { // The whole file may be CSV, or JSON that is laid out over many lines.
+		err = fmt.Errorf("%w (--from takes JSON Lines: one whole object on each line)", err)
+	}
 	if err != nil {
 		return client.NewBill{}, errors.New(strings.Replace(err.Error(), "line 1: ", "", 1))
 	}

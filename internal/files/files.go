@@ -2,13 +2,15 @@
 package files
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"tidewater.example/tidewater/governance"
 )
@@ -89,13 +91,16 @@ func ReadAtMost(path string, limit int) ([]byte, error) {
 // WriteJSON replaces a file that holds no secret.
 func WriteJSON(path string, v any) error { return Replace(path, governance.MarshalFile(v), 0o644) }
 
-// ReadJSON reads such a file, which an editor may have given a byte-order mark. It refuses unknown fields.
+// ReadJSON reads such a file, which Windows may have given a byte-order mark or saved as UTF-16. It refuses unknown fields.
 func ReadJSON(path string, into any) error {
 	text, err := ReadAtMost(path, governance.MaxFileSize)
 	if err != nil {
 		return err
 	}
-	if err := governance.UnmarshalFile(bytes.TrimPrefix(text, []byte("\ufeff")), into); err != nil {
+	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err == nil {
+		err = governance.UnmarshalFile(text, into)
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -29,11 +30,27 @@ func TestReplaceKeepsLinksAndPipes(t *testing.T) {
 	}
 }
 
-func TestReadJSONTakesAFileSavedOnWindows(t *testing.T) {
+func readName(t *testing.T, content string) (string, error) {
 	path := filepath.Join(t.TempDir(), "edited.json")
 	var got struct{ Name string }
-	err := errors.Join(os.WriteFile(path, []byte("\ufeff{\r\n\"Name\": \"n1\"}\r\n"), 0o600), ReadJSON(path, &got))
-	if err != nil || got.Name != "n1" {
-		t.Fatal(got, err)
+	err := errors.Join(os.WriteFile(path, []byte(content), 0o600), ReadJSON(path, &got))
+	return got.Name, err
+}
+
+func TestReadJSONTakesAFileSavedOnWindows(t *testing.T) {
+	const text = "{\r\n\"Name\": \"n1\"}\r\n"
+	utf16 := "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00" // as Windows PowerShell redirects output
+	for _, content := range []string{"\ufeff" + text, utf16} {
+		if name, err := readName(t, content); err != nil || name != "n1" {
+			t.Errorf("%q gave %q, %v", content, name, err)
+		}
+	}
+}
+
+func TestReadJSONNamesTheLineOfASlip(t *testing.T) {
+	for _, content := range []string{"{\n\n\"Name\": 1\n}", "{\n\n\"name\": \"n1\"\n}", "{\n\n// note\n}", "{\n\n"} {
+		if _, err := readName(t, content); err == nil || !strings.Contains(err.Error(), "edited.json: line 3: ") {
+			t.Errorf("%q gave %v", content, err)
+		}
 	}
 }

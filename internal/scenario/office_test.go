@@ -28,6 +28,7 @@ func TestBulkIssueReportsEachDocument(t *testing.T) {
 	d.write("in/scan/A1.pdf", "%PDF one")
 	d.write("in/scan/a-2.pdf", "%PDF two")
 	d.write("in/scan/.hidden", "x")
+	d.write("in/bills.csv", "number,holder\nC1,bank1\n")
 	d.write("in/lines.jsonl", "\ufeff"+strings.Join([]string{
 		`{"transportDocumentReference": "../x", "isToOrder": false}`,
 		``,
@@ -51,6 +52,7 @@ func TestBulkIssueReportsEachDocument(t *testing.T) {
 	d.script(`
 		bank4    0 bill show --file in/scan/A1.pdf --proof out/B1.json => bank2:c1; consigned to bank3
 		shipper1 1 bill issue --from in/scan --holder bank1 => --number-from-name; 2 refused
+		shipper1 1 bill issue --from in/bills.csv --holder bank1 => takes JSON Lines; 2 refused
 		shipper1 2 bill issue --from in/scan --holder bank1 --receipts in/scan => another folder
 		shipper1 0 bill issue --from in/scan --holder bank1 --number-from-name => shipper1/A1; shipper1/A-2; 2 saved
 		shipper1 0 bill issue --from samples/voyage.jsonl --holder bank1 => 3 saved`)
