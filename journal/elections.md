@@ -93,7 +93,37 @@ The first draft won on such faults and was no better on random seeds, so we read
 took 3.11 s: a leader whose connections kept being reset was back before the others stood, and won twice. Our quicker redial had helped it.
 Now any node that loses its connections to a quorum sits out three round trips. One run since held, at 1.76 s.
 
-**Not fixed.** Two candidates that cannot hear each other can split the voters that they share twice in a row. That is the 2,142 ms above.
+## Candidates that cannot hear each other
+
+That left the 2,142 ms above, which we put down to two such candidates splitting the vote twice. It was rarer than the 1 in 500 that we had
+written down: 1 in 40,000 on mixed links, 3 in 10,000 at 180 ms, and with one-way cuts up to 4.3 s, after four splits. The traces showed four causes.
+
+| cause | change |
+|---|---|
+| A voter that heard the failing leader to the last had no doubt, so it did not know whom it could reach. It campaigned with the best log, and the others gave way for 460 ms. | A voter pings whenever its leader does. A leader in doubt already pings often, also in the last release. |
+| After a split that they could not see, both candidates waited about 550 ms, and then raced as before. | A candidate asks for pre-votes after one turn. Voters remember who stood, and hold the worse back until the better has had time to stand again. |
+| A voter refused a candidate with a worse log, stood at once, and deposed it as it won. A loser's rerun without pre-votes did the same to a winner that it had not yet heard. | Whoever asks for a vote is a rival, and gets its turn. The rerun is gone. |
+| Each of the two skipped the other's place in the order, so they asked at the same instant. | Only a closed connection forfeits the place. |
+
+The leader and two others of seven lose links, at 180 ms, with the changes added in turn. Times are to the first commit, in s.
+
+| | runs | cut both ways: p99.9, worst | one way: p99.9, worst |
+|---|---|---|---|
+| as released | 8,000 | 1.64, **2.04** | 1.95, **4.35** |
+| pings with the leader | 8,000 | 1.30, 1.94 | 1.39, 1.93 |
+| voters remember who stood, for a turn past their own wait | 8,000 | 1.30, **5.36** | 1.39, 1.93 |
+| candidates ask after a turn, and no rerun | 8,000 | 1.30, 1.66 | 1.39, **2.90** |
+| the worse is held back for longer, counted from the better's request | 16,000 | 1.30, 1.67 | 1.64, 1.88 |
+| places in the order are kept | 16,000 | 1.31, 1.73 | 1.40, 1.85 |
+
+**Holding the worse back for too short a time is worse than not at all.** It starts the worse just late enough to meet the better's next request for
+votes, and with the jitter gone that repeats. The hold must outlast the wait of the better's *farthest* voter, and a round trip more. What we kept is
+75 ms above the least that did; a longer one cost 0.2 s where the better could no longer win. A split that both can see now costs about a round trip and 35 ms more than the rerun did, by our count.
+
+`TestRandomCuts` mixes all these cuts and links. Of 50,000 fresh seeds from 1,000,001, nine took over 2 s before, up to 2.52 s, and none after: the worst
+was 1.83 s, and p99.9 fell from 1.78 to 1.40 s. A killed leader and a blackout take as long as before, and the worst with deaf voters fell from 1.48 to 1.32 s.
+
+One split still costs about 0.5 s at 180 ms, which leaves little room. A long wait for a rival and a split in the same election could still pass 2 s; we saw none.
 
 ## After an outage
 

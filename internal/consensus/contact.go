@@ -9,6 +9,9 @@ import (
 // quorum cannot win, yet those who hear it would give way to it. So a voter that doubts its leader, or as
 // leader its followers, pings the others often, and knows by the time of the election whom it can reach.
 // Pinging that often all the time would cost a large idle network too much.
+//
+// A voter that still hears a failing leader has no doubt of its own, and it holds the best log. So it
+// pings whenever its leader does.
 
 // doubtAfter is the silence that raises doubt, and then the time between pings.
 func (c *Core) doubtAfter() time.Duration { return 2 * c.timing.Heartbeat }
@@ -22,9 +25,9 @@ func (c *Core) doubts() bool {
 	return c.leader() == "" || !lately(c.election.standAt-c.timing.ElectionTimeout)
 }
 
-// probe brings the next ping forward while there is doubt.
+// probe brings the next ping forward.
 func (c *Core) probe() {
-	if c.clock.since(c.pingedAt) >= c.doubtAfter() && c.doubts() && isVoter(c.log.Roster(), c.name) {
+	if c.clock.since(c.pingedAt) >= c.doubtAfter() && isVoter(c.log.Roster(), c.name) {
 		c.pingAt = c.clock.now
 	}
 }

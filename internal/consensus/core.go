@@ -175,7 +175,9 @@ func (c *Core) Ready(now Now) Effects {
 		c.acknowledge()
 		c.watchLeader()
 	}
-	c.probe()
+	if c.doubts() {
+		c.probe()
+	}
 	c.ping()
 	c.flush()
 

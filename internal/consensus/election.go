@@ -59,8 +59,6 @@ func (c *Core) watchLeader() {
 	}
 	switch {
 	case c.disk.holdsMessages():
-	case c.role == Candidate && c.rerunDue():
-		c.stand()
 	case c.role == PreCandidate && c.electable():
 		if !c.givesWay() {
 			c.stand()
@@ -87,14 +85,15 @@ func (c *Core) loseLeader(name, why string) {
 }
 
 // standInTurn schedules a campaign. Voters notice a dead leader at the same moment, so they go in a
-// fixed order. The first waits a little too, for the others to notice.
+// fixed order. The first waits a little too, for the others to notice. One that is only out of touch
+// keeps its place, since the others may hear it.
 func (c *Core) standInTurn(lost string) {
 	wait := c.timing.Stagger / 4
 	for name := range voters(c.log.Roster()) {
 		if name == c.name {
 			break
 		}
-		if name != lost && c.inTouch(name) {
+		if name != lost && c.link(name).up {
 			wait += c.timing.Stagger
 		}
 	}
@@ -162,7 +161,7 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	if !loyal && m.Term > c.term && (granted || c.role == PreCandidate) { // else a campaign would be spent on learning that
 		c.onHigherTerm(from, m)
 	}
-	if !loyal && m.Term == c.term && c.role != Candidate {
+	if !loyal && m.Term == c.term {
 		c.meetRival(asker)
 	}
 }
@@ -201,9 +200,7 @@ func (c *Core) stand() {
 
 func (c *Core) onAskVote(from string, m *Message) {
 	asker := campaignOf(from, m)
-	if c.role == Candidate {
-		c.meetRival(asker)
-	}
+	c.meetCandidate(asker)
 	if !c.supports(m.Term, asker) || c.votedFor != "" && c.votedFor != from {
 		return
 	}
@@ -218,13 +215,21 @@ func (c *Core) onAskVote(from string, m *Message) {
 }
 
 // ballotsLeft starts the wait for an election's result. Counting from the sync, not from the
-// request, lets an election finish however slow the disks are.
+// request, lets an election finish however slow the disks are. A candidate asks for pre-votes again as
+// soon as its votes are overdue. That ends no term, and if another has won, the voters refuse.
 func (c *Core) ballotsLeft() {
-	if c.leader() == "" {
-		c.election.standAt = c.clock.now + c.electionTime()
-		c.election.loyalUntil = c.clock.now + c.timing.ElectionTimeout/4 + c.ballotTrip()
+	if c.leader() != "" {
+		return
 	}
+	wait := c.electionTime()
+	if c.role == Candidate {
+		wait = c.rivalTime()
+	}
+	c.election.standAt, c.election.loyalUntil = c.clock.now+wait, c.clock.now+c.resultTime()
 }
+
+// resultTime is how soon after its vote a voter should hear from the winner.
+func (c *Core) resultTime() time.Duration { return c.timing.ElectionTimeout/4 + c.ballotTrip() }
 
 // onVote counts a vote even if the candidate has since gone back to pre-votes.
 func (c *Core) onVote(from string, m *Message) {

@@ -129,6 +129,9 @@ func (c *Core) onPing(from string, m *Message) {
 	if m.Starting { // that spares a start the round trip of its own ping
 		c.heardStarting(from, true)
 	}
+	if from == c.leader() {
+		c.probe()
+	}
 }
 
 // measureReach works out the round trip to the nearest majority, which is what a commit would cost

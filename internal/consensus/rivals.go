@@ -17,6 +17,7 @@ type campaign struct {
 // rival is another node's campaign in this term. Every wait for one is bounded, since it may be unable to win.
 type rival struct {
 	campaign
+	stood          bool // it has asked for votes, at metAt
 	metAt, heardAt time.Duration
 	blockingSince  time.Duration // since when this node could have stood but for it; 0 if it could not yet
 }
@@ -44,13 +45,19 @@ func (c *Core) outranks(a, b campaign) bool {
 }
 
 // meetRival acts on a request for a vote or a pre-vote.
-func (c *Core) meetRival(other campaign) {
+func (c *Core) meetRival(other campaign) *rival {
 	e := &c.election
 	at := slices.IndexFunc(e.rivals, func(r *rival) bool { return r.name == other.name })
 	if at < 0 {
 		at, e.rivals = len(e.rivals), append(e.rivals, &rival{metAt: c.clock.now})
 	}
 	e.rivals[at].campaign, e.rivals[at].heardAt = other, c.clock.now
+	return e.rivals[at]
+}
+
+func (c *Core) meetCandidate(other campaign) {
+	r := c.meetRival(other)
+	r.stood, r.metAt = true, c.clock.now
 }
 
 // contends tells whether a rival may still stand.
@@ -94,16 +101,18 @@ func (c *Core) givesWay() bool {
 // awaitsBetter keeps apart two campaigns that cannot hear each other.
 func (c *Core) awaitsBetter(other campaign) bool {
 	return slices.ContainsFunc(c.election.rivals, func(r *rival) bool {
-		return r.name != other.name && c.outranks(r.campaign, other) && c.contends(r) && !c.clock.due(r.metAt+c.rivalTime())
+		return r.name != other.name && c.outranks(r.campaign, other) && c.contends(r) && !c.clock.due(r.metAt+c.headStart(r))
 	})
 }
 
-// rerunDue is for a candidate that has met others of its term. The best waits only until it would have
-// heard of a winner, and needs no new pre-votes.
-func (c *Core) rerunDue() bool {
-	rivals := c.election.rivals
-	better := func(r *rival) bool { return c.outranks(r.campaign, c.ownCampaign()) }
-	return len(rivals) > 0 && !slices.ContainsFunc(rivals, better) && c.clock.due(rivals[0].metAt+c.rivalTime())
+// headStart is for how long a voter holds worse campaigns back for a rival. For one that has stood, it lasts
+// until that one has had time to find the vote split, and to stand again. Two that split a vote are in step,
+// and would otherwise split the next too.
+func (c *Core) headStart(r *rival) time.Duration {
+	if r.stood {
+		return 2*c.resultTime() + c.syncTime()
+	}
+	return c.rivalTime()
 }
 
 // ballotTrip is the round trip to the farthest voter in touch. Any of them may be needed: the reach counts

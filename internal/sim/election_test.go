@@ -43,10 +43,8 @@ func TestVotersThatReachNoQuorumDelayNoElection(t *testing.T) {
 	story(t, 7, func(s *stage) {
 		threeRegions(s, 180*ms)
 		s.isolate(1)
-		for _, links := range [][2]set{{nodes(2), nodes(3, 6, 7)}, {nodes(3), nodes(4, 5)}} {
-			s.cut(links[0], links[1])
-			s.cut(links[1], links[0])
-		}
+		s.sever(nodes(2), nodes(3, 6, 7))
+		s.sever(nodes(3), nodes(4, 5))
 		s.expectNewLeader(90*ms + 500*ms + 3*180*ms + 60*ms)
 	}, sevenMachines)
 }

@@ -81,9 +81,7 @@ func (w *world) demandProgress() {
 	w.keepWriting()
 	w.await("live-write", func() bool { return w.held.writtenAt > epoch.Add(began) || void() })
 	if timed && !void() && installs == w.counts["snapshots installed"] {
-		if w.recovery = w.now - began; w.recovery > promisedWait {
-			fail("two-seconds", "the first write took %v", w.recovery)
-		}
+		w.timeRecovery(began)
 	}
 	w.await("live-transition", func() bool { return w.held.next == 0 || void() })
 	if void() {
@@ -92,6 +90,13 @@ func (w *world) demandProgress() {
 	}
 	w.count("progress demanded")
 	w.demandCompletion()
+}
+
+// timeRecovery is for the moment at which the first write commits.
+func (w *world) timeRecovery(began time.Duration) {
+	if w.recovery = w.now - began; w.recovery > promisedWait {
+		fail("two-seconds", "the first write took %v", w.recovery)
+	}
 }
 
 func (w *world) leaveOnly(core set) {

@@ -21,11 +21,19 @@ var (
 	failMax = flag.Int("failures", 20, "stop after this many seeds have failed")
 )
 
-func TestSeeds(t *testing.T) { playSeeds(t, Run) }
+// A simulator that no longer reaches the hard cases would pass for the wrong reason.
+var hardCases = []string{
+	"elections", "truncations", "commits", "reads", "handovers", "keys erased", "unsigned tails adopted",
+	"disks wiped", "disks restored", "snapshots installed", "progress demanded",
+}
 
-func TestInRegions(t *testing.T) { playSeeds(t, RunInRegions, "reads behind a receipt from a preview") }
+func TestSeeds(t *testing.T) { playSeeds(t, Run, hardCases...) }
 
-func TestUnderBacklog(t *testing.T) { playSeeds(t, RunUnderBacklog) }
+func TestInRegions(t *testing.T) {
+	playSeeds(t, RunInRegions, append(hardCases, "reads behind a receipt from a preview")...)
+}
+
+func TestUnderBacklog(t *testing.T) { playSeeds(t, RunUnderBacklog, hardCases...) }
 
 func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...string) {
 	if *trace {
@@ -74,11 +82,7 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...stri
 	if t.Failed() {
 		t.Fatalf("replay a seed with: go test ./internal/sim -run %s -story -v -from SEED", t.Name())
 	}
-	// A simulator that no longer reaches the hard cases would pass for the wrong reason.
-	for _, what := range append(reached,
-		"elections", "truncations", "commits", "reads", "handovers", "keys erased", "unsigned tails adopted",
-		"disks wiped", "disks restored", "snapshots installed", "progress demanded",
-	) {
+	for _, what := range reached {
 		if counts[what] == 0 && *seeds >= 100 {
 			t.Errorf("no seed reached: %s", what)
 		}

@@ -33,16 +33,11 @@ type filter struct {
 func story(t *testing.T, founders int, script func(s *stage), changes ...func(*weather)) {
 	t.Helper()
 	t.Parallel()
-	calm := weather{plan: []set{1<<founders - 1}, machines: maxMachines, delay: ms / 5, syncDelay: ms / 2, inOrder: true}
-	for _, change := range changes {
-		change(&calm)
-	}
 	var out io.Writer
 	if *trace {
 		out = os.Stdout
 	}
-	s := &stage{world: newWorld(calm, rand.New(rand.NewPCG(1, 1)), out)}
-	s.calm, s.intercept = true, s.sift
+	s := newStage(founders, rand.New(rand.NewPCG(1, 1)), out, changes...)
 	if violation := catch(func() {
 		s.found()
 		s.elect(1)
@@ -51,6 +46,16 @@ func story(t *testing.T, founders int, script func(s *stage), changes ...func(*w
 	}); violation != nil {
 		t.Fatalf("at %v: %v (add -story for the story)", s.now, violation)
 	}
+}
+
+func newStage(founders int, random *rand.Rand, trace io.Writer, changes ...func(*weather)) *stage {
+	calm := weather{plan: []set{1<<founders - 1}, machines: maxMachines, delay: ms / 5, syncDelay: ms / 2, inOrder: true}
+	for _, change := range changes {
+		change(&calm)
+	}
+	s := &stage{world: newWorld(calm, random, trace)}
+	s.calm, s.intercept = true, s.sift
+	return s
 }
 
 // oneUnitPerMessage lets a script part entries from their root entry.

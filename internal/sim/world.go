@@ -70,6 +70,10 @@ func run(seed uint64, trace io.Writer, changes ...func(*world)) Result {
 		w.runFor(w.weather.length)
 		w.demandProgress()
 	})
+	return w.result(violation)
+}
+
+func (w *world) result(violation *Violation) Result {
 	return Result{Violation: violation, Counts: w.counts, Recovery: w.recovery, Fingerprint: w.fingerprint.Sum64()}
 }
 
