@@ -141,6 +141,31 @@ and the clients' receipts 285 more. These were tried in the simulator, 100 runs 
 | Take a worse rival's request as its pre-vote | 413 | 434, 508 | Twice the candidates after a kill at 180 ms. |
 | All three | 382 | 412, 813 | Split votes. |
 
+### A second look for a round trip to save
+
+The nodes' logs of 12 starts at 80 ms (`blackout`, 7 voters, 500/s, on 8 cores) gave these times. The suite's proxies do not delay TCP's handshake,
+so separate machines take 80 ms more.
+
+| from a majority's open ports | ms | of which |
+|---|---|---|
+| until the winner is confirmed | 164 to 230 | TLS and the greeting are 160; a node that answered the dial waits 40 more for the dialler's ping |
+| until it has its pre-votes | 85 to 115 | one round trip, and the stagger |
+| until it has its votes | 83 to 86 | one round trip, and two syncs |
+
+No timer wastes a round trip, and we changed nothing. These were weighed by reading the code, and none was built:
+
+| idea | gain | why not |
+|---|---|---|
+| The greeting rides with the last TLS flight. | none | The dialler's does. Go's TLS server cannot write before it has the client's certificate. |
+| The dialler sends frames before it has the other's greeting. | 0 to 55 ms, and only if the winner answered the dial | It would speak to a node whose report it has not checked. To allow only a ping, the mesh would have to know the core's messages. |
+| Redial sooner. | none | The node that starts later dials at once. |
+| Pre-votes are asked and given before a node is confirmed. | 0 to 80 ms | Asking early lost as much as it gained, above. A wiped node's pre-vote would let a candidate end a term that it cannot win. |
+| No pre-votes once a quorum says that it is starting. | 80 ms | That word holds no log position, and the last release takes no new field. So the first in order would stand, though a power cut leaves logs of different lengths. |
+| The first append does not wait for a probe. | none | It does not: each vote says where to begin. |
+
+What follows the election is the news on its way to the clients, their writes, a commit and the reply: 160 to 240 ms of distance if the leader is far. Only
+writes sent to a candidate before it has won could shorten that.
+
 ## Not chosen
 
 - Giving way for a fixed 500 ms. It needs no distances, but a deaf candidate would then cost that much on a local network too.
