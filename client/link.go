@@ -21,6 +21,9 @@ const (
 	maxStrikes = 5
 )
 
+// crowdedCalls is more than a steady load keeps open on one link, however long.
+const crowdedCalls = 4096
+
 var errLinkLost = errors.New("the connection was lost")
 
 // answer is the end of a call.
@@ -28,6 +31,7 @@ type answer struct {
 	body        []byte
 	err         error // a *protocol.Failure, or one that wraps errLinkLost
 	certificate *certified
+	crowded     bool // its link has a long backlog of answers to come
 }
 
 // waiter gets exactly one answer, on the link's read loop, unless its call is forgotten first.
@@ -187,6 +191,7 @@ func (l *link) deliver() error {
 		l.mu.Lock()
 		l.silence, l.pinged = 0, 0
 		w := l.take(frame.Call)
+		a.crowded = l.urgent > crowdedCalls
 		l.mu.Unlock()
 		if w != nil {
 			w.answered(a)

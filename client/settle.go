@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
@@ -22,6 +23,7 @@ func (b *batch) answered(a answer) {
 		b.writer.failed(b, a.err, false)
 	case len(b.writes) > inlineWrites:
 		b.writer.client.background.Go(func() { b.receive(a) })
+	case a.crowded && b.writer.helpers.offer(reply{b, a}):
 	default:
 		b.receive(a)
 	}
@@ -62,7 +64,7 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 	var (
 		saved   = make([]Saved, len(b.writes))
 		leaves  = make([]merkle.Hash, 0, len(b.writes))
-		scratch = make([]byte, 0, 512)
+		scratch []byte
 		shared  *proof
 		first   uint64
 	)
@@ -84,7 +86,7 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 		if err != nil || len(rest) > 0 || header.Member != c.profile.Name {
 			return nil, fmt.Errorf("the entry at position %d is not this member's write", result.Position)
 		}
-		scratch = append(append(scratch[:0], result.Header...), body...)
+		scratch = append(append(slices.Grow(scratch[:0], len(result.Header)+len(body)), result.Header...), body...)
 		leaf, duplicate := merkle.LeafHash(scratch), result.Outcome == protocol.Duplicate
 		if duplicate {
 			if err := merkle.CheckInclusion(leaf, result.Position, certificate.Size, result.Path, certificate.Root); err != nil {

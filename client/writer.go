@@ -17,7 +17,7 @@ const (
 	// A write's cost is its size plus writeCost, so that one figure bounds both bytes and numbers.
 	writeCost  = 512
 	maxPending = 128 << 20 // past this, new writes fail at once
-	maxWindow  = 32 << 20  // of writes in flight
+	maxWindow  = 48 << 20  // of writes in flight; if they are small, about what a leader lets one member queue
 
 	// With crowd requests in flight, a batch that is not full waits up to linger for company.
 	crowd  = 16
@@ -48,7 +48,8 @@ func (b *batch) cost() int { return b.bytes + writeCost*len(b.writes) }
 
 // writer queues writes, and has them signed and sent to the leader until each has a result.
 type writer struct {
-	client *Client
+	client  *Client
+	helpers helpers
 
 	mu         sync.Mutex
 	work       sync.Cond // a signer may find something to send
@@ -79,6 +80,7 @@ type writer struct {
 
 func (w *writer) start(c *Client) {
 	w.client, w.work.L, w.flights, w.window = c, &w.mu, map[*batch]struct{}{}, maxWindow
+	w.helpers.start = c.background.Go
 	w.alarm = time.AfterFunc(time.Hour, func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
