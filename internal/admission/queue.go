@@ -42,8 +42,6 @@ const MaxTickets = 100_000
 // Ticket is one request's place in the queue, and then in the pipeline.
 type Ticket[T any] struct {
 	Request T
-	// Surging says that it was taken from the backlog of a stall.
-	Surging bool
 
 	line          *line[T]
 	writes, bytes int
@@ -198,7 +196,6 @@ func (q *Queue[T]) next(now time.Time) *Ticket[T] {
 	l := q.active[best]
 	q.surge.noteTake(now)
 	t := l.waiting.pop()
-	t.Surging = surging && now.Sub(t.since) > backlogWait
 	if l.waiting.first == nil {
 		q.active = append(q.active[:best], q.active[best+1:]...)
 	}

@@ -12,7 +12,6 @@ import "time"
 const (
 	stallAfter   = 400 * time.Millisecond // with nothing taken
 	longestSurge = 2 * time.Second
-	backlogWait  = 50 * time.Millisecond
 )
 
 type surge struct{ tookAt, beganAt time.Time }

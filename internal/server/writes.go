@@ -90,9 +90,6 @@ func (s *Server) prepare(tickets []*admission.Ticket[writeCall]) {
 	for _, t := range tickets {
 		requests = append(requests, t.Request.request)
 	}
-	if tickets[0].Surging {
-		s.Pipeline.State.PutOffStoring()
-	}
 	prepared := s.Pipeline.State.PrepareRequests(requests)
 	f := &flight{server: s, tickets: tickets[:0], Batch: pipeline.Batch{Requests: prepared[:0]}}
 	now := time.Now()

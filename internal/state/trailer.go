@@ -14,10 +14,6 @@ const (
 	trailerTick     = 100 * time.Millisecond
 	ticksPerSweep   = 10
 
-	// While it gives way it lets this much wait, which is half of what makes a leader say "busy".
-	maxPutOffBytes = 128 << 20
-	giveWayFor     = trailerTick
-
 	maxReplayBacklog = 8 * storeWriteBytes
 	// closeGrace is how long Close waits for a store that has failed, and may never return.
 	closeGrace = time.Second
@@ -30,8 +26,6 @@ type trailer struct {
 	oldest, stored, durable atomic.Pointer[batch]
 
 	rows []rowChange // scratch
-
-	givesWayUntil atomic.Pointer[time.Time]
 
 	due, advanced wake.Signal
 	stop, stopped chan struct{}
@@ -86,19 +80,9 @@ func (t *trailer) run() {
 			}
 			return
 		}
-		if !t.givesWay() {
-			t.catchUp()
-		}
+		t.catchUp()
 	}
 }
-
-func (t *trailer) givesWay() bool {
-	until := t.givesWayUntil.Load()
-	return until != nil && time.Now().Before(*until) && t.waitingBytes() < maxPutOffBytes
-}
-
-// PutOffStoring leaves the processor to more urgent work for a moment, if memory allows. Any goroutine may call it.
-func (m *Machine) PutOffStoring() { m.trailer.givesWayUntil.Store(new(time.Now().Add(giveWayFor))) }
 
 func (t *trailer) catchUp() {
 	for goal := t.durable.Load(); t.stored.Load() != goal && t.machine.failure.err() == nil; {
