@@ -109,8 +109,11 @@ func (h *Hub) Take(secured *tls.Conn, socket *Socket, maxFrame int) *Conn {
 
 // Listen has read called whenever there is input, one call at a time, until the connection closes.
 // read must not wait. It must read until ErrNoInput and return that; any other result closes the connection.
-func (c *Conn) Listen(read func() error) {
-	r, err := c.hub.readerOf(c.socket.Party)
+//
+// party is who holds the other end, and its input never waits behind another's. Each costs a goroutine for
+// the life of the Hub, so strangers must share one name.
+func (c *Conn) Listen(party string, read func() error) {
+	r, err := c.hub.readerOf(party)
 	if err != nil {
 		_ = c.Close() // Out of descriptors, or stopping. The client dials again.
 		return

@@ -71,9 +71,8 @@ func (e *echo) connect(early func(*tls.Conn)) (*tls.Conn, *hub.Socket) {
 		e.t.Fatal(err)
 	}
 	e.t.Cleanup(func() { _ = client.NetConn().Close() })
-	socket.Party = e.party
 	conn, onFrame := e.hub.Take(secured, socket, maxFrame), e.onFrame
-	conn.Listen(func() error {
+	conn.Listen(e.party, func() error {
 		for {
 			frame, err := conn.ReadFrame()
 			if err != nil {

@@ -25,10 +25,6 @@ var errOverflow = errors.New("the other side asks for key updates and reads noth
 // nothing could otherwise stop a goroutine that serves thousands.
 type Socket struct {
 	*net.TCPConn
-	// Party is who holds the other end, and must be set before a Hub takes it. A party's input never waits
-	// behind another's. Each costs a goroutine for the life of the Hub, so strangers must share one name.
-	Party string
-
 	life context.Context
 	end  context.CancelFunc
 

@@ -50,7 +50,6 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket) (kept bool) {
 	}
 	switch asked {
 	case transport.ClientProtocol:
-		socket.Party, _ = s.pipeline.Committed().Roster.Reader(key)
 		s.server.Serve(conn, socket, key)
 		return true
 	case transport.PeerProtocol:

@@ -110,7 +110,8 @@ type session struct {
 // Serve begins to answer the calls on a connection, whose other end holds key, until its socket closes.
 func (s *Server) Serve(conn *tls.Conn, socket *hub.Socket, key sig.PublicKey) {
 	ctx := socket.Context()
-	if _, known := s.Pipeline.Committed().Roster.Reader(key); !known {
+	party, known := s.Pipeline.Committed().Roster.Reader(key)
+	if !known {
 		context.AfterFunc(ctx, func() { s.strangers.Add(-1) })
 		if s.strangers.Add(1) > maxStrangers {
 			_ = socket.Close()
@@ -120,7 +121,7 @@ func (s *Server) Serve(conn *tls.Conn, socket *hub.Socket, key sig.PublicKey) {
 	s.Metrics.connections.Inc()
 	context.AfterFunc(ctx, s.Metrics.connections.Dec)
 	c := &session{Server: s, ctx: ctx, conn: s.hub.Take(conn, socket, protocol.MaxCallSize), key: key}
-	c.conn.Listen(c.read)
+	c.conn.Listen(party, c.read)
 }
 
 // read starts on the calls that have come. Those that came together go on together: reads then share
