@@ -125,6 +125,28 @@ was 1.83 s, and p99.9 fell from 1.78 to 1.40 s. A killed leader and a blackout t
 
 One split still costs about 0.5 s at 180 ms, which leaves little room. A long wait for a rival and a split in the same election could still pass 2 s; we saw none.
 
+### What real processes then showed
+
+`mixed`, seed 3109, 13 voters 180 ms apart, 1,000/s, on 8 cores, **broke the bound twice** with those changes.
+
+| wait | what happened | change |
+|---|---|---|
+| 2.38 s | A leader with a slow disk could invite an heir only at the end of its attempt. It gave up and took writes, and the heir then ended the term with too short a log. The last release has the same race. | The attempt lasts until the heir has had time to stand. |
+| 2.10 s | The links of the leader and four others were delayed. It took 0.66 s to resign, its resignation travelled for 0.36 s, and the winner waited about one turn for a rival. | See below. |
+
+The simulator had no such fault, so we gave the leader and two others of seven an extra 100 to 600 ms each way. **The new pings had made a livelock:** in 12 of 1,500 runs
+at 180 ms nothing committed for 20 s. A steady stream of late answers kept such a node in touch, so it won, resigned before its first acks came, and won again. An answer
+that is later than a new leader would wait now counts for nothing. These are 1,000 runs each, by the greatest age that the newest committed write reached:
+
+| links | as released: over 2 s, worst | now |
+|---|---|---|
+| 2 ms | 0, 1.53 s | 0, 1.55 s |
+| 80 ms | 0, 1.96 s | 0, 1.86 s |
+| 180 ms | 220, **4.27 s** | 106, **2.36 s** |
+
+**Not fixed.** At 180 ms a leader behind suddenly slow links still breaks the bound. In the slow trace that we read, it was the leader that held on, since the followers' late acks
+still came, and its resignation was as slow as its links. The followers would have to judge the delay themselves.
+
 ## After an outage
 
 A start waited 600 ms for the others unless they were starting too. So when most nodes came back and the rest had stayed up, it waited

@@ -104,13 +104,15 @@ func (c *Core) ping() {
 }
 
 func (c *Core) onPong(from string, m *Message) {
-	l := c.link(from)
-	l.owesPong = false
+	l, sample := c.link(from), c.clock.since(m.SentAt)
+	// A new leader would resign before so late an answer came, however steadily they come.
+	if sample < c.timing.ElectionTimeout+l.roundTrip {
+		l.owesPong = false
+	}
 	c.heardClock(from, m.Clock)
 	c.compareClocks()
 	// An answer that sat out a partition or a pause says nothing of the distance, and would stretch
 	// every timer that allows for it.
-	sample := c.clock.since(m.SentAt)
 	if sample < 0 || sample > c.timing.ElectionTimeout {
 		return
 	}

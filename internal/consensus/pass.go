@@ -14,6 +14,7 @@ type passing struct {
 	tries     int
 	retryAt   time.Duration
 	giveUpAt  time.Duration
+	standsBy  time.Duration // when the last heir's request for votes is overdue
 }
 
 // passCause is why the lead is passed, in the terms that shape the attempt.
@@ -80,8 +81,15 @@ func (c *Core) passLead() {
 		return
 	}
 	drained := c.commit == c.log.Size()
-	if pass.cause.stuck && drained || pass.cause.failing != keepTrying && c.clock.due(pass.giveUpAt) {
+	if pass.cause.stuck && drained {
 		c.endPassing()
+		return
+	}
+	if pass.cause.failing != keepTrying && c.clock.due(pass.giveUpAt) {
+		// New writes would leave an heir that is about to end this term with too short a log to win the next.
+		if pass.cause.failing == stepDown || c.clock.due(pass.standsBy) {
+			c.endPassing()
+		}
 		return
 	}
 	// Draining first gives every client that waits here its receipt.
@@ -95,7 +103,8 @@ func (c *Core) passLead() {
 	if len(heirs) > 0 {
 		heir := heirs[pass.tries%len(heirs)]
 		pass.tries++
-		pass.retryAt = c.clock.now + c.timing.Heartbeat + 2*heir.link.roundTrip + heir.reach
+		pass.standsBy = c.clock.now + c.timing.Heartbeat + heir.link.roundTrip + heir.reach
+		pass.retryAt = pass.standsBy + heir.link.roundTrip
 		c.send(heir.name, &Message{Kind: KindTakeLead})
 	}
 }

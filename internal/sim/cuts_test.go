@@ -112,6 +112,26 @@ func TestVoterThatRefusesACandidateLetsItFinish(t *testing.T) {
 	}, sevenMachines)
 }
 
+// Their pings are answered steadily, and so late that none of them could keep the lead.
+func TestVotersBehindVerySlowLinksStayOutOfElections(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 180*ms)
+		s.load(60 * ms)
+		s.runFor(time.Second)
+		for slow := range nodes(1, 2, 3).ids() {
+			for other := range nodes(4, 5, 6, 7).ids() {
+				s.distance[slow][other] += 520 * ms
+				s.distance[other][slow] += 520 * ms
+			}
+		}
+		s.block(sentBy(4, 5, 6, 7), kind(consensus.KindAskPreVote)) // so the election stays open
+		s.runFor(3 * time.Second)
+		asks := s.record(sentBy(1, 2, 3), kind(consensus.KindAskPreVote, consensus.KindAskVote))
+		s.runFor(3 * time.Second)
+		s.expect(len(asks.caught) == 0, "they still campaign")
+	}, sevenMachines)
+}
+
 func TestRandomCuts(t *testing.T) { playSeeds(t, runWithCuts, "elections") }
 
 // runWithCuts has the leader and two others of seven voters lose many of their links: both ways, or

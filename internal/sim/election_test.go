@@ -163,6 +163,22 @@ func TestLeavingLeaderFirstServesTheWritesThatWaitedForItsElection(t *testing.T)
 	})
 }
 
+// If it took writes again, the heir would end its term with too short a log to win the next.
+func TestLeaderWaitsForAnHeirThatItInvitedLate(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 180*ms)
+		s.load(10 * ms)
+		s.runFor(time.Second)
+		s.machine(1).syncDelay = time.Hour
+		s.until("n1 takes no more writes", func() bool { return s.node(1).tip.writtenAt < epoch.Add(s.now-20*ms) })
+		undrained := s.tamper(withoutSignatures, kind(consensus.KindAck))
+		s.runFor(950 * ms) // of the 1,150 that it allows
+		undrained.lifted = true
+		// A beat, the acks, the invitation to n2, and three round trips.
+		s.expectNewLeader(50*ms + 90*ms + 90*ms + 3*180*ms + 20*ms)
+	}, sevenMachines)
+}
+
 func TestCampaignAsksOverANewLinkAtOnce(t *testing.T) {
 	story(t, 3, func(s *stage) {
 		s.kill(1)
