@@ -126,4 +126,71 @@ Under CUBIC the last few hundred milliseconds are one connection, the busiest me
 - **Letting any backlog begin a rush.** A lasting flood would leave the other voters too far behind to stand in.
 - **Batch verification.** By our estimate a check with tables is 450 multiplications, and a batch of 1,000 would still need 370 for each.
 
-The limit stands. We put it at an outage of 6 to 8 s at 25,000/s, and the [independent check](faults.md) then broke the bound after one of 5 s, on a larger ledger.
+The limit stood. We put it at an outage of 6 to 8 s at 25,000/s, and the [independent check](faults.md) then broke the bound after one of 5 s, on a larger ledger.
+
+## A third attack
+
+The independent check had broken the bound by 11 ms, after a blackout of 5 s on a ledger of 7.5 million entries. Our own runs had all been on nearly
+empty ledgers, and that was the gap. So these start from 5 to 6 million entries, on 8-core virtual machines 80 ms apart, with BBR. Each run kills all nodes three
+times for 8 s, which leaves 223,000 to 242,000 writes waiting. The clients' region comes back a second late, so the leader is far. The same build varies by
+half a second with the machine that leads, and some runs were being profiled, so only the larger steps mean much.
+
+| 7 voters | worst wait of each blackout, s |
+|---|---|
+| c3e26a7 | 2.77, 2.70, 2.68; 2.06, 3.09, 2.71; 2.18, 2.15, 2.37 |
+| the row cache's new pages mapped by `MADV_POPULATE_WRITE`, outside the lock | 2.98, 2.88, 3.38 |
+| touched outside the lock instead (4ebc9f3) | 2.39, 2.34, 2.79 |
+| the same, in small pages | 2.23, 2.21, 2.44 |
+| small pages alone, and lines served by their length (1db0503) | 1.97, 2.01, 2.21 |
+| and proofs that share their upper hashes (0dc52aa) | 1.81, 1.88, 2.19 |
+| the same under CUBIC | 2.25, 1.86, 2.21; 2.10, 2.05, 2.30 |
+
+| 13 voters | |
+|---|---|
+| all of the above | 2.33, 2.16, 2.63; 2.36, 2.87, 2.42; 2.30, 2.30, 2.73 |
+| and the client verifies on several cores, with a wider window (f63d4de). **Kept.** | 2.13, 2.03, 2.17; 1.96, 2.01, 1.99; 2.15, 2.18, 2.16 |
+| and the leader puts off storing rows (2b9b04b, removed) | 2.05, 2.27, 2.30 |
+| instead, the leader takes 64 writes of one member at a time, and lets four times as many be unapplied (not kept) | 1.88, 2.11, 2.33; 1.85, 1.89, 2.03; 1.69, 2.21, 2.45 |
+
+### The warm-up was not slow, but locked
+
+We had meant to save the cache's filters, so as to need no warm-up. But while seven goroutines warmed it, the machine was 45% idle. The first touch of a huge page
+took 3 to 6 ms, with a shard locked, and within half a millisecond every other goroutine had met that shard. So 350 faults ran one after another,
+through the election and well into the drain, whose own reads waited at the same locks or went to Pebble.
+
+- `MADV_POPULATE_WRITE` before taking the lock was worse than nothing, and left the machine idler still. We take it that it holds the lock of the address space, which the growing heap needs.
+- A plain atomic add to each page worked: the warm-up ended before the election did.
+- Then a ten-line test showed that touching 512 MiB takes 0.8 to 1.4 s in huge pages on these machines, and 0.2 s in small ones. Our guess is that the guest returns
+  free huge blocks to its host, and keeps fragments. In `BenchmarkGrow`, small pages took 2.6 to 3.3 s against 3.7 to 3.8, and the slowest `Put` 0.6 ms against 5 to 6.
+
+Small pages need neither the trick nor the layout that [large-ledger.md](large-ledger.md) had made for huge ones, so the fix removed code.
+
+### Equal turns are the wrong fairness for a backlog
+
+One member has a third of the traffic. With equal turns its old writes were served last, after the others' new ones, and then all came down one connection to
+one goroutine. Meanwhile "busy" had turned 70,000 to 200,000 requests away, to be sent again. For 2 s after a stall, lines are now served in proportion to their length, and only size makes one busy.
+
+| option | |
+|---|---|
+| Longest line first | All lines then end together, but the small members' last writes are old ones, and wait for all of the large member's new ones. Not built. |
+| Earliest expiry first | It is exact when clients have signed ahead. But they do so only while they know of no leader, and a member chooses its own expiry. Not built. |
+| Begin with the consensus layer's rush | It would miss clients that were cut off from a healthy leader, and needs a path through three packages. |
+| Begin when the queue has taken nothing for 400 ms | The queue knows that by itself. It also fires after mere idleness, where it costs a quiet member nothing: its first 32 writes still go first. **Kept.** |
+
+### Then the client
+
+With 13 voters the leader had answered everything 0.8 s before the last receipt. One read loop verifies a receipt and runs its callback in 8 to 15 µs, and the busiest member had
+75,000. Its window of 32 MiB also hid a third of them from the leader, which therefore gave its line too little. We changed both at once, so their shares are unknown.
+
+### What is left
+
+Taking 64 at a time raised the leader's pace from 224,000 to 243,000 writes/s (means of six), and the wait did not follow. The leader is no longer the only limit:
+commit trails its log by 250 ms, of which 80 are distance. Links to the followers begin in slow start, and by our estimate Linux's default send buffer of 4 MB holds each
+to about the leader's own pace, so they never make that up. Several connections to each follower, or clients that send to a candidate before it has won, are untried.
+
+On four cores of one machine, beside other work, `mixed` gave these, in one run each.
+
+| 7 voters | 107cad3 | 0dc52aa |
+|---|---|---|
+| seed 1801, 5,000/s | 2.52 s | 1.56 s |
+| seed 3080, 10,000/s, which had only been run on eight cores | 3.48 s | **2.73 s** |

@@ -14,6 +14,7 @@ that nobody had touched. Each fault takes 4 ms on these virtual machines, and th
 hold the same rows, so all stalled together. Fresh ledgers met the same at each doubling, in smaller steps.
 
 A doubling now takes one stretch of memory (9f54343). The slowest `Put` of `BenchmarkGrow` fell from 242–257 ms to 4.6–6.7.
+[Small pages](backlog.md#the-warm-up-was-not-slow-but-locked) later replaced that layout.
 
 | p99 in ms, quiet | before (6dc503f) | after |
 |---|---|---|

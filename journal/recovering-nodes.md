@@ -61,4 +61,4 @@ Page faults are the part that depends on the machine of the day: in two rounds o
 With all that was kept, `mixed`, seed 1801, 7 voters, 5,000/s, **broke the bound on four cores**: 2.05 s, with 42,000 writes waiting after all seven
 disks had been full. The election took 60 ms. The rest was the drain, at about 25,000 writes/s beside seven cold starts, and the leader went down after 1.9 s of it.
 That run had no profile; those of seeds 1200 and 1601 point at the warm-up. Most of what it reads is references and history, which the
-cache needs only in its filters. Saving the filters with each flush, or filling them without storing the rows, is untried.
+cache needs only in its filters. We meant to save the filters with each flush, but the cause was [a lock held over page faults](backlog.md#the-warm-up-was-not-slow-but-locked).
