@@ -144,6 +144,8 @@ that is later than a new leader would wait now counts for nothing. These are 1,0
 | 80 ms | 0, 1.96 s | 0, 1.86 s |
 | 180 ms | 220, **4.27 s** | 106, **2.36 s** |
 
+With both changes one run of seed 3109 held, at 1.72 s. We have not shown that the second miss had this cause.
+
 **Not fixed.** At 180 ms a leader behind suddenly slow links still breaks the bound. In the slow trace that we read, it was the leader that held on, since the followers' late acks
 still came, and its resignation was as slow as its links. The followers would have to judge the delay themselves.
 
