@@ -207,6 +207,36 @@ All 28 planted bugs were caught at `20cc6b3`, and this check did not build them 
 **A changed test had lost half its force.** With a handshake planted to hold its turn while it waits, `TestAStalledHandshakeHoldsNoTurnAndGetsCompany` failed five times of
 five at `2eb7eca`, and passed five of five after its change. With the time limit of `57a4a8f` it catches that again.
 
+## The check after the third attack on backlogs
+
+At `261a0dd`, 40 of 41 runs on one machine held, and so did 80,000 simulated seeds. At `107cad3` all 41 had, with 39.1 million receipts and a worst wait of 1.72 s.
+
+**Seed 5306 broke the bound again: 2.11 s,** with 13 voters at 25,000/s on 32 cores. The leader and seven others were paused for 7.9 s, and 219,000 writes piled up.
+The leader kept its term, all links were back in 0.12 s, and the first receipt came after 0.2 s. The rest was the drain, at a steady 120,000 a second. The 1,800
+late writes were the newest of the backlog, scheduled from 0.24 s before the pause ended to 0.11 s after. We have no fix, and did not run it again.
+
+**The machine had slowed, though its host took no time.** Of the 20 runs whose seeds were repeated, 18 waited longer than at `107cad3`, and on 32 cores a write cost 30 to 50% more CPU.
+So I ran the old binary again, once for each row:
+
+| 32 cores, 25,000/s | `107cad3`, at its check | `261a0dd` | `107cad3`, just after |
+|---|---|---|---|
+| `blackout`, seed 4: the machine's CPU for each write | 328 µs | 495 µs | 509 µs |
+| the same: worst wait | 0.28 s | 0.46 s | 0.54 s |
+| `mixed`, seed 5306, 13 voters | 1.71 s | **2.11 s** | **7.38 s; 2.63 s** |
+| `mixed`, seed 5307, 7 voters | 1.33 s | 1.77 s | **4.76 s** |
+
+The first two rows put the slowdown on the machine, and not on the code. The last two do not measure the code's gain, since other work shared the machine during those two controls.
+It may also have overlapped the end of `mixed`, seed 7, and `each`, seed 8, which held.
+
+**Changed tests.** The simulator's limits and scripts, and the tests of the hub and of the waiver, are as strict as before. Planted bugs showed two losses:
+
+| change | planted | caught |
+|---|---|---|
+| `newBench` starts at work, so the older tests no longer begin in a surge | in a surge, a member's unapplied writes have no limit | by no test of `internal/admission`; with the old `newBench`, by `TestAFloodWaitsForItsOwnWritesToBeApplied` |
+| `TestDoublingTouchesOneStretch` went with its layout | huge pages again, which with the present layout is the stall that it guarded against | by no test of `rowcache` |
+
+No test floods a whole node with tiny calls, so none would notice if the server gave every connection the same party.
+
 ## A distant leader
 
 With the leader 80 ms from the clients, a write needs 160 ms, but p99 at 25,000/s was 291 to 399 ms. I blamed
