@@ -19,6 +19,16 @@ func newBench() *bench {
 	return b
 }
 
+// atWorkAndInASurge runs a test on a queue in each state.
+func atWorkAndInASurge(t *testing.T, test func(t *testing.T, b *bench)) {
+	t.Run("at work", func(t *testing.T) { test(t, newBench()) })
+	t.Run("in a surge", func(t *testing.T) {
+		b := newBench()
+		b.pass(stallAfter + 1)
+		test(t, b)
+	})
+}
+
 func (b *bench) pass(d time.Duration) { b.clock = b.clock.Add(d) }
 
 func (b *bench) offer(member string, requests, writes int) {
@@ -39,42 +49,45 @@ func (b *bench) takeAll(apply bool) (tickets []*Ticket[string], members []string
 }
 
 func TestAQuietMemberGoesAheadOfAFlood(t *testing.T) {
-	b := newBench()
-	b.offer("flood", 1000, 10)
-	b.offer("quiet", 2, 1)
-	if _, members := b.takeAll(true); !slices.Equal(members[:4], []string{"flood", "quiet", "quiet", "flood"}) {
-		t.Fatalf("the order begins %v", members[:4])
-	}
+	atWorkAndInASurge(t, func(t *testing.T, b *bench) {
+		b.offer("flood", 1000, 10)
+		b.offer("quiet", 2, 1)
+		if _, members := b.takeAll(true); !slices.Equal(members[:4], []string{"flood", "quiet", "quiet", "flood"}) {
+			t.Fatalf("the order begins %v", members[:4])
+		}
+	})
 }
 
 func TestAFloodWaitsForItsOwnWritesToBeApplied(t *testing.T) {
-	b := newBench()
-	b.offer("flood", 10, maxUnapplied/2)
-	flood, _ := b.takeAll(false)
-	b.offer("other", 2, 100)
-	if _, members := b.takeAll(false); len(flood) != 2 || !slices.Equal(members, []string{"other", "other"}) {
-		t.Fatalf("took %d of the flood, and then %v", len(flood), members)
-	}
-	b.Applied(flood[0])
-	if _, members := b.takeAll(false); !slices.Equal(members, []string{"flood"}) {
-		t.Fatalf("once one request was applied, the queue gave %v", members)
-	}
+	atWorkAndInASurge(t, func(t *testing.T, b *bench) {
+		b.offer("flood", 10, maxUnapplied/2)
+		flood, _ := b.takeAll(false)
+		b.offer("other", 2, 100)
+		if _, members := b.takeAll(false); len(flood) != 2 || !slices.Equal(members, []string{"other", "other"}) {
+			t.Fatalf("took %d of the flood, and then %v", len(flood), members)
+		}
+		b.Applied(flood[0])
+		if _, members := b.takeAll(false); !slices.Equal(members, []string{"flood"}) {
+			t.Fatalf("once one request was applied, the queue gave %v", members)
+		}
+	})
 }
 
 func TestAFullPipelineTakesOnlyFromMembersWithLittleInIt(t *testing.T) {
-	b := newBench()
-	b.offer("large", 10, 100)
-	large, _ := b.takeAll(true)
-	b.pass(fullAfter + 1)
-	b.offer("large", 1, 100)
-	b.offer("small", 1, 1)
-	if _, members := b.takeAll(true); !slices.Equal(members, []string{"small"}) {
-		t.Fatalf("a full pipeline took %v", members)
-	}
-	b.Done(large...)
-	if _, members := b.takeAll(true); !slices.Equal(members, []string{"large"}) {
-		t.Fatalf("once it had drained, the pipeline took %v", members)
-	}
+	atWorkAndInASurge(t, func(t *testing.T, b *bench) {
+		b.offer("large", 10, 100)
+		large, _ := b.takeAll(true)
+		b.pass(fullAfter + 1)
+		b.offer("large", 1, 100)
+		b.offer("small", 1, 1)
+		if _, members := b.takeAll(true); !slices.Equal(members, []string{"small"}) {
+			t.Fatalf("a full pipeline took %v", members)
+		}
+		b.Done(large...)
+		if _, members := b.takeAll(true); !slices.Equal(members, []string{"large"}) {
+			t.Fatalf("once it had drained, the pipeline took %v", members)
+		}
+	})
 }
 
 // A queue once took a sudden long round trip for backlog, and starved the busiest members for seconds.
