@@ -10,6 +10,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,8 @@ const MaxTickets = 100_000
 // Ticket is one request's place in the queue, and then in the pipeline.
 type Ticket[T any] struct {
 	Request T
+	// Backlogged says that it was taken in a surge, after a long wait.
+	Backlogged bool
 
 	line          *line[T]
 	writes, bytes int
@@ -75,6 +78,7 @@ type line[T any] struct {
 	waitingBytes  int
 	waitingWrites int
 	served        pace
+	surgeWrites   int // taken since the last surge began
 	takenWrites   int
 	unapplied     atomic.Int64 // of those
 }
@@ -93,14 +97,13 @@ func (l *line[T]) overdue(now time.Time) bool {
 	return now.Sub(l.waiting.first.since) > maxBacklog && float64(l.waitingWrites) > l.served.recent(now)
 }
 
-// share ranks the lines, and the least goes first. In a surge, a member's writes in the pipeline past
-// its first few count for less, the more it has waiting.
+// share ranks the lines, and the least goes first. In a surge, those that have more than a few writes in
+// the pipeline go by how far they have got.
 func (l *line[T]) share(surging bool) float64 {
-	share := float64(l.takenWrites - fewWrites)
-	if surging && share > 0 {
-		share /= float64(l.waitingWrites)
+	if surging && l.takenWrites > fewWrites {
+		return float64(l.surgeWrites) / float64(l.waitingWrites)
 	}
-	return share
+	return float64(l.takenWrites - fewWrites)
 }
 
 // Queue is safe for concurrent use.
@@ -148,7 +151,7 @@ func (q *Queue[T]) Offer(member string, writes, bytes int, request T) bool {
 func (q *Queue[T]) Wake() { q.changed.Raise() }
 
 // Take waits for a request that may enter the pipeline, and returns it with as many more as are ready,
-// up to about writes writes. It returns none once the queue is closed. Each ticket must be given to
+// up to about writes writes, or more in a surge. It returns none once the queue is closed. Each ticket must be given to
 // Applied and then to Done.
 func (q *Queue[T]) Take(writes int) []*Ticket[T] {
 	for {
@@ -170,6 +173,10 @@ func (q *Queue[T]) take(writes int) (tickets []*Ticket[T], closed bool) {
 			return tickets, false
 		}
 		tickets, writes = append(tickets, t), writes-t.writes
+		for l, run := t.line, t.writes; t.Backlogged && run < surgeRun && q.mayTake(l, now); run += t.writes {
+			t = q.takeFrom(l, now)
+			tickets, writes = append(tickets, t), writes-t.writes
+		}
 	}
 	if len(q.active) > 0 || q.closed {
 		q.Wake()
@@ -179,32 +186,43 @@ func (q *Queue[T]) take(writes int) (tickets []*Ticket[T], closed bool) {
 
 // next takes from the member with the least share of the pipeline, among those with room.
 func (q *Queue[T]) next(now time.Time) *Ticket[T] {
-	if q.takenWrites >= maxWrites || q.takenBytes >= maxBytes {
-		return nil
-	}
-	full := q.taken.first != nil && now.Sub(q.taken.first.since) > fullAfter
-	best, surging := -1, q.surge.lasts(now)
-	for i, l := range q.active {
-		room := l.unapplied.Load() < maxUnapplied && (!full || l.takenWrites < fewWrites)
-		if room && (best < 0 || l.share(surging) < q.active[best].share(surging)) {
-			best = i
+	var best *line[T]
+	surging := q.surge.lasts(now)
+	for _, l := range q.active {
+		if (best == nil || l.share(surging) < best.share(surging)) && q.mayTake(l, now) {
+			best = l
 		}
 	}
-	if best < 0 {
+	if best == nil {
 		return nil
 	}
-	l := q.active[best]
-	q.surge.noteTake(now)
+	return q.takeFrom(best, now)
+}
+
+func (q *Queue[T]) mayTake(l *line[T], now time.Time) bool {
+	if l.waiting.first == nil || l.unapplied.Load() >= maxUnapplied || q.takenWrites >= maxWrites || q.takenBytes >= maxBytes {
+		return false
+	}
+	return l.takenWrites < fewWrites || q.taken.first == nil || now.Sub(q.taken.first.since) <= fullAfter
+}
+
+func (q *Queue[T]) takeFrom(l *line[T], now time.Time) *Ticket[T] {
+	if began := q.surge.noteTake(now); began {
+		for _, other := range q.members {
+			other.surgeWrites = 0
+		}
+	}
 	t := l.waiting.pop()
+	t.Backlogged = q.surge.lasts(now) && now.Sub(t.since) > backlogWait
 	if l.waiting.first == nil {
-		q.active = append(q.active[:best], q.active[best+1:]...)
+		q.active = slices.DeleteFunc(q.active, func(other *line[T]) bool { return other == l })
 	}
 	l.waitingBytes, l.waitingWrites = l.waitingBytes-t.bytes, l.waitingWrites-t.writes
 	l.served = pace{l.served.recent(now) + float64(t.writes), now}
 	if l.takenWrites >= fewWrites {
 		q.taken.push(t)
 	}
-	l.takenWrites += t.writes
+	l.takenWrites, l.surgeWrites = l.takenWrites+t.writes, l.surgeWrites+t.writes
 	l.unapplied.Add(int64(t.writes))
 	q.takenWrites, q.takenBytes, t.since = q.takenWrites+t.writes, q.takenBytes+t.bytes, now
 	return t

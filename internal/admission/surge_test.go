@@ -63,3 +63,33 @@ func TestASurgeIsBusyOnlyForSizeAndEnds(t *testing.T) {
 		t.Fatalf("after the surge, a second member needed %v for what takes 100 ms at half of the pace", after)
 	}
 }
+
+// A connection's first round trips carry as much for a small member as for a large one.
+func TestASurgeTakesBackAHeadStart(t *testing.T) {
+	b := newBench()
+	b.pass(stallAfter + 1)
+	b.offer("small", 10_000, 1)
+	b.drain(50 * time.Millisecond)
+	b.offer("large", 90_000, 1)
+	b.drain(400 * time.Millisecond)
+	if small, large := b.members["small"].waitingWrites, b.members["large"].waitingWrites; small < 4500 || large > 51_000 {
+		t.Errorf("%d of the small member's 10,000 wait, and %d of the large one's 90,000", small, large)
+	}
+}
+
+func TestOnlyTheBacklogOfASurgeIsTakenInRuns(t *testing.T) {
+	for _, c := range []struct {
+		idle, waited time.Duration
+		want         int
+	}{{stallAfter + 1, backlogWait + 1, surgeRun}, {stallAfter + 1, 0, 1}, {0, backlogWait + 1, 1}} {
+		b := newBench()
+		b.pass(c.idle)
+		b.offer("one", 100, 1)
+		b.offer("other", 100, 1)
+		b.pass(c.waited)
+		tickets := b.Take(1)
+		if last := tickets[len(tickets)-1]; len(tickets) != c.want || last.Request != "one" || last.Backlogged != (c.want > 1) {
+			t.Errorf("idle for %v, and after a wait of %v: took %d, up to %+v", c.idle, c.waited, len(tickets), last)
+		}
+	}
+}

@@ -86,7 +86,10 @@ func (s *Server) prepareWrites() {
 
 // prepare checks signatures and fetches rows, on many goroutines at once, and proposes what passes.
 func (s *Server) prepare(tickets []*admission.Ticket[writeCall]) {
-	requests := make([]*entry.Request, 0, writesTogether)
+	if tickets[0].Backlogged {
+		s.Pipeline.State.GiveWay()
+	}
+	requests := make([]*entry.Request, 0, len(tickets))
 	for _, t := range tickets {
 		requests = append(requests, t.Request.request)
 	}

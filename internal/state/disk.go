@@ -120,7 +120,7 @@ func Open(config Config) (*Machine, error) {
 		_ = s.db.Close()
 		return nil, classify(err)
 	}
-	go s.warm()
+	go s.warm(&m.respite)
 	return m, nil
 }
 

@@ -27,6 +27,7 @@ var errCacheFull = errors.New("the cache can learn no more")
 // warmUp shows the cache every row after a start, so that it can also tell which rows do not exist.
 type warmUp struct {
 	store       *diskStore
+	respite     *respite
 	spans       []KeyRange // in order; all state rows
 	large       bool
 	taken       atomic.Int64
@@ -42,9 +43,9 @@ type warmUp struct {
 // A read that misses the cache costs as much as showing it eighty rows, and a node that restarts under
 // load has tens of thousands of those to make. So most cores help for as long as rows find room. The
 // rest only adds to the filters, and is left to one goroutine.
-func (s *diskStore) warm() {
+func (s *diskStore) warm(r *respite) {
 	defer close(s.warmed)
-	w := &warmUp{store: s}
+	w := &warmUp{store: s, respite: r}
 	if s.use(w.plan) != nil {
 		return
 	}
@@ -86,6 +87,9 @@ func (w *warmUp) pause() error {
 	}
 	runtime.Gosched()
 	w.giveWay()
+	for w.respite.lasts() {
+		time.Sleep(respiteLength / 10)
+	}
 	return nil
 }
 

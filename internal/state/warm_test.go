@@ -59,3 +59,19 @@ func TestWarmUpOfALargeStoreGivesWayForALimitedTime(t *testing.T) {
 		}
 	})
 }
+
+func TestWarmUpRestsUntilTheLastRespiteEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := must(Open(configOn(vfs.NewMem(), newConsortium())))
+		defer m.Close()
+		w, began := &warmUp{store: m.store.(*diskStore), respite: &m.respite}, time.Now()
+		if check(t, w.pause()); time.Since(began) > 0 {
+			t.Fatalf("unasked, it rested for %v", time.Since(began))
+		}
+		m.GiveWay()
+		time.AfterFunc(respiteLength/2, m.GiveWay)
+		if check(t, w.pause()); time.Since(began) != respiteLength*3/2 {
+			t.Fatalf("it rested for %v", time.Since(began))
+		}
+	})
+}
