@@ -237,6 +237,40 @@ It may also have overlapped the end of `mixed`, seed 7, and `each`, seed 8, whic
 
 No test floods a whole node with tiny calls, so none would notice if the server gave every connection the same party.
 
+## The check after draining the oldest first
+
+At `02367c4` the same 41 runs were made once each, and the simulator played 80,000 new seeds. No rule of safety broke. **The bound broke three times.**
+
+| | `261a0dd` | `02367c4` |
+|---|---|---|
+| runs that held; receipts | 40 of 41; 37.5 million | 39 of 41; 37.4 million |
+| 32 cores, 13 voters, 25,000/s: seed 5306 | **2.11 s**, 1,800 late | **2.40 s**, 30,732 late |
+| the same: seed 7 | 1.71 s | **2.08 s**, 11,138 late |
+| the same: seed 5304 | 1.03 s | 1.18 s |
+| 7 voters: seed 5307 | 1.77 s | 1.60 s |
+| 8 cores, 7 voters: seeds 1200, 1601, 1801, 3080 | 0.99, 1.03, 1.11, 1.31 s | 1.35, 1.35, 1.50, 1.49 s |
+| 180 ms apart: seed 3109 | 1.70 s | 1.79 s |
+| the machine's CPU for each write: `blackout`; seed 5306 | 496; 718 µs | 498; 739 µs |
+| the simulator's slowest first write | 1.84 s | **3.02 s** |
+
+**These runs show no gain from the change on one machine,** which was about as slow as in the last check. With one run of each they do not prove a loss either.
+In seed 5306 the leader kept its term, the first receipt came after 0.16 s, and the drain ran at about 100,000 a second. The late writes were scheduled from 3.3 s before
+the pause ended to 0.9 s after. In seed 7 a leader was there at once and the first receipt came after 0.2 s. The drain ran at about 110,000 a second, while six
+wiped nodes fetched snapshots. We ran neither again.
+
+**Seed 5009529 of `TestInRegions` split five elections in a row.** It fails alike at `261a0dd`, and passes at `107cad3`. The sets were n1, n2, n3 and n2, n3, n6, and n3 was
+unconfirmed, so a winner needed all of n1, n2 and n6. The logs of n1 and n6 were equal, and held the transition, so both ranked n6 first. That of n2 ended just before it, so n2 ranked
+n1 first, and after each split held n6 back for 0.45 s. n6 then stood just as n1's two turns of waiting ended, and n1 stood before it heard so. `outranks` goes by each node's own roster. Not fixed.
+
+**Changed tests.** Both planted bugs of the last check are now caught. These are not, by any test of `internal/admission`:
+
+| planted | why it passes |
+|---|---|
+| outside a surge, a full pipeline holds nobody back | the "at work" half of `TestAFullPipelineTakesOnlyFromMembersWithLittleInIt` idles for 800 ms, which begins a surge |
+| in a surge, the pipeline is full after 100 ms | `TestASuddenlyLongerCommitStarvesNobody` runs only at work; with the old `newBench` it catches this |
+| a run of 64 ignores the pipeline's limits | the tests of those limits call `next`, and the runs are in `take` |
+| `surgeWrites` is not reset when a surge begins | no test has traffic before its surge that matters |
+
 ## A distant leader
 
 With the leader 80 ms from the clients, a write needs 160 ms, but p99 at 25,000/s was 291 to 399 ms. I blamed
