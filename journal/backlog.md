@@ -194,3 +194,27 @@ On four cores of one machine, beside other work, `mixed` gave these, in one run 
 |---|---|---|
 | seed 1801, 5,000/s | 2.52 s | 1.56 s |
 | seed 3080, 10,000/s, which had only been run on eight cores | 3.48 s | **2.73 s** |
+
+### The check failed again, on slower machines
+
+At 261a0dd the [independent check](faults.md) got machines that were half as fast, and six of nine blackouts broke the bound. So we looked at what a slow machine does. With four cores,
+6.5 million entries, a cold page cache and 25,000/s, the leader saved 10,000 writes/s while its warm-up ran, and the backlog *grew* across three blackouts, to a wait of 33 s.
+Shorter of CPU than we had ever tested, it paid twice: for the warm-up, and for the cold reads that the warm-up had not yet spared it.
+
+Our own timelines had also shown a tenth more receipts before the last old one than there were old writes. Every connection carries the same in its first round trips, so small members got a head
+start, and service in proportion to what is left never takes that back. A line now ranks by the part of its writes that has been taken.
+
+| 7 voters | worst wait of each blackout, s |
+|---|---|
+| **4 cores,** 12,000/s, about 87,000 waiting: 261a0dd | 2.72, 13.86, 5.11; 2.14, 2.42, 3.11 |
+| the warm-up rests during a surge's backlog | 2.53, 2.88, 2.89 |
+| and ranks by the part taken, runs of 64, and storing put off | 2.61, 2.21, 2.27; 2.36, 2.49, 2.66; 2.24, 2.47, 2.20 |
+| **8 slow cores,** 25,000/s, about 156,000 waiting, one leader: ranks and runs | 2.21, 2.42, 2.55; 2.31, 2.24, 2.23 |
+| and the warm-up rests (as 02367c4) | 2.31, 2.18, 2.18; 2.30, 2.09, 2.14 |
+
+We kept all but putting off storing, which had shown no gain alone and touches more fresh memory: page faults took up to a third of the slow leader. Runs of 64 came back, since on a machine that is
+short of CPU the leader is again the limit. The four cores were not tried again at 25,000/s. On one machine, the first 22 s of seed 5306 gave 1.94, 2.07 and, with a profiler, 2.16 s, against 2.24 and 2.43.
+
+It was not enough: the next check, on slower machines still, broke the bound in eight blackouts of nine. Such a leader drains about 100,000 writes/s on a ledger of 7 million, and its profile is flat. Of its time,
+signatures are 18%, cold reads 10, storing 10, the ordered goroutine 7, faults and the collector 8, and the network 8; 13 is idle. It needs a quarter more for an outage of 5 s, and three quarters more for one of 8 s.
+The largest untried step is a cheaper warm-up, which would end before the election and so remove the cold reads: on these machines it needs well over 4 CPU seconds.

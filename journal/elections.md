@@ -149,6 +149,13 @@ With both changes one run of seed 3109 held, at 1.72 s. We have not shown that t
 **Not fixed.** At 180 ms a leader behind suddenly slow links still breaks the bound. In the slow trace that we read, it was the leader that held on, since the followers' late acks
 still came, and its resignation was as slow as its links. The followers would have to judge the delay themselves.
 
+## Not fixed: two candidates that each need the other
+
+Seed 5009529 of `TestInRegions` took 3.02 s, alone among the 160,000 seeds of the last two independent checks. A transition from n1, n2 and n3 to n2, n3 and n6 was under way, n3 was unconfirmed,
+and all links were whole. So n1 and n6 each needed the other's vote. They had equal logs, and stood within 40 ms of each other five times running, 550 ms apart.
+The worse should have given way, and we have not found why that failed. The rerun without pre-votes, which went with the changes above, was meant for such a split, so this may be new.
+The seed passes at 107cad3, but a change to elections changes the whole run, so that says little.
+
 ## After an outage
 
 A start waited 600 ms for the others unless they were starting too. So when most nodes came back and the rest had stayed up, it waited
