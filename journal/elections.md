@@ -149,12 +149,16 @@ With both changes one run of seed 3109 held, at 1.72 s. We have not shown that t
 **Not fixed.** At 180 ms a leader behind suddenly slow links still breaks the bound. In the slow trace that we read, it was the leader that held on, since the followers' late acks
 still came, and its resignation was as slow as its links. The followers would have to judge the delay themselves.
 
-## Not fixed: two candidates that each need the other
+## Not fixed: voters that rank two candidates differently
 
 Seed 5009529 of `TestInRegions` took 3.02 s, alone among the 160,000 seeds of the last two independent checks. A transition from n1, n2 and n3 to n2, n3 and n6 was under way, n3 was unconfirmed,
 and all links were whole. So n1 and n6 each needed the other's vote. They had equal logs, and stood within 40 ms of each other five times running, 550 ms apart.
-The worse should have given way, and we have not found why that failed. The rerun without pre-votes, which went with the changes above, was meant for such a split, so this may be new.
-The seed passes at 107cad3, but a change to elections changes the whole run, so that says little.
+
+Equal logs rank by the order of the voters, in which those that stay come first. So both candidates ranked n6 first. But n2's log lacked the transition entry, and it ranked n1 first.
+It held n6 back for n1, while n1 waited for n6, and the two waits ended together. That hold is one of the changes above, so they made this fault, or made it repeat.
+
+Sparing a candidate that the voter does not know would cure this seed, but not a staying voter against a leaving one. A cure needs an order that no entry changes, or a hold that applies only
+once. We found the cause after the final check had begun, with no time to repeat that, and two earlier changes to elections had each looked right and been wrong.
 
 ## After an outage
 
