@@ -78,6 +78,7 @@ func TestAFullPipelineTakesOnlyFromMembersWithLittleInIt(t *testing.T) {
 		b.offer("large", 10, 100)
 		large, _ := b.takeAll(true)
 		b.pass(fullAfter + 1)
+		b.surge.tookAt = b.clock // or that would be a stall
 		b.offer("large", 1, 100)
 		b.offer("small", 1, 1)
 		if _, members := b.takeAll(true); !slices.Equal(members, []string{"small"}) {
@@ -94,30 +95,31 @@ func TestAFullPipelineTakesOnlyFromMembersWithLittleInIt(t *testing.T) {
 func TestASuddenlyLongerCommitStarvesNobody(t *testing.T) {
 	for _, commit := range []time.Duration{80 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond, time.Second} {
 		for _, perMillisecond := range []int{2, 25} {
-			b := newBench()
-			b.offer("large", 1, 1)
-			quick, _ := b.takeAll(true)
-			b.pass(3 * time.Millisecond)
-			b.Done(quick...)
-			var flying []*Ticket[string]
-			for range 6000 {
-				b.offer("large", perMillisecond-perMillisecond/3, 1)
-				b.offer("small", perMillisecond/3, 1)
-				tickets, _ := b.takeAll(true)
-				for flying = append(flying, tickets...); len(flying) > 0 && b.clock.Sub(flying[0].since) >= commit; flying = flying[1:] {
-					b.Done(flying[0])
-				}
-				allowed := time.Duration(0)
-				if commit > fullAfter {
-					allowed = commit // the pipeline drains in between
-				}
-				for _, l := range b.active {
-					if waited := b.clock.Sub(l.waiting.first.since); waited >= allowed {
-						t.Fatalf("with commits of %v at %d writes/ms, a member was held back for %v", commit, perMillisecond, waited)
+			atWorkAndInASurge(t, func(t *testing.T, b *bench) {
+				b.offer("large", 1, 1)
+				quick, _ := b.takeAll(true)
+				b.pass(3 * time.Millisecond)
+				b.Done(quick...)
+				var flying []*Ticket[string]
+				for range 6000 {
+					b.offer("large", perMillisecond-perMillisecond/3, 1)
+					b.offer("small", perMillisecond/3, 1)
+					tickets, _ := b.takeAll(true)
+					for flying = append(flying, tickets...); len(flying) > 0 && b.clock.Sub(flying[0].since) >= commit; flying = flying[1:] {
+						b.Done(flying[0])
 					}
+					allowed := time.Duration(0)
+					if commit > fullAfter {
+						allowed = commit // the pipeline drains in between
+					}
+					for _, l := range b.active {
+						if waited := b.clock.Sub(l.waiting.first.since); waited >= allowed {
+							t.Fatalf("with commits of %v at %d writes/ms, a member was held back for %v", commit, perMillisecond, waited)
+						}
+					}
+					b.pass(time.Millisecond)
 				}
-				b.pass(time.Millisecond)
-			}
+			})
 		}
 	}
 }

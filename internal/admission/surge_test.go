@@ -67,6 +67,8 @@ func TestASurgeIsBusyOnlyForSizeAndEnds(t *testing.T) {
 // A connection's first round trips carry as much for a small member as for a large one.
 func TestASurgeTakesBackAHeadStart(t *testing.T) {
 	b := newBench()
+	b.offer("large", 50_000, 1) // what it had before the stall does not count
+	b.drain(time.Second)
 	b.pass(stallAfter + 1)
 	b.offer("small", 10_000, 1)
 	b.drain(50 * time.Millisecond)
@@ -91,5 +93,19 @@ func TestOnlyTheBacklogOfASurgeIsTakenInRuns(t *testing.T) {
 		if last := tickets[len(tickets)-1]; len(tickets) != c.want || last.Request != "one" || last.Backlogged != (c.want > 1) {
 			t.Errorf("idle for %v, and after a wait of %v: took %d, up to %+v", c.idle, c.waited, len(tickets), last)
 		}
+	}
+}
+
+func TestARunEndsWhereItsMemberHasNoRoom(t *testing.T) {
+	b := newBench()
+	b.pass(stallAfter + 1)
+	b.offer("flood", 1000, 1)
+	b.pass(backlogWait + 1)
+	taken := 0
+	for tickets, _ := b.take(1); len(tickets) > 0; tickets, _ = b.take(1) {
+		taken += len(tickets)
+	}
+	if taken != maxUnapplied {
+		t.Errorf("%d writes were taken and not applied", taken)
 	}
 }
