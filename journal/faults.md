@@ -262,7 +262,7 @@ wiped nodes fetched snapshots. We ran neither again.
 unconfirmed, so a winner needed all of n1, n2 and n6. The logs of n1 and n6 were equal, and held the transition, so both ranked n6 first. That of n2 ended just before it, so n2 ranked
 n1 first, and after each split held n6 back for 0.45 s. n6 then stood just as n1's two turns of waiting ended, and n1 stood before it heard so. `outranks` goes by each node's own roster. Not fixed.
 
-**Changed tests.** Both planted bugs of the last check are now caught. These are not, by any test of `internal/admission`:
+**Changed tests.** Both planted bugs of the last check are now caught. These were not, by any test of `internal/admission`:
 
 | planted | why it passes |
 |---|---|
@@ -270,6 +270,25 @@ n1 first, and after each split held n6 back for 0.45 s. n6 then stood just as n1
 | in a surge, the pipeline is full after 100 ms | `TestASuddenlyLongerCommitStarvesNobody` runs only at work; with the old `newBench` it catches this |
 | a run of 64 ignores the pipeline's limits | the tests of those limits call `next`, and the runs are in `take` |
 | `surgeWrites` is not reset when a surge begins | no test has traffic before its surge that matters |
+
+All four were mended after this check, in the tests alone, and each planted bug was then seen to fail. Their author did that, and nobody else has looked.
+
+## Three checks on separate machines
+
+The same plans ran on three sets of machines. A fixed loop took about 0.3 s on a fast one. Waits are in seconds, for each run's three blackouts.
+
+| code | the loop on most servers | 7 voters, 5 to 6 s | 13 voters, 5 to 6 s | 13 voters, 8 s |
+|---|---|---|---|---|
+| `107cad3` | not timed | 1.69, 1.92, **2.01** | 1.51, 1.62, 1.83 | **2.25, 3.13, 2.69** |
+| `107cad3`, as a control on the next row's machines | 0.57 to 0.71 | | | 1.96, **4.43, 3.43** |
+| `261a0dd` | 0.57 to 0.71 | 1.63, 1.71, **2.62** | 1.29, **2.22, 2.27** | **2.12, 4.03, 2.46** |
+| `02367c4` | as slow, and the clients' machine too | **2.14, 2.56, 2.63** | 1.89, **2.26, 2.44** | **2.03, 2.58, 2.37** |
+
+The control took 38% more CPU time than the same code had on the first set, so the rows do not compare the code. The last row's blackouts with 7 voters also ran 0.3 to 0.6 s longer, as its plan was rebuilt from logs.
+Only the runs in [backlog.md](backlog.md#a-third-attack) set builds side by side on the same machines.
+
+One failed probe of a live leader made `watch` report 1.33 s for the 1.71 above, since it split the time for which a majority was up. That is a way for the suite to pass wrongly, and it is not fixed.
+Both later checks therefore also timed each blackout from the opening of a majority's ports.
 
 ## A distant leader
 
