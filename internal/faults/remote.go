@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
-	"sync"
 	"time"
 
 	"tidewater.example/tidewater/governance"
@@ -49,8 +47,8 @@ type Change struct {
 }
 
 // Watch loads a network that runs elsewhere, while somebody else makes it fail, and judges the record.
-// networkDir holds its genesis, members and nodes' cards. A node counts as down while its port cannot
-// be reached from here.
+// networkDir holds its genesis, members and nodes' cards. A node counts as down while several tries in a row
+// fail to reach its port from here.
 func Watch(ctx context.Context, config Config, networkDir string, changes []Change) (*check.Report, error) {
 	network, err := localnet.Open(networkDir, localnet.Options{})
 	if err != nil {
@@ -87,39 +85,11 @@ func (t *trial) change(change Change) {
 	t.pass(governance.Action{Nodes: nodes})
 }
 
-// probe tries a node's port at a steady pace, without waiting for earlier tries, and at the end
-// records each run of failures as a fault.
+// probe tries a node's port until ctx ends, and then records when the node was down.
 func (t *trial) probe(ctx context.Context, name string) {
-	const interval = 50 * time.Millisecond
-	var mutex sync.Mutex
-	var tries sync.WaitGroup
-	var tried []record.Instant
 	address := t.network.Address(name)
-	failed := map[record.Instant]bool{}
-	for ; ctx.Err() == nil; time.Sleep(interval) {
-		at := record.Now()
-		tries.Go(func() {
-			// Shorter than TCP's first retransmission, so that a try speaks of the moment it began.
-			conn, err := net.DialTimeout("tcp", address, 900*time.Millisecond)
-			if err == nil {
-				conn.Close()
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			tried, failed[at] = append(tried, at), err != nil
-		})
-	}
-	tries.Wait()
-	slices.Sort(tried)
-	for i := 0; i < len(tried); i++ {
-		first := i
-		for i < len(tried)-1 && failed[tried[i]] {
-			i++
-		}
-		if i > first {
-			fault := record.Fault{Kind: "unreachable", Nodes: []string{name}, Down: []string{name}, From: tried[first], To: tried[i]}
-			t.Say("%v", fault)
-			t.Add(func(r *record.Record) { r.Faults = append(r.Faults, fault) })
-		}
+	for _, fault := range downtimes(name, probe(ctx, func() outcome { return knock(address) })) {
+		t.Say("%v", fault)
+		t.Add(func(r *record.Record) { r.Faults = append(r.Faults, fault) })
 	}
 }
