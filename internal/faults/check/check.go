@@ -88,6 +88,7 @@ type Report struct {
 	// WorstAbleWait is the longest that a write waited while the needed majorities were up.
 	WorstAbleWait time.Duration `json:"worst_able_wait_ns"`
 	WorstAbleWhen string        `json:"worst_able_when"`
+	Outages       []Outage      `json:"outages,omitempty"`
 }
 
 func (r *Report) broke(promise Promise, format string, args ...any) {
@@ -121,6 +122,9 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "faults  %v\n", r.Faults)
 	fmt.Fprintf(&b, "wait    p50 %v, p99 %v, worst %v; worst with majorities up %v %s\n",
 		round(r.MedianWait), round(r.P99Wait), round(r.WorstWait), round(r.WorstAbleWait), r.WorstAbleWhen)
+	for _, outage := range r.Outages {
+		fmt.Fprintf(&b, "outage  %v\n", outage)
+	}
 	for _, promise := range r.Broken() {
 		fmt.Fprintf(&b, "BROKEN  %s, %d times\n", promise, r.Violations[promise].Count)
 		for _, example := range r.Violations[promise].Examples {

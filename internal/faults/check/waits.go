@@ -149,6 +149,7 @@ func (c *run) checkWaits() {
 	c.MedianWait, c.P99Wait, c.WorstWait = waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1]
 
 	spans := c.ableSpans(whole)
+	c.listOutages(spans, whole)
 	var worst span
 	var late []span
 	for _, w := range c.record.Writes {
