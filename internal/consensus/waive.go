@@ -38,11 +38,14 @@ func (c *Core) waiveCertified(m *Message) {
 		for _, leaf := range unit.Leaves {
 			tree.Append(leaf)
 		}
+		if tree.Size() < size {
+			continue
+		}
 		if tree.Size() == size && unit.Root != nil && c.certifies(m, RootEnd{size, tree.Root(), unit.Root, roster}.checkpoint()) {
 			for _, covered := range units[:i+1] {
 				covered.Waive()
 			}
-			return
 		}
+		return
 	}
 }
