@@ -235,7 +235,8 @@ It may also have overlapped the end of `mixed`, seed 7, and `each`, seed 8, whic
 | `newBench` starts at work, so the older tests no longer begin in a surge | in a surge, a member's unapplied writes have no limit | by no test of `internal/admission`; with the old `newBench`, by `TestAFloodWaitsForItsOwnWritesToBeApplied` |
 | `TestDoublingTouchesOneStretch` went with its layout | huge pages again, which with the present layout is the stall that it guarded against | by no test of `rowcache` |
 
-No test floods a whole node with tiny calls, so none would notice if the server gave every connection the same party.
+No test then flooded a whole node with tiny calls, so none would have noticed if the server gave every connection the same party. `TestAFloodOfTinyCallsHoldsUpNoOtherMembersWrites`
+now does. Its clock is the flood: 20 writes in a row must be saved before 11 million calls are answered. They take under 2% of that. With one party for all, the flood ended by the fourth write, ten times of ten.
 
 ## The check after draining the oldest first
 
@@ -271,7 +272,12 @@ n1 first, and after each split held n6 back for 0.45 s. n6 then stood just as n1
 | a run of 64 ignores the pipeline's limits | the tests of those limits call `next`, and the runs are in `take` |
 | `surgeWrites` is not reset when a surge begins | no test has traffic before its surge that matters |
 
-All four were mended after this check, in the tests alone, and each planted bug was then seen to fail. Their author did that, and nobody else has looked.
+All four were mended after this check, in the tests alone, and each planted bug was then seen to fail. Their author did that.
+
+A second look planted 96 bugs in the queue of `2912533`, each always, only at work and only in a surge, and set its tests beside those of `c3e26a7`. Three were caught then and not now:
+a surge that begins forgets the pipeline's oldest request; it zeroes each member's count in the pipeline; and after a stall a full pipeline turns away even a member with little in it.
+The mended `TestAFullPipelineTakesOnlyFromMembersWithLittleInIt` rules the stall out in both halves, so no test begins a surge on a full pipeline. Neither set of tests notices if
+`maxWrites` or `maxBytes` is ignored, or if `Done` never lowers a member's count.
 
 ## Three checks on separate machines
 
@@ -287,8 +293,13 @@ The same plans ran on three sets of machines. A fixed loop took about 0.3 s on a
 The control took 38% more CPU time than the same code had on the first set, so the rows do not compare the code. The last row's blackouts with 7 voters also ran 0.3 to 0.6 s longer, as its plan was rebuilt from logs.
 Only the runs in [backlog.md](backlog.md#a-third-attack) set builds side by side on the same machines.
 
-One failed probe of a live leader made `watch` report 1.33 s for the 1.71 above, since it split the time for which a majority was up. That is a way for the suite to pass wrongly, and it is not fixed.
-Both later checks therefore also timed each blackout from the opening of a majority's ports.
+One failed probe of a live leader made `watch` report 1.33 s for the 1.71 above, since it split the time for which a majority was up. That was a way for the suite to pass wrongly,
+so both later checks also timed each blackout from the opening of a majority's ports.
+
+A node now counts as down only after two refusals or ten silences in a row, and from the first of them. A failure for want of descriptors or ports on the watcher's machine counts for nothing.
+A downtime ends 50 ms after its last such try, or at the next try if that is sooner, so a stalled watcher adds nothing either. Every downtime thus lies within one that the old rule gave.
+The price is that a silence of under half a second excuses nothing unless `--faults` names it. A try lost just as a long silence ends still adds its 50 ms, as nothing tells it from the rest.
+The report also has a line for each outage, with the moment when the majorities came back, the writes that waited, and the worst wait.
 
 ## A distant leader
 
