@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -12,6 +13,10 @@ const (
 	maxEntries    = 1 << 20
 	maxSignatures = 4096
 )
+
+// Older releases read a nonce and a flag in both kinds of request for a vote, and ignore the nonce of
+// AskPreVote and the flag of AskVote. Leaving travels in those places, and padding is the rest of that nonce.
+var padding [len(entry.Nonce{}) - 1]byte
 
 // Append appends the message as it travels between nodes.
 func (m *Message) Append(b []byte) []byte {
@@ -34,8 +39,10 @@ func (m *Message) Append(b []byte) []byte {
 		for i := range m.Signatures {
 			b = append(entry.AppendUint(b, m.Signatures[i].Size), m.Signatures[i].Signature[:]...)
 		}
-	case KindAskPreVote, KindAskVote:
-		b = appendBools(append(appendUints(b, m.Size, m.LastTerm), m.Nonce[:]...), m.Invited)
+	case KindAskPreVote:
+		b = appendBools(append(appendBools(appendUints(b, m.Size, m.LastTerm), m.Leaving), padding[:]...), m.Invited)
+	case KindAskVote:
+		b = appendBools(append(appendUints(b, m.Size, m.LastTerm), m.Nonce[:]...), m.Leaving)
 	case KindPreVote:
 		b = entry.AppendUint(b, m.AskedTerm)
 	case KindVote:
@@ -90,8 +97,14 @@ func Decode(b []byte) (*Message, error) {
 		for range r.Count(maxSignatures) {
 			m.Signatures = append(m.Signatures, Signed{Size: number(), Signature: r.Signature()})
 		}
-	case KindAskPreVote, KindAskVote:
-		m.Size, m.LastTerm, m.Nonce, m.Invited = number(), number(), nonce(), r.Bool()
+	case KindAskPreVote:
+		m.Size, m.LastTerm, m.Leaving = number(), number(), r.Bool()
+		if !bytes.Equal(r.Take(len(padding)), padding[:]) {
+			r.Failf("padding that is not zero")
+		}
+		m.Invited = r.Bool()
+	case KindAskVote:
+		m.Size, m.LastTerm, m.Nonce, m.Leaving = number(), number(), nonce(), r.Bool()
 	case KindPreVote:
 		m.AskedTerm = number()
 	case KindVote:

@@ -130,7 +130,9 @@ func (c *Core) askRest(invited bool) {
 	c.election.askedAt = c.clock.now
 	for name := range c.otherVoters() {
 		if !c.election.preVotes[name] {
-			c.send(name, &Message{Kind: KindAskPreVote, LastTerm: c.log.Term(), Size: c.log.Size(), Invited: invited})
+			ask := c.ownCampaign().ask(KindAskPreVote)
+			ask.Invited = invited
+			c.send(name, ask)
 		}
 	}
 }
@@ -149,7 +151,7 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 		c.loseLeader(from, "it is campaigning") // its resignation may have been lost with a connection
 	}
 	loyal := c.leading != nil || c.clock.now < e.loyalUntil
-	asker := campaignOf(from, m)
+	asker := c.campaignOf(from, m)
 	refused := loyal || c.awaitsBetter(asker)
 	if m.Invited {
 		refused = c.slowWithin(c.timing.SlowSync) // an heir that needs this disk would do no better than the leader
@@ -194,12 +196,14 @@ func (c *Core) stand() {
 	for name := range c.otherVoters() {
 		l := c.link(name)
 		l.clockKnown, l.sharedLog = false, 0
-		c.sendAfterSync(name, &Message{Kind: KindAskVote, LastTerm: c.log.Term(), Size: c.log.Size(), Nonce: c.config.Nonce})
+		ask := c.ownCampaign().ask(KindAskVote)
+		ask.Nonce = c.config.Nonce
+		c.sendAfterSync(name, ask)
 	}
 }
 
 func (c *Core) onAskVote(from string, m *Message) {
-	asker := campaignOf(from, m)
+	asker := c.campaignOf(from, m)
 	c.meetCandidate(asker)
 	if !c.supports(m.Term, asker) || c.votedFor != "" && c.votedFor != from {
 		return

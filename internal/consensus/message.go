@@ -99,6 +99,7 @@ type Message struct {
 
 	LastTerm  uint64        // AskPreVote, AskVote: the term of the candidate's last entry
 	Invited   bool          // AskPreVote: the leader has asked the sender to take over
+	Leaving   bool          // AskPreVote, AskVote: the candidate's log ends in a transition to a set without it
 	AskedTerm uint64        // PreVote
 	Ticket    uint64        // AskRead, ReadIndex
 	SentAt    time.Duration // Ping, Pong

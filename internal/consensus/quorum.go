@@ -50,6 +50,10 @@ func isVoter(roster *governance.Roster, name string) bool {
 	return ok
 }
 
+func isLeaving(roster *governance.Roster, name string) bool {
+	return roster.Current.Has(name) && !lastSet(roster).Has(name)
+}
+
 // voters yields each voter once, with those that are leaving last.
 func voters(roster *governance.Roster) iter.Seq[string] {
 	return func(yield func(string) bool) {

@@ -12,6 +12,7 @@ import (
 type campaign struct {
 	name           string
 	lastTerm, size uint64 // of its log
+	leaving        bool   // by that log
 }
 
 // rival is another node's campaign in this term. Every wait for one is bounded, since it may be unable to win.
@@ -22,26 +23,38 @@ type rival struct {
 	blockingSince  time.Duration // since when this node could have stood but for it; 0 if it could not yet
 }
 
-func (c *Core) ownCampaign() campaign { return campaign{c.name, c.log.Term(), c.log.Size()} }
+func (c *Core) ownCampaign() campaign {
+	return campaign{c.name, c.log.Term(), c.log.Size(), isLeaving(c.log.Roster(), c.name)}
+}
 
-func campaignOf(name string, ask *Message) campaign { return campaign{name, ask.LastTerm, ask.Size} }
+// campaignOf reads a request for a vote or a pre-vote. An older release never says that it is leaving,
+// but this node can tell if the asker's log begins with its own.
+func (c *Core) campaignOf(name string, ask *Message) campaign {
+	extends := ask.LastTerm == c.log.Term() && ask.Size >= c.log.Size()
+	return campaign{name, ask.LastTerm, ask.Size, ask.Leaving || extends && isLeaving(c.log.Roster(), name)}
+}
+
+// ask makes a request for a vote or a pre-vote.
+func (a campaign) ask(kind Kind) *Message {
+	return &Message{Kind: kind, LastTerm: a.lastTerm, Size: a.size, Leaving: a.leaving}
+}
 
 // compareLog orders logs as Raft does. Votes go by this alone.
 func (a campaign) compareLog(b campaign) int {
 	return cmp.Or(cmp.Compare(a.lastTerm, b.lastTerm), cmp.Compare(a.size, b.size))
 }
 
-// outranks goes by log, and then by the order of the voters.
-func (c *Core) outranks(a, b campaign) bool {
+// outranks goes by log, and then by the order of the voters in that log: those that stay, and then by name.
+// It must not ask this node's roster. A voter that lacks a transition would hold back the campaign to which
+// the other gives way, until both waits end together and split the vote, time after time.
+func (a campaign) outranks(b campaign) bool {
 	if order := a.compareLog(b); order != 0 {
 		return order > 0
 	}
-	for name := range voters(c.log.Roster()) {
-		if name == a.name || name == b.name {
-			return name != b.name
-		}
+	if a.leaving != b.leaving {
+		return b.leaving
 	}
-	return false
+	return a.name < b.name
 }
 
 // meetRival acts on a request for a vote or a pre-vote.
@@ -86,7 +99,7 @@ func (c *Core) givesWay() bool {
 	const mostTurns = 3
 	turns, since := 1, time.Duration(0)
 	for _, r := range c.election.rivals {
-		better := c.outranks(r.campaign, c.ownCampaign())
+		better := r.outranks(c.ownCampaign())
 		unanswered := !c.election.preVotes[r.name] && isVoter(c.log.Roster(), r.name)
 		if c.contends(r) && (better || unanswered) {
 			r.blockingSince = cmp.Or(r.blockingSince, c.clock.now)
@@ -101,7 +114,7 @@ func (c *Core) givesWay() bool {
 // awaitsBetter keeps apart two campaigns that cannot hear each other.
 func (c *Core) awaitsBetter(other campaign) bool {
 	return slices.ContainsFunc(c.election.rivals, func(r *rival) bool {
-		return r.name != other.name && c.outranks(r.campaign, other) && c.contends(r) && !c.clock.due(r.metAt+c.headStart(r))
+		return r.name != other.name && r.outranks(other) && c.contends(r) && !c.clock.due(r.metAt+c.headStart(r))
 	})
 }
 

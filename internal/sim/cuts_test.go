@@ -139,11 +139,7 @@ func TestRandomCuts(t *testing.T) { playSeeds(t, runWithCuts, "elections") }
 func runWithCuts(seed uint64, trace io.Writer) Result {
 	s := newStage(7, rand.New(rand.NewPCG(seed, 1)), trace, sevenMachines)
 	s.free = true
-	if s.chance(0.5) {
-		s.spread()
-	} else {
-		place(s, []int{0, 1, 2, 0, 1, 2, 0}, func(int, int) time.Duration { return 90 * ms })
-	}
+	s.drawRegions()
 	violation := catch(func() {
 		s.found()
 		s.runFor(1500*ms + s.upTo(time.Second))

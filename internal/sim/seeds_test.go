@@ -33,6 +33,16 @@ func TestInRegions(t *testing.T) {
 	playSeeds(t, RunInRegions, append(hardCases, "reads behind a receipt from a preview")...)
 }
 
+// Each of these has broken the 2 s bound. A change to elections may send it down another path, so its cause has a script too.
+func TestHardSeedsInRegions(t *testing.T) {
+	for _, seed := range []uint64{902556, 1025514, 1064195, 5009529} {
+		result := RunInRegions(seed, nil)
+		if t.Logf("seed %d: first write after %v", seed, result.Recovery); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
 func TestUnderBacklog(t *testing.T) { playSeeds(t, RunUnderBacklog, hardCases...) }
 
 func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...string) {
