@@ -146,19 +146,77 @@ that is later than a new leader would wait now counts for nothing. These are 1,0
 
 With both changes one run of seed 3109 held, at 1.72 s. We have not shown that the second miss had this cause.
 
-**Not fixed.** At 180 ms a leader behind suddenly slow links still breaks the bound. In the slow trace that we read, it was the leader that held on, since the followers' late acks
-still came, and its resignation was as slow as its links. The followers would have to judge the delay themselves.
+At 180 ms a leader behind suddenly slow links still breaks the bound; see [below](#not-fixed-a-leader-behind-suddenly-slow-links).
 
-## Not fixed: voters that rank two candidates differently
+## Voters that ranked two candidates differently
 
-Seed 5009529 of `TestInRegions` took 3.02 s, alone among the 160,000 seeds of the last two independent checks. A transition from n1, n2 and n3 to n2, n3 and n6 was under way, n3 was unconfirmed,
-and all links were whole. So n1 and n6 each needed the other's vote. They had equal logs, and stood within 40 ms of each other five times running, 550 ms apart.
+Seed 5009529 of `TestInRegions` took 3.02 s, alone among 160,000. A transition from n1, n2 and n3 to n2, n3 and n6 was under way, and n3 was unconfirmed, so n1 and n6 each needed
+the other's vote. They had equal logs, and stood within 40 ms of each other five times running.
 
-Equal logs rank by the order of the voters, in which those that stay come first. So both candidates ranked n6 first. But n2's log lacked the transition entry, and it ranked n1 first.
-It held n6 back for n1, while n1 waited for n6, and the two waits ended together. That hold is one of the changes above, so they made this fault, or made it repeat.
+Equal logs ranked by the order of the voters in the node's own roster, in which those that stay come first. So both candidates ranked n6 first. But n2 lacked the transition entry, and ranked
+n1 first. It held n6 back for n1, while n1 waited for n6, and the two waits ended together.
 
-Sparing a candidate that the voter does not know would cure this seed, but not a staying voter against a leaving one. A cure needs an order that no entry changes, or a hold that applies only
-once. We found the cause after the final check had begun, with no time to repeat that, and two earlier changes to elections had each looked right and been wrong.
+**It was a livelock, and that seed had been lucky.** `TestCrashInTransition` kills all but a bare majority of each set while some voters lack the transition. In 10 of its first 8,000 seeds nothing
+committed for 20 s, when the test gives up.
+
+Equal logs hold the same roster, so the candidates never disagreed. Only a third voter could, and it cannot work the order out. So either the order must not depend on the log, or the candidates must tell it.
+
+| equal logs rank by | over 2 s, of 8,000 | p99.9, worst | a leaving voter wins | mean time until the transition ends |
+|---|---|---|---|---|
+| the node's own roster, as released | 15 | 1.41 s, **over 20 s** | 11% | 0.77 s |
+| name alone | 0 | 1.14, 1.20 s | 42% | 1.02 s |
+| whether the request says that its sender is leaving, and then name (kept) | 0 | 1.14, 1.22 s | 11% | 0.74 s |
+
+A leaving winner must pass the lead on, which stops writes a second time. By name alone, an old and a new candidate would also disagree during an upgrade. We did not try a hold that applies
+only once: it leaves the wrong rank in place, and a hold that is too short has been worse than none.
+
+The last release takes no new field. But it reads and ignores a nonce in a request for a pre-vote, and a flag in a request for a vote, so the word travels there. An old candidate says
+nothing; a new node then goes by its own roster if the candidate's log begins with its own. **Until all nodes are upgraded the fault remains:** with half of the starts ranking and asking as
+the last release does, 10 of those 15 seeds still failed, and no other.
+
+The first write after the faults, on seeds from 5,000,001. About 60% of the seeds of the first three tests are timed.
+
+| test | seeds | before: p99, p99.9, worst, in s | after |
+|---|---|---|---|
+| `TestSeeds` | 10,000 | 0.65, 0.72, 0.77 | 0.66, 0.72, 0.77 |
+| `TestUnderBacklog` | 10,000 | 0.65, 0.72, 0.77 | 0.65, 0.72, 0.77 |
+| `TestInRegions` | 30,000 | 1.05, 1.23, **3.02** | 1.04, 1.22, 1.96 |
+| `TestRandomCuts` | 20,000 | 1.36, 1.39, 1.86 | the same |
+| `TestCrashInTransition`, from 100,001 | 40,000 | | 1.02, 1.14, 1.21 |
+
+Seed 5009529 now takes 0.51 s. The 1.96 s is seed 5008056, the only one over 1.5 s, and it runs as before: with no transition, 0.9 s passes before anyone stands, and then one vote splits.
+On real processes `mixed`, seed 3109, 13 voters 180 ms apart, 1,000/s on 8 cores of a busy machine, held in its one run, at 1.92 s. That wait followed a muted leader, with one election and no split.
+
+## Not fixed: a leader behind suddenly slow links
+
+We rebuilt the fault: seven voters 180 ms apart, and the links between the leader with two others and the rest gain a delay *d* of 100 to 600 ms each way. In 86 of 1,000 runs the newest
+committed write grew older than 2 s, at worst 2.29 s. The slow traces that we read had *d* between 430 and 510 ms. A little more, and no majority answers for 500 ms, which ends the lead sooner.
+
+The leader resigns only once a quorum of the others has sent it a late ack. A voter in its own region had none under way, so its first comes after 2*d*. The resignation travels for *d* and 90 ms,
+and the election and a commit take 560 ms: 2.2 s in all. Besides, the leader times one round at a time, so a round that was half way back hides the next. That was our first guess, and it is the lesser cause.
+
+| change | over 2 s, worst | why not |
+|---|---|---|
+| 1. Time every heartbeat. | 75 of 1,000, 2.21 s | No cure; see below. |
+| 2. A round is late after one round trip and 450 ms, not two. | 78 of 1,000, 2.29 s | No cure. With 1, when all links turn slow, a leader that would have limped on resigns and none can be elected. |
+| 3. Both, and a voter that has been silent for under 1 s counts as late. | 0 of 600, 1.87 s | It may be dead. With three voters cut off and a fourth slowed by 300 ms, writes had waited 0.9 s; now nothing committed in 8 s. |
+| 4. On the evidence of 3 the leader only invites a late voter, which stands if a quorum answers it promptly. | 0 of 600, 1.87 s | About 50 lines, and new misses: the leader takes writes again too soon, and the heir ends the term with too short a log. Or the heir is slow itself, and has delayed the resignation. |
+
+**3 passed all the simulator's tests.** Only a script written against it showed the harm: a leader cannot tell a slow voter from a dead one in time, and a needless resignation on slow links is for good.
+So we played 8,000 seeds of wider faults before and after, and compared seed by seed: 3 to 7 voters, any distance, some cut off, and some or all slowed, one way or both.
+
+| | a sound majority is left (4,350): over 2 s, of which new, worst | none is left (3,650): newly over 2 s |
+|---|---|---|
+| as it is | 142, 2.50 s | |
+| 1 | 55, 0, 2.38 s | 25 |
+| 1 and 2 | 48, 0, 2.38 s | 82 |
+| 4 | 15, 13, 2.67 s | 28 |
+
+Nothing was kept. 1 is the place to start, since it costs nothing where the bound is promised. In the traces of its loss that we read, all links were slow, and the leader resigned after 2.6 s. We think that its
+measured reach had lapsed to 0 a moment before its followers' did.
+
+The limit is wider than we had written. With only the leader slowed, 89 of 600 runs miss, at worst 2.33 s. With a delay of its own for each of the three, 100 miss, at worst 2.64 s. There change
+3 still left 9, at up to 2.83 s, since a moderately slow voter can win the next election.
 
 ## After an outage
 
