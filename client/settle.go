@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
+	"sync"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
@@ -16,6 +16,9 @@ import (
 // inlineWrites is the largest batch that is verified on its link's read loop. A larger one is worth
 // the cost of waking another core.
 const inlineWrites = 16
+
+// checkers tends to give a goroutine the one that it used last, and so most likely for a neighbouring position.
+var checkers = sync.Pool{New: func() any { return new(merkle.Checker) }}
 
 func (b *batch) answered(a answer) {
 	switch {
@@ -30,28 +33,37 @@ func (b *batch) answered(a answer) {
 }
 
 func (b *batch) receive(a answer) {
-	w := b.writer
-	reply, err := protocol.ParseWriteReply(a.body)
-	var saved []Saved
-	check := func() (err error) {
-		saved, err = b.verify(&reply, a.certificate)
-		return err
-	}
-	conclude := func(err error) {
-		if err != nil {
-			w.failed(b, err, false)
-		} else {
-			w.settle(b, &reply, saved)
-		}
-	}
-	if err == nil {
-		err = check()
-	}
+	saved, reply, err := b.check(a)
 	if errors.Is(err, receipt.ErrUnknownSet) {
-		w.client.background.Go(func() { conclude(b.link.withLineage(w.client.life, check)) })
+		b.writer.client.background.Go(func() { b.receiveWithLineage(a) })
 		return
 	}
-	conclude(err)
+	b.conclude(saved, &reply, err)
+}
+
+func (b *batch) receiveWithLineage(a answer) {
+	var saved []Saved
+	var reply protocol.WriteReply
+	err := b.link.withLineage(b.writer.client.life, func() (err error) {
+		saved, reply, err = b.check(a)
+		return err
+	})
+	b.conclude(saved, &reply, err)
+}
+
+func (b *batch) check(a answer) (saved []Saved, reply protocol.WriteReply, err error) {
+	if reply, err = protocol.ParseWriteReply(a.body); err == nil {
+		saved, err = b.verify(&reply, a.certificate)
+	}
+	return saved, reply, err
+}
+
+func (b *batch) conclude(saved []Saved, reply *protocol.WriteReply, err error) {
+	if err != nil {
+		b.writer.failed(b, err, false)
+	} else {
+		b.writer.settle(b, reply, saved)
+	}
 }
 
 // verify proves every write that a reply calls saved. Each leaf is hashed from the client's own copy of
@@ -64,7 +76,7 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 	var (
 		saved   = make([]Saved, len(b.writes))
 		leaves  = make([]merkle.Hash, 0, len(b.writes))
-		scratch []byte
+		scratch = make([]byte, 0, 512)
 		shared  *proof
 		first   uint64
 	)
@@ -86,7 +98,7 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 		if err != nil || len(rest) > 0 || header.Member != c.profile.Name {
 			return nil, fmt.Errorf("the entry at position %d is not this member's write", result.Position)
 		}
-		scratch = append(append(slices.Grow(scratch[:0], len(result.Header)+len(body)), result.Header...), body...)
+		scratch = append(append(scratch[:0], result.Header...), body...)
 		leaf, duplicate := merkle.LeafHash(scratch), result.Outcome == protocol.Duplicate
 		if duplicate {
 			if err := merkle.CheckInclusion(leaf, result.Position, certificate.Size, result.Path, certificate.Root); err != nil {
@@ -108,7 +120,9 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 	}
 	var err error
 	if len(leaves) > 0 {
-		shared.span, err = merkle.CheckRange(first, leaves, certificate.Size, reply.Proof, certificate.Root)
+		checker := checkers.Get().(*merkle.Checker)
+		defer checkers.Put(checker)
+		shared.span, err = checker.Range(first, leaves, certificate.Size, reply.Proof, certificate.Root)
 	}
 	return saved, err
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"unsafe"
 
 	"tidewater.example/tidewater/merkle"
@@ -157,16 +158,15 @@ func (r *Reader) Hash() (h merkle.Hash) {
 }
 
 // Hashes reads at most limit hashes after their count.
-func (r *Reader) Hashes(limit int) []merkle.Hash {
-	n := r.Count(limit)
-	if n == 0 {
+func (r *Reader) Hashes(limit int) []merkle.Hash { return slices.Clone(r.HashesInPlace(limit)) }
+
+// HashesInPlace is Hashes without the copy: the result shares the input's memory.
+func (r *Reader) HashesInPlace(limit int) []merkle.Hash {
+	b := r.Take(r.Count(limit) * len(merkle.Hash{}))
+	if len(b) == 0 {
 		return nil
 	}
-	hashes := make([]merkle.Hash, n)
-	for i := range hashes {
-		hashes[i] = r.Hash()
-	}
-	return hashes
+	return unsafe.Slice((*merkle.Hash)(b), len(b)/len(merkle.Hash{}))
 }
 
 // Signature reads 64 bytes.

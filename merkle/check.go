@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 )
 
@@ -14,19 +15,47 @@ var errOtherRoot = fmt.Errorf("%w: it leads to another root", ErrProof)
 
 // CheckInclusion checks that leaf is at position in the tree of that size and root.
 func CheckInclusion(leaf Hash, position, size uint64, path []Hash, root Hash) error {
+	return new(Checker).Inclusion(leaf, position, size, path, root)
+}
+
+// Checker checks one proof after another. The paths of nearby leaves soon meet, and it stops hashing where
+// one meets the last that it accepted. Its answers are those of the functions. The zero value is ready.
+type Checker struct {
+	// The last path that was accepted. size is 0 if there is none.
+	position, size uint64
+	root           Hash
+	nodes          [allLevels]Hash // the leaf and its ancestors
+	path           [allLevels]Hash // at the end
+}
+
+// Inclusion is CheckInclusion.
+func (c *Checker) Inclusion(leaf Hash, position, size uint64, path []Hash, root Hash) error {
 	if err := checkShape(position, 1, size, path); err != nil {
 		return err
 	}
-	for index, last := position, size-1; last > 0; index, last = index/2, last/2 {
+	meets := allLevels
+	if c.size == size && c.root == root {
+		meets = bits.Len64(position ^ c.position)
+	}
+	node := leaf
+	for level, index, last := 0, position, size-1; last > 0; level, index, last = level+1, index/2, last/2 {
+		rest := c.path[allLevels-len(path):]
+		if level == meets && node == c.nodes[level] && slices.Equal(path, rest) {
+			node = root
+			break
+		}
+		c.nodes[level] = node
 		if index%2 == 1 {
-			leaf, path = NodeHash(path[0], leaf), path[1:]
+			node, rest[0], path = NodeHash(path[0], node), path[0], path[1:]
 		} else if index < last {
-			leaf, path = NodeHash(leaf, path[0]), path[1:]
+			node, rest[0], path = NodeHash(node, path[0]), path[0], path[1:]
 		}
 	}
-	if leaf != root {
+	if node != root {
+		c.size = 0
 		return errOtherRoot
 	}
+	c.position, c.size, c.root = position, size, root
 	return nil
 }
 
@@ -91,12 +120,17 @@ type Range struct {
 
 // CheckRange checks a proof from ProveRange. The result keeps leaves and proof, which must not change.
 func CheckRange(first uint64, leaves []Hash, size uint64, proof []Hash, root Hash) (*Range, error) {
+	return new(Checker).Range(first, leaves, size, proof, root)
+}
+
+// Range is CheckRange.
+func (c *Checker) Range(first uint64, leaves []Hash, size uint64, proof []Hash, root Hash) (*Range, error) {
 	if err := checkShape(first, uint64(len(leaves)), size, proof); err != nil {
 		return nil, err
 	}
 	r := &Range{first: first, size: size, leaves: leaves, proof: proof}
 	if len(leaves) == 1 {
-		if err := CheckInclusion(leaves[0], first, size, proof, root); err != nil {
+		if err := c.Inclusion(leaves[0], first, size, proof, root); err != nil {
 			return nil, err
 		}
 	} else if r.fold(false) != root {

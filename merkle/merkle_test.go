@@ -245,3 +245,35 @@ func TestAProverGivesTheSameProofsWithFewerReads(t *testing.T) {
 		t.Errorf("%d proofs in a row read %d nodes", largest, counted.asked)
 	}
 }
+
+// Whatever a Checker has seen, good or bad, it must answer as if it had seen nothing.
+func TestACheckerAnswersAsTheFunctionDoes(t *testing.T) {
+	const largest = 200
+	tree, _ := twins(largest)
+	random, checker := rand.New(rand.NewPCG(1, 0)), new(Checker)
+	size, position := uint64(largest), uint64(0)
+	for range 30_000 {
+		if random.IntN(50) == 0 {
+			size = 1 + random.Uint64N(largest)
+		}
+		position = (position + random.Uint64N(5)) % size
+		leaf, path, root := must(tree.Node(0, position)), must(ProveInclusion(tree, position, size)), must(Root(tree, size))
+		claimed, good := position, false
+		switch random.IntN(12) {
+		case 0:
+			leaf[0] ^= 1
+		case 1:
+			root[0] ^= 1
+		case 2, 3:
+			all := damaged(path)
+			path = all[random.IntN(len(all))]
+		case 4:
+			claimed ^= 1 << random.IntN(8)
+		default:
+			good = true
+		}
+		if err := checker.Inclusion(leaf, claimed, size, path, root); (err == nil) != good {
+			t.Fatalf("position %d of %d, claimed as %d: good is %v, but it gives %v", position, size, claimed, good, err)
+		}
+	}
+}

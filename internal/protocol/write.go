@@ -56,7 +56,7 @@ func (w *WriteReply) Append(b []byte) []byte {
 	return entry.AppendHashes(b, w.Proof)
 }
 
-// ParseWriteReply parses the reply to a KindWrite call.
+// ParseWriteReply parses the reply to a KindWrite call. The result shares memory with b.
 func ParseWriteReply(b []byte) (WriteReply, error) {
 	r := entry.NewReader(b)
 	w := WriteReply{Size: r.Uint(), Time: r.Time(), Results: make([]Result, r.Count(entry.MaxWrites))}
@@ -69,9 +69,9 @@ func ParseWriteReply(b []byte) (WriteReply, error) {
 		}
 		result.Position, result.Header = r.Uint(), r.Bytes(entry.MaxSize)
 		if result.Outcome == Duplicate {
-			result.Path = r.Hashes(entry.MaxPathLength)
+			result.Path = r.HashesInPlace(entry.MaxPathLength)
 		}
 	}
-	w.Proof = r.Hashes(maxProofLength)
+	w.Proof = r.HashesInPlace(maxProofLength)
 	return w, r.Finish("reply to a write")
 }
