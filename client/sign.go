@@ -33,7 +33,7 @@ func (w *writer) signAhead() (signed bool) {
 		return false
 	}
 	b := w.queue.nextUnsigned()
-	request, writes := &entry.Request{Expiry: w.lastLeader.time().Add(requestLifetime)}, slices.Clone(b.writes)
+	request, writes := &entry.Request{Expiry: b.expiry(w.lastLeader.time())}, slices.Clone(b.writes)
 	w.mu.Unlock()
 	w.sign(request, writes)
 	w.mu.Lock()

@@ -300,7 +300,8 @@ func TestEachSubmissionEndsOnItsOwnTimeAmidABacklog(t *testing.T) {
 }
 
 func TestWritesAreSignedWhileTheyWaitForALeader(t *testing.T) {
-	for outage, signedAhead := range map[time.Duration]bool{5 * time.Second: true, 20 * time.Second: false} {
+	// An expiry runs from the submission. Signed at the end of the outage, a request would have 20 s at least.
+	for outage, want := range map[time.Duration]time.Duration{5 * time.Second: 25 * time.Second, 12 * time.Second: 18 * time.Second, 20 * time.Second: 20 * time.Second} {
 		scenario(t, client.Options{MaxBatch: 1, Timeout: time.Minute}, func(t *testing.T, f *fakes, c *client.Client) {
 			f.elect("")
 			synctest.Wait()
@@ -316,7 +317,7 @@ func TestWritesAreSignedWhileTheyWaitForALeader(t *testing.T) {
 			}
 			for _, request := range f.requests {
 				left := time.Duration(request.Expiry-f.now()) * time.Millisecond
-				if left < 15*time.Second || left < 26*time.Second != signedAhead {
+				if (left - want).Abs() > time.Second/2 {
 					t.Fatalf("after an outage of %v, a request has %v to live", outage, left)
 				}
 			}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// requestLifetime is how long, in ledger time, a copy that got no answer may still be saved.
+	// requestLifetime is the longest, in ledger time, that a copy that got no answer may still be saved.
 	requestLifetime = 30 * time.Second
 
 	// A write's cost is its size plus writeCost, so that one figure bounds both bytes and numbers.
@@ -35,6 +35,7 @@ const (
 type batch struct {
 	writer  *writer
 	order   uint64
+	began   time.Duration // by Client.elapsed, when its first write was submitted
 	writes  []*pending
 	bytes   int
 	full    bool           // it takes no more writes
@@ -45,6 +46,12 @@ type batch struct {
 }
 
 func (b *batch) cost() int { return b.bytes + writeCost*len(b.writes) }
+
+// expiry runs from when the writes were submitted, since after an outage the leader takes the earliest first.
+// The oldest are still left two thirds of a lifetime.
+func (b *batch) expiry(now entry.Time) entry.Time {
+	return now.Add(requestLifetime - min(b.writer.client.elapsed()-b.began, requestLifetime/3))
+}
 
 // writer queues writes, and has them signed and sent to the leader until each has a result.
 type writer struct {
@@ -133,7 +140,7 @@ func (w *writer) enqueue(s *submission) {
 				open.full = true
 			}
 			w.orders++
-			open = &batch{writer: w, order: w.orders, writes: make([]*pending, 0, min(len(writes)-i, w.client.options.MaxBatch))}
+			open = &batch{writer: w, order: w.orders, began: w.client.elapsed(), writes: make([]*pending, 0, min(len(writes)-i, w.client.options.MaxBatch))}
 			w.queue.pushFresh(open)
 		}
 		open.writes, open.bytes = append(open.writes, p), open.bytes+len(p.body)
@@ -217,7 +224,7 @@ func (w *writer) takeOff() *batch {
 		}
 		now := w.leader.time()
 		if b.request == nil || b.request.Expiry < now.Add(requestLifetime/2) {
-			b.request = &entry.Request{Expiry: now.Add(requestLifetime)}
+			b.request = &entry.Request{Expiry: b.expiry(now)}
 		}
 		for _, p := range b.writes {
 			p.unanswered, p.until = p.unanswered+1, max(p.until, b.request.Expiry)
@@ -262,7 +269,7 @@ func (w *writer) land(b *batch) bool {
 // requeue queues another attempt at some writes of a flight. request is the flight's, if it covers
 // exactly these and no signer can still be at work on it.
 func (w *writer) requeue(b *batch, writes []*pending, request *entry.Request) {
-	again := &batch{writer: w, order: b.order, writes: slices.Clone(writes), full: true, request: request}
+	again := &batch{writer: w, order: b.order, began: b.began, writes: slices.Clone(writes), full: true, request: request}
 	for _, p := range writes {
 		again.bytes += len(p.body)
 	}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -43,14 +44,25 @@ const MaxTickets = 100_000
 // Ticket is one request's place in the queue, and then in the pipeline.
 type Ticket[T any] struct {
 	Request T
-	// Backlogged says that it was taken in a surge, after a long wait.
-	Backlogged bool
 
 	line          *line[T]
 	writes, bytes int
 	since         time.Time // when it was offered, and then when it was taken
+	expiry        entry.Time
+	backlogged    bool // it was taken in a surge, after a long wait
 	next          *Ticket[T]
 	done          bool
+}
+
+// maxLoad is maxUnapplied, in the units of load.
+const maxLoad = surgeDepth * maxUnapplied
+
+// load is what the ticket counts against its member until it is applied.
+func (t *Ticket[T]) load() int64 {
+	if t.backlogged {
+		return int64(t.writes)
+	}
+	return surgeDepth * int64(t.writes)
 }
 
 // fifo is a list of tickets, oldest first.
@@ -78,9 +90,9 @@ type line[T any] struct {
 	waitingBytes  int
 	waitingWrites int
 	served        pace
-	surgeWrites   int // taken since the last surge began
+	lastExpiry    entry.Time // the earliest of its last turn
 	takenWrites   int
-	unapplied     atomic.Int64 // of those
+	unapplied     atomic.Int64 // the load of those
 }
 
 // pace counts about the writes of the last maxBacklog, by letting older ones fade.
@@ -97,15 +109,6 @@ func (l *line[T]) overdue(now time.Time) bool {
 	return now.Sub(l.waiting.first.since) > maxBacklog && float64(l.waitingWrites) > l.served.recent(now)
 }
 
-// share ranks the lines, and the least goes first. In a surge, those that have more than a few writes in
-// the pipeline go by how far they have got.
-func (l *line[T]) share(surging bool) float64 {
-	if surging && l.takenWrites > fewWrites {
-		return float64(l.surgeWrites) / float64(l.waitingWrites)
-	}
-	return float64(l.takenWrites - fewWrites)
-}
-
 // Queue is safe for concurrent use.
 type Queue[T any] struct {
 	now     func() time.Time
@@ -114,6 +117,7 @@ type Queue[T any] struct {
 	mu      sync.Mutex
 	members map[string]*line[T]
 	active  []*line[T] // the lines with a request waiting
+	ready   []*line[T] // scratch
 	closed  bool
 	surge   surge
 
@@ -126,10 +130,16 @@ func NewQueue[T any](now func() time.Time) *Queue[T] {
 	return &Queue[T]{now: now, changed: wake.New(), members: map[string]*line[T]{}}
 }
 
-// Offer puts a request in its member's line. It returns false if the answer is "busy". It wakes no
-// taker: after its offers the caller must call Wake.
-func (q *Queue[T]) Offer(member string, writes, bytes int, request T) bool {
+// NewTicket returns a ticket for Offer.
+func NewTicket[T any](writes, bytes int, expiry entry.Time, request T) *Ticket[T] {
+	return &Ticket[T]{Request: request, writes: writes, bytes: bytes, expiry: expiry}
+}
+
+// Offer puts tickets in their member's line, and returns those whose answer is "busy". It spoils its argument.
+// A backlog must come many at a time, or its readers and the takers would all queue for the lock.
+func (q *Queue[T]) Offer(member string, tickets ...*Ticket[T]) (busy []*Ticket[T]) {
 	now := q.now()
+	defer q.changed.Raise()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.members[member]
@@ -137,18 +147,20 @@ func (q *Queue[T]) Offer(member string, writes, bytes int, request T) bool {
 		l = &line[T]{}
 		q.members[member] = l
 	}
-	if l.waiting.first == nil {
-		q.active = append(q.active, l)
-	} else if l.overdue(now) && !q.surge.lasts(now) || l.waitingBytes+bytes > maxBacklogBytes {
-		return false
+	busy = tickets[:0]
+	for _, t := range tickets {
+		if l.waiting.first == nil {
+			q.active = append(q.active, l)
+		} else if !q.surge.lasts(now) && l.overdue(now) || l.waitingBytes+t.bytes > maxBacklogBytes {
+			busy = append(busy, t)
+			continue
+		}
+		t.line, t.since = l, now
+		l.waiting.push(t)
+		l.waitingBytes, l.waitingWrites = l.waitingBytes+t.bytes, l.waitingWrites+t.writes
 	}
-	l.waiting.push(&Ticket[T]{Request: request, line: l, writes: writes, bytes: bytes, since: now})
-	l.waitingBytes, l.waitingWrites = l.waitingBytes+bytes, l.waitingWrites+writes
-	return true
+	return busy
 }
-
-// Wake rouses a goroutine that waits in Take.
-func (q *Queue[T]) Wake() { q.changed.Raise() }
 
 // Take waits for a request that may enter the pipeline, and returns it with as many more as are ready,
 // up to about writes writes, or more in a surge. It returns none once the queue is closed. Each ticket must be given to
@@ -168,72 +180,82 @@ func (q *Queue[T]) take(writes int) (tickets []*Ticket[T], closed bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for writes > 0 && !q.closed {
-		t := q.next(now)
-		if t == nil {
+		l := q.next(now)
+		if l == nil {
 			return tickets, false
 		}
-		tickets, writes = append(tickets, t), writes-t.writes
-		for l, run := t.line, t.writes; t.Backlogged && run < surgeRun && q.mayTake(l, now); run += t.writes {
-			t = q.takeFrom(l, now)
-			tickets, writes = append(tickets, t), writes-t.writes
-		}
+		var taken int
+		tickets, taken = q.takeTurn(tickets, l, now)
+		writes -= taken
 	}
 	if len(q.active) > 0 || q.closed {
-		q.Wake()
+		q.changed.Raise()
 	}
 	return tickets, q.closed
 }
 
-// next takes from the member with the least share of the pipeline, among those with room.
-func (q *Queue[T]) next(now time.Time) *Ticket[T] {
-	var best *line[T]
-	surging := q.surge.lasts(now)
+// next picks the member with the least in the pipeline, among those with room. In a surge, that holds
+// only for a member's first few writes.
+func (q *Queue[T]) next(now time.Time) *line[T] {
+	ready := q.ready[:0]
 	for _, l := range q.active {
-		if (best == nil || l.share(surging) < best.share(surging)) && q.mayTake(l, now) {
-			best = l
+		if q.mayTake(l, now) {
+			ready = append(ready, l)
 		}
 	}
-	if best == nil {
+	if q.ready = ready; len(ready) == 0 {
 		return nil
 	}
-	return q.takeFrom(best, now)
+	best := leastTaken(ready)
+	if best.takenWrites > fewWrites && q.surge.lasts(now) {
+		return mostUrgent(ready, now)
+	}
+	return best
+}
+
+func leastTaken[T any](lines []*line[T]) *line[T] {
+	return slices.MinFunc(lines, func(a, b *line[T]) int { return a.takenWrites - b.takenWrites })
 }
 
 func (q *Queue[T]) mayTake(l *line[T], now time.Time) bool {
-	if l.waiting.first == nil || l.unapplied.Load() >= maxUnapplied || q.takenWrites >= maxWrites || q.takenBytes >= maxBytes {
+	if l.waiting.first == nil || l.unapplied.Load() >= maxLoad || q.takenWrites >= maxWrites || q.takenBytes >= maxBytes {
 		return false
 	}
 	return l.takenWrites < fewWrites || q.taken.first == nil || now.Sub(q.taken.first.since) <= fullAfter
 }
 
-func (q *Queue[T]) takeFrom(l *line[T], now time.Time) *Ticket[T] {
-	if began := q.surge.noteTake(now); began {
-		for _, other := range q.members {
-			other.surgeWrites = 0
-		}
+// takeTurn appends a line's first ticket, or a run of them if they are the backlog of a surge.
+func (q *Queue[T]) takeTurn(tickets []*Ticket[T], l *line[T], now time.Time) (_ []*Ticket[T], writes int) {
+	q.surge.noteTake(now)
+	backlogged := q.surge.lasts(now) && now.Sub(l.waiting.first.since) > backlogWait
+	if l.lastExpiry = l.waiting.first.expiry; backlogged {
+		tickets = slices.Grow(tickets, surgeRun)
 	}
-	t := l.waiting.pop()
-	t.Backlogged = q.surge.lasts(now) && now.Sub(t.since) > backlogWait
+	for more := true; more; more = backlogged && writes < surgeRun && q.mayTake(l, now) {
+		t := l.waiting.pop()
+		t.since, t.backlogged, l.lastExpiry = now, backlogged, min(l.lastExpiry, t.expiry)
+		l.waitingBytes, l.waitingWrites = l.waitingBytes-t.bytes, l.waitingWrites-t.writes
+		if l.takenWrites >= fewWrites {
+			q.taken.push(t)
+		}
+		l.takenWrites += t.writes
+		l.unapplied.Add(t.load())
+		q.takenWrites, q.takenBytes = q.takenWrites+t.writes, q.takenBytes+t.bytes
+		tickets, writes = append(tickets, t), writes+t.writes
+	}
 	if l.waiting.first == nil {
 		q.active = slices.DeleteFunc(q.active, func(other *line[T]) bool { return other == l })
 	}
-	l.waitingBytes, l.waitingWrites = l.waitingBytes-t.bytes, l.waitingWrites-t.writes
-	l.served = pace{l.served.recent(now) + float64(t.writes), now}
-	if l.takenWrites >= fewWrites {
-		q.taken.push(t)
-	}
-	l.takenWrites, l.surgeWrites = l.takenWrites+t.writes, l.surgeWrites+t.writes
-	l.unapplied.Add(int64(t.writes))
-	q.takenWrites, q.takenBytes, t.since = q.takenWrites+t.writes, q.takenBytes+t.bytes, now
-	return t
+	l.served = pace{l.served.recent(now) + float64(writes), now}
+	return tickets, writes
 }
 
 // Applied says that the leader has run these requests, or turned them down. It takes no lock: the ordered
 // goroutine would lose its thread to the very workers that wait for it.
 func (q *Queue[T]) Applied(tickets ...*Ticket[T]) {
 	for _, t := range tickets {
-		if left := t.line.unapplied.Add(-int64(t.writes)); left < maxUnapplied && left+int64(t.writes) >= maxUnapplied {
-			q.Wake()
+		if left := t.line.unapplied.Add(-t.load()); left < maxLoad && left+t.load() >= maxLoad {
+			q.changed.Raise()
 		}
 	}
 }
@@ -251,7 +273,7 @@ func (q *Queue[T]) Done(tickets ...*Ticket[T]) {
 		q.taken.pop()
 	}
 	if len(q.active) > 0 {
-		q.Wake()
+		q.changed.Raise()
 	}
 }
 
@@ -260,5 +282,5 @@ func (q *Queue[T]) Close() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.closed = true
-	q.Wake()
+	q.changed.Raise()
 }

@@ -2,14 +2,18 @@ package admission
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/entry"
 )
 
 // bench is a queue with a clock that the test moves, and a Take that doesn't wait.
 type bench struct {
 	*Queue[string]
-	clock time.Time
+	clock  time.Time
+	expiry entry.Time // of the next offers
 }
 
 func newBench() *bench {
@@ -33,16 +37,29 @@ func (b *bench) pass(d time.Duration) { b.clock = b.clock.Add(d) }
 
 func (b *bench) offer(member string, requests, writes int) {
 	for range requests {
-		b.Offer(member, writes, 100, member)
+		b.Offer(member, NewTicket(writes, 100, b.expiry, member))
 	}
+}
+
+// takes offers one write of some size.
+func (b *bench) takes(member string, bytes int) bool {
+	return len(b.Offer(member, NewTicket(1, bytes, b.expiry, member))) == 0
+}
+
+// turn takes one member's turn, if any may have one.
+func (b *bench) turn() []*Ticket[string] {
+	tickets, _ := b.take(1)
+	return tickets
 }
 
 // takeAll takes all that it may. If apply is set, it applies each request at once.
 func (b *bench) takeAll(apply bool) (tickets []*Ticket[string], members []string) {
-	for t := b.next(b.clock); t != nil; t = b.next(b.clock) {
-		tickets, members = append(tickets, t), append(members, t.Request)
+	for turn := b.turn(); len(turn) > 0; turn = b.turn() {
+		for _, t := range turn {
+			tickets, members = append(tickets, t), append(members, t.Request)
+		}
 		if apply {
-			b.Applied(t)
+			b.Applied(turn...)
 		}
 	}
 	return tickets, members
@@ -74,11 +91,17 @@ func TestAFloodWaitsForItsOwnWritesToBeApplied(t *testing.T) {
 }
 
 func TestAFullPipelineTakesOnlyFromMembersWithLittleInIt(t *testing.T) {
+	fullPipeline(t, false)
+	fullPipeline(t, true)
+}
+
+func fullPipeline(t *testing.T, stalls bool) {
 	atWorkAndInASurge(t, func(t *testing.T, b *bench) {
 		b.offer("large", 10, 100)
 		large, _ := b.takeAll(true)
-		b.pass(fullAfter + 1)
-		b.surge.tookAt = b.clock // or that would be a stall
+		if b.pass(fullAfter + 1); !stalls {
+			b.surge.tookAt = b.clock
+		}
 		b.offer("large", 1, 100)
 		b.offer("small", 1, 1)
 		if _, members := b.takeAll(true); !slices.Equal(members, []string{"small"}) {
@@ -128,10 +151,10 @@ func TestBusyIsForTheMemberWithTheBacklog(t *testing.T) {
 	b := newBench()
 	b.offer("flood", 1, 1)
 	b.pass(maxBacklog + 1)
-	if b.Offer("flood", 1, 100, "") || !b.Offer("quiet", 1, 100, "") {
+	if b.takes("flood", 100) || !b.takes("quiet", 100) {
 		t.Fatal("want busy for the old line alone")
 	}
-	if b.Offer("quiet", 1, maxBacklogBytes, "") {
+	if b.takes("quiet", maxBacklogBytes) {
 		t.Fatal("a line grew past its limit in bytes")
 	}
 }
@@ -149,17 +172,58 @@ func TestAnOldLineThatIsNearlyServedTakesMore(t *testing.T) {
 	b.offer("burst", 1000, 1) // served at one a millisecond
 	for served := 1; served < 1000; served++ {
 		b.pass(time.Millisecond)
-		ticket := b.next(b.clock)
-		b.Applied(ticket)
-		b.Done(ticket)
-		if served == 500 && b.Offer("burst", 1, 100, "burst") {
+		turn := b.turn()
+		b.Applied(turn...)
+		b.Done(turn...)
+		if served == 500 && b.takes("burst", 100) {
 			t.Error("a line with 500 ms to go took more")
 		}
-		if served == 800 && !b.Offer("burst", 1, 100, "burst") {
+		if served == 800 && !b.takes("burst", 100) {
 			t.Error("a line with 200 ms to go is busy")
 		}
 	}
-	if b.pass(10 * maxBacklog); b.Offer("burst", 1, 100, "burst") {
+	if b.pass(10 * maxBacklog); b.takes("burst", 100) {
 		t.Error("a line that has stalled took more")
+	}
+}
+
+func TestThePipelineHoldsOnlySoManyWritesAndBytes(t *testing.T) {
+	for _, c := range []struct{ writes, bytes, want int }{{1000, 100, maxWrites / 1000}, {1, 1 << 20, maxBytes >> 20}} {
+		atWorkAndInASurge(t, func(t *testing.T, b *bench) {
+			for member := range 20 {
+				for range 10 {
+					b.Offer(strconv.Itoa(member), NewTicket(c.writes, c.bytes, 0, ""))
+				}
+			}
+			first, _ := b.takeAll(true)
+			b.Done(first[:3]...)
+			if more, _ := b.takeAll(true); len(first) != c.want || len(more) != 3 {
+				t.Fatalf("%+v: took %d, and %d more when 3 were done", c, len(first), len(more))
+			}
+		})
+	}
+}
+
+func TestOnlyWhatIsDoneLeavesThePipeline(t *testing.T) {
+	b := newBench()
+	b.offer("large", 4, fewWrites)
+	large, _ := b.takeAll(true)
+	b.pass(fullAfter + 1)
+	b.offer("large", 2, fewWrites)
+	b.Done(large[3])
+	if _, members := b.takeAll(true); len(members) > 0 {
+		t.Fatalf("a full pipeline took %v when its newest request was done", members)
+	}
+	b.offer("other", 2, fewWrites)
+	if b.Done(large[0], large[1]); len(b.turn()) != 1 || len(b.turn()) != 0 {
+		t.Fatal("want a full pipeline to take only the other member's first request")
+	}
+}
+
+func TestOfOneOfferOnlyWhatDoesNotFitIsBusy(t *testing.T) {
+	b := newBench()
+	busy := b.Offer("member", NewTicket(1, 100, 0, "first"), NewTicket(1, maxBacklogBytes, 0, "large"), NewTicket(1, 100, 0, "last"))
+	if _, taken := b.takeAll(true); len(busy) != 1 || busy[0].Request != "large" || !slices.Equal(taken, []string{"first", "last"}) {
+		t.Fatalf("%d are busy, and %v were taken", len(busy), taken)
 	}
 }

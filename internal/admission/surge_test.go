@@ -3,19 +3,25 @@ package admission
 import (
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/entry"
 )
 
 // drain serves 100 writes a millisecond, with commits of 80 ms, and returns when each member's line ran out.
 func (b *bench) drain(limit time.Duration) (emptyAfter map[string]time.Duration) {
 	var flying []*Ticket[string]
+	credit := 0
 	emptyAfter = map[string]time.Duration{}
 	for began := b.clock; b.clock.Sub(began) < limit; b.pass(time.Millisecond) {
-		for range 100 {
-			if t := b.next(b.clock); t != nil {
-				b.Applied(t)
-				if flying = append(flying, t); t.line.waitingWrites == 0 {
-					emptyAfter[t.Request] = b.clock.Sub(began)
-				}
+		for credit += 100; credit > 0; {
+			turn := b.turn()
+			if credit -= len(turn); len(turn) == 0 {
+				credit = 0
+				break
+			}
+			b.Applied(turn...)
+			if flying = append(flying, turn...); turn[0].line.waitingWrites == 0 {
+				emptyAfter[turn[0].Request] = b.clock.Sub(began)
 			}
 		}
 		for ; len(flying) > 0 && b.clock.Sub(flying[0].since) >= 80*time.Millisecond; flying = flying[1:] {
@@ -26,14 +32,22 @@ func (b *bench) drain(limit time.Duration) (emptyAfter map[string]time.Duration)
 	return emptyAfter
 }
 
+// pileUp offers writes that were submitted evenly over 5 s, from a time on.
+func (b *bench) pileUp(member string, writes int, from entry.Time) {
+	for i := range writes {
+		b.expiry = from + entry.Time(5000*i/writes)
+		b.offer(member, 1, 1)
+	}
+}
+
 func TestAfterAStallTheLinesEndTogether(t *testing.T) {
 	for _, stalled := range []bool{false, true} {
 		b := newBench()
 		if stalled {
 			b.pass(stallAfter + 1)
 		}
-		b.offer("large", 90_000, 1)
-		b.offer("small", 10_000, 1)
+		b.pileUp("large", 90_000, 0)
+		b.pileUp("small", 10_000, 0)
 		b.offer("quiet", 3, 1)
 		empty := b.drain(2 * time.Second)
 		if together := empty["small"] > empty["large"]*8/10; together != stalled || empty["large"] == 0 {
@@ -50,12 +64,12 @@ func TestASurgeIsBusyOnlyForSizeAndEnds(t *testing.T) {
 	b.pass(stallAfter + 1)
 	b.offer("flood", 160_000, 1)
 	b.drain(time.Second)
-	if !b.Offer("flood", 1, 100, "flood") || b.Offer("flood", 1, maxBacklogBytes, "flood") {
+	if !b.takes("flood", 100) || b.takes("flood", maxBacklogBytes) {
 		t.Fatal("in a surge, want a line to take more until it is full")
 	}
 	b.offer("flood", 100_000, 1)
 	b.drain(longestSurge - time.Second)
-	if b.Offer("flood", 1, 100, "flood") {
+	if b.takes("flood", 100) {
 		t.Fatal("after the surge, an old line took more")
 	}
 	b.offer("other", 5000, 1)
@@ -70,9 +84,9 @@ func TestASurgeTakesBackAHeadStart(t *testing.T) {
 	b.offer("large", 50_000, 1) // what it had before the stall does not count
 	b.drain(time.Second)
 	b.pass(stallAfter + 1)
-	b.offer("small", 10_000, 1)
+	b.pileUp("small", 10_000, 0)
 	b.drain(50 * time.Millisecond)
-	b.offer("large", 90_000, 1)
+	b.pileUp("large", 90_000, 0)
 	b.drain(400 * time.Millisecond)
 	if small, large := b.members["small"].waitingWrites, b.members["large"].waitingWrites; small < 4500 || large > 51_000 {
 		t.Errorf("%d of the small member's 10,000 wait, and %d of the large one's 90,000", small, large)
@@ -90,7 +104,7 @@ func TestOnlyTheBacklogOfASurgeIsTakenInRuns(t *testing.T) {
 		b.offer("other", 100, 1)
 		b.pass(c.waited)
 		tickets := b.Take(1)
-		if last := tickets[len(tickets)-1]; len(tickets) != c.want || last.Request != "one" || last.Backlogged != (c.want > 1) {
+		if last := tickets[len(tickets)-1]; len(tickets) != c.want || last.Request != "one" || last.backlogged != (c.want > 1) {
 			t.Errorf("idle for %v, and after a wait of %v: took %d, up to %+v", c.idle, c.waited, len(tickets), last)
 		}
 	}
@@ -99,13 +113,40 @@ func TestOnlyTheBacklogOfASurgeIsTakenInRuns(t *testing.T) {
 func TestARunEndsWhereItsMemberHasNoRoom(t *testing.T) {
 	b := newBench()
 	b.pass(stallAfter + 1)
-	b.offer("flood", 1000, 1)
+	b.offer("flood", 5000, 1)
 	b.pass(backlogWait + 1)
 	taken := 0
 	for tickets, _ := b.take(1); len(tickets) > 0; tickets, _ = b.take(1) {
 		taken += len(tickets)
 	}
-	if taken != maxUnapplied {
+	if taken != surgeDepth*maxUnapplied {
 		t.Errorf("%d writes were taken and not applied", taken)
+	}
+}
+
+// The small member has more new writes than old, and the large one a new write at the head of its line.
+func TestASurgeServesOldWritesBeforeNewOnes(t *testing.T) {
+	b := newBench()
+	b.pass(stallAfter + 1)
+	b.pileUp("large", 20_000, 0)
+	b.expiry = 6000
+	b.offer("large", 2, 1)
+	b.pileUp("large", 20_000, 0)
+	b.pileUp("small", 5000, 0)
+	b.pileUp("small", 30_000, 5500)
+	b.drain(460 * time.Millisecond)
+	if large := b.members["large"].waitingWrites; large > 0 {
+		t.Errorf("%d old writes wait, when there was time for all", large)
+	}
+}
+
+func TestEarlyExpiriesPutOffOthersOnlyForALimitedTime(t *testing.T) {
+	b := newBench()
+	b.pass(stallAfter + 1)
+	b.offer("flood", 160_000, 1)
+	b.expiry = 30_000
+	b.offer("honest", 5000, 1)
+	if after, served := b.drain(longestSurge)["honest"]; !served || after > longestPutOff+110*time.Millisecond {
+		t.Fatalf("the honest member needed %v; served: %v", after, served)
 	}
 }

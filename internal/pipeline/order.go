@@ -7,8 +7,9 @@ import (
 	"tidewater.example/tidewater/internal/replica"
 )
 
-// maxQueuedInputs is small so that a backlog of writes forms in admission, where it is served fairly.
-const maxQueuedInputs = 16
+// maxQueuedInputs is small so that a backlog of writes forms in admission, where it is served fairly. It
+// still lets the workers go on through a pause of the ordered goroutine.
+const maxQueuedInputs = 64
 
 // input is something to tell the replica.
 type input func(now replica.Now)

@@ -46,6 +46,7 @@ type Server struct {
 	Config
 	queue     *admission.Queue[writeCall]
 	settled   chan *flight
+	repeats   chan repeat
 	hub       *hub.Hub
 	outlook   atomic.Pointer[outlook]
 	strangers atomic.Int32 // connections that were opened under an unknown key
@@ -63,7 +64,8 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	}
 	s := &Server{
 		Config: config, hub: connections, queue: admission.NewQueue[writeCall](time.Now),
-		settled: make(chan *flight, admission.MaxTickets), bulk: make(chan struct{}, max(1, threads/4)),
+		settled: make(chan *flight, admission.MaxTickets), repeats: make(chan repeat, admission.MaxTickets),
+		bulk: make(chan struct{}, max(1, threads/4)),
 	}
 	context.AfterFunc(ctx, s.queue.Close)
 	s.announce(s.outlookOf(s.Pipeline.Standing()))
@@ -71,6 +73,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	for range threads {
 		s.workers.Go(s.prepareWrites)
 		s.workers.Go(func() { s.answerWrites(ctx) })
+		s.workers.Go(func() { s.answerRepeats(ctx) })
 	}
 	return s, nil
 }
@@ -97,10 +100,11 @@ type session struct {
 
 	// Only read uses these.
 	roster  *governance.Roster
-	reader  string    // whose key it is, by that roster
-	left    bool      // whether that is a member that has left
-	offered int       // writes put in the queue since it was last woken
-	gets    []getCall // that have yet to begin
+	reader  string                         // whose key it is, by that roster
+	left    bool                           // whether that is a member that has left
+	offers  []*admission.Ticket[writeCall] // that have yet to be queued
+	offered int                            // their writes
+	gets    []getCall                      // that have yet to begin
 	hungUp  bool
 
 	mu          sync.Mutex         // keeps a certificate and the reply that cites it together
@@ -145,9 +149,6 @@ func (c *session) read() error {
 		if c.dispatch(frame); len(c.gets) == maxGetsTogether {
 			c.moveGets()
 		}
-		if c.offered >= writesTogether {
-			c.moveWrites()
-		}
 	}
 	return c.conn.Drain()
 }
@@ -163,6 +164,7 @@ func (c *session) hangUp(why error) {
 // dispatch starts on one call. It never waits, so a ping is answered whatever the backlog.
 func (c *session) dispatch(frame protocol.Frame) {
 	if roster := c.Pipeline.Committed().Roster; roster != c.roster {
+		c.moveWrites()
 		c.roster = roster
 		c.reader, _ = roster.Reader(c.key)
 		member, _ := roster.Member(c.reader)

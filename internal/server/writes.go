@@ -22,6 +22,9 @@ import (
 // signatures and of changing goroutines, and few enough to keep the first from waiting on the last.
 const writesTogether = 16
 
+// offersTogether is how many writes a connection gathers, if it has that many at once, before it queues them.
+const offersTogether = 64
+
 var errBusy = protocol.Failf(protocol.CodeBusy, "the leader has too much of this member's backlog; try again shortly")
 
 type writeCall struct {
@@ -54,20 +57,25 @@ func (c *session) write(frame protocol.Frame) error {
 	if standing := c.Pipeline.Standing(); !standing.Leads || standing.Passing {
 		return c.noLeader()
 	}
-	// The line is that of whoever holds the connection, since the request's signature is not checked yet.
-	if !c.queue.Offer(c.reader, len(request.Bodies), len(frame.Body), writeCall{c, frame.Call, request, time.Now()}) {
-		return errBusy
+	call := writeCall{c, frame.Call, request, time.Now()}
+	c.offers = append(c.offers, admission.NewTicket(len(request.Bodies), len(frame.Body), request.Expiry, call))
+	if c.offered += len(request.Bodies); c.offered >= offersTogether {
+		c.moveWrites()
 	}
-	c.offered += len(request.Bodies)
 	return nil
 }
 
-// moveWrites sees to it that the writes just offered are taken.
+// moveWrites queues the writes just read. The line is that of whoever holds the connection, since
+// their signatures are not checked yet.
 func (c *session) moveWrites() {
-	if c.offered > 0 {
-		c.offered = 0
-		c.queue.Wake()
+	if len(c.offers) == 0 {
+		return
 	}
+	for _, t := range c.queue.Offer(c.reader, c.offers...) {
+		c.fail(t.Request.number, errBusy)
+	}
+	clear(c.offers)
+	c.offers, c.offered = c.offers[:0], 0
 }
 
 func (s *Server) noLeader() *protocol.Failure {
@@ -86,9 +94,6 @@ func (s *Server) prepareWrites() {
 
 // prepare checks signatures and fetches rows, on many goroutines at once, and proposes what passes.
 func (s *Server) prepare(tickets []*admission.Ticket[writeCall]) {
-	if tickets[0].Backlogged {
-		s.Pipeline.State.GiveWay()
-	}
 	requests := make([]*entry.Request, 0, len(tickets))
 	for _, t := range tickets {
 		requests = append(requests, t.Request.request)
@@ -140,18 +145,33 @@ func (s *Server) answerFlight(f *flight) {
 		case f.committed == nil:
 			call.session.fail(call.number, protocol.Failf(protocol.CodeUnknown, "node %s lost the lead before these writes committed", s.Name))
 		case slices.ContainsFunc(verdict.Outcomes, func(o state.Outcome) bool { return o.Earlier }):
-			// It reads old entries, which must not hold up other replies. Its ticket stays out until it
-			// is done, which bounds such goroutines.
-			s.workers.Go(func() {
-				s.answerWrite(call, verdict, f, s.prover(f.committed.Size))
-				s.queue.Done(t)
-			})
+			s.repeats <- repeat{t, verdict, f} // it has room for every ticket that the queue lets out
 			f.tickets[i] = nil
 		default:
 			s.answerWrite(call, verdict, f, prover)
 		}
 	}
 	s.queue.Done(slices.DeleteFunc(f.tickets, func(t *admission.Ticket[writeCall]) bool { return t == nil })...)
+}
+
+// repeat is a request of which some write has been seen before.
+type repeat struct {
+	ticket  *admission.Ticket[writeCall]
+	verdict *pipeline.Verdict
+	flight  *flight
+}
+
+// answerRepeats reads old entries, which must not hold up other replies.
+func (s *Server) answerRepeats(ctx context.Context) {
+	for {
+		select {
+		case r := <-s.repeats:
+			s.answerWrite(&r.ticket.Request, r.verdict, r.flight, s.prover(r.flight.committed.Size))
+			s.queue.Done(r.ticket)
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (s *Server) prover(size uint64) *merkle.Prover {

@@ -1,13 +1,13 @@
 package state
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -79,14 +79,14 @@ func (f flushSchedule) due(size uint64) bool {
 
 // diskStore keeps the rows in Pebble, with no write-ahead log: the ledger is that log.
 type diskStore struct {
-	config  Config
-	failure *failure
-	pins    *pins
-	cache   *rowcache.Cache
-	pace    pace
-	warmed  chan struct{}
-	// coldReaders counts the goroutines that are fetching rows from Pebble for coming writes.
-	coldReaders atomic.Int32
+	config      Config
+	failure     *failure
+	pins        *pins
+	cache       *rowcache.Cache
+	pace        pace
+	warmed      chan struct{}
+	stopWarming context.CancelFunc
+	frozen      frozenFiles
 
 	mutex sync.RWMutex // held for writing only to close
 	db    *pebble.DB   // nil once closed
@@ -120,7 +120,9 @@ func Open(config Config) (*Machine, error) {
 		_ = s.db.Close()
 		return nil, classify(err)
 	}
-	go s.warm(&m.respite)
+	warming, stop := context.WithCancel(context.Background())
+	s.stopWarming = stop
+	go s.warm(warming)
 	return m, nil
 }
 
@@ -249,6 +251,7 @@ func (s *diskStore) close() error {
 	db := s.db
 	s.db = nil
 	s.mutex.Unlock()
+	s.stopWarming()
 	<-s.warmed
 	s.cache.Close()
 	return errors.Join(err, db.Close())

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -125,7 +126,11 @@ func reopened(t *testing.T, fails func(errorfs.Op) bool) (*chain, *atomic.Bool) 
 }
 
 // Time is simulated, because a row that waits long between its prefetch and apply is rightly swept.
-func TestRowsBeyondTheCacheAreRead(t *testing.T) { synctest.Test(t, rowsBeyondTheCacheAreRead) }
+func TestRowsBeyondTheCacheAreRead(t *testing.T) {
+	synctest.Test(t, rowsBeyondTheCacheAreRead)
+	runtime.GC() // Pebble pools channels, which must not outlive the simulation. That takes two collections.
+	runtime.GC()
+}
 
 func rowsBeyondTheCacheAreRead(t *testing.T) {
 	c, _ := reopened(t, nil)
@@ -143,9 +148,6 @@ func rowsBeyondTheCacheAreRead(t *testing.T) {
 	if c.txn.misses > 0 || c.Digest() != newTwin(c.people.Genesis).after(c.entries[1:]).digest() {
 		t.Fatalf("apply read %d rows itself, or the digest is not the twin's", c.txn.misses)
 	}
-	if left := c.store.(*diskStore).coldReaders.Load(); left != 0 {
-		t.Fatalf("%d readers are still counted", left)
-	}
 }
 
 // If a failed read passed for a missing row, the bill would be issued twice.
@@ -155,7 +157,7 @@ func TestReadErrorIsNoMissingRow(t *testing.T) {
 	size := c.Size()
 	number := 9000
 	for ; ; number++ {
-		if _, known, _ := c.store.(*diskStore).cache.Get(trade.BillKey(issue(number, "bank2").Document)); !known {
+		if _, known, _ := c.store.(*diskStore).recall(trade.BillKey(issue(number, "bank2").Document)); !known {
 			break
 		}
 	}

@@ -17,13 +17,14 @@ const (
 )
 
 func (s *diskStore) load(slots []*slot) {
-	cold := slots[:0]
+	cold, shown := slots[:0], s.frozen.shown.Load()
 	for some := range slices.Chunk(slots, rowcache.TouchRows) {
 		if len(some) > 1 {
 			s.cache.Touch(len(some), func(i int) []byte { return some[i].key })
 		}
 		for _, wanted := range some {
-			if value, known, _ := s.cache.Get(wanted.key); known {
+			value, answer, _ := s.cache.Get(wanted.key)
+			if answer == rowcache.Known || answer == rowcache.Unchanged && s.frozen.lacks(wanted.key, shown) {
 				wanted.found(value)
 			} else {
 				cold = append(cold, wanted)
@@ -36,11 +37,31 @@ func (s *diskStore) load(slots []*slot) {
 	// In order, neighbours share the work of opening each file. The cache gets the rows when they are written.
 	slices.SortFunc(cold, func(a, b *slot) int { return bytes.Compare(a.key, b.key) })
 	readers := min(max(1, len(cold)/coldShare), maxColdReaders)
-	s.coldReaders.Add(int32(readers))
-	forEach(readers, func(i int) {
-		_ = s.use(func() error { return s.readInOrder(cold[i*len(cold)/readers : (i+1)*len(cold)/readers]) })
-		s.coldReaders.Add(-1)
-	})
+	forEach(readers, func(i int) { s.loadCold(cold[i*len(cold)/readers : (i+1)*len(cold)/readers]) })
+}
+
+func (s *diskStore) loadCold(slots []*slot) {
+	rest := slots[:0]
+	for _, wanted := range slots {
+		if value, known, _ := s.recall(wanted.key); known {
+			wanted.found(value)
+		} else {
+			rest = append(rest, wanted)
+		}
+	}
+	if len(rest) > 0 {
+		_ = s.use(func() error { return s.readInOrder(rest) })
+	}
+}
+
+// recall answers from the cache or the frozen files, if they can tell.
+func (s *diskStore) recall(key []byte) (value []byte, known bool, ticket rowcache.Ticket) {
+	shown := s.frozen.shown.Load()
+	value, answer, ticket := s.cache.Get(key)
+	if answer == rowcache.Unchanged {
+		value, known = s.frozen.get(key, shown)
+	}
+	return value, known || answer == rowcache.Known, ticket
 }
 
 func (s *diskStore) readInOrder(slots []*slot) error {
@@ -62,7 +83,7 @@ func (s *diskStore) readInOrder(slots []*slot) error {
 }
 
 func (s *diskStore) get(key []byte) ([]byte, error) {
-	value, known, ticket := s.cache.Get(key)
+	value, known, ticket := s.recall(key)
 	if known {
 		return value, nil
 	}

@@ -53,7 +53,6 @@ type Machine struct {
 	tipRoster atomic.Pointer[governance.Roster] // for checking signatures ahead of apply
 	committed atomic.Pointer[batch]
 	trailer   trailer
-	respite   respite
 }
 
 // point is what the machine knows at a unit's end, besides its rows.

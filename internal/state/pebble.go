@@ -8,6 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
+// filterPolicy is that of every table. Pebble's reads pass over the last level's filters, which are for frozenFiles.
+const filterPolicy = bloom.FilterPolicy(10)
+
 // pebbleOptions tunes Pebble for point reads of small rows. fail hears of errors in the background.
 func pebbleOptions(config Config, pace *pace, fail func(error)) *pebble.Options {
 	logger := &pebbleLogger{fail: fail, fatal: make(chan error, 1)}
@@ -32,11 +35,10 @@ func pebbleOptions(config Config, pace *pace, fail func(error)) *pebble.Options 
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Experimental.ReadSamplingMultiplier = -1
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.Levels[0].FilterPolicy = filterPolicy
 	o.Levels[0].BlockSize = 16 << 10
 	o.Levels[0].IndexBlockSize = 256 << 10
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // a read that gets this far mostly finds its row
 	o.EnsureDefaults()
 	return o
 }

@@ -9,8 +9,9 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// startRespite is how long after a start no compaction begins, so that the node can catch up first.
-const startRespite = 2 * time.Second
+// startRespite is how long after a start neither a compaction nor the warm-up begins, so that the node can
+// catch up first, or commit the backlog of an outage.
+const startRespite = 3 * time.Second
 
 // scheduler grants every compaction that Pebble asks for, except during a start. Pebble's own begins one
 // that is due while the store opens, and the opening then waits seconds for it to end.

@@ -133,20 +133,35 @@ func (c *Cache) Touch(count int, key func(i int) []byte) {
 	runtime.KeepAlive(c)
 }
 
+// Answer is how much the cache can say of a row.
+type Answer byte
+
+// The answers.
+const (
+	Unknown   Answer = iota
+	Unchanged        // only that it has not been put since New
+	Known
+)
+
 // Get returns a copy of a row's value, or nil if there is no such row. If the cache does not know,
 // the caller reads the store, and may pass what it finds to Fill.
-func (c *Cache) Get(key []byte) (value []byte, known bool, ticket Ticket) {
+func (c *Cache) Get(key []byte) (value []byte, answer Answer, ticket Ticket) {
 	h := c.hashOf(key)
 	s, p := c.lock(h)
 	defer s.mutex.Unlock()
 	if p == nil {
-		return nil, false, 0
+		return nil, Unknown, 0
 	}
-	if i := p.find(h, key); i >= 0 {
+	switch i := p.find(h, key); {
+	case i >= 0:
 		_, value = p.record(i)
-		return bytes.Clone(value), true, 0
+		return bytes.Clone(value), Known, 0
+	case p.mayHaveLetGo(h):
+		return nil, Unknown, s.writes
+	case c.hasBeenShown(key):
+		return nil, Known, s.writes
 	}
-	return nil, c.hasBeenShown(key) && !p.mayHaveLetGo(h), s.writes
+	return nil, Unchanged, s.writes
 }
 
 func (c *Cache) hasBeenShown(key []byte) bool {

@@ -39,7 +39,7 @@ func TestNeverAnswersWrongly(t *testing.T) {
 		for range keys / 2 {
 			store[string(anyKey())] = anyValue()
 		}
-		stale := maps.Clone(store)
+		stale, put := maps.Clone(store), map[string]bool{}
 		unshown := slices.Sorted(maps.Keys(store))
 		var fills []func()
 		var hits, absent int
@@ -48,6 +48,7 @@ func TestNeverAnswersWrongly(t *testing.T) {
 			case 0:
 				store[string(key)] = [...][]byte{nil, anyValue(), anyValue(), anyValue()}[random.IntN(4)]
 				c.Put(key, store[string(key)])
+				put[string(key)] = true
 			case 1:
 				if len(fills) > 0 {
 					fills[len(fills)-1]()
@@ -65,9 +66,11 @@ func TestNeverAnswersWrongly(t *testing.T) {
 				key = append(key, '?')
 				fallthrough
 			default:
-				got, known, ticket := c.Get(key)
+				got, answer, ticket := c.Get(key)
 				switch want := store[string(key)]; {
-				case !known:
+				case answer == Unchanged && put[string(key)]:
+					t.Fatalf("with %d keys, row %q passes for unchanged", keys, key)
+				case answer != Known:
 					fills = append(fills, func() { c.Fill(key, want, ticket) })
 				case !bytes.Equal(got, want):
 					t.Fatalf("with %d keys, row %q is %q, want %q", keys, key, got, want)
@@ -87,9 +90,9 @@ func TestNeverAnswersWrongly(t *testing.T) {
 func TestRulesOutOnlyKeysThatTheWarmUpHasPassed(t *testing.T) {
 	c := newCache(t, 0)
 	c.ShownBefore([]byte("m"))
-	for key, want := range map[string]bool{"a": true, "lz": true, "m": false, "z": false} {
-		if _, known, _ := c.Get([]byte(key)); known != want {
-			t.Errorf("the cache knows of %q: %v", key, known)
+	for key, want := range map[string]Answer{"a": Known, "lz": Known, "m": Unchanged, "z": Unchanged} {
+		if _, answer, _ := c.Get([]byte(key)); answer != want {
+			t.Errorf("the answer for %q is %d, want %d", key, answer, want)
 		}
 	}
 }
@@ -111,7 +114,7 @@ func TestSpentRowsGoFirst(t *testing.T) {
 		}
 		kept := 0
 		for number := range live {
-			if _, known, _ := c.Get(fmt.Append(nil, "live", number)); known {
+			if _, answer, _ := c.Get(fmt.Append(nil, "live", number)); answer == Known {
 				kept++
 			}
 		}
@@ -132,7 +135,7 @@ func TestClosedCacheKnowsNothing(t *testing.T) {
 	c.Close()
 	c.Touch(1, func(int) []byte { return []byte("key") })
 	c.Put([]byte("key"), []byte("value"))
-	if _, known, _ := c.Get([]byte("key")); known {
+	if _, answer, _ := c.Get([]byte("key")); answer != Unknown {
 		t.Fatal("a closed cache answers")
 	}
 }
