@@ -104,7 +104,6 @@ func (m *Machine) Advance() error {
 // no client to keep waiting.
 func (m *Machine) Throttle() error {
 	t := &m.trailer
-	t.awaited.Store(true)
 	for !m.inline && t.waitingBytes() > maxReplayBacklog && m.failure.err() == nil {
 		select {
 		case <-t.advanced:

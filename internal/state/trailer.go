@@ -14,10 +14,6 @@ const (
 	trailerTick     = 100 * time.Millisecond
 	ticksPerSweep   = 10
 
-	stallAfter     = 400 * time.Millisecond
-	longestPutOff  = 1800 * time.Millisecond
-	maxPutOffBytes = 160 << 20
-
 	maxReplayBacklog = 8 * storeWriteBytes
 	// closeGrace is how long Close waits for a store that has failed, and may never return.
 	closeGrace = time.Second
@@ -30,9 +26,6 @@ type trailer struct {
 	oldest, stored, durable atomic.Pointer[batch]
 
 	rows []rowChange // scratch
-
-	workedAt, resumedAt time.Time   // when rows last waited, and when they began to after a stall
-	awaited             atomic.Bool // by a replay or a snapshot point
 
 	due, advanced wake.Signal
 	stop, stopped chan struct{}
@@ -60,9 +53,6 @@ func (t *trailer) allow(size uint64) {
 		last, snapshot = b, snapshot || b.snapshot
 	}
 	t.durable.Store(last)
-	if snapshot {
-		t.awaited.Store(true)
-	}
 	switch {
 	case t.machine.inline:
 		t.catchUp()
@@ -90,25 +80,8 @@ func (t *trailer) run() {
 			}
 			return
 		}
-		if !t.putsOff(time.Now()) {
-			t.catchUp()
-		}
+		t.catchUp()
 	}
-}
-
-// putsOff tells whether storing should wait for the backlog of a stall, which needs the processor more.
-func (t *trailer) putsOff(now time.Time) bool {
-	waiting := t.waitingBytes()
-	if waiting == 0 {
-		return false
-	}
-	if now.Sub(t.workedAt) > stallAfter {
-		t.resumedAt = now
-	}
-	if t.workedAt = now; t.awaited.Swap(false) || waiting > maxPutOffBytes {
-		t.resumedAt = time.Time{}
-	}
-	return now.Sub(t.resumedAt) < longestPutOff
 }
 
 func (t *trailer) catchUp() {
