@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -118,28 +119,26 @@ func TestFrozenFilesAnswerAsTheStoreDoes(t *testing.T) {
 // A flipped bit in a filter would make a row vanish.
 func TestDamagedFrozenFilesGiveNoWrongAnswer(t *testing.T) {
 	l := newLayered(t, vfs.NewMem(), 1)
-	for _, level := range must(l.db.SSTables()) {
-		for _, table := range level {
-			name := fmt.Sprintf("state/%s/%s.sst", rowsFolder, table.BackingSSTNum)
-			file, stored := must(l.config.FS.OpenReadWrite(name, vfs.WriteCategoryUnspecified)), make([]byte, table.Size)
-			must(file.ReadAt(stored, 0))
-			for back := 1; back < len(stored); back = back*3/2 + 1 { // the filter and the index come last
-				at := len(stored) - back
-				must(file.WriteAt([]byte{^stored[at]}, int64(at)))
-				l.hold(maxFrozenBytes)
-				for key, want := range l.rows {
-					if value, known := l.frozen.get([]byte(key), 0); !known {
-						break // Pebble would now meet the damage, and stop the node
-					} else if !bytes.Equal(value, want) {
-						t.Fatalf("with byte %d of %s damaged, row %q is %.30q, want %.30q", at, name, key, value, want)
-					}
+	tables := slices.Concat(must(l.db.SSTables())...)
+	for _, table := range []pebble.SSTableInfo{tables[0], tables[len(tables)-1]} {
+		name := fmt.Sprintf("state/%s/%s.sst", rowsFolder, table.BackingSSTNum)
+		file, stored := must(l.config.FS.OpenReadWrite(name, vfs.WriteCategoryUnspecified)), make([]byte, table.Size)
+		must(file.ReadAt(stored, 0))
+		for back := 1; back < len(stored); back = back*3/2 + 1 { // the filter and the index come last
+			at := len(stored) - back
+			must(file.WriteAt([]byte{^stored[at]}, int64(at)))
+			l.hold(maxFrozenBytes)
+			for key, want := range l.rows {
+				if value, known := l.frozen.get([]byte(key), 0); !known {
+					break // Pebble would now meet the damage, and stop the node
+				} else if !bytes.Equal(value, want) {
+					t.Fatalf("with byte %d of %s damaged, row %q is %.30q, want %.30q", at, name, key, value, want)
 				}
-				l.frozen.letGo()
-				must(file.WriteAt(stored[at:at+1], int64(at)))
 			}
-			check(t, file.Close())
-			break
+			l.frozen.letGo()
+			must(file.WriteAt(stored[at:at+1], int64(at)))
 		}
+		check(t, file.Close())
 	}
 }
 
