@@ -122,7 +122,7 @@ func Open(config Config) (*Machine, error) {
 	}
 	warming, stop := context.WithCancel(context.Background())
 	s.stopWarming = stop
-	go s.warm(warming)
+	go s.warm(warming, maxFrozenBytes, youngBytes)
 	return m, nil
 }
 

@@ -119,9 +119,10 @@ func arrange(files []*frozenFile) (starts [][]byte, reach [][]*frozenFile) {
 // letGo closes the files, which frees the space of those that Pebble has removed.
 func (f *frozenFiles) letGo() {
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.release != nil {
-		f.release()
-	}
+	release := f.release
 	f.starts, f.reach, f.whole, f.release = nil, nil, false, nil
+	f.mutex.Unlock()
+	if release != nil { // the last close of a removed file can be slow
+		release()
+	}
 }

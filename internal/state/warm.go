@@ -24,15 +24,15 @@ var errCacheFull = errors.New("the cache can learn no more")
 //
 // That takes seconds, and touches all of the cache's memory. So it shows only the young rows at once, and the
 // rest when a backlog has had its time. Meanwhile reads go to the frozen files.
-func (s *diskStore) warm(ctx context.Context) {
+func (s *diskStore) warm(ctx context.Context, frozenLimit, youngLimit uint64) {
 	defer close(s.warmed)
 	var levels [][]pebble.SSTableInfo
 	if s.use(func() (err error) { levels, err = s.db.SSTables(); return err }) != nil {
 		return
 	}
-	files, whole := s.frozen.hold(s.config.FS, s.config.FS.PathJoin(s.config.Dir, rowsFolder), levels, maxFrozenBytes)
+	files, whole := s.frozen.hold(s.config.FS, s.config.FS.PathJoin(s.config.Dir, rowsFolder), levels, frozenLimit)
 	defer s.frozen.letGo()
-	if s.showYoung(ctx, files, youngBytes) && whole {
+	if s.showYoung(ctx, files, youngLimit) && whole {
 		s.cache.Complete()
 		return
 	}

@@ -151,7 +151,7 @@ func TestWarmUpShowsEveryRow(t *testing.T) {
 			l.config.Dir = "elsewhere"
 		}
 		began := time.Now()
-		if l.warm(t.Context()); !opens && time.Since(began) < startRespite {
+		if l.warm(t.Context(), maxFrozenBytes, youngBytes); !opens && time.Since(began) < startRespite {
 			t.Errorf("the whole store was shown after only %v", time.Since(began))
 		}
 		if recalled := l.checkRows(); recalled < layeredKeys/2 || l.frozen.release != nil {
