@@ -324,3 +324,15 @@ func TestWritesAreSignedWhileTheyWaitForALeader(t *testing.T) {
 		})
 	}
 }
+
+func TestAWriteThatIsSentAgainKeepsItsAge(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		time.Sleep(19 * time.Second)
+		synctest.Wait()
+		f.change(func() { f.skew = time.Hour }) // the first copy expires
+		save(t, c, record(1))
+		if left := time.Duration(f.requests[1].Expiry-f.now()) * time.Millisecond; left < 29*time.Second {
+			t.Fatalf("the second copy of a new write has only %v to live", left)
+		}
+	})
+}

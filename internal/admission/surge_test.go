@@ -150,3 +150,20 @@ func TestEarlyExpiriesPutOffOthersOnlyForALimitedTime(t *testing.T) {
 		t.Fatalf("the honest member needed %v; served: %v", after, served)
 	}
 }
+
+func TestANewWriteAtItsHeadDoesNotHoldALineBack(t *testing.T) {
+	b := newBench()
+	b.pass(stallAfter + 1)
+	for _, offer := range []struct {
+		member string
+		writes int
+		expiry entry.Time
+	}{{"mixed", surgeRun, 0}, {"mixed", 1, 9000}, {"mixed", 1000, 0}, {"other", 1000, 5000}} {
+		b.expiry = offer.expiry
+		b.offer(offer.member, offer.writes, 1)
+	}
+	b.pass(backlogWait + 1)
+	if _, members := b.takeAll(true); members[2*surgeRun] != "mixed" {
+		t.Errorf("after one turn each, the next was %s", members[2*surgeRun])
+	}
+}
