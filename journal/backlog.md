@@ -218,3 +218,64 @@ short of CPU the leader is again the limit. The four cores were not tried again 
 It was not enough: the next check, on slower machines still, broke the bound in eight blackouts of nine. Such a leader drains about 100,000 writes/s on a ledger of 7 million, and its profile is flat. Of its time,
 signatures are 18%, cold reads 10, storing 10, the ordered goroutine 7, faults and the collector 8, and the network 8; 13 is idle. It needs a quarter more for an outage of 5 s, and three quarters more for one of 8 s.
 The largest untried step is a cheaper warm-up, which would end before the election and so remove the cold reads: on these machines it needs well over 4 CPU seconds.
+
+## A fourth attack
+
+The same seven 8-core machines (Zen 5), 80 ms apart, on 7 million entries, with the page cache dropped at each kill. Three blackouts a run, 11 s apart, leave
+Pebble's top level 15 to 31 layers deep. The same build moves by 0.4 s with the leader's host and the minute, so most steps below were judged by profiles and counters.
+
+| worst wait of each blackout, s; the builds took turns | 2912533 | 2436f26 |
+|---|---|---|
+| 8 s, about 232,000 waiting | 2.44, 2.73, 3.31; 2.62, 2.92, 2.87; 2.62, 2.53, 3.15 | 2.39, 2.74, 2.35; 2.34, 1.95, 2.39; 1.98, 2.44, 2.70 |
+| the same ten minutes later, the new build alone | | 2.46, 2.88, 2.70; 2.37, 2.47, 2.80; 2.56, 2.27, 2.62 |
+| 6 s, about 178,000 waiting; just before the last change to admission | 1.68, 2.11, 2.05 | 1.64, 1.86, 1.91; 1.89, 1.93, 2.09 |
+
+So it gains about 0.4 s on the larger backlog, and that is not enough.
+
+### Cold reads: not a cheaper warm-up, but less need of one
+
+We expected most cold reads to be for absent rows, and read the tables' own Bloom filters to answer those. The time in cold reads did not move. Counters showed why: only 12,000
+reads were left, and each took about 100 µs. Alone in its iterator, a read opens a file in every layer, and half of the backlog was transfers of bills that did exist.
+
+| option | the leader's time in cold reads, of 200 | |
+|---|---|---|
+| 2912533 | 25 | The warm-up also took 3 CPU s, and did not finish. |
+| Filters alone | 25 to 30, or 50 with no warm-up | A false match in any of 25 layers still costs a whole read. |
+| Save the cache's filter | | It would not have helped rows that exist, and needs a format that must agree with the store. Not built. |
+| Keep iterators open | | By the profile it saves a third. Not built. |
+| Hold the files open, and read the one that has the row | 4 after the warm-up, or 25 with none | Without the warm-up, page faults fell from 10% to 3% in one run. |
+| and show only the youngest files at once, the rest after 3 s | 5 to 10 | **Kept.** Files that have been shown need no probe. |
+
+That let us remove the warm-up's helpers and both of its ways of giving way. It also cured a miss that we had not aimed at: a follower killed under load on the large ledger is ready after
+1.0 to 2.0 s, where it took 2.5 to 3.6. A store of over 2 GB gains only for its youngest rows, and now warms on one core; we did not measure one.
+
+### The admission lock
+
+An execution trace showed what no CPU profile had. In each 200 ms the connections' readers spent up to 1,360 ms in all waiting for the queue's lock, and the workers 520. A reader took it
+for every write, and allocated under it. Readers now offer 64 at a time. Repeated writes each had a goroutine that blocked on a cold disk; they now share one for each core.
+All members' repeats share that line, so on a slow disk one member's flood of them would delay another's.
+
+The ordered goroutine ran three quarters of the time, and the workers stopped whenever it paused. With room for 64 inputs instead of 16, the log held 178,000 new entries after 1.2 s instead
+of 160,000 (means of nine and six). Twice the workers gained nothing.
+
+### Oldest first after all
+
+Receipts by position showed 30,000 of 48,000 new writes passing old ones. Lines that end together serve old and new alike only if every member has the same mix of them, and an outage changes the mix.
+We had rejected earliest expiry first because clients sign at different moments. Reckoning the expiry from the submission removes that, with no new field. Our first cap let a request pass
+any that had come less than 1 s before it; a test showed that a flood could then hold a member back for the whole surge. Now a request that has waited 1 s is passed no more.
+
+### Then the client, again
+
+With all that, commit reached the last old write 0.3 to 0.5 s before its receipt. The sockets had nothing unsent. The one machine that runs all twelve members' clients and the recorder was 90% busy,
+a quarter of it collecting garbage. A receipt's path is no longer copied, and is hashed only until it meets the last one. We left the suite's own collector settings and allocations alone.
+
+### Tried and dropped, or not tried
+
+| | |
+|---|---|
+| Every node puts off storing rows for 1.8 s after a stall (14ba6d9) | Storing is 11% of a shared machine, yet the first 22 s of seed 5306 took 2.67 and 2.24 s, against 1.80 and 1.98 without. We take it that the rows kept in memory cost more. Two earlier runs without gave 2.34 and, with a profiler, 2.94. |
+| `GOGC` of 100, 200 and 400 on the nodes | Means of nine blackouts: 2.64, 2.57 and 2.37 s. But a larger heap has [cost steady p99](latency.md). Raising it only during a surge is untried. |
+| A candidate tells clients that it leads | It would save a round trip, about 85 ms. A candidate whose disk has stalled could then draw every client, so it needs a rule of its own. Not built. |
+| Signature checks in AVX-512 | They are a quarter of every node's drain. Go has no such arithmetic without assembly. Not built. |
+
+Of 2.3 s, about 0.45 pass before there is a leader, 0.2 while its links speed up, 1.3 in the leader's work at 170,000 to 200,000 writes/s, and 0.3 in commit and delivery.
