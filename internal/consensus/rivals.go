@@ -130,12 +130,19 @@ func (c *Core) headStart(r *rival) time.Duration {
 
 // ballotTrip is the round trip to the farthest voter in touch. Any of them may be needed: the reach counts
 // nodes that may not vote, and only one set, and a rival's majority may be further than this node's.
+// A rival counts too, since it may be a voter by a transition that this node lacks.
 func (c *Core) ballotTrip() time.Duration {
 	trip := c.reach // which outlasts a short partition
-	for name := range c.otherVoters() {
+	count := func(name string) {
 		if c.inTouch(name) {
 			trip = max(trip, c.likelyTrip(name))
 		}
+	}
+	for name := range c.otherVoters() {
+		count(name)
+	}
+	for _, r := range c.election.rivals {
+		count(r.name)
 	}
 	return trip
 }

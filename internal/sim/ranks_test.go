@@ -87,6 +87,13 @@ func (s *stage) expectRerunWonBy(n int) {
 
 func TestCrashInTransition(t *testing.T) { playSeeds(t, runInTransition, "elections") }
 
+// Two neighbours lack the transition. The one candidate that has it is far away, and is no voter in their logs.
+func TestVotersWaitLongEnoughForADistantJoiner(t *testing.T) {
+	if result := runInTransition(7015202, nil); result.Violation != nil || result.Recovery > time.Second {
+		t.Errorf("the first write took %v: %v", result.Recovery, result.Violation)
+	}
+}
+
 // runInTransition kills the leader, and all others but a bare majority of each set, while a transition
 // has reached only some. In half of the runs those are cut off from each other first, and so fall out of their order.
 func runInTransition(seed uint64, trace io.Writer) Result {
