@@ -187,6 +187,19 @@ The first write after the faults, on seeds from 5,000,001. About 60% of the seed
 Seed 5009529 now takes 0.51 s. The 1.96 s is seed 5008056, the only one over 1.5 s, and it runs as before: with no transition, 0.9 s passes before anyone stands, and then one vote splits.
 On real processes `mixed`, seed 3109, 13 voters 180 ms apart, 1,000/s on 8 cores of a busy machine, held in its one run, at 1.92 s. That wait followed a muted leader, with one election and no split.
 
+### A rival that is no voter here
+
+The next independent check took 3.06 s at seed 7015202 of `TestCrashInTransition`. Two near voters lacked the transition, and the one node that had it was a distant joiner. They timed their waits for it by the
+farthest voter *in their own log*, so one of them stood before the joiner's request could arrive, six times running. A rival's distance now counts too.
+
+On 150,000 further seeds the old code failed once more, with no commit at all (1137209), and the new code never. The percentiles of that test, `TestInRegions`, `TestRandomCuts` and `TestSeeds` moved by 5 ms at most.
+
+## Not fixed: a voter in the middle holds back too briefly
+
+That comparison also found seed 1200489 of `TestRandomCuts`, which takes 4.08 s with and without the change. Two candidates 180 ms apart cannot hear each other, and split the vote six times, about 460 ms apart.
+By the timings, a voter that is at most 100 ms from everyone holds the worse one back for 450 ms, and so lets it go just before the better one stands again. We did not trace that.
+A hold long enough for any geometry would add about 200 ms to every wait for a rival that cannot win. A request could instead carry its sender's own round trip. Neither was tried.
+
 ## Not fixed: a leader behind suddenly slow links
 
 We rebuilt the fault: seven voters 180 ms apart, and the links between the leader with two others and the rest gain a delay *d* of 100 to 600 ms each way. In 86 of 1,000 runs the newest
