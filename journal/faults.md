@@ -261,7 +261,8 @@ wiped nodes fetched snapshots. We ran neither again.
 
 **Seed 5009529 of `TestInRegions` split five elections in a row.** It fails alike at `261a0dd`, and passes at `107cad3`. The sets were n1, n2, n3 and n2, n3, n6, and n3 was
 unconfirmed, so a winner needed all of n1, n2 and n6. The logs of n1 and n6 were equal, and held the transition, so both ranked n6 first. That of n2 ended just before it, so n2 ranked
-n1 first, and after each split held n6 back for 0.45 s. n6 then stood just as n1's two turns of waiting ended, and n1 stood before it heard so. `outranks` goes by each node's own roster. Not fixed.
+n1 first, and after each split held n6 back for 0.45 s. n6 then stood just as n1's two turns of waiting ended, and n1 stood before it heard so. `outranks` went by each node's own roster.
+Since `5301b7b` a request says whether its sender is leaving ([elections.md](elections.md#voters-that-ranked-two-candidates-differently)), and the seed takes 0.51 s.
 
 **Changed tests.** Both planted bugs of the last check are now caught. These were not, by any test of `internal/admission`:
 
@@ -278,6 +279,47 @@ A second look planted 96 bugs in the queue of `2912533`, each always, only at wo
 a surge that begins forgets the pipeline's oldest request; it zeroes each member's count in the pipeline; and after a stall a full pipeline turns away even a member with little in it.
 The mended `TestAFullPipelineTakesOnlyFromMembersWithLittleInIt` rules the stall out in both halves, so no test begins a surge on a full pipeline. Neither set of tests notices if
 `maxWrites` or `maxBytes` is ignored, or if `Done` never lowers a member's count.
+
+## The check after the frozen files
+
+At `0038c79` the same 41 runs were made once each, with two more of `mixed` at 25,000/s whose seeds were fixed beforehand. The simulator played 100,000 new seeds.
+No rule of safety broke. **The bound broke five times,** four of them with 13 voters at 25,000/s.
+
+| | `02367c4` | `0038c79` |
+|---|---|---|
+| of the 41 runs, those that held | 39 | 39 |
+| 32 cores, 13 voters, 25,000/s: seed 5306, its two pauses | **2.40 s**, 30,732 late; held | **3.13 s**, 55,283 late; **2.69 s**, 30,437 late |
+| the same: seed 7 | **2.08 s**, 11,138 late | **2.32 s**, 15,245 late |
+| the same: seed 5304 | 1.18 s | 1.59 s |
+| the same: seed 77002 | | **2.86 s**, 49,762 late |
+| 7 voters: seeds 5307, 6, 77001 | 1.60, 1.22 s | 1.79, 1.32, 0.61 s |
+| 8 cores, 7 voters: seeds 1200, 1601, 1801, 3080 | 1.35, 1.35, 1.50, 1.49 s | 1.30, 1.33, 1.33, 1.84 s |
+| 180 ms apart: seed 3109 | 1.79 s | 1.84 s |
+| the machine's CPU for each write: `blackout`; seed 5306 | 498; 739 µs | 549; 798 µs |
+| the most that the host took in a run | 0.2% | 3.1% |
+| the simulator's slowest first write | **3.02 s** | **3.06 s** |
+
+**These runs show no gain on one machine, and do not rule out a loss.** All eleven repeated runs on 32 cores waited longer, but the machine had changed too.
+As a control, `2912533` ran seed 5306 once, 24 minutes later, when the host took nothing. Its first pause, with the same 219,000 writes waiting, **held by 4 ms**, against 3.13 s.
+Its second took 3.63 s, but other work had begun on the machine by then, and for that reason we gave up a control of seed 77002. One pair proves little:
+in [backlog.md](backlog.md#tried-and-dropped-or-not-tried) that first pause takes from 1.80 to 2.94 s on code close to this. It needs both builds in turns.
+
+| miss | leader | first receipt | then, a second | the late writes were scheduled, from the outage's end |
+|---|---|---|---|---|
+| seed 5306, eight nodes paused for 7.9 s | kept its term | 0.17 s | about 100,000 | −6.0 to +2.0 s |
+| seed 5306, all paused for 6.5 s | kept its term | 0.40 s | about 100,000 | −4.7 to +0.7 s |
+| seed 7, `amnesia`, 6.7 s | after 37 ms | 0.64 s; 0.2 at `02367c4` | about 130,000 | −3.8 to +0.3 s |
+| seed 77002, `amnesia`, 5.7 s | after 17 ms | 1.22 s | about 120,000 | −4.7 to +0.9 s |
+
+In the last two the wait for the first receipt is what broke the bound: the drains alone took 1.7 and 1.6 s. Six of 13 nodes were wiped, so a commit needed every other one.
+In seed 7 the leader had appended 66,000 entries by then. We did not find what held the first commit up. We ran none of them again.
+
+**Seed 7015202 of `TestCrashInTransition` split six elections in a row.** The sets were n1, n2, n3 and n3, n4, n5, and only n2, n3 and n4 were up. Only n4 held the transition, and it needed both other votes.
+n2 did rank it first, and gave it two turns. But a turn went by the farthest voter in its own log, which was n3 at 20 ms, while n4 was 180 ms away. So it stood after 140 ms, some 4 to 12 ms
+before the request of n4 arrived. `ed78ef2` counts a rival's distance too ([elections.md](elections.md#a-rival-that-is-no-voter-here)); it came after the commit that this check ran.
+
+**An upgrade between two real builds** held, with `watch` judging every answer: five nodes went from `2912533` to `0038c79` under load, once with the new clients and once with the old.
+Their state stores had 56 to 87 MB in the first run, so the frozen files were ones that the older build had written.
 
 ## Three checks on separate machines
 
