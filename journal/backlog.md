@@ -247,7 +247,7 @@ reads were left, and each took about 100 µs. Alone in its iterator, a read open
 | and show only the youngest files at once, the rest after 3 s | 5 to 10 | **Kept.** Files that have been shown need no probe. |
 
 That let us remove the warm-up's helpers and both of its ways of giving way. It also cured a miss that we had not aimed at: a follower killed under load on the large ledger is ready after
-1.0 to 2.0 s, where it took 2.5 to 3.6. A store of over 2 GB gains only for its youngest rows, and now warms on one core; we did not measure one.
+1.0 to 2.5 s, where it took 1.9 to 4.6. A store of over 2 GB gains only for its youngest rows, and now warms on one core; we did not measure one.
 
 ### The admission lock
 
@@ -279,3 +279,18 @@ a quarter of it collecting garbage. A receipt's path is no longer copied, and is
 | Signature checks in AVX-512 | They are a quarter of every node's drain. Go has no such arithmetic without assembly. Not built. |
 
 Of 2.3 s, about 0.45 pass before there is a leader, 0.2 while its links speed up, 1.3 in the leader's work at 170,000 to 200,000 writes/s, and 0.3 in commit and delivery.
+
+### The check was worse, and we had tuned on one case
+
+The [independent check](faults.md) broke the bound after all nine blackouts, by up to 2.2 s, and four times on one machine. Its hosts were busier than the last one's. But every run above had 7 voters and a large ledger, where
+cold reads matter most, and we had never run the old code on the other cases. These came afterwards, with the builds taking turns.
+
+| worst wait, s | 2912533 | 0038c79 |
+|---|---|---|
+| 13 voters on separate machines, a new ledger, the leader near the clients, 8 s blackouts; means of twelve | 2.92 (2.44 to 3.69) | 3.16 (2.36 to 3.94) |
+| the first 22 s of seed 5306 on one contended Zen 3, where the pause came within them | 5.56, 5.25, 6.34 | 5.30, 5.93, 5.14 |
+| all of seed 5306 on one Zen 5, its first pause; one run each, 20 minutes apart | 2.00 | 3.13 |
+
+So there it gains nothing, and may lose. To find a culprit we took changes back out, on the same 13 machines, for six blackouts each. With nothing taken out they gave 2.73 to 4.59 s. With the old admission, server and
+queue of inputs they gave 2.79 to 4.24, and with only the repeats' pool and the longer queue taken out, 2.43 to 3.54. The hosts moved more than the builds did, so we changed nothing. Those two are the first suspects: a repeat that waits
+800 ms for the pool makes the whole pipeline count as full. The third blackout of a run was the worst in most runs of both builds, and we do not know why.
