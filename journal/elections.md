@@ -191,6 +191,7 @@ On real processes `mixed`, seed 3109, 13 voters 180 ms apart, 1,000/s on 8 cores
 
 The next independent check took 3.06 s at seed 7015202 of `TestCrashInTransition`. Two near voters lacked the transition, and the one node that had it was a distant joiner. They timed their waits for it by the
 farthest voter *in their own log*, so one of them stood before the joiner's request could arrive, six times running. A rival's distance now counts too.
+A checker then pointed out that followers ping only their own voters, so that distance is mostly the default of 200 ms. The cure is thus to take such a rival for far, until the term ends, even on a local network.
 
 On 150,000 further seeds the old code failed once more, with no commit at all (1137209), and the new code never. The percentiles of that test, `TestInRegions`, `TestRandomCuts` and `TestSeeds` moved by 5 ms at most.
 
@@ -199,6 +200,11 @@ On 150,000 further seeds the old code failed once more, with no commit at all (1
 That comparison also found seed 1200489 of `TestRandomCuts`, which takes 4.08 s with and without the change. Two candidates 180 ms apart cannot hear each other, and split the vote six times, about 460 ms apart.
 By the timings, a voter that is at most 100 ms from everyone holds the worse one back for 450 ms, and so lets it go just before the better one stands again. We did not trace that.
 A hold long enough for any geometry would add about 200 ms to every wait for a rival that cannot win. A request could instead carry its sender's own round trip. Neither was tried.
+
+## Not fixed: a winner whose links keep closing
+
+In the last check, seed 73302 of `mixed --regions 80ms` took 2.12 s, where the commit before had taken 1.38. Eight voters had been restarted, and the three with the longest logs had their connections reset again and again.
+One of those won terms 14 and 17, and lost its links within 0.4 s each time. Both candidates were established voters, so we think that the change above had no part in it; no control was run.
 
 ## Not fixed: a leader behind suddenly slow links
 

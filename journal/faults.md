@@ -321,6 +321,12 @@ before the request of n4 arrived. `ed78ef2` counts a rival's distance too ([elec
 **An upgrade between two real builds** held, with `watch` judging every answer: five nodes went from `2912533` to `0038c79` under load, once with the new clients and once with the old.
 Their state stores had 56 to 87 MB in the first run, so the frozen files were ones that the older build had written.
 
+**On separate machines all nine blackouts broke the bound,** by 0.04 to 2.21 s; no other fault did. The hosts took 6 to 10% of the machines' busy time, against 0.2 to 1.3% before, so the counts do not compare the code.
+[backlog.md](backlog.md#the-check-was-worse-and-we-had-tuned-on-one-case) has the builds in turns. The last plans had not been kept, so they were rebuilt from logs, with seed 1; the blackouts came out 0.15 to 0.6 s shorter.
+The new list of outages from `watch` agreed with timing by hand. All 28 fuzz targets ran for 10 minutes there, with 215 million inputs and no failure. Thirteen of them spent much of that minimizing, and got 9 more minutes with `-fuzzminimizetime 10x`.
+
+A shorter check followed the fix to elections, and [one of its ten runs](elections.md#not-fixed-a-winner-whose-links-keep-closing) broke the bound.
+
 ## Three checks on separate machines
 
 The same plans ran on three sets of machines. A fixed loop took about 0.3 s on a fast one. Waits are in seconds, for each run's three blackouts.
