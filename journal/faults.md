@@ -327,9 +327,9 @@ The new list of outages from `watch` agreed with timing by hand. All 28 fuzz tar
 
 A shorter check followed the fix to elections, and [one of its ten runs](elections.md#not-fixed-a-winner-whose-links-keep-closing) broke the bound.
 
-## Three checks on separate machines
+## Four checks on separate machines
 
-The same plans ran on three sets of machines. A fixed loop took about 0.3 s on a fast one. Waits are in seconds, for each run's three blackouts.
+The same plans ran on four sets of machines. A fixed loop took about 0.3 s on a fast one. Waits are in seconds, for each run's three blackouts.
 
 | code | the loop on most servers | 7 voters, 5 to 6 s | 13 voters, 5 to 6 s | 13 voters, 8 s |
 |---|---|---|---|---|
@@ -337,9 +337,10 @@ The same plans ran on three sets of machines. A fixed loop took about 0.3 s on a
 | `107cad3`, as a control on the next row's machines | 0.57 to 0.71 | | | 1.96, **4.43, 3.43** |
 | `261a0dd` | 0.57 to 0.71 | 1.63, 1.71, **2.62** | 1.29, **2.22, 2.27** | **2.12, 4.03, 2.46** |
 | `02367c4` | as slow, and the clients' machine too | **2.14, 2.56, 2.63** | 1.89, **2.26, 2.44** | **2.03, 2.58, 2.37** |
+| `0038c79` | 0.38 to 0.80, on busy hosts | **2.05, 2.62, 2.56** | **2.04, 2.32, 2.40** | **2.98, 3.02, 4.21** |
 
-The control took 38% more CPU time than the same code had on the first set, so the rows do not compare the code. The last row's blackouts with 7 voters also ran 0.3 to 0.6 s longer, as its plan was rebuilt from logs.
-Only the runs in [backlog.md](backlog.md#a-third-attack) set builds side by side on the same machines.
+The control took 38% more CPU time than the same code had on the first set, so the rows do not compare the code. The blackouts of `02367c4` with 7 voters also ran 0.3 to 0.6 s longer, as its plan was rebuilt from logs.
+Only the runs in [backlog.md](backlog.md) set builds side by side on the same machines.
 
 One failed probe of a live leader made `watch` report 1.33 s for the 1.71 above, since it split the time for which a majority was up. That was a way for the suite to pass wrongly,
 so both later checks also timed each blackout from the opening of a majority's ports.
