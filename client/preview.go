@@ -166,11 +166,7 @@ func (g *gathering) add(p preview) {
 // settle reports the writes that a preview proves saved. All other results wait for the reply.
 func (p preview) settle(certificate *certified) {
 	b, w := p.batch, p.batch.writer
-	reply, err := protocol.ParseWriteReply(p.body)
-	if err != nil {
-		return
-	}
-	saved, err := b.verify(&reply, certificate)
+	saved, reply, err := b.check(answer{body: p.body, certificate: certificate})
 	if err != nil {
 		return
 	}

@@ -115,12 +115,8 @@ func TestARunEndsWhereItsMemberHasNoRoom(t *testing.T) {
 	b.pass(stallAfter + 1)
 	b.offer("flood", 5000, 1)
 	b.pass(backlogWait + 1)
-	taken := 0
-	for tickets, _ := b.take(1); len(tickets) > 0; tickets, _ = b.take(1) {
-		taken += len(tickets)
-	}
-	if taken != surgeDepth*maxUnapplied {
-		t.Errorf("%d writes were taken and not applied", taken)
+	if tickets, _ := b.takeAll(false); len(tickets) != surgeDepth*maxUnapplied {
+		t.Errorf("%d writes were taken and not applied", len(tickets))
 	}
 }
 

@@ -45,7 +45,7 @@ type frozenFiles struct {
 func (f *frozenFiles) lacks(key []byte, shown int32) bool {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
-	return f.whole && !slices.ContainsFunc(f.around(key), func(file *frozenFile) bool { return file.age >= shown && file.mayHave(key) })
+	return f.whole && !slices.ContainsFunc(f.around(key), func(file *frozenFile) bool { return file.mayHave(key, shown) })
 }
 
 // get returns a copy of a row, or nil if there was none. It leaves any trouble for Pebble to meet and report.
@@ -53,7 +53,7 @@ func (f *frozenFiles) get(key []byte, shown int32) (value []byte, known bool) {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
 	for _, file := range f.around(key) {
-		if file.age >= shown && file.mayHave(key) {
+		if file.mayHave(key, shown) {
 			if value, found, err := file.get(key); found || err != nil {
 				return value, err == nil
 			}

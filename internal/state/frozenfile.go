@@ -66,9 +66,10 @@ func (f *frozenFile) close() {
 	}
 }
 
-// mayHave is for a key that is not before the file's first.
-func (f *frozenFile) mayHave(key []byte) bool {
-	return bytes.Compare(key, f.last) <= 0 && (f.filter == nil || filterPolicy.MayContain(pebble.TableFilter, f.filter, key))
+// mayHave is for a key that is not before the file's first, and that the cache lacks. So a file that the
+// cache has been shown does not have it.
+func (f *frozenFile) mayHave(key []byte, shown int32) bool {
+	return f.age >= shown && bytes.Compare(key, f.last) <= 0 && (f.filter == nil || filterPolicy.MayContain(pebble.TableFilter, f.filter, key))
 }
 
 // get also finds a deletion, whose value is nil.
