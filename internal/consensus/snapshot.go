@@ -37,9 +37,10 @@ func (c *Core) farBehind(size, commit uint64) bool {
 // At full speed a whole window leaves within milliseconds, so the answer must not turn on a passing
 // moment. The others need only be ahead of this follower, not at the commit point, and a new leader
 // gives them time to be heard. Of several that are far behind, those that a quorum needs keep full speed.
+// The distance goes by where the stream stands, since match is 0 until the follower's first acknowledgement.
 func (c *Core) awaitsSnapshot(p *progress) bool {
 	roster := c.log.Roster()
-	return c.farBehind(p.match, c.commit) && !p.retired && roster.Next == nil && quorum(roster, func(name string) bool {
+	return c.farBehind(p.next, c.commit) && !p.retired && roster.Next == nil && quorum(roster, func(name string) bool {
 		other := c.leading.byName[name]
 		return name == c.name || c.maySign(other) && other.next > p.next
 	})
