@@ -9,12 +9,24 @@ import (
 
 // Fetch asks the owner to read committed entries for a follower that lags, away from the ordered
 // goroutine. The follower is fed from the ledger's files, so no queue grows for it.
+//
+// One Fetch is for as many messages as the follower's window has room for. Its answer waits behind the
+// leader's other inputs, so under a backlog a message for each would be a trickle.
 type Fetch struct {
 	From, End uint64
-	MaxBytes  int
+	MaxBytes  int // of the first message
 
 	follower    string
 	term, epoch uint64
+	inFlight    int // bytes before the first message
+	limits      Limits
+}
+
+// Rest returns the Fetch for the messages after one with these entries, and whether any is wanted.
+func (f Fetch) Rest(entries [][]byte) (rest Fetch, wanted bool) {
+	f.From, f.inFlight = f.From+uint64(len(entries)), f.inFlight+sizeOf(entries)
+	f.MaxBytes = f.limits.messageBytes(f.inFlight)
+	return f, f.From < f.End && f.inFlight < f.limits.WindowBytes
 }
 
 // Loaded answers a Fetch.
@@ -27,6 +39,8 @@ type Loaded struct {
 	Err      error
 	// With Err, Resume is the first unit past the hole, and After the root there. It is 0 if there is none.
 	Resume uint64
+	// Next is the message for Fetch.Rest, if that was wanted and could be read.
+	Next *Loaded
 }
 
 // lackingAfter is how many loads in a row must fail before a follower is sent to fetch a snapshot.
@@ -50,10 +64,7 @@ func (c *Core) replicate(p *progress) {
 	}
 	for p.next < end && p.link.up && !p.fetching && !p.waits && p.windowBytes < c.limits.WindowBytes && c.clock.due(p.pausedUntil) && !c.gathersFor(p, end) {
 		if !c.sendRecent(p, end) {
-			p.fetching = true
-			c.effects.Fetch = append(c.effects.Fetch, Fetch{
-				From: p.next, End: c.commit, MaxBytes: c.messageBytes(p), follower: p.name, term: c.term, epoch: p.epoch,
-			})
+			c.fetchFor(p)
 		}
 	}
 	// A certificate waits a moment for an append to ride on.
@@ -62,6 +73,17 @@ func (c *Core) replicate(p *progress) {
 	if p.sentRound < l.round || certificateDue {
 		c.sendEmpty(p)
 	}
+}
+
+func (c *Core) fetchFor(p *progress) {
+	f := Fetch{
+		From: p.next, End: c.commit, MaxBytes: c.limits.messageBytes(p.windowBytes),
+		follower: p.name, term: c.term, epoch: p.epoch, inFlight: p.windowBytes, limits: c.limits,
+	}
+	if c.awaitsSnapshot(p) {
+		f.limits.WindowBytes = 0 // one message
+	}
+	p.fetching, c.effects.Fetch = true, append(c.effects.Fetch, f)
 }
 
 // gathersFor tells whether a follower is so late that its entries had better wait, and go together. It
@@ -79,15 +101,15 @@ func (c *Core) gathersFor(p *progress, end uint64) bool {
 // messageBytes lets a message be no larger than all those in flight before it. A message is of no
 // use until it is whole, and a cold link carries only a few packets in its first round trip and twice
 // as many in each next. So the follower hears something in each, and never takes the leader for silent.
-func (c *Core) messageBytes(p *progress) int {
+func (l Limits) messageBytes(inFlight int) int {
 	const firstFlight = 12 << 10
-	return min(max(p.windowBytes, firstFlight), c.limits.MessageBytes)
+	return min(max(inFlight, firstFlight), l.MessageBytes)
 }
 
 // sendRecent sends entries from memory, unless the follower is too far behind for that: it would
 // get no certificate that it can use.
 func (c *Core) sendRecent(p *progress, end uint64) bool {
-	entries, ok := c.log.Recent(p.next, end, c.messageBytes(p))
+	entries, ok := c.log.Recent(p.next, end, c.limits.messageBytes(p.windowBytes))
 	after := p.next + uint64(len(entries))
 	if !ok || after < c.commit {
 		return false
@@ -121,6 +143,10 @@ func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
 	if loaded.Err == nil {
 		if c.sendEntries(p, loaded); c.awaitsSnapshot(p) {
 			p.pausedUntil = c.clock.now + c.timing.ElectionTimeout/2
+			return
+		}
+		for next := loaded.Next; next != nil && !p.waits; next = next.Next {
+			c.sendEntries(p, *next)
 		}
 		return
 	}

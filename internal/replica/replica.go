@@ -121,7 +121,23 @@ func (r *Replica) Ready(now Now) Effects {
 }
 
 // Load reads what a Fetch asks for. Any goroutine may call it.
-func Load(l *ledger.Ledger, f Fetch) (loaded Loaded) {
+func Load(l *ledger.Ledger, f Fetch) Loaded {
+	first := loadMessage(l, f)
+	for last := &first; last.Err == nil; last = last.Next {
+		var wanted bool
+		if f, wanted = f.Rest(last.Entries); !wanted {
+			break
+		}
+		next := loadMessage(l, f)
+		if next.Err != nil {
+			break // the next Fetch begins there, and reports it
+		}
+		last.Next = &next
+	}
+	return first
+}
+
+func loadMessage(l *ledger.Ledger, f Fetch) (loaded Loaded) {
 	if loaded.Entries, loaded.Err = l.Read(f.From, f.End, f.MaxBytes); len(loaded.Entries) == 0 {
 		loaded = Loaded{Err: cmp.Or(loaded.Err, ledger.ErrBeyond)}
 		loaded.Resume, loaded.After = pastHole(l, f)
