@@ -25,12 +25,12 @@ const (
 // Keep keeps the node's history whole until ctx ends. It fills holes from peers, whether they come from
 // a snapshot or from damage, and slowly reads the rest to find damage before a reader does.
 func (n *Node) Keep(ctx context.Context) {
-	var scrubbing sync.WaitGroup
-	defer scrubbing.Wait()
-	scrubbing.Go(func() { n.scrub(ctx) })
-	scrubbing.Go(func() { n.scrubState(ctx) })
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { n.scrub(ctx) })
+	watching.Go(func() { n.scrubState(ctx) })
+	watching.Go(func() { n.watchLoad(ctx) })
 	for ; ctx.Err() == nil; sleep(ctx, retryPause) {
-		n.pacer.delay(time.Now(), n.Ledger.Committed(), 0) // so that the first request finds the load known
 		if !n.Ledger.Whole() {
 			n.fill(ctx)
 		}

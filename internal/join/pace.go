@@ -17,25 +17,61 @@ const (
 	loadWindow = 20 * time.Millisecond
 )
 
+// After a stall, the writes that piled up have 2 s to commit, and need all that the machine has. So bulk
+// work stops altogether while they drain. It never waits while commit stands still, since commit may
+// then be waiting for the very node that it would serve.
+const (
+	stallAfter   = 300 * time.Millisecond
+	longestDrain = 2 * time.Second
+	drainLoad    = 0.5
+	drainPoll    = 50 * time.Millisecond
+)
+
 type pacer struct {
 	mutex     sync.Mutex
 	sampledAt time.Time
 	committed uint64
 	load      float64   // from 0, idle, to 1, busy
 	free      time.Time // when the bytes allowed so far have had their time
+
+	flowing   bool      // false at the start, and once commit has been seen to stall
+	movedAt   time.Time // when commit was last seen to have moved
+	resumedAt time.Time // when the last stall ended
+}
+
+// sample takes the load afresh, if that is due. The caller holds the mutex.
+func (p *pacer) sample(now time.Time, committed uint64) {
+	elapsed := now.Sub(p.sampledAt)
+	if elapsed < loadWindow {
+		return
+	}
+	committed = max(committed, p.committed) // Another caller may have read it later, and got here first.
+	if committed > p.committed {
+		if !p.flowing {
+			p.resumedAt = now
+		}
+		p.movedAt = now
+	}
+	p.flowing = now.Sub(p.movedAt) < stallAfter
+	load := min(1, float64(committed-p.committed)/elapsed.Seconds()/busyEntries)
+	// It falls slowly: a stall of commits, which bulk work may have caused, must not speed that up.
+	p.load = max(load, p.load*(1-elapsed.Seconds()))
+	p.sampledAt, p.committed = now, committed
+}
+
+// draining tells whether the backlog of a stall seems to be committing.
+func (p *pacer) draining(now time.Time, committed uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sample(now, committed)
+	return p.flowing && p.load >= drainLoad && now.Sub(p.resumedAt) < longestDrain
 }
 
 // delay returns how long to wait before moving some bytes.
 func (p *pacer) delay(now time.Time, committed uint64, bytes int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	committed = max(committed, p.committed) // Another caller may have read it later, and got here first.
-	if elapsed := now.Sub(p.sampledAt); elapsed >= loadWindow {
-		load := min(1, float64(committed-p.committed)/elapsed.Seconds()/busyEntries)
-		// It falls slowly: a stall of commits, which bulk work may have caused, must not speed that up.
-		p.load = max(load, p.load*(1-elapsed.Seconds()))
-		p.sampledAt, p.committed = now, committed
-	}
+	p.sample(now, committed)
 	wait := max(0, p.free.Sub(now))
 	p.free = now.Add(wait + time.Duration(p.load*float64(bytes)/busyBytes*float64(time.Second)))
 	return wait
@@ -50,5 +86,23 @@ func (p *pacer) idle() bool {
 
 // yield waits until it is the turn of some bytes, and tells whether ctx is still alive.
 func (n *Node) yield(ctx context.Context, bytes int) bool {
-	return sleep(ctx, n.pacer.delay(time.Now(), n.Ledger.Committed(), bytes))
+	return n.outwaitDrain(ctx) && sleep(ctx, n.pacer.delay(time.Now(), n.Ledger.Committed(), bytes))
+}
+
+// outwaitDrain waits while a backlog drains, and tells whether ctx is still alive.
+func (n *Node) outwaitDrain(ctx context.Context) bool {
+	// One stall may follow another, and the other side of a link does not wait for ever.
+	for began := time.Now(); time.Since(began) < longestDrain && n.pacer.draining(time.Now(), n.Ledger.Committed()); {
+		if !sleep(ctx, drainPoll) {
+			break
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// watchLoad samples the load until ctx ends, so that a stall is seen and the first request finds the load known.
+func (n *Node) watchLoad(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, retryPause) {
+		n.pacer.delay(time.Now(), n.Ledger.Committed(), 0)
+	}
 }

@@ -22,7 +22,7 @@ const (
 // scrub goes round the archive. It begins at random, so that a node that often restarts covers it all too.
 func (n *Node) scrub(ctx context.Context) {
 	position := rand.Uint64N(n.Ledger.Archived()/chunkEntries+1) * chunkEntries
-	for sleep(ctx, scrubPause) {
+	for sleep(ctx, scrubPause) && n.outwaitDrain(ctx) {
 		if position = n.check(position); position >= n.Ledger.Archived() {
 			position = 0
 			sleep(ctx, scrubRest)

@@ -84,6 +84,9 @@ func (s *session) Write(b []byte) (int, error) {
 }
 
 func (s *session) answer(q request) error {
+	if !s.outwaitDrain(s.ctx) {
+		return s.ctx.Err()
+	}
 	reply, refusal := s.prepare(q)
 	_, err := s.Write(s.link.frame(func(b []byte) []byte {
 		if b = entry.AppendBool(b, refusal != nil); refusal != nil {

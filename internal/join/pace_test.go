@@ -1,0 +1,56 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestBulkWorkWaitsOnlyWhileTheBacklogOfAStallCommits(t *testing.T) {
+	now, committed := time.Unix(1, 0), uint64(0)
+	var p pacer
+	// held commits at a rate for a while, and returns for how much of that time bulk work waits.
+	held := func(entriesPerSecond uint64, lasting time.Duration) (total time.Duration) {
+		for range lasting / drainPoll {
+			now, committed = now.Add(drainPoll), committed+entriesPerSecond/uint64(time.Second/drainPoll)
+			if p.draining(now, committed) {
+				total += drainPoll
+			}
+		}
+		return total
+	}
+	held(25_000, 5*time.Second)
+	for _, step := range []struct {
+		what          string
+		rate          uint64
+		lasting, want time.Duration
+	}{
+		{"a steady peak", 25_000, 5 * time.Second, 0},
+		{"a flood with no stall", 200_000, 5 * time.Second, 0},
+		{"a stall", 0, 5 * time.Second, 0},
+		{"a flood after it", 200_000, 5 * time.Second, longestDrain},
+		{"a second stall", 0, 5 * time.Second, 0},
+		{"a light load after it", 2_000, 5 * time.Second, 0},
+		{"a third stall", 0, time.Second, 0},
+		{"the start of its drain", 200_000, time.Second / 2, time.Second / 2},
+		{"a stall within the drain", 0, time.Second, stallAfter - drainPoll},
+	} {
+		if got := held(step.rate, step.lasting); got != step.want {
+			t.Errorf("in %s bulk work waits for %v, want %v", step.what, got, step.want)
+		}
+	}
+}
+
+func TestSourceDoesNothingForARequestDuringADrain(t *testing.T) {
+	source, _ := newSource(t, 1)
+	source.AskSnapshot = func() { t.Error("the request was served") }
+	later := time.Now().Add(time.Hour) // so that no sample ends the drain
+	source.pacer = pacer{flowing: true, load: 1, sampledAt: later, resumedAt: later}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*drainPoll)
+	defer cancel()
+	s := &session{Node: source.Node, ctx: ctx}
+	if err := s.answer(request{kind: askPoint}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("the request ended with %v, want it to wait", err)
+	}
+}
