@@ -9,6 +9,7 @@ import (
 // After an outage, the writes that piled up must commit within the same 2 s as any other. Commit needs only
 // a quorum, and every further follower takes as much of the leader's uplink, and of any processor that it
 // shares. So while that backlog drains the leader feeds a quorum and one voter to spare, and the rest wait.
+// So does a snapshot point, which costs every node a flush and sets transfers going.
 //
 // Only the end of a stall begins such a rush, and it lasts a limited time. Under a lasting flood the rest
 // would otherwise fall ever further behind, and be of no use when a node fails.
@@ -25,6 +26,7 @@ const (
 
 // rush is the leader's watch for stalls and backlogs.
 type rush struct {
+	on        bool
 	commit    uint64
 	flowedAt  time.Duration // by Now.Elapsed, so that a pause counts: when commit last moved or had nothing to do
 	resumedAt time.Duration // when the last stall ended
@@ -38,16 +40,18 @@ func (c *Core) backlogShowsWithin() time.Duration { return 4*backlogWait + 2*c.r
 func (c *Core) chooseWaiting() {
 	l := c.leading
 	rushing, backlog := c.watchRush()
+	l.rush.on = rushing && l.passing == nil
 	var needed []*progress
-	if rushing && l.passing == nil {
+	if l.rush.on {
 		needed = c.crew()
 	}
+	merelyLate := l.rush.on && needed == nil && c.quorumIsMerelyLate()
 	// A whole window can leave before a new leader has heard from its crew. A node that is not confirmed
 	// had no part in the election, so a quorum does without it.
 	justElected := c.clock.since(l.beganAt) < c.backlogShowsWithin()
 	for _, p := range l.followers {
 		p.waits = needed != nil && !slices.Contains(needed, p) && (backlog || p.next+longCatchUp < c.commit) ||
-			justElected && p.heardAt > 0 && !p.confirmed && p.next+manyEntries < c.commit
+			p.heardAt > 0 && !p.confirmed && p.next+manyEntries < c.commit && (justElected || merelyLate && p.next < c.commit/2)
 	}
 }
 
@@ -89,6 +93,20 @@ func (c *Core) crew() []*progress {
 
 // atWork tells whether a follower's signatures count, and it has lately synced some of what it owes.
 func (c *Core) atWork(p *progress) bool {
-	stuck := len(p.window) > 0 && c.clock.since(max(p.window[0].sentAt, p.storedAt)) > c.timing.SlowSync+p.link.roundTrip
-	return p.voter && p.confirmed && c.up(p) && p.refusal == NotRefused && p.failedLoads == 0 && !stuck
+	return c.up(p) && c.syncsWithin(p, c.timing.SlowSync)
+}
+
+// quorumIsMerelyLate tells whether a quorum is still working, if too slowly for a crew. With no voter to
+// spare, the backlog itself does that. A node that must replay most of the ledger would not be ready
+// sooner than the late voter, and feeding it would make that voter later still.
+func (c *Core) quorumIsMerelyLate() bool {
+	return quorum(c.leading.roster, func(name string) bool {
+		p := c.leading.byName[name]
+		return name == c.name || c.answers(p) && c.syncsWithin(p, 2*c.timing.ElectionTimeout)
+	})
+}
+
+func (c *Core) syncsWithin(p *progress, patience time.Duration) bool {
+	stuck := len(p.window) > 0 && c.clock.since(max(p.window[0].sentAt, p.storedAt)) > patience+p.link.roundTrip
+	return p.voter && p.confirmed && p.refusal == NotRefused && p.failedLoads == 0 && !stuck
 }

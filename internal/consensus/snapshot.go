@@ -14,9 +14,9 @@ func (c *Core) onAskSnapshot() {
 }
 
 // snapshotDue is false during a transition. A node that started from there would lack the
-// transition entry's Merkle path, and so could not write the handover.
+// transition entry's Merkle path, and so could not write the handover. It also waits for a rush.
 func (c *Core) snapshotDue() bool {
-	return c.leading.snapshot && c.log.Roster().Next == nil && c.clock.due(c.leading.snapshotAt)
+	return c.leading.snapshot && !c.leading.rush.on && c.log.Roster().Next == nil && c.clock.due(c.leading.snapshotAt)
 }
 
 func (c *Core) needsSnapshot() bool {

@@ -70,3 +70,35 @@ func TestNewLeaderLetsAWipedNodeWaitThoughItKnowsNoCrewYet(t *testing.T) {
 		s.recover()
 	})
 }
+
+// wipedBesideALateVoter has a new leader rush while n3 is empty, and n2, which commit needs, reports no sync.
+func (s *stage) wipedBesideALateVoter() {
+	for range 3 {
+		s.offer(s.node(1), s.newRequest(400))
+	}
+	s.settle()
+	s.tamper(func(l letter) { l.Stored = 0 }, sentBy(2), kind(consensus.KindAck))
+	s.restore(3, emptyImage())
+	s.load(5 * ms)
+}
+
+func TestWipedNodeWaitsInARushWhileANeededVoterIsMerelyLate(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.wipedBesideALateVoter()
+		s.runFor(800 * ms)
+		s.expect(s.node(3).status.Size == 1, "n3 waits, but has %d entries", s.node(3).status.Size)
+		s.runFor(400 * ms)
+		s.expect(s.node(3).status.Confirmed, "n3 is fed once n2 has synced nothing for a second")
+	}, backlogged)
+}
+
+func TestSnapshotPointWaitsForTheEndOfARush(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.load(5 * ms)
+		s.input(s.node(2), s.node(2).AskSnapshot)
+		s.runFor(time.Second)
+		s.expect(len(s.machine(1).disk.store.Snapshots()) == 0, "no snapshot is pinned during the rush")
+		s.runFor(1200 * ms)
+		s.expect(len(s.machine(1).disk.store.Snapshots()) == 1, "one is pinned after it")
+	}, backlogged)
+}
