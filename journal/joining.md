@@ -41,7 +41,8 @@ Under the same conditions the test then passed 150 times of 150.
 ## Yielding
 
 Sources pace themselves by their own rate of commits. Pacing at the joiner would not bound the load of several
-joiners, and a joiner with no state does not see the commits.
+joiners, and a joiner with no state does not see the commits. For the backlog of an outage they
+[stop altogether](recovering-nodes.md#the-late-first-receipt-after-amnesia).
 
 The size of a piece of history matters twice. The joiner writes it in one go, and waits for the piece before
 it, so that its log's sync never queues behind much. With 256 KiB pieces, 1.7 GB took 5.3 and 5.8 s with two

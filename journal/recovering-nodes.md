@@ -62,3 +62,50 @@ With all that was kept, `mixed`, seed 1801, 7 voters, 5,000/s, **broke the bound
 disks had been full. The election took 60 ms. The rest was the drain, at about 25,000 writes/s beside seven cold starts, and the leader went down after 1.9 s of it.
 That run had no profile; those of seeds 1200 and 1601 point at the warm-up. Most of what it reads is references and history, which the
 cache needs only in its filters. We meant to save the filters with each flush, but the cause was [a lock held over page faults](backlog.md#the-warm-up-was-not-slow-but-locked).
+
+## The late first receipt after `amnesia`
+
+Two runs of `mixed` with 13 voters at 25,000/s broke the bound (seeds 7 and 77002: 2.32 and 2.86 s). A leader was there within 40 ms, but the first receipt took 0.64 and 1.22 s.
+Six nodes were wiped, so commit needed each of the other seven.
+
+**Wrong guess: the snapshots.** We suspected pins, exports and imports. But the logs showed that no download began until after the first receipt. So we had the leader log
+each follower's stream at every heartbeat. The voters that commit needed were about 19,000 entries behind, and were hardly being fed.
+
+| cause | cost | cure |
+|---|---|---|
+| A follower's match is 0 until its first acknowledgement. If the leader's read for it finished first, it looked a million entries behind, and wiped nodes that had not answered yet looked like a quorum that could spare it. Its feed was paused as if for a snapshot. | 250 ms | The distance goes by where its stream stands. |
+| One read made one message, no larger than those in flight. The answer to a read waits behind the leader's other inputs, 50 ms under a backlog, and by then nothing was in flight. So messages stayed near 12 KiB. | 300 to 600 ms | One read fills the window, with messages that grow as before. |
+| With no voter to spare, one that was 250 ms late left the rush without a crew. Every wiped node then got a whole window. | Once, on a saturated machine, the leader's term | Unconfirmed nodes that lack over half of the ledger go on waiting, unless a needed voter has synced nothing for 1 s. |
+| A snapshot point came 30 ms into the term, and sources then sent 12 MiB/s each throughout the drain. | Not measured alone | The point waits for the rush, and sources for the drain. |
+
+The first needs a ledger of over a million entries, which is why short runs of `amnesia` never met it. Together with the second it made a race: a voter whose first reads came back before the clients' backlog
+did was fed at once, and one that lost was fed last. Commit waits for the last.
+
+| option not taken | |
+|---|---|
+| Feed a follower that is near the commit point from memory | Those messages carry no waypoint, so it would check every signature. And it leaves the trickle for any that is further behind. |
+| Let messages grow with all that has been acknowledged | Still one message for each turn of the leader's queue, and six turns to reach full size. |
+| Hold transfers from the election on, or while the log grows | A leader with a hole, or a voter that needs a snapshot, would wait with them. Moving commit is the only local proof that it needs nobody else. |
+| Keep every unconfirmed node waiting in a rush | One that has only restarted may be the quickest way round a slow disk. |
+
+These runs had 13 voters at 18,000/s on 20 cores, which the drain saturates, beside other work. The builds took turns, and both logged the streams.
+Seed 77002 ran for 75 s, which includes its `amnesia`.
+
+| | 03fe72d | 2e39b37 |
+|---|---|---|
+| seed 77002, about 110,000 waiting: from the election to the first commit, s | 1.24, 1.09, 1.07 | 0.50, 0.67, 0.88 |
+| wait, s | **2.76, 2.49, 2.35** | 1.55, 1.83, 1.95 |
+| until the last wiped node was confirmed, s | 21, 17, 24 | 14, 23, 23 |
+| its earlier outage, with 11 nodes killed and one wiped: wait, s | **2.06**, 1.46, **2.34** | 1.54, 1.73, 1.47 |
+| seed 7, about 143,000 waiting: to the first commit, s | 0.68, 0.33, 0.08 | 0.12, 0.16, 0.24 |
+| wait, s | **2.05, 2.21, 2.37** | 1.84, **2.05, 2.06** |
+
+One development run with only the first two cures gave 5.2 and 5.1 s, on a machine so busy that the median write took 220 ms. It showed the third cause.
+
+### What is left
+
+Seed 7 still broke the bound twice in three runs. In the one that we traced, the wiped nodes were sent nothing, and the seven drained 85,000 writes/s from start to end: the limit of [backlog.md](backlog.md).
+In seed 77002 the first commit waits while needed voters apply what they missed, 19,000 entries each and once 76,000, on cores that they share with the leader's intake.
+
+A transfer that can begin without a new snapshot point, from a fresh pin or of history, runs unpaced until the first commit. A follower that the rush leaves waiting sees no commits, and so
+serves at full speed; commit does not need it, but may share its machine. A joiner that already has all its rows builds its store regardless.
