@@ -8,8 +8,8 @@ import (
 
 // Each bit of width saves a few additions, and doubles a table.
 const (
-	baseWidth = 12 // 5.8 MB, once
-	keyWidth  = 10 // 1.7 MB a key
+	baseWidth = 12 // 4.3 MB, once
+	keyWidth  = 10 // 1.3 MB a key
 )
 
 // scalarBits is the length of a reduced scalar, and one bit for the carry of signed digits.
@@ -27,18 +27,21 @@ type table struct {
 func newTable(p *edwards25519.Point, width int) *table {
 	rows, columns := (scalarBits+width-1)/width, 1<<(width-1)
 	t := &table{width: width, multiples: make([]addend, rows*columns)}
-	points := make([]point, columns)
-	unit, multiple := new(edwards25519.Point).Set(p), new(edwards25519.Point)
+	points, unit := make([]point, columns), []point{pointOf(p)}
 	for row := range rows {
-		multiple.Set(edwards25519.NewIdentityPoint())
+		multiples, sum := t.multiples[row*columns:][:columns], identity
+		normalize(unit)
+		multiples[0].set(&unit[0])
 		for i := range points {
-			points[i].set(multiple.Add(multiple, unit))
+			sum.add(term{addend: &multiples[0]})
+			points[i] = sum
 		}
-		unit.Add(multiple, multiple)
 		normalize(points)
 		for i := range points {
-			t.multiples[row*columns+i].set(&points[i])
+			multiples[i].set(&points[i])
 		}
+		sum.add(term{addend: &multiples[columns-1]})
+		unit[0] = sum
 	}
 	return t
 }

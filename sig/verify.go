@@ -83,7 +83,7 @@ func (c *cache) sum(p *point, check *Check) bool {
 	if err != nil {
 		return false
 	}
-	p.set(new(edwards25519.Point).VarTimeDoubleScalarBaseMult(&k, negated, &s))
+	*p = pointOf(new(edwards25519.Point).VarTimeDoubleScalarBaseMult(&k, negated, &s))
 	c.count(check.Key)
 	return true
 }
