@@ -3,7 +3,6 @@ package client
 import (
 	"container/list"
 	"context"
-	"maps"
 	"slices"
 )
 
@@ -83,7 +82,7 @@ func (w *writer) dropDead() {
 		return !slices.ContainsFunc(b.writes, func(p *pending) bool { return !p.finished })
 	}
 	w.queue.drop(dead)
-	for b := range w.flights {
+	for _, b := range slices.Backward(w.flights) {
 		if dead(b) {
 			w.land(b)
 		}
@@ -98,7 +97,7 @@ func (w *writer) stop() {
 	w.stopped = true
 	w.alarm.Stop()
 	w.work.Broadcast()
-	for _, b := range slices.AppendSeq(w.queue.all(), maps.Keys(w.flights)) {
+	for _, b := range append(w.queue.all(), w.flights...) {
 		for _, p := range b.writes {
 			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(errClosed(), false)})
 		}

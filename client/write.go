@@ -48,6 +48,7 @@ type submission struct {
 	done     func(index int, saved *Saved, err error)
 	attended bool // its caller waits, and sees for itself when the context ends
 	writes   []pending
+	oneWrite [1]pending // room for the usual case
 
 	// Guarded by writer.mu.
 	unfinished int
@@ -107,7 +108,7 @@ func (c *Client) submit(s *submission, writes []entry.Write) {
 	for i := range writes {
 		size += 16 + len(writes[i].Document) + len(writes[i].Ref) + len(writes[i].Payload)
 	}
-	bodies, all := make([]byte, 0, size), make([]pending, len(writes))
+	bodies, all := make([]byte, 0, size), slices.Grow(s.oneWrite[:0], len(writes))[:len(writes)]
 	for i := range writes {
 		start := len(bodies)
 		bodies = writes[i].Append(bodies)

@@ -43,6 +43,9 @@ type batch struct {
 
 	link  *link
 	round uint64 // writer.round when it left
+	place int    // in writer.flights, counted from 1; 0 if it is not in flight
+
+	oneWrite [1]*pending // room for writes, if each is signed alone
 }
 
 func (b *batch) cost() int { return b.bytes + writeCost*len(b.writes) }
@@ -69,7 +72,7 @@ type writer struct {
 	lastLeader *node // whose word on the ledger's time serves while none is in reach
 	queue      queue
 	patience   patience
-	flights    map[*batch]struct{}
+	flights    []*batch // in no order
 	orders     uint64
 	pending    int // the cost of all unfinished writes
 	flying     int // the cost of the flights
@@ -86,7 +89,7 @@ type writer struct {
 }
 
 func (w *writer) start(c *Client) {
-	w.client, w.work.L, w.flights, w.window = c, &w.mu, map[*batch]struct{}{}, maxWindow
+	w.client, w.work.L, w.window = c, &w.mu, maxWindow
 	w.helpers.start = c.background.Go
 	w.alarm = time.AfterFunc(time.Hour, func() {
 		w.mu.Lock()
@@ -140,7 +143,8 @@ func (w *writer) enqueue(s *submission) {
 				open.full = true
 			}
 			w.orders++
-			open = &batch{writer: w, order: w.orders, began: w.client.elapsed(), writes: make([]*pending, 0, min(len(writes)-i, w.client.options.MaxBatch))}
+			open = &batch{writer: w, order: w.orders, began: w.client.elapsed()}
+			open.writes = slices.Grow(open.oneWrite[:0], min(len(writes)-i, w.client.options.MaxBatch))
 			w.queue.pushFresh(open)
 		}
 		open.writes, open.bytes = append(open.writes, p), open.bytes+len(p.body)
@@ -199,7 +203,9 @@ func (w *writer) runSigner() {
 	w.mu.Lock()
 	for !w.stopped {
 		if b := w.takeOff(); b != nil {
-			w.rouse()
+			if b.request.Bodies == nil { // else there is too little work to share, and signers would only queue for locks
+				w.rouse()
+			}
 			w.mu.Unlock()
 			w.send(b)
 			w.mu.Lock()
@@ -229,7 +235,8 @@ func (w *writer) takeOff() *batch {
 		for _, p := range b.writes {
 			p.unanswered, p.until = p.unanswered+1, max(p.until, b.request.Expiry)
 		}
-		b.round, w.flights[b], w.flying, w.lastSent = w.round, struct{}{}, w.flying+b.cost(), w.client.elapsed()
+		w.flights, w.flying, w.lastSent = append(w.flights, b), w.flying+b.cost(), w.client.elapsed()
+		b.round, b.place = w.round, len(w.flights)
 		return b
 	}
 	return nil
@@ -256,13 +263,16 @@ func (w *writer) send(b *batch) {
 	}
 }
 
-// land ends a flight, and reports false if it had ended already.
+// land ends a flight, and reports false if it had ended already. The last flight takes its place.
 func (w *writer) land(b *batch) bool {
-	if _, ok := w.flights[b]; !ok {
+	if b.place == 0 {
 		return false
 	}
-	delete(w.flights, b)
-	w.flying -= b.cost()
+	last := len(w.flights) - 1
+	moved := w.flights[last]
+	w.flights[b.place-1], moved.place = moved, b.place
+	w.flights[last], b.place = nil, 0
+	w.flights, w.flying = w.flights[:last], w.flying-b.cost()
 	return true
 }
 
@@ -287,7 +297,7 @@ func (w *writer) redirect(leader *node) {
 	w.round++
 	w.lastLeader = leader
 	w.window, w.pause, w.pausedUntil, w.holdup = maxWindow, 0, 0, nil
-	for b := range w.flights {
+	for _, b := range slices.Backward(w.flights) {
 		if b.link.node != leader && w.land(b) {
 			w.requeue(b, b.writes, nil)
 		}
