@@ -74,6 +74,7 @@ func (n *node) runSession(stop context.Context) (err error) {
 	parts.Go(func() { s.accept(ctx, listener) })
 	parts.Go(func() { end(s.followDirectory(ctx)) })
 	parts.Go(func() { end(s.join(ctx)) })
+	parts.Go(func() { s.reserveInOutages(ctx) })
 	select {
 	case <-stop.Done():
 		s.leave()
