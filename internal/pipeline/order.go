@@ -11,6 +11,10 @@ import (
 // still lets the workers go on through a pause of the ordered goroutine.
 const maxQueuedInputs = 64
 
+// longestStep is how long inputs may run before what they lead to is carried out. A follower's whole queue can
+// take a third of a second, and its signatures, and so the clients' receipts, would all come in one lump.
+const longestStep = 8 * time.Millisecond
+
 // input is something to tell the replica.
 type input func(now replica.Now)
 
@@ -109,13 +113,21 @@ func (p *Pipeline) order() {
 }
 
 // burst runs the queued inputs, and carries out what they lead to. The caller holds the turn.
-func (p *Pipeline) burst() {
-	t := &p.turn
-	now := p.Clock.Now()
-	for _, in := range t.takeQueue() {
-		in(now)
+func (p *Pipeline) burst() { runInSteps(p.turn.takeQueue(), p.Clock.Now, p.finishStep) }
+
+func runInSteps(inputs []input, clock func() replica.Now, finishStep func(replica.Now)) {
+	began := clock()
+	for i, in := range inputs {
+		in(began)
+		if now := clock(); i == len(inputs)-1 || now.Elapsed-began.Elapsed > longestStep {
+			finishStep(now)
+			began = now
+		}
 	}
-	now = p.Clock.Now()
+}
+
+func (p *Pipeline) finishStep(now replica.Now) {
+	t := &p.turn
 	effects := p.Replica.Ready(now)
 	if effects.Fatal != nil {
 		select {

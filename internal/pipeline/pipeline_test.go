@@ -2,10 +2,13 @@ package pipeline
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/replica"
 )
 
 // Peers' messages share the queue of inputs, and would wait behind whatever clients can put in it.
@@ -34,4 +37,18 @@ func TestClientsCannotCrowdTheQueueOfInputs(t *testing.T) {
 	p.turn.mu.Unlock()
 	close(p.stopped)
 	calls.Wait()
+}
+
+func TestALongBurstIsCarriedOutAsItGoes(t *testing.T) {
+	var now replica.Now
+	var ran int
+	var inputs []input
+	for _, takes := range []time.Duration{0, 0, 2 * longestStep, longestStep, longestStep, 0, 0} {
+		inputs = append(inputs, func(replica.Now) { ran, now.Elapsed = ran+1, now.Elapsed+takes })
+	}
+	var steps []int
+	runInSteps(inputs, func() replica.Now { return now }, func(replica.Now) { steps = append(steps, ran) })
+	if !slices.Equal(steps, []int{3, 5, 7}) {
+		t.Errorf("steps ended after the inputs %v", steps)
+	}
 }
