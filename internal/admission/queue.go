@@ -51,8 +51,11 @@ type Ticket[T any] struct {
 	expiry        entry.Time
 	backlogged    bool // it was taken in a surge, after a long wait
 	next          *Ticket[T]
-	done          bool
+	ageless       bool // it is done or set aside, and so cannot be the pipeline's oldest
 }
+
+// Backlogged tells whether a ticket that has been taken was part of the backlog of a stall.
+func (t *Ticket[T]) Backlogged() bool { return t.backlogged }
 
 // maxLoad is maxUnapplied, in the units of load.
 const maxLoad = surgeDepth * maxUnapplied
@@ -260,16 +263,32 @@ func (q *Queue[T]) Applied(tickets ...*Ticket[T]) {
 	}
 }
 
+// SetAside says that the leader has more to do for these requests after their commit, which may be slow. They then
+// hold back their own member, as before they were applied, and nobody else. Each must be given to Applied again.
+func (q *Queue[T]) SetAside(tickets ...*Ticket[T]) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, t := range tickets {
+		t.ageless = true
+		t.line.unapplied.Add(t.load())
+	}
+	q.dropAgeless()
+}
+
 // Done takes requests out of the pipeline.
 func (q *Queue[T]) Done(tickets ...*Ticket[T]) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, t := range tickets {
-		t.done = true
+		t.ageless = true
 		t.line.takenWrites -= t.writes
 		q.takenWrites, q.takenBytes = q.takenWrites-t.writes, q.takenBytes-t.bytes
 	}
-	for q.taken.first != nil && q.taken.first.done {
+	q.dropAgeless()
+}
+
+func (q *Queue[T]) dropAgeless() {
+	for q.taken.first != nil && q.taken.first.ageless {
 		q.taken.pop()
 	}
 	if len(q.active) > 0 {

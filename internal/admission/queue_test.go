@@ -159,6 +159,27 @@ func TestBusyIsForTheMemberWithTheBacklog(t *testing.T) {
 	}
 }
 
+func TestRequestsThatAreSetAsideHoldBackOnlyTheirOwnMember(t *testing.T) {
+	b := newBench()
+	b.offer("repeater", maxUnapplied, 1)
+	repeats, _ := b.takeAll(true)
+	b.SetAside(repeats...)
+	for range 3 {
+		b.pass(fullAfter / 2)
+		b.surge.tookAt = b.clock
+	}
+	b.offer("repeater", 1, 1)
+	b.offer("other", 10*fewWrites, 1)
+	if _, members := b.takeAll(true); len(members) != 10*fewWrites || slices.Contains(members, "repeater") {
+		t.Fatalf("it took %v", members)
+	}
+	b.Applied(repeats[0])
+	b.Done(repeats[0])
+	if _, members := b.takeAll(true); !slices.Equal(members, []string{"repeater"}) {
+		t.Fatalf("after one was answered it took %v", members)
+	}
+}
+
 func TestCloseEndsTake(t *testing.T) {
 	b := newBench()
 	go b.Close()

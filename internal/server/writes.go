@@ -98,6 +98,9 @@ func (s *Server) prepare(tickets []*admission.Ticket[writeCall]) {
 	for _, t := range tickets {
 		requests = append(requests, t.Request.request)
 	}
+	if tickets[0].Backlogged() {
+		s.Pipeline.State.PutOffStoring()
+	}
 	prepared := s.Pipeline.State.PrepareRequests(requests)
 	f := &flight{server: s, tickets: tickets[:0], Batch: pipeline.Batch{Requests: prepared[:0]}}
 	now := time.Now()
@@ -145,6 +148,7 @@ func (s *Server) answerFlight(f *flight) {
 		case f.committed == nil:
 			call.session.fail(call.number, protocol.Failf(protocol.CodeUnknown, "node %s lost the lead before these writes committed", s.Name))
 		case slices.ContainsFunc(verdict.Outcomes, func(o state.Outcome) bool { return o.Earlier }):
+			s.queue.SetAside(t)
 			s.repeats <- repeat{t, verdict, f} // it has room for every ticket that the queue lets out
 			f.tickets[i] = nil
 		default:
@@ -167,6 +171,7 @@ func (s *Server) answerRepeats(ctx context.Context) {
 		select {
 		case r := <-s.repeats:
 			s.answerWrite(&r.ticket.Request, r.verdict, r.flight, s.prover(r.flight.committed.Size))
+			s.queue.Applied(r.ticket)
 			s.queue.Done(r.ticket)
 		case <-ctx.Done():
 			return

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -83,6 +84,39 @@ func TestStoreNeverPassesTheDurableMark(t *testing.T) {
 	defer m.Close()
 	if m.Size() != durable || m.Term() != 1 || m.Time() != startTime+1 {
 		t.Fatalf("the store is at size %d, term %d and time %v; want size %d", m.Size(), m.Term(), m.Time(), durable)
+	}
+}
+
+func TestStoringIsPutOffOnlyBrieflyAndWithinALimit(t *testing.T) {
+	var m Machine
+	trailer, began := &m.trailer, time.Now()
+	trailer.stored.Store(new(batch))
+	trailer.durable.Store(&batch{point: point{bytes: maxPutOffBytes - 1}})
+	if trailer.givesWay(began) {
+		t.Error("it gives way unasked")
+	}
+	m.PutOffStoring()
+	if !trailer.givesWay(began) || trailer.givesWay(time.Now().Add(giveWayFor)) {
+		t.Error("it does not give way for a moment")
+	}
+	if trailer.durable.Load().bytes++; trailer.givesWay(began) {
+		t.Error("it gives way past its limit")
+	}
+}
+
+func TestRowsThatWerePutOffAreReadAndThenStored(t *testing.T) {
+	disk := vfs.NewMem()
+	c := newChain(t, disk)
+	c.trailer.givesWayUntil.Store(new(time.Now().Add(time.Hour)))
+	c.save("shipper1", issue(1, "bank1"))
+	size := c.root(false)
+	check(t, c.Advance())
+	c.checkAgainstTwin()
+	check(t, c.Close())
+	m := must(Open(configOn(disk, c.people)))
+	defer m.Close()
+	if m.Size() != size {
+		t.Fatalf("the store is at size %d, not %d", m.Size(), size)
 	}
 }
 

@@ -14,6 +14,10 @@ const (
 	trailerTick     = 100 * time.Millisecond
 	ticksPerSweep   = 10
 
+	// While it gives way it lets this much wait, which is half of what makes a leader say "busy".
+	maxPutOffBytes = 128 << 20
+	giveWayFor     = trailerTick
+
 	maxReplayBacklog = 8 * storeWriteBytes
 	// closeGrace is how long Close waits for a store that has failed, and may never return.
 	closeGrace = time.Second
@@ -26,6 +30,8 @@ type trailer struct {
 	oldest, stored, durable atomic.Pointer[batch]
 
 	rows []rowChange // scratch
+
+	givesWayUntil atomic.Pointer[time.Time]
 
 	due, advanced wake.Signal
 	stop, stopped chan struct{}
@@ -80,9 +86,19 @@ func (t *trailer) run() {
 			}
 			return
 		}
-		t.catchUp()
+		if !t.givesWay(time.Now()) {
+			t.catchUp()
+		}
 	}
 }
+
+func (t *trailer) givesWay(now time.Time) bool {
+	until := t.givesWayUntil.Load()
+	return until != nil && now.Before(*until) && t.waitingBytes() < maxPutOffBytes
+}
+
+// PutOffStoring leaves the processor to more urgent work for a moment, if memory allows. Any goroutine may call it.
+func (m *Machine) PutOffStoring() { m.trailer.givesWayUntil.Store(new(time.Now().Add(giveWayFor))) }
 
 func (t *trailer) catchUp() {
 	for goal := t.durable.Load(); t.stored.Load() != goal && t.machine.failure.err() == nil; {
