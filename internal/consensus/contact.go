@@ -41,6 +41,16 @@ func (c *Core) inTouch(name string) bool {
 	return l.up && (!l.owesPong || c.clock.since(l.owesSince) < c.likelyTrip(name)+c.doubtAfter())
 }
 
+// shaky tells whether a node's connection has closed of late, and so may well close again.
+func (c *Core) shaky(name string) bool { return c.clock.now < c.link(name).shakyUntil }
+
+// shuns tells whether to ignore a node's campaign. A shaky node that has just led holds the best log, and
+// would win and lose the lead time after time. It is heard all the same if the rest are no quorum, as
+// after an outage. Otherwise the best of those can win.
+func (c *Core) shuns(name string) bool {
+	return c.shaky(name) && quorum(c.log.Roster(), func(voter string) bool { return c.inTouch(voter) && !c.shaky(voter) })
+}
+
 // likelyTrip is the round trip to a node. Until that is measured, it takes the node to be far.
 func (c *Core) likelyTrip(name string) time.Duration {
 	return cmp.Or(c.link(name).roundTrip, c.timing.ElectionTimeout*2/5)

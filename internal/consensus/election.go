@@ -6,7 +6,6 @@ import "time"
 type election struct {
 	standAt      time.Duration // when to give the leader up or, without one, to campaign
 	loyalUntil   time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
-	abstainUntil time.Duration // until then it asks for none
 	rivals       []*rival
 	stopping     bool          // the node is about to stop, and stands no more
 	invitedUntil time.Duration // the leader has asked it to take over
@@ -84,6 +83,15 @@ func (c *Core) loseLeader(name, why string) {
 	c.standInTurn(name)
 }
 
+// loseCandidate ends the wait for a result, if this node voted for the named one. Should that have won
+// after all, those who hear it refuse their pre-votes.
+func (c *Core) loseCandidate(name string) {
+	if c.following == nil && c.votedFor == name {
+		c.election.loyalUntil = 0
+		c.standInTurn(name)
+	}
+}
+
 // standInTurn schedules a campaign. Voters notice a dead leader at the same moment, so they go in a
 // fixed order. The first waits a little too, for the others to notice. One that is only out of touch
 // keeps its place, since the others may hear it.
@@ -124,7 +132,7 @@ func (c *Core) askPreVotes(invited bool) {
 }
 
 func (c *Core) askRest(invited bool) {
-	if !c.clock.due(c.election.abstainUntil) || !quorum(c.log.Roster(), c.inTouch) {
+	if !quorum(c.log.Roster(), c.inTouch) {
 		return // those who hear it would give way in vain
 	}
 	c.election.askedAt = c.clock.now
@@ -152,7 +160,7 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	}
 	loyal := c.leading != nil || c.clock.now < e.loyalUntil
 	asker := c.campaignOf(from, m)
-	refused := loyal || c.awaitsBetter(asker)
+	refused := loyal || c.shuns(from) || c.awaitsBetter(asker)
 	if m.Invited {
 		refused = c.slowWithin(c.timing.SlowSync) // an heir that needs this disk would do no better than the leader
 	}

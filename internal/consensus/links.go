@@ -9,7 +9,8 @@ import (
 
 // link is what a node knows of its connection to a peer, whatever the term.
 type link struct {
-	up bool
+	up         bool
+	shakyUntil time.Duration
 
 	// The round trip is the least of the latest samples: queues only ever add to the distance.
 	samples    [8]time.Duration
@@ -65,16 +66,10 @@ func (c *Core) LinkUp(name string) {
 // starts an election long before silence would.
 func (c *Core) LinkDown(now Now, name string) {
 	c.clock.advance(now)
-	wasConnected := c.connected()
-	if c.link(name).up = false; wasConnected && !c.connected() {
-		// Connections that have closed may close again, so the others get time to elect one of their own.
-		c.election.abstainUntil = c.clock.now + 3*c.reach
-	}
+	l := c.link(name)
+	l.up, l.shakyUntil = false, c.clock.now+2*c.timing.ElectionTimeout
 	c.loseLeader(name, "the connection closed")
-}
-
-func (c *Core) connected() bool {
-	return quorum(c.log.Roster(), func(name string) bool { return name == c.name || c.link(name).up })
+	c.loseCandidate(name)
 }
 
 func (c *Core) heardClock(name string, wall entry.Time) {

@@ -109,15 +109,15 @@ func (c *Core) passLead() {
 	}
 }
 
-// heirs returns the voters that could lead, the nearest to a majority first. Those that say they
-// are unfit are left out, unless one is needed and there is no other.
+// heirs returns the voters that could lead, the nearest to a majority first. Those that are shaky, or say
+// that they are unfit, are left out, unless one is needed and there is no other.
 func (c *Core) heirs(needed bool) []*progress {
 	var fit, unfit []*progress
 	staying := lastSet(c.log.Roster())
 	for _, p := range c.leading.followers {
 		switch {
 		case !staying.Has(p.name) || !p.confirmed || !c.up(p) || p.refusal != NotRefused:
-		case p.unfit:
+		case p.unfit || c.shaky(p.name):
 			unfit = append(unfit, p)
 		default:
 			fit = append(fit, p)

@@ -75,7 +75,7 @@ func (c *Core) meetCandidate(other campaign) {
 
 // contends tells whether a rival may still stand.
 func (c *Core) contends(r *rival) bool {
-	return c.inTouch(r.name) && c.clock.since(r.heardAt) < c.timing.ElectionTimeout+c.syncTime()
+	return c.inTouch(r.name) && !c.shuns(r.name) && c.clock.since(r.heardAt) < c.timing.ElectionTimeout+c.syncTime()
 }
 
 // rivalTime is how long a rival that can win needs to show it. It is worked out anew at each call, since a

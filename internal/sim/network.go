@@ -14,8 +14,8 @@ type network struct {
 	severed  [maxMachines]set // whom each machine cannot reach
 	distance [maxMachines][maxMachines]time.Duration
 	lastDue  [maxMachines][maxMachines]time.Duration
-	era      int      // messages of an earlier era are lost
-	oldVotes []letter // to be delivered again just when they would do most harm
+	era      [maxMachines]int // a message is lost once either end is in a later era
+	oldVotes []letter         // to be delivered again just when they would do most harm
 	// intercept sees every message first. It may change it, and returns false to take it off the wire.
 	intercept func(l letter) bool
 }
@@ -51,11 +51,11 @@ func (w *world) post(from, to int, m *replica.Message) {
 }
 
 func (w *world) deliver(delay time.Duration, l letter) {
-	frame, era := l.Append(nil), w.era
+	frame, era := l.Append(nil), w.eraOf(l.from, l.to)
 	w.fingerprint.Write(binary.AppendUvarint(frame[:min(len(frame), 48):min(len(frame), 48)], uint64(w.now+delay)))
 	w.after(delay, func() {
 		p := w.machines[l.to].process
-		if p == nil || era != w.era {
+		if p == nil || era != w.eraOf(l.from, l.to) {
 			return
 		}
 		m, err := replica.Decode(frame)
@@ -63,6 +63,8 @@ func (w *world) deliver(delay time.Duration, l letter) {
 		w.input(p, func(now replica.Now) { p.Step(now, nameOf(l.from), m) })
 	})
 }
+
+func (w *world) eraOf(a, b int) int { return w.era[a] + w.era[b] }
 
 // connect tells both ends of each link that a new process can make.
 func (w *world) connect(p *process) {

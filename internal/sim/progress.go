@@ -45,7 +45,9 @@ func (w *world) pickCore(among set) (core set, ok bool) {
 // becalm ends all random faults, and loses the messages that they had delayed.
 func (w *world) becalm() {
 	w.calm = true
-	w.era++
+	for id := range w.all.ids() {
+		w.era[id]++
+	}
 	w.lastDue = [maxMachines][maxMachines]time.Duration{}
 	w.weather = weather{
 		plan: w.weather.plan, limits: w.weather.limits, timing: w.weather.timing,
