@@ -53,5 +53,8 @@ func (c *Core) shuns(name string) bool {
 
 // likelyTrip is the round trip to a node. Until that is measured, it takes the node to be far.
 func (c *Core) likelyTrip(name string) time.Duration {
-	return cmp.Or(c.link(name).roundTrip, c.timing.ElectionTimeout*2/5)
+	return cmp.Or(c.link(name).roundTrip, c.farTrip())
 }
+
+// farTrip stands in for a round trip that this node does not know.
+func (c *Core) farTrip() time.Duration { return c.timing.ElectionTimeout * 2 / 5 }

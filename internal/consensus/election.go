@@ -237,11 +237,11 @@ func (c *Core) ballotsLeft() {
 	if c.role == Candidate {
 		wait = c.rivalTime()
 	}
-	c.election.standAt, c.election.loyalUntil = c.clock.now+wait, c.clock.now+c.resultTime()
+	c.election.standAt, c.election.loyalUntil = c.clock.now+wait, c.clock.now+c.resultTime(c.ballotTrip())
 }
 
 // resultTime is how soon after its vote a voter should hear from the winner.
-func (c *Core) resultTime() time.Duration { return c.timing.ElectionTimeout/4 + c.ballotTrip() }
+func (c *Core) resultTime(trip time.Duration) time.Duration { return c.timing.ElectionTimeout/4 + trip }
 
 // onVote counts a vote even if the candidate has since gone back to pre-votes.
 func (c *Core) onVote(from string, m *Message) {

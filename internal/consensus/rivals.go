@@ -120,10 +120,11 @@ func (c *Core) awaitsBetter(other campaign) bool {
 
 // headStart is for how long a voter holds worse campaigns back for a rival. For one that has stood, it lasts
 // until that one has had time to find the vote split, and to stand again. Two that split a vote are in step,
-// and would otherwise split the next too.
+// and would otherwise split the next too. That time depends on the rival's farthest voter, which may be far
+// from it though all are near to this node.
 func (c *Core) headStart(r *rival) time.Duration {
 	if r.stood {
-		return 2*c.resultTime() + c.syncTime()
+		return 2*c.resultTime(max(c.ballotTrip(), c.farTrip())) + c.syncTime()
 	}
 	return c.rivalTime()
 }

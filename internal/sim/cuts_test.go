@@ -60,6 +60,29 @@ func TestCandidatesThatCannotHearEachOtherSplitOnlyOneVote(t *testing.T) {
 	}
 }
 
+// n2 needs n7, which is 180 ms away, beside n3. Only n6 can hold n3 back. It is near to all, so by its own
+// distances it would let n3 go just before n2 stands again.
+func TestVoterInTheMiddleHoldsTheWorseCandidateBackLongEnough(t *testing.T) {
+	for lag := 45 * ms; lag < 90*ms; lag += 5 * ms {
+		t.Run(lag.String(), func(t *testing.T) {
+			story(t, 7, func(s *stage) {
+				place(s, []int{1, 0, 2, 2, 0, 1, 2}, func(a, b int) time.Duration { return []time.Duration{40 * ms, 90 * ms}[b-a-1] })
+				s.runFor(10 * time.Second)
+				s.block(sentBy(1, 4, 5, 6, 7), kind(consensus.KindAskPreVote))
+				s.cut(nodes(1), nodes(2, 5))
+				s.sever(nodes(2, 5), nodes(3, 4))
+				s.runFor(2 * time.Second)
+				s.stand(2)
+				s.runFor(lag)
+				s.stand(3)
+				s.runFor(50 * ms)
+				s.free = true
+				s.expectRerunWonBy(2)
+			}, sevenMachines)
+		})
+	}
+}
+
 // n4 and n6 hear the leader to the last, and so hold the best logs. Only n6 can win.
 func TestVoterThatHeardAFailingLeaderKnowsThatItCannotWin(t *testing.T) {
 	story(t, 7, func(s *stage) {
