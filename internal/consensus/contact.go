@@ -41,14 +41,31 @@ func (c *Core) inTouch(name string) bool {
 	return l.up && (!l.owesPong || c.clock.since(l.owesSince) < c.likelyTrip(name)+c.doubtAfter())
 }
 
-// shaky tells whether a node's connection has closed of late, and so may well close again.
-func (c *Core) shaky(name string) bool { return c.clock.now < c.link(name).shakyUntil }
+// suddenDelay is how much longer than usual a message must take to show that its link has turned slow.
+func (c *Core) suddenDelay() time.Duration { return c.timing.ElectionTimeout * 2 / 5 }
+
+// shakyTime is for how long a closed connection is held against a node. The others can elect one of their
+// own meanwhile, and there is time left for an election should they fail.
+func (c *Core) shakyTime() time.Duration { return 2 * c.timing.ElectionTimeout }
+
+// shaky tells whether the link to a node has turned slow, or has closed of late and so may close again.
+func (c *Core) shaky(name string) bool {
+	l := c.link(name)
+	return l.slowed || c.clock.now < l.shakyUntil
+}
 
 // shuns tells whether to ignore a node's campaign. A shaky node that has just led holds the best log, and
 // would win and lose the lead time after time. It is heard all the same if the rest are no quorum, as
 // after an outage. Otherwise the best of those can win.
 func (c *Core) shuns(name string) bool {
-	return c.shaky(name) && quorum(c.log.Roster(), func(voter string) bool { return c.inTouch(voter) && !c.shaky(voter) })
+	return c.shaky(name) && quorum(c.log.Roster(), c.dependable)
+}
+
+// dependable tells whether a voter should be able to help elect another. One that says it is starting may
+// be unconfirmed, unless it has campaigned.
+func (c *Core) dependable(name string) bool {
+	l := c.link(name)
+	return c.inTouch(name) && !c.shaky(name) && (l.campaigned || c.clock.now >= l.startingUntil)
 }
 
 // likelyTrip is the round trip to a node. Until that is measured, it takes the node to be far.

@@ -158,6 +158,7 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	} else {
 		c.loseLeader(from, "it is campaigning") // its resignation may have been lost with a connection
 	}
+	c.link(from).campaigned = true
 	loyal := c.leading != nil || c.clock.now < e.loyalUntil
 	asker := c.campaignOf(from, m)
 	refused := loyal || c.shuns(from) || c.awaitsBetter(asker)

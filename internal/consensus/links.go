@@ -10,7 +10,8 @@ import (
 // link is what a node knows of its connection to a peer, whatever the term.
 type link struct {
 	up         bool
-	shakyUntil time.Duration
+	shakyUntil time.Duration // after it has closed
+	slowed     bool          // the latest answer was far later than usual
 
 	// The round trip is the least of the latest samples: queues only ever add to the distance.
 	samples    [8]time.Duration
@@ -21,11 +22,13 @@ type link struct {
 	owesSince  time.Duration // when the oldest unanswered ping left
 
 	startingUntil time.Duration // until then, its word that it is starting holds
+	campaigned    bool          // on this connection
 
 	// What it has said since this node last stood.
 	sharedLog   uint64 // how much of this node's log it held when it voted; 0 if it has not
 	clockKnown  bool
 	clockOffset entry.Time
+	clockAt     time.Duration // when that was read
 }
 
 func (c *Core) link(name string) *link {
@@ -40,7 +43,7 @@ func (c *Core) link(name string) *link {
 // LinkUp reports a new connection to a peer. Messages on the last one may have been lost.
 func (c *Core) LinkUp(name string) {
 	l := c.link(name)
-	l.up, l.owesPong = true, false
+	l.up, l.owesPong, l.campaigned = true, false, false
 	c.election.askedAt = 0 // links come back a moment apart, and a campaign may need the last
 	if c.pingAt = min(c.pingAt, c.clock.now+c.timing.Heartbeat); !c.standing.confirmed {
 		c.pingAt = c.clock.now // the answers may end its wait
@@ -67,14 +70,14 @@ func (c *Core) LinkUp(name string) {
 func (c *Core) LinkDown(now Now, name string) {
 	c.clock.advance(now)
 	l := c.link(name)
-	l.up, l.shakyUntil = false, c.clock.now+2*c.timing.ElectionTimeout
+	l.up, l.shakyUntil = false, c.clock.now+c.shakyTime()
 	c.loseLeader(name, "the connection closed")
 	c.loseCandidate(name)
 }
 
 func (c *Core) heardClock(name string, wall entry.Time) {
 	l := c.link(name)
-	l.clockKnown, l.clockOffset = true, c.clock.offsetOf(wall)
+	l.clockKnown, l.clockOffset, l.clockAt = true, c.clock.offsetOf(wall), c.clock.now
 }
 
 // ping measures the links to the voters, and reads their clocks. The leader measures every link.
@@ -93,7 +96,7 @@ func (c *Core) ping() {
 			if !l.owesPong {
 				l.owesPong, l.owesSince = true, c.clock.now
 			}
-			c.send(node.Name, &Message{Kind: KindPing, SentAt: c.clock.now, Starting: c.starting()})
+			c.send(node.Name, &Message{Kind: KindPing, SentAt: c.clock.now, Clock: c.clock.reading.Wall, Starting: c.starting()})
 		}
 	}
 }
@@ -104,6 +107,7 @@ func (c *Core) onPong(from string, m *Message) {
 	if sample < c.timing.ElectionTimeout+l.roundTrip {
 		l.owesPong = false
 	}
+	l.slowed = sample > c.likelyTrip(from)+c.suddenDelay()
 	c.heardClock(from, m.Clock)
 	c.compareClocks()
 	// An answer that sat out a partition or a pause says nothing of the distance, and would stretch
@@ -123,6 +127,12 @@ func (c *Core) onPong(from string, m *Message) {
 
 func (c *Core) onPing(from string, m *Message) {
 	c.send(from, &Message{Kind: KindPong, SentAt: m.SentAt, Clock: c.clock.reading.Wall, Starting: c.starting()})
+	if m.SentAt < c.timing.ElectionTimeout {
+		c.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault
+	}
+	if m.Clock != 0 { // an older release sends none
+		c.heardClock(from, m.Clock)
+	}
 	if m.Starting { // that spares a start the round trip of its own ping
 		c.heardStarting(from, true)
 	}

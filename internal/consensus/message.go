@@ -78,7 +78,7 @@ type Message struct {
 	Commit uint64     // Append, Ack: the sender's
 	Round  uint64     // Append, Ack
 	Epoch  uint64     // Append: the stream's. Ack: the last in which an append was rejected
-	Clock  entry.Time // Ack, Vote, Pong: the sender's wall clock
+	Clock  entry.Time // Ack, Vote, Ping, Pong: the sender's wall clock
 
 	// Append.
 	Tree        merkle.Hash // the Merkle root at Size
@@ -102,7 +102,7 @@ type Message struct {
 	Leaving   bool          // AskPreVote, AskVote: the candidate's log ends in a transition to a set without it
 	AskedTerm uint64        // PreVote
 	Ticket    uint64        // AskRead, ReadIndex
-	SentAt    time.Duration // Ping, Pong
+	SentAt    time.Duration // Ping, Pong: for how long the node that pings had been running
 	Starting  bool          // Ping, Pong: the sender has helped to commit nothing since it started, or has long had no leader
 
 	// What Prepare found.

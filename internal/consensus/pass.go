@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -109,15 +110,15 @@ func (c *Core) passLead() {
 	}
 }
 
-// heirs returns the voters that could lead, the nearest to a majority first. Those that are shaky, or say
-// that they are unfit, are left out, unless one is needed and there is no other.
+// heirs returns the voters that could lead, the nearest to a majority first. Those that say they
+// are unfit are left out, unless one is needed and there is no other.
 func (c *Core) heirs(needed bool) []*progress {
 	var fit, unfit []*progress
 	staying := lastSet(c.log.Roster())
 	for _, p := range c.leading.followers {
 		switch {
 		case !staying.Has(p.name) || !p.confirmed || !c.up(p) || p.refusal != NotRefused:
-		case p.unfit || c.shaky(p.name):
+		case p.unfit:
 			unfit = append(unfit, p)
 		default:
 			fit = append(fit, p)
@@ -126,7 +127,12 @@ func (c *Core) heirs(needed bool) []*progress {
 	if len(fit) == 0 && needed {
 		return unfit
 	}
-	rank := func(p *progress) time.Duration { return cmp.Or(p.reach, time.Hour) / clearGain } // unknown comes last
+	rank := func(p *progress) time.Duration {
+		if p.reach == 0 || c.shaky(p.name) {
+			return math.MaxInt64
+		}
+		return p.reach / clearGain
+	}
 	slices.SortStableFunc(fit, func(a, b *progress) int { return cmp.Compare(rank(a), rank(b)) })
 	return fit
 }

@@ -11,9 +11,17 @@ type placement struct {
 	nearest      string // the voter that has been clearly nearer to a majority since nearestSince
 	nearestSince time.Duration
 	relievedAt   time.Duration // when the state store was last seen to keep up; 0 before the first look
-	probe        uint64        // a round that is being timed, since probeAt
-	probeAt      time.Duration
+	beats        []beat        // that no quorum has answered, oldest first
 }
+
+// beat is a heartbeat's round, and when it began.
+type beat struct {
+	round uint64
+	at    time.Duration
+}
+
+// maxBeats is far more than a leader waits for.
+const maxBeats = 64
 
 // A move for the sake of distance must save at least clearGain and a quarter of the round trip, for
 // steadyPings measurements in a row. Noise never does, so the lead settles.
@@ -71,31 +79,44 @@ func (c *Core) stuckOnSlowDisks() bool {
 		quorum(l.roster, func(name string) bool { return name != c.name && !slow(l.byName[name]) })
 }
 
-// linksDegraded tells whether the leader's own links have turned slow while the other voters could
-// commit without it. A late round alone does not show that: under overload, or while TCP finds its pace,
-// any leader's rounds queue behind its entries, and the acks come with gaps. But nothing queues on the
-// way back, so the acks must have been long under way, or have stopped for the whole wait.
-func (c *Core) linksDegraded() bool {
+// timeRounds is for the start of a heartbeat. It returns for how long the oldest has had no quorum's answer.
+func (c *Core) timeRounds() time.Duration {
 	l := c.leading
 	place := &l.placement
-	if c.roundAnswered(place.probe) {
-		if c.clock.since(place.probeAt) < c.timing.ElectionTimeout/4+c.reach {
+	for ; len(place.beats) > 0 && c.roundAnswered(place.beats[0].round); place.beats = place.beats[1:] {
+		if c.clock.since(place.beats[0].at) < c.timing.ElectionTimeout/4+c.reach {
 			for _, p := range l.followers {
 				p.usualOffset = p.link.clockOffset
 			}
 		}
-		place.probe, place.probeAt = l.round+1, c.clock.now
 	}
-	patience := c.timing.ElectionTimeout - c.timing.Heartbeat + 2*c.reach
-	if c.clock.since(place.probeAt) < patience || !c.established() {
-		return false
+	if len(place.beats) < maxBeats {
+		place.beats = append(place.beats, beat{l.round + 1, c.clock.now})
 	}
-	return quorum(l.roster, func(name string) bool {
+	return c.clock.since(place.beats[0].at)
+}
+
+// linksDegraded tells whether the leader's own links have turned slow while the other voters could
+// commit without it. A late round alone does not show that: under overload, or while TCP finds its pace,
+// any leader's rounds queue behind its entries, and the acks come with gaps. But nothing queues on the
+// way back, so the voters' messages must have been long under way, or have stopped for the whole wait.
+func (c *Core) linksDegraded() bool {
+	l, waited := c.leading, c.timeRounds()
+	return c.established() && quorum(l.roster, func(name string) bool {
 		p := l.byName[name]
-		if p == nil || p.reach == 0 || !p.link.up || !c.answers(p) {
-			return false
-		}
-		extraTravel := time.Duration(p.usualOffset-p.link.clockOffset) * time.Millisecond
-		return extraTravel > c.timing.ElectionTimeout*2/5 || c.clock.since(p.heardAt) >= patience
+		return p != nil && p.confirmed && p.reach > 0 && p.link.up && c.late(p, waited)
 	})
+}
+
+// late tells whether a follower is alive behind a slow link. One that had no ack under way when the link
+// turned slow shows that by its pings, in half the time.
+func (c *Core) late(p *progress, waited time.Duration) bool {
+	patience := c.timing.ElectionTimeout - c.timing.Heartbeat + 2*c.reach
+	extraTravel := time.Duration(p.usualOffset-p.link.clockOffset) * time.Millisecond
+	if extraTravel <= c.suddenDelay() {
+		return c.answers(p) && min(waited, c.clock.since(p.heardAt)) >= patience
+	}
+	// The resignation will travel as slowly, so on a link too slow to answer in time it leaves sooner.
+	patience -= min(max(0, extraTravel-c.timing.ElectionTimeout*3/5), c.reach)
+	return waited >= patience && c.clock.since(p.link.clockAt) < c.timing.ElectionTimeout
 }

@@ -141,12 +141,7 @@ func TestVotersBehindVerySlowLinksStayOutOfElections(t *testing.T) {
 		threeRegions(s, 180*ms)
 		s.load(60 * ms)
 		s.runFor(time.Second)
-		for slow := range nodes(1, 2, 3).ids() {
-			for other := range nodes(4, 5, 6, 7).ids() {
-				s.distance[slow][other] += 520 * ms
-				s.distance[other][slow] += 520 * ms
-			}
-		}
+		s.delay(nodes(1, 2, 3), nodes(4, 5, 6, 7), 520*ms)
 		s.block(sentBy(4, 5, 6, 7), kind(consensus.KindAskPreVote)) // so the election stays open
 		s.runFor(3 * time.Second)
 		asks := s.record(sentBy(1, 2, 3), kind(consensus.KindAskPreVote, consensus.KindAskVote))
