@@ -44,14 +44,25 @@ func (c *Core) inTouch(name string) bool {
 // suddenDelay is how much longer than usual a message must take to show that its link has turned slow.
 func (c *Core) suddenDelay() time.Duration { return c.timing.ElectionTimeout * 2 / 5 }
 
-// shakyTime is for how long a closed connection is held against a node. The others can elect one of their
+// shakyTime is for how long a link's failure is held against a node. The others can elect one of their
 // own meanwhile, and there is time left for an election should they fail.
 func (c *Core) shakyTime() time.Duration { return 2 * c.timing.ElectionTimeout }
 
 // shaky tells whether the link to a node has turned slow, or has closed of late and so may close again.
 func (c *Core) shaky(name string) bool {
 	l := c.link(name)
-	return l.slowed || c.clock.now < l.shakyUntil
+	return c.clock.now < max(l.shakyUntil, l.slowUntil)
+}
+
+// noteDelay takes the time that a ping's answer took. The measured round trip soon follows a link that has
+// turned slow, so only an answer as quick as before clears it early, as after a pause.
+func (c *Core) noteDelay(name string, took time.Duration) {
+	l := c.link(name)
+	if limit := c.likelyTrip(name) + c.suddenDelay(); took > limit {
+		l.slowUntil, l.slowAbove = c.clock.now+c.shakyTime(), limit
+	} else if took <= l.slowAbove {
+		l.slowUntil = 0
+	}
 }
 
 // shuns tells whether to ignore a node's campaign. A shaky node that has just led holds the best log, and

@@ -11,7 +11,8 @@ import (
 type link struct {
 	up         bool
 	shakyUntil time.Duration // after it has closed
-	slowed     bool          // the latest answer was far later than usual
+	slowUntil  time.Duration // after an answer that took longer than slowAbove
+	slowAbove  time.Duration
 
 	// The round trip is the least of the latest samples: queues only ever add to the distance.
 	samples    [8]time.Duration
@@ -107,7 +108,7 @@ func (c *Core) onPong(from string, m *Message) {
 	if sample < c.timing.ElectionTimeout+l.roundTrip {
 		l.owesPong = false
 	}
-	l.slowed = sample > c.likelyTrip(from)+c.suddenDelay()
+	c.noteDelay(from, sample)
 	c.heardClock(from, m.Clock)
 	c.compareClocks()
 	// An answer that sat out a partition or a pause says nothing of the distance, and would stretch

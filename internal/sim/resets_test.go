@@ -85,6 +85,20 @@ func TestNodeWhoseConnectionsClosedWinsAtOnceIfItIsNeeded(t *testing.T) {
 	}, sevenMachines)
 }
 
+// n3 is in touch, and cannot vote.
+func TestVoterDoesNotCountOnAnUnconfirmedOneToReplaceAShakyNode(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.block(sentBy(1), sentTo(2, 3), hasEntries)
+		s.restore(3, emptyImage())
+		s.runFor(2 * time.Second)
+		s.write(1)
+		s.free = true
+		s.reset(1, 60*ms, 0)
+		s.filters = nil
+		s.expectNewLeader(100 * ms)
+	})
+}
+
 func TestVotersDoNotWaitForACandidateWhoseConnectionCloses(t *testing.T) {
 	story(t, 7, func(s *stage) {
 		threeRegions(s, 180*ms)
@@ -99,6 +113,7 @@ func TestVotersDoNotWaitForACandidateWhoseConnectionCloses(t *testing.T) {
 
 func TestLeadIsNotPassedToANodeWhoseConnectionsClosedOfLate(t *testing.T) {
 	story(t, 3, func(s *stage) {
+		s.runFor(time.Second) // or it would pass for a restart
 		s.reset(2, ms, 0)
 		s.settle()
 		s.input(s.node(1), s.node(1).PassLead)
