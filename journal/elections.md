@@ -146,7 +146,7 @@ that is later than a new leader would wait now counts for nothing. These are 1,0
 
 With both changes one run of seed 3109 held, at 1.72 s. We have not shown that the second miss had this cause.
 
-At 180 ms a leader behind suddenly slow links still breaks the bound; see [below](#not-fixed-a-leader-behind-suddenly-slow-links).
+At 180 ms a leader behind suddenly slow links still broke the bound; see [below](#a-leader-behind-suddenly-slow-links).
 
 ## Voters that ranked two candidates differently
 
@@ -195,18 +195,53 @@ A checker then pointed out that followers ping only their own voters, so that di
 
 On 150,000 further seeds the old code failed once more, with no commit at all (1137209), and the new code never. The percentiles of that test, `TestInRegions`, `TestRandomCuts` and `TestSeeds` moved by 5 ms at most.
 
-## Not fixed: a voter in the middle holds back too briefly
+## A voter in the middle held back too briefly
 
-That comparison also found seed 1200489 of `TestRandomCuts`, which takes 4.08 s with and without the change. Two candidates 180 ms apart cannot hear each other, and split the vote six times, about 460 ms apart.
-By the timings, a voter that is at most 100 ms from everyone holds the worse one back for 450 ms, and so lets it go just before the better one stands again. We did not trace that.
-A hold long enough for any geometry would add about 200 ms to every wait for a rival that cannot win. A request could instead carry its sender's own round trip. Neither was tried.
+That comparison also found seed 1200489 of `TestRandomCuts`, which took 4.08 s. Two candidates 180 ms apart cannot hear each other, and split the vote six times. The trace bore out our guess:
+the one voter that could hold the worse back was 80 ms from everyone. It held for 410 ms, and the better's next request reached it after 460.
 
-## Not fixed: a winner whose links keep closing
+| option | why, or why not |
+|---|---|
+| The hold grows with each split. | A second split already costs 460 ms more, which makes 2.2 s in that seed. |
+| The request carries its sender's round trip. | The last release refuses a request whose padding is not zero. And the wait that matters is that of the sender's farthest voter, by *its* distances. |
+| The hold for a rival that has stood takes the round trip as at least 200 ms (kept). | It is 650 ms, and was 610 at 180 ms. It costs only where a candidate has stood, stays in touch and cannot win. |
 
-In the last check, seed 73302 of `mixed --regions 80ms` took 2.12 s, where the commit before had taken 1.38. Eight voters had been restarted, and the three with the longest logs had their connections reset again and again.
-One of those won terms 14 and 17, and lost its links within 0.4 s each time. Both candidates were established voters, so we think that the change above had no part in it; no control was run.
+The seed now takes 1.74 s, with one split. **No distribution shows the gain:** the fault is too rare. Even of 10,000 forced splits on mixed links, 30 needed a third term before and 31 after, and we did not read those.
+The evidence is a script of that geometry, which split twice at three of its nine offsets, and now at none.
 
-## Not fixed: a leader behind suddenly slow links
+This does not replace the 200 ms that a rival from outside the node's roster is taken to be away, since that covers the wait before anyone has stood. Pinging every node of the directory would measure it. We did not try that.
+
+<a id="not-fixed-a-winner-whose-links-keep-closing"></a>
+
+## A winner whose links kept closing
+
+Seed 73302 of `mixed --regions 80ms` took 2.12 s. Eight voters had been restarted, and the three with the longest logs had their connections reset again and again. One of those won terms 14 and 17, stood in 16,
+and lost its links within 0.4 s each time. Its abstention of three round trips was over almost as soon as it had redialled.
+
+`TestRandomResets` rebuilds that: the leader and up to two others of seven are reset up to a second apart, and in half of the runs the other four are restarted meanwhile. It times the greatest age of the newest committed write.
+
+A longer abstention looked wrong. A node cannot tell its own resets from the death of a majority, and after that the survivors hold the best logs and are needed. A voter can tell: it sees whether a quorum is left without the node.
+
+| changes, added in turn | over 2 s, of 3,000 | p99, worst, in s |
+|---|---|---|
+| as released | 44 | 2.17, **4.00**, the length of the run |
+| A voter shuns a node for 1 s after its connection has closed, if the rest are a quorum. | 0 | 1.48, 1.90 |
+| It stops waiting for a candidate whose connection closes. | 0 | 1.22, 1.42 |
+| The abstention is removed. | 0 | 1.23, 1.40 |
+
+Without the abstention, the median wait after resets that have ended fell from 425 to 262 ms. The price is that **old voters shun nobody, and a new node no longer holds itself back**. So during an upgrade this fault is worse than in either release. We did not measure that.
+
+**That draft made other elections slower,** which only the general seeds showed: p99.9 of `TestSeeds` rose from 0.72 to 1.04 s, and the worst of `TestInRegions` from 1.34 to 1.99 s. Three changes took that back.
+
+| a needed candidate was shunned | change |
+|---|---|
+| The quorum without it counted wiped nodes. | A voter that says it is starting counts only once it has campaigned. |
+| Its connection had closed because it restarted. | A ping from a node that has only just started clears it. |
+| It had been paused, and so answered late (see below). | A prompt answer clears it. |
+
+A voter still cannot tell whether the others reach each other. If they do not, a needed candidate loses up to 1 s.
+
+## A leader behind suddenly slow links
 
 We rebuilt the fault: seven voters 180 ms apart, and the links between the leader with two others and the rest gain a delay *d* of 100 to 600 ms each way. In 86 of 1,000 runs the newest
 committed write grew older than 2 s, at worst 2.29 s. The slow traces that we read had *d* between 430 and 510 ms. A little more, and no majority answers for 500 ms, which ends the lead sooner.
@@ -231,11 +266,47 @@ So we played 8,000 seeds of wider faults before and after, and compared seed by 
 | 1 and 2 | 48, 0, 2.38 s | 82 |
 | 4 | 15, 13, 2.67 s | 28 |
 
-Nothing was kept. 1 is the place to start, since it costs nothing where the bound is promised. In the traces of its loss that we read, all links were slow, and the leader resigned after 2.6 s. We think that its
+Nothing was kept then. 1 was the place to start, since it cost nothing where the bound is promised. In the traces of its loss that we read, all links were slow, and the leader resigned after 2.6 s. We think that its
 measured reach had lapsed to 0 a moment before its followers' did.
 
 The limit is wider than we had written. With only the leader slowed, 89 of 600 runs miss, at worst 2.33 s. With a delay of its own for each of the three, 100 miss, at worst 2.64 s. There change
 3 still left 9, at up to 2.83 s, since a moderately slow voter can win the next election.
+
+### What cured most of it
+
+Change 3 guessed that a silent voter was alive. But such a voter says so: after 100 ms of silence it pings, and that arrives after *d*, not 2*d*. A ping has a field for a clock, which the last release leaves empty and ignores.
+With it filled in, the leader sees that the ping is late, as it does for an ack. We kept that, change 1, and two more:
+
+- The leader's patience shrinks by what the delay exceeds 300 ms, up to a round trip, since its resignation travels as slowly. Unlike change 2, that leaves alone a leader that can limp on.
+- Voters shun a node whose answers are 200 ms later than usual, as they do one whose connection has closed. So a moderately slow voter does not win next.
+
+| runs | before: over 2 s, worst | after | newly over 2 s |
+|---|---|---|---|
+| 1,500 of the three faults above | 218, 3.13 s | 2, 2.22 s | 0 |
+| 3,000 wider faults that leave a sound majority | 74, 2.76 s | 0, 1.94 s | 0 |
+| 2,000 that leave none, so nothing is promised | 1,176 | 1,200 | **33** |
+| `TestRandomDelays`, 2,000 fresh seeds from 3,000,001 | 440, 3.10 s | **4, 2.40 s** | not comparable |
+
+We tuned on the seeds of the first three rows. **The bound still breaks in about one run of 500.** In all four fresh misses each slow node had a delay of its own.
+
+| dropped | why |
+|---|---|
+| A follower in doubt acks again. | It gives the same evidence, but by our reading a muted leader would then never find that no majority answers. |
+| A leader whose reach has lapsed waits 1 or 2 s for its followers' to lapse too. | The guess about that race was right, and this halved the 33. But it made 4 to 8 new misses where the bound is promised: meanwhile a slow voter's delay had become its usual one. It first looked like a cure, because our runs ended before the leader resigned. |
+| Only the latest answer says whether a link is slow. | The measured round trip follows within 0.8 s, often before the election. Seed 89 took 2.39 s. |
+
+The other tests, before and after all three fixes, on seeds from 2,000,001. We had read the slowest of the first two while we worked. "After" also has some changes to replication from the same hour.
+
+| test | seeds | before: p99, p99.9, worst, in s | after |
+|---|---|---|---|
+| `TestSeeds` | 6,000 | 0.63, 0.72, 0.76 | 0.65, 0.72, 0.74 |
+| `TestInRegions` | 15,000 | 1.05, 1.22, 1.34 | 1.06, 1.23, **1.69** |
+| `TestUnderBacklog` | 6,000 | 0.66, 0.71, 0.77 | 0.65, 0.70, 0.73 |
+| `TestCrashInTransition` | 20,000 | 1.00, 1.13, 1.24 | the same |
+| `TestRandomCuts` | 40,000, then 20,000 | 1.37, 1.40, 1.86 | 1.37, 1.40, 1.70 |
+| `TestRandomResets`, from 3,000,001 | 4,000 | 2.52, 3.75, 4.00; 80 over 2 s | 1.28, 1.45, 1.58 |
+
+The 1.69 s is a split vote beside two wiped nodes; we did not establish whether the changes had a part in it. In 1,000 runs each, a killed leader (median 300 ms, worst 641) and a blackout (414, 970) take exactly as long as before.
 
 ## After an outage
 
