@@ -180,6 +180,19 @@ func TestRequestsThatAreSetAsideHoldBackOnlyTheirOwnMember(t *testing.T) {
 	}
 }
 
+func TestOnlyWhatWaitedThroughAStallIsBacklogged(t *testing.T) {
+	b := newBench()
+	b.offer("bank", 1, 1)
+	if b.turn()[0].Backlogged() {
+		t.Error("a request that was taken at once is backlogged")
+	}
+	b.offer("bank", 1, 1)
+	b.pass(stallAfter + backlogWait + 1)
+	if !b.turn()[0].Backlogged() {
+		t.Error("a request that waited through a stall is not backlogged")
+	}
+}
+
 func TestCloseEndsTake(t *testing.T) {
 	b := newBench()
 	go b.Close()

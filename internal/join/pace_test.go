@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -53,4 +54,29 @@ func TestSourceDoesNothingForARequestDuringADrain(t *testing.T) {
 	if err := s.answer(request{kind: askPoint}); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("the request ended with %v, want it to wait", err)
 	}
+}
+
+// The other side gives up on a link that is silent for silenceLimit.
+func TestBytesWaitForADrainButNotForEver(t *testing.T) {
+	source, _ := newSource(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		later := began.Add(time.Hour) // so that no sample ends the drain
+		source.pacer = pacer{flowing: true, load: 1, sampledAt: later, resumedAt: later}
+		if !source.yield(t.Context(), 1) || time.Since(began) != longestDrain {
+			t.Errorf("they waited for %v, want %v", time.Since(began), longestDrain)
+		}
+	})
+}
+
+func TestAStallIsSeenThoughNobodyAsksForAnything(t *testing.T) {
+	source, _ := newSource(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		source.pacer = pacer{flowing: true, committed: source.Ledger.Committed(), movedAt: time.Now()}
+		ctx, cancel := context.WithTimeout(t.Context(), stallAfter+2*retryPause)
+		defer cancel()
+		if source.watchLoad(ctx); source.pacer.flowing {
+			t.Error("commit still seems to flow")
+		}
+	})
 }

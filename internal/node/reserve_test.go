@@ -75,3 +75,13 @@ func TestTheReserveGrowsAndThenGoesToTheHeap(t *testing.T) {
 		t.Errorf("the heap got back %d bytes", freed)
 	}
 }
+
+func TestNoMemoryIsTouchedOnceThereIsALeader(t *testing.T) {
+	outage, end := context.WithCancel(t.Context())
+	end()
+	for i, chunk := range touchChunks(outage, 8) {
+		if chunk != nil {
+			t.Errorf("chunk %d was touched", i)
+		}
+	}
+}

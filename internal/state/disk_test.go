@@ -120,6 +120,25 @@ func TestRowsThatWerePutOffAreReadAndThenStored(t *testing.T) {
 	}
 }
 
+func TestStoringResumesByItselfAfterItWasPutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(t, vfs.NewMem())
+		c.save("shipper1", issue(1, "bank1"))
+		c.root(false)
+		c.PutOffStoring()
+		check(t, c.Advance())
+		c.trailer.due.Raise()
+		if synctest.Wait(); c.trailer.waitingBytes() == 0 {
+			t.Error("it stored at once")
+		}
+		time.Sleep(giveWayFor + trailerTick)
+		if synctest.Wait(); c.trailer.waitingBytes() > 0 {
+			t.Error("it still stores nothing")
+		}
+		check(t, c.Close())
+	})
+}
+
 func TestOpenTellsDamageFromOtherTrouble(t *testing.T) {
 	disk := vfs.NewMem()
 	c := newChain(t, disk)
