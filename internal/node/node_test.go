@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/localnet"
 	"tidewater.example/tidewater/internal/localnet/localnettest"
@@ -138,5 +140,25 @@ func TestTwentyFiveVotersAndFiftyMembers(t *testing.T) {
 	proved, err := receipt.Verify(saved.Receipt(), c.Genesis().ID())
 	if err != nil || len(proved.Signers) != 13 {
 		t.Fatalf("got %+v, %v; want a receipt with 13 signers", proved, err)
+	}
+}
+
+// Repeats hold back their member until they are answered, and each of these requests has enough to stop it.
+func TestAMemberGoesOnAfterManyRepeats(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 3})
+	ctx := patient(t)
+	c := localnettest.Client(t, network, network.Members()[0])
+	var writes []entry.Write
+	for i := range 1000 {
+		writes = append(writes, trade.AppendRecord("many", strconv.Itoa(i), []byte("hello"), false))
+	}
+	for round := range 3 {
+		results := make(chan error, len(writes))
+		c.Submit(ctx, writes, func(_ int, _ *client.Saved, err error) { results <- err })
+		for range writes {
+			if err := <-results; err != nil {
+				t.Fatalf("in round %d: %v", round, err)
+			}
+		}
 	}
 }
