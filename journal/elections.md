@@ -308,6 +308,9 @@ The other tests, before and after all three fixes, on seeds from 2,000,001. We h
 
 The 1.69 s is a split vote beside two wiped nodes; we did not establish whether the changes had a part in it. In 1,000 runs each, a killed leader (median 300 ms, worst 641) and a blackout (414, 970) take exactly as long as before.
 
+On real processes, with 13 voters on 10 cores of a shared machine, `mixed` held in one run each: seed 73302 at 80 ms with 1.06 s, and seed 3109 at 180 ms with 1.76 s. A seed does not fix how
+processes interleave, so neither shows that its old fault recurred. We ran nothing at 25,000/s, and no real mix of releases.
+
 ## After an outage
 
 A start waited 600 ms for the others unless they were starting too. So when most nodes came back and the rest had stayed up, it waited
