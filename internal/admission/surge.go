@@ -16,8 +16,9 @@ import (
 // Only a stall begins such a surge, and it lasts a limited time, so a flood cannot keep its larger share.
 
 const (
-	stallAfter   = 400 * time.Millisecond // with nothing taken
-	longestSurge = 2 * time.Second
+	stallAfter = 400 * time.Millisecond // with nothing taken
+	// longestSurge outlasts the 2 s, or a drain that is a little late would be told "busy" just then.
+	longestSurge = 4 * time.Second
 	backlogWait  = 50 * time.Millisecond
 	// A member chooses its own expiries, so they put off no request that has waited this long.
 	longestPutOff = time.Second

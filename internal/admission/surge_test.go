@@ -67,8 +67,10 @@ func TestASurgeIsBusyOnlyForSizeAndEnds(t *testing.T) {
 	if !b.takes("flood", 100) || b.takes("flood", maxBacklogBytes) {
 		t.Fatal("in a surge, want a line to take more until it is full")
 	}
-	b.offer("flood", 100_000, 1)
-	b.drain(longestSurge - time.Second)
+	for range longestSurge/time.Second - 1 {
+		b.offer("flood", 100_000, 1)
+		b.drain(time.Second)
+	}
 	if b.takes("flood", 100) {
 		t.Fatal("after the surge, an old line took more")
 	}

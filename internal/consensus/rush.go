@@ -15,7 +15,8 @@ import (
 // would otherwise fall ever further behind, and be of no use when a node fails.
 
 const (
-	longestRush = 2 * time.Second
+	// longestRush outlasts the 2 s, or a drain that is a little late would slow to half its pace just then.
+	longestRush = 4 * time.Second
 	// A backlog is a request that has waited this long for its turn, or this long more than the distance
 	// explains for its commit, with many others.
 	backlogWait    = 50 * time.Millisecond

@@ -27,7 +27,7 @@ func TestNewLeaderWithABacklogFeedsAQuorumAndOneMoreForAWhile(t *testing.T) {
 		s.load(5 * ms)
 		fed := s.fed()
 		s.expect(len(fed) == 4, "%v are fed", fed)
-		s.runFor(time.Second)
+		s.runFor(3 * time.Second)
 		s.expect(slices.Equal(s.fed(), fed), "the same are still fed")
 		s.runFor(time.Second)
 		s.expect(len(s.fed()) == 6, "all are fed, though the backlog lasts")
@@ -96,7 +96,7 @@ func TestSnapshotPointWaitsForTheEndOfARush(t *testing.T) {
 	story(t, 3, func(s *stage) {
 		s.load(5 * ms)
 		s.input(s.node(2), s.node(2).AskSnapshot)
-		s.runFor(time.Second)
+		s.runFor(3 * time.Second)
 		s.expect(len(s.machine(1).disk.store.Snapshots()) == 0, "no snapshot is pinned during the rush")
 		s.runFor(1200 * ms)
 		s.expect(len(s.machine(1).disk.store.Snapshots()) == 1, "one is pinned after it")
