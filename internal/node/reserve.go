@@ -4,6 +4,8 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"runtime/debug"
+	gauges "runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +22,6 @@ const (
 	reservePeriod   = 100 * time.Millisecond
 	reservePerWrite = 2560
 	leastReserve    = 64 << 20 // a busy heap has this much room already
-	mostReserve     = softHeapLimit * 2 / 3
 	reserveChunk    = 1 << 20
 	// The rate before an outage is taken over this many entries.
 	rateEntries = 16 << 10
@@ -32,8 +33,9 @@ func (s *session) reserveInOutages(ctx context.Context) {
 		outage, end := context.WithCancel(ctx)
 		var holding sync.WaitGroup
 		holding.Go(func() {
+			most := heapRoom()
 			holdReserve(outage, func() int {
-				return reserveFor(s.data.Ledger.Entry, s.pipeline.Committed().Size, s.pipeline.Time())
+				return reserveFor(s.data.Ledger.Entry, s.pipeline.Committed().Size, s.pipeline.Time(), most)
 			})
 		})
 		s.awaitLed(ctx, true)
@@ -53,8 +55,15 @@ func (s *session) awaitLed(ctx context.Context, led bool) bool {
 	return ctx.Err() == nil
 }
 
+// heapRoom is how much more the heap can hold and stay well within its limit, near which the collector never rests.
+func heapRoom() int {
+	live := []gauges.Sample{{Name: "/gc/heap/live:bytes"}}
+	gauges.Read(live)
+	return max(0, int(min(debug.SetMemoryLimit(-1), softHeapLimit)*3/4)-int(live[0].Value.Uint64()))
+}
+
 // reserveFor returns the bytes that the backlog will need, if writes have gone on coming as they did up to size.
-func reserveFor(entryAt func(position uint64) ([]byte, error), size uint64, now entry.Time) int {
+func reserveFor(entryAt func(position uint64) ([]byte, error), size uint64, now entry.Time, most int) int {
 	timeAt := func(position uint64) (_ entry.Time, known bool) {
 		stored, _ := entryAt(position) // one that is missing parses as neither kind
 		if root, err := entry.ParseRoot(stored); err == nil {
@@ -72,7 +81,7 @@ func reserveFor(entryAt func(position uint64) ([]byte, error), size uint64, now 
 	if !firstKnown || !lastKnown || bytes < leastReserve {
 		return 0
 	}
-	return int(min(bytes, mostReserve))
+	return int(min(bytes, float64(most)))
 }
 
 // holdReserve touches as many bytes as are wanted, and keeps them from the operating system until ctx ends.

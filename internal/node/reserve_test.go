@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"testing"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 func TestTheReserveFollowsTheRateAndTheLengthOfTheOutage(t *testing.T) {
-	const size = 1_000_000
+	const size, most = 1_000_000, 500 << 20
 	// Every other entry is a root entry.
 	atRate := func(perSecond uint64) func(uint64) ([]byte, error) {
 		return func(position uint64) ([]byte, error) {
@@ -30,13 +31,13 @@ func TestTheReserveFollowsTheRateAndTheLengthOfTheOutage(t *testing.T) {
 	}{
 		{25_000, 4 * time.Second, 100_000 * reservePerWrite},
 		{10_000, 4 * time.Second, 40_000 * reservePerWrite},
-		{25_000, time.Hour, mostReserve},
+		{25_000, time.Hour, most},
 		{25_000, 500 * time.Millisecond, 0},
 		{100, time.Minute, 0},
 		{25_000, -time.Hour, 0}, // the clock is behind
 	} {
 		for _, size := range []uint64{size, size + 1} {
-			got := reserveFor(atRate(c.rate), size, entry.Time(size*1000/c.rate).Add(c.outage))
+			got := reserveFor(atRate(c.rate), size, entry.Time(size*1000/c.rate).Add(c.outage), most)
 			if got < c.want*99/100 || got > c.want*101/100 {
 				t.Errorf("after %v at %d/s it wants %d bytes, not %d", c.outage, c.rate, got, c.want)
 			}
@@ -48,7 +49,7 @@ func TestTheReserveFollowsTheRateAndTheLengthOfTheOutage(t *testing.T) {
 		}
 		return atRate(25_000)(position)
 	}
-	if late := entry.Time(1 << 40); reserveFor(hole, size, late) != 0 || reserveFor(atRate(25_000), rateEntries, late) != 0 {
+	if late := entry.Time(1 << 40); reserveFor(hole, size, late, most) != 0 || reserveFor(atRate(25_000), rateEntries, late, most) != 0 {
 		t.Error("it wants a reserve without knowing the rate")
 	}
 }
@@ -84,4 +85,19 @@ func TestNoMemoryIsTouchedOnceThereIsALeader(t *testing.T) {
 			t.Errorf("chunk %d was touched", i)
 		}
 	}
+}
+
+func TestTheReserveLeavesRoomWithinTheMemoryLimit(t *testing.T) {
+	const limit, live = 256 << 20, 100 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
+	held := make([]byte, live)
+	runtime.GC()
+	if room := heapRoom(); room == 0 || room > limit*3/4-live {
+		t.Errorf("it sees room for %d bytes", room)
+	}
+	debug.SetMemoryLimit(live)
+	if room := heapRoom(); room != 0 {
+		t.Errorf("at the limit it sees room for %d bytes", room)
+	}
+	runtime.KeepAlive(held)
 }
