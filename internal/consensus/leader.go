@@ -24,13 +24,14 @@ type leadership struct {
 	followers []*progress        // in the directory's order, so that a seed replays exactly
 	byName    map[string]*progress
 
-	sealed     uint64 // the end of the last root entry
-	sealedAt   time.Duration
-	backlog    time.Duration // the longest that a request since then has waited for its turn
-	snapshot   bool          // the next root entry should be a snapshot point
-	snapshotAt time.Duration
-	ripe       uint64 // the size of the newest checkpoint with a quorum of signatures
-	previewed  uint64 // the size of the newest checkpoint that Preview has shown
+	sealed          uint64 // the end of the last root entry
+	sealedAt        time.Duration
+	backlog         time.Duration // the longest that a request since then has waited for its turn
+	snapshot        bool          // the next root entry should be a snapshot point
+	snapshotAskedAt time.Duration
+	snapshotAt      time.Duration // the earliest for the next
+	ripe            uint64        // the size of the newest checkpoint with a quorum of signatures
+	previewed       uint64        // the size of the newest checkpoint that Preview has shown
 
 	// Every append carries the round, and every ack the highest that its sender has seen. A new
 	// round is a heartbeat, and also what a read waits for.

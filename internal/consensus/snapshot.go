@@ -8,15 +8,18 @@ func (c *Core) AskSnapshot(now Now) {
 }
 
 func (c *Core) onAskSnapshot() {
-	if c.leading != nil {
-		c.leading.snapshot = true
+	if l := c.leading; l != nil && !l.snapshot {
+		l.snapshot, l.snapshotAskedAt = true, c.clock.now
 	}
 }
 
 // snapshotDue is false during a transition. A node that started from there would lack the
-// transition entry's Merkle path, and so could not write the handover. It also waits for a rush.
+// transition entry's Merkle path, and so could not write the handover. It also waits for a rush, but
+// only for the length of one: on slow disks each commit ends a stall, and the joiner may be their cure.
 func (c *Core) snapshotDue() bool {
-	return c.leading.snapshot && !c.leading.rush.on && c.log.Roster().Next == nil && c.clock.due(c.leading.snapshotAt)
+	l := c.leading
+	rushing := l.rush.on && c.clock.since(l.snapshotAskedAt) < longestRush
+	return l.snapshot && !rushing && c.log.Roster().Next == nil && c.clock.due(l.snapshotAt)
 }
 
 func (c *Core) needsSnapshot() bool {

@@ -102,3 +102,15 @@ func TestSnapshotPointWaitsForTheEndOfARush(t *testing.T) {
 		s.expect(len(s.machine(1).disk.store.Snapshots()) == 1, "one is pinned after it")
 	}, backlogged)
 }
+
+func TestRushesThatFollowOneAnotherPutNoSnapshotPointOffForEver(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.machine(2).syncDelay, s.machine(3).syncDelay = 700*ms, 700*ms
+		s.load(20 * ms)
+		for range 10 {
+			s.input(s.node(2), s.node(2).AskSnapshot)
+			s.runFor(700 * ms)
+		}
+		s.expect(len(s.machine(1).disk.store.Snapshots()) > 0, "a snapshot is pinned")
+	}, backlogged)
+}
