@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -36,9 +37,15 @@ func (c *Client) Receipt(ctx context.Context, position uint64) (*receipt.Receipt
 	return proved, err
 }
 
-// Checkpoint returns a node's newest certificate, verified, and not behind the session. An empty name
-// means any node, and by preference the leader.
+// Checkpoint returns a node's newest certificate, verified, and not behind the session. If neither the call nor
+// Options.Node names one, it covers every write that was saved before the call, and so needs a majority.
 func (c *Client) Checkpoint(ctx context.Context, node string) (*entry.Certificate, error) {
+	if cmp.Or(node, c.options.Node) == "" {
+		// The first node in reach may lag, or have retired. A linearizable read moves the session past it.
+		if _, err := c.Get(ctx, Read{}, governance.RosterKey); err != nil {
+			return nil, err
+		}
+	}
 	_, certificate, err := c.Consistency(ctx, node, 1, 0)
 	return certificate, err
 }

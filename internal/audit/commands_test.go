@@ -106,6 +106,11 @@ func TestAnAuditorFollowsALedgerThroughAChangeOfNodes(t *testing.T) {
 	if err := monitor.Wait(); err != nil || !strings.Contains(watched.String(), `"fork":false`) {
 		t.Fatalf("the monitor: %v, %s", err, &watched)
 	}
+	// A node that is cut off or has retired goes on answering, and cannot tell how far it is behind.
+	s.check(network.Kill("n3", "n4"))
+	s.run(3, "export $AS --out stale --timeout 2s")
+	s.run(3, "anchor $AS --out stale.json --timeout 2s")
+	s.run(0, "anchor $AS --out stale.json --node n2")
 	s.check(network.Down())
 
 	s.write("indented.json", []byte("{\n  \"weight\": 12.0,\n  \"isToOrder\": true,\n  \"transportDocumentReference\": \"TW-1\"\n}"))
