@@ -44,3 +44,31 @@ func TestOneReadFillsALaggardsWindow(t *testing.T) {
 		s.expect(first < 200 && third > first, "messages should begin small and grow, but have %d and %d entries", first, third)
 	})
 }
+
+func TestOneReadIsNoLargerThanALaggardsWindow(t *testing.T) {
+	const window = 40 << 10
+	story(t, 3, func(s *stage) {
+		missed := s.block(sentTo(2), hasEntries)
+		for range 100 {
+			s.offer(s.node(1), s.newRequest(50))
+			s.runFor(5 * ms)
+		}
+		s.runFor(50 * ms)
+		sent := s.record(sentTo(2), hasEntries)
+		missed.lifted = true
+		for range 1000 {
+			if s.runFor(ms / 10); len(sent.caught) > 0 {
+				break
+			}
+		}
+		s.block(sentBy(2), kind(consensus.KindAck))
+		s.runFor(50 * ms)
+		bytes := 0
+		for _, l := range sent.caught {
+			for _, e := range l.Entries {
+				bytes += len(e)
+			}
+		}
+		s.expect(bytes >= window && bytes < 3*window, "%d bytes left for a window of %d", bytes, window)
+	}, func(w *weather) { w.limits.WindowBytes = window })
+}
