@@ -51,3 +51,10 @@ near 100. A scan read 2 to 3 million entries/s through four calls at once, and k
 Serving a scan costs nothing that shows above this noise. Sharing the disk does. Tiles were first written under a temporary name
 and renamed, at two syncs each, and a killed export left 11 such files behind. Nothing refers to a tile until it is synced, so they are now
 written in place, with one sync; the table is from after that change.
+
+## An export that ended early
+
+An independent check of an upgrade exported 763,271 entries of 2,018,476, and the command succeeded. A profile that has never connected asks the first node that answers, and that one had retired. What it gave was a true prefix, so every proof held.
+
+Passing over retired nodes would not do, since one that is cut off is as stale, and cannot know it. So a checkpoint from no named node now follows a linearizable read, which moves the session past any such node. That needs no new call, and so works with older nodes.
+The price is that an export needs a majority, unless `--node` names its source. Our first test used a retired node, and passed without the fix: the client usually drops that node a moment after it connects.

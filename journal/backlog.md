@@ -294,3 +294,55 @@ cold reads matter most, and we had never run the old code on the other cases. Th
 So there it gains nothing, and may lose. To find a culprit we took changes back out, on the same 13 machines, for six blackouts each. With nothing taken out they gave 2.73 to 4.59 s. With the old admission, server and
 queue of inputs they gave 2.79 to 4.24, and with only the repeats' pool and the longer queue taken out, 2.43 to 3.54. The hosts moved more than the builds did, so we changed nothing. Those two are the first suspects: a repeat that waits
 800 ms for the pool makes the whole pipeline count as full. The third blackout of a run was the worst in most runs of both builds, and we do not know why.
+
+## A fifth attack
+
+Four attacks had read profiles summed over a drain, and found them flat. This time the leader printed its counters every 100 ms beside a profile cut the same way. While its heap was growing, from 150 to 760 MB,
+it took 100,000 writes/s, and page faults were two fifths of its time. The moment that it stopped growing, the same leader took 300,000, though the end of a backlog is also cheaper. A first touch cost about 25 µs a page: these guests give
+free memory back to their host after 2 s, so a long outage leaves none that is backed. And for the half second before, the node had been idle.
+
+The runs below have 3 voters and a client on four 8-core machines, 80 ms apart, with the leader far from the client. Each has three blackouts of 8 s, which leave 220,000 to 240,000 writes waiting.
+The builds of a set took turns, three times. Larger clusters were not to be had.
+
+| set | build | worst wait, s: mean of nine (range) | |
+|---|---|---|---|
+| a new ledger | 03fe72d | 2.91 (2.18–3.39) | |
+| | [faster checks](signatures.md#four-words-after-all), and the fixes for [amnesia](recovering-nodes.md) | 2.66 (2.06–3.14) | kept |
+| | and the heap is touched while there is no leader | 2.28 (1.89–2.70) | kept |
+| the same | all that, and a lighter client | 2.32 (1.84–2.73) | no gain shows; kept, since it only removes work |
+| | and the leader puts off storing | 2.18 (1.91–2.81) | kept |
+| | and 12 threads on the 8 cores | 2.22 (1.86–2.57) | |
+| the same | as kept above, with repeats set aside | 2.20 (1.70–2.66) | |
+| | and a burst of inputs is carried out every 8 ms | 2.25 (1.79–2.61) | kept for followers; see below |
+| | and the page cache is left warm | 2.11 (1.83–2.29) | so cold reads cost about 0.1 s |
+| 6.5 million entries | 03fe72d | 2.64 (2.03–2.94) | |
+| | dfefa05 | 2.33 (2.05–2.68) | |
+| | and the suite's recorder reuses its buffers | 2.27 (1.88–2.66) | too little to change a test for |
+| the same; means of twelve | a request is passed over for up to 1 s, or 1.6 s | 2.35, 2.37 | 1 s stays |
+
+- **A smaller heap instead** (`GOMEMLIMIT` of 350 MiB) traded the faults for 20 collections: 2.01, 3.01 and 3.08 s, against 2.57, 2.60 and 3.13.
+- **Putting off storing had failed twice,** and works now. It keeps more rows in memory, and that memory had been the expensive part.
+- **A heap that is always touched** would be simpler, but an idle node would take 600 MB. So the reserve goes by the rate before the outage and by its length. A reviewer showed that our first version ignored the live heap and `GOMEMLIMIT`, and kept the collector running.
+  A paused node gets no reserve. One that restarts far from a healthy leader touches it for nothing, and one that is cut off holds it.
+- **Later blackouts of a run are worse,** we think, because the traffic then has more bills to transfer, and a transfer costs more than an issue. We did not isolate that.
+- **Both of the last attack's suspects were real faults,** though neither fix shows above. A follower ran its whole queue before it synced, and acknowledged 60,000 entries at once. A slow repeat stopped everyone's writes.
+  We have not shown that either caused the loss with 13 voters.
+
+### A cliff at 2 s
+
+On one machine, a drain that was a little late became very late. At 2 s the leader fed all twelve followers again, and began to say "busy". Both now wait for 4 s.
+
+| worst wait, s; the builds took turns | 03fe72d | dfefa05 | and 4 s |
+|---|---|---|---|
+| 13 voters and the clients on 18 cores, a blackout of 8 s | 3.29, 3.88, 4.62 | 4.38, 3.25, 3.46 | 2.78, 3.08, 2.89 |
+| the first 22 s of seed 5306 on 32 cores | 2.10, 2.32 | | 1.97, 1.84 |
+
+The price is that reads at unfed followers can wait 4 s, and those followers can fall twice as far behind. When the others' wait beside a flood then rose, we blamed the longer surge. But with a surge of 2 s their median was 31, 38 and 50 ms, and with 4 s
+it was 26, 33 and 34. We do not know the cause; the flood itself gets more writes saved than it did.
+
+### What is left
+
+On those machines an outage of 8 s at peak load still breaks the bound more often than not. Of 2.3 s, 0.5 pass before the first write reaches a leader, 1.4 in its work, and 0.2 to 0.45 in delivery. In the longest tails that we looked at,
+the busiest member's connection delivered only 50,000 receipts a second, on a client machine that was 80% busy.
+
+After `amnesia`, seed 77002 still had its first receipt 0.96 s late in the [independent check](faults.md), and its last 0.25 s were mostly refusals, which we take to be repeats that waited their turn. Both are untried leads, as is a candidate that calls the clients early.

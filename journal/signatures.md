@@ -54,7 +54,7 @@ and the limit of 96 takes 170 MB.
 
 **Our own field arithmetic.** Multiplication is half of what is left. A throwaway 4 × 64-bit version in Go took 8.8 ns
 against the library's 11.1, which would save about 0.8 µs a signature. We did not want unreviewed carry chains in the code
-that decides who signed, for a tenth of its time.
+that decides who signed, for a tenth of its time. We [came back to it](#four-words-after-all).
 
 ## The cache
 
@@ -67,3 +67,18 @@ load an immutable map, and mark a table as used by generation, so they seldom wr
 The tests compare it with crypto/ed25519, with and without tables, alone and in batches: on flipped bits (200,000 cases
 with `-rounds`), on every mix of small-order parts in the key and in `R`, on other encodings of `R`, and on `S + L`.
 Scalars at which the signed digits carry are compared with the library's own multiplication.
+
+## Four words after all
+
+In a drain, checks were 32% of the leader and 42% of each follower. Our estimate above had counted only the multiplications. In four words a sum or a difference needs
+almost no carrying, halved addends spare one addition, and a table is a quarter smaller.
+
+Nine alternating pairs on a busy Zen 5, in batches of 64, fell into two groups, probably by whether the core's other thread was busy: 9.4 against 7.4 µs, and 12.4 against 10.6.
+A table is built in 3.4 ms instead of 4.7. A second reader proved the ranges by hand, and saw each of 45 dropped carries fail the tests.
+
+| not kept | |
+|---|---|
+| One row of the product in a loop | It reads better, but was a quarter to two thirds slower in five runs of six. |
+| A store between the rows, so that the compiler spills less | No gain. |
+| Hints from the client, for a true batch check | A client is idle in an outage, and could send the point R/8. That keeps the rule exact, and spares the square root. By our count it gives 3.7 µs against 5.4, and only in batches of a thousand. Clients that share signatures would gain nothing. Not built. |
+| Profile-guided builds | `BenchmarkFollower` was slower in three pairs of four, and allocated 3,740 bytes a write instead of 3,060. |
