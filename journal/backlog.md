@@ -338,7 +338,7 @@ On one machine, a drain that was a little late became very late. At 2 s the lead
 | the first 22 s of seed 5306 on 32 cores | 2.10, 2.32 | | 1.97, 1.84 |
 
 The price is that reads at unfed followers can wait 4 s, and those followers can fall twice as far behind. When the others' wait beside a flood then rose, we blamed the longer surge. But with a surge of 2 s their median was 31, 38 and 50 ms, and with 4 s
-it was 26, 33 and 34. We do not know the cause; the flood itself gets more writes saved than it did.
+it was 26, 33 and 34. On a quiet host, nine pairs gave 28 against 24 for 03fe72d. We do not know the cause; by the CPU for each write, the flood gets more saved than it did.
 
 ### What is left
 
@@ -346,3 +346,11 @@ On those machines an outage of 8 s at peak load still breaks the bound more ofte
 the busiest member's connection delivered only 50,000 receipts a second, on a client machine that was 80% busy.
 
 After `amnesia`, seed 77002 still had its first receipt 0.96 s late in the [independent check](faults.md), and its last 0.25 s were mostly refusals, which we take to be repeats that waited their turn. Both are untried leads, as is a candidate that calls the clients early.
+
+### The check on separate machines showed no gain
+
+Only its run with 7 voters could be had. Blackouts with 129,000, 123,000 and 156,000 writes waiting took 1.99, 2.85 and 3.14 s, where the last check had 2.05, 2.62 and 2.56. So the gains above, all from 3 voters and killed processes,
+did not carry over. That is one run on other hosts, with the slowest of them running the clients, and it had no profile. It does not rule out a loss.
+
+We guessed that the suite's own heap, after five minutes of load, made its collections long. One run of 300 s on four slow machines says no: they took 50 to 160 ms, and receipts trailed commit by about 0.2 s. Its five blackouts of 5 s, with
+150,000 waiting, took 1.71, 2.03, 1.99, 2.21 and 1.81 s, and the leader was the limit, at about 120,000 writes/s. What that run lacked was 7 voters, a change of nodes and real power loss. The next attack should begin with the leader's counters in the check's own plan, on both builds.
