@@ -325,11 +325,44 @@ Their state stores had 56 to 87 MB in the first run, so the frozen files were on
 [backlog.md](backlog.md#the-check-was-worse-and-we-had-tuned-on-one-case) has the builds in turns. The last plans had not been kept, so they were rebuilt from logs, with seed 1; the blackouts came out 0.15 to 0.6 s shorter.
 The new list of outages from `watch` agreed with timing by hand. All 28 fuzz targets ran for 10 minutes there, with 215 million inputs and no failure. Thirteen of them spent much of that minimizing, and got 9 more minutes with `-fuzzminimizetime 10x`.
 
-A shorter check followed the fix to elections, and [one of its ten runs](elections.md#not-fixed-a-winner-whose-links-keep-closing) broke the bound.
+A shorter check followed the fix to elections, and [one of its ten runs](elections.md#a-winner-whose-links-kept-closing) broke the bound, with 2.12 s (seed 73302 at `e8d728c`).
 
-## Four checks on separate machines
+## The check after the fifth attack
 
-The same plans ran on four sets of machines. A fixed loop took about 0.3 s on a fast one. Waits are in seconds, for each run's three blackouts.
+The same 43 runs were made once each, with four more of `mixed` whose seeds were fixed beforehand; the two at 25,000/s were planned for 96 s. The first twelve ran on `668c3ea`, and the rest on `232038f`.
+The simulator played 104,000 new seeds on `287a007`. No rule of safety broke. **The bound broke once on one machine, twice on separate ones and four times in the simulator, and one export ended early.**
+
+| | `0038c79` | now |
+|---|---|---|
+| of the 43 runs, those that held | 40 | 42 |
+| 32 cores, 13 voters, 25,000/s: seed 5306, its two pauses | **3.13, 2.69 s** | 1.68, 1.89 s |
+| the same: seeds 7, 5304 | **2.32**, 1.59 s | 1.71, 1.16 s |
+| the same: seed 77002 | **2.86 s**, 49,762 late | **2.05 s**, 366 late |
+| 7 voters: seeds 5307, 6, 77001 | 1.79, 1.32, 0.61 s | 1.93, 1.20, 0.58 s |
+| new seeds at 25,000/s: 107001 with 7 voters, 107002 with 13 | | 0.63, 1.32 s |
+| 8 cores, 7 voters: seeds 1200, 1601, 1801, 3080 | 1.30, 1.33, 1.33, 1.84 s | 1.00, 0.91, 0.88, 1.17 s |
+| in regions: seeds 3109, 73302 | 1.84, 1.38 s | 1.77, 1.36 s |
+| the simulator's slowest write, in the five older tests | **3.06 s** | 1.73 s |
+
+Most waits fell, but no control ran, the machine varies, and the seeds that gained most are those that the fixes were tuned on. Of those in the table only seed 5307 was slower, and the host took 7.8% of the cores in that run.
+In seed 77002 a leader was there 31 ms after the outage, and no snapshot point came until 2.0 s after it, so transfers had no part. [backlog.md](backlog.md#a-fifth-attack) has the leads. We did not run it again.
+
+**The export.** This upgrade was the first with a vote in it, and left the retired node running, where `run` stops it. The export ended at that node's last commit, and exited with 0.
+The code was the same in `03fe72d`. [audit.md](audit.md#an-export-that-ended-early) has the fix, after which the same run held. That is weak evidence, since the fault is a race: on the old code, 28 new profiles each got a current anchor from the restarted network.
+
+**No needless election showed.** We matched each new term, resignation and passing of the lead in the 47 runs' logs against the faults of the 1.5 s before. With no fault, the lead moved only when a vote retired the leader.
+That does not show that every election during a fault was needed.
+
+**The tests were not loosened.** `internal/faults` is as in `03fe72d`. Two tests of `internal/sim` and `internal/admission` follow the rush and the surge from 2 to 4 s, and no other assertion in those packages changed.
+`TestRandomDelays` fails on about one seed in 500, none of them among its default 150.
+
+**On separate machines the drain showed no gain.** Only the plan with 7 voters ran, since 14 machines were refused twice. Its blackouts took 1.99, **2.85 and 3.14 s**, against 2.05, 2.62 and 2.56, though the hosts took 0.5% and not 8.7%.
+Each miss had one election, and receipts within 0.7 s. They then came at about 80,000 and 90,000 a second, against 95,000 and 115,000. The clients' machine was the slowest, and there was no profile, so we cannot say which side held them up.
+One run on other hosts cannot show a loss either.
+
+## Five checks on separate machines
+
+The same plans ran on five sets of machines. A fixed loop took about 0.3 s on a fast one. Waits are in seconds, for each run's three blackouts.
 
 | code | the loop on most servers | 7 voters, 5 to 6 s | 13 voters, 5 to 6 s | 13 voters, 8 s |
 |---|---|---|---|---|
@@ -338,6 +371,7 @@ The same plans ran on four sets of machines. A fixed loop took about 0.3 s on a 
 | `261a0dd` | 0.57 to 0.71 | 1.63, 1.71, **2.62** | 1.29, **2.22, 2.27** | **2.12, 4.03, 2.46** |
 | `02367c4` | as slow, and the clients' machine too | **2.14, 2.56, 2.63** | 1.89, **2.26, 2.44** | **2.03, 2.58, 2.37** |
 | `0038c79` | 0.38 to 0.80, on busy hosts | **2.05, 2.62, 2.56** | **2.04, 2.32, 2.40** | **2.98, 3.02, 4.21** |
+| `668c3ea` | 0.30 to 0.64; the clients' 0.69 | 1.99, **2.85, 3.14** | not run | not run |
 
 The control took 38% more CPU time than the same code had on the first set, so the rows do not compare the code. The blackouts of `02367c4` with 7 voters also ran 0.3 to 0.6 s longer, as its plan was rebuilt from logs.
 Only the runs in [backlog.md](backlog.md) set builds side by side on the same machines.
