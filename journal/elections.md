@@ -211,8 +211,6 @@ The evidence is a script of that geometry, which split twice at three of its nin
 
 This does not replace the 200 ms that a rival from outside the node's roster is taken to be away, since that covers the wait before anyone has stood. Pinging every node of the directory would measure it. We did not try that.
 
-<a id="not-fixed-a-winner-whose-links-keep-closing"></a>
-
 ## A winner whose links kept closing
 
 Seed 73302 of `mixed --regions 80ms` took 2.12 s. Eight voters had been restarted, and the three with the longest logs had their connections reset again and again. One of those won terms 14 and 17, stood in 16,

@@ -49,7 +49,7 @@ func sumAndDifference(sum, difference, a, b *words) {
 	difference.w0, difference.w1, difference.w2, difference.w3 = d0, d1, d2, d3
 }
 
-// multiply sets v to a × b.
+// multiply sets v to a × b. Its rows are written out, since a loop is slower.
 func (v *words) multiply(a, b *words) {
 	var r0, r1, r2, r3, r4, r5, r6, r7, c uint64
 
@@ -104,6 +104,7 @@ func (v *words) multiply(a, b *words) {
 	r6, c = bits.Add64(r6, l3, c)
 	r7, _ = bits.Add64(h3, 0, c)
 
+	// The upper half comes back times 38, which leaves at most 38 in r4.
 	h0, l0 = bits.Mul64(38, r4)
 	h1, l1 = bits.Mul64(38, r5)
 	h2, l2 = bits.Mul64(38, r6)
@@ -118,6 +119,7 @@ func (v *words) multiply(a, b *words) {
 	r3, c = bits.Add64(r3, l3, c)
 	r4, _ = bits.Add64(h3, 0, c)
 
+	// What is left from 2^255 up comes back times 19.
 	top := r3 &^ (1 << 63)
 	r0, c = bits.Add64(r0, 19*(r4<<1|r3>>63), 0)
 	r1, c = bits.Add64(r1, 0, c)
