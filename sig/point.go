@@ -61,6 +61,7 @@ type addend struct{ plus, minus, dxy words }
 
 // set converts a normalized point.
 func (a *addend) set(p *point) {
+	*a = addend{} // Fresh memory that is read before it is written takes two page faults, and the second stops other cores.
 	sumAndDifference(&a.plus, &a.minus, &p.y, &p.x)
 	a.plus.multiply(&a.plus, &half)
 	a.minus.multiply(&a.minus, &half)
