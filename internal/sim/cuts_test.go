@@ -152,6 +152,17 @@ func TestVotersBehindVerySlowLinksStayOutOfElections(t *testing.T) {
 
 func TestRandomCuts(t *testing.T) { playSeeds(t, runWithCuts, "elections") }
 
+// leaderUnderLoad founds the network, leaves it idle for up to a second more than settling, and starts a load.
+// It returns the node that then leads.
+func (s *stage) leaderUnderLoad(settling time.Duration) int {
+	s.found()
+	s.runFor(settling + s.upTo(time.Second))
+	s.load(60 * ms)
+	s.runFor(300 * ms)
+	s.until("a leader", func() bool { return s.leader() != 0 })
+	return s.leader()
+}
+
 // runWithCuts has the leader and two others of seven voters lose many of their links: both ways, or
 // each way by itself. The other four stay connected.
 func runWithCuts(seed uint64, trace io.Writer) Result {
@@ -159,12 +170,7 @@ func runWithCuts(seed uint64, trace io.Writer) Result {
 	s.free = true
 	s.drawRegions()
 	violation := catch(func() {
-		s.found()
-		s.runFor(1500*ms + s.upTo(time.Second))
-		s.load(60 * ms)
-		s.runFor(300 * ms)
-		s.until("a leader", func() bool { return s.leader() != 0 })
-		failing := nodes(s.leader())
+		failing := nodes(s.leaderUnderLoad(1500 * ms))
 		for failing.size() < 3 {
 			failing |= setOf(s.pick(s.all &^ failing))
 		}

@@ -68,12 +68,7 @@ func runWithDelays(seed uint64, trace io.Writer) Result {
 	s.free = true
 	place(s, []int{0, 1, 2, 0, 1, 2, 0}, func(int, int) time.Duration { return 90 * ms })
 	violation := catch(func() {
-		s.found()
-		s.runFor(2500*ms + s.upTo(time.Second))
-		s.load(60 * ms)
-		s.runFor(300 * ms)
-		s.until("a leader", func() bool { return s.leader() != 0 })
-		slow := nodes(s.leader())
+		slow := nodes(s.leaderUnderLoad(2500 * ms))
 		for seed%3 > 0 && slow.size() < 3 {
 			slow |= setOf(s.pick(s.all &^ slow))
 		}

@@ -136,12 +136,7 @@ func runWithResets(seed uint64, trace io.Writer) Result {
 		place(s, []int{0, 1, 2, 0, 1, 2, 0}, func(int, int) time.Duration { return oneWay })
 	}
 	violation := catch(func() {
-		s.found()
-		s.runFor(1500*ms + s.upTo(time.Second))
-		s.load(60 * ms)
-		s.runFor(300 * ms)
-		s.until("a leader", func() bool { return s.leader() != 0 })
-		failing := nodes(s.leader())
+		failing := nodes(s.leaderUnderLoad(1500 * ms))
 		for range oneOf(s.random, 0, 1, 2, 2) {
 			failing |= setOf(s.pick(s.all &^ failing))
 		}
