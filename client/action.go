@@ -26,6 +26,7 @@ type Action struct {
 	trade.Event
 	HasVersion bool
 	File       *document.Document
+	Blank      bool // an issue to bearer, though its File names a party or the bill is straight
 }
 
 // Done is an action that has been saved.

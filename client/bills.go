@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"fmt"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/receipt"
@@ -49,40 +48,10 @@ func (c *Client) CheckBill(ctx context.Context, read Read, file *document.Docume
 	return bill, bill.State, nil
 }
 
-// NewBill is a bill to issue. A DCSA transport document supplies its own number, and says whether it is
-// straight.
-type NewBill struct {
-	File     *document.Document
-	Number   string
-	Straight bool
-	Holder   trade.Party
-	Endorsee trade.Party // the consignee of a straight bill; nobody for blank
-}
-
-// Action returns the action that issues the bill.
-func (b NewBill) Action() Action {
-	return Action{Event: trade.Event{Op: trade.OpIssueBill, Document: b.Number, Straight: b.Straight, Holder: b.Holder, Endorsee: b.Endorsee}, File: b.File}
-}
-
 // IssueBill issues a bill, also under the number of one that is void. Repeating it, from any client of
 // the member and at any time, returns the first receipt.
 func (c *Client) IssueBill(ctx context.Context, bill NewBill, options ...Option) (*Done, error) {
 	return c.Do(ctx, bill.Action(), options...)
-}
-
-// idOfTransportDocument takes what a DCSA document says, and refuses an action that says otherwise.
-func (c *Client) idOfTransportDocument(a *Action) (string, error) {
-	id, err := trade.ID(c.profile.Name, a.File.Number)
-	if given, _ := trade.ID(c.profile.Name, a.Document); err == nil && a.Document != "" && given != id {
-		return "", fmt.Errorf("the number is given as %q, but the document's transportDocumentReference is %q", a.Document, a.File.Number)
-	}
-	if toOrder := a.File.ToOrder; toOrder != nil {
-		if a.Straight && *toOrder {
-			return "", fmt.Errorf("bill %s is to order by its isToOrder, so it is not straight, and has an endorsee where a straight one has a consignee", id)
-		}
-		a.Straight = !*toOrder
-	}
-	return id, err
 }
 
 // versionToReissue is for an issue whose number is taken. It finds the version at which this very issue

@@ -1,0 +1,21 @@
+package gateway
+
+import "tidewater.example/tidewater/client"
+
+// NewBill is a bill to issue.
+type NewBill struct {
+	File     *File   `json:"file" doc:"The bill itself."`
+	Number   string  `json:"number,omitempty" doc:"A DCSA transport document supplies its own."`
+	Straight bool    `json:"straight,omitempty" doc:"Not to order. A DCSA transport document says so itself."`
+	Holder   party   `json:"holder" doc:"The first holder: MEMBER or MEMBER:CUSTOMER."`
+	Endorsee party   `json:"endorsee,omitzero" doc:"The endorsee, or the consignee of a straight bill. Without it the bill is blank."`
+	Version  *uint64 `json:"version,omitempty" doc:"Issue it only at this version: 0, or that at which the number became void."`
+}
+
+func (b *NewBill) fill(a *client.Action) (*File, error) {
+	a.Document, a.Straight, a.Holder, a.Endorsee = b.Number, b.Straight, b.Holder.Party, b.Endorsee.Party
+	if b.Version != nil {
+		client.AtVersion(*b.Version)(a)
+	}
+	return b.File, nil
+}
