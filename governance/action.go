@@ -20,7 +20,9 @@ func (c PlatformChange) IsZero() bool { return len(c.Accept)+len(c.Drop) == 0 }
 func (c CodeChange) IsZero() bool { return len(c.Accept)+len(c.Drop) == 0 && c.ApplyVersion == 0 }
 
 // IsZero tells whether the change does nothing.
-func (c MemberChange) IsZero() bool { return len(c.Admit)+len(c.Remove)+len(c.Rekey) == 0 }
+func (c MemberChange) IsZero() bool {
+	return len(c.Admit)+len(c.Remove)+len(c.Rekey)+len(c.Succeed) == 0
+}
 
 // IsZero tells whether the change does nothing.
 func (c AuditorChange) IsZero() bool { return len(c.Admit)+len(c.Remove) == 0 }
@@ -74,9 +76,18 @@ func (r *Roster) amend(a Action) (*Roster, error) {
 	if len(a.Kinds()) == 0 {
 		return nil, rules.Refuse("malformed", "the proposal does nothing")
 	}
+	if r.ApplyVersion < 2 && len(a.Members.Succeed) > 0 {
+		return nil, rules.NotNow("apply-version", "naming a successor needs version 2 of apply, and version %d is in force", r.ApplyVersion)
+	}
 	d := r.draft()
 	if err := d.change(a); err != nil {
 		return nil, err
+	}
+	for _, s := range a.Members.Succeed {
+		// It must vote yes, and a member that this very action admits has no vote on it.
+		if _, err := r.present(s.Successor); err != nil {
+			return nil, err
+		}
 	}
 	if !a.Members.IsZero() || len(a.Rules) > 0 {
 		d.Epoch++

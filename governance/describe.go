@@ -62,6 +62,9 @@ func (a Action) Describe() []string {
 	for _, name := range a.Members.Remove {
 		say.add("remove member %s", name)
 	}
+	for _, s := range a.Members.Succeed {
+		say.add("let %s act in the name of %s on all its documents, and revoke every key of %[2]s for good", s.Successor, s.Leaver)
+	}
 	for _, auditor := range a.Auditors.Admit {
 		say.add("admit auditor %s, with key %s, to read the whole ledger", auditor.Name, KeyText(auditor.Key))
 	}
@@ -125,7 +128,16 @@ func (r Rule) String() string {
 	return fmt.Sprintf("%s%s, within %s", needs, including(r.Minimums), span(r.Lapse()))
 }
 
-func (t Threshold) String() string { return plural(t.Yes, "yes vote") + including(t.Minimums) }
+func (t Threshold) String() string {
+	return plural(t.Yes, "yes vote") + including(t.Minimums) + t.consent()
+}
+
+func (t Threshold) consent() string {
+	if len(t.From) == 0 {
+		return ""
+	}
+	return ", with the yes of " + list(t.From)
+}
 
 func including(minimums map[Class]int) string {
 	var parts []string

@@ -20,6 +20,8 @@ type Charter struct {
 	Platforms []sig.PublicKey `json:"platforms"`
 	Codes     []Code          `json:"codes"`
 	Rules     Rules           `json:"rules"`
+	// ApplyVersion is the version of apply that the ledger begins with. Without it, that is version 1.
+	ApplyVersion int `json:"apply_version,omitempty"`
 }
 
 // Message returns what each founder signs with its governance key.
@@ -45,7 +47,10 @@ func (c *Charter) roster() (*Roster, error) {
 	if size := len(entry.Genesis(entry.MarshalCanonical(&signed))); size > entry.MaxSize {
 		return nil, fmt.Errorf("the genesis would have %d bytes, and the limit is %d: admit some members or nodes later, by vote", size, entry.MaxSize)
 	}
-	r := &Roster{ApplyVersion: 1, Rules: Rules{}, index: map[string]int{}}
+	if c.ApplyVersion < 0 || c.ApplyVersion >= 1<<53 { // a verifier in JavaScript reads it as a double
+		return nil, fmt.Errorf("there is no version %d of apply", c.ApplyVersion)
+	}
+	r := &Roster{ApplyVersion: max(1, c.ApplyVersion), Rules: Rules{}, index: map[string]int{}}
 	if err := r.change(c.action(NodeChange{})); err != nil {
 		return nil, err
 	}

@@ -29,13 +29,15 @@ const (
 	maxRevokedKeys = 32 // older ones are forgotten; their numbers stay used
 )
 
-// Member is an organisation. It has exactly one unrevoked governance key.
+// Member is an organisation. It has exactly one unrevoked governance key, until it has a successor.
 type Member struct {
 	Name    string `json:"name"`
 	Class   Class  `json:"class"`
 	Left    bool   `json:"left,omitempty"`
 	Keys    []Key  `json:"keys"`
 	NextKey uint32 `json:"next_key"`
+	// Successor is the member whose keys act in the name of this one, which has left. Its own are revoked.
+	Successor string `json:"successor,omitempty"`
 }
 
 // Find looks up one of the member's keys by its public half.
@@ -52,6 +54,12 @@ func (m Member) GovernanceKey() Key {
 // WriterKeys returns the member's unrevoked writer keys.
 func (m Member) WriterKeys() []Key {
 	return slices.DeleteFunc(slices.Clone(m.Keys), func(k Key) bool { return k.Governance || k.Revoked })
+}
+
+func (m *Member) revokeKeys() {
+	for i := range m.Keys {
+		m.Keys[i].Revoked = true
+	}
 }
 
 // Auditor may read the ledger, and nothing else.
@@ -76,6 +84,8 @@ type MemberChange struct {
 	// Rekey replaces a member's governance key. It revokes the writer keys too, since whoever stole
 	// the old key could have added some.
 	Rekey []Card `json:"rekey,omitempty"`
+	// Succeed hands over the business of members that have left, or that leave by this change.
+	Succeed []Succession `json:"succeed,omitempty"`
 }
 
 // AuditorChange changes who may audit.
@@ -103,9 +113,10 @@ func (r *Roster) changeMembers(change MemberChange) error {
 		if m == nil || m.Class != card.Class {
 			return rules.NotNow("unknown-member", "no member is named %.40q and of class %.40q", card.Name, card.Class)
 		}
-		for i := range m.Keys {
-			m.Keys[i].Revoked = true
+		if m.Successor != "" {
+			return rules.Refuse("member-succeeded", "%s has a successor, so it never has keys again", m.Name)
 		}
+		m.revokeKeys()
 		if err := r.giveKeys(m, card); err != nil {
 			return err
 		}
@@ -116,6 +127,11 @@ func (r *Roster) changeMembers(change MemberChange) error {
 			return err
 		}
 		m.Left = true
+	}
+	for _, s := range change.Succeed {
+		if err := r.succeed(s); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -164,12 +164,12 @@ func propose(tx rules.Txn, c rules.Context, r *Roster, w entry.Write, m Motion) 
 	if _, err := r.amend(m.Action); err != nil {
 		return err
 	}
-	kinds, lapse := m.Action.Kinds(), MaxLapse
-	for _, kind := range kinds {
+	lapse := MaxLapse
+	for _, kind := range m.Action.Kinds() {
 		lapse = min(lapse, r.Rules[kind].Lapse())
 	}
 	// Neither can go out of date: the proposal lapses with the rules and membership that they come from.
-	p.Deadline, p.Needs = c.Time.Add(lapse), r.Threshold(kinds...)
+	p.Deadline, p.Needs = c.Time.Add(lapse), r.Needs(m.Action)
 	p.Position, p.Epoch, p.State, p.StateAt = c.Position, r.Epoch, Open, c.Position
 	p.put(tx)
 	return nil

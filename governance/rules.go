@@ -63,6 +63,7 @@ func (r Rule) Lapse() time.Duration { return time.Duration(r.LapseSeconds) * tim
 type Threshold struct {
 	Yes      int           `json:"yes"`
 	Minimums map[Class]int `json:"minimums,omitempty"`
+	From     []string      `json:"from,omitempty"` // members that must be among them: the successors named
 }
 
 // Threshold returns what an action of all these kinds needs: enough to satisfy each one's rule.
@@ -87,10 +88,24 @@ func (r *Roster) Threshold(kinds ...Kind) Threshold {
 	return t
 }
 
+// Needs returns what a proposal of an action needs.
+func (r *Roster) Needs(a Action) Threshold {
+	t := r.Threshold(a.Kinds()...)
+	if len(a.Members.Succeed) > 0 {
+		t.From = slices.Compact(slices.Sorted(slices.Values(collect(a.Members.Succeed, func(s Succession) string { return s.Successor }))))
+	}
+	return t
+}
+
 // MetBy tells whether yes votes from these members would be enough.
 func (t Threshold) MetBy(members []Member) bool {
 	for class, least := range t.Minimums {
 		if count(members, func(m Member) bool { return m.Class == class }) < least {
+			return false
+		}
+	}
+	for _, name := range t.From {
+		if !slices.ContainsFunc(members, func(m Member) bool { return m.Name == name }) {
 			return false
 		}
 	}

@@ -55,7 +55,7 @@ func NewWith(seed uint64, members, nodes int, edit func(*governance.Charter)) *C
 	c := &Consortium{seed: seed}
 	c.Platform, c.Auditor = c.NewKey("platform"), c.NewKey("auditor")
 	charter := governance.Charter{
-		Format: entry.Format, Name: "test", Rules: governance.DefaultRules(),
+		Format: entry.Format, Name: "test", Rules: governance.DefaultRules(), ApplyVersion: governance.MaxApplyVersion,
 		Auditors:  []governance.Auditor{{Name: names.Auditor, Key: c.Auditor.Public()}},
 		Platforms: []sig.PublicKey{c.Platform.Public()},
 		Codes:     []governance.Code{{Version: Code, Apply: governance.MaxApplyVersion}},
@@ -78,6 +78,13 @@ func NewWith(seed uint64, members, nodes int, edit func(*governance.Charter)) *C
 	}
 	return c
 }
+
+// AtVersion1 is an edit for NewWith. The ledger begins with version 1 of apply, and its code can run
+// every version, so the action RaiseVersion is valid at any time.
+func AtVersion1(c *governance.Charter) { c.ApplyVersion = 0 }
+
+// RaiseVersion is the action that puts the newest version of apply in force.
+var RaiseVersion = governance.Action{Code: governance.CodeChange{ApplyVersion: governance.MaxApplyVersion}}
 
 // NewKey derives a key from the seed and a label.
 func (c *Consortium) NewKey(label string) *sig.PrivateKey {
@@ -144,7 +151,7 @@ func (c *Consortium) Propose(member string, action governance.Action) (Step, mer
 
 // Pass returns a proposal, and then yes votes up to the one that decides it under roster r.
 func (c *Consortium) Pass(r *governance.Roster, action governance.Action) []Step {
-	members, needs := r.Electorate(), r.Threshold(action.Kinds()...)
+	members, needs := r.Electorate(), r.Needs(action)
 	proposal, hash := c.Propose(members[0].Name, action)
 	steps := []Step{proposal}
 	for i := 0; !needs.MetBy(members[:i]); i++ {

@@ -18,7 +18,7 @@ import (
 
 // Draft gathers cards into a charter. It accepts the platforms and code versions that the nodes' reports name.
 func Draft(name string, rules governance.Rules, cards []Card) (*governance.Charter, error) {
-	c := &governance.Charter{Format: entry.Format, Name: name, Rules: rules}
+	c := &governance.Charter{Format: entry.Format, Name: name, Rules: rules, ApplyVersion: governance.MaxApplyVersion}
 	for _, card := range cards {
 		switch {
 		case card.Member != nil:

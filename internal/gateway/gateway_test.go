@@ -165,7 +165,7 @@ func (w *world) governance(t *testing.T) {
 	change := func(key string, code object) object {
 		return object{"id": w.as("bank1").ok(t, "/v1/governance/propose", object{"action": object{"code": code}}, keyHeader, key)["id"], "yes": true}
 	}
-	accept := change("accept", object{"accept": []governance.Code{{Version: "9.0", Apply: 1}}})
+	accept := change("accept", object{"accept": []governance.Code{{Version: "9.0", Apply: governance.MaxApplyVersion}}})
 	for _, member := range majority {
 		w.as(member).ok(t, "/v1/governance/vote", accept)
 	}

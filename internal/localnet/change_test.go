@@ -153,7 +153,7 @@ func TestRollingUpgradeFailsNoWrite(t *testing.T) {
 		log, _ := os.ReadFile(network.LogPath(early))
 		return strings.Contains(string(log), "have not accepted")
 	})
-	enact(t, network, governance.Action{Code: governance.CodeChange{Accept: []governance.Code{{Version: next, Apply: 1}}}})
+	enact(t, network, governance.Action{Code: governance.CodeChange{Accept: []governance.Code{{Version: next, Apply: governance.MaxApplyVersion}}}})
 	for _, name := range without(network.Nodes(), early) {
 		check(t, network.AwaitConfirmed(within(t), network.Nodes()...))
 		check(t, network.Stop(name))

@@ -14,7 +14,7 @@ import (
 // No later vote could undo it, so every way of voting has this guard, not the command line alone.
 func TestVoteDoesNotHelpToShutOutTheMajority(t *testing.T) {
 	network := localnettest.Start(t, localnet.Options{Nodes: 3})
-	enact(t, network, governance.Action{Code: governance.CodeChange{Accept: []governance.Code{{Version: "next", Apply: 1}}}})
+	enact(t, network, governance.Action{Code: governance.CodeChange{Accept: []governance.Code{{Version: "next", Apply: governance.MaxApplyVersion}}}})
 	c := localnettest.Client(t, network, "bank1")
 	id, _, err := c.Propose(within(t), "drop", governance.Motion{Action: governance.Action{Code: governance.CodeChange{Drop: []string{version.Code}}}})
 	check(t, err)
