@@ -48,6 +48,7 @@ export const charterShape = object({
   platforms: list(key),
   codes: list(object({ version: string, apply: longInteger })),
   rules: map(ruleShape),
+  apply_version: omittedIf((version) => version === 0, integer),
 });
 
 type Charter = ReturnType<typeof charterShape>;
@@ -64,7 +65,7 @@ const areDistinct = (texts: string[]) => new Set(texts).size === texts.length;
 
 /** Refuses a charter that no node would accept, such as one that a single member controls. */
 export function checkCharter(charter: Charter): void {
-  const { members, auditors = [], nodes, platforms, codes, rules } = charter;
+  const { members, auditors = [], nodes, platforms, codes, rules, apply_version = 1 } = charter;
   insist(isName(charter.name), `${quote(charter.name)} is not a name`);
   insist(isBetween(3, members.length, maxMembers), `it has ${members.length} founders, and not 3 to ${maxMembers}`);
   insist(isBetween(3, nodes.length, maxVoters), `it has ${nodes.length} nodes, and not 3 to ${maxVoters}`);
@@ -82,7 +83,8 @@ export function checkCharter(charter: Charter): void {
 
   insist(areDistinct(codes.map(({ version }) => version)), "it lists a code version twice");
   for (const { version, apply } of codes) {
-    insist(/^[A-Za-z0-9._+-]{1,64}$/.test(version) && apply >= 1, `the code version ${quote(version)} is not valid`);
+    const isValid = /^[A-Za-z0-9._+-]{1,64}$/.test(version) && apply >= apply_version;
+    insist(isValid, `the code version ${quote(version)} is not valid`);
   }
   for (const node of nodes) checkNode(node, charter);
   const given = Object.keys(rules);

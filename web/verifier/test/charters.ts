@@ -25,11 +25,11 @@ const oddNames = ["", "M1", "1m", "m".repeat(32), "m".repeat(33), "m0", "m1", "a
 const oddKeys = [...keys.slice(0, 12), base64.encode(torsion.toBytes()), base64.encode(new Uint8Array(32).fill(255))];
 const oddVersions = ["", "1", "2", "v 1", "a+b_c-d", "9".repeat(64), "9".repeat(65)];
 const oddAddresses = `h h:0 h:01 h:65535 h:65536 h:100000 :1 [::1]:1 [:]:1 ::1:1 h/:1 ${"h".repeat(253)}:1 ${"h".repeat(254)}:1`;
-const oddApplies = [0, 2, `#${2n ** 53n + 1n}`, `#${2n ** 63n - 1n}`, `#${2n ** 63n}`];
+const oddApplies = [0, 1, `#${2n ** 53n + 1n}`, `#${2n ** 63n - 1n}`, `#${2n ** 63n}`];
 
 /** Returns the file. */
 export function drawGenesis(random: Random): Buffer {
-  const oddOne = random(27);
+  const oddOne = random(28);
   const odd = <T, Odd>(place: number, usual: T, ...others: Odd[]) => (place === oddOne ? pick(random, others) : usual);
   let used = 1;
   const key = () => keys[used++]!;
@@ -89,10 +89,11 @@ export function drawGenesis(random: Random): Buffer {
     nodes,
     platforms: odd(23, [platform], [], ...oddKeys.map((each) => [platform, each])),
     codes: [
-      { version: "1", apply: odd(24, 1, ...oddApplies) },
-      { version: odd(25, "2", ...oddVersions), apply: 1 },
+      { version: "1", apply: odd(24, 2, ...oddApplies) },
+      { version: odd(25, "2", ...oddVersions), apply: 2 },
     ],
     rules: Object.fromEntries(kinds.split(" ").map((kind) => [kind, kind === "nodes" ? odd(26, rule, byClass) : rule])),
+    apply_version: odd(27, pick(random, [undefined, 2]), 1, 3, `#${2n ** 53n}`),
   };
   const message = Buffer.from(`tidewater genesis v1\n${spell(charter)}`);
   const file = spell({ charter, signatures: members.map(({ governance_key }) => sign(governance_key, message)) });
