@@ -26,6 +26,7 @@ const oddKeys = [...keys.slice(0, 12), base64.encode(torsion.toBytes()), base64.
 const oddVersions = ["", "1", "2", "v 1", "a+b_c-d", "9".repeat(64), "9".repeat(65)];
 const oddAddresses = `h h:0 h:01 h:65535 h:65536 h:100000 :1 [::1]:1 [:]:1 ::1:1 h/:1 ${"h".repeat(253)}:1 ${"h".repeat(254)}:1`;
 const oddApplies = [0, 1, `#${2n ** 53n + 1n}`, `#${2n ** 63n - 1n}`, `#${2n ** 63n}`];
+const oddFirstApplies = [1, 3, `#${2n ** 53n}`];
 
 /** Returns the file. */
 export function drawGenesis(random: Random): Buffer {
@@ -93,7 +94,7 @@ export function drawGenesis(random: Random): Buffer {
       { version: odd(25, "2", ...oddVersions), apply: 2 },
     ],
     rules: Object.fromEntries(kinds.split(" ").map((kind) => [kind, kind === "nodes" ? odd(26, rule, byClass) : rule])),
-    apply_version: odd(27, pick(random, [undefined, 2]), 1, 3, `#${2n ** 53n}`),
+    apply_version: odd(27, pick(random, [undefined, 2]), ...oddFirstApplies),
   };
   const message = Buffer.from(`tidewater genesis v1\n${spell(charter)}`);
   const file = spell({ charter, signatures: members.map(({ governance_key }) => sign(governance_key, message)) });
