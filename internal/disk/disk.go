@@ -87,7 +87,7 @@ func ReadAll(file vfs.File) ([]byte, error) {
 // Overwrite writes data at an offset and syncs it. On space that has been written before, that costs
 // no change of the file system's metadata.
 func Overwrite(file vfs.File, data []byte, offset int64) error {
-	if _, err := file.WriteAt(data, offset); err != nil {
+	if err := WriteAt(file, data, offset); err != nil {
 		return err
 	}
 	return file.SyncData()

@@ -29,6 +29,9 @@ type archive struct {
 	size  atomic.Uint64 // every bundle before it is stored, or in a hole
 	holes holes
 
+	suspects suspects
+	newHoles atomic.Bool // there are holes that the base does not list
+
 	bundles [cachedBundles]atomic.Pointer[record]
 	nodes   func() *[cachedNodes]atomic.Pointer[cachedNode]
 
@@ -68,6 +71,7 @@ func (a *archive) read(number uint64) (*record, error) {
 	}
 	if errors.Is(err, errDamaged) {
 		a.lose(span)
+		a.suspects.add(span.First >> a.segmentHeight)
 		return nil, ErrMissing
 	}
 	return stored, err
@@ -75,6 +79,7 @@ func (a *archive) read(number uint64) (*record, error) {
 
 func (a *archive) lose(span Span) {
 	a.holes.set(span, true)
+	a.newHoles.Store(true)
 	a.log.Warn("part of the history is damaged on this node's disk, and will be fetched from its peers", "first", span.First, "end", span.End)
 }
 

@@ -3,9 +3,12 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,6 +17,9 @@ import (
 
 // maxOpenFiles bounds the archive's open files, apart from those in use at the moment.
 const maxOpenFiles = 128
+
+// setAsideSuffix ends the name of a file that could not be opened, and has made way for a new one.
+const setAsideSuffix = ".unreadable"
 
 // errDamaged means that stored bytes are absent, unreadable or fail their checksum.
 var errDamaged = errors.New("stored data is damaged")
@@ -35,6 +41,7 @@ type openFile struct {
 	vfs.File
 	users    int
 	lastUsed uint64
+	dropped  bool // its last user closes it
 }
 
 // files keeps the archive's most recently used files open.
@@ -60,10 +67,55 @@ func (f *files) acquire(key fileKey, create bool) (*openFile, error) {
 		return nil, errDamaged
 	}
 	opened, err := f.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if unusable(err) && !create {
+		return nil, errDamaged
+	} else if unusable(err) {
+		if err = f.fs.Rename(path, path+setAsideSuffix); err == nil {
+			opened, err = f.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	return f.use(key, opened), nil
+}
+
+// unusable tells whether an error in opening a file lies with that file, not with the process.
+func unusable(err error) bool {
+	return disk.Unreadable(err) || errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EISDIR)
+}
+
+// removeSetAside removes the files that could not be opened, once all that they held is stored again.
+func (f *files) removeSetAside() error {
+	names, err := f.fs.List(f.dir)
+	for _, name := range names {
+		if strings.HasSuffix(name, setAsideSuffix) {
+			_ = f.fs.RemoveAll(f.fs.PathJoin(f.dir, name)) // A file that cannot even be removed only takes space.
+		}
+	}
+	return err
+}
+
+// dropIfRemoved forgets an open file whose name no longer leads to it. It needs Ledger.upkeep.
+func (f *files) dropIfRemoved(key fileKey) (dropped bool, err error) {
+	f.mutex.Lock()
+	file := f.open[key]
+	if file != nil {
+		file.users++
+	}
+	f.mutex.Unlock()
+	if file == nil {
+		return false, nil
+	}
+	defer f.release(file)
+	if err := disk.StillAt(f.fs, f.fs.PathJoin(f.dir, key.name()), file); !errors.Is(err, disk.ErrRemoved) && !unusable(err) {
+		return false, err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.open, key)
+	file.dropped = true
+	return true, nil
 }
 
 // use counts a user of an open file. If there is none it takes opened, unless that is nil.
@@ -106,7 +158,9 @@ func (f *files) makeRoom() {
 func (f *files) release(file *openFile) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	file.users--
+	if file.users--; file.users == 0 && file.dropped {
+		file.Close()
+	}
 }
 
 // read fills b. It returns errDamaged if the disk cannot give those bytes, and another error if the
@@ -117,16 +171,20 @@ func (f *files) read(key fileKey, b []byte, offset int64) error {
 		return err
 	}
 	defer f.release(file)
-	if n, _ := file.ReadAt(b, offset); n < len(b) {
+	switch n, err := file.ReadAt(b, offset); {
+	case n == len(b):
+		return nil
+	case err == nil || errors.Is(err, io.EOF) || disk.Unreadable(err):
 		return errDamaged
+	default:
+		return err
 	}
-	return nil
 }
 
-// size returns a file's length, which is 0 if it does not exist.
+// size returns a file's length, which is 0 if it does not exist or the medium has lost it.
 func (f *files) size(key fileKey) (int64, error) {
 	info, err := f.fs.Stat(f.fs.PathJoin(f.dir, key.name()))
-	if errors.Is(err, os.ErrNotExist) {
+	if errors.Is(err, os.ErrNotExist) || disk.Unreadable(err) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
@@ -155,7 +213,7 @@ func (f *files) write(key fileKey, b []byte, offset int64) error {
 	if err != nil {
 		return err
 	}
-	if _, err := file.WriteAt(b, offset); err != nil || key.index {
+	if err := disk.WriteAt(file, b, offset); err != nil || key.index {
 		return err
 	}
 	_, err = file.SyncTo(offset + int64(len(b)))

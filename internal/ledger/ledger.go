@@ -58,7 +58,9 @@ type Ledger struct {
 	sinceBase  int        // bytes filled in since the base was saved; under upkeep
 	failure    atomic.Pointer[error]
 	due        wake.Signal // wakes the goroutine that does the upkeep
+	closing    chan struct{}
 	background sync.WaitGroup
+	inspector  inspector
 }
 
 // marks is what a node must remember besides its entries.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,14 +14,19 @@ import (
 )
 
 // Open opens the ledger in a folder, or creates an empty one. It reads the base and the log, and
-// nothing of the archive, so its cost does not grow with the ledger. All that it returns is durable.
+// checks the archive's files by name and size. All that it returns is durable.
 func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 	options = options.withDefaults()
 	l := &Ledger{
-		options: options, bases: &baseFiles{}, due: wake.New(),
-		log: &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
+		options: options, bases: &baseFiles{}, due: wake.New(), closing: make(chan struct{}),
+		inspector: inspector{sizes: map[uint64][2]int64{}},
+		log:       &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
 	}
-	if err := l.load(fs, dir); err != nil {
+	err := l.load(fs, dir)
+	if err == nil {
+		err = l.inspectAll()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the ledger in %s: %w", dir, err), l.closeFiles())
 	}
 	if !options.Inline {
@@ -29,8 +35,24 @@ func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 				_ = l.keepUp() // The next Write reports the failure.
 			}
 		})
+		l.background.Go(l.keepInspecting)
 	}
 	return l, nil
+}
+
+func (l *Ledger) keepInspecting() {
+	for failing := false; ; {
+		select {
+		case <-l.closing:
+			return
+		case <-time.After(inspectPeriod):
+		}
+		err := l.Inspect()
+		if err != nil && !failing {
+			l.options.Log.Warn("the ledger's files could not be checked", "cause", err)
+		}
+		failing = err != nil
+	}
 }
 
 func (l *Ledger) load(fs vfs.FS, dir string) error {
@@ -129,6 +151,7 @@ func leafHashes(entries [][]byte) []merkle.Hash {
 // passed to Write are lost, as in a crash. No other call may be running, or follow.
 func (l *Ledger) Close() error {
 	close(l.due)
+	close(l.closing)
 	l.background.Wait()
 	err := l.failed()
 	if err == nil {

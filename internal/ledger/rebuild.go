@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 
 	"tidewater.example/tidewater/internal/disk"
 	"tidewater.example/tidewater/merkle"
@@ -65,8 +66,20 @@ func (a *archive) rebuiltSlot(number uint64) (slot, error) {
 	return slot{}, errDamaged
 }
 
-// findRecords stops at a damaged header. Searching on for the next might find a member's bytes.
+// findRecords follows the series of records. After a damaged header it goes on where the index says that
+// a record begins or ends. Searching for the next header instead might find a member's bytes.
 func (a *archive) findRecords(found *rebuiltSlots) error {
+	indexed, err := a.storedSlots(found.file)
+	if err != nil {
+		return err
+	}
+	var boundaries []int64
+	for number, s := range indexed {
+		if !a.holes.has(a.span(number).First) { // The slots of a hole may be those of a file that is gone.
+			boundaries = append(boundaries, s.offset, s.end())
+		}
+	}
+	slices.Sort(boundaries)
 	for offset := int64(0); offset+recordHeaderBytes <= found.bytes; {
 		var header [recordHeaderBytes]byte
 		if err := a.files.read(found.file, header[:], offset); err != nil && !errors.Is(err, errDamaged) {
@@ -74,7 +87,12 @@ func (a *archive) findRecords(found *rebuiltSlots) error {
 		}
 		number, length, ok := parseRecordHeader(header[:])
 		if !ok || offset+int64(length) > found.bytes {
-			return nil
+			next, _ := slices.BinarySearch(boundaries, offset+1)
+			if next == len(boundaries) {
+				return nil
+			}
+			offset = boundaries[next]
+			continue
 		}
 		s := slot{offset: offset, length: length}
 		if stored, err := a.loadAt(s, number); err == nil {

@@ -25,6 +25,12 @@ func (l *Ledger) Fill(s *Stretch, size uint64, proof []merkle.Hash) error {
 	if err := l.failed(); err != nil {
 		return err
 	}
+	// A file that is half filled can look whole, so a crash must not forget the hole.
+	if l.archive.newHoles.Load() {
+		if err := l.moveBase(); err != nil {
+			return l.fail(err)
+		}
+	}
 	if err := errors.Join(l.archive.storeEdge(w), l.archive.store(s.First, w.bundles, math.MaxInt)); err != nil {
 		return l.fail(err)
 	}
@@ -40,7 +46,10 @@ func (l *Ledger) filled(s *Stretch) error {
 	if l.sinceBase < fillBytesPerBase && !l.Whole() && len(l.archive.files.unsynced) < maxOpenFiles/2 {
 		return nil
 	}
-	return l.fail(l.moveBase())
+	if err := l.moveBase(); err != nil || !l.Whole() {
+		return l.fail(err)
+	}
+	return l.fail(l.archive.files.removeSetAside())
 }
 
 func (l *Ledger) verify(s *Stretch, size uint64, proof []merkle.Hash) (*window, error) {

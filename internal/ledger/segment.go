@@ -29,6 +29,10 @@ func (y layout) entriesFile(number uint64) fileKey {
 	return fileKey{first: number &^ (y.bundlesPerSegment() - 1) << y.bundleHeight}
 }
 
+func (y layout) segmentFile(segment uint64) fileKey {
+	return fileKey{first: segment << y.segmentHeight}
+}
+
 func (y layout) indexFile(number uint64) fileKey {
 	return fileKey{first: y.entriesFile(number).first, index: true}
 }
@@ -70,6 +74,8 @@ type slot struct {
 	length   uint32
 	waypoint bool
 }
+
+func (s slot) end() int64 { return s.offset + int64(s.length) }
 
 func (s slot) append(b []byte, number uint64) []byte {
 	start := len(b)

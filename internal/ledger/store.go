@@ -39,25 +39,48 @@ func (a *archive) store(first uint64, bundles []*bundle, pieceBytes int) error {
 	return nil
 }
 
-// end returns where the next record goes in an entries file: after the last one that counts. What a
-// crash left beyond that is overwritten, so the file stays one unbroken series of records.
+// end returns where the next record goes in an entries file: after the last one that counts, or that
+// may yet be reclaimed from a hole. What a crash left beyond that is overwritten, so the file stays one
+// unbroken series of records.
 func (a *archive) end(key fileKey) (int64, error) {
-	if end, ok := a.ends[key]; ok {
-		return end, nil
+	bytes, err := a.files.size(key)
+	if err != nil {
+		return 0, err
 	}
-	var end int64
-	first := key.first >> a.bundleHeight
-	for number := first; number < min(first+a.bundlesPerSegment(), a.size.Load()>>a.bundleHeight); number++ {
-		if a.holes.has(a.span(number).First) {
-			continue
-		}
-		s, err := a.storedSlot(number)
-		if errors.Is(err, errDamaged) {
-			return a.files.size(key)
-		} else if err != nil {
+	end, known := a.ends[key]
+	if !known {
+		if end, err = a.findEnd(key, bytes); err != nil {
 			return 0, err
 		}
-		end = max(end, s.offset+int64(s.length))
+	}
+	if bytes < end { // The write will hide that the file has been cut short.
+		a.suspects.add(key.first >> a.segmentHeight)
+	}
+	return end, nil
+}
+
+func (a *archive) findEnd(key fileKey, bytes int64) (end int64, err error) {
+	slots, err := a.storedSlots(key)
+	if err != nil {
+		return 0, err
+	}
+	first := key.first >> a.bundleHeight
+	for number := min(first+a.bundlesPerSegment(), a.size.Load()>>a.bundleHeight); number > first; {
+		number--
+		s, indexed := slots[number]
+		switch {
+		case !a.holes.has(a.span(number).First):
+			if !indexed {
+				s = slot{offset: bytes}
+			}
+			end = max(end, s.end())
+		case indexed && end < s.end() && s.end() <= bytes:
+			if _, err := a.loadAt(s, number); err == nil {
+				end = s.end()
+			} else if !errors.Is(err, errDamaged) {
+				return 0, err
+			}
+		}
 	}
 	return end, nil
 }

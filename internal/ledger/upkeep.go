@@ -48,6 +48,7 @@ func (l *Ledger) moveBase() error {
 	if err := l.archiveBefore(size); err != nil {
 		return err
 	}
+	l.archive.newHoles.Store(false)
 	stretch, err := l.Base(size)
 	if err != nil {
 		return err
