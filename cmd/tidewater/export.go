@@ -13,23 +13,28 @@ func (a *app) exportCommand() *cobra.Command {
 		Short: "Copy the ledger into a folder of C2SP tlog-tiles, or bring such a copy up to date",
 		Long: `Copy the ledger into a folder of C2SP tlog-tiles, or bring such a copy up to date.
 
-It fetches only what the folder lacks, so run it again after an interruption. It refuses a history
-that does not extend the one in the folder.`,
+It checks every file in the folder, and fetches only what is new, missing or damaged, so run it again
+after an interruption. It refuses a history that does not extend the one in the folder.`,
 		Example: "  tidewater export --as net/auditors/auditor1 --out ledger/",
 		Args:    cobra.NoArgs,
 	}
 	out := cmd.Flags().String("out", "", "the export's `folder`")
 	node := cmd.Flags().String("node", "", "copy this `node`'s ledger (default: any)")
+	newOnly := cmd.Flags().Bool("new-only", false, "add the new entries without checking the old, which is quicker on a large export")
 	require(cmd, "out")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return a.using(*node, func(c *client.Client) error {
-			export, fetched, err := audit.Update(cmd.Context(), *out, c.Genesis().ID(), audit.Through(c), reportProgress("entries"))
+			update, claim := audit.Update, "holds"
+			if *newOnly {
+				update, claim = audit.Extend, "was not checked, and should hold"
+			}
+			export, fetched, err := update(cmd.Context(), *out, c.Genesis().ID(), audit.Through(c), reportProgress("entries"))
 			if err != nil {
 				return keepFork(*out, err)
 			}
 			at := export.Anchor.Certificate
-			result := map[string]any{"size": at.Size, "root": at.Root, "fetched": fetched}
-			return a.printf(result, "%s holds %d entries (%d new), with root %v.", *out, at.Size, fetched, at.Root)
+			result := map[string]any{"size": at.Size, "root": at.Root, "fetched": fetched, "checked": !*newOnly}
+			return a.printf(result, "%s %s %d entries (%d new), with root %v.", *out, claim, at.Size, fetched, at.Root)
 		})
 	}
 	return cmd

@@ -77,6 +77,41 @@ func (e *Export) Receipt(position uint64) (*receipt.Receipt, error) {
 	return r, nil
 }
 
+// Key returns the number of the key that signed the write at a position, from the first entry of its request.
+func (e *Export) Key(position uint64) (uint32, error) {
+	first, err := e.requestStart(position)
+	if err != nil {
+		return 0, err
+	}
+	proof, err := e.Receipt(first)
+	if err != nil {
+		return 0, err
+	}
+	header, _, err := entry.ParseHeader(proof.Entry)
+	if err == nil && position-first >= uint64(header.Seal.Entries) {
+		err = fmt.Errorf("the export is damaged: position %d belongs to no request", position)
+	}
+	return header.Seal.Key, err
+}
+
+// requestStart looks back from a position for the entry that begins its unit. It checks nothing.
+func (e *Export) requestStart(position uint64) (uint64, error) {
+	if err := e.reaches(position + 1); err != nil {
+		return 0, err
+	}
+	for {
+		entries, err := e.tiles.bundle(position / tileWidth)
+		if err != nil {
+			return 0, err
+		}
+		for i := int(position % tileWidth); i >= 0; i, position = i-1, position-1 {
+			if position == 0 || entry.UnitLength(entries[i]) > 0 {
+				return position, nil
+			}
+		}
+	}
+}
+
 func (e *Export) reaches(size uint64) error {
 	if size > e.tiles.size {
 		return fmt.Errorf("the export has %d entries, and does not reach the checkpoint of size %d: export again", e.tiles.size, size)

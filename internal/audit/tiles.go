@@ -64,6 +64,7 @@ func (t tile) path() string {
 type tiles struct {
 	dir  string
 	size uint64
+	root merkle.Hash
 	// edge holds each level's last tile. The root covers those directly, and a full tile through its parent.
 	edge   [tileLevels][]merkle.Hash
 	broken error // why edge cannot be used
@@ -75,7 +76,7 @@ type tiles struct {
 const maxRecentTiles = 256
 
 func openTiles(dir string, size uint64, root merkle.Hash) *tiles {
-	t := &tiles{dir: dir, size: size}
+	t := &tiles{dir: dir, size: size, root: root}
 	for level := range t.edge {
 		if last := lastTile(level, size); last.width > 0 && t.broken == nil {
 			t.edge[level], t.broken = t.readHashes(last)

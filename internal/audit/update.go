@@ -23,9 +23,19 @@ const (
 // Progress is told now and then how many of a total of entries are done.
 type Progress func(done, total uint64)
 
-// Update brings the export in dir up to a node's newest checkpoint, or starts one. It fetches only
-// what the folder lacks, also after an interruption, and returns the export and how much that was.
+// Update brings the export in dir up to a node's newest checkpoint, or starts one. It checks all that
+// the folder holds, and fetches only what is new, missing or damaged, also after an interruption. It
+// returns the export, and how many entries it fetched.
 func Update(ctx context.Context, dir string, id entry.ID, node Node, progress Progress) (export *Export, fetched uint64, err error) {
+	return update(ctx, dir, id, node, progress, true)
+}
+
+// Extend is Update without the check, so it takes time only for what is new.
+func Extend(ctx context.Context, dir string, id entry.ID, node Node, progress Progress) (export *Export, fetched uint64, err error) {
+	return update(ctx, dir, id, node, progress, false)
+}
+
+func update(ctx context.Context, dir string, id entry.ID, node Node, progress Progress, check bool) (export *Export, fetched uint64, err error) {
 	target, err := node.Newest(ctx)
 	if err != nil {
 		return nil, 0, err
@@ -41,11 +51,12 @@ func Update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	defer folder.Close()
 
 	from := openTiles(dir, 0, merkle.RootOf(nil))
+	var older *entry.Checkpoint // the node's, if it is not ahead of the folder
 	if old, err := Open(dir, id); err == nil {
 		if from = old.tiles; target.Certificate.Size > from.size {
 			_, err = Join(ctx, id, node, old.Anchor, target)
 		} else if err = Compatible(id, old.Anchor, target); err == nil {
-			err = old.Holds(target.Certificate.Checkpoint)
+			older = &target.Certificate.Checkpoint
 			target, trust = old.Anchor, old.Trust // publishing again finishes a run that crashed at its very end
 		}
 		if err != nil {
@@ -57,9 +68,20 @@ func Update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 		return nil, 0, err
 	}
 
-	w, err := resume(furthest(from, target.Certificate.Size))
+	held := furthest(from, target.Certificate.Size)
+	if check {
+		if held, fetched, err = mend(ctx, held, node, progress); err != nil {
+			return nil, 0, fmt.Errorf("mending the export in %s: %w", dir, err)
+		}
+	}
+	if older != nil {
+		if err := (&Export{tiles: held}).Holds(*older); err != nil {
+			return nil, 0, err
+		}
+	}
+	w, err := resume(held)
 	if err != nil {
-		return nil, 0, fmt.Errorf("the export in %s is damaged, so export into a new folder: %w", dir, err)
+		return nil, 0, fmt.Errorf("the export in %s is damaged, and needs an export that checks it: %w", dir, err)
 	}
 	w.flushed = append(w.flushed, from.size)
 	first := w.tree.Size()
@@ -74,7 +96,7 @@ func Update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 		return nil, 0, err
 	}
 	export, err = Open(dir, id)
-	return export, w.tree.Size() - first, err
+	return export, fetched + w.tree.Size() - first, err
 }
 
 // lock makes a folder, and keeps other updates out of it until the result is closed. Of two at once, the
@@ -121,15 +143,8 @@ func furthest(published *tiles, limit uint64) *tiles {
 
 // fetch appends a node's entries until the writer has size of them.
 func fetch(ctx context.Context, w *writer, node Node, size uint64, progress Progress) error {
-	pages := inOrder(steps(w.tree.Size(), size, fetchLength), concurrentCalls, func(first uint64) (page batch) {
-		for next, end := first, min(first+fetchLength, size); next < end && page.err == nil; {
-			var more [][]byte
-			if more, page.err = node.Entries(ctx, next, int(end-next)); page.err == nil && len(more) == 0 {
-				page.err = fmt.Errorf("no entry came for position %d: export again to continue", next)
-			}
-			page.entries, next = append(page.entries, more...), next+uint64(len(more))
-		}
-		return page
+	pages := inOrder(steps(w.tree.Size(), size, fetchLength), concurrentCalls, func(first uint64) batch {
+		return fetchRun(ctx, node, first, min(first+fetchLength, size))
 	})
 	for page := range pages {
 		for _, e := range page.entries {
@@ -145,4 +160,16 @@ func fetch(ctx context.Context, w *writer, node Node, size uint64, progress Prog
 		progress(w.tree.Size(), size)
 	}
 	return nil
+}
+
+// fetchRun gets a node's entries from one position up to end.
+func fetchRun(ctx context.Context, node Node, next, end uint64) (page batch) {
+	for next < end && page.err == nil {
+		var more [][]byte
+		if more, page.err = node.Entries(ctx, next, int(end-next)); page.err == nil && len(more) == 0 {
+			page.err = fmt.Errorf("no entry came for position %d: export again to continue", next)
+		}
+		page.entries, next = append(page.entries, more...), next+uint64(len(more))
+	}
+	return page
 }

@@ -86,19 +86,27 @@ func (w *writer) write(name tile, content []byte) {
 	}
 	w.writes.Go(func() error {
 		path := filepath.Join(w.dir, name.path())
-		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		if err := stage(path, content); err != nil {
 			return err
 		}
-		f, err := os.Create(path + ".new") // what a crash leaves, the next run overwrites
-		if err != nil {
-			return err
-		}
-		_, err = f.Write(content)
-		if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-			return err
-		}
-		return os.Rename(f.Name(), path)
+		return os.Rename(path+stagedSuffix, path)
 	})
+}
+
+// stagedSuffix marks a tile that may not be whole or right. What a crash leaves, the next run overwrites.
+const stagedSuffix = ".new"
+
+// stage syncs a tile's content beside its path.
+func stage(path string, content []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	f, err := os.Create(path + stagedSuffix)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(content)
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 // flush makes all tiles of the present size durable.

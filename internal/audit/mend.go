@@ -1,0 +1,153 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/merkle"
+)
+
+var errOtherRoot = errors.New("the node's entries do not lead to its root: compare the nodes with 'tidewater monitor'")
+
+// mend reads all of a folder's tiles, and replaces those that are missing or wrong. It returns them
+// opened afresh, and how many entries it had to fetch.
+func mend(ctx context.Context, held *tiles, node Node, progress Progress) (*tiles, uint64, error) {
+	m := &mender{held: held, node: node}
+	err := m.run(ctx, progress)
+	if errors.Is(err, errOtherRoot) {
+		// Some bundle was changed together with its hashes, so only the node can tell which.
+		m = &mender{held: held, node: node, fetchAll: true}
+		err = m.run(ctx, progress)
+	}
+	return openTiles(held.dir, held.size, held.root), m.fetched, err
+}
+
+// mender builds the tree again from the bottom, and compares each tile with its file. It replaces none
+// until the root has come out right.
+type mender struct {
+	held     *tiles
+	node     Node
+	fetchAll bool
+
+	open    [tileLevels][]merkle.Hash // each level's tile in the making
+	staged  []string
+	fetched uint64
+}
+
+// mended is what became of one bundle and the tile of its hashes.
+type mended struct {
+	leaves  []merkle.Hash
+	root    merkle.Hash
+	staged  []string
+	fetched bool
+	err     error
+}
+
+func (m *mender) run(ctx context.Context, progress Progress) error {
+	err := m.rebuild(ctx, progress)
+	for _, path := range m.staged {
+		if err != nil {
+			_ = os.Remove(path + stagedSuffix)
+		} else if err = os.Rename(path+stagedSuffix, path); err == nil {
+			err = files.SyncDir(filepath.Dir(path))
+		}
+	}
+	return err
+}
+
+func (m *mender) rebuild(ctx context.Context, progress Progress) error {
+	size, done := m.held.size, uint64(0)
+	work := func(first uint64) mended { return m.mendBundle(ctx, first/tileWidth) }
+	for bundle := range inOrder(steps(0, size, tileWidth), 2*runtime.GOMAXPROCS(0), work) {
+		if m.staged = append(m.staged, bundle.staged...); bundle.err != nil {
+			return bundle.err
+		}
+		if done += uint64(len(bundle.leaves)); bundle.fetched {
+			m.fetched += uint64(len(bundle.leaves))
+		}
+		if len(bundle.leaves) < tileWidth {
+			m.open[0] = bundle.leaves
+		} else if err := m.add(1, done, bundle.root); err != nil {
+			return err
+		}
+		progress(done, size)
+	}
+	for level := 1; level < tileLevels; level++ {
+		if err := m.compare(lastTile(level, size), m.open[level], &m.staged); err != nil {
+			return err
+		}
+	}
+	root, err := merkle.Root(&tiles{size: size, edge: m.open}, size)
+	if err == nil && root != m.held.root {
+		err = errOtherRoot
+	}
+	return err
+}
+
+// add appends to a level the hash of the subtree that ends at a size.
+func (m *mender) add(level int, size uint64, hash merkle.Hash) error {
+	hashes := append(m.open[level], hash)
+	if m.open[level] = hashes; len(hashes) < tileWidth {
+		return nil
+	}
+	m.open[level] = nil
+	if err := m.compare(tile{level, lastTile(level, size).index - 1, tileWidth}, hashes, &m.staged); err != nil {
+		return err
+	}
+	return m.add(level+1, size, merkle.RootOf(hashes))
+}
+
+// mendBundle takes a bundle that agrees with its tile of hashes as sound, and otherwise asks the node.
+func (m *mender) mendBundle(ctx context.Context, index uint64) (result mended) {
+	name, hashesName := tileAt(bundleLevel, index, m.held.size), tileAt(0, index, m.held.size)
+	entries, entriesErr := m.held.bundle(index)
+	hashes, hashesErr := m.held.readHashes(hashesName)
+	own := leafHashes(entries)
+	if result.leaves, result.err = own, ctx.Err(); m.fetchAll || entriesErr != nil || hashesErr != nil || !slices.Equal(own, hashes) {
+		run := fetchRun(ctx, m.node, index*tileWidth, index*tileWidth+uint64(name.width))
+		if result.leaves, result.fetched, result.err = leafHashes(run.entries), true, run.err; result.err != nil {
+			return result
+		}
+		if entriesErr != nil || !slices.Equal(own, result.leaves) {
+			var content []byte
+			for _, e := range run.entries {
+				content = appendToBundle(content, e)
+			}
+			result.err = m.stage(name, content, &result.staged)
+		}
+		result.err = errors.Join(result.err, m.compare(hashesName, result.leaves, &result.staged))
+	}
+	result.root = merkle.RootOf(result.leaves)
+	return result
+}
+
+// compare stages a tile of hashes unless its file holds just those.
+func (m *mender) compare(name tile, hashes []merkle.Hash, staged *[]string) error {
+	if held, err := m.held.readHashes(name); name.width == 0 || err == nil && slices.Equal(held, hashes) {
+		return nil
+	}
+	var content []byte
+	for _, hash := range hashes {
+		content = append(content, hash[:]...)
+	}
+	return m.stage(name, content, staged)
+}
+
+func (m *mender) stage(name tile, content []byte, staged *[]string) error {
+	path := filepath.Join(m.held.dir, name.path())
+	*staged = append(*staged, path)
+	return stage(path, content)
+}
+
+func leafHashes(entries [][]byte) []merkle.Hash {
+	leaves := make([]merkle.Hash, len(entries))
+	for i, e := range entries {
+		leaves[i] = merkle.LeafHash(e)
+	}
+	return leaves
+}
