@@ -34,27 +34,27 @@ func (c *Client) ask(ctx context.Context, q question, accept func(body []byte) e
 }
 
 func (c *Client) askAround(ctx context.Context, q question, accept func(body []byte) error) error {
-	var timeout <-chan time.Time
-	if _, bounded := ctx.Deadline(); !bounded {
-		timer := time.NewTimer(c.options.Timeout + q.wait)
-		defer timer.Stop()
-		timeout = timer.C
+	timeout := time.NewTimer(c.options.Timeout + q.wait)
+	defer timeout.Stop()
+	if _, bounded := ctx.Deadline(); bounded {
+		timeout.Stop()
 	}
 	var (
-		box    mailbox // of the attempt in progress, if there is one
-		l      *link
-		number uint64
-		tried  []*node
-		last   *Error
-		rest   <-chan time.Time
-		pause  = firstPause
+		box      mailbox // of the attempt in progress, if there is one
+		l        *link
+		number   uint64
+		trickled uint64 // the link's count when the attempt began, or last got more time
+		tried    []*node
+		last     *Error
+		rest     <-chan time.Time
+		pause    = firstPause
 	)
 	for {
 		changed := *c.network.changed.Load()
 		if box == nil {
 			if l = c.network.choose(&q, tried); l != nil {
 				var err error
-				box, tried = make(mailbox, 1), append(tried, l.node)
+				box, tried, trickled = make(mailbox, 1), append(tried, l.node), l.trickled.Load()
 				if number, err = l.send(q.kind, q.body, openCall{waiter: box, patient: q.wait > 0}); err != nil {
 					box.answered(answer{err: err})
 				}
@@ -100,7 +100,13 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 		case <-c.life.Done():
 			return errClosed()
 		case <-ctx.Done():
-		case <-timeout:
+		case <-timeout.C:
+			// On a narrow link the answer, or one ahead of it, may still be arriving.
+			if box != nil && l.trickled.Load() != trickled {
+				trickled = l.trickled.Load()
+				timeout.Reset(c.options.Timeout)
+				continue
+			}
 		}
 		if box != nil {
 			l.forget(number)

@@ -36,7 +36,8 @@ type Options struct {
 	MaxBatch int
 	// Node names the node that answers reads which name none. Writes always go to the leader.
 	Node string
-	// Timeout bounds a call whose context has no deadline. The default is 10 s.
+	// Timeout bounds a call whose context has no deadline. The default is 10 s. A read goes on past it while
+	// a large answer is still arriving.
 	Timeout time.Duration
 	// Ephemeral starts a new session, and writes nothing to the profile.
 	Ephemeral bool

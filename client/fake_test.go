@@ -196,7 +196,7 @@ func (f *fakes) handle(call *fakeCall) {
 		}
 	case protocol.KindGet:
 		call.reply(&protocol.GetReply{Size: size, Values: [][]byte{[]byte(call.node)}})
-	case protocol.KindEntries:
+	case protocol.KindEvents:
 		call.reply(f.page(call))
 	case protocol.KindReceipt:
 		call.reply(protocol.JSON(f.prove(must(protocol.ParseJSON[protocol.Receipt](call.Body)).Position)))
@@ -276,13 +276,13 @@ func (f *fakes) prove(position uint64) protocol.Inclusion {
 	return protocol.Inclusion{Position: position, Entry: f.entries[position], Path: f.path(position), Certificate: f.certify(f.set)}
 }
 
-func (f *fakes) page(call *fakeCall) *protocol.EntriesReply {
-	asked := must(protocol.ParseEntries(call.Body))
+func (f *fakes) page(call *fakeCall) *protocol.EventsReply {
+	asked := must(protocol.ParseEvents(call.Body))
 	end := min(f.tree.Size(), asked.From+uint64(asked.Limit))
-	return &protocol.EntriesReply{
+	return &protocol.EventsReply{Keys: make([]uint32, end-asked.From), EntriesReply: protocol.EntriesReply{
 		Next: end, Entries: slices.Clone(f.entries[asked.From:end]), Certificate: f.certify(f.set),
 		Proof: must(merkle.ProveRange(&f.tree, asked.From, end, f.tree.Size())),
-	}
+	}}
 }
 
 // save is what an honest leader does with a request.

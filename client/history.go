@@ -17,9 +17,15 @@ import (
 
 // Receipt fetches and verifies a receipt for any committed position.
 func (c *Client) Receipt(ctx context.Context, position uint64) (*receipt.Receipt, error) {
-	call := protocol.JSON(protocol.Receipt{Position: position, MinSize: min(c.seen.Load(), position+1)})
-	var proved *receipt.Receipt
-	err := c.ask(ctx, question{kind: protocol.KindReceipt, body: call, node: c.options.Node}, func(body []byte) error {
+	proved, _, err := c.receiptAt(ctx, protocol.Receipt{Position: position})
+	return proved, err
+}
+
+// receiptAt also returns the key that signed a write, if the call asks for it.
+func (c *Client) receiptAt(ctx context.Context, call protocol.Receipt) (proved *receipt.Receipt, key uint32, err error) {
+	position := call.Position
+	call.MinSize = min(c.seen.Load(), position+1)
+	err = c.ask(ctx, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: c.options.Node}, func(body []byte) error {
 		reply, err := protocol.ParseJSON[protocol.Inclusion](body)
 		if err != nil {
 			return err
@@ -32,9 +38,10 @@ func (c *Client) Receipt(ctx context.Context, position uint64) (*receipt.Receipt
 		}
 		c.Observe(position)
 		proved = &receipt.Receipt{Position: position, Entry: reply.Entry, Path: reply.Path, Certificate: reply.Certificate, Lineage: c.Lineage()}
+		key = reply.Key
 		return nil
 	})
-	return proved, err
+	return proved, key, err
 }
 
 // Checkpoint returns a node's newest certificate, verified, and not behind the session. If neither the call nor
@@ -76,6 +83,7 @@ func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize 
 type Query struct {
 	From   uint64
 	Limit  int           // of one Span; the default and the most is 8,192
+	Bytes  int           // of the entries in one Span, which has at least one all the same; the default and the most is 1 MiB
 	Member string        // if set, only the writes that this member made or that mention it
 	Wait   time.Duration // how long to wait, at most 30 s, if From is not committed yet
 	Node   string        // the node to ask; the default is Options.Node, or else any
@@ -85,6 +93,9 @@ type Query struct {
 type Entry struct {
 	Position uint64
 	Bytes    []byte
+	// Key is the number of the member's key that signed a write. Only the first entry of a request
+	// holds it, so for the others it is the node's word.
+	Key uint32
 }
 
 // Span holds the entries that a Query selects, up to Next. Without a Member they have been verified
@@ -107,15 +118,16 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 			return nil, errorf(Refused, "invalid", "%v", err)
 		}
 	}
-	call := &protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
+	call := &protocol.Events{MaxBytes: pageLimit(query.Bytes, protocol.MaxEntriesBytes)}
+	call.Entries = protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
 	if query.From < c.seen.Load() {
 		call.Wait = max(call.Wait, time.Second)
 	}
 	span := new(Span)
-	q := question{kind: protocol.KindEntries, body: call, node: cmp.Or(query.Node, c.options.Node), wait: call.Wait, avoid: avoid, asked: &span.Node}
+	q := question{kind: protocol.KindEvents, body: call, node: cmp.Or(query.Node, c.options.Node), wait: call.Wait, avoid: avoid, asked: &span.Node}
 	seen := c.seen.Load()
 	err := c.ask(ctx, q, func(body []byte) error {
-		reply, err := protocol.ParseEntriesReply(body)
+		reply, err := protocol.ParseEventsReply(body)
 		if err != nil {
 			return err
 		}
@@ -123,7 +135,7 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 			return protocol.Failf(protocol.CodeUnavailable, "it has not reached position %d, which this session has seen", call.From)
 		}
 		span.Next, span.Certificate = reply.Next, reply.Certificate
-		span.Entries, err = c.checkSpan(call, &reply)
+		span.Entries, err = c.checkSpan(&call.Entries, &reply)
 		return err
 	})
 	if err != nil {
@@ -135,7 +147,7 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 	return span, nil
 }
 
-func (c *Client) checkSpan(call *protocol.Entries, reply *protocol.EntriesReply) ([]Entry, error) {
+func (c *Client) checkSpan(call *protocol.Entries, reply *protocol.EventsReply) ([]Entry, error) {
 	certificate := reply.Certificate
 	if err := c.verifier.check(c.verifier.intern(certificate)); err != nil {
 		return nil, err
@@ -153,7 +165,7 @@ func (c *Client) checkSpan(call *protocol.Entries, reply *protocol.EntriesReply)
 			if position < least || position >= reply.Next {
 				return nil, fmt.Errorf("position %d is out of order", position)
 			}
-			entries[i], least = Entry{position, reply.Entries[i]}, position+1
+			entries[i], least = Entry{position, reply.Entries[i], reply.Keys[i]}, position+1
 		}
 		return entries, nil
 	}
@@ -165,7 +177,7 @@ func (c *Client) checkSpan(call *protocol.Entries, reply *protocol.EntriesReply)
 	}
 	leaves := make([]merkle.Hash, len(entries))
 	for i, bytes := range reply.Entries {
-		entries[i], leaves[i] = Entry{call.From + uint64(i), bytes}, merkle.LeafHash(bytes)
+		entries[i], leaves[i] = Entry{call.From + uint64(i), bytes, reply.Keys[i]}, merkle.LeafHash(bytes)
 	}
 	_, err := merkle.CheckRange(call.From, leaves, certificate.Size, reply.Proof, certificate.Root)
 	return entries, err
@@ -173,7 +185,8 @@ func (c *Client) checkSpan(call *protocol.Entries, reply *protocol.EntriesReply)
 
 // Feed yields the entries that query selects, in order, with no gap or repeat, and waits for more. It
 // moves between nodes as they fail, and ends only with ctx, the client, or a refusal, after yielding
-// that error. To resume, start from the last position handled plus one.
+// that error. To resume, start from the last position handled plus one, which a Cursor can store.
+// A start past the ledger's end is refused.
 func (c *Client) Feed(ctx context.Context, query Query) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		for span, err := range c.Spans(ctx, query) {

@@ -66,6 +66,8 @@ type link struct {
 	silence  time.Duration // since the last frame or, if later, since the oldest urgent call
 	pinged   time.Duration // the silence at which a ping left; 0 if none has
 	lost     error
+	pieces   uint64        // of frames, as of the last tick
+	trickled atomic.Uint64 // ticks in which a frame kept arriving, and no answer ended
 }
 
 // send starts a call and returns its number. If it returns an error, nothing was sent.
@@ -219,6 +221,12 @@ func (l *link) check() bool {
 	if len(l.calls) == 0 || l.lost != nil {
 		l.mu.Unlock()
 		return false
+	}
+	if pieces := l.conn.Pieces(); pieces != l.pieces {
+		if l.silence > 0 {
+			l.trickled.Add(1)
+		}
+		l.pieces, l.silence, l.pinged = pieces, 0, 0
 	}
 	l.silence += tick
 	limit := pingAfter + roundTrip

@@ -79,7 +79,7 @@ func TestFeedHasNoGapOrRepeatWhileNodesLieAndDie(t *testing.T) {
 		calls := 0
 		f.change(func() {
 			f.onCall = func(call *fakeCall) bool {
-				if call.Kind != protocol.KindEntries {
+				if call.Kind != protocol.KindEvents {
 					return false
 				}
 				page := f.page(call)

@@ -14,7 +14,12 @@ func (c *Client) Spans(ctx context.Context, query Query) iter.Seq2[*Span, error]
 		query, avoid := query, ""
 		query.Wait = cmp.Or(query.Wait, time.Second)
 		for {
-			switch span, err := c.entries(ctx, query, avoid); {
+			var span *Span
+			err := c.CheckStart(ctx, query)
+			if err == nil {
+				span, err = c.entries(ctx, query, avoid)
+			}
+			switch {
 			case err != nil:
 				if ResultOf(err) == Refused || ctx.Err() != nil || !c.sleep(longestPause, ctx.Done()) {
 					yield(nil, err)

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
@@ -19,6 +20,7 @@ type Event struct {
 	Position    uint64           `json:"position"`
 	Time        entry.Time       `json:"time"`
 	Member      string           `json:"member"`
+	Key         uint32           `json:"key"`             // the number of the member's key that signed it
 	Kind        string           `json:"kind"`            // bill, credit, record or governance
 	Name        string           `json:"event,omitempty"` // such as transfer; empty for governance
 	Description string           `json:"description"`
@@ -34,7 +36,10 @@ func (e Entry) Event() (Event, error) {
 	if err != nil {
 		return Event{}, err
 	}
-	event := Event{Position: e.Position, Time: header.Time, Member: header.Member, Kind: "governance"}
+	event := Event{Position: e.Position, Time: header.Time, Member: header.Member, Key: e.Key, Kind: "governance"}
+	if header.Sealed {
+		event.Key = header.Seal.Key
+	}
 	if event.Write, err = entry.ParseWrite(body); err != nil {
 		return Event{}, err
 	}
@@ -128,11 +133,11 @@ func (c *Client) events(ctx context.Context, kind trade.Kind, id string, h *trad
 }
 
 func (c *Client) eventAt(ctx context.Context, kind trade.Kind, id string, mark trade.Mark) (Event, error) {
-	proof, err := c.Receipt(ctx, mark.Position)
+	proof, key, err := c.receiptAt(ctx, protocol.Receipt{Position: mark.Position, Key: true})
 	if err != nil {
 		return Event{}, err
 	}
-	event, err := Entry{Position: mark.Position, Bytes: proof.Entry}.Event()
+	event, err := Entry{Position: mark.Position, Bytes: proof.Entry, Key: key}.Event()
 	if err == nil && !event.Details.Touches(kind, id) {
 		err = fmt.Errorf("it lists position %d, which is no event of %v %q", mark.Position, kind, id)
 	}

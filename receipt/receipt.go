@@ -56,6 +56,7 @@ type Proved struct {
 	Kind       entry.Kind
 	Time       entry.Time  // of a write or root entry
 	Member     string      // who made a write
+	Key        *uint32     // the number of the member's key that signed it; only the first entry of a request holds that
 	Write      entry.Write // if Kind is entry.KindWrite
 	Root       *entry.Root // if Kind is entry.KindRoot
 	Checkpoint entry.Checkpoint
@@ -107,6 +108,9 @@ func (p *Proved) read(e []byte) (err error) {
 		var header entry.Header
 		if header, e, err = entry.ParseHeader(e); err == nil {
 			p.Write, err = entry.ParseWrite(e)
+		}
+		if header.Sealed {
+			p.Key = &header.Seal.Key
 		}
 		p.Time, p.Member, largest = header.Time, header.Member, p.Write.Version
 	case entry.KindRoot:

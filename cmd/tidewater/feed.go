@@ -7,28 +7,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"os"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/feed"
 )
-
-// feed prints committed writes as they come, so that its memory does not grow with the ledger.
-type feed struct {
-	query  client.Query // From is the first position not yet printed
-	cursor string
-	follow bool
-	json   bool
-
-	out     *bufio.Writer
-	printed int
-}
 
 func (a *app) feedCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -38,118 +25,110 @@ func (a *app) feedCommand() *cobra.Command {
 It stops at what had been saved when it began, unless --follow is given.
 
 With --json the output is {"events": [...], "next": N}, and with --follow too it is one event a line.
---cursor moves on only after events are printed. So a crash of this program can repeat some, but lose none.`,
-		Args: cobra.NoArgs,
+
+--cursor moves on only past events that are known to be handled: those that --exec has taken with success,
+or that are stored in a file or shown on a terminal. Nothing tells what the reader of a pipe has handled,
+so that reader moves the cursor itself, with 'tidewater feed done'. A crash can repeat events, but loses none.`,
+		Example: "  tidewater feed --as net/members/bank1 --follow --cursor bank1.cursor --exec ./post-events",
+		Args:    cobra.NoArgs,
 	}
-	f := &feed{out: bufio.NewWriter(os.Stdout)}
+	var query client.Query
 	flags := cmd.Flags()
-	flags.Uint64Var(&f.query.From, "from", 0, "the first `position`")
-	flags.StringVar(&f.cursor, "cursor", "", "keep the next position in this `file`, and resume from it if it exists")
-	flags.BoolVarP(&f.follow, "follow", "f", false, "wait for more, until interrupted")
-	flags.StringVar(&f.query.Member, "member", "", "whose feed (default: yours; an auditor's is everyone's)")
+	flags.Uint64Var(&query.From, "from", 0, "the first `position`")
+	cursor := flags.String("cursor", "", "keep your place in this `file`, and resume from it if it exists")
+	handler := flags.String("exec", "", "run this shell `command` for each run of events, which it gets as JSON lines on standard input")
+	follow := flags.BoolP("follow", "f", false, "wait for more, until interrupted")
+	flags.StringVar(&query.Member, "member", "", "whose feed (default: yours; an auditor's is everyone's)")
 	all := flags.Bool("all", false, "every member's writes, each checked against a certificate")
-	flags.StringVar(&f.query.Node, "node", "", "the node to ask")
+	flags.StringVar(&query.Node, "node", "", "the node to ask")
 	cmd.MarkFlagsMutuallyExclusive("member", "all")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := f.loadCursor(); err != nil {
-			return err
-		}
-		return a.using(f.query.Node, func(c *client.Client) error {
+		return a.using(query.Node, func(c *client.Client) error {
 			if !*all && !c.Profile().Auditor {
-				f.query.Member = cmp.Or(f.query.Member, c.Profile().Name)
+				query.Member = cmp.Or(query.Member, c.Profile().Name)
 			}
-			if f.json = a.json; f.follow {
-				a.printed = true
-				return f.followFor(cmd.Context(), c)
-			}
-			now, err := c.Get(cmd.Context(), client.Read{})
-			if err != nil {
+			reader, err := feed.Open(cmd.Context(), c, query, *cursor)
+			if errors.Is(err, feed.ErrCursor) {
+				return wrongCall("%w", err)
+			} else if err != nil {
 				return err
 			}
-			a.printed = true
-			return f.catchUp(cmd.Context(), c, now.Position)
+			if *handler != "" {
+				reader.Handle, a.printed = feed.Command(*handler), true
+				return readFeed(cmd.Context(), reader, *follow)
+			}
+			return a.printFeed(cmd.Context(), reader, *follow, *cursor)
 		})
+	}
+	cmd.AddCommand(a.feedDoneCommand())
+	return cmd
+}
+
+func (a *app) feedDoneCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "done POSITION", Short: "Move a cursor past the events that you have handled, up to a position", Args: cobra.ExactArgs(1)}
+	cursor := cmd.Flags().String("cursor", "", "the cursor's `file`")
+	require(cmd, "cursor")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		position, err := strconv.ParseUint(args[0], 10, 63)
+		if err != nil {
+			return wrongCall("%.40q is not a position", args[0])
+		}
+		if err := feed.Done(*cursor, position); err != nil {
+			return wrongCall("%w", err)
+		}
+		return nil
 	}
 	return cmd
 }
 
-func (f *feed) loadCursor() error {
-	if f.cursor == "" {
-		return nil
+func readFeed(ctx context.Context, reader *feed.Reader, follow bool) error {
+	read := reader.CatchUp
+	if follow {
+		read = reader.Follow
 	}
-	text, err := files.ReadAtMost(f.cursor, 32)
-	if errors.Is(err, fs.ErrNotExist) {
-		return f.storeCursor()
+	err := read(ctx)
+	if err != nil && client.ResultOf(err) == 0 {
+		return exitError{exitNotNow, err} // the handler's or the disk's trouble is no verdict
 	}
-	if err == nil {
-		f.query.From, err = strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
-	}
-	if err != nil {
-		return wrongCall("%s is not a cursor, which holds one position: %w", f.cursor, err)
-	}
-	return nil
+	return err
 }
 
-func (f *feed) storeCursor() error {
-	if f.cursor == "" {
-		return nil
+// printFeed prints events as they come. Its JSON is whole even if it fails on the way.
+func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, cursor string) error {
+	out, printed, asList := bufio.NewWriter(os.Stdout), 0, a.json && !follow
+	settle := feed.Settler(os.Stdout)
+	if reader.KeepCursor = settle == nil; reader.KeepCursor && cursor != "" {
+		progress("The output is a pipe, so the cursor moves only when its reader runs: tidewater feed done POSITION --cursor %s", shellQuote(cursor))
 	}
-	return files.Replace(f.cursor, fmt.Appendln(nil, f.query.From), 0o644)
-}
-
-// catchUp prints at least through a position. Its JSON is whole even if it fails on the way.
-func (f *feed) catchUp(ctx context.Context, c *client.Client, last uint64) (err error) {
-	fmt.Fprint(f.out, onlyIf(f.json, `{"events":[`))
-	for err == nil && f.query.From <= last {
-		var span *client.Span
-		if span, err = c.Entries(ctx, f.query); err == nil {
-			err = f.print(span)
+	reader.Handle = func(_ context.Context, events []client.Event) error {
+		for _, event := range events {
+			fmt.Fprint(out, onlyIf(asList && printed > 0, ","))
+			writeEvent(out, event, a.json)
+			printed++
 		}
+		if err := out.Flush(); err != nil || settle == nil || cursor == "" {
+			return err
+		}
+		return settle()
 	}
-	if f.json {
-		fmt.Fprintf(f.out, `],"next":%d}`+"\n", f.query.From)
+	a.printed = true
+	fmt.Fprint(out, onlyIf(asList, `{"events":[`))
+	err := readFeed(ctx, reader, follow)
+	if asList {
+		fmt.Fprintf(out, `],"next":%d}`+"\n", reader.Next())
 	} else {
-		progress("%d listed. To go on from here, use --from %d", f.printed, f.query.From)
+		progress("%d listed. To go on from here, use --from %d", printed, reader.Next())
 	}
-	return cmp.Or(err, f.out.Flush())
+	if flushErr := out.Flush(); err == nil && flushErr != nil {
+		return exitError{exitNotNow, flushErr}
+	}
+	return err
 }
 
-func (f *feed) followFor(ctx context.Context, c *client.Client) error {
-	for span, err := range c.Spans(ctx, f.query) {
-		if ctx.Err() != nil {
-			progress("To go on from here, use --from %d", f.query.From)
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if err := f.print(span); err != nil {
-			return err
-		}
+func writeEvent(w io.Writer, e client.Event, asJSON bool) {
+	if asJSON {
+		_ = json.NewEncoder(w).Encode(e) // Flush reports a failed write
+		return
 	}
-	return nil
-}
-
-func (f *feed) print(span *client.Span) error {
-	for _, e := range span.Entries {
-		if entry.KindOf(e.Bytes) != entry.KindWrite {
-			continue
-		}
-		event, err := e.Event()
-		if err != nil {
-			return fmt.Errorf("position %d: %w", e.Position, err)
-		}
-		if f.json {
-			fmt.Fprint(f.out, onlyIf(!f.follow && f.printed > 0, ","))
-			_ = json.NewEncoder(f.out).Encode(event) // Flush reports a failed write
-		} else {
-			fmt.Fprintln(f.out, inert(fmt.Sprintf("%-8d  %v  %-9s  %s", event.Position, event.Time, event.Member, event.Description)))
-		}
-		f.printed++
-	}
-	if err := f.out.Flush(); err != nil || span.Next == f.query.From {
-		return err
-	}
-	f.query.From = span.Next
-	return f.storeCursor()
+	fmt.Fprintln(w, inert(fmt.Sprintf("%-8d  %v  %-9s  key %-2d  %s", e.Position, e.Time, e.Member, e.Key, e.Description)))
 }

@@ -33,9 +33,9 @@ func (a *app) historyCommand(kind trade.Kind) *cobra.Command {
 			}
 		}
 		return a.print(page, func(w io.Writer) {
-			fmt.Fprintln(w, "POSITION\tTIME\tVERSION\tBY\tEVENT")
+			fmt.Fprintln(w, "POSITION\tTIME\tVERSION\tBY\tKEY\tEVENT")
 			for _, e := range page.Events {
-				fmt.Fprintf(w, "%d\t%v\t%d\t%s\t%s\n", e.Position, e.Time, e.Version, e.Member, e.Description)
+				fmt.Fprintf(w, "%d\t%v\t%d\t%s\t%d\t%s\n", e.Position, e.Time, e.Version, e.Member, e.Key, e.Description)
 			}
 			fmt.Fprintf(w, "%d of %d events, as of position %d. Each has a verified receipt.\n", len(page.Events), page.Total, page.Position)
 			writeNext(w, "skip", onlyIf(page.Next > 0, strconv.FormatUint(page.Next, 10)))

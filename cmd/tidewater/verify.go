@@ -126,6 +126,10 @@ func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 		if err = v.export.Holds(proved.Checkpoint); err == nil {
 			_, err = v.export.Receipt(r.Position)
 		}
+		if err == nil && proved.Member != "" && proved.Key == nil {
+			proved.Key = new(uint32)
+			*proved.Key, err = v.export.Key(r.Position)
+		}
 	case v.anchor != nil:
 		if err = v.anchor.Admits(proved.Checkpoint, v.proof); errors.Is(err, receipt.ErrNeedsProof) {
 			err = fmt.Errorf("%w: add --ledger, or --proof from 'tidewater consistency'", err)

@@ -27,6 +27,7 @@ type provedFacts struct {
 	Kind     string             `json:"kind"`
 	Event    string             `json:"event"`
 	Member   string             `json:"member,omitempty"`
+	Key      *uint32            `json:"key,omitempty"`
 	Document string             `json:"document,omitempty"`
 	Time     entry.Time         `json:"time,omitempty"`
 	Checksum *document.Checksum `json:"checksum,omitempty"` // of the file that matched
@@ -41,7 +42,7 @@ type provedFacts struct {
 
 func (v *verification) facts(p *receipt.Proved) *provedFacts {
 	f := &provedFacts{
-		Ledger: p.Ledger, Position: p.Position, Kind: p.Kind.String(), Event: describeProved(p), Member: p.Member, Document: p.Write.Document,
+		Ledger: p.Ledger, Position: p.Position, Kind: p.Kind.String(), Event: describeProved(p), Member: p.Member, Key: p.Key, Document: p.Write.Document,
 		Time: p.Time, Size: p.Checkpoint.Size, Root: p.Checkpoint.Root, Signers: p.Signers, Anchored: v.anchor != nil, InExport: v.export != nil,
 	}
 	if v.document != nil {
@@ -72,7 +73,11 @@ func describeProved(p *receipt.Proved) string {
 func (v verdict) write(w io.Writer) {
 	fmt.Fprintf(w, "Valid: %s\n", v.Event)
 	if v.Member != "" {
-		fmt.Fprintf(w, "  written by\t%s\n", v.Member)
+		key := "a key that an earlier entry of its batch names; --ledger finds it"
+		if v.Key != nil {
+			key = fmt.Sprintf("its key %d", *v.Key)
+		}
+		fmt.Fprintf(w, "  written by\t%s, with %s\n", v.Member, key)
 	}
 	if v.Time != 0 {
 		fmt.Fprintf(w, "  time\t%v\n", v.Time)

@@ -49,15 +49,27 @@ func (w *world) feed(t *testing.T) {
 		w.as("bank1").ok(t, "/v1/records/put", at("noise", i, object{"value": ""}))
 	}
 	var streamed []string
+	var last string
 	for i := range want {
 		if i == 7 {
-			stream = w.as("auditor1").openStream(t, "/v1/feed/stream?member=insurer2&from=0", "Last-Event-ID", streamed[i-1])
+			stream = w.as("auditor1").openStream(t, "/v1/feed/stream?member=insurer2&from=0", "Last-Event-ID", last)
+		} else if i == 14 {
+			stream = g.openStream(t, "/v1/feed/stream", "Last-Event-ID", streamed[i-1])
 		}
 		id, event, _ := stream.next(t)
-		if streamed = append(streamed, id); fmt.Sprint(event["position"]) != id {
+		position, _, _ := strings.Cut(id, "@")
+		if last, streamed = id, append(streamed, position); fmt.Sprint(event["position"]) != position {
 			t.Fatalf("id %s is of %v", id, event)
 		}
 	}
+	position, _, _ := strings.Cut(last, "@")
+	expect(t, g.ok(t, "/v1/feed?cursor="+last, nil), object{"events": []any{}, "more": false})
+	for _, path := range []string{"/v1/feed", "/v1/feed/stream"} {
+		g.send(t, path+"?from=900000", nil).is(t, 422, "refused", "cursor", "past the end")
+		g.send(t, path+"?cursor="+position+"@0123456789abcdef.insurer2", nil).is(t, 422, "refused", "cursor", "another ledger")
+		g.send(t, path+"?all=true&cursor="+last, nil).is(t, 422, "refused", "cursor", "another feed")
+	}
+	g.send(t, "/v1/feed/stream", nil, "Last-Event-ID", "900000").is(t, 422, "refused", "cursor", "past the end")
 	for _, query := range []string{"limit=1", "limit=7", "limit=3&all=true", "all=true"} {
 		var paged []string
 		for page := (object{"more": true, "next": 0}); page["more"] == true; {

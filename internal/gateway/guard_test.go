@@ -153,7 +153,7 @@ func (s signalled) Read(b []byte) (int, error) {
 func (w *world) stopAndOutage(t *testing.T) {
 	g := serve(t, w.Network, "bank1", client.Options{Timeout: 3 * time.Second})
 	g.ok(t, "/v1/records/put", at("outage", 0, object{"value": ""}))
-	stream := g.openStream(t, "/v1/feed/stream?from=4000000000")
+	stream := g.openStream(t, "/v1/feed/stream?member=nobody")
 	check(t, w.Pause(w.Nodes()...))
 	g.text(t, "/readyz", http.StatusServiceUnavailable)
 	g.send(t, "/v1/records/show?id=outage", nil).is(t, 503, "not now", "no-leader", "no answer from")

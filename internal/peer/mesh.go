@@ -51,6 +51,7 @@ type link struct {
 	report  governance.Report
 	began   time.Time
 	silence atomic.Int32 // ticks since the last frame came, or -1 while it is being handled
+	pieces  uint64       // of frames, when silence was last ended by one
 	// admittedBy is the directory against which the report was last checked.
 	admittedBy *governance.Directory
 }
@@ -159,6 +160,10 @@ func (m *Mesh) watchLinks(ping bool) {
 	for _, r := range m.remotes {
 		for _, l := range r.links {
 			silence := l.silence.Load()
+			if pieces := l.conn.Pieces(); pieces != l.pieces && silence > 0 { // a large frame is still arriving
+				l.silence.CompareAndSwap(silence, 0)
+				l.pieces, silence = pieces, 0
+			}
 			if silence >= silentTicks || directory != l.admittedBy && directory.CheckReport(l.report) != nil {
 				_ = l.conn.Close()
 				continue

@@ -26,6 +26,8 @@ const (
 	MaxRows      = 1000 // in one ScanReply
 	MaxEntries   = 8192 // in one EntriesReply
 	MaxWait      = 30 * time.Second
+	// MaxEntriesBytes is read in about a millisecond, so other bulk calls soon get their turn.
+	MaxEntriesBytes = 1 << 20
 
 	maxProofLength = 2 * entry.MaxPathLength // a range has two sides
 	maxTextLength  = 4096                    // longer reasons are cut
@@ -48,6 +50,7 @@ const (
 	KindPreviews                    // no bodies; asks for KindPreview frames on this connection
 	KindSignature                   // AskSignature, a signature
 	KindAbridge                     // no bodies; asks for the answers to writes on this connection to be abridged
+	KindEvents                      // Events, EventsReply
 )
 
 // What a node sends.

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"fmt"
+	"math"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -25,6 +27,59 @@ func ParseEntries(b []byte) (Entries, error) {
 	r := entry.NewReader(b)
 	e := Entries{From: r.Uint(), Limit: readLimit(&r, MaxEntries), Member: r.Text(entry.MaxNameLength), Wait: readWait(&r)}
 	return e, r.Finish("call for entries")
+}
+
+// Events is Entries with a bound on the reply, whose entries come with the keys that signed them.
+type Events struct {
+	Entries
+	MaxBytes int // of entries, from 1 to MaxEntriesBytes; a reply has at least one entry all the same
+}
+
+// Append appends the call.
+func (e *Events) Append(b []byte) []byte {
+	return e.Entries.Append(entry.AppendUint(b, uint64(e.MaxBytes)))
+}
+
+// ParseEvents parses the body of a KindEvents call.
+func ParseEvents(b []byte) (e Events, err error) {
+	r := entry.NewReader(b)
+	e.MaxBytes = readLimit(&r, MaxEntriesBytes)
+	rest := r.Rest()
+	if err = r.Finish("call for events"); err == nil {
+		e.Entries, err = ParseEntries(rest)
+	}
+	return e, err
+}
+
+// EventsReply answers Events.
+type EventsReply struct {
+	EntriesReply
+	Keys []uint32 // for each entry that is a write, the number of its member's key that signed it; otherwise 0
+}
+
+// Append appends the reply.
+func (e *EventsReply) Append(b []byte) []byte {
+	b = entry.AppendUint(b, uint64(len(e.Keys)))
+	for _, key := range e.Keys {
+		b = entry.AppendUint(b, uint64(key))
+	}
+	return e.EntriesReply.Append(b)
+}
+
+// ParseEventsReply parses the reply to a KindEvents call.
+func ParseEventsReply(b []byte) (e EventsReply, err error) {
+	r := entry.NewReader(b)
+	for range r.Count(MaxEntries) {
+		e.Keys = append(e.Keys, uint32(r.Below(math.MaxUint32)))
+	}
+	rest := r.Rest()
+	if err = r.Finish("page of events"); err == nil {
+		e.EntriesReply, err = ParseEntriesReply(rest)
+	}
+	if err == nil && len(e.Keys) != len(e.Entries) {
+		err = fmt.Errorf("a page of events has %d keys for %d entries", len(e.Keys), len(e.Entries))
+	}
+	return e, err
 }
 
 // EntriesReply holds the entries that match among positions From to Next-1.
@@ -59,7 +114,8 @@ func ParseEntriesReply(b []byte) (EntriesReply, error) {
 // Receipt asks for the proof of one committed entry. The reply is an Inclusion.
 type Receipt struct {
 	Position uint64 `json:"position"`
-	MinSize  uint64 `json:"min_size"` // as in Freshness
+	MinSize  uint64 `json:"min_size"`      // as in Freshness
+	Key      bool   `json:"key,omitempty"` // asks for Inclusion.Key
 }
 
 // Inclusion is a receipt without its lineage, which clients keep.
@@ -68,6 +124,7 @@ type Inclusion struct {
 	Entry       []byte             `json:"entry"`
 	Path        []merkle.Hash      `json:"path"`
 	Certificate *entry.Certificate `json:"certificate"`
+	Key         uint32             `json:"key,omitempty"` // if asked for, as in EventsReply
 }
 
 // Consistency asks for the proof that one size of the tree extends another.

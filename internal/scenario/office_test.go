@@ -131,6 +131,7 @@ func TestFeedAndListsHaveNoGapOrRepeatAcrossFailover(t *testing.T) {
 	if readUntil(bills); follower.Wait() != nil {
 		t.Fatalf("the feed ended with %v after %d events", follower.ProcessState, len(fed))
 	}
+	d.shell("bank1", fmt.Sprint("tidewater feed done --cursor cursor ", fed[len(fed)-1]), 0)
 	d.json("shipper1", "bill issue --from B", 0)
 	for _, event := range d.json("bank1", "feed --cursor cursor", 0).Events.([]any) {
 		fed = append(fed, uint64(event.(map[string]any)["position"].(float64)))

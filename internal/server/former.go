@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"tidewater.example/tidewater/internal/protocol"
@@ -29,6 +30,9 @@ func (c *session) confine(frame protocol.Frame) error {
 	case protocol.KindEntries:
 		call, err := protocol.ParseEntries(frame.Body)
 		allowed = err != nil || call.Member == c.reader
+	case protocol.KindEvents:
+		call, err := protocol.ParseEvents(frame.Body)
+		allowed = err != nil || call.Member == c.reader
 	}
 	if allowed {
 		return nil
@@ -47,12 +51,10 @@ func (s *Server) formerReceipt(member string, call *protocol.Receipt) (protocol.
 	if err != nil {
 		return nil, err
 	}
-	var reply protocol.EntriesReply
-	if err := s.filter(&reply, [][]byte{inclusion.Entry}, protocol.Entries{Member: member, Limit: 1}); err != nil {
-		return nil, err
-	}
-	if len(reply.Entries) == 0 {
-		return nil, confined(member)
+	view := s.Pipeline.State.View()
+	defer view.Release()
+	if allowed, err := concerns(view, member, inclusion.Entry); !allowed {
+		return nil, cmp.Or(err, confined(member))
 	}
 	return protocol.JSON(inclusion), nil
 }

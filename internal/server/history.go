@@ -1,16 +1,10 @@
 package server
 
 import (
-	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/hub"
 	"tidewater.example/tidewater/internal/pipeline"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
-	"tidewater.example/tidewater/trade"
 )
-
-// A page of entries is read in about a millisecond at this size, so other bulk calls soon get their turn.
-const entriesPageBytes = 1 << 20
 
 func (s *Server) confirmed() error {
 	if !s.Pipeline.Standing().Confirmed {
@@ -28,13 +22,6 @@ func (s *Server) catchUp(minSize uint64) (*pipeline.Committed, error) {
 		return committed, nil
 	}
 	return nil, protocol.Failf(protocol.CodeUnavailable, "node %s has a certificate for fewer than %d entries, which this session has seen", s.Name, max(2, minSize))
-}
-
-// takeBulkTurn waits until the client has read its earlier replies, and for a turn, which the result ends.
-func (c *session) takeBulkTurn() (end func()) {
-	c.conn.AwaitRoom(hub.MaxUnreadBytes)
-	c.bulk <- struct{}{}
-	return func() { <-c.bulk }
 }
 
 // reach is catchUp for a call that cites the first size entries. "Not found" is an answer about the
@@ -63,7 +50,11 @@ func (s *Server) include(call *protocol.Receipt) (protocol.Inclusion, error) {
 	if call.Position >= committed.Size {
 		return protocol.Inclusion{}, protocol.Failf(protocol.CodeNotFound, "position %d is not committed; the last is %d", call.Position, committed.Size-1)
 	}
-	return s.Pipeline.Prove(committed, call.Position)
+	inclusion, err := s.Pipeline.Prove(committed, call.Position)
+	if err == nil && call.Key {
+		inclusion.Key, err = s.keyOf(call.Position, inclusion.Entry)
+	}
+	return inclusion, err
 }
 
 func (s *Server) consistency(call *protocol.Consistency) (protocol.Body, error) {
@@ -83,65 +74,4 @@ func (s *Server) consistency(call *protocol.Consistency) (protocol.Body, error) 
 	}
 	proof, err := merkle.ProveConsistency(s.Pipeline.Ledger, call.OldSize, newSize)
 	return protocol.JSON(protocol.ConsistencyReply{Proof: proof, Certificate: committed.Certificate}), err
-}
-
-func (c *session) entries(call protocol.Entries) (protocol.Body, error) {
-	c.Pipeline.AwaitCommit(call.From+1, call.Wait)
-	committed, err := c.catchUp(0)
-	if err != nil {
-		return nil, err
-	}
-	reply := &protocol.EntriesReply{Next: call.From, Certificate: committed.Certificate}
-	if call.From >= committed.Size {
-		return reply, nil
-	}
-	defer c.takeBulkTurn()()
-	span := uint64(call.Limit)
-	if call.Member != "" {
-		span = protocol.MaxEntries
-	}
-	end := min(committed.Size, call.From+span)
-	entries, err := c.Pipeline.Ledger.Read(call.From, end, entriesPageBytes)
-	if err != nil {
-		return nil, err
-	}
-	entries = entries[:min(uint64(len(entries)), end-call.From)] // the ledger reads whole units
-	if call.Member != "" {
-		return reply, c.filter(reply, entries, call)
-	}
-	reply.Entries, reply.Next = entries, call.From+uint64(len(entries))
-	reply.Proof, err = merkle.ProveRange(c.Pipeline.Ledger, call.From, reply.Next, committed.Size)
-	return reply, err
-}
-
-// filter moves the reply past entries, and adds those that concern the call's member.
-func (s *Server) filter(reply *protocol.EntriesReply, entries [][]byte, call protocol.Entries) error {
-	view := s.Pipeline.State.View()
-	defer view.Release()
-	for _, stored := range entries {
-		if len(reply.Entries) == call.Limit {
-			break
-		}
-		position := reply.Next
-		reply.Next++
-		if entry.KindOf(stored) != entry.KindWrite {
-			continue
-		}
-		header, body, err := entry.ParseHeader(stored)
-		if err != nil {
-			return err
-		}
-		w, err := entry.ParseWrite(body)
-		concerns := header.Member == call.Member
-		if err == nil && !concerns && w.Op < entry.FirstGovernanceOp {
-			concerns, err = trade.Concerns(call.Member, w, view.Get)
-		}
-		if err != nil {
-			return err
-		}
-		if concerns {
-			reply.Entries, reply.Positions = append(reply.Entries, stored), append(reply.Positions, position)
-		}
-	}
-	return nil
 }

@@ -100,11 +100,15 @@ func (c *session) scan(call protocol.Scan) (protocol.Body, error) {
 			return nil, err
 		}
 	}
-	defer c.takeBulkTurn()()
-	view, err := c.view(call.MinSize)
+	if _, err := c.catchUp(call.MinSize); err != nil {
+		return nil, err
+	}
+	release, err := c.takeBulkSlot()
 	if err != nil {
 		return nil, err
 	}
+	defer release()
+	view := c.Pipeline.State.View()
 	defer view.Release()
 	reply := &protocol.ScanReply{Size: view.Size(), Time: view.Time(), More: true}
 	for after, room := call.After, protocol.MaxPageSize; len(reply.Rows) < call.Limit && reply.More; {

@@ -50,9 +50,8 @@ type Server struct {
 	hub       *hub.Hub
 	outlook   atomic.Pointer[outlook]
 	strangers atomic.Int32 // connections that were opened under an unknown key
-	// bulk bounds how many calls read old entries or scan at once, so that they cannot starve commits.
-	bulk    chan struct{}
-	workers sync.WaitGroup
+	bulk      bulkSlots
+	workers   sync.WaitGroup
 }
 
 // Start returns a server that runs until ctx ends.
@@ -65,7 +64,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	s := &Server{
 		Config: config, hub: connections, queue: admission.NewQueue[writeCall](time.Now),
 		settled: make(chan *flight, admission.MaxTickets), repeats: make(chan repeat, admission.MaxTickets),
-		bulk: make(chan struct{}, max(1, threads/4)),
+		bulk: bulkSlots{all: make(chan struct{}, max(1, threads/4))},
 	}
 	context.AfterFunc(ctx, s.queue.Close)
 	s.announce(s.outlookOf(s.Pipeline.Standing()))
@@ -87,10 +86,11 @@ func (s *Server) Wait() {
 // session is one client connection.
 type session struct {
 	*Server
-	ctx  context.Context
-	conn *hub.Conn
-	key  sig.PublicKey
-	open atomic.Int32 // calls other than writes
+	ctx   context.Context
+	conn  *hub.Conn
+	key   sig.PublicKey
+	party string       // whose key that was when the connection opened
+	open  atomic.Int32 // calls other than writes
 
 	previews atomic.Bool        // the client has asked for them
 	partial  *entry.Certificate // the last one sent; only the ordered goroutine uses it
@@ -124,7 +124,7 @@ func (s *Server) Serve(conn *tls.Conn, socket *hub.Socket, key sig.PublicKey) {
 	}
 	s.Metrics.connections.Inc()
 	context.AfterFunc(ctx, s.Metrics.connections.Dec)
-	c := &session{Server: s, ctx: ctx, conn: s.hub.Take(conn, socket, protocol.MaxCallSize), key: key}
+	c := &session{Server: s, ctx: ctx, conn: s.hub.Take(conn, socket, protocol.MaxCallSize), key: key, party: party}
 	c.conn.Listen(party, c.read)
 }
 
@@ -201,6 +201,8 @@ func (c *session) dispatch(frame protocol.Frame) {
 		err = parseAndAnswer(c, frame, protocol.ParseScan, c.scan)
 	case kind == protocol.KindEntries:
 		err = parseAndAnswer(c, frame, protocol.ParseEntries, c.entries)
+	case kind == protocol.KindEvents:
+		err = parseAndAnswer(c, frame, protocol.ParseEvents, c.events)
 	case kind == protocol.KindReceipt && c.left:
 		member := c.reader
 		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Receipt], func(call *protocol.Receipt) (protocol.Body, error) {

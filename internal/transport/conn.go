@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -40,6 +41,7 @@ type Conn struct {
 	length [lengthSize]byte
 	frame  []byte // nil until its length is known
 	have   int    // bytes of the one or the other
+	pieces atomic.Uint64
 
 	mu       sync.Mutex
 	changed  sync.Cond // unsent or closed has changed
@@ -88,10 +90,22 @@ func (c *Conn) ReadFrame() (frame []byte, err error) {
 }
 
 func (c *Conn) fill(b []byte) error {
-	n, err := io.ReadFull(c.conn, b[c.have:])
-	c.have += n
-	return err
+	for c.have < len(b) {
+		n, err := c.conn.Read(b[c.have:])
+		if c.have += n; c.have == len(b) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		c.pieces.Add(1)
+	}
+	return nil
 }
+
+// Pieces counts the reads that brought part of a frame. On a narrow link a large frame takes seconds,
+// and this tells one that is still arriving from silence. Any goroutine may call it.
+func (c *Conn) Pieces() uint64 { return c.pieces.Load() }
 
 // Drain discards input until reading fails, and returns why.
 func (c *Conn) Drain() error {

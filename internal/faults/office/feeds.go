@@ -105,7 +105,8 @@ func (p *pair) readStream(ctx context.Context, side int, next *atomic.Uint64) er
 		if line != "\n" || id == "" {
 			continue
 		}
-		position, err := strconv.ParseUint(id, 10, 64)
+		number, _, _ := strings.Cut(id, "@")
+		position, err := strconv.ParseUint(number, 10, 64)
 		if err != nil {
 			return err
 		}

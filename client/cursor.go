@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+
+	"tidewater.example/tidewater/entry"
+)
+
+// RuleCursor refuses a place in a feed that cannot be one of this feed's. To start there would skip events.
+const RuleCursor = "cursor"
+
+// Cursor is a reader's place in a feed, as text to store: the last position that it has handled, an "@",
+// the start of the ledger's id and, for a member's feed, a "." and the member.
+type Cursor string
+
+// CursorAt returns the cursor of a reader that has handled all that query selects before its From.
+func (c *Client) CursorAt(query Query) Cursor {
+	id := c.genesis.ID()
+	cursor := fmt.Sprintf("%d@%x", max(query.From, 1)-1, id[:8]) // position 0 is the genesis, and no event
+	if query.Member != "" {
+		cursor += "." + query.Member
+	}
+	return Cursor(cursor)
+}
+
+// Resume returns query with its From just after a cursor. It refuses one of another ledger or feed.
+// A bare position is taken as the last one handled, and names neither.
+func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
+	number, feed, named := strings.Cut(string(cursor), "@")
+	last, err := strconv.ParseUint(number, 10, 63)
+	if err != nil {
+		return query, errorf(Refused, "invalid", "%.80q is not a position or a cursor", cursor)
+	}
+	query.From = last + 1
+	_, own, _ := strings.Cut(string(c.CursorAt(query)), "@")
+	if !named || feed == own {
+		return query, nil
+	}
+	what := "ledger"
+	if ledger, _, _ := strings.Cut(own, "."); strings.HasPrefix(feed, ledger) {
+		what = "feed"
+	}
+	return query, errorf(Refused, RuleCursor, "the cursor %.80q is from another %s: this one's end in @%s", cursor, what, own)
+}
+
+// CheckStart refuses a query that begins past the ledger's end. No reader of this ledger can have got there.
+func (c *Client) CheckStart(ctx context.Context, query Query) error {
+	// A stale read settles most cases, and needs no majority.
+	for _, stale := range []bool{true, false} {
+		if query.From <= c.Position()+1 {
+			return nil
+		}
+		if _, err := c.Get(ctx, Read{Stale: stale, Node: query.Node}); err != nil {
+			return err
+		}
+	}
+	if last := c.Position(); query.From > last+1 {
+		return errorf(Refused, RuleCursor, "position %d is past the end of this ledger, whose last is %d: is it from another ledger?", query.From, last)
+	}
+	return nil
+}
+
+// Events yields the span's writes, decoded. It ends after an error.
+func (s *Span) Events() iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		for _, e := range s.Entries {
+			if entry.KindOf(e.Bytes) != entry.KindWrite {
+				continue
+			}
+			event, err := e.Event()
+			if err != nil {
+				err = fmt.Errorf("position %d: %w", e.Position, err)
+			}
+			if !yield(event, err) || err != nil {
+				return
+			}
+		}
+	}
+}
