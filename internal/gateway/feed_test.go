@@ -51,9 +51,10 @@ func (w *world) feed(t *testing.T) {
 	var streamed []string
 	var last string
 	for i := range want {
-		if i == 7 {
+		switch i {
+		case 7:
 			stream = w.as("auditor1").openStream(t, "/v1/feed/stream?member=insurer2&from=0", "Last-Event-ID", last)
-		} else if i == 14 {
+		case 14:
 			stream = g.openStream(t, "/v1/feed/stream", "Last-Event-ID", streamed[i-1])
 		}
 		id, event, _ := stream.next(t)
