@@ -23,6 +23,8 @@ type (
 	PeerAccount = protocol.PeerStatus
 	// JoinAccount is how far a joining node has got.
 	JoinAccount = protocol.JoinStatus
+	// Cause is one thing that is wrong with a node.
+	Cause = protocol.Cause
 )
 
 // NodeStatus is one node of the directory. Of one that is not up, the Account has only the name and role.
@@ -32,6 +34,9 @@ type NodeStatus struct {
 	Address string `json:"address"`
 	Up      bool   `json:"up"`
 	Trouble string `json:"trouble,omitempty"` // why it is not up
+	// Signs is true of a voter that could sign a write now. Only Client.Status sets it, and Obstacle.
+	Signs    bool   `json:"signs"`
+	Obstacle string `json:"obstacle,omitempty"` // what the leader has against a node that reports nothing wrong itself
 }
 
 // Status is the network as the client finds it.
@@ -40,6 +45,8 @@ type Status struct {
 	Term   uint64       `json:"term"`
 	Commit uint64       `json:"commit"` // the most entries that any node has committed
 	Nodes  []NodeStatus `json:"nodes"`
+	// Margin is how many more voters may fail while writes go on. It is -1 if they cannot commit now.
+	Margin int `json:"margin"`
 }
 
 // Status asks every node of the directory at once, retired ones too. Nodes that are down are part of
@@ -52,6 +59,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 			return nil, refusal
 		}
 		if c.network.listed().Hash() == directory.Hash() || ctx.Err() != nil {
+			status.countSigners()
 			return status, nil
 		}
 	}

@@ -18,15 +18,18 @@ func (a *app) statusCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "status",
 		Short: "Show the leader, and each node's role and progress",
-		Long:  "Ask every node how it is. The exit status is 3 if none of them leads.",
+		Long:  "Ask every node how it is, and count how many more voters may fail. The exit status is 3 if writes cannot commit.",
 		Args:  cobra.NoArgs,
 		RunE: a.connected(func(ctx context.Context, c *client.Client, _ []string) error {
 			status, err := c.Status(ctx)
 			if err != nil {
 				return err
 			}
-			if err := a.print(status, func(w io.Writer) { writeStatus(w, status) }); err != nil || status.Leader != "" {
+			if err := a.print(status, func(w io.Writer) { writeStatus(w, status) }); err != nil || status.Margin >= 0 {
 				return err
+			}
+			if status.Leader != "" {
+				return exitError{exitNotNow, fmt.Errorf("%s leads but cannot commit, so writes wait", status.Leader)}
 			}
 			return exitError{exitNotNow, errors.New("no node in reach leads, so writes wait")}
 		}),
@@ -35,7 +38,7 @@ func (a *app) statusCommand() *cobra.Command {
 
 func writeStatus(w io.Writer, status *client.Status) {
 	if status.Leader != "" {
-		fmt.Fprintf(w, "%s leads, in term %d. %d entries are committed.\n\n", status.Leader, status.Term, status.Commit)
+		fmt.Fprintf(w, "%s leads, in term %d. %d entries are committed.\n%s\n\n", status.Leader, status.Term, status.Commit, marginText(status.Margin))
 	}
 	fmt.Fprintln(w, "NODE\tOWNER\tROLE\tADDRESS\tCODE\tCOMMIT\tSTATE")
 	for _, n := range status.Nodes {
@@ -45,8 +48,35 @@ func writeStatus(w io.Writer, status *client.Status) {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Owner, n.Role, n.Address, code, commit, nodeState(n, status.Leader))
 	}
+	for _, n := range status.Nodes {
+		writeCauses(w, n)
+	}
 	if i := slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == status.Leader }); i >= 0 && status.Nodes[i].Waiting != "" {
 		fmt.Fprintf(w, "\nA change of nodes waits for: %s\n", status.Nodes[i].Waiting)
+	}
+}
+
+func marginText(margin int) string {
+	switch {
+	case margin < 0:
+		return "Writes cannot commit."
+	case margin == 0:
+		return "One more failure would stop writes."
+	}
+	return fmt.Sprintf("Writes would go on if %d of the voters at work failed.", margin)
+}
+
+// writeCauses spells out what is wrong with a node that is meant to be at work.
+func writeCauses(w io.Writer, n client.NodeStatus) {
+	var details []string
+	for _, cause := range n.Causes {
+		details = append(details, cause.Detail)
+	}
+	if n.Obstacle != "" && n.Up {
+		details = append(details, n.Obstacle)
+	}
+	if len(details) > 0 && n.Role != string(governance.Retired) {
+		fmt.Fprintf(w, "\n%s: %s.\n", n.Name, strings.Join(details, "; and "))
 	}
 }
 
@@ -55,6 +85,8 @@ func nodeState(n client.NodeStatus, leader string) string {
 	switch {
 	case !n.Up && retired:
 		return "off"
+	case !n.Up && n.Signs:
+		return "at work, but out of this client's reach: " + n.Trouble
 	case !n.Up:
 		return "down: " + n.Trouble
 	case n.SafeToStop:
@@ -68,6 +100,8 @@ func nodeState(n client.NodeStatus, leader string) string {
 	}
 	if !n.Confirmed {
 		state = append(state, "not yet confirmed")
+	} else if n.Role == string(governance.Voter) && !n.Signs {
+		state = append(state, "cannot sign")
 	}
 	if join := n.Join; join != nil {
 		state = append(state, fmt.Sprintf("%s %d%%, about %.0f s left", join.Phase, 100*join.Done/max(join.Total, 1), join.SecondsLeft))

@@ -51,13 +51,14 @@ func (c *call) about(*struct{}) (*About, error) {
 	}, nil
 }
 
-// ready tells a load balancer whether a linearizable read works now. It needs no token, so it gives no reason.
+// ready tells a load balancer whether linearizable reads work now and, for a member, writes too. It needs no
+// token, so it gives no reason.
 func (g *Gateway) ready(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), readyTimeout)
 	defer cancel()
 	if g.stopping.Err() == nil && g.probes.TryAcquire(1) {
 		defer g.probes.Release(1)
-		if _, err := g.Client.Get(ctx, client.Read{}); err == nil {
+		if _, err := g.Client.Get(ctx, client.Read{}); err == nil && (g.Client.Profile().Auditor || g.Client.CanWrite(ctx)) {
 			fmt.Fprintln(w, "ok")
 			return
 		}

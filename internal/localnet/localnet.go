@@ -7,6 +7,7 @@ package localnet
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -20,6 +21,7 @@ import (
 	"tidewater.example/tidewater/internal/founding"
 	"tidewater.example/tidewater/internal/localnet/names"
 	"tidewater.example/tidewater/internal/nodedir"
+	"tidewater.example/tidewater/internal/peer"
 )
 
 // The size of a network, unless Options say otherwise.
@@ -126,10 +128,18 @@ func (n *Network) Members() []string { return n.list("members") }
 // Nodes returns the nodes that have a folder here, whatever their role, with n9 before n10.
 func (n *Network) Nodes() []string { return n.list("nodes") }
 
-// Retired tells whether a node has erased its signing key.
+// Retired tells whether a node holds the proof of its retirement, and has erased its signing key.
 func (n *Network) Retired(name string) bool {
 	node, err := nodedir.LoadIdentity(n.NodeDir(name))
-	return err == nil && node.SigningKey == nil
+	if err != nil || node.SigningKey != nil {
+		return false
+	}
+	genesis, err := governance.ReadGenesis(filepath.Join(node.Dir, nodedir.GenesisFile))
+	if err != nil {
+		return false
+	}
+	register, err := peer.OpenRegister(genesis, node.DirectoryPath(), slog.New(slog.DiscardHandler))
+	return err == nil && node.RetiredIn(register.Directory())
 }
 
 func (n *Network) addresses() (addresses []string) {

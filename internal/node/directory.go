@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 )
 
@@ -15,7 +14,7 @@ func (s *session) followDirectory(ctx context.Context) error {
 		if err := s.learnDirectory(); err != nil {
 			retry = time.After(100 * time.Millisecond)
 		}
-		if (told || s.register.Retired(s.home.Settings.Name)) && !s.erased.Load() {
+		if (told || s.retired()) && !s.erased.Load() {
 			if err := s.eraseKey(); err != nil {
 				return err
 			}
@@ -46,12 +45,4 @@ func (s *session) learnDirectory() error {
 		return err
 	}
 	return s.register.Learn(proof)
-}
-
-func (n *node) eraseKey() error {
-	if err := n.home.EraseSigningKey(); err != nil {
-		return fmt.Errorf("erasing the signing key of a retired node: %w", err)
-	}
-	n.erased.Store(true)
-	return nil
 }

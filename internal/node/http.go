@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -23,8 +22,8 @@ func (n *node) serveHTTP() (stop func(), err error) {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
-	mux.Handle("GET /healthz", check(func() error { return nil }))
-	mux.Handle("GET /readyz", check(n.ready))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", n.serveReadiness)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -33,28 +32,19 @@ func (n *node) serveHTTP() (stop func(), err error) {
 	return func() { _ = server.Close() }, nil
 }
 
-func check(probe func() error) http.HandlerFunc {
-	return func(w http.ResponseWriter, _ *http.Request) {
-		if err := probe(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
+// serveReadiness answers 200 if the node commits, so that a rolling restart may go on to the next node.
+// It lists every cause, warnings too.
+func (n *node) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+	n.tryRead() // the last one may be two seconds old
+	causes := n.causes()
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if causes.Ready() {
 		fmt.Fprintln(w, "ok")
+	} else {
+		w.WriteHeader(http.StatusServiceUnavailable)
 	}
-}
-
-// ready asks whether the node could answer a linearizable read now. If so it is confirmed, has a leader
-// with a majority and is caught up, so a rolling restart may go on to the next node.
-func (n *node) ready() error {
-	switch s := n.current.Load(); {
-	case s == nil:
-		return errors.New("opening or mending its stores")
-	case n.erased.Load():
-		return errors.New("retired")
-	case !s.pipeline.Standing().Confirmed:
-		return errors.New("not yet confirmed since its start")
-	case !s.pipeline.Barrier():
-		return errors.New("no leader with a majority, or far behind it")
+	for _, cause := range causes {
+		fmt.Fprintf(w, "%s: %s\n", cause.Code, cause.Detail)
 	}
-	return nil
 }

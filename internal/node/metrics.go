@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/server"
 )
 
@@ -44,11 +45,15 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_"+name, help, nil, labels), prometheus.GaugeValue, float64(value))
 	}
 	gauge("info", "Always 1.", 1, prometheus.Labels{"node": status.Name, "role": status.Role, "code": status.Code})
+	gauge("ready", "1 if /readyz would answer 200.", count(status.Causes.Ready()), nil)
+	for _, code := range protocol.CauseCodes() {
+		gauge("trouble", "1 while this is wrong with the node.", count(status.Causes.Has(code)), prometheus.Labels{"cause": string(code), "level": string(code.Level())})
+	}
 	gauge("has_leader", "1 if the node knows a leader.", count(status.Leader != ""), nil)
 	gauge("leads", "1 on the leader.", count(status.Leader == status.Name), nil)
 	gauge("confirmed", "1 once the node may vote, sign and answer reads.", count(status.Confirmed), nil)
 	gauge("history_whole", "1 if the node holds every entry undamaged.", count(status.Whole), nil)
-	if s != nil { // zeros would pass for an election, and for a loss of entries
+	if s != nil && !status.Causes.Has(protocol.CauseStuck) { // zeros would pass for an election, and for a loss of entries
 		gauge("term", "The node's term. It rises with each election.", status.Term, nil)
 		gauge("log_entries", "Entries in the node's log.", status.Size, nil)
 		gauge("committed_entries", "Entries that the node knows to be committed.", status.Commit, nil)
@@ -58,7 +63,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 			continue // only the leader knows, and a retired node is meant to be off
 		}
 		labels := prometheus.Labels{"peer": p.Name}
-		gauge("peer_up", "On the leader: 1 if the peer answers and is confirmed.", count(p.Up && p.Confirmed), labels)
+		gauge("peer_up", "On the leader: 1 if the peer could sign now.", count(p.Signs()), labels)
 		gauge("peer_lag_entries", "On the leader: committed entries that the peer lacks.", status.Commit-min(status.Commit, p.Match), labels)
 	}
 	if usage, err := vfs.Default.GetDiskUsage(c.home.DataDir); err == nil {

@@ -25,7 +25,7 @@ func TestANodeWithClosedStoresStillRaisesAlerts(t *testing.T) {
 	if n.platform, err = platform.Open(n.home.Settings.Platform); err != nil {
 		t.Fatal(err)
 	}
-	if n.register, err = peer.OpenRegister(n.home.Genesis, filepath.Join(n.home.Dir, directoryFile), slog.Default()); err != nil {
+	if n.register, err = peer.OpenRegister(n.home.Genesis, n.home.DirectoryPath(), slog.Default()); err != nil {
 		t.Fatal(err)
 	}
 	families, err := newMetrics(n).registry.Gather()

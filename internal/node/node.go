@@ -24,10 +24,7 @@ import (
 	"tidewater.example/tidewater/internal/version"
 )
 
-const (
-	lockFile      = "lock"
-	directoryFile = "directory.json"
-)
+const lockFile = "lock"
 
 // Options lets a test replace the machine under a node. The zero value is the real machine.
 type Options struct {
@@ -47,6 +44,8 @@ type node struct {
 	register *peer.Register
 	metrics  *metrics
 	current  atomic.Pointer[session] // nil while the stores are closed
+	vitals   atomic.Pointer[vitals]
+	lagging  atomic.Pointer[session] // the session whose last trial read failed, if it did
 	erased   atomic.Bool
 
 	installed   bool // a snapshot has been installed
@@ -81,11 +80,11 @@ func Run(ctx context.Context, dir string, options Options) error {
 	var flushLog func()
 	n.Log, flushLog = queueLog(options.Log)
 	defer flushLog()
-	if home.SigningKey == nil {
-		// A crash may have cut the erasing short.
-		if err := n.eraseKey(); err != nil {
-			return err
-		}
+	if n.register, err = peer.OpenRegister(home.Genesis, home.DirectoryPath(), n.Log); err != nil {
+		return err
+	}
+	if err := n.accountForKey(); err != nil {
+		return err
 	}
 	if n.platform, err = platform.Open(home.Settings.Platform); err != nil {
 		return err
@@ -94,15 +93,13 @@ func Run(ctx context.Context, dir string, options Options) error {
 		return err
 	}
 	defer n.counter.Close()
-	if n.register, err = peer.OpenRegister(home.Genesis, filepath.Join(dir, directoryFile), n.Log); err != nil {
-		return err
-	}
 	n.metrics = newMetrics(n)
 	stopHTTP, err := n.serveHTTP()
 	if err != nil {
 		return err
 	}
 	defer stopHTTP()
+	defer n.watchHealth()()
 
 	n.Log.Info("starting", "node", home.Settings.Name, "code", version.Code, "ledger", home.Genesis.ID(), "listen", home.Settings.Listen)
 	for {

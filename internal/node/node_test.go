@@ -2,14 +2,11 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -103,22 +100,6 @@ func TestARetiredNodeRaisesNoAlert(t *testing.T) {
 		return strings.Count(metrics, "tidewater_peer_up{") == 2 && !strings.Contains(metrics, `peer="n4"`)
 	}); err != nil {
 		t.Fatalf("%v; the leader reports %q", err, regexp.MustCompile(`tidewater_peer_up\{.*`).FindAllString(metrics, -1))
-	}
-}
-
-func TestAnErasingThatACrashCutShortIsFinished(t *testing.T) {
-	network := localnettest.Create(t, localnet.Options{Nodes: 3})
-	key := filepath.Join(network.NodeDir("n1"), "signing.key")
-	if err := errors.Join(os.Rename(key, key+".erasing"), network.Start("n1", "n2", "n3")); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := network.Await(patient(t), func(status *client.Status) bool {
-		return slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.SafeToStop })
-	}); err != nil {
-		t.Fatal(err)
-	}
-	if left, _ := filepath.Glob(key + "*"); left != nil {
-		t.Errorf("the node says that it is safe to switch off, but its key is in %v", left)
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -18,12 +19,18 @@ func (n *node) closedStatus() *protocol.Status {
 	if listed, ok := n.register.Directory().Node(status.Name); ok {
 		status.Role = string(listed.Role)
 	}
+	status.Causes = n.causes()
 	return status
 }
 
 func (s *session) status() *protocol.Status {
 	status := s.closedStatus()
+	if status.Causes.Has(protocol.CauseStuck) {
+		return status // the replica would not answer
+	}
 	core, peers := s.pipeline.Inspect()
+	vitals := s.lastVitals()
+	status.Sets = vitals.Sets
 	status.Term, status.Leader, status.Confirmed = core.Term, core.Leader, core.Confirmed
 	status.Size, status.Commit, status.Waiting = core.Size, core.Commit, core.Waiting
 	status.Time, status.Whole, status.Join = s.pipeline.Time(), s.data.Ledger.Whole(), s.transfers.Progress()
@@ -32,6 +39,7 @@ func (s *session) status() *protocol.Status {
 		status.Peers = append(status.Peers, protocol.PeerStatus{
 			Name: p.Name, Match: p.Match, Up: p.Up, Confirmed: p.Confirmed, Whole: p.Whole,
 			RoundTripMS: float64(p.RoundTrip) / float64(time.Millisecond),
+			Stalled:     slices.Contains(vitals.Stalled, p.Name), Trouble: s.mesh.Trouble(p.Name),
 		})
 	}
 	var usage syscall.Rusage

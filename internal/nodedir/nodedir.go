@@ -6,6 +6,7 @@
 //	tls.key
 //	card.json     its report and address, for the members who admit it
 //	genesis.json
+//	directory.json
 //	data/
 package nodedir
 
@@ -54,7 +55,7 @@ type Node struct {
 	Dir, DataDir string
 	Settings     Settings
 	Genesis      *governance.Genesis
-	SigningKey   *sig.PrivateKey // nil once erased
+	SigningKey   *sig.PrivateKey // nil if its file is missing, which proves nothing
 	TLSKey       *sig.PrivateKey
 }
 
@@ -131,26 +132,8 @@ func EditSettings(dir string, edit func(*Settings)) error {
 	return files.WriteJSON(filepath.Join(dir, settingsFile), s)
 }
 
-// EraseSigningKey destroys the key's file, durably, and may be repeated. It leaves n as it is.
-func (n *Node) EraseSigningKey() error {
-	// The key loses its name first, so that a crash cannot leave a blank key that blocks the next start.
-	doomed := n.path(signingKeyFile + ".erasing")
-	if err := os.Rename(n.path(signingKeyFile), doomed); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := files.SyncDir(n.Dir); err != nil {
-		return err
-	}
-	f, err := os.OpenFile(doomed, os.O_WRONLY, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(make([]byte, 4096)) // a whole block, which is more than a key file
-	return errors.Join(err, f.Sync(), f.Close(), os.Remove(doomed), files.SyncDir(n.Dir))
-}
+// DirectoryPath returns the file in which the node keeps the newest proof of who the nodes are.
+func (n *Node) DirectoryPath() string { return n.path("directory.json") }
 
 func (n *Node) path(name string) string { return filepath.Join(n.Dir, name) }
 

@@ -86,6 +86,10 @@ type Status struct {
 	Platform   sig.PublicKey `json:"platform,omitzero"` // the key that signs its reports
 	Peers      []PeerStatus  `json:"peers,omitempty"`
 	Usage      Usage         `json:"usage"`
+
+	Causes Causes `json:"causes,omitempty"` // all that is wrong with it
+	// Sets has the voters of the old and of the new set, while a change of nodes needs a majority of each.
+	Sets [][]string `json:"sets,omitempty"`
 }
 
 // JoinStatus is how far a node has got with a snapshot, or with the history behind it.
@@ -104,7 +108,12 @@ type PeerStatus struct {
 	Confirmed   bool    `json:"confirmed"`
 	Whole       bool    `json:"whole"`
 	RoundTripMS float64 `json:"round_trip_ms"`
+	Stalled     bool    `json:"stalled,omitempty"` // at the leader: it answers, but does not store what it is sent
+	Trouble     string  `json:"trouble,omitempty"` // why there is no link to it
 }
+
+// Signs tells whether the leader that gave this account could get the peer's signature now.
+func (p PeerStatus) Signs() bool { return p.Up && p.Confirmed && !p.Stalled }
 
 // Usage is what a node's process has used since it started.
 type Usage struct {

@@ -1,0 +1,47 @@
+package consensus
+
+import "time"
+
+// Health is what the core knows of whether commits can go on. No rule depends on it.
+type Health struct {
+	Size, Commit uint64
+	OldDisk      bool          // only the others can confirm this start
+	Refusing     bool          // the leader's latest entry
+	Congested    bool          // the state store is too far behind for the node to take more
+	SyncWait     time.Duration // of the oldest sync under way or, if that is less, of a slow one that has just ended
+	// Stalled are, at the leader, the followers that answer but do not store what they are sent.
+	Stalled []string
+	// Sets has the voters of both sets during a transition.
+	Sets [][]string
+}
+
+// Health takes a wait of more than patience for a stall.
+func (c *Core) Health(patience time.Duration) Health {
+	h := Health{
+		Size: c.log.Size(), Commit: c.commit, OldDisk: !c.config.Trusted, Congested: c.log.Congested(),
+		Refusing: c.following != nil && c.following.refusal != NotRefused,
+	}
+	if c.disk.slowAt > 0 && c.clock.since(c.disk.slowAt) < patience {
+		h.SyncWait = c.disk.syncTook
+	}
+	if len(c.disk.pending) > 0 {
+		h.SyncWait = max(h.SyncWait, c.clock.since(c.disk.pending[0].startedAt))
+	}
+	if c.leading != nil {
+		for _, p := range c.leading.followers {
+			if c.up(p) && (p.refusal != NotRefused || len(p.window) > 0 && c.clock.since(p.window[0].sentAt) > patience) {
+				h.Stalled = append(h.Stalled, p.name)
+			}
+		}
+	}
+	if roster := c.log.Roster(); roster.Next != nil {
+		for _, set := range setsOf(roster) {
+			var names []string
+			for _, voter := range set.Voters {
+				names = append(names, voter.Name)
+			}
+			h.Sets = append(h.Sets, names)
+		}
+	}
+	return h
+}

@@ -1,0 +1,105 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// checks find all that is wrong with a node whose stores are open. /readyz, the log, the metrics and
+// 'tidewater status' all show what they add. They run several times a second, on any goroutine and perhaps
+// just after the session has ended, so none may wait for the replica or touch a disk.
+var checks = []func(*session, *protocol.Causes){
+	(*session).checkStanding,
+	(*session).checkProgress,
+}
+
+// causes returns all that is wrong with the node now.
+func (n *node) causes() (causes protocol.Causes) {
+	switch s := n.current.Load(); {
+	case n.erased.Load():
+		causes.Add(protocol.CauseRetired, "it is retired")
+	case s == nil:
+		causes.Add(protocol.CauseOpening, "it is opening its stores, or mending them from its peers")
+	default:
+		for _, check := range checks {
+			check(s, &causes)
+		}
+	}
+	return causes
+}
+
+// checkStanding names the first thing that keeps the node from following a leader and counting.
+func (s *session) checkStanding(causes *protocol.Causes) {
+	directory, standing := s.register.Directory(), s.pipeline.Standing()
+	if standing.Leader == "" {
+		if err := directory.CheckReport(s.mesh.Report); err != nil {
+			causes.Add(protocol.CauseNotAdmitted, "%v", err)
+			return
+		}
+		causes.Add(protocol.CauseNoLeader, "it knows no leader; %s", s.describeLinks(directory))
+	}
+	listed, _ := directory.Node(s.home.Settings.Name)
+	switch {
+	case standing.Confirmed:
+		if standing.Leader != "" && s.lagging.Load() == s {
+			causes.Add(protocol.CauseBehind, "it is far behind leader %s, or that has no majority", standing.Leader)
+		}
+	case standing.Leader == "" && listed.Role == governance.Voter && s.lastVitals().OldDisk:
+		causes.Add(protocol.CauseOldDisk, "its data folder is empty, damaged or an old copy, so it counts only once a majority commits without it. "+
+			"If the other voters are too few for that, put back the folder that it last ran with, and empty no other")
+	default:
+		causes.Add(protocol.CauseUnconfirmed, "it is not yet confirmed since its start")
+	}
+}
+
+// describeLinks names the voters to which the node has no link, and why.
+func (s *session) describeLinks(directory *governance.Directory) string {
+	linked, lacking := s.mesh.Linked(), map[string][]string{}
+	var reasons []string
+	for _, peer := range directory.Nodes {
+		if peer.Role == governance.Voter && peer.Name != s.home.Settings.Name && !slices.Contains(linked, peer.Name) {
+			reason := cmp.Or(s.mesh.Trouble(peer.Name), "no answer")
+			if lacking[reason] = append(lacking[reason], peer.Name); len(lacking[reason]) == 1 {
+				reasons = append(reasons, reason)
+			}
+		}
+	}
+	if len(reasons) == 0 {
+		return "it has links to all other voters"
+	}
+	for i, reason := range reasons {
+		reasons[i] = fmt.Sprintf("%s (%s)", strings.Join(lacking[reason], ", "), reason)
+	}
+	return "it has no link to " + strings.Join(reasons, ", nor to ")
+}
+
+// checkProgress finds the stalls that leave a node its leader and its reads, and yet commit nothing.
+func (s *session) checkProgress(causes *protocol.Causes) {
+	v := s.lastVitals()
+	if silent := time.Since(v.at); silent > stallLimit {
+		causes.Add(protocol.CauseStuck, "it has handled no message for %v; look for a disk that hangs", silent.Round(time.Second))
+		return
+	}
+	if v.Refusing {
+		causes.Add(protocol.CauseRefusing, "it refuses the leader's entries; its log says why, and a wrong clock is the usual reason")
+	}
+	if v.SyncWait > stallLimit {
+		causes.Add(protocol.CauseDiskStalled, "a sync has taken %v; look at the disks of its data folder and its platform's folder", v.SyncWait.Round(time.Second))
+	}
+	if wait := v.at.Sub(v.relievedAt); wait > stallLimit {
+		causes.Add(protocol.CauseStateStalled, "its state store has not kept up for %v; look at the disk of its data folder", wait.Round(time.Second))
+	}
+	if wait := v.commitWait(); wait > stallLimit && s.pipeline.Standing().Leader != "" {
+		culprits := "too few voters sign"
+		if len(v.Stalled) > 0 {
+			culprits = "entries are not being stored by " + strings.Join(v.Stalled, ", ")
+		}
+		causes.Add(protocol.CauseCommitStalled, "an entry has waited %v to commit: %s", wait.Round(time.Second), culprits)
+	}
+}

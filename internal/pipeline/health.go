@@ -1,0 +1,20 @@
+package pipeline
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/consensus"
+	"tidewater.example/tidewater/internal/replica"
+)
+
+// Health returns the replica's health, or false once the pipeline has stopped.
+func (p *Pipeline) Health(patience time.Duration) (consensus.Health, bool) {
+	seen := make(chan consensus.Health, 1)
+	p.do(func(replica.Now) { seen <- p.Replica.Health(patience) })
+	select {
+	case health := <-seen:
+		return health, true
+	case <-p.stopped:
+		return consensus.Health{}, false
+	}
+}
