@@ -17,22 +17,26 @@ import (
 //   - Numbers are normalized. The Document of an issue is the number alone, or empty to take File's.
 //   - Unless HasVersion or Ref is set, the client reads the present version, or draws a reference.
 //   - File gives the Commitment.
-//   - The state gives the Surrenderer, an amendment's Cap and Expiry if they are 0, the Bills of an
-//     honour or withdrawal, and the version of a presented bill if it is 0.
+//   - The version that it names gives the Surrenderer, and an amendment's Cap and Expiry if they are 0.
+//   - The state gives the Bills of an honour or withdrawal, and the version of a presented bill if it is 0.
 //   - An empty Drawing is a new number for a presentation, and otherwise the one drawing that fits.
 //
-// An action that names its version or reference is always the same write.
+// An action that names its version or reference can be sent again at any time: if it was saved or refused,
+// that answer stands. One that names neither is a new write each time, and ActionError.Again repeats it.
 type Action struct {
 	trade.Event
 	HasVersion bool
 	File       *document.Document
-	Blank      bool // an issue to bearer, though its File names a party or the bill is straight
+	Amount     Amount       // of an amendment, in place of its Cap
+	Expected   *trade.Share // an event of a drawing is refused unless the drawing is for this share
+	Blank      bool         // an issue to bearer, though its File names a party or the bill is straight
 }
 
 // Done is an action that has been saved.
 type Done struct {
 	*Saved
 	Event trade.Event // with every gap filled
+	Void  bool        // an issue that had been saved before, and whose bill has been voided since
 	salt  []byte
 }
 
@@ -47,7 +51,8 @@ func (d *Done) Receipt() *receipt.Receipt {
 // ActionError is the failure of an action. It wraps an *Error.
 type ActionError struct {
 	Err error
-	// Again is the action with what the client had picked for it. Doing that cannot save it twice.
+	// Again is the action with what the client had picked for it. Doing that cannot save it twice,
+	// nor save what was refused.
 	Again Action
 }
 
@@ -62,9 +67,9 @@ var (
 	errNoNumber  = errors.New("the document is not a DCSA transport document, so its number must be given")
 )
 
-func isConflict(err error) bool {
+func hasRule(err error, rule string) bool {
 	e, ok := errors.AsType[*Error](err)
-	return ok && e.Rule == trade.RuleConflict
+	return ok && e.Rule == rule
 }
 
 // An Option says what an action builds on.
@@ -77,6 +82,10 @@ func AtVersion(version uint64) Option {
 
 // WithRef gives an action a reference, which its member can use only once.
 func WithRef(ref string) Option { return func(a *Action) { a.Ref = ref } }
+
+// ForShare makes an event of a drawing, such as an honour, apply only if the drawing is for that share.
+// document.ShareOf gives the share of an amount.
+func ForShare(share trade.Share) Option { return func(a *Action) { a.Expected = &share } }
 
 // Do saves an action, and returns once it has verified the receipt. The error is an *ActionError. The
 // methods that are named after events, such as Transfer, are short for it.
@@ -101,30 +110,22 @@ func (c *Client) do(ctx context.Context, a *Action) (*Done, error) {
 	if err != nil {
 		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
 	}
+	isNew := a.Ref == "" && !a.HasVersion
+	if isNew && trade.NamesRef(a.Op) {
+		a.Ref = rand.Text()
+	}
 	done := &Done{Event: a.Event}
 	e := &done.Event
-	if e.Ref == "" && !a.HasVersion && trade.NamesRef(e.Op) {
-		e.Ref = rand.Text()
-	}
 	if e.Document = id; a.File != nil {
 		e.Commitment, done.salt = a.File.Commit(c.profile.SaltSecret, id)
 	}
-	pickVersion := !a.HasVersion && e.Ref == ""
-	if err := c.fill(ctx, e, !a.HasVersion && a.Ref == "", pickVersion); err != nil {
-		return nil, err
-	}
-	done.Saved, err = c.send(ctx, a, e)
-	if e.Op != trade.OpIssueBill || !pickVersion {
-		return done, err
-	}
-	// Nearly every issue is the first of its number, so the state is read only once that has failed. Until
-	// then version 0 is a guess, to which a repeat must not be held.
-	if a.HasVersion = false; isConflict(err) {
-		switch version, found, readErr := c.versionToReissue(ctx, e); {
-		case readErr != nil:
-			err = readErr
-		case found:
-			e.Version = version
+	switch e.Op {
+	case trade.OpIssueBill:
+		err = c.issueBill(ctx, a, done)
+	case trade.OpPresent:
+		done.Saved, err = c.present(ctx, a, e, isNew)
+	default:
+		if err = notYet(c.fill(ctx, a, e, isNew)); err == nil {
 			done.Saved, err = c.send(ctx, a, e)
 		}
 	}
@@ -142,18 +143,50 @@ func (c *Client) send(ctx context.Context, a *Action, e *trade.Event) (*Saved, e
 }
 
 // fill completes an event from the state. One that is not new may have been saved already.
-func (c *Client) fill(ctx context.Context, e *trade.Event, isNew, pickVersion bool) error {
+func (c *Client) fill(ctx context.Context, a *Action, e *trade.Event, isNew bool) error {
 	switch {
-	case e.Op == trade.OpPresent:
-		return c.fillPresentation(ctx, e)
 	case actsOnDrawing(e.Op):
-		return c.fillDrawing(ctx, e, isNew)
-	case e.Op == trade.OpIssueBill, e.Op == trade.OpIssueCredit, e.Op == trade.OpPutRecord:
+		return c.fillDrawing(ctx, a, e, isNew)
+	case e.Op == trade.OpIssueCredit, e.Ref != "", e.Op == trade.OpPutRecord:
 		return nil
 	case trade.KindOf(e.Op) == trade.KindBill:
-		return c.fillBillEvent(ctx, e, pickVersion)
+		return c.fillBillEvent(ctx, a, e)
 	}
-	return c.fillCreditEvent(ctx, e, pickVersion)
+	return c.fillCreditEvent(ctx, a, e)
+}
+
+// buildOn fixes the version of an event, given its document's. Nothing can be filled in for a version that is
+// still to come: the ledger might reach it while the write travels, and save what an older one had said.
+func buildOn(a *Action, e *trade.Event, h *trade.History, position uint64) error {
+	if !a.HasVersion {
+		e.Version, a.Version, a.HasVersion = h.Version, h.Version, true
+	}
+	if e.Version <= h.Version {
+		return nil
+	}
+	denial := errorf(NotNow, trade.RuleFutureVersion, "the write builds on version %d, but %v %q is at version %d", e.Version, trade.KindOf(e.Op), e.Document, h.Version)
+	denial.Position = position
+	return denial
+}
+
+// unread passes on why an event's document could not be read. If it has yet to be issued, a repeat is held
+// to its first version.
+func unread(a *Action, err error) error {
+	if !a.HasVersion && hasRule(err, trade.RuleNotFound) {
+		a.Version, a.HasVersion = 1, true
+	}
+	return err
+}
+
+// notYet softens a read's "not found" for a write, since the document or drawing may come later.
+func notYet(err error) error {
+	e, ok := errors.AsType[*Error](err)
+	if !ok || e.Rule != trade.RuleNotFound {
+		return err
+	}
+	softened := *e
+	softened.Result = NotNow
+	return &softened
 }
 
 func actsOnDrawing(op entry.Op) bool {
@@ -167,6 +200,11 @@ func (c *Client) normalize(a *Action) (id string, err error) {
 		return "", errBothBases
 	case a.File == nil && a.Commitment == trade.Commitment{} && trade.NeedsCommitment(a.Op):
 		return "", errNoFile
+	}
+	if a.Amount != (Amount{}) {
+		if a.Cap, err = a.Amount.Cap(); err != nil {
+			return "", err
+		}
 	}
 	if a.Drawing != "" {
 		if a.Drawing, err = trade.NormalizeNumber(a.Drawing); err != nil {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 
 	"tidewater.example/tidewater/document"
@@ -48,49 +47,27 @@ func (c *Client) CheckBill(ctx context.Context, read Read, file *document.Docume
 	return bill, bill.State, nil
 }
 
-// IssueBill issues a bill, also under the number of one that is void. Repeating it, from any client of
-// the member and at any time, returns the first receipt.
+// IssueBill issues a bill, also under the number of one that is void. Repeating it, from any client of the
+// member, returns the first receipt while the bill is not void. With AtVersion, which is 0 for a new number,
+// its answer stands for ever, and it saves a read.
 func (c *Client) IssueBill(ctx context.Context, bill NewBill, options ...Option) (*Done, error) {
 	return c.Do(ctx, bill.Action(), options...)
 }
 
-// versionToReissue is for an issue whose number is taken. It finds the version at which this very issue
-// was saved, or else the one at which the bill is void.
-func (c *Client) versionToReissue(ctx context.Context, issue *trade.Event) (version uint64, found bool, err error) {
-	bill, err := c.Bill(ctx, Read{}, issue.Document)
-	if err != nil {
-		return 0, false, err
-	}
-	if bill.State != trade.Void && bill.Version < 4 {
-		return 0, false, nil // a second issue follows at least an issue, a surrender and its acceptance
-	}
-	events, err := c.events(ctx, trade.KindBill, bill.ID, &bill.History, 0, bill.Events)
-	payload := issue.Write().Payload
-	for _, event := range events {
-		if event.Write.Op == trade.OpIssueBill && bytes.Equal(event.Write.Payload, payload) {
-			return event.Write.Version, true, nil
-		}
-	}
-	return bill.Version, bill.State == trade.Void, err
-}
-
-func (c *Client) fillBillEvent(ctx context.Context, e *trade.Event, pickVersion bool) error {
+func (c *Client) fillBillEvent(ctx context.Context, a *Action, e *trade.Event) error {
 	needsHolder := (e.Op == trade.OpAcceptSurrender || e.Op == trade.OpRejectSurrender) && e.Surrenderer == ""
-	if !pickVersion && !needsHolder {
+	if a.HasVersion && !needsHolder {
 		return nil
 	}
 	bill, err := c.Bill(ctx, Read{}, e.Document)
 	if err != nil {
+		return unread(a, err)
+	}
+	if err := buildOn(a, e, &bill.History, bill.Position); err != nil || !needsHolder {
 		return err
 	}
-	if pickVersion {
-		e.Version = bill.Version
-	}
-	if needsHolder {
-		e.Surrenderer = bill.Holder.Member
-		return c.ifRepeated(ctx, e, &bill.History, func(first trade.Event) { e.Surrenderer = first.Surrenderer })
-	}
-	return nil
+	e.Surrenderer = bill.Holder.Member
+	return c.ifRepeated(ctx, e, &bill.History, func(first trade.Event) { e.Surrenderer = first.Surrenderer })
 }
 
 // Transfer gives a bill to a new holder.

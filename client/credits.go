@@ -30,6 +30,7 @@ type Terms struct {
 	File   *document.Document
 	Expiry entry.Time
 	Cap    trade.Share
+	Amount Amount // of an amendment, in place of Cap
 }
 
 // IssueCredit opens a credit under one of this bank's numbers.
@@ -37,29 +38,24 @@ func (c *Client) IssueCredit(ctx context.Context, number string, parties trade.C
 	return c.Do(ctx, Action{Event: trade.Event{Op: trade.OpIssueCredit, Document: number, CreditParties: parties, Expiry: t.Expiry, Cap: cmp.Or(t.Cap, trade.Whole)}, File: t.File})
 }
 
-// Amend proposes new terms. An expiry or cap of 0 stays as it is.
+// Amend proposes new terms. An expiry or cap of 0 stays as it is at the version that is amended.
 func (c *Client) Amend(ctx context.Context, id string, t Terms, options ...Option) (*Done, error) {
-	return c.Do(ctx, Action{Event: trade.Event{Op: trade.OpAmend, Document: id, Expiry: t.Expiry, Cap: t.Cap}, File: t.File}, options...)
+	return c.Do(ctx, Action{Event: trade.Event{Op: trade.OpAmend, Document: id, Expiry: t.Expiry, Cap: t.Cap}, Amount: t.Amount, File: t.File}, options...)
 }
 
-func (c *Client) fillCreditEvent(ctx context.Context, e *trade.Event, pickVersion bool) error {
-	needsTerms := e.Op == trade.OpAmend && (e.Expiry == 0 || e.Cap == 0)
-	if !pickVersion && !needsTerms {
+func (c *Client) fillCreditEvent(ctx context.Context, a *Action, e *trade.Event) error {
+	needsTerms := e.Op == trade.OpAmend && (e.Expiry == 0 || e.Cap == 0 || a.Amount != Amount{} && a.Amount.Tolerance == "")
+	if a.HasVersion && !needsTerms {
 		return nil
 	}
 	credit, err := c.Credit(ctx, Read{}, e.Document)
 	if err != nil {
+		return unread(a, err)
+	}
+	if err := buildOn(a, e, &credit.History, credit.Position); err != nil || !needsTerms {
 		return err
 	}
-	if pickVersion {
-		e.Version = credit.Version
-	}
-	if needsTerms {
-		expiry, limit := credit.Expiry, credit.Cap
-		err = c.ifRepeated(ctx, e, &credit.History, func(first trade.Event) { expiry, limit = first.Expiry, first.Cap })
-		e.Expiry, e.Cap = cmp.Or(e.Expiry, expiry), cmp.Or(e.Cap, limit)
-	}
-	return err
+	return c.fillAmendment(ctx, a.Amount, e, credit)
 }
 
 // Advise records that this bank has advised a credit.

@@ -2,13 +2,12 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/base32"
-	"slices"
+	"encoding/binary"
 	"strings"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -45,72 +44,19 @@ func (c *Client) Drawings(ctx context.Context, read Read, credit, after string, 
 	return page, nil
 }
 
-// Presentation is a demand for payment under a credit.
-type Presentation struct {
-	Drawing string      // a number that is new to the credit; the client picks one if it is empty
-	Share   trade.Share // see document.ShareOf
-	Bills   []string
-	File    *document.Document // optional: the other documents, such as the invoice
-}
-
-// Present opens a drawing, and locks its bills. Done.Event.Drawing is its number.
-func (c *Client) Present(ctx context.Context, credit string, p Presentation, options ...Option) (*Done, error) {
-	a := Action{Event: trade.Event{Op: trade.OpPresent, Document: credit, Drawing: p.Drawing, Share: p.Share}, File: p.File}
-	for _, id := range p.Bills {
-		a.Bills = append(a.Bills, trade.BillVersion{ID: id})
-	}
-	return c.Do(ctx, a, options...)
-}
-
-func (c *Client) fillPresentation(ctx context.Context, e *trade.Event) error {
-	if e.Drawing == "" { // a counter would make presentations conflict, where they should commute
-		hash := sha256.Sum256([]byte(c.profile.Name + "\x00" + e.Ref))
-		e.Drawing = base32.StdEncoding.EncodeToString(hash[:])[:10]
-	}
-	if !slices.ContainsFunc(e.Bills, func(b trade.BillVersion) bool { return b.Version == 0 }) {
-		return nil
-	}
-	e.Bills = slices.Clone(e.Bills)
-	keys := [][]byte{trade.CreditKey(e.Document), trade.DrawingKey(e.Document, e.Drawing)}
-	for _, bill := range e.Bills {
-		keys = append(keys, trade.BillKey(bill.ID))
-	}
-	rows, err := c.Get(ctx, Read{}, keys...)
-	if err != nil {
-		return err
-	}
-	if rows.Values[0] == nil {
-		return notFound(trade.KindCredit, e.Document, rows.Position)
-	}
-	// If the drawing exists, this may be its presentation again, which named the versions before the lock.
-	existing, _ := trade.DecodeDrawing(e.Document, e.Drawing, rows.Values[1])
-	for i := range e.Bills {
-		named, value := &e.Bills[i], rows.Values[2+i]
-		locked := slices.IndexFunc(existing.Bills, func(b trade.BillVersion) bool { return b.ID == named.ID })
-		switch {
-		case named.Version != 0:
-		case locked >= 0:
-			named.Version = existing.Bills[locked].Version - 1
-		case value == nil:
-			return notFound(trade.KindBill, named.ID, rows.Position)
-		default:
-			bill, err := trade.DecodeBill(named.ID, value)
-			if err != nil {
-				return badRow(err)
-			}
-			named.Version = bill.Version
+// fillDrawing completes an event of a drawing that exists. Its bills and its share never change.
+func (c *Client) fillDrawing(ctx context.Context, a *Action, e *trade.Event, isNew bool) (err error) {
+	if e.Drawing == "" && !isNew {
+		if e.Drawing, err = c.drawingOfReference(ctx, e); err != nil {
+			return err
 		}
 	}
-	return nil
-}
-
-// fillDrawing completes an event of a drawing that exists.
-func (c *Client) fillDrawing(ctx context.Context, e *trade.Event, isNew bool) (err error) {
 	if e.Drawing == "" {
 		if e.Drawing, err = c.onlyDrawing(ctx, e, isNew); err != nil {
 			return err
 		}
 	}
+	a.Drawing = e.Drawing
 	rows, err := c.Get(ctx, Read{}, trade.DrawingKey(e.Document, e.Drawing))
 	if err != nil {
 		return err
@@ -119,14 +65,38 @@ func (c *Client) fillDrawing(ctx context.Context, e *trade.Event, isNew bool) (e
 		return notFound(trade.KindDrawing, e.Drawing+" of credit "+e.Document, rows.Position)
 	}
 	drawing, err := trade.DecodeDrawing(e.Document, e.Drawing, rows.Values[0])
+	if err != nil {
+		return badRow(err)
+	}
+	if a.Expected != nil && *a.Expected != drawing.Share {
+		return errorf(Refused, RuleWrongAmount, "the amount expected is %v of the credit's original amount, but %s", *a.Expected, drawing.Summary())
+	}
 	if e.Op == trade.OpHonour || e.Op == trade.OpWithdraw {
 		e.Bills = drawing.Bills
 	}
-	return badRow(err)
+	return nil
+}
+
+// drawingOfReference returns the drawing that an event named if it has been saved, and otherwise "".
+func (c *Client) drawingOfReference(ctx context.Context, e *trade.Event) (string, error) {
+	rows, err := c.Get(ctx, Read{}, rules.AppendReferenceKey(nil, c.profile.Name, e.Ref))
+	if err != nil || rows.Values[0] == nil {
+		return "", err
+	}
+	position, _ := binary.Uvarint(rows.Values[0])
+	proof, err := c.Receipt(ctx, position)
+	if err != nil {
+		return "", err
+	}
+	first, err := Entry{Position: position, Bytes: proof.Entry}.Event()
+	if err == nil && (first.Write.Op != e.Op || first.Write.Document != e.Document) {
+		return "", errorf(Refused, trade.RuleConflict, "another write, at position %d, has used reference %q", position, e.Ref)
+	}
+	return first.Details.Drawing, badRow(err)
 }
 
 // onlyDrawing returns the number of the drawing that an event must mean: the credit's only one, or the
-// only one in a state for it. A repeat cannot go by the states, since its first copy may have changed them.
+// only one in a state for it. A repeat cannot go by the states, which may have changed since its first copy.
 func (c *Client) onlyDrawing(ctx context.Context, e *trade.Event, isNew bool) (string, error) {
 	credit, err := c.Credit(ctx, Read{}, e.Document)
 	if err != nil {
@@ -142,13 +112,17 @@ func (c *Client) onlyDrawing(ctx context.Context, e *trade.Event, isNew bool) (s
 			fitting = append(fitting, d.Number)
 		}
 	}
-	if len(fitting) == 1 && page.Next == "" {
+	switch {
+	case len(page.Drawings) == 0:
+		none := errorf(NotNow, trade.RuleNotFound, "there is no drawing to %s: %s", trade.OpName(e.Op), credit.Summary())
+		none.Position = page.Position
+		return "", none
+	case len(fitting) == 1 && page.Next == "":
 		return fitting[0], nil
+	case len(fitting) == 0:
+		return "", errorf(WrongCall, RuleWhichDrawing, "say which drawing to %s, since none is in a state for it: %s", trade.OpName(e.Op), credit.Summary())
 	}
-	if len(fitting) == 0 && page.Next == "" {
-		return "", errorf(Refused, trade.RuleNotFound, "there is no drawing to %s: %s", trade.OpName(e.Op), credit.Summary())
-	}
-	return "", errorf(Refused, trade.RuleMalformed, "say which drawing of credit %s to %s, such as %s", credit.ID, trade.OpName(e.Op), strings.Join(fitting[:min(len(fitting), 5)], " or "))
+	return "", errorf(WrongCall, RuleWhichDrawing, "say which drawing of credit %s to %s, such as %s", credit.ID, trade.OpName(e.Op), strings.Join(fitting[:min(len(fitting), 5)], " or "))
 }
 
 func canFollow(op entry.Op, d *trade.Drawing) bool {
@@ -166,6 +140,7 @@ func (c *Client) doToDrawing(ctx context.Context, op entry.Op, credit, drawing s
 }
 
 // Honour takes up a drawing, also one that was refused, and makes this bank the holder of its bills.
+// Pass ForShare to be sure of the amount.
 func (c *Client) Honour(ctx context.Context, credit, drawing string, options ...Option) (*Done, error) {
 	return c.doToDrawing(ctx, trade.OpHonour, credit, drawing, nil, options)
 }

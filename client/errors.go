@@ -20,6 +20,9 @@ const (
 	NotNow
 	// Unknown means that the write may or may not be saved. Sending the same write again is safe, and tells.
 	Unknown
+	// WrongCall means that the call could mean several writes, or that this client cannot sign it. This call
+	// saved nothing, and says nothing of other calls. Sending it again does not help.
+	WrongCall
 )
 
 func (r Result) String() string {
@@ -28,6 +31,8 @@ func (r Result) String() string {
 		return "refused"
 	case NotNow:
 		return "not now"
+	case WrongCall:
+		return "wrong call"
 	}
 	return "unknown"
 }
@@ -42,6 +47,11 @@ const (
 	RuleForbidden = "forbidden"  // the node that was asked does not know this client's key, or knows it as revoked
 	RuleWouldHalt = "would-halt" // the proposal voted for would shut out a majority of the nodes
 	RuleClosed    = "closed"     // the client was closed
+
+	RuleVoid         = "void"          // an issue names no version, and its very document has been voided
+	RuleWhichDrawing = "which-drawing" // an event names no drawing, and there are several
+	RuleWrongAmount  = "wrong-amount"  // the drawing is for another share than the one expected
+	RuleNoTolerance  = "no-tolerance"  // an amendment gives an amount, and the credit's tolerance is not known
 )
 
 // Error is the failure of a write or a read.
@@ -97,15 +107,21 @@ func explain(node string, err error) *Error {
 	return errorf(NotNow, RuleBadAnswer, "node %s gave an answer that does not verify: %v", node, err)
 }
 
-// unjudged softens a node's "forbidden" for a write. The node has not looked at the write, which may have
-// been saved before its key was revoked, or may be saved once a vote admits that key.
+// unjudged softens, for a write, an answer that is about its key or its request. The same write may have
+// been saved under another key, or may yet be.
 func (e *Error) unjudged() *Error {
-	if e.Rule != RuleForbidden {
+	softened := *e
+	switch e.Rule {
+	case RuleForbidden, "revoked-key":
+		softened.Result, softened.Rule, softened.Position = NotNow, RuleForbidden, 0
+		softened.Reason += "; if the key has been revoked, send the same write under a live one"
+	case "expired":
+		softened.Result, softened.Position = NotNow, 0
+	case "invalid", "wrong-key", "bad-signature":
+		softened.Result = WrongCall
+	default:
 		return e
 	}
-	softened := *e
-	softened.Result = NotNow
-	softened.Reason += "; if the key has been revoked, send the same write under a live one"
 	return &softened
 }
 

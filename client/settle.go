@@ -190,7 +190,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 				denial.Result = Refused
 			}
 			seen, denial.Position = max(seen, reply.Size), max(reply.Size, 1)-1
-			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(denial, true)})
+			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(denial.unjudged(), true)})
 		}
 	}
 	if len(again) > 0 {
@@ -221,7 +221,7 @@ func (w *writer) failed(b *batch, err error, unsent bool) {
 	}
 	switch {
 	case !w.land(b):
-	case cause.Result == Refused, cause.Rule == RuleForbidden && b.forbiddenTooLong():
+	case cause.Result == WrongCall, cause.Rule == RuleForbidden && b.forbiddenTooLong():
 		for _, p := range b.writes {
 			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(cause, false)})
 		}

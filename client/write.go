@@ -136,9 +136,9 @@ func (c *Client) checkWrite(p *pending) *Error {
 	case c.profile.Auditor:
 		return errorf(Refused, RuleForbidden, "%s is an auditor, which can only read", c.profile.Name)
 	case p.governing && c.profile.GovernanceKey == nil:
-		return errorf(Refused, "no-key", "this needs the governance key of %s, which was not loaded from %s", c.profile.Name, c.profile.GovernanceKeyPath())
+		return errorf(WrongCall, "no-key", "this needs the governance key of %s, which was not loaded from %s", c.profile.Name, c.profile.GovernanceKeyPath())
 	case !p.governing && c.profile.WriterKey == nil:
-		return errorf(Refused, "no-key", "this needs a writer key of %s", c.profile.Name)
+		return errorf(WrongCall, "no-key", "this needs a writer key of %s", c.profile.Name)
 	case len(p.body) > entry.MaxBodySize:
 		return errorf(Refused, "invalid", "the write has %d bytes; the limit is %d", len(p.body), entry.MaxBodySize)
 	case p.ctx.Err() != nil:
@@ -156,7 +156,7 @@ func (p *pending) failure(cause *Error, judged bool) *Error {
 	}
 	e := *cause
 	e.MayBeSaved, e.Until = true, p.until
-	if !judged {
+	if !judged || e.Result == WrongCall {
 		e.Result = Unknown
 	}
 	return &e

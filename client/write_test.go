@@ -140,7 +140,7 @@ func TestResultsAllowForCopiesWithNoAnswer(t *testing.T) {
 	}{
 		"busy":                      {fail(protocol.CodeBusy), fail(protocol.CodeBusy), client.NotNow, client.RuleBusy, false},
 		"busy, then not now":        {fail(protocol.CodeBusy), deny(protocol.NotNow), client.NotNow, "rule", false},
-		"busy, then invalid":        {fail(protocol.CodeBusy), fail(protocol.CodeInvalid), client.Refused, "invalid", false},
+		"busy, then invalid":        {fail(protocol.CodeBusy), fail(protocol.CodeInvalid), client.WrongCall, "invalid", false},
 		"silence":                   {func(*fakeCall) {}, nil, client.Unknown, client.RuleNoAnswer, true},
 		"lost, then busy":           {hangUp, fail(protocol.CodeBusy), client.Unknown, client.RuleBusy, true},
 		"lost, then not now":        {hangUp, deny(protocol.NotNow), client.NotNow, "rule", true},
@@ -234,7 +234,7 @@ func TestLargeWritesKeepRequestsWithinLimits(t *testing.T) {
 		_, err := c.Write(t.Context(), writes[0])
 		wantError(t, err, client.Refused, "invalid", false)
 		_, err = c.Write(t.Context(), entry.Write{Op: entry.FirstGovernanceOp})
-		wantError(t, err, client.Refused, "no-key", false)
+		wantError(t, err, client.WrongCall, "no-key", false)
 	})
 }
 

@@ -24,9 +24,7 @@ func (a *app) creditCommand() *cobra.Command {
 	}
 	refuse := a.drawingEvent(trade.OpRefuse, "Refuse a drawing as discrepant; it can still be honoured or withdrawn")
 	refuse.fileFlag("the notice of refusal")
-	honour := a.drawingEvent(trade.OpHonour, "Take up a drawing, or waive its discrepancies, and become the holder of its bills")
-	honour.Aliases = []string{"honor", "waive"}
-	cmd.AddCommand(a.creditIssueCommand(), a.amendCommand(), a.presentCommand(), honour.Command, refuse.Command,
+	cmd.AddCommand(a.creditIssueCommand(), a.amendCommand(), a.presentCommand(), a.honourCommand(), refuse.Command,
 		a.drawingEvent(trade.OpWithdraw, "Take back your drawing, which unlocks its bills").Command,
 		a.drawingEvent(trade.OpSettle, "Record that you have paid a drawing that you honoured").Command,
 		a.event(trade.OpAdvise, "advise ID", "Record that your bank has advised a credit").Command,
@@ -43,6 +41,21 @@ func (a *app) drawingEvent(op entry.Op, short string) *event {
 	e := a.event(op, trade.OpName(op)+" ID", short)
 	e.Flags().StringVar(&e.action.Drawing, "drawing", "", "the drawing's `number` (default: the only one that fits)")
 	return e
+}
+
+func (a *app) honourCommand() *cobra.Command {
+	e := a.drawingEvent(trade.OpHonour, "Take up a drawing, or waive its discrepancies, and become the holder of its bills")
+	e.Aliases = []string{"honor", "waive"}
+	amounts := e.amountFlags("honour it only if it is for this much")
+	e.complete = func([]string) error {
+		if !e.hasAmount() {
+			return nil
+		}
+		share, err := converted(document.ShareOf(amounts()))
+		e.action.Expected = &share
+		return err
+	}
+	return e.Command
 }
 
 // expiryFlag adds --expiry. It takes no duration, which would make a repeat of the command another write.
@@ -110,17 +123,20 @@ func (e *event) amountFlags(what string) func() (amount, original string) {
 	}
 }
 
+func (e *event) hasAmount() bool { return e.Flags().Changed("amount") || e.Flags().Changed("percent") }
+
 func (a *app) amendCommand() *cobra.Command {
 	e := a.event(trade.OpAmend, "amend ID --file TERMS", "Propose new terms for your credit; the old ones bind until it is accepted")
 	e.fileFlag("the new terms")
 	require(e.Command, "file")
 	e.expiryFlag("the new expiry")
 	amounts := e.amountFlags("the credit's new amount")
-	tolerance := e.Flags().String("tolerance", "0", "by how many `percent` the drawings may exceed the new amount")
+	tolerance := e.Flags().String("tolerance", "", "by how many `percent` the drawings may exceed the new amount (default: as issued, if no amendment can have changed it)")
 	e.complete = func([]string) (err error) {
-		if e.Flags().Changed("amount") || e.Flags().Changed("percent") {
-			amount, original := amounts()
-			e.action.Cap, err = capOf(amount, original, *tolerance)
+		if amount := &e.action.Amount; e.hasAmount() {
+			amount.New, amount.Original = amounts()
+			amount.Tolerance = strings.TrimSuffix(*tolerance, "%")
+			_, err = converted(amount.Cap())
 		} else if e.Flags().Changed("tolerance") {
 			err = wrongCall("the ledger holds only the cap, so --tolerance needs the amount too: add --percent 100 if that is still the original")
 		}
@@ -132,13 +148,18 @@ func (a *app) amendCommand() *cobra.Command {
 func (a *app) presentCommand() *cobra.Command {
 	e := a.event(trade.OpPresent, "present ID --bill BILL (--amount X --original Y | --percent P)", "Draw on a credit, which locks the bills that you present")
 	bills := e.Flags().StringArray("bill", nil, "the `ID` of a bill that you hold; repeat the flag for more")
+	versions := e.Flags().UintSlice("bill-versions", nil, "present the bills only at these `versions`, in their order, such as 3,1")
 	e.Flags().StringVar(&e.action.Drawing, "drawing", "", "a `number` for the drawing that is new to the credit (default: a random one)")
 	e.fileFlag("the other documents, such as the invoice")
 	amounts := e.amountFlags("how much to draw")
 	e.MarkFlagsOneRequired("amount", "percent")
 	e.complete = func([]string) (err error) {
-		for _, id := range *bills {
-			e.action.Bills = append(e.action.Bills, trade.BillVersion{ID: id})
+		presentation := client.Presentation{Bills: *bills}
+		for _, version := range *versions {
+			presentation.Versions = append(presentation.Versions, uint64(version))
+		}
+		if e.action.Bills, err = presentation.Named(); err != nil {
+			return wrongCall("--bill-versions: %w", err)
 		}
 		e.action.Share, err = converted(document.ShareOf(amounts()))
 		return err

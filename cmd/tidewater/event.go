@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +33,7 @@ type eventResult struct {
 	Drawing   string             `json:"drawing,omitempty"`
 	Checksum  *document.Checksum `json:"checksum,omitempty"`
 	Duplicate bool               `json:"duplicate"`
+	Void      bool               `json:"void,omitempty"` // the repeat of an issue whose bill has been voided since
 }
 
 // event returns the command for an op, whose first argument is the document's id unless it issues one.
@@ -111,7 +113,9 @@ func (a *app) deliver(e *event, done *client.Done) error {
 		return err
 	}
 	how := "Saved"
-	if done.Duplicate {
+	if done.Void {
+		how = "Void, and not issued again. It was saved"
+	} else if done.Duplicate {
 		how = "Already saved"
 	}
 	if err := a.printf(resultOf(done, e.action.File), "%s at position %d: %s", how, done.Position, trade.Describe(done.Event.Write())); err != nil {
@@ -122,11 +126,17 @@ func (a *app) deliver(e *event, done *client.Done) error {
 
 // pinned returns the flags, with their values, that make a command the same write as an action.
 func pinned(a client.Action) []string {
-	return []string{"ref", a.Ref, "drawing", a.Drawing, "version", onlyIf(a.HasVersion, strconv.FormatUint(a.Version, 10))}
+	var versions []string
+	for _, bill := range a.Bills {
+		if a.Op == trade.OpPresent && bill.Version > 0 {
+			versions = append(versions, strconv.FormatUint(bill.Version, 10))
+		}
+	}
+	return []string{"ref", a.Ref, "drawing", a.Drawing, "bill-versions", strings.Join(versions, ","), "version", onlyIf(a.HasVersion, strconv.FormatUint(a.Version, 10))}
 }
 
 func resultOf(done *client.Done, file *document.Document) eventResult {
-	result := eventResult{Position: done.Position, ID: done.Event.Document, Ref: done.Event.Ref, Drawing: done.Event.Drawing, Duplicate: done.Duplicate}
+	result := eventResult{Position: done.Position, ID: done.Event.Document, Ref: done.Event.Ref, Drawing: done.Event.Drawing, Duplicate: done.Duplicate, Void: done.Void}
 	if result.Ref == "" {
 		result.Version = done.Event.Version + 1
 	}

@@ -42,7 +42,9 @@ func failureOf(err error) failure {
 // picked is as for commandLine.
 func (a *app) failedWrite(cmd *cobra.Command, err error, picked ...string) error {
 	f := failureOf(err)
-	if f.Result != client.Refused.String() {
+	if f.Result == client.WrongCall.String() {
+		err = exitError{exitWrongCall, err}
+	} else if f.Result != client.Refused.String() {
 		f.Repeat = a.commandLine(cmd, picked...)
 		err = toRepeat(err, f.Repeat)
 	}

@@ -9,7 +9,7 @@ type NewBill struct {
 	Straight bool    `json:"straight,omitempty" doc:"Not to order. A DCSA transport document says so itself."`
 	Holder   party   `json:"holder" doc:"The first holder: MEMBER or MEMBER:CUSTOMER."`
 	Endorsee party   `json:"endorsee,omitzero" doc:"The endorsee, or the consignee of a straight bill. Without it the bill is blank."`
-	Version  *uint64 `json:"version,omitempty" doc:"Issue it only at this version: 0, or that at which the number became void."`
+	Version  *uint64 `json:"version,omitempty" doc:"To issue a void bill's number again: the version at which it became void. The default, 0, is for a new number."`
 }
 
 func (b *NewBill) fill(a *client.Action) (*File, error) {

@@ -19,7 +19,7 @@ func creditRoutes() []*route {
 		event[Versioned](trade.OpAcceptAmendment, "acceptAmendment", "Agree to the pending amendment or cancellation."),
 		event[Versioned](trade.OpRejectAmendment, "rejectAmendment", "Reject the pending amendment or cancellation."),
 		event[Presentation](trade.OpPresent, "presentDrawing", "Draw on a credit, which locks the bills that you present."),
-		event[OfDrawing](trade.OpHonour, "honourDrawing", "Take up a drawing, or waive its discrepancies, and become the holder of its bills."),
+		event[Honour](trade.OpHonour, "honourDrawing", "Take up a drawing, or waive its discrepancies, and become the holder of its bills."),
 		event[Refusal](trade.OpRefuse, "refuseDrawing", "Refuse a drawing as discrepant."),
 		event[OfDrawing](trade.OpWithdraw, "withdrawDrawing", "Take back your drawing, which unlocks its bills."),
 		event[OfDrawing](trade.OpSettle, "settleDrawing", "Record that you have paid a drawing that you honoured."),
@@ -89,13 +89,14 @@ type NewTerms struct {
 	Amount
 	File      *File  `json:"file" doc:"The new terms."`
 	Expiry    expiry `json:"expiry,omitzero" doc:"A day in UTC, or an RFC 3339 time."`
-	Tolerance string `json:"tolerance,omitempty" doc:"By how many percent the drawings may exceed the new amount, which must be given too."`
+	Tolerance string `json:"tolerance,omitempty" doc:"By how many percent the drawings may exceed the new amount, which must be given too. By default that of the issue stays, if no amendment can have changed it."`
 }
 
 func (n *NewTerms) fill(a *client.Action) (file *File, err error) {
 	a.Document, a.Version, a.HasVersion, a.Expiry = n.ID, *n.Version, true, n.Expiry.Time
 	if n.Amount != (Amount{}) || n.Tolerance != "" {
-		a.Cap, err = n.capWith(n.Tolerance)
+		_, err = n.capWith(n.Tolerance)
+		a.Amount = client.Amount{New: cmp.Or(n.Amount.Amount, n.Percent), Original: cmp.Or(n.Original, "100"), Tolerance: n.Tolerance}
 	}
 	return n.File, err
 }
@@ -104,9 +105,10 @@ func (n *NewTerms) fill(a *client.Action) (file *File, err error) {
 type Presentation struct {
 	ID string `json:"id" doc:"The credit's id."`
 	Amount
-	Bills   []string `json:"bills,omitempty" doc:"The ids of up to 100 bills that you hold."`
-	Drawing string   `json:"drawing,omitempty" doc:"A number that is new to the credit. By default it follows from the Idempotency-Key."`
-	File    *File    `json:"file,omitempty" doc:"The other documents, such as the invoice."`
+	Bills    []string `json:"bills,omitempty" doc:"The ids of up to 100 bills that you hold."`
+	Versions []uint64 `json:"bill_versions,omitempty" doc:"Their versions, in the same order. Without them the gateway reads the present ones, and a bill that cannot be presented gives not now."`
+	Drawing  string   `json:"drawing,omitempty" doc:"A number that is new to the credit. By default it follows from the Idempotency-Key."`
+	File     *File    `json:"file,omitempty" doc:"The other documents, such as the invoice."`
 }
 
 func (p *Presentation) fill(a *client.Action) (file *File, err error) {
@@ -114,8 +116,8 @@ func (p *Presentation) fill(a *client.Action) (file *File, err error) {
 		return nil, malformed("a drawing presents %d bills at most", trade.MaxBills)
 	}
 	a.Document, a.Drawing = p.ID, p.Drawing
-	for _, id := range p.Bills {
-		a.Bills = append(a.Bills, trade.BillVersion{ID: id})
+	if a.Bills, err = (client.Presentation{Bills: p.Bills, Versions: p.Versions}).Named(); err != nil {
+		return nil, malformed(`"bill_versions": %v`, err)
 	}
 	a.Share, err = p.share(document.ShareOf)
 	return p.File, err
@@ -130,6 +132,23 @@ type OfDrawing struct {
 func (d *OfDrawing) fill(a *client.Action) (*File, error) {
 	a.Document, a.Drawing = d.ID, d.Drawing
 	return nil, nil
+}
+
+// Honour takes up a drawing. If it gives an amount, it is refused unless the drawing is for that.
+type Honour struct {
+	OfDrawing
+	Amount
+}
+
+func (h *Honour) fill(a *client.Action) (*File, error) {
+	if h.Amount != (Amount{}) {
+		share, err := h.share(document.ShareOf)
+		if err != nil {
+			return nil, err
+		}
+		a.Expected = &share
+	}
+	return h.OfDrawing.fill(a)
 }
 
 // Refusal marks a drawing as discrepant.

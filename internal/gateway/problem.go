@@ -50,7 +50,11 @@ func (c *call) problemOf(err error) *Problem {
 		c.Log.Error("a request failed unexpectedly", "path", c.route.path, "error", err)
 		return newProblem(http.StatusInternalServerError, client.Unknown, "internal", err.Error())
 	}
-	p := newProblem(statusOf(e, c.route.scope == readScope), e.Result, e.Rule, e.Reason)
+	result := e.Result
+	if result == client.WrongCall { // its status, 400 or 403, speaks only for this request
+		result = client.Refused
+	}
+	p := newProblem(statusOf(e, c.route.scope == readScope), result, e.Rule, e.Reason)
 	p.Position, p.MayBeSaved, p.Until = e.Position, e.MayBeSaved, e.Until
 	return p
 }
@@ -68,10 +72,10 @@ func statusOf(e *client.Error, reading bool) int {
 		return http.StatusFailedDependency
 	case e.Result == client.NotNow:
 		return http.StatusServiceUnavailable
-	case e.Rule == trade.RuleMalformed || e.Rule == "invalid":
-		return http.StatusBadRequest
 	case e.Rule == client.RuleForbidden || e.Rule == "no-key":
 		return http.StatusForbidden
+	case e.Rule == trade.RuleMalformed || e.Rule == "invalid" || e.Result == client.WrongCall:
+		return http.StatusBadRequest
 	case e.Rule == trade.RuleConflict || e.Rule == trade.RuleExists:
 		return http.StatusConflict
 	}

@@ -70,6 +70,7 @@ type Saved struct {
 	Position  uint64             `json:"position"`
 	Time      entry.Time         `json:"time"`
 	Duplicate bool               `json:"duplicate" doc:"An earlier copy had been saved, and this is its receipt."`
+	Void      bool               `json:"void,omitempty" doc:"This is the repeat of an issue whose bill has been voided since. It stays void."`
 	ID        string             `json:"id,omitempty" doc:"The id of the document or proposal, or the record's key."`
 	Version   uint64             `json:"version,omitempty" doc:"The document's version after this write, unless the write named a reference."`
 	Drawing   string             `json:"drawing,omitempty"`
@@ -96,6 +97,7 @@ func event[In any, Body filler[In]](op entry.Op, name, summary string) *route {
 		if err == nil && trade.NamesRef(op) && !a.HasVersion {
 			a.Ref, err = c.reference()
 		}
+		a.HasVersion = a.Ref == "" // an issue that names none builds on 0, since each copy must be the same write
 		if err == nil {
 			a.File, err = file.parse()
 		}
@@ -119,7 +121,7 @@ func (c *call) save(a *client.Action) (*Saved, error) {
 		return nil, err
 	}
 	saved := savedOf(done.Saved, done.Event.Document, done.Receipt())
-	if saved.Drawing = done.Event.Drawing; done.Event.Ref == "" {
+	if saved.Drawing, saved.Void = done.Event.Drawing, done.Void; done.Event.Ref == "" {
 		saved.Version = done.Event.Version + 1
 	}
 	if a.File != nil {

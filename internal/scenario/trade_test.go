@@ -123,7 +123,7 @@ func TestIssueIsRepeatableAndVoidIsReported(t *testing.T) {
 		bank3    0 bill surrender $B --for amendment
 		shipper1 0 bill accept $B
 		bank2    1 bill show --file samples/bill.json --proof first.json --json => "state":"void"
-		shipper1 0 bill issue --file samples/bill.json --holder bank1 => Already saved
+		shipper1 2 bill issue --file samples/bill.json --holder bank1 => is now void
 		shipper1 0 bill issue --file amended.json --holder bank4 --receipt amended-receipt.json => Saved
 		shipper1 0 bill issue --file amended.json --holder bank4 --as second => Already saved
 		bank2    1 bill show --file samples/bill.json --proof first.json => is void; Another document
@@ -145,7 +145,7 @@ func TestDrawingsAmendmentsAndRecords(t *testing.T) {
 		shipper2 0 credit present bank1/L --drawing c --amount 1000 --original 3000.01
 		shipper2 0 credit present bank1/L --drawing d --amount 0.01 --original 3000.01
 		shipper2 0 credit present bank1/L --drawing e --percent 50
-		bank1    1 credit honour bank1/L => say which drawing
+		bank1    2 credit honour bank1/L => say which drawing
 		bank1    0 credit honour bank1/L --drawing a
 		bank1    0 credit honour bank1/L --drawing b
 		bank1    0 credit honour bank1/L --drawing c
