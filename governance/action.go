@@ -1,6 +1,11 @@
 package governance
 
-import "tidewater.example/tidewater/rules"
+import (
+	"cmp"
+	"slices"
+
+	"tidewater.example/tidewater/rules"
+)
 
 // Action is what a proposal does. It may have several parts, which pass or fail together: so a member
 // can leave along with its nodes, or along with the change of rules that its leaving calls for.
@@ -11,6 +16,7 @@ type Action struct {
 	Auditors  AuditorChange  `json:"auditors,omitzero"`
 	Rules     Rules          `json:"rules,omitempty"` // replaces the rules of the kinds that it lists
 	Nodes     NodeChange     `json:"nodes,omitzero"`
+	Lost      []Span         `json:"lost,omitempty"` // history whose loss the members accept
 }
 
 // IsZero tells whether the change does nothing.
@@ -34,28 +40,31 @@ func (c NodeChange) IsZero() bool {
 
 // part is one kind of change, ready to be made to a draft.
 type part struct {
-	kind  Kind
+	kinds []Kind
 	empty bool
 	make  func(draft *Roster) error
 }
 
-// parts puts nodes last, so that a node may rest on an owner, platform or code admitted beside it.
+// parts puts nodes after the others, so that a node may rest on an owner, platform or code admitted beside it.
 func (a Action) parts() []part {
 	return []part{
-		{KindPlatform, a.Platforms.IsZero(), func(d *Roster) error { return d.changePlatforms(a.Platforms) }},
-		{KindCode, a.Code.IsZero(), func(d *Roster) error { return d.changeCodes(a.Code) }},
-		{KindMember, a.Members.IsZero(), func(d *Roster) error { return d.changeMembers(a.Members) }},
-		{KindAuditor, a.Auditors.IsZero(), func(d *Roster) error { return d.changeAuditors(a.Auditors) }},
-		{KindRules, len(a.Rules) == 0, func(d *Roster) error { return d.changeRules(a.Rules) }},
-		{KindNodes, a.Nodes.IsZero(), func(d *Roster) error { return d.changeNodes(a.Nodes) }},
+		{[]Kind{KindPlatform}, a.Platforms.IsZero(), func(d *Roster) error { return d.changePlatforms(a.Platforms) }},
+		{[]Kind{KindCode}, a.Code.IsZero(), func(d *Roster) error { return d.changeCodes(a.Code) }},
+		{[]Kind{KindMember}, a.Members.IsZero(), func(d *Roster) error { return d.changeMembers(a.Members) }},
+		{[]Kind{KindAuditor}, a.Auditors.IsZero(), func(d *Roster) error { return d.changeAuditors(a.Auditors) }},
+		{[]Kind{KindRules}, len(a.Rules) == 0, func(d *Roster) error { return d.changeRules(a.Rules) }},
+		{[]Kind{KindNodes}, a.Nodes.IsZero(), func(d *Roster) error { return d.changeNodes(a.Nodes) }},
+		{[]Kind{KindRules, KindNodes}, len(a.Lost) == 0, func(d *Roster) error { return d.acceptLoss(a.Lost) }},
 	}
 }
 
 // Kinds returns the kinds whose rules the action must satisfy.
 func (a Action) Kinds() (kinds []Kind) {
 	for _, p := range a.parts() {
-		if !p.empty {
-			kinds = append(kinds, p.kind)
+		for _, kind := range p.kinds {
+			if !p.empty && !slices.Contains(kinds, kind) {
+				kinds = append(kinds, kind)
+			}
 		}
 	}
 	return kinds
@@ -64,38 +73,35 @@ func (a Action) Kinds() (kinds []Kind) {
 // Preview returns the roster that the action would give if it passed now, or a *rules.Denial that
 // says why it cannot.
 func (r *Roster) Preview(a Action) (*Roster, error) {
-	d, err := r.amend(a)
+	d, err := r.amend(a, r.decidingVersion(a))
 	if err != nil {
 		return nil, err
 	}
 	return d.seal(), nil
 }
 
-// amend returns a draft with the action done. It is the only way in which a vote changes the roster.
-func (r *Roster) amend(a Action) (*Roster, error) {
+// amend returns a draft with the action done, under a version of apply. It is the only way in which a
+// vote changes the roster. A rejected proposal's row names the first check that failed, so their order
+// is part of the rules.
+func (r *Roster) amend(a Action, version int) (*Roster, error) {
 	if len(a.Kinds()) == 0 {
 		return nil, rules.Refuse("malformed", "the proposal does nothing")
 	}
-	if r.ApplyVersion < 2 && len(a.Members.Succeed) > 0 {
-		return nil, rules.NotNow("apply-version", "naming a successor needs version 2 of apply, and version %d is in force", r.ApplyVersion)
-	}
 	d := r.draft()
-	if err := d.change(a); err != nil {
+	if err := cmp.Or(r.checkVersion(a), d.change(a)); err != nil {
 		return nil, err
 	}
-	for _, s := range a.Members.Succeed {
-		// It must vote yes, and a member that this very action admits has no vote on it.
-		if _, err := r.present(s.Successor); err != nil {
-			return nil, err
-		}
+	if err := cmp.Or(r.checkConsent(a), d.checkContinuity(r), d.check()); err != nil {
+		return nil, err
 	}
-	if !a.Members.IsZero() || len(a.Rules) > 0 {
+	// A drop lapses open proposals too, since their voters counted on the nodes that it shuts out.
+	if !a.Members.IsZero() || len(a.Rules) > 0 || version >= 2 && d.ShutsOutMoreThan(r) {
 		d.Epoch++
 	}
-	if err := d.checkContinuity(r); err != nil {
-		return nil, err
+	if version >= 2 {
+		return d, r.CheckStep(d)
 	}
-	return d, d.check()
+	return d, nil
 }
 
 func (r *Roster) change(a Action) error {

@@ -2,6 +2,7 @@ package governance
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,7 +49,9 @@ func (a Action) Describe() []string {
 		say.add("accept code version %s, which runs apply up to version %d", code.Version, code.Apply)
 	}
 	for _, version := range a.Code.Drop {
-		say.add("stop accepting code version %s, which shuts out every node that still runs it", version)
+		if !slices.ContainsFunc(a.Code.Accept, func(c Code) bool { return c.Version == version }) {
+			say.add("stop accepting code version %s, which shuts out every node that still runs it", version)
+		}
 	}
 	if a.Code.ApplyVersion != 0 {
 		say.add("put version %d of apply in force, for good", a.Code.ApplyVersion)
@@ -88,6 +91,9 @@ func (a Action) Describe() []string {
 	}
 	for _, name := range a.Nodes.Retire {
 		say.add("retire node %s", name)
+	}
+	for _, s := range a.Lost {
+		say.add("accept that the entries at %v are lost, so that nothing waits for them", s)
 	}
 	return say
 }

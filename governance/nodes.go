@@ -150,9 +150,8 @@ func (r *Roster) assignRoles() {
 	}
 }
 
-// checkNodes refuses an intended set that is too small or too large, or that one member controls.
-func (r *Roster) checkNodes() error {
-	set := r.Intended()
+// checkSet refuses a set that is too small or too large, or that one member controls.
+func (r *Roster) checkSet(set entry.NodeSet) error {
 	if size := len(set.Voters); size < MinVoters || size > entry.MaxVoters {
 		return rules.NotNow("set-size", "the node set would have %d voters; it needs %d to %d", size, MinVoters, entry.MaxVoters)
 	}
@@ -162,6 +161,15 @@ func (r *Roster) checkNodes() error {
 			return rules.NotNow("one-member-controls", "%s would own %d of %d voters, enough to make or break a majority alone; the most is %d",
 				m.Name, owned, len(set.Voters), Survives(set))
 		}
+	}
+	return nil
+}
+
+// checkNodes refuses an unfit intended set, and nodes that would outstay their owners.
+func (r *Roster) checkNodes() error {
+	set := r.Intended()
+	if err := r.checkSet(set); err != nil {
+		return err
 	}
 	for _, n := range r.Nodes {
 		if (set.Has(n.Name) || n.Role == Observer) && r.member(n.Owner).Left {

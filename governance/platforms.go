@@ -69,6 +69,17 @@ func (r *Roster) changeCodes(change CodeChange) error {
 	return nil
 }
 
+// Accepts tells whether a node may run with a code version, under a platform key.
+func (r *Roster) Accepts(code string, platform sig.PublicKey) bool {
+	return r.acceptsCode(code) && r.acceptsPlatform(platform)
+}
+
+func (r *Roster) acceptsCode(version string) bool {
+	return slices.ContainsFunc(r.Codes, func(c Code) bool { return c.Version == version })
+}
+
+func (r *Roster) acceptsPlatform(key sig.PublicKey) bool { return slices.Contains(r.Platforms, key) }
+
 // checkRunnable makes sure that no vote leaves the nodes unable to start, or to read the next entry.
 func (r *Roster) checkRunnable() error {
 	if len(r.Platforms) == 0 || len(r.Codes) == 0 {
@@ -84,10 +95,8 @@ func (r *Roster) checkRunnable() error {
 // checkContinuity refuses to drop, in one step, all that the running nodes can show in their reports.
 // They would shut each other out at once, and could never record a vote to undo it.
 func (r *Roster) checkContinuity(before *Roster) error {
-	keepsPlatform := slices.ContainsFunc(before.Platforms, func(key sig.PublicKey) bool { return slices.Contains(r.Platforms, key) })
-	keepsCode := slices.ContainsFunc(before.Codes, func(old Code) bool {
-		return slices.ContainsFunc(r.Codes, func(c Code) bool { return c.Version == old.Version })
-	})
+	keepsPlatform := slices.ContainsFunc(before.Platforms, r.acceptsPlatform)
+	keepsCode := slices.ContainsFunc(before.Codes, func(old Code) bool { return r.acceptsCode(old.Version) })
 	if !keepsPlatform || !keepsCode {
 		return rules.NotNow("nothing-accepted", "it drops every platform key or every code version now accepted, so no node could start or stay; "+
 			"accept the new one first, move the nodes to it, and then drop the old")

@@ -25,7 +25,7 @@ const (
 	Passed   State = "passed"
 	Applied  State = "applied"
 	Rejected State = "rejected" // voted down, or no longer valid when it had the votes
-	Lapsed   State = "lapsed"   // out of time, withdrawn, or overtaken
+	Lapsed   State = "lapsed"   // out of time, withdrawn, or undone by a later vote
 )
 
 // Motion is what a proposer signs.
@@ -89,11 +89,13 @@ func (p *Proposal) ID() string { return ProposalID(p.Hash) }
 func (p *Proposal) At(r *Roster, now entry.Time) *Proposal {
 	at := *p
 	switch {
+	case p.State == Lapsed && strings.HasSuffix(p.Reason, overtaken):
+		at.Reason += "; whatever that did not undo still stands"
 	case p.State != Open:
 	case now > p.Deadline:
 		at.State, at.Reason = Lapsed, "its time ran out at "+p.Deadline.String()
 	case p.Epoch != r.Epoch:
-		at.State, at.Reason = Lapsed, "the rules or the membership changed while it was open"
+		at.State, at.Reason = Lapsed, "the rules or the membership changed while it was open, or a code version or platform key was dropped"
 	}
 	return &at
 }
@@ -161,7 +163,10 @@ func propose(tx rules.Txn, c rules.Context, r *Roster, w entry.Write, m Motion) 
 	if tx.Get(ProposalKey(p.ID())) != nil {
 		return rules.Refuse("name-taken", "there is already a proposal %s; use another reference", p.ID())
 	}
-	if _, err := r.amend(m.Action); err != nil {
+	if _, err := r.amend(m.Action, r.ApplyVersion); err != nil {
+		return err
+	}
+	if err := checkPast(m.Action.Lost, c.Position); err != nil {
 		return err
 	}
 	lapse := MaxLapse
@@ -223,7 +228,7 @@ func vote(tx rules.Txn, c rules.Context, r *Roster, id string, payload ballot) (
 
 // pass carries out a proposal that has its votes. The deciding vote is saved either way.
 func pass(tx rules.Txn, position uint64, r *Roster, p *Proposal) *Roster {
-	d, err := r.amend(p.Action)
+	d, err := r.amend(p.Action, r.decidingVersion(p.Action))
 	if err != nil {
 		// The row holds only the rule's name. The wording of a reason may change between releases, and
 		// must not reach the state digest.
@@ -233,16 +238,7 @@ func pass(tx rules.Txn, position uint64, r *Roster, p *Proposal) *Roster {
 	state := Applied
 	if !slices.Equal(d.Intended().Voters, r.Intended().Voters) {
 		d.DecidedAt = position
-		d.TargetProposals = slices.DeleteFunc(d.TargetProposals, func(id string) bool {
-			earlier := loadProposal(tx, id)
-			switch {
-			case earlier.Action.Nodes.undoneIn(d.Intended()):
-				earlier.end(tx, Lapsed, position, "proposal "+p.ID()+" changed the target before it began")
-			case d.Target == nil:
-				earlier.end(tx, Applied, position, "")
-			}
-			return earlier.State != Passed
-		})
+		d.settleTarget(tx, position, p)
 		if d.Target != nil {
 			state, d.TargetProposals = Passed, append(d.TargetProposals, p.ID())
 		}

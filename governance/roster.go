@@ -43,7 +43,8 @@ func DecodeLink(row []byte) (link entry.Link, err error) {
 type Roster struct {
 	Ledger       entry.ID `json:"ledger"`
 	ApplyVersion int      `json:"apply_version"`
-	// Epoch counts changes of the rules or the membership. A proposal is open only in its own epoch.
+	// Epoch counts changes of the rules or the membership, and from version 2 of apply the drops of code
+	// versions and platform keys. A proposal is open only in its own epoch.
 	Epoch uint64 `json:"epoch"`
 	Rules Rules  `json:"rules"`
 
@@ -62,6 +63,9 @@ type Roster struct {
 	TargetProposals []string `json:"target_proposals,omitempty"`
 	DecidedAt       uint64   `json:"decided_at"` // position of the last vote that changed Target
 	ChangedAt       uint64   `json:"changed_at"` // position of the last transition or handover
+
+	// Lost is the history whose loss the members have accepted, in order and with gaps between the spans.
+	Lost []Span `json:"lost,omitempty"`
 
 	index     map[string]int // of Members, by name: every request looks up its member
 	directory *Directory
@@ -151,7 +155,7 @@ func (r *Roster) member(name string) *Member {
 	return nil
 }
 
-// draft returns a copy that may be changed until it is sealed. Node sets and single rules are
+// draft returns a copy that may be changed until it is sealed. Node sets, single rules and Lost are
 // shared with r, so they are replaced whole.
 func (r *Roster) draft() *Roster {
 	d := *r

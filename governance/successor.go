@@ -48,3 +48,13 @@ func (r *Roster) succeed(s Succession) error {
 	leaver.revokeKeys()
 	return nil
 }
+
+// checkConsent refuses a successor that the same action admits: it must vote yes, and has no vote yet.
+func (r *Roster) checkConsent(a Action) error {
+	for _, s := range a.Members.Succeed {
+		if r.member(s.Successor) == nil {
+			return rules.NotNow("unknown-member", "%s must vote on becoming a successor, so admit it first", s.Successor)
+		}
+	}
+	return nil
+}

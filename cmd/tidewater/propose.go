@@ -29,7 +29,7 @@ func (a *app) proposeCommand() *cobra.Command {
 		Long:  "Propose a change. Proposing is not voting: the proposer votes like any other member.",
 	}
 	for _, kind := range []func() (*cobra.Command, drafter){
-		proposeNodes, proposeMember, proposeAuditor, proposeRules, proposePlatform, proposeCode, proposeFile,
+		proposeNodes, proposeMember, proposeAuditor, proposeRules, proposePlatform, proposeCode, proposeLoss, proposeFile,
 	} {
 		cmd.AddCommand(a.proposing(kind()))
 	}
@@ -59,7 +59,7 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 		if len(action.Kinds()) == 0 {
 			return wrongCall("say what to change: see '%s --help'", cmd.CommandPath())
 		}
-		effects, needs := action.Describe(), roster.Threshold(action.Kinds()...)
+		effects, needs := action.Describe(), roster.Needs(action)
 		if after, err := roster.Preview(action); err == nil {
 			effects = append(effects, roster.Consequences(after)...)
 		} else if *dryRun || !cmd.Flags().Changed("ref") {

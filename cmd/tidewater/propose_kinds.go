@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -36,15 +37,25 @@ func proposeNodes() (*cobra.Command, drafter) {
 func proposeMember() (*cobra.Command, drafter) {
 	cmd := &cobra.Command{
 		Use:   "member",
-		Short: "Admit or remove members, or replace a member's keys",
-		Long:  "Admit or remove members, or replace a member's keys. Removing a member also retires its nodes.",
-		Args:  cobra.NoArgs,
+		Short: "Admit or remove members, name a successor, or replace a member's keys",
+		Long: `Admit or remove members, name a successor, or replace a member's keys. Removing a member also retires its nodes.
+A successor acts in the leaver's name, and must itself vote yes. The leaver's own keys are then revoked for good.`,
+		Example: "  tidewater propose member --remove bank5 --successor bank5=bank1",
+		Args:    cobra.NoArgs,
 	}
 	var action governance.Action
 	add := cmd.Flags().StringSlice("add", nil, "new members: their `cards`")
 	rekey := cmd.Flags().StringSlice("rekey", nil, "new `cards` of members whose governance key is lost or stolen")
 	cmd.Flags().StringSliceVar(&action.Members.Remove, "remove", nil, "`names` of members that leave")
+	successors := cmd.Flags().StringSlice("successor", nil, "`LEAVER=SUCCESSOR`: who takes over the business of a member that leaves, or has left")
 	return cmd, func(from basis, _ []string) (governance.Action, error) {
+		for _, pair := range *successors {
+			leaver, successor, ok := strings.Cut(pair, "=")
+			if !ok {
+				return action, wrongCall("--successor: %q is not LEAVER=SUCCESSOR, such as bank5=bank1", pair)
+			}
+			action.Members.Succeed = append(action.Members.Succeed, governance.Succession{Leaver: leaver, Successor: successor})
+		}
 		action.Nodes.Retire = from.nodesOf(action.Members.Remove)
 		member := func(card founding.Card) *governance.Card { return card.Member }
 		err := errors.Join(readCards(&action.Members.Admit, *add, "a member", member), readCards(&action.Members.Rekey, *rekey, "a member", member))
@@ -123,16 +134,42 @@ Only after that can a vote put a new version of apply, the rules that judge entr
 	}
 }
 
+func proposeLoss() (*cobra.Command, drafter) {
+	cmd := &cobra.Command{
+		Use:   "loss FIRST-LAST...",
+		Short: "Accept that a range of the history is lost everywhere",
+		Long: `Accept that no node and no export holds the entries at some positions, which 'tidewater status' names.
+Nothing then waits for them. It needs the votes both for a change of nodes and for a change of rules.`,
+		Example: "  tidewater propose loss 1-131071",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	return cmd, func(_ basis, args []string) (action governance.Action, err error) {
+		for _, arg := range args {
+			from, to, _ := strings.Cut(arg, "-")
+			first, badFirst := strconv.ParseUint(from, 10, 63)
+			last, badLast := strconv.ParseUint(to, 10, 63)
+			if badFirst != nil || badLast != nil || last < first {
+				return action, wrongCall("%q is not a range: give its first and last position, such as 1-131071", arg)
+			}
+			action.Lost = append(action.Lost, governance.Span{First: first, End: last + 1})
+		}
+		return action, nil
+	}
+}
+
 func proposeFile() (*cobra.Command, drafter) {
 	cmd := &cobra.Command{
 		Use:   "file ACTION.json",
 		Short: "Propose several kinds of change that pass or fail together",
-		Long:  "Propose the action in a file. The other kinds print theirs with --dry-run --json, under \"action\".",
+		Long:  "Propose the action in a file. That is what the other kinds print with --dry-run --json, or its \"action\" alone.",
 		Args:  cobra.ExactArgs(1),
 	}
-	return cmd, func(_ basis, args []string) (action governance.Action, err error) {
-		err = files.ReadJSON(args[0], &action)
-		return action, err
+	return cmd, func(_ basis, args []string) (governance.Action, error) {
+		var file governance.ActionFile
+		if err := files.ReadJSON(args[0], &file); err != nil {
+			return governance.Action{}, err
+		}
+		return file.Chosen()
 	}
 }
 

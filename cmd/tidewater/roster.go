@@ -34,7 +34,7 @@ func writeRoster(w io.Writer, r *governance.Roster) {
 		for _, n := range r.NodesOf(m.Name) {
 			nodes = append(nodes, n.Name)
 		}
-		fmt.Fprintf(w, "%s\t%s%s\t%s\n", m.Name, m.Class, onlyIf(m.Left, " (has left)"), strings.Join(nodes, ", "))
+		fmt.Fprintf(w, "%s\t%s%s\t%s\n", m.Name, m.Class, onlyIf(m.Left, " (has left"+onlyIf(m.Successor != "", "; "+m.Successor+" acts for it")+")"), strings.Join(nodes, ", "))
 	}
 	for _, auditor := range r.Auditors {
 		fmt.Fprintf(w, "%s\tauditor%s\t\n", auditor.Name, onlyIf(auditor.Left, " (has left)"))
@@ -45,7 +45,10 @@ func writeRoster(w io.Writer, r *governance.Roster) {
 	}
 	fmt.Fprintf(w, "\nLedger\t%v\nVersion of apply\t%d\n", r.Ledger, r.ApplyVersion)
 	for _, code := range r.Codes {
-		fmt.Fprintf(w, "Code version\t%s\n", code.Version)
+		fmt.Fprintf(w, "Code version\t%s, which supports apply %d\n", code.Version, code.Apply)
+	}
+	for _, span := range r.Lost {
+		fmt.Fprintf(w, "Accepted as lost\t%v\n", span)
 	}
 	for _, key := range r.Platforms {
 		fmt.Fprintf(w, "Platform key\t%s\n", governance.KeyText(key))
