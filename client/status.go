@@ -46,7 +46,8 @@ type Status struct {
 	Commit uint64       `json:"commit"` // the most entries that any node has committed
 	Nodes  []NodeStatus `json:"nodes"`
 	// Margin is how many more voters may fail while writes go on. It is -1 if they cannot commit now.
-	Margin int `json:"margin"`
+	Margin  int    `json:"margin"`
+	History Copies `json:"history"` // among the voters
 }
 
 // Status asks every node of the directory at once, retired ones too. Nodes that are down are part of
@@ -129,6 +130,7 @@ func (c *Client) survey(ctx context.Context, peers []governance.Peer) (*Status, 
 			status.Leader, status.Term = node.Name, node.Term
 		}
 	}
+	status.History = status.countHistory()
 	return status, nil
 }
 

@@ -20,7 +20,7 @@ import (
 
 func (a *app) nodeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "node", Short: "Make, run and move nodes"}
-	cmd.AddCommand(a.nodeRunCommand(), a.nodeAddCommand(), a.nodeCreateCommand(), a.nodeSignCommand(), a.nodeMoveCommand())
+	cmd.AddCommand(a.nodeRunCommand(), a.nodeAddCommand(), a.nodeCreateCommand(), a.nodeSignCommand(), a.nodeMoveCommand(), a.nodeFillCommand())
 	return cmd
 }
 

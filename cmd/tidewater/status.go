@@ -38,8 +38,9 @@ func (a *app) statusCommand() *cobra.Command {
 
 func writeStatus(w io.Writer, status *client.Status) {
 	if status.Leader != "" {
-		fmt.Fprintf(w, "%s leads, in term %d. %d entries are committed.\n%s\n\n", status.Leader, status.Term, status.Commit, marginText(status.Margin))
+		fmt.Fprintf(w, "%s leads, in term %d. %d entries are committed.\n%s\n", status.Leader, status.Term, status.Commit, marginText(status.Margin))
 	}
+	fmt.Fprintf(w, "%s\n\n", status.History)
 	fmt.Fprintln(w, "NODE\tOWNER\tROLE\tADDRESS\tCODE\tCOMMIT\tSTATE")
 	for _, n := range status.Nodes {
 		code, commit := "-", "-"
@@ -91,6 +92,8 @@ func nodeState(n client.NodeStatus, leader string) string {
 		return "down: " + n.Trouble
 	case n.SafeToStop:
 		return "safe to switch off"
+	case n.Keep != "":
+		return "keep it running: " + n.Keep
 	case retired:
 		return "up, and has yet to learn that it is retired"
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/datadir"
 	"tidewater.example/tidewater/internal/ledger"
@@ -119,7 +120,7 @@ func (h *host) commit(bills, recordBytes int, snapshot bool) uint64 {
 
 // newSource returns a host with a snapshot of about 500 rows, and a later certificate.
 func newSource(t testing.TB, seed uint64) (h *host, snapshot uint64) {
-	h = newHost(t, vfs.NewMem(), governancetest.New(seed, 12, 4), nil)
+	h = newHost(t, vfs.NewMem(), governancetest.New(seed, 12, 4), &network{})
 	for i := range 20 {
 		snapshot = h.commit(23, 10, i == 19)
 	}
@@ -155,6 +156,8 @@ func (n *network) Sources() (followers []string, leader string) {
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.quirks)), func(name string) bool { return name == leader }), leader
 }
+
+func (n *network) Listed() []governance.Peer { return nil }
 
 func (n *network) requests(name string) *atomic.Int32 {
 	count, _ := n.asked.LoadOrStore(name, new(atomic.Int32))

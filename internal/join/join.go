@@ -4,6 +4,9 @@
 // the ledger from there. Keep then fills in the history behind it, repairs damage in the same way, and
 // looks for damage that no reader has met yet. Serve is the other end of all that.
 //
+// Keep also asks the other nodes what they hold. From that a node counts the copies of the history
+// (Copies), and a retired one learns when it is no longer needed (StillNeeded).
+//
 // No source is trusted. Rows are checked against a certified root entry, and history against the
 // node's own tree, before any of it is used.
 package join
@@ -16,6 +19,8 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/ledger"
 	"tidewater.example/tidewater/internal/state"
 	"tidewater.example/tidewater/receipt"
@@ -26,6 +31,8 @@ type Peers interface {
 	// Sources returns the nodes that seem to be up. The leader, which has least to spare, is named
 	// apart, and is empty if it is unknown or this node.
 	Sources() (followers []string, leader string)
+	// Listed returns every node that was ever admitted.
+	Listed() []governance.Peer
 	// Dial opens an authenticated bulk connection.
 	Dial(ctx context.Context, name string) (net.Conn, error)
 }
@@ -33,6 +40,7 @@ type Peers interface {
 // Node is one node's part in transfers. Its methods are safe for concurrent use, and the stores must
 // stay open until they have all returned.
 type Node struct {
+	Name   string
 	Ledger *ledger.Ledger
 	State  *state.Machine
 	// Lineage returns the node's newest certificate, which may be nil, and the lineage up to the sets
@@ -40,13 +48,20 @@ type Node struct {
 	Lineage func() (receipt.Lineage, *entry.Certificate, error)
 	// AskSnapshot asks the leader for a snapshot point. It is nil at a node that cannot.
 	AskSnapshot func()
-	Peers       Peers
-	Log         *slog.Logger
+	// Following tells whether the node is confirmed. It is nil at a node that does not follow the ledger.
+	Following func() bool
+	// OpenExport returns the export that the operator has put within reach, or nil if there is none. It may itself be nil.
+	OpenExport func() (Export, error)
+	Peers      Peers
+	Log        *slog.Logger
 
 	pacer    pacer
 	serving  atomic.Int32
 	snapshot meter
 	history  meter
+	lacking  atomic.Pointer[[]copies.Span] // as takeStock last found it
+	readBack readBack
+	census   atomic.Pointer[census]
 }
 
 // trust returns what the node itself knows of the node sets.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/disk"
 	"tidewater.example/tidewater/internal/disk/disktest"
 	"tidewater.example/tidewater/internal/ledger"
@@ -116,13 +117,13 @@ func TestProgressEstimatesTheTimeLeft(t *testing.T) {
 // FuzzServe sends any request to a source, which must neither crash nor hang.
 func FuzzServe(f *testing.F) {
 	source, snapshot := newSource(f, 1)
-	for kind := range askHistory + 1 {
-		f.Add(request{kind: kind, size: snapshot, keys: state.KeyRange{Start: []byte("b")}, span: ledger.Span{First: 8, End: 64}}.append(nil))
+	for kind := range askHashes + 1 {
+		f.Add(request{kind: kind, size: snapshot, keys: state.KeyRange{Start: []byte("b")}, span: ledger.Span{First: 8, End: 64}, subtrees: []ledger.Subtree{{Level: 3, Index: 1}}}.append(nil))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		near, far := net.Pipe()
 		served := make(chan error)
-		go func() { served <- source.Serve(t.Context(), far) }()
+		go func() { served <- source.Serve(t.Context(), far, "") }()
 		l := newLink(context.Background(), "", near)
 		if _, err := l.Write(l.frame(func(b []byte) []byte { return append(b, frame...) })); err == nil {
 			if _, err := l.receive(maxReplyBytes); err != nil && err != io.EOF { //nolint:errorlint // A pipe's end is never wrapped.
@@ -160,5 +161,9 @@ func FuzzReplies(f *testing.F) {
 		}
 		r = entry.NewReader(reply)
 		readListing(&r)
+		r = entry.NewReader(reply)
+		readHolding(&r).gives([]copies.Span{{End: snapshot}}, source.Ledger.BundleEntries())
+		r = entry.NewReader(reply)
+		readHashes(&r)
 	})
 }

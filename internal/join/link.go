@@ -21,13 +21,14 @@ var errRefused = errors.New("refused")
 
 // link is one bulk connection, on which no read or write waits for ever.
 type link struct {
-	name   string
-	conn   net.Conn
-	reader *bufio.Reader
-	stop   func() bool
-	broken bool        // a read has failed
-	onRead func(n int) // may be nil
-	buffer []byte
+	name    string
+	conn    net.Conn
+	reader  *bufio.Reader
+	stop    func() bool
+	broken  bool        // a read has failed
+	onRead  func(n int) // may be nil
+	buffer  []byte
+	holding *holding // what the source last said that it holds; nil until it is asked
 }
 
 func newLink(ctx context.Context, name string, conn net.Conn) *link {

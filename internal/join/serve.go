@@ -21,8 +21,8 @@ const (
 )
 
 // Serve answers an authenticated peer on a bulk connection, until that or ctx ends. It closes conn.
-func (n *Node) Serve(ctx context.Context, conn net.Conn) error {
-	s := &session{Node: n, ctx: ctx, link: newLink(ctx, "", conn)}
+func (n *Node) Serve(ctx context.Context, conn net.Conn, peer string) error {
+	s := &session{Node: n, ctx: ctx, link: newLink(ctx, peer, conn)}
 	defer s.close()
 	defer n.serving.Add(-1)
 	if n.serving.Add(1) > maxServed {
@@ -102,7 +102,18 @@ func (s *session) answer(q request) error {
 
 // prepare returns what appends the reply, or the reason for a refusal.
 func (s *session) prepare(q request) (func(b []byte) []byte, error) {
+	retired := s.isRetired(s.link.name)
+	if retired && q.kind != askHolding {
+		return nil, errors.New("a retired node is given nothing more of the ledger")
+	}
 	switch q.kind {
+	case askHolding:
+		if retired {
+			s.readBack.asked.Store(true)
+		}
+		return s.holding().append, nil
+	case askHashes:
+		return s.hashes(q.subtrees).append, nil
 	case askList, askPoint:
 		if q.kind == askPoint && s.AskSnapshot != nil {
 			s.AskSnapshot()

@@ -25,14 +25,18 @@ const (
 func (n *Node) sources(stalled int, banned func(name string) bool) (pick func() []string) {
 	return func() []string {
 		followers, leader := n.Peers.Sources()
-		names := slices.DeleteFunc(slices.Clone(followers), banned)
-		rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-		names = names[:min(len(names), maxSources)]
+		names := someOf(slices.DeleteFunc(slices.Clone(followers), banned))
 		if leader != "" && !banned(leader) && (len(names) == 0 || stalled >= leaderAfterPasses) {
 			names = append(names, leader)
 		}
 		return names
 	}
+}
+
+// someOf shuffles names, and returns as many as are asked at once.
+func someOf(names []string) []string {
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names[:min(len(names), maxSources)]
 }
 
 // pass is what came of one pass over some jobs.
@@ -46,6 +50,14 @@ type pass struct {
 // takes the next job that no other has, so a quick source does more. A job that fails is free again; unless
 // it was refused, its connection is given up.
 func (n *Node) share(ctx context.Context, pick func() []string, streams, jobs int, do func(l *link, job int) error) pass {
+	return n.shareAmong(ctx, pick, streams, jobs, func(*link, int) (bool, error) { return true, nil }, do)
+}
+
+// shareAmong is share for jobs that not every source can do. A source takes only those that suit it, so
+// it keeps none from a source that could do it.
+func (n *Node) shareAmong(
+	ctx context.Context, pick func() []string, streams, jobs int, suits func(l *link, job int) (bool, error), do func(l *link, job int) error,
+) pass {
 	taken := make([]atomic.Bool, jobs)
 	var mutex sync.Mutex
 	var result pass
@@ -72,10 +84,15 @@ func (n *Node) share(ctx context.Context, pick func() []string, streams, jobs in
 		l := newLink(ctx, name, conn)
 		defer l.close()
 		for job, refusals := 0, 0; job < jobs && refusals < maxRefusals; job++ {
-			if taken[job].Swap(true) {
+			suited, err := suits(l, job)
+			if err != nil {
+				note(name, err)
+				return
+			}
+			if !suited || taken[job].Swap(true) {
 				continue
 			}
-			err := do(l, job)
+			err = do(l, job)
 			if note(name, err); err == nil {
 				if refusals = 0; left.Add(-1) == 0 {
 					finished()

@@ -8,12 +8,16 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/tidewater/governance"
 )
 
 // comings is a Peers whose followers depend on the time, and whose connections carry nothing.
 type comings func() []string
 
 func (c comings) Sources() (followers []string, leader string) { return c(), "" }
+
+func (comings) Listed() []governance.Peer { return nil }
 
 func (comings) Dial(context.Context, string) (net.Conn, error) {
 	near, _ := net.Pipe()

@@ -27,23 +27,33 @@ const (
 	askRows                           // a key range of that snapshot
 	askDigest                         // the digest of such a range
 	askHistory                        // a span's first entries, proved against at most a size
+	askHolding                        // what the source holds of the history
+	askHashes                         // the hashes that it knows of some subtrees
 )
 
 type request struct {
-	kind requestKind
-	size uint64
-	keys state.KeyRange
-	span ledger.Span
+	kind     requestKind
+	size     uint64
+	keys     state.KeyRange
+	span     ledger.Span
+	subtrees []ledger.Subtree
 }
 
 func (q request) append(b []byte) []byte {
 	b = appendRange(entry.AppendUint(append(b, byte(q.kind)), q.size), q.keys)
-	return entry.AppendUint(entry.AppendUint(b, q.span.First), q.span.End)
+	b = entry.AppendUint(entry.AppendUint(entry.AppendUint(b, q.span.First), q.span.End), uint64(len(q.subtrees)))
+	for _, s := range q.subtrees {
+		b = appendSubtree(b, s)
+	}
+	return b
 }
 
 func parseRequest(frame []byte) (request, error) {
 	r := entry.NewReader(frame)
 	q := request{kind: requestKind(r.Byte()), size: r.Uint(), keys: readRange(&r), span: ledger.Span{First: r.Uint(), End: r.Uint()}}
+	for range r.Count(maxSubtrees) {
+		q.subtrees = append(q.subtrees, readSubtree(&r))
+	}
 	return q, r.Finish("bulk request")
 }
 

@@ -12,18 +12,24 @@ type Span struct{ First, End uint64 }
 
 // holes is the set of archived positions that the node lacks. Holes begin and end at bundle boundaries.
 type holes struct {
+	spanSet
+	accepted spanSet // positions whose loss the members have accepted, whether this node lacks them or not
+}
+
+// spanSet is a set of positions that readers use with no lock.
+type spanSet struct {
 	change sync.Mutex
 	spans  atomic.Pointer[[]Span] // ascending, and not touching
 }
 
-func (h *holes) list() []Span {
+func (h *spanSet) list() []Span {
 	if spans := h.spans.Load(); spans != nil {
 		return *spans
 	}
 	return nil
 }
 
-func (h *holes) at(position uint64) (Span, bool) {
+func (h *spanSet) at(position uint64) (Span, bool) {
 	spans := h.list()
 	i := sort.Search(len(spans), func(i int) bool { return spans[i].End > position })
 	if i < len(spans) && spans[i].First <= position {
@@ -32,13 +38,13 @@ func (h *holes) at(position uint64) (Span, bool) {
 	return Span{}, false
 }
 
-func (h *holes) has(position uint64) bool {
+func (h *spanSet) has(position uint64) bool {
 	_, ok := h.at(position)
 	return ok
 }
 
-// set makes a span missing, or present.
-func (h *holes) set(span Span, missing bool) {
+// set adds a span, or takes it out.
+func (h *spanSet) set(span Span, add bool) {
 	if span.First >= span.End {
 		return
 	}
@@ -53,7 +59,7 @@ func (h *holes) set(span Span, missing bool) {
 			after = append(after, Span{max(s.First, span.End), s.End})
 		}
 	}
-	if missing {
+	if add {
 		if last := len(before) - 1; last >= 0 && before[last].End == span.First {
 			span.First, before = before[last].First, before[:last]
 		}

@@ -146,8 +146,5 @@ func (l *Ledger) Waypoint(after uint64) *entry.Certificate {
 	return newest
 }
 
-// Whole tells whether the ledger has no known hole.
-func (l *Ledger) Whole() bool { return len(l.Missing()) == 0 }
-
 // Missing returns the holes in ascending order. The result must not be changed.
 func (l *Ledger) Missing() []Span { return l.archive.holes.list() }

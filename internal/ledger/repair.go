@@ -39,14 +39,16 @@ func (l *Ledger) Fill(s *Stretch, size uint64, proof []merkle.Hash) error {
 
 // filled closes the hole that a stored stretch was in.
 func (l *Ledger) filled(s *Stretch) error {
+	wasWhole := l.Whole() // It is while an accepted loss is filled in.
 	l.archive.holes.set(Span{s.First, s.End()}, false)
+	complete := len(l.Missing()) == 0
 	for _, data := range s.Entries {
 		l.sinceBase += len(data)
 	}
-	if l.sinceBase < fillBytesPerBase && !l.Whole() && len(l.archive.files.unsynced) < maxOpenFiles/2 {
+	if l.sinceBase < fillBytesPerBase && !complete && l.Whole() == wasWhole && len(l.archive.files.unsynced) < maxOpenFiles/2 {
 		return nil
 	}
-	if err := l.moveBase(); err != nil || !l.Whole() {
+	if err := l.moveBase(); err != nil || !complete {
 		return l.fail(err)
 	}
 	return l.fail(l.archive.files.removeSetAside())

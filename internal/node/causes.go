@@ -17,6 +17,7 @@ import (
 var checks = []func(*session, *protocol.Causes){
 	(*session).checkStanding,
 	(*session).checkProgress,
+	(*session).checkHistory,
 }
 
 // causes returns all that is wrong with the node now.

@@ -18,7 +18,7 @@ func (s *session) followDirectory(ctx context.Context) error {
 			if err := s.eraseKey(); err != nil {
 				return err
 			}
-			s.Log.Info("retired: the signing key is erased, and this node is safe to switch off")
+			s.Log.Info("retired: the signing key is erased; keep this node running until the voters have read their history back")
 		}
 		select {
 		case <-standing.Outdated:

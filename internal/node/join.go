@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/datadir"
 	"tidewater.example/tidewater/internal/join"
 	"tidewater.example/tidewater/receipt"
@@ -24,7 +25,8 @@ func (n *node) folder() datadir.Config {
 
 func (s *session) newTransfers() *join.Node {
 	return &join.Node{
-		Ledger: s.data.Ledger, State: s.data.State, Lineage: s.lineage, AskSnapshot: s.pipeline.AskSnapshot, Peers: bulkPeers{s}, Log: s.Log,
+		Name: s.home.Settings.Name, Ledger: s.data.Ledger, State: s.data.State, Lineage: s.lineage, AskSnapshot: s.pipeline.AskSnapshot,
+		Following: func() bool { return s.pipeline.Standing().Confirmed }, OpenExport: s.openExport, Peers: bulkPeers{s}, Log: s.Log,
 	}
 }
 
@@ -46,13 +48,15 @@ func (p bulkPeers) Sources() (followers []string, leader string) {
 	return followers, leader
 }
 
+func (p bulkPeers) Listed() []governance.Peer { return p.register.Directory().Nodes }
+
 func (p bulkPeers) Dial(ctx context.Context, name string) (net.Conn, error) {
 	return p.mesh.DialBulk(ctx, name)
 }
 
 // serveBulk answers another node's bulk connection. A failure is that node's to notice and work around.
-func (s *session) serveBulk(ctx context.Context, conn net.Conn) {
-	if err := s.transfers.Serve(ctx, conn); err != nil {
+func (s *session) serveBulk(ctx context.Context, conn net.Conn, peer string) {
+	if err := s.transfers.Serve(ctx, conn, peer); err != nil {
 		s.Log.Debug("a bulk connection ended", "cause", err)
 	}
 }

@@ -55,8 +55,8 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket) (kept bool) {
 	case transport.PeerProtocol:
 		s.mesh.Accept(ctx, conn, key)
 	case transport.BulkProtocol:
-		if report, err := s.mesh.Greet(ctx, conn, key); err == nil && !s.register.Retired(report.Node) {
-			s.serveBulk(ctx, conn)
+		if report, err := s.mesh.Greet(ctx, conn, key); err == nil {
+			s.serveBulk(ctx, conn, report.Node)
 		}
 	}
 	return false

@@ -25,6 +25,7 @@ const (
 	// offerWait is how long a node with no state waits for a snapshot to be offered, before it replays.
 	offerWait = 5 * time.Second
 	mendPoll  = 20 * time.Millisecond
+	seedPause = 2 * time.Second
 )
 
 // recover turns a failure that a rebuild can mend into a reopen. Both stores remember the damage that
@@ -34,7 +35,7 @@ func (s *session) recover(err error) error {
 		return err
 	}
 	if s.rebuilds++; s.rebuilds > maxRebuilds {
-		return fmt.Errorf("the data folder keeps turning out damaged; replace the disk and start the node with an empty folder: %w", err)
+		return fmt.Errorf("the data folder keeps turning out damaged; start the node on another disk, and keep this one until the node is ready: %w", err)
 	}
 	s.soughtState = false
 	return reopen{reason: fmt.Sprint("rebuilding after damage: ", err)}
@@ -62,32 +63,68 @@ func (s *session) mend(stop context.Context) error {
 	s.Log.Warn("mending the stores from peers; the node takes no other part until that is done",
 		"state", s.data.State.Size(), "commit", s.data.Ledger.Committed(), "holes", len(s.data.Ledger.Missing()))
 	s.mesh = s.newMesh(start)
-	s.transfers = &join.Node{Ledger: s.data.Ledger, State: s.data.State, Lineage: s.firstLineage, Peers: listedPeers{bulkPeers{s}}, Log: s.Log}
+	s.transfers = &join.Node{
+		Name: s.home.Settings.Name, Ledger: s.data.Ledger, State: s.data.State, Lineage: s.provedLineage,
+		OpenExport: s.openExport, Peers: listedPeers{bulkPeers{s}}, Log: s.Log,
+	}
 	ctx, cancel := context.WithCancel(stop)
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	defer cancel()
 	parts.Go(func() { s.accept(ctx, listener) })
 	parts.Go(func() { s.transfers.Keep(ctx) })
+	parts.Go(func() { s.seekDirectory(ctx) })
 
+	err = context.Canceled
 	if s.seeksState() {
 		s.soughtState = true
-		if err := s.fetchIfOffered(ctx); err == nil {
-			return s.install()
-		} else if !errors.Is(err, context.Canceled) {
-			return fmt.Errorf("fetching a snapshot: %w", err)
-		}
+		err = s.fetchIfOffered(ctx)
 	}
-	if !s.data.Replayable() {
+	if errors.Is(err, context.Canceled) && !s.data.Replayable() {
 		s.transfers.Survey(ctx, s.data.State.Size())
+		err = s.fetchUntilReplayable(ctx)
 	}
-	for !s.data.Replayable() && ctx.Err() == nil {
-		time.Sleep(mendPoll)
-	}
-	if ctx.Err() != nil {
+	switch {
+	case err == nil:
+		return s.install()
+	case !errors.Is(err, context.Canceled):
+		return fmt.Errorf("fetching a snapshot: %w", err)
+	case ctx.Err() != nil:
 		return nil
 	}
 	return reopen{reason: "the ledger can be replayed"}
+}
+
+// fetchUntilReplayable waits for the holes to be filled. If that takes long it fetches a snapshot meanwhile,
+// since the entries that the replay lacks may be lost for good. It returns nil only once it has one.
+func (s *session) fetchUntilReplayable(ctx context.Context) error {
+	replayable := func(context.Context) bool {
+		time.Sleep(mendPoll)
+		return s.data.Replayable()
+	}
+	for began := time.Now(); time.Since(began) < offerWait; {
+		if replayable(ctx) || ctx.Err() != nil {
+			return context.Canceled
+		}
+	}
+	return s.fetchUntil(ctx, replayable)
+}
+
+// seekDirectory asks the seeds who the nodes are until ctx ends, since all those that this node knew may
+// have been replaced. It may learn that it has been replaced itself.
+func (s *session) seekDirectory(ctx context.Context) {
+	for ctx.Err() == nil {
+		s.mesh.AskSeeds(ctx)
+		if s.retired() && !s.erased.Load() {
+			if err := s.eraseKey(); err != nil {
+				s.Log.Error("this node is retired, but still has its signing key", "cause", err)
+			}
+		}
+		select {
+		case <-time.After(seedPause):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // fetchIfOffered gives up if no snapshot is on its way for a while: the others may be waiting for this node.
@@ -102,9 +139,13 @@ func (s *session) fetchIfOffered(ctx context.Context) error {
 	})
 }
 
-// firstLineage is what a node knows of the node sets without its state.
-func (n *node) firstLineage() (receipt.Lineage, *entry.Certificate, error) {
-	return receipt.Lineage{Genesis: n.home.Genesis.Hash(), First: n.home.Genesis.FirstSet()}, nil, nil
+// provedLineage is what a node knows of the node sets without its state: what came with the directory.
+func (n *node) provedLineage() (receipt.Lineage, *entry.Certificate, error) {
+	lineage := receipt.Lineage{Genesis: n.home.Genesis.Hash(), First: n.home.Genesis.FirstSet()}
+	if proof := n.register.Proof(); proof != nil {
+		lineage.Links = proof.Links
+	}
+	return lineage, nil, nil
 }
 
 // listedPeers is the nodes of the last directory known, for a session that keeps no links.

@@ -57,6 +57,9 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("term", "The node's term. It rises with each election.", status.Term, nil)
 		gauge("log_entries", "Entries in the node's log.", status.Size, nil)
 		gauge("committed_entries", "Entries that the node knows to be committed.", status.Commit, nil)
+		history := s.transfers.Copies()
+		gauge("history_copies", "Voters in reach that hold the scarcest range of the history.", uint64(history.Copies), nil)
+		gauge("history_voters", "All voters, for comparison with tidewater_history_copies.", uint64(history.Voters), nil)
 	}
 	for _, p := range status.Peers {
 		if status.Leader != status.Name || c.register.Retired(p.Name) {

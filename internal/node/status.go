@@ -14,7 +14,7 @@ import (
 // closedStatus is what a node knows of itself without its stores.
 func (n *node) closedStatus() *protocol.Status {
 	status := &protocol.Status{
-		Name: n.home.Settings.Name, Role: "not admitted", SafeToStop: n.erased.Load(), Code: version.Code, Platform: n.platform.Key(),
+		Name: n.home.Settings.Name, Role: "not admitted", Code: version.Code, Platform: n.platform.Key(),
 	}
 	if listed, ok := n.register.Directory().Node(status.Name); ok {
 		status.Role = string(listed.Role)
@@ -33,7 +33,8 @@ func (s *session) status() *protocol.Status {
 	status.Sets = vitals.Sets
 	status.Term, status.Leader, status.Confirmed = core.Term, core.Leader, core.Confirmed
 	status.Size, status.Commit, status.Waiting = core.Size, core.Commit, core.Waiting
-	status.Time, status.Whole, status.Join = s.pipeline.Time(), s.data.Ledger.Whole(), s.transfers.Progress()
+	status.Time, status.Join = s.pipeline.Time(), s.transfers.Progress()
+	s.addHistory(status)
 	status.Usage.PeerBytes = s.mesh.SentBytes()
 	for _, p := range peers {
 		status.Peers = append(status.Peers, protocol.PeerStatus{

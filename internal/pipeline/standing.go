@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/ledger"
 	"tidewater.example/tidewater/internal/replica"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
@@ -83,6 +84,9 @@ func (p *Pipeline) publish(now replica.Now) {
 		view.Release()
 		if old == nil || old.Roster != committed.Roster {
 			sig.Expect(signingKeys(committed.Roster))
+			for _, span := range committed.Roster.Lost {
+				p.Ledger.AcceptLoss(ledger.Span(span))
+			}
 		}
 		if p.committed.Store(committed); old != nil {
 			close(old.Outdated)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
 )
@@ -78,10 +79,13 @@ type Status struct {
 	Size       uint64        `json:"size"`   // entries in its log
 	Commit     uint64        `json:"commit"` // entries committed
 	Time       entry.Time    `json:"time"`
-	Whole      bool          `json:"whole"`             // it holds all of the history
-	Waiting    string        `json:"waiting,omitempty"` // what a change of nodes waits for
+	Whole      bool          `json:"whole"`              // it holds all of the history, but for Accepted
+	Holes      []copies.Span `json:"holes,omitempty"`    // committed entries that it cannot give with a proof
+	Accepted   []copies.Span `json:"accepted,omitempty"` // entries whose loss the members have accepted
+	Waiting    string        `json:"waiting,omitempty"`  // what a change of nodes waits for
 	Join       *JoinStatus   `json:"join,omitempty"`
-	SafeToStop bool          `json:"safe_to_stop,omitempty"` // it has retired, and erased its signing key
+	SafeToStop bool          `json:"safe_to_stop,omitempty"` // it has retired and erased its signing key, and the voters hold its history
+	Keep       string        `json:"keep,omitempty"`         // why a retired node is not yet safe to switch off
 	Code       string        `json:"code,omitempty"`
 	Platform   sig.PublicKey `json:"platform,omitzero"` // the key that signs its reports
 	Peers      []PeerStatus  `json:"peers,omitempty"`

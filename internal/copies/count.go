@@ -1,0 +1,131 @@
+// Package copies counts the copies of a ledger's history.
+//
+// A node may vote while it still fills in old entries, so a majority of voters is not a majority of
+// copies. The history is only as safe as its scarcest range.
+package copies
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const (
+	// MaxHoles bounds the holes in one node's account of itself.
+	MaxHoles = 1 << 10
+	// Nodes are asked at slightly different moments, and learn of a commit one after another. So a node that
+	// follows the ledger counts for the newest entries unless it is further behind than this: about 5 s at
+	// the peak. Those entries are committed, so a majority has them in any case.
+	newestEntries = 1 << 17
+)
+
+// Holding is what one node says that it holds: the first Commit entries, but for Holes.
+type Holding struct {
+	Node      string
+	Commit    uint64
+	Holes     []Span
+	Following bool // it is confirmed, so its log is current
+}
+
+// Abridge fits ascending holes into MaxHoles by joining the last ones, so it never overstates what is held.
+func Abridge(holes []Span) []Span {
+	if len(holes) <= MaxHoles {
+		return holes
+	}
+	return append(slices.Clone(holes[:MaxHoles-1]), Span{First: holes[MaxHoles-1].First, End: holes[len(holes)-1].End})
+}
+
+// Count says how well the history is kept. A node that did not answer holds nothing.
+type Count struct {
+	Voters   int      `json:"voters"`
+	Copies   int      `json:"copies"`             // how many voters hold Scarcest
+	Scarcest Span     `json:"scarcest"`           // the first range that the fewest voters hold
+	Holders  []string `json:"holders,omitempty"`  // those voters
+	Others   []string `json:"others,omitempty"`   // other nodes that hold it, retired ones too
+	Lost     []Span   `json:"lost,omitempty"`     // what no node that answered holds
+	Accepted []Span   `json:"accepted,omitempty"` // losses that the members have accepted; they are not counted
+}
+
+// Take counts the copies that the given voters have.
+func Take(holdings []Holding, voters []string, accepted []Span) Count {
+	var size uint64
+	for _, h := range holdings {
+		size = max(size, h.Commit)
+	}
+	count := Count{Voters: len(voters), Accepted: Union(accepted)}
+	lacking := make([][]Span, len(holdings))
+	for i, h := range holdings {
+		if h.Following && size-h.Commit <= newestEntries {
+			h.Commit = size
+		}
+		lacking[i] = Union(h.Holes, []Span{{First: h.Commit, End: size}})
+	}
+	for _, piece := range cut(size, append(slices.Clone(lacking), count.Accepted)) {
+		if has(count.Accepted, piece.First) {
+			continue
+		}
+		var holders, others []string
+		for i, h := range holdings {
+			switch {
+			case has(lacking[i], piece.First):
+			case slices.Contains(voters, h.Node):
+				holders = append(holders, h.Node)
+			default:
+				others = append(others, h.Node)
+			}
+		}
+		count.note(piece, holders, others)
+	}
+	count.Lost = Union(count.Lost)
+	return count
+}
+
+// cut divides the first size positions wherever a span begins or ends.
+func cut(size uint64, lists [][]Span) (pieces []Span) {
+	bounds := []uint64{0, size}
+	for _, s := range slices.Concat(lists...) {
+		bounds = append(bounds, min(s.First, size), min(s.End, size))
+	}
+	slices.Sort(bounds)
+	bounds = slices.Compact(bounds)
+	for i := range len(bounds) - 1 {
+		pieces = append(pieces, Span{First: bounds[i], End: bounds[i+1]})
+	}
+	return pieces
+}
+
+// note takes the pieces in ascending order.
+func (c *Count) note(piece Span, holders, others []string) {
+	if len(holders)+len(others) == 0 {
+		c.Lost = append(c.Lost, piece)
+	}
+	switch {
+	case c.Scarcest == Span{}, len(holders) < c.Copies, len(holders) == c.Copies && len(others) < len(c.Others):
+		c.Scarcest, c.Copies, c.Holders, c.Others = piece, len(holders), holders, others
+	case c.Scarcest.End == piece.First && slices.Equal(holders, c.Holders) && slices.Equal(others, c.Others):
+		c.Scarcest.End = piece.End
+	}
+}
+
+// Short tells whether some range is held by no majority of the voters.
+func (c Count) Short() bool { return 2*c.Copies <= c.Voters }
+
+// String says the count in a sentence or two.
+func (c Count) String() string {
+	var text string
+	switch {
+	case c.Scarcest == Span{}:
+		return "No node in reach holds any of the history."
+	case len(c.Lost) > 0:
+		text = fmt.Sprintf("No node in reach holds entries %s. Start a node that does, retired or not, or fill them in from an export.", Describe(c.Lost))
+	case !c.Short():
+		text = fmt.Sprintf("Every entry is held by at least %d of the %d voters.", c.Copies, c.Voters)
+	default:
+		text = fmt.Sprintf("Entries %s are held by only %d of the %d voters. Keep the data of %s.",
+			Describe([]Span{c.Scarcest}), c.Copies, c.Voters, strings.Join(slices.Concat(c.Holders, c.Others), ", "))
+	}
+	if len(c.Accepted) > 0 {
+		text += fmt.Sprintf(" That leaves out entries %s, whose loss the members have accepted.", Describe(c.Accepted))
+	}
+	return text
+}

@@ -1,0 +1,96 @@
+package join
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/copies"
+)
+
+const (
+	// A census costs a handshake with every node, so the pause between two grows with their number.
+	censusPausePerNode = time.Second
+	// A retired node asks more often, since its operator is waiting.
+	retiredCensusPause = 300 * time.Millisecond
+)
+
+// census is what came of asking the other nodes what they hold.
+type census struct {
+	count    copies.Count
+	relieved bool   // this node is retired, and the voters can do without it
+	waiting  string // what that waits for
+}
+
+// Copies returns the copies of the history as the node last counted them. Until it has asked the others,
+// it counts only its own.
+func (n *Node) Copies() *copies.Count {
+	c := n.census.Load()
+	if c == nil {
+		c = n.count(n.holding(), nil)
+	}
+	return &c.count
+}
+
+// StillNeeded says why a node is not safe to switch off for good. It is empty once the node is retired,
+// and a majority of the voters has since read its whole history back. It is not final: should the voters
+// lose what they read, the node is needed again.
+func (n *Node) StillNeeded() string {
+	switch c := n.census.Load(); {
+	case c != nil && c.relieved:
+		return ""
+	case c != nil && c.waiting != "":
+		return c.waiting
+	}
+	return "it has yet to hear whether the voters hold the whole history"
+}
+
+// takeCensuses asks the other nodes what they hold, until ctx ends. The greeting of each connection also
+// tells the directory to a node that is mending, and so keeps no links.
+func (n *Node) takeCensuses(ctx context.Context) {
+	askedAt, share := time.Now(), rand.Float64() // Nodes that start together must not all ask at once.
+	for sleep(ctx, retiredCensusPause) {
+		serving := n.named(governance.Voter, governance.Joiner, governance.Observer)
+		if !n.isRetired(n.Name) && time.Since(askedAt).Seconds() < share*float64(len(serving))*censusPausePerNode.Seconds() {
+			continue
+		}
+		c := n.count(n.holding(), askEach(ctx, n, serving, request{kind: askHolding}, readHolding))
+		if ctx.Err() != nil {
+			return
+		}
+		last := n.census.Swap(c)
+		if was := last != nil && last.relieved; c.relieved && !was {
+			n.Log.Info("a majority of the voters has read the whole history back, so this node is safe to switch off")
+		} else if was && !c.relieved {
+			n.Log.Warn("this node is no longer safe to switch off", "reason", c.waiting)
+		}
+		askedAt, share = time.Now(), 1
+	}
+}
+
+func (n *Node) count(own holding, others map[string]holding) *census {
+	holdings, voters := []copies.Holding{own.Holding}, n.named(governance.Voter)
+	for _, listed := range n.Peers.Listed() {
+		if h, ok := others[listed.Name]; ok {
+			h.Node = listed.Name
+			holdings = append(holdings, h.Holding)
+		}
+	}
+	c := &census{count: copies.Take(holdings, voters, n.Accepted())}
+	if !n.isRetired(n.Name) {
+		return c
+	}
+	var late []string
+	for _, name := range voters {
+		if h, ok := others[name]; !ok || h.readBack < max(own.Commit, 1) {
+			late = append(late, name)
+		}
+	}
+	if c.relieved = 2*len(late) < len(voters); !c.relieved {
+		c.waiting = fmt.Sprintf("a majority of the voters must first read the whole history back, and %s have not", strings.Join(late, ", "))
+	}
+	return c
+}

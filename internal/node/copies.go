@@ -1,0 +1,27 @@
+package node
+
+import (
+	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// checkHistory keeps a node from being ready until it holds the whole history. Until then, the next node
+// to be taken down may have the last copy of some entry.
+func (s *session) checkHistory(causes *protocol.Causes) {
+	if wanted := s.transfers.Wanted(); len(wanted) > 0 {
+		causes.Add(protocol.CauseHistoryPartial, "it still lacks entries %s of the history, so remove no other node's data", copies.Describe(wanted))
+	}
+}
+
+// addHistory says what the node holds and, if it is retired, whether the others can do without that.
+func (s *session) addHistory(status *protocol.Status) {
+	status.Holes, status.Accepted = s.transfers.Holes(), s.transfers.Accepted()
+	status.Whole = len(s.transfers.Wanted()) == 0
+	if !s.register.Retired(status.Name) {
+		return
+	}
+	if status.Keep = s.transfers.StillNeeded(); status.Keep == "" && !s.erased.Load() {
+		status.Keep = "it has yet to erase its signing key"
+	}
+	status.SafeToStop = status.Keep == ""
+}

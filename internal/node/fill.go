@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/audit"
+	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/datadir"
+	"tidewater.example/tidewater/internal/join"
+	"tidewater.example/tidewater/internal/nodedir"
+)
+
+// exportFolder is where, in its own folder, a running node looks for an export when no peer can fill a hole.
+const exportFolder = "export"
+
+func (n *node) openExport() (join.Export, error) {
+	dir := filepath.Join(n.home.Dir, exportFolder)
+	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	export, err := audit.Open(dir, n.home.Genesis.ID())
+	if err != nil {
+		return nil, err
+	}
+	return export, nil
+}
+
+// Filled is what came of Fill.
+type Filled struct {
+	Entries uint64        `json:"filled"`
+	Lacking []copies.Span `json:"lacking,omitempty"` // what the node still cannot give with a proof
+	Trouble string        `json:"trouble,omitempty"` // why the export could not give all that it should
+}
+
+// Fill fills the holes of the stopped node whose folder is dir from an auditor's export. It changes nothing
+// that the node holds, and stores nothing that does not match the node's own tree.
+func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error) {
+	home, err := nodedir.Load(dir)
+	if err != nil {
+		return filled, err
+	}
+	export, err := audit.Open(exportDir, home.Genesis.ID())
+	if err != nil {
+		return filled, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(dir, lockFile))
+	if err != nil {
+		return filled, fmt.Errorf("node %s seems to be running: stop it first, or put the export at %s, where it finds it by itself: %w",
+			home.Settings.Name, filepath.Join(dir, exportFolder), err)
+	}
+	defer lock.Close()
+	folder := (&node{Options: Options{FS: vfs.Default}, home: home}).folder()
+	if _, err := os.Stat(folder.LedgerDir()); err != nil {
+		return filled, fmt.Errorf("node %s has no ledger to fill in; start it, and it joins from its peers: %w", home.Settings.Name, err)
+	}
+	data, err := datadir.Open(folder)
+	if err != nil {
+		return filled, err
+	}
+	if filled.Entries, err = (&join.Node{Ledger: data.Ledger}).FillFrom(ctx, export); err != nil {
+		filled.Trouble = err.Error()
+	}
+	for _, span := range data.Ledger.Lacking() {
+		filled.Lacking = append(filled.Lacking, copies.Span(span))
+	}
+	return filled, errors.Join(data.Close(), ctx.Err())
+}
