@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -17,28 +18,34 @@ func (c *Core) beginTransition() {
 	if l.waiting = ""; roster.Target == nil || l.passing != nil {
 		return
 	}
-	if l.waiting = c.obstacle(); l.waiting != "" {
-		return
-	}
-	next := entry.NodeSet{Number: roster.Current.Number + 1, Voters: roster.Target.Voters}
-	c.eventf("beginning the transition to node set %d at position %d", next.Number, c.log.Size())
-	c.appendOwn(entry.Transition(next))
-}
-
-// obstacle says what the transition to the target waits for, or "".
-func (c *Core) obstacle() string {
-	roster := c.log.Roster()
 	// Without a certificate of its own term, the leader's change could race one by an earlier leader.
 	settled := max(roster.DecidedAt, roster.ChangedAt) + 1
 	if !c.established() || c.commit < settled {
-		return "the deciding vote, and any earlier change, to commit"
+		l.waiting = "the deciding vote, and any earlier change, to commit"
+		return
 	}
 	ready := func(name string) bool {
-		p := c.leading.byName[name]
+		p := l.byName[name]
 		return name == c.name || p != nil && p.confirmed && p.match >= settled && c.up(p) && c.keepsPace(p)
 	}
+	// The target comes first. The other sets only let the node of a member that has left go sooner.
+	for _, next := range roster.NextSets(ready) {
+		obstacle := c.obstacle(&next, ready)
+		if obstacle == "" {
+			l.waiting = ""
+			c.eventf("beginning the transition to node set %d at position %d", next.Number, c.log.Size())
+			c.appendOwn(entry.Transition(next))
+			return
+		}
+		l.waiting = cmp.Or(l.waiting, obstacle)
+	}
+}
+
+// obstacle says what the transition to a set waits for, or "".
+func (c *Core) obstacle(next *entry.NodeSet, ready func(name string) bool) string {
+	roster := c.log.Roster()
 	var late []string
-	for _, voter := range roster.Target.Voters {
+	for _, voter := range next.Voters {
 		if !roster.Current.Has(voter.Name) && !ready(voter.Name) {
 			late = append(late, voter.Name)
 		}
@@ -53,7 +60,7 @@ func (c *Core) obstacle() string {
 		}
 		return ready(name) && c.leading.byName[name].whole
 	}
-	if !majority(roster.Target, whole) {
+	if !majority(next, whole) {
 		return "a majority of the new set to be up and hold the whole history"
 	}
 	return ""
