@@ -50,7 +50,7 @@ func (m *Message) Append(b []byte) []byte {
 	case KindAskRead, KindReadIndex:
 		b = append(appendUints(b, m.Size, m.Ticket), m.Nonce[:]...)
 	case KindPing, KindPong:
-		b = appendBools(appendUints(b, uint64(m.SentAt), uint64(max(m.Clock, 0))), m.Starting)
+		b = appendBools(appendUints(b, m.Size, m.LastTerm, uint64(m.SentAt), uint64(max(m.Clock, 0))), m.Starting)
 	}
 	return b
 }
@@ -112,6 +112,7 @@ func Decode(b []byte) (*Message, error) {
 	case KindAskRead, KindReadIndex:
 		m.Size, m.Ticket, m.Nonce = number(), number(), nonce()
 	case KindPing, KindPong:
+		m.Size, m.LastTerm = number(), number()
 		m.SentAt, m.Clock, m.Starting = time.Duration(number()), r.Time(), r.Bool()
 	case KindOutdated, KindTakeLead, KindResign, KindAskSnapshot:
 	default:

@@ -41,7 +41,7 @@ func sampleMessages() []*Message {
 		{Kind: KindReadIndex, Ticket: 1, Size: 2, Nonce: nonce},
 		{Kind: KindAskSnapshot},
 		{Kind: KindPing, SentAt: 1},
-		{Kind: KindPong, SentAt: 1, Clock: 2, Starting: true},
+		{Kind: KindPong, Size: 3, LastTerm: 4, SentAt: 1, Clock: 2, Starting: true},
 	}
 }
 

@@ -22,8 +22,10 @@ type Config struct {
 	Nonce   entry.Nonce // never used before
 	Seed    uint64      // for the jitter of timers
 	Trusted bool        // the disk is undamaged, and its stamp is not behind the platform counter
-	Timing  Timing
-	Limits  Limits
+	// Unproven says that the disk would be trusted, if it were known to be this node's own.
+	Unproven bool
+	Timing   Timing
+	Limits   Limits
 }
 
 // Timing sets the pace. No safety rule depends on it. A zero field takes its default.

@@ -167,6 +167,7 @@ func (c *Core) Ready(now Now) Effects {
 	c.clock.wake = c.clock.now + c.timing.Heartbeat
 	c.noteLeader()
 	c.confirmByOwnDisk()
+	c.confirmByComparison()
 	c.askLeader()
 	if c.leading != nil {
 		c.lead()

@@ -148,7 +148,7 @@ func (c *Core) askRest(invited bool) {
 // supports goes by term and log alone. This node's log may not yet list the candidate as a voter, or
 // even itself, and its vote may be needed all the same.
 func (c *Core) supports(term uint64, other campaign) bool {
-	return c.counts() && term >= c.term && other.compareLog(c.ownCampaign()) >= 0
+	return (c.counts() || c.mayElect(other)) && term >= c.term && other.compareLog(c.ownCampaign()) >= 0
 }
 
 func (c *Core) onAskPreVote(from string, m *Message) {

@@ -133,7 +133,7 @@ func (c *Core) checkQuorum() bool {
 	for _, set := range setsOf(roster) {
 		if majority(&set, func(name string) bool { return refusal(name) == RefusedInvalid }) {
 			c.fatalf("a majority of the voters refuses this leader's entries after position %d; their logs say why. "+
-				"Its state or its release differs from theirs: empty its data folder, and it will rejoin", c.commit)
+				"Its state or its release differs from theirs: move its data folder aside and keep that, and it will rejoin", c.commit)
 		}
 	}
 	switch {

@@ -109,6 +109,7 @@ func (c *Core) onPong(from string, m *Message) {
 		l.owesPong = false
 	}
 	c.noteDelay(from, sample)
+	c.heardLog(from, m)
 	c.heardClock(from, m.Clock)
 	c.compareClocks()
 	// An answer that sat out a partition or a pause says nothing of the distance, and would stretch
@@ -127,13 +128,13 @@ func (c *Core) onPong(from string, m *Message) {
 }
 
 func (c *Core) onPing(from string, m *Message) {
-	c.send(from, &Message{Kind: KindPong, SentAt: m.SentAt, Clock: c.clock.reading.Wall, Starting: c.starting()})
+	c.send(from, &Message{
+		Kind: KindPong, SentAt: m.SentAt, Clock: c.clock.reading.Wall, Starting: c.starting(), LastTerm: c.log.Term(), Size: c.log.Size(),
+	})
 	if m.SentAt < c.timing.ElectionTimeout {
 		c.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault
 	}
-	if m.Clock != 0 { // an older release sends none
-		c.heardClock(from, m.Clock)
-	}
+	c.heardClock(from, m.Clock)
 	if m.Starting { // that spares a start the round trip of its own ping
 		c.heardStarting(from, true)
 	}

@@ -70,7 +70,7 @@ type Message struct {
 
 	// Size is the size of a log. Append: the leader's before Entries, or 0 to say nothing of it. Ack:
 	// the part that is known to be the leader's. AskPreVote, AskVote: the candidate's. Vote: the part
-	// that is known to be the candidate's. ReadIndex: the committed one.
+	// that is known to be the candidate's. ReadIndex: the committed one. Pong: the sender's.
 	Size uint64
 	// Nonce names a start. AskVote, Vote: the candidate's. AskRead, ReadIndex: the reader's. Ack: the
 	// sender's, while it is unconfirmed.
@@ -97,7 +97,7 @@ type Message struct {
 	Unfit      bool // it would rather not lead
 	Retired    bool
 
-	LastTerm  uint64        // AskPreVote, AskVote: the term of the candidate's last entry
+	LastTerm  uint64        // AskPreVote, AskVote, Pong: the term of the sender's last entry
 	Invited   bool          // AskPreVote: the leader has asked the sender to take over
 	Leaving   bool          // AskPreVote, AskVote: the candidate's log ends in a transition to a set without it
 	AskedTerm uint64        // PreVote

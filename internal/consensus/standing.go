@@ -17,6 +17,8 @@ type standing struct {
 	ownDiskAt time.Duration   // when to stop waiting for the others
 	key       *sig.PrivateKey // nil once the node knows that it is retired
 	erased    bool            // the owner has been told to erase the key
+
+	comparison comparison
 }
 
 // counts tells whether the node may stand, vote, sign, and answer for the leader's quorum. It
@@ -28,9 +30,14 @@ func (c *Core) counts() bool { return c.standing.stamped && c.standing.key != ni
 // start began, and without it. So its log now holds all that it can have signed before, and any
 // candidate that it voted for before has either won already or lacks the entry and cannot win.
 func (c *Core) confirmByOthers() {
-	c.votedFor = c.name // it may have voted in this term
-	c.log.SetVote(c.term, c.votedFor)
+	c.spendVote()
 	c.confirm("the other nodes")
+}
+
+// spendVote is for a node that may have voted in this term, and forgotten it.
+func (c *Core) spendVote() {
+	c.votedFor = c.name
+	c.log.SetVote(c.term, c.votedFor)
 }
 
 // confirmByOwnDisk is the way back when the others cannot commit without this node.
@@ -100,6 +107,6 @@ func (c *Core) eraseKey() {
 	if !c.standing.erased {
 		c.standing.erased, c.effects.EraseKey = true, true
 		c.oweAck()
-		c.eventf("retired: this node is safe to switch off")
+		c.eventf("retired: it no longer votes or signs")
 	}
 }

@@ -29,18 +29,20 @@ type Status struct {
 	Leads       bool   // Role is Leader
 	Passing     bool   // it leads, but takes no writes while it hands the lead on
 	Confirmed   bool   // until it is, it must answer no read
-	Retired     bool   // it is safe to switch off
+	Retired     bool   // it no longer votes or signs
 	Size        uint64
 	Commit      uint64
 	Certificate *entry.Certificate // the newest, or nil
 	Waiting     string             // at the leader, what a change of nodes waits for
+	// Unheard is the voters that this node must hear from, since it cannot tell that its disk is its own.
+	Unheard []string
 }
 
 // Status is cheap enough to call after every Ready.
 func (c *Core) Status() Status {
 	s := Status{
 		Role: c.role, Term: c.term, Leader: c.leader(), Confirmed: c.standing.confirmed, Retired: c.standing.erased,
-		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate,
+		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate, Unheard: c.unheard(),
 	}
 	if l := c.leading; l != nil {
 		s.Leads, s.Passing, s.Waiting = true, l.passing != nil, l.waiting
@@ -57,7 +59,7 @@ type PeerStatus struct {
 	Commit    uint64
 	Confirmed bool
 	Whole     bool // it holds the whole history
-	Retired   bool // it has said that it is safe to switch off
+	Retired   bool // it has said that it no longer votes or signs
 }
 
 // Peers describes the other nodes of the directory at the log's tip.

@@ -22,7 +22,7 @@ func must(t *testing.T, err error) {
 
 func setUp(t *testing.T) (datadir.Config, *platform.Counter) {
 	config := datadir.Config{FS: vfs.NewCrashableMem(), Dir: "node/data", Genesis: governancetest.New(1, 12, 4).Genesis}
-	counter, err := platform.OpenCounter(config.FS, "platform", "n1")
+	counter, err := platform.OpenCounter(config.FS, "platform", platform.Owner{Node: "n1"})
 	must(t, err)
 	return config, counter
 }

@@ -13,7 +13,7 @@ import (
 
 // foundDisk stamps a founding node's disk, which lets it take part before any other node can confirm it.
 func foundDisk(g *governance.Genesis, n *nodedir.Node) error {
-	counter, err := platform.OpenCounter(vfs.Default, n.Settings.Platform, n.Settings.Name)
+	counter, err := platform.OpenNodeCounter(vfs.Default, g.ID(), n)
 	if err != nil {
 		return err
 	}

@@ -159,7 +159,7 @@ func handOut(source *nodedir.Node, nodes []*nodedir.Node) error {
 }
 
 func stamp(node *nodedir.Node) error {
-	counter, err := platform.OpenCounter(vfs.Default, node.Settings.Platform, node.Settings.Name)
+	counter, err := platform.OpenNodeCounter(vfs.Default, node.Genesis.ID(), node)
 	if err != nil {
 		return err
 	}

@@ -89,7 +89,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 	if n.platform, err = platform.Open(home.Settings.Platform); err != nil {
 		return err
 	}
-	if n.counter, err = platform.OpenCounter(n.FS, home.Settings.Platform, home.Settings.Name); err != nil {
+	if n.counter, err = platform.OpenNodeCounter(n.FS, home.Genesis.ID(), home); err != nil {
 		return err
 	}
 	defer n.counter.Close()

@@ -98,7 +98,8 @@ func (s *session) assemble() error {
 	config := replica.Config{
 		Name: s.home.Settings.Name, Genesis: s.home.Genesis, Ledger: s.data.Ledger, State: s.data.State,
 		Seed: mathrand.Uint64(), Start: start, Limits: s.Limits,
-		Trusted: !s.data.Ledger.Damaged() && s.counter.Trusts(s.data.Ledger.Stamp()),
+		Trusted:  !s.data.Ledger.Damaged() && s.counter.Trusts(s.data.Ledger.Stamp()),
+		Unproven: s.counter.MayOwn(s.data.Ledger.Stamp()),
 	}
 	if !s.erased.Load() {
 		config.Key = s.home.SigningKey

@@ -2,6 +2,7 @@ package platform
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,10 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/disk"
 )
 
-// Stamp names one sync of one start of a node. The zero stamp is that of a disk that was never stamped.
+// Stamp names one sync of one start of a node. Each counter numbers its starts from a random point, so a
+// stamp also shows whose it is. The zero stamp is that of a disk that was never stamped.
 type Stamp struct{ Start, Sync uint64 }
 
 // Before tells whether s is older than other.
@@ -30,26 +33,64 @@ const (
 	startBits = 20
 )
 
-// Counter stands in for the monotonic counter of secure hardware. It is kept outside the node's
-// folder, so it shows when that folder has been wiped or restored. It is for one goroutine at a time.
-type Counter struct {
-	// Random is read when the counter turns out to be missing. The default is crypto/rand.
-	Random io.Reader
-
-	file   vfs.File
-	writes uint64 // 0 if the counter is missing or unreadable
-	start  uint64
-	last   Stamp
-	failed error
-	page   [counterPageBytes]byte
+// Owner is whom a counter counts for. Nodes of different ledgers may share a name and a platform.
+type Owner struct {
+	Ledger entry.ID
+	Node   string
 }
 
-// OpenCounter opens a node's counter in the platform's folder.
-func OpenCounter(fs vfs.FS, dir, node string) (*Counter, error) {
+func (o Owner) fileName() string { return fmt.Sprintf("%s.%x.counter", o.Node, o.Ledger[:]) }
+
+// place goes into each record's checksum, so another node's counter is unreadable under this one's name.
+func (o Owner) place() uint64 {
+	hash := sha256.Sum256([]byte(o.fileName()))
+	return binary.LittleEndian.Uint64(hash[:])
+}
+
+// reading is a counter's value.
+type reading struct {
+	writes uint64 // 0 if the counter is missing or unreadable
+	start  uint64
+	last   Stamp // until the first advance, sync 0 of the first start
+}
+
+// newestReading finds the newest intact record in a counter's file.
+func newestReading(data []byte, place uint64) (newest reading) {
+	for _, offset := range []int{0, counterRecordBytes, counterPageBytes, counterPageBytes + counterRecordBytes} {
+		if offset+counterRecordBytes > len(data) {
+			break
+		}
+		record, ok := disk.Unseal(data[offset:offset+counterRecordBytes], place)
+		field := func(i int) uint64 { return binary.LittleEndian.Uint64(record[1+8*i:]) }
+		if ok && record[0] == counterFormat && field(0) > newest.writes {
+			newest = reading{writes: field(0), start: field(1), last: Stamp{Start: field(2), Sync: field(3)}}
+		}
+	}
+	return newest
+}
+
+// Counter stands in for the monotonic counter of secure hardware. It is kept outside the node's
+// folder, so it shows when that folder has been wiped, restored, or swapped for another node's. It is
+// for one goroutine at a time.
+type Counter struct {
+	// Random is read when the counter begins. The default is crypto/rand.
+	Random io.Reader
+
+	reading
+	file     vfs.File
+	place    uint64
+	lock     io.Closer // nil unless OpenNodeCounter took one
+	released *released // nil unless it stands in for this counter until the first advance
+	failed   error
+	page     [counterPageBytes]byte
+}
+
+// OpenCounter opens a counter in the platform's folder. A real node uses OpenNodeCounter.
+func OpenCounter(fs vfs.FS, dir string, owner Owner) (*Counter, error) {
 	if err := disk.MakeDir(fs, dir); err != nil {
 		return nil, fmt.Errorf("opening the platform counter: %w", err)
 	}
-	file, err := fs.OpenReadWrite(fs.PathJoin(dir, node+".counter"), vfs.WriteCategoryUnspecified)
+	file, err := fs.OpenReadWrite(fs.PathJoin(dir, owner.fileName()), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, fmt.Errorf("opening the platform counter: %w", err)
 	}
@@ -58,24 +99,7 @@ func OpenCounter(fs vfs.FS, dir, node string) (*Counter, error) {
 	if err = errors.Join(err, file.SyncData(), disk.SyncDir(fs, dir)); err != nil {
 		return nil, errors.Join(fmt.Errorf("reading the platform counter: %w", err), file.Close())
 	}
-	c := &Counter{Random: rand.Reader, file: file}
-	for _, offset := range []int{0, counterRecordBytes, counterPageBytes, counterPageBytes + counterRecordBytes} {
-		if offset+counterRecordBytes <= len(data) {
-			c.load(data[offset : offset+counterRecordBytes])
-		}
-	}
-	return c, nil
-}
-
-func (c *Counter) load(sealed []byte) {
-	record, ok := disk.Unseal(sealed, 0)
-	if !ok || record[0] != counterFormat {
-		return
-	}
-	field := func(i int) uint64 { return binary.LittleEndian.Uint64(record[1+8*i:]) }
-	if field(0) > c.writes {
-		c.writes, c.start, c.last = field(0), field(1), Stamp{Start: field(2), Sync: field(3)}
-	}
+	return &Counter{Random: rand.Reader, reading: newestReading(data, owner.place()), file: file, place: owner.place()}, nil
 }
 
 func (c *Counter) save() error {
@@ -87,44 +111,58 @@ func (c *Counter) save() error {
 	for _, field := range [...]uint64{c.writes, c.start, c.last.Start, c.last.Sync} {
 		record = binary.LittleEndian.AppendUint64(record, field)
 	}
-	copy(c.page[counterRecordBytes:], disk.Seal(record, 0, 0))
+	copy(c.page[counterRecordBytes:], disk.Seal(record, 0, c.place))
 	if err := disk.Overwrite(c.file, c.page[:], int64(c.writes%2)*counterPageBytes); err != nil {
 		c.failed = fmt.Errorf("advancing the platform counter: %w", err)
 	}
 	return c.failed
 }
 
+// drawFirstStart begins a new or lost counter at a random number. So no stamp of another node, and none
+// from before the loss, falls among those that it hands out.
+func (c *Counter) drawFirstStart() error {
+	var random uint32
+	if err := binary.Read(c.Random, binary.LittleEndian, &random); err != nil {
+		return fmt.Errorf("beginning the platform counter: %w", err)
+	}
+	c.start = (uint64(random)+1)<<startBits + 1
+	c.last = Stamp{Start: c.start}
+	return nil
+}
+
 // Found begins the counter of a founding node, and returns the stamp for its first disk. It refuses a
 // counter that has been used, because a second founding would pass an emptied disk off as whole.
 func (c *Counter) Found() (Stamp, error) {
-	first := Stamp{Start: 1, Sync: 1}
-	if c.start > first.Start || first.Before(c.last) {
+	switch {
+	case c.released != nil && c.released.used():
+		return Stamp{}, fmt.Errorf("%s shows that a node of this name has run under release 0.1.0. If it is this node, just start it. "+
+			"If it serves another ledger, upgrade it first, or give this node a platform folder of its own", c.released.path)
+	case c.writes == 1 && c.last.Sync == 1: // a founding that was cut short
+		return c.last, nil
+	case c.writes > 0:
 		return Stamp{}, errors.New("the platform counter shows that this node has run before: just start it, and it catches up from the others")
 	}
-	c.start, c.last = first.Start, first
-	return first, c.save()
+	if err := c.drawFirstStart(); err != nil {
+		return Stamp{}, err
+	}
+	c.last.Sync = 1
+	return c.last, c.save()
 }
 
 // Begin durably counts a start, and returns its number.
-//
-// A counter that was lost begins again at a random number, so that no stamp from before the loss
-// falls among those that it hands out.
 func (c *Counter) Begin() (start uint64, err error) {
-	if c.writes == 0 {
-		var random uint32
-		if err := binary.Read(c.Random, binary.LittleEndian, &random); err != nil {
-			return 0, fmt.Errorf("beginning the platform counter: %w", err)
-		}
-		c.start = (uint64(random) + 1) << startBits
+	if c.writes > 0 {
+		c.start++
+	} else if err := c.drawFirstStart(); err != nil {
+		return 0, err
 	}
-	c.start++
 	return c.start, c.save()
 }
 
 // Trusts tells whether a disk with this stamp holds all that its node ever vouched for: the stamp is
 // from an earlier start of this counter, and not behind it. Call it after Begin and before Advance.
 func (c *Counter) Trusts(stamp Stamp) bool {
-	return c.last != Stamp{} && !stamp.Before(c.last) && stamp.Start < c.start
+	return !stamp.Before(c.last) && stamp.Start < c.start || c.MayOwn(stamp) && c.released.diskStayed
 }
 
 // Advance moves the counter to a stamp that is already on the node's disk. It is durable when Advance
@@ -134,8 +172,25 @@ func (c *Counter) Advance(stamp Stamp) error {
 		return c.failed
 	}
 	c.last = stamp
-	return c.save()
+	if err := c.save(); err != nil {
+		return err
+	}
+	c.dropReleased()
+	return nil
+}
+
+// Disown ends the counter's trust in every disk so far. It is for a machine that has turned out to be a
+// copy: its disk and counter agree, but know nothing of what the original has signed since.
+func (c *Counter) Disown() error {
+	c.start++
+	return c.Advance(Stamp{Start: c.start, Sync: 1})
 }
 
 // Close releases the counter's file.
-func (c *Counter) Close() error { return c.file.Close() }
+func (c *Counter) Close() error {
+	err := c.file.Close()
+	if c.lock != nil {
+		err = errors.Join(err, c.lock.Close())
+	}
+	return err
+}

@@ -13,11 +13,14 @@ import (
 	"tidewater.example/tidewater/internal/disk/disktest"
 )
 
-const counterPath = "platform/n1.counter"
+var (
+	owner       = Owner{Node: "n1"}
+	counterPath = "platform/" + owner.fileName()
+)
 
 func beginCounter(t testing.TB, fs vfs.FS) (c *Counter, start uint64, last Stamp) {
 	t.Helper()
-	c, err := OpenCounter(fs, "platform", "n1")
+	c, err := OpenCounter(fs, "platform", owner)
 	if err == nil {
 		start, err = c.Begin()
 	}
@@ -59,12 +62,12 @@ func TestCounterTrustsOnlyACurrentDisk(t *testing.T) {
 
 func TestLostCounterTrustsNoEarlierDisk(t *testing.T) {
 	fs := vfs.NewMem()
-	c, _ := OpenCounter(fs, "platform", "n1")
+	c, _ := OpenCounter(fs, "platform", owner)
 	founded, err := c.Found()
 	if c, _, _ = beginCounter(t, fs); err != nil || !c.Trusts(founded) {
 		t.Fatalf("a founder's disk is not trusted (%v)", err)
 	}
-	old := Stamp{Start: 2, Sync: 1000}
+	old := Stamp{Start: founded.Start + 1, Sync: 1000}
 	advance(t, c, old)
 	if err := fs.Remove(counterPath); err != nil {
 		t.Fatal(err)
@@ -116,7 +119,7 @@ func TestCounterFailureIsFinal(t *testing.T) {
 }
 
 func BenchmarkCounterAdvance(b *testing.B) {
-	c, err := OpenCounter(vfs.Default, b.TempDir(), "n1")
+	c, err := OpenCounter(vfs.Default, b.TempDir(), owner)
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -57,8 +57,10 @@ type Config struct {
 	Seed    uint64
 	Start   uint64
 	Trusted bool // the platform counter trusts the ledger's stamp
-	Timing  Timing
-	Limits  Limits
+	// Unproven says that the stamp may be this node's own, or another's.
+	Unproven bool
+	Timing   Timing
+	Limits   Limits
 }
 
 // Replica belongs to one ordered goroutine, except for Prepare. Its other inputs are the core's.
@@ -87,7 +89,8 @@ func Open(config Config, now Now) (*Replica, error) {
 	id := config.Genesis.ID()
 	core := consensus.New(consensus.Config{
 		Name: config.Name, Key: config.Key, Ledger: id, Nonce: config.Nonce, Seed: config.Seed,
-		Trusted: config.Trusted && !config.Ledger.Damaged(), Timing: config.Timing, Limits: config.Limits,
+		Trusted: config.Trusted && !config.Ledger.Damaged(), Unproven: config.Unproven && !config.Trusted && !config.Ledger.Damaged(),
+		Timing: config.Timing, Limits: config.Limits,
 	}, l, found, now)
 	return &Replica{Core: core, id: id, log: l}, nil
 }

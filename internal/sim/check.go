@@ -108,7 +108,7 @@ func (w *world) checkMessage(p *process, to int, m *replica.Message) {
 	if end := m.Size + uint64(len(m.Entries)); len(m.Entries) > 0 && end > p.status.Commit && !p.tip.voters().has(to) {
 		fail("voters-only", "%s sent uncommitted entries to %s", p.name, nameOf(to))
 	}
-	if (m.Confirmed || m.Kind == consensus.KindVote || m.Kind == consensus.KindAskVote) && !p.stamped {
+	if (m.Confirmed || m.Kind == consensus.KindVote && !p.unproven || m.Kind == consensus.KindAskVote) && !p.stamped {
 		fail("stamped-first", "%s sent a %v that counts before it had stamped its disk", p.name, m.Kind)
 	}
 	if m.Kind == consensus.KindVote {

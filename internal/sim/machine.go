@@ -29,6 +29,7 @@ type machine struct {
 	disk     image
 	platform *vfs.MemFS // holds the counter, and is never restored
 	erased   bool
+	unproven bool          // its disk's stamp names no owner
 	skew     time.Duration // of its wall clock
 	process  *process      // nil while it is down
 
@@ -56,8 +57,7 @@ func (w *world) newMachine(id int) *machine {
 	if !w.weather.plan[0].has(id) {
 		return m
 	}
-	counter, err := platform.OpenCounter(m.platform, counterDir, m.name)
-	must(err)
+	counter := w.openCounter(m)
 	stamp, err := counter.Found()
 	must(err)
 	l, err := ledger.Open(m.disk.fs, ledgerDir, ledger.Tiny())
@@ -68,6 +68,13 @@ func (w *world) newMachine(id int) *machine {
 	return m
 }
 
+func (w *world) openCounter(m *machine) *platform.Counter {
+	counter, err := platform.OpenCounter(m.platform, counterDir, platform.Owner{Ledger: w.consortium.Genesis.ID(), Node: m.name})
+	must(err)
+	counter.Random = rand.NewChaCha8([32]byte{byte(m.id), byte(m.starts)})
+	return counter
+}
+
 // start boots a machine, unless it is up.
 func (w *world) start(m *machine) {
 	if m.process != nil {
@@ -75,10 +82,7 @@ func (w *world) start(m *machine) {
 	}
 	m.starts++
 	p := &process{machine: m, began: w.now, fuse: -1, storeAtStart: m.disk.store.Clone()}
-	var err error
-	p.counter, err = platform.OpenCounter(m.platform, counterDir, m.name)
-	must(err)
-	p.counter.Random = rand.NewChaCha8([32]byte{byte(m.id), byte(m.starts)})
+	p.counter = w.openCounter(m)
 	start, err := p.counter.Begin()
 	must(err)
 	p.ledger, err = ledger.Open(errorfs.Wrap(m.disk.fs, errorfs.InjectorFunc(p.burnFuse)), ledgerDir, ledger.Tiny())
@@ -91,6 +95,9 @@ func (w *world) start(m *machine) {
 	config := replica.Config{
 		Name: m.name, Genesis: w.consortium.Genesis, Ledger: p.ledger, State: p.state, Seed: w.random.Uint64(),
 		Start: start, Trusted: p.counter.Trusts(p.ledger.Stamp()), Timing: w.weather.timing, Limits: w.weather.limits,
+	}
+	if m.unproven {
+		config.Trusted, config.Unproven = false, true
 	}
 	if !m.erased {
 		config.Key = w.consortium.Node(m.name).Key

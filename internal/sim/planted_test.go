@@ -32,11 +32,11 @@ var plantedBugs = []struct {
 	}},
 	// The counter does not number the starts.
 	{"plain-counter", []edit{
-		{"internal/replica/replica.go", "l.stamp.Start = config.Start", "l.stamp = config.Ledger.Stamp(); l.stamp.Start = 1"},
+		{"internal/replica/replica.go", "l.stamp.Start = config.Start", "l.stamp = config.Ledger.Stamp(); l.stamp.Start = cmp.Or(l.stamp.Start, config.Start)"},
 	}},
 	// A crash loses the counter's last advances.
 	{"lazy-counter", []edit{
-		{"internal/platform/counter.go", "c.last = stamp\n\treturn c.save()", "c.last = stamp\n\tif stamp.Sync%16 != 1 {\nreturn nil\n}\nreturn c.save()"},
+		{"internal/platform/counter.go", "c.last = stamp\n", "c.last = stamp\nif stamp.Sync%16 != 1 {\nreturn nil\n}\n"},
 	}},
 	// Every node starts confirmed.
 	{"wiped-votes", []edit{

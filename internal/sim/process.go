@@ -166,6 +166,7 @@ func (w *world) finishSync(p *process, written []cut) {
 		must(p.counter.Advance(c.batch.Stamp))
 		p.stamped = p.stamped || c.batch.Stamp != platform.Stamp{}
 	}
+	p.unproven = p.unproven && !p.stamped
 	if p.stamped && p.ledger.Whole() {
 		p.hurt = false
 	}

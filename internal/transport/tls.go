@@ -21,7 +21,7 @@ import (
 // A node has one port. ALPN tells its three kinds of connection apart.
 const (
 	ClientProtocol = "tidewater-client/1"
-	PeerProtocol   = "tidewater-peer/1"
+	PeerProtocol   = "tidewater-peer/2"
 	BulkProtocol   = "tidewater-bulk/1"
 )
 

@@ -1,0 +1,65 @@
+package consensus
+
+// A disk that release 0.1.0 stamped, and that has been moved since, may be this node's own or another's. If
+// the others can commit, they confirm the node as usual. If not, it asks every other voter what it holds.
+// Whatever this node signed and saw committed, another voter signed too, so the best of their logs has it.
+// Whomever it voted for has entered that term, so the highest of their terms covers its votes.
+
+// comparison is what a node with such a disk has learned from the other voters.
+type comparison struct {
+	heard    map[string]bool
+	term     uint64   // the highest
+	best     campaign // the best log
+	complete bool
+}
+
+// heardLog takes the first account of its log that a voter gives after this start.
+func (c *Core) heardLog(from string, m *Message) {
+	k := &c.standing.comparison
+	if !c.config.Unproven || k.heard[from] {
+		return
+	}
+	if k.heard == nil {
+		k.heard = map[string]bool{}
+	}
+	k.heard[from], k.term = true, max(k.term, m.Term)
+	if log := (campaign{lastTerm: m.LastTerm, size: m.Size}); log.compareLog(k.best) > 0 {
+		k.best = log
+	}
+}
+
+// unheard returns the voters that a comparison still waits for.
+func (c *Core) unheard() (names []string) {
+	if !c.config.Unproven || c.standing.confirmed {
+		return nil
+	}
+	for name := range c.otherVoters() {
+		if !c.standing.comparison.heard[name] {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// confirmByComparison confirms the node once it has heard every voter, and its log is as good as any of theirs.
+func (c *Core) confirmByComparison() {
+	k := &c.standing.comparison
+	if !c.config.Unproven || c.standing.confirmed || len(c.unheard()) > 0 {
+		return
+	}
+	if !k.complete {
+		if k.complete = true; k.term > c.term {
+			c.enterTerm(k.term)
+		}
+		c.spendVote()
+	}
+	if c.ownCampaign().compareLog(k.best) >= 0 {
+		c.confirm("comparing its log with every other voter's")
+	}
+}
+
+// mayElect lets a node whose log is not the best help elect one that is. Only a leader can bring it up to that log.
+func (c *Core) mayElect(other campaign) bool {
+	k := &c.standing.comparison
+	return k.complete && !c.standing.confirmed && c.standing.key != nil && other.compareLog(k.best) >= 0
+}

@@ -1,0 +1,102 @@
+package platform
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"tidewater.example/tidewater/internal/disk"
+)
+
+// Release 0.1.0 named a counter after its node alone, and numbered every node's starts from 1. So neither
+// its counters nor its stamps say whose they are. Such a counter is only read, and only until the node's own
+// has advanced.
+
+const (
+	// releasedLead is how many syncs that release let a disk be ahead of its counter.
+	releasedLead = 32
+	// releasedLag is the longest that a counter is expected to take to follow a write to the disk.
+	releasedLag = time.Second
+)
+
+// released is a counter of release 0.1.0.
+type released struct {
+	reading
+	fs   vfs.FS
+	path string
+	// diskStayed says that the data folder is the one that was in use when the counter last moved.
+	diskStayed bool
+	fitted     bool // it has matched this node's disk, so it is not that of a namesake in another ledger
+}
+
+// findReleased returns nil if the node has no such counter.
+func findReleased(fs vfs.FS, dir, node, dataDir string) (*released, error) {
+	r := &released{fs: fs, path: filepath.Join(dir, node+".counter")}
+	info, err := os.Stat(r.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	data, readErr := disk.ReadFile(fs, r.path)
+	if err = errors.Join(err, readErr); err != nil {
+		return nil, fmt.Errorf("reading the platform counter of release 0.1.0: %w", err)
+	}
+	r.reading = newestReading(data, 0)
+	r.diskStayed = !r.used() || placedBefore(dataDir, info.ModTime()) && writtenSince(dataDir, info.ModTime().Add(-releasedLag))
+	return r, nil
+}
+
+// used tells whether the node has been started. If not, it has vouched for nothing.
+func (r *released) used() bool { return r.start > 1 }
+
+// placedBefore tells whether a data folder was where it is before the given time. Copying, moving or linking
+// a file sets its time of change, and no tool can set that back.
+func placedBefore(dataDir string, moment time.Time) bool {
+	for _, name := range []string{"", "ledger-id", "ledger"} {
+		var stat unix.Stat_t
+		if unix.Lstat(filepath.Join(dataDir, name), &stat) != nil || !time.Unix(stat.Ctim.Unix()).Before(moment) {
+			return false
+		}
+	}
+	return true
+}
+
+// writtenSince tells whether a data folder's ledger was in use at the given time or later. That gives away
+// an older volume that is mounted in the place of the node's own.
+func writtenSince(dataDir string, moment time.Time) bool {
+	files, _ := os.ReadDir(filepath.Join(dataDir, "ledger")) // a folder that cannot be read shows nothing
+	for _, file := range files {
+		if info, err := file.Info(); err == nil && info.ModTime().After(moment) {
+			return true
+		}
+	}
+	return false
+}
+
+// MayOwn tells whether a stamp of release 0.1.0 is one that this node's disk could have. Another node's
+// can be such a stamp too, so it proves nothing unless Trusts agrees.
+func (c *Counter) MayOwn(stamp Stamp) bool {
+	r := c.released
+	if r == nil || r.last == (Stamp{}) || stamp.Before(r.last) || stamp.Start > r.start {
+		return false
+	}
+	lead := stamp.Sync
+	if stamp.Start == r.last.Start {
+		lead -= r.last.Sync
+	}
+	r.fitted = r.fitted || lead <= releasedLead
+	return lead <= releasedLead
+}
+
+// dropReleased removes the old counter once it is outdated. Should the new one be lost, the old would
+// otherwise vouch for a backup from the day of the upgrade.
+func (c *Counter) dropReleased() {
+	if r := c.released; r != nil && r.fitted {
+		_ = r.fs.Remove(r.path) // if it stays, it counts only should the new one be lost
+	}
+	c.released = nil
+}
