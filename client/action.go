@@ -37,7 +37,9 @@ type Done struct {
 	*Saved
 	Event trade.Event // with every gap filled
 	Void  bool        // an issue that had been saved before, and whose bill has been voided since
-	salt  []byte
+	// File is what the event commits to: the action's, or the transport document inside an issuance request.
+	File *document.Document
+	salt []byte
 }
 
 // Receipt returns the action's receipt. If the action had a File, the receipt holds its salt, which no
@@ -64,7 +66,6 @@ func (e *ActionError) Unwrap() error { return e.Err }
 var (
 	errBothBases = errors.New("a write names a version or a reference, not both")
 	errNoFile    = errors.New("an issue, amendment or note needs its document")
-	errNoNumber  = errors.New("the document is not a DCSA transport document, so its number must be given")
 )
 
 func hasRule(err error, rule string) bool {
@@ -117,7 +118,10 @@ func (c *Client) do(ctx context.Context, a *Action) (*Done, error) {
 	done := &Done{Event: a.Event}
 	e := &done.Event
 	if e.Document = id; a.File != nil {
-		e.Commitment, done.salt = a.File.Commit(c.profile.SaltSecret, id)
+		if done.File, err = c.committedFile(ctx, a, id); err != nil {
+			return nil, err
+		}
+		e.Commitment, done.salt = done.File.Commit(c.profile.SaltSecret, id)
 	}
 	switch e.Op {
 	case trade.OpIssueBill:
@@ -232,10 +236,10 @@ func normalizeID(kind trade.Kind, id string) (string, error) {
 // issueID returns the id under which this member issues a document.
 func (c *Client) issueID(a *Action) (string, error) {
 	switch {
-	case a.Op == trade.OpIssueBill && a.File != nil && a.File.Number != "":
-		return c.idOfTransportDocument(a)
+	case a.Op == trade.OpIssueBill:
+		return c.completeIssue(a)
 	case a.Document == "":
-		return "", errNoNumber
+		return "", ErrNoNumber
 	}
 	return trade.ID(c.profile.Name, a.Document)
 }

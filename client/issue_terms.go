@@ -1,38 +1,128 @@
 package client
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/trade"
 )
 
-// NewBill is a bill to issue. A DCSA transport document supplies its own number, and says whether it is
-// straight.
+// NewBill is a bill to issue. A DCSA transport document supplies its own number, says whether it is
+// straight, and may say who its parties are on the ledger. Terms that contradict it are refused.
 type NewBill struct {
 	File     *document.Document
 	Number   string
 	Straight bool
 	Holder   trade.Party
-	Endorsee trade.Party // the consignee of a straight bill; nobody for blank
+	Endorsee trade.Party // the consignee of a straight bill
+	// Blank issues it to bearer. A bill with no Endorsee needs this if it is straight, or if its document
+	// names a consignee or an endorsee.
+	Blank bool
 }
 
 // Action returns the action that issues the bill.
 func (b NewBill) Action() Action {
-	return Action{Event: trade.Event{Op: trade.OpIssueBill, Document: b.Number, Straight: b.Straight, Holder: b.Holder, Endorsee: b.Endorsee}, File: b.File}
+	event := trade.Event{Op: trade.OpIssueBill, Document: b.Number, Straight: b.Straight, Holder: b.Holder, Endorsee: b.Endorsee}
+	return Action{Event: event, File: b.File, Blank: b.Blank}
 }
 
-// idOfTransportDocument takes what a DCSA document says, and refuses an action that says otherwise.
-func (c *Client) idOfTransportDocument(a *Action) (string, error) {
-	id, err := trade.ID(c.profile.Name, a.File.Number)
-	if given, _ := trade.ID(c.profile.Name, a.Document); err == nil && a.Document != "" && given != id {
-		return "", fmt.Errorf("the number is given as %q, but the document's transportDocumentReference is %q", a.Document, a.File.Number)
+// Errors of Complete that mean that the caller has to say more.
+var (
+	ErrNoNumber = errors.New("the document is not a DCSA transport document, so its number must be given")
+	ErrNoHolder = errors.New("the bill's first holder must be named")
+	ErrNoTitle  = errors.New("name the member that has the title, or ask for a blank bill, which any holder can surrender")
+)
+
+// Complete returns the terms on which the bill would be issued, with all that its document supplies.
+// It asks no node. IssueBill does this itself.
+func (b NewBill) Complete() (NewBill, error) {
+	file := cmp.Or(b.File, new(document.Document))
+	if file.Unfit != nil {
+		return b, file.Unfit
 	}
-	if toOrder := a.File.ToOrder; toOrder != nil {
-		if a.Straight && *toOrder {
-			return "", fmt.Errorf("bill %s is to order by its isToOrder, so it is not straight, and has an endorsee where a straight one has a consignee", id)
+	for _, step := range [...]func(*NewBill, *document.Document) error{(*NewBill).takeNumber, (*NewBill).takeKind, (*NewBill).takeParties} {
+		if err := step(&b, file); err != nil {
+			return b, err
 		}
-		a.Straight = !*toOrder
 	}
-	return id, err
+	return b, nil
+}
+
+func (b *NewBill) takeNumber(file *document.Document) error {
+	if b.Number == "" && file.Number == "" {
+		return ErrNoNumber
+	}
+	number, err := trade.NormalizeNumber(cmp.Or(file.Number, b.Number))
+	if given, _ := trade.NormalizeNumber(b.Number); err == nil && b.Number != "" && given != number {
+		return fmt.Errorf("the number is given as %.80q, but the document's transportDocumentReference is %q", b.Number, file.Number)
+	}
+	b.Number = number
+	return err
+}
+
+func (b *NewBill) takeKind(file *document.Document) error {
+	names := func(role document.Role) bool {
+		return slices.ContainsFunc(file.Parties, func(p document.Party) bool { return p.Role == role })
+	}
+	switch {
+	case file.Waybill && b.Blank:
+		return errors.New("a sea waybill is no document of title, so it cannot be blank: name its consignee")
+	case file.Waybill:
+		b.Straight = true
+	case file.ToOrder == nil:
+		b.Straight = b.Straight || b.Endorsee.IsZero() && !b.Blank && names(document.Consignee) && !names(document.Endorsee)
+	case b.Straight && *file.ToOrder:
+		return fmt.Errorf("bill %s is to order by its isToOrder, so it is not straight, and has an endorsee where a straight one has a consignee", b.Number)
+	default:
+		b.Straight = !*file.ToOrder
+	}
+	return nil
+}
+
+func (b *NewBill) takeParties(file *document.Document) error {
+	title := document.Endorsee
+	if b.Straight {
+		title = document.Consignee
+	}
+	if b.Blank && !b.Endorsee.IsZero() {
+		return fmt.Errorf("a blank bill has no %s", title)
+	}
+	var named *document.Party
+	for i, p := range file.Parties {
+		term := &b.Holder
+		if p.Role != document.Holder {
+			term, named = &b.Endorsee, &file.Parties[i]
+		}
+		switch {
+		case p.OnLedger.IsZero() || p.Role != document.Holder && b.Blank:
+		case term.IsZero() && (p.Role == document.Holder || p.Role == title):
+			*term = p.OnLedger
+		case !term.IsZero() && *term != p.OnLedger:
+			return fmt.Errorf("the document names %v as its %s, but the bill would go to %v", p.OnLedger, p.Role, *term)
+		}
+	}
+	switch {
+	case b.Holder.IsZero():
+		return ErrNoHolder
+	case b.Blank || !b.Endorsee.IsZero():
+		return nil
+	case named != nil:
+		return fmt.Errorf("the document names its %s, %q, but not which member is the bill's %s: %w", named.Role, named.Name, title, ErrNoTitle)
+	case b.Straight:
+		return fmt.Errorf("the bill is straight, but has no consignee: %w", ErrNoTitle)
+	}
+	return nil
+}
+
+// completeIssue gives the issue of a bill its whole terms, and returns the bill's id.
+func (c *Client) completeIssue(a *Action) (string, error) {
+	b, err := NewBill{File: a.File, Number: a.Document, Straight: a.Straight, Holder: a.Holder, Endorsee: a.Endorsee, Blank: a.Blank}.Complete()
+	if err != nil {
+		return "", err
+	}
+	a.Straight, a.Holder, a.Endorsee = b.Straight, b.Holder, b.Endorsee
+	return trade.ID(c.profile.Name, b.Number)
 }

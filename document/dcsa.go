@@ -1,32 +1,113 @@
 package document
 
 import (
-	"encoding/json"
+	"errors"
 	"fmt"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"tidewater.example/tidewater/internal/canonical"
 )
 
-// readDCSA takes the number and kind from a DCSA transport document or issuance request. It goes
-// through maps because encoding/json would match a struct's fields whatever their case.
-func (d *Document) readDCSA(canonical []byte) error {
-	const numberField, orderField = "transportDocumentReference", "isToOrder"
-	var fields, wrapped map[string]json.RawMessage
-	if canonical[0] != '{' {
-		return nil
+// fields are the members of a JSON object that say what it is, and whom it names.
+type fields struct {
+	number, toOrder, kind, status, parties canonical.Span // of a transport document
+	document, issueTo                      canonical.Span // of an issuance request
+	surrender                              canonical.Span // of a surrender request
+	body                                   canonical.Span // of a TradeTrust document
+	roles                                  []roleField
+}
+
+type roleField struct {
+	role Role
+	canonical.Span
+}
+
+func fieldsOf(object canonical.Span) (f fields) {
+	for name, value := range object.Members() {
+		switch name {
+		case "transportDocumentReference":
+			f.number = value
+		case "isToOrder":
+			f.toOrder = value
+		case "transportDocumentTypeCode":
+			f.kind = value
+		case "transportDocumentStatus":
+			f.status = value
+		case "documentParties":
+			f.parties = value
+		case "document":
+			f.document = value
+		case "issueTo":
+			f.issueTo = value
+		case "surrenderRequestCode":
+			f.surrender = value
+		case "data", "credentialSubject":
+			f.body = value
+		default:
+			for _, role := range [...]Role{Holder, Consignee, Endorsee} {
+				if strings.EqualFold(name, string(role)) {
+					f.roles = append(f.roles, roleField{role, value})
+				}
+			}
+		}
 	}
-	if err := json.Unmarshal(canonical, &fields); err != nil {
-		return err
+	return f
+}
+
+// describe reads a JSON document. It fails only where docs/formats.md gives a file no checksum. What else
+// is wrong goes in Unfit, since a receipt that was once given must verify for ever.
+func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
+	d, outer := &Document{Checksum: form.Sum(0), JSON: true}, fieldsOf(whole)
+	if outer.number.Value != nil {
+		return d, d.readDCSA(outer)
 	}
-	if fields[numberField] == nil && json.Unmarshal(fields["document"], &wrapped) == nil {
-		fields = wrapped
+	inner := fieldsOf(outer.document)
+	if inner.number.Value == nil {
+		for _, f := range [...]fields{outer, fieldsOf(outer.parties), fieldsOf(outer.body)} {
+			d.addTitle(f.roles)
+		}
+		return d, nil
 	}
-	if fields[numberField] == nil {
-		return nil
+	transport := &Document{Checksum: form.Sum(outer.document.Offset), JSON: true}
+	if err := transport.readDCSA(inner); err != nil {
+		return nil, err
 	}
-	if json.Unmarshal(fields[numberField], &d.Number) != nil {
-		return fmt.Errorf("%s is %.80s, but DCSA makes it a string", numberField, fields[numberField])
+	request := *transport
+	request.Checksum, request.Transport = d.Checksum, transport
+	request.addParty(Holder, outer.issueTo)
+	request.addOwn(outer.roles)
+	return &request, nil
+}
+
+func (d *Document) readDCSA(f fields) error {
+	if json.Unmarshal(f.number.Value, &d.Number) != nil {
+		return fmt.Errorf("transportDocumentReference is %.80s, but DCSA makes it a string", f.number.Value)
 	}
-	if fields[orderField] != nil && json.Unmarshal(fields[orderField], &d.ToOrder) != nil {
-		return fmt.Errorf("%s is %.80s, but DCSA makes it true or false", orderField, fields[orderField])
+	if f.toOrder.Value != nil && json.Unmarshal(f.toOrder.Value, &d.ToOrder) != nil {
+		return fmt.Errorf("isToOrder is %.80s, but DCSA makes it true or false", f.toOrder.Value)
+	}
+	d.addTitle(fieldsOf(f.parties).roles)
+	d.addOwn(f.roles)
+	d.Waybill = codeOf(f.kind) == "SWB"
+	switch status := codeOf(f.status); {
+	case f.surrender.Value != nil:
+		d.Unfit = errors.New("the file is a DCSA surrender request, not a transport document")
+	case status == "VOIDED" || strings.Contains(status, "SURRENDER"):
+		d.Unfit = fmt.Errorf("the document's transportDocumentStatus is %.80q, so it cannot be issued", status)
+	case d.Waybill && d.ToOrder != nil && *d.ToOrder:
+		d.Unfit = errors.New("the document is a sea waybill (SWB), which cannot be to order, yet its isToOrder is true")
 	}
 	return nil
 }
+
+// textOf returns a string's text, and "" for any other value.
+func textOf(s canonical.Span) (text string) {
+	if s.Value.Kind() == '"' {
+		_ = json.Unmarshal(s.Value, &text) // the document has been checked
+	}
+	return strings.TrimSpace(text)
+}
+
+func codeOf(s canonical.Span) string { return strings.ToUpper(textOf(s)) }

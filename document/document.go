@@ -21,13 +21,14 @@ import (
 	"strings"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/canonical"
 	"tidewater.example/tidewater/trade"
 )
 
 // Limits on a document.
 const (
-	MaxSize  = 64 << 20 // bytes
-	MaxDepth = 200      // of nested JSON objects and arrays
+	MaxSize  = 64 << 20           // bytes
+	MaxDepth = canonical.MaxDepth // of nested JSON objects and arrays
 )
 
 // Checksum identifies a document's content. For JSON it is DCSA's document checksum.
@@ -45,6 +46,15 @@ type Document struct {
 	// A DCSA transport document, alone or inside an issuance request, also gives these.
 	Number  string // as written, not yet normalized
 	ToOrder *bool
+	Waybill bool // it is a sea waybill, which is no document of title
+
+	// Parties are those whom it names as the holder, consignee or endorsee.
+	Parties []Party
+	// Unfit, if not nil, is why it cannot be issued as a bill.
+	Unfit error
+	// Transport is the transport document inside an issuance request. That is what travels on, so the
+	// issue of a bill commits to it, and not to the request.
+	Transport *Document
 
 	slip error // why a file that is named as JSON is not
 }
@@ -105,23 +115,35 @@ func (d *Document) commitment(salt []byte) trade.Commitment {
 	return trade.Commitment(hash.Sum(nil))
 }
 
-// ErrMismatch means that a write commits to another document than the one at hand.
-var ErrMismatch = errors.New("the file is not the document that the entry commits to")
+var (
+	// ErrMismatch means that a write commits to another document than the one at hand.
+	ErrMismatch = errors.New("the file is not the document that the entry commits to")
+	// ErrNotCompared means that a receipt offers nothing to compare a file with. The file may be the true one.
+	ErrNotCompared = errors.New("the file was not compared")
+)
 
 // Verify checks that a write commits to this document, given the salt from the write's receipt.
 func (d *Document) Verify(w entry.Write, salt []byte) error {
+	_, err := d.Match(w, salt)
+	return err
+}
+
+// Match is Verify, and returns what the write commits to: the document itself, or its Transport.
+func (d *Document) Match(w entry.Write, salt []byte) (*Document, error) {
 	event, err := trade.ParseEvent(w)
 	switch {
 	case err != nil || event.Commitment == (trade.Commitment{}):
-		return errors.New("the entry commits to no document: use the receipt of the document's issue")
+		return nil, fmt.Errorf("%w, since the entry commits to no document: use the receipt of the document's issue", ErrNotCompared)
 	case len(salt) != sha256.Size:
-		return errors.New("the receipt holds no salt: use the one that its writer got for the document, not one fetched by position")
+		return nil, fmt.Errorf("%w, since the receipt holds no salt: use the one that its writer got for the document, not one fetched by position", ErrNotCompared)
 	case d.commitment(salt) == event.Commitment:
-		return nil
+		return d, nil
+	case d.Transport != nil && event.Op == trade.OpIssueBill && d.Transport.commitment(salt) == event.Commitment:
+		return d.Transport, nil
 	case d.slip != nil:
-		return fmt.Errorf("%w: %w", ErrMismatch, d.slip)
+		return nil, fmt.Errorf("%w: %w", ErrMismatch, d.slip)
 	case !d.JSON:
-		return fmt.Errorf("%w: its bytes, which include its line ends, or the receipt's salt, have changed (its checksum is %v)", ErrMismatch, d.Checksum)
+		return nil, fmt.Errorf("%w: its bytes, which include its line ends, or the receipt's salt, have changed (its checksum is %v)", ErrMismatch, d.Checksum)
 	}
-	return fmt.Errorf("%w: its content, or the receipt's salt, has changed (its checksum is %v)", ErrMismatch, d.Checksum)
+	return nil, fmt.Errorf("%w: its content, or the receipt's salt, has changed (its checksum is %v)", ErrMismatch, d.Checksum)
 }

@@ -2,11 +2,12 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/tidewater/bulk"
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -14,75 +15,78 @@ func (a *app) billIssueCommand() *cobra.Command {
 	e := a.event(trade.OpIssueBill, "issue (--file FILE | --from FOLDER-OR-JSONL) --holder HOLDER", "Issue a bill, or many, as their carrier")
 	e.Args = cobra.NoArgs
 	e.Long = `Issue a bill, or many, as their carrier. A DCSA transport document supplies its own number, and whether
-it is to order. Running the same command again is safe, and gives the first receipts.
+it is to order. If the bill is straight, or its document names a consignee or an endorsee, say which
+member that is, or ask for --blank. Running the same command again is safe, and gives the first receipts.
 
 Keep the receipt. It holds the salt that ties the document to the ledger, and travels with the document.
 
 --from takes every file of a folder, or every line of a JSON Lines file. A line is a DCSA transport
-document, or else names its own parties, for which the flags are the defaults:
+document, or says where a document is. It may name its own parties, for which the flags are the defaults:
 
   {"file": "a.pdf", "number": "A1", "holder": "bank1", "consignee": "bank2"}
-  {"document": {...}, "holder": "bank1", "endorsee": "bank1"}`
-	var terms billTerms
-	var bulk bulkIssue
-	flags := e.Flags()
+  {"document": {...}, "holder": "bank1", "endorsee": "bank1"}
+
+A bill cannot be taken back, so look first with --dry-run.`
+	var many bulkIssue
+	terms, flags := &many.Defaults, e.Flags()
 	e.fileFlag("the bill: JSON, a PDF or anything else")
 	flags.StringVar(&terms.Number, "number", "", "its number, unless it is a DCSA transport document")
 	e.partyFlag(&terms.Holder, "holder", "its first holder")
-	e.partyFlag(&terms.Endorsee, "endorsee", "to whose order it is (default: blank)")
+	e.partyFlag(&terms.Endorsee, "endorsee", "to whose order it is")
 	e.partyFlag(&terms.Consignee, "consignee", "the consignee, which makes it straight")
 	flags.BoolVar(&terms.Straight, "straight", false, "it is not to order")
-	flags.StringVar(&bulk.source, "from", "", "issue many: the `path` of a folder or a JSON Lines file")
-	flags.StringVar(&bulk.receipts, "receipts", "", "with --from, write each receipt to NUMBER.json in this `folder`")
-	flags.BoolVar(&bulk.numberFromName, "number-from-name", false, "with --from, number a file that is not a DCSA document by its name, less the extension")
+	flags.BoolVar(&terms.Blank, "blank", false, "to bearer, whomever the document names: any holder has the title")
+	flags.BoolVar(&many.dryRun, "dry-run", false, "show who would get each bill, and send nothing")
+	flags.StringVar(&many.Path, "from", "", "issue many: the `path` of a folder or a JSON Lines file")
+	flags.StringVar(&many.receipts, "receipts", "", "with --from, write each receipt to NUMBER.json in this `folder`")
+	flags.BoolVar(&many.NumberFromName, "number-from-name", false, "with --from, number a file that is not a DCSA document by its name, less the extension")
 	e.MarkFlagsOneRequired("file", "from")
-	for _, pair := range [][2]string{{"from", "file"}, {"from", "number"}, {"from", "receipt"}, {"from", "version"}, {"from", "ref"}, {"file", "receipts"}, {"file", "number-from-name"}} {
+	for _, pair := range [][2]string{
+		{"from", "file"}, {"from", "number"}, {"from", "receipt"}, {"from", "version"}, {"from", "ref"},
+		{"file", "receipts"}, {"file", "number-from-name"}, {"blank", "endorsee"}, {"blank", "consignee"}, {"endorsee", "consignee"},
+	} {
 		e.MarkFlagsMutuallyExclusive(pair[:]...)
 	}
-	e.complete = func([]string) error {
-		bill, err := terms.newBill(e.action.File)
-		if err != nil {
-			return wrongCall("%w", err)
+	var bill client.NewBill
+	e.complete = func([]string) (err error) {
+		bill, err = terms.Bill(e.action.File)
+		if hinted := withFlagHint(err); hinted != err { //nolint:errorlint // a hint means that the flags are at fault
+			return wrongCall("%w", hinted)
 		}
 		version := e.action.Version
-		e.action.Event = bill.Action().Event
-		e.action.Version = version
+		e.action.Event, e.action.Blank = bill.Action().Event, bill.Blank
+		if e.action.Version = version; err != nil {
+			return a.failedWrite(e.Command, &client.Error{Result: client.Refused, Rule: trade.RuleMalformed, Reason: err.Error()})
+		}
 		return nil
 	}
 	issueOne := e.RunE
 	e.RunE = func(cmd *cobra.Command, args []string) error {
-		if !flags.Changed("from") {
+		switch {
+		case flags.Changed("from"):
+			return a.issueMany(cmd, &many)
+		case !many.dryRun:
 			return issueOne(cmd, args)
 		}
-		bulk.defaults = terms
-		return a.using("", func(c *client.Client) error { return a.issueMany(cmd, c, &bulk) })
+		if err := e.prepare(args); err != nil {
+			return err
+		}
+		return a.printf(termsOf(bill), "Nothing was sent, and no node was asked. This would issue %s %v", bill.Number, termsOf(bill))
 	}
 	return e.Command
 }
 
-// billTerms is what the flags, or a line of a bulk issue, say about a new bill.
-type billTerms struct {
-	Number    string      `json:"number"`
-	Holder    trade.Party `json:"holder"`
-	Endorsee  trade.Party `json:"endorsee"`
-	Consignee trade.Party `json:"consignee"`
-	Straight  bool        `json:"straight"`
-}
-
-var errNoBillNumber = errors.New("the file has no DCSA transportDocumentReference: give its number with --number, or for many files use --number-from-name")
-
-func (t billTerms) newBill(file *document.Document) (client.NewBill, error) {
-	bill := client.NewBill{File: file, Number: t.Number, Holder: t.Holder, Endorsee: t.Endorsee, Straight: t.Straight}
-	if !t.Consignee.IsZero() {
-		bill.Endorsee, bill.Straight = t.Consignee, true
+// withFlagHint adds the flag that would give a bill's terms what they lack.
+func withFlagHint(err error) error {
+	for cause, hint := range map[error]string{
+		client.ErrNoNumber:         "--number, or for many files --number-from-name",
+		client.ErrNoHolder:         "--holder",
+		client.ErrNoTitle:          "--consignee, --endorsee or --blank",
+		bulk.ErrEndorseeOfStraight: "--consignee",
+	} {
+		if errors.Is(err, cause) {
+			return fmt.Errorf("%w (use %s)", err, hint)
+		}
 	}
-	switch {
-	case t.Holder.IsZero():
-		return bill, errors.New("name the bill's first holder with --holder")
-	case t.Number == "" && file.Number == "":
-		return bill, errNoBillNumber
-	case !t.Endorsee.IsZero() && (bill.Straight || file.ToOrder != nil && !*file.ToOrder):
-		return bill, errors.New("a straight bill has a consignee, not an endorsee")
-	}
-	return bill, nil
+	return err
 }

@@ -1,125 +1,144 @@
 package main
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"iter"
 	"net/url"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/tidewater/bulk"
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/trade"
 )
 
-// bulkWindow is how many issues are in flight at once: enough to fill a request while another commits.
-const bulkWindow = 2000
-
 // bulkIssue is the flags of 'bill issue --from'.
 type bulkIssue struct {
-	source         string
-	receipts       string
-	numberFromName bool
-	defaults       billTerms
+	bulk.Source
+	receipts string
+	dryRun   bool
 }
+
+const resultPlanned = "would be sent"
 
 // bulkResult is what became of one document.
 type bulkResult struct {
 	Source string `json:"source"`
-	Result string `json:"result"` // saved, refused, not now or unknown
+	Result string `json:"result"` // saved, refused, not now, unknown or resultPlanned
 	Rule   string `json:"rule,omitempty"`
 	Error  string `json:"error,omitempty"`
+	*billTerms
 	*eventResult
-
-	ready chan struct{}
 }
 
+// billTerms is who gets a bill.
+type billTerms struct {
+	Number   string      `json:"number"`
+	Holder   trade.Party `json:"holder"`
+	Endorsee trade.Party `json:"endorsee,omitzero"` // or consignee
+	Straight bool        `json:"straight"`
+	Title    string      `json:"title"`
+}
+
+func termsOf(b client.NewBill) *billTerms {
+	bill := trade.Bill{Straight: b.Straight, Endorsee: b.Endorsee}
+	return &billTerms{Number: b.Number, Holder: b.Holder, Endorsee: b.Endorsee, Straight: b.Straight, Title: bill.Title()}
+}
+
+func (t *billTerms) String() string { return fmt.Sprintf("to %v: %s", t.Holder, t.Title) }
+
 type bulkSummary struct {
+	DryRun    bool          `json:"dry_run,omitempty"`
+	Planned   int           `json:"planned,omitempty"`
 	Saved     int           `json:"saved"`
 	Duplicate int           `json:"duplicate"` // of those saved, how many had been before
 	Refused   int           `json:"refused"`
 	Unsettled int           `json:"unsettled"` // not now or unknown
+	Skipped   []string      `json:"skipped,omitempty"`
 	Repeat    string        `json:"repeat,omitempty"`
 	Results   []*bulkResult `json:"results"`
 }
 
-func (s *bulkSummary) add(r *bulkResult) {
+func (s *bulkSummary) add(item *bulk.Item) {
+	if item.Skipped {
+		s.Skipped = append(s.Skipped, item.Place)
+		return
+	}
+	r := &bulkResult{Source: item.Place, Result: resultSaved}
 	s.Results = append(s.Results, r)
+	if item.Done != nil {
+		result := resultOf(item.Done)
+		r.eventResult = &result
+	}
+	if item.Done != nil || item.Err == nil {
+		r.billTerms = termsOf(item.Bill)
+	}
 	switch {
-	case r.Error == "":
+	case item.Err != nil:
+		f := failureOf(withFlagHint(item.Err))
+		if _, unread := errors.AsType[*fs.PathError](item.Err); unread && item.Done == nil && !errors.Is(item.Err, fs.ErrNotExist) {
+			f.Result = client.NotNow.String()
+		}
+		if r.Result, r.Rule, r.Error = f.Result, f.Rule, f.Error; r.Result == client.Refused.String() {
+			s.Refused++
+		} else {
+			s.Unsettled++
+		}
+	case s.DryRun:
+		r.Result = resultPlanned
+		s.Planned++
+	default:
 		if s.Saved++; r.Duplicate {
 			s.Duplicate++
 		}
-	case r.Result == client.Refused.String():
-		s.Refused++
-	default:
-		s.Unsettled++
 	}
 }
 
 func (s *bulkSummary) String() string {
+	if s.DryRun {
+		return fmt.Sprintf("Nothing was sent, and no node was asked: %d would be sent, %d refused, %d not read", s.Planned, s.Refused, s.Unsettled)
+	}
 	return fmt.Sprintf("%d saved (%d of them before), %d refused, %d not now or unknown", s.Saved, s.Duplicate, s.Refused, s.Unsettled)
 }
 
-// issueMany needs no record of its progress: each issue is the same write whenever it is sent.
-func (a *app) issueMany(cmd *cobra.Command, c *client.Client, b *bulkIssue) error {
-	documents, err := b.documents()
+func (s *bulkSummary) write(w io.Writer) {
+	for _, r := range s.Results {
+		switch {
+		case r.Error != "":
+			fmt.Fprintf(w, "%s\t%s\n", r.Source, onlyIf(!strings.HasPrefix(r.Error, r.Result), r.Result+": ")+r.Error)
+		case s.DryRun:
+			fmt.Fprintf(w, "%s\twould issue %s %v\n", r.Source, r.Number, r.billTerms)
+		default:
+			fmt.Fprintf(w, "%s\t%ssaved at position %d: %s %v%s\n", r.Source, onlyIf(r.Duplicate, "already "), r.Position, r.ID, r.billTerms, onlyIf(r.Void, "; void since"))
+		}
+	}
+	for _, name := range s.Skipped {
+		fmt.Fprintf(w, "%s\tskipped: hidden, or left by a system or an editor\n", name)
+	}
+	fmt.Fprintf(w, "%v.\n", s)
+}
+
+func (a *app) issueMany(cmd *cobra.Command, b *bulkIssue) error {
+	items, err := b.Read()
 	if err != nil {
 		return unreadableIsWrongCall(err)
 	}
-	if err := b.makeReceiptFolder(); err != nil {
-		return err
+	if b.dryRun {
+		return a.reportBulk(cmd, b, items)
 	}
-	results := make(chan *bulkResult, bulkWindow)
-	ctx, giveUp := context.WithCancel(cmd.Context())
-	defer giveUp()
-	go func() {
-		defer close(results)
-		readers := make(chan struct{}, runtime.GOMAXPROCS(0))
-		// Documents are read in parallel, but claim their numbers in order: this map passes from each
-		// to the next. So of two documents with one number, the first that is listed wins.
-		turn := make(chan map[string]*bulkResult, 1)
-		turn <- map[string]*bulkResult{}
-		for source, read := range documents {
-			r := &bulkResult{Source: source, ready: make(chan struct{})}
-			results <- r
-			readers <- struct{}{}
-			mine, next := turn, make(chan map[string]*bulkResult, 1)
-			turn = next
-			go func() {
-				bill, err := read()
-				<-readers
-				claims := <-mine
-				before := r.claim(claims, bill, err)
-				if next <- claims; before != nil {
-					<-before.ready
-				}
-				if err == nil {
-					err = b.issue(ctx, c, bill, r)
-				}
-				if errors.Is(err, context.DeadlineExceeded) {
-					giveUp() // the network is down, and the rest need not each wait as long
-				}
-				r.finish(err)
-			}()
+	return a.using("", func(c *client.Client) error {
+		if err := b.makeReceiptFolder(); err != nil {
+			return err
 		}
-	}()
-	summary, told := &bulkSummary{}, time.Now()
-	for r := range results {
-		<-r.ready
-		if summary.add(r); time.Since(told) > time.Second {
-			progress("%v so far", summary)
-			told = time.Now()
-		}
-	}
-	return a.printBulk(cmd, b, summary)
+		return a.reportBulk(cmd, b, bulk.Issue(cmd.Context(), c, items, b.keepReceipt))
+	})
 }
 
 func (b *bulkIssue) makeReceiptFolder() error {
@@ -131,76 +150,47 @@ func (b *bulkIssue) makeReceiptFolder() error {
 		return err
 	}
 	folder, err := os.Stat(b.receipts)
-	if source, _ := os.Stat(b.source); err == nil && os.SameFile(folder, source) {
+	if source, _ := os.Stat(b.Path); err == nil && os.SameFile(folder, source) {
 		return wrongCall("--receipts must be another folder than the documents'")
 	}
 	return err
 }
 
-func (b *bulkIssue) issue(ctx context.Context, c *client.Client, bill client.NewBill, r *bulkResult) error {
-	done, err := c.IssueBill(ctx, bill)
-	if err != nil {
-		return err
-	}
-	result := resultOf(done, bill.File)
-	if r.eventResult = &result; b.receipts == "" {
+// keepReceipt does not sync, since running the command again writes the receipt again.
+func (b *bulkIssue) keepReceipt(done *client.Done) error {
+	if b.receipts == "" {
 		return nil
 	}
-	if err := b.writeReceipt(done); err != nil {
-		return savedBut(done.Position, receiptNotWritten, err)
-	}
-	return nil
-}
-
-// writeReceipt does not sync, since running the command again writes the receipt again.
-func (b *bulkIssue) writeReceipt(done *client.Done) error {
 	_, number, _ := strings.Cut(done.Event.Document, "/")
 	path := filepath.Join(b.receipts, url.PathEscape(number)+".json")
-	if err := spareOtherFile(path); err != nil {
-		return err
-	}
-	err := os.WriteFile(path, done.Receipt().Marshal(), 0o600)
-	if err != nil {
+	err := spareOtherFile(path)
+	if err == nil {
+		if err = os.WriteFile(path, done.Receipt().Marshal(), 0o600); err == nil {
+			return nil
+		}
 		_ = os.Truncate(path, 0) // the next run would spare a part of a receipt
 	}
-	return err
+	return savedBut(done.Position, receiptNotWritten, err)
 }
 
-// claim returns the document listed last before this one under the same number, if any.
-func (r *bulkResult) claim(claims map[string]*bulkResult, bill client.NewBill, readErr error) (before *bulkResult) {
-	if readErr == nil {
-		number, _ := trade.NormalizeNumber(cmp.Or(bill.Number, bill.File.Number))
-		before, claims[number] = claims[number], r
+func (a *app) reportBulk(cmd *cobra.Command, b *bulkIssue, items iter.Seq[*bulk.Item]) error {
+	s, told := &bulkSummary{DryRun: b.dryRun}, time.Now()
+	for item := range items {
+		if s.add(item); b.dryRun && cmd.Context().Err() != nil {
+			return cmd.Context().Err()
+		}
+		if time.Since(told) > time.Second {
+			progress("%v so far", s)
+			told = time.Now()
+		}
 	}
-	return before
-}
-
-func (r *bulkResult) finish(err error) {
-	if r.Result = resultSaved; err != nil {
-		f := failureOf(err)
-		r.Result, r.Rule, r.Error = f.Result, f.Rule, f.Error
-	}
-	close(r.ready)
-}
-
-func (a *app) printBulk(cmd *cobra.Command, b *bulkIssue, s *bulkSummary) error {
 	if len(s.Results) == 0 {
-		return fmt.Errorf("%s holds no documents", b.source)
+		return fmt.Errorf("%s holds no documents", b.Path)
 	}
 	if s.Unsettled > 0 {
 		s.Repeat = a.commandLine(cmd)
 	}
-	err := a.print(s, func(w io.Writer) {
-		for _, r := range s.Results {
-			if r.Error != "" {
-				fmt.Fprintf(w, "%s\t%s\n", r.Source, onlyIf(!strings.HasPrefix(r.Error, r.Result), r.Result+": ")+r.Error)
-			} else {
-				fmt.Fprintf(w, "%s\t%ssaved at position %d: %s\n", r.Source, onlyIf(r.Duplicate, "already "), r.Position, r.ID)
-			}
-		}
-		fmt.Fprintf(w, "%v.\n", s)
-	})
-	switch {
+	switch err := a.print(s, s.write); {
 	case err != nil:
 		return toRepeat(err, a.commandLine(cmd))
 	case s.Unsettled > 0:

@@ -118,7 +118,7 @@ func (a *app) deliver(e *event, done *client.Done) error {
 	} else if done.Duplicate {
 		how = "Already saved"
 	}
-	if err := a.printf(resultOf(done, e.action.File), "%s at position %d: %s", how, done.Position, trade.Describe(done.Event.Write())); err != nil {
+	if err := a.printf(resultOf(done), "%s at position %d: %s", how, done.Position, trade.Describe(done.Event.Write())); err != nil {
 		return savedBut(done.Position, "that could not be printed", err)
 	}
 	return nil
@@ -135,13 +135,13 @@ func pinned(a client.Action) []string {
 	return []string{"ref", a.Ref, "drawing", a.Drawing, "bill-versions", strings.Join(versions, ","), "version", onlyIf(a.HasVersion, strconv.FormatUint(a.Version, 10))}
 }
 
-func resultOf(done *client.Done, file *document.Document) eventResult {
+func resultOf(done *client.Done) eventResult {
 	result := eventResult{Position: done.Position, ID: done.Event.Document, Ref: done.Event.Ref, Drawing: done.Event.Drawing, Duplicate: done.Duplicate, Void: done.Void}
 	if result.Ref == "" {
 		result.Version = done.Event.Version + 1
 	}
-	if file != nil {
-		result.Checksum = &file.Checksum
+	if done.File != nil {
+		result.Checksum = &done.File.Checksum
 	}
 	return result
 }

@@ -135,9 +135,6 @@ func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 			err = fmt.Errorf("%w: add --ledger, or --proof from 'tidewater consistency'", err)
 		}
 	}
-	if err == nil && v.document != nil {
-		err = v.document.Verify(proved.Write, r.Salt)
-	}
 	return proved, err
 }
 
@@ -146,10 +143,17 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 		return verdict{File: path, Error: readErr.Error()}
 	}
 	proved, err := v.check(r)
+	var matched *document.Document
+	if err == nil && v.document != nil {
+		matched, err = v.document.Match(proved.Write, r.Salt)
+	}
+	if errors.Is(err, document.ErrNotCompared) {
+		return verdict{File: path, Error: fmt.Sprintf("%s is a true receipt, but %v", path, err)}
+	}
 	if err != nil {
 		return verdict{File: path, Error: fmt.Sprintf("%s is not valid: %v", path, err)}
 	}
-	return verdict{File: path, Valid: true, provedFacts: v.facts(proved)}
+	return verdict{File: path, Valid: true, provedFacts: v.facts(proved, matched)}
 }
 
 type folderVerdict struct {

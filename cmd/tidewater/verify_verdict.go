@@ -30,7 +30,8 @@ type provedFacts struct {
 	Key      *uint32            `json:"key,omitempty"`
 	Document string             `json:"document,omitempty"`
 	Time     entry.Time         `json:"time,omitempty"`
-	Checksum *document.Checksum `json:"checksum,omitempty"` // of the file that matched
+	Checksum *document.Checksum `json:"checksum,omitempty"`       // of the file that matched
+	Inside   bool               `json:"inside_request,omitempty"` // what matched is the transport document in the file
 	Size     uint64             `json:"size"`
 	Root     merkle.Hash        `json:"root"`
 	Signers  []entry.Voter      `json:"signers"`
@@ -40,13 +41,13 @@ type provedFacts struct {
 	anchorRelation string
 }
 
-func (v *verification) facts(p *receipt.Proved) *provedFacts {
+func (v *verification) facts(p *receipt.Proved, matched *document.Document) *provedFacts {
 	f := &provedFacts{
 		Ledger: p.Ledger, Position: p.Position, Kind: p.Kind.String(), Event: describeProved(p), Member: p.Member, Key: p.Key, Document: p.Write.Document,
 		Time: p.Time, Size: p.Checkpoint.Size, Root: p.Checkpoint.Root, Signers: p.Signers, Anchored: v.anchor != nil, InExport: v.export != nil,
 	}
-	if v.document != nil {
-		f.Checksum = &v.document.Checksum
+	if matched != nil {
+		f.Checksum, f.Inside = &matched.Checksum, matched != v.document
 	}
 	if f.Anchored {
 		pinned := v.anchor.Certificate.Size
@@ -89,6 +90,9 @@ func (v verdict) write(w io.Writer) {
 	fmt.Fprintf(w, "  position\t%d of ledger %v\n  checkpoint\tsize %d, root %v\n  signed by\t%s\n", v.Position, v.Ledger, v.Size, v.Root, strings.Join(signers, ", "))
 	if v.Checksum != nil {
 		fmt.Fprintf(w, "  document\tmatches, with checksum %v\n", v.Checksum)
+	}
+	if v.Inside {
+		fmt.Fprint(w, "  \tThat is the transport document inside this issuance request. The rest of the request is not proved.\n")
 	}
 	if v.InExport {
 		fmt.Fprint(w, "  export\tholds this entry and checkpoint\n")

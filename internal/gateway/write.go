@@ -124,8 +124,8 @@ func (c *call) save(a *client.Action) (*Saved, error) {
 	if saved.Drawing, saved.Void = done.Event.Drawing, done.Void; done.Event.Ref == "" {
 		saved.Version = done.Event.Version + 1
 	}
-	if a.File != nil {
-		saved.Checksum = &a.File.Checksum
+	if done.File != nil {
+		saved.Checksum = &done.File.Checksum
 	}
 	return saved, nil
 }

@@ -30,14 +30,14 @@ func TestBulkIssueReportsEachDocument(t *testing.T) {
 	d.write("in/scan/.hidden", "x")
 	d.write("in/bills.csv", "number,holder\nC1,bank1\n")
 	d.write("in/lines.jsonl", "\ufeff"+strings.Join([]string{
-		`{"transportDocumentReference": "../x", "isToOrder": false}`,
+		`{"transportDocumentReference": "../x", "isToOrder": false, "blank": true}`,
 		``,
 		`{"file": "scan/A1.pdf", "number": "b1", "holder": "bank2:c1", "consignee": "bank3"}`,
 		`{"document": {"other": 1}, "number": " B1"}`,
 		`{"file": "scan/A1.pdf", "number": "b2", "holdr": "bank2"}`,
 		`{"file": "missing.pdf", "number": "b3"}`,
 		`{"transportDocumentReference": "b4",`,
-		`{"transportDocumentReference": "../X", "isToOrder": false, "x": 1}`,
+		`{"transportDocumentReference": "../X", "isToOrder": false, "blank": true, "x": 1}`,
 	}, "\r\n"))
 	for _, duplicates := range []int{0, 2} {
 		result := d.json("shipper1", "bill issue --from in/lines.jsonl --holder bank1 --receipts out", 1)
@@ -52,7 +52,7 @@ func TestBulkIssueReportsEachDocument(t *testing.T) {
 	d.script(`
 		bank4    0 bill show --file in/scan/A1.pdf --proof out/B1.json => bank2:c1; consigned to bank3
 		shipper1 1 bill issue --from in/scan --holder bank1 => --number-from-name; 2 refused
-		shipper1 1 bill issue --from in/bills.csv --holder bank1 => takes JSON Lines; 2 refused
+		shipper1 1 bill issue --from in/bills.csv --holder bank1 => takes JSON Lines; line 1
 		shipper1 2 bill issue --from in/scan --holder bank1 --receipts in/scan => another folder
 		shipper1 0 bill issue --from in/scan --holder bank1 --number-from-name => shipper1/A1; shipper1/A-2; 2 saved
 		shipper1 0 bill issue --from samples/voyage.jsonl --holder bank1 => 3 saved`)

@@ -1,0 +1,44 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"tidewater.example/tidewater/client"
+)
+
+// window is how many issues are in flight at once: enough to fill a request while another commits.
+const window = 2000
+
+// Issue issues the items that Read found sound, and yields every item in order, with its outcome. If keep
+// is not nil it is given each that is saved, from many goroutines, and its error becomes the item's.
+func Issue(ctx context.Context, c *client.Client, items iter.Seq[*Item], keep func(*client.Done) error) iter.Seq[*Item] {
+	return func(yield func(*Item) bool) {
+		ctx, giveUp := context.WithCancel(ctx)
+		defer giveUp()
+		inOrder(items, window, func(item *Item) func() *Item {
+			return func() *Item {
+				if item.issue(ctx, c, keep); errors.Is(item.Err, context.DeadlineExceeded) {
+					giveUp() // the network is down, and the rest need not each wait as long
+				}
+				return item
+			}
+		})(yield)
+	}
+}
+
+func (item *Item) issue(ctx context.Context, c *client.Client, keep func(*client.Done) error) {
+	defer close(item.settled)
+	if item.Skipped || item.Err != nil {
+		return
+	}
+	if item.repeats != nil {
+		<-item.repeats.settled
+	}
+	// Left to pick a version, a second run would issue a line that the first refused, once its number is void.
+	item.Done, item.Err = c.IssueBill(ctx, item.Bill, client.AtVersion(item.Version))
+	if item.Err == nil && keep != nil {
+		item.Err = keep(item.Done)
+	}
+}

@@ -1,0 +1,159 @@
+// Package bulk issues many bills: those of a folder, or of a JSON Lines file. docs/back-office.md describes both.
+//
+// It keeps no record of its progress. Each document is one write, at a version that the source alone
+// decides, so a second run saves what the first left unsettled and nothing else.
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"os"
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/trade"
+)
+
+// MaxUnreadable is how many documents in a row may fail before the rest are left unread. So many mean
+// that the source, or the call, is not what was meant.
+const MaxUnreadable = 1000
+
+// Source is where documents are, and what to assume about them.
+type Source struct {
+	Path           string // of a folder or a JSON Lines file
+	Defaults       Terms
+	NumberFromName bool // a file that has no number of its own takes its name, less the extension
+}
+
+// Item is one document of a source, and what has become of it.
+type Item struct {
+	Place   string         // a file's name, or "line N"
+	Skipped bool           // it is a file that a system or an editor left in the folder
+	Bill    client.NewBill // with its whole terms, unless it could not be read
+	Version uint64         // 0, or the one at which a line says that the number became void
+	Done    *client.Done   // once it is saved
+	Err     error
+
+	repeats *Item // an earlier item that is the very same write
+	settled chan struct{}
+}
+
+// place is where a document is, and how to read it.
+type place struct {
+	name string
+	size int // of the text that read holds on to
+	read func(*Item) error
+}
+
+// Read returns the source's documents in order, each with its terms or its fault. It asks no node.
+// The result can be gone through once, and must be, so that its file is closed.
+func (s Source) Read() (iter.Seq[*Item], error) {
+	info, err := os.Stat(s.Path)
+	if err != nil {
+		return nil, err
+	}
+	r := &reader{Source: s, texts: newBudget(), files: newBudget()}
+	open := r.openLines
+	if info.IsDir() {
+		open = r.openFolder
+	}
+	places, err := open()
+	if err != nil {
+		return nil, err
+	}
+	return func(yield func(*Item) bool) {
+		first, failures := map[string]*Item{}, 0
+		for item := range inOrder(places, 4*runtime.GOMAXPROCS(0), r.start) {
+			if failures++; item.Err == nil {
+				failures = 0
+			} else if failures == MaxUnreadable {
+				item.Err = fmt.Errorf("%w; that is %d failures in a row, so nothing from here on was read", item.Err, failures)
+			}
+			if item.claimNumber(first); !yield(item) || failures == MaxUnreadable {
+				return
+			}
+		}
+	}, nil
+}
+
+type reader struct {
+	Source
+	texts, files budget // of the lines, and of the files, that are being read
+}
+
+// start waits for room, and returns the work of reading one document.
+func (r *reader) start(p place) func() *Item {
+	release := r.texts.take(int64(p.size))
+	return func() *Item {
+		defer release()
+		item := &Item{Place: p.name, settled: make(chan struct{})}
+		item.Err = p.read(item)
+		return item
+	}
+}
+
+// claimNumber gives a number to the first item that has it, whatever then becomes of that item. A later
+// one is never sent, or it could be issued in the first one's place on another run.
+func (item *Item) claimNumber(claims map[string]*Item) {
+	number, err := trade.NormalizeNumber(item.Bill.Number)
+	if err != nil {
+		return
+	}
+	switch first := claims[number]; {
+	case first == nil:
+		claim := *item // as it was read: the item itself changes as it is issued
+		claims[number] = &claim
+	case item.Err != nil:
+	case first.Err == nil && item.isSameWrite(first):
+		item.repeats = first
+	default:
+		item.Err = fmt.Errorf("%s has the number %s too, and comes first", first.Place, number)
+	}
+}
+
+func (item *Item) isSameWrite(other *Item) bool {
+	a, b := item.Bill, other.Bill
+	return a.File.Checksum == b.File.Checksum && a.Holder == b.Holder && a.Endorsee == b.Endorsee && a.Straight == b.Straight && item.Version == other.Version
+}
+
+// budget bounds the bytes that are being parsed at once, however many cores there are.
+type budget struct{ room *semaphore.Weighted }
+
+func newBudget() budget { return budget{semaphore.NewWeighted(document.MaxSize)} }
+
+func (b budget) take(size int64) (release func()) {
+	size = min(size, document.MaxSize)
+	_ = b.room.Acquire(context.Background(), size) // only a context that ends can fail it
+	return func() { b.room.Release(size) }
+}
+
+// inOrder works on about window inputs at once, and yields the results in the inputs' order. start is
+// called in that order too, and returns the work that may overlap.
+func inOrder[In, Out any](inputs iter.Seq[In], window int, start func(In) func() Out) iter.Seq[Out] {
+	return func(yield func(Out) bool) {
+		results, stopped := make(chan chan Out, window), make(chan struct{})
+		defer close(stopped)
+		go func() {
+			defer close(results)
+			for in := range inputs {
+				result := make(chan Out, 1)
+				select {
+				case results <- result:
+				case <-stopped:
+					return
+				}
+				work := start(in)
+				go func() { result <- work() }()
+			}
+		}()
+		for result := range results {
+			if !yield(<-result) {
+				return
+			}
+		}
+	}
+}

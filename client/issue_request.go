@@ -1,0 +1,29 @@
+package client
+
+import (
+	"context"
+
+	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/trade"
+)
+
+// committedFile returns the document to which an action commits. That is its File, except that a bill which is
+// issued from a DCSA issuance request is the transport document inside.
+func (c *Client) committedFile(ctx context.Context, a *Action, id string) (*document.Document, error) {
+	if a.Op != trade.OpIssueBill || a.File.Transport == nil {
+		return a.File, nil
+	}
+	// A ledger can hold bills that commit to their whole request. Issuing one of those again must find its
+	// receipt, and must not pass for a new document.
+	bill, err := c.Bill(ctx, Read{}, id)
+	if hasRule(err, trade.RuleNotFound) {
+		return a.File.Transport, nil
+	}
+	if err != nil {
+		return nil, notYet(err)
+	}
+	if whole, _ := a.File.Commit(c.profile.SaltSecret, id); bill.Commitment == whole {
+		return a.File, nil
+	}
+	return a.File.Transport, nil
+}
