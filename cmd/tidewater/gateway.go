@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/founding"
 	"tidewater.example/tidewater/internal/gateway"
 )
@@ -58,7 +59,7 @@ The gateway makes those that are missing. /openapi.json describes the API.`,
 	flags.StringVar(&f.key, "tls-key", "", "the `file` of its private key")
 	flags.BoolVar(&f.openAPI, "openapi", false, "print the OpenAPI document, and exit")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
-	return cmd
+	return asDaemon(cmd)
 }
 
 func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags) error {
@@ -85,8 +86,10 @@ func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags
 		return err
 	}
 	defer runtime.KeepAlive(gateway.TuneRuntime())
+	log, flushLog := daemon.QueueLog(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+	defer flushLog()
 	return gateway.New(gateway.Config{
-		Client: c, Tokens: tokens, Hosts: f.hosts, Patience: a.timeout + time.Second, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
+		Client: c, Tokens: tokens, Hosts: f.hosts, Patience: a.timeout + time.Second, Log: log,
 	}).Serve(cmd.Context(), listener)
 }
 

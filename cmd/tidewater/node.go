@@ -20,7 +20,7 @@ import (
 
 func (a *app) nodeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "node", Short: "Make, run and move nodes"}
-	cmd.AddCommand(a.nodeRunCommand(), a.nodeAddCommand(), a.nodeCreateCommand(), a.nodeSignCommand(), a.nodeMoveCommand(), a.nodeFillCommand())
+	cmd.AddCommand(asDaemon(a.nodeRunCommand()), a.nodeAddCommand(), a.nodeCreateCommand(), a.nodeSignCommand(), a.nodeMoveCommand(), a.nodeFillCommand())
 	return cmd
 }
 
@@ -148,7 +148,7 @@ func (a *app) nodeRunCommand() *cobra.Command {
 		Use:   "run DIR",
 		Short: "Run a node until it is told to stop",
 		Long: "Run the node whose folder is DIR. It logs to standard error, as JSON lines with --json.\n" +
-			"On SIGTERM or SIGINT a leader passes the lead on before it stops.",
+			"On SIGTERM or SIGINT a leader passes the lead on before it stops. It ignores SIGHUP.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var handler slog.Handler = slog.NewTextHandler(os.Stderr, nil)

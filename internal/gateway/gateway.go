@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/daemon"
 )
 
 // Limits. Past one of the counts the answer is "not now", and past a size it is "refused".
@@ -104,7 +105,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 			cutShort = errors.Join(fmt.Errorf("some requests were still unanswered after %v", g.Patience), server.Close())
 		}
 	})
-	err := server.Serve(listener)
+	err := daemon.Serve(server, listener, maxConnections())
 	cancel()
 	if stopped.Wait(); cutShort != nil {
 		g.Log.Warn("stopped abruptly", "cause", cutShort)

@@ -3,17 +3,34 @@ package gateway
 import (
 	"os"
 	"runtime/debug"
+
+	"tidewater.example/tidewater/internal/daemon"
 )
 
-// A gateway's live heap is a few megabytes, so by default the collector would run dozens of times a
-// second under load, scan every connection's stack each time, and show in the slowest waits.
-const ballastBytes = 128 << 20 // never touched, so it takes no memory itself
+const (
+	// A gateway's live heap is a few megabytes, so by default the collector would run dozens of times a
+	// second under load, scan every connection's stack each time, and show in the slowest waits.
+	ballastBytes = 128 << 20 // never touched, so it takes no memory itself
+	// ownFiles are the descriptors that callers cannot have, so that the gateway can always dial the nodes.
+	ownFiles = 1024
+)
 
 // TuneRuntime sets up the Go runtime for a process that is a gateway. The caller must keep the result alive.
 func TuneRuntime() (ballast []byte) {
+	usable := daemon.UsableMemory()
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(usable)
+	}
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
 	debug.SetGCPercent(200)
-	return make([]byte, ballastBytes)
+	return make([]byte, min(ballastBytes, debug.SetMemoryLimit(-1)/8)) // it counts against the limit
+}
+
+// maxConnections returns how many connections callers may have open. Twice as many as there can be
+// requests in flight leaves room to tell the rest "not now".
+func maxConnections() int {
+	limit := daemon.FileLimit()
+	return min(2*maxCalls, limit-min(ownFiles, limit/2))
 }

@@ -2,13 +2,19 @@ package node
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tidewater.example/tidewater/internal/daemon"
 )
+
+// maxHTTPConnections is plenty for scrapers and probes.
+const maxHTTPConnections = 32
 
 // serveHTTP serves metrics, health checks and profiles, if the settings give an address for them.
 // None of it shows an entry or a row.
@@ -27,8 +33,11 @@ func (n *node) serveHTTP() (stop func(), err error) {
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second}
-	go func() { _ = server.Serve(listener) }() // it ends only by stop
+	server := &http.Server{
+		Handler: mux, ReadHeaderTimeout: 5 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute,
+		ErrorLog: slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn),
+	}
+	go func() { _ = daemon.Serve(server, listener, maxHTTPConnections) }() // it ends only by stop
 	return func() { _ = server.Close() }, nil
 }
 

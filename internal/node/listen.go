@@ -2,13 +2,29 @@ package node
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/hub"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 )
+
+const (
+	// ownFiles are the descriptors that callers cannot have. A node that cannot open a file of its stores stops.
+	ownFiles = 4096
+	// peerRoom is how many more connections the port takes than clients may keep, so that peers always get in.
+	peerRoom = 256
+)
+
+// connectionLimits returns how many connections the port may have open, and how many of them clients may keep.
+func connectionLimits(fileLimit int) (all, clients int) {
+	all = min(hub.MaxConnections+peerRoom, fileLimit-min(ownFiles, fileLimit/2))
+	return all, all - min(peerRoom, all/4)
+}
 
 // accept serves the node's one port until ctx ends, and returns when every connection has ended or
 // is the server's.
@@ -16,7 +32,8 @@ func (s *session) accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	slots := make(chan struct{}, hub.MaxConnections)
+	all, clients := connectionLimits(daemon.FileLimit())
+	slots, clientSlots := make(chan struct{}, all), make(chan struct{}, clients)
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -28,7 +45,7 @@ func (s *session) accept(ctx context.Context, listener net.Listener) {
 			socket := hub.NewSocket(ctx, raw.(*net.TCPConn))
 			context.AfterFunc(socket.Context(), func() { <-slots })
 			connections.Go(func() {
-				if kept := s.serve(ctx, socket); !kept {
+				if kept := s.serve(ctx, socket, clientSlots); !kept {
 					_ = socket.Close()
 				}
 			})
@@ -39,19 +56,28 @@ func (s *session) accept(ctx context.Context, listener net.Listener) {
 }
 
 // serve tells whether the connection lives on, as a client's.
-func (s *session) serve(ctx context.Context, socket *hub.Socket) (kept bool) {
+func (s *session) serve(ctx context.Context, socket *hub.Socket, clientSlots chan struct{}) (kept bool) {
 	conn, key, err := s.mesh.Answer(ctx, socket)
 	if err != nil {
 		return false
 	}
 	asked := conn.ConnectionState().NegotiatedProtocol
 	if s.pipeline == nil && asked != transport.BulkProtocol { // The node is mending its stores.
+		if asked == transport.ClientProtocol {
+			turnAway(conn, protocol.Failf(protocol.CodeUnavailable, "it is mending its stores from its peers, and takes no other part until that is done"))
+		}
 		return false
 	}
 	switch asked {
 	case transport.ClientProtocol:
-		s.server.Serve(conn, socket, key)
-		return true
+		select {
+		case clientSlots <- struct{}{}:
+			context.AfterFunc(socket.Context(), func() { <-clientSlots })
+			s.server.Serve(conn, socket, key)
+			return true
+		default:
+			turnAway(conn, protocol.Failf(protocol.CodeBusy, "it has all of the %d connections that clients may keep open", cap(clientSlots)))
+		}
 	case transport.PeerProtocol:
 		s.mesh.Accept(ctx, conn, key)
 	case transport.BulkProtocol:
@@ -60,4 +86,14 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket) (kept bool) {
 		}
 	}
 	return false
+}
+
+// turnAway tells a client why it is not served, under call number 0. Closing with input unread would reset
+// the connection and could lose the reason, so it gives the client a moment to hang up.
+func turnAway(conn net.Conn, why *protocol.Failure) {
+	framed := transport.NewConn(conn, protocol.MaxCallSize)
+	defer framed.Close()
+	framed.Send(func(b []byte) []byte { return why.Append(protocol.Begin(b, protocol.KindFailure, 0)) })
+	_ = conn.SetDeadline(time.Now().Add(time.Second))
+	_, _ = io.Copy(io.Discard, conn)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/nodedir"
 	"tidewater.example/tidewater/internal/peer"
 	"tidewater.example/tidewater/internal/platform"
@@ -74,12 +75,14 @@ func Run(ctx context.Context, dir string, options Options) error {
 	}
 	defer lock.Close()
 
-	defer runtime.KeepAlive(tuneRuntime(home.Settings.Threads))
-
 	n := &node{Options: options, home: home}
 	var flushLog func()
-	n.Log, flushLog = queueLog(options.Log)
+	n.Log, flushLog = daemon.QueueLog(options.Log)
 	defer flushLog()
+	defer runtime.KeepAlive(n.tuneRuntime())
+	if limit := daemon.FileLimit(); limit < ownFiles {
+		n.Log.Warn("the limit on open files is too low for a large ledger; raise it", "limit", limit, "to_at_least", ownFiles)
+	}
 	if n.register, err = peer.OpenRegister(home.Genesis, home.DirectoryPath(), n.Log); err != nil {
 		return err
 	}

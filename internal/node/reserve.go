@@ -59,7 +59,8 @@ func (s *session) awaitLed(ctx context.Context, led bool) bool {
 func heapRoom() int {
 	live := []gauges.Sample{{Name: "/gc/heap/live:bytes"}}
 	gauges.Read(live)
-	return max(0, int(min(debug.SetMemoryLimit(-1), softHeapLimit)*3/4)-int(live[0].Value.Uint64()))
+	room := debug.SetMemoryLimit(-1)/4*3 - int64(live[0].Value.Uint64())
+	return int(min(max(0, room), workBytes*3/4))
 }
 
 // reserveFor returns the bytes that the backlog will need, if writes have gone on coming as they did up to size.

@@ -1,9 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"tidewater.example/tidewater/internal/daemon"
+	"tidewater.example/tidewater/internal/state"
 )
 
 const (
@@ -12,22 +16,35 @@ const (
 	// touching fresh memory costs more than collecting.
 	ballastBytes = 16 << 20
 	gcPercent    = 200
-	// Near this size the collector runs sooner. With the state's default cache, which is outside the heap,
-	// it keeps a node under 2 GB.
-	softHeapLimit = 850 << 20
+	// workBytes is the heap for all but the state's cache. With the default cache it keeps a node under 2 GB.
+	workBytes = 850 << 20
 )
 
-// tuneRuntime sets up the Go runtime for a node, where the environment has not. The caller must keep
-// the result alive.
-func tuneRuntime(threads int) (ballast []byte) {
-	if threads > 0 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(threads)
+// shareMemory divides the usable memory between the state's cache and the heap. Near the heap's limit the
+// collector never rests, so the limit must leave room for the part of the cache that lies there.
+func shareMemory(wantedCache, usable int64) (cache, heapLimit int64) {
+	work := min(workBytes, max(usable/2, usable-wantedCache))
+	cache = min(wantedCache, usable-work)
+	return cache, work + state.HeapBytes(cache)
+}
+
+// tuneRuntime fits the cache to the process's memory, and sets up the Go runtime where the environment
+// has not. The caller must keep the result alive.
+func (n *node) tuneRuntime() (ballast []byte) {
+	settings := &n.home.Settings
+	wanted := cmp.Or(settings.CacheBytes, state.DefaultCacheBytes)
+	cache, heapLimit := shareMemory(wanted, daemon.UsableMemory())
+	if settings.CacheBytes = cache; cache < wanted {
+		n.Log.Warn("the cache is cut to fit the process's memory limit", "cache_bytes", settings.CacheBytes, "wanted", wanted)
+	}
+	if settings.Threads > 0 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(settings.Threads)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(softHeapLimit)
+		debug.SetMemoryLimit(heapLimit)
 	}
 	return make([]byte, ballastBytes)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/version"
 )
@@ -19,7 +20,7 @@ func (n *node) closedStatus() *protocol.Status {
 	if listed, ok := n.register.Directory().Node(status.Name); ok {
 		status.Role = string(listed.Role)
 	}
-	status.Causes = n.causes()
+	status.Supports, status.Causes = governance.MaxApplyVersion, n.causes()
 	return status
 }
 

@@ -91,7 +91,9 @@ type Status struct {
 	Peers      []PeerStatus  `json:"peers,omitempty"`
 	Usage      Usage         `json:"usage"`
 
-	Causes Causes `json:"causes,omitempty"` // all that is wrong with it
+	// Supports is the highest version of apply that its release can run.
+	Supports int    `json:"supports,omitempty"`
+	Causes   Causes `json:"causes,omitempty"` // all that is wrong with it
 	// Sets has the voters of the old and of the new set, while a change of nodes needs a majority of each.
 	Sets [][]string `json:"sets,omitempty"`
 }

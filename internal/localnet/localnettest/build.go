@@ -14,7 +14,8 @@ import (
 
 const module = "tidewater.example/tidewater"
 
-// Binary returns the path of a tidewater built from this checkout. GOFLAGS=-race reaches the build.
+// Binary returns the path of a tidewater built from this checkout, without cgo as releases are.
+// GOFLAGS=-race reaches the build.
 func Binary(t testing.TB) string {
 	t.Helper()
 	return Release(t, "")
@@ -61,7 +62,11 @@ func build(code string) (string, error) {
 	if code != "" {
 		args = append(args, "-ldflags", "-X "+module+"/internal/version.Code="+code)
 	}
-	if output, err := exec.Command("go", append(args, module+"/cmd/tidewater")...).CombinedOutput(); err != nil {
+	cmd := exec.Command("go", append(args, module+"/cmd/tidewater")...)
+	if !strings.Contains(os.Getenv("GOFLAGS"), "-race") { // which needs cgo
+		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
+	}
+	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, output)
 	}
 	return path, nil

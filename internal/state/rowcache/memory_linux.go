@@ -22,3 +22,6 @@ func reserve(size int) ([]byte, error) {
 func discard(memory []byte) { _ = unix.Madvise(memory, unix.MADV_DONTNEED) }
 
 func free(memory []byte) { _ = unix.Munmap(memory) }
+
+// OnHeap tells whether a cache counts against the limit of Go's collector.
+const OnHeap = false

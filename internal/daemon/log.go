@@ -1,12 +1,17 @@
-package node
+package daemon
 
 import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 )
 
-const maxQueuedLogLines = 1024
+const (
+	maxQueuedLogLines = 1024
+	// flushWait is how long a stop waits for a log that takes nothing.
+	flushWait = time.Second
+)
 
 // queuedLog passes records to a handler on another goroutine, so that a commit never waits for a log
 // line. It drops records while the queue is full, and says how many.
@@ -16,8 +21,9 @@ type queuedLog struct {
 	dropped *atomic.Int64
 }
 
-// queueLog returns a logger that never blocks, and a function that writes what is queued and ends it.
-func queueLog(log *slog.Logger) (queued *slog.Logger, flush func()) {
+// QueueLog returns a logger that never blocks, and a function that writes what is queued, if the log takes
+// it within a second, and ends it.
+func QueueLog(log *slog.Logger) (queued *slog.Logger, flush func()) {
 	l := queuedLog{Handler: log.Handler(), queue: make(chan func(), maxQueuedLogLines), dropped: new(atomic.Int64)}
 	done := make(chan struct{})
 	go func() {
@@ -30,8 +36,11 @@ func queueLog(log *slog.Logger) (queued *slog.Logger, flush func()) {
 		}
 	}()
 	return slog.New(l), func() {
-		l.queue <- nil
-		<-done
+		go func() { l.queue <- nil }()
+		select {
+		case <-done:
+		case <-time.After(flushWait):
+		}
 	}
 }
 
