@@ -44,9 +44,19 @@ type Bill struct {
 	Credit     string     `json:"credit,omitempty"`  // with Drawing, the live drawing that locks it
 	Drawing    string     `json:"drawing,omitempty"` // see Credit
 	Commitment Commitment `json:"commitment"`
-	IssuedAt   uint64     `json:"issued_at"` // the position of its latest issue
+	IssuedAt   uint64     `json:"issued_at"`      // the position of its latest issue
+	Paid       []Payment  `json:"paid,omitempty"` // the drawings honoured against it, also before a new issue
 	History
 }
+
+// Payment says under which credit, and in whose favour, a drawing with a bill was honoured.
+type Payment struct {
+	Credit      string `json:"credit"`
+	Beneficiary Party  `json:"beneficiary"`
+}
+
+// MaxPayments is how many drawings one bill may back in turn, as it is sold on.
+const MaxPayments = 64
 
 // DecodeBill decodes a bill's row. The result shares memory with value.
 func DecodeBill(id string, value []byte) (Bill, error) {
@@ -58,10 +68,15 @@ func DecodeBill(id string, value []byte) (Bill, error) {
 func (b *Bill) decode(id string, value []byte) error {
 	r := entry.NewReader(value)
 	b.ID, b.State = id, BillState(r.Below(uint64(Void)+1))
-	unpackFlags(&r, &b.Straight, &b.Named, &b.Pledged)
+	var paid bool
+	unpackFlags(&r, &b.Straight, &b.Named, &b.Pledged, &paid)
 	b.Holder, b.Endorsee = readParty(&r), readParty(&r)
-	if b.Credit = r.Text(entry.MaxDocumentLength); b.Credit != "" {
-		b.Drawing = r.Text(MaxNumberLength)
+	b.Credit, b.Drawing = readLock(&r)
+	if paid {
+		b.Paid = make([]Payment, r.Count(MaxPayments))
+		for i := range b.Paid {
+			b.Paid[i] = Payment{r.Text(entry.MaxDocumentLength), readParty(&r)}
+		}
 	}
 	b.Commitment, b.IssuedAt = Commitment(r.Hash()), r.Uint()
 	b.History = readHistory(&r)
@@ -70,12 +85,30 @@ func (b *Bill) decode(id string, value []byte) error {
 
 // appendFields appends all of the row but its history.
 func (b *Bill) appendFields(row []byte) []byte {
-	row = append(row, byte(b.State), packFlags(b.Straight, b.Named, b.Pledged))
-	row = entry.AppendBytes(b.Endorsee.append(b.Holder.append(row)), b.Credit)
-	if b.Credit != "" {
-		row = entry.AppendBytes(row, b.Drawing)
+	row = append(row, byte(b.State), packFlags(b.Straight, b.Named, b.Pledged, len(b.Paid) > 0))
+	row = appendLock(b.Endorsee.append(b.Holder.append(row)), b.Credit, b.Drawing)
+	if len(b.Paid) > 0 {
+		row = entry.AppendUint(row, uint64(len(b.Paid)))
+		for _, p := range b.Paid {
+			row = p.Beneficiary.append(entry.AppendBytes(row, p.Credit))
+		}
 	}
 	return entry.AppendUint(append(row, b.Commitment[:]...), b.IssuedAt)
+}
+
+// appendLock appends the drawing that locks a bill, or an empty credit if none does.
+func appendLock(b []byte, credit, drawing string) []byte {
+	if b = entry.AppendBytes(b, credit); credit == "" {
+		return b
+	}
+	return entry.AppendBytes(b, drawing)
+}
+
+func readLock(r *entry.Reader) (credit, drawing string) {
+	if credit = r.Text(entry.MaxDocumentLength); credit != "" {
+		drawing = r.Text(MaxNumberLength)
+	}
+	return credit, drawing
 }
 
 func packFlags(flags ...bool) (packed byte) {
@@ -98,6 +131,9 @@ func unpackFlags(r *entry.Reader, flags ...*bool) {
 func (b *Bill) Surrendered() bool {
 	return b.State == SurrenderedForDelivery || b.State == SurrenderedForAmendment
 }
+
+// holderHasTitle reports whether the goods are due to the party that holds the bill.
+func (b *Bill) holderHasTitle() bool { return b.Endorsee.IsZero() || b.Endorsee == b.Holder }
 
 // Title says in words to whom the goods are due.
 func (b *Bill) Title() string {

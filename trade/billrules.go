@@ -28,15 +28,48 @@ func (s *step) applyToBill() error {
 	if err := s.admit(); err != nil {
 		return err
 	}
-	e := &s.event
-	err := s.checkVersion(&b.History)
-	if err == nil {
-		err = s.changeBill(&b)
+	if s.event.Op == OpCertify {
+		return b.certify(&s.event.Claim)
 	}
-	if err := worse(err, s.checkNamed(false, e.Holder.Member, e.Endorsee.Member)); err != nil {
+	if s.event.Op == OpIssueBill && s.event.Version == 0 && s.hasLeft(s.Member) {
+		return rules.Refuse(RuleMemberLeft, "%s has left, and may issue a bill only in place of a void one", s.Member)
+	}
+	if err := s.checkVersion(&b.History); err != nil {
 		return err
 	}
-	s.saveBill(key, &b, e.Ref == "")
+	named := s.checkNamed(false, s.newTo(&b, s.event.Holder), s.newTo(&b, s.event.Endorsee))
+	if err := worse(s.changeBill(&b), named); err != nil {
+		return err
+	}
+	s.saveBill(key, &b, s.event.Ref == "")
+	return nil
+}
+
+// newTo returns the member of a party that an event names, or "" if it has the bill or its title
+// already. Then it may be named although it has left.
+func (s *step) newTo(b *Bill, p Party) string {
+	if !s.version1() && (p.Member == b.Holder.Member || p.Member == b.Endorsee.Member) {
+		return ""
+	}
+	return p.Member
+}
+
+func (s *step) issueBill(b *Bill) error {
+	e := &s.event
+	switch {
+	case b.Version == 0:
+	case b.State != Void:
+		return b.refuse(RuleExists, "a number is issued again only once its bill is void")
+	case s.version1(), !b.holderHasTitle():
+		// Version 1 let a holder without the title surrender a bill. The carrier must be able to give
+		// that one back to its owner.
+	case e.Holder != b.Holder:
+		return b.refuse(RuleNotHolder, "a bill is issued again only to the party that surrendered it")
+	}
+	*b = Bill{
+		ID: b.ID, State: Active, Holder: e.Holder, Endorsee: e.Endorsee, Straight: e.Straight, Commitment: e.Commitment,
+		IssuedAt: s.Position, Paid: b.Paid, History: b.History,
+	}
 	return nil
 }
 
@@ -45,11 +78,7 @@ func (s *step) changeBill(b *Bill) error {
 	e := &s.event
 	switch e.Op {
 	case OpIssueBill:
-		if b.Version > 0 && b.State != Void {
-			return b.refuse(RuleExists, "a number is issued again only once its bill is void")
-		}
-		*b = Bill{ID: b.ID, State: Active, Holder: e.Holder, Endorsee: e.Endorsee, Straight: e.Straight, Commitment: e.Commitment, IssuedAt: s.Position, History: b.History}
-		return nil
+		return s.issueBill(b)
 	case OpAcceptSurrender, OpRejectSurrender:
 		return b.decide(e)
 	case OpNoteBill:
@@ -63,7 +92,7 @@ func (s *step) changeBill(b *Bill) error {
 	if err := b.checkInHand(s.Member); err != nil {
 		return err
 	}
-	if err := b.act(e); err != nil {
+	if err := s.act(b); err != nil {
 		return err
 	}
 	if !e.Holder.IsZero() {
@@ -86,18 +115,18 @@ func (b *Bill) checkInHand(member string) error {
 }
 
 // act applies an event by the holder, except for the change of holder that it may bring.
-func (b *Bill) act(e *Event) error {
+func (s *step) act(b *Bill) error {
+	e := &s.event
 	// A pledge lets through its release, and an endorsement that leaves the bill where it is.
 	if b.Pledged && e.Op != OpRelease && (e.Op != OpEndorse || !e.Holder.IsZero()) {
 		return b.refuse(RulePledged, "a pledged bill cannot be transferred, surrendered or pledged again before its release")
 	}
-	hasTitle := b.Endorsee.IsZero() || b.Endorsee == b.Holder
 	switch e.Op {
 	case OpEndorse:
 		if b.Straight || b.Named {
 			return b.refuse(RuleNotNegotiable, "only a to-order bill can be endorsed, and a named endorsement ends the chain")
 		}
-		if !hasTitle {
+		if !b.holderHasTitle() {
 			return b.refuse(RuleNotEndorsee, "only a holder who is the endorsee may endorse a bill")
 		}
 		b.Endorsee, b.Named = e.Endorsee, e.Named
@@ -109,13 +138,11 @@ func (b *Bill) act(e *Event) error {
 		}
 		b.Pledged = false
 	case OpSurrender:
-		switch {
-		case e.ForAmendment:
+		if needsTitle := !s.version1() || !e.ForAmendment; needsTitle && !b.holderHasTitle() {
+			return b.refuse(RuleNotEndorsee, "only a holder who is the endorsee or consignee may surrender a bill")
+		}
+		if b.State = SurrenderedForDelivery; e.ForAmendment {
 			b.State = SurrenderedForAmendment
-		case hasTitle:
-			b.State = SurrenderedForDelivery
-		default:
-			return b.refuse(RuleNotEndorsee, "only a holder who is the endorsee or consignee may surrender a bill for delivery")
 		}
 	}
 	return nil

@@ -28,13 +28,14 @@ type CreditParties struct {
 	Beneficiary Party  `json:"beneficiary,omitzero"`
 	Nominated   string `json:"nominated,omitempty"`  // optional
 	Advising    string `json:"advising,omitempty"`   // if not the nominated bank
-	Confirming  string `json:"confirming,omitempty"` // the bank that is asked to confirm, if not the nominated bank
+	Confirming  string `json:"confirming,omitempty"` // the bank that is asked to confirm; it may be the nominated bank
 }
 
 // AdvisingBank returns the bank that may advise the credit, if any.
 func (p *CreditParties) AdvisingBank() string { return cmp.Or(p.Advising, p.Nominated) }
 
-// ConfirmingBank returns the bank that may confirm the credit, if any.
+// ConfirmingBank returns the bank whose confirmation the credit has or may get, if any. Only under
+// version 1 of the rules may that be a nominated bank which was not asked.
 func (p *CreditParties) ConfirmingBank() string { return cmp.Or(p.Confirming, p.Nominated) }
 
 func (p *CreditParties) includes(member string) bool {
@@ -102,7 +103,7 @@ type Credit struct {
 	Confirmed    bool      `json:"confirmed"`
 	Amendment    Amendment `json:"amendment,omitzero"`
 	Drawn        Share     `json:"drawn"`         // the sum of the drawings that were honoured; never above Cap
-	OpenDrawings uint64    `json:"open_drawings"` // those that are neither settled nor withdrawn
+	OpenDrawings uint64    `json:"open_drawings"` // those that keep it from ending: presented, refused, or honoured under version 1 and untouched since
 	History
 }
 

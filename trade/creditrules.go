@@ -38,33 +38,48 @@ func (s *step) changeCredit(c *Credit) error {
 		return c.refuse(RuleExists, "a credit's number is used only once")
 	case e.Op == OpIssueCredit:
 		c.State, c.CreditParties, c.CreditTerms = Open, e.CreditParties, terms
-		return worse(s.checkNamed(false, e.Beneficiary.Member), s.checkNamed(true, e.Nominated, e.Advising, e.Confirming))
+		denial := worse(s.checkNamed(false, e.Beneficiary.Member), s.checkNamed(true, e.Nominated, e.Advising, e.Confirming))
+		if !s.version1() && e.Expiry < s.Time {
+			denial = worse(denial, rules.Refuse(RulePastExpiry, "the credit's expiry, %v, has passed: the ledger time is %v", e.Expiry, s.Time))
+		}
+		return denial
 	case e.Op == OpNoteCredit:
 		if !c.IsParty(s.Member) && !s.byInsurer() {
 			return c.refuse(RuleNotParty, "only a party to it or an insurer may add a note to a credit")
 		}
 		return nil
-	case c.State != Open:
+	case c.State != Open && (s.version1() || !followsHonour(e.Op)):
 		return c.refuse(RuleWrongState, "a credit must be open for that")
 	}
 	switch e.Op {
 	case OpAdvise:
 		return c.record(&c.Advised, "advise", c.AdvisingBank(), s.Member)
 	case OpConfirm:
-		return c.record(&c.Confirmed, "confirm", c.ConfirmingBank(), s.Member)
+		return c.record(&c.Confirmed, "confirm", s.askedToConfirm(c), s.Member)
 	case OpAmend:
 		return c.propose(Amendment{Pending: true, Terms: terms})
 	case OpCancel:
 		return c.propose(Amendment{Pending: true, Cancels: true})
 	case OpAcceptAmendment, OpRejectAmendment:
-		return c.answer(s.Member, e.Op == OpAcceptAmendment)
+		return s.answer(c, e.Op == OpAcceptAmendment)
 	case OpClose:
 		if s.Time <= c.Expiry {
 			return c.notNow(RuleNotExpired, "a credit is closed only once it has expired, and the ledger time is "+s.Time.String())
 		}
+		if !s.version1() && s.Time <= c.Amendment.Terms.Expiry {
+			return c.notNow(RuleNotExpired, "a credit stays open while its pending amendment could extend it, to "+c.Amendment.Terms.Expiry.String())
+		}
 		return c.end(Closed)
 	}
 	return s.applyToDrawing(c)
+}
+
+// askedToConfirm returns the bank that may confirm a credit, or "".
+func (s *step) askedToConfirm(c *Credit) string {
+	if s.version1() {
+		return c.ConfirmingBank()
+	}
+	return c.Confirming
 }
 
 // record notes an advice or a confirmation.
@@ -99,19 +114,20 @@ func (c *Credit) checkCap(a *Amendment) error {
 }
 
 // answer applies the beneficiary's or the confirmer's answer to the pending amendment.
-func (c *Credit) answer(member string, accepts bool) error {
-	a := c.Amendment
+func (s *step) answer(c *Credit, accepts bool) error {
+	a, member := c.Amendment, s.Member
 	asBeneficiary, asConfirmer := member == c.Beneficiary.Member, member == c.Confirmer()
+	accepted := (!asBeneficiary || a.BeneficiaryAccepted) && (!asConfirmer || a.ConfirmerAccepted)
 	switch {
 	case !asBeneficiary && !asConfirmer:
 		return c.refuse(RuleNotParty, "only the beneficiary and a bank that has confirmed may answer an amendment")
 	case !a.Pending:
 		return c.refuse(RuleWrongState, "there is no amendment to answer")
+	case accepted && (accepts || !s.version1()):
+		return c.refuse(RuleWrongState, member+" has accepted this amendment already")
 	case !accepts:
 		c.Amendment = Amendment{}
 		return nil
-	case (!asBeneficiary || a.BeneficiaryAccepted) && (!asConfirmer || a.ConfirmerAccepted):
-		return c.refuse(RuleWrongState, member+" has accepted this amendment already")
 	}
 	if err := c.checkCap(&a); err != nil {
 		return err
@@ -129,10 +145,10 @@ func (c *Credit) answer(member string, accepts bool) error {
 	return nil
 }
 
-// end cancels or closes the credit. A drawing never outlives its credit, so no bill stays locked.
+// end cancels or closes the credit. A live drawing never outlives its credit, so no bill stays locked.
 func (c *Credit) end(state CreditState) error {
 	if c.OpenDrawings > 0 {
-		return c.notNow(RuleOpenDrawings, "every drawing must be settled or withdrawn first")
+		return c.notNow(RuleOpenDrawings, "every drawing must first be withdrawn or honoured, and settled if it was honoured under version 1 of the rules")
 	}
 	c.State, c.Amendment = state, Amendment{}
 	return nil

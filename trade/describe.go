@@ -13,6 +13,13 @@ func Describe(w entry.Write) string {
 	if err != nil {
 		return fmt.Sprintf("invalid write (%v)", err)
 	}
+	if e.For != "" {
+		return "in the name of " + e.For + ", " + e.describe()
+	}
+	return e.describe()
+}
+
+func (e *Event) describe() string {
 	op := &ops[e.Op]
 	subject := fmt.Sprintf("%v %s", op.kind, e.Document)
 	if op.fields&hasDrawing != 0 {
@@ -42,6 +49,8 @@ func Describe(w entry.Write) string {
 		return fmt.Sprintf("%s the surrender of %s by %s", op.name, subject, e.Surrenderer)
 	case OpNoteBill, OpNoteCredit:
 		return "add a note to " + subject
+	case OpCertify:
+		return "certify that " + e.Claim.summary(e.Document)
 	case OpIssueCredit:
 		return fmt.Sprintf("issue %s in favour of %v, with a cap of %v and expiry %v", subject, e.Beneficiary, e.Cap, e.Expiry)
 	case OpAmend:

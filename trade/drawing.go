@@ -2,6 +2,8 @@ package trade
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"tidewater.example/tidewater/entry"
 )
@@ -38,28 +40,78 @@ type Drawing struct {
 	Bills       []BillVersion `json:"bills"` // at the versions that they have while it locks them
 	Commitment  Commitment    `json:"commitment,omitzero"`
 	PresentedAt uint64        `json:"presented_at"`
-	// The banks that could honour it when it was presented, beside the issuer. They are copied here
+	// The banks that have given each answer, in order of name. Version 1 of the rules records none.
+	RefusedBy    []string `json:"refused_by,omitempty"`
+	ReimbursedBy []string `json:"reimbursed_by,omitempty"`
+	DisputedBy   []string `json:"disputed_by,omitempty"`
+	// The banks that could honour it at its latest event, beside the issuer. They are copied here
 	// because index rows must follow from one row alone.
 	nominated, confirmer string
+	// version2 is set by its first event under version 2 of the rules. Until then the row keeps the
+	// bytes, and so the index rows, that version 1 gave it.
+	version2 bool
 }
 
 // DecodeDrawing decodes a drawing's row. The result shares memory with value.
 func DecodeDrawing(credit, number string, value []byte) (Drawing, error) {
 	r := entry.NewReader(value)
 	d := Drawing{Credit: credit, Number: number, State: DrawingState(r.Below(uint64(Withdrawn) + 1))}
-	unpackFlags(&r, &d.Late, &d.Waived)
+	unpackFlags(&r, &d.Late, &d.Waived, &d.version2)
 	d.Presenter, d.Payer, d.nominated, d.confirmer = r.Name(), readMember(&r), readMember(&r), readMember(&r)
 	d.Share, d.Bills, d.Commitment, d.PresentedAt = readShare(&r), readBills(&r), readOptionalCommitment(&r), r.Uint()
+	if d.version2 {
+		d.RefusedBy, d.ReimbursedBy, d.DisputedBy = readBanks(&r), readBanks(&r), readBanks(&r)
+	}
 	return d, r.Finish("drawing row")
 }
 
 func (d *Drawing) append(row []byte) []byte {
-	row = append(row, byte(d.State), packFlags(d.Late, d.Waived))
+	row = append(row, byte(d.State), packFlags(d.Late, d.Waived, d.version2))
 	for _, member := range [...]string{d.Presenter, d.Payer, d.nominated, d.confirmer} {
 		row = entry.AppendBytes(row, member)
 	}
 	row = appendBills(entry.AppendUint(row, uint64(d.Share)), d.Bills)
-	return entry.AppendUint(d.Commitment.appendOptional(row), d.PresentedAt)
+	row = entry.AppendUint(d.Commitment.appendOptional(row), d.PresentedAt)
+	if d.version2 {
+		row = appendBanks(appendBanks(appendBanks(row, d.RefusedBy), d.ReimbursedBy), d.DisputedBy)
+	}
+	return row
+}
+
+// maxBanks is how many can answer a drawing: the issuer, the confirmer and the nominated bank.
+const maxBanks = 3
+
+func readBanks(r *entry.Reader) (banks []string) {
+	for range r.Count(maxBanks) {
+		banks = append(banks, r.Name())
+	}
+	return banks
+}
+
+func appendBanks(row []byte, banks []string) []byte {
+	row = entry.AppendUint(row, uint64(len(banks)))
+	for _, bank := range banks {
+		row = entry.AppendBytes(row, bank)
+	}
+	return row
+}
+
+// withBank adds a bank to a list that is in order of name.
+func withBank(banks []string, bank string) []string {
+	i, _ := slices.BinarySearch(banks, bank)
+	return slices.Insert(banks, i, bank)
+}
+
+// owing returns the banks that are bound to answer a live drawing and have not refused it, among
+// empty names. A late drawing binds no confirmer.
+func (d *Drawing) owing(issuer string) (banks [2]string) {
+	if !slices.Contains(d.RefusedBy, issuer) {
+		banks[0] = issuer
+	}
+	if !d.Late && !slices.Contains(d.RefusedBy, d.confirmer) {
+		banks[1] = d.confirmer
+	}
+	return banks
 }
 
 // Live reports whether the drawing can still be honoured or withdrawn.
@@ -68,8 +120,19 @@ func (d *Drawing) Live() bool { return d.State == Presented || d.State == Refuse
 // Summary gives the drawing's present state in words.
 func (d *Drawing) Summary() string {
 	text := fmt.Sprintf("drawing %s of credit %s, by %s for %v, is %v", d.Number, d.Credit, d.Presenter, d.Share, d.State)
-	if d.Payer != "" {
-		text += " by " + d.Payer
+	add := func(words string, banks ...string) {
+		if names := strings.Join(banks, " and "); names != "" {
+			text += words + names
+		}
+	}
+	if d.State == Refused {
+		add(" by ", d.RefusedBy...)
+	}
+	add(" by ", d.Payer)
+	add(", disputed by ", d.DisputedBy...)
+	add(", reimbursed by ", d.ReimbursedBy...)
+	if d.Late {
+		text += ", and was presented late"
 	}
 	return text
 }

@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/rules"
 )
 
-// applyToDrawing applies an event of a drawing under an open credit, which the caller then saves.
+// applyToDrawing applies an event of a drawing under its credit, which the caller then saves.
 func (s *step) applyToDrawing(c *Credit) error {
 	e := &s.event
 	d := Drawing{Credit: c.ID, Number: e.Drawing}
@@ -18,28 +19,57 @@ func (s *step) applyToDrawing(c *Credit) error {
 		d, err = DecodeDrawing(c.ID, e.Drawing, value)
 		mustDecode(key, err)
 	}
+	if !s.version1() {
+		d.refresh(c)
+	}
 	if err := worse(s.checkRole(c), s.changeDrawing(c, &d)); err != nil {
 		return err
 	}
-	var scratch [192]byte
+	var scratch [224]byte
 	s.tx.Put(key, bytes.Clone(d.append(scratch[:0])))
 	return nil
 }
 
+// refresh makes a drawing one of version 2, and tells it of a confirmation since its last event.
+func (d *Drawing) refresh(c *Credit) {
+	if !d.version2 && d.State == Honoured {
+		c.OpenDrawings-- // version 1 counted it until it was settled
+	}
+	d.version2, d.confirmer = true, c.Confirmer()
+}
+
+// followsHonour reports whether an op is about a drawing that has been honoured, which its credit need not outlive.
+func followsHonour(op entry.Op) bool { return op == OpSettle || op == OpReimburse || op == OpDispute }
+
 // checkRole requires that the credit gives the member the part that the event needs.
 func (s *step) checkRole(c *Credit) error {
-	if op := s.event.Op; op == OpPresent || op == OpWithdraw {
-		if s.Member != c.Beneficiary.Member && s.Member != c.Nominated && s.Member != c.Advising {
+	op, issues := s.event.Op, s.Member == Issuer(c.ID)
+	if op == OpPresent || op == OpWithdraw {
+		switch {
+		case s.Member == c.Beneficiary.Member, op == OpWithdraw && issues && !s.version1():
+		case s.Member != c.Nominated && s.Member != c.Advising:
 			return c.refuse(RuleNotParty, "only the beneficiary or its nominated or advising bank may present or withdraw")
+		case op == OpPresent && s.hasLeft(s.Member):
+			return c.refuse(RuleMemberLeft, "a member that has left may present only under a credit in its own favour")
 		}
 		return nil
 	}
-	if s.Member == Issuer(c.ID) || s.Member == c.Nominated || s.Member == c.Confirmer() {
+	reason := "only the issuer, the nominated bank or a bank that has confirmed may honour, refuse or settle"
+	switch {
+	case issues || s.Member == c.Confirmer():
+		return nil
+	case op == OpReimburse || op == OpDispute:
+		reason = "only the issuer or a bank that has confirmed may reimburse or dispute"
+	case s.Member == c.Nominated:
 		return nil
 	}
-	denial := c.refuse(RuleNotParty, "only the issuer, the nominated bank or a bank that has confirmed may honour, refuse or settle")
-	denial.Final = s.Member != c.Confirming // which may yet confirm
+	denial := c.refuse(RuleNotParty, reason)
+	denial.Final = !s.mayYetConfirm(c, s.Member)
 	return denial
+}
+
+func (s *step) mayYetConfirm(c *Credit, bank string) bool {
+	return bank == c.Confirming && !c.Confirmed && c.State == Open && !s.hasLeft(bank)
 }
 
 func (s *step) changeDrawing(c *Credit, d *Drawing) error {
@@ -47,106 +77,68 @@ func (s *step) changeDrawing(c *Credit, d *Drawing) error {
 	case op == OpPresent:
 		return s.present(c, d)
 	case d.State == 0:
-		return c.notNow(RuleNotFound, "drawing "+d.Number+" has not been presented")
+		denial := c.notNow(RuleNotFound, "drawing "+d.Number+" has not been presented")
+		denial.Final = c.State != Open
+		return denial
 	case op == OpSettle:
 		return s.settle(c, d)
-	case op == OpRefuse && d.State == Presented:
-		d.State = Refused
-		return nil
+	case followsHonour(op):
+		return s.answerHonour(c, d)
 	case op == OpRefuse:
-		return d.refuse(RuleWrongState, "a drawing is refused at most once, before it is honoured or withdrawn")
+		return s.refuseDrawing(d)
 	case !d.Live():
 		return d.refuse(RuleWrongState, "only a drawing that is presented or refused can be honoured or withdrawn")
-	case op == OpWithdraw && s.Member != d.Presenter:
-		return d.refuse(RuleNotParty, "only its presenter may withdraw a drawing")
 	case !slices.Equal(s.event.Bills, d.Bills):
 		return d.refuse(RuleWrongBills, fmt.Sprintf("the write must name the drawing's bills and their versions, %v", d.Bills))
 	case op == OpWithdraw:
-		d.State = Withdrawn
-		c.OpenDrawings--
-		s.unlockBills(d, Party{})
-		return nil
-	case c.Drawn+d.Share > c.Cap: // an amendment may yet raise the cap
-		return c.notNow(RuleOverCap, fmt.Sprintf("drawing %s of %v would pass the cap", d.Number, d.Share))
+		return s.withdraw(c, d)
 	}
-	d.Waived, d.State, d.Payer = d.State == Refused, Honoured, s.Member
-	c.Drawn += d.Share
-	s.unlockBills(d, Party{Member: s.Member})
-	return nil
+	return s.honour(c, d)
 }
 
-func (s *step) present(c *Credit, d *Drawing) error {
-	e := &s.event
-	if d.State != 0 {
-		return d.refuse(RuleExists, "a drawing's number is used only once in a credit")
-	}
-	var denial error
-	for i := range e.Bills {
-		if denial = worse(denial, s.lockBill(e.Bills[i], d)); isFinal(denial) {
-			break
+func (s *step) refuseDrawing(d *Drawing) error {
+	if s.version1() {
+		if d.State != Presented {
+			return d.refuse(RuleWrongState, "a drawing is refused at most once, before it is honoured or withdrawn")
 		}
-		e.Bills[i].Version++
+		d.State = Refused
+		return nil
 	}
-	if denial != nil {
-		return denial
+	if !d.Live() || slices.Contains(d.RefusedBy, s.Member) {
+		return d.refuse(RuleWrongState, "each bank refuses a drawing at most once, before it is honoured or withdrawn")
 	}
-	d.State, d.Presenter, d.PresentedAt, d.Late = Presented, s.Member, s.Position, s.Time > c.Expiry
-	d.Share, d.Bills, d.Commitment = e.Share, e.Bills, e.Commitment
-	d.nominated, d.confirmer = c.Nominated, c.Confirmer()
-	c.OpenDrawings++
+	d.State, d.RefusedBy = Refused, withBank(d.RefusedBy, s.Member)
 	return nil
 }
 
-func (s *step) lockBill(named BillVersion, d *Drawing) error {
-	var b Bill
-	key := s.loadBill(named.ID, &b)
+func (s *step) withdraw(c *Credit, d *Drawing) error {
 	switch {
-	case b.Version == 0:
-		denial := rules.NotNow(RuleNotFound, "bill %s has not been issued", b.ID)
-		denial.Final = named.Version == 0
-		return denial
-	case named.Version < b.Version:
-		return b.refuse(RuleConflict, fmt.Sprintf("the presentation builds on version %d, which has been used", named.Version))
-	case named.Version > b.Version:
-		return rules.NotNow(RuleFutureVersion, "the presentation builds on version %d: %s", named.Version, b.Summary())
+	case s.Member == d.Presenter:
+	case s.version1() || s.Member != Issuer(c.ID):
+		return d.refuse(RuleNotParty, "only its presenter may withdraw a drawing")
+	case d.owing(s.Member) != [2]string{}:
+		return rules.NotNow(RuleWrongState, "the issuer returns a drawing only once it and any confirmer have refused: %s", d.Summary())
 	}
-	if err := b.checkInHand(s.Member); err != nil {
-		return err
-	}
-	if b.Pledged {
-		return b.refuse(RulePledged, "a pledged bill cannot be presented before its release")
-	}
-	b.Credit, b.Drawing = d.Credit, d.Number
-	s.saveBill(key, &b, true)
-	return nil
+	d.State = Withdrawn
+	c.OpenDrawings--
+	return s.unlockBills(d, func(*Bill) error { return nil })
 }
 
-// unlockBills frees the bills of a live drawing and, unless to is nobody, gives them a new holder.
-func (s *step) unlockBills(d *Drawing, to Party) {
+// unlockBills frees the bills of a drawing that was live, and lets change have each before it is saved.
+func (s *step) unlockBills(d *Drawing, change func(*Bill) error) error {
+	var b Bill
 	for _, named := range d.Bills {
-		var b Bill
+		b = Bill{}
 		key := s.loadBill(named.ID, &b)
 		if b.Version != named.Version || b.Credit != d.Credit || b.Drawing != d.Number {
 			panic(fmt.Sprintf("%s, yet %s", d.Summary(), b.Summary()))
 		}
-		if b.Credit, b.Drawing = "", ""; !to.IsZero() {
-			b.Holder = to
+		if err := change(&b); err != nil {
+			return err
 		}
+		b.Credit, b.Drawing = "", ""
 		s.saveBill(key, &b, true)
 	}
-}
-
-func (s *step) settle(c *Credit, d *Drawing) error {
-	switch {
-	case d.State != Honoured:
-		denial := d.refuse(RuleWrongState, "only a drawing that is honoured can be settled")
-		denial.Final = !d.Live()
-		return denial
-	case d.Payer != s.Member:
-		return d.refuse(RuleNotParty, "only the bank that honoured a drawing may settle it")
-	}
-	d.State = Settled
-	c.OpenDrawings--
 	return nil
 }
 

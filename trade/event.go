@@ -13,6 +13,9 @@ import (
 // MaxBills is how many bills one drawing may present.
 const MaxBills = 100
 
+// forMark comes before Event.For, which ends a payload. It is no bool, so a record's payload never starts with it.
+const forMark = 2
+
 // Event is a write of this package with its payload spelled out. An op uses only some of the fields:
 // those that its constructor takes.
 type Event struct {
@@ -20,6 +23,9 @@ type Event struct {
 	Document string   `json:"document"`
 	Version  uint64   `json:"-"`
 	Ref      string   `json:"ref,omitempty"`
+	// For is the member, one that has left, in whose name its successor writes. Any event of a bill or
+	// credit may have it. A record may not.
+	For string `json:"for,omitempty"`
 
 	Commitment   Commitment `json:"commitment,omitzero"`
 	Straight     bool       `json:"straight,omitempty"`
@@ -28,6 +34,7 @@ type Event struct {
 	Named        bool       `json:"named,omitempty"`
 	ForAmendment bool       `json:"for_amendment,omitempty"`
 	Surrenderer  string     `json:"surrenderer,omitempty"`
+	Claim        Claim      `json:"claim,omitzero"`
 
 	CreditParties
 	Expiry  entry.Time    `json:"expiry,omitempty"`
@@ -48,7 +55,7 @@ type BillVersion struct {
 
 // Touches reports whether the event belongs in a document's history.
 func (e Event) Touches(kind Kind, id string) bool {
-	return KindOf(e.Op) == kind && e.Document == id ||
+	return KindOf(e.Op) == kind && e.Document == id && e.Op != OpCertify ||
 		kind == KindBill && slices.ContainsFunc(e.Bills, func(b BillVersion) bool { return b.ID == id })
 }
 
@@ -95,6 +102,12 @@ func (e Event) Write() entry.Write {
 	}
 	if f&hasBills != 0 {
 		b = appendBills(b, slices.SortedFunc(slices.Values(e.Bills), func(x, y BillVersion) int { return strings.Compare(x.ID, y.ID) }))
+	}
+	if f&hasClaim != 0 {
+		b = e.Claim.append(b)
+	}
+	if e.For != "" { // in a record it lands where a reader rejects it, so it is never dropped unseen
+		b = entry.AppendBytes(append(b, forMark), e.For)
 	}
 	var value []byte
 	if f&hasValue != 0 {
@@ -160,6 +173,15 @@ func (e *Event) parse(w entry.Write) error {
 	}
 	if f&hasBills != 0 {
 		e.Bills = readBills(&r)
+	}
+	if f&hasClaim != 0 {
+		e.Claim = readClaim(&r)
+	}
+	if r.Len() > 0 && w.Payload[len(w.Payload)-r.Len()] == forMark {
+		r.Byte()
+		if e.For = r.Name(); f&hasValue != 0 {
+			r.Failf("a record cannot be written in another member's name")
+		}
 	}
 	if f&hasValue != 0 {
 		if e.Shared, e.Value = r.Bool(), r.Rest(); len(e.Value) > MaxValueSize {

@@ -16,7 +16,7 @@ func Mentions(member string, w entry.Write) bool {
 		return true
 	}
 	e, err := ParseEvent(w)
-	return err == nil && (e.Holder.Member == member || e.Endorsee.Member == member || e.Surrenderer == member || e.includes(member) ||
+	return err == nil && (e.For == member || e.Holder.Member == member || e.Endorsee.Member == member || e.Surrenderer == member || e.includes(member) ||
 		slices.ContainsFunc(e.Bills, func(bill BillVersion) bool { return Issuer(bill.ID) == member }))
 }
 

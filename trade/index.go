@@ -81,21 +81,33 @@ func AppendListings(listings []Listing, key, value []byte) []Listing {
 		awaited := c.awaited()
 		add(Awaiting, awaited[:]...)
 	case KindDrawing:
-		switch d, err := DecodeDrawing("", "", value); {
-		case err != nil:
-		case d.State == Presented:
-			add(Awaiting, issuer(), d.nominated, d.confirmer)
-		case d.State == Refused:
-			add(Awaiting, d.Presenter)
-		case d.State == Honoured:
-			add(Awaiting, d.Payer)
+		if d, err := DecodeDrawing("", "", value); err == nil {
+			awaited := d.awaited(issuer())
+			add(Awaiting, awaited[:]...)
 		}
 	}
 	return listings
 }
 
-// awaited returns the members for whom an open credit waits, among empty names. The nominated bank
-// may confirm, but only a bank that is asked to by name is waited for.
+// awaited returns the members for whom a drawing waits, among empty names.
+func (d *Drawing) awaited(issuer string) [3]string {
+	switch {
+	case d.State == Presented && d.Late && d.version2:
+		return [3]string{issuer}
+	case d.State == Presented:
+		return [3]string{issuer, d.nominated, d.confirmer}
+	case d.State == Refused && d.version2:
+		owing := d.owing(issuer)
+		return [3]string{d.Presenter, owing[0], owing[1]}
+	case d.State == Refused:
+		return [3]string{d.Presenter}
+	case d.State == Honoured:
+		return [3]string{d.Payer}
+	}
+	return [3]string{}
+}
+
+// awaited returns the members for whom an open credit waits, among empty names.
 func (c *Credit) awaited() (members [4]string) {
 	if !c.Advised {
 		members[0] = c.AdvisingBank()

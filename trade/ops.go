@@ -46,6 +46,7 @@ const (
 	OpAcceptSurrender
 	OpRejectSurrender
 	OpNoteBill
+	OpCertify
 )
 
 // The events of a credit.
@@ -64,13 +65,15 @@ const (
 	OpSettle
 	OpClose
 	OpNoteCredit
+	OpReimburse
+	OpDispute
 )
 
 // OpPutRecord is the only event of a record.
 const OpPutRecord entry.Op = 0x40
 
 // fields says what a payload holds. They are stored in the order of these bits.
-type fields uint16
+type fields uint32
 
 const (
 	hasCommitment fields = 1 << iota
@@ -87,18 +90,21 @@ const (
 	hasDrawing
 	hasShare
 	hasBills
+	hasClaim
 	hasValue
 )
 
 // traits are the rules of an op that need no document.
-type traits uint8
+type traits uint16
 
 const (
-	onVersion    traits = 1 << iota // may name a version
-	onRef                           // may name a reference
-	creates                         // needs no earlier event
-	afterLeaving                    // open to a member that has left
-	byIssuer                        // only for the member in the document's id
+	onVersion     traits = 1 << iota // may name a version
+	onRef                            // may name a reference
+	creates                          // needs no earlier event
+	afterLeaving                     // open to a member that has left
+	finishes                         // open to it from version 2, where the event's own rule finds that it finishes something
+	sinceVersion2                    // unknown to version 1
+	byIssuer                         // only for the member in the document's id
 	byCarrier
 	byBank
 )
@@ -109,7 +115,7 @@ var ops = [256]struct {
 	fields fields
 	traits traits
 }{
-	OpIssueBill:       {KindBill, "issue", hasCommitment | hasStraight | hasHolder | hasEndorsee, onVersion | creates | byIssuer | byCarrier},
+	OpIssueBill:       {KindBill, "issue", hasCommitment | hasStraight | hasHolder | hasEndorsee, onVersion | creates | finishes | byIssuer | byCarrier},
 	OpTransfer:        {KindBill, "transfer", hasHolder, onVersion | afterLeaving},
 	OpEndorse:         {KindBill, "endorse", mayHaveHolder | hasEndorsee | hasNamed, onVersion | afterLeaving},
 	OpPledge:          {KindBill, "pledge", 0, onVersion | byBank},
@@ -118,6 +124,7 @@ var ops = [256]struct {
 	OpAcceptSurrender: {KindBill, "accept", hasSurrenderer, onVersion | afterLeaving | byIssuer},
 	OpRejectSurrender: {KindBill, "reject", hasSurrenderer, onVersion | afterLeaving | byIssuer},
 	OpNoteBill:        {KindBill, "note", hasCommitment, onRef},
+	OpCertify:         {KindBill, "certify", hasClaim, onRef | sinceVersion2},
 
 	OpIssueCredit:     {KindCredit, "issue", hasCommitment | hasParties | hasLimits, onVersion | creates | byIssuer | byBank},
 	OpAdvise:          {KindCredit, "advise", 0, onVersion | byBank},
@@ -126,13 +133,15 @@ var ops = [256]struct {
 	OpCancel:          {KindCredit, "cancel", 0, onVersion | afterLeaving | byIssuer},
 	OpAcceptAmendment: {KindCredit, "accept", 0, onVersion | afterLeaving},
 	OpRejectAmendment: {KindCredit, "reject", 0, onVersion | afterLeaving},
-	OpPresent:         {KindCredit, "present", mayHaveCommitment | hasDrawing | hasShare | hasBills, onRef},
-	OpHonour:          {KindCredit, "honour", hasDrawing | hasBills, onRef | byBank},
+	OpPresent:         {KindCredit, "present", mayHaveCommitment | hasDrawing | hasShare | hasBills, onRef | finishes},
+	OpHonour:          {KindCredit, "honour", hasDrawing | hasBills, onRef | finishes | byBank},
 	OpRefuse:          {KindCredit, "refuse", mayHaveCommitment | hasDrawing, onRef | afterLeaving | byBank},
 	OpWithdraw:        {KindCredit, "withdraw", hasDrawing | hasBills, onRef | afterLeaving},
 	OpSettle:          {KindCredit, "settle", hasDrawing, onRef | afterLeaving | byBank},
 	OpClose:           {KindCredit, "close", 0, onVersion | afterLeaving | byIssuer},
 	OpNoteCredit:      {KindCredit, "note", hasCommitment, onRef},
+	OpReimburse:       {KindCredit, "reimburse", hasDrawing, onRef | afterLeaving | sinceVersion2 | byBank},
+	OpDispute:         {KindCredit, "dispute", mayHaveCommitment | hasDrawing, onRef | afterLeaving | sinceVersion2 | byBank},
 
 	OpPutRecord: {KindRecord, "put", hasValue, onVersion | onRef | creates},
 }

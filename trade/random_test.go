@@ -21,9 +21,14 @@ var seeds = flag.Uint64("seeds", 150, "how many random sequences of events to ru
 // The last bank is admitted only in the course of a run.
 var everyone = []string{"bank1", "bank2", "bank3", "insurer1", "shipper1", "shipper2", "bank4"}
 
-func allOps() (ops []entry.Op) {
+var (
+	allOps      = opsExcept()
+	version1Ops = opsExcept(trade.OpCertify, trade.OpReimburse, trade.OpDispute)
+)
+
+func opsExcept(omitted ...entry.Op) (ops []entry.Op) {
 	for op := range entry.FirstGovernanceOp {
-		if trade.KindOf(op) != 0 {
+		if trade.KindOf(op) != 0 && !slices.Contains(omitted, op) {
 			ops = append(ops, op)
 		}
 	}
@@ -38,6 +43,21 @@ type run struct {
 	twin    *twin
 	refused []attempt
 	reached map[string]int
+	// onlyVersion1 keeps to the writes that version 1 knows, and never raises the version.
+	onlyVersion1 bool
+}
+
+func newRun(t *testing.T, seed uint64, version int, reached map[string]int) *run {
+	m := &twin{
+		old: version == 1, successors: map[string]string{}, members: map[string]bool{}, bills: map[string]*twinBill{},
+		credits: map[string]*twinCredit{}, records: map[string]*twinRecord{}, history: map[string][]trade.Mark{},
+	}
+	for _, name := range everyone[:len(everyone)-1] {
+		m.members[name] = true
+	}
+	r := &run{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, world: newWorld(), twin: m, reached: reached}
+	r.world.setVersion(version)
+	return r
 }
 
 type attempt struct {
@@ -59,8 +79,12 @@ func (r *run) version(key []byte) uint64 {
 // draw returns an event on one of a few documents, often by a member that has a part in it.
 func (r *run) draw() (string, entry.Write) {
 	bill := func() string { return pick(r, "shipper1/A", "shipper1/B", "shipper2/A", "shipper2/C D", "bank1/A") }
+	ops := allOps
+	if r.onlyVersion1 {
+		ops = version1Ops
+	}
 	e := trade.Event{
-		Op: pick(r, allOps()...), Commitment: trade.Commitment{byte(r.IntN(3))}, Straight: r.IntN(4) == 0, ForAmendment: r.IntN(4) > 0,
+		Op: pick(r, ops...), Commitment: trade.Commitment{byte(r.IntN(3))}, Straight: r.IntN(4) == 0, ForAmendment: r.IntN(4) > 0,
 		Holder: r.party(), Endorsee: pick(r, trade.Party{}, r.party()), Surrenderer: pick(r, everyone...),
 		Expiry: r.world.time + entry.Time(r.IntN(2000)), Cap: pick(r, 0, trade.Whole/2, trade.Whole, 2*trade.Whole),
 		Drawing: fmt.Sprint(r.IntN(4)), Share: trade.Whole / trade.Share(1+r.IntN(4)), Shared: r.IntN(4) == 0, Value: []byte(pick(r, "", "x", "yz")),
@@ -107,15 +131,21 @@ func (r *run) draw() (string, entry.Write) {
 	} else {
 		e.Version = r.version(keyOf(e))
 	}
+	if !r.onlyVersion1 {
+		who = r.addVersion2(who, &e)
+	}
 	return who, e.Write()
 }
 
 func (r *run) step() {
 	r.world.time += entry.Time(r.IntN(3))
-	if name := pick(r, everyone...); r.IntN(500) == 0 {
+	if name := pick(r, everyone...); r.IntN(500) == 0 && r.twin.successors[name] == "" {
 		_, known := r.twin.members[name]
 		r.twin.members[name] = !known
 		r.world.setMember(name, known)
+	}
+	if !r.onlyVersion1 {
+		r.govern()
 	}
 	who, write := r.draw()
 	e, position := must(trade.ParseEvent(write)), r.world.position
@@ -135,6 +165,9 @@ func (r *run) step() {
 		return
 	}
 	r.reached[fmt.Sprint(trade.KindOf(e.Op), " ", trade.OpName(e.Op))]++
+	if e.For != "" {
+		r.reached["by a successor"]++
+	}
 	var prefetched []string
 	trade.Keys(nil, write, func(key []byte) { prefetched = append(prefetched, string(key)) })
 	if !slices.Equal(prefetched, r.world.reads) {
@@ -178,6 +211,8 @@ func (r *run) compare() {
 		for number, want := range want.drawings {
 			d := w.drawing(id, number)
 			r.equal(id+" "+number, []any{d.State.String(), d.Presenter, d.Payer, d.Late, d.Waived, d.Share}, []any{want.state, want.presenter, want.payer, want.late, want.waived, want.share})
+			sorted := func(banks []string) []string { return slices.Sorted(slices.Values(banks)) }
+			r.equal(id+" "+number, [][]string{d.RefusedBy, d.ReimbursedBy, d.DisputedBy}, [][]string{sorted(want.refusers), sorted(want.reimbursers), sorted(want.disputers)})
 		}
 	}
 	for key, want := range m.records {
@@ -192,25 +227,21 @@ func TestRulesAgreeWithNaiveTwin(t *testing.T) {
 	reached := map[string]int{}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := &twin{map[string]bool{}, map[string]*twinBill{}, map[string]*twinCredit{}, map[string]*twinRecord{}, map[string][]trade.Mark{}}
-			for _, name := range everyone[:len(everyone)-1] {
-				m.members[name] = true
-			}
-			r := &run{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, world: newWorld(), twin: m, reached: reached}
+			r := newRun(t, seed, 1+int(seed%2), reached)
 			for range 2000 {
 				r.step()
 			}
 		})
 	}
-	want := []string{"earlier", "history pages"}
-	for _, op := range allOps() {
+	want := []string{"earlier", "history pages", "by a successor"}
+	for _, op := range allOps {
 		want = append(want, fmt.Sprint(trade.KindOf(op), " ", trade.OpName(op)))
 	}
-	for rule := range strings.FieldsSeq("future-version not-found unknown-member wrong-state not-party over-cap open-drawings not-expired") {
+	for rule := range strings.FieldsSeq("future-version not-found unknown-member wrong-state not-party over-cap open-drawings not-expired not-successor apply-version") {
 		want = append(want, "not now "+rule)
 	}
 	for rule := range strings.FieldsSeq(`conflict not-found exists member-left wrong-class wrong-state not-issuer not-holder not-endorsee
-		not-negotiable not-party pledged locked amendment-pending over-cap wrong-bills not-creator`) {
+		not-negotiable not-party pledged locked amendment-pending over-cap wrong-bills not-creator past-expiry late already-paid same-party not-successor`) {
 		want = append(want, "refused "+rule)
 	}
 	for _, outcome := range want {

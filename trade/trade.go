@@ -6,6 +6,10 @@
 // a credit's terms, uses up a version. So a write that names the present version and breaks a rule
 // about those can never succeed: by the time that they differ, its version is gone. What changes
 // without a version (drawings, ledger time, who is a member) gives "not now", unless it is for good.
+// That holds within one version of the rules: version 2 allows a member that has left more than version 1.
+//
+// The roster's ApplyVersion says which version judges a write. Under version 1 the same writes must be
+// saved, and leave the same bytes, as in every earlier release. Each difference asks step.version1.
 package trade
 
 import (
@@ -40,12 +44,18 @@ const (
 	RuleNotExpired       = "not-expired"
 	RuleWrongBills       = "wrong-bills"
 	RuleNotCreator       = "not-creator"
+	RulePastExpiry       = "past-expiry"
+	RuleLate             = "late"
+	RuleAlreadyPaid      = "already-paid"
+	RuleSameParty        = "same-party"
+	RuleNotSuccessor     = "not-successor"
+	RuleApplyVersion     = "apply-version"
 )
 
 // Apply runs one write against the state. It returns nil, a *rules.Denial or a rules.Earlier. The
 // caller has already looked up the write's reference, if it names one, and undoes a write that fails.
 func Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Write) error {
-	s := step{tx: tx, Context: c, roster: roster, write: w}
+	s := step{tx: tx, Context: c, roster: roster, write: w, signer: c.Member}
 	switch KindOf(w.Op) {
 	case KindBill:
 		return s.applyToBill()
@@ -59,12 +69,15 @@ func Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Wri
 
 // step is one write on its way through the rules.
 type step struct {
-	rules.Context
-	tx     rules.Txn
-	roster *governance.Roster
-	write  entry.Write
-	event  Event // set by admit
+	rules.Context // once the write is admitted, Member is the one in whose name it acts
+	signer        string
+	tx            rules.Txn
+	roster        *governance.Roster
+	write         entry.Write
+	event         Event // set by admit
 }
+
+func (s *step) version1() bool { return s.roster.ApplyVersion < 2 }
 
 // usedVersion reports whether the write names a version that an earlier entry has used up.
 func (s *step) usedVersion(h *History) bool { return s.write.Ref == "" && s.write.Version < h.Version }
@@ -75,12 +88,27 @@ func (s *step) admit() error {
 		return rules.Refuse(RuleMalformed, "%v", err)
 	}
 	e, op := &s.event, &ops[s.write.Op]
+	if s.version1() && (op.traits&sinceVersion2 != 0 || e.For != "") {
+		return rules.NotNow(RuleApplyVersion, "this write needs version 2 of apply, which the members have yet to put in force by vote")
+	}
+	if e.For != "" {
+		if err := s.checkSuccessor(); err != nil {
+			return err
+		}
+		s.Member = e.For
+	}
+	open := afterLeaving
+	if !s.version1() {
+		open |= finishes
+	}
 	author, known := s.roster.Member(s.Member)
 	switch {
 	case !known:
 		return rules.NotNow(RuleUnknownMember, "%s is not a member", s.Member)
-	case author.Left && op.traits&afterLeaving == 0:
-		return rules.Refuse(RuleMemberLeft, "%s has left, and may only pass on or close what it holds", s.Member)
+	case author.Successor != "" && e.For == "":
+		return rules.Refuse(RuleMemberLeft, "%s has left, and only its successor, %s, acts in its name", s.Member, author.Successor)
+	case author.Left && op.traits&open == 0:
+		return rules.Refuse(RuleMemberLeft, "%s has left, and may only finish what it has begun", s.Member)
 	case op.traits&byIssuer != 0 && Issuer(e.Document) != s.Member:
 		return rules.Refuse(RuleNotIssuer, "only %s, whose number it is, may %s %s %s", Issuer(e.Document), op.name, op.kind, e.Document)
 	case op.traits&byCarrier != 0 && author.Class != governance.Shipper:

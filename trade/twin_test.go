@@ -12,11 +12,13 @@ import (
 // twin is the rules again, as plainly as they can be put: one condition for each row of the tables in
 // docs/trade.md, with no encoding, no pages, no reasons and no running totals.
 type twin struct {
-	members map[string]bool // true until it leaves
-	bills   map[string]*twinBill
-	credits map[string]*twinCredit
-	records map[string]*twinRecord
-	history map[string][]trade.Mark // by row key
+	old        bool // version 1 is in force
+	successors map[string]string
+	members    map[string]bool // true until it leaves
+	bills      map[string]*twinBill
+	credits    map[string]*twinCredit
+	records    map[string]*twinRecord
+	history    map[string][]trade.Mark // by row key
 }
 
 type twinBill struct {
@@ -40,7 +42,10 @@ type twinDrawing struct {
 	state, presenter, payer string
 	late, waived            bool
 	share                   trade.Share
-	bills                   []string
+	bills, refusers         []string
+	reimbursers, disputers  []string
+	oldHonour               bool // honoured under version 1, so its bills do not count as paid for
+	touched                 bool // by an event under version 2
 }
 
 type twinRecord struct {
@@ -59,15 +64,53 @@ func (m *twin) mark(key []byte, position, versions uint64) {
 	m.history[string(key)] = append(m.history[string(key)], trade.Mark{Position: position, Version: m.version(key) + versions})
 }
 
+func (m *twin) lock(bill string) (credit, drawing string) {
+	for id, c := range m.credits {
+		for number, d := range c.drawings {
+			if d.live() && slices.Contains(d.bills, bill) {
+				return id, number
+			}
+		}
+	}
+	return "", ""
+}
+
 func (m *twin) locked(bill string) bool {
+	credit, _ := m.lock(bill)
+	return credit != ""
+}
+
+// one reports whether two members count as one party.
+func (m *twin) one(a, b string) bool {
+	return a == b || m.successors[a] != "" && m.one(m.successors[a], b) || m.successors[b] != "" && m.one(a, m.successors[b])
+}
+
+func (m *twin) paid(bill string, to trade.Party) bool {
 	for _, c := range m.credits {
 		for _, d := range c.drawings {
-			if d.live() && slices.Contains(d.bills, bill) {
+			if p := c.parties.Beneficiary; d.payer != "" && !d.oldHonour && slices.Contains(d.bills, bill) && p.Customer == to.Customer && m.one(p.Member, to.Member) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// claim is what is true of a bill.
+func (m *twin) claim(id string) trade.Claim {
+	b := m.bills[id]
+	if b == nil {
+		return trade.Claim{}
+	}
+	claim := trade.Claim{
+		Version: m.version(trade.BillKey(id)), State: 1, Holder: b.holder, Endorsee: b.endorsee,
+		Straight: b.straight, Named: b.named, Pledged: b.pledged, Commitment: b.commitment,
+	}
+	for claim.State.String() != b.state {
+		claim.State++
+	}
+	claim.Credit, claim.Drawing = m.lock(id)
+	return claim
 }
 
 func (d *twinDrawing) live() bool { return d.state == "presented" || d.state == "refused" }
@@ -77,7 +120,7 @@ func (c *twinCredit) totals() (drawn trade.Share, open uint64) {
 		if d.payer != "" {
 			drawn += d.share
 		}
-		if d.state != "settled" && d.state != "withdrawn" {
+		if d.live() || d.state == "honoured" && !d.touched {
 			open++
 		}
 	}
@@ -95,15 +138,25 @@ func keyOf(e trade.Event) []byte { return append([]byte{byte(trade.KindOf(e.Op))
 
 // apply reports whether the event is saved.
 func (m *twin) apply(who string, e trade.Event, position uint64, now entry.Time) bool {
+	among := func(events string) bool { return slices.Contains(strings.Fields(events), trade.OpName(e.Op)) }
+	if m.old && among("certify reimburse dispute") || e.For == "" && m.successors[who] != "" || e.For != "" && m.successors[e.For] != who {
+		return false
+	}
+	who = cmp.Or(e.For, who)
 	staying, known := m.members[who]
-	takesOn := slices.Contains(strings.Fields("issue pledge note advise confirm amend present honour put"), trade.OpName(e.Op))
+	takesOn := among("pledge note advise confirm amend put certify") || among("issue") && e.Version == 0 || m.old && among("issue present honour")
 	if !known || !staying && takesOn || e.Ref == "" && e.Version != m.version(keyOf(e)) {
 		return false
 	}
 	for _, name := range []string{e.Holder.Member, e.Endorsee.Member, e.Beneficiary.Member, e.Nominated, e.Advising, e.Confirming} {
-		if name != "" && !m.members[name] {
+		b := m.bills[e.Document]
+		has := !m.old && trade.KindOf(e.Op) == trade.KindBill && b != nil && (name == b.holder.Member || name == b.endorsee.Member)
+		if name != "" && !m.members[name] && !has {
 			return false
 		}
+	}
+	if e.Op == trade.OpCertify {
+		return e.Claim == m.claim(e.Document)
 	}
 	var saved bool
 	switch trade.KindOf(e.Op) {
@@ -133,7 +186,8 @@ func (m *twin) apply(who string, e trade.Event, position uint64, now entry.Time)
 
 func (m *twin) applyToBill(who string, e trade.Event) bool {
 	b, carrier := m.bills[e.Document], strings.HasPrefix(e.Document, who+"/")
-	if e.Op == trade.OpIssueBill && carrier && strings.HasPrefix(who, "shipper") && (b == nil || b.state == "void") {
+	entitled := b != nil && (b.endorsee == trade.Party{} || b.endorsee == b.holder)
+	if e.Op == trade.OpIssueBill && carrier && strings.HasPrefix(who, "shipper") && (b == nil || b.state == "void" && (m.old || !entitled || e.Holder == b.holder)) {
 		m.bills[e.Document] = &twinBill{state: "active", holder: e.Holder, endorsee: e.Endorsee, straight: e.Straight, commitment: e.Commitment}
 		return true
 	}
@@ -141,7 +195,6 @@ func (m *twin) applyToBill(who string, e trade.Event) bool {
 		return false
 	}
 	holds := b.state == "active" && b.holder.Member == who && !m.locked(e.Document)
-	entitled := b.endorsee == trade.Party{} || b.endorsee == b.holder
 	decides := carrier && strings.HasPrefix(b.state, "surrendered") && e.Surrenderer == b.holder.Member
 	switch op := e.Op; {
 	case op == trade.OpTransfer && holds && !b.pledged:
@@ -152,7 +205,7 @@ func (m *twin) applyToBill(who string, e trade.Event) bool {
 		b.pledged = true
 	case op == trade.OpRelease && holds && b.pledged:
 		b.pledged, b.holder = false, cmp.Or(e.Holder, b.holder)
-	case op == trade.OpSurrender && holds && !b.pledged && e.ForAmendment:
+	case op == trade.OpSurrender && holds && !b.pledged && e.ForAmendment && (entitled || m.old):
 		b.state = "surrendered-for-amendment"
 	case op == trade.OpSurrender && holds && !b.pledged && entitled:
 		b.state = "surrendered-for-delivery"
@@ -170,7 +223,7 @@ func (m *twin) applyToBill(who string, e trade.Event) bool {
 func (m *twin) applyToCredit(who string, e trade.Event, now entry.Time) bool {
 	c, issuer := m.credits[e.Document], strings.HasPrefix(e.Document, who+"/")
 	notBank := func(name string) bool { return name != "" && !strings.HasPrefix(name, "bank") }
-	if e.Op == trade.OpIssueCredit && issuer && c == nil && !slices.ContainsFunc([]string{who, e.Nominated, e.Advising, e.Confirming}, notBank) {
+	if e.Op == trade.OpIssueCredit && issuer && c == nil && (m.old || now <= e.Expiry) && !slices.ContainsFunc([]string{who, e.Nominated, e.Advising, e.Confirming}, notBank) {
 		terms := trade.CreditTerms{Commitment: e.Commitment, Expiry: e.Expiry, Cap: e.Cap}
 		m.credits[e.Document] = &twinCredit{state: "open", parties: e.CreditParties, terms: terms, drawings: map[string]*twinDrawing{}}
 		return true
@@ -184,20 +237,21 @@ func (m *twin) applyToCredit(who string, e trade.Event, now entry.Time) bool {
 	}
 	drawn, open := c.totals()
 	answers := c.pending != nil && (who == p.Beneficiary.Member || who == c.confirmer())
+	unanswered := who == p.Beneficiary.Member && !slices.Contains(c.accepted, "beneficiary") || who == c.confirmer() && !slices.Contains(c.accepted, "confirmer")
 	switch op := e.Op; {
-	case c.state != "open":
+	case c.state != "open" && (m.old || op != trade.OpSettle && op != trade.OpReimburse && op != trade.OpDispute):
 		return false
 	case op == trade.OpAdvise && !c.advised && who == cmp.Or(p.Advising, p.Nominated):
 		c.advised = true
-	case op == trade.OpConfirm && !c.confirmed && who == cmp.Or(p.Confirming, p.Nominated):
+	case op == trade.OpConfirm && !c.confirmed && (who == p.Confirming || m.old && p.Confirming == "" && who == p.Nominated):
 		c.confirmed = true
 	case (op == trade.OpAmend && e.Cap >= drawn || op == trade.OpCancel) && issuer && c.pending == nil:
 		c.pending, c.accepted = &e, nil
-	case op == trade.OpRejectAmendment && answers:
+	case op == trade.OpRejectAmendment && answers && (m.old || unanswered):
 		c.pending = nil
 	case op == trade.OpAcceptAmendment && answers:
 		return c.accept(who)
-	case op == trade.OpClose && issuer && now > c.terms.Expiry && open == 0:
+	case op == trade.OpClose && issuer && now > c.terms.Expiry && (m.old || c.pending == nil || now > c.pending.Expiry) && open == 0:
 		c.state, c.pending = "closed", nil
 	default:
 		return m.applyToDrawing(who, e, c, now)
@@ -225,44 +279,6 @@ func (c *twinCredit) accept(who string) bool {
 		c.state, c.pending = "cancelled", nil
 	default:
 		c.terms, c.pending = trade.CreditTerms{Commitment: c.pending.Commitment, Expiry: c.pending.Expiry, Cap: c.pending.Cap}, nil
-	}
-	return true
-}
-
-func (m *twin) applyToDrawing(who string, e trade.Event, c *twinCredit, now entry.Time) bool {
-	d, p := c.drawings[e.Drawing], c.parties
-	var bills []string
-	current, inHand := true, true
-	for _, named := range e.Bills {
-		b := m.bills[named.ID]
-		bills = append(bills, named.ID)
-		current = current && named.Version == m.version(trade.BillKey(named.ID))
-		inHand = inHand && b != nil && b.state == "active" && b.holder.Member == who && !b.pledged && !m.locked(named.ID)
-	}
-	if e.Op == trade.OpPresent && d == nil && current && inHand && (who == p.Beneficiary.Member || who == p.Nominated || who == p.Advising) {
-		c.drawings[e.Drawing] = &twinDrawing{state: "presented", presenter: who, late: now > c.terms.Expiry, share: e.Share, bills: bills}
-		return true
-	}
-	if d == nil {
-		return false
-	}
-	drawn, _ := c.totals()
-	pays := strings.HasPrefix(e.Document, who+"/") || who == p.Nominated || who == c.confirmer()
-	namesBills := current && slices.Equal(bills, d.bills)
-	switch op := e.Op; {
-	case op == trade.OpHonour && pays && d.live() && namesBills && drawn+d.share <= c.terms.Cap:
-		d.waived, d.state, d.payer = d.state == "refused", "honoured", who
-		for _, id := range bills {
-			m.bills[id].holder = trade.Party{Member: who}
-		}
-	case op == trade.OpRefuse && pays && d.state == "presented":
-		d.state = "refused"
-	case op == trade.OpWithdraw && who == d.presenter && d.live() && namesBills:
-		d.state = "withdrawn"
-	case op == trade.OpSettle && who == d.payer && d.state == "honoured":
-		d.state = "settled"
-	default:
-		return false
 	}
 	return true
 }

@@ -28,7 +28,9 @@ type world struct {
 var founded = governance.Found(governancetest.Rows{}, governancetest.New(1, 12, 3).Genesis)
 
 var sixMembers = func() *governance.Roster {
-	w := &world{roster: &governance.Roster{}}
+	roster := *founded
+	roster.Members = nil
+	w := &world{roster: &roster}
 	for _, name := range everyone[:6] {
 		w.setMember(name, false)
 	}
@@ -40,14 +42,24 @@ func newWorld() *world {
 }
 
 // setMember admits a member, whose name gives its class, or makes it leave.
-func (w *world) setMember(name string, left bool) {
-	classes := map[byte]governance.Class{'b': governance.Bank, 's': governance.Shipper, 'i': governance.Insurer}
-	members := slices.DeleteFunc(slices.Clone(w.roster.Members), func(m governance.Member) bool { return m.Name == name })
-	members = append(members, governance.Member{Name: name, Class: classes[name[0]], Left: left})
-	slices.SortFunc(members, func(a, b governance.Member) int { return strings.Compare(a.Name, b.Name) })
-	roster := *founded
-	roster.Members = members
+func (w *world) setMember(name string, left bool) { w.put(governance.Member{Name: name, Left: left}) }
+
+// succeed makes a member leave, and another act in its name.
+func (w *world) succeed(leaver, successor string) {
+	w.put(governance.Member{Name: leaver, Left: true, Successor: successor})
+}
+
+func (w *world) put(member governance.Member) {
+	member.Class = map[byte]governance.Class{'b': governance.Bank, 's': governance.Shipper, 'i': governance.Insurer}[member.Name[0]]
+	roster := *w.roster
+	roster.Members = append(slices.DeleteFunc(slices.Clone(roster.Members), func(m governance.Member) bool { return m.Name == member.Name }), member)
+	slices.SortFunc(roster.Members, func(a, b governance.Member) int { return strings.Compare(a.Name, b.Name) })
 	w.roster = must(governance.DecodeRoster(entry.MarshalCanonical(&roster)))
+}
+
+func (w *world) setVersion(version int) {
+	roster := *w.roster
+	roster.ApplyVersion, w.roster = version, &roster
 }
 
 func (w *world) Get(key []byte) []byte {

@@ -66,6 +66,12 @@ func NoteBill(id, ref string, c Commitment) entry.Write {
 	return Event{Op: OpNoteBill, Document: id, Ref: ref, Commitment: c}.Write()
 }
 
+// Certify changes nothing, and is saved only if the claim is true at its position. Its receipt
+// therefore proves the claim to someone who cannot reach a node.
+func Certify(id, ref string, c Claim) entry.Write {
+	return Event{Op: OpCertify, Document: id, Ref: ref, Claim: c}.Write()
+}
+
 // IssueCredit opens a credit.
 func IssueCredit(id string, parties CreditParties, t CreditTerms) entry.Write {
 	return Event{Op: OpIssueCredit, Document: id, CreditParties: parties, Commitment: t.Commitment, Expiry: t.Expiry, Cap: t.Cap}.Write()
@@ -119,12 +125,13 @@ func Honour(id, ref, drawing string, bills []BillVersion) entry.Write {
 	return Event{Op: OpHonour, Document: id, Ref: ref, Drawing: drawing, Bills: bills}.Write()
 }
 
-// Refuse marks a drawing as discrepant. The commitment to the notice of refusal is optional.
+// Refuse records that one bank finds a drawing discrepant. The commitment to the notice of refusal is optional.
 func Refuse(id, ref, drawing string, notice Commitment) entry.Write {
 	return Event{Op: OpRefuse, Document: id, Ref: ref, Drawing: drawing, Commitment: notice}.Write()
 }
 
-// Withdraw takes a drawing back and unlocks its bills, which it names as Drawing.Bills does.
+// Withdraw takes a drawing back and unlocks its bills, which it names as Drawing.Bills does. By the
+// issuer, it returns a refused drawing to its presenter.
 func Withdraw(id, ref, drawing string, bills []BillVersion) entry.Write {
 	return Event{Op: OpWithdraw, Document: id, Ref: ref, Drawing: drawing, Bills: bills}.Write()
 }
@@ -132,6 +139,17 @@ func Withdraw(id, ref, drawing string, bills []BillVersion) entry.Write {
 // Settle records that an honoured drawing has been paid.
 func Settle(id, ref, drawing string) entry.Write {
 	return Event{Op: OpSettle, Document: id, Ref: ref, Drawing: drawing}.Write()
+}
+
+// Reimburse records that the issuer or the confirmer has repaid another bank for a drawing that it honoured.
+func Reimburse(id, ref, drawing string) entry.Write {
+	return Event{Op: OpReimburse, Document: id, Ref: ref, Drawing: drawing}.Write()
+}
+
+// Dispute records that the issuer or the confirmer objects to another bank's honour. The commitment to
+// its notice is optional.
+func Dispute(id, ref, drawing string, notice Commitment) entry.Write {
+	return Event{Op: OpDispute, Document: id, Ref: ref, Drawing: drawing, Commitment: notice}.Write()
 }
 
 // Close ends a credit that has expired.

@@ -81,7 +81,7 @@ func at(id string, version int, more ...object) object {
 
 func (w *world) trade(t *testing.T) {
 	const bill, credit = "shipper1/B-1", "bank1/LC-1"
-	w.twice(t, "bank1", "/v1/credits/issue", object{"file": file("terms"), "number": "lc-1", "beneficiary": "shipper2", "nominated": "bank2", "expiry": "2099-04-30", "tolerance": "5"})
+	w.twice(t, "bank1", "/v1/credits/issue", object{"file": file("terms"), "number": "lc-1", "beneficiary": "shipper2", "nominated": "bank2", "confirming": "bank2", "expiry": "2099-04-30", "tolerance": "5"})
 	w.twice(t, "bank2", "/v1/credits/advise", at(credit, 1))
 	w.twice(t, "bank2", "/v1/credits/confirm", at(credit, 2))
 	issue := w.twice(t, "shipper1", "/v1/bills/issue", object{"file": file("bill"), "number": "b-1", "holder": "shipper2", "endorsee": "shipper2"})

@@ -50,7 +50,7 @@ func TestThePrintedCommandIssuesAVoidBillAgain(t *testing.T) {
 	if err := d.Kill(slices.DeleteFunc(d.Nodes(), func(name string) bool { return name == leader })...); err != nil {
 		t.Fatal(err)
 	}
-	repeat := d.json("shipper1", "--timeout 1s bill issue --file new.pdf --number A1 --holder bank2", 3).Repeat
+	repeat := d.json("shipper1", "--timeout 1s bill issue --file new.pdf --number A1 --holder bank1", 3).Repeat
 	if err := d.Up(t.Context()); err != nil {
 		t.Fatal(err)
 	}

@@ -21,10 +21,10 @@ func TestEveryEventThroughSDK(t *testing.T) {
 			d.equal("the saved event", event.Description, want)
 		}
 	}
-	const terms = ", with a cap of 100% and expiry 1970-01-01T00:00:00.001Z"
-	saved("issue credit bank1/C in favour of shipper2" + terms)(issuer.IssueCredit(ctx, "c", trade.CreditParties{Beneficiary: party("shipper2"), Nominated: "bank2"}, client.Terms{File: file, Expiry: 1}))
+	const terms = ", with a cap of 100% and expiry "
+	saved("issue credit bank1/C in favour of shipper2" + terms + "9999-12-31T23:59:59.999Z")(issuer.IssueCredit(ctx, "c", trade.CreditParties{Beneficiary: party("shipper2"), Nominated: "bank2", Confirming: "bank2"}, client.Terms{File: file, Expiry: trade.MaxExpiry}))
 	saved("advise credit bank1/C")(bank.Advise(ctx, credit))
-	saved("propose to amend credit bank1/C" + terms)(issuer.Amend(ctx, credit, client.Terms{File: file}))
+	saved("propose to amend credit bank1/C" + terms + "9999-12-31T23:59:59.999Z")(issuer.Amend(ctx, credit, client.Terms{File: file}))
 	saved("accept the amendment of credit bank1/C")(seller.AcceptAmendment(ctx, credit, client.AtVersion(3)))
 	saved("confirm credit bank1/C")(bank.Confirm(ctx, credit))
 	saved("propose to cancel credit bank1/C")(issuer.CancelCredit(ctx, credit))
@@ -45,6 +45,9 @@ func TestEveryEventThroughSDK(t *testing.T) {
 	saved("surrender bill shipper1/B for delivery")(issuer.Surrender(ctx, bill, false))
 	saved("accept the surrender of bill shipper1/B by bank1")(carrier.AcceptSurrender(ctx, bill))
 	saved("add a note to bill shipper1/B")(issuer.NoteBill(ctx, bill, file))
+	saved("propose to amend credit bank1/C" + terms + "1970-01-01T00:00:00.001Z")(issuer.Amend(ctx, credit, client.Terms{File: file, Expiry: 1}))
+	saved("accept the amendment of credit bank1/C")(seller.AcceptAmendment(ctx, credit))
+	saved("accept the amendment of credit bank1/C")(bank.AcceptAmendment(ctx, credit))
 	saved("close credit bank1/C")(issuer.CloseCredit(ctx, credit))
 	saved("add a note to credit bank1/C")(seller.NoteCredit(ctx, credit, file))
 	saved(`put record "k" (1 bytes)`)(seller.PutRecord(ctx, "k", []byte("a"), client.Shared()))

@@ -20,7 +20,10 @@ import (
 func TestWholeTradeLeavesNoContentOnNodes(t *testing.T) {
 	d := newDesk(t)
 	d.script(strings.NewReplacer("$B", "shipper1/twl-2027-000117", "$C", "bank1/LC-2027-0042").Replace(`
-		bank1    0 credit issue --file samples/credit.txt --number lc-2027-0042 --beneficiary shipper2 --nominated bank2 --expiry 2001-04-30 --tolerance 5
+		bank1    1 credit issue --file samples/credit.txt --number lc-2027-0042 --beneficiary shipper2 --expiry 2001-04-30 => has passed
+		bank1    0 credit issue --file samples/credit.txt --number lc-2027-0042 --beneficiary shipper2 --nominated bank2 --confirming bank2 --expiry 2999-04-30 --tolerance 5
+		bank1    0 credit amend $C --file samples/credit.txt --expiry 2001-04-30
+		shipper2 0 credit accept $C
 		bank2    0 credit list --awaiting => credit $C is open; 1 listed
 		bank3    1 credit advise $C => only the bank named for it (bank2)
 		bank2    0 credit advise $C
@@ -36,11 +39,12 @@ func TestWholeTradeLeavesNoContentOnNodes(t *testing.T) {
 		bank1    0 list --awaiting => is presented
 		bank1    0 credit refuse $C
 		shipper2 0 list --awaiting => is refused
+		bank1    3 credit close $C => every drawing must first be; --version 7
+		bank2    1 credit honour $C => only the issuer may honour a late drawing
 		bank1    0 credit honour $C
 		bank4    0 bill show --file samples/bill.json --proof issue.json --json => "live":true; "holder":"bank1"
 		bank1    0 bill pledge $B
 		bank1    1 bill surrender $B => and pledged
-		bank1    3 credit close $C => every drawing must be settled or withdrawn; --version 5
 		bank1    0 credit settle $C
 		bank1    0 bill release $B --to bank1:customer-7
 		bank1    0 bill surrender $B
@@ -124,10 +128,11 @@ func TestIssueIsRepeatableAndVoidIsReported(t *testing.T) {
 		shipper1 0 bill accept $B
 		bank2    1 bill show --file samples/bill.json --proof first.json --json => "state":"void"
 		shipper1 2 bill issue --file samples/bill.json --holder bank1 => is now void
-		shipper1 0 bill issue --file amended.json --holder bank4 --receipt amended-receipt.json => Saved
-		shipper1 0 bill issue --file amended.json --holder bank4 --as second => Already saved
+		shipper1 1 bill issue --file amended.json --holder bank4 => only to the party that surrendered it
+		shipper1 0 bill issue --file amended.json --holder bank3 --receipt amended-receipt.json => Saved
+		shipper1 0 bill issue --file amended.json --holder bank3 --as second => Already saved
 		bank2    1 bill show --file samples/bill.json --proof first.json => is void; Another document
-		bank2    0 bill show --file amended.json --proof amended-receipt.json => live; bank4
+		bank2    0 bill show --file amended.json --proof amended-receipt.json => live; bank3
 		bank2    0 bill history $B => 7 of 7 events`, "$B", "shipper1/TWL-2027-000117"))
 	first, again := must(receipt.Parse([]byte(d.read("first.json")))), must(receipt.Parse([]byte(d.read("again.json"))))
 	d.equal("the repeat's receipt", []any{again.Position, again.Entry, again.Salt}, []any{first.Position, first.Entry, first.Salt})

@@ -178,11 +178,14 @@ func (m *Machine) buildWrite(s *signed, key *governance.Key, w *write, now entry
 			denial.Final = m.refusedAtTip(s, w)
 		}
 	}
+	if denial := outcome.Denial; denial != nil && denial.Rule == trade.RulePastExpiry {
+		denial.Final = m.refusedAtTip(s, w)
+	}
 	return outcome
 }
 
-// refusedAtTip tells whether the rules refuse a write at the ledger's own time. A proposal that has
-// lapsed only by this leader's clock may be open by the next one's.
+// refusedAtTip tells whether the rules refuse a write at the ledger's own time. A proposal or a credit that
+// has run out only by this leader's clock may be open by the next one's.
 func (m *Machine) refusedAtTip(s *signed, w *write) bool {
 	defer m.txn.undo(len(m.txn.log))
 	_, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: m.tip.time, Member: s.member}, w.Write)

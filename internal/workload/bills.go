@@ -30,7 +30,9 @@ type bill struct {
 	version         uint32
 	carrier, holder uint8
 	pool            pool
+	customer        uint8 // for whom the holder holds it, unless it is paid for
 	endorsed        bool
+	paid            bool  // a drawing has been honoured against it, so it is not financed again
 	bank            uint8 // while financed: the credit's issuer
 	stage           stage
 }
@@ -44,9 +46,12 @@ var customers = func() (all [256]string) {
 	return all
 }()
 
-// party is a member acting for a customer.
-func (c *Cast) party(member uint8, customer uint64) trade.Party {
-	return trade.Party{Member: c.Names[member], Customer: customers[customer%uint64(len(customers))]}
+// mainCustomer is each member's largest, in whose favour it has a hot credit.
+const mainCustomer = 0
+
+// holder returns the party that holds a bill: a member acting for a customer.
+func (c *Cast) holder(b *bill) trade.Party {
+	return trade.Party{Member: c.Names[b.holder], Customer: customers[b.customer]}
 }
 
 func commitment(seed uint64) (c trade.Commitment) {
@@ -57,12 +62,12 @@ func commitment(seed uint64) (c trade.Commitment) {
 }
 
 func (c *Cast) newBill(number uint64, carrier uint8) bill {
-	return bill{number: number, version: 1, carrier: carrier, holder: c.anyone.pick(scramble(number + 2)), pool: active}
+	return bill{number: number, version: 1, carrier: carrier, holder: c.anyone.pick(scramble(number + 2)), customer: uint8(number), pool: active}
 }
 
 func (c *Cast) issue(number uint64, carrier uint8) Step {
 	b := c.newBill(number, carrier)
-	terms := trade.BillTerms{Commitment: commitment(number), Holder: c.party(b.holder, number)}
+	terms := trade.BillTerms{Commitment: commitment(number), Holder: c.holder(&b)}
 	return Step{Member: int(carrier), Write: trade.IssueBill(c.id(&b), 0, terms), after: b}
 }
 
@@ -73,12 +78,18 @@ func versioned(by uint8, write entry.Write, b bill, next pool) Step {
 }
 
 func (g *Generator) transfer(b bill) Step {
-	return g.transferTo(b, g.Cast.anyone.pick(g.random.Uint64()), g.random.Uint64())
+	to, choice := g.Cast.anyone.pick(g.random.Uint64()), g.random.Uint64()
+	if choice>>32%3 != 0 { // most bills are transferred before they are financed, so this gives hot credits half of the drawings
+		choice = choice&^0xff | mainCustomer
+	}
+	return g.transferTo(b, to, choice)
 }
 
+// transferTo takes the customer from the low byte of choice, and the kind of event from the rest.
 func (g *Generator) transferTo(b bill, to uint8, choice uint64) Step {
-	id, version, from, party := g.Cast.id(&b), uint64(b.version), b.holder, g.Cast.party(to, choice)
-	b.holder = to
+	id, version, from := g.Cast.id(&b), uint64(b.version), b.holder
+	b.holder, b.customer = to, uint8(choice)
+	party := g.Cast.holder(&b)
 	if choice>>8%3 != 0 && !b.endorsed {
 		return versioned(from, trade.Transfer(id, version, party), b, active)
 	}

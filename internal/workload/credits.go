@@ -20,14 +20,17 @@ type hotCredit struct {
 	open   bool
 }
 
-// finance returns the next event of some credit. Half of the drawings are under a hot credit, and the
+// finance returns the next event of some credit. About half of the drawings are under a hot credit, and the
 // others each have a credit of their own.
 func (g *Generator) finance() Step {
 	if g.due(financed, 3) {
 		return g.draw(g.take(financed))
 	}
 	b := g.take(active)
-	hot, wantsHot := &g.hot[b.holder], g.random.IntN(2) == 0
+	if b.paid { // it could come back to a beneficiary that it has paid already
+		return g.transfer(b)
+	}
+	hot, wantsHot := &g.hot[b.holder], b.customer == mainCustomer
 	if b.pool = financed; wantsHot && hot.open {
 		b.credit, b.bank, b.stage = hot.number, hot.bank, advised
 		return g.draw(b)
@@ -37,7 +40,7 @@ func (g *Generator) finance() Step {
 	if wantsHot && hot.number == 0 {
 		hot.number, hot.bank, step.opens = b.credit, b.bank, true
 	}
-	parties := trade.CreditParties{Beneficiary: g.Cast.party(b.holder, b.credit), Advising: g.Cast.Names[g.Cast.adviser(&b)]}
+	parties := trade.CreditParties{Beneficiary: g.Cast.holder(&b), Advising: g.Cast.Names[g.Cast.adviser(&b)]}
 	terms := trade.CreditTerms{Commitment: commitment(b.credit), Expiry: trade.MaxExpiry, Cap: trade.MaxShare}
 	step.Write = trade.IssueCredit(spell(g.Cast.prefixes[b.bank], b.credit), parties, terms)
 	return step
@@ -48,7 +51,6 @@ func (c *Cast) adviser(b *bill) uint8 { return c.banks.pick(scramble(b.credit)) 
 func (g *Generator) draw(b bill) Step {
 	c := g.Cast
 	credit, by := spell(c.prefixes[b.bank], b.credit), b.bank
-	// A bill may be drawn on again later, but never at the same version.
 	drawing := func(presentedAt uint32) string { return spell("", scramble(b.number+uint64(presentedAt))) }
 	bills := []trade.BillVersion{{ID: c.id(&b), Version: uint64(b.version)}}
 	var step Step
@@ -62,7 +64,7 @@ func (g *Generator) draw(b bill) Step {
 		b.stage, step.Write = refused, trade.Refuse(credit, g.reference(), drawing(b.version-1), commitment(g.serial))
 	case b.stage != honoured:
 		step.Write = trade.Honour(credit, g.reference(), drawing(b.version-1), bills)
-		b.stage, b.version, b.holder = honoured, b.version+1, b.bank
+		b.stage, b.version, b.holder, b.paid = honoured, b.version+1, b.bank, true
 	default:
 		step.Write = trade.Settle(credit, g.reference(), drawing(b.version-2))
 		// The bank holds the bill now, but not the title to one that is endorsed. That one goes no further.

@@ -9,7 +9,7 @@ import (
 )
 
 // books are the bills, credits and records of a run, kept by the tables of docs/trade.md. They know
-// only the events that the suite's clients send, and no customers.
+// only the newest version of the rules, the events that the suite's clients send, and no customers.
 type books struct {
 	bills    map[record.Fingerprint]bill
 	records  map[record.Fingerprint]uint64 // their versions
@@ -35,12 +35,14 @@ type credit struct {
 	pending       *trade.Event    // an amendment or a cancellation
 	accepted      map[string]bool // by whom
 	drawings      map[string]*drawing
+	paid          map[string]bool // the bills
 }
 
 type drawing struct {
 	trade.Event
 	state, presenter, payer string
 	late                    bool
+	refused                 map[string]bool // by whom
 }
 
 func openBooks(r *record.Record) *books {
@@ -116,13 +118,13 @@ func (b *books) judge(by entry.Header, e trade.Event) (effect func()) {
 	case e.Op == trade.OpTransfer:
 		return when(held == bill{by.Member, e.Version, false}, func() { b.bills[key] = bill{holder: e.Holder.Member, version: e.Version + 1} })
 	case e.Op == trade.OpIssueCredit:
-		return when(c == nil, func() {
+		return when(c == nil && by.Time <= e.Expiry, func() {
 			b.credits[e.Document] = &credit{
 				CreditParties: e.CreditParties, issuer: by.Member, state: "open", version: 1, cap: e.Cap, expiry: e.Expiry,
-				drawings: map[string]*drawing{},
+				drawings: map[string]*drawing{}, paid: map[string]bool{},
 			}
 		})
-	case c == nil || c.state != "open":
+	case c == nil || c.state != "open" && e.Op != trade.OpSettle:
 		return nil
 	case e.Ref != "":
 		return b.judgeDrawing(c, by, e)
@@ -140,10 +142,10 @@ func when(allowed bool, effect func()) func() {
 }
 
 func (c *credit) judgeTerms(by entry.Header, e trade.Event) (effect func()) {
-	answers := c.pending != nil && (by.Member == c.Beneficiary.Member || by.Member == c.confirmer)
+	answers := c.pending != nil && (by.Member == c.Beneficiary.Member || by.Member == c.confirmer) && !c.accepted[by.Member]
 	switch e.Op {
 	case trade.OpConfirm:
-		return when(by.Member == c.Nominated && c.confirmer == "", func() { c.confirmer = by.Member })
+		return when(by.Member == c.Confirming && c.confirmer == "", func() { c.confirmer = by.Member })
 	case trade.OpAmend, trade.OpCancel:
 		return when(by.Member == c.issuer && c.pending == nil && (e.Op == trade.OpCancel || e.Cap >= c.drawn), func() {
 			c.pending, c.accepted = &e, map[string]bool{"": true} // nobody stands in for a missing confirmer
@@ -151,12 +153,13 @@ func (c *credit) judgeTerms(by entry.Header, e trade.Event) (effect func()) {
 	case trade.OpRejectAmendment:
 		return when(answers, func() { c.pending = nil })
 	case trade.OpAcceptAmendment:
-		if !answers || c.accepted[by.Member] {
+		if !answers {
 			return nil
 		}
 		return c.judgeAcceptance(by.Member)
 	case trade.OpClose:
-		return when(by.Member == c.issuer && by.Time > c.expiry && c.openDrawings() == 0, func() { c.state, c.pending = "closed", nil })
+		expired := by.Time > c.expiry && (c.pending == nil || by.Time > c.pending.Expiry)
+		return when(by.Member == c.issuer && expired && c.openDrawings() == 0, func() { c.state, c.pending = "closed", nil })
 	}
 	return nil
 }
@@ -182,8 +185,9 @@ func (b *books) judgeDrawing(c *credit, by entry.Header, e trade.Event) (effect 
 	d, bank := c.drawings[e.Drawing], by.Member == c.issuer || by.Member == c.Nominated
 	if e.Op == trade.OpPresent {
 		presenter := by.Member == c.Beneficiary.Member || by.Member == c.Nominated
-		return when(d == nil && presenter && b.hold(by.Member, e.Bills, false), func() {
-			c.drawings[e.Drawing] = &drawing{Event: e, state: "presented", presenter: by.Member, late: by.Time > c.expiry}
+		paid := slices.ContainsFunc(e.Bills, func(named trade.BillVersion) bool { return c.paid[named.ID] })
+		return when(d == nil && presenter && !paid && b.hold(by.Member, e.Bills, false), func() {
+			c.drawings[e.Drawing] = &drawing{Event: e, state: "presented", presenter: by.Member, late: by.Time > c.expiry, refused: map[string]bool{}}
 			b.move(e.Bills, by.Member, true)
 		})
 	}
@@ -191,26 +195,33 @@ func (b *books) judgeDrawing(c *credit, by entry.Header, e trade.Event) (effect 
 		return nil
 	}
 	sameBills := slices.EqualFunc(d.Bills, e.Bills, func(a, b trade.BillVersion) bool { return a.ID == b.ID })
-	live := (d.state == "presented" || d.state == "refused") && sameBills && b.hold(d.presenter, e.Bills, true)
+	live := d.live() && sameBills && b.hold(d.presenter, e.Bills, true)
 	switch e.Op {
 	case trade.OpHonour:
-		return when(live && bank && c.drawn+d.Share <= c.cap, func() {
+		may := by.Member == c.issuer || bank && !d.late && (by.Member == c.confirmer || !d.refused[c.issuer])
+		return when(live && may && by.Member != d.presenter && c.drawn+d.Share <= c.cap, func() {
 			d.state, d.payer, c.drawn = "honoured", by.Member, c.drawn+d.Share
 			b.move(e.Bills, by.Member, false)
+			for _, named := range e.Bills {
+				c.paid[named.ID] = true
+			}
 		})
 	case trade.OpWithdraw:
-		return when(live && by.Member == d.presenter, func() { d.state = "withdrawn"; b.move(e.Bills, by.Member, false) })
+		returns := by.Member == c.issuer && d.refused[c.issuer] && (d.late || c.confirmer == "" || d.refused[c.confirmer])
+		return when(live && (by.Member == d.presenter || returns), func() { d.state = "withdrawn"; b.move(e.Bills, d.presenter, false) })
 	case trade.OpRefuse:
-		return when(bank && d.state == "presented", func() { d.state = "refused" })
+		return when(bank && d.live() && !d.refused[by.Member], func() { d.state, d.refused[by.Member] = "refused", true })
 	case trade.OpSettle:
 		return when(d.state == "honoured" && by.Member == d.payer, func() { d.state = "settled" })
 	}
 	return nil
 }
 
+func (d *drawing) live() bool { return d.state == "presented" || d.state == "refused" }
+
 func (c *credit) openDrawings() (count uint64) {
 	for _, d := range c.drawings {
-		if d.state != "settled" && d.state != "withdrawn" {
+		if d.live() {
 			count++
 		}
 	}

@@ -25,7 +25,7 @@ func (s *story) openCredit() {
 	s.Office = true
 	s.audit()
 	beneficiary := trade.Party{Member: "shipper2"}
-	s.save("bank1", trade.IssueCredit(creditID, trade.CreditParties{Beneficiary: beneficiary, Nominated: "bank2"}, s.terms(trade.Whole)), 0)
+	s.save("bank1", trade.IssueCredit(creditID, trade.CreditParties{Beneficiary: beneficiary, Nominated: "bank2", Confirming: "bank2"}, s.terms(trade.Whole)), 0)
 	for i := range 2 {
 		s.save("shipper1", trade.IssueBill(billAt(i, 0)[0].ID, 0, trade.BillTerms{Commitment: trade.Commitment{2}, Holder: beneficiary}), 0)
 		s.save("shipper2", present(i, billAt(i, 1)), 0)
@@ -73,7 +73,7 @@ func TestCredits(t *testing.T) {
 		{"one of two drawings fits", func(s *story) {
 			s.save("bank1", honour(0), 0)
 			s.deny("bank2", honour(1))
-			s.show(creditID, record.CreditState("open", 1, 1e9, 6e8, 2, false))
+			s.show(creditID, record.CreditState("open", 1, 1e9, 6e8, 1, false))
 			s.show("shipper1/B0", record.BillState("bank1", 3, false))
 		}, nil},
 		{"racing drawings pass the cap", both, broken},
@@ -92,6 +92,20 @@ func TestCredits(t *testing.T) {
 			accept(s, 2)
 			s.save("bank1", honour(0), 0)
 			s.save("bank2", honour(0), 0)
+		}, broken},
+		{"the nominated bank honours what the issuer has refused", func(s *story) {
+			s.save("bank1", trade.Refuse(creditID, "refuse", "0", trade.Commitment{}), 0)
+			s.save("bank2", honour(0), 0)
+		}, broken},
+		{"it honours a late drawing", func(s *story) {
+			s.now = s.now.Add(2 * time.Hour)
+			s.save("shipper2", present(2, nil), 0)
+			s.save("bank2", trade.Honour(creditID, "late", "2", nil), 0)
+		}, broken},
+		{"a bill that is paid for is presented again", func(s *story) {
+			s.save("bank1", honour(0), 0)
+			s.save("bank1", trade.Transfer("shipper1/B0", 3, trade.Party{Member: "shipper2"}), 0)
+			s.save("shipper2", present(2, billAt(0, 4)), 0)
 		}, broken},
 		{"a stranger honours", func(s *story) { s.save("bank3", honour(0), 0) }, broken},
 		{"a withdrawn drawing is honoured", func(s *story) { s.save("shipper2", withdraw, 0); s.save("bank1", honour(0), 0) }, broken},

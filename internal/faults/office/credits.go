@@ -95,15 +95,23 @@ func (d *deal) open() (steps []func()) {
 	if d.random.IntN(3) == 0 { // it expires in the middle of the deal
 		life = time.Duration(d.random.Int64N(int64(50 * time.Millisecond)))
 	}
-	d.terms = trade.CreditTerms{Commitment: trade.Commitment{1}, Expiry: entry.TimeOf(time.Now().Add(life)), Cap: trade.Whole}
+	d.terms = trade.CreditTerms{Commitment: trade.Commitment{1}, Expiry: trade.MaxExpiry, Cap: trade.Whole}
 	for _, id := range d.bills {
 		terms := trade.BillTerms{Commitment: trade.Commitment{2}, Holder: trade.Party{Member: d.beneficiary}}
 		steps = append(steps, d.step(trade.Issuer(id), trade.IssueBill(id, 0, terms)))
 	}
 	return append(steps, func() {
 		parties := trade.CreditParties{Beneficiary: trade.Party{Member: d.beneficiary}, Nominated: d.nominated}
+		if confirmed {
+			parties.Confirming = d.nominated
+		}
+		// No credit is issued with an expiry that has passed, as a short one may have on the way. So that comes by amendment.
 		d.try(d.issuer, trade.IssueCredit(d.id, parties, d.terms))
 		d.version, d.answerers = 1, []string{d.beneficiary}
+		d.terms.Expiry = entry.TimeOf(time.Now().Add(life))
+		if d.amend(d.terms) {
+			d.answer()
+		}
 		if confirmed && d.change(d.nominated, trade.Confirm) {
 			d.answerers = append(d.answerers, d.nominated)
 		}
@@ -136,14 +144,16 @@ func (d *deal) decide() (steps []func()) {
 	}
 	amended := d.terms
 	amended.Cap = trade.Whole / 10 * trade.Share(5+d.random.IntN(10))
-	amend := func() {
-		d.change(d.issuer, func(id string, version uint64) entry.Write { return trade.Amend(id, version, amended) })
-	}
+	amend := func() { d.amend(amended) }
 	if d.random.IntN(2) == 0 { // so that the acceptance, and not the proposal, meets the honours
 		amend()
 		amend = func() {}
 	}
 	return append(steps, func() { amend(); d.answer() })
+}
+
+func (d *deal) amend(terms trade.CreditTerms) bool {
+	return d.change(d.issuer, func(id string, version uint64) entry.Write { return trade.Amend(id, version, terms) })
 }
 
 // answer accepts what is pending, and rejects it if that fails.

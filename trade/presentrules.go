@@ -1,0 +1,77 @@
+package trade
+
+import (
+	"fmt"
+
+	"tidewater.example/tidewater/rules"
+)
+
+func (s *step) present(c *Credit, d *Drawing) error {
+	e := &s.event
+	if d.State != 0 {
+		return d.refuse(RuleExists, "a drawing's number is used only once in a credit")
+	}
+	var denial error
+	for i := range e.Bills {
+		if denial = worse(denial, s.lockBill(e.Bills[i], c, d)); isFinal(denial) {
+			break
+		}
+		e.Bills[i].Version++
+	}
+	if denial != nil {
+		return denial
+	}
+	d.State, d.Presenter, d.PresentedAt, d.Late = Presented, s.Member, s.Position, s.Time > c.Expiry
+	d.Share, d.Bills, d.Commitment = e.Share, e.Bills, e.Commitment
+	d.nominated, d.confirmer = c.Nominated, c.Confirmer()
+	c.OpenDrawings++
+	return nil
+}
+
+func (s *step) lockBill(named BillVersion, c *Credit, d *Drawing) error {
+	var b Bill
+	key := s.loadBill(named.ID, &b)
+	switch {
+	case b.Version == 0:
+		denial := rules.NotNow(RuleNotFound, "bill %s has not been issued", b.ID)
+		denial.Final = named.Version == 0
+		return denial
+	case named.Version < b.Version:
+		return b.refuse(RuleConflict, fmt.Sprintf("the presentation builds on version %d, which has been used", named.Version))
+	case named.Version > b.Version:
+		return rules.NotNow(RuleFutureVersion, "the presentation builds on version %d: %s", named.Version, b.Summary())
+	}
+	if err := b.checkInHand(s.Member); err != nil {
+		return err
+	}
+	ownBank := b.Holder.Customer == "" && (s.Member == c.Nominated || s.Member == c.Advising)
+	switch {
+	case b.Pledged:
+		return b.refuse(RulePledged, "a pledged bill cannot be presented before its release")
+	case !s.version1() && b.Holder != c.Beneficiary && !ownBank:
+		return b.refuse(RuleNotHolder, "a presented bill must be held by the beneficiary, "+c.Beneficiary.String()+", or by its bank in the bank's own name")
+	}
+	if err := s.checkUnpaid(&b, c); err != nil {
+		return err
+	}
+	b.Credit, b.Drawing = d.Credit, d.Number
+	s.saveBill(key, &b, true)
+	return nil
+}
+
+// checkUnpaid requires that a bill has been paid for neither under this credit nor to its beneficiary.
+func (s *step) checkUnpaid(b *Bill, c *Credit) (denial error) {
+	if len(b.Paid) == MaxPayments {
+		return b.refuse(RuleAlreadyPaid, fmt.Sprintf("a bill is paid for at most %d times, as it is sold on", MaxPayments))
+	}
+	for _, p := range b.Paid {
+		paid, asks := p.Beneficiary, c.Beneficiary
+		if paid.Customer != asks.Customer || !s.oneParty(paid.Member, asks.Member) {
+			continue // a credit keeps its beneficiary, so this was another credit too
+		}
+		again := b.refuse(RuleAlreadyPaid, fmt.Sprintf("a bill is paid for once under a credit and once to a beneficiary, and credit %s has paid %v for this one", p.Credit, paid))
+		again.Final = paid == asks // one party only by succession, which a vote can change
+		denial = worse(denial, again)
+	}
+	return denial
+}

@@ -1,0 +1,50 @@
+package trade
+
+import "tidewater.example/tidewater/rules"
+
+// checkSuccessor requires that the signer acts for the member that the write names.
+func (s *step) checkSuccessor() error {
+	name := s.event.For
+	leaver, known := s.roster.Member(name)
+	if leaver.Successor == s.signer {
+		return nil
+	}
+	signer, _ := s.roster.Member(s.signer)
+	denial := rules.NotNow(RuleNotSuccessor, "only the successor of %s may write in its name, and no vote has made %s that", name, s.signer)
+	denial.Final = name == s.signer || signer.Left || known && leaver.Class != signer.Class // no vote ever could
+	return denial
+}
+
+func (s *step) hasLeft(name string) bool {
+	member, _ := s.roster.Member(name)
+	return member.Left
+}
+
+// oneParty reports whether two members are the same, or one has taken over from the other, or a third
+// from both. A later vote can part them again.
+func (s *step) oneParty(a, b string) bool { return s.heir(a) == s.heir(b) }
+
+// heir follows a member's successors to the last. That ends, since only a present member is made a
+// successor, and only one that has left gets one.
+func (s *step) heir(name string) string {
+	for {
+		next := s.roster.Actor(name)
+		if next == name {
+			return name
+		}
+		name = next
+	}
+}
+
+// checkApart requires that the write's author is another party than a member.
+func (s *step) checkApart(member string, d *Drawing, reason string) error {
+	if !s.oneParty(s.Member, member) {
+		return nil
+	}
+	if member != s.Member {
+		reason += ", and by succession " + member + " and " + s.Member + " count as one"
+	}
+	denial := d.refuse(RuleSameParty, reason)
+	denial.Final = member == s.Member || member == s.signer
+	return denial
+}
