@@ -26,6 +26,7 @@ var runnablePages = []string{
 	"docs/founding.md",
 	"docs/gateway.md",
 	"docs/governance.md",
+	"docs/history.md",
 	"docs/operations.md",
 	"docs/trade.md",
 	"docs/tutorial.md",
