@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -39,14 +40,14 @@ func (r Result) String() string {
 
 // The rules of failures that are no rule's answer. Packages trade and governance name the others.
 const (
-	RuleBusy      = "busy"       // the leader, or this client, has too much waiting
-	RuleNoLeader  = "no-leader"  // none is in reach
-	RuleNoAnswer  = "no-answer"  // the node that was asked gave none
-	RuleBadAnswer = "bad-answer" // the last answer did not verify
-	RuleNoNode    = "no-node"    // the directory lists no node of that name
-	RuleForbidden = "forbidden"  // the node that was asked does not know this client's key, or knows it as revoked
-	RuleWouldHalt = "would-halt" // the proposal voted for would shut out a majority of the nodes
-	RuleClosed    = "closed"     // the client was closed
+	RuleBusy      = "busy"                   // the leader, or this client, has too much waiting
+	RuleNoLeader  = "no-leader"              // none is in reach
+	RuleNoAnswer  = "no-answer"              // the node that was asked gave none
+	RuleBadAnswer = "bad-answer"             // the last answer did not verify
+	RuleNoNode    = "no-node"                // the directory lists no node of that name
+	RuleForbidden = "forbidden"              // the node that was asked does not know this client's key, or knows it as revoked
+	RuleWouldHalt = governance.RuleWouldHalt // the proposal voted for would shut out a majority of the nodes
+	RuleClosed    = "closed"                 // the client was closed
 
 	RuleVoid         = "void"          // an issue names no version, and its very document has been voided
 	RuleWhichDrawing = "which-drawing" // an event names no drawing, and there are several

@@ -93,20 +93,20 @@ func (c *Client) Propose(ctx context.Context, ref string, motion governance.Moti
 }
 
 // Vote casts the member's vote. The same vote again is a duplicate, and counts once. It casts no yes for a
-// proposal that would stop the ledger for good; Write with governance.Vote has no such guard.
+// proposal that would stop the ledger for good, or give up history; Write with governance.Vote has no such guard.
 func (c *Client) Vote(ctx context.Context, id string, yes bool) (*Saved, error) {
-	p, err := c.Proposal(ctx, Read{}, id)
+	preparing := context.WithValue(ctx, forWrite{}, true)
+	p, err := c.Proposal(preparing, Read{}, id)
 	if err != nil {
 		return nil, err
 	}
-	if _, voted := p.Ballot(c.profile.Name); yes && !voted && p.drops() {
-		risks, err := c.Progress(ctx, p)
+	if _, voted := p.Ballot(c.profile.Name); yes && !voted {
+		risks, err := c.guard(preparing, p)
 		if err != nil {
-			return nil, err
+			return nil, errorf(NotNow, RuleNoNode, "no vote was cast, as the nodes could not be asked about proposal %s: %v", id, err)
 		}
-		if risks.Halts {
-			return nil, errorf(NotNow, RuleWouldHalt, "no vote was cast: passing proposal %s now would stop the ledger, "+
-				"as no majority is up on a code version and platform key that it keeps; move the nodes first", id)
+		if risks.Objection != "" {
+			return nil, errorf(NotNow, risks.rule, "no vote was cast on proposal %s: %s", id, risks.Objection)
 		}
 	}
 	return c.Write(ctx, governance.Vote(p.Hash, yes))
@@ -114,7 +114,7 @@ func (c *Client) Vote(ctx context.Context, id string, yes bool) (*Saved, error) 
 
 // Withdraw ends an open proposal that the member made.
 func (c *Client) Withdraw(ctx context.Context, id string) (*Saved, error) {
-	p, err := c.Proposal(ctx, Read{}, id)
+	p, err := c.Proposal(context.WithValue(ctx, forWrite{}, true), Read{}, id)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func (c *Client) AddWriterKey(ctx context.Context, key *sig.PrivateKey) (number 
 	if saved, err = c.Write(ctx, governance.AddKey(added)); err != nil {
 		return 0, nil, err
 	}
-	roster, err := c.Roster(ctx, Read{})
+	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
 	if err != nil {
 		return 0, saved, err
 	}

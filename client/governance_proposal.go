@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 )
 
@@ -29,7 +28,9 @@ type Proposal struct {
 	Voters   []string `json:"voters,omitempty"`
 	Survives int      `json:"survives,omitempty"`
 
-	roster *governance.Roster
+	roster   *governance.Roster
+	after    *governance.Roster // if it passed now; nil if it has an obstacle
+	obstacle error
 }
 
 func explainProposal(stored *governance.Proposal, roster *governance.Roster) *Proposal {
@@ -51,10 +52,10 @@ func explainProposal(stored *governance.Proposal, roster *governance.Roster) *Pr
 		}
 		after, err := roster.Preview(p.Action)
 		if err != nil {
-			p.Obstacle = err.Error()
+			p.Obstacle, p.obstacle = err.Error(), err
 			return p
 		}
-		p.Consequences, set = roster.Consequences(after), after.Intended()
+		p.after, p.Consequences, set = after, roster.Consequences(after), after.Intended()
 	case governance.Passed:
 		if slices.Contains(roster.NextProposals, p.ID) {
 			set = *roster.Next
@@ -73,6 +74,10 @@ type Progress struct {
 	// Cautions say, while it is open, how passing it now would strand a node or leave a change waiting.
 	Cautions []string `json:"cautions,omitempty"`
 	Halts    bool     `json:"halts,omitempty"` // it would shut out so many voters that no majority is left
+	// Objection says why Vote casts no yes for it now.
+	Objection string `json:"objection,omitempty"`
+	// Holdings is, while it is open, the unfinished business of the members that it removes.
+	Holdings []string `json:"holdings,omitempty"`
 
 	Waiting string `json:"waiting,omitempty"` // what the change waits for, while the proposal is passed
 	// Each node that the proposal retires is in one of these lists.
@@ -80,25 +85,32 @@ type Progress struct {
 	KeepRunning []string `json:"keep_running,omitempty"`
 	// Unreached nodes have no more part in the ledger, but have not been heard to erase their signing keys.
 	Unreached []string `json:"unreached,omitempty"`
+
+	rule string // of the objection
 }
 
-// Progress asks the nodes about a proposal that concerns them. For any other it is empty.
-func (c *Client) Progress(ctx context.Context, p *Proposal) (Progress, error) {
-	var progress Progress
-	concerns := map[governance.State]bool{
-		governance.Open:    len(p.Voters) > 0 || p.drops(),
-		governance.Passed:  true,
-		governance.Applied: len(p.Action.Nodes.Retire) > 0,
+// Progress asks the nodes about a proposal that concerns them, or that removes a member. For any other it is empty.
+func (c *Client) Progress(ctx context.Context, p *Proposal) (progress Progress, err error) {
+	switch {
+	case p.State == governance.Open:
+		if progress, err = c.guard(ctx, p); err != nil {
+			return progress, err
+		}
+		if me, _ := p.roster.Member(c.profile.Name); !me.Left { // a leaver may not read the others' lists
+			progress.Holdings, err = c.Holdings(ctx, p.Action)
+		}
+		return progress, err
+	case p.State == governance.Passed, p.State == governance.Applied && len(p.Action.Nodes.Retire) > 0:
+		return c.followChange(ctx, p)
 	}
-	if !concerns[p.State] {
-		return progress, nil
-	}
+	return progress, nil
+}
+
+// followChange tells how far a change of nodes has got since its deciding vote.
+func (c *Client) followChange(ctx context.Context, p *Proposal) (progress Progress, err error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return progress, err
-	}
-	if p.State == governance.Open {
-		return p.risks(status.Nodes), nil
 	}
 	nodes := map[string]NodeStatus{}
 	for _, n := range status.Nodes {
@@ -106,6 +118,7 @@ func (c *Client) Progress(ctx context.Context, p *Proposal) (Progress, error) {
 	}
 	for _, name := range p.Action.Nodes.Retire {
 		switch n := nodes[name]; {
+		case p.roster.Intended().Has(name): // a later vote has kept it
 		case n.SafeToStop:
 			progress.SafeToStop = append(progress.SafeToStop, name)
 		case !n.Up && p.State == governance.Applied:
@@ -118,50 +131,6 @@ func (c *Client) Progress(ctx context.Context, p *Proposal) (Progress, error) {
 		progress.Waiting = p.waiting(nodes, status.Leader)
 	}
 	return progress, nil
-}
-
-func (p *Proposal) risks(nodes []NodeStatus) (risks Progress) {
-	var down, stranded []string
-	for _, n := range nodes {
-		switch staying := n.Role != string(governance.Retired) && !slices.Contains(p.Action.Nodes.Retire, n.Name); {
-		case staying && !n.Up && (p.Voters == nil || slices.Contains(p.Voters, n.Name)):
-			down = append(down, n.Name)
-		case staying && p.shutsOut(n):
-			stranded = append(stranded, n.Name)
-		}
-	}
-	if down != nil {
-		risks.Cautions = append(risks.Cautions, "these nodes stay, and do not answer now: "+strings.Join(down, ", "))
-	}
-	if stranded != nil {
-		risks.Cautions = append(risks.Cautions, "these nodes still use a code version or platform key that it drops, and would be shut out: "+strings.Join(stranded, ", "))
-	}
-	// The present set counts even if the proposal retires it, since the drop takes effect before the transition.
-	// A node that is down cannot say what it uses, so it counts as shut out.
-	if p.drops() {
-		risks.Halts = p.halts(&p.roster.Current, nodes) || p.halts(p.roster.Next, nodes)
-	}
-	return risks
-}
-
-func (p *Proposal) drops() bool { return len(p.Action.Code.Drop)+len(p.Action.Platforms.Drop) > 0 }
-
-func (p *Proposal) shutsOut(n NodeStatus) bool {
-	return slices.Contains(p.Action.Code.Drop, n.Code) || slices.Contains(p.Action.Platforms.Drop, n.Platform)
-}
-
-// halts tells whether the proposal would leave a set, if there is one, without a majority.
-func (p *Proposal) halts(set *entry.NodeSet, nodes []NodeStatus) bool {
-	if set == nil {
-		return false
-	}
-	left := 0
-	for _, n := range nodes {
-		if set.Has(n.Name) && n.Up && !p.shutsOut(n) {
-			left++
-		}
-	}
-	return left < set.Majority()
 }
 
 func (p *Proposal) waiting(nodes map[string]NodeStatus, leader string) string {

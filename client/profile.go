@@ -121,10 +121,7 @@ func keepKey(path string, key *sig.PrivateKey) error {
 	if key == nil {
 		return nil
 	}
-	stored, err := sig.ReadKeyFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return sig.WriteKeyFile(path, key)
-	}
+	stored, err := ensureKey(path, key)
 	if err == nil && stored.Public() != key.Public() {
 		return fmt.Errorf("%s holds another key", path)
 	}

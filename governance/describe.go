@@ -112,6 +112,11 @@ func (r *Roster) Consequences(after *Roster) []string {
 	if before, members := len(r.Electorate()), len(after.Electorate()); members != before {
 		say.add("there would be %d members, and a change of nodes would need %s", members, after.Threshold(KindNodes))
 	}
+	for _, m := range after.Members {
+		if actor := after.member(after.Actor(m.Name)); actor.Name != m.Name && actor.Successor != "" {
+			say.add("nobody could act for %s, whose successor is %s, until a vote names another", m.Name, actor.Name)
+		}
+	}
 	if after.Epoch != r.Epoch {
 		say.add("every other open proposal would lapse")
 	}

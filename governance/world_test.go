@@ -24,7 +24,11 @@ type world struct {
 }
 
 func newWorld(t testing.TB, members, nodes int) *world {
-	w := &world{Consortium: governancetest.New(1, members, nodes), t: t, rows: governancetest.Rows{}, position: 1, now: 1_800_000_000_000}
+	return worldOf(t, governancetest.New(1, members, nodes))
+}
+
+func worldOf(t testing.TB, c *governancetest.Consortium) *world {
+	w := &world{Consortium: c, t: t, rows: governancetest.Rows{}, position: 1, now: 1_800_000_000_000}
 	w.roster = governance.Found(w.rows, w.Genesis)
 	return w
 }
@@ -165,4 +169,32 @@ func setRule(kind governance.Kind, rule governance.Rule) governance.Action {
 		rule.LapseSeconds = 3600
 	}
 	return governance.Action{Rules: governance.Rules{kind: rule}}
+}
+
+func promote(names ...string) governance.Action {
+	return governance.Action{Nodes: governance.NodeChange{Promote: names}}
+}
+
+func replace(node string, by ...governance.Admission) governance.Action {
+	return governance.Action{Nodes: governance.NodeChange{Retire: []string{node}, Add: by}}
+}
+
+func expel(member, node string, instead ...governance.Admission) governance.Action {
+	return governance.Action{Members: remove(member).Members, Nodes: replace(node, instead...).Nodes}
+}
+
+// succeed adds a succession to an action.
+func succeed(a governance.Action, leaver, successor string) governance.Action {
+	a.Members.Succeed = append(a.Members.Succeed, governance.Succession{Leaver: leaver, Successor: successor})
+	return a
+}
+
+func rekey(c *governancetest.Consortium, member string) governance.Action {
+	card := c.Member(member).Card
+	card.GovernanceKey, card.WriterKey = c.NewKey("new governance "+member).Public(), c.NewKey("new writer "+member).Public()
+	return governance.Action{Members: governance.MemberChange{Rekey: []governance.Card{card}}}
+}
+
+func changeCode(change governance.CodeChange) governance.Action {
+	return governance.Action{Code: change}
 }

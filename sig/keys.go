@@ -93,7 +93,7 @@ func ReadKeyFile(path string) (*PrivateKey, error) {
 	return &PrivateKey{key}, nil
 }
 
-// WriteKeyFile stores a key that only its owner can read. It never overwrites a file.
+// WriteKeyFile stores a key that only its owner can read. It never overwrites a file, and leaves none if it fails.
 func WriteKeyFile(path string, key *PrivateKey) error {
 	der, err := x509.MarshalPKCS8PrivateKey(key.key)
 	if err != nil {
@@ -103,5 +103,9 @@ func WriteKeyFile(path string, key *PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(pem.Encode(f, &pem.Block{Type: "PRIVATE KEY", Bytes: der}), f.Sync(), f.Close())
+	_, err = f.Write(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}))
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }

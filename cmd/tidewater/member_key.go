@@ -5,22 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/files"
-	"tidewater.example/tidewater/sig"
 )
-
-// pendingKeyFile holds a new writer key from before it is sent until it has a number, so that a command
-// that is cut short can be repeated, and the ledger never lists a key that nobody has.
-const pendingKeyFile = "writer-pending.key"
 
 func (a *app) keyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "key", Short: "Add, rotate and revoke your writer keys; no vote is needed"}
@@ -76,17 +68,12 @@ func (a *app) keyAddCommand() *cobra.Command {
 	}
 	write := a.governanceWrite(cmd, false)
 	cmd.RunE = write.run(func(ctx context.Context, c *client.Client, args []string) error {
-		if _, err := client.LoadProfile(args[0]); err == nil {
-			return fmt.Errorf("%s holds a profile already", args[0])
-		}
-		profile := *c.Profile()
-		profile.Dir, profile.GovernanceKey = args[0], nil
-		saved, err := write.keep(addWriterKey(ctx, c, &profile, func() error { return client.CreateProfile(&profile, c.Genesis().Marshal()) }))
-		if err != nil {
+		change, err := c.AddProfile(ctx, args[0])
+		if err := write.keepKeyChange(change, err); err != nil {
 			return err
 		}
-		return a.printf(map[string]any{"position": saved.Position, "key": profile.WriterKeyNumber},
-			"Saved at position %d: %s writes with key %d.", saved.Position, profile.Dir, profile.WriterKeyNumber)
+		return a.printf(map[string]any{"position": change.Saved.Position, "key": change.New},
+			"Saved at position %d: %s writes with key %d.", change.Saved.Position, args[0], change.New)
 	})
 	return cmd
 }
@@ -100,54 +87,22 @@ func (a *app) keyRotateCommand() *cobra.Command {
 	}
 	write := a.governanceWrite(cmd, false)
 	cmd.RunE = write.run(func(ctx context.Context, c *client.Client, _ []string) error {
-		// The profile changes last, so until then a repeat finds the same old key and the same new one.
-		profile, old := *c.Profile(), c.Profile()
-		saved, err := write.keep(addWriterKey(ctx, c, &profile, func() error {
-			_, err := c.RevokeWriterKey(ctx, old.WriterKeyNumber)
-			if failure, ok := errors.AsType[*client.Error](err); err != nil && (!ok || failure.Rule != "key-revoked") {
-				return err
-			}
-			return profile.Save()
-		}))
-		if err != nil {
+		change, err := c.RotateWriterKey(ctx)
+		if err := write.keepKeyChange(change, err); err != nil {
 			return err
 		}
-		return a.printf(map[string]any{"position": saved.Position, "key": profile.WriterKeyNumber},
-			"Saved at position %d: this profile writes with key %d, and key %d is revoked.", saved.Position, profile.WriterKeyNumber, old.WriterKeyNumber)
+		return a.printf(map[string]any{"position": change.Saved.Position, "key": change.New},
+			"Saved at position %d: this profile writes with key %d, and key %d is revoked.", change.Saved.Position, change.New, change.Old)
 	})
 	return cmd
 }
 
-// addWriterKey puts a new key on the ledger and in profile, and calls keep to store that.
-func addWriterKey(ctx context.Context, c *client.Client, profile *client.Profile, keep func() error) (saved *client.Saved, err error) {
-	pending := filepath.Join(profile.Dir, pendingKeyFile)
-	if err := files.MakeDir(profile.Dir); err != nil {
-		return nil, err
+func (w *governanceWrite) keepKeyChange(change client.KeyChanged, err error) error {
+	if err != nil && change.Saved != nil {
+		return savedBut(change.Saved.Position, "the change of key is not finished", err)
 	}
-	if err := sig.WriteKeyFile(pending, sig.GenerateKey()); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, err
-	}
-	if err := files.SyncDir(profile.Dir); err != nil {
-		return nil, err
-	}
-	if profile.WriterKey, err = sig.ReadKeyFile(pending); err != nil {
-		return nil, err
-	}
-	if profile.WriterKey.Public() == c.Profile().WriterKey.Public() {
-		return nil, errors.Join(errors.New("the last change of key did finish; run this again for another"), os.Remove(pending))
-	}
-	if profile.WriterKeyNumber, saved, err = c.AddWriterKey(ctx, profile.WriterKey); client.ResultOf(err) == client.Refused {
-		return nil, errors.Join(err, os.Remove(pending))
-	} else if err != nil {
-		return nil, err
-	}
-	if err = keep(); err == nil {
-		err = os.Remove(pending)
-	}
-	if err != nil {
-		return nil, savedBut(saved.Position, "the change of key is not finished", err)
-	}
-	return saved, nil
+	_, err = w.keep(change.Saved, err)
+	return err
 }
 
 func (a *app) keyRevokeCommand() *cobra.Command {

@@ -118,6 +118,12 @@ func (v proposalView) writeStanding(w io.Writer) {
 	row(fmt.Sprintf("No (%d)", len(v.No)), v.No...)
 	row("Yet to vote", v.Undecided...)
 	row("Cannot pass now", v.Obstacle)
+	if v.Obstacle == "" {
+		row("Unsafe now", v.Objection)
+	}
+	for _, holdings := range v.Holdings {
+		row("Unfinished", holdings)
+	}
 	for _, caution := range v.Cautions {
 		row("Caution", caution)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -61,7 +62,8 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 		}
 		effects, needs := action.Describe(), roster.Needs(action)
 		if after, err := roster.Preview(action); err == nil {
-			effects = append(effects, roster.Consequences(after)...)
+			holdings, _ := c.Holdings(ctx, action) // voters are shown them too, so a proposal need not wait for them
+			effects = slices.Concat(effects, roster.Consequences(after), holdings)
 		} else if *dryRun || !cmd.Flags().Changed("ref") {
 			// With a reference this may be a repeat of a proposal that has passed since, so the ledger must judge.
 			return fmt.Errorf("nothing was proposed, because it could not pass: %w", err)

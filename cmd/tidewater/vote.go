@@ -25,7 +25,7 @@ func (a *app) voteCommand() *cobra.Command {
 			return nil
 		}),
 	}
-	anyway := cmd.Flags().Bool("anyway", false, "vote yes even if that would stop the ledger until its nodes are moved to another release or platform")
+	anyway := cmd.Flags().Bool("anyway", false, "vote yes even if that would stop the ledger, or give up history that a node holds")
 	write := a.governanceWrite(cmd, false)
 	cmd.RunE = write.run(func(ctx context.Context, c *client.Client, args []string) error {
 		p, err := readProposal(ctx, c, args[0])
@@ -37,7 +37,7 @@ func (a *app) voteCommand() *cobra.Command {
 			return err
 		}
 		var briefing strings.Builder
-		writeItems(&briefing, slices.Concat(p.Does, p.Consequences, risks.Cautions))
+		writeItems(&briefing, slices.Concat(p.Does, p.Consequences, risks.Holdings, risks.Cautions))
 		progress("%s votes %s on proposal %s, by %s:\n%s", c.Profile().Name, args[1], p.ID, p.Proposer, strings.TrimRight(briefing.String(), "\n"))
 		saved, err := write.keep(cast(ctx, c, p, args[1] == "yes", *anyway))
 		if err != nil {

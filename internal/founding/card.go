@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
@@ -77,16 +78,34 @@ func NewAuditor(dir, name string) (Card, error) {
 	return createProfile(p, Card{Auditor: &governance.Auditor{Name: name, Key: p.WriterKey.Public()}})
 }
 
-func createProfile(p *client.Profile, card Card) (Card, error) {
+func createProfile(p *client.Profile, card Card) (_ Card, err error) {
+	defer tidyIfFull(p.Dir)(&err)
 	if err := client.CreateProfile(p, nil); err != nil {
 		return Card{}, err
 	}
 	return card, files.WriteJSON(filepath.Join(p.Dir, CardFile), card)
 }
 
+// tidyIfFull returns a function that removes the files that a folder has gained since, if the disk ran out of
+// room. They hold keys that no card names, and would block the next try.
+func tidyIfFull(dir string) func(*error) {
+	before, _ := os.ReadDir(dir)
+	return func(err *error) {
+		if !errors.Is(*err, syscall.ENOSPC) && !errors.Is(*err, syscall.EDQUOT) && !errors.Is(*err, syscall.EFBIG) {
+			return
+		}
+		after, _ := os.ReadDir(dir)
+		for _, file := range after {
+			if !slices.ContainsFunc(before, func(old os.DirEntry) bool { return old.Name() == file.Name() }) {
+				*err = errors.Join(*err, os.Remove(filepath.Join(dir, file.Name())))
+			}
+		}
+	}
+}
+
 // NewNode makes a node's folder, and its card with a report from the platform that s names. The
 // platform gets a key if it has none. code is the version that the node will run, or empty for this build's.
-func NewNode(dir string, s nodedir.Settings, address, code string) (Card, error) {
+func NewNode(dir string, s nodedir.Settings, address, code string) (_ Card, err error) {
 	if err := errors.Join(governance.CheckAddress(address), s.Check()); err != nil {
 		return Card{}, err
 	}
@@ -95,6 +114,7 @@ func NewNode(dir string, s nodedir.Settings, address, code string) (Card, error)
 	if err != nil {
 		return Card{}, err
 	}
+	defer tidyIfFull(dir)(&err)
 	n, err := nodedir.Create(dir, s)
 	if err != nil {
 		return Card{}, err

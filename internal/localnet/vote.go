@@ -21,7 +21,7 @@ func (n *Network) Canvass(ctx context.Context, action governance.Action) (id, de
 	}); err != nil {
 		return "", "", err
 	}
-	members, needs := roster.Electorate(), roster.Threshold(action.Kinds()...)
+	members, needs := roster.Electorate(), roster.Needs(action)
 	// Whoever the action is about may be the reason for it, and have no usable key.
 	members = slices.DeleteFunc(members, func(m governance.Member) bool {
 		return slices.ContainsFunc(action.Members.Rekey, func(card governance.Card) bool { return card.Name == m.Name })

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/rules"
+)
+
+// RuleHistoryHeld names the guard's answer to a vote that would give up history which a node still holds.
+const RuleHistoryHeld = "history-held"
+
+// limitsNodes tells whether a proposal can leave a running node unable to take part.
+func (p *Proposal) limitsNodes() bool {
+	return len(p.Action.Code.Drop)+len(p.Action.Platforms.Drop) > 0 || p.Action.Code.ApplyVersion != 0
+}
+
+// guarded tells whether the harm that a proposal can do depends on the nodes, of which apply knows little.
+func (p *Proposal) guarded() bool {
+	return p.State == governance.Open && (p.limitsNodes() || !p.Action.Nodes.IsZero() || len(p.Action.Lost) > 0)
+}
+
+// guard judges an open proposal as if it passed now.
+func (c *Client) guard(ctx context.Context, p *Proposal) (Progress, error) {
+	if !p.guarded() {
+		return Progress{}, nil
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return Progress{}, err
+	}
+	return p.risks(status), nil
+}
+
+func (p *Proposal) risks(status *Status) (risks Progress) {
+	if p.after == nil {
+		// The obstacle may be gone when the vote arrives, and the proposal would then pass unjudged.
+		if p.limitsNodes() || len(p.Action.Lost) > 0 {
+			risks.objectTo(p.obstacle)
+		}
+		return risks
+	}
+	risks.objectTo(p.roster.CheckStep(p.after))
+	p.judgeNodes(&risks, status.Nodes)
+	p.judgeMajorities(&risks, status.Nodes)
+	p.judgeHistory(&risks, status)
+	return risks
+}
+
+// object records the first reason not to vote yes.
+func (r *Progress) object(rule, format string, args ...any) {
+	if r.Halts = r.Halts || rule == RuleWouldHalt; r.Objection == "" {
+		r.rule, r.Objection = rule, fmt.Sprintf(format, args...)
+	}
+}
+
+func (r *Progress) objectTo(err error) {
+	if denial, ok := errors.AsType[*rules.Denial](err); ok {
+		r.object(denial.Rule, "%s", denial.Reason)
+	}
+}
+
+func (r *Progress) caution(text string, nodes []string) {
+	if len(nodes) > 0 {
+		r.Cautions = append(r.Cautions, text+": "+strings.Join(nodes, ", "))
+	}
+}
+
+// shutsOut tells whether a node that answers could take no part once the proposal has passed, whether
+// by this proposal or by an earlier one. A release that does not say which apply it supports has version 1.
+func (p *Proposal) shutsOut(n NodeStatus) bool {
+	return n.Up && (!p.after.Accepts(n.Code, n.Platform) || max(1, n.Supports) < p.after.ApplyVersion)
+}
+
+func (p *Proposal) judgeNodes(risks *Progress, nodes []NodeStatus) {
+	var down, unconfirmed, stranded, expelled []string
+	for _, n := range nodes {
+		staying := n.Role != string(governance.Retired) && !slices.Contains(p.Action.Nodes.Retire, n.Name)
+		switch counted := p.Voters == nil || slices.Contains(p.Voters, n.Name); {
+		case !staying:
+			if p.roster.Current.Has(n.Name) && slices.Contains(p.Action.Members.Remove, n.Owner) {
+				expelled = append(expelled, n.Name)
+			}
+		case p.shutsOut(n):
+			stranded = append(stranded, n.Name)
+		case counted && !n.Up:
+			down = append(down, n.Name)
+		case counted && !n.Confirmed && n.Role == string(governance.Voter):
+			unconfirmed = append(unconfirmed, n.Name)
+		}
+	}
+	risks.caution("these nodes stay, and do not answer now", down)
+	risks.caution("these nodes stay, and count for nothing until they have caught up", unconfirmed)
+	risks.caution("these nodes use a code version or platform key that would not do, and would be shut out", stranded)
+	if p.after.ApplyVersion < 2 && p.roster.Target != nil {
+		risks.caution("under version 1 of apply, these nodes go on voting and receiving the ledger while an earlier change of nodes waits", expelled)
+	}
+}
+
+func (p *Proposal) judgeMajorities(risks *Progress, nodes []NodeStatus) {
+	among := func(set *entry.NodeSet, match func(NodeStatus) bool) int {
+		return len(slices.DeleteFunc(slices.Clone(nodes), func(n NodeStatus) bool { return !set.Has(n.Name) || !match(n) }))
+	}
+	// The present sets count even if the proposal retires them, since a drop takes effect at once. A node that
+	// is down cannot say what it uses. One that is not confirmed needs a leader, and there would be none.
+	works := func(n NodeStatus) bool { return n.Signs && !p.shutsOut(n) }
+	for _, set := range []*entry.NodeSet{&p.roster.Current, p.roster.Next} {
+		if set != nil && p.limitsNodes() && among(set, works) < set.Majority() {
+			risks.object(RuleWouldHalt, "it would stop the ledger, as no majority is up and caught up on a code version and platform key "+
+				"that would do; move the nodes first")
+		}
+	}
+	// A leader waits for a new set's nodes that are down. But it may take one that has just been shut out for sound.
+	if set := p.after.Target; set != nil && !p.Action.Nodes.IsZero() && among(set, p.shutsOut) > governance.Survives(*set) {
+		risks.object(RuleWouldHalt, "it would stop the ledger, as the new set has no majority without its nodes that are shut out; move those first")
+	}
+}
+
+func (p *Proposal) judgeHistory(risks *Progress, status *Status) {
+	voters := governance.Names(p.after.Intended())
+	now := status.Copies(voters)
+	for _, span := range p.Action.Lost {
+		if !span.Within(copies.Union(now.Lost, now.Accepted)) {
+			risks.object(RuleHistoryHeld, "a node still holds entries among %v; name only what 'tidewater status' calls lost", span)
+		}
+	}
+	// A node that is shut out can give its copy to nobody.
+	kept := (&Status{Nodes: slices.DeleteFunc(slices.Clone(status.Nodes), p.shutsOut)}).Copies(voters)
+	if p.limitsNodes() && slices.ContainsFunc(kept.Lost, func(s governance.Span) bool { return !s.Within(now.Lost) }) {
+		risks.object(RuleHistoryHeld, "it would shut out the only nodes that hold part of the history; wait until the others have fetched it")
+	}
+	// New nodes hold nothing yet, so only the voters that stay are counted.
+	staying := slices.DeleteFunc(voters, func(name string) bool { return !p.roster.Current.Has(name) })
+	if count := status.Copies(staying); len(p.Action.Nodes.Retire) > 0 && len(staying) > 0 && count.Short() {
+		risks.Cautions = append(risks.Cautions, "of the voters that stay, too few hold the whole history. "+count.String())
+	}
+}

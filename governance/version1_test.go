@@ -1,0 +1,53 @@
+package governance_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/merkle"
+)
+
+// released makes a charter as code version 0.1.0 did.
+func released(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = 0, 1 }
+
+// The hash is the one that code version 0.1.0 gives. If it differs, ledgers of that release no longer replay.
+func TestVersion1WritesTheRowsThatItAlwaysDid(t *testing.T) {
+	const want = "9e4b9068a3b0fe6bfe7240558a2998e9ef851918b6ff658a32f58837c6a391ec"
+	all := sha256.New()
+	for seed := range uint64(40) {
+		w, random := worldOf(t, governancetest.NewWith(1, 6, 5, released)), rand.New(rand.NewPCG(seed, 1))
+		var made []merkle.Hash
+		for range 80 {
+			switch version := fmt.Sprint("v", random.IntN(2)); random.IntN(12) {
+			case 0:
+				_ = w.transition()
+			case 1:
+				_ = w.handover()
+			case 2, 3, 4, 5, 6:
+				action := w.randomAction(random)
+				if change := random.IntN(6); change < 2 {
+					action.Code = []governance.CodeChange{{Drop: []string{version}}, {Accept: []governance.Code{{Version: version, Apply: 1}}}}[change]
+				}
+				if hash, err := w.tryPropose(action); err == nil {
+					made = append(made, hash)
+				}
+			default:
+				if len(made) > 0 {
+					w.carry(made[len(made)-1-random.IntN(min(3, len(made)))])
+				}
+			}
+			for _, key := range slices.Sorted(maps.Keys(w.rows)) {
+				all.Write(append([]byte(key), w.rows[key]...))
+			}
+		}
+	}
+	if got := fmt.Sprintf("%x", all.Sum(nil)); got != want {
+		t.Fatalf("the rows hash to %s", got)
+	}
+}
