@@ -25,6 +25,7 @@ func (t *tidewater) build(ctx context.Context) error {
 	}
 	t.binary = filepath.Join(t.dir, "tidewater")
 	build := exec.CommandContext(ctx, "go", "-C", "..", "build", "-o", t.binary, "./cmd/tidewater")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0") // as releases are built
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("building tidewater (run this in compare/, or give --tidewater): %w: %s", err, output)
 	}

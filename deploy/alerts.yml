@@ -1,4 +1,5 @@
 # Example Prometheus alerts for the nodes that one member runs, scraped as job "tidewater".
+# Scrape at least every 15 s. To check a change: promtool test rules alerts_test.yml
 groups:
   - name: tidewater
     rules:
@@ -7,6 +8,28 @@ groups:
         for: 1m
         annotations:
           summary: The node does not answer. Its log says why it stopped.
+      - alert: TidewaterRestarting
+        expr: changes(process_start_time_seconds{job="tidewater"}[15m]) > 2
+        annotations:
+          summary: The node keeps restarting. Its log, or the kernel's, says why.
+      - alert: TidewaterCannotCommit
+        expr: tidewater_trouble{cause=~"commit-stalled|disk-stalled|state-stalled|stuck|refusing|old-disk"} == 1
+        for: 10s
+        annotations:
+          summary: The node cannot commit ({{ $labels.cause }}). Its /readyz says what to do.
+      - alert: TidewaterNotWorking
+        expr: max by (instance) (tidewater_trouble{level="halted"}) == 1 and on(instance) tidewater_info{role=~"voter|observer"}
+        for: 5m
+        annotations:
+          summary: The node has been out of work for five minutes. Its /readyz says why.
+      - alert: TidewaterUnsteady
+        expr: changes(tidewater_ready[15m]) > 6
+        annotations:
+          summary: The node keeps falling out of work. Its log says why.
+      - alert: TidewaterNeedsAttention
+        expr: tidewater_trouble{level="warning"} == 1
+        annotations:
+          summary: The node reports {{ $labels.cause }}. Its /readyz says what to do.
       - alert: TidewaterNoLeader
         expr: tidewater_has_leader == 0 and on(instance) tidewater_info{role="voter"}
         for: 10s
@@ -25,7 +48,11 @@ groups:
         expr: (tidewater_peer_up == 0 or tidewater_peer_lag_entries > 100000) and on(instance) tidewater_leads == 1
         for: 5m
         annotations:
-          summary: Node {{ $labels.peer }} is down or far behind, so the network survives one failure fewer.
+          summary: Node {{ $labels.peer }} is down, stalled or far behind, so the network survives one failure fewer.
+      - alert: TidewaterPeerUnsteady
+        expr: changes(tidewater_peer_up[15m]) > 6
+        annotations:
+          summary: Node {{ $labels.peer }} keeps coming and going.
       - alert: TidewaterSlowWrites
         expr: histogram_quantile(0.99, rate(tidewater_write_wait_seconds_bucket[5m])) > 0.5
         for: 5m
@@ -41,6 +68,11 @@ groups:
         for: 6h
         annotations:
           summary: The node has not finished filling in or repairing its history.
+      - alert: TidewaterHistoryScarce
+        expr: 2 * tidewater_history_copies <= tidewater_history_voters and on(instance) tidewater_has_leader == 1
+        for: 5m
+        annotations:
+          summary: No majority of the voters holds some of the history. Wipe and retire no node; 'tidewater status' names the holders.
       - alert: TidewaterDiskFilling
         expr: predict_linear(tidewater_disk_free_bytes[6h], 7 * 86400) < 0 or tidewater_disk_free_bytes < 20e9
         for: 30m

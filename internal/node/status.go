@@ -30,8 +30,8 @@ func (s *session) status() *protocol.Status {
 		return status // the replica would not answer
 	}
 	core, peers := s.pipeline.Inspect()
-	vitals := s.lastVitals()
-	status.Sets = vitals.Sets
+	health, _ := s.pipeline.Health(stallLimit) // a sample could name the sets of a change that is over
+	status.Sets = health.Sets
 	status.Term, status.Leader, status.Confirmed = core.Term, core.Leader, core.Confirmed
 	status.Size, status.Commit, status.Waiting = core.Size, core.Commit, core.Waiting
 	status.Time, status.Join = s.pipeline.Time(), s.transfers.Progress()
@@ -41,7 +41,7 @@ func (s *session) status() *protocol.Status {
 		status.Peers = append(status.Peers, protocol.PeerStatus{
 			Name: p.Name, Match: p.Match, Up: p.Up, Confirmed: p.Confirmed, Whole: p.Whole,
 			RoundTripMS: float64(p.RoundTrip) / float64(time.Millisecond),
-			Stalled:     slices.Contains(vitals.Stalled, p.Name), Trouble: s.mesh.Trouble(p.Name),
+			Stalled:     slices.Contains(health.Stalled, p.Name), Trouble: s.mesh.Trouble(p.Name),
 		})
 	}
 	var usage syscall.Rusage

@@ -1,5 +1,5 @@
 // Package nodedir is a node's folder: its identity and settings. What the node stores is in the
-// subfolder data, which may be wiped or restored without touching the rest.
+// subfolder data, which may be wiped or restored without touching the rest, while the other voters commit.
 //
 //	node.json     Settings
 //	signing.key   signs checkpoints; erased at retirement

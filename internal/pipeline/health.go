@@ -9,6 +9,8 @@ import (
 
 // Health returns the replica's health, or false once the pipeline has stopped.
 func (p *Pipeline) Health(patience time.Duration) (consensus.Health, bool) {
+	p.inspecting.Lock()
+	defer p.inspecting.Unlock()
 	seen := make(chan consensus.Health, 1)
 	p.do(func(replica.Now) { seen <- p.Replica.Health(patience) })
 	select {

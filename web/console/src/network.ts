@@ -29,27 +29,34 @@ export function networkPage(visit: Visit): Content {
   ];
 }
 
+/** verdict says whether writes go on, and how many more voters may fail. No other news takes its place. */
+function verdict({ margin }: Status, missing: number): Content {
+  if (margin < 0) return notice("bad", "This gateway can save no writes.", "It reaches no leader that can commit. What has been saved is safe.");
+  const text = margin > 0 ? `Writes would go on if ${count(margin)} of the voters at work failed.` : "One more failure would stop writes.";
+  if (missing > 0) return notice("warn", `Operating without ${plural(missing, "voter")}.`, text);
+  return notice(margin > 0 ? "good" : "warn", "Operating normally.", text);
+}
+
+function historyWarning({ history, leader }: Status): Content {
+  if (!leader || 2 * history.copies > history.voters) return null;
+  const holders = [...(history.holders ?? []), ...(history.others ?? [])];
+  if (history.lost?.length) return notice("bad", "No node in reach holds some of the history.", "Start a node that does, or fill it in from an export.");
+  return notice("warn", "No majority of the voters holds some of the history.", `Keep ${holders.join(", ")} running, and wipe no node.`);
+}
+
 function summary(status: Status, nodes: NodeStatus[]): Content {
   const voters = nodes.filter((node) => node.role === "voter");
-  const working = voters.filter((node) => node.up && node.confirmed).length;
-  const spare = working - (Math.floor(voters.length / 2) + 1);
+  const working = voters.filter((node) => node.signs).length;
   const waiting = nodes.find((node) => node.name === status.leader)?.waiting;
-  const margin = spare > 0 ? `Writes would go on if ${count(spare)} of the voters at work failed.` : "One more failure would stop writes.";
-  let verdict = notice("good", "Operating normally.", margin);
-  if (!status.leader || spare < 0) {
-    verdict = notice("bad", "This gateway can save no writes.", "It reaches no leader with a majority of the voters. What has been saved is safe.");
-  } else if (waiting) {
-    verdict = notice("info", "A change of nodes is under way.", sentence(waiting));
-  } else if (working < voters.length) {
-    verdict = notice("warn", `Operating without ${plural(voters.length - working, "voter")}.`, margin);
-  }
   const figures = facts({
     Leader: status.leader || "None",
     "Voters at work": `${working} of ${voters.length}`,
+    "Copies of the history": `${status.history.copies} of ${status.history.voters}`,
     Entries: nodes.some((node) => node.up) ? count(status.commit) : "–",
     Term: status.term ? count(status.term) : "–",
   });
-  return [verdict, h("section", "card figures", figures)];
+  const change = waiting && notice("info", "A change of nodes is under way.", sentence(`it waits for ${waiting}`));
+  return [verdict(status, voters.length - working), historyWarning(status), change, h("section", "card figures", figures)];
 }
 
 function charts({ now, seconds }: Activity): Content {
@@ -76,10 +83,13 @@ function charts({ now, seconds }: Activity): Content {
 // Nodes answer at slightly different moments, so one is called behind only if it lacks what was committed
 // at the look before.
 function condition(node: NodeStatus, committedBefore: number): Content {
-  if (!node.up) return h("span", { title: node.trouble ?? "" }, badge("bad", "No answer"));
-  if (node.role === "retired") return badge("plain", node.safe_to_stop ? "Safe to switch off" : "Leaving");
-  if (node.join) return [badge("info", "Catching up"), quiet(`${capital(node.join.phase)}, ${Math.floor((100 * node.join.done) / Math.max(node.join.total, 1))}%`)];
-  if (!node.confirmed) return badge("warn", "Starting");
+  if (!node.up) return h("span", { title: node.trouble ?? "" }, node.signs ? badge("warn", "At work, out of reach") : badge("bad", "No answer"));
+  if (node.role === "retired") return [badge("plain", node.safe_to_stop ? "Safe to switch off" : "Leaving"), node.keep && quiet(sentence(`keep it running: ${node.keep}`))];
+  const reasons = [...(node.causes ?? []).map((cause) => cause.detail), node.obstacle].map((reason) => reason && quiet(sentence(reason)));
+  if (node.join) return [badge("info", "Catching up"), quiet(`${capital(node.join.phase)}, ${Math.floor((100 * node.join.done) / Math.max(node.join.total, 1))}%`), reasons];
+  if (!node.confirmed) return [badge("warn", "Starting"), reasons];
+  if (node.obstacle || node.causes?.some((cause) => cause.level === "halted")) return [badge("bad", "Not at work"), reasons];
+  if (node.causes?.length) return [badge("warn", "Needs attention"), reasons];
   return node.commit < committedBefore ? badge("warn", "Behind") : badge("good", "In step");
 }
 

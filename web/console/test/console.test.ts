@@ -188,3 +188,16 @@ test("only the govern token of a governing gateway can vote", async () => {
   await sees(page, "Safe to switch off");
   await picture(page, "proposal-applied");
 });
+
+test("a change of nodes that waits does not hide the margin", async (t) => {
+  const small = new Network(3);
+  t.after(() => small.close());
+  small.run("node", "add", "n4", "--dir", small.path(), "--owner", "bank4");
+  const id = small.as<{ proposal: string }>("bank1", "propose", "nodes", "--add", small.path("nodes", "n4")).proposal;
+  small.signal("n4", "SIGKILL");
+  for (const member of ["bank1", "bank2", "bank3", "bank4", "shipper1", "shipper2", "insurer1"]) small.as(member, "vote", id, "yes", "--anyway");
+  small.signal(small.leader() === "n1" ? "n2" : "n1", "SIGKILL");
+  const page = await signIn(await small.gateway("bank1"));
+  for (const text of ["It waits for n4 to start", "Operating without 1 voter.", "One more failure would stop writes."]) await sees(page, text);
+  await picture(page, "change-waits");
+});

@@ -1,0 +1,68 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml, gateway-alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a voter that dies every 15 s, and is well at every scrape
+    interval: 15s
+    input_series:
+      - { series: 'up{job="tidewater",instance="n1"}', values: 1x20 }
+      - { series: 'process_start_time_seconds{job="tidewater",instance="n1"}', values: 0+15x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{ labels: '{alertname="TidewaterRestarting"}', value: 1 }]
+  - name: a voter that is out of work at every other scrape
+    interval: 15s
+    input_series:
+      - { series: 'tidewater_ready{instance="n1"}', values: 1 0 1 0 1 0 1 0 1 }
+      - { series: 'tidewater_peer_up{instance="n2",peer="n1"}', values: 1 0 1 0 1 0 1 0 1 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TidewaterUnsteady"}', value: 1 }
+          - { labels: '{alertname="TidewaterPeerUnsteady"}', value: 1 }
+  - name: a leader whose followers' syncs stall, and its gateway
+    interval: 15s
+    input_series:
+      - { series: 'tidewater_info{instance="n1",role="voter"}', values: 1x40 }
+      - { series: 'tidewater_trouble{instance="n1",cause="commit-stalled",level="halted"}', values: 0 1x40 }
+      - { series: 'tidewater_gateway_requests_total{instance="g",operation="putRecord",result="unknown"}', values: 0+3x40 }
+      - { series: 'tidewater_gateway_requests_total{instance="g",operation="status",result="ok"}', values: 0+900x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30s
+        exp_samples: [{ labels: '{alertname="TidewaterCannotCommit"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TidewaterCannotCommit"}', value: 1 }
+          - { labels: '{alertname="TidewaterNotWorking"}', value: 1 }
+          - { labels: '{alertname="TidewaterGatewayFailing"}', value: 1 }
+  - name: a twin, and history that one voter of three holds
+    interval: 15s
+    input_series:
+      - { series: 'tidewater_trouble{instance="n1",cause="twin",level="warning"}', values: 1x40 }
+      - { series: 'tidewater_has_leader{instance="n1"}', values: 1x40 }
+      - { series: 'tidewater_history_copies{instance="n1"}', values: 1x40 }
+      - { series: 'tidewater_history_voters{instance="n1"}', values: 3x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TidewaterNeedsAttention"}', value: 1 }
+          - { labels: '{alertname="TidewaterHistoryScarce"}', value: 1 }
+  - name: one planned restart, and a retired node, wake nobody
+    interval: 15s
+    input_series:
+      - { series: 'up{job="tidewater",instance="n1"}', values: 1 0 1x40 }
+      - { series: 'process_start_time_seconds{job="tidewater",instance="n1"}', values: 0 stale 20x40 }
+      - { series: 'tidewater_info{instance="n1",role="voter"}', values: 1 stale 1x40 }
+      - { series: 'tidewater_ready{instance="n1"}', values: 1 stale 0 0 1x40 }
+      - { series: 'tidewater_trouble{instance="n1",cause="unconfirmed",level="halted"}', values: 0 stale 1 1 0x40 }
+      - { series: 'tidewater_info{instance="n4",role="retired"}', values: 1x40 }
+      - { series: 'tidewater_trouble{instance="n4",cause="retired",level="halted"}', values: 1x40 }
+    promql_expr_test:
+      - expr: max_over_time(ALERTS{alertstate="firing"}[10m])
+        eval_time: 10m
+        exp_samples: []
