@@ -29,7 +29,9 @@ type Action struct {
 	File       *document.Document
 	Amount     Amount       // of an amendment, in place of its Cap
 	Expected   *trade.Share // an event of a drawing is refused unless the drawing is for this share
-	Blank      bool         // an issue to bearer, though its File names a party or the bill is straight
+
+	memory versionMemory
+	Blank  bool // an issue to bearer, though its File names a party or the bill is straight
 }
 
 // Done is an action that has been saved.
@@ -157,29 +159,6 @@ func (c *Client) fill(ctx context.Context, a *Action, e *trade.Event, isNew bool
 		return c.fillBillEvent(ctx, a, e)
 	}
 	return c.fillCreditEvent(ctx, a, e)
-}
-
-// buildOn fixes the version of an event, given its document's. Nothing can be filled in for a version that is
-// still to come: the ledger might reach it while the write travels, and save what an older one had said.
-func buildOn(a *Action, e *trade.Event, h *trade.History, position uint64) error {
-	if !a.HasVersion {
-		e.Version, a.Version, a.HasVersion = h.Version, h.Version, true
-	}
-	if e.Version <= h.Version {
-		return nil
-	}
-	denial := errorf(NotNow, trade.RuleFutureVersion, "the write builds on version %d, but %v %q is at version %d", e.Version, trade.KindOf(e.Op), e.Document, h.Version)
-	denial.Position = position
-	return denial
-}
-
-// unread passes on why an event's document could not be read. If it has yet to be issued, a repeat is held
-// to its first version.
-func unread(a *Action, err error) error {
-	if !a.HasVersion && hasRule(err, trade.RuleNotFound) {
-		a.Version, a.HasVersion = 1, true
-	}
-	return err
 }
 
 // notYet softens a read's "not found" for a write, since the document or drawing may come later.

@@ -3,16 +3,54 @@
 The ledger recognises a duplicate by its exact bytes. But a command fills gaps from the state, and its own first copy changes that
 state. A naive repeat is then another write, and is told "refused" about something that it has in fact saved.
 
+The opposite fault is worse: a call is told "refused", and a later copy of it, filled in from a later state, is saved.
+
 | gap | how a naive repeat differs | what the client does |
 |---|---|---|
-| version, reference, drawing | picked afresh | the printed command pins them |
-| a presented bill's version | raised by the lock | takes it from the drawing, less one |
-| who surrendered; an amendment's unchanged cap or expiry | the state has moved on | takes it from the entry that used the version |
-| "the only drawing that fits" | another fits now | guesses only for a new reference, or if the credit has one drawing |
+| version, reference, drawing, bills' versions | picked afresh | the printed command pins them |
+| a version that could not be read at all | each repeat picks its own | the first repeat to read one stores it for the others |
+| a presented bill's version, once saved | raised by the lock | takes it from the drawing, less one |
+| who surrendered | the state has moved on | takes it from the entry that used the version |
+| an amendment's unchanged cap, expiry or tolerance | the state has moved on, or is not there yet | takes it from the terms in force at the version named; "not now" for a future one |
+| "the only drawing that fits" | another fits now | looks up the reference's entry; guesses only for a new reference, or if the credit has one drawing |
 | an expiry of "90 days" | the clock has moved | not offered |
-| the version of an issue | a void bill is issued again at a later one | tries 0 with no read, then searches the history for the same payload |
+| the version of an issue | a void bill is issued again at a later one | the gateway and bulk files name 0 unless told; a single call reads it |
 
-The last row also keeps an old bulk run from bringing a voided document back to life: it gets its first receipt instead.
+## Refused means never
+
+Release 0.1.0 broke this in each of its three doors. Examples had missed it, so a seeded test now tells a trade of 17 steps, mixes
+in 34 of the same steps out of turn, and repeats every saved or refused call after each later save. Run on 0.1.0, it fails 8 of 8
+seeds through the SDK, 7 of 8 through the gateway and 2 of 2 through the commands. A seed takes 0.3 s, or 3 s through the commands.
+
+**An issue's version.** We weighed three ways.
+
+| way | cost |
+|---|---|
+| Call a taken number "not now" | No refusal flips, but callers are told to retry until the misnumbered document gets through. |
+| Always name 0 unless told | Every script that issues an amended bill breaks, and `issue` alone would pick no version. |
+| Name 0 wherever the same input is sent again as a repeat (gateway, bulk, `Again`, the printed command) | Chosen. A single call with no version stays a new write, like a transfer. |
+
+A single issue used to try 0 and read only after a conflict. Pinning that guess would make the printed command of a reissue fail
+for good, and not pinning it let the repeat pick. So it first asks any node for its state, which needs no majority.
+
+A void bill's own document is the one call that has two honest meanings: "give me the receipt again" and "make it live". "Saved"
+misleads the second caller, and "refused" the first. Hence a fourth result, the wrong call, which promises nothing. The same
+holds for an event that could mean several drawings, and for a profile that lacks the key.
+
+**A presentation through the gateway** names no versions of bills. Requiring them would break every caller. Calling every refusal
+"not now" would have a stranger to the credit retry for ever. A list of the rules that rest on a bill would go wrong, since
+`wrong-state` is said of both bill and credit. So after a refusal the client sends the presentation at a version that no bill can
+reach. If the rules refuse that too, the refusal holds at every version. It costs one round trip, and only after a refusal.
+
+**Terms that stay as they are** came from the entry that had used the version. That called an amendment of the cap alone "already
+saved" when the saved one had also moved the expiry. They now come from the terms in force before it.
+
+**Tolerance** is not on the ledger, and an amended cap of 110% may be 100 with 10, or 110 with none. The issue's cap does tell it.
+So it is kept until an amendment takes effect, and asked for afterwards. Scaling the old cap was rejected: it rounds twice, and
+could refuse drawings that add up to the exact amount.
+
+**A revoked key** is refused by the rules, which is true of the signed bytes but not of the write. The client softens it, so old
+nodes need no change.
 
 ## A write that needed one particular node
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"strconv"
 	"strings"
@@ -20,6 +21,7 @@ type event struct {
 	action  client.Action
 	file    string
 	receipt string
+	attempt string
 	// complete, if set, finishes the action from flags that need more than parsing.
 	complete func(args []string) error
 }
@@ -45,6 +47,8 @@ func (a *app) event(op entry.Op, use, short string) *event {
 	flags.StringVar(&e.action.Ref, "ref", "", "a reference of yours under which the write is saved at most once (default: a new one)")
 	flags.Lookup("version").Hidden, flags.Lookup("ref").Hidden = !trade.NamesVersion(op), !trade.NamesRef(op)
 	e.MarkFlagsMutuallyExclusive("version", "ref")
+	flags.StringVar(&e.attempt, "attempt", "", "commands that give one `name` build on the version that the first of them read")
+	flags.Lookup("attempt").Hidden = true // only the command that repeats a write needs it
 	flags.StringVar(&e.receipt, "receipt", "", "write the receipt to this `file`")
 	flags.String("node", "", "has no effect, since a write finds the leader")
 	flags.Lookup("node").Hidden = true // a script may pass the same flags to reads and writes
@@ -97,6 +101,9 @@ func (e *event) prepare(args []string) (err error) {
 }
 
 func (a *app) save(ctx context.Context, c *client.Client, e *event) error {
+	if e.attempt != "" {
+		c.Profile().AsAttempt(e.attempt)(&e.action)
+	}
 	done, err := c.Do(ctx, e.action)
 	if failed, ok := errors.AsType[*client.ActionError](err); ok {
 		return a.failedWrite(e.Command, err, pinned(failed.Again)...)
@@ -132,7 +139,10 @@ func pinned(a client.Action) []string {
 			versions = append(versions, strconv.FormatUint(bill.Version, 10))
 		}
 	}
-	return []string{"ref", a.Ref, "drawing", a.Drawing, "bill-versions", strings.Join(versions, ","), "version", onlyIf(a.HasVersion, strconv.FormatUint(a.Version, 10))}
+	return []string{
+		"ref", a.Ref, "drawing", a.Drawing, "bill-versions", strings.Join(versions, ","),
+		"version", onlyIf(a.HasVersion, strconv.FormatUint(a.Version, 10)), "attempt", onlyIf(a.LacksVersion(), rand.Text()),
+	}
 }
 
 func resultOf(done *client.Done) eventResult {

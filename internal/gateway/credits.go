@@ -130,7 +130,9 @@ type OfDrawing struct {
 }
 
 func (d *OfDrawing) fill(a *client.Action) (*File, error) {
-	a.Document, a.Drawing = d.ID, d.Drawing
+	if a.Document, a.Drawing = d.ID, d.Drawing; d.Drawing == "" {
+		return nil, malformed(`"drawing" is empty`)
+	}
 	return nil, nil
 }
 
@@ -158,8 +160,8 @@ type Refusal struct {
 }
 
 func (r *Refusal) fill(a *client.Action) (*File, error) {
-	a.Document, a.Drawing = r.ID, r.Drawing
-	return r.File, nil
+	_, err := r.OfDrawing.fill(a)
+	return r.File, err
 }
 
 type drawingsQuery struct {

@@ -51,7 +51,7 @@ func loadToken(dir string, s scope) (string, error) {
 	path := filepath.Join(dir, s.String()+".token")
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = createToken(path); err == nil {
+		if err = files.CreateOnce(path, []byte(rand.Text()+"\n")); err == nil { // gateways that start together agree on one
 			text, err = os.ReadFile(path)
 		}
 	}
@@ -60,26 +60,6 @@ func loadToken(dir string, s scope) (string, error) {
 		err = fmt.Errorf("%s must hold 22 to 512 letters, digits or ._~+/=-; remove it to have a new token made", path)
 	}
 	return token, err
-}
-
-// createToken links a whole file into place, so that gateways which start together agree on one token.
-func createToken(path string) error {
-	if err := files.MakeDir(filepath.Dir(path)); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".token") // only its owner can read it
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = fmt.Fprintln(file, rand.Text())
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err = os.Link(file.Name(), path); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return files.SyncDir(filepath.Dir(path)) // or a power cut could replace a token that callers already hold
 }
 
 // scopeOf returns the scope of a request's token, or 0.

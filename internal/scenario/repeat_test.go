@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -49,6 +50,29 @@ func TestThePrintedCommandPicksNoNewVersion(t *testing.T) {
 		bank3 0 credit issue --file samples/credit.txt --number L --beneficiary bank1 --expiry 2999-01-01`)
 	d.shell("bank1", transfer, 0, `"duplicate":true`)
 	d.shell("bank1", present, 1, "builds on version 1")
+}
+
+func TestRepeatsOfACallThatReadNothingAgreeOnAVersion(t *testing.T) {
+	d, ctx := newDesk(t), t.Context()
+	d.script(`
+		shipper1 0 bill issue --file samples/cover.txt --number A --holder bank1
+		shipper1 0 bill issue --file samples/cover.txt --number B --holder bank1`)
+	bank := d.client("bank1")
+	d.equal("stopping", d.Stop(d.Nodes()...), nil)
+	command := strings.Replace(d.json("bank1", "--timeout 300ms bill transfer shipper1/A --to bank2", 3).Repeat, "--timeout 300ms", "", 1)
+	brief, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	_, err := bank.Transfer(brief, "shipper1/B", party("bank2"))
+	failed, _ := errors.AsType[*client.ActionError](err)
+	d.equal("starting", d.Up(ctx), nil)
+
+	d.shell("bank1", command, 0, `"duplicate":false`)
+	first := must(bank.Do(ctx, failed.Again))
+	d.script(`
+		bank2 0 bill transfer shipper1/A --to bank1
+		bank2 0 bill transfer shipper1/B --to bank1`)
+	d.shell("bank1", command, 0, `"duplicate":true`)
+	d.equal("the SDK's repeat", must(bank.Do(ctx, failed.Again)).Position, first.Position)
 }
 
 func TestABulkRerunIssuesNothingThatItRefused(t *testing.T) {

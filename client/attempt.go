@@ -1,0 +1,90 @@
+package client
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/trade"
+)
+
+// A call that fails before it has read its document has no version to hold its repeats to. So they share
+// a memory instead: the first of them to read a version fixes it for all.
+
+// versionMemory returns the first version that it was ever given.
+type versionMemory func(present uint64) (uint64, error)
+
+func rememberInProgram() versionMemory {
+	var once sync.Once
+	var first uint64
+	return func(present uint64) (uint64, error) {
+		once.Do(func() { first = present })
+		return first, nil
+	}
+}
+
+const attemptsDir = "attempts"
+
+// AsAttempt makes all the actions on one document that give the same name, in any program that uses this
+// profile's folder, build on the version that the first of them read.
+func (p *Profile) AsAttempt(name string) Option {
+	return func(a *Action) {
+		kind, id := trade.KindOf(a.Op), a.Document
+		if normal, err := normalizeID(kind, id); err == nil {
+			id = normal
+		}
+		hash := sha256.Sum256(fmt.Appendf(nil, "%v %q %q", kind, id, name))
+		path := filepath.Join(p.path(attemptsDir), hex.EncodeToString(hash[:16]))
+		a.memory = func(present uint64) (uint64, error) {
+			if err := files.CreateOnce(path, strconv.AppendUint(nil, present, 10)); err != nil {
+				return 0, err
+			}
+			text, err := files.ReadAtMost(path, 20)
+			if err != nil {
+				return 0, err
+			}
+			return strconv.ParseUint(string(text), 10, 64)
+		}
+	}
+}
+
+// LacksVersion reports whether an action will read the version that it builds on. In ActionError.Again,
+// that means that nothing was sent.
+func (a *Action) LacksVersion() bool {
+	return !a.HasVersion && !trade.NamesRef(a.Op) && a.Op != trade.OpIssueBill && a.Op != trade.OpIssueCredit
+}
+
+// buildOn fixes the version of an event, given its document's. Nothing can be filled in for a version that is
+// still to come: the ledger might reach it while the write travels, and save what an older one had said.
+func buildOn(a *Action, e *trade.Event, h *trade.History, position uint64) (err error) {
+	if !a.HasVersion {
+		if e.Version = h.Version; a.memory != nil {
+			if e.Version, err = a.memory(h.Version); err != nil {
+				return errorf(WrongCall, "no-memory", "nothing was sent, since the attempt's version cannot be kept in the profile (%v); name the version, which is now %d", err, h.Version)
+			}
+		}
+		a.Version, a.HasVersion = e.Version, true
+	}
+	if e.Version <= h.Version {
+		return nil
+	}
+	denial := errorf(NotNow, trade.RuleFutureVersion, "the write builds on version %d, but %v %q is at version %d", e.Version, trade.KindOf(e.Op), e.Document, h.Version)
+	denial.Position = position
+	return denial
+}
+
+// unread passes on why an event's document could not be read, and sees to it that repeats agree on a version.
+func unread(a *Action, err error) error {
+	switch {
+	case a.HasVersion, a.memory != nil:
+	case hasRule(err, trade.RuleNotFound):
+		a.Version, a.HasVersion = 1, true // that of its issue
+	default:
+		a.memory = rememberInProgram()
+	}
+	return err
+}
