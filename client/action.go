@@ -121,6 +121,7 @@ func (c *Client) do(ctx context.Context, a *Action) (*Done, error) {
 	e := &done.Event
 	if e.Document = id; a.File != nil {
 		if done.File, err = c.committedFile(ctx, a, id); err != nil {
+			a.HasVersion = true // a repeat of an issue that could read nothing is held to version 0
 			return nil, err
 		}
 		e.Commitment, done.salt = done.File.Commit(c.profile.SaltSecret, id)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/trade"
@@ -22,8 +23,13 @@ func (c *Client) committedFile(ctx context.Context, a *Action, id string) (*docu
 	if err != nil {
 		return nil, notYet(err)
 	}
-	if whole, _ := a.File.Commit(c.profile.SaltSecret, id); bill.Commitment == whole {
-		return a.File, nil
+	whole, _ := a.File.Commit(c.profile.SaltSecret, id)
+	var events []Event
+	if bill.Version > firstVoidVersion { // another document may have replaced it
+		events, err = c.events(ctx, trade.KindBill, id, &bill.History, 0, bill.Events)
 	}
-	return a.File.Transport, nil
+	if bill.Commitment == whole || slices.ContainsFunc(events, func(e Event) bool { return e.Write.Op == trade.OpIssueBill && e.Details.Commitment == whole }) {
+		return a.File, err
+	}
+	return a.File.Transport, err
 }

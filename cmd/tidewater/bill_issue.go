@@ -16,7 +16,8 @@ func (a *app) billIssueCommand() *cobra.Command {
 	e.Args = cobra.NoArgs
 	e.Long = `Issue a bill, or many, as their carrier. A DCSA transport document supplies its own number, and whether
 it is to order. If the bill is straight, or its document names a consignee or an endorsee, say which
-member that is, or ask for --blank. Running the same command again is safe, and gives the first receipts.
+member that is, or ask for --blank. Running a saved command again gives the first receipts.
+With --file, a void bill's number is issued again; --version 0 takes only a new number, as --from does.
 
 Keep the receipt. It holds the salt that ties the document to the ledger, and travels with the document.
 
