@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/document"
@@ -108,7 +110,7 @@ func (c *Client) onlyDrawing(ctx context.Context, e *trade.Event, isNew bool) (s
 	}
 	var fitting []string
 	for _, d := range page.Drawings {
-		if len(page.Drawings) == 1 || !isNew || canFollow(e.Op, &d) {
+		if len(page.Drawings) == 1 || !isNew || canFollow(e.Op, cmp.Or(e.For, c.profile.Name), &d) {
 			fitting = append(fitting, d.Number)
 		}
 	}
@@ -125,12 +127,12 @@ func (c *Client) onlyDrawing(ctx context.Context, e *trade.Event, isNew bool) (s
 	return "", errorf(WrongCall, RuleWhichDrawing, "say which drawing of credit %s to %s, such as %s", credit.ID, trade.OpName(e.Op), strings.Join(fitting[:min(len(fitting), 5)], " or "))
 }
 
-func canFollow(op entry.Op, d *trade.Drawing) bool {
+func canFollow(op entry.Op, member string, d *trade.Drawing) bool {
 	switch op {
 	case trade.OpSettle:
 		return d.State == trade.Honoured
 	case trade.OpRefuse:
-		return d.State == trade.Presented
+		return d.Live() && !slices.Contains(d.RefusedBy, member)
 	}
 	return d.Live()
 }

@@ -87,7 +87,7 @@ func (a *app) creditIssueCommand() *cobra.Command {
 	e.fileFlag("its terms, with the amount, such as an MT700")
 	flags.StringVar(&e.action.Document, "number", "", "its number")
 	e.partyFlag(&e.action.Beneficiary, "beneficiary", "who may draw on it")
-	flags.StringVar(&e.action.Nominated, "nominated", "", "the `bank` that may advise, confirm, present and honour")
+	flags.StringVar(&e.action.Nominated, "nominated", "", "the `bank` that may advise, present and honour")
 	flags.StringVar(&e.action.Advising, "advising", "", "the advising `bank`, if not the nominated one")
 	flags.StringVar(&e.action.Confirming, "confirming", "", "the `bank` that is asked to confirm")
 	e.expiryFlag("when it expires")

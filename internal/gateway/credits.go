@@ -69,9 +69,9 @@ type NewCredit struct {
 	File        *File  `json:"file" doc:"Its terms, with the amount, such as an MT700."`
 	Number      string `json:"number" doc:"The credit's number."`
 	Beneficiary party  `json:"beneficiary" doc:"Who may draw on it: MEMBER or MEMBER:CUSTOMER."`
-	Nominated   string `json:"nominated,omitempty" doc:"The bank that may advise, confirm, present and honour."`
+	Nominated   string `json:"nominated,omitempty" doc:"The bank that may advise, present and honour."`
 	Advising    string `json:"advising,omitempty" doc:"The advising bank, if not the nominated one."`
-	Confirming  string `json:"confirming,omitempty" doc:"The bank that is asked to confirm, if not the nominated one."`
+	Confirming  string `json:"confirming,omitempty" doc:"The bank that is asked to confirm. No other may."`
 	Expiry      expiry `json:"expiry" doc:"A day in UTC, such as 2027-04-30, or an RFC 3339 time."`
 	Tolerance   string `json:"tolerance,omitempty" doc:"By how many percent the drawings may exceed the amount."`
 }
