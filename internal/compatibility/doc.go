@@ -14,4 +14,7 @@
 // A release that adds a stored format adds its own, after extending testdata/story.sh to use that format:
 //
 //	go test ./internal/compatibility -run TestStore -store
+//
+// Each testdata/networks/VERSION.tar.gz is a whole network that the release ran until it was killed under load,
+// written by killed.sh beside it. Its private keys serve these tests alone.
 package compatibility
