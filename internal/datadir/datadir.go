@@ -5,6 +5,8 @@
 //	incoming/   a snapshot's rows, while they are downloaded
 //	install     says that incoming/ is complete and verified, and where the ledger goes on from
 //	ledger-id   whose folder this is
+//
+// The folder, ledger/, ledger/archive/ and state/ may each be a volume of its own.
 package datadir
 
 import (
@@ -43,13 +45,13 @@ func (c Config) LedgerDir() string { return c.path("ledger") }
 
 // State returns the settings of the state store.
 func (c Config) State() state.Config {
-	return state.Config{FS: markersLast{c.FS}, Dir: c.path("state"), Genesis: c.Genesis, CacheBytes: c.CacheBytes}
+	return state.Config{FS: markersLast{c.FS}, Dir: c.workPath("state"), Genesis: c.Genesis, CacheBytes: c.CacheBytes}
 }
 
 // Incoming returns the settings of the store into which a snapshot is downloaded.
 func (c Config) Incoming() state.Config {
 	config := c.State()
-	config.Dir = c.path("incoming")
+	config.Dir = c.workPath("incoming")
 	return config
 }
 
@@ -57,13 +59,19 @@ func (c Config) Incoming() state.Config {
 type Data struct {
 	Ledger *ledger.Ledger
 	State  *state.Machine
+	// Folder is for changes to the folder while it is open. Its file system stops working when Check does.
+	Folder Config
 
-	lock io.Closer
+	guard *guard
+	lock  io.Closer
 }
 
 // Found gives a founding node its first disk: the genesis entry, under a stamp that its counter knows.
 func Found(fs vfs.FS, dir string, genesis *governance.Genesis, counter *platform.Counter) (err error) {
 	c := Config{FS: fs, Dir: dir, Genesis: genesis}
+	if err := c.checkVolumes(); err != nil {
+		return err
+	}
 	lock, err := c.claim()
 	if err != nil {
 		return err
@@ -100,7 +108,7 @@ func (c Config) claim() (io.Closer, error) {
 	sealed, err := disk.ReadFile(c.FS, c.path("ledger-id"))
 	if found, ok := disk.Unseal(sealed, 0); ok && !bytes.Equal(found, id[:]) {
 		err = fmt.Errorf("%s holds ledger %x, but the node's genesis is that of %v", c.Dir, found, id)
-	} else if !ok && (err == nil || errors.Is(err, os.ErrNotExist)) {
+	} else if !ok && (err == nil || errors.Is(err, os.ErrNotExist) || disk.Unreadable(err)) {
 		err = disk.ReplaceFile(c.FS, c.path("ledger-id"), disk.Seal(id[:], 0, 0))
 	}
 	if err != nil {
@@ -114,18 +122,28 @@ func (c Config) claim() (io.Closer, error) {
 func Open(c Config) (*Data, error) {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.Ledger.Log = c.Log
-	lock, err := c.claim()
-	if err != nil {
+	if err := c.checkVolumes(); err != nil {
 		return nil, err
 	}
-	d := &Data{lock: lock}
+	d := &Data{guard: &guard{FS: c.FS, folders: map[string]vfs.File{}}}
+	c.FS = d.guard
+	d.Folder = c
 	if err := d.open(c); err != nil {
-		return nil, errors.Join(err, d.Close())
+		return nil, errors.Join(cmp.Or(d.guard.check(), err), d.Close())
 	}
 	return d, nil
 }
 
 func (d *Data) open(c Config) (err error) {
+	if err := d.guard.hold(c.Dir); err != nil {
+		return fmt.Errorf("creating the data folder: %w", err)
+	}
+	if d.lock, err = c.claim(); err != nil {
+		return err
+	}
+	if err := errors.Join(d.guard.hold(c.LedgerDir()), d.guard.hold(c.path("ledger/archive")), c.nestState()); err != nil {
+		return err
+	}
 	if err := c.finishInstall(); err != nil {
 		return fmt.Errorf("installing a snapshot: %w", err)
 	}
@@ -133,21 +151,38 @@ func (d *Data) open(c Config) (err error) {
 		return err
 	}
 	d.State, err = state.Open(c.State())
-	if err == nil && d.State.Size() > max(d.Ledger.Committed(), min(d.Ledger.Size(), 1)) { // the genesis needs no certificate
+	_, gap := d.Ledger.Gap()                                                                       // The state may well be past it.
+	if err == nil && !gap && d.State.Size() > max(d.Ledger.Committed(), min(d.Ledger.Size(), 1)) { // the genesis needs no certificate
 		err = fmt.Errorf("%w: it is at %d, past the ledger's commit, %d", state.ErrDamaged, d.State.Size(), d.Ledger.Committed())
 	}
 	if errors.Is(err, state.ErrDamaged) {
 		c.Log.Warn("the state is set aside, and will be rebuilt", "cause", err)
 		err = d.resetState(c)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return d.guard.hold(c.State().Dir)
 }
 
-// Replayable tells whether the ledger has no known hole from the state's position on. It must not run
-// beside the state's ordered goroutine.
+// Check returns why the stores cannot go on, or nil. With disk.ErrRemoved, a folder or a file has been
+// removed or mounted over, and the cure is to close them and open them again. Any goroutine may call it.
+func (d *Data) Check() error { return cmp.Or(d.guard.check(), d.Ledger.Failure()) }
+
+// Replayable tells whether the ledger has no gap, no known hole from the state's position on, and the
+// tree's edge at that position. It must not run beside the state's ordered goroutine.
 func (d *Data) Replayable() bool {
+	if _, gap := d.Ledger.Gap(); gap {
+		return false
+	}
+	from := d.State.Size()
+	if from < d.Ledger.Size() {
+		if _, err := merkle.EdgeAt(d.Ledger, from); errors.Is(err, ledger.ErrMissing) {
+			return false
+		}
+	}
 	holes := d.Ledger.Missing()
-	return len(holes) == 0 || holes[len(holes)-1].End < d.State.Size()
+	return len(holes) == 0 || holes[len(holes)-1].End < from
 }
 
 func (d *Data) resetState(c Config) (err error) {
@@ -164,7 +199,7 @@ func (d *Data) resetState(c Config) (err error) {
 
 // discard removes a folder. It renames it first, so that a crash cannot leave part of it in place.
 func (c Config) discard(dir string) error {
-	trash := c.path("trash")
+	trash := c.workPath("trash")
 	if err := c.FS.RemoveAll(trash); err != nil {
 		return err
 	}
@@ -173,7 +208,7 @@ func (c Config) discard(dir string) error {
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(disk.SyncDir(c.FS, c.Dir), c.FS.RemoveAll(trash))
+	return errors.Join(disk.SyncDir(c.FS, c.FS.PathDir(trash)), c.FS.RemoveAll(trash))
 }
 
 // Close closes both stores, and unlocks the folder.
@@ -184,5 +219,8 @@ func (d *Data) Close() (err error) {
 	if d.Ledger != nil {
 		err = errors.Join(err, d.Ledger.Close())
 	}
-	return errors.Join(err, d.lock.Close())
+	if d.lock != nil {
+		err = errors.Join(err, d.lock.Close())
+	}
+	return errors.Join(err, d.guard.close())
 }

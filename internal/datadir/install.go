@@ -19,7 +19,7 @@ const (
 // open.
 func Install(c Config, base *ledger.Stretch) error {
 	// The folder's name must be durable before the decision is.
-	if err := disk.SyncDir(c.FS, c.Dir); err != nil {
+	if err := disk.SyncDir(c.FS, c.FS.PathDir(c.Incoming().Dir)); err != nil {
 		return err
 	}
 	return disk.ReplaceFile(c.FS, c.path(installFile), disk.Seal(base.Append([]byte{installFormat}), 0, 0))
@@ -32,7 +32,7 @@ func (c Config) finishInstall() error {
 	sealed, err := disk.ReadFile(c.FS, c.path(installFile))
 	if errors.Is(err, os.ErrNotExist) {
 		return c.discard(incoming)
-	} else if err != nil {
+	} else if err != nil && !disk.Unreadable(err) {
 		return err
 	}
 	record, _ := disk.Unseal(sealed, 0)
@@ -58,5 +58,5 @@ func (c Config) swap(base *ledger.Stretch) error {
 	if err := c.FS.Rename(c.Incoming().Dir, c.State().Dir); err != nil {
 		return err
 	}
-	return disk.SyncDir(c.FS, c.Dir)
+	return disk.SyncDir(c.FS, c.FS.PathDir(c.State().Dir))
 }

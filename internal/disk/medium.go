@@ -12,6 +12,9 @@ import (
 // PageBytes is the unit in which a disk loses data, and in which the system reads and writes it.
 const PageBytes = 4096
 
+// SetAsideSuffix ends the name of a file that could not be opened, and has made way for a new one.
+const SetAsideSuffix = ".unreadable"
+
 // needsCleaning is Linux's EUCLEAN, with which ext4 and XFS report their own damaged structures.
 const needsCleaning = syscall.Errno(117)
 
@@ -67,4 +70,23 @@ func WriteAt(file vfs.File, data []byte, offset int64) error {
 	copy(pages[before:], data)
 	_, err := file.WriteAt(pages, offset-before)
 	return err
+}
+
+// OpenAround opens or creates a file, and returns its contents as ReadAround does. They are durable,
+// even if the last process died between a write and its sync. A file that the medium has lost as a whole
+// is made anew.
+func OpenAround(fs vfs.FS, path string) (file vfs.File, data []byte, lost []int64, err error) {
+	if file, err = fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); Unreadable(err) {
+		if err = fs.Rename(path, path+SetAsideSuffix); err == nil {
+			file, err = fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		}
+	}
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	data, lost, err = ReadAround(file)
+	if err = errors.Join(err, file.SyncData()); err != nil {
+		return nil, nil, nil, errors.Join(err, file.Close())
+	}
+	return file, data, lost, nil
 }

@@ -67,19 +67,17 @@ type baseFiles struct {
 	last   *base // nil if no copy is intact
 }
 
+func baseName(i int) string { return fmt.Sprint(i+1, ".base") }
+
 // open reads the copies, and leaves both of them durable and equal.
 func (f *baseFiles) open(fs vfs.FS, dir string) error {
 	var found [2]*base
 	for i := range found {
-		file, err := fs.OpenReadWrite(fs.PathJoin(dir, fmt.Sprint(i+1, ".base")), vfs.WriteCategoryUnspecified)
+		file, data, _, err := disk.OpenAround(fs, fs.PathJoin(dir, baseName(i)))
 		if err != nil {
 			return err
 		}
 		f.copies = append(f.copies, file)
-		data, err := disk.ReadAll(file)
-		if err = errors.Join(err, file.SyncData()); err != nil {
-			return err
-		}
 		if found[i], err = parseBase(data); err != nil {
 			return err
 		}

@@ -113,7 +113,8 @@ func TestWriteIsOneWriteAndOneSync(t *testing.T) {
 	d.commit(5)
 	seen = nil
 	must(t, d.write())
-	if !slices.Equal(seen, []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData}) {
+	// The last two check that the file still has its name, and touch no disk.
+	if !slices.Equal(seen, []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData, errorfs.OpStat, errorfs.OpFileStat}) {
 		t.Fatalf("the operations were %v", seen)
 	}
 }

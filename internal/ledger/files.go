@@ -18,9 +18,6 @@ import (
 // maxOpenFiles bounds the archive's open files, apart from those in use at the moment.
 const maxOpenFiles = 128
 
-// setAsideSuffix ends the name of a file that could not be opened, and has made way for a new one.
-const setAsideSuffix = ".unreadable"
-
 // errDamaged means that stored bytes are absent, unreadable or fail their checksum.
 var errDamaged = errors.New("stored data is damaged")
 
@@ -70,7 +67,7 @@ func (f *files) acquire(key fileKey, create bool) (*openFile, error) {
 	if unusable(err) && !create {
 		return nil, errDamaged
 	} else if unusable(err) {
-		if err = f.fs.Rename(path, path+setAsideSuffix); err == nil {
+		if err = f.fs.Rename(path, path+disk.SetAsideSuffix); err == nil {
 			opened, err = f.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		}
 	}
@@ -89,7 +86,7 @@ func unusable(err error) bool {
 func (f *files) removeSetAside() error {
 	names, err := f.fs.List(f.dir)
 	for _, name := range names {
-		if strings.HasSuffix(name, setAsideSuffix) {
+		if strings.HasSuffix(name, disk.SetAsideSuffix) {
 			_ = f.fs.RemoveAll(f.fs.PathJoin(f.dir, name)) // A file that cannot even be removed only takes space.
 		}
 	}

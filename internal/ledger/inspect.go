@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -33,7 +34,7 @@ type inspector struct {
 func (l *Ledger) Inspect() error {
 	l.inspector.Lock()
 	defer l.inspector.Unlock()
-	if err := l.failed(); err != nil {
+	if err := cmp.Or(l.failed(), l.checkNames()); err != nil {
 		return err
 	}
 	count, due := l.archive.segments(), l.archive.suspects.list()

@@ -74,7 +74,7 @@ func TestALostFileIsOneHole(t *testing.T) {
 				if err := differs(d.Ledger, d.synced); err != nil || !d.Whole() {
 					t.Fatalf("%s, running %t, file %d: %v, with holes %v", name, running, first, err, d.Missing())
 				}
-				if aside, _ := filepath.Glob(folder + "/archive/*" + setAsideSuffix); len(aside) > 0 {
+				if aside, _ := filepath.Glob(folder + "/archive/*" + disk.SetAsideSuffix); len(aside) > 0 {
 					t.Fatalf("%v is left", aside)
 				}
 				must(t, d.Close())

@@ -13,10 +13,12 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/disk"
 	"tidewater.example/tidewater/internal/platform"
 	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
@@ -36,6 +38,7 @@ type Ledger struct {
 	archive *archive
 	bases   *baseFiles
 	found   marks // as at Open
+	gap     *gap  // nil unless the log waits for entries that it has lost
 
 	// The ordered goroutine writes these, and any reads them.
 	window      atomic.Pointer[window]
@@ -215,6 +218,9 @@ func (l *Ledger) Write(batches ...*Batch) error {
 	if err := l.failed(); err != nil || len(batches) == 0 {
 		return err
 	}
+	if err := l.DropGap(); err != nil {
+		return err
+	}
 	needs, err := l.log.write(batches)
 	switch {
 	case err != nil:
@@ -239,7 +245,12 @@ func (l *Ledger) fail(err error) error {
 	if err == nil {
 		return nil
 	}
-	final := fmt.Errorf("the ledger cannot write to its disk (free space or replace the disk, then start the node again): %w", err)
+	final := fmt.Errorf("the ledger cannot write to its disk (free space, or copy the data folder to a sound disk, and start the node again): %w", err)
+	if errors.Is(err, disk.ErrRemoved) {
+		final = err
+	} else if errors.Is(err, os.ErrNotExist) {
+		final = fmt.Errorf("a folder of the ledger: %w: %w", disk.ErrRemoved, err)
+	}
 	l.failure.CompareAndSwap(nil, &final)
 	return l.failed()
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -69,6 +70,9 @@ func (g *log) write(batches []*Batch) (need, error) {
 		return upkeepNotDue, err
 	}
 	if err := erase(discarded); err != nil {
+		return upkeepNotDue, err
+	}
+	if err := disk.StillAt(g.fs, g.fs.PathJoin(g.dir, f.place.file.name), f.place.file); errors.Is(err, disk.ErrRemoved) {
 		return upkeepNotDue, err
 	}
 	if cap(g.blocks) > g.options.LogBytes {
@@ -182,7 +186,7 @@ func (g *log) release(replayFrom uint64) {
 func erase(places []extent) error {
 	var touched []*logFile
 	for _, place := range places {
-		if _, err := place.file.WriteAt(make([]byte, place.length), place.offset); err != nil {
+		if err := disk.WriteAt(place.file, make([]byte, place.length), place.offset); err != nil {
 			return err
 		}
 		if !slices.Contains(touched, place.file) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -23,7 +24,12 @@ func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 		log:       &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
 	}
 	err := l.load(fs, dir)
-	if err == nil {
+	if errors.Is(err, errPatched) {
+		if err := l.closeFiles(); err != nil {
+			return nil, err
+		}
+		return Open(fs, dir, options)
+	} else if err == nil {
 		err = l.inspectAll()
 	}
 	if err != nil {
@@ -48,7 +54,7 @@ func (l *Ledger) keepInspecting() {
 		case <-time.After(inspectPeriod):
 		}
 		err := l.Inspect()
-		if err != nil && !failing {
+		if err != nil && !failing && l.failed() == nil {
 			l.options.Log.Warn("the ledger's files could not be checked", "cause", err)
 		}
 		failing = err != nil
@@ -81,19 +87,39 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	if !intact || !matches {
-		l.salvage(found, b)
+	l.bases.last = b
+	if intact && matches {
+		l.begin(l.log.tip.marks)
+		if baseless {
+			if err := l.moveBase(); err != nil {
+				return err
+			}
+		}
+		return l.log.resume(found)
 	}
-	if !intact || !matches || baseless {
-		l.bases.last = b
-		if err := l.moveBase(); err != nil {
-			return err
+
+	left := l.salvageable(found, b)
+	if matches && !baseless {
+		l.gap = l.findGap(found, b)
+	}
+	if l.gap != nil {
+		if patched, err := l.patchAlone(); patched || err != nil {
+			return cmp.Or(err, errPatched)
 		}
 	}
-	l.found = l.log.tip.marks
-	l.term, l.votedFor = l.found.term, l.found.votedFor
+	l.Truncate(l.Committed())
+	l.begin(left.marks)
+	if l.gap == nil {
+		return l.salvage(found, left)
+	}
+	l.gap.salvaged = left
+	return nil
+}
+
+// begin takes what has been loaded to be all that is on disk.
+func (l *Ledger) begin(m marks) {
+	l.found, l.term, l.votedFor = m, m.term, m.votedFor
 	l.uncut, l.changed, l.cutCertificate = l.Size(), false, l.Certificate()
-	return l.log.resume(found)
 }
 
 // replay fills the window from the base and the log's chain. It stops at a certificate that does not
@@ -126,17 +152,24 @@ func (l *Ledger) replay(b *base) (matches bool, err error) {
 	return true, nil
 }
 
-// salvage keeps what a damaged log proves to be committed, and the latest election vote that it shows.
-func (l *Ledger) salvage(found *scan, b *base) {
-	l.Truncate(l.Committed())
+// salvageable returns what a damaged log proves to be committed, with the latest election vote that it shows.
+func (l *Ledger) salvageable(found *scan, b *base) tip {
 	m := b.marks
 	if last := len(found.frames) - 1; last >= 0 && found.frames[last].sequence > b.synced {
 		m = found.frames[last].marks
 	}
 	m.stamp, m.damaged = platform.Stamp{}, true
-	l.log.frames = nil
-	l.log.tip = tip{sequence: max(found.highest, b.synced), size: l.Size(), marks: m, certificate: l.Certificate()}
-	l.options.Log.Warn("the ledger's log is damaged; the node keeps what is provably committed and takes the rest from its peers", "kept", l.Size())
+	return tip{sequence: max(found.highest, b.synced), size: l.Committed(), marks: m, certificate: l.Certificate()}
+}
+
+// salvage durably drops the rest of a damaged log.
+func (l *Ledger) salvage(found *scan, left tip) error {
+	l.options.Log.Warn("the ledger's log is damaged; the node keeps what is provably committed and takes the rest from its peers", "kept", left.size)
+	l.log.setChain(nil, left)
+	if err := l.moveBase(); err != nil {
+		return err
+	}
+	return l.log.resume(found)
 }
 
 func leafHashes(entries [][]byte) []merkle.Hash {
@@ -157,6 +190,7 @@ func (l *Ledger) Close() error {
 	if err == nil {
 		err = l.moveBase()
 	}
+	l.putBack()
 	return errors.Join(err, l.closeFiles())
 }
 

@@ -25,6 +25,9 @@ func (l *Ledger) rebase(s *Stretch) error {
 	if err != nil {
 		return err
 	}
+	if err := l.DropGap(); err != nil {
+		return err
+	}
 	own, err := l.RootAt(s.End())
 	switch {
 	case err == nil && own == root, errors.Is(err, ErrMissing): // Holes are in committed history.

@@ -3,11 +3,8 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/disk"
 )
@@ -16,7 +13,7 @@ import (
 type scan struct {
 	frames  []*frame            // the complete ones, in ascending order
 	places  map[uint64][]extent // the intact blocks of every frame, complete or not
-	broken  []extent            // blocks that are neither intact nor zero
+	broken  []extent            // blocks that are neither intact nor zero, or cannot be read
 	highest uint64
 }
 
@@ -32,18 +29,15 @@ func (g *log) open() (*scan, error) {
 		if !strings.HasSuffix(name, logSuffix) {
 			continue
 		}
-		opened, err := g.fs.OpenReadWrite(g.fs.PathJoin(g.dir, name), vfs.WriteCategoryUnspecified)
+		opened, data, lost, err := disk.OpenAround(g.fs, g.fs.PathJoin(g.dir, name))
 		if err != nil {
 			return nil, err
 		}
-		file := &logFile{File: opened, name: name}
+		file := &logFile{File: opened, name: name, bytes: int64(len(data))}
 		g.files = append(g.files, file)
-		data, err := disk.ReadAll(file)
-		// The last process may have died between a write and its sync. What is read here counts as durable.
-		if err = errors.Join(err, file.SyncData()); err != nil {
-			return nil, err
+		for _, offset := range lost {
+			s.broken = append(s.broken, extent{file, offset, min(disk.PageBytes, file.bytes-offset)})
 		}
-		file.bytes = int64(len(data))
 		s.read(file, data, g.options.BlockBytes, g.replayFrom)
 	}
 	slices.SortFunc(s.frames, func(a, b *frame) int { return cmp.Compare(a.sequence, b.sequence) })
@@ -91,18 +85,35 @@ func (s *scan) read(file *logFile, data []byte, blockBytes int, replayFrom uint6
 func (g *log) chain(s *scan, b *base) (intact bool) {
 	g.tip = tip{sequence: b.replayFrom - 1, size: b.stretch.End(), marks: b.marks, certificate: b.certificate}
 	for _, f := range s.frames {
-		i, linked := slices.BinarySearchFunc(g.frames, f.previous, func(f *frame, sequence uint64) int {
-			return cmp.Compare(f.sequence, sequence)
-		})
-		if linked && g.frames[i].end() == f.first || f.previous < b.replayFrom && f.first <= b.stretch.End() {
+		if g.leadsTo(f) || f.previous < b.replayFrom && f.first <= b.stretch.End() {
 			g.link(f)
 		}
 	}
+	return g.tip.sequence >= s.synced(b)
+}
+
+// leadsTo tells whether a frame follows one that is on the chain.
+func (g *log) leadsTo(f *frame) bool {
+	i, found := slices.BinarySearchFunc(g.frames, f.previous, func(f *frame, sequence uint64) int {
+		return cmp.Compare(f.sequence, sequence)
+	})
+	return found && g.frames[i].end() == f.first
+}
+
+// synced returns the last frame that is known to have been synced.
+func (s *scan) synced(b *base) uint64 {
 	synced := s.highest
 	if last := len(s.frames) - 1; synced > 0 && (last < 0 || s.frames[last].sequence != synced) {
 		synced--
 	}
-	return g.tip.sequence >= max(synced, b.synced)
+	return max(synced, b.synced)
+}
+
+// setChain replaces the chain, while nothing is being written.
+func (g *log) setChain(frames []*frame, t tip) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.frames, g.tip = frames, t
 }
 
 // resume erases what is not on the chain, which is a torn frame or a discarded tail, and finds where

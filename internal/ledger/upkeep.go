@@ -48,6 +48,9 @@ func (l *Ledger) moveBase() error {
 	if err := l.archiveBefore(size); err != nil {
 		return err
 	}
+	if last := l.bases.last; t.sequence < last.synced { // The chain ends at a gap, and the base knows more.
+		t.sequence, t.marks = last.synced, last.marks
+	}
 	l.archive.newHoles.Store(false)
 	stretch, err := l.Base(size)
 	if err != nil {

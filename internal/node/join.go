@@ -135,7 +135,7 @@ func (s *session) fetchUntil(ctx context.Context, needless func(context.Context)
 			}
 		}
 	})
-	return s.transfers.Fetch(ctx, s.folder())
+	return s.transfers.Fetch(ctx, s.data.Folder)
 }
 
 // install ends the session after a fetch, so that the next one finds the snapshot in place.

@@ -11,15 +11,10 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/join"
-	"tidewater.example/tidewater/internal/ledger"
-	"tidewater.example/tidewater/internal/state"
 	"tidewater.example/tidewater/receipt"
 )
 
 const (
-	// maxRebuilds bounds how often one process reopens its stores after damage. A disk that keeps
-	// failing needs a person.
-	maxRebuilds = 3
 	// longReplay is the number of entries above which a snapshot is quicker than replaying them.
 	longReplay = 2 << 20
 	// offerWait is how long a node with no state waits for a snapshot to be offered, before it replays.
@@ -27,19 +22,6 @@ const (
 	mendPoll  = 20 * time.Millisecond
 	seedPause = 2 * time.Second
 )
-
-// recover turns a failure that a rebuild can mend into a reopen. Both stores remember the damage that
-// they have met, so the next session does the rest.
-func (s *session) recover(err error) error {
-	if !errors.Is(err, state.ErrDamaged) && !errors.Is(err, ledger.ErrMissing) {
-		return err
-	}
-	if s.rebuilds++; s.rebuilds > maxRebuilds {
-		return fmt.Errorf("the data folder keeps turning out damaged; start the node on another disk, and keep this one until the node is ready: %w", err)
-	}
-	s.soughtState = false
-	return reopen{reason: fmt.Sprint("rebuilding after damage: ", err)}
-}
 
 // seeksState tells whether the state is so far behind the ledger that it should come from peers.
 func (s *session) seeksState() bool {
@@ -75,6 +57,9 @@ func (s *session) mend(stop context.Context) error {
 	parts.Go(func() { s.transfers.Keep(ctx) })
 	parts.Go(func() { s.seekDirectory(ctx) })
 
+	if _, gap := s.data.Ledger.Gap(); gap {
+		return s.patchLog(ctx)
+	}
 	err = context.Canceled
 	if s.seeksState() {
 		s.soughtState = true

@@ -49,9 +49,10 @@ type node struct {
 	lagging  atomic.Pointer[session] // the session whose last trial read failed, if it did
 	erased   atomic.Bool
 
-	installed   bool // a snapshot has been installed
-	soughtState bool // peers have been asked for the state since it was last lost
-	rebuilds    int  // after damage
+	installed   bool      // a snapshot has been installed
+	soughtState bool      // peers have been asked for the state since it was last lost
+	rebuilds    int       // after damage
+	reopenAt    time.Time // the earliest start of the session after the last of them
 }
 
 // Run runs the node whose folder is dir until ctx ends. A leader passes the lead on before it stops.

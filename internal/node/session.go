@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -25,7 +26,7 @@ const (
 )
 
 // session is one start of a node, as the platform counts them: from opening its stores to closing them.
-// A process has more than one only if it installs a snapshot or rebuilds its state.
+// A process has more than one only if it installs a snapshot or meets damage.
 type session struct {
 	*node
 	data      *datadir.Data
@@ -35,18 +36,18 @@ type session struct {
 	transfers *join.Node
 }
 
-func (n *node) runSession(stop context.Context) (err error) {
-	settings := n.home.Settings
-	s := &session{node: n}
-	s.data, err = datadir.Open(n.folder())
-	if err != nil {
+func (n *node) runSession(stop context.Context) error {
+	data, err := n.openData(stop)
+	if data == nil {
 		return err
 	}
-	defer func() {
-		if closing := s.data.Close(); err == nil {
-			err = closing
-		}
-	}()
+	s := &session{node: n, data: data}
+	err = s.watched(stop, s.run)
+	return cmp.Or(err, data.Close())
+}
+
+func (s *session) run(stop context.Context) error {
+	n, settings := s.node, s.home.Settings
 	if !s.data.Replayable() || s.seeksState() {
 		return s.mend(stop)
 	}
@@ -84,7 +85,7 @@ func (n *node) runSession(stop context.Context) (err error) {
 	parts.Wait()
 	s.server.Wait()
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
-		return s.recover(err)
+		return err
 	}
 	return nil
 }
@@ -109,7 +110,7 @@ func (s *session) assemble() error {
 	stored := s.data.State.Size()
 	core, err := replica.Open(config, clock.Now())
 	if err != nil {
-		return s.recover(err)
+		return err
 	}
 	s.Log.Info("opened", "start", start, "size", s.data.Ledger.Size(), "replayed", s.data.Ledger.Size()-stored,
 		"took", time.Since(clock.Began), "disk_current", config.Trusted)

@@ -150,7 +150,8 @@ func (s *diskStore) start() (*Machine, error) {
 // use, for which throwing the store away would be no cure.
 func classify(err error) error {
 	_, fromSystem := errors.AsType[syscall.Errno](err)
-	if errors.Is(err, ErrDamaged) || errors.Is(err, errLocked) || errors.Is(err, errCannotWrite) || fromSystem && !errors.Is(err, fs.ErrNotExist) {
+	fromSystem = fromSystem && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnreadable)
+	if errors.Is(err, ErrDamaged) || errors.Is(err, errLocked) || errors.Is(err, errCannotWrite) || fromSystem {
 		return fmt.Errorf("opening the state store: %w", err)
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -158,7 +159,7 @@ func classify(err error) error {
 
 // fail stops the machine, and marks the store if it is corrupt.
 func (s *diskStore) fail(err error) {
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, errUnreadable) || errors.Is(err, fs.ErrNotExist) {
 		// Without the mark, the next run meets the damage again and has another try at this.
 		if f, createErr := s.config.FS.Create(s.config.FS.PathJoin(s.config.Dir, damagedFile), vfs.WriteCategoryUnspecified); createErr == nil {
 			_ = f.Close()

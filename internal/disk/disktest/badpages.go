@@ -62,7 +62,7 @@ func (fs *BadPages) access(path string, offset int64, length int, write bool) er
 		if write && offset <= at && at+disk.PageBytes <= end {
 			delete(fs.bad, p)
 		} else if fs.bad[p] {
-			return &os.PathError{Op: "access", Path: path, Err: syscall.EIO}
+			return &os.PathError{Op: "using", Path: path, Err: syscall.EIO}
 		}
 	}
 	return nil

@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tidewater.example/tidewater/merkle"
+)
+
+// A log can be damaged in the middle and sound at its end. If a certificate past the damage covers
+// what was lost, those entries are committed, and any peer can give them back. The node has then
+// forgotten nothing that it promised, so it keeps its stamp.
+//
+// Until that is done the ledger has a gap. It shows only what is committed before the gap, counts as
+// damaged, and leaves the log's files as they are.
+
+// maxGapEntries is more than the log ever holds. A larger gap means that the base is an old copy.
+const maxGapEntries = 1 << 21
+
+var errPatched = errors.New("the ledger must be opened again, now that its log is patched")
+
+// gap is the first damage in a log whose end is sound.
+type gap struct {
+	scan     *scan
+	kept     uint64 // the committed size before it
+	after    *log   // the frames that follow it, up to any further damage
+	salvaged tip    // what is left if it is given up
+	patched  bool
+}
+
+// findGap returns nil if the log's end is in doubt, or no certificate covers what is lost.
+func (l *Ledger) findGap(s *scan, b *base) *gap {
+	var runs []*log
+	for _, f := range s.frames {
+		if f.sequence <= l.log.tip.sequence {
+			continue
+		}
+		if len(runs) == 0 || !runs[len(runs)-1].leadsTo(f) {
+			runs = append(runs, &log{})
+		}
+		runs[len(runs)-1].link(f)
+	}
+	covered := func(run *log) bool {
+		c, first := run.tip.certificate, run.frames[0].first
+		return c != nil && c.Size >= max(first, l.Committed()) && c.Size <= run.tip.size && first <= l.Committed()+maxGapEntries
+	}
+	if last := len(runs) - 1; last < 0 || runs[last].tip.sequence < s.synced(b) || !covered(runs[last]) {
+		return nil
+	}
+	return &gap{scan: s, kept: l.Committed(), after: runs[slices.IndexFunc(runs, covered)]}
+}
+
+// Gap returns the committed entries that the log has lost, if it waits for them. The span begins at a
+// bundle boundary, as Extract needs. It is for the ordered goroutine.
+func (l *Ledger) Gap() (Span, bool) {
+	if l.gap == nil {
+		return Span{}, false
+	}
+	return Span{First: l.gap.kept &^ (l.BundleEntries() - 1), End: l.gap.after.frames[0].first}, true
+}
+
+// Patch takes the entries of the Gap, and makes them durable if they lead to the root of this log's own
+// certificate. The ledger must then be closed and opened again, which may show a further gap. It is for
+// the ordered goroutine.
+func (l *Ledger) Patch(entries [][]byte) error {
+	span, open := l.Gap()
+	if !open || l.gap.patched || uint64(len(entries)) != span.End-span.First {
+		return fmt.Errorf("%d entries do not fit a gap in the log", len(entries))
+	}
+	return l.patch(entries[l.gap.kept-span.First:])
+}
+
+// patchAlone closes a gap in which only frames without entries were lost, and tells whether it did.
+func (l *Ledger) patchAlone() (bool, error) {
+	first := l.gap.after.frames[0].first
+	if first > l.Size() {
+		return false, nil
+	}
+	own, err := l.Read(min(first, l.gap.kept), first, math.MaxInt)
+	if err == nil {
+		l.Truncate(l.gap.kept)
+		err = l.patch(own)
+	}
+	if err != nil && l.failed() == nil {
+		// The entries before the gap are a tail that was discarded. If there are none, no peer can help.
+		if first <= l.gap.kept {
+			l.gap = nil
+		}
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// patch moves the base past the gap, given the entries from the commit up to the frames after it.
+func (l *Ledger) patch(entries [][]byte) error {
+	g := l.gap
+	entries = slices.Clone(entries)
+	for _, f := range g.after.frames {
+		have := g.kept + uint64(len(entries))
+		entries = append(entries, f.entries[min(have-f.first, uint64(len(f.entries))):]...)
+	}
+	c := g.after.tip.certificate
+	entries = entries[:c.Size-g.kept]
+	leaves := leafHashes(entries)
+	tree, err := merkle.EdgeAt(l, g.kept)
+	if err != nil {
+		return err
+	}
+	for _, leaf := range leaves {
+		tree.Append(leaf)
+	}
+	if tree.Root() != c.Root {
+		return fmt.Errorf("the entries from position %d do not lead to this node's root at %d", g.kept, c.Size)
+	}
+
+	l.upkeep.Lock()
+	defer l.upkeep.Unlock()
+	l.Append(entries, leaves)
+	l.Commit(c)
+	l.log.setChain(g.after.frames, g.after.tip)
+	g.patched = true
+	if err := l.moveBase(); err != nil {
+		return l.fail(err)
+	}
+	l.options.Log.Info("the damage in the ledger's log is mended", "first", g.kept, "end", c.Size)
+	return nil
+}
+
+// DropGap gives up on the Gap, if there is one. The ledger keeps what comes before it, and loses its
+// stamp. The first Write does the same. It is for the ordered goroutine, until then.
+func (l *Ledger) DropGap() error {
+	g := l.gap
+	if g == nil {
+		return nil
+	} else if g.patched {
+		return errPatched
+	}
+	l.upkeep.Lock()
+	defer l.upkeep.Unlock()
+	l.gap = nil
+	return l.fail(l.salvage(g.scan, g.salvaged))
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/tidewater/internal/datadir"
+	"tidewater.example/tidewater/internal/disk"
+	"tidewater.example/tidewater/internal/join"
+	"tidewater.example/tidewater/internal/ledger"
+	"tidewater.example/tidewater/internal/state"
+)
+
+const (
+	// folderPoll is how often a node looks whether its data folder is still there, or there at last.
+	folderPoll = 200 * time.Millisecond
+	// A node never gives up on damage. After promptRebuilds in a row it waits a second longer each time,
+	// up to maxRebuildPause. The row ends after calmAfter without one.
+	promptRebuilds  = 3
+	maxRebuildPause = 30 * time.Second
+	calmAfter       = 10 * time.Minute
+)
+
+// openData opens the data folder, and waits for it if its volume is not mounted. It returns neither data
+// nor an error if stop ends first.
+func (n *node) openData(stop context.Context) (*datadir.Data, error) {
+	pause := time.Until(n.reopenAt)
+	for said := ""; ; pause = folderPoll {
+		select {
+		case <-stop.Done():
+			return nil, nil
+		case <-time.After(pause):
+		}
+		data, err := datadir.Open(n.folder())
+		if !errors.Is(err, datadir.ErrNotMounted) && !errors.Is(err, disk.ErrRemoved) {
+			return data, err
+		}
+		if err.Error() != said {
+			said = err.Error()
+			n.Log.Warn("waiting for the data folder", "cause", err)
+		}
+	}
+}
+
+// watched runs work until stop ends, or the data folder is no longer the one that was opened. Either that
+// or damage makes it ask for another session, which starts from whatever is then on disk.
+func (s *session) watched(stop context.Context, work func(stop context.Context) error) error {
+	ctx, cancel := context.WithCancel(stop)
+	defer cancel()
+	ended := make(chan error)
+	go func() { ended <- work(ctx) }()
+	for {
+		select {
+		case <-time.After(folderPoll):
+			if s.data.Check() != nil {
+				cancel()
+			}
+		case err := <-ended:
+			if failure := s.data.Check(); failure != nil && stop.Err() == nil {
+				time.Sleep(folderPoll) // so that an rm that is under way can finish
+				err = failure
+			}
+			return s.recover(err)
+		}
+	}
+}
+
+// recover turns a failure that a rebuild can mend into a reopen. Both stores remember the damage that
+// they have met, so the next session does the rest.
+func (s *session) recover(err error) error {
+	if !errors.Is(err, state.ErrDamaged) && !errors.Is(err, ledger.ErrMissing) && !errors.Is(err, disk.ErrRemoved) {
+		return err
+	}
+	if time.Since(s.reopenAt) > calmAfter {
+		s.rebuilds = 0
+	}
+	s.rebuilds++
+	pause := min(time.Duration(max(0, s.rebuilds-promptRebuilds))*time.Second, maxRebuildPause)
+	if pause > 0 {
+		s.Log.Error("the data folder keeps turning out damaged, so its disk may be failing; to change the disk, stop the node and copy the folder over",
+			"times", s.rebuilds, "pause", pause)
+	}
+	s.soughtState, s.reopenAt = false, time.Now().Add(pause)
+	return reopen{reason: fmt.Sprint("rebuilding after damage: ", err)}
+}
+
+// patchLog ends a mending session once the gap in the log is closed, or given up.
+func (s *session) patchLog(ctx context.Context) error {
+	err := s.transfers.PatchLog(ctx)
+	if errors.Is(err, join.ErrNoSource) {
+		s.Log.Warn("the node will be confirmed through the others instead of mending its log", "cause", err)
+		err = s.data.Ledger.DropGap()
+	}
+	if ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return reopen{reason: "the gap in the log is dealt with"}
+}

@@ -1,0 +1,45 @@
+package node_test
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/disk/disktest"
+	"tidewater.example/tidewater/internal/node"
+)
+
+// n3 runs in the test's own process, on a disk whose pages the test can lose.
+func TestANodeMendsWhatItsDiskCannotRead(t *testing.T) {
+	w := newWard(t)
+	w.archive()
+	w.must(w.Stop("n3"))
+	for _, pattern := range []string{"state/rows/*.sst", "state/rows/MANIFEST*", "ledger/1.base", "ledger/*.base", "ledger/*.log", "ledger/archive/*", "ledger-id"} {
+		t.Log("losing the first page of", pattern)
+		fs := &disktest.BadPages{FS: vfs.Default}
+		for _, path := range w.files("n3", pattern) {
+			fs.Lose(path, 0, 1)
+		}
+		log, err := os.OpenFile(w.LogPath("n3"), os.O_WRONLY|os.O_APPEND, 0)
+		w.must(err)
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() {
+			if err := node.Run(ctx, w.NodeDir("n3"), node.Options{FS: fs, Log: slog.New(slog.NewTextHandler(log, nil))}); err != nil {
+				t.Errorf("n3 stopped: %v", err)
+			}
+		})
+		if pattern != "ledger/archive/*" { // Fetched records go elsewhere in their file.
+			w.await("the pages to be written again", func() bool { return fs.Lost() == 0 || t.Failed() })
+		}
+		w.checkWhole()
+		stop()
+		running.Wait()
+		w.must(log.Close())
+	}
+}
