@@ -25,7 +25,7 @@ func (g *guard) hold(dir string) error {
 	if err := disk.MakeDir(g, dir); err != nil {
 		return err
 	}
-	folder, err := g.FS.OpenDir(dir)
+	folder, err := g.OpenDir(dir)
 	if err != nil {
 		return err
 	}

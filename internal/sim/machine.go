@@ -34,6 +34,7 @@ type machine struct {
 	process  *process      // nil while it is down
 
 	// For the adversary and the checker only.
+	decay
 	copies      []image
 	hurt        bool // it has lost its disk, and has not made up for that yet
 	starts      int
@@ -77,7 +78,7 @@ func (w *world) openCounter(m *machine) *platform.Counter {
 
 // start boots a machine, unless it is up.
 func (w *world) start(m *machine) {
-	if m.process != nil {
+	if m.process != nil || m.rotten && !w.mendLog(m) {
 		return
 	}
 	m.starts++
@@ -87,7 +88,7 @@ func (w *world) start(m *machine) {
 	must(err)
 	p.ledger, err = ledger.Open(errorfs.Wrap(m.disk.fs, errorfs.InjectorFunc(p.burnFuse)), ledgerDir, ledger.Tiny())
 	must(err)
-	if p.ledger.Damaged() {
+	if p.ledger.Damaged() && !m.rotten {
 		fail("crash-is-no-damage", "%s finds its ledger damaged", m.name)
 	}
 	p.state = state.NewInMemory(w.consortium.Genesis, m.disk.store)
@@ -145,6 +146,9 @@ func (w *world) crash(m *machine, noticed bool) {
 	m.process, m.pausedUntil = nil, 0
 	w.count("crashes")
 	w.logf("%s crashes", m.name)
+	if w.chance(w.weather.rot) {
+		w.rot(m)
+	}
 	if noticed {
 		w.disconnect(m)
 	}
@@ -163,6 +167,7 @@ func (w *world) crashFor(m *machine, outage time.Duration) {
 // spoilDisk gives a stopped machine an empty disk or an earlier one, most often a recent one.
 func (w *world) spoilDisk(m *machine) {
 	m.copies, m.hurt = append(m.copies, m.disk), true
+	m.wasHurt = true
 	if m.disk = emptyImage(); w.chance(0.4) {
 		w.count("disks wiped")
 		w.logf("%s gets an empty disk", m.name)

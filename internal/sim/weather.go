@@ -49,6 +49,7 @@ type weather struct {
 
 	outage   time.Duration      // the usual length of a crash or partition
 	spoil    float64            // how often a crash also wipes the disk or restores an old copy
+	rot      float64            // how often a crash also damages the log
 	reckless bool               // that may happen to a majority
 	aim      map[moment]float64 // how often a fault strikes at each delicate moment
 	timing   replica.Timing
