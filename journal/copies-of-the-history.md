@@ -43,7 +43,7 @@ The retired node asks, and the voters read. Starting at the handover would cost 
 node is replaced, with nobody waiting for the answer. If the asker named the point from which a reading counts, an expelled
 member's node could keep the voters reading for ever. So a voter starts afresh only when the number of retired nodes changes.
 
-"Safe" is not latched. It is worked out again three times a second, and withdrawn if the voters lose what they read.
+"Safe" is not latched. It is worked out again and again, and withdrawn if the voters lose what they read.
 
 ## Exports
 
@@ -58,3 +58,16 @@ It dialled only the nodes of its saved directory, and turned away their links be
 one. Greeting and then hanging up would make every peer see a link rise and fall ten times a second. It now asks its seeds, and the
 others' counting greets it in any case. It also waited for ever for entries that were lost everywhere, though a snapshot would have
 spared it the replay. After 5 s it now fetches one meanwhile.
+
+## Measured
+
+Three nodes on one busy 32-core machine, 2.5 million entries, and 5,000 writes/s throughout, in one run:
+
+| step | took |
+|---|---|
+| a new disk is confirmed, which is all that `/readyz` used to wait for | 2.7 to 3.5 s |
+| it is whole, and ready | 8.0 to 9.1 s |
+| a file of 20 MB, removed while open, is back (once it was noticed) | 0.64 s, against 17 minutes |
+| from the handover to "safe to switch off", with a new node still filling in | 7 s |
+
+No write was wrong or unknown, and the longest waited 80 ms.

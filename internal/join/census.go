@@ -15,7 +15,7 @@ const (
 	// A census costs a handshake with every node, so the pause between two grows with their number.
 	censusPausePerNode = time.Second
 	// A retired node asks more often, since its operator is waiting.
-	retiredCensusPause = 300 * time.Millisecond
+	retiredPausePerNode = 100 * time.Millisecond
 )
 
 // census is what came of asking the other nodes what they hold.
@@ -52,9 +52,13 @@ func (n *Node) StillNeeded() string {
 // tells the directory to a node that is mending, and so keeps no links.
 func (n *Node) takeCensuses(ctx context.Context) {
 	askedAt, share := time.Now(), rand.Float64() // Nodes that start together must not all ask at once.
-	for sleep(ctx, retiredCensusPause) {
+	for sleep(ctx, retryPause) {
 		serving := n.named(governance.Voter, governance.Joiner, governance.Observer)
-		if !n.isRetired(n.Name) && time.Since(askedAt).Seconds() < share*float64(len(serving))*censusPausePerNode.Seconds() {
+		pause := censusPausePerNode
+		if n.isRetired(n.Name) {
+			pause = retiredPausePerNode
+		}
+		if time.Since(askedAt).Seconds() < share*float64(len(serving))*pause.Seconds() {
 			continue
 		}
 		c := n.count(n.holding(), askEach(ctx, n, serving, request{kind: askHolding}, readHolding))

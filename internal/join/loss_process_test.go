@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/localnet"
 	"tidewater.example/tidewater/internal/localnet/localnettest"
 	"tidewater.example/tidewater/receipt"
 )
@@ -92,8 +93,14 @@ func TestARangeThatEveryNodeHasLostComesBackFromAnExport(t *testing.T) {
 	}
 }
 
+// These nodes have the usual limits, so they take a snapshot only because the log cannot serve.
 func TestAnAcceptedLossBlocksNothing(t *testing.T) {
-	c := stoppedCluster(t)
+	network := localnettest.Start(t, localnet.Options{Nodes: 3})
+	c := &cluster{Network: network, t: t, writer: localnettest.Client(t, network, "bank1")}
+	c.write(3000)
+	c.write(1)
+	c.checkAllHold()
+	c.must(c.Down())
 	info, err := os.Stat(filepath.Join(c.DataDir("n1"), firstEntries))
 	c.must(err)
 	for _, name := range c.Nodes() { // The records of the three may lie a little apart.
