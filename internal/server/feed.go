@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/state"
 	"tidewater.example/tidewater/merkle"
@@ -57,6 +58,7 @@ func (c *session) page(call protocol.Events) (reply protocol.EventsReply, err er
 func (s *Server) fill(reply *protocol.EventsReply, entries [][]byte, call protocol.Events) (err error) {
 	view := s.Pipeline.State.View()
 	defer view.Release()
+	names := namesOf(view.Roster(), call.Member)
 	var key uint32
 	for room := call.MaxBytes; len(entries) > 0 && len(reply.Entries) < call.Limit && room > 0; entries = entries[1:] {
 		stored, position := entries[0], reply.Next
@@ -66,7 +68,7 @@ func (s *Server) fill(reply *protocol.EventsReply, entries [][]byte, call protoc
 			}
 		}
 		if reply.Next++; call.Member != "" {
-			if selected, err := concerns(view, call.Member, stored); err != nil {
+			if selected, err := concerns(view, names, stored); err != nil {
 				return err
 			} else if !selected {
 				continue
@@ -78,20 +80,33 @@ func (s *Server) fill(reply *protocol.EventsReply, entries [][]byte, call protoc
 	return nil
 }
 
-// concerns tells whether an entry belongs in a member's feed.
-func concerns(view state.View, member string, stored []byte) (bool, error) {
+// namesOf returns the names in which a member acts: its own, and those of the members that it has succeeded.
+func namesOf(roster *governance.Roster, member string) []string {
+	if roster == nil || member == "" {
+		return nil
+	}
+	return append(roster.Predecessors(member), member)
+}
+
+// concerns tells whether an entry belongs in the feed of the member that has these names.
+func concerns(view state.View, names []string, stored []byte) (bool, error) {
 	if entry.KindOf(stored) != entry.KindWrite {
 		return false, nil
 	}
 	header, body, err := entry.ParseHeader(stored)
-	if err != nil || header.Member == member {
+	if err != nil || slices.Contains(names, header.Member) {
 		return err == nil, err
 	}
 	w, err := entry.ParseWrite(body)
 	if err != nil || w.Op >= entry.FirstGovernanceOp {
 		return false, err
 	}
-	return trade.Concerns(member, w, view.Get)
+	for _, name := range names {
+		if concerned, err := trade.Concerns(name, w, view.Get); concerned || err != nil {
+			return concerned, err
+		}
+	}
+	return false, nil
 }
 
 // keyOf returns the number of the key that signed the entry at a position, or 0 if it is no write.

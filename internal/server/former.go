@@ -25,8 +25,9 @@ func (c *session) confine(frame protocol.Frame) error {
 		call, err := protocol.ParseScan(frame.Body)
 		kind, _, _ := trade.SplitKey(call.Prefix)
 		allowed = err != nil || kind == trade.KindDrawing && bytes.IndexByte(call.Prefix, 0) > 0 ||
-			bytes.HasPrefix(call.Prefix, trade.ListPrefix(trade.Held, c.reader)) ||
-			bytes.HasPrefix(call.Prefix, trade.ListPrefix(trade.Awaiting, c.reader))
+			slices.ContainsFunc(namesOf(c.roster, c.reader), func(name string) bool {
+				return bytes.HasPrefix(call.Prefix, trade.ListPrefix(trade.Held, name)) || bytes.HasPrefix(call.Prefix, trade.ListPrefix(trade.Awaiting, name))
+			})
 	case protocol.KindEntries:
 		call, err := protocol.ParseEntries(frame.Body)
 		allowed = err != nil || call.Member == c.reader
@@ -53,7 +54,7 @@ func (s *Server) formerReceipt(member string, call *protocol.Receipt) (protocol.
 	}
 	view := s.Pipeline.State.View()
 	defer view.Release()
-	if allowed, err := concerns(view, member, inclusion.Entry); !allowed {
+	if allowed, err := concerns(view, namesOf(view.Roster(), member), inclusion.Entry); !allowed {
 		return nil, cmp.Or(err, confined(member))
 	}
 	return protocol.JSON(inclusion), nil
