@@ -209,6 +209,9 @@ func FuzzApply(f *testing.F) {
 	for steps, step := range wholeTrade() {
 		f.Add(uint8(steps), uint8(slices.Index(everyone, step.who)), step.write.Body())
 	}
+	for _, write := range newInVersion2(f) {
+		f.Add(uint8(10), uint8(1), write.Body())
+	}
 	f.Fuzz(func(t *testing.T, steps, member uint8, body []byte) {
 		write, err := entry.ParseWrite(body)
 		if err != nil {
@@ -236,8 +239,10 @@ func FuzzApply(f *testing.F) {
 
 // Clients decode rows that a node sends them.
 func FuzzRows(f *testing.F) {
-	for _, value := range worldAfter(f, 10).rows {
-		f.Add(value)
+	for _, steps := range []int{10, 12} {
+		for _, value := range worldAfter(f, steps).rows {
+			f.Add(value)
+		}
 	}
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if b, err := trade.DecodeBill(billID, value); err == nil && (b.Summary() == "" || len(b.Recent()) > len(value)) {
