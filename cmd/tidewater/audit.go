@@ -56,6 +56,9 @@ breaks a rule. It builds the ledger's state on disk, in --scratch, and removes i
 			fmt.Fprintf(w, "Valid: all %d entries of ledger %v follow its rules.\n", report.Size, g.ID())
 			fmt.Fprintf(w, "  root\t%v\n  up to\t%v\n  writes\t%d, under %d signatures\n  root entries\t%d\n  changes of node set\t%d\n",
 				report.Root, report.Time, report.Writes, report.Requests, report.RootEntries, report.Transitions)
+			for _, lost := range report.Lost {
+				fmt.Fprintf(w, "The members have accepted the loss of %v. This export holds them: give it to a node with 'tidewater node fill'.\n", lost)
+			}
 			if options.Anchor == nil {
 				fmt.Fprintln(w, "No anchor was given, so the export could be cut short, or be one side of a fork. Pin one with 'tidewater anchor'.")
 			} else {

@@ -50,6 +50,8 @@ type Report struct {
 	Requests    uint64      `json:"requests"`
 	RootEntries uint64      `json:"root_entries"`
 	Transitions uint64      `json:"transitions"`
+	// Lost has the ranges whose loss by the nodes the members have accepted. This export holds them.
+	Lost []governance.Span `json:"lost,omitempty"`
 }
 
 // Audit replays the export from its genesis by the nodes' own rules, so it checks every signature,
@@ -79,6 +81,7 @@ func (e *Export) Audit(ctx context.Context, genesis *governance.Genesis, options
 		return nil, err
 	}
 	r.report.Size, r.report.Root, r.report.Time = r.tree.Size(), r.tree.Root(), machine.Time()
+	r.report.Lost = machine.Roster().Lost
 	return &r.report, nil
 }
 

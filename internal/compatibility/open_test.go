@@ -56,7 +56,7 @@ func (s stored) auditExport(t *testing.T) {
 	anchor := must(audit.ReadFile(s.path("anchor.json"), receipt.ParseAnchor))
 	now, err := s.export.Audit(t.Context(), s.genesis, audit.Options{Anchor: anchor, Scratch: t.TempDir(), Progress: func(_, _ uint64) {}})
 	check(t, err)
-	if *now != then || now.Transitions == 0 {
+	if !reflect.DeepEqual(*now, then) || now.Transitions == 0 {
 		t.Errorf("the audit reports %+v, and once reported %+v", *now, then)
 	}
 }

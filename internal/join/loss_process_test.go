@@ -100,6 +100,7 @@ func TestAnAcceptedLossBlocksNothing(t *testing.T) {
 	c.write(3000)
 	c.write(1)
 	c.checkAllHold()
+	export := c.export()
 	c.must(c.Down())
 	info, err := os.Stat(filepath.Join(c.DataDir("n1"), firstEntries))
 	c.must(err)
@@ -133,6 +134,9 @@ func TestAnAcceptedLossBlocksNothing(t *testing.T) {
 	c.write(1)
 
 	c.run(0, "whose loss the members have accepted", "status", "--as", c.Profile("bank1"))
+	c.run(0, "holds", "export", "--as", c.Profile("auditor1"), "--out", export)
+	c.run(0, "accepted the loss of "+lost[0].String(), "audit", export, "--genesis", c.GenesisPath())
+	c.run(1, "accepted the loss of", "export", "--as", c.Profile("auditor1"), "--out", t.TempDir(), "--timeout", "2s")
 	for _, name := range []string{"n1", "n4"} {
 		reader, err := client.Open(c.Profile("bank1"), client.Options{Node: name, Ephemeral: true})
 		c.must(err)
