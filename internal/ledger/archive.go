@@ -41,6 +41,7 @@ type archive struct {
 	// Under Ledger.upkeep.
 	ends           map[fileKey]int64 // where the next record goes
 	records, index []byte
+	lastMended     fileKey // the index whose mending was last logged
 }
 
 type cachedNode struct {

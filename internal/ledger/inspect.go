@@ -99,6 +99,9 @@ func (l *Ledger) inspect(segment uint64) (lacksIndex bool, err error) {
 		a.lose(span)
 	}
 	delete(a.ends, a.segmentFile(segment))
+	if len(lost.list()) > 0 {
+		a.rebuilt.Store(nil)
+	}
 	return lacksIndex, nil
 }
 
@@ -129,6 +132,7 @@ func (l *Ledger) looksSound(segment uint64) (bool, error) {
 		// This is done under the lock, so that the next record goes to the start of a new file.
 		a.lose(Span{a.span(held[0]).First, a.span(held[len(held)-1]).End})
 		delete(a.ends, key)
+		a.rebuilt.Store(nil)
 		return true, nil
 	}
 	err := a.fits(held, sizes[0])

@@ -42,8 +42,16 @@ type rebuiltSlots struct {
 	slots map[uint64]slot
 }
 
-// rebuiltSlot finds a record by reading its whole file. The result serves until another file is read
-// or that one is written.
+// serves tells whether the pass still holds for a bundle. Records stay where they are while a file grows.
+func (r *rebuiltSlots) serves(file fileKey, bytes int64, number uint64) bool {
+	if r == nil || r.file != file {
+		return false
+	}
+	_, found := r.slots[number]
+	return r.bytes == bytes || r.bytes < bytes && found
+}
+
+// rebuiltSlot finds a record by reading its whole file. The result serves until another file is read.
 func (a *archive) rebuiltSlot(number uint64) (slot, error) {
 	a.rebuilding.Lock()
 	defer a.rebuilding.Unlock()
@@ -53,7 +61,7 @@ func (a *archive) rebuiltSlot(number uint64) (slot, error) {
 		return slot{}, err
 	}
 	found := a.rebuilt.Load()
-	if found == nil || found.file != key || found.bytes != bytes {
+	if !found.serves(key, bytes, number) {
 		found = &rebuiltSlots{file: key, bytes: bytes, slots: map[uint64]slot{}}
 		if err := a.findRecords(found); err != nil {
 			return slot{}, err

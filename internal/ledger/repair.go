@@ -152,7 +152,10 @@ func (l *Ledger) mendIndex(w *window, reclaiming bool) error {
 	if mended == 0 {
 		return nil
 	}
-	a.log.Warn("rebuilt a damaged part of the ledger's index", "first", w.first, "bundles", mended)
+	if file := a.indexFile(w.first >> w.height); file != a.lastMended { // A lost file is mended in hundreds of pieces.
+		a.lastMended = file
+		a.log.Warn("rebuilt a damaged part of the ledger's index", "file", file.name(), "first", w.first)
+	}
 	return l.fail(a.files.sync())
 }
 
