@@ -32,8 +32,8 @@ func (a *app) proposalCommand() *cobra.Command {
 			}
 		}
 		view, err := viewProposal(ctx, c, args[0])
-		// Retired nodes learn of the handover a moment after the others.
-		for until := time.Now().Add(time.Second); err == nil && *wait && len(view.KeepRunning) > 0 && time.Now().Before(until); {
+		// Retired nodes learn of the handover a moment after the others, and the voters soon read a short history back.
+		for until := time.Now().Add(5 * time.Second); err == nil && *wait && len(view.KeepRunning) > 0 && time.Now().Before(until); {
 			time.Sleep(20 * time.Millisecond)
 			view, err = viewProposal(ctx, c, args[0])
 		}
