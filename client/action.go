@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -19,6 +20,7 @@ import (
 //   - File gives the Commitment.
 //   - The version that it names gives the Surrenderer, and an amendment's Cap and Expiry if they are 0.
 //   - The state gives the Bills of an honour or withdrawal, and the version of a presented bill if it is 0.
+//   - The state gives the Claim of a certificate, if it is the zero one.
 //   - An empty Drawing is a new number for a presentation, and otherwise the one drawing that fits.
 //
 // An action that names its version or reference can be sent again at any time: if it was saved or refused,
@@ -39,6 +41,7 @@ type Done struct {
 	*Saved
 	Event trade.Event // with every gap filled
 	Void  bool        // an issue that had been saved before, and whose bill has been voided since
+	Late  bool        // an event of a drawing that was presented after its credit's expiry
 	// File is what the event commits to: the action's, or the transport document inside an issuance request.
 	File *document.Document
 	salt []byte
@@ -86,6 +89,12 @@ func AtVersion(version uint64) Option {
 // WithRef gives an action a reference, which its member can use only once.
 func WithRef(ref string) Option { return func(a *Action) { a.Ref = ref } }
 
+// InNameOf makes an event of a bill or credit one of a member that has left, whose successor this member is.
+func InNameOf(leaver string) Option { return func(a *Action) { a.For = leaver } }
+
+// actor returns the member in whose name an event acts.
+func (c *Client) actor(e *trade.Event) string { return cmp.Or(e.For, c.profile.Name) }
+
 // ForShare makes an event of a drawing, such as an honour, apply only if the drawing is for that share.
 // document.ShareOf gives the share of an amount.
 func ForShare(share trade.Share) Option { return func(a *Action) { a.Expected = &share } }
@@ -130,9 +139,14 @@ func (c *Client) do(ctx context.Context, a *Action) (*Done, error) {
 	case trade.OpIssueBill:
 		err = c.issueBill(ctx, a, done)
 	case trade.OpPresent:
-		done.Saved, err = c.present(ctx, a, e, isNew)
+		if done.Saved, err = c.present(ctx, a, e, isNew); err == nil {
+			late, _ := c.lateAmong(ctx, "", []Event{{Details: *e}}) // it is saved, whether or not this can be read
+			done.Late = late[0]
+		}
+	case trade.OpCertify:
+		done.Saved, err = c.certify(ctx, a, e)
 	default:
-		if err = notYet(c.fill(ctx, a, e, isNew)); err == nil {
+		if err = notYet(c.fill(ctx, a, done, isNew)); err == nil {
 			done.Saved, err = c.send(ctx, a, e)
 		}
 	}
@@ -150,31 +164,29 @@ func (c *Client) send(ctx context.Context, a *Action, e *trade.Event) (*Saved, e
 }
 
 // fill completes an event from the state. One that is not new may have been saved already.
-func (c *Client) fill(ctx context.Context, a *Action, e *trade.Event, isNew bool) error {
-	switch {
+func (c *Client) fill(ctx context.Context, a *Action, done *Done, isNew bool) error {
+	switch e := &done.Event; {
 	case actsOnDrawing(e.Op):
-		return c.fillDrawing(ctx, a, e, isNew)
+		return c.fillDrawing(ctx, a, done, isNew)
 	case e.Op == trade.OpIssueCredit, e.Ref != "", e.Op == trade.OpPutRecord:
 		return nil
 	case trade.KindOf(e.Op) == trade.KindBill:
 		return c.fillBillEvent(ctx, a, e)
+	default:
+		return c.fillCreditEvent(ctx, a, e)
 	}
-	return c.fillCreditEvent(ctx, a, e)
 }
 
 // notYet softens a read's "not found" for a write, since the document or drawing may come later.
 func notYet(err error) error {
-	e, ok := errors.AsType[*Error](err)
-	if !ok || e.Rule != trade.RuleNotFound {
-		return err
+	if hasRule(err, trade.RuleNotFound) {
+		return softened(err)
 	}
-	softened := *e
-	softened.Result = NotNow
-	return &softened
+	return err
 }
 
 func actsOnDrawing(op entry.Op) bool {
-	return op == trade.OpHonour || op == trade.OpRefuse || op == trade.OpWithdraw || op == trade.OpSettle
+	return slices.Contains([]entry.Op{trade.OpHonour, trade.OpRefuse, trade.OpWithdraw, trade.OpSettle, trade.OpReimburse, trade.OpDispute}, op)
 }
 
 // normalize gives each number in an action its one spelling, and returns the id of its document.
@@ -221,7 +233,7 @@ func (c *Client) issueID(a *Action) (string, error) {
 	case a.Document == "":
 		return "", ErrNoNumber
 	}
-	return trade.ID(c.profile.Name, a.Document)
+	return trade.ID(c.actor(&a.Event), a.Document)
 }
 
 // getDocument reads and decodes the row of a document that must exist.

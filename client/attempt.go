@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -87,4 +90,22 @@ func unread(a *Action, err error) error {
 		a.memory = rememberInProgram()
 	}
 	return err
+}
+
+// eventOfReference returns the saved event that has used e's reference, for what its first copy had filled in.
+func (c *Client) eventOfReference(ctx context.Context, e *trade.Event) (first trade.Event, found bool, err error) {
+	rows, err := c.Get(ctx, Read{}, rules.AppendReferenceKey(nil, c.profile.Name, e.Ref))
+	if err != nil || rows.Values[0] == nil {
+		return first, false, err
+	}
+	position, _ := binary.Uvarint(rows.Values[0])
+	proof, err := c.Receipt(ctx, position)
+	if err != nil {
+		return first, false, err
+	}
+	saved, err := Entry{Position: position, Bytes: proof.Entry}.Event()
+	if first = saved.Details; err == nil && (first.Op != e.Op || first.Document != e.Document || first.For != e.For) {
+		return first, false, errorf(Refused, trade.RuleConflict, "another write, at position %d, has used reference %q", position, e.Ref)
+	}
+	return first, true, badRow(err)
 }

@@ -34,8 +34,8 @@ type Terms struct {
 }
 
 // IssueCredit opens a credit under one of this bank's numbers.
-func (c *Client) IssueCredit(ctx context.Context, number string, parties trade.CreditParties, t Terms) (*Done, error) {
-	return c.Do(ctx, Action{Event: trade.Event{Op: trade.OpIssueCredit, Document: number, CreditParties: parties, Expiry: t.Expiry, Cap: cmp.Or(t.Cap, trade.Whole)}, File: t.File})
+func (c *Client) IssueCredit(ctx context.Context, number string, parties trade.CreditParties, t Terms, options ...Option) (*Done, error) {
+	return c.Do(ctx, Action{Event: trade.Event{Op: trade.OpIssueCredit, Document: number, CreditParties: parties, Expiry: t.Expiry, Cap: cmp.Or(t.Cap, trade.Whole)}, File: t.File}, options...)
 }
 
 // Amend proposes new terms. An expiry or cap of 0 stays as it is at the version that is amended.

@@ -75,7 +75,7 @@ func (s *Span) Events() iter.Seq2[Event, error] {
 			if err != nil {
 				err = fmt.Errorf("position %d: %w", e.Position, err)
 			}
-			if !yield(event, err) || err != nil {
+			if event.markLate(s.late); !yield(event, err) || err != nil {
 				return
 			}
 		}

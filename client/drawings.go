@@ -1,15 +1,12 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -47,9 +44,11 @@ func (c *Client) Drawings(ctx context.Context, read Read, credit, after string, 
 }
 
 // fillDrawing completes an event of a drawing that exists. Its bills and its share never change.
-func (c *Client) fillDrawing(ctx context.Context, a *Action, e *trade.Event, isNew bool) (err error) {
+func (c *Client) fillDrawing(ctx context.Context, a *Action, done *Done, isNew bool) (err error) {
+	e := &done.Event
 	if e.Drawing == "" && !isNew {
-		if e.Drawing, err = c.drawingOfReference(ctx, e); err != nil {
+		first, _, err := c.eventOfReference(ctx, e)
+		if e.Drawing = first.Drawing; err != nil {
 			return err
 		}
 	}
@@ -73,28 +72,10 @@ func (c *Client) fillDrawing(ctx context.Context, a *Action, e *trade.Event, isN
 	if a.Expected != nil && *a.Expected != drawing.Share {
 		return errorf(Refused, RuleWrongAmount, "the amount expected is %v of the credit's original amount, but %s", *a.Expected, drawing.Summary())
 	}
-	if e.Op == trade.OpHonour || e.Op == trade.OpWithdraw {
+	if done.Late = drawing.Late; e.Op == trade.OpHonour || e.Op == trade.OpWithdraw {
 		e.Bills = drawing.Bills
 	}
 	return nil
-}
-
-// drawingOfReference returns the drawing that an event named if it has been saved, and otherwise "".
-func (c *Client) drawingOfReference(ctx context.Context, e *trade.Event) (string, error) {
-	rows, err := c.Get(ctx, Read{}, rules.AppendReferenceKey(nil, c.profile.Name, e.Ref))
-	if err != nil || rows.Values[0] == nil {
-		return "", err
-	}
-	position, _ := binary.Uvarint(rows.Values[0])
-	proof, err := c.Receipt(ctx, position)
-	if err != nil {
-		return "", err
-	}
-	first, err := Entry{Position: position, Bytes: proof.Entry}.Event()
-	if err == nil && (first.Write.Op != e.Op || first.Write.Document != e.Document) {
-		return "", errorf(Refused, trade.RuleConflict, "another write, at position %d, has used reference %q", position, e.Ref)
-	}
-	return first.Details.Drawing, badRow(err)
 }
 
 // onlyDrawing returns the number of the drawing that an event must mean: the credit's only one, or the
@@ -110,7 +91,7 @@ func (c *Client) onlyDrawing(ctx context.Context, e *trade.Event, isNew bool) (s
 	}
 	var fitting []string
 	for _, d := range page.Drawings {
-		if len(page.Drawings) == 1 || !isNew || canFollow(e.Op, cmp.Or(e.For, c.profile.Name), &d) {
+		if len(page.Drawings) == 1 || !isNew || canFollow(e.Op, c.actor(e), &d) {
 			fitting = append(fitting, d.Number)
 		}
 	}
@@ -133,6 +114,9 @@ func canFollow(op entry.Op, member string, d *trade.Drawing) bool {
 		return d.State == trade.Honoured
 	case trade.OpRefuse:
 		return d.Live() && !slices.Contains(d.RefusedBy, member)
+	case trade.OpReimburse, trade.OpDispute:
+		return d.Payer != "" && d.Payer != member && !slices.Contains(d.ReimbursedBy, member) &&
+			(op == trade.OpReimburse || !slices.Contains(d.DisputedBy, member))
 	}
 	return d.Live()
 }
@@ -152,7 +136,7 @@ func (c *Client) RefuseDrawing(ctx context.Context, credit, drawing string, noti
 	return c.doToDrawing(ctx, trade.OpRefuse, credit, drawing, notice, options)
 }
 
-// WithdrawDrawing takes a drawing back, and unlocks its bills.
+// WithdrawDrawing takes a drawing back, and unlocks its bills. By the issuer, it returns a refused one.
 func (c *Client) WithdrawDrawing(ctx context.Context, credit, drawing string, options ...Option) (*Done, error) {
 	return c.doToDrawing(ctx, trade.OpWithdraw, credit, drawing, nil, options)
 }
@@ -160,4 +144,14 @@ func (c *Client) WithdrawDrawing(ctx context.Context, credit, drawing string, op
 // SettleDrawing records that this bank has paid a drawing that it honoured.
 func (c *Client) SettleDrawing(ctx context.Context, credit, drawing string, options ...Option) (*Done, error) {
 	return c.doToDrawing(ctx, trade.OpSettle, credit, drawing, nil, options)
+}
+
+// Reimburse records that this bank, the issuer or the confirmer, has repaid the bank that honoured a drawing.
+func (c *Client) Reimburse(ctx context.Context, credit, drawing string, options ...Option) (*Done, error) {
+	return c.doToDrawing(ctx, trade.OpReimburse, credit, drawing, nil, options)
+}
+
+// Dispute records that this bank, the issuer or the confirmer, objects to another's honour. The notice may be nil.
+func (c *Client) Dispute(ctx context.Context, credit, drawing string, notice *document.Document, options ...Option) (*Done, error) {
+	return c.doToDrawing(ctx, trade.OpDispute, credit, drawing, notice, options)
 }

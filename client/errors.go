@@ -111,19 +111,30 @@ func explain(node string, err error) *Error {
 // unjudged softens, for a write, an answer that is about its key or its request. The same write may have
 // been saved under another key, or may yet be.
 func (e *Error) unjudged() *Error {
-	softened := *e
+	soft := *e
 	switch e.Rule {
 	case RuleForbidden, "revoked-key":
-		softened.Result, softened.Rule, softened.Position = NotNow, RuleForbidden, 0
-		softened.Reason += "; if the key has been revoked, send the same write under a live one"
+		soft.Result, soft.Rule, soft.Position = NotNow, RuleForbidden, 0
+		soft.Reason += "; if the key has been revoked, send the same write under a live one"
 	case "expired":
-		softened.Result, softened.Position = NotNow, 0
+		soft.Result, soft.Position = NotNow, 0
 	case "invalid", "wrong-key", "bad-signature":
-		softened.Result = WrongCall
+		soft.Result = WrongCall
 	default:
 		return e
 	}
-	return &softened
+	return &soft
+}
+
+// softened turns a refusal into "not now", for a call that a later state may fill in as another write.
+func softened(refusal error) error {
+	e, ok := errors.AsType[*Error](refusal)
+	if !ok {
+		return refusal
+	}
+	soft := *e
+	soft.Result = NotNow
+	return &soft
 }
 
 // gaveUp is the error of a call that ran out of time, given the last thing that held it up.

@@ -87,6 +87,8 @@ type Query struct {
 	Member string        // if set, only the writes that this member made or that mention it
 	Wait   time.Duration // how long to wait, at most 30 s, if From is not committed yet
 	Node   string        // the node to ask; the default is Options.Node, or else any
+	// MarkLate has Span.Events say which are of late drawings, at the cost of reading those drawings.
+	MarkLate bool
 }
 
 // Entry is a committed entry.
@@ -105,6 +107,8 @@ type Span struct {
 	Next        uint64 // the From of the next query
 	Certificate *entry.Certificate
 	Node        string // who answered
+
+	late map[uint64]bool // by position
 }
 
 // Entries returns one span of the ledger.
@@ -143,6 +147,11 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 	}
 	if span.Next > query.From {
 		c.observeSize(span.Next)
+	}
+	if query.MarkLate {
+		if err := c.findLate(ctx, query.Node, span); err != nil {
+			return nil, err
+		}
 	}
 	return span, nil
 }

@@ -124,5 +124,5 @@ func (c *Client) completeIssue(a *Action) (string, error) {
 		return "", err
 	}
 	a.Straight, a.Holder, a.Endorsee = b.Straight, b.Holder, b.Endorsee
-	return trade.ID(c.profile.Name, b.Number)
+	return trade.ID(c.actor(&a.Event), b.Number)
 }

@@ -73,9 +73,7 @@ func (c *Client) present(ctx context.Context, a *Action, e *trade.Event, isNew b
 	case !judgedNotNow(probeErr):
 		return nil, probeErr
 	}
-	softened := *refusal
-	softened.Result = NotNow
-	return nil, &softened
+	return nil, softened(err)
 }
 
 // probePresentation asks the rules what they would say whatever the bills' versions. It names one that no

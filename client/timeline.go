@@ -25,6 +25,7 @@ type Event struct {
 	Name        string           `json:"event,omitempty"` // such as transfer; empty for governance
 	Description string           `json:"description"`
 	Details     trade.Event      `json:"details,omitzero"`
+	Late        bool             `json:"late,omitempty"`    // its drawing was presented late; in a history, or with Query.MarkLate
 	Version     uint64           `json:"version,omitempty"` // in a history: the document's, after the event
 	Receipt     *receipt.Receipt `json:"receipt,omitempty"` // in a history; it has been verified
 	Write       entry.Write      `json:"-"`
@@ -79,6 +80,13 @@ func (c *Client) History(ctx context.Context, read Read, kind trade.Kind, id str
 	}
 	if page.Events, err = c.events(ctx, kind, id, &history, skip, end); err != nil {
 		return nil, err
+	}
+	late, err := c.lateAmong(ctx, read.Node, page.Events)
+	if err != nil {
+		return nil, err
+	}
+	for i := range page.Events {
+		page.Events[i].markLate(late)
 	}
 	return page, nil
 }

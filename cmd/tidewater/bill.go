@@ -37,6 +37,7 @@ func (a *app) billCommand() *cobra.Command {
 		a.event(trade.OpPledge, "pledge ID", "Take a bill that your bank holds as security").Command,
 		a.event(trade.OpAcceptSurrender, "accept ID", "Accept the surrender of your bill, which makes it accomplished or void").Command,
 		a.event(trade.OpRejectSurrender, "reject ID", "Reject the surrender of your bill, which makes it active again").Command,
+		a.event(trade.OpCertify, "certify ID --receipt FILE", "Get a receipt that proves, offline, who holds a bill now, or that it has not been issued").Command,
 		a.noteCommand(trade.OpNoteBill), a.billShowCommand(), a.historyCommand(trade.KindBill), a.listCommand(trade.KindBill))
 	return cmd
 }
@@ -136,6 +137,9 @@ func writeBill(w io.Writer, b *client.Bill) {
 	}
 	if b.Credit != "" {
 		fmt.Fprintf(w, "Locked\tby drawing %s of credit %s\n", b.Drawing, b.Credit)
+	}
+	for _, paid := range b.Paid {
+		fmt.Fprintf(w, "Paid for\tto %v, under credit %s\n", paid.Beneficiary, paid.Credit)
 	}
 	writeVersion(w, &b.History, b.Position)
 }

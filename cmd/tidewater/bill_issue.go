@@ -43,7 +43,7 @@ A bill cannot be taken back, so look first with --dry-run.`
 	flags.BoolVar(&many.NumberFromName, "number-from-name", false, "with --from, number a file that is not a DCSA document by its name, less the extension")
 	e.MarkFlagsOneRequired("file", "from")
 	for _, pair := range [][2]string{
-		{"from", "file"}, {"from", "number"}, {"from", "receipt"}, {"from", "version"}, {"from", "ref"},
+		{"from", "file"}, {"from", "number"}, {"from", "receipt"}, {"from", "version"}, {"from", "ref"}, {"from", "in-name-of"},
 		{"file", "receipts"}, {"file", "number-from-name"}, {"blank", "endorsee"}, {"blank", "consignee"}, {"endorsee", "consignee"},
 	} {
 		e.MarkFlagsMutuallyExclusive(pair[:]...)

@@ -24,8 +24,11 @@ func (a *app) creditCommand() *cobra.Command {
 	}
 	refuse := a.drawingEvent(trade.OpRefuse, "Refuse a drawing as discrepant; it can still be honoured or withdrawn")
 	refuse.fileFlag("the notice of refusal")
-	cmd.AddCommand(a.creditIssueCommand(), a.amendCommand(), a.presentCommand(), a.honourCommand(), refuse.Command,
-		a.drawingEvent(trade.OpWithdraw, "Take back your drawing, which unlocks its bills").Command,
+	dispute := a.drawingEvent(trade.OpDispute, "Object to a drawing that another bank has honoured under your credit")
+	dispute.fileFlag("your notice")
+	cmd.AddCommand(a.creditIssueCommand(), a.amendCommand(), a.presentCommand(), a.honourCommand(), refuse.Command, dispute.Command,
+		a.drawingEvent(trade.OpReimburse, "Record that you have repaid the bank that honoured a drawing").Command,
+		a.drawingEvent(trade.OpWithdraw, "Take back your drawing, or as the issuer return a refused one, which unlocks its bills").Command,
 		a.drawingEvent(trade.OpSettle, "Record that you have paid a drawing that you honoured").Command,
 		a.event(trade.OpAdvise, "advise ID", "Record that your bank has advised a credit").Command,
 		a.event(trade.OpConfirm, "confirm ID", "Add your bank's undertaking to a credit").Command,
@@ -221,8 +224,16 @@ func writeDrawings(w io.Writer, page *client.DrawingPage) {
 		for _, bill := range d.Bills {
 			bills = append(bills, bill.ID)
 		}
-		fmt.Fprintf(w, "%s\t%v%s%s%s\t%v\t%s\t%s\n", d.Number, d.State, onlyIf(d.Payer != "", " by "+d.Payer), onlyIf(d.Waived, ", waived"), onlyIf(d.Late, ", late"),
-			d.Share, d.Presenter, strings.Join(bills, ", "))
+		fmt.Fprintf(w, "%s\t%s\t%v\t%s\t%s\n", d.Number, drawingState(&d), d.Share, d.Presenter, strings.Join(bills, ", "))
 	}
 	writeNext(w, "after", page.Next)
+}
+
+func drawingState(d *trade.Drawing) string {
+	by := func(words string, banks ...string) string {
+		names := strings.Join(banks, " and ")
+		return onlyIf(names != "", words+" by "+names)
+	}
+	return d.State.String() + onlyIf(d.State == trade.Refused, by("", d.RefusedBy...)) + by("", d.Payer) + onlyIf(d.Waived, ", waived") +
+		onlyIf(d.Late, ", late") + by(", disputed", d.DisputedBy...) + by(", reimbursed", d.ReimbursedBy...)
 }

@@ -18,10 +18,11 @@ import (
 // event is the command for one event of a bill, credit or record. Its flags write into action.
 type event struct {
 	*cobra.Command
-	action  client.Action
-	file    string
-	receipt string
-	attempt string
+	action   client.Action
+	file     string
+	receipt  string
+	attempt  string
+	inNameOf string
 	// complete, if set, finishes the action from flags that need more than parsing.
 	complete func(args []string) error
 }
@@ -33,6 +34,8 @@ type eventResult struct {
 	Version   uint64             `json:"version,omitempty"` // the document's, after a write that names one
 	Ref       string             `json:"ref,omitempty"`
 	Drawing   string             `json:"drawing,omitempty"`
+	Late      bool               `json:"late,omitempty"` // the drawing was presented late
+	Claim     trade.Claim        `json:"claim,omitzero"` // what was certified, unless that the bill has not been issued
 	Checksum  *document.Checksum `json:"checksum,omitempty"`
 	Duplicate bool               `json:"duplicate"`
 	Void      bool               `json:"void,omitempty"` // the repeat of an issue whose bill has been voided since
@@ -47,6 +50,9 @@ func (a *app) event(op entry.Op, use, short string) *event {
 	flags.StringVar(&e.action.Ref, "ref", "", "a reference of yours under which the write is saved at most once (default: a new one)")
 	flags.Lookup("version").Hidden, flags.Lookup("ref").Hidden = !trade.NamesVersion(op), !trade.NamesRef(op)
 	e.MarkFlagsMutuallyExclusive("version", "ref")
+	if trade.KindOf(op) != trade.KindRecord {
+		flags.StringVar(&e.inNameOf, "in-name-of", "", "act for this `member`, which has left, and whose successor you are")
+	}
 	flags.StringVar(&e.attempt, "attempt", "", "commands that give one `name` build on the version that the first of them read")
 	flags.Lookup("attempt").Hidden = true // only the command that repeats a write needs it
 	flags.StringVar(&e.receipt, "receipt", "", "write the receipt to this `file`")
@@ -101,7 +107,7 @@ func (e *event) prepare(args []string) (err error) {
 }
 
 func (a *app) save(ctx context.Context, c *client.Client, e *event) error {
-	if e.attempt != "" {
+	if e.action.For = e.inNameOf; e.attempt != "" {
 		c.Profile().AsAttempt(e.attempt)(&e.action)
 	}
 	done, err := c.Do(ctx, e.action)
@@ -125,7 +131,7 @@ func (a *app) deliver(e *event, done *client.Done) error {
 	} else if done.Duplicate {
 		how = "Already saved"
 	}
-	if err := a.printf(resultOf(done), "%s at position %d: %s", how, done.Position, trade.Describe(done.Event.Write())); err != nil {
+	if err := a.printf(resultOf(done), "%s at position %d: %s", how, done.Position, trade.Describe(done.Event.Write())+onlyIf(done.Late, client.LateNote)); err != nil {
 		return savedBut(done.Position, "that could not be printed", err)
 	}
 	return nil
@@ -147,7 +153,7 @@ func pinned(a client.Action) []string {
 
 func resultOf(done *client.Done) eventResult {
 	result := eventResult{Position: done.Position, ID: done.Event.Document, Ref: done.Event.Ref, Drawing: done.Event.Drawing, Duplicate: done.Duplicate, Void: done.Void}
-	if result.Ref == "" {
+	if result.Late, result.Claim = done.Late, done.Event.Claim; result.Ref == "" {
 		result.Version = done.Event.Version + 1
 	}
 	if done.File != nil {

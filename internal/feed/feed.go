@@ -25,6 +25,7 @@ type Reader struct {
 // Open returns a reader that starts at the cursor in a file, or at query.From if there is no such file
 // yet. With no path it keeps no cursor.
 func Open(ctx context.Context, c *client.Client, query client.Query, path string) (*Reader, error) {
+	query.MarkLate = true
 	r := &Reader{client: c, query: query, path: path}
 	if path != "" {
 		cursor, err := load(path)

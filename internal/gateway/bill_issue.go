@@ -4,6 +4,7 @@ import "tidewater.example/tidewater/client"
 
 // NewBill is a bill to issue.
 type NewBill struct {
+	Acting
 	File     *File   `json:"file" doc:"The bill itself."`
 	Number   string  `json:"number,omitempty" doc:"A DCSA transport document supplies its own."`
 	Straight bool    `json:"straight,omitempty" doc:"Not to order. A DCSA transport document says so itself."`

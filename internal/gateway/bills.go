@@ -19,6 +19,7 @@ func billRoutes() []*route {
 		event[Versioned](trade.OpAcceptSurrender, "acceptSurrender", "Make a surrendered bill accomplished, or void."),
 		event[Versioned](trade.OpRejectSurrender, "rejectSurrender", "Make a surrendered bill active again."),
 		event[Note](trade.OpNoteBill, "noteBill", "Anchor a file in a bill's history."),
+		event[Certification](trade.OpCertify, "certifyBill", "Get a receipt that proves, offline, who holds a bill now, or that it has not been issued."),
 		get("/v1/bills/show", "showBill", "Read a bill.", func(c *call, in *documentQuery) (*client.Bill, error) {
 			return c.Client.Bill(c.ctx, in.read(), in.ID)
 		}),
@@ -72,6 +73,17 @@ type Surrender struct {
 func (s *Surrender) fill(a *client.Action) (*File, error) {
 	a.ForAmendment = s.ForAmendment
 	return s.Versioned.fill(a)
+}
+
+// Certification asks for a receipt of a bill's present state. A repeat gives the first, whatever has happened since.
+type Certification struct {
+	Acting
+	ID string `json:"id" doc:"The bill's id: CARRIER/NUMBER."`
+}
+
+func (c *Certification) fill(a *client.Action) (*File, error) {
+	a.Document = c.ID
+	return nil, nil
 }
 
 // BillCheck is a document as a counterparty has handed it over.

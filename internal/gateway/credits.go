@@ -21,8 +21,10 @@ func creditRoutes() []*route {
 		event[Presentation](trade.OpPresent, "presentDrawing", "Draw on a credit, which locks the bills that you present."),
 		event[Honour](trade.OpHonour, "honourDrawing", "Take up a drawing, or waive its discrepancies, and become the holder of its bills."),
 		event[Refusal](trade.OpRefuse, "refuseDrawing", "Refuse a drawing as discrepant."),
-		event[OfDrawing](trade.OpWithdraw, "withdrawDrawing", "Take back your drawing, which unlocks its bills."),
+		event[OfDrawing](trade.OpWithdraw, "withdrawDrawing", "Take back your drawing, or as the issuer return a refused one, which unlocks its bills."),
 		event[OfDrawing](trade.OpSettle, "settleDrawing", "Record that you have paid a drawing that you honoured."),
+		event[OfDrawing](trade.OpReimburse, "reimburseDrawing", "Record that you have repaid the bank that honoured a drawing."),
+		event[Refusal](trade.OpDispute, "disputeDrawing", "Object to a drawing that another bank has honoured."),
 		event[Versioned](trade.OpClose, "closeCredit", "Close your credit, once it has expired and has no open drawing."),
 		event[Note](trade.OpNoteCredit, "noteCredit", "Anchor a file in a credit's history."),
 		get("/v1/credits/show", "showCredit", "Read a credit.", func(c *call, in *documentQuery) (*client.Credit, error) {
@@ -66,6 +68,7 @@ func (m Amount) capWith(tolerance string) (trade.Share, error) {
 
 // NewCredit is a credit to open.
 type NewCredit struct {
+	Acting
 	File        *File  `json:"file" doc:"Its terms, with the amount, such as an MT700."`
 	Number      string `json:"number" doc:"The credit's number."`
 	Beneficiary party  `json:"beneficiary" doc:"Who may draw on it: MEMBER or MEMBER:CUSTOMER."`
@@ -103,6 +106,7 @@ func (n *NewTerms) fill(a *client.Action) (file *File, err error) {
 
 // Presentation opens a drawing.
 type Presentation struct {
+	Acting
 	ID string `json:"id" doc:"The credit's id."`
 	Amount
 	Bills    []string `json:"bills,omitempty" doc:"The ids of up to 100 bills that you hold."`
@@ -125,6 +129,7 @@ func (p *Presentation) fill(a *client.Action) (file *File, err error) {
 
 // OfDrawing names a drawing. It must: "the only one that fits" could be another at a retry.
 type OfDrawing struct {
+	Acting
 	ID      string `json:"id" doc:"The credit's id."`
 	Drawing string `json:"drawing" doc:"The drawing's number."`
 }
@@ -153,10 +158,10 @@ func (h *Honour) fill(a *client.Action) (*File, error) {
 	return h.OfDrawing.fill(a)
 }
 
-// Refusal marks a drawing as discrepant.
+// Refusal marks a drawing as discrepant, or disputes its honour.
 type Refusal struct {
 	OfDrawing
-	File *File `json:"file,omitempty" doc:"The notice of refusal."`
+	File *File `json:"file,omitempty" doc:"The bank's notice."`
 }
 
 func (r *Refusal) fill(a *client.Action) (*File, error) {

@@ -29,7 +29,7 @@ type feedQuery struct {
 }
 
 func (c *call) query(in *feedQuery) (client.Query, error) {
-	query, own := client.Query{From: in.From, Member: in.Member, Bytes: feedBytes}, c.Client.Profile()
+	query, own := client.Query{From: in.From, Member: in.Member, Bytes: feedBytes, MarkLate: true}, c.Client.Profile()
 	if !in.All && !own.Auditor {
 		query.Member = cmp.Or(in.Member, own.Name)
 	}

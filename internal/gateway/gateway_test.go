@@ -135,6 +135,17 @@ func (w *world) otherEvents(t *testing.T) {
 	w.twice(t, "bank1", "/v1/credits/close", at(credit, 5))
 	expect(t, w.as("bank1").ok(t, "/v1/credits/show?id="+credit, nil), object{"cap": 2_200_000_000, "state": "closed"})
 
+	w.twice(t, "bank1", "/v1/credits/issue", object{"file": file("terms"), "number": "LC-3", "beneficiary": "shipper2", "nominated": "bank2", "expiry": "2099-04-30"})
+	w.twice(t, "shipper2", "/v1/credits/present", object{"id": "bank1/LC-3", "percent": "10", "drawing": "D1"}, keyHeader, "third")
+	drawing = object{"id": "bank1/LC-3", "drawing": "D1"}
+	w.twice(t, "bank2", "/v1/credits/honour", drawing, keyHeader, "third")
+	w.twice(t, "bank1", "/v1/credits/dispute", drawing, keyHeader, "dispute")
+	w.twice(t, "bank1", "/v1/credits/reimburse", drawing, keyHeader, "reimburse")
+	expect(t, w.twice(t, "bank4", "/v1/bills/certify", object{"id": "shipper1/B-1"}, keyHeader, "whose")["claim"].(object), object{"holder": "bank3", "state": "accomplished"})
+	expect(t, w.twice(t, "bank4", "/v1/bills/certify", object{"id": "shipper1/NONE"}, keyHeader, "none"), object{"claim": nil})
+	w.as("bank4").send(t, "/v1/credits/cancel", at("bank1/LC-3", 1, object{"for": "bank1"})).is(t, 424, "not now", "not-successor", "only the successor of bank1")
+	w.as("bank1").send(t, "/v1/credits/cancel", at("bank1/LC-3", 1, object{"for": ""})).is(t, 400, "refused", "malformed", `"for" is empty`)
+
 	w.twice(t, "bank1", "/v1/records/put", at("r/ü", 0, object{"value": []byte("one"), "shared": true}))
 	w.twice(t, "bank2", "/v1/records/put", object{"id": "r/ü", "value": ""}, keyHeader, "empty")
 	expect(t, w.as("bank1").ok(t, "/v1/records/show?id=r/%C3%BC", nil), object{"value": "", "version": 2})

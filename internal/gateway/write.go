@@ -43,8 +43,24 @@ func (p *party) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// Acting says in whose name an event of a bill or credit is written.
+type Acting struct {
+	For *string `json:"for,omitempty" doc:"A member that has left, and whose successor you are. By default you act in your own name."`
+}
+
+func (n *Acting) actFor(a *client.Action) error {
+	if n.For == nil {
+		return nil
+	}
+	if a.For = *n.For; a.For == "" {
+		return malformed(`"for" is empty`)
+	}
+	return nil
+}
+
 // Versioned names a document, and the version that a write builds on.
 type Versioned struct {
+	Acting
 	ID      string  `json:"id" doc:"The id of the bill or credit: ISSUER/NUMBER."`
 	Version *uint64 `json:"version" nullable:"false" doc:"The document's version as you last read or wrote it. The write is saved only at that version, so a retry through any gateway is safe."`
 }
@@ -56,6 +72,7 @@ func (v *Versioned) fill(a *client.Action) (*File, error) {
 
 // Note anchors a file in a document's history.
 type Note struct {
+	Acting
 	ID   string `json:"id" doc:"The id of the bill or credit: ISSUER/NUMBER."`
 	File *File  `json:"file" doc:"What to anchor, such as a certificate of cover."`
 }
@@ -74,6 +91,8 @@ type Saved struct {
 	ID        string             `json:"id,omitempty" doc:"The id of the document or proposal, or the record's key."`
 	Version   uint64             `json:"version,omitempty" doc:"The document's version after this write, unless the write named a reference."`
 	Drawing   string             `json:"drawing,omitempty"`
+	Late      bool               `json:"late,omitempty" doc:"The drawing was presented after its credit's expiry."`
+	Claim     trade.Claim        `json:"claim,omitzero" doc:"What was certified. Without it, that the bill has not been issued."`
 	Checksum  *document.Checksum `json:"checksum,omitempty" doc:"The file's."`
 	Receipt   *receipt.Receipt   `json:"receipt" doc:"Keep it. With a file it holds the salt, which no node has."`
 }
@@ -94,6 +113,9 @@ func event[In any, Body filler[In]](op entry.Op, name, summary string) *route {
 	r := post(writeScope, path, name, summary, func(c *call, in *In) (*Saved, error) {
 		a := client.Action{Event: trade.Event{Op: op}}
 		file, err := Body(in).fill(&a)
+		if acting, ok := any(in).(interface{ actFor(*client.Action) error }); ok && err == nil {
+			err = acting.actFor(&a)
+		}
 		if err == nil && trade.NamesRef(op) && !a.HasVersion {
 			a.Ref, err = c.reference()
 		}
@@ -121,6 +143,7 @@ func (c *call) save(a *client.Action) (*Saved, error) {
 		return nil, err
 	}
 	saved := savedOf(done.Saved, done.Event.Document, done.Receipt())
+	saved.Late, saved.Claim = done.Late, done.Event.Claim
 	if saved.Drawing, saved.Void = done.Event.Drawing, done.Void; done.Event.Ref == "" {
 		saved.Version = done.Event.Version + 1
 	}

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+
+	"tidewater.example/tidewater/trade"
+)
+
+// certifyTries bounds how often a certificate starts again because its bill changed while it travelled.
+const certifyTries = 5
+
+// Certify gets a receipt that proves, offline, a bill's present state and parties, or that it has never
+// been issued. Done.Event.Claim says which. It changes nothing, and any member may ask. A repeat under
+// the same reference gives the first receipt, whatever has happened to the bill since.
+func (c *Client) Certify(ctx context.Context, id string, options ...Option) (*Done, error) {
+	return c.doEvent(ctx, trade.OpCertify, id, options)
+}
+
+// certify saves the claim that an action gives, or else the one that is true now. The refusal of a claim
+// that the client had read says nothing of the next that it would read, so it is never passed on.
+func (c *Client) certify(ctx context.Context, a *Action, e *trade.Event) (saved *Saved, err error) {
+	if a.Claim != (trade.Claim{}) {
+		return c.send(ctx, a, e)
+	}
+	for range certifyTries {
+		if e.Claim, err = c.claimToCertify(ctx, e); err != nil {
+			return nil, err
+		}
+		if saved, err = c.send(ctx, a, e); !hasRule(err, trade.RuleConflict) {
+			return saved, err
+		}
+	}
+	return nil, softened(err)
+}
+
+func (c *Client) claimToCertify(ctx context.Context, e *trade.Event) (trade.Claim, error) {
+	first, found, err := c.eventOfReference(ctx, e)
+	if found || err != nil {
+		return first.Claim, err
+	}
+	bill, err := c.Bill(ctx, Read{}, e.Document)
+	if hasRule(err, trade.RuleNotFound) {
+		return trade.Claim{}, nil
+	}
+	if err != nil {
+		return trade.Claim{}, err
+	}
+	return bill.Claim(), nil
+}

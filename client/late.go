@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/trade"
+)
+
+// LateNote ends the description of an event whose drawing was presented after its credit's expiry.
+const LateNote = " (presented late)"
+
+// lateAmong returns the positions of the events whose drawings are late. No entry says that, since the rules
+// find it out. It never changes, so any node that has reached the session can tell.
+func (c *Client) lateAmong(ctx context.Context, node string, events []Event) (map[uint64]bool, error) {
+	events = slices.DeleteFunc(slices.Clone(events), func(e Event) bool { return e.Details.Drawing == "" })
+	late := map[uint64]bool{}
+	// A row lists up to trade.MaxBills bills, and this many of the largest fit in one answer.
+	for events := range slices.Chunk(events, protocol.MaxPageSize/(trade.MaxBills*2*entry.MaxDocumentLength)) {
+		keys := make([][]byte, len(events))
+		for i, e := range events {
+			keys[i] = trade.DrawingKey(e.Details.Document, e.Details.Drawing)
+		}
+		rows, err := c.Get(ctx, Read{Stale: true, Node: node}, keys...)
+		if err != nil {
+			return nil, err
+		}
+		for i, value := range rows.Values {
+			drawing, err := trade.DecodeDrawing("", "", value)
+			if err != nil {
+				return nil, badRow(err)
+			}
+			late[events[i].Position] = drawing.Late
+		}
+	}
+	return late, nil
+}
+
+// findLate notes which of a span's events are of late drawings.
+func (c *Client) findLate(ctx context.Context, node string, span *Span) (err error) {
+	var events []Event
+	for event, err := range span.Events() {
+		if err == nil && event.Details.Drawing != "" { // the span's reader meets the error itself
+			events = append(events, event)
+		}
+	}
+	span.late, err = c.lateAmong(ctx, node, events)
+	return err
+}
+
+func (e *Event) markLate(late map[uint64]bool) {
+	if e.Late = late[e.Position]; e.Late {
+		e.Description += LateNote
+	}
+}
