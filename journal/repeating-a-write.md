@@ -49,6 +49,10 @@ saved" when the saved one had also moved the expiry. They now come from the term
 So it is kept until an amendment takes effect, and asked for afterwards. Scaling the old cap was rejected: it rounds twice, and
 could refuse drawings that add up to the exact amount.
 
+**A certificate** claims whatever the client has just read, so a conflict only means that the bill moved. The client starts again,
+five times at most, and then says "not now". A repeat takes its claim from the entry that used the reference. Reading that row was at
+first forbidden to a member that has left, which only the test of an expelled bank showed.
+
 **A revoked key** is refused by the rules, which is true of the signed bytes but not of the write. The client softens it, so old
 nodes need no change.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +37,7 @@ func (a *app) listCommand(kind trade.Kind) *cobra.Command {
 		}
 		return a.print(page, func(w io.Writer) {
 			for _, item := range page.Items {
-				fmt.Fprintln(w, item.Summary)
+				fmt.Fprintln(w, item.Summary+onlyIf(len(item.For) > 0, " (in the name of "+strings.Join(item.For, " and ")+")"))
 			}
 			fmt.Fprintf(w, "%d listed, as of position %d.\n", len(page.Items), page.Position)
 			writeNext(w, "after", page.Next)

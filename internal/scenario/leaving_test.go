@@ -57,6 +57,7 @@ func TestTheDocumentsOfMembersThatLeaveAllReachTheirEnd(t *testing.T) {
 
 	d.script(shorthand.Replace(`
 		bank5 3 --timeout 1s bill transfer shipper1/held-bank5 --to bank2
+		bank1 0 list => (in the name of bank5)
 		bank1 1 bill transfer shipper1/held-bank5 --to bank2 => only its holder
 		bank1 1 $CREDIT new --in-name-of bank5 => has left
 		bank4 1 $CREDIT new => has left`))
