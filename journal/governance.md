@@ -44,8 +44,8 @@ The first check was that at least one code version and one platform key remain. 
 `propose code --add 9.0 --remove 0.1.0`, it turned out that this was valid, and that nodes cut their links as soon as a peer's report
 stops being accepted. The deciding vote would have stopped the ledger, and with a mistyped platform key nothing could have undone it.
 A proposal must now keep one of the versions and keys that were accepted before it. Dropping the version that most nodes
-still run remains possible in two steps, because the ledger does not know what runs; `vote` asks the nodes, and declines. Nodes do
-not show their platform key in their status, so that case has no such check.
+still run remains possible in two steps, because the ledger does not know what runs; `vote` asks the nodes, and declines. [governance-version-2.md](governance-version-2.md)
+has what that guard missed.
 
 The time of an idle ledger stands still, so a proposal past its deadline would have shown as open until someone wrote. The client now
 judges it by the leader's clock, as a vote would be judged.

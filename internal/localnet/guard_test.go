@@ -2,16 +2,13 @@ package localnet_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/localnet"
 	"tidewater.example/tidewater/internal/localnet/localnettest"
@@ -40,32 +37,29 @@ func stillWrites(t *testing.T, c *client.Client) {
 }
 
 // A wiped node answers at once, but needs a leader to feed and confirm it. After the drop there would be none.
-func TestAVoteThatCountsOnAWipedNodeDoesNotHaltTheLedger(t *testing.T) {
-	network := localnettest.Start(t, localnet.Options{Nodes: 3, Members: 3, Settings: ownPlatforms})
+func TestVoteDoesNotCountOnAWipedNode(t *testing.T) {
+	network := localnettest.Create(t, localnet.Options{Nodes: 3, Members: 3, Settings: ownPlatforms})
+	links := wire(t, network)
+	check(t, network.Up(within(t)))
 	c := localnettest.Client(t, network, "bank1")
-	for round := range 5 { // enough that catching up outlasts a vote
-		writes := make([]entry.Write, 20_000)
-		for i := range writes {
-			writes[i] = trade.AppendRecord(fmt.Sprint("k", i), fmt.Sprint(round, "-", i), []byte("v"), false)
-		}
-		var done sync.WaitGroup
-		done.Add(len(writes))
-		c.Submit(within(t), writes, func(int, *client.Saved, error) { done.Done() })
-		done.Wait()
-	}
 	others := without(network.Nodes(), must(network.Leader(within(t)))(t))
 	wiped, dropped := others[0], others[1]
+	check(t, network.AwaitConfirmed(within(t), network.Nodes()...))
 	id, decider, err := network.Canvass(within(t), dropPlatformsOf(t, c, dropped))
 	check(t, err)
-	voter := localnettest.Client(t, network, decider)
 
 	check(t, network.Stop(wiped))
 	check(t, os.RemoveAll(network.DataDir(wiped)))
+	heal := isolate(links, network, wiped) // so that it cannot catch up before the vote
 	check(t, network.Start(wiped))
+	voter := localnettest.Client(t, network, decider)
 	eventually(t, "the wiped node to answer", func() bool { return must(voter.NodeStatus(within(t), wiped))(t).Up })
-	if _, err := voter.Vote(within(t), id, true); err != nil && !failedBy(err, client.RuleWouldHalt) {
-		t.Fatal(err)
+	if _, err := voter.Vote(within(t), id, true); !failedBy(err, client.RuleWouldHalt) {
+		t.Fatalf("the deciding vote gave %v", err)
 	}
+
+	heal()
+	eventually(t, "the vote to be cast", func() bool { return failure(voter.Vote(within(t), id, true)) == nil })
 	stillWrites(t, c)
 }
 

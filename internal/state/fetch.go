@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
@@ -76,7 +77,7 @@ func (f *fetcher) fetch(s *signed) {
 			trade.Keys(f.scratch[:], w.Write, f.visit)
 		}
 		if w.Ref != "" {
-			f.claim(appendReferenceKey(f.scratch[:0], s.member, w.Ref))
+			f.claim(rules.AppendReferenceKey(f.scratch[:0], s.member, w.Ref))
 		}
 		w.fetched = f.slots[first:]
 	}

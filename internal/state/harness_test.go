@@ -202,7 +202,7 @@ func (s twin) after(entries [][]byte) twin {
 		if header, body, err := entry.ParseHeader(e); err == nil {
 			w := must(entry.ParseWrite(body))
 			if w.Ref != "" {
-				s.rows[string(appendReferenceKey(nil, header.Member, w.Ref))] = entry.AppendUint(nil, s.size)
+				s.rows[string(rules.AppendReferenceKey(nil, header.Member, w.Ref))] = entry.AppendUint(nil, s.size)
 			}
 			must(0, trade.Apply(s.rows, rules.Context{Position: s.size, Time: header.Time, Member: header.Member}, s.roster, w))
 		}

@@ -23,11 +23,6 @@ type Outcome struct {
 	Denial  *rules.Denial
 }
 
-// A reference's row holds the position of the entry that used it.
-func appendReferenceKey(b []byte, member, ref string) []byte {
-	return append(entry.AppendBytes(append(b, rules.ReferencePrefix), member), ref...)
-}
-
 func badSignature(s *signed) *rules.Denial {
 	return rules.Refuse("bad-signature", "the request is not signed by key %d of %s for this ledger", s.key, s.member)
 }
@@ -94,7 +89,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 // earlierOr returns rules.Earlier if a reference has been used. It leaves the row's key in txn.key.
 func (m *Machine) earlierOr(otherwise error, member, ref string) error {
 	t := &m.txn
-	t.key = appendReferenceKey(t.key[:0], member, ref)
+	t.key = rules.AppendReferenceKey(t.key[:0], member, ref)
 	if row := t.Get(t.key); row != nil {
 		position, _ := binary.Uvarint(row)
 		return rules.Earlier{Position: position}
