@@ -35,6 +35,7 @@ func TestShortForm(t *testing.T) {
 		{scenario: "tail"}, {scenario: "retire"}, {scenario: "amnesia"}, {scenario: "blackout"},
 		{scenario: "mixed", duration: 20 * time.Second},
 		{scenario: "newborn"}, {scenario: "stranded"}, {scenario: "starve"}, {scenario: "rot"}, {scenario: "each", office: true},
+		{scenario: "new-disks"}, {scenario: "new-nodes"}, {scenario: "decay"},
 		{scenario: "ahead", duration: 5 * time.Second, regions: 80 * time.Millisecond},
 	} {
 		t.Run(short.scenario, func(t *testing.T) {

@@ -52,6 +52,9 @@ func newMachines(dir string, config Config) (*machines, error) {
 	m.Network, err = localnet.Create(dir, localnet.Options{Nodes: config.Voters, Command: func(name, dir string) *exec.Cmd {
 		command := exec.Command(config.NodeCommand[0], slices.Concat(config.NodeCommand[1:], []string{dir})...)
 		command.Stdin, command.Env = m.inputs[name], append(os.Environ(), "GORACE=halt_on_error=1")
+		if scenarios[config.Scenario].aged {
+			command.Env = append(command.Env, agedVariable+"=1")
+		}
 		return command
 	}})
 	return m, err

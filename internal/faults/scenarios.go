@@ -19,22 +19,27 @@ type scenario struct {
 	birth func(l *local)
 	// linked clients reach the nodes through links that can fail.
 	linked bool
+	// aged nodes take snapshots early, and have disks whose pages can go bad.
+	aged bool
 }
 
 var scenarios = map[string]scenario{
-	"calm":     {round: calm},
-	"each":     {round: eachAlone},
-	"mixed":    {round: mixed},
-	"tail":     {round: unsignedTail},
-	"retire":   {round: retireWhileLeaderFails},
-	"join":     {round: join},
-	"amnesia":  {round: amnesia},
-	"blackout": {round: blackout},
-	"newborn":  {round: calm, birth: newborn},
-	"ahead":    {round: ahead},
-	"starve":   {round: starve},
-	"rot":      {round: rot},
-	"stranded": {round: stranded, linked: true},
+	"calm":      {round: calm},
+	"each":      {round: eachAlone},
+	"mixed":     {round: mixed},
+	"tail":      {round: unsignedTail},
+	"retire":    {round: retireWhileLeaderFails},
+	"join":      {round: join},
+	"amnesia":   {round: amnesia},
+	"blackout":  {round: blackout},
+	"newborn":   {round: calm, birth: newborn},
+	"ahead":     {round: ahead},
+	"starve":    {round: starve},
+	"rot":       {round: rot},
+	"new-disks": {round: newDisks, aged: true},
+	"new-nodes": {round: newNodes, aged: true},
+	"decay":     {round: decay, aged: true},
+	"stranded":  {round: stranded, linked: true},
 }
 
 func calm(*local, int) {}
