@@ -55,7 +55,7 @@ func (g *gate) full() bool { return g.open.Load() >= g.most }
 func (g *gate) Accept() (net.Conn, error) {
 	for g.full() {
 		if conn := g.takeIdlest(); conn != nil {
-			go conn.Close() //nolint:errcheck // It is dropped either way. TLS may wait to say goodbye.
+			go conn.Close() // TLS may wait to say goodbye
 		}
 		select {
 		case <-g.changed:

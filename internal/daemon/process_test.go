@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -80,6 +81,13 @@ func startGateway(t *testing.T, network *localnet.Network, stderr *os.File) (p *
 	var announced struct{ URL string }
 	must(t, json.NewDecoder(p.output).Decode(&announced))
 	return p, strings.TrimPrefix(announced.URL, "http://")
+}
+
+func fileLog(t *testing.T, path string) *os.File {
+	f, err := os.Create(path)
+	must(t, err)
+	t.Cleanup(func() { _ = f.Close() })
+	return f
 }
 
 // abandonedLog returns a pipe whose reader has gone.
@@ -154,7 +162,7 @@ const probe = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"
 
 func TestAGatewayDialsAgainThoughItsCallersKeepTheirConnections(t *testing.T) {
 	network := localnettest.Start(t, localnet.Options{Nodes: 3})
-	_, address := startGateway(t, network, abandonedLog(t))
+	_, address := startGateway(t, network, fileLog(t, filepath.Join(t.TempDir(), "log")))
 	awaitReady(t, address)
 	must(t, network.Kill(network.Nodes()...))
 	crowd(t, address, probe)
@@ -166,10 +174,7 @@ func TestCallersCannotTakeTheDescriptorsThatANodeNeeds(t *testing.T) {
 	network := localnettest.Create(t, localnet.Options{Nodes: 3})
 	home, err := nodedir.Load(network.NodeDir("n1"))
 	must(t, err, network.Start("n2"))
-	log, err := os.Create(network.LogPath("n1"))
-	must(t, err)
-	defer log.Close()
-	node := start(t, log, "node", "run", home.Dir)
+	node := start(t, fileLog(t, network.LogPath("n1")), "node", "run", home.Dir)
 	must(t, network.AwaitConfirmed(patient(t), "n1", "n2"))
 	c := localnettest.Client(t, network, "bank1")
 	_, err = c.AwaitLeader(patient(t))
