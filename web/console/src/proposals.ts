@@ -48,6 +48,8 @@ function substance(p: Proposal | ShownProposal): Content {
     lines("If it passes", p.consequences),
     p.obstacle && notice("bad", "It could not take effect now.", sentence(p.obstacle)),
     progress.halts && notice("bad", "Passing it now would stop the ledger."),
+    progress.objection && notice("warn", "No yes vote is cast now.", sentence(progress.objection)),
+    lines("Unfinished business", progress.holdings),
     progress.cautions?.map((caution) => notice("warn", "Caution.", sentence(caution))),
     progress.waiting && notice("info", "Under way.", sentence(progress.waiting)),
     lines("Keep running", progress.keep_running),
