@@ -15,7 +15,7 @@ func (s *step) loadBill(id string, b *Bill) []byte {
 }
 
 func (s *step) saveBill(key []byte, b *Bill, versioned bool) {
-	var scratch [160]byte
+	var scratch [224]byte
 	s.save(key, b.appendFields(scratch[:0]), nil, &b.History, versioned)
 }
 

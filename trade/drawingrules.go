@@ -121,20 +121,21 @@ func (s *step) withdraw(c *Credit, d *Drawing) error {
 	}
 	d.State = Withdrawn
 	c.OpenDrawings--
-	return s.unlockBills(d, func(*Bill) error { return nil })
+	return s.unlockBills(c, d)
 }
 
-// unlockBills frees the bills of a drawing that was live, and lets change have each before it is saved.
-func (s *step) unlockBills(d *Drawing, change func(*Bill) error) error {
-	var b Bill
+// unlockBills frees the bills of a drawing that was live and, if it has been honoured, gives them to the payer.
+func (s *step) unlockBills(c *Credit, d *Drawing) error {
 	for _, named := range d.Bills {
-		b = Bill{}
+		var b Bill
 		key := s.loadBill(named.ID, &b)
 		if b.Version != named.Version || b.Credit != d.Credit || b.Drawing != d.Number {
 			panic(fmt.Sprintf("%s, yet %s", d.Summary(), b.Summary()))
 		}
-		if err := change(&b); err != nil {
-			return err
+		if d.State == Honoured {
+			if err := s.payFor(&b, c); err != nil {
+				return err
+			}
 		}
 		b.Credit, b.Drawing = "", ""
 		s.saveBill(key, &b, true)

@@ -17,23 +17,24 @@ func (s *step) honour(c *Credit, d *Drawing) error {
 	if denial != nil {
 		return denial
 	}
-	err := s.unlockBills(d, func(b *Bill) error {
-		if !s.version1() {
-			// A vote may have joined two beneficiaries since the presentation.
-			if err := s.checkUnpaid(b, c); err != nil {
-				return err
-			}
-			b.Paid = append(b.Paid, Payment{c.ID, c.Beneficiary})
-		}
-		b.Holder = Party{Member: s.Member}
-		return nil
-	})
 	d.Waived = d.State == Refused && (s.version1() || s.Member == Issuer(c.ID) || slices.Contains(d.RefusedBy, s.Member))
 	d.State, d.Payer = Honoured, s.Member
 	if c.Drawn += d.Share; !s.version1() {
 		c.OpenDrawings--
 	}
-	return err
+	return s.unlockBills(c, d)
+}
+
+// payFor gives a bill to the bank that honours its drawing.
+func (s *step) payFor(b *Bill, c *Credit) error {
+	if !s.version1() {
+		if err := s.checkUnpaid(b, c); err != nil { // a vote may have joined two beneficiaries since the presentation
+			return err
+		}
+		b.Paid = append(b.Paid, Payment{c.ID, c.Beneficiary})
+	}
+	b.Holder = Party{Member: s.Member}
+	return nil
 }
 
 const ownPresentation = "a bank that presents for another member cannot honour its own presentation"
