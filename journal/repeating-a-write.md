@@ -18,8 +18,8 @@ The opposite fault is worse: a call is told "refused", and a later copy of it, f
 
 ## Refused means never
 
-Release 0.1.0 broke this in each of its three doors. Examples had missed it, so a seeded test now tells a trade of 17 steps, mixes
-in 34 of the same steps out of turn, and repeats every saved or refused call after each later save. Run on 0.1.0, it fails 8 of 8
+Release 0.1.0 broke this in each of its three doors. Examples had missed it, so a seeded test now tells a trade of 18 steps, mixes
+in 36 of the same steps out of turn, and repeats every saved or refused call after each later save. Run on 0.1.0 without its certificate, it fails 8 of 8
 seeds through the SDK, 7 of 8 through the gateway and 2 of 2 through the commands. A seed takes 0.3 s, or 3 s through the commands.
 
 **An issue's version.** We weighed three ways.

@@ -24,6 +24,7 @@ func story(bill, credit string) []wish {
 		{member: "shipper2", op: trade.OpPresent, id: credit, drawing: "D1", bill: bill, percent: 20},
 		{member: "bank1", op: trade.OpRefuse, id: credit, drawing: "D1"},
 		{member: "shipper2", op: trade.OpWithdraw, id: credit, drawing: "D1"},
+		{member: "bank2", op: trade.OpCertify, id: bill},
 		{member: "shipper2", op: trade.OpSurrender, id: bill},
 		{member: "shipper1", op: trade.OpAcceptSurrender, id: bill},
 		{member: "shipper1", op: trade.OpIssueBill, id: bill, to: "shipper2", file: "amended", version: new(uint64)},
