@@ -9,8 +9,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/canonical"
 )
 
@@ -27,10 +27,7 @@ func ParseJSON(content []byte) (*Document, error) {
 	case len(content) > MaxSize:
 		return nil, fmt.Errorf("the document is larger than the limit of %d MiB", MaxSize>>20)
 	}
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotJSON, err)
-	}
+	text := entry.FileText(content)
 	if err := checkSyntax(text); err != nil {
 		return nil, err
 	}

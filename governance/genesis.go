@@ -1,7 +1,9 @@
 package governance
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 
 	"tidewater.example/tidewater/entry"
@@ -111,7 +113,7 @@ func NewGenesis(c Charter, signatures []sig.Signature) (*Genesis, error) {
 // signature. The text's layout does not matter: hashes and signatures are over the canonical form.
 func ParseGenesis(text []byte) (*Genesis, error) {
 	var g Genesis
-	if err := unmarshalWithin(text, &g, entry.UnmarshalStrict); err != nil {
+	if err := unmarshalWithin(text, &g, func(file []byte, into any) error { return entry.UnmarshalStrict(entry.FileText(file), into) }); err != nil {
 		return nil, fmt.Errorf("malformed genesis: %w", err)
 	}
 	checked, err := NewGenesis(g.Charter, g.Signatures)
@@ -123,12 +125,21 @@ func ParseGenesis(text []byte) (*Genesis, error) {
 
 // ReadGenesis is ParseGenesis of a file.
 func ReadGenesis(path string) (*Genesis, error) {
-	text, err := os.ReadFile(path)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
 	if err != nil {
 		return nil, err
 	}
 	g, err := ParseGenesis(text)
 	if err != nil {
+		var other struct{ Format string }
+		if json.Unmarshal(entry.FileText(text), &other) == nil && other.Format != "" {
+			err = fmt.Errorf("it is a %.40q, not a genesis: are two files swapped?", other.Format)
+		}
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return g, nil

@@ -56,7 +56,9 @@ func (s *story) documentScenarios() []scenario {
 		{name: "document-duplicate-key", reason: "document", receipt: bill, document: `{"weight":99,` + billText[1:]},
 		{name: "document-rounded-number", reason: "document", receipt: bill, document: strings.Replace(billText, "12.5", "12.50000000000000000001", 1)},
 		{name: "document-wrong-salt", reason: "document", receipt: salted(s.issue, s.scanSalt), document: billText},
-		{name: "document-no-salt", reason: "document", receipt: salted(s.issue, nil), document: billText},
+		{name: "document-no-salt", reason: "not-compared", receipt: salted(s.issue, nil), document: billText},
+		{name: "document-in-request", receipt: bill, document: `{"issueTo":{},"document":` + billText + `}`},
+		{name: "document-in-request-changed", reason: "document", receipt: bill, document: `{"document":` + strings.Replace(billText, "12.5", "12.6", 1) + `}`},
 	}
 }
 

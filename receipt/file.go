@@ -19,6 +19,7 @@ const (
 	receiptFormat     = "tidewater receipt v1"
 	anchorFormat      = "tidewater anchor v1"
 	consistencyFormat = "tidewater consistency v1"
+	genesisFormat     = "a genesis" // which names no format
 )
 
 // The fields of each file, without the methods that would make the JSON encoder recurse.
@@ -111,9 +112,15 @@ func ParseConsistency(file []byte) (*Consistency, error) {
 
 // formatOf returns the format that a file names, or "" if it names none or is not JSON.
 func formatOf(file []byte) string {
-	var head struct{ Format string }
+	var head struct {
+		Format  string
+		Charter *struct{}
+	}
 	if len(file) <= MaxFileSize {
-		_ = json.Unmarshal(file, &head) // decode says what is wrong
+		_ = json.Unmarshal(entry.FileText(file), &head) // decode says what is wrong
+	}
+	if head.Format == "" && head.Charter != nil {
+		return genesisFormat
 	}
 	return head.Format
 }
@@ -124,8 +131,11 @@ func decode(file []byte, want string, into any) error {
 		return fmt.Errorf("%w: it is larger than %d MiB", ErrMalformed, MaxFileSize>>20)
 	}
 	format := formatOf(file)
+	if format == genesisFormat {
+		return fmt.Errorf("%w: it is a genesis, not a %q: are two files swapped?", ErrMalformed, want)
+	}
 	if format == "" || format == want {
-		if err := entry.UnmarshalStrict(file, into); err != nil {
+		if err := entry.UnmarshalStrict(entry.FileText(file), into); err != nil {
 			return fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
 	}

@@ -56,7 +56,7 @@ var reasons = map[string]error{
 	"malformed": receipt.ErrMalformed, "other-ledger": receipt.ErrOtherLedger, "lineage": receipt.ErrLineage,
 	"unknown-set": receipt.ErrUnknownSet, "out-of-range": receipt.ErrOutOfRange, "signer": receipt.ErrSigner,
 	"too-few-signers": receipt.ErrTooFewSigners, "signature": receipt.ErrSignature, "path": merkle.ErrProof,
-	"needs-proof": receipt.ErrNeedsProof, "fork": receipt.ErrFork, "document": errDocument,
+	"needs-proof": receipt.ErrNeedsProof, "fork": receipt.ErrFork, "document": errDocument, "not-compared": document.ErrNotCompared,
 }
 
 // inputs is the content of a case's files. Those that are not given are nil.
@@ -106,8 +106,11 @@ func (in inputs) verify(id entry.ID) (*receipt.Proved, error) {
 	if err == nil {
 		err = d.Verify(p.Write, r.Salt)
 	}
+	if err != nil && !errors.Is(err, document.ErrNotCompared) {
+		err = fmt.Errorf("%w: %w", errDocument, err)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errDocument, err)
+		return nil, err
 	}
 	return p, nil
 }

@@ -9,9 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 )
 
@@ -97,10 +95,7 @@ func ReadJSON(path string, into any) error {
 	if err != nil {
 		return err
 	}
-	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err == nil {
-		err = governance.UnmarshalFile(text, into)
-	}
-	if err != nil {
+	if err := governance.UnmarshalFile(entry.FileText(text), into); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

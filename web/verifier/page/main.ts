@@ -82,8 +82,12 @@ function rejection(error: unknown): HTMLElement {
     return verdict("undecided", "No verdict", `The files could not be checked. Choose them again. (${String(error)})`);
   }
   const sentence = `${error.message.charAt(0).toUpperCase()}${error.message.slice(1)}.`;
-  const title = { document: "The document does not match", "needs-proof": "Not proved" }[error.reason as string];
-  const section = verdict("invalid", title ?? "Not valid", sentence);
+  const title = {
+    document: "The document does not match",
+    "not-compared": "The receipt is valid, but the document was not compared",
+    "needs-proof": "Not proved",
+  }[error.reason as string];
+  const section = verdict(error.reason === "not-compared" ? "undecided" : "invalid", title ?? "Not valid", sentence);
   section.append(element("small", "", `Rule: ${error.reason}`));
   return section;
 }

@@ -72,15 +72,16 @@ function ledgerTime(milliseconds: number): Row {
   return ["ledger time", stamp?.replace("T", " ").replace("Z", " UTC") ?? `${milliseconds} ms after 1970`];
 }
 
-function evidenceRows({ documentMatched, anchor }: Proved): Row[] {
+function evidenceRows({ documentMatched, insideRequest, anchor }: Proved): Row[] {
   const rows: Row[] = [];
-  if (documentMatched) rows.push(["document", "your file is the one that this entry recorded"]);
+  const matched = insideRequest ? "the transport document inside your file" : "your file";
+  if (documentMatched) rows.push(["document", `${matched} is the one that this entry recorded`]);
   if (anchor?.joined) rows.push(["anchor", `on one history with your anchor of ${anchor.size} entries`]);
   else if (anchor) rows.push(["anchor", "signed by your anchor's node set, or by a later one"]);
   return rows;
 }
 
-function limits({ entry, documentMatched, anchor, size }: Proved): string[] {
+function limits({ entry, documentMatched, insideRequest, anchor, size }: Proved): string[] {
   const limits = [
     "What has happened since, such as who holds a bill today, or whether it is void. Ask a member to look that up.",
   ];
@@ -91,6 +92,7 @@ function limits({ entry, documentMatched, anchor, size }: Proved): string[] {
         : "Which file was recorded. Add the document to check that.",
     );
   }
+  if (insideRequest) limits.push("The rest of the issuance request, such as to whom it says to issue the bill.");
   if (!anchor || anchor.size < size) {
     limits.push(
       "That these nodes were still in charge. The keys of a majority of retired nodes could make a false receipt; an anchor from after they retired would refuse it.",

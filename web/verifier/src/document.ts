@@ -3,19 +3,45 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import canonicalize from "canonicalize";
 import { demand, Invalid } from "./invalid.js";
-import { checkTokens, isBottomless, parseContainer, quote } from "./json.js";
+import { checkTokens, encodingOf, isBottomless, parseContainer, quote } from "./json.js";
 
 /** The most that a document may hold. */
 export const maxDocumentBytes = 64 << 20;
 
 const maxExponent = 400;
 
-/** Checks that the file is the one to which an entry commits. */
-export function checkDocument(file: Uint8Array, salt?: Uint8Array, commitment?: Uint8Array): void {
-  demand(commitment, "document", "this entry commits to no document");
-  demand(salt?.length === 32, "document", "the receipt has no salt; ask for the receipt that the writer got");
-  const matches = equalBytes(sha256(concatBytes(salt, checksum(file))), commitment);
-  demand(matches, "document", "it is not the one that was recorded");
+/**
+ * Checks that the file is the one to which an entry commits. The issue of a bill may instead commit to the
+ * transport document inside a DCSA issuance request.
+ */
+export function checkDocument(
+  file: Uint8Array,
+  salt?: Uint8Array,
+  commitment?: Uint8Array,
+  issuesBill = false,
+): "whole" | "inside" {
+  demand(
+    commitment?.some(Boolean),
+    "not-compared",
+    "this entry commits to no document; use the receipt of the document's issue",
+  );
+  demand(salt?.length === 32, "not-compared", "the receipt has no salt; ask for the receipt that the writer got");
+  const matches = (sum: Uint8Array) => equalBytes(sha256(concatBytes(salt, sum)), commitment!);
+  if (matches(checksum(file))) return "whole";
+  const inside = issuesBill ? transportInside(parseContainer(textOf(file)) ?? {}) : undefined;
+  demand(inside && matches(canonicalSum(inside)), "document", "it is not the one that was recorded");
+  return "inside";
+}
+
+const textOf = (file: Uint8Array) => new TextDecoder(encodingOf(file)).decode(file);
+
+const canonicalSum = (value: object) => sha256(utf8ToBytes(canonicalize(value)!));
+
+type Fields = { transportDocumentReference?: unknown; isToOrder?: unknown; document?: Fields | null };
+
+function transportInside({ transportDocumentReference, document }: Fields): Fields | undefined {
+  const isRequest = transportDocumentReference === undefined && document?.transportDocumentReference !== undefined;
+  return isRequest ? document : undefined;
 }
 
 /** Gives the SHA-256 of a JSON object's or array's RFC 8785 form, or else of the file's bytes. */
@@ -25,7 +51,7 @@ export function checksum(file: Uint8Array): Uint8Array {
 
   // The first decoding is lenient, since JSON with a bad byte is refused, whereas other files may hold any bytes.
   const encoding = encodingOf(file);
-  const text = new TextDecoder(encoding).decode(file);
+  const text = textOf(file);
   const value = parseContainer(text);
   if (value === undefined) {
     demand(!isBottomless(text), "document", "it begins as JSON that nests too deep to be read");
@@ -49,25 +75,15 @@ export function checksum(file: Uint8Array): Uint8Array {
     if (!isKept) throw new Invalid("document", `RFC 8785 would change the number ${quote(spelling)} to ${double}`);
   });
   checkTransportDocument(value);
-  return sha256(utf8ToBytes(canonicalize(value)!));
+  return canonicalSum(value);
 }
 
 /** Writers take a bill's number and kind from a DCSA transport document, so those must have the right types. */
-function checkTransportDocument(value: object): void {
-  type Fields = { transportDocumentReference?: unknown; isToOrder?: unknown; document?: Fields | null };
-  const outer: Fields = value;
-  const { transportDocumentReference: number, isToOrder } =
-    outer.transportDocumentReference === undefined ? (outer.document ?? {}) : outer;
+function checkTransportDocument(value: Fields): void {
+  const { transportDocumentReference: number, isToOrder } = transportInside(value) ?? value;
   if (number === undefined) return;
   demand(typeof (number ?? "") === "string", "document", "its transportDocumentReference is not a string");
   demand(typeof (isToOrder ?? false) === "boolean", "document", "its isToOrder is not true or false");
-}
-
-/** The format lets a byte-order mark choose the encoding. TextDecoder drops the mark. */
-function encodingOf([first, second]: Uint8Array): string {
-  if (first === 0xff && second === 0xfe) return "utf-16le";
-  if (first === 0xfe && second === 0xff) return "utf-16be";
-  return "utf-8";
 }
 
 function significantDigits(spelling: string): string {

@@ -40,7 +40,7 @@ function canonical(value: unknown): string {
 export function readGenesis(file: Uint8Array): Genesis {
   return within("the genesis", () => {
     demand(file.length <= 1 << 20, "malformed", "the file is larger than 1 MiB");
-    const genesis = read(file, genesisShape);
+    const genesis = read(file, genesisShape, "genesis");
     const { charter, signatures } = genesis;
     const entry = concatBytes(Uint8Array.of(1, 1), utf8ToBytes(canonical(genesis)));
     demand(entry.length <= maxEntryBytes, "malformed", `its entry has more than ${maxEntryBytes} bytes`);

@@ -11,6 +11,7 @@ export type Reason =
   | "path"
   | "fork"
   | "needs-proof"
+  | "not-compared"
   | "document";
 
 /** A rejection. Its message may quote the input, so show it only as text. */

@@ -32,6 +32,8 @@ export interface Proved {
   sets: { number: number; signers: Signer[] }[];
   /** Whether a document was given. If so, it matched. */
   documentMatched: boolean;
+  /** What matched is the transport document inside the file, an issuance request. The rest of that is not proved. */
+  insideRequest: boolean;
   /**
    * Present if an anchor was given. `joined` means that both are shown to lie on one history.
    * Otherwise the receipt is the newer, and is known only to be signed by the anchor's set or a later one.
@@ -59,9 +61,10 @@ const anchorOrReceiptShape: Shape<Omit<ReturnType<typeof anchorShape>, "format">
 /** Returns what the receipt proves, or throws an {@link Invalid} that names the first rule to fail. */
 export function verify({ ledger, ...files }: Inputs): Proved {
   demand(files.anchor || !files.proof, "malformed", "a consistency proof is of use only with an anchor");
-  const receipt = within("the receipt", () => read(files.receipt, receiptShape));
-  const anchor = files.anchor && within("the anchor", () => read(files.anchor!, anchorOrReceiptShape));
-  const proof = files.proof && within("the consistency proof", () => read(files.proof!, proofShape));
+  const receipt = within("the receipt", () => read(files.receipt, receiptShape, "receipt"));
+  const anchor =
+    files.anchor && within("the anchor", () => read(files.anchor!, anchorOrReceiptShape, "anchor", "receipt"));
+  const proof = files.proof && within("the consistency proof", () => read(files.proof!, proofShape, "consistency"));
 
   if (anchor)
     within("the anchor", () => checkCertificate(ledger, checkLineage(ledger, anchor.lineage), anchor.certificate));
@@ -75,7 +78,10 @@ export function verify({ ledger, ...files }: Inputs): Proved {
   const anchored = anchor && compareWithAnchor(certificate, anchor.certificate, proof);
 
   const commitment = entry.kind === "write" ? entry.commitment : undefined;
-  if (files.document) within("the document", () => checkDocument(files.document!, receipt.salt, commitment));
+  const issuesBill = entry.kind === "write" && entry.event === "bill issue";
+  const matched =
+    files.document &&
+    within("the document", () => checkDocument(files.document!, receipt.salt, commitment, issuesBill));
 
   return {
     position: receipt.position,
@@ -84,6 +90,7 @@ export function verify({ ledger, ...files }: Inputs): Proved {
     root: base64.encode(certificate.root),
     sets: sets.map((set) => ({ number: set.number, signers: signersOf(certificate, set) })),
     documentMatched: files.document !== undefined,
+    insideRequest: matched === "inside",
     anchor: anchored,
   };
 }

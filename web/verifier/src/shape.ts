@@ -2,7 +2,7 @@
 
 import { base64 } from "@scure/base";
 import { demand, Invalid } from "./invalid.js";
-import { checkTokens, parseExactly, quote } from "./json.js";
+import { checkTokens, encodingOf, parseExactly, quote } from "./json.js";
 
 /** The most that a genesis, receipt, anchor or proof may hold. */
 export const maxFileBytes = 16 << 20;
@@ -10,16 +10,27 @@ export const maxFileBytes = 16 << 20;
 /** Checks and converts a parsed value. `where` names the value in a rejection. */
 export type Shape<T> = (value: unknown, where: string) => T;
 
-/** Reads a file of the given shape. No number is ever rounded. */
-export function read<T>(file: Uint8Array, shape: Shape<T>): T {
+/** Names a file that is one of Tidewater's own. */
+function kindOf(value: unknown): string | undefined {
+  const { format, charter } = (value ?? {}) as { format?: unknown; charter?: unknown };
+  if (format === undefined) return charter ? "genesis" : undefined;
+  return typeof format === "string" ? /^tidewater (receipt|anchor|consistency) v1$/.exec(format)?.[1] : undefined;
+}
+
+/** Reads a file of the given shape, which is of one of the given kinds. No number is ever rounded. */
+export function read<T>(file: Uint8Array, shape: Shape<T>, ...kinds: string[]): T {
   demand(file.length <= maxFileBytes, "malformed", "the file is larger than 16 MiB");
   let text: string, value: unknown;
   try {
-    text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(file);
+    const encoding = encodingOf(file);
+    text = new TextDecoder(encoding, { fatal: encoding === "utf-8" }).decode(file);
     value = JSON.parse(text);
   } catch (error) {
     throw new Invalid("malformed", `the file is not JSON in UTF-8 (${String(error)})`);
   }
+  const kind = kindOf(value);
+  const name = kind === "anchor" ? "an anchor" : `a ${kind === "consistency" ? "consistency proof" : kind}`;
+  demand(!kind || kinds.includes(kind), "malformed", `this file is ${name}. Check that each file is in its own place`);
   let isRounded = false;
   checkTokens(text, "malformed", (spelling) => {
     demand(/^\d{1,19}$/.test(spelling), "malformed", outOfRange(spelling));

@@ -64,7 +64,8 @@ function compare(title: string, count: number, outcomes: string, draw: (random: 
 }
 
 function mutateFile(random: Random, file: Uint8Array): Buffer {
-  return random(5) > 0 ? mutateJSON(random, file) : mutateBytes(random, file);
+  const changed = random(5) > 0 ? mutateJSON(random, file) : mutateBytes(random, file);
+  return random(10) > 0 ? changed : Buffer.from(`\uFEFF${changed}`, random(2) > 0 ? "utf8" : "utf16le");
 }
 
 const wellFormed = vectors.vectors.filter(({ reason }) => reason !== "malformed");
@@ -91,7 +92,7 @@ const signers = madeUpLedger();
 const [document, salt] = [Buffer.from("a bill"), new Uint8Array(32).fill(3)];
 const commitment = sha256(concatBytes(salt, checksum(document)));
 
-compare("odd entries under good signatures", 4000, "valid malformed document", (random) => {
+compare("odd entries under good signatures", 4000, "valid malformed document not-compared", (random) => {
   const drawn = drawEntry(random, commitment);
   const forged = JSON.parse(forge(signers, random(6) > 0 ? drawn : mutateBytes(random, drawn)));
   const receipt = Buffer.from(JSON.stringify({ ...forged, salt: base64.encode(salt) }));

@@ -38,5 +38,20 @@ test("files can be dropped and removed, and the verdict follows them", async (t)
 
   await page.getByLabel("Remove the document").click();
   assert.match(await result(page), /^Valid receipt\n/);
-  assert.match(await choose(page, { receipt: genesis }), /^Not valid\n+The receipt: format is missing/);
+  assert.match(await choose(page, { receipt: genesis }), /^Not valid\n+The receipt: this file is a genesis/);
+  assert.match(
+    await choose(page, { genesis: vectorPath("cases/document.json") }),
+    /The genesis: this file is a receipt/,
+  );
+});
+
+test("a receipt with no salt gives no verdict on the document", async (t) => {
+  const { receipt, document } = vectors.vectors.find(({ name }) => name === "document-no-salt")!;
+  const text = await choose(await openPage(t), {
+    genesis,
+    receipt: vectorPath(receipt),
+    document: vectorPath(document!),
+  });
+  assert.match(text, /^The receipt is valid, but the document was not compared/);
+  assert.doesNotMatch(text, /does not match/);
 });

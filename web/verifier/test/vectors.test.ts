@@ -32,7 +32,7 @@ test("the genesis gives the ledger id in any layout, and only if its founders si
   renamed.charter.name = "another";
   assert.throws(() => readGenesis(Buffer.from(JSON.stringify(renamed))), { reason: "signature" });
   assert.throws(() => readGenesis(Buffer.from(text.padEnd(2 ** 20 + 1))), /larger than 1 MiB/);
-  assert.throws(() => readGenesis(vectorFile("cases/issue.json")), /the genesis: charter is missing/);
+  assert.throws(() => readGenesis(vectorFile("cases/issue.json")), /the genesis: this file is a receipt/);
 });
 
 test("a receipt with a bit flipped in any of its bytes is rejected", () => {
