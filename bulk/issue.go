@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/ordered"
 )
 
 // window is how many issues are in flight at once: enough to fill a request while another commits.
@@ -17,13 +18,11 @@ func Issue(ctx context.Context, c *client.Client, items iter.Seq[*Item], keep fu
 	return func(yield func(*Item) bool) {
 		ctx, giveUp := context.WithCancel(ctx)
 		defer giveUp()
-		inOrder(items, window, func(item *Item) func() *Item {
-			return func() *Item {
-				if item.issue(ctx, c, keep); errors.Is(item.Err, context.DeadlineExceeded) {
-					giveUp() // the network is down, and the rest need not each wait as long
-				}
-				return item
+		ordered.Map(items, window, func(item *Item) *Item {
+			if item.issue(ctx, c, keep); errors.Is(item.Err, context.DeadlineExceeded) {
+				giveUp() // the network is down, and the rest need not each wait as long
 			}
+			return item
 		})(yield)
 	}
 }

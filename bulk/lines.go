@@ -52,8 +52,12 @@ func (r *reader) openLines() (iter.Seq[place], error) {
 	return func(yield func(place) bool) {
 		defer file.Close()
 		for ; more; more = l.next() {
-			text := bytes.Clone(l.Bytes())
-			if !yield(place{fmt.Sprint("line ", l.number), len(text), func(item *Item) error { return r.readLine(item, text) }}) {
+			release, text := r.texts.take(int64(len(l.Bytes()))), bytes.Clone(l.Bytes())
+			read := func(item *Item) error {
+				defer release()
+				return r.readLine(item, text)
+			}
+			if !yield(place{fmt.Sprint("line ", l.number), read}) {
 				return
 			}
 		}

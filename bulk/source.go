@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/internal/ordered"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -45,7 +46,6 @@ type Item struct {
 // place is where a document is, and how to read it.
 type place struct {
 	name string
-	size int // of the text that read holds on to
 	read func(*Item) error
 }
 
@@ -67,7 +67,7 @@ func (s Source) Read() (iter.Seq[*Item], error) {
 	}
 	return func(yield func(*Item) bool) {
 		first, failures := map[string]*Item{}, 0
-		for item := range inOrder(places, 4*runtime.GOMAXPROCS(0), r.start) {
+		for item := range ordered.Map(places, 4*runtime.GOMAXPROCS(0), readItem) {
 			if failures++; item.Err == nil {
 				failures = 0
 			} else if failures == MaxUnreadable {
@@ -85,15 +85,10 @@ type reader struct {
 	texts, files budget // of the lines, and of the files, that are being read
 }
 
-// start waits for room, and returns the work of reading one document.
-func (r *reader) start(p place) func() *Item {
-	release := r.texts.take(int64(p.size))
-	return func() *Item {
-		defer release()
-		item := &Item{Place: p.name, settled: make(chan struct{})}
-		item.Err = p.read(item)
-		return item
-	}
+func readItem(p place) *Item {
+	item := &Item{Place: p.name, settled: make(chan struct{})}
+	item.Err = p.read(item)
+	return item
 }
 
 // claimNumber gives a number to the first item that has it, whatever then becomes of that item. A later
@@ -129,31 +124,4 @@ func (b budget) take(size int64) (release func()) {
 	size = min(size, document.MaxSize)
 	_ = b.room.Acquire(context.Background(), size) // only a context that ends can fail it
 	return func() { b.room.Release(size) }
-}
-
-// inOrder works on about window inputs at once, and yields the results in the inputs' order. start is
-// called in that order too, and returns the work that may overlap.
-func inOrder[In, Out any](inputs iter.Seq[In], window int, start func(In) func() Out) iter.Seq[Out] {
-	return func(yield func(Out) bool) {
-		results, stopped := make(chan chan Out, window), make(chan struct{})
-		defer close(stopped)
-		go func() {
-			defer close(results)
-			for in := range inputs {
-				result := make(chan Out, 1)
-				select {
-				case results <- result:
-				case <-stopped:
-					return
-				}
-				work := start(in)
-				go func() { result <- work() }()
-			}
-		}()
-		for result := range results {
-			if !yield(<-result) {
-				return
-			}
-		}
-	}
 }

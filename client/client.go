@@ -48,7 +48,7 @@ type Options struct {
 	// ShareWith is another client of the same ledger in this process. A certificate that one of them
 	// has checked is not checked again by the other.
 	ShareWith *Client
-	// Dial replaces the TCP dialer. node is empty for a seed address.
+	// Dial replaces the TCP dialer, which follows HTTPS_PROXY and NO_PROXY. node is empty for a seed address.
 	Dial func(ctx context.Context, node, address string) (net.Conn, error)
 }
 
@@ -99,9 +99,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	options.Timeout = cmp.Or(options.Timeout, 10*time.Second)
 	options.Ephemeral = options.Ephemeral || profile.Dir == ""
 	if options.Dial == nil {
-		options.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		options.Dial = dial
 	}
 	c := &Client{profile: profile, genesis: genesis, options: options, credential: profile.WriterKey, opened: time.Now()}
 	if options.Governing {

@@ -54,7 +54,7 @@ func (d *Document) addOwn(fields []roleField) {
 		switch {
 		case err == nil:
 			d.add(Party{f.role, party.String(), party})
-		case f.role == Holder && !namesNobody(f.Span):
+		case f.role == Holder && f.Value.Kind() != 'n' && string(f.Value) != `""`:
 			d.Unfit = fmt.Errorf("the document's holder, %.80s, is not MEMBER or MEMBER:CUSTOMER", f.Value)
 		default:
 			d.addParty(f.role, f.Span)

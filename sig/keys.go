@@ -15,6 +15,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -75,9 +76,17 @@ func decodeExactly(into, text []byte) error {
 	return nil
 }
 
+// maxKeyFile is how much of a file is searched for a key.
+const maxKeyFile = 64 << 10
+
 // ReadKeyFile reads a PKCS #8 key in PEM.
 func ReadKeyFile(path string) (*PrivateKey, error) {
-	text, err := os.ReadFile(path)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxKeyFile))
 	if err != nil {
 		return nil, err
 	}

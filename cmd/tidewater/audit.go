@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/spf13/cobra"
 
@@ -45,10 +46,12 @@ breaks a rule. It builds the ledger's state on disk, in --scratch, and removes i
 			return unreadableIsWrongCall(err)
 		}
 		report, err := export.Audit(cmd.Context(), g, options)
-		if fault, ok := errors.AsType[*audit.Fault](err); ok {
-			return a.invalid(map[string]any{"valid": false, "position": fault.Position, "first": fault.First, "last": fault.Last, "error": err.Error()}, err)
-		} else if errors.Is(err, audit.ErrUnfinished) {
+		if errors.Is(err, audit.ErrUnfinished) || isUnread(err) {
 			return exitError{exitNotNow, err}
+		} else if fault, ok := errors.AsType[*audit.Fault](err); ok {
+			return a.invalid(map[string]any{"valid": false, "position": fault.Position, "first": fault.First, "last": fault.Last, "error": err.Error()}, exitError{exitRefused, err})
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return exitError{exitRefused, err}
 		} else if err != nil {
 			return err
 		}

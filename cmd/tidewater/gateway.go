@@ -2,11 +2,9 @@ package main
 
 import (
 	"cmp"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -26,7 +24,7 @@ const tokenFolder = "gateway"
 type gatewayFlags struct {
 	listen, tokens, certificate, key string
 	hosts                            []string
-	governance, openAPI              bool
+	governance, openAPI, behindProxy bool
 }
 
 func (a *app) gatewayCommand() *cobra.Command {
@@ -51,12 +49,13 @@ The gateway makes those that are missing. /openapi.json describes the API.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&f.listen, "listen", "127.0.0.1:8080", "the `address` to listen on; any but loopback needs --tls-cert")
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:8080", "the `address` to listen on; any but loopback needs --tls-cert or --behind-proxy")
 	flags.StringVar(&f.tokens, "tokens", "", "the `folder` of the tokens (default: gateway/ in the profile)")
 	flags.BoolVar(&f.governance, "governance", false, "load the governance key, so that govern.token can propose and vote")
 	flags.StringSliceVar(&f.hosts, "host", nil, "a DNS `name` by which callers reach the gateway, besides localhost")
 	flags.StringVar(&f.certificate, "tls-cert", "", "serve HTTPS with this certificate `file`, in PEM")
 	flags.StringVar(&f.key, "tls-key", "", "the `file` of its private key")
+	flags.BoolVar(&f.behindProxy, "behind-proxy", false, "serve plain HTTP on any address, since only a proxy that ends TLS can reach it")
 	flags.BoolVar(&f.openAPI, "openapi", false, "print the OpenAPI document, and exit")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return asDaemon(cmd)
@@ -91,28 +90,4 @@ func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags
 	return gateway.New(gateway.Config{
 		Client: c, Tokens: tokens, Hosts: f.hosts, Patience: a.timeout + time.Second, Log: log,
 	}).Serve(cmd.Context(), listener)
-}
-
-// openListener never lets a token cross a network in the clear.
-func (f *gatewayFlags) openListener() (listener net.Listener, url string, err error) {
-	address, err := net.ResolveTCPAddr("tcp", f.listen)
-	if err != nil {
-		return nil, "", err
-	}
-	var certificate tls.Certificate
-	if f.certificate != "" {
-		if certificate, err = tls.LoadX509KeyPair(f.certificate, f.key); err != nil {
-			return nil, "", err
-		}
-	} else if !address.IP.IsLoopback() {
-		return nil, "", fmt.Errorf("%s is not a loopback address, so tokens would cross a network in the clear: add --tls-cert and --tls-key", f.listen)
-	}
-	if listener, err = net.ListenTCP("tcp", address); err != nil {
-		return nil, "", err
-	}
-	if f.certificate == "" {
-		return listener, "http://" + listener.Addr().String(), nil
-	}
-	config := &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
-	return tls.NewListener(listener, config), "https://" + listener.Addr().String(), nil
 }

@@ -5,12 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"net"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"tidewater.example/tidewater/internal/files"
 )
 
 // Exit statuses, which outside scripts rely on.
@@ -20,7 +25,7 @@ const (
 	exitNotNow    = 3 // not now or unknown
 )
 
-// exitError is an error that chooses the exit status. Any other error gives exitRefused.
+// exitError is an error that chooses the exit status. exitStatus picks one for any other.
 type exitError struct {
 	status int
 	error
@@ -109,12 +114,35 @@ func run() int {
 	return exitStatus(err)
 }
 
+// wrongPaths are the system's errors that no repeat of the command will cure.
+var wrongPaths = []syscall.Errno{syscall.EISDIR, syscall.ENOTDIR, syscall.EEXIST, syscall.ELOOP, syscall.ENAMETOOLONG}
+
 func exitStatus(err error) int {
 	var chosen exitError
 	switch {
 	case errors.As(err, &chosen):
 		return chosen.status
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return exitNotNow
+	}
+	return statusOfSurroundings(err)
+}
+
+// isUnread reports whether evidence is there but could not be read, which says nothing against it.
+// Evidence that is missing from a folder does.
+func isUnread(err error) bool {
+	return err != nil && statusOfSurroundings(err) != exitRefused && !errors.Is(err, fs.ErrNotExist)
+}
+
+// statusOfSurroundings keeps a fault of the disk, the network or the process from passing for a verdict.
+func statusOfSurroundings(err error) int {
+	errno, fromSystem := errors.AsType[syscall.Errno](err)
+	_, fromFile := errors.AsType[*fs.PathError](err)
+	_, fromNetwork := errors.AsType[net.Error](err)
+	switch {
+	case fromSystem && slices.Contains(wrongPaths, errno), errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission), errors.Is(err, files.ErrNotPlain):
+		return exitWrongCall
+	case fromSystem, fromFile, fromNetwork:
 		return exitNotNow
 	}
 	return exitRefused

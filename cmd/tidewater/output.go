@@ -35,6 +35,15 @@ func (a *app) print(value any, forPeople func(w io.Writer)) (err error) {
 	return nil
 }
 
+// printExact prints a value. A pipe or a file gets its very bytes, and a terminal the text for people.
+func printExact(value []byte, forPeople string) error {
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+		value = []byte(inert(forPeople) + "\n")
+	}
+	_, err := os.Stdout.Write(value)
+	return err
+}
+
 // printf is print for a result that one format string tells.
 func (a *app) printf(value any, format string, args ...any) error {
 	return a.print(value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })

@@ -70,7 +70,6 @@ func (a *app) recordGetCommand() *cobra.Command {
 			return a.print(result, nil)
 		}
 		progress("%s, as of position %d", record.Summary(), record.Position)
-		_, err = fmt.Println(inert(shown)) // not through a table, which would change its tabs
-		return err
+		return printExact(record.Value, shown)
 	})
 }

@@ -81,6 +81,9 @@ from 'tidewater receipt'.`,
 			return err
 		}
 		result := v.verdict(args[0], r, err)
+		if result.unread != nil {
+			return result.unread
+		}
 		if !result.Valid {
 			return a.invalid(result, errors.New(result.Error))
 		}
@@ -139,6 +142,9 @@ func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 }
 
 func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) verdict {
+	if isUnread(readErr) {
+		return verdict{unread: readErr}
+	}
 	if readErr != nil {
 		return verdict{File: path, Error: readErr.Error()}
 	}
@@ -146,6 +152,9 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 	var matched *document.Document
 	if err == nil && v.document != nil {
 		matched, err = v.document.Match(proved.Write, r.Salt)
+	}
+	if isUnread(err) {
+		return verdict{unread: err}
 	}
 	if errors.Is(err, document.ErrNotCompared) {
 		return verdict{File: path, Error: fmt.Sprintf("%s is a true receipt, but %v", path, err)}
@@ -182,6 +191,9 @@ func (a *app) verifyFolder(cmd *cobra.Command, v *verification, dir string) erro
 		return v.verdict(path, r, err)
 	}
 	for one := range audit.InParallel(paths, judge) {
+		if one.unread != nil {
+			return one.unread
+		}
 		if !one.Valid {
 			result.Invalid = append(result.Invalid, one)
 		}

@@ -19,6 +19,8 @@ type verdict struct {
 	Valid bool   `json:"valid"`
 	Error string `json:"error,omitempty"`
 	*provedFacts
+
+	unread error // there is no verdict, since a file could not be read
 }
 
 type provedFacts struct {
@@ -38,6 +40,9 @@ type provedFacts struct {
 	Anchored bool               `json:"anchored"`
 	InExport bool               `json:"in_export,omitempty"`
 
+	For   string       `json:"for,omitempty"`       // the member that has left, in whose name Member wrote
+	Claim *trade.Claim `json:"certified,omitempty"` // what the bill was at that position
+
 	anchorRelation string
 }
 
@@ -45,6 +50,11 @@ func (v *verification) facts(p *receipt.Proved, matched *document.Document) *pro
 	f := &provedFacts{
 		Ledger: p.Ledger, Position: p.Position, Kind: p.Kind.String(), Event: describeProved(p), Member: p.Member, Key: p.Key, Document: p.Write.Document,
 		Time: p.Time, Size: p.Checkpoint.Size, Root: p.Checkpoint.Root, Signers: p.Signers, Anchored: v.anchor != nil, InExport: v.export != nil,
+	}
+	if event, err := trade.ParseEvent(p.Write); err == nil {
+		if f.For = event.For; event.Op == trade.OpCertify {
+			f.Claim = &event.Claim
+		}
 	}
 	if matched != nil {
 		f.Checksum, f.Inside = &matched.Checksum, matched != v.document
@@ -80,6 +90,9 @@ func (v verdict) write(w io.Writer) {
 		}
 		fmt.Fprintf(w, "  written by\t%s, with %s\n", v.Member, key)
 	}
+	if v.For != "" {
+		fmt.Fprintf(w, "  in the name of\t%s, whose successor it is\n", v.For)
+	}
 	if v.Time != 0 {
 		fmt.Fprintf(w, "  time\t%v\n", v.Time)
 	}
@@ -99,6 +112,11 @@ func (v verdict) write(w io.Writer) {
 	}
 	if v.Anchored {
 		fmt.Fprintf(w, "  anchor\t%s\n", v.anchorRelation)
+	}
+	if v.Claim != nil && v.Claim.Version == 0 {
+		fmt.Fprintf(w, "This proves that there was no bill %s at %v.\n", v.Document, v.Time)
+	} else if v.Claim != nil {
+		fmt.Fprintf(w, "This proves that at %v bill %s was %v, and held by %v.\n", v.Time, v.Document, v.Claim.State, v.Claim.Holder)
 	}
 	if v.Member != "" {
 		fmt.Fprintln(w, "A receipt proves a past event, not who holds a bill today. For that, ask with 'tidewater bill show'.")

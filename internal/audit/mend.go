@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/ordered"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -63,7 +64,7 @@ func (m *mender) run(ctx context.Context, progress Progress) error {
 func (m *mender) rebuild(ctx context.Context, progress Progress) error {
 	size, done := m.held.size, uint64(0)
 	work := func(first uint64) mended { return m.mendBundle(ctx, first/tileWidth) }
-	for bundle := range inOrder(steps(0, size, tileWidth), 2*runtime.GOMAXPROCS(0), work) {
+	for bundle := range ordered.Map(steps(0, size, tileWidth), 2*runtime.GOMAXPROCS(0), work) {
 		if m.staged = append(m.staged, bundle.staged...); bundle.err != nil {
 			return bundle.err
 		}

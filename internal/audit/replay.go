@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/ordered"
 	"tidewater.example/tidewater/internal/state"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -130,8 +131,8 @@ type prepared struct {
 }
 
 func (r *replay) run(ctx context.Context) error {
-	bundles := inOrder(steps(0, (r.tiles.size-1)/tileWidth+1, 1), bundlesAhead, r.checkedBundle)
-	for next := range inOrder(wholeUnits(bundles), batchesAhead, r.prepare) {
+	bundles := ordered.Map(steps(0, (r.tiles.size-1)/tileWidth+1, 1), bundlesAhead, r.checkedBundle)
+	for next := range ordered.Map(wholeUnits(bundles), batchesAhead, r.prepare) {
 		for _, unit := range next.units {
 			if err := r.apply(unit); err != nil {
 				return r.locate(err, len(unit.Entries))

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/ordered"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -111,7 +112,7 @@ func lock(dir string) (*os.File, error) {
 	}
 	// A network file system may have no such locks, and is still a good place for an export.
 	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil, errors.Join(fmt.Errorf("another export into %s is running: wait for it to end", dir), folder.Close())
+		return nil, errors.Join(fmt.Errorf("another export into %s is running, so wait for it to end: %w", dir, err), folder.Close())
 	}
 	return folder, nil
 }
@@ -143,7 +144,7 @@ func furthest(published *tiles, limit uint64) *tiles {
 
 // fetch appends a node's entries until the writer has size of them.
 func fetch(ctx context.Context, w *writer, node Node, size uint64, progress Progress) error {
-	pages := inOrder(steps(w.tree.Size(), size, fetchLength), concurrentCalls, func(first uint64) batch {
+	pages := ordered.Map(steps(w.tree.Size(), size, fetchLength), concurrentCalls, func(first uint64) batch {
 		return fetchRun(ctx, node, first, min(first+fetchLength, size))
 	})
 	for page := range pages {

@@ -13,12 +13,15 @@ import (
 	"tidewater.example/tidewater/governance"
 )
 
+// ErrNotPlain means that a path is a folder, a pipe or a device.
+var ErrNotPlain = errors.New("not a plain file")
+
 // Replace leaves either the old content or the new, whatever happens, and the new once it returns.
 // It follows a link, and refuses anything but a plain file, which a rename would destroy.
 func Replace(path string, content []byte, mode os.FileMode) error {
 	if info, err := os.Stat(path); err == nil {
 		if !info.Mode().IsRegular() {
-			return fmt.Errorf("%s is not a plain file, so it cannot be replaced", path)
+			return fmt.Errorf("%s is %w, so it cannot be replaced", path, ErrNotPlain)
 		}
 		if path, err = filepath.EvalSymlinks(path); err != nil {
 			return err

@@ -32,7 +32,7 @@ type call struct {
 	position uint64 // the caller's session
 	answered bool   // the route has written the response itself
 
-	held  [3]hold // of the calls, a lane and the large bodies
+	held  [5]hold // of the calls, a lane, the two sizes of body, and the answers
 	holds int
 }
 
@@ -42,7 +42,7 @@ type hold struct {
 }
 
 func (c *call) run() (answer any, err error) {
-	if err := checkOrigin(c.r); err != nil {
+	if err := c.checkOrigin(c.r); err != nil {
 		return nil, err
 	}
 	if c.scope = c.Tokens.scopeOf(c.r); c.scope == 0 {
@@ -78,9 +78,30 @@ func (c *call) take(limit *semaphore.Weighted, amount int64, what string) error 
 	if !limit.TryAcquire(amount) {
 		return notNow(client.RuleBusy, "the gateway has too many %s in flight", what)
 	}
+	if h := c.holdOn(limit); h != nil {
+		h.amount += amount
+		return nil
+	}
 	c.held[c.holds] = hold{limit, amount}
 	c.holds++
 	return nil
+}
+
+func (c *call) holdOn(limit *semaphore.Weighted) *hold {
+	for i := range c.holds {
+		if c.held[i].limit == limit {
+			return &c.held[i]
+		}
+	}
+	return nil
+}
+
+// holding returns how much of a limit the request has taken.
+func (c *call) holding(limit *semaphore.Weighted) int64 {
+	if h := c.holdOn(limit); h != nil {
+		return h.amount
+	}
+	return 0
 }
 
 func (c *call) release() {

@@ -3,8 +3,6 @@ package gateway
 import (
 	"bytes"
 	"errors"
-	"io"
-	"mime"
 	"net/http"
 	"net/url"
 	"reflect"
@@ -44,10 +42,14 @@ func (c *call) decode(in any, fields []field) (err error) {
 	case c.r.URL.RawQuery != "":
 		err = malformed("%s takes no query; its fields go in the body", c.route.path)
 	default:
-		body := takeBuffer()
-		defer returnBuffer(body)
-		if err = c.readBody(body); err == nil {
-			err = decodeBody(body.Bytes(), in)
+		var body []byte
+		if body, err = c.readBody(); err != nil {
+			return err
+		}
+		if body = bytes.TrimPrefix(body, []byte("\ufeff")); len(body) > maxBody { // Windows saves a file with that mark
+			err = decodeLarge(body, in)
+		} else {
+			err = decodeBody(body, in)
 		}
 	}
 	for i := 0; err == nil && i < len(fields); i++ {
@@ -61,7 +63,10 @@ func (c *call) decode(in any, fields []field) (err error) {
 // decodeBody is strict where encoding/json is not: a name twice or in another case, or bytes that are not
 // UTF-8, would let the caller and the gateway read one request in two ways.
 func decodeBody(body []byte, in any) error {
-	err := json.Unmarshal(body, in, json.RejectUnknownMembers(true))
+	return bodyProblem(json.Unmarshal(body, in, json.RejectUnknownMembers(true)))
+}
+
+func bodyProblem(err error) error {
 	if err == nil {
 		return nil
 	}
@@ -124,35 +129,6 @@ func (f *field) set(value reflect.Value, text string) error {
 			return malformed("%q is one of %s, not %.40q", f.name, enum, text)
 		}
 		value.SetString(text)
-	}
-	return nil
-}
-
-// readBody reads a JSON body. Only the rare large one counts against the memory for documents.
-func (c *call) readBody(body *bytes.Buffer) error {
-	if kind := c.r.Header.Get("Content-Type"); kind != "application/json" {
-		if parsed, _, _ := mime.ParseMediaType(kind); parsed != "application/json" {
-			return refuse(http.StatusUnsupportedMediaType, "content-type", "send the body with 'Content-Type: application/json', not %.60q", kind)
-		}
-	}
-	limit, size := c.route.maxBody, c.r.ContentLength
-	var err error
-	if size <= maxBody { // also -1, for unknown
-		if _, err = body.ReadFrom(io.LimitReader(c.r.Body, maxBody+1)); body.Len() > maxBody {
-			size = limit
-		}
-	}
-	if err == nil && size > maxBody && size <= limit {
-		if err := c.take(c.fileBodies, size, "large documents"); err != nil {
-			return err
-		}
-		_, err = body.ReadFrom(io.LimitReader(c.r.Body, limit+1-int64(body.Len())))
-	}
-	if max(size, int64(body.Len())) > limit {
-		return refuse(http.StatusRequestEntityTooLarge, "too-large", "the body of this request may have %d bytes at most", limit)
-	}
-	if err != nil {
-		return malformed("reading the body: %v", err)
 	}
 	return nil
 }

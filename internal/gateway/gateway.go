@@ -33,6 +33,7 @@ const (
 	maxProbes     = 64        // readiness checks in flight, which anyone may ask for
 	maxBody       = 128 << 10 // bytes of a request, enough for a record in base64
 	maxFileBody   = 86 << 20  // of one that holds a document, enough for document.MaxSize in base64
+	maxBodies     = 128 << 20 // of all requests in flight that are no larger than maxBody
 	maxFileBodies = 192 << 20 // of all requests in flight that are larger than maxBody
 	maxHeader     = 16 << 10
 
@@ -61,8 +62,8 @@ type Gateway struct {
 	meter   *meter
 	encoder encoder
 
-	calls, fileBodies, probes *semaphore.Weighted
-	lanes                     map[lane]*semaphore.Weighted
+	calls, bodies, fileBodies, probes *semaphore.Weighted
+	lanes                             map[lane]*semaphore.Weighted
 
 	stopping context.Context // ends the feeds, which would otherwise hold up a stop for ever
 	stop     context.CancelFunc
@@ -77,7 +78,8 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		Config: config, routes: map[string]*route{}, meter: newMeter(),
 		calls: semaphore.NewWeighted(maxCalls), fileBodies: semaphore.NewWeighted(maxFileBodies), probes: semaphore.NewWeighted(maxProbes),
-		lanes: map[lane]*semaphore.Weighted{pageLane: semaphore.NewWeighted(maxPages), feedLane: semaphore.NewWeighted(maxFeeds)},
+		bodies: semaphore.NewWeighted(maxBodies),
+		lanes:  map[lane]*semaphore.Weighted{pageLane: semaphore.NewWeighted(maxPages), feedLane: semaphore.NewWeighted(maxFeeds)},
 	}
 	g.stopping, g.stop = context.WithCancel(context.Background())
 	for _, r := range allRoutes() {
@@ -120,7 +122,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	setDefences(w.Header())
 	c := &call{Gateway: g, w: w, r: r, ctx: r.Context(), began: time.Now()}
-	if err := g.checkHost(r); err != nil {
+	if err := g.checkHost(r); err != nil && !isProbe(r) {
 		c.finish(nil, err)
 	} else if page := g.pages[r.URL.Path]; page != nil && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
 		page.ServeHTTP(w, r)

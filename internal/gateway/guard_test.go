@@ -125,6 +125,7 @@ func (w *world) limits(t *testing.T) {
 		body   any
 	}{
 		{hold{g.fileBodies, maxFileBodies}, "/v1/bills/note", padded},
+		{hold{g.bodies, maxBodies}, "/v1/records/put", padded[:maxBody]},
 		{hold{g.lanes[pageLane], maxPages}, "/v1/lists/held", nil},
 		{hold{g.lanes[feedLane], maxFeeds}, "/v1/feed/stream", nil},
 		{hold{g.calls, maxCalls}, "/v1/status", nil},
@@ -236,11 +237,11 @@ func FuzzRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, which uint8, text string) {
 		r := routes[int(which)%len(routes)]
 		in := reflect.New(r.in)
-		request := &http.Request{Header: http.Header{"Content-Type": jsonType}, Body: io.NopCloser(strings.NewReader(text))}
+		request := &http.Request{Header: http.Header{"Content-Type": jsonType}, Body: io.NopCloser(strings.NewReader(text)), ContentLength: -1}
 		if request.URL = new(url.URL); r.method == http.MethodGet {
 			request.URL.RawQuery = text
 		}
-		c := &call{Gateway: &Gateway{fileBodies: semaphore.NewWeighted(maxFileBodies)}, r: request, route: r}
+		c := &call{Gateway: &Gateway{bodies: semaphore.NewWeighted(maxBodies), fileBodies: semaphore.NewWeighted(maxFileBodies)}, r: request, route: r}
 		err := c.decode(in.Interface(), fieldsOf(r.in))
 		if body, ok := in.Interface().(interface {
 			fill(*client.Action) (*File, error)

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/files"
 )
 
@@ -29,6 +29,8 @@ func (s scope) String() string { return [...]string{"", "read", "write", "govern
 // Tokens are the secrets that callers show. They are separate so that a dashboard cannot move a bill, and
 // a back-office system cannot vote. Nobody can use one that is empty.
 type Tokens struct{ Read, Write, Govern string }
+
+const maxTokenFile = 4096
 
 var tokenForm = regexp.MustCompile(`^[A-Za-z0-9._~+/=-]+$`)
 
@@ -49,13 +51,13 @@ func LoadTokens(dir string, governing bool) (t Tokens, err error) {
 
 func loadToken(dir string, s scope) (string, error) {
 	path := filepath.Join(dir, s.String()+".token")
-	text, err := os.ReadFile(path)
+	text, err := files.ReadAtMost(path, maxTokenFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = files.CreateOnce(path, []byte(rand.Text()+"\n")); err == nil { // gateways that start together agree on one
-			text, err = os.ReadFile(path)
+			text, err = files.ReadAtMost(path, maxTokenFile)
 		}
 	}
-	token := strings.TrimSpace(string(text))
+	token := strings.TrimSpace(string(entry.FileText(text)))
 	if err == nil && (len(token) < 22 || len(token) > 512 || !tokenForm.MatchString(token)) {
 		err = fmt.Errorf("%s must hold 22 to 512 letters, digits or ._~+/=-; remove it to have a new token made", path)
 	}

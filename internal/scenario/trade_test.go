@@ -175,7 +175,7 @@ func TestDrawingsAmendmentsAndRecords(t *testing.T) {
 		bank1    0 record put ours --value-file bytes --shared
 		bank2    0 record get ours --out copy --json => "value_base64":"AP8bWzJK"
 		bank2    0 record put ours $'\e[2J'
-		bank3    0 record get ours => \x1b[2J
+		bank3    0 record get ours --json => \u001b[2J
 		bank3    1 record put ours --value-file large => limit of 64000
 		bank3    0 record history ours => 2 of 2 events`)
 	d.equal("a record's bytes", d.read("copy"), d.read("bytes"))

@@ -45,6 +45,8 @@ function entryRows(entry: Entry): Row[] {
         ["event", entry.event],
         ...(entry.document ? [["of", entry.document] satisfies Row] : []),
         ["written by", entry.member],
+        ...(entry.inNameOf ? [["in the name of", `${entry.inNameOf}, whose successor it is`] satisfies Row] : []),
+        ...(entry.certified ? [["at that time", `bill ${entry.document} ${entry.certified}`] satisfies Row] : []),
         ledgerTime(entry.time),
         ...entry.facts.map(({ name, value }): Row => [name, value]),
         entry.reference ? ["reference", entry.reference] : ["builds on", `version ${entry.version}`],

@@ -20,6 +20,7 @@ export function checkDocument(
   commitment?: Uint8Array,
   issuesBill = false,
 ): "whole" | "inside" {
+  const whole = checksum(file);
   demand(
     commitment?.some(Boolean),
     "not-compared",
@@ -27,7 +28,7 @@ export function checkDocument(
   );
   demand(salt?.length === 32, "not-compared", "the receipt has no salt; ask for the receipt that the writer got");
   const matches = (sum: Uint8Array) => equalBytes(sha256(concatBytes(salt, sum)), commitment!);
-  if (matches(checksum(file))) return "whole";
+  if (matches(whole)) return "whole";
   const inside = issuesBill ? transportInside(parseContainer(textOf(file)) ?? {}) : undefined;
   demand(inside && matches(canonicalSum(inside)), "document", "it is not the one that was recorded");
   return "inside";

@@ -17,6 +17,10 @@ export interface Payload {
   facts: Fact[];
   /** The commitment to a document, if the event has one. */
   commitment?: Uint8Array;
+  /** The member, one that has left, in whose name its successor wrote. */
+  inNameOf?: string;
+  /** What a certify event proves of its bill at that moment, such as "was active, and held by bank1". */
+  certified?: string;
 }
 
 /** Reads one field of a payload into the result. */
@@ -109,6 +113,30 @@ const billIssue: Field = (reader, into) => {
   holder(reader, into);
   party(isStraight ? "consignee" : "endorsee", "(blank)")(reader, into);
 };
+
+const states = ["", "active", "surrendered for delivery", "surrendered for amendment", "accomplished", "void"];
+const claim: Field = (reader, into) => {
+  const version = reader.uint();
+  into.certified = "had not been issued";
+  if (version === 0n) return;
+  const [state, flags] = [states[reader.integer(states.length - 1)], reader.integer(7)];
+  const [heldBy, endorsee] = [readParty(reader), readParty(reader)];
+  demand(state && heldBy, "malformed", "it names no state or no holder");
+  const credit = textThat((text) => text === "" || isId(text), reader, 200);
+  const lock = credit && `drawing ${textThat(isNumber, reader, 100)} of credit ${credit}`;
+  reader.bytes(32); // the bill's commitment, whose salt is in the receipt of its issue
+  into.certified = `was ${state}, and held by ${heldBy}`;
+  const facts = {
+    "bill's version": `${version}`,
+    kind: flags & 1 ? "straight" : "to order",
+    [flags & 1 ? "consignee" : "endorsee"]: endorsee || "(blank)",
+    endorsement: flags & 2 ? "named" : "",
+    pledged: flags & 4 ? "yes" : "",
+    "locked by": lock,
+  };
+  for (const [name, value] of Object.entries(facts)) if (value) into.facts.push({ name, value });
+};
+
 const banks = [member("nominated bank"), member("advising bank"), member("confirming bank")];
 
 const ops: Record<number, [event: string, ...fields: Field[]]> = {
@@ -121,6 +149,7 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x07: ["bill accept", surrenderer],
   0x08: ["bill reject", surrenderer],
   0x09: ["bill note", commitment],
+  0x0a: ["bill certify", claim],
   0x20: ["credit issue", commitment, somebody("beneficiary"), ...banks, expiry, share("cap")],
   0x21: ["credit advise"],
   0x22: ["credit confirm"],
@@ -135,6 +164,8 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x2b: ["credit settle", drawing],
   0x2c: ["credit close"],
   0x2d: ["credit note", commitment],
+  0x2e: ["credit reimburse", drawing],
+  0x2f: ["credit dispute", optionalCommitment, drawing],
   0x40: ["record put", choice("shared", "", "yes"), value],
   0x80: ["propose", content],
   0x81: ["vote", content],
@@ -144,7 +175,8 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
 };
 
 const [recordPut, firstGovernanceOp] = [0x40, 0x80];
-const opsByReference = [0x09, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d];
+const opsByReference = [0x09, 0x0a, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d, 0x2e, 0x2f];
+const inNameOfMark = 2;
 
 /** Reports whether a known op may act on that document, under that reference or, if it is empty, a version. */
 function isAddressed(op: number, document: Uint8Array, reference: string): boolean {
@@ -152,6 +184,13 @@ function isAddressed(op: number, document: Uint8Array, reference: string): boole
   if (isReserved(reference)) return false;
   if (op === recordPut) return isRecordKey(document);
   return isId(decodeText(document)) && opsByReference.includes(op) === (reference !== "");
+}
+
+function readInNameOf(reader: Reader): string {
+  demand(reader.byte() === inNameOfMark, "malformed", "it has bytes left over");
+  const name = reader.name();
+  reader.end();
+  return name;
 }
 
 /** Reads the payload of a write. One that it cannot read is shown by its op alone: the receipt is still valid. */
@@ -165,7 +204,8 @@ export function readPayload(op: number, document: Uint8Array, reference: string,
   const payload: Payload = { event, facts: [] };
   try {
     for (const field of fields) field(reader, payload);
-    reader.end();
+    const ending = reader.rest();
+    if (ending.length > 0) payload.inNameOf = readInNameOf(new Reader(ending));
     return payload;
   } catch (error) {
     if (error instanceof Invalid) return unread;

@@ -96,7 +96,7 @@ compare("odd entries under good signatures", 4000, "valid malformed document not
   const drawn = drawEntry(random, commitment);
   const forged = JSON.parse(forge(signers, random(6) > 0 ? drawn : mutateBytes(random, drawn)));
   const receipt = Buffer.from(JSON.stringify({ ...forged, salt: base64.encode(salt) }));
-  return { ledger: signers.ledger, receipt, document: random(5) > 0 ? undefined : document };
+  return { ledger: signers.ledger, receipt, document: random(5) > 0 ? undefined : pick(random, [document, salt]) };
 });
 
 const failures = "malformed other-ledger lineage unknown-set out-of-range signer too-few-signers path fork needs-proof";

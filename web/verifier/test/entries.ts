@@ -53,6 +53,12 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
       uint(1),
       list(64, (index) => concatBytes(name(`n${numbered(index)}`), name(), zeros(32))),
     );
+  const lock = () => (random(2) > 0 ? concatBytes(id(), drawing()) : zeros(1));
+  const claim = () =>
+    random(4) > 0
+      ? concatBytes(uint(3), Uint8Array.of(mostly(1, 0, 5, 6), mostly(random(8), 8)), party(), party(), lock(), hash())
+      : zeros(1);
+  const inNameOf = () => (random(4) > 0 ? zeros(0) : concatBytes(Uint8Array.of(mostly(2, 1, 3)), name("bank2")));
 
   const payloads: Record<number, (() => Uint8Array)[]> = {
     0x01: [hash, flag, party, party],
@@ -63,6 +69,7 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
     0x07: [name],
     0x08: [name],
     0x09: [hash],
+    0x0a: [claim],
     0x20: [hash, party, name, name, name, limits],
     0x23: [hash, limits],
     0x27: [optionalHash, drawing, share, bills],
@@ -71,6 +78,8 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
     0x2a: [drawing, bills],
     0x2b: [drawing],
     0x2d: [hash],
+    0x2e: [drawing],
+    0x2f: [optionalHash, drawing],
     0x40: [flag, value],
     0x81: [value],
   };
@@ -81,12 +90,12 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
     const op = random(4) > 0 ? Number(pick(random, Object.keys(payloads))) : random(0x30);
     const reserved = [`vote/${"a".repeat(16)}/no`, `withdraw/${"0".repeat(16)}`, `add-key/${"f".repeat(64)}`];
     const isByReference =
-      [0x09, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d, 0x81].includes(op) || (op === 0x40 && random(2) > 0);
+      [0x09, 0x0a, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d, 0x2e, 0x2f, 0x81].includes(op) || (op === 0x40 && random(2) > 0);
     const reference = mostly(!isByReference, isByReference)
       ? zeros(1)
       : text("r", 128, "revoke-key/7", "revoke-key/7\n", ...reserved);
     const address = [Uint8Array.of(op), id(), reference, ...(reference.length === 1 ? [uint(1)] : [])];
-    return [uint(9), name(), ...seal, ...address, ...(payloads[op] ?? []).map((field) => field())];
+    return [uint(9), name(), ...seal, ...address, ...(payloads[op] ?? []).map((field) => field()), inNameOf()];
   }
   function handover(): Uint8Array[] {
     const signers = list(128, () => concatBytes(name("n1"), zeros(64)));

@@ -50,6 +50,19 @@ test("a receipt for an unknown op is valid", () => {
   assert.equal(entry.kind === "write" && entry.event, "op 0x70");
 });
 
+test("a certify entry says who held the bill, and a successor's names both members", () => {
+  const certify = (...payload: Uint8Array[]) => {
+    const body = [Uint8Array.of(0x0a), encodeText("shipper1/A"), encodeText("r"), ...payload];
+    const { entry } = check(
+      forge(signers, concatBytes(Uint8Array.of(2, 1, 9), encodeText("bank1"), Uint8Array.of(0), ...body)),
+    );
+    return entry.kind === "write" && [entry.certified, entry.inNameOf];
+  };
+  assert.deepEqual(certify(Uint8Array.of(0)), ["had not been issued", undefined]);
+  const held = [Uint8Array.of(3, 1, 0), encodeText("bank2"), new Uint8Array(3 + 32)];
+  assert.deepEqual(certify(...held, Uint8Array.of(2), encodeText("bank5")), ["was active, and held by bank2", "bank5"]);
+});
+
 test("a damaged entry is read or rejected, and never crashes the reader", () => {
   const random = seeded(2);
   const receipts = vectors.vectors.filter(({ valid }) => valid).map(({ receipt }) => vectorFile(receipt).toString());

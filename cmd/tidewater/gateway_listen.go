@@ -1,0 +1,33 @@
+package main
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+
+	"tidewater.example/tidewater/internal/gateway"
+)
+
+// openListener lets a token cross a network in the clear only if the operator says that a proxy guards it.
+func (f *gatewayFlags) openListener() (listener net.Listener, url string, err error) {
+	address, err := net.ResolveTCPAddr("tcp", f.listen)
+	if err != nil {
+		return nil, "", err
+	}
+	var config *tls.Config
+	if f.certificate != "" {
+		if config, err = gateway.TLSConfig(f.certificate, f.key); err != nil {
+			return nil, "", err
+		}
+	} else if !address.IP.IsLoopback() && !f.behindProxy {
+		return nil, "", fmt.Errorf("%s is not a loopback address, so tokens would cross a network in the clear: "+
+			"add --tls-cert and --tls-key, or --behind-proxy if only a proxy that ends TLS can reach it", f.listen)
+	}
+	if listener, err = net.ListenTCP("tcp", address); err != nil {
+		return nil, "", err
+	}
+	if config == nil {
+		return listener, "http://" + listener.Addr().String(), nil
+	}
+	return tls.NewListener(listener, config), "https://" + listener.Addr().String(), nil
+}

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"math/big"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestARenewedCertificateIsServed(t *testing.T) {
+	certificateFile, keyFile := filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
+	renew := func() []byte {
+		public, private, err := ed25519.GenerateKey(nil)
+		check(t, err)
+		template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+		der := mustEncode(x509.CreateCertificate(rand.Reader, template, template, public, private))
+		check(t, os.WriteFile(certificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
+		check(t, os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: mustEncode(x509.MarshalPKCS8PrivateKey(private))}), 0o600))
+		return der
+	}
+	renew()
+	config, err := TLSConfig(certificateFile, keyFile)
+	check(t, err)
+	second := renew()
+	for _, when := range []string{"after a renewal", "with half of the next"} {
+		time.Sleep(renewalCheck + time.Millisecond)
+		if got, err := config.GetCertificate(nil); err != nil || !bytes.Equal(got.Certificate[0], second) {
+			t.Errorf("%s, another certificate is served: %v", when, err)
+		}
+		check(t, os.WriteFile(keyFile, nil, 0o600))
+	}
+}
