@@ -10,18 +10,14 @@ import (
 	"tidewater.example/tidewater/internal/ledger"
 )
 
-// gapPatience is how long the others must have been committing, with none of them giving the entries of
-// a gap, before the node stops asking.
-const gapPatience = 10 * time.Second
-
 // ErrNoSource means that no peer gives the entries of a gap, though the others commit without this node.
 var ErrNoSource = errors.New("no peer has the entries that the log has lost")
 
 // PatchLog closes the ledger's gap with entries from a peer. No replica may be running.
 //
 // Giving up costs the node its stamp, and then only a working majority can confirm it. So it keeps asking
-// until it has seen such a majority at work, however long its peers take to start.
-func (n *Node) PatchLog(ctx context.Context) error {
+// until it has seen such a majority at work for as long as patience, however long its peers take to start.
+func (n *Node) PatchLog(ctx context.Context, patience time.Duration) error {
 	gap, _ := n.Ledger.Gap()
 	var others progressWatch
 	complainedAt := time.Now()
@@ -53,7 +49,7 @@ func (n *Node) PatchLog(ctx context.Context) error {
 		switch {
 		case patched || n.Ledger.Failure() != nil:
 			return n.Ledger.Failure()
-		case others.movedFor() >= gapPatience:
+		case others.movedFor() >= patience:
 			return errors.Join(ErrNoSource, last)
 		case time.Since(complainedAt) >= complainEvery:
 			n.Log.Warn("no peer has given the entries that the log has lost; keep this node's data, and start the other nodes",

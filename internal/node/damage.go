@@ -21,6 +21,9 @@ const (
 	promptRebuilds  = 3
 	maxRebuildPause = 30 * time.Second
 	calmAfter       = 10 * time.Minute
+	// gapPatience is how long the others must have been committing, with none of them giving the entries of
+	// a gap in the log, before the node stops asking.
+	gapPatience = 10 * time.Second
 )
 
 // openData opens the data folder, and waits for it if its volume is not mounted. It returns neither data
@@ -88,7 +91,7 @@ func (s *session) recover(err error) error {
 
 // patchLog ends a mending session once the gap in the log is closed, or given up.
 func (s *session) patchLog(ctx context.Context) error {
-	err := s.transfers.PatchLog(ctx)
+	err := s.transfers.PatchLog(ctx, gapPatience)
 	if errors.Is(err, join.ErrNoSource) {
 		s.Log.Warn("the node will be confirmed through the others instead of mending its log", "cause", err)
 		err = s.data.Ledger.DropGap()
