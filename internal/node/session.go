@@ -72,6 +72,7 @@ func (s *session) run(stop context.Context) error {
 	var parts sync.WaitGroup
 	parts.Go(func() { end(s.pipeline.Run(ctx)) })
 	parts.Go(func() { s.mesh.Run(ctx) })
+	parts.Go(func() { end(s.mesh.AwaitCopied(ctx)) })
 	parts.Go(func() { s.accept(ctx, listener) })
 	parts.Go(func() { end(s.followDirectory(ctx)) })
 	parts.Go(func() { end(s.join(ctx)) })
@@ -85,7 +86,7 @@ func (s *session) run(stop context.Context) error {
 	parts.Wait()
 	s.server.Wait()
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
-		return err
+		return s.disownIfCopy(err)
 	}
 	return nil
 }

@@ -92,22 +92,22 @@ func (m *Mesh) startDials(ctx context.Context, running *sync.WaitGroup) {
 }
 
 func (m *Mesh) dial(ctx context.Context, a *attempt) {
-	conn, report, err := m.dialLink(ctx, a)
+	conn, theirs, err := m.dialLink(ctx, a)
 	m.withRemote(a.name, func(r *remote) {
 		r.dials.open--
 		r.dials.release(a)
 	})
 	if err == nil {
-		m.serve(ctx, conn, report)
+		m.serve(ctx, conn, theirs)
 	} else if ctx.Err() == nil && !m.linked(a.name) {
 		m.logOnce(a.name, err)
 	}
 }
 
-func (m *Mesh) dialLink(ctx context.Context, a *attempt) (*tls.Conn, governance.Report, error) {
+func (m *Mesh) dialLink(ctx context.Context, a *attempt) (*tls.Conn, greeting, error) {
 	raw, err := m.connect(ctx, m.address(a.name))
 	if err != nil {
-		return nil, governance.Report{}, err
+		return nil, greeting{}, err
 	}
 	m.withRemote(a.name, func(r *remote) { r.dials.queued++ })
 	err = raw.begin(ctx)
@@ -118,11 +118,11 @@ func (m *Mesh) dialLink(ctx context.Context, a *attempt) (*tls.Conn, governance.
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		raw.finish()
 		_ = raw.Close()
-		return nil, governance.Report{}, err
+		return nil, greeting{}, err
 	}
 	conn, key, err := m.secure(ctx, raw, transport.PeerProtocol)
 	if err != nil {
-		return nil, governance.Report{}, err
+		return nil, greeting{}, err
 	}
 	m.withRemote(a.name, func(r *remote) {
 		if r.dials.release(a) {
@@ -131,24 +131,29 @@ func (m *Mesh) dialLink(ctx context.Context, a *attempt) (*tls.Conn, governance.
 	})
 	if ctx.Err() != nil { // another finished at the same moment; a greeting would make this one a link too
 		_ = raw.Close()
-		return nil, governance.Report{}, ctx.Err()
+		return nil, greeting{}, ctx.Err()
 	}
-	report, err := m.greetNamed(ctx, conn, key, a.name)
-	return conn, report, err
+	theirs, err := m.greetNamed(ctx, conn, key, a.name)
+	return conn, theirs, err
 }
 
 // DialBulk opens a connection of its own to a node, for a snapshot or history.
 func (m *Mesh) DialBulk(ctx context.Context, name string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout) // the caller has other sources to try
 	defer cancel()
-	conn, key, err := m.dialBulk(ctx, m.address(name))
-	if err == nil {
-		_, err = m.greetNamed(ctx, conn, key, name)
-	}
+	conn, _, err := m.greetBulk(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	return conn, nil
+}
+
+func (m *Mesh) greetBulk(ctx context.Context, name string) (conn *tls.Conn, theirs greeting, err error) {
+	conn, key, err := m.dialBulk(ctx, m.address(name))
+	if err == nil {
+		theirs, err = m.greetNamed(ctx, conn, key, name)
+	}
+	return conn, theirs, err
 }
 
 // askSeed greets whoever is at an address, only to learn its directory.
@@ -191,14 +196,14 @@ func (m *Mesh) secure(ctx context.Context, raw *pacedConn, protocol string) (*tl
 	return transport.Secure(ctx, raw, protocol, m.Key)
 }
 
-// greetNamed is Greet for a caller that knows whom it wants.
-func (m *Mesh) greetNamed(ctx context.Context, conn *tls.Conn, key sig.PublicKey, name string) (governance.Report, error) {
-	report, err := m.Greet(ctx, conn, key)
-	if err == nil && report.Node != name {
+// greetNamed is greet for a caller that knows whom it wants.
+func (m *Mesh) greetNamed(ctx context.Context, conn *tls.Conn, key sig.PublicKey, name string) (greeting, error) {
+	theirs, err := m.greet(ctx, conn, key)
+	if err == nil && theirs.Report.Node != name {
 		_ = conn.NetConn().Close()
-		err = fmt.Errorf("node %s answers at its address", report.Node)
+		err = fmt.Errorf("node %s answers at its address", theirs.Report.Node)
 	}
-	return report, err
+	return theirs, err
 }
 
 // Answer secures a connection that came to the node's port, from a peer or a client, and returns the

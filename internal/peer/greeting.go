@@ -28,6 +28,9 @@ const (
 type greeting struct {
 	Ledger entry.ID          `json:"ledger"`
 	Report governance.Report `json:"report"`
+	// Instance is random, and tells a node from a copy of it. Copies are instances that the sender has turned away.
+	Instance string   `json:"instance"`
+	Copies   []string `json:"copies,omitempty"`
 	// Proof shows the sender's admission to a node that lags. The genesis needs none.
 	Proof *protocol.DirectoryReply `json:"proof,omitempty"`
 }
@@ -35,19 +38,27 @@ type greeting struct {
 // Greet finds out which admitted node holds key, the TLS key at the other end of conn. It closes conn
 // on failure, and reads nothing past the greeting.
 func (m *Mesh) Greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (governance.Report, error) {
+	theirs, err := m.greet(ctx, conn, key)
+	return theirs.Report, err
+}
+
+func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (greeting, error) {
 	hangUp := func() { _ = conn.NetConn().Close() }
 	defer context.AfterFunc(ctx, hangUp)()
 	defer time.AfterFunc(greetTimeout, hangUp).Stop()
-	theirs, err := exchange(conn, greeting{Ledger: m.Register.id, Report: m.Report, Proof: m.Register.Proof()})
+	theirs, err := exchange(conn, greeting{Ledger: m.Register.id, Report: m.Report, Instance: m.instance, Copies: m.copies(), Proof: m.Register.Proof()})
 	if err == nil {
-		if err = m.admit(theirs, key); err != nil {
+		if err = m.admit(theirs, key); err == nil {
+			err = m.checkCopies(theirs)
+		}
+		if err != nil {
 			m.logOnce(theirs.Report.Node, err)
 		}
 	}
 	if err != nil {
 		hangUp()
 	}
-	return theirs.Report, err
+	return theirs, err
 }
 
 func exchange(conn net.Conn, ours greeting) (theirs greeting, err error) {

@@ -3,6 +3,7 @@ package peer
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"log/slog"
 	"slices"
@@ -47,11 +48,12 @@ type Config struct {
 }
 
 type link struct {
-	conn    *transport.Conn
-	report  governance.Report
-	began   time.Time
-	silence atomic.Int32 // ticks since the last frame came, or -1 while it is being handled
-	pieces  uint64       // of frames, when silence was last ended by one
+	conn     *transport.Conn
+	report   governance.Report
+	instance string
+	began    time.Time
+	silence  atomic.Int32 // ticks since the last frame came, or -1 while it is being handled
+	pieces   uint64       // of frames, when silence was last ended by one
 	// admittedBy is the directory against which the report was last checked.
 	admittedBy *governance.Directory
 }
@@ -66,6 +68,8 @@ type remote struct {
 type Mesh struct {
 	Config
 	handler   Handler
+	instance  string
+	copied    chan error
 	turns     turns
 	answering *tls.Config
 	sentBytes atomic.Uint64
@@ -74,6 +78,7 @@ type Mesh struct {
 	changing sync.Mutex // held while links change and the handler hears of it, so that it hears in order
 	mu       sync.Mutex
 	remotes  map[string]*remote
+	twins    map[string]twin
 	trouble  map[string]string // the last problem logged for each node or address
 }
 
@@ -82,6 +87,7 @@ func NewMesh(config Config) *Mesh {
 	return &Mesh{
 		Config: config, turns: newTurns(), lost: wake.New(), answering: transport.ServerConfig(config.Key),
 		remotes: map[string]*remote{}, trouble: map[string]string{},
+		instance: rand.Text(), copied: make(chan error, 1), twins: map[string]twin{},
 	}
 }
 
@@ -199,13 +205,14 @@ func (m *Mesh) linked(name string) (linked bool) {
 
 // Accept runs a link that another node has dialled, until it drops.
 func (m *Mesh) Accept(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
-	if report, err := m.Greet(ctx, conn, key); err == nil {
-		m.serve(ctx, conn, report)
+	if theirs, err := m.greet(ctx, conn, key); err == nil && m.isTheNode(ctx, theirs) {
+		m.serve(ctx, conn, theirs)
 	}
 }
 
-func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, report governance.Report) {
-	l := &link{conn: transport.NewConn(conn, maxFrameSize), report: report, began: time.Now()}
+func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, theirs greeting) {
+	report := theirs.Report
+	l := &link{conn: transport.NewConn(conn, maxFrameSize), report: report, instance: theirs.Instance, began: time.Now()}
 	defer context.AfterFunc(ctx, func() { _ = l.conn.Close() })()
 	m.add(l)
 	defer m.remove(l)
@@ -232,8 +239,8 @@ func (m *Mesh) add(l *link) {
 	m.mu.Lock()
 	r := m.remote(name)
 	for _, old := range r.links {
-		if old.report.Start != l.report.Start {
-			_ = old.conn.Close() // its process is gone, though no packet has said so
+		if old.instance != l.instance {
+			_ = old.conn.Close() // its process is gone, though no packet has said so, or is a copy
 		}
 	}
 	r.links = append(r.links, l)
