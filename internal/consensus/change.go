@@ -3,9 +3,11 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 )
 
 // beginTransition appends the transition entry for a target that the members have voted for, once
@@ -63,7 +65,26 @@ func (c *Core) obstacle(next *entry.NodeSet, ready func(name string) bool) strin
 	if !majority(next, whole) {
 		return "a majority of the new set to be up and hold the whole history"
 	}
+	// This node's own links show nothing of theirs. A firewall may admit only the present nodes.
+	linked := func(name string) bool {
+		if name == c.name {
+			return c.linkedToBothSets()
+		}
+		return ready(name) && c.leading.byName[name].linked
+	}
+	if !majority(roster.Target, linked) {
+		cut := slices.DeleteFunc(governance.Names(*roster.Target), linked)
+		return strings.Join(cut, ", ") + " to reach a majority of the old set and of the new"
+	}
 	return ""
+}
+
+// linkedToBothSets tells whether a change of nodes is under way, and this node could be elected during it.
+func (c *Core) linkedToBothSets() bool {
+	roster := c.log.Roster()
+	coming := cmp.Or(roster.Next, roster.Target)
+	reaches := func(name string) bool { return name == c.name || c.inTouch(name) && c.hasAnswered(c.link(name)) }
+	return coming != nil && majority(&roster.Current, reaches) && majority(coming, reaches)
 }
 
 // finishTransition acts once both sets have certified the transition entry. From then on no leader
@@ -79,6 +100,13 @@ func (c *Core) finishTransition() {
 	}
 	if !roster.Next.Has(c.name) {
 		l.waiting = "a node of the new set to take the lead"
+		// Passing stops the writes. While nobody could take over, both sets go on committing under this leader.
+		if len(c.heirs(true)) == 0 {
+			if l.passing != nil && l.passing.cause == toLeave && c.clock.due(l.passing.standsBy) {
+				c.endPassing()
+			}
+			return
+		}
 		// Writes that have waited for this leader's election go first, or they would sit out two.
 		if (l.passing == nil || l.passing.cause.failing == leadOn) && c.clock.due(l.beganAt+4*c.reach) {
 			c.beginPassing(toLeave, "", "it is not in the new node set")

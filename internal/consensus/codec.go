@@ -34,7 +34,7 @@ func (m *Message) Append(b []byte) []byte {
 		}
 	case KindAck:
 		b = appendUints(b, m.Size, m.Commit, m.Round, m.Epoch, m.Stored, uint64(m.Refusal), uint64(m.Reach), uint64(max(m.Clock, 0)))
-		b = appendBools(append(b, m.Nonce[:]...), m.Confirmed, m.Whole, m.Unfit, m.Retired)
+		b = appendBools(append(b, m.Nonce[:]...), m.Confirmed, m.Whole, m.Unfit, m.Retired, m.Linked)
 		b = entry.AppendUint(b, uint64(len(m.Signatures)))
 		for i := range m.Signatures {
 			b = append(entry.AppendUint(b, m.Signatures[i].Size), m.Signatures[i].Signature[:]...)
@@ -94,6 +94,7 @@ func Decode(b []byte) (*Message, error) {
 		m.Size, m.Commit, m.Round, m.Epoch, m.Stored = number(), number(), number(), number(), number()
 		m.Refusal, m.Reach, m.Clock = Refusal(r.Below(uint64(RefusedDate)+1)), time.Duration(number()), r.Time()
 		m.Nonce, m.Confirmed, m.Whole, m.Unfit, m.Retired = nonce(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
+		m.Linked = r.Bool()
 		for range r.Count(maxSignatures) {
 			m.Signatures = append(m.Signatures, Signed{Size: number(), Signature: r.Signature()})
 		}

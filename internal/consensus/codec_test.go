@@ -28,6 +28,7 @@ func sampleMessages() []*Message {
 		},
 		{Kind: KindAck, Whole: true, Unfit: true},
 		{Kind: KindAck, Retired: true},
+		{Kind: KindAck, Linked: true},
 		{Kind: KindAskPreVote, Term: 1, Size: 2, LastTerm: 3, Invited: true},
 		{Kind: KindAskPreVote, Leaving: true},
 		{Kind: KindPreVote, Term: 1, AskedTerm: 2},

@@ -46,6 +46,8 @@ type Timing struct {
 	Ping time.Duration
 	// MaxAhead is how far past a follower's clock, and the median one, an uncommitted entry may be dated: 10 minutes.
 	MaxAhead time.Duration
+	// JumpWait is how long a jump ahead of the wall clock must last to be believed: 1 hour.
+	JumpWait time.Duration
 }
 
 func (t Timing) withDefaults() Timing {
@@ -58,6 +60,7 @@ func (t Timing) withDefaults() Timing {
 		SlowSync:        cmp.Or(t.SlowSync, 250*time.Millisecond),
 		Ping:            cmp.Or(t.Ping, time.Second),
 		MaxAhead:        cmp.Or(t.MaxAhead, 10*time.Minute),
+		JumpWait:        cmp.Or(t.JumpWait, time.Hour),
 	}
 }
 

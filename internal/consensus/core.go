@@ -39,14 +39,17 @@ type Core struct {
 	certificate *entry.Certificate // the newest; nil or short of commit only at genesis or after a snapshot
 	tail        tail
 
-	election election
-	standing standing
-	disk     disk
-	reads    reads
-	links    map[string]*link
-	pingAt   time.Duration
-	pingedAt time.Duration
-	reach    time.Duration // see measureReach
+	election  election
+	standing  standing
+	disk      disk
+	reads     reads
+	links     map[string]*link
+	pingAt    time.Duration
+	pingedAt  time.Duration
+	pingedFor uint64        // the position of the last vote for a target whose nodes it has pinged
+	reach     time.Duration // see measureReach
+
+	refusingSince time.Duration // when it first refused a date since its last commit; 0 if it has not
 
 	wantSnapshot bool // the owner has asked for a snapshot point, and no leader has been told yet
 	effects      Effects
@@ -99,7 +102,9 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 		commit: found.Commit, certificate: found.Certificate,
 		links: map[string]*link{},
 	}
-	c.clock = clock{reading: now, longestStep: 2 * c.timing.Heartbeat}
+	c.clock = clock{reading: now, longestStep: 2 * c.timing.Heartbeat, ledgerTime: log.Time}
+	offset := c.clock.offsetOf(now.Wall)
+	c.clock.wall = steadyWall{wait: c.timing.JumpWait, believed: offset, latest: offset}
 	c.disk.size = log.Size()
 	c.standing = standing{key: config.Key, erased: config.Key == nil, ownDiskAt: c.timing.OwnDiskWait}
 	for _, end := range found.Tail {

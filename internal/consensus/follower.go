@@ -120,10 +120,13 @@ func (c *Core) takeUnit(position uint64, unit *state.Unit) bool {
 	}
 	// What a follower lets into its log, the next winner adopts. One bad entry there would halt the
 	// ledger for good, and one far-off date would expire every request.
-	if position >= c.following.leaderCommit && c.farAhead(unit.Time) {
-		c.pingAt = c.clock.now // the others' clocks may show that its own is at fault
-		c.refuse(position, RefusedDate, fmt.Errorf("it is dated %v, but this node's clock says %v", unit.Time, c.clock.reading.Wall))
-		return false
+	if position >= c.following.leaderCommit {
+		inherited := c.log.Term() < c.term && (unit.Root == nil || unit.Root.Term < c.term)
+		if err := c.checkDate(unit.Time, inherited); err != nil {
+			c.pingAt = c.clock.now // the others' clocks may show that its own is at fault
+			c.refuse(position, RefusedDate, err)
+			return false
+		}
 	}
 	if unit.Root != nil && unit.Root.Term > c.term {
 		c.refuse(position, RefusedInvalid, fmt.Errorf("it belongs to term %d, which has not begun", unit.Root.Term))
@@ -179,7 +182,7 @@ func (c *Core) acknowledge() {
 		Kind: KindAck, Round: f.round, Epoch: f.rejected, Refusal: f.refusal,
 		Size: c.match(), Stored: f.stored, Commit: c.commit, Clock: c.clock.reading.Wall,
 		Confirmed: c.counts(), Retired: c.standing.erased, Whole: c.log.Whole(),
-		Unfit: c.election.stopping || c.unfit(), Reach: c.reach,
+		Unfit: c.election.stopping || c.unfit(), Reach: c.reach, Linked: c.linkedToBothSets(),
 	}
 	if !c.standing.confirmed {
 		m.Nonce = c.config.Nonce

@@ -11,6 +11,9 @@ type Health struct {
 	SyncWait     time.Duration // of the oldest sync under way or, if that is less, of a slow one that has just ended
 	// Stalled are, at the leader, the followers that answer but do not store what they are sent.
 	Stalled []string
+	// Unheard are the voters that this node must hear from, since it cannot tell that its disk is its own.
+	Unheard []string
+	Clock   ClockHealth
 	// Sets has the voters of both sets during a transition.
 	Sets [][]string
 }
@@ -18,8 +21,8 @@ type Health struct {
 // Health takes a wait of more than patience for a stall.
 func (c *Core) Health(patience time.Duration) Health {
 	h := Health{
-		Size: c.log.Size(), Commit: c.commit, OldDisk: !c.config.Trusted, Congested: c.log.Congested(),
-		Refusing: c.following != nil && c.following.refusal != NotRefused,
+		Size: c.log.Size(), Commit: c.commit, OldDisk: !c.config.Trusted && !c.config.Unproven, Congested: c.log.Congested(),
+		Refusing: c.following != nil && c.following.refusal != NotRefused, Unheard: c.unheard(), Clock: c.clockHealth(),
 	}
 	if c.disk.slowAt > 0 && c.clock.since(c.disk.slowAt) < patience {
 		h.SyncWait = c.disk.syncTook

@@ -44,6 +44,7 @@ type leadership struct {
 	restUntil map[passCause]time.Duration // after an attempt to pass the lead has failed
 	placement placement
 	rush      rush
+	leap      leap
 	waiting   string // what a change of nodes waits for
 }
 
@@ -68,6 +69,9 @@ func (c *Core) Propose(now Now, request *state.Request) (*state.Unit, []state.Ou
 	c.clock.advance(now)
 	if c.leading == nil || c.leading.passing != nil {
 		return nil, nil, ErrNotLeader
+	}
+	if c.leading.leap.wait > 0 {
+		return nil, nil, errLeap{}
 	}
 	t, limit := &c.tail, c.limits.UncommittedBytes
 	if t.appended-t.committed > limit || t.appended-c.disk.bytes > 4*limit || c.log.Congested() {

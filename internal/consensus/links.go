@@ -81,19 +81,23 @@ func (c *Core) heardClock(name string, wall entry.Time) {
 	l.clockKnown, l.clockOffset, l.clockAt = true, c.clock.offsetOf(wall), c.clock.now
 }
 
-// ping measures the links to the voters, and reads their clocks. The leader measures every link.
+// ping measures the links to the present and future voters, and reads their clocks. The leader measures every link.
 func (c *Core) ping() {
+	roster := c.log.Roster()
+	if roster.Target != nil && roster.DecidedAt != c.pingedFor { // a transition waits for the answers
+		c.pingAt, c.pingedFor = c.clock.now, roster.DecidedAt
+	}
 	if !c.clock.due(c.pingAt) {
 		return
 	}
 	c.pingedAt, c.pingAt = c.clock.now, c.clock.now+c.timing.Ping
 	c.measureReach()
-	roster := c.log.Roster()
 	if c.standing.key == nil {
 		return
 	}
 	for _, node := range roster.Directory().Nodes {
-		if l := c.link(node.Name); node.Name != c.name && l.up && (c.leading != nil || isVoter(roster, node.Name)) {
+		wanted := c.leading != nil || isVoter(roster, node.Name) || roster.Target != nil && roster.Target.Has(node.Name)
+		if l := c.link(node.Name); node.Name != c.name && l.up && wanted {
 			if !l.owesPong {
 				l.owesPong, l.owesSince = true, c.clock.now
 			}
@@ -143,6 +147,11 @@ func (c *Core) onPing(from string, m *Message) {
 	}
 }
 
+// hasAnswered tells whether a link is up, and a ping has lately come back over it.
+func (c *Core) hasAnswered(l *link) bool {
+	return l.up && l.sampled > 0 && c.clock.since(l.answeredAt) < 3*c.timing.Ping
+}
+
 // measureReach works out the round trip to the nearest majority, which is what a commit would cost
 // if this node led. It is 0 while no majority answers.
 func (c *Core) measureReach() {
@@ -151,7 +160,7 @@ func (c *Core) measureReach() {
 	for _, voter := range set.Voters {
 		if voter.Name == c.name {
 			trips = append(trips, 0)
-		} else if l := c.link(voter.Name); l.up && l.sampled > 0 && c.clock.since(l.answeredAt) < 3*c.timing.Ping {
+		} else if l := c.link(voter.Name); c.hasAnswered(l) {
 			trips = append(trips, l.roundTrip)
 		}
 	}

@@ -96,6 +96,7 @@ type Message struct {
 	Whole      bool
 	Unfit      bool // it would rather not lead
 	Retired    bool
+	Linked     bool // during a change of nodes: it reaches a majority of the old set and of the new
 
 	LastTerm  uint64        // AskPreVote, AskVote, Pong: the term of the sender's last entry
 	Invited   bool          // AskPreVote: the leader has asked the sender to take over

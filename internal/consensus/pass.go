@@ -114,10 +114,12 @@ func (c *Core) passLead() {
 // are unfit are left out, unless one is needed and there is no other.
 func (c *Core) heirs(needed bool) []*progress {
 	var fit, unfit []*progress
-	staying := lastSet(c.log.Roster())
+	roster := c.log.Roster()
+	staying := lastSet(roster)
 	for _, p := range c.leading.followers {
 		switch {
 		case !staying.Has(p.name) || !p.confirmed || !c.up(p) || p.refusal != NotRefused:
+		case roster.Next != nil && !p.linked:
 		case p.unfit:
 			unfit = append(unfit, p)
 		default:

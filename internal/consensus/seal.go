@@ -10,7 +10,7 @@ import (
 // a steady pace. Waiting for the one in flight would cost a long link a second round trip.
 func (c *Core) seal() {
 	l := c.leading
-	wanted := c.log.Size() > l.sealed || c.snapshotDue()
+	wanted := c.log.Size() > l.sealed || c.snapshotDue() || between(c.log.Time(), c.ledgerTime()) > idleRootAfter
 	for _, p := range l.followers {
 		wanted = wanted || p.nonceWaits
 	}

@@ -34,15 +34,13 @@ type Status struct {
 	Commit      uint64
 	Certificate *entry.Certificate // the newest, or nil
 	Waiting     string             // at the leader, what a change of nodes waits for
-	// Unheard is the voters that this node must hear from, since it cannot tell that its disk is its own.
-	Unheard []string
 }
 
 // Status is cheap enough to call after every Ready.
 func (c *Core) Status() Status {
 	s := Status{
 		Role: c.role, Term: c.term, Leader: c.leader(), Confirmed: c.standing.confirmed, Retired: c.standing.erased,
-		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate, Unheard: c.unheard(),
+		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate,
 	}
 	if l := c.leading; l != nil {
 		s.Leads, s.Passing, s.Waiting = true, l.passing != nil, l.waiting

@@ -17,6 +17,8 @@ import (
 var checks = []func(*session, *protocol.Causes){
 	(*session).checkStanding,
 	(*session).checkProgress,
+	(*session).checkTwins,
+	(*session).checkClock,
 	(*session).checkHistory,
 }
 
@@ -51,8 +53,11 @@ func (s *session) checkStanding(causes *protocol.Causes) {
 		if standing.Leader != "" && s.lagging.Load() == s {
 			causes.Add(protocol.CauseBehind, "it is far behind leader %s, or that has no majority", standing.Leader)
 		}
+	case standing.Leader == "" && len(s.lastVitals().Unheard) > 0:
+		causes.Add(protocol.CauseUnconfirmed, "its data folder is from release 0.1.0 and has been moved or copied since, so it may be another node's. "+
+			"It counts once a majority commits without it, or once it has compared its log with those of %s", strings.Join(s.lastVitals().Unheard, ", "))
 	case standing.Leader == "" && listed.Role == governance.Voter && s.lastVitals().OldDisk:
-		causes.Add(protocol.CauseOldDisk, "its data folder is empty, damaged or an old copy, so it counts only once a majority commits without it. "+
+		causes.Add(protocol.CauseOldDisk, "its data folder is empty, damaged, an old copy or another node's, so it counts only once a majority commits without it. "+
 			"If the other voters are too few for that, put back the folder that it last ran with, and empty no other")
 	default:
 		causes.Add(protocol.CauseUnconfirmed, "it is not yet confirmed since its start")

@@ -43,6 +43,7 @@ const (
 	CauseHistoryPartial CauseCode = "history-partial"
 	CauseTwin           CauseCode = "twin"
 	CauseClockJump      CauseCode = "clock-jump"
+	CauseClockLeap      CauseCode = "clock-leap"
 )
 
 var levels = map[CauseCode]Level{
@@ -58,6 +59,7 @@ var levels = map[CauseCode]Level{
 	CauseStateStalled:   Halted,
 	CauseCommitStalled:  Halted,
 	CauseStuck:          Halted,
+	CauseClockLeap:      Halted,
 	CauseHistoryPartial: Unready,
 	CauseTwin:           Warning,
 	CauseClockJump:      Warning,

@@ -73,6 +73,9 @@ func drawWeather(seed uint64, r *rand.Rand) weather {
 		// A short wait makes the way back through a node's own disk common.
 		timing: replica.Timing{OwnDiskWait: oneOf(r, ms, 100*ms, 0)},
 	}
+	if seed/uint64(len(plans))%2 == 0 {
+		w.timing.JumpWait = time.Nanosecond // so that wrong clocks count from the moment that they are set
+	}
 	for _, m := range []moment{voted, elected, confirmed, transition, handover} {
 		w.aim[m] = oneOf(r, 0, 0, 0.15, 0.6)
 	}

@@ -1,0 +1,45 @@
+package consensus
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/entry"
+)
+
+// longestStepOfWall is how far the wall clock may be set at once, and be believed at once.
+const longestStepOfWall = 5 * time.Minute
+
+// steadyWall checks the wall clock against the monotonic one. One bad time server can carry every voter's
+// clock off together, and no median helps then. So a jump ahead counts only once it has lasted, and
+// meanwhile the node counts on from the time before. Times here are offsets, as from clock.offsetOf.
+type steadyWall struct {
+	wait time.Duration // Timing.JumpWait
+
+	believed, latest entry.Time
+	jumpedAt         time.Duration // by the monotonic clock
+}
+
+// read takes the wall clock's offset, and returns the one to go by. A jump back is followed at once, since
+// it can only make ledger time wait. The offset before it is remembered, so that the way back is no jump.
+//
+// A clock that was behind the ledger was wrong, as after a boot with no battery, and any setting is better.
+func (s *steadyWall) read(offset, ledger entry.Time, elapsed time.Duration) entry.Time {
+	if between(s.latest, offset).Abs() > longestStepOfWall {
+		s.jumpedAt = elapsed
+	}
+	s.latest = offset
+	wasSlow := between(s.believed, ledger) > longestStepOfWall
+	if between(s.believed, offset).Abs() <= longestStepOfWall || elapsed-s.jumpedAt >= s.wait || wasSlow && offset > s.believed {
+		s.believed = offset
+	}
+	return min(offset, s.believed)
+}
+
+// doubted returns the length of a jump ahead that is not yet believed, or 0.
+func (s *steadyWall) doubted() time.Duration { return max(0, between(s.believed, s.latest)) }
+
+// between returns the time from a to b, or some centuries if it is more.
+func between(a, b entry.Time) time.Duration {
+	const most = entry.Time(250 * 365 * 24 * time.Hour / time.Millisecond)
+	return time.Duration(max(-most, min(b-a, most))) * time.Millisecond
+}

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// checkClock warns of clocks that ledger time does not follow.
+func (s *session) checkClock(causes *protocol.Causes) {
+	c := s.lastVitals().Clock
+	if c.Jump > 0 {
+		causes.Add(protocol.CauseClockJump, "its clock has jumped %v ahead, and it counts on from the time before. "+
+			"Set the clock right. If it is right now, it is believed after an hour, or at the node's next start", c.Jump.Round(time.Minute))
+	}
+	if c.Leap > 0 {
+		causes.Add(protocol.CauseClockLeap, "most voters' clocks are %v past the last entry, so it takes no writes for %v. "+
+			"If the ledger has not been off for that long, set the clocks right before then", c.Leap.Round(time.Hour), c.LeapWait.Round(time.Second))
+	}
+	if c.LedgerAhead > 0 {
+		causes.Add(protocol.CauseClockJump, "ledger time is %v ahead of its clock. "+
+			"If the clock is right, ledger time stands still until then, and credits expire early", c.LedgerAhead.Round(time.Minute))
+	}
+}
