@@ -66,25 +66,36 @@ func (c *Core) obstacle(next *entry.NodeSet, ready func(name string) bool) strin
 		return "a majority of the new set to be up and hold the whole history"
 	}
 	// This node's own links show nothing of theirs. A firewall may admit only the present nodes.
-	linked := func(name string) bool {
+	cut := slices.DeleteFunc(governance.Names(*next), func(name string) bool {
 		if name == c.name {
-			return c.linkedToBothSets()
+			return couldLead(c.unreached(), &roster.Current, next)
 		}
-		return ready(name) && c.leading.byName[name].linked
-	}
-	if !majority(roster.Target, linked) {
-		cut := slices.DeleteFunc(governance.Names(*roster.Target), linked)
+		return ready(name) && couldLead(c.leading.byName[name].unreached, &roster.Current, next)
+	})
+	if len(next.Voters)-len(cut) < next.Majority() {
 		return strings.Join(cut, ", ") + " to reach a majority of the old set and of the new"
 	}
 	return ""
 }
 
-// linkedToBothSets tells whether a change of nodes is under way, and this node could be elected during it.
-func (c *Core) linkedToBothSets() bool {
+// unreached returns the present and future voters that do not answer this node, if a change of nodes is under way.
+func (c *Core) unreached() (names []string) {
 	roster := c.log.Roster()
-	coming := cmp.Or(roster.Next, roster.Target)
-	reaches := func(name string) bool { return name == c.name || c.inTouch(name) && c.hasAnswered(c.link(name)) }
-	return coming != nil && majority(&roster.Current, reaches) && majority(coming, reaches)
+	if roster.Target == nil && roster.Next == nil {
+		return nil
+	}
+	for _, node := range roster.Directory().Nodes {
+		if node.Name != c.name && isOrWillBeVoter(roster, node.Name) && (!c.inTouch(node.Name) || !c.hasAnswered(c.link(node.Name))) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// couldLead tells whether a node could be elected during a transition, though it does not reach the given ones.
+func couldLead(unreached []string, old, next *entry.NodeSet) bool {
+	reached := func(name string) bool { return !slices.Contains(unreached, name) }
+	return majority(old, reached) && majority(next, reached)
 }
 
 // finishTransition acts once both sets have certified the transition entry. From then on no leader

@@ -34,7 +34,11 @@ func (m *Message) Append(b []byte) []byte {
 		}
 	case KindAck:
 		b = appendUints(b, m.Size, m.Commit, m.Round, m.Epoch, m.Stored, uint64(m.Refusal), uint64(m.Reach), uint64(max(m.Clock, 0)))
-		b = appendBools(append(b, m.Nonce[:]...), m.Confirmed, m.Whole, m.Unfit, m.Retired, m.Linked)
+		b = appendBools(append(b, m.Nonce[:]...), m.Confirmed, m.Whole, m.Unfit, m.Retired)
+		b = entry.AppendUint(b, uint64(len(m.Unreached)))
+		for _, name := range m.Unreached {
+			b = entry.AppendBytes(b, name)
+		}
 		b = entry.AppendUint(b, uint64(len(m.Signatures)))
 		for i := range m.Signatures {
 			b = append(entry.AppendUint(b, m.Signatures[i].Size), m.Signatures[i].Signature[:]...)
@@ -51,6 +55,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = append(appendUints(b, m.Size, m.Ticket), m.Nonce[:]...)
 	case KindPing, KindPong:
 		b = appendBools(appendUints(b, m.Size, m.LastTerm, uint64(m.SentAt), uint64(max(m.Clock, 0))), m.Starting)
+		b = append(b, m.Nonce[:]...)
 	}
 	return b
 }
@@ -94,7 +99,9 @@ func Decode(b []byte) (*Message, error) {
 		m.Size, m.Commit, m.Round, m.Epoch, m.Stored = number(), number(), number(), number(), number()
 		m.Refusal, m.Reach, m.Clock = Refusal(r.Below(uint64(RefusedDate)+1)), time.Duration(number()), r.Time()
 		m.Nonce, m.Confirmed, m.Whole, m.Unfit, m.Retired = nonce(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
-		m.Linked = r.Bool()
+		for range r.Count(3 * entry.MaxVoters) {
+			m.Unreached = append(m.Unreached, string(r.Bytes(entry.MaxNameLength)))
+		}
 		for range r.Count(maxSignatures) {
 			m.Signatures = append(m.Signatures, Signed{Size: number(), Signature: r.Signature()})
 		}
@@ -114,7 +121,7 @@ func Decode(b []byte) (*Message, error) {
 		m.Size, m.Ticket, m.Nonce = number(), number(), nonce()
 	case KindPing, KindPong:
 		m.Size, m.LastTerm = number(), number()
-		m.SentAt, m.Clock, m.Starting = time.Duration(number()), r.Time(), r.Bool()
+		m.SentAt, m.Clock, m.Starting, m.Nonce = time.Duration(number()), r.Time(), r.Bool(), nonce()
 	case KindOutdated, KindTakeLead, KindResign, KindAskSnapshot:
 	default:
 		r.Failf("%v", m.Kind)

@@ -28,7 +28,7 @@ func sampleMessages() []*Message {
 		},
 		{Kind: KindAck, Whole: true, Unfit: true},
 		{Kind: KindAck, Retired: true},
-		{Kind: KindAck, Linked: true},
+		{Kind: KindAck, Unreached: []string{"n1", "n2"}},
 		{Kind: KindAskPreVote, Term: 1, Size: 2, LastTerm: 3, Invited: true},
 		{Kind: KindAskPreVote, Leaving: true},
 		{Kind: KindPreVote, Term: 1, AskedTerm: 2},
@@ -41,7 +41,7 @@ func sampleMessages() []*Message {
 		{Kind: KindAskRead, Ticket: 1, Nonce: nonce},
 		{Kind: KindReadIndex, Ticket: 1, Size: 2, Nonce: nonce},
 		{Kind: KindAskSnapshot},
-		{Kind: KindPing, SentAt: 1},
+		{Kind: KindPing, SentAt: 1, Nonce: nonce},
 		{Kind: KindPong, Size: 3, LastTerm: 4, SentAt: 1, Clock: 2, Starting: true},
 	}
 }

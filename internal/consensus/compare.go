@@ -16,7 +16,7 @@ type comparison struct {
 // heardLog takes the first account of its log that a voter gives after this start.
 func (c *Core) heardLog(from string, m *Message) {
 	k := &c.standing.comparison
-	if !c.config.Unproven || k.heard[from] {
+	if !c.config.Unproven || m.Nonce != c.config.Nonce || k.heard[from] {
 		return
 	}
 	if k.heard == nil {

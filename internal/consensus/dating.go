@@ -30,15 +30,6 @@ type leap struct {
 	wait   time.Duration // what is left of it
 }
 
-// errLeap is a kind of ErrBusy.
-type errLeap struct{}
-
-func (errLeap) Is(target error) bool { return target == ErrBusy }
-
-func (errLeap) Error() string {
-	return "the clocks are far past the last entry, and the leader waits to see that they are right"
-}
-
 // compareClocks weighs the voters' clocks, so that no minority of them matters. A leader knows a
 // majority of them from the votes that elected it; other nodes learn them from pings.
 //

@@ -182,7 +182,7 @@ func (c *Core) acknowledge() {
 		Kind: KindAck, Round: f.round, Epoch: f.rejected, Refusal: f.refusal,
 		Size: c.match(), Stored: f.stored, Commit: c.commit, Clock: c.clock.reading.Wall,
 		Confirmed: c.counts(), Retired: c.standing.erased, Whole: c.log.Whole(),
-		Unfit: c.election.stopping || c.unfit(), Reach: c.reach, Linked: c.linkedToBothSets(),
+		Unfit: c.election.stopping || c.unfit(), Reach: c.reach, Unreached: c.unreached(),
 	}
 	if !c.standing.confirmed {
 		m.Nonce = c.config.Nonce

@@ -70,11 +70,8 @@ func (c *Core) Propose(now Now, request *state.Request) (*state.Unit, []state.Ou
 	if c.leading == nil || c.leading.passing != nil {
 		return nil, nil, ErrNotLeader
 	}
-	if c.leading.leap.wait > 0 {
-		return nil, nil, errLeap{}
-	}
 	t, limit := &c.tail, c.limits.UncommittedBytes
-	if t.appended-t.committed > limit || t.appended-c.disk.bytes > 4*limit || c.log.Congested() {
+	if t.appended-t.committed > limit || t.appended-c.disk.bytes > 4*limit || c.log.Congested() || c.leading.leap.wait > 0 {
 		return nil, nil, ErrBusy
 	}
 	unit, outcomes := c.log.AppendRequest(request, c.ledgerTime())

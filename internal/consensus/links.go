@@ -96,12 +96,11 @@ func (c *Core) ping() {
 		return
 	}
 	for _, node := range roster.Directory().Nodes {
-		wanted := c.leading != nil || isVoter(roster, node.Name) || roster.Target != nil && roster.Target.Has(node.Name)
-		if l := c.link(node.Name); node.Name != c.name && l.up && wanted {
+		if l := c.link(node.Name); node.Name != c.name && l.up && (c.leading != nil || isOrWillBeVoter(roster, node.Name)) {
 			if !l.owesPong {
 				l.owesPong, l.owesSince = true, c.clock.now
 			}
-			c.send(node.Name, &Message{Kind: KindPing, SentAt: c.clock.now, Clock: c.clock.reading.Wall, Starting: c.starting()})
+			c.send(node.Name, &Message{Kind: KindPing, Nonce: c.config.Nonce, SentAt: c.clock.now, Clock: c.clock.reading.Wall, Starting: c.starting()})
 		}
 	}
 }
@@ -133,7 +132,8 @@ func (c *Core) onPong(from string, m *Message) {
 
 func (c *Core) onPing(from string, m *Message) {
 	c.send(from, &Message{
-		Kind: KindPong, SentAt: m.SentAt, Clock: c.clock.reading.Wall, Starting: c.starting(), LastTerm: c.log.Term(), Size: c.log.Size(),
+		Kind: KindPong, Nonce: m.Nonce, SentAt: m.SentAt, Clock: c.clock.reading.Wall, Starting: c.starting(),
+		LastTerm: c.log.Term(), Size: c.log.Size(),
 	})
 	if m.SentAt < c.timing.ElectionTimeout {
 		c.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault

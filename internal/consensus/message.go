@@ -73,7 +73,7 @@ type Message struct {
 	// that is known to be the candidate's. ReadIndex: the committed one. Pong: the sender's.
 	Size uint64
 	// Nonce names a start. AskVote, Vote: the candidate's. AskRead, ReadIndex: the reader's. Ack: the
-	// sender's, while it is unconfirmed.
+	// sender's, while it is unconfirmed. Ping, Pong: that of the node that pings.
 	Nonce  entry.Nonce
 	Commit uint64     // Append, Ack: the sender's
 	Round  uint64     // Append, Ack
@@ -96,7 +96,7 @@ type Message struct {
 	Whole      bool
 	Unfit      bool // it would rather not lead
 	Retired    bool
-	Linked     bool // during a change of nodes: it reaches a majority of the old set and of the new
+	Unreached  []string // during a change of nodes: the present and future voters that do not answer it
 
 	LastTerm  uint64        // AskPreVote, AskVote, Pong: the term of the sender's last entry
 	Invited   bool          // AskPreVote: the leader has asked the sender to take over

@@ -119,7 +119,7 @@ func (c *Core) heirs(needed bool) []*progress {
 	for _, p := range c.leading.followers {
 		switch {
 		case !staying.Has(p.name) || !p.confirmed || !c.up(p) || p.refusal != NotRefused:
-		case roster.Next != nil && !p.linked:
+		case roster.Next != nil && !couldLead(p.unreached, &roster.Current, roster.Next):
 		case p.unfit:
 			unfit = append(unfit, p)
 		default:

@@ -21,7 +21,8 @@ type progress struct {
 	match, stored, commit uint64
 	round                 uint64 // the highest that it echoed while it counted
 	confirmed, whole      bool
-	unfit, gone, linked   bool
+	unreached             []string
+	unfit, gone           bool
 	refusal               Refusal
 	reach                 time.Duration
 	usualOffset           entry.Time    // link.clockOffset while rounds were prompt; late acks lower it
@@ -97,7 +98,7 @@ func (c *Core) onAck(from string, m *Message) {
 	}
 	p.heardAt, p.commit, p.reach, p.refusal = c.clock.now, m.Commit, m.Reach, m.Refusal
 	p.confirmed, p.whole, p.unfit, p.gone = m.Confirmed, m.Whole, m.Unfit, m.Retired
-	p.linked = m.Linked
+	p.unreached = m.Unreached
 	c.heardClock(from, m.Clock)
 	if m.Confirmed {
 		p.countedAt, p.round = c.clock.now, max(p.round, m.Round)

@@ -50,6 +50,10 @@ func isVoter(roster *governance.Roster, name string) bool {
 	return ok
 }
 
+func isOrWillBeVoter(roster *governance.Roster, name string) bool {
+	return isVoter(roster, name) || roster.Target != nil && roster.Target.Has(name)
+}
+
 func isLeaving(roster *governance.Roster, name string) bool {
 	return roster.Current.Has(name) && !lastSet(roster).Has(name)
 }

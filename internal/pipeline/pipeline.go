@@ -59,7 +59,7 @@ type Pipeline struct {
 	standing   atomic.Pointer[Standing]
 	committed  atomic.Pointer[Committed]
 	round      atomic.Pointer[round] // the one that reads join; it has not begun
-	timeOffset atomic.Int64          // ledger time less the wall clock, in milliseconds
+	timeOffset atomic.Int64          // ledger time less the monotonic clock, in milliseconds
 
 	signatures signatureWaits
 	inspecting sync.Mutex // clients can ask for that, so it takes one place in the queue of inputs

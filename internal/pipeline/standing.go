@@ -45,7 +45,7 @@ func (p *Pipeline) Committed() *Committed { return p.committed.Load() }
 
 // Time returns about the ledger time that a request would get if it came now.
 func (p *Pipeline) Time() entry.Time {
-	return entry.TimeOf(p.Clock.Wall()) + entry.Time(p.timeOffset.Load())
+	return entry.Time(p.timeOffset.Load()).Add(time.Since(p.Clock.Began))
 }
 
 // AwaitCommit returns the newest commit point once it has at least size entries and a certificate,
@@ -72,7 +72,7 @@ func (p *Pipeline) AwaitCommit(size uint64, wait time.Duration) *Committed {
 
 func (p *Pipeline) publish(now replica.Now) {
 	status := p.Replica.Status()
-	p.timeOffset.Store(int64(p.Replica.Time(now) - now.Wall))
+	p.timeOffset.Store(int64(p.Replica.Time(now).Add(-now.Elapsed)))
 	committed := p.Committed()
 	certificate := status.Certificate
 	if certificate != nil && certificate.Size != status.Commit {

@@ -123,3 +123,17 @@ func TestReadsBehindAPreviewDoNotPileUp(t *testing.T) {
 		s.expect(len(answers.caught) < 8200, "the leader had kept %d requests", len(answers.caught))
 	})
 }
+
+// An unconfirmed node may have forgotten a later term, so its answer to a round proves nothing.
+func TestWipedNodeConfirmsNoReadOfADeposedLeader(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.isolate(1)
+		s.pause(s.machine(1), 3000*ms)
+		s.elect(2)
+		s.save(2)
+		s.isolate(2)
+		s.restore(3, emptyImage())
+		s.until("n1 wakes", func() bool { return s.running(0) != nil })
+		s.expect(s.node(1).status.Leads && !s.answers(1), "n1 still thinks that it leads, and gives no answer")
+	})
+}

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	day  = 24 * time.Hour
+	year = 365 * day
+)
+
+// waryOfJumps gives the nodes their usual doubt of a clock that jumps.
+func waryOfJumps(w *weather) { w.timing.JumpWait = 0 }
+
+func (s *stage) setClocks(skew time.Duration) {
+	for _, m := range s.machines {
+		m.skew = skew
+	}
+}
+
+// expectLedgerTime saves a write, and checks that it is dated so far from the true time.
+func (s *stage) expectLedgerTime(skew time.Duration) {
+	s.recover()
+	off := time.Duration(s.node(s.leader()).state.Time()-epoch.Add(s.now+skew)) * ms
+	s.expect(-time.Second < off && off <= 0, "ledger time is off by %v", off)
+}
+
+// writesWithin tells whether a new write commits in time.
+func (s *stage) writesWithin(limit time.Duration) bool {
+	before := s.held.writtenAt
+	s.load(100 * ms)
+	return s.runUntil(limit, func() bool { return s.held.writtenAt > before })
+}
+
+func TestAllClocksJumpAheadAndLedgerTimeStays(t *testing.T) {
+	for _, jump := range []time.Duration{10 * time.Minute, 12 * time.Hour, year, 200 * year} {
+		t.Run(jump.String(), func(t *testing.T) {
+			story(t, 3, func(s *stage) {
+				s.setClocks(jump)
+				s.runFor(2 * time.Second)
+				s.expectLedgerTime(0)
+				s.expect(s.node(2).Health(time.Second).Clock.Jump.Round(time.Minute) == jump, "a follower warns")
+				s.kill(1)
+				s.expectLedgerTime(0)
+				s.setClocks(0)
+				s.expectLedgerTime(0)
+				s.expect(s.node(2).Health(time.Second).Clock.Jump == 0, "the warning ends")
+			}, waryOfJumps)
+		})
+	}
+}
+
+func TestTheWayBackFromAJumpIntoThePastIsNoJump(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.setClocks(-year)
+		s.runFor(2 * time.Second)
+		s.save(1)
+		s.setClocks(0)
+		s.settle()
+		s.expectLedgerTime(0)
+	}, waryOfJumps)
+}
+
+func TestAJumpThatLastsIsBelieved(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.setClocks(8 * time.Hour) // as when every machine has been suspended
+		s.runFor(9 * time.Second)
+		s.expectLedgerTime(0)
+		s.runFor(2 * time.Second)
+		s.expectLedgerTime(8 * time.Hour)
+	}, func(w *weather) { w.timing.JumpWait = 10 * time.Second })
+}
+
+func TestAClockThatStartsBehindTheLedgerMayBeSetAtOnce(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.setClocks(-20 * year)
+		s.restart(1, 2, 3)
+		s.recover()
+		s.setClocks(0)
+		s.settle()
+		s.expectLedgerTime(0)
+	}, waryOfJumps)
+}
+
+func TestAllNodesStartAYearAheadAndLedgerTimeStays(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.free = true
+		s.setClocks(year)
+		s.restart(1, 2, 3)
+		s.expect(!s.writesWithin(time.Minute), "no write is taken")
+		s.expect(s.node(s.leader()).Health(time.Second).Clock.Leap > 364*day, "the leader says why")
+		s.setClocks(0)
+		s.settle()
+		s.expectLedgerTime(0)
+	}, waryOfJumps)
+}
+
+func TestANetworkThatWasOffForAMonthResumes(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.free = true
+		s.setClocks(30 * day)
+		s.restart(1, 2, 3)
+		s.expect(s.writesWithin(12*time.Second), "a write commits")
+		s.expect(s.node(s.leader()).state.Time() > epoch.Add(30*day), "and is not dated a month ago")
+	}, waryOfJumps)
+}
+
+// Otherwise a quiet month would look like an outage, and the next write would wait.
+func TestAnIdleLedgerKeepsTime(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		size := s.held.size
+		s.setClocks(2 * time.Hour)
+		s.runFor(time.Second)
+		s.expect(s.held.size == size+1 && s.node(2).state.Time() > epoch.Add(2*time.Hour), "one root entry dates the log")
+	})
+}
+
+// dieAhead ends n3 while its clock is wrong, and the leader has read it.
+func (s *stage) dieAhead(skew time.Duration) {
+	s.free = true
+	s.machine(3).skew = skew
+	s.runFor(2 * time.Second)
+	s.kill(3)
+	s.runFor(time.Minute)
+}
+
+func TestADeadNodesClockDoesNotCount(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.dieAhead(year)
+		s.machine(2).skew = year
+		s.runFor(200 * ms)
+		s.expectLedgerTime(0)
+	})
+}
+
+func TestALeaderAloneDatesNothingAhead(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.dieAhead(2 * day)
+		s.isolate(1)
+		s.machine(1).skew = 2 * day
+		s.runFor(120 * ms)
+		s.write(1)
+		s.runFor(time.Second)
+		s.machine(1).skew = 0
+		s.heal()
+		s.expect(s.writesWithin(promisedWait), "n1 and n2 are up, connected and on time, and commit a write")
+		s.expectLedgerTime(0)
+	})
+}
+
+// Two nodes with wrong clocks have signed a write that n2 lacks. It may be saved, so n2 must come to take it.
+func TestATailDatedAheadDoesNotBlockABareMajority(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.isolate(2)
+		s.machine(1).skew, s.machine(3).skew = 2*day, 2*day
+		s.tamper(withoutCertificate)
+		blind := s.tamper(withoutSignatures)
+		s.settle()
+		write := s.write(1)
+		s.settle()
+		s.expect(copiesIn(s.node(3).synced, write) == 1 && copiesIn(s.held, write) == 0, "a majority has it, and no node knows that")
+		s.kill(3)
+		s.setClocks(0)
+		blind.lifted = true
+		s.recover(write)
+		s.expect(s.node(2).Health(time.Second).Clock.LedgerAhead > day, "n2 warns that ledger time is ahead")
+	})
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+)
+
+// giveN2TheDiskOfN3 saves a write without n3, stops every node, and leaves the write on n1's disk alone.
+func (s *stage) giveN2TheDiskOfN3() (saved *entry.Request) {
+	for _, n := range []int{3, 2} {
+		s.restart(n)
+		s.recover()
+		for i := 0; n == 3 && i < 10; i++ { // so that n3 has counted more syncs than n2 will
+			s.save(1)
+			s.settle()
+		}
+	}
+	s.kill(3)
+	saved = s.save(s.leader())
+	s.kill(1, 2)
+	s.machine(2).disk = s.machine(3).disk.clone()
+	return saved
+}
+
+func TestAPeersDiskCountsAsAnOldOne(t *testing.T) {
+	for name, unproven := range map[string]bool{"its stamp names its owner": false, "its stamp names no owner": true} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 3, func(s *stage) {
+				saved := s.giveN2TheDiskOfN3()
+				s.machine(2).unproven = unproven
+				s.restart(2, 3)
+				s.runFor(5 * time.Second)
+				s.expect(s.leader() == 0 && !s.node(2).status.Confirmed, "n2 and n3 elect nobody")
+				s.restart(1)
+				s.recover(saved)
+			})
+		})
+	}
+}
+
+func TestDisksOfUnprovenOwnersResumeOnTheBestLog(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		saved := s.giveN2TheDiskOfN3()
+		for _, m := range s.machines {
+			m.unproven = true
+		}
+		s.restart(1, 2, 3)
+		s.until("n2 and n3 have heard n1", func() bool {
+			return len(s.node(2).Health(time.Second).Unheard)+len(s.node(3).Health(time.Second).Unheard) == 0
+		})
+		s.isolate(1)
+		s.runFor(5 * time.Second)
+		s.expect(s.leader() == 0, "n2 and n3 elect neither of themselves")
+		s.recover(saved)
+	})
+}
+
+// upgradeMovedDisks stops every machine at a random moment, and leaves none able to tell that its disk is its
+// own. One may have been given another's.
+func upgradeMovedDisks(w *world) {
+	w.weather.plan, w.weather.spoil = w.weather.plan[:1], 0
+	w.after(w.upTo(w.weather.length), func() {
+		for _, m := range w.machines {
+			w.crashFor(m, w.upTo(w.weather.outage))
+			m.unproven, m.hurt = true, true
+		}
+		founders := w.weather.plan[0]
+		w.machines[w.pick(founders)].disk = w.machines[w.pick(founders)].disk.clone()
+		w.count("upgrades")
+	})
+}
+
+func TestUnprovenDisks(t *testing.T) {
+	playSeeds(t, func(seed uint64, trace io.Writer) Result { return run(seed, trace, upgradeMovedDisks) }, "upgrades", "progress demanded")
+}
