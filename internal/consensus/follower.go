@@ -152,7 +152,7 @@ func (c *Core) refuse(position uint64, refusal Refusal, why error) {
 	}
 	if position < f.leaderCommit {
 		c.fatalf("the other nodes have committed entry %d, which this node refuses: %w. "+
-			"Upgrade it if it runs an old release; otherwise move its data folder aside and keep that, and it will rejoin", position, why)
+			"Upgrade it if it runs an old release; otherwise move its data folder aside while the other voters commit, and keep that until the node is ready again", position, why)
 	}
 	if f.refusal != refusal {
 		f.refusal = refusal

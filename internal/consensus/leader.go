@@ -134,16 +134,17 @@ func (c *Core) checkQuorum() bool {
 	for _, set := range setsOf(roster) {
 		if majority(&set, func(name string) bool { return refusal(name) == RefusedInvalid }) {
 			c.fatalf("a majority of the voters refuses this leader's entries after position %d; their logs say why. "+
-				"Its state or its release differs from theirs: move its data folder aside and keep that, and it will rejoin", c.commit)
+				"Its state or its release differs from theirs: move its data folder aside while the other voters commit, and keep that until the node is ready again", c.commit)
 		}
 	}
+	answers := func(name string) bool { return name == c.name || c.answers(l.byName[name]) }
 	switch {
-	case !quorum(roster, func(name string) bool { return refusal(name) == NotRefused }):
-		c.eventf("no longer leading: too many voters refuse its entries; their logs say why")
-		c.resign(4 * c.timing.ElectionTimeout)
-	case !quorum(roster, func(name string) bool { return name == c.name || c.answers(l.byName[name]) }):
+	case !quorum(roster, answers):
 		c.eventf("no longer leading: no majority answers")
 		c.resign(0)
+	case !quorum(roster, func(name string) bool { return answers(name) && refusal(name) == NotRefused }):
+		c.eventf("no longer leading: too many voters refuse its entries; their logs say why")
+		c.resign(4 * c.timing.ElectionTimeout)
 	case c.linksDegraded():
 		// Draining first would take more round trips over those very links.
 		c.eventf("no longer leading: the other voters answer late or not at all")
