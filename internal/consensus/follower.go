@@ -12,7 +12,7 @@ type following struct {
 	leader string
 	lost   bool // it has given the leader up, until it hears from it again
 
-	// matched is how much of the log is known to equal the leader's. A leader only appends, so it
+	// matched is how much of the log has been seen to equal the leader's. A leader only appends, so it
 	// holds for the whole term. Anything past it may be left from an earlier term.
 	matched      uint64
 	leaderCommit uint64
@@ -82,14 +82,21 @@ func (c *Core) match() uint64 { return max(c.following.matched, c.commit) }
 
 // holdsPrefix tells whether the log begins with all that comes before the message's entries.
 func (c *Core) holdsPrefix(m *Message) bool {
-	if m.Size <= c.match() {
+	if m.Size <= c.following.matched {
 		return true
 	}
 	if m.Size > c.log.Size() {
 		return false
 	}
 	tree, err := c.treeAt(m.Size)
-	return err == nil && tree == m.Tree
+	if err != nil {
+		return m.Size <= c.commit // in a hole; the next append will be compared
+	}
+	if tree != m.Tree && m.Size <= c.commit {
+		c.fatalf("the ledger has forked: the first %d entries of leader %s are not those that this node has committed. "+
+			"Keep every node's data folder as it is, and tell the members: this one may hold the only copy of saved writes", m.Size, c.following.leader)
+	}
+	return tree == m.Tree
 }
 
 // takeEntries appends what is new, and truncates only at a real conflict. It stops at the first
@@ -99,11 +106,14 @@ func (c *Core) takeEntries(m *Message) bool {
 	f.matched = max(f.matched, position)
 	c.waiveCertified(m)
 	for _, unit := range m.units {
-		if position >= c.match() && !c.takeUnit(position, unit) {
-			return false
+		end := position + uint64(len(unit.Entries))
+		if position >= c.match() {
+			if !c.takeUnit(position, unit) {
+				return false
+			}
+			f.matched = end
 		}
-		position += uint64(len(unit.Entries))
-		f.matched = max(f.matched, position)
+		position = end
 	}
 	if m.malformed != nil {
 		c.refuse(position, RefusedInvalid, m.malformed)

@@ -41,6 +41,9 @@ func (c *Core) reconsiderLead() {
 	if c.mayPass(toUnstick) && c.stuckOnSlowDisks() {
 		c.beginPassing(toUnstick, "", "its majority needs slow disks, and another node may hear voters that it does not")
 	}
+	if c.mayPass(toUnstick) && c.stuckOnHole() {
+		c.beginPassing(toUnstick, "", "its majority needs a voter that lacks entries which this node lacks too")
+	}
 	if !c.mayPass(toImprove) || !c.established() {
 		return
 	}
@@ -77,6 +80,15 @@ func (c *Core) stuckOnSlowDisks() bool {
 	slow := func(p *progress) bool { return c.up(p) && p.unfit && p.stored < c.tail.checkpoints[0].Size }
 	return !quorum(l.roster, func(name string) bool { return name == c.name || c.up(l.byName[name]) && !slow(l.byName[name]) }) &&
 		quorum(l.roster, func(name string) bool { return name != c.name && !slow(l.byName[name]) })
+}
+
+// stuckOnHole tells whether commit waits for a voter that this node cannot feed, while an heir could. No
+// snapshot helps then, since a snapshot point must commit.
+func (c *Core) stuckOnHole() bool {
+	l := c.leading
+	starved := func(p *progress) bool { return p.voter && p.failedLoads > 0 }
+	return len(c.tail.checkpoints) > 0 && slices.ContainsFunc(l.followers, starved) && len(c.heirs(false)) > 0 &&
+		!quorum(l.roster, func(name string) bool { return name == c.name || c.maySign(l.byName[name]) && !starved(l.byName[name]) })
 }
 
 // timeRounds is for the start of a heartbeat. It returns for how long the oldest has had no quorum's answer.

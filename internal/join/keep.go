@@ -84,22 +84,19 @@ func (n *Node) fill(ctx context.Context) {
 			return
 		}
 	}
+	_ = n.Ledger.UseRemnants() // One that stays only takes up room.
 	n.Log.Info("the history is whole", "took", time.Since(began).Round(time.Millisecond))
 }
 
 // fillPass goes over the holes once. After a pass that brought nothing it tries the less likely sources
 // too. The error is one of the failures, for the log.
 func (n *Node) fillPass(ctx context.Context, stalled int) (failed error) {
-	trust, err := n.trust()
-	if err != nil {
-		return err
-	}
 	pick := n.historySources(stalled)
 	if stalled > 0 {
 		for _, chunk := range chunks(n.Ledger.Missing()) {
 			n.reclaim(ctx, chunk)
 		}
-		failed = errors.Join(n.fillFromExport(ctx), n.fetchHashes(ctx, pick()))
+		failed = errors.Join(n.Ledger.UseRemnants(), n.fillFromExport(ctx), n.fetchHashes(ctx, pick()))
 	}
 	jobs := chunks(n.Ledger.Missing())
 	return errors.Join(failed, n.shareAmong(ctx, pick, streamsPerSource, len(jobs),
@@ -107,7 +104,7 @@ func (n *Node) fillPass(ctx context.Context, stalled int) (failed error) {
 			spans, err := n.offeredBy(l, jobs[job])
 			return len(spans) > 0, err
 		},
-		func(l *link, job int) error { return n.fillChunk(ctx, l, trust, jobs[job]) },
+		func(l *link, job int) error { return n.fillChunk(ctx, l, jobs[job]) },
 	).err)
 }
 
@@ -161,7 +158,11 @@ func (n *Node) reclaim(ctx context.Context, chunk ledger.Span) {
 }
 
 // fillChunk gets from one source what it holds of the holes within a chunk.
-func (n *Node) fillChunk(ctx context.Context, l *link, trust *receipt.Trust, chunk ledger.Span) error {
+func (n *Node) fillChunk(ctx context.Context, l *link, chunk ledger.Span) error {
+	trust, err := n.trust() // A node without its state has only now learned the later sets, from the source's greeting.
+	if err != nil {
+		return err
+	}
 	for n.reclaim(ctx, chunk); ; {
 		spans, err := n.offeredBy(l, chunk)
 		if len(spans) == 0 {

@@ -9,8 +9,9 @@ import (
 
 // Rebase makes a closed ledger go on from the end of a stretch that Base made on another node, and
 // that the caller has verified to be committed. What lies between the archive and the stretch becomes
-// a hole. The term, the vote and the stamp stay. A ledger that holds that point already keeps all its
-// entries, since it may have vouched for later ones. A crash leaves the old ledger or the new.
+// a hole, and what the log held of it a remnant. The term, the vote and the stamp stay. A ledger that holds
+// that point already keeps all its entries, since it may have vouched for later ones. A crash leaves the old
+// ledger or the new.
 func Rebase(fs vfs.FS, dir string, options Options, s *Stretch) error {
 	options.Inline = true
 	l, err := Open(fs, dir, options)
@@ -41,6 +42,9 @@ func (l *Ledger) rebase(s *Stretch) error {
 	}
 	edge := newWindow(l.options.BundleHeight, s.First, s.Edge)
 	if err := errors.Join(l.archiveBefore(l.Committed()), l.archive.storeEdge(edge)); err != nil {
+		return err
+	}
+	if err := l.keepRemnant(); err != nil {
 		return err
 	}
 	l.archive.holes.set(Span{l.Archived(), s.First}, true)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -22,6 +23,8 @@ const (
 	greetTimeout    = 3 * time.Second
 	maxTroubles     = 1000
 )
+
+var errOtherRelease = errors.New("its release cannot link to this one; this node takes part once a majority of the voters runs its own")
 
 // greeting is the first frame, each way, of a connection between nodes. It holds nothing secret, so
 // it is sent before the other side is known: that is how a node learns that it has been admitted.
@@ -115,6 +118,9 @@ func (m *Mesh) logOnce(name string, err error) {
 	var network *net.OpError
 	if errors.As(err, &network) {
 		err = network.Err // without the port numbers, which differ at each try
+	}
+	if strings.Contains(err.Error(), "no application protocol") { // crypto/tls has no type for a peer's alert
+		err = errOtherRelease
 	}
 	name = name[:min(len(name), entry.MaxNameLength)]
 	m.mu.Lock()

@@ -21,11 +21,13 @@ type edit struct{ file, old, planted string }
 
 func inCore(file, old, planted string) edit { return edit{"internal/consensus/" + file, old, planted} }
 
-// plantedBugs each drop one rule. They are compiled through an overlay, so the product has no hooks.
-var plantedBugs = []struct {
+type plantedBug struct {
 	name  string
 	edits []edit
-}{
+}
+
+// plantedBugs each drop one rule. They are compiled through an overlay, so the product has no hooks.
+var plantedBugs = []plantedBug{
 	// An unconfirmed node's syncs advance the counter.
 	{"launder", []edit{
 		inCore("disk.go", "c.log.Flush(stamped)", "c.log.Flush(true)"),
@@ -146,6 +148,45 @@ var plantedBugs = []struct {
 	{"read-no-round", []edit{
 		inCore("reads.go", ".round >= round", ".round >= round*0"),
 	}},
+	// An unconfirmed node's ack counts for a read's round.
+	{"read-unconfirmed-ack", []edit{
+		inCore("progress.go", "	if m.Confirmed {\n", "	if p.round = max(p.round, m.Round); m.Confirmed {\n"),
+	}},
+	// Installing a snapshot drops the entries past it, which the node may have signed.
+	{"snapshot-drops-tail", []edit{
+		{"internal/ledger/rebase.go", "case err == nil && own == root, ", "case err == nil && own == root && s.End() <= l.Committed(), "},
+	}},
+	// A node whose disk may be another's goes by the first voter that it hears.
+	{"compare-with-one", []edit{
+		inCore("compare.go", "len(c.unheard()) > 0", "len(k.heard) == 0"),
+	}},
+	// Such a node votes for any log that is as good as its own.
+	{"compare-no-floor", []edit{
+		inCore("compare.go", " && other.compareLog(k.best) >= 0", ""),
+	}},
+}
+
+// nodeBugs lie outside the simulator, so the tests on real nodes must catch them.
+var nodeBugs = []plantedBug{
+	{"scan-no-barrier", []edit{
+		{"internal/server/rows.go", "	if call.Linearizable {\n\t\tif err := c.barrier()", "	if false {\n\t\tif err := c.barrier()"},
+	}},
+	{"not-found-no-barrier", []edit{
+		{"internal/server/rows.go", "			if call.Linearizable {", "			if early, err := c.readRows(&call.Get); call.Linearizable && (err != nil || early.Values[0] != nil) {"},
+	}},
+	{"denial-no-barrier", []edit{
+		{"internal/pipeline/writes.go", "b.ticket > 0 && b.ticket <= p.served", "b.ticket > 0"},
+	}},
+	{"read-joins-begun-barrier", []edit{
+		{"internal/pipeline/reads.go", "p.round.Swap(nil)", "p.round.Load()"},
+		{"internal/pipeline/reads.go", "close(r.done)", "p.round.Store(nil)\nclose(r.done)"},
+	}},
+	{"synced-before-counter", []edit{
+		{"internal/pipeline/disk.go", "d.uncounted.push(batches...)", "d.uncounted.push(batches...)\nlast := batches[len(batches)-1].Sequence\nd.do(func(now replica.Now) { d.Replica.Synced(now, last) })"},
+	}},
+	{"settled-by-later-term", []edit{
+		{"internal/pipeline/writes.go", "case sameTerm && p.confirms", "case p.confirms"},
+	}},
 }
 
 // overlay writes the edited files to a folder, and returns the file that tells go about them.
@@ -183,15 +224,23 @@ func overlay(t *testing.T, edits []edit) string {
 // TestPlantedBugsAreCaught checks by default only that each edit still fits the source. With -planted
 // it runs the scripts and -seeds seeds against each.
 func TestPlantedBugsAreCaught(t *testing.T) {
+	expectCaught(t, plantedBugs, "-skip", "Planted", ".", "-failures=1", fmt.Sprint("-seeds=", *seeds))
+}
+
+// An edit here must follow its code when that is rebuilt. The tests that catch it need not.
+func TestPlantedNodeBugsAreCaught(t *testing.T) { expectCaught(t, nodeBugs, "../localnet/safety") }
+
+func expectCaught(t *testing.T, bugs []plantedBug, tests ...string) {
 	failedTest, failedSeed := regexp.MustCompile(`(?m)^--- FAIL: (\w+)`), regexp.MustCompile(`seed \d+: [a-z-]+`)
-	for _, bug := range plantedBugs {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			index := overlay(t, bug.edits)
 			if !*plant {
 				return
 			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", index, "-vet=off", "-count=1",
-				"-skip", "Planted", ".", "-failures=1", fmt.Sprint("-seeds=", *seeds)).CombinedOutput() // it should fail
+			command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-count=1"}, tests...)...)
+			command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+index) // it reaches the nodes' build too
+			output, _ := command.CombinedOutput()                                                  // it should fail
 			var catchers []string
 			for _, match := range failedTest.FindAllSubmatch(output, -1) {
 				catchers = append(catchers, string(match[1]))

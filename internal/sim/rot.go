@@ -74,7 +74,7 @@ func (w *world) mendLog(m *machine) (ready bool) {
 		w.count("logs patched")
 		after := m.openCopy()
 		m.hurt = m.wasHurt || after.Damaged() || !w.trusts(m, after)
-	case !w.calm && w.chance(0.05):
+	case !w.calm && w.chance(0.25):
 		w.count("gaps given up")
 		must(l.DropGap())
 	}
