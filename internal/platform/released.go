@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,12 +58,29 @@ func (r *released) used() bool { return r.start > 1 }
 // a file sets its time of change, and no tool can set that back.
 func placedBefore(dataDir string, moment time.Time) bool {
 	for _, name := range []string{"", "ledger-id", "ledger"} {
-		var stat unix.Stat_t
-		if unix.Lstat(filepath.Join(dataDir, name), &stat) != nil || !time.Unix(stat.Ctim.Unix()).Before(moment) {
+		if at, ok := changedAt(filepath.Join(dataDir, name)); !ok || !at.Before(moment) {
 			return false
 		}
 	}
-	return true
+	// A copy that overwrites the files in place changes no folder, but both a base and a log. The node
+	// itself changes the bases when it stops, or a log when it is killed during a write.
+	return !changedAfter(dataDir, ".base", moment) || !changedAfter(dataDir, ".log", moment)
+}
+
+// changedAfter tells whether any of the ledger's files of one kind has changed after the given time.
+func changedAfter(dataDir, suffix string, moment time.Time) bool {
+	dir := filepath.Join(dataDir, "ledger")
+	files, err := os.ReadDir(dir)
+	return err != nil || slices.ContainsFunc(files, func(file os.DirEntry) bool {
+		at, ok := changedAt(filepath.Join(dir, file.Name()))
+		return filepath.Ext(file.Name()) == suffix && (!ok || at.After(moment))
+	})
+}
+
+func changedAt(path string) (at time.Time, ok bool) {
+	var stat unix.Stat_t
+	err := unix.Lstat(path, &stat)
+	return time.Unix(stat.Ctim.Unix()), err == nil
 }
 
 // writtenSince tells whether a data folder's ledger was in use at the given time or later. That gives away
