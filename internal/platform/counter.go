@@ -162,7 +162,7 @@ func (c *Counter) Begin() (start uint64, err error) {
 // Trusts tells whether a disk with this stamp holds all that its node ever vouched for: the stamp is
 // from an earlier start of this counter, and not behind it. Call it after Begin and before Advance.
 func (c *Counter) Trusts(stamp Stamp) bool {
-	return !stamp.Before(c.last) && stamp.Start < c.start || c.MayOwn(stamp) && c.released.diskStayed
+	return !stamp.Before(c.last) && stamp.Start < c.start || c.MayOwn(stamp) && c.released.stillStays()
 }
 
 // Advance moves the counter to a stamp that is already on the node's disk. It is durable when Advance

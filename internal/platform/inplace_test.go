@@ -22,12 +22,14 @@ func TestAReleasedLedgerThatWasOverwrittenInPlaceIsNotTrusted(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		later   []string // the files that are written after the counter's last move
+		swapped bool     // another folder takes the ledger's place while the node runs
 		trusted bool
 	}{
-		"killed while idle":     {nil, true},
-		"killed during a write": {[]string{"2.log"}, true},
-		"stopped":               {[]string{"1.base", "2.base"}, true},
-		"overwritten":           {[]string{"1.base", "2.base", "2.log"}, false},
+		"killed while idle":       {trusted: true},
+		"killed during a write":   {later: []string{"2.log"}, trusted: true},
+		"stopped":                 {later: []string{"1.base", "2.base"}, trusted: true},
+		"overwritten":             {later: []string{"1.base", "2.base", "2.log"}},
+		"swapped after the start": {swapped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			home := &nodedir.Node{DataDir: t.TempDir(), Settings: nodedir.Settings{Name: owner.Node, Platform: t.TempDir()}}
@@ -57,6 +59,12 @@ func TestAReleasedLedgerThatWasOverwrittenInPlaceIsNotTrusted(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer counter.Close()
+			if c.swapped {
+				if err := os.Rename(ledger, ledger+".aside"); err != nil {
+					t.Fatal(err)
+				}
+				write(ledger, []byte("another's"), "1.base", "2.base", "2.log")
+			}
 			if _, err := counter.Begin(); err != nil {
 				t.Fatal(err)
 			}

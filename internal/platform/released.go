@@ -32,7 +32,9 @@ type released struct {
 	path string
 	// diskStayed says that the data folder is the one that was in use when the counter last moved.
 	diskStayed bool
-	fitted     bool // it has matched this node's disk, so it is not that of a namesake in another ledger
+	ledgerDir  string
+	ledger     os.FileInfo // that folder when the process started; nil if there was none
+	fitted     bool        // it has matched this node's disk, so it is not that of a namesake in another ledger
 }
 
 // findReleased returns nil if the node has no such counter.
@@ -48,7 +50,15 @@ func findReleased(fs vfs.FS, dir, node, dataDir string) (*released, error) {
 	}
 	r.reading = newestReading(data, 0)
 	r.diskStayed = !r.used() || placedBefore(dataDir, info.ModTime()) && writtenSince(dataDir, info.ModTime().Add(-releasedLag))
+	r.ledgerDir = filepath.Join(dataDir, "ledger")
+	r.ledger, _ = os.Stat(r.ledgerDir)
 	return r, nil
+}
+
+// stillStays tells whether diskStayed holds now. A node whose folder is swapped opens the new one without a restart.
+func (r *released) stillStays() bool {
+	now, _ := os.Stat(r.ledgerDir)
+	return r.diskStayed && (!r.used() || os.SameFile(r.ledger, now))
 }
 
 // used tells whether the node has been started. If not, it has vouched for nothing.
