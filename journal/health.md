@@ -45,7 +45,7 @@ certificate for the retirement, so the node asks for that. The same mistake had 
 a retired node whose key was behind a dangling link said that it had erased it; the erasure overwrote whatever key the link led to; and a new
 node that reused a retired name took that retirement for its own.
 
-A retired node that has lost `directory.json` now refuses to start. That costs it no vote, and its message says that it can stay off.
+A retired node that has lost `directory.json` now refuses to start. That costs it no vote, but it may hold the last copy of some entry, so its message says to copy that file from another node.
 
 ## Descriptors
 

@@ -22,7 +22,7 @@ func (n *Node) RetiredIn(directory *governance.Directory) bool {
 
 // MissingKey says why a node that has no signing key, and no proof of its retirement, does not start.
 func (n *Node) MissingKey() error {
-	remedy := "put it back; if it is lost, replace the node by a vote. A node that the members have retired can stay off"
+	remedy := "put it back; if it is lost, replace the node by a vote. If the members have retired it, copy directory.json from another node into its folder"
 	if target, err := os.Readlink(n.path(signingKeyFile)); err == nil {
 		remedy = fmt.Sprintf("it is a link to %s, so mount that volume first", target)
 	} else if _, err := os.Lstat(n.path(doomedKeyFile)); err == nil {
