@@ -65,9 +65,12 @@ same reason a denial that rests on a succession is "not now". The explorer finds
 
 ## The explorer
 
-Sixteen worlds with 34,000 states run by default, in about 40 s of CPU. The first set took 100 s, most of it in three worlds
+Seventeen worlds with about 35,000 states run by default, in about 40 s of CPU. The first set took 100 s, most of it in three worlds
 that are now under `-wide`. Of eight bugs planted in the new rules, it found all. The random twin had to be steered to reach
 `already-paid` at all: 300,000 writes, even with bills sent toward beneficiaries, never presented a paid bill again.
 
 It found no fault in the new rules, but three limits after a rise of version. All come from a surrender without the title, whose
 later entries do not name the endorsee. They are in the manual, and the test fails if an excused result is missing there.
+
+A wide run, of 700,000 states, raised one false alarm: a credit that only its payer could let end, where that payer was the
+issuer's own successor. The law now counts the two as one party there too, and a small world keeps the case.

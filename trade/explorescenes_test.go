@@ -64,6 +64,7 @@ func scenes() []scene {
 		{name: "a bill across the rise", rises: true, members: few, leavers: few, bills: 1, parties: []Party{exporter, bank1, bank2a}, titles: true},
 		{name: "a credit across the rise", rises: true, members: all[:3], credits: one(plain), drawings: 1, amendments: changes[1:], answers: true},
 		{name: "a confirmer across the rise", rises: true, members: all[:4], leavers: banks, successors: banks[:2], credits: one(confirmed), drawings: 1},
+		{name: "a payer succeeds the issuer", rises: true, members: all[:3], leavers: all[:1], successors: all[1:2], credits: one(both), drawings: 1, answers: true},
 		{name: "payments across the rise", rises: true, members: few, bills: 1, parties: []Party{exporter}, credits: one(plain), drawings: 2},
 	}
 	if !*wide {

@@ -107,7 +107,9 @@ func (x *explorer) judgeEnds() {
 		if m.change == timePasses || m.change == rises || KindOf(m.Op) == KindCredit && m.who == Issuer(m.Document) && m.Op != OpHonour {
 			return every
 		} else if m.Op == OpRefuse || m.Op == OpSettle {
-			if v, _ := x.look(x.nodes[from].state); m.who == v.credits[(m.row-drawingRow)/2].Confirmer() {
+			v, _ := x.look(x.nodes[from].state)
+			// The issuer's successor is no other party, also where it settles in its own name.
+			if m.who == v.credits[(m.row-drawingRow)/2].Confirmer() || m.Op == OpSettle && v.one(m.who, Issuer(m.Document)) {
 				return every
 			}
 		}
