@@ -15,6 +15,7 @@ import (
 // 'tidewater status' all show what they add. They run several times a second, on any goroutine and perhaps
 // just after the session has ended, so none may wait for the replica or touch a disk.
 var checks = []func(*session, *protocol.Causes){
+	(*session).checkRelease,
 	(*session).checkStanding,
 	(*session).checkProgress,
 	(*session).checkTwins,
@@ -40,7 +41,7 @@ func (n *node) causes() (causes protocol.Causes) {
 // checkStanding names the first thing that keeps the node from following a leader and counting.
 func (s *session) checkStanding(causes *protocol.Causes) {
 	directory, standing := s.register.Directory(), s.pipeline.Standing()
-	if standing.Leader == "" {
+	if standing.Leader == "" && !causes.Has(protocol.CauseOtherRelease) {
 		if err := directory.CheckReport(s.mesh.Report); err != nil {
 			causes.Add(protocol.CauseNotAdmitted, "%v", err)
 			return

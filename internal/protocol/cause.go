@@ -31,6 +31,7 @@ const (
 	CauseOpening        CauseCode = "opening"
 	CauseRetired        CauseCode = "retired"
 	CauseNotAdmitted    CauseCode = "not-admitted"
+	CauseOtherRelease   CauseCode = "other-release"
 	CauseNoLeader       CauseCode = "no-leader"
 	CauseOldDisk        CauseCode = "old-disk"
 	CauseUnconfirmed    CauseCode = "unconfirmed"
@@ -50,6 +51,7 @@ var levels = map[CauseCode]Level{
 	CauseOpening:        Halted,
 	CauseRetired:        Halted,
 	CauseNotAdmitted:    Halted,
+	CauseOtherRelease:   Halted,
 	CauseNoLeader:       Halted,
 	CauseOldDisk:        Halted,
 	CauseUnconfirmed:    Halted,

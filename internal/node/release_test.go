@@ -1,0 +1,31 @@
+package node_test
+
+import (
+	"crypto/tls"
+	"testing"
+
+	"tidewater.example/tidewater/internal/localnet"
+	"tidewater.example/tidewater/internal/localnet/localnettest"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/sig"
+)
+
+func TestTheFirstNodeOfAnUpgradeSaysWhatItWaitsFor(t *testing.T) {
+	network := localnettest.Create(t, localnet.Options{Nodes: 3})
+	config := transport.ServerConfig(sig.GenerateKey())
+	config.NextProtos = []string{"tidewater-peer/1"} // as release 0.1.0 answers
+	for _, name := range []string{"n2", "n3"} {
+		listener, err := tls.Listen("tcp", network.Address(name), config)
+		must(t, err)
+		defer listener.Close()
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				_ = conn.(*tls.Conn).HandshakeContext(t.Context()) // it fails, and tells the caller why
+				_ = conn.Close()
+			}
+		}()
+	}
+	must(t, network.Start("n1"))
+	statusSays(t, network, 3, "it waits for a majority of the voters to run its release, which cannot link to that of n2, n3")
+	showsCause(t, network, "n1", "other-release")
+}
