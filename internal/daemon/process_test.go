@@ -137,7 +137,7 @@ func TestANodeAndAGatewayOutliveTheirLogAndTerminal(t *testing.T) {
 			must(t, err)
 			awaitReady(t, address)
 
-			start(t, log, "node", "run", network.NodeDir("n1")).exitsWith(t, 1) // it is running already, and cannot say so
+			start(t, log, "node", "run", network.NodeDir("n1")).exitsWith(t, 3) // it is running already, and cannot say so
 			for _, p := range []*process{gateway, node} {
 				must(t, p.Process.Signal(syscall.SIGTERM))
 				p.exitsWith(t, 0)
