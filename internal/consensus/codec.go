@@ -55,7 +55,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = append(appendUints(b, m.Size, m.Ticket), m.Nonce[:]...)
 	case KindPing, KindPong:
 		b = appendBools(appendUints(b, m.Size, m.LastTerm, uint64(m.SentAt), uint64(max(m.Clock, 0))), m.Starting)
-		b = append(b, m.Nonce[:]...)
+		b = appendBools(append(b, m.Nonce[:]...), m.Sound)
 	}
 	return b
 }
@@ -121,7 +121,7 @@ func Decode(b []byte) (*Message, error) {
 		m.Size, m.Ticket, m.Nonce = number(), number(), nonce()
 	case KindPing, KindPong:
 		m.Size, m.LastTerm = number(), number()
-		m.SentAt, m.Clock, m.Starting, m.Nonce = time.Duration(number()), r.Time(), r.Bool(), nonce()
+		m.SentAt, m.Clock, m.Starting, m.Nonce, m.Sound = time.Duration(number()), r.Time(), r.Bool(), nonce(), r.Bool()
 	case KindOutdated, KindTakeLead, KindResign, KindAskSnapshot:
 	default:
 		r.Failf("%v", m.Kind)

@@ -42,7 +42,7 @@ func sampleMessages() []*Message {
 		{Kind: KindReadIndex, Ticket: 1, Size: 2, Nonce: nonce},
 		{Kind: KindAskSnapshot},
 		{Kind: KindPing, SentAt: 1, Nonce: nonce},
-		{Kind: KindPong, Size: 3, LastTerm: 4, SentAt: 1, Clock: 2, Starting: true},
+		{Kind: KindPong, Sound: true, Size: 3, LastTerm: 4, SentAt: 1, Clock: 2, Starting: true},
 	}
 }
 

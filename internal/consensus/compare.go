@@ -1,5 +1,12 @@
 package consensus
 
+import (
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+)
+
 // A disk that release 0.1.0 stamped, and that has been moved since, may be this node's own or another's. If
 // the others can commit, they confirm the node as usual. If not, it asks every other voter what it holds.
 // Whatever this node signed and saw committed, another voter signed too, so the best of their logs has it.
@@ -7,22 +14,25 @@ package consensus
 
 // comparison is what a node with such a disk has learned from the other voters.
 type comparison struct {
-	heard    map[string]bool
-	term     uint64   // the highest
-	best     campaign // the best log
+	sound    map[string]bool // by each voter that has answered
+	term     uint64          // the highest
+	best     campaign        // the best log
 	complete bool
 }
 
-// heardLog takes the first account of its log that a voter gives after this start.
+// soundDisk tells whether nothing shows this node's disk to be empty, damaged or old.
+func (c *Core) soundDisk() bool { return c.standing.confirmed || c.config.Trusted || c.config.Unproven }
+
+// heardLog takes a voter's accounts of its log since this start, up to the first from a sound disk.
 func (c *Core) heardLog(from string, m *Message) {
 	k := &c.standing.comparison
-	if !c.config.Unproven || m.Nonce != c.config.Nonce || k.heard[from] {
+	if !c.config.Unproven || m.Nonce != c.config.Nonce || k.sound[from] {
 		return
 	}
-	if k.heard == nil {
-		k.heard = map[string]bool{}
+	if k.sound == nil {
+		k.sound = map[string]bool{}
 	}
-	k.heard[from], k.term = true, max(k.term, m.Term)
+	k.sound[from], k.term = m.Sound, max(k.term, m.Term)
 	if log := (campaign{lastTerm: m.LastTerm, size: m.Size}); log.compareLog(k.best) > 0 {
 		k.best = log
 	}
@@ -33,8 +43,14 @@ func (c *Core) unheard() (names []string) {
 	if !c.config.Unproven || c.standing.confirmed {
 		return nil
 	}
+	k := &c.standing.comparison
+	// Every majority must include two sound disks, since one of them may be in the wrong place.
+	enough := !slices.ContainsFunc(setsOf(c.log.Roster()), func(set entry.NodeSet) bool {
+		unsound := slices.DeleteFunc(governance.Names(set), func(name string) bool { return name == c.name || k.sound[name] })
+		return len(unsound) > set.Majority()-2
+	})
 	for name := range c.otherVoters() {
-		if !c.standing.comparison.heard[name] {
+		if sound, heard := k.sound[name]; !heard || !sound && !enough {
 			names = append(names, name)
 		}
 	}

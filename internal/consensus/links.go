@@ -133,7 +133,7 @@ func (c *Core) onPong(from string, m *Message) {
 func (c *Core) onPing(from string, m *Message) {
 	c.send(from, &Message{
 		Kind: KindPong, Nonce: m.Nonce, SentAt: m.SentAt, Clock: c.clock.reading.Wall, Starting: c.starting(),
-		LastTerm: c.log.Term(), Size: c.log.Size(),
+		LastTerm: c.log.Term(), Size: c.log.Size(), Sound: c.soundDisk(),
 	})
 	if m.SentAt < c.timing.ElectionTimeout {
 		c.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault

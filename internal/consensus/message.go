@@ -104,6 +104,7 @@ type Message struct {
 	AskedTerm uint64        // PreVote
 	Ticket    uint64        // AskRead, ReadIndex
 	SentAt    time.Duration // Ping, Pong: for how long the node that pings had been running
+	Sound     bool          // Pong: nothing shows the sender's disk to be empty, damaged or old
 	Starting  bool          // Ping, Pong: the sender has helped to commit nothing since it started, or has long had no leader
 
 	// What Prepare found.

@@ -58,6 +58,29 @@ func TestDisksOfUnprovenOwnersResumeOnTheBestLog(t *testing.T) {
 	})
 }
 
+func TestAnEmptyDiskVouchesForNoOther(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.giveN2TheDiskOfN3()
+		s.machine(1).disk, s.machine(2).unproven = emptyImage(), true
+		s.restart(1, 2, 3)
+		s.runFor(5 * time.Second)
+		s.expect(s.leader() == 0 && !s.node(2).status.Confirmed, "no disk holds the last write, so nobody is elected")
+	})
+}
+
+func TestFourUnprovenDisksOfFiveResumeBesideAnEmptyOne(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		saved := s.save(1)
+		s.kill(1, 2, 3, 4, 5)
+		for n := 2; n <= 5; n++ {
+			s.machine(n).unproven = true
+		}
+		s.machine(1).disk = emptyImage()
+		s.restart(1, 2, 3, 4, 5)
+		s.recover(saved)
+	})
+}
+
 // upgradeMovedDisks stops every machine at a random moment, and leaves none able to tell that its disk is its
 // own. One may have been given another's.
 func upgradeMovedDisks(w *world) {

@@ -9,7 +9,7 @@ import (
 )
 
 // harsher adds what real nodes do and the seeds leave out: a snapshot that is installed long after it was chosen,
-// a key that is erased on a peer's proof, a lost counter, and one clock that keeps jumping.
+// a key that is erased on a peer's proof, and a lost counter.
 func harsher(w *world) {
 	w.after(0, func() {
 		w.repeat(300*ms, func() bool {

@@ -158,7 +158,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// A node whose disk may be another's goes by the first voter that it hears.
 	{"compare-with-one", []edit{
-		inCore("compare.go", "len(c.unheard()) > 0", "len(k.heard) == 0"),
+		inCore("compare.go", "len(c.unheard()) > 0", "len(k.sound) == 0"),
 	}},
 	// Such a node votes for any log that is as good as its own.
 	{"compare-no-floor", []edit{
