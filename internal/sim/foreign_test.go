@@ -48,12 +48,6 @@ func TestDisksOfUnprovenOwnersResumeOnTheBestLog(t *testing.T) {
 			m.unproven = true
 		}
 		s.restart(1, 2, 3)
-		s.until("n2 and n3 have heard n1", func() bool {
-			return len(s.node(2).Health(time.Second).Unheard)+len(s.node(3).Health(time.Second).Unheard) == 0
-		})
-		s.isolate(1)
-		s.runFor(5 * time.Second)
-		s.expect(s.leader() == 0, "n2 and n3 elect neither of themselves")
 		s.recover(saved)
 	})
 }
@@ -77,6 +71,19 @@ func TestFourUnprovenDisksOfFiveResumeBesideAnEmptyOne(t *testing.T) {
 		}
 		s.machine(1).disk = emptyImage()
 		s.restart(1, 2, 3, 4, 5)
+		s.recover(saved)
+	})
+}
+
+func TestAnUnprovenDiskElectsNoLogWorseThanTheBestThatItHasSeen(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		saved := s.giveN2TheDiskOfN3()
+		s.machine(2).unproven = true
+		s.free = false
+		s.restart(1, 2, 3)
+		s.until("n2 has heard both", func() bool { return s.node(3).stamped && len(s.node(2).Health(time.Second).Unheard) == 0 })
+		s.isolate(1)
+		s.expect(!s.wins(3), "n3, which lacks the write, loses")
 		s.recover(saved)
 	})
 }

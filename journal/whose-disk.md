@@ -1,0 +1,38 @@
+# Whose disk, and which process
+
+A copy of a peer's `data/` forked a ledger of three nodes, and both receipts verified. A stamp was two small numbers, every node counted
+from 1, and any stamp not behind the counter passed. The counter's file was named after the node alone, so a trial ledger could move it.
+
+## New stamps
+
+| option | why not, or why |
+|---|---|
+| An owner file in `data/` | A copy of `ledger/` alone gets past it. |
+| The node's name in every frame | A new format for frames and bases. |
+| **Each counter numbers its starts from a random point** | No format changes, and a lost counter did this already. Two nodes collide once in 2^32. A frame grows by 7 bytes. |
+
+## Stamps of 0.1.0
+
+Nothing on such a disk names its node. The vote does only until the next election. Yet a majority must resume from these disks, because old
+and new nodes do not link, so every upgrade is such a resumption.
+
+| option | what was wrong |
+|---|---|
+| Trust a stamp within the 32 syncs that a disk may be ahead | At a low rate all nodes sync in step, so a peer's stamp often fits. Kept as a first filter. |
+| Demand that it equals the counter | A kill under load leaves it ahead. |
+| Refuse two nodes with equal disks | Idle followers may be equal by right, and an older copy is not. |
+| Always compare logs with every voter | Safe, but an upgrade would need every node, where it should need a majority. |
+| Go by the files' times of change | Quick, and no tool sets those back. But a network that is moved as a whole would never resume. |
+
+The last two are combined: a folder that has stayed is trusted, and one that has moved is compared. With the released binary, a network that
+was killed under load resumed on two of three nodes in place. A copy of it waited for the third, and then resumed.
+
+**Two mistakes in the comparison.** Seed 1212 of 2,000 confirmed a node on a pong that answered its previous start, so pings now carry the nonce.
+And a review found that a wiped voter's empty log counted as a witness, so pongs now say whether the disk is sound.
+
+## A copy that runs beside its original
+
+A new start closed the old start's link, so two processes took the link from each other, and both were confirmed. Start numbers cannot tell them apart,
+since a copied counter hands out the same ones. "The first one stays" fails when the copy came first, and delays a restart behind a dead link. "Only link
+to what answers at the address" would cut off nodes that can only dial out. So the address decides, but only between two rivals. A process is called a copy only if it
+greets both before and after another has answered there, which rests on no timeout. It then spoils its own counter, or its next start would trust a stale disk.
