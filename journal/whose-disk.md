@@ -27,6 +27,8 @@ and new nodes do not link, so every upgrade is such a resumption.
 The last two are combined: a folder that has stayed is trusted, and one that has moved is compared. With the released binary, a network that
 was killed under load resumed on two of three nodes in place. A copy of it waited for the third, and then resumed.
 
+At first that copy was trusted at once: copying the counter last had made it look newer than the folder. The time of the platform's key now gives that away.
+
 **Two mistakes in the comparison.** Seed 1212 of 2,000 confirmed a node on a pong that answered its previous start, so pings now carry the nonce.
 And a review found that a wiped voter's empty log counted as a witness, so pongs now say whether the disk is sound.
 

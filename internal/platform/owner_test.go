@@ -121,6 +121,9 @@ func TestAnOldDiskThatHasNotStayedInPlaceIsUnproven(t *testing.T) {
 		"linked in": func(n oldNode) error {
 			return errors.Join(os.Rename(n.DataDir, n.DataDir+"2"), os.Symlink(n.DataDir+"2", n.DataDir))
 		},
+		"copied with the platform": func(n oldNode) error {
+			return os.WriteFile(filepath.Join(n.Settings.Platform, keyFile), nil, 0o600)
+		},
 		"written over": func(n oldNode) error { return os.WriteFile(n.path("ledger-id"), []byte("x"), 0o600) },
 		"an older volume": func(n oldNode) error {
 			return os.Chtimes(n.path("ledger/1.log"), time.Time{}, time.Now().Add(-time.Minute))

@@ -49,7 +49,8 @@ func findReleased(fs vfs.FS, dir, node, dataDir string) (*released, error) {
 		return nil, fmt.Errorf("reading the platform counter of release 0.1.0: %w", err)
 	}
 	r.reading = newestReading(data, 0)
-	r.diskStayed = !r.used() || placedBefore(dataDir, info.ModTime()) && writtenSince(dataDir, info.ModTime().Add(-releasedLag))
+	r.diskStayed = !r.used() || !copiedSince(dir, dataDir) &&
+		placedBefore(dataDir, info.ModTime()) && writtenSince(dataDir, info.ModTime().Add(-releasedLag))
 	r.ledgerDir = filepath.Join(dataDir, "ledger")
 	r.ledger, _ = os.Stat(r.ledgerDir)
 	return r, nil
@@ -63,6 +64,14 @@ func (r *released) stillStays() bool {
 
 // used tells whether the node has been started. If not, it has vouched for nothing.
 func (r *released) used() bool { return r.start > 1 }
+
+// copiedSince tells whether the platform's folder was copied after the data folder was made, which gives its
+// counters a time that says nothing. Its key is otherwise older than any node.
+func copiedSince(dir, dataDir string) bool {
+	key, _ := changedAt(filepath.Join(dir, keyFile))
+	made, _ := changedAt(filepath.Join(dataDir, "ledger-id"))
+	return key.After(made)
+}
 
 // placedBefore tells whether a data folder was where it is before the given time. Copying, moving or linking
 // a file sets its time of change, and no tool can set that back.

@@ -83,11 +83,15 @@ func TestAClockThatStartsBehindTheLedgerMayBeSetAtOnce(t *testing.T) {
 	}, waryOfJumps)
 }
 
+func (s *stage) startAllAhead(skew time.Duration) {
+	s.free = true
+	s.setClocks(skew)
+	s.restart(1, 2, 3)
+}
+
 func TestAllNodesStartAYearAheadAndLedgerTimeStays(t *testing.T) {
 	story(t, 3, func(s *stage) {
-		s.free = true
-		s.setClocks(year)
-		s.restart(1, 2, 3)
+		s.startAllAhead(year)
 		s.expect(!s.writesWithin(time.Minute), "no write is taken")
 		s.expect(s.node(s.leader()).Health(time.Second).Clock.Leap > 364*day, "the leader says why")
 		s.setClocks(0)
@@ -98,9 +102,7 @@ func TestAllNodesStartAYearAheadAndLedgerTimeStays(t *testing.T) {
 
 func TestANetworkThatWasOffForAMonthResumes(t *testing.T) {
 	story(t, 3, func(s *stage) {
-		s.free = true
-		s.setClocks(30 * day)
-		s.restart(1, 2, 3)
+		s.startAllAhead(30 * day)
 		s.expect(s.writesWithin(12*time.Second), "a write commits")
 		s.expect(s.node(s.leader()).state.Time() > epoch.Add(30*day), "and is not dated a month ago")
 	}, waryOfJumps)
