@@ -11,8 +11,8 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/localnet"
-	"tidewater.example/tidewater/internal/localnet/localnettest"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/sig"

@@ -14,7 +14,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"tidewater.example/tidewater/internal/bench/load"
+	"tidewater.example/tidewater/internal/lab/bench/load"
 	"tidewater.example/tidewater/trade"
 )
 

@@ -20,7 +20,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
-	"tidewater.example/tidewater/internal/bench/load"
+	"tidewater.example/tidewater/internal/lab/bench/load"
 )
 
 // settings are the flags.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/tidewater/internal/bench/load"
+	"tidewater.example/tidewater/internal/lab/bench/load"
 )
 
 const peak = 25_000

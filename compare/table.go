@@ -13,7 +13,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/version"
 
-	"tidewater.example/tidewater/internal/bench/load"
+	"tidewater.example/tidewater/internal/lab/bench/load"
 )
 
 // measurement is one run of one row on one system.

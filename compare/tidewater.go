@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/bench"
-	"tidewater.example/tidewater/internal/localnet"
+	"tidewater.example/tidewater/internal/lab/bench"
+	"tidewater.example/tidewater/internal/lab/localnet"
 )
 
 // tidewater runs with its default settings, and is driven as by 'tidewater bench'.

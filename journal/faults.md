@@ -155,13 +155,13 @@ The system's authors wrote the regression tests:
 
 | bug | test |
 |---|---|
-| 1 | `TestASuddenlyLongerCommitStarvesNobody`; the case "leader's links turn slow" in `internal/sim`; `TestBurstOverColdLongLinksCausesNoElection` |
+| 1 | `TestASuddenlyLongerCommitStarvesNobody`; the case "leader's links turn slow" in `internal/lab/sim`; `TestBurstOverColdLongLinksCausesNoElection` |
 | 2 | `TestABacklogClearsQuicklyAfterAStall`; `TestBothEndsBeginWithAWideWindow`; `TestAnOldLineThatIsNearlyServedTakesMore` |
 | 3 | `TestVoterWithASlowClockStillHelpsCommit` |
 | 4 | `TestLeaderWithoutTheWholeHistoryPassesTheLead` |
 | 5 | `TestLeaderWithAFastClockCannotMoveLedgerTime` |
 | 6 | `TestHandshakeThatSatOutAPartitionIsNotTakenForDistance` |
-| 7 | the case "leader cannot hear two voters, and two that it hears have slow disks" in `internal/sim`; `starve` in the short form |
+| 7 | the case "leader cannot hear two voters, and two that it hears have slow disks" in `internal/lab/sim`; `starve` in the short form |
 | 8 | `TestLeaderWithAHoleFeedsAFollowerThatHoldsItUncommitted` |
 
 ## The check after the work on backlogs and elections
@@ -232,7 +232,7 @@ It may also have overlapped the end of `mixed`, seed 7, and `each`, seed 8, whic
 
 | change | planted | caught |
 |---|---|---|
-| `newBench` starts at work, so the older tests no longer begin in a surge | in a surge, a member's unapplied writes have no limit | by no test of `internal/admission`; with the old `newBench`, by `TestAFloodWaitsForItsOwnWritesToBeApplied` |
+| `newBench` starts at work, so the older tests no longer begin in a surge | in a surge, a member's unapplied writes have no limit | by no test of `internal/node/admission`; with the old `newBench`, by `TestAFloodWaitsForItsOwnWritesToBeApplied` |
 | `TestDoublingTouchesOneStretch` went with its layout | huge pages again, which with the present layout is the stall that it guarded against | by no test of `rowcache` |
 
 No test then flooded a whole node with tiny calls, so none would have noticed if the server gave every connection the same party. `TestAFloodOfTinyCallsHoldsUpNoOtherMembersWrites`
@@ -264,7 +264,7 @@ unconfirmed, so a winner needed all of n1, n2 and n6. The logs of n1 and n6 were
 n1 first, and after each split held n6 back for 0.45 s. n6 then stood just as n1's two turns of waiting ended, and n1 stood before it heard so. `outranks` went by each node's own roster.
 Since `5301b7b` a request says whether its sender is leaving ([elections.md](elections.md#voters-that-ranked-two-candidates-differently)), and the seed takes 0.51 s.
 
-**Changed tests.** Both planted bugs of the last check are now caught. These were not, by any test of `internal/admission`:
+**Changed tests.** Both planted bugs of the last check are now caught. These were not, by any test of `internal/node/admission`:
 
 | planted | why it passes |
 |---|---|
@@ -353,7 +353,7 @@ The code was the same in `03fe72d`. [audit.md](audit.md#an-export-that-ended-ear
 **No needless election showed.** We matched each new term, resignation and passing of the lead in the 47 runs' logs against the faults of the 1.5 s before. With no fault, the lead moved only when a vote retired the leader.
 That does not show that every election during a fault was needed.
 
-**The tests were not loosened.** `internal/faults` is as in `03fe72d`. Two tests of `internal/sim` and `internal/admission` follow the rush and the surge from 2 to 4 s, and no other assertion in those packages changed.
+**The tests were not loosened.** `internal/lab/faults` is as in `03fe72d`. Two tests of `internal/lab/sim` and `internal/node/admission` follow the rush and the surge from 2 to 4 s, and no other assertion in those packages changed.
 `TestRandomDelays` fails on about one seed in 500, none of them among its default 150.
 
 **On separate machines the drain showed no gain.** Only the plan with 7 voters ran, since 14 machines were refused twice. Its blackouts took 1.99, **2.85 and 3.14 s**, against 2.05, 2.62 and 2.56, though the hosts took 0.5% and not 8.7%.

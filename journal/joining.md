@@ -51,7 +51,7 @@ pieces, and busy ones the small.
 
 ## Measured
 
-`go test ./internal/join -run '^$' -bench Join -entries N`: an eighth node joins seven, all on one 32-core
+`go test ./internal/node/join -run '^$' -bench Join -entries N`: an eighth node joins seven, all on one 32-core
 machine and one disk, with six threads each. The small ledger ran twice on a quiet machine. The large one ran
 three times on a shared one; its column is the run with the least other work (a load of 22 at the start). The
 two columns are not from the same commit. A run of the large one on the quiet machine was cut off at three

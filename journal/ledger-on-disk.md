@@ -25,7 +25,7 @@ repair are one function.
 
 I built the second alone. That departs from the rule that an entry is written once, so I set it beside the
 best that the first could do: a plain file, zeroed before the clock starts, with no index and no tree.
-`go test ./internal/ledger -bench Write -benchtime 8000x`: seven writers on one ext4 disk, each 12 entries
+`go test ./internal/node/ledger -bench Write -benchtime 8000x`: seven writers on one ext4 disk, each 12 entries
 every 0.5 ms. Two runs, on a 32-core machine that other work kept at a load of about 40:
 
 | wait for one batch | p50 | p99 | p99.9 | kept the pace |
@@ -50,7 +50,7 @@ So appending is clearly worse, and the whole ledger is within the noise of that 
 
 ## The platform counter
 
-One more overwrite and fdatasync: 200 µs alone (`go test ./internal/platform -bench Counter`), in series
+One more overwrite and fdatasync: 200 µs alone (`go test ./internal/node/platform -bench Counter`), in series
 with the ledger's, so it about doubles the disk's part of a commit. The pipeline overlaps it with the next
 batch's sync. I looked for a way to run both syncs of one batch at once, and found none that is safe. The
 counter could then be one ahead of an honest disk, so a node would have to trust a disk that is one behind.

@@ -2,7 +2,7 @@
 
 ## One library
 
-`up`, the demo and the tests on real processes share `internal/localnet`, which founds a ledger by the steps that separate
+`up`, the demo and the tests on real processes share `internal/lab/localnet`, which founds a ledger by the steps that separate
 organisations take. `up` takes 0.7 to 0.9 s for 3 to 25 nodes. About 0.6 s of that is the nodes' wait before they trust their own disks.
 
 - **Is a node running?** A pid file goes stale, and signalling a stale pid hits another program. The starter locks the file, and the
@@ -28,7 +28,7 @@ genesis and is consistent with the final checkpoint.
 One run at 25,000 writes/s (records, batched by two clients), on 32 cores that other work kept at a load of 60 to 80:
 
 ```sh
-go test ./internal/localnet -v -timeout 30m -run Retiring -args -all -rate 25000
+go test ./internal/lab/localnet -v -timeout 30m -run Retiring -args -all -rate 25000
 ```
 
 | fault | cases | writes | worst wait |

@@ -94,7 +94,7 @@ RFC 8785 asks for I-JSON, which has no noncharacters, and both accept them. Refu
 
 # A second review: the hub, the client's queue, and the runbooks
 
-The reviewer was again a model that had written none of the code. It read `internal/hub` and `internal/transport` beside Go 1.26's
+The reviewer was again a model that had written none of the code. It read `internal/node/hub` and `internal/transport` beside Go 1.26's
 crypto/tls and internal/poll, then the client's queue and early signing, the waiver of certified signatures, the state store's use of
 Pebble, the gateway and the export.
 

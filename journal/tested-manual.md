@@ -3,7 +3,7 @@
 **The problem.** Pages were written beside code that was still changing, and at best tried once by hand.
 
 **Options.** Copying each page's commands into a test lets the two drift. Running every block of every page would run
-benchmarks, and steps meant for several machines. So `internal/doctest` runs nine pages' own blocks as one script each, with
+benchmarks, and steps meant for several machines. So `internal/lab/doctest` runs nine pages' own blocks as one script each, with
 setup in HTML comments. For every page it checks that the commands, flags and links exist. The runbooks are written against
 a local network so that they can run at all; three shell functions stand for systemd and for the other members.
 It takes about 25 s and 20 s of CPU on 2 busy cores. A misspelt flag, subcommand and metric were planted, and each was caught.

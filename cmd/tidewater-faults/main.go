@@ -17,9 +17,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/faults"
-	"tidewater.example/tidewater/internal/faults/check"
-	"tidewater.example/tidewater/internal/faults/record"
+	"tidewater.example/tidewater/internal/lab/faults"
+	"tidewater.example/tidewater/internal/lab/faults/check"
+	"tidewater.example/tidewater/internal/lab/faults/record"
 )
 
 var errBroken = errors.New("a promise was broken")

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/bench"
-	"tidewater.example/tidewater/internal/bench/httpbench"
-	"tidewater.example/tidewater/internal/bench/load"
+	"tidewater.example/tidewater/internal/lab/bench"
+	"tidewater.example/tidewater/internal/lab/bench/httpbench"
+	"tidewater.example/tidewater/internal/lab/bench/load"
 )
 
 func (a *app) benchCommand() *cobra.Command {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"io"
 
-	"tidewater.example/tidewater/internal/bench"
-	"tidewater.example/tidewater/internal/bench/load"
+	"tidewater.example/tidewater/internal/lab/bench"
+	"tidewater.example/tidewater/internal/lab/bench/load"
 )
 
 func writeResults(w io.Writer, done string, names []string, results ...*load.Result) {

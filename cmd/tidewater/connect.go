@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/founding"
+	"tidewater.example/tidewater/internal/member/founding"
 )
 
 type (

@@ -16,7 +16,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )

@@ -13,8 +13,8 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/audit"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
 )
 

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/audit"
+	"tidewater.example/tidewater/internal/member/audit"
 )
 
 func (a *app) exportCommand() *cobra.Command {

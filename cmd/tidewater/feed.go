@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/feed"
+	"tidewater.example/tidewater/internal/member/feed"
 )
 
 func (a *app) feedCommand() *cobra.Command {

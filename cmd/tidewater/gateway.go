@@ -14,8 +14,8 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/daemon"
-	"tidewater.example/tidewater/internal/founding"
-	"tidewater.example/tidewater/internal/gateway"
+	"tidewater.example/tidewater/internal/member/founding"
+	"tidewater.example/tidewater/internal/member/gateway"
 )
 
 // tokenFolder is where in a profile the gateway keeps its tokens by default.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net"
 
-	"tidewater.example/tidewater/internal/gateway"
+	"tidewater.example/tidewater/internal/member/gateway"
 )
 
 // openListener lets a token cross a network in the clear only if the operator says that a proxy guards it.

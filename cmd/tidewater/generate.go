@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/generate"
-	"tidewater.example/tidewater/internal/localnet"
+	"tidewater.example/tidewater/internal/lab/generate"
+	"tidewater.example/tidewater/internal/lab/localnet"
 )
 
 func (a *app) generateCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/founding"
-	"tidewater.example/tidewater/internal/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/member/founding"
 )
 
 func (a *app) memberCommand() *cobra.Command {

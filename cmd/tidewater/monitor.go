@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/audit"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/member/audit"
 )
 
 type monitorResult struct {

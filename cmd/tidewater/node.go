@@ -13,9 +13,9 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/founding"
-	"tidewater.example/tidewater/internal/localnet"
-	"tidewater.example/tidewater/internal/nodedir"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/member/founding"
+	"tidewater.example/tidewater/internal/node/nodedir"
 )
 
 func (a *app) nodeCommand() *cobra.Command {

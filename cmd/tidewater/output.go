@@ -12,7 +12,7 @@ import (
 	"time"
 	"unicode"
 
-	"tidewater.example/tidewater/internal/audit"
+	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/trade"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
-	"tidewater.example/tidewater/internal/founding"
+	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/sig"
 )
 

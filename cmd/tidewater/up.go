@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/tidewater/internal/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet"
 )
 
 // upTimeout is how long a network gets to come up, unless --timeout is given.

@@ -14,7 +14,7 @@ import (
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/audit"
+	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
 )
 

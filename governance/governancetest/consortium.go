@@ -8,7 +8,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/localnet/names"
+	"tidewater.example/tidewater/internal/lab/localnet/names"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
 )

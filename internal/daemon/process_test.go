@@ -17,9 +17,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/localnet"
-	"tidewater.example/tidewater/internal/localnet/localnettest"
-	"tidewater.example/tidewater/internal/nodedir"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/trade"
 )
 

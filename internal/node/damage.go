@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater.example/tidewater/internal/datadir"
-	"tidewater.example/tidewater/internal/disk"
-	"tidewater.example/tidewater/internal/join"
-	"tidewater.example/tidewater/internal/ledger"
-	"tidewater.example/tidewater/internal/state"
+	"tidewater.example/tidewater/internal/node/datadir"
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/join"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/state"
 )
 
 const (

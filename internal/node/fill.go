@@ -10,11 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/tidewater/internal/audit"
 	"tidewater.example/tidewater/internal/copies"
-	"tidewater.example/tidewater/internal/datadir"
-	"tidewater.example/tidewater/internal/join"
-	"tidewater.example/tidewater/internal/nodedir"
+	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/node/datadir"
+	"tidewater.example/tidewater/internal/node/join"
+	"tidewater.example/tidewater/internal/node/nodedir"
 )
 
 // exportFolder is where, in its own folder, a running node looks for an export when no peer can fill a hole.

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/faults"
-	"tidewater.example/tidewater/internal/localnet"
-	"tidewater.example/tidewater/internal/localnet/localnettest"
-	"tidewater.example/tidewater/internal/nodedir"
+	"tidewater.example/tidewater/internal/lab/faults"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/trade"
 )
 

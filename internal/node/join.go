@@ -11,8 +11,8 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/datadir"
-	"tidewater.example/tidewater/internal/join"
+	"tidewater.example/tidewater/internal/node/datadir"
+	"tidewater.example/tidewater/internal/node/join"
 	"tidewater.example/tidewater/receipt"
 )
 

@@ -4,8 +4,8 @@ import (
 	"math"
 	"testing"
 
-	"tidewater.example/tidewater/internal/hub"
-	"tidewater.example/tidewater/internal/state"
+	"tidewater.example/tidewater/internal/node/hub"
+	"tidewater.example/tidewater/internal/node/state"
 )
 
 func TestTheCacheAndTheHeapFitTheProcess(t *testing.T) {

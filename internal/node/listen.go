@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/daemon"
-	"tidewater.example/tidewater/internal/hub"
+	"tidewater.example/tidewater/internal/node/hub"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 )

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/join"
+	"tidewater.example/tidewater/internal/node/join"
 	"tidewater.example/tidewater/receipt"
 )
 

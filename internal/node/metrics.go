@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tidewater.example/tidewater/internal/node/server"
 	"tidewater.example/tidewater/internal/protocol"
-	"tidewater.example/tidewater/internal/server"
 )
 
 type metrics struct {

@@ -5,10 +5,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/tidewater/internal/localnet"
-	"tidewater.example/tidewater/internal/nodedir"
-	"tidewater.example/tidewater/internal/peer"
-	"tidewater.example/tidewater/internal/platform"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/peer"
+	"tidewater.example/tidewater/internal/node/platform"
 )
 
 // A node may wait for ever for the entries with which to mend its stores.

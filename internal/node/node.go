@@ -18,10 +18,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/daemon"
-	"tidewater.example/tidewater/internal/nodedir"
-	"tidewater.example/tidewater/internal/peer"
-	"tidewater.example/tidewater/internal/platform"
-	"tidewater.example/tidewater/internal/replica"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/peer"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/version"
 )
 

@@ -15,9 +15,9 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/localnet"
-	"tidewater.example/tidewater/internal/localnet/localnettest"
-	"tidewater.example/tidewater/internal/nodedir"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )

@@ -10,9 +10,9 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/localnet"
-	"tidewater.example/tidewater/internal/localnet/localnettest"
-	"tidewater.example/tidewater/internal/peer"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/node/peer"
 )
 
 // A crash can come between erasing the key and saving the proof, and the node may hold the last copy of some entry.

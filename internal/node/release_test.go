@@ -4,8 +4,8 @@ import (
 	"crypto/tls"
 	"testing"
 
-	"tidewater.example/tidewater/internal/localnet"
-	"tidewater.example/tidewater/internal/localnet/localnettest"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/sig"
 )

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/ledger"
+	"tidewater.example/tidewater/internal/node/ledger"
 )
 
 func TestTheReserveFollowsTheRateAndTheLengthOfTheOutage(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"runtime/debug"
 
 	"tidewater.example/tidewater/internal/daemon"
-	"tidewater.example/tidewater/internal/state"
+	"tidewater.example/tidewater/internal/node/state"
 )
 
 const (

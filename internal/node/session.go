@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/tidewater/internal/datadir"
-	"tidewater.example/tidewater/internal/join"
-	"tidewater.example/tidewater/internal/peer"
-	"tidewater.example/tidewater/internal/pipeline"
-	"tidewater.example/tidewater/internal/replica"
-	"tidewater.example/tidewater/internal/server"
+	"tidewater.example/tidewater/internal/node/datadir"
+	"tidewater.example/tidewater/internal/node/join"
+	"tidewater.example/tidewater/internal/node/peer"
+	"tidewater.example/tidewater/internal/node/pipeline"
+	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/node/server"
 )
 
 const (

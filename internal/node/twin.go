@@ -4,7 +4,7 @@ import (
 	"errors"
 	"strings"
 
-	"tidewater.example/tidewater/internal/peer"
+	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/protocol"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/tidewater/internal/disk/disktest"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/disk/disktest"
 )
 
 // n3 runs in the test's own process, on a disk whose pages the test can lose.

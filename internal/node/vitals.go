@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/tidewater/internal/consensus"
+	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/protocol"
 )
 

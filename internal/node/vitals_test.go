@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/consensus"
+	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/protocol"
 )
 

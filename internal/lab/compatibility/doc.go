@@ -1,0 +1,20 @@
+// Package compatibility holds what past releases wrote, and tests that this one opens and verifies all of it.
+// It has only tests.
+//
+// Each testdata/VERSION.tar.gz was written once, by that release, and must never change. It has no private key.
+//
+//	genesis.json
+//	data/         the folder of a node that was a voter before and after a change of nodes, and was then killed
+//	export/       the same ledger as tiles
+//	receipts/     from both sides of that change
+//	anchor.json   a checkpoint of the second set
+//	bill.json     the document of receipts/issue.json
+//	audit.json    what that release's audit reported
+//
+// A release that adds a stored format adds its own, after extending testdata/story.sh to use that format:
+//
+//	go test ./internal/lab/compatibility -run TestStore -store
+//
+// Each testdata/networks/VERSION.tar.gz is a whole network that the release ran until it was killed under load,
+// written by killed.sh beside it. Its private keys serve these tests alone.
+package compatibility

@@ -1,0 +1,123 @@
+package doctest
+
+import (
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/node/nodedir"
+)
+
+const checkout = "../../.."
+
+func readFile(t *testing.T, name string) string {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(checkout, name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func allPages(t *testing.T) []string {
+	t.Helper()
+	pages, err := fs.Glob(os.DirFS(checkout), "docs/*.md")
+	if err != nil || len(pages) == 0 {
+		t.Fatalf("no pages: %v", err)
+	}
+	return append(pages, "README.md")
+}
+
+func TestCommandsAndFlagsExist(t *testing.T) {
+	helps := map[string]string{}
+	help := func(words []string) string {
+		command := strings.Join(words, " ")
+		if _, asked := helps[command]; !asked {
+			output, _ := exec.Command(localnettest.Binary(t), append(words, "--help")...).Output() // judged by its text
+			helps[command] = string(output)
+		}
+		return helps[command]
+	}
+	for _, page := range allPages(t) {
+		for _, m := range mentions(readFile(t, page)) {
+			text := help(m.words)
+			// A word that is no subcommand gets its group's help, and is wrong unless the group takes arguments too.
+			isGroup := strings.Contains(text, "Available Commands:") && !strings.Contains(text, " ID ")
+			if text == "" || isGroup && !strings.Contains(text, "tidewater "+strings.Join(m.words, " ")+" [") {
+				t.Errorf("%s: there is no command %q", page, m.words)
+				continue
+			}
+			for _, flag := range m.flags {
+				if !strings.Contains(text, " "+flag+" ") {
+					t.Errorf("%s: %q has no flag %s", page, m.words, flag)
+				}
+			}
+		}
+	}
+}
+
+func TestLinksLeadSomewhere(t *testing.T) {
+	link := regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]+))?\)`)
+	for _, page := range allPages(t) {
+		for _, match := range link.FindAllStringSubmatch(readFile(t, page), -1) {
+			target, heading := page, match[2]
+			if match[1] != "" {
+				target = filepath.Join(filepath.Dir(page), match[1])
+			}
+			if _, err := os.Stat(filepath.Join(checkout, target)); err != nil {
+				t.Errorf("%s links to %s, which is missing", page, target)
+			} else if heading != "" && !slices.Contains(headingIDs(readFile(t, target)), heading) {
+				t.Errorf("%s links to %s#%s, which is no heading there", page, target, heading)
+			}
+		}
+	}
+}
+
+// headingIDs gives the fragments by which GitHub lets a link reach a page's headings.
+func headingIDs(page string) []string {
+	punctuation := regexp.MustCompile(`[^\w -]`)
+	var ids []string
+	for _, match := range regexp.MustCompile(`(?m)^#+ (.*)$`).FindAllStringSubmatch(page, -1) {
+		ids = append(ids, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
+	}
+	return ids
+}
+
+func TestMetricsExist(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 3})
+	var served strings.Builder
+	for _, name := range network.Nodes() {
+		node, err := nodedir.Load(filepath.Dir(network.LogPath(name)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		response, err := http.Get("http://" + node.Settings.Metrics + "/metrics")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = io.Copy(&served, response.Body)
+		_ = response.Body.Close()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	metric := regexp.MustCompile(`tidewater_[a-z_]+`)
+	// A counter by label is served only once it has counted something.
+	names := append(metric.FindAllString(served.String(), -1), "tidewater_failed_calls_total")
+	for _, file := range []string{"deploy/alerts.yml", "docs/operations.md"} {
+		for _, name := range metric.FindAllString(readFile(t, file), -1) {
+			if !slices.Contains(names, name) {
+				t.Errorf("%s names %s, which no node serves", file, name)
+			}
+		}
+	}
+}

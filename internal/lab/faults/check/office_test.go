@@ -1,0 +1,171 @@
+package check
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/faults/record"
+	"tidewater.example/tidewater/trade"
+)
+
+const creditID = "bank1/LC"
+
+func billAt(i int, version uint64) []trade.BillVersion {
+	return []trade.BillVersion{{ID: fmt.Sprint("shipper1/B", i), Version: version}}
+}
+
+func (s *story) terms(limit trade.Share) trade.CreditTerms {
+	return trade.CreditTerms{Commitment: trade.Commitment{1}, Expiry: s.time().Add(time.Hour), Cap: limit}
+}
+
+// openCredit has the back office run, and shipper2 present two drawings of 60% under a credit of bank1.
+func (s *story) openCredit() {
+	s.Office = true
+	s.audit()
+	beneficiary := trade.Party{Member: "shipper2"}
+	s.save("bank1", trade.IssueCredit(creditID, trade.CreditParties{Beneficiary: beneficiary, Nominated: "bank2", Confirming: "bank2"}, s.terms(trade.Whole)), 0)
+	for i := range 2 {
+		s.save("shipper1", trade.IssueBill(billAt(i, 0)[0].ID, 0, trade.BillTerms{Commitment: trade.Commitment{2}, Holder: beneficiary}), 0)
+		s.save("shipper2", present(i, billAt(i, 1)), 0)
+	}
+}
+
+func present(i int, bills []trade.BillVersion) entry.Write {
+	return trade.Present(creditID, fmt.Sprint("present", i), trade.Presentation{Drawing: fmt.Sprint(i), Share: trade.Whole / 10 * 6, Bills: bills})
+}
+
+func honour(i int) entry.Write {
+	return trade.Honour(creditID, fmt.Sprint("honour", i), fmt.Sprint(i), billAt(i, 2))
+}
+
+func (s *story) deny(member string, write entry.Write) *record.Denial {
+	s.Denials = append(s.Denials, record.Denial{Member: member, Body: write.Body(), Call: s.tick(), Size: s.tree.Size()})
+	return &s.Denials[len(s.Denials)-1]
+}
+
+func (s *story) show(document string, value record.Fingerprint) {
+	s.Reads = append(s.Reads, record.Read{Key: record.FingerprintOf(document), Value: value, Replayed: true, Size: s.tree.Size(), Call: s.tick(), Return: s.tick()})
+}
+
+func (s *story) audit() *record.Audit {
+	size, root := s.tree.Size(), s.tree.Root()
+	s.Audits = append(s.Audits, record.Audit{Begun: s.tick(), Size: size, Root: root, Exported: record.Copy{Size: size, Root: root}})
+	return &s.Audits[len(s.Audits)-1]
+}
+
+// afterOpening makes each story begin with openCredit.
+func afterOpening(doctorings []doctoring) []doctoring {
+	for i, d := range doctorings {
+		doctorings[i].tell = func(s *story) { s.openCredit(); d.tell(s) }
+	}
+	return doctorings
+}
+
+func TestCredits(t *testing.T) {
+	broken := breaks(TradeRules)
+	amend := func(s *story, limit trade.Share) { s.save("bank1", trade.Amend(creditID, 1, s.terms(limit)), 0) }
+	accept := func(s *story, version uint64) { s.save("shipper2", trade.AcceptAmendment(creditID, version), 0) }
+	both := func(s *story) { s.save("bank1", honour(0), 0); s.save("bank2", honour(1), 0) }
+	withdraw := trade.Withdraw(creditID, "withdraw", "0", billAt(0, 2))
+	try(t, afterOpening([]doctoring{
+		{"one of two drawings fits", func(s *story) {
+			s.save("bank1", honour(0), 0)
+			s.deny("bank2", honour(1))
+			s.show(creditID, record.CreditState("open", 1, 1e9, 6e8, 1, false))
+			s.show("shipper1/B0", record.BillState("bank1", 3, false))
+		}, nil},
+		{"racing drawings pass the cap", both, broken},
+		{"both fit a raised cap", func(s *story) { amend(s, 12e8); accept(s, 2); both(s) }, nil},
+		{"they pass it by a billionth", func(s *story) { amend(s, 12e8-1); accept(s, 2); both(s) }, broken},
+		{"they use a cap that is only proposed", func(s *story) { amend(s, 12e8); both(s) }, broken},
+		{"they use one that the confirmer has not accepted", func(s *story) {
+			s.save("bank2", trade.Confirm(creditID, 1), 0)
+			s.save("bank1", trade.Amend(creditID, 2, s.terms(12e8)), 0)
+			accept(s, 3)
+			both(s)
+		}, broken},
+		{"the cap falls below what is drawn", func(s *story) { amend(s, 5e8); s.save("bank1", honour(0), 0); accept(s, 2) }, broken},
+		{"both banks honour one drawing", func(s *story) {
+			amend(s, 2e9)
+			accept(s, 2)
+			s.save("bank1", honour(0), 0)
+			s.save("bank2", honour(0), 0)
+		}, broken},
+		{"the nominated bank honours what the issuer has refused", func(s *story) {
+			s.save("bank1", trade.Refuse(creditID, "refuse", "0", trade.Commitment{}), 0)
+			s.save("bank2", honour(0), 0)
+		}, broken},
+		{"it honours a late drawing", func(s *story) {
+			s.now = s.now.Add(2 * time.Hour)
+			s.save("shipper2", present(2, nil), 0)
+			s.save("bank2", trade.Honour(creditID, "late", "2", nil), 0)
+		}, broken},
+		{"a bill that is paid for is presented again", func(s *story) {
+			s.save("bank1", honour(0), 0)
+			s.save("bank1", trade.Transfer("shipper1/B0", 3, trade.Party{Member: "shipper2"}), 0)
+			s.save("shipper2", present(2, billAt(0, 4)), 0)
+		}, broken},
+		{"a stranger honours", func(s *story) { s.save("bank3", honour(0), 0) }, broken},
+		{"a withdrawn drawing is honoured", func(s *story) { s.save("shipper2", withdraw, 0); s.save("bank1", honour(0), 0) }, broken},
+		{"the other bank settles", func(s *story) {
+			s.save("bank1", honour(0), 0)
+			s.save("bank2", trade.Settle(creditID, "settle", "0"), 0)
+		}, broken},
+		{"a bill backs two drawings", func(s *story) { s.save("shipper2", present(2, billAt(0, 2)), 0) }, broken},
+		{"a locked bill moves", func(s *story) { s.save("shipper2", trade.Transfer("shipper1/B0", 2, trade.Party{Member: "bank3"}), 0) }, broken},
+		{"a credit with open drawings is cancelled", func(s *story) { s.save("bank1", trade.Cancel(creditID, 1), 0); accept(s, 2) }, broken},
+		{"it is closed", func(s *story) { s.now = s.now.Add(2 * time.Hour); s.save("bank1", trade.Close(creditID, 1), 0) }, broken},
+		{"a record skips a version", func(s *story) { s.save("bank1", trade.PutRecord("key", 1, nil, false), 0) }, broken},
+		{"a drawing that fits is denied", func(s *story) { s.deny("bank1", honour(0)) }, broken},
+		{"a denial is stale", func(s *story) { s.deny("bank1", honour(0)).Size = 2 }, broken},
+		{"a denial is from the future", func(s *story) { s.deny("bank1", honour(0)).Size++ }, broken},
+		{"a read shows half an honour", func(s *story) {
+			s.save("bank1", honour(0), 0)
+			s.show("shipper1/B0", record.BillState("shipper2", 2, true))
+		}, breaks(ExactReads)},
+	}))
+}
+
+func TestFeeds(t *testing.T) {
+	// The credit is at position 2, its bills at 4 and 8, and their drawings at 6 and 10.
+	page := func(member string, from, next uint64, positions ...uint64) func(s *story) {
+		return func(s *story) {
+			s.Pages = append(s.Pages, record.Page{Member: member, From: from, Next: next, Positions: positions})
+		}
+	}
+	broken := breaks(FeedsWhole)
+	try(t, afterOpening([]doctoring{
+		{"a party's feed", page("bank2", 0, 12, 2, 6, 10), nil},
+		{"a carrier's", page("shipper1", 5, 12, 6, 8, 10), nil},
+		{"a stranger's", page("bank3", 0, 12), nil},
+		{"everyone's", page("", 3, 6, 3, 4, 5), nil},
+		{"a gap", page("bank2", 0, 12, 2, 10), broken},
+		{"a gap at the end of a page", page("bank2", 0, 11, 2, 6), broken},
+		{"a gap in everyone's", page("", 3, 6, 4, 5), broken},
+		{"a repeat from the page before", page("bank2", 7, 12, 6, 10), broken},
+		{"a stream goes back", page("bank2", 11, 7, 6), broken},
+		{"another's event", page("bank3", 0, 12, 2), broken},
+		{"a page runs past the ledger", page("bank3", 0, 13), broken},
+		{"a flipped bit is served", func(s *story) {
+			page("bank1", 2, 3, 2)(s)
+			s.entries[2][9] ^= 1
+			s.Pages[0].Leaves = []record.Fingerprint{record.FingerprintOf(string(s.entries[2]))}
+			s.entries[2][9] ^= 1
+		}, broken},
+	}))
+}
+
+func TestAuditsAndRepairs(t *testing.T) {
+	broken := breaks(AuditAgrees)
+	try(t, afterOpening([]doctoring{
+		{"a sound audit and repair", func(s *story) { s.audit(); s.Flips = []record.Flip{{}} }, nil},
+		{"no audit", func(s *story) { s.Audits = nil }, broken},
+		{"the audit fails", func(s *story) { s.audit().Failure = "exit status 1" }, broken},
+		{"it passes another root", func(s *story) { s.audit().Root[0]++ }, broken},
+		{"the export has other entries", func(s *story) { s.audit().Exported.Root[0]++ }, broken},
+		{"it stops early", func(s *story) { s.Audits[0].Begun = s.tick() }, broken},
+		{"damage stays", func(s *story) { s.Flips = []record.Flip{{Lasting: "no sound copy"}} }, breaks(DamageRepaired)},
+	}))
+}

@@ -1,0 +1,138 @@
+package faults
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater/internal/lab/faults/load"
+	"tidewater.example/tidewater/internal/lab/faults/proxy"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/node/nodedir"
+)
+
+// spareNodes is how many nodes a run may add. A node reads its proxies' addresses only when it
+// starts, so the names are fixed beforehand.
+const spareNodes = 40
+
+// machines is a local network whose nodes run on faulty hardware, joined by faulty links.
+type machines struct {
+	*localnet.Network
+	links *proxy.Network
+	names []string // of every node that there is or may be
+
+	mutex  sync.Mutex
+	inputs map[string]*os.File // the standard input of each node's newest process
+	output map[string]*os.File // our end of it
+	wired  map[string]map[string]string
+}
+
+func nodeName(number int) string { return fmt.Sprint("n", number) }
+
+func newMachines(dir string, config Config) (*machines, error) {
+	m := &machines{
+		links: proxy.New(config.Seed), inputs: map[string]*os.File{}, output: map[string]*os.File{},
+		wired: map[string]map[string]string{},
+	}
+	for i := range config.Voters + spareNodes {
+		m.names = append(m.names, nodeName(i+1))
+	}
+	for _, from := range m.names {
+		for _, to := range m.names {
+			m.links.Impose(from, to, proxy.Condition{Delay: config.RoundTrip / 2})
+		}
+	}
+	var err error
+	m.Network, err = localnet.Create(dir, localnet.Options{Nodes: config.Voters, Command: func(name, dir string) *exec.Cmd {
+		command := exec.Command(config.NodeCommand[0], slices.Concat(config.NodeCommand[1:], []string{dir})...)
+		command.Stdin, command.Env = m.inputs[name], append(os.Environ(), "GORACE=halt_on_error=1")
+		if scenarios[config.Scenario].aged {
+			command.Env = append(command.Env, agedVariable+"=1")
+		}
+		return command
+	}})
+	return m, err
+}
+
+func (m *machines) close() error {
+	defer m.links.Close()
+	err := m.Close()
+	for _, file := range m.output {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// launch starts a node on healthy hardware, unless it is running.
+func (m *machines) launch(name string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.Running(name) {
+		return nil
+	}
+	if err := m.wire(name); err != nil {
+		return err
+	}
+	input, output, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	if old := m.output[name]; old != nil {
+		old.Close()
+	}
+	m.inputs[name], m.output[name] = input, output
+	return m.Start(name)
+}
+
+// wire sends a node's peer connections through the proxies.
+func (m *machines) wire(name string) error {
+	if m.wired[name] == nil {
+		m.links.Place(name, m.Address(name))
+		m.wired[name] = map[string]string{}
+		for _, peer := range m.names {
+			address, err := m.links.Link(name, peer)
+			if err != nil {
+				return err
+			}
+			m.wired[name][peer] = address
+		}
+	}
+	return nodedir.EditSettings(m.NodeDir(name), func(s *nodedir.Settings) {
+		// An operator would keep the seeds current, since a wiped node knows only the founding nodes.
+		s.Dial, s.Seeds = m.wired[name], nil
+		for _, peer := range m.Nodes() {
+			if peer != name && !m.Retired(peer) {
+				s.Seeds = append(s.Seeds, m.Address(peer))
+			}
+		}
+	})
+}
+
+// set changes a node's hardware. A node that has ended cannot be told, and does not need to be.
+func (m *machines) set(name string, state hardware) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	_ = json.NewEncoder(m.output[name]).Encode(state)
+}
+
+func (m *machines) listening(name string) bool {
+	conn, err := net.DialTimeout("tcp", m.Address(name), time.Second)
+	return err == nil && conn.Close() == nil
+}
+
+// await polls until done, and tells whether that came about within a client's patience.
+func await(interval time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(load.Patience); !done(); time.Sleep(interval) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,225 @@
+package faults
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/lab/faults/proxy"
+	"tidewater.example/tidewater/internal/lab/faults/record"
+)
+
+// scenario is played round after round until the time is up.
+type scenario struct {
+	// round starts on a settled network, and leaves no fault in force.
+	round func(l *local, round int)
+	// birth, if set, is played at once, before the nodes and the clients have found each other.
+	birth func(l *local)
+	// linked clients reach the nodes through links that can fail.
+	linked bool
+	// aged nodes take snapshots early, and have disks whose pages can go bad.
+	aged bool
+}
+
+var scenarios = map[string]scenario{
+	"calm":      {round: calm},
+	"each":      {round: eachAlone},
+	"mixed":     {round: mixed},
+	"tail":      {round: unsignedTail},
+	"retire":    {round: retireWhileLeaderFails},
+	"join":      {round: join},
+	"amnesia":   {round: amnesia},
+	"blackout":  {round: blackout},
+	"newborn":   {round: calm, birth: newborn},
+	"ahead":     {round: ahead},
+	"starve":    {round: starve},
+	"rot":       {round: rot},
+	"new-disks": {round: newDisks, aged: true},
+	"new-nodes": {round: newNodes, aged: true},
+	"decay":     {round: decay, aged: true},
+	"stranded":  {round: stranded, linked: true},
+}
+
+func calm(*local, int) {}
+
+// Scenarios returns the names of the scenarios.
+func Scenarios() []string { return slices.Sorted(maps.Keys(scenarios)) }
+
+// outlast is longer than the bound, so that a network which waits for a fault to end is caught.
+const outlast = 2500 * time.Millisecond
+
+// eachAlone goes through the catalog, first against the leader and then against a follower.
+func eachAlone(l *local, round int) {
+	l.aim(catalog[round%len(catalog)], outlast, l.lineUp(round/len(catalog)%2 == 0)[:1])()
+}
+
+// mixed strikes up to three faults that overlap, often during a vote.
+func mixed(l *local, round int) {
+	switch l.draw.IntN(20) {
+	case 0:
+		blackout(l, round)
+		return
+	case 1:
+		amnesia(l, round)
+		return
+	}
+	var steps []func()
+	offset := func() time.Duration { return between(l.draw, 0, 1500*time.Millisecond) }
+	disksToLose := l.minority()
+	switch draw := l.draw.IntN(10); {
+	case draw < 3 && l.spares() >= 3:
+		action := l.someChangeOfNodes()
+		steps, disksToLose = append(steps, after(offset(), func() { l.pass(action) })), min(1, l.minority()-1)
+	case draw == 3:
+		steps = append(steps, after(offset(), l.changeMembers))
+	case draw == 4:
+		steps = append(steps, after(offset(), l.changeRules))
+	}
+	// One round in six may take a majority away. Clocks stay right on a majority even then, since
+	// ledger time is their median and cannot be turned back.
+	victims, clocksToSkew := l.lineUp(l.draw.IntN(3) > 0), max(0, disksToLose)
+	if l.draw.IntN(6) > 0 {
+		victims = victims[:l.minority()]
+	}
+	for range 1 + l.draw.IntN(3) {
+		if len(victims) == 0 {
+			break
+		}
+		kind, count := catalog[l.draw.IntN(len(catalog))], 1+l.draw.IntN(len(victims))
+		if kind.losesDisk {
+			count = min(count, disksToLose)
+			disksToLose -= count
+		} else if kind.name == "clock-skew" {
+			count = min(count, clocksToSkew)
+			clocksToSkew -= count
+		}
+		if count > 0 {
+			steps = append(steps, after(offset(), l.aim(kind, between(l.draw, 300*time.Millisecond, 8*time.Second), victims[:count])))
+			victims = victims[count:]
+		}
+	}
+	together(steps...)
+}
+
+// unsignedTail ends the leader when it has replicated entries that no certificate covers, and that
+// only some followers hold.
+func unsignedTail(l *local, round int) {
+	followers := l.lineUp(true)[1:]
+	leader, behind := []string{l.leader}, followers[:l.draw.IntN(len(followers)+1)]
+	deafened := l.impose("deafen", leader, followers, clean, cut)
+	time.Sleep(between(l.draw, 0, 40*time.Millisecond))
+	muted := l.impose("mute", leader, behind, cut, clean)
+	time.Sleep(between(l.draw, 0, 40*time.Millisecond))
+	together(
+		l.aim(kindNamed([]string{"kill", "power-loss"}[round%2]), outlast, leader),
+		after(between(l.draw, 50*time.Millisecond, time.Second), func() { deafened(); muted() }),
+	)
+}
+
+// retireWhileLeaderFails retires the largest minority, three of seven, and hits the leader during
+// the change. Every other round grows the set back.
+func retireWhileLeaderFails(l *local, round int) {
+	if missing := l.config.Voters - len(l.voters); missing > 0 {
+		l.pass(l.changeOfNodes(missing, nil))
+		return
+	}
+	if l.spares() < l.minority() {
+		return
+	}
+	order := l.lineUp(l.draw.IntN(2) == 0)
+	leaving := order[:l.minority()]
+	hit := l.aim(kindNamed([]string{"kill", "pause", "isolate", "power-loss"}[l.draw.IntN(4)]), outlast, []string{l.leader})
+	if round%10 == 8 { // a majority of the old set is split from a majority of the new one
+		hit = l.aim(kindNamed("isolate"), outlast, order[:l.minority()+1])
+	}
+	_, decide := l.canvass(l.changeOfNodes(0, leaving))
+	// Delay stretches the vote, the transition and the handover to one round trip each.
+	const trip = 60 * time.Millisecond
+	defer l.impose("delay", l.voters, l.voters, proxy.Condition{Delay: trip / 2}, clean)()
+	together(decide, after(trip/2+time.Duration(l.draw.Int64N(int64(5*trip/2))), hit))
+}
+
+// join replaces a voter while the ledger grows. In turn nothing fails meanwhile, or the joiner, a
+// follower that it may be copying from, or the leader.
+func join(l *local, round int) {
+	if l.spares() == 0 {
+		return
+	}
+	time.Sleep(5 * time.Second)
+	order := l.lineUp(false)
+	action := l.changeOfNodes(1, order[:1])
+	l.pass(action)
+	time.Sleep(between(l.draw, 0, time.Second))
+	if victim := []string{"", action.Nodes.Add[0].Report.Node, order[1], l.leader}[round%4]; victim != "" {
+		l.strike("kill", time.Second, victim)
+	}
+}
+
+// amnesia lets a bare majority save writes, and then wipes all of it but one node, which is cut off.
+// The wiped nodes and those that missed the writes are a majority, but must not act as one.
+func amnesia(l *local, _ int) {
+	order := l.lineUp(true)
+	keeper, wiped, behind := order[:1], order[1:1+l.minority()], order[len(order)/2+1:]
+	rejoin := l.impose("isolate", behind, order[:len(order)/2+1], cut, cut)
+	time.Sleep(500 * time.Millisecond)
+	found := l.impose("isolate", keeper, order[1:], cut, cut)
+	steps := []func(){after(4*time.Second, found)}
+	for _, name := range wiped {
+		end := l.begin(record.Fault{Kind: "wipe", Nodes: []string{name}, Down: []string{name}})
+		l.must(errors.Join(l.Kill(name), os.RemoveAll(l.DataDir(name))))
+		steps = append(steps, func() {
+			defer end()
+			l.revive(name)
+			l.awaitConfirmed(name)
+		})
+	}
+	rejoin()
+	together(steps...)
+}
+
+// blackout cuts the power of every voter at once. Half of the time only a bare majority is back at first.
+func blackout(l *local, _ int) {
+	order, powerLoss := l.lineUp(l.draw.IntN(2) == 0), kindNamed("power-loss")
+	late := time.Duration(l.draw.IntN(2)) * (outlast + time.Second)
+	together(l.aim(powerLoss, time.Second+late, order[:l.minority()]), l.aim(powerLoss, time.Second, order[l.minority():]))
+}
+
+// newborn strikes a network within its first second, often before it has a leader or any entry but the
+// genesis. Half of the time every node loses power, and otherwise each of a minority has a fault of its own.
+func newborn(l *local) {
+	l.voters = l.Nodes()
+	l.leader = l.voters[0] // none is known yet, but it is usually this one
+	var steps []func()
+	for _, name := range l.voters {
+		end := l.begin(record.Fault{Kind: "first-start", Nodes: []string{name}, Down: []string{name}})
+		steps = append(steps, func() {
+			defer end()
+			await(time.Millisecond, func() bool { return l.listening(name) })
+		})
+	}
+	offset := between(l.draw, 0, between(l.draw, 0, time.Second))
+	if l.draw.IntN(2) == 0 {
+		steps = append(steps, after(offset, func() { blackout(l, 0) }))
+	} else {
+		for _, name := range l.lineUp(l.draw.IntN(3) > 0)[:l.minority()] {
+			steps = append(steps, after(offset, l.aim(catalog[l.draw.IntN(len(catalog))], outlast, []string{name})))
+		}
+	}
+	together(steps...)
+}
+
+// starve leaves the leader a majority only with voters whose disks are slow, though they answer at once.
+// Two sound voters that it hears late or never make a majority with its other followers.
+func starve(l *local, round int) {
+	const hold = 2 * outlast
+	followers := l.lineUp(true)[1:]
+	unheard, slow := followers[:2], followers[len(l.voters)/2+1:]
+	late := []proxy.Condition{cut, {Delay: 300 * time.Millisecond}}[round%2]
+	slowness := between(l.draw, 700*time.Millisecond, 3*time.Second)
+	together(l.aim(slowDiskBy(slowness), hold, slow), func() {
+		defer l.impose("mute", unheard, []string{l.leader}, late, clean)()
+		time.Sleep(hold)
+	})
+}

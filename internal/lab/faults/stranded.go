@@ -1,0 +1,62 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/faults/check"
+	"tidewater.example/tidewater/internal/lab/faults/record"
+	"tidewater.example/tidewater/trade"
+)
+
+// stranded cuts the clients off from the leader or from all but the leader, in one direction or both,
+// while the nodes stay connected. Without the leader they cannot write, but they can still read, and
+// are told the truth. One such leader in three then dies, which must free them at once.
+func stranded(l *local, round int) {
+	order := l.lineUp(true)
+	victims, directions := order[:1], 1+l.draw.IntN(3)
+	if round%4 == 3 {
+		victims = order[1:]
+	}
+	end := l.begin(record.Fault{Kind: "strand", Nodes: victims, Unreached: victims})
+	var lifts []func()
+	for _, name := range victims {
+		for region := range regions {
+			if directions&1 != 0 {
+				lifts = append(lifts, l.links.Impose(clientsIn(region+1), name, cut))
+			}
+			if directions&2 != 0 {
+				lifts = append(lifts, l.links.Impose(name, clientsIn(region+1), cut))
+			}
+		}
+	}
+	l.tryStranded(round)
+	if round%4 == 2 {
+		end() // the links stay cut, but to a node that no longer leads
+		end = func() {}
+		l.strike("kill", outlast, victims...)
+	}
+	for _, lift := range lifts {
+		lift()
+	}
+	end()
+}
+
+// tryStranded takes longer than the bound. It writes and reads before and after the SDK has noticed the cut.
+func (l *local) tryStranded(round int) {
+	c := l.load.Client(l.Genesis.Charter.Members[0].Name)
+	var steps []func()
+	for i, delay := range []time.Duration{0, time.Second, outlast - time.Second/2} {
+		key := fmt.Sprint("stranded/", round, "/", i)
+		steps = append(steps, after(delay, func() { l.TryOnce(c, trade.AppendRecord(key, key, nil, false), time.Second/2) }), after(delay, func() {
+			ctx, cancel := context.WithTimeout(context.Background(), check.Bound)
+			defer cancel()
+			if _, err := c.Get(ctx, client.Read{}, trade.RecordKey(key)); err != nil {
+				l.Incident("a client that reaches a connected voter got no linearizable read in %v: %v", check.Bound, err)
+			}
+		}))
+	}
+	together(append(steps, func() { time.Sleep(outlast) })...)
+}

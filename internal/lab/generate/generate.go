@@ -1,0 +1,190 @@
+// Package generate fills a stopped local network with a large, valid ledger, far faster than the
+// network could commit it. It holds every key, so it acts as members, leader and voters at once, and
+// the entries pass through the same apply and the same storage as any others.
+//
+// It works on a copy of the most up-to-date node's data, and hands that to every node at the end.
+// If it is interrupted before then, the network is as it was.
+package generate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/node/datadir"
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/node/replica"
+)
+
+// Config says what to generate.
+type Config struct {
+	// Bills is how many stock bills the ledger should have. They are left as issued, for a benchmark to update.
+	Bills uint64
+	// Events is how many writes of the registry's whole mix to add among them, on other bills.
+	Events uint64
+	Batch  int // writes per signature
+	Seed   uint64
+	// Progress, if set, is told how many writes are done.
+	Progress func(done, total uint64)
+}
+
+// Result describes the ledger afterwards.
+type Result struct {
+	Size  uint64   `json:"size"`
+	Added uint64   `json:"added"`
+	Nodes []string `json:"nodes"` // that hold it
+}
+
+// Run adds to the ledger of a network whose nodes are all stopped.
+func Run(ctx context.Context, network *localnet.Network, config Config) (*Result, error) {
+	var nodes []*nodedir.Node
+	for _, name := range network.Nodes() {
+		if network.Running(name) {
+			return nil, fmt.Errorf("%s is running: stop the network with 'tidewater down --dir %s'", name, network.Dir)
+		}
+		node, err := nodedir.Load(network.NodeDir(name))
+		if err != nil {
+			return nil, err
+		}
+		if node.SigningKey != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	source, term, err := newest(nodes)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		for _, node := range nodes {
+			_ = os.RemoveAll(draftOf(node))
+		}
+	}()
+	if err := copyFolder(source.DataDir, draftOf(source)); err != nil {
+		return nil, err
+	}
+	result := new(Result)
+	err = withData(source, draftOf(source), func(data *datadir.Data) error {
+		w, err := newWriter(network, nodes, data, term+1, config)
+		if err != nil {
+			return err
+		}
+		before := data.Ledger.Size()
+		err = w.run(ctx)
+		result.Size, result.Added = data.Ledger.Size(), data.Ledger.Size()-before
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range nodes {
+		result.Nodes = append(result.Nodes, node.Settings.Name)
+	}
+	return result, handOut(source, nodes)
+}
+
+func draftOf(node *nodedir.Node) string { return node.DataDir + ".generated" }
+
+// withData opens a data folder, and brings its state up to the end of its ledger.
+func withData(node *nodedir.Node, dir string, use func(*datadir.Data) error) error {
+	data, err := datadir.Open(datadir.Config{FS: vfs.Default, Dir: dir, Genesis: node.Genesis, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return fmt.Errorf("%s: %w", node.Settings.Name, err)
+	}
+	_, err = replica.Open(replica.Config{Name: node.Settings.Name, Genesis: node.Genesis, Ledger: data.Ledger, State: data.State}, replica.Now{})
+	if err == nil {
+		err = use(data)
+	}
+	return errors.Join(err, data.Close())
+}
+
+// newest returns the node that would win an election, and the highest term that any has seen.
+func newest(nodes []*nodedir.Node) (best *nodedir.Node, term uint64, err error) {
+	var bestTerm, bestSize uint64
+	for _, node := range nodes {
+		err := withData(node, node.DataDir, func(data *datadir.Data) error {
+			voted, _ := data.Ledger.Vote()
+			last, size := data.State.Term(), data.State.Size()
+			if term = max(term, voted, last); last > bestTerm || last == bestTerm && size > bestSize {
+				best, bestTerm, bestSize = node, last, size
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+	}
+	if best == nil {
+		return nil, 0, errors.New("the network has no node that holds a ledger")
+	}
+	return best, term, nil
+}
+
+// handOut gives every node a copy of the source's draft, under a stamp that its own counter accepts.
+func handOut(source *nodedir.Node, nodes []*nodedir.Node) error {
+	var copies errgroup.Group
+	for _, node := range nodes {
+		if node != source {
+			copies.Go(func() error { return copyFolder(draftOf(source), draftOf(node)) })
+		}
+	}
+	if err := copies.Wait(); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		if err := stamp(node); err != nil {
+			return err
+		}
+	}
+	for _, node := range nodes {
+		old := node.DataDir + ".old"
+		if err := errors.Join(os.RemoveAll(old), os.Rename(node.DataDir, old)); err != nil {
+			return err
+		}
+		defer os.RemoveAll(old)
+		if err := errors.Join(os.Rename(draftOf(node), node.DataDir), disk.SyncDir(vfs.Default, filepath.Dir(node.DataDir))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func stamp(node *nodedir.Node) error {
+	counter, err := platform.OpenNodeCounter(vfs.Default, node.Genesis.ID(), node)
+	if err != nil {
+		return err
+	}
+	start, err := counter.Begin()
+	if err = errors.Join(err, counter.Close()); err != nil {
+		return err
+	}
+	return withData(node, draftOf(node), func(data *datadir.Data) error {
+		return data.Ledger.Write(data.Ledger.Cut(platform.Stamp{Start: start, Sync: 1}))
+	})
+}
+
+// copyFolder replaces a folder by a synced copy of another.
+func copyFolder(from, to string) error {
+	if err := errors.Join(os.RemoveAll(to), os.Mkdir(to, 0o700), os.CopyFS(to, os.DirFS(from))); err != nil {
+		return err
+	}
+	return filepath.WalkDir(to, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(f.Sync(), f.Close())
+	})
+}

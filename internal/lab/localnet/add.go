@@ -1,0 +1,63 @@
+package localnet
+
+import (
+	"errors"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/member/founding"
+)
+
+// AddNode makes a node that a vote can then admit, and returns its signed admission. It does not
+// start the node. An empty address means a free port.
+func (n *Network) AddNode(name, owner, address string) (governance.Admission, error) {
+	if err := errors.Join(entry.CheckName(name), entry.CheckName(owner)); err != nil {
+		return governance.Admission{}, err
+	}
+	profile, err := client.LoadProfile(n.Profile(owner))
+	if err != nil {
+		return governance.Admission{}, err
+	}
+	seeds := n.addresses()
+	if _, err := n.newNode(name, owner, address, len(n.Genesis.FirstSet().Voters)); err != nil {
+		return governance.Admission{}, err
+	}
+	card, err := founding.SignNode(n.NodeDir(name), profile, n.Genesis.ID())
+	if err != nil {
+		return governance.Admission{}, err
+	}
+	return *card.Node, founding.InstallInNode(n.Genesis, n.NodeDir(name), seeds...)
+}
+
+// AddMember makes the profile of a member that a vote can then admit.
+func (n *Network) AddMember(name string, class governance.Class) (governance.Card, error) {
+	card, err := founding.NewMember(n.path("members", name), name, class, nil)
+	if err != nil {
+		return governance.Card{}, err
+	}
+	return *card.Member, founding.InstallInProfile(n.Genesis, n.Profile(name), n.addresses()...)
+}
+
+// AddAuditor makes the profile of an auditor that a vote can then admit.
+func (n *Network) AddAuditor(name string) (governance.Auditor, error) {
+	card, err := founding.NewAuditor(n.path("auditors", name), name)
+	if err != nil {
+		return governance.Auditor{}, err
+	}
+	return *card.Auditor, founding.InstallInProfile(n.Genesis, n.Profile(name), n.addresses()...)
+}
+
+// Advertise makes every node a seed of every profile. A client follows changes by itself, but a
+// profile that lies unused while all the nodes it knows are switched off has nobody left to ask.
+func (n *Network) Advertise() error {
+	profiles, seeds := n.profiles(), n.addresses()
+	return inParallel(len(profiles), func(i int) error {
+		p, err := client.LoadProfile(profiles[i])
+		if err != nil {
+			return nil //nolint:nilerr // not a profile, or one that its user is still making
+		}
+		p.Seeds = seeds
+		return p.Save()
+	})
+}

@@ -1,0 +1,35 @@
+package localnet_test
+
+import (
+	"testing"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/sig"
+	"tidewater.example/tidewater/trade"
+)
+
+func TestSavedWriteIsNotCalledRefusedOnceItsKeyIsRevoked(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 3})
+	c := localnettest.Client(t, network, "shipper1")
+	issue := trade.IssueBill("shipper1/1", 0, trade.BillTerms{Holder: trade.Party{Member: "shipper1"}})
+	transfer := client.Action{Event: trade.Event{Op: trade.OpTransfer, Document: "shipper1/1", Holder: trade.Party{Member: "bank1"}}}
+	rotate := governance.ChangeKeys("rotate", governance.KeyChange{
+		Add:    []governance.NewKey{governance.ProveKey(network.Genesis.ID(), "shipper1", sig.GenerateKey())},
+		Revoke: []uint32{governance.FirstWriterKey},
+	})
+	if _, err := c.Write(within(t), issue); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Write(within(t), rotate); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Write(within(t), issue); client.ResultOf(err) != client.NotNow {
+		t.Errorf("the saved issue, sent again: %v", err)
+	}
+	if _, err := c.Do(within(t), transfer); client.ResultOf(err) != client.NotNow {
+		t.Errorf("an action whose preparing read is turned away: %v", err)
+	}
+}

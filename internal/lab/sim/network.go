@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tidewater.example/tidewater/internal/node/consensus"
+	"tidewater.example/tidewater/internal/node/replica"
+)
+
+// network carries messages as bytes. It is worse than TCP: it may lose, repeat and reorder them, and
+// deliver them to a later start.
+type network struct {
+	severed  [maxMachines]set // whom each machine cannot reach
+	distance [maxMachines][maxMachines]time.Duration
+	lastDue  [maxMachines][maxMachines]time.Duration
+	era      [maxMachines]int // a message is lost once either end is in a later era
+	oldVotes []letter         // to be delivered again just when they would do most harm
+	// intercept sees every message first. It may change it, and returns false to take it off the wire.
+	intercept func(l letter) bool
+}
+
+// letter is a message on its way.
+type letter struct {
+	from, to int
+	*replica.Message
+}
+
+func (w *world) post(from, to int, m *replica.Message) {
+	l := letter{from, to, m}
+	if w.intercept != nil && !w.intercept(l) {
+		return
+	}
+	if m.Kind == consensus.KindVote {
+		w.oldVotes = append(w.oldVotes, l)
+	}
+	if w.severed[from].has(to) || w.chance(w.weather.loss) {
+		return
+	}
+	for again := true; again; again = w.chance(w.weather.duplicate) {
+		due := w.now + w.distance[from][to] + w.upTo(w.weather.delay)
+		if w.weather.inOrder {
+			due = max(due, w.lastDue[from][to])
+			w.lastDue[from][to] = due
+		}
+		if w.chance(w.weather.late) {
+			due += w.upTo(oneOf(w.random, 300*ms, 1000*ms, 4000*ms))
+		}
+		w.deliver(due-w.now, l)
+	}
+}
+
+func (w *world) deliver(delay time.Duration, l letter) {
+	frame, era := l.Append(nil), w.eraOf(l.from, l.to)
+	w.fingerprint.Write(binary.AppendUvarint(frame[:min(len(frame), 48):min(len(frame), 48)], uint64(w.now+delay)))
+	w.after(delay, func() {
+		p := w.machines[l.to].process
+		if p == nil || era != w.eraOf(l.from, l.to) {
+			return
+		}
+		m, err := replica.Decode(frame)
+		must(err)
+		w.input(p, func(now replica.Now) { p.Step(now, nameOf(l.from), m) })
+	})
+}
+
+func (w *world) eraOf(a, b int) int { return w.era[a] + w.era[b] }
+
+// connect tells both ends of each link that a new process can make.
+func (w *world) connect(p *process) {
+	for _, m := range w.machines {
+		if other := m.process; other != nil && other != p {
+			w.linkUp(p, other)
+		}
+	}
+}
+
+func (w *world) linkUp(a, b *process) {
+	w.after(3*w.distance[a.id][b.id]+w.upTo(w.weather.delay), func() {
+		if a.alive() && b.alive() && !w.severed[a.id].has(b.id) && !w.severed[b.id].has(a.id) {
+			w.input(a, func(replica.Now) { a.LinkUp(b.name) })
+			w.input(b, func(replica.Now) { b.LinkUp(a.name) })
+		}
+	})
+}
+
+// disconnect closes a dead process's links, behind the messages that it had sent.
+func (w *world) disconnect(dead *machine) {
+	for _, m := range w.machines {
+		if p := m.process; p != nil && !w.severed[dead.id].has(m.id) {
+			w.after(max(w.lastDue[dead.id][m.id]-w.now, w.distance[dead.id][m.id]+w.upTo(w.weather.delay)), func() {
+				w.input(p, func(now replica.Now) {
+					if p.LinkDown(now, dead.name); dead.process != nil {
+						w.linkUp(dead.process, p)
+					}
+				})
+			})
+		}
+	}
+}
+
+// split cuts every link between one side and the rest, and no other.
+func (w *world) split(side set) {
+	w.heal()
+	w.logf("partition %v from the rest", side)
+	w.count("partitions")
+	for id := range w.all.ids() {
+		if w.severed[id] = side; side.has(id) {
+			w.severed[id] = w.all &^ side
+		}
+	}
+}
+
+func (w *world) heal() {
+	severed := w.severed
+	w.severed = [maxMachines]set{}
+	for a, unreached := range severed {
+		for b := range unreached.ids() {
+			if p, q := w.machines[a].process, w.machines[b].process; p != nil && q != nil && (a < b || !severed[b].has(a)) {
+				w.linkUp(p, q)
+			}
+		}
+	}
+	if severed != w.severed {
+		w.logf("links heal")
+	}
+}
+
+// spread puts the machines in three regions in turn. The distances differ by direction, so that a
+// client may learn of signatures long before the leader does.
+func (w *world) spread() {
+	w.inRegions = true
+	w.weather.limits.WindowBytes = 0 // a window of a few entries could not cover such a distance in time
+	var between [3][3]time.Duration
+	for pair := range 9 {
+		if from, to := pair/3, pair%3; from != to {
+			between[from][to] = oneOf(w.random, 10*ms, 40*ms, 90*ms)
+		}
+	}
+	for from := range w.distance {
+		for to := range w.distance[from] {
+			w.distance[from][to] = between[from%3][to%3]
+		}
+	}
+}

@@ -1,0 +1,256 @@
+package sim
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("planted", false, "build each planted bug, and see that it is caught; takes minutes")
+
+// edit replaces one piece of a source file, named from the repository's root.
+type edit struct{ file, old, planted string }
+
+func inCore(file, old, planted string) edit {
+	return edit{"internal/node/consensus/" + file, old, planted}
+}
+
+type plantedBug struct {
+	name  string
+	edits []edit
+}
+
+// plantedBugs each drop one rule. They are compiled through an overlay, so the product has no hooks.
+var plantedBugs = []plantedBug{
+	// An unconfirmed node's syncs advance the counter.
+	{"launder", []edit{
+		inCore("disk.go", "c.log.Flush(stamped)", "c.log.Flush(true)"),
+	}},
+	// The counter does not number the starts.
+	{"plain-counter", []edit{
+		{"internal/node/replica/replica.go", "l.stamp.Start = config.Start", "l.stamp = config.Ledger.Stamp(); l.stamp.Start = cmp.Or(l.stamp.Start, config.Start)"},
+	}},
+	// A crash loses the counter's last advances.
+	{"lazy-counter", []edit{
+		{"internal/node/platform/counter.go", "c.last = stamp\n", "c.last = stamp\nif stamp.Sync%16 != 1 {\nreturn nil\n}\n"},
+	}},
+	// Every node starts confirmed.
+	{"wiped-votes", []edit{
+		inCore("standing.go", "&& c.config.Trusted && c.clock.due(c.standing.ownDiskAt)", ""),
+	}},
+	// Any certificate of the leader's term confirms.
+	{"no-nonce", []edit{
+		inCore("certificate.go", "slices.Contains(q.root.Nonces, c.config.Nonce)", "q.root.Term == c.term"),
+	}},
+	// "Caught up" does not imply confirmed.
+	{"unconfirmed-joiner", []edit{
+		inCore("change.go", "p != nil && p.confirmed &&", "p != nil &&"),
+	}},
+	// Unconfirmed replies satisfy check-quorum.
+	{"unconfirmed-quorum", []edit{
+		inCore("progress.go", "p.heardAt, p.commit,", "p.countedAt = c.clock.now; p.heardAt, p.commit,"),
+	}},
+	// An unconfirmed node campaigns, without its own vote.
+	{"unconfirmed-stands", []edit{
+		inCore("election.go", "return c.counts() && !c.election.stopping", "return c.standing.key != nil && !c.election.stopping"),
+		inCore("election.go", "c.election.votes = map[string]bool{c.name: true}", "c.election.votes = map[string]bool{c.name: c.counts()}"),
+	}},
+	// A vote names only the term and the candidate.
+	{"stale-vote", []edit{
+		inCore("election.go", "votes == nil || m.Nonce != c.config.Nonce", "votes == nil"),
+	}},
+	// A node votes as often as it is asked.
+	{"vote-twice", []edit{
+		inCore("election.go", ` || c.votedFor != "" && c.votedFor != from`, ""),
+	}},
+	// A node votes only if its own log lists both it and the candidate.
+	{"vote-if-listed", []edit{
+		inCore("election.go", "func (c *Core) onAskVote(from string, m *Message) {",
+			"func (c *Core) onAskVote(from string, m *Message) {\nif r := c.log.Roster(); !isVoter(r, from) || !isVoter(r, c.name) {\nreturn\n}"),
+	}},
+	// The leader never lowers its record of a follower.
+	{"stale-match", []edit{
+		inCore("progress.go", "p.match, p.stored = m.Size, m.Stored", ""),
+	}},
+	// Roots of earlier terms are signed.
+	{"sign-old-term", []edit{
+		inCore("certificate.go", " && p.root.Term == c.term", ""),
+	}},
+	// A node signs before its sync.
+	{"sign-unsynced", []edit{
+		inCore("certificate.go", "&c.tail, c.disk.stamped", "&c.tail, c.log.Size()"),
+	}},
+	// A follower commits by size, whatever its tree.
+	{"commit-by-size", []edit{
+		inCore("certificate.go", " || p.Checkpoint != m.Certificate.Checkpoint", ""),
+	}},
+	// A follower cuts its log at every resend.
+	{"cut-on-resend", []edit{
+		inCore("follower.go", "if c.log.Holds(position, unit) {", "if false {"),
+	}},
+	// One majority of both sets together.
+	{"union-tally", []edit{
+		inCore("quorum.go", "return majority(&roster.Current, passes) && (roster.Next == nil || majority(roster.Next, passes))",
+			"all, passed := 0, 0\nfor name := range voters(roster) {\nif all++; passes(name) {\npassed++\n}\n}\nreturn 2*passed > all"),
+	}},
+	// Signatures are tallied by the leader's sets, not the checkpoint's.
+	{"tally-by-tip", []edit{
+		inCore("certificate.go", "if !isVoter(p.roster, e.Node) ||", "if p.roster = c.log.Roster(); !isVoter(p.roster, e.Node) ||"),
+	}},
+	// The handover does not wait for the joint certificate.
+	{"early-handover", []edit{
+		inCore("change.go", "c.certificate == nil || c.certificate.Size <= roster.ChangedAt", "c.certificate == nil"),
+		inCore("change.go", "c.log.Prove(roster.ChangedAt, c.certificate.Size)", "c.log.Prove(0, c.certificate.Size)"),
+		{"internal/node/state/apply.go", "roster, c := m.tip.roster, link.Certificate", "roster, c := m.tip.roster, link.Certificate\nif c != nil {\nreturn governance.Handover(&m.txn, roster, m.tip.size, link)\n}"},
+	}},
+	// The leader takes writes, and does not wait for an heir to hold them, while it passes the lead.
+	{"eager-pass", []edit{
+		inCore("leader.go", "c.leading == nil || c.leading.passing != nil", "c.leading == nil"),
+		inCore("pass.go", "!drained && !pass.cause.stuck || ", ""),
+		inCore("pass.go", "p.stored < c.log.Size() ||", "p.stored < c.commit ||"),
+	}},
+	// A leaving node erases its key once the transition commits.
+	{"early-erase", []edit{
+		inCore("standing.go", "isRetired(committed, c.name) {", "(isRetired(committed, c.name) || isVoter(committed, c.name) && !lastSet(committed).Has(c.name)) && c.leading == nil {"),
+	}},
+	// A target may name a node that is leaving.
+	{"keep-leaver", []edit{
+		{"governance/nodes.go", "case n.Role == Voter && !r.begun().Has(name):", "case false:"},
+	}},
+	// Progress is promised without the set of a transition that has not committed. This is a claim
+	// about the protocol and no line of it, so it is planted in the checker.
+	{"promise-from-commit", []edit{
+		{"internal/lab/sim/progress.go", "if t.holds(w.top) {", "if t == nil {"},
+	}},
+	// Clients get certificates before the leader does, as they would if any node could assemble one.
+	{"anyone-assembles", []edit{
+		{"internal/lab/sim/clients.go", "read{p.Read(now), w.receipted()}", "read{p.Read(now), w.top.size}"},
+	}},
+	// Reads do not wait for what a preview has shown.
+	{"read-past-preview", []edit{
+		inCore("reads.go", "max(c.commit, l.previewed)", "c.commit"),
+	}},
+	// Read ids begin again at each start.
+	{"read-id-reuse", []edit{
+		inCore("reads.go", "m.Nonce != c.config.Nonce || ", ""),
+	}},
+	// ReadIndex without a certificate of the leader's own term.
+	{"read-no-own-cert", []edit{
+		inCore("reads.go", " || !c.established()", ""),
+	}},
+	// ReadIndex without a fresh round.
+	{"read-no-round", []edit{
+		inCore("reads.go", ".round >= round", ".round >= round*0"),
+	}},
+	// An unconfirmed node's ack counts for a read's round.
+	{"read-unconfirmed-ack", []edit{
+		inCore("progress.go", "	if m.Confirmed {\n", "	if p.round = max(p.round, m.Round); m.Confirmed {\n"),
+	}},
+	// Installing a snapshot drops the entries past it, which the node may have signed.
+	{"snapshot-drops-tail", []edit{
+		{"internal/node/ledger/rebase.go", "case err == nil && own == root, ", "case err == nil && own == root && s.End() <= l.Committed(), "},
+	}},
+	// A node whose disk may be another's goes by the first voter that it hears.
+	{"compare-with-one", []edit{
+		inCore("compare.go", "len(c.unheard()) > 0", "len(k.sound) == 0"),
+	}},
+	// Such a node votes for any log that is as good as its own.
+	{"compare-no-floor", []edit{
+		inCore("compare.go", " && other.compareLog(k.best) >= 0", ""),
+	}},
+}
+
+// nodeBugs lie outside the simulator, so the tests on real nodes must catch them.
+var nodeBugs = []plantedBug{
+	{"scan-no-barrier", []edit{
+		{"internal/node/server/rows.go", "	if call.Linearizable {\n\t\tif err := c.barrier()", "	if false {\n\t\tif err := c.barrier()"},
+	}},
+	{"not-found-no-barrier", []edit{
+		{"internal/node/server/rows.go", "			if call.Linearizable {", "			if early, err := c.readRows(&call.Get); call.Linearizable && (err != nil || early.Values[0] != nil) {"},
+	}},
+	{"denial-no-barrier", []edit{
+		{"internal/node/pipeline/writes.go", "b.ticket > 0 && b.ticket <= p.served", "b.ticket > 0"},
+	}},
+	{"read-joins-begun-barrier", []edit{
+		{"internal/node/pipeline/reads.go", "p.round.Swap(nil)", "p.round.Load()"},
+		{"internal/node/pipeline/reads.go", "close(r.done)", "p.round.Store(nil)\nclose(r.done)"},
+	}},
+	{"synced-before-counter", []edit{
+		{"internal/node/pipeline/disk.go", "d.uncounted.push(batches...)", "d.uncounted.push(batches...)\nlast := batches[len(batches)-1].Sequence\nd.do(func(now replica.Now) { d.Replica.Synced(now, last) })"},
+	}},
+	{"settled-by-later-term", []edit{
+		{"internal/node/pipeline/writes.go", "case sameTerm && p.confirms", "case p.confirms"},
+	}},
+}
+
+// overlay writes the edited files to a folder, and returns the file that tells go about them.
+func overlay(t *testing.T, edits []edit) string {
+	t.Helper()
+	folder, replace := t.TempDir(), map[string]string{}
+	for _, e := range edits {
+		original, err := filepath.Abs(filepath.Join("..", "..", e.file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		source, err := os.ReadFile(cmp.Or(replace[original], original))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := strings.Count(string(source), e.old); count != 1 {
+			t.Fatalf("%s holds %q %d times: bring this planted bug up to date", e.file, e.old, count)
+		}
+		replace[original] = filepath.Join(folder, strings.ReplaceAll(e.file, "/", "-"))
+		if err := os.WriteFile(replace[original], []byte(strings.Replace(string(source), e.old, e.planted, 1)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	index, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(folder, "overlay.json")
+	if err := os.WriteFile(path, index, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// TestPlantedBugsAreCaught checks by default only that each edit still fits the source. With -planted
+// it runs the scripts and -seeds seeds against each.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	expectCaught(t, plantedBugs, "-skip", "Planted", ".", "-failures=1", fmt.Sprint("-seeds=", *seeds))
+}
+
+// An edit here must follow its code when that is rebuilt. The tests that catch it need not.
+func TestPlantedNodeBugsAreCaught(t *testing.T) { expectCaught(t, nodeBugs, "../localnet/safety") }
+
+func expectCaught(t *testing.T, bugs []plantedBug, tests ...string) {
+	failedTest, failedSeed := regexp.MustCompile(`(?m)^--- FAIL: (\w+)`), regexp.MustCompile(`seed \d+: [a-z-]+`)
+	for _, bug := range bugs {
+		t.Run(bug.name, func(t *testing.T) {
+			index := overlay(t, bug.edits)
+			if !*plant {
+				return
+			}
+			command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-count=1"}, tests...)...)
+			command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+index) // it reaches the nodes' build too
+			output, _ := command.CombinedOutput()                                                  // it should fail
+			var catchers []string
+			for _, match := range failedTest.FindAllSubmatch(output, -1) {
+				catchers = append(catchers, string(match[1]))
+			}
+			if slices.Sort(catchers); len(catchers) == 0 {
+				t.Fatalf("not caught:\n%s", output)
+			}
+			t.Logf("caught by %v %s", catchers, failedSeed.Find(output))
+		})
+	}
+}

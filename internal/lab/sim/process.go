@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/node/state"
+)
+
+// epoch is the wall clock when a run begins.
+const epoch entry.Time = 1_800_000_000_000
+
+// process is one start of a node. It does for the replica what the pipeline does in a real one.
+type process struct {
+	*machine
+	*replica.Replica
+	ledger       *ledger.Ledger
+	state        *state.Machine
+	counter      *platform.Counter
+	storeAtStart *state.MemoryStore
+	began        time.Duration
+	fuse         int // disk operations until the power is cut; negative if it is not about to be
+
+	wakeAt    time.Duration
+	unwritten []cut
+	syncing   bool
+	fetching  bool // a snapshot
+	stamped   bool
+	stopping  bool
+
+	// What the checker last saw.
+	status        replica.Status
+	tip, synced   *record
+	reads         []read
+	checkedMemory bool
+}
+
+// cut is a batch, and the log that it makes durable.
+type cut struct {
+	batch *ledger.Batch
+	tip   *record
+}
+
+func (p *process) batches() (batches []*ledger.Batch) {
+	for _, c := range p.unwritten {
+		batches = append(batches, c.batch)
+	}
+	return batches
+}
+
+func (p *process) alive() bool { return p.process == p }
+
+func (w *world) clockOf(p *process) replica.Now {
+	return replica.Now{Elapsed: w.now - p.began, Wall: epoch.Add(w.now + p.skew)}
+}
+
+// running returns a machine's process, unless it is down or paused.
+func (w *world) running(id int) *process {
+	if m := w.machines[id]; m.pausedUntil <= w.now {
+		return m.process
+	}
+	return nil
+}
+
+// input hands something to a process, once it is not paused. Now and then Ready waits a moment, so
+// that inputs come in bursts.
+func (w *world) input(p *process, give func(now replica.Now)) {
+	switch {
+	case !p.alive():
+	case p.pausedUntil > w.now:
+		w.after(min(p.pausedUntil-w.now, 200*ms), func() { w.input(p, give) })
+	default:
+		give(w.clockOf(p))
+		if !w.calm && w.chance(0.2) {
+			w.observe(p, false)
+			w.wake(p, w.now+w.upTo(w.weather.delay))
+		} else {
+			w.ready(p)
+		}
+	}
+}
+
+func (w *world) wake(p *process, at time.Duration) {
+	if p.wakeAt > w.now && p.wakeAt <= at {
+		return
+	}
+	p.wakeAt = at
+	w.after(at-w.now, func() {
+		if p.wakeAt == at {
+			w.input(p, func(replica.Now) {})
+		}
+	})
+}
+
+// ready carries out a replica's effects.
+func (w *world) ready(p *process) {
+	effects := p.Ready(w.clockOf(p))
+	for _, e := range effects.Events {
+		w.logf("%s: %s", p.name, e)
+	}
+	if effects.Fatal != nil {
+		w.onFatal(p, effects.Fatal)
+		return
+	}
+	w.observe(p, effects.Sync != nil)
+	for _, e := range effects.Send {
+		w.checkMessage(p, idOf(e.To), e.Message)
+		w.post(p.id, idOf(e.To), e.Message)
+	}
+	if partial := p.Preview(); partial != nil {
+		w.sawPreview(p, partial)
+	}
+	if effects.Sync != nil {
+		p.unwritten = append(p.unwritten, cut{effects.Sync, p.tip})
+		w.beginSync(p)
+	}
+	for _, f := range effects.Fetch {
+		w.count("fetches from the ledger")
+		w.after(w.upTo(w.weather.syncDelay), func() {
+			w.input(p, func(now replica.Now) { p.Fetched(now, f, replica.Load(p.ledger, f)) })
+		})
+	}
+	if effects.NeedSnapshot {
+		w.fetchSnapshot(p)
+	}
+	if effects.EraseKey {
+		w.checkErase(p)
+		p.erased = true
+	}
+	w.checkReads(p, effects.ReadsThrough)
+	w.wake(p, max(p.began+effects.Wake, w.now+1))
+}
+
+// beginSync writes all that has queued, and a moment later advances the counter.
+func (w *world) beginSync(p *process) {
+	if p.syncing || len(p.unwritten) == 0 {
+		return
+	}
+	p.syncing = true
+	delay := w.upTo(w.weather.syncDelay) + p.syncDelay
+	if w.chance(w.weather.stall) {
+		delay += w.upTo(w.weather.outage)
+	}
+	w.after(delay, func() {
+		if !p.alive() {
+			return
+		}
+		if w.chance(w.weather.spoil) {
+			p.copies = append(p.copies, p.disk.clone())
+		}
+		written := p.unwritten
+		must(p.ledger.Write(p.batches()...))
+		p.unwritten, p.synced = nil, written[len(written)-1].tip
+		w.after(w.upTo(w.weather.syncDelay/4), func() { w.finishSync(p, written) })
+	})
+}
+
+func (w *world) finishSync(p *process, written []cut) {
+	if !p.alive() {
+		return
+	}
+	for _, c := range written {
+		must(p.counter.Advance(c.batch.Stamp))
+		p.stamped = p.stamped || c.batch.Stamp != platform.Stamp{}
+	}
+	p.unproven = p.unproven && !p.stamped
+	if p.stamped && p.ledger.Whole() {
+		p.hurt = false
+	}
+	p.syncing = false
+	w.input(p, func(now replica.Now) { p.Synced(now, written[len(written)-1].batch.Sequence) })
+	w.beginSync(p)
+}

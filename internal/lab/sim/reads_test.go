@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"testing"
+
+	"tidewater.example/tidewater/internal/node/consensus"
+)
+
+// etcd #7331.
+func TestBug23NewLeaderAnswersNoReadBeforeItsFirstCommit(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.tamper(withoutCertificate, sentBy(1))
+		s.save(1)
+		s.settle()
+		s.kill(1)
+		blind := s.tamper(withoutSignatures)
+		s.elect(2)
+		s.expect(!s.answers(2), "n2 does not know how much is committed")
+		blind.lifted = true
+		s.expect(s.answers(2), "now it does")
+	})
+}
+
+// etcd #20418.
+func TestBug24DelayedRepliesConfirmNoLaterRead(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		acks := s.block(sentTo(1), kind(consensus.KindAck))
+		s.settle()
+		s.isolate(1)
+		s.elect(2)
+		s.save(2)
+		s.read(s.node(1))
+		s.release(acks)
+		s.expect(!s.answers(1), "replies from before the read do not show that n1 still leads")
+		s.recover()
+		s.expect(s.answers(1), "the reads move to the new leader")
+	})
+}
+
+func TestBug24DelayedAnswerServesNoReadOfALaterStart(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		answer := s.block(kind(consensus.KindReadIndex))
+		s.read(s.node(3))
+		s.settle()
+		s.restart(3)
+		s.settle()
+		s.isolate(3)
+		s.save(1)
+		s.read(s.node(3)) // the first ticket, again
+		s.release(answer)
+		s.expect(len(answer.caught) > 0 && !s.answers(3), "n3 ignores the old answer")
+	})
+}
+
+// CCF #3952.
+func TestBug25SessionCannotCrossARollback(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		position := func() uint64 {
+			view := s.node(1).state.View()
+			defer view.Release()
+			return view.Size()
+		}
+		before := position()
+		divergentTail(s)
+		s.expect(position() == before, "a stale read at n1 shows nothing of its doomed tail")
+		s.recover()
+		s.expect(position() == s.held.size && s.counts["truncations"] > 0, "and moves only forward over the rollback")
+	})
+}
+
+func TestReadsShareRounds(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		asks := s.record(kind(consensus.KindAskRead))
+		for range 1000 {
+			s.read(s.node(2))
+		}
+		s.expect(s.answers(2) && len(asks.caught) <= 2, "a thousand reads took %d requests", len(asks.caught))
+	})
+}
+
+func TestReadWaitsForWhatAPreviewHasShown(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 80*ms)
+		unheard := s.tamper(withoutSignatures, sentBy(2, 3, 5, 6))
+		began := s.now
+		s.write(1)
+		s.until("a client can hold a receipt", func() bool { return s.receipted() > s.held.size })
+		s.expect(s.now-began < 45*ms, "the signatures took %v, and need only the way out", s.now-began)
+		s.expect(!s.answers(1) && !s.answers(2), "no node has committed that write")
+		unheard.lifted = true
+		s.expect(s.answers(1) && s.answers(2), "now they have")
+	})
+}
+
+func TestPreviewThatIsDroppedHoldsUpNoRead(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 80*ms)
+		s.isolate(1, 4, 7)
+		previews := s.counts["previews"]
+		s.write(1)
+		s.until("n1 shows a preview", func() bool { return s.counts["previews"] > previews })
+		s.read(s.node(4))
+		s.until("another region leads", func() bool { return s.leader() != 1 && s.leader() != 0 })
+		s.recover()
+		s.expect(s.counts["truncations"] > 0 && s.answers(4), "the read moves to the new leader")
+	})
+}
+
+func TestReadsBehindAPreviewDoNotPileUp(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 80*ms)
+		unheard := s.tamper(withoutSignatures, sentBy(2, 3, 5, 6))
+		s.write(1)
+		s.until("a client can hold a receipt", func() bool { return s.receipted() > s.held.size })
+		for range 6000 {
+			s.read(s.node(4))
+			s.read(s.node(7))
+			s.runFor(ms)
+		}
+		answers := s.record(kind(consensus.KindReadIndex))
+		unheard.lifted = true
+		s.expect(s.answers(4) && s.answers(7), "the reads go on once the preview has committed")
+		s.expect(len(answers.caught) < 8200, "the leader had kept %d requests", len(answers.caught))
+	})
+}
+
+// An unconfirmed node may have forgotten a later term, so its answer to a round proves nothing.
+func TestWipedNodeConfirmsNoReadOfADeposedLeader(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.isolate(1)
+		s.pause(s.machine(1), 3000*ms)
+		s.elect(2)
+		s.save(2)
+		s.isolate(2)
+		s.restore(3, emptyImage())
+		s.until("n1 wakes", func() bool { return s.running(0) != nil })
+		s.expect(s.node(1).status.Leads && !s.answers(1), "n1 still thinks that it leads, and gives no answer")
+	})
+}

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seeds   = flag.Uint64("seeds", 150, "how many seeds to play")
+	from    = flag.Uint64("from", 1, "the first seed")
+	trace   = flag.Bool("story", false, "play one seed, and print its story")
+	failMax = flag.Int("failures", 20, "stop after this many seeds have failed")
+)
+
+// A simulator that no longer reaches the hard cases would pass for the wrong reason.
+var hardCases = []string{
+	"elections", "truncations", "commits", "reads", "handovers", "keys erased", "unsigned tails adopted",
+	"disks wiped", "disks restored", "snapshots installed", "progress demanded",
+}
+
+func TestSeeds(t *testing.T) { playSeeds(t, Run, hardCases...) }
+
+func TestInRegions(t *testing.T) {
+	playSeeds(t, RunInRegions, append(hardCases, "reads behind a receipt from a preview")...)
+}
+
+// Each of these has broken the 2 s bound. A change to elections may send it down another path, so its cause has a script too.
+func TestHardSeedsInRegions(t *testing.T) {
+	for _, seed := range []uint64{902556, 1025514, 1064195, 5009529} {
+		result := RunInRegions(seed, nil)
+		if t.Logf("seed %d: first write after %v", seed, result.Recovery); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+func TestUnderBacklog(t *testing.T) { playSeeds(t, RunUnderBacklog, hardCases...) }
+
+func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...string) {
+	if *trace {
+		if v := run(*from, os.Stdout).Violation; v != nil {
+			t.Fatal(v)
+		}
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the live heap is tiny
+	var (
+		mutex      sync.Mutex
+		workers    sync.WaitGroup
+		next       atomic.Uint64
+		failures   atomic.Int64
+		counts     = map[string]int{}
+		recoveries []time.Duration
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < *seeds && failures.Load() < int64(*failMax); i = next.Add(1) - 1 {
+				result := run(*from+i, nil)
+				if result.Violation != nil {
+					failures.Add(1)
+					t.Errorf("seed %d: %v", *from+i, result.Violation)
+				}
+				mutex.Lock()
+				for what, n := range result.Counts {
+					counts[what] += n
+				}
+				if result.Recovery > 0 {
+					recoveries = append(recoveries, result.Recovery)
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%10d %s", counts[what], what)
+	}
+	if slices.Sort(recoveries); len(recoveries) > 0 {
+		at := func(share float64) time.Duration { return recoveries[int(share*float64(len(recoveries)-1))].Round(ms) }
+		t.Logf("first write after the faults, in %d runs: median %v, p90 %v, p99 %v, p99.9 %v, worst %v",
+			len(recoveries), at(0.5), at(0.9), at(0.99), at(0.999), at(1))
+	}
+	if t.Failed() {
+		t.Fatalf("replay a seed with: go test ./internal/lab/sim -run %s -story -v -from SEED", t.Name())
+	}
+	for _, what := range reached {
+		if counts[what] == 0 && *seeds >= 100 {
+			t.Errorf("no seed reached: %s", what)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(len(plans)) {
+		first, second := Run(seed, nil), Run(seed, nil)
+		if first.Fingerprint != second.Fingerprint || !maps.Equal(first.Counts, second.Counts) {
+			t.Errorf("seed %d ran in two ways: %+v and %+v", seed, first, second)
+		}
+	}
+}

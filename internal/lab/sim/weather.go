@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/node/replica"
+)
+
+const (
+	maxMachines = 10
+	ms          = time.Millisecond
+)
+
+// Each plan is the founders, and then the targets that the members vote for in turn. 0 is a random one.
+var plans = [][]set{
+	{nodes(1, 2, 3)},
+	{nodes(1, 2, 3, 4, 5)},
+	{nodes(1, 2, 3), nodes(4, 5, 6)},
+	{nodes(1, 2, 3), nodes(1, 2, 3, 4)},
+	{nodes(1, 2, 3, 4, 5), nodes(1, 2, 3)},
+	{nodes(1, 2, 3, 4, 5), nodes(5, 6, 7)},
+	{nodes(1, 2, 3, 4, 5, 6, 7), nodes(4, 5, 6, 7)},
+	{nodes(1, 2, 3), nodes(4, 5, 6), nodes(7, 8, 9)},
+	{nodes(1, 2, 3), nodes(1, 2, 3, 4), nodes(2, 3, 4), nodes(3, 4, 5), nodes(3, 4, 5, 6, 7)},
+	{nodes(1, 2, 3), 0, 0, 0, 0, 0},
+}
+
+// weather is drawn anew for each seed, so that runs differ in kind and not only in detail.
+type weather struct {
+	plan     []set
+	machines int
+	length   time.Duration // of the faults
+	limits   replica.Limits
+
+	// The longest that a message or a sync usually takes, and how often they take far longer.
+	delay, syncDelay time.Duration
+	late, stall      float64
+	loss, duplicate  float64
+	inOrder          bool
+
+	// Mean times between events.
+	writeGap, voteGap, faultGap time.Duration
+
+	backlog time.Duration // how long each write is said to have waited for its turn
+
+	outage   time.Duration      // the usual length of a crash or partition
+	spoil    float64            // how often a crash also wipes the disk or restores an old copy
+	rot      float64            // how often a crash also damages the log
+	reckless bool               // that may happen to a majority
+	aim      map[moment]float64 // how often a fault strikes at each delicate moment
+	timing   replica.Timing
+}
+
+func drawWeather(seed uint64, r *rand.Rand) weather {
+	w := weather{
+		plan:   plans[seed%uint64(len(plans))],
+		length: oneOf(r, 2000*ms, 3000*ms, 5000*ms, 10000*ms) + time.Duration(r.Int64N(int64(time.Second))),
+		limits: replica.Limits{
+			MessageBytes: oneOf(r, 1, 400, 0), WindowBytes: oneOf(r, 1000, 0),
+			UncommittedBytes: oneOf[uint64](r, 2000, 0), SnapshotGap: oneOf[uint64](r, 12, 0, 0),
+		},
+		delay: oneOf(r, ms, 10*ms, 50*ms), syncDelay: oneOf(r, ms, 10*ms, 50*ms),
+		late: oneOf(r, 0, 0.01, 0.1), stall: oneOf(r, 0, 0, 0.03),
+		loss: oneOf(r, 0, 0, 0.02, 0.1, 0.3), duplicate: oneOf(r, 0, 0.05), inOrder: r.IntN(2) == 0,
+		writeGap: oneOf(r, 40*ms, 200*ms, 800*ms), voteGap: oneOf(r, 50*ms, 300*ms, 1500*ms),
+		faultGap: oneOf(r, 150*ms, 400*ms, 1200*ms, 5000*ms),
+		outage:   oneOf(r, 30*ms, 300*ms, 1500*ms), spoil: oneOf(r, 0, 0.3, 0.8), reckless: r.IntN(10) < 3,
+		aim: map[moment]float64{proposed: oneOf(r, 0, 0.05, 0.2), certified: oneOf(r, 0, 0, 0.1)},
+		// A short wait makes the way back through a node's own disk common.
+		timing: replica.Timing{OwnDiskWait: oneOf(r, ms, 100*ms, 0)},
+	}
+	if seed/uint64(len(plans))%2 == 0 {
+		w.timing.JumpWait = time.Nanosecond // so that wrong clocks count from the moment that they are set
+	}
+	for _, m := range []moment{voted, elected, confirmed, transition, handover} {
+		w.aim[m] = oneOf(r, 0, 0, 0.15, 0.6)
+	}
+	for _, target := range w.plan {
+		w.machines = max(w.machines, bits.Len16(uint16(target)))
+		if target == 0 {
+			w.machines = 8
+		}
+	}
+	return w
+}
+
+// consortium returns the keys for so many founders. Runs share them, and only read them.
+func consortium(founders int) *governancetest.Consortium { return consortia()[founders] }
+
+var consortia = sync.OnceValue(func() map[int]*governancetest.Consortium {
+	all := map[int]*governancetest.Consortium{}
+	for _, founders := range []int{3, 5, 7} {
+		c := governancetest.New(1, maxMachines, founders)
+		for id := founders; id < maxMachines; id++ {
+			c.NewNode(nameOf(id), c.Members[id].Name)
+		}
+		all[founders] = c
+	}
+	return all
+})

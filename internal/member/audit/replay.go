@@ -1,0 +1,277 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/ordered"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
+)
+
+// These bound the entries in memory. Preparing one batch already spreads over all cores.
+const (
+	bundlesAhead = 8
+	batchesAhead = 4
+	batchEntries = 2048
+	batchBytes   = 4 << 20
+)
+
+// maxUnrootedBytes bounds the changes that wait in memory for a root entry. It is twice what a leader
+// leaves uncommitted.
+const maxUnrootedBytes = 32 << 20
+
+// ErrUnfinished means that an audit stopped for a reason of its own, such as a full disk, and has no verdict.
+var ErrUnfinished = errors.New("the audit could not finish")
+
+// Options tune an audit.
+type Options struct {
+	Anchor     *receipt.Anchor // optional; the export must hold it
+	Scratch    string          // where to keep the state meanwhile; the default is the system's temporary folder
+	CacheBytes int64           // as in state.Config
+	Progress   Progress
+}
+
+// Report is what an audit has checked.
+type Report struct {
+	Size        uint64      `json:"size"`
+	Root        merkle.Hash `json:"root"`
+	Time        entry.Time  `json:"time"`
+	Writes      uint64      `json:"writes"`
+	Requests    uint64      `json:"requests"`
+	RootEntries uint64      `json:"root_entries"`
+	Transitions uint64      `json:"transitions"`
+	// Lost has the ranges whose loss by the nodes the members have accepted. This export holds them.
+	Lost []governance.Span `json:"lost,omitempty"`
+}
+
+// Audit replays the export from its genesis by the nodes' own rules, so it checks every signature,
+// rule, tally, root and digest. The error is a *Fault if an entry is to blame.
+func (e *Export) Audit(ctx context.Context, genesis *governance.Genesis, options Options) (*Report, error) {
+	if err := e.checkFiles(options.Anchor); err != nil {
+		return nil, err
+	}
+	scratch, err := os.MkdirTemp(options.Scratch, "tidewater-audit-")
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
+	}
+	defer os.RemoveAll(scratch)
+	machine, err := state.Open(state.Config{Dir: scratch, Genesis: genesis, CacheBytes: options.CacheBytes})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
+	}
+	defer machine.Close()
+
+	r := &replay{Export: e, machine: machine, progress: options.Progress}
+	if err := r.run(ctx); errors.Is(err, state.ErrStopped) {
+		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := r.finish(options.Anchor); err != nil {
+		return nil, err
+	}
+	r.report.Size, r.report.Root, r.report.Time = r.tree.Size(), r.tree.Root(), machine.Time()
+	r.report.Lost = machine.Roster().Lost
+	return &r.report, nil
+}
+
+// checkFiles checks what needs no replay: the files that other tools read, and the anchor's lineage.
+func (e *Export) checkFiles(anchor *receipt.Anchor) error {
+	note, err := e.Trust.Note(e.Anchor.Certificate)
+	if err != nil {
+		return err
+	}
+	for name, want := range map[string][]byte{checkpointFile: note, verifiersFile: verifiers(e.Trust, e.Anchor.Certificate)} {
+		if found, err := readFile(filepath.Join(e.tiles.dir, name), receipt.MaxFileSize); err != nil {
+			return err
+		} else if !bytes.Equal(found, want) {
+			return fmt.Errorf("the export's %s file does not match its %s: export again", name, AnchorFile)
+		}
+	}
+	if anchor == nil {
+		return nil
+	}
+	if err := Compatible(e.Trust.ID(), anchor, e.Anchor); err != nil {
+		return fmt.Errorf("the anchor: %w", err)
+	}
+	return e.reaches(anchor.Certificate.Size)
+}
+
+// replay is one pass over an export: bundles are read and compared with their hashes, regrouped into
+// whole units, prepared on all cores, and applied in order.
+type replay struct {
+	*Export
+	machine  *state.Machine
+	progress Progress
+
+	damaged sync.Once
+	damage  error // the first that was found in a hash tile
+
+	tree     merkle.Edge
+	rooted   uint64       // the size at the last root entry, which vouches for all before it
+	unrooted int          // bytes since then
+	handover []entry.Link // the links in the ledger itself
+	report   Report
+}
+
+type prepared struct {
+	units []*state.Unit
+	err   error // it comes after the units
+}
+
+func (r *replay) run(ctx context.Context) error {
+	bundles := ordered.Map(steps(0, (r.tiles.size-1)/tileWidth+1, 1), bundlesAhead, r.checkedBundle)
+	for next := range ordered.Map(wholeUnits(bundles), batchesAhead, r.prepare) {
+		for _, unit := range next.units {
+			if err := r.apply(unit); err != nil {
+				return r.locate(err, len(unit.Entries))
+			}
+		}
+		if next.err != nil {
+			return r.locate(next.err, 1)
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		r.progress(r.tree.Size(), r.tiles.size)
+	}
+	return nil
+}
+
+// wholeUnits regroups bundles so that no request is split. It leaves a malformed one for state to find.
+func wholeUnits(bundles iter.Seq[batch]) iter.Seq[batch] {
+	return func(yield func(batch) bool) {
+		var next batch
+		owed, size := 0, 0
+		for bundle := range bundles {
+			for i, e := range bundle.entries {
+				if owed == 0 {
+					// The genesis goes alone, as it tells whose signatures to expect.
+					if next.first == 0 && len(next.entries) == 1 || len(next.entries) >= batchEntries || size >= batchBytes {
+						if !yield(next) {
+							return
+						}
+						next, size = batch{first: bundle.first + uint64(i), entries: make([][]byte, 0, batchEntries)}, 0
+					}
+					owed = max(entry.UnitLength(e), 1)
+				}
+				next.entries, owed, size = append(next.entries, e), owed-1, size+len(e)
+			}
+			if next.err = bundle.err; next.err != nil {
+				break
+			}
+		}
+		yield(next)
+	}
+}
+
+func (r *replay) prepare(b batch) prepared {
+	units, err := r.machine.PrepareEntriesAt(b.first, b.entries, true)
+	if bad, ok := errors.AsType[*state.EntryError](err); ok {
+		err = faultAt(b.first+uint64(bad.Index), bad.Err)
+		if bad.Index+entry.UnitLength(b.entries[bad.Index]) > len(b.entries) {
+			err = cmp.Or(b.err, err) // a fault in a bundle has cut the request short
+		}
+	}
+	return prepared{units, cmp.Or(err, b.err)}
+}
+
+func (r *replay) apply(unit *state.Unit) error {
+	if err := r.machine.Apply(unit, &r.tree); err != nil {
+		if bad, ok := errors.AsType[*state.EntryError](err); ok {
+			return faultAt(r.tree.Size()+uint64(bad.Index), bad.Err)
+		}
+		return err
+	}
+	for i, leaf := range unit.Leaves {
+		r.tree.Append(leaf)
+		r.unrooted += len(unit.Entries[i])
+	}
+	if last := r.tree.Size() - 1; r.unrooted > maxUnrootedBytes {
+		return &Fault{last, r.rooted, last, fmt.Errorf("no root entry comes in %d MiB of entries, which no leader allows", maxUnrootedBytes>>20)}
+	}
+	switch unit.Kind {
+	case entry.KindWrite:
+		r.report.Requests++
+		r.report.Writes += uint64(len(unit.Entries))
+	case entry.KindRoot:
+		r.report.RootEntries++
+		r.rooted, r.unrooted = r.tree.Size(), 0
+		return r.machine.Advance()
+	case entry.KindTransition:
+		r.report.Transitions++
+		return r.checkTransition(r.tree.Size() - 1)
+	case entry.KindHandover:
+		link, err := entry.ParseHandover(unit.Entries[0])
+		r.handover = append(r.handover, link)
+		return err
+	}
+	return nil
+}
+
+// checkTransition holds the lineage, on which the certificate rests, to the changes that were voted for.
+func (r *replay) checkTransition(position uint64) error {
+	set, links := r.machine.Roster().Next, r.Anchor.Lineage.Links
+	if set.Number > uint64(len(links)) || links[set.Number-1].Position != position || !links[set.Number-1].Set.Equal(*set) {
+		return faultAt(position, fmt.Errorf("the transition to set %d is not in the lineage of the export's certificate", set.Number))
+	}
+	return nil
+}
+
+// locate widens a fault in the next unit to all of that, and back to the last root entry, unless the
+// hash tiles have vouched for those entries.
+func (r *replay) locate(err error, unitLength int) error {
+	if fault, ok := errors.AsType[*Fault](err); ok {
+		last := max(fault.Position, r.tree.Size()+uint64(unitLength)-1)
+		for index := range steps(r.rooted/tileWidth, min(last, r.tiles.size-1)/tileWidth+1, 1) {
+			if _, damaged := r.tiles.hashes(0, index); damaged != nil {
+				fault.First, fault.Last = r.rooted, last
+			}
+		}
+	}
+	return err
+}
+
+// finish ties the replayed entries to the certificate, and to every other checkpoint in sight.
+func (r *replay) finish(anchor *receipt.Anchor) error {
+	c, roster := r.Anchor.Certificate, r.machine.Roster()
+	var err error
+	switch {
+	case r.tree.Root() != c.Root:
+		return &Fault{c.Size - 1, 0, c.Size - 1, errors.New("the entries are a valid ledger, but not the one that is certified")}
+	case r.rooted != c.Size:
+		err = errors.New("the checkpoint does not end with a root entry")
+	case c.Set != roster.Current.Number || c.Joint != (roster.Next != nil):
+		err = errors.New("the certificate is not by the node sets that the ledger's votes put in charge")
+	}
+	if err != nil {
+		return faultAt(c.Size-1, err)
+	}
+	if r.damage != nil {
+		return fmt.Errorf("the entries are intact, but the hash tiles are not: %w", r.damage)
+	}
+	for _, link := range append(r.handover, r.Anchor.Lineage.Links...) {
+		if link.Certificate.Size <= c.Size {
+			if err := r.Holds(link.Certificate.Checkpoint); err != nil {
+				return fmt.Errorf("the link to set %d: %w", link.Set.Number, err)
+			}
+		}
+	}
+	if anchor != nil {
+		if err := r.Holds(anchor.Certificate.Checkpoint); err != nil {
+			return fmt.Errorf("the anchor: %w", err)
+		}
+	}
+	return nil
+}

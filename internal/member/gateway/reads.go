@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"cmp"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/trade"
+)
+
+func readRoutes() []*route {
+	return []*route{
+		list(trade.Held, "held", "listHeld", "Read a page of the bills that a member holds, and its open credits."),
+		list(trade.Awaiting, "awaiting", "listAwaiting", "Read a page of the bills, credits and drawings that wait for a member to act."),
+		get("/v1/proofs/receipt", "getReceipt", "Fetch and verify a receipt for any position. It has no salt.", (*call).receipt),
+		get("/v1/proofs/anchor", "getAnchor", "Fetch and verify the newest checkpoint.", func(c *call, _ *struct{}) (*receipt.Anchor, error) {
+			return audit.Through(c.Client).Newest(c.ctx)
+		}),
+		get("/v1/proofs/consistency", "getConsistency", "Fetch a proof that one size of the ledger extends another, for you to check against their roots.", (*call).consistency),
+		get("/v1/proofs/genesis", "getGenesis", "The gateway's genesis.json.", func(c *call, _ *struct{}) (*governance.Genesis, error) {
+			return c.Client.Genesis(), nil
+		}).locally(),
+	}
+}
+
+type freshness struct {
+	Stale bool   `json:"stale,omitempty" doc:"Any state will do that is not behind Tidewater-Position. Otherwise the read is linearizable."`
+	Node  string `json:"node,omitempty" doc:"The node to ask."`
+}
+
+func (f *freshness) read() client.Read { return client.Read{Stale: f.Stale, Node: f.Node} }
+
+type documentQuery struct {
+	ID string `json:"id" doc:"ISSUER/NUMBER of a bill or credit, a record's key, or a proposal's id."`
+	freshness
+}
+
+type pageQuery struct {
+	After string `json:"after,omitempty" doc:"The next of the page before."`
+	Limit uint64 `json:"limit,omitempty" maximum:"1000" doc:"The default is 100."`
+}
+
+func pageSize(limit uint64) int { return int(cmp.Or(limit, 100)) }
+
+type historyQuery struct {
+	documentQuery
+	Skip  uint64 `json:"skip,omitempty" doc:"The next of the page before."`
+	Limit uint64 `json:"limit,omitempty" maximum:"100" doc:"The default is 100."`
+}
+
+func history(kind trade.Kind, name string) *route {
+	summary := "Read a page of a " + kind.String() + "'s events, oldest first, each with a verified receipt."
+	return get("/v1/"+kind.String()+"s/history", name, summary, func(c *call, in *historyQuery) (*client.HistoryPage, error) {
+		return c.Client.History(c.ctx, in.read(), kind, in.ID, in.Skip, pageSize(in.Limit))
+	}).on(pageLane)
+}
+
+type listQuery struct {
+	Member string `json:"member,omitempty" doc:"The default is the gateway's own."`
+	Kind   string `json:"kind,omitempty" enum:"bill,credit,drawing"`
+	pageQuery
+	freshness
+}
+
+var listedKinds = map[string]trade.Kind{"bill": trade.KindBill, "credit": trade.KindCredit, "drawing": trade.KindDrawing}
+
+func list(which trade.List, path, name, summary string) *route {
+	return get("/v1/lists/"+path, name, summary, func(c *call, in *listQuery) (*client.ListPage, error) {
+		query := client.ListQuery{List: which, Member: in.Member, Kind: listedKinds[in.Kind], After: in.After, Limit: pageSize(in.Limit)}
+		return c.Client.List(c.ctx, in.read(), query)
+	}).on(pageLane)
+}
+
+type receiptQuery struct {
+	Position *uint64 `json:"position" nullable:"false" doc:"The entry's position."`
+}
+
+func (c *call) receipt(in *receiptQuery) (*receipt.Receipt, error) {
+	return c.Client.Receipt(c.ctx, *in.Position)
+}
+
+type consistencyQuery struct {
+	Old uint64 `json:"old" doc:"The smaller size, from 1."`
+	New uint64 `json:"new" doc:"The larger size."`
+}
+
+func (c *call) consistency(in *consistencyQuery) (*receipt.Consistency, error) {
+	path, err := audit.Through(c.Client).Consistency(c.ctx, in.Old, in.New)
+	return &receipt.Consistency{Old: in.Old, New: in.New, Path: path}, err
+}

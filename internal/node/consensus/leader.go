@@ -1,0 +1,182 @@
+package consensus
+
+import (
+	"errors"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/state"
+)
+
+// Propose returns these when it has appended nothing. Both are worth a retry.
+var (
+	ErrNotLeader = errors.New("this node is not the leader")
+	ErrBusy      = errors.New("too many writes are waiting to commit")
+)
+
+// leadership is the state of one term's leader.
+type leadership struct {
+	began   uint64 // the log's size when the term was won
+	beganAt time.Duration
+
+	roster    *governance.Roster // that followers was made from
+	followers []*progress        // in the directory's order, so that a seed replays exactly
+	byName    map[string]*progress
+
+	sealed          uint64 // the end of the last root entry
+	sealedAt        time.Duration
+	backlog         time.Duration // the longest that a request since then has waited for its turn
+	snapshot        bool          // the next root entry should be a snapshot point
+	snapshotAskedAt time.Duration
+	snapshotAt      time.Duration // the earliest for the next
+	ripe            uint64        // the size of the newest checkpoint with a quorum of signatures
+	previewed       uint64        // the size of the newest checkpoint that Preview has shown
+
+	// Every append carries the round, and every ack the highest that its sender has seen. A new
+	// round is a heartbeat, and also what a read waits for.
+	round       uint64
+	roundAt     time.Duration
+	heartbeatAt time.Duration
+	asks        []ask
+
+	passing   *passing
+	restUntil map[passCause]time.Duration // after an attempt to pass the lead has failed
+	placement placement
+	rush      rush
+	leap      leap
+	waiting   string // what a change of nodes waits for
+}
+
+func (c *Core) becomeLeader() {
+	c.role, c.election.votes, c.standing.hadLeader = Leader, nil, true
+	c.leading = &leadership{began: c.log.Size(), beganAt: c.clock.now, restUntil: map[passCause]time.Duration{}}
+	c.eventf("leading term %d, from position %d", c.term, c.log.Size())
+	c.reads.askAgain()
+	c.trackFollowers()
+	c.compareClocks()
+	c.appendRoot() // adopts the unsigned tail
+}
+
+// established tells whether the leader has a certificate of its own term. Until then it cannot know
+// how much earlier leaders committed.
+func (c *Core) established() bool { return c.commit > c.leading.began }
+
+// Propose runs a request against the state at the log's tip, and appends the writes that the rules
+// allow, as one unit, which is nil if there are none. No outcome may be told to a client before the log
+// that it rests on has committed.
+func (c *Core) Propose(now Now, request *state.Request) (*state.Unit, []state.Outcome, error) {
+	c.clock.advance(now)
+	if c.leading == nil || c.leading.passing != nil {
+		return nil, nil, ErrNotLeader
+	}
+	t, limit := &c.tail, c.limits.UncommittedBytes
+	if t.appended-t.committed > limit || t.appended-c.disk.bytes > 4*limit || c.log.Congested() || c.leading.leap.wait > 0 {
+		return nil, nil, ErrBusy
+	}
+	unit, outcomes := c.log.AppendRequest(request, c.ledgerTime())
+	if unit != nil {
+		c.appended(unit)
+	}
+	return unit, outcomes, nil
+}
+
+// lead is the leader's part of Ready.
+func (c *Core) lead() {
+	l := c.leading
+	c.certify()
+	c.trackFollowers()
+	if c.clock.due(l.heartbeatAt) {
+		if c.heartbeat(); c.leading == nil {
+			return
+		}
+	}
+	c.finishTransition()
+	c.trackFollowers()
+	c.chooseWaiting()
+	c.seal()
+	c.serveReads()
+	for _, p := range l.followers {
+		c.replicate(p)
+	}
+	c.passLead()
+}
+
+// heartbeat does all that can wait a beat.
+func (c *Core) heartbeat() {
+	l := c.leading
+	l.heartbeatAt = c.clock.now + c.timing.Heartbeat
+	if !c.checkQuorum() {
+		return
+	}
+	l.round++
+	for _, p := range l.followers {
+		p.certified = p.commit // the certificate may have been lost
+		c.checkPace(p)
+	}
+	c.compareClocks()
+	c.beginTransition()
+	c.reconsiderLead()
+}
+
+// checkQuorum ends a leadership that cannot commit in time, so that clients and followers look elsewhere.
+// A node that is still in touch with a quorum then abstains, since they would only elect it again.
+func (c *Core) checkQuorum() bool {
+	l, roster := c.leading, c.log.Roster()
+	refusal := func(name string) Refusal {
+		p := l.byName[name]
+		// A node with a slow clock refuses a date only until it has asked the others for theirs.
+		if p == nil || p.match < c.commit || p.refusal == RefusedDate && c.clock.since(p.acceptedAt) < c.timing.ElectionTimeout+2*c.reach {
+			return NotRefused
+		}
+		return p.refusal
+	}
+	for _, set := range setsOf(roster) {
+		if majority(&set, func(name string) bool { return refusal(name) == RefusedInvalid }) {
+			c.fatalf("a majority of the voters refuses this leader's entries after position %d; their logs say why. "+
+				"Its state or its release differs from theirs: move its data folder aside while the other voters commit, and keep that until the node is ready again", c.commit)
+		}
+	}
+	answers := func(name string) bool { return name == c.name || c.answers(l.byName[name]) }
+	switch {
+	case !quorum(roster, answers):
+		c.eventf("no longer leading: no majority answers")
+		c.resign(0)
+	case !quorum(roster, func(name string) bool { return answers(name) && refusal(name) == NotRefused }):
+		c.eventf("no longer leading: too many voters refuse its entries; their logs say why")
+		c.resign(4 * c.timing.ElectionTimeout)
+	case c.linksDegraded():
+		// Draining first would take more round trips over those very links.
+		c.eventf("no longer leading: the other voters answer late or not at all")
+		c.resign(c.timing.ElectionTimeout)
+	}
+	return c.leading != nil
+}
+
+// answers tells whether a follower is connected, and has lately been heard from while it counted. Those
+// who still hear this leader elect no other until it has resigned, so it waits no longer than they would:
+// on a long link an election is quicker than a new connection.
+func (c *Core) answers(p *progress) bool {
+	firstDue := c.leading.beganAt + p.link.roundTrip
+	return p.link.up && c.clock.since(max(p.countedAt, firstDue)) < c.timing.ElectionTimeout
+}
+
+// resign gives up the lead, and stays out of the next election for the given time.
+func (c *Core) resign(abstain time.Duration) {
+	for name := range c.otherVoters() {
+		c.send(name, &Message{Kind: KindResign})
+	}
+	c.role, c.leading = Follower, nil
+	c.election.loyalUntil = 0
+	c.standInTurn("")
+	c.election.standAt += abstain
+}
+
+func (c *Core) appendOwn(e []byte) {
+	unit, err := c.log.AppendOwn(e)
+	if err != nil {
+		c.fatalf("this leader's own %v entry fails its checks: %w", entry.KindOf(e), err)
+		return
+	}
+	c.appended(unit)
+}

@@ -1,0 +1,150 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/sig"
+)
+
+// Log is the ledger together with the state at its tip. Its methods work in memory: nothing is on
+// disk until Core.Synced reports the sequence number that Flush returned.
+type Log interface {
+	// These describe the tip. Term is that of the last root entry.
+	Size() uint64
+	Term() uint64
+	Time() entry.Time
+	Root() merkle.Hash
+	Roster() *governance.Roster
+
+	// RootAt returns the Merkle root of a recent prefix.
+	RootAt(size uint64) (merkle.Hash, error)
+	// EdgeAt returns the tree's edge there, from which the caller can grow another tree.
+	EdgeAt(size uint64) (*merkle.Edge, error)
+	// Holds tells whether the uncommitted entries from position on begin with the unit.
+	Holds(position uint64, unit *state.Unit) bool
+	// Recent returns whole units, at least one, unless they have left memory.
+	Recent(from, end uint64, maxBytes int) (entries [][]byte, ok bool)
+	// Prove returns the Merkle path from a committed entry to the root at size.
+	Prove(position, size uint64) ([]merkle.Hash, error)
+	// Whole tells whether the history has no holes.
+	Whole() bool
+	// Congested tells whether so much waits for the state store that no more should be taken on.
+	Congested() bool
+
+	// NextRoot returns the root entry that belongs at the tip, still unsigned.
+	NextRoot(term uint64, leader string, date entry.Time) *entry.Root
+	// Append checks a unit by every rule, and appends it or leaves no trace. The error wraps
+	// state.ErrStopped if the fault is this node's.
+	Append(unit *state.Unit) error
+	// AppendOwn is Append for a single entry that this node has made.
+	AppendOwn(entry []byte) (*state.Unit, error)
+	// AppendRequest appends the writes that the rules allow. The unit is nil if there are none.
+	AppendRequest(request *state.Request, date entry.Time) (*state.Unit, []state.Outcome)
+	Truncate(size uint64)
+	Commit(certificate *entry.Certificate)
+	SetVote(term uint64, votedFor string)
+	// Flush starts a sync of all changes so far. If stamped, the sync also stamps the disk, and is
+	// not done until the platform counter has advanced. Sequence numbers rise.
+	Flush(stamped bool) (sequence uint64)
+}
+
+// RootEnd is a log that ends with a root entry.
+type RootEnd struct {
+	Size   uint64
+	Tree   merkle.Hash
+	Root   *entry.Root
+	Roster *governance.Roster
+}
+
+// checkpoint is an uncommitted root entry, and the signatures over the log that it ends.
+type checkpoint struct {
+	entry.Checkpoint
+	root   *entry.Root
+	roster *governance.Roster // names the sets that must sign, whatever has been appended since
+	bytes  uint64             // tail.appended as of this entry
+	at     time.Duration      // when it was appended here
+	own    *sig.Signature
+	tally  []endorsement // at the leader
+}
+
+// tail indexes the log past the commit point.
+type tail struct {
+	checkpoints []*checkpoint // by ascending size
+	considered  uint64        // checkpoints through this size have been signed, or never will be
+	// Running totals of bytes, whose difference bounds the uncommitted log.
+	appended, committed uint64
+}
+
+func (end RootEnd) checkpoint() *checkpoint {
+	return &checkpoint{
+		Checkpoint: entry.Checkpoint{Size: end.Size, Root: end.Tree, Set: end.Roster.Current.Number, Joint: end.Roster.Next != nil},
+		root:       end.Root, roster: end.Roster,
+	}
+}
+
+func (t *tail) add(end RootEnd, now time.Duration) {
+	p := end.checkpoint()
+	p.bytes, p.at = t.appended, now
+	t.checkpoints = append(t.checkpoints, p)
+}
+
+// through returns how many checkpoints have at most the given size.
+func (t *tail) through(size uint64) int {
+	n, _ := slices.BinarySearchFunc(t.checkpoints, size+1, func(p *checkpoint, size uint64) int {
+		return cmp.Compare(p.Size, size)
+	})
+	return n
+}
+
+// at returns the checkpoint of exactly that size, or nil.
+func (t *tail) at(size uint64) *checkpoint {
+	if n := t.through(size); n > 0 && t.checkpoints[n-1].Size == size {
+		return t.checkpoints[n-1]
+	}
+	return nil
+}
+
+// appended takes note of the unit that now ends the log.
+func (c *Core) appended(unit *state.Unit) {
+	c.tail.appended += uint64(sizeOf(unit.Entries))
+	if unit.Root != nil {
+		c.tail.add(RootEnd{Size: c.log.Size(), Tree: c.log.Root(), Root: unit.Root, Roster: c.log.Roster()}, c.clock.now)
+	}
+}
+
+// truncate drops a tail that conflicts with the leader's log.
+func (c *Core) truncate(size uint64) {
+	if size < c.commit {
+		panic(fmt.Sprintf("truncate at %d is below commit %d", size, c.commit))
+	}
+	c.eventf("dropping uncommitted entries %d to %d, which the leader of term %d does not hold", size, c.log.Size()-1, c.term)
+	c.log.Truncate(size)
+	c.tail.checkpoints = slices.Delete(c.tail.checkpoints, c.tail.through(size), len(c.tail.checkpoints))
+	c.tail.considered = min(c.tail.considered, size)
+	c.disk.truncated(size)
+}
+
+// treeAt is Log.RootAt, without the hashing where the size is that of a checkpoint.
+func (c *Core) treeAt(size uint64) (merkle.Hash, error) {
+	if p := c.tail.at(size); p != nil {
+		return p.Root, nil
+	}
+	if c.certificate != nil && c.certificate.Size == size {
+		return c.certificate.Root, nil
+	}
+	return c.log.RootAt(size)
+}
+
+func sizeOf(entries [][]byte) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e)
+	}
+	return bytes
+}

@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sig"
+)
+
+// Kind says what a message is for.
+type Kind byte
+
+// The kinds of message.
+const (
+	KindAppend      Kind = 1 + iota // the leader's entries, certificate and heartbeat
+	KindAck                         // a follower's progress and signatures
+	KindAskPreVote                  // would you vote for me?
+	KindPreVote                     // yes; a refusal is not sent
+	KindAskVote                     // vote for me
+	KindVote                        // granted; a refusal is not sent
+	KindOutdated                    // your term is over
+	KindTakeLead                    // campaign now
+	KindResign                      // this term has no leader any more
+	KindAskRead                     // how much is committed?
+	KindReadIndex                   // this much
+	KindAskSnapshot                 // mark a snapshot point
+	KindPing
+	KindPong
+)
+
+func (k Kind) String() string {
+	names := [...]string{
+		"append", "ack", "ask-pre-vote", "pre-vote", "ask-vote", "vote", "outdated",
+		"take-lead", "resign", "ask-read", "read-index", "ask-snapshot", "ping", "pong",
+	}
+	if k < KindAppend || k > KindPong {
+		return fmt.Sprintf("unknown kind %d", byte(k))
+	}
+	return names[k-KindAppend]
+}
+
+// raisesTerm tells whether a later term in such a message ends the receiver's.
+func (k Kind) raisesTerm() bool { return k == KindAppend || k == KindAskVote || k == KindOutdated }
+
+// Refusal is a follower's reason for not taking an entry that fits its log.
+type Refusal byte
+
+// The refusals.
+const (
+	NotRefused Refusal = iota
+	RefusedInvalid
+	RefusedDate
+)
+
+// Signed is a voter's signature over the leader's checkpoint of a size.
+type Signed struct {
+	Size      uint64
+	Signature sig.Signature
+}
+
+// Message is what nodes tell each other. Each kind uses a few of the fields.
+type Message struct {
+	Kind Kind
+	Term uint64
+
+	// Size is the size of a log. Append: the leader's before Entries, or 0 to say nothing of it. Ack:
+	// the part that is known to be the leader's. AskPreVote, AskVote: the candidate's. Vote: the part
+	// that is known to be the candidate's. ReadIndex: the committed one. Pong: the sender's.
+	Size uint64
+	// Nonce names a start. AskVote, Vote: the candidate's. AskRead, ReadIndex: the reader's. Ack: the
+	// sender's, while it is unconfirmed. Ping, Pong: that of the node that pings.
+	Nonce  entry.Nonce
+	Commit uint64     // Append, Ack: the sender's
+	Round  uint64     // Append, Ack
+	Epoch  uint64     // Append: the stream's. Ack: the last in which an append was rejected
+	Clock  entry.Time // Ack, Vote, Ping, Pong: the sender's wall clock
+
+	// Append.
+	Tree        merkle.Hash // the Merkle root at Size
+	Entries     [][]byte    // whole units
+	Certificate *entry.Certificate
+	Lacking     bool // the leader cannot read the entries that the follower needs
+	Vouched     bool // the follower's nonce has committed, so it need only catch up
+
+	// Ack.
+	Stored     uint64 // how much of Size is synced
+	Signatures []Signed
+	Refusal    Refusal
+	Reach      time.Duration // the sender's round trip to a majority
+	Confirmed  bool
+	Whole      bool
+	Unfit      bool // it would rather not lead
+	Retired    bool
+	Unreached  []string // during a change of nodes: the present and future voters that do not answer it
+
+	LastTerm  uint64        // AskPreVote, AskVote, Pong: the term of the sender's last entry
+	Invited   bool          // AskPreVote: the leader has asked the sender to take over
+	Leaving   bool          // AskPreVote, AskVote: the candidate's log ends in a transition to a set without it
+	AskedTerm uint64        // PreVote
+	Ticket    uint64        // AskRead, ReadIndex
+	SentAt    time.Duration // Ping, Pong: for how long the node that pings had been running
+	Sound     bool          // Pong: nothing shows the sender's disk to be empty, damaged or old
+	Starting  bool          // Ping, Pong: the sender has helped to commit nothing since it started, or has long had no leader
+
+	// What Prepare found.
+	prepared    bool
+	units       []*state.Unit
+	malformed   error              // of the entry after units
+	certifiedBy *governance.Roster // whose sets the certificate has been checked against
+}
+
+// Prepare does the costly checks of a received message that need no place in the order, so any
+// goroutine may run it. It must come before Step; a second call does nothing. It goes by the roster
+// of the moment: if that turns out to be the wrong one, Step checks again.
+func (m *Message) Prepare(id entry.ID, machine *state.Machine) {
+	if m.prepared {
+		return
+	}
+	m.prepared = true
+	roster := machine.Roster()
+	if c := m.Certificate; c != nil && c.Set == roster.Current.Number && c.Joint == (roster.Next != nil) {
+		if receipt.CheckSignatures(id, c, setsOf(roster)...) == nil {
+			m.certifiedBy = roster
+		}
+	}
+	if len(m.Entries) > 0 {
+		m.units, m.malformed = machine.PrepareCertified(m.Size, m.Entries, m.certifiedSize())
+	}
+}

@@ -1,0 +1,226 @@
+// Package datadir opens a node's data folder, and keeps its two stores in step.
+//
+//	ledger/     the entries, the tree, the election vote and the stamp
+//	state/      the rows, at some committed position of the ledger
+//	incoming/   a snapshot's rows, while they are downloaded
+//	install     says that incoming/ is complete and verified, and where the ledger goes on from
+//	ledger-id   whose folder this is
+//
+// The folder, ledger/, ledger/archive/ and state/ may each be a volume of its own.
+package datadir
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
+)
+
+// Config says where a node keeps its data.
+type Config struct {
+	FS         vfs.FS
+	Dir        string
+	Genesis    *governance.Genesis
+	CacheBytes int64
+	Log        *slog.Logger
+	Ledger     ledger.Options // the zero value is right for a node
+}
+
+func (c Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
+
+// LedgerDir returns the ledger's folder.
+func (c Config) LedgerDir() string { return c.path("ledger") }
+
+// State returns the settings of the state store.
+func (c Config) State() state.Config {
+	return state.Config{FS: markersLast{c.FS}, Dir: c.workPath("state"), Genesis: c.Genesis, CacheBytes: c.CacheBytes}
+}
+
+// Incoming returns the settings of the store into which a snapshot is downloaded.
+func (c Config) Incoming() state.Config {
+	config := c.State()
+	config.Dir = c.workPath("incoming")
+	return config
+}
+
+// Data is a node's open stores. The state is at a committed position of the ledger.
+type Data struct {
+	Ledger *ledger.Ledger
+	State  *state.Machine
+	// Folder is for changes to the folder while it is open. Its file system stops working when Check does.
+	Folder Config
+
+	guard *guard
+	lock  io.Closer
+}
+
+// Found gives a founding node its first disk: the genesis entry, under a stamp that its counter knows.
+func Found(fs vfs.FS, dir string, genesis *governance.Genesis, counter *platform.Counter) (err error) {
+	c := Config{FS: fs, Dir: dir, Genesis: genesis}
+	if err := c.checkVolumes(); err != nil {
+		return err
+	}
+	lock, err := c.claim()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	l, err := ledger.Open(fs, c.LedgerDir(), ledger.Options{Inline: true})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, l.Close()) }()
+	if term, _ := l.Vote(); term > 0 || l.Size() > 1 || l.Damaged() {
+		return fmt.Errorf("%s has been used by a running node, so it cannot be founded again: just start the node", dir)
+	}
+	stamp, err := counter.Found()
+	if err != nil {
+		return err
+	}
+	if l.Size() == 0 {
+		l.Append([][]byte{genesis.Entry()}, []merkle.Hash{genesis.Hash()})
+	}
+	return l.Write(l.Cut(stamp))
+}
+
+// claim creates and locks the folder, and checks that it is this ledger's.
+func (c Config) claim() (io.Closer, error) {
+	if err := disk.MakeDir(c.FS, c.Dir); err != nil {
+		return nil, fmt.Errorf("creating the data folder: %w", err)
+	}
+	lock, err := c.FS.Lock(c.path("lock"))
+	if err != nil {
+		return nil, fmt.Errorf("locking %s (is the node running already?): %w", c.Dir, err)
+	}
+	id := c.Genesis.ID()
+	sealed, err := disk.ReadFile(c.FS, c.path("ledger-id"))
+	if found, ok := disk.Unseal(sealed, 0); ok && !bytes.Equal(found, id[:]) {
+		err = fmt.Errorf("%s holds ledger %x, but the node's genesis is that of %v", c.Dir, found, id)
+	} else if !ok && (err == nil || errors.Is(err, os.ErrNotExist) || disk.Unreadable(err)) {
+		err = disk.ReplaceFile(c.FS, c.path("ledger-id"), disk.Seal(id[:], 0, 0))
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+// Open opens a data folder. It finishes an install that a crash cut short, and empties a state that is
+// damaged. An empty or missing folder gives empty stores with no stamp.
+func Open(c Config) (*Data, error) {
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	c.Ledger.Log = c.Log
+	if err := c.checkVolumes(); err != nil {
+		return nil, err
+	}
+	d := &Data{guard: &guard{FS: c.FS, folders: map[string]vfs.File{}}}
+	c.FS = d.guard
+	d.Folder = c
+	if err := d.open(c); err != nil {
+		return nil, errors.Join(cmp.Or(d.guard.check(), err), d.Close())
+	}
+	return d, nil
+}
+
+func (d *Data) open(c Config) (err error) {
+	if err := d.guard.hold(c.Dir); err != nil {
+		return fmt.Errorf("creating the data folder: %w", err)
+	}
+	if d.lock, err = c.claim(); err != nil {
+		return err
+	}
+	if err := errors.Join(d.guard.hold(c.LedgerDir()), d.guard.hold(c.path("ledger/archive")), c.nestState()); err != nil {
+		return err
+	}
+	if err := c.finishInstall(); err != nil {
+		return fmt.Errorf("installing a snapshot: %w", err)
+	}
+	if d.Ledger, err = ledger.Open(c.FS, c.LedgerDir(), c.Ledger); err != nil {
+		return err
+	}
+	d.State, err = state.Open(c.State())
+	_, gap := d.Ledger.Gap()                                                                       // The state may well be past it.
+	if err == nil && !gap && d.State.Size() > max(d.Ledger.Committed(), min(d.Ledger.Size(), 1)) { // the genesis needs no certificate
+		err = fmt.Errorf("%w: it is at %d, past the ledger's commit, %d", state.ErrDamaged, d.State.Size(), d.Ledger.Committed())
+	}
+	if errors.Is(err, state.ErrDamaged) {
+		c.Log.Warn("the state is set aside, and will be rebuilt", "cause", err)
+		err = d.resetState(c)
+	}
+	if err != nil {
+		return err
+	}
+	return d.guard.hold(c.State().Dir)
+}
+
+// Check returns why the stores cannot go on, or nil. With disk.ErrRemoved, a folder or a file has been
+// removed or mounted over, and the cure is to close them and open them again. Any goroutine may call it.
+func (d *Data) Check() error { return cmp.Or(d.guard.check(), d.Ledger.Failure()) }
+
+// Replayable tells whether the ledger has no gap, no known hole from the state's position on, and the
+// tree's edge at that position. It must not run beside the state's ordered goroutine.
+func (d *Data) Replayable() bool {
+	if _, gap := d.Ledger.Gap(); gap {
+		return false
+	}
+	from := d.State.Size()
+	if from < d.Ledger.Size() {
+		if _, err := merkle.EdgeAt(d.Ledger, from); errors.Is(err, ledger.ErrMissing) {
+			return false
+		}
+	}
+	holes := d.Ledger.Missing()
+	return len(holes) == 0 || holes[len(holes)-1].End < from
+}
+
+func (d *Data) resetState(c Config) (err error) {
+	if d.State != nil {
+		_ = d.State.Close() // Its files are about to go.
+		d.State = nil
+	}
+	if err := c.discard(c.State().Dir); err != nil {
+		return err
+	}
+	d.State, err = state.Open(c.State())
+	return err
+}
+
+// discard removes a folder. It renames it first, so that a crash cannot leave part of it in place.
+func (c Config) discard(dir string) error {
+	trash := c.workPath("trash")
+	if err := c.FS.RemoveAll(trash); err != nil {
+		return err
+	}
+	if err := c.FS.Rename(dir, trash); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(disk.SyncDir(c.FS, c.FS.PathDir(trash)), c.FS.RemoveAll(trash))
+}
+
+// Close closes both stores, and unlocks the folder.
+func (d *Data) Close() (err error) {
+	if d.State != nil {
+		err = d.State.Close()
+	}
+	if d.Ledger != nil {
+		err = errors.Join(err, d.Ledger.Close())
+	}
+	if d.lock != nil {
+		err = errors.Join(err, d.lock.Close())
+	}
+	return errors.Join(err, d.guard.close())
+}

@@ -1,0 +1,108 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+
+	"tidewater.example/tidewater/internal/node/disk"
+)
+
+// ErrNotMounted means that a part of the data folder is on a volume that is not there yet. Nothing has
+// been changed, and Open may be tried again.
+var ErrNotMounted = errors.New("its volume is not mounted")
+
+// parts are the folders that may be on volumes of their own, each after the one that holds it.
+var parts = []string{".", "ledger", "ledger/archive", "state"}
+
+// volumesPath names the file that lists the parts that are. It lies beside the data folder, where it
+// can be read while none of them is mounted.
+func (c Config) volumesPath() string { return c.path(".") + ".volumes" }
+
+// isVolume tells whether a folder and the one that holds it are on different mounts. Linux refuses to
+// rename between two mounts, even of one file system, before it looks for the file.
+func (c Config) isVolume(dir string) bool {
+	const absent = ".no-such-file"
+	return errors.Is(c.FS.Rename(c.FS.PathJoin(c.FS.PathDir(dir), absent), c.FS.PathJoin(dir, absent)), syscall.EXDEV)
+}
+
+func isLink(path string) bool {
+	_, err := os.Readlink(path)
+	return err == nil
+}
+
+// checkVolumes returns ErrNotMounted if a part is a link that leads nowhere, or a bare mount point.
+// Taking that for an empty disk would leave the real one behind its counter. Otherwise it notes which
+// parts are volumes, for the next start.
+func (c Config) checkVolumes() error {
+	noted, err := disk.ReadFile(c.FS, c.volumesPath())
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !disk.Unreadable(err) {
+		return err
+	}
+	var volumes string
+	for _, part := range parts {
+		dir := c.path(part)
+		_, err := c.FS.Stat(dir)
+		switch exists := !errors.Is(err, os.ErrNotExist); {
+		case !exists && isLink(dir):
+			return fmt.Errorf("%s is a link to a folder that does not exist, so it seems that %w; mount it, or create that folder", dir, ErrNotMounted)
+		case exists && c.isVolume(dir):
+			volumes += part + "\n"
+		case exists && slices.Contains(strings.Fields(string(noted)), part):
+			return fmt.Errorf("%s: %w; mount it, or remove %s if the folder no longer has a volume of its own", dir, ErrNotMounted, c.volumesPath())
+		}
+	}
+	if volumes == string(noted) {
+		return nil
+	}
+	return disk.ReplaceFile(c.FS, c.volumesPath(), []byte(volumes))
+}
+
+// The state is replaced by renaming folders, which cannot be done to a mount point or across mounts,
+// and would undo a link. So if state/ is either, those folders are all in state/volume/.
+const workFolder = "volume"
+
+// workPath returns the path of the state's folder, or of one that takes its place.
+func (c Config) workPath(name string) string {
+	inner := c.FS.PathJoin(c.path("state"), workFolder)
+	if _, err := c.FS.Stat(inner); err == nil {
+		return c.FS.PathJoin(inner, name)
+	}
+	return c.path(name)
+}
+
+// nestState moves a state that lies directly in a volume of its own to state/volume/state/. Every step
+// can be repeated.
+func (c Config) nestState() error {
+	outer := c.path("state")
+	if !c.isVolume(outer) && !isLink(outer) {
+		return nil
+	}
+	names, err := c.FS.List(outer)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, workFolder) && len(slices.DeleteFunc(slices.Clone(names), staysOuter)) == 0 {
+		return nil
+	}
+	inner := c.FS.PathJoin(outer, workFolder, "state")
+	if err := disk.MakeDir(c.FS, inner); err != nil {
+		return err
+	}
+	for _, name := range slices.DeleteFunc(names, staysOuter) {
+		to := c.FS.PathJoin(inner, name)
+		if err := errors.Join(c.FS.RemoveAll(to), c.FS.Rename(c.FS.PathJoin(outer, name), to)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(disk.SyncDir(c.FS, inner), disk.SyncDir(c.FS, outer))
+}
+
+// staysOuter tells whether a name in a state's volume is no part of a store. File systems keep their
+// own things under lost+found and under names that begin with a dot.
+func staysOuter(name string) bool {
+	return name == workFolder || name == "lost+found" || name[0] == '.'
+}

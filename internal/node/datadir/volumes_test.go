@@ -1,0 +1,87 @@
+package datadir_test
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/node/datadir"
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/disk/disktest"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/state"
+)
+
+// mounted refuses the renames that Linux refuses when a folder is a mount point.
+type mounted struct {
+	vfs.FS
+	point string
+}
+
+func (m mounted) Rename(from, to string) error {
+	if strings.HasPrefix(from, m.point+"/") != strings.HasPrefix(to, m.point+"/") {
+		return syscall.EXDEV
+	} else if from == m.point || to == m.point {
+		return syscall.EBUSY
+	}
+	return m.FS.Rename(from, to)
+}
+
+func openAndClose(t *testing.T, config datadir.Config) {
+	t.Helper()
+	data, err := datadir.Open(config)
+	must(t, err)
+	must(t, data.Close())
+}
+
+func TestEachPartWorksOnAVolumeAndIsWaitedFor(t *testing.T) {
+	for _, part := range []string{"", "/ledger", "/ledger/archive", "/state"} {
+		config, _ := setUp(t)
+		bare := config
+		openAndClose(t, config)
+		must(t, disk.ReplaceFile(config.FS, config.Dir+"/state/witness", nil))
+		config.FS = mounted{config.FS, config.Dir + part}
+		openAndClose(t, config)
+		_, err := config.FS.Stat(config.State().Dir + "/witness")
+		must(t, err)
+
+		// A state is thrown away, and a snapshot takes the place of the next.
+		must(t, disk.ReplaceFile(config.FS, config.State().Dir+"/damaged", nil))
+		openAndClose(t, config)
+		incoming, err := state.Open(config.Incoming())
+		must(t, err)
+		must(t, errors.Join(incoming.Close(), disk.ReplaceFile(config.FS, config.Incoming().Dir+"/installed", nil)))
+		must(t, datadir.Install(config, &ledger.Stretch{Entries: [][]byte{config.Genesis.Entry()}}))
+		openAndClose(t, config)
+		if names, _ := config.FS.List(config.State().Dir); !slices.Contains(names, "installed") || slices.Contains(names, "witness") {
+			t.Fatalf("with data%s mounted, the state holds %v", part, names)
+		}
+
+		if _, err := datadir.Open(bare); !errors.Is(err, datadir.ErrNotMounted) {
+			t.Fatalf("with data%s not mounted: %v", part, err)
+		}
+		must(t, config.FS.Remove(config.Dir+".volumes"))
+		openAndClose(t, bare)
+	}
+}
+
+func TestNothingIsWrittenIntoAFolderThatTookThePlaceOfTheOpenOne(t *testing.T) {
+	config, _ := setUp(t)
+	config.FS, config.Dir = vfs.Default, t.TempDir()+"/data"
+	data, err := datadir.Open(config)
+	must(t, err)
+	must(t, errors.Join(data.Check(), os.Rename(config.Dir, config.Dir+".hidden")))
+	must(t, errors.Join(os.MkdirAll(config.Dir+"/ledger/archive", 0o700), os.MkdirAll(config.Dir+"/state/rows", 0o700)))
+	if err := datadir.Install(data.Folder, &ledger.Stretch{}); !errors.Is(err, disk.ErrRemoved) || !errors.Is(data.Check(), disk.ErrRemoved) {
+		t.Errorf("a change gave %v, and the check %v", err, data.Check())
+	}
+	_ = data.Close()
+	if files := disktest.Files(t, vfs.Default, config.Dir); len(files) > 0 {
+		t.Fatalf("the new folder got %v", files)
+	}
+}

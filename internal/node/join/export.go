@@ -1,0 +1,102 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/merkle"
+)
+
+// exportPiece is how many entries are taken from an export at once. One of its files holds as many, so a
+// damaged file costs nothing beside it.
+const exportPiece = 256
+
+// Export is an auditor's copy of the ledger. It is trusted no more than a peer.
+type Export interface {
+	merkle.Nodes
+	Size() uint64
+	// Entries returns the entries from first up to end.
+	Entries(first, end uint64) ([][]byte, error)
+}
+
+func (n *Node) fillFromExport(ctx context.Context) error {
+	if n.OpenExport == nil {
+		return nil
+	}
+	export, err := n.OpenExport()
+	if export == nil {
+		return err
+	}
+	filled, err := n.FillFrom(ctx, export)
+	if filled > 0 {
+		n.Log.Info("filled in history from the export", "entries", filled)
+	}
+	return err
+}
+
+// FillFrom fills the node's holes with what an export holds of them, and returns the number of entries.
+// It goes on past what is damaged in the export, and returns the first such failure. Of the Node it needs
+// only Ledger.
+func (n *Node) FillFrom(ctx context.Context, export Export) (filled uint64, failed error) {
+	size, err := n.commonSize(export)
+	if err != nil {
+		return 0, err
+	}
+	end := size - size%n.Ledger.BundleEntries()
+	for _, hole := range n.missingOf(ledger.Span{End: end}) {
+		for hole.First < hole.End {
+			piece := ledger.Span{First: hole.First, End: min(hole.End, hole.First-hole.First%exportPiece+exportPiece)}
+			bytes, err := n.fillPiece(export, piece, size)
+			if err == nil {
+				filled += piece.End - piece.First
+			} else if failed == nil {
+				failed = fmt.Errorf("entries %d to %d of the export: %w", piece.First, piece.End-1, err)
+			}
+			if !n.yield(ctx, bytes) {
+				return filled, ctx.Err()
+			}
+			hole.First = piece.End
+		}
+	}
+	return filled, failed
+}
+
+// commonSize returns the largest size at which the node can compare the export with its own tree. Where
+// the export ends inside a hole, that is the end of one of the export's complete subtrees.
+func (n *Node) commonSize(export Export) (uint64, error) {
+	for size := min(export.Size(), n.Ledger.Committed()); size > 0; size &= size - 1 {
+		own, err := n.Ledger.RootAt(size)
+		if errors.Is(err, ledger.ErrMissing) {
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		theirs, err := merkle.Root(export, size)
+		if err == nil && theirs != own {
+			err = fmt.Errorf("the export and this node have different histories of %d entries: compare the export with an auditor's anchor", size)
+		}
+		return size, err
+	}
+	return 0, nil
+}
+
+func (n *Node) fillPiece(export Export, piece ledger.Span, size uint64) (bytes int, err error) {
+	edge, err := merkle.EdgeAt(export, piece.First)
+	if err != nil {
+		return 0, err
+	}
+	proof, err := merkle.ProveConsistency(export, piece.End, size)
+	if err != nil {
+		return 0, err
+	}
+	entries, err := export.Entries(piece.First, piece.End)
+	if err != nil {
+		return 0, err
+	}
+	for _, data := range entries {
+		bytes += len(data)
+	}
+	return bytes, n.Ledger.Fill(&ledger.Stretch{First: piece.First, Edge: edge.Hashes(), Entries: entries}, size, proof)
+}

@@ -1,0 +1,139 @@
+package join
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/node/ledger"
+)
+
+// holding is a node's account of its history. Nothing in it is proved: it says whom to ask, and what to count.
+type holding struct {
+	copies.Holding // Node is not sent
+	// readBack is how many entries it has read back against its tree since the last retirement that it knows of.
+	// It is 0 while its history is not whole.
+	readBack uint64
+}
+
+func (h holding) append(b []byte) []byte {
+	b = entry.AppendBool(entry.AppendUint(entry.AppendUint(b, h.Commit), h.readBack), h.Following)
+	b = entry.AppendUint(b, uint64(len(h.Holes)))
+	for _, hole := range h.Holes {
+		b = entry.AppendUint(entry.AppendUint(b, hole.First), hole.End)
+	}
+	return b
+}
+
+func readHolding(r *entry.Reader) (h holding) {
+	h.Commit, h.readBack, h.Following = r.Uint(), r.Uint(), r.Bool()
+	for range r.Count(copies.MaxHoles) {
+		h.Holes = append(h.Holes, copies.Span{First: r.Uint(), End: r.Uint()})
+	}
+	return h
+}
+
+// gives returns the whole bundles that the node holds of some spans.
+func (h holding) gives(spans []copies.Span, bundleEntries uint64) (held []copies.Span) {
+	for _, s := range copies.Without(spans, h.Holes) {
+		s.First += -s.First % bundleEntries
+		if s.End = min(s.End, h.Commit) / bundleEntries * bundleEntries; s.First < s.End {
+			held = append(held, s)
+		}
+	}
+	return held
+}
+
+func (n *Node) holding() holding {
+	h := holding{Holding: copies.Holding{Node: n.Name, Commit: n.Ledger.Committed(), Holes: n.Holes()}}
+	h.Following = n.Following != nil && n.Following()
+	if len(n.Wanted()) == 0 {
+		h.readBack = n.readBack.since(len(n.named(governance.Retired)))
+	}
+	return h
+}
+
+func asCounted(spans []ledger.Span) (counted []copies.Span) {
+	for _, s := range spans {
+		counted = append(counted, copies.Span(s))
+	}
+	return counted
+}
+
+// takeStock finds out what the node cannot give with a proof. Beside a hole, that takes reads of the index.
+func (n *Node) takeStock() []copies.Span {
+	lacking := asCounted(n.Ledger.Lacking())
+	n.lacking.Store(&lacking)
+	return lacking
+}
+
+// watchStock keeps Holes and Wanted current until ctx ends.
+func (n *Node) watchStock(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, retryPause) {
+		n.takeStock()
+	}
+}
+
+// lacks answers from memory, so it may still name what was filled in a moment ago.
+func (n *Node) lacks() []copies.Span {
+	missing, lacking := asCounted(n.Ledger.Missing()), n.lacking.Load()
+	switch {
+	case len(missing) == 0:
+		return nil
+	case lacking == nil:
+		return []copies.Span{{End: n.Ledger.Archived()}}
+	}
+	return copies.Union(missing, *lacking)
+}
+
+// Holes returns the committed entries that the node cannot give with a proof, abridged for others. Like
+// Accepted and Wanted it does not touch the disk, and may be called once the stores are closed.
+func (n *Node) Holes() []copies.Span { return copies.Abridge(n.lacks()) }
+
+// Accepted returns the entries whose loss the members have accepted.
+func (n *Node) Accepted() []copies.Span { return asCounted(n.Ledger.Accepted()) }
+
+// Wanted returns what keeps the node's history from being whole.
+func (n *Node) Wanted() []copies.Span { return copies.Without(n.lacks(), n.Accepted()) }
+
+// named returns the listed nodes that have one of some roles.
+func (n *Node) named(roles ...governance.Role) (names []string) {
+	for _, listed := range n.Peers.Listed() {
+		if slices.Contains(roles, listed.Role) {
+			names = append(names, listed.Name)
+		}
+	}
+	return names
+}
+
+func (n *Node) isRetired(name string) bool { return slices.Contains(n.named(governance.Retired), name) }
+
+// askEach sends one request to some other nodes at once, and returns the replies of those that answer.
+func askEach[T any](ctx context.Context, n *Node, names []string, q request, read func(*entry.Reader) T) map[string]T {
+	var mutex sync.Mutex
+	var asking sync.WaitGroup
+	replies := map[string]T{}
+	for _, name := range names {
+		if name == n.Name {
+			continue
+		}
+		asking.Go(func() {
+			conn, err := n.Peers.Dial(ctx, name)
+			if err != nil {
+				return
+			}
+			l := newLink(ctx, name, conn)
+			defer l.close()
+			if reply, err := ask(l, q, read); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				replies[name] = reply
+			}
+		})
+	}
+	asking.Wait()
+	return replies
+}

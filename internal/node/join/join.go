@@ -1,0 +1,88 @@
+// Package join moves state and history between nodes, on connections of their own.
+//
+// A node that is new or far behind fetches a snapshot of the state (Fetch), installs it, and follows
+// the ledger from there. Keep then fills in the history behind it, repairs damage in the same way, and
+// looks for damage that no reader has met yet. Serve is the other end of all that.
+//
+// Keep also asks the other nodes what they hold. From that a node counts the copies of the history
+// (Copies), and a retired one learns when it is no longer needed (StillNeeded).
+//
+// No source is trusted. Rows are checked against a certified root entry, and history against the
+// node's own tree, before any of it is used.
+package join
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/receipt"
+)
+
+// Peers is the other nodes.
+type Peers interface {
+	// Sources returns the nodes that seem to be up. The leader, which has least to spare, is named
+	// apart, and is empty if it is unknown or this node.
+	Sources() (followers []string, leader string)
+	// Listed returns every node that was ever admitted.
+	Listed() []governance.Peer
+	// Dial opens an authenticated bulk connection.
+	Dial(ctx context.Context, name string) (net.Conn, error)
+}
+
+// Node is one node's part in transfers. Its methods are safe for concurrent use, and the stores must
+// stay open until they have all returned.
+type Node struct {
+	Name   string
+	Ledger *ledger.Ledger
+	State  *state.Machine
+	// Lineage returns the node's newest certificate, which may be nil, and the lineage up to the sets
+	// that it names.
+	Lineage func() (receipt.Lineage, *entry.Certificate, error)
+	// AskSnapshot asks the leader for a snapshot point. It is nil at a node that cannot.
+	AskSnapshot func()
+	// Following tells whether the node is confirmed. It is nil at a node that does not follow the ledger.
+	Following func() bool
+	// OpenExport returns the export that the operator has put within reach, or nil if there is none. It may itself be nil.
+	OpenExport func() (Export, error)
+	Peers      Peers
+	Log        *slog.Logger
+
+	pacer    pacer
+	serving  atomic.Int32
+	snapshot meter
+	history  meter
+	lacking  atomic.Pointer[[]copies.Span] // as takeStock last found it
+	readBack readBack
+	census   atomic.Pointer[census]
+}
+
+// trust returns what the node itself knows of the node sets.
+func (n *Node) trust() (*receipt.Trust, error) {
+	lineage, _, err := n.Lineage()
+	if err != nil {
+		return nil, err
+	}
+	return receipt.NewTrust(lineage.ID(), lineage)
+}
+
+// retryPause is the wait after a pass over the sources that brought nothing.
+const retryPause = 100 * time.Millisecond
+
+// sleep waits, and tells whether ctx is still alive.
+func sleep(ctx context.Context, wait time.Duration) bool {
+	if wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,201 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/receipt"
+)
+
+const (
+	// chunkEntries is how much history one source is asked for in a row. It is a whole number of bundles.
+	chunkEntries = 1 << 15
+
+	// A hole that nobody can fill is tried again at most this rarely, and logged each complainEvery.
+	maxFillPause  = 2 * time.Second
+	complainEvery = time.Minute
+	// A range whose loss is accepted may yet turn up, and is looked for this often.
+	lookForLostEvery = 10 * time.Second
+)
+
+// Keep keeps the node's history whole until ctx ends. It fills holes, whether they come from a snapshot
+// or from damage, slowly reads the rest to find damage before a reader does, and counts the copies.
+func (n *Node) Keep(ctx context.Context) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { n.scrub(ctx) })
+	watching.Go(func() { n.scrubState(ctx) })
+	watching.Go(func() { n.watchLoad(ctx) })
+	watching.Go(func() { n.watchStock(ctx) })
+	watching.Go(func() { n.readBackOnRequest(ctx) })
+	watching.Go(func() { n.takeCensuses(ctx) })
+	for lookedAt := time.Now(); ctx.Err() == nil; sleep(ctx, retryPause) {
+		if n.wantedEntries() > 0 {
+			n.fill(ctx)
+		} else if len(n.Ledger.Missing()) > 0 && time.Since(lookedAt) >= lookForLostEvery {
+			_ = n.fillPass(ctx, leaderAfterPasses) // It is expected to find nothing.
+			lookedAt = time.Now()
+		}
+	}
+}
+
+// chunks cuts spans at the multiples of chunkEntries. The newest comes first: recent history is asked for
+// most, and older leftovers cannot be checked without it.
+func chunks(spans []ledger.Span) (cut []ledger.Span) {
+	for _, span := range spans {
+		for span.First < span.End {
+			end := min(span.End, span.First/chunkEntries*chunkEntries+chunkEntries)
+			cut, span.First = append(cut, ledger.Span{First: span.First, End: end}), end
+		}
+	}
+	slices.Reverse(cut)
+	return cut
+}
+
+func (n *Node) wantedEntries() uint64 {
+	return copies.Entries(copies.Without(n.takeStock(), n.Accepted()))
+}
+
+// fill returns when the history is whole, or ctx ends.
+func (n *Node) fill(ctx context.Context) {
+	began, complainedAt := time.Now(), time.Now()
+	n.Log.Info("fetching history from peers", "entries", n.wantedEntries())
+	total := n.Ledger.Archived()
+	n.history.begin(PhaseHistory, total, func() uint64 { return total - min(total, copies.Entries(n.Wanted())) })
+	defer n.history.end()
+	for stalled, before := 0, n.wantedEntries(); before > 0; before = n.wantedEntries() {
+		err := n.fillPass(ctx, stalled)
+		if stalled++; n.wantedEntries() < before {
+			stalled = 0
+		} else if time.Since(complainedAt) >= complainEvery {
+			n.Log.Warn("no peer has given the missing history yet; start a node that holds it, retired or not, or give this one an export",
+				"entries", copies.Describe(n.Wanted()), "last", err)
+			complainedAt = time.Now()
+		}
+		if !sleep(ctx, min(time.Duration(stalled)*retryPause, maxFillPause)) {
+			return
+		}
+	}
+	_ = n.Ledger.UseRemnants() // One that stays only takes up room.
+	n.Log.Info("the history is whole", "took", time.Since(began).Round(time.Millisecond))
+}
+
+// fillPass goes over the holes once. After a pass that brought nothing it tries the less likely sources
+// too. The error is one of the failures, for the log.
+func (n *Node) fillPass(ctx context.Context, stalled int) (failed error) {
+	pick := n.historySources(stalled)
+	if stalled > 0 {
+		for _, chunk := range chunks(n.Ledger.Missing()) {
+			n.reclaim(ctx, chunk)
+		}
+		failed = errors.Join(n.Ledger.UseRemnants(), n.fillFromExport(ctx), n.fetchHashes(ctx, pick()))
+	}
+	jobs := chunks(n.Ledger.Missing())
+	return errors.Join(failed, n.shareAmong(ctx, pick, streamsPerSource, len(jobs),
+		func(l *link, job int) (bool, error) {
+			spans, err := n.offeredBy(l, jobs[job])
+			return len(spans) > 0, err
+		},
+		func(l *link, job int) error { return n.fillChunk(ctx, l, jobs[job]) },
+	).err)
+}
+
+// historySources adds retired nodes once the others have brought nothing. Most of those are off for good.
+func (n *Node) historySources(stalled int) (pick func() []string) {
+	serving := n.sources(stalled, func(string) bool { return false })
+	return func() []string {
+		switch {
+		case n.isRetired(n.Name):
+			return nil
+		case stalled == 0:
+			return serving()
+		}
+		return append(serving(), someOf(n.named(governance.Retired))...)
+	}
+}
+
+// missingOf returns the holes within a chunk.
+func (n *Node) missingOf(chunk ledger.Span) (missing []copies.Span) {
+	for _, hole := range n.Ledger.Missing() {
+		if hole.First < chunk.End && hole.End > chunk.First {
+			missing = append(missing, copies.Span{First: max(hole.First, chunk.First), End: min(hole.End, chunk.End)})
+		}
+	}
+	return missing
+}
+
+// offeredBy returns what a source says that it holds of the holes within a chunk.
+func (n *Node) offeredBy(l *link, chunk ledger.Span) ([]copies.Span, error) {
+	if l.holding == nil {
+		h, err := ask(l, request{kind: askHolding}, readHolding)
+		if err != nil {
+			return nil, err
+		}
+		l.holding = &h
+	}
+	return l.holding.gives(n.missingOf(chunk), n.Ledger.BundleEntries()), nil
+}
+
+// reclaim takes back what a crash or the loss of the base has left of a chunk on the node's own disk.
+func (n *Node) reclaim(ctx context.Context, chunk ledger.Span) {
+	for _, hole := range n.missingOf(chunk) {
+		for span := ledger.Span(hole); span.First < span.End; {
+			end, err := n.Ledger.Check(span, historyBytes)
+			if err != nil || !n.yield(ctx, historyBytes/maxSources) {
+				break
+			}
+			span.First = end
+		}
+	}
+}
+
+// fillChunk gets from one source what it holds of the holes within a chunk.
+func (n *Node) fillChunk(ctx context.Context, l *link, chunk ledger.Span) error {
+	trust, err := n.trust() // A node without its state has only now learned the later sets, from the source's greeting.
+	if err != nil {
+		return err
+	}
+	for n.reclaim(ctx, chunk); ; {
+		spans, err := n.offeredBy(l, chunk)
+		if len(spans) == 0 {
+			return err
+		}
+		span := ledger.Span(spans[0])
+		h, err := ask(l, request{kind: askHistory, size: n.Ledger.Committed(), span: span}, readHistory)
+		if err != nil {
+			l.holding = nil // The source may have found damage only now.
+			return err
+		}
+		if h.stretch.First != span.First || h.stretch.End() > span.End {
+			return fmt.Errorf("it sent positions %d to %d for %d to %d", h.stretch.First, h.stretch.End(), span.First, span.End)
+		}
+		if err := checkWaypoints(trust, h.stretch); err != nil {
+			return err
+		}
+		if err := n.Ledger.Fill(h.stretch, h.size, h.proof); err != nil {
+			return err
+		}
+		chunk.First = h.stretch.End()
+	}
+}
+
+// checkWaypoints drops those that name a node set which this node cannot check, because it has lost
+// its state. History does without them.
+func checkWaypoints(trust *receipt.Trust, s *ledger.Stretch) (failed error) {
+	s.Waypoints = slices.DeleteFunc(s.Waypoints, func(c *entry.Certificate) bool {
+		err := trust.CheckCertificate(c)
+		if err != nil && !errors.Is(err, receipt.ErrUnknownSet) {
+			failed = fmt.Errorf("its certificate for size %d: %w", c.Size, err)
+		}
+		return err != nil
+	})
+	return failed
+}

@@ -1,0 +1,64 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"tidewater.example/tidewater/internal/node/ledger"
+)
+
+const (
+	// The scrub reads 2 MiB of history a second, so it covers 400 GB in under three days.
+	scrubBytes      = 256 << 10
+	scrubPause      = 125 * time.Millisecond
+	stateScrubBytes = 512 << 10 // a second
+	// scrubRest follows each full pass, so that a small store is not read without end.
+	scrubRest = 10 * time.Second
+)
+
+// scrub goes round the archive. It begins at random, so that a node that often restarts covers it all too.
+func (n *Node) scrub(ctx context.Context) {
+	position := rand.Uint64N(n.Ledger.Archived()/chunkEntries+1) * chunkEntries
+	for sleep(ctx, scrubPause) && n.outwaitDrain(ctx) {
+		if position = n.check(position); position >= n.Ledger.Archived() {
+			position = 0
+			sleep(ctx, scrubRest)
+		}
+	}
+}
+
+// Survey checks the archive from a position on at full speed, so that all its damage is known as holes.
+func (n *Node) Survey(ctx context.Context, from uint64) {
+	for position := from / chunkEntries * chunkEntries; position < n.Ledger.Archived() && ctx.Err() == nil; {
+		position = n.check(position)
+	}
+}
+
+// check checks a piece of the archive, and returns where to go on.
+func (n *Node) check(position uint64) uint64 {
+	for _, hole := range n.Ledger.Missing() {
+		if hole.First <= position && position < hole.End {
+			position = hole.End
+		}
+	}
+	if position >= n.Ledger.Archived() {
+		return position
+	}
+	end, err := n.Ledger.Check(ledger.Span{First: position, End: math.MaxUint64}, scrubBytes)
+	if err != nil && !errors.Is(err, ledger.ErrMissing) {
+		n.Log.Warn("part of the history could not be checked", "first", position, "cause", err)
+	}
+	return max(end, position+n.Ledger.BundleEntries())
+}
+
+// scrubState ends at damage, which stops the state machine. Its owner hears of it from there.
+func (n *Node) scrubState(ctx context.Context) {
+	for sleep(ctx, scrubRest) {
+		if n.State.Scrub(ctx, stateScrubBytes) != nil {
+			return
+		}
+	}
+}

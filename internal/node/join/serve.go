@@ -1,0 +1,173 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
+)
+
+const (
+	maxServed = 64 // connections at once
+	// historyBytes is about the size of one reply. Its receiver writes it in one go, and a sync of its
+	// log may queue behind that. With few commits to delay, larger writes are quicker.
+	historyBytes     = 256 << 10
+	idleHistoryBytes = 2 << 20
+)
+
+// Serve answers an authenticated peer on a bulk connection, until that or ctx ends. It closes conn.
+func (n *Node) Serve(ctx context.Context, conn net.Conn, peer string) error {
+	s := &session{Node: n, ctx: ctx, link: newLink(ctx, peer, conn)}
+	defer s.close()
+	defer n.serving.Add(-1)
+	if n.serving.Add(1) > maxServed {
+		return fmt.Errorf("this node already serves %d bulk connections", maxServed)
+	}
+	for {
+		frame, err := s.link.receive(maxRequestBytes)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		q, err := parseRequest(frame)
+		if err == nil {
+			err = s.answer(q)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// session is the source's end of one connection.
+type session struct {
+	*Node
+	ctx        context.Context
+	link       *link
+	pinned     *state.Snapshot // kept open between requests
+	pinnedSize uint64
+}
+
+func (s *session) close() {
+	s.link.close()
+	s.unpin()
+}
+
+func (s *session) unpin() {
+	if s.pinned != nil {
+		_ = s.pinned.Close() // It was only read.
+		s.pinned = nil
+	}
+}
+
+func (s *session) pin(size uint64) (err error) {
+	if s.pinned == nil || s.pinnedSize != size {
+		s.unpin()
+		s.pinned, err = s.State.OpenSnapshot(size)
+		s.pinnedSize = size
+	}
+	return err
+}
+
+// Write sends bytes when it is their turn.
+func (s *session) Write(b []byte) (int, error) {
+	if !s.yield(s.ctx, len(b)) {
+		return 0, s.ctx.Err()
+	}
+	return s.link.Write(b)
+}
+
+func (s *session) answer(q request) error {
+	if !s.outwaitDrain(s.ctx) {
+		return s.ctx.Err()
+	}
+	reply, refusal := s.prepare(q)
+	_, err := s.Write(s.link.frame(func(b []byte) []byte {
+		if b = entry.AppendBool(b, refusal != nil); refusal != nil {
+			return append(b, refusal.Error()...)
+		}
+		return reply(b)
+	}))
+	if err == nil && refusal == nil && q.kind == askRows {
+		err = s.pinned.Export(s, q.keys)
+	}
+	return err
+}
+
+// prepare returns what appends the reply, or the reason for a refusal.
+func (s *session) prepare(q request) (func(b []byte) []byte, error) {
+	retired := s.isRetired(s.link.name)
+	if retired && q.kind != askHolding {
+		return nil, errors.New("a retired node is given nothing more of the ledger")
+	}
+	switch q.kind {
+	case askHolding:
+		if retired {
+			s.readBack.asked.Store(true)
+		}
+		return s.holding().append, nil
+	case askHashes:
+		return s.hashes(q.subtrees).append, nil
+	case askList, askPoint:
+		if q.kind == askPoint && s.AskSnapshot != nil {
+			s.AskSnapshot()
+		}
+		return listing{committed: s.Ledger.Committed(), sizes: s.State.Snapshots()}.append, nil
+	case askOffer:
+		o, err := s.offer(q.size)
+		return o.append, err
+	case askRows:
+		return func(b []byte) []byte { return b }, s.pin(q.size)
+	case askDigest:
+		if err := s.pin(q.size); err != nil {
+			return nil, err
+		}
+		s.yield(s.ctx, 0) // waits for the transfers ahead of it, but takes no turn from later ones
+		digest, err := s.pinned.Digest(q.keys)
+		return func(b []byte) []byte { return append(b, digest[:]...) }, err
+	case askHistory:
+		h, err := s.extract(q)
+		return h.append, err
+	}
+	return nil, fmt.Errorf("request %d is unknown to this release", q.kind)
+}
+
+func (s *session) offer(size uint64) (*offer, error) {
+	lineage, certificate, err := s.Lineage()
+	if err != nil {
+		return nil, err
+	}
+	if certificate == nil || certificate.Size < size {
+		return nil, fmt.Errorf("this node has no certificate for size %d yet", size)
+	}
+	if err := s.pin(size); err != nil {
+		return nil, err
+	}
+	o := &offer{links: lineage.Links, certificate: certificate}
+	if o.base, err = s.Ledger.Base(size); err != nil {
+		return nil, err
+	}
+	if o.proof, err = merkle.ProveConsistency(s.Ledger, size, certificate.Size); err != nil {
+		return nil, err
+	}
+	o.ranges, err = s.pinned.Ranges()
+	return o, err
+}
+
+func (s *session) extract(q request) (h history, err error) {
+	h.size = min(q.size, s.Ledger.Committed())
+	bytes := historyBytes
+	if s.pacer.idle() {
+		bytes = idleHistoryBytes
+	}
+	if h.stretch, err = s.Ledger.Extract(q.span, bytes); err == nil {
+		h.proof, err = merkle.ProveConsistency(s.Ledger, h.stretch.End(), h.size)
+	}
+	return h, err
+}

@@ -1,0 +1,256 @@
+// Package ledger stores the entries and their Merkle tree.
+//
+// An entry passes through three places. The window holds the newest entries in memory. The log makes
+// them durable, with the election vote, the stamp and the newest certificate, in one write and one
+// sync on files that are used again and again. Once they are committed, a background task copies them
+// to the archive and moves the base, the point from which a restart replays the log. So only the log
+// is ever truncated, and only the archive can have holes. docs/storage.md gives the formats.
+//
+// Three kinds of goroutine use a Ledger, and each method says which it is for: the one ordered
+// goroutine, which never waits for the disk; the one sync goroutine; and any number of readers.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/wake"
+	"tidewater.example/tidewater/merkle"
+)
+
+// ErrMissing means that this node lacks that part of the history for now: it joined from a snapshot,
+// or found its copy damaged.
+var ErrMissing = errors.New("this node does not hold that part of the history yet")
+
+// ErrBeyond means that a position or size is past the end of the ledger.
+var ErrBeyond = errors.New("that is past the end of this node's ledger")
+
+// Ledger is one node's copy of the ledger.
+type Ledger struct {
+	options Options
+	log     *log
+	archive *archive
+	bases   *baseFiles
+	found   marks // as at Open
+	gap     *gap  // nil unless the log waits for entries that it has lost
+
+	// The ordered goroutine writes these, and any reads them.
+	window      atomic.Pointer[window]
+	size        atomic.Uint64
+	committed   atomic.Uint64
+	certificate atomic.Pointer[entry.Certificate]
+
+	// The ordered goroutine alone uses these.
+	term           uint64
+	votedFor       string
+	windowCost     int
+	lastWaypoint   uint64
+	waypointBytes  int // committed since lastWaypoint
+	cuts           uint64
+	uncut          uint64 // the first position that the next batch must hold
+	changed        bool
+	cutCertificate *entry.Certificate
+
+	upkeep     sync.Mutex // held while the archive or the base is written
+	sinceBase  int        // bytes filled in since the base was saved; under upkeep
+	failure    atomic.Pointer[error]
+	due        wake.Signal // wakes the goroutine that does the upkeep
+	closing    chan struct{}
+	background sync.WaitGroup
+	inspector  inspector
+}
+
+// marks is what a node must remember besides its entries.
+type marks struct {
+	term     uint64
+	votedFor string
+	stamp    platform.Stamp
+	damaged  bool // something that was synced is lost; the next stamp clears it
+}
+
+// Batch is the changes between two calls of Cut.
+type Batch struct {
+	Sequence  uint64 // 1 for the first batch after Open
+	Stamp     platform.Stamp
+	Size      uint64 // the ledger's size
+	Certified uint64 // the size of the newest certificate that is on disk once this batch is; 0 if none
+
+	entries     [][]byte // they end at Size, and replace whatever an earlier batch had there
+	term        uint64
+	votedFor    string
+	certificate *entry.Certificate
+}
+
+// Append adds whole units, given their leaf hashes. It is for the ordered goroutine.
+func (l *Ledger) Append(entries [][]byte, leaves []merkle.Hash) {
+	w, size := l.window.Load(), l.size.Load()
+	for i, data := range entries {
+		w = w.put(size+uint64(i), data, leaves[i])
+		l.windowCost += cost(data)
+	}
+	if w != l.window.Load() { // Readers share this cache line, so it is written only when needed.
+		l.window.Store(l.trimmed(w))
+	}
+	l.size.Store(size + uint64(len(entries)))
+	l.changed = true
+}
+
+// trimmed drops the oldest archived bundles from a window that has grown too large.
+func (l *Ledger) trimmed(w *window) *window {
+	limit := l.options.RecentBytes
+	if l.windowCost <= limit+limit/32 {
+		return w
+	}
+	first, archived := w.first, l.archive.size.Load()
+	for ; first < archived && l.windowCost > limit; first += 1 << w.height {
+		b, _ := w.locate(first)
+		for _, data := range b.entries {
+			l.windowCost -= cost(data)
+		}
+	}
+	if first == w.first {
+		return w
+	}
+	return w.from(first)
+}
+
+// Truncate drops a conflicting tail, from a unit boundary on. Receipts cite only committed entries,
+// so none can cover it. It is for the ordered goroutine.
+func (l *Ledger) Truncate(size uint64) {
+	w, old := l.window.Load(), l.size.Load()
+	if size < l.committed.Load() || size > old {
+		panic(fmt.Sprintf("truncate at %d, with commit %d and size %d", size, l.committed.Load(), old))
+	}
+	l.size.Store(size)
+	for position := size; position < old; position++ {
+		b, slot := w.locate(position)
+		l.windowCost -= cost(b.entries[slot])
+		b.entries[slot] = nil
+	}
+	l.uncut, l.changed = min(l.uncut, size), true
+}
+
+// Root returns the Merkle root of all entries. It is for the ordered goroutine.
+func (l *Ledger) Root() merkle.Hash {
+	root, err := merkle.Root(l.window.Load(), l.size.Load())
+	if err != nil {
+		panic(fmt.Sprintf("the window lacks the tree's edge: %v", err))
+	}
+	return root
+}
+
+// Commit records a certificate that the caller has checked against this tree. One that is not newer
+// is ignored. It is for the ordered goroutine.
+func (l *Ledger) Commit(c *entry.Certificate) {
+	if c.Size > l.size.Load() {
+		panic(fmt.Sprintf("commit of %d is past size %d", c.Size, l.size.Load()))
+	}
+	committed := l.committed.Load()
+	if newest := l.certificate.Load(); c.Size < committed || newest != nil && c.Size <= newest.Size {
+		return
+	}
+	w := l.window.Load()
+	for position := committed; position < c.Size; position++ {
+		l.waypointBytes += len(w.entry(position))
+	}
+	if c.Size-l.lastWaypoint >= uint64(l.options.WaypointEntries) || l.waypointBytes >= l.options.WaypointBytes {
+		b, _ := w.locate(c.Size - 1)
+		b.waypoint.Store(c)
+		l.lastWaypoint, l.waypointBytes = c.Size, 0
+	}
+	l.committed.Store(c.Size)
+	l.certificate.Store(c)
+}
+
+// SetVote records the term and the election vote cast in it. It is for the ordered goroutine.
+func (l *Ledger) SetVote(term uint64, votedFor string) {
+	l.changed = l.changed || term != l.term || votedFor != l.votedFor
+	l.term, l.votedFor = term, votedFor
+}
+
+// Vote returns what SetVote last recorded. It is for the ordered goroutine.
+func (l *Ledger) Vote() (term uint64, votedFor string) { return l.term, l.votedFor }
+
+// Stamp returns the disk's stamp as found at Open. That of a damaged disk is zero.
+func (l *Ledger) Stamp() platform.Stamp { return l.found.stamp }
+
+// Damaged tells whether Open found that the disk has lost something that was synced, which may have
+// been promised to others. It stays so over restarts, until a batch is stamped. Holes are not such a
+// loss: they are in committed history.
+func (l *Ledger) Damaged() bool { return l.found.damaged }
+
+// Changed tells whether entries or the vote have changed since the last Cut, and Certified whether
+// the certificate has. It is for the ordered goroutine.
+func (l *Ledger) Changed() (changed, certified bool) {
+	return l.changed, l.certificate.Load() != l.cutCertificate
+}
+
+// Cut returns all changes since the last Cut, for Write. The zero stamp leaves the disk's stamp as it
+// was. It is for the ordered goroutine.
+func (l *Ledger) Cut(stamp platform.Stamp) *Batch {
+	l.cuts++
+	b := &Batch{
+		Sequence: l.cuts, Stamp: stamp, Size: l.size.Load(),
+		term: l.term, votedFor: l.votedFor, certificate: l.certificate.Load(),
+	}
+	if b.certificate != nil {
+		b.Certified = b.certificate.Size
+	}
+	w := l.window.Load()
+	b.entries = make([][]byte, b.Size-l.uncut)
+	for i := range b.entries {
+		b.entries[i] = w.entry(l.uncut + uint64(i))
+	}
+	l.uncut, l.changed, l.cutCertificate = b.Size, false, b.certificate
+	return b
+}
+
+// Write makes batches durable, all or none, with one write and one sync. They must come in the order
+// of their cuts. After a failure nothing is known of the disk, so every later Write fails too. It is
+// for the sync goroutine.
+func (l *Ledger) Write(batches ...*Batch) error {
+	if err := l.failed(); err != nil || len(batches) == 0 {
+		return err
+	}
+	if err := l.DropGap(); err != nil {
+		return err
+	}
+	needs, err := l.log.write(batches)
+	switch {
+	case err != nil:
+		return l.fail(err)
+	case needs == upkeepOverdue || needs == upkeepDue && l.options.Inline:
+		return l.keepUp()
+	case needs == upkeepDue:
+		l.due.Raise()
+	}
+	return nil
+}
+
+func (l *Ledger) failed() error {
+	if err := l.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// fail makes a failure to write final. It passes nil through.
+func (l *Ledger) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	final := fmt.Errorf("the ledger cannot write to its disk (free space, or copy the data folder to a sound disk, and start the node again): %w", err)
+	if errors.Is(err, disk.ErrRemoved) {
+		final = err
+	} else if errors.Is(err, os.ErrNotExist) {
+		final = fmt.Errorf("a folder of the ledger: %w: %w", disk.ErrRemoved, err)
+	}
+	l.failure.CompareAndSwap(nil, &final)
+	return l.failed()
+}

@@ -1,0 +1,199 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/wake"
+	"tidewater.example/tidewater/merkle"
+)
+
+// Open opens the ledger in a folder, or creates an empty one. It reads the base and the log, and
+// checks the archive's files by name and size. All that it returns is durable.
+func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
+	options = options.withDefaults()
+	l := &Ledger{
+		options: options, bases: &baseFiles{}, due: wake.New(), closing: make(chan struct{}),
+		inspector: inspector{sizes: map[uint64][2]int64{}},
+		log:       &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
+	}
+	err := l.load(fs, dir)
+	if errors.Is(err, errPatched) {
+		if err := l.closeFiles(); err != nil {
+			return nil, err
+		}
+		return Open(fs, dir, options)
+	} else if err == nil {
+		err = l.inspectAll()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the ledger in %s: %w", dir, err), l.closeFiles())
+	}
+	if !options.Inline {
+		l.background.Go(func() {
+			for range l.due {
+				_ = l.keepUp() // The next Write reports the failure.
+			}
+		})
+		l.background.Go(l.keepInspecting)
+	}
+	return l, nil
+}
+
+func (l *Ledger) keepInspecting() {
+	for failing := false; ; {
+		select {
+		case <-l.closing:
+			return
+		case <-time.After(inspectPeriod):
+		}
+		err := l.Inspect()
+		if err != nil && !failing && l.failed() == nil {
+			l.options.Log.Warn("the ledger's files could not be checked", "cause", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (l *Ledger) load(fs vfs.FS, dir string) error {
+	if err := disk.MakeDir(fs, dir); err != nil {
+		return err
+	}
+	if err := l.bases.open(fs, dir); err != nil {
+		return err
+	}
+	// This syncs dir, and so the names of the files in it.
+	if err := disk.MakeDir(fs, l.archive.files.dir); err != nil {
+		return err
+	}
+	b, baseless := l.bases.last, l.bases.last == nil
+	if baseless {
+		b = &base{replayFrom: 1, stretch: &Stretch{}}
+	}
+	l.log.replayFrom = b.replayFrom
+	found, err := l.log.open()
+	if err != nil {
+		return err
+	}
+	// A new ledger saves its base before it makes a log file.
+	intact := l.log.chain(found, b) && (!baseless || len(l.log.files) == 0)
+	matches, err := l.replay(b)
+	if err != nil {
+		return err
+	}
+	l.bases.last = b
+	if intact && matches {
+		l.begin(l.log.tip.marks)
+		if baseless {
+			if err := l.moveBase(); err != nil {
+				return err
+			}
+		}
+		return l.log.resume(found)
+	}
+
+	left := l.salvageable(found, b)
+	if matches && !baseless {
+		l.gap = l.findGap(found, b)
+	}
+	if l.gap != nil {
+		if patched, err := l.patchAlone(); patched || err != nil {
+			return cmp.Or(err, errPatched)
+		}
+	}
+	l.Truncate(l.Committed())
+	l.begin(left.marks)
+	if l.gap == nil {
+		return l.salvage(found, left)
+	}
+	l.gap.salvaged = left
+	return nil
+}
+
+// begin takes what has been loaded to be all that is on disk.
+func (l *Ledger) begin(m marks) {
+	l.found, l.term, l.votedFor = m, m.term, m.votedFor
+	l.uncut, l.changed, l.cutCertificate = l.Size(), false, l.Certificate()
+}
+
+// replay fills the window from the base and the log's chain. It stops at a certificate that does not
+// match the tree.
+func (l *Ledger) replay(b *base) (matches bool, err error) {
+	w, err := b.stretch.window(l.options.BundleHeight)
+	if err != nil {
+		return false, err
+	}
+	l.window.Store(w)
+	l.size.Store(b.stretch.End())
+	l.committed.Store(b.stretch.End())
+	l.certificate.Store(b.certificate)
+	l.archive.size.Store(w.first)
+	l.archive.holes.spans.Store(&b.holes)
+	for _, data := range b.stretch.Entries {
+		l.windowCost += cost(data)
+	}
+	for _, f := range l.log.frames {
+		entries := f.entries[min(l.Size()-f.first, uint64(len(f.entries))):]
+		l.Append(entries, leafHashes(entries))
+		if c := f.certificate; c != nil && c.Size >= l.Committed() {
+			if root, err := l.RootAt(c.Size); err != nil || root != c.Root {
+				return false, nil
+			}
+			l.Commit(c)
+		}
+	}
+	l.log.tip.certificate = l.Certificate()
+	return true, nil
+}
+
+// salvageable returns what a damaged log proves to be committed, with the latest election vote that it shows.
+func (l *Ledger) salvageable(found *scan, b *base) tip {
+	m := b.marks
+	if last := len(found.frames) - 1; last >= 0 && found.frames[last].sequence > b.synced {
+		m = found.frames[last].marks
+	}
+	m.stamp, m.damaged = platform.Stamp{}, true
+	return tip{sequence: max(found.highest, b.synced), size: l.Committed(), marks: m, certificate: l.Certificate()}
+}
+
+// salvage durably drops the rest of a damaged log.
+func (l *Ledger) salvage(found *scan, left tip) error {
+	l.options.Log.Warn("the ledger's log is damaged; the node keeps what is provably committed and takes the rest from its peers", "kept", left.size)
+	l.log.setChain(nil, left)
+	if err := l.moveBase(); err != nil {
+		return err
+	}
+	return l.log.resume(found)
+}
+
+func leafHashes(entries [][]byte) []merkle.Hash {
+	leaves := make([]merkle.Hash, len(entries))
+	for i, data := range entries {
+		leaves[i] = merkle.LeafHash(data)
+	}
+	return leaves
+}
+
+// Close archives what is committed, so that the next Open has little to replay. Changes that were not
+// passed to Write are lost, as in a crash. No other call may be running, or follow.
+func (l *Ledger) Close() error {
+	close(l.due)
+	close(l.closing)
+	l.background.Wait()
+	err := l.failed()
+	if err == nil {
+		err = l.moveBase()
+	}
+	l.putBack()
+	return errors.Join(err, l.closeFiles())
+}
+
+func (l *Ledger) closeFiles() error {
+	return errors.Join(l.log.close(), l.bases.close(), l.archive.files.close())
+}

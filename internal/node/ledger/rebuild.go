@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/merkle"
+)
+
+// An index file holds nothing that its entries file does not imply. Readers work around a damaged
+// one, as below, and Check writes it again.
+
+// findNode reads a node at or above the height of a bundle, or else computes it.
+func (a *archive) findNode(level int, index uint64) (merkle.Hash, error) {
+	number, offset := a.nodePlace(level, index)
+	var sealed [nodeBytes]byte
+	if err := a.files.read(a.indexFile(number), sealed[:], offset); err != nil && !errors.Is(err, errDamaged) {
+		return merkle.Hash{}, err
+	}
+	if hash, ok := disk.Unseal(sealed[:], nodeName(level, index)); ok {
+		return merkle.Hash(hash), nil
+	}
+	if level == a.bundleHeight {
+		return a.nodeInBundle(level, index)
+	}
+	right, err := a.Node(level-1, 2*index+1) // first, since it fails at once if the node is due to be filled in
+	if err != nil {
+		return merkle.Hash{}, err
+	}
+	left, err := a.Node(level-1, 2*index)
+	if err != nil {
+		return merkle.Hash{}, err
+	}
+	return merkle.NodeHash(left, right), nil
+}
+
+// rebuiltSlots is what a pass over an entries file found.
+type rebuiltSlots struct {
+	file  fileKey
+	bytes int64
+	slots map[uint64]slot
+}
+
+// serves tells whether the pass still holds for a bundle. Records stay where they are while a file grows.
+func (r *rebuiltSlots) serves(file fileKey, bytes int64, number uint64) bool {
+	if r == nil || r.file != file {
+		return false
+	}
+	_, found := r.slots[number]
+	return r.bytes == bytes || r.bytes < bytes && found
+}
+
+// rebuiltSlot finds a record by reading its whole file. The result serves until another file is read.
+func (a *archive) rebuiltSlot(number uint64) (slot, error) {
+	a.rebuilding.Lock()
+	defer a.rebuilding.Unlock()
+	key := a.entriesFile(number)
+	bytes, err := a.files.size(key)
+	if err != nil {
+		return slot{}, err
+	}
+	found := a.rebuilt.Load()
+	if !found.serves(key, bytes, number) {
+		found = &rebuiltSlots{file: key, bytes: bytes, slots: map[uint64]slot{}}
+		if err := a.findRecords(found); err != nil {
+			return slot{}, err
+		}
+		a.rebuilt.Store(found)
+	}
+	if s, ok := found.slots[number]; ok {
+		return s, nil
+	}
+	return slot{}, errDamaged
+}
+
+// findRecords follows the series of records. After a damaged header it goes on where the index says that
+// a record begins or ends. Searching for the next header instead might find a member's bytes.
+func (a *archive) findRecords(found *rebuiltSlots) error {
+	indexed, err := a.storedSlots(found.file)
+	if err != nil {
+		return err
+	}
+	var boundaries []int64
+	for number, s := range indexed {
+		if !a.holes.has(a.span(number).First) { // The slots of a hole may be those of a file that is gone.
+			boundaries = append(boundaries, s.offset, s.end())
+		}
+	}
+	slices.Sort(boundaries)
+	for offset := int64(0); offset+recordHeaderBytes <= found.bytes; {
+		var header [recordHeaderBytes]byte
+		if err := a.files.read(found.file, header[:], offset); err != nil && !errors.Is(err, errDamaged) {
+			return err
+		}
+		number, length, ok := parseRecordHeader(header[:])
+		if !ok || offset+int64(length) > found.bytes {
+			next, _ := slices.BinarySearch(boundaries, offset+1)
+			if next == len(boundaries) {
+				return nil
+			}
+			offset = boundaries[next]
+			continue
+		}
+		s := slot{offset: offset, length: length}
+		if stored, err := a.loadAt(s, number); err == nil {
+			s.waypoint = stored.waypoint != nil
+			found.slots[number] = s
+		} else if !errors.Is(err, errDamaged) {
+			return err
+		}
+		offset += int64(length)
+	}
+	return nil
+}

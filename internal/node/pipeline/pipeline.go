@@ -1,0 +1,209 @@
+// Package pipeline runs a replica. It feeds it every input in order and hands out the work that it
+// owes, so that nothing the replica does ever waits for a disk or a socket.
+package pipeline
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// A message with more entries than this is applied on another goroutine, while the next is prepared.
+const fewEntries = 96
+
+// Config is what a Pipeline works with.
+type Config struct {
+	Replica *replica.Replica
+	Ledger  *ledger.Ledger
+	State   *state.Machine
+	Counter *platform.Counter
+	Clock   Clock
+	Send    func(to string, build func(buffer []byte) []byte)
+	Log     *slog.Logger
+	// ObserveSync hears how long each sync of the ledger took.
+	ObserveSync func(time.Duration)
+}
+
+// Clock gives the replica its two times.
+type Clock struct {
+	Began time.Time
+	Wall  func() time.Time
+}
+
+// Now reads the clock.
+func (c Clock) Now() replica.Now {
+	return replica.Now{Elapsed: time.Since(c.Began), Wall: entry.TimeOf(c.Wall())}
+}
+
+// Pipeline is safe for concurrent use.
+type Pipeline struct {
+	Config
+	// NeedSnapshot and EraseKey are each raised when the replica asks for that.
+	NeedSnapshot, EraseKey wake.Signal
+
+	turn    turn
+	fatal   chan error
+	stopped chan struct{}
+	workers sync.WaitGroup
+
+	standing   atomic.Pointer[Standing]
+	committed  atomic.Pointer[Committed]
+	round      atomic.Pointer[round] // the one that reads join; it has not begun
+	timeOffset atomic.Int64          // ledger time less the monotonic clock, in milliseconds
+
+	signatures signatureWaits
+	inspecting sync.Mutex // clients can ask for that, so it takes one place in the queue of inputs
+
+	// Only the ordered goroutine touches these.
+	disk        *disk
+	linked      map[string]bool
+	pending     []*Batch
+	previewable []*Batch // those of pending that want a preview, and have had none
+	rounds      []*round
+	served      uint64 // read tickets through this one are confirmed
+}
+
+// New returns a pipeline, which must then be Run.
+func New(config Config) *Pipeline {
+	p := &Pipeline{
+		Config: config, NeedSnapshot: wake.New(), EraseKey: wake.New(),
+		fatal: make(chan error, 1), stopped: make(chan struct{}), linked: map[string]bool{},
+	}
+	p.disk = newDisk(p)
+	p.turn.changed.L, p.turn.passed = &p.turn.mu, make(chan struct{}, 1)
+	p.turn.alarm = time.AfterFunc(time.Hour, p.wake)
+	p.publish(config.Clock.Now())
+	return p
+}
+
+func (p *Pipeline) wake() { p.post(func(replica.Now) {}) }
+
+// Run works until ctx ends or the node cannot go on safely. Nothing of it runs after it returns.
+func (p *Pipeline) Run(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	p.workers.Go(func() { fail(p.disk.write(ctx)) })
+	p.workers.Go(func() { fail(p.disk.count(ctx)) })
+	p.workers.Go(p.order)
+	p.wake()
+	select {
+	case err := <-p.fatal:
+		fail(err)
+	case err := <-p.State.Failed():
+		fail(err)
+	case <-ctx.Done():
+	}
+	p.turn.close()
+	close(p.stopped)
+	p.workers.Wait()
+	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func (p *Pipeline) carryOut(now replica.Now, effects *replica.Effects) {
+	for _, envelope := range effects.Send {
+		p.Send(envelope.To, envelope.Message.Append)
+	}
+	if effects.Sync != nil {
+		p.disk.unwritten.push(effects.Sync)
+	}
+	p.publish(now)
+	p.finishRounds(now, effects.ReadsThrough)
+	p.preview()
+	p.settle()
+	p.giveSignatures(now)
+	for _, fetch := range effects.Fetch {
+		p.workers.Go(func() {
+			loaded := replica.Load(p.Ledger, fetch)
+			p.do(func(now replica.Now) { p.Replica.Fetched(now, fetch, loaded) })
+		})
+	}
+	if effects.NeedSnapshot {
+		p.NeedSnapshot.Raise()
+	}
+	if effects.EraseKey {
+		p.EraseKey.Raise()
+	}
+	for _, event := range effects.Events {
+		p.Log.Info(event)
+	}
+}
+
+// Receive checks a peer's message on the caller's goroutine, as far as that needs no order, and queues it.
+func (p *Pipeline) Receive(from string, frame []byte) error {
+	message, err := replica.Decode(frame)
+	if err != nil {
+		return err
+	}
+	p.Replica.Prepare(message)
+	step := func(now replica.Now) { p.Replica.Step(now, from, message) }
+	if len(message.Entries) > fewEntries {
+		p.post(step)
+	} else {
+		p.do(step)
+	}
+	return nil
+}
+
+// LinkUp tells the replica that messages reach a node by a new link.
+func (p *Pipeline) LinkUp(name string) {
+	p.do(func(replica.Now) {
+		p.linked[name] = true
+		p.Replica.LinkUp(name)
+	})
+}
+
+// LinkDown tells the replica that no link to a node is left.
+func (p *Pipeline) LinkDown(name string) {
+	p.do(func(now replica.Now) {
+		delete(p.linked, name)
+		p.Replica.LinkDown(now, name)
+	})
+}
+
+// AskSnapshot asks the leader for a snapshot point.
+func (p *Pipeline) AskSnapshot() { p.do(p.Replica.AskSnapshot) }
+
+// PassLead returns once another node leads, or none is left to, as when a whole network stops, or ctx ends.
+func (p *Pipeline) PassLead(ctx context.Context) {
+	p.do(p.Replica.PassLead)
+	for standing := p.Standing(); !standing.Alone && (standing.Leads || standing.Leader == ""); standing = p.Standing() {
+		select {
+		case <-standing.Outdated:
+		case <-p.stopped:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Inspect returns the replica's account of itself and its peers, which is empty once the pipeline has stopped.
+func (p *Pipeline) Inspect() (replica.Status, []replica.PeerStatus) {
+	p.inspecting.Lock()
+	defer p.inspecting.Unlock()
+	done := make(chan struct{})
+	var seen replica.Status
+	var seenPeers []replica.PeerStatus
+	p.do(func(replica.Now) {
+		seen, seenPeers = p.Replica.Status(), p.Replica.Peers()
+		close(done)
+	})
+	select {
+	case <-done:
+		return seen, seenPeers
+	case <-p.stopped:
+		return replica.Status{}, nil
+	}
+}

@@ -1,0 +1,120 @@
+package pipeline
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/sig"
+)
+
+// Standing is the node's place in the network. It changes rarely, and is replaced whole.
+type Standing struct {
+	place
+	// Outdated is closed when there is a newer Standing.
+	Outdated chan struct{}
+}
+
+type place struct {
+	Term      uint64
+	Leader    string // empty if unknown
+	Leads     bool
+	Passing   bool // it leads, but takes no writes, because it is passing the lead on
+	Confirmed bool
+	Alone     bool        // it has a link to no other node
+	Directory merkle.Hash // of the committed directory
+}
+
+// Committed is one commit point. It is replaced whole.
+type Committed struct {
+	Size        uint64
+	Certificate *entry.Certificate // for exactly Size; nil at the genesis and just after a snapshot
+	Roster      *governance.Roster
+	// Outdated is closed when there is a newer Committed.
+	Outdated chan struct{}
+}
+
+// Standing returns the node's present place.
+func (p *Pipeline) Standing() *Standing { return p.standing.Load() }
+
+// Committed returns the newest commit point.
+func (p *Pipeline) Committed() *Committed { return p.committed.Load() }
+
+// Time returns about the ledger time that a request would get if it came now.
+func (p *Pipeline) Time() entry.Time {
+	return entry.Time(p.timeOffset.Load()).Add(time.Since(p.Clock.Began))
+}
+
+// AwaitCommit returns the newest commit point once it has at least size entries and a certificate,
+// or nil if that takes longer than wait.
+func (p *Pipeline) AwaitCommit(size uint64, wait time.Duration) *Committed {
+	var timeout <-chan time.Time
+	for {
+		c := p.Committed()
+		if c.Size >= size && c.Certificate != nil {
+			return c
+		}
+		if timeout == nil {
+			timeout = time.After(wait)
+		}
+		select {
+		case <-c.Outdated:
+		case <-timeout:
+			return nil
+		case <-p.stopped:
+			return nil
+		}
+	}
+}
+
+func (p *Pipeline) publish(now replica.Now) {
+	status := p.Replica.Status()
+	p.timeOffset.Store(int64(p.Replica.Time(now).Add(-now.Elapsed)))
+	committed := p.Committed()
+	certificate := status.Certificate
+	if certificate != nil && certificate.Size != status.Commit {
+		certificate = nil
+	}
+	if old := committed; old == nil || old.Size != status.Commit || old.Certificate == nil && certificate != nil {
+		view := p.State.View()
+		committed = &Committed{Size: status.Commit, Certificate: certificate, Roster: view.Roster(), Outdated: make(chan struct{})}
+		view.Release()
+		if old == nil || old.Roster != committed.Roster {
+			sig.Expect(signingKeys(committed.Roster))
+			for _, span := range committed.Roster.Lost {
+				p.Ledger.AcceptLoss(ledger.Span(span))
+			}
+		}
+		if p.committed.Store(committed); old != nil {
+			close(old.Outdated)
+		}
+	}
+	here := place{
+		Term: status.Term, Leader: status.Leader, Leads: status.Leads, Passing: status.Passing,
+		Confirmed: status.Confirmed, Alone: len(p.linked) == 0, Directory: committed.Roster.Directory().Hash(),
+	}
+	if old := p.Standing(); old == nil || old.place != here {
+		if p.standing.Store(&Standing{place: here, Outdated: make(chan struct{})}); old != nil {
+			close(old.Outdated)
+		}
+	}
+}
+
+// signingKeys returns the keys that sign under load. A node gets ready for them while it waits for its
+// peers, since what follows a start is often a backlog.
+func signingKeys(roster *governance.Roster) (keys []sig.PublicKey) {
+	for _, voter := range roster.Current.Voters {
+		keys = append(keys, voter.Key)
+	}
+	for _, member := range roster.Members {
+		for _, key := range member.Keys {
+			if !member.Left && !key.Governance && !key.Revoked {
+				keys = append(keys, key.Public)
+			}
+		}
+	}
+	return keys
+}

@@ -1,0 +1,170 @@
+package platform
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/nodedir"
+)
+
+func check(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNoCounterTrustsAnothersStamp(t *testing.T) {
+	fs := vfs.NewMem()
+	owners := []Owner{owner, {Node: "n2"}, {Ledger: entry.ID{1}, Node: "n1"}}
+	var counters []*Counter
+	for _, o := range owners {
+		c, err := OpenCounter(fs, "platform", o)
+		check(t, err)
+		_, err = c.Found()
+		_, beginning := c.Begin()
+		check(t, err, beginning)
+		counters = append(counters, c)
+	}
+	for i, c := range counters {
+		for j, other := range counters {
+			if c.Trusts(other.last) != (i == j) {
+				t.Errorf("the trust of %v in the disk of %v is %t", owners[i], owners[j], i != j)
+			}
+		}
+	}
+	check(t, fs.Rename("platform/"+owners[1].fileName(), counterPath))
+	if c, _, _ := beginCounter(t, fs); c.Trusts(counters[1].last) {
+		t.Error("n2's disk is trusted beside n2's counter under n1's name")
+	}
+}
+
+func TestADisownedCounterTrustsOnlyLaterDisks(t *testing.T) {
+	fs := vfs.NewMem()
+	c, start, _ := beginCounter(t, fs)
+	advance(t, c, Stamp{start, 1})
+	check(t, c.Disown())
+	c, later, _ := beginCounter(t, fs)
+	if c.Trusts(Stamp{start, 1}) || c.Trusts(Stamp{start, 2}) {
+		t.Error("it trusts a disk from before")
+	}
+	advance(t, c, Stamp{later, 1})
+	if c, _, _ = beginCounter(t, fs); !c.Trusts(Stamp{later, 1}) {
+		t.Error("it does not trust a disk that was stamped since")
+	}
+}
+
+// oldNode is a node as release 0.1.0 left it.
+type oldNode struct {
+	*nodedir.Node
+	t *testing.T
+}
+
+// tick outlasts the steps of a file system's clock.
+const tick = 20 * time.Millisecond
+
+func newOldNode(t *testing.T, start uint64, last Stamp) oldNode {
+	dir := t.TempDir()
+	n := oldNode{&nodedir.Node{DataDir: filepath.Join(dir, "data"), Settings: nodedir.Settings{Name: "n1", Platform: dir}}, t}
+	check(t, os.MkdirAll(n.path("ledger"), 0o700), os.WriteFile(n.path("ledger-id"), nil, 0o600), os.WriteFile(n.path("ledger/1.log"), nil, 0o600))
+	time.Sleep(tick)
+	record := []byte{1}
+	for _, field := range []uint64{9, start, last.Start, last.Sync} {
+		record = binary.LittleEndian.AppendUint64(record, field)
+	}
+	check(t, os.WriteFile(filepath.Join(dir, "n1.counter"), disk.Seal(record, 0, 0), 0o600))
+	time.Sleep(tick)
+	return n
+}
+
+func (n oldNode) path(name string) string { return filepath.Join(n.DataDir, name) }
+
+// start runs one start of the node of that name in a ledger.
+func (n oldNode) start(ledger entry.ID, use func(c *Counter, start uint64)) {
+	c, err := OpenNodeCounter(vfs.Default, ledger, n.Node)
+	check(n.t, err)
+	start, err := c.Begin()
+	check(n.t, err)
+	use(c, start)
+	check(n.t, c.Close())
+}
+
+func TestAnOldCounterTrustsOnlyTheStampsThatItsDiskCouldHave(t *testing.T) {
+	newOldNode(t, 4, Stamp{3, 50}).start(entry.ID{}, func(c *Counter, _ uint64) {
+		for stamp, want := range map[Stamp]bool{
+			{}: false, {3, 49}: false, {2, 60}: false, {3, 83}: false, {4, 33}: false, {5, 1}: false,
+			{3, 50}: true, {3, 82}: true, {4, 1}: true,
+		} {
+			if c.Trusts(stamp) != want || c.MayOwn(stamp) != want {
+				t.Errorf("trust in %v is not %t", stamp, want)
+			}
+		}
+	})
+}
+
+func TestAnOldDiskThatHasNotStayedInPlaceIsUnproven(t *testing.T) {
+	for name, change := range map[string]func(n oldNode) error{
+		"copied in": func(n oldNode) error {
+			return errors.Join(os.Rename(n.DataDir, n.DataDir+"2"), os.CopyFS(n.DataDir, os.DirFS(n.DataDir+"2")))
+		},
+		"moved in": func(n oldNode) error {
+			return errors.Join(os.Rename(n.DataDir, n.DataDir+"2"), os.Rename(n.DataDir+"2", n.DataDir))
+		},
+		"linked in": func(n oldNode) error {
+			return errors.Join(os.Rename(n.DataDir, n.DataDir+"2"), os.Symlink(n.DataDir+"2", n.DataDir))
+		},
+		"copied with the platform": func(n oldNode) error {
+			return os.WriteFile(filepath.Join(n.Settings.Platform, keyFile), nil, 0o600)
+		},
+		"written over": func(n oldNode) error { return os.WriteFile(n.path("ledger-id"), []byte("x"), 0o600) },
+		"an older volume": func(n oldNode) error {
+			return os.Chtimes(n.path("ledger/1.log"), time.Time{}, time.Now().Add(-time.Minute))
+		},
+	} {
+		n, stamp := newOldNode(t, 3, Stamp{3, 50}), Stamp{3, 50}
+		check(t, change(n))
+		n.start(entry.ID{}, func(c *Counter, _ uint64) {
+			if c.Trusts(stamp) || !c.MayOwn(stamp) {
+				t.Errorf("%s: trusted is %t, and possible %t", name, c.Trusts(stamp), c.MayOwn(stamp))
+			}
+		})
+	}
+}
+
+func TestAnOldCounterServesItsOwnNodeUntilTheNewOneHasAdvanced(t *testing.T) {
+	n, old, trial := newOldNode(t, 3, Stamp{3, 50}), Stamp{3, 50}, entry.ID{1}
+	n.start(trial, func(c *Counter, start uint64) {
+		if _, err := c.Found(); err == nil || c.Trusts(Stamp{2, 7}) {
+			t.Error("a namesake is founded, or its disk trusted")
+		}
+		advance(t, c, Stamp{start, 1})
+	})
+	for _, advances := range []bool{false, true} {
+		n.start(entry.ID{}, func(c *Counter, start uint64) {
+			if !c.Trusts(old) {
+				t.Fatal("the node's own disk is not trusted")
+			}
+			if advances {
+				advance(t, c, Stamp{start, 1})
+			}
+		})
+	}
+	for _, lost := range []bool{false, true} {
+		if lost {
+			check(t, os.Remove(filepath.Join(n.Settings.Platform, owner.fileName())))
+		}
+		n.start(entry.ID{}, func(c *Counter, _ uint64) {
+			if c.Trusts(old) || c.MayOwn(old) {
+				t.Errorf("a backup from before the upgrade passes; the new counter is lost: %t", lost)
+			}
+		})
+	}
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
+)
+
+// maxBacklogBytes bounds the changes that wait in memory for the state store.
+const maxBacklogBytes = 256 << 20
+
+// log is the core's consensus.Log. It keeps the ledger and the state at the same tip.
+type log struct {
+	ledger *ledger.Ledger
+	state  *state.Machine
+
+	stamp    platform.Stamp  // the last that this start has used
+	cut      *ledger.Batch   // by the Ready under way
+	unsynced []*ledger.Batch // handed out, in order
+
+	// The Merkle root at the tip is wanted twice for each root entry: by the core and by apply.
+	tree     merkle.Hash
+	treeSize uint64
+}
+
+func (l *log) Size() uint64               { return l.ledger.Size() }
+func (l *log) Term() uint64               { return l.state.Term() }
+func (l *log) Time() entry.Time           { return l.state.Time() }
+func (l *log) Roster() *governance.Roster { return l.state.Roster() }
+func (l *log) Whole() bool                { return l.ledger.Whole() }
+func (l *log) Congested() bool            { return l.state.Backlog() > maxBacklogBytes }
+
+func (l *log) Root() merkle.Hash {
+	if size := l.ledger.Size(); size != l.treeSize {
+		l.tree, l.treeSize = l.ledger.Root(), size
+	}
+	return l.tree
+}
+
+func (l *log) RootAt(size uint64) (merkle.Hash, error) { return l.ledger.RootAt(size) }
+
+func (l *log) EdgeAt(size uint64) (*merkle.Edge, error) { return merkle.EdgeAt(l.ledger, size) }
+
+func (l *log) Holds(position uint64, unit *state.Unit) bool {
+	for i, leaf := range unit.Leaves {
+		if held, err := l.ledger.Node(0, position+uint64(i)); err != nil || held != leaf {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *log) Recent(from, end uint64, maxBytes int) ([][]byte, bool) {
+	return l.ledger.Recent(from, end, maxBytes)
+}
+
+func (l *log) Prove(position, size uint64) ([]merkle.Hash, error) {
+	return merkle.ProveInclusion(l.ledger, position, size)
+}
+
+func (l *log) NextRoot(term uint64, leader string, date entry.Time) *entry.Root {
+	return l.state.NextRoot(term, leader, date, l)
+}
+
+func (l *log) Append(unit *state.Unit) error {
+	if err := l.state.Apply(unit, l); err != nil {
+		return err
+	}
+	l.ledger.Append(unit.Entries, unit.Leaves)
+	return nil
+}
+
+func (l *log) AppendOwn(e []byte) (*state.Unit, error) {
+	units, err := l.state.PrepareEntries([][]byte{e}, false)
+	if err != nil {
+		return nil, err
+	}
+	return units[0], l.Append(units[0])
+}
+
+func (l *log) AppendRequest(request *state.Request, date entry.Time) (*state.Unit, []state.Outcome) {
+	unit, outcomes := l.state.Build(request, date)
+	if unit != nil {
+		l.ledger.Append(unit.Entries, unit.Leaves)
+	}
+	return unit, outcomes
+}
+
+func (l *log) Truncate(size uint64) {
+	l.state.Rollback(size)
+	l.ledger.Truncate(size)
+	l.treeSize = 0
+}
+
+func (l *log) Commit(certificate *entry.Certificate) {
+	l.ledger.Commit(certificate)
+	l.state.Commit(certificate.Size)
+}
+
+func (l *log) SetVote(term uint64, votedFor string) { l.ledger.SetVote(term, votedFor) }
+
+func (l *log) Flush(stamped bool) uint64 {
+	var stamp platform.Stamp
+	if stamped {
+		l.stamp.Sync++
+		stamp = l.stamp
+	}
+	l.cut = l.ledger.Cut(stamp)
+	l.unsynced = append(l.unsynced, l.cut)
+	return l.cut.Sequence
+}
+
+// synced lets the state store advance, but never past a certificate that is on disk: after a crash
+// the store must not be ahead of what the ledger knows to be committed.
+func (l *log) synced(sequence uint64) {
+	var certified uint64
+	for len(l.unsynced) > 0 && l.unsynced[0].Sequence <= sequence {
+		certified = l.unsynced[0].Certified
+		l.unsynced = slices.Delete(l.unsynced, 0, 1)
+	}
+	if certified > 0 {
+		l.state.Durable(certified)
+	}
+}

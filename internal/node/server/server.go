@@ -1,0 +1,290 @@
+// Package server answers clients. It knows rows and entries, not documents.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/admission"
+	"tidewater.example/tidewater/internal/node/hub"
+	"tidewater.example/tidewater/internal/node/pipeline"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/sig"
+)
+
+const (
+	// Limits on what one connection has open at a time. Past them the answer is "busy".
+	maxOpenCalls = 4096
+	// A key that the ledger does not know may only look for the leader and the directory.
+	maxOpenStrangerCalls = 8
+	// Anyone can make such a key, so together they get only a few of the node's connections.
+	maxStrangers = 256
+	// How long a node that is behind a session waits to catch up.
+	sessionWait = 250 * time.Millisecond
+)
+
+// Config is what a Server works with.
+type Config struct {
+	Name     string
+	Pipeline *pipeline.Pipeline
+	Status   func() *protocol.Status
+	// Directory returns the newest proof of the directory that this node has from any source, or nil.
+	Directory func() *protocol.DirectoryReply
+	Metrics   *Metrics
+}
+
+// Server is safe for concurrent use.
+type Server struct {
+	Config
+	queue     *admission.Queue[writeCall]
+	settled   chan *flight
+	repeats   chan repeat
+	hub       *hub.Hub
+	outlook   atomic.Pointer[outlook]
+	strangers atomic.Int32 // connections that were opened under an unknown key
+	bulk      bulkSlots
+	workers   sync.WaitGroup
+}
+
+// Start returns a server that runs until ctx ends.
+func Start(ctx context.Context, config Config) (*Server, error) {
+	threads := runtime.GOMAXPROCS(0)
+	connections, err := hub.Start(ctx, threads)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		Config: config, hub: connections, queue: admission.NewQueue[writeCall](time.Now),
+		settled: make(chan *flight, admission.MaxTickets), repeats: make(chan repeat, admission.MaxTickets),
+		bulk: bulkSlots{all: make(chan struct{}, max(1, threads/4))},
+	}
+	context.AfterFunc(ctx, s.queue.Close)
+	s.announce(s.outlookOf(s.Pipeline.Standing()))
+	s.workers.Go(func() { s.followOutlook(ctx) })
+	for range threads {
+		s.workers.Go(s.prepareWrites)
+		s.workers.Go(func() { s.answerWrites(ctx) })
+		s.workers.Go(func() { s.answerRepeats(ctx) })
+	}
+	return s, nil
+}
+
+// Wait returns once nothing of the server runs. Its context must have ended.
+func (s *Server) Wait() {
+	s.hub.Wait()
+	s.workers.Wait()
+}
+
+// session is one client connection.
+type session struct {
+	*Server
+	ctx   context.Context
+	conn  *hub.Conn
+	key   sig.PublicKey
+	party string       // whose key that was when the connection opened
+	open  atomic.Int32 // calls other than writes
+
+	previews atomic.Bool        // the client has asked for them
+	partial  *entry.Certificate // the last one sent; only the ordered goroutine uses it
+
+	abridged  atomic.Bool        // the client has asked for that
+	abridgers protocol.Abridgers // guarded by the connection's lock
+
+	// Only read uses these.
+	roster  *governance.Roster
+	reader  string                         // whose key it is, by that roster
+	left    bool                           // whether that is a member that has left
+	offers  []*admission.Ticket[writeCall] // that have yet to be queued
+	offered int                            // their writes
+	gets    []getCall                      // that have yet to begin
+	hungUp  bool
+
+	mu          sync.Mutex         // keeps a certificate and the reply that cites it together
+	certificate *entry.Certificate // the last one sent
+}
+
+// Serve begins to answer the calls on a connection, whose other end holds key, until its socket closes.
+func (s *Server) Serve(conn *tls.Conn, socket *hub.Socket, key sig.PublicKey) {
+	ctx := socket.Context()
+	party, known := s.Pipeline.Committed().Roster.Reader(key)
+	if !known {
+		context.AfterFunc(ctx, func() { s.strangers.Add(-1) })
+		if s.strangers.Add(1) > maxStrangers {
+			_ = socket.Close()
+			return
+		}
+	}
+	s.Metrics.connections.Inc()
+	context.AfterFunc(ctx, s.Metrics.connections.Dec)
+	c := &session{Server: s, ctx: ctx, conn: s.hub.Take(conn, socket, protocol.MaxCallSize), key: key, party: party}
+	c.conn.Listen(party, c.read)
+}
+
+// read starts on the calls that have come. Those that came together go on together: reads then share
+// one barrier and one goroutine.
+func (c *session) read() error {
+	defer c.moveWrites()
+	defer c.moveGets()
+	for !c.hungUp {
+		data, err := c.conn.ReadFrame()
+		if err != nil && !errors.Is(err, transport.ErrFrameTooLarge) {
+			return err
+		}
+		var frame protocol.Frame
+		if err == nil {
+			frame, err = protocol.ParseFrame(data)
+		}
+		if err != nil {
+			c.hangUp(err)
+			break
+		}
+		if c.dispatch(frame); len(c.gets) == maxGetsTogether {
+			c.moveGets()
+		}
+	}
+	return c.conn.Drain()
+}
+
+// hangUp says why the stream cannot go on, under call number 0, and gives the client a moment to read it.
+// Closing with input unread would reset the connection, and the reason could be lost.
+func (c *session) hangUp(why error) {
+	c.fail(0, protocol.Failf(protocol.CodeInvalid, "%v", why))
+	c.hungUp = true
+	time.AfterFunc(time.Second, func() { _ = c.conn.Close() })
+}
+
+// dispatch starts on one call. It never waits, so a ping is answered whatever the backlog.
+func (c *session) dispatch(frame protocol.Frame) {
+	if roster := c.Pipeline.Committed().Roster; roster != c.roster {
+		c.moveWrites()
+		c.roster = roster
+		c.reader, _ = roster.Reader(c.key)
+		member, _ := roster.Member(c.reader)
+		c.left = member.Left
+	}
+	var err error
+	if c.left {
+		err = c.confine(frame)
+	}
+	switch kind := frame.Kind; {
+	case err != nil:
+	case kind == protocol.KindWatch:
+		err = c.watch(frame)
+	case kind == protocol.KindDirectory:
+		err = c.answer(frame.Call, c.directory)
+	case c.reader == "":
+		err = protocol.Failf(protocol.CodeForbidden, "node %s knows no member or auditor with this connection's key", c.Name)
+	case kind == protocol.KindWrite:
+		err = c.write(frame)
+	case kind == protocol.KindPreviews:
+		c.previews.Store(true)
+		c.reply(frame.Call, protocol.Raw(nil), nil)
+	case kind == protocol.KindAbridge:
+		c.abridged.Store(true)
+		c.reply(frame.Call, protocol.Raw(nil), nil)
+	case kind == protocol.KindSignature:
+		err = parseAndAnswer(c, frame, protocol.ParseAskSignature, c.signature)
+	case kind == protocol.KindGet:
+		call := getCall{number: frame.Call}
+		if call.Get, err = protocol.ParseGet(frame.Body); err == nil {
+			c.gets = append(c.gets, call)
+		}
+	case kind == protocol.KindScan:
+		err = parseAndAnswer(c, frame, protocol.ParseScan, c.scan)
+	case kind == protocol.KindEntries:
+		err = parseAndAnswer(c, frame, protocol.ParseEntries, c.entries)
+	case kind == protocol.KindEvents:
+		err = parseAndAnswer(c, frame, protocol.ParseEvents, c.events)
+	case kind == protocol.KindReceipt && c.left:
+		member := c.reader
+		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Receipt], func(call *protocol.Receipt) (protocol.Body, error) {
+			return c.formerReceipt(member, call)
+		})
+	case kind == protocol.KindReceipt:
+		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Receipt], c.receipt)
+	case kind == protocol.KindConsistency:
+		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Consistency], c.consistency)
+	case kind == protocol.KindStatus:
+		err = c.answer(frame.Call, func() (protocol.Body, error) { return protocol.JSON(c.Status()), nil })
+	default:
+		err = protocol.Failf(protocol.CodeInvalid, "calls of kind %d are unknown to this release", kind)
+	}
+	if err != nil {
+		c.fail(frame.Call, asFailure(err, protocol.CodeInvalid))
+	}
+}
+
+func parseAndAnswer[T any](c *session, frame protocol.Frame, parse func([]byte) (T, error), work func(T) (protocol.Body, error)) error {
+	call, err := parse(frame.Body)
+	if err != nil {
+		return err
+	}
+	return c.answer(frame.Call, func() (protocol.Body, error) { return work(call) })
+}
+
+// answer does work on a goroutine of its own, and sends the result.
+func (c *session) answer(call uint64, work func() (protocol.Body, error)) error {
+	return c.spawn(1, func() {
+		body, err := work()
+		c.reply(call, body, err)
+	})
+}
+
+// spawn runs work, which answers the given number of calls, unless too many are open.
+func (c *session) spawn(calls int, work func()) error {
+	err := c.admit(calls)
+	if err == nil {
+		c.workers.Go(func() {
+			defer c.open.Add(-int32(calls))
+			work()
+		})
+	}
+	return err
+}
+
+// admit counts calls as open, unless that would make too many.
+func (c *session) admit(calls int) error {
+	limit := maxOpenCalls
+	if c.reader == "" {
+		limit = maxOpenStrangerCalls
+	}
+	if int(c.open.Load())+calls > limit {
+		return protocol.Failf(protocol.CodeBusy, "this connection has too many calls open; the limit is %d", limit)
+	}
+	c.open.Add(int32(calls))
+	return nil
+}
+
+// reply sends body or, if there is one, err. An error with no code is trouble of this node's own.
+func (c *session) reply(call uint64, body protocol.Body, err error) {
+	if err != nil {
+		c.fail(call, asFailure(err, protocol.CodeUnavailable))
+		return
+	}
+	c.send(protocol.KindReply, call, body)
+}
+
+func (c *session) fail(call uint64, failure *protocol.Failure) {
+	c.Metrics.failures.WithLabelValues(failure.Code.String()).Inc()
+	c.send(protocol.KindFailure, call, failure)
+}
+
+func (c *session) send(kind protocol.Kind, call uint64, body protocol.Body) {
+	c.conn.Send(func(b []byte) []byte { return body.Append(protocol.Begin(b, kind, call)) })
+}
+
+func asFailure(err error, otherwise protocol.Code) *protocol.Failure {
+	var failure *protocol.Failure
+	if errors.As(err, &failure) {
+		return failure
+	}
+	return protocol.Failf(otherwise, "%v", err)
+}

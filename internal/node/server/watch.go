@@ -1,0 +1,73 @@
+package server
+
+import (
+	"context"
+
+	"tidewater.example/tidewater/internal/node/pipeline"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// outlook is what clients are told of the network.
+type outlook struct {
+	protocol.Outlook
+	current context.Context // ends when there is another
+	outdate context.CancelFunc
+}
+
+func (s *Server) outlookOf(standing *pipeline.Standing) protocol.Outlook {
+	o := protocol.Outlook{Term: standing.Term, Leader: standing.Leader, Directory: standing.Directory}
+	if o.Leader == s.Name && (!standing.Leads || standing.Passing) {
+		o.Leader = ""
+	}
+	return o
+}
+
+// announce makes an outlook the present one, and only then ends the Watch calls on the last.
+func (s *Server) announce(o protocol.Outlook) {
+	current, outdate := context.WithCancel(context.Background())
+	if last := s.outlook.Swap(&outlook{o, current, outdate}); last != nil {
+		last.outdate()
+	}
+}
+
+// followOutlook announces every change until ctx ends.
+func (s *Server) followOutlook(ctx context.Context) {
+	for ctx.Err() == nil {
+		standing := s.Pipeline.Standing()
+		if o := s.outlookOf(standing); o != s.outlook.Load().Outlook {
+			s.announce(o)
+		}
+		select {
+		case <-standing.Outdated:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Server) pulse() *protocol.Pulse {
+	return &protocol.Pulse{Outlook: s.outlook.Load().Outlook, Time: s.Pipeline.Time()}
+}
+
+// watch waits without a goroutine, since every client keeps one such call open at every node.
+func (c *session) watch(frame protocol.Frame) error {
+	call, err := protocol.ParseWatch(frame.Body)
+	if err != nil {
+		return err
+	}
+	o, number := c.outlook.Load(), frame.Call
+	if call.Wait == 0 || call.Known != o.Outlook {
+		c.reply(number, c.pulse(), nil)
+		return nil
+	}
+	if err := c.admit(1); err != nil {
+		return err
+	}
+	waiting, end := context.WithTimeout(o.current, call.Wait)
+	release := context.AfterFunc(c.ctx, end)
+	context.AfterFunc(waiting, func() {
+		release()
+		c.open.Add(-1)
+		c.reply(number, c.pulse(), nil)
+	})
+	return nil
+}

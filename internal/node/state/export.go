@@ -1,0 +1,175 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/state/lthash"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/rules"
+)
+
+// MaxRanges bounds the ranges of a snapshot.
+const MaxRanges = 1 << 14
+
+// rangeBytes is the size to aim for in a range: small enough to share among cores and to fetch again.
+const rangeBytes = 16 << 20
+
+// stateSpans is all keys but the progress and the index rows.
+var stateSpans = []KeyRange{
+	{Start: []byte{progressPrefix + 1}, End: []byte{rules.IndexPrefix}},
+	{Start: []byte{rules.IndexPrefix + 1}},
+}
+
+// Snapshot is the state rows as they were pinned at a root entry. It is safe for concurrent use.
+type Snapshot struct {
+	pins   *pins
+	pin    *pin
+	broken atomic.Bool
+}
+
+// Snapshots returns the sizes at which the store is pinned on disk, in ascending order. Any goroutine may call it.
+func (m *Machine) Snapshots() []uint64 {
+	if s, onDisk := m.store.(*diskStore); onDisk {
+		return s.pins.sizes()
+	}
+	return nil
+}
+
+// OpenSnapshot opens a snapshot, which then stays until it is closed. Any goroutine may call it.
+func (m *Machine) OpenSnapshot(size uint64) (*Snapshot, error) {
+	s, onDisk := m.store.(*diskStore)
+	if !onDisk {
+		return nil, ErrNoSnapshot
+	}
+	found, err := s.pins.acquire(size)
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{pins: s.pins, pin: found}, nil
+}
+
+// Close must be called once, after all other calls have returned.
+func (s *Snapshot) Close() error { return s.pins.release(s.pin, s.broken.Load()) }
+
+// Ranges cuts all keys into ranges of similar size. Every node can serve any node's ranges.
+func (s *Snapshot) Ranges() ([]KeyRange, error) {
+	cuts, total, err := tableStarts(s.pin.db)
+	if err != nil {
+		return nil, err
+	}
+	goal := max(rangeBytes, 2*total/MaxRanges)
+	var ranges []KeyRange
+	var next KeyRange
+	for _, cut := range append(cuts, nil) {
+		if next.End = cut; len(ranges) == MaxRanges-1 {
+			next.End = nil
+		}
+		if next.Bytes, err = s.estimate(next); err != nil {
+			return nil, err
+		}
+		if next.End == nil {
+			break
+		}
+		if next.Bytes >= goal {
+			ranges, next = append(ranges, next), KeyRange{Start: cut}
+		}
+	}
+	return append(ranges, next), nil
+}
+
+// tableStarts returns, in order, the state keys at which a store's files begin, and the size of all files.
+func tableStarts(db *pebble.DB) (keys [][]byte, total uint64, err error) {
+	levels, err := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if key := table.Smallest.UserKey; isStateKey(key) {
+			keys = append(keys, bytes.Clone(key))
+		}
+		total += table.Size
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal), total, err
+}
+
+func (s *Snapshot) estimate(r KeyRange) (total uint64, err error) {
+	for _, span := range stateParts(r) {
+		if len(span.End) == 0 {
+			span.End = append(slices.Clip(span.Start), 0xff)
+			span.End[0] = 0xff
+		}
+		size, err := s.pin.db.EstimateDiskUsage(span.Start, span.End)
+		if err != nil {
+			return 0, err
+		}
+		total += size
+	}
+	return total, nil
+}
+
+// stateParts returns the parts of a range that can hold state rows.
+func stateParts(r KeyRange) (parts []KeyRange) {
+	for _, span := range stateSpans {
+		if bytes.Compare(r.Start, span.Start) > 0 {
+			span.Start = r.Start
+		}
+		if len(r.End) > 0 && span.contains(r.End) {
+			span.End = r.End
+		}
+		if span.contains(span.Start) && r.contains(span.Start) {
+			parts = append(parts, span)
+		}
+	}
+	return parts
+}
+
+func (s *Snapshot) visit(r KeyRange, visit func(key, value []byte) bool) error {
+	it, err := s.pin.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	for _, span := range stateParts(r) {
+		if err = visitRows(it, span, visit); err != nil || it.Valid() {
+			break
+		}
+	}
+	if err = errors.Join(err, it.Close()); pebble.IsCorruptionError(err) {
+		s.broken.Store(true)
+	}
+	return err
+}
+
+// Export writes the rows of a range in order: each is its key and its value, after their lengths
+// as varints. An empty key ends the stream.
+func (s *Snapshot) Export(w io.Writer, r KeyRange) error {
+	const chunkBytes = 256 << 10
+	chunk := make([]byte, 0, chunkBytes+1024)
+	var writeErr error
+	err := s.visit(r, func(key, value []byte) bool {
+		if chunk = entry.AppendBytes(entry.AppendBytes(chunk, key), value); len(chunk) >= chunkBytes {
+			_, writeErr = w.Write(chunk)
+			chunk = chunk[:0]
+		}
+		return writeErr == nil
+	})
+	if err = errors.Join(err, writeErr); err == nil {
+		_, err = w.Write(append(chunk, 0))
+	}
+	return err
+}
+
+// Digest hashes the rows of a range. It shows which source has sent bad rows.
+func (s *Snapshot) Digest(r KeyRange) (merkle.Hash, error) {
+	hasher := lthash.NewHasher()
+	err := s.visit(r, func(key, value []byte) bool {
+		hasher.Add(key, value)
+		return true
+	})
+	sum := hasher.Finish()
+	return sum.Digest(), err
+}

@@ -1,0 +1,156 @@
+// Package state applies entries to the ledger's rows. One deterministic apply serves the leader, the
+// followers, replay after a crash and auditors.
+//
+// An entry passes four marks, in order:
+//
+//	prepared   parsed, hashed, its signature checked and its rows fetched, on any goroutine
+//	applied    by the one ordered goroutine, in memory; it may still be rolled back
+//	committed  visible to Views
+//	durable    committed and synced in the ledger; the store may now take it, in the background
+//
+// The store has no log. It saves its position and digest atomically with its rows, so after a crash
+// it is the exact state at some earlier root entry, and the ledger is replayed from there.
+package state
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/state/lthash"
+	"tidewater.example/tidewater/merkle"
+)
+
+var (
+	// ErrDamaged means that the store cannot be read, and must be rebuilt from the ledger or a snapshot.
+	ErrDamaged = errors.New("the state store is damaged")
+	// ErrStopped marks a failure of this node, as opposed to an invalid entry. The machine applies
+	// nothing after it.
+	ErrStopped = errors.New("the state has stopped")
+	// ErrClosed is what a read gets after Close.
+	ErrClosed = errors.New("the state store is closed")
+)
+
+// Machine is the state of one ledger. Methods belong to the one ordered goroutine unless they say otherwise.
+type Machine struct {
+	genesis *governance.Genesis
+	id      entry.ID
+	store   store
+	table   *table
+	inline  bool // no goroutines: all work is done by its caller
+	failure *failure
+
+	tip    point
+	points []point // the end of each uncommitted unit
+	txn    txn
+	digest digester
+
+	allowances allowances // as leader
+
+	tipRoster atomic.Pointer[governance.Roster] // for checking signatures ahead of apply
+	committed atomic.Pointer[batch]
+	trailer   trailer
+}
+
+// point is what the machine knows at a unit's end, besides its rows.
+type point struct {
+	size   uint64
+	time   entry.Time
+	term   uint64
+	leader string
+	roster *governance.Roster
+	bytes  int64 // of all changes since the machine was opened
+
+	// Set after the genesis and root entries, the only places where the state can be committed.
+	sum      *lthash.Sum
+	snapshot bool
+}
+
+// NewInMemory returns a machine that starts no goroutine and reads no clock, so a simulation replays exactly.
+func NewInMemory(genesis *governance.Genesis, s *MemoryStore) *Machine {
+	m, err := newMachine(genesis, s, s.progress(), newFailure(), true)
+	if err != nil {
+		panic(fmt.Sprintf("opening a memory store: %v", err))
+	}
+	return m
+}
+
+func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, inline bool) (*Machine, error) {
+	m := &Machine{genesis: genesis, id: genesis.ID(), store: s, table: newTable(s, inline), inline: inline, failure: f}
+	m.tip = point{size: at.size, time: at.time, term: at.term, leader: at.leader, sum: &at.sum}
+	if at.size > 0 {
+		if at.ledger != m.id {
+			return nil, fmt.Errorf("%w: it belongs to ledger %v, not %v", ErrDamaged, at.ledger, m.id)
+		}
+		row, err := s.get(governance.RosterKey)
+		if err != nil {
+			return nil, err
+		}
+		if m.tip.roster, err = governance.DecodeRoster(row); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+	}
+	m.tipRoster.Store(m.tip.roster)
+	m.txn.table, m.digest.sum = m.table, at.sum
+	first := &batch{point: m.tip}
+	m.committed.Store(first)
+	m.trailer.start(m, first)
+	return m, nil
+}
+
+// Size returns the number of entries applied.
+func (m *Machine) Size() uint64 { return m.tip.size }
+
+// Time returns the ledger time at the tip.
+func (m *Machine) Time() entry.Time { return m.tip.time }
+
+// Term returns the term of the last root entry, or 0 if there is none.
+func (m *Machine) Term() uint64 { return m.tip.term }
+
+// Roster returns the roster at the tip, or nil before the genesis. Any goroutine may call it.
+func (m *Machine) Roster() *governance.Roster { return m.tipRoster.Load() }
+
+// Digest returns the digest of all rows at the tip.
+func (m *Machine) Digest() merkle.Hash { return m.digest.settle(m.txn.log).Digest() }
+
+// Backlog returns the bytes of changes that are not yet in the store.
+func (m *Machine) Backlog() int64 { return m.tip.bytes - m.trailer.stored.Load().bytes }
+
+// Failed delivers the first failure, which wraps ErrStopped. The node must then stop.
+func (m *Machine) Failed() <-chan error { return m.failure.report }
+
+// Close saves all that is durable, and closes the store.
+func (m *Machine) Close() error { return m.trailer.close() }
+
+// failure holds the first error that stopped the machine or its store.
+type failure struct {
+	once   sync.Once
+	first  atomic.Pointer[error]
+	report chan error
+	done   chan struct{}
+}
+
+func newFailure() *failure {
+	return &failure{report: make(chan error, 1), done: make(chan struct{})}
+}
+
+// set records a failure, and returns the first.
+func (f *failure) set(cause error) error {
+	f.once.Do(func() {
+		err := fmt.Errorf("%w: %w", ErrStopped, cause)
+		f.first.Store(&err)
+		f.report <- err
+		close(f.done)
+	})
+	return f.err()
+}
+
+func (f *failure) err() error {
+	if err := f.first.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

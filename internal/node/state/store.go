@@ -1,0 +1,91 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/state/lthash"
+)
+
+// store holds the rows at some durable root entry. Only the trailer writes to it; anyone may read.
+type store interface {
+	// get returns a state row, or nil if there is none.
+	get(key []byte) ([]byte, error)
+	// load reads the rows of new slots, and calls found for each that it can read. It may reorder them.
+	load(slots []*slot)
+	// scan tells begin the store's size, then visits the rows in span as they were at that size,
+	// until visit returns false. The bytes are only lent.
+	scan(span KeyRange, begin func(size uint64), visit func(key, value []byte) bool) error
+	// write changes the rows, their index rows and the progress at once. A crash may lose the last
+	// few writes, but never a part of one.
+	write(rows []rowChange, at *progress) error
+	// pin keeps a copy of the present state, whose size is given, for joiners.
+	pin(size uint64) error
+	close() error
+}
+
+// rowChange is the net change of a row. Nil stands for no row.
+type rowChange struct{ key, previous, value []byte }
+
+var errScanPrefix = errors.New("a scan needs a prefix that names a kind of row")
+
+// KeyRange is the keys from Start up to, but not including, End. An empty End means no limit.
+type KeyRange struct {
+	Start, End []byte
+	Bytes      uint64 // an estimate of its size in a snapshot
+}
+
+func (r KeyRange) contains(key []byte) bool {
+	return bytes.Compare(key, r.Start) >= 0 && (len(r.End) == 0 || bytes.Compare(key, r.End) < 0)
+}
+
+// prefixEnd returns the first key after all that begin with prefix, or nil if there is none.
+func prefixEnd(prefix []byte) []byte {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] != 0xff {
+			return append(prefix[:i:i], prefix[i]+1)
+		}
+	}
+	return nil
+}
+
+// The progress is a row of the store, but not of the state.
+const (
+	progressPrefix = 0
+	progressFormat = 1
+)
+
+var progressKey = []byte{progressPrefix}
+
+// progress says which state the store holds.
+type progress struct {
+	ledger entry.ID
+	size   uint64
+	time   entry.Time
+	term   uint64
+	leader string
+	sum    lthash.Sum
+}
+
+func (p *progress) encode() []byte {
+	b := append(append(make([]byte, 0, lthash.Size+128), progressFormat), p.ledger[:]...)
+	b = entry.AppendUint(entry.AppendTime(entry.AppendUint(b, p.size), p.time), p.term)
+	return append(entry.AppendBytes(b, p.leader), p.sum[:]...)
+}
+
+// decodeProgress reads the progress row. A new store has none.
+func decodeProgress(row []byte) (progress, error) {
+	if row == nil {
+		return progress{}, nil
+	}
+	r := entry.NewReader(row)
+	if format := r.Byte(); format != progressFormat {
+		r.Failf("format version %d is unknown to this release", format)
+	}
+	p := progress{ledger: entry.ID(r.Hash()), size: r.Uint(), time: r.Time(), term: r.Uint()}
+	p.leader = strings.Clone(r.Text(entry.MaxNameLength))
+	copy(p.sum[:], r.Take(lthash.Size))
+	return p, r.Finish("progress row")
+}
