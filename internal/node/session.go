@@ -118,7 +118,7 @@ func (s *session) assemble() error {
 
 	s.mesh = s.newMesh(start)
 	s.pipeline = pipeline.New(pipeline.Config{
-		Replica: core, Ledger: s.data.Ledger, State: s.data.State, Counter: s.counter, Clock: clock, Send: s.mesh.Send, Log: s.Log,
+		Replica: core, Ledger: s.data.Ledger, State: s.data.State, Counter: s.counter, Clock: clock, Mesh: s.mesh, Log: s.Log,
 		ObserveSync: func(took time.Duration) { s.metrics.sync.Observe(took.Seconds()) },
 	})
 	s.mesh.Handle(s.pipeline)

@@ -196,7 +196,7 @@ func overlay(t *testing.T, edits []edit) string {
 	t.Helper()
 	folder, replace := t.TempDir(), map[string]string{}
 	for _, e := range edits {
-		original, err := filepath.Abs(filepath.Join("..", "..", e.file))
+		original, err := filepath.Abs(filepath.Join("..", "..", "..", e.file))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -37,6 +37,7 @@ type Core struct {
 
 	commit      uint64             // the size of the committed log
 	certificate *entry.Certificate // the newest; nil or short of commit only at genesis or after a snapshot
+	commitTerm  uint64             // of the root entry that ends there; 0 until this start has committed one
 	tail        tail
 
 	election  election

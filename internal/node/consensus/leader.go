@@ -7,6 +7,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
 )
 
 // Propose returns these when it has appended nothing. Both are worth a retry.
@@ -25,6 +26,7 @@ type leadership struct {
 	byName    map[string]*progress
 
 	sealed          uint64 // the end of the last root entry
+	sealedRoot      merkle.Hash
 	sealedAt        time.Duration
 	backlog         time.Duration // the longest that a request since then has waited for its turn
 	snapshot        bool          // the next root entry should be a snapshot point
@@ -67,18 +69,32 @@ func (c *Core) established() bool { return c.commit > c.leading.began }
 // that it rests on has committed.
 func (c *Core) Propose(now Now, request *state.Request) (*state.Unit, []state.Outcome, error) {
 	c.clock.advance(now)
+	if err := c.Takes(); err != nil {
+		return nil, nil, err
+	}
+	unit, outcomes := c.Judge(request)
+	return unit, outcomes, nil
+}
+
+// Takes returns why this node takes no request now, or nil.
+func (c *Core) Takes() error {
 	if c.leading == nil || c.leading.passing != nil {
-		return nil, nil, ErrNotLeader
+		return ErrNotLeader
 	}
 	t, limit := &c.tail, c.limits.UncommittedBytes
 	if t.appended-t.committed > limit || t.appended-c.disk.bytes > 4*limit || c.log.Congested() || c.leading.leap.wait > 0 {
-		return nil, nil, ErrBusy
+		return ErrBusy
 	}
+	return nil
+}
+
+// Judge is Propose for each request of a batch, which one call of Takes has let in. Time sets its clock.
+func (c *Core) Judge(request *state.Request) (*state.Unit, []state.Outcome) {
 	unit, outcomes := c.log.AppendRequest(request, c.ledgerTime())
 	if unit != nil {
 		c.appended(unit)
 	}
-	return unit, outcomes, nil
+	return unit, outcomes
 }
 
 // lead is the leader's part of Ready.

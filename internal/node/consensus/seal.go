@@ -51,5 +51,6 @@ func (c *Core) appendRoot() {
 	root.Signature = c.standing.key.Sign(root.Message(c.config.Ledger, position))
 	c.appendOwn(root.Entry())
 	l.sealed, l.sealedAt, l.backlog = c.log.Size(), c.clock.now, 0
+	l.sealedRoot, _ = c.treeAt(l.sealed) // the tail has it
 	c.disk.dirty = true
 }

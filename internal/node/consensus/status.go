@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/merkle"
 )
 
 // Role is a node's part in its term.
@@ -33,6 +34,12 @@ type Status struct {
 	Size        uint64
 	Commit      uint64
 	Certificate *entry.Certificate // the newest, or nil
+	CommitTerm  uint64             // of the last committed root entry; 0 if this start has committed none
+	Sealed      uint64             // at the leader, the end of its last root entry
+	SealedRoot  merkle.Hash        // the Merkle root there
+	Reach       time.Duration      // the round trip to a majority
+	Chosen      string             // the leader or, while there is none, whom this node has voted for in its term
+	ChosenTrip  time.Duration      // the round trip to that node
 	Waiting     string             // at the leader, what a change of nodes waits for
 }
 
@@ -40,10 +47,17 @@ type Status struct {
 func (c *Core) Status() Status {
 	s := Status{
 		Role: c.role, Term: c.term, Leader: c.leader(), Confirmed: c.standing.confirmed, Retired: c.standing.erased,
-		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate,
+		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate, CommitTerm: c.commitTerm, Reach: c.reach,
+	}
+	if s.Chosen = s.Leader; c.leading == nil && c.following == nil {
+		s.Chosen = c.votedFor
+	}
+	if l := c.links[s.Chosen]; l != nil {
+		s.ChosenTrip = l.roundTrip
 	}
 	if l := c.leading; l != nil {
 		s.Leads, s.Passing, s.Waiting = true, l.passing != nil, l.waiting
+		s.Sealed, s.SealedRoot = l.sealed, l.sealedRoot
 	}
 	return s
 }

@@ -69,7 +69,7 @@ func TestARangeThatEveryNodeHasLostComesBackFromAnExport(t *testing.T) {
 			fill := []string{"node", "fill", c.NodeDir("n1"), "--from"}
 			switch way {
 			case "command":
-				c.run(1, "stop it first", append(fill, export)...)
+				c.run(3, "stop it first", append(fill, export)...)
 				c.must(c.Stop("n1"))
 				c.run(1, "holds no finished export", append(fill, t.TempDir())...)
 				c.run(3, "the export ends too early", append(fill, early)...)

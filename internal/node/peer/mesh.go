@@ -24,13 +24,14 @@ const (
 	silentTicks = 12
 	// Pings are most of what a large idle network sends. At this pace one can still be lost twice.
 	pingTicks    = 4
+	laneBytes    = 1 << 20
 	maxFrameSize = 16 << 20
 )
 
 // Handler hears from the mesh, on the goroutine of the link concerned.
 type Handler interface {
-	// Receive gets a link's frames in order. An error drops the link.
-	Receive(from string, frame []byte) error
+	// Receive gets each lane's frames in order, and at most once. They are its to keep. An error drops the link.
+	Receive(from string, lane Lane, frame []byte) error
 	// LinkUp says that frames now travel to the node by a new link. Earlier ones may have been lost.
 	LinkUp(name string)
 	// LinkDown says that no link to the node is left.
@@ -95,21 +96,33 @@ func NewMesh(config Config) *Mesh {
 func (m *Mesh) Handle(handler Handler) { m.handler = handler }
 
 // Send queues a frame for a node, or drops it if there is no link.
-func (m *Mesh) Send(to string, build func(buffer []byte) []byte) {
-	var conn *transport.Conn
-	m.mu.Lock()
-	if r := m.remotes[to]; r != nil && len(r.links) > 0 {
-		conn = r.links[len(r.links)-1].conn
-	}
-	m.mu.Unlock()
-	if conn != nil {
+func (m *Mesh) Send(to string, lane Lane, build func(buffer []byte) []byte) {
+	if conn := m.connTo(to); conn != nil {
 		conn.Send(func(buffer []byte) []byte {
 			before := len(buffer)
-			buffer = build(buffer)
+			buffer = build(append(buffer, byte(lane)))
 			m.sentBytes.Add(uint64(len(buffer) - before))
 			return buffer
 		})
 	}
+}
+
+// Room returns how many more bytes a lane to a node takes without keeping others waiting. Send takes a
+// frame whatever this says, so each sender bounds what it has in flight.
+func (m *Mesh) Room(to string, _ Lane) int {
+	if conn := m.connTo(to); conn != nil {
+		return max(0, laneBytes-conn.Unsent())
+	}
+	return 0
+}
+
+func (m *Mesh) connTo(name string) *transport.Conn {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if r := m.remotes[name]; r != nil && len(r.links) > 0 {
+		return r.links[len(r.links)-1].conn
+	}
+	return nil
 }
 
 // SentBytes returns how much Send has sent.
@@ -223,7 +236,7 @@ func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, theirs greeting) {
 		}
 		if len(frame) > 0 { // an empty frame is a ping
 			l.silence.Store(-1)
-			if err := m.handler.Receive(report.Node, frame); err != nil {
+			if err := m.handler.Receive(report.Node, Lane(frame[0]), frame[1:]); err != nil {
 				m.logOnce(report.Node, err)
 				return
 			}

@@ -22,7 +22,7 @@ import (
 // diary is a Handler that writes down what it hears.
 type diary chan string
 
-func (d diary) Receive(from string, frame []byte) error {
+func (d diary) Receive(from string, _ Lane, frame []byte) error {
 	d <- from + " says " + string(frame)
 	return nil
 }
@@ -105,7 +105,7 @@ func TestFramesTravelAndAClosedLinkIsNoticed(t *testing.T) {
 	address, stop := listen(t, answer(two, two.Accept))
 	runAgainst(t, one, address)
 	heardByOne.await(t, "n2 up")
-	one.Send("n2", func(b []byte) []byte { return append(b, "hello"...) })
+	one.Send("n2", Control, func(b []byte) []byte { return append(b, "hello"...) })
 	heardByTwo.await(t, "n1 says hello")
 	stop()
 	heardByOne.await(t, "n2 down")

@@ -18,9 +18,6 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// A message with more entries than this is applied on another goroutine, while the next is prepared.
-const fewEntries = 96
-
 // Config is what a Pipeline works with.
 type Config struct {
 	Replica *replica.Replica
@@ -28,7 +25,7 @@ type Config struct {
 	State   *state.Machine
 	Counter *platform.Counter
 	Clock   Clock
-	Send    func(to string, build func(buffer []byte) []byte)
+	Mesh    Mesh
 	Log     *slog.Logger
 	// ObserveSync hears how long each sync of the ledger took.
 	ObserveSync func(time.Duration)
@@ -112,9 +109,7 @@ func (p *Pipeline) Run(ctx context.Context) error {
 }
 
 func (p *Pipeline) carryOut(now replica.Now, effects *replica.Effects) {
-	for _, envelope := range effects.Send {
-		p.Send(envelope.To, envelope.Message.Append)
-	}
+	p.send(effects.Send)
 	if effects.Sync != nil {
 		p.disk.unwritten.push(effects.Sync)
 	}
@@ -138,38 +133,6 @@ func (p *Pipeline) carryOut(now replica.Now, effects *replica.Effects) {
 	for _, event := range effects.Events {
 		p.Log.Info(event)
 	}
-}
-
-// Receive checks a peer's message on the caller's goroutine, as far as that needs no order, and queues it.
-func (p *Pipeline) Receive(from string, frame []byte) error {
-	message, err := replica.Decode(frame)
-	if err != nil {
-		return err
-	}
-	p.Replica.Prepare(message)
-	step := func(now replica.Now) { p.Replica.Step(now, from, message) }
-	if len(message.Entries) > fewEntries {
-		p.post(step)
-	} else {
-		p.do(step)
-	}
-	return nil
-}
-
-// LinkUp tells the replica that messages reach a node by a new link.
-func (p *Pipeline) LinkUp(name string) {
-	p.do(func(replica.Now) {
-		p.linked[name] = true
-		p.Replica.LinkUp(name)
-	})
-}
-
-// LinkDown tells the replica that no link to a node is left.
-func (p *Pipeline) LinkDown(name string) {
-	p.do(func(now replica.Now) {
-		delete(p.linked, name)
-		p.Replica.LinkDown(now, name)
-	})
 }
 
 // AskSnapshot asks the leader for a snapshot point.

@@ -1,0 +1,53 @@
+package pipeline
+
+import (
+	"tidewater.example/tidewater/internal/node/peer"
+	"tidewater.example/tidewater/internal/node/replica"
+)
+
+// A message with more entries than this is applied on another goroutine, while the next is prepared.
+const fewEntries = 96
+
+// Mesh is the links to the other nodes, as in package peer.
+type Mesh interface {
+	Send(to string, lane peer.Lane, build func(buffer []byte) []byte)
+	Room(to string, lane peer.Lane) int
+}
+
+func (p *Pipeline) send(envelopes []replica.Envelope) {
+	for _, envelope := range envelopes {
+		p.Mesh.Send(envelope.To, peer.Replicate, envelope.Message.Append)
+	}
+}
+
+// Receive checks a peer's message on the caller's goroutine, as far as that needs no order, and queues it.
+func (p *Pipeline) Receive(from string, _ peer.Lane, frame []byte) error {
+	message, err := replica.Decode(frame)
+	if err != nil {
+		return err
+	}
+	p.Replica.Prepare(message)
+	step := func(now replica.Now) { p.Replica.Step(now, from, message) }
+	if len(message.Entries) > fewEntries {
+		p.post(step)
+	} else {
+		p.do(step)
+	}
+	return nil
+}
+
+// LinkUp tells the replica that messages reach a node by a new link.
+func (p *Pipeline) LinkUp(name string) {
+	p.do(func(replica.Now) {
+		p.linked[name] = true
+		p.Replica.LinkUp(name)
+	})
+}
+
+// LinkDown tells the replica that no link to a node is left.
+func (p *Pipeline) LinkDown(name string) {
+	p.do(func(now replica.Now) {
+		delete(p.linked, name)
+		p.Replica.LinkDown(now, name)
+	})
+}
