@@ -71,7 +71,7 @@ func TestARangeThatEveryNodeHasLostComesBackFromAnExport(t *testing.T) {
 			case "command":
 				c.run(3, "stop it first", append(fill, export)...)
 				c.must(c.Stop("n1"))
-				c.run(1, "holds no finished export", append(fill, t.TempDir())...)
+				c.run(2, "holds no finished export", append(fill, t.TempDir())...)
 				c.run(3, "the export ends too early", append(fill, early)...)
 				c.run(0, "no known hole", append(fill, export)...)
 			case "link, with no state":
