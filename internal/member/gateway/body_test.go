@@ -139,3 +139,26 @@ func FuzzLargeBody(f *testing.F) {
 		}
 	})
 }
+
+func TestAHistoryOfLargeRecordsComesInSmallPages(t *testing.T) {
+	g := serveAlone(t)
+	const versions = 20
+	for i := range versions {
+		g.ok(t, "/v1/records/put", at("large", i, object{"value": make([]byte, 64_000)}))
+	}
+	seen := 0
+	for next := any(0); next != nil; {
+		page := g.ok(t, fmt.Sprint("/v1/records/history?id=large&skip=", next), nil)
+		events := page["events"].([]any)
+		if next = page["next"]; len(events)*64_000 > maxHistoryBytes {
+			t.Fatalf("a page has %d values", len(events))
+		}
+		for _, event := range events {
+			seen++
+			expect(t, event.(object), object{"version": seen})
+		}
+	}
+	if seen != versions {
+		t.Errorf("the pages held %d of %d events", seen, versions)
+	}
+}

@@ -30,12 +30,16 @@ const (
 	maxCalls      = 16384     // in flight
 	maxPages      = 64        // of those, the ones that gather many rows or receipts
 	maxFeeds      = 256       // and the ones that wait for the ledger to grow
+	maxReceipts   = 1024      // and the ones that fetch a receipt, for which a node reads its disk
 	maxProbes     = 64        // readiness checks in flight, which anyone may ask for
 	maxBody       = 128 << 10 // bytes of a request, enough for a record in base64
 	maxFileBody   = 86 << 20  // of one that holds a document, enough for document.MaxSize in base64
 	maxBodies     = 128 << 20 // of all requests in flight that are no larger than maxBody
 	maxFileBodies = 192 << 20 // of all requests in flight that are larger than maxBody
 	maxHeader     = 16 << 10
+
+	maxGathering    = 8         // histories of records that are being fetched; more wait their turn
+	maxHistoryBytes = 512 << 10 // of the payloads in a page of a history
 
 	headerTimeout = 5 * time.Second
 	readTimeout   = time.Minute
@@ -62,8 +66,8 @@ type Gateway struct {
 	meter   *meter
 	encoder encoder
 
-	calls, bodies, fileBodies, probes *semaphore.Weighted
-	lanes                             map[lane]*semaphore.Weighted
+	calls, bodies, fileBodies, gathering, probes *semaphore.Weighted
+	lanes                                        map[lane]*semaphore.Weighted
 
 	stopping context.Context // ends the feeds, which would otherwise hold up a stop for ever
 	stop     context.CancelFunc
@@ -78,8 +82,10 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		Config: config, routes: map[string]*route{}, meter: newMeter(),
 		calls: semaphore.NewWeighted(maxCalls), fileBodies: semaphore.NewWeighted(maxFileBodies), probes: semaphore.NewWeighted(maxProbes),
-		bodies: semaphore.NewWeighted(maxBodies),
-		lanes:  map[lane]*semaphore.Weighted{pageLane: semaphore.NewWeighted(maxPages), feedLane: semaphore.NewWeighted(maxFeeds)},
+		bodies: semaphore.NewWeighted(maxBodies), gathering: semaphore.NewWeighted(maxGathering),
+		lanes: map[lane]*semaphore.Weighted{
+			pageLane: semaphore.NewWeighted(maxPages), feedLane: semaphore.NewWeighted(maxFeeds), receiptLane: semaphore.NewWeighted(maxReceipts),
+		},
 	}
 	g.stopping, g.stop = context.WithCancel(context.Background())
 	for _, r := range allRoutes() {

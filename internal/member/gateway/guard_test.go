@@ -128,6 +128,7 @@ func (w *world) limits(t *testing.T) {
 		{hold{g.bodies, maxBodies}, "/v1/records/put", padded[:maxBody]},
 		{hold{g.lanes[pageLane], maxPages}, "/v1/lists/held", nil},
 		{hold{g.lanes[feedLane], maxFeeds}, "/v1/feed/stream", nil},
+		{hold{g.lanes[receiptLane], maxReceipts}, "/v1/proofs/receipt?position=1", nil},
 		{hold{g.calls, maxCalls}, "/v1/status", nil},
 	} {
 		check(t, limit.limit.Acquire(t.Context(), limit.amount))

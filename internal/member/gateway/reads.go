@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"context"
+	"slices"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
@@ -14,7 +16,7 @@ func readRoutes() []*route {
 	return []*route{
 		list(trade.Held, "held", "listHeld", "Read a page of the bills that a member holds, and its open credits."),
 		list(trade.Awaiting, "awaiting", "listAwaiting", "Read a page of the bills, credits and drawings that wait for a member to act."),
-		get("/v1/proofs/receipt", "getReceipt", "Fetch and verify a receipt for any position. It has no salt.", (*call).receipt),
+		get("/v1/proofs/receipt", "getReceipt", "Fetch and verify a receipt for any position. It has no salt.", (*call).receipt).on(receiptLane),
 		get("/v1/proofs/anchor", "getAnchor", "Fetch and verify the newest checkpoint.", func(c *call, _ *struct{}) (*receipt.Anchor, error) {
 			return audit.Through(c.Client).Newest(c.ctx)
 		}),
@@ -53,8 +55,33 @@ type historyQuery struct {
 func history(kind trade.Kind, name string) *route {
 	summary := "Read a page of a " + kind.String() + "'s events, oldest first, each with a verified receipt."
 	return get("/v1/"+kind.String()+"s/history", name, summary, func(c *call, in *historyQuery) (*client.HistoryPage, error) {
-		return c.Client.History(c.ctx, in.read(), kind, in.ID, in.Skip, pageSize(in.Limit))
+		return c.history(kind, in)
 	}).on(pageLane)
+}
+
+// history bounds the memory of pages. A hundred large records are megabytes, so few such pages are
+// gathered at once, and a page is cut short before it waits for a slow caller.
+func (c *call) history(kind trade.Kind, in *historyQuery) (*client.HistoryPage, error) {
+	if kind == trade.KindRecord {
+		turn, cancel := context.WithTimeout(c.ctx, c.Patience)
+		defer cancel()
+		if c.gathering.Acquire(turn, 1) != nil {
+			return nil, notNow(client.RuleBusy, "the gateway has too many histories of records in flight")
+		}
+		defer c.gathering.Release(1)
+	}
+	page, err := c.Client.History(c.ctx, in.read(), kind, in.ID, in.Skip, pageSize(in.Limit))
+	if err != nil {
+		return nil, err
+	}
+	size := 0
+	for i, event := range page.Events {
+		if size += len(event.Write.Payload); size > maxHistoryBytes {
+			page.Events, page.Next = slices.Clone(page.Events[:i]), in.Skip+uint64(i)
+			break
+		}
+	}
+	return page, nil
 }
 
 type listQuery struct {

@@ -35,8 +35,9 @@ const (
 type lane string
 
 const (
-	pageLane lane = "pages of lists and histories"
-	feedLane lane = "feeds"
+	pageLane    lane = "pages of lists and histories"
+	feedLane    lane = "feeds"
+	receiptLane lane = "fetches of receipts"
 )
 
 func (r *route) on(l lane) *route {

@@ -11,13 +11,15 @@ const (
 	// A gateway's live heap is a few megabytes, so by default the collector would run dozens of times a
 	// second under load, scan every connection's stack each time, and show in the slowest waits.
 	ballastBytes = 128 << 20 // never touched, so it takes no memory itself
+	// plannedBytes holds what the limits let in at once, so the collector need never let the heap grow past it.
+	plannedBytes = 1536 << 20
 	// ownFiles are the descriptors that callers cannot have, so that the gateway can always dial the nodes.
 	ownFiles = 1024
 )
 
 // TuneRuntime sets up the Go runtime for a process that is a gateway. The caller must keep the result alive.
 func TuneRuntime() (ballast []byte) {
-	usable := daemon.UsableMemory()
+	usable := min(daemon.UsableMemory(), plannedBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(usable)
 	}
