@@ -16,42 +16,55 @@ const (
 	maxColdReaders = 8
 )
 
-func (s *diskStore) load(slots []*slot) {
-	cold, shown := slots[:0], s.frozen.shown.Load()
-	for some := range slices.Chunk(slots, rowcache.TouchRows) {
-		if len(some) > 1 {
-			s.cache.Touch(len(some), func(i int) []byte { return some[i].key })
+// coldRow is a row that the cache lacks.
+type coldRow struct {
+	index      int
+	key, value []byte
+}
+
+func (s *diskStore) load(keys [][]byte, found func(int, []byte)) error {
+	var cold []coldRow
+	shown := s.frozen.shown.Load()
+	for i, key := range keys {
+		if some := keys[i:min(len(keys), i+rowcache.TouchRows)]; i%rowcache.TouchRows == 0 && len(some) > 1 {
+			s.cache.Touch(len(some), func(i int) []byte { return some[i] })
 		}
-		for _, wanted := range some {
-			value, answer, _ := s.cache.Get(wanted.key)
-			if answer == rowcache.Known || answer == rowcache.Unchanged && s.frozen.lacks(wanted.key, shown) {
-				wanted.found(value)
-			} else {
-				cold = append(cold, wanted)
-			}
+		value, answer, _ := s.cache.Get(key)
+		if answer == rowcache.Known || answer == rowcache.Unchanged && s.frozen.lacks(key, shown) {
+			found(i, value)
+		} else {
+			cold = append(cold, coldRow{index: i, key: key})
 		}
 	}
 	if len(cold) == 0 {
-		return
+		return nil
 	}
 	// In order, neighbours share the work of opening each file. The cache gets the rows when they are written.
-	slices.SortFunc(cold, func(a, b *slot) int { return bytes.Compare(a.key, b.key) })
-	readers := min(max(1, len(cold)/coldShare), maxColdReaders)
-	forEach(readers, func(i int) { s.loadCold(cold[i*len(cold)/readers : (i+1)*len(cold)/readers]) })
+	slices.SortFunc(cold, func(a, b coldRow) int { return bytes.Compare(a.key, b.key) })
+	errs := make([]error, min(max(1, len(cold)/coldShare), maxColdReaders))
+	forEach(len(errs), func(i int) { errs[i] = s.loadCold(cold[i*len(cold)/len(errs) : (i+1)*len(cold)/len(errs)]) })
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	for _, row := range cold {
+		found(row.index, row.value)
+	}
+	return nil
 }
 
-func (s *diskStore) loadCold(slots []*slot) {
-	rest := slots[:0]
-	for _, wanted := range slots {
-		if value, known, _ := s.recall(wanted.key); known {
-			wanted.found(value)
+func (s *diskStore) loadCold(rows []coldRow) error {
+	var rest []*coldRow
+	for i := range rows {
+		if value, known, _ := s.recall(rows[i].key); known {
+			rows[i].value = value
 		} else {
-			rest = append(rest, wanted)
+			rest = append(rest, &rows[i])
 		}
 	}
-	if len(rest) > 0 {
-		_ = s.use(func() error { return s.readInOrder(rest) })
+	if len(rest) == 0 {
+		return nil
 	}
+	return s.use(func() error { return s.readInOrder(rest) })
 }
 
 // recall answers from the cache or the frozen files, if they can tell.
@@ -64,12 +77,12 @@ func (s *diskStore) recall(key []byte) (value []byte, known bool, ticket rowcach
 	return value, known || answer == rowcache.Known, ticket
 }
 
-func (s *diskStore) readInOrder(slots []*slot) error {
+func (s *diskStore) readInOrder(rows []*coldRow) error {
 	it, err := s.db.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	for _, wanted := range slots {
+	for _, wanted := range rows {
 		var value []byte
 		if it.SeekPrefixGE(wanted.key) { // a key is its own whole prefix
 			value, err = it.ValueAndErr()
@@ -77,7 +90,7 @@ func (s *diskStore) readInOrder(slots []*slot) error {
 		if err = errors.Join(err, it.Error()); err != nil {
 			break
 		}
-		wanted.found(bytes.Clone(value))
+		wanted.value = bytes.Clone(value)
 	}
 	return errors.Join(err, it.Close())
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"sync"
 
 	"tidewater.example/tidewater/entry"
@@ -55,7 +56,11 @@ func (f *fetcher) finish() {
 			f.fetch(s)
 		}
 	}
-	f.table.store.load(f.made)
+	keys := make([][]byte, len(f.made))
+	for i, s := range f.made {
+		keys[i] = s.key
+	}
+	_ = f.table.store.load(keys, func(i int, value []byte) { f.made[i].found(bytes.Clone(value)) })
 	f.table, f.writes, f.slots = nil, 0, nil
 	f.all, f.checks, f.made = emptied(f.all), emptied(f.checks), emptied(f.made)
 	fetchers.Put(f)

@@ -83,16 +83,16 @@ func (l *layered) openTable(table pebble.SSTableInfo) vfs.File {
 func (l *layered) checkRows() (recalled int) {
 	l.t.Helper()
 	for number := range layeredKeys {
-		wanted := &slot{key: layeredKey(number)}
-		l.load([]*slot{wanted})
-		value, known, _ := l.recall(wanted.key)
+		key, loaded := layeredKey(number), []byte("not found")
+		check(l.t, l.load([][]byte{key}, func(_ int, value []byte) { loaded = bytes.Clone(value) }))
+		value, known, _ := l.recall(key)
 		if known {
 			recalled++
 		}
-		want := l.rows[string(wanted.key)]
-		if loaded := wanted.head.Load().value; !bytes.Equal(loaded, want) || (loaded == nil) != (want == nil) ||
+		want := l.rows[string(key)]
+		if !bytes.Equal(loaded, want) || (loaded == nil) != (want == nil) ||
 			known && (!bytes.Equal(value, want) || (value == nil) != (want == nil)) {
-			l.t.Fatalf("row %q is loaded as %.30q and recalled as %.30q, want %.30q", wanted.key, loaded, value, want)
+			l.t.Fatalf("row %q is loaded as %.30q and recalled as %.30q, want %.30q", key, loaded, value, want)
 		}
 	}
 	return recalled

@@ -66,12 +66,13 @@ func (s *MemoryStore) get(key []byte) ([]byte, error) {
 	return s.rows[string(key)], nil
 }
 
-func (s *MemoryStore) load(slots []*slot) {
+func (s *MemoryStore) load(keys [][]byte, found func(int, []byte)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, wanted := range slots {
-		wanted.found(s.rows[string(wanted.key)])
+	for i, key := range keys {
+		found(i, s.rows[string(key)])
 	}
+	return nil
 }
 
 // scan derives the index rows as it goes, which is slow but plainly right.
@@ -103,7 +104,7 @@ func (s *MemoryStore) write(rows []rowChange, at *progress) error {
 		if row.value == nil {
 			delete(s.rows, string(row.key))
 		} else {
-			s.rows[string(row.key)] = row.value
+			s.rows[string(row.key)] = slices.Clone(row.value)
 		}
 	}
 	s.at = *at

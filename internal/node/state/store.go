@@ -13,13 +13,14 @@ import (
 type store interface {
 	// get returns a state row, or nil if there is none.
 	get(key []byte) ([]byte, error)
-	// load reads the rows of new slots, and calls found for each that it can read. It may reorder them.
-	load(slots []*slot)
+	// load reads many rows together. Unless it fails, it calls found once for each key, in any order but
+	// never twice at once, with nil if there is no such row. The bytes are only lent, both ways.
+	load(keys [][]byte, found func(i int, value []byte)) error
 	// scan tells begin the store's size, then visits the rows in span as they were at that size,
 	// until visit returns false. The bytes are only lent.
 	scan(span KeyRange, begin func(size uint64), visit func(key, value []byte) bool) error
 	// write changes the rows, their index rows and the progress at once. A crash may lose the last
-	// few writes, but never a part of one.
+	// few writes, but never a part of one. The bytes are only lent.
 	write(rows []rowChange, at *progress) error
 	// pin keeps a copy of the present state, whose size is given, for joiners.
 	pin(size uint64) error
