@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/url"
 	"os"
 	"os/signal"
 	"slices"
@@ -142,10 +143,21 @@ func statusOfSurroundings(err error) int {
 	switch {
 	case fromSystem && slices.Contains(wrongPaths, errno), errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission), errors.Is(err, files.ErrNotPlain):
 		return exitWrongCall
+	case isWrongAddress(err):
+		return exitWrongCall
 	case fromSystem, fromFile, fromNetwork:
 		return exitNotNow
 	}
 	return exitRefused
+}
+
+// isWrongAddress picks out the network's errors that are about an address as it was typed.
+func isWrongAddress(err error) bool {
+	_, malformed := errors.AsType[*net.AddrError](err)
+	_, notIP := errors.AsType[*net.ParseError](err)
+	link, inURL := errors.AsType[*url.Error](err)
+	lookup, inLookup := errors.AsType[*net.DNSError](err)
+	return malformed || notIP || inURL && link.Op == "parse" || inLookup && lookup.IsNotFound || errors.Is(err, syscall.EADDRNOTAVAIL)
 }
 
 func main() { os.Exit(run()) }

@@ -244,7 +244,7 @@ func TestANodeCreateThatFailsCanBeRepeated(t *testing.T) {
 	s.must(os.WriteFile(filepath.Join(s.dir, "file"), nil, 0o600))
 	const create = "node create n1 --name n1 --owner bank1 --address n1.example:7400 "
 	s.run(2, "not a directory", create+"--platform file/platform")
-	s.run(1, "HOST:PORT", create+"--platform platform --metrics 9100")
+	s.run(2, "HOST:PORT", create+"--platform platform --metrics 9100")
 	s.ok(create + "--platform platform --metrics :9100")
 }
 
