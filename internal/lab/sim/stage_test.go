@@ -49,7 +49,7 @@ func story(t *testing.T, founders int, script func(s *stage), changes ...func(*w
 }
 
 func newStage(founders int, random *rand.Rand, trace io.Writer, changes ...func(*weather)) *stage {
-	calm := weather{plan: []set{1<<founders - 1}, machines: maxMachines, delay: ms / 5, syncDelay: ms / 2, inOrder: true}
+	calm := weather{plan: []set{1<<founders - 1}, machines: 10, delay: ms / 5, syncDelay: ms / 2, inOrder: true}
 	calm.timing.JumpWait = time.Nanosecond // a script sets clocks that have long been wrong, unless it asks for waryOfJumps
 	for _, change := range changes {
 		change(&calm)

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	maxMachines = 10
+	maxMachines = 13
+	members     = 10 // each may own a node; only a network that is founded with more has more
 	ms          = time.Millisecond
 )
 
@@ -93,9 +94,9 @@ func consortium(founders int) *governancetest.Consortium { return consortia()[fo
 
 var consortia = sync.OnceValue(func() map[int]*governancetest.Consortium {
 	all := map[int]*governancetest.Consortium{}
-	for _, founders := range []int{3, 5, 7} {
-		c := governancetest.New(1, maxMachines, founders)
-		for id := founders; id < maxMachines; id++ {
+	for _, founders := range []int{3, 5, 7, 13} {
+		c := governancetest.New(1, max(members, founders), founders)
+		for id := founders; id < members; id++ {
 			c.NewNode(nameOf(id), c.Members[id].Name)
 		}
 		all[founders] = c
