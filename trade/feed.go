@@ -1,36 +1,62 @@
 package trade
 
-import (
-	"slices"
-
-	"tidewater.example/tidewater/entry"
-)
+import "tidewater.example/tidewater/entry"
 
 // Mentions reports whether a write names a member: as the issuer of a document that it touches, or in
 // its payload. The write's author is in the entry's header, and is for the caller to check.
-func Mentions(member string, w entry.Write) bool {
-	if kind := KindOf(w.Op); member == "" || kind != KindBill && kind != KindCredit {
-		return false
+func Mentions(member string, w entry.Write) (mentioned bool) {
+	eachMentioned(w, func(name string) { mentioned = mentioned || name == member })
+	return mentioned
+}
+
+func eachMentioned(w entry.Write, visit func(member string)) {
+	if kind := KindOf(w.Op); kind != KindBill && kind != KindCredit {
+		return
 	}
-	if Issuer(w.Document) == member {
-		return true
+	eachNamed(visit, Issuer(w.Document))
+	if e, err := ParseEvent(w); err == nil {
+		eachNamed(visit, e.For, e.Holder.Member, e.Endorsee.Member, e.Surrenderer)
+		e.eachParty(visit)
+		for _, bill := range e.Bills {
+			eachNamed(visit, Issuer(bill.ID))
+		}
 	}
-	e, err := ParseEvent(w)
-	return err == nil && (e.For == member || e.Holder.Member == member || e.Endorsee.Member == member || e.Surrenderer == member || e.includes(member) ||
-		slices.ContainsFunc(e.Bills, func(bill BillVersion) bool { return Issuer(bill.ID) == member }))
+}
+
+func (p *CreditParties) eachParty(visit func(member string)) {
+	eachNamed(visit, p.Beneficiary.Member, p.Nominated, p.Advising, p.Confirming)
+}
+
+func eachNamed(visit func(member string), members ...string) {
+	for _, member := range members {
+		if member != "" {
+			visit(member)
+		}
+	}
 }
 
 // Concerns is Mentions, and also true for every event of a credit to which the member is a party. It
 // is the filter of a member's feed. get reads a row from any state that includes the write; a credit's
 // parties never change, so every node gives the same answer at any time.
-func Concerns(member string, w entry.Write, get func(key []byte) ([]byte, error)) (bool, error) {
-	if mentioned := Mentions(member, w); mentioned || member == "" || KindOf(w.Op) != KindCredit {
-		return mentioned, nil
+func Concerns(member string, w entry.Write, get func(key []byte) ([]byte, error)) (concerned bool, err error) {
+	if err = EachConcerned(w, get, func(name string) { concerned = concerned || name == member }); concerned {
+		return true, nil
+	}
+	return false, err
+}
+
+// EachConcerned visits, perhaps more than once, every member for which Concerns is true.
+func EachConcerned(w entry.Write, get func(key []byte) ([]byte, error), visit func(member string)) error {
+	if eachMentioned(w, visit); KindOf(w.Op) != KindCredit {
+		return nil
 	}
 	value, err := get(CreditKey(w.Document))
 	if err != nil {
-		return false, err
+		return err
 	}
 	c, err := DecodeCredit(w.Document, value)
-	return err == nil && c.IsParty(member), err
+	if err == nil {
+		c.eachParty(visit)
+	}
+	return err
 }

@@ -60,8 +60,9 @@ func (s *session) run(stop context.Context) error {
 	}
 
 	ctx, end := context.WithCancelCause(context.Background())
+	feeds := s.data.Feeds()
 	s.server, err = server.Start(ctx, server.Config{
-		Name: settings.Name, Pipeline: s.pipeline, Status: s.status, Directory: n.register.Proof, Metrics: n.metrics.server,
+		Name: settings.Name, Pipeline: s.pipeline, Status: s.status, Directory: n.register.Proof, Metrics: n.metrics.server, Feeds: feeds,
 	})
 	if err != nil {
 		end(nil)
@@ -76,6 +77,7 @@ func (s *session) run(stop context.Context) error {
 	parts.Go(func() { s.accept(ctx, listener) })
 	parts.Go(func() { end(s.followDirectory(ctx)) })
 	parts.Go(func() { end(s.join(ctx)) })
+	parts.Go(func() { feeds.Run(ctx) })
 	parts.Go(func() { s.reserveInOutages(ctx) })
 	select {
 	case <-stop.Done():

@@ -7,10 +7,10 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/feedindex"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
-	"tidewater.example/tidewater/trade"
 )
 
 func (c *session) entries(call protocol.Entries) (protocol.Body, error) {
@@ -38,75 +38,95 @@ func (c *session) page(call protocol.Events) (reply protocol.EventsReply, err er
 		return reply, err
 	}
 	defer release()
-	span, bytes := uint64(call.Limit), call.MaxBytes
+	view := c.Pipeline.State.View()
+	defer view.Release()
+	p := &page{Server: c.Server, call: call, reply: &reply, view: view, room: call.MaxBytes}
 	if call.Member != "" {
-		span, bytes = protocol.MaxEntries, protocol.MaxEntriesBytes
-	}
-	end := min(committed.Size, call.From+span)
-	entries, err := c.Pipeline.Ledger.Read(call.From, end, bytes)
-	if err != nil {
+		err = p.fillFeed(committed.Size)
 		return reply, err
 	}
-	err = c.fill(&reply, entries[:min(uint64(len(entries)), end-call.From)], call) // the ledger reads whole units
-	if err == nil && call.Member == "" {
+	if _, err = p.fill(min(committed.Size, call.From+uint64(call.Limit)), call.MaxBytes); err == nil {
 		reply.Proof, err = merkle.ProveRange(c.Pipeline.Ledger, call.From, reply.Next, committed.Size)
 	}
 	return reply, err
 }
 
-// fill moves the reply past entries until it is full, and adds those that the call selects.
-func (s *Server) fill(reply *protocol.EventsReply, entries [][]byte, call protocol.Events) (err error) {
-	view := s.Pipeline.State.View()
-	defer view.Release()
-	names := namesOf(view.Roster(), call.Member)
-	var key uint32
-	for room := call.MaxBytes; len(entries) > 0 && len(reply.Entries) < call.Limit && room > 0; entries = entries[1:] {
-		stored, position := entries[0], reply.Next
-		if position == call.From || entry.UnitLength(stored) > 0 {
-			if key, err = s.keyOf(position, stored); err != nil {
-				return err
-			}
+// page is a reply while it is filled.
+type page struct {
+	*Server
+	call  protocol.Events
+	reply *protocol.EventsReply
+	view  state.View
+	names []string // of the member whose feed it is
+	room  int      // bytes
+
+	key      uint32 // that signed the entry before keyKnown
+	keyKnown uint64
+}
+
+func (p *page) isFull() bool { return len(p.reply.Entries) >= p.call.Limit || p.room <= 0 }
+
+// fillFeed passes over the stretches in which the index knows of nothing for the member. It reads as much
+// as the largest page holds, however few of those entries it selects.
+func (p *page) fillFeed(size uint64) error {
+	p.names = namesOf(p.view.Roster(), p.call.Member)
+	entries, bytes := uint64(protocol.MaxEntries), protocol.MaxEntriesBytes
+	for entries > 0 && bytes > 0 && !p.isFull() {
+		first, end := p.Feeds.Next(p.names, p.reply.Next)
+		if p.reply.Next = min(first, size); first >= size {
+			break
 		}
-		if reply.Next++; call.Member != "" {
-			if selected, err := concerns(view, names, stored); err != nil {
-				return err
-			} else if !selected {
-				continue
-			}
-			reply.Positions = append(reply.Positions, position)
+		read, err := p.fill(min(end, size, first+entries), bytes)
+		if err != nil && p.reply.Next == p.call.From {
+			return err
+		} else if err != nil {
+			break // The next page begins with the entry that cannot be read.
 		}
-		reply.Entries, reply.Keys, room = append(reply.Entries, stored), append(reply.Keys, key), room-len(stored)
+		entries, bytes = entries-(p.reply.Next-first), bytes-read
 	}
+	return nil
+}
+
+// fill moves the reply on towards end, by about maxBytes at most, and adds the entries that the call selects.
+func (p *page) fill(end uint64, maxBytes int) (bytes int, err error) {
+	entries, err := p.Pipeline.Ledger.Read(p.reply.Next, end, maxBytes)
+	for ; err == nil && len(entries) > 0 && p.reply.Next < end && !p.isFull(); entries = entries[1:] { // the ledger reads whole units
+		if err = p.consider(entries[0]); err == nil {
+			p.reply.Next, bytes = p.reply.Next+1, bytes+len(entries[0])
+		}
+	}
+	return bytes, err
+}
+
+func (p *page) consider(stored []byte) (err error) {
+	reply, position := p.reply, p.reply.Next
+	if position == p.call.From || position != p.keyKnown || entry.UnitLength(stored) > 0 {
+		if p.key, err = p.keyOf(position, stored); err != nil {
+			return err
+		}
+	}
+	if p.keyKnown = position + 1; p.call.Member != "" {
+		if selected, err := concerns(p.view, p.names, stored); !selected {
+			return err
+		}
+		reply.Positions = append(reply.Positions, position)
+	}
+	reply.Entries, reply.Keys, p.room = append(reply.Entries, stored), append(reply.Keys, p.key), p.room-len(stored)
 	return nil
 }
 
 // namesOf returns the names in which a member acts: its own, and those of the members that it has succeeded.
 func namesOf(roster *governance.Roster, member string) []string {
-	if roster == nil || member == "" {
+	if roster == nil {
 		return nil
 	}
 	return append(roster.Predecessors(member), member)
 }
 
 // concerns tells whether an entry belongs in the feed of the member that has these names.
-func concerns(view state.View, names []string, stored []byte) (bool, error) {
-	if entry.KindOf(stored) != entry.KindWrite {
-		return false, nil
-	}
-	header, body, err := entry.ParseHeader(stored)
-	if err != nil || slices.Contains(names, header.Member) {
-		return err == nil, err
-	}
-	w, err := entry.ParseWrite(body)
-	if err != nil || w.Op >= entry.FirstGovernanceOp {
-		return false, err
-	}
-	for _, name := range names {
-		if concerned, err := trade.Concerns(name, w, view.Get); concerned || err != nil {
-			return concerned, err
-		}
-	}
-	return false, nil
+func concerns(view state.View, names []string, stored []byte) (concerned bool, err error) {
+	err = feedindex.EachConcerned(stored, view.Get, func(member string) { concerned = concerned || slices.Contains(names, member) })
+	return concerned && err == nil, err
 }
 
 // keyOf returns the number of the key that signed the entry at a position, or 0 if it is no write.

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/admission"
+	"tidewater.example/tidewater/internal/node/feedindex"
 	"tidewater.example/tidewater/internal/node/hub"
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/protocol"
@@ -39,6 +40,7 @@ type Config struct {
 	// Directory returns the newest proof of the directory that this node has from any source, or nil.
 	Directory func() *protocol.DirectoryReply
 	Metrics   *Metrics
+	Feeds     *feedindex.Index // may be nil
 }
 
 // Server is safe for concurrent use.

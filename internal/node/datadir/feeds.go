@@ -1,0 +1,21 @@
+package datadir
+
+import "tidewater.example/tidewater/internal/node/feedindex"
+
+// Feeds returns a new index of the members' feeds. Its file lies with the state, and goes when that is replaced.
+func (d *Data) Feeds() *feedindex.Index {
+	c := d.Folder
+	return feedindex.New(feedindex.Config{
+		FS: c.FS, Path: c.FS.PathJoin(c.State().Dir, "feeds"), Ledger: d.Ledger, Log: c.Log,
+		StateSize: func() uint64 {
+			view := d.State.View()
+			defer view.Release()
+			return view.Size()
+		},
+		Get: func(key []byte) ([]byte, error) {
+			view := d.State.View()
+			defer view.Release()
+			return view.Get(key)
+		},
+	})
+}

@@ -1,0 +1,56 @@
+package feedindex_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/generate"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/trade"
+)
+
+func TestANodePassesOverOthersEntriesInOneCall(t *testing.T) {
+	const segment = 1 << 16
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	network := localnettest.Start(t, localnet.Options{Nodes: 3})
+	check(network.Down())
+	_, err := generate.Run(t.Context(), network, generate.Config{Bills: segment + 1000, Batch: 64})
+	check(err)
+	check(network.Up(t.Context()))
+	c := localnettest.Client(t, network, "bank1")
+	page := func(query client.Query) *client.Span {
+		query.Node = "n1"
+		span, err := c.Entries(t.Context(), query)
+		check(err)
+		return span
+	}
+	for deadline := time.Now().Add(time.Minute); page(client.Query{Member: "newcomer"}).Next < segment; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a feed with no entries still takes many pages")
+		}
+	}
+	positions := func(member string, keep func(*client.Entry) bool) (kept []uint64) {
+		for from := uint64(0); from < segment; {
+			span := page(client.Query{From: from, Member: member})
+			for _, e := range span.Entries {
+				if e.Position < segment && keep(&e) {
+					kept = append(kept, e.Position)
+				}
+			}
+			from = span.Next
+		}
+		return kept
+	}
+	want := positions("", func(e *client.Entry) bool { return e.Member == "shipper2" || trade.Mentions("shipper2", e.Write) })
+	if got := positions("shipper2", func(*client.Entry) bool { return true }); len(want) == 0 || !slices.Equal(got, want) {
+		t.Fatalf("the feed has %d entries, and the ledger %d for it", len(got), len(want))
+	}
+}
