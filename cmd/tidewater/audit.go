@@ -25,7 +25,8 @@ func (a *app) auditCommand() *cobra.Command {
 		Long: `Replay an export offline, and check every signature, rule, tally, root and digest.
 
 It names the position of the first entry that was changed, dropped, added or reordered, or that
-breaks a rule. It builds the ledger's state on disk, in --scratch, and removes it afterwards.`,
+breaks a rule. It builds the ledger's state on disk, in --scratch, and removes it afterwards.
+With --resume it keeps that state, and the next audit checks only the entries that are new.`,
 		Example: "  tidewater audit ledger/ --genesis net/genesis.json --anchor anchor.json",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -33,6 +34,8 @@ breaks a rule. It builds the ledger's state on disk, in --scratch, and removes i
 	genesis := a.genesisFlag(cmd)
 	anchor := cmd.Flags().String("anchor", "", "a checkpoint that you have pinned, which the export must hold: an anchor or receipt `file`")
 	cmd.Flags().StringVar(&options.Scratch, "scratch", "", "a `folder` with room for the ledger's state (default: the system's temporary folder)")
+	cmd.Flags().StringVar(&options.Resume, "resume", "", "a `folder` of your own that keeps the ledger's state, so that the next audit goes on from there")
+	cmd.MarkFlagsMutuallyExclusive("scratch", "resume")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		g, err := genesis()
 		if err != nil {
@@ -59,6 +62,9 @@ breaks a rule. It builds the ledger's state on disk, in --scratch, and removes i
 			fmt.Fprintf(w, "Valid: all %d entries of ledger %v follow its rules.\n", report.Size, g.ID())
 			fmt.Fprintf(w, "  root\t%v\n  up to\t%v\n  writes\t%d, under %d signatures\n  root entries\t%d\n  changes of node set\t%d\n",
 				report.Root, report.Time, report.Writes, report.Requests, report.RootEntries, report.Transitions)
+			if report.ResumedAt > 0 {
+				fmt.Fprintf(w, "  resumed\tat %d; earlier audits checked the entries before that\n", report.ResumedAt)
+			}
 			for _, lost := range report.Lost {
 				fmt.Fprintf(w, "The members have accepted the loss of %v. This export holds them: give it to a node with 'tidewater node fill'.\n", lost)
 			}

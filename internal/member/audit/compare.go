@@ -36,7 +36,10 @@ func (r *replay) checkedBundle(index uint64) batch {
 	entries, err := t.bundle(index)
 	first, good := index*tileWidth, min(len(entries), tileAt(bundleLevel, index, t.size).width)
 	if certified, damage := t.hashes(0, index); damage != nil {
-		r.damaged.Do(func() { r.damage = damage })
+		r.damaged.Do(func() { r.damage, r.unforgotten = damage, r.forget() })
+		if r.unforgotten != nil {
+			return batch{first, nil, noVerdict(r.unforgotten)}
+		}
 	} else {
 		for i := range good {
 			if merkle.LeafHash(entries[i]) != certified[i] {

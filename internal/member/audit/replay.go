@@ -38,6 +38,7 @@ var ErrUnfinished = errors.New("the audit could not finish")
 type Options struct {
 	Anchor     *receipt.Anchor // optional; the export must hold it
 	Scratch    string          // where to keep the state meanwhile; the default is the system's temporary folder
+	Resume     string          // a folder that keeps the state from one audit to the next, in place of Scratch
 	CacheBytes int64           // as in state.Config
 	Progress   Progress
 }
@@ -51,6 +52,8 @@ type Report struct {
 	Requests    uint64      `json:"requests"`
 	RootEntries uint64      `json:"root_entries"`
 	Transitions uint64      `json:"transitions"`
+	// ResumedAt is how many of the entries were checked by earlier audits, and not again.
+	ResumedAt uint64 `json:"resumed_at,omitempty"`
 	// Lost has the ranges whose loss by the nodes the members have accepted. This export holds them.
 	Lost []governance.Span `json:"lost,omitempty"`
 }
@@ -61,30 +64,41 @@ func (e *Export) Audit(ctx context.Context, genesis *governance.Genesis, options
 	if err := e.checkFiles(options.Anchor); err != nil {
 		return nil, err
 	}
-	scratch, err := os.MkdirTemp(options.Scratch, "tidewater-audit-")
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
+	r := &replay{Export: e, progress: options.Progress, folder: options.Resume}
+	if r.folder == "" {
+		scratch, err := os.MkdirTemp(options.Scratch, "tidewater-audit-")
+		if err != nil {
+			return nil, noVerdict(err)
+		}
+		defer os.RemoveAll(scratch)
+		r.folder = scratch
 	}
-	defer os.RemoveAll(scratch)
-	machine, err := state.Open(state.Config{Dir: scratch, Genesis: genesis, CacheBytes: options.CacheBytes})
+	release, err := lockFolder(r.folder)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
+		return nil, noVerdict(err)
 	}
-	defer machine.Close()
-
-	r := &replay{Export: e, machine: machine, progress: options.Progress}
+	defer release.Close()
+	defer r.close()
+	if err := r.open(state.Config{Genesis: genesis, CacheBytes: options.CacheBytes}); err != nil {
+		return nil, err
+	}
 	if err := r.run(ctx); errors.Is(err, state.ErrStopped) {
-		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
+		return nil, noVerdict(err)
 	} else if err != nil {
 		return nil, err
 	}
 	if err := r.finish(options.Anchor); err != nil {
 		return nil, err
 	}
-	r.report.Size, r.report.Root, r.report.Time = r.tree.Size(), r.tree.Root(), machine.Time()
-	r.report.Lost = machine.Roster().Lost
+	r.report.Size, r.report.Root, r.report.Time = r.tree.Size(), r.tree.Root(), r.machine.Time()
+	r.report.Lost = r.machine.Roster().Lost
+	if err := r.keepReport(); err != nil {
+		return nil, noVerdict(err)
+	}
 	return &r.report, nil
 }
+
+func noVerdict(err error) error { return fmt.Errorf("%w: %w", ErrUnfinished, err) }
 
 // checkFiles checks what needs no replay: the files that other tools read, and the anchor's lineage.
 func (e *Export) checkFiles(anchor *receipt.Anchor) error {
@@ -114,9 +128,11 @@ type replay struct {
 	*Export
 	machine  *state.Machine
 	progress Progress
+	folder   string // for the state, and for what a later audit needs to resume
 
-	damaged sync.Once
-	damage  error // the first that was found in a hash tile
+	damaged     sync.Once
+	damage      error // the first that was found in a hash tile
+	unforgotten error // why forget then failed
 
 	tree     merkle.Edge
 	rooted   uint64       // the size at the last root entry, which vouches for all before it
@@ -131,8 +147,8 @@ type prepared struct {
 }
 
 func (r *replay) run(ctx context.Context) error {
-	bundles := ordered.Map(steps(0, (r.tiles.size-1)/tileWidth+1, 1), bundlesAhead, r.checkedBundle)
-	for next := range ordered.Map(wholeUnits(bundles), batchesAhead, r.prepare) {
+	first := r.tree.Size()
+	for next := range ordered.Map(wholeUnits(first, r.bundles(first, r.tiles.size)), batchesAhead, r.prepare) {
 		for _, unit := range next.units {
 			if err := r.apply(unit); err != nil {
 				return r.locate(err, len(unit.Entries))
@@ -149,10 +165,21 @@ func (r *replay) run(ctx context.Context) error {
 	return nil
 }
 
+// bundles yields the entries from first up to end, each compared with its certified hash.
+func (r *replay) bundles(first, end uint64) iter.Seq[batch] {
+	return ordered.Map(steps(first/tileWidth*tileWidth, end, tileWidth), bundlesAhead, func(start uint64) batch {
+		b := r.checkedBundle(start / tileWidth)
+		b.first = max(first, start)
+		count := uint64(len(b.entries))
+		b.entries = b.entries[min(b.first-start, count):min(end-start, count)]
+		return b
+	})
+}
+
 // wholeUnits regroups bundles so that no request is split. It leaves a malformed one for state to find.
-func wholeUnits(bundles iter.Seq[batch]) iter.Seq[batch] {
+func wholeUnits(first uint64, bundles iter.Seq[batch]) iter.Seq[batch] {
 	return func(yield func(batch) bool) {
-		var next batch
+		next := batch{first: first}
 		owed, size := 0, 0
 		for bundle := range bundles {
 			for i, e := range bundle.entries {
@@ -201,19 +228,34 @@ func (r *replay) apply(unit *state.Unit) error {
 	if last := r.tree.Size() - 1; r.unrooted > maxUnrootedBytes {
 		return &Fault{last, r.rooted, last, fmt.Errorf("no root entry comes in %d MiB of entries, which no leader allows", maxUnrootedBytes>>20)}
 	}
+	for _, e := range unit.Entries {
+		if err := r.count(e); err != nil {
+			return err
+		}
+	}
 	switch unit.Kind {
-	case entry.KindWrite:
-		r.report.Requests++
-		r.report.Writes += uint64(len(unit.Entries))
 	case entry.KindRoot:
-		r.report.RootEntries++
 		r.rooted, r.unrooted = r.tree.Size(), 0
 		return r.machine.Advance()
 	case entry.KindTransition:
-		r.report.Transitions++
 		return r.checkTransition(r.tree.Size() - 1)
+	}
+	return nil
+}
+
+// count notes a valid entry for the report, and for finish.
+func (r *replay) count(e []byte) error {
+	switch entry.KindOf(e) {
+	case entry.KindWrite:
+		if r.report.Writes++; entry.UnitLength(e) > 0 {
+			r.report.Requests++
+		}
+	case entry.KindRoot:
+		r.report.RootEntries++
+	case entry.KindTransition:
+		r.report.Transitions++
 	case entry.KindHandover:
-		link, err := entry.ParseHandover(unit.Entries[0])
+		link, err := entry.ParseHandover(e)
 		r.handover = append(r.handover, link)
 		return err
 	}
