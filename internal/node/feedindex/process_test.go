@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/generate"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
@@ -49,7 +50,11 @@ func TestANodePassesOverOthersEntriesInOneCall(t *testing.T) {
 		}
 		return kept
 	}
-	want := positions("", func(e *client.Entry) bool { return e.Member == "shipper2" || trade.Mentions("shipper2", e.Write) })
+	want := positions("", func(e *client.Entry) bool {
+		header, body, _ := entry.ParseHeader(e.Bytes)
+		w, err := entry.ParseWrite(body)
+		return err == nil && (header.Member == "shipper2" || trade.Mentions("shipper2", w))
+	})
 	if got := positions("shipper2", func(*client.Entry) bool { return true }); len(want) == 0 || !slices.Equal(got, want) {
 		t.Fatalf("the feed has %d entries, and the ledger %d for it", len(got), len(want))
 	}
