@@ -292,7 +292,7 @@ func TestOutsidersNeitherSignNorElect(t *testing.T) {
 		for i, signer := range s.consortium.Certify(checkpoint, "n4", "n5", "n6").Signers {
 			s.forge(4+i, 1, replica.Message{
 				Kind: consensus.KindAck, Term: leader.status.Term, Size: checkpoint.Size, Confirmed: true,
-				Signatures: []consensus.Signed{{Size: checkpoint.Size, Signature: signer.Signature}},
+				Signatures: []consensus.Signed{{Size: checkpoint.Size, Signer: signer}},
 			})
 		}
 		s.settle()

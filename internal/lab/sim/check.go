@@ -12,8 +12,7 @@ type checker struct {
 	records     map[merkle.Hash]*record
 	winners     map[uint64]win // by term
 	certified   []*record      // every certificate that could be assembled, whether or not one was
-	top, held   *record        // the highest of those, and the highest that a leader did assemble
-	previewed   []*record
+	top, held   *record        // the highest of those, and the highest that a node did assemble
 	transitions []*record
 	saved       map[string]uint64 // the position of each certified write
 	fresh       *record           // the last transition or handover to be made
@@ -99,6 +98,9 @@ func (w *world) checkComplete(term uint64, certified *record) {
 // checkMessage sees each message as it leaves.
 func (w *world) checkMessage(p *process, to int, m *replica.Message) {
 	for _, s := range m.Signatures {
+		if s.Node != p.name {
+			continue // the leader passes it on
+		}
 		r := p.tip.prefix(s.Size)
 		if !r.signers.has(p.id) && !p.synced.holds(r) {
 			fail("synced-first", "%s signed %v with only %v on its disk", p.name, r, p.synced)
@@ -167,7 +169,7 @@ func (w *world) sawCommit(p *process, was uint64) {
 	}
 	// The leader's own signature first shows here.
 	if signers.has(p.id) && !r.signers.has(p.id) {
-		w.checkMessage(p, p.id, &replica.Message{Signatures: []consensus.Signed{{Size: r.size}}})
+		w.checkMessage(p, p.id, &replica.Message{Signatures: []consensus.Signed{{Size: r.size, Signer: entry.Signer{Node: p.name}}}})
 	}
 	if !r.certified {
 		fail("right-signers", "%s committed %v, which only %v have signed", p.name, r, r.signers)
@@ -175,27 +177,10 @@ func (w *world) sawCommit(p *process, was uint64) {
 	if r.size > w.held.size {
 		w.held = r
 		w.count("commits")
-	}
-}
-
-// sawPreview counts the leader's own signature, which leaves with it.
-func (w *world) sawPreview(p *process, partial *entry.Certificate) {
-	w.checkMessage(p, p.id, &replica.Message{Signatures: []consensus.Signed{{Size: partial.Size}}})
-	w.previewed = append(w.previewed, p.tip.prefix(partial.Size))
-	w.count("previews")
-}
-
-// receipted returns how many entries receipts may cover. A client that has a preview is taken to hold
-// every signature from the moment that it is made.
-func (w *world) receipted() uint64 {
-	size := w.held.size
-	for _, r := range w.previewed {
-		if r.certified && r.size > size {
-			size = r.size
-			w.count("reads behind a receipt from a preview")
+		if !p.status.Leads {
+			w.count("commits that a follower made first")
 		}
 	}
-	return size
 }
 
 // sawTruncation lets a leader from before a certificate cut a copy that the certificate did not count

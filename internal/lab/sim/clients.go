@@ -20,7 +20,7 @@ type clients struct {
 	decided    int // how many of the plan's targets have been put to a vote
 }
 
-// read is a linearizable read, which must reflect the first floor entries.
+// read is a linearizable read, which must reflect the first floor entries: all that any node could have committed.
 type read struct{ ticket, floor uint64 }
 
 func (w *world) startClients() {
@@ -94,7 +94,6 @@ func (w *world) propose(p *process, requests ...*entry.Request) (outcomes []stat
 				w.count("writes turned away")
 			}
 		}
-		p.NoteBacklog(w.weather.backlog)
 	})
 	return outcomes, err
 }
@@ -103,7 +102,7 @@ func (w *world) propose(p *process, requests ...*entry.Request) (outcomes []stat
 func (w *world) offer(p *process, request *entry.Request) { _, _ = w.propose(p, request) }
 
 func (w *world) read(p *process) {
-	w.input(p, func(now replica.Now) { p.reads = append(p.reads, read{p.Read(now), w.receipted()}) })
+	w.input(p, func(now replica.Now) { p.reads = append(p.reads, read{p.Read(now), w.top.size}) })
 }
 
 // vote has the members pass a change to the target set, and tells whether the rules let it.

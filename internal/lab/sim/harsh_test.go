@@ -72,6 +72,6 @@ func TestHarsher(t *testing.T) {
 		if seed/10%2 == 0 {
 			return run(seed, trace, harsher)
 		}
-		return run(seed, trace, (*world).spread, func(w *world) { w.weather.backlog = time.Second }, harsher)
+		return run(seed, trace, (*world).spread, harsher)
 	})
 }

@@ -127,7 +127,7 @@ func (w *world) heal() {
 }
 
 // spread puts the machines in three regions in turn. The distances differ by direction, so that a
-// client may learn of signatures long before the leader does.
+// follower may learn of signatures long before the leader does.
 func (w *world) spread() {
 	w.inRegions = true
 	w.weather.limits.WindowBytes = 0 // a window of a few entries could not cover such a distance in time

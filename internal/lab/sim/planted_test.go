@@ -130,13 +130,17 @@ var plantedBugs = []plantedBug{
 	{"promise-from-commit", []edit{
 		{"internal/lab/sim/progress.go", "if t.holds(w.top) {", "if t == nil {"},
 	}},
-	// Clients get certificates before the leader does, as they would if any node could assemble one.
-	{"anyone-assembles", []edit{
-		{"internal/lab/sim/clients.go", "read{p.Read(now), w.receipted()}", "read{p.Read(now), w.top.size}"},
+	// The read index is the leader's commit point.
+	{"read-commit-point", []edit{
+		inCore("reads.go", "Ticket: a.ticket, Size: a.size}", "Ticket: a.ticket, Size: max(c.commit, l.began+1)}"),
 	}},
-	// Reads do not wait for what a preview has shown.
-	{"read-past-preview", []edit{
-		inCore("reads.go", "max(c.commit, l.previewed)", "c.commit"),
+	// A read waits for its size, even under a later leader.
+	{"read-size-only", []edit{
+		inCore("reads.go", " || r.grants[n].term < c.commitTerm", ""),
+	}},
+	// A follower does not send its certificate to the leader.
+	{"keep-certificate", []edit{
+		inCore("follower.go", "m.Certificate, f.certifiedAt = c.certificate, c.clock.now", ""),
 	}},
 	// Read ids begin again at each start.
 	{"read-id-reuse", []edit{
@@ -144,7 +148,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// ReadIndex without a certificate of the leader's own term.
 	{"read-no-own-cert", []edit{
-		inCore("reads.go", " || !c.established()", ""),
+		inCore("reads.go", "Ticket: a.ticket, Size: a.size}", "Ticket: a.ticket, Size: map[bool]uint64{true: a.size, false: c.commit}[c.established()]}"),
 	}},
 	// ReadIndex without a fresh round.
 	{"read-no-round", []edit{

@@ -110,9 +110,6 @@ func (w *world) ready(p *process) {
 		w.checkMessage(p, idOf(e.To), e.Message)
 		w.post(p.id, idOf(e.To), e.Message)
 	}
-	if partial := p.Preview(); partial != nil {
-		w.sawPreview(p, partial)
-	}
 	if effects.Sync != nil {
 		p.unwritten = append(p.unwritten, cut{effects.Sync, p.tip})
 		w.beginSync(p)

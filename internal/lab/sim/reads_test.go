@@ -78,40 +78,45 @@ func TestReadsShareRounds(t *testing.T) {
 	})
 }
 
-func TestReadWaitsForWhatAPreviewHasShown(t *testing.T) {
+// aheadOfTheLeader has n2 commit a write while n1, the leader, hears no signature or certificate from other regions.
+func (s *stage) aheadOfTheLeader() (unheard *filter) {
+	threeRegions(s, 80*ms)
+	unheard = s.tamper(func(l letter) { l.Signatures, l.Certificate = nil, nil }, sentBy(2, 3, 5, 6), sentTo(1))
+	began, request := s.now, s.write(1)
+	s.until("n2 commits", func() bool { return s.committedAt(2, request) })
+	s.expect(s.now-began < 45*ms, "that took %v, and needs only the way out", s.now-began)
+	return unheard
+}
+
+func TestReadWaitsForWhatAFollowerHasCommitted(t *testing.T) {
 	story(t, 7, func(s *stage) {
-		threeRegions(s, 80*ms)
-		unheard := s.tamper(withoutSignatures, sentBy(2, 3, 5, 6))
-		began := s.now
-		s.write(1)
-		s.until("a client can hold a receipt", func() bool { return s.receipted() > s.held.size })
-		s.expect(s.now-began < 45*ms, "the signatures took %v, and need only the way out", s.now-began)
-		s.expect(!s.answers(1) && !s.answers(2), "no node has committed that write")
+		unheard := s.aheadOfTheLeader()
+		s.expect(!s.answers(1) && !s.answers(4), "the leader's region has not committed that write")
+		s.expect(s.answers(2), "n2 has")
 		unheard.lifted = true
-		s.expect(s.answers(1) && s.answers(2), "now they have")
+		s.expect(s.answers(1) && s.answers(4), "a follower's certificate reaches the leader, though it signs no more")
 	})
 }
 
-func TestPreviewThatIsDroppedHoldsUpNoRead(t *testing.T) {
+func TestReadIndexThatIsDroppedHoldsUpNoRead(t *testing.T) {
 	story(t, 7, func(s *stage) {
 		threeRegions(s, 80*ms)
-		s.isolate(1, 4, 7)
-		previews := s.counts["previews"]
-		s.write(1)
-		s.until("n1 shows a preview", func() bool { return s.counts["previews"] > previews })
+		s.block(sentBy(1), sentTo(2, 3, 5, 6), hasEntries)
+		s.offer(s.node(1), s.newRequest(20))
+		answers := s.record(kind(consensus.KindReadIndex))
 		s.read(s.node(4))
-		s.until("another region leads", func() bool { return s.leader() != 1 && s.leader() != 0 })
-		s.recover()
-		s.expect(s.counts["truncations"] > 0 && s.answers(4), "the read moves to the new leader")
+		s.until("n4 has its index", func() bool { return len(answers.caught) > 0 })
+		s.isolate(1, 4, 7)
+		s.elect(2)
+		s.heal()
+		s.until("the read is answered", func() bool { return len(s.node(4).reads) == 0 })
+		s.expect(s.node(4).status.Commit < answers.caught[0].Size, "the ledger ends before that index")
 	})
 }
 
-func TestReadsBehindAPreviewDoNotPileUp(t *testing.T) {
+func TestReadsBehindAStalledCommitDoNotPileUp(t *testing.T) {
 	story(t, 7, func(s *stage) {
-		threeRegions(s, 80*ms)
-		unheard := s.tamper(withoutSignatures, sentBy(2, 3, 5, 6))
-		s.write(1)
-		s.until("a client can hold a receipt", func() bool { return s.receipted() > s.held.size })
+		unheard := s.aheadOfTheLeader()
 		for range 6000 {
 			s.read(s.node(4))
 			s.read(s.node(7))
@@ -119,8 +124,8 @@ func TestReadsBehindAPreviewDoNotPileUp(t *testing.T) {
 		}
 		answers := s.record(kind(consensus.KindReadIndex))
 		unheard.lifted = true
-		s.expect(s.answers(4) && s.answers(7), "the reads go on once the preview has committed")
-		s.expect(len(answers.caught) < 8200, "the leader had kept %d requests", len(answers.caught))
+		s.expect(s.answers(4) && s.answers(7), "the reads go on once the write has committed")
+		s.expect(len(answers.caught) < 500, "the leader had kept %d requests", len(answers.caught))
 	})
 }
 

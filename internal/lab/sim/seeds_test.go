@@ -30,7 +30,7 @@ var hardCases = []string{
 func TestSeeds(t *testing.T) { playSeeds(t, Run, hardCases...) }
 
 func TestInRegions(t *testing.T) {
-	playSeeds(t, RunInRegions, append(hardCases, "reads behind a receipt from a preview")...)
+	playSeeds(t, RunInRegions, append(hardCases, "commits that a follower made first")...)
 }
 
 // Each of these has broken the 2 s bound. A change to elections may send it down another path, so its cause has a script too.
@@ -42,8 +42,6 @@ func TestHardSeedsInRegions(t *testing.T) {
 		}
 	}
 }
-
-func TestUnderBacklog(t *testing.T) { playSeeds(t, RunUnderBacklog, hardCases...) }
 
 func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...string) {
 	if *trace {

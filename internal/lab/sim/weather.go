@@ -46,8 +46,6 @@ type weather struct {
 	// Mean times between events.
 	writeGap, voteGap, faultGap time.Duration
 
-	backlog time.Duration // how long each write is said to have waited for its turn
-
 	outage   time.Duration      // the usual length of a crash or partition
 	spoil    float64            // how often a crash also wipes the disk or restores an old copy
 	rot      float64            // how often a crash also damages the log

@@ -49,13 +49,8 @@ func must(err error) {
 // Run plays one seed, and tells its story to trace unless that is nil.
 func Run(seed uint64, trace io.Writer) Result { return run(seed, trace) }
 
-// RunInRegions is Run with the machines spread over three regions, where leaders show previews.
+// RunInRegions is Run with the machines spread over three regions, where followers commit before the leader.
 func RunInRegions(seed uint64, trace io.Writer) Result { return run(seed, trace, (*world).spread) }
-
-// RunUnderBacklog is Run with leaders that are told of a backlog at every write, and so rush after each stall.
-func RunUnderBacklog(seed uint64, trace io.Writer) Result {
-	return run(seed, trace, func(w *world) { w.weather.backlog = time.Second })
-}
 
 func run(seed uint64, trace io.Writer, changes ...func(*world)) Result {
 	random := rand.New(rand.NewPCG(seed, 1))

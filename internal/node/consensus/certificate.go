@@ -9,11 +9,12 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-// endorsement is a voter's signature in the leader's tally. Most are never needed, so each is
+// endorsement is a voter's signature in a tally. Most are never needed, so each is
 // checked only when it is about to go into a certificate.
 type endorsement struct {
 	entry.Signer
 	checked bool
+	passed  bool // the leader has considered it for the far regions
 }
 
 // signCheckpoints signs every checkpoint above the given size that has become safe to sign, and
@@ -32,6 +33,7 @@ func (c *Core) signCheckpoints(above uint64) (signed []*checkpoint) {
 			signature := c.standing.key.Sign(p.Text(c.config.Ledger))
 			p.own = &signature
 			signed = append(signed, p)
+			c.endorse(p, endorsement{Signer: entry.Signer{Node: c.name, Signature: signature}, checked: true})
 		}
 	}
 	t.considered = through
@@ -48,8 +50,12 @@ func (c *Core) endorse(p *checkpoint, e endorsement) {
 	} else {
 		p.tally = append(p.tally, e)
 	}
-	if p.Size > c.leading.ripe && quorum(p.roster, p.endorsedBy) {
-		c.leading.ripe = p.Size
+	t := &c.tallying
+	if p.Size > t.ripe && len(p.tally) >= p.roster.Current.Majority() && quorum(p.roster, p.endorsedBy) {
+		t.ripe = p.Size
+	}
+	if c.leading != nil && len(c.leading.regions) > 0 && !slices.Contains(t.grown, p) {
+		t.grown = append(t.grown, p)
 	}
 }
 
@@ -57,13 +63,10 @@ func (p *checkpoint) endorsedBy(name string) bool {
 	return slices.ContainsFunc(p.tally, func(e endorsement) bool { return e.Node == name })
 }
 
-// certify commits the newest checkpoint that has enough signatures.
+// certify commits the newest checkpoint that has enough signatures. Every node does that, not only the leader.
 func (c *Core) certify() {
-	for _, p := range c.signCheckpoints(c.commit) {
-		c.endorse(p, endorsement{Signer: entry.Signer{Node: c.name, Signature: *p.own}, checked: true})
-	}
-	ripe := c.tail.checkpoints[:c.tail.through(c.leading.ripe)]
-	c.leading.ripe = 0
+	ripe := c.tail.checkpoints[:c.tail.through(c.tallying.ripe)]
+	c.tallying.ripe = 0
 	for _, p := range slices.Backward(ripe) {
 		for quorum(p.roster, p.endorsedBy) {
 			if certificate := c.assemble(p); certificate != nil {
@@ -107,7 +110,7 @@ func (c *Core) assemble(p *checkpoint) *entry.Certificate {
 	return certificate
 }
 
-// onCertificate commits on a follower.
+// onCertificate commits on another node's certificate. It makes no difference who assembled it.
 func (c *Core) onCertificate(m *Message) {
 	if p := c.tail.at(m.Certificate.Size); c.certifies(m, p) {
 		c.commitTo(p, m.Certificate)
@@ -122,7 +125,7 @@ func (c *Core) certifies(m *Message, p *checkpoint) bool {
 	}
 	if m.certifiedBy != p.roster {
 		if err := receipt.CheckSignatures(c.config.Ledger, m.Certificate, setsOf(p.roster)...); err != nil {
-			c.eventf("ignoring a certificate from %s: %v", c.following.leader, err)
+			c.eventf("ignoring a certificate of size %d: %v", p.Size, err)
 			return false
 		}
 	}

@@ -24,10 +24,7 @@ func (m *Message) Append(b []byte) []byte {
 	switch m.Kind {
 	case KindAppend:
 		b = appendUints(b, m.Size, m.Commit, m.Round, m.Epoch)
-		b = appendBools(append(b, m.Tree[:]...), m.Lacking, m.Vouched, m.Certificate != nil)
-		if m.Certificate != nil {
-			b = m.Certificate.Append(b)
-		}
+		b = appendCertificate(appendBools(append(b, m.Tree[:]...), m.Lacking, m.Vouched), m.Certificate)
 		b = entry.AppendUint(b, uint64(len(m.Entries)))
 		for _, e := range m.Entries {
 			b = entry.AppendBytes(b, e)
@@ -35,14 +32,9 @@ func (m *Message) Append(b []byte) []byte {
 	case KindAck:
 		b = appendUints(b, m.Size, m.Commit, m.Round, m.Epoch, m.Stored, uint64(m.Refusal), uint64(m.Reach), uint64(max(m.Clock, 0)))
 		b = appendBools(append(b, m.Nonce[:]...), m.Confirmed, m.Whole, m.Unfit, m.Retired)
-		b = entry.AppendUint(b, uint64(len(m.Unreached)))
-		for _, name := range m.Unreached {
-			b = entry.AppendBytes(b, name)
-		}
-		b = entry.AppendUint(b, uint64(len(m.Signatures)))
-		for i := range m.Signatures {
-			b = append(entry.AppendUint(b, m.Signatures[i].Size), m.Signatures[i].Signature[:]...)
-		}
+		b = appendCertificate(appendSignatures(appendNames(b, m.Unreached), m.Signatures), m.Certificate)
+	case KindSignatures:
+		b = appendSignatures(b, m.Signatures)
 	case KindAskPreVote:
 		b = appendBools(append(appendBools(appendUints(b, m.Size, m.LastTerm), m.Leaving), padding[:]...), m.Invited)
 	case KindAskVote:
@@ -55,7 +47,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = append(appendUints(b, m.Size, m.Ticket), m.Nonce[:]...)
 	case KindPing, KindPong:
 		b = appendBools(appendUints(b, m.Size, m.LastTerm, uint64(m.SentAt), uint64(max(m.Clock, 0))), m.Starting)
-		b = appendBools(append(b, m.Nonce[:]...), m.Sound)
+		b = appendNames(appendBools(append(b, m.Nonce[:]...), m.Sound), m.Near)
 	}
 	return b
 }
@@ -88,9 +80,7 @@ func Decode(b []byte) (*Message, error) {
 	case KindAppend:
 		m.Size, m.Commit, m.Round, m.Epoch = number(), number(), number(), number()
 		m.Tree, m.Lacking, m.Vouched = r.Hash(), r.Bool(), r.Bool()
-		if r.Bool() {
-			m.Certificate = r.Certificate()
-		}
+		m.Certificate = readCertificate(&r)
 		m.Entries = make([][]byte, r.Count(maxEntries))
 		for i := range m.Entries {
 			m.Entries[i] = r.Bytes(entry.MaxSize)
@@ -99,12 +89,9 @@ func Decode(b []byte) (*Message, error) {
 		m.Size, m.Commit, m.Round, m.Epoch, m.Stored = number(), number(), number(), number(), number()
 		m.Refusal, m.Reach, m.Clock = Refusal(r.Below(uint64(RefusedDate)+1)), time.Duration(number()), r.Time()
 		m.Nonce, m.Confirmed, m.Whole, m.Unfit, m.Retired = nonce(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
-		for range r.Count(3 * entry.MaxVoters) {
-			m.Unreached = append(m.Unreached, string(r.Bytes(entry.MaxNameLength)))
-		}
-		for range r.Count(maxSignatures) {
-			m.Signatures = append(m.Signatures, Signed{Size: number(), Signature: r.Signature()})
-		}
+		m.Unreached, m.Signatures, m.Certificate = readNames(&r), readSignatures(&r), readCertificate(&r)
+	case KindSignatures:
+		m.Signatures = readSignatures(&r)
 	case KindAskPreVote:
 		m.Size, m.LastTerm, m.Leaving = number(), number(), r.Bool()
 		if !bytes.Equal(r.Take(len(padding)), padding[:]) {
@@ -122,6 +109,7 @@ func Decode(b []byte) (*Message, error) {
 	case KindPing, KindPong:
 		m.Size, m.LastTerm = number(), number()
 		m.SentAt, m.Clock, m.Starting, m.Nonce, m.Sound = time.Duration(number()), r.Time(), r.Bool(), nonce(), r.Bool()
+		m.Near = readNames(&r)
 	case KindOutdated, KindTakeLead, KindResign, KindAskSnapshot:
 	default:
 		r.Failf("%v", m.Kind)
@@ -130,4 +118,50 @@ func Decode(b []byte) (*Message, error) {
 		return nil, err
 	}
 	return m, nil
+}
+
+func appendNames(b []byte, names []string) []byte {
+	b = entry.AppendUint(b, uint64(len(names)))
+	for _, name := range names {
+		b = entry.AppendBytes(b, name)
+	}
+	return b
+}
+
+func readNames(r *entry.Reader) (names []string) {
+	for range r.Count(3 * entry.MaxVoters) {
+		names = append(names, string(r.Bytes(entry.MaxNameLength)))
+	}
+	return names
+}
+
+func appendSignatures(b []byte, signatures []Signed) []byte {
+	b = entry.AppendUint(b, uint64(len(signatures)))
+	for i := range signatures {
+		s := &signatures[i]
+		b = append(entry.AppendBytes(entry.AppendUint(b, s.Size), s.Node), s.Signature[:]...)
+	}
+	return b
+}
+
+func readSignatures(r *entry.Reader) (signatures []Signed) {
+	for range r.Count(maxSignatures) {
+		size := r.Below(math.MaxInt64)
+		signatures = append(signatures, Signed{size, entry.Signer{Node: string(r.Bytes(entry.MaxNameLength)), Signature: r.Signature()}})
+	}
+	return signatures
+}
+
+func appendCertificate(b []byte, c *entry.Certificate) []byte {
+	if b = entry.AppendBool(b, c != nil); c == nil {
+		return b
+	}
+	return c.Append(b)
+}
+
+func readCertificate(r *entry.Reader) *entry.Certificate {
+	if !r.Bool() {
+		return nil
+	}
+	return r.Certificate()
 }

@@ -16,7 +16,10 @@ func sampleMessages() []*Message {
 		Checkpoint: entry.Checkpoint{Size: 1 << 33, Root: merkle.Hash{7}, Set: 2, Joint: true},
 		Signers:    []entry.Signer{{Node: "n1", Signature: sig.Signature{9}}},
 	}
+	signatures := []Signed{{9, certificate.Signers[0]}, {10, entry.Signer{Node: "n2"}}}
 	return []*Message{
+		{Kind: KindSignatures, Term: 2, Signatures: signatures},
+		{Kind: KindPing, Near: []string{"n2", "n3"}},
 		{
 			Kind: KindAppend, Term: 3, Size: 1 << 40, Commit: 5, Round: 6, Epoch: 7, Tree: merkle.Hash{8},
 			Lacking: true, Certificate: certificate, Entries: [][]byte{{1}, {2, 3}},
@@ -24,7 +27,7 @@ func sampleMessages() []*Message {
 		{Kind: KindAppend, Vouched: true, Entries: [][]byte{}},
 		{
 			Kind: KindAck, Term: 1, Size: 2, Commit: 3, Round: 4, Epoch: 5, Stored: 6, Refusal: RefusedDate, Reach: 7, Clock: 8,
-			Nonce: nonce, Confirmed: true, Unfit: true, Signatures: []Signed{{9, sig.Signature{1}}, {10, sig.Signature{2}}},
+			Nonce: nonce, Confirmed: true, Unfit: true, Signatures: signatures, Certificate: certificate,
 		},
 		{Kind: KindAck, Whole: true, Unfit: true},
 		{Kind: KindAck, Retired: true},

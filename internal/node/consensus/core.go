@@ -39,6 +39,8 @@ type Core struct {
 	certificate *entry.Certificate // the newest; nil or short of commit only at genesis or after a snapshot
 	commitTerm  uint64             // of the root entry that ends there; 0 until this start has committed one
 	tail        tail
+	tallying    tallying
+	near        map[string][]string // by far voter, those that it last said were near it
 
 	election  election
 	standing  standing
@@ -101,7 +103,7 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 		random: rand.New(rand.NewPCG(config.Seed, 0)),
 		term:   found.Term, votedFor: found.VotedFor,
 		commit: found.Commit, certificate: found.Certificate,
-		links: map[string]*link{},
+		links: map[string]*link{}, near: map[string][]string{},
 	}
 	c.clock = clock{reading: now, longestStep: 2 * c.timing.Heartbeat, ledgerTime: log.Time}
 	offset := c.clock.offsetOf(now.Wall)
@@ -137,6 +139,7 @@ func (c *Core) Step(now Now, from string, m *Message) {
 	case KindAskSnapshot:
 		c.onAskSnapshot()
 	case KindPing:
+		c.near[from] = m.Near
 		c.onPing(from, m)
 	case KindPong:
 		c.onPong(from, m)
@@ -156,6 +159,8 @@ func (c *Core) stepInTerm(from string, m *Message) {
 		c.onAppend(from, m)
 	case KindAck:
 		c.onAck(from, m)
+	case KindSignatures:
+		c.onSignatures(m)
 	case KindAskVote:
 		c.onAskVote(from, m)
 	case KindVote:
@@ -180,6 +185,7 @@ func (c *Core) Ready(now Now) Effects {
 	}
 	if c.leading == nil {
 		c.acknowledge()
+		c.certify()
 		c.watchLeader()
 	}
 	if c.doubts() {

@@ -3,7 +3,9 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/state"
 )
 
@@ -18,11 +20,12 @@ type following struct {
 	leaderCommit uint64
 	leaderLacks  bool
 
-	round    uint64 // the highest seen
-	rejected uint64 // the highest epoch in which an append did not fit
-	refusal  Refusal
-	stored   uint64 // as last reported
-	ackOwed  bool
+	round       uint64 // the highest seen
+	rejected    uint64 // the highest epoch in which an append did not fit
+	refusal     Refusal
+	stored      uint64 // as last reported
+	ackOwed     bool
+	certifiedAt time.Duration // when an ack last carried a certificate
 }
 
 // leader returns the node that this one takes for the leader, or "".
@@ -185,7 +188,8 @@ func (c *Core) acknowledge() {
 		return
 	}
 	f.ackOwed = false
-	if n := c.tail.through(c.tail.considered); len(signed) == 0 && n > 0 && c.tail.checkpoints[n-1].root.Term == c.term {
+	fresh := len(signed) > 0
+	if n := c.tail.through(c.tail.considered); !fresh && n > 0 && c.tail.checkpoints[n-1].root.Term == c.term {
 		signed = c.tail.checkpoints[n-1 : n] // again, in case it was lost
 	}
 	m := &Message{
@@ -199,8 +203,16 @@ func (c *Core) acknowledge() {
 	}
 	for _, p := range signed[max(0, len(signed)-maxSignatures):] {
 		if p.own != nil {
-			m.Signatures = append(m.Signatures, Signed{Size: p.Size, Signature: *p.own})
+			m.Signatures = append(m.Signatures, Signed{p.Size, entry.Signer{Node: c.name, Signature: *p.own}})
 		}
+	}
+	// This node signs nothing that it has committed, so the leader may need its certificate. That is rare, and
+	// a far follower is ahead all the time, so once a heartbeat is enough.
+	if c.commit > f.leaderCommit && c.clock.since(f.certifiedAt) >= c.timing.Heartbeat/2 {
+		m.Certificate, f.certifiedAt = c.certificate, c.clock.now
+	}
+	if fresh {
+		c.shareSignatures(m.Signatures)
 	}
 	c.send(f.leader, m)
 }

@@ -24,16 +24,14 @@ type leadership struct {
 	roster    *governance.Roster // that followers was made from
 	followers []*progress        // in the directory's order, so that a seed replays exactly
 	byName    map[string]*progress
+	regions   []region
 
-	sealed          uint64 // the end of the last root entry
-	sealedRoot      merkle.Hash
-	sealedAt        time.Duration
-	backlog         time.Duration // the longest that a request since then has waited for its turn
-	snapshot        bool          // the next root entry should be a snapshot point
-	snapshotAskedAt time.Duration
-	snapshotAt      time.Duration // the earliest for the next
-	ripe            uint64        // the size of the newest checkpoint with a quorum of signatures
-	previewed       uint64        // the size of the newest checkpoint that Preview has shown
+	sealed     uint64 // the end of the last root entry
+	sealedRoot merkle.Hash
+	sealedAt   time.Duration
+	snapshot   bool          // the next root entry should be a snapshot point
+	snapshotAt time.Duration // the earliest for the next
+	previewed  uint64        // the size of the newest checkpoint that Preview has shown
 
 	// Every append carries the round, and every ack the highest that its sender has seen. A new
 	// round is a heartbeat, and also what a read waits for.
@@ -45,7 +43,6 @@ type leadership struct {
 	passing   *passing
 	restUntil map[passCause]time.Duration // after an attempt to pass the lead has failed
 	placement placement
-	rush      rush
 	leap      leap
 	waiting   string // what a change of nodes waits for
 }
@@ -60,8 +57,7 @@ func (c *Core) becomeLeader() {
 	c.appendRoot() // adopts the unsigned tail
 }
 
-// established tells whether the leader has a certificate of its own term. Until then it cannot know
-// how much earlier leaders committed.
+// established tells whether the leader has a certificate of its own term.
 func (c *Core) established() bool { return c.commit > c.leading.began }
 
 // Propose runs a request against the state at the log's tip, and appends the writes that the rules
@@ -100,6 +96,7 @@ func (c *Core) Judge(request *state.Request) (*state.Unit, []state.Outcome) {
 // lead is the leader's part of Ready.
 func (c *Core) lead() {
 	l := c.leading
+	c.signCheckpoints(c.commit)
 	c.certify()
 	c.trackFollowers()
 	if c.clock.due(l.heartbeatAt) {
@@ -109,12 +106,12 @@ func (c *Core) lead() {
 	}
 	c.finishTransition()
 	c.trackFollowers()
-	c.chooseWaiting()
 	c.seal()
 	c.serveReads()
 	for _, p := range l.followers {
 		c.replicate(p)
 	}
+	c.passSignatures()
 	c.passLead()
 }
 
@@ -126,6 +123,7 @@ func (c *Core) heartbeat() {
 		return
 	}
 	l.round++
+	c.findRegions()
 	for _, p := range l.followers {
 		p.certified = p.commit // the certificate may have been lost
 		c.checkPace(p)

@@ -100,7 +100,7 @@ func (c *Core) ping() {
 			if !l.owesPong {
 				l.owesPong, l.owesSince = true, c.clock.now
 			}
-			c.send(node.Name, &Message{Kind: KindPing, Nonce: c.config.Nonce, SentAt: c.clock.now, Clock: c.clock.reading.Wall, Starting: c.starting()})
+			c.send(node.Name, &Message{Kind: KindPing, Near: c.nearerThan(node.Name), Nonce: c.config.Nonce, SentAt: c.clock.now, Clock: c.clock.reading.Wall, Starting: c.starting()})
 		}
 	}
 }

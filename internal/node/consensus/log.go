@@ -71,7 +71,7 @@ type checkpoint struct {
 	bytes  uint64             // tail.appended as of this entry
 	at     time.Duration      // when it was appended here
 	own    *sig.Signature
-	tally  []endorsement // at the leader
+	tally  []endorsement
 }
 
 // tail indexes the log past the commit point.
@@ -116,6 +116,7 @@ func (c *Core) appended(unit *state.Unit) {
 	c.tail.appended += uint64(sizeOf(unit.Entries))
 	if unit.Root != nil {
 		c.tail.add(RootEnd{Size: c.log.Size(), Tree: c.log.Root(), Root: unit.Root, Roster: c.log.Roster()}, c.clock.now)
+		c.takeEarly(c.tail.checkpoints[len(c.tail.checkpoints)-1])
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
-	"tidewater.example/tidewater/sig"
 )
 
 // Kind says what a message is for.
@@ -31,14 +30,15 @@ const (
 	KindAskSnapshot                 // mark a snapshot point
 	KindPing
 	KindPong
+	KindSignatures // for the receiver to assemble a certificate from
 )
 
 func (k Kind) String() string {
 	names := [...]string{
 		"append", "ack", "ask-pre-vote", "pre-vote", "ask-vote", "vote", "outdated",
-		"take-lead", "resign", "ask-read", "read-index", "ask-snapshot", "ping", "pong",
+		"take-lead", "resign", "ask-read", "read-index", "ask-snapshot", "ping", "pong", "signatures",
 	}
-	if k < KindAppend || k > KindPong {
+	if k < KindAppend || int(k-KindAppend) >= len(names) {
 		return fmt.Sprintf("unknown kind %d", byte(k))
 	}
 	return names[k-KindAppend]
@@ -57,10 +57,10 @@ const (
 	RefusedDate
 )
 
-// Signed is a voter's signature over the leader's checkpoint of a size.
+// Signed is a voter's signature over the leader's checkpoint of a size, in the message's term.
 type Signed struct {
-	Size      uint64
-	Signature sig.Signature
+	Size uint64
+	entry.Signer
 }
 
 // Message is what nodes tell each other. Each kind uses a few of the fields.
@@ -70,7 +70,7 @@ type Message struct {
 
 	// Size is the size of a log. Append: the leader's before Entries, or 0 to say nothing of it. Ack:
 	// the part that is known to be the leader's. AskPreVote, AskVote: the candidate's. Vote: the part
-	// that is known to be the candidate's. ReadIndex: the committed one. Pong: the sender's.
+	// that is known to be the candidate's. ReadIndex: the one to commit. Pong: the sender's.
 	Size uint64
 	// Nonce names a start. AskVote, Vote: the candidate's. AskRead, ReadIndex: the reader's. Ack: the
 	// sender's, while it is unconfirmed. Ping, Pong: that of the node that pings.
@@ -81,15 +81,15 @@ type Message struct {
 	Clock  entry.Time // Ack, Vote, Ping, Pong: the sender's wall clock
 
 	// Append.
-	Tree        merkle.Hash // the Merkle root at Size
-	Entries     [][]byte    // whole units
-	Certificate *entry.Certificate
-	Lacking     bool // the leader cannot read the entries that the follower needs
-	Vouched     bool // the follower's nonce has committed, so it need only catch up
+	Tree        merkle.Hash        // the Merkle root at Size
+	Entries     [][]byte           // whole units
+	Certificate *entry.Certificate // also in an ack, if the leader's is older
+	Lacking     bool               // the leader cannot read the entries that the follower needs
+	Vouched     bool               // the follower's nonce has committed, so it need only catch up
 
 	// Ack.
-	Stored     uint64 // how much of Size is synced
-	Signatures []Signed
+	Stored     uint64   // how much of Size is synced
+	Signatures []Signed // also in KindSignatures
 	Refusal    Refusal
 	Reach      time.Duration // the sender's round trip to a majority
 	Confirmed  bool
@@ -107,6 +107,8 @@ type Message struct {
 	Sound     bool          // Pong: nothing shows the sender's disk to be empty, damaged or old
 	Starting  bool          // Ping, Pong: the sender has helped to commit nothing since it started, or has long had no leader
 
+	Near []string // Ping: the voters that are much nearer to the sender than the receiver is
+
 	// What Prepare found.
 	prepared    bool
 	units       []*state.Unit
@@ -116,14 +118,15 @@ type Message struct {
 
 // Prepare does the costly checks of a received message that need no place in the order, so any
 // goroutine may run it. It must come before Step; a second call does nothing. It goes by the roster
-// of the moment: if that turns out to be the wrong one, Step checks again.
-func (m *Message) Prepare(id entry.ID, machine *state.Machine) {
+// of the moment: if that turns out to be the wrong one, Step checks again. A certificate of at
+// most the committed size is of no use, and is not checked.
+func (m *Message) Prepare(id entry.ID, machine *state.Machine, committed uint64) {
 	if m.prepared {
 		return
 	}
 	m.prepared = true
 	roster := machine.Roster()
-	if c := m.Certificate; c != nil && c.Set == roster.Current.Number && c.Joint == (roster.Next != nil) {
+	if c := m.Certificate; c != nil && c.Size > committed && c.Set == roster.Current.Number && c.Joint == (roster.Next != nil) {
 		if receipt.CheckSignatures(id, c, setsOf(roster)...) == nil {
 			m.certifiedBy = roster
 		}

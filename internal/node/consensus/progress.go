@@ -45,9 +45,9 @@ type progress struct {
 	sentRound   uint64
 	sentAt      time.Duration
 	certified   uint64 // the size of the last certificate sent
+	awaited     uint64 // its clients wait for a certificate of at least this size
 
 	fetching    bool
-	waits       bool // for a rush to end
 	pausedUntil time.Duration
 	failedLoads int           // in a row
 	behindAt    time.Duration // when it was last seen not to keep pace
@@ -124,10 +124,9 @@ func (c *Core) onAck(from string, m *Message) {
 		p.window, p.storedAt = p.window[1:], c.clock.now
 	}
 
-	for _, s := range m.Signatures {
-		if checkpoint := c.tail.at(s.Size); checkpoint != nil {
-			c.endorse(checkpoint, endorsement{Signer: entry.Signer{Node: p.name, Signature: s.Signature}})
-		}
+	c.onSignatures(m)
+	if m.Certificate != nil {
+		c.onCertificate(m)
 	}
 }
 

@@ -15,10 +15,11 @@ type reads struct {
 	grants                            []grant
 }
 
-// grant says that tickets through one may be served once the commit point reaches size.
-type grant struct{ ticket, size uint64 }
+// grant says that tickets through one may be served once the commit point reaches a root entry's size, or one of a
+// later term. That may have replaced it, and end sooner.
+type grant struct{ ticket, term, size uint64 }
 
-// maxAsks bounds the requests that pile up behind a preview while most disks stall.
+// maxAsks bounds the requests that pile up while no quorum answers.
 const maxAsks = 8192
 
 // ask is a request that waits at the leader.
@@ -26,8 +27,8 @@ type ask struct {
 	from   string
 	nonce  entry.Nonce
 	ticket uint64
-	size   uint64 // what receipts could cover when its round began
-	round  uint64 // 0 until then
+	size   uint64 // the end of the last root entry when it came
+	round  uint64 // 0 until that begins
 }
 
 // Read begins a linearizable read. Once Effects.ReadsThrough reaches the ticket, the committed state
@@ -77,43 +78,45 @@ func (c *Core) onAskRead(from string, m *Message) {
 	if l == nil {
 		return
 	}
+	if p := l.byName[from]; p != nil {
+		p.awaited = max(p.awaited, l.sealed)
+	}
 	for i := len(l.asks) - 1; i >= 0 && l.asks[i].round == 0; i-- {
 		if a := &l.asks[i]; a.from == from && a.nonce == m.Nonce {
-			a.ticket = max(a.ticket, m.Ticket)
+			a.ticket, a.size = max(a.ticket, m.Ticket), l.sealed
 			return
 		}
 	}
 	if len(l.asks) == maxAsks {
 		return // it will ask again
 	}
-	l.asks = append(l.asks, ask{from: from, nonce: m.Nonce, ticket: m.Ticket})
+	l.asks = append(l.asks, ask{from: from, nonce: m.Nonce, ticket: m.Ticket, size: l.sealed})
 }
 
-// serveReads is the leader's side. Every receipt lies under its commit point or a preview that it has
-// shown, unless a later leader exists. A majority that still answers in this term, to a round begun
-// after the request came, shows that none did. A preview may yet be dropped, so it must commit first.
+// serveReads is the leader's side. Any node may have committed any root entry that has been sent, so every receipt
+// lies under the last of those, unless a later leader exists. A majority that still answers in this term, to a round
+// begun after the request came, shows that none did.
 func (c *Core) serveReads() {
 	l := c.leading
-	for len(l.asks) > 0 && l.asks[0].round > 0 && l.asks[0].size <= c.commit && c.roundAnswered(l.asks[0].round) {
+	for len(l.asks) > 0 && l.asks[0].round > 0 && c.roundAnswered(l.asks[0].round) {
 		a := l.asks[0]
 		l.asks = l.asks[1:]
-		m := &Message{Kind: KindReadIndex, Nonce: a.nonce, Ticket: a.ticket, Size: a.size}
+		m := &Message{Kind: KindReadIndex, Term: c.term, Nonce: a.nonce, Ticket: a.ticket, Size: a.size}
 		if a.from == c.name {
 			c.onReadIndex(m)
 		} else {
 			c.send(a.from, m)
 		}
 	}
-	if len(l.asks) == 0 || l.asks[len(l.asks)-1].round > 0 || !c.established() {
+	if len(l.asks) == 0 || l.asks[len(l.asks)-1].round > 0 {
 		return
 	}
 	if inFlight := l.asks[0].round > 0; inFlight && !c.clock.due(l.roundAt+c.timing.RootInterval) {
 		return
 	}
-	// The round's appends also carry the newest certificate, which the readers will need.
 	l.round, l.roundAt = l.round+1, c.clock.now
 	for i := len(l.asks) - 1; i >= 0 && l.asks[i].round == 0; i-- {
-		l.asks[i].size, l.asks[i].round = max(c.commit, l.previewed), l.round
+		l.asks[i].round = l.round
 	}
 }
 
@@ -131,16 +134,12 @@ func (c *Core) onReadIndex(m *Message) {
 	r.answered, r.asked = m.Ticket, max(r.asked, m.Ticket)
 	// A node that lags for long keeps one grant for all its later tickets. They only wait longer.
 	const maxGrants = 1024
-	if n := len(r.grants); n == maxGrants {
-		r.grants[n-1] = grant{m.Ticket, max(m.Size, r.grants[n-1].size)}
-		return
-	}
-	r.grants = append(r.grants, grant{m.Ticket, m.Size})
+	r.grants = append(r.grants[:min(len(r.grants), maxGrants-1)], grant{m.Ticket, m.Term, m.Size})
 }
 
 func (c *Core) releaseReads() uint64 {
 	r, n := &c.reads, 0
-	for c.standing.confirmed && n < len(r.grants) && r.grants[n].size <= c.commit {
+	for c.standing.confirmed && n < len(r.grants) && (r.grants[n].size <= c.commit || r.grants[n].term < c.commitTerm) {
 		r.released = r.grants[n].ticket
 		n++
 	}

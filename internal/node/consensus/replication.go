@@ -62,16 +62,32 @@ func (c *Core) replicate(p *progress) {
 	if p.voter {
 		end = l.sealed
 	}
-	for p.next < end && p.link.up && !p.fetching && !p.waits && p.windowBytes < c.limits.WindowBytes && c.clock.due(p.pausedUntil) && !c.gathersFor(p, end) {
+	for p.next < end && p.link.up && !p.fetching && p.windowBytes < c.limits.WindowBytes && c.clock.due(p.pausedUntil) && !c.gathersFor(p, end) {
 		if !c.sendRecent(p, end) {
 			c.fetchFor(p)
 		}
 	}
-	// A certificate waits a moment for an append to ride on.
-	certificateDue := p.link.up && c.certificateFor(p, p.next) != nil &&
-		(l.passing != nil || c.clock.due(p.sentAt+2*c.rootInterval()))
+	certificateDue := p.link.up && c.certificateFor(p, p.next) != nil && !c.certificateLingers(p)
 	if p.sentRound < l.round || certificateDue {
 		c.sendEmpty(p)
+	}
+}
+
+// certificateLingers tells whether a certificate should wait a moment for an append to ride on. It does only where all nodes
+// are near, so that clients use the leader, and while nobody is known to wait at that follower.
+func (c *Core) certificateLingers(p *progress) bool {
+	l := c.leading
+	return l.passing == nil && len(l.regions) == 0 && p.link.roundTrip < leastFarTrip && p.awaited <= p.certified &&
+		!c.clock.due(p.sentAt+2*c.rootInterval())
+}
+
+// Awaits tells the leader that a client of the named node waits for all that the log holds now to commit.
+func (c *Core) Awaits(name string) {
+	if c.leading == nil {
+		return
+	}
+	if p := c.leading.byName[name]; p != nil {
+		p.awaited = c.log.Size()
 	}
 }
 
@@ -145,7 +161,7 @@ func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
 			p.pausedUntil = c.clock.now + c.timing.ElectionTimeout/2
 			return
 		}
-		for next := loaded.Next; next != nil && !p.waits; next = next.Next {
+		for next := loaded.Next; next != nil; next = next.Next {
 			c.sendEntries(p, *next)
 		}
 		return

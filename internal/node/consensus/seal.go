@@ -19,20 +19,20 @@ func (c *Core) seal() {
 	}
 }
 
-// NoteBacklog reports that a request which has just been proposed had to wait this long for its turn.
-func (c *Core) NoteBacklog(waited time.Duration) {
-	if l := c.leading; l != nil {
-		l.backlog = max(l.backlog, waited)
-	}
-}
+// NoteBacklog does nothing.
+func (c *Core) NoteBacklog(time.Duration) {}
 
-// rootInterval grows under a backlog: in front of the leader, or behind it, where more root entries are
-// in flight than the distance explains. Each costs every node a sync and some signatures, and the leader
-// a pause for the state digest. Then that saves little of the wait, and takes time that the backlog needs.
+// rootInterval grows when more root entries are in flight than the distance explains. Each costs every node a sync
+// and some signatures, and the leader a pause for the state digest. Then that saves little of the wait, and takes
+// time that the backlog needs. Beside a long round trip, half as many cost nothing that shows.
 func (c *Core) rootInterval() time.Duration {
 	least := c.timing.RootInterval
 	usual := 5 + c.reach/(2*least)
-	return max(least, min(c.leading.backlog/8, 8*least), least*time.Duration(len(c.tail.checkpoints))/usual)
+	interval := max(least, least*time.Duration(len(c.tail.checkpoints))/usual)
+	if c.reach >= leastFarTrip {
+		return max(interval, 2*least)
+	}
+	return interval
 }
 
 func (c *Core) appendRoot() {
@@ -50,7 +50,7 @@ func (c *Core) appendRoot() {
 	}
 	root.Signature = c.standing.key.Sign(root.Message(c.config.Ledger, position))
 	c.appendOwn(root.Entry())
-	l.sealed, l.sealedAt, l.backlog = c.log.Size(), c.clock.now, 0
+	l.sealed, l.sealedAt = c.log.Size(), c.clock.now
 	l.sealedRoot, _ = c.treeAt(l.sealed) // the tail has it
 	c.disk.dirty = true
 }

@@ -8,18 +8,16 @@ func (c *Core) AskSnapshot(now Now) {
 }
 
 func (c *Core) onAskSnapshot() {
-	if l := c.leading; l != nil && !l.snapshot {
-		l.snapshot, l.snapshotAskedAt = true, c.clock.now
+	if l := c.leading; l != nil {
+		l.snapshot = true
 	}
 }
 
 // snapshotDue is false during a transition. A node that started from there would lack the
-// transition entry's Merkle path, and so could not write the handover. It also waits for a rush, but
-// only for the length of one: on slow disks each commit ends a stall, and the joiner may be their cure.
+// transition entry's Merkle path, and so could not write the handover.
 func (c *Core) snapshotDue() bool {
 	l := c.leading
-	rushing := l.rush.on && c.clock.since(l.snapshotAskedAt) < longestRush
-	return l.snapshot && !rushing && c.log.Roster().Next == nil && c.clock.due(l.snapshotAt)
+	return l.snapshot && c.log.Roster().Next == nil && c.clock.due(l.snapshotAt)
 }
 
 func (c *Core) needsSnapshot() bool {

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -66,8 +67,9 @@ type Config struct {
 // Replica belongs to one ordered goroutine, except for Prepare. Its other inputs are the core's.
 type Replica struct {
 	*consensus.Core
-	id  entry.ID
-	log *log
+	id        entry.ID
+	log       *log
+	committed atomic.Uint64 // as of the last Ready, for Prepare
 }
 
 // Effects is the work owed to the replica.
@@ -100,7 +102,7 @@ func Decode(b []byte) (*Message, error) { return consensus.Decode(b) }
 
 // Prepare parses a received message's entries, checks their signatures and its certificate, and
 // prefetches their rows. Any goroutine may call it, to take that work off Step.
-func (r *Replica) Prepare(m *Message) { m.Prepare(r.id, r.log.state) }
+func (r *Replica) Prepare(m *Message) { m.Prepare(r.id, r.log.state, r.committed.Load()) }
 
 // Step takes a message from an authenticated peer.
 func (r *Replica) Step(now Now, from string, m *Message) {
@@ -120,6 +122,9 @@ func (r *Replica) Synced(now Now, sequence uint64) {
 func (r *Replica) Ready(now Now) Effects {
 	effects := Effects{Effects: r.Core.Ready(now)}
 	effects.Sync, r.log.cut = r.log.cut, nil
+	if effects.Committed {
+		r.committed.Store(r.Status().Commit)
+	}
 	return effects
 }
 

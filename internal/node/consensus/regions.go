@@ -1,0 +1,58 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+)
+
+// Nobody configures regions. Each voter tells every far voter, in its pings, which others are near it. So whoever
+// wins an election knows the regions already.
+
+const (
+	// leastFarTrip is the round trip from which it pays to treat a node as far.
+	leastFarTrip = 10 * time.Millisecond
+	// A node is near if it is this many times nearer than the far one.
+	nearFactor = 4
+)
+
+// region is some voters that are far from the leader, and near each other.
+type region []*progress
+
+func (r region) has(name string) bool {
+	return slices.ContainsFunc(r, func(p *progress) bool { return p.name == name })
+}
+
+func (c *Core) far(name string) bool { return c.link(name).roundTrip >= leastFarTrip }
+
+// nearerThan returns the voters that are much nearer than the named node, if that is far.
+func (c *Core) nearerThan(name string) (near []string) {
+	if !c.far(name) {
+		return nil
+	}
+	limit := c.link(name).roundTrip / nearFactor
+	for other := range c.otherVoters() {
+		if l := c.link(other); c.hasAnswered(l) && l.roundTrip < limit {
+			near = append(near, other)
+		}
+	}
+	return near
+}
+
+// findRegions groups the far voters. Two share a region only if each says that the other is near.
+func (c *Core) findRegions() {
+	l := c.leading
+	l.regions = nil
+	for _, p := range l.followers {
+		if !p.voter || !p.link.up || !c.far(p.name) {
+			continue
+		}
+		apart := func(q *progress) bool {
+			return !slices.Contains(c.near[p.name], q.name) || !slices.Contains(c.near[q.name], p.name)
+		}
+		i := slices.IndexFunc(l.regions, func(r region) bool { return !slices.ContainsFunc(r, apart) })
+		if i < 0 {
+			i, l.regions = len(l.regions), append(l.regions, nil)
+		}
+		l.regions[i] = append(l.regions[i], p)
+	}
+}

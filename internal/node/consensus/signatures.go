@@ -1,0 +1,116 @@
+package consensus
+
+import (
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+)
+
+// A voter's signature goes to the leader and, where the leader is far, to the voters near it. The leader passes
+// on what each far region needs besides. So a follower commits one round trip after a write has left it, if its
+// region and the leader's hold a majority between them.
+
+// maxEarly bounds the checkpoints for which signatures wait. A node that lags by more commits on the leader's certificates.
+const maxEarly = 1024
+
+// tallying is a node's work on the signatures of the present term.
+type tallying struct {
+	ripe  uint64        // the size of the newest checkpoint with a quorum of signatures
+	grown []*checkpoint // at the leader, those with signatures that it has yet to pass on
+
+	// Signatures that came before their entries, by size. Within a term a size names one checkpoint.
+	early     map[uint64][]entry.Signer
+	earlyTerm uint64
+}
+
+// takeSignature takes one that was made in the present term.
+func (c *Core) takeSignature(size uint64, signer entry.Signer) {
+	if size <= c.commit {
+		return
+	}
+	if p := c.tail.at(size); p != nil && p.root.Term == c.term {
+		c.endorse(p, endorsement{Signer: signer})
+		return
+	}
+	t := &c.tallying
+	if t.earlyTerm != c.term || len(t.early) == maxEarly {
+		t.early, t.earlyTerm = map[uint64][]entry.Signer{}, c.term
+	}
+	if len(t.early[size]) < 2*entry.MaxVoters {
+		t.early[size] = append(t.early[size], signer)
+	}
+}
+
+// takeEarly tallies the signatures that have waited for a new checkpoint.
+func (c *Core) takeEarly(p *checkpoint) {
+	t := &c.tallying
+	if t.earlyTerm != p.root.Term {
+		return
+	}
+	for _, signer := range t.early[p.Size] {
+		c.endorse(p, endorsement{Signer: signer})
+	}
+	delete(t.early, p.Size)
+}
+
+func (c *Core) onSignatures(m *Message) {
+	for _, s := range m.Signatures {
+		c.takeSignature(s.Size, s.Signer)
+	}
+}
+
+// shareSignatures gives a follower's new signatures to the voters that are much nearer than its leader.
+func (c *Core) shareSignatures(signatures []Signed) {
+	for _, name := range c.nearerThan(c.following.leader) {
+		c.send(name, &Message{Kind: KindSignatures, Signatures: signatures})
+	}
+}
+
+// passSignatures is the leader's part. It comes after certify, since a certificate makes them needless.
+func (c *Core) passSignatures() {
+	grown := c.tallying.grown
+	for _, r := range c.leading.regions {
+		var news []Signed
+		for _, p := range grown {
+			if p.Size > c.commit {
+				news = p.newsFor(r, news)
+			}
+		}
+		if len(news) > 0 {
+			c.sendToRegion(r, &Message{Kind: KindSignatures, Signatures: news[max(0, len(news)-maxSignatures):]})
+		}
+	}
+	for _, p := range grown {
+		for i := range p.tally {
+			p.tally[i].passed = true
+		}
+	}
+	clear(grown)
+	c.tallying.grown = grown[:0]
+}
+
+// newsFor appends the signatures that a region should be sent now. They are of no use until they make a quorum
+// with its own voters, so the first few go together. Each later one saves it the wait for a slow disk.
+func (p *checkpoint) newsFor(r region, news []Signed) []Signed {
+	enough := func(withNew bool) bool {
+		return quorum(p.roster, func(name string) bool {
+			return r.has(name) || slices.ContainsFunc(p.tally, func(e endorsement) bool { return e.Node == name && (withNew || e.passed) })
+		})
+	}
+	if !enough(true) {
+		return news
+	}
+	begun := enough(false)
+	for _, e := range p.tally {
+		if !r.has(e.Node) && (!begun || !e.passed) {
+			news = append(news, Signed{p.Size, e.Signer})
+		}
+	}
+	return news
+}
+
+func (c *Core) sendToRegion(r region, m *Message) {
+	for _, p := range r {
+		c.send(p.name, m)
+	}
+}
