@@ -8,8 +8,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/node/disk"
 )
 
 // Limits on a row. A key has at least one byte, and a value may be empty.
@@ -35,7 +41,7 @@ const DefaultFilterBytes = 1 << 30
 
 // Config says where a store is, and what it may assume about its rows.
 type Config struct {
-	// FS sees every read and write. Only with nil or vfs.Default does the store also read past the page cache.
+	// FS sees every write, and every read of a file whose descriptor it hides. Nil means the operating system's.
 	FS  vfs.FS
 	Dir string // the store's own folder
 	// IsFinal picks the rows that will seldom change again, which merges then leave alone. It affects only speed,
@@ -50,6 +56,62 @@ type Config struct {
 	// OnFailure, unless nil, is told once if writing to disk or merging fails. It must not call the store.
 	// From then on Write, Flush and Pin return that error.
 	OnFailure func(error)
+
+	tuning *tuning // nil but in tests
+}
+
+// tuning is the sizes that tests make small. journal/store-of-runs.md has the numbers behind them.
+type tuning struct {
+	flushEntries uint64 // what a crash costs in replay
+	flushBytes   int
+	tableKeys    int // enough for a filter of 9.1 bits a key, which takes 13 MB to build
+	tablePages   int
+	youngFanIn   int // runs of a tier that are merged at once
+	archiveFanIn int
+	mergeRate    int64         // bytes a second that one merge writes while it keeps up, or 0 for any
+	mergeDelay   time.Duration // after a start, so that the replay goes first
+	cachedBytes  uint64        // a store up to this size is read through the page cache
+	byHand       bool          // flushes run inside Write, and the test runs the merges
+}
+
+var defaultTuning = tuning{
+	flushEntries: 1 << 15, flushBytes: 16 << 20, tableKeys: 1 << 19, tablePages: 1 << 14, youngFanIn: 8, archiveFanIn: 4,
+	mergeRate: 50 << 20, mergeDelay: time.Second, cachedBytes: 1 << 30,
+}
+
+func (c Config) withDefaults() Config {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.IsFinal == nil {
+		c.IsFinal = func(_, _ []byte) bool { return false }
+	}
+	if c.FilterBytes <= 0 {
+		c.FilterBytes = DefaultFilterBytes
+	}
+	if c.tuning == nil {
+		c.tuning = &defaultTuning
+	}
+	return c
+}
+
+func (c *Config) isIndex(key []byte) bool { return c.IndexPrefix != 0 && key[0] == c.IndexPrefix }
+
+func checkRow(key, value []byte) error {
+	if len(key) == 0 || len(key) > MaxKeyBytes || len(value) > MaxValueBytes {
+		return fmt.Errorf("a row has a key of %d bytes and a value of %d, where the store takes 1 to %d and up to %d",
+			len(key), len(value), MaxKeyBytes, MaxValueBytes)
+	}
+	return nil
+}
+
+// readFailure tells damage from a refusal by the operating system, for which a new store would be no cure.
+func readFailure(path string, err error) error {
+	if disk.Unreadable(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrRemoved) ||
+		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: reading %s: %w", ErrDamaged, path, err)
+	}
+	return fmt.Errorf("reading %s: %w", path, err)
 }
 
 // Progress says which state a store holds. A new store's is zero.

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sort"
+)
+
+// A block's fence is the shortest key that parts it from the block before. Fences come in groups, so that a search can
+// bisect their first keys. A fence's value is the block's first page and its number of pages, or empty if block n is
+// just page n.
+
+const fenceGroup = 16
+
+// fenceWriter gathers the fences of a table.
+type fenceWriter struct {
+	lists, offsets, last []byte
+	blocks               int
+}
+
+func (w *fenceWriter) add(fence []byte, page, pages int) {
+	if w.blocks%fenceGroup == 0 {
+		w.offsets, w.last = binary.LittleEndian.AppendUint32(w.offsets, uint32(len(w.lists))), w.last[:0]
+	}
+	var where []byte
+	if page != w.blocks || pages != 1 {
+		where = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(page)), uint32(pages))
+	}
+	w.lists = appendItem(w.lists, row{key: fence, value: where}, commonPrefix(fence, w.last))
+	w.last, w.blocks = append(w.last[:0], fence...), w.blocks+1
+}
+
+// appendTo appends the groups, the offset of each, and their total length.
+func (w *fenceWriter) appendTo(b []byte) []byte {
+	return binary.LittleEndian.AppendUint32(append(append(b, w.lists...), w.offsets...), uint32(len(w.lists)))
+}
+
+// fences finds the blocks of a table.
+type fences struct{ lists, offsets []byte }
+
+func parseFences(b []byte) (fences, bool) {
+	if len(b) < 8 {
+		return fences{}, false
+	}
+	split := int(binary.LittleEndian.Uint32(b[len(b)-4:]))
+	if split > len(b)-8 || (len(b)-split)%4 != 0 {
+		return fences{}, false
+	}
+	f := fences{b[:split], b[split:]}
+	for i := range f.groups() {
+		if f.offset(i) >= f.offset(i+1) || f.offset(i+1) > split || itemAt(f.group(i), 0).end() > len(f.group(i)) {
+			return fences{}, false
+		}
+	}
+	return f, true
+}
+
+func (f fences) groups() int { return len(f.offsets)/4 - 1 }
+
+func (f fences) offset(i int) int { return int(binary.LittleEndian.Uint32(f.offsets[4*i:])) }
+
+func (f fences) group(i int) []byte { return f.lists[f.offset(i):f.offset(i+1)] }
+
+func (f fences) firstKey(group int) []byte {
+	list := f.group(group)
+	first := itemAt(list, 0)
+	return list[first.rest:first.value]
+}
+
+// find returns the only block that can hold a key. It has no pages if the fences are malformed.
+func (f fences) find(key []byte) (page, pages int) {
+	group := sort.Search(f.groups()-1, func(i int) bool { return bytes.Compare(f.firstKey(i+1), key) > 0 })
+	list := f.group(group)
+	count, fence, _ := seek(list, key)
+	if count == 0 {
+		count, fence = 1, itemAt(list, 0)
+	}
+	switch where := list[fence.value:fence.end()]; {
+	case count > 0 && len(where) == 0:
+		return group*fenceGroup + count - 1, 1
+	case len(where) == 8:
+		return int(binary.LittleEndian.Uint32(where)), int(binary.LittleEndian.Uint32(where[4:]))
+	}
+	return 0, 0
+}

@@ -1,0 +1,188 @@
+package store
+
+import (
+	"slices"
+	"sync"
+)
+
+// lookupsAtOnce bounds the memory of a Load, and lets the disk start early on a large one.
+const lookupsAtOnce = 256
+
+// lookup is a key that is not yet answered.
+type lookup struct {
+	index   int
+	hash    uint64
+	nextRun int
+	table   *table
+}
+
+// answer is a row that a memtable has, or nil for one that it has deleted.
+type answer struct {
+	index int
+	value []byte
+}
+
+// loader is memory that one Load leaves to the next.
+type loader struct {
+	keys    [][]byte
+	found   func(int, []byte)
+	version *version
+
+	answers                   []answer
+	unknown, seeking, reading []lookup
+	requests                  []request
+	pages                     []byte
+}
+
+var loaders = sync.Pool{New: func() any { return new(loader) }}
+
+// Load looks up keys, all in the state after one Write, and issues their reads together. It calls found once for each,
+// in any order and on the caller's goroutine, with nil for no row. The value is only lent. After an error some keys
+// have had no call.
+func (s *Store) Load(keys [][]byte, found func(i int, value []byte)) error {
+	l := loaders.Get().(*loader)
+	defer l.recycle()
+	l.keys, l.found = keys, found
+	if err := l.askMemtables(s); err != nil {
+		return err
+	}
+	defer l.version.release()
+	for _, a := range l.answers {
+		found(a.index, a.value)
+	}
+	for some := range slices.Chunk(l.unknown, lookupsAtOnce) {
+		if err := l.askRuns(some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Get returns a copy of a row's value, or nil if there is no such row.
+func (s *Store) Get(key []byte) (value []byte, err error) {
+	err = s.Load([][]byte{key}, func(_ int, lent []byte) { value = slices.Clone(lent) })
+	return value, err
+}
+
+func (l *loader) recycle() {
+	clear(l.answers)
+	l.keys, l.found, l.version, l.answers, l.unknown = nil, nil, nil, l.answers[:0], l.unknown[:0]
+	loaders.Put(l)
+}
+
+func (r row) answer() []byte {
+	if r.deleted {
+		return nil
+	}
+	return r.value
+}
+
+func (l *loader) askMemtables(s *Store) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.current == nil {
+		return ErrClosed
+	}
+	l.version = s.current.hold()
+	for i, key := range l.keys {
+		hash := memtableHash(key)
+		r, known := s.active.get(key, hash)
+		if !known && s.frozen != nil {
+			r, known = s.frozen.get(key, hash)
+		}
+		if known || len(key) == 0 || s.isIndex(key) {
+			l.answers = append(l.answers, answer{i, r.answer()})
+		} else {
+			l.unknown = append(l.unknown, lookup{index: i})
+		}
+	}
+	return nil
+}
+
+// askRuns goes in rounds. Each reads one block for each open look-up, and only a filter's mistake needs a second.
+func (l *loader) askRuns(lookups []lookup) error {
+	s := l.version.store
+	l.seeking = append(l.seeking[:0], lookups...)
+	for i := range l.seeking {
+		l.seeking[i].hash = s.secret.hash(l.keys[l.seeking[i].index])
+	}
+	for len(l.seeking) > 0 {
+		l.reading = l.reading[:0]
+		for i := 0; i < len(l.version.runs) && len(l.seeking) > 0; i++ {
+			l.probe(i)
+		}
+		for _, absent := range l.seeking {
+			l.found(absent.index, nil)
+		}
+		if l.seeking = l.seeking[:0]; len(l.reading) > 0 {
+			s.reads.Add(uint64(len(l.reading)))
+			if err := l.read(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// probe moves the look-ups that a run admits from seeking to reading. The filters have a loop of their own, in which
+// the processor overlaps their cache misses.
+func (l *loader) probe(index int) {
+	r := l.version.runs[index]
+	for i := range l.seeking {
+		k := &l.seeking[i]
+		if k.table = nil; k.nextRun <= index {
+			k.table = r.tableOf(l.keys[k.index])
+		}
+	}
+	var admitted [lookupsAtOnce]bool
+	for i := range l.seeking {
+		k := &l.seeking[i]
+		admitted[i] = k.table != nil && k.table.admits(k.hash)
+	}
+	left := l.seeking[:0]
+	for i, k := range l.seeking {
+		if admitted[i] {
+			k.nextRun = index + 1
+			l.reading = append(l.reading, k)
+		} else {
+			left = append(left, k)
+		}
+	}
+	l.seeking = left
+}
+
+// read answers the look-ups in reading, or moves them back to seeking.
+func (l *loader) read() error {
+	if size := len(l.reading) * pageBytes; size > len(l.pages) {
+		l.pages = aligned(min(2*size, lookupsAtOnce*pageBytes))
+	}
+	l.requests = l.requests[:0]
+	defer func() { clear(l.requests) }()
+	for i, k := range l.reading {
+		page, pages, err := k.table.find(l.keys[k.index])
+		if err != nil {
+			return err
+		}
+		into := l.pages[i*pageBytes:][:pageBytes]
+		if pages > 1 {
+			into = aligned(pages * pageBytes)
+		}
+		l.requests = append(l.requests, request{table: k.table, page: page, into: into})
+	}
+	if err := readAll(l.requests, l.version.direct()); err != nil {
+		return err
+	}
+	for i, k := range l.reading {
+		r := &l.requests[i]
+		list, intact := unsealBlock(r.into, r.table.place(r.page))
+		switch count, last, equal := seek(list, l.keys[k.index]); {
+		case !intact || count < 0:
+			return r.table.damage(r.page)
+		case equal:
+			l.found(k.index, row{value: list[last.value:last.end()], deleted: last.deleted()}.answer())
+		default:
+			l.seeking = append(l.seeking, k)
+		}
+	}
+	return nil
+}

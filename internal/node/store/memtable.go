@@ -1,0 +1,174 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+)
+
+// changeLog is changes, one after the other. Each is two bytes of its key's length, four of twice its value's length
+// plus one if deleted, the key and the value.
+type changeLog []byte
+
+const changeHead = 6
+
+func (l changeLog) key(offset uint32) []byte {
+	b := l[offset:]
+	return b[changeHead : changeHead+int(binary.LittleEndian.Uint16(b))]
+}
+
+func (l changeLog) row(offset uint32) row {
+	key, size := l.key(offset), binary.LittleEndian.Uint32(l[offset+2:])
+	return row{key, l[int(offset)+changeHead+len(key):][:size>>1], size&1 == 1}
+}
+
+// maxBatchBytes keeps a memtable's offsets within 32 bits.
+const maxBatchBytes = 2 << 30
+
+// Batch is changes in any order, of which the last to a key counts. It copies them. Its zero value is ready.
+type Batch struct {
+	log     changeLog
+	offsets []uint32
+	err     error // for Write to return
+}
+
+// Set adds or replaces a row. A nil value is an empty one.
+func (b *Batch) Set(key, value []byte) { b.add(key, value, 0) }
+
+// Delete removes a row, if there is one.
+func (b *Batch) Delete(key []byte) { b.add(key, nil, 1) }
+
+func (b *Batch) add(key, value []byte, deleted uint32) {
+	if err := checkRow(key, value); err != nil {
+		b.err = err
+		return
+	}
+	b.offsets = append(b.offsets, uint32(len(b.log)))
+	b.log = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(b.log, uint16(len(key))), uint32(len(value))<<1|deleted)
+	b.log = append(append(b.log, key...), value...)
+}
+
+// Reset empties the batch, and keeps its memory.
+func (b *Batch) Reset() { *b = Batch{log: b.log[:0], offsets: b.offsets[:0]} }
+
+// changes is the rows that are not yet in a run. A value of it never changes: adding makes a new one, which shares
+// most of its memory. So a view is a copy of two slices.
+type changes struct {
+	log changeLog
+	// sorted is lists of offsets, oldest first, each in the order of its keys and with one change for each.
+	// Lists of similar length are merged as they come, which is the sorting that a flush needs anyway.
+	sorted [][]uint32
+}
+
+// longestMerge bounds the time that one Write spends on sorting.
+const longestMerge = 1 << 15
+
+// with returns the changes and a batch after them. It may be called once on a value.
+func (c changes) with(b *Batch) changes {
+	if len(b.offsets) == 0 {
+		return c
+	}
+	base, log := uint32(len(c.log)), append(c.log, b.log...)
+	list := make([]uint32, len(b.offsets))
+	for i, offset := range b.offsets {
+		list[i] = base + offset
+	}
+	slices.SortFunc(list, func(a, b uint32) int {
+		if order := bytes.Compare(log.key(a), log.key(b)); order != 0 {
+			return order
+		}
+		return cmp.Compare(b, a)
+	})
+	list = slices.CompactFunc(list, func(a, b uint32) bool { return bytes.Equal(log.key(a), log.key(b)) })
+	kept := len(c.sorted)
+	for ; kept > 0 && len(c.sorted[kept-1]) < 2*len(list) && len(c.sorted[kept-1])+len(list) <= longestMerge; kept-- {
+		list = log.merge(c.sorted[kept-1], list)
+	}
+	return changes{log, append(c.sorted[:kept:kept], list)}
+}
+
+func (l changeLog) merge(older, newer []uint32) []uint32 {
+	merged := make([]uint32, 0, len(older)+len(newer))
+	for len(older) > 0 && len(newer) > 0 {
+		order := bytes.Compare(l.key(older[0]), l.key(newer[0]))
+		if order < 0 {
+			merged = append(merged, older[0])
+		} else {
+			merged, newer = append(merged, newer[0]), newer[1:]
+		}
+		if order <= 0 {
+			older = older[1:]
+		}
+	}
+	return append(append(merged, older...), newer...)
+}
+
+// memtable is changes with a hash index.
+type memtable struct {
+	changes
+	at    Progress
+	slots []uint64 // the top half of a key's hash, then its latest offset plus one
+	keys  int
+}
+
+var memtableSeed = maphash.MakeSeed()
+
+func memtableHash(key []byte) uint32 { return uint32(maphash.Bytes(memtableSeed, key)) }
+
+// successor returns an empty memtable with room for about as much as this one holds.
+func (m *memtable) successor() *memtable {
+	slots := 64
+	for slots < 2*m.keys {
+		slots *= 2
+	}
+	return &memtable{changes: changes{log: make(changeLog, 0, min(len(m.log)*5/4, 32<<20))}, at: m.at, slots: make([]uint64, slots)}
+}
+
+// slot returns the key's slot, or the empty one where it belongs.
+func (m *memtable) slot(key []byte, hash uint32) *uint64 {
+	for i := hash; ; i++ {
+		slot := &m.slots[i&uint32(len(m.slots)-1)]
+		if *slot == 0 || uint32(*slot>>32) == hash && bytes.Equal(m.log.key(uint32(*slot)-1), key) {
+			return slot
+		}
+	}
+}
+
+// get returns the latest change to a key. Its bytes never change.
+func (m *memtable) get(key []byte, hash uint32) (row, bool) {
+	if slot := *m.slot(key, hash); slot != 0 {
+		return m.log.row(uint32(slot) - 1), true
+	}
+	return row{}, false
+}
+
+// index makes the change at an offset the latest of its key.
+func (m *memtable) index(offset uint32) {
+	if 2*m.keys > len(m.slots) {
+		m.grow()
+	}
+	key := m.log.key(offset)
+	hash := memtableHash(key)
+	slot := m.slot(key, hash)
+	if *slot == 0 {
+		m.keys++
+	}
+	*slot = uint64(hash)<<32 | uint64(offset+1)
+}
+
+func (m *memtable) grow() {
+	slots := make([]uint64, 2*len(m.slots))
+	mask := uint64(len(slots) - 1)
+	for _, slot := range m.slots {
+		if slot != 0 {
+			i := slot >> 32 & mask
+			for slots[i] != 0 {
+				i = (i + 1) & mask
+			}
+			slots[i] = slot
+		}
+	}
+	m.slots = slots
+}

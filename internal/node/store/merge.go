@@ -1,0 +1,156 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// A merge goes in steps of about one table. Each step takes a range of keys from its inputs, gives it to the runs that
+// it is growing, and commits that. So a restart loses one step at most, and a merge needs little room of its own.
+
+// mergedTiers are those whose runs start a merge into the next. Each has a goroutine, which alone changes the inputs and
+// the growing runs of its merge.
+var mergedTiers = []int{0, 1, baseTier - 1, archiveTier, oldestTier - 1, oldestTier}
+
+func (s *Store) fanIn(tier int) int {
+	if tier < baseTier {
+		return s.tuning.youngFanIn
+	}
+	return s.tuning.archiveFanIn
+}
+
+// mergeInputs returns the runs of a tier's merge that is under way or due, newest first.
+func (v *version) mergeInputs(tier int) []*run {
+	runs, fanIn := v.settled(tier), v.store.fanIn(tier)
+	switch begun := slices.IndexFunc(runs, func(r *run) bool { return len(r.from) > 0 }); {
+	case begun >= 0:
+		runs = runs[begun:]
+	case tier == oldestTier:
+		if len(runs) == 0 || v.filterBytes <= uint64(v.store.FilterBytes) {
+			return nil
+		}
+	case len(runs) >= fanIn:
+		runs = runs[len(runs)-fanIn:]
+	default:
+		return nil
+	}
+	if tier+1 == baseTier || tier+1 == bottomTier { // these have one run, which is rewritten
+		runs = append(runs, v.settled(tier+1)...)
+	}
+	return runs
+}
+
+func (s *Store) keepMerging(tier int) {
+	sleep(s.ctx, s.tuning.mergeDelay)
+	for s.await(func() bool { return s.current.mergeInputs(tier) != nil }) == nil {
+		_, _ = s.mergeStep(tier)
+	}
+}
+
+// mergeStep reports whether the tier had any work. If it fails, so does the store.
+func (s *Store) mergeStep(tier int) (bool, error) {
+	v, err := s.hold()
+	if err != nil {
+		return false, err
+	}
+	defer v.release()
+	m := merge{version: v, inputs: v.mergeInputs(tier), into: tier + 1}
+	if m.inputs == nil {
+		return false, nil
+	}
+	p := &pace{ctx: s.ctx, bytesPerSecond: s.tuning.mergeRate}
+	if tier != oldestTier && len(v.settled(tier)) >= 2*s.fanIn(tier) {
+		p.bytesPerSecond = 0 // it has fallen behind
+	}
+	m.kept, m.archived = writer{folder: s.folder, tier: m.into, pace: p}, writer{folder: s.folder, tier: archiveTier, pace: p}
+	e, err := m.step()
+	if err != nil {
+		m.kept.abort()
+		m.archived.abort()
+		return false, s.fail(fmt.Errorf("merging rows in %s: %w", s.Dir, err))
+	}
+	return true, s.commit(e)
+}
+
+// merge is one step.
+type merge struct {
+	*version
+	inputs         []*run
+	into           int
+	kept, archived writer
+	next           []byte // the key at which the next step begins, or nil if this is the last
+}
+
+func (m *merge) step() (edit, error) {
+	if err := m.copyRows(); err != nil {
+		return edit{}, err
+	}
+	kept, err := m.store.finish(&m.kept, m.direct())
+	if err != nil {
+		return edit{}, err
+	}
+	archived, err := m.store.finish(&m.archived, m.direct())
+	if err != nil {
+		closeAll(kept)
+		return edit{}, err
+	}
+	e := edit{replaced: map[*run]*run{}}
+	for _, r := range m.inputs {
+		if e.replaced[r] = nil; m.next != nil {
+			e.replaced[r] = &run{runState{tier: r.tier, from: m.next}, slices.Clone(r.tables[r.search(m.next):])}
+		}
+	}
+	if m.grow(&e, m.into, kept); m.into == baseTier {
+		m.grow(&e, archiveTier, archived)
+	}
+	return e, nil
+}
+
+// grow adds tables to the growing run of a tier, or begins one.
+func (m *merge) grow(e *edit, tier int, tables []*table) {
+	state := runState{tier: tier, growing: m.next != nil}
+	if i := slices.IndexFunc(m.runs, func(r *run) bool { return r.tier == tier && r.growing }); i >= 0 {
+		e.replaced[m.runs[i]] = &run{state, slices.Concat(m.runs[i].tables, tables)}
+	} else if len(tables) > 0 {
+		e.added = append(e.added, &run{state, tables})
+	}
+}
+
+func (m *merge) copyRows() error {
+	s := m.store
+	rows := walker{direct: m.direct()}
+	defer rows.close()
+	for _, r := range m.inputs {
+		rows.addRun(r, anyTable)
+	}
+	older := m.runs[slices.Index(m.runs, m.inputs[len(m.inputs)-1])+1:]
+	return rows.walk(func(r row) bool {
+		switch {
+		case m.kept.full() || m.archived.full():
+			m.next = bytes.Clone(r.key)
+			return false
+		case r.deleted && !s.mayHold(older, r.key): // nothing is left to hide
+		case m.into == baseTier && !s.isIndex(r.key) && (r.deleted || s.IsFinal(r.key, r.value)):
+			m.archived.add(r)
+		default:
+			m.kept.add(r)
+		}
+		return m.kept.err == nil && m.archived.err == nil
+	})
+}
+
+// mayHold tells, without a read, whether any of some runs may have a row with this key.
+func (s *Store) mayHold(runs []*run, key []byte) bool {
+	if s.isIndex(key) {
+		return slices.ContainsFunc(runs, func(r *run) bool {
+			t := r.tableOf(key)
+			return t != nil && t.hasIndex
+		})
+	}
+	hash := s.secret.hash(key)
+	return slices.ContainsFunc(runs, func(r *run) bool {
+		t := r.tableOf(key)
+		return t != nil && t.admits(hash)
+	})
+}

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// OnHeap tells whether Stats.MemoryBytes counts against the limit of Go's collector.
+const OnHeap = false
+
+// allocate returns aligned memory outside Go's heap, which would otherwise be allowed to grow by a multiple of it.
+func allocate(size int) ([]byte, error) {
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE)
+	if err != nil {
+		return nil, fmt.Errorf("reserving %d bytes for a filter: %w", size, err)
+	}
+	return memory, nil
+}
+
+func free(memory []byte) { _ = unix.Munmap(memory) }
+
+// nativeFile is a table's descriptors: the file system's own, and one that passes the page cache by. Either may be -1.
+type nativeFile struct{ cached, direct int }
+
+func openNative(path string, fd uintptr) nativeFile {
+	if fd == vfs.InvalidFd {
+		return nativeFile{-1, -1}
+	}
+	direct, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	if err != nil { // not every file system can
+		direct = -1
+	}
+	return nativeFile{int(fd), direct}
+}
+
+func (f nativeFile) close() {
+	if f.direct >= 0 {
+		_ = unix.Close(f.direct)
+	}
+}
+
+func (f nativeFile) readDirect(into []byte, offset int64) error {
+	if f.direct < 0 {
+		return errors.ErrUnsupported
+	}
+	for len(into) > 0 {
+		switch n, err := unix.Pread(f.direct, into, offset); {
+		case errors.Is(err, unix.EINTR):
+		case errors.Is(err, unix.EINVAL): // the disk's sectors are larger than a page, or the file ends inside one
+			return errors.ErrUnsupported
+		case err != nil:
+			return err
+		case n == 0:
+			return io.ErrUnexpectedEOF
+		default:
+			into, offset = into[n:], offset+int64(n)
+		}
+	}
+	return nil
+}
+
+// uncache takes a synced file out of the page cache, where it would only crowd out the ledger.
+func (f nativeFile) uncache() {
+	if f.direct >= 0 {
+		_ = unix.Fadvise(f.cached, 0, 0, unix.FADV_DONTNEED)
+	}
+}
+
+// readNatively does what it can of some reads without a goroutine for each.
+func readNatively(requests []request, direct bool) {
+	if direct && len(requests) > 1 {
+		readAsynchronously(requests)
+	}
+	if direct {
+		return
+	}
+	// A page that is not cached is not waited for, but the system starts to read it.
+	for i := range requests {
+		if r := &requests[i]; r.table.native.cached >= 0 {
+			n, err := unix.Preadv2(r.table.native.cached, [][]byte{r.into}, int64(r.page)*pageBytes, unix.RWF_NOWAIT)
+			r.done = err == nil && n == len(r.into)
+		}
+	}
+}

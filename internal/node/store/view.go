@@ -1,0 +1,85 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+)
+
+// View is the rows after one Write. It is safe for concurrent use, and keeps its files on disk until it is closed.
+type View struct {
+	at             Progress
+	active, frozen changes
+	version        *version
+}
+
+// View returns the state after the last Write, whether flushed or not. It is cheap, and never delays a Write.
+func (s *Store) View() (*View, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.current == nil {
+		return nil, ErrClosed
+	}
+	v := &View{at: s.active.at, active: s.active.changes, version: s.current.hold()}
+	if s.frozen != nil {
+		v.frozen = s.frozen.changes
+	}
+	return v, nil
+}
+
+// Progress returns that of the view's Write.
+func (v *View) Progress() Progress { return v.at }
+
+// Close must be called once, after all other calls have returned.
+func (v *View) Close() { v.version.release() }
+
+// Scan visits the rows from start up to end in order, until visit returns false. An empty end means no limit.
+// The bytes are only lent.
+func (v *View) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	w := walker{span: Range{Start: start, End: end}, direct: v.version.direct()}
+	defer w.close()
+	w.addChanges(v.active)
+	w.addChanges(v.frozen)
+	wanted := anyTable
+	if len(start) > 0 && len(end) > 0 && v.version.store.isIndex(start) && v.version.store.isIndex(end) {
+		wanted = func(t *table) bool { return t.hasIndex }
+	}
+	for _, r := range v.version.runs {
+		w.addRun(r, wanted)
+	}
+	return w.walk(func(r row) bool { return r.deleted || visit(r.key, r.value) })
+}
+
+// Ranges cuts all keys into at most limit ranges, of about so many bytes each if that allows. Index rows weigh nothing,
+// and so do rows that are not flushed.
+func (v *View) Ranges(size uint64, limit int) []Range {
+	samples, total := v.samples(size)
+	size = max(size, total/uint64(max(limit, 1))+1)
+	ranges := []Range{{}}
+	for _, sample := range samples {
+		last := &ranges[len(ranges)-1]
+		if last.Bytes >= size && len(ranges) < limit && bytes.Compare(sample.Start, last.Start) > 0 {
+			last.End = bytes.Clone(sample.Start)
+			ranges = append(ranges, Range{Start: last.End})
+		}
+		ranges[len(ranges)-1].Bytes += sample.Bytes
+	}
+	return ranges
+}
+
+// samples returns, in order, keys from the fences with the bytes that follow each, several for a range of some size.
+func (v *View) samples(size uint64) (samples []Range, total uint64) {
+	step := int(max(1, min(size/(16*fenceGroup*pageBytes), 1<<20)))
+	for _, r := range v.version.runs {
+		for _, t := range r.tables {
+			groups := t.fences.groups()
+			for i := 0; i < groups; i += step {
+				if key := t.fences.firstKey(i); len(key) > 0 && !v.version.store.isIndex(key) && bytes.Compare(key, r.from) >= 0 {
+					weight := uint64(t.pages * pageBytes / groups * min(step, groups-i))
+					samples, total = append(samples, Range{Start: key, Bytes: weight}), total+weight
+				}
+			}
+		}
+	}
+	slices.SortFunc(samples, func(a, b Range) int { return bytes.Compare(a.Start, b.Start) })
+	return samples, total
+}
