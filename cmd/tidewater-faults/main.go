@@ -20,13 +20,14 @@ import (
 	"tidewater.example/tidewater/internal/lab/faults"
 	"tidewater.example/tidewater/internal/lab/faults/check"
 	"tidewater.example/tidewater/internal/lab/faults/record"
+	"tidewater.example/tidewater/internal/lab/regions"
 )
 
 var errBroken = errors.New("a promise was broken")
 
 func main() {
 	root := &cobra.Command{Use: "tidewater-faults", Short: "Check the promises while nodes fail", SilenceUsage: true}
-	root.AddCommand(runCommand(), foundCommand(), watchCommand(), checkCommand(), &cobra.Command{
+	root.AddCommand(runCommand(), regionsCommand(), foundCommand(), watchCommand(), checkCommand(), &cobra.Command{
 		Use: "node DIR", Hidden: true, Args: cobra.ExactArgs(1),
 		Run: func(_ *cobra.Command, args []string) { os.Exit(faults.RunNode(args[0])) },
 	})
@@ -51,13 +52,12 @@ func loadFlags(command *cobra.Command) *faults.Config {
 	return config
 }
 
-func runCommand() *cobra.Command {
-	command := &cobra.Command{Use: "run DIR", Short: "Run a scenario on a new network in DIR", Args: cobra.ExactArgs(1)}
+// localCommand makes a command run a scenario on a network of its own.
+func localCommand(command *cobra.Command, scenario string) *faults.Config {
 	config := loadFlags(command)
-	command.Flags().StringVar(&config.Scenario, "scenario", "mixed", "one of "+strings.Join(faults.Scenarios(), ", "))
+	command.Flags().StringVar(&config.Scenario, "scenario", scenario, "one of "+strings.Join(faults.Scenarios(), ", "))
 	command.Flags().IntVar(&config.Voters, "voters", 7, "the size of the first node set")
-	command.Flags().DurationVar(&config.RoundTrip, "round-trip", 0, "between any two nodes, before any fault")
-	command.Flags().DurationVar(&config.Regions, "regions", 0, "spread the nodes and clients over three regions, this round trip apart")
+	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		self, err := os.Executable()
 		if err != nil {
@@ -67,6 +67,28 @@ func runCommand() *cobra.Command {
 		report, err := faults.Run(command.Context(), *config)
 		return conclude(config.Dir, report, err)
 	}
+	return config
+}
+
+func runCommand() *cobra.Command {
+	command := &cobra.Command{Use: "run DIR", Short: "Run a scenario on a new network in DIR"}
+	config := localCommand(command, "mixed")
+	command.Flags().DurationVar(&config.RoundTrip, "round-trip", 0, "between any two nodes, before any fault")
+	command.Flags().DurationVar(&config.Regions, "regions", 0, "spread the nodes and clients over three regions, this round trip apart")
+	return command
+}
+
+func regionsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "regions DIR", Short: "Like run, between regions that are joined by real packets; needs root"}
+	config, flags := localCommand(command, "calm"), command.Flags()
+	config.Map = new(regions.Map)
+	const ms = time.Millisecond
+	flags.DurationSliceVar(&config.Map.RoundTrips, "round-trips", []time.Duration{80 * ms, 160 * ms, 180 * ms}, "one for each pair of regions: 1-2, 1-3, … 2-3, …")
+	flags.DurationVar(&config.Map.Jitter, "jitter", 0, "the most that is added to a round trip at random")
+	flags.Float64Var(&config.Map.LossPercent, "loss", 0, "the `percent` of packets that are lost between regions, each way")
+	flags.Float64Var(&config.Map.Mbit, "mbit", 0, "what one region may send to another, in Mbit/s (default: no limit)")
+	flags.StringVar(&config.Map.TCP, "tcp", "reno", "the congestion control, out of net.ipv4.tcp_allowed_congestion_control")
+	flags.IntVar(&config.ClientsIn, "clients-in", 0, "put all clients in this `region` (default: spread over all)")
 	return command
 }
 

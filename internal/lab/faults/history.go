@@ -42,7 +42,8 @@ func (l *local) unready(name string) bool {
 	if l.must(err); err != nil {
 		return true
 	}
-	response, err := (&http.Client{Timeout: time.Second}).Get("http://" + home.Settings.Metrics + "/readyz")
+	beside := &http.Transport{DisableKeepAlives: true, DialContext: l.dialBeside(name)}
+	response, err := (&http.Client{Timeout: time.Second, Transport: beside}).Get("http://" + home.Settings.Metrics + "/readyz")
 	return err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK
 }
 

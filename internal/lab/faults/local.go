@@ -39,7 +39,10 @@ func Run(ctx context.Context, config Config) (*check.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if config.unborn = scenario.birth != nil; scenario.linked || config.Regions > 0 {
+	config.unborn, config.dial = scenario.birth != nil, m.dial
+	if m.packets != nil {
+		config.place, config.Regions = m.placeOnHosts(config.ClientsIn), slices.Max(config.Map.RoundTrips)
+	} else if scenario.linked || config.Regions > 0 {
 		config.place, err = m.spread(config.Regions)
 	}
 	for _, name := range m.Nodes() {
@@ -49,6 +52,7 @@ func Run(ctx context.Context, config Config) (*check.Report, error) {
 		err = conduct(ctx, config, m.Network, func(ctx context.Context, t *trial) {
 			l := &local{trial: t, machines: m, draw: rand.New(rand.NewPCG(config.Seed, 1)), retired: map[string]bool{}}
 			l.noteRegions()
+			defer l.survey()()
 			if config.unborn {
 				scenario.birth(l)
 			}

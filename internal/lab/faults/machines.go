@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/faults/load"
 	"tidewater.example/tidewater/internal/lab/faults/proxy"
 	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/regions"
 	"tidewater.example/tidewater/internal/node/nodedir"
 )
 
@@ -21,11 +23,22 @@ import (
 // starts, so the names are fixed beforehand.
 const spareNodes = 40
 
+// links are what joins the nodes, and sometimes the clients too.
+type links interface {
+	Impose(from, to string, condition proxy.Condition) (lift func())
+	Reset(name string)
+	Close()
+}
+
 // machines is a local network whose nodes run on faulty hardware, joined by faulty links.
 type machines struct {
 	*localnet.Network
-	links *proxy.Network
-	names []string // of every node that there is or may be
+	links   links
+	proxies *proxy.Network   // what carries the links, unless packets does
+	packets *regions.Network // nil in a run with proxies
+	regions int
+	dial    load.Dialer // the driver's, which no fault touches
+	names   []string    // of every node that there is or may be
 
 	mutex  sync.Mutex
 	inputs map[string]*os.File // the standard input of each node's newest process
@@ -35,29 +48,44 @@ type machines struct {
 
 func nodeName(number int) string { return fmt.Sprint("n", number) }
 
-func newMachines(dir string, config Config) (*machines, error) {
-	m := &machines{
-		links: proxy.New(config.Seed), inputs: map[string]*os.File{}, output: map[string]*os.File{},
-		wired: map[string]map[string]string{},
-	}
+func newMachines(dir string, config Config) (m *machines, err error) {
+	m = &machines{inputs: map[string]*os.File{}, output: map[string]*os.File{}, wired: map[string]map[string]string{}}
 	for i := range config.Voters + spareNodes {
 		m.names = append(m.names, nodeName(i+1))
 	}
-	for _, from := range m.names {
-		for _, to := range m.names {
-			m.links.Impose(from, to, proxy.Condition{Delay: config.RoundTrip / 2})
-		}
-	}
-	var err error
-	m.Network, err = localnet.Create(dir, localnet.Options{Nodes: config.Voters, Command: func(name, dir string) *exec.Cmd {
+	options := localnet.Options{Nodes: config.Voters, Command: func(name, dir string) *exec.Cmd {
 		command := exec.Command(config.NodeCommand[0], slices.Concat(config.NodeCommand[1:], []string{dir})...)
 		command.Stdin, command.Env = m.inputs[name], append(os.Environ(), "GORACE=halt_on_error=1")
 		if scenarios[config.Scenario].aged {
 			command.Env = append(command.Env, agedVariable+"=1")
 		}
 		return command
-	}})
+	}}
+	if config.Map != nil {
+		err = m.layOut(config, &options)
+	} else {
+		m.useProxies(config)
+	}
+	if err == nil {
+		m.Network, err = localnet.Create(dir, options)
+	}
+	if err != nil && m.links != nil {
+		m.links.Close()
+	}
 	return m, err
+}
+
+func (m *machines) useProxies(config Config) {
+	m.proxies = proxy.New(config.Seed)
+	m.links, m.regions = m.proxies, proxiedRegions
+	m.dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	for _, from := range m.names {
+		for _, to := range m.names {
+			m.links.Impose(from, to, proxy.Condition{Delay: config.RoundTrip / 2})
+		}
+	}
 }
 
 func (m *machines) close() error {
@@ -91,13 +119,13 @@ func (m *machines) launch(name string) error {
 	return m.Start(name)
 }
 
-// wire sends a node's peer connections through the proxies.
+// wire sends a node's peer connections through the proxies, if the run has any.
 func (m *machines) wire(name string) error {
-	if m.wired[name] == nil {
-		m.links.Place(name, m.Address(name))
+	if m.proxies != nil && m.wired[name] == nil {
+		m.proxies.Place(name, m.Address(name))
 		m.wired[name] = map[string]string{}
 		for _, peer := range m.names {
-			address, err := m.links.Link(name, peer)
+			address, err := m.proxies.Link(name, peer)
 			if err != nil {
 				return err
 			}
@@ -123,7 +151,9 @@ func (m *machines) set(name string, state hardware) {
 }
 
 func (m *machines) listening(name string) bool {
-	conn, err := net.DialTimeout("tcp", m.Address(name), time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	conn, err := m.dial(ctx, name, m.Address(name))
 	return err == nil && conn.Close() == nil
 }
 

@@ -13,24 +13,24 @@ import (
 	"tidewater.example/tidewater/internal/lab/faults/record"
 )
 
-// regions is how many the nodes and clients are spread over. They are numbered from 1.
-const regions = 3
+// proxiedRegions is how many regions a run with proxies has. Regions are numbered from 1.
+const proxiedRegions = 3
 
 // regionOf deals the nodes out in turn, so that no region of the first set has a majority.
-func (m *machines) regionOf(name string) int { return 1 + slices.Index(m.names, name)%regions }
+func (m *machines) regionOf(name string) int { return 1 + slices.Index(m.names, name)%m.regions }
 
 // clientsIn names the clients' end of the links from a region.
 func clientsIn(region int) string { return fmt.Sprint("clients", region) }
 
 // spread puts a round trip between the regions, and returns a placer whose clients reach the nodes
-// through links that can fail. It deals out the members in turn, and then each one's clients.
+// through links that can fail.
 func (m *machines) spread(roundTrip time.Duration) (load.Placer, error) {
 	far := proxy.Condition{Delay: roundTrip / 2}
-	var entrances [regions + 1]map[string]string // by the clients' region, and then by node
-	for region := 1; region <= regions; region++ {
+	var entrances [proxiedRegions + 1]map[string]string // by the clients' region, and then by node
+	for region := 1; region <= m.regions; region++ {
 		entrances[region] = map[string]string{}
 		for _, name := range m.names {
-			address, err := m.links.Link(clientsIn(region), name)
+			address, err := m.proxies.Link(clientsIn(region), name)
 			if err != nil {
 				return nil, err
 			}
@@ -47,16 +47,9 @@ func (m *machines) spread(roundTrip time.Duration) (load.Placer, error) {
 			}
 		}
 	}
-	var mutex sync.Mutex
-	turns := map[string]int{}
-	return func(member string) (uint8, func(context.Context, string, string) (net.Conn, error)) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if _, known := turns[member]; !known {
-			turns[member] = len(turns)
-		}
-		turns[member]++
-		region := 1 + turns[member]%regions
+	deal := m.dealer()
+	return func(member string) (uint8, load.Dialer) {
+		region := deal(member)
 		return uint8(region), func(ctx context.Context, name, address string) (net.Conn, error) {
 			if name == "" {
 				name = m.nodeAt(address)
@@ -67,6 +60,21 @@ func (m *machines) spread(roundTrip time.Duration) (load.Placer, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", entrances[region][name])
 		}
 	}, nil
+}
+
+// dealer returns the region of a member's next client. It deals out the members in turn, and then each one's clients.
+func (m *machines) dealer() func(member string) int {
+	var mutex sync.Mutex
+	turns := map[string]int{}
+	return func(member string) int {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if _, known := turns[member]; !known {
+			turns[member] = len(turns)
+		}
+		turns[member]++
+		return 1 + turns[member]%m.regions
+	}
 }
 
 // nodeAt returns the node that listens at an address, or "".
@@ -80,7 +88,7 @@ func (m *machines) nodeAt(address string) string {
 }
 
 func (l *local) noteRegions() {
-	if l.config.Regions == 0 {
+	if l.config.Regions == 0 || l.packets != nil {
 		return
 	}
 	byNode := map[string]uint8{}
@@ -99,7 +107,7 @@ func ahead(l *local, round int) {
 		return
 	}
 	home := l.regionOf(l.leader)
-	chosen := 1 + (home+l.draw.IntN(regions-1))%regions
+	chosen := 1 + (home+l.draw.IntN(l.regions-1))%l.regions
 	var neighbours, near, third []string
 	for _, name := range l.lineUp(true) {
 		switch l.regionOf(name) {
@@ -139,7 +147,7 @@ func ahead(l *local, round int) {
 	case 5:
 		steps = append(steps, after(moment, l.aim(kindNamed("power-loss"), time.Second, slices.Concat(neighbours, near))))
 	case 6:
-		if l.spares() >= regions {
+		if l.spares() >= l.regions {
 			_, decide := l.canvass(l.someChangeOfNodes())
 			steps = append(steps, after(moment/2, decide))
 		}

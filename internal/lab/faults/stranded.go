@@ -23,7 +23,7 @@ func stranded(l *local, round int) {
 	end := l.begin(record.Fault{Kind: "strand", Nodes: victims, Unreached: victims})
 	var lifts []func()
 	for _, name := range victims {
-		for region := range regions {
+		for region := range l.regions {
 			if directions&1 != 0 {
 				lifts = append(lifts, l.links.Impose(clientsIn(region+1), name, cut))
 			}

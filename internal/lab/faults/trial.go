@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/faults/office"
 	"tidewater.example/tidewater/internal/lab/faults/record"
 	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/regions"
 )
 
 // The evidence in a run's folder.
@@ -40,9 +41,13 @@ type Config struct {
 	Voters      int
 	RoundTrip   time.Duration // between any two nodes, before any fault
 	NodeCommand []string      // with a node's folder added, it must call RunNode
+	// Map, if set, puts the nodes and clients in regions that are joined by real packets, in place of proxies.
+	Map       *regions.Map
+	ClientsIn int // the one region of the map that has clients, or 0 for all
 
 	unborn bool // the load begins without waiting for the network
 	place  load.Placer
+	dial   load.Dialer // the driver's own
 }
 
 // trial is a network under load and under watch.
@@ -67,6 +72,7 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 	}
 	defer func() { err = errors.Join(err, recorder.Close()) }()
 	t := &trial{Witness: load.NewWitness(recorder, network.Profile, config.Progress), config: config, network: network}
+	t.Place = func(string) (uint8, load.Dialer) { return 0, config.dial }
 	if t.observer, err = t.Open(network.Genesis.Charter.Members[0].Name, 1); err != nil {
 		return err
 	}

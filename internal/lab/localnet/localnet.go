@@ -45,6 +45,8 @@ type Options struct {
 	Binary string
 	// Command replaces 'Binary node run dir'.
 	Command func(node, dir string) *exec.Cmd
+	// Within, if set, calls start where a node is to run, such as in a network namespace.
+	Within func(node string, start func() error) error
 	// Detach lets the nodes outlive this process.
 	Detach bool
 }

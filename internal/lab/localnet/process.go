@@ -86,7 +86,12 @@ func (n *Network) launch(name string, cmd *exec.Cmd) error {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		defer close(c.exited)
-		err := cmd.Start()
+		var err error
+		if n.options.Within != nil {
+			err = n.options.Within(name, cmd.Start)
+		} else {
+			err = cmd.Start()
+		}
 		if started <- err; err == nil {
 			c.err = cmd.Wait()
 		}

@@ -89,6 +89,9 @@ type Report struct {
 	WorstAbleWait time.Duration `json:"worst_able_wait_ns"`
 	WorstAbleWhen string        `json:"worst_able_when"`
 	Outages       []Outage      `json:"outages,omitempty"`
+
+	Regions []Region `json:"regions,omitempty"`
+	Leaders []string `json:"leaders"` // of each term that has an entry
 }
 
 func (r *Report) broke(promise Promise, format string, args ...any) {
@@ -122,6 +125,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "faults  %v\n", r.Faults)
 	fmt.Fprintf(&b, "wait    p50 %v, p99 %v, worst %v; worst with majorities up %v %s\n",
 		round(r.MedianWait), round(r.P99Wait), round(r.WorstWait), round(r.WorstAbleWait), r.WorstAbleWhen)
+	r.describeRegions(&b)
 	for _, outage := range r.Outages {
 		fmt.Fprintf(&b, "outage  %v\n", outage)
 	}
@@ -167,12 +171,16 @@ func Run(r *record.Record, ledger iter.Seq2[[]byte, error]) (*Report, error) {
 	c.checkRegisters()
 	c.checkWaits()
 	c.countDistant()
+	c.listRegions()
 	c.checkFeeds()
 	c.checkDenialSizes()
 	c.checkAudits()
 	c.checkFlips()
 	for _, incident := range r.Incidents {
 		c.broke(Recovers, "%v: %s", incident.At, incident.What)
+	}
+	for _, reign := range c.history.reigns {
+		c.Leaders = append(c.Leaders, reign.leader)
 	}
 	for _, fault := range r.Faults {
 		c.Faults[fault.Kind]++

@@ -32,8 +32,11 @@ const (
 	offlineEvery = 17 * proofEvery
 )
 
+// Dialer is how a client reaches the nodes.
+type Dialer = func(ctx context.Context, node, address string) (net.Conn, error)
+
 // Placer returns the region, from 1, of a member's next client, and how that reaches the nodes.
-type Placer func(member string) (region uint8, dial func(ctx context.Context, node, address string) (net.Conn, error))
+type Placer func(member string) (region uint8, dial Dialer)
 
 // Witness records what clients see.
 type Witness struct {

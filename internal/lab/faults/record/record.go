@@ -159,6 +159,13 @@ type Pressure struct {
 	Sync  time.Duration // how long it took to sync one byte beside the evidence
 }
 
+// Survey is what the links of one region did during a run with real packets. It excuses nothing.
+type Survey struct {
+	Region uint8
+	Echoes []time.Duration // bare round trips to the nearest majority
+	Mbit   float64         // the most that it sent to one other region, in a second on average
+}
+
 // Record is a whole run, or a stretch of one.
 type Record struct {
 	Writes       []Write
@@ -174,6 +181,7 @@ type Record struct {
 	Pages        []Page
 	Audits       []Audit
 	Flips        []Flip
+	Surveys      []Survey
 	// RoundTrip is that between any two of the Regions of the nodes, if the run has regions.
 	RoundTrip time.Duration
 	Regions   map[string]uint8
@@ -198,6 +206,7 @@ func (r *Record) Merge(other *Record) {
 	r.Pages = append(r.Pages, other.Pages...)
 	r.Audits = append(r.Audits, other.Audits...)
 	r.Flips = append(r.Flips, other.Flips...)
+	r.Surveys = append(r.Surveys, other.Surveys...)
 	if other.Regions != nil {
 		r.RoundTrip, r.Regions = other.RoundTrip, other.Regions
 	}
