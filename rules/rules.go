@@ -31,6 +31,13 @@ type Txn interface {
 	Delete(key []byte)
 }
 
+// Lender is a Txn that spares the rules their allocations. All that it lends, rows too, is good only until
+// the write is done.
+type Lender interface {
+	// Room returns an empty slice of this capacity, for a key or a value.
+	Room(size int) []byte
+}
+
 // Context is who writes, where and when.
 type Context struct {
 	Ledger   entry.ID

@@ -6,7 +6,7 @@ import (
 
 // loadBill reads a bill into b, which stays at version 0 if there is none, and returns its key.
 func (s *step) loadBill(id string, b *Bill) []byte {
-	key := BillKey(id)
+	key := s.key(KindBill, id)
 	b.ID = id
 	if value := s.tx.Get(key); value != nil {
 		mustDecode(key, b.decode(id, value))

@@ -8,7 +8,7 @@ import (
 
 func (s *step) applyToCredit() error {
 	c := Credit{ID: s.write.Document}
-	key := CreditKey(c.ID)
+	key := s.key(KindCredit, c.ID)
 	if value := s.tx.Get(key); value != nil {
 		mustDecode(key, c.decode(c.ID, value))
 	}

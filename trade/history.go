@@ -90,7 +90,7 @@ func (s *step) save(key, fields, value []byte, h *History, versioned bool) {
 	var scratch [(PageEvents + 4) * binary.MaxVarintLen64]byte
 	b := entry.AppendUint(entry.AppendUint(entry.AppendUint(scratch[:0], h.Version+used), h.Events+1), s.Position)
 	b = entry.AppendUint(append(b, recent...), (s.Position-previous)<<1|used)
-	row := make([]byte, 0, len(fields)+len(value)+len(b)) // slices.Concat would move its inputs to the heap
+	row := s.room(len(fields) + len(value) + len(b))
 	s.tx.Put(key, append(append(append(row, fields...), value...), b...))
 }
 

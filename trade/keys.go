@@ -9,9 +9,11 @@ import (
 )
 
 // Key returns the key of the row of a bill, credit or record.
-func Key(kind Kind, id string) []byte {
-	return append(append(make([]byte, 0, 1+len(id)), byte(kind)), id...)
-}
+func Key(kind Kind, id string) []byte { return appendKey(make([]byte, 0, 1+len(id)), kind, id) }
+
+func appendKey(b []byte, kind Kind, id string) []byte { return append(append(b, byte(kind)), id...) }
+
+func (s *step) key(kind Kind, id string) []byte { return appendKey(s.room(1+len(id)), kind, id) }
 
 // BillKey returns the key of a bill's row.
 func BillKey(id string) []byte { return Key(KindBill, id) }
@@ -52,14 +54,14 @@ func Keys(scratch []byte, w entry.Write, visit func(key []byte)) {
 	if op.kind == 0 {
 		return
 	}
-	visit(append(append(scratch[:0], byte(op.kind)), w.Document...))
+	visit(appendKey(scratch[:0], op.kind, w.Document))
 	if op.fields&hasDrawing == 0 {
 		return
 	}
 	if e, err := ParseEvent(w); err == nil {
 		visit(DrawingKey(e.Document, e.Drawing))
 		for _, bill := range e.Bills {
-			visit(BillKey(bill.ID))
+			visit(appendKey(scratch[:0], KindBill, bill.ID))
 		}
 	}
 }

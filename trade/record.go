@@ -34,7 +34,7 @@ func (r *Record) Summary() string {
 
 func (s *step) applyToRecord() error {
 	var r Record
-	key := RecordKey(s.write.Document)
+	key := s.key(KindRecord, s.write.Document)
 	if value := s.tx.Get(key); value != nil {
 		var err error
 		r, err = DecodeRecord(s.write.Document, value)

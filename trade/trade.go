@@ -77,6 +77,14 @@ type step struct {
 	event         Event // set by admit
 }
 
+// room returns an empty slice for a key or a row.
+func (s *step) room(size int) []byte {
+	if lender, ok := s.tx.(rules.Lender); ok {
+		return lender.Room(size)
+	}
+	return make([]byte, 0, size)
+}
+
 func (s *step) version1() bool { return s.roster.ApplyVersion < 2 }
 
 // usedVersion reports whether the write names a version that an earlier entry has used up.

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"strings"
+
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/rules"
 )
@@ -35,8 +37,8 @@ func (w *write) deniedCost() int {
 	switch {
 	case w.Op >= entry.FirstGovernanceOp:
 		return governanceWriteCost + len(w.Payload)
-	case len(w.fetched) > fewRows:
-		return rowCost * len(w.fetched)
+	case w.rows > fewRows:
+		return rowCost * w.rows
 	}
 	return 0
 }
@@ -52,4 +54,6 @@ func (a *allowances) check(s *signed, now entry.Time) *rules.Denial {
 	return rules.NotNow("busy", "too many costly writes under key %d of %s have been denied in this second", s.key, s.member)
 }
 
-func (a *allowances) charge(s *signed, cost int) { a.spent[memberKey{s.member, s.key}] += cost }
+func (a *allowances) charge(s *signed, cost int) {
+	a.spent[memberKey{strings.Clone(s.member), s.key}] += cost
+}

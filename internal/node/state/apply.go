@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/state/lthash"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/sig"
@@ -19,10 +20,17 @@ type Tree interface{ Root() merkle.Hash }
 // Apply checks a prepared unit and applies it at the tip. On an error it leaves no trace. The error
 // wraps ErrStopped if this node is at fault, and is otherwise an *EntryError: the unit is invalid here.
 func (m *Machine) Apply(u *Unit, tree Tree) error {
-	logged := len(m.txn.log)
-	err := m.atomically(func() error { return m.applyUnit(u, tree) })
+	if u.signed == nil { // it has been applied before, and undone
+		if err := m.prepareUnits([]*Unit{u}, !u.trusted, 0); err != nil {
+			return err
+		}
+	}
+	u.signed.trusted = u.trusted
+	err := m.atomically(u.signed, func() error { return m.applyUnit(u, tree) })
 	if err == nil {
-		m.finishUnit(logged)
+		m.finishUnit()
+		u.signed.release()
+		u.signed = nil
 		return nil
 	}
 	if _, indexed := errors.AsType[*EntryError](err); indexed || errors.Is(err, ErrStopped) {
@@ -32,7 +40,7 @@ func (m *Machine) Apply(u *Unit, tree Tree) error {
 }
 
 // atomically runs step, and undoes all that it did if it fails or a row cannot be read.
-func (m *Machine) atomically(step func() error) (err error) {
+func (m *Machine) atomically(s *signed, step func() error) (err error) {
 	if err := m.failure.err(); err != nil {
 		return err
 	}
@@ -50,9 +58,11 @@ func (m *Machine) atomically(step func() error) (err error) {
 			panic(cause)
 		}
 		if m.txn.fetched = nil; err != nil {
+			m.txn.discard()
 			m.Rollback(start)
 		}
 	}()
+	m.useFetched(&s.space.rows)
 	return step()
 }
 
@@ -66,7 +76,6 @@ func (m *Machine) applyUnit(u *Unit, tree Tree) (err error) {
 	if u.Kind == entry.KindWrite {
 		return m.applyWrites(u)
 	}
-	m.txn.end = m.tip.size + 1
 	next := m.tip
 	next.size, next.sum, next.snapshot = m.tip.size+1, nil, false
 	switch u.Kind {
@@ -74,23 +83,27 @@ func (m *Machine) applyUnit(u *Unit, tree Tree) (err error) {
 		if !bytes.Equal(u.Entries[0], m.genesis.Entry()) {
 			return errors.New("the genesis entry is another ledger's")
 		}
-		next.roster = governance.Found(&m.txn, m.genesis)
-		next.sum = new(*m.digest.settle(m.txn.log))
+		next.roster = governance.Found(keepingTxn{&m.txn}, m.genesis)
 	case entry.KindRoot:
 		err = m.checkRoot(u, tree)
 		if next.time, next.snapshot = u.Time, u.Root.Snapshot; next.term != u.Root.Term {
 			next.term, next.leader = u.Root.Term, strings.Clone(u.Root.Leader)
 		}
-		next.sum = new(*m.digest.settle(m.txn.log))
 	case entry.KindTransition:
 		next.roster, err = m.applyTransition(u.Entries[0])
 	default:
 		next.roster, err = m.applyHandover(u.Entries[0])
 	}
-	if err == nil {
-		m.tip = next
+	if err != nil {
+		return err
 	}
-	return err
+	next.bytes += m.txn.accept()
+	if u.Kind == entry.KindGenesis || u.Kind == entry.KindRoot {
+		next.sum = new(*m.digest.settle())
+		next.bytes += lthash.Size
+	}
+	m.tip = next
+	return nil
 }
 
 // NextRoot returns the root entry that belongs at the tip, for the leader to complete and sign.
@@ -141,7 +154,7 @@ func (m *Machine) applyTransition(e []byte) (*governance.Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return governance.Transition(&m.txn, m.tip.roster, m.tip.size, set)
+	return governance.Transition(keepingTxn{&m.txn}, m.tip.roster, m.tip.size, set)
 }
 
 func (m *Machine) applyHandover(e []byte) (*governance.Roster, error) {
@@ -162,5 +175,5 @@ func (m *Machine) applyHandover(e []byte) (*governance.Roster, error) {
 	if err := merkle.CheckInclusion(merkle.LeafHash(entry.Transition(link.Set)), link.Position, c.Size, link.Path, c.Root); err != nil {
 		return nil, fmt.Errorf("the handover's certificate does not cover the transition: %w", err)
 	}
-	return governance.Handover(&m.txn, roster, m.tip.size, link)
+	return governance.Handover(keepingTxn{&m.txn}, roster, m.tip.size, link)
 }

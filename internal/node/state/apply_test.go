@@ -60,7 +60,7 @@ func (c *chain) reject(reason string, entries ...[]byte) {
 
 // forge makes the entries that a leader which checks nothing would make of a request.
 func (c *chain) forge(r *entry.Request, now entry.Time) [][]byte {
-	return c.PrepareRequest(r).unit(make([]Outcome, len(r.Bodies)), len(r.Bodies), now).Entries
+	return c.makeEntries(c.PrepareRequest(r), nil, len(r.Bodies), now).Entries
 }
 
 func (c *chain) newKey(label string) []governance.NewKey {
@@ -272,7 +272,7 @@ func FuzzApply(f *testing.F) {
 		if units, err := c.PrepareEntries([][]byte{bytes.Clone(e)}, false); err == nil && c.Apply(units[0], c.tree) == nil {
 			c.Rollback(size)
 		}
-		if c.table.sweep(size); c.Size() != size || c.Digest() != digest {
+		if c.Size() != size || c.Digest() != digest {
 			t.Fatal("the entry left a trace")
 		}
 	})

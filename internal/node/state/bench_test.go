@@ -41,6 +41,7 @@ type benchLedger struct {
 }
 
 func newBenchLedger(b *testing.B) benchLedger {
+	nodeShape = benchShape
 	l := benchLedger{b, *benchDir}
 	if l.dir == "" {
 		l.dir = b.TempDir()

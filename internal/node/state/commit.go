@@ -7,23 +7,17 @@ import (
 	"sync/atomic"
 )
 
-// batch is the committed changes from one root entry to the next. Batches form a list, whose old
-// end the trailer drops once the store has it and no view needs it.
+// batch is a committed root entry, and stands for the log's versions since the one before. Batches form
+// a list, whose old end the trailer drops once the store has it and no view needs it.
 type batch struct {
 	point
-	changes []*change
-	next    atomic.Pointer[batch]
-	views   atomic.Int32
+	next  atomic.Pointer[batch]
+	views atomic.Int32
 }
 
 // finishUnit records the tip as a place to which the machine can roll back.
-func (m *Machine) finishUnit(logged int) {
-	for _, c := range m.txn.log[logged:] {
-		m.tip.bytes += int64(changeOverhead + len(c.slot.key) + len(c.value))
-	}
-	if m.tip.sum != nil {
-		m.tip.bytes += int64(len(m.tip.sum))
-	}
+func (m *Machine) finishUnit() {
+	m.tip.end = m.log.end
 	m.points = append(m.points, m.tip)
 	if m.tipRoster.Load() != m.tip.roster {
 		m.tipRoster.Store(m.tip.roster)
@@ -44,14 +38,13 @@ func (m *Machine) pointsThrough(size uint64) int {
 
 // Rollback undoes all entries from position size on. That must be a unit boundary at or above the commit.
 func (m *Machine) Rollback(size uint64) {
-	count := m.txn.countThrough(size)
 	m.points = m.points[:m.pointsThrough(size)]
-	m.digest.rewind(m.txn.log, count)
-	m.txn.undo(count)
 	m.tip = m.committed.Load().point
 	if len(m.points) > 0 {
 		m.tip = m.points[len(m.points)-1]
 	}
+	m.digest.rewind(m.tip.end)
+	m.log.rewind(m.tip.end)
 	m.tipRoster.Store(m.tip.roster)
 }
 
@@ -71,12 +64,7 @@ func (m *Machine) Commit(size uint64) {
 		if p.sum == nil {
 			continue
 		}
-		count := 0
-		for count < len(m.txn.log) && m.txn.log[count].end <= p.size {
-			count++
-		}
-		b := &batch{point: *p, changes: m.txn.log[:count:count]}
-		m.txn.log, m.digest.handed = m.txn.log[count:], m.digest.handed-count
+		b := &batch{point: *p}
 		last.next.Store(b)
 		last = b
 	}
@@ -90,6 +78,7 @@ func (m *Machine) Durable(size uint64) {
 		panic(fmt.Sprintf("durable size %d is above the commit, %d", size, commit))
 	}
 	m.trailer.allow(size)
+	m.log.trim(m.trailer.oldest.Load().end, m.trailer.stored.Load().end)
 }
 
 // Advance commits the tip, which must be a root entry, and takes it for durable. It waits while the

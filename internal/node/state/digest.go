@@ -7,34 +7,39 @@ import (
 	"tidewater.example/tidewater/internal/node/state/lthash"
 )
 
-// hashShare is how many changes are worth handing to another core: about 150 microseconds of work,
+// hashShare is how many writes are worth handing to another core: about 100 microseconds of work,
 // where waking that core may cost 30.
-const hashShare = 128
+const hashShare = 64
+
+// stretch is a part of the log.
+type stretch struct{ from, end place }
 
 // digester keeps the sum of all rows. Hashing costs more than the rules do, so it runs beside the
 // ordered goroutine, which needs it only at a root entry. There it takes back the shares that no
 // helper has begun, so it never waits for a goroutine to get a core.
 type digester struct {
-	handed int // changes at the start of the log that are in the sum, or on their way
+	log     *versionLog
+	handed  place // all before it is in the sum, or on its way
+	offered int   // writes since then
 
 	mutex   sync.Mutex
-	waiting [][]*change
+	waiting []stretch
 	running sync.WaitGroup // shares that have left waiting, and are not yet in the sum
 	sum     lthash.Sum
 }
 
-// offer starts hashing the log's new changes, if there are enough of them.
-func (d *digester) offer(log []*change) {
-	if len(log)-d.handed >= hashShare {
-		d.hand(log)
+// offer counts a write, and starts hashing the log's new versions if there are enough of them.
+func (d *digester) offer() {
+	if d.offered++; d.offered >= hashShare {
+		d.hand()
 		go d.work()
 	}
 }
 
-func (d *digester) hand(log []*change) {
+func (d *digester) hand() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.waiting, d.handed = append(d.waiting, log[d.handed:]), len(log)
+	d.waiting, d.handed, d.offered = append(d.waiting, stretch{d.handed, d.log.end}), d.log.end, 0
 }
 
 // work hashes shares until none is waiting.
@@ -46,9 +51,10 @@ func (d *digester) work() {
 		d.waiting = slices.Delete(d.waiting, 0, 1)
 		d.running.Add(1)
 		d.mutex.Unlock()
-		difference := differenceOf(share)
+		difference := d.differenceOf(share)
 		d.mutex.Lock()
-		d.sum.Add(&difference)
+		d.sum.Add(&difference.Sum)
+		differences.Put(difference)
 		d.running.Done()
 	}
 }
@@ -60,37 +66,41 @@ func (d *digester) finish() {
 }
 
 // settle returns the sum after the whole log.
-func (d *digester) settle(log []*change) *lthash.Sum {
-	if d.handed < len(log) {
-		d.hand(log)
+func (d *digester) settle() *lthash.Sum {
+	if d.handed < d.log.end {
+		d.hand()
 	}
 	d.finish()
 	return &d.sum
 }
 
-// rewind takes all but the first count changes of the log out of the sum.
-func (d *digester) rewind(log []*change, count int) {
-	if count < d.handed {
+// rewind takes the versions from a place on out of the sum.
+func (d *digester) rewind(end place) {
+	if end < d.handed {
 		d.finish()
-		difference := differenceOf(log[count:d.handed])
-		d.sum.Subtract(&difference)
-		d.handed = count
+		d.sum.Subtract(&d.differenceOf(stretch{end, d.handed}).Sum)
+		d.handed = end
 	}
 }
 
-// differenceOf returns what the changes of some consecutive entries do to the sum. A value that they
-// both set and replace cancels out, so a hot row is hashed only twice.
-func differenceOf(changes []*change) lthash.Sum {
-	hasher, replaced := lthash.NewHasher(), map[*change]bool{}
-	for _, c := range slices.Backward(changes) {
-		if c.value != nil && !replaced[c] {
-			hasher.Add(c.slot.key, c.value)
+// difference is what a stretch does to the sum.
+type difference struct {
+	lthash.Sum
+	changes netChanges
+}
+
+var differences = sync.Pool{New: func() any { return new(difference) }}
+
+func (d *digester) differenceOf(s stretch) *difference {
+	hasher, result := lthash.NewHasher(), differences.Get().(*difference)
+	for _, row := range result.changes.gather(d.log, s.from, s.end) {
+		if row.value != nil {
+			hasher.Add(row.key, row.value)
 		}
-		if c.older.end >= changes[0].end {
-			replaced[c.older] = true
-		} else if c.previous != nil {
-			hasher.Remove(c.slot.key, c.previous)
+		if row.previous != nil {
+			hasher.Remove(row.key, row.previous)
 		}
 	}
-	return hasher.Finish()
+	result.Sum = hasher.Finish()
+	return result
 }

@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -85,58 +84,6 @@ func TestStoreNeverPassesTheDurableMark(t *testing.T) {
 	if m.Size() != durable || m.Term() != 1 || m.Time() != startTime+1 {
 		t.Fatalf("the store is at size %d, term %d and time %v; want size %d", m.Size(), m.Term(), m.Time(), durable)
 	}
-}
-
-func TestStoringIsPutOffOnlyBrieflyAndWithinALimit(t *testing.T) {
-	var m Machine
-	trailer, began := &m.trailer, time.Now()
-	trailer.stored.Store(new(batch))
-	trailer.durable.Store(&batch{point: point{bytes: maxPutOffBytes - 1}})
-	if trailer.givesWay(began) {
-		t.Error("it gives way unasked")
-	}
-	m.PutOffStoring()
-	if !trailer.givesWay(began) || trailer.givesWay(time.Now().Add(giveWayFor)) {
-		t.Error("it does not give way for a moment")
-	}
-	if trailer.durable.Load().bytes++; trailer.givesWay(began) {
-		t.Error("it gives way past its limit")
-	}
-}
-
-func TestRowsThatWerePutOffAreReadAndThenStored(t *testing.T) {
-	disk := vfs.NewMem()
-	c := newChain(t, disk)
-	c.trailer.givesWayUntil.Store(new(time.Now().Add(time.Hour)))
-	c.save("shipper1", issue(1, "bank1"))
-	size := c.root(false)
-	check(t, c.Advance())
-	c.checkAgainstTwin()
-	check(t, c.Close())
-	m := must(Open(configOn(disk, c.people)))
-	defer m.Close()
-	if m.Size() != size {
-		t.Fatalf("the store is at size %d, not %d", m.Size(), size)
-	}
-}
-
-func TestStoringResumesByItselfAfterItWasPutOff(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newChain(t, vfs.NewMem())
-		c.save("shipper1", issue(1, "bank1"))
-		c.root(false)
-		c.PutOffStoring()
-		check(t, c.Advance())
-		c.trailer.due.Raise()
-		if synctest.Wait(); c.trailer.waitingBytes() == 0 {
-			t.Error("it stored at once")
-		}
-		time.Sleep(giveWayFor + trailerTick)
-		if synctest.Wait(); c.trailer.waitingBytes() > 0 {
-			t.Error("it still stores nothing")
-		}
-		check(t, c.Close())
-	})
 }
 
 func TestOpenTellsDamageFromOtherTrouble(t *testing.T) {

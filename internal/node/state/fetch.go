@@ -2,98 +2,109 @@ package state
 
 import (
 	"bytes"
-	"sync"
-
-	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/rules"
-	"tidewater.example/tidewater/sig"
-	"tidewater.example/tidewater/trade"
+	"math/bits"
+	"slices"
 )
 
-// fetcher checks signatures and brings rows into the table, ahead of apply. It does each for many
-// writes at once, which is cheaper.
-type fetcher struct {
-	table   *table
-	all     []*signed
-	writes  int
-	checks  []sig.Check
-	slots   []*slot // carved up among the writes
-	made    []*slot // by this fetcher, and not yet loaded
-	scratch [256]byte
-	visit   func(key []byte)
+// fetchedRows is what the store had of the rows that a batch will read. With the log from since on, it
+// gives each of them as it is at the tip, however many entries have been applied or undone meanwhile.
+type fetchedRows struct {
+	log   *versionLog
+	since place // the store was at or past this
+	rows  []fetchedRow
+	slots []int32 // a hash table of indexes into rows, plus one
+	bytes []byte
+
+	// What the store is asked for.
+	keys    [][]byte
+	indexes []int32
 }
 
-var fetchers = sync.Pool{New: func() any {
-	f := new(fetcher)
-	f.visit = f.claim
-	return f
-}}
-
-func newFetcher(t *table) *fetcher {
-	f := fetchers.Get().(*fetcher)
-	f.table = t
-	return f
+// fetchedRow gives its key and value as parts of fetchedRows.bytes.
+type fetchedRow struct {
+	hash                   uint64
+	key, value             int
+	keyLength, valueLength int32
+	loaded                 bool
 }
 
-func (f *fetcher) add(s *signed) {
-	f.all, f.writes = append(f.all, s), f.writes+len(s.writes)
-	if s.checked {
-		f.checks = append(f.checks, s.check)
+func (f *fetchedRows) reset(log *versionLog) {
+	f.log, f.rows, f.bytes = log, f.rows[:0], f.bytes[:0]
+}
+
+func (f *fetchedRows) want(key []byte) {
+	f.rows = append(f.rows, fetchedRow{hash: f.log.hash(key), key: len(f.bytes), keyLength: int32(len(key))})
+	f.bytes = append(f.bytes, key...)
+}
+
+func (f *fetchedRows) keyOf(row *fetchedRow) []byte { return f.bytes[row.key:][:row.keyLength] }
+
+// slot returns where a key is in the table, or would be.
+func (f *fetchedRows) slot(hash uint64, key []byte) *int32 {
+	for i := hash >> 32; ; i++ {
+		slot := &f.slots[i&uint64(len(f.slots)-1)]
+		if *slot == 0 {
+			return slot
+		}
+		if row := &f.rows[*slot-1]; row.hash == hash && bytes.Equal(f.keyOf(row), key) {
+			return slot
+		}
+	}
+}
+
+func (f *fetchedRows) find(hash uint64, key []byte) (value []byte, loaded bool) {
+	if f == nil {
+		return nil, false
+	}
+	if index := *f.slot(hash, key); index != 0 {
+		row := &f.rows[index-1]
+		return rowIn(f.bytes[row.value:], int(row.valueLength)), row.loaded
+	}
+	return nil, false
+}
+
+// fetch reads the wanted rows together, except those that the log is ahead of the store on. It ignores
+// a failure: apply finds the row unloaded, reads it again and stops the node.
+func (m *Machine) fetch(f *fetchedRows) {
+	size := 2 << bits.Len(uint(len(f.rows)))
+	f.slots, f.keys, f.indexes = slices.Grow(f.slots[:0], size)[:size], f.keys[:0], f.indexes[:0]
+	if clear(f.slots); len(f.rows) == 0 {
+		return
+	}
+	stored := hold(&m.trailer.stored)
+	f.since = stored.end
+	m.log.rewinding.RLock()
+	for i := range f.rows {
+		row := &f.rows[i]
+		key := f.keyOf(row)
+		if slot := f.slot(row.hash, key); *slot == 0 {
+			*slot, row.loaded = int32(i+1), false
+			if m.log.newest(row.hash, key, f.since) == 0 {
+				f.keys, f.indexes = append(f.keys, key), append(f.indexes, int32(i))
+			}
+		}
+	}
+	m.log.rewinding.RUnlock()
+	stored.views.Add(-1)
+	if len(f.keys) > 0 {
+		_ = m.store.load(f.keys, f.found)
 	}
 }
 
-// finish checks the signatures whose keys are known, and fetches rows for all but the forgeries.
-// The fetcher must not be used again.
-func (f *fetcher) finish() {
-	sig.VerifyAll(f.checks)
-	checks := f.checks
-	f.slots = make([]*slot, 0, f.writes+(f.writes+1)/2)
-	for _, s := range f.all {
-		if s.checked {
-			s.check.OK, checks = checks[0].OK, checks[1:]
-		}
-		if !s.checked || s.check.OK {
-			f.fetch(s)
-		}
-	}
-	keys := make([][]byte, len(f.made))
-	for i, s := range f.made {
-		keys[i] = s.key
-	}
-	_ = f.table.store.load(keys, func(i int, value []byte) { f.made[i].found(bytes.Clone(value)) })
-	f.table, f.writes, f.slots = nil, 0, nil
-	f.all, f.checks, f.made = emptied(f.all), emptied(f.checks), emptied(f.made)
-	fetchers.Put(f)
+func (f *fetchedRows) found(i int, value []byte) {
+	row := &f.rows[f.indexes[i]]
+	row.value, row.valueLength, row.loaded = len(f.bytes), int32(len(value)), true
+	f.bytes = append(f.bytes, value...)
 }
 
-// emptied returns a slice for reuse, which keeps nothing alive.
-func emptied[T any](s []T) []T {
-	clear(s)
-	return s[:0]
-}
-
-func (f *fetcher) fetch(s *signed) {
-	for i := range s.writes {
-		w, first := &s.writes[i], len(f.slots)
-		if w.malformed != nil {
-			continue
-		}
-		if w.Op < entry.FirstGovernanceOp {
-			trade.Keys(f.scratch[:], w.Write, f.visit)
-		}
-		if w.Ref != "" {
-			f.claim(rules.AppendReferenceKey(f.scratch[:0], s.member, w.Ref))
-		}
-		w.fetched = f.slots[first:]
+// useFetched makes a batch's rows those that the rules see. If the batch has waited so long that the log
+// no longer reaches back to them, they are read again.
+func (m *Machine) useFetched(f *fetchedRows) {
+	if f.log != m.log || len(f.rows) == 0 {
+		return
 	}
-}
-
-// claim ignores read errors, as finish does. Apply finds the row unloaded, reads it again and stops the node.
-func (f *fetcher) claim(key []byte) {
-	s, made := f.table.claim(key)
-	if f.slots = append(f.slots, s); made {
-		f.made = append(f.made, s)
-	} else {
-		_ = f.table.fill(s)
+	if f.since < m.log.floor() {
+		m.fetch(f)
 	}
+	m.txn.fetched = f
 }

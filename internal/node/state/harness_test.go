@@ -26,6 +26,11 @@ const (
 	never                = startTime + 1<<40
 )
 
+// Tests give nodes a small log too, so that its chunks are used again while others read it.
+var benchShape = nodeShape
+
+func init() { nodeShape = smallShape }
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

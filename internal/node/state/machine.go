@@ -39,7 +39,7 @@ type Machine struct {
 	genesis *governance.Genesis
 	id      entry.ID
 	store   store
-	table   *table
+	log     *versionLog
 	inline  bool // no goroutines: all work is done by its caller
 	failure *failure
 
@@ -48,8 +48,12 @@ type Machine struct {
 	txn    txn
 	digest digester
 
-	allowances allowances // as leader
+	// As leader.
+	allowances allowances
+	header     []byte // scratch
+	entries    []byte // the block that new entries go into
 
+	_         [64]byte                          // other goroutines read the rest
 	tipRoster atomic.Pointer[governance.Roster] // for checking signatures ahead of apply
 	committed atomic.Pointer[batch]
 	trailer   trailer
@@ -62,6 +66,7 @@ type point struct {
 	term   uint64
 	leader string
 	roster *governance.Roster
+	end    place // of the log of versions
 	bytes  int64 // of all changes since the machine was opened
 
 	// Set after the genesis and root entries, the only places where the state can be committed.
@@ -79,8 +84,12 @@ func NewInMemory(genesis *governance.Genesis, s *MemoryStore) *Machine {
 }
 
 func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, inline bool) (*Machine, error) {
-	m := &Machine{genesis: genesis, id: genesis.ID(), store: s, table: newTable(s, inline), inline: inline, failure: f}
-	m.tip = point{size: at.size, time: at.time, term: at.term, leader: at.leader, sum: &at.sum}
+	shape := nodeShape
+	if inline {
+		shape = smallShape
+	}
+	m := &Machine{genesis: genesis, id: genesis.ID(), store: s, log: newVersionLog(shape), inline: inline, failure: f}
+	m.tip = point{size: at.size, time: at.time, term: at.term, leader: at.leader, end: m.log.end, sum: &at.sum}
 	if at.size > 0 {
 		if at.ledger != m.id {
 			return nil, fmt.Errorf("%w: it belongs to ledger %v, not %v", ErrDamaged, at.ledger, m.id)
@@ -94,7 +103,8 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 		}
 	}
 	m.tipRoster.Store(m.tip.roster)
-	m.txn.table, m.digest.sum = m.table, at.sum
+	m.txn = txn{log: m.log, store: s, room: make([]byte, 0, roomBytes)}
+	m.digest.log, m.digest.handed, m.digest.sum = m.log, m.log.end, at.sum
 	first := &batch{point: m.tip}
 	m.committed.Store(first)
 	m.trailer.start(m, first)
@@ -114,7 +124,7 @@ func (m *Machine) Term() uint64 { return m.tip.term }
 func (m *Machine) Roster() *governance.Roster { return m.tipRoster.Load() }
 
 // Digest returns the digest of all rows at the tip.
-func (m *Machine) Digest() merkle.Hash { return m.digest.settle(m.txn.log).Digest() }
+func (m *Machine) Digest() merkle.Hash { return m.digest.settle().Digest() }
 
 // Backlog returns the bytes of changes that are not yet in the store.
 func (m *Machine) Backlog() int64 { return m.tip.bytes - m.trailer.stored.Load().bytes }

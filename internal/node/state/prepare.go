@@ -11,7 +11,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/merkle"
-	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -23,52 +22,9 @@ type Unit struct {
 	Time    entry.Time  // of writes and root entries; 0 for the rest
 	Root    *entry.Root // of a root entry
 
-	signed   *signed // nil if Build made the unit
+	signed   *signed // nil once applied
 	position uint64  // for which a root entry's signature was checked
-}
-
-// Request is a member's request, ready to be built into entries, once.
-type Request struct {
-	*entry.Request
-	hashes []merkle.Hash
-	signed signed
-	denial *rules.Denial
-
-	// Room for what Build returns, so that the ordered goroutine need not allocate it.
-	built      Unit
-	oneOutcome [1]Outcome
-	oneEntry   [1][]byte
-	oneLeaf    [1]merkle.Hash
-}
-
-// sliceOf returns count zero values, in one if that is enough. Requests of a single write are the
-// costliest traffic, and so take a single allocation.
-func sliceOf[T any](one *[1]T, count int) []T {
-	if count == 1 {
-		return one[:]
-	}
-	return make([]T, count)
-}
-
-// signed is writes under one signature, or a root entry's signature alone.
-type signed struct {
-	member  string
-	key     uint32
-	expiry  entry.Time
-	writes  []write
-	trusted bool      // the signature needs no check
-	checked bool      // check.OK is the answer for check.Key
-	check   sig.Check // Message and Signature are set unless trusted
-
-	// Room for the usual case.
-	oneWrite     [1]write
-	shortMessage [112]byte
-}
-
-type write struct {
-	entry.Write
-	malformed error
-	fetched   []*slot
+	trusted  bool    // its signature needs no check
 }
 
 // EntryError says which of several entries is invalid.
@@ -81,57 +37,6 @@ func (e *EntryError) Error() string { return e.Err.Error() }
 
 func (e *EntryError) Unwrap() error { return e.Err }
 
-// verify tells whether the signature is key's, with no work if preparation guessed the key right.
-func (s *signed) verify(key sig.PublicKey) bool {
-	if !s.trusted && (!s.checked || s.check.Key != key) {
-		s.checked, s.check.Key, s.check.OK = true, key, sig.Verify(key, s.check.Message, s.check.Signature)
-	}
-	return s.trusted || s.check.OK
-}
-
-// PrepareRequest does all the work on a request that needs no order. Any goroutine may call it.
-func (m *Machine) PrepareRequest(r *entry.Request) *Request {
-	return m.PrepareRequests([]*entry.Request{r})[0]
-}
-
-// PrepareRequests is PrepareRequest for several, whose signatures it checks together.
-func (m *Machine) PrepareRequests(requests []*entry.Request) []*Request {
-	prepared, f := make([]*Request, len(requests)), newFetcher(m.table)
-	for i, r := range requests {
-		q := &Request{Request: r, hashes: r.BodyHashes()}
-		s := &q.signed
-		s.member, s.key, s.expiry, s.writes = r.Member, r.Key, r.Expiry, sliceOf(&s.oneWrite, len(r.Bodies))
-		for j, body := range r.Bodies {
-			s.writes[j].Write, s.writes[j].malformed = entry.ParseWrite(body)
-		}
-		m.expectSignature(s, merkle.RootOf(q.hashes), r.Signature)
-		prepared[i] = q
-		f.add(s)
-	}
-	f.finish()
-	for _, q := range prepared {
-		// A key that is not committed may be rolled back, and its number given to another.
-		if s, roster := &q.signed, m.committed.Load().roster; s.checked && !s.check.OK && roster != nil {
-			if key, _ := roster.Key(s.member, s.key); key.Public == s.check.Key {
-				q.denial = badSignature(s)
-			}
-		}
-	}
-	return prepared
-}
-
-// Denial returns the refusal of a request whose signature is wrong, which holds in any state, or nil.
-func (r *Request) Denial() *rules.Denial { return r.denial }
-
-func (m *Machine) expectSignature(s *signed, writes merkle.Hash, signature sig.Signature) {
-	s.check.Message = entry.AppendRequestMessage(s.shortMessage[:0], m.id, s.member, s.key, s.expiry, writes)
-	s.check.Signature = signature
-	if roster := m.tipRoster.Load(); roster != nil {
-		key, known := roster.Key(s.member, s.key)
-		s.check.Key, s.checked = key.Public, known
-	}
-}
-
 // PrepareEntries does all the work on whole units that needs no order, on several cores if that
 // pays. Any goroutine may call it. Without checkSignatures the entries are trusted, and Apply skips
 // their signatures too. An error is an *EntryError, and comes with the units before that entry.
@@ -142,7 +47,7 @@ func (m *Machine) PrepareEntries(entries [][]byte, checkSignatures bool) ([]*Uni
 // Rough costs in microseconds, and how much of them is worth another core.
 const (
 	signatureCost = 15
-	entryCost     = 2
+	entryCost     = 1
 	shareCost     = 200
 )
 
@@ -160,7 +65,7 @@ func (m *Machine) PrepareCertified(first uint64, entries [][]byte, certified uin
 
 // Waive spares the unit the check of its signature, and no other. The caller must know that a majority
 // has certified this very unit after this very log.
-func (u *Unit) Waive() { u.signed.trusted = true }
+func (u *Unit) Waive() { u.trusted = true }
 
 func (m *Machine) prepareEntries(first uint64, entries [][]byte, checkSignatures bool, certified uint64) ([]*Unit, error) {
 	units, splitErr := splitUnits(first, entries)
@@ -173,27 +78,49 @@ func (m *Machine) prepareEntries(first uint64, entries [][]byte, checkSignatures
 	if m.inline {
 		shares = 1
 	}
-	errs := make([]*EntryError, len(units))
+	invalid := make([]*EntryError, shares)
 	forEach(shares, func(share int) {
 		from, to := share*len(units)/shares, (share+1)*len(units)/shares
-		f, signatures := newFetcher(m.table), make([]signed, to-from)
-		for i := from; i < to; i++ {
-			units[i].signed = &signatures[i-from]
-			if errs[i] = m.parseUnit(units[i], checkSignatures); errs[i] == nil {
-				units[i].signed.checked = units[i].signed.checked && i >= putOff
-				f.add(units[i].signed)
-			}
-		}
-		f.finish()
+		invalid[share] = m.prepareUnits(units[from:to], checkSignatures, putOff-from)
 	})
-	index := 0
-	for i, err := range errs {
-		if err != nil {
-			return units[:i], &EntryError{index + err.Index, err.Err}
+	for share, err := range invalid {
+		if err == nil {
+			continue
 		}
-		index += len(units[i].Entries)
+		// It counts from its share's first entry.
+		valid, index := share*len(units)/shares, err.Index
+		for ; index >= len(units[valid].Entries); valid++ {
+			index -= len(units[valid].Entries)
+		}
+		return units[:valid], &EntryError{countEntries(units[:valid]) + index, err.Err}
 	}
 	return units, splitErr
+}
+
+func countEntries(units []*Unit) (count int) {
+	for _, u := range units {
+		count += len(u.Entries)
+	}
+	return count
+}
+
+// prepareUnits prepares units up to the first that is invalid. It puts off the signatures of the first putOff.
+func (m *Machine) prepareUnits(units []*Unit, checkSignatures bool, putOff int) *EntryError {
+	w, index := m.newWorkspace(len(units), countEntries(units)), 0
+	defer m.checkAndFetch(w)
+	for i, u := range units {
+		writes := 0
+		if u.Kind == entry.KindWrite {
+			writes = len(u.Entries)
+		}
+		u.signed, u.trusted = w.add(writes), !checkSignatures
+		if err := m.parseUnit(u); err != nil {
+			return &EntryError{index + err.Index, err.Err}
+		}
+		u.signed.checked = u.signed.checked && i >= putOff
+		index += len(u.Entries)
+	}
+	return nil
 }
 
 // forEach calls do for each number below count, in parallel. The caller takes any that the other
@@ -245,11 +172,10 @@ func splitUnits(first uint64, entries [][]byte) (units []*Unit, err error) {
 	return units, nil
 }
 
-func (m *Machine) parseUnit(u *Unit, checkSignatures bool) *EntryError {
+func (m *Machine) parseUnit(u *Unit) *EntryError {
 	for i, e := range u.Entries {
 		u.Leaves[i] = merkle.LeafHash(e)
 	}
-	u.signed.trusted = !checkSignatures
 	var err error
 	switch u.Kind {
 	case entry.KindWrite:
@@ -275,7 +201,7 @@ func (m *Machine) parseUnit(u *Unit, checkSignatures bool) *EntryError {
 }
 
 func (m *Machine) expectRootSignature(u *Unit) {
-	if roster := m.tipRoster.Load(); roster != nil && u.position > 0 && !u.signed.trusted {
+	if roster := m.tipRoster.Load(); roster != nil && u.position > 0 && !u.trusted {
 		leader, known := findVoter(roster, u.Root.Leader)
 		u.signed.check = sig.Check{Key: leader.Key, Message: u.Root.Message(m.id, u.position), Signature: u.Root.Signature}
 		u.signed.checked = known
@@ -284,13 +210,7 @@ func (m *Machine) expectRootSignature(u *Unit) {
 
 func (m *Machine) parseWrites(u *Unit) *EntryError {
 	s := u.signed
-	s.writes = sliceOf(&s.oneWrite, len(u.Entries))
 	var seal entry.Seal
-	var few [1]merkle.Hash
-	hashes := few[:0]
-	if !s.trusted && len(u.Entries) > len(few) {
-		hashes = make([]merkle.Hash, 0, len(u.Entries))
-	}
 	for i, e := range u.Entries {
 		header, body, err := entry.ParseHeader(e)
 		switch {
@@ -306,12 +226,12 @@ func (m *Machine) parseWrites(u *Unit) *EntryError {
 		if err != nil {
 			return &EntryError{i, err}
 		}
-		if !s.trusted {
-			hashes = append(hashes, merkle.LeafHash(body))
+		if !u.trusted {
+			s.hashes[i] = merkle.LeafHash(body)
 		}
 	}
-	if !s.trusted {
-		m.expectSignature(s, seal.WritesRoot(hashes), seal.Signature)
+	if !u.trusted {
+		m.expectSignature(s, seal.WritesRoot(s.hashes), seal.Signature)
 	}
 	return nil
 }

@@ -12,26 +12,19 @@ const (
 	// The trailer writes to the store when this much is waiting, and at each tick.
 	storeWriteBytes = 4 << 20
 	trailerTick     = 100 * time.Millisecond
-	ticksPerSweep   = 10
-
-	// While it gives way it lets this much wait, which is half of what makes a leader say "busy".
-	maxPutOffBytes = 128 << 20
-	giveWayFor     = trailerTick
 
 	maxReplayBacklog = 8 * storeWriteBytes
 	// closeGrace is how long Close waits for a store that has failed, and may never return.
 	closeGrace = time.Second
 )
 
-// trailer moves durable batches into the store, and then frees their memory.
+// trailer moves durable batches into the store, and then lets go of them.
 type trailer struct {
 	machine *Machine
 	// oldest <= stored <= durable <= committed. No view lies before oldest.
 	oldest, stored, durable atomic.Pointer[batch]
 
-	rows []rowChange // scratch
-
-	givesWayUntil atomic.Pointer[time.Time]
+	changes netChanges // scratch
 
 	due, advanced wake.Signal
 	stop, stopped chan struct{}
@@ -62,7 +55,6 @@ func (t *trailer) allow(size uint64) {
 	switch {
 	case t.machine.inline:
 		t.catchUp()
-		t.machine.table.sweep(t.oldest.Load().size)
 	case snapshot || t.waitingBytes() >= storeWriteBytes:
 		t.due.Raise()
 	}
@@ -72,13 +64,10 @@ func (t *trailer) run() {
 	defer close(t.stopped)
 	ticker := time.NewTicker(trailerTick)
 	defer ticker.Stop()
-	for ticks := 0; ; {
+	for {
 		select {
 		case <-t.due:
 		case <-ticker.C:
-			if ticks++; ticks%ticksPerSweep == 0 {
-				t.machine.table.sweep(t.oldest.Load().size)
-			}
 		case <-t.stop:
 			t.catchUp()
 			if err := t.machine.store.close(); err != nil {
@@ -86,19 +75,9 @@ func (t *trailer) run() {
 			}
 			return
 		}
-		if !t.givesWay(time.Now()) {
-			t.catchUp()
-		}
+		t.catchUp()
 	}
 }
-
-func (t *trailer) givesWay(now time.Time) bool {
-	until := t.givesWayUntil.Load()
-	return until != nil && now.Before(*until) && t.waitingBytes() < maxPutOffBytes
-}
-
-// PutOffStoring leaves the processor to more urgent work for a moment, if memory allows. Any goroutine may call it.
-func (m *Machine) PutOffStoring() { m.trailer.givesWayUntil.Store(new(time.Now().Add(giveWayFor))) }
 
 func (t *trailer) catchUp() {
 	for goal := t.durable.Load(); t.stored.Load() != goal && t.machine.failure.err() == nil; {
@@ -114,28 +93,12 @@ func (t *trailer) catchUp() {
 // storeNext writes the net effect of some batches on the way to goal. It never passes a snapshot point.
 func (t *trailer) storeNext(goal *batch) error {
 	first := t.stored.Load()
-	last, rows := first, t.rows[:0]
-	for more := true; more; more = last != goal && !last.snapshot && last.bytes-first.bytes < 2*storeWriteBytes {
+	last := first.next.Load()
+	for last != goal && !last.snapshot && last.bytes-first.bytes < 2*storeWriteBytes {
 		last = last.next.Load()
-		for _, c := range last.changes {
-			if c.slot.row == 0 {
-				rows = append(rows, rowChange{key: c.slot.key, previous: c.previous})
-				c.slot.row = int32(len(rows))
-			}
-			rows[c.slot.row-1].value = c.value
-		}
-	}
-	for b := first; b != last; {
-		b = b.next.Load()
-		for _, c := range b.changes {
-			c.slot.row = 0
-		}
 	}
 	at := progress{ledger: t.machine.id, size: last.size, time: last.time, term: last.term, leader: last.leader, sum: *last.sum}
-	err := t.machine.store.write(rows, &at)
-	clear(rows)
-	t.rows = rows
-	if err != nil {
+	if err := t.machine.store.write(t.changes.gather(t.machine.log, first.end, last.end), &at); err != nil {
 		return err
 	}
 	t.stored.Store(last)
@@ -151,9 +114,6 @@ func (t *trailer) release() {
 	for b := t.oldest.Load(); b != t.stored.Load() && b.views.Load() == 0; {
 		b = b.next.Swap(nil) // or a released View that someone keeps would keep every later batch
 		t.oldest.Store(b)
-		for _, c := range b.changes {
-			t.machine.table.release(c)
-		}
 	}
 }
 
@@ -172,3 +132,6 @@ func (t *trailer) close() error {
 	}
 	return t.machine.failure.err()
 }
+
+// PutOffStoring does nothing.
+func (m *Machine) PutOffStoring() {}

@@ -67,7 +67,7 @@ func runRandomHistory(c *chain, random *rand.Rand) {
 			c.Durable(min(committed.size, random.Uint64N(2*committed.size)))
 			c.waitForStore()
 		case 12:
-			c.table.sweep(c.trailer.oldest.Load().size)
+			c.log.trim(c.trailer.oldest.Load().end, c.log.end) // early, so that fetched rows go stale
 		case 13:
 			if len(views) > 0 {
 				v, page := views[0], 5+random.IntN(40)
@@ -117,10 +117,8 @@ func TestMemoryIsFreedOnceTheStoreHasIt(t *testing.T) {
 	old.Release()
 	c.settle(false)
 	c.settle(false)
-	for i := range c.table.shards {
-		if c.table.shards[i].chains != (shard{}).chains {
-			t.Fatal("rows stay in memory")
-		}
+	if chunks := len(c.log.chunks.Load().chunks); chunks > int(c.log.keptChunks)+1 || c.log.end.chunk() < 2*c.log.keptChunks {
+		t.Fatalf("%d of %d chunks stay in memory", chunks, c.log.end.chunk())
 	}
 }
 

@@ -3,33 +3,45 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/rules"
 )
 
-// changeOverhead approximates the memory that a change takes besides its key and value.
-const changeOverhead = 256
-
-// txn is the rules' access to the rows at the tip.
+// txn is the rows at the tip, as the rules of one entry see them. It keeps their changes to itself until
+// the entry is accepted, so a denied write leaves nothing to undo.
+//
+// All the bytes that it returns are used again once that entry is done.
 type txn struct {
-	table   *table
-	log     []*change // every uncommitted change, in order
-	end     uint64    // the position of the entry being applied, plus one
-	fetched []*slot   // the rows that were prefetched for it
-	key     []byte    // scratch
-	misses  int       // rows that no prefetch had brought
+	log     *versionLog
+	store   store
+	fetched *fetchedRows // for the unit being applied, or nil
+	rows    []touchedRow
+	room    []byte
+	misses  int // rows that had not been fetched ahead
 }
+
+// touchedRow is a row that the entry has read or changed.
+type touchedRow struct {
+	hash                 uint64
+	key, previous, value []byte
+	older                place // of the version that holds previous, or 0
+	changed              bool
+}
+
+// roomBytes is enough for the keys and rows of nearly every write.
+const roomBytes = 16 << 10
 
 // readFailure unwinds a rule whose row cannot be read, so that no rule takes it for a missing row.
 type readFailure struct{ err error }
 
 // Get implements rules.Txn.
-func (t *txn) Get(key []byte) []byte { return t.head(key).value }
+func (t *txn) Get(key []byte) []byte { return t.touch(key).value }
 
 // Put implements rules.Txn.
 func (t *txn) Put(key, value []byte) {
-	if len(value) == 0 || !isStateKey(key) {
-		panic(fmt.Sprintf("a rule put %d bytes at key %q", len(value), key))
+	if len(value) == 0 {
+		panic(fmt.Sprintf("a rule put no bytes at key %q", key))
 	}
 	t.set(key, value)
 }
@@ -37,57 +49,79 @@ func (t *txn) Put(key, value []byte) {
 // Delete implements rules.Txn.
 func (t *txn) Delete(key []byte) { t.set(key, nil) }
 
+func (t *txn) set(key, value []byte) {
+	if !isStateKey(key) {
+		panic(fmt.Sprintf("a rule changed the row at key %q", key))
+	}
+	row := t.touch(key)
+	row.value, row.changed = value, true
+}
+
+// Room implements rules.Lender.
+func (t *txn) Room(size int) []byte {
+	start := len(t.room)
+	if start+size > cap(t.room) {
+		return make([]byte, 0, size)
+	}
+	t.room = t.room[:start+size]
+	return t.room[start : start : start+size]
+}
+
 // isStateKey tells whether a row with this key would count in the digest.
 func isStateKey(key []byte) bool {
 	return len(key) > 0 && key[0] != progressPrefix && key[0] != rules.IndexPrefix
 }
 
-func (t *txn) head(key []byte) *change {
-	for _, s := range t.fetched {
-		if bytes.Equal(s.key, key) {
-			if head := s.head.Load(); head != nil && head != evicted {
-				return head
-			}
+func (t *txn) touch(key []byte) *touchedRow {
+	hash := t.log.hash(key)
+	for i := range t.rows {
+		if row := &t.rows[i]; row.hash == hash && bytes.Equal(row.key, key) {
+			return row
 		}
 	}
-	if head := t.table.newest(key); head != nil {
-		return head
+	value, older := t.read(hash, key)
+	t.rows = append(t.rows, touchedRow{hash: hash, key: append(t.Room(len(key)), key...), previous: value, value: value, older: older})
+	return &t.rows[len(t.rows)-1]
+}
+
+func (t *txn) read(hash uint64, key []byte) (value []byte, at place) {
+	from := t.log.floor()
+	value, fetched := t.fetched.find(hash, key)
+	if fetched {
+		from = t.fetched.since
+	}
+	if at = t.log.newest(hash, key, from); at != 0 {
+		return t.log.at(at).value(), at
+	}
+	if fetched {
+		return value, 0
 	}
 	t.misses++
-	head, err := t.table.load(key)
+	value, err := t.store.get(key)
 	if err != nil {
 		panic(readFailure{err})
 	}
-	return head
+	return value, 0
 }
 
-func (t *txn) set(key, value []byte) {
-	for {
-		head := t.head(key)
-		c := head.slot.newChange()
-		c.slot, c.end, c.value, c.previous, c.older = head.slot, t.end, value, head.value, head
-		if head.slot.head.CompareAndSwap(head, c) { // fails only if the slot has just been evicted
-			t.log = append(t.log, c)
-			return
+// accept adds the entry's changes to the log, and returns how many bytes they take there.
+func (t *txn) accept() (total int64) {
+	for i := range t.rows {
+		if row := &t.rows[i]; row.changed {
+			size := versionHead + len(row.key) + len(row.value) + len(row.previous)
+			t.log.reserve(size)
+			t.log.add(row)
+			total += int64(size)
 		}
 	}
+	t.discard()
+	return total
 }
 
-// countThrough returns how many logged changes belong to the first size entries.
-func (t *txn) countThrough(size uint64) int {
-	count := len(t.log)
-	for count > 0 && t.log[count-1].end > size {
-		count--
-	}
-	return count
-}
+// discard forgets the entry.
+func (t *txn) discard() { t.rows, t.room = t.rows[:0], t.room[:0] }
 
-// undo keeps only the first count changes of the log.
-func (t *txn) undo(count int) {
-	for i := len(t.log) - 1; i >= count; i-- {
-		c := t.log[i]
-		c.slot.head.Store(c.older)
-		t.log[i] = nil
-	}
-	t.log = t.log[:count]
-}
+// keepingTxn is for governance, whose roster keeps parts of the rows that it was made from.
+type keepingTxn struct{ rules.Txn }
+
+func (t keepingTxn) Get(key []byte) []byte { return slices.Clone(t.Txn.Get(key)) }

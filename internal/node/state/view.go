@@ -54,20 +54,19 @@ func (v View) Get(key []byte) ([]byte, error) {
 	if !isStateKey(key) {
 		return nil, nil
 	}
-	t := v.machine.table
-	c := t.newest(key)
-	if c == nil {
-		// A row that changes after the view stays in the table. So if it is still not there after
-		// the read, the store cannot have been ahead of the view.
-		value, err := t.store.get(key)
-		if c = t.newest(key); c == nil {
-			return value, err
-		}
+	m, stored := v.machine, hold(&v.machine.trailer.stored)
+	defer stored.views.Add(-1)
+	from := min(stored.end, v.at.end)
+	if value, found := m.log.valueAt(key, from, v.at.end); found {
+		return value, nil
 	}
-	for c.end > v.at.size {
-		c = c.older
+	// A row that changes after the view stays in the log. So if it is still not there after the read,
+	// the store cannot have been ahead of the view.
+	value, err := m.store.get(key)
+	if logged, found := m.log.valueAt(key, from, v.at.end); found {
+		return logged, nil
 	}
-	return c.value, nil
+	return value, err
 }
 
 // Scan returns up to limit rows, in order, whose keys begin with prefix and are greater than after.
@@ -98,7 +97,7 @@ func (v View) Scan(prefix, after []byte, limit int) ([]Row, error) {
 	// addCorrected adds the corrected rows up to and including a key, or all of them for nil.
 	addCorrected := func(through []byte) bool {
 		for ; len(keys) > 0 && (through == nil || keys[0] <= string(through)); keys = keys[1:] {
-			if value := corrections[keys[0]]; value != nil && !add([]byte(keys[0]), value) {
+			if value := corrections[keys[0]]; value != nil && !add([]byte(keys[0]), bytes.Clone(value)) {
 				return false
 			}
 		}
@@ -127,11 +126,9 @@ func (v View) Scan(prefix, after []byte, limit int) ([]Row, error) {
 // corrections returns the rows in span that differ between the store, at size stored, and the view.
 // Nil stands for a row that the view lacks.
 func (v View) corrections(oldest *batch, stored uint64, span KeyRange) map[string][]byte {
-	var between []*batch
-	for b := oldest; b.size < max(stored, v.at.size); {
-		if b = b.next.Load(); b.size > min(stored, v.at.size) {
-			between = append(between, b)
-		}
+	b := oldest
+	for b.size < stored {
+		b = b.next.Load()
 	}
 	rows := map[string][]byte{}
 	var value []byte
@@ -151,18 +148,18 @@ func (v View) corrections(oldest *batch, stored uint64, span KeyRange) map[strin
 		value = []byte{}
 		trade.Index(key, to, set)
 	}
-	if stored < v.at.size {
-		for _, b := range between {
-			for _, c := range b.changes {
-				replace(c.slot.key, c.previous, c.value)
-			}
+	if b.end < v.at.end {
+		for _, c := range v.machine.log.between(b.end, v.at.end) {
+			replace(c.key(), c.previous(), c.value())
 		}
 		return rows
 	}
-	for _, b := range slices.Backward(between) {
-		for _, c := range slices.Backward(b.changes) {
-			replace(c.slot.key, c.value, c.previous)
-		}
+	var later []version
+	for _, c := range v.machine.log.between(v.at.end, b.end) {
+		later = append(later, c)
+	}
+	for _, c := range slices.Backward(later) {
+		replace(c.key(), c.value(), c.previous())
 	}
 	return rows
 }

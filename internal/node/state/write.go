@@ -1,13 +1,14 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -60,8 +61,6 @@ func (m *Machine) authorize(s *signed, key governance.Key, w *write, now entry.T
 // applyWrite applies one authenticated write at the tip, or returns why not and changes nothing.
 // It keeps key up to date, since a request may revoke the key that signed it.
 func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry.Time) error {
-	logged := len(m.txn.log)
-	m.txn.end, m.txn.fetched = m.tip.size+1, w.fetched
 	// A duplicate is recognised for ever, whatever has happened to its key. Only the rules can tell
 	// that a version has been used, but a reference needs none of them.
 	denial := m.authorize(s, *key, w, now)
@@ -73,37 +72,46 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 		err = denial
 	}
 	if err != nil {
-		m.txn.undo(logged)
+		m.txn.discard()
 		return err
 	}
 	if roster != m.tip.roster {
 		*key, _ = roster.Key(s.member, s.key)
 	}
 	m.tip.size, m.tip.time, m.tip.roster, m.tip.sum, m.tip.snapshot = m.tip.size+1, now, roster, nil, false
+	m.tip.bytes += m.txn.accept()
 	if !m.inline {
-		m.digest.offer(m.txn.log)
+		m.digest.offer()
 	}
 	return nil
 }
 
-// earlierOr returns rules.Earlier if a reference has been used. It leaves the row's key in txn.key.
+// earlierOr returns rules.Earlier if a reference has been used.
 func (m *Machine) earlierOr(otherwise error, member, ref string) error {
-	t := &m.txn
-	t.key = rules.AppendReferenceKey(t.key[:0], member, ref)
-	if row := t.Get(t.key); row != nil {
-		position, _ := binary.Uvarint(row)
-		return rules.Earlier{Position: position}
+	defer m.txn.discard()
+	if row := m.txn.Get(m.referenceKey(member, ref)); row != nil {
+		return earlierAt(row)
 	}
 	return otherwise
+}
+
+func (m *Machine) referenceKey(member, ref string) []byte {
+	return rules.AppendReferenceKey(m.txn.Room(2+len(member)+len(ref)), member, ref)
+}
+
+func earlierAt(referenceRow []byte) error {
+	position, _ := binary.Uvarint(referenceRow)
+	return rules.Earlier{Position: position}
 }
 
 func (m *Machine) runRules(c rules.Context, w entry.Write) (*governance.Roster, error) {
 	t := &m.txn
 	if w.Ref != "" {
-		if err := m.earlierOr(nil, c.Member, w.Ref); err != nil {
-			return nil, err
+		key := m.referenceKey(c.Member, w.Ref)
+		if row := t.Get(key); row != nil {
+			return nil, earlierAt(row)
 		}
-		t.Put(t.key, binary.AppendUvarint(nil, c.Position))
+		t.Put(key, binary.AppendUvarint(t.Room(binary.MaxVarintLen64), c.Position))
 	}
 	if w.Op < entry.FirstGovernanceOp {
 		return m.tip.roster, trade.Apply(t, c, m.tip.roster, w)
@@ -111,39 +119,9 @@ func (m *Machine) runRules(c rules.Context, w entry.Write) (*governance.Roster, 
 	if w.Ref == "" {
 		return nil, rules.Refuse("malformed", "a governance write must name a reference")
 	}
-	return governance.Apply(t, c, m.tip.roster, w)
-}
-
-// Build runs a request's writes at the tip, as the leader does, and makes entries of those that the
-// rules allow. It returns their unit, already applied, or nil if there are none. Ledger time never
-// runs backward, so a now before the tip's time counts as that.
-func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
-	outcomes, logged := sliceOf(&r.oneOutcome, len(r.Bodies)), len(m.txn.log)
-	now = max(now, m.tip.time)
-	saved := 0
-	err := m.atomically(func() error {
-		key, denial := m.authenticate(&r.signed)
-		if denial != nil {
-			return denial
-		}
-		for i := range outcomes {
-			if outcomes[i] = m.buildWrite(&r.signed, &key, &r.signed.writes[i], now); outcomes[i].IsNew() {
-				saved++
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		for i := range outcomes {
-			outcomes[i] = outcomeOf(err)
-		}
-		return nil, outcomes
-	}
-	if saved == 0 {
-		return nil, outcomes
-	}
-	m.finishUnit(logged)
-	return r.unit(outcomes, saved, now), outcomes
+	// The roster may keep any part of the write, whose bytes may be used again.
+	c.Member, w.Document, w.Ref, w.Payload = strings.Clone(c.Member), strings.Clone(w.Document), strings.Clone(w.Ref), bytes.Clone(w.Payload)
+	return governance.Apply(keepingTxn{t}, c, m.tip.roster, w)
 }
 
 // IsNew tells whether the write made an entry.
@@ -182,7 +160,7 @@ func (m *Machine) buildWrite(s *signed, key *governance.Key, w *write, now entry
 // refusedAtTip tells whether the rules refuse a write at the ledger's own time. A proposal or a credit that
 // has run out only by this leader's clock may be open by the next one's.
 func (m *Machine) refusedAtTip(s *signed, w *write) bool {
-	defer m.txn.undo(len(m.txn.log))
+	defer m.txn.discard()
 	_, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: m.tip.time, Member: s.member}, w.Write)
 	denial, denied := errors.AsType[*rules.Denial](err)
 	return denied && denial.Final
@@ -198,50 +176,8 @@ func outcomeOf(err error) Outcome {
 	return Outcome{Denial: rules.NotNow("busy", "%v", err)}
 }
 
-// maxPlainHeader bounds a header without its member's name and its seal, and maxSeal a seal without
-// its omitted writes, each of which takes up to maxOmitted.
-const (
-	maxPlainHeader = 2 + binary.MaxVarintLen64 + 1 + 2
-	maxSeal        = binary.MaxVarintLen32 + binary.MaxVarintLen64 + 64 + 2
-	maxOmitted     = 2 + 32
-)
-
-// unit makes the entries of a request's saved writes, in one allocation.
-func (r *Request) unit(outcomes []Outcome, saved int, now entry.Time) *Unit {
-	header := entry.Header{Time: now, Member: r.Member, Sealed: true}
-	header.Seal = entry.Seal{Entries: saved, Key: r.Key, Expiry: r.Expiry, Signature: r.Signature}
-	size := maxSeal
-	for i := range outcomes {
-		if outcomes[i].IsNew() {
-			size += maxPlainHeader + len(r.Member) + len(r.Bodies[i])
-		} else {
-			size += maxOmitted
-			header.Seal.Omitted = append(header.Seal.Omitted, entry.Omitted{Index: i, Hash: r.hashes[i]})
-		}
-	}
-	u := &r.built
-	u.Entries, u.Leaves, u.Kind, u.Time = sliceOf(&r.oneEntry, saved)[:0], sliceOf(&r.oneLeaf, saved)[:0], entry.KindWrite, now
-	buffer := make([]byte, 0, size)
-	for i := range outcomes {
-		if !outcomes[i].IsNew() {
-			continue
-		}
-		start := len(buffer)
-		buffer, header.Sealed = append(header.Append(buffer), r.Bodies[i]...), false
-		e := buffer[start:len(buffer):len(buffer)]
-		if len(e) > entry.MaxSize {
-			panic(fmt.Sprintf("a request within the limits made an entry of %d bytes", len(e)))
-		}
-		u.Entries, u.Leaves = append(u.Entries, e), append(u.Leaves, merkle.LeafHash(e))
-	}
-	return u
-}
-
 // applyWrites applies the entries that a leader built.
 func (m *Machine) applyWrites(u *Unit) error {
-	if u.signed == nil {
-		panic("the unit did not come from PrepareEntries")
-	}
 	key, denial := m.authenticate(u.signed)
 	if denial != nil {
 		return denial

@@ -1,0 +1,250 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+	"iter"
+	"sync"
+	"sync/atomic"
+)
+
+// place says where a version lies: the number of its chunk, then its offset there. Later versions have
+// higher places, and none has place 0.
+type place uint64
+
+const offsetBits = 26
+
+func (p place) chunk() uint64 { return uint64(p >> offsetBits) }
+func (p place) offset() int   { return int(p & (1<<offsetBits - 1)) }
+
+func startOf(chunk uint64) place { return place(chunk << offsetBits) }
+
+// version is one change of one row, as it lies in the log:
+//
+//	next (8) ‖ older (8) ‖ hash (8) ‖ three lengths (4 each) ‖ key ‖ value ‖ previous value
+//
+// It holds the value that it replaces, so nothing before it is needed to hash, store or see past it.
+// A head whose key has no length ends a chunk.
+type version []byte
+
+const versionHead = 36
+
+var littleEndian = binary.LittleEndian
+
+// next leads on through the versions in this one's bucket. It passes over the one just before, if that is
+// of the same row, so that a hot row does not make the way long for others.
+func (v version) next() place { return place(littleEndian.Uint64(v)) }
+
+// older is the row's version before this one. It may be 0 if the store had that when this one was made.
+func (v version) older() place { return place(littleEndian.Uint64(v[8:])) }
+
+func (v version) hash() uint64     { return littleEndian.Uint64(v[16:]) }
+func (v version) length(i int) int { return int(littleEndian.Uint32(v[24+4*i:])) }
+func (v version) size() int        { return versionHead + v.length(0) + v.length(1) + v.length(2) }
+func (v version) key() []byte      { return v[versionHead:][:v.length(0)] }
+func (v version) value() []byte    { return rowIn(v[versionHead+v.length(0):], v.length(1)) }
+func (v version) previous() []byte {
+	return rowIn(v[versionHead+v.length(0)+v.length(1):], v.length(2))
+}
+
+func (v version) is(hash uint64, key []byte) bool {
+	return v.hash() == hash && bytes.Equal(v.key(), key)
+}
+
+// rowIn returns the value at the start of b. No row is empty, so a length of 0 stands for none.
+func rowIn(b []byte, length int) []byte {
+	if length == 0 {
+		return nil
+	}
+	return b[:length:length]
+}
+
+// logShape sizes a log.
+type logShape struct {
+	chunkBytes int
+	buckets    int // a power of two
+	// keptChunks stay after the store has them. Rows that were fetched ahead are good for that long.
+	keptChunks  uint64
+	spareChunks int
+}
+
+var (
+	nodeShape = logShape{chunkBytes: 256 << 10, buckets: 1 << 19, keptChunks: 128, spareChunks: 64}
+	// A simulation runs many machines, and should meet collisions and reuse early.
+	smallShape = logShape{chunkBytes: 2 << 10, buckets: 1 << 8, keptChunks: 2, spareChunks: 4}
+)
+
+// versionLog is the rows' newest changes, in order. It is the overlay in front of the store, the undo log,
+// the input of the digest and the store's queue. It lies in chunks that are used again and again, and
+// holds no pointers for the collector to follow.
+//
+// The index gives the newest version in each bucket, and each version the one before. A search ends at
+// a place that the store is known to have passed, so nothing is ever taken out of the index.
+//
+// Only the ordered goroutine changes the log. Others may read it from the end of any batch that they
+// hold. To read past the commit they must also hold rewinding.
+type versionLog struct {
+	logShape
+	seed      maphash.Seed
+	heads     []atomic.Uint64 // places
+	chunks    atomic.Pointer[chunkList]
+	rewinding sync.RWMutex
+
+	_     [64]byte // readers share the cache lines above
+	end   place
+	spare [][]byte
+}
+
+// chunkList never changes.
+type chunkList struct {
+	first  uint64
+	chunks [][]byte
+}
+
+func newVersionLog(shape logShape) *versionLog {
+	l := &versionLog{logShape: shape, seed: maphash.MakeSeed(), heads: make([]atomic.Uint64, shape.buckets), end: startOf(1)}
+	l.chunks.Store(&chunkList{first: 1, chunks: [][]byte{make([]byte, shape.chunkBytes)}})
+	return l
+}
+
+func (l *versionLog) hash(key []byte) uint64 { return maphash.Bytes(l.seed, key) }
+
+func (l *versionLog) head(hash uint64) *atomic.Uint64 { return &l.heads[hash&uint64(len(l.heads)-1)] }
+
+func (l *versionLog) at(p place) version {
+	list := l.chunks.Load()
+	return list.chunks[p.chunk()-list.first][p.offset():]
+}
+
+// floor is where the log begins.
+func (l *versionLog) floor() place { return startOf(l.chunks.Load().first) }
+
+// newest returns a row's last version from a place on, or 0.
+func (l *versionLog) newest(hash uint64, key []byte, from place) place {
+	return l.search(place(l.head(hash).Load()), hash, key, from)
+}
+
+func (l *versionLog) search(p place, hash uint64, key []byte, from place) place {
+	for p >= from {
+		v := l.at(p)
+		if v.is(hash, key) {
+			return p
+		}
+		p = v.next()
+	}
+	return 0
+}
+
+// valueAt returns a copy of a row as it was when the log ended at end, if the row has a version from
+// the place from on, which must not be past end. Any goroutine may call it.
+func (l *versionLog) valueAt(key []byte, from, end place) (value []byte, found bool) {
+	l.rewinding.RLock()
+	defer l.rewinding.RUnlock()
+	hash := l.hash(key)
+	for p := l.newest(hash, key, from); p != 0; {
+		v := l.at(p)
+		if p < end {
+			return bytes.Clone(v.value()), true
+		}
+		value, found = v.previous(), true
+		if p = v.older(); p == 0 {
+			p = v.next()
+		}
+		p = l.search(p, hash, key, from)
+	}
+	return bytes.Clone(value), found
+}
+
+// add appends a version, for which there must be room.
+func (l *versionLog) add(row *touchedRow) {
+	head := l.head(row.hash)
+	next := place(head.Load())
+	if next == row.older && next != 0 {
+		next = l.at(next).next()
+	}
+	b := l.at(l.end)[:0]
+	b = littleEndian.AppendUint64(littleEndian.AppendUint64(littleEndian.AppendUint64(b, uint64(next)), uint64(row.older)), row.hash)
+	b = littleEndian.AppendUint32(littleEndian.AppendUint32(b, uint32(len(row.key))), uint32(len(row.value)))
+	b = littleEndian.AppendUint32(b, uint32(len(row.previous)))
+	b = append(append(append(b, row.key...), row.value...), row.previous...)
+	head.Store(uint64(l.end))
+	l.end += place(len(b))
+}
+
+// reserve makes room for versions of this many bytes.
+func (l *versionLog) reserve(size int) {
+	size += versionHead // for the mark at the chunk's end
+	last := l.at(l.end)
+	if size <= len(last) {
+		return
+	}
+	if size >= 1<<offsetBits {
+		panic(fmt.Sprintf("a change of %d bytes to one row", size))
+	}
+	clear(last[:versionHead])
+	var chunk []byte
+	if spare := len(l.spare) - 1; spare >= 0 && size <= l.chunkBytes {
+		chunk, l.spare[spare] = l.spare[spare], nil
+		l.spare = l.spare[:spare]
+	} else {
+		chunk = make([]byte, max(size, l.chunkBytes))
+	}
+	list := l.chunks.Load()
+	l.chunks.Store(&chunkList{list.first, append(list.chunks, chunk)}) // an older list never looks past its own length
+	l.end = startOf(l.end.chunk() + 1)
+}
+
+// trim lets go of the chunks that are long in the store, and lie before all that anyone holds.
+func (l *versionLog) trim(held, stored place) {
+	list := l.chunks.Load()
+	if first := min(held.chunk(), max(stored.chunk(), l.keptChunks)-l.keptChunks); first > list.first {
+		l.chunks.Store(&chunkList{first, list.chunks[first-list.first:]})
+		l.recycle(list.chunks[:first-list.first])
+	}
+}
+
+func (l *versionLog) recycle(chunks [][]byte) {
+	for _, chunk := range chunks {
+		if len(chunk) == l.chunkBytes && len(l.spare) < l.spareChunks {
+			l.spare = append(l.spare, chunk)
+		}
+	}
+	clear(chunks)
+}
+
+// between yields the versions from one end that the log has had to a later one.
+func (l *versionLog) between(from, end place) iter.Seq2[place, version] {
+	return func(yield func(place, version) bool) {
+		for p := from; p < end; {
+			switch v := l.at(p); {
+			case v.length(0) == 0:
+				p = startOf(p.chunk() + 1)
+			case yield(p, v):
+				p += place(v.size())
+			default:
+				return
+			}
+		}
+	}
+}
+
+// rewind forgets the versions from a place on.
+func (l *versionLog) rewind(end place) {
+	if end == l.end {
+		return
+	}
+	l.rewinding.Lock()
+	defer l.rewinding.Unlock()
+	for _, v := range l.between(end, l.end) {
+		if displaced := max(v.next(), v.older()); displaced < end {
+			l.head(v.hash()).Store(uint64(displaced))
+		}
+	}
+	list := l.chunks.Load()
+	count := end.chunk() - list.first + 1
+	l.chunks.Store(&chunkList{list.first, list.chunks[:count]})
+	l.recycle(list.chunks[count:])
+	l.end = end
+}
