@@ -1,0 +1,170 @@
+//go:build unix
+
+package state
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/workload"
+	"tidewater.example/tidewater/merkle"
+)
+
+// drain is a stock of bills, and the rounds of signed traffic that follow it.
+type drain struct {
+	stock    [][]byte
+	requests [][]*entry.Request
+	entries  [][][]byte // with the root entry that ends each round
+	writes   int
+}
+
+func openOnDisk(b *testing.B) *chain {
+	c := &chain{t: b, people: newConsortium(), tree: new(merkle.Edge), now: startTime}
+	c.Machine = must(Open(Config{Dir: b.TempDir(), Genesis: c.people.Genesis}))
+	return c
+}
+
+func newDrain(b *testing.B, writes, perRound, perSignature int) *drain {
+	d, c := new(drain), openOnDisk(b)
+	defer c.Close()
+	check(b, c.follow(c.people.Genesis.Entry()))
+	cast := must(workload.NewCast(c.Roster().Members))
+	traffic := workload.New(workload.Config{Cast: cast, Seed: 1, Salt: 1})
+	round := func(count, perSignature int, next func() workload.Step, done func(*workload.Step, Outcome)) (requests []*entry.Request) {
+		steps := make([][]workload.Step, len(cast.Names))
+		for range count {
+			step := next()
+			steps[step.Member] = append(steps[step.Member], step)
+		}
+		var signing sync.WaitGroup
+		for member := range steps {
+			for own := range slices.Chunk(steps[member], perSignature) {
+				r := &entry.Request{Member: cast.Names[member], Key: 1, Expiry: never}
+				for _, step := range own {
+					r.Bodies = append(r.Bodies, step.Write.Body())
+				}
+				requests = append(requests, r)
+				signing.Go(func() { r.Sign(c.id, c.people.Member(r.Member).Writer) })
+			}
+		}
+		signing.Wait()
+		all, now := slices.Concat(steps...), c.now
+		for _, r := range c.PrepareRequests(requests) {
+			c.now = now
+			for _, outcome := range c.build(r) {
+				done(&all[0], outcome)
+				all = all[1:]
+			}
+		}
+		c.root(false)
+		check(b, c.Advance())
+		return requests
+	}
+	for issued := uint64(0); issued < *benchBills; {
+		round(entry.MaxWrites, entry.MaxWrites, func() workload.Step { traffic.Adopt(issued); issued++; return cast.Stock(issued - 1) }, func(*workload.Step, Outcome) {})
+	}
+	for d.stock, c.entries = c.entries, nil; d.writes < writes; d.writes += perRound {
+		d.requests = append(d.requests, round(perRound, perSignature, traffic.Next, func(step *workload.Step, o Outcome) {
+			result := workload.Saved
+			if !o.IsNew() {
+				result = workload.Conflict
+			}
+			check(b, traffic.Done(step, result, o.Position))
+		}))
+		d.entries, c.entries = append(d.entries, c.entries), nil
+	}
+	return d
+}
+
+// run prepares up to ahead rounds at once, on other goroutines, and gives each in turn to the ordered one.
+func (d *drain) run(b *testing.B, ahead int, prepare func(c *chain, round int) (ordered func())) {
+	c := openOnDisk(b)
+	defer c.Close()
+	for _, u := range must(c.PrepareEntries(d.stock, false)) {
+		check(b, c.Apply(u, c.tree))
+		if c.grow(u); u.Root != nil {
+			check(b, c.Advance())
+		}
+	}
+	c.waitForStore()
+	runtime.GC()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	start, cpu, ordered := time.Now(), cpuTime(), time.Duration(0)
+	results := make([]chan func(), len(d.requests))
+	for round := range len(results) + ahead {
+		if round < len(results) {
+			results[round] = make(chan func(), 1)
+			go func() { results[round] <- prepare(c, round) }()
+		}
+		if round >= ahead {
+			step, began := <-results[round-ahead], time.Now()
+			step()
+			ordered += time.Since(began)
+			must(0, c.Advance())
+		}
+	}
+	writes, elapsed := float64(d.writes), time.Since(start)
+	c.waitForStore()
+	runtime.ReadMemStats(&after)
+	b.ReportMetric(writes/elapsed.Seconds(), "writes/s")
+	b.ReportMetric(float64(cpuTime()-cpu)/writes, "cpu-ns/write")
+	b.ReportMetric(float64(ordered)/writes, "ordered-ns/write")
+	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/writes, "B/write")
+	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/writes, "allocs/write")
+}
+
+func (c *chain) grow(u *Unit) {
+	for _, leaf := range u.Leaves {
+		c.tree.Append(leaf)
+	}
+}
+
+func (d *drain) lead(c *chain, round int) func() {
+	requests, entries := c.PrepareRequests(d.requests[round]), d.entries[round]
+	root := must(c.PrepareEntries(entries[len(entries)-1:], false))[0]
+	return func() {
+		for _, r := range requests {
+			if u, _ := c.Build(r, root.Time); u != nil {
+				c.grow(u)
+			}
+		}
+		must(0, c.Apply(root, c.tree)) // so the tree and the digest are those of the recorded run
+		c.grow(root)
+	}
+}
+
+func (d *drain) follow(c *chain, round int) func() {
+	units := must(c.PrepareEntries(d.entries[round], true))
+	return func() {
+		for _, u := range units {
+			must(0, c.Apply(u, c.tree))
+			c.grow(u)
+		}
+	}
+}
+
+// BenchmarkDrain takes the registry's traffic through a leader's state and a follower's, with their
+// signatures and their store. Use -benchtime 1x.
+func BenchmarkDrain(b *testing.B) {
+	nodeShape = benchShape
+	for _, load := range []struct {
+		name                                  string
+		writes, perRound, perSignature, ahead int
+	}{
+		{"lone", *benchWrites / 50, 1, 1, 0},
+		{"steady", *benchWrites / 4, 30, 1, 0},
+		{"singles", *benchWrites, 512, 1, 16},
+		{"batches", *benchWrites, 1024, 64, 8},
+	} {
+		b.Run(load.name, func(b *testing.B) {
+			d := newDrain(b, load.writes, load.perRound, load.perSignature)
+			b.Run("leader", func(b *testing.B) { d.run(b, load.ahead, d.lead) })
+			b.Run("follower", func(b *testing.B) { d.run(b, load.ahead, d.follow) })
+		})
+	}
+}
