@@ -2,6 +2,7 @@ package entry
 
 import (
 	"math"
+	"slices"
 
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
@@ -60,8 +61,14 @@ func (q *Request) Append(b []byte) []byte {
 // ParseRequest parses a request and checks its sizes. It does not look inside the bodies, so one
 // malformed write does not spoil the others.
 func ParseRequest(b []byte) (*Request, error) {
+	q := new(Request)
+	return q, q.Parse(b)
+}
+
+// Parse is ParseRequest into a request whose memory it uses again.
+func (q *Request) Parse(b []byte) error {
 	r := NewReader(b)
-	q := &Request{Member: r.Name(), Key: uint32(r.Below(math.MaxUint32)), Expiry: r.Time(), Signature: r.Signature()}
+	q.Member, q.Key, q.Expiry, q.Signature = r.Name(), uint32(r.Below(math.MaxUint32)), r.Time(), r.Signature()
 	count := r.Uint()
 	if count == 0 || count > MaxWrites {
 		r.Failf("it holds %d writes; a request holds 1 to %d", count, MaxWrites)
@@ -71,7 +78,7 @@ func ParseRequest(b []byte) (*Request, error) {
 	if count > 1 {
 		limit = MaxBatchedBodySize
 	}
-	q.Bodies = make([][]byte, count)
+	q.Bodies = slices.Grow(q.Bodies[:0], int(count))[:count]
 	for i := range q.Bodies {
 		q.Bodies[i] = r.Bytes(math.MaxInt32)
 		if size := len(q.Bodies[i]); size > limit {
@@ -82,5 +89,5 @@ func ParseRequest(b []byte) (*Request, error) {
 	if total > MaxRequestSize {
 		r.Failf("its writes have %d bytes; the limit is %d", total, MaxRequestSize)
 	}
-	return q, r.Finish("request")
+	return r.Finish("request")
 }

@@ -181,7 +181,7 @@ var nodeBugs = []plantedBug{
 		{"internal/node/server/rows.go", "			if call.Linearizable {", "			if early, err := c.readRows(&call.Get); call.Linearizable && (err != nil || early.Values[0] != nil) {"},
 	}},
 	{"denial-no-barrier", []edit{
-		{"internal/node/pipeline/writes.go", "b.ticket > 0 && b.ticket <= p.served", "b.ticket > 0"},
+		{"internal/node/intake/judge.go", "r.ticket > 0 && r.ticket <= readsThrough", "r.ticket > 0"},
 	}},
 	{"read-joins-begun-barrier", []edit{
 		{"internal/node/pipeline/reads.go", "p.round.Swap(nil)", "p.round.Load()"},
@@ -191,7 +191,7 @@ var nodeBugs = []plantedBug{
 		{"internal/node/pipeline/disk.go", "d.uncounted.push(batches...)", "d.uncounted.push(batches...)\nlast := batches[len(batches)-1].Sequence\nd.do(func(now replica.Now) { d.Replica.Synced(now, last) })"},
 	}},
 	{"settled-by-later-term", []edit{
-		{"internal/node/pipeline/writes.go", "case sameTerm && p.confirms", "case p.confirms"},
+		{"internal/node/intake/desk.go", "if status.CommitTerm == at.Term {", "if status.CommitTerm >= at.Term {"},
 	}},
 }
 

@@ -1,263 +1,127 @@
 package admission
 
 import (
-	"slices"
-	"strconv"
+	"sync"
 	"testing"
 	"time"
-
-	"tidewater.example/tidewater/entry"
 )
 
-// bench is a queue with a clock that the test moves, and a Take that doesn't wait.
-type bench struct {
+// leader takes from a queue on a clock of its own, and applies at once.
+type leader struct {
 	*Queue[string]
-	clock  time.Time
-	expiry entry.Time // of the next offers
+	clock time.Duration
+	size  uint64
 }
 
-func newBench() *bench {
-	b := &bench{clock: time.Unix(1, 0)}
-	b.Queue = NewQueue[string](func() time.Time { return b.clock })
-	b.surge.tookAt = b.clock // it has been at work
-	return b
+func newLeader() *leader {
+	l := new(leader)
+	l.Queue = NewQueue[string](func() time.Duration { return l.clock })
+	l.Moved(1, 0, 0)
+	return l
 }
 
-// atWorkAndInASurge runs a test on a queue in each state.
-func atWorkAndInASurge(t *testing.T, test func(t *testing.T, b *bench)) {
-	t.Run("at work", func(t *testing.T) { test(t, newBench()) })
-	t.Run("in a surge", func(t *testing.T) {
-		b := newBench()
-		b.pass(stallAfter + 1)
-		test(t, b)
-	})
-}
-
-func (b *bench) pass(d time.Duration) { b.clock = b.clock.Add(d) }
-
-func (b *bench) offer(member string, requests, writes int) {
-	for range requests {
-		b.Offer(member, NewTicket(writes, 100, b.expiry, member))
+func (l *leader) flood(member string) {
+	for l.Offer(member, 64, member) {
 	}
 }
 
-// takes offers one write of some size.
-func (b *bench) takes(member string, bytes int) bool {
-	return len(b.Offer(member, NewTicket(1, bytes, b.expiry, member))) == 0
-}
-
-// turn takes one member's turn, if any may have one.
-func (b *bench) turn() []*Ticket[string] {
-	tickets, _ := b.take(1)
-	return tickets
-}
-
-// takeAll takes all that it may. If apply is set, it applies each request at once.
-func (b *bench) takeAll(apply bool) (tickets []*Ticket[string], members []string) {
-	for turn := b.turn(); len(turn) > 0; turn = b.turn() {
-		for _, t := range turn {
-			tickets, members = append(tickets, t), append(members, t.Request)
+// drain takes all that it may, and returns the weight of that for each member.
+func (l *leader) drain() map[string]int {
+	taken := map[string]int{}
+	for tickets, _ := l.take(1); len(tickets) > 0; tickets, _ = l.take(1) {
+		t := tickets[0]
+		if t.Overdue {
+			taken["overdue"] += t.weight
+			l.Applied(t, 0)
+			continue
 		}
-		if apply {
-			b.Applied(turn...)
-		}
+		taken[t.Batch] += t.weight
+		l.size += uint64(t.weight)
+		l.Applied(t, l.size)
 	}
-	return tickets, members
+	return taken
 }
 
-func TestAQuietMemberGoesAheadOfAFlood(t *testing.T) {
-	atWorkAndInASurge(t, func(t *testing.T, b *bench) {
-		b.offer("flood", 1000, 10)
-		b.offer("quiet", 2, 1)
-		if _, members := b.takeAll(true); !slices.Equal(members[:4], []string{"flood", "quiet", "quiet", "flood"}) {
-			t.Fatalf("the order begins %v", members[:4])
-		}
-	})
-}
-
-func TestAFloodWaitsForItsOwnWritesToBeApplied(t *testing.T) {
-	atWorkAndInASurge(t, func(t *testing.T, b *bench) {
-		b.offer("flood", 10, maxUnapplied/2)
-		flood, _ := b.takeAll(false)
-		b.offer("other", 2, 100)
-		if _, members := b.takeAll(false); len(flood) != 2 || !slices.Equal(members, []string{"other", "other"}) {
-			t.Fatalf("took %d of the flood, and then %v", len(flood), members)
-		}
-		b.Applied(flood[0])
-		if _, members := b.takeAll(false); !slices.Equal(members, []string{"flood"}) {
-			t.Fatalf("once one request was applied, the queue gave %v", members)
-		}
-	})
-}
-
-func TestAFullPipelineTakesOnlyFromMembersWithLittleInIt(t *testing.T) {
-	fullPipeline(t, false)
-	fullPipeline(t, true)
-}
-
-func fullPipeline(t *testing.T, stalls bool) {
-	atWorkAndInASurge(t, func(t *testing.T, b *bench) {
-		b.offer("large", 10, 100)
-		large, _ := b.takeAll(true)
-		if b.pass(fullAfter + 1); !stalls {
-			b.surge.tookAt = b.clock
-		}
-		b.offer("large", 1, 100)
-		b.offer("small", 1, 1)
-		if _, members := b.takeAll(true); !slices.Equal(members, []string{"small"}) {
-			t.Fatalf("a full pipeline took %v", members)
-		}
-		b.Done(large...)
-		if _, members := b.takeAll(true); !slices.Equal(members, []string{"large"}) {
-			t.Fatalf("once it had drained, the pipeline took %v", members)
-		}
-	})
-}
-
-// A queue once took a sudden long round trip for backlog, and starved the busiest members for seconds.
-func TestASuddenlyLongerCommitStarvesNobody(t *testing.T) {
-	for _, commit := range []time.Duration{80 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond, time.Second} {
-		for _, perMillisecond := range []int{2, 25} {
-			atWorkAndInASurge(t, func(t *testing.T, b *bench) {
-				b.offer("large", 1, 1)
-				quick, _ := b.takeAll(true)
-				b.pass(3 * time.Millisecond)
-				b.Done(quick...)
-				var flying []*Ticket[string]
-				for range 6000 {
-					b.offer("large", perMillisecond-perMillisecond/3, 1)
-					b.offer("small", perMillisecond/3, 1)
-					tickets, _ := b.takeAll(true)
-					for flying = append(flying, tickets...); len(flying) > 0 && b.clock.Sub(flying[0].since) >= commit; flying = flying[1:] {
-						b.Done(flying[0])
-					}
-					allowed := time.Duration(0)
-					if commit > fullAfter {
-						allowed = commit // the pipeline drains in between
-					}
-					for _, l := range b.active {
-						if waited := b.clock.Sub(l.waiting.first.since); waited >= allowed {
-							t.Fatalf("with commits of %v at %d writes/ms, a member was held back for %v", commit, perMillisecond, waited)
-						}
-					}
-					b.pass(time.Millisecond)
-				}
-			})
-		}
+func TestAFloodGetsItsShareAndHoldsUpNobody(t *testing.T) {
+	l := newLeader()
+	l.flood("flooder")
+	if got := l.drain()["flooder"]; got != ownShare {
+		t.Fatalf("the flooder has %d uncommitted", got)
+	}
+	if !l.Offer("quiet", 1, "quiet") || l.drain()["quiet"] != 1 {
+		t.Fatal("the quiet member waits")
+	}
+	if l.Moved(1, 640, 0); l.drain()["flooder"] != 640 {
+		t.Fatal("a commit does not make as much room")
 	}
 }
 
-func TestBusyIsForTheMemberWithTheBacklog(t *testing.T) {
-	b := newBench()
-	b.offer("flood", 1, 1)
-	b.pass(maxBacklog + 1)
-	if b.takes("flood", 100) || !b.takes("quiet", 100) {
-		t.Fatal("want busy for the old line alone")
+func TestTheMemberWithTheLeastTakenGoesFirst(t *testing.T) {
+	l := newLeader()
+	l.flood("flooder")
+	l.take(128)
+	l.Offer("quiet", 1, "quiet")
+	if tickets, _ := l.take(1); tickets[0].Batch != "quiet" {
+		t.Fatalf("it takes from %s", tickets[0].Batch)
 	}
-	if b.takes("quiet", maxBacklogBytes) {
-		t.Fatal("a line grew past its limit in bytes")
-	}
-}
-
-func TestRequestsThatAreSetAsideHoldBackOnlyTheirOwnMember(t *testing.T) {
-	b := newBench()
-	b.offer("repeater", maxUnapplied, 1)
-	repeats, _ := b.takeAll(true)
-	b.SetAside(repeats...)
-	for range 3 {
-		b.pass(fullAfter / 2)
-		b.surge.tookAt = b.clock
-	}
-	b.offer("repeater", 1, 1)
-	b.offer("other", 10*fewWrites, 1)
-	if _, members := b.takeAll(true); len(members) != 10*fewWrites || slices.Contains(members, "repeater") {
-		t.Fatalf("it took %v", members)
-	}
-	b.Applied(repeats[0])
-	b.Done(repeats[0])
-	if _, members := b.takeAll(true); !slices.Equal(members, []string{"repeater"}) {
-		t.Fatalf("after one was answered it took %v", members)
+	if tickets, _ := l.take(1 << 20); len(tickets) != (maxUnapplied-128)/64 {
+		t.Fatalf("it takes %d more batches before any is applied", len(tickets))
 	}
 }
 
-func TestOnlyWhatWaitedThroughAStallIsBacklogged(t *testing.T) {
-	b := newBench()
-	b.offer("bank", 1, 1)
-	if b.turn()[0].Backlogged() {
-		t.Error("a request that was taken at once is backlogged")
-	}
-	b.offer("bank", 1, 1)
-	b.pass(stallAfter + backlogWait + 1)
-	if !b.turn()[0].Backlogged() {
-		t.Error("a request that waited through a stall is not backlogged")
-	}
-}
-
-func TestCloseEndsTake(t *testing.T) {
-	b := newBench()
-	go b.Close()
-	if tickets := b.Take(1); len(tickets) != 0 {
-		t.Fatalf("took %d tickets from an empty queue", len(tickets))
-	}
-}
-
-func TestAnOldLineThatIsNearlyServedTakesMore(t *testing.T) {
-	b := newBench()
-	b.offer("burst", 1000, 1) // served at one a millisecond
-	for served := 1; served < 1000; served++ {
-		b.pass(time.Millisecond)
-		turn := b.turn()
-		b.Applied(turn...)
-		b.Done(turn...)
-		if served == 500 && b.takes("burst", 100) {
-			t.Error("a line with 500 ms to go took more")
-		}
-		if served == 800 && !b.takes("burst", 100) {
-			t.Error("a line with 200 ms to go is busy")
-		}
-	}
-	if b.pass(10 * maxBacklog); b.takes("burst", 100) {
-		t.Error("a line that has stalled took more")
-	}
-}
-
-func TestThePipelineHoldsOnlySoManyWritesAndBytes(t *testing.T) {
-	for _, c := range []struct{ writes, bytes, want int }{{1000, 100, maxWrites / 1000}, {1, 1 << 20, maxBytes >> 20}} {
-		atWorkAndInASurge(t, func(t *testing.T, b *bench) {
-			for member := range 20 {
-				for range 10 {
-					b.Offer(strconv.Itoa(member), NewTicket(c.writes, c.bytes, 0, ""))
-				}
+func TestDistanceAndSlowDisksHoldNobodyBackAtThePeak(t *testing.T) {
+	const peak = 25_000
+	for _, test := range []struct{ reach, commit time.Duration }{{180 * time.Millisecond, 185 * time.Millisecond}, {0, 900 * time.Millisecond}} {
+		l := newLeader()
+		l.Moved(1, 0, test.reach)
+		for ; l.clock < test.commit; l.clock += time.Millisecond {
+			if !l.Offer("bank1", peak/1000, "bank1") || l.drain()["bank1"] != peak/1000 {
+				t.Fatalf("%+v: held back after %v", test, l.clock)
 			}
-			first, _ := b.takeAll(true)
-			b.Done(first[:3]...)
-			if more, _ := b.takeAll(true); len(first) != c.want || len(more) != 3 {
-				t.Fatalf("%+v: took %d, and %d more when 3 were done", c, len(first), len(more))
+		}
+	}
+}
+
+func TestWhatWaitsTooLongIsTurnedAway(t *testing.T) {
+	l := newLeader()
+	l.flood("flooder")
+	l.clock += maxWaitingTime + 1
+	if got := l.drain(); got["flooder"] != 0 || got["overdue"] < maxWaiting {
+		t.Fatalf("it takes %v", got)
+	}
+}
+
+func TestTheEndOfATermEmptiesThePipeline(t *testing.T) {
+	l := newLeader()
+	l.flood("flooder")
+	l.drain()
+	if l.Moved(3, 0, 0); l.drain()["flooder"] != ownShare {
+		t.Fatal("batches that may never commit still count")
+	}
+}
+
+// Applied and Moved take no lock, and must wake a taker all the same.
+func TestNoTakerSleepsThroughRoom(t *testing.T) {
+	q := NewQueue[int](func() time.Duration { return 0 })
+	q.Moved(1, 0, 0)
+	const batches = 1000
+	for i := range batches {
+		q.Offer("bank1", 64, i)
+	}
+	taken := make(chan *Ticket[int], batches)
+	var takers sync.WaitGroup
+	for range 4 {
+		takers.Go(func() {
+			for tickets := q.Take(1); tickets != nil; tickets = q.Take(1) {
+				taken <- tickets[0]
 			}
 		})
 	}
-}
-
-func TestOnlyWhatIsDoneLeavesThePipeline(t *testing.T) {
-	b := newBench()
-	b.offer("large", 4, fewWrites)
-	large, _ := b.takeAll(true)
-	b.pass(fullAfter + 1)
-	b.offer("large", 2, fewWrites)
-	b.Done(large[3])
-	if _, members := b.takeAll(true); len(members) > 0 {
-		t.Fatalf("a full pipeline took %v when its newest request was done", members)
+	for size := uint64(1); size <= batches; size++ {
+		if q.Applied(<-taken, size); size%(ownShare/64) == 0 {
+			q.Moved(1, size, 0)
+		}
 	}
-	b.offer("other", 2, fewWrites)
-	if b.Done(large[0], large[1]); len(b.turn()) != 1 || len(b.turn()) != 0 {
-		t.Fatal("want a full pipeline to take only the other member's first request")
-	}
-}
-
-func TestOfOneOfferOnlyWhatDoesNotFitIsBusy(t *testing.T) {
-	b := newBench()
-	busy := b.Offer("member", NewTicket(1, 100, 0, "first"), NewTicket(1, maxBacklogBytes, 0, "large"), NewTicket(1, 100, 0, "last"))
-	if _, taken := b.takeAll(true); len(busy) != 1 || busy[0].Request != "large" || !slices.Equal(taken, []string{"first", "last"}) {
-		t.Fatalf("%d are busy, and %v were taken", len(busy), taken)
-	}
+	q.Close()
+	takers.Wait()
 }

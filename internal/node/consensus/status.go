@@ -49,7 +49,7 @@ func (c *Core) Status() Status {
 		Role: c.role, Term: c.term, Leader: c.leader(), Confirmed: c.standing.confirmed, Retired: c.standing.erased,
 		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate, CommitTerm: c.commitTerm, Reach: c.reach,
 	}
-	if s.Chosen = s.Leader; c.leading == nil && c.following == nil {
+	if s.Chosen = s.Leader; c.leading == nil && c.following == nil && (c.votedFor != c.name || c.role == Candidate) {
 		s.Chosen = c.votedFor
 	}
 	if l := c.links[s.Chosen]; l != nil {

@@ -96,6 +96,9 @@ func (p *Pipeline) do(in input) {
 	}
 }
 
+// Do is for the Front's inputs, which may use the replica. It may run one at once, on the caller's goroutine.
+func (p *Pipeline) Do(in func(now replica.Now)) { p.do(in) }
+
 // post is do for an input that takes long, from a caller that has more work of its own.
 func (p *Pipeline) post(in input) {
 	if p.turn.enqueue(in) {

@@ -21,7 +21,10 @@ func (p *Pipeline) send(envelopes []replica.Envelope) {
 }
 
 // Receive checks a peer's message on the caller's goroutine, as far as that needs no order, and queues it.
-func (p *Pipeline) Receive(from string, _ peer.Lane, frame []byte) error {
+func (p *Pipeline) Receive(from string, lane peer.Lane, frame []byte) error {
+	if lane == peer.Forward {
+		return p.Front.Forwarded(from, frame)
+	}
 	message, err := replica.Decode(frame)
 	if err != nil {
 		return err
@@ -41,6 +44,7 @@ func (p *Pipeline) LinkUp(name string) {
 	p.do(func(replica.Now) {
 		p.linked[name] = true
 		p.Replica.LinkUp(name)
+		p.Front.Relinked(name)
 	})
 }
 

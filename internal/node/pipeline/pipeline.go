@@ -31,6 +31,16 @@ type Config struct {
 	ObserveSync func(time.Duration)
 }
 
+// Front is the part of the node that takes writes. None of its methods may wait.
+type Front interface {
+	// Stepped follows each step of the replica, on the ordered goroutine, once Standing and Committed show it.
+	Stepped(now replica.Now, status *replica.Status, readsThrough uint64)
+	// Forwarded gets the frames of the lane for writes.
+	Forwarded(from string, frame []byte) error
+	// Relinked says that frames to or from a node may have been lost.
+	Relinked(name string)
+}
+
 // Clock gives the replica its two times.
 type Clock struct {
 	Began time.Time
@@ -45,6 +55,8 @@ func (c Clock) Now() replica.Now {
 // Pipeline is safe for concurrent use.
 type Pipeline struct {
 	Config
+	// Front must be set before Run.
+	Front Front
 	// NeedSnapshot and EraseKey are each raised when the replica asks for that.
 	NeedSnapshot, EraseKey wake.Signal
 
@@ -58,16 +70,14 @@ type Pipeline struct {
 	round      atomic.Pointer[round] // the one that reads join; it has not begun
 	timeOffset atomic.Int64          // ledger time less the monotonic clock, in milliseconds
 
-	signatures signatureWaits
 	inspecting sync.Mutex // clients can ask for that, so it takes one place in the queue of inputs
 
 	// Only the ordered goroutine touches these.
-	disk        *disk
-	linked      map[string]bool
-	pending     []*Batch
-	previewable []*Batch // those of pending that want a preview, and have had none
-	rounds      []*round
-	served      uint64 // read tickets through this one are confirmed
+	disk   *disk
+	linked map[string]bool
+	status replica.Status // as of the last step
+	rounds []*round
+	served uint64 // read tickets through this one are confirmed
 }
 
 // New returns a pipeline, which must then be Run.
@@ -115,9 +125,7 @@ func (p *Pipeline) carryOut(now replica.Now, effects *replica.Effects) {
 	}
 	p.publish(now)
 	p.finishRounds(now, effects.ReadsThrough)
-	p.preview()
-	p.settle()
-	p.giveSignatures(now)
+	p.Front.Stepped(now, &p.status, effects.ReadsThrough)
 	for _, fetch := range effects.Fetch {
 		p.workers.Go(func() {
 			loaded := replica.Load(p.Ledger, fetch)

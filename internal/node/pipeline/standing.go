@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/merkle"
@@ -23,7 +24,9 @@ type place struct {
 	Leader    string // empty if unknown
 	Leads     bool
 	Passing   bool // it leads, but takes no writes, because it is passing the lead on
+	Campaigns bool // it has asked for votes in this term
 	Confirmed bool
+	Serves    bool        // it is confirmed and not retired, so it can take writes
 	Alone     bool        // it has a link to no other node
 	Directory merkle.Hash // of the committed directory
 }
@@ -71,7 +74,8 @@ func (p *Pipeline) AwaitCommit(size uint64, wait time.Duration) *Committed {
 }
 
 func (p *Pipeline) publish(now replica.Now) {
-	status := p.Replica.Status()
+	p.status = p.Replica.Status()
+	status := &p.status
 	p.timeOffset.Store(int64(p.Replica.Time(now).Add(-now.Elapsed)))
 	committed := p.Committed()
 	certificate := status.Certificate
@@ -94,6 +98,7 @@ func (p *Pipeline) publish(now replica.Now) {
 	}
 	here := place{
 		Term: status.Term, Leader: status.Leader, Leads: status.Leads, Passing: status.Passing,
+		Campaigns: status.Role == consensus.Candidate, Serves: status.Confirmed && !status.Retired,
 		Confirmed: status.Confirmed, Alone: len(p.linked) == 0, Directory: committed.Roster.Directory().Hash(),
 	}
 	if old := p.Standing(); old == nil || old.place != here {

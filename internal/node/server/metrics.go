@@ -24,7 +24,7 @@ func NewMetrics(registry prometheus.Registerer) *Metrics {
 		failures:    with.NewCounterVec(prometheus.CounterOpts{Name: "tidewater_failed_calls_total", Help: "Calls that failed whole, by code."}, []string{"code"}),
 		reads:       with.NewCounter(prometheus.CounterOpts{Name: "tidewater_reads_total", Help: "Calls for rows by key."}),
 		wait: with.NewHistogram(prometheus.HistogramOpts{
-			Name: "tidewater_write_wait_seconds", Help: "From a request's arrival at the leader to its reply.",
+			Name: "tidewater_write_wait_seconds", Help: "From the arrival of a batch of requests at this node to their replies.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 		}),
 	}

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/node/admission"
 	"tidewater.example/tidewater/internal/node/feedindex"
 	"tidewater.example/tidewater/internal/node/hub"
+	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
@@ -46,9 +47,12 @@ type Config struct {
 // Server is safe for concurrent use.
 type Server struct {
 	Config
-	queue     *admission.Queue[writeCall]
-	settled   chan *flight
-	repeats   chan repeat
+	desk      desk
+	finished  chan *batch // each the first of a chain
+	repeats   chan *batch
+	queue     *admission.Queue[forwarded]
+	judge     intake.Judge  // only the ordered goroutine uses this
+	tickAt    time.Duration // and this
 	hub       *hub.Hub
 	outlook   atomic.Pointer[outlook]
 	strangers atomic.Int32 // connections that were opened under an unknown key
@@ -56,7 +60,7 @@ type Server struct {
 	workers   sync.WaitGroup
 }
 
-// Start returns a server that runs until ctx ends.
+// Start returns a server that runs until ctx ends. The pipeline must not run yet.
 func Start(ctx context.Context, config Config) (*Server, error) {
 	threads := runtime.GOMAXPROCS(0)
 	connections, err := hub.Start(ctx, threads)
@@ -64,17 +68,20 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		Config: config, hub: connections, queue: admission.NewQueue[writeCall](time.Now),
-		settled: make(chan *flight, admission.MaxTickets), repeats: make(chan repeat, admission.MaxTickets),
+		Config: config, hub: connections,
+		finished: make(chan *batch, intake.MaxBatches), repeats: make(chan *batch, intake.MaxBatches),
 		bulk: bulkSlots{all: make(chan struct{}, max(1, threads/4))},
 	}
+	s.queue = admission.NewQueue[forwarded](s.now)
+	s.desk.start(s.Pipeline)
+	s.Pipeline.Front = s
 	context.AfterFunc(ctx, s.queue.Close)
 	s.announce(s.outlookOf(s.Pipeline.Standing()))
 	s.workers.Go(func() { s.followOutlook(ctx) })
 	for range threads {
-		s.workers.Go(s.prepareWrites)
-		s.workers.Go(func() { s.answerWrites(ctx) })
-		s.workers.Go(func() { s.answerRepeats(ctx) })
+		s.workers.Go(func() { s.judgeWrites(ctx) })
+		s.workers.Go(func() { s.answerWrites(ctx, s.finished) })
+		s.workers.Go(func() { s.answerWrites(ctx, s.repeats) })
 	}
 	return s, nil
 }
@@ -94,19 +101,16 @@ type session struct {
 	party string       // whose key that was when the connection opened
 	open  atomic.Int32 // calls other than writes
 
-	previews atomic.Bool        // the client has asked for them
-	partial  *entry.Certificate // the last one sent; only the ordered goroutine uses it
-
 	abridged  atomic.Bool        // the client has asked for that
 	abridgers protocol.Abridgers // guarded by the connection's lock
 
 	// Only read uses these.
 	roster  *governance.Roster
-	reader  string                         // whose key it is, by that roster
-	left    bool                           // whether that is a member that has left
-	offers  []*admission.Ticket[writeCall] // that have yet to be queued
-	offered int                            // their writes
-	gets    []getCall                      // that have yet to begin
+	reader  string        // whose key it is, by that roster
+	left    bool          // whether that is a member that has left
+	batch   *batch        // of writes that have yet to go to the desk
+	request entry.Request // scratch
+	gets    []getCall     // that have yet to begin
 	hungUp  bool
 
 	mu          sync.Mutex         // keeps a certificate and the reply that cites it together
@@ -186,14 +190,9 @@ func (c *session) dispatch(frame protocol.Frame) {
 		err = protocol.Failf(protocol.CodeForbidden, "node %s knows no member or auditor with this connection's key", c.Name)
 	case kind == protocol.KindWrite:
 		err = c.write(frame)
-	case kind == protocol.KindPreviews:
-		c.previews.Store(true)
-		c.reply(frame.Call, protocol.Raw(nil), nil)
 	case kind == protocol.KindAbridge:
 		c.abridged.Store(true)
 		c.reply(frame.Call, protocol.Raw(nil), nil)
-	case kind == protocol.KindSignature:
-		err = parseAndAnswer(c, frame, protocol.ParseAskSignature, c.signature)
 	case kind == protocol.KindGet:
 		call := getCall{number: frame.Call}
 		if call.Get, err = protocol.ParseGet(frame.Body); err == nil {

@@ -122,9 +122,12 @@ func TestALaterTermsCommitLetsNoVerdictOut(t *testing.T) {
 	writing.Go(func() { _ = put(ctx, first, "key", "bank1") })
 	time.Sleep(50 * time.Millisecond)
 	verdict := r.sendOnce("bank2", old, trade.AppendRecord("key", "once", nil, false))
-	time.Sleep(50 * time.Millisecond)
+	time.Sleep(25 * time.Millisecond)
+	writing.Go(func() { _ = put(ctx, first, "later", "bank1") }) // whose root entry the denial names
+	time.Sleep(25 * time.Millisecond)
 	r.check(r.Pause(old))
-	cancel() // so that bank1's write is never saved
+	cancel()
+	r.check(first.Close()) // so that neither the client nor its node sends bank1's write again
 
 	r.check(r.Kill(rest...), r.Start(rest...))
 	other := r.client("bank3", rest...)

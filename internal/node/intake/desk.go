@@ -1,0 +1,264 @@
+package intake
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/merkle"
+)
+
+const (
+	// patience is how long a batch waits for a leader to take it, or for its verdict beyond two round trips.
+	// A leader turns away what has waited there for half of this, so a later verdict has been lost.
+	patience = 2 * time.Second
+	// retryAfter spaces the copies of a batch that the leader turns away.
+	retryAfter = 5 * time.Millisecond
+	// maxSendBytes is about the most in one message.
+	maxSendBytes = 256 << 10
+)
+
+// Batch is requests that one client has sent together. Its owner sets Line, Writes, Requests and Owner.
+type Batch struct {
+	Forward
+	Owner Owner
+
+	// These are set once it is finished.
+	Verdict Verdict // with any fate but Judged it says nothing else
+	// Doubtful says that some copy has had no verdict that holds, and may have been saved or be saved yet.
+	// Only a write's refusal, or its entry, then covers all copies.
+	Doubtful bool
+
+	line    *line
+	weight  int
+	offered time.Duration
+	since   time.Duration // when it began to wait or to fly
+	flying  bool
+	at      Point
+}
+
+// Owner is a batch's client.
+type Owner interface {
+	// Gone tells whether nobody waits for the answer any more.
+	Gone() bool
+}
+
+// Desk is the side of the node that a client talks to. It is not safe for concurrent use.
+type Desk struct {
+	rootAt func(size uint64) (merkle.Hash, error)
+	lastID uint64
+
+	lines  []*line // in the order of their first batch, so that a seed replays exactly
+	byName map[string]*line
+	next   int // the line that sends first
+	held   int
+	flying map[uint64]*Batch
+	judged fifo // by the order of their root entries
+
+	// Whom it forwards to.
+	term     uint64
+	leader   string
+	chosenAt time.Duration // when that changed, or last had been lost
+	ledAt    time.Duration // when the node last knew a leader
+
+	effects Effects
+}
+
+// Effects is the work owed to a Desk. It is valid until the next call of any method.
+type Effects struct {
+	To   string
+	Send []Forward
+	// More says that Ready should be called again, since one message could not take all.
+	More bool
+	// Finished batches have their Verdict. If it is Judged, it holds as of the status's commit point. Each must be given to Done.
+	Finished []*Batch
+}
+
+// NewDesk returns a Desk for one start of a node, whose ledger has the given roots. Its ids go on from
+// firstID, which must be random, since verdicts for an earlier start may still be on their way.
+func NewDesk(firstID uint64, rootAt func(size uint64) (merkle.Hash, error)) *Desk {
+	return &Desk{rootAt: rootAt, lastID: firstID, byName: map[string]*line{}, flying: map[uint64]*Batch{}}
+}
+
+// Offer takes a batch, or reports false if its line has too much waiting.
+func (d *Desk) Offer(now time.Duration, b *Batch) bool {
+	l := d.byName[b.Line]
+	if l == nil {
+		l = new(line)
+		d.lines, d.byName[b.Line] = append(d.lines, l), l
+	}
+	if l.held >= few && (l.held > maxLineHeld || d.held > maxHeld) {
+		return false
+	}
+	if !l.waiting.empty() && (l.waitingWeight > maxWaiting || now-max(l.waiting.first().batch.since, d.chosenAt) > maxWaitingTime) {
+		return false
+	}
+	b.line, b.weight, b.offered, b.since, b.Verdict.Fate = l, b.Weight(), now, now, Busy
+	l.held, d.held, l.waitingWeight = l.held+b.weight, d.held+b.weight, l.waitingWeight+b.weight
+	l.waiting.push(b)
+	return true
+}
+
+// Done says that a finished batch has been answered. Until then it counts against its line.
+func (d *Desk) Done(b *Batch) { b.line.held, d.held = b.line.held-b.weight, d.held-b.weight }
+
+// Hear takes a message's verdicts.
+func (d *Desk) Hear(now time.Duration, m *Message) {
+	for i := range m.Verdicts {
+		b := d.flying[m.Verdicts[i].ID]
+		if b == nil {
+			continue // a copy that has been given up
+		}
+		d.land(b)
+		if b.Verdict, b.at = m.Verdicts[i], m.At; b.Verdict.Fate == Judged {
+			d.judged.push(b)
+		} else {
+			b.line.pausedUntil = now + retryAfter
+			d.requeue(now, b)
+		}
+	}
+}
+
+// Relinked says that messages to or from a node may have been lost.
+func (d *Desk) Relinked(now time.Duration, name string) {
+	if name == d.leader {
+		d.recall(now)
+	}
+}
+
+// recall gives up every copy in flight, so that its batch is sent again.
+func (d *Desk) recall(now time.Duration) {
+	for _, l := range d.lines {
+		for _, p := range slices.Backward(slices.Clone(l.flying.places[l.flying.head:])) {
+			if !p.landed() {
+				d.giveUpCopy(now, p.batch)
+			}
+		}
+		l.pausedUntil = 0
+	}
+	d.chosenAt = now
+}
+
+func (d *Desk) giveUpCopy(now time.Duration, b *Batch) {
+	d.land(b)
+	b.Doubtful = true
+	d.requeue(now, b)
+}
+
+func (d *Desk) land(b *Batch) {
+	delete(d.flying, b.ID)
+	b.flying, b.line.flyingWeight = false, b.line.flyingWeight-b.weight
+	b.line.dropLanded()
+}
+
+func (d *Desk) requeue(now time.Duration, b *Batch) {
+	b.since, b.line.waitingWeight = now, b.line.waitingWeight+b.weight
+	b.line.waiting.pushFront(b)
+}
+
+// Ready returns the work that is due. Call it after any other method, and whenever the replica's status
+// may have changed. room is how many bytes the link to status.Chosen takes.
+func (d *Desk) Ready(now time.Duration, status *replica.Status, room int) Effects {
+	clear(d.effects.Send)
+	clear(d.effects.Finished)
+	d.effects = Effects{To: status.Chosen, Send: d.effects.Send[:0], Finished: d.effects.Finished[:0]}
+	if status.Leader != "" {
+		d.ledAt = now
+	}
+	switch {
+	case status.Chosen == "":
+		d.chosenAt = now // a line that waits for a leader is no backlog
+	case status.Chosen != d.leader || status.Term != d.term:
+		d.leader, d.term = status.Chosen, status.Term
+		d.recall(now)
+	}
+	d.release(now, status)
+	for _, l := range d.lines {
+		d.expire(now, status, l)
+	}
+	if status.Chosen != "" {
+		d.forward(now, status.ChosenTrip, room)
+	}
+	return d.effects
+}
+
+// release finishes the batches whose root entry has committed, and sends again those whose entry never will.
+func (d *Desk) release(now time.Duration, status *replica.Status) {
+	var known Point // that has been found to hold
+	for !d.judged.empty() {
+		b := d.judged.first().batch
+		reached := status.Commit >= b.at.Size && status.Certificate != nil && status.Certificate.Size == status.Commit
+		switch {
+		case reached && (b.at == known || d.holds(b.at, status)):
+			known = b.at
+			d.finish(d.judged.pop(), Judged)
+		case reached || status.CommitTerm > b.at.Term || now-d.ledAt > patience:
+			b.Doubtful = true
+			d.requeue(now, d.judged.pop())
+		default:
+			return
+		}
+	}
+}
+
+// holds tells whether the committed log, which is long enough, has a root entry. Within one term the leader
+// only appends, so a commit in the entry's own term needs no look at the tree.
+func (d *Desk) holds(at Point, status *replica.Status) bool {
+	if status.CommitTerm == at.Term {
+		return true
+	}
+	root, err := d.rootAt(at.Size)
+	return err == nil && root == at.Root
+}
+
+// expire gives up a line's copies that have had no verdict, and its batches that no leader has taken.
+func (d *Desk) expire(now time.Duration, status *replica.Status, l *line) {
+	for !l.flying.empty() && now-l.flying.first().batch.since > patience+2*status.ChosenTrip {
+		d.giveUpCopy(now, l.flying.first().batch)
+	}
+	for !l.waiting.empty() {
+		b := l.waiting.first().batch
+		if now-b.offered <= patience && !b.Owner.Gone() {
+			return
+		}
+		l.waitingWeight -= l.waiting.pop().weight
+		switch {
+		case b.Doubtful:
+			d.finish(b, Unknown)
+		case status.Leader == "":
+			d.finish(b, NoLeader)
+		default:
+			d.finish(b, b.Verdict.Fate)
+		}
+	}
+}
+
+func (d *Desk) finish(b *Batch, fate Fate) {
+	b.Verdict.Fate = fate
+	d.effects.Finished = append(d.effects.Finished, b)
+}
+
+// forward sends a batch of each line in turn, so that on a narrow link none crowds out another.
+func (d *Desk) forward(now, trip time.Duration, room int) {
+	e, sent := &d.effects, 0
+	for idle := 0; idle < len(d.lines) && sent < room; {
+		if e.More = sent >= maxSendBytes || len(e.Send) == maxItems; e.More {
+			return
+		}
+		d.next = (d.next + 1) % len(d.lines)
+		l := d.lines[d.next]
+		if idle++; !l.mayFly(now, trip) {
+			continue
+		}
+		b := l.waiting.pop()
+		if l.waitingWeight, idle = l.waitingWeight-b.weight, 0; b.Owner.Gone() {
+			d.finish(b, Unknown)
+			continue
+		}
+		d.lastID++
+		b.ID, b.since, b.flying, l.flyingWeight = d.lastID, now, true, l.flyingWeight+b.weight
+		d.flying[b.ID] = b
+		l.flying.push(b)
+		e.Send, sent = append(e.Send, b.Forward), sent+b.bytes()
+	}
+}

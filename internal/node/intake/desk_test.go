@@ -1,0 +1,224 @@
+package intake
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/merkle"
+)
+
+type client struct{ gone bool }
+
+func (c *client) Gone() bool { return c.gone }
+
+// stage is a desk at a follower of n1 in term 1. The root at each size of its ledger is {size}.
+type stage struct {
+	*Desk
+	t      *testing.T
+	now    time.Duration
+	status replica.Status
+	room   int
+}
+
+func newStage(t *testing.T) *stage {
+	rootAt := func(size uint64) (merkle.Hash, error) { return merkle.Hash{byte(size)}, nil }
+	s := &stage{Desk: NewDesk(7, rootAt), t: t, now: time.Minute, room: 1 << 30}
+	s.follow("n1", 1)
+	s.commit(1, 2)
+	s.expect(0)
+	return s
+}
+
+func (s *stage) follow(leader string, term uint64) {
+	s.status.Leader, s.status.Chosen, s.status.Term = leader, leader, term
+}
+
+func (s *stage) commit(term, size uint64) {
+	s.status.CommitTerm, s.status.Commit = term, size
+	s.status.Certificate = &entry.Certificate{Checkpoint: entry.Checkpoint{Size: size}}
+}
+
+func newBatch(line string, writes int) *Batch {
+	return &Batch{Forward: Forward{Line: line, Writes: writes, Requests: [][]byte{{1}}}, Owner: new(client)}
+}
+
+func (s *stage) offer(line string, writes int) *Batch {
+	s.t.Helper()
+	b := newBatch(line, writes)
+	if !s.Offer(s.now, b) {
+		s.t.Fatalf("the desk turns away a batch of %s", line)
+	}
+	return b
+}
+
+func (s *stage) answer(id uint64, fate Fate, at Point) {
+	s.Hear(s.now, &Message{Verdicts: []Verdict{{ID: id, Fate: fate}}, At: at})
+}
+
+// expect requires that so many copies leave, and that batches finish with these fates.
+func (s *stage) expect(sent int, fates ...Fate) Effects {
+	s.t.Helper()
+	effects := s.Ready(s.now, &s.status, s.room)
+	var got []Fate
+	for _, b := range effects.Finished {
+		got = append(got, b.Verdict.Fate)
+		s.Done(b)
+	}
+	if len(effects.Send) != sent || !slices.Equal(got, fates) {
+		s.t.Fatalf("%d copies leave and %v finish; want %d and %v", len(effects.Send), got, sent, fates)
+	}
+	return effects
+}
+
+func TestAVerdictWaitsForItsVeryRootEntry(t *testing.T) {
+	for name, test := range map[string]struct {
+		at         Point
+		term, size uint64 // of the commit
+		holds      bool
+	}{
+		"its own term":              {Point{1, 5, merkle.Hash{5}}, 1, 5, true},
+		"adopted by a later term":   {Point{1, 5, merkle.Hash{5}}, 2, 9, true},
+		"another entry at its size": {Point{1, 5, merkle.Hash{99}}, 2, 9, false},
+		"a later term short of it":  {Point{1, 5, merkle.Hash{5}}, 2, 4, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			b := s.offer("bank1", 1)
+			s.expect(1)
+			s.answer(b.ID, Judged, test.at)
+			s.commit(1, 3)
+			s.follow("n2", 2)
+			s.expect(0)
+			if s.commit(test.term, test.size); test.holds {
+				s.expect(0, Judged)
+			} else {
+				s.expect(1)
+			}
+			if b.Doubtful == test.holds {
+				t.Errorf("doubtful: %v", b.Doubtful)
+			}
+		})
+	}
+}
+
+func TestACopyWithNoVerdictIsSentAgainAndLeavesDoubt(t *testing.T) {
+	for name, lose := range map[string]func(s *stage){
+		"a new leader": func(s *stage) { s.follow("n2", 2) },
+		"a candidate":  func(s *stage) { s.status.Leader, s.status.Chosen, s.status.Term = "", "n2", 2 },
+		"a new term":   func(s *stage) { s.follow("n1", 2) },
+		"a new link":   func(s *stage) { s.Relinked(s.now, "n1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			first, second := s.offer("bank1", 1), s.offer("bank1", 2)
+			s.expect(2)
+			old := first.ID
+			lose(s)
+			if again := s.expect(2).Send; again[0].Writes != 1 || again[0].ID == old {
+				t.Fatalf("it sends %+v", again)
+			}
+			s.answer(old, Judged, Point{Term: 1, Size: 2})
+			s.answer(second.ID, Busy, Point{})
+			s.expect(0)
+			s.now += patience + time.Millisecond
+			s.expect(0, Unknown, Unknown)
+		})
+	}
+}
+
+func TestWhatNoLeaderHasTakenIsNotSaved(t *testing.T) {
+	s := newStage(t)
+	b := s.offer("bank1", 1)
+	s.expect(1)
+	s.answer(b.ID, Busy, Point{})
+	s.expect(0)
+	s.now += retryAfter
+	s.expect(1)
+	s.answer(b.ID, Busy, Point{})
+	s.now += patience
+	s.expect(0, Busy)
+
+	s.follow("", 1)
+	s.offer("bank1", 1)
+	s.now += patience
+	s.expect(0)
+	s.now += time.Millisecond
+	s.expect(0, NoLeader)
+	if s.held != 0 {
+		t.Errorf("the desk still holds %d", s.held)
+	}
+}
+
+func TestWhatHasNotLeftGoesWithItsClient(t *testing.T) {
+	s := newStage(t)
+	s.room = 0
+	s.offer("bank1", 1)
+	s.offer("bank1", 1).Owner.(*client).gone = true
+	s.expect(0)
+	s.room = 1 << 20
+	s.expect(1, Unknown)
+}
+
+func TestAFloodWaitsInItsOwnLine(t *testing.T) {
+	s := newStage(t)
+	for s.Offer(s.now, newBatch("bank1", 64)) {
+	}
+	s.expect(leastWindow / 64)
+	s.offer("bank2", 1)
+	s.expect(1)
+	s.now += maxWaitingTime + time.Millisecond
+	if s.Offer(s.now, newBatch("bank1", 1)) {
+		t.Error("a line that has stood still takes more")
+	}
+	s.offer("bank1 governing", 1)
+	s.expect(1)
+}
+
+func TestLinesTakeTurnsOnANarrowLink(t *testing.T) {
+	s := newStage(t)
+	s.room = 1
+	for range 3 {
+		s.offer("bank1", 1)
+		s.offer("bank2", 1)
+	}
+	for range 3 {
+		first := s.expect(1).Send[0].Line
+		if s.expect(1).Send[0].Line == first {
+			t.Fatalf("%s goes twice", first)
+		}
+	}
+}
+
+func TestALateVerdictStopsTheLine(t *testing.T) {
+	s := newStage(t)
+	s.status.ChosenTrip = 160 * time.Millisecond
+	b := s.offer("bank1", few)
+	s.expect(1)
+	s.now += s.status.ChosenTrip + lateVerdict
+	s.offer("bank1", 1)
+	s.expect(0)
+	s.answer(b.ID, Judged, Point{Term: 1, Size: 90})
+	s.expect(1)
+}
+
+func FuzzDecode(f *testing.F) {
+	sample := &Message{
+		Forwards: []Forward{{ID: 1, Line: "bank1", Writes: 2, Requests: [][]byte{{1}, {2, 3}}}},
+		Verdicts: []Verdict{{ID: 2, Before: 3, Time: 4, Exceptions: []Exception{{1, Earlier, 5, "rule", "reason"}}}},
+		At:       Point{6, 7, merkle.Hash{8}},
+	}
+	if parsed, err := Decode(sample.Append(nil)); err != nil || !reflect.DeepEqual(parsed, sample) {
+		f.Fatalf("the sample comes back as %+v: %v", parsed, err)
+	}
+	f.Add(sample.Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if m, err := Decode(b); err == nil && !bytes.Equal(m.Append(nil), b) {
+			t.Fatalf("%x parses as %+v", b, m)
+		}
+	})
+}

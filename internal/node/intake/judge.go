@@ -1,0 +1,133 @@
+package intake
+
+import (
+	"errors"
+
+	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/node/state"
+)
+
+// Judge is the leader's side. It belongs to the goroutine that runs the replica.
+//
+// A verdict rests on the log that its batch met, which may yet be dropped. A denial is also a read of that
+// log, which is stale if this leader has been deposed unawares. So a verdict names a root entry that was
+// appended after it was reached: if that commits, a majority held that log, and still followed this leader.
+// If no root entry is due, it names the last one, and first waits for a round as a read does.
+type Judge struct {
+	waiting []ruling // by ascending size
+	out     []Envelope
+}
+
+// Envelope is a message and its addressee.
+type Envelope struct {
+	To      string
+	Message Message
+
+	exceptions int
+}
+
+// ruling is a verdict that has no root entry to name yet.
+type ruling struct {
+	Verdict
+	from   string
+	term   uint64
+	size   uint64 // of the log after the batch
+	ticket uint64 // of a read, if the log then ended with a root entry
+}
+
+// Hear runs a batch from a node against the log's tip, whole or not at all. It returns the size of the
+// log that the batch has left, or 0 if it was turned away.
+func (j *Judge) Hear(now replica.Now, core *replica.Replica, from string, id uint64, requests []*state.Request) (size uint64) {
+	r := ruling{Verdict: Verdict{ID: id, Time: core.Time(now)}, from: from}
+	if err := core.Takes(); err != nil {
+		if r.Fate = NoLeader; errors.Is(err, replica.ErrBusy) {
+			r.Fate = Busy
+		}
+		j.send(from, r.Verdict, Point{})
+		return 0
+	}
+	status := core.Status()
+	r.term, r.Before, r.size = status.Term, status.Size, status.Size
+	place := 0
+	for _, request := range requests {
+		r.judge(core, request, place)
+		place += len(request.Bodies)
+	}
+	if r.size += uint64(place - len(r.Exceptions)); len(r.Exceptions) > 0 {
+		r.Time = core.Time(now)
+	}
+	if r.size == status.Sealed {
+		r.ticket = core.Read(now)
+	}
+	core.Awaits(from)
+	j.waiting = append(j.waiting, r)
+	return r.size
+}
+
+// judge runs one request, whose first write has the given place in the batch.
+func (r *ruling) judge(core *replica.Replica, request *state.Request, place int) {
+	if denial := request.Denial(); denial != nil {
+		for i := range request.Bodies {
+			r.Exceptions = append(r.Exceptions, Exception{Write: place + i, Why: Invalid, Reason: denial.Reason})
+		}
+		return
+	}
+	_, outcomes := core.Judge(request)
+	for i, outcome := range outcomes {
+		e := Exception{Write: place + i}
+		switch denial := outcome.Denial; {
+		case denial != nil && denial.Final:
+			e.Why, e.Rule, e.Reason = Refused, denial.Rule, denial.Reason
+		case denial != nil:
+			e.Why, e.Rule, e.Reason = NotNow, denial.Rule, denial.Reason
+		case outcome.Earlier:
+			e.Why, e.Position, e.Reason = Earlier, outcome.Position, outcome.Present
+		default:
+			continue
+		}
+		r.Exceptions = append(r.Exceptions, e)
+	}
+}
+
+// Ready returns the verdicts that may leave. Call it after each of the replica's own, with its status and
+// Effects.ReadsThrough. The result is valid until the next call of any method.
+func (j *Judge) Ready(status *replica.Status, readsThrough uint64) []Envelope {
+	at, done := Point{Term: status.Term, Size: status.Sealed, Root: status.SealedRoot}, 0
+	for ; done < len(j.waiting); done++ {
+		r := &j.waiting[done]
+		if !status.Leads || r.term != status.Term {
+			// Of a batch that made entries it says nothing, since the next leader may adopt them.
+			if r.size == r.Before {
+				j.send(r.from, Verdict{ID: r.ID, Fate: NoLeader}, Point{})
+			}
+			continue
+		}
+		if rounded := r.ticket > 0 && r.ticket <= readsThrough; at.Size <= r.size && !rounded {
+			break
+		}
+		j.send(r.from, r.Verdict, at)
+	}
+	left := copy(j.waiting, j.waiting[done:])
+	clear(j.waiting[left:])
+	j.waiting = j.waiting[:left]
+	out := j.out
+	j.out = j.out[:0]
+	return out
+}
+
+// send adds a verdict to the last message for a node, if that names the same root entry and has room.
+func (j *Judge) send(to string, v Verdict, at Point) {
+	i := len(j.out) - 1
+	for i >= 0 && j.out[i].To != to {
+		i--
+	}
+	if i < 0 || j.out[i].Message.At != at || len(j.out[i].Message.Verdicts) == maxItems || j.out[i].exceptions > MaxBatchWrites/2 {
+		var spare []Verdict
+		if i = len(j.out); i < cap(j.out) {
+			spare = j.out[:i+1][i].Message.Verdicts[:0]
+		}
+		j.out = append(j.out, Envelope{To: to, Message: Message{At: at, Verdicts: spare}})
+	}
+	e := &j.out[i]
+	e.Message.Verdicts, e.exceptions = append(e.Message.Verdicts, v), e.exceptions+len(v.Exceptions)
+}

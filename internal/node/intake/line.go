@@ -1,0 +1,95 @@
+package intake
+
+import (
+	"slices"
+	"time"
+)
+
+// All amounts are weights: see Forward.Weight.
+const (
+	// A line may always have this much in flight, or held, so that a quiet member waits for nobody.
+	few = 64
+
+	// A line's window is enough to fill the round trip to the leader at this rate, and some more.
+	windowPerSecond = 150_000
+	leastWindow     = 2048
+	// Once a verdict is this much later than the round trip explains, the leader has a queue of this
+	// member's writes. More would only lengthen it, so the rest wait here, and then with the client.
+	lateVerdict = 50 * time.Millisecond
+
+	// Past any of these, a member's new batch is turned away.
+	maxWaiting     = 16 << 10
+	maxWaitingTime = 300 * time.Millisecond
+	maxLineHeld    = 96 << 10
+	maxHeld        = 192 << 10 // by all lines together
+)
+
+// MaxBatches is more than a Desk ever holds.
+const MaxBatches = 256 << 10
+
+// line is one member's batches at a Desk.
+type line struct {
+	waiting, flying             fifo // flying also has those that have landed behind one that has not
+	waitingWeight, flyingWeight int
+	held                        int // from Offer to Done
+	pausedUntil                 time.Duration
+}
+
+// mayFly tells whether the line's first waiting batch may leave for a leader that is so far away.
+func (l *line) mayFly(now, trip time.Duration) bool {
+	if l.waiting.empty() || now < l.pausedUntil {
+		return false
+	}
+	if l.flyingWeight < few {
+		return true
+	}
+	window := leastWindow + int(windowPerSecond*trip.Seconds())
+	return l.flyingWeight < window && now-l.flying.first().batch.since < trip+lateVerdict
+}
+
+// dropLanded keeps the oldest batch in flight at the front.
+func (l *line) dropLanded() {
+	for !l.flying.empty() && l.flying.first().landed() {
+		l.flying.pop()
+	}
+}
+
+// place is a batch in a list. In one of batches in flight, it stands for one copy.
+type place struct {
+	batch *Batch
+	id    uint64
+}
+
+func (p place) landed() bool { return !p.batch.flying || p.batch.ID != p.id }
+
+type fifo struct {
+	places []place
+	head   int
+}
+
+func (f *fifo) empty() bool  { return f.head == len(f.places) }
+func (f *fifo) first() place { return f.places[f.head] }
+
+func (f *fifo) push(b *Batch) {
+	if f.head > 0 && len(f.places) == cap(f.places) && f.head >= len(f.places)/2 {
+		f.places, f.head = slices.Delete(f.places, 0, f.head), 0
+	}
+	f.places = append(f.places, place{b, b.ID})
+}
+
+func (f *fifo) pop() *Batch {
+	b := f.places[f.head].batch
+	f.places[f.head] = place{}
+	f.head++
+	return b
+}
+
+// pushFront puts a batch before all others.
+func (f *fifo) pushFront(b *Batch) {
+	if f.head == 0 {
+		f.head = len(f.places) + 1 // so that a run of these moves the rest seldom
+		f.places = slices.Insert(f.places, 0, make([]place, f.head)...)
+	}
+	f.head--
+	f.places[f.head] = place{b, b.ID}
+}

@@ -1,0 +1,166 @@
+// Package intake lets any node take writes. A Desk, at the node that a client talks to, forwards the
+// client's requests to the leader and keeps them until it can tell what became of them. The leader's Judge
+// runs them against its log, and answers with verdicts. docs/protocol.md gives the rules and the reasons.
+//
+// Both are pure: they have no goroutine, read no clock and wait for nothing, so the simulator runs them too.
+package intake
+
+import (
+	"math"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/merkle"
+)
+
+// Forward is one copy of a batch on its way to the leader.
+type Forward struct {
+	ID       uint64   // no other copy from its node has it
+	Line     string   // whose line it waits in
+	Writes   int      // in all its requests
+	Requests [][]byte // each an encoded entry.Request, whose signature nobody has checked yet
+}
+
+// weightBytes is how many bytes count as much as a write, so that one figure bounds both.
+const weightBytes = 512
+
+// Weight is what the batch counts for against a limit.
+func (f *Forward) Weight() int { return f.Writes + f.bytes()/weightBytes }
+
+func (f *Forward) bytes() (sum int) {
+	for _, request := range f.Requests {
+		sum += len(request)
+	}
+	return sum
+}
+
+// Point names a root entry.
+type Point struct {
+	Term, Size uint64 // Size is that of the log which it ends
+	Root       merkle.Hash
+}
+
+// Fate is what became of a copy of a batch, or of all its copies.
+type Fate byte
+
+// The fates. After Busy and NoLeader nothing of it is in any log.
+const (
+	Judged Fate = iota
+	Busy
+	NoLeader
+	Unknown // only a Desk says so
+)
+
+// Verdict is the leader's answer to one Forward. Every write that is no exception has a new entry, and
+// those entries follow each other from Before on.
+type Verdict struct {
+	ID         uint64
+	Fate       Fate
+	Before     uint64     // the size of the log that the batch met
+	Time       entry.Time // the ledger time then, or a later one
+	Exceptions []Exception
+}
+
+// Why is the reason that a write made no entry.
+type Why byte
+
+// The reasons.
+const (
+	Refused Why = iota // by a rule, for good
+	NotNow             // by a rule, in the state that it met
+	Earlier            // the entry at Position has used its version or reference; only that entry tells if it is this very write
+	Invalid            // its whole request is wrongly signed
+)
+
+// Exception is a write that made no entry.
+type Exception struct {
+	Write        int // its place in the batch, counted over all requests
+	Why          Why
+	Position     uint64
+	Rule, Reason string // with Earlier, Reason is the document's present state
+}
+
+// Message is what travels between a Desk and a Judge: forwards one way, and verdicts the other.
+type Message struct {
+	Forwards []Forward
+	Verdicts []Verdict
+	// At is the root entry on which the verdicts rest whose fate is Judged. Nobody may be told of one
+	// before that very entry has committed.
+	At Point
+}
+
+// Limits on a message.
+const (
+	// MaxBatchWrites is the most that a batch may hold: one whole request may follow others.
+	MaxBatchWrites = 2 * entry.MaxWrites
+	maxItems       = 4096
+	maxLineLength  = 2 * entry.MaxNameLength
+	maxTextLength  = 2048 // longer reasons are cut
+	maxRequestSize = 2 * entry.MaxRequestSize
+)
+
+// Append appends the message.
+func (m *Message) Append(b []byte) []byte {
+	b = entry.AppendUint(b, uint64(len(m.Forwards)))
+	for i := range m.Forwards {
+		f := &m.Forwards[i]
+		b = entry.AppendBytes(entry.AppendUint(b, f.ID), f.Line)
+		b = entry.AppendUint(entry.AppendUint(b, uint64(f.Writes)), uint64(len(f.Requests)))
+		for _, request := range f.Requests {
+			b = entry.AppendBytes(b, request)
+		}
+	}
+	if b = entry.AppendUint(b, uint64(len(m.Verdicts))); len(m.Verdicts) == 0 {
+		return b
+	}
+	b = append(entry.AppendUint(entry.AppendUint(b, m.At.Term), m.At.Size), m.At.Root[:]...)
+	for i := range m.Verdicts {
+		v := &m.Verdicts[i]
+		b = entry.AppendUint(append(entry.AppendUint(b, v.ID), byte(v.Fate)), v.Before)
+		b = entry.AppendUint(entry.AppendTime(b, v.Time), uint64(len(v.Exceptions)))
+		for _, e := range v.Exceptions {
+			b = entry.AppendUint(append(entry.AppendUint(b, uint64(e.Write)), byte(e.Why)), e.Position)
+			b = appendText(appendText(b, e.Rule), e.Reason)
+		}
+	}
+	return b
+}
+
+func appendText(b []byte, text string) []byte {
+	return entry.AppendBytes(b, text[:min(len(text), maxTextLength)])
+}
+
+// Decode parses a message, which shares memory with b.
+func Decode(b []byte) (*Message, error) {
+	r, m := entry.NewReader(b), new(Message)
+	m.Forwards = listOf[Forward](&r, maxItems)
+	for i := range m.Forwards {
+		f := &m.Forwards[i]
+		f.ID, f.Line, f.Writes = r.Uint(), r.Text(maxLineLength), int(r.Below(MaxBatchWrites+1))
+		f.Requests = listOf[[]byte](&r, f.Writes)
+		for j := range f.Requests {
+			f.Requests[j] = r.Bytes(maxRequestSize)
+		}
+	}
+	if m.Verdicts = listOf[Verdict](&r, maxItems); len(m.Verdicts) > 0 {
+		m.At = Point{Term: r.Uint(), Size: r.Uint(), Root: r.Hash()}
+	}
+	for i := range m.Verdicts {
+		v := &m.Verdicts[i]
+		v.ID, v.Fate, v.Before, v.Time = r.Uint(), Fate(r.Below(uint64(Unknown))), r.Below(math.MaxInt64), r.Time()
+		v.Exceptions = listOf[Exception](&r, MaxBatchWrites)
+		for j := range v.Exceptions {
+			e := &v.Exceptions[j]
+			e.Write, e.Why, e.Position = int(r.Below(MaxBatchWrites)), Why(r.Below(uint64(Invalid)+1)), r.Uint()
+			e.Rule, e.Reason = r.Text(maxTextLength), r.Text(maxTextLength)
+		}
+	}
+	return m, r.Finish("message about forwarded writes")
+}
+
+// listOf reads a count, and returns that many zero values, or nil.
+func listOf[T any](r *entry.Reader, limit int) []T {
+	if count := r.Count(limit); count > 0 {
+		return make([]T, count)
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/intake"
+	"tidewater.example/tidewater/internal/node/pipeline"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/trade"
+)
+
+// answersTogether is about how many writes a worker answers at a time. Neighbours share most of their proofs.
+const answersTogether = 32
+
+var errBusy = protocol.Failf(protocol.CodeBusy, "too much of this member's backlog is waiting; try again shortly")
+
+func (s *Server) noLeader(why string) *protocol.Failure {
+	failure := protocol.Failf(protocol.CodeNoLeader, "node %s %s", s.Name, why)
+	if leader := s.Pipeline.Standing().Leader; leader != s.Name {
+		failure.Leader = leader
+	}
+	return failure
+}
+
+func (b *batch) fail(failure *protocol.Failure) {
+	for _, call := range b.calls {
+		b.session.fail(call.number, failure)
+	}
+}
+
+// answerLater hands finished batches to the workers. Their channels have room for all that a desk holds.
+func (s *Server) answerLater(finished []*intake.Batch, committed *pipeline.Committed) {
+	var first, last *batch
+	writes := 0
+	for _, f := range finished {
+		b := f.Owner.(*batch)
+		b.committed = committed
+		switch {
+		case slices.ContainsFunc(b.Verdict.Exceptions, func(e intake.Exception) bool { return e.Why == intake.Earlier }):
+			s.repeats <- b // it reads old entries, which must not hold up other replies
+			continue
+		case first == nil:
+			first, last = b, b
+		default:
+			last.next, last = b, b
+		}
+		if writes += b.Writes; writes >= answersTogether {
+			s.finished <- first
+			first, writes = nil, 0
+		}
+	}
+	if first != nil {
+		s.finished <- first
+	}
+}
+
+// answerer builds replies from this node's own ledger, in memory that it uses again.
+type answerer struct {
+	*Server
+	prover merkle.Prover
+	reply  protocol.WriteReply
+}
+
+func (s *Server) answerWrites(ctx context.Context, chains <-chan *batch) {
+	a := &answerer{Server: s}
+	for {
+		select {
+		case first := <-chains:
+			for b := first; b != nil; b = b.next {
+				a.answer(b)
+			}
+			s.desk.Lock()
+			for b := first; b != nil; b = b.next {
+				s.desk.Done(&b.Batch)
+			}
+			s.desk.Unlock()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *answerer) answer(b *batch) {
+	switch b.Verdict.Fate {
+	case intake.Busy:
+		b.fail(errBusy)
+	case intake.NoLeader:
+		b.fail(a.noLeader("has found no leader to take these writes"))
+	case intake.Unknown:
+		b.fail(protocol.Failf(protocol.CodeUnknown, "node %s passed these writes to a leader, and cannot tell whether they will commit", a.Name))
+	default:
+		a.answerJudged(b)
+	}
+}
+
+func (a *answerer) answerJudged(b *batch) {
+	if a.prover.Size != b.committed.Size {
+		a.prover = merkle.Prover{Nodes: a.Pipeline.Ledger, Size: b.committed.Size}
+	}
+	position, place, exceptions := b.Verdict.Before, 0, b.Verdict.Exceptions
+	for i, call := range b.calls {
+		own := 0
+		for own < len(exceptions) && own < call.writes && exceptions[own].Write < place+call.writes {
+			own++
+		}
+		if own > 0 && exceptions[0].Why == intake.Invalid {
+			b.session.fail(call.number, protocol.Failf(protocol.CodeInvalid, "%s", exceptions[0].Reason))
+		} else if err := a.build(b, i, position, place, exceptions[:own]); err != nil {
+			b.session.fail(call.number, protocol.Failf(protocol.CodeUnknown, "node %s cannot prove these writes: %v", a.Name, err))
+		} else {
+			b.session.sendReceipts(call.number, &a.reply, b.committed.Certificate)
+		}
+		position, place, exceptions = position+uint64(call.writes-own), place+call.writes, exceptions[own:]
+	}
+	a.Metrics.results[protocol.Saved].Add(float64(position - b.Verdict.Before))
+	a.Metrics.wait.Observe((a.now() - b.arrived).Seconds())
+}
+
+// build makes the reply to a batch's request, whose entries begin at first, and whose first write has a place in the batch.
+func (a *answerer) build(b *batch, index int, first uint64, place int, exceptions []intake.Exception) (err error) {
+	a.reply = protocol.WriteReply{Size: first, Time: b.Verdict.Time, Results: a.reply.Results[:0]}
+	var request entry.Request
+	position, room := first, protocol.MaxPageSize
+	for i := range b.calls[index].writes {
+		var result protocol.Result
+		switch {
+		case len(exceptions) == 0 || exceptions[0].Write != place+i:
+			result.Position = position
+			result.Header, _, err = a.split(position)
+			position++
+		case exceptions[0].Why != intake.Earlier:
+			result = denial(&exceptions[0], b.Doubtful)
+		case room < 0:
+			result = protocol.Result{Outcome: protocol.Unknown, Rule: "reply-full", Reason: "the reply has no room for this result"}
+		default:
+			if request.Bodies == nil {
+				_ = request.Parse(b.Requests[index]) // it has parsed before
+			}
+			result = a.judgeEarlier(request.Member, request.Bodies[i], &exceptions[0], b.committed)
+			room -= len(result.Header)
+		}
+		if err != nil {
+			return err
+		}
+		if a.reply.Results = append(a.reply.Results, result); result.Outcome != protocol.Saved {
+			a.Metrics.results[result.Outcome].Inc()
+			exceptions = exceptions[1:]
+		}
+	}
+	if position > first {
+		a.reply.Proof, err = a.prover.Range(first, position)
+	}
+	return err
+}
+
+// split returns the two parts of a committed write entry.
+func (s *Server) split(position uint64) (header, body []byte, err error) {
+	stored, err := s.Pipeline.Ledger.Entry(position)
+	if err == nil {
+		_, body, err = entry.ParseHeader(stored)
+	}
+	return stored[:len(stored)-len(body)], body, err
+}
+
+// denial is a rule's answer. "Not now" covers only the copy that was judged, so beside a doubtful one it must not be said.
+func denial(e *intake.Exception, doubtful bool) protocol.Result {
+	result := protocol.Result{Outcome: protocol.NotNow, Rule: e.Rule, Reason: e.Reason}
+	if e.Why == intake.Refused {
+		result.Outcome = protocol.Refused
+	} else if doubtful {
+		result.Outcome = protocol.Unknown
+	}
+	return result
+}
+
+// sendReceipts sends a reply, after the certificate that it cites unless the client has that.
+func (c *session) sendReceipts(call uint64, reply *protocol.WriteReply, certificate *entry.Certificate) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.certificate != certificate {
+		c.certificate = certificate
+		c.send(protocol.KindCertificate, 0, certificate)
+	}
+	if c.abridged.Load() {
+		c.conn.Send(func(b []byte) []byte { return c.abridgers.Append(b, protocol.KindReply, call, reply) })
+	} else {
+		c.send(protocol.KindReply, call, reply)
+	}
+}
+
+// judgeEarlier tells a duplicate from a conflict, by the entry that used the write's version or reference.
+func (s *Server) judgeEarlier(member string, body []byte, e *intake.Exception, committed *pipeline.Committed) protocol.Result {
+	earlier, err := s.Pipeline.Prove(committed, e.Position)
+	var header entry.Header
+	var earlierBody []byte
+	if err == nil {
+		header, earlierBody, err = entry.ParseHeader(earlier.Entry)
+	}
+	switch {
+	case err != nil:
+		reason := fmt.Sprintf("node %s cannot yet read position %d, which may be this very write: %v", s.Name, e.Position, err)
+		return protocol.Result{Outcome: protocol.Unknown, Rule: "no-history", Reason: reason}
+	case header.Member == member && bytes.Equal(earlierBody, body):
+		header := earlier.Entry[:len(earlier.Entry)-len(body)]
+		return protocol.Result{Outcome: protocol.Duplicate, Position: e.Position, Header: header, Path: earlier.Path}
+	}
+	w, _ := entry.ParseWrite(body) // the rules have read it
+	used := fmt.Sprintf("version %d of %s", w.Version, w.Document)
+	if w.Ref != "" {
+		used = fmt.Sprintf("reference %q", w.Ref)
+	}
+	reason := fmt.Sprintf("another write, by %s at position %d, has used %s", header.Member, e.Position, used)
+	if e.Reason != "" {
+		reason += "; " + e.Reason
+	}
+	return protocol.Result{Outcome: protocol.Refused, Rule: trade.RuleConflict, Reason: reason}
+}

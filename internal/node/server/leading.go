@@ -1,0 +1,100 @@
+package server
+
+import (
+	"context"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/admission"
+	"tidewater.example/tidewater/internal/node/intake"
+	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/node/state"
+)
+
+// A worker prepares about this many writes at a time, or one larger batch: enough to share the costs of
+// checking signatures and of changing goroutines, and few enough to keep the first from waiting on the last.
+const writesTogether = 16
+
+// forwarded is a batch at the leader, from any node's desk.
+type forwarded struct {
+	intake.Forward
+	from     string
+	prepared []*state.Request
+}
+
+type ticket = admission.Ticket[forwarded]
+
+// enqueue puts batches in their members' lines, and returns the verdicts of those that find no room.
+func (s *Server) enqueue(from string, forwards []intake.Forward) (busy []intake.Verdict) {
+	for i := range forwards {
+		if f := &forwards[i]; !s.queue.Offer(f.Line, f.Weight(), forwarded{Forward: *f, from: from}) {
+			busy = append(busy, intake.Verdict{ID: f.ID, Fate: intake.Busy})
+		}
+	}
+	return busy
+}
+
+// judgeWrites checks signatures and fetches rows, on many goroutines at once, and then has the batches judged in order.
+func (s *Server) judgeWrites(ctx context.Context) {
+	for tickets := s.queue.Take(writesTogether); tickets != nil; tickets = s.queue.Take(writesTogether) {
+		if tickets = s.prepare(tickets); len(tickets) == 0 {
+			continue
+		}
+		// Nodes forward to a candidate as soon as they have voted for it, which saves them half a round trip.
+		for standing := s.Pipeline.Standing(); standing.Campaigns && ctx.Err() == nil; standing = s.Pipeline.Standing() {
+			select {
+			case <-standing.Outdated:
+			case <-ctx.Done():
+			}
+		}
+		s.Pipeline.Do(func(now replica.Now) {
+			for _, t := range tickets {
+				b := &t.Batch
+				s.queue.Applied(t, s.judge.Hear(now, s.Pipeline.Replica, b.from, b.ID, b.prepared))
+			}
+		})
+	}
+}
+
+// prepare does all the work that needs no order. It returns the batches that it has not turned away.
+func (s *Server) prepare(tickets []*ticket) []*ticket {
+	standing, count := s.Pipeline.Standing(), 0
+	for _, t := range tickets {
+		count += len(t.Batch.Requests)
+	}
+	parsed, requests, kept := make([]entry.Request, count), make([]*entry.Request, 0, count), tickets[:0]
+	for _, t := range tickets {
+		switch own := parsed[len(requests):][:len(t.Batch.Requests)]; {
+		case standing.Passing || !standing.Leads && !standing.Campaigns:
+			s.turnAway(t, intake.NoLeader)
+		case t.Overdue || !parseAll(own, &t.Batch.Forward):
+			s.turnAway(t, intake.Busy)
+		default:
+			for i := range own {
+				requests = append(requests, &own[i])
+			}
+			kept = append(kept, t)
+		}
+	}
+	prepared := s.Pipeline.State.PrepareRequests(requests)
+	for _, t := range kept {
+		t.Batch.prepared, prepared = prepared[:len(t.Batch.Requests)], prepared[len(t.Batch.Requests):]
+	}
+	return kept
+}
+
+// parseAll fails only if the node that forwarded the batch is broken, since that has parsed it too.
+func parseAll(into []entry.Request, f *intake.Forward) bool {
+	writes := 0
+	for i, request := range f.Requests {
+		if into[i].Parse(request) != nil {
+			return false
+		}
+		writes += len(into[i].Bodies)
+	}
+	return writes == f.Writes
+}
+
+func (s *Server) turnAway(t *ticket, fate intake.Fate) {
+	s.sendVerdicts(t.Batch.from, &intake.Message{Verdicts: []intake.Verdict{{ID: t.Batch.ID, Fate: fate}}})
+	s.queue.Applied(t, 0)
+}
