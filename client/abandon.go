@@ -60,7 +60,9 @@ func (w *writer) abandon(submissions ...*submission) {
 	obstacle := w.client.network.obstacle("")
 	var outcomes []outcome
 	w.mu.Lock()
-	if w.holdup != nil && (w.leader != nil || w.holdup.Rule == RuleBadAnswer) {
+	if w.client.elapsed() < w.lieUntil {
+		obstacle = w.lie
+	} else if w.holdup != nil && w.entry != nil {
 		obstacle = w.holdup
 	}
 	for _, s := range submissions {

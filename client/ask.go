@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,7 +15,7 @@ type question struct {
 	kind  protocol.Kind
 	body  protocol.Body
 	node  string        // the only node to ask; empty for any
-	fresh bool          // best put to the leader; otherwise to the nearest follower
+	fresh bool          // best put to the entry node; otherwise to the nearest follower
 	wait  time.Duration // how long the node may rightly take
 	avoid string        // a node to ask last
 	asked *string       // if set, gets the name of the node that answered
@@ -86,7 +87,6 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 			}
 			continue
 		case <-changed:
-			// A node that does not follow the new leader cannot confirm a read.
 			if box != nil && q.fresh && q.node == "" && c.network.cutOff(l.node) {
 				l.forget(number)
 				box, tried = nil, nil
@@ -123,9 +123,12 @@ func (e *Error) final() bool { return e.Result == Refused || e.Rule == protocol.
 
 // choose returns a link to the best node that has not been tried, or nil.
 func (w *network) choose(q *question, tried []*node) *link {
-	leader := w.leader.Load()
-	if q.fresh && q.node == "" && leader != nil && len(tried) == 0 {
-		if l := leader.pick(); l != nil {
+	leader, first := w.leader.Load(), w.entry.Load()
+	if q.kind == protocol.KindDirectory && leader != nil {
+		first = leader // nothing in that call makes a follower catch up first
+	}
+	if q.fresh && q.node == "" && first != nil && len(tried) == 0 {
+		if l := first.pick(); l != nil {
 			return l
 		}
 	}
@@ -144,7 +147,7 @@ func (w *network) choose(q *question, tried []*node) *link {
 			continue
 		}
 		cost := n.roundTrip
-		if n.outlook.Leader == "" {
+		if !n.led() || n.stuck {
 			cost += time.Hour
 		}
 		if n.name == q.avoid {
@@ -163,18 +166,18 @@ func (w *network) choose(q *question, tried []*node) *link {
 	return best.pick()
 }
 
-// cutOff tells whether another node leads in a term that n has not heard of.
+// cutOff tells whether n cannot confirm a read, and another node can.
 func (w *network) cutOff(n *node) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	leader := w.leader.Load()
-	return leader != nil && leader != n && (n.outlook.Term < leader.outlook.Term || n.outlook.Leader == "")
+	entry := w.entry.Load()
+	return entry != nil && entry != n && w.lost(n)
 }
 
-// unlisted tells whether the leader's own directory lacks a node, so that waiting for it is useless.
+// unlisted tells whether the directory of the leader, or else of the entry node, lacks a node, so that waiting for it is useless.
 func (w *network) unlisted(name string) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	leader := w.leader.Load()
-	return w.nodes[name] == nil && leader != nil && leader.outlook.Directory == w.hash
+	witness := cmp.Or(w.leader.Load(), w.entry.Load())
+	return w.nodes[name] == nil && witness != nil && witness.outlook.Directory == w.hash
 }

@@ -1,4 +1,4 @@
-// Package client is the Go SDK. It signs and batches writes, finds the leader, resends across
+// Package client is the Go SDK. It signs and batches writes, picks a near node, resends across
 // failures, verifies every receipt before it reports a write saved, and keeps a session.
 //
 //	c, err := client.Open("net/members/bank1", client.Options{})
@@ -34,7 +34,7 @@ type Options struct {
 	Connections int
 	// MaxBatch is the most writes under one signature; 1 signs each alone. The default is DefaultBatch.
 	MaxBatch int
-	// Node names the node that answers reads which name none. Writes always go to the leader.
+	// Node names the node that answers reads which name none. It has no say in where writes go.
 	Node string
 	// Timeout bounds a call whose context has no deadline. The default is 10 s. A read goes on past it while
 	// a large answer is still arriving.
@@ -63,12 +63,11 @@ type Client struct {
 	credential *sig.PrivateKey
 	opened     time.Time
 
-	verifier   *verifier
-	network    network
-	writer     writer
-	gatherings gatherings
-	seen       atomic.Uint64 // the session: the largest certified size that an answer has shown
-	stored     uint64        // how much of that the profile has
+	verifier *verifier
+	network  network
+	writer   writer
+	seen     atomic.Uint64 // the session: the largest certified size that an answer has shown
+	stored   uint64        // how much of that the profile has
 
 	life       context.Context
 	end        context.CancelFunc

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"os"
 
 	"tidewater.example/tidewater/governance"
@@ -125,7 +126,7 @@ func (w *network) endpointOf(peer governance.Peer) endpoint {
 }
 
 func (w *network) newNode(life context.Context, e endpoint) *node {
-	n := &node{endpoint: e, client: w.client, wake: wake.New()}
+	n := &node{endpoint: e, client: w.client, wake: wake.New(), lot: rand.Uint32()}
 	n.life, n.end = context.WithCancel(life)
 	return n
 }

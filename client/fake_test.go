@@ -35,6 +35,9 @@ type fakes struct {
 	mu        sync.Mutex
 	term      uint64
 	leader    string
+	forwards  bool            // followers take writes; those of 0.1.0 do not
+	astray    map[string]bool // they know no leader
+	entered   []string        // the node that each request came to
 	dead      map[string]bool // they refuse connections
 	paused    map[string]bool // they say nothing
 	conns     []*fakeConn
@@ -102,7 +105,7 @@ func (f *fakes) change(edit func()) {
 			_ = c.Close()
 		}
 		for _, call := range slices.Clone(c.watches) {
-			if call.known != f.outlook() {
+			if call.known != f.outlook(c.node) {
 				call.pulse()
 			}
 		}
@@ -111,7 +114,10 @@ func (f *fakes) change(edit func()) {
 
 func (f *fakes) elect(name string) { f.change(func() { f.term, f.leader = f.term+1, name }) }
 
-func (f *fakes) outlook() protocol.Outlook {
+func (f *fakes) outlook(node string) protocol.Outlook {
+	if f.astray[node] {
+		return protocol.Outlook{Term: f.term, Directory: f.directory.Hash()}
+	}
 	return protocol.Outlook{Term: f.term, Leader: f.leader, Directory: f.directory.Hash()}
 }
 
@@ -179,16 +185,16 @@ func (f *fakes) handle(call *fakeCall) {
 	switch size := f.tree.Size(); call.Kind {
 	case protocol.KindWatch:
 		watch := must(protocol.ParseWatch(call.Body))
-		if call.known, call.watches = watch.Known, append(call.watches, call); watch.Wait == 0 || watch.Known != f.outlook() {
+		if call.known, call.watches = watch.Known, append(call.watches, call); watch.Wait == 0 || watch.Known != f.outlook(call.node) {
 			call.pulse()
 		} else {
 			time.AfterFunc(watch.Wait, func() { f.change(call.pulse) })
 		}
 	case protocol.KindWrite:
 		request := must(entry.ParseRequest(call.Body))
-		f.requests = append(f.requests, request)
-		if call.node != f.leader {
-			call.fail(protocol.CodeNoLeader)
+		f.requests, f.entered = append(f.requests, request), append(f.entered, call.node)
+		if call.node != f.leader && !f.forwards {
+			call.send((&protocol.Failure{Code: protocol.CodeNoLeader, Leader: f.leader}).Append(protocol.Begin(nil, protocol.KindFailure, call.Call)))
 		} else if f.onWrite != nil {
 			f.onWrite(call, request)
 		} else {
@@ -210,7 +216,7 @@ func (f *fakes) handle(call *fakeCall) {
 func (c *fakeCall) pulse() {
 	if i := slices.Index(c.watches, c); i >= 0 {
 		c.watches = slices.Delete(c.watches, i, i+1)
-		c.reply(&protocol.Pulse{Outlook: c.fakes.outlook(), Time: c.fakes.now()})
+		c.reply(&protocol.Pulse{Outlook: c.fakes.outlook(c.node), Time: c.fakes.now()})
 	}
 }
 

@@ -78,8 +78,8 @@ func (c *Client) readProposal(row Row, roster *governance.Roster, at *Values) (*
 	}
 	// The time of an idle ledger stands still, so a vote sent now would be judged by the leader's clock.
 	now := at.Time
-	if leader := c.network.leader.Load(); leader != nil {
-		now = max(now, leader.time())
+	if n := cmp.Or(c.network.leader.Load(), c.network.entry.Load()); n != nil {
+		now = max(now, n.time())
 	}
 	return explainProposal(p.At(roster, now), roster), nil
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -46,18 +45,17 @@ type ignored struct{}
 func (ignored) answered(answer) {}
 
 type openCall struct {
-	waiter    waiter
-	patient   bool // the node may rightly sit on it
-	previewed bool
+	waiter  waiter
+	patient bool // the node may rightly sit on it
 }
 
 // link is one connection, over which calls are multiplexed.
 type link struct {
-	node               *node
-	conn               *transport.Conn
-	roundTrip          time.Duration // an upper bound, from the handshake
-	learning           sync.Mutex
-	previews, abridged atomic.Bool // whether they have been asked for
+	node      *node
+	conn      *transport.Conn
+	roundTrip time.Duration // an upper bound, from the handshake
+	learning  sync.Mutex
+	abridged  atomic.Bool // whether that has been asked for
 
 	mu       sync.Mutex
 	calls    map[uint64]openCall
@@ -118,6 +116,19 @@ func (l *link) ping() {
 	_, _ = l.send(protocol.KindWatch, &protocol.Watch{}, openCall{waiter: ignored{}})
 }
 
+// challenge is a ping that the node must answer in time to keep the link.
+func (l *link) challenge() {
+	l.mu.Lock()
+	fresh := l.pinged == 0
+	if fresh {
+		l.pinged = max(l.silence, 1)
+	}
+	l.mu.Unlock()
+	if fresh {
+		l.ping()
+	}
+}
+
 // forget drops a call, so that its answer is ignored.
 func (l *link) forget(number uint64) {
 	l.mu.Lock()
@@ -149,7 +160,6 @@ func (l *link) read() {
 
 func (l *link) deliver() error {
 	var certificate *certified
-	var partial *entry.Certificate
 	var abridgers protocol.Abridgers
 	for {
 		bytes, err := l.conn.ReadFrame()
@@ -166,19 +176,12 @@ func (l *link) deliver() error {
 		a := answer{body: frame.Body, certificate: certificate}
 		switch frame.Kind {
 		case protocol.KindReply:
-		case protocol.KindCertificate, protocol.KindPartial:
+		case protocol.KindCertificate:
 			c, err := protocol.ParseCertificate(frame.Body)
 			if err != nil {
 				return err
 			}
-			if frame.Kind == protocol.KindPartial {
-				partial = c
-			} else {
-				certificate = l.node.client.verifier.intern(c)
-			}
-			continue
-		case protocol.KindPreview:
-			l.takePreview(frame, partial)
+			certificate = l.node.client.verifier.intern(c)
 			continue
 		case protocol.KindFailure:
 			if a.err, err = protocol.ParseFailure(frame.Body); err != nil {
@@ -210,9 +213,8 @@ func (l *link) close(cause error) {
 	_ = l.conn.Close()
 }
 
-// check runs once a tick. It pings a link that has been silent too long, and then closes it. It
-// reports whether it did the latter. It needs network.mu.
-func (l *link) check() bool {
+// check runs once a tick. It pings a link that has been silent too long, and then closes it. It needs network.mu.
+func (l *link) check() (pinged, closed bool) {
 	roundTrip, strikes := l.roundTrip, l.node.strikes
 	if l.node.up {
 		roundTrip = min(roundTrip, l.node.roundTrip) // the handshake may have sat out a partition
@@ -220,7 +222,7 @@ func (l *link) check() bool {
 	l.mu.Lock()
 	if len(l.calls) == 0 || l.lost != nil {
 		l.mu.Unlock()
-		return false
+		return false, false
 	}
 	if pieces := l.conn.Pieces(); pieces != l.pieces {
 		if l.silence > 0 {
@@ -245,5 +247,5 @@ func (l *link) check() bool {
 	} else if dead {
 		l.close(fmt.Errorf("the node was silent for %v", silence))
 	}
-	return dead
+	return ping, dead
 }

@@ -69,11 +69,14 @@ func takesWrites(leader *NodeStatus) bool {
 		!leader.Causes.Has(protocol.CauseCommitStalled, protocol.CauseStateStalled, protocol.CauseBehind)
 }
 
-// CanWrite tells whether the client reaches a leader that is committing. It writes nothing.
+// CanWrite tells whether the client reaches a leader that is committing, or a node that keeps up with one. It writes nothing.
 func (c *Client) CanWrite(ctx context.Context) bool {
 	name, err := c.AwaitLeader(ctx)
 	if err != nil {
 		return false
+	}
+	if c.network.leader.Load() == nil {
+		return true
 	}
 	leader, err := c.NodeStatus(ctx, name)
 	return err == nil && takesWrites(leader)

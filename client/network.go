@@ -16,17 +16,19 @@ import (
 
 // network is what the client knows of the nodes: who they are, which are up, and which leads.
 type network struct {
-	client     *Client
-	leader     atomic.Pointer[node]
-	neighbours atomic.Pointer[[]*node]       // see findNeighbours
-	changed    atomic.Pointer[chan struct{}] // closed and replaced when a node comes or goes, or the leader changes
+	client  *Client
+	leader  atomic.Pointer[node]          // nil unless it is in reach itself
+	entry   atomic.Pointer[node]          // nil while no node that the client would use knows a leader
+	changed atomic.Pointer[chan struct{}] // closed and replaced when a node comes or goes, or its outlook or fitness changes
 
-	mu        sync.Mutex
-	nodes     map[string]*node
-	directory *governance.Directory
-	hash      merkle.Hash
-	listedAt  uint64 // the position of the root entry that vouched for the directory
-	stopped   bool
+	mu                sync.Mutex
+	nodes             map[string]*node
+	directory         *governance.Directory
+	hash              merkle.Hash
+	listedAt          uint64 // the position of the root entry that vouched for the directory
+	stopped           bool
+	routed            protocol.Outlook // the entry node's, when the writer last heard of it
+	settling, settled uint64           // terms; see awaitsLeader
 
 	caching sync.Mutex // orders writes to the profile's copy of the directory
 }
@@ -65,11 +67,12 @@ func (w *network) setUp(n *node, outlook protocol.Outlook, roundTrip time.Durati
 	if n.up && n.outlook == outlook {
 		if n.roundTrip != roundTrip {
 			n.roundTrip = roundTrip
-			w.findNeighbours(w.leader.Load())
+			w.route(w.leader.Load())
 		}
 		return
 	}
 	n.up, n.outlook, n.roundTrip, n.trouble = true, outlook, roundTrip, nil
+	n.stalled, n.suspect = 0, 0 // it has yet to try this leader
 	if named := w.nodes[outlook.Leader]; named != nil && named != n {
 		w.chase(named, outlook.Term)
 	}
@@ -92,8 +95,8 @@ func (w *network) chase(n *node, term uint64) {
 	}
 }
 
-// wanted tells whether writes may be waiting for a connection to n: there is no leader in reach, or a
-// node says that n has succeeded the one that is.
+// wanted tells whether writes may be waiting for a connection to n: there is no entry node, or a
+// node says that n has succeeded the leader.
 func (w *network) wanted(n *node) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -103,7 +106,7 @@ func (w *network) wanted(n *node) bool {
 			return true
 		}
 	}
-	return leader == nil
+	return w.needsLeader()
 }
 
 // distrust passes over a node whose answer did not verify, for a while.
@@ -116,8 +119,8 @@ func (w *network) distrust(n *node) {
 
 func (n *node) usable() bool { return n.up && n.distrusted == 0 && len(n.openLinks()) > 0 }
 
-// update picks the leader and wakes those who wait for a change. Only a node's claim about itself
-// counts: it shows that the node is reachable and ready, where another's word may be early or stale.
+// update picks the leader and the entry node, and wakes those who wait for a change. Only a node's own
+// claim makes it the leader: it shows that the node is reachable and ready, where another's word may be early or stale.
 func (w *network) update() {
 	var leader *node
 	for _, n := range w.nodes {
@@ -125,10 +128,8 @@ func (w *network) update() {
 			leader = n
 		}
 	}
-	w.findNeighbours(leader)
-	if w.leader.Swap(leader) != leader {
-		w.client.writer.redirect(leader)
-	}
+	w.leader.Store(leader)
+	w.route(leader)
 	close(*w.changed.Swap(new(make(chan struct{}))))
 }
 
@@ -136,14 +137,17 @@ func (w *network) update() {
 func (w *network) checkLinks() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now := w.client.elapsed()
+	now, doubted := w.client.elapsed(), false
 	for _, n := range w.nodes {
 		if n.served.Swap(false) || now-n.lastStrike > strikeLifetime {
 			n.strikes = 0
 		}
 		struck := false
 		for _, l := range n.openLinks() {
-			struck = l.check() || struck
+			pinged, closed := l.check()
+			if struck = struck || closed; pinged && n == w.entry.Load() {
+				doubted = true
+			}
 		}
 		if struck && now-n.lastStrike > closeAfter {
 			n.strikes, n.lastStrike = min(n.strikes+1, maxStrikes), now
@@ -152,21 +156,38 @@ func (w *network) checkLinks() {
 			n.distrusted = 0
 			w.update()
 		}
-		if named := w.nodes[n.outlook.Leader]; w.leader.Load() == nil && n.up && named != nil && !named.up {
+		if w.checkFitness(n, now) {
+			w.update()
+		}
+		if named := w.nodes[n.outlook.Leader]; w.needsLeader() && n.up && named != nil && !named.up {
 			w.chase(named, n.outlook.Term)
+		}
+	}
+	// What has silenced the entry node, such as a firewall's restart, may have hit those that would replace it.
+	for _, n := range w.nodes {
+		if links := n.openLinks(); doubted && len(links) > 0 {
+			links[0].challenge()
 		}
 	}
 }
 
-// obstacle says why no node is serving a call: the named one, or else the leader.
+// needsLeader tells whether no other node can stand in for a leader that is out of reach. It needs w.mu.
+func (w *network) needsLeader() bool {
+	entry := w.entry.Load()
+	return entry == nil || entry.avoidUntil != 0 && w.leader.Load() == nil
+}
+
+// obstacle says why no node is serving a call: the named one, or else the entry node.
 func (w *network) obstacle(name string) *Error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if name != "" && w.nodes[name] == nil {
 		return errorf(NotNow, RuleNoNode, "there is no node %.40q, or it has retired", name)
 	}
-	if leader := w.leader.Load(); name == "" && leader != nil {
-		return errorf(NotNow, RuleNoAnswer, "the leader, %s, has not answered", leader.name)
+	if entry := w.entry.Load(); name == "" && entry != nil && entry == w.leader.Load() {
+		return errorf(NotNow, RuleNoAnswer, "the leader, %s, has not answered", entry.name)
+	} else if name == "" && entry != nil {
+		return errorf(NotNow, RuleNoAnswer, "node %s, which follows %s, has not answered", entry.name, entry.outlook.Leader)
 	}
 	var down []string
 	var example error

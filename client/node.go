@@ -43,11 +43,14 @@ type node struct {
 	life   context.Context
 	end    context.CancelFunc
 	wake   wake.Signal // cuts short the wait to dial again
+	lot    uint32      // drawn at random, so that clients spread over equally near nodes
 
 	links   atomic.Pointer[[]*link] // those that are open; replaced under network.mu
 	turn    atomic.Uint64
 	filling atomic.Bool
 	served  atomic.Bool  // it has answered a call other than a Watch since the last tick
+	wrote   atomic.Bool  // it has answered a write since the last tick
+	owed    atomic.Int64 // flights that it has yet to answer
 	clock   atomic.Int64 // its ledger time less the client's elapsed milliseconds
 
 	// Guarded by network.mu.
@@ -58,6 +61,7 @@ type node struct {
 	distrusted time.Duration
 	strikes    int // links closed for silence lately
 	lastStrike time.Duration
+	fitness
 }
 
 func (n *node) run() {
@@ -149,6 +153,12 @@ func (n *node) noteServed() {
 	}
 }
 
+func (n *node) noteWrote() {
+	if n.noteServed(); !n.wrote.Load() {
+		n.wrote.Store(true)
+	}
+}
+
 func (n *node) setTime(t entry.Time) { n.clock.Store(int64(t) - n.client.elapsed().Milliseconds()) }
 
 // time returns the present ledger time, by this node's last word on it.
@@ -201,6 +211,9 @@ func (n *node) fill() {
 		if _, err := n.dial(); err != nil {
 			n.client.sleep(longestRedial, n.life.Done())
 			return
+		}
+		if n != n.client.network.entry.Load() {
+			return // it gets more only as long as calls come its way
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 
@@ -159,7 +160,10 @@ func (w *writer) finish(outcomes []outcome, o outcome) []outcome {
 
 // settle acts on a reply that has been verified.
 func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
-	b.link.node.noteServed()
+	b.link.node.noteWrote()
+	if slices.ContainsFunc(reply.Results, func(r protocol.Result) bool { return r.Outcome == protocol.Unknown }) {
+		w.client.network.avoid(b.link.node, false) // another may hold the entry that this one lacks
+	}
 	expired := reply.Time > b.request.Expiry
 	if expired {
 		b.link.node.setTime(reply.Time)
@@ -212,8 +216,14 @@ func (w *writer) failed(b *batch, err error, unsent bool) {
 		w.client.network.distrust(b.link.node)
 	}
 	failure, answered := errors.AsType[*protocol.Failure](err)
+	if answered && (failure.Code == protocol.CodeUnavailable || failure.Code == protocol.CodeForbidden || failure.Code == protocol.CodeNoLeader && failure.Leader != "") {
+		w.client.network.avoid(b.link.node, failure.Code == protocol.CodeNoLeader)
+	}
 	var outcomes []outcome
 	w.mu.Lock()
+	if cause.Rule == RuleBadAnswer {
+		w.lie, w.lieUntil = cause, w.client.elapsed()+2*distrustFor
+	}
 	if unsent || answered && failure.Code.Harmless() {
 		for _, p := range b.writes {
 			p.unanswered--
@@ -234,7 +244,7 @@ func (w *writer) failed(b *batch, err error, unsent bool) {
 	deliver(outcomes)
 }
 
-// forbiddenTooLong notes that the leader does not know the client's key, and tells whether that has
+// forbiddenTooLong notes that a node does not know the client's key, and tells whether that has
 // lasted longer than a leader can lag or stay deposed unawares. It needs writer.mu.
 func (b *batch) forbiddenTooLong() bool {
 	now, first := b.writer.client.elapsed(), b.writes[0]
@@ -263,7 +273,7 @@ func (w *writer) widen(b *batch) {
 	w.window = min(maxWindow, w.window+gain)
 }
 
-// backOff pauses all sending after a flight has failed. A new leader ends the pause.
+// backOff pauses all sending after a flight has failed. A new entry node ends the pause.
 func (w *writer) backOff(b *batch, cause *Error, busy bool) {
 	if b.round != w.round {
 		return

@@ -22,9 +22,9 @@ func (w *writer) sign(request *entry.Request, writes []*pending) {
 
 // maySignAhead is true in an outage, which leaves time for that where its end does not. A leader that is only
 // busy is no reason, since the whole queue would be signed at once, just when processors are short.
-// Without a last leader the ledger's time is unknown.
+// Without a last entry node the ledger's time is unknown.
 func (w *writer) maySignAhead() bool {
-	return w.leader == nil && w.lastLeader != nil && w.queue.hasUnsigned() && !w.stopped
+	return w.entry == nil && w.lastEntry != nil && w.queue.hasUnsigned() && !w.stopped
 }
 
 // signAhead signs one waiting batch, if it may. It needs w.mu, and lets go of it meanwhile.
@@ -33,7 +33,7 @@ func (w *writer) signAhead() (signed bool) {
 		return false
 	}
 	b := w.queue.nextUnsigned()
-	request, writes := &entry.Request{Expiry: b.expiry(w.lastLeader.time())}, slices.Clone(b.writes)
+	request, writes := &entry.Request{Expiry: b.expiry(w.lastEntry.time())}, slices.Clone(b.writes)
 	w.mu.Unlock()
 	w.sign(request, writes)
 	w.mu.Lock()

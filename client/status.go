@@ -170,12 +170,14 @@ func (c *Client) account(ctx context.Context, e endpoint) (*Account, error) {
 	return protocol.ParseJSON[Account](body)
 }
 
-// AwaitLeader returns the leader's name once the client has all of its connections to it.
+// AwaitLeader returns the leader's name once the client has all of its connections to the node that takes its writes.
 func (c *Client) AwaitLeader(ctx context.Context) (string, error) {
 	for {
 		changed := *c.network.changed.Load()
-		if n := c.network.leader.Load(); n != nil && n.pick() != nil && len(n.openLinks()) >= c.options.Connections {
-			return n.name, nil
+		if n := c.network.entry.Load(); n != nil && n.pick() != nil && len(n.openLinks()) >= c.options.Connections {
+			if name := c.network.leaderThrough(n); name != "" {
+				return name, nil
+			}
 		}
 		select {
 		case <-changed:

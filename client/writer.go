@@ -56,27 +56,27 @@ func (b *batch) expiry(now entry.Time) entry.Time {
 	return now.Add(requestLifetime - min(b.writer.client.elapsed()-b.began, requestLifetime/3))
 }
 
-// writer queues writes, and has them signed and sent to the leader until each has a result.
+// writer queues writes, and has them signed and sent to the entry node until each has a result.
 type writer struct {
 	client  *Client
 	helpers helpers
 
-	mu         sync.Mutex
-	work       sync.Cond // a signer may find something to send
-	alarm      *time.Timer
-	alarmAt    time.Duration
-	stopped    bool
-	signers    int
-	idle       int
-	leader     *node
-	lastLeader *node // whose word on the ledger's time serves while none is in reach
-	queue      queue
-	patience   patience
-	flights    []*batch // in no order
-	orders     uint64
-	pending    int // the cost of all unfinished writes
-	flying     int // the cost of the flights
-	lastSent   time.Duration
+	mu        sync.Mutex
+	work      sync.Cond // a signer may find something to send
+	alarm     *time.Timer
+	alarmAt   time.Duration
+	stopped   bool
+	signers   int
+	idle      int
+	entry     *node
+	lastEntry *node // whose word on the ledger's time serves while there is none
+	queue     queue
+	patience  patience
+	flights   []*batch // in no order
+	orders    uint64
+	pending   int // the cost of all unfinished writes
+	flying    int // the cost of the flights
+	lastSent  time.Duration
 
 	// A node's "busy" halves the window and success widens it, so overload causes few resends. All
 	// failures of one round count as one.
@@ -86,6 +86,8 @@ type writer struct {
 	pause       time.Duration
 	pausedUntil time.Duration
 	holdup      *Error // the cause of the pause
+	lie         *Error // the last answer that did not verify, which explains a wait until lieUntil
+	lieUntil    time.Duration
 }
 
 func (w *writer) start(c *Client) {
@@ -159,7 +161,7 @@ func (w *writer) enqueue(s *submission) {
 
 // ready tells whether the head of the queue may leave, and sets the alarm if only time is lacking.
 func (w *writer) ready() bool {
-	if w.queue.len() == 0 || w.leader == nil || w.stopped || w.flying > 0 && w.flying >= w.window {
+	if w.queue.len() == 0 || w.entry == nil || w.stopped || w.flying > 0 && w.flying >= w.window {
 		return false
 	}
 	at := w.pausedUntil
@@ -221,14 +223,14 @@ func (w *writer) runSigner() {
 func (w *writer) takeOff() *batch {
 	for w.ready() {
 		b := w.queue.first()
-		if b.link = w.leader.pick(); b.link == nil {
-			return nil // the network is about to say that this leader has gone
+		if b.link = w.entry.pick(); b.link == nil {
+			return nil // the network is about to say that this node has gone
 		}
 		w.queue.dropFirst()
 		if b.dropFinished(); len(b.writes) == 0 {
 			continue
 		}
-		now := w.leader.time()
+		now := w.entry.time()
 		if b.request == nil || b.request.Expiry < now.Add(requestLifetime/2) {
 			b.request = &entry.Request{Expiry: b.expiry(now)}
 		}
@@ -237,6 +239,7 @@ func (w *writer) takeOff() *batch {
 		}
 		w.flights, w.flying, w.lastSent = append(w.flights, b), w.flying+b.cost(), w.client.elapsed()
 		b.round, b.place = w.round, len(w.flights)
+		b.link.node.owed.Add(1)
 		return b
 	}
 	return nil
@@ -257,7 +260,6 @@ func (w *writer) send(b *batch) {
 		w.sign(b.request, b.writes)
 	}
 	b.link.askOnce(protocol.KindAbridge, &b.link.abridged)
-	b.link.askForPreviews()
 	if _, err := b.link.send(protocol.KindWrite, b.request, openCall{waiter: b}); err != nil {
 		w.failed(b, err, true)
 	}
@@ -268,6 +270,7 @@ func (w *writer) land(b *batch) bool {
 	if b.place == 0 {
 		return false
 	}
+	b.link.node.owed.Add(-1)
 	last := len(w.flights) - 1
 	moved := w.flights[last]
 	w.flights[b.place-1], moved.place = moved, b.place
@@ -286,19 +289,19 @@ func (w *writer) requeue(b *batch, writes []*pending, request *entry.Request) {
 	w.queue.pushAgain(again)
 }
 
-// redirect names the leader, or nil. Writes in flight to any other node are sent again at once, without
-// waiting for a node that may never answer.
-func (w *writer) redirect(leader *node) {
+// redirect names the entry node, or nil. Writes in flight to the lost nodes are sent again at once, without
+// waiting for an answer that may never come.
+func (w *writer) redirect(entry *node, lost []*node) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.leader = leader; leader == nil {
+	if w.entry = entry; entry == nil {
 		return
 	}
 	w.round++
-	w.lastLeader = leader
+	w.lastEntry = entry
 	w.window, w.pause, w.pausedUntil, w.holdup = maxWindow, 0, 0, nil
 	for _, b := range slices.Backward(w.flights) {
-		if b.link.node != leader && w.land(b) {
+		if slices.Contains(lost, b.link.node) && w.land(b) {
 			w.requeue(b, b.writes, nil)
 		}
 	}

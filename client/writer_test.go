@@ -9,7 +9,7 @@ import (
 func TestFlightsLandOnceInAnyOrder(t *testing.T) {
 	var w writer
 	for i := range 50 {
-		b := &batch{bytes: 1 + i, place: 1 + i}
+		b := &batch{link: &link{node: new(node)}, bytes: 1 + i, place: 1 + i}
 		w.flights, w.flying = append(w.flights, b), w.flying+b.cost()
 	}
 	left := slices.Clone(w.flights)

@@ -1,0 +1,154 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+const farTrip = 160 * time.Millisecond
+
+// abroad runs a story with a client that is beside n2, and far from the leader n1 and from n3.
+func abroad(t *testing.T, story func(t *testing.T, f *fakes, c *client.Client)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{"n2": time.Millisecond}
+		c := f.open("", client.Options{MaxBatch: 1})
+		time.Sleep(time.Second)
+		story(t, f, c)
+	})
+}
+
+func (f *fakes) wantEntered(nodes ...string) {
+	f.t.Helper()
+	f.change(func() {
+		if !slices.Equal(f.entered, nodes) {
+			f.t.Errorf("requests came to %v, not %v", f.entered, nodes)
+		}
+	})
+}
+
+func TestWritesAndReadsGoToTheNearestNode(t *testing.T) {
+	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
+		save(t, c, record(1))
+		f.wantEntered("n2")
+		if rows := must(c.Get(t.Context(), client.Read{}, []byte("key"))); string(rows.Values[0]) != "n2" {
+			t.Errorf("%s answered the read", rows.Values[0])
+		}
+	})
+}
+
+func TestClientsSpreadOverNearNodesUnlessOneOfThemLeads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{"n2": time.Millisecond, "n3": 3 * time.Millisecond}
+		var clients []*client.Client
+		for range 30 {
+			clients = append(clients, f.open("", client.Options{}))
+		}
+		for round, want := range [][]string{{"n2", "n3"}, {"n3"}} {
+			time.Sleep(time.Second)
+			for i, c := range clients {
+				save(t, c, record(100*round+i))
+			}
+			f.change(func() { f.entered = slices.Compact(slices.Sorted(slices.Values(f.entered))) })
+			f.wantEntered(want...)
+			f.change(func() { f.entered = nil })
+			f.elect("n3")
+		}
+	})
+}
+
+func TestAFollowerThatForwardsNothingSendsTheClientToTheLeader(t *testing.T) {
+	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
+		f.change(func() { f.forwards = false })
+		if _, wait := save(t, c, record(1)); wait > farTrip+time.Millisecond {
+			t.Errorf("waited %v", wait)
+		}
+		save(t, c, record(2))
+		f.wantEntered("n2", "n1", "n1")
+	})
+}
+
+func TestWritesStayWithTheirNodeThroughAnElection(t *testing.T) {
+	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
+		f.change(func() {
+			f.onCall = func(call *fakeCall) bool { return call.Kind == protocol.KindGet } // nobody can confirm a read
+			f.onWrite = func(call *fakeCall, q *entry.Request) {
+				f.paused["n1"] = true
+				time.AfterFunc(700*time.Millisecond, func() { f.elect("") })
+				time.AfterFunc(1000*time.Millisecond, func() { f.elect("n3") })
+				time.AfterFunc(1300*time.Millisecond, func() { f.change(func() { call.answer(f.save(q)) }) })
+			}
+		})
+		save(t, c, record(1))
+		f.wantEntered("n2")
+	})
+}
+
+func TestClientLeavesAnEntryNodeThatFailsAndComesBack(t *testing.T) {
+	for name, test := range map[string]struct {
+		fail  func(*fakes, *fakeCall)
+		limit time.Duration
+	}{
+		"killed":          {func(f *fakes, call *fakeCall) { f.dead["n2"] = true; _ = call.Close() }, 200 * time.Millisecond},
+		"silent":          {func(f *fakes, _ *fakeCall) { f.paused["n2"] = true }, 900 * time.Millisecond},
+		"stuck":           {func(*fakes, *fakeCall) {}, 900 * time.Millisecond},
+		"knows no leader": {func(f *fakes, _ *fakeCall) { f.astray = map[string]bool{"n2": true}; go f.change(func() {}) }, 500 * time.Millisecond},
+		"unconfirmed":     {func(_ *fakes, call *fakeCall) { call.fail(protocol.CodeUnavailable) }, 200 * time.Millisecond},
+		"lacks the entry": {func(_ *fakes, call *fakeCall) { call.deny(protocol.Unknown, "unavailable") }, 200 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
+				f.change(func() {
+					f.onWrite = func(call *fakeCall, _ *entry.Request) {
+						test.fail(f, call)
+						f.onWrite = nil
+					}
+				})
+				if _, wait := save(t, c, record(1)); wait > test.limit {
+					t.Errorf("waited %v", wait)
+				}
+				f.change(func() { clear(f.dead); clear(f.paused); clear(f.astray) })
+				time.Sleep(5 * time.Second)
+				save(t, c, record(2))
+				f.wantEntered("n2", "n1", "n2")
+			})
+		})
+	}
+}
+
+func TestASlowDrainIsProgress(t *testing.T) {
+	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
+		f.change(func() {
+			f.onWrite = func(call *fakeCall, q *entry.Request) {
+				time.AfterFunc(time.Duration(len(f.requests))*250*time.Millisecond, func() { f.change(func() { call.answer(f.save(q)) }) })
+			}
+		})
+		saveAll(t, c, records(20))
+		f.wantEntered(slices.Repeat([]string{"n2"}, 20)...)
+	})
+}
+
+func TestHandshakeThatSatOutAPartitionIsNotTakenForDistance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.roundTrip, f.stall = time.Millisecond, 2*time.Second
+		c := f.open("", client.Options{})
+		time.Sleep(3 * time.Second)
+		f.change(func() {
+			f.stall = 0
+			for _, conn := range f.conns {
+				conn.lost = true
+			}
+		})
+		if _, wait := save(t, c, record(0)); wait > 600*time.Millisecond {
+			t.Errorf("a dead link cost %v", wait)
+		}
+	})
+}
