@@ -29,6 +29,7 @@ const (
 type fitness struct {
 	behind  time.Duration // for how long others have known of a leader that it does not
 	stalled time.Duration // for how long it has owed writes and answered none
+	mute    bool          // its first link is kept, for its strikes, past the usual time to answer a ping
 	// suspect is set once the others have been probed about its stall, at the client's time in it.
 	suspect time.Duration
 	stuck   bool // its stall has outlasted another node's probe
@@ -60,7 +61,7 @@ func (w *network) lags(n *node) bool {
 
 // lost tells whether the calls that n holds should be put to another node. It needs w.mu.
 func (w *network) lost(n *node) bool {
-	if !n.usable() || n.stuck || w.nodes[n.name] != n {
+	if !n.usable() || n.mute || n.stuck || w.nodes[n.name] != n {
 		return true
 	}
 	if !w.lags(n) {
@@ -162,12 +163,12 @@ func (w *network) avoid(n *node, refers bool) {
 
 // checkFitness runs once a tick, and reports whether the choice of the entry node is worth making again. It needs w.mu.
 func (w *network) checkFitness(n *node, now time.Duration) (changed bool) {
-	if was := w.lost(n); n.usable() && w.lags(n) {
-		n.behind += tick
-		changed = w.lost(n) != was
-	} else {
+	was, links := w.lost(n), n.openLinks()
+	if n.behind += tick; !n.usable() || !w.lags(n) {
 		n.behind = 0
 	}
+	n.mute = len(links) > 0 && links[0].unanswered() > closeAfter+2*n.roundTrip
+	changed = w.lost(n) != was
 	if n.avoidUntil != 0 && now >= n.avoidUntil {
 		if n.provedAt >= n.avoidUntil {
 			n.avoidUntil, n.refers, n.stuck, changed = 0, false, false, true

@@ -129,6 +129,16 @@ func (l *link) challenge() {
 	}
 }
 
+// unanswered returns for how long a ping has been.
+func (l *link) unanswered() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pinged == 0 {
+		return 0
+	}
+	return l.silence - l.pinged
+}
+
 // forget drops a call, so that its answer is ignored.
 func (l *link) forget(number uint64) {
 	l.mu.Lock()
