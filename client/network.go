@@ -96,7 +96,7 @@ func (w *network) chase(n *node, term uint64) {
 }
 
 // wanted tells whether writes may be waiting for a connection to n: there is no entry node, or a
-// node says that n has succeeded the leader.
+// node says that n leads in a later term than any in reach.
 func (w *network) wanted(n *node) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -106,7 +106,7 @@ func (w *network) wanted(n *node) bool {
 			return true
 		}
 	}
-	return w.needsLeader()
+	return leader == nil && (w.needsLeader() || w.entry.Load().outlook.Leader == n.name)
 }
 
 // distrust passes over a node whose answer did not verify, for a while.
@@ -174,7 +174,7 @@ func (w *network) checkLinks() {
 // needsLeader tells whether no other node can stand in for a leader that is out of reach. It needs w.mu.
 func (w *network) needsLeader() bool {
 	entry := w.entry.Load()
-	return entry == nil || entry.avoidUntil != 0 && w.leader.Load() == nil
+	return entry == nil || w.leader.Load() == nil && entry.avoidUntil != 0
 }
 
 // obstacle says why no node is serving a call: the named one, or else the entry node.

@@ -74,7 +74,7 @@ func (n *node) run() {
 			l.close(err)
 		}
 		n.client.network.setDown(n, err)
-		switch led := n.client.network.leader.Load() != nil; {
+		switch led := !n.client.network.wanted(n); {
 		case led && n.name == "":
 			pause = 30 * longestRedial
 		case n.client.elapsed()-began > eagerRedial:
