@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/hub"
+	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -17,7 +18,7 @@ const (
 	// ownFiles are the descriptors that callers cannot have. A node that cannot open a file of its stores stops.
 	ownFiles = 4096
 	// peerRoom is how many more connections the port takes than clients may keep, so that peers always get in.
-	peerRoom = 256
+	peerRoom = 256 + peer.MaxStrands
 )
 
 // connectionLimits returns how many connections the port may have open, and how many of them clients may keep.
@@ -80,6 +81,8 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket, clientSlots cha
 		}
 	case transport.PeerProtocol:
 		s.mesh.Accept(ctx, conn, key)
+	case transport.StrandProtocol:
+		s.mesh.AcceptStrand(ctx, conn, key)
 	case transport.BulkProtocol:
 		if report, err := s.mesh.Greet(ctx, conn, key); err == nil {
 			s.serveBulk(ctx, conn, report.Node)

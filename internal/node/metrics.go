@@ -61,6 +61,9 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("history_copies", "Voters in reach that hold the scarcest range of the history.", uint64(history.Copies), nil)
 		gauge("history_voters", "All voters, for comparison with tidewater_history_copies.", uint64(history.Voters), nil)
 	}
+	if s != nil {
+		collectLinks(out, s.mesh.Paths())
+	}
 	for _, p := range status.Peers {
 		if status.Leader != status.Name || c.register.Retired(p.Name) {
 			continue // only the leader knows, and a retired node is meant to be off

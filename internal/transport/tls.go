@@ -18,10 +18,11 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-// A node has one port. ALPN tells its three kinds of connection apart.
+// A node has one port. ALPN tells its kinds of connection apart.
 const (
 	ClientProtocol = "tidewater-client/1"
-	PeerProtocol   = "tidewater-peer/2"
+	PeerProtocol   = "tidewater-peer/3"
+	StrandProtocol = "tidewater-strand/1" // one more connection of a long link
 	BulkProtocol   = "tidewater-bulk/1"
 )
 
@@ -49,7 +50,7 @@ func config(key *sig.PrivateKey, protocols ...string) *tls.Config {
 
 // ServerConfig returns a node's TLS settings.
 func ServerConfig(key *sig.PrivateKey) *tls.Config {
-	return config(key, ClientProtocol, PeerProtocol, BulkProtocol)
+	return config(key, ClientProtocol, PeerProtocol, StrandProtocol, BulkProtocol)
 }
 
 // Dial connects, and returns the server's key, which the caller must check.

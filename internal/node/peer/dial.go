@@ -98,7 +98,7 @@ func (m *Mesh) dial(ctx context.Context, a *attempt) {
 		r.dials.release(a)
 	})
 	if err == nil {
-		m.serve(ctx, conn, theirs)
+		m.serve(ctx, conn, theirs, true)
 	} else if ctx.Err() == nil && !m.linked(a.name) {
 		m.logOnce(a.name, err)
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/governance/governancetest"
-	"tidewater.example/tidewater/internal/transport"
 )
 
 func TestAStalledHandshakeHoldsNoTurnAndGetsCompany(t *testing.T) {
@@ -91,7 +90,8 @@ func TestOnlyALinkThatLastedIsDialledAgainAtOnce(t *testing.T) {
 	m, _ := meshOf(t, c, c.Node("n1"))
 	for age, atOnce := range map[time.Duration]bool{-time.Hour: false, time.Hour: true} {
 		near, far := net.Pipe()
-		l := &link{conn: transport.NewConn(near, maxFrameSize), report: c.Node("n2").Admission.Report, began: time.Now().Add(-age)}
+		l := newLink(t.Context(), near, greeting{Report: c.Node("n2").Admission.Report})
+		l.began = time.Now().Add(-age)
 		m.add(l)
 		m.remove(l)
 		_ = far.Close()

@@ -46,9 +46,7 @@ func (m *Mesh) Greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (go
 }
 
 func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (greeting, error) {
-	hangUp := func() { _ = conn.NetConn().Close() }
-	defer context.AfterFunc(ctx, hangUp)()
-	defer time.AfterFunc(greetTimeout, hangUp).Stop()
+	defer hangUpLate(ctx, conn)()
 	theirs, err := exchange(conn, greeting{Ledger: m.Register.id, Report: m.Report, Instance: m.instance, Copies: m.copies(), Proof: m.Register.Proof()})
 	if err == nil {
 		if err = m.admit(theirs, key); err == nil {
@@ -59,9 +57,19 @@ func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (gr
 		}
 	}
 	if err != nil {
-		hangUp()
+		_ = conn.NetConn().Close()
 	}
 	return theirs, err
+}
+
+// hangUpLate closes conn after greetTimeout or when ctx ends, unless inTime is called first.
+func hangUpLate(ctx context.Context, conn *tls.Conn) (inTime func()) {
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	stop := context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
+	return func() {
+		stop()
+		cancel()
+	}
 }
 
 func exchange(conn net.Conn, ours greeting) (theirs greeting, err error) {

@@ -28,7 +28,7 @@ const (
 	maxFrameSize = 16 << 20
 )
 
-// Handler hears from the mesh, on the goroutine of the link concerned.
+// Handler hears from the mesh, on a goroutine of the link concerned. A long link has one for each lane.
 type Handler interface {
 	// Receive gets each lane's frames in order, and at most once. They are its to keep. An error drops the link.
 	Receive(from string, lane Lane, frame []byte) error
@@ -48,21 +48,11 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-type link struct {
-	conn     *transport.Conn
-	report   governance.Report
-	instance string
-	began    time.Time
-	silence  atomic.Int32 // ticks since the last frame came, or -1 while it is being handled
-	pieces   uint64       // of frames, when silence was last ended by one
-	// admittedBy is the directory against which the report was last checked.
-	admittedBy *governance.Directory
-}
-
 // remote is another node. Both sides dial, so it may have more than one link; the newest carries frames.
 type remote struct {
-	links []*link
-	dials dials
+	links     []*link
+	dials     dials
+	fullTicks uint64 // at which a lane had no room
 }
 
 // Mesh is safe for concurrent use.
@@ -74,7 +64,8 @@ type Mesh struct {
 	turns     turns
 	answering *tls.Config
 	sentBytes atomic.Uint64
-	lost      wake.Signal // a node is to be dialled without waiting for the tick
+	strands   atomic.Int32 // of all links, open or being dialled
+	lost      wake.Signal  // a node is to be dialled without waiting for the tick
 
 	changing sync.Mutex // held while links change and the handler hears of it, so that it hears in order
 	mu       sync.Mutex
@@ -97,10 +88,10 @@ func (m *Mesh) Handle(handler Handler) { m.handler = handler }
 
 // Send queues a frame for a node, or drops it if there is no link.
 func (m *Mesh) Send(to string, lane Lane, build func(buffer []byte) []byte) {
-	if conn := m.connTo(to); conn != nil {
-		conn.Send(func(buffer []byte) []byte {
+	if l := m.linkTo(to); l != nil {
+		l.send(lane, func(buffer []byte) []byte {
 			before := len(buffer)
-			buffer = build(append(buffer, byte(lane)))
+			buffer = build(buffer)
 			m.sentBytes.Add(uint64(len(buffer) - before))
 			return buffer
 		})
@@ -109,18 +100,18 @@ func (m *Mesh) Send(to string, lane Lane, build func(buffer []byte) []byte) {
 
 // Room returns how many more bytes a lane to a node takes without keeping others waiting. Send takes a
 // frame whatever this says, so each sender bounds what it has in flight.
-func (m *Mesh) Room(to string, _ Lane) int {
-	if conn := m.connTo(to); conn != nil {
-		return max(0, laneBytes-conn.Unsent())
+func (m *Mesh) Room(to string, lane Lane) int {
+	if l := m.linkTo(to); l != nil {
+		return l.room(lane)
 	}
 	return 0
 }
 
-func (m *Mesh) connTo(name string) *transport.Conn {
+func (m *Mesh) linkTo(name string) *link {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if r := m.remotes[name]; r != nil && len(r.links) > 0 {
-		return r.links[len(r.links)-1].conn
+		return r.links[len(r.links)-1]
 	}
 	return nil
 }
@@ -150,6 +141,7 @@ func (m *Mesh) Run(ctx context.Context) {
 	for ticks := 0; ctx.Err() == nil; ticks++ {
 		m.watchLinks(ticks%pingTicks == 0)
 		m.startDials(ctx, &dials)
+		m.tendStrands(&dials, ticks%shedTicks == 0)
 		if ticks%silentTicks == 0 && len(m.Linked()) == 0 {
 			for _, address := range m.Seeds {
 				dials.Go(func() { m.askSeed(ctx, address) })
@@ -178,21 +170,16 @@ func (m *Mesh) watchLinks(ping bool) {
 	defer m.mu.Unlock()
 	for _, r := range m.remotes {
 		for _, l := range r.links {
-			silence := l.silence.Load()
-			if pieces := l.conn.Pieces(); pieces != l.pieces && silence > 0 { // a large frame is still arriving
-				l.silence.CompareAndSwap(silence, 0)
-				l.pieces, silence = pieces, 0
-			}
-			if silence >= silentTicks || directory != l.admittedBy && directory.CheckReport(l.report) != nil {
-				_ = l.conn.Close()
+			if l.silent() || directory != l.admittedBy && directory.CheckReport(l.report) != nil {
+				l.close()
 				continue
 			}
 			l.admittedBy = directory
-			if silence >= 0 {
-				l.silence.CompareAndSwap(silence, silence+1)
+			if l.full() {
+				r.fullTicks++
 			}
-			if ping {
-				l.conn.Send(func(buffer []byte) []byte { return buffer })
+			if ping || !l.distance.known() {
+				l.ping()
 			}
 		}
 	}
@@ -219,29 +206,17 @@ func (m *Mesh) linked(name string) (linked bool) {
 // Accept runs a link that another node has dialled, until it drops.
 func (m *Mesh) Accept(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
 	if theirs, err := m.greet(ctx, conn, key); err == nil && m.isTheNode(ctx, theirs) {
-		m.serve(ctx, conn, theirs)
+		m.serve(ctx, conn, theirs, false)
 	}
 }
 
-func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, theirs greeting) {
-	report := theirs.Report
-	l := &link{conn: transport.NewConn(conn, maxFrameSize), report: report, instance: theirs.Instance, began: time.Now()}
-	defer context.AfterFunc(ctx, func() { _ = l.conn.Close() })()
+func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, theirs greeting, dialled bool) {
+	l := newLink(ctx, conn, theirs)
+	l.id, l.dialled = linkID(conn), dialled
 	m.add(l)
 	defer m.remove(l)
-	for {
-		frame, err := l.conn.ReadFrame()
-		if err != nil {
-			return
-		}
-		if len(frame) > 0 { // an empty frame is a ping
-			l.silence.Store(-1)
-			if err := m.handler.Receive(report.Node, Lane(frame[0]), frame[1:]); err != nil {
-				m.logOnce(report.Node, err)
-				return
-			}
-		}
-		l.silence.Store(0)
+	if err := l.run(m.handler); err != nil {
+		m.logOnce(l.report.Node, err)
 	}
 }
 
@@ -253,7 +228,7 @@ func (m *Mesh) add(l *link) {
 	r := m.remote(name)
 	for _, old := range r.links {
 		if old.instance != l.instance {
-			_ = old.conn.Close() // its process is gone, though no packet has said so, or is a copy
+			old.close() // its process is gone, though no packet has said so, or is a copy
 		}
 	}
 	r.links = append(r.links, l)
@@ -268,7 +243,7 @@ func (m *Mesh) add(l *link) {
 }
 
 func (m *Mesh) remove(l *link) {
-	_ = l.conn.Close()
+	l.close()
 	name := l.report.Node
 	m.changing.Lock()
 	defer m.changing.Unlock()

@@ -1,0 +1,22 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/tidewater/internal/node/peer"
+)
+
+// collectLinks reports each link that is up, under the name of the node at its other end.
+func collectLinks(out chan<- prometheus.Metric, paths []peer.Path) {
+	for _, path := range paths {
+		report := func(name, help string, kind prometheus.ValueType, value float64) {
+			out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_link_"+name, help, nil, prometheus.Labels{"peer": path.Node}), kind, value)
+		}
+		report("round_trip_seconds", "The least of the recent round trips to the peer.", prometheus.GaugeValue, path.RoundTrip.Seconds())
+		report("connections", "TCP connections to the peer.", prometheus.GaugeValue, float64(path.Connections))
+		report("full_seconds_total", "Time for which the link was too narrow for what this node had to send.", prometheus.CounterValue, path.Full.Seconds())
+		if path.Limit > 0 {
+			report("limit_bytes_per_second", "The rate that a long link allows itself.", prometheus.GaugeValue, float64(path.Limit))
+		}
+	}
+}

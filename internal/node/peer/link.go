@@ -1,0 +1,193 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/transport/braid"
+)
+
+// A frame on a link's first connection begins with its lane, or with one of these.
+const (
+	kindPing    = 0x80 + iota
+	kindFar     // the sender finds the link long, and wants strands
+	kindBraided // the sender's further frames come by the braid
+)
+
+var errUnknownFrame = errors.New("it sent a frame of no known kind")
+
+// A link begins as one connection. If it proves long, strands are added and its frames move to a braid of
+// them, each direction by itself. The first connection stays, for pings and so that its closing is seen.
+type link struct {
+	ctx      context.Context
+	close    context.CancelFunc
+	conn     *transport.Conn
+	report   governance.Report
+	instance string
+	id       [idSize]byte
+	dialled  bool // by this node, which then dials the strands too
+	began    time.Time
+	distance distance
+	traffic  atomic.Uint64 // bytes of frames on conn, both ways
+
+	braid   *braid.Braid
+	far     atomic.Bool  // either side has said so
+	moving  sync.RWMutex // keeps a frame from following kindBraided on conn
+	braided atomic.Bool
+	dialing atomic.Int32 // strands
+	// dialAfter is the link's age before which no strand is dialled, since one has failed.
+	dialAfter atomic.Int64
+	woven     chan struct{} // closed at the first strand
+	weaving   sync.Once
+
+	silence atomic.Int32 // ticks since the last frame came, or -1 while it is being handled
+
+	// The rest is guarded by the mesh's lock.
+	heard        uint64 // pieces of frames and bytes of the braid, at the last tick
+	braidBytes   uint64
+	braidSilence int
+	admittedBy   *governance.Directory // against which the report was last checked
+}
+
+func newLink(ctx context.Context, conn net.Conn, theirs greeting) *link {
+	l := &link{
+		conn: transport.NewConn(conn, maxFrameSize), report: theirs.Report, instance: theirs.Instance,
+		began: time.Now(), woven: make(chan struct{}),
+	}
+	l.ctx, l.close = context.WithCancel(ctx)
+	l.braid = braid.New(l.ctx)
+	context.AfterFunc(l.ctx, func() { _ = l.conn.Close() })
+	return l
+}
+
+func (l *link) send(lane Lane, build func(buffer []byte) []byte) {
+	l.moving.RLock()
+	defer l.moving.RUnlock()
+	if l.braided.Load() {
+		l.braid.Send(int(lane), build)
+		return
+	}
+	l.conn.Send(func(buffer []byte) []byte {
+		before := len(buffer)
+		buffer = build(append(buffer, byte(lane)))
+		l.traffic.Add(uint64(len(buffer) - before))
+		return buffer
+	})
+}
+
+func (l *link) say(kind byte) {
+	l.conn.Send(func(buffer []byte) []byte { return append(buffer, kind) })
+}
+
+func (l *link) ping() {
+	l.conn.Send(func(buffer []byte) []byte {
+		return l.distance.appendPing(append(buffer, kindPing), time.Since(l.began))
+	})
+}
+
+// moveToBraid sends all further frames by the braid. The other side holds them until it has read the last on conn.
+func (l *link) moveToBraid() {
+	l.moving.Lock()
+	defer l.moving.Unlock()
+	l.say(kindBraided)
+	l.braided.Store(true)
+}
+
+func (l *link) room(lane Lane) int {
+	if l.braided.Load() {
+		return l.braid.Room(int(lane))
+	}
+	return max(0, laneBytes-l.conn.Unsent())
+}
+
+func (l *link) full() bool { return l.room(Replicate) == 0 || l.room(Forward) == 0 }
+
+// run hands frames to the handler until the link ends, and returns why if the other side is at fault.
+// When it returns, the handler has no call under way.
+func (l *link) run(handler Handler) error {
+	var parts sync.WaitGroup
+	var broken error
+	parts.Go(func() {
+		select {
+		case <-l.woven:
+			if err := l.braid.Run(l.distance.roundTrip()); l.ctx.Err() == nil {
+				broken = err
+			}
+			l.close()
+		case <-l.ctx.Done():
+		}
+	})
+	err := l.read(handler, sync.OnceFunc(func() {
+		for lane := range braid.Lanes {
+			parts.Go(func() {
+				l.braid.Deliver(lane, maxFrameSize, func(frame []byte) error { return handler.Receive(l.report.Node, Lane(lane), frame) })
+			})
+		}
+	}))
+	l.close()
+	parts.Wait()
+	return errors.Join(err, broken)
+}
+
+func (l *link) read(handler Handler, deliverBraid func()) error {
+	for {
+		frame, ended := l.conn.ReadFrame()
+		var err error
+		switch {
+		case ended != nil:
+			return nil
+		case len(frame) == 0:
+			err = errUnknownFrame
+		case frame[0] < braid.Lanes:
+			l.silence.Store(-1)
+			l.traffic.Add(uint64(len(frame)))
+			err = handler.Receive(l.report.Node, Lane(frame[0]), frame[1:])
+		case frame[0] == kindPing:
+			err = l.distance.takePing(frame[1:], time.Since(l.began), l.traffic.Load())
+		case frame[0] == kindFar:
+			l.far.Store(true)
+		case frame[0] == kindBraided:
+			deliverBraid()
+		default:
+			err = errUnknownFrame
+		}
+		if err != nil {
+			return err
+		}
+		l.silence.Store(0)
+	}
+}
+
+// carry uses conn as a strand until it ends.
+func (l *link) carry(conn net.Conn) {
+	l.weaving.Do(func() { close(l.woven) })
+	l.braid.Carry(conn)
+	// A process that ends closes them all, and any one of those packets can be lost.
+	if l.braided.Load() && l.braid.Strands() == 0 {
+		l.close()
+	}
+}
+
+// silent is called at each tick, and tells whether the link has been silent for too long.
+func (l *link) silent() bool {
+	braidBytes := l.braid.ReceivedBytes()
+	if l.braidSilence++; braidBytes != l.braidBytes || !l.braided.Load() {
+		l.braidBytes, l.braidSilence = braidBytes, 0
+	}
+	silence := l.silence.Load()
+	if heard := l.conn.Pieces() + braidBytes; heard != l.heard && silence > 0 { // a large frame may still be arriving
+		l.silence.CompareAndSwap(silence, 0)
+		l.heard, silence = heard, 0
+	}
+	if silence >= 0 {
+		l.silence.CompareAndSwap(silence, silence+1)
+	}
+	// Pings alone must not keep up a link whose strands carry nothing.
+	return silence >= silentTicks || l.braidSilence >= 2*silentTicks
+}

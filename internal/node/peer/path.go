@@ -1,0 +1,44 @@
+package peer
+
+import "time"
+
+// Path describes the link to a node.
+type Path struct {
+	Node string
+	// RoundTrip is that of the empty path. It is zero until the first ping is answered.
+	RoundTrip   time.Duration
+	Connections int
+	// Limit is the rate that a long link allows itself, in bytes a second with parity and headers. It is zero on a short one.
+	Limit int
+	// Full is for how long in all, since this node started, a lane has had no room.
+	Full time.Duration
+}
+
+// RoundTrip returns the least of the recent round trips to a node. It is zero if there is no link, or no answer yet.
+func (m *Mesh) RoundTrip(to string) time.Duration {
+	if l := m.linkTo(to); l != nil {
+		return l.distance.roundTrip()
+	}
+	return 0
+}
+
+// Paths describes the links that are up, in no order.
+func (m *Mesh) Paths() (paths []Path) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for name, r := range m.remotes {
+		if len(r.links) == 0 {
+			continue
+		}
+		carrier := r.links[len(r.links)-1]
+		path := Path{Node: name, RoundTrip: carrier.distance.roundTrip(), Full: time.Duration(r.fullTicks) * tick}
+		if carrier.braided.Load() {
+			path.Limit = carrier.braid.Limit()
+		}
+		for _, l := range r.links {
+			path.Connections += 1 + l.braid.Strands()
+		}
+		paths = append(paths, path)
+	}
+	return paths
+}

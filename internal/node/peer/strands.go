@@ -1,0 +1,149 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater/internal/daemon"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/transport/braid"
+	"tidewater.example/tidewater/sig"
+)
+
+const (
+	// MaxStrands is the most that a node has on all its links together.
+	MaxStrands = 2048
+	// An idle long link keeps one strand for each tripPerStrand of its round trip, within these bounds. That
+	// is enough for a new leader to reach the peak in two round trips, while more are dialled.
+	tripPerStrand = 4 * time.Millisecond
+	leastStrands  = 8
+	mostWarm      = 32
+	// A strand that is no longer needed is closed every so many ticks, which parity hides.
+	shedTicks   = 5
+	strandRetry = time.Second
+	idSize      = 16
+	// mostAccepted leaves room for strands that the dialling side has given up, unknown to this one.
+	mostAccepted = 2 * braid.MaxStrands
+)
+
+var strandBudget = sync.OnceValue(func() int { return min(MaxStrands, daemon.FileLimit()/4) })
+
+// linkID is a secret of the two processes at the ends of conn. A strand shows it to join their link, so a
+// copy of a node cannot, though it has the node's keys.
+func linkID(conn *tls.Conn) [idSize]byte {
+	state := conn.ConnectionState()
+	id, err := state.ExportKeyingMaterial("EXPERIMENTAL tidewater link", nil, idSize)
+	if err != nil {
+		panic(fmt.Sprintf("exporting from a finished TLS 1.3 handshake: %v", err))
+	}
+	return [idSize]byte(id)
+}
+
+// tendStrands gives each long link the strands that it needs, and moves its frames to them.
+func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range m.remotes {
+		for i, l := range r.links {
+			trip := l.distance.roundTrip()
+			if i == len(r.links)-1 && l.distance.known() && trip >= longTrip && !l.far.Swap(true) {
+				l.say(kindFar)
+			}
+			if !l.far.Load() {
+				continue
+			}
+			have := l.braid.Strands()
+			if have >= leastStrands && !l.braided.Load() {
+				l.moveToBraid()
+			}
+			warm := max(leastStrands, min(int(trip/tripPerStrand), mostWarm, strandBudget()/(2*len(m.remotes))))
+			if wanted := max(warm, l.braid.Wanted()); l.dialled && have <= wanted {
+				m.dialStrands(running, l, wanted-have-int(l.dialing.Load()))
+			} else if l.dialled && shed {
+				l.braid.Shed()
+			}
+		}
+	}
+}
+
+func (m *Mesh) dialStrands(running *sync.WaitGroup, l *link, count int) {
+	if time.Since(l.began) < time.Duration(l.dialAfter.Load()) || l.silence.Load() > pingTicks {
+		return
+	}
+	for range min(count, strandBudget()-int(m.strands.Load())) {
+		m.strands.Add(1)
+		l.dialing.Add(1)
+		running.Go(func() {
+			defer m.strands.Add(-1)
+			conn, err := m.dialStrand(l)
+			l.dialing.Add(-1)
+			if err != nil {
+				l.dialAfter.Store(int64(time.Since(l.began) + strandRetry))
+				return
+			}
+			l.carry(conn)
+		})
+	}
+}
+
+func (m *Mesh) dialStrand(l *link) (*tls.Conn, error) {
+	raw, err := m.connect(l.ctx, m.address(l.report.Node))
+	if err != nil {
+		return nil, err
+	}
+	if err := raw.begin(l.ctx); err != nil {
+		return nil, errors.Join(err, raw.Close())
+	}
+	conn, key, err := m.secure(l.ctx, raw, transport.StrandProtocol)
+	if err != nil {
+		return nil, err
+	}
+	if key != l.report.TLSKey {
+		return nil, errors.Join(errors.New("another node answers at its address"), raw.Close())
+	}
+	defer hangUpLate(l.ctx, conn)()
+	if _, err = conn.Write(l.id[:]); err == nil {
+		_, err = io.ReadFull(conn, make([]byte, 1)) // the other side has found the link
+	}
+	if err != nil {
+		return nil, errors.Join(err, raw.Close())
+	}
+	return conn, nil
+}
+
+// AcceptStrand adds a connection to the link that it names, and returns when it ends. The caller closes it.
+func (m *Mesh) AcceptStrand(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
+	var id [idSize]byte
+	inTime := hangUpLate(ctx, conn)
+	_, err := io.ReadFull(conn, id[:])
+	inTime()
+	l := m.linkWith(key, id)
+	if err != nil || l == nil {
+		return
+	}
+	defer m.strands.Add(-1)
+	if int(m.strands.Add(1)) > strandBudget() || l.braid.Strands() >= mostAccepted {
+		return
+	}
+	if _, err := conn.Write([]byte{1}); err == nil {
+		l.carry(conn)
+	}
+}
+
+func (m *Mesh) linkWith(key sig.PublicKey, id [idSize]byte) *link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range m.remotes {
+		for _, l := range r.links {
+			if l.report.TLSKey == key && l.id == id {
+				return l
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+// Package braid carries frames over a long path that loses packets, without waiting for the lost ones.
+//
+// One TCP connection stops for a round trip at each loss, and then halves its rate. A braid deals its packets
+// out over many connections, its strands. Each lane's bytes are cut into pieces of one packet, which leave at
+// once. The pieces of a few milliseconds make a block, and parity follows them on other strands. So the other
+// side rebuilds what a stalled strand holds back, and a quiet lane pays for a few small packets only.
+//
+// Within a lane, frames arrive in order and once, for as long as the braid is open. Strands may come and go.
+package braid
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/internal/wake"
+)
+
+const (
+	// Lanes is how many streams a braid has. The first passes the others, which share the rest evenly.
+	Lanes = 3
+	// MaxStrands is the most that a braid asks for.
+	MaxStrands = 128
+
+	frameLengthSize = 4
+	// A lane has room while its queue would leave within queueTime, and is under maxRoom.
+	queueTime = 200 * time.Millisecond
+	maxRoom   = 1 << 20
+	// A braid with this much unsent in a lane is closed, so that it cannot hold memory.
+	maxUnsentBytes = 64 << 20
+)
+
+var errBacklog = errors.New("too much is waiting to be sent to it")
+
+// Braid is safe for concurrent use.
+type Braid struct {
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+	began time.Time
+	work  wake.Signal // for the sender
+
+	changing sync.Mutex
+	strands  atomic.Pointer[[]*strand]
+	queues   [Lanes]queue
+	in       receiver
+
+	reported  atomic.Pointer[report] // the newest, until the sender takes it
+	news      atomic.Bool            // shards have come since the last report left
+	wanted    atomic.Int64
+	limit     atomic.Int64
+	sentBytes atomic.Uint64
+}
+
+// A queue holds a lane's frames until the sender takes them.
+type queue struct {
+	mu     sync.Mutex
+	frames []byte
+	unsent atomic.Int64 // bytes, here and with the sender
+}
+
+// take returns rest and then the queued frames, in buffer if it is not too large to keep.
+func (q *queue) take(rest, buffer []byte) []byte {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if cap(buffer) > 2*maxRoom {
+		buffer = nil
+	}
+	buffer = append(append(buffer[:0], rest...), q.frames...)
+	if q.frames = q.frames[:0]; cap(q.frames) > 2*maxRoom {
+		q.frames = nil
+	}
+	return buffer
+}
+
+// New returns a braid with no strands. It closes when ctx ends.
+func New(ctx context.Context) *Braid {
+	b := &Braid{began: time.Now(), work: wake.New()}
+	b.ctx, b.fail = context.WithCancelCause(ctx)
+	b.strands.Store(new([]*strand))
+	b.limit.Store(startRate)
+	b.in.delay = noDelay
+	for lane := range b.in.inboxes {
+		b.in.inboxes[lane].filled = wake.New()
+	}
+	return b
+}
+
+func (b *Braid) now() time.Duration { return time.Since(b.began) }
+
+// Run sends until the braid closes, and returns why it did. roundTrip is that of the empty path.
+func (b *Braid) Run(roundTrip time.Duration) error {
+	b.send(roundTrip)
+	return context.Cause(b.ctx)
+}
+
+// Carry uses conn as a strand until it or the braid ends, and closes it.
+func (b *Braid) Carry(conn net.Conn) {
+	s := newStrand(conn)
+	defer s.close()
+	defer context.AfterFunc(b.ctx, s.close)()
+	b.change(func(strands []*strand) []*strand { return append(strands, s) })
+	defer b.change(func(strands []*strand) []*strand {
+		return slices.DeleteFunc(strands, func(other *strand) bool { return other == s })
+	})
+	if err := b.read(s); err != nil {
+		b.fail(err)
+	}
+}
+
+func (b *Braid) change(edit func([]*strand) []*strand) {
+	b.changing.Lock()
+	defer b.changing.Unlock()
+	strands := edit(slices.Clone(*b.strands.Load()))
+	b.strands.Store(&strands)
+}
+
+// Shed closes the newest strand. What it was carrying is rebuilt or sent again.
+func (b *Braid) Shed() {
+	if strands := *b.strands.Load(); len(strands) > 0 {
+		strands[len(strands)-1].close()
+	}
+}
+
+// Send queues the frame that build appends to its argument. It never waits for the network.
+func (b *Braid) Send(lane int, build func(buffer []byte) []byte) {
+	if b.ctx.Err() != nil {
+		return
+	}
+	q := &b.queues[lane]
+	q.mu.Lock()
+	start := len(q.frames)
+	q.frames = build(append(q.frames, 0, 0, 0, 0))
+	size := int64(len(q.frames) - start)
+	binary.BigEndian.PutUint32(q.frames[start:], uint32(size-frameLengthSize))
+	unsent := q.unsent.Add(size)
+	q.mu.Unlock()
+	if unsent > maxUnsentBytes {
+		b.fail(errBacklog)
+	}
+	b.work.Raise()
+}
+
+// Room returns how many more bytes a lane takes without a long wait.
+func (b *Braid) Room(lane int) int {
+	return int(max(0, min(maxRoom, int64(float64(b.limit.Load())*queueTime.Seconds()))-b.queues[lane].unsent.Load()))
+}
+
+// Unsent returns the bytes that wait in a lane.
+func (b *Braid) Unsent(lane int) int { return int(b.queues[lane].unsent.Load()) }
+
+// Strands returns how many there are.
+func (b *Braid) Strands() int { return len(*b.strands.Load()) }
+
+// Wanted returns how many strands the last minute's traffic calls for, in the busier direction.
+func (b *Braid) Wanted() int {
+	b.in.mu.Lock()
+	defer b.in.mu.Unlock()
+	return max(int(b.wanted.Load()), int(min(b.in.newest.wanted, MaxStrands)))
+}
+
+// Limit returns the rate limit, in bytes a second with parity and headers.
+func (b *Braid) Limit() int { return int(b.limit.Load()) }
+
+// SentBytes returns how much has been sent, with parity and headers.
+func (b *Braid) SentBytes() uint64 { return b.sentBytes.Load() }
+
+// ReceivedBytes is SentBytes for the other direction. It grows several times a second while the other side runs.
+func (b *Braid) ReceivedBytes() uint64 {
+	b.in.mu.Lock()
+	defer b.in.mu.Unlock()
+	return b.in.received
+}

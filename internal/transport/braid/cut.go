@@ -1,0 +1,138 @@
+package braid
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+const (
+	// A lane sends a piece that is not full at most this often, so that many small frames share a packet.
+	gatherTime = time.Millisecond
+	// blockTime is how long a block stays open, and so how long a lost piece waits for its parity.
+	blockTime = 5 * time.Millisecond
+	// A lane runs at most this far ahead of the other side's handler, and of the first block that it lacks.
+	windowBytes  = 16 << 20
+	windowBlocks = 4096
+
+	never = time.Duration(1<<63 - 1)
+)
+
+// A cutter turns one lane's bytes into shards, and keeps them until the other side has them.
+type cutter struct {
+	uncut []byte
+	due   []leaving
+	// blocks are those from first on. The last may be open.
+	blocks        []*sentBlock
+	first         uint64
+	open          *sentBlock
+	gatherUntil   time.Duration
+	cut, consumed uint64 // bytes
+}
+
+type sentBlock struct {
+	number   uint64
+	bodies   [][]byte
+	data     int // zero while it is open
+	closesAt time.Duration
+	unsent   int
+	sentAt   time.Duration // of the latest shard
+}
+
+// leaving is a shard that waits for a strand.
+type leaving struct {
+	block *sentBlock
+	index int
+}
+
+// A shape says how blocks are to be made just now.
+type shape struct {
+	data   int // at most
+	parity func(data int) int
+}
+
+// prepare makes a shard due if it can. If none is, it returns when one will be, short of new bytes or a report.
+func (c *cutter) prepare(now time.Duration, s shape) (wake time.Duration) {
+	if len(c.due) > 0 {
+		return now
+	}
+	may := len(c.uncut) > 0 && c.cut-c.consumed < windowBytes && (c.open != nil || len(c.blocks) < windowBlocks)
+	full := may && len(c.uncut) >= pieceBytes
+	switch {
+	// Behind a backlog a block is filled however long that takes, since parity would only lengthen the wait.
+	case c.open != nil && (len(c.open.bodies) >= s.data || now >= c.open.closesAt && !full):
+		c.close(s.parity(len(c.open.bodies)))
+		return now
+	case full || may && now >= c.gatherUntil:
+		c.cutPiece(now)
+		return now
+	}
+	wake = never
+	if may {
+		wake = c.gatherUntil
+	}
+	if c.open != nil {
+		wake = min(wake, c.open.closesAt)
+	}
+	return wake
+}
+
+func (c *cutter) cutPiece(now time.Duration) {
+	if c.open == nil {
+		c.open = &sentBlock{number: c.first + uint64(len(c.blocks)), closesAt: now + blockTime}
+		c.blocks = append(c.blocks, c.open)
+	}
+	size := min(len(c.uncut), pieceBytes)
+	if size < pieceBytes {
+		c.gatherUntil = now + gatherTime
+	}
+	body := binary.BigEndian.AppendUint16(make([]byte, 0, lengthSize+size), uint16(size))
+	c.open.bodies = append(c.open.bodies, append(body, c.uncut[:size]...))
+	c.uncut, c.cut = c.uncut[size:], c.cut+uint64(size)
+	c.queue(c.open, len(c.open.bodies)-1)
+}
+
+func (c *cutter) close(parity int) {
+	b := c.open
+	c.open, b.data = nil, len(b.bodies)
+	b.bodies = append(b.bodies, parityOf(b.bodies, parity)...)
+	c.queue(b, b.data)
+}
+
+// queue makes a block's shards due, from the given one on.
+func (c *cutter) queue(b *sentBlock, from int) {
+	for i := from; i < len(b.bodies); i++ {
+		c.due = append(c.due, leaving{b, i})
+		b.unsent++
+	}
+}
+
+// pop returns the first shard that is due.
+func (c *cutter) pop(lane int, now time.Duration) shard {
+	b, index := c.due[0].block, c.due[0].index
+	if len(c.due) == 1 {
+		c.due = c.due[:0]
+	} else {
+		c.due = c.due[1:]
+	}
+	b.unsent, b.sentAt = b.unsent-1, now
+	s := shard{lane: lane, stamp: now, block: b.number, index: index, body: b.bodies[index]}
+	if b.data > 0 && index >= b.data {
+		s.data, s.parity = b.data, len(b.bodies)-b.data
+	}
+	return s
+}
+
+// acknowledge forgets the blocks that have arrived, and sends again those that left before overdue and have not.
+// TCP mends a lost packet by itself. This is for strands that have died, or are backing off for seconds.
+func (c *cutter) acknowledge(p *progress, overdue time.Duration) {
+	for c.first < p.next && len(c.blocks) > 0 && c.blocks[0] != c.open {
+		c.blocks[0] = nil
+		c.blocks, c.first = c.blocks[1:], c.first+1
+	}
+	c.consumed = max(c.consumed, min(p.consumed, c.cut))
+	for _, b := range c.blocks[:min(len(c.blocks), reportedBlocks)] {
+		if b != c.open && b.unsent == 0 && b.sentAt < overdue && !p.has(b.number) {
+			c.queue(b, 0)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package braid
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// noDelay is a report's delay if nothing has come since the last.
+const noDelay = 10 * 365 * 24 * time.Hour
+
+// receiver is what the readers of the strands share.
+type receiver struct {
+	mu         sync.Mutex
+	assemblers [Lanes]assembler
+	inboxes    [Lanes]inbox
+	echo       time.Duration
+	delay      time.Duration
+	received   uint64
+	newest     report
+}
+
+// An inbox holds the pieces of a lane that are in order, until its handler takes them.
+type inbox struct {
+	pieces   [][]byte
+	passed   uint64 // bytes
+	consumed atomic.Uint64
+	filled   wake.Signal
+}
+
+// read takes a strand's packets. It returns nil when the strand ends, and an error only for a broken rule.
+func (b *Braid) read(s *strand) error {
+	in := bufio.NewReaderSize(s.conn, lengthSize+maxPacketBytes)
+	for {
+		length, _ := in.Peek(lengthSize)
+		if len(length) < lengthSize {
+			return nil
+		}
+		size := lengthSize + int(binary.BigEndian.Uint16(length))
+		if size == lengthSize || size > lengthSize+maxPacketBytes {
+			return errMalformed
+		}
+		packet, _ := in.Peek(size)
+		if len(packet) < size {
+			return nil
+		}
+		if err := b.receive(packet[lengthSize:]); err != nil {
+			return err
+		}
+		_, _ = in.Discard(size) // it has been peeked at
+	}
+}
+
+func (b *Braid) receive(packet []byte) error {
+	if packet[0] == reportKind {
+		return b.receiveReport(packet)
+	}
+	s, err := parseShard(packet)
+	if err != nil {
+		return err
+	}
+	s.body = bytes.Clone(s.body)
+	b.in.mu.Lock()
+	defer b.in.mu.Unlock()
+	b.in.note(b.now(), s.stamp, len(packet))
+	b.tell()
+	box := &b.in.inboxes[s.lane]
+	if box.passed-box.consumed.Load() > 2*windowBytes {
+		return errOverrun
+	}
+	return b.in.assemblers[s.lane].add(s, func(piece []byte) {
+		box.pieces, box.passed = append(box.pieces, piece), box.passed+uint64(len(piece))
+		box.filled.Raise()
+	})
+}
+
+func (b *Braid) receiveReport(packet []byte) error {
+	r, err := parseReport(packet)
+	if err != nil {
+		return err
+	}
+	b.in.mu.Lock()
+	defer b.in.mu.Unlock()
+	b.in.note(b.now(), r.stamp, len(packet))
+	if r.stamp > b.in.newest.stamp {
+		b.in.newest = r
+		b.reported.Store(&r)
+		b.work.Raise()
+	}
+	return nil
+}
+
+func (r *receiver) note(now, stamp time.Duration, size int) {
+	r.received += uint64(lengthSize + size + headerBytes)
+	r.delay = min(r.delay, now-stamp)
+	r.echo = max(r.echo, stamp)
+}
+
+// tell sees to it that the other side gets a report soon.
+func (b *Braid) tell() {
+	if !b.news.Load() && !b.news.Swap(true) {
+		b.work.Raise()
+	}
+}
+
+func (b *Braid) report() report {
+	b.in.mu.Lock()
+	defer b.in.mu.Unlock()
+	r := report{stamp: b.now(), echo: b.in.echo, delay: b.in.delay, received: b.in.received}
+	for lane := range r.lanes {
+		r.lanes[lane] = b.in.assemblers[lane].progress(b.in.inboxes[lane].consumed.Load())
+	}
+	b.in.delay = noDelay
+	b.news.Store(false)
+	return r
+}
+
+// Deliver hands one lane's frames to handle, in order, until the braid closes. An error closes it.
+// The frames are the handler's to keep. While it is slow, only its own lane waits.
+func (b *Braid) Deliver(lane, maxFrame int, handle func(frame []byte) error) {
+	stream := &laneReader{braid: b, box: &b.in.inboxes[lane]}
+	var length [frameLengthSize]byte
+	for b.ctx.Err() == nil {
+		if _, err := io.ReadFull(stream, length[:]); err != nil {
+			return
+		}
+		size := int64(binary.BigEndian.Uint32(length[:]))
+		if size > int64(maxFrame) {
+			b.fail(transport.ErrFrameTooLarge)
+			return
+		}
+		frame := make([]byte, size)
+		if _, err := io.ReadFull(stream, frame); err != nil {
+			return
+		}
+		if err := handle(frame); err != nil {
+			b.fail(err)
+		}
+	}
+}
+
+// laneReader reads an inbox as a stream.
+type laneReader struct {
+	braid  *Braid
+	box    *inbox
+	pieces [][]byte
+	at     int
+}
+
+func (r *laneReader) Read(p []byte) (int, error) {
+	for r.at == len(r.pieces) {
+		select {
+		case <-r.box.filled:
+		case <-r.braid.ctx.Done():
+			return 0, io.EOF
+		}
+		r.braid.in.mu.Lock()
+		r.pieces, r.box.pieces, r.at = r.box.pieces, r.pieces[:0], 0
+		r.braid.in.mu.Unlock()
+	}
+	n := copy(p, r.pieces[r.at])
+	if r.pieces[r.at] = r.pieces[r.at][n:]; len(r.pieces[r.at]) == 0 {
+		r.pieces[r.at] = nil
+		r.at++
+	}
+	r.box.consumed.Add(uint64(n))
+	return n, nil
+}

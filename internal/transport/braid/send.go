@@ -1,0 +1,167 @@
+package braid
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+const (
+	// Reports go at reportTime while shards come, and otherwise at idleReportTime, to show that the link lives.
+	reportTime     = 50 * time.Millisecond
+	idleReportTime = 200 * time.Millisecond
+	// headerBytes is what TLS, TCP and IP add to a packet.
+	headerBytes = 74
+	// The accepted chances that a block has to wait for TCP. A wait in the first lane could cause an election.
+	controlRisk = 1e-6
+	dataRisk    = 2e-4
+	// packetsPerStrand in one round trip fit the window that TCP keeps when it loses one packet in a hundred.
+	packetsPerStrand = 6
+	// wantMemory is for how long strands are kept after the traffic that needed them.
+	wantMemory = time.Minute
+)
+
+// sender is the state of the one goroutine that writes to the strands.
+type sender struct {
+	braid      *Braid
+	pacer      pacer
+	cutters    [Lanes]cutter
+	taken      [Lanes][]byte // the buffers that the cutters are cutting
+	shapes     [Lanes]shape
+	turn       int // among strands
+	favoured   int // among the lanes after the first
+	packet     []byte
+	reportedAt time.Duration
+	wanted     int
+	wantedAt   time.Duration
+}
+
+func (b *Braid) send(roundTrip time.Duration) {
+	s := &sender{braid: b, pacer: newPacer(roundTrip)}
+	for lane := range s.shapes {
+		s.shapes[lane].parity = func(data int) int {
+			stalled := s.pacer.stalled(b.Strands())
+			if lane == 0 {
+				return parityFor(data, stalled, controlRisk, 6)
+			}
+			return parityFor(data, stalled, dataRisk, min(maxParity, 2+data/3))
+		}
+	}
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for b.ctx.Err() == nil {
+		now := b.now()
+		wake := s.step(now)
+		if wake <= now {
+			continue
+		}
+		timer.Reset(wake - now)
+		select {
+		case <-timer.C:
+		case <-b.work:
+		case <-b.ctx.Done():
+		}
+	}
+}
+
+// step sends at most one shard, from the first lane if it has one, and returns when to step again.
+func (s *sender) step(now time.Duration) (wake time.Duration) {
+	if r := s.braid.reported.Swap(nil); r != nil {
+		s.observe(now, r)
+	}
+	wake = s.report(now)
+	for i := range Lanes {
+		lane := i
+		if i > 0 {
+			lane = 1 + (i+s.favoured)%(Lanes-1)
+		}
+		if wake = min(wake, s.stepLane(now, lane)); wake <= now {
+			s.favoured = (s.favoured + i) % (Lanes - 1)
+			break
+		}
+	}
+	return wake
+}
+
+func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
+	c, q := &s.cutters[lane], &s.braid.queues[lane]
+	if len(c.uncut) < pieceBytes && q.unsent.Load() > int64(len(c.uncut)) {
+		s.taken[lane] = q.take(c.uncut, s.taken[lane])
+		c.uncut = s.taken[lane]
+	}
+	s.shapes[lane].data = max(1, min(maxData, s.braid.Strands()*3/5))
+	before := c.cut
+	wake = c.prepare(now, s.shapes[lane])
+	q.unsent.Add(-int64(c.cut - before))
+	if len(c.due) == 0 {
+		return wake
+	}
+	if lane > 0 { // the first lane counts against the limit, but never waits for it
+		if at := s.pacer.allowedAt(now); at > now {
+			return max(at, now+gatherTime)
+		}
+	}
+	block := c.due[0].block
+	to := s.pick(now, lane, block)
+	if to == nil {
+		s.want(now, s.braid.Strands()+s.braid.Strands()/2)
+		return now + gatherTime
+	}
+	to.carries[lane] = block
+	next := c.pop(lane, now)
+	s.write(now, to, next.append(append(s.packet[:0], 0, 0)))
+	return now
+}
+
+func (s *sender) write(now time.Duration, to *strand, packet []byte) {
+	s.packet = packet
+	binary.BigEndian.PutUint16(packet, uint16(len(packet)-lengthSize))
+	if _, err := to.conn.Write(packet); err != nil {
+		to.close()
+	}
+	s.pacer.sent(now, len(packet)+headerBytes)
+	s.braid.sentBytes.Add(uint64(len(packet) + headerBytes))
+}
+
+// report sends one if it is due, and returns when the next is.
+func (s *sender) report(now time.Duration) time.Duration {
+	due := s.reportedAt + idleReportTime
+	if s.braid.news.Load() {
+		due = s.reportedAt + reportTime
+	}
+	if now < due {
+		return due
+	}
+	to := s.pick(now, 0, nil)
+	if to == nil {
+		return now + s.pacer.roundTrip/32 + gatherTime
+	}
+	s.want(now, int(s.pacer.perTrip/packetsPerStrand))
+	r := s.braid.report()
+	r.wanted, s.reportedAt = uint64(s.wanted), now
+	s.write(now, to, r.append(append(s.packet[:0], 0, 0)))
+	return now + reportTime
+}
+
+func (s *sender) want(now time.Duration, strands int) {
+	if strands = min(strands, MaxStrands); strands >= s.wanted || now-s.wantedAt > wantMemory {
+		s.wanted, s.wantedAt = strands, now
+		s.braid.wanted.Store(int64(strands))
+	}
+}
+
+func (s *sender) observe(now time.Duration, r *report) {
+	if r.echo <= 0 || r.echo > now {
+		return
+	}
+	if r.delay != noDelay {
+		s.pacer.observe(now, r)
+	}
+	s.braid.limit.Store(int64(s.pacer.limit))
+	// A block is overdue when packets that left well after it have come. That of the first lane is sent again
+	// at once. The others are large, and wait until TCP has had its try.
+	patience := 4 * blockTime
+	for lane := range s.cutters {
+		s.cutters[lane].acknowledge(&r.lanes[lane], r.echo-patience)
+		patience = 4*blockTime + 2*s.pacer.roundTrip
+	}
+}
