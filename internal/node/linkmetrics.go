@@ -7,8 +7,11 @@ import (
 )
 
 // collectLinks reports each link that is up, under the name of the node at its other end.
-func collectLinks(out chan<- prometheus.Metric, paths []peer.Path) {
-	for _, path := range paths {
+func collectLinks(out chan<- prometheus.Metric, mesh *peer.Mesh) {
+	for _, path := range mesh.Paths() {
+		if mesh.Register.Retired(path.Node) {
+			continue // nothing about it calls for an alert
+		}
 		report := func(name, help string, kind prometheus.ValueType, value float64) {
 			out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_link_"+name, help, nil, prometheus.Labels{"peer": path.Node}), kind, value)
 		}

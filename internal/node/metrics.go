@@ -62,7 +62,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("history_voters", "All voters, for comparison with tidewater_history_copies.", uint64(history.Voters), nil)
 	}
 	if s != nil {
-		collectLinks(out, s.mesh.Paths())
+		collectLinks(out, s.mesh)
 	}
 	for _, p := range status.Peers {
 		if status.Leader != status.Name || c.register.Retired(p.Name) {
