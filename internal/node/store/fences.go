@@ -36,7 +36,19 @@ func (w *fenceWriter) appendTo(b []byte) []byte {
 }
 
 // fences finds the blocks of a table.
-type fences struct{ lists, offsets []byte }
+type fences struct {
+	lists, offsets []byte
+	// A search bisects eight bytes of each group's first key, those after the prefix that all share. They lie close
+	// together, where the keys themselves cost two cache misses a step.
+	prefix []byte
+	digits []uint64
+}
+
+func digitsOf(rest []byte) uint64 {
+	var b [8]byte
+	copy(b[:], rest)
+	return binary.BigEndian.Uint64(b[:])
+}
 
 func parseFences(b []byte) (fences, bool) {
 	if len(b) < 8 {
@@ -46,30 +58,49 @@ func parseFences(b []byte) (fences, bool) {
 	if split > len(b)-8 || (len(b)-split)%4 != 0 {
 		return fences{}, false
 	}
-	f := fences{b[:split], b[split:]}
+	f := fences{lists: b[:split], offsets: b[split:]}
 	for i := range f.groups() {
 		if f.offset(i) >= f.offset(i+1) || f.offset(i+1) > split || itemAt(f.group(i), 0).end() > len(f.group(i)) {
 			return fences{}, false
 		}
 	}
+	f.digits, f.prefix = make([]uint64, f.groups()-1), f.firstKey(f.groups()-1)
+	for i := range f.digits {
+		f.prefix = f.prefix[:commonPrefix(f.prefix, f.firstKey(i+1))]
+	}
+	for i := range f.digits {
+		f.digits[i] = digitsOf(f.firstKey(i + 1)[len(f.prefix):])
+	}
 	return f, true
 }
 
-func (f fences) groups() int { return len(f.offsets)/4 - 1 }
+// groupOf returns the last group whose first key is at most key, or else the first.
+func (f *fences) groupOf(key []byte) int {
+	rest, shares := bytes.CutPrefix(key, f.prefix)
+	if !shares {
+		return max(0, bytes.Compare(key, f.prefix)) * len(f.digits)
+	}
+	digits := digitsOf(rest)
+	return sort.Search(len(f.digits), func(i int) bool {
+		return f.digits[i] > digits || f.digits[i] == digits && bytes.Compare(f.firstKey(i+1), key) > 0
+	})
+}
 
-func (f fences) offset(i int) int { return int(binary.LittleEndian.Uint32(f.offsets[4*i:])) }
+func (f *fences) groups() int { return len(f.offsets)/4 - 1 }
 
-func (f fences) group(i int) []byte { return f.lists[f.offset(i):f.offset(i+1)] }
+func (f *fences) offset(i int) int { return int(binary.LittleEndian.Uint32(f.offsets[4*i:])) }
 
-func (f fences) firstKey(group int) []byte {
+func (f *fences) group(i int) []byte { return f.lists[f.offset(i):f.offset(i+1)] }
+
+func (f *fences) firstKey(group int) []byte {
 	list := f.group(group)
 	first := itemAt(list, 0)
 	return list[first.rest:first.value]
 }
 
 // find returns the only block that can hold a key. It has no pages if the fences are malformed.
-func (f fences) find(key []byte) (page, pages int) {
-	group := sort.Search(f.groups()-1, func(i int) bool { return bytes.Compare(f.firstKey(i+1), key) > 0 })
+func (f *fences) find(key []byte) (page, pages int) {
+	group := f.groupOf(key)
 	list := f.group(group)
 	count, fence, _ := seek(list, key)
 	if count == 0 {
