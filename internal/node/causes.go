@@ -18,6 +18,7 @@ var checks = []func(*session, *protocol.Causes){
 	(*session).checkRelease,
 	(*session).checkStanding,
 	(*session).checkProgress,
+	(*session).checkForwarding,
 	(*session).checkTwins,
 	(*session).checkClock,
 	(*session).checkHistory,
@@ -108,5 +109,13 @@ func (s *session) checkProgress(causes *protocol.Causes) {
 			culprits = "entries are not being stored by " + strings.Join(v.Stalled, ", ")
 		}
 		causes.Add(protocol.CauseCommitStalled, "an entry has waited %v to commit: %s", wait.Round(time.Second), culprits)
+	}
+}
+
+// checkForwarding finds a leader, or a link, that passes over this node's clients.
+func (s *session) checkForwarding(causes *protocol.Causes) {
+	if wait := s.server.Unanswered(); wait > time.Second {
+		causes.Add(protocol.CauseUnanswered, "for %v leader %s has taken none of the writes that it forwards, while others commit",
+			wait.Round(time.Second), s.pipeline.Standing().Leader)
 	}
 }

@@ -11,12 +11,11 @@ const (
 	maxKept  = 2048 // a whole proof, and little for a connection to remember
 )
 
-// Abridgers is what either end of a connection remembers of the last abridged reply, and of the last such preview.
+// Abridgers is what either end of a connection remembers of the last abridged reply.
 //
 // A proof is most of a reply and comes last in it, and those of nearby positions end in the same hashes. So
-// a frame leaves out the bytes with which the last of its kind ended too. The kinds are kept apart, since
-// previews run a round trip ahead of replies.
-type Abridgers struct{ reply, preview ending }
+// a frame leaves out the bytes with which the last one ended too.
+type Abridgers struct{ last ending }
 
 // ending is the last bytes of a body.
 type ending []byte
@@ -34,13 +33,10 @@ func (e ending) shared(body []byte) (size int) {
 	return size
 }
 
-// Append appends the abridged form of a KindReply or KindPreview frame.
-func (a *Abridgers) Append(b []byte, kind Kind, call uint64, reply *WriteReply) []byte {
-	last, abridged := &a.reply, KindAbridgedReply
-	if kind == KindPreview {
-		last, abridged = &a.preview, KindAbridgedPreview
-	}
-	b = Begin(b, abridged, call)
+// Append appends the abridged form of a KindReply frame.
+func (a *Abridgers) Append(b []byte, call uint64, reply *WriteReply) []byte {
+	last := &a.last
+	b = Begin(b, KindAbridgedReply, call)
 	start := len(b)
 	b = reply.Append(b)
 	kept := last.shared(b[start:])
@@ -50,15 +46,11 @@ func (a *Abridgers) Append(b []byte, kind Kind, call uint64, reply *WriteReply) 
 
 // Restore returns the frame that an abridged one stands for, and any other as it is.
 func (a *Abridgers) Restore(f Frame) (Frame, error) {
-	var last *ending
-	switch f.Kind {
-	case KindAbridgedReply:
-		last, f.Kind = &a.reply, KindReply
-	case KindAbridgedPreview:
-		last, f.Kind = &a.preview, KindPreview
-	default:
+	if f.Kind != KindAbridgedReply {
 		return f, nil
 	}
+	last := &a.last
+	f.Kind = KindReply
 	head := len(f.Body) - keptSize
 	if head < 0 {
 		return f, errors.New("an abridged frame is cut short")

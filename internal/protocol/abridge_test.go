@@ -16,26 +16,24 @@ func TestAbridgedFramesComeBackWholeAndSaveHalf(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var node, client Abridgers
 	var whole, sent int
-	for position := uint64(90_000); position < 99_000; position += 1 + random.Uint64N(20) {
-		for kind, at := range map[Kind]uint64{KindReply: position - 2000, KindPreview: position} {
-			proof, err := merkle.ProveRange(&tree, at, at+1, at/1000*1000+1000)
-			if err != nil {
-				t.Fatal(err)
-			}
-			reply := &WriteReply{Size: at, Results: []Result{{Position: at, Header: make([]byte, 90)}}, Proof: proof}
-			if random.IntN(100) == 0 {
-				reply = &WriteReply{Results: []Result{{Outcome: Refused, Reason: string(make([]byte, random.IntN(2*maxKept)))}}}
-			}
-			data := node.Append([]byte("earlier"), kind, at, reply)[len("earlier"):]
-			frame, err := ParseFrame(data)
-			if err == nil {
-				frame, err = client.Restore(frame)
-			}
-			if err != nil || frame.Kind != kind || frame.Call != at || !bytes.Equal(frame.Body, reply.Append(nil)) {
-				t.Fatalf("position %d came back as %+v: %v", at, frame, err)
-			}
-			whole, sent = whole+len(frame.Body), sent+len(data)
+	for at := uint64(90_000); at < 99_000; at += 1 + random.Uint64N(20) {
+		proof, err := merkle.ProveRange(&tree, at, at+1, at/1000*1000+1000)
+		if err != nil {
+			t.Fatal(err)
 		}
+		reply := &WriteReply{Size: at, Results: []Result{{Position: at, Header: make([]byte, 90)}}, Proof: proof}
+		if random.IntN(100) == 0 {
+			reply = &WriteReply{Results: []Result{{Outcome: Refused, Reason: string(make([]byte, random.IntN(2*maxKept)))}}}
+		}
+		data := node.Append([]byte("earlier"), at, reply)[len("earlier"):]
+		frame, err := ParseFrame(data)
+		if err == nil {
+			frame, err = client.Restore(frame)
+		}
+		if err != nil || frame.Kind != KindReply || frame.Call != at || !bytes.Equal(frame.Body, reply.Append(nil)) {
+			t.Fatalf("position %d came back as %+v: %v", at, frame, err)
+		}
+		whole, sent = whole+len(frame.Body), sent+len(data)
 	}
 	if 10*sent > 6*whole {
 		t.Errorf("%d bytes were sent for %d", sent, whole)

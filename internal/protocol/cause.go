@@ -42,6 +42,7 @@ const (
 	CauseCommitStalled  CauseCode = "commit-stalled"
 	CauseStuck          CauseCode = "stuck"
 	CauseHistoryPartial CauseCode = "history-partial"
+	CauseUnanswered     CauseCode = "unanswered"
 	CauseTwin           CauseCode = "twin"
 	CauseClockJump      CauseCode = "clock-jump"
 	CauseClockLeap      CauseCode = "clock-leap"
@@ -63,6 +64,7 @@ var levels = map[CauseCode]Level{
 	CauseStuck:          Halted,
 	CauseClockLeap:      Halted,
 	CauseHistoryPartial: Unready,
+	CauseUnanswered:     Warning,
 	CauseTwin:           Warning,
 	CauseClockJump:      Warning,
 }

@@ -47,10 +47,10 @@ const (
 	KindConsistency                 // JSON: Consistency, ConsistencyReply
 	KindDirectory                   // no body; JSON: DirectoryReply
 	KindStatus                      // no body; JSON: Status
-	KindPreviews                    // no bodies; asks for KindPreview frames on this connection
-	KindSignature                   // AskSignature, a signature
-	KindAbridge                     // no bodies; asks for the answers to writes on this connection to be abridged
-	KindEvents                      // Events, EventsReply
+	_                               // this number and the next are not used again
+	_
+	KindAbridge // no bodies; asks for the answers to writes on this connection to be abridged
+	KindEvents  // Events, EventsReply
 )
 
 // What a node sends.
@@ -60,14 +60,10 @@ const (
 	// KindCertificate has call number 0 and an entry.Certificate. The proofs in every later WriteReply
 	// on the connection lead to it, until the next one.
 	KindCertificate
-	// KindPartial is to previews what KindCertificate is to replies. It has too few signatures.
-	KindPartial
-	// KindPreview may come before the answer to a KindWrite call. It is a WriteReply in which every write
-	// that has no new entry is Unknown, and it proves nothing until its certificate is whole.
-	KindPreview
-	// KindAbridgedReply and KindAbridgedPreview stand for a KindReply to a write, and a KindPreview. See Abridgers.
+	_
+	_
+	// KindAbridgedReply stands for a KindReply to a write. See Abridgers.
 	KindAbridgedReply
-	KindAbridgedPreview
 )
 
 // Body is anything that can follow a frame's kind and call number.
@@ -92,7 +88,7 @@ func ParseFrame(b []byte) (Frame, error) {
 	return f, r.Finish("frame")
 }
 
-// ParseCertificate parses the body of a KindCertificate or KindPartial frame.
+// ParseCertificate parses the body of a KindCertificate frame.
 func ParseCertificate(b []byte) (*entry.Certificate, error) {
 	r := entry.NewReader(b)
 	c := r.Certificate()

@@ -56,7 +56,6 @@ var formats = []struct {
 	{&Watch{outlook, time.Second}, reparse(ParseWatch)},
 	{&Pulse{outlook, 99}, reparse(ParsePulse)},
 	{&Failure{CodeNoLeader, "why", "n2"}, reparse(byValue(ParseFailure))},
-	{AskSignature(1 << 40), reparse(ParseAskSignature)},
 	{certificate, reparse(byValue(ParseCertificate))},
 }
 

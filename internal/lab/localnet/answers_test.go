@@ -64,7 +64,7 @@ func TestMemberThatHasLeftCanPassItsBillsOnButNotFollowTheLedger(t *testing.T) {
 	check(t, scan(trade.ListPrefix(trade.Held, "insurer3")))
 	must(former.Entries(within(t), client.Query{Member: "insurer3"}))(t)
 	must(former.Receipt(within(t), own))(t)
-	// A preview can give it a receipt before any node has committed that position, so no refusal may rest on that.
+	// Another node can give it a receipt before this one has committed that position, so no refusal may rest on that.
 	if _, err := former.Receipt(within(t), others+1000); client.ResultOf(err) != client.NotNow {
 		t.Errorf("asking for a position that is not committed: %v", err)
 	}

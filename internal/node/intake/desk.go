@@ -61,6 +61,10 @@ type Desk struct {
 	chosenAt time.Duration // when that changed, or last had been lost
 	ledAt    time.Duration // when the node last knew a leader
 
+	// Since when it has had writes for the leader and no verdict, if it has, and how far commit has moved meanwhile.
+	owedAt, committedAt time.Duration
+	commit              uint64
+
 	effects Effects
 }
 
@@ -112,6 +116,7 @@ func (d *Desk) Hear(now time.Duration, m *Message) {
 		d.land(b)
 		if b.Verdict, b.at = m.Verdicts[i], m.At; b.Verdict.Fate == Judged {
 			d.judged.push(b)
+			d.owedAt = 0
 		} else {
 			b.line.pausedUntil = now + retryAfter
 			d.requeue(now, b)
@@ -179,7 +184,28 @@ func (d *Desk) Ready(now time.Duration, status *replica.Status, room int) Effect
 	if status.Chosen != "" {
 		d.forward(now, status.ChosenTrip, room)
 	}
+	d.watchAnswers(now, status)
 	return d.effects
+}
+
+func (d *Desk) watchAnswers(now time.Duration, status *replica.Status) {
+	if status.Commit != d.commit {
+		d.commit, d.committedAt = status.Commit, now
+	}
+	waiting := len(d.flying) > 0 || slices.ContainsFunc(d.lines, func(l *line) bool { return !l.waiting.empty() })
+	if !waiting || status.Leader == "" {
+		d.owedAt = 0
+	} else if d.owedAt == 0 {
+		d.owedAt = now
+	}
+}
+
+// Unanswered tells for how long others' writes have gone on committing while none of this desk's was judged.
+func (d *Desk) Unanswered() time.Duration {
+	if d.owedAt == 0 {
+		return 0
+	}
+	return max(0, d.committedAt-d.owedAt)
 }
 
 // release finishes the batches whose root entry has committed, and sends again those whose entry never will.

@@ -206,6 +206,24 @@ func TestALateVerdictStopsTheLine(t *testing.T) {
 	s.expect(1)
 }
 
+func TestADeskTellsWhenOnlyItsWritesGoUnanswered(t *testing.T) {
+	s := newStage(t)
+	b := s.offer("bank1", 1)
+	s.expect(1)
+	s.now += time.Second
+	if s.expect(0); s.Unanswered() != 0 {
+		t.Fatal("nothing commits, so the leader passes nobody over")
+	}
+	s.commit(1, 5)
+	if s.expect(0); s.Unanswered() != time.Second {
+		t.Fatalf("it says %v", s.Unanswered())
+	}
+	s.answer(b.ID, Judged, Point{Term: 1, Size: 9})
+	if s.expect(0); s.Unanswered() != 0 {
+		t.Fatal("the verdict has come")
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	sample := &Message{
 		Forwards: []Forward{{ID: 1, Line: "bank1", Writes: 2, Requests: [][]byte{{1}, {2, 3}}}},

@@ -19,14 +19,6 @@ const answersTogether = 32
 
 var errBusy = protocol.Failf(protocol.CodeBusy, "too much of this member's backlog is waiting; try again shortly")
 
-func (s *Server) noLeader(why string) *protocol.Failure {
-	failure := protocol.Failf(protocol.CodeNoLeader, "node %s %s", s.Name, why)
-	if leader := s.Pipeline.Standing().Leader; leader != s.Name {
-		failure.Leader = leader
-	}
-	return failure
-}
-
 func (b *batch) fail(failure *protocol.Failure) {
 	for _, call := range b.calls {
 		b.session.fail(call.number, failure)
@@ -90,7 +82,7 @@ func (a *answerer) answer(b *batch) {
 	case intake.Busy:
 		b.fail(errBusy)
 	case intake.NoLeader:
-		b.fail(a.noLeader("has found no leader to take these writes"))
+		b.fail(protocol.Failf(protocol.CodeNoLeader, "node %s has found no leader to take these writes", a.Name))
 	case intake.Unknown:
 		b.fail(protocol.Failf(protocol.CodeUnknown, "node %s passed these writes to a leader, and cannot tell whether they will commit", a.Name))
 	default:
@@ -187,7 +179,7 @@ func (c *session) sendReceipts(call uint64, reply *protocol.WriteReply, certific
 		c.send(protocol.KindCertificate, 0, certificate)
 	}
 	if c.abridged.Load() {
-		c.conn.Send(func(b []byte) []byte { return c.abridgers.Append(b, protocol.KindReply, call, reply) })
+		c.conn.Send(func(b []byte) []byte { return c.abridgers.Append(b, call, reply) })
 	} else {
 		c.send(protocol.KindReply, call, reply)
 	}

@@ -65,7 +65,7 @@ func (c *session) write(frame protocol.Frame) error {
 		return err
 	}
 	if standing := c.Pipeline.Standing(); !standing.Serves {
-		return c.noLeader("takes no writes, since it has just started or has retired")
+		return protocol.Failf(protocol.CodeUnavailable, "node %s takes no writes, since it has just started or has retired", c.Name)
 	}
 	line := c.reader // the request's own name is not checked yet
 	if first := request.Bodies[0]; len(first) > 0 && entry.Op(first[0]) >= entry.FirstGovernanceOp {
@@ -127,6 +127,14 @@ func (s *Server) atDesk(tell func(now time.Duration)) {
 			d.Hear(now, &intake.Message{Verdicts: busy})
 		}
 	}
+}
+
+// Unanswered tells for how long the leader has taken none of the writes that this node has for it, while
+// the node could see it commit others.
+func (s *Server) Unanswered() time.Duration {
+	s.desk.Lock()
+	defer s.desk.Unlock()
+	return s.desk.Unanswered()
 }
 
 func (s *Server) now() time.Duration { return time.Since(s.Pipeline.Clock.Began) }
