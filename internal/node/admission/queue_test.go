@@ -118,7 +118,13 @@ func TestNoTakerSleepsThroughRoom(t *testing.T) {
 		})
 	}
 	for size := uint64(1); size <= batches; size++ {
-		if q.Applied(<-taken, size); size%(ownShare/64) == 0 {
+		select {
+		case ticket := <-taken:
+			q.Applied(ticket, size)
+		case <-time.After(time.Minute):
+			t.Fatalf("nobody takes batch %d", size)
+		}
+		if size%(ownShare/64) == 0 {
 			q.Moved(1, size, 0)
 		}
 	}
