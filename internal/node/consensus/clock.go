@@ -15,6 +15,7 @@ type clock struct {
 	ledgerTime  func() entry.Time
 	now         time.Duration
 	longestStep time.Duration
+	pausedAt    time.Duration // when the last longer step ended
 	wake        time.Duration // the earliest timer that this Ready has found pending
 
 	earlyMedian, lateMedian entry.Time // offsets; see compareClocks
@@ -22,7 +23,9 @@ type clock struct {
 
 func (k *clock) advance(reading Now) {
 	if step := reading.Elapsed - k.reading.Elapsed; step >= 0 {
-		k.now += min(step, k.longestStep)
+		if k.now += min(step, k.longestStep); step > k.longestStep {
+			k.pausedAt = k.now
+		}
 		k.reading = reading
 		k.reading.Wall = k.wall.read(k.offsetOf(reading.Wall), k.offsetOf(k.ledgerTime()), reading.Elapsed).Add(reading.Elapsed)
 	}

@@ -32,7 +32,10 @@ type Config struct {
 type Timing struct {
 	// Heartbeat is the longest that a leader stays silent: 50 ms.
 	Heartbeat time.Duration
-	// ElectionTimeout is the silence after which a follower gives its leader up: 500 ms.
+	// Silence is how long a follower hears nothing before it gives its leader up: 300 ms. That outlasts
+	// a stall of 150 ms on top of a heartbeat and a link's jitter.
+	Silence time.Duration
+	// ElectionTimeout is how long a leader goes on without a quorum, and the unit of other long waits: 500 ms.
 	ElectionTimeout time.Duration
 	// Stagger separates the campaigns of voters that lost their leader at the same moment: 10 ms.
 	Stagger time.Duration
@@ -53,6 +56,7 @@ type Timing struct {
 func (t Timing) withDefaults() Timing {
 	return Timing{
 		Heartbeat:       cmp.Or(t.Heartbeat, 50*time.Millisecond),
+		Silence:         cmp.Or(t.Silence, 300*time.Millisecond),
 		ElectionTimeout: cmp.Or(t.ElectionTimeout, 500*time.Millisecond),
 		Stagger:         cmp.Or(t.Stagger, 10*time.Millisecond),
 		RootInterval:    cmp.Or(t.RootInterval, time.Millisecond),

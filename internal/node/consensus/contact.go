@@ -22,23 +22,29 @@ func (c *Core) doubts() bool {
 	if l := c.leading; l != nil {
 		return !quorum(l.roster, func(name string) bool { return name == c.name || lately(l.byName[name].countedAt) })
 	}
-	return c.leader() == "" || !lately(c.election.standAt-c.timing.ElectionTimeout)
+	return c.leader() == "" || c.clock.due(c.election.heardAt+c.doubtAfter())
 }
 
 // probe brings the next ping forward.
 func (c *Core) probe() {
-	if c.clock.since(c.pingedAt) >= c.doubtAfter() && isVoter(c.log.Roster(), c.name) {
+	if c.clock.due(c.pingedAt+c.doubtAfter()) && isVoter(c.log.Roster(), c.name) {
 		c.pingAt = c.clock.now
 	}
 }
 
 // inTouch tells whether messages get to a node and back, for all that this one knows.
-func (c *Core) inTouch(name string) bool {
+func (c *Core) inTouch(name string) bool { return c.owesAtMost(name, c.doubtAfter()) }
+
+// answersOnTime is inTouch with no benefit of the doubt. The first pings after a leader's last word are
+// only just due when it is given up.
+func (c *Core) answersOnTime(name string) bool { return c.owesAtMost(name, c.timing.Stagger) }
+
+func (c *Core) owesAtMost(name string, slack time.Duration) bool {
 	if name == c.name {
 		return true
 	}
 	l := c.link(name)
-	return l.up && (!l.owesPong || c.clock.since(l.owesSince) < c.likelyTrip(name)+c.doubtAfter())
+	return l.up && (!l.owesPong || c.clock.since(l.owesSince) < c.likelyTrip(name)+slack)
 }
 
 // suddenDelay is how much longer than usual a message must take to show that its link has turned slow.

@@ -4,6 +4,7 @@ import "time"
 
 // election is a node's part in choosing a leader.
 type election struct {
+	heardAt      time.Duration // when the leader was last heard
 	standAt      time.Duration // when to give the leader up or, without one, to campaign
 	loyalUntil   time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
 	rivals       []*rival
@@ -53,8 +54,11 @@ func (c *Core) electionTime() time.Duration {
 
 // watchLeader is the election timer.
 func (c *Core) watchLeader() {
-	if leader := c.leader(); leader != "" && c.clock.due(c.election.standAt) {
-		c.loseLeader(leader, "it is silent")
+	if leader := c.leader(); leader != "" {
+		c.allowForPause()
+		if c.clock.due(c.election.standAt) {
+			c.loseLeader(leader, "it is silent")
+		}
 	}
 	switch {
 	case c.disk.holdsMessages():
@@ -70,6 +74,27 @@ func (c *Core) watchLeader() {
 	if c.role == PreCandidate && c.clock.due(c.election.askedAt+c.timing.Heartbeat/2) {
 		c.askRest(false)
 	}
+}
+
+// allowForPause counts the leader's silence anew after this node's own pause, which the leader may have shared,
+// as on one starved machine. It does so once, or a node that often pauses would never give a leader up.
+func (c *Core) allowForPause() {
+	if e := &c.election; e.heardAt < c.clock.pausedAt && e.standAt == e.heardAt+c.timing.Silence {
+		c.expectLeader(c.clock.pausedAt)
+	}
+}
+
+// heardLeader ends any campaign.
+func (c *Core) heardLeader() {
+	e := &c.election
+	e.heardAt, e.votes, e.rivals = c.clock.now, nil, nil
+	c.expectLeader(e.heardAt)
+}
+
+func (c *Core) expectLeader(since time.Duration) {
+	e := &c.election
+	e.standAt = since + c.timing.Silence
+	e.loyalUntil = e.standAt - c.timing.Heartbeat // another voter may have heard the leader a beat earlier
 }
 
 // loseLeader acts on a sign that the named node cannot lead, if it is the leader.
@@ -132,7 +157,7 @@ func (c *Core) askPreVotes(invited bool) {
 }
 
 func (c *Core) askRest(invited bool) {
-	if !quorum(c.log.Roster(), c.inTouch) {
+	if !quorum(c.log.Roster(), c.answersOnTime) {
 		return // those who hear it would give way in vain
 	}
 	c.election.askedAt = c.clock.now

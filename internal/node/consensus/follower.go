@@ -52,10 +52,7 @@ func (c *Core) follow(leader string) *following {
 		c.reads.askAgain()
 	}
 	c.role, c.following.lost, c.standing.hadLeader = Follower, false, true
-	e := &c.election
-	e.standAt = c.clock.now + c.timing.ElectionTimeout
-	e.loyalUntil = e.standAt - c.timing.Heartbeat // another voter may have heard the leader a beat earlier
-	e.votes, e.rivals = nil, nil
+	c.heardLeader()
 	return c.following
 }
 
