@@ -97,7 +97,8 @@ func (w *world) provoke(p *process) {
 	w.input(p, func(now replica.Now) {
 		status := p.Status()
 		if status.Leader != "" {
-			p.Step(now, status.Leader, &replica.Message{Kind: consensus.KindTakeLead, Term: status.Term})
+			p.Step(now, status.Leader, &replica.Message{Kind: consensus.KindInvite, Term: status.Term})
+			p.Step(now, status.Leader, &replica.Message{Kind: consensus.KindTakeLead, Term: status.Term, Size: 1})
 		}
 		for _, name := range w.all.names() {
 			p.Step(now, name, &replica.Message{Kind: consensus.KindPreVote, AskedTerm: status.Term})

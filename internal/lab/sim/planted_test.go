@@ -113,9 +113,9 @@ var plantedBugs = []plantedBug{
 	}},
 	// The leader takes writes, and does not wait for an heir to hold them, while it passes the lead.
 	{"eager-pass", []edit{
-		inCore("leader.go", "c.leading == nil || c.leading.passing != nil", "c.leading == nil"),
-		inCore("pass.go", "!drained && !pass.cause.stuck || ", ""),
-		inCore("pass.go", "p.stored < c.log.Size() ||", "p.stored < c.commit ||"),
+		inCore("leader.go", "c.leading == nil || c.leading.halted()", "c.leading == nil"),
+		inCore("pass.go", " && (c.commit == size || !pass.cause.drains)", ""),
+		inCore("pass.go", " && c.match() >= e.takeAt", ""),
 	}},
 	// A leaving node erases its key once the transition commits.
 	{"early-erase", []edit{

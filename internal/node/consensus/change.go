@@ -111,7 +111,7 @@ func (c *Core) finishTransition() {
 	}
 	if !roster.Next.Has(c.name) {
 		l.waiting = "a node of the new set to take the lead"
-		// Passing stops the writes. While nobody could take over, both sets go on committing under this leader.
+		// While nobody could take over, both sets go on committing under this leader.
 		if len(c.heirs(true)) == 0 {
 			if l.passing != nil && l.passing.cause == toLeave && c.clock.due(l.passing.standsBy) {
 				c.endPassing()
@@ -120,7 +120,7 @@ func (c *Core) finishTransition() {
 		}
 		// Writes that have waited for this leader's election go first, or they would sit out two.
 		if (l.passing == nil || l.passing.cause.failing == leadOn) && c.clock.due(l.beganAt+4*c.reach) {
-			c.beginPassing(toLeave, "", "it is not in the new node set")
+			c.beginPassing(toLeave, anyone, "it is not in the new node set")
 		}
 		return
 	}

@@ -41,6 +41,8 @@ func (m *Message) Append(b []byte) []byte {
 		b = appendBools(append(appendUints(b, m.Size, m.LastTerm), m.Nonce[:]...), m.Leaving)
 	case KindPreVote:
 		b = entry.AppendUint(b, m.AskedTerm)
+	case KindTakeLead:
+		b = entry.AppendUint(b, m.Size)
 	case KindVote:
 		b = append(entry.AppendTime(entry.AppendUint(b, m.Size), max(m.Clock, 0)), m.Nonce[:]...)
 	case KindAskRead, KindReadIndex:
@@ -102,6 +104,8 @@ func Decode(b []byte) (*Message, error) {
 		m.Size, m.LastTerm, m.Nonce, m.Leaving = number(), number(), nonce(), r.Bool()
 	case KindPreVote:
 		m.AskedTerm = number()
+	case KindTakeLead:
+		m.Size = number()
 	case KindVote:
 		m.Size, m.Clock, m.Nonce = number(), r.Time(), nonce()
 	case KindAskRead, KindReadIndex:
@@ -110,7 +114,7 @@ func Decode(b []byte) (*Message, error) {
 		m.Size, m.LastTerm = number(), number()
 		m.SentAt, m.Clock, m.Starting, m.Nonce, m.Sound = time.Duration(number()), r.Time(), r.Bool(), nonce(), r.Bool()
 		m.Near = readNames(&r)
-	case KindOutdated, KindTakeLead, KindResign, KindAskSnapshot:
+	case KindOutdated, KindInvite, KindCanLead, KindResign, KindAskSnapshot:
 	default:
 		r.Failf("%v", m.Kind)
 	}

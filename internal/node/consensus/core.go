@@ -165,8 +165,12 @@ func (c *Core) stepInTerm(from string, m *Message) {
 		c.onAskVote(from, m)
 	case KindVote:
 		c.onVote(from, m)
+	case KindInvite:
+		c.onInvite(from)
+	case KindCanLead:
+		c.onCanLead(from)
 	case KindTakeLead:
-		c.onTakeLead(from)
+		c.onTakeLead(from, m)
 	case KindResign:
 		c.loseLeader(from, "it resigned")
 	}

@@ -4,15 +4,18 @@ import "time"
 
 // election is a node's part in choosing a leader.
 type election struct {
-	heardAt      time.Duration // when the leader was last heard
-	standAt      time.Duration // when to give the leader up or, without one, to campaign
-	loyalUntil   time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
-	rivals       []*rival
-	stopping     bool          // the node is about to stop, and stands no more
-	invitedUntil time.Duration // the leader has asked it to take over
-	askedAt      time.Duration // when it last asked for pre-votes
-	preVotes     map[string]bool
-	votes        map[string]bool // nil unless this start stood in this term
+	heardAt    time.Duration // when the leader was last heard
+	standAt    time.Duration // when to give the leader up or, without one, to campaign
+	loyalUntil time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
+	rivals     []*rival
+	stopping   bool          // the node is about to stop, and stands no more
+	askedAt    time.Duration // when it last asked for pre-votes
+	preVotes   map[string]bool
+	votes      map[string]bool // nil unless this start stood in this term
+
+	invited bool          // the pre-votes are for taking over from the leader
+	takeAt  uint64        // the size of the log at which to do so; 0 until the leader has said
+	takeBy  time.Duration // the leader waits no longer
 }
 
 func (c *Core) enterTerm(term uint64) {
@@ -20,7 +23,7 @@ func (c *Core) enterTerm(term uint64) {
 	c.log.SetVote(c.term, c.votedFor)
 	c.role, c.leading, c.following = Follower, nil, nil
 	e := &c.election
-	e.votes, e.loyalUntil, e.invitedUntil, e.rivals = nil, 0, 0, nil
+	e.votes, e.loyalUntil, e.invited, e.rivals = nil, 0, false, nil
 }
 
 func (c *Core) onHigherTerm(from string, m *Message) {
@@ -54,6 +57,7 @@ func (c *Core) electionTime() time.Duration {
 
 // watchLeader is the election timer.
 func (c *Core) watchLeader() {
+	c.takeLead()
 	if leader := c.leader(); leader != "" {
 		c.allowForPause()
 		if c.clock.due(c.election.standAt) {
@@ -147,7 +151,7 @@ func (c *Core) seekPreVotes() {
 		c.role = Follower
 		return
 	}
-	c.role = PreCandidate
+	c.role, c.election.invited = PreCandidate, false
 	c.askPreVotes(false)
 }
 
@@ -186,11 +190,12 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	c.link(from).campaigned = true
 	loyal := c.leading != nil || c.clock.now < e.loyalUntil
 	asker := c.campaignOf(from, m)
-	refused := loyal || c.shuns(from) || c.awaitsBetter(asker)
+	refused, judged := loyal || c.shuns(from) || c.awaitsBetter(asker), asker
 	if m.Invited {
-		refused = c.slowWithin(c.timing.SlowSync) // an heir that needs this disk would do no better than the leader
+		// An heir that needs this disk would do no better than the leader. Its log is yet to catch up.
+		refused, judged = c.slowWithin(c.timing.SlowSync) || c.leading == nil && c.shuns(from), c.ownCampaign()
 	}
-	granted := !refused && c.supports(m.Term, asker) && !c.disk.holdsMessages()
+	granted := !refused && c.supports(m.Term, judged) && !c.disk.holdsMessages()
 	if granted {
 		c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term})
 	}
@@ -203,12 +208,16 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 }
 
 func (c *Core) onPreVote(from string, m *Message) {
-	invited := c.clock.now < c.election.invitedUntil
-	if c.role != PreCandidate && !invited || m.AskedTerm != c.term {
+	e := &c.election
+	if c.role != PreCandidate && !e.invited || m.AskedTerm != c.term {
 		return
 	}
-	c.election.preVotes[from] = true
-	if c.electable() && (invited || !c.givesWay()) {
+	already := c.electable()
+	switch e.preVotes[from] = true; {
+	case !c.electable():
+	case e.invited && !already:
+		c.send(c.following.leader, &Message{Kind: KindCanLead})
+	case !e.invited && !c.givesWay():
 		c.stand()
 	}
 }

@@ -74,7 +74,7 @@ func (c *Core) Propose(now Now, request *state.Request) (*state.Unit, []state.Ou
 
 // Takes returns why this node takes no request now, or nil.
 func (c *Core) Takes() error {
-	if c.leading == nil || c.leading.passing != nil {
+	if c.leading == nil || c.leading.halted() {
 		return ErrNotLeader
 	}
 	t, limit := &c.tail, c.limits.UncommittedBytes

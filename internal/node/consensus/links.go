@@ -15,12 +15,15 @@ type link struct {
 	slowAbove  time.Duration
 
 	// The round trip is the least of the latest samples: queues only ever add to the distance.
-	samples    [8]time.Duration
-	sampled    int
-	roundTrip  time.Duration // 0 until measured
-	answeredAt time.Duration
-	owesPong   bool
-	owesSince  time.Duration // when the oldest unanswered ping left
+	samples       [8]time.Duration
+	sampled       int
+	roundTrip     time.Duration // 0 until measured
+	answeredAt    time.Duration
+	latestTrip    time.Duration
+	usualOffset   entry.Time    // clockOffset at the last prompt answer; a slow way back lowers it
+	slowBackSince time.Duration // since when answers have been slow on their way back; 0 if the last was not
+	owesPong      bool
+	owesSince     time.Duration // when the oldest unanswered ping left
 
 	startingUntil time.Duration // until then, its word that it is starting holds
 	campaigned    bool          // on this connection
@@ -111,9 +114,9 @@ func (c *Core) onPong(from string, m *Message) {
 	if sample < c.timing.ElectionTimeout+l.roundTrip {
 		l.owesPong = false
 	}
-	c.noteDelay(from, sample)
 	c.heardLog(from, m)
 	c.heardClock(from, m.Clock)
+	c.noteDelay(from, sample)
 	c.compareClocks()
 	// An answer that sat out a partition or a pause says nothing of the distance, and would stretch
 	// every timer that allows for it.
@@ -168,4 +171,12 @@ func (c *Core) measureReach() {
 		slices.Sort(trips)
 		c.reach = trips[set.Majority()-1]
 	}
+}
+
+// presentTrip is the round trip, allowing for a link that has just turned slow.
+func (l *link) presentTrip() time.Duration {
+	if l.slowBackSince > 0 {
+		return l.latestTrip
+	}
+	return l.roundTrip
 }

@@ -23,7 +23,9 @@ const (
 	KindAskVote                     // vote for me
 	KindVote                        // granted; a refusal is not sent
 	KindOutdated                    // your term is over
-	KindTakeLead                    // campaign now
+	KindInvite                      // gather pre-votes, to take over from me
+	KindCanLead                     // I have them
+	KindTakeLead                    // stand, once you hold my whole log
 	KindResign                      // this term has no leader any more
 	KindAskRead                     // how much is committed?
 	KindReadIndex                   // this much
@@ -35,7 +37,7 @@ const (
 
 func (k Kind) String() string {
 	names := [...]string{
-		"append", "ack", "ask-pre-vote", "pre-vote", "ask-vote", "vote", "outdated",
+		"append", "ack", "ask-pre-vote", "pre-vote", "ask-vote", "vote", "outdated", "invite", "can-lead",
 		"take-lead", "resign", "ask-read", "read-index", "ask-snapshot", "ping", "pong", "signatures",
 	}
 	if k < KindAppend || int(k-KindAppend) >= len(names) {

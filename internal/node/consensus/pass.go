@@ -2,25 +2,35 @@ package consensus
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 )
 
-// passing is a leader's attempt to hand its role to an heir. Meanwhile it takes no writes: the log
-// must stand still for an heir to hold all of it.
+// A leader hands its role on in two steps, so that writes wait for little more than one vote:
+//
+//	leader ── invite ──▶ heir ── pre-votes ──▶ the voters      writes go on
+//	leader ◀─ can-lead ─ heir
+//	leader ─ take-lead ▶ heir ──── votes ────▶ the voters      the log stands still, so the heir can hold all of it
+
+// passing is a leader's attempt to hand its role to an heir.
 type passing struct {
-	cause     passCause
-	favourite string // if set, the only heir that will do
-	tries     int
-	retryAt   time.Duration
-	giveUpAt  time.Duration
-	standsBy  time.Duration // when the last heir's request for votes is overdue
+	cause  passCause
+	suits  func(*progress) bool // whom to invite
+	size   uint64               // of the log when the attempt began
+	halted bool                 // it takes no more writes
+
+	tries    int
+	heir     *progress // the last that was invited
+	able     bool      // the heir has its pre-votes, and has yet to be told to stand
+	retryAt  time.Duration
+	giveUpAt time.Duration
+	standsBy time.Duration // until then, an heir that was told to stand may still do so
 }
 
 // passCause is why the lead is passed, in the terms that shape the attempt.
 type passCause struct {
-	stuck   bool // the log cannot commit, so it is not drained first, and the attempt ends if it does
+	stuck   bool // the log cannot commit, and the attempt ends if it does
+	drains  bool // the log commits first, since this node will not be there to give its clients their receipts
 	anyHeir bool // one that says it is unfit will do, if there is no other
 	failing fallback
 	rest    int // in election timeouts, before the next attempt for the same cause
@@ -38,7 +48,7 @@ const (
 var (
 	toImprove = passCause{failing: leadOn, rest: 10}
 	toUnstick = passCause{stuck: true, anyHeir: true, failing: leadOn, rest: 2}
-	toStop    = passCause{anyHeir: true, failing: stepDown}
+	toStop    = passCause{drains: true, anyHeir: true, failing: stepDown}
 	toLeave   = passCause{anyHeir: true, failing: keepTrying} // only an heir can write the handover
 )
 
@@ -52,14 +62,28 @@ func (c *Core) PassLead(now Now) {
 	c.election.stopping, c.election.votes = true, nil
 	c.oweAck()
 	if c.leading != nil {
-		c.beginPassing(toStop, "", "it is stopping")
+		c.beginPassing(toStop, anyone, "it is stopping")
 	}
 }
 
-func (c *Core) beginPassing(cause passCause, favourite, why string) {
+func anyone(*progress) bool { return true }
+
+func (c *Core) beginPassing(cause passCause, suits func(*progress) bool, why string) {
 	c.eventf("passing the lead on: %s", why)
-	c.leading.passing = &passing{cause: cause, favourite: favourite, giveUpAt: c.clock.now + c.timing.ElectionTimeout/2 + 5*c.reach}
+	l, trip := c.leading, c.reach
+	for _, p := range c.heirs(cause.anyHeir) {
+		if p.link.slowBackSince > 0 {
+			trip = max(trip, p.link.latestTrip)
+		}
+	}
+	l.passing = &passing{
+		cause: cause, suits: suits, size: c.log.Size(), halted: cause.drains || l.halted(),
+		giveUpAt: c.clock.now + c.timing.ElectionTimeout/2 + 5*trip,
+	}
 }
+
+// halted tells whether the leader has stopped taking writes for the sake of an heir.
+func (l *leadership) halted() bool { return l.passing != nil && l.passing.halted }
 
 func (c *Core) mayPass(cause passCause) bool {
 	return c.leading.passing == nil && c.clock.now >= c.leading.restUntil[cause]
@@ -77,36 +101,52 @@ func (c *Core) endPassing() {
 }
 
 func (c *Core) passLead() {
-	pass := c.leading.passing
+	l, pass := c.leading, c.leading.passing
 	if pass == nil {
 		return
 	}
-	drained := c.commit == c.log.Size()
-	if pass.cause.stuck && drained {
-		c.endPassing()
-		return
-	}
-	if pass.cause.failing != keepTrying && c.clock.due(pass.giveUpAt) {
+	switch {
+	case pass.cause.failing != keepTrying && c.clock.due(pass.giveUpAt), pass.cause.stuck && c.commit >= pass.size:
 		// New writes would leave an heir that is about to end this term with too short a log to win the next.
 		if pass.cause.failing == stepDown || c.clock.due(pass.standsBy) {
 			c.endPassing()
 		}
-		return
+	case pass.able:
+		if size := c.log.Size(); l.sealed == size && (c.commit == size || !pass.cause.drains) {
+			trip := pass.heir.link.presentTrip()
+			pass.able, pass.retryAt, pass.standsBy = false, c.clock.now+c.timing.Heartbeat+trip, c.clock.now+c.catchUpTime()+trip
+			c.send(pass.heir.name, &Message{Kind: KindTakeLead, Size: size})
+		}
+	case !c.clock.due(pass.retryAt):
+	case pass.heir == nil || pass.heir.match == c.log.Size() || c.clock.due(pass.standsBy): // else two might stand
+		c.inviteHeir()
 	}
-	// Draining first gives every client that waits here its receipt.
-	if !drained && !pass.cause.stuck || !c.clock.due(pass.retryAt) {
-		return
-	}
-	heirs := c.heirs(pass.cause.anyHeir)
-	heirs = slices.DeleteFunc(heirs, func(p *progress) bool {
-		return p.stored < c.log.Size() || pass.favourite != "" && p.name != pass.favourite
+}
+
+// catchUpTime is for how long an heir that was told to stand waits for the last of the log.
+func (c *Core) catchUpTime() time.Duration { return paceSlack * c.timing.Heartbeat }
+
+func (c *Core) inviteHeir() {
+	pass := c.leading.passing
+	heirs := slices.DeleteFunc(c.heirs(pass.cause.anyHeir), func(p *progress) bool {
+		return !pass.suits(p) || p.stored < pass.size && (pass.cause.stuck || !c.keepsPace(p))
 	})
 	if len(heirs) > 0 {
-		heir := heirs[pass.tries%len(heirs)]
+		pass.heir = heirs[pass.tries%len(heirs)]
 		pass.tries++
-		pass.standsBy = c.clock.now + c.timing.Heartbeat + heir.link.roundTrip + heir.reach
-		pass.retryAt = pass.standsBy + heir.link.roundTrip
-		c.send(heir.name, &Message{Kind: KindTakeLead})
+		pass.retryAt = c.clock.now + c.timing.Heartbeat + pass.heir.link.presentTrip() + pass.heir.reach
+		c.send(pass.heir.name, &Message{Kind: KindInvite})
+	}
+}
+
+// onCanLead takes the first heir that has its pre-votes, even if the next has been invited meanwhile.
+func (c *Core) onCanLead(from string) {
+	if c.leading == nil {
+		return
+	}
+	pass, p := c.leading.passing, c.leading.byName[from]
+	if pass != nil && p != nil && !pass.able && (p == pass.heir || c.clock.due(pass.standsBy)) {
+		pass.heir, pass.able, pass.halted = p, true, true
 	}
 }
 
@@ -131,19 +171,36 @@ func (c *Core) heirs(needed bool) []*progress {
 	}
 	rank := func(p *progress) time.Duration {
 		if p.reach == 0 || c.shaky(p.name) {
-			return math.MaxInt64
+			return (c.timing.ElectionTimeout + cmp.Or(p.reach, c.timing.ElectionTimeout)) / clearGain
 		}
 		return p.reach / clearGain
 	}
-	slices.SortStableFunc(fit, func(a, b *progress) int { return cmp.Compare(rank(a), rank(b)) })
+	// Of two that are as near to a majority, the one that is nearer to this node stands sooner.
+	slices.SortStableFunc(fit, func(a, b *progress) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.link.roundTrip/clearGain, b.link.roundTrip/clearGain))
+	})
 	return fit
 }
 
-// onTakeLead begins with pre-votes, like any campaign. An heir that cannot reach a majority would
+// onInvite begins with pre-votes, like any campaign. An heir that cannot reach a majority would
 // otherwise end the term for nothing, and the next leader might pick it again.
-func (c *Core) onTakeLead(from string) {
-	if c.following != nil && c.following.leader == from && c.mayStand() {
-		c.election.invitedUntil = c.clock.now + c.timing.ElectionTimeout
+func (c *Core) onInvite(from string) {
+	if c.following != nil && c.leader() == from && c.mayStand() {
+		c.election.invited, c.election.takeAt = true, 0
 		c.askPreVotes(true)
+	}
+}
+
+func (c *Core) onTakeLead(from string, m *Message) {
+	if e := &c.election; e.invited && c.following.leader == from {
+		e.takeAt, e.takeBy = m.Size, c.clock.now+c.catchUpTime()
+		c.takeLead()
+	}
+}
+
+// takeLead has an heir stand, once it holds all of its leader's log.
+func (c *Core) takeLead() {
+	if e := &c.election; e.invited && e.takeAt > 0 && c.match() >= e.takeAt && c.clock.now < e.takeBy {
+		c.stand()
 	}
 }

@@ -39,21 +39,21 @@ func (c *Core) reconsiderLead() {
 		place.relievedAt = now
 	}
 	if c.mayPass(toUnstick) && c.stuckOnSlowDisks() {
-		c.beginPassing(toUnstick, "", "its majority needs slow disks, and another node may hear voters that it does not")
+		c.beginPassing(toUnstick, anyone, "its majority needs slow disks, and another node may hear voters that it does not")
 	}
 	if c.mayPass(toUnstick) && c.stuckOnHole() {
-		c.beginPassing(toUnstick, "", "its majority needs a voter that lacks entries which this node lacks too")
+		c.beginPassing(toUnstick, anyone, "its majority needs a voter that lacks entries which this node lacks too")
 	}
 	if !c.mayPass(toImprove) || !c.established() {
 		return
 	}
 	heirs := slices.DeleteFunc(c.heirs(false), func(p *progress) bool { return !c.keepsPace(p) })
 	if len(heirs) > 0 && max(c.disk.trails(now), now-place.relievedAt) > c.timing.SlowSync {
-		c.beginPassing(toImprove, "", "its storage lags behind the others'")
+		c.beginPassing(toImprove, anyone, "its storage lags behind the others'")
 		return
 	}
 	if len(heirs) > 0 && !c.log.Whole() {
-		c.beginPassing(toImprove, "", "it lacks a part of the history")
+		c.beginPassing(toImprove, anyone, "it lacks a part of the history")
 		return
 	}
 	own := c.reach
@@ -65,7 +65,7 @@ func (c *Core) reconsiderLead() {
 	case kept < 0:
 		place.nearest, place.nearestSince = nearer[0].name, now
 	case now-place.nearestSince >= steadyPings*c.timing.Ping:
-		c.beginPassing(toImprove, nearer[0].name, fmt.Sprintf("%s reaches a majority in %v, and this node in %v",
+		c.beginPassing(toImprove, only(nearer[0]), fmt.Sprintf("%s reaches a majority in %v, and this node in %v",
 			nearer[0].name, nearer[0].reach.Round(time.Millisecond), own.Round(time.Millisecond)))
 	}
 }
@@ -132,3 +132,5 @@ func (c *Core) late(p *progress, waited time.Duration) bool {
 	patience -= min(max(0, extraTravel-c.timing.ElectionTimeout*3/5), c.reach)
 	return waited >= patience && c.clock.since(p.link.clockAt) < c.timing.ElectionTimeout
 }
+
+func only(heir *progress) func(*progress) bool { return func(p *progress) bool { return p == heir } }

@@ -56,7 +56,7 @@ func (c *Core) Status() Status {
 		s.ChosenTrip = l.roundTrip
 	}
 	if l := c.leading; l != nil {
-		s.Leads, s.Passing, s.Waiting = true, l.passing != nil, l.waiting
+		s.Leads, s.Passing, s.Waiting = true, l.halted(), l.waiting
 		s.Sealed, s.SealedRoot = l.sealed, l.sealedRoot
 	}
 	return s
