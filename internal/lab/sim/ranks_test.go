@@ -54,21 +54,6 @@ func TestVoterThatLacksATransitionRanksCandidatesAsTheyDo(t *testing.T) {
 	}
 }
 
-// An older release does not say that it is leaving.
-func TestVoterThatStaysOutranksOneThatLeavesWithoutSayingSo(t *testing.T) {
-	story(t, 3, func(s *stage) {
-		place(s, []int{0, 1, 2, 3}, func(int, int) time.Duration { return 90 * ms })
-		s.runFor(10 * time.Second)
-		s.stallTransition(nodes(1, 3, 4), 0)
-		s.kill(1)
-		s.filters = nil
-		s.tamper(func(l letter) { l.Leaving = false })
-		s.runFor(time.Second)
-		s.splitVote(2, 3)
-		s.expectRerunWonBy(3)
-	})
-}
-
 // splitVote has two nodes stand at once, and frees all campaigns once their requests have arrived.
 func (s *stage) splitVote(a, b int) {
 	s.stand(a)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"math"
 	"time"
 
@@ -13,10 +12,6 @@ const (
 	maxEntries    = 1 << 20
 	maxSignatures = 4096
 )
-
-// Older releases read a nonce and a flag in both kinds of request for a vote, and ignore the nonce of
-// AskPreVote and the flag of AskVote. Leaving travels in those places, and padding is the rest of that nonce.
-var padding [len(entry.Nonce{}) - 1]byte
 
 // Append appends the message as it travels between nodes.
 func (m *Message) Append(b []byte) []byte {
@@ -35,10 +30,8 @@ func (m *Message) Append(b []byte) []byte {
 		b = appendCertificate(appendSignatures(appendNames(b, m.Unreached), m.Signatures), m.Certificate)
 	case KindSignatures:
 		b = appendSignatures(b, m.Signatures)
-	case KindAskPreVote:
-		b = appendBools(append(appendBools(appendUints(b, m.Size, m.LastTerm), m.Leaving), padding[:]...), m.Invited)
-	case KindAskVote:
-		b = appendBools(append(appendUints(b, m.Size, m.LastTerm), m.Nonce[:]...), m.Leaving)
+	case KindAskPreVote, KindAskVote:
+		b = appendBools(append(appendUints(b, m.Size, m.LastTerm, m.Remoteness), m.Nonce[:]...), m.Leaving, m.Invited)
 	case KindPreVote:
 		b = entry.AppendUint(b, m.AskedTerm)
 	case KindTakeLead:
@@ -94,14 +87,8 @@ func Decode(b []byte) (*Message, error) {
 		m.Unreached, m.Signatures, m.Certificate = readNames(&r), readSignatures(&r), readCertificate(&r)
 	case KindSignatures:
 		m.Signatures = readSignatures(&r)
-	case KindAskPreVote:
-		m.Size, m.LastTerm, m.Leaving = number(), number(), r.Bool()
-		if !bytes.Equal(r.Take(len(padding)), padding[:]) {
-			r.Failf("padding that is not zero")
-		}
-		m.Invited = r.Bool()
-	case KindAskVote:
-		m.Size, m.LastTerm, m.Nonce, m.Leaving = number(), number(), nonce(), r.Bool()
+	case KindAskPreVote, KindAskVote:
+		m.Size, m.LastTerm, m.Remoteness, m.Nonce, m.Leaving, m.Invited = number(), number(), number(), nonce(), r.Bool(), r.Bool()
 	case KindPreVote:
 		m.AskedTerm = number()
 	case KindTakeLead:

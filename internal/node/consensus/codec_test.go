@@ -33,7 +33,7 @@ func sampleMessages() []*Message {
 		{Kind: KindAck, Retired: true},
 		{Kind: KindAck, Unreached: []string{"n1", "n2"}},
 		{Kind: KindAskPreVote, Term: 1, Size: 2, LastTerm: 3, Invited: true},
-		{Kind: KindAskPreVote, Leaving: true},
+		{Kind: KindAskPreVote, Remoteness: 1, Leaving: true},
 		{Kind: KindPreVote, Term: 1, AskedTerm: 2},
 		{Kind: KindAskVote, Term: 1, Size: 2, LastTerm: 3, Nonce: nonce},
 		{Kind: KindAskVote, Nonce: nonce, Leaving: true},
@@ -64,28 +64,6 @@ func TestMessagesSurviveTheWireWholeOrNotAtAll(t *testing.T) {
 		}
 		if _, err := Decode(append(frame, 0)); err == nil {
 			t.Errorf("%v with a byte to spare is accepted", m.Kind)
-		}
-	}
-}
-
-// A release that knows nothing of Leaving writes and reads both kinds as a size, a term, a nonce and a flag.
-func TestRequestsForVotesKeepTheLayoutOfOlderReleases(t *testing.T) {
-	nonce := entry.Nonce{7, 8, 9}
-	for _, c := range []struct {
-		m     Message
-		nonce entry.Nonce
-		flag  bool
-	}{
-		{m: Message{Kind: KindAskPreVote}},
-		{m: Message{Kind: KindAskPreVote, Invited: true}, flag: true},
-		{m: Message{Kind: KindAskPreVote, Leaving: true}, nonce: entry.Nonce{1}},
-		{m: Message{Kind: KindAskVote, Nonce: nonce}, nonce: nonce},
-		{m: Message{Kind: KindAskVote, Nonce: nonce, Leaving: true}, nonce: nonce, flag: true},
-	} {
-		c.m.Term, c.m.Size, c.m.LastTerm = 3, 2, 1
-		older := appendBools(append(appendUints([]byte{byte(c.m.Kind)}, 3, 2, 1), c.nonce[:]...), c.flag)
-		if frame := c.m.Append(nil); !bytes.Equal(frame, older) {
-			t.Errorf("%+v travels as %x, not %x", c.m, frame, older)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import "time"
 // election is a node's part in choosing a leader.
 type election struct {
 	heardAt    time.Duration // when the leader was last heard
+	lastLeader string
 	standAt    time.Duration // when to give the leader up or, without one, to campaign
 	loyalUntil time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
 	rivals     []*rival
@@ -89,9 +90,9 @@ func (c *Core) allowForPause() {
 }
 
 // heardLeader ends any campaign.
-func (c *Core) heardLeader() {
+func (c *Core) heardLeader(name string) {
 	e := &c.election
-	e.heardAt, e.votes, e.rivals = c.clock.now, nil, nil
+	e.lastLeader, e.heardAt, e.votes, e.rivals = name, c.clock.now, nil, nil
 	c.expectLeader(e.heardAt)
 }
 
@@ -123,14 +124,15 @@ func (c *Core) loseCandidate(name string) {
 
 // standInTurn schedules a campaign. Voters notice a dead leader at the same moment, so they go in a
 // fixed order. The first waits a little too, for the others to notice. One that is only out of touch
-// keeps its place, since the others may hear it.
+// keeps its place, since the others may hear it. One that is much further from the lost node notices later,
+// and needs no place.
 func (c *Core) standInTurn(lost string) {
 	wait := c.timing.Stagger / 4
 	for name := range voters(c.log.Roster()) {
 		if name == c.name {
 			break
 		}
-		if name != lost && c.link(name).up {
+		if l := c.link(name); name != lost && l.up && (lost == "" || l.roundTrip <= 2*c.link(lost).roundTrip+clearGain) {
 			wait += c.timing.Stagger
 		}
 	}
@@ -189,7 +191,7 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	}
 	c.link(from).campaigned = true
 	loyal := c.leading != nil || c.clock.now < e.loyalUntil
-	asker := c.campaignOf(from, m)
+	asker := campaignOf(from, m)
 	refused, judged := loyal || c.shuns(from) || c.awaitsBetter(asker), asker
 	if m.Invited {
 		// An heir that needs this disk would do no better than the leader. Its log is yet to catch up.
@@ -246,7 +248,7 @@ func (c *Core) stand() {
 }
 
 func (c *Core) onAskVote(from string, m *Message) {
-	asker := c.campaignOf(from, m)
+	asker := campaignOf(from, m)
 	c.meetCandidate(asker)
 	if !c.supports(m.Term, asker) || c.votedFor != "" && c.votedFor != from {
 		return

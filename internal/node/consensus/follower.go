@@ -52,7 +52,7 @@ func (c *Core) follow(leader string) *following {
 		c.reads.askAgain()
 	}
 	c.role, c.following.lost, c.standing.hadLeader = Follower, false, true
-	c.heardLeader()
+	c.heardLeader(leader)
 	return c.following
 }
 

@@ -100,14 +100,15 @@ type Message struct {
 	Retired    bool
 	Unreached  []string // during a change of nodes: the present and future voters that do not answer it
 
-	LastTerm  uint64        // AskPreVote, AskVote, Pong: the term of the sender's last entry
-	Invited   bool          // AskPreVote: the leader has asked the sender to take over
-	Leaving   bool          // AskPreVote, AskVote: the candidate's log ends in a transition to a set without it
-	AskedTerm uint64        // PreVote
-	Ticket    uint64        // AskRead, ReadIndex
-	SentAt    time.Duration // Ping, Pong: for how long the node that pings had been running
-	Sound     bool          // Pong: nothing shows the sender's disk to be empty, damaged or old
-	Starting  bool          // Ping, Pong: the sender has helped to commit nothing since it started, or has long had no leader
+	LastTerm   uint64        // AskPreVote, AskVote, Pong: the term of the sender's last entry
+	Invited    bool          // AskPreVote: the leader has asked the sender to take over
+	Leaving    bool          // AskPreVote, AskVote: the candidate's log ends in a transition to a set without it
+	Remoteness uint64        // AskPreVote, AskVote: how far the candidate was from its last leader
+	AskedTerm  uint64        // PreVote
+	Ticket     uint64        // AskRead, ReadIndex
+	SentAt     time.Duration // Ping, Pong: for how long the node that pings had been running
+	Sound      bool          // Pong: nothing shows the sender's disk to be empty, damaged or old
+	Starting   bool          // Ping, Pong: the sender has helped to commit nothing since it started, or has long had no leader
 
 	Near []string // Ping: the voters that are much nearer to the sender than the receiver is
 

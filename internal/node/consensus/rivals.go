@@ -12,6 +12,7 @@ import (
 type campaign struct {
 	name           string
 	lastTerm, size uint64 // of its log
+	remoteness     uint64 // from its last leader, in steps of clearGain
 	leaving        bool   // by that log
 }
 
@@ -24,19 +25,26 @@ type rival struct {
 }
 
 func (c *Core) ownCampaign() campaign {
-	return campaign{c.name, c.log.Term(), c.log.Size(), isLeaving(c.log.Roster(), c.name)}
+	return campaign{c.name, c.log.Term(), c.log.Size(), c.remoteness(), isLeaving(c.log.Roster(), c.name)}
 }
 
-// campaignOf reads a request for a vote or a pre-vote. An older release never says that it is leaving,
-// but this node can tell if the asker's log begins with its own.
-func (c *Core) campaignOf(name string, ask *Message) campaign {
-	extends := ask.LastTerm == c.log.Term() && ask.Size >= c.log.Size()
-	return campaign{name, ask.LastTerm, ask.Size, ask.Leaving || extends && isLeaving(c.log.Roster(), name)}
+// remoteness counts only for the first election after a leader is lost. Later it gives nobody a head start.
+func (c *Core) remoteness() uint64 {
+	l := c.links[c.election.lastLeader]
+	if l == nil || c.clock.since(c.election.heardAt) > 3*c.timing.ElectionTimeout {
+		return 0
+	}
+	return uint64(l.roundTrip / clearGain)
+}
+
+// campaignOf reads a request for a vote or a pre-vote.
+func campaignOf(name string, ask *Message) campaign {
+	return campaign{name, ask.LastTerm, ask.Size, ask.Remoteness, ask.Leaving}
 }
 
 // ask makes a request for a vote or a pre-vote.
 func (a campaign) ask(kind Kind) *Message {
-	return &Message{Kind: kind, LastTerm: a.lastTerm, Size: a.size, Leaving: a.leaving}
+	return &Message{Kind: kind, LastTerm: a.lastTerm, Size: a.size, Remoteness: a.remoteness, Leaving: a.leaving}
 }
 
 // compareLog orders logs as Raft does. Votes go by this alone.
@@ -44,12 +52,16 @@ func (a campaign) compareLog(b campaign) int {
 	return cmp.Or(cmp.Compare(a.lastTerm, b.lastTerm), cmp.Compare(a.size, b.size))
 }
 
-// outranks goes by log, and then by the order of the voters in that log: those that stay, and then by name.
+// outranks goes by log. Then the one that was nearer to the lost leader comes first, since it has noticed
+// sooner, and that leader was placed near a majority. Then come those that stay, and then the lower name.
 // It must not ask this node's roster. A voter that lacks a transition would hold back the campaign to which
 // the other gives way, until both waits end together and split the vote, time after time.
 func (a campaign) outranks(b campaign) bool {
 	if order := a.compareLog(b); order != 0 {
 		return order > 0
+	}
+	if a.remoteness != b.remoteness {
+		return a.remoteness < b.remoteness
 	}
 	if a.leaving != b.leaving {
 		return b.leaving
