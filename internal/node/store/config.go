@@ -47,8 +47,8 @@ type Config struct {
 	// IsFinal picks the rows that will seldom change again, which merges then leave alone. It affects only speed,
 	// is called from any goroutine, and may be nil.
 	IsFinal func(key, value []byte) bool
-	// IndexPrefix, unless 0, is the first byte of keys that are only ever scanned. They take no room in filters, and
-	// Load and Get do not find them. It must never change for a folder.
+	// IndexPrefix, unless 0, is the first byte of keys that are only ever scanned. Load and Get do not find them.
+	// It must never change for a folder.
 	IndexPrefix byte
 	// FilterBytes bounds the memory of filters, roughly. Past it the oldest rows lose theirs, and a new key costs
 	// a read. 0 means DefaultFilterBytes.

@@ -14,7 +14,7 @@ import (
 
 func FuzzManifest(f *testing.F) {
 	sealed := (&manifest{secret{1, 2}, progressAt(3), []runInfo{{runState{2, true, []byte("k")}, []tableInfo{
-		{id: 9, pages: 1, fenceBytes: 20, hasKeys: true, first: []byte("a"), last: []byte("b")},
+		{id: 9, pages: 1, fenceBytes: 20, hasIndex: true, first: []byte("a"), last: []byte("b")},
 	}}}}).encode()
 	f.Add(sealed[1 : len(sealed)-disk.ChecksumBytes])
 	f.Fuzz(func(t *testing.T, b []byte) {

@@ -137,7 +137,7 @@ func (l *loader) probe(index int) {
 	var admitted [lookupsAtOnce]bool
 	for i := range l.seeking {
 		k := &l.seeking[i]
-		admitted[i] = k.table != nil && k.table.admits(k.hash)
+		admitted[i] = k.table != nil && k.table.filter.admits(k.hash)
 	}
 	left := l.seeking[:0]
 	for i, k := range l.seeking {

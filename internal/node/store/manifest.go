@@ -34,7 +34,7 @@ type runState struct {
 type tableInfo struct {
 	id                             uint64
 	pages, fenceBytes, filterBytes int
-	hasKeys, hasIndex              bool // rows that are looked up, and rows that are only scanned
+	hasIndex                       bool // some of its rows are index rows
 	first, last                    []byte
 }
 
@@ -62,7 +62,7 @@ func (m *manifest) encode() []byte {
 			for _, n := range [...]uint64{t.id, uint64(t.pages), uint64(t.fenceBytes), uint64(t.filterBytes)} {
 				b = binary.AppendUvarint(b, n)
 			}
-			b = entry.AppendBytes(entry.AppendBytes(appendFlag(appendFlag(b, t.hasKeys), t.hasIndex), t.first), t.last)
+			b = entry.AppendBytes(entry.AppendBytes(appendFlag(b, t.hasIndex), t.first), t.last)
 		}
 	}
 	return disk.Seal(b, 0, 0)
@@ -86,7 +86,7 @@ func decodeManifest(b []byte) (m manifest, err error) {
 		for tables := bounded(len(b)); tables > 0 && r.Err() == nil; tables-- {
 			t := tableInfo{
 				id: r.Uint(), pages: bounded(1 << 18), fenceBytes: bounded(1 << 30), filterBytes: bounded(1 << 28),
-				hasKeys: bounded(1) == 1, hasIndex: bounded(1) == 1, first: r.Bytes(MaxKeyBytes), last: r.Bytes(MaxKeyBytes),
+				hasIndex: bounded(1) == 1, first: r.Bytes(MaxKeyBytes), last: r.Bytes(MaxKeyBytes),
 			}
 			if t.pages == 0 || t.fenceBytes == 0 || bytes.Compare(previous, t.first) >= 0 || bytes.Compare(t.first, t.last) > 0 {
 				r.Failf("table %x is empty or out of order", t.id)

@@ -130,7 +130,7 @@ func (m *merge) copyRows() error {
 		case m.kept.full() || m.archived.full():
 			m.next = bytes.Clone(r.key)
 			return false
-		case r.deleted && !s.mayHold(older, r.key): // nothing is left to hide
+		case r.deleted && !s.mayHold(older, r.key):
 		case m.into == baseTier && !s.isIndex(r.key) && (r.deleted || s.IsFinal(r.key, r.value)):
 			m.archived.add(r)
 		default:
@@ -140,17 +140,18 @@ func (m *merge) copyRows() error {
 	})
 }
 
-// mayHold tells, without a read, whether any of some runs may have a row with this key.
+// mayHold tells, without a read, whether any of some runs may have a row with this key. If none has, its deletion has
+// nothing to hide, and is dropped. Index rows come and go all the time, and a list would otherwise have to pass over
+// every deletion since the last merge into the base.
 func (s *Store) mayHold(runs []*run, key []byte) bool {
-	if s.isIndex(key) {
-		return slices.ContainsFunc(runs, func(r *run) bool {
-			t := r.tableOf(key)
-			return t != nil && t.hasIndex
-		})
+	hash, index := s.secret.hash(key), s.isIndex(key)
+	for _, r := range slices.Backward(runs) { // the older, the larger
+		if index && r.tier > baseTier {
+			continue
+		}
+		if t := r.tableOf(key); t != nil && t.filter.admits(hash) {
+			return true
+		}
 	}
-	hash := s.secret.hash(key)
-	return slices.ContainsFunc(runs, func(r *run) bool {
-		t := r.tableOf(key)
-		return t != nil && t.admits(hash)
-	})
+	return false
 }

@@ -161,19 +161,32 @@ func TestFiltersKeepToTheirBudget(t *testing.T) {
 	must(t, s.Close())
 }
 
+// A list would be slow if it had to pass over the deletions of all the rows that it ever had.
 func TestADeletedRowLeavesNothingBehind(t *testing.T) {
-	s := open(t, testConfig(vfs.NewMem()))
+	config := testConfig(vfs.NewMem())
+	b, err := OpenBuilder(config)
+	must(t, err)
+	must(t, errors.Join(build(b, model{"b0": "1", "b2": "1", "x0": "", "x2": ""}, func(int) {}), b.Close()))
+	s := open(t, config)
+	before := s.Stats().Runs
+	var lacking [][]byte // keys that the base's filters are right about
+	for i := range 20 {
+		key := fmt.Append(nil, string("bx"[i%2]), 100+i)
+		if table := s.current.runs[0].tableOf(key); !table.filter.admits(s.secret.hash(key)) {
+			lacking = append(lacking, key)
+		}
+	}
 	for size := uint64(1); size <= 2; size++ {
 		var b Batch
-		for _, key := range []string{"b1", "x1"} {
-			if b.Set([]byte(key), nil); size == 2 {
-				b.Delete([]byte(key))
+		for _, key := range lacking {
+			if b.Set(key, nil); size == 2 {
+				b.Delete(key)
 			}
 		}
 		must(t, s.Write(&b, progressAt(size)))
 		settle(t, s)
 	}
-	if stats := s.Stats(); stats.DiskBytes != 0 {
+	if stats := s.Stats(); stats.Runs != before {
 		t.Errorf("%+v", stats)
 	}
 	must(t, s.Close())

@@ -97,9 +97,6 @@ func (t *table) find(key []byte) (page, pages int, err error) {
 	return page, pages, nil
 }
 
-// admits tells whether the table may have a row, which is not an index row, with a key of this hash.
-func (t *table) admits(hash uint64) bool { return t.hasKeys && t.filter.admits(hash) }
-
 // tableFile reads a table through the injected file system or, where that shows it, from the descriptor.
 type tableFile struct {
 	path   string

@@ -93,10 +93,18 @@ func (s *Store) Flush() error {
 
 // flush writes a memtable as a run. If it fails, so does the store.
 func (s *Store) flush(m *memtable) error {
+	older, err := s.hold()
+	if err != nil {
+		return err
+	}
+	defer older.release()
 	var rows walker
 	rows.addChanges(m.changes)
 	w := writer{folder: s.folder}
 	_ = rows.walk(func(r row) bool { // it reads no file
+		if r.deleted && !s.mayHold(older.runs, r.key) {
+			return true
+		}
 		if w.add(r); w.full() {
 			_ = w.cut()
 		}

@@ -53,9 +53,8 @@ func (w *writer) add(r row) {
 		w.fences.add(r.key[:shared+1], w.info.pages, roundUp(len(w.buffer)-w.block, pageBytes)/pageBytes)
 	}
 	w.info.last = append(w.info.last[:shared], r.key[shared:]...)
-	if w.folder.isIndex(r.key) {
-		w.info.hasIndex = true
-	} else if w.info.hasKeys = true; w.tier != bottomTier {
+	w.info.hasIndex = w.info.hasIndex || w.folder.isIndex(r.key)
+	if w.tier != bottomTier {
 		w.hashes = append(w.hashes, w.folder.secret.hash(r.key))
 	}
 }
