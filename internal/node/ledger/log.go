@@ -66,7 +66,7 @@ func (g *log) write(batches []*Batch) (need, error) {
 	g.payload = f.appendPayload(g.payload[:0])
 	g.blocks = appendBlocks(g.blocks[:0], g.options.BlockBytes, f.sequence, g.payload)
 	f.place = g.reserve(f.sequence, int64(len(g.blocks)))
-	if err := disk.Overwrite(f.place.file, g.blocks, f.place.offset); err != nil {
+	if err := f.place.file.frames.Overwrite(f.place.file.File, g.blocks, f.place.offset); err != nil {
 		return upkeepNotDue, err
 	}
 	if err := erase(discarded); err != nil {

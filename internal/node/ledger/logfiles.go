@@ -25,10 +25,13 @@ const (
 // logFile is one of the log's files. Its name says nothing of its place in the log.
 type logFile struct {
 	vfs.File
-	name  string
-	bytes int64
-	last  uint64 // the highest sequence written to it
+	name   string
+	bytes  int64
+	last   uint64 // the highest sequence written to it
+	frames disk.Overwriter
 }
+
+func (f *logFile) Close() error { return errors.Join(f.frames.Close(), f.File.Close()) }
 
 // isSpare tells whether a file holds no frame that a restart needs. The caller holds the mutex.
 func (g *log) isSpare(file *logFile) bool { return file != g.current && file.last < g.replayFrom }

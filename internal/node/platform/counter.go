@@ -78,6 +78,7 @@ type Counter struct {
 
 	reading
 	file     vfs.File
+	pages    disk.Overwriter
 	place    uint64
 	lock     io.Closer // nil unless OpenNodeCounter took one
 	released *released // nil unless it stands in for this counter until the first advance
@@ -112,7 +113,7 @@ func (c *Counter) save() error {
 		record = binary.LittleEndian.AppendUint64(record, field)
 	}
 	copy(c.page[counterRecordBytes:], disk.Seal(record, 0, c.place))
-	if err := disk.Overwrite(c.file, c.page[:], int64(c.writes%2)*counterPageBytes); err != nil {
+	if err := c.pages.Overwrite(c.file, c.page[:], int64(c.writes%2)*counterPageBytes); err != nil {
 		c.failed = fmt.Errorf("advancing the platform counter: %w", err)
 	}
 	return c.failed
@@ -188,7 +189,7 @@ func (c *Counter) Disown() error {
 
 // Close releases the counter's file.
 func (c *Counter) Close() error {
-	err := c.file.Close()
+	err := errors.Join(c.pages.Close(), c.file.Close())
 	if c.lock != nil {
 		err = errors.Join(err, c.lock.Close())
 	}

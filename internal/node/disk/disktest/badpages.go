@@ -136,3 +136,6 @@ func (f *badFile) WriteAt(b []byte, offset int64) (int, error) {
 	}
 	return f.File.WriteAt(b, offset)
 }
+
+// Fd hides the descriptor, through which a read or a write would go unseen.
+func (f *badFile) Fd() uintptr { return vfs.InvalidFd }

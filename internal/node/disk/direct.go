@@ -1,0 +1,48 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxDirectBytes bounds an Overwriter's buffer. A larger write spends its time on the bytes, not on the calls.
+const maxDirectBytes = 256 << 10
+
+// Overwriter is Overwrite for a file on which every commit waits. Where it can, it passes the page cache
+// by, so that one system call both writes and syncs. One goroutine uses it at a time.
+type Overwriter struct {
+	direct *os.File // nil if there is no such way
+	opened bool
+	buffer []byte // aligned to a page
+}
+
+// Overwrite writes data at an offset of a file, which must be the same each time. It is durable on return.
+func (o *Overwriter) Overwrite(file vfs.File, data []byte, offset int64) error {
+	if !o.opened && file.Fd() != vfs.InvalidFd { // a file system that must see each write hides its descriptors
+		o.direct, o.opened = openDirect(file.Fd()), true
+	}
+	if o.direct == nil || len(data) > maxDirectBytes || len(data)%PageBytes != 0 || offset%PageBytes != 0 {
+		return Overwrite(file, data, offset)
+	}
+	if len(o.buffer) < len(data) {
+		room := make([]byte, 2*len(data)+PageBytes)
+		o.buffer = room[-uintptr(unsafe.Pointer(&room[0]))%PageBytes:]
+	}
+	_, err := o.direct.WriteAt(o.buffer[:copy(o.buffer, data)], offset)
+	if errors.Is(err, syscall.EINVAL) { // the disk's sectors are larger than a page, and nothing was written
+		return errors.Join(o.Close(), Overwrite(file, data, offset))
+	}
+	return err
+}
+
+// Close releases what it has opened. The file itself stays open.
+func (o *Overwriter) Close() (err error) {
+	if o.direct != nil {
+		o.direct, err = nil, o.direct.Close()
+	}
+	return err
+}
