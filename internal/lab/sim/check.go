@@ -97,6 +97,9 @@ func (w *world) checkComplete(term uint64, certified *record) {
 
 // checkMessage sees each message as it leaves.
 func (w *world) checkMessage(p *process, to int, m *replica.Message) {
+	if m.Origin != "" {
+		return // it was checked when it left the leader
+	}
 	for _, s := range m.Signatures {
 		if s.Node != p.name {
 			continue // the leader passes it on
@@ -107,8 +110,12 @@ func (w *world) checkMessage(p *process, to int, m *replica.Message) {
 		}
 		w.sawSignature(p.id, p.status.Term, r)
 	}
-	if end := m.Size + uint64(len(m.Entries)); len(m.Entries) > 0 && end > p.status.Commit && !p.tip.voters().has(to) {
-		fail("voters-only", "%s sent uncommitted entries to %s", p.name, nameOf(to))
+	if end := m.Size + uint64(len(m.Entries)); len(m.Entries) > 0 && end > p.status.Commit {
+		for _, name := range append([]string{nameOf(to)}, m.Onward...) {
+			if !p.tip.voters().has(idOf(name)) {
+				fail("voters-only", "%s sent uncommitted entries to %s", p.name, name)
+			}
+		}
 	}
 	if (m.Confirmed || m.Kind == consensus.KindVote && !p.unproven || m.Kind == consensus.KindAskVote) && !p.stamped {
 		fail("stamped-first", "%s sent a %v that counts before it had stamped its disk", p.name, m.Kind)

@@ -2,28 +2,38 @@ package sim
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/node/consensus"
+	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/replica"
 )
 
 // network carries messages as bytes. It is worse than TCP: it may lose, repeat and reorder them, and
-// deliver them to a later start.
+// deliver them to a later start. At its best it keeps the order within each lane, as a link does.
 type network struct {
 	severed  [maxMachines]set // whom each machine cannot reach
 	distance [maxMachines][maxMachines]time.Duration
-	lastDue  [maxMachines][maxMachines]time.Duration
+	lastDue  [maxMachines][maxMachines]lanes
 	era      [maxMachines]int // a message is lost once either end is in a later era
 	oldVotes []letter         // to be delivered again just when they would do most harm
 	// intercept sees every message first. It may change it, and returns false to take it off the wire.
 	intercept func(l letter) bool
 }
 
+// lanes has a time for each lane of a link.
+type lanes [peer.Forward + 1]time.Duration
+
 // letter is a message on its way.
 type letter struct {
 	from, to int
 	*replica.Message
+}
+
+func (w *world) send(p *process, e replica.Envelope) {
+	w.checkMessage(p, idOf(e.To), e.Message)
+	w.post(p.id, idOf(e.To), e.Message)
 }
 
 func (w *world) post(from, to int, m *replica.Message) {
@@ -40,8 +50,12 @@ func (w *world) post(from, to int, m *replica.Message) {
 	for again := true; again; again = w.chance(w.weather.duplicate) {
 		due := w.now + w.distance[from][to] + w.upTo(w.weather.delay)
 		if w.weather.inOrder {
-			due = max(due, w.lastDue[from][to])
-			w.lastDue[from][to] = due
+			last := &w.lastDue[from][to][peer.Control]
+			if m.InStream() {
+				last = &w.lastDue[from][to][peer.Replicate]
+			}
+			due = max(due, *last)
+			*last = due
 		}
 		if w.chance(w.weather.late) {
 			due += w.upTo(oneOf(w.random, 300*ms, 1000*ms, 4000*ms))
@@ -60,7 +74,13 @@ func (w *world) deliver(delay time.Duration, l letter) {
 		}
 		m, err := replica.Decode(frame)
 		must(err)
-		w.input(p, func(now replica.Now) { p.Step(now, nameOf(l.from), m) })
+		w.input(p, func(now replica.Now) {
+			for _, e := range m.PassOn(nameOf(l.from)) {
+				w.count("messages relayed")
+				w.send(p, e)
+			}
+			p.Step(now, nameOf(l.from), m)
+		})
 	})
 }
 
@@ -88,7 +108,7 @@ func (w *world) linkUp(a, b *process) {
 func (w *world) disconnect(dead *machine) {
 	for _, m := range w.machines {
 		if p := m.process; p != nil && !w.severed[dead.id].has(m.id) {
-			w.after(max(w.lastDue[dead.id][m.id]-w.now, w.distance[dead.id][m.id]+w.upTo(w.weather.delay)), func() {
+			w.after(max(slices.Max(w.lastDue[dead.id][m.id][:])-w.now, w.distance[dead.id][m.id]+w.upTo(w.weather.delay)), func() {
 				w.input(p, func(now replica.Now) {
 					if p.LinkDown(now, dead.name); dead.process != nil {
 						w.linkUp(dead.process, p)

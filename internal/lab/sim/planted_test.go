@@ -140,7 +140,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// A follower does not send its certificate to the leader.
 	{"keep-certificate", []edit{
-		inCore("follower.go", "m.Certificate, f.certifiedAt = c.certificate, c.clock.now", ""),
+		inCore("ack.go", "m.Certificate, f.certifiedAt = c.certificate, c.clock.now", ""),
 	}},
 	// Read ids begin again at each start.
 	{"read-id-reuse", []edit{

@@ -107,8 +107,7 @@ func (w *world) ready(p *process) {
 	}
 	w.observe(p, effects.Sync != nil)
 	for _, e := range effects.Send {
-		w.checkMessage(p, idOf(e.To), e.Message)
-		w.post(p.id, idOf(e.To), e.Message)
+		w.send(p, e)
 	}
 	if effects.Sync != nil {
 		p.unwritten = append(p.unwritten, cut{effects.Sync, p.tip})

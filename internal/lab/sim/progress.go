@@ -48,7 +48,7 @@ func (w *world) becalm() {
 	for id := range w.all.ids() {
 		w.era[id]++
 	}
-	w.lastDue = [maxMachines][maxMachines]time.Duration{}
+	w.lastDue = [maxMachines][maxMachines]lanes{}
 	w.weather = weather{
 		plan: w.weather.plan, limits: w.weather.limits, timing: w.weather.timing,
 		delay: ms / 2, syncDelay: ms, inOrder: true,

@@ -18,7 +18,7 @@ func (m *Message) Append(b []byte) []byte {
 	b = entry.AppendUint(append(b, byte(m.Kind)), m.Term)
 	switch m.Kind {
 	case KindAppend:
-		b = appendUints(b, m.Size, m.Commit, m.Round, m.Epoch)
+		b = appendUints(m.appendRoute(b), m.Size, m.Commit, m.Round, m.Epoch)
 		b = appendCertificate(appendBools(append(b, m.Tree[:]...), m.Lacking, m.Vouched), m.Certificate)
 		b = entry.AppendUint(b, uint64(len(m.Entries)))
 		for _, e := range m.Entries {
@@ -26,10 +26,10 @@ func (m *Message) Append(b []byte) []byte {
 		}
 	case KindAck:
 		b = appendUints(b, m.Size, m.Commit, m.Round, m.Epoch, m.Stored, uint64(m.Refusal), uint64(m.Reach), uint64(max(m.Clock, 0)))
-		b = appendBools(append(b, m.Nonce[:]...), m.Confirmed, m.Whole, m.Unfit, m.Retired)
+		b = appendBools(append(b, m.Nonce[:]...), m.Confirmed, m.Whole, m.Unfit, m.Retired, m.Direct)
 		b = appendCertificate(appendSignatures(appendNames(b, m.Unreached), m.Signatures), m.Certificate)
 	case KindSignatures:
-		b = appendSignatures(b, m.Signatures)
+		b = appendSignatures(m.appendRoute(b), m.Signatures)
 	case KindAskPreVote, KindAskVote:
 		b = appendBools(append(appendUints(b, m.Size, m.LastTerm, m.Remoteness), m.Nonce[:]...), m.Leaving, m.Invited)
 	case KindPreVote:
@@ -73,6 +73,7 @@ func Decode(b []byte) (*Message, error) {
 	m := &Message{Kind: Kind(r.Byte()), Term: number()}
 	switch m.Kind {
 	case KindAppend:
+		m.readRoute(&r)
 		m.Size, m.Commit, m.Round, m.Epoch = number(), number(), number(), number()
 		m.Tree, m.Lacking, m.Vouched = r.Hash(), r.Bool(), r.Bool()
 		m.Certificate = readCertificate(&r)
@@ -83,9 +84,10 @@ func Decode(b []byte) (*Message, error) {
 	case KindAck:
 		m.Size, m.Commit, m.Round, m.Epoch, m.Stored = number(), number(), number(), number(), number()
 		m.Refusal, m.Reach, m.Clock = Refusal(r.Below(uint64(RefusedDate)+1)), time.Duration(number()), r.Time()
-		m.Nonce, m.Confirmed, m.Whole, m.Unfit, m.Retired = nonce(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
+		m.Nonce, m.Confirmed, m.Whole, m.Unfit, m.Retired, m.Direct = nonce(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 		m.Unreached, m.Signatures, m.Certificate = readNames(&r), readSignatures(&r), readCertificate(&r)
 	case KindSignatures:
+		m.readRoute(&r)
 		m.Signatures = readSignatures(&r)
 	case KindAskPreVote, KindAskVote:
 		m.Size, m.LastTerm, m.Remoteness, m.Nonce, m.Leaving, m.Invited = number(), number(), number(), nonce(), r.Bool(), r.Bool()
@@ -109,6 +111,16 @@ func Decode(b []byte) (*Message, error) {
 		return nil, err
 	}
 	return m, nil
+}
+
+func (m *Message) appendRoute(b []byte) []byte {
+	return appendNames(entry.AppendBytes(b, m.Origin), m.Onward)
+}
+
+func (m *Message) readRoute(r *entry.Reader) {
+	if m.Origin, m.Onward = string(r.Bytes(entry.MaxNameLength)), readNames(r); m.Origin != "" && m.Onward != nil {
+		r.Failf("a relayed message that is to be relayed again")
+	}
 }
 
 func appendNames(b []byte, names []string) []byte {

@@ -124,6 +124,9 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 func (c *Core) Step(now Now, from string, m *Message) {
 	c.clock.advance(now)
 	c.link(from).up = true
+	if m.Origin != "" {
+		from = m.Origin
+	}
 	if m.Term > c.term && m.Kind.raisesTerm() {
 		c.onHigherTerm(from, m)
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/state"
 )
 
@@ -22,6 +21,8 @@ type following struct {
 
 	round       uint64 // the highest seen
 	rejected    uint64 // the highest epoch in which an append did not fit
+	direct      bool   // it has rejected a relayed append, which it must have from the leader itself
+	gap         gap
 	refusal     Refusal
 	stored      uint64 // as last reported
 	ackOwed     bool
@@ -61,20 +62,59 @@ func (c *Core) onAppend(from string, m *Message) {
 		c.eventf("ignoring %s, which claims term %d though another node won it", from, c.term)
 		return
 	}
-	f := c.follow(from)
-	f.leaderCommit, f.leaderLacks = max(f.leaderCommit, m.Commit), m.Lacking
+	// Entries can come after the news that their leader has died or resigned. Only a heartbeat undoes that.
+	if f := c.following; f == nil || m.Origin == "" && (!f.lost || m.Size == 0) {
+		c.follow(from)
+	}
+	if m.Origin == "" {
+		c.heardLeader(m)
+	}
+	if m.Size == 0 || c.keepEarly(m) {
+		return
+	}
+	matched := c.following.matched
+	if c.takeAppend(m); c.following.matched > matched {
+		c.closeGap()
+	}
+}
+
+// heardLeader takes what counts only on the direct link.
+func (c *Core) heardLeader(m *Message) {
+	f := c.following
+	if f.leaderCommit = max(f.leaderCommit, m.Commit); m.Size == 0 {
+		f.leaderLacks = m.Lacking
+	}
 	if m.Round > f.round {
 		f.round, f.ackOwed = m.Round, true
 	}
 	if m.Vouched {
 		c.standing.ownDiskAt = c.clock.now + c.timing.OwnDiskWait
 	}
-	if taken := m.Size == 0 || c.holdsPrefix(m) && c.takeEntries(m); !taken && m.Epoch > f.rejected {
-		f.rejected, f.ackOwed = m.Epoch, true
+}
+
+func (c *Core) takeAppend(m *Message) {
+	f := c.following
+	if !c.holdsPrefix(m) || !c.takeEntries(m) {
+		f.reject(m)
+	} else if m.Origin == "" && len(m.Entries) > 0 {
+		f.direct = false
 	}
 	if m.Certificate != nil {
 		c.onCertificate(m)
 	}
+}
+
+func (f *following) reject(m *Message) {
+	if m.Epoch > f.rejected {
+		f.rejected, f.ackOwed = m.Epoch, true
+	}
+}
+
+// secondHand tells whether an append was relayed, and if so asks for it directly. A follower truncates, refuses
+// and stops on the leader's own word only.
+func (f *following) secondHand(m *Message) bool {
+	f.direct = f.direct || m.Origin != ""
+	return m.Origin != ""
 }
 
 // match is how much of the log is the leader's. Every leader holds all that was committed before it.
@@ -92,7 +132,7 @@ func (c *Core) holdsPrefix(m *Message) bool {
 	if err != nil {
 		return m.Size <= c.commit // in a hole; the next append will be compared
 	}
-	if tree != m.Tree && m.Size <= c.commit {
+	if tree != m.Tree && !c.following.secondHand(m) && m.Size <= c.commit {
 		c.fatalf("the ledger has forked: the first %d entries of leader %s are not those that this node has committed. "+
 			"Keep every node's data folder as it is, and tell the members: this one may hold the only copy of saved writes", m.Size, c.following.leader)
 	}
@@ -108,7 +148,7 @@ func (c *Core) takeEntries(m *Message) bool {
 	for _, unit := range m.units {
 		end := position + uint64(len(unit.Entries))
 		if position >= c.match() {
-			if !c.takeUnit(position, unit) {
+			if !c.takeUnit(m, position, unit) {
 				return false
 			}
 			f.matched = end
@@ -116,15 +156,18 @@ func (c *Core) takeEntries(m *Message) bool {
 		position = end
 	}
 	if m.malformed != nil {
-		c.refuse(position, RefusedInvalid, m.malformed)
+		c.refuse(m, position, RefusedInvalid, m.malformed)
 	}
 	return m.malformed == nil
 }
 
-func (c *Core) takeUnit(position uint64, unit *state.Unit) bool {
+func (c *Core) takeUnit(m *Message, position uint64, unit *state.Unit) bool {
 	if position < c.log.Size() {
 		if c.log.Holds(position, unit) {
 			return true
+		}
+		if c.following.secondHand(m) {
+			return false
 		}
 		c.truncate(position)
 	}
@@ -134,16 +177,16 @@ func (c *Core) takeUnit(position uint64, unit *state.Unit) bool {
 		inherited := c.log.Term() < c.term && (unit.Root == nil || unit.Root.Term < c.term)
 		if err := c.checkDate(unit.Time, inherited); err != nil {
 			c.pingAt = c.clock.now // the others' clocks may show that its own is at fault
-			c.refuse(position, RefusedDate, err)
+			c.refuse(m, position, RefusedDate, err)
 			return false
 		}
 	}
 	if unit.Root != nil && unit.Root.Term > c.term {
-		c.refuse(position, RefusedInvalid, fmt.Errorf("it belongs to term %d, which has not begun", unit.Root.Term))
+		c.refuse(m, position, RefusedInvalid, fmt.Errorf("it belongs to term %d, which has not begun", unit.Root.Term))
 		return false
 	}
 	if err := c.log.Append(unit); err != nil {
-		c.refuse(position, RefusedInvalid, err)
+		c.refuse(m, position, RefusedInvalid, err)
 		return false
 	}
 	c.appended(unit)
@@ -154,10 +197,13 @@ func (c *Core) takeUnit(position uint64, unit *state.Unit) bool {
 	return true
 }
 
-func (c *Core) refuse(position uint64, refusal Refusal, why error) {
+func (c *Core) refuse(m *Message, position uint64, refusal Refusal, why error) {
 	f := c.following
 	if errors.Is(why, state.ErrStopped) {
 		c.fatalf("%w", why)
+		return
+	}
+	if f.secondHand(m) {
 		return
 	}
 	if position < f.leaderCommit {
@@ -168,48 +214,4 @@ func (c *Core) refuse(position uint64, refusal Refusal, why error) {
 		f.refusal = refusal
 		c.eventf("refusing entry %d from leader %s: %v", position, f.leader, why)
 	}
-}
-
-// acknowledge answers the leader, if there is anything new to say.
-func (c *Core) acknowledge() {
-	f := c.following
-	if f == nil {
-		return
-	}
-	signed := c.signCheckpoints(f.leaderCommit)
-	// The leader's window follows this number, so holding it back is what slows the stream.
-	if stored := min(c.match(), c.disk.size); stored != f.stored && !c.log.Congested() {
-		f.stored, f.ackOwed = stored, true
-	}
-	if !f.ackOwed && len(signed) == 0 {
-		return
-	}
-	f.ackOwed = false
-	fresh := len(signed) > 0
-	if n := c.tail.through(c.tail.considered); !fresh && n > 0 && c.tail.checkpoints[n-1].root.Term == c.term {
-		signed = c.tail.checkpoints[n-1 : n] // again, in case it was lost
-	}
-	m := &Message{
-		Kind: KindAck, Round: f.round, Epoch: f.rejected, Refusal: f.refusal,
-		Size: c.match(), Stored: f.stored, Commit: c.commit, Clock: c.clock.reading.Wall,
-		Confirmed: c.counts(), Retired: c.standing.erased, Whole: c.log.Whole(),
-		Unfit: c.election.stopping || c.unfit(), Reach: c.reach, Unreached: c.unreached(),
-	}
-	if !c.standing.confirmed {
-		m.Nonce = c.config.Nonce
-	}
-	for _, p := range signed[max(0, len(signed)-maxSignatures):] {
-		if p.own != nil {
-			m.Signatures = append(m.Signatures, Signed{p.Size, entry.Signer{Node: c.name, Signature: *p.own}})
-		}
-	}
-	// This node signs nothing that it has committed, so the leader may need its certificate. That is rare, and
-	// a far follower is ahead all the time, so once a heartbeat is enough.
-	if c.commit > f.leaderCommit && c.clock.since(f.certifiedAt) >= c.timing.Heartbeat/2 {
-		m.Certificate, f.certifiedAt = c.certificate, c.clock.now
-	}
-	if fresh {
-		c.shareSignatures(m.Signatures)
-	}
-	c.send(f.leader, m)
 }

@@ -25,15 +25,15 @@ type leadership struct {
 	followers []*progress        // in the directory's order, so that a seed replays exactly
 	byName    map[string]*progress
 	regions   []region
+	epoch     uint64 // rises whenever any follower's stream steps back
 
 	sealed     uint64 // the end of the last root entry
 	sealedRoot merkle.Hash
 	sealedAt   time.Duration
 	snapshot   bool          // the next root entry should be a snapshot point
 	snapshotAt time.Duration // the earliest for the next
-	previewed  uint64        // the size of the newest checkpoint that Preview has shown
 
-	// Every append carries the round, and every ack the highest that its sender has seen. A new
+	// Every direct append carries the round, and every ack the highest that its sender has seen. A new
 	// round is a heartbeat, and also what a read waits for.
 	round       uint64
 	roundAt     time.Duration
@@ -49,7 +49,7 @@ type leadership struct {
 
 func (c *Core) becomeLeader() {
 	c.role, c.election.votes, c.standing.hadLeader = Leader, nil, true
-	c.leading = &leadership{began: c.log.Size(), beganAt: c.clock.now, restUntil: map[passCause]time.Duration{}}
+	c.leading = &leadership{epoch: 1, began: c.log.Size(), beganAt: c.clock.now, restUntil: map[passCause]time.Duration{}}
 	c.eventf("leading term %d, from position %d", c.term, c.log.Size())
 	c.reads.askAgain()
 	c.trackFollowers()
@@ -108,9 +108,7 @@ func (c *Core) lead() {
 	c.trackFollowers()
 	c.seal()
 	c.serveReads()
-	for _, p := range l.followers {
-		c.replicate(p)
-	}
+	c.replicate()
 	c.passSignatures()
 	c.passLead()
 }
@@ -126,6 +124,7 @@ func (c *Core) heartbeat() {
 	c.findRegions()
 	for _, p := range l.followers {
 		p.certified = p.commit // the certificate may have been lost
+		p.beatDue, p.probeDue = true, p.probeDue || p.said < p.next && c.clock.since(p.sentAt) >= c.timing.Heartbeat/2
 		c.checkPace(p)
 	}
 	c.compareClocks()

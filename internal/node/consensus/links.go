@@ -54,13 +54,7 @@ func (c *Core) LinkUp(name string) {
 	}
 	if c.leading != nil {
 		if p := c.leading.byName[name]; p != nil {
-			p.sentRound, p.certified = 0, p.commit
-			if len(p.window) > 0 && p.heardAt > 0 && c.log.Size()-p.next >= manyEntries {
-				// What was in flight is probably lost, and the follower would check all that came after
-				// the gap before it rejected it.
-				p.match = p.stored
-				p.restartAt(p.stored)
-			}
+			c.relinked(p)
 		}
 	}
 	if c.following != nil && c.following.leader == name {

@@ -79,10 +79,14 @@ type Message struct {
 	Nonce  entry.Nonce
 	Commit uint64     // Append, Ack: the sender's
 	Round  uint64     // Append, Ack
-	Epoch  uint64     // Append: the stream's. Ack: the last in which an append was rejected
+	Epoch  uint64     // Append: the leader's. Ack: the last in which an append was rejected
 	Clock  entry.Time // Ack, Vote, Ping, Pong: the sender's wall clock
 
-	// Append.
+	// Append, Signatures. At most one of these is set.
+	Onward []string // to whom the receiver passes the message on
+	Origin string   // the leader, if the sender is its relay
+
+	// Append. One with no Size is a heartbeat, and only that has Lacking and Vouched.
 	Tree        merkle.Hash        // the Merkle root at Size
 	Entries     [][]byte           // whole units
 	Certificate *entry.Certificate // also in an ack, if the leader's is older
@@ -94,6 +98,7 @@ type Message struct {
 	Signatures []Signed // also in KindSignatures
 	Refusal    Refusal
 	Reach      time.Duration // the sender's round trip to a majority
+	Direct     bool          // it wants what it has rejected from the leader itself, and not from a relay
 	Confirmed  bool
 	Whole      bool
 	Unfit      bool // it would rather not lead
@@ -118,6 +123,12 @@ type Message struct {
 	malformed   error              // of the entry after units
 	certifiedBy *governance.Roster // whose sets the certificate has been checked against
 }
+
+// InStream tells whether a message must keep its place among the entries. All others are small, and may overtake those.
+func (m *Message) InStream() bool { return m.Kind == KindAppend && m.Size > 0 }
+
+// end is the size of the leader's log after an append's entries.
+func (m *Message) end() uint64 { return m.Size + uint64(len(m.Entries)) }
 
 // Prepare does the costly checks of a received message that need no place in the order, so any
 // goroutine may run it. It must come before Step; a second call does nothing. It goes by the roster

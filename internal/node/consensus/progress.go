@@ -19,7 +19,9 @@ type progress struct {
 
 	// What it has said.
 	match, stored, commit uint64
-	round                 uint64 // the highest that it echoed while it counted
+	said                  uint64        // the size in its last ack, which is less than match if it has come back with less
+	matchedAt             time.Duration // when match last rose
+	round                 uint64        // the highest that it echoed while it counted
 	confirmed, whole      bool
 	unreached             []string
 	unfit, gone           bool
@@ -35,8 +37,8 @@ type progress struct {
 	nonceWaits bool   // for the next root entry
 	nonceEnd   uint64 // the end of the root entry that holds it; 0 if none does
 
-	// What it has been sent. Each step back begins an epoch, and a rejection counts only in its own
-	// epoch. So a gap causes one resend, however many appends were in flight behind it.
+	// What it has been sent. Each step back begins an epoch, and the rejection of an append from an
+	// earlier one does not count. So a gap causes one resend, however many appends were in flight behind it.
 	epoch       uint64
 	next        uint64
 	nextTree    merkle.Hash // the root at next; zero if not at hand
@@ -46,6 +48,9 @@ type progress struct {
 	sentAt      time.Duration
 	certified   uint64 // the size of the last certificate sent
 	awaited     uint64 // its clients wait for a certificate of at least this size
+
+	beatDue, probeDue bool
+	route
 
 	fetching    bool
 	pausedUntil time.Duration
@@ -74,7 +79,7 @@ func (c *Core) trackFollowers() {
 		}
 		voter, p := isVoter(roster, node.Name), known[node.Name]
 		if p == nil {
-			p = &progress{name: node.Name, link: c.link(node.Name), epoch: 1, next: c.commit, behindAt: c.clock.now}
+			p = &progress{name: node.Name, link: c.link(node.Name), epoch: l.epoch, next: c.commit, behindAt: c.clock.now}
 			if voter {
 				// Its vote says where to begin, which saves a round trip. Failing that, hope for the best.
 				p.next, p.countedAt = min(cmp.Or(p.link.sharedLog, l.began), l.began), c.clock.now
@@ -83,6 +88,7 @@ func (c *Core) trackFollowers() {
 		p.voter, p.retired = voter, node.Role == governance.Retired
 		l.followers, l.byName[p.name] = append(l.followers, p), p
 	}
+	c.findRegions()
 }
 
 func (c *Core) onAck(from string, m *Message) {
@@ -107,17 +113,15 @@ func (c *Core) onAck(from string, m *Message) {
 		p.nonce, p.nonceWaits, p.nonceEnd = m.Nonce, true, 0
 	}
 
-	if m.Epoch == p.epoch {
-		// Unlike in Raft this may lower the record: the node may have come back with less.
-		p.match, p.stored = m.Size, m.Stored
-		p.restartAt(p.match)
-		if m.Refusal != NotRefused {
-			p.pausedUntil = c.clock.now + c.timing.Heartbeat
-		}
+	if m.Epoch >= p.epoch {
+		c.onRejection(p, m)
 	}
-	p.match, p.stored = max(p.match, m.Size), max(p.stored, m.Stored)
+	if m.Size > p.match {
+		p.match, p.matchedAt, p.passedAt = m.Size, c.clock.now, 0
+	}
+	p.said, p.stored = m.Size, max(p.stored, m.Stored)
 	if p.match > p.next {
-		p.restartAt(p.match)
+		c.restartAt(p, p.match)
 	}
 	for len(p.window) > 0 && p.window[0].end <= p.stored {
 		p.windowBytes -= p.window[0].bytes
@@ -130,11 +134,49 @@ func (c *Core) onAck(from string, m *Message) {
 	}
 }
 
-func (p *progress) restartAt(size uint64) {
-	p.epoch++
-	p.next, p.nextTree, p.certified = size, merkle.Hash{}, p.commit
+func (c *Core) onRejection(p *progress, m *Message) {
+	switch {
+	case m.Refusal != NotRefused:
+		p.pausedUntil = c.clock.now + c.timing.Heartbeat
+		fallthrough
+	case m.Direct:
+		p.directUntil = max(p.directUntil, c.clock.now+2*c.timing.Heartbeat+p.link.roundTrip)
+	case p.owedByRelay() && m.Confirmed && p.storedAt > 0:
+		c.blameRelay(p)
+	}
+	// Unlike in Raft this may lower the record: the node may have come back with less.
+	p.match, p.stored = m.Size, m.Stored
+	c.resend(p)
+}
+
+// resend steps back to what a follower is known to hold. If it missed entries as a relay, so did its neighbours.
+func (c *Core) resend(p *progress) {
+	c.restartAt(p, p.match)
+	for _, q := range p.region {
+		if q.via == p && q.owedByRelay() && q.viaEnd > p.match {
+			p.failedAt = c.clock.now
+			c.restartAt(q, q.match)
+		}
+	}
+}
+
+func (c *Core) restartAt(p *progress, size uint64) {
+	c.leading.epoch++
+	p.epoch, p.next, p.nextTree, p.certified = c.leading.epoch, size, merkle.Hash{}, p.commit
 	p.window, p.windowBytes = nil, 0
 	p.fetching, p.failedLoads = false, 0
+	p.via, p.passedAt = nil, 0
+}
+
+// relinked is for a new connection to a follower. Messages on the last one may have been lost.
+func (c *Core) relinked(p *progress) {
+	p.beatDue, p.probeDue, p.certified = true, true, p.commit
+	if len(p.window) > 0 && p.heardAt > 0 && c.log.Size()-p.next >= manyEntries {
+		// What was in flight is probably lost, and the follower would check all that came after
+		// the gap before it rejected it.
+		p.match = p.stored
+		c.resend(p)
+	}
 }
 
 // up tells whether a follower is connected and has been heard from lately.

@@ -43,7 +43,7 @@ func (c *Core) findRegions() {
 	l := c.leading
 	l.regions = nil
 	for _, p := range l.followers {
-		if !p.voter || !p.link.up || !c.far(p.name) {
+		if p.region = nil; !p.voter || !c.far(p.name) {
 			continue
 		}
 		apart := func(q *progress) bool {
@@ -54,5 +54,10 @@ func (c *Core) findRegions() {
 			i, l.regions = len(l.regions), append(l.regions, nil)
 		}
 		l.regions[i] = append(l.regions[i], p)
+	}
+	for _, r := range l.regions {
+		for _, p := range r {
+			p.region = r
+		}
 	}
 }

@@ -1,75 +1,67 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/merkle"
 )
 
-// Fetch asks the owner to read committed entries for a follower that lags, away from the ordered
-// goroutine. The follower is fed from the ledger's files, so no queue grows for it.
-//
-// One Fetch is for as many messages as the follower's window has room for. Its answer waits behind the
-// leader's other inputs, so under a backlog a message for each would be a trickle.
-type Fetch struct {
-	From, End uint64
-	MaxBytes  int // of the first message
-
-	follower    string
-	term, epoch uint64
-	inFlight    int // bytes before the first message
-	limits      Limits
-}
-
-// Rest returns the Fetch for the messages after one with these entries, and whether any is wanted.
-func (f Fetch) Rest(entries [][]byte) (rest Fetch, wanted bool) {
-	f.From, f.inFlight = f.From+uint64(len(entries)), f.inFlight+sizeOf(entries)
-	f.MaxBytes = f.limits.messageBytes(f.inFlight)
-	return f, f.From < f.End && f.inFlight < f.limits.WindowBytes
-}
-
-// Loaded answers a Fetch.
-type Loaded struct {
-	Entries       [][]byte // whole units from Fetch.From on, at least one
-	Before, After merkle.Hash
-	// Waypoint is a certificate that ends within the entries, if the ledger has kept one. It lets the
-	// follower commit as it goes, in bounded memory.
-	Waypoint *entry.Certificate
-	Err      error
-	// With Err, Resume is the first unit past the hole, and After the root there. It is 0 if there is none.
-	Resume uint64
-	// Next is the message for Fetch.Rest, if that was wanted and could be read.
-	Next *Loaded
-}
-
-// lackingAfter is how many loads in a row must fail before a follower is sent to fetch a snapshot.
-// A hole from damage is usually repaired sooner.
-const lackingAfter = 3
-
 // manyEntries keep all of a follower's cores busy for milliseconds.
 const manyEntries = 1024
 
-// replicate sends a follower what it lacks, as far as its window allows, without waiting for acks.
-func (c *Core) replicate(p *progress) {
-	l := c.leading
-	if p.retired && (p.gone || !p.link.up) {
-		return
+// replicate sends the followers what they lack, as far as their windows allow, without waiting for acks.
+func (c *Core) replicate() {
+	for _, step := range [...]func(*Core, *progress){(*Core).watchRelay, (*Core).feed, (*Core).sendCertificate, (*Core).sendRound} {
+		for _, p := range c.leading.followers {
+			if !p.retired || !p.gone && p.link.up {
+				step(c, p)
+			}
+		}
 	}
+}
+
+func (c *Core) feed(p *progress) {
 	// Entries go out with their root entry, so that one message and one sync make them signable.
 	// Only voters see entries that may yet be dropped.
 	end := c.commit
 	if p.voter {
-		end = l.sealed
+		end = c.leading.sealed
 	}
 	for p.next < end && p.link.up && !p.fetching && p.windowBytes < c.limits.WindowBytes && c.clock.due(p.pausedUntil) && !c.gathersFor(p, end) {
-		if !c.sendRecent(p, end) {
-			c.fetchFor(p)
+		last := c.hindmost(p)
+		if last.fetching {
+			return
+		}
+		if !c.sendRecent(last, end) {
+			c.fetchFor(last)
 		}
 	}
-	certificateDue := p.link.up && c.certificateFor(p, p.next) != nil && !c.certificateLingers(p)
-	if p.sentRound < l.round || certificateDue {
-		c.sendEmpty(p)
+}
+
+// sendCertificate sends the newest certificate by itself, if no entries have taken it along. It goes the way that they go.
+func (c *Core) sendCertificate(p *progress) {
+	lacks := func(q *progress) bool { return q.link.up && c.certificateFor(q, q.next) != nil }
+	if lacks(p) && !c.certificateLingers(p) {
+		party := partyOf(p, func(q *progress) bool { return q.next == p.next && q.link.up })
+		c.sendAppend(party, &Message{Size: c.certificate.Size, Tree: c.certificate.Root, Certificate: c.certificate})
+	}
+}
+
+// sendRound sends a heartbeat, unless the round is a read's and an append has just carried it. A heartbeat overtakes
+// entries, so it names no position.
+func (c *Core) sendRound(p *progress) {
+	l := c.leading
+	if p.probeDue {
+		c.probeStream(p)
+	}
+	if p.sentRound < l.round || p.beatDue {
+		p.sentRound, p.beatDue = l.round, false
+		c.send(p.name, &Message{
+			Kind: KindAppend, Round: l.round, Commit: c.commit,
+			Lacking: p.failedLoads >= lackingAfter, Vouched: !p.confirmed && p.nonceEnd > 0 && p.nonceEnd <= c.commit,
+		})
 	}
 }
 
@@ -89,17 +81,6 @@ func (c *Core) Awaits(name string) {
 	if p := c.leading.byName[name]; p != nil {
 		p.awaited = c.log.Size()
 	}
-}
-
-func (c *Core) fetchFor(p *progress) {
-	f := Fetch{
-		From: p.next, End: c.commit, MaxBytes: c.limits.messageBytes(p.windowBytes),
-		follower: p.name, term: c.term, epoch: p.epoch, inFlight: p.windowBytes, limits: c.limits,
-	}
-	if c.awaitsSnapshot(p) {
-		f.limits.WindowBytes = 0 // one message
-	}
-	p.fetching, c.effects.Fetch = true, append(c.effects.Fetch, f)
 }
 
 // gathersFor tells whether a follower is so late that its entries had better wait, and go together. It
@@ -145,68 +126,47 @@ func (c *Core) sendRecent(p *progress, end uint64) bool {
 	return true
 }
 
-// Fetched takes the answer to one of Effects.Fetch.
-func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
-	c.clock.advance(now)
-	if c.leading == nil || f.term != c.term {
-		return
-	}
-	p := c.leading.byName[f.follower]
-	if p == nil || p.epoch != f.epoch {
-		return
-	}
-	p.fetching = false
-	if loaded.Err == nil {
-		if c.sendEntries(p, loaded); c.awaitsSnapshot(p) {
-			p.pausedUntil = c.clock.now + c.timing.ElectionTimeout/2
-			return
-		}
-		for next := loaded.Next; next != nil; next = next.Next {
-			c.sendEntries(p, *next)
-		}
-		return
-	}
-	p.pausedUntil = c.clock.now + c.timing.ElectionTimeout/2
-	if loaded.Resume > p.match {
-		// A follower vouches only for what it knows to be committed, and may hold far more. If it has all that
-		// this node lacks, it now learns so. If not, it stays silent: it never rejects epoch 0.
-		c.send(p.name, &Message{Kind: KindAppend, Size: loaded.Resume, Tree: loaded.After, Lacking: p.failedLoads >= lackingAfter})
-	}
-	if p.failedLoads++; p.failedLoads == lackingAfter {
-		c.eventf("%s needs a snapshot, or another leader: cannot read from position %d: %v", p.name, f.From, loaded.Err)
-	}
-}
-
+// sendEntries feeds a follower, and with it the neighbours whose streams stand within the same entries.
 func (c *Core) sendEntries(p *progress, loaded Loaded) {
 	m := &Message{Size: p.next, Tree: loaded.Before, Entries: loaded.Entries, Certificate: loaded.Waypoint}
-	bytes := sizeOf(loaded.Entries)
-	p.next, p.nextTree, p.failedLoads = p.next+uint64(len(loaded.Entries)), loaded.After, 0
-	p.window, p.windowBytes = append(p.window, flight{p.next, bytes, c.clock.now}), p.windowBytes+bytes
-	p.sentAt = c.clock.now
-	c.sendAppend(p, m)
+	sent := flight{m.end(), sizeOf(m.Entries), c.clock.now}
+	party := partyOf(p, func(q *progress) bool { return m.Size <= q.next && q.next < sent.end && c.shares(q) })
+	for _, q := range party {
+		q.next, q.nextTree, q.failedLoads, q.sentAt = sent.end, loaded.After, 0, sent.sentAt
+		q.window, q.windowBytes = append(q.window, sent), q.windowBytes+sent.bytes
+		m.Certificate = cmp.Or(c.certificateFor(q, sent.end), m.Certificate)
+	}
+	c.sendAppend(party, m)
 }
 
-// sendEmpty sends an append that says where the stream has got to, which shows up any loss.
-func (c *Core) sendEmpty(p *progress) {
+// probeStream sends an empty append that says where the stream has got to, which shows up any loss. It would overtake
+// entries that are with a relay, so watchRelay sees to those.
+func (c *Core) probeStream(p *progress) {
+	if p.probeDue = false; p.owedByRelay() {
+		return
+	}
 	if p.nextTree == (merkle.Hash{}) && p.next >= c.commit {
 		p.nextTree, _ = c.treeAt(p.next) // left zero on failure
 	}
-	m := &Message{}
 	if p.nextTree != (merkle.Hash{}) {
-		m.Size, m.Tree = p.next, p.nextTree
+		c.sendAppend([]*progress{p}, &Message{Size: p.next, Tree: p.nextTree})
 	}
-	c.sendAppend(p, m)
 }
 
-func (c *Core) sendAppend(p *progress, m *Message) {
-	m.Kind, m.Epoch, m.Round, m.Commit = KindAppend, p.epoch, c.leading.round, c.commit
-	m.Lacking = p.failedLoads >= lackingAfter
-	m.Vouched = !p.confirmed && p.nonceEnd > 0 && p.nonceEnd <= c.commit
-	if newest := c.certificateFor(p, p.next); newest != nil {
-		m.Certificate, p.certified = newest, newest.Size
-	}
-	p.sentRound = m.Round
-	c.send(p.name, m)
+// sendAppend sends an append that names a position. It holds nothing that differs by follower.
+func (c *Core) sendAppend(party []*progress, m *Message) {
+	l := c.leading
+	m.Kind, m.Epoch, m.Round, m.Commit = KindAppend, l.epoch, l.round, c.commit
+	c.sendTogether(party, m, func(p, via *progress) {
+		if m.Certificate != nil && m.Certificate == c.certificate {
+			p.certified = m.Certificate.Size
+		}
+		if via == nil {
+			p.sentRound = m.Round
+		} else if len(m.Entries) > 0 {
+			p.via, p.viaEnd = via, m.end()
+		}
+	})
 }
 
 // certificateFor returns the newest certificate if it is news to a follower with a log of that size.

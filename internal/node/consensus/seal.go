@@ -19,9 +19,6 @@ func (c *Core) seal() {
 	}
 }
 
-// NoteBacklog does nothing.
-func (c *Core) NoteBacklog(time.Duration) {}
-
 // rootInterval grows when more root entries are in flight than the distance explains. Each costs every node a sync
 // and some signatures, and the leader a pause for the state digest. Then that saves little of the wait, and takes
 // time that the backlog needs. Beside a long round trip, half as many cost nothing that shows.

@@ -77,7 +77,7 @@ func (c *Core) passSignatures() {
 			}
 		}
 		if len(news) > 0 {
-			c.sendToRegion(r, &Message{Kind: KindSignatures, Signatures: news[max(0, len(news)-maxSignatures):]})
+			c.sendTogether(r, &Message{Kind: KindSignatures, Signatures: news[max(0, len(news)-maxSignatures):]}, func(_, _ *progress) {})
 		}
 	}
 	for _, p := range grown {
@@ -107,10 +107,4 @@ func (p *checkpoint) newsFor(r region, news []Signed) []Signed {
 		}
 	}
 	return news
-}
-
-func (c *Core) sendToRegion(r region, m *Message) {
-	for _, p := range r {
-		c.send(p.name, m)
-	}
 }

@@ -5,7 +5,7 @@ import "tidewater.example/tidewater/entry"
 // certifiedSize is the size of the message's certificate if Prepare found that sound and it ends
 // within the entries. Otherwise it is 0.
 func (m *Message) certifiedSize() uint64 {
-	if m.certifiedBy == nil || m.Certificate.Size > m.Size+uint64(len(m.Entries)) {
+	if m.certifiedBy == nil || m.Certificate.Size > m.end() {
 		return 0
 	}
 	return m.Certificate.Size

@@ -16,11 +16,15 @@ type Mesh interface {
 
 func (p *Pipeline) send(envelopes []replica.Envelope) {
 	for _, envelope := range envelopes {
-		p.Mesh.Send(envelope.To, peer.Replicate, envelope.Message.Append)
+		lane := peer.Control
+		if envelope.Message.InStream() {
+			lane = peer.Replicate
+		}
+		p.Mesh.Send(envelope.To, lane, envelope.Message.Append)
 	}
 }
 
-// Receive checks a peer's message on the caller's goroutine, as far as that needs no order, and queues it.
+// Receive takes a peer's frame. A relay passes it on before anything else.
 func (p *Pipeline) Receive(from string, lane peer.Lane, frame []byte) error {
 	if lane == peer.Forward {
 		return p.Front.Forwarded(from, frame)
@@ -29,6 +33,17 @@ func (p *Pipeline) Receive(from string, lane peer.Lane, frame []byte) error {
 	if err != nil {
 		return err
 	}
+	p.send(message.PassOn(from))
+	if message.InStream() && (len(message.Onward) > 0 || p.passed.busy()) {
+		p.passed.add(p.stopped, func() { p.take(from, message) })
+	} else {
+		p.take(from, message)
+	}
+	return nil
+}
+
+// take checks a message on the caller's goroutine, as far as that needs no order, and queues it.
+func (p *Pipeline) take(from string, message *replica.Message) {
 	p.Replica.Prepare(message)
 	step := func(now replica.Now) { p.Replica.Step(now, from, message) }
 	if len(message.Entries) > fewEntries {
@@ -36,12 +51,11 @@ func (p *Pipeline) Receive(from string, lane peer.Lane, frame []byte) error {
 	} else {
 		p.do(step)
 	}
-	return nil
 }
 
 // LinkUp tells the replica that messages reach a node by a new link.
 func (p *Pipeline) LinkUp(name string) {
-	p.do(func(replica.Now) {
+	p.afterPassed(func(replica.Now) {
 		p.linked[name] = true
 		p.Replica.LinkUp(name)
 		p.Front.Relinked(name)
@@ -50,7 +64,7 @@ func (p *Pipeline) LinkUp(name string) {
 
 // LinkDown tells the replica that no link to a node is left.
 func (p *Pipeline) LinkDown(name string) {
-	p.do(func(now replica.Now) {
+	p.afterPassed(func(now replica.Now) {
 		delete(p.linked, name)
 		p.Replica.LinkDown(now, name)
 	})

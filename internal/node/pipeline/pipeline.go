@@ -61,6 +61,7 @@ type Pipeline struct {
 	NeedSnapshot, EraseKey wake.Signal
 
 	turn    turn
+	passed  passedOn
 	fatal   chan error
 	stopped chan struct{}
 	workers sync.WaitGroup
@@ -86,7 +87,7 @@ func New(config Config) *Pipeline {
 		Config: config, NeedSnapshot: wake.New(), EraseKey: wake.New(),
 		fatal: make(chan error, 1), stopped: make(chan struct{}), linked: map[string]bool{},
 	}
-	p.disk = newDisk(p)
+	p.disk, p.passed.queue = newDisk(p), make(chan func(), maxPassedOn)
 	p.turn.changed.L, p.turn.passed = &p.turn.mu, make(chan struct{}, 1)
 	p.turn.alarm = time.AfterFunc(time.Hour, p.wake)
 	p.publish(config.Clock.Now())
@@ -101,6 +102,7 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	p.workers.Go(func() { fail(p.disk.write(ctx)) })
 	p.workers.Go(func() { fail(p.disk.count(ctx)) })
 	p.workers.Go(p.order)
+	p.workers.Go(func() { p.passed.run(p.stopped) })
 	p.wake()
 	select {
 	case err := <-p.fatal:

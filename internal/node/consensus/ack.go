@@ -1,0 +1,48 @@
+package consensus
+
+import "tidewater.example/tidewater/entry"
+
+// acknowledge answers the leader, if there is anything new to say.
+func (c *Core) acknowledge() {
+	f := c.following
+	if f == nil {
+		return
+	}
+	c.watchGap()
+	signed := c.signCheckpoints(f.leaderCommit)
+	// The leader's window follows this number, so holding it back is what slows the stream.
+	if stored := min(c.match(), c.disk.size); stored != f.stored && !c.log.Congested() {
+		f.stored, f.ackOwed = stored, true
+	}
+	if !f.ackOwed && len(signed) == 0 {
+		return
+	}
+	f.ackOwed = false
+	fresh := len(signed) > 0
+	if n := c.tail.through(c.tail.considered); !fresh && n > 0 && c.tail.checkpoints[n-1].root.Term == c.term {
+		signed = c.tail.checkpoints[n-1 : n] // again, in case it was lost
+	}
+	m := &Message{
+		Kind: KindAck, Round: f.round, Epoch: f.rejected, Direct: f.direct, Refusal: f.refusal,
+		Size: c.match(), Stored: f.stored, Commit: c.commit, Clock: c.clock.reading.Wall,
+		Confirmed: c.counts(), Retired: c.standing.erased, Whole: c.log.Whole(),
+		Unfit: c.election.stopping || c.unfit(), Reach: c.reach, Unreached: c.unreached(),
+	}
+	if !c.standing.confirmed {
+		m.Nonce = c.config.Nonce
+	}
+	for _, p := range signed[max(0, len(signed)-maxSignatures):] {
+		if p.own != nil {
+			m.Signatures = append(m.Signatures, Signed{p.Size, entry.Signer{Node: c.name, Signature: *p.own}})
+		}
+	}
+	// This node signs nothing that it has committed, so the leader may need its certificate. That is rare, and
+	// a far follower is ahead all the time, so once a heartbeat is enough.
+	if c.commit > f.leaderCommit && c.clock.since(f.certifiedAt) >= c.timing.Heartbeat/2 {
+		m.Certificate, f.certifiedAt = c.certificate, c.clock.now
+	}
+	if fresh {
+		c.shareSignatures(m.Signatures)
+	}
+	c.send(f.leader, m)
+}

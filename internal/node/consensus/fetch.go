@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/merkle"
+)
+
+// Fetch asks the owner to read committed entries for a follower that lags, away from the ordered
+// goroutine. The follower is fed from the ledger's files, so no queue grows for it.
+//
+// One Fetch is for as many messages as the follower's window has room for. Its answer waits behind the
+// leader's other inputs, so under a backlog a message for each would be a trickle.
+type Fetch struct {
+	From, End uint64
+	MaxBytes  int // of the first message
+
+	follower    string
+	term, epoch uint64
+	inFlight    int // bytes before the first message
+	limits      Limits
+}
+
+// Rest returns the Fetch for the messages after one with these entries, and whether any is wanted.
+func (f Fetch) Rest(entries [][]byte) (rest Fetch, wanted bool) {
+	f.From, f.inFlight = f.From+uint64(len(entries)), f.inFlight+sizeOf(entries)
+	f.MaxBytes = f.limits.messageBytes(f.inFlight)
+	return f, f.From < f.End && f.inFlight < f.limits.WindowBytes
+}
+
+// Loaded answers a Fetch.
+type Loaded struct {
+	Entries       [][]byte // whole units from Fetch.From on, at least one
+	Before, After merkle.Hash
+	// Waypoint is a certificate that ends within the entries, if the ledger has kept one. It lets the
+	// follower commit as it goes, in bounded memory.
+	Waypoint *entry.Certificate
+	Err      error
+	// With Err, Resume is the first unit past the hole, and After the root there. It is 0 if there is none.
+	Resume uint64
+	// Next is the message for Fetch.Rest, if that was wanted and could be read.
+	Next *Loaded
+}
+
+// lackingAfter is how many loads in a row must fail before a follower is sent to fetch a snapshot.
+// A hole from damage is usually repaired sooner.
+const lackingAfter = 3
+
+func (c *Core) fetchFor(p *progress) {
+	f := Fetch{
+		From: p.next, End: c.commit, MaxBytes: c.limits.messageBytes(p.windowBytes),
+		follower: p.name, term: c.term, epoch: p.epoch, inFlight: p.windowBytes, limits: c.limits,
+	}
+	if c.awaitsSnapshot(p) {
+		f.limits.WindowBytes = 0 // one message
+	}
+	p.fetching, c.effects.Fetch = true, append(c.effects.Fetch, f)
+}
+
+// Fetched takes the answer to one of Effects.Fetch.
+func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
+	c.clock.advance(now)
+	if c.leading == nil || f.term != c.term {
+		return
+	}
+	p := c.leading.byName[f.follower]
+	if p == nil || p.epoch != f.epoch {
+		return
+	}
+	if p.fetching = false; p.next != f.From {
+		return // it has had those entries together with a neighbour
+	}
+	if loaded.Err == nil {
+		if c.sendEntries(p, loaded); c.awaitsSnapshot(p) {
+			p.pausedUntil = c.clock.now + c.timing.ElectionTimeout/2
+			return
+		}
+		for next := loaded.Next; next != nil; next = next.Next {
+			c.sendEntries(p, *next)
+		}
+		return
+	}
+	p.pausedUntil = c.clock.now + c.timing.ElectionTimeout/2
+	if loaded.Resume > p.match {
+		// A follower vouches only for what it knows to be committed, and may hold far more. If it has all that
+		// this node lacks, it now learns so. If not, it stays silent: it never rejects epoch 0.
+		c.send(p.name, &Message{Kind: KindAppend, Size: loaded.Resume, Tree: loaded.After})
+	}
+	if p.failedLoads++; p.failedLoads == lackingAfter {
+		c.eventf("%s needs a snapshot, or another leader: cannot read from position %d: %v", p.name, f.From, loaded.Err)
+	}
+}
