@@ -15,6 +15,7 @@ type checker struct {
 	top, held   *record        // the highest of those, and the highest that a node did assemble
 	transitions []*record
 	saved       map[string]uint64 // the position of each certified write
+	neverSaved  map[string]string // by a write's body, why it must not be
 	fresh       *record           // the last transition or handover to be made
 	// stops, if not nil, collects the nodes that stop themselves, which is otherwise a violation.
 	stops map[int]error
@@ -98,7 +99,10 @@ func (w *world) checkComplete(term uint64, certified *record) {
 // checkMessage sees each message as it leaves.
 func (w *world) checkMessage(p *process, to int, m *replica.Message) {
 	if m.Origin != "" {
-		return // it was checked when it left the leader
+		if leader, ok := w.winners[m.Term]; !ok || nameOf(leader.id) != m.Origin {
+			fail("relay-unchanged", "%s passed on a message from %s under term %d", p.name, m.Origin, m.Term)
+		}
+		return // the rest was checked when it left the leader
 	}
 	for _, s := range m.Signatures {
 		if s.Node != p.name {
@@ -155,6 +159,7 @@ func (w *world) advanceTop(top *record) {
 			fail("saved-once", "%s is saved at %d and at %d", r.write, position, r.size-1)
 		}
 		if r.kind == entry.KindWrite {
+			w.checkNotDenied(r)
 			w.saved[r.write] = r.size - 1
 		}
 	}

@@ -13,10 +13,12 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// clients write to whichever node thinks that it leads, read anywhere, and vote.
+// clients write and read at any node, and vote. Some of their writes go straight to whichever node thinks that it
+// leads, so that its log grows however bad the links are.
 type clients struct {
 	references int
 	sent       []*entry.Request
+	lastCall   *call
 	decided    int // how many of the plan's targets have been put to a vote
 }
 
@@ -34,6 +36,12 @@ func (w *world) startClients() {
 				}
 			}
 			w.moment(proposed, p.id)
+		}
+		return !w.calm
+	})
+	w.repeat(w.weather.writeGap/2, func() bool {
+		if !w.calm {
+			w.callAnywhere()
 		}
 		return !w.calm
 	})

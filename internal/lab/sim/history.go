@@ -16,7 +16,9 @@ type record struct {
 	kind          entry.Kind
 	current, next set // the sets in force; next is empty outside a transition
 	retired       set
-	write         string // the member and reference of a write
+	write         string // the member and reference of a write, or its version
+	body          string // of a write
+	version       uint64 // of the contested record
 	writtenAt     entry.Time
 
 	signers   set    // all who ever let out a signature over it
@@ -54,6 +56,7 @@ func (w *world) beginHistory() {
 	genesis := &record{size: 1, kind: entry.KindGenesis, current: w.weather.plan[0], certified: true}
 	w.records = map[merkle.Hash]*record{w.consortium.Genesis.Hash(): genesis}
 	w.top, w.held, w.winners, w.saved = genesis, genesis, map[uint64]win{}, map[string]uint64{}
+	w.neverSaved = map[string]string{}
 }
 
 // recordOf returns the record for a prefix of a ledger, and makes any that are new.
@@ -68,7 +71,7 @@ func (w *world) recordOf(l *ledger.Ledger, size uint64) *record {
 	must(err)
 	r := &record{
 		parent: parent, size: size, term: parent.term, kind: entry.KindOf(data),
-		current: parent.current, next: parent.next, retired: parent.retired, writtenAt: parent.writtenAt,
+		current: parent.current, next: parent.next, retired: parent.retired, writtenAt: parent.writtenAt, version: parent.version,
 	}
 	switch r.kind {
 	case entry.KindWrite:
@@ -76,7 +79,10 @@ func (w *world) recordOf(l *ledger.Ledger, size uint64) *record {
 		must(err)
 		write, err := entry.ParseWrite(body)
 		must(err)
-		r.write, r.writtenAt = header.Member+" "+write.Ref, epoch.Add(w.now)
+		r.write, r.body, r.writtenAt = header.Member+" "+write.Ref, string(body), epoch.Add(w.now)
+		if write.Document == contested {
+			r.write, r.version = fmt.Sprint(contested, " ", write.Version), parent.version+1
+		}
 	case entry.KindRoot:
 		root, err := entry.ParseRoot(data)
 		must(err)

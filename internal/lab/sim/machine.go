@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/replica"
@@ -106,7 +107,7 @@ func (w *world) start(m *machine) {
 	config.Nonce = entry.Nonce(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(m.id)), uint64(m.starts)))
 	p.Replica, err = replica.Open(config, w.clockOf(p))
 	must(err)
-	m.process = p
+	m.process, p.desk = p, intake.NewDesk(uint64(m.starts)<<32, p.ledger.RootAt)
 	p.tip = w.recordOf(p.ledger, p.ledger.Size())
 	p.synced, p.status = p.tip, p.Status()
 	w.logf("%s starts in term %d with %v, commit %d, trusted %v", m.name, p.status.Term, p.tip, p.status.Commit, config.Trusted)

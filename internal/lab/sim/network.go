@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/node/consensus"
+	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -20,6 +21,8 @@ type network struct {
 	oldVotes []letter         // to be delivered again just when they would do most harm
 	// intercept sees every message first. It may change it, and returns false to take it off the wire.
 	intercept func(l letter) bool
+	// delayForward may keep a message about forwarded writes, by returning true. arrive delivers it.
+	delayForward func(from int, m *intake.Message, arrive func()) bool
 }
 
 // lanes has a time for each lane of a link.
@@ -47,21 +50,26 @@ func (w *world) post(from, to int, m *replica.Message) {
 	if w.severed[from].has(to) || w.chance(w.weather.loss) {
 		return
 	}
-	for again := true; again; again = w.chance(w.weather.duplicate) {
-		due := w.now + w.distance[from][to] + w.upTo(w.weather.delay)
-		if w.weather.inOrder {
-			last := &w.lastDue[from][to][peer.Control]
-			if m.InStream() {
-				last = &w.lastDue[from][to][peer.Replicate]
-			}
-			due = max(due, *last)
-			*last = due
-		}
-		if w.chance(w.weather.late) {
-			due += w.upTo(oneOf(w.random, 300*ms, 1000*ms, 4000*ms))
-		}
-		w.deliver(due-w.now, l)
+	lane := peer.Control
+	if m.InStream() {
+		lane = peer.Replicate
 	}
+	for again := true; again; again = w.chance(w.weather.duplicate) {
+		w.deliver(w.travel(from, to, lane), l)
+	}
+}
+
+// travel draws the time that a message takes.
+func (w *world) travel(from, to int, lane peer.Lane) time.Duration {
+	due := w.now + w.distance[from][to] + w.upTo(w.weather.delay)
+	if last := &w.lastDue[from][to][lane]; w.weather.inOrder {
+		due = max(due, *last)
+		*last = due
+	}
+	if w.chance(w.weather.late) {
+		due += w.upTo(oneOf(w.random, 300*ms, 1000*ms, 4000*ms))
+	}
+	return due - w.now
 }
 
 func (w *world) deliver(delay time.Duration, l letter) {
@@ -98,8 +106,8 @@ func (w *world) connect(p *process) {
 func (w *world) linkUp(a, b *process) {
 	w.after(3*w.distance[a.id][b.id]+w.upTo(w.weather.delay), func() {
 		if a.alive() && b.alive() && !w.severed[a.id].has(b.id) && !w.severed[b.id].has(a.id) {
-			w.input(a, func(replica.Now) { a.LinkUp(b.name) })
-			w.input(b, func(replica.Now) { b.LinkUp(a.name) })
+			w.input(a, func(now replica.Now) { a.relink(now, b.name) })
+			w.input(b, func(now replica.Now) { b.relink(now, a.name) })
 		}
 	})
 }

@@ -23,6 +23,10 @@ func inCore(file, old, planted string) edit {
 	return edit{"internal/node/consensus/" + file, old, planted}
 }
 
+func inIntake(file, old, planted string) edit {
+	return edit{"internal/node/intake/" + file, old, planted}
+}
+
 type plantedBug struct {
 	name  string
 	edits []edit
@@ -141,6 +145,49 @@ var plantedBugs = []plantedBug{
 	// A follower does not send its certificate to the leader.
 	{"keep-certificate", []edit{
 		inCore("ack.go", "m.Certificate, f.certifiedAt = c.certificate, c.clock.now", ""),
+	}},
+	// Only the leader's own certificates change the nodes.
+	{"own-certificates", []edit{
+		inCore("certificate.go", "c.commitTo(p, certificate)", "c.commitTo(p, certificate)\nc.tallying.own = p.Size"),
+		inCore("signatures.go", "type tallying struct {", "type tallying struct {\nown uint64"),
+		inCore("change.go", "c.certificate == nil || c.certificate.Size <= roster.ChangedAt", "c.tallying.own <= roster.ChangedAt"),
+	}},
+	// A relay passes an append on under its own term. The simulator has it at hand, where a node's link does not.
+	{"relay-own-term", []edit{
+		{"internal/lab/sim/network.go", `w.count("messages relayed")`, "e.Message.Term = max(m.Term, p.status.Term)"},
+	}},
+	// The leader never goes around a relay.
+	{"relay-only", []edit{
+		inCore("relay.go", "relay == nil || c.clock.now < p.directUntil", "relay == nil"),
+		inCore("relay.go", "	relay := c.pickRelay(party)\n", "if r := party[0].region; len(party) == 1 && len(r) > 1 && r[0] != party[0] {\nparty = []*progress{r[0], party[0]}\n}\nrelay := c.pickRelay(party)\n"),
+	}},
+	// A verdict names the last root entry, not the next.
+	{"verdict-last-root", []edit{
+		inIntake("judge.go", "	if r.size == status.Sealed {", "if len(r.Exceptions) > 0 {\nj.send(from, r.Verdict, Point{status.Term, status.Sealed, status.SealedRoot})\nreturn r.size\n}\nif r.size == status.Sealed {"),
+	}},
+	// A verdict is released at its root entry's size, whatever the root.
+	{"verdict-by-size", []edit{
+		inIntake("desk.go", "return err == nil && root == at.Root", "return err == nil || root == at.Root"),
+	}},
+	// A verdict may name an earlier root entry, with no round.
+	{"verdict-no-round", []edit{
+		inIntake("judge.go", "r.ticket > 0 && r.ticket <= readsThrough", "r.ticket > 0"),
+	}},
+	// A verdict whose root entry was replaced is awaited for ever.
+	{"verdict-waits", []edit{
+		inIntake("desk.go", " || status.CommitTerm > b.at.Term", ""),
+	}},
+	// "Not now" hides that the request was forwarded again.
+	{"forget-copies", []edit{
+		inIntake("desk.go", "			d.judged.push(b)", "b.Doubtful = false\nd.judged.push(b)"),
+	}},
+	// An unanswered request is "not saved" once its time is up.
+	{"expiry-by-clock", []edit{
+		inIntake("desk.go", "case b.Doubtful:", "case b.Doubtful && b.Verdict.Fate == Judged:"),
+	}},
+	// A link may deliver a forwarded request twice.
+	{"forward-twice", []edit{
+		{"internal/lab/sim/intake.go", "		w.after(w.travel(from, to, peer.Forward), arrive)", "w.after(w.travel(from, to, peer.Forward), arrive)\nif w.chance(0.2) {\nw.after(w.upTo(500*ms), arrive)\n}"},
 	}},
 	// Read ids begin again at each start.
 	{"read-id-reuse", []edit{

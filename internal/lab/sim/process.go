@@ -17,6 +17,7 @@ const epoch entry.Time = 1_800_000_000_000
 type process struct {
 	*machine
 	*replica.Replica
+	front
 	ledger       *ledger.Ledger
 	state        *state.Machine
 	counter      *platform.Counter
@@ -52,6 +53,11 @@ func (p *process) batches() (batches []*ledger.Batch) {
 }
 
 func (p *process) alive() bool { return p.process == p }
+
+func (p *process) relink(now replica.Now, name string) {
+	p.LinkUp(name)
+	p.desk.Relinked(now.Elapsed, name)
+}
 
 func (w *world) clockOf(p *process) replica.Now {
 	return replica.Now{Elapsed: w.now - p.began, Wall: epoch.Add(w.now + p.skew)}
@@ -127,6 +133,7 @@ func (w *world) ready(p *process) {
 		p.erased = true
 	}
 	w.checkReads(p, effects.ReadsThrough)
+	w.runFront(p, effects.ReadsThrough)
 	w.wake(p, max(p.began+effects.Wake, w.now+1))
 }
 

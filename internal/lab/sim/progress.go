@@ -184,6 +184,7 @@ func (w *world) demandCompletion() {
 	})
 	began, reads := w.now, w.counts["reads"]
 	w.await("live-write", func() bool { return w.held.writtenAt > epoch.Add(began) && w.counts["reads"] > reads || stuck() })
+	w.demandAnswers(stuck)
 }
 
 func (w *world) await(property string, done func() bool) {

@@ -25,6 +25,7 @@ var (
 var hardCases = []string{
 	"elections", "truncations", "commits", "reads", "handovers", "keys erased", "unsigned tails adopted",
 	"disks wiped", "disks restored", "snapshots installed", "progress demanded",
+	"answers: saved", "answers: used earlier", "answers: not now", "answers: not taken", "answers: unknown",
 }
 
 func TestSeeds(t *testing.T) { playSeeds(t, Run, hardCases...) }

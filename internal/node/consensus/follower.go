@@ -19,14 +19,16 @@ type following struct {
 	leaderCommit uint64
 	leaderLacks  bool
 
-	round       uint64 // the highest seen
-	rejected    uint64 // the highest epoch in which an append did not fit
-	direct      bool   // it has rejected a relayed append, which it must have from the leader itself
-	gap         gap
-	refusal     Refusal
-	stored      uint64 // as last reported
-	ackOwed     bool
-	certifiedAt time.Duration // when an ack last carried a certificate
+	round         uint64 // the highest seen
+	rejected      uint64 // the highest epoch in which an append did not fit
+	direct        bool   // it has rejected a relayed append, which it must have from the leader itself
+	gap           gap
+	refusal       Refusal
+	stored        uint64 // as last reported
+	ackOwed       bool
+	audience      []string // who gets its signatures, besides the leader
+	audienceUntil time.Duration
+	certifiedAt   time.Duration // when an ack last carried a certificate
 }
 
 // leader returns the node that this one takes for the leader, or "".

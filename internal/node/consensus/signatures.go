@@ -59,11 +59,37 @@ func (c *Core) onSignatures(m *Message) {
 	}
 }
 
-// shareSignatures gives a follower's new signatures to the voters that are much nearer than its leader.
+// shareSignatures gives a follower's new signatures to the other followers that should have them.
 func (c *Core) shareSignatures(signatures []Signed) {
-	for _, name := range c.nearerThan(c.following.leader) {
-		c.send(name, &Message{Kind: KindSignatures, Signatures: signatures})
+	f := c.following
+	if !c.far(f.leader) {
+		return
 	}
+	if c.clock.now >= f.audienceUntil {
+		f.audience, f.audienceUntil = append(c.nearerThan(f.leader), c.shortOfQuorum()...), c.clock.now+c.timing.Heartbeat
+	}
+	m := &Message{Kind: KindSignatures, Signatures: signatures}
+	for _, name := range f.audience {
+		c.send(name, m)
+	}
+}
+
+// shortOfQuorum returns the voters of third regions that make no quorum with the leader's. By way of the leader a
+// signature would take longer to reach them. It returns none if they are many, since every voter sends to each.
+func (c *Core) shortOfQuorum() (names []string) {
+	const most = 4
+	leader, near := c.following.leader, c.nearerThan(c.following.leader)
+	beside := func(name, other string) bool { return name == other || slices.Contains(c.near[other], name) }
+	for name := range c.otherVoters() {
+		if c.link(name).up && !beside(name, leader) && !slices.Contains(near, name) &&
+			!quorum(c.log.Roster(), func(signer string) bool { return beside(signer, leader) || beside(signer, name) }) {
+			names = append(names, name)
+		}
+	}
+	if len(names) > most {
+		return nil
+	}
+	return names
 }
 
 // passSignatures is the leader's part. It comes after certify, since a certificate makes them needless.

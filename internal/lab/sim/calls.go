@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/intake"
+	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/trade"
+)
+
+// contested is the key of the one record that clients write by version, so that they refuse each other's writes.
+const contested = "contested"
+
+// call is a batch that a client has handed to some node. Each of its requests has one write.
+type call struct {
+	intake.Batch
+	requests []*entry.Request
+	resent   bool    // the client has sent these requests before, so "not saved" says nothing of its other copies
+	floor    *record // the newest certificate that could exist when it was made
+	told     []told  // for each write, once it is answered
+}
+
+// told is what a client learns of a write.
+type told string
+
+const (
+	toldSaved    told = "saved"
+	toldEarlier  told = "used earlier"
+	toldNotNow   told = "not now"
+	toldNotTaken told = "not taken"
+	toldUnknown  told = "unknown"
+)
+
+// Gone implements intake.Owner.
+func (*call) Gone() bool { return false }
+
+// newPut returns a write that no other equals, which builds on a version of the contested record.
+func (w *world) newPut(version uint64) *entry.Request {
+	return w.consortium.Request(w.consortium.Members[0].Name, forever, trade.PutRecord(contested, version, []byte(w.newReference()), true))
+}
+
+// callAnywhere has a client write at some node. It builds on a version that is current, past or still to come.
+func (w *world) callAnywhere() {
+	p := w.running(w.pick(w.all))
+	if p == nil || !p.status.Confirmed || p.status.Retired {
+		return
+	}
+	if last := w.lastCall; last != nil && w.chance(0.15) {
+		last.resent = true
+		for _, request := range last.requests {
+			delete(w.neverSaved, string(request.Bodies[0]))
+		}
+		w.call(p, last.requests...).resent = true
+		return
+	}
+	var requests []*entry.Request
+	for range oneOf(w.random, 1, 1, 3) {
+		requests = append(requests, w.newPut(max(w.top.version+oneOf[uint64](w.random, 0, 1, 1, 1, 2, 2), 1)-1))
+	}
+	w.lastCall = w.call(p, requests...)
+}
+
+func (w *world) call(p *process, requests ...*entry.Request) *call {
+	c := &call{requests: requests, floor: w.top}
+	c.Line, c.Writes, c.Owner = requests[0].Member, len(requests), c
+	for _, request := range requests {
+		c.Requests = append(c.Requests, request.Append(nil))
+	}
+	w.input(p, func(now replica.Now) {
+		if p.desk.Offer(now.Elapsed, &c.Batch) {
+			p.calls++
+		}
+	})
+	return c
+}
+
+// sawAnswer checks what a node tells a client: "saved" is saved, "not saved" never is, and no denial is stale.
+func (w *world) sawAnswer(p *process, c *call) {
+	committed, position, exceptions := p.tip.prefix(p.status.Commit), c.Verdict.Before, c.Verdict.Exceptions
+	for i, request := range c.requests {
+		body, answer := string(request.Bodies[0]), toldUnknown
+		write, err := entry.ParseWrite(request.Bodies[0])
+		must(err)
+		switch {
+		case c.Verdict.Fate == intake.Unknown:
+		case c.Verdict.Fate != intake.Judged:
+			answer = toldNotTaken
+		case len(exceptions) == 0 || exceptions[0].Write != i:
+			if position++; committed.size < position || committed.prefix(position).body != body {
+				fail("saved-is-saved", "%s says that a write is at %d, having committed %v", p.name, position-1, committed)
+			}
+			answer = toldSaved
+		default:
+			answer = checkException(p, c, write.Version, &exceptions[0])
+			exceptions = exceptions[1:]
+		}
+		if (answer == toldNotNow || answer == toldNotTaken) && !c.resent {
+			w.sawDenial(p, body, answer)
+		}
+		c.told = append(c.told, answer)
+		w.count("answers: " + string(answer))
+	}
+}
+
+// checkException checks the reason for which a write to the contested record, at a version, made no entry.
+func checkException(p *process, c *call, version uint64, e *intake.Exception) told {
+	committed := p.tip.prefix(p.status.Commit)
+	switch e.Why {
+	case intake.Earlier:
+		if used := committed.prefix(e.Position + 1); committed.size <= e.Position || used.version != version+1 || used.parent.version != version {
+			fail("denial-holds", "%s says that position %d has used version %d, having committed %v", p.name, e.Position, version, committed)
+		}
+		return toldEarlier
+	case intake.NotNow:
+		if version <= c.floor.version {
+			fail("fresh-denial", "%s says that version %d is still to come; a client held %d", p.name, version, c.floor.version)
+		}
+		if c.Doubtful {
+			return toldUnknown
+		}
+		return toldNotNow
+	default:
+		fail("denial-holds", "%s refuses a sound write: %s", p.name, e.Reason)
+		return toldUnknown
+	}
+}
+
+func (w *world) sawDenial(p *process, body string, answer told) {
+	w.neverSaved[body] = p.name + " said " + string(answer)
+	for r := w.top; r != nil; r = r.parent {
+		w.checkNotDenied(r)
+	}
+}
+
+func (w *world) checkNotDenied(certified *record) {
+	if why, denied := w.neverSaved[certified.body]; denied {
+		fail("not-saved", "%v is certified, though %s", certified, why)
+	}
+}
+
+// demandAnswers is for a calm network. Every call must end, and a write at any voter that is up must be saved.
+func (w *world) demandAnswers(excused func() bool) {
+	w.await("live-answer", func() bool {
+		return w.where(func(m *machine) bool { return m.process != nil && m.process.calls > 0 }) == 0 || excused()
+	})
+	var last *call
+	w.await("live-forward", func() bool {
+		if last != nil && last.told != nil && last.told[0] == toldSaved || excused() {
+			return true
+		}
+		// A node that installs a snapshot starts again, and its calls are lost.
+		if w.where(func(m *machine) bool { return m.process != nil && m.process.calls > 0 }) == 0 {
+			serving := w.held.voters() & w.where(func(m *machine) bool { return m.process != nil && m.process.status.Confirmed })
+			last = w.call(w.machines[w.pick(serving)].process, w.newPut(w.top.version))
+		}
+		return false
+	})
+}

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"math"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/intake"
+	"tidewater.example/tidewater/internal/node/peer"
+	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/node/state"
+)
+
+// front is what the server adds to a replica: the desk that takes clients' writes, and the judge of forwarded ones.
+type front struct {
+	desk  *intake.Desk
+	judge intake.Judge
+	calls int // that the desk has taken and not finished
+}
+
+// runFront follows each of a replica's steps.
+func (w *world) runFront(p *process, readsThrough uint64) {
+	for _, e := range p.judge.Ready(&p.status, readsThrough) {
+		w.forward(p.id, idOf(e.To), &e.Message)
+	}
+	for more := true; more; {
+		effects := p.desk.Ready(w.clockOf(p).Elapsed, &p.status, math.MaxInt)
+		if more = effects.More; len(effects.Send) > 0 {
+			w.forward(p.id, idOf(effects.To), &intake.Message{Forwards: effects.Send})
+		}
+		for _, b := range effects.Finished {
+			p.calls--
+			p.desk.Done(b)
+			w.sawAnswer(p, b.Owner.(*call))
+		}
+	}
+}
+
+// forward carries a message between a desk and a judge. It may be lost or late, but a link never repeats one.
+func (w *world) forward(from, to int, m *intake.Message) {
+	frame, era := m.Append(nil), w.eraOf(from, to)
+	arrive := func() {
+		if p := w.machines[to].process; p != nil && era == w.eraOf(from, to) {
+			w.input(p, func(now replica.Now) { w.takeForwarded(p, now, nameOf(from), frame) })
+		}
+	}
+	switch {
+	case from == to:
+		w.after(0, arrive)
+	case w.delayForward != nil && w.delayForward(from, m, arrive):
+	case !w.severed[from].has(to) && !w.chance(w.weather.loss):
+		w.after(w.travel(from, to, peer.Forward), arrive)
+	}
+}
+
+func (w *world) takeForwarded(p *process, now replica.Now, from string, frame []byte) {
+	m, err := intake.Decode(frame)
+	must(err)
+	p.desk.Hear(now.Elapsed, m)
+	for _, f := range m.Forwards {
+		var prepared []*state.Request
+		for _, encoded := range f.Requests {
+			request := new(entry.Request)
+			must(request.Parse(encoded))
+			prepared = append(prepared, p.state.PrepareRequest(request))
+		}
+		if p.judge.Hear(now, p.Replica, from, f.ID, prepared) > 0 {
+			w.moment(proposed, p.id, idOf(from))
+		}
+	}
+}
