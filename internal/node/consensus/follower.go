@@ -69,7 +69,7 @@ func (c *Core) onAppend(from string, m *Message) {
 		c.follow(from)
 	}
 	if m.Origin == "" {
-		c.heardLeader(m)
+		c.heardDirectly(m)
 	}
 	if m.Size == 0 || c.keepEarly(m) {
 		return
@@ -80,8 +80,8 @@ func (c *Core) onAppend(from string, m *Message) {
 	}
 }
 
-// heardLeader takes what counts only on the direct link.
-func (c *Core) heardLeader(m *Message) {
+// heardDirectly takes what counts only on the direct link.
+func (c *Core) heardDirectly(m *Message) {
 	f := c.following
 	if f.leaderCommit = max(f.leaderCommit, m.Commit); m.Size == 0 {
 		f.leaderLacks = m.Lacking
