@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,9 @@ func newLink(ctx context.Context, conn net.Conn, theirs greeting) *link {
 	}
 	l.ctx, l.close = context.WithCancel(ctx)
 	l.braid = braid.New(l.ctx)
+	if trip := braid.KernelRoundTrip(conn); trip >= longTrip { // no proxy hides the distance, so pings need not find it
+		l.distance.samples = slices.Repeat([]time.Duration{trip}, firstSamples)
+	}
 	context.AfterFunc(l.ctx, func() { _ = l.conn.Close() })
 	return l
 }

@@ -41,7 +41,7 @@ func TestAnyShardsAsManyAsThePiecesRebuildABlock(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		data, parity := 1+r.IntN(maxData), 1+r.IntN(maxParity)
-		s := shape{data, func(int) int { return parity }}
+		s := shape{data, func(int) int { return parity }, gatherTime}
 		var c cutter
 		var want, got []byte
 		var packets [][]byte
@@ -64,7 +64,7 @@ func TestAnyShardsAsManyAsThePiecesRebuildABlock(t *testing.T) {
 func TestALaneSurvivesLossRepeatsAndDisorder(t *testing.T) {
 	for seed := range uint64(60) {
 		r := rand.New(rand.NewPCG(seed, 2))
-		loss, s := r.Float64()/2, shape{1 + r.IntN(maxData), func(int) int { return 1 + r.IntN(4) }}
+		loss, s := r.Float64()/2, shape{1 + r.IntN(maxData), func(int) int { return 1 + r.IntN(4) }, gatherTime}
 		var c cutter
 		var a assembler
 		var want, got []byte
@@ -99,7 +99,7 @@ func TestALaneSurvivesLossRepeatsAndDisorder(t *testing.T) {
 }
 
 func TestALaneStopsAtItsWindow(t *testing.T) {
-	c, s := cutter{uncut: make([]byte, windowBytes+10*pieceBytes)}, shape{maxData, func(int) int { return 1 }}
+	c, s := cutter{uncut: make([]byte, windowBytes+10*pieceBytes)}, shape{maxData, func(int) int { return 1 }, gatherTime}
 	if drain(&c, 0, s); len(c.uncut) < 9*pieceBytes {
 		t.Fatalf("with nothing consumed, it sent %d bytes", c.cut)
 	}
@@ -129,7 +129,7 @@ func TestParityFollowsTheChanceOfAStall(t *testing.T) {
 // FuzzPackets takes packets that each follow a byte with their length.
 func FuzzPackets(f *testing.F) {
 	c := cutter{uncut: []byte("a frame")}
-	s := shape{1, func(int) int { return 2 }}
+	s := shape{1, func(int) int { return 2 }, gatherTime}
 	packets := append(drain(&c, 0, s), (&report{stamp: time.Second, echo: time.Millisecond, wanted: 9}).append(nil))
 	for from := range packets {
 		var all []byte

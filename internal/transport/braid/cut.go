@@ -8,8 +8,9 @@ import (
 const (
 	// A lane sends a piece that is not full at most this often, so that many small frames share a packet.
 	gatherTime = time.Millisecond
-	// blockTime is how long a block stays open, and so how long a lost piece waits for its parity.
-	blockTime = 5 * time.Millisecond
+	// A block stays open for this many such times, which is how long a lost piece may wait for its parity.
+	blockGathers = 5
+	repeatTime   = 50 * time.Millisecond
 	// A lane runs at most this far ahead of the other side's handler, and of the first block that it lacks.
 	windowBytes  = 16 << 20
 	windowBlocks = 4096
@@ -24,6 +25,7 @@ type cutter struct {
 	// blocks are those from first on. The last may be open.
 	blocks        []*sentBlock
 	first         uint64
+	repeated      uint64 // the first block that repeat has yet to look at
 	open          *sentBlock
 	gatherUntil   time.Duration
 	cut, consumed uint64 // bytes
@@ -48,6 +50,7 @@ type leaving struct {
 type shape struct {
 	data   int // at most
 	parity func(data int) int
+	gather time.Duration
 }
 
 // prepare makes a shard due if it can. If none is, it returns when one will be, short of new bytes or a report.
@@ -63,7 +66,7 @@ func (c *cutter) prepare(now time.Duration, s shape) (wake time.Duration) {
 		c.close(s.parity(len(c.open.bodies)))
 		return now
 	case full || may && now >= c.gatherUntil:
-		c.cutPiece(now)
+		c.cutPiece(now, s.gather)
 		return now
 	}
 	wake = never
@@ -76,31 +79,47 @@ func (c *cutter) prepare(now time.Duration, s shape) (wake time.Duration) {
 	return wake
 }
 
-func (c *cutter) cutPiece(now time.Duration) {
+func (c *cutter) cutPiece(now, gather time.Duration) {
 	if c.open == nil {
-		c.open = &sentBlock{number: c.first + uint64(len(c.blocks)), closesAt: now + blockTime}
+		c.open = &sentBlock{number: c.first + uint64(len(c.blocks)), closesAt: now + blockGathers*gather}
 		c.blocks = append(c.blocks, c.open)
 	}
 	size := min(len(c.uncut), pieceBytes)
 	if size < pieceBytes {
-		c.gatherUntil = now + gatherTime
+		c.gatherUntil = now + gather
 	}
 	body := binary.BigEndian.AppendUint16(make([]byte, 0, lengthSize+size), uint16(size))
 	c.open.bodies = append(c.open.bodies, append(body, c.uncut[:size]...))
 	c.uncut, c.cut = c.uncut[size:], c.cut+uint64(size)
-	c.queue(c.open, len(c.open.bodies)-1)
+	c.queue(c.open, len(c.open.bodies)-1, len(c.open.bodies))
 }
 
 func (c *cutter) close(parity int) {
 	b := c.open
 	c.open, b.data = nil, len(b.bodies)
 	b.bodies = append(b.bodies, parityOf(b.bodies, parity)...)
-	c.queue(b, b.data)
+	c.queue(b, b.data, len(b.bodies))
 }
 
-// queue makes a block's shards due, from the given one on.
-func (c *cutter) queue(b *sentBlock, from int) {
-	for i := from; i < len(b.bodies); i++ {
+// repeat sends each block a second time, repeatTime after the first, and returns when the next is due. A queue that
+// overflows drops packets in a run, which takes a block's parity with its pieces.
+func (c *cutter) repeat(now time.Duration) (wake time.Duration) {
+	for c.repeated = max(c.repeated, c.first); c.repeated-c.first < uint64(len(c.blocks)); c.repeated++ {
+		b := c.blocks[c.repeated-c.first]
+		due := b.closesAt + repeatTime
+		if b == c.open || now < due {
+			return max(due, now+gatherTime)
+		}
+		if now < due+repeatTime && b.unsent == 0 {
+			c.queue(b, 0, len(b.bodies))
+		}
+	}
+	return never
+}
+
+// queue makes a block's shards due, from one index up to another.
+func (c *cutter) queue(b *sentBlock, from, to int) {
+	for i := from; i < to; i++ {
 		c.due = append(c.due, leaving{b, i})
 		b.unsent++
 	}
@@ -132,7 +151,7 @@ func (c *cutter) acknowledge(p *progress, overdue time.Duration) {
 	c.consumed = max(c.consumed, min(p.consumed, c.cut))
 	for _, b := range c.blocks[:min(len(c.blocks), reportedBlocks)] {
 		if b != c.open && b.unsent == 0 && b.sentAt < overdue && !p.has(b.number) {
-			c.queue(b, 0)
+			c.queue(b, 0, len(b.bodies))
 		}
 	}
 }

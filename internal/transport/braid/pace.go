@@ -26,6 +26,8 @@ type pacer struct {
 	limit     float64
 	paidUntil time.Duration // when what has been sent will have left, at the limit
 	peak      float64       // the most that the path has lately delivered
+	delivered float64       // in the last round
+	width     float64       // at which a queue last formed
 	loss      float64
 	perTrip   float64 // packets lately sent in one round trip
 
@@ -33,7 +35,8 @@ type pacer struct {
 	baseEnds       time.Duration
 	round          round
 	lastQueue      time.Duration
-	settling       bool // the last round ended in a cut, which the next cannot yet show
+	lastDelay      time.Duration
+	settledAt      time.Duration // a round that began earlier cannot show what the last cut did
 }
 
 // A round is the time between two changes of the limit.
@@ -42,6 +45,7 @@ type round struct {
 	opening                report
 	bytes, packets, resent int
 	limited                bool
+	queue                  time.Duration // the longest
 }
 
 func newPacer(roundTrip time.Duration) pacer {
@@ -68,45 +72,72 @@ func (p *pacer) observe(now time.Duration, r *report) {
 		p.base, p.nextBase, p.baseEnds = p.nextBase, never, now+baseMemory
 	}
 	p.base, p.nextBase = min(p.base, r.delay), min(p.nextBase, r.delay)
+	queue := min(r.delay, p.lastDelay) - p.base // one long delay may be a pause of the other process
+	p.lastDelay = r.delay
+	p.round.queue = max(p.round.queue, queue)
 	span := now - p.round.began
-	if span < max(p.roundTrip, leastRound) {
+	if span < leastRound || span < p.roundTrip && queue < shortQueue {
 		return
 	}
-	ended, queue := p.round, r.delay-p.base
+	ended := p.round
 	p.round = round{began: now, opening: *r}
 	p.perTrip = float64(ended.packets) * float64(p.roundTrip) / float64(span)
-	weight := min(0.25, float64(ended.packets)/4000)
-	p.loss += weight * (min(1, float64(ended.resent)/float64(max(1, ended.packets))) - p.loss)
-	if ended.opening.stamp > 0 && r.received >= ended.opening.received {
+	if ended.opening.stamp > 0 && r.received >= ended.opening.received && ended.began >= p.settledAt {
 		delivered := float64(r.received-ended.opening.received) / (r.stamp - ended.opening.stamp).Seconds()
-		p.adjust(&ended, float64(ended.bytes)/span.Seconds(), delivered, queue)
+		p.adjust(now, &ended, float64(ended.bytes)/span.Seconds(), delivered, queue)
 	}
-	p.lastQueue = queue
+	p.lastQueue = ended.queue
 }
 
-func (p *pacer) adjust(ended *round, offered, delivered float64, queue time.Duration) {
-	p.peak = max(delivered, 0.995*p.peak)
-	loss := float64(ended.resent) / float64(max(ended.packets, 100))
-	overflows := loss > 0.08 || loss > 0.03 && max(queue, p.lastQueue) > shortQueue
-	// One long delay may be a pause of the other process.
-	swollen := min(queue, p.lastQueue) > longQueue && queue > p.lastQueue-shortQueue
-	switch settling := p.settling; {
-	case settling:
-		p.settling = false
-	case (overflows || swollen) && offered > 2*leastRate:
-		p.limit = min(p.limit, max(0.85*delivered, 0.5*min(offered, p.peak)))
-		p.peak, p.settling = p.limit/0.85, true
-	case ended.limited && queue > shortQueue && offered > 0.8*p.limit:
-		// The queue may be another sender's, who would take all that is given up. So this cut has a floor.
-		p.limit = min(p.limit, max(0.93*delivered, 0.85*p.peak))
-	case ended.limited && offered > 0.8*p.limit && p.limit < 1.1*p.peak && p.limit > 0.8*p.peak && p.lastQueue > shortQueue/4:
-		p.limit *= 1.03
-	case ended.limited && offered > 0.8*p.limit:
-		p.limit *= 1.2
-	case queue < shortQueue && p.limit < startRate:
-		p.limit *= 1.02
+func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float64, queue time.Duration) {
+	// A loss holds back what follows it on a strand, so one round can show less than the path has carried.
+	carried := min(max(delivered, p.delivered), p.limit)
+	p.delivered, p.peak = delivered, max(min(delivered, p.limit), 0.995*p.peak)
+	loss, queued := float64(ended.resent)/float64(max(ended.packets, 100)), max(ended.queue, p.lastQueue) > shortQueue
+	pressed := ended.limited && offered > 0.8*p.limit
+	switch swollen := queue > longQueue && p.lastQueue > longQueue; {
+	case (loss > 0.08 || loss > 0.03 && queued || swollen) && max(offered, carried) > 2*leastRate:
+		p.cut(carried, 0.8, now+2*p.roundTrip) // TCP reports the losses a round trip after the queue shows
+		p.peak = carried
+		return
+	case pressed && queue > shortQueue:
+		if queue >= p.lastQueue { // else it is draining already
+			// The queue may be another sender's, who would take all that is given up. So this cut has a floor.
+			p.cut(max(carried, 0.85*p.peak), 0.9, now+p.roundTrip)
+		}
+	case pressed:
+		p.limit *= p.step()
+	case !queued && p.limit < startRate:
+		p.limit *= 1.01
 	}
-	p.limit = max(p.limit, leastRate)
+	if !queued {
+		p.loss += min(0.25, float64(ended.packets)/4000) * (min(1, loss) - p.loss)
+	}
+}
+
+// step returns the factor by which the limit rises in a round. A queue shows two rounds late, so near a known
+// width only small steps keep it from overflowing.
+func (p *pacer) step() float64 {
+	switch {
+	case p.limit > 2*p.width:
+		return 1.25
+	case p.limit > 1.1*p.width || p.limit < 0.88*p.width:
+		return 1.04
+	}
+	return 1.015
+}
+
+// gathering returns for how long small frames are gathered. On a narrow link their headers and parity would
+// otherwise take much of it.
+func (p *pacer) gathering() time.Duration {
+	const wide = 60e6 / 8
+	return time.Duration(float64(gatherTime) * max(1, min(wide/p.limit, 8)))
+}
+
+// cut takes width for that of the path, and keeps to a share of it.
+func (p *pacer) cut(width, share float64, settledAt time.Duration) {
+	p.width, p.settledAt = width, settledAt
+	p.limit = max(leastRate, min(p.limit, share*width))
 }
 
 // stalled returns the chance that a strand is waiting for a lost packet, unknown to the sender.

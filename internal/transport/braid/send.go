@@ -13,9 +13,12 @@ const (
 	headerBytes = 74
 	// The accepted chances that a block has to wait for TCP. A wait in the first lane could cause an election.
 	controlRisk = 1e-6
-	dataRisk    = 2e-4
+	dataRisk    = 2e-5
 	// packetsPerStrand in one round trip fit the window that TCP keeps when it loses one packet in a hundred.
 	packetsPerStrand = 6
+	backlogBytes     = 32 << 10
+	// Packets on different strands may pass each other by this much.
+	disorderTime = 20 * time.Millisecond
 	// wantMemory is for how long strands are kept after the traffic that needed them.
 	wantMemory = time.Minute
 )
@@ -33,6 +36,8 @@ type sender struct {
 	reportedAt time.Duration
 	wanted     int
 	wantedAt   time.Duration
+	// Until unsureUntil the path may be overflowing, since a lane has had a backlog.
+	unsureUntil time.Duration
 }
 
 func (b *Braid) send(roundTrip time.Duration) {
@@ -43,7 +48,7 @@ func (b *Braid) send(roundTrip time.Duration) {
 			if lane == 0 {
 				return parityFor(data, stalled, controlRisk, 6)
 			}
-			return parityFor(data, stalled, dataRisk, min(maxParity, 2+data/3))
+			return parityFor(data, stalled, dataRisk, min(maxParity, 3+data/4))
 		}
 	}
 	timer := time.NewTimer(0)
@@ -69,6 +74,9 @@ func (s *sender) step(now time.Duration) (wake time.Duration) {
 		s.observe(now, r)
 	}
 	wake = s.report(now)
+	if now < s.unsureUntil {
+		wake = min(wake, s.cutters[0].repeat(now))
+	}
 	for i := range Lanes {
 		lane := i
 		if i > 0 {
@@ -89,6 +97,7 @@ func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
 		c.uncut = s.taken[lane]
 	}
 	s.shapes[lane].data = max(1, min(maxData, s.braid.Strands()*3/5))
+	s.shapes[lane].gather = s.pacer.gathering()
 	before := c.cut
 	wake = c.prepare(now, s.shapes[lane])
 	q.unsent.Add(-int64(c.cut - before))
@@ -96,6 +105,9 @@ func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
 		return wake
 	}
 	if lane > 0 { // the first lane counts against the limit, but never waits for it
+		if len(c.uncut) > backlogBytes {
+			s.unsureUntil = now + s.pacer.roundTrip
+		}
 		if at := s.pacer.allowedAt(now); at > now {
 			return max(at, now+gatherTime)
 		}
@@ -159,9 +171,9 @@ func (s *sender) observe(now time.Duration, r *report) {
 	s.braid.limit.Store(int64(s.pacer.limit))
 	// A block is overdue when packets that left well after it have come. That of the first lane is sent again
 	// at once. The others are large, and wait until TCP has had its try.
-	patience := 4 * blockTime
+	patience := disorderTime
 	for lane := range s.cutters {
 		s.cutters[lane].acknowledge(&r.lanes[lane], r.echo-patience)
-		patience = 4*blockTime + 2*s.pacer.roundTrip
+		patience = disorderTime + 2*s.pacer.roundTrip
 	}
 }

@@ -20,6 +20,17 @@ type strand struct {
 	resent    uint32 // packets, by TCP
 }
 
+// tcpState is what the kernel knows of a connection. It knows of a full window a round trip before the other
+// side could say so.
+type tcpState struct {
+	free      bool // a packet would leave at once, with none missing before it
+	resent    uint32
+	roundTrip time.Duration // the least
+}
+
+// KernelRoundTrip returns the least round trip that TCP has seen on conn, or zero. It ends at the nearest proxy.
+func KernelRoundTrip(conn net.Conn) time.Duration { return askTCP(newStrand(conn).socket).roundTrip }
+
 func newStrand(conn net.Conn) *strand {
 	s := &strand{conn: conn}
 	if socket, ok := s.plain().(syscall.Conn); ok {
@@ -50,10 +61,10 @@ func (s *sender) pick(now time.Duration, lane int, block *sentBlock) *strand {
 			if lane > 0 && s.turn < reserved || now < next.restUntil || !shared && block != nil && next.carries[lane] == block {
 				continue
 			}
-			free, resent := askTCP(next.socket)
-			s.pacer.round.resent += int(resent - min(resent, next.resent))
-			next.resent = max(resent, next.resent)
-			if free {
+			tcp := askTCP(next.socket)
+			s.pacer.round.resent += int(tcp.resent - min(tcp.resent, next.resent))
+			next.resent = max(tcp.resent, next.resent)
+			if tcp.free {
 				return next
 			}
 			next.restUntil = now + s.pacer.roundTrip/32

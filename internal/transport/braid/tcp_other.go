@@ -4,4 +4,4 @@ package braid
 
 import "syscall"
 
-func askTCP(syscall.RawConn) (free bool, resent uint32) { return true, 0 }
+func askTCP(syscall.RawConn) tcpState { return tcpState{free: true} }
