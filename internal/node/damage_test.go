@@ -172,11 +172,11 @@ func TestNoReceiptIsGivenOnADeletedFolder(t *testing.T) {
 func TestWhatIsRemovedUnderARunningNodeComesBack(t *testing.T) {
 	w := newWard(t)
 	w.archive()
-	for i, pattern := range []string{"", "ledger", "state", "ledger/archive", "state/rows", "ledger/archive/*.entries"} {
+	for i, pattern := range []string{"", "ledger", "state", "ledger/archive", "state/store", "ledger/archive/*.entries"} {
 		name := w.Nodes()[i%3]
 		w.remove(name, pattern)
 		w.write(100, 0)
-		if pattern == "state/rows" { // That shows when the state is next stored.
+		if pattern == "state/store" { // That shows when the state is next stored.
 			w.must(errors.Join(w.Stop(name), w.Start(name)))
 		}
 		w.await(pattern+" to come back", func() bool {

@@ -87,6 +87,9 @@ func (s *session) awaitNeed(ctx context.Context) bool {
 	for {
 		select {
 		case <-s.pipeline.NeedSnapshot:
+		case <-time.After(settleTime):
+			s.transfers.DropOutdated(s.data.Folder)
+			continue
 		case <-ctx.Done():
 			return false
 		}

@@ -44,6 +44,9 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge := func(name, help string, value uint64, labels prometheus.Labels) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_"+name, help, nil, labels), prometheus.GaugeValue, float64(value))
 	}
+	counter := func(name, help string, value uint64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+	}
 	gauge("info", "Always 1.", 1, prometheus.Labels{"node": status.Name, "role": status.Role, "code": status.Code})
 	gauge("ready", "1 if /readyz would answer 200.", count(status.Causes.Ready()), nil)
 	for _, code := range protocol.CauseCodes() {
@@ -57,6 +60,12 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("term", "The node's term. It rises with each election.", status.Term, nil)
 		gauge("log_entries", "Entries in the node's log.", status.Size, nil)
 		gauge("committed_entries", "Entries that the node knows to be committed.", status.Commit, nil)
+		store := s.data.State.StoreStats()
+		gauge("store_disk_bytes", "Space that the state's rows take, less what only snapshots keep.", store.DiskBytes, nil)
+		gauge("store_filter_bytes", "Memory for the store's filters and fences. It comes out of cache_bytes.", store.MemoryBytes, nil)
+		gauge("store_runs", "Sorted runs in the store. It stays high if merges fall behind.", uint64(store.Runs), nil)
+		counter("store_reads_total", "Blocks that look-ups have read from the store.", store.Reads)
+		counter("store_written_bytes_total", "Bytes that flushes and merges have written to the store.", store.WrittenBytes)
 		history := s.transfers.Copies()
 		gauge("history_copies", "Voters in reach that hold the scarcest range of the history.", uint64(history.Copies), nil)
 		gauge("history_voters", "All voters, for comparison with tidewater_history_copies.", uint64(history.Voters), nil)

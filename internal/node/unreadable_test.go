@@ -18,7 +18,7 @@ func TestANodeMendsWhatItsDiskCannotRead(t *testing.T) {
 	w := newWard(t)
 	w.archive()
 	w.must(w.Stop("n3"))
-	for _, pattern := range []string{"state/rows/*.sst", "state/rows/MANIFEST*", "ledger/1.base", "ledger/*.base", "ledger/*.log", "ledger/archive/*", "ledger-id"} {
+	for _, pattern := range []string{"state/store/*.table", "state/store/manifest", "ledger/1.base", "ledger/*.base", "ledger/*.log", "ledger/archive/*", "ledger-id"} {
 		t.Log("losing the first page of", pattern)
 		fs := &disktest.BadPages{FS: vfs.Default}
 		for _, path := range w.files("n3", pattern) {

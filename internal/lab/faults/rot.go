@@ -19,8 +19,8 @@ const archiveFiles = "ledger/archive/*.entries"
 
 // storedFiles are the kinds of file in docs/storage.md, under a node's data folder.
 var storedFiles = []string{
-	"ledger/*.log", "state/rows/*.sst", "ledger/archive/*.index", "ledger/*.base", archiveFiles,
-	"state/rows/MANIFEST-*", "ledger-id", "state/rows/OPTIONS-*", "../../../platform/NODE.counter",
+	"ledger/*.log", "state/store/*.table", "ledger/archive/*.index", "ledger/*.base", archiveFiles,
+	"state/store/manifest", "ledger-id", "state/feeds", "../../../platform/NODE.counter",
 }
 
 // rot flips one bit in a node's files, while it runs or after a kill or a clean stop. Every other round

@@ -2,7 +2,7 @@
 //
 //	ledger/     the entries, the tree, the election vote and the stamp
 //	state/      the rows, at some committed position of the ledger
-//	incoming/   a snapshot's rows, while they are downloaded
+//	incoming/   a snapshot's rows, while they are downloaded; they outlast a restart
 //	install     says that incoming/ is complete and verified, and where the ledger goes on from
 //	ledger-id   whose folder this is
 //
@@ -45,7 +45,7 @@ func (c Config) LedgerDir() string { return c.path("ledger") }
 
 // State returns the settings of the state store.
 func (c Config) State() state.Config {
-	return state.Config{FS: markersLast{c.FS}, Dir: c.workPath("state"), Genesis: c.Genesis, CacheBytes: c.CacheBytes}
+	return state.Config{FS: c.FS, Dir: c.workPath("state"), Genesis: c.Genesis, CacheBytes: c.CacheBytes, Log: c.Log}
 }
 
 // Incoming returns the settings of the store into which a snapshot is downloaded.
@@ -147,10 +147,16 @@ func (d *Data) open(c Config) (err error) {
 	if err := c.finishInstall(); err != nil {
 		return fmt.Errorf("installing a snapshot: %w", err)
 	}
+	// The state comes first, since it may take long to migrate. A disk of release 0.1.0 is trusted by the times
+	// of its ledger's files, which must still be untouched if the node is killed meanwhile.
+	var stateErr error
+	if d.State, stateErr = state.Open(c.State()); stateErr != nil && !errors.Is(stateErr, state.ErrDamaged) {
+		return stateErr
+	}
 	if d.Ledger, err = ledger.Open(c.FS, c.LedgerDir(), c.Ledger); err != nil {
 		return err
 	}
-	d.State, err = state.Open(c.State())
+	err = stateErr
 	_, gap := d.Ledger.Gap()                                                                       // The state may well be past it.
 	if err == nil && !gap && d.State.Size() > max(d.Ledger.Committed(), min(d.Ledger.Size(), 1)) { // the genesis needs no certificate
 		err = fmt.Errorf("%w: it is at %d, past the ledger's commit, %d", state.ErrDamaged, d.State.Size(), d.Ledger.Committed())

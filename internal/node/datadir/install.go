@@ -25,13 +25,15 @@ func Install(c Config, base *ledger.Stretch) error {
 	return disk.ReplaceFile(c.FS, c.path(installFile), disk.Seal(base.Append([]byte{installFormat}), 0, 0))
 }
 
-// finishInstall carries out a decided install, and otherwise removes a half-downloaded snapshot. Every
-// step can be repeated.
+// DiscardIncoming removes what has been downloaded of a snapshot.
+func DiscardIncoming(c Config) error { return c.discard(c.Incoming().Dir) }
+
+// finishInstall carries out a decided install. Every step can be repeated.
 func (c Config) finishInstall() error {
 	incoming := c.Incoming().Dir
 	sealed, err := disk.ReadFile(c.FS, c.path(installFile))
 	if errors.Is(err, os.ErrNotExist) {
-		return c.discard(incoming)
+		return c.FS.RemoveAll(c.workPath("trash"))
 	} else if err != nil && !disk.Unreadable(err) {
 		return err
 	}

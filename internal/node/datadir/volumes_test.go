@@ -76,7 +76,7 @@ func TestNothingIsWrittenIntoAFolderThatTookThePlaceOfTheOpenOne(t *testing.T) {
 	data, err := datadir.Open(config)
 	must(t, err)
 	must(t, errors.Join(data.Check(), os.Rename(config.Dir, config.Dir+".hidden")))
-	must(t, errors.Join(os.MkdirAll(config.Dir+"/ledger/archive", 0o700), os.MkdirAll(config.Dir+"/state/rows", 0o700)))
+	must(t, errors.Join(os.MkdirAll(config.Dir+"/ledger/archive", 0o700), os.MkdirAll(config.Dir+"/state/store", 0o700)))
 	if err := datadir.Install(data.Folder, &ledger.Stretch{}); !errors.Is(err, disk.ErrRemoved) || !errors.Is(data.Check(), disk.ErrRemoved) {
 		t.Errorf("a change gave %v, and the check %v", err, data.Check())
 	}

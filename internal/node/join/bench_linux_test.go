@@ -42,7 +42,7 @@ func BenchmarkJoin(b *testing.B) {
 	status, err := m.auditor.Status(b.Context())
 	m.must(err)
 	fmt.Printf("ledger: %d entries, %d MB of history and %d MB of state on each node\n",
-		status.Commit, m.megabytes("n1", "ledger"), m.megabytes("n1", "state/rows"))
+		status.Commit, m.megabytes("n1", "ledger"), m.megabytes("n1", "state/store"))
 	fmt.Println("idle join:", m.join(), "of", m.megabytes(joiner, ""), "MB")
 	fmt.Println("old receipts, not in the page cache:", m.oldReceipts(status.Commit))
 

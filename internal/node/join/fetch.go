@@ -36,13 +36,17 @@ type fetch struct {
 // Fetch downloads a snapshot of the state, verifies it and has the data folder install it at its next
 // opening. The node may follow the ledger meanwhile.
 //
-// It outlasts any failure of sources, and fails only when ctx ends or the node's own disk does.
+// It outlasts any failure of sources, and fails only when ctx ends or the node's own disk does. What it
+// has received when ctx ends stays on disk, and the next call goes on from there.
 func (n *Node) Fetch(ctx context.Context, folder datadir.Config) error {
 	defer n.snapshot.end()
 	f := &fetch{Node: n, folder: folder}
 	for {
 		n.snapshot.begin(PhaseWaiting, 0, nil)
-		o, root := f.findOffer(ctx)
+		o, root := f.earlierOffer()
+		if o == nil {
+			o, root = f.findOffer(ctx)
+		}
 		if o == nil {
 			return ctx.Err()
 		}
@@ -50,7 +54,13 @@ func (n *Node) Fetch(ctx context.Context, folder datadir.Config) error {
 		if err == nil {
 			return datadir.Install(folder, o.base)
 		}
-		if cleaning := folder.FS.RemoveAll(folder.Incoming().Dir); cleaning != nil || !errors.Is(err, errGivenUp) {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if errors.Is(err, state.ErrDamaged) { // What was received has been harmed on this node's disk.
+			err = errors.Join(errGivenUp, err)
+		}
+		if cleaning := datadir.DiscardIncoming(folder); cleaning != nil || !errors.Is(err, errGivenUp) {
 			return errors.Join(err, cleaning)
 		}
 		if !errors.Is(err, state.ErrBadSnapshot) { // Otherwise only the offer was bad.
@@ -98,15 +108,23 @@ func (f *fetch) download(ctx context.Context, o *offer, root *entry.Root) error 
 	} else if err != nil {
 		return err
 	}
+	defer into.Close()
+	if err := f.keepOffer(o); err != nil {
+		return err
+	}
 	ctx, failed := context.WithCancelCause(ctx)
 	defer failed(nil)
 	d := &download{fetch: f, size: o.base.End(), into: into, parts: make([]part, len(o.ranges)), failed: failed}
 	var total uint64
 	for i, keys := range o.ranges {
-		d.parts[i].keys = keys
-		total += keys.Bytes
+		p := &d.parts[i]
+		p.keys, total = keys, total+keys.Bytes
+		if digest, received := into.Received(i); received {
+			p.source, p.digest = earlierRun, digest
+			p.received.Store(keys.Bytes)
+		}
 	}
-	f.Log.Info("fetching a snapshot", "size", d.size, "bytes", total, "ranges", len(d.parts))
+	f.Log.Info("fetching a snapshot", "size", d.size, "bytes", total, "ranges", len(d.parts), "ranges_kept", len(d.parts)-len(d.lacking()))
 	f.snapshot.begin(PhaseSnapshot, total, d.bytesDone)
 	if err := d.receiveAll(ctx); err != nil {
 		return err

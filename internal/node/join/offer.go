@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A snapshot that is further behind its source than this is not worth the catching up after it.
+	// A snapshot that is further behind its source than this is not worth beginning, for the catching up after it.
 	freshEntries = 200_000
 	// askAgainAfter is the wait before another snapshot point is asked for. Each costs every node a flush.
 	askAgainAfter = 3 * time.Second

@@ -221,8 +221,8 @@ func TestFlippedBitInEachKindOfFileIsRepaired(t *testing.T) {
 		{"ledger/1.base", "opened"},
 		{"ledger/*.base", "log is damaged"},
 		{"ledger/*.log", "opened"},
-		{"state/rows/*.sst", "installing a verified snapshot"},
-		{"state/rows/MANIFEST-*", "opened"},
+		{"state/store/*.table", "installing a verified snapshot"},
+		{"state/store/manifest", "opened"},
 		{"ledger-id", "opened"},
 	} {
 		name := c.followers()[0]

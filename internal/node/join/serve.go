@@ -61,7 +61,7 @@ func (s *session) close() {
 
 func (s *session) unpin() {
 	if s.pinned != nil {
-		_ = s.pinned.Close() // It was only read.
+		s.pinned.Close()
 		s.pinned = nil
 	}
 }
@@ -156,8 +156,8 @@ func (s *session) offer(size uint64) (*offer, error) {
 	if o.proof, err = merkle.ProveConsistency(s.Ledger, size, certificate.Size); err != nil {
 		return nil, err
 	}
-	o.ranges, err = s.pinned.Ranges()
-	return o, err
+	o.ranges = s.pinned.Ranges()
+	return o, nil
 }
 
 func (s *session) extract(q request) (h history, err error) {

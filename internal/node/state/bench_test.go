@@ -27,7 +27,6 @@ var (
 	benchCache  = flag.Int64("cache", DefaultCacheBytes, "the cache of a benchmark's store, in bytes")
 	benchDir    = flag.String("keep", "", "a folder in which benchmarks keep their ledger from run to run")
 	benchBatch  = flag.Int("batch", entry.MaxWrites, "the most writes under one signature, after the cold bills")
-	benchCold   = flag.Bool("cold", false, "begin before the cache has filled, as a node that restarts does")
 )
 
 // writesPerRoot is about what a leader batches at 250,000 writes a second.
@@ -140,10 +139,6 @@ func BenchmarkFollower(b *testing.B) {
 		r, first := bufio.NewReaderSize(f, 1<<20), m.Size()
 		edge := entry.NewReader(readStretch(r)[0])
 		tree := must(merkle.NewEdge(first, edge.Hashes(entry.MaxPathLength)))
-		if opened := time.Now(); !*benchCold {
-			<-m.store.(*diskStore).warmed
-			b.ReportMetric(time.Since(opened).Seconds(), "warm-up-s")
-		}
 		ballast := make([]byte, 64<<20) // as a node has
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -174,17 +169,16 @@ func BenchmarkFollower(b *testing.B) {
 		}
 		writes, elapsed := float64(m.Size()-first), time.Since(start)
 		runtime.ReadMemStats(&after)
-		metrics := m.store.(*diskStore).db.Metrics()
-		total := metrics.Total()
+		stats := m.StoreStats()
 		slices.Sort(stretches)
 		b.ReportMetric(writes/elapsed.Seconds(), "writes/s")
 		b.ReportMetric(float64(cpuTime()-cpu)/writes, "cpu-ns/write")
 		b.ReportMetric(float64(ordered)/writes, "ordered-ns/write")
 		b.ReportMetric(float64(stretches[len(stretches)*99/100].Microseconds()), "p99-us/root")
 		b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/writes, "allocated-B/write")
-		b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted-total.TableBytesIn+total.TableBytesIngested)/writes, "disk-B/write")
+		b.ReportMetric(float64(stats.WrittenBytes)/writes, "disk-B/write")
+		b.ReportMetric(float64(stats.Reads)/writes, "reads/write")
 		b.ReportMetric(float64(m.txn.misses)/writes, "misses/write")
-		b.Log("\n", metrics)
 		runtime.KeepAlive(ballast)
 		check(b, m.Close())
 		check(b, f.Close())
@@ -196,12 +190,11 @@ func BenchmarkSnapshot(b *testing.B) {
 	l := newBenchLedger(b)
 	m := l.openCopy()
 	defer m.Close()
-	<-m.store.(*diskStore).warmed
 	check(b, m.store.pin(m.Size()))
 	s := must(m.OpenSnapshot(m.Size()))
 	defer s.Close()
 	for b.Loop() {
-		ranges := must(s.Ranges())
+		ranges := s.Ranges()
 		im := must(NewImport(l.config(b.TempDir()), m.Size(), &entry.Root{State: m.Digest()}, ranges))
 		sizes, start := make([]int64, len(ranges)), time.Now()
 		forEach(len(ranges), func(i int) {

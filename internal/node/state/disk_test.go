@@ -3,7 +3,6 @@ package state
 import (
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -17,7 +16,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
-	"tidewater.example/tidewater/trade"
 )
 
 // fill commits some random requests, and returns the size.
@@ -49,9 +47,6 @@ func TestCrashAtEveryDiskOperation(t *testing.T) {
 	sizes := map[uint64]bool{}
 	for _, crashed := range append(crashes, disk) {
 		m, err := Open(configOn(crashed, c.people))
-		if errors.Is(err, ErrDamaged) && len(sizes) <= 1 {
-			continue // a crash while the empty store was being created
-		}
 		check(t, err)
 		sizes[m.Size()] = true
 		for _, size := range m.Snapshots() {
@@ -121,15 +116,12 @@ func reopened(t *testing.T, fails func(errorfs.Op) bool) (*chain, *atomic.Bool) 
 		}
 		return nil
 	})), c.people))))
-	<-c.store.(*diskStore).warmed
 	return c, failing
 }
 
 // Time is simulated, because a row that waits long between its prefetch and apply is rightly swept.
 func TestRowsBeyondTheCacheAreRead(t *testing.T) {
 	synctest.Test(t, rowsBeyondTheCacheAreRead)
-	runtime.GC() // Pebble pools channels, which must not outlive the simulation. That takes two collections.
-	runtime.GC()
 }
 
 func rowsBeyondTheCacheAreRead(t *testing.T) {
@@ -155,12 +147,7 @@ func TestReadErrorIsNoMissingRow(t *testing.T) {
 	c, failing := reopened(t, func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileReadAt })
 	failing.Store(true)
 	size := c.Size()
-	number := 9000
-	for ; ; number++ {
-		if _, known, _ := c.store.(*diskStore).recall(trade.BillKey(issue(number, "bank2").Document)); !known {
-			break
-		}
-	}
+	const number = 9000
 	c.expect(c.submit("shipper1", issue(number, "bank2")), "not now busy")
 	if err := c.follow(c.forge(c.people.Request("shipper1", never, issue(number, "bank2")), c.now)...); !errors.Is(err, ErrStopped) {
 		t.Fatalf("apply gives %v, want a stop", err)
@@ -171,7 +158,7 @@ func TestReadErrorIsNoMissingRow(t *testing.T) {
 }
 
 func TestFailedWriteStopsTheMachine(t *testing.T) {
-	for _, file := range []string{".sst", "MANIFEST"} {
+	for _, file := range []string{".table", "manifest", "pin-"} {
 		t.Run(file, func(t *testing.T) {
 			t.Parallel()
 			c, failing := reopened(t, func(op errorfs.Op) bool {
@@ -224,18 +211,23 @@ func TestOpenOnAFullDiskIsAnError(t *testing.T) {
 	}
 }
 
+// flipBits damages the files of one kind that reach an offset.
+func flipBits(t *testing.T, fs vfs.FS, dir, suffix string, offset int64) {
+	for _, name := range must(fs.List(dir)) {
+		if path := fs.PathJoin(dir, name); strings.HasSuffix(name, suffix) && must(fs.Stat(path)).Size() > offset {
+			f, b := must(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)), []byte{0}
+			must(f.ReadAt(b, offset))
+			must(f.WriteAt([]byte{b[0] ^ 1}, offset))
+			check(t, f.Close())
+		}
+	}
+}
+
 func TestFlippedBitIsFoundAndRemembered(t *testing.T) {
 	c, _ := reopened(t, nil)
 	config := c.store.(*diskStore).config
 	check(t, c.Close())
-	for _, name := range must(config.FS.List("state/rows")) {
-		if strings.HasSuffix(name, ".sst") {
-			f, b := must(config.FS.OpenReadWrite("state/rows/"+name, vfs.WriteCategoryUnspecified)), []byte{0}
-			must(f.ReadAt(b, 50_000))
-			must(f.WriteAt([]byte{b[0] ^ 1}, 50_000))
-			check(t, f.Close())
-		}
-	}
+	flipBits(t, config.FS, "state/store", ".table", 50_000)
 	m := must(Open(config))
 	if err := m.Scrub(t.Context(), 1<<30); !errors.Is(err, ErrDamaged) || !errors.Is(<-m.Failed(), ErrDamaged) {
 		t.Fatalf("the scrub gives %v", err)

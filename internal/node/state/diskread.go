@@ -1,152 +1,64 @@
 package state
 
 import (
-	"bytes"
-	"errors"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
+	"sync"
 
 	"tidewater.example/tidewater/internal/node/state/rowcache"
 )
 
-// A read that misses the cache takes 20 microseconds or more, and far more if it waits for the disk.
-const (
-	coldShare      = 6 // reads that are worth another goroutine
-	maxColdReaders = 8
-)
-
-// coldRow is a row that the cache lacks.
-type coldRow struct {
-	index      int
-	key, value []byte
+// misses is the keys of one load that the cache lacks, and their places among all its keys.
+type misses struct {
+	keys   [][]byte
+	places []int
+	value  []byte // scratch for a hit
 }
 
+var missPool = sync.Pool{New: func() any { return new(misses) }}
+
+// load does not fill the cache. The rows that it fetches are about to change, and get there when they are written.
 func (s *diskStore) load(keys [][]byte, found func(int, []byte)) error {
-	var cold []coldRow
-	shown := s.frozen.shown.Load()
+	missed := missPool.Get().(*misses)
+	defer func() {
+		clear(missed.keys)
+		missed.keys, missed.places = missed.keys[:0], missed.places[:0]
+		missPool.Put(missed)
+	}()
 	for i, key := range keys {
 		if some := keys[i:min(len(keys), i+rowcache.TouchRows)]; i%rowcache.TouchRows == 0 && len(some) > 1 {
 			s.cache.Touch(len(some), func(i int) []byte { return some[i] })
 		}
-		value, answer, _ := s.cache.Get(key)
-		if answer == rowcache.Known || answer == rowcache.Unchanged && s.frozen.lacks(key, shown) {
+		if value, _ := s.cache.Get(missed.value[:0], key); value != nil {
+			missed.value = value
 			found(i, value)
 		} else {
-			cold = append(cold, coldRow{index: i, key: key})
+			missed.keys, missed.places = append(missed.keys, key), append(missed.places, i)
 		}
 	}
-	if len(cold) == 0 {
+	if len(missed.keys) == 0 {
 		return nil
 	}
-	// In order, neighbours share the work of opening each file. The cache gets the rows when they are written.
-	slices.SortFunc(cold, func(a, b coldRow) int { return bytes.Compare(a.key, b.key) })
-	errs := make([]error, min(max(1, len(cold)/coldShare), maxColdReaders))
-	forEach(len(errs), func(i int) { errs[i] = s.loadCold(cold[i*len(cold)/len(errs) : (i+1)*len(cold)/len(errs)]) })
-	if err := errors.Join(errs...); err != nil {
-		return err
-	}
-	for _, row := range cold {
-		found(row.index, row.value)
-	}
-	return nil
-}
-
-func (s *diskStore) loadCold(rows []coldRow) error {
-	var rest []*coldRow
-	for i := range rows {
-		if value, known, _ := s.recall(rows[i].key); known {
-			rows[i].value = value
-		} else {
-			rest = append(rest, &rows[i])
-		}
-	}
-	if len(rest) == 0 {
-		return nil
-	}
-	return s.use(func() error { return s.readInOrder(rest) })
-}
-
-// recall answers from the cache or the frozen files, if they can tell.
-func (s *diskStore) recall(key []byte) (value []byte, known bool, ticket rowcache.Ticket) {
-	shown := s.frozen.shown.Load()
-	value, answer, ticket := s.cache.Get(key)
-	if answer == rowcache.Unchanged {
-		value, known = s.frozen.get(key, shown)
-	}
-	return value, known || answer == rowcache.Known, ticket
-}
-
-func (s *diskStore) readInOrder(rows []*coldRow) error {
-	it, err := s.db.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	for _, wanted := range rows {
-		var value []byte
-		if it.SeekPrefixGE(wanted.key) { // a key is its own whole prefix
-			value, err = it.ValueAndErr()
-		}
-		if err = errors.Join(err, it.Error()); err != nil {
-			break
-		}
-		wanted.value = bytes.Clone(value)
-	}
-	return errors.Join(err, it.Close())
+	return s.fail(s.rows.Load(missed.keys, func(i int, value []byte) { found(missed.places[i], value) }))
 }
 
 func (s *diskStore) get(key []byte) ([]byte, error) {
-	value, known, ticket := s.recall(key)
-	if known {
+	value, ticket := s.cache.Get(nil, key)
+	if value != nil {
 		return value, nil
 	}
-	value, err := s.read(key)
+	value, err := s.rows.Get(key)
+	if err != nil {
+		return nil, s.fail(err)
+	}
 	s.cache.Fill(key, value, ticket)
-	return value, err
-}
-
-func (s *diskStore) read(key []byte) (value []byte, err error) {
-	err = s.use(func() error {
-		lent, closer, err := s.db.Get(key)
-		if errors.Is(err, pebble.ErrNotFound) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		value = bytes.Clone(lent)
-		return closer.Close()
-	})
-	return value, err
+	return value, nil
 }
 
 func (s *diskStore) scan(span KeyRange, begin func(uint64), visit func(key, value []byte) bool) error {
-	return s.use(func() error {
-		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: progressKey, UpperBound: prefixEnd(progressKey)})
-		if err != nil {
-			return err
-		}
-		var at progress
-		if it.First() {
-			at, err = decodeProgress(it.Value())
-		}
-		if err == nil && it.Error() == nil {
-			begin(at.size)
-			err = visitRows(it, span, visit)
-		}
-		return errors.Join(err, it.Close())
-	})
-}
-
-func visitRows(it *pebble.Iterator, span KeyRange, visit func(key, value []byte) bool) error {
-	if len(span.End) == 0 {
-		span.End = nil
+	view, err := s.rows.View()
+	if err != nil {
+		return s.fail(err)
 	}
-	it.SetBounds(span.Start, span.End)
-	for it.First(); it.Valid(); it.Next() {
-		value, err := it.ValueAndErr()
-		if err != nil || !visit(it.Key(), value) {
-			return err
-		}
-	}
-	return it.Error()
+	defer view.Close()
+	begin(view.Progress().Size)
+	return s.fail(view.Scan(span.Start, span.End, visit))
 }

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"slices"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/state/lthash"
+	rowstore "tidewater.example/tidewater/internal/node/store"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
 )
@@ -56,60 +54,14 @@ func (m *Machine) OpenSnapshot(size uint64) (*Snapshot, error) {
 }
 
 // Close must be called once, after all other calls have returned.
-func (s *Snapshot) Close() error { return s.pins.release(s.pin, s.broken.Load()) }
+func (s *Snapshot) Close() { s.pins.release(s.pin, s.broken.Load()) }
 
 // Ranges cuts all keys into ranges of similar size. Every node can serve any node's ranges.
-func (s *Snapshot) Ranges() ([]KeyRange, error) {
-	cuts, total, err := tableStarts(s.pin.db)
-	if err != nil {
-		return nil, err
+func (s *Snapshot) Ranges() (ranges []KeyRange) {
+	for _, r := range s.pin.view.Ranges(rangeBytes, MaxRanges) {
+		ranges = append(ranges, KeyRange(r))
 	}
-	goal := max(rangeBytes, 2*total/MaxRanges)
-	var ranges []KeyRange
-	var next KeyRange
-	for _, cut := range append(cuts, nil) {
-		if next.End = cut; len(ranges) == MaxRanges-1 {
-			next.End = nil
-		}
-		if next.Bytes, err = s.estimate(next); err != nil {
-			return nil, err
-		}
-		if next.End == nil {
-			break
-		}
-		if next.Bytes >= goal {
-			ranges, next = append(ranges, next), KeyRange{Start: cut}
-		}
-	}
-	return append(ranges, next), nil
-}
-
-// tableStarts returns, in order, the state keys at which a store's files begin, and the size of all files.
-func tableStarts(db *pebble.DB) (keys [][]byte, total uint64, err error) {
-	levels, err := db.SSTables()
-	for _, table := range slices.Concat(levels...) {
-		if key := table.Smallest.UserKey; isStateKey(key) {
-			keys = append(keys, bytes.Clone(key))
-		}
-		total += table.Size
-	}
-	slices.SortFunc(keys, bytes.Compare)
-	return slices.CompactFunc(keys, bytes.Equal), total, err
-}
-
-func (s *Snapshot) estimate(r KeyRange) (total uint64, err error) {
-	for _, span := range stateParts(r) {
-		if len(span.End) == 0 {
-			span.End = append(slices.Clip(span.Start), 0xff)
-			span.End[0] = 0xff
-		}
-		size, err := s.pin.db.EstimateDiskUsage(span.Start, span.End)
-		if err != nil {
-			return 0, err
-		}
-		total += size
-	}
-	return total, nil
+	return ranges
 }
 
 // stateParts returns the parts of a range that can hold state rows.
@@ -128,20 +80,22 @@ func stateParts(r KeyRange) (parts []KeyRange) {
 	return parts
 }
 
+// visit leaves damage to the scrub, since it may lie in a file that only the pin still has.
 func (s *Snapshot) visit(r KeyRange, visit func(key, value []byte) bool) error {
-	it, err := s.pin.db.NewIter(nil)
-	if err != nil {
-		return err
-	}
+	more := true
 	for _, span := range stateParts(r) {
-		if err = visitRows(it, span, visit); err != nil || it.Valid() {
-			break
+		err := s.pin.view.Scan(span.Start, span.End, func(key, value []byte) bool {
+			more = visit(key, value)
+			return more
+		})
+		if errors.Is(err, rowstore.ErrDamaged) {
+			s.broken.Store(true)
+		}
+		if err != nil || !more {
+			return err
 		}
 	}
-	if err = errors.Join(err, it.Close()); pebble.IsCorruptionError(err) {
-		s.broken.Store(true)
-	}
-	return err
+	return nil
 }
 
 // Export writes the rows of a range in order: each is its key and its value, after their lengths

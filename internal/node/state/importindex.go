@@ -3,15 +3,18 @@ package state
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"io"
+	"io/fs"
 	"runtime"
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -19,88 +22,115 @@ import (
 // in order, so an import need not sort or merge: it notes each list's keys as they come, and at the end
 // joins the pieces of each list in the order of their ranges.
 
-// listNotes gathers the keys that some consecutive rows add to each list, each after its length.
-type listNotes map[trade.Listing]*[]byte
+// notesBytes bounds the notes that one range keeps in memory, and those that go into one part of the index.
+const notesBytes = 4 << 20
 
-func (n listNotes) add(key, value []byte) {
-	var scratch [4]trade.Listing
+// listPiece is where some of one list's keys lie in a range's file of notes. They end in a checksum.
+type listPiece struct {
+	list           string
+	number         int // of the range
+	offset, length uint64
+}
+
+// listNotes gathers the keys that a range's rows add to each list, each after its length.
+type listNotes struct {
+	file    vfs.File
+	number  int
+	keys    map[trade.Listing]*[]byte
+	waiting int // bytes
+	written uint64
+	pieces  []listPiece
+}
+
+func (n *listNotes) add(key, value []byte) error {
+	var scratch [8]trade.Listing
 	for _, listing := range trade.AppendListings(scratch[:0], key, value) {
-		keys := n[listing]
+		keys := n.keys[listing]
 		if keys == nil {
 			keys = new([]byte)
-			n[trade.Listing{List: listing.List, Member: strings.Clone(listing.Member)}] = keys
+			n.keys[trade.Listing{List: listing.List, Member: strings.Clone(listing.Member)}] = keys
 		}
-		*keys = entry.AppendBytes(*keys, key)
+		*keys, n.waiting = entry.AppendBytes(*keys, key), n.waiting+len(key)
 	}
+	if n.waiting >= notesBytes {
+		return n.spill()
+	}
+	return nil
 }
 
-// listPiece is where one list's notes lie in a scratch file.
-type listPiece struct {
-	list, path     string
-	offset, length int
-}
-
-// spill moves the notes to a file.
-func (n listNotes) spill(fs vfs.FS, path string) (pieces []listPiece, err error) {
-	f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	offset := 0
-	for listing, keys := range n {
-		list := string(listing.AppendKey(nil, nil))
-		pieces, offset = append(pieces, listPiece{list, path, offset, len(*keys)}), offset+len(*keys)
-		if _, err = f.Write(*keys); err != nil {
-			break
+// spill moves the notes to the file.
+func (n *listNotes) spill() error {
+	for listing, keys := range n.keys {
+		sealed := disk.Seal(*keys, 0, n.written)
+		n.pieces = append(n.pieces, listPiece{string(listing.AppendKey(nil, nil)), n.number, n.written, uint64(len(sealed))})
+		n.written += uint64(len(sealed))
+		if _, err := n.file.Write(sealed); err != nil {
+			return err
 		}
 	}
-	clear(n)
-	return pieces, errors.Join(err, f.Close())
+	clear(n.keys)
+	n.waiting = 0
+	return nil
 }
 
-// writeIndex turns all notes into sorted files that do not overlap, on all cores.
-func (im *Import) writeIndex() (paths []string, err error) {
-	const fileBytes = 4 << 20
+// writeIndex turns all notes into parts that do not overlap, on all cores. The same rows give the same
+// parts, so it passes over those that an earlier run has made.
+func (im *Import) writeIndex() error {
 	var pieces []listPiece
 	for i := range im.parts {
 		pieces = append(pieces, im.parts[i].pieces...)
 	}
 	slices.SortStableFunc(pieces, func(a, b listPiece) int { return cmp.Compare(a.list, b.list) })
 	var writers errgroup.Group
-	writers.SetLimit(runtime.GOMAXPROCS(0))
-	for len(pieces) > 0 {
+	writers.SetLimit(min(runtime.GOMAXPROCS(0), MaxPartsAtOnce))
+	made := im.builder.Parts()
+	for number := len(im.parts); len(pieces) > 0; number++ {
 		count := 0
-		for size := 0; count < len(pieces) && size < fileBytes; count++ {
+		for size := uint64(0); count < len(pieces) && size < notesBytes; count++ {
 			size += pieces[count].length
 		}
-		share, path := pieces[:count], im.scratch("index-%d.sst", len(paths))
-		pieces, paths = pieces[count:], append(paths, path)
-		writers.Go(func() error {
-			table, err := im.createTable(path)
-			if err != nil {
-				return err
-			}
-			for i := 0; i < len(share) && err == nil; i++ {
-				err = share[i].copyTo(table, im.config.FS)
-			}
-			return errors.Join(err, table.Close())
-		})
+		share := pieces[:count]
+		pieces = pieces[count:]
+		if _, done := made[number]; !done {
+			writers.Go(func() error { return im.writeIndexPart(number, share) })
+		}
 	}
-	return paths, writers.Wait()
+	return writers.Wait()
 }
 
-func (p listPiece) copyTo(table *sstable.Writer, fs vfs.FS) error {
-	f, err := fs.Open(p.path)
+func (im *Import) writeIndexPart(number int, pieces []listPiece) error {
+	part, err := im.builder.NewPart(number)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	keys, indexKey := make([]byte, p.length), []byte(p.list)
-	_, err = f.ReadAt(keys, int64(p.offset))
-	r := entry.NewReader(keys)
-	for err == nil && r.Len() > 0 {
-		indexKey = append(indexKey[:len(p.list)], r.Bytes(maxKeyBytes)...)
-		err = table.Set(indexKey, nil)
+	defer part.Abort()
+	for _, piece := range pieces {
+		keys, err := im.readPiece(piece)
+		indexKey := []byte(piece.list)
+		for r := entry.NewReader(keys); err == nil && r.Len() > 0; {
+			indexKey = append(indexKey[:len(piece.list)], r.Bytes(maxKeyBytes)...)
+			err = cmp.Or(r.Err(), part.Add(indexKey, nil))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return errors.Join(err, r.Err())
+	return part.Commit(nil)
+}
+
+func (im *Import) readPiece(p listPiece) ([]byte, error) {
+	sealed, path := make([]byte, p.length), im.notesPath(p.number)
+	f, err := im.config.FS.Open(path)
+	if err == nil {
+		defer f.Close()
+		_, err = f.ReadAt(sealed, int64(p.offset))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !disk.Unreadable(err) {
+		return nil, err
+	}
+	keys, intact := disk.Unseal(sealed, p.offset)
+	if !intact {
+		return nil, fmt.Errorf("%w: %s is not as it was written", ErrDamaged, path)
+	}
+	return keys, nil
 }

@@ -92,7 +92,7 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 	m.tip = point{size: at.size, time: at.time, term: at.term, leader: at.leader, end: m.log.end, sum: &at.sum}
 	if at.size > 0 {
 		if at.ledger != m.id {
-			return nil, fmt.Errorf("%w: it belongs to ledger %v, not %v", ErrDamaged, at.ledger, m.id)
+			return nil, errOtherLedger(at.ledger, m.id)
 		}
 		row, err := s.get(governance.RosterKey)
 		if err != nil {

@@ -5,24 +5,22 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	rowstore "tidewater.example/tidewater/internal/node/store"
 )
 
-// pinLifetime is how long a pin outlives its last use. A pin shares its files with the store, and
-// takes more space as compaction replaces them.
+// pinLifetime is how long a pin outlives its last use, and so how long a joiner may be down and still resume.
+// A pin shares its files with the store, and takes more space as merges replace them.
 const pinLifetime = 10 * time.Minute
 
 // ErrNoSnapshot means that this node has no usable snapshot of that size: not yet, or no longer.
 var ErrNoSnapshot = errors.New("this node has no snapshot of that size")
 
-// pins is the snapshots on disk. Each is a Pebble checkpoint in a folder named by its size.
+// pins decides how long the store keeps each of its snapshots.
 type pins struct {
-	config Config
-	dir    string
+	rows *rowstore.Store
 
 	mutex  sync.Mutex
 	bySize map[uint64]*pin
@@ -31,36 +29,21 @@ type pins struct {
 
 type pin struct {
 	size   uint64
-	db     *pebble.DB // open while it has users
+	view   *rowstore.View // open while it has users
 	users  int
 	expiry *time.Timer
 	broken bool
 }
 
-// openPins finds the pins of an earlier run, and gives each a new lifetime.
-func openPins(config Config) (*pins, error) {
-	p := &pins{config: config, dir: config.FS.PathJoin(config.Dir, pinsFolder), bySize: map[uint64]*pin{}}
-	if err := config.FS.MkdirAll(p.dir, 0o755); err != nil {
-		return nil, err
-	}
-	names, err := config.FS.List(p.dir)
-	if err != nil {
-		return nil, err
-	}
+// openPins gives each pin of an earlier run a new lifetime.
+func openPins(rows *rowstore.Store) *pins {
+	p := &pins{rows: rows, bySize: map[uint64]*pin{}}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, name := range names {
-		if size, err := strconv.ParseUint(name, 10, 64); err == nil {
-			p.track(size)
-		} else if err := config.FS.RemoveAll(config.FS.PathJoin(p.dir, name)); err != nil { // half made
-			return nil, err
-		}
+	for _, size := range rows.Pins() {
+		p.track(size)
 	}
-	return p, nil
-}
-
-func (p *pins) path(size uint64) string {
-	return p.config.FS.PathJoin(p.dir, strconv.FormatUint(size, 10))
+	return p
 }
 
 func (p *pins) track(size uint64) {
@@ -73,28 +56,21 @@ func (p *pins) track(size uint64) {
 	p.bySize[size] = added
 }
 
-// drop removes a pin unless it is in use. Files that cannot be removed are found at the next start.
+// drop removes a pin unless it is in use.
 func (p *pins) drop(old *pin) {
 	if old.users == 0 && !p.closed && p.bySize[old.size] == old {
 		old.expiry.Stop()
 		delete(p.bySize, old.size)
-		doomed := p.path(old.size) + ".old"
-		if p.config.FS.Rename(p.path(old.size), doomed) == nil {
-			_ = p.config.FS.RemoveAll(doomed)
-		}
+		_ = p.rows.Unpin(old.size) // One that stays is found at the next start.
 	}
 }
 
-// add pins a flushed store.
-func (p *pins) add(db *pebble.DB, size uint64) error {
+// add pins the store, which is at the given size.
+func (p *pins) add(size uint64) error {
 	if slices.Contains(p.sizes(), size) {
 		return nil
 	}
-	staging := p.path(size) + ".new"
-	if err := db.Checkpoint(staging); err != nil {
-		return fmt.Errorf("pinning a snapshot: %w", err)
-	}
-	if err := p.config.FS.Rename(staging, p.path(size)); err != nil {
+	if err := p.rows.Pin(); err != nil {
 		return fmt.Errorf("pinning a snapshot: %w", err)
 	}
 	p.mutex.Lock()
@@ -114,9 +90,6 @@ func (p *pins) sizes() []uint64 {
 	return slices.Sorted(maps.Keys(p.bySize))
 }
 
-// pinCacheBytes is small since an export reads each block once.
-const pinCacheBytes = 8 << 20
-
 func (p *pins) acquire(size uint64) (*pin, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -125,11 +98,8 @@ func (p *pins) acquire(size uint64) (*pin, error) {
 		return nil, ErrNoSnapshot
 	}
 	if found.users == 0 {
-		// An error in a pin comes back from the read that meets it, and is no reason to stop the node.
-		options := pebbleOptions(p.config, new(pace), func(error) {})
-		options.ReadOnly, options.CacheSize = true, pinCacheBytes
 		var err error
-		if found.db, err = openPebble(p.path(size), options); err != nil {
+		if found.view, err = p.rows.OpenPin(size); err != nil {
 			p.drop(found)
 			return nil, fmt.Errorf("%w: %w", ErrNoSnapshot, err)
 		}
@@ -139,20 +109,19 @@ func (p *pins) acquire(size uint64) (*pin, error) {
 }
 
 // release ends one use. A pin in which damage was met goes with its last user.
-func (p *pins) release(used *pin, broken bool) (err error) {
+func (p *pins) release(used *pin, broken bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	used.broken = used.broken || broken
 	if used.users--; used.users > 0 {
-		return nil
+		return
 	}
-	err, used.db = used.db.Close(), nil
-	if used.broken {
+	used.view.Close()
+	if used.view = nil; used.broken {
 		p.drop(used)
 	} else if !p.closed {
 		used.expiry.Reset(pinLifetime)
 	}
-	return err
 }
 
 func (p *pins) close() {

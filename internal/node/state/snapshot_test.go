@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/node/disk/disktest"
 )
 
 // someRanges has an empty range, one across the index rows and one inside them.
@@ -40,6 +42,7 @@ func (c *chain) importFrom(source *Machine, size uint64, fs vfs.FS) error {
 	s := must(source.OpenSnapshot(size))
 	defer s.Close()
 	im := c.newImport(size, fs, someRanges)
+	defer im.Close()
 	for i, r := range someRanges {
 		if digest, err := im.Receive(i, reader(exported(s, r))); err != nil || digest != must(s.Digest(r)) {
 			return errors.Join(err, errors.New("the range's digest is not its source's"))
@@ -69,6 +72,58 @@ func TestJoinerFollowsOnFromASnapshot(t *testing.T) {
 	joiner.checkAgainstTwin()
 }
 
+// Wherever the power fails, the import keeps every range that it had reported, and ends in the right state.
+func TestImportResumesAfterACrashAtEveryStep(t *testing.T) {
+	c, random, disk := newChain(t, vfs.NewMem()), rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
+	earlier, size := c.fill(random, 5, true), c.fill(random, 15, true)
+	s := must(c.OpenSnapshot(size))
+	defer s.Close()
+	var mutex sync.Mutex
+	crashes, reported := map[vfs.FS]int{}, 0
+	im := c.newImport(size, disktest.BeforeChanges(disk, func() error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		crashes[disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})] = reported
+		return nil
+	}), someRanges)
+	for i, r := range someRanges {
+		must(im.Receive(i, reader(exported(s, r))))
+		reported++
+	}
+	other := c.newImport(earlier, disk.CrashClone(vfs.CrashCloneCfg{}), someRanges)
+	if _, kept := other.Received(0); kept {
+		t.Error("a range is kept for another snapshot")
+	}
+	reported = 0 // Once the store is whole its parts are gone.
+	check(t, im.Finish())
+	for crashed, reported := range crashes {
+		im := c.newImport(size, crashed, someRanges)
+		for i, r := range someRanges {
+			if digest, kept := im.Received(i); kept && digest != must(s.Digest(r)) || !kept && i < reported {
+				t.Fatalf("range %d is lost or wrong after %d were received", i, reported)
+			} else if !kept {
+				must(im.Receive(i, reader(exported(s, r))))
+			}
+		}
+		check(t, im.Finish())
+		joiner := c.resume(must(Open(configOn(crashed, c.people))))
+		joiner.checkAgainstTwin()
+		check(t, joiner.Close())
+	}
+}
+
+func TestDamagedNotesOfAnImportMakeNoIndex(t *testing.T) {
+	c, disk := newChain(t, vfs.NewMem()), vfs.NewMem()
+	c.save("shipper1", issue(1, "bank1"))
+	size := c.settle(true)
+	im := c.newImport(size, disk, []KeyRange{{}})
+	must(im.Receive(0, reader(encodeRows(rowsOf(c, size)))))
+	flipBits(t, disk, "state/import", "notes-0", 3)
+	if err := im.Finish(); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("it ends with %v", err)
+	}
+}
+
 func TestMemoryStorePinsSnapshots(t *testing.T) {
 	c, random := newChain(t, nil), rand.New(rand.NewPCG(1, 0))
 	size := c.fill(random, 10, true)
@@ -89,8 +144,8 @@ func TestOldPinsGoUnlessInUse(t *testing.T) {
 	if _, err := c.OpenSnapshot(second); !errors.Is(err, ErrNoSnapshot) || len(c.Snapshots()) != maxPins || c.Snapshots()[0] != first {
 		t.Fatalf("the pins are %v, and opening a dropped one gives %v", c.Snapshots(), err)
 	}
-	c.newImport(first, vfs.NewMem(), must(s.Ranges()))
-	check(t, s.Close())
+	c.newImport(first, vfs.NewMem(), s.Ranges()).Close()
+	s.Close()
 }
 
 func encodeRows(rows []Row) (stream []byte) {
@@ -121,7 +176,7 @@ func TestFailedOpenLeavesPinsAlone(t *testing.T) {
 			t.Fatal("another ledger's store opens")
 		}
 		time.Sleep(2 * pinLifetime)
-		must(disk.Stat(fmt.Sprint("state/pins/", size)))
+		must(disk.Stat(fmt.Sprint("state/store/pin-", size)))
 	})
 }
 
@@ -160,7 +215,7 @@ func TestBadSnapshotsAreRejectedAndCanBeReplaced(t *testing.T) {
 		if finishErr := im.Finish(); finishErr == nil || !errors.Is(errors.Join(err, finishErr), test.want) {
 			t.Errorf("%s gives %v and %v, want %v", name, err, finishErr, test.want)
 		}
-		if _, err := disk.Stat("state/" + rowsFolder); err == nil {
+		if _, err := disk.Stat("state/" + storeFolder); err == nil {
 			t.Fatalf("%s left a store", name)
 		}
 	}
@@ -190,7 +245,7 @@ func FuzzImport(f *testing.F) {
 			return
 		}
 		var got []Row
-		check(t, readRows(reader(stream), KeyRange{}, func(key, value []byte) error {
+		check(t, readRows(reader(stream), func(key, value []byte) error {
 			got = append(got, Row{bytes.Clone(key), bytes.Clone(value)})
 			return nil
 		}))
@@ -203,7 +258,7 @@ func FuzzImport(f *testing.F) {
 func FuzzProgress(f *testing.F) {
 	f.Add((&progress{size: 1 << 40, term: 3, leader: "n1"}).encode())
 	f.Fuzz(func(t *testing.T, row []byte) {
-		if at, err := decodeProgress(row); err == nil && row != nil && !bytes.Equal(at.encode(), row) {
+		if at, err := decodeProgress(row); err == nil && len(row) > 0 && !bytes.Equal(at.encode(), row) {
 			t.Fatal("the row does not encode as it was read")
 		}
 	})

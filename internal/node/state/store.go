@@ -3,10 +3,12 @@ package state
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/state/lthash"
+	rowstore "tidewater.example/tidewater/internal/node/store"
 )
 
 // store holds the rows at some durable root entry. Only the trailer writes to it; anyone may read.
@@ -52,13 +54,11 @@ func prefixEnd(prefix []byte) []byte {
 	return nil
 }
 
-// The progress is a row of the store, but not of the state.
 const (
+	// progressPrefix begins no state key. Release 0.1.0 kept its progress under it.
 	progressPrefix = 0
 	progressFormat = 1
 )
-
-var progressKey = []byte{progressPrefix}
 
 // progress says which state the store holds.
 type progress struct {
@@ -76,9 +76,17 @@ func (p *progress) encode() []byte {
 	return append(entry.AppendBytes(b, p.leader), p.sum[:]...)
 }
 
-// decodeProgress reads the progress row. A new store has none.
+func (p *progress) stored() rowstore.Progress {
+	return rowstore.Progress{Size: p.size, Record: p.encode()}
+}
+
+func errOtherLedger(found, wanted entry.ID) error {
+	return fmt.Errorf("%w: it belongs to ledger %v, not %v", ErrDamaged, found, wanted)
+}
+
+// decodeProgress reads what encode made. A new store has none.
 func decodeProgress(row []byte) (progress, error) {
-	if row == nil {
+	if len(row) == 0 {
 		return progress{}, nil
 	}
 	r := entry.NewReader(row)

@@ -4,10 +4,9 @@ import "math"
 
 // The layout of a page, which is one page of memory.
 const (
-	pageBytes   = 4096
-	maxRecords  = 63
-	filterWords = 32
-	dataBytes   = pageBytes - 4*(maxRecords+1) - 8*filterWords
+	pageBytes  = 4096
+	maxRecords = 63
+	dataBytes  = pageBytes - 4*(maxRecords+1)
 
 	// A larger row would push out too many others.
 	maxRecordBytes = dataBytes / 4
@@ -22,9 +21,7 @@ type page struct {
 	// Record i is data[marks[i].end:marks[i+1].end], and marks[i+1].tag is part of its key's hash,
 	// with spentBit. The first mark's tag is the number of records.
 	marks [maxRecords + 1]struct{ tag, end uint16 }
-	// absent is a Bloom filter of keys that the page has had to let go.
-	absent [filterWords]uint64
-	data   [dataBytes]byte
+	data  [dataBytes]byte
 }
 
 func (p *page) count() int { return int(p.marks[0].tag) }
@@ -81,20 +78,4 @@ func (p *page) remove(i int) {
 		p.marks[i].end -= end - start
 	}
 	p.marks[0].tag--
-}
-
-// filterBits returns a key's five bits, which share a word so that a test reads memory once.
-func filterBits(h hash) (word int, bits uint64) {
-	x := uint64(h) * 0x9e3779b97f4a7c15
-	return int(x >> 59), 1<<(x>>53&63) | 1<<(x>>47&63) | 1<<(x>>41&63) | 1<<(x>>35&63) | 1<<(x>>29&63)
-}
-
-func (p *page) letGo(h hash) {
-	word, bits := filterBits(h)
-	p.absent[word] |= bits
-}
-
-func (p *page) mayHaveLetGo(h hash) bool {
-	word, bits := filterBits(h)
-	return p.absent[word]&bits == bits
 }

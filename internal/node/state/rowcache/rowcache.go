@@ -1,12 +1,9 @@
 // Package rowcache keeps a store's rows in a fixed amount of memory that the garbage collector never sees.
 //
-// A read of a log-structured store costs many times what the rest of a write does, whether or not it
-// finds a row. So the cache answers both ways. Each page keeps a Bloom filter of the keys that it has
-// no room for; once the cache has been shown every row up to it, a key that is in neither does not exist.
+// The store reads past the page cache, so this is all that spares a row in use a wait for the disk.
 package rowcache
 
 import (
-	"bytes"
 	"hash/maphash"
 	"runtime"
 	"sync"
@@ -25,17 +22,17 @@ type Cache struct {
 	pages   []page // maxShardPages for each shard
 	isSpent func(key, value []byte) bool
 
-	// Every row has been shown, or every row before a key.
-	complete    atomic.Bool
-	shownBefore atomic.Pointer[[]byte]
+	// steps counts the halvings that Shrink has made, of one shard after another.
+	steps int
+	bytes int64 // that all shards may grow to
 }
 
 type shard struct {
 	mutex  sync.Mutex
 	pages  atomic.Int64 // in use
+	limit  int64        // of pages; 0 once the cache is closed
 	writes Ticket
-	closed bool
-	_      [39]byte // one shard to a cache line
+	_      [32]byte // one shard to a cache line
 }
 
 // hash picks a shard with its top half, and a page and a tag with the rest.
@@ -60,7 +57,9 @@ func New(size int64, isSpent func(key, value []byte) bool) (*Cache, error) {
 	c.pages = unsafe.Slice((*page)(unsafe.Pointer(&c.memory[0])), count)
 	for i := range c.shards {
 		c.shards[i].pages.Store(1)
+		c.shards[i].limit = maxShardPages
 	}
+	c.bytes = int64(len(c.memory))
 	return c, nil
 }
 
@@ -69,14 +68,28 @@ func (c *Cache) Close() {
 	for i := range c.shards {
 		s := &c.shards[i]
 		s.mutex.Lock()
-		s.closed = true
+		s.limit = 0
 		s.mutex.Unlock()
 	}
 	discard(c.memory)
 }
 
-// Capacity returns about how many keys the filters can tell from absent ones.
-func (c *Cache) Capacity() int { return len(c.pages) * filterWords * 16 }
+// Shrink lowers the size to which the cache may grow. It halves as few shards as that takes, and empties
+// those that are then too large. One goroutine at a time may call it, and none after Close.
+func (c *Cache) Shrink(size int64) {
+	for ; c.bytes > max(size, int64(len(c.shards))*pageBytes); c.steps++ {
+		number := c.steps % len(c.shards)
+		s := &c.shards[number]
+		s.mutex.Lock()
+		s.limit /= 2
+		if c.bytes -= s.limit * pageBytes; s.pages.Load() > s.limit {
+			c.page(number, 0).marks[0].tag = 0
+			discard(c.memory[number*maxShardPages*pageBytes:][:maxShardPages*pageBytes])
+			s.pages.Store(1)
+		}
+		s.mutex.Unlock()
+	}
+}
 
 func (c *Cache) hashOf(key []byte) hash { return hash(maphash.Bytes(c.seed, key)) }
 
@@ -85,7 +98,7 @@ func (c *Cache) shardOf(h hash) int { return int(uint64(h>>32) * uint64(len(c.sh
 // lock returns a key's shard, locked, and its page, which is nil once the cache is closed.
 func (c *Cache) lock(h hash) (*shard, *page) {
 	s := &c.shards[c.shardOf(h)]
-	if s.mutex.Lock(); s.closed {
+	if s.mutex.Lock(); s.limit == 0 {
 		return s, nil
 	}
 	return s, c.pageOf(s, h)
@@ -133,43 +146,19 @@ func (c *Cache) Touch(count int, key func(i int) []byte) {
 	runtime.KeepAlive(c)
 }
 
-// Answer is how much the cache can say of a row.
-type Answer byte
-
-// The answers.
-const (
-	Unknown   Answer = iota
-	Unchanged        // only that it has not been put since New
-	Known
-)
-
-// Get returns a copy of a row's value, or nil if there is no such row. If the cache does not know,
-// the caller reads the store, and may pass what it finds to Fill.
-func (c *Cache) Get(key []byte) (value []byte, answer Answer, ticket Ticket) {
+// Get appends a row's value to buffer. If the cache lacks the row it returns nil; the caller then reads the
+// store, and may pass what it finds to Fill.
+func (c *Cache) Get(buffer, key []byte) ([]byte, Ticket) {
 	h := c.hashOf(key)
 	s, p := c.lock(h)
 	defer s.mutex.Unlock()
-	if p == nil {
-		return nil, Unknown, 0
+	if p != nil {
+		if i := p.find(h, key); i >= 0 {
+			_, value := p.record(i)
+			return append(buffer, value...), 0
+		}
 	}
-	switch i := p.find(h, key); {
-	case i >= 0:
-		_, value = p.record(i)
-		return bytes.Clone(value), Known, 0
-	case p.mayHaveLetGo(h):
-		return nil, Unknown, s.writes
-	case c.hasBeenShown(key):
-		return nil, Known, s.writes
-	}
-	return nil, Unchanged, s.writes
-}
-
-func (c *Cache) hasBeenShown(key []byte) bool {
-	if c.complete.Load() {
-		return true
-	}
-	next := c.shownBefore.Load()
-	return next != nil && bytes.Compare(key, *next) < 0
+	return nil, s.writes
 }
 
 // Put records a change that the store has already taken. Nil deletes the row.
@@ -183,7 +172,7 @@ func (c *Cache) Put(key, value []byte) {
 	if i := p.find(h, key); i >= 0 {
 		p.remove(i)
 	}
-	c.insert(s, h, key, value, true)
+	c.insert(s, h, key, value)
 }
 
 // Fill adds a row that was read from the store after Get gave the ticket.
@@ -192,62 +181,34 @@ func (c *Cache) Fill(key, value []byte, ticket Ticket) {
 	s, p := c.lock(h)
 	defer s.mutex.Unlock()
 	if p != nil && value != nil && s.writes == ticket && p.find(h, key) < 0 {
-		c.insert(s, h, key, value, true)
+		c.insert(s, h, key, value)
 	}
 }
 
-// Show adds a row that was in the store at some time since New. Its value may be stale: a key that
-// has been Put since is in its page or in the filter, and is left alone.
-func (c *Cache) Show(key, value []byte) {
-	h := c.hashOf(key)
-	s, p := c.lock(h)
-	defer s.mutex.Unlock()
-	if p != nil && p.find(h, key) < 0 && !p.mayHaveLetGo(h) {
-		c.insert(s, h, key, value, false)
-	}
-}
-
-// ShownBefore declares that every row before a key has been shown or put. It keeps the key.
-func (c *Cache) ShownBefore(key []byte) { c.shownBefore.Store(&key) }
-
-// Complete declares that every row of the store has been shown or put.
-func (c *Cache) Complete() { c.complete.Store(true) }
-
-// insert leaves a key, which is not in its page, either there or in the filter. Unless it is in use,
-// it takes the place only of spent rows.
-func (c *Cache) insert(s *shard, h hash, key, value []byte, inUse bool) {
+// insert adds a row that is not in its page, unless it is too large.
+func (c *Cache) insert(s *shard, h hash, key, value []byte) {
 	p, size := c.pageOf(s, h), 1+len(key)+len(value)
-	if value == nil || size > maxRecordBytes || len(key) > maxKeyBytes {
-		p.letGo(h)
+	if len(value) == 0 || size > maxRecordBytes || len(key) > maxKeyBytes {
 		return
 	}
-	for !p.hasRoom(size) && s.pages.Load() < maxShardPages {
+	for !p.hasRoom(size) && s.pages.Load() < s.limit {
 		c.double(s, c.shardOf(h))
 		p = c.pageOf(s, h)
 	}
-	spent := c.isSpent(key, value)
 	for !p.hasRoom(size) {
-		i := p.oldestSpent()
-		if !inUse && (spent || i < 0) {
-			p.letGo(h)
-			return
-		}
-		i = max(i, 0)
-		victim, _ := p.record(i)
-		p.letGo(c.hashOf(victim))
-		p.remove(i)
+		p.remove(max(p.oldestSpent(), 0))
 	}
-	p.add(h, key, value, spent)
+	p.add(h, key, value, c.isSpent(key, value))
 }
 
-// double splits each page of a shard. Both halves inherit its filter.
+// double splits each page of a shard.
 func (c *Cache) double(s *shard, number int) {
 	half := int(s.pages.Load())
 	s.pages.Add(int64(half))
 	for i := range half {
 		low, high := c.page(number, i), c.page(number, half+i)
 		old := *low
-		low.marks[0].tag, high.absent = 0, old.absent
+		low.marks[0].tag, high.marks[0].tag = 0, 0
 		for j := range old.count() {
 			key, value := old.record(j)
 			h := c.hashOf(key)

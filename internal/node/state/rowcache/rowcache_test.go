@@ -3,9 +3,7 @@ package rowcache
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"unsafe"
 )
@@ -28,10 +26,10 @@ func TestLayout(t *testing.T) {
 	}
 }
 
-// TestNeverAnswersWrongly runs a cache that overflows beside a map, with a warm-up and fills that race with writes.
+// TestNeverAnswersWrongly runs a cache that overflows and shrinks beside a map, with fills that race with writes.
 func TestNeverAnswersWrongly(t *testing.T) {
 	for _, keys := range []int{50, 5000, 40_000} {
-		random, c, store := rand.New(rand.NewPCG(uint64(keys), 0)), newCache(t, 1<<20), map[string][]byte{}
+		random, c, store := rand.New(rand.NewPCG(uint64(keys), 0)), newCache(t, 2<<20), map[string][]byte{}
 		anyKey := func() []byte { n := random.IntN(keys); return fmt.Appendf(nil, "%*d", n%97/96*300, n) }
 		anyValue := func() []byte {
 			return fmt.Appendf(nil, "%*d", random.IntN(1+random.IntN(1+random.IntN(1500))), random.Uint32())
@@ -39,88 +37,67 @@ func TestNeverAnswersWrongly(t *testing.T) {
 		for range keys / 2 {
 			store[string(anyKey())] = anyValue()
 		}
-		stale, put := maps.Clone(store), map[string]bool{}
-		unshown := slices.Sorted(maps.Keys(store))
 		var fills []func()
-		var hits, absent int
-		for range 300_000 {
+		hits := 0
+		for step := range int64(300_000) {
+			c.Shrink(2<<20 - 6*step)
 			switch key := anyKey(); random.IntN(8) {
 			case 0:
 				store[string(key)] = [...][]byte{nil, anyValue(), anyValue(), anyValue()}[random.IntN(4)]
 				c.Put(key, store[string(key)])
-				put[string(key)] = true
 			case 1:
 				if len(fills) > 0 {
 					fills[len(fills)-1]()
 					fills = fills[:len(fills)-1]
 				}
-			case 2:
-				if len(unshown) == 0 {
-					c.Complete()
-					break
-				}
-				c.ShownBefore([]byte(unshown[0]))
-				c.Show([]byte(unshown[0]), stale[unshown[0]])
-				unshown = unshown[1:]
-			case 3:
-				key = append(key, '?')
-				fallthrough
 			default:
-				got, answer, ticket := c.Get(key)
-				switch want := store[string(key)]; {
-				case answer == Unchanged && put[string(key)]:
-					t.Fatalf("with %d keys, row %q passes for unchanged", keys, key)
-				case answer != Known:
+				switch got, ticket := c.Get(nil, key); {
+				case got == nil:
+					want := store[string(key)]
 					fills = append(fills, func() { c.Fill(key, want, ticket) })
-				case !bytes.Equal(got, want):
-					t.Fatalf("with %d keys, row %q is %q, want %q", keys, key, got, want)
-				case got != nil:
-					hits++
+				case !bytes.Equal(got, store[string(key)]):
+					t.Fatalf("with %d keys, row %q is %q, want %q", keys, key, got, store[string(key)])
 				default:
-					absent++
+					hits++
 				}
 			}
 		}
-		if hits < 5000 || absent < 5000 {
-			t.Errorf("with %d keys the cache found only %d rows, and ruled out %d", keys, hits, absent)
+		if hits < 5000 {
+			t.Errorf("with %d keys the cache found only %d rows", keys, hits)
 		}
 	}
 }
 
-func TestRulesOutOnlyKeysThatTheWarmUpHasPassed(t *testing.T) {
-	c := newCache(t, 0)
-	c.ShownBefore([]byte("m"))
-	for key, want := range map[string]Answer{"a": Known, "lz": Known, "m": Unchanged, "z": Unchanged} {
-		if _, answer, _ := c.Get([]byte(key)); answer != want {
-			t.Errorf("the answer for %q is %d, want %d", key, answer, want)
+func TestAShrunkCacheStaysWithinItsSize(t *testing.T) {
+	c := newCache(t, 8<<20)
+	for _, size := range []int64{8 << 20, 5 << 20, 1 << 20} {
+		c.Shrink(size)
+		for i := range 100_000 {
+			c.Put(fmt.Append(nil, i), bytes.Repeat([]byte("1"), 100))
+		}
+		var used int64
+		for i := range c.shards {
+			used += c.shards[i].pages.Load() * pageBytes
+		}
+		if used > size || used < size*3/4 {
+			t.Errorf("a full cache of %d bytes uses %d", size, used)
 		}
 	}
 }
 
 func TestSpentRowsGoFirst(t *testing.T) {
 	const live, spent = 1000, 50_000 // a quarter of the cache, and ten times the cache
-	for _, warming := range []bool{false, true} {
-		c := newCache(t, 0)
-		add := c.Put
-		if warming {
-			add = c.Show
+	c := newCache(t, 0)
+	for i := range live + spent {
+		if number := i / (1 + spent/live); i%(1+spent/live) == 0 {
+			c.Put(fmt.Append(nil, "live", number), bytes.Repeat([]byte("1"), 100))
+		} else {
+			c.Put(fmt.Append(nil, "spent", i), bytes.Repeat([]byte("0"), 100))
 		}
-		for i := range live + spent {
-			if number := i / (1 + spent/live); i%(1+spent/live) == 0 {
-				add(fmt.Append(nil, "live", number), bytes.Repeat([]byte("1"), 100))
-			} else {
-				add(fmt.Append(nil, "spent", i), bytes.Repeat([]byte("0"), 100))
-			}
-		}
-		kept := 0
-		for number := range live {
-			if _, answer, _ := c.Get(fmt.Append(nil, "live", number)); answer == Known {
-				kept++
-			}
-		}
-		// Show takes a key that the crowded filter matches for one that has been put since.
-		if kept < live && !warming || kept < live/2 {
-			t.Errorf("warming: %v; the cache has kept %d of %d live rows", warming, kept, live)
+	}
+	for number := range live {
+		if value, _ := c.Get(nil, fmt.Append(nil, "live", number)); value == nil {
+			t.Fatalf("the cache has let go of live row %d", number)
 		}
 	}
 }
@@ -131,11 +108,10 @@ func TestClosedCacheKnowsNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Put([]byte("key"), []byte("value"))
-	c.Complete()
 	c.Close()
 	c.Touch(1, func(int) []byte { return []byte("key") })
 	c.Put([]byte("key"), []byte("value"))
-	if _, answer, _ := c.Get([]byte("key")); answer != Unknown {
+	if value, _ := c.Get(nil, []byte("key")); value != nil {
 		t.Fatal("a closed cache answers")
 	}
 }

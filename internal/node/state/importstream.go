@@ -1,0 +1,51 @@
+package state
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// Limits on what a source may send, and on the memory that one Receive takes.
+const (
+	maxKeyBytes   = 4 << 10
+	maxValueBytes = 16 << 20
+)
+
+// readRows reads what Snapshot.Export wrote. The bytes are only lent.
+func readRows(r *bufio.Reader, visit func(key, value []byte) error) (err error) {
+	var key, value []byte
+	for {
+		if key, err = readField(r, key, maxKeyBytes); err != nil || len(key) == 0 {
+			return err
+		}
+		if value, err = readField(r, value, maxValueBytes); err != nil {
+			return err
+		}
+		if err := visit(key, value); err != nil {
+			return err
+		}
+	}
+}
+
+// errOverflow is ReadUvarint's error for a number that is too long, which its package does not export.
+var _, errOverflow = binary.ReadUvarint(bytes.NewReader(bytes.Repeat([]byte{0x80}, binary.MaxVarintLen64)))
+
+func readField(r *bufio.Reader, buffer []byte, limit uint64) ([]byte, error) {
+	length, err := binary.ReadUvarint(r)
+	if length > limit || errors.Is(err, errOverflow) {
+		return nil, fmt.Errorf("%w: a field is longer than %d bytes", ErrBadSnapshot, limit)
+	}
+	if err == nil {
+		buffer = slices.Grow(buffer[:0], int(length))[:length]
+		_, err = io.ReadFull(r, buffer)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the snapshot ends early: %w", err)
+	}
+	return buffer, nil
+}

@@ -1,0 +1,115 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/tidewater/internal/node/disk"
+)
+
+// The folders of release 0.1.0 inside Config.Dir. It kept its rows and its snapshots in Pebble.
+const (
+	releasedFolder = "rows"
+	releasedPins   = "pins"
+	// releasedTrash is the rows while they are removed.
+	releasedTrash = "rows.old"
+)
+
+// migrate imports a store of release 0.1.0, if there is one, and then removes it.
+//
+// It only reads the old store until the new one is synced, has the same digest and is in its place. So after a
+// crash it goes on with the ranges that are left. It changes nothing outside Config.Dir, since a disk of that
+// release is trusted by the times of the other files and folders.
+func migrate(c Config) error {
+	names, err := c.FS.List(c.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	has := map[string]bool{}
+	for _, name := range names {
+		has[name] = true
+	}
+	if has[releasedFolder] && !has[storeFolder] {
+		if err := importReleased(c); err != nil {
+			return fmt.Errorf("migrating the store of release 0.1.0, which is unchanged: %w", err)
+		}
+	}
+	if has[releasedFolder] {
+		// The sync is for a run that was killed just after it had moved the new store into its place.
+		if err := errors.Join(disk.SyncDir(c.FS, c.Dir), c.FS.RemoveAll(c.path(releasedTrash))); err != nil {
+			return err
+		}
+		if err := c.FS.Rename(c.path(releasedFolder), c.path(releasedTrash)); err != nil {
+			return err
+		}
+	}
+	if !has[releasedFolder] && !has[releasedTrash] && !has[releasedPins] && !has[importFolder] {
+		return nil
+	}
+	if err := disk.SyncDir(c.FS, c.Dir); err != nil {
+		return err
+	}
+	return errors.Join(c.FS.RemoveAll(c.path(releasedPins)), c.FS.RemoveAll(c.path(importFolder)), c.FS.RemoveAll(c.path(releasedTrash)))
+}
+
+func importReleased(c Config) error {
+	old, err := openReleased(c)
+	if err != nil {
+		return err
+	}
+	defer old.close()
+	at, err := old.progress()
+	if err != nil || at.size == 0 {
+		return err
+	}
+	if at.ledger != c.Genesis.ID() {
+		return errOtherLedger(at.ledger, c.Genesis.ID())
+	}
+	ranges, bytes, err := old.ranges()
+	if err != nil {
+		return err
+	}
+	im, err := newImport(c, at, at.sum.Digest(), ranges)
+	if err != nil {
+		return err
+	}
+	defer im.Close()
+	began := time.Now()
+	c.Log.Info("migrating the state to this release's store; that needs as much free space again", "size", at.size, "bytes", bytes)
+	if err := importRanges(im, old); err != nil {
+		return err
+	}
+	switch err = im.Finish(); {
+	case errors.Is(err, ErrMismatch):
+		return fmt.Errorf("%w: its rows do not match its digest", ErrDamaged)
+	case errors.Is(err, ErrDamaged): // of the new files, which is no reason to give up the old ones
+		return errors.Join(errors.New(err.Error()+"; start the node again"), c.FS.RemoveAll(c.path(importFolder)))
+	case err == nil:
+		c.Log.Info("migrated the state, and checked its digest", "took", time.Since(began).Round(time.Millisecond))
+	}
+	return err
+}
+
+func importRanges(im *Import, old *releasedStore) error {
+	var workers errgroup.Group
+	workers.SetLimit(min(2*runtime.GOMAXPROCS(0), MaxPartsAtOnce)) // Half of them may be waiting for the disk.
+	for i := range im.parts {
+		if _, received := im.Received(i); !received {
+			workers.Go(func() error {
+				_, err := im.take(i, func(add func(key, value []byte) error) error { return old.visit(im.parts[i].span, add) })
+				if errors.Is(err, ErrBadSnapshot) {
+					return fmt.Errorf("%w: %w", ErrDamaged, err)
+				}
+				return err
+			})
+		}
+	}
+	return workers.Wait()
+}
