@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// Hashing rows and writing them to sorted files takes a core for each stream.
+	// Hashing rows and writing them to sorted files takes a core for each stream. With few sources each gets more than these.
 	streamsPerSource = 2
 	// A snapshot is given up after this many passes in a row in which the sources that answered had none.
 	maxRefusedPasses = 50
@@ -89,6 +90,7 @@ type download struct {
 	size   uint64
 	into   *state.Import
 	parts  []part
+	slots  chan struct{}           // one for each range that is being received
 	failed context.CancelCauseFunc // for a failure of this node's disk
 }
 
@@ -115,6 +117,7 @@ func (f *fetch) download(ctx context.Context, o *offer, root *entry.Root) error 
 	ctx, failed := context.WithCancelCause(ctx)
 	defer failed(nil)
 	d := &download{fetch: f, size: o.base.End(), into: into, parts: make([]part, len(o.ranges)), failed: failed}
+	d.slots = make(chan struct{}, state.MaxPartsAtOnce)
 	var total uint64
 	for i, keys := range o.ranges {
 		p := &d.parts[i]
@@ -157,7 +160,8 @@ func (d *download) receiveAll(ctx context.Context) error {
 	stalled, refused := 0, 0
 	for parts := d.lacking(); len(parts) > 0; parts = d.lacking() {
 		pick := d.sources(stalled, d.isBanned)
-		result := d.share(ctx, pick, streamsPerSource, len(parts), func(l *link, job int) error {
+		streams := max(streamsPerSource, min(runtime.GOMAXPROCS(0), cap(d.slots))/max(1, len(pick())))
+		result := d.share(ctx, pick, streams, len(parts), func(l *link, job int) error {
 			return d.receive(l, parts[job])
 		})
 		if result.done > 0 && ctx.Err() == nil {
@@ -180,6 +184,8 @@ func (d *download) receiveAll(ctx context.Context) error {
 }
 
 func (d *download) receive(l *link, i int) error {
+	d.slots <- struct{}{}
+	defer func() { <-d.slots }()
 	p := &d.parts[i]
 	if _, err := ask(l, request{kind: askRows, size: d.size, keys: p.keys}, func(*entry.Reader) any { return nil }); err != nil {
 		return err

@@ -64,11 +64,10 @@ func (n *Node) PatchLog(ctx context.Context, patience time.Duration) error {
 
 // askGap returns a span's entries from one peer, unchecked.
 func (n *Node) askGap(ctx context.Context, name string, gap ledger.Span, others *progressWatch) (entries [][]byte, err error) {
-	conn, err := n.Peers.Dial(ctx, name)
+	l, err := n.dial(ctx, ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	l := newLink(ctx, name, conn)
 	defer l.close()
 	listed, err := ask(l, request{kind: askList}, readListing)
 	if err != nil {

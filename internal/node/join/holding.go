@@ -121,11 +121,10 @@ func askEach[T any](ctx context.Context, n *Node, names []string, q request, rea
 			continue
 		}
 		asking.Go(func() {
-			conn, err := n.Peers.Dial(ctx, name)
+			l, err := n.dial(ctx, ctx, name)
 			if err != nil {
 				return
 			}
-			l := newLink(ctx, name, conn)
 			defer l.close()
 			if reply, err := ask(l, q, read); err == nil {
 				mutex.Lock()

@@ -55,13 +55,14 @@ type Node struct {
 	Peers      Peers
 	Log        *slog.Logger
 
-	pacer    pacer
-	serving  atomic.Int32
-	snapshot meter
-	history  meter
-	lacking  atomic.Pointer[[]copies.Span] // as takeStock last found it
-	readBack readBack
-	census   atomic.Pointer[census]
+	pacer     pacer
+	distances distances
+	serving   atomic.Int32
+	snapshot  meter
+	history   meter
+	lacking   atomic.Pointer[[]copies.Span] // as takeStock last found it
+	readBack  readBack
+	census    atomic.Pointer[census]
 }
 
 // trust returns what the node itself knows of the node sets.

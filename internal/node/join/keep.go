@@ -118,7 +118,7 @@ func (n *Node) historySources(stalled int) (pick func() []string) {
 		case stalled == 0:
 			return serving()
 		}
-		return append(serving(), someOf(n.named(governance.Retired))...)
+		return append(serving(), firstFew(shuffled(n.named(governance.Retired)))...)
 	}
 }
 

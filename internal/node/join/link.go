@@ -28,24 +28,28 @@ type link struct {
 	broken  bool        // a read has failed
 	onRead  func(n int) // may be nil
 	buffer  []byte
+	narrow  giveWay  // for replies
 	holding *holding // what the source last said that it holds; nil until it is asked
 }
 
 func newLink(ctx context.Context, name string, conn net.Conn) *link {
 	l := &link{name: name, conn: conn}
 	l.reader = bufio.NewReaderSize(l, 64<<10)
+	l.narrow.trips = func() (present, least time.Duration) { return tripsOf(l.socket()) }
 	l.stop = context.AfterFunc(ctx, l.hangUp)
 	return l
 }
 
-// hangUp does not wait for the other side, as closing a TLS connection would.
-func (l *link) hangUp() {
-	conn := l.conn
-	if secure, ok := conn.(interface{ NetConn() net.Conn }); ok {
-		conn = secure.NetConn()
+// socket returns the connection under the TLS one.
+func (l *link) socket() net.Conn {
+	if secure, ok := l.conn.(interface{ NetConn() net.Conn }); ok {
+		return secure.NetConn()
 	}
-	_ = conn.Close()
+	return l.conn
 }
+
+// hangUp does not wait for the other side, as closing a TLS connection would.
+func (l *link) hangUp() { _ = l.socket().Close() }
 
 func (l *link) close() {
 	l.stop()

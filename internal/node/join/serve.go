@@ -76,11 +76,18 @@ func (s *session) pin(size uint64) (err error) {
 }
 
 // Write sends bytes when it is their turn.
-func (s *session) Write(b []byte) (int, error) {
+func (s *session) Write(b []byte) (written int, err error) {
 	if !s.yield(s.ctx, len(b)) {
 		return 0, s.ctx.Err()
 	}
-	return s.link.Write(b)
+	for written < len(b) && err == nil {
+		var piece int
+		if piece, err = s.link.narrow.await(s.ctx, len(b)-written); err == nil {
+			piece, err = s.link.Write(b[written:][:piece])
+			written += piece
+		}
+	}
+	return written, err
 }
 
 func (s *session) answer(q request) error {

@@ -25,7 +25,11 @@ const (
 func (n *Node) sources(stalled int, banned func(name string) bool) (pick func() []string) {
 	return func() []string {
 		followers, leader := n.Peers.Sources()
-		names := someOf(slices.DeleteFunc(slices.Clone(followers), banned))
+		names := shuffled(slices.DeleteFunc(slices.Clone(followers), banned))
+		if stalled == 0 {
+			names = n.distances.nearFirst(names)
+		}
+		names = firstFew(names)
 		if leader != "" && !banned(leader) && (len(names) == 0 || stalled >= leaderAfterPasses) {
 			names = append(names, leader)
 		}
@@ -33,11 +37,13 @@ func (n *Node) sources(stalled int, banned func(name string) bool) (pick func() 
 	}
 }
 
-// someOf shuffles names, and returns as many as are asked at once.
-func someOf(names []string) []string {
+func shuffled(names []string) []string {
 	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	return names[:min(len(names), maxSources)]
+	return names
 }
+
+// firstFew returns as many sources as are asked at once.
+func firstFew(names []string) []string { return names[:min(len(names), maxSources)] }
 
 // pass is what came of one pass over some jobs.
 type pass struct {
@@ -48,7 +54,7 @@ type pass struct {
 
 // share makes one pass over some jobs, with so many connections to each source that pick names. Each
 // takes the next job that no other has, so a quick source does more. A job that fails is free again; unless
-// it was refused, its connection is given up.
+// it was refused, its connection is given up. A far source stands by for as long as a near one is at work.
 func (n *Node) share(ctx context.Context, pick func() []string, streams, jobs int, do func(l *link, job int) error) pass {
 	return n.shareAmong(ctx, pick, streams, jobs, func(*link, int) (bool, error) { return true, nil }, do)
 }
@@ -75,19 +81,23 @@ func (n *Node) shareAmong(
 	defer finished()
 	var left atomic.Int64
 	left.Store(int64(jobs))
-	employ(pick, streams, left.Load, func(name string) {
-		conn, err := n.Peers.Dial(dialling, name)
+	sources := &crew{distances: &n.distances}
+	work := func(name string) (spared bool) {
+		l, err := n.dial(ctx, dialling, name)
 		if err != nil {
 			note(name, err)
-			return
+			return false
 		}
-		l := newLink(ctx, name, conn)
 		defer l.close()
+		defer sources.enter(name)()
 		for job, refusals := 0, 0; job < jobs && refusals < maxRefusals; job++ {
+			if sources.spares(name) {
+				return true
+			}
 			suited, err := suits(l, job)
 			if err != nil {
 				note(name, err)
-				return
+				return false
 			}
 			if !suited || taken[job].Swap(true) {
 				continue
@@ -100,9 +110,17 @@ func (n *Node) shareAmong(
 				continue
 			}
 			if taken[job].Store(false); !errors.Is(err, errRefused) {
-				return
+				return false
 			}
 			refusals++
+		}
+		return false
+	}
+	employ(pick, streams, left.Load, func(name string) {
+		for dialling.Err() == nil && work(name) {
+			for sources.spares(name) && dialling.Err() == nil {
+				sleep(dialling, retryPause)
+			}
 		}
 	})
 	return result
