@@ -52,8 +52,11 @@ var catalog = []faultKind{
 
 var cut, clean = proxy.Condition{Cut: true}, proxy.Condition{}
 
-// tolerableDelay is the most, each way, that a link may be delayed and still count as connected.
-const tolerableDelay = 100 * time.Millisecond
+// A link still counts as connected with so much delay and loss, each way.
+const (
+	tolerableDelay = 100 * time.Millisecond
+	tolerableLoss  = 0.01
+)
 
 func kindNamed(name string) faultKind {
 	return catalog[slices.IndexFunc(catalog, func(k faultKind) bool { return k.name == name })]

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/internal/lab/faults/load"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/lab/regions"
 )
 
 var duration = flag.Duration("faults.duration", 0, "how long to play each scenario, if not the short form")
@@ -31,18 +32,28 @@ func TestShortForm(t *testing.T) {
 		duration time.Duration // 0 is one round
 		office   bool
 		regions  time.Duration
+		packets  bool
 	}{
 		{scenario: "tail"}, {scenario: "retire"}, {scenario: "amnesia"}, {scenario: "blackout"},
 		{scenario: "mixed", duration: 20 * time.Second},
 		{scenario: "newborn"}, {scenario: "stranded"}, {scenario: "starve"}, {scenario: "rot"}, {scenario: "each", office: true},
 		{scenario: "new-disks"}, {scenario: "new-nodes"}, {scenario: "decay"},
 		{scenario: "ahead", duration: 5 * time.Second, regions: 80 * time.Millisecond},
+		{scenario: "go-betweens", regions: 80 * time.Millisecond}, {scenario: "own-node"}, {scenario: "flood"}, {scenario: "peers-disk"},
+		{scenario: "long-outage"}, {scenario: "lossy", packets: true}, {scenario: "narrow", packets: true},
 	} {
 		t.Run(short.scenario, func(t *testing.T) {
 			localnettest.TakeTurn(t)
 			config := Config{
 				Config: load.Config{Seed: 1, Rate: 40, Batch: 1, Sessions: 2, Regions: short.regions}, Dir: t.TempDir(), Progress: t.Output(),
 				Scenario: short.scenario, Duration: max(time.Millisecond, short.duration, *duration), Voters: 5, NodeCommand: []string{self, "node"},
+				Outage: outlast,
+			}
+			if short.packets {
+				if err := regions.Available(); err != nil {
+					t.Skip(err)
+				}
+				config.Map = &regions.Map{RoundTrips: []time.Duration{80 * time.Millisecond, 160 * time.Millisecond, 180 * time.Millisecond}, TCP: "reno"}
 			}
 			if short.office {
 				config.Office = localnettest.Binary(t)
@@ -58,6 +69,8 @@ func TestShortForm(t *testing.T) {
 				t.Error("no bit was flipped")
 			} else if short.regions > 0 && report.Distant == 0 {
 				t.Error("no client was far from the leader")
+			} else if short.packets && (len(report.Regions) != 3 || report.Regions[2].Echo.P50 < 160*time.Millisecond || report.Regions[2].Writes.P50 < 160*time.Millisecond) {
+				t.Error("the farthest region was not measured, or beat the distance")
 			}
 		})
 	}

@@ -35,6 +35,12 @@ func Run(ctx context.Context, config Config) (*check.Report, error) {
 	if !known {
 		return nil, fmt.Errorf("there is no scenario %q; there are %v", config.Scenario, Scenarios())
 	}
+	if scenario.packets && config.Map == nil {
+		return nil, fmt.Errorf("the scenario %s needs regions with real packets: use 'tidewater-faults regions'", config.Scenario)
+	}
+	if config.Outage < 0 || config.Outage > DefaultOutage {
+		return nil, fmt.Errorf("an outage lasts %v at most, since the clients give up soon after", DefaultOutage)
+	}
 	m, err := newMachines(filepath.Join(config.Dir, "net"), config)
 	if err != nil {
 		return nil, err
@@ -83,7 +89,7 @@ func (l *local) aim(kind faultKind, hold time.Duration, victims []string) func()
 // impose puts conditions on the links between two groups.
 func (l *local) impose(kind string, group, peers []string, out, in proxy.Condition) (lift func()) {
 	fault := record.Fault{Kind: kind, Nodes: group}
-	broken := func(c proxy.Condition) bool { return c.Cut || c.Loss > 0 || c.Delay > tolerableDelay }
+	broken := func(c proxy.Condition) bool { return c.Cut || c.Loss > tolerableLoss || c.Delay > tolerableDelay }
 	var lifts []func()
 	for _, name := range group {
 		for _, peer := range peers {

@@ -21,6 +21,8 @@ type scenario struct {
 	linked bool
 	// aged nodes take snapshots early, and have disks whose pages can go bad.
 	aged bool
+	// packets says that proxies will not do.
+	packets bool
 }
 
 var scenarios = map[string]scenario{
@@ -40,6 +42,14 @@ var scenarios = map[string]scenario{
 	"new-nodes": {round: newNodes, aged: true},
 	"decay":     {round: decay, aged: true},
 	"stranded":  {round: stranded, linked: true},
+
+	"go-betweens": {round: goBetweens, linked: true},
+	"own-node":    {round: ownNode, linked: true},
+	"lossy":       {round: lossy, packets: true},
+	"narrow":      {round: narrow, packets: true},
+	"flood":       {round: flood},
+	"long-outage": {round: longOutage},
+	"peers-disk":  {round: peersDisk},
 }
 
 func calm(*local, int) {}
@@ -159,8 +169,34 @@ func join(l *local, round int) {
 
 // amnesia lets a bare majority save writes, and then wipes all of it but one node, which is cut off.
 // The wiped nodes and those that missed the writes are a majority, but must not act as one.
-func amnesia(l *local, _ int) {
+func amnesia(l *local, _ int) { l.forget(l.lineUp(true), func(string) error { return nil }) }
+
+// peersDisk is amnesia in which each emptied folder gets a copy of the disk of a node that missed the writes.
+// In every other round the copy goes to one node of a healthy network.
+func peersDisk(l *local, round int) {
 	order := l.lineUp(true)
+	donor := order[len(order)-1]
+	saved := l.DataDir(donor) + ".copy"
+	defer os.RemoveAll(saved)
+	copying := faultKind{name: "backup", strike: func(b blow) {
+		b.outage(func(name string) error { return errors.Join(b.Stop(name), os.CopyFS(saved, os.DirFS(b.DataDir(name)))) })
+	}}
+	l.aim(copying, 0, []string{donor})()
+	l.awaitConfirmed(donor)
+	copyIn := func(name string) error { return os.CopyFS(l.DataDir(name), os.DirFS(saved)) }
+	if round%2 == 0 {
+		l.forget(order, copyIn)
+		return
+	}
+	victim := order[l.draw.IntN(len(order)-1)]
+	defer l.begin(record.Fault{Kind: "wipe", Nodes: []string{victim}, Down: []string{victim}})()
+	l.must(errors.Join(l.Kill(victim), os.RemoveAll(l.DataDir(victim)), copyIn(victim)))
+	l.revive(victim)
+	l.awaitConfirmed(victim)
+}
+
+// forget plays amnesia on voters that are lined up from the leader, and has refill put something in each emptied folder's place.
+func (l *local) forget(order []string, refill func(name string) error) {
 	keeper, wiped, behind := order[:1], order[1:1+l.minority()], order[len(order)/2+1:]
 	rejoin := l.impose("isolate", behind, order[:len(order)/2+1], cut, cut)
 	time.Sleep(500 * time.Millisecond)
@@ -168,7 +204,7 @@ func amnesia(l *local, _ int) {
 	steps := []func(){after(4*time.Second, found)}
 	for _, name := range wiped {
 		end := l.begin(record.Fault{Kind: "wipe", Nodes: []string{name}, Down: []string{name}})
-		l.must(errors.Join(l.Kill(name), os.RemoveAll(l.DataDir(name))))
+		l.must(errors.Join(l.Kill(name), os.RemoveAll(l.DataDir(name)), refill(name)))
 		steps = append(steps, func() {
 			defer end()
 			l.revive(name)

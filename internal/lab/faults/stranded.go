@@ -1,26 +1,23 @@
 package faults
 
 import (
-	"context"
 	"fmt"
 	"time"
 
-	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/lab/faults/check"
 	"tidewater.example/tidewater/internal/lab/faults/record"
 	"tidewater.example/tidewater/trade"
 )
 
 // stranded cuts the clients off from the leader or from all but the leader, in one direction or both,
-// while the nodes stay connected. Without the leader they cannot write, but they can still read, and
-// are told the truth. One such leader in three then dies, which must free them at once.
+// while the nodes stay connected. They must still write and read, and be told the truth. One such
+// leader in three then dies.
 func stranded(l *local, round int) {
 	order := l.lineUp(true)
 	victims, directions := order[:1], 1+l.draw.IntN(3)
 	if round%4 == 3 {
 		victims = order[1:]
 	}
-	end := l.begin(record.Fault{Kind: "strand", Nodes: victims, Unreached: victims})
+	end := l.begin(record.Fault{Kind: "strand", Nodes: victims})
 	var lifts []func()
 	for _, name := range victims {
 		for region := range l.regions {
@@ -50,13 +47,7 @@ func (l *local) tryStranded(round int) {
 	var steps []func()
 	for i, delay := range []time.Duration{0, time.Second, outlast - time.Second/2} {
 		key := fmt.Sprint("stranded/", round, "/", i)
-		steps = append(steps, after(delay, func() { l.TryOnce(c, trade.AppendRecord(key, key, nil, false), time.Second/2) }), after(delay, func() {
-			ctx, cancel := context.WithTimeout(context.Background(), check.Bound)
-			defer cancel()
-			if _, err := c.Get(ctx, client.Read{}, trade.RecordKey(key)); err != nil {
-				l.Incident("a client that reaches a connected voter got no linearizable read in %v: %v", check.Bound, err)
-			}
-		}))
+		steps = append(steps, after(delay, func() { l.TryOnce(c, trade.AppendRecord(key, key, nil, false), time.Second/2) }), after(delay, func() { l.tryRead(c, key) }))
 	}
 	together(append(steps, func() { time.Sleep(outlast) })...)
 }

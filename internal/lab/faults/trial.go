@@ -40,6 +40,7 @@ type Config struct {
 	Scenario    string
 	Voters      int
 	RoundTrip   time.Duration // between any two nodes, before any fault
+	Outage      time.Duration // of the scenario long-outage, if not DefaultOutage
 	NodeCommand []string      // with a node's folder added, it must call RunNode
 	// Map, if set, puts the nodes and clients in regions that are joined by real packets, in place of proxies.
 	Map       *regions.Map

@@ -21,11 +21,10 @@ type era struct {
 	transition, handover uint64
 }
 
-// reign is a term's leader, and the position and ledger time of its first root entry.
+// reign is a term's leader, and the position of its first root entry.
 type reign struct {
 	leader   string
 	position uint64
-	from     record.Instant
 }
 
 // slot is what is kept of each entry.
@@ -191,7 +190,7 @@ func (c *run) readRoot(position uint64, data []byte) error {
 		c.broke(OneOrder, "%s leads term %d at position %d, after %s led term %d", root.Leader, root.Term, position, h.termOwner, h.term)
 	}
 	if root.Term != h.term {
-		h.reigns = append(h.reigns, reign{root.Leader, position, record.Instant(root.Time.UTC().UnixNano())})
+		h.reigns = append(h.reigns, reign{root.Leader, position})
 	}
 	h.term, h.termOwner = root.Term, root.Leader
 	if voter, ok := findVoter(h.setsAt(position), root.Leader); ok {

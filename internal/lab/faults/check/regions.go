@@ -56,7 +56,7 @@ func (c *run) listRegions() {
 	warm := slices.MinFunc(c.record.Writes, func(a, b record.Write) int { return cmp.Compare(a.Call, b.Call) }).Call.Add(warmUp)
 	waits, atOnce := map[uint8][]time.Duration{}, map[uint8]time.Duration{}
 	for i := range c.record.Writes {
-		if w := &c.record.Writes[i]; w.Contested {
+		if w := &c.record.Writes[i]; w.Contested || w.Flood {
 			continue
 		} else if w.Call < warm {
 			atOnce[w.Region] = max(atOnce[w.Region], w.Return.Sub(w.Call))

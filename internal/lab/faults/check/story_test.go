@@ -124,7 +124,13 @@ func (s *story) fail(length time.Duration, down []string, cut ...[2]string) {
 
 // strand cuts the clients off from some nodes, from now on.
 func (s *story) strand(length time.Duration, nodes ...string) {
-	s.Faults = append(s.Faults, record.Fault{Kind: "test", From: s.now, To: s.now.Add(length), Unreached: nodes})
+	s.Faults = append(s.Faults, record.Fault{Kind: "test", From: s.now, To: s.now.Add(length), Nodes: nodes})
+}
+
+// pileUp records an outage that begins now, and whose backlog may take its time.
+func (s *story) pileUp(length time.Duration, down []string) {
+	s.Faults = append(s.Faults, record.Fault{Kind: "test", From: s.now, To: s.now.Add(10 * length), Backlog: true})
+	s.fail(length, down)
 }
 
 // loseRace records that one side of a race was refused, and returns the other side.

@@ -54,9 +54,6 @@ func (c *run) able(needs []need, during span) bool {
 				out[name] = true
 			}
 			cuts = append(cuts, fault.Cut...)
-			if c.history.leads(fault.Unreached, span{fault.From, fault.To}) {
-				return false
-			}
 		}
 	}
 	var sets []entry.NodeSet
@@ -72,15 +69,10 @@ func (c *run) able(needs []need, during span) bool {
 	return quorumExists(sets, out, slices.DeleteFunc(cuts, func(cut [2]string) bool { return outside(cut[0]) || outside(cut[1]) }))
 }
 
-// leads tells whether one of some nodes led at any moment of a span. It goes by ledger time, so it
-// suits only runs whose clocks are right.
-func (h *history) leads(nodes []string, during span) bool {
-	for i, r := range h.reigns {
-		if slices.Contains(nodes, r.leader) && r.from < during.to && (i == len(h.reigns)-1 || h.reigns[i+1].from > during.from) {
-			return true
-		}
-	}
-	return false
+// inBacklog tells whether a write was submitted with no majority up, in a fault that lets such writes wait.
+func (c *run) inBacklog(spans []span, call record.Instant) bool {
+	return slices.ContainsFunc(c.record.Faults, func(f record.Fault) bool { return f.Backlog && f.From <= call && call < f.To }) &&
+		longestOverlap(spans, span{call, call + 1}).length() == 0
 }
 
 // quorumExists leaves out one end of each cut link, in every way, until the rest are connected.
@@ -140,13 +132,15 @@ func (c *run) checkWaits() {
 		return
 	}
 	whole := span{math.MaxInt64, 0}
-	waits := make([]time.Duration, len(c.record.Writes))
-	for i, w := range c.record.Writes {
-		whole, waits[i] = span{min(whole.from, w.Call), max(whole.to, w.Return)}, w.Return.Sub(w.Call)
+	var waits []time.Duration
+	for _, w := range c.record.Writes {
+		if whole = (span{min(whole.from, w.Call), max(whole.to, w.Return)}); !w.Flood {
+			waits = append(waits, w.Return.Sub(w.Call))
+		}
 	}
-	slices.Sort(waits)
+	all := spreadOf(waits)
 	c.Duration = whole.length()
-	c.MedianWait, c.P99Wait, c.WorstWait = waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1]
+	c.MedianWait, c.P99Wait, c.WorstWait = all.P50, all.P99, all.Worst
 
 	spans := c.ableSpans(whole)
 	c.listOutages(spans, whole)
@@ -155,7 +149,7 @@ func (c *run) checkWaits() {
 	for _, w := range c.record.Writes {
 		wait := span{w.Call, w.Return}
 		gaveUp := !w.Contested && (w.Result == record.Unknown || w.Result == record.NotNow)
-		if !gaveUp && wait.length() <= min(worst.length(), Bound) {
+		if w.Flood || !gaveUp && (wait.length() <= min(worst.length(), Bound) || c.inBacklog(spans, w.Call)) {
 			continue
 		}
 		able := longestOverlap(spans, wait)

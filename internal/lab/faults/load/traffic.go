@@ -17,7 +17,7 @@ import (
 const (
 	hotRecords = 64
 	remembered = 1 << 16 // earlier writes that may be sent again
-	maxPending = 1 << 20 // bounds the driver's memory in a long outage
+	maxPending = 1 << 21 // bounds the driver's memory in a long outage
 )
 
 // bill is a bill that no write is under way for.

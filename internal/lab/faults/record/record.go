@@ -75,6 +75,8 @@ type Write struct {
 	Contested bool
 	// Race is the Claim that a valid write races another for. One of them must win it.
 	Race Fingerprint
+	// Flood marks a write of a member that offers far more than its share, and so may wait or be turned away.
+	Flood bool
 	// Register marks a plain put whose key goes to the linearizability checker.
 	Register bool
 	// Region is the client's, from 1, if the run has regions.
@@ -131,7 +133,7 @@ type Copy struct {
 	Root merkle.Hash
 }
 
-// Fault is something done to the network. Only Down, Cut and Unreached excuse a wait.
+// Fault is something done to the network. Only Down, Cut and Backlog excuse a wait.
 type Fault struct {
 	Kind  string      `json:"kind"`
 	From  Instant     `json:"from"`
@@ -139,8 +141,9 @@ type Fault struct {
 	Nodes []string    `json:"nodes,omitempty"` // whom it was aimed at
 	Down  []string    `json:"down,omitempty"`  // nodes that don't count as up meanwhile
 	Cut   [][2]string `json:"cut,omitempty"`   // pairs that don't count as connected meanwhile
-	// Unreached nodes are cut off from the clients alone. That excuses a wait only if one of them leads.
-	Unreached []string `json:"unreached,omitempty"`
+	// Backlog says that the writes which pile up during this fault, while there is no majority, may take longer
+	// than the bound to be saved. Those that are submitted with the majorities up may not.
+	Backlog bool `json:"backlog,omitempty"`
 }
 
 func (f Fault) String() string { return fmt.Sprintf("%s %v %v–%v", f.Kind, f.Nodes, f.From, f.To) }

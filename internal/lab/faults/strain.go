@@ -1,0 +1,104 @@
+package faults
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"tidewater.example/tidewater/internal/lab/faults/record"
+	"tidewater.example/tidewater/internal/lab/regions"
+)
+
+// These scenarios strain the network with lost packets, narrow pipes, a flood or a long backlog.
+
+// strainFor is long enough for TCP to settle at the rate that the strain allows.
+const strainFor = 4 * outlast
+
+// withoutElection lets a strain pass, which must not cost the leader its place.
+func (l *local) withoutElection(strain string, pass func()) {
+	leader := l.status(l.leader)
+	pass()
+	if now := l.status(l.leader); now.Term != leader.Term {
+		l.Incident("%s cost an election: %s led term %d, and now says %q leads term %d", strain, l.leader, leader.Term, now.Leader, now.Term)
+	}
+}
+
+// degrade changes the links between regions. That excuses no wait, unless the fault lists cuts.
+func (l *local) degrade(fault record.Fault, quality regions.Quality) (lift func()) {
+	l.Say("the links between regions are now %+v", quality)
+	end, restore := l.begin(fault), l.packets.Degrade(quality)
+	return func() { restore(); end() }
+}
+
+// lossy loses one packet in 100, or in 1,000. In every other round the leader fails meanwhile.
+func lossy(l *local, round int) {
+	quality := regions.Quality{LossPercent: 100 * tolerableLoss / float64(1+9*(round/2%2)), Mbit: l.packets.Mbit}
+	defer l.degrade(record.Fault{Kind: "lost-packets"}, quality)()
+	if round%2 == 0 {
+		l.withoutElection("losing packets", func() { time.Sleep(strainFor) })
+		return
+	}
+	time.Sleep(outlast)
+	l.strike([]string{"kill", "pause", "isolate"}[l.draw.IntN(3)], outlast, l.leader)
+}
+
+// narrow gives each pipe 100 Mbit/s for 25,000 writes a second, and a node joins. In every other round the
+// pipes are far too narrow for the load, which excuses waits but no election.
+func narrow(l *local, round int) {
+	const leastMbit = 10 // what rounds cost at any rate
+	enough := regions.Quality{LossPercent: l.packets.LossPercent, Mbit: float64(l.config.Rate) * 100 / 25_000}
+	if round%2 == 0 {
+		enough.Mbit = max(leastMbit, enough.Mbit)
+		defer l.degrade(record.Fault{Kind: "narrow"}, enough)()
+		time.Sleep(outlast)
+		if l.spares() > 0 {
+			l.pass(l.changeOfNodes(1, l.lineUp(false)[:1]))
+			l.settle()
+		}
+		return
+	}
+	fault := record.Fault{Kind: "too-narrow", Backlog: true}
+	for _, a := range l.voters {
+		for _, b := range l.voters {
+			if l.regionOf(a) < l.regionOf(b) {
+				fault.Cut = append(fault.Cut, [2]string{a, b})
+			}
+		}
+	}
+	enough.Mbit = max(1, enough.Mbit/5)
+	l.withoutElection("a narrow pipe", func() {
+		defer l.degrade(fault, enough)()
+		time.Sleep(strainFor)
+	})
+}
+
+// flood admits a member that offers ten times the load of all others. Only its own writes may wait. In
+// every other round the leader dies meanwhile.
+func flood(l *local, round int) {
+	if l.guest == "" {
+		l.changeMembers()
+		l.must(l.Advertise())
+	}
+	fault := record.Fault{Kind: "flood", Nodes: []string{l.guest}}
+	pour := func() {
+		defer l.begin(fault)()
+		l.must(l.load.Flood(l.guest, fmt.Sprint("flood/", round), 2*outlast))
+	}
+	if round%2 == 0 {
+		l.withoutElection("a flood", pour)
+	} else {
+		together(pour, after(between(l.draw, time.Second, outlast), l.aim(kindNamed("kill"), outlast, []string{l.leader})))
+	}
+}
+
+// DefaultOutage is how long the scenario long-outage keeps the power off.
+const DefaultOutage = time.Minute
+
+// longOutage cuts every voter's power, while the clients go on submitting and give nothing up. The writes that
+// pile up must all be saved, and those submitted after the majority is back within the bound.
+func longOutage(l *local, _ int) {
+	defer l.begin(record.Fault{Kind: "long-outage", Backlog: true})()
+	length := cmp.Or(l.config.Outage, DefaultOutage)
+	l.strike("power-loss", length, l.voters...)
+	time.Sleep(min(length, strainFor)) // new writes must meet the backlog
+}
