@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sig"
 )
 
 // verifier holds the lineage, and remembers recent certificates so that each is checked once, however
@@ -66,7 +67,7 @@ func (v *verifier) check(c *certified) error {
 	if c.goodUnder.Load() == trust {
 		return nil
 	}
-	err := trust.CheckCertificate(c.Certificate)
+	err := trust.CheckCertificateWith(sig.VerifyAll, c.Certificate)
 	if err == nil {
 		c.goodUnder.Store(trust)
 	}

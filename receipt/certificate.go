@@ -21,6 +21,11 @@ var (
 // CheckCertificate checks that c proves a commit. It returns ErrUnknownSet if c may be valid under
 // a longer lineage.
 func (t *Trust) CheckCertificate(c *entry.Certificate) error {
+	return t.CheckCertificateWith(standardChecker, c)
+}
+
+// CheckCertificateWith is CheckCertificate with the caller's check of signatures.
+func (t *Trust) CheckCertificateWith(check Checker, c *entry.Certificate) error {
 	sets, err := t.setsOf(c)
 	if err != nil {
 		return err
@@ -34,7 +39,7 @@ func (t *Trust) CheckCertificate(c *entry.Certificate) error {
 	if newest < uint64(len(links)) && c.Size > links[newest].Position {
 		return fmt.Errorf("%w: set %d was replaced at position %d, but signed size %d", ErrOutOfRange, newest, links[newest].Position, c.Size)
 	}
-	return CheckSignatures(t.id, c, sets...)
+	return CheckSignaturesWith(check, t.id, c, sets...)
 }
 
 // setsOf returns the one or two sets that c names.
@@ -73,6 +78,11 @@ func (t *Trust) signers(c *entry.Certificate) []entry.Voter {
 // the older first. One bad, repeated or outside signer spoils the certificate even beside a good
 // majority, so that nobody can be shown as a signer who was not.
 func CheckSignatures(id entry.ID, c *entry.Certificate, sets ...entry.NodeSet) error {
+	return CheckSignaturesWith(sig.VerifyAll, id, c, sets...)
+}
+
+// CheckSignaturesWith is CheckSignatures with the caller's check of signatures.
+func CheckSignaturesWith(check Checker, id entry.ID, c *entry.Certificate, sets ...entry.NodeSet) error {
 	if uint64(len(sets)) != setCount(c) || sets[0].Number != c.Set || c.Joint && sets[1].Number != c.Set+1 {
 		return errors.New("the certificate names other node sets than those that must sign it")
 	}
@@ -105,7 +115,7 @@ func CheckSignatures(id entry.ID, c *entry.Certificate, sets ...entry.NodeSet) e
 			return fmt.Errorf("%w: %d of the %d voters of set %d, where %d are needed", ErrTooFewSigners, counts[j], len(set.Voters), set.Number, set.Majority())
 		}
 	}
-	sig.VerifyAll(checks)
+	check(checks)
 	for i := range checks {
 		if !checks[i].OK {
 			return fmt.Errorf("%w: node %s did not sign this checkpoint of this ledger", ErrSignature, c.Signers[i].Node)

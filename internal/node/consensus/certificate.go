@@ -124,7 +124,7 @@ func (c *Core) certifies(m *Message, p *checkpoint) bool {
 		return false
 	}
 	if m.certifiedBy != p.roster {
-		if err := receipt.CheckSignatures(c.config.Ledger, m.Certificate, setsOf(p.roster)...); err != nil {
+		if err := receipt.CheckSignaturesWith(sig.VerifyAll, c.config.Ledger, m.Certificate, setsOf(p.roster)...); err != nil {
 			c.eventf("ignoring a certificate of size %d: %v", p.Size, err)
 			return false
 		}
