@@ -74,18 +74,26 @@ var (
 func NewHasher() *Hasher { return hashers.Get().(*Hasher) }
 
 // Add adds a row.
-func (h *Hasher) Add(key, value []byte) { h.expand(key, value, &zeros) }
+func (h *Hasher) Add(key, value []byte) { h.addRow(key, value, false) }
 
-// Remove takes a row out. It adds each lane's complement, and Finish the 1 that makes that its negative.
-func (h *Hasher) Remove(key, value []byte) {
-	h.removed++
-	h.expand(key, value, &ones)
-}
+// Remove takes a row out.
+func (h *Hasher) Remove(key, value []byte) { h.addRow(key, value, true) }
 
-// expand adds a row's lanes, XORed with a mask.
-func (h *Hasher) expand(key, value []byte, mask *Sum) {
+func (h *Hasher) addRow(key, value []byte, remove bool) {
 	h.row = append(append(binary.AppendUvarint(h.row[:0], uint64(len(key))), key...), value...)
 	h.seed = sha256.Sum256(h.row)
+	if !addByVectors(&h.sum, &h.seed, remove) {
+		h.expand(remove)
+	}
+}
+
+// expand adds the seed's lanes. To remove them it adds each lane's complement, and Finish the 1 that
+// makes that its negative.
+func (h *Hasher) expand(remove bool) {
+	mask := &zeros
+	if remove {
+		h.removed, mask = h.removed+1, &ones
+	}
 	block, _ := aes.NewCipher(h.seed[:16]) // fails only on a key of the wrong length
 	cipher.NewCTR(block, h.seed[16:]).XORKeyStream(h.expanded[h.waiting][:], mask[:])
 	if h.waiting++; h.waiting < len(h.expanded) {
