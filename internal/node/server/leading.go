@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/admission"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/replica"
@@ -36,7 +35,9 @@ func (s *Server) enqueue(from string, forwards []intake.Forward) (busy []intake.
 // judgeWrites checks signatures and fetches rows, on many goroutines at once, and then has the batches judged in order.
 func (s *Server) judgeWrites(ctx context.Context) {
 	for tickets := s.queue.Take(writesTogether); tickets != nil; tickets = s.queue.Take(writesTogether) {
-		if tickets = s.prepare(tickets); len(tickets) == 0 {
+		batch := state.NewBatch()
+		if tickets = s.prepare(batch, tickets); len(tickets) == 0 {
+			batch.Release()
 			continue
 		}
 		// Nodes forward to a candidate as soon as they have voted for it, which saves them half a round trip.
@@ -51,47 +52,30 @@ func (s *Server) judgeWrites(ctx context.Context) {
 				b := &t.Batch
 				s.queue.Applied(t, s.judge.Hear(now, s.Pipeline.Replica, b.from, b.ID, b.prepared))
 			}
+			batch.Release()
 		})
 	}
 }
 
 // prepare does all the work that needs no order. It returns the batches that it has not turned away.
-func (s *Server) prepare(tickets []*ticket) []*ticket {
-	standing, count := s.Pipeline.Standing(), 0
+func (s *Server) prepare(batch *state.Batch, tickets []*ticket) []*ticket {
+	standing, kept := s.Pipeline.Standing(), tickets[:0]
 	for _, t := range tickets {
-		count += len(t.Batch.Requests)
-	}
-	parsed, requests, kept := make([]entry.Request, count), make([]*entry.Request, 0, count), tickets[:0]
-	for _, t := range tickets {
-		switch own := parsed[len(requests):][:len(t.Batch.Requests)]; {
+		switch {
 		case standing.Passing || !standing.Leads && !standing.Campaigns:
 			s.turnAway(t, intake.NoLeader)
-		case t.Overdue || !parseAll(own, &t.Batch.Forward):
+		// Parsing fails only if the node that forwarded the batch is broken, since that has parsed it too.
+		case t.Overdue || !batch.Parse(t.Batch.Requests, t.Batch.Writes):
 			s.turnAway(t, intake.Busy)
 		default:
-			for i := range own {
-				requests = append(requests, &own[i])
-			}
 			kept = append(kept, t)
 		}
 	}
-	prepared := s.Pipeline.State.PrepareRequests(requests)
+	prepared := s.Pipeline.State.PrepareBatch(batch)
 	for _, t := range kept {
 		t.Batch.prepared, prepared = prepared[:len(t.Batch.Requests)], prepared[len(t.Batch.Requests):]
 	}
 	return kept
-}
-
-// parseAll fails only if the node that forwarded the batch is broken, since that has parsed it too.
-func parseAll(into []entry.Request, f *intake.Forward) bool {
-	writes := 0
-	for i, request := range f.Requests {
-		if into[i].Parse(request) != nil {
-			return false
-		}
-		writes += len(into[i].Bodies)
-	}
-	return writes == f.Writes
 }
 
 func (s *Server) turnAway(t *ticket, fate intake.Fate) {

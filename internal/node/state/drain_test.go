@@ -17,9 +17,10 @@ import (
 // drain is a stock of bills, and the rounds of signed traffic that follow it.
 type drain struct {
 	stock    [][]byte
-	requests [][]*entry.Request
+	requests [][][]byte
 	entries  [][][]byte // with the root entry that ends each round
 	writes   int
+	perRound int
 }
 
 func openOnDisk(b *testing.B) *chain {
@@ -29,12 +30,13 @@ func openOnDisk(b *testing.B) *chain {
 }
 
 func newDrain(b *testing.B, writes, perRound, perSignature int) *drain {
-	d, c := new(drain), openOnDisk(b)
+	d, c := &drain{perRound: perRound}, openOnDisk(b)
 	defer c.Close()
 	check(b, c.follow(c.people.Genesis.Entry()))
 	cast := must(workload.NewCast(c.Roster().Members))
 	traffic := workload.New(workload.Config{Cast: cast, Seed: 1, Salt: 1})
-	round := func(count, perSignature int, next func() workload.Step, done func(*workload.Step, Outcome)) (requests []*entry.Request) {
+	round := func(count, perSignature int, next func() workload.Step, done func(*workload.Step, Outcome)) (raw [][]byte) {
+		var requests []*entry.Request
 		steps := make([][]workload.Step, len(cast.Names))
 		for range count {
 			step := next()
@@ -54,7 +56,7 @@ func newDrain(b *testing.B, writes, perRound, perSignature int) *drain {
 		signing.Wait()
 		all, now := slices.Concat(steps...), c.now
 		for _, r := range c.PrepareRequests(requests) {
-			c.now = now
+			c.now, raw = now, append(raw, r.Append(nil))
 			for _, outcome := range c.build(r) {
 				done(&all[0], outcome)
 				all = all[1:]
@@ -62,7 +64,7 @@ func newDrain(b *testing.B, writes, perRound, perSignature int) *drain {
 		}
 		c.root(false)
 		check(b, c.Advance())
-		return requests
+		return raw
 	}
 	for issued := uint64(0); issued < *benchBills; {
 		round(entry.MaxWrites, entry.MaxWrites, func() workload.Step { traffic.Adopt(issued); issued++; return cast.Stock(issued - 1) }, func(*workload.Step, Outcome) {})
@@ -125,7 +127,9 @@ func (c *chain) grow(u *Unit) {
 }
 
 func (d *drain) lead(c *chain, round int) func() {
-	requests, entries := c.PrepareRequests(d.requests[round]), d.entries[round]
+	batch := NewBatch()
+	batch.Parse(d.requests[round], d.perRound)
+	requests, entries := c.PrepareBatch(batch), d.entries[round]
 	root := must(c.PrepareEntries(entries[len(entries)-1:], false))[0]
 	return func() {
 		for _, r := range requests {
@@ -133,6 +137,7 @@ func (d *drain) lead(c *chain, round int) func() {
 				c.grow(u)
 			}
 		}
+		batch.Release()
 		must(0, c.Apply(root, c.tree)) // so the tree and the digest are those of the recorded run
 		c.grow(root)
 	}

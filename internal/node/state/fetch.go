@@ -18,6 +18,9 @@ type fetchedRows struct {
 	// What the store is asked for.
 	keys    [][]byte
 	indexes []int32
+	onFound func(int, []byte) // found
+
+	inUse bool // the ordered goroutine has begun on it
 }
 
 // fetchedRow gives its key and value as parts of fetchedRows.bytes.
@@ -26,10 +29,6 @@ type fetchedRow struct {
 	key, value             int
 	keyLength, valueLength int32
 	loaded                 bool
-}
-
-func (f *fetchedRows) reset(log *versionLog) {
-	f.log, f.rows, f.bytes = log, f.rows[:0], f.bytes[:0]
 }
 
 func (f *fetchedRows) want(key []byte) {
@@ -72,7 +71,8 @@ func (m *Machine) fetch(f *fetchedRows) {
 		return
 	}
 	stored := hold(&m.trailer.stored)
-	f.since = stored.end
+	f.since, f.inUse = stored.end, false
+	f.touch()
 	m.log.rewinding.RLock()
 	for i := range f.rows {
 		row := &f.rows[i]
@@ -87,7 +87,7 @@ func (m *Machine) fetch(f *fetchedRows) {
 	m.log.rewinding.RUnlock()
 	stored.views.Add(-1)
 	if len(f.keys) > 0 {
-		_ = m.store.load(f.keys, f.found)
+		_ = m.store.load(f.keys, f.onFound)
 	}
 }
 
@@ -106,5 +106,27 @@ func (m *Machine) useFetched(f *fetchedRows) {
 	if f.since < m.log.floor() {
 		m.fetch(f)
 	}
+	if !f.inUse {
+		f.inUse = true
+		f.touch()
+	}
 	m.txn.fetched = f
+}
+
+// touch brings the rows and their buckets into this core's cache. In loops this short the processor waits
+// for all the misses together, where the rules would meet them one by one.
+//
+//go:noinline
+func (f *fetchedRows) touch() (sum uint64) {
+	const cacheLine = 64
+	for i := 0; i < len(f.bytes); i += cacheLine {
+		sum += uint64(f.bytes[i])
+	}
+	for i := 0; i < len(f.slots); i += cacheLine / 4 {
+		sum += uint64(f.slots[i])
+	}
+	for i := range f.rows {
+		sum += f.log.head(f.rows[i].hash).Load()
+	}
+	return sum
 }

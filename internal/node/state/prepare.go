@@ -106,7 +106,8 @@ func countEntries(units []*Unit) (count int) {
 
 // prepareUnits prepares units up to the first that is invalid. It puts off the signatures of the first putOff.
 func (m *Machine) prepareUnits(units []*Unit, checkSignatures bool, putOff int) *EntryError {
-	w, index := m.newWorkspace(len(units), countEntries(units)), 0
+	w, index := workspaces.Get().(*workspace), 0
+	w.begin(m.log, len(units), countEntries(units))
 	defer m.checkAndFetch(w)
 	for i, u := range units {
 		writes := 0

@@ -2,6 +2,8 @@ package state
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/merkle"
@@ -10,8 +12,8 @@ import (
 
 // Request is a member's request, ready to be built into entries, once.
 type Request struct {
-	*entry.Request
-	signed *signed // nil once built, or if there is a denial
+	entry.Request
+	signed *signed
 	denial *rules.Denial
 
 	// Room for what Build returns, so that the ordered goroutine need not allocate it.
@@ -22,24 +24,87 @@ type Request struct {
 // Denial returns the refusal of a request whose signature is wrong, which holds in any state, or nil.
 func (r *Request) Denial() *rules.Denial { return r.denial }
 
+// Batch is requests that are prepared together, in memory that is used again and again. It belongs to one
+// goroutine at a time.
+type Batch struct {
+	workspace
+	requests []Request
+	prepared []*Request
+	outcomes []Outcome
+	entries  [][]byte
+	leaves   []merkle.Hash
+}
+
+var batches = sync.Pool{New: func() any { return new(Batch) }}
+
+// NewBatch returns an empty batch.
+func NewBatch() *Batch { return batches.Get().(*Batch) }
+
+// Parse adds requests as they travel, whose bytes must not change until the batch is released. It adds all,
+// or none if one is malformed or they do not hold this many writes.
+func (b *Batch) Parse(requests [][]byte, writes int) bool {
+	b.requests = slices.Grow(b.requests, len(requests))
+	added := b.requests[len(b.requests):][:len(requests)]
+	for i := range added {
+		if added[i].Parse(requests[i]) != nil {
+			return false
+		}
+		writes -= len(added[i].Bodies)
+	}
+	if writes == 0 {
+		b.requests = b.requests[:len(b.requests)+len(requests)]
+	}
+	return writes == 0
+}
+
+// Release ends the batch. Its requests, their units and their outcomes must not be used again, but the
+// bytes of the entries and the denials stay good.
+func (b *Batch) Release() {
+	if cap(b.rows.bytes) > maxPooledBytes {
+		return
+	}
+	for i := range b.requests {
+		r := &b.requests[i]
+		clear(r.Bodies)
+		*r = Request{Request: entry.Request{Bodies: r.Bodies[:0]}}
+	}
+	clear(b.outcomes)
+	clear(b.entries)
+	b.empty()
+	b.requests = b.requests[:0]
+	batches.Put(b)
+}
+
 // PrepareRequest does all the work on a request that needs no order. Any goroutine may call it.
 func (m *Machine) PrepareRequest(r *entry.Request) *Request {
 	return m.PrepareRequests([]*entry.Request{r})[0]
 }
 
-// PrepareRequests is PrepareRequest for several, whose signatures it checks and rows it reads together.
+// PrepareRequests is PrepareRequest for several, in a batch of their own.
 func (m *Machine) PrepareRequests(requests []*entry.Request) []*Request {
-	writes := 0
-	for _, r := range requests {
-		writes += len(r.Bodies)
-	}
-	prepared, all, w := make([]*Request, len(requests)), make([]Request, len(requests)), m.newWorkspace(len(requests), writes)
-	outcomes, entries, leaves := make([]Outcome, 0, writes), make([][]byte, 0, writes), make([]merkle.Hash, 0, writes)
+	b := &Batch{requests: make([]Request, len(requests))}
 	for i, r := range requests {
-		q, count := &all[i], len(r.Bodies)
-		q.Request, q.signed, q.outcomes = r, w.add(count), carve(&outcomes, count)
-		q.built.Entries, q.built.Leaves, prepared[i] = carve(&entries, count)[:0], carve(&leaves, count)[:0], q
-		s := q.signed
+		b.requests[i].Request = *r
+	}
+	return m.PrepareBatch(b)
+}
+
+// PrepareBatch does all the work on a batch's requests that needs no order, and returns them. It checks
+// their signatures together, and reads their rows together. Any goroutine may call it.
+func (m *Machine) PrepareBatch(b *Batch) []*Request {
+	writes := 0
+	for i := range b.requests {
+		writes += len(b.requests[i].Bodies)
+	}
+	b.begin(m.log, len(b.requests), writes)
+	b.prepared, b.outcomes = b.prepared[:0], slices.Grow(b.outcomes[:0], writes)
+	b.entries, b.leaves = slices.Grow(b.entries[:0], writes), slices.Grow(b.leaves[:0], writes)
+	for i := range b.requests {
+		r := &b.requests[i]
+		count := len(r.Bodies)
+		s := b.add(count)
+		r.signed, r.outcomes, b.prepared = s, carve(&b.outcomes, count), append(b.prepared, r)
+		r.built.Entries, r.built.Leaves = carve(&b.entries, count)[:0], carve(&b.leaves, count)[:0]
 		s.member, s.key, s.expiry = r.Member, r.Key, r.Expiry
 		for j, body := range r.Bodies {
 			s.writes[j].Write, s.writes[j].malformed = entry.ParseWrite(body)
@@ -47,29 +112,23 @@ func (m *Machine) PrepareRequests(requests []*entry.Request) []*Request {
 		}
 		m.expectSignature(s, merkle.RootOf(s.hashes), r.Signature)
 	}
-	m.checkAndFetch(w)
-	for _, q := range prepared {
+	m.checkAndFetch(&b.workspace)
+	for _, r := range b.prepared {
 		// A key that is not committed may be rolled back, and its number given to another.
-		if s, roster := q.signed, m.committed.Load().roster; s.checked && !s.check.OK && roster != nil {
+		if s, roster := r.signed, m.committed.Load().roster; s.checked && !s.check.OK && roster != nil {
 			if key, _ := roster.Key(s.member, s.key); key.Public == s.check.Key {
-				q.signed, q.denial = nil, badSignature(s)
-				s.release()
+				r.denial = badSignature(s)
 			}
 		}
 	}
-	return prepared
+	return b.prepared
 }
 
 // Build runs a request's writes at the tip, as the leader does, and makes entries of those that the
 // rules allow. It returns their unit, already applied, or nil if there are none. Ledger time never
 // runs backward, so a now before the tip's time counts as that.
 func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
-	if r.denial != nil {
-		return nil, r.deny(r.denial)
-	}
 	s := r.signed
-	r.signed = nil
-	defer s.release()
 	now = max(now, m.tip.time)
 	saved := 0
 	err := m.atomically(s, func() error {
@@ -85,29 +144,25 @@ func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
 		return nil
 	})
 	if err != nil {
-		return nil, r.deny(err)
+		for i := range r.outcomes {
+			r.outcomes[i] = outcomeOf(err)
+		}
+		return nil, r.outcomes
 	}
 	if saved == 0 {
 		return nil, r.outcomes
 	}
 	m.finishUnit()
-	return m.makeEntries(r, s.hashes, saved, now), r.outcomes
-}
-
-func (r *Request) deny(err error) []Outcome {
-	for i := range r.outcomes {
-		r.outcomes[i] = outcomeOf(err)
-	}
-	return r.outcomes
+	return m.makeEntries(r, saved, now), r.outcomes
 }
 
 // makeEntries makes the unit of a request's saved writes.
-func (m *Machine) makeEntries(r *Request, hashes []merkle.Hash, saved int, now entry.Time) *Unit {
+func (m *Machine) makeEntries(r *Request, saved int, now entry.Time) *Unit {
 	header := entry.Header{Time: now, Member: r.Member, Sealed: true}
 	header.Seal = entry.Seal{Entries: saved, Key: r.Key, Expiry: r.Expiry, Signature: r.Signature}
 	for i := range r.outcomes {
 		if !r.outcomes[i].IsNew() {
-			header.Seal.Omitted = append(header.Seal.Omitted, entry.Omitted{Index: i, Hash: hashes[i]})
+			header.Seal.Omitted = append(header.Seal.Omitted, entry.Omitted{Index: i, Hash: r.signed.hashes[i]})
 		}
 	}
 	u := &r.built

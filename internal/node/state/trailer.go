@@ -132,6 +132,3 @@ func (t *trailer) close() error {
 	}
 	return t.machine.failure.err()
 }
-
-// PutOffStoring does nothing.
-func (m *Machine) PutOffStoring() {}

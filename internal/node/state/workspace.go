@@ -11,9 +11,7 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// workspace holds all that preparing finds out about a batch of requests or units, in a few arrays. It
-// goes back to its pool when the last of them has been through the ordered goroutine. If some never get
-// there, the collector takes it.
+// workspace holds all that preparing finds out about some requests or units, in a few arrays.
 type workspace struct {
 	signed  []signed
 	writes  []write
@@ -22,7 +20,7 @@ type workspace struct {
 	rows    fetchedRows
 	want    func(key []byte) // rows.want
 	scratch [256]byte
-	users   int
+	applied int // of its units
 }
 
 // signed is writes under one signature, or a root entry's signature alone.
@@ -45,22 +43,27 @@ type write struct {
 	rows      int // how many it is expected to read
 }
 
-// maxPooledBytes keeps the rare workspace that has held huge rows out of the pool.
+// maxPooledBytes keeps the rare workspace that has held huge rows from being used again.
 const maxPooledBytes = 4 << 20
 
-var workspaces = sync.Pool{New: func() any {
-	w := new(workspace)
-	w.want = w.rows.want
-	return w
-}}
+// workspaces is for units. One comes back when the last of its units has been applied. If some never are,
+// the collector takes it.
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-// newWorkspace has room for this many signatures and writes.
-func (m *Machine) newWorkspace(signatures, writes int) *workspace {
-	w := workspaces.Get().(*workspace)
-	w.signed, w.writes = slices.Grow(w.signed[:0], signatures), slices.Grow(w.writes[:0], writes)
-	w.hashes, w.users = slices.Grow(w.hashes[:0], writes), 0
-	w.rows.reset(m.log)
-	return w
+// begin gives an empty workspace room for this many signatures and writes.
+func (w *workspace) begin(log *versionLog, signatures, writes int) {
+	w.signed, w.writes, w.hashes = slices.Grow(w.signed, signatures), slices.Grow(w.writes, writes), slices.Grow(w.hashes, writes)
+	if w.rows.log = log; w.want == nil {
+		w.want, w.rows.onFound = w.rows.want, w.rows.found
+	}
+}
+
+// empty leaves nothing that would keep a request's bytes alive.
+func (w *workspace) empty() {
+	clear(w.signed)
+	clear(w.writes)
+	w.signed, w.writes, w.hashes, w.applied = w.signed[:0], w.writes[:0], w.hashes[:0], 0
+	w.rows.log, w.rows.rows, w.rows.bytes = nil, w.rows.rows[:0], w.rows.bytes[:0]
 }
 
 // carve takes the next count elements of an array that has room for them.
@@ -70,21 +73,18 @@ func carve[T any](array *[]T, count int) []T {
 	return (*array)[start : start+count : start+count]
 }
 
-// add returns room for a signature and its writes. The workspace is in use until that is released.
+// add returns room for a signature and its writes.
 func (w *workspace) add(writes int) *signed {
-	w.users++
 	s := &carve(&w.signed, 1)[0]
 	s.space, s.writes, s.hashes = w, carve(&w.writes, writes), carve(&w.hashes, writes)
 	return s
 }
 
-// release ends the use of s.
+// release ends the use of a unit's part of its workspace.
 func (s *signed) release() {
 	w := s.space
-	if w.users--; w.users == 0 && cap(w.rows.bytes) <= maxPooledBytes {
-		clear(w.signed)
-		clear(w.writes)
-		w.rows.log = nil
+	if w.applied++; w.applied == len(w.signed) && cap(w.rows.bytes) <= maxPooledBytes {
+		w.empty()
 		workspaces.Put(w)
 	}
 }
