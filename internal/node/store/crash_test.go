@@ -166,6 +166,9 @@ func TestAFullDiskIsNotDamageAndLosesNothing(t *testing.T) {
 		s, err := Open(config)
 		if err == nil {
 			if err = h.play(s, 14); err != nil {
+				for s.remover.removeOne() > 0 { // as its goroutine would
+					continue
+				}
 				h.states[s.Progress().Size].compare(t, s) // it still answers
 				if len(told) != 1 || !errors.Is(s.Write(new(Batch), Progress{}), syscall.ENOSPC) {
 					t.Fatalf("operation %d: after %v, OnFailure was told %v, or a Write went on", failAt, err, told)

@@ -38,11 +38,14 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 func (s *Store) scrubManifest() error {
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	if err := s.err(); err != nil {
+	s.mutex.RLock()
+	current, err := s.current, s.failure
+	s.mutex.RUnlock()
+	if err != nil {
 		return err
 	}
 	m, err := s.readManifest(manifestName)
-	if err == nil && (m.secret != s.secret || m.at.Size != s.current.at.Size) {
+	if err == nil && (m.secret != s.secret || m.at.Size != current.at.Size) {
 		return fmt.Errorf("%w: %s has been replaced", ErrDamaged, s.path(manifestName))
 	}
 	return err
