@@ -69,6 +69,15 @@ func (c *Core) noteDelay(name string, took time.Duration) {
 	} else if took <= l.slowAbove {
 		l.slowUntil = 0
 	}
+	l.latestTrip = took
+	switch longerBack := time.Duration(l.usualOffset-l.clockOffset) * time.Millisecond; {
+	case took <= c.likelyTrip(name)+c.suddenDelay():
+		l.usualOffset, l.slowBackSince = l.clockOffset, 0
+	case longerBack < c.suddenDelay()/2:
+		l.slowBackSince = 0
+	default:
+		l.slowBackSince = cmp.Or(l.slowBackSince, c.clock.now)
+	}
 }
 
 // shuns tells whether to ignore a node's campaign. A shaky node that has just led holds the best log, and

@@ -158,10 +158,6 @@ func (c *Core) checkQuorum() bool {
 	case !quorum(roster, func(name string) bool { return answers(name) && refusal(name) == NotRefused }):
 		c.eventf("no longer leading: too many voters refuse its entries; their logs say why")
 		c.resign(4 * c.timing.ElectionTimeout)
-	case c.linksDegraded():
-		// Draining first would take more round trips over those very links.
-		c.eventf("no longer leading: the other voters answer late or not at all")
-		c.resign(c.timing.ElectionTimeout)
 	}
 	return c.leading != nil
 }

@@ -11,17 +11,7 @@ type placement struct {
 	nearest      string // the voter that has been clearly nearer to a majority since nearestSince
 	nearestSince time.Duration
 	relievedAt   time.Duration // when the state store was last seen to keep up; 0 before the first look
-	beats        []beat        // that no quorum has answered, oldest first
 }
-
-// beat is a heartbeat's round, and when it began.
-type beat struct {
-	round uint64
-	at    time.Duration
-}
-
-// maxBeats is far more than a leader waits for.
-const maxBeats = 64
 
 // A move for the sake of distance must save at least clearGain and a quarter of the round trip, for
 // steadyPings measurements in a row. Noise never does, so the lead settles.
@@ -45,6 +35,10 @@ func (c *Core) reconsiderLead() {
 		c.beginPassing(toUnstick, anyone, "its majority needs a voter that lacks entries which this node lacks too")
 	}
 	if !c.mayPass(toImprove) || !c.established() {
+		return
+	}
+	if c.behindSlowLinks() {
+		c.beginPassing(toImprove, c.couldEscapeTo, "its links have turned slow")
 		return
 	}
 	heirs := slices.DeleteFunc(c.heirs(false), func(p *progress) bool { return !c.keepsPace(p) })
@@ -91,46 +85,22 @@ func (c *Core) stuckOnHole() bool {
 		!quorum(l.roster, func(name string) bool { return name == c.name || c.maySign(l.byName[name]) && !starved(l.byName[name]) })
 }
 
-// timeRounds is for the start of a heartbeat. It returns for how long the oldest has had no quorum's answer.
-func (c *Core) timeRounds() time.Duration {
+// behindSlowLinks tells whether this leader's own links have turned slow, so that every quorum needs one of them.
+// A late answer alone does not show that: under overload, or while TCP finds its pace, any leader's messages
+// queue behind its entries. But nothing queues on the way back.
+func (c *Core) behindSlowLinks() bool {
 	l := c.leading
-	place := &l.placement
-	for ; len(place.beats) > 0 && c.roundAnswered(place.beats[0].round); place.beats = place.beats[1:] {
-		if c.clock.since(place.beats[0].at) < c.timing.ElectionTimeout/4+c.reach {
-			for _, p := range l.followers {
-				p.usualOffset = p.link.clockOffset
-			}
-		}
+	prompt := func(name string) bool {
+		return name == c.name || c.answers(l.byName[name]) && !c.slowBack(l.byName[name])
 	}
-	if len(place.beats) < maxBeats {
-		place.beats = append(place.beats, beat{l.round + 1, c.clock.now})
-	}
-	return c.clock.since(place.beats[0].at)
+	return !quorum(l.roster, prompt) && slices.ContainsFunc(c.heirs(false), c.couldEscapeTo)
 }
 
-// linksDegraded tells whether the leader's own links have turned slow while the other voters could
-// commit without it. A late round alone does not show that: under overload, or while TCP finds its pace,
-// any leader's rounds queue behind its entries, and the acks come with gaps. But nothing queues on the
-// way back, so the voters' messages must have been long under way, or have stopped for the whole wait.
-func (c *Core) linksDegraded() bool {
-	l, waited := c.leading, c.timeRounds()
-	return c.established() && quorum(l.roster, func(name string) bool {
-		p := l.byName[name]
-		return p != nil && p.confirmed && p.reach > 0 && p.link.up && c.late(p, waited)
-	})
+// slowBack asks for more than one such answer, so that one hiccup moves nothing.
+func (c *Core) slowBack(p *progress) bool {
+	return p.link.slowBackSince > 0 && c.clock.since(p.link.slowBackSince) >= c.timing.Ping+c.timing.Heartbeat
 }
 
-// late tells whether a follower is alive behind a slow link. One that had no ack under way when the link
-// turned slow shows that by its pings, in half the time.
-func (c *Core) late(p *progress, waited time.Duration) bool {
-	patience := c.timing.ElectionTimeout - c.timing.Heartbeat + 2*c.reach
-	extraTravel := time.Duration(p.usualOffset-p.link.clockOffset) * time.Millisecond
-	if extraTravel <= c.suddenDelay() {
-		return c.answers(p) && min(waited, c.clock.since(p.heardAt)) >= patience
-	}
-	// The resignation will travel as slowly, so on a link too slow to answer in time it leaves sooner.
-	patience -= min(max(0, extraTravel-c.timing.ElectionTimeout*3/5), c.reach)
-	return waited >= patience && c.clock.since(p.link.clockAt) < c.timing.ElectionTimeout
-}
+func (c *Core) couldEscapeTo(p *progress) bool { return c.slowBack(p) && p.reach > 0 }
 
 func only(heir *progress) func(*progress) bool { return func(p *progress) bool { return p == heir } }

@@ -27,7 +27,6 @@ type progress struct {
 	unfit, gone           bool
 	refusal               Refusal
 	reach                 time.Duration
-	usualOffset           entry.Time    // link.clockOffset while rounds were prompt; late acks lower it
 	acceptedAt            time.Duration // when it began to refuse, or was last heard if it does not
 	heardAt, countedAt    time.Duration
 	storedAt              time.Duration // when it last said that it had synced an append
