@@ -64,6 +64,8 @@ func (c *Core) watchLeader() {
 		if c.clock.due(c.election.standAt) {
 			c.loseLeader(leader, "it is silent")
 		}
+	} else if c.role == Follower && c.election.loyalUntil > 0 && c.votedFor != "" && !c.inTouch(c.votedFor) {
+		c.loseCandidate(c.votedFor)
 	}
 	switch {
 	case c.disk.holdsMessages():
