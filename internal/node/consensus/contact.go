@@ -70,10 +70,10 @@ func (c *Core) noteDelay(name string, took time.Duration) {
 		l.slowUntil = 0
 	}
 	l.latestTrip = took
-	switch longerBack := time.Duration(l.usualOffset-l.clockOffset) * time.Millisecond; {
+	switch {
 	case took <= c.likelyTrip(name)+c.suddenDelay():
 		l.usualOffset, l.slowBackSince = l.clockOffset, 0
-	case longerBack < c.suddenDelay()/2:
+	case l.longerBack() < c.suddenDelay()/2:
 		l.slowBackSince = 0
 	default:
 		l.slowBackSince = cmp.Or(l.slowBackSince, c.clock.now)

@@ -167,7 +167,9 @@ func (c *Core) checkQuorum() bool {
 // on a long link an election is quicker than a new connection.
 func (c *Core) answers(p *progress) bool {
 	firstDue := c.leading.beganAt + p.link.roundTrip
-	return p.link.up && c.clock.since(max(p.countedAt, firstDue)) < c.timing.ElectionTimeout
+	// A link that turns slow leaves two gaps, one for each way. The follower's pings show that during the second.
+	patience := c.timing.ElectionTimeout + min(p.link.longerBack(), c.timing.Silence)
+	return p.link.up && c.clock.since(max(p.countedAt, firstDue)) < patience
 }
 
 // resign gives up the lead, and stays out of the next election for the given time.

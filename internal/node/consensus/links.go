@@ -174,3 +174,8 @@ func (l *link) presentTrip() time.Duration {
 	}
 	return l.roundTrip
 }
+
+// longerBack is how much longer than usual the peer's last message was under way.
+func (l *link) longerBack() time.Duration {
+	return max(0, time.Duration(l.usualOffset-l.clockOffset)*time.Millisecond)
+}
