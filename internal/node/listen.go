@@ -30,6 +30,7 @@ func connectionLimits(fileLimit int) (all, clients int) {
 // accept serves the node's one port until ctx ends, and returns when every connection has ended or
 // is the server's.
 func (s *session) accept(ctx context.Context, listener net.Listener) {
+	listener = s.watch.Listener(listener.(*net.TCPListener))
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var connections sync.WaitGroup
 	defer connections.Wait()
@@ -62,6 +63,7 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket, clientSlots cha
 	if err != nil {
 		return false
 	}
+	s.watch.Hold(socket.Context(), socket)
 	asked := conn.ConnectionState().NegotiatedProtocol
 	if s.pipeline == nil && asked != transport.BulkProtocol { // The node is mending its stores.
 		if asked == transport.ClientProtocol {

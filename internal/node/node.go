@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/daemon"
+	"tidewater.example/tidewater/internal/node/deathwatch"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/platform"
@@ -44,6 +45,7 @@ type node struct {
 	counter  *platform.Counter
 	register *peer.Register
 	metrics  *metrics
+	watch    *deathwatch.Watch
 	current  atomic.Pointer[session] // nil while the stores are closed
 	vitals   atomic.Pointer[vitals]
 	lagging  atomic.Pointer[session] // the session whose last trial read failed, if it did
@@ -97,6 +99,10 @@ func Run(ctx context.Context, dir string, options Options) error {
 		return err
 	}
 	defer n.counter.Close()
+	if n.watch, err = deathwatch.Start(); err != nil {
+		n.Log.Warn("should this node be killed, the others will take up to 300 ms longer to notice", "reason", err)
+	}
+	defer n.watch.Stop()
 	n.metrics = newMetrics(n)
 	stopHTTP, err := n.serveHTTP()
 	if err != nil {

@@ -9,9 +9,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/deathwatch"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/sig"
@@ -46,6 +48,7 @@ type Config struct {
 	Dial     map[string]string // addresses to use in place of the directory's, by node
 	Seeds    []string          // where to ask for the directory when no known node answers
 	Log      *slog.Logger
+	Watch    *deathwatch.Watch // holds the links that this node dials; it may be nil
 }
 
 // remote is another node. Both sides dial, so it may have more than one link; the newest carries frames.
@@ -213,6 +216,9 @@ func (m *Mesh) Accept(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
 func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, theirs greeting, dialled bool) {
 	l := newLink(ctx, conn, theirs)
 	l.id, l.dialled = linkID(conn), dialled
+	if dialled {
+		m.Watch.Hold(l.ctx, conn.NetConn().(syscall.Conn))
+	}
 	m.add(l)
 	defer m.remove(l)
 	if err := l.run(m.handler); err != nil {

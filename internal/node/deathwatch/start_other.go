@@ -1,0 +1,6 @@
+//go:build !linux
+
+package deathwatch
+
+// Start returns no watch: only Linux needs one.
+func Start() (*Watch, error) { return nil, nil } //nolint:nilnil // a nil Watch does nothing
