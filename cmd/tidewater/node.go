@@ -148,7 +148,8 @@ func (a *app) nodeRunCommand() *cobra.Command {
 		Use:   "run DIR",
 		Short: "Run a node until it is told to stop",
 		Long: "Run the node whose folder is DIR. It logs to standard error, as JSON lines with --json.\n" +
-			"On SIGTERM or SIGINT a leader passes the lead on before it stops. It ignores SIGHUP.",
+			"On SIGTERM or SIGINT a leader passes the lead on before it stops.\n" +
+			"On SIGUSR1 it passes the lead on and keeps running. It ignores SIGHUP.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var handler slog.Handler = slog.NewTextHandler(os.Stderr, nil)

@@ -110,6 +110,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 	}
 	defer stopHTTP()
 	defer n.watchHealth()()
+	defer n.giveWayOnSignal()()
 
 	n.Log.Info("starting", "node", home.Settings.Name, "code", version.Code, "ledger", home.Genesis.ID(), "listen", home.Settings.Listen)
 	for {

@@ -26,7 +26,7 @@ func (c *Core) acknowledge() {
 		Kind: KindAck, Round: f.round, Epoch: f.rejected, Direct: f.direct, Refusal: f.refusal,
 		Size: c.match(), Stored: f.stored, Commit: c.commit, Clock: c.clock.reading.Wall,
 		Confirmed: c.counts(), Retired: c.standing.erased, Whole: c.log.Whole(),
-		Unfit: c.election.stopping || c.unfit(), Reach: c.reach, Unreached: c.unreached(),
+		Unfit: c.reluctant(), Reach: c.reach, Unreached: c.unreached(),
 	}
 	if !c.standing.confirmed {
 		m.Nonce = c.config.Nonce

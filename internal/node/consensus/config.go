@@ -47,6 +47,8 @@ type Timing struct {
 	SlowSync time.Duration
 	// Ping separates the measurements of each link's round trip: 1 s.
 	Ping time.Duration
+	// Tenure is how long a node leads before it is the turn of another that is as near to a majority: 1 day.
+	Tenure time.Duration
 	// MaxAhead is how far past a follower's clock, and the median one, an uncommitted entry may be dated: 10 minutes.
 	MaxAhead time.Duration
 	// JumpWait is how long a jump ahead of the wall clock must last to be believed: 1 hour.
@@ -63,6 +65,7 @@ func (t Timing) withDefaults() Timing {
 		OwnDiskWait:     cmp.Or(t.OwnDiskWait, 600*time.Millisecond),
 		SlowSync:        cmp.Or(t.SlowSync, 250*time.Millisecond),
 		Ping:            cmp.Or(t.Ping, time.Second),
+		Tenure:          cmp.Or(t.Tenure, 24*time.Hour),
 		MaxAhead:        cmp.Or(t.MaxAhead, 10*time.Minute),
 		JumpWait:        cmp.Or(t.JumpWait, time.Hour),
 	}

@@ -4,15 +4,16 @@ import "time"
 
 // election is a node's part in choosing a leader.
 type election struct {
-	heardAt    time.Duration // when the leader was last heard
-	lastLeader string
-	standAt    time.Duration // when to give the leader up or, without one, to campaign
-	loyalUntil time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
-	rivals     []*rival
-	stopping   bool          // the node is about to stop, and stands no more
-	askedAt    time.Duration // when it last asked for pre-votes
-	preVotes   map[string]bool
-	votes      map[string]bool // nil unless this start stood in this term
+	heardAt       time.Duration // when the leader was last heard
+	lastLeader    string
+	standAt       time.Duration // when to give the leader up or, without one, to campaign
+	loyalUntil    time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
+	rivals        []*rival
+	stopping      bool          // the node is about to stop, and stands no more
+	retreatsUntil time.Duration // its operator has asked it to give way
+	askedAt       time.Duration // when it last asked for pre-votes
+	preVotes      map[string]bool
+	votes         map[string]bool // nil unless this start stood in this term
 
 	invited bool          // the pre-votes are for taking over from the leader
 	takeAt  uint64        // the size of the log at which to do so; 0 until the leader has said

@@ -10,6 +10,7 @@ import (
 type placement struct {
 	nearest      string // the voter that has been clearly nearer to a majority since nearestSince
 	nearestSince time.Duration
+	turnsOffered int           // since its tenure ended
 	relievedAt   time.Duration // when the state store was last seen to keep up; 0 before the first look
 }
 
@@ -20,8 +21,10 @@ const (
 	steadyPings = 5
 )
 
-// reconsiderLead passes the lead if this node's storage lags or has holes, or if another voter is
-// clearly nearer to a majority.
+func worthMoving(reach time.Duration) time.Duration { return max(clearGain, reach/4) }
+
+// reconsiderLead passes the lead if this node's storage lags or has holes, if its links have turned slow, if
+// another voter is clearly nearer to a majority, or if it is another's turn.
 func (c *Core) reconsiderLead() {
 	l, now := c.leading, c.clock.now
 	place := &l.placement
@@ -51,11 +54,12 @@ func (c *Core) reconsiderLead() {
 		return
 	}
 	own := c.reach
-	nearer := slices.DeleteFunc(heirs, func(p *progress) bool { return p.reach == 0 || p.reach+max(clearGain, own/4) > own })
+	nearer := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool { return p.reach == 0 || p.reach+worthMoving(own) > own })
 	kept := slices.IndexFunc(nearer, func(p *progress) bool { return p.name == place.nearest })
 	switch {
 	case len(nearer) == 0 || l.roster.Next != nil:
 		place.nearest = ""
+		c.endTenure(heirs)
 	case kept < 0:
 		place.nearest, place.nearestSince = nearer[0].name, now
 	case now-place.nearestSince >= steadyPings*c.timing.Ping:

@@ -1,0 +1,69 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+)
+
+// Among voters that are about equally near a majority, elections go by name. So that no member leads for ever,
+// a leader passes the lead to the next such voter when its tenure is over, or when its operator asks.
+
+// ErrNoHeir says that no other voter is up and fit to lead.
+var ErrNoHeir = errors.New("no other voter is fit to lead")
+
+// retreatTime is for how long a node that was asked to give way says that it would rather not lead. Otherwise
+// the lead would come straight back, if that node is clearly the nearest to a majority.
+const retreatTime = time.Hour
+
+// GiveWay passes the lead to the next voter that is as near to a majority or, failing that, to the nearest.
+func (c *Core) GiveWay(now Now) error {
+	c.clock.advance(now)
+	switch {
+	case c.leading == nil:
+		return ErrNotLeader
+	case len(c.heirs(false)) == 0:
+		return ErrNoHeir
+	}
+	c.election.retreatsUntil = c.clock.now + retreatTime
+	if c.leading.passing == nil {
+		suits := anyone
+		if next := c.nextInTurn(c.heirs(false), 0); next != nil {
+			suits = only(next)
+		}
+		c.beginPassing(toImprove, suits, "its operator asks for that")
+	}
+	return nil
+}
+
+// reluctant tells whether a leader should invite this node only if it has no other heir.
+func (c *Core) reluctant() bool {
+	return c.election.stopping || c.unfit() || c.clock.now < c.election.retreatsUntil
+}
+
+// endTenure is for a leader with no other reason to pass the lead.
+func (c *Core) endTenure(heirs []*progress) {
+	l := c.leading
+	if c.clock.since(l.beganAt) < c.timing.Tenure || l.roster.Next != nil {
+		return
+	}
+	if next := c.nextInTurn(heirs, l.placement.turnsOffered); next != nil {
+		l.placement.turnsOffered++
+		c.beginPassing(toImprove, only(next), "it is the turn of "+next.name)
+	}
+}
+
+// nextInTurn returns the heir that follows this node by name, among those that are as near to a majority, after
+// skipping some. The margin is half of what makes the lead move for distance, so noise does not send it back.
+func (c *Core) nextInTurn(heirs []*progress, skipped int) *progress {
+	equals := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool {
+		return p.reach == 0 || p.reach > c.reach+worthMoving(c.reach)/2
+	})
+	if len(equals) == 0 {
+		return nil
+	}
+	slices.SortFunc(equals, func(a, b *progress) int { return cmp.Compare(a.name, b.name) })
+	after := max(0, slices.IndexFunc(equals, func(p *progress) bool { return p.name > c.name }))
+	return equals[(after+skipped)%len(equals)]
+}
