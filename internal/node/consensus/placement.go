@@ -76,7 +76,8 @@ func (c *Core) stuckOnSlowDisks() bool {
 		return false
 	}
 	slow := func(p *progress) bool { return c.up(p) && p.unfit && p.stored < c.tail.checkpoints[0].Size }
-	return !quorum(l.roster, func(name string) bool { return name == c.name || c.up(l.byName[name]) && !slow(l.byName[name]) }) &&
+	return slices.ContainsFunc(l.followers, slow) &&
+		!quorum(l.roster, func(name string) bool { return name == c.name || c.up(l.byName[name]) && !slow(l.byName[name]) }) &&
 		quorum(l.roster, func(name string) bool { return name != c.name && !slow(l.byName[name]) })
 }
 
