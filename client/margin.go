@@ -16,6 +16,10 @@ func (s *Status) countSigners() {
 	if at < 0 {
 		return
 	}
+	if !s.Nodes[at].Up {
+		s.countFollowers()
+		return
+	}
 	leader, signs := &s.Nodes[at], map[string]bool{}
 	var voters []string
 	for i := range s.Nodes {
@@ -37,11 +41,51 @@ func (s *Status) countSigners() {
 	if len(sets) == 0 {
 		sets = [][]string{voters}
 	}
-	s.Margin = len(s.Nodes)
+	s.Margin = s.spareIn(sets, signs)
+}
+
+// hearOfLeader takes the word of a majority for a leader that is out of this client's reach. They forward to it.
+func (s *Status) hearOfLeader() {
+	for i := range s.Nodes {
+		named := &s.Nodes[i]
+		if at := slices.IndexFunc(s.Nodes, func(n NodeStatus) bool { return n.Leader == named.Name }); at >= 0 && !named.Up {
+			term := s.Nodes[at].Term
+			if s.spareVoters(func(n *NodeStatus) bool { return n == named || n.Leader == named.Name && n.Term == term }) >= 0 {
+				s.Leader, s.Term = named.Name, term
+			}
+		}
+	}
+}
+
+// countFollowers sets the margin without the leader's account, by what each voter says of itself.
+func (s *Status) countFollowers() {
+	s.Margin = s.spareVoters(func(n *NodeStatus) bool {
+		signs := n.Name == s.Leader || n.Leader == s.Leader && n.Term == s.Term && !n.Causes.Halt()
+		n.Signs = signs && n.Role == string(governance.Voter)
+		return signs
+	})
+}
+
+// spareVoters returns by how many the voters that pass exceed a majority, in each set of a transition.
+func (s *Status) spareVoters(passes func(*NodeStatus) bool) int {
+	sets, passed := [][]string{nil}, map[string]bool{}
+	for i := range s.Nodes {
+		node := &s.Nodes[i]
+		if sets = append(sets, node.Sets...); node.Role == string(governance.Voter) {
+			sets[0] = append(sets[0], node.Name)
+		}
+		passed[node.Name] = passes(node)
+	}
+	return s.spareIn(sets, passed)
+}
+
+func (s *Status) spareIn(sets [][]string, signs map[string]bool) int {
+	spare := len(s.Nodes)
 	for _, set := range sets {
 		signers := slices.DeleteFunc(slices.Clone(set), func(name string) bool { return !signs[name] })
-		s.Margin = max(-1, min(s.Margin, len(signers)-(len(set)/2+1)))
+		spare = max(-1, min(spare, len(signers)-(len(set)/2+1)))
 	}
+	return spare
 }
 
 // obstacleTo says why the leader could not get a node's signature now, or "".

@@ -41,7 +41,7 @@ type NodeStatus struct {
 
 // Status is the network as the client finds it.
 type Status struct {
-	Leader string       `json:"leader"` // empty if no node in reach leads
+	Leader string       `json:"leader"` // empty if no node in reach leads, and most voters follow no other
 	Term   uint64       `json:"term"`
 	Commit uint64       `json:"commit"` // the most entries that any node has committed
 	Nodes  []NodeStatus `json:"nodes"`
@@ -129,6 +129,9 @@ func (c *Client) survey(ctx context.Context, peers []governance.Peer) (*Status, 
 		if node.Leader == node.Name && node.Term >= status.Term {
 			status.Leader, status.Term = node.Name, node.Term
 		}
+	}
+	if status.Leader == "" {
+		status.hearOfLeader()
 	}
 	status.History = status.countHistory()
 	return status, nil

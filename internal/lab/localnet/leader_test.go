@@ -48,6 +48,9 @@ func TestALeaderAtAnUnlistedAddressHarmsNobody(t *testing.T) {
 	c := localnettest.Client(t, network, must(nodedir.LoadIdentity(network.NodeDir(moved)))(t).Settings.Owner)
 	must(c.Write(within(t), trade.AppendRecord("hello", "hello", nil, false)))(t)
 	must(c.Roster(within(t), linearizable))(t)
+	if status := must(c.Status(within(t)))(t); status.Leader != moved || status.Margin != 1 {
+		t.Errorf("the status names %q as the leader, with a margin of %d", status.Leader, status.Margin)
+	}
 	must(c.SetAddress(within(t), "move", moved, address))(t)
 	check(t, network.AwaitConfirmed(within(t), moved))
 }
