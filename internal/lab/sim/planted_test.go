@@ -98,7 +98,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// A follower cuts its log at every resend.
 	{"cut-on-resend", []edit{
-		inCore("follower.go", "if c.log.Holds(position, unit) {", "if false {"),
+		inCore("follower.go", "if c.log.Holds(position, parts.Leaves) {", "if false {"),
 	}},
 	// One majority of both sets together.
 	{"union-tally", []edit{
@@ -159,7 +159,7 @@ var plantedBugs = []plantedBug{
 	// The leader never goes around a relay.
 	{"relay-only", []edit{
 		inCore("relay.go", "relay == nil || c.clock.now < p.directUntil", "relay == nil"),
-		inCore("relay.go", "	relay := c.pickRelay(party)\n", "if r := party[0].region; len(party) == 1 && len(r) > 1 && r[0] != party[0] {\nparty = []*progress{r[0], party[0]}\n}\nrelay := c.pickRelay(party)\n"),
+		inCore("relay.go", "relay := c.pickRelay(party)", "var relay *progress\nif r := party[0].region; len(r) > 1 {\nrelay = r[0]\n}"),
 	}},
 	// A verdict names the last root entry, not the next.
 	{"verdict-last-root", []edit{

@@ -4,7 +4,7 @@
 // docs/protocol.md gives the rules and the reasons.
 //
 // The core is pure. It has no goroutine, reads no clock and waits for no disk or socket. Its owner
-// feeds it inputs (Step, Propose, Read, Synced, Fetched, LinkUp, LinkDown), and after every burst of
+// feeds it inputs (Step, Appended, Read, Synced, Fetched, LinkUp, LinkDown), and after every burst of
 // them calls Ready, which returns the work that is owed. Inputs only take note; Ready decides what to
 // send, so that one message answers a whole burst.
 package consensus

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"tidewater.example/tidewater/internal/node/state"
 )
 
 // following is what a node knows of the leader of its term, and what it owes that leader.
@@ -71,12 +69,10 @@ func (c *Core) onAppend(from string, m *Message) {
 	if m.Origin == "" {
 		c.heardDirectly(m)
 	}
-	if m.Size == 0 || c.keepEarly(m) {
-		return
-	}
-	matched := c.following.matched
-	if c.takeAppend(m); c.following.matched > matched {
-		c.closeGap()
+	if matched := c.following.matched; !c.keepEarly(m) {
+		if c.takeAppend(m); c.following.matched > matched {
+			c.closeGap()
+		}
 	}
 }
 
@@ -96,7 +92,7 @@ func (c *Core) heardDirectly(m *Message) {
 
 func (c *Core) takeAppend(m *Message) {
 	f := c.following
-	if !c.holdsPrefix(m) || !c.takeEntries(m) {
+	if m.Size > 0 && (!c.holdsPrefix(m) || !c.takeEntries(m)) {
 		f.reject(m)
 	} else if m.Origin == "" && len(m.Entries) > 0 {
 		f.direct = false
@@ -148,7 +144,7 @@ func (c *Core) takeEntries(m *Message) bool {
 	f.matched = max(f.matched, position)
 	c.waiveCertified(m)
 	for _, unit := range m.units {
-		end := position + uint64(len(unit.Entries))
+		end := position + uint64(len(unit.Parts().Entries))
 		if position >= c.match() {
 			if !c.takeUnit(m, position, unit) {
 				return false
@@ -163,9 +159,10 @@ func (c *Core) takeEntries(m *Message) bool {
 	return m.malformed == nil
 }
 
-func (c *Core) takeUnit(m *Message, position uint64, unit *state.Unit) bool {
+func (c *Core) takeUnit(m *Message, position uint64, unit Unit) bool {
+	parts := unit.Parts()
 	if position < c.log.Size() {
-		if c.log.Holds(position, unit) {
+		if c.log.Holds(position, parts.Leaves) {
 			return true
 		}
 		if c.following.secondHand(m) {
@@ -176,22 +173,22 @@ func (c *Core) takeUnit(m *Message, position uint64, unit *state.Unit) bool {
 	// What a follower lets into its log, the next winner adopts. One bad entry there would halt the
 	// ledger for good, and one far-off date would expire every request.
 	if position >= c.following.leaderCommit {
-		inherited := c.log.Term() < c.term && (unit.Root == nil || unit.Root.Term < c.term)
-		if err := c.checkDate(unit.Time, inherited); err != nil {
+		inherited := c.log.Term() < c.term && (parts.Root == nil || parts.Root.Term < c.term)
+		if err := c.checkDate(parts.Time, inherited); err != nil {
 			c.pingAt = c.clock.now // the others' clocks may show that its own is at fault
 			c.refuse(m, position, RefusedDate, err)
 			return false
 		}
 	}
-	if unit.Root != nil && unit.Root.Term > c.term {
-		c.refuse(m, position, RefusedInvalid, fmt.Errorf("it belongs to term %d, which has not begun", unit.Root.Term))
+	if parts.Root != nil && parts.Root.Term > c.term {
+		c.refuse(m, position, RefusedInvalid, fmt.Errorf("it belongs to term %d, which has not begun", parts.Root.Term))
 		return false
 	}
 	if err := c.log.Append(unit); err != nil {
 		c.refuse(m, position, RefusedInvalid, err)
 		return false
 	}
-	c.appended(unit)
+	c.Appended(parts)
 	c.disk.dirty = true
 	if position >= c.following.leaderCommit || c.following.refusal == RefusedInvalid {
 		c.following.refusal = NotRefused
@@ -201,7 +198,7 @@ func (c *Core) takeUnit(m *Message, position uint64, unit *state.Unit) bool {
 
 func (c *Core) refuse(m *Message, position uint64, refusal Refusal, why error) {
 	f := c.following
-	if errors.Is(why, state.ErrStopped) {
+	if errors.Is(why, ErrOwnFault) {
 		c.fatalf("%w", why)
 		return
 	}

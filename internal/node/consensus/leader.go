@@ -6,11 +6,10 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 )
 
-// Propose returns these when it has appended nothing. Both are worth a retry.
+// Takes returns these. Both are worth a retry.
 var (
 	ErrNotLeader = errors.New("this node is not the leader")
 	ErrBusy      = errors.New("too many writes are waiting to commit")
@@ -60,18 +59,6 @@ func (c *Core) becomeLeader() {
 // established tells whether the leader has a certificate of its own term.
 func (c *Core) established() bool { return c.commit > c.leading.began }
 
-// Propose runs a request against the state at the log's tip, and appends the writes that the rules
-// allow, as one unit, which is nil if there are none. No outcome may be told to a client before the log
-// that it rests on has committed.
-func (c *Core) Propose(now Now, request *state.Request) (*state.Unit, []state.Outcome, error) {
-	c.clock.advance(now)
-	if err := c.Takes(); err != nil {
-		return nil, nil, err
-	}
-	unit, outcomes := c.Judge(request)
-	return unit, outcomes, nil
-}
-
 // Takes returns why this node takes no request now, or nil.
 func (c *Core) Takes() error {
 	if c.leading == nil || c.leading.halted() {
@@ -84,14 +71,9 @@ func (c *Core) Takes() error {
 	return nil
 }
 
-// Judge is Propose for each request of a batch, which one call of Takes has let in. Time sets its clock.
-func (c *Core) Judge(request *state.Request) (*state.Unit, []state.Outcome) {
-	unit, outcomes := c.log.AppendRequest(request, c.ledgerTime())
-	if unit != nil {
-		c.appended(unit)
-	}
-	return unit, outcomes
-}
+// Date is the ledger time for the requests of a batch, which one call of Takes has let in. Time sets its clock.
+// The owner appends them to the log itself, and reports each unit to Appended.
+func (c *Core) Date() entry.Time { return c.ledgerTime() }
 
 // lead is the leader's part of Ready.
 func (c *Core) lead() {
@@ -189,5 +171,5 @@ func (c *Core) appendOwn(e []byte) {
 		c.fatalf("this leader's own %v entry fails its checks: %w", entry.KindOf(e), err)
 		return
 	}
-	c.appended(unit)
+	c.Appended(unit.Parts())
 }

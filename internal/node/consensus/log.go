@@ -8,7 +8,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
 )
@@ -27,8 +26,8 @@ type Log interface {
 	RootAt(size uint64) (merkle.Hash, error)
 	// EdgeAt returns the tree's edge there, from which the caller can grow another tree.
 	EdgeAt(size uint64) (*merkle.Edge, error)
-	// Holds tells whether the uncommitted entries from position on begin with the unit.
-	Holds(position uint64, unit *state.Unit) bool
+	// Holds tells whether the uncommitted entries from position on begin with those of these leaves.
+	Holds(position uint64, leaves []merkle.Hash) bool
 	// Recent returns whole units, at least one, unless they have left memory.
 	Recent(from, end uint64, maxBytes int) (entries [][]byte, ok bool)
 	// Prove returns the Merkle path from a committed entry to the root at size.
@@ -41,12 +40,10 @@ type Log interface {
 	// NextRoot returns the root entry that belongs at the tip, still unsigned.
 	NextRoot(term uint64, leader string, date entry.Time) *entry.Root
 	// Append checks a unit by every rule, and appends it or leaves no trace. The error wraps
-	// state.ErrStopped if the fault is this node's.
-	Append(unit *state.Unit) error
+	// ErrOwnFault if the fault is this node's.
+	Append(unit Unit) error
 	// AppendOwn is Append for a single entry that this node has made.
-	AppendOwn(entry []byte) (*state.Unit, error)
-	// AppendRequest appends the writes that the rules allow. The unit is nil if there are none.
-	AppendRequest(request *state.Request, date entry.Time) (*state.Unit, []state.Outcome)
+	AppendOwn(entry []byte) (Unit, error)
 	Truncate(size uint64)
 	Commit(certificate *entry.Certificate)
 	SetVote(term uint64, votedFor string)
@@ -111,8 +108,8 @@ func (t *tail) at(size uint64) *checkpoint {
 	return nil
 }
 
-// appended takes note of the unit that now ends the log.
-func (c *Core) appended(unit *state.Unit) {
+// Appended takes note of the unit that now ends the log.
+func (c *Core) Appended(unit Parts) {
 	c.tail.appended += uint64(sizeOf(unit.Entries))
 	if unit.Root != nil {
 		c.tail.add(RootEnd{Size: c.log.Size(), Tree: c.log.Root(), Root: unit.Root, Roster: c.log.Roster()}, c.clock.now)

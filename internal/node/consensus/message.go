@@ -6,7 +6,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
@@ -119,7 +118,7 @@ type Message struct {
 
 	// What Prepare found.
 	prepared    bool
-	units       []*state.Unit
+	units       []Unit
 	malformed   error              // of the entry after units
 	certifiedBy *governance.Roster // whose sets the certificate has been checked against
 }
@@ -134,18 +133,18 @@ func (m *Message) end() uint64 { return m.Size + uint64(len(m.Entries)) }
 // goroutine may run it. It must come before Step; a second call does nothing. It goes by the roster
 // of the moment: if that turns out to be the wrong one, Step checks again. A certificate of at
 // most the committed size is of no use, and is not checked.
-func (m *Message) Prepare(id entry.ID, machine *state.Machine, committed uint64) {
+func (m *Message) Prepare(id entry.ID, preparer Preparer, committed uint64) {
 	if m.prepared {
 		return
 	}
 	m.prepared = true
-	roster := machine.Roster()
+	roster := preparer.Roster()
 	if c := m.Certificate; c != nil && c.Size > committed && c.Set == roster.Current.Number && c.Joint == (roster.Next != nil) {
 		if receipt.CheckSignatures(id, c, setsOf(roster)...) == nil {
 			m.certifiedBy = roster
 		}
 	}
 	if len(m.Entries) > 0 {
-		m.units, m.malformed = machine.PrepareCertified(m.Size, m.Entries, m.certifiedSize())
+		m.units, m.malformed = preparer.Prepare(m.Size, m.Entries, m.certifiedSize())
 	}
 }

@@ -13,7 +13,7 @@ const manyEntries = 1024
 
 // replicate sends the followers what they lack, as far as their windows allow, without waiting for acks.
 func (c *Core) replicate() {
-	for _, step := range [...]func(*Core, *progress){(*Core).watchRelay, (*Core).feed, (*Core).sendCertificate, (*Core).sendRound} {
+	for _, step := range [...]func(*Core, *progress){(*Core).watchRelay, (*Core).feed, (*Core).sendCertificate, (*Core).sendBeat} {
 		for _, p := range c.leading.followers {
 			if !p.retired || !p.gone && p.link.up {
 				step(c, p)
@@ -40,29 +40,42 @@ func (c *Core) feed(p *progress) {
 	}
 }
 
-// sendCertificate sends the newest certificate by itself, if no entries have taken it along. It goes the way that they go.
+// sendCertificate sends the newest certificate by itself, if nothing else takes it along. It goes the way that the entries go.
 func (c *Core) sendCertificate(p *progress) {
-	lacks := func(q *progress) bool { return q.link.up && c.certificateFor(q, q.next) != nil }
-	if lacks(p) && !c.certificateLingers(p) {
+	if p.link.up && c.certificateFor(p, p.next) != nil && c.certificateInBeat(p) == nil && !c.certificateLingers(p) {
 		party := partyOf(p, func(q *progress) bool { return q.next == p.next && q.link.up })
 		c.sendAppend(party, &Message{Size: c.certificate.Size, Tree: c.certificate.Root, Certificate: c.certificate})
 	}
 }
 
-// sendRound sends a heartbeat, unless the round is a read's and an append has just carried it. A heartbeat overtakes
-// entries, so it names no position.
-func (c *Core) sendRound(p *progress) {
-	l := c.leading
+// beatLeaves tells whether a follower is due a heartbeat. A read's round needs none if an append has just carried it.
+func (c *Core) beatLeaves(p *progress) bool { return p.beatDue || p.sentRound < c.leading.round }
+
+// certificateInBeat returns the certificate that a heartbeat is about to carry, or nil. A heartbeat overtakes
+// entries, so the follower must hold them already.
+func (c *Core) certificateInBeat(p *progress) *entry.Certificate {
+	if !c.beatLeaves(p) || len(p.region) > 1 {
+		return nil
+	}
+	return c.certificateFor(p, p.match)
+}
+
+// sendBeat sends a heartbeat, which names no position.
+func (c *Core) sendBeat(p *progress) {
 	if p.probeDue {
 		c.probeStream(p)
 	}
-	if p.sentRound < l.round || p.beatDue {
-		p.sentRound, p.beatDue = l.round, false
-		c.send(p.name, &Message{
-			Kind: KindAppend, Round: l.round, Commit: c.commit,
-			Lacking: p.failedLoads >= lackingAfter, Vouched: !p.confirmed && p.nonceEnd > 0 && p.nonceEnd <= c.commit,
-		})
+	if !c.beatLeaves(p) {
+		return
 	}
+	m := &Message{
+		Kind: KindAppend, Round: c.leading.round, Commit: c.commit, Certificate: c.certificateInBeat(p),
+		Lacking: p.failedLoads >= lackingAfter, Vouched: !p.confirmed && p.nonceEnd > 0 && p.nonceEnd <= c.commit,
+	}
+	if p.sentRound, p.beatDue = m.Round, false; m.Certificate != nil {
+		p.certified = m.Certificate.Size
+	}
+	c.send(p.name, m)
 }
 
 // certificateLingers tells whether a certificate should wait a moment for an append to ride on. It does only where all nodes
@@ -149,7 +162,7 @@ func (c *Core) probeStream(p *progress) {
 		p.nextTree, _ = c.treeAt(p.next) // left zero on failure
 	}
 	if p.nextTree != (merkle.Hash{}) {
-		c.sendAppend([]*progress{p}, &Message{Size: p.next, Tree: p.nextTree})
+		c.sendAppend([]*progress{p}, &Message{Size: p.next, Tree: p.nextTree, Certificate: c.certificateFor(p, p.next)})
 	}
 }
 

@@ -22,7 +22,7 @@ func (m *Message) certifiedSize() uint64 {
 func (c *Core) waiveCertified(m *Message) {
 	size, position, units, roster := m.certifiedSize(), m.Size, m.units, c.log.Roster()
 	for len(units) > 0 && position < c.match() {
-		position, units = position+uint64(len(units[0].Entries)), units[1:]
+		position, units = position+uint64(len(units[0].Parts().Entries)), units[1:]
 	}
 	if size <= position || roster.ChangedAt >= position {
 		return
@@ -31,7 +31,8 @@ func (c *Core) waiveCertified(m *Message) {
 	if err != nil {
 		return
 	}
-	for i, unit := range units {
+	for i := range units {
+		unit := units[i].Parts()
 		if unit.Kind == entry.KindTransition || unit.Kind == entry.KindHandover {
 			return
 		}

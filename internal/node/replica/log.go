@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/state"
@@ -14,7 +17,7 @@ import (
 // maxBacklogBytes bounds the changes that wait in memory for the state store.
 const maxBacklogBytes = 256 << 20
 
-// log is the core's consensus.Log. It keeps the ledger and the state at the same tip.
+// log is the core's consensus.Log and consensus.Preparer. It keeps the ledger and the state at the same tip.
 type log struct {
 	ledger *ledger.Ledger
 	state  *state.Machine
@@ -26,6 +29,13 @@ type log struct {
 	// The Merkle root at the tip is wanted twice for each root entry: by the core and by apply.
 	tree     merkle.Hash
 	treeSize uint64
+}
+
+// unit is the core's consensus.Unit.
+type unit struct{ *state.Unit }
+
+func (u unit) Parts() consensus.Parts {
+	return consensus.Parts{Entries: u.Entries, Leaves: u.Leaves, Kind: u.Kind, Time: u.Time, Root: u.Root}
 }
 
 func (l *log) Size() uint64               { return l.ledger.Size() }
@@ -46,8 +56,8 @@ func (l *log) RootAt(size uint64) (merkle.Hash, error) { return l.ledger.RootAt(
 
 func (l *log) EdgeAt(size uint64) (*merkle.Edge, error) { return merkle.EdgeAt(l.ledger, size) }
 
-func (l *log) Holds(position uint64, unit *state.Unit) bool {
-	for i, leaf := range unit.Leaves {
+func (l *log) Holds(position uint64, leaves []merkle.Hash) bool {
+	for i, leaf := range leaves {
 		if held, err := l.ledger.Node(0, position+uint64(i)); err != nil || held != leaf {
 			return false
 		}
@@ -67,28 +77,32 @@ func (l *log) NextRoot(term uint64, leader string, date entry.Time) *entry.Root 
 	return l.state.NextRoot(term, leader, date, l)
 }
 
-func (l *log) Append(unit *state.Unit) error {
-	if err := l.state.Apply(unit, l); err != nil {
+func (l *log) Prepare(position uint64, entries [][]byte, certified uint64) ([]consensus.Unit, error) {
+	prepared, err := l.state.PrepareCertified(position, entries, certified)
+	units := make([]consensus.Unit, len(prepared))
+	for i, u := range prepared {
+		units[i] = unit{u}
+	}
+	return units, err
+}
+
+func (l *log) Append(prepared consensus.Unit) error {
+	u := prepared.(unit).Unit
+	if err := l.state.Apply(u, l); errors.Is(err, state.ErrStopped) {
+		return fmt.Errorf("%w: %w", consensus.ErrOwnFault, err)
+	} else if err != nil {
 		return err
 	}
-	l.ledger.Append(unit.Entries, unit.Leaves)
+	l.ledger.Append(u.Entries, u.Leaves)
 	return nil
 }
 
-func (l *log) AppendOwn(e []byte) (*state.Unit, error) {
+func (l *log) AppendOwn(e []byte) (consensus.Unit, error) {
 	units, err := l.state.PrepareEntries([][]byte{e}, false)
 	if err != nil {
 		return nil, err
 	}
-	return units[0], l.Append(units[0])
-}
-
-func (l *log) AppendRequest(request *state.Request, date entry.Time) (*state.Unit, []state.Outcome) {
-	unit, outcomes := l.state.Build(request, date)
-	if unit != nil {
-		l.ledger.Append(unit.Entries, unit.Leaves)
-	}
-	return unit, outcomes
+	return unit{units[0]}, l.Append(unit{units[0]})
 }
 
 func (l *log) Truncate(size uint64) {

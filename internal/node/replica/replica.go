@@ -102,12 +102,34 @@ func Decode(b []byte) (*Message, error) { return consensus.Decode(b) }
 
 // Prepare parses a received message's entries, checks their signatures and its certificate, and
 // prefetches their rows. Any goroutine may call it, to take that work off Step.
-func (r *Replica) Prepare(m *Message) { m.Prepare(r.id, r.log.state, r.committed.Load()) }
+func (r *Replica) Prepare(m *Message) { m.Prepare(r.id, r.log, r.committed.Load()) }
 
 // Step takes a message from an authenticated peer.
 func (r *Replica) Step(now Now, from string, m *Message) {
 	r.Prepare(m)
 	r.Core.Step(now, from, m)
+}
+
+// Propose runs a request against the state at the log's tip, and appends the writes that the rules
+// allow, as one unit, which is nil if there are none. No outcome may be told to a client before the log
+// that it rests on has committed.
+func (r *Replica) Propose(now Now, request *state.Request) (*state.Unit, []state.Outcome, error) {
+	r.Time(now)
+	if err := r.Takes(); err != nil {
+		return nil, nil, err
+	}
+	built, outcomes := r.Judge(request)
+	return built, outcomes, nil
+}
+
+// Judge is Propose for each request of a batch, which one call of Takes has let in. Time sets its clock.
+func (r *Replica) Judge(request *state.Request) (*state.Unit, []state.Outcome) {
+	built, outcomes := r.log.state.Build(request, r.Date())
+	if built != nil {
+		r.log.ledger.Append(built.Entries, built.Leaves)
+		r.Appended(unit{built}.Parts())
+	}
+	return built, outcomes
 }
 
 // Synced reports that the batches through sequence are on disk, and that the platform counter has

@@ -71,7 +71,8 @@ func (a author) seal(signers ...string) *entry.Certificate {
 func (a author) voteN2Out() {
 	a.people.NewNode("n4", "bank4")
 	for _, step := range a.people.Pass(a.Roster(), a.people.ChangeNodes([]string{"n4"}, []string{"n2"})) {
-		a.AppendRequest(a.state.PrepareRequest(a.people.Request(step.Member, today+1000, step.Write)), today)
+		built, _ := a.state.Build(a.state.PrepareRequest(a.people.Request(step.Member, today+1000, step.Write)), today)
+		a.ledger.Append(built.Entries, built.Leaves)
 	}
 	a.seal()
 }
