@@ -54,11 +54,10 @@ func TestNoCertificateLingersForTheClientOfANearFollower(t *testing.T) {
 	})
 }
 
-func TestDenialThatRestsOnADoomedWriteIsNotReleased(t *testing.T) {
+func TestVerdictOnADoomedWriteIsNotReleased(t *testing.T) {
 	story(t, 5, func(s *stage) {
 		s.block(sentBy(1), sentTo(3, 4, 5), hasEntries)
-		s.offer(s.node(1), s.newPut(0))
-		c := s.put(2, 0)
+		c := s.call(s.node(2), s.newPut(0), s.newPut(0))
 		s.runFor(20 * ms)
 		s.expect(c.told == nil, "the first write may yet be dropped")
 		s.isolate(1, 2)
@@ -67,7 +66,10 @@ func TestDenialThatRestsOnADoomedWriteIsNotReleased(t *testing.T) {
 			s.save(3) // so that the ledger passes the size which the verdict names
 		}
 		s.kill(1)
+		uncertified := s.tamper(withoutCertificate, sentTo(2))
 		s.heal()
+		s.until("n2 has the new log", func() bool { return s.node(2).tip == s.node(3).tip })
+		uncertified.lifted = true
 		s.expectTold(c, toldSaved)
 	})
 }
