@@ -16,5 +16,6 @@
 //	go test ./internal/lab/compatibility -run TestStore -store
 //
 // Each testdata/networks/VERSION.tar.gz is a whole network that the release ran until it was killed under load,
-// written by killed.sh beside it. Its private keys serve these tests alone.
+// written by killed.sh beside it. In VERSION-joined.tar.gz, written by joined.sh, one node came from a snapshot.
+// Their private keys serve these tests alone.
 package compatibility
