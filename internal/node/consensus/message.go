@@ -8,6 +8,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sig"
 )
 
 // Kind says what a message is for.
@@ -140,7 +141,7 @@ func (m *Message) Prepare(id entry.ID, preparer Preparer, committed uint64) {
 	m.prepared = true
 	roster := preparer.Roster()
 	if c := m.Certificate; c != nil && c.Size > committed && c.Set == roster.Current.Number && c.Joint == (roster.Next != nil) {
-		if receipt.CheckSignatures(id, c, setsOf(roster)...) == nil {
+		if receipt.CheckSignaturesWith(sig.VerifyAll, id, c, setsOf(roster)...) == nil {
 			m.certifiedBy = roster
 		}
 	}
