@@ -1,7 +1,6 @@
 package client
 
 import (
-	"container/list"
 	"context"
 	"slices"
 )
@@ -10,15 +9,19 @@ import (
 // others, since after an outage there are hundreds of thousands, and the writer's lock is held.
 // It is guarded by writer.mu.
 type patience struct {
-	timed     list.List     // submissions that have the client's Timeout, so the oldest ends first
-	cancelled []*submission // since the last tick
-	abandoned int           // writes, since the batches that hold them were last dropped
+	oldest, newest *submission   // of a list of those that have the client's Timeout
+	cancelled      []*submission // since the last tick
+	abandoned      int           // writes, since the batches that hold them were last dropped
 }
 
 // watch begins to time a submission that has unfinished writes. It needs w.mu.
 func (w *writer) watch(s *submission) {
-	if s.deadline != 0 {
-		s.place = w.patience.timed.PushBack(s)
+	if p := &w.patience; s.timed {
+		if s.older, p.newest = p.newest, s; s.older != nil {
+			s.older.newer = s
+		} else {
+			p.oldest = s
+		}
 	}
 	if s.ctx.Done() != nil && !s.attended {
 		s.unwatch = context.AfterFunc(s.ctx, func() {
@@ -31,8 +34,18 @@ func (w *writer) watch(s *submission) {
 
 // forget ends what watch began. It needs w.mu.
 func (w *writer) forget(s *submission) {
-	if s.place != nil {
-		w.patience.timed.Remove(s.place)
+	if p := &w.patience; s.timed {
+		if s.older != nil {
+			s.older.newer = s.newer
+		} else {
+			p.oldest = s.newer
+		}
+		if s.newer != nil {
+			s.newer.older = s.older
+		} else {
+			p.newest = s.older
+		}
+		s.older, s.newer = nil, nil
 	}
 	if s.unwatch != nil {
 		s.unwatch()
@@ -46,10 +59,14 @@ func (w *writer) abandonOverdue() {
 	p := &w.patience
 	overdue := p.cancelled
 	p.cancelled = nil
-	for e := p.timed.Front(); e != nil && now >= e.Value.(*submission).deadline; e = e.Next() {
-		overdue = append(overdue, e.Value.(*submission))
+	for s := p.oldest; s != nil && now-s.began >= w.client.options.Timeout; s = s.newer {
+		overdue = append(overdue, s)
 	}
+	shed := w.shedOverflow(now)
+	w.noteAbandoned(len(shed))
+	w.queue.age(now)
 	w.mu.Unlock()
+	deliver(shed)
 	if len(overdue) > 0 {
 		w.abandon(overdue...)
 	}
@@ -71,11 +88,16 @@ func (w *writer) abandon(submissions ...*submission) {
 			outcomes = w.finish(outcomes, outcome{write: &s.writes[i], err: s.writes[i].failure(cause, false)})
 		}
 	}
-	if w.patience.abandoned += len(outcomes); 4*w.patience.abandoned >= w.queue.len()+len(w.flights) {
-		w.dropDead()
-	}
+	w.noteAbandoned(len(outcomes))
 	w.mu.Unlock()
 	deliver(outcomes)
+}
+
+// noteAbandoned drops the batches that are dead, whenever they are enough to pay for the search.
+func (w *writer) noteAbandoned(writes int) {
+	if w.patience.abandoned += writes; writes > 0 && 4*w.patience.abandoned >= w.queue.batches+len(w.flights) {
+		w.dropDead()
+	}
 }
 
 // dropDead frees batches that nobody waits for, which a long outage or a mute node would pile up.

@@ -35,27 +35,27 @@ func (c *Client) ask(ctx context.Context, q question, accept func(body []byte) e
 }
 
 func (c *Client) askAround(ctx context.Context, q question, accept func(body []byte) error) error {
-	timeout := time.NewTimer(c.options.Timeout + q.wait)
-	defer timeout.Stop()
-	if _, bounded := ctx.Deadline(); bounded {
-		timeout.Stop()
-	}
+	kit := c.takeKit()
+	defer c.putKit(kit)
 	var (
+		began    = c.elapsed()
+		changed  chan struct{}
+		brief    = true  // kit.timer runs for briefWait, and not yet for the timeout
 		box      mailbox // of the attempt in progress, if there is one
 		l        *link
 		number   uint64
 		trickled uint64 // the link's count when the attempt began, or last got more time
-		tried    []*node
+		tried    = make([]*node, 0, 1)
 		last     *Error
 		rest     <-chan time.Time
 		pause    = firstPause
 	)
 	for {
-		changed := *c.network.changed.Load()
 		if box == nil {
+			changed = *c.network.changed.Load()
 			if l = c.network.choose(&q, tried); l != nil {
 				var err error
-				box, tried, trickled = make(mailbox, 1), append(tried, l.node), l.trickled.Load()
+				box, tried, trickled = kit.mailbox(), append(tried, l.node), l.trickled.Load()
 				if number, err = l.send(q.kind, q.body, openCall{waiter: box, patient: q.wait > 0}); err != nil {
 					box.answered(answer{err: err})
 				}
@@ -69,9 +69,13 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 				rest, pause = time.After(pause), min(2*pause, longestPause)
 			}
 		}
+		var news, closed <-chan struct{}
+		if !brief || box == nil {
+			news, closed = changed, c.life.Done()
+		}
 		select {
 		case a := <-box:
-			if box = nil; a.err == nil {
+			if kit.box, box = box, nil; a.err == nil {
 				a.err = l.withLineage(ctx, func() error { return accept(a.body) })
 			}
 			if a.err == nil {
@@ -86,7 +90,8 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 				return last
 			}
 			continue
-		case <-changed:
+		case <-news:
+			changed = *c.network.changed.Load()
 			if box != nil && q.fresh && q.node == "" && c.network.cutOff(l.node) {
 				l.forget(number)
 				box, tried = nil, nil
@@ -97,14 +102,20 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 				tried = nil
 			}
 			continue
-		case <-c.life.Done():
+		case <-closed:
 			return errClosed()
 		case <-ctx.Done():
-		case <-timeout.C:
+		case <-kit.timer.C:
+			if _, bounded := ctx.Deadline(); brief {
+				if brief = false; !bounded {
+					kit.timer.Reset(began + c.options.Timeout + q.wait - c.elapsed())
+				}
+				continue
+			}
 			// On a narrow link the answer, or one ahead of it, may still be arriving.
 			if box != nil && l.trickled.Load() != trickled {
 				trickled = l.trickled.Load()
-				timeout.Reset(c.options.Timeout)
+				kit.timer.Reset(c.options.Timeout)
 				continue
 			}
 		}
@@ -116,6 +127,37 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 		}
 		return gaveUp(ctx, last)
 	}
+}
+
+// briefWait is how long a question that is under way waits only for its answer and its context. Most end
+// sooner, and so never contend for the channels that all of a client's calls share.
+const briefWait = 20 * time.Millisecond
+
+// kit is what a question needs to wait, kept from one to the next.
+type kit struct {
+	timer *time.Timer
+	box   mailbox // nil while an answer may still come to it
+}
+
+func (c *Client) takeKit() *kit {
+	k, _ := c.kits.Get().(*kit)
+	if k == nil {
+		return &kit{timer: time.NewTimer(briefWait)}
+	}
+	k.timer.Reset(briefWait)
+	return k
+}
+
+func (c *Client) putKit(k *kit) {
+	k.timer.Stop()
+	c.kits.Put(k)
+}
+
+func (k *kit) mailbox() (box mailbox) {
+	if box, k.box = k.box, nil; box == nil {
+		box = make(mailbox, 1)
+	}
+	return box
 }
 
 // final tells whether asking again is useless, provided that the node was not lagging.

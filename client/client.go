@@ -30,7 +30,8 @@ const DefaultBatch = 200
 
 // Options tune a Client. The zero value suits most programs.
 type Options struct {
-	// Connections is the most connections to spread calls over at one node. The default is 1.
+	// Connections is how many connections to spread calls over at one node. The default is 1. Writes to a
+	// distant node get more, as their rate needs them.
 	Connections int
 	// MaxBatch is the most writes under one signature; 1 signs each alone. The default is DefaultBatch.
 	MaxBatch int
@@ -66,6 +67,7 @@ type Client struct {
 	verifier *verifier
 	network  network
 	writer   writer
+	kits     sync.Pool
 	seen     atomic.Uint64 // the session: the largest certified size that an answer has shown
 	stored   uint64        // how much of that the profile has
 

@@ -15,6 +15,8 @@ import (
 const (
 	// Nodes are equally near if their round trips differ by less than this and an eighth.
 	equallyNear = 10 * time.Millisecond
+	// unknownTrip stands for the round trip to a node that the client has never reached.
+	unknownTrip = 180 * time.Millisecond
 	// newsGrace, and the longest round trip, is how long a node may take to hear of a leader that others know.
 	newsGrace = 100 * time.Millisecond
 	// stallAfter, and a round trip, is how long a node may owe writes and answer none before the client looks elsewhere.
@@ -119,6 +121,10 @@ func (w *network) route(leader *node) {
 	if entry != nil && (!entry.led() || w.lags(entry) || w.awaitsLeader(entry)) {
 		entry = nil // new writes wait here, where they can still be given up for certain
 	}
+	if path := w.pathFrom(entry); entry != nil && path != w.path {
+		w.path = path
+		w.client.writer.setPath(path)
+	}
 	var lost []*node
 	for _, n := range w.nodes {
 		if n != entry && n.owed.Load() > 0 && w.lost(n) {
@@ -131,6 +137,19 @@ func (w *network) route(leader *node) {
 		}
 		w.client.writer.redirect(entry, lost)
 	}
+}
+
+// pathFrom guesses how long a write takes through a node: at worst, a majority is as far as the farthest node. It needs w.mu.
+func (w *network) pathFrom(entry *node) (path time.Duration) {
+	if entry == nil {
+		return 0
+	}
+	for _, n := range w.nodes {
+		if path = max(path, n.roundTrip); !n.up && n.roundTrip == 0 {
+			path = max(path, unknownTrip)
+		}
+	}
+	return entry.roundTrip + path
 }
 
 // awaitsLeader gives a leader that may be equally near a moment to speak for itself, once in each term. It needs w.mu.

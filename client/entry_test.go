@@ -61,6 +61,9 @@ func TestClientsSpreadOverNearNodesUnlessOneOfThemLeads(t *testing.T) {
 			f.change(func() { f.entered = nil })
 			f.elect("n3")
 		}
+		for _, c := range clients {
+			_ = c.Close()
+		}
 	})
 }
 

@@ -40,6 +40,7 @@ type fakes struct {
 	entered   []string        // the node that each request came to
 	dead      map[string]bool // they refuse connections
 	paused    map[string]bool // they say nothing
+	serving   int             // connections that are open
 	conns     []*fakeConn
 	directory *governance.Directory
 	set       entry.NodeSet
@@ -157,7 +158,8 @@ func (f *fakes) dial(ctx context.Context, _, address string) (net.Conn, error) {
 func (f *fakes) serve(node string, secured *tls.Conn) {
 	c := &fakeConn{Conn: transport.NewConn(secured, protocol.MaxCallSize), node: node}
 	defer c.Close()
-	f.change(func() { f.conns = append(f.conns, c) })
+	f.change(func() { f.conns, f.serving = append(f.conns, c), f.serving+1 })
+	defer f.change(func() { f.serving-- })
 	for {
 		data, err := c.ReadFrame()
 		if err != nil {
@@ -200,6 +202,8 @@ func (f *fakes) handle(call *fakeCall) {
 		} else {
 			call.answer(f.save(request))
 		}
+	case protocol.KindAbridge:
+		call.fail(protocol.CodeInvalid)
 	case protocol.KindGet:
 		call.reply(&protocol.GetReply{Size: size, Values: [][]byte{[]byte(call.node)}})
 	case protocol.KindEvents:

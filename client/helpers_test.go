@@ -11,7 +11,7 @@ import (
 )
 
 func TestABacklogOfRepliesIsVerifiedSideBySide(t *testing.T) {
-	const count = 4400
+	const count = 1200 // what a client sends before it has any answer
 	scenario(t, client.Options{MaxBatch: 1}, func(t *testing.T, f *fakes, c *client.Client) {
 		var calls []*fakeCall
 		f.onWrite = func(call *fakeCall, _ *entry.Request) {

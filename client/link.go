@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,8 +21,11 @@ const (
 	maxStrikes = 5
 )
 
-// crowdedCalls is more than a steady load keeps open on one link, however long.
-const crowdedCalls = 4096
+// crowdedCalls is more than a steady load keeps open on one link.
+const crowdedCalls = 1000
+
+// busyCalls is how many open calls make it likely that another is about to follow.
+const busyCalls = 2
 
 var errLinkLost = errors.New("the connection was lost")
 
@@ -54,6 +58,7 @@ type link struct {
 	node      *node
 	conn      *transport.Conn
 	roundTrip time.Duration // an upper bound, from the handshake
+	load      int           // the wireBytes of its flights; guarded by writer.mu
 	learning  sync.Mutex
 	abridged  atomic.Bool // whether that has been asked for
 
@@ -64,6 +69,7 @@ type link struct {
 	silence  time.Duration // since the last frame or, if later, since the oldest urgent call
 	pinged   time.Duration // the silence at which a ping left; 0 if none has
 	lost     error
+	idle     time.Duration // since the last call began
 	pieces   uint64        // of frames, as of the last tick
 	trickled atomic.Uint64 // ticks in which a frame kept arriving, and no answer ended
 }
@@ -75,7 +81,7 @@ func (l *link) send(kind protocol.Kind, body protocol.Body, call openCall) (uint
 		defer l.mu.Unlock()
 		return 0, l.lost
 	}
-	l.lastCall++
+	l.lastCall, l.idle = l.lastCall+1, 0
 	number := l.lastCall
 	l.calls[number] = call
 	if !call.patient {
@@ -126,6 +132,30 @@ func (l *link) challenge() {
 	l.mu.Unlock()
 	if fresh {
 		l.ping()
+	}
+}
+
+// idleFor notes that time has passed, and returns for how long the link has had no call.
+func (l *link) idleFor(passed time.Duration) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.calls) == 0 {
+		l.idle += passed
+	}
+	return l.idle
+}
+
+// flush writes the calls that have been sent. On a busy link it first lets others that are ready add
+// theirs, since a system call costs more than all else in a small call.
+func (l *link) flush() {
+	l.mu.Lock()
+	busy := l.urgent > busyCalls
+	l.mu.Unlock()
+	if busy {
+		runtime.Gosched()
+	}
+	for more := true; more; {
+		more = l.conn.Flush()
 	}
 }
 
@@ -187,11 +217,9 @@ func (l *link) deliver() error {
 		switch frame.Kind {
 		case protocol.KindReply:
 		case protocol.KindCertificate:
-			c, err := protocol.ParseCertificate(frame.Body)
-			if err != nil {
+			if certificate, err = l.node.client.verifier.parse(frame.Body); err != nil {
 				return err
 			}
-			certificate = l.node.client.verifier.intern(c)
 			continue
 		case protocol.KindFailure:
 			if a.err, err = protocol.ParseFailure(frame.Body); err != nil {

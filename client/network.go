@@ -28,6 +28,7 @@ type network struct {
 	listedAt          uint64 // the position of the root entry that vouched for the directory
 	stopped           bool
 	routed            protocol.Outlook // the entry node's, when the writer last heard of it
+	path              time.Duration    // likewise
 	settling, settled uint64           // terms; see awaitsLeader
 
 	caching sync.Mutex // orders writes to the profile's copy of the directory
@@ -64,6 +65,7 @@ func (w *network) enter() bool {
 func (w *network) setUp(n *node, outlook protocol.Outlook, roundTrip time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	n.distant.Store(roundTrip >= 2*equallyNear)
 	if n.up && n.outlook == outlook {
 		if n.roundTrip != roundTrip {
 			n.roundTrip = roundTrip
@@ -142,6 +144,7 @@ func (w *network) checkLinks() {
 		if n.served.Swap(false) || now-n.lastStrike > strikeLifetime {
 			n.strikes = 0
 		}
+		n.closeIdle()
 		struck := false
 		for _, l := range n.openLinks() {
 			pinged, closed := l.check()

@@ -46,7 +46,8 @@ type node struct {
 	lot    uint32      // drawn at random, so that clients spread over equally near nodes
 
 	links   atomic.Pointer[[]*link] // those that are open; replaced under network.mu
-	turn    atomic.Uint64
+	distant atomic.Bool
+	spread  spread
 	filling atomic.Bool
 	served  atomic.Bool  // it has answered a call other than a Watch since the last tick
 	wrote   atomic.Bool  // it has answered a write since the last tick
@@ -97,7 +98,9 @@ func (n *node) dial() (*link, error) {
 	if h.err != nil {
 		return nil, h.err
 	}
-	l := &link{node: n, conn: transport.NewConn(h.conn, protocol.MaxReplySize), calls: map[uint64]openCall{}}
+	l := &link{node: n, calls: map[uint64]openCall{}}
+	flush := l.flush
+	l.conn = transport.NewFlushedConn(h.conn, protocol.MaxReplySize, func() { go flush() })
 	l.roundTrip = min(h.took/2, longestRoundTrip) // TCP and TLS take one each
 	release := context.AfterFunc(n.life, func() { l.close(errors.New("the client has left this node")) })
 	c.background.Go(func() {
@@ -186,34 +189,4 @@ func (n *node) remove(l *link) {
 	n.change(func(links []*link) []*link {
 		return slices.DeleteFunc(links, func(other *link) bool { return other == l })
 	})
-}
-
-// pick returns the next link in turn, or nil. No call waits for the pool to grow.
-func (n *node) pick() *link {
-	links := n.openLinks()
-	if len(links) == 0 {
-		return nil
-	}
-	if len(links) < n.client.options.Connections && n.filling.CompareAndSwap(false, true) {
-		go n.fill()
-	}
-	return links[n.turn.Add(1)%uint64(len(links))]
-}
-
-// fill dials one link at a time, so that a new leader is not met by a storm of handshakes.
-func (n *node) fill() {
-	defer n.filling.Store(false)
-	if !n.client.network.enter() {
-		return
-	}
-	defer n.client.background.Done()
-	for len(n.openLinks()) < n.client.options.Connections {
-		if _, err := n.dial(); err != nil {
-			n.client.sleep(longestRedial, n.life.Done())
-			return
-		}
-		if n != n.client.network.entry.Load() {
-			return // it gets more only as long as calls come its way
-		}
-	}
 }

@@ -3,58 +3,93 @@ package client
 import (
 	"container/heap"
 	"slices"
+	"time"
 )
 
-// queue holds the batches that wait to be sent, oldest first.
+// newFor is how long a write counts as new, and so passes those that have waited longer. It goes by age,
+// since a client learns late that an outage has ended.
+const newFor = 2 * time.Second
+
+// queue holds the batches that wait to be sent. Those that were sent before go first. After them, new
+// batches and the backlog take turns, and each gets half while both wait.
 type queue struct {
-	again  byOrder  // sent before, and so older than any fresh one; they come back in any order
-	fresh  []*batch // never sent
-	signed int      // this many of fresh have been given out by nextUnsigned
+	again   byOrder // they come back in any order
+	fresh   line    // the new ones
+	backlog backlog
+	signed  int // this many of fresh have been looked at by nextUnsigned
+	lead    int // by how much cost the new ones have had more than the backlog
+
+	batches, writes int
 }
 
-func (q *queue) len() int { return len(q.again) + len(q.fresh) }
-
-func (q *queue) all() []*batch { return slices.Concat(q.again, q.fresh) }
-
-// first returns the oldest batch. The queue must not be empty.
+// first returns the batch whose turn it is. The queue must not be empty.
 func (q *queue) first() *batch {
 	if len(q.again) > 0 {
 		return q.again[0]
 	}
-	return q.fresh[0]
-}
-
-// newest returns the one batch that could still take writes, or nil.
-func (q *queue) newest() *batch {
-	if len(q.fresh) == 0 {
-		return nil
+	for len(q.fresh) > 0 && (q.backlog.empty() || q.lead <= 0) {
+		if b := q.fresh[0]; !q.backlog.holdsBack(b) {
+			return b
+		}
+		q.backlog.hurry(q.popFresh())
 	}
-	return q.fresh[len(q.fresh)-1]
+	return q.backlog.first()
 }
 
-// hasUnsigned tells whether a batch that takes no more writes has yet to be signed ahead.
-func (q *queue) hasUnsigned() bool { return q.signed < len(q.fresh) && q.fresh[q.signed].full }
-
-// nextUnsigned returns each such batch once. There must be one.
-func (q *queue) nextUnsigned() *batch {
-	q.signed++
-	return q.fresh[q.signed-1]
-}
-
-func (q *queue) pushFresh(b *batch) { q.fresh = append(q.fresh, b) }
-
-func (q *queue) pushAgain(b *batch) { heap.Push(&q.again, b) }
-
-func (q *queue) dropFirst() {
-	if len(q.again) > 0 {
+// take removes the batch that first has just returned.
+func (q *queue) take(b *batch) {
+	q.batches, q.writes = q.batches-1, q.writes-len(b.writes)
+	switch {
+	case len(q.again) > 0:
 		heap.Pop(&q.again)
-		return
+	case len(q.fresh) > 0 && q.fresh[0] == b:
+		q.lead += q.popFresh().cost()
+	default:
+		q.backlog.take(b)
+		q.lead -= b.cost()
 	}
-	if q.fresh[0], q.signed = nil, max(0, q.signed-1); len(q.fresh) == 1 {
-		q.fresh = q.fresh[:0] // keeps the array
-	} else {
-		q.fresh = q.fresh[1:]
+	if len(q.fresh) == 0 {
+		q.lead = max(q.lead, 0) // neither side saves up turns that it had no use for
 	}
+	if q.backlog.empty() {
+		q.lead = 0
+	}
+}
+
+func (q *queue) popFresh() *batch {
+	q.signed = max(0, q.signed-1)
+	return q.fresh.pop()
+}
+
+// age moves the batches that are no longer new to the backlog.
+func (q *queue) age(now time.Duration) {
+	for len(q.fresh) > 0 && now-q.fresh[0].began > newFor {
+		q.backlog.push(q.popFresh())
+	}
+}
+
+func (q *queue) all() []*batch { return slices.Concat(line(q.again), q.backlog.all(), q.fresh) }
+
+func (q *queue) hasUnsigned() bool { return q.signed < len(q.fresh) }
+
+// nextUnsigned returns each new batch once, for signing ahead, but none that may yet be joined to others.
+func (q *queue) nextUnsigned() *batch {
+	for q.hasUnsigned() {
+		if q.signed++; q.fresh[q.signed-1].full {
+			return q.fresh[q.signed-1]
+		}
+	}
+	return nil
+}
+
+func (q *queue) pushFresh(b *batch) {
+	q.fresh = append(q.fresh, b)
+	q.batches, q.writes = q.batches+1, q.writes+len(b.writes)
+}
+
+func (q *queue) pushAgain(b *batch) {
+	heap.Push(&q.again, b)
+	q.batches, q.writes = q.batches+1, q.writes+len(b.writes)
 }
 
 func (q *queue) drop(unwanted func(*batch) bool) {
@@ -63,8 +98,29 @@ func (q *queue) drop(unwanted func(*batch) bool) {
 			q.signed--
 		}
 	}
-	q.again, q.fresh = slices.DeleteFunc(q.again, unwanted), slices.DeleteFunc(q.fresh, unwanted)
+	counted := func(b *batch) bool {
+		if !unwanted(b) {
+			return false
+		}
+		q.batches, q.writes = q.batches-1, q.writes-len(b.writes)
+		return true
+	}
+	q.again, q.fresh = slices.DeleteFunc(q.again, counted), slices.DeleteFunc(q.fresh, counted)
+	q.backlog.drop(counted)
 	heap.Init(&q.again)
+}
+
+// line is batches, oldest first.
+type line []*batch
+
+func (l *line) pop() *batch {
+	b := (*l)[0]
+	if (*l)[0] = nil; len(*l) == 1 {
+		*l = (*l)[:0] // keeps the array
+	} else {
+		*l = (*l)[1:]
+	}
+	return b
 }
 
 // byOrder is a heap.Interface.

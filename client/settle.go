@@ -34,7 +34,8 @@ func (b *batch) answered(a answer) {
 }
 
 func (b *batch) receive(a answer) {
-	saved, reply, err := b.check(a)
+	var room [1]protocol.Result
+	saved, reply, err := b.check(a, room[:0])
 	if errors.Is(err, receipt.ErrUnknownSet) {
 		b.writer.client.background.Go(func() { b.receiveWithLineage(a) })
 		return
@@ -46,14 +47,14 @@ func (b *batch) receiveWithLineage(a answer) {
 	var saved []Saved
 	var reply protocol.WriteReply
 	err := b.link.withLineage(b.writer.client.life, func() (err error) {
-		saved, reply, err = b.check(a)
+		saved, reply, err = b.check(a, nil)
 		return err
 	})
 	b.conclude(saved, &reply, err)
 }
 
-func (b *batch) check(a answer) (saved []Saved, reply protocol.WriteReply, err error) {
-	if reply, err = protocol.ParseWriteReply(a.body); err == nil {
+func (b *batch) check(a answer, room []protocol.Result) (saved []Saved, reply protocol.WriteReply, err error) {
+	if reply, err = protocol.ParseWriteReplyIn(room, a.body); err == nil {
 		saved, err = b.verify(&reply, a.certificate)
 	}
 	return saved, reply, err
@@ -74,11 +75,12 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 		return nil, fmt.Errorf("it has %d results for %d writes", len(reply.Results), len(b.writes))
 	}
 	c := b.writer.client
+	checker := checkers.Get().(*merkle.Checker)
+	defer checkers.Put(checker)
 	var (
 		saved   = make([]Saved, len(b.writes))
-		leaves  = make([]merkle.Hash, 0, len(b.writes))
 		scratch = make([]byte, 0, 512)
-		shared  *proof
+		leaves  []merkle.Hash // of the writes that share the reply's proof
 		first   uint64
 	)
 	for i := range reply.Results {
@@ -86,44 +88,46 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 		if result.Outcome > protocol.Duplicate {
 			continue
 		}
-		if shared == nil {
-			if certificate == nil {
-				return nil, errors.New("the certificate is missing")
-			}
-			if err := c.verifier.check(certificate); err != nil {
-				return nil, err
-			}
-			shared = &proof{verifier: c.verifier, certificate: certificate.Certificate}
+		if certificate == nil {
+			return nil, errors.New("the certificate is missing")
+		}
+		if err := c.verifier.check(certificate); err != nil {
+			return nil, err
 		}
 		header, rest, err := entry.ParseHeader(result.Header)
 		if err != nil || len(rest) > 0 || header.Member != c.profile.Name {
 			return nil, fmt.Errorf("the entry at position %d is not this member's write", result.Position)
 		}
 		scratch = append(append(scratch[:0], result.Header...), body...)
-		leaf, duplicate := merkle.LeafHash(scratch), result.Outcome == protocol.Duplicate
-		if duplicate {
-			if err := merkle.CheckInclusion(leaf, result.Position, certificate.Size, result.Path, certificate.Root); err != nil {
+		leaf, s := merkle.LeafHash(scratch), &saved[i]
+		*s = Saved{
+			Position: result.Position, Time: header.Time, Duplicate: result.Outcome == protocol.Duplicate,
+			header: result.Header, body: body, path: result.Path, verifier: c.verifier, certificate: certificate.Certificate,
+		}
+		switch {
+		case !s.Duplicate && len(saved) == 1:
+			s.path = reply.Proof
+			fallthrough
+		case s.Duplicate:
+			if err := checker.Inclusion(leaf, s.Position, certificate.Size, s.path, certificate.Root); err != nil {
 				return nil, err
 			}
-		} else {
-			if len(leaves) == 0 {
-				first = result.Position
-			}
-			if result.Position != first+uint64(len(leaves)) {
-				return nil, errors.New("the positions of a request are not consecutive")
-			}
+		case leaves == nil:
+			first, leaves = s.Position, append(make([]merkle.Hash, 0, len(saved)-i), leaf)
+		case s.Position == first+uint64(len(leaves)):
 			leaves = append(leaves, leaf)
-		}
-		saved[i] = Saved{
-			Position: result.Position, Time: header.Time, Duplicate: duplicate,
-			header: result.Header, body: body, path: result.Path, proof: shared,
+		default:
+			return nil, errors.New("the positions of a request are not consecutive")
 		}
 	}
-	var err error
-	if len(leaves) > 0 {
-		checker := checkers.Get().(*merkle.Checker)
-		defer checkers.Put(checker)
-		shared.span, err = checker.Range(first, leaves, certificate.Size, reply.Proof, certificate.Root)
+	if leaves == nil {
+		return saved, nil
+	}
+	span, err := checker.Range(first, leaves, certificate.Size, reply.Proof, certificate.Root)
+	for i := range saved {
+		if !saved[i].Duplicate {
+			saved[i].span = span
+		}
 	}
 	return saved, err
 }
@@ -256,21 +260,11 @@ func (b *batch) forbiddenTooLong() bool {
 
 // succeed acts on a flight that has a result for every write.
 func (w *writer) succeed(b *batch) {
-	w.widen(b)
-	if b.round == w.round {
+	if b.round == w.round { // else its wait tells of a failure or an election, not of a queue
+		now := w.client.elapsed()
+		w.window.answered(b.cost(), b.flying, now-b.left, now)
 		w.pause, w.holdup = 0, nil
 	}
-}
-
-// widen grows the window after a success: gently while the leader is near its limit, and threefold each
-// round trip once it has not said "busy" for a while. A stall shrinks the window to one request, and
-// gentle growth would then leave a backlog waiting for seconds at a leader that has room.
-func (w *writer) widen(b *batch) {
-	gain := b.cost() / 8
-	if w.window < maxWindow && w.client.elapsed()-w.busyAt > longestPause {
-		gain = 2 * b.cost()
-	}
-	w.window = min(maxWindow, w.window+gain)
 }
 
 // backOff pauses all sending after a flight has failed. A new entry node ends the pause.
@@ -280,7 +274,7 @@ func (w *writer) backOff(b *batch, cause *Error, busy bool) {
 	}
 	w.round++
 	if busy {
-		w.window, w.busyAt = min(w.window, w.flying+b.cost())/2, w.client.elapsed()
+		w.window.busy(w.flying+b.cost(), w.client.elapsed())
 	}
 	w.pause, w.holdup = min(max(2*w.pause, firstPause), longestPause), cause
 	w.pausedUntil = w.client.elapsed() + w.pause/2 + rand.N(w.pause/2)

@@ -6,14 +6,14 @@ import (
 	"tidewater.example/tidewater/entry"
 )
 
-// sign completes a request, of which only the expiry is set.
-func (w *writer) sign(request *entry.Request, writes []*pending) {
+// sign completes a request, of which only the expiry is set. Its bodies go in room if they fit.
+func (w *writer) sign(request *entry.Request, writes []*pending, room [][]byte) {
 	profile := w.client.profile
 	key, number := profile.WriterKey, profile.WriterKeyNumber
 	if writes[0].governing {
 		key, number = profile.GovernanceKey, profile.GovernanceKeyNumber
 	}
-	request.Member, request.Key, request.Bodies = profile.Name, number, make([][]byte, len(writes))
+	request.Member, request.Key, request.Bodies = profile.Name, number, slices.Grow(room, len(writes))[:len(writes)]
 	for i, p := range writes {
 		request.Bodies[i] = p.body
 	}
@@ -33,9 +33,12 @@ func (w *writer) signAhead() (signed bool) {
 		return false
 	}
 	b := w.queue.nextUnsigned()
+	if b == nil {
+		return false
+	}
 	request, writes := &entry.Request{Expiry: b.expiry(w.lastEntry.time())}, slices.Clone(b.writes)
 	w.mu.Unlock()
-	w.sign(request, writes)
+	w.sign(request, writes, nil)
 	w.mu.Lock()
 	if b.link == nil { // else it has left without waiting for this
 		b.request = request

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,7 +23,13 @@ type verifier struct {
 	trust atomic.Pointer[receipt.Trust]
 
 	mu     sync.Mutex
-	recent [251]*certified // by size, modulo a prime so that batches of any regular length spread
+	recent [251]*certified                       // by size, modulo a prime so that batches of any regular length spread
+	parsed [251]atomic.Pointer[certificateFrame] // by hash
+}
+
+type certificateFrame struct {
+	body []byte
+	*certified
 }
 
 // certified is a certificate that may not have been checked yet.
@@ -55,6 +63,21 @@ func (v *verifier) intern(c *entry.Certificate) *certified {
 		*slot = &certified{Certificate: c}
 	}
 	return *slot
+}
+
+// parse is intern for the body of a frame. Every connection brings the same ones, so each is parsed once.
+func (v *verifier) parse(body []byte) (*certified, error) {
+	slot := &v.parsed[maphash.Bytes(hashSeed, body)%uint64(len(v.parsed))]
+	if known := slot.Load(); known != nil && bytes.Equal(known.body, body) {
+		return known.certified, nil
+	}
+	c, err := protocol.ParseCertificate(body)
+	if err != nil {
+		return nil, err
+	}
+	known := &certificateFrame{body, v.intern(c)}
+	slot.Store(known)
+	return known.certified, nil
 }
 
 func (v *verifier) check(c *certified) error {

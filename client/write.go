@@ -1,7 +1,6 @@
 package client
 
 import (
-	"container/list"
 	"context"
 	"slices"
 	"time"
@@ -18,42 +17,41 @@ type Saved struct {
 	Duplicate bool // an earlier copy had been saved, perhaps one that this very call sent
 
 	header, body []byte
-	path         []merkle.Hash // of a duplicate
-	proof        *proof
-}
-
-// proof is what the saved writes of one reply have in common.
-type proof struct {
-	verifier    *verifier
-	certificate *entry.Certificate
-	span        *merkle.Range
+	path         []merkle.Hash // unless span has it
+	verifier     *verifier
+	certificate  *entry.Certificate
+	span         *merkle.Range // of the writes that its request saved, if they are several
 }
 
 // Receipt returns the write's receipt, which verifies offline from the genesis alone.
 func (s *Saved) Receipt() *receipt.Receipt {
 	path := s.path
-	if !s.Duplicate {
-		path = s.proof.span.Path(s.Position)
+	if s.span != nil {
+		path = s.span.Path(s.Position)
 	}
 	return &receipt.Receipt{
 		Position: s.Position, Entry: slices.Concat(s.header, s.body), Path: path,
-		Certificate: s.proof.certificate, Lineage: s.proof.verifier.trust.Load().Lineage(),
+		Certificate: s.certificate, Lineage: s.verifier.trust.Load().Lineage(),
 	}
 }
 
 // submission is one call of Submit.
 type submission struct {
 	ctx      context.Context
-	deadline time.Duration // by Client.elapsed; 0 if the context has its own
+	began    time.Duration // by Client.elapsed
+	timed    bool          // the client's Timeout applies, since the context has no deadline
 	done     func(index int, saved *Saved, err error)
 	attended bool // its caller waits, and sees for itself when the context ends
 	writes   []pending
-	oneWrite [1]pending // room for the usual case
+
+	// Room for the usual case.
+	oneWrite   [1]pending
+	firstBatch batch
 
 	// Guarded by writer.mu.
-	unfinished int
-	place      *list.Element // in patience.timed
-	unwatch    func() bool
+	unfinished   int
+	older, newer *submission // in patience
+	unwatch      func() bool
 }
 
 // pending is a write that awaits its result.
@@ -101,9 +99,8 @@ func (c *Client) Submit(ctx context.Context, writes []entry.Write, done func(ind
 }
 
 func (c *Client) submit(s *submission, writes []entry.Write) {
-	if _, bounded := s.ctx.Deadline(); !bounded {
-		s.deadline = c.elapsed() + c.options.Timeout
-	}
+	_, bounded := s.ctx.Deadline()
+	s.began, s.timed = c.elapsed(), !bounded
 	size := 0
 	for i := range writes {
 		size += 16 + len(writes[i].Document) + len(writes[i].Ref) + len(writes[i].Payload)

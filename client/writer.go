@@ -11,14 +11,6 @@ import (
 )
 
 const (
-	// requestLifetime is the longest, in ledger time, that a copy that got no answer may still be saved.
-	requestLifetime = 30 * time.Second
-
-	// A write's cost is its size plus writeCost, so that one figure bounds both bytes and numbers.
-	writeCost  = 512
-	maxPending = 128 << 20 // past this, new writes fail at once
-	maxWindow  = 48 << 20  // of writes in flight; if they are small, about what a leader lets one member queue
-
 	// With crowd requests in flight, a batch that is not full waits up to linger for company.
 	crowd  = 16
 	linger = time.Millisecond
@@ -29,32 +21,9 @@ const (
 	firstPause   = 4 * time.Millisecond
 	longestPause = 250 * time.Millisecond
 	maxSigners   = 8
+	// A signer takes up to this many requests of a long queue at a time, which share a lock and a packet.
+	longestRun = 16
 )
-
-// batch is one attempt to send some writes as a request. It does not change once it is in flight.
-type batch struct {
-	writer  *writer
-	order   uint64
-	began   time.Duration // by Client.elapsed, when its first write was submitted
-	writes  []*pending
-	bytes   int
-	full    bool           // it takes no more writes
-	request *entry.Request // signed ahead or for an earlier attempt, or else once it is sent
-
-	link  *link
-	round uint64 // writer.round when it left
-	place int    // in writer.flights, counted from 1; 0 if it is not in flight
-
-	oneWrite [1]*pending // room for writes, if each is signed alone
-}
-
-func (b *batch) cost() int { return b.bytes + writeCost*len(b.writes) }
-
-// expiry runs from when the writes were submitted, since after an outage the leader takes the earliest first.
-// The oldest are still left two thirds of a lifetime.
-func (b *batch) expiry(now entry.Time) entry.Time {
-	return now.Add(requestLifetime - min(b.writer.client.elapsed()-b.began, requestLifetime/3))
-}
 
 // writer queues writes, and has them signed and sent to the entry node until each has a result.
 type writer struct {
@@ -72,16 +41,15 @@ type writer struct {
 	lastEntry *node // whose word on the ledger's time serves while there is none
 	queue     queue
 	patience  patience
+	overflow  overflow
+	window    window
 	flights   []*batch // in no order
 	orders    uint64
 	pending   int // the cost of all unfinished writes
 	flying    int // the cost of the flights
 	lastSent  time.Duration
 
-	// A node's "busy" halves the window and success widens it, so overload causes few resends. All
-	// failures of one round count as one.
-	window      int
-	busyAt      time.Duration
+	// All failures of one round count as one.
 	round       uint64
 	pause       time.Duration
 	pausedUntil time.Duration
@@ -91,7 +59,7 @@ type writer struct {
 }
 
 func (w *writer) start(c *Client) {
-	w.client, w.work.L, w.window = c, &w.mu, maxWindow
+	w.client, w.work.L = c, &w.mu
 	w.helpers.start = c.background.Go
 	w.alarm = time.AfterFunc(time.Hour, func() {
 		w.mu.Lock()
@@ -109,63 +77,29 @@ func (w *writer) accept(s *submission) (refusal *Error) {
 	switch {
 	case w.stopped:
 		refusal = errClosed()
-	case w.pending > maxPending:
-		refusal = errorf(NotNow, RuleBusy, "this client has too many writes waiting")
+	case !w.makeRoom(s):
+		refusal = errFull()
 	default:
-		if w.enqueue(s); w.queue.len() == 1 && len(w.flights) < crowd {
+		if w.enqueue(s); w.queue.batches == 1 && len(w.flights) < crowd {
 			own = w.takeOff()
 		}
 		w.rouse()
 	}
 	w.mu.Unlock()
 	if own != nil {
+		w.complete(own)
 		w.send(own)
 	}
 	return refusal
 }
 
-func (w *writer) enqueue(s *submission) {
-	writes, open := s.writes, w.queue.newest()
-	if open != nil {
-		// Writes that were submitted together stay together.
-		bytes := open.bytes
-		for i := range writes {
-			bytes += len(writes[i].body)
-		}
-		open.full = open.full || len(open.writes)+len(writes) > w.client.options.MaxBatch || bytes > entry.MaxRequestSize
-	}
-	for i := range writes {
-		p := &writes[i]
-		if p.finished {
-			continue
-		}
-		alone := len(p.body) > entry.MaxBatchedBodySize
-		if open == nil || open.full || alone || open.writes[0].governing != p.governing || open.bytes+len(p.body) > entry.MaxRequestSize {
-			if open != nil {
-				open.full = true
-			}
-			w.orders++
-			open = &batch{writer: w, order: w.orders, began: w.client.elapsed()}
-			open.writes = slices.Grow(open.oneWrite[:0], min(len(writes)-i, w.client.options.MaxBatch))
-			w.queue.pushFresh(open)
-		}
-		open.writes, open.bytes = append(open.writes, p), open.bytes+len(p.body)
-		open.full = alone || len(open.writes) == w.client.options.MaxBatch
-		w.pending += len(p.body) + writeCost
-		s.unfinished++
-	}
-	if s.unfinished > 0 {
-		w.watch(s)
-	}
-}
-
 // ready tells whether the head of the queue may leave, and sets the alarm if only time is lacking.
 func (w *writer) ready() bool {
-	if w.queue.len() == 0 || w.entry == nil || w.stopped || w.flying > 0 && w.flying >= w.window {
+	if w.queue.batches == 0 || w.entry == nil || w.stopped || w.flying > 0 && w.flying >= w.window.size {
 		return false
 	}
 	at := w.pausedUntil
-	if !w.queue.first().full && len(w.flights) >= crowd {
+	if len(w.flights) >= crowd && w.queue.writes < w.client.options.MaxBatch && !w.queue.first().full {
 		at = max(at, w.lastSent+linger)
 	}
 	if at == 0 {
@@ -202,19 +136,37 @@ func (w *writer) addSigner() {
 }
 
 func (w *writer) runSigner() {
+	run := make([]*batch, 0, longestRun)
 	w.mu.Lock()
 	for !w.stopped {
-		if b := w.takeOff(); b != nil {
-			if b.request.Bodies == nil { // else there is too little work to share, and signers would only queue for locks
-				w.rouse()
+		run = run[:0]
+		writes, unsigned := 0, false
+		for most := min(longestRun, 1+w.queue.batches/2); writes < most; {
+			b := w.takeOff()
+			if b == nil {
+				break
 			}
-			w.mu.Unlock()
-			w.send(b)
-			w.mu.Lock()
-		} else if !w.signAhead() {
-			w.idle++
-			w.work.Wait()
+			run, writes, unsigned = append(run, b), writes+len(b.writes), unsigned || b.request.Bodies == nil
 		}
+		if len(run) == 0 {
+			if !w.signAhead() {
+				w.idle++
+				w.work.Wait()
+			}
+			continue
+		}
+		if unsigned { // else there is too little work to share, and signers would only queue for locks
+			w.rouse()
+		}
+		w.mu.Unlock()
+		for _, b := range run {
+			w.complete(b)
+		}
+		for _, b := range run {
+			w.send(b)
+		}
+		clear(run)
+		w.mu.Lock()
 	}
 	w.mu.Unlock()
 }
@@ -222,43 +174,38 @@ func (w *writer) runSigner() {
 // takeOff moves the head of the queue into flight. From here on its writes count as sent.
 func (w *writer) takeOff() *batch {
 	for w.ready() {
-		b := w.queue.first()
-		if b.link = w.entry.pick(); b.link == nil {
-			return nil // the network is about to say that this node has gone
+		elapsed := w.client.elapsed()
+		l := w.entry.pickToWrite(elapsed)
+		if l == nil {
+			return nil // the network is about to say that this node has gone, or that it has another link
 		}
-		w.queue.dropFirst()
-		if b.dropFinished(); len(b.writes) == 0 {
+		b := w.gather()
+		if len(b.writes) == 0 {
 			continue
 		}
-		now := w.entry.time()
-		if b.request == nil || b.request.Expiry < now.Add(requestLifetime/2) {
-			b.request = &entry.Request{Expiry: b.expiry(now)}
+		if now := w.entry.time(); b.request == nil || b.request.Expiry < now.Add(requestLifetime/2) {
+			b.request, b.ownRequest.Expiry = &b.ownRequest, b.expiry(now)
 		}
 		for _, p := range b.writes {
 			p.unanswered, p.until = p.unanswered+1, max(p.until, b.request.Expiry)
 		}
-		w.flights, w.flying, w.lastSent = append(w.flights, b), w.flying+b.cost(), w.client.elapsed()
-		b.round, b.place = w.round, len(w.flights)
-		b.link.node.owed.Add(1)
+		w.flights, w.flying, w.lastSent = append(w.flights, b), w.flying+b.cost(), elapsed
+		b.link, b.round, b.left, b.flying, b.place = l, w.round, elapsed, w.flying, len(w.flights)
+		l.load += b.wireBytes()
+		l.node.owed.Add(1)
 		return b
 	}
 	return nil
 }
 
-func (b *batch) dropFinished() {
-	b.writes = slices.DeleteFunc(b.writes, func(p *pending) bool {
-		if p.finished {
-			b.bytes, b.request = b.bytes-len(p.body), nil
-		}
-		return p.finished
-	})
+// complete signs a flight, unless an earlier signature still serves.
+func (w *writer) complete(b *batch) {
+	if b.request.Bodies == nil {
+		w.sign(b.request, b.writes, b.oneBody[:0])
+	}
 }
 
-// send signs a flight, unless an earlier signature still serves, and sends it.
 func (w *writer) send(b *batch) {
-	if b.request.Bodies == nil {
-		w.sign(b.request, b.writes)
-	}
 	b.link.askOnce(protocol.KindAbridge, &b.link.abridged)
 	if _, err := b.link.send(protocol.KindWrite, b.request, openCall{waiter: b}); err != nil {
 		w.failed(b, err, true)
@@ -270,6 +217,7 @@ func (w *writer) land(b *batch) bool {
 	if b.place == 0 {
 		return false
 	}
+	b.link.load -= b.wireBytes()
 	b.link.node.owed.Add(-1)
 	last := len(w.flights) - 1
 	moved := w.flights[last]
@@ -289,6 +237,12 @@ func (w *writer) requeue(b *batch, writes []*pending, request *entry.Request) {
 	w.queue.pushAgain(again)
 }
 
+func (w *writer) setPath(path time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.window.path = path
+}
+
 // redirect names the entry node, or nil. Writes in flight to the lost nodes are sent again at once, without
 // waiting for an answer that may never come.
 func (w *writer) redirect(entry *node, lost []*node) {
@@ -299,7 +253,8 @@ func (w *writer) redirect(entry *node, lost []*node) {
 	}
 	w.round++
 	w.lastEntry = entry
-	w.window, w.pause, w.pausedUntil, w.holdup = maxWindow, 0, 0, nil
+	w.window.reset()
+	w.pause, w.pausedUntil, w.holdup = 0, 0, nil
 	for _, b := range slices.Backward(w.flights) {
 		if slices.Contains(lost, b.link.node) && w.land(b) {
 			w.requeue(b, b.writes, nil)

@@ -44,7 +44,12 @@ func (q *Request) BodyHashes() []merkle.Hash {
 
 // Sign sets the signature.
 func (q *Request) Sign(id ID, key *sig.PrivateKey) {
-	writes := merkle.RootOf(q.BodyHashes())
+	var writes merkle.Hash
+	if len(q.Bodies) == 1 {
+		writes = merkle.LeafHash(q.Bodies[0])
+	} else {
+		writes = merkle.RootOf(q.BodyHashes())
+	}
 	q.Signature = key.Sign(AppendRequestMessage(make([]byte, 0, 144), id, q.Member, q.Key, q.Expiry, writes))
 }
 

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/merkle"
 )
@@ -57,9 +59,14 @@ func (w *WriteReply) Append(b []byte) []byte {
 }
 
 // ParseWriteReply parses the reply to a KindWrite call. The result shares memory with b.
-func ParseWriteReply(b []byte) (WriteReply, error) {
+func ParseWriteReply(b []byte) (WriteReply, error) { return ParseWriteReplyIn([]Result{}, b) }
+
+// ParseWriteReplyIn is ParseWriteReply that puts the results in room, which is empty and zeroed, if they fit.
+func ParseWriteReplyIn(room []Result, b []byte) (WriteReply, error) {
 	r := entry.NewReader(b)
-	w := WriteReply{Size: r.Uint(), Time: r.Time(), Results: make([]Result, r.Count(entry.MaxWrites))}
+	w := WriteReply{Size: r.Uint(), Time: r.Time()}
+	count := r.Count(entry.MaxWrites)
+	w.Results = slices.Grow(room, count)[:count]
 	for i := range w.Results {
 		result := &w.Results[i]
 		result.Outcome = Outcome(r.Below(uint64(Unknown) + 1))

@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
@@ -40,7 +41,8 @@ func (t *stream) request(size int) []workload.Step {
 }
 
 func (s *session) submit(c *client.Client, stream *stream, steps []workload.Step, ticket load.Ticket) {
-	writes := make([]entry.Write, 0, 1)
+	var room [1]entry.Write
+	writes := slices.Grow(room[:0], len(steps))
 	for i := range steps {
 		writes = append(writes, steps[i].Write)
 	}

@@ -1,0 +1,189 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/trade"
+)
+
+// drainAt makes the leader save so many writes a second, in the order in which they come. It returns the longest
+// time for which a request has had to queue there.
+func (f *fakes) drainAt(rate int, seen func(entry.Write)) (longest *time.Duration) {
+	var free time.Time
+	longest = new(time.Duration)
+	f.change(func() {
+		f.onWrite = func(call *fakeCall, q *entry.Request) {
+			for _, body := range q.Bodies {
+				seen(must(entry.ParseWrite(body)))
+			}
+			wait := max(0, time.Until(free)) + time.Duration(len(q.Bodies))*time.Second/time.Duration(rate)
+			free, *longest = time.Now().Add(wait), max(*longest, wait)
+			time.AfterFunc(wait, func() { f.change(func() { call.answer(f.save(q)) }) })
+		}
+	})
+	return longest
+}
+
+func TestNewWritesPassABacklogThatStaysWithTheClient(t *testing.T) {
+	scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
+		const old, rate = 60_000, 10_000
+		f.elect("")
+		synctest.Wait()
+		var left atomic.Int64
+		left.Store(old)
+		for i := range old {
+			c.Submit(t.Context(), []entry.Write{record(i)}, func(_ int, _ *client.Saved, err error) {
+				if left.Add(-1); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(time.Minute)
+		queued := f.drainAt(rate, func(entry.Write) {})
+		f.elect("n2")
+		for i := range 10 {
+			if _, wait := save(t, c, record(old+i)); wait > 500*time.Millisecond {
+				t.Errorf("a new write waited %v", wait)
+			}
+		}
+		// A flood of new writes leaves the backlog half.
+		before := left.Load()
+		c.Submit(t.Context(), records(old + 30_000)[old+10:], func(int, *client.Saved, error) {})
+		time.Sleep(time.Second)
+		if drained := before - left.Load(); drained < rate*45/100 {
+			t.Errorf("beside a flood, %d of the backlog were saved in a second", drained)
+		}
+		time.Sleep(90_000 * time.Second / rate)
+		f.change(func() {
+			if left.Load() > 0 || *queued > 500*time.Millisecond {
+				t.Errorf("%d writes are left, and one queued at the node for %v", left.Load(), *queued)
+			}
+		})
+	})
+}
+
+func TestNoWritePassesAnEarlierOneOnItsDocument(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so one signer, whose requests arrive in the order in which they left
+	for seed := range uint64(3) {
+		scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
+			f.elect("")
+			synctest.Wait()
+			random, next := rand.New(rand.NewPCG(seed, 1)), map[string]uint64{}
+			var all sync.WaitGroup
+			submit := func(ctx context.Context, count int) {
+				var writes []entry.Write
+				for range count {
+					key := fmt.Sprint("key", random.IntN(1+random.IntN(40_000)))
+					next[key]++
+					writes = append(writes, trade.PutRecord(key, next[key], []byte("value"), false))
+				}
+				all.Add(count)
+				c.Submit(ctx, writes, func(int, *client.Saved, error) { all.Done() })
+			}
+			// Those that are given up must not cut the ties between the others.
+			doomed, cancel := context.WithCancel(t.Context())
+			for range 6000 {
+				submit(t.Context(), 1+random.IntN(2))
+				submit(doomed, 1)
+			}
+			time.Sleep(3 * time.Second)
+			cancel()
+			time.Sleep(time.Second)
+			last := map[string]uint64{}
+			f.drainAt(5000, func(w entry.Write) {
+				if w.Version <= last[w.Document] {
+					t.Errorf("seed %d: version %d of %s came after %d", seed, w.Version, w.Document, last[w.Document])
+				}
+				last[w.Document] = w.Version
+			})
+			f.elect("n2")
+			for range 1000 {
+				time.Sleep(time.Millisecond)
+				synctest.Wait()
+				submit(t.Context(), 1+random.IntN(2))
+			}
+			all.Wait()
+		})
+	}
+}
+
+func TestAFullClientKeepsRoomForNewWrites(t *testing.T) {
+	scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
+		f.elect("")
+		synctest.Wait()
+		old, giveUp := context.WithCancel(t.Context())
+		defer giveUp()
+		large := []entry.Write{{Op: 1, Payload: make([]byte, 60_000)}}
+		for range 2300 {
+			c.Submit(old, large, func(int, *client.Saved, error) {})
+		}
+		time.Sleep(time.Minute)
+
+		began := time.Now()
+		_, err := c.Write(t.Context(), record(1))
+		if wantError(t, err, client.NotNow, client.RuleBusy, false); time.Since(began) > 3*time.Second || errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("with no end to the outage, a new write ended after %v with %v", time.Since(began), err)
+		}
+		f.drainAt(20, func(entry.Write) {})
+		time.AfterFunc(time.Second, func() { f.elect("n2") })
+		if _, wait := save(t, c, record(1)); wait > 2*time.Second {
+			t.Errorf("a new write waited %v", wait)
+		}
+	})
+}
+
+func TestWindowFillsAPathThatNoDistanceExplains(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		f.onWrite = func(call *fakeCall, q *entry.Request) {
+			time.AfterFunc(300*time.Millisecond, func() { f.change(func() { call.answer(f.save(q)) }) }) // a slow disk
+		}
+		var all sync.WaitGroup
+		for first := 0; first < 40_000; first += 200 {
+			writes, began := make([]entry.Write, 200), time.Now()
+			for i := range writes {
+				writes[i] = record(first + i)
+			}
+			all.Add(len(writes))
+			c.Submit(t.Context(), writes, func(i int, _ *client.Saved, err error) {
+				defer all.Done()
+				if wait := time.Since(began); i == 0 && (err != nil || wait > 1500*time.Millisecond || first > 35_000 && wait > 310*time.Millisecond) {
+					t.Errorf("write %d waited %v: %v", first, wait, err)
+				}
+			})
+			time.Sleep(20 * time.Millisecond)
+		}
+		all.Wait()
+	})
+}
+
+func TestADistantNodeGetsConnectionsWhileTheRateNeedsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.roundTrip = farTrip
+		c := f.open("", client.Options{})
+		open := func() (count int) {
+			f.change(func() { count = f.serving })
+			return count
+		}
+		if save(t, c, record(-1)); open() != 3 {
+			t.Errorf("a lone write took %d connections", open())
+		}
+		if saveAll(t, c, records(20_000)); open() < 10 {
+			t.Errorf("a stream of writes got %d connections", open())
+		}
+		if time.Sleep(2 * time.Minute); open() != 3 {
+			t.Errorf("an idle client keeps %d connections", open())
+		}
+	})
+}

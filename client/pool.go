@@ -1,0 +1,119 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+)
+
+// TCP stops for a round trip at each lost packet, and then halves its rate. At 160 ms, with one packet lost in
+// 1,000, a connection carries only about 1.5 Mbit/s on time. So writes to a distant node are spread over as
+// many connections as keep each within what TCP sends even from a cold start.
+
+const (
+	// linkTurn is how long calls keep to one link, so that they and their answers share packets.
+	linkTurn = time.Millisecond
+	// distantTurn is that for writes to a distant node, where the answers of a turn also share a certificate.
+	distantTurn = 4 * time.Millisecond
+	linkShare   = 14 << 10 // bytes in flight: TCP's first window
+	maxLinks    = 64       // that a client opens by itself to one node
+	maxDials    = 32       // at once
+	linkIdle    = time.Minute
+)
+
+var errIdle = errors.New("it was no longer needed")
+
+// spread is how a node's links share the writes. It is guarded by writer.mu.
+type spread struct {
+	current *link
+	until   time.Duration
+	dials   int           // under way
+	restAt  time.Duration // no more are begun before this, after one has failed
+}
+
+// pick returns the link whose turn it is, or nil. No call waits for the pool to grow.
+func (n *node) pick() *link {
+	links := n.openLinks()
+	if len(links) == 0 {
+		return nil
+	}
+	if len(links) < n.client.options.Connections && n.filling.CompareAndSwap(false, true) {
+		go n.fill()
+	}
+	if len(links) == 1 {
+		return links[0]
+	}
+	return links[int64(n.client.elapsed()/linkTurn)%int64(len(links))]
+}
+
+// fill dials one link at a time, so that a new leader is not met by a storm of handshakes.
+func (n *node) fill() {
+	defer n.filling.Store(false)
+	// A node that takes no writes gets more links only as long as calls come its way.
+	for more := true; more && len(n.openLinks()) < n.client.options.Connections; more = n == n.client.network.entry.Load() {
+		if !n.addLink() {
+			n.client.sleep(longestRedial, n.life.Done())
+			return
+		}
+	}
+}
+
+func (n *node) addLink() bool {
+	if !n.client.network.enter() {
+		return false
+	}
+	defer n.client.background.Done()
+	_, err := n.dial()
+	return err == nil
+}
+
+// pickToWrite is pick for a write. At a distant node it takes the link that owes least, which is not one that has
+// just lost a packet. It returns nil too while all are overloaded and more are about to open. It needs writer.mu.
+func (n *node) pickToWrite(now time.Duration) *link {
+	l, s := n.pick(), &n.spread
+	if l == nil || !n.distant.Load() {
+		return l
+	}
+	if now < s.until && s.current.load < linkShare {
+		return s.current
+	}
+	links, load := n.openLinks(), 0
+	if len(links) == 0 {
+		return nil
+	}
+	for _, l := range links {
+		load += l.load
+	}
+	// Half as many again as are needed now, since dialling takes two round trips.
+	for wanted := min(maxLinks, 1+load*3/2/linkShare); load > 3*linkShare && len(links)+s.dials < wanted && s.dials < maxDials && now >= s.restAt; s.dials++ {
+		go n.widen()
+	}
+	// Rounding keeps light traffic on the first links, so that the others can close.
+	l = slices.MinFunc(links, func(a, b *link) int { return cmp.Compare(2*a.load/linkShare, 2*b.load/linkShare) })
+	if l.load > 8*linkShare && s.dials > 0 && s.restAt == 0 {
+		return nil
+	}
+	s.current, s.until = l, now+distantTurn
+	return l
+}
+
+func (n *node) widen() {
+	opened, w := n.addLink(), &n.client.writer
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if n.spread.dials, n.spread.restAt = n.spread.dials-1, 0; !opened {
+		n.spread.restAt = n.client.elapsed() + longestRedial
+	}
+	w.rouse()
+}
+
+// closeIdle runs once a tick, and ends the links that pickToWrite added and has not used for long. It needs network.mu.
+func (n *node) closeIdle() {
+	links := n.openLinks()
+	for _, l := range links[min(len(links), n.client.options.Connections):] {
+		if l.idleFor(tick) > linkIdle {
+			l.close(errIdle)
+		}
+	}
+}
