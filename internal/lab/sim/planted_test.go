@@ -82,7 +82,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// The leader never lowers its record of a follower.
 	{"stale-match", []edit{
-		inCore("progress.go", "p.match, p.stored = m.Size, m.Stored", ""),
+		inCore("resend.go", "p.match, p.stored = m.Size, m.Stored", ""),
 	}},
 	// Roots of earlier terms are signed.
 	{"sign-old-term", []edit{
@@ -158,8 +158,8 @@ var plantedBugs = []plantedBug{
 	}},
 	// The leader never goes around a relay.
 	{"relay-only", []edit{
-		inCore("relay.go", "relay == nil || c.clock.now < p.directUntil", "relay == nil"),
-		inCore("relay.go", "relay := c.pickRelay(party)", "var relay *progress\nif r := party[0].region; len(r) > 1 {\nrelay = r[0]\n}"),
+		inCore("relay.go", "relay == nil || r.clock.now < p.directUntil", "relay == nil"),
+		inCore("relay.go", "relay := r.pickRelay(party)", "var relay *progress\nif group := party[0].region; len(group) > 1 {\nrelay = group[0]\n}"),
 	}},
 	// A verdict names the last root entry, not the next.
 	{"verdict-last-root", []edit{

@@ -45,24 +45,21 @@ type Loaded struct {
 // A hole from damage is usually repaired sooner.
 const lackingAfter = 3
 
-func (c *Core) fetchFor(p *progress) {
+func (r *replicator) fetchFor(p *progress) {
 	f := Fetch{
-		From: p.next, End: c.commit, MaxBytes: c.limits.messageBytes(p.windowBytes),
-		follower: p.name, term: c.term, epoch: p.epoch, inFlight: p.windowBytes, limits: c.limits,
+		From: p.next, End: r.commit, MaxBytes: r.limits.messageBytes(p.windowBytes),
+		follower: p.name, term: r.term, epoch: p.epoch, inFlight: p.windowBytes, limits: r.limits,
 	}
-	if c.awaitsSnapshot(p) {
+	if r.host.awaitsSnapshot(p) {
 		f.limits.WindowBytes = 0 // one message
 	}
-	p.fetching, c.effects.Fetch = true, append(c.effects.Fetch, f)
+	p.fetching = true
+	r.host.fetch(f)
 }
 
-// Fetched takes the answer to one of Effects.Fetch.
-func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
-	c.clock.advance(now)
-	if c.leading == nil || f.term != c.term {
-		return
-	}
-	p := c.leading.byName[f.follower]
+func (r *replicator) fetched(now head, f Fetch, loaded Loaded) {
+	r.head = now
+	p := r.byName[f.follower]
 	if p == nil || p.epoch != f.epoch {
 		return
 	}
@@ -70,22 +67,22 @@ func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
 		return // it has had those entries together with a neighbour
 	}
 	if loaded.Err == nil {
-		if c.sendEntries(p, loaded); c.awaitsSnapshot(p) {
-			p.pausedUntil = c.clock.now + c.timing.ElectionTimeout/2
+		if r.sendEntries(p, loaded); r.host.awaitsSnapshot(p) {
+			p.pausedUntil = r.clock.now + r.timing.ElectionTimeout/2
 			return
 		}
 		for next := loaded.Next; next != nil; next = next.Next {
-			c.sendEntries(p, *next)
+			r.sendEntries(p, *next)
 		}
 		return
 	}
-	p.pausedUntil = c.clock.now + c.timing.ElectionTimeout/2
+	p.pausedUntil = r.clock.now + r.timing.ElectionTimeout/2
 	if loaded.Resume > p.match {
 		// A follower vouches only for what it knows to be committed, and may hold far more. If it has all that
 		// this node lacks, it now learns so. If not, it stays silent: it never rejects epoch 0.
-		c.send(p.name, &Message{Kind: KindAppend, Size: loaded.Resume, Tree: loaded.After})
+		r.host.send(p.name, &Message{Kind: KindAppend, Size: loaded.Resume, Tree: loaded.After})
 	}
 	if p.failedLoads++; p.failedLoads == lackingAfter {
-		c.eventf("%s needs a snapshot, or another leader: cannot read from position %d: %v", p.name, f.From, loaded.Err)
+		r.host.eventf("%s needs a snapshot, or another leader: cannot read from position %d: %v", p.name, f.From, loaded.Err)
 	}
 }

@@ -19,7 +19,7 @@ type gap struct {
 }
 
 // gapPatience is far more than one message takes to pass a relay.
-func (c *Core) gapPatience() time.Duration { return 4 * c.timing.Heartbeat }
+func gapPatience(t Timing) time.Duration { return 4 * t.Heartbeat }
 
 // keepEarly tells whether an append comes too soon, and has been kept. Before the first append of a term has fitted,
 // a gap is the leader's wrong guess, and it must hear of that at once.
@@ -57,7 +57,7 @@ func (c *Core) closeGap() {
 // watchGap rejects the appends behind a gap that has stopped closing.
 func (c *Core) watchGap() {
 	f := c.following
-	if len(f.gap.appends) == 0 || !c.clock.due(f.gap.movedAt+c.gapPatience()) {
+	if len(f.gap.appends) == 0 || !c.clock.due(f.gap.movedAt+gapPatience(c.timing)) {
 		return
 	}
 	for _, m := range f.gap.appends {

@@ -17,14 +17,9 @@ var (
 
 // leadership is the state of one term's leader.
 type leadership struct {
-	began   uint64 // the log's size when the term was won
-	beganAt time.Duration
-
-	roster    *governance.Roster // that followers was made from
-	followers []*progress        // in the directory's order, so that a seed replays exactly
-	byName    map[string]*progress
-	regions   []region
-	epoch     uint64 // rises whenever any follower's stream steps back
+	replicator
+	began  uint64             // the log's size when the term was won
+	roster *governance.Roster // that followers was made from
 
 	sealed     uint64 // the end of the last root entry
 	sealedRoot merkle.Hash
@@ -32,10 +27,7 @@ type leadership struct {
 	snapshot   bool          // the next root entry should be a snapshot point
 	snapshotAt time.Duration // the earliest for the next
 
-	// Every direct append carries the round, and every ack the highest that its sender has seen. A new
-	// round is a heartbeat, and also what a read waits for.
-	round       uint64
-	roundAt     time.Duration
+	roundAt     time.Duration // when the last round for reads began
 	heartbeatAt time.Duration
 	asks        []ask
 
@@ -48,7 +40,7 @@ type leadership struct {
 
 func (c *Core) becomeLeader() {
 	c.role, c.election.votes, c.standing.hadLeader = Leader, nil, true
-	c.leading = &leadership{epoch: 1, began: c.log.Size(), beganAt: c.clock.now, restUntil: map[passCause]time.Duration{}}
+	c.leading = &leadership{replicator: c.newReplicator(), began: c.log.Size(), restUntil: map[passCause]time.Duration{}}
 	c.eventf("leading term %d, from position %d", c.term, c.log.Size())
 	c.reads.askAgain()
 	c.trackFollowers()
@@ -90,7 +82,7 @@ func (c *Core) lead() {
 	c.trackFollowers()
 	c.seal()
 	c.serveReads()
-	c.replicate()
+	l.replicate(c.head())
 	c.passSignatures()
 	c.passLead()
 }
@@ -102,11 +94,9 @@ func (c *Core) heartbeat() {
 	if !c.checkQuorum() {
 		return
 	}
-	l.round++
-	c.findRegions()
+	l.findRegions(c.near)
+	l.beat()
 	for _, p := range l.followers {
-		p.certified = p.commit // the certificate may have been lost
-		p.beatDue, p.probeDue = true, p.probeDue || p.said < p.next && c.clock.since(p.sentAt) >= c.timing.Heartbeat/2
 		c.checkPace(p)
 	}
 	c.compareClocks()

@@ -54,7 +54,7 @@ func (c *Core) LinkUp(name string) {
 	}
 	if c.leading != nil {
 		if p := c.leading.byName[name]; p != nil {
-			c.relinked(p)
+			c.leading.relinked(p)
 		}
 	}
 	if c.following != nil && c.following.leader == name {

@@ -87,7 +87,7 @@ func (c *Core) trackFollowers() {
 		p.voter, p.retired = voter, node.Role == governance.Retired
 		l.followers, l.byName[p.name] = append(l.followers, p), p
 	}
-	c.findRegions()
+	l.findRegions(c.near)
 }
 
 func (c *Core) onAck(from string, m *Message) {
@@ -112,69 +112,10 @@ func (c *Core) onAck(from string, m *Message) {
 		p.nonce, p.nonceWaits, p.nonceEnd = m.Nonce, true, 0
 	}
 
-	if m.Epoch >= p.epoch {
-		c.onRejection(p, m)
-	}
-	if m.Size > p.match {
-		p.match, p.matchedAt, p.passedAt = m.Size, c.clock.now, 0
-	}
-	p.said, p.stored = m.Size, max(p.stored, m.Stored)
-	if p.match > p.next {
-		c.restartAt(p, p.match)
-	}
-	for len(p.window) > 0 && p.window[0].end <= p.stored {
-		p.windowBytes -= p.window[0].bytes
-		p.window, p.storedAt = p.window[1:], c.clock.now
-	}
-
+	c.leading.acknowledged(p, m)
 	c.onSignatures(m)
 	if m.Certificate != nil {
 		c.onCertificate(m)
-	}
-}
-
-func (c *Core) onRejection(p *progress, m *Message) {
-	switch {
-	case m.Refusal != NotRefused:
-		p.pausedUntil = c.clock.now + c.timing.Heartbeat
-		fallthrough
-	case m.Direct:
-		p.directUntil = max(p.directUntil, c.clock.now+2*c.timing.Heartbeat+p.link.roundTrip)
-	case p.owedByRelay() && m.Confirmed && p.storedAt > 0:
-		c.blameRelay(p)
-	}
-	// Unlike in Raft this may lower the record: the node may have come back with less.
-	p.match, p.stored = m.Size, m.Stored
-	c.resend(p)
-}
-
-// resend steps back to what a follower is known to hold. If it missed entries as a relay, so did its neighbours.
-func (c *Core) resend(p *progress) {
-	c.restartAt(p, p.match)
-	for _, q := range p.region {
-		if q.via == p && q.owedByRelay() && q.viaEnd > p.match {
-			p.failedAt = c.clock.now
-			c.restartAt(q, q.match)
-		}
-	}
-}
-
-func (c *Core) restartAt(p *progress, size uint64) {
-	c.leading.epoch++
-	p.epoch, p.next, p.nextTree, p.certified = c.leading.epoch, size, merkle.Hash{}, p.commit
-	p.window, p.windowBytes = nil, 0
-	p.fetching, p.failedLoads = false, 0
-	p.via, p.passedAt = nil, 0
-}
-
-// relinked is for a new connection to a follower. Messages on the last one may have been lost.
-func (c *Core) relinked(p *progress) {
-	p.beatDue, p.probeDue, p.certified = true, true, p.commit
-	if len(p.window) > 0 && p.heardAt > 0 && c.log.Size()-p.next >= manyEntries {
-		// What was in flight is probably lost, and the follower would check all that came after
-		// the gap before it rejected it.
-		p.match = p.stored
-		c.resend(p)
 	}
 }
 

@@ -39,25 +39,24 @@ func (c *Core) nearerThan(name string) (near []string) {
 }
 
 // findRegions groups the far voters. Two share a region only if each says that the other is near.
-func (c *Core) findRegions() {
-	l := c.leading
-	l.regions = nil
-	for _, p := range l.followers {
-		if p.region = nil; !p.voter || !c.far(p.name) {
+func (r *replicator) findRegions(near map[string][]string) {
+	r.regions = nil
+	for _, p := range r.followers {
+		if p.region = nil; !p.voter || p.link.roundTrip < leastFarTrip {
 			continue
 		}
 		apart := func(q *progress) bool {
-			return !slices.Contains(c.near[p.name], q.name) || !slices.Contains(c.near[q.name], p.name)
+			return !slices.Contains(near[p.name], q.name) || !slices.Contains(near[q.name], p.name)
 		}
-		i := slices.IndexFunc(l.regions, func(r region) bool { return !slices.ContainsFunc(r, apart) })
+		i := slices.IndexFunc(r.regions, func(group region) bool { return !slices.ContainsFunc(group, apart) })
 		if i < 0 {
-			i, l.regions = len(l.regions), append(l.regions, nil)
+			i, r.regions = len(r.regions), append(r.regions, nil)
 		}
-		l.regions[i] = append(l.regions[i], p)
+		r.regions[i] = append(r.regions[i], p)
 	}
-	for _, r := range l.regions {
-		for _, p := range r {
-			p.region = r
+	for _, group := range r.regions {
+		for _, p := range group {
+			p.region = group
 		}
 	}
 }

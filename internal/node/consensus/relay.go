@@ -49,14 +49,14 @@ func (m *Message) PassOn(from string) []Envelope {
 func (p *progress) owedByRelay() bool { return p.via != nil && p.match < p.viaEnd }
 
 // sendTogether sends one message to some followers of a region. It tells sent of each, and of its relay if it has one.
-func (c *Core) sendTogether(party []*progress, m *Message, sent func(p, via *progress)) {
-	relay := c.pickRelay(party)
+func (r *replicator) sendTogether(party []*progress, m *Message, sent func(p, via *progress)) {
+	relay := r.pickRelay(party)
 	var onward []string
 	for _, p := range party {
 		switch {
 		case p == relay:
-		case relay == nil || c.clock.now < p.directUntil:
-			c.send(p.name, m)
+		case relay == nil || r.clock.now < p.directUntil:
+			r.host.send(p.name, m)
 			sent(p, nil)
 		default:
 			onward = append(onward, p.name)
@@ -66,18 +66,18 @@ func (c *Core) sendTogether(party []*progress, m *Message, sent func(p, via *pro
 	if relay != nil {
 		first := *m
 		first.Onward = onward
-		c.send(relay.name, &first)
+		r.host.send(relay.name, &first)
 		sent(relay, nil)
 	}
 }
 
 // pickRelay returns the first of those that failed longest ago, or never. So the choice stands until the relay fails.
-func (c *Core) pickRelay(party []*progress) (relay *progress) {
+func (r *replicator) pickRelay(party []*progress) (relay *progress) {
 	if len(party) == 1 {
 		return nil
 	}
 	for _, p := range party {
-		if (relay == nil || p.failedAt < relay.failedAt) && p.refusal == NotRefused && c.present(p) {
+		if (relay == nil || p.failedAt < relay.failedAt) && p.refusal == NotRefused && r.present(p) {
 			relay = p
 		}
 	}
@@ -86,15 +86,15 @@ func (c *Core) pickRelay(party []*progress) (relay *progress) {
 
 // present tells whether a far follower is connected, and has been heard about as lately as its neighbours. When
 // all of them are silent, another relay would do no better. Early in a term it goes by the answers to pings.
-func (c *Core) present(p *progress) bool {
-	heardAt := cmp.Or(p.heardAt, c.leading.beganAt+p.link.roundTrip)
-	return p.link.up && (p.heardAt > 0 || c.inTouch(p.name)) &&
-		!slices.ContainsFunc(p.region, func(q *progress) bool { return q.heardAt-heardAt > 5*c.timing.Heartbeat/2 })
+func (r *replicator) present(p *progress) bool {
+	heardAt := cmp.Or(p.heardAt, r.beganAt+p.link.roundTrip)
+	return p.link.up && (p.heardAt > 0 || r.host.inTouch(p.name)) &&
+		!slices.ContainsFunc(p.region, func(q *progress) bool { return q.heardAt-heardAt > 5*r.timing.Heartbeat/2 })
 }
 
 // shares tells whether a follower can take what is sent to a neighbour.
-func (c *Core) shares(p *progress) bool {
-	return p.link.up && p.windowBytes < windowsWhileSharing*c.limits.WindowBytes && c.clock.now >= p.pausedUntil
+func (r *replicator) shares(p *progress) bool {
+	return p.link.up && p.windowBytes < windowsWhileSharing*r.limits.WindowBytes && r.clock.now >= p.pausedUntil
 }
 
 // partyOf returns a follower, and those of its region that pass the test.
@@ -106,11 +106,11 @@ func partyOf(p *progress, joins func(q *progress) bool) []*progress {
 }
 
 // hindmost returns whom to feed when a follower is due entries: a neighbour that is a little behind, or else itself.
-func (c *Core) hindmost(p *progress) *progress {
+func (r *replicator) hindmost(p *progress) *progress {
 	last := p
 	for _, q := range p.region {
 		behind := q.next < last.next || q.next == last.next && q.fetching
-		if behind && q.next+joinGap >= p.next && c.shares(q) && c.present(q) {
+		if behind && q.next+joinGap >= p.next && r.shares(q) && r.present(q) {
 			last = q
 		}
 	}
@@ -118,36 +118,36 @@ func (c *Core) hindmost(p *progress) *progress {
 }
 
 // watchRelay sends a follower again what its relay has failed to pass on.
-func (c *Core) watchRelay(p *progress) {
+func (r *replicator) watchRelay(p *progress) {
 	if !p.owedByRelay() {
 		return
 	}
 	if p.passedAt == 0 && p.via.match > p.match {
-		p.passedAt = c.clock.now
+		p.passedAt = r.clock.now
 	}
 	switch {
-	case !c.present(p.via):
-		p.via.failedAt = c.clock.now
-	case c.starvedByRelay(p):
-		c.blameRelay(p)
+	case !p.via.link.up || !r.present(p.via) && p.heardAt-p.matchedAt > 2*r.timing.Heartbeat: // one that is only busy still passes on
+		p.via.failedAt = r.clock.now
+	case r.starvedByRelay(p):
+		r.blameRelay(p)
 	default:
 		return
 	}
-	c.eventf("%s no longer relays to %s: entries from position %d have not arrived", p.via.name, p.name, p.match)
-	c.restartAt(p, p.match)
+	r.host.eventf("%s no longer relays to %s: entries from position %d have not arrived", p.via.name, p.name, p.match)
+	r.restartAt(p, p.match)
 }
 
 // starvedByRelay tells whether a follower answers, but takes nothing. Being late is not enough: on a narrow link or in a
 // drain all are late, and sending again would make it worse. It waits longer if the relay itself has nothing more.
-func (c *Core) starvedByRelay(p *progress) bool {
+func (r *replicator) starvedByRelay(p *progress) bool {
 	i := slices.IndexFunc(p.window, func(f flight) bool { return f.end > p.match })
-	return p.passedAt > 0 && p.heardAt-p.passedAt > c.gapPatience() ||
-		i >= 0 && p.heardAt-max(p.matchedAt, p.window[i].sentAt+p.link.roundTrip) > c.timing.ElectionTimeout
+	return p.passedAt > 0 && p.heardAt-p.passedAt > gapPatience(r.timing) ||
+		i >= 0 && p.heardAt-max(p.matchedAt, p.window[i].sentAt+p.link.roundTrip) > r.timing.ElectionTimeout
 }
 
 // blameRelay is for a follower that has missed relayed entries. The second time, the fault may be its own links'.
-func (c *Core) blameRelay(p *progress) {
-	now, memory := c.clock.now, directTimeouts*c.timing.ElectionTimeout
+func (r *replicator) blameRelay(p *progress) {
+	now, memory := r.clock.now, directTimeouts*r.timing.ElectionTimeout
 	if p.missedAt > 0 && now-p.missedAt < memory {
 		p.directUntil = now + memory
 	}

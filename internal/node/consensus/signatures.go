@@ -103,7 +103,7 @@ func (c *Core) passSignatures() {
 			}
 		}
 		if len(news) > 0 {
-			c.sendTogether(r, &Message{Kind: KindSignatures, Signatures: news[max(0, len(news)-maxSignatures):]}, func(_, _ *progress) {})
+			c.leading.sendTogether(r, &Message{Kind: KindSignatures, Signatures: news[max(0, len(news)-maxSignatures):]}, func(_, _ *progress) {})
 		}
 	}
 	for _, p := range grown {

@@ -1,0 +1,87 @@
+package consensus
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/merkle"
+)
+
+// replicator keeps a leader's followers supplied with entries, certificates and heartbeats, for one term. It decides
+// who is sent what, when and by which way. No safety rule rests on it, but that only voters see uncommitted entries.
+type replicator struct {
+	host    host
+	log     Log
+	clock   *clock
+	timing  Timing
+	limits  Limits
+	term    uint64
+	beganAt time.Duration
+	head
+
+	followers []*progress // in the directory's order, so that a seed replays exactly
+	byName    map[string]*progress
+	regions   []region
+	epoch     uint64 // rises whenever any follower's stream steps back
+	// Every direct append carries the round, and every ack the highest that its sender has seen. A new
+	// round is a heartbeat, and also what a read waits for.
+	round uint64
+}
+
+// head is what a leader has to give out.
+type head struct {
+	voterEnd    uint64 // the end of its last root entry
+	commit      uint64
+	certificate *entry.Certificate
+	linger      time.Duration // how long a certificate may wait for entries to travel with
+}
+
+// host is all that a replicator asks of the core.
+type host interface {
+	send(to string, m *Message)
+	fetch(f Fetch)
+	eventf(format string, args ...any)
+	treeAt(size uint64) (merkle.Hash, error)
+	inTouch(name string) bool
+	awaitsSnapshot(p *progress) bool
+}
+
+func (c *Core) newReplicator() replicator {
+	return replicator{host: c, log: c.log, clock: &c.clock, timing: c.timing, limits: c.limits, term: c.term, beganAt: c.clock.now, epoch: 1}
+}
+
+func (c *Core) head() head {
+	h := head{voterEnd: c.leading.sealed, commit: c.commit, certificate: c.certificate}
+	if c.leading.passing == nil {
+		h.linger = 2 * c.rootInterval()
+	}
+	return h
+}
+
+func (c *Core) fetch(f Fetch) { c.effects.Fetch = append(c.effects.Fetch, f) }
+
+// Fetched takes the answer to one of Effects.Fetch.
+func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
+	if c.clock.advance(now); c.leading != nil && f.term == c.term {
+		c.leading.fetched(c.head(), f, loaded)
+	}
+}
+
+// Awaits tells the leader that a client of the named node waits for all that the log holds now to commit.
+func (c *Core) Awaits(name string) {
+	if c.leading == nil {
+		return
+	}
+	if p := c.leading.byName[name]; p != nil {
+		p.awaited = c.log.Size()
+	}
+}
+
+// beat begins a round for which every follower gets a heartbeat, and makes up for what may have been lost.
+func (r *replicator) beat() {
+	r.round++
+	for _, p := range r.followers {
+		p.certified, p.beatDue = p.commit, true
+		p.probeDue = p.probeDue || p.said < p.next && r.clock.since(p.sentAt) >= r.timing.Heartbeat/2
+	}
+}

@@ -1,0 +1,66 @@
+package consensus
+
+import "tidewater.example/tidewater/merkle"
+
+// acknowledged moves a follower's window on, or steps back if it has rejected an append.
+func (r *replicator) acknowledged(p *progress, m *Message) {
+	if m.Epoch >= p.epoch {
+		r.onRejection(p, m)
+	}
+	if m.Size > p.match {
+		p.match, p.matchedAt, p.passedAt = m.Size, r.clock.now, 0
+	}
+	p.said, p.stored = m.Size, max(p.stored, m.Stored)
+	if p.match > p.next {
+		r.restartAt(p, p.match)
+	}
+	for len(p.window) > 0 && p.window[0].end <= p.stored {
+		p.windowBytes -= p.window[0].bytes
+		p.window, p.storedAt = p.window[1:], r.clock.now
+	}
+}
+
+func (r *replicator) onRejection(p *progress, m *Message) {
+	switch {
+	case m.Refusal != NotRefused:
+		p.pausedUntil = r.clock.now + r.timing.Heartbeat
+		fallthrough
+	case m.Direct:
+		p.directUntil = max(p.directUntil, r.clock.now+2*r.timing.Heartbeat+p.link.roundTrip)
+	case p.owedByRelay() && m.Confirmed && p.storedAt > 0:
+		r.blameRelay(p)
+	}
+	// Unlike in Raft this may lower the record: the node may have come back with less.
+	p.match, p.stored = m.Size, m.Stored
+	r.resend(p)
+}
+
+// resend steps back to what a follower is known to hold. If it missed entries as a relay, so did its neighbours.
+func (r *replicator) resend(p *progress) {
+	r.restartAt(p, p.match)
+	for _, q := range p.region {
+		if q.via == p && q.owedByRelay() && q.viaEnd > p.match {
+			p.failedAt = r.clock.now
+			r.restartAt(q, q.match)
+		}
+	}
+}
+
+func (r *replicator) restartAt(p *progress, size uint64) {
+	r.epoch++
+	p.epoch, p.next, p.nextTree, p.certified = r.epoch, size, merkle.Hash{}, p.commit
+	p.window, p.windowBytes = nil, 0
+	p.fetching, p.failedLoads = false, 0
+	p.via, p.passedAt = nil, 0
+}
+
+// relinked is for a new connection to a follower. Messages on the last one may have been lost.
+func (r *replicator) relinked(p *progress) {
+	p.beatDue, p.probeDue, p.certified = true, true, p.commit
+	if len(p.window) > 0 && p.heardAt > 0 && r.log.Size()-p.next >= manyEntries {
+		// What was in flight is probably lost, and the follower would check all that came after
+		// the gap before it rejected it.
+		p.match = p.stored
+		r.resend(p)
+	}
+}
