@@ -182,3 +182,32 @@ func TestHandoverRestsOnAFollowersCertificate(t *testing.T) {
 		s.awaitSet(1, 2, 4, 5, 6)
 	})
 }
+
+// All entries share one pipe, which a burst fills for seconds, and the acks come in lumps. Sending again would only add to it.
+func TestNarrowPipeCausesNoStormOfResends(t *testing.T) {
+	steadyRelay(t, func(s *stage) {
+		const byteTime = 10 * time.Microsecond
+		crossings := s.crossings()
+		var free time.Duration
+		s.block(sentBy(1), sentTo(farNodes...), func(l letter) bool {
+			if l.InStream() {
+				free = max(free, s.now) + byteTime*time.Duration(len(l.Append(nil)))
+				s.deliver(free-s.now+40*ms, l)
+			}
+			return l.InStream()
+		})
+		s.block(sentBy(farNodes...), kind(consensus.KindAck), func(l letter) bool {
+			lump := time.Duration(l.from) * 40 * ms
+			s.deliver(lump-s.now%lump+40*ms, l)
+			return true
+		})
+		var last *entry.Request
+		for range 100 {
+			last = s.newRequest(50)
+			s.offer(s.node(1), last)
+			s.runFor(10 * ms)
+		}
+		s.until("the burst commits", func() bool { return s.committedAt(7, last) })
+		s.expect(crossings() < 1.3 && s.counts["elections"] == 1, "%.2f crossings, %d elections", crossings(), s.counts["elections"]-1)
+	})
+}

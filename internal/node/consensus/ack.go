@@ -8,7 +8,6 @@ func (c *Core) acknowledge() {
 	if f == nil {
 		return
 	}
-	c.watchGap()
 	signed := c.signCheckpoints(f.leaderCommit)
 	// The leader's window follows this number, so holding it back is what slows the stream.
 	if stored := min(c.match(), c.disk.size); stored != f.stored && !c.log.Congested() {
@@ -23,7 +22,7 @@ func (c *Core) acknowledge() {
 		signed = c.tail.checkpoints[n-1 : n] // again, in case it was lost
 	}
 	m := &Message{
-		Kind: KindAck, Round: f.round, Epoch: f.rejected, Direct: f.direct, Refusal: f.refusal,
+		Kind: KindAck, Round: f.round, Epoch: f.rejected, Direct: f.direct, Number: f.received, Refusal: f.refusal,
 		Size: c.match(), Stored: f.stored, Commit: c.commit, Clock: c.clock.reading.Wall,
 		Confirmed: c.counts(), Retired: c.standing.erased, Whole: c.log.Whole(),
 		Unfit: c.reluctant(), Reach: c.reach, Unreached: c.unreached(),

@@ -18,14 +18,14 @@ func (m *Message) Append(b []byte) []byte {
 	b = entry.AppendUint(append(b, byte(m.Kind)), m.Term)
 	switch m.Kind {
 	case KindAppend:
-		b = appendUints(m.appendRoute(b), m.Size, m.Commit, m.Round, m.Epoch)
-		b = appendCertificate(appendBools(append(b, m.Tree[:]...), m.Lacking, m.Vouched), m.Certificate)
+		b = appendUints(m.appendRoute(b), m.Size, m.Commit, m.Round, m.Epoch, m.Number)
+		b = appendCertificate(appendBools(append(b, m.Tree[:]...), m.Lacking, m.Vouched, m.Probe), m.Certificate)
 		b = entry.AppendUint(b, uint64(len(m.Entries)))
 		for _, e := range m.Entries {
 			b = entry.AppendBytes(b, e)
 		}
 	case KindAck:
-		b = appendUints(b, m.Size, m.Commit, m.Round, m.Epoch, m.Stored, uint64(m.Refusal), uint64(m.Reach), uint64(max(m.Clock, 0)))
+		b = appendUints(b, m.Size, m.Commit, m.Round, m.Epoch, m.Number, m.Stored, uint64(m.Refusal), uint64(m.Reach), uint64(max(m.Clock, 0)))
 		b = appendBools(append(b, m.Nonce[:]...), m.Confirmed, m.Whole, m.Unfit, m.Retired, m.Direct)
 		b = appendCertificate(appendSignatures(appendNames(b, m.Unreached), m.Signatures), m.Certificate)
 	case KindSignatures:
@@ -74,15 +74,15 @@ func Decode(b []byte) (*Message, error) {
 	switch m.Kind {
 	case KindAppend:
 		m.readRoute(&r)
-		m.Size, m.Commit, m.Round, m.Epoch = number(), number(), number(), number()
-		m.Tree, m.Lacking, m.Vouched = r.Hash(), r.Bool(), r.Bool()
+		m.Size, m.Commit, m.Round, m.Epoch, m.Number = number(), number(), number(), number(), number()
+		m.Tree, m.Lacking, m.Vouched, m.Probe = r.Hash(), r.Bool(), r.Bool(), r.Bool()
 		m.Certificate = readCertificate(&r)
 		m.Entries = make([][]byte, r.Count(maxEntries))
 		for i := range m.Entries {
 			m.Entries[i] = r.Bytes(entry.MaxSize)
 		}
 	case KindAck:
-		m.Size, m.Commit, m.Round, m.Epoch, m.Stored = number(), number(), number(), number(), number()
+		m.Size, m.Commit, m.Round, m.Epoch, m.Number, m.Stored = number(), number(), number(), number(), number(), number()
 		m.Refusal, m.Reach, m.Clock = Refusal(r.Below(uint64(RefusedDate)+1)), time.Duration(number()), r.Time()
 		m.Nonce, m.Confirmed, m.Whole, m.Unfit, m.Retired, m.Direct = nonce(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 		m.Unreached, m.Signatures, m.Certificate = readNames(&r), readSignatures(&r), readCertificate(&r)

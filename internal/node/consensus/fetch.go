@@ -80,7 +80,7 @@ func (r *replicator) fetched(now head, f Fetch, loaded Loaded) {
 	if loaded.Resume > p.match {
 		// A follower vouches only for what it knows to be committed, and may hold far more. If it has all that
 		// this node lacks, it now learns so. If not, it stays silent: it never rejects epoch 0.
-		r.host.send(p.name, &Message{Kind: KindAppend, Size: loaded.Resume, Tree: loaded.After})
+		r.host.send(p.name, &Message{Kind: KindAppend, Size: loaded.Resume, Tree: loaded.After, Probe: true})
 	}
 	if p.failedLoads++; p.failedLoads == lackingAfter {
 		r.host.eventf("%s needs a snapshot, or another leader: cannot read from position %d: %v", p.name, f.From, loaded.Err)

@@ -18,6 +18,7 @@ type following struct {
 	leaderLacks  bool
 
 	round         uint64 // the highest seen
+	received      uint64 // the highest number of an append that came directly
 	rejected      uint64 // the highest epoch in which an append did not fit
 	direct        bool   // it has rejected a relayed append, which it must have from the leader itself
 	gap           gap
@@ -82,7 +83,7 @@ func (c *Core) heardDirectly(m *Message) {
 	if f.leaderCommit = max(f.leaderCommit, m.Commit); m.Size == 0 {
 		f.leaderLacks = m.Lacking
 	}
-	if m.Round > f.round {
+	if f.received = max(f.received, m.Number); m.Round > f.round {
 		f.round, f.ackOwed = m.Round, true
 	}
 	if m.Vouched {

@@ -1,67 +1,45 @@
 package consensus
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // When the leader changes the way to a far follower, later entries can overtake earlier ones. So such a follower keeps
-// an append that comes too soon, for as long as the gap before it is closing. Rejecting it would cost a round trip's traffic.
+// an append that comes too soon. Only the leader can tell whether the earlier ones are late or lost.
 
-// maxEarlyAppends bounds those that wait. The leader's window bounds their bytes.
-const maxEarlyAppends = 1024
+// maxEarlyAppends is seconds of them.
+const maxEarlyAppends = 8192
 
 // gap is the appends that wait for earlier ones.
 type gap struct {
-	appends   []*Message    // by ascending Size
-	movedAt   time.Duration // when it opened, or last grew smaller
-	relayedAt time.Duration // when an append last came through a relay; 0 if none has
+	appends []*Message // by ascending Size
+	bytes   int
+	relayed bool // some append of this term has come through a relay
 }
-
-// gapPatience is far more than one message takes to pass a relay.
-func gapPatience(t Timing) time.Duration { return 4 * t.Heartbeat }
 
 // keepEarly tells whether an append comes too soon, and has been kept. Before the first append of a term has fitted,
 // a gap is the leader's wrong guess, and it must hear of that at once.
 func (c *Core) keepEarly(m *Message) bool {
 	f := c.following
 	g := &f.gap
-	if m.Origin != "" {
-		g.relayedAt = c.clock.now
-	}
-	relayed := g.relayedAt > 0 && c.clock.since(g.relayedAt) < c.timing.ElectionTimeout
-	if !relayed || m.Size <= c.log.Size() || f.matched == 0 || m.Epoch <= f.rejected || len(g.appends) == maxEarlyAppends {
+	if g.relayed = g.relayed || m.Origin != ""; !g.relayed || m.Probe || m.Size <= c.log.Size() || f.matched == 0 {
 		return false
 	}
-	if len(g.appends) == 0 {
-		g.movedAt = c.clock.now
+	if len(g.appends) == maxEarlyAppends || g.bytes > (windowsWhileSharing+1)*max(c.limits.WindowBytes, c.limits.MessageBytes) {
+		g.appends, g.bytes = nil, 0
+		return false
 	}
 	i := len(g.appends)
 	for i > 0 && g.appends[i-1].Size > m.Size {
 		i--
 	}
-	g.appends = slices.Insert(g.appends, i, m)
+	g.appends, g.bytes = slices.Insert(g.appends, i, m), g.bytes+sizeOf(m.Entries)
 	return true
 }
 
 // closeGap takes the appends that now fit. It is for when the log has grown.
 func (c *Core) closeGap() {
-	g := &c.following.gap
-	for g.movedAt = c.clock.now; len(g.appends) > 0 && g.appends[0].Size <= c.log.Size(); {
+	for g := &c.following.gap; len(g.appends) > 0 && g.appends[0].Size <= c.log.Size(); {
 		m := g.appends[0]
-		g.appends[0], g.appends = nil, g.appends[1:]
+		g.appends[0], g.appends, g.bytes = nil, g.appends[1:], g.bytes-sizeOf(m.Entries)
 		c.takeAppend(m)
 	}
-}
-
-// watchGap rejects the appends behind a gap that has stopped closing.
-func (c *Core) watchGap() {
-	f := c.following
-	if len(f.gap.appends) == 0 || !c.clock.due(f.gap.movedAt+gapPatience(c.timing)) {
-		return
-	}
-	for _, m := range f.gap.appends {
-		f.reject(m)
-	}
-	f.gap.appends = nil
 }

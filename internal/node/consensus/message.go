@@ -80,6 +80,7 @@ type Message struct {
 	Commit uint64     // Append, Ack: the sender's
 	Round  uint64     // Append, Ack
 	Epoch  uint64     // Append: the leader's. Ack: the last in which an append was rejected
+	Number uint64     // Append: its place among all of the term's. Ack: the highest that came directly
 	Clock  entry.Time // Ack, Vote, Ping, Pong: the sender's wall clock
 
 	// Append, Signatures. At most one of these is set.
@@ -90,6 +91,7 @@ type Message struct {
 	Tree        merkle.Hash        // the Merkle root at Size
 	Entries     [][]byte           // whole units
 	Certificate *entry.Certificate // also in an ack, if the leader's is older
+	Probe       bool               // nothing before Size is still on its way by a relay
 	Lacking     bool               // the leader cannot read the entries that the follower needs
 	Vouched     bool               // the follower's nonce has committed, so it need only catch up
 

@@ -22,6 +22,7 @@ type progress struct {
 	said                  uint64        // the size in its last ack, which is less than match if it has come back with less
 	matchedAt             time.Duration // when match last rose
 	round                 uint64        // the highest that it echoed while it counted
+	echoed                uint64        // the highest at all
 	confirmed, whole      bool
 	unreached             []string
 	unfit, gone           bool
@@ -62,6 +63,9 @@ type flight struct {
 	end    uint64
 	bytes  int
 	sentAt time.Duration
+	tree   merkle.Hash // the root at end
+	number uint64
+	via    *progress // its relay, or nil
 }
 
 // trackFollowers keeps one record for each other node in the directory.

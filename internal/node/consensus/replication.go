@@ -131,41 +131,46 @@ func (r *replicator) sendRecent(p *progress, end uint64) bool {
 // sendEntries feeds a follower, and with it the neighbours whose streams stand within the same entries.
 func (r *replicator) sendEntries(p *progress, loaded Loaded) {
 	m := &Message{Size: p.next, Tree: loaded.Before, Entries: loaded.Entries, Certificate: loaded.Waypoint}
-	sent := flight{m.end(), sizeOf(m.Entries), r.clock.now}
+	sent := flight{end: m.end(), bytes: sizeOf(m.Entries), sentAt: r.clock.now, tree: loaded.After}
 	party := partyOf(p, func(q *progress) bool { return m.Size <= q.next && q.next < sent.end && r.shares(q) })
 	for _, q := range party {
-		q.next, q.nextTree, q.failedLoads, q.sentAt = sent.end, loaded.After, 0, sent.sentAt
+		q.next, q.nextTree, q.failedLoads, q.sentAt = sent.end, sent.tree, 0, sent.sentAt
 		q.window, q.windowBytes = append(q.window, sent), q.windowBytes+sent.bytes
 		m.Certificate = cmp.Or(r.certificateFor(q, sent.end), m.Certificate)
 	}
 	r.sendAppend(party, m)
 }
 
-// probeStream sends an empty append that says where the stream has got to, which shows up any loss. It would overtake
-// entries that are with a relay, so watchRelay sees to those.
+// probeStream sends an empty append that says where the direct stream has got to, which shows up any loss. It would
+// overtake entries that are with a relay, so watchRelay sees to those.
 func (r *replicator) probeStream(p *progress) {
 	if p.probeDue = false; p.owedByRelay() {
+		if f := p.oldestOwed(); f != nil && f.via == nil {
+			r.sendAppend([]*progress{p}, &Message{Size: f.end, Tree: f.tree, Probe: true})
+		}
 		return
 	}
 	if p.nextTree == (merkle.Hash{}) && p.next >= r.commit {
 		p.nextTree, _ = r.host.treeAt(p.next) // left zero on failure
 	}
 	if p.nextTree != (merkle.Hash{}) {
-		r.sendAppend([]*progress{p}, &Message{Size: p.next, Tree: p.nextTree, Certificate: r.certificateFor(p, p.next)})
+		r.sendAppend([]*progress{p}, &Message{Size: p.next, Tree: p.nextTree, Probe: true, Certificate: r.certificateFor(p, p.next)})
 	}
 }
 
 // sendAppend sends an append that names a position. It holds nothing that differs by follower.
 func (r *replicator) sendAppend(party []*progress, m *Message) {
-	m.Kind, m.Epoch, m.Round, m.Commit = KindAppend, r.epoch, r.round, r.commit
+	r.appends++
+	m.Kind, m.Number, m.Epoch, m.Round, m.Commit = KindAppend, r.appends, r.epoch, r.round, r.commit
 	r.sendTogether(party, m, func(p, via *progress) {
 		if m.Certificate != nil && m.Certificate == r.certificate {
 			p.certified = m.Certificate.Size
 		}
 		if via == nil {
 			p.sentRound = m.Round
-		} else if len(m.Entries) > 0 {
-			p.via, p.viaEnd = via, m.end()
+		} else if p.relayed = true; len(m.Entries) > 0 {
+			f := &p.window[len(p.window)-1]
+			f.via, f.number, p.viaEnd = via, m.Number, f.end
 		}
 	})
 }

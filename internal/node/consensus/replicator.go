@@ -22,6 +22,8 @@ type replicator struct {
 	followers []*progress // in the directory's order, so that a seed replays exactly
 	byName    map[string]*progress
 	regions   []region
+	suspicion suspicion
+	appends   uint64 // how many it has sent, which numbers them
 	epoch     uint64 // rises whenever any follower's stream steps back
 	// Every direct append carries the round, and every ack the highest that its sender has seen. A new
 	// round is a heartbeat, and also what a read waits for.
@@ -82,6 +84,6 @@ func (r *replicator) beat() {
 	r.round++
 	for _, p := range r.followers {
 		p.certified, p.beatDue = p.commit, true
-		p.probeDue = p.probeDue || p.said < p.next && r.clock.since(p.sentAt) >= r.timing.Heartbeat/2
+		p.probeDue = p.probeDue || p.said < p.next && (r.clock.since(p.sentAt) >= r.timing.Heartbeat/2 || p.relayed)
 	}
 }

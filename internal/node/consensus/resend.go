@@ -7,9 +7,16 @@ func (r *replicator) acknowledged(p *progress, m *Message) {
 	if m.Epoch >= p.epoch {
 		r.onRejection(p, m)
 	}
+	if m.Number > p.received {
+		p.received, p.receivedAt = m.Number, r.clock.now
+	}
 	if m.Size > p.match {
+		if f := p.oldestOwed(); f != nil {
+			p.delay = max(0, r.clock.since(f.sentAt)-p.link.roundTrip)
+		}
 		p.match, p.matchedAt, p.passedAt = m.Size, r.clock.now, 0
 	}
+	p.echoed = max(p.echoed, m.Round)
 	p.said, p.stored = m.Size, max(p.stored, m.Stored)
 	if p.match > p.next {
 		r.restartAt(p, p.match)
@@ -27,8 +34,6 @@ func (r *replicator) onRejection(p *progress, m *Message) {
 		fallthrough
 	case m.Direct:
 		p.directUntil = max(p.directUntil, r.clock.now+2*r.timing.Heartbeat+p.link.roundTrip)
-	case p.owedByRelay() && m.Confirmed && p.storedAt > 0:
-		r.blameRelay(p)
 	}
 	// Unlike in Raft this may lower the record: the node may have come back with less.
 	p.match, p.stored = m.Size, m.Stored
@@ -38,12 +43,7 @@ func (r *replicator) onRejection(p *progress, m *Message) {
 // resend steps back to what a follower is known to hold. If it missed entries as a relay, so did its neighbours.
 func (r *replicator) resend(p *progress) {
 	r.restartAt(p, p.match)
-	for _, q := range p.region {
-		if q.via == p && q.owedByRelay() && q.viaEnd > p.match {
-			p.failedAt = r.clock.now
-			r.restartAt(q, q.match)
-		}
-	}
+	r.restartBehind(p)
 }
 
 func (r *replicator) restartAt(p *progress, size uint64) {
@@ -51,7 +51,7 @@ func (r *replicator) restartAt(p *progress, size uint64) {
 	p.epoch, p.next, p.nextTree, p.certified = r.epoch, size, merkle.Hash{}, p.commit
 	p.window, p.windowBytes = nil, 0
 	p.fetching, p.failedLoads = false, 0
-	p.via, p.passedAt = nil, 0
+	p.viaEnd, p.passedAt = 0, 0
 }
 
 // relinked is for a new connection to a follower. Messages on the last one may have been lost.
