@@ -3,8 +3,8 @@ package store
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/FastFilter/xorfilter"
 	"github.com/dchest/siphash"
@@ -15,76 +15,56 @@ type secret [2]uint64
 
 func (s secret) hash(key []byte) uint64 { return siphash.Hash(s[0], s[1], key) }
 
-// filter tells which keys a table may have. The zero filter admits every key.
-//
-// Old runs hold nearly all keys, so they have the smallest kind, a binary fuse filter: 9 bits a key, three cache misses
-// a probe, and wrong about one absent key in 256. Young runs are many, are probed by every look-up and are soon
-// rewritten, so they have the quickest, a blocked Bloom filter: 20 bits, one miss, and wrong about one in 4,000.
+// filter is a binary fuse filter. A narrow one admits one absent key in 256, and a wide one, at twice the size, one in
+// 65,536. The zero filter admits every key.
 type filter struct {
-	bloom []byte
-	fuse  xorfilter.BinaryFuse[uint8]
+	narrow xorfilter.BinaryFuse[uint8]
+	wide   xorfilter.BinaryFuse[uint16]
 }
 
 func (f *filter) admits(hash uint64) bool {
-	if f.bloom == nil {
-		return f.fuse.Fingerprints == nil || f.fuse.Contains(hash)
+	if f.narrow.Fingerprints != nil {
+		return f.narrow.Contains(hash)
 	}
-	line, picks := bloomLine(f.bloom, hash)
-	all := byte(1)
-	for word := 0; word < lineBytes; word, picks = word+8, picks<<6 {
-		all &= line[word+int(picks>>61)] >> (picks >> 58 & 7)
+	return f.wide.Fingerprints == nil || f.wide.Contains(hash)
+}
+
+const filterHead = 16
+
+var filterBuilders = sync.Pool{New: func() any { return new(xorfilter.BinaryFuseBuilder) }}
+
+// appendFilter appends the filter of some hashes, which it may reorder.
+func appendFilter[T uint8 | uint16](b []byte, hashes []uint64) ([]byte, error) {
+	builder := filterBuilders.Get().(*xorfilter.BinaryFuseBuilder)
+	defer filterBuilders.Put(builder)
+	f, err := xorfilter.BuildBinaryFuse[T](builder, hashes)
+	if err != nil {
+		return nil, err
 	}
-	return all == 1
+	b = binary.LittleEndian.AppendUint64(b, f.Seed)
+	b = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(b, f.SegmentLength), f.SegmentCount)
+	return binary.Append(b, binary.LittleEndian, f.Fingerprints)
 }
 
-const (
-	lineBytes   = 64
-	keysPerLine = 25
-	// filterTail ends a filter: a fuse filter's seed, segment length and segment count, or zeros for a Bloom filter.
-	filterTail = 16
-)
-
-// bloomLine returns a key's cache line. Each six bits of picks, from the top, choose a bit in one of its eight words.
-func bloomLine(bloom []byte, hash uint64) (line *[lineBytes]byte, picks uint64) {
-	number, _ := bits.Mul64(hash, uint64(len(bloom)/lineBytes))
-	return (*[lineBytes]byte)(bloom[number*lineBytes:]), hash * 0x9e3779b97f4a7c15
-}
-
-func appendBloomFilter(b []byte, hashes []uint64) []byte {
-	start, size := len(b), (len(hashes)/keysPerLine+1)*lineBytes
-	b = append(b, make([]byte, size+filterTail)...)
-	for _, hash := range hashes {
-		line, picks := bloomLine(b[start:start+size], hash)
-		for word := 0; word < lineBytes; word, picks = word+8, picks<<6 {
-			line[word+int(picks>>61)] |= 1 << (picks >> 58 & 7)
-		}
-	}
-	return b
-}
-
-var fuseBuilders = sync.Pool{New: func() any { return new(xorfilter.BinaryFuseBuilder) }}
-
-// appendFuseFilter may reorder the hashes.
-func appendFuseFilter(b []byte, hashes []uint64) ([]byte, error) {
-	builder := fuseBuilders.Get().(*xorfilter.BinaryFuseBuilder)
-	defer fuseBuilders.Put(builder)
-	f, err := xorfilter.BuildBinaryFuse[uint8](builder, hashes)
-	b = binary.LittleEndian.AppendUint64(append(b, f.Fingerprints...), f.Seed)
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(b, f.SegmentLength), f.SegmentCount), err
-}
-
-// parseFilter returns a filter that uses the bytes in place.
+// parseFilter returns a filter that uses the bytes in place, as a little-endian processor can.
 func parseFilter(b []byte) (f filter, ok bool) {
-	if len(b) <= filterTail {
+	if f.narrow, ok = parseFuse[uint8](b); !ok {
+		f.wide, ok = parseFuse[uint16](b)
+	}
+	return f, ok
+}
+
+func parseFuse[T uint8 | uint16](b []byte) (f xorfilter.BinaryFuse[T], ok bool) {
+	if len(b) <= filterHead {
 		return f, false
 	}
-	body, tail := b[:len(b)-filterTail], b[len(b)-filterTail:]
-	if slices.Max(tail) == 0 {
-		return filter{bloom: body}, len(body)%lineBytes == 0
+	length, count := binary.LittleEndian.Uint32(b[8:]), binary.LittleEndian.Uint32(b[12:])
+	slots := (uint64(count) + 2) * uint64(length)
+	if count == 0 || bits.OnesCount32(length) != 1 || slots > 1<<31 || slots*uint64(unsafe.Sizeof(T(0))) != uint64(len(b)-filterHead) {
+		return f, false
 	}
-	length, count := binary.LittleEndian.Uint32(tail[8:]), binary.LittleEndian.Uint32(tail[12:])
-	return filter{fuse: xorfilter.BinaryFuse[uint8]{
-		Seed: binary.LittleEndian.Uint64(tail), SegmentLength: length, SegmentLengthMask: length - 1, SegmentCount: count,
-		SegmentCountLength: count * length, Fingerprints: body,
-	}}, count > 0 && bits.OnesCount32(length) == 1 && (uint64(count)+2)*uint64(length) == uint64(len(body))
+	return xorfilter.BinaryFuse[T]{
+		Seed: binary.LittleEndian.Uint64(b), SegmentLength: length, SegmentLengthMask: length - 1, SegmentCount: count,
+		SegmentCountLength: count * length, Fingerprints: unsafe.Slice((*T)(unsafe.Pointer(&b[filterHead])), slots),
+	}, true
 }

@@ -15,9 +15,11 @@ func TestFiltersAdmitTheirKeysAndFewOthers(t *testing.T) {
 			hashes[i] = random.Uint64()
 		}
 		hashes = append(hashes, hashes[0]) // two keys may have one hash
-		fuse, err := appendFuseFilter(nil, slices.Clone(hashes))
+		narrow, err := appendFilter[uint8](nil, slices.Clone(hashes))
 		must(t, err)
-		for oneIn, b := range map[int][]byte{220: fuse, 3000: appendBloomFilter(nil, hashes)} {
+		wide, err := appendFilter[uint16](nil, slices.Clone(hashes))
+		must(t, err)
+		for oneIn, b := range map[int][]byte{220: narrow, 20_000: wide} {
 			f, ok := parseFilter(b)
 			if !ok || slices.ContainsFunc(hashes, func(hash uint64) bool { return !f.admits(hash) }) {
 				t.Fatalf("a filter of %d keys has lost one", count)

@@ -71,14 +71,13 @@ func FuzzFences(f *testing.F) {
 }
 
 func FuzzFilter(f *testing.F) {
-	b, err := appendFuseFilter(nil, []uint64{1, 2, 3})
+	b, err := appendFilter[uint16](nil, []uint64{1, 2, 3})
 	must(f, err)
 	f.Add(b, uint64(2))
-	f.Add(appendBloomFilter(nil, []uint64{1, 2, 3}), uint64(2))
 	f.Fuzz(func(t *testing.T, b []byte, hash uint64) {
 		if parsed, ok := parseFilter(b); ok {
 			parsed.admits(hash) // must stay within its bytes
-			if size := len(parsed.fuse.Fingerprints) + len(parsed.bloom); filterTail+size != len(b) {
+			if size := len(parsed.narrow.Fingerprints) + 2*len(parsed.wide.Fingerprints); filterHead+size != len(b) {
 				t.Fatalf("%d bytes gave %d of fingerprints", len(b), size)
 			}
 		}

@@ -38,7 +38,7 @@ type tableInfo struct {
 	first, last                    []byte
 }
 
-func (t *tableInfo) filterOffset() int { return roundUp(t.fenceBytes, lineBytes) }
+func (t *tableInfo) filterOffset() int { return roundUp(t.fenceBytes, 8) }
 
 func (t *tableInfo) summaryBytes() int { return t.filterOffset() + t.filterBytes }
 

@@ -112,11 +112,15 @@ func (w *writer) appendSummary() (err error) {
 	b := disk.Seal(w.fences.appendTo(w.buffer), start, w.info.place(w.info.pages))
 	w.info.fenceBytes = len(b) - start
 	if len(w.hashes) > 0 {
-		b = padded(b, lineBytes)
+		b = padded(b, 8)
 		start = len(b)
+		// Young runs are many and small, so wide filters save many reads there for little memory.
 		if w.tier < baseTier {
-			b = appendBloomFilter(b, w.hashes)
-		} else if b, err = appendFuseFilter(b, w.hashes); err != nil {
+			b, err = appendFilter[uint16](b, w.hashes)
+		} else {
+			b, err = appendFilter[uint8](b, w.hashes)
+		}
+		if err != nil {
 			return err
 		}
 		b = disk.Seal(b, start, w.info.place(w.info.pages+1))
