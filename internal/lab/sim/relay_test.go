@@ -186,7 +186,7 @@ func TestHandoverRestsOnAFollowersCertificate(t *testing.T) {
 // All entries share one pipe, which a burst fills for seconds, and the acks come in lumps. Sending again would only add to it.
 func TestNarrowPipeCausesNoStormOfResends(t *testing.T) {
 	steadyRelay(t, func(s *stage) {
-		const byteTime = 10 * time.Microsecond
+		const byteTime = 6 * time.Microsecond
 		crossings := s.crossings()
 		var free time.Duration
 		s.block(sentBy(1), sentTo(farNodes...), func(l letter) bool {
@@ -201,13 +201,14 @@ func TestNarrowPipeCausesNoStormOfResends(t *testing.T) {
 			s.deliver(lump-s.now%lump+40*ms, l)
 			return true
 		})
-		var last *entry.Request
-		for range 100 {
-			last = s.newRequest(50)
-			s.offer(s.node(1), last)
-			s.runFor(10 * ms)
+		var burst []*entry.Request
+		for range 30 {
+			burst = append(burst, s.newRequest(500))
 		}
-		s.until("the burst commits", func() bool { return s.committedAt(7, last) })
+		_, err := s.propose(s.node(1), burst...)
+		must(err)
+		s.until("the burst commits", func() bool { return s.node(7).status.Commit == s.node(1).status.Size })
+		t.Logf("%.2f crossings", crossings())
 		s.expect(crossings() < 1.3 && s.counts["elections"] == 1, "%.2f crossings, %d elections", crossings(), s.counts["elections"]-1)
 	})
 }
