@@ -100,3 +100,23 @@ func TestOnlyALinkThatLastedIsDialledAgainAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestBothSidesOfCrossedDialsSendOnTheSameLink(t *testing.T) {
+	c := governancetest.New(1, 12, 3)
+	for own, other := range map[string]string{"n1": "n2", "n2": "n1"} {
+		for _, diallers := range [][]string{{"n1", "n2"}, {"n2", "n1"}} {
+			for apart, want := range map[time.Duration]string{0: "n1", 2 * crossingTime: diallers[1]} {
+				m, _ := meshOf(t, c, c.Node(own))
+				for i, dialler := range diallers {
+					near, _ := net.Pipe()
+					l := newLink(t.Context(), near, greeting{Report: c.Node(other).Admission.Report})
+					l.dialled, l.began = dialler == own, time.Time{}.Add(time.Duration(i)*apart)
+					m.add(l)
+				}
+				if m.linkTo(other).dialled != (want == own) {
+					t.Errorf("after dials by %v, %v apart, %s does not send on %s's", diallers, apart, own, want)
+				}
+			}
+		}
+	}
+}

@@ -26,6 +26,7 @@ const (
 	silentTicks = 12
 	// Pings are most of what a large idle network sends. At this pace one can still be lost twice.
 	pingTicks    = 4
+	crossingTime = time.Second
 	laneBytes    = 1 << 20
 	maxFrameSize = 16 << 20
 )
@@ -51,7 +52,7 @@ type Config struct {
 	Watch    *deathwatch.Watch // holds the links that this node dials; it may be nil
 }
 
-// remote is another node. Both sides dial, so it may have more than one link; the newest carries frames.
+// remote is another node. Both sides dial, so it may have more than one link; the last carries frames.
 type remote struct {
 	links     []*link
 	dials     dials
@@ -237,7 +238,12 @@ func (m *Mesh) add(l *link) {
 			old.close() // its process is gone, though no packet has said so, or is a copy
 		}
 	}
-	r.links = append(r.links, l)
+	carries := len(r.links) == 0 || !m.yields(l, r.links[len(r.links)-1])
+	if carries {
+		r.links = append(r.links, l)
+	} else {
+		r.links = slices.Insert(r.links, 0, l)
+	}
 	r.dials.abandon()
 	first := len(r.links) == 1
 	delete(m.trouble, name)
@@ -245,7 +251,16 @@ func (m *Mesh) add(l *link) {
 	if first {
 		m.Log.Info("link up", "peer", name)
 	}
-	m.handler.LinkUp(name)
+	if carries {
+		m.handler.LinkUp(name)
+	}
+}
+
+// yields tells whether a new link leaves the frames to an earlier one. When two dials cross, each side may see
+// the other finish last. They agree on the one that the first name dialled, so that only one needs strands.
+func (m *Mesh) yields(l, earlier *link) bool {
+	crossed := l.dialled != earlier.dialled && l.instance == earlier.instance && l.began.Sub(earlier.began) < crossingTime
+	return crossed && earlier.dialled == (m.Report.Node < l.report.Node)
 }
 
 func (m *Mesh) remove(l *link) {

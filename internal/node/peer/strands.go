@@ -50,8 +50,8 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 	defer m.mu.Unlock()
 	for _, r := range m.remotes {
 		for i, l := range r.links {
-			trip := l.distance.roundTrip()
-			if i == len(r.links)-1 && l.distance.known() && trip >= longTrip && !l.far.Swap(true) {
+			trip, carries := l.distance.roundTrip(), i == len(r.links)-1
+			if carries && l.distance.known() && trip >= longTrip && !l.far.Swap(true) {
 				l.say(kindFar)
 			}
 			if !l.far.Load() {
@@ -61,7 +61,10 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 			if have >= leastStrands && !l.braided.Load() {
 				l.moveToBraid()
 			}
-			warm := max(leastStrands, min(int(trip/tripPerStrand), mostWarm, strandBudget()/(2*len(m.remotes))))
+			warm := leastStrands
+			if carries {
+				warm = max(warm, min(int(trip/tripPerStrand), mostWarm, strandBudget()/(2*len(m.remotes))))
+			}
 			if wanted := max(warm, l.braid.Wanted()); l.dialled && have <= wanted {
 				m.dialStrands(running, l, wanted-have-int(l.dialing.Load()))
 			} else if l.dialled && shed {
