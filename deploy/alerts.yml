@@ -49,6 +49,11 @@ groups:
         for: 5m
         annotations:
           summary: Node {{ $labels.peer }} is down, stalled or far behind, so the network survives one failure fewer.
+      - alert: TidewaterLinkTooNarrow
+        expr: rate(tidewater_link_full_seconds_total[5m]) > 0.1
+        for: 5m
+        annotations:
+          summary: The link to {{ $labels.peer }} is too narrow for the load, or that node cannot keep up.
       - alert: TidewaterPeerUnsteady
         expr: changes(tidewater_peer_up[15m]) > 6
         annotations:

@@ -78,7 +78,7 @@ func (m *Mesh) startDials(ctx context.Context, running *sync.WaitGroup) {
 		if node.Name == m.Report.Node || node.Role == governance.Retired {
 			continue
 		}
-		if r := m.remote(node.Name); len(r.links) == 0 && r.dials.due() {
+		if r := m.remote(node.Name); (len(r.links) == 0 || r.links[len(r.links)-1].misjudged()) && r.dials.due() {
 			wanted, cancel := context.WithCancel(ctx)
 			a := &attempt{name: node.Name, cancel: cancel}
 			r.dials.open++

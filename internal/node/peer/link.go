@@ -110,6 +110,12 @@ func (l *link) room(lane Lane) int {
 	return max(0, laneBytes-l.conn.Unsent())
 }
 
+// misjudged tells whether a link that passed for long, perhaps while a machine was overloaded, has proved short.
+// One connection would serve it better, so a new link is dialled to replace it.
+func (l *link) misjudged() bool {
+	return l.far.Load() && l.distance.known() && l.distance.roundTrip() < longTrip/2
+}
+
 func (l *link) full() bool { return l.room(Replicate) == 0 || l.room(Forward) == 0 }
 
 // run hands frames to the handler until the link ends, and returns why if the other side is at fault.

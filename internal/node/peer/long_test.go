@@ -23,7 +23,8 @@ type farPair struct {
 	one, two *Mesh
 	heard    diary // by n1
 	got      *counter
-	kill     func() // n2's connections
+	kill     func()      // n2's connections
+	near     atomic.Bool // ends the delay
 	mu       sync.Mutex
 	wires    []*wire // in the order of their dialling
 }
@@ -111,7 +112,9 @@ func (p *farPair) relay(ctx context.Context, near *wire, address string) {
 		}
 		if due, sent := time.Now().Add(2*leastStrands*tripPerStrand), bytes.Clone(buffer[:n]); !near.stalled.Load() {
 			inFlight <- func() {
-				time.Sleep(time.Until(due))
+				if !p.near.Load() {
+					time.Sleep(time.Until(due))
+				}
 				_, _ = far.Write(sent)
 			}
 		}
@@ -202,6 +205,22 @@ func TestALinkWhoseStrandsAllStallIsDropped(t *testing.T) {
 		}
 		return p.got.changes.Load() > 1
 	})
+}
+
+func TestALinkThatProvesShortGoesBackToOneConnection(t *testing.T) {
+	t.Parallel()
+	p := newFarPair(t)
+	eventually(t, "a braid", p.braided)
+	p.near.Store(true)
+	eventually(t, "one connection", func() bool {
+		paths := p.one.Paths()
+		return len(paths) == 1 && paths[0].Connections == 1
+	})
+	for len(p.heard) > 0 {
+		if event := <-p.heard; event != "n2 up" {
+			t.Errorf("n1 heard %q", event)
+		}
+	}
 }
 
 func TestAStrandNeedsTheLinksSecretAndItsKey(t *testing.T) {

@@ -174,12 +174,14 @@ func (m *Mesh) watchLinks(ping bool) {
 	defer m.mu.Unlock()
 	for _, r := range m.remotes {
 		for _, l := range r.links {
-			if l.silent() || directory != l.admittedBy && directory.CheckReport(l.report) != nil {
+			carrier := r.links[len(r.links)-1]
+			replaced := l != carrier && l.misjudged() && time.Since(carrier.began) > crossingTime
+			if l.silent() || replaced || directory != l.admittedBy && directory.CheckReport(l.report) != nil {
 				l.close()
 				continue
 			}
 			l.admittedBy = directory
-			if l.full() {
+			if l == carrier && l.full() {
 				r.fullTicks++
 			}
 			if ping || !l.distance.known() {

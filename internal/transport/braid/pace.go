@@ -95,6 +95,9 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 	p.delivered, p.peak = delivered, max(min(delivered, p.limit), 0.995*p.peak)
 	loss, queued := float64(ended.resent)/float64(max(ended.packets, 100)), max(ended.queue, p.lastQueue) > shortQueue
 	pressed := ended.limited && offered > 0.8*p.limit
+	if p.width > 0 && queue > shortQueue/3 {
+		p.width = max(p.width, carried) // an overflow hides part of the width, so the first guess is low
+	}
 	switch swollen := queue > longQueue && p.lastQueue > longQueue; {
 	case (loss > 0.08 || loss > 0.03 && queued || swollen) && max(offered, carried) > 2*leastRate:
 		p.cut(carried, 0.8, now+2*p.roundTrip) // TCP reports the losses a round trip after the queue shows
@@ -119,7 +122,7 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 // width only small steps keep it from overflowing.
 func (p *pacer) step() float64 {
 	switch {
-	case p.limit > 2*p.width:
+	case p.limit > 3*p.width:
 		return 1.25
 	case p.limit > 1.1*p.width || p.limit < 0.88*p.width:
 		return 1.04

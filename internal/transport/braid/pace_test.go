@@ -1,0 +1,70 @@
+package braid
+
+import (
+	"testing"
+	"time"
+)
+
+// A pipe is a path with a queue of limited length, in steps of a millisecond.
+type pipe struct {
+	width, offered float64 // bytes a second
+	buffer         time.Duration
+	loss           float64       // by chance
+	standing       time.Duration // another sender's queue
+}
+
+// run returns the share of the width or the offer, whichever is less, that the last 30 s of 60 carried, and
+// their longest queue.
+func (path pipe) run() (share float64, worst time.Duration) {
+	const roundTrip, packet = 160 * time.Millisecond, 1500
+	p := newPacer(roundTrip)
+	reports, losses := map[time.Duration]*report{}, map[time.Duration]float64{}
+	var queued, received, carried, owed, lost float64
+	for now := time.Millisecond; now < time.Minute; now += time.Millisecond {
+		for owed += path.offered / 1000; owed >= packet && p.allowedAt(now) <= now; owed -= packet {
+			p.sent(now, packet)
+			if queued > path.width*path.buffer.Seconds() {
+				losses[now+roundTrip]++
+			} else {
+				losses[now+roundTrip] += path.loss
+				queued += packet
+			}
+		}
+		left := min(queued, path.width/1000)
+		queued, received = queued-left, received+left
+		queue := time.Duration(queued / path.width * float64(time.Second))
+		if now > 30*time.Second {
+			carried, worst = carried+left, max(worst, queue)
+		}
+		if now > 5*time.Second {
+			queue += path.standing
+		}
+		if now%reportTime == 0 {
+			reports[now+roundTrip] = &report{stamp: now, delay: time.Hour + queue, received: uint64(received)}
+		}
+		for lost += losses[now]; lost >= 1; lost-- {
+			p.round.resent++
+		}
+		if r := reports[now]; r != nil {
+			p.observe(now, r)
+		}
+	}
+	return carried / 30 / min(path.width, path.offered), worst
+}
+
+func TestThePacerFillsAPathAndKeepsItsQueueShort(t *testing.T) {
+	const mbit = 1e6 / 8
+	for name, path := range map[string]pipe{
+		"narrow":                    {width: 20 * mbit, offered: 50 * mbit, buffer: 50 * time.Millisecond},
+		"narrow, with a deep queue": {width: 20 * mbit, offered: 50 * mbit, buffer: 2 * time.Second},
+		"narrow and lossy":          {width: 100 * mbit, offered: 200 * mbit, buffer: 50 * time.Millisecond, loss: 0.01},
+		"wide":                      {width: 1000 * mbit, offered: 300 * mbit, buffer: 50 * time.Millisecond, loss: 0.001},
+		"shared with a transfer":    {width: 100 * mbit, offered: 50 * mbit, buffer: 50 * time.Millisecond, standing: 45 * time.Millisecond},
+	} {
+		if share, worst := path.run(); share < 0.8 || worst > longQueue {
+			t.Errorf("%s: it used %.2f of the path, with a queue of up to %v", name, share, worst)
+		} else {
+			t.Log(name, share, worst)
+		}
+	}
+}
