@@ -19,10 +19,10 @@ const (
 	// MaxStrands is the most that a node has on all its links together.
 	MaxStrands = 2048
 	// An idle long link keeps one strand for each tripPerStrand of its round trip, within these bounds. That
-	// is enough for a new leader to reach the peak in two round trips, while more are dialled.
-	tripPerStrand = 4 * time.Millisecond
+	// is enough for a new leader to send at the peak rate in its first round trip, while more are dialled.
+	tripPerStrand = 2500 * time.Microsecond
 	leastStrands  = 8
-	mostWarm      = 32
+	mostWarm      = 64
 	// A strand that is no longer needed is closed every so many ticks, which parity hides.
 	shedTicks   = 5
 	strandRetry = time.Second

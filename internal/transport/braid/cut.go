@@ -7,9 +7,13 @@ import (
 
 const (
 	// A lane sends a piece that is not full at most this often, so that many small frames share a packet.
-	gatherTime = time.Millisecond
-	// A block stays open for this many such times, which is how long a lost piece may wait for its parity.
+	gatherTime    = time.Millisecond
+	longestGather = 20 * time.Millisecond
+	// A block stays open for so many gatherings, which is how long a lost piece may wait for its parity. One
+	// with under fewPieces stays open twice as long, since parity is most of its cost and a loss in it is rare.
 	blockGathers = 5
+	fewPieces    = 8
+	longestBlock = 60 * time.Millisecond
 	repeatTime   = 50 * time.Millisecond
 	// A lane runs at most this far ahead of the other side's handler, and of the first block that it lacks.
 	windowBytes  = 16 << 20
@@ -35,6 +39,7 @@ type sentBlock struct {
 	number   uint64
 	bodies   [][]byte
 	data     int // zero while it is open
+	openedAt time.Duration
 	closesAt time.Duration
 	unsent   int
 	sentAt   time.Duration // of the latest shard
@@ -81,7 +86,7 @@ func (c *cutter) prepare(now time.Duration, s shape) (wake time.Duration) {
 
 func (c *cutter) cutPiece(now, gather time.Duration) {
 	if c.open == nil {
-		c.open = &sentBlock{number: c.first + uint64(len(c.blocks)), closesAt: now + blockGathers*gather}
+		c.open = &sentBlock{number: c.first + uint64(len(c.blocks)), openedAt: now}
 		c.blocks = append(c.blocks, c.open)
 	}
 	size := min(len(c.uncut), pieceBytes)
@@ -90,6 +95,11 @@ func (c *cutter) cutPiece(now, gather time.Duration) {
 	}
 	body := binary.BigEndian.AppendUint16(make([]byte, 0, lengthSize+size), uint16(size))
 	c.open.bodies = append(c.open.bodies, append(body, c.uncut[:size]...))
+	span := blockGathers * gather
+	if len(c.open.bodies) < fewPieces {
+		span *= 2
+	}
+	c.open.closesAt = c.open.openedAt + min(span, longestBlock)
 	c.uncut, c.cut = c.uncut[size:], c.cut+uint64(size)
 	c.queue(c.open, len(c.open.bodies)-1, len(c.open.bodies))
 }

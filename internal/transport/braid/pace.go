@@ -4,14 +4,17 @@ import "time"
 
 // Rates are in bytes a second on the wire.
 const (
-	startRate = 100e6 / 8
-	leastRate = 1e6 / 8
+	startRate = 150e6 / 8
+	leastRate = 250e3 / 8
 	// burstTime is how much of its rate a link may send at once.
 	burstTime  = 5 * time.Millisecond
 	leastRound = 100 * time.Millisecond
 	// A queue on the path is first noticed at shortQueue, and at longQueue it is too long whoever made it.
-	shortQueue = 12 * time.Millisecond
-	longQueue  = 80 * time.Millisecond
+	shortQueue  = 12 * time.Millisecond
+	longQueue   = 80 * time.Millisecond
+	widthMemory = 6 * time.Second
+	// A gap this long between reports is an outage or a pause.
+	outageTime = 3 * idleReportTime
 	// baseMemory is for how long the least delay is trusted. Routes change, and the two clocks drift.
 	baseMemory = 30 * time.Second
 	// usualLoss is the share of lost packets that parity allows for even on a path that has lost none.
@@ -35,6 +38,8 @@ type pacer struct {
 	baseEnds       time.Duration
 	round          round
 	lastQueue      time.Duration
+	heardAt        time.Duration
+	queuedAt       time.Duration // when the width was last confirmed, or zero
 	lastDelay      time.Duration
 	settledAt      time.Duration // a round that began earlier cannot show what the last cut did
 }
@@ -73,8 +78,11 @@ func (p *pacer) observe(now time.Duration, r *report) {
 	}
 	p.base, p.nextBase = min(p.base, r.delay), min(p.nextBase, r.delay)
 	queue := min(r.delay, p.lastDelay) - p.base // one long delay may be a pause of the other process
-	p.lastDelay = r.delay
-	p.round.queue = max(p.round.queue, queue)
+	if p.heardAt > 0 && now-p.heardAt > outageTime {
+		// What was lost or held up meanwhile says nothing about the path's width.
+		p.settledAt = max(p.settledAt, now+min(now-p.heardAt, time.Second))
+	}
+	p.lastDelay, p.heardAt, p.round.queue = r.delay, now, max(p.round.queue, queue)
 	span := now - p.round.began
 	if span < leastRound || span < p.roundTrip && queue < shortQueue {
 		return
@@ -95,52 +103,52 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 	p.delivered, p.peak = delivered, max(min(delivered, p.limit), 0.995*p.peak)
 	loss, queued := float64(ended.resent)/float64(max(ended.packets, 100)), max(ended.queue, p.lastQueue) > shortQueue
 	pressed := ended.limited && offered > 0.8*p.limit
-	if p.width > 0 && queue > shortQueue/3 {
-		p.width = max(p.width, carried) // an overflow hides part of the width, so the first guess is low
+	if p.queuedAt > 0 && queue > shortQueue/3 && pressed {
+		p.width, p.queuedAt = max(p.width, carried), now // an overflow hides part of the width, so the first guess is low
 	}
 	switch swollen := queue > longQueue && p.lastQueue > longQueue; {
-	case (loss > 0.08 || loss > 0.03 && queued || swollen) && max(offered, carried) > 2*leastRate:
-		p.cut(carried, 0.8, now+2*p.roundTrip) // TCP reports the losses a round trip after the queue shows
+	case (loss > 0.08 || loss > 0.03 && queued || swollen) && max(offered, carried) > leastRate:
+		p.cut(now, carried, 0.8, 2) // TCP reports the losses a round trip after the queue shows
 		p.peak = carried
 		return
 	case pressed && queue > shortQueue:
 		if queue >= p.lastQueue { // else it is draining already
 			// The queue may be another sender's, who would take all that is given up. So this cut has a floor.
-			p.cut(max(carried, 0.85*p.peak), 0.9, now+p.roundTrip)
+			p.cut(now, max(carried, 0.85*p.peak), 0.9, 1)
 		}
 	case pressed:
-		p.limit *= p.step()
+		p.limit *= p.step(now)
 	case !queued && p.limit < startRate:
-		p.limit *= 1.01
+		p.limit *= 1.03
 	}
 	if !queued {
 		p.loss += min(0.25, float64(ended.packets)/4000) * (min(1, loss) - p.loss)
 	}
 }
 
+// cut takes width for that of the path, keeps to a share of it, and waits some round trips for the effect.
+func (p *pacer) cut(now time.Duration, width, share float64, trips time.Duration) {
+	p.width, p.queuedAt, p.settledAt = width, now, now+trips*p.roundTrip
+	p.limit = max(leastRate, min(p.limit, share*width))
+}
+
 // step returns the factor by which the limit rises in a round. A queue shows two rounds late, so near a known
-// width only small steps keep it from overflowing.
-func (p *pacer) step() float64 {
+// width only small steps keep it from overflowing. A width that makes no queue any more is forgotten.
+func (p *pacer) step(now time.Duration) float64 {
 	switch {
-	case p.limit > 3*p.width:
+	case p.queuedAt == 0 || now-p.queuedAt > widthMemory || p.limit > 3*p.width:
 		return 1.25
 	case p.limit > 1.1*p.width || p.limit < 0.88*p.width:
-		return 1.04
+		return 1.05
 	}
-	return 1.015
+	return 1.02
 }
 
 // gathering returns for how long small frames are gathered. On a narrow link their headers and parity would
 // otherwise take much of it.
 func (p *pacer) gathering() time.Duration {
 	const wide = 60e6 / 8
-	return time.Duration(float64(gatherTime) * max(1, min(wide/p.limit, 8)))
-}
-
-// cut takes width for that of the path, and keeps to a share of it.
-func (p *pacer) cut(width, share float64, settledAt time.Duration) {
-	p.width, p.settledAt = width, settledAt
-	p.limit = max(leastRate, min(p.limit, share*width))
+	return max(gatherTime, min(time.Duration(float64(gatherTime)*wide/p.limit), longestGather))
 }
 
 // stalled returns the chance that a strand is waiting for a lost packet, unknown to the sender.

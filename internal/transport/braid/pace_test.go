@@ -52,6 +52,26 @@ func (path pipe) run() (share float64, worst time.Duration) {
 	return carried / 30 / min(path.width, path.offered), worst
 }
 
+func TestAnOutageLeavesTheLimitAlone(t *testing.T) {
+	const roundTrip = 160 * time.Millisecond
+	p, received := newPacer(roundTrip), uint64(0)
+	for now := reportTime; now < 4*time.Second; now += reportTime {
+		out := now > time.Second && now < 2*time.Second
+		for range 200 {
+			p.sent(now, 1500)
+		}
+		if out {
+			p.round.resent += 200
+		} else {
+			received += 200 * 1500
+			p.observe(now, &report{stamp: now, received: received})
+		}
+	}
+	if p.limit < startRate {
+		t.Errorf("the limit fell to %.0f", p.limit)
+	}
+}
+
 func TestThePacerFillsAPathAndKeepsItsQueueShort(t *testing.T) {
 	const mbit = 1e6 / 8
 	for name, path := range map[string]pipe{

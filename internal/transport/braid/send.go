@@ -115,7 +115,9 @@ func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
 	block := c.due[0].block
 	to := s.pick(now, lane, block)
 	if to == nil {
-		s.want(now, s.braid.Strands()+s.braid.Strands()/2)
+		if len(c.uncut) > backlogBytes {
+			s.want(now, 2*s.braid.Strands())
+		}
 		return now + gatherTime
 	}
 	to.carries[lane] = block
