@@ -121,7 +121,7 @@ func (c *cutter) repeat(now time.Duration) (wake time.Duration) {
 			return max(due, now+gatherTime)
 		}
 		if now < due+repeatTime && b.unsent == 0 {
-			c.queue(b, 0, len(b.bodies))
+			c.queue(b, 0, b.data+1)
 		}
 	}
 	return never
@@ -161,7 +161,7 @@ func (c *cutter) acknowledge(p *progress, overdue time.Duration) {
 	c.consumed = max(c.consumed, min(p.consumed, c.cut))
 	for _, b := range c.blocks[:min(len(c.blocks), reportedBlocks)] {
 		if b != c.open && b.unsent == 0 && b.sentAt < overdue && !p.has(b.number) {
-			c.queue(b, 0, len(b.bodies))
+			c.queue(b, 0, b.data+1) // parity says where the block ends
 		}
 	}
 }

@@ -6,6 +6,10 @@ import "time"
 const (
 	startRate = 150e6 / 8
 	leastRate = 250e3 / 8
+	// A link that carries under smallRate is unlikely to be what fills the path, so its limit falls by steps.
+	smallRate = 4e6 / 8
+	// fairStep is added at each rise, so that links which share a path tend to equal shares.
+	fairStep = 100e3 / 8
 	// burstTime is how much of its rate a link may send at once.
 	burstTime  = 5 * time.Millisecond
 	leastRound = 100 * time.Millisecond
@@ -25,14 +29,15 @@ const (
 // take a hundred shares of a narrow path, and keep its queue full. So the pacer looks for the rate at which
 // that queue stays short. It takes no notice of a little loss, which says nothing about the path's width.
 type pacer struct {
-	roundTrip time.Duration
-	limit     float64
-	paidUntil time.Duration // when what has been sent will have left, at the limit
-	peak      float64       // the most that the path has lately delivered
-	delivered float64       // in the last round
-	width     float64       // at which a queue last formed
-	loss      float64
-	perTrip   float64 // packets lately sent in one round trip
+	roundTrip   time.Duration
+	limit       float64
+	paidUntil   time.Duration // when what has been sent will have left, at the limit
+	urgentUntil time.Duration // the same for urgent packets, at half the limit
+	peak        float64       // the most that the path has lately delivered
+	delivered   float64       // in the last round
+	width       float64       // at which a queue last formed
+	loss        float64
+	perTrip     float64 // packets lately sent in one round trip
 
 	base, nextBase time.Duration // least delays, of two spans of baseMemory and of the later one
 	baseEnds       time.Duration
@@ -64,8 +69,16 @@ func (p *pacer) allowedAt(now time.Duration) time.Duration {
 	return at
 }
 
-func (p *pacer) sent(now time.Duration, bytes int) {
-	p.paidUntil = max(p.paidUntil, now) + time.Duration(float64(bytes)/p.limit*float64(time.Second))
+// sent counts a packet against the limit. Urgent ones never wait for it, so they could run up a debt that would
+// stop the others for good. They are charged for at most half of it.
+func (p *pacer) sent(now time.Duration, bytes int, urgent bool) {
+	cost := time.Duration(float64(bytes) / p.limit * float64(time.Second))
+	if urgent && p.urgentUntil > now+leastRound {
+		cost = 0
+	} else if urgent {
+		p.urgentUntil = max(p.urgentUntil, now) + 2*cost
+	}
+	p.paidUntil = max(p.paidUntil, now) + cost
 	p.round.bytes += bytes
 	p.round.packets++
 	p.perTrip = max(p.perTrip, float64(p.round.packets)*min(1, float64(p.roundTrip)/float64(leastRound)))
@@ -108,7 +121,7 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 	}
 	switch swollen := queue > longQueue && p.lastQueue > longQueue; {
 	case (loss > 0.08 || loss > 0.03 && queued || swollen) && max(offered, carried) > leastRate:
-		p.cut(now, carried, 0.8, 2) // TCP reports the losses a round trip after the queue shows
+		p.cut(now, max(carried, min(p.limit/2, smallRate)), 0.8, 2) // TCP reports the losses a round trip after the queue shows
 		p.peak = carried
 		return
 	case pressed && queue > shortQueue:
@@ -117,7 +130,7 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 			p.cut(now, max(carried, 0.85*p.peak), 0.9, 1)
 		}
 	case pressed:
-		p.limit *= p.step(now)
+		p.limit = p.limit*p.step(now) + fairStep
 	case !queued && p.limit < startRate:
 		p.limit *= 1.03
 	}
@@ -136,12 +149,17 @@ func (p *pacer) cut(now time.Duration, width, share float64, trips time.Duration
 // width only small steps keep it from overflowing. A width that makes no queue any more is forgotten.
 func (p *pacer) step(now time.Duration) float64 {
 	switch {
-	case p.queuedAt == 0 || now-p.queuedAt > widthMemory || p.limit > 3*p.width:
+	case p.searching(now):
 		return 1.25
 	case p.limit > 1.1*p.width || p.limit < 0.88*p.width:
 		return 1.05
 	}
 	return 1.02
+}
+
+// searching tells whether the path's width is unknown, so that it may overflow before the limit is found.
+func (p *pacer) searching(now time.Duration) bool {
+	return p.queuedAt == 0 || now-p.queuedAt > widthMemory || p.limit > 3*p.width
 }
 
 // gathering returns for how long small frames are gathered. On a narrow link their headers and parity would

@@ -22,7 +22,7 @@ func (path pipe) run() (share float64, worst time.Duration) {
 	var queued, received, carried, owed, lost float64
 	for now := time.Millisecond; now < time.Minute; now += time.Millisecond {
 		for owed += path.offered / 1000; owed >= packet && p.allowedAt(now) <= now; owed -= packet {
-			p.sent(now, packet)
+			p.sent(now, packet, false)
 			if queued > path.width*path.buffer.Seconds() {
 				losses[now+roundTrip]++
 			} else {
@@ -58,7 +58,7 @@ func TestAnOutageLeavesTheLimitAlone(t *testing.T) {
 	for now := reportTime; now < 4*time.Second; now += reportTime {
 		out := now > time.Second && now < 2*time.Second
 		for range 200 {
-			p.sent(now, 1500)
+			p.sent(now, 1500, false)
 		}
 		if out {
 			p.round.resent += 200
@@ -69,6 +69,20 @@ func TestAnOutageLeavesTheLimitAlone(t *testing.T) {
 	}
 	if p.limit < startRate {
 		t.Errorf("the limit fell to %.0f", p.limit)
+	}
+}
+
+func TestUrgentPacketsLeaveTheOthersHalfOfTheLimit(t *testing.T) {
+	p, others := newPacer(160*time.Millisecond), 0.0
+	p.limit = leastRate
+	for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
+		if p.sent(now, 200, true); p.allowedAt(now) <= now {
+			p.sent(now, 1500, false)
+			others += 1500
+		}
+	}
+	if share := others / 10 / leastRate; share < 0.45 || share > 0.55 {
+		t.Errorf("they got %.2f", share)
 	}
 }
 

@@ -19,6 +19,9 @@ const (
 	backlogBytes     = 32 << 10
 	// Packets on different strands may pass each other by this much.
 	disorderTime = 20 * time.Millisecond
+	// A block has at most one shard of parity, and one for each parityRate of the limit. On a very narrow link
+	// the queue costs more time than a stall does.
+	parityRate = 4e6 / 8
 	// wantMemory is for how long strands are kept after the traffic that needed them.
 	wantMemory = time.Minute
 )
@@ -46,9 +49,9 @@ func (b *Braid) send(roundTrip time.Duration) {
 		s.shapes[lane].parity = func(data int) int {
 			stalled := s.pacer.stalled(b.Strands())
 			if lane == 0 {
-				return parityFor(data, stalled, controlRisk, 6)
+				return parityFor(data, stalled, controlRisk, 3)
 			}
-			return parityFor(data, stalled, dataRisk, min(maxParity, 3+data/4))
+			return parityFor(data, stalled, dataRisk, min(maxParity, 3+data/4, 1+int(s.pacer.limit/parityRate)))
 		}
 	}
 	timer := time.NewTimer(0)
@@ -105,8 +108,8 @@ func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
 		return wake
 	}
 	if lane > 0 { // the first lane counts against the limit, but never waits for it
-		if len(c.uncut) > backlogBytes {
-			s.unsureUntil = now + s.pacer.roundTrip
+		if len(c.uncut) > backlogBytes && s.pacer.searching(now) {
+			s.unsureUntil = now + 2*s.pacer.roundTrip
 		}
 		if at := s.pacer.allowedAt(now); at > now {
 			return max(at, now+gatherTime)
@@ -122,17 +125,17 @@ func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
 	}
 	to.carries[lane] = block
 	next := c.pop(lane, now)
-	s.write(now, to, next.append(append(s.packet[:0], 0, 0)))
+	s.write(now, to, next.append(append(s.packet[:0], 0, 0)), lane == 0)
 	return now
 }
 
-func (s *sender) write(now time.Duration, to *strand, packet []byte) {
+func (s *sender) write(now time.Duration, to *strand, packet []byte, urgent bool) {
 	s.packet = packet
 	binary.BigEndian.PutUint16(packet, uint16(len(packet)-lengthSize))
 	if _, err := to.conn.Write(packet); err != nil {
 		to.close()
 	}
-	s.pacer.sent(now, len(packet)+headerBytes)
+	s.pacer.sent(now, len(packet)+headerBytes, urgent)
 	s.braid.sentBytes.Add(uint64(len(packet) + headerBytes))
 }
 
@@ -140,7 +143,7 @@ func (s *sender) write(now time.Duration, to *strand, packet []byte) {
 func (s *sender) report(now time.Duration) time.Duration {
 	due := s.reportedAt + idleReportTime
 	if s.braid.news.Load() {
-		due = s.reportedAt + reportTime
+		due = s.reportedAt + max(reportTime, 5*s.pacer.gathering())
 	}
 	if now < due {
 		return due
@@ -152,12 +155,13 @@ func (s *sender) report(now time.Duration) time.Duration {
 	s.want(now, int(s.pacer.perTrip/packetsPerStrand))
 	r := s.braid.report()
 	r.wanted, s.reportedAt = uint64(s.wanted), now
-	s.write(now, to, r.append(append(s.packet[:0], 0, 0)))
+	s.write(now, to, r.append(append(s.packet[:0], 0, 0)), true)
 	return now + reportTime
 }
 
 func (s *sender) want(now time.Duration, strands int) {
-	if strands = min(strands, MaxStrands); strands >= s.wanted || now-s.wantedAt > wantMemory {
+	useful := int(s.pacer.limit * s.pacer.roundTrip.Seconds() / pieceBytes / 2) // a handshake costs a narrow link much
+	if strands = min(strands, useful, MaxStrands); strands >= s.wanted || now-s.wantedAt > wantMemory {
 		s.wanted, s.wantedAt = strands, now
 		s.braid.wanted.Store(int64(strands))
 	}

@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -11,7 +12,7 @@ import (
 //	shard:  lane, stamp, block, index, data, parity, body
 //	report: reportKind, stamp, echo, delay, received, wanted, then for each lane: next, consumed, whole
 //
-// The kind and a shard's index and counts are single bytes, whole is a bitmap, and the rest are varints.
+// The kind and a shard's index and counts are single bytes, whole is a bitmap after its length in bytes, and the rest are varints.
 const (
 	reportKind = 0xff
 	lengthSize = 2
@@ -73,7 +74,8 @@ func (r *report) append(b []byte) []byte {
 	}
 	b = binary.AppendUvarint(binary.AppendUvarint(b, r.received), r.wanted)
 	for _, p := range r.lanes {
-		b = append(binary.AppendUvarint(binary.AppendUvarint(b, p.next), p.consumed), p.whole[:]...)
+		whole := bytes.TrimRight(p.whole[:], "\x00")
+		b = append(append(binary.AppendUvarint(binary.AppendUvarint(b, p.next), p.consumed), byte(len(whole))), whole...)
 	}
 	return b
 }
@@ -103,7 +105,9 @@ func parseReport(packet []byte) (report, error) {
 	for i := range r.lanes {
 		p := &r.lanes[i]
 		p.next, p.consumed = f.number(), f.number()
-		copy(p.whole[:], f.take(len(p.whole)))
+		if size := f.small(); size > 0 {
+			copy(p.whole[:], f.take(size))
+		}
 	}
 	if f.short || len(f.rest) > 0 || kind != reportKind {
 		return r, errMalformed
