@@ -140,8 +140,8 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 }
 
 // cut takes width for that of the path, keeps to a share of it, and waits some round trips for the effect.
-func (p *pacer) cut(now time.Duration, width, share float64, trips time.Duration) {
-	p.width, p.queuedAt, p.settledAt = width, now, now+trips*p.roundTrip
+func (p *pacer) cut(now time.Duration, width, share float64, trips int) {
+	p.width, p.queuedAt, p.settledAt = width, now, now+time.Duration(trips)*p.roundTrip
 	p.limit = max(leastRate, min(p.limit, share*width))
 }
 
