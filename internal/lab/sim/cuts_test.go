@@ -195,3 +195,15 @@ func runWithCuts(seed uint64, trace io.Writer) Result {
 	})
 	return s.result(violation)
 }
+
+// n2 gets entries through n5. If it answered, the leader would take it for a relay again, and for part of its quorum.
+func TestVoterThatHearsOnlyARelayDoesNotKeepALeaderInPlace(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 60*ms)
+		s.load(60 * ms)
+		s.runFor(time.Second)
+		s.cut(nodes(1), nodes(2, 3))
+		s.cut(nodes(6, 7), nodes(1))
+		s.expect(s.runUntil(60*ms+550*ms, func() bool { return !s.node(1).status.Leads }), "n1 resigns after a round trip, a timeout and a beat")
+	}, sevenMachines)
+}

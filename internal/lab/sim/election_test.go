@@ -189,3 +189,15 @@ func TestCampaignAsksOverANewLinkAtOnce(t *testing.T) {
 		s.expect(len(asks.caught) == 2, "n2 has asked %d times", len(asks.caught))
 	})
 }
+
+// n2 comes first in the order. The others would wait for it while it stores its vote.
+func TestVoterWithASlowDiskCampaignsLast(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.free = true
+		s.machine(2).syncDelay = time.Second
+		s.save(1)
+		s.runFor(400 * ms)
+		s.kill(1)
+		s.expectNewLeader(50 * ms)
+	})
+}

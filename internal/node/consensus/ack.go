@@ -43,5 +43,8 @@ func (c *Core) acknowledge() {
 	if fresh {
 		c.shareSignatures(m.Signatures)
 	}
-	c.send(f.leader, m)
+	// Entries may still come through a relay. An answer would make the leader count on a link that carries nothing.
+	if !f.lost {
+		c.send(f.leader, m)
+	}
 }
