@@ -54,21 +54,12 @@ func (c *Core) suddenDelay() time.Duration { return c.timing.ElectionTimeout * 2
 // own meanwhile, and there is time left for an election should they fail.
 func (c *Core) shakyTime() time.Duration { return 2 * c.timing.ElectionTimeout }
 
-// shaky tells whether the link to a node has turned slow, or has closed of late and so may close again.
-func (c *Core) shaky(name string) bool {
-	l := c.link(name)
-	return c.clock.now < max(l.shakyUntil, l.slowUntil)
-}
+// shaky tells whether the link to a node has closed of late, and so may close again.
+func (c *Core) shaky(name string) bool { return c.clock.now < c.link(name).shakyUntil }
 
-// noteDelay takes the time that a ping's answer took. The measured round trip soon follows a link that has
-// turned slow, so only an answer as quick as before clears it early, as after a pause.
+// noteDelay takes the time that a ping's answer took.
 func (c *Core) noteDelay(name string, took time.Duration) {
 	l := c.link(name)
-	if limit := c.likelyTrip(name) + c.suddenDelay(); took > limit {
-		l.slowUntil, l.slowAbove = c.clock.now+c.shakyTime(), limit
-	} else if took <= l.slowAbove {
-		l.slowUntil = 0
-	}
 	l.latestTrip = took
 	switch {
 	case took <= c.likelyTrip(name)+c.suddenDelay():

@@ -65,8 +65,8 @@ func (c *Core) watchLeader() {
 		if c.clock.due(c.election.standAt) {
 			c.loseLeader(leader, "it is silent")
 		}
-	} else if c.role == Follower && c.election.loyalUntil > 0 && c.votedFor != "" && !c.inTouch(c.votedFor) {
-		c.loseCandidate(c.votedFor)
+	} else {
+		c.watchCandidate()
 	}
 	switch {
 	case c.disk.holdsMessages():
@@ -116,12 +116,12 @@ func (c *Core) loseLeader(name, why string) {
 	c.standInTurn(name)
 }
 
-// loseCandidate ends the wait for a result, if this node voted for the named one. Should that have won
-// after all, those who hear it refuse their pre-votes.
-func (c *Core) loseCandidate(name string) {
-	if c.following == nil && c.votedFor == name {
+// watchCandidate ends the wait for a result once the node that this one voted for is out of touch. Should that
+// have won after all, those who hear it refuse their pre-votes.
+func (c *Core) watchCandidate() {
+	if c.following == nil && c.election.loyalUntil > 0 && c.votedFor != "" && !c.inTouch(c.votedFor) {
 		c.election.loyalUntil = 0
-		c.standInTurn(name)
+		c.standInTurn(c.votedFor)
 	}
 }
 

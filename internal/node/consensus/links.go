@@ -11,8 +11,6 @@ import (
 type link struct {
 	up         bool
 	shakyUntil time.Duration // after it has closed
-	slowUntil  time.Duration // after an answer that took longer than slowAbove
-	slowAbove  time.Duration
 
 	// The round trip is the least of the latest samples: queues only ever add to the distance.
 	samples       [8]time.Duration
@@ -70,7 +68,6 @@ func (c *Core) LinkDown(now Now, name string) {
 	l := c.link(name)
 	l.up, l.shakyUntil = false, c.clock.now+c.shakyTime()
 	c.loseLeader(name, "the connection closed")
-	c.loseCandidate(name)
 }
 
 func (c *Core) heardClock(name string, wall entry.Time) {
@@ -120,9 +117,6 @@ func (c *Core) onPong(from string, m *Message) {
 	l.samples[l.sampled%len(l.samples)] = max(sample, time.Microsecond)
 	l.sampled++
 	l.roundTrip, l.answeredAt = slices.Min(l.samples[:min(l.sampled, len(l.samples))]), c.clock.now
-	if m.Starting {
-		c.loseLeader(from, "it has started again")
-	}
 	c.measureReach()
 	c.heardStarting(from, m.Starting)
 }

@@ -104,11 +104,9 @@ func (c *Core) syncTime() time.Duration {
 }
 
 // givesWay is for a node that has the pre-votes to stand. It waits one turn for the worse rivals that it has
-// asked, until their pre-votes show that they wait for it. It waits one more for each better rival, so that
-// it outlasts that one's wait, and those who wait for one that cannot win do not all stand at once. The time
-// counts from now, since whatever has made this node electable may have done the same for them.
+// asked, until their pre-votes show that they wait for it. It waits two for a better rival, so that it outlasts
+// that one's wait. The time counts from now, since whatever has made this node electable may have done the same for them.
 func (c *Core) givesWay() bool {
-	const mostTurns = 3
 	turns, since := 1, time.Duration(0)
 	for _, r := range c.election.rivals {
 		better := r.outranks(c.ownCampaign())
@@ -116,7 +114,7 @@ func (c *Core) givesWay() bool {
 		if c.contends(r) && (better || unanswered) {
 			r.blockingSince = cmp.Or(r.blockingSince, c.clock.now)
 			if since = max(since, r.blockingSince); better {
-				turns = min(turns+1, mostTurns)
+				turns = 2
 			}
 		}
 	}
