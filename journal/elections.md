@@ -356,3 +356,7 @@ writes sent to a candidate before it has won could shorten that.
 - Letting the worse candidate pass its own vote on within the term. It is safe, but the votes that it has had from others are
   lost, and a bare majority needs them all.
 - Not waiting for worse rivals, or keeping pre-votes for longer. Neither clearly shortened the tail of 500 runs.
+
+## Since then
+
+[failover.md](failover.md) shortens the timeout, ranks by nearness, replaces the resignation on slow links, and deletes some of these rules.

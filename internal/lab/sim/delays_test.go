@@ -20,7 +20,7 @@ func (s *stage) delay(a, b set, extra time.Duration) {
 }
 
 // Its neighbours have no ack under way, so their next comes after twice the delay.
-func TestLeaderBehindSuddenlySlowLinksResignsInTime(t *testing.T) {
+func TestLeaderBehindSuddenlySlowLinksIsReplacedInTime(t *testing.T) {
 	for _, extra := range []time.Duration{340 * ms, 400 * ms, 440 * ms, 480 * ms} {
 		t.Run(extra.String(), func(t *testing.T) {
 			story(t, 7, func(s *stage) {
@@ -49,7 +49,7 @@ func TestLeaderDoesNotTakeSilentVotersForSlowOnes(t *testing.T) {
 }
 
 // n2 comes first in the order, and its answers are not so late that it is out of touch.
-func TestVotersShunANodeWhoseLinksHaveTurnedSlow(t *testing.T) {
+func TestVoterWhoseLinksHaveTurnedSlowDoesNotWin(t *testing.T) {
 	story(t, 7, func(s *stage) {
 		threeRegions(s, 180*ms)
 		s.delay(nodes(2), nodes(3, 4, 5, 6, 7), 110*ms)
@@ -82,4 +82,13 @@ func runWithDelays(seed uint64, trace io.Writer) Result {
 		s.timeWrites(7 * time.Second) // a leader that limps on resigns once its measurements have lapsed
 	})
 	return s.result(violation)
+}
+
+// In each of these a leader that was still committing resigned, and a write then waited over 2 s.
+func TestLeaderThatLimpsOnDoesNotResign(t *testing.T) {
+	for _, seed := range []uint64{200, 296, 9000680, 9000953} {
+		if result := runWithDelays(seed, nil); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
 }

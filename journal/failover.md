@@ -1,0 +1,140 @@
+# The worst wait when a leader fails
+
+## The problem
+
+The regions are 80 (A–B), 160 (A–C) and 180 ms (B–C) apart, and the leader is in A. A write should wait at most 0.6 s when the leader dies, 0.9 s when it goes
+silent, and 1.2 s when its region is cut off, also while a vote retires 3 of 7. The release took 3.1, 2.3 and 3.2 s on real machines, much of it in draining.
+[elections.md](elections.md) has the earlier work, which aimed at 2 s.
+
+`TestFailoverBetweenRegions` times each write from its entry node to that node's commit. It deals the names out over the regions at random, since names rank
+campaigns. It has no bandwidth and no CPU, so it shows the election alone.
+
+## The budget
+
+For a write from C, in ms. It left C 80 ms before the fault.
+
+| | already under way | notice | pre-vote | vote | first commit, at C | sum | simulated worst |
+|---|---|---|---|---|---|---|---|
+| dies; a neighbour wins | 80 | 0 | 80 | 80 | 160 | 400 | 407 |
+| silent | 80 | 300 | 80 | 80 | 160 | 700 | 705 |
+| region cut off; B wins | 80 | 340 | 180 | 180 | 90 | 870 | 937 |
+| dies, and the four that stay are in A, B, C and C | 190 | 40 | 180 | 180 | 180 | 770 | 773 |
+
+The last row is for a write from B.
+
+## Each change by itself
+
+Worst of 40 to 60 seeds, in ms, with 7 voters. Thirteen were within 10 ms of seven at the start and at the end. Each row adds to the one above.
+
+| change | dies | silent | region | the same while 3 of 7 retire |
+|---|---|---|---|---|
+| at the start | 574 | 1,071 | 1,352 | not comparable: the test then struck an heir too |
+| A follower waits 300 ms, not 500. | 573 | 866 | 1,146 | 913, 1,199, 1,201 |
+| The heir gathers pre-votes while writes go on. | | | | 838, 1,197, 1,349 |
+| Every node assembles certificates (other work). | 496 | 795 | 1,015 | 787, 1,083, 1,308 |
+| Campaigns rank by nearness to the lost leader. | 407 | 705 | 937 | 657, 953, 1,308; in 10 more seeds 773, 1,063, 1,363 |
+| Voters give up a candidate that is out of touch. | | | | 773, 1,063, 1,228 |
+
+**300 ms** is a stall of 150, a heartbeat of 50, jitter of 20, and the 50 by which voters end their loyalty early, with 30 to spare. It broke two scripts, and both were real faults.
+Nodes that are all paused and wake 250 ms apart now elected: a node's own pause restarts its count, once. And a voter campaigned before it knew whom it could reach, since the first pings
+are due only at 280 ms: it now needs answers on time, and the timers of doubt wake the node, where they had been up to 50 ms late.
+With 1% of messages lost, 20 ms of jitter and a stall of 150 ms about every second, half of them the leader's, 30 simulated minutes cost no election, for 7 or 13 voters. That test loses
+single messages, as a link with parity does at worst. We have not run 30 minutes on real packets.
+
+**Passing the lead** stopped writes for a drain, an invitation, a pre-vote and a vote, and a leader that died in the drain added a whole election. Now only the vote is left. By itself that moved the worst case
+little, because other seeds were as bad. It made the cure for slow links possible.
+
+**Nearness.** By name alone, a neighbour of the dead leader gave way to a campaign that had begun 40 or 80 ms later and further off. Two mistakes on the way: a node that still heard the leader claimed a
+distance of 0, and after a long outage the returning neighbour outranked those who were ready. So the distance counts for 1.5 s only.
+
+## The gap that remains
+
+While 3 of 7 retire, the goals are missed in about one seed of five, by up to 0.17 s. In each that we read, the four that stay need all three regions. The parts:
+
+- Up to 190 ms were spent before the fault, since a third region's signature travels through the leader. Sending it directly would save 30 to 150 ms. That is the largest part that is not distance.
+- The pre-vote takes 180 ms. We let a later voter's own request count as its pre-vote for an earlier, better campaign, which makes it one way. The p90 fell from 653 to 619 ms and the worst stayed at 773. But the
+  worst of `TestRandomCuts` rose from 1.39 to 1.71 s, and that of `TestInRegions` from 1.02 to 1.20 s. We did not read those; we take it that two campaigns counted the same offers. Dropped.
+- Without any pre-vote after a closed connection, one reset link would depose a leader. We did not build that, nor a successor that the leader names in advance.
+- A region that is cut off just after it has passed the lead within itself costs two elections.
+
+Real links do not all fall silent at once. When the leader's are cut one by one within 80 ms, those who hear it last have the best logs and campaign last, even from C. The median is then 807 ms and
+the worst 1,078, with 9 seeds of 100 over the goal. Not waiting for a worse rival that is further off left 6, and the same worst. Dropped.
+
+On separate machines at 25,000 writes/s, all from C, the worst waits were 0.86, 1.55 and 1.47 s, in one run each. C followed the new leader 275 ms after the kill and 690 ms after the silence began.
+The rest was the drain over cold links.
+
+## Slow links
+
+One seed of `TestRandomDelays` in 500 took over 2 s. We had thought that the leader resigned too late. In all four seeds that we read it had been *committing*, at about 800 ms a write, and
+resigned 3.5 s after the fault, when its measurements lapsed. The resignation was the outage. So the rule is gone, with its timing of rounds. Such a leader now passes the lead, and serves meanwhile.
+
+| 300 seeds | median | p90 | worst |
+|---|---|---|---|
+| at the start (500 seeds) | 1.73 s | 1.82 s | 2.30 s |
+| with the changes above | 0.90 s | 1.54 s | 1.65 s |
+| it passes, and does not resign | 0.81 s | 0.96 s | 1.89 s |
+| it outlasts the second gap in its acks | 0.81 s | 0.96 s | 1.65 s |
+
+A link that gains *d* each way leaves two gaps of *d*. Near 470 ms a leader survived the first and resigned in the second. The follower's pings show the delay by then, so it waits that much longer.
+
+## A voter that hears only a relay
+
+Relays raised the worst of `TestRandomCuts` from 1.39 to 2.05 s. A voter that the leader could not reach answered relayed entries. The leader then took it for a relay again and for part of its quorum,
+every 500 ms. A voter that has given its leader up now sends it nothing. Of 1,500 seeds, the worst fell from 1.99 to 1.71 s.
+
+## Noticing a killed leader
+
+Linux runs `exit_mm` before `exit_files`. A bare process closed its pipe 23, 87 and 213 ms after SIGKILL, with 100, 400 and 1,000 MB.
+
+| option | why, or why not |
+|---|---|
+| Huge pages | 17 ms for 1,000 MB. But it rests on a setting of the host, and Go does not ask for them for its heap. |
+| A short timeout on short links | A stall of 150 ms must cost no election. |
+| A second process that shares the memory, and so frees it later | It needs assembly. |
+| A watcher that is told by the parent-death signal | That comes after the thread's `exit_mm`, so it is late whenever that thread is the last. |
+| A watcher that dials the peers with the news | It costs a handshake, and does nothing for clients. |
+| A watcher that holds copies of the sockets, and waits on a robust futex (kept) | The kernel releases that before it frees anything. |
+
+Three nodes on loopback at 10,000 writes/s, with a leader of 290 MB, on a machine that was heavily shared. Three runs each, in turn; times are in ms from the kill.
+
+| | a follower notices | another leads | the worst write |
+|---|---|---|---|
+| without the watcher | 64, 97, 80 | 76, 104, 92 | 109, 212, 132 |
+| with it | 8, 3, 3 | 39, 40, 18 | 93, 84, 53 |
+
+The watcher has 1.5 MB of its own. We have not measured a larger leader, or 25,000 writes/s on a quiet machine.
+It does not help when the watcher is killed too, as with a whole container. Then things are as before.
+
+## Which rules earn their place
+
+We switched each rule off, and ran all scripts and 880 seeds of five kinds. Times are the worst, in seconds.
+
+| rule | without it |
+|---|---|
+| giving way to rivals | 34 seeds fail, at up to 18 s |
+| asking only when in touch | cuts 1.71 → 2.14 |
+| pings when in doubt; when the leader pings | p99 of cuts 1.36 → 1.62; cuts 1.71 → 2.12 |
+| shunning after a closed connection; counting a start once it has campaigned | resets 1.07 → 2.43; → 1.64 |
+| resigning with no connection to a quorum | resets 1.07 → 1.69 |
+| asking again every 25 ms | transitions 1.13 → 1.53 |
+| loyalty | cuts 1.71 → 1.96 |
+| the stagger | delays 1.13 → 1.59 |
+| holding a worse campaign back; longer after a split; a candidate asks early; leavers rank last | the scripts of split votes fail; the first also fails a seed |
+| waiting for worse rivals; a campaign counts as a resignation; a leaving leader first serves | one script each misses its time |
+| a slow disk campaigns last | a new script takes 165 ms, not under 50 |
+| learning the term from a pre-vote | only its own script fails, and the median of cuts rises by 44 ms. It is the weakest that we kept. |
+| **deleted:** shunning a node whose answers are late, and clearing that | nothing |
+| **deleted:** a third turn for several better rivals | nothing |
+| **deleted:** giving up a leader whose pong says that it has restarted | nothing |
+| **deleted:** giving up a candidate whose connection closes | nothing: it is out of touch too |
+| **deleted:** resigning on slow links; reading a request of the last release | see above; that release no longer links |
+
+The first four deletions were then run together on 5,700 seeds. Cuts, delays and transitions did not move, the worst of resets rose from 1.15 to 1.23 s, and that of `TestSeeds` stayed at 1.06 s.
+Clearing a shaky node once it has restarted looked idle too, but without it the p90 of `TestSeeds` rose from 161 to 206 ms, so it stays.
+
+## Who leads
+
+A leader passes the lead after a day to the next voter by name that is as near to a majority. "As near" is half of the margin by which the lead moves for distance, so noise cannot send it back.
+The operator asks with SIGUSR1. The metrics port has no authentication, and a call in the client protocol would need a rule for who may make it; whoever can signal the process could stop it anyway.
+
+A leader at an unlisted address harms no write, now that any node forwards. But `status` said that no node led and that writes waited. It now takes the word of a majority.
