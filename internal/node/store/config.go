@@ -36,7 +36,7 @@ var (
 	ErrOrder = errors.New("a key is repeated or out of order")
 )
 
-// DefaultFilterBytes holds the filters of about 900 million keys.
+// DefaultFilterBytes holds the filters of about 800 million rows.
 const DefaultFilterBytes = 1 << 30
 
 // Config says where a store is, and what it may assume about its rows.
