@@ -16,10 +16,11 @@ const strainFor = 4 * outlast
 
 // withoutElection lets a strain pass, which must not cost the leader its place.
 func (l *local) withoutElection(strain string, pass func()) {
-	leader := l.status(l.leader)
+	leader, term := l.leader, l.status(l.leader).Term
 	pass()
-	if now := l.status(l.leader); now.Term != leader.Term {
-		l.Incident("%s cost an election: %s led term %d, and now says %q leads term %d", strain, l.leader, leader.Term, now.Leader, now.Term)
+	l.settle() // a leader that has lost its place may not know of the next term yet
+	if now := l.status(l.leader).Term; now != term {
+		l.Incident("%s cost an election: %s led term %d, and now %s leads term %d", strain, leader, term, l.leader, now)
 	}
 }
 
