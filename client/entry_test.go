@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -124,6 +125,37 @@ func TestClientLeavesAnEntryNodeThatFailsAndComesBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestClientLeavesAnEntryNodeThatLags(t *testing.T) {
+	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
+		lag, began := time.Duration(0), time.Now()
+		late := func(call *fakeCall, answer func()) {
+			if lag = min(3*time.Second, time.Since(began)/2); call.node != "n2" {
+				lag = 0
+			}
+			time.AfterFunc(lag, func() { f.change(answer) })
+		}
+		f.change(func() {
+			f.onWrite = func(call *fakeCall, q *entry.Request) { late(call, func() { call.answer(f.save(q)) }) }
+			f.onCall = func(call *fakeCall) bool {
+				if call.Kind == protocol.KindGet {
+					late(call, func() { call.reply(&protocol.GetReply{}) })
+				}
+				return call.Kind == protocol.KindGet
+			}
+		})
+		var all sync.WaitGroup
+		for i := range 300 {
+			all.Go(func() {
+				if _, wait := save(t, c, record(i)); wait > 1500*time.Millisecond {
+					t.Errorf("write %d waited %v", i, wait)
+				}
+			})
+			time.Sleep(40 * time.Millisecond)
+		}
+		all.Wait()
+	})
 }
 
 func TestASlowDrainIsProgress(t *testing.T) {

@@ -74,7 +74,9 @@ func (w *network) setUp(n *node, outlook protocol.Outlook, roundTrip time.Durati
 		return
 	}
 	n.up, n.outlook, n.roundTrip, n.trouble = true, outlook, roundTrip, nil
-	n.stalled, n.suspect = 0, 0 // it has yet to try this leader
+	if n.led() && outlook.Term > n.ledIn {
+		n.ledIn, n.stalled, n.silent, n.suspect = outlook.Term, 0, 0, 0 // it has yet to try this leader
+	}
 	if named := w.nodes[outlook.Leader]; named != nil && named != n {
 		w.chase(named, outlook.Term)
 	}

@@ -51,6 +51,7 @@ type node struct {
 	filling atomic.Bool
 	served  atomic.Bool  // it has answered a call other than a Watch since the last tick
 	wrote   atomic.Bool  // it has answered a write since the last tick
+	prompt  atomic.Bool  // and in good time
 	owed    atomic.Int64 // flights that it has yet to answer
 	clock   atomic.Int64 // its ledger time less the client's elapsed milliseconds
 
@@ -156,9 +157,12 @@ func (n *node) noteServed() {
 	}
 }
 
-func (n *node) noteWrote() {
+func (n *node) noteWrote(prompt bool) {
 	if n.noteServed(); !n.wrote.Load() {
 		n.wrote.Store(true)
+	}
+	if prompt && !n.prompt.Load() {
+		n.prompt.Store(true)
 	}
 }
 

@@ -164,7 +164,6 @@ func (w *writer) finish(outcomes []outcome, o outcome) []outcome {
 
 // settle acts on a reply that has been verified.
 func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
-	b.link.node.noteWrote()
 	if slices.ContainsFunc(reply.Results, func(r protocol.Result) bool { return r.Outcome == protocol.Unknown }) {
 		w.client.network.avoid(b.link.node, false) // another may hold the entry that this one lacks
 	}
@@ -177,6 +176,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 	var seen uint64
 	outcomes := make([]outcome, 0, inlineWrites)
 	w.mu.Lock()
+	b.link.node.noteWrote(w.client.elapsed()-b.left < stallAfter+w.window.path)
 	current := w.land(b) // if not, another attempt is under way, but a receipt is good whoever sent it
 	for i, p := range b.writes {
 		result := &reply.Results[i]

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"cmp"
+	"time"
+
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+const (
+	// stallAfter, and a round trip, is how long a node may owe writes and answer none before the client looks elsewhere.
+	stallAfter = 300 * time.Millisecond
+	// stallGrace is how much longer it has once another node has shown that the ledger works.
+	stallGrace = 2 * tick
+	// avoidFor is the least time for which a node that could not serve writes gets no new ones.
+	avoidFor = 2 * time.Second
+)
+
+// fitness is what speaks against a node as the entry node. It is guarded by network.mu.
+type fitness struct {
+	behind  time.Duration // for how long others have known of a leader that it does not
+	stalled time.Duration // for how long it has owed writes and answered none in good time
+	silent  time.Duration // and none at all
+	ledIn   uint64        // the last term in which it knew a leader
+	mute    bool          // its first link is kept, for its strikes, past the usual time to answer a ping
+	// suspect is set once the others have been probed about its stall, at the client's time in it.
+	suspect time.Duration
+	stuck   bool // its stall has outlasted another node's probe
+
+	avoidUntil time.Duration // 0 if it is not avoided; after that time a probe must succeed first
+	refers     bool          // it forwards nothing, as nodes of 0.1.0 do not
+
+	probing  bool
+	provedAt time.Duration // when the last probe that succeeded was sent
+	answerAt time.Duration // and when it did
+}
+
+// avoid sends new writes elsewhere for a while, if there is anywhere else.
+func (w *network) avoid(n *node, refers bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if n.avoidUntil == 0 || refers && !n.refers {
+		n.avoidUntil, n.refers = w.client.elapsed()+avoidFor, refers
+		w.update()
+	}
+}
+
+// checkFitness runs once a tick, and reports whether the choice of the entry node is worth making again. It needs w.mu.
+func (w *network) checkFitness(n *node, now time.Duration) (changed bool) {
+	was, links := w.lost(n), n.openLinks()
+	if n.behind += tick; !n.usable() || !w.lags(n) {
+		n.behind = 0
+	}
+	n.mute = len(links) > 0 && links[0].unanswered() > closeAfter+2*n.roundTrip
+	changed = w.lost(n) != was
+	if n.avoidUntil != 0 && now >= n.avoidUntil {
+		if n.provedAt >= n.avoidUntil && n.answerAt-n.provedAt < stallAfter+w.path {
+			n.avoidUntil, n.refers, n.stuck, changed = 0, false, false, true
+		} else if n.led() {
+			w.probe(n, now)
+		}
+	}
+	// The leader is never left for a stall, since the others would only forward to it.
+	idle := n.owed.Load() == 0 || n == w.leader.Load()
+	if n.silent += tick; n.wrote.Swap(false) || idle {
+		n.silent = 0
+	}
+	if n.prompt.Swap(false) || idle {
+		n.stalled, n.suspect = 0, 0
+	} else if n.stalled += tick; n.stalled > stallAfter+n.roundTrip && !n.stuck {
+		changed = w.investigate(n, now) || changed
+	}
+	return changed
+}
+
+// investigate tells a node that is stuck from a ledger that is, as in an election: then no other node can
+// confirm a read either. And it tells one that lags from one that drains a backlog, whose answers are late too:
+// that one confirms a read as soon as the others. It reports whether it has found n stuck.
+func (w *network) investigate(n *node, now time.Duration) bool {
+	if n.suspect = cmp.Or(n.suspect, now); n.provedAt < n.suspect {
+		w.probe(n, now)
+	} else if n.silent <= stallAfter+n.roundTrip && n.answerAt-n.provedAt < stallAfter+w.path {
+		n.stalled, n.suspect = 0, 0
+		return false
+	}
+	for _, other := range w.nodes {
+		switch {
+		case other == n || !other.led():
+		case other.provedAt < n.suspect:
+			w.probe(other, now)
+		case now-other.answerAt >= stallGrace:
+			n.stuck = true
+		}
+	}
+	if !n.stuck {
+		return false
+	}
+	// Its neighbours may share its trouble, so each must show first that it does not.
+	for _, other := range w.nodes {
+		if other.probing {
+			other.avoidUntil = cmp.Or(other.avoidUntil, n.suspect)
+		}
+	}
+	n.avoidUntil = now + avoidFor
+	return true
+}
+
+// probe makes a linearizable read of nothing, which succeeds only at a node that keeps up with a working leader.
+func (w *network) probe(n *node, now time.Duration) {
+	if links := n.openLinks(); !n.probing && n.usable() && len(links) > 0 {
+		call := &protocol.Get{Freshness: protocol.Freshness{Linearizable: true}}
+		_, err := links[0].send(protocol.KindGet, call, openCall{waiter: probeCall{n, now}})
+		n.probing = err == nil
+	}
+}
+
+type probeCall struct {
+	node *node
+	sent time.Duration
+}
+
+func (p probeCall) answered(a answer) {
+	c := p.node.client
+	c.network.mu.Lock()
+	defer c.network.mu.Unlock()
+	if p.node.probing = false; a.err == nil {
+		p.node.provedAt, p.node.answerAt = p.sent, c.elapsed()
+	} else if p.node.avoidUntil != 0 {
+		p.node.avoidUntil = c.elapsed() + longestPause
+	}
+}
