@@ -95,9 +95,9 @@ func (w *network) investigate(n *node, now time.Duration) bool {
 	if !n.stuck {
 		return false
 	}
-	// Its neighbours may share its trouble, so each must show first that it does not.
+	// Its neighbours may share its trouble, or be just back from their own, so each must show first that it works.
 	for _, other := range w.nodes {
-		if other.probing {
+		if other.provedAt < n.suspect {
 			other.avoidUntil = cmp.Or(other.avoidUntil, n.suspect)
 		}
 	}
