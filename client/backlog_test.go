@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -70,6 +71,29 @@ func TestNewWritesPassABacklogThatStaysWithTheClient(t *testing.T) {
 				t.Errorf("%d writes are left, and one queued at the node for %v", left.Load(), *queued)
 			}
 		})
+	})
+}
+
+func TestClientsDoNotSwampADistantLeaderAsAnOutageEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.forwards, f.leader, f.near = true, "", map[string]time.Duration{"n3": farTrip}
+		var clients []*client.Client
+		writes := records(40_000)
+		for writes := range slices.Chunk(writes, 5000) {
+			c := f.open("", client.Options{Timeout: time.Hour})
+			defer c.Close()
+			c.Submit(t.Context(), writes, func(int, *client.Saved, error) {})
+			clients = append(clients, c)
+		}
+		time.Sleep(5 * time.Second)
+		f.drainAt(10_000, func(entry.Write) {})
+		f.elect("n1")
+		for i, c := range clients {
+			if _, wait := save(t, c, record(-1-i)); wait > 1200*time.Millisecond {
+				t.Errorf("a new write waited %v", wait)
+			}
+		}
 	})
 }
 

@@ -3,9 +3,10 @@ package client
 import "time"
 
 const (
-	// minWindow is about 1,000 small writes, which fill any path on one site.
-	minWindow = 640 << 10
-	maxWindow = 48 << 20
+	// firstWindow is about 1,000 small writes, which fill any path on one site.
+	firstWindow = 640 << 10
+	minWindow   = firstWindow / 4 // unless a node has said "busy"
+	maxWindow   = 48 << 20
 	// peakCost is what 25,000 small writes a second cost. A window starts out wide enough for that.
 	peakCost = 25_000 * 640
 	// queueAllowed is how much longer than its path explains a write may take before the window narrows.
@@ -23,8 +24,20 @@ type window struct {
 	calmAt   time.Duration // from when a node's last "busy" no longer counts
 }
 
-func (w *window) reset() {
-	w.size = max(minWindow, int(peakCost*min(w.path, longestPath).Seconds()))
+// reset starts anew, at another node or under another leader.
+func (w *window) reset(q *queue) {
+	path := min(w.path, longestPath).Seconds()
+	if w.size = max(firstWindow, int(peakCost*path)); q.backlog.empty() {
+		return
+	}
+	// After an outage every client fills its window at once, and new writes would wait behind all of that.
+	// So each starts with what its own new writes need, and as much again for its backlog.
+	cost := 0
+	for _, b := range q.fresh {
+		cost += b.cost()
+	}
+	w.size = max(minWindow, int(2*float64(cost)/newFor.Seconds()*(path+queueAllowed.Seconds())))
+	w.size = min(w.size, maxWindow)
 }
 
 // answered adjusts the window to a flight's wait. Over one round trip that scales it by the target over the
@@ -32,8 +45,8 @@ func (w *window) reset() {
 func (w *window) answered(cost, flying int, wait, now time.Duration) {
 	if wait < w.unloaded {
 		w.unloaded = wait
-	} else if flying <= minWindow {
-		w.unloaded += (wait - w.unloaded) / 8
+	} else if flying-cost < minWindow {
+		w.unloaded += (min(wait, time.Minute) - w.unloaded) * time.Duration(min(cost, minWindow)) / minWindow
 	}
 	target := queueAllowed + min(max(w.path, w.unloaded)*3/2, longestPath)
 	gain := min(2, max(-0.5, float64(target)/float64(max(wait, 1))-1))

@@ -253,7 +253,7 @@ func (w *writer) redirect(entry *node, lost []*node) {
 	}
 	w.round++
 	w.lastEntry = entry
-	w.window.reset()
+	w.window.reset(&w.queue)
 	w.pause, w.pausedUntil, w.holdup = 0, 0, nil
 	for _, b := range slices.Backward(w.flights) {
 		if slices.Contains(lost, b.link.node) && w.land(b) {
