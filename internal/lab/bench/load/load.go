@@ -32,13 +32,6 @@ const (
 	itemsPerPacer  = 150_000
 )
 
-// At rates that need this many goroutines, a sleep for each group would cost more than the group itself.
-// They sleep longer, and start what has come due. That lateness counts in the waits, like any other.
-const (
-	hurriedPacers = 4
-	hurriedNap    = 200 * time.Microsecond
-)
-
 // Run carries out a plan, and returns once every item has finished.
 func Run(ctx context.Context, plan Plan, target Target) *Result {
 	groups := plan.Rate / float64(plan.Group)
@@ -49,9 +42,6 @@ func Run(ctx context.Context, plan Plan, target Target) *Result {
 		all.Go(func() {
 			defer sharpenSleep()()
 			p := pacer{recorder: r, target: target, random: rand.New(rand.NewPCG(plan.Seed, uint64(i))), done: ctx.Done()}
-			if pacers >= hurriedPacers {
-				p.nap = hurriedNap
-			}
 			share := func(d time.Duration) int { return (int(math.Round(groups*d.Seconds())) + i) / pacers }
 			_ = p.pace(-plan.Warmup, 0, share(plan.Warmup)) && p.pace(0, plan.Duration, share(plan.Duration))
 		})
@@ -65,7 +55,6 @@ type pacer struct {
 	target Target
 	random *rand.Rand
 	done   <-chan struct{}
-	nap    time.Duration // the shortest sleep
 }
 
 // pace starts count groups at independent, evenly random moments of a period: Poisson arrivals, given
@@ -77,7 +66,7 @@ func (p *pacer) pace(from, to time.Duration, count int) bool {
 		scheduled := time.Duration(at)
 		now := p.now()
 		for ; now < scheduled && !p.cancelled(); now = p.now() {
-			sleep(min(max(scheduled-now, p.nap), 100*time.Millisecond))
+			sleep(min(scheduled-now, 100*time.Millisecond))
 		}
 		if p.cancelled() || !p.begin(scheduled, now) {
 			return false
