@@ -1,0 +1,94 @@
+# The client's side of the write path
+
+Any node now takes writes, so the client had to choose one, and to keep its backlog to itself. All figures are from one shared
+32-core machine at a load average of 60 to 160, or from a second one whose processors were taken away for 40% of the time. So trust
+CPU time and ratios, and no wait below 100 ms.
+
+## Which node, and when to leave it
+
+Leaving a node is free while its writes stay there. Recalling them sends each twice. So these are separate decisions.
+
+| way to tell that the entry node is stuck | |
+|---|---|
+| No answer for a fixed time | Not built. An election looks the same, and every client would resend its window just as the new leader starts. |
+| No answer for 300 ms, and a linearizable read succeeds at another node | A read needs a working leader, so it fails during an election. It broke the 2 s bound (3.09 and 2.57 s) when a node's links lagged by seconds, as late answers counted as progress. |
+| Late answers count as a stall too, unless a read at the entry node itself is quick | A read passes a backlog, but not a slow link. 2.07 s, for one write. We think that it went to a neighbour that was just back from its own fault. |
+| And the client moves only to nodes that have passed that read | 1.28 s. **Kept.** |
+
+Those are single runs of `tidewater-faults regions --scenario go-betweens --rate 500`. `own-node` gave 1.52 s.
+
+Wrong guesses, all caught by the older tests:
+
+- That the first node to speak of a new leader is as good as any. A follower often speaks microseconds before a leader that is just as near,
+  and would have got the whole backlog. The leader now has 5 ms, once in a term.
+- That the next node's connection is sound when the entry node's is silent. A firewall drops both, and finding that out twice took 1.05 s.
+  All are now pinged together.
+- That a client with an entry node need not hurry to redial the leader. A follower of 0.1.0 forwards nothing.
+
+## The window
+
+The old window was 48 MiB, and shrank only on "busy". Now each answer scales it by the target wait over its own. The target is 100 ms
+plus one and a half times the path.
+
+Taking the path from the least recent wait was rejected on paper: a standing queue raises that, and so the target, without end. Distances
+alone miss a slow disk. So it is the larger of the farthest node's round trip and the wait with little in flight.
+
+At first a window always began wide enough for 25,000 writes/s. After an outage 24 clients each filled that, which put most of the backlog
+at the nodes, where nothing can pass it. In a test with exact time a new write waited 3.2 s. Beginning at twice the client's own rate of
+new writes brings that under 1.2 s. In `regions --scenario long-outage --outage 30s --rate 5000` it cut the late writes from 18,938 to 5,914.
+
+## New writes pass the backlog
+
+Batches used to be filled as writes came. With 200 to a batch and one hot document, every batch would be tied to every other, and nothing could
+pass. So the queue holds each submission apart, and joins them as they leave. Documents are indexed only once a batch is 2 s old.
+
+Twelve clients offered 25,000 records/s, each signed alone, to three nodes that were down for 60 s. The 1.5 million drained at 140,000 to 210,000/s,
+on a machine that was busy with other work. No write submitted after the restart waited over 1.09 s.
+
+**What is left.** The `long-outage` run above still broke the bound, by up to 11.5 s, while the network saved only about 15,000 writes/s.
+We did not take that apart, but two causes follow from the rules. A sixth of its writes go to 64 hot records, so a new one of those must wait for a
+sixth of the backlog. And a write that is not sent within 2 s joins the backlog's end, so a small miss becomes a large one.
+
+## Lost packets
+
+One client, 160 ms from all nodes, 0.1% loss each way, Reno, 8,000 writes/s; one run each.
+
+| connections | saved/s | worst wait |
+|---|---|---|
+| one | 3,000 to 5,000 after 3 s | 3.3 s after 6 s, and growing |
+| one for each 14 KB in flight and half as many again, up to 64 | 8,000 | 0.81 s |
+| the same, each write signed alone | 8,000 | 0.98 s, from cold |
+
+14 KB is TCP's first window, so a new connection has no slow start to wait for. Parity, as between nodes, would need a new client protocol.
+
+## CPU
+
+Before, a write at 25,000/s took 77 µs in a profile: signing 19, the system call that sends it 12, scheduling 9, verifying 7, reading 5, and the generator 6.
+So allocations were a small part, and system calls and wake-ups a large one.
+
+| seven nodes; three alternating runs | before | after |
+|---|---|---|
+| client µs for a write at 25,000/s | 101–107 | 86–94 |
+| allocations for it, with the generator's 2; one profile | 26 | 10 |
+| writes/s, offered 100,000 | 29,000–40,000 | 44,000–52,000 |
+| client µs for each of those | 57–73 | 43–52 |
+| reads/s, offered 270,000 | 74,000–85,000 | 143,000–206,000 |
+| client µs, and nodes' µs, for a read | 49–56, 77–86 | 24–31, 30–39 |
+
+Each change by itself, as µs for a read with that one taken out; three nodes, 150,000/s offered, two runs:
+
+| | client | nodes |
+|---|---|---|
+| all changes | 21.5, 21.1 | 19.3, 19.1 |
+| without yielding once before a busy link is flushed | 28.3, 27.5 | 31.8, 35.6 |
+| without keeping to one link for a millisecond | 23.5, 22.6 | 21.1, 21.3 |
+| without the first 20 ms of a wait sparing the shared channels | 21.8, 22.7 | 19.8, 22.7 |
+| without the generator sleeping 200 µs at least (20bc3d3; **removed**) | 20.3, 18.7 | 18.8, 18.8 |
+
+Go runs a new goroutine next, so the flusher used to run right behind the call that started it, and calls hardly ever shared a packet.
+
+The allocations that remain are the submission, its body, two for the reply's frame, the receipt, and one each in the signer and in TLS.
+The writes' changes were not measured one by one. Not tried: flushing on the caller's goroutine, which could block it, and one inversion
+for a run of signatures, worth about 4 µs of 19 in a drain.
+
+The gateway was not changed. It takes 110 to 140 µs for a request, of which over half is net/http's own reading and writing and the Go runtime.
