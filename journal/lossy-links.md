@@ -72,6 +72,10 @@ the width is unknown. Each rise also adds 100 kbit/s, so that a small link gets 
 At first a link kept 32 warm at 160 ms. An idle connection sends 10 packets in its first round trip, so that is 22 Mbit/s, and the worst
 wait from idle to 37 Mbit/s was 150 to 240. With 64 it is 64 to 82 (shared; the limit's start went from 100 to 150 Mbit/s with it).
 
+After a blackout a follower heard no heartbeat for 3.8 s on a link that was up. Most likely the backlog had gone onto the first connection
+before the strands were up, and the braid's control frames had to wait for all of it. Now each lane moves by itself, and entries past
+64 KiB wait for the strands. On a path that has never shown a queue, the limit also rises by 60% a round, not 25%. Neither is measured alone.
+
 Dials cross often, and each side then sent on its own link, which doubled the strands. Now both pick the same one. On an overloaded
 machine a pair in one region passed for long, so a link that proves short is replaced.
 

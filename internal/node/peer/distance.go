@@ -63,6 +63,8 @@ func (d *distance) known() bool {
 	return len(d.samples) >= firstSamples
 }
 
+func (d *distance) long() bool { return d.known() && d.roundTrip() >= longTrip }
+
 // roundTrip returns zero before the first answer.
 func (d *distance) roundTrip() time.Duration {
 	d.mu.Lock()

@@ -16,10 +16,14 @@ import (
 
 // A frame on a link's first connection begins with its lane, or with one of these.
 const (
-	kindPing    = 0x80 + iota
-	kindFar     // the sender finds the link long, and wants strands
-	kindBraided // the sender's further frames come by the braid
+	kindPing  = 0x80 + iota
+	kindFar   // the sender finds the link long, and wants strands
+	kindMoved // plus a lane, whose further frames come by the braid
 )
+
+// earlyBytes is what a long link's first connection may carry before its strands are up. It is slow to start,
+// and control frames would wait behind more for seconds. The rest waits for the strands.
+const earlyBytes = 64 << 10
 
 var errUnknownFrame = errors.New("it sent a frame of no known kind")
 
@@ -37,11 +41,14 @@ type link struct {
 	distance distance
 	traffic  atomic.Uint64 // bytes of frames on conn, both ways
 
-	braid   *braid.Braid
-	far     atomic.Bool  // either side has said so
-	moving  sync.RWMutex // keeps a frame from following kindBraided on conn
-	braided atomic.Bool
-	dialing atomic.Int32 // strands
+	braid  *braid.Braid
+	far    atomic.Bool // either side has said so
+	moving sync.Mutex  // keeps a frame from following its lane's kindMoved on conn
+	moved  [braid.Lanes]atomic.Bool
+	early  int // bytes, counted against earlyBytes
+	// strandless is set if the last link to this node waited for strands in vain, so nothing waits for them now.
+	strandless bool
+	dialing    atomic.Int32 // strands
 	// dialAfter is the link's age before which no strand is dialled, since one has failed.
 	dialAfter atomic.Int64
 	woven     chan struct{} // closed at the first strand
@@ -71,9 +78,16 @@ func newLink(ctx context.Context, conn net.Conn, theirs greeting) *link {
 }
 
 func (l *link) send(lane Lane, build func(buffer []byte) []byte) {
-	l.moving.RLock()
-	defer l.moving.RUnlock()
-	if l.braided.Load() {
+	l.moving.Lock()
+	defer l.moving.Unlock()
+	if !l.moved[lane].Load() && lane != Control && !l.strandless && l.distance.long() {
+		frame := build(nil) // its size decides its way
+		build = func(buffer []byte) []byte { return append(buffer, frame...) }
+		if l.early += len(frame); l.early > earlyBytes {
+			l.move(lane)
+		}
+	}
+	if l.moved[lane].Load() {
 		l.braid.Send(int(lane), build)
 		return
 	}
@@ -95,16 +109,28 @@ func (l *link) ping() {
 	})
 }
 
-// moveToBraid sends all further frames by the braid. The other side holds them until it has read the last on conn.
+// move sends a lane's further frames by the braid. The other side holds them until it has read the last on conn.
+func (l *link) move(lane Lane) {
+	if !l.moved[lane].Swap(true) {
+		l.say(kindMoved + byte(lane))
+	}
+}
+
 func (l *link) moveToBraid() {
 	l.moving.Lock()
 	defer l.moving.Unlock()
-	l.say(kindBraided)
-	l.braided.Store(true)
+	for lane := range Lane(braid.Lanes) {
+		l.move(lane)
+	}
 }
 
+// braided tells whether all lanes have moved. Control is the last to.
+func (l *link) braided() bool { return l.moved[Control].Load() }
+
+func (l *link) needsStrands() bool { return l.moved[Replicate].Load() || l.moved[Forward].Load() }
+
 func (l *link) room(lane Lane) int {
-	if l.braided.Load() {
+	if l.moved[lane].Load() {
 		return l.braid.Room(int(lane))
 	}
 	return max(0, laneBytes-l.conn.Unsent())
@@ -133,19 +159,21 @@ func (l *link) run(handler Handler) error {
 		case <-l.ctx.Done():
 		}
 	})
-	err := l.read(handler, sync.OnceFunc(func() {
-		for lane := range braid.Lanes {
+	var delivering [braid.Lanes]bool
+	err := l.read(handler, func(lane Lane) {
+		if !delivering[lane] {
+			delivering[lane] = true
 			parts.Go(func() {
-				l.braid.Deliver(lane, maxFrameSize, func(frame []byte) error { return handler.Receive(l.report.Node, Lane(lane), frame) })
+				l.braid.Deliver(int(lane), maxFrameSize, func(frame []byte) error { return handler.Receive(l.report.Node, lane, frame) })
 			})
 		}
-	}))
+	})
 	l.close()
 	parts.Wait()
 	return errors.Join(err, broken)
 }
 
-func (l *link) read(handler Handler, deliverBraid func()) error {
+func (l *link) read(handler Handler, deliverBraid func(Lane)) error {
 	for {
 		frame, ended := l.conn.ReadFrame()
 		var err error
@@ -162,8 +190,8 @@ func (l *link) read(handler Handler, deliverBraid func()) error {
 			err = l.distance.takePing(frame[1:], time.Since(l.began), l.traffic.Load())
 		case frame[0] == kindFar:
 			l.far.Store(true)
-		case frame[0] == kindBraided:
-			deliverBraid()
+		case frame[0]-kindMoved < braid.Lanes:
+			deliverBraid(Lane(frame[0] - kindMoved))
 		default:
 			err = errUnknownFrame
 		}
@@ -177,9 +205,12 @@ func (l *link) read(handler Handler, deliverBraid func()) error {
 // carry uses conn as a strand until it ends.
 func (l *link) carry(conn net.Conn) {
 	l.weaving.Do(func() { close(l.woven) })
+	if l.braid.Strands() >= leastStrands {
+		l.moveToBraid() // without waiting for the tick
+	}
 	l.braid.Carry(conn)
 	// A process that ends closes them all, and any one of those packets can be lost.
-	if l.braided.Load() && l.braid.Strands() == 0 {
+	if l.braided() && l.braid.Strands() == 0 {
 		l.close()
 	}
 }
@@ -187,7 +218,7 @@ func (l *link) carry(conn net.Conn) {
 // silent is called at each tick, and tells whether the link has been silent for too long.
 func (l *link) silent() bool {
 	braidBytes := l.braid.ReceivedBytes()
-	if l.braidSilence++; braidBytes != l.braidBytes || !l.braided.Load() {
+	if l.braidSilence++; braidBytes != l.braidBytes || !l.needsStrands() {
 		l.braidBytes, l.braidSilence = braidBytes, 0
 	}
 	silence := l.silence.Load()

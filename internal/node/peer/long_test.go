@@ -25,6 +25,7 @@ type farPair struct {
 	got      *counter
 	kill     func()      // n2's connections
 	near     atomic.Bool // ends the delay
+	refusing atomic.Bool // strands
 	mu       sync.Mutex
 	wires    []*wire // in the order of their dialling
 }
@@ -72,7 +73,9 @@ func newFarPair(t *testing.T) *farPair {
 	t.Cleanup(running.Wait)
 	address, kill := listen(t, answer(p.two, func(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
 		if conn.ConnectionState().NegotiatedProtocol == transport.StrandProtocol {
-			p.two.AcceptStrand(ctx, conn, key)
+			if !p.refusing.Load() {
+				p.two.AcceptStrand(ctx, conn, key)
+			}
 		} else {
 			p.two.Accept(ctx, conn, key)
 		}
@@ -129,7 +132,7 @@ func (p *farPair) strands() []*wire {
 
 func (p *farPair) braided() bool {
 	l := p.one.linkTo("n2")
-	return l != nil && l.braided.Load()
+	return l != nil && l.braided()
 }
 
 func (p *farPair) send(n uint32, lanes ...Lane) {
@@ -221,6 +224,28 @@ func TestALinkThatProvesShortGoesBackToOneConnection(t *testing.T) {
 			t.Errorf("n1 heard %q", event)
 		}
 	}
+}
+
+func TestABacklogWaitsForStrandsAndControlDoesNot(t *testing.T) {
+	t.Parallel()
+	p := newFarPair(t)
+	p.refusing.Store(true)
+	backlog := func(from uint32) {
+		eventually(t, "a long link", func() bool { l := p.one.linkTo("n2"); return l != nil && l.distance.long() })
+		for n := range uint32(200) {
+			p.send(from+n, Replicate)
+		}
+	}
+	backlog(0)
+	p.send(0, Control)
+	p.await(t, 1, Control)
+	passed := p.got.next[Replicate].Load()
+	if passed > 100 {
+		t.Errorf("a control frame waited behind %d entries", passed)
+	}
+	p.heard.await(t, "n2 down")
+	backlog(passed) // no strands came, so the next link does without
+	p.await(t, passed+200, Replicate)
 }
 
 func TestAStrandNeedsTheLinksSecretAndItsKey(t *testing.T) {

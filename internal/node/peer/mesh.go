@@ -54,9 +54,10 @@ type Config struct {
 
 // remote is another node. Both sides dial, so it may have more than one link; the last carries frames.
 type remote struct {
-	links     []*link
-	dials     dials
-	fullTicks uint64 // at which a lane had no room
+	links      []*link
+	dials      dials
+	strandless bool   // see link
+	fullTicks  uint64 // at which a lane had no room
 }
 
 // Mesh is safe for concurrent use.
@@ -240,6 +241,7 @@ func (m *Mesh) add(l *link) {
 			old.close() // its process is gone, though no packet has said so, or is a copy
 		}
 	}
+	l.strandless = r.strandless
 	carries := len(r.links) == 0 || !m.yields(l, r.links[len(r.links)-1])
 	if carries {
 		r.links = append(r.links, l)
@@ -272,6 +274,9 @@ func (m *Mesh) remove(l *link) {
 	defer m.changing.Unlock()
 	m.mu.Lock()
 	r := m.remotes[name]
+	if l.needsStrands() {
+		r.strandless = l.braid.ReceivedBytes() == 0
+	}
 	at := slices.Index(r.links, l)
 	r.links = slices.Delete(r.links, at, at+1)
 	left := len(r.links)

@@ -32,7 +32,7 @@ func (m *Mesh) Paths() (paths []Path) {
 		}
 		carrier := r.links[len(r.links)-1]
 		path := Path{Node: name, RoundTrip: carrier.distance.roundTrip(), Full: time.Duration(r.fullTicks) * tick}
-		if carrier.braided.Load() {
+		if carrier.braided() {
 			path.Limit = carrier.braid.Limit()
 		}
 		for _, l := range r.links {

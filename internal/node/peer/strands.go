@@ -51,14 +51,14 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 	for _, r := range m.remotes {
 		for i, l := range r.links {
 			trip, carries := l.distance.roundTrip(), i == len(r.links)-1
-			if carries && l.distance.known() && trip >= longTrip && !l.far.Swap(true) {
+			if carries && l.distance.long() && !l.far.Swap(true) {
 				l.say(kindFar)
 			}
 			if !l.far.Load() {
 				continue
 			}
 			have := l.braid.Strands()
-			if have >= leastStrands && !l.braided.Load() {
+			if have >= leastStrands && !l.braided() {
 				l.moveToBraid()
 			}
 			warm := leastStrands

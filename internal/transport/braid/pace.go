@@ -149,6 +149,8 @@ func (p *pacer) cut(now time.Duration, width, share float64, trips int) {
 // width only small steps keep it from overflowing. A width that makes no queue any more is forgotten.
 func (p *pacer) step(now time.Duration) float64 {
 	switch {
+	case p.queuedAt == 0:
+		return 1.6
 	case p.searching(now):
 		return 1.25
 	case p.limit > 1.1*p.width || p.limit < 0.88*p.width:
