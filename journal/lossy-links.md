@@ -67,6 +67,9 @@ shards of parity and a repeat of each control block fed the congestion. The prob
 suite's `narrow` did. Now control is charged for at most half of the limit, has at most three of parity, and is repeated only while
 the width is unknown. Each rise also adds 100 kbit/s, so that a small link gets its share. These went in together.
 
+Loss of 30% for 2.5 s stalled entries for 7 s, while heartbeats passed. Each lossy round had been cutting the limit, down to its floor, and it
+then rose in small steps. A cut for loss with no queue now stops at 4 Mbit/s, and is undone in large ones.
+
 ## Strands
 
 At first a link kept 32 warm at 160 ms. An idle connection sends 10 packets in its first round trip, so that is 22 Mbit/s, and the worst

@@ -120,7 +120,12 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 		p.width, p.queuedAt = max(p.width, carried), now // an overflow hides part of the width, so the first guess is low
 	}
 	switch swollen := queue > longQueue && p.lastQueue > longQueue; {
-	case (loss > 0.08 || loss > 0.03 && queued || swollen) && max(offered, carried) > leastRate:
+	case loss > 0.08 && !queued:
+		// A policer drops without a queue, but so does a bad line, which a lower rate would not help.
+		// So this cut stops at smallRate, and is soon undone.
+		p.cut(now, max(carried, smallRate/0.8), 0.8, 2)
+		p.queuedAt = 0
+	case (loss > 0.03 && queued || swollen) && max(offered, carried) > leastRate:
 		p.cut(now, max(carried, min(p.limit/2, smallRate)), 0.8, 2) // TCP reports the losses a round trip after the queue shows
 		p.peak = carried
 		return

@@ -72,6 +72,13 @@ func TestAnOutageLeavesTheLimitAlone(t *testing.T) {
 	}
 }
 
+func TestABadLineDoesNotChokeALightLoad(t *testing.T) {
+	path := pipe{width: startRate, offered: smallRate / 2, buffer: 50 * time.Millisecond, loss: 0.3}
+	if share, _ := path.run(); share < 0.95 {
+		t.Errorf("it carried %.2f of the load", share)
+	}
+}
+
 func TestUrgentPacketsLeaveTheOthersHalfOfTheLimit(t *testing.T) {
 	p, others := newPacer(160*time.Millisecond), 0.0
 	p.limit = leastRate
