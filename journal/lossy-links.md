@@ -31,6 +31,17 @@ Its gain alone was lost in the noise.
 
 Each lane has its own blocks. Shared blocks would save some small packets, but a heartbeat would then wait for a block of entries.
 
+What each part gains alone, at 37 Mbit/s. Shared, side by side, load average 35. An earlier try at 144 was all noise.
+
+| change | p99 at 0.1% | at 1% | Mbit/s on the wire | CPU s, both ends |
+|---|---|---|---|---|
+| none | 8.0 | 15 | 49.5 | 8.9 |
+| one shard of parity for each block | 179 | | 43.2 | 8.5 |
+| strands in turn, without asking the kernel which are stalled | 8.0 | 476 | 49.8 | 9.0 |
+| pieces of two packets (not kept) | 8.3 | | 53.6 | 8.3 |
+
+Offered 300 Mbit/s at 0.1%, it carried 290.
+
 ## The other side: packets with parity over UDP
 
 kcp-go 5.7.6 with AES-GCM and 10 + 3 parity, one session for each lane, under the same frames. Shared, side by side, load average 80.
