@@ -82,6 +82,11 @@ A link that gains *d* each way leaves two gaps of *d*. Near 470 ms a leader surv
 Relays raised the worst of `TestRandomCuts` from 1.39 to 2.05 s. A voter that the leader could not reach answered relayed entries. The leader then took it for a relay again and for part of its quorum,
 every 500 ms. A voter that has given its leader up now sends it nothing. Of 1,500 seeds, the worst fell from 1.99 to 1.71 s.
 
+## Heartbeats that arrive while entries do not
+
+On real packets, a leader whose links lost up to 30% kept the lead for 7 s and committed nothing. Heartbeats now pass queued entries, so nobody found it silent. It cannot pass the lead, since
+no heir can get its log. So it resigns once no quorum has taken any entry for 1 s. The cure is shown by a script; we have not repeated the real run.
+
 ## Noticing a killed leader
 
 Linux runs `exit_mm` before `exit_files`. A bare process closed its pipe 23, 87 and 213 ms after SIGKILL, with 100, 400 and 1,000 MB.

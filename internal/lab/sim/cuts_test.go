@@ -207,3 +207,14 @@ func TestVoterThatHearsOnlyARelayDoesNotKeepALeaderInPlace(t *testing.T) {
 		s.expect(s.runUntil(60*ms+550*ms, func() bool { return !s.node(1).status.Leads }), "n1 resigns after a round trip, a timeout and a beat")
 	}, sevenMachines)
 }
+
+func TestLeaderWhoseEntriesDoNotArriveResigns(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 180*ms)
+		s.load(60 * ms)
+		s.runFor(time.Second)
+		s.block(sentBy(1), hasEntries)
+		s.timeWrites(3 * time.Second)
+		s.expect(s.leader() > 1, "n%d leads", s.leader())
+	}, sevenMachines)
+}

@@ -130,6 +130,9 @@ func (c *Core) checkQuorum() bool {
 	case !quorum(roster, func(name string) bool { return answers(name) && refusal(name) == NotRefused }):
 		c.eventf("no longer leading: too many voters refuse its entries; their logs say why")
 		c.resign(4 * c.timing.ElectionTimeout)
+	case c.entriesStuck():
+		c.eventf("no longer leading: its heartbeats reach the other voters, but its entries do not")
+		c.resign(c.timing.ElectionTimeout)
 	}
 	return c.leading != nil
 }

@@ -90,6 +90,22 @@ func (c *Core) stuckOnHole() bool {
 		!quorum(l.roster, func(name string) bool { return name == c.name || c.maySign(l.byName[name]) && !starved(l.byName[name]) })
 }
 
+// entriesStuck tells whether commit has long waited for voters that answer but take nothing, while the others could
+// commit without this node. Heartbeats pass queued entries, so they can get through a link that loses most of the rest.
+// No heir could get the whole log, so the lead cannot be passed. On a link that is only slow or narrow, entries do arrive.
+func (c *Core) entriesStuck() bool {
+	l, patience := c.leading, 2*c.timing.ElectionTimeout
+	if len(c.tail.checkpoints) == 0 || c.clock.since(max(c.tail.checkpoints[0].at, l.beganAt)) < patience+c.reach {
+		return false
+	}
+	starved := func(p *progress) bool {
+		sound := !p.unfit && p.refusal == NotRefused && p.link.longerBack() < c.suddenDelay()/2
+		return sound && p.match < c.tail.checkpoints[0].Size && c.clock.since(p.matchedAt) > patience
+	}
+	able := func(name string) bool { return name != c.name && c.answers(l.byName[name]) && l.byName[name].reach > 0 }
+	return quorum(l.roster, able) && !quorum(l.roster, func(name string) bool { return name == c.name || !starved(l.byName[name]) })
+}
+
 // behindSlowLinks tells whether this leader's own links have turned slow, so that every quorum needs one of them.
 // A late answer alone does not show that: under overload, or while TCP finds its pace, any leader's messages
 // queue behind its entries. But nothing queues on the way back.
