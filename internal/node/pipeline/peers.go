@@ -34,8 +34,13 @@ func (p *Pipeline) Receive(from string, lane peer.Lane, frame []byte) error {
 		return err
 	}
 	p.send(message.PassOn(from))
-	if message.InStream() && (len(message.Onward) > 0 || p.passed.busy()) {
-		p.passed.add(p.stopped, func() { p.take(from, message) })
+	if prepared := p.prepareEarly(message); prepared != nil || message.InStream() && (len(message.Onward) > 0 || p.passed.busy()) {
+		p.passed.add(p.stopped, func() {
+			if prepared != nil {
+				<-prepared
+			}
+			p.take(from, message)
+		})
 	} else {
 		p.take(from, message)
 	}

@@ -62,6 +62,7 @@ type Pipeline struct {
 
 	turn    turn
 	passed  passedOn
+	early   chan func() // to a goroutine that is free to prepare an append
 	fatal   chan error
 	stopped chan struct{}
 	workers sync.WaitGroup
@@ -88,6 +89,7 @@ func New(config Config) *Pipeline {
 		fatal: make(chan error, 1), stopped: make(chan struct{}), linked: map[string]bool{},
 	}
 	p.disk, p.passed.queue = newDisk(p), make(chan func(), maxPassedOn)
+	p.early = make(chan func())
 	p.turn.changed.L, p.turn.passed = &p.turn.mu, make(chan struct{}, 1)
 	p.turn.alarm = time.AfterFunc(time.Hour, p.wake)
 	p.publish(config.Clock.Now())
@@ -103,6 +105,9 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	p.workers.Go(func() { fail(p.disk.count(ctx)) })
 	p.workers.Go(p.order)
 	p.workers.Go(func() { p.passed.run(p.stopped) })
+	for range earlyAppends {
+		p.workers.Go(p.prepareAppends)
+	}
 	p.wake()
 	select {
 	case err := <-p.fatal:

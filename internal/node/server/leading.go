@@ -13,6 +13,9 @@ import (
 // checking signatures and of changing goroutines, and few enough to keep the first from waiting on the last.
 const writesTogether = 16
 
+// coldWritesTogether takes its place while rows come from the disk, where a worker waits as long for many as for few.
+const coldWritesTogether = 256
+
 // forwarded is a batch at the leader, from any node's desk.
 type forwarded struct {
 	intake.Forward
@@ -34,7 +37,7 @@ func (s *Server) enqueue(from string, forwards []intake.Forward) (busy []intake.
 
 // judgeWrites checks signatures and fetches rows, on many goroutines at once, and then has the batches judged in order.
 func (s *Server) judgeWrites(ctx context.Context) {
-	for tickets := s.queue.Take(writesTogether); tickets != nil; tickets = s.queue.Take(writesTogether) {
+	for tickets := s.takeWrites(); tickets != nil; tickets = s.takeWrites() {
 		batch := state.NewBatch()
 		if tickets = s.prepare(batch, tickets); len(tickets) == 0 {
 			batch.Release()
@@ -55,6 +58,13 @@ func (s *Server) judgeWrites(ctx context.Context) {
 			batch.Release()
 		})
 	}
+}
+
+func (s *Server) takeWrites() []*ticket {
+	if s.Pipeline.State.IsCold() {
+		return s.queue.Take(coldWritesTogether)
+	}
+	return s.queue.Take(writesTogether)
 }
 
 // prepare does all the work that needs no order. It returns the batches that it has not turned away.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +22,9 @@ type diskStore struct {
 	rows    *rowstore.Store
 	cache   *rowcache.Cache
 	pins    *pins
+
+	opened    time.Time
+	coldUntil atomic.Int64 // a time since then
 
 	// Scratch for write.
 	batch    rowstore.Batch
@@ -45,7 +50,7 @@ func open(config Config) (m *Machine, err error) {
 	if err := migrate(config); err != nil {
 		return nil, err
 	}
-	s := &diskStore{config: config, failure: newFailure()}
+	s := &diskStore{config: config, failure: newFailure(), opened: time.Now()}
 	if s.cache, err = rowcache.New(config.CacheBytes, isSpent); err != nil {
 		return nil, err
 	}
