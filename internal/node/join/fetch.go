@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -160,8 +159,7 @@ func (d *download) receiveAll(ctx context.Context) error {
 	stalled, refused := 0, 0
 	for parts := d.lacking(); len(parts) > 0; parts = d.lacking() {
 		pick := d.sources(stalled, d.isBanned)
-		streams := max(streamsPerSource, min(runtime.GOMAXPROCS(0), cap(d.slots))/max(1, len(pick())))
-		result := d.share(ctx, pick, streams, len(parts), func(l *link, job int) error {
+		result := d.share(ctx, pick, streamsEach(len(pick())), len(parts), func(l *link, job int) error {
 			return d.receive(l, parts[job])
 		})
 		if result.done > 0 && ctx.Err() == nil {

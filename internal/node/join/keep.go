@@ -99,7 +99,7 @@ func (n *Node) fillPass(ctx context.Context, stalled int) (failed error) {
 		failed = errors.Join(n.Ledger.UseRemnants(), n.fillFromExport(ctx), n.fetchHashes(ctx, pick()))
 	}
 	jobs := chunks(n.Ledger.Missing())
-	return errors.Join(failed, n.shareAmong(ctx, pick, streamsPerSource, len(jobs),
+	return errors.Join(failed, n.shareAmong(ctx, pick, streamsEach(len(pick())), len(jobs),
 		func(l *link, job int) (bool, error) {
 			spans, err := n.offeredBy(l, jobs[job])
 			return len(spans) > 0, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,12 @@ func (n *Node) sources(stalled int, banned func(name string) bool) (pick func() 
 		}
 		return names
 	}
+}
+
+// streamsEach returns how many connections each of so many sources gets, so that this node's cores have work.
+func streamsEach(sources int) int {
+	const most = 8
+	return min(most, max(streamsPerSource, runtime.GOMAXPROCS(0)/max(1, sources)))
 }
 
 func shuffled(names []string) []string {
