@@ -55,11 +55,14 @@ type Second struct {
 	P50     float64 `json:"p50_ms"`
 	P99     float64 `json:"p99_ms"`
 	Max     float64 `json:"max_ms"`
+	// Ended is when the last of them did, which can be set beside the nodes' logs.
+	Ended time.Time `json:"ended,omitzero"`
 }
 
 type tally struct {
 	waits   *hdrhistogram.Histogram
 	longest time.Duration
+	ended   time.Time
 	counts  [outcomeCount]int
 }
 
@@ -143,6 +146,7 @@ func (t Ticket) Done(outcome Outcome, items int) {
 		r.seconds = append(r.seconds, newTally(2))
 	}
 	r.seconds[second].add(outcome, now-t.scheduled, items)
+	r.seconds[second].ended = r.zero.Add(now)
 	r.total.add(outcome, now-t.scheduled, items)
 	r.last = max(r.last, now)
 }
@@ -163,7 +167,7 @@ func (r *recorder) result() *Result {
 	}
 	for i := range r.seconds {
 		s := &r.seconds[i]
-		result.Timeline = append(result.Timeline, Second{s.counts[Saved], s.counts[Unknown], s.percentile(50), s.percentile(99), s.max()})
+		result.Timeline = append(result.Timeline, Second{s.counts[Saved], s.counts[Unknown], s.percentile(50), s.percentile(99), s.max(), s.ended})
 	}
 	return result
 }
