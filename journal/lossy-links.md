@@ -79,7 +79,8 @@ suite's `narrow` did. Now control is charged for at most half of the limit, has 
 the width is unknown. Each rise also adds 100 kbit/s, so that a small link gets its share. These went in together.
 
 Loss of 30% for 2.5 s stalled entries for 7 s, while heartbeats passed. Each lossy round had been cutting the limit, down to its floor, and it
-then rose in small steps. A cut for loss with no queue now stops at 4 Mbit/s, and is undone in large ones.
+then rose in small steps. A cut for loss with no queue now stops at 4 Mbit/s, and is undone in large ones. With the fix
+for the debt, that left a worst wait of 2.3 s. More parity and prompter resending on such a line gave 2.8 s, and was not kept (one run each).
 
 ## Strands
 
@@ -99,5 +100,6 @@ machine a pair in one region passed for long, so a link that proves short is rep
   the scheduler, waking threads for single packets, and 25% of the sender in TLS and `write`. Coding is under 2%. Four times the rate costs only
   half as much again, and a leader at the peak spends 0.4 cores sending. Reading all strands from one thread is not tried.
 - A pipe that falls from 6 Mbit/s of traffic to 1 loses most packets until TCP has backed off, and that causes an election.
+- Loss of 30% on all of the leader's links still makes a few writes wait over 2 s.
 - A short link that is too narrow has one queue for all lanes.
 - Bulk transfer is one plain connection, outside the limit. It gives way only as one TCP stream does to many.
