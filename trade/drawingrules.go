@@ -1,7 +1,6 @@
 package trade
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -13,7 +12,7 @@ import (
 func (s *step) applyToDrawing(c *Credit) error {
 	e := &s.event
 	d := Drawing{Credit: c.ID, Number: e.Drawing}
-	key := DrawingKey(c.ID, e.Drawing)
+	key := appendDrawingKey(s.room(2+len(c.ID)+len(e.Drawing)), c.ID, e.Drawing)
 	if value := s.tx.Get(key); value != nil {
 		var err error
 		d, err = DecodeDrawing(c.ID, e.Drawing, value)
@@ -25,8 +24,8 @@ func (s *step) applyToDrawing(c *Credit) error {
 	if err := worse(s.checkRole(c), s.changeDrawing(c, &d)); err != nil {
 		return err
 	}
-	var scratch [224]byte
-	s.tx.Put(key, bytes.Clone(d.append(scratch[:0])))
+	const usualRow = 224
+	s.tx.Put(key, d.append(s.room(usualRow)))
 	return nil
 }
 

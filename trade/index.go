@@ -3,6 +3,7 @@ package trade
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/rules"
@@ -44,8 +45,8 @@ func Index(key, value []byte, visit func(indexKey []byte)) {
 	}
 }
 
-// AppendListings appends, once each, the lists that show a row. They share memory with value. A row of
-// another package, or a nil one, is in none.
+// AppendListings appends, once each, the lists that show a row. They share memory with key and value. A row
+// of another package, or a nil one, is in none.
 func AppendListings(listings []Listing, key, value []byte) []Listing {
 	if len(key) == 0 || len(value) == 0 {
 		return listings
@@ -59,7 +60,7 @@ func AppendListings(listings []Listing, key, value []byte) []Listing {
 	}
 	issuer := func() string {
 		name, _, _ := bytes.Cut(key[1:], []byte("/"))
-		return string(name)
+		return unsafe.String(unsafe.SliceData(name), len(name))
 	}
 	switch Kind(key[0]) {
 	case KindBill:

@@ -27,8 +27,11 @@ func RecordKey(key string) []byte { return Key(KindRecord, key) }
 // DrawingKey returns the key of a drawing's row. With an empty number it is the prefix of all the
 // drawings of a credit.
 func DrawingKey(credit, number string) []byte {
-	key := append(make([]byte, 0, 2+len(credit)+len(number)), byte(KindDrawing))
-	return append(append(append(key, credit...), 0), number...)
+	return appendDrawingKey(make([]byte, 0, 2+len(credit)+len(number)), credit, number)
+}
+
+func appendDrawingKey(b []byte, credit, number string) []byte {
+	return append(append(appendKey(b, KindDrawing, credit), 0), number...)
 }
 
 // PageKey returns the key of a page, counted from 0, of the document whose row has the given key.
@@ -59,7 +62,7 @@ func Keys(scratch []byte, w entry.Write, visit func(key []byte)) {
 		return
 	}
 	if e, err := ParseEvent(w); err == nil {
-		visit(DrawingKey(e.Document, e.Drawing))
+		visit(appendDrawingKey(scratch[:0], e.Document, e.Drawing))
 		for _, bill := range e.Bills {
 			visit(appendKey(scratch[:0], KindBill, bill.ID))
 		}
