@@ -78,7 +78,7 @@ func (t *Trust) signers(c *entry.Certificate) []entry.Voter {
 // the older first. One bad, repeated or outside signer spoils the certificate even beside a good
 // majority, so that nobody can be shown as a signer who was not.
 func CheckSignatures(id entry.ID, c *entry.Certificate, sets ...entry.NodeSet) error {
-	return CheckSignaturesWith(sig.VerifyAll, id, c, sets...)
+	return CheckSignaturesWith(standardChecker, id, c, sets...)
 }
 
 // CheckSignaturesWith is CheckSignatures with the caller's check of signatures.
