@@ -1,5 +1,7 @@
 # The overlay: apply in memory, ahead of the store
 
+The slots described here have since become [one log of versions](batch-path.md).
+
 ## The problem
 
 One goroutine orders all writes, and must never wait for the store. Its changes may be rolled back until they commit, and
