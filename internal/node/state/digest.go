@@ -7,13 +7,9 @@ import (
 	"tidewater.example/tidewater/internal/node/state/lthash"
 )
 
-const (
-	// hashShare is how many writes are hashed at a time: about 40 microseconds of work, which is the
-	// longest that a root entry waits for a helper that has a core.
-	hashShare = 16
-	// Waking a core may cost 30 microseconds, so a helper starts only for every so many waiting shares.
-	sharesPerHelper = 3
-)
+// hashShare is how many writes are worth handing to another core: about 100 microseconds of work,
+// where waking that core may cost 30.
+const hashShare = 64
 
 // stretch is a part of the log.
 type stretch struct{ from, end place }
@@ -28,84 +24,76 @@ type digester struct {
 
 	mutex   sync.Mutex
 	waiting []stretch
-	helpers int
-	running sync.WaitGroup // those who have hashed what is not yet in the sum
+	running sync.WaitGroup // shares that have left waiting, and are not yet in the sum
 	sum     lthash.Sum
 }
 
-// offer counts a write, and has the log's new versions hashed if there are enough of them.
+// offer counts a write, and starts hashing the log's new versions if there are enough of them.
 func (d *digester) offer() {
-	if d.offered++; d.offered < hashShare {
-		return
-	}
-	d.mutex.Lock()
-	d.hand()
-	help := len(d.waiting) >= sharesPerHelper*(d.helpers+1)
-	if help {
-		d.helpers++
-	}
-	d.mutex.Unlock()
-	if help {
-		go func() {
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			d.work()
-			d.helpers--
-		}()
+	if d.offered++; d.offered >= hashShare {
+		d.hand()
+		go d.work()
 	}
 }
 
-// hand needs the mutex.
 func (d *digester) hand() {
-	if d.handed < d.log.end {
-		d.waiting = append(d.waiting, stretch{d.handed, d.log.end})
-	}
-	d.handed, d.offered = d.log.end, 0
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.waiting, d.handed, d.offered = append(d.waiting, stretch{d.handed, d.log.end}), d.log.end, 0
 }
 
-// work hashes shares until none is waiting. It needs the mutex, and lets go of it meanwhile.
+// work hashes shares until none is waiting.
 func (d *digester) work() {
-	if len(d.waiting) == 0 {
-		return
-	}
-	d.running.Add(1)
-	defer d.running.Done()
-	hasher, changes := lthash.NewHasher(), changeLists.Get().(*netChanges)
-	defer changeLists.Put(changes)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	for len(d.waiting) > 0 {
 		share := d.waiting[0]
 		d.waiting = slices.Delete(d.waiting, 0, 1)
+		d.running.Add(1)
 		d.mutex.Unlock()
-		hashChanges(hasher, changes.gather(d.log, share.from, share.end))
+		difference := d.differenceOf(share)
 		d.mutex.Lock()
+		d.sum.Add(&difference.Sum)
+		differences.Put(difference)
+		d.running.Done()
 	}
-	hasher.FinishInto(&d.sum)
+}
+
+// finish returns when all that was handed over is in the sum.
+func (d *digester) finish() {
+	d.work()
+	d.running.Wait()
 }
 
 // settle returns the sum after the whole log.
 func (d *digester) settle() *lthash.Sum {
-	d.mutex.Lock()
-	d.hand()
-	d.work()
-	d.mutex.Unlock()
-	d.running.Wait()
+	if d.handed < d.log.end {
+		d.hand()
+	}
+	d.finish()
 	return &d.sum
 }
 
 // rewind takes the versions from a place on out of the sum.
 func (d *digester) rewind(end place) {
 	if end < d.handed {
-		sum, hasher := d.settle(), lthash.NewHasher()
-		hashChanges(hasher, new(netChanges).gather(d.log, end, d.handed))
-		sum.Subtract(new(hasher.Finish()))
+		d.finish()
+		d.sum.Subtract(&d.differenceOf(stretch{end, d.handed}).Sum)
 		d.handed = end
 	}
 }
 
-var changeLists = sync.Pool{New: func() any { return new(netChanges) }}
+// difference is what a stretch does to the sum.
+type difference struct {
+	lthash.Sum
+	changes netChanges
+}
 
-func hashChanges(hasher *lthash.Hasher, rows []rowChange) {
-	for _, row := range rows {
+var differences = sync.Pool{New: func() any { return new(difference) }}
+
+func (d *digester) differenceOf(s stretch) *difference {
+	hasher, result := lthash.NewHasher(), differences.Get().(*difference)
+	for _, row := range result.changes.gather(d.log, s.from, s.end) {
 		if row.value != nil {
 			hasher.Add(row.key, row.value)
 		}
@@ -113,4 +101,6 @@ func hashChanges(hasher *lthash.Hasher, rows []rowChange) {
 			hasher.Remove(row.key, row.previous)
 		}
 	}
+	result.Sum = hasher.Finish()
+	return result
 }

@@ -109,19 +109,15 @@ func (h *Hasher) expand(remove bool) {
 }
 
 // Finish returns the sum of the rows. The Hasher must not be used again.
-func (h *Hasher) Finish() (sum Sum) {
-	h.FinishInto(&sum)
-	return sum
-}
-
-// FinishInto is Finish, but adds the rows to another sum.
-func (h *Hasher) FinishInto(sum *Sum) {
+func (h *Hasher) Finish() Sum {
+	sum := h.sum
 	for i := range h.waiting {
 		sum.Add(&h.expanded[i])
 	}
 	for i := 0; i <= Size-8; i += 8 {
-		sum.setWord(i, addLanes(sum.word(i), addLanes(h.sum.word(i), uint64(h.removed)*laneOnes)))
+		sum.setWord(i, addLanes(sum.word(i), uint64(h.removed)*laneOnes))
 	}
 	h.sum, h.waiting, h.removed = Sum{}, 0, 0
 	hashers.Put(h)
+	return sum
 }
