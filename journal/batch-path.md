@@ -54,7 +54,7 @@ With the new store, each of these was tried alone on a leader:
 | | single writes: CPU µs | writes/s | 64 to a signature: CPU µs | writes/s | |
 |---|---|---|---|---|---|
 | as above | 22.1 (20.2–24.8) | 283k (259–314k) | 11.1 (9.6–11.6) | 335k (320–427k) | |
-| shares of 16 writes, and helpers that stay while more wait | 24.1 (20.6–25.9) | 263k (252–320k) | 10.3 (10.0–12.5) | 377k (321–407k) | within the noise; removed |
+| shares of 16 writes, and helpers that stay while more wait (0a04367) | 24.1 (20.6–25.9) | 263k (252–320k) | 10.3 (10.0–12.5) | 377k (321–407k) | within the noise; removed |
 | that, and LtHash in vector registers | 20.8 (20.3–21.9) | 314k (304–322k) | 11.1 (10.6–12.1) | 327k (313–347k) | a switch |
 | that, and signature tables of 15 and 11 bits instead | 22.0 (19.5–23.1) | 295k (290–321k) | | | within the noise, for 23 MB and 1 MB a key; not kept |
 
