@@ -16,14 +16,18 @@ const maxDirectBytes = 256 << 10
 // by, so that one system call both writes and syncs. One goroutine uses it at a time.
 type Overwriter struct {
 	direct *os.File // nil if there is no such way
-	opened bool
+	toOpen bool
 	buffer []byte // aligned to a page
 }
 
+// NewOverwriter returns one for a file of fs. It passes by only the system's own file system, since one
+// that wraps that is there to see each write.
+func NewOverwriter(fs vfs.FS) Overwriter { return Overwriter{toOpen: fs == vfs.Default} }
+
 // Overwrite writes data at an offset of a file, which must be the same each time. It is durable on return.
 func (o *Overwriter) Overwrite(file vfs.File, data []byte, offset int64) error {
-	if !o.opened && file.Fd() != vfs.InvalidFd { // a file system that must see each write hides its descriptors
-		o.direct, o.opened = openDirect(file.Fd()), true
+	if o.toOpen {
+		o.direct, o.toOpen = openDirect(file.Fd()), false
 	}
 	if o.direct == nil || len(data) > maxDirectBytes || len(data)%PageBytes != 0 || offset%PageBytes != 0 {
 		return Overwrite(file, data, offset)

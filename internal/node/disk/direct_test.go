@@ -16,7 +16,7 @@ func TestOverwriterAgreesWithPlainWrites(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer file.Close()
-	var o Overwriter
+	o := NewOverwriter(vfs.Default)
 	defer o.Close()
 	random, want := rand.New(rand.NewPCG(1, 2)), make([]byte, 4*maxDirectBytes)
 	if err := Overwrite(file, want, 0); err != nil {

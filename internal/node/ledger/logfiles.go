@@ -97,7 +97,7 @@ func (g *log) addFile(size int64) (*logFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, created.Close())
 	}
-	file := &logFile{File: created, name: name, bytes: size}
+	file := &logFile{File: created, name: name, bytes: size, frames: disk.NewOverwriter(g.fs)}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.files = append(g.files, file)

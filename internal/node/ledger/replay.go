@@ -33,7 +33,7 @@ func (g *log) open() (*scan, error) {
 		if err != nil {
 			return nil, err
 		}
-		file := &logFile{File: opened, name: name, bytes: int64(len(data))}
+		file := &logFile{File: opened, name: name, bytes: int64(len(data)), frames: disk.NewOverwriter(g.fs)}
 		g.files = append(g.files, file)
 		for _, offset := range lost {
 			s.broken = append(s.broken, extent{file, offset, min(disk.PageBytes, file.bytes-offset)})

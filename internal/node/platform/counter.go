@@ -100,7 +100,7 @@ func OpenCounter(fs vfs.FS, dir string, owner Owner) (*Counter, error) {
 	if err = errors.Join(err, file.SyncData(), disk.SyncDir(fs, dir)); err != nil {
 		return nil, errors.Join(fmt.Errorf("reading the platform counter: %w", err), file.Close())
 	}
-	return &Counter{Random: rand.Reader, reading: newestReading(data, owner.place()), file: file, place: owner.place()}, nil
+	return &Counter{Random: rand.Reader, reading: newestReading(data, owner.place()), file: file, pages: disk.NewOverwriter(fs), place: owner.place()}, nil
 }
 
 func (c *Counter) save() error {
