@@ -58,7 +58,11 @@ The joiner keeps the offer beside its parts, and verifies it again after a resta
 for each range in a file with checksums, since they can be written only once all ranges are there. A joiner killed 3 s into 2.5 GB kept 29 of 138 ranges.
 
 That join then ran at about 160 MB/s for the state and 113 MB/s for the history, from one source, far below the 500 wanted. The machine was overloaded, so the figure is a floor.
-History had two streams for each source; a lone source now gets eight. That change has not been measured.
+History had two streams for each source; a lone source now gets eight. That change has not been measured alone.
+
+`BenchmarkJoin` on a quiet machine, with 3 million entries (360 MB) and seven sources, three runs: an idle join was whole in 3.0, 1.8 and 1.9 s, which is 120 to 200 MB/s with the start and
+the reopening counted. At 25,000 writes/s the others' p99 rose 1.9, 1.2 and 1.3 times in the median second, and 4.9, 1.2 and 1.3 times in the worst. The first run also waited five
+to ten times as long for its host's cores. A node killed under that load was confirmed in 0.3 to 0.7 s.
 
 ## Near sources, and narrow links
 
