@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -192,9 +193,6 @@ func TestCallersCannotTakeTheDescriptorsThatANodeNeeds(t *testing.T) {
 }
 
 func TestTheMemoryLimitFollowsTheCache(t *testing.T) {
-	if strings.Contains(os.Getenv("GOFLAGS"), "-race") {
-		t.Skip("a build with cgo keeps the cache off the heap")
-	}
 	t.Setenv("GOMEMLIMIT", "")
 	limits := map[string]float64{}
 	caches := map[string]int64{"n1": 64 << 20, "n2": 64 << 20, "n3": 1 << 30}
@@ -209,7 +207,7 @@ func TestTheMemoryLimitFollowsTheCache(t *testing.T) {
 		limits[name], err = strconv.ParseFloat(string(regexp.MustCompile(`(?m)^go_gc_gomemlimit_bytes (.*)`).FindSubmatch(text)[1]), 64)
 		must(t, err)
 	}
-	if blocks := float64(caches["n3"]-caches["n1"]) / 5; limits["n3"]-limits["n1"] < blocks {
-		t.Errorf("n3 has %.0f more bytes of blocks on its heap, and the limits are %v", blocks, limits)
+	if blocks := float64(state.HeapBytes(caches["n3"]) - state.HeapBytes(caches["n1"])); limits["n3"]-limits["n1"] != blocks {
+		t.Errorf("n3 has %.0f more bytes of cache on its heap, and the limits are %v", blocks, limits)
 	}
 }

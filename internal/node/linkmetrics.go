@@ -18,8 +18,6 @@ func collectLinks(out chan<- prometheus.Metric, mesh *peer.Mesh) {
 		report("round_trip_seconds", "The least of the recent round trips to the peer.", prometheus.GaugeValue, path.RoundTrip.Seconds())
 		report("connections", "TCP connections to the peer.", prometheus.GaugeValue, float64(path.Connections))
 		report("full_seconds_total", "Time for which the link was too narrow for what this node had to send.", prometheus.CounterValue, path.Full.Seconds())
-		if path.Limit > 0 {
-			report("limit_bytes_per_second", "The rate that a long link allows itself.", prometheus.GaugeValue, float64(path.Limit))
-		}
+		report("limit_bytes_per_second", "The rate that a long link allows itself; 0 on a short one.", prometheus.GaugeValue, float64(path.Limit))
 	}
 }

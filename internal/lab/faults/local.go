@@ -158,7 +158,7 @@ func (l *local) unsettled() error {
 	for _, name := range l.Nodes() {
 		if !l.retired[name] && !l.Running(name) {
 			if l.Crashed(name) == nil { // revive reports only a node that exited with a failure
-				l.Incident("%s ended unprovoked, by a signal or with status 0", name)
+				l.Incident("%s ended unprovoked: %s", name, l.Ending(name))
 			}
 			l.revive(name)
 		}

@@ -1,6 +1,7 @@
 package localnet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -189,6 +190,18 @@ func (n *Network) Crashed(name string) error {
 	default:
 	}
 	return nil
+}
+
+// Ending describes how the last process that n started for a node has ended, such as "signal: killed".
+func (n *Network) Ending(name string) string {
+	if c := n.child(name); c != nil {
+		select {
+		case <-c.exited:
+			return fmt.Sprint(cmp.Or(c.err, errors.New("exit status 0")))
+		default:
+		}
+	}
+	return "its exit is not yet known"
 }
 
 func (n *Network) child(name string) *child {
