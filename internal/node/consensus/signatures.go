@@ -33,7 +33,7 @@ func (c *Core) takeSignature(size uint64, signer entry.Signer) {
 		return
 	}
 	t := &c.tallying
-	if t.earlyTerm != c.term || len(t.early) == maxEarly {
+	if t.early == nil || t.earlyTerm != c.term || len(t.early) == maxEarly {
 		t.early, t.earlyTerm = map[uint64][]entry.Signer{}, c.term
 	}
 	if len(t.early[size]) < 2*entry.MaxVoters {
