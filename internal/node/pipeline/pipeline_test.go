@@ -14,13 +14,20 @@ func TestClientsCannotCrowdTheQueueOfInputs(t *testing.T) {
 	const flood = 1024
 	p := &Pipeline{Config: Config{Clock: Clock{Began: time.Now(), Wall: time.Now}}, stopped: make(chan struct{})}
 	p.turn.changed.L, p.turn.taken = &p.turn.mu, true // by a long burst
-	var calls sync.WaitGroup
+	var calls, begun sync.WaitGroup
+	begun.Add(flood)
 	for range flood {
-		calls.Go(func() { p.Inspect() })
+		calls.Go(func() { begun.Done(); p.Inspect() })
 	}
-	time.Sleep(100 * time.Millisecond) // for all of them to get as far as they can
+	begun.Wait()
+	for deadline, queued := time.Now().Add(10*time.Second), 0; queued == 0 && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond) // for all of them to get as far as they can
+		p.turn.mu.Lock()
+		queued = len(p.turn.queue)
+		p.turn.mu.Unlock()
+	}
 	p.turn.mu.Lock()
-	if queued := len(p.turn.queue); queued > 1 {
+	if queued := len(p.turn.queue); queued != 1 {
 		t.Errorf("%d inputs are queued", queued)
 	}
 	p.turn.closed = true
