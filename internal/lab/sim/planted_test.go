@@ -209,6 +209,10 @@ var plantedBugs = []plantedBug{
 	{"snapshot-drops-tail", []edit{
 		{"internal/node/ledger/rebase.go", "case err == nil && own == root, ", "case err == nil && own == root && s.End() <= l.Committed(), "},
 	}},
+	// A signature that came before its entries goes into a certificate unchecked.
+	{"early-unchecked", []edit{
+		inCore("signatures.go", "endorsement{Signer: signer})\n\t}\n\tdelete", "endorsement{Signer: signer, checked: true})\n\t}\n\tdelete"),
+	}},
 	// A node whose disk may be another's goes by the first voter that it hears.
 	{"compare-with-one", []edit{
 		inCore("compare.go", "len(c.unheard()) > 0", "len(k.sound) == 0"),
@@ -240,6 +244,18 @@ var nodeBugs = []plantedBug{
 	{"settled-by-later-term", []edit{
 		{"internal/node/intake/desk.go", "if status.CommitTerm == at.Term {", "if status.CommitTerm >= at.Term {"},
 	}},
+}
+
+// packageBugs are caught by the tests of the package that holds them.
+var packageBugs = []plantedBug{
+	{"not-now-despite-doubt", []edit{{"internal/node/server/answers.go", "} else if doubtful {", "} else if false {"}}},
+	{"conflict-unread", []edit{{"internal/node/server/answers.go", `protocol.Unknown, Rule: "no-history"`, `protocol.Refused, Rule: "no-history"`}}},
+	{"unknown-as-busy", []edit{{"internal/node/server/answers.go", `protocol.CodeUnknown, "node %s passed`, `protocol.CodeBusy, "node %s passed`}}},
+	{"deposed-says-not-saved", []edit{inIntake("judge.go", "if r.size == r.Before {", "if true {")}},
+	{"direct-unsynced", []edit{{"internal/node/disk/direct_linux.go", "|syscall.O_DSYNC", ""}}},
+	{"denial-outlives-batch", []edit{{"internal/node/state/request.go", "*r = Request{", "*r = Request{denial: r.denial, "}}},
+	{"cache-keeps-deleted", []edit{{"internal/node/state/disk.go", "s.cache.Put(row.key, row.value)", "if row.value != nil {\ns.cache.Put(row.key, row.value)\n}"}}},
+	{"abandoned-stays-signed", []edit{{"client/batch.go", "b.bytes, b.request = b.bytes-len(p.body), nil", "b.bytes -= len(p.body)"}}},
 }
 
 // overlay writes the edited files to a folder, and returns the file that tells go about them.
@@ -282,6 +298,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 // An edit here must follow its code when that is rebuilt. The tests that catch it need not.
 func TestPlantedNodeBugsAreCaught(t *testing.T) { expectCaught(t, nodeBugs, "../localnet/safety") }
+
+func TestPlantedPackageBugsAreCaught(t *testing.T) {
+	for _, bug := range packageBugs {
+		expectCaught(t, []plantedBug{bug}, filepath.Join("..", "..", "..", filepath.Dir(bug.edits[0].file)))
+	}
+}
 
 func expectCaught(t *testing.T, bugs []plantedBug, tests ...string) {
 	failedTest, failedSeed := regexp.MustCompile(`(?m)^--- FAIL: (\w+)`), regexp.MustCompile(`seed \d+: [a-z-]+`)

@@ -1,0 +1,27 @@
+package intake
+
+import (
+	"testing"
+
+	"tidewater.example/tidewater/internal/node/replica"
+)
+
+// "No leader" promises that nothing of a copy is in any log, and the next leader may adopt what this one has appended.
+func TestADeposedLeaderTurnsAwayOnlyWhatMadeNoEntry(t *testing.T) {
+	for name, status := range map[string]replica.Status{
+		"it follows":     {Term: 1},
+		"it leads again": {Term: 3, Leads: true, Sealed: 9},
+	} {
+		j := Judge{waiting: []ruling{
+			{Verdict: Verdict{ID: 1, Before: 5}, from: "n2", term: 1, size: 6},
+			{Verdict: Verdict{ID: 2, Before: 6}, from: "n2", term: 1, size: 6},
+		}}
+		out := j.Ready(&status, 0)
+		if len(out) != 1 || len(out[0].Message.Verdicts) != 1 || len(j.waiting) > 0 {
+			t.Fatalf("%s: it sends %+v, and keeps %d", name, out, len(j.waiting))
+		}
+		if v := out[0].Message.Verdicts[0]; v.ID != 2 || v.Fate != NoLeader {
+			t.Errorf("%s: it sends %+v", name, v)
+		}
+	}
+}

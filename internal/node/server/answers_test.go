@@ -1,0 +1,68 @@
+package server
+
+import (
+	"net"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/hub"
+	"tidewater.example/tidewater/internal/node/intake"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/pipeline"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/trade"
+)
+
+func TestOnlyARefusalCoversACopyThatHadNoVerdict(t *testing.T) {
+	empty := must(ledger.Open(vfs.NewMem(), "ledger", ledger.Options{}))
+	defer empty.Close()
+	a := &answerer{Server: &Server{Config: Config{
+		Pipeline: &pipeline.Pipeline{Config: pipeline.Config{Ledger: empty}}, Metrics: NewMetrics(prometheus.NewRegistry()),
+	}}}
+	request := &entry.Request{Member: "bank1", Bodies: [][]byte{trade.AppendRecord("key", "ref", nil, false).Append(nil)}}
+	for name, test := range map[string]struct {
+		why      intake.Why
+		doubtful bool
+		want     protocol.Outcome
+	}{
+		"not now":                     {intake.NotNow, false, protocol.NotNow},
+		"lost, then not now":          {intake.NotNow, true, protocol.Unknown},
+		"refused":                     {intake.Refused, false, protocol.Refused},
+		"lost, then refused":          {intake.Refused, true, protocol.Refused},
+		"used by an entry not stored": {intake.Earlier, false, protocol.Unknown},
+	} {
+		b := &batch{calls: []writeCall{{writes: 1}}, committed: &pipeline.Committed{Size: 9}}
+		b.Requests, b.Doubtful = [][]byte{request.Append(nil)}, test.doubtful
+		if err := a.build(b, 0, 9, 0, []intake.Exception{{Why: test.why, Position: 5}}); err != nil || a.reply.Results[0].Outcome != test.want {
+			t.Errorf("%s gives %+v, %v; want the outcome %v", name, a.reply.Results, err, test.want)
+		}
+	}
+}
+
+func TestOnlyABatchThatIsInNoLogFailsHarmlessly(t *testing.T) {
+	near, far := net.Pipe()
+	node, client := transport.NewConn(near, protocol.MaxCallSize), transport.NewConn(far, protocol.MaxReplySize)
+	defer node.Close()
+	defer client.Close()
+	a := &answerer{Server: &Server{Config: Config{Metrics: NewMetrics(prometheus.NewRegistry())}}}
+	for fate, harmless := range map[intake.Fate]bool{intake.Busy: true, intake.NoLeader: true, intake.Unknown: false} {
+		b := &batch{session: &session{Server: a.Server, conn: &hub.Conn{Conn: node}}, calls: []writeCall{{number: 1, writes: 1}}}
+		b.Verdict.Fate = fate
+		a.answer(b)
+		frame := must(protocol.ParseFrame(must(client.ReadFrame())))
+		if failure := must(protocol.ParseFailure(frame.Body)); failure.Code.Harmless() != harmless {
+			t.Errorf("the fate %v gives %v", fate, failure)
+		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
