@@ -16,7 +16,6 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/node"
-	"tidewater.example/tidewater/internal/node/disk/disktest"
 )
 
 // machine runs a node within the test's process, where its clock can be set and its counter held up.
@@ -31,8 +30,7 @@ func (r *rig) runMachines() map[string]*machine {
 	for _, name := range r.Nodes() {
 		m := &machine{}
 		ctx, cancel := context.WithCancel(r.t.Context())
-		// BadPages has none, but hides the descriptors through which a write would pass the injector by.
-		fs := errorfs.Wrap(&disktest.BadPages{FS: vfs.Default}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			for strings.HasSuffix(op.Path, ".counter") && m.counterHeld.Load() && ctx.Err() == nil {
 				time.Sleep(time.Millisecond)
 			}
