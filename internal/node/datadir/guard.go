@@ -101,3 +101,6 @@ func (g *guard) MkdirAll(dir string, mode os.FileMode) error {
 }
 
 func (g *guard) Unwrap() vfs.FS { return g.FS }
+
+// NativeFiles lets the log write directly: the guard looks only at the opening of files.
+func (g *guard) NativeFiles() bool { return disk.NativeFiles(g.FS) }

@@ -20,9 +20,17 @@ type Overwriter struct {
 	buffer []byte // aligned to a page
 }
 
-// NewOverwriter returns one for a file of fs. It passes by only the system's own file system, since one
-// that wraps that is there to see each write.
-func NewOverwriter(fs vfs.FS) Overwriter { return Overwriter{toOpen: fs == vfs.Default} }
+// NewOverwriter returns one for a file of fs.
+func NewOverwriter(fs vfs.FS) Overwriter { return Overwriter{toOpen: NativeFiles(fs)} }
+
+// NativeFiles tells whether the files of fs are the system's own, so that a write may pass them by. A file
+// system that wraps another is there to see each write, unless it has this method to say otherwise.
+func NativeFiles(fs vfs.FS) bool {
+	if wrapper, ok := fs.(interface{ NativeFiles() bool }); ok {
+		return wrapper.NativeFiles()
+	}
+	return fs == vfs.Default
+}
 
 // Overwrite writes data at an offset of a file, which must be the same each time. It is durable on return.
 func (o *Overwriter) Overwrite(file vfs.File, data []byte, offset int64) error {
