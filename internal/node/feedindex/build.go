@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
 )
@@ -20,6 +21,8 @@ const (
 	// After working for workSlice the task rests for restFactor times as long, so that it holds up no commit.
 	workSlice  = 500 * time.Microsecond
 	restFactor = 4
+	// readEntries is how many are read at once.
+	readEntries = 256
 )
 
 // Ledger is what the index needs of a *ledger.Ledger.
@@ -39,50 +42,72 @@ type Config struct {
 	Get       func(key []byte) ([]byte, error)
 	Log       *slog.Logger
 
-	BlockHeight int // a block has 1<<BlockHeight entries; 0 is right for a node
+	SegmentHeight int // a segment has 1<<SegmentHeight entries; 0 is right for a node
 }
 
 // Run keeps the index up to date until ctx ends.
 func (x *Index) Run(ctx context.Context) {
-	saved := x.load()
-	defer saved.close()
+	defer x.close()
+	x.load(ctx)
 	for sleep(ctx, lookEvery) {
-		x.catchUp(ctx, saved)
+		x.catchUp(ctx)
 	}
 }
 
-func (x *Index) catchUp(ctx context.Context, saved *file) {
+// load takes up the records of earlier runs, up to the first that is damaged.
+func (x *Index) load(ctx context.Context) {
+	if _, err := x.FS.Stat(x.Path); err != nil || x.open() != nil {
+		return
+	}
+	for more := true; more && ctx.Err() == nil; {
+		more = x.loadNext()
+	}
+}
+
+func (x *Index) catchUp(ctx context.Context) {
 	holes := x.Ledger.Missing()
-	for number := range x.StateSize() >> x.segmentHeight() {
-		first, end := number<<x.segmentHeight(), (number+1)<<x.segmentHeight()
-		if x.has(number) || slices.ContainsFunc(holes, func(hole ledger.Span) bool { return hole.First < end && first < hole.End }) {
+	for number := range x.StateSize() >> x.SegmentHeight {
+		first, end := number<<x.SegmentHeight, (number+1)<<x.SegmentHeight
+		if x.segment(number) != nil || slices.ContainsFunc(holes, func(hole ledger.Span) bool { return hole.First < end && first < hole.End }) {
 			continue
 		}
-		marks, err := x.build(ctx, first, end)
-		if err == nil {
-			x.add(number, marks)
-			err = x.save(saved, number, marks)
+		drafts, err := x.build(ctx, first, end)
+		built := err == nil
+		if built {
+			err = x.save(number, drafts)
 		}
 		if ctx.Err() != nil {
 			return
 		} else if err != nil {
 			x.Log.Debug("a part of the ledger is not in the feeds' index yet", "first", first, "cause", err)
+			if built { // The next would not be saved either.
+				return
+			}
 		}
 	}
 }
 
-func (x *Index) build(ctx context.Context, first, end uint64) (marks []mark, err error) {
-	position, places := first, map[string]int{}
+// draft is a member's list while it is built.
+type draft struct {
+	member string
+	gaps   []byte
+	next   uint64 // the position after its last
+}
+
+func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, err error) {
+	position, byMember := first, map[string]*draft{}
 	visit := func(member string) {
-		i, known := places[member]
-		if !known {
-			member, i = unique.Make(member).Value(), len(marks) // a copy, since the name lies in the entry's bytes
-			places[member], marks = i, append(marks, mark{member: member})
+		d := byMember[member]
+		if d == nil {
+			d = &draft{member: unique.Make(member).Value(), next: first} // a copy, since the name lies in the entry's bytes
+			byMember[d.member], drafts = d, append(drafts, d)
 		}
-		marks[i].blocks.set((position - first) >> x.BlockHeight)
+		if position >= d.next {
+			d.gaps, d.next = entry.AppendUint(d.gaps, position-d.next), position+1
+		}
 	}
 	for resumed := time.Now(); position < end; {
-		stop := min(end, position+1<<x.BlockHeight)
+		stop := min(end, position+readEntries)
 		entries, err := x.Ledger.Read(position, stop, math.MaxInt)
 		if err != nil {
 			return nil, err
@@ -100,7 +125,7 @@ func (x *Index) build(ctx context.Context, first, end uint64) (marks []mark, err
 			resumed = time.Now()
 		}
 	}
-	return marks, nil
+	return drafts, nil
 }
 
 // sleep waits, and tells whether ctx is still alive.

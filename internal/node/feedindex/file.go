@@ -11,96 +11,142 @@ import (
 	"tidewater.example/tidewater/merkle"
 )
 
-// The file is records, each after its length. A record has a segment's number, the root of its entries,
-// its marks and a checksum. The root keeps a record from serving another history. Nothing is synced.
+// The file has a record for each segment, and after it that segment's lists. Nothing is synced.
+//
+// A record is 4 bytes of length, the segment's number, the root of its entries, each list's member and length, and
+// a checksum. The root keeps it from serving another history. A list is, for each of the member's entries, how many
+// others lie between it and the one before, and then a checksum that depends on the root and the list's place.
 const (
+	lengthBytes    = 4
 	maxRecordBytes = 16 << 20
-	maxMarks       = 1 << 16
+	maxLists       = 1 << 16
+	maxListBytes   = 1 << 20
 )
 
 type record struct {
 	number uint64
 	root   merkle.Hash
-	marks  []mark
+	lists  []list
+}
+
+// list is where one member's positions in a segment lie in the file.
+type list struct {
+	member         string
+	offset, length int64
+}
+
+func (r *record) place(l list) uint64 {
+	return binary.LittleEndian.Uint64(r.root[:]) + uint64(l.offset)
 }
 
 func (r *record) encode() []byte {
-	b := entry.AppendUint(append(entry.AppendUint(nil, r.number), r.root[:]...), uint64(len(r.marks)))
-	for _, m := range r.marks {
-		b = entry.AppendBytes(b, m.member)
-		for _, word := range m.blocks {
-			b = binary.LittleEndian.AppendUint64(b, word)
-		}
+	b := entry.AppendUint(append(entry.AppendUint(nil, r.number), r.root[:]...), uint64(len(r.lists)))
+	for _, l := range r.lists {
+		b = entry.AppendUint(entry.AppendBytes(b, l.member), uint64(l.length))
 	}
-	return entry.AppendBytes(nil, disk.Seal(b, 0, 0))
+	return disk.Seal(b, 0, 0)
 }
 
-// readRecords returns the records up to the first that is damaged, and their bytes.
-func readRecords(data []byte) (records []record, length int) {
-	for all := entry.NewReader(data); ; length = len(data) - all.Len() {
-		body, intact := disk.Unseal(all.Bytes(maxRecordBytes), 0)
-		if !intact {
-			return records, length
+// layOut places the lists after a record of some length at an offset, and returns where they end.
+func (r *record) layOut(offset int64, recordBytes int) (end int64) {
+	end = offset + lengthBytes + int64(recordBytes)
+	for i := range r.lists {
+		r.lists[i].offset, end = end, end+r.lists[i].length
+	}
+	return end
+}
+
+// parseRecord returns nil for a record that is damaged.
+func parseRecord(sealed []byte) *record {
+	body, intact := disk.Unseal(sealed, 0)
+	r := entry.NewReader(body)
+	parsed := &record{number: r.Uint(), root: r.Hash()}
+	for count := r.Count(maxLists); count > 0 && r.Err() == nil; count-- {
+		member := unique.Make(r.Text(entry.MaxNameLength)).Value()
+		parsed.lists = append(parsed.lists, list{member: member, length: int64(r.Below(maxListBytes))})
+	}
+	if !intact || r.Finish("feed index") != nil {
+		return nil
+	}
+	return parsed
+}
+
+// read returns nil unless the file has all those bytes.
+func (x *Index) read(offset, length int64) []byte {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.closed {
+		return nil
+	}
+	b := make([]byte, length)
+	if n, _ := x.file.ReadAt(b, offset); n < len(b) {
+		return nil
+	}
+	return b
+}
+
+func (x *Index) readList(r *record, l list) (gaps []byte, intact bool) {
+	return disk.Unseal(x.read(l.offset, l.length), r.place(l))
+}
+
+func (x *Index) open() (err error) {
+	if x.file == nil {
+		var opened vfs.File
+		if opened, err = x.FS.OpenReadWrite(x.Path, vfs.WriteCategoryUnspecified); err == nil {
+			x.file = opened
 		}
-		r := entry.NewReader(body)
-		next := record{number: r.Uint(), root: r.Hash()}
-		for count := r.Count(maxMarks); count > 0 && r.Err() == nil; count-- {
-			m := mark{member: unique.Make(r.Text(entry.MaxNameLength)).Value()}
-			_, _ = binary.Decode(r.Take(8*len(m.blocks)), binary.LittleEndian, &m.blocks) // r has failed if this does
-			next.marks = append(next.marks, m)
-		}
-		if r.Finish("feed index") != nil {
-			return records, length
-		}
-		records = append(records, next)
+	}
+	return err
+}
+
+func (x *Index) close() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.closed = true; x.file != nil {
+		_ = x.file.Close() // What is lost is indexed again.
 	}
 }
 
-// file is where the next record goes. It is opened for the first.
-type file struct {
-	open vfs.File
-	end  int64
-}
-
-func (f *file) close() {
-	if f.open != nil {
-		_ = f.open.Close() // What is lost is indexed again.
+// loadNext takes up a record of an earlier run if it fits the ledger, and tells whether there was one.
+func (x *Index) loadNext() bool {
+	length := x.read(x.end, lengthBytes)
+	if length == nil || binary.LittleEndian.Uint32(length) > maxRecordBytes {
+		return false
 	}
-}
-
-// load takes up the records of earlier runs that fit the ledger.
-func (x *Index) load() *file {
-	data, err := disk.ReadFile(x.FS, x.Path)
-	if err != nil {
-		return new(file)
+	sealed := x.read(x.end+lengthBytes, int64(binary.LittleEndian.Uint32(length)))
+	r := parseRecord(sealed)
+	if r == nil {
+		return false
 	}
-	records, length := readRecords(data)
-	for _, r := range records {
-		if r.number >= x.StateSize()>>x.segmentHeight() {
-			continue
-		}
-		if root, err := x.Ledger.Node(x.segmentHeight(), r.number); err == nil && root == r.root {
-			x.add(r.number, r.marks)
+	if x.end = r.layOut(x.end, len(sealed)); r.number < x.StateSize()>>x.SegmentHeight {
+		if root, err := x.Ledger.Node(x.SegmentHeight, r.number); err == nil && root == r.root {
+			x.set(r.number, r)
 		}
 	}
-	return &file{end: int64(length)}
+	return true
 }
 
-func (x *Index) save(f *file, number uint64, marks []mark) error {
-	root, err := x.Ledger.Node(x.segmentHeight(), number)
-	if err != nil {
+// save appends a segment to the file, and then lets feeds use it.
+func (x *Index) save(number uint64, drafts []*draft) (err error) {
+	r := &record{number: number, lists: make([]list, len(drafts))}
+	if r.root, err = x.Ledger.Node(x.SegmentHeight, number); err != nil {
 		return err
 	}
-	if f.open == nil {
-		opened, err := x.FS.OpenReadWrite(x.Path, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		f.open = opened
+	for i, d := range drafts {
+		r.lists[i] = list{member: d.member, length: int64(len(d.gaps) + disk.ChecksumBytes)}
 	}
-	encoded := (&record{number, root, marks}).encode()
-	if err = disk.WriteAt(f.open, encoded, f.end); err == nil {
-		f.end += int64(len(encoded))
+	sealed := r.encode()
+	end := r.layOut(x.end, len(sealed))
+	b := append(binary.LittleEndian.AppendUint32(make([]byte, 0, end-x.end), uint32(len(sealed))), sealed...)
+	for i, d := range drafts {
+		b = disk.Seal(append(b, d.gaps...), len(b), r.place(r.lists[i]))
+	}
+	if err = x.open(); err == nil {
+		err = disk.WriteAt(x.file, b, x.end)
+	}
+	if err == nil {
+		x.end = end
+		x.set(number, r)
 	}
 	return err
 }

@@ -16,7 +16,7 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// history is a ledger in memory, in which member "rare" gets one bill in about 700.
+// history is a ledger in memory, in which member "rare" gets one bill in about 100.
 type history struct {
 	entries [][]byte
 	rare    []uint64
@@ -28,7 +28,7 @@ func newHistory(seed uint64) *history {
 	h, random := new(history), rand.New(rand.NewPCG(seed, 0))
 	for position := range uint64(10_000) {
 		holder := "bank1"
-		if random.IntN(700) == 0 {
+		if random.IntN(100) == 0 {
 			holder, h.rare = "rare", append(h.rare, position)
 		}
 		w := trade.IssueBill(fmt.Sprint("shipper1/B", position), 0, trade.BillTerms{Commitment: trade.Commitment{1}, Holder: trade.Party{Member: holder}})
@@ -53,15 +53,15 @@ func (h *history) Node(level int, index uint64) (merkle.Hash, error) {
 	return tree.Root(), nil
 }
 
-// index returns an index, with blocks of 4 entries, that has done all that it can.
+// index returns an index, with segments of 1,024 entries, that has done all that it can.
 func (h *history) index(t *testing.T, fs vfs.FS) *Index {
 	x := New(Config{
-		FS: fs, Path: "feeds", Ledger: h, StateSize: func() uint64 { return uint64(len(h.entries)) }, Log: slog.New(slog.DiscardHandler), BlockHeight: 2,
+		FS: fs, Path: "feeds", Ledger: h, StateSize: func() uint64 { return uint64(len(h.entries)) }, Log: slog.New(slog.DiscardHandler), SegmentHeight: 10,
 	})
 	h.reads = 0
-	saved := x.load()
-	defer saved.close()
-	x.catchUp(t.Context(), saved)
+	t.Cleanup(x.close)
+	x.load(t.Context())
+	x.catchUp(t.Context())
 	return x
 }
 
@@ -69,9 +69,13 @@ func (h *history) index(t *testing.T, fs vfs.FS) *Index {
 func (h *history) offered(t *testing.T, x *Index) int {
 	t.Helper()
 	var positions []uint64
-	for from, size := uint64(0), uint64(len(h.entries)); from < size; from++ {
-		if from, _ = x.Next([]string{"nobody", "rare"}, from); from < size {
-			positions = append(positions, from)
+	feed := x.Feed([]string{"nobody", "rare"})
+	for from, size := uint64(0), uint64(len(h.entries)); from < size; {
+		var end uint64
+		for from, end = feed.Next(from); from < min(end, size); from++ {
+			if feed.MayConcern(from) {
+				positions = append(positions, from)
+			}
 		}
 	}
 	for _, position := range h.rare {
@@ -84,13 +88,21 @@ func (h *history) offered(t *testing.T, x *Index) int {
 
 const unindexedTail = 10_000 % 1024
 
-func TestAFeedReadsOnlyTheBlocksOfItsMember(t *testing.T) {
+func TestAFeedReadsOnlyTheEntriesOfItsMember(t *testing.T) {
 	h := newHistory(1)
 	x := h.index(t, vfs.NewMem())
-	if got := h.offered(t, x); len(h.rare) < 5 || got > 4*len(h.rare)+unindexedTail {
-		t.Errorf("%d entries are offered for %d", got, len(h.rare))
+	indexed, _ := slices.BinarySearch(h.rare, 10_000-unindexedTail)
+	if got := h.offered(t, x); indexed < 50 || got != indexed+unindexedTail {
+		t.Errorf("%d entries are offered for %d", got, indexed)
 	}
-	if first, end := x.Next([]string{"shipper1"}, 5); first != 5 || end != 8 {
+	feed, read := x.Feed([]string{"rare"}), uint64(0)
+	for first, end := feed.Next(0); first < 10_000-unindexedTail; first, end = feed.Next(end) {
+		read += end - first
+	}
+	if read > uint64(10*indexed) {
+		t.Errorf("%d entries are read for %d", read, indexed)
+	}
+	if first, end := x.Feed([]string{"shipper1"}).Next(5); first != 5 || end != 1024 {
 		t.Errorf("the author is offered %d to %d", first, end)
 	}
 }
@@ -98,11 +110,11 @@ func TestAFeedReadsOnlyTheBlocksOfItsMember(t *testing.T) {
 func TestAHoleIsNotPassedOverAndIsIndexedOnceFilled(t *testing.T) {
 	h, fs := newHistory(1), vfs.NewMem()
 	h.holes = []ledger.Span{{First: 1030, End: 1040}}
-	if first, _ := h.index(t, fs).Next([]string{"nobody"}, 0); first != 1024 {
+	if first, _ := h.index(t, fs).Feed([]string{"nobody"}).Next(0); first != 1024 {
 		t.Errorf("the feed goes on at %d", first)
 	}
 	h.holes = nil
-	if first, _ := h.index(t, fs).Next([]string{"nobody"}, 0); first != 10_000-unindexedTail || h.reads != 256 {
+	if first, _ := h.index(t, fs).Feed([]string{"nobody"}).Next(0); first != 10_000-unindexedTail || h.reads != 1024/readEntries {
 		t.Errorf("the feed goes on at %d, after %d reads", first, h.reads)
 	}
 }
@@ -120,7 +132,14 @@ func TestTheFileServesOnlyItsOwnHistoryAndOnlyWhereItIsIntact(t *testing.T) {
 		if err := disk.ReplaceFile(fs, "feeds", damaged); err != nil {
 			t.Fatal(err)
 		}
-		if got := h.offered(t, h.index(t, fs)); got != want || h.reads == 0 {
+		x := h.index(t, fs)
+		h.offered(t, x) // A list's damage shows only when a feed reads it, and must hide nothing even then.
+		everyone := x.Feed([]string{"shipper1", "bank1", "rare"})
+		for from := uint64(0); from < 10_000; {
+			_, from = everyone.Next(from)
+		}
+		x.catchUp(t.Context())
+		if got := h.offered(t, x); got != want || h.reads == 0 {
 			t.Fatalf("with byte %d damaged %d entries are offered, not %d, after %d reads", at, got, want, h.reads)
 		}
 	}
@@ -128,12 +147,30 @@ func TestTheFileServesOnlyItsOwnHistoryAndOnlyWhereItIsIntact(t *testing.T) {
 	other.offered(t, other.index(t, fs))
 }
 
-func FuzzReadRecords(f *testing.F) {
-	f.Add((&record{number: 3, marks: []mark{{"bank1", blocks{1, 2, 3, 4}}}}).encode()[1:])
+func FuzzParseRecord(f *testing.F) {
+	f.Add((&record{number: 3, lists: []list{{member: "bank1", length: 9}}}).encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		data := entry.AppendBytes(nil, disk.Seal(body[:max(0, len(body)-disk.ChecksumBytes)], 0, 0))
-		if records, length := readRecords(data); len(records) > 0 && !slices.Equal(records[0].encode(), data[:length]) {
+		sealed := disk.Seal(body[:max(0, len(body)-disk.ChecksumBytes)], 0, 0)
+		if r := parseRecord(sealed); r != nil && !slices.Equal(r.encode(), sealed) {
 			t.Fatal("the record does not encode as it was read")
+		}
+	})
+}
+
+func FuzzList(f *testing.F) {
+	f.Add([]byte{0, 3, 0x80, 1})
+	f.Fuzz(func(t *testing.T, gaps []byte) {
+		feed := New(Config{SegmentHeight: 10}).Feed(nil)
+		if !feed.include(gaps) {
+			return
+		}
+		var again []byte
+		next := uint64(0)
+		for at, found := feed.nextWanted(0); found; at, found = feed.nextWanted(next) {
+			again, next = entry.AppendUint(again, at-next), at+1
+		}
+		if !slices.Equal(again, gaps) {
+			t.Fatal("the list does not encode as it was read")
 		}
 	})
 }

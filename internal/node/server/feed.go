@@ -58,7 +58,8 @@ type page struct {
 	reply *protocol.EventsReply
 	view  state.View
 	names []string // of the member whose feed it is
-	room  int      // bytes
+	feed  *feedindex.Feed
+	room  int // bytes
 
 	key      uint32 // that signed the entry before keyKnown
 	keyKnown uint64
@@ -70,9 +71,10 @@ func (p *page) isFull() bool { return len(p.reply.Entries) >= p.call.Limit || p.
 // as the largest page holds, however few of those entries it selects.
 func (p *page) fillFeed(size uint64) error {
 	p.names = namesOf(p.view.Roster(), p.call.Member)
+	p.feed = p.Feeds.Feed(p.names)
 	entries, bytes := uint64(protocol.MaxEntries), protocol.MaxEntriesBytes
 	for entries > 0 && bytes > 0 && !p.isFull() {
-		first, end := p.Feeds.Next(p.names, p.reply.Next)
+		first, end := p.feed.Next(p.reply.Next)
 		if p.reply.Next = min(first, size); first >= size {
 			break
 		}
@@ -106,6 +108,9 @@ func (p *page) consider(stored []byte) (err error) {
 		}
 	}
 	if p.keyKnown = position + 1; p.call.Member != "" {
+		if !p.feed.MayConcern(position) {
+			return nil
+		}
 		if selected, err := concerns(p.view, p.names, stored); !selected {
 			return err
 		}
