@@ -21,15 +21,23 @@ func TestAReleasedLedgerThatWasOverwrittenInPlaceIsNotTrusted(t *testing.T) {
 		record = binary.LittleEndian.AppendUint64(record, field)
 	}
 	for name, c := range map[string]struct {
-		later   []string // the files that are written after the counter's last move
-		swapped bool     // another folder takes the ledger's place while the node runs
+		later   []string // the files that are written after the counter's last move, in order; 4.log is a new spare
+		pause   time.Duration
+		dated   bool // they get the dates of their originals
+		swapped bool // another folder takes the ledger's place while the node runs
 		trusted bool
 	}{
-		"killed while idle":       {trusted: true},
-		"killed during a write":   {later: []string{"2.log"}, trusted: true},
-		"stopped":                 {later: []string{"1.base", "2.base"}, trusted: true},
-		"overwritten":             {later: []string{"1.base", "2.base", "2.log"}},
-		"swapped after the start": {swapped: true},
+		"killed while idle":        {trusted: true},
+		"killed during a write":    {later: []string{"2.log"}, trusted: true},
+		"stopped":                  {later: []string{"1.base", "2.base"}, trusted: true},
+		"overwritten":              {later: []string{"1.base", "2.base", "2.log"}},
+		"stopped under load":       {later: []string{"2.log", "1.base", "2.base"}, trusted: true},
+		"stopped with a new spare": {later: []string{"2.log", "4.log", "1.base", "2.base"}, trusted: true},
+		"a spare after the bases":  {later: []string{"1.base", "2.base", "4.log"}, trusted: true},
+		"overwritten by name":      {later: []string{"1.base", "2.log", "2.base"}},
+		"overwritten, logs first":  {later: []string{"2.log", "1.base", "2.base"}, pause: releasedLag},
+		"overwritten with dates":   {later: []string{"2.log", "1.base", "2.base"}, dated: true},
+		"swapped after the start":  {swapped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			home := &nodedir.Node{DataDir: t.TempDir(), Settings: nodedir.Settings{Name: owner.Node, Platform: t.TempDir()}}
@@ -52,7 +60,18 @@ func TestAReleasedLedgerThatWasOverwrittenInPlaceIsNotTrusted(t *testing.T) {
 				t.Fatal(err)
 			}
 			write(home.Settings.Platform, disk.Seal(record, 0, 0), "n1.counter")
-			write(ledger, []byte("later"), c.later...)
+			time.Sleep(c.pause)
+			for _, name := range c.later {
+				content := []byte("later")
+				if name == "4.log" {
+					clear(content)
+				}
+				if write(ledger, content, name); c.dated {
+					if err := os.Chtimes(filepath.Join(ledger, name), ahead, ahead); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
 
 			counter, err := OpenNodeCounter(vfs.Default, owner.Ledger, home)
 			if err != nil {

@@ -1,8 +1,10 @@
 package platform
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,7 +39,7 @@ type released struct {
 	fitted     bool        // it has matched this node's disk, so it is not that of a namesake in another ledger
 }
 
-// findReleased returns nil if the node has no such counter.
+// findReleased returns nil if the node has no such counter, or the medium has lost it.
 func findReleased(fs vfs.FS, dir, node, dataDir string) (*released, error) {
 	r := &released{fs: fs, path: filepath.Join(dir, node+".counter")}
 	info, err := os.Stat(r.path)
@@ -45,7 +47,9 @@ func findReleased(fs vfs.FS, dir, node, dataDir string) (*released, error) {
 		return nil, nil
 	}
 	data, readErr := disk.ReadFile(fs, r.path)
-	if err = errors.Join(err, readErr); err != nil {
+	if err = errors.Join(err, readErr); disk.Unreadable(err) {
+		return nil, nil
+	} else if err != nil {
 		return nil, fmt.Errorf("reading the platform counter of release 0.1.0: %w", err)
 	}
 	r.reading = newestReading(data, 0)
@@ -76,24 +80,58 @@ func copiedSince(dir, dataDir string) bool {
 // placedBefore tells whether a data folder was where it is before the given time. Copying, moving or linking
 // a file sets its time of change, and no tool can set that back.
 func placedBefore(dataDir string, moment time.Time) bool {
-	for _, name := range []string{"", "ledger-id", "ledger"} {
+	for _, name := range []string{"", "ledger-id"} {
 		if at, ok := changedAt(filepath.Join(dataDir, name)); !ok || !at.Before(moment) {
 			return false
 		}
 	}
-	// A copy that overwrites the files in place changes no folder, but both a base and a log. The node
-	// itself changes the bases when it stops, or a log when it is killed during a write.
-	return !changedAfter(dataDir, ".base", moment) || !changedAfter(dataDir, ".log", moment)
+	// The node itself adds and removes spare logs, so the folder may have changed, though not by a move.
+	dir := filepath.Join(dataDir, "ledger")
+	bases, basesOK := changesAfter(moment, dir, ".base")
+	logs, logsOK := changesAfter(moment, dir, ".log")
+	if at, ok := changedAt(dir); !ok || !basesOK || !logsOK || !at.Before(moment) && !writtenAt(dir, at) {
+		return false
+	}
+	// A copy that overwrites the files in place changes both a base and a log. So does a node that is stopped
+	// under load. But its last write to a log comes at once after the counter's last move, and before any base.
+	return len(bases) == 0 || !slices.ContainsFunc(logs, func(log change) bool {
+		return !log.written || log.at.After(moment.Add(releasedLag)) ||
+			slices.ContainsFunc(bases, func(base change) bool { return !base.written || !log.at.Before(base.at) })
+	})
 }
 
-// changedAfter tells whether any of the ledger's files of one kind has changed after the given time.
-func changedAfter(dataDir, suffix string, moment time.Time) bool {
-	dir := filepath.Join(dataDir, "ledger")
+// change is the last change to a file.
+type change struct {
+	at      time.Time
+	written bool // it was a write, and not a move or a copy that kept the file's date
+}
+
+// changesAfter returns the changes since a time to one kind of file. It leaves out files that begin with a
+// page of zeros, as a spare log does until it is used.
+func changesAfter(moment time.Time, dir, suffix string) (changes []change, ok bool) {
 	files, err := os.ReadDir(dir)
-	return err != nil || slices.ContainsFunc(files, func(file os.DirEntry) bool {
-		at, ok := changedAt(filepath.Join(dir, file.Name()))
-		return filepath.Ext(file.Name()) == suffix && (!ok || at.After(moment))
-	})
+	for _, file := range files {
+		path := filepath.Join(dir, file.Name())
+		if at, ok := changedAt(path); filepath.Ext(path) == suffix && (!ok || at.After(moment)) && !unused(path) {
+			changes = append(changes, change{at, ok && writtenAt(path, at)})
+		}
+	}
+	return changes, err == nil
+}
+
+func unused(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	page, err := io.ReadAll(io.LimitReader(file, disk.PageBytes))
+	return err == nil && bytes.Count(page, []byte{0}) == len(page)
+}
+
+func writtenAt(path string, moment time.Time) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.ModTime().Equal(moment)
 }
 
 func changedAt(path string) (at time.Time, ok bool) {
