@@ -91,16 +91,31 @@ func OpenCounter(fs vfs.FS, dir string, owner Owner) (*Counter, error) {
 	if err := disk.MakeDir(fs, dir); err != nil {
 		return nil, fmt.Errorf("opening the platform counter: %w", err)
 	}
-	file, err := fs.OpenReadWrite(fs.PathJoin(dir, owner.fileName()), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, fmt.Errorf("opening the platform counter: %w", err)
+	path := fs.PathJoin(dir, owner.fileName())
+	file, data, err := openDurably(fs, dir, path)
+	if disk.Unreadable(err) {
+		// A page that can still be read may be a step behind, and vouch for an old disk. So all of it counts as lost.
+		if err = fs.Rename(path, path+disk.SetAsideSuffix); err == nil {
+			file, data, err = openDurably(fs, dir, path)
+		}
 	}
-	data, err := disk.ReadAll(file)
-	// The last process may have died before its sync. What is relied on here must be durable first.
-	if err = errors.Join(err, file.SyncData(), disk.SyncDir(fs, dir)); err != nil {
-		return nil, errors.Join(fmt.Errorf("reading the platform counter: %w", err), file.Close())
+	if err != nil {
+		return nil, fmt.Errorf("reading the platform counter: %w", err)
 	}
 	return &Counter{Random: rand.Reader, reading: newestReading(data, owner.place()), file: file, pages: disk.NewOverwriter(fs), place: owner.place()}, nil
+}
+
+// openDurably opens and reads a file. The last process may have died before its sync, so it syncs what it returns.
+func openDurably(fs vfs.FS, dir, path string) (vfs.File, []byte, error) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, nil, err
+	}
+	data, err := disk.ReadAll(file)
+	if err = errors.Join(err, file.SyncData(), disk.SyncDir(fs, dir)); err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return file, data, nil
 }
 
 func (c *Counter) save() error {
