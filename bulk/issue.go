@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/ordered"
@@ -14,12 +15,13 @@ const window = 2000
 
 // Issue issues the items that Read found sound, and yields every item in order, with its outcome. If keep
 // is not nil it is given each that is saved, from many goroutines, and its error becomes the item's.
-func Issue(ctx context.Context, c *client.Client, items iter.Seq[*Item], keep func(*client.Done) error) iter.Seq[*Item] {
+// The options, such as client.InNameOf, go with every issue.
+func Issue(ctx context.Context, c *client.Client, items iter.Seq[*Item], keep func(*client.Done) error, options ...client.Option) iter.Seq[*Item] {
 	return func(yield func(*Item) bool) {
 		ctx, giveUp := context.WithCancel(ctx)
 		defer giveUp()
 		ordered.Map(items, window, func(item *Item) *Item {
-			if item.issue(ctx, c, keep); errors.Is(item.Err, context.DeadlineExceeded) {
+			if item.issue(ctx, c, keep, options); errors.Is(item.Err, context.DeadlineExceeded) {
 				giveUp() // the network is down, and the rest need not each wait as long
 			}
 			return item
@@ -27,7 +29,7 @@ func Issue(ctx context.Context, c *client.Client, items iter.Seq[*Item], keep fu
 	}
 }
 
-func (item *Item) issue(ctx context.Context, c *client.Client, keep func(*client.Done) error) {
+func (item *Item) issue(ctx context.Context, c *client.Client, keep func(*client.Done) error, options []client.Option) {
 	defer close(item.settled)
 	if item.Skipped || item.Err != nil {
 		return
@@ -36,7 +38,7 @@ func (item *Item) issue(ctx context.Context, c *client.Client, keep func(*client
 		<-item.repeats.settled
 	}
 	// Left to pick a version, a second run would issue a line that the first refused, once its number is void.
-	item.Done, item.Err = c.IssueBill(ctx, item.Bill, client.AtVersion(item.Version))
+	item.Done, item.Err = c.IssueBill(ctx, item.Bill, append(slices.Clip(options), client.AtVersion(item.Version))...)
 	if item.Err == nil && keep != nil {
 		item.Err = keep(item.Done)
 	}

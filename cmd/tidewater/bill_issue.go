@@ -43,7 +43,7 @@ A bill cannot be taken back, so look first with --dry-run.`
 	flags.BoolVar(&many.NumberFromName, "number-from-name", false, "with --from, number a file that is not a DCSA document by its name, less the extension")
 	e.MarkFlagsOneRequired("file", "from")
 	for _, pair := range [][2]string{
-		{"from", "file"}, {"from", "number"}, {"from", "receipt"}, {"from", "version"}, {"from", "ref"}, {"from", "in-name-of"},
+		{"from", "file"}, {"from", "number"}, {"from", "receipt"}, {"from", "version"}, {"from", "ref"},
 		{"file", "receipts"}, {"file", "number-from-name"}, {"blank", "endorsee"}, {"blank", "consignee"}, {"endorsee", "consignee"},
 	} {
 		e.MarkFlagsMutuallyExclusive(pair[:]...)
@@ -65,6 +65,7 @@ A bill cannot be taken back, so look first with --dry-run.`
 	e.RunE = func(cmd *cobra.Command, args []string) error {
 		switch {
 		case flags.Changed("from"):
+			many.inNameOf = e.inNameOf
 			return a.issueMany(cmd, &many)
 		case !many.dryRun:
 			return issueOne(cmd, args)

@@ -23,6 +23,7 @@ import (
 type bulkIssue struct {
 	bulk.Source
 	receipts string
+	inNameOf string
 	dryRun   bool
 }
 
@@ -137,7 +138,7 @@ func (a *app) issueMany(cmd *cobra.Command, b *bulkIssue) error {
 		if err := b.makeReceiptFolder(); err != nil {
 			return err
 		}
-		return a.reportBulk(cmd, b, bulk.Issue(cmd.Context(), c, items, b.keepReceipt))
+		return a.reportBulk(cmd, b, bulk.Issue(cmd.Context(), c, items, b.keepReceipt, client.InNameOf(b.inNameOf)))
 	})
 }
 
