@@ -41,8 +41,13 @@ func (e *Edge) Append(leaf Hash) { e.AppendVisiting(leaf, func(int, uint64, Hash
 
 // AppendVisiting adds a leaf, and reports each subtree that it completes, from the leaf upward.
 func (e *Edge) AppendVisiting(leaf Hash, visit func(level int, index uint64, hash Hash)) {
-	hash, kept := leaf, len(e.hashes)
-	for level, index := 0, e.size; ; level, index = level+1, index/2 {
+	e.AppendSubtree(0, leaf, visit)
+}
+
+// AppendSubtree is AppendVisiting for the root of 1<<height leaves. The size must be a multiple of that.
+func (e *Edge) AppendSubtree(height int, hash Hash, visit func(level int, index uint64, hash Hash)) {
+	kept := len(e.hashes)
+	for level, index := height, e.size>>height; ; level, index = level+1, index/2 {
 		visit(level, index, hash)
 		if index%2 == 0 {
 			break
@@ -51,7 +56,7 @@ func (e *Edge) AppendVisiting(leaf Hash, visit func(level int, index uint64, has
 		hash = NodeHash(e.hashes[kept], hash)
 	}
 	e.hashes = append(e.hashes[:kept], hash)
-	e.size++
+	e.size += 1 << height
 }
 
 // Size returns the number of leaves.

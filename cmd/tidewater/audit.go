@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
 )
@@ -26,7 +28,10 @@ func (a *app) auditCommand() *cobra.Command {
 
 It names the position of the first entry that was changed, dropped, added or reordered, or that
 breaks a rule. It builds the ledger's state on disk, in --scratch, and removes it afterwards.
-With --resume it keeps that state, and the next audit checks only the entries that are new.`,
+With --resume it keeps that state, and the next audit checks only the entries that are new.
+
+After a gap of lost entries it checks hashes and signatures, and says what it could not check.
+It then exits with 3, unless --lost names the gap.`,
 		Example: "  tidewater audit ledger/ --genesis net/genesis.json --anchor anchor.json",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -35,6 +40,7 @@ With --resume it keeps that state, and the next audit checks only the entries th
 	anchor := cmd.Flags().String("anchor", "", "a checkpoint that you have pinned, which the export must hold: an anchor or receipt `file`")
 	cmd.Flags().StringVar(&options.Scratch, "scratch", "", "a `folder` with room for the ledger's state (default: the system's temporary folder)")
 	cmd.Flags().StringVar(&options.Resume, "resume", "", "a `folder` of your own that keeps the ledger's state, so that the next audit goes on from there")
+	lost := cmd.Flags().StringSlice("lost", nil, "a `range` FIRST-LAST whose loss you know the members to have accepted, so that the export may lack it")
 	cmd.MarkFlagsMutuallyExclusive("scratch", "resume")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		g, err := genesis()
@@ -42,6 +48,10 @@ With --resume it keeps that state, and the next audit checks only the entries th
 			return err
 		}
 		if options.Anchor, err = readIfNamed(*anchor, receipt.ParseAnchor); err != nil {
+			return err
+		}
+		accepted, err := parseRanges(*lost)
+		if err != nil {
 			return err
 		}
 		export, err := audit.Open(args[0], g.ID())
@@ -58,8 +68,13 @@ With --resume it keeps that state, and the next audit checks only the entries th
 		} else if err != nil {
 			return err
 		}
-		return a.print(auditResult{true, report, options.Anchor != nil}, func(w io.Writer) {
-			fmt.Fprintf(w, "Valid: all %d entries of ledger %v follow its rules.\n", report.Size, g.ID())
+		unexcused := copies.Without(export.Gaps(), accepted)
+		err = a.print(auditResult{len(unexcused) == 0, report, options.Anchor != nil}, func(w io.Writer) {
+			if report.Remainder == nil {
+				fmt.Fprintf(w, "Valid: all %d entries of ledger %v follow its rules.\n", report.Size, g.ID())
+			} else {
+				writeRemainder(w, report.Remainder, g.ID())
+			}
 			fmt.Fprintf(w, "  root\t%v\n  up to\t%v\n  writes\t%d, under %d signatures\n  root entries\t%d\n  changes of node set\t%d\n",
 				report.Root, report.Time, report.Writes, report.Requests, report.RootEntries, report.Transitions)
 			if report.ResumedAt > 0 {
@@ -74,6 +89,21 @@ With --resume it keeps that state, and the next audit checks only the entries th
 				fmt.Fprintf(w, "  anchor\theld, at size %d\n", options.Anchor.Certificate.Size)
 			}
 		})
+		if err == nil && len(unexcused) > 0 {
+			return exitError{exitNotNow, fmt.Errorf("no verdict, since a gap could also hide a broken rule: if 'tidewater status' shows that the members "+
+				"have accepted the loss of entries %s, add --lost FIRST-LAST for each range", copies.Describe(unexcused))}
+		}
+		return err
 	}
 	return cmd
+}
+
+func writeRemainder(w io.Writer, r *audit.Remainder, id entry.ID) {
+	fmt.Fprintf(w, "Checked in part: nothing is wrong in what could be checked of ledger %v.\n", id)
+	for _, gap := range r.Gaps {
+		fmt.Fprintf(w, "The export lacks %v.\n", gap)
+	}
+	fmt.Fprintf(w, "The first %d entries follow the rules. The later ones that it holds are those certified, and their root entries and signatures are right.\n", r.From)
+	fmt.Fprintf(w, "Not checked from position %d on: the rules of trade, votes and tallies (also the vote that accepted the loss), state digests,\n"+
+		"whether a key was still live, and the signatures on %d writes whose key is newer or whose request a gap cuts.\n", r.From, r.Unverified)
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/member/audit"
 )
 
@@ -34,6 +35,11 @@ after an interruption. It refuses a history that does not extend the one in the 
 			}
 			at := export.Anchor.Certificate
 			result := map[string]any{"size": at.Size, "root": at.Root, "fetched": fetched, "checked": !*newOnly}
+			if gaps := export.Gaps(); len(gaps) > 0 {
+				result["gaps"] = gaps
+				return a.printf(result, "%s %s %d of %d entries (%d new), with root %v. It lacks entries %s, whose loss the members have accepted.",
+					*out, claim, at.Size-copies.Entries(gaps), at.Size, fetched, at.Root, copies.Describe(gaps))
+			}
 			return a.printf(result, "%s %s %d entries (%d new), with root %v.", *out, claim, at.Size, fetched, at.Root)
 		})
 	}

@@ -144,17 +144,22 @@ Nothing then waits for them. It needs the votes both for a change of nodes and f
 		Args:    cobra.MinimumNArgs(1),
 	}
 	return cmd, func(_ basis, args []string) (action governance.Action, err error) {
-		for _, arg := range args {
-			from, to, _ := strings.Cut(arg, "-")
-			first, badFirst := strconv.ParseUint(from, 10, 63)
-			last, badLast := strconv.ParseUint(to, 10, 63)
-			if badFirst != nil || badLast != nil || last < first {
-				return action, wrongCall("%q is not a range: give its first and last position, such as 1-131071", arg)
-			}
-			action.Lost = append(action.Lost, governance.Span{First: first, End: last + 1})
-		}
-		return action, nil
+		action.Lost, err = parseRanges(args)
+		return action, err
 	}
+}
+
+func parseRanges(args []string) (spans []governance.Span, err error) {
+	for _, arg := range args {
+		from, to, _ := strings.Cut(arg, "-")
+		first, badFirst := strconv.ParseUint(from, 10, 63)
+		last, badLast := strconv.ParseUint(to, 10, 63)
+		if badFirst != nil || badLast != nil || last < first {
+			return nil, wrongCall("%q is not a range: give its first and last position, such as 1-131071", arg)
+		}
+		spans = append(spans, governance.Span{First: first, End: last + 1})
+	}
+	return spans, nil
 }
 
 func proposeFile() (*cobra.Command, drafter) {

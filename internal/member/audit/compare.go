@@ -42,7 +42,7 @@ func (r *replay) checkedBundle(index uint64) batch {
 		}
 	} else {
 		for i := range good {
-			if merkle.LeafHash(entries[i]) != certified[i] {
+			if !t.gaps.has(first+uint64(i)) && merkle.LeafHash(entries[i]) != certified[i] {
 				good, err = i, t.explain(first+uint64(i))
 				break
 			}

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
@@ -37,6 +38,9 @@ func Open(dir string, id entry.ID) (*Export, error) {
 	return &Export{Anchor: anchor, Trust: trust, tiles: openTiles(dir, anchor.Certificate.Size, anchor.Certificate.Root)}, nil
 }
 
+// Gaps returns the lost ranges that the export lacks.
+func (e *Export) Gaps() []governance.Span { return e.tiles.gaps.spans() }
+
 // Holds checks that a certified checkpoint is one of the export's history.
 func (e *Export) Holds(c entry.Checkpoint) error {
 	if err := e.reaches(c.Size); err != nil {
@@ -62,6 +66,9 @@ func (e *Export) Consistency(old, size uint64) (*receipt.Consistency, error) {
 func (e *Export) Receipt(position uint64) (*receipt.Receipt, error) {
 	if position >= e.tiles.size {
 		return nil, fmt.Errorf("the export ends at position %d: export again", e.tiles.size-1)
+	}
+	if err := e.tiles.gaps.lacks(position, position+1); err != nil {
+		return nil, err
 	}
 	entries, err := e.tiles.bundle(position / tileWidth)
 	if err != nil {
@@ -105,6 +112,9 @@ func (e *Export) requestStart(position uint64) (uint64, error) {
 			return 0, err
 		}
 		for i := int(position % tileWidth); i >= 0; i, position = i-1, position-1 {
+			if err := e.tiles.gaps.lacks(position, position+1); err != nil {
+				return 0, err
+			}
 			if position == 0 || entry.UnitLength(entries[i]) > 0 {
 				return position, nil
 			}

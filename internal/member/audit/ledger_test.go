@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
@@ -37,6 +38,7 @@ type ledger struct {
 	newest  *entry.Certificate
 	signers []string
 
+	lost   []governance.Span
 	served atomic.Int64
 	failAt uint64 // if not 0, no entry from here on is served
 }
@@ -140,6 +142,8 @@ func (l *ledger) anchor() *receipt.Anchor {
 
 func (l *ledger) Newest(context.Context) (*receipt.Anchor, error) { return l.anchor(), nil }
 
+func (l *ledger) Lost(context.Context) ([]governance.Span, error) { return l.lost, nil }
+
 var errDown = errors.New("the node is down")
 
 func (l *ledger) Entries(_ context.Context, from uint64, limit int) ([][]byte, error) {
@@ -147,6 +151,11 @@ func (l *ledger) Entries(_ context.Context, from uint64, limit int) ([][]byte, e
 		return nil, errDown
 	}
 	page := l.entries[from:min(from+uint64(min(limit, 700)), l.size())]
+	for _, lost := range l.lost {
+		if lost.First < from+uint64(len(page)) && from < lost.End {
+			return nil, errDown
+		}
+	}
 	l.served.Add(int64(len(page)))
 	return slices.Clone(page), nil
 }

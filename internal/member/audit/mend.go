@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/ordered"
 	"tidewater.example/tidewater/merkle"
@@ -15,15 +16,18 @@ import (
 
 var errOtherRoot = errors.New("the node's entries do not lead to its root: compare the nodes with 'tidewater monitor'")
 
-// mend reads all of a folder's tiles, and replaces those that are missing or wrong. It returns them
-// opened afresh, and how many entries it had to fetch.
-func mend(ctx context.Context, held *tiles, node Node, progress Progress) (*tiles, uint64, error) {
-	m := &mender{held: held, node: node}
+// mend reads all of a folder's tiles, and replaces those that are missing or wrong. It fills in what is
+// no longer in a gap. It returns the tiles opened afresh, and how many entries it had to fetch.
+func mend(ctx context.Context, held *tiles, lacking gaps, node Node, progress Progress) (*tiles, uint64, error) {
+	m := &mender{held: held, gaps: lacking, node: node}
 	err := m.run(ctx, progress)
 	if errors.Is(err, errOtherRoot) {
 		// Some bundle was changed together with its hashes, so only the node can tell which.
-		m = &mender{held: held, node: node, fetchAll: true}
+		m = &mender{held: held, gaps: lacking, node: node, fetchAll: true}
 		err = m.run(ctx, progress)
+	}
+	if err == nil {
+		err = lacking.write(held.dir)
 	}
 	return openTiles(held.dir, held.size, held.root), m.fetched, err
 }
@@ -32,6 +36,7 @@ func mend(ctx context.Context, held *tiles, node Node, progress Progress) (*tile
 // until the root has come out right.
 type mender struct {
 	held     *tiles
+	gaps     gaps
 	node     Node
 	fetchAll bool
 
@@ -83,7 +88,7 @@ func (m *mender) rebuild(ctx context.Context, progress Progress) error {
 			return err
 		}
 	}
-	root, err := merkle.Root(&tiles{size: size, edge: m.open}, size)
+	root, err := merkle.Root(&tiles{size: size, gaps: m.gaps, edge: m.open}, size)
 	if err == nil && root != m.held.root {
 		err = errOtherRoot
 	}
@@ -97,21 +102,26 @@ func (m *mender) add(level int, size uint64, hash merkle.Hash) error {
 		return nil
 	}
 	m.open[level] = nil
-	if err := m.compare(tile{level, lastTile(level, size).index - 1, tileWidth}, hashes, &m.staged); err != nil {
+	name := tile{level, lastTile(level, size).index - 1, tileWidth}
+	if err := m.compare(name, hashes, &m.staged); err != nil {
 		return err
 	}
-	return m.add(level+1, size, merkle.RootOf(hashes))
+	return m.add(level+1, size, m.gaps.fold(subtree{(level + 1) * tileHeight, name.index}, hashes))
 }
 
 // mendBundle takes a bundle that agrees with its tile of hashes as sound, and otherwise asks the node.
 func (m *mender) mendBundle(ctx context.Context, index uint64) (result mended) {
 	name, hashesName := tileAt(bundleLevel, index, m.held.size), tileAt(0, index, m.held.size)
+	first, whole := index*tileWidth, subtree{tileHeight, index}
+	if m.gaps.swallows(whole) {
+		return mended{leaves: make([]merkle.Hash, tileWidth), root: m.gaps.fold(whole, nil)}
+	}
 	entries, entriesErr := m.held.bundle(index)
 	hashes, hashesErr := m.held.readHashes(hashesName)
-	own := leafHashes(entries)
+	own := m.gaps.leaves(first, entries)
 	if result.leaves, result.err = own, ctx.Err(); m.fetchAll || entriesErr != nil || hashesErr != nil || !slices.Equal(own, hashes) {
-		run := fetchRun(ctx, m.node, index*tileWidth, index*tileWidth+uint64(name.width))
-		if result.leaves, result.fetched, result.err = leafHashes(run.entries), true, run.err; result.err != nil {
+		run := m.fetchAround(ctx, first, first+uint64(name.width))
+		if result.leaves, result.fetched, result.err = m.gaps.leaves(first, run.entries), true, run.err; result.err != nil {
 			return result
 		}
 		if entriesErr != nil || !slices.Equal(own, result.leaves) {
@@ -123,13 +133,28 @@ func (m *mender) mendBundle(ctx context.Context, index uint64) (result mended) {
 		}
 		result.err = errors.Join(result.err, m.compare(hashesName, result.leaves, &result.staged))
 	}
-	result.root = merkle.RootOf(result.leaves)
+	if name.width == tileWidth {
+		result.root = m.gaps.fold(whole, result.leaves)
+	}
 	return result
+}
+
+// fetchAround is fetchRun with an empty entry for each that is in a gap.
+func (m *mender) fetchAround(ctx context.Context, first, end uint64) batch {
+	all := batch{entries: make([][]byte, end-first)}
+	for _, held := range copies.Without([]copies.Span{{First: first, End: end}}, m.gaps.spans()) {
+		run := fetchRun(ctx, m.node, held.First, held.End)
+		if run.err != nil {
+			return run
+		}
+		copy(all.entries[held.First-first:], run.entries)
+	}
+	return all
 }
 
 // compare stages a tile of hashes unless its file holds just those.
 func (m *mender) compare(name tile, hashes []merkle.Hash, staged *[]string) error {
-	if held, err := m.held.readHashes(name); name.width == 0 || err == nil && slices.Equal(held, hashes) {
+	if held, err := m.held.readHashes(name); name.width == 0 || m.gaps.swallowsTile(name) || err == nil && slices.Equal(held, hashes) {
 		return nil
 	}
 	var content []byte
@@ -143,12 +168,4 @@ func (m *mender) stage(name tile, content []byte, staged *[]string) error {
 	path := filepath.Join(m.held.dir, name.path())
 	*staged = append(*staged, path)
 	return stage(path, content)
-}
-
-func leafHashes(entries [][]byte) []merkle.Hash {
-	leaves := make([]merkle.Hash, len(entries))
-	for i, e := range entries {
-		leaves[i] = merkle.LeafHash(e)
-	}
-	return leaves
 }

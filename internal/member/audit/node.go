@@ -1,12 +1,11 @@
 package audit
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
@@ -17,6 +16,8 @@ type Node interface {
 	Newest(ctx context.Context) (*receipt.Anchor, error)
 	// Entries returns up to limit entries from a committed position on.
 	Entries(ctx context.Context, from uint64, limit int) ([][]byte, error)
+	// Lost returns the ranges whose loss the members have accepted, less what some node still holds.
+	Lost(ctx context.Context) ([]copies.Span, error)
 	Consistency(ctx context.Context, old, size uint64) ([]merkle.Hash, error)
 	Receipt(ctx context.Context, position uint64) (*receipt.Receipt, error)
 }
@@ -38,7 +39,7 @@ func (r remote) Entries(ctx context.Context, from uint64, limit int) ([][]byte, 
 	// The checkpoint may be from a node that is a moment ahead of this one.
 	span, err := r.Client.Entries(ctx, client.Query{From: from, Limit: limit, Wait: 2 * time.Second})
 	if err != nil {
-		return nil, cmp.Or(r.acceptedLoss(ctx, from, from+uint64(limit)), err)
+		return nil, err
 	}
 	entries := make([][]byte, len(span.Entries))
 	for i, e := range span.Entries {
@@ -47,18 +48,22 @@ func (r remote) Entries(ctx context.Context, from uint64, limit int) ([][]byte, 
 	return entries, nil
 }
 
-// acceptedLoss returns an error if the members have accepted that some of these positions are lost, so that trying again is of no use.
-func (r remote) acceptedLoss(ctx context.Context, first, end uint64) error {
+func (r remote) Lost(ctx context.Context) ([]copies.Span, error) {
 	roster, err := r.Roster(ctx, client.Read{Stale: true})
-	if err != nil {
-		return nil
+	if err != nil || len(roster.Lost) == 0 {
+		return nil, err
 	}
-	for _, lost := range roster.Lost {
-		if lost.First < end && first < lost.End {
-			return fmt.Errorf("the members have accepted the loss of %v, and no node has them: only an export that already holds them can go on", lost)
+	status, err := r.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lost := roster.Lost
+	for _, n := range status.Nodes {
+		if n.Confirmed {
+			lost = copies.Without(lost, copies.Without([]copies.Span{{End: n.Commit}}, n.Holes))
 		}
 	}
-	return nil
+	return lost, nil
 }
 
 func (r remote) Consistency(ctx context.Context, old, size uint64) ([]merkle.Hash, error) {

@@ -56,6 +56,8 @@ type Report struct {
 	ResumedAt uint64 `json:"resumed_at,omitempty"`
 	// Lost has the ranges whose loss by the nodes the members have accepted. This export holds them.
 	Lost []governance.Span `json:"lost,omitempty"`
+	// Remainder is set if the export has gaps, so that the audit is not complete.
+	Remainder *Remainder `json:"remainder,omitempty"`
 }
 
 // Audit replays the export from its genesis by the nodes' own rules, so it checks every signature,
@@ -87,12 +89,18 @@ func (e *Export) Audit(ctx context.Context, genesis *governance.Genesis, options
 	} else if err != nil {
 		return nil, err
 	}
+	r.report.Size, r.report.Time = r.tree.Size(), r.machine.Time()
+	replayed := r.report // what a later audit may build on
+	if len(e.tiles.gaps) == 0 {
+		r.report.Lost = r.machine.Roster().Lost
+	} else if r.report.Remainder, err = r.checkRemainder(ctx, genesis); err != nil {
+		return nil, err
+	}
 	if err := r.finish(options.Anchor); err != nil {
 		return nil, err
 	}
-	r.report.Size, r.report.Root, r.report.Time = r.tree.Size(), r.tree.Root(), r.machine.Time()
-	r.report.Lost = r.machine.Roster().Lost
-	if err := r.keepReport(); err != nil {
+	r.report.Size, r.report.Root = r.tree.Size(), r.tree.Root()
+	if err := r.keepReport(&replayed); err != nil {
 		return nil, noVerdict(err)
 	}
 	return &r.report, nil
@@ -148,7 +156,11 @@ type prepared struct {
 
 func (r *replay) run(ctx context.Context) error {
 	first := r.tree.Size()
-	for next := range ordered.Map(wholeUnits(first, r.bundles(first, r.tiles.size)), batchesAhead, r.prepare) {
+	end, err := r.replayable()
+	if err != nil {
+		return err
+	}
+	for next := range ordered.Map(wholeUnits(first, r.bundles(first, end)), batchesAhead, r.prepare) {
 		for _, unit := range next.units {
 			if err := r.apply(unit); err != nil {
 				return r.locate(err, len(unit.Entries))
@@ -167,6 +179,9 @@ func (r *replay) run(ctx context.Context) error {
 
 // bundles yields the entries from first up to end, each compared with its certified hash.
 func (r *replay) bundles(first, end uint64) iter.Seq[batch] {
+	if first >= end { // its bundle may lie in a gap
+		first, end = 0, 0
+	}
 	return ordered.Map(steps(first/tileWidth*tileWidth, end, tileWidth), bundlesAhead, func(start uint64) batch {
 		b := r.checkedBundle(start / tileWidth)
 		b.first = max(first, start)
@@ -238,7 +253,9 @@ func (r *replay) apply(unit *state.Unit) error {
 		r.rooted, r.unrooted = r.tree.Size(), 0
 		return r.machine.Advance()
 	case entry.KindTransition:
-		return r.checkTransition(r.tree.Size() - 1)
+		if err := r.inLineage(r.tree.Size()-1, *r.machine.Roster().Next); err != nil {
+			return faultAt(r.tree.Size()-1, err)
+		}
 	}
 	return nil
 }
@@ -262,15 +279,6 @@ func (r *replay) count(e []byte) error {
 	return nil
 }
 
-// checkTransition holds the lineage, on which the certificate rests, to the changes that were voted for.
-func (r *replay) checkTransition(position uint64) error {
-	set, links := r.machine.Roster().Next, r.Anchor.Lineage.Links
-	if set.Number > uint64(len(links)) || links[set.Number-1].Position != position || !links[set.Number-1].Set.Equal(*set) {
-		return faultAt(position, fmt.Errorf("the transition to set %d is not in the lineage of the export's certificate", set.Number))
-	}
-	return nil
-}
-
 // locate widens a fault in the next unit to all of that, and back to the last root entry, unless the
 // hash tiles have vouched for those entries.
 func (r *replay) locate(err error, unitLength int) error {
@@ -283,37 +291,4 @@ func (r *replay) locate(err error, unitLength int) error {
 		}
 	}
 	return err
-}
-
-// finish ties the replayed entries to the certificate, and to every other checkpoint in sight.
-func (r *replay) finish(anchor *receipt.Anchor) error {
-	c, roster := r.Anchor.Certificate, r.machine.Roster()
-	var err error
-	switch {
-	case r.tree.Root() != c.Root:
-		return &Fault{c.Size - 1, 0, c.Size - 1, errors.New("the entries are a valid ledger, but not the one that is certified")}
-	case r.rooted != c.Size:
-		err = errors.New("the checkpoint does not end with a root entry")
-	case c.Set != roster.Current.Number || c.Joint != (roster.Next != nil):
-		err = errors.New("the certificate is not by the node sets that the ledger's votes put in charge")
-	}
-	if err != nil {
-		return faultAt(c.Size-1, err)
-	}
-	if r.damage != nil {
-		return fmt.Errorf("the entries are intact, but the hash tiles are not: %w", r.damage)
-	}
-	for _, link := range append(r.handover, r.Anchor.Lineage.Links...) {
-		if link.Certificate.Size <= c.Size {
-			if err := r.Holds(link.Certificate.Checkpoint); err != nil {
-				return fmt.Errorf("the link to set %d: %w", link.Set.Number, err)
-			}
-		}
-	}
-	if anchor != nil {
-		if err := r.Holds(anchor.Certificate.Checkpoint); err != nil {
-			return fmt.Errorf("the anchor: %w", err)
-		}
-	}
-	return nil
 }

@@ -109,11 +109,11 @@ func (r *replay) forget() error {
 	return errors.Join(os.RemoveAll(r.path(auditedFile)), files.SyncDir(r.folder))
 }
 
-func (r *replay) keepReport() error {
+func (r *replay) keepReport(report *Report) error {
 	if err := r.machine.Close(); err != nil {
 		return err
 	}
-	return files.WriteJSON(r.path(reportFile), &r.report)
+	return files.WriteJSON(r.path(reportFile), report)
 }
 
 func (r *replay) close() {

@@ -1,6 +1,10 @@
 package audit
 
-import "tidewater.example/tidewater/merkle"
+import (
+	"cmp"
+
+	"tidewater.example/tidewater/merkle"
+)
 
 // With the methods of this file a node can fill its holes from an export.
 
@@ -14,7 +18,7 @@ func (e *Export) Node(level int, index uint64) (merkle.Hash, error) {
 
 // Entries returns the entries from first up to end. The caller checks them against a tree.
 func (e *Export) Entries(first, end uint64) (entries [][]byte, err error) {
-	if err := e.reaches(end); err != nil {
+	if err := cmp.Or(e.reaches(end), e.tiles.gaps.lacks(first, end)); err != nil {
 		return nil, err
 	}
 	for position := first; position < end; position = first + uint64(len(entries)) {

@@ -65,6 +65,7 @@ type tiles struct {
 	dir  string
 	size uint64
 	root merkle.Hash
+	gaps gaps
 	// edge holds each level's last tile. The root covers those directly, and a full tile through its parent.
 	edge   [tileLevels][]merkle.Hash
 	broken error // why edge cannot be used
@@ -77,6 +78,7 @@ const maxRecentTiles = 256
 
 func openTiles(dir string, size uint64, root merkle.Hash) *tiles {
 	t := &tiles{dir: dir, size: size, root: root}
+	t.gaps, t.broken = readGaps(dir, size)
 	for level := range t.edge {
 		if last := lastTile(level, size); last.width > 0 && t.broken == nil {
 			t.edge[level], t.broken = t.readHashes(last)
@@ -133,7 +135,7 @@ func (t *tiles) hashes(level int, index uint64) ([]merkle.Hash, error) {
 	if hashes, err = t.readHashes(name); err != nil {
 		return nil, err
 	}
-	if merkle.RootOf(hashes) != parent[index%tileWidth] {
+	if t.gaps.fold(subtree{(level + 1) * tileHeight, index}, hashes) != parent[index%tileWidth] {
 		return nil, fmt.Errorf("%s does not lead to the checkpoint's root", name.path())
 	}
 	t.mutex.Lock()
@@ -150,12 +152,16 @@ func (t *tiles) Node(level int, index uint64) (merkle.Hash, error) {
 	if index >= t.size>>level {
 		return merkle.Hash{}, fmt.Errorf("a tree of size %d has no complete node %d at level %d", t.size, index, level)
 	}
+	name := subtree{level, index}
+	if t.gaps.swallows(subtree{level + 1, index / 2}) {
+		return merkle.Hash{}, t.gaps.lacks(name.span().First, name.span().End)
+	}
 	first := index << (level % tileHeight)
 	hashes, err := t.hashes(level/tileHeight, first/tileWidth)
 	if err != nil {
 		return merkle.Hash{}, err
 	}
-	return merkle.RootOf(hashes[first%tileWidth:][:1<<(level%tileHeight)]), nil
+	return t.gaps.fold(name, hashes[first%tileWidth:][:1<<(level%tileHeight)]), nil
 }
 
 // bundle returns a bundle's entries, unchecked. With an error come those that could be read.

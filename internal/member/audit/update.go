@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/ordered"
 	"tidewater.example/tidewater/merkle"
@@ -50,12 +51,18 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 		return nil, 0, err
 	}
 	defer folder.Close()
+	lost, err := node.Lost(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
 
 	from := openTiles(dir, 0, merkle.RootOf(nil))
 	var older *entry.Checkpoint // the node's, if it is not ahead of the folder
 	if old, err := Open(dir, id); err == nil {
 		if from = old.tiles; target.Certificate.Size > from.size {
-			_, err = Join(ctx, id, node, old.Anchor, target)
+			if _, err = Join(ctx, id, node, old.Anchor, target); err != nil {
+				err = errors.Join(err, endsInLoss(from.size, lost))
+			}
 		} else if err = Compatible(id, old.Anchor, target); err == nil {
 			older = &target.Certificate.Checkpoint
 			target, trust = old.Anchor, old.Trust // publishing again finishes a run that crashed at its very end
@@ -70,10 +77,23 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	}
 
 	held := furthest(from, target.Certificate.Size)
-	if check {
-		if held, fetched, err = mend(ctx, held, node, progress); err != nil {
-			return nil, 0, fmt.Errorf("mending the export in %s: %w", dir, err)
-		}
+	if endsInLoss(held.size, lost) != nil {
+		held = from
+	}
+	if !check { // only the check fills a gap
+		lost = copies.Union(lost, held.gaps.spans())
+	}
+	lacking, err := findGaps(ctx, node, lost, held, target.Certificate.Size)
+	if err != nil {
+		return nil, 0, err
+	}
+	if !check {
+		err = lacking.write(dir)
+	} else if held, fetched, err = mend(ctx, held, lacking, node, progress); err != nil {
+		err = fmt.Errorf("mending the export in %s: %w", dir, err)
+	}
+	if err != nil {
+		return nil, 0, err
 	}
 	if older != nil {
 		if err := (&Export{tiles: held}).Holds(*older); err != nil {
@@ -86,6 +106,16 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	}
 	w.flushed = append(w.flushed, from.size)
 	first := w.tree.Size()
+	for _, g := range lacking {
+		if g.First < w.tree.Size() {
+			continue
+		}
+		if err := fetch(ctx, w, node, g.First, progress); err != nil {
+			return nil, 0, errors.Join(err, w.save())
+		}
+		w.skip(g)
+		first += g.End - g.First
+	}
 	if err := fetch(ctx, w, node, target.Certificate.Size, progress); err != nil {
 		return nil, 0, errors.Join(err, w.save())
 	}
@@ -98,6 +128,16 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	}
 	export, err = Open(dir, id)
 	return export, fetched + w.tree.Size() - first, err
+}
+
+// endsInLoss explains why an export cannot go on from a size that no node can prove to be of its history.
+func endsInLoss(size uint64, lost []copies.Span) error {
+	for _, span := range lost {
+		if span.First < size && size < span.End {
+			return fmt.Errorf("this export ends inside the lost %v, so nothing ties it to later entries: keep it, and export into a new folder", span)
+		}
+	}
+	return nil
 }
 
 // lock makes a folder, and keeps other updates out of it until the result is closed. Of two at once, the

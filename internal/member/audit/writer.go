@@ -50,7 +50,7 @@ func resume(from *tiles) (*writer, error) {
 			return nil, err
 		}
 		for i, e := range entries {
-			if merkle.LeafHash(e) != from.edge[0][i] {
+			if from.gaps.leaf(last.index*tileWidth+uint64(i), e) != from.edge[0][i] {
 				return nil, fmt.Errorf("%s does not match its hashes", last.path())
 			}
 			w.bundle = appendToBundle(w.bundle, e)
@@ -61,17 +61,41 @@ func resume(from *tiles) (*writer, error) {
 
 func (w *writer) append(e []byte) {
 	w.bundle = appendToBundle(w.bundle, e)
-	w.tree.AppendVisiting(merkle.LeafHash(e), func(level int, index uint64, hash merkle.Hash) {
-		if level%tileHeight != 0 {
-			return
+	w.tree.AppendVisiting(merkle.LeafHash(e), w.addHash)
+	w.endBundle()
+}
+
+// skip passes over a gap that begins at the present size.
+func (w *writer) skip(g gap) {
+	for i, s := range subtrees(g.Span) {
+		// Of the levels below the subtree, only one has tiles that are not wholly inside it.
+		places := 1 << (s.level % tileHeight)
+		if level := s.level / tileHeight; places > 1 {
+			for place := range uint64(places) {
+				w.addHash(level*tileHeight, s.index*uint64(places)+place, merkle.Hash{})
+			}
 		}
-		level /= tileHeight
-		w.hashes[level] = append(w.hashes[level], hash[:]...)
-		if index%tileWidth == tileWidth-1 {
-			w.write(tile{level, index / tileWidth, tileWidth}, w.hashes[level])
-			w.hashes[level] = make([]byte, 0, tileWidth*hashSize)
+		w.tree.AppendSubtree(s.level, g.Hashes[i], w.addHash)
+		if s.level < tileHeight {
+			w.bundle = append(w.bundle, make([]byte, 2*places)...)
+			w.endBundle()
 		}
-	})
+	}
+}
+
+func (w *writer) addHash(level int, index uint64, hash merkle.Hash) {
+	if level%tileHeight != 0 {
+		return
+	}
+	level /= tileHeight
+	w.hashes[level] = append(w.hashes[level], hash[:]...)
+	if index%tileWidth == tileWidth-1 {
+		w.write(tile{level, index / tileWidth, tileWidth}, w.hashes[level])
+		w.hashes[level] = make([]byte, 0, tileWidth*hashSize)
+	}
+}
+
+func (w *writer) endBundle() {
 	if size := w.tree.Size(); size%tileWidth == 0 {
 		w.write(tile{bundleLevel, size/tileWidth - 1, tileWidth}, w.bundle)
 		w.bundle = make([]byte, 0, len(w.bundle)*5/4)

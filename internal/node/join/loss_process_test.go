@@ -2,6 +2,7 @@ package join_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/receipt"
@@ -136,7 +138,17 @@ func TestAnAcceptedLossBlocksNothing(t *testing.T) {
 	c.run(0, "whose loss the members have accepted", "status", "--as", c.Profile("bank1"))
 	c.run(0, "holds", "export", "--as", c.Profile("auditor1"), "--out", export)
 	c.run(0, "accepted the loss of "+lost[0].String(), "audit", export, "--genesis", c.GenesisPath())
-	c.run(1, "accepted the loss of", "export", "--as", c.Profile("auditor1"), "--out", t.TempDir(), "--timeout", "2s")
+	fresh := t.TempDir()
+	for range 2 {
+		c.write(1)
+		c.run(0, "It lacks entries "+copies.Describe(lost), "export", "--as", c.Profile("auditor1"), "--out", fresh)
+	}
+	audit := []string{"audit", fresh, "--genesis", c.GenesisPath()}
+	c.run(3, "Not checked from position", audit...)
+	for _, span := range lost {
+		audit = append(audit, "--lost", fmt.Sprint(span.First, "-", span.End-1))
+	}
+	c.run(0, "The export lacks "+lost[0].String(), audit...)
 	for _, name := range []string{"n1", "n4"} {
 		reader, err := client.Open(c.Profile("bank1"), client.Options{Node: name, Ephemeral: true})
 		c.must(err)

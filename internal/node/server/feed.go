@@ -135,7 +135,7 @@ func concerns(view state.View, names []string, stored []byte) (concerned bool, e
 }
 
 // keyOf returns the number of the key that signed the entry at a position, or 0 if it is no write.
-// Only the first entry of a request names the key, so it looks back for that.
+// Only the first entry of a request names the key, so it looks back for that. It is 0 too if that entry is lost for good.
 func (s *Server) keyOf(position uint64, stored []byte) (uint32, error) {
 	if entry.KindOf(stored) != entry.KindWrite {
 		return 0, nil
@@ -153,6 +153,9 @@ func (s *Server) keyOf(position uint64, stored []byte) (uint32, error) {
 			// A hole ends where a request begins, so a shorter step may still find it.
 			from = end - 1
 			if read, err = s.Pipeline.Ledger.Read(from, end, math.MaxInt); err != nil {
+				if (governance.Span{First: from, End: end}).Within(s.Pipeline.Committed().Roster.Lost) {
+					return 0, nil
+				}
 				return 0, err
 			}
 		}
