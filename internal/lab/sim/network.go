@@ -21,6 +21,8 @@ type network struct {
 	oldVotes []letter         // to be delivered again just when they would do most harm
 	// intercept sees every message first. It may change it, and returns false to take it off the wire.
 	intercept func(l letter) bool
+	// width says what a link takes. Without it, all take everything.
+	width func(from, to int) replica.Width
 	// delayForward may keep a message about forwarded writes, by returning true. arrive delivers it.
 	delayForward func(from int, m *intake.Message, arrive func()) bool
 }

@@ -103,6 +103,9 @@ func (w *world) wake(p *process, at time.Duration) {
 
 // ready carries out a replica's effects.
 func (w *world) ready(p *process) {
+	if w.width != nil {
+		p.Gauge(w.clockOf(p), func(to string) replica.Width { return w.width(p.id, idOf(to)) })
+	}
 	effects := p.Ready(w.clockOf(p))
 	for _, e := range effects.Events {
 		w.logf("%s: %s", p.name, e)

@@ -19,6 +19,8 @@ const (
 	// Past these a line's batches are turned away. The nodes' windows keep lines far shorter.
 	maxWaiting     = 64 << 10
 	maxWaitingTime = time.Second
+	// A batch waits less for room on the links, since it has a slow way before it.
+	maxNarrowTime = 400 * time.Millisecond
 	// A member gets no more while this much of its own is taken and not yet applied. That is a few
 	// milliseconds of work, and enough to prepare some batches while others are applied.
 	maxUnapplied = 512
@@ -30,6 +32,8 @@ const (
 	drainPerSecond = 400_000
 	peakPerSecond  = 40_000
 	maxTaken       = 96 << 10
+	// bytesPerWeight is about what a unit of weight takes of a link.
+	bytesPerWeight = 256
 )
 
 // Ticket is one batch's place in the queue, and then in the pipeline.
@@ -81,18 +85,23 @@ type Queue[T any] struct {
 	held         atomic.Bool // some line has a batch that may not be taken yet
 	term, commit atomic.Uint64
 	reach        atomic.Int64
+	// room is the weight that the links take beyond what has been applied. All lines' unapplied counts against it.
+	room, unapplied atomic.Int64
 
 	mu          sync.Mutex
 	lines       map[string]*line[T]
 	active      []*line[T] // those with a batch waiting
 	taken       fifo[T]
 	takenWeight int
+	narrow      bool // the links have no room
 	closed      bool
 }
 
 // NewQueue returns an empty queue that reads the time from now.
 func NewQueue[T any](now func() time.Duration) *Queue[T] {
-	return &Queue[T]{now: now, changed: wake.New(), lines: map[string]*line[T]{}}
+	q := &Queue[T]{now: now, changed: wake.New(), lines: map[string]*line[T]{}}
+	q.room.Store(maxTaken)
+	return q
 }
 
 // Offer puts a batch in a line, or reports false if that is too long.
@@ -168,11 +177,12 @@ func (q *Queue[T]) next(now time.Duration) (best *line[T]) {
 	if q.taken.first != nil {
 		shared = drainPerSecond*time.Duration(q.reach.Load()).Seconds() + peakPerSecond*(now-q.taken.first.since).Seconds()
 	}
+	q.narrow = q.unapplied.Load() >= q.room.Load()
 	for _, l := range q.active {
-		if now-l.waiting.first.since > maxWaitingTime {
+		if q.overdue(l.waiting.first, now) {
 			return l
 		}
-		room := q.takenWeight < maxTaken && (l.taken < ownShare || float64(q.takenWeight) < shared)
+		room := !q.narrow && q.takenWeight < maxTaken && (l.taken < ownShare || float64(q.takenWeight) < shared)
 		if room && l.unapplied.Load() < maxUnapplied && (best == nil || l.taken < best.taken) {
 			best = l
 		}
@@ -180,13 +190,19 @@ func (q *Queue[T]) next(now time.Duration) (best *line[T]) {
 	return best
 }
 
+func (q *Queue[T]) overdue(t *Ticket[T], now time.Duration) bool {
+	return now-t.since > maxWaitingTime || now-t.since > maxNarrowTime && q.narrow
+}
+
 func (q *Queue[T]) takeFrom(l *line[T], now time.Duration) *Ticket[T] {
 	t := l.waiting.pop()
+	overdue := q.overdue(t, now)
 	if l.waitingWeight -= t.weight; l.waiting.first == nil {
 		q.active = slices.DeleteFunc(q.active, func(other *line[T]) bool { return other == l })
 	}
 	l.unapplied.Add(int64(t.weight))
-	if t.Overdue, t.since = now-t.since > maxWaitingTime, now; !t.Overdue {
+	q.unapplied.Add(int64(t.weight))
+	if t.Overdue, t.since = overdue, now; !t.Overdue {
 		l.taken, q.takenWeight = l.taken+t.weight, q.takenWeight+t.weight
 		q.taken.push(t)
 	}
@@ -198,6 +214,7 @@ func (q *Queue[T]) Applied(t *Ticket[T], size uint64) {
 	var none T
 	t.Batch, t.term = none, q.term.Load() // the ticket outlives the batch's bytes
 	t.end.Store(size + 1)
+	q.unapplied.Add(-int64(t.weight))
 	if left := t.line.unapplied.Add(-int64(t.weight)); size == 0 || left < maxUnapplied && left+int64(t.weight) >= maxUnapplied {
 		q.changed.Raise()
 	}
@@ -209,6 +226,14 @@ func (q *Queue[T]) Moved(term, commit uint64, reach time.Duration) {
 	q.term.Store(term)
 	q.commit.Store(commit)
 	if q.reach.Store(int64(reach)); q.held.Load() {
+		q.changed.Raise()
+	}
+}
+
+// Allow gives the bytes of entries that the links to a majority take just now. Call it after each step of the replica.
+func (q *Queue[T]) Allow(bytes int) {
+	room := int64(min(bytes/bytesPerWeight, maxTaken))
+	if q.room.Store(room); room < maxTaken && q.unapplied.Load() < room && q.held.Load() {
 		q.changed.Raise()
 	}
 }

@@ -175,7 +175,9 @@ func (c *Core) stepInTerm(from string, m *Message) {
 	case KindTakeLead:
 		c.onTakeLead(from, m)
 	case KindResign:
-		c.loseLeader(from, "it resigned")
+		if c.loseLeader(from, "it resigned"); c.following != nil && c.following.leader == from {
+			c.following.resigned = true
+		}
 	}
 }
 

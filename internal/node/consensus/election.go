@@ -4,6 +4,7 @@ import "time"
 
 // election is a node's part in choosing a leader.
 type election struct {
+	impairedUntil time.Duration // after it has given up the lead for its bad links
 	heardAt       time.Duration // when the leader was last heard
 	lastLeader    string
 	standAt       time.Duration // when to give the leader up or, without one, to campaign

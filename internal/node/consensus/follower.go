@@ -8,8 +8,9 @@ import (
 
 // following is what a node knows of the leader of its term, and what it owes that leader.
 type following struct {
-	leader string
-	lost   bool // it has given the leader up, until it hears from it again
+	leader   string
+	lost     bool // it has given the leader up, until it hears from it again
+	resigned bool // so it never will: a heartbeat can only be one that the news has overtaken
 
 	// matched is how much of the log has been seen to equal the leader's. A leader only appends, so it
 	// holds for the whole term. Anything past it may be left from an earlier term.
@@ -64,7 +65,7 @@ func (c *Core) onAppend(from string, m *Message) {
 		return
 	}
 	// Entries can come after the news that their leader has died or resigned. Only a heartbeat undoes that.
-	if f := c.following; f == nil || m.Origin == "" && (!f.lost || m.Size == 0) {
+	if f := c.following; f == nil || m.Origin == "" && (!f.lost || m.Size == 0 && !f.resigned) {
 		c.follow(from)
 	}
 	if m.Origin == "" {

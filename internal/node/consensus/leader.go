@@ -21,21 +21,24 @@ type leadership struct {
 	began  uint64             // the log's size when the term was won
 	roster *governance.Roster // that followers was made from
 
-	sealed     uint64 // the end of the last root entry
-	sealedRoot merkle.Hash
-	sealedAt   time.Duration
-	snapshot   bool          // the next root entry should be a snapshot point
-	snapshotAt time.Duration // the earliest for the next
+	sealed      uint64 // the end of the last root entry
+	sealedRoot  merkle.Hash
+	sealedAt    time.Duration
+	sealedBytes uint64        // of all that had been appended by then
+	snapshot    bool          // the next root entry should be a snapshot point
+	snapshotAt  time.Duration // the earliest for the next
 
 	roundAt     time.Duration // when the last round for reads began
 	heartbeatAt time.Duration
 	asks        []ask
 
-	passing   *passing
-	restUntil map[passCause]time.Duration // after an attempt to pass the lead has failed
-	placement placement
-	leap      leap
-	waiting   string // what a change of nodes waits for
+	passing    *passing
+	restUntil  map[passCause]time.Duration // after an attempt to pass the lead has failed
+	placement  placement
+	leap       leap
+	gauge      gauge
+	soundBeats int    // heartbeats at which its links to a quorum were not lossy
+	waiting    string // what a change of nodes waits for
 }
 
 func (c *Core) becomeLeader() {
@@ -44,6 +47,9 @@ func (c *Core) becomeLeader() {
 	c.eventf("leading term %d, from position %d", c.term, c.log.Size())
 	c.reads.askAgain()
 	c.trackFollowers()
+	if last := c.leading.byName[c.election.lastLeader]; last != nil {
+		last.failedAt = c.clock.now // what cost it the lead would make it a poor relay
+	}
 	c.compareClocks()
 	c.appendRoot() // adopts the unsigned tail
 }
@@ -133,6 +139,10 @@ func (c *Core) checkQuorum() bool {
 	case c.entriesStuck():
 		c.eventf("no longer leading: its heartbeats reach the other voters, but its entries do not")
 		c.resign(c.timing.ElectionTimeout)
+	case c.linksTurnedBad():
+		c.eventf("no longer leading: its links lose too many packets")
+		c.election.impairedUntil = c.clock.now + 6*c.timing.ElectionTimeout
+		c.resign(4 * c.timing.ElectionTimeout)
 	}
 	return c.leading != nil
 }

@@ -129,6 +129,11 @@ type Message struct {
 // InStream tells whether a message must keep its place among the entries. All others are small, and may overtake those.
 func (m *Message) InStream() bool { return m.Kind == KindAppend && m.Size > 0 }
 
+// Vital tells whether a message says that a leadership goes on, or has ended.
+func (m *Message) Vital() bool {
+	return m.Kind == KindAppend && m.Size == 0 || m.Kind == KindAck || m.Kind == KindResign
+}
+
 // end is the size of the leader's log after an append's entries.
 func (m *Message) end() uint64 { return m.Size + uint64(len(m.Entries)) }
 

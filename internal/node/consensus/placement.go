@@ -57,6 +57,8 @@ func (c *Core) reconsiderLead() {
 	nearer := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool { return p.reach == 0 || p.reach+worthMoving(own) > own })
 	kept := slices.IndexFunc(nearer, func(p *progress) bool { return p.name == place.nearest })
 	switch {
+	case slices.ContainsFunc(l.followers, func(p *progress) bool { return p.width.Crowded }):
+		place.nearest = "" // a queue passes for distance, and would go where the lead goes
 	case len(nearer) == 0 || l.roster.Next != nil:
 		place.nearest = ""
 		c.endTenure(heirs)
@@ -100,7 +102,7 @@ func (c *Core) entriesStuck() bool {
 	}
 	starved := func(p *progress) bool {
 		sound := !p.unfit && p.refusal == NotRefused && p.link.longerBack() < c.suddenDelay()/2
-		return sound && p.match < c.tail.checkpoints[0].Size && c.clock.since(p.matchedAt) > patience
+		return sound && p.match < c.tail.checkpoints[0].Size && c.clock.since(p.matchedAt) > patienceWith(p, patience)
 	}
 	able := func(name string) bool { return name != c.name && c.answers(l.byName[name]) && l.byName[name].reach > 0 }
 	return quorum(l.roster, able) && !quorum(l.roster, func(name string) bool { return name == c.name || !starved(l.byName[name]) })
@@ -119,7 +121,7 @@ func (c *Core) behindSlowLinks() bool {
 
 // slowBack asks for more than one such answer, so that one hiccup moves nothing.
 func (c *Core) slowBack(p *progress) bool {
-	return p.link.slowBackSince > 0 && c.clock.since(p.link.slowBackSince) >= c.timing.Ping+c.timing.Heartbeat
+	return p.link.slowBackSince > 0 && c.clock.since(p.link.slowBackSince) >= patienceWith(p, c.timing.Ping)+c.timing.Heartbeat
 }
 
 func (c *Core) couldEscapeTo(p *progress) bool { return c.slowBack(p) && p.reach > 0 }

@@ -50,6 +50,7 @@ type progress struct {
 	awaited     uint64 // its clients wait for a certificate of at least this size
 
 	beatDue, probeDue bool
+	mendedAt          time.Duration // when a heartbeat last made up for what may have been lost
 	route
 
 	fetching    bool

@@ -70,7 +70,7 @@ func (r *replicator) pickRelay(party []*progress) (relay *progress) {
 // all of them are silent, another relay would do no better. Early in a term it goes by the answers to pings.
 func (r *replicator) present(p *progress) bool {
 	return p.link.up && (p.heardAt > 0 || r.host.inTouch(p.name)) &&
-		r.silentFor(p) <= r.silence()
+		r.silentFor(p) <= patienceWith(p, r.silence())
 }
 
 // shares tells whether a follower can take what is sent to a neighbour.

@@ -30,7 +30,7 @@ func (r *replicator) feed(p *progress) {
 	if p.voter {
 		end = r.voterEnd
 	}
-	for p.next < end && p.link.up && !p.fetching && p.windowBytes < r.limits.WindowBytes && r.clock.due(p.pausedUntil) && !r.gathersFor(p, end) {
+	for p.next < end && p.link.up && !p.fetching && !p.laneFull() && p.windowBytes < r.limits.WindowBytes && r.clock.due(p.pausedUntil) && !r.gathersFor(p, end) {
 		last := r.hindmost(p)
 		if last.fetching {
 			return
@@ -135,7 +135,7 @@ func (r *replicator) sendEntries(p *progress, loaded Loaded) {
 	party := partyOf(p, func(q *progress) bool { return m.Size <= q.next && q.next < sent.end && r.shares(q) })
 	for _, q := range party {
 		q.next, q.nextTree, q.failedLoads, q.sentAt = sent.end, sent.tree, 0, sent.sentAt
-		q.window, q.windowBytes = append(q.window, sent), q.windowBytes+sent.bytes
+		q.window, q.windowBytes, q.spent = append(q.window, sent), q.windowBytes+sent.bytes, q.spent+sent.bytes
 		m.Certificate = cmp.Or(r.certificateFor(q, sent.end), m.Certificate)
 	}
 	r.sendAppend(party, m)
@@ -165,6 +165,9 @@ func (r *replicator) sendAppend(party []*progress, m *Message) {
 	r.sendTogether(party, m, func(p, via *progress) {
 		if m.Certificate != nil && m.Certificate == r.certificate {
 			p.certified = m.Certificate.Size
+		}
+		if len(m.Entries) > 0 {
+			p.carrier = via
 		}
 		if via == nil {
 			p.sentRound = m.Round

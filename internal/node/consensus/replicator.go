@@ -83,7 +83,10 @@ func (c *Core) Awaits(name string) {
 func (r *replicator) beat() {
 	r.round++
 	for _, p := range r.followers {
-		p.certified, p.beatDue = p.commit, true
+		if p.beatDue = true; p.width.narrow() && r.clock.since(p.mendedAt) < r.timing.ElectionTimeout {
+			continue // all that is probably still on its way
+		}
+		p.certified, p.mendedAt = p.commit, r.clock.now
 		p.probeDue = p.probeDue || p.said < p.next && (r.clock.since(p.sentAt) >= r.timing.Heartbeat/2 || p.relayed)
 	}
 }

@@ -17,6 +17,9 @@ const routeMemory = 20
 type route struct {
 	region  region        // nil if the follower is near, or no voter
 	relayed bool          // in this term; from then on it keeps an append that comes too soon, and only a probe shows it a loss
+	carrier *progress     // the relay of its last entries, or nil
+	spent   int           // bytes sent since width was read
+	width   Width         // of the link that carried those
 	viaEnd  uint64        // the end of the last entries that went through a relay
 	delay   time.Duration // by how much the last entries that it acknowledged took longer than the round trip
 
@@ -119,7 +122,9 @@ func (r *replicator) suspects(p *progress, f *flight) bool {
 	if r.clock.since(s.at) > routeMemory*r.timing.ElectionTimeout {
 		s.count = 0
 	}
-	patience := func(least time.Duration) time.Duration { return least<<min(s.count, 4) + 2*p.delay }
+	patience := func(least time.Duration) time.Duration {
+		return patienceWith(relay, least)<<min(s.count, 4) + 2*p.delay
+	}
 	starved := p.heardAt - max(p.matchedAt, relay.receivedAt, f.sentAt+p.link.roundTrip)
 	silent := r.silentFor(relay) > patience(r.silence()) && starved > 0
 	// The bytes may be crawling, so that takes their time on a link of 1 Mbit/s.

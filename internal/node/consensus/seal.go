@@ -21,15 +21,20 @@ func (c *Core) seal() {
 
 // rootInterval grows when more root entries are in flight than the distance explains. Each costs every node a sync
 // and some signatures, and the leader a pause for the state digest. Then that saves little of the wait, and takes
-// time that the backlog needs. Beside a long round trip, half as many cost nothing that shows.
+// time that the backlog needs. Beside a long round trip, half as many cost nothing that shows, and
+// where writes are few, a round would take more of the links than its writes do.
 func (c *Core) rootInterval() time.Duration {
 	least := c.timing.RootInterval
 	usual := 5 + c.reach/(2*least)
 	interval := max(least, least*time.Duration(len(c.tail.checkpoints))/usual)
-	if c.reach >= leastFarTrip {
-		return max(interval, 2*least)
+	if c.reach < leastFarTrip {
+		return interval
 	}
-	return interval
+	const fewEntries = 24
+	if c.log.Size()-c.leading.sealed < fewEntries {
+		interval = max(interval, min(8*least, c.reach/10))
+	}
+	return max(interval, 2*least, c.affordableInterval())
 }
 
 func (c *Core) appendRoot() {
@@ -47,7 +52,7 @@ func (c *Core) appendRoot() {
 	}
 	root.Signature = c.standing.key.Sign(root.Message(c.config.Ledger, position))
 	c.appendOwn(root.Entry())
-	l.sealed, l.sealedAt = c.log.Size(), c.clock.now
+	l.sealed, l.sealedAt, l.sealedBytes = c.log.Size(), c.clock.now, c.tail.appended
 	l.sealedRoot, _ = c.treeAt(l.sealed) // the tail has it
 	c.disk.dirty = true
 }

@@ -102,7 +102,7 @@ func (c *Core) passSignatures() {
 				news = p.newsFor(r, news)
 			}
 		}
-		if len(news) > 0 {
+		if len(news) > 0 && !r.choked() {
 			c.leading.sendTogether(r, &Message{Kind: KindSignatures, Signatures: news[max(0, len(news)-maxSignatures):]}, func(_, _ *progress) {})
 		}
 	}

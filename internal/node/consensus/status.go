@@ -29,6 +29,7 @@ type Status struct {
 	Leader      string // "" if none is known
 	Leads       bool   // Role is Leader
 	Passing     bool   // it leads, but takes no writes while it hands the lead on
+	Impaired    bool   // its links have just cost it the lead, so clients do better at another node
 	Confirmed   bool   // until it is, it must answer no read
 	Retired     bool   // it no longer votes or signs
 	Size        uint64
@@ -38,6 +39,7 @@ type Status struct {
 	Sealed      uint64             // at the leader, the end of its last root entry
 	SealedRoot  merkle.Hash        // the Merkle root there
 	Reach       time.Duration      // the round trip to a majority
+	Room        int                // at the leader, how many more bytes of entries the links to a majority take
 	Chosen      string             // the leader or, while there is none, whom this node has voted for in its term
 	ChosenTrip  time.Duration      // the round trip to that node
 	Waiting     string             // at the leader, what a change of nodes waits for
@@ -47,7 +49,8 @@ type Status struct {
 func (c *Core) Status() Status {
 	s := Status{
 		Role: c.role, Term: c.term, Leader: c.leader(), Confirmed: c.standing.confirmed, Retired: c.standing.erased,
-		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate, CommitTerm: c.commitTerm, Reach: c.reach,
+		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate, CommitTerm: c.commitTerm, Reach: c.reach, Room: c.room(),
+		Impaired: c.leading == nil && c.clock.now < c.election.impairedUntil,
 	}
 	if s.Chosen = s.Leader; c.leading == nil && c.following == nil && (c.votedFor != c.name || c.role == Candidate) {
 		s.Chosen = c.votedFor

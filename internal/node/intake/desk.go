@@ -12,6 +12,8 @@ const (
 	// patience is how long a batch waits for a leader to take it, or for its verdict beyond two round trips.
 	// A leader turns away what has waited there for half of this, so a later verdict has been lost.
 	patience = 2 * time.Second
+	// narrowPatience takes its place while the leader or the link to it is full, so that a batch that does get in is saved in time.
+	narrowPatience = 600 * time.Millisecond
 	// retryAfter spaces the copies of a batch that the leader turns away.
 	retryAfter = 5 * time.Millisecond
 	// maxSendBytes is about the most in one message.
@@ -34,6 +36,7 @@ type Batch struct {
 	offered time.Duration
 	since   time.Duration // when it began to wait or to fly
 	flying  bool
+	crowded bool // the leader has had no room for its last copy
 	at      Point
 }
 
@@ -118,7 +121,7 @@ func (d *Desk) Hear(now time.Duration, m *Message) {
 			d.judged.push(b)
 			d.owedAt = 0
 		} else {
-			b.line.pausedUntil = now + retryAfter
+			b.line.pausedUntil, b.crowded = now+retryAfter, b.Verdict.Fate == Busy
 			d.requeue(now, b)
 		}
 	}
@@ -179,7 +182,7 @@ func (d *Desk) Ready(now time.Duration, status *replica.Status, room int) Effect
 	}
 	d.release(now, status)
 	for _, l := range d.lines {
-		d.expire(now, status, l)
+		d.expire(now, status, l, room)
 	}
 	if status.Chosen != "" {
 		d.forward(now, status.ChosenTrip, room)
@@ -238,13 +241,14 @@ func (d *Desk) holds(at Point, status *replica.Status) bool {
 }
 
 // expire gives up a line's copies that have had no verdict, and its batches that no leader has taken.
-func (d *Desk) expire(now time.Duration, status *replica.Status, l *line) {
+func (d *Desk) expire(now time.Duration, status *replica.Status, l *line, room int) {
 	for !l.flying.empty() && now-l.flying.first().batch.since > patience+2*status.ChosenTrip {
 		d.giveUpCopy(now, l.flying.first().batch)
 	}
 	for !l.waiting.empty() {
 		b := l.waiting.first().batch
-		if now-b.offered <= patience && !b.Owner.Gone() {
+		crowdedOut := (b.crowded || room <= 0) && now-max(b.offered, d.chosenAt) > narrowPatience
+		if now-b.offered <= patience && !crowdedOut && !b.Owner.Gone() {
 			return
 		}
 		l.waitingWeight -= l.waiting.pop().weight

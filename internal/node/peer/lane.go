@@ -10,3 +10,7 @@ const (
 	Replicate             // entries
 	Forward               // clients' writes on their way to the leader, and its verdicts
 )
+
+// Vital is Control, for a frame that shows its sender alive. If the lane stalls, the newest also overtakes the
+// stall, and so arrives twice. It is received as Control.
+const Vital = Forward + 1

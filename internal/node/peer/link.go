@@ -80,6 +80,12 @@ func newLink(ctx context.Context, conn net.Conn, theirs greeting) *link {
 func (l *link) send(lane Lane, build func(buffer []byte) []byte) {
 	l.moving.Lock()
 	defer l.moving.Unlock()
+	if lane == Vital {
+		if lane = Control; l.braided() {
+			l.braid.SendVital(build)
+			return
+		}
+	}
 	if !l.moved[lane].Load() && lane != Control && !l.strandless && l.distance.long() {
 		frame := build(nil) // its size decides its way
 		build = func(buffer []byte) []byte { return append(buffer, frame...) }
@@ -142,7 +148,20 @@ func (l *link) misjudged() bool {
 	return l.far.Load() && l.distance.known() && l.distance.roundTrip() < longTrip/2
 }
 
-func (l *link) full() bool { return l.room(Replicate) == 0 || l.room(Forward) == 0 }
+func (l *link) full() bool {
+	if l.needsStrands() {
+		return l.braid.Full(int(Replicate)) || l.braid.Full(int(Forward))
+	}
+	return l.room(Replicate) == 0
+}
+
+// limit returns zero for a link that has none.
+func (l *link) limit() int {
+	if !l.braided() {
+		return 0
+	}
+	return l.braid.Limit()
+}
 
 // run hands frames to the handler until the link ends, and returns why if the other side is at fault.
 // When it returns, the handler has no call under way.
@@ -161,11 +180,14 @@ func (l *link) run(handler Handler) error {
 	})
 	var delivering [braid.Lanes]bool
 	err := l.read(handler, func(lane Lane) {
-		if !delivering[lane] {
-			delivering[lane] = true
-			parts.Go(func() {
-				l.braid.Deliver(int(lane), maxFrameSize, func(frame []byte) error { return handler.Receive(l.report.Node, lane, frame) })
-			})
+		if delivering[lane] {
+			return
+		}
+		delivering[lane] = true
+		receive := func(frame []byte) error { return handler.Receive(l.report.Node, lane, frame) }
+		parts.Go(func() { l.braid.Deliver(int(lane), maxFrameSize, receive) })
+		if lane == Control {
+			parts.Go(func() { l.braid.DeliverPulses(receive) })
 		}
 	})
 	l.close()

@@ -10,7 +10,7 @@ type Path struct {
 	Connections int
 	// Limit is the rate that a long link allows itself, in bytes a second with parity and headers. It is zero on a short one.
 	Limit int
-	// Full is for how long in all, since this node started, a lane has had no room.
+	// Full is for how long in all, since this node started, a lane has had little or no room.
 	Full time.Duration
 }
 
@@ -22,6 +22,21 @@ func (m *Mesh) RoundTrip(to string) time.Duration {
 	return 0
 }
 
+// Pace is how a long link fares. It is zero for a short one.
+type Pace struct {
+	Limit   int  // as in Path
+	Lossy   bool // it loses many packets, and not for being full
+	Crowded bool // its path has lately overflowed
+}
+
+// Pace returns that of the link to a node.
+func (m *Mesh) Pace(to string) Pace {
+	if l := m.linkTo(to); l != nil {
+		return Pace{Limit: l.limit(), Lossy: l.braid.Lossy(), Crowded: l.braid.Crowded()}
+	}
+	return Pace{}
+}
+
 // Paths describes the links that are up, in no order.
 func (m *Mesh) Paths() (paths []Path) {
 	m.mu.Lock()
@@ -31,10 +46,7 @@ func (m *Mesh) Paths() (paths []Path) {
 			continue
 		}
 		carrier := r.links[len(r.links)-1]
-		path := Path{Node: name, RoundTrip: carrier.distance.roundTrip(), Full: time.Duration(r.fullTicks) * tick}
-		if carrier.braided() {
-			path.Limit = carrier.braid.Limit()
-		}
+		path := Path{Node: name, RoundTrip: carrier.distance.roundTrip(), Limit: carrier.limit(), Full: time.Duration(r.fullTicks) * tick}
 		for _, l := range r.links {
 			path.Connections += 1 + l.braid.Strands()
 		}

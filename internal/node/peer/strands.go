@@ -66,6 +66,9 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 				warm = max(warm, min(int(trip/tripPerStrand), mostWarm, strandBudget()/(2*len(m.remotes))))
 			}
 			if wanted := max(warm, l.braid.Wanted()); l.dialled && have <= wanted {
+				if l.braid.Crowded() { // its queue passes for distance, and handshakes would add to it
+					wanted = leastStrands
+				}
 				m.dialStrands(running, l, wanted-have-int(l.dialing.Load()))
 			} else if l.dialled && shed {
 				l.braid.Shed()

@@ -131,6 +131,7 @@ func runInSteps(inputs []input, clock func() replica.Now, finishStep func(replic
 
 func (p *Pipeline) finishStep(now replica.Now) {
 	t := &p.turn
+	p.Replica.Gauge(now, p.width)
 	effects := p.Replica.Ready(now)
 	if effects.Fatal != nil {
 		select {

@@ -12,6 +12,12 @@ const fewEntries = 96
 type Mesh interface {
 	Send(to string, lane peer.Lane, build func(buffer []byte) []byte)
 	Room(to string, lane peer.Lane) int
+	Pace(to string) peer.Pace
+}
+
+func (p *Pipeline) width(to string) replica.Width {
+	pace := p.Mesh.Pace(to)
+	return replica.Width{Room: p.Mesh.Room(to, peer.Replicate), Rate: pace.Limit, Lossy: pace.Lossy, Crowded: pace.Crowded}
 }
 
 func (p *Pipeline) send(envelopes []replica.Envelope) {
@@ -19,6 +25,8 @@ func (p *Pipeline) send(envelopes []replica.Envelope) {
 		lane := peer.Control
 		if envelope.Message.InStream() {
 			lane = peer.Replicate
+		} else if envelope.Message.Vital() {
+			lane = peer.Vital
 		}
 		p.Mesh.Send(envelope.To, lane, envelope.Message.Append)
 	}

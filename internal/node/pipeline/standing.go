@@ -25,6 +25,7 @@ type place struct {
 	Leads     bool
 	Passing   bool // it leads, but takes no writes, because it is passing the lead on
 	Campaigns bool // it has asked for votes in this term
+	Impaired  bool // its links are too bad to forward writes
 	Confirmed bool
 	Serves    bool        // it is confirmed and not retired, so it can take writes
 	Alone     bool        // it has a link to no other node
@@ -97,7 +98,7 @@ func (p *Pipeline) publish(now replica.Now) {
 		}
 	}
 	here := place{
-		Term: status.Term, Leader: status.Leader, Leads: status.Leads, Passing: status.Passing,
+		Term: status.Term, Leader: status.Leader, Leads: status.Leads, Passing: status.Passing, Impaired: status.Impaired,
 		Campaigns: status.Role == consensus.Candidate, Serves: status.Confirmed && !status.Retired,
 		Confirmed: status.Confirmed, Alone: len(p.linked) == 0, Directory: committed.Roster.Directory().Hash(),
 	}

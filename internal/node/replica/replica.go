@@ -38,6 +38,8 @@ type (
 	Status = consensus.Status
 	// PeerStatus is a node's view of another.
 	PeerStatus = consensus.PeerStatus
+	// Width is what a link takes.
+	Width = consensus.Width
 )
 
 // Propose returns these when it has appended nothing. Both are worth a retry.

@@ -17,7 +17,7 @@ type outlook struct {
 // outlookOf names a leader only while this node can get writes to it.
 func (s *Server) outlookOf(standing *pipeline.Standing) protocol.Outlook {
 	o := protocol.Outlook{Term: standing.Term, Leader: standing.Leader, Directory: standing.Directory}
-	if !standing.Serves || o.Leader == s.Name && (!standing.Leads || standing.Passing) {
+	if !standing.Serves || standing.Impaired || o.Leader == s.Name && (!standing.Leads || standing.Passing) {
 		o.Leader = ""
 	}
 	return o

@@ -170,6 +170,7 @@ func (s *Server) Relinked(name string) {
 
 // Stepped implements pipeline.Front.
 func (s *Server) Stepped(now replica.Now, status *replica.Status, readsThrough uint64) {
+	s.queue.Allow(status.Room)
 	last, committed := &s.desk.status, s.Pipeline.Committed() // only this goroutine writes them
 	if committed != s.desk.committed || status.Term != last.Term || status.Chosen != last.Chosen || status.Leads != last.Leads || now.Elapsed > s.tickAt {
 		s.tickAt = now.Elapsed + deskTick

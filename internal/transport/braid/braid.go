@@ -50,9 +50,12 @@ type Braid struct {
 	in       receiver
 
 	reported  atomic.Pointer[report] // the newest, until the sender takes it
+	pulse     atomic.Pointer[string] // the same
 	news      atomic.Bool            // shards have come since the last report left
 	wanted    atomic.Int64
 	limit     atomic.Int64
+	lossy     atomic.Bool
+	crowded   atomic.Bool
 	sentBytes atomic.Uint64
 }
 
@@ -61,6 +64,7 @@ type queue struct {
 	mu     sync.Mutex
 	frames []byte
 	unsent atomic.Int64 // bytes, here and with the sender
+	stuck  atomic.Bool  // what has been sent is long overdue at the other side
 }
 
 // take returns rest and then the queued frames, in buffer if it is not too large to keep.
@@ -83,7 +87,7 @@ func New(ctx context.Context) *Braid {
 	b.ctx, b.fail = context.WithCancelCause(ctx)
 	b.strands.Store(new([]*strand))
 	b.limit.Store(startRate)
-	b.in.delay = noDelay
+	b.in.delay, b.in.pulse.filled = noDelay, wake.New()
 	for lane := range b.in.inboxes {
 		b.in.inboxes[lane].filled = wake.New()
 	}
@@ -147,7 +151,17 @@ func (b *Braid) Send(lane int, build func(buffer []byte) []byte) {
 
 // Room returns how many more bytes a lane takes without a long wait.
 func (b *Braid) Room(lane int) int {
-	return int(max(0, min(maxRoom, int64(float64(b.limit.Load())*queueTime.Seconds()))-b.queues[lane].unsent.Load()))
+	return max(0, b.allowance(lane)-b.Unsent(lane))
+}
+
+// Full tells whether a lane has used up most of its room. Its senders stop just short of all.
+func (b *Braid) Full(lane int) bool { return b.Unsent(lane) >= b.allowance(lane)/2 }
+
+func (b *Braid) allowance(lane int) int {
+	if b.queues[lane].stuck.Load() {
+		return 0 // the limit has yet to find out
+	}
+	return min(maxRoom, int(float64(b.limit.Load())*queueTime.Seconds()))
 }
 
 // Unsent returns the bytes that wait in a lane.
@@ -165,6 +179,12 @@ func (b *Braid) Wanted() int {
 
 // Limit returns the rate limit, in bytes a second with parity and headers.
 func (b *Braid) Limit() int { return int(b.limit.Load()) }
+
+// Lossy tells whether the path loses many packets although it has no queue.
+func (b *Braid) Lossy() bool { return b.lossy.Load() }
+
+// Crowded tells whether the path has lately overflowed.
+func (b *Braid) Crowded() bool { return b.crowded.Load() }
 
 // SentBytes returns how much has been sent, with parity and headers.
 func (b *Braid) SentBytes() uint64 { return b.sentBytes.Load() }

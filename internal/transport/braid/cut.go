@@ -9,8 +9,9 @@ const (
 	// A lane sends a piece that is not full at most this often, so that many small frames share a packet.
 	gatherTime    = time.Millisecond
 	longestGather = 20 * time.Millisecond
+	thriftyGather = 40 * time.Millisecond
 	// A block stays open for so many gatherings, which is how long a lost piece may wait for its parity. One
-	// with under fewPieces stays open twice as long, since parity is most of its cost and a loss in it is rare.
+	// with under fewPieces stays open two or four times as long, since parity is most of its cost and a loss in it is rare.
 	blockGathers = 5
 	fewPieces    = 8
 	longestBlock = 60 * time.Millisecond
@@ -40,7 +41,7 @@ type sentBlock struct {
 	bodies   [][]byte
 	data     int // zero while it is open
 	openedAt time.Duration
-	closesAt time.Duration
+	closesAt time.Duration // or closed
 	unsent   int
 	sentAt   time.Duration // of the latest shard
 }
@@ -68,6 +69,7 @@ func (c *cutter) prepare(now time.Duration, s shape) (wake time.Duration) {
 	switch {
 	// Behind a backlog a block is filled however long that takes, since parity would only lengthen the wait.
 	case c.open != nil && (len(c.open.bodies) >= s.data || now >= c.open.closesAt && !full):
+		c.open.closesAt = now
 		c.close(s.parity(len(c.open.bodies)))
 		return now
 	case full || may && now >= c.gatherUntil:
@@ -96,10 +98,12 @@ func (c *cutter) cutPiece(now, gather time.Duration) {
 	body := binary.BigEndian.AppendUint16(make([]byte, 0, lengthSize+size), uint16(size))
 	c.open.bodies = append(c.open.bodies, append(body, c.uncut[:size]...))
 	span := blockGathers * gather
-	if len(c.open.bodies) < fewPieces {
+	if count := len(c.open.bodies); count < fewPieces/2 {
+		span *= 4
+	} else if count < fewPieces {
 		span *= 2
 	}
-	c.open.closesAt = c.open.openedAt + min(span, longestBlock)
+	c.open.closesAt = c.open.openedAt + min(span, max(longestBlock, 3*gather))
 	c.uncut, c.cut = c.uncut[size:], c.cut+uint64(size)
 	c.queue(c.open, len(c.open.bodies)-1, len(c.open.bodies))
 }
@@ -127,6 +131,14 @@ func (c *cutter) repeat(now time.Duration) (wake time.Duration) {
 	return never
 }
 
+// owedSince returns when the first block that the other side lacks was closed, or never.
+func (c *cutter) owedSince() time.Duration {
+	if len(c.blocks) == 0 || c.blocks[0] == c.open {
+		return never
+	}
+	return c.blocks[0].closesAt
+}
+
 // queue makes a block's shards due, from one index up to another.
 func (c *cutter) queue(b *sentBlock, from, to int) {
 	for i := from; i < to; i++ {
@@ -151,16 +163,17 @@ func (c *cutter) pop(lane int, now time.Duration) shard {
 	return s
 }
 
-// acknowledge forgets the blocks that have arrived, and sends again those that left before overdue and have not.
+// acknowledge forgets the blocks that have arrived, and sends again up to most of those that left before overdue and have not.
 // TCP mends a lost packet by itself. This is for strands that have died, or are backing off for seconds.
-func (c *cutter) acknowledge(p *progress, overdue time.Duration) {
+func (c *cutter) acknowledge(p *progress, overdue time.Duration, most int) {
 	for c.first < p.next && len(c.blocks) > 0 && c.blocks[0] != c.open {
 		c.blocks[0] = nil
 		c.blocks, c.first = c.blocks[1:], c.first+1
 	}
 	c.consumed = max(c.consumed, min(p.consumed, c.cut))
 	for _, b := range c.blocks[:min(len(c.blocks), reportedBlocks)] {
-		if b != c.open && b.unsent == 0 && b.sentAt < overdue && !p.has(b.number) {
+		if most > 0 && b != c.open && b.unsent == 0 && b.sentAt < overdue && !p.has(b.number) {
+			most--
 			c.queue(b, 0, b.data+1) // parity says where the block ends
 		}
 	}

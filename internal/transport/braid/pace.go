@@ -5,7 +5,7 @@ import "time"
 // Rates are in bytes a second on the wire.
 const (
 	startRate = 150e6 / 8
-	leastRate = 250e3 / 8
+	leastRate = 200e3 / 8
 	// A link that carries under smallRate is unlikely to be what fills the path, so its limit falls by steps.
 	smallRate = 4e6 / 8
 	// fairStep is added at each rise, so that links which share a path tend to equal shares.
@@ -29,6 +29,9 @@ const (
 // take a hundred shares of a narrow path, and keep its queue full. So the pacer looks for the rate at which
 // that queue stays short. It takes no notice of a little loss, which says nothing about the path's width.
 type pacer struct {
+	weather
+	losing      func() bool // whether TCP is missing packets on several strands
+	tally       tally
 	roundTrip   time.Duration
 	limit       float64
 	paidUntil   time.Duration // when what has been sent will have left, at the limit
@@ -46,6 +49,7 @@ type pacer struct {
 	heardAt        time.Duration
 	queuedAt       time.Duration // when the width was last confirmed, or zero
 	lastDelay      time.Duration
+	resumedAt      time.Duration // a round that began earlier shows the last outage
 	settledAt      time.Duration // a round that began earlier cannot show what the last cut did
 }
 
@@ -58,8 +62,8 @@ type round struct {
 	queue                  time.Duration // the longest
 }
 
-func newPacer(roundTrip time.Duration) pacer {
-	return pacer{roundTrip: roundTrip, limit: startRate, loss: usualLoss, base: never, nextBase: never}
+func newPacer(roundTrip time.Duration, losing func() bool) pacer {
+	return pacer{roundTrip: roundTrip, losing: losing, limit: startRate, loss: usualLoss, base: never, nextBase: never}
 }
 
 // allowedAt returns when the next packet may leave.
@@ -79,6 +83,7 @@ func (p *pacer) sent(now time.Duration, bytes int, urgent bool) {
 		p.urgentUntil = max(p.urgentUntil, now) + 2*cost
 	}
 	p.paidUntil = max(p.paidUntil, now) + cost
+	p.tally.add(now, bytes)
 	p.round.bytes += bytes
 	p.round.packets++
 	p.perTrip = max(p.perTrip, float64(p.round.packets)*min(1, float64(p.roundTrip)/float64(leastRound)))
@@ -93,9 +98,11 @@ func (p *pacer) observe(now time.Duration, r *report) {
 	queue := min(r.delay, p.lastDelay) - p.base // one long delay may be a pause of the other process
 	if p.heardAt > 0 && now-p.heardAt > outageTime {
 		// What was lost or held up meanwhile says nothing about the path's width.
-		p.settledAt = max(p.settledAt, now+min(now-p.heardAt, time.Second))
+		p.resumedAt = now + min(now-p.heardAt, time.Second)
+		p.settledAt = max(p.settledAt, p.resumedAt)
 	}
 	p.lastDelay, p.heardAt, p.round.queue = r.delay, now, max(p.round.queue, queue)
+	p.brake(now, r)
 	span := now - p.round.began
 	if span < leastRound || span < p.roundTrip && queue < shortQueue {
 		return
@@ -103,6 +110,9 @@ func (p *pacer) observe(now time.Duration, r *report) {
 	ended := p.round
 	p.round = round{began: now, opening: *r}
 	p.perTrip = float64(ended.packets) * float64(p.roundTrip) / float64(span)
+	if ended.began >= p.resumedAt || ended.queue > shortQueue {
+		p.note(now, &ended)
+	}
 	if ended.opening.stamp > 0 && r.received >= ended.opening.received && ended.began >= p.settledAt {
 		delivered := float64(r.received-ended.opening.received) / (r.stamp - ended.opening.stamp).Seconds()
 		p.adjust(now, &ended, float64(ended.bytes)/span.Seconds(), delivered, queue)
@@ -120,13 +130,18 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 		p.width, p.queuedAt = max(p.width, carried), now // an overflow hides part of the width, so the first guess is low
 	}
 	switch swollen := queue > longQueue && p.lastQueue > longQueue; {
-	case loss > 0.08 && !queued:
+	case loss > muchLoss && !queued && now >= p.overflowUntil:
 		// A policer drops without a queue, but so does a bad line, which a lower rate would not help.
 		// So this cut stops at smallRate, and is soon undone.
 		p.cut(now, max(carried, smallRate/0.8), 0.8, 2)
 		p.queuedAt = 0
-	case (loss > 0.03 && queued || swollen) && max(offered, carried) > leastRate:
-		p.cut(now, max(carried, min(p.limit/2, smallRate)), 0.8, 2) // TCP reports the losses a round trip after the queue shows
+	case swollen && loss <= 0.03 && max(offered, carried) > leastRate:
+		// It may be a pause of either process, in which little was sent. So this goes by halves.
+		p.cut(now, max(carried, p.peak/2), 0.8, 2)
+		p.peak = p.width
+		return
+	case loss > 0.03 && queued && max(offered, carried) > leastRate:
+		p.cut(now, max(carried, min(p.limit/2, offered/2, smallRate)), 0.8, 2) // TCP reports the losses a round trip after the queue shows
 		p.peak = carried
 		return
 	case pressed && queue > shortQueue:
@@ -135,9 +150,11 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 			p.cut(now, max(carried, 0.85*p.peak), 0.9, 1)
 		}
 	case pressed:
-		p.limit = p.limit*p.step(now) + fairStep
+		p.limit = p.limit*p.step(now) + p.lift()
+	case now >= p.overflowUntil && !p.queued(now) && p.limit < startRate:
+		p.limit = 1.15*p.limit + p.lift()
 	case !queued && p.limit < startRate:
-		p.limit *= 1.03
+		p.limit = 1.03*p.limit + p.lift()
 	}
 	if !queued {
 		p.loss += min(0.25, float64(ended.packets)/4000) * (min(1, loss) - p.loss)
@@ -156,12 +173,19 @@ func (p *pacer) step(now time.Duration) float64 {
 	switch {
 	case p.queuedAt == 0:
 		return 1.6
+	case p.limit > 1.1*p.width: // the path has widened, the likelier the further it has let the limit rise
+		return min(2, p.limit/p.width)
 	case p.searching(now):
 		return 1.25
-	case p.limit > 1.1*p.width || p.limit < 0.88*p.width:
+	case p.limit < 0.88*p.width:
 		return 1.05
 	}
 	return 1.02
+}
+
+// lift is added at each rise. It grows while the path stays clear, since a limit near its floor says little of the width.
+func (p *pacer) lift() float64 {
+	return max(min(fairStep, p.limit/10), fairStep*float64(min(p.clear-1, 4)))
 }
 
 // searching tells whether the path's width is unknown, so that it may overflow before the limit is found.
@@ -171,8 +195,11 @@ func (p *pacer) searching(now time.Duration) bool {
 
 // gathering returns for how long small frames are gathered. On a narrow link their headers and parity would
 // otherwise take much of it.
-func (p *pacer) gathering() time.Duration {
+func (p *pacer) gathering(now time.Duration) time.Duration {
 	const wide = 60e6 / 8
+	if p.thrifty(now) {
+		return thriftyGather
+	}
 	return max(gatherTime, min(time.Duration(float64(gatherTime)*wide/p.limit), longestGather))
 }
 

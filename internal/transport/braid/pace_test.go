@@ -17,7 +17,7 @@ type pipe struct {
 // their longest queue.
 func (path pipe) run() (share float64, worst time.Duration) {
 	const roundTrip, packet = 160 * time.Millisecond, 1500
-	p := newPacer(roundTrip)
+	p := newPacer(roundTrip, always)
 	reports, losses := map[time.Duration]*report{}, map[time.Duration]float64{}
 	var queued, received, carried, owed, lost float64
 	for now := time.Millisecond; now < time.Minute; now += time.Millisecond {
@@ -54,7 +54,7 @@ func (path pipe) run() (share float64, worst time.Duration) {
 
 func TestAnOutageLeavesTheLimitAlone(t *testing.T) {
 	const roundTrip = 160 * time.Millisecond
-	p, received := newPacer(roundTrip), uint64(0)
+	p, received := newPacer(roundTrip, always), uint64(0)
 	for now := reportTime; now < 4*time.Second; now += reportTime {
 		out := now > time.Second && now < 2*time.Second
 		for range 200 {
@@ -80,7 +80,7 @@ func TestABadLineDoesNotChokeALightLoad(t *testing.T) {
 }
 
 func TestUrgentPacketsLeaveTheOthersHalfOfTheLimit(t *testing.T) {
-	p, others := newPacer(160*time.Millisecond), 0.0
+	p, others := newPacer(160*time.Millisecond, always), 0.0
 	p.limit = leastRate
 	for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
 		if p.sent(now, 200, true); p.allowedAt(now) <= now {
@@ -109,3 +109,5 @@ func TestThePacerFillsAPathAndKeepsItsQueueShort(t *testing.T) {
 		}
 	}
 }
+
+func always() bool { return true }

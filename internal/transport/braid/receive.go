@@ -25,12 +25,14 @@ type receiver struct {
 	delay      time.Duration
 	received   uint64
 	newest     report
+	pulse      pulseBox
 }
 
 // An inbox holds the pieces of a lane that are in order, until its handler takes them.
 type inbox struct {
 	pieces   [][]byte
 	passed   uint64 // bytes
+	passedAt time.Duration
 	consumed atomic.Uint64
 	filled   wake.Signal
 }
@@ -69,14 +71,15 @@ func (b *Braid) receive(packet []byte) error {
 	s.body = bytes.Clone(s.body)
 	b.in.mu.Lock()
 	defer b.in.mu.Unlock()
-	b.in.note(b.now(), s.stamp, len(packet))
+	now := b.now()
+	b.in.note(now, s.stamp, len(packet))
 	b.tell()
 	box := &b.in.inboxes[s.lane]
 	if box.passed-box.consumed.Load() > 2*windowBytes {
 		return errOverrun
 	}
 	return b.in.assemblers[s.lane].add(s, func(piece []byte) {
-		box.pieces, box.passed = append(box.pieces, piece), box.passed+uint64(len(piece))
+		box.pieces, box.passed, box.passedAt = append(box.pieces, piece), box.passed+uint64(len(piece)), now
 		box.filled.Raise()
 	})
 }
@@ -91,6 +94,7 @@ func (b *Braid) receiveReport(packet []byte) error {
 	b.in.note(b.now(), r.stamp, len(packet))
 	if r.stamp > b.in.newest.stamp {
 		b.in.newest = r
+		b.in.takePulse(b.now(), r.pulse)
 		b.reported.Store(&r)
 		b.work.Raise()
 	}
@@ -99,8 +103,9 @@ func (b *Braid) receiveReport(packet []byte) error {
 
 func (r *receiver) note(now, stamp time.Duration, size int) {
 	r.received += uint64(lengthSize + size + headerBytes)
-	r.delay = min(r.delay, now-stamp)
-	r.echo = max(r.echo, stamp)
+	if stamp >= r.echo { // one that has been overtaken has waited for TCP, and not in the path's queue
+		r.delay, r.echo = min(r.delay, now-stamp), stamp
+	}
 }
 
 // tell sees to it that the other side gets a report soon.

@@ -22,6 +22,10 @@ const (
 	// A block has at most one shard of parity, and one for each parityRate of the limit. On a very narrow link
 	// the queue costs more time than a stall does.
 	parityRate = 4e6 / 8
+	// A lane is stuck once a block has not been reported this long after its round trip.
+	stuckTime = 250 * time.Millisecond
+	// Behind a backlog a block takes about this long to leave, however narrow the link.
+	blockTime = 100 * time.Millisecond
 	// wantMemory is for how long strands are kept after the traffic that needed them.
 	wantMemory = time.Minute
 )
@@ -44,10 +48,13 @@ type sender struct {
 }
 
 func (b *Braid) send(roundTrip time.Duration) {
-	s := &sender{braid: b, pacer: newPacer(roundTrip)}
+	s := &sender{braid: b, pacer: newPacer(roundTrip, b.losing)}
 	for lane := range s.shapes {
 		s.shapes[lane].parity = func(data int) int {
 			stalled := s.pacer.stalled(b.Strands())
+			if s.pacer.thrifty(b.now()) {
+				return 1
+			}
 			if lane == 0 {
 				return parityFor(data, stalled, controlRisk, 3)
 			}
@@ -77,7 +84,7 @@ func (s *sender) step(now time.Duration) (wake time.Duration) {
 		s.observe(now, r)
 	}
 	wake = s.report(now)
-	if now < s.unsureUntil {
+	if now < s.unsureUntil && now >= s.pacer.overflowUntil {
 		wake = min(wake, s.cutters[0].repeat(now))
 	}
 	for i := range Lanes {
@@ -99,8 +106,13 @@ func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
 		s.taken[lane] = q.take(c.uncut, s.taken[lane])
 		c.uncut = s.taken[lane]
 	}
-	s.shapes[lane].data = max(1, min(maxData, s.braid.Strands()*3/5))
-	s.shapes[lane].gather = s.pacer.gathering()
+	if stuck := c.owedSince() < now-s.pacer.roundTrip-stuckTime; stuck != q.stuck.Load() {
+		q.stuck.Store(stuck)
+	}
+	strands := s.braid.Strands()
+	timely := max(fewPieces, int(s.pacer.limit*blockTime.Seconds()/pieceBytes))
+	s.shapes[lane].data = max(1, min(maxData, timely, (strands-reserved(lane, strands))*2/3))
+	s.shapes[lane].gather = s.pacer.gathering(now)
 	before := c.cut
 	wake = c.prepare(now, s.shapes[lane])
 	q.unsent.Add(-int64(c.cut - before))
@@ -143,18 +155,24 @@ func (s *sender) write(now time.Duration, to *strand, packet []byte, urgent bool
 func (s *sender) report(now time.Duration) time.Duration {
 	due := s.reportedAt + idleReportTime
 	if s.braid.news.Load() {
-		due = s.reportedAt + max(reportTime, 5*s.pacer.gathering())
+		due = s.reportedAt + max(reportTime, 5*s.pacer.gathering(now))
+	}
+	if s.braid.pulse.Load() != nil {
+		due = s.reportedAt + max(reportTime, 2*s.pacer.gathering(now))
 	}
 	if now < due {
 		return due
 	}
-	to := s.pick(now, 0, nil)
+	to := s.pickIdle(now)
 	if to == nil {
 		return now + s.pacer.roundTrip/32 + gatherTime
 	}
 	s.want(now, int(s.pacer.perTrip/packetsPerStrand))
 	r := s.braid.report()
 	r.wanted, s.reportedAt = uint64(s.wanted), now
+	if pulse := s.braid.pulse.Swap(nil); pulse != nil {
+		r.pulse = *pulse
+	}
 	s.write(now, to, r.append(append(s.packet[:0], 0, 0)), true)
 	return now + reportTime
 }
@@ -175,11 +193,18 @@ func (s *sender) observe(now time.Duration, r *report) {
 		s.pacer.observe(now, r)
 	}
 	s.braid.limit.Store(int64(s.pacer.limit))
+	s.braid.lossy.Store(s.pacer.badLine(now))
+	s.braid.crowded.Store(now < s.pacer.overflowUntil)
 	// A block is overdue when packets that left well after it have come. That of the first lane is sent again
 	// at once. The others are large, and wait until TCP has had its try.
-	patience := disorderTime
+	patience, most := disorderTime, reportedBlocks
+	if s.pacer.overflowing(now) {
+		most = 0 // TCP is at it, and a second copy would take the place of its own
+	} else if s.pacer.thrifty(now) {
+		most = 3
+	}
 	for lane := range s.cutters {
-		s.cutters[lane].acknowledge(&r.lanes[lane], r.echo-patience)
+		s.cutters[lane].acknowledge(&r.lanes[lane], r.echo-patience, most)
 		patience = disorderTime + 2*s.pacer.roundTrip
 	}
 }

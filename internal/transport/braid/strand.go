@@ -7,8 +7,14 @@ import (
 	"time"
 )
 
-// controlStrands are left to the first lane, so that it finds room when the others have filled every window.
-const controlStrands = 3
+// reserved returns how many of the first strands a lane may not use. Reports have some to themselves, so that they
+// find one with no lost packet before them. The first lane has more, for when the others have filled every window.
+func reserved(lane, strands int) int {
+	if lane == 0 {
+		return min(6, strands/5)
+	}
+	return min(8, strands/4+1, strands/2)
+}
 
 // A strand is one connection of a braid. All but conn belongs to the goroutine that sends.
 type strand struct {
@@ -24,6 +30,8 @@ type strand struct {
 // side could say so.
 type tcpState struct {
 	free      bool // a packet would leave at once, with none missing before it
+	missing   bool
+	idle      bool // none is in flight
 	resent    uint32
 	roundTrip time.Duration // the least
 }
@@ -53,22 +61,50 @@ func (s *strand) close() { _ = s.plain().Close() }
 // carry the given block, if it can.
 func (s *sender) pick(now time.Duration, lane int, block *sentBlock) *strand {
 	strands := *s.braid.strands.Load()
-	reserved := min(controlStrands, len(strands)/4)
+	first := reserved(lane, len(strands))
 	for _, shared := range []bool{false, true} {
 		for range strands {
 			s.turn = (s.turn + 1) % len(strands)
 			next := strands[s.turn]
-			if lane > 0 && s.turn < reserved || now < next.restUntil || !shared && block != nil && next.carries[lane] == block {
+			if s.turn < first || now < next.restUntil || !shared && block != nil && next.carries[lane] == block {
 				continue
 			}
-			tcp := askTCP(next.socket)
-			s.pacer.round.resent += int(tcp.resent - min(tcp.resent, next.resent))
-			next.resent = max(tcp.resent, next.resent)
-			if tcp.free {
+			if s.ask(now, next).free {
 				return next
 			}
 			next.restUntil = now + s.pacer.roundTrip/32
 		}
 	}
 	return nil
+}
+
+// pickIdle is pick for a report. It prefers a strand with nothing in flight, since any of that may have been lost.
+func (s *sender) pickIdle(now time.Duration) *strand {
+	for _, next := range *s.braid.strands.Load() {
+		if now < next.restUntil {
+			continue
+		}
+		if s.ask(now, next).idle {
+			return next
+		}
+	}
+	return s.pick(now, 0, nil)
+}
+
+func (s *sender) ask(now time.Duration, of *strand) tcpState {
+	tcp := askTCP(of.socket)
+	s.pacer.resent(now, int(tcp.resent-min(tcp.resent, of.resent)))
+	of.resent = max(tcp.resent, of.resent)
+	return tcp
+}
+
+func (b *Braid) losing() bool {
+	const several = 3
+	count := 0
+	for _, s := range *b.strands.Load() {
+		if askTCP(s.socket).missing {
+			count++
+		}
+	}
+	return count >= several
 }

@@ -22,6 +22,8 @@ func askTCP(socket syscall.RawConn) tcpState {
 	missing := info.Sacked > 0 || info.Lost > 0 || info.Retrans > 0
 	return tcpState{
 		free:      !missing && info.Notsent_bytes == 0 && info.Unacked < info.Snd_cwnd,
+		missing:   missing,
+		idle:      info.Unacked == 0 && info.Notsent_bytes == 0,
 		resent:    info.Total_retrans,
 		roundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 	}

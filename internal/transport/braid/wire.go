@@ -10,7 +10,7 @@ import (
 // A strand carries packets, each a 2-byte length and then one of:
 //
 //	shard:  lane, stamp, block, index, data, parity, body
-//	report: reportKind, stamp, echo, delay, received, wanted, then for each lane: next, consumed, whole
+//	report: reportKind, stamp, echo, delay, received, wanted, then for each lane: next, consumed, whole; and last the pulse
 //
 // The kind and a shard's index and counts are single bytes, whole is a bitmap after its length in bytes, and the rest are varints.
 const (
@@ -46,6 +46,7 @@ type report struct {
 	received uint64        // bytes on the wire
 	wanted   uint64        // strands
 	lanes    [Lanes]progress
+	pulse    string // a frame, or none
 }
 
 // progress is how far the receiver of a lane has got.
@@ -77,7 +78,7 @@ func (r *report) append(b []byte) []byte {
 		whole := bytes.TrimRight(p.whole[:], "\x00")
 		b = append(append(binary.AppendUvarint(binary.AppendUvarint(b, p.next), p.consumed), byte(len(whole))), whole...)
 	}
-	return b
+	return append(b, r.pulse...)
 }
 
 func appendTime(b []byte, t time.Duration) []byte { return binary.AppendVarint(b, t.Microseconds()) }
@@ -109,7 +110,7 @@ func parseReport(packet []byte) (report, error) {
 			copy(p.whole[:], f.take(size))
 		}
 	}
-	if f.short || len(f.rest) > 0 || kind != reportKind {
+	if r.pulse = string(f.rest); f.short || len(r.pulse) > maxPulseBytes || kind != reportKind {
 		return r, errMalformed
 	}
 	return r, nil

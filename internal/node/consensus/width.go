@@ -1,0 +1,146 @@
+package consensus
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// Entries that the links to a majority cannot carry would only wait in a queue, where nobody can be told "busy" any
+// more. So a leader with a far majority goes by what those links take. A narrow link to a minority holds nobody back.
+
+// gaugeInterval is how often the links are asked.
+const gaugeInterval = 2 * time.Millisecond
+
+// Width is what the lane for entries to a node takes.
+type Width struct {
+	Room    int  // bytes that would not wait long
+	Rate    int  // the link's limit, in bytes a second
+	Lossy   bool // it loses many packets, and not for being full
+	Crowded bool // its path has lately overflowed
+}
+
+// narrow tells whether a certificate with each heartbeat would take a share of the link that matters.
+func (w Width) narrow() bool { return w.Rate > 0 && w.Rate < 8e6/8 }
+
+var unlimited = Width{Room: math.MaxInt32, Rate: math.MaxInt32}
+
+// gauge is the width of the way to a majority.
+type gauge struct {
+	known bool
+	at    time.Duration
+	rate  int
+	until uint64 // the count of appended bytes at which it has no room
+}
+
+// Gauge asks for the width of the links to far voters, if that is due. It may be called before any Ready.
+func (c *Core) Gauge(now Now, ask func(name string) Width) {
+	l := c.leading
+	if l == nil || now.Elapsed-l.gauge.at < gaugeInterval {
+		return
+	}
+	l.gauge = gauge{at: now.Elapsed}
+	for _, p := range l.followers {
+		p.width, p.spent = unlimited, 0
+		if carrier := cmp.Or(p.carrier, p); p.voter && p.link.roundTrip >= leastFarTrip {
+			p.width = ask(carrier.name)
+		}
+	}
+	if c.reach < leastFarTrip {
+		return
+	}
+	if room, ok := c.ofMajority(func(p *progress) int { return min(p.width.Room, c.roomAhead(p)) }); ok {
+		l.gauge.known, l.gauge.until = true, l.sealedBytes+uint64(room)
+		l.gauge.rate, _ = c.ofMajority(func(p *progress) int { return cmp.Or(p.width.Rate, unlimited.Rate) })
+	}
+}
+
+// roomAhead bounds what is on its way to a follower by its acks. The lane's own room would not do, since a new relay's is empty.
+func (c *Core) roomAhead(p *progress) int {
+	const longestQueue = 400 * time.Millisecond
+	t, span := &c.tail, p.link.roundTrip+longestQueue
+	had := t.through(p.match)
+	if had == len(t.checkpoints) || p.width.Rate == 0 || p.width == unlimited {
+		return unlimited.Room
+	}
+	owed := t.checkpoints[had]
+	if c.clock.since(max(owed.at, c.leading.beganAt)) > span {
+		return 0
+	}
+	return max(0, int(float64(p.width.Rate)*span.Seconds()*2/3)-int(t.appended-owed.bytes)) // the rest is parity and headers
+}
+
+// laneFull tells whether a follower's next entries would only queue. They wait in the log instead, from where they can still
+// take another way, and go with more in one message.
+func (p *progress) laneFull() bool {
+	return p.width.Rate > 0 && len(p.window) > 0 && p.spent >= p.width.Room
+}
+
+// patienceWith lengthens the wait for a follower behind a path that overflows. That passes once every link on it has
+// slowed down, and a new leader or relay would only add to it.
+func patienceWith(p *progress, usual time.Duration) time.Duration {
+	if p.width.Crowded {
+		return 4 * usual
+	}
+	return usual
+}
+
+// ofMajority returns the most that the links to some quorum all have.
+func (c *Core) ofMajority(amount func(*progress) int) (most int, ok bool) {
+	l := c.leading
+	amounts := make([]int, 0, 32)
+	for _, p := range l.followers {
+		amounts = append(amounts, amount(p))
+	}
+	slices.Sort(amounts)
+	for _, least := range slices.Backward(slices.Compact(amounts)) {
+		if quorum(l.roster, func(name string) bool {
+			p := l.byName[name]
+			return p == nil || p.link.up && amount(p) >= least
+		}) {
+			return least, true
+		}
+	}
+	return 0, false
+}
+
+// room returns how many more bytes of entries the way to a majority takes.
+func (c *Core) room() int {
+	if l := c.leading; l != nil && l.gauge.known {
+		return int(l.gauge.until - min(l.gauge.until, c.tail.appended))
+	}
+	return unlimited.Room
+}
+
+// affordableInterval is the time between root entries at which they, their signatures and their certificates
+// take an eighth of the way to a majority.
+func (c *Core) affordableInterval() time.Duration {
+	const roundBytes, voterBytes, share, longest = 600, 130, 8, 100 * time.Millisecond
+	l := c.leading
+	if !l.gauge.known {
+		return 0
+	}
+	bytes := roundBytes + voterBytes*len(l.followers)
+	return min(longest, share*time.Duration(bytes)*time.Second/time.Duration(l.gauge.rate))
+}
+
+// linksTurnedBad tells whether every quorum needs a link that has begun to lose so much that entries are stuck on it.
+// Another leader may well have sound links. One whose links were bad from the start stays, since all may be.
+func (c *Core) linksTurnedBad() bool {
+	l := c.leading
+	sound := quorum(l.roster, func(name string) bool {
+		p := l.byName[name]
+		return p == nil || p.link.up && !p.width.Lossy
+	})
+	if sound {
+		l.soundBeats++
+	}
+	const provenBeats = 40
+	return !sound && l.soundBeats >= provenBeats && c.room() == 0
+}
+
+// choked tells whether entries are queueing on their way to a region. It would have no use for signatures over newer ones.
+func (r region) choked() bool {
+	return !slices.ContainsFunc(r, func(p *progress) bool { return p.width.Room > 0 || p.width.Rate == 0 })
+}

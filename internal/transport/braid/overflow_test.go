@@ -1,0 +1,56 @@
+package braid
+
+import (
+	"testing"
+	"time"
+)
+
+// strain sends 12 Mbit/s for a second, and then for 300 ms more of which only a share arrives, that much later.
+func strain(share float64, queue time.Duration, losing bool) (p pacer, now time.Duration) {
+	const roundTrip = 80 * time.Millisecond
+	p = newPacer(roundTrip, func() bool { return losing })
+	received := 0.0
+	for now = time.Millisecond; now <= 1300*time.Millisecond; now += time.Millisecond {
+		p.sent(now, 1500, false)
+		r := &report{stamp: now, echo: now - roundTrip}
+		if now <= time.Second {
+			received += 1500
+		} else if received, r.delay = received+share*1500, queue; losing && now > 1200*time.Millisecond {
+			p.resent(now, 1)
+		}
+		if r.received = uint64(received); now%reportTime == 0 && r.echo > 0 {
+			p.observe(now, r)
+		}
+	}
+	return p, now
+}
+
+func TestAnOverflowIsToldFromABadLineAndABusyPeer(t *testing.T) {
+	if p, now := strain(0.3, 50*time.Millisecond, true); p.limit > 4e6/8 || !p.overflowing(now) || p.badLine(now) {
+		t.Errorf("an overflow leaves %+v", p)
+	}
+	if p, now := strain(0.7, 0, true); p.limit < 4e6/8 || p.overflowing(now) || !p.badLine(now) {
+		t.Errorf("a bad line leaves %+v", p)
+	}
+	if p, _ := strain(0.3, 50*time.Millisecond, false); p.limit < startRate {
+		t.Errorf("a busy peer leaves %+v", p)
+	}
+}
+
+func TestAPulsePassesAStalledLane(t *testing.T) {
+	b := New(t.Context())
+	b.began = b.began.Add(-time.Hour)
+	pulses := make(chan string)
+	go b.DeliverPulses(func(frame []byte) error { pulses <- string(frame); return nil })
+	b.in.inboxes[0].passedAt = 2 * time.Hour
+	if err := b.receive((&report{stamp: time.Second, pulse: "in its turn"}).append(nil)); err != nil || b.in.pulse.frame != "" {
+		t.Fatalf("a lane that moves is passed (error: %v)", err)
+	}
+	b.in.inboxes[0].passedAt = 0
+	if err := b.receive((&report{stamp: 2 * time.Second, pulse: "alive"}).append(nil)); err != nil {
+		t.Fatal(err)
+	}
+	if got := <-pulses; got != "alive" {
+		t.Errorf("the pulse is %q", got)
+	}
+}
