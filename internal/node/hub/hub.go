@@ -124,7 +124,7 @@ func (c *Conn) Listen(party string, read func() error) {
 }
 
 func (c *Conn) deliver(input []byte) {
-	c.socket.input = input
+	c.socket.feed.Give(input)
 	if err := c.read(); !errors.Is(err, ErrNoInput) {
 		_ = c.Close()
 	}

@@ -3,16 +3,15 @@ package hub
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
-	"os"
 	"sync"
 	"syscall"
+
+	"tidewater.example/tidewater/internal/transport/poll"
 )
 
-// ErrNoInput is what reading a connection of a Hub gives once its input so far is used up. It is a
-// timeout, so TLS goes on where it was at the next read.
-var ErrNoInput = os.ErrDeadlineExceeded
+// ErrNoInput is what reading a connection of a Hub gives once its input so far is used up.
+var ErrNoInput = poll.ErrNoInput
 
 // maxOverflow bounds the TLS records that wait for room in the kernel. Frames are written only when
 // none wait, and the largest needs far fewer. The rest are what TLS sends by itself, one for each key update.
@@ -29,8 +28,8 @@ type Socket struct {
 	end  context.CancelFunc
 
 	// Set when a Hub takes it.
-	raw   syscall.RawConn
-	input []byte // what Read has yet to give
+	raw  syscall.RawConn
+	feed poll.Feed
 
 	mu       sync.Mutex
 	attempt  attempt
@@ -59,12 +58,7 @@ func (s *Socket) Read(b []byte) (int, error) {
 	if s.raw == nil {
 		return s.TCPConn.Read(b)
 	}
-	if len(s.input) == 0 {
-		return 0, ErrNoInput
-	}
-	n := copy(b, s.input)
-	s.input = s.input[n:]
-	return n, nil
+	return s.feed.Read(b)
 }
 
 func (s *Socket) Write(b []byte) (int, error) {
@@ -80,7 +74,7 @@ func (s *Socket) Write(b []byte) (int, error) {
 	written := 0
 	if len(s.overflow) == 0 {
 		var err error
-		if written, err = s.attempt.once(s.raw.Write, syscall.Write, b); err != nil || written == len(b) {
+		if written, err = s.attempt.write(s.raw, b); err != nil || written == len(b) {
 			return written, err
 		}
 		go s.drain()
@@ -122,25 +116,24 @@ func (s *Socket) whenDrained(then func()) {
 	}
 }
 
-// attempt makes system calls that do not wait, without allocating.
+// attempt makes writes that do not wait, without allocating.
 type attempt struct {
-	call   func(fd int, b []byte) (int, error)
 	buffer []byte
 	n      int
 	err    error
 	run    func(fd uintptr) bool
 }
 
-// once reads or writes what it can, which may be nothing. A read at the end of the input gives io.EOF.
-func (a *attempt) once(with func(func(fd uintptr) bool) error, call func(int, []byte) (int, error), b []byte) (int, error) {
+// write writes what it can, which may be nothing.
+func (a *attempt) write(socket syscall.RawConn, b []byte) (int, error) {
 	if a.run == nil {
 		a.run = func(fd uintptr) bool {
-			a.n, a.err = a.call(int(fd), a.buffer)
+			a.n, a.err = syscall.Write(int(fd), a.buffer)
 			return true
 		}
 	}
-	a.call, a.buffer = call, b
-	err := with(a.run)
+	a.buffer = b
+	err := socket.Write(a.run)
 	switch a.buffer = nil; {
 	case err != nil:
 		return 0, err
@@ -148,8 +141,6 @@ func (a *attempt) once(with func(func(fd uintptr) bool) error, call func(int, []
 		return 0, nil
 	case a.err != nil:
 		return 0, a.err
-	case a.n == 0:
-		return 0, io.EOF
 	}
 	return a.n, nil
 }

@@ -5,6 +5,8 @@ import (
 	"net"
 	"runtime"
 	"syscall"
+
+	"tidewater.example/tidewater/internal/transport/poll"
 )
 
 // turns shares the processor between TLS handshakes. Left to the scheduler, a crowd of them advances
@@ -36,6 +38,7 @@ type pacedConn struct {
 	turns    turns
 	holding  bool
 	finished bool
+	feed     poll.Feed
 }
 
 // begin waits for the turn in which a dialling side speaks first.
@@ -51,6 +54,9 @@ func (c *pacedConn) begin(ctx context.Context) error {
 }
 
 func (c *pacedConn) Read(p []byte) (int, error) {
+	if c.feed.On() {
+		return c.feed.Read(p)
+	}
 	c.release()
 	n, err := c.tcpConn.Read(p)
 	if n > 0 && !c.finished {
@@ -63,6 +69,9 @@ func (c *pacedConn) Write(p []byte) (int, error) {
 	c.release()
 	return c.tcpConn.Write(p)
 }
+
+// Feed implements braid.Fed.
+func (c *pacedConn) Feed() *poll.Feed { return &c.feed }
 
 func (c *pacedConn) finish() {
 	c.release()

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/internal/transport/poll"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -48,6 +49,7 @@ type Braid struct {
 	strands  atomic.Pointer[[]*strand]
 	queues   [Lanes]queue
 	in       receiver
+	set      func() *poll.Set // that reads the strands
 
 	reported  atomic.Pointer[report] // the newest, until the sender takes it
 	pulse     atomic.Pointer[string] // the same
@@ -87,6 +89,7 @@ func New(ctx context.Context) *Braid {
 	b.ctx, b.fail = context.WithCancelCause(ctx)
 	b.strands.Store(new([]*strand))
 	b.limit.Store(startRate)
+	b.set = sync.OnceValue(b.startSet)
 	b.in.delay, b.in.pulse.filled = noDelay, wake.New()
 	for lane := range b.in.inboxes {
 		b.in.inboxes[lane].filled = wake.New()
@@ -111,9 +114,7 @@ func (b *Braid) Carry(conn net.Conn) {
 	defer b.change(func(strands []*strand) []*strand {
 		return slices.DeleteFunc(strands, func(other *strand) bool { return other == s })
 	})
-	if err := b.read(s); err != nil {
-		b.fail(err)
-	}
+	b.read(s)
 }
 
 func (b *Braid) change(edit func([]*strand) []*strand) {

@@ -1,7 +1,6 @@
 package braid
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"io"
@@ -35,29 +34,6 @@ type inbox struct {
 	passedAt time.Duration
 	consumed atomic.Uint64
 	filled   wake.Signal
-}
-
-// read takes a strand's packets. It returns nil when the strand ends, and an error only for a broken rule.
-func (b *Braid) read(s *strand) error {
-	in := bufio.NewReaderSize(s.conn, lengthSize+maxPacketBytes)
-	for {
-		length, _ := in.Peek(lengthSize)
-		if len(length) < lengthSize {
-			return nil
-		}
-		size := lengthSize + int(binary.BigEndian.Uint16(length))
-		if size == lengthSize || size > lengthSize+maxPacketBytes {
-			return errMalformed
-		}
-		packet, _ := in.Peek(size)
-		if len(packet) < size {
-			return nil
-		}
-		if err := b.receive(packet[lengthSize:]); err != nil {
-			return err
-		}
-		_, _ = in.Discard(size) // it has been peeked at
-	}
 }
 
 func (b *Braid) receive(packet []byte) error {

@@ -3,6 +3,7 @@ package braid
 import (
 	"crypto/tls"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -16,10 +17,12 @@ func reserved(lane, strands int) int {
 	return min(8, strands/4+1, strands/2)
 }
 
-// A strand is one connection of a braid. All but conn belongs to the goroutine that sends.
+// A strand is one connection of a braid. All from carries on belongs to the goroutine that sends.
 type strand struct {
-	conn   net.Conn
-	socket syscall.RawConn // nil if there is none to ask
+	conn    net.Conn
+	socket  syscall.RawConn // nil if there is none to ask
+	closed  chan struct{}
+	closing sync.Once
 	// carries is the latest block of each lane to have a shard here. A second would stall with the first.
 	carries   [Lanes]*sentBlock
 	restUntil time.Duration
@@ -30,6 +33,7 @@ type strand struct {
 // side could say so.
 type tcpState struct {
 	free      bool // a packet would leave at once, with none missing before it
+	closed    bool
 	missing   bool
 	idle      bool // none is in flight
 	resent    uint32
@@ -40,7 +44,7 @@ type tcpState struct {
 func KernelRoundTrip(conn net.Conn) time.Duration { return askTCP(newStrand(conn).socket).roundTrip }
 
 func newStrand(conn net.Conn) *strand {
-	s := &strand{conn: conn}
+	s := &strand{conn: conn, closed: make(chan struct{})}
 	if socket, ok := s.plain().(syscall.Conn); ok {
 		s.socket, _ = socket.SyscallConn() // it fails only once closed, and then so does the first read
 	}
@@ -55,7 +59,10 @@ func (s *strand) plain() net.Conn {
 }
 
 // close does without TLS's goodbye, which could wait on a stalled peer.
-func (s *strand) close() { _ = s.plain().Close() }
+func (s *strand) close() {
+	_ = s.plain().Close()
+	s.closing.Do(func() { close(s.closed) })
+}
 
 // pick returns the next strand in turn on which a packet would leave at once, or nil. It avoids those that
 // carry the given block, if it can.
@@ -93,6 +100,9 @@ func (s *sender) pickIdle(now time.Duration) *strand {
 
 func (s *sender) ask(now time.Duration, of *strand) tcpState {
 	tcp := askTCP(of.socket)
+	if tcp.closed { // by another, which its reader cannot see
+		of.close()
+	}
 	s.pacer.resent(now, int(tcp.resent-min(tcp.resent, of.resent)))
 	of.resent = max(tcp.resent, of.resent)
 	return tcp

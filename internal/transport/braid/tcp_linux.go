@@ -14,7 +14,7 @@ func askTCP(socket syscall.RawConn) tcpState {
 	if socket != nil && socket.Control(func(fd uintptr) {
 		info, refused = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 	}) != nil {
-		return tcpState{} // it is closed
+		return tcpState{closed: true}
 	}
 	if info == nil || refused != nil {
 		return tcpState{free: true}
