@@ -50,6 +50,9 @@ var scenarios = map[string]scenario{
 	"flood":       {round: flood},
 	"long-outage": {round: longOutage},
 	"peers-disk":  {round: peersDisk},
+	"pass-lead":   {round: passLead},
+	"clock-jump":  {round: clockJump},
+	"impatient":   {round: impatient},
 }
 
 func calm(*local, int) {}

@@ -35,6 +35,7 @@ const (
 	ChangesVoted     Promise = "changes-voted"
 	OnlyVotersSign   Promise = "only-voters-sign"
 	TimeAdvances     Promise = "time-advances"
+	TimeNotAhead     Promise = "time-not-ahead"
 	ValidWritesSaved Promise = "valid-writes-saved"
 	TwoSeconds       Promise = "two-seconds"
 	Recovers         Promise = "recovers"
@@ -167,6 +168,7 @@ func Run(r *record.Record, ledger iter.Seq2[[]byte, error]) (*Report, error) {
 	c.checkRosters()
 	c.checkWrites()
 	c.checkOrder()
+	c.checkDates()
 	c.checkReads()
 	c.checkRegisters()
 	c.checkWaits()

@@ -85,6 +85,12 @@ func TestWrites(t *testing.T) {
 			s.Writes[0].Call, s.Writes[0].Return = s.tick(), s.tick()
 		}, breaks(OneOrder)},
 		{"ledger time runs backward", func(s *story) { s.put(0); s.now = s.now.Add(-time.Second); s.commit() }, breaks(TimeAdvances)},
+		{"ledger time is carried ahead", func(s *story) {
+			seen := s.now
+			s.now = s.now.Add(6 * time.Minute)
+			s.commit()
+			s.Certificates[1].Seen = seen
+		}, breaks(TimeNotAhead)},
 		{"a node crashes", func(s *story) { s.Incidents = []record.Incident{{What: "n1 ended"}} }, breaks(Recovers)},
 	})
 }

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/lab/faults/record"
 )
@@ -48,6 +49,21 @@ func (c *run) checkWrites() {
 		if id := h.slots[position].write; id != 0 && sendings[h.positions[id]] == 0 {
 			c.broke(OnlySent, "no client sent the write at position %d", position)
 		}
+	}
+}
+
+// clockTolerance is how far the voters' clocks may be ahead of the driver's. A node believes a smaller jump.
+const clockTolerance = 5 * time.Minute
+
+// checkDates demands that no wrong clock has carried ledger time ahead. That time never runs backward, so the
+// last entry tells. A run that no client saw end has nothing to compare it with.
+func (c *run) checkDates() {
+	var end record.Instant
+	for _, certificate := range c.record.Certificates {
+		end = max(end, certificate.Seen)
+	}
+	if dated := record.Instant(c.history.time) * record.Instant(time.Millisecond); end > 0 && dated.Sub(end) > clockTolerance {
+		c.broke(TimeNotAhead, "the last entry is dated %v after the last certificate was seen", dated.Sub(end))
 	}
 }
 
