@@ -76,7 +76,7 @@ profile of such a run was flat, at about 400 µs a write in all: signatures 79, 
 | `mixed`, seed 3050, 13 voters, 2,000/s, `--regions 80ms`, while nine nodes replayed; other commits gave 1.74 and 1.47 s | 3,000 | 2.09 s |
 
 The last check added outages of 5 to 9 s at 25,000/s on one 32-core machine, which left 130,000 to 230,000 writes waiting, and took 2.4 to 3.9 s.
-A blackout with 13 voters on separate machines took 2.27 s, so the 1.73 s above was not the worst that it can do. docs/promises.md has them all.
+A blackout with 13 voters on separate machines took 2.27 s, so the 1.73 s above was not the worst that it can do. [faults.md](faults.md) has them all.
 
 The check was repeated after an unrelated fix, on other machines, and did far worse: 25 violations in 83 runs, and 4.16 s after a blackout with
 13 voters. The commit before, run on the same soak machines, failed about as often. So the bound after an outage depends on the machine of the day,

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The suite was written from the requirements and the design, by someone who wrote none of the system and
-read its code only for formats, to plant bugs and to diagnose failures. [docs/promises.md](../docs/promises.md) has the checks and the totals.
+read its code only for formats, to plant bugs and to diagnose failures. [docs/promises.md](../docs/promises.md) has the checks, and this page the runs.
 
 ## Choices
 
@@ -359,6 +359,114 @@ That does not show that every election during a fault was needed.
 **On separate machines the drain showed no gain.** Only the plan with 7 voters ran, since 14 machines were refused twice. Its blackouts took 1.99, **2.85 and 3.14 s**, against 2.05, 2.62 and 2.56, though the hosts took 0.5% and not 8.7%.
 Each miss had one election, and receipts within 0.7 s. They then came at about 80,000 and 90,000 a second, against 95,000 and 115,000. The clients' machine was the slowest, and there was no profile, so we cannot say which side held them up.
 One run on other hosts cannot show a loss either.
+
+## The last check of release 0.1.0, in full
+
+These are all the runs of the last full check, each made once. It began on `668c3ea` and ended on `232038f`, which differs only in [how the SDK gets a checkpoint](#an-upgrade-under-load).
+Twelve of the runs on 32 cores used the first; seeds 77002, 107001 and 107002, and all runs on 8 cores, used the second.
+
+On one machine there were 47 runs and 101 minutes. `mixed` took 42 of them with 7 voters and 46 with 13, of which 8.1 and 10.5 were at 25,000/s.
+They had 53.2 million receipts (2.6 million sends were duplicates), 2.0 million reads, 680 terms and 209 changes
+of nodes. 59 elections fell between a transition and its handover. The back offices added 8,000 events of credits and 418,000 of feeds,
+and audited 249,000 entries. Two more runs checked [an upgrade](#an-upgrade-under-load).
+
+On separate machines there was one run of 5 minutes on `668c3ea`, with 8.1 million receipts (0.4 million duplicates), 14,000 reads, 11 terms and one change of nodes.
+Too few machines were to be had for 13 voters, so those rows are from the older `0038c79`.
+
+**No saved write was lost and no history forked. On one machine [the 2 s bound broke](#where-the-bound-breaks) once, by 0.05 s, after an outage of 5.7 s with 13 voters at 25,000/s.
+On separate machines it broke after two of three blackouts of 4 to 6 s, by up to 1.14 s.
+On `668c3ea` [an export ended early](#an-upgrade-under-load) and reported success, which `232038f` fixes.** No other check failed.
+
+| machines | run | voters | writes/s | minutes | worst wait with majorities up | violations |
+|---|---|---|---|---|---|---|
+| one, 32 cores | `tail`, seed 1 | 7 | 25,000 | 0.8 | 0.51 s | 0 |
+| | `retire`, seed 2 | 7 | 25,000 | 0.9 | 0.88 s | 0 |
+| | `join`, seed 3 | 7 | 25,000 | 0.8 | 0.15 s | 0 |
+| | `blackout`, seed 4 | 7 | 25,000 | 0.3 | 0.40 s | 0 |
+| | `amnesia`, seed 5 | 7 | 25,000 | 0.4 | 0.68 s | 0 |
+| | `each`, seed 8 | 7 | 25,000 | 1.0 | 0.96 s | 0 |
+| | `mixed`, seeds 6, 5307\*, 77001 and 107001 | 7 | 25,000 | 8.1 | 1.93 s | 0 |
+| | `mixed`, seeds 7\*, 5304\*, 5306\* and 107002 | 13 | 25,000 | 8.3 | 1.89 s | 0 |
+| | `mixed`, seed 77002\* | 13 | 25,000 | 2.2 | **2.05 s** | **1** |
+| one, 8 cores | `mixed`, seed 3080\* | 7 | 10,000 | 4.1 | 1.17 s | 0 |
+| | `mixed`, seeds 1200\*, 1601\*, 1801\*, 73101, 73102 and 107101 | 7 | 5,000 | 23.2 | 1.00 s | 0 |
+| | `mixed`, seeds 1300\*, 1500\*, 1501\*, 1701\*, 73201 and 73202 | 13 | 2,000 | 24.4 | 1.00 s | 0 |
+| | `amnesia`, seeds 73501 to 73506 | 13 | 2,000 | 5.1 | 0.35 s | 0 |
+| | `mixed --office`, seed 73401 | 7 | 1,000 | 2.1 | 0.83 s | 0 |
+| | `mixed --regions 80ms`, seeds 73301, 73302\* and 107102 | 7, 13 | 5,000, 2,000 | 11.2 | 1.45 s | 0 |
+| | `mixed --regions 180ms`, seed 3109\* | 13 | 1,000 | 4.0 | 1.77 s | 0 |
+| | `ahead`, `rot`, `starve`, `stranded`, and 4 seeds of `newborn` | 5, 7 | 300 to 2,000 | 3.6 | 1.04 s | 0 |
+| separate, 8 cores each, in three regions 80 ms apart | all the faults below | 7 | 25,000 | 5.2 | **3.14 s** | **2** |
+| the same, on `0038c79` | those but the vote | 13 | 25,000 | 4.2 | **2.40 s** | **3** |
+| | three blackouts of 8 s | 13 | 25,000 | 1.8 | **4.21 s** | **3** |
+
+\* Picked for having broken the bound on earlier code. Seeds 7, 3109, 5306, 73302 and 77002 also guided the fixes. Those from 107001 up had never been run.
+
+The one machine was virtual, with 32 cores of an AMD EPYC (Zen 5), and its host took up to 7.8% of their time (0.2% in the run that broke the bound), though its speed varies by half from hour to hour. Up to four runs on 8 cores went side by side,
+each pinned to its own. Every write had its own signature.
+
+The separate machines were virtual (Zen 5), one for each node and one for the clients, with emulated distance and BBR. Their hosts took 0.5% of their busy time, and 6 to 18% on `0038c79`. Some ran a fixed loop at half the speed of the fastest, the clients' among them.
+The leader was killed and paused; one region lost power, and three times all did for 4 to 6 s, dropping unsynced writes; regions were cut off four
+times, once in one direction only; and a machine was destroyed and replaced. The leader also died while a vote replaced three voters. With 7 voters no fault but a blackout made a write wait over 1.26 s, and no node used over 1.6 GB of memory.
+
+| fault on one machine | times | fault | times | fault | times |
+|---|---|---|---|---|---|
+| `kill` | 195 | `slow-disk` | 242 | `deafen` | 96 |
+| `restart` | 173 | `full-disk` | 179 | `partial-partition` | 61 |
+| `pause` | 202 | `rot` | 34 | `strand` | 7 |
+| `power-loss` | 580 | `clock-skew` | 77 | `delay` | 78 |
+| `wipe`, `restore` | 585, 136 | `isolate` | 256 | `loss` | 67 |
+| `kill-gateway` | 51 | `mute` | 101 | `reset` | 167 |
+
+Faults of links and clocks count once for each group that they hit; the others, and `reset`, once for each node.
+
+### Where the bound breaks
+
+| cause | run | wait |
+|---|---|---|
+| A long outage. The writes that pile up drain at 70,000 to 200,000 a second, by the machines and the ledger's size. So at 25,000/s an outage of more than about 4 s can leave too many. | Separate machines, 7 voters, 6.1 and 7.5 million entries. 123,000 and 156,000 writes waited, and 27,800 and 55,000 were late. | 2.85; 3.14 s |
+| | On `0038c79`: 13 voters, up to 6 million entries, with 124,000 to 157,000 waiting | 2.04; 2.32; 2.40 s |
+| | On `0038c79`: 13 voters, under 3 million entries, with about 240,000 waiting | 2.98; 3.02; 4.21 s |
+| | † Separate machines, 3 voters, 6.5 million entries, nine blackouts of 8 s | 2.05 to 2.68 s |
+| | One machine, 13 voters, seed 77002: `amnesia` left no majority for 5.7 s, and commit then needed all seven voters that were not wiped. 156,000 writes waited, and 366 were late. | 2.05 s |
+| Too few cores. A backlog drains more slowly where nodes share them. | † 13 voters and their clients on 18 cores, after a blackout of 8 s | 2.78 to 3.08 s |
+| | † On earlier code: `mixed`, seed 3080, with 7 voters and their clients on 4 cores at 10,000/s | 2.73 s |
+| | † 4 of 2,000 other seeds | up to 2.40 s |
+
+† From development, outside this check.
+
+A longer outage or a slower machine gives a longer miss. On contended machines earlier code took up to 7.4 s.
+The nearest waits that held were 1.99 s, after the first blackout on separate machines; 1.93 s, with 230,000 writes waiting after an outage of 8.3 s (seed 5307);
+1.89 s, with 179,000 waiting after all nodes were paused (seed 5306); and 1.77 s, when several nodes' links failed at once, 180 ms apart (seed 3109).
+
+### An upgrade under load
+
+Five voters of `03fe72d` ran under `watch --office` for 75 s at 25,000/s, and were restarted one at a time as the new build. While the builds were mixed,
+a vote added a node of each and retired an old one, and the leader was killed four times. The retired node kept running. The clients, gateways and audit were of the new build.
+Both builds call themselves 0.1.0, so there was no vote on the code. No link failed, so a mix of builds is untested under [connections that keep closing](../docs/threats.md).
+
+| new build | receipts | reads | worst wait | violations |
+|---|---|---|---|---|
+| `668c3ea` | 2.1 million | 169,000 | 0.13 s | **1, of `audit-agrees`:** the export ended at 763,271 of 2,018,476 entries, where the retired node had stopped |
+| `232038f`, whose export begins with a linearizable read | 2.1 million | 172,000 | 0.12 s | 0 |
+
+### In the simulator
+
+These tests of `internal/lab/sim` played seeds from 9,000,001 on `287a007`. None broke a rule of safety. Four seeds [broke the bound](#where-the-bound-breaks).
+The first three time about 60% of their seeds; in the rest a snapshot, a hole or a stalled disk allows [20 s](../docs/protocol.md#the-simulator).
+
+| test | faults | seeds | slowest write |
+|---|---|---|---|
+| `TestSeeds` | all kinds | 20,000 | 1.09 s |
+| `TestInRegions` | the same in three regions | 20,000 | 1.43 s |
+| `TestUnderBacklog` | the same, with leaders that rush | 20,000 | 0.87 s |
+| `TestRandomCuts` | the leader and two others of seven lose random links, up to 180 ms apart | 20,000 | 1.73 s |
+| `TestCrashInTransition` | all die but a bare majority of each set, while only some hold the transition entry | 20,000 | 1.18 s |
+| `TestRandomResets` | the connections of the leader and up to two others keep closing | 2,000 | 1.55 s |
+| `TestRandomDelays` | the links of the leader, alone or with two others, turn slow, 180 ms apart | 400 | 1.65 s; the median was 0.81 s |
+
+The hard seeds took 1.74 s (1200489 of `TestRandomCuts`), 0.57 s (7015202 of `TestCrashInTransition`), and 0.44, 0.71 and 0.40 s (1025514, 1064195 and 5009529 of `TestInRegions`).
+`668c3ea` limits how long a snapshot point is put off. On it the same seeds of `TestUnderBacklog`, and the first 3,000 of `TestSeeds` and `TestInRegions`, held again.
 
 ## Five checks on separate machines
 
