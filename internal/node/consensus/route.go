@@ -87,8 +87,9 @@ func (r *replicator) watchRelay(p *progress) {
 }
 
 // restartBehind steps back for the followers that wait for appends which a relay has not had.
+// They may no longer be in its region.
 func (r *replicator) restartBehind(relay *progress) {
-	for _, q := range relay.region {
+	for _, q := range r.followers {
 		if slices.ContainsFunc(q.window, func(f flight) bool {
 			return f.via == relay && f.end > q.match && f.number > relay.received
 		}) {
