@@ -52,8 +52,12 @@ func (t *tally) settle(r *report) (left, arrived float64) {
 func (p *pacer) brake(now time.Duration, r *report) {
 	left, arrived := p.tally.settle(r)
 	if r.delay-p.base > 2*shortQueue && arrived < 0.6*left && now >= p.settledAt && p.losing() {
-		p.queueUntil, p.overflowUntil = now+weatherMemory, now+overflowMemory
-		p.cut(now, max(arrived, left/4), 0.8, 2)
+		width := max(arrived, left/4)
+		if p.queuedAt > 0 && now-p.queuedAt < widthMemory && p.limit > 1.1*p.width {
+			width = max(width, p.peak) // it has only risen too far, and what arrives in an overflow is much less than fits
+		}
+		p.overflowed(now)
+		p.cut(now, width, 0.8, 2)
 		p.peak = p.width
 	}
 }

@@ -130,7 +130,7 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 		p.width, p.queuedAt = max(p.width, carried), now // an overflow hides part of the width, so the first guess is low
 	}
 	switch swollen := queue > longQueue && p.lastQueue > longQueue; {
-	case loss > muchLoss && !queued && now >= p.overflowUntil:
+	case loss > muchLoss && !queued && now >= p.mendedAt:
 		// A policer drops without a queue, but so does a bad line, which a lower rate would not help.
 		// So this cut stops at smallRate, and is soon undone.
 		p.cut(now, max(carried, smallRate/0.8), 0.8, 2)

@@ -19,7 +19,8 @@ const (
 // Parity and repeats help on a bad line, and are what keeps an overflowing path full.
 type weather struct {
 	queueUntil, lossUntil, overflowUntil time.Duration
-	clear                                int // rounds in a row with no trace of a queue
+	mendedAt                             time.Duration // by when TCP has sent again what the last overflow dropped
+	clear                                int           // rounds in a row with no trace of a queue
 }
 
 func (w *weather) note(now time.Duration, ended *round) {
@@ -36,13 +37,17 @@ func (w *weather) note(now time.Duration, ended *round) {
 		w.lossUntil = now + weatherMemory
 	}
 	if ended.queue > shortQueue && (share > muchLoss || now < w.overflowUntil) {
-		w.overflowUntil = now + overflowMemory
+		w.overflowed(now)
 	}
+}
+
+func (w *weather) overflowed(now time.Duration) {
+	w.queueUntil, w.overflowUntil, w.mendedAt = now+weatherMemory, now+overflowMemory, now+overflowMemory+weatherMemory
 }
 
 func (w *weather) queued(now time.Duration) bool { return now < w.queueUntil }
 func (w *weather) badLine(now time.Duration) bool {
-	return now < w.lossUntil && !w.queued(now) && now >= w.overflowUntil
+	return now < w.lossUntil && !w.queued(now) && now >= w.mendedAt
 }
 
 // thrifty tells whether the first lane must do with as few packets as it can. It never waits for the limit, and
