@@ -52,6 +52,8 @@ func (r *replicator) fetchFor(p *progress) {
 	}
 	if r.host.awaitsSnapshot(p) {
 		f.limits.WindowBytes = 0 // one message
+	} else if p.width.narrow() || p.width.Crowded {
+		f.limits.WindowBytes = min(f.limits.WindowBytes, p.windowBytes+p.width.Room)
 	}
 	p.fetching = true
 	r.host.fetch(f)

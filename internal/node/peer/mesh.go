@@ -173,6 +173,7 @@ func (m *Mesh) watchLinks(ping bool) {
 	directory := m.Register.Directory()
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.setManners(directory)
 	for _, r := range m.remotes {
 		for _, l := range r.links {
 			carrier := r.links[len(r.links)-1]

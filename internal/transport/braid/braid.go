@@ -57,6 +57,7 @@ type Braid struct {
 	wanted    atomic.Int64
 	limit     atomic.Int64
 	lossy     atomic.Bool
+	manners   atomic.Int32
 	crowded   atomic.Bool
 	sentBytes atomic.Uint64
 }

@@ -34,6 +34,7 @@ type pacer struct {
 	tally       tally
 	roundTrip   time.Duration
 	limit       float64
+	yields      bool
 	paidUntil   time.Duration // when what has been sent will have left, at the limit
 	urgentUntil time.Duration // the same for urgent packets, at half the limit
 	peak        float64       // the most that the path has lately delivered
@@ -130,6 +131,8 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 		p.width, p.queuedAt = max(p.width, carried), now // an overflow hides part of the width, so the first guess is low
 	}
 	switch swollen := queue > longQueue && p.lastQueue > longQueue; {
+	case p.yields && loss <= 0.03:
+		p.giveWay(now, carried, pressed, queue > shortQueue)
 	case loss > muchLoss && !queued && now >= p.mendedAt:
 		// A policer drops without a queue, but so does a bad line, which a lower rate would not help.
 		// So this cut stops at smallRate, and is soon undone.
@@ -171,6 +174,8 @@ func (p *pacer) cut(now time.Duration, width, share float64, trips int) {
 // width only small steps keep it from overflowing. A width that makes no queue any more is forgotten.
 func (p *pacer) step(now time.Duration) float64 {
 	switch {
+	case p.yields:
+		return yieldStep
 	case p.queuedAt == 0:
 		return 1.6
 	case p.limit > 1.1*p.width: // the path has widened, the likelier the further it has let the limit rise

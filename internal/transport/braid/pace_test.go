@@ -11,6 +11,7 @@ type pipe struct {
 	buffer         time.Duration
 	loss           float64       // by chance
 	standing       time.Duration // another sender's queue
+	manners        Manners
 }
 
 // run returns the share of the width or the offer, whichever is less, that the last 30 s of 60 carried, and
@@ -18,6 +19,7 @@ type pipe struct {
 func (path pipe) run() (share float64, worst time.Duration) {
 	const roundTrip, packet = 160 * time.Millisecond, 1500
 	p := newPacer(roundTrip, always)
+	p.setManners(path.manners)
 	reports, losses := map[time.Duration]*report{}, map[time.Duration]float64{}
 	var queued, received, carried, owed, lost float64
 	for now := time.Millisecond; now < time.Minute; now += time.Millisecond {
@@ -111,3 +113,15 @@ func TestThePacerFillsAPathAndKeepsItsQueueShort(t *testing.T) {
 }
 
 func always() bool { return true }
+
+func TestALinkThatGivesWayFindsTheRoomWithoutFillingTheQueue(t *testing.T) {
+	const mbit = 1e6 / 8
+	free := pipe{width: 50 * mbit, offered: 200 * mbit, buffer: 2 * time.Second, manners: Yielding}
+	if share, worst := free.run(); share < 0.7 || worst > longQueue {
+		t.Errorf("it used %.2f of a free path, with a queue of up to %v", share, worst)
+	}
+	free.standing = 20 * time.Millisecond
+	if share, _ := free.run(); share > 0.1 {
+		t.Errorf("it used %.2f of a path on which others queue", share)
+	}
+}

@@ -80,6 +80,7 @@ func (b *Braid) send(roundTrip time.Duration) {
 
 // step sends at most one shard, from the first lane if it has one, and returns when to step again.
 func (s *sender) step(now time.Duration) (wake time.Duration) {
+	s.pacer.setManners(Manners(s.braid.manners.Load()))
 	if r := s.braid.reported.Swap(nil); r != nil {
 		s.observe(now, r)
 	}
