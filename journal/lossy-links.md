@@ -98,8 +98,7 @@ machine a pair in one region passed for long, so a link that proves short is rep
 
 - CPU. On separate machines the probe's sender used 6.5 s and its receiver 10 s, for 12 s at 37 Mbit/s. A profile puts 30 to 45% in
   the scheduler, waking threads for single packets, and 25% of the sender in TLS and `write`. Coding is under 2%. Four times the rate costs only
-  half as much again, and a leader at the peak spends 0.4 cores sending. Reading all strands from one thread is not tried.
-- A pipe that falls from 6 Mbit/s of traffic to 1 loses most packets until TCP has backed off, and that causes an election.
-- Loss of 30% on all of the leader's links still makes a few writes wait over 2 s.
+  half as much again, and a leader at the peak spends 0.4 cores sending. Reading all strands from one goroutine saves a third: see narrow-links.md.
+- For a pipe that suddenly narrows, and for loss of 30%, see narrow-links.md.
 - A short link that is too narrow has one queue for all lanes.
 - Bulk transfer is one plain connection, outside the limit. It gives way only as one TCP stream does to many.

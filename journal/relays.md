@@ -50,5 +50,5 @@ The longest that a far follower's commit stands still, in the simulator at 80 ms
 ## What is left
 
 - Voters of one region that are over 32,000 entries apart are fed separately until they meet.
-- The window is 8 MiB whatever the pipe. At 20 Mbit/s that is over 3 s of queue, so on a narrow pipe it is admission that must keep the wait short.
+- The window is 8 MiB whatever the pipe. At 20 Mbit/s that is over 3 s of queue, so the leader also goes by the link's room: see narrow-links.md.
 - Signatures and certificates cost the same at any rate from 500 writes/s on: some megabits a second for each region.
