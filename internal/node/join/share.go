@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/tidewater/internal/node/state"
 )
 
 const (
@@ -39,9 +41,10 @@ func (n *Node) sources(stalled int, banned func(name string) bool) (pick func() 
 }
 
 // streamsEach returns how many connections each of so many sources gets, so that this node's cores have work.
+// Hashing what arrives is what limits a join, and a stream also waits for its source and for the disk.
 func streamsEach(sources int) int {
-	const most = 8
-	return min(most, max(streamsPerSource, runtime.GOMAXPROCS(0)/max(1, sources)))
+	sources = max(1, sources)
+	return max(streamsPerSource, (min(2*runtime.GOMAXPROCS(0), state.MaxPartsAtOnce)+sources-1)/sources)
 }
 
 func shuffled(names []string) []string {

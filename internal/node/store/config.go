@@ -68,7 +68,7 @@ type tuning struct {
 	tablePages   int
 	youngFanIn   int // runs of a tier that are merged at once
 	archiveFanIn int
-	mergeRate    int64         // bytes a second that one merge writes while it keeps up, or 0 for any
+	mergeRate    int64         // bytes a second that one merge writes at first, or 0 for any
 	mergeDelay   time.Duration // after a start, so that the replay goes first
 	cachedBytes  uint64        // a store up to this size is read through the page cache
 	byHand       bool          // flushes run inside Write, and the test runs the merges
@@ -76,7 +76,7 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	flushEntries: 1 << 15, flushBytes: 16 << 20, tableKeys: 1 << 19, tablePages: 1 << 14, youngFanIn: 8, archiveFanIn: 4,
-	mergeRate: 50 << 20, mergeDelay: time.Second, cachedBytes: 1 << 30,
+	mergeRate: 16 << 20, mergeDelay: time.Second, cachedBytes: 1 << 30,
 }
 
 func (c Config) withDefaults() Config {

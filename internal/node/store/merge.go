@@ -59,10 +59,7 @@ func (s *Store) mergeStep(tier int) (bool, error) {
 	if m.inputs == nil {
 		return false, nil
 	}
-	p := &pace{ctx: s.ctx, bytesPerSecond: s.tuning.mergeRate}
-	if tier != oldestTier && len(v.settled(tier)) >= 2*s.fanIn(tier) {
-		p.bytesPerSecond = 0 // it has fallen behind
-	}
+	p := &pace{ctx: s.ctx, bytesPerSecond: s.mergeRate(tier, len(v.settled(tier)))}
 	m.kept, m.archived = writer{folder: s.folder, tier: m.into, pace: p}, writer{folder: s.folder, tier: archiveTier, pace: p}
 	e, err := m.step()
 	if err != nil {
@@ -71,6 +68,16 @@ func (s *Store) mergeStep(tier int) (bool, error) {
 		return false, s.fail(fmt.Errorf("merging rows in %s: %w", s.Dir, err))
 	}
 	return true, s.commit(e)
+}
+
+// mergeRate returns the bytes a second for the merge of a tier that has so many runs, or 0 for any. Commits wait longer
+// while a merge writes, so it begins slowly, and speeds up with each run that arrives meanwhile.
+func (s *Store) mergeRate(tier, runs int) int64 {
+	late := max(0, runs-s.fanIn(tier))
+	if tier != oldestTier && late >= s.fanIn(tier) {
+		return 0
+	}
+	return s.tuning.mergeRate * int64(2+late) / 2
 }
 
 // merge is one step.
