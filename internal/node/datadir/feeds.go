@@ -12,10 +12,10 @@ func (d *Data) Feeds() *feedindex.Index {
 			defer view.Release()
 			return view.Size()
 		},
-		Get: func(key []byte) ([]byte, error) {
+		GetAll: func(keys [][]byte) ([][]byte, error) {
 			view := d.State.View()
 			defer view.Release()
-			return view.Get(key)
+			return view.GetAll(keys)
 		},
 	})
 }

@@ -2,6 +2,7 @@ package feedindex
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/trade"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 	workSlice  = 500 * time.Microsecond
 	restFactor = 4
 	// readEntries is how many are read at once.
-	readEntries = 256
+	readEntries = 512
 )
 
 // Ledger is what the index needs of a *ledger.Ledger.
@@ -37,9 +39,9 @@ type Config struct {
 	FS     vfs.FS
 	Path   string
 	Ledger Ledger
-	// StateSize returns the committed size of the state, and Get reads a row of a state that is at least as new.
+	// StateSize returns the committed size of the state, and GetAll reads rows of a state that is at least as new.
 	StateSize func() uint64
-	Get       func(key []byte) ([]byte, error)
+	GetAll    func(keys [][]byte) ([][]byte, error)
 	Log       *slog.Logger
 
 	SegmentHeight int // a segment has 1<<SegmentHeight entries; 0 is right for a node
@@ -112,8 +114,13 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 		if err != nil {
 			return nil, err
 		}
-		for _, stored := range entries[:min(uint64(len(entries)), stop-position)] { // the ledger reads whole units
-			if err := EachConcerned(stored, x.Get, visit); err != nil {
+		entries = entries[:min(uint64(len(entries)), stop-position)] // the ledger reads whole units
+		get, err := x.readCredits(entries)
+		if err != nil {
+			return nil, err
+		}
+		for _, stored := range entries {
+			if err := EachConcerned(stored, get, visit); err != nil {
 				return nil, err
 			}
 			position++
@@ -126,6 +133,30 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 		}
 	}
 	return drafts, nil
+}
+
+// readCredits returns a reader of the rows that EachConcerned needs for some entries. In old history each of those
+// comes from the disk, and one after another they would take longer than the ledger takes to grow.
+func (x *Index) readCredits(entries [][]byte) (get func(key []byte) ([]byte, error), err error) {
+	var keys, values [][]byte
+	places := map[string]int{}
+	for _, stored := range entries {
+		if _, w, isWrite, _ := parse(stored); isWrite && trade.KindOf(w.Op) == trade.KindCredit { // EachConcerned reports an error
+			key := trade.CreditKey(w.Document)
+			if _, known := places[string(key)]; !known {
+				places[string(key)], keys = len(keys), append(keys, key)
+			}
+		}
+	}
+	if len(keys) > 0 {
+		values, err = x.GetAll(keys)
+	}
+	return func(key []byte) ([]byte, error) {
+		if i, known := places[string(key)]; known {
+			return values[i], nil
+		}
+		return nil, fmt.Errorf("the row %q was not read ahead", key)
+	}, err
 }
 
 // sleep waits, and tells whether ctx is still alive.

@@ -62,17 +62,23 @@ func (x *Index) set(number uint64, r *record) {
 // EachConcerned visits, perhaps more than once, the members in whose feeds an entry belongs. get reads a row
 // from any state that includes the entry.
 func EachConcerned(stored []byte, get func(key []byte) ([]byte, error), visit func(member string)) error {
-	if entry.KindOf(stored) != entry.KindWrite {
+	member, w, isWrite, err := parse(stored)
+	if !isWrite {
+		return err
+	}
+	if visit(member); w.Op >= entry.FirstGovernanceOp {
 		return nil
 	}
-	header, body, err := entry.ParseHeader(stored)
-	if err != nil {
-		return err
-	}
-	visit(header.Member)
-	w, err := entry.ParseWrite(body)
-	if err != nil || w.Op >= entry.FirstGovernanceOp {
-		return err
-	}
 	return trade.EachConcerned(w, get, visit)
+}
+
+func parse(stored []byte) (member string, w entry.Write, isWrite bool, err error) {
+	if entry.KindOf(stored) != entry.KindWrite {
+		return "", w, false, nil
+	}
+	header, body, err := entry.ParseHeader(stored)
+	if err == nil {
+		w, err = entry.ParseWrite(body)
+	}
+	return header.Member, w, err == nil, err
 }

@@ -23,7 +23,7 @@ func TestANodePassesOverOthersEntriesInOneCall(t *testing.T) {
 	}
 	network := localnettest.Start(t, localnet.Options{Nodes: 3})
 	check(network.Down())
-	_, err := generate.Run(t.Context(), network, generate.Config{Bills: segment + 1000, Batch: 64})
+	_, err := generate.Run(t.Context(), network, generate.Config{Bills: segment / 2, Events: segment/2 + 2000, Batch: 64})
 	check(err)
 	check(network.Up(t.Context()))
 	c := localnettest.Client(t, network, "bank1")
@@ -50,12 +50,28 @@ func TestANodePassesOverOthersEntriesInOneCall(t *testing.T) {
 		}
 		return kept
 	}
-	want := positions("", func(e *client.Entry) bool {
-		header, body, _ := entry.ParseHeader(e.Bytes)
-		w, err := entry.ParseWrite(body)
-		return err == nil && (header.Member == "shipper2" || trade.Mentions("shipper2", w))
-	})
-	if got := positions("shipper2", func(*client.Entry) bool { return true }); len(want) == 0 || !slices.Equal(got, want) {
-		t.Fatalf("the feed has %d entries, and the ledger %d for it", len(got), len(want))
+	rows := map[string][]byte{}
+	get := func(key []byte) ([]byte, error) {
+		if rows[string(key)] == nil {
+			got, err := c.Get(t.Context(), client.Read{}, key)
+			check(err)
+			rows[string(key)] = got.Values[0]
+		}
+		return rows[string(key)], nil
+	}
+	for _, member := range []string{"shipper2", "bank2"} {
+		want := positions("", func(e *client.Entry) bool {
+			header, body, _ := entry.ParseHeader(e.Bytes)
+			w, err := entry.ParseWrite(body)
+			if entry.KindOf(e.Bytes) != entry.KindWrite || err != nil {
+				return false
+			}
+			concerned, err := trade.Concerns(member, w, get)
+			check(err)
+			return header.Member == member || concerned
+		})
+		if got := positions(member, func(*client.Entry) bool { return true }); len(want) == 0 || len(rows) == 0 || !slices.Equal(got, want) {
+			t.Fatalf("the feed of %s has %d entries, and the ledger %d for it", member, len(got), len(want))
+		}
 	}
 }

@@ -244,11 +244,16 @@ func (s twin) compare(v View, page int) error {
 	if v.Size() != s.size {
 		return fmt.Errorf("the view has size %d, want %d", v.Size(), s.size)
 	}
+	var keys, values [][]byte
 	for number := range 40 {
 		key := trade.BillKey(fmt.Sprintf("shipper1/B%d", number))
+		keys, values = append(keys, key), append(values, s.rows[string(key)])
 		if got, err := v.Get(key); err != nil || !bytes.Equal(got, s.rows[string(key)]) {
 			return fmt.Errorf("at size %d row %q is %x (%w), want %x", s.size, key, got, err, s.rows[string(key)])
 		}
+	}
+	if got, err := v.GetAll(keys); err != nil || !slices.EqualFunc(got, values, bytes.Equal) {
+		return fmt.Errorf("at size %d the rows read together are %x (%w), want %x", s.size, got, err, values)
 	}
 	for _, prefix := range []string{"b", "g", "h", "k", "x", "bshipper1/B1", string(trade.ListPrefix(trade.Held, "bank1"))} {
 		want := s.scan(prefix, "", len(s.rows)*8)

@@ -69,6 +69,22 @@ func (v View) Get(key []byte) ([]byte, error) {
 	return value, err
 }
 
+// GetAll is Get for many keys of state rows. It issues their reads together, and leaves the cache to rows in use.
+func (v View) GetAll(keys [][]byte) ([][]byte, error) {
+	m, stored := v.machine, hold(&v.machine.trailer.stored)
+	defer stored.views.Add(-1)
+	values := make([][]byte, len(keys))
+	if err := m.store.load(keys, func(i int, value []byte) { values[i] = bytes.Clone(value) }); err != nil {
+		return nil, err
+	}
+	for i, key := range keys { // As in Get, the log is asked after the store.
+		if logged, found := m.log.valueAt(key, min(stored.end, v.at.end), v.at.end); found {
+			values[i] = logged
+		}
+	}
+	return values, nil
+}
+
 // Scan returns up to limit rows, in order, whose keys begin with prefix and are greater than after.
 // A prefix that begins with rules.IndexPrefix gives index rows, whose values are empty.
 func (v View) Scan(prefix, after []byte, limit int) ([]Row, error) {
