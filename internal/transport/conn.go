@@ -33,20 +33,23 @@ var spareChunks = sync.Pool{New: func() any { return new(chunk) }}
 
 // Conn sends and receives frames. Any goroutine may send; one at a time may read.
 type Conn struct {
-	conn     net.Conn
-	maxFrame int
-	wake     func() // sees to it that Flush is called
+	conn       net.Conn
+	maxFrame   int
+	wake       func()          // sees to it that Flush is called
+	noteGrowth func(bytes int) // may be nil
 
 	// The frame that is being read.
-	length [lengthSize]byte
-	frame  []byte // nil until its length is known
-	have   int    // bytes of the one or the other
-	pieces atomic.Uint64
+	length   [lengthSize]byte
+	frame    []byte // nil until its length is known
+	have     int    // bytes of the one or the other
+	pieces   atomic.Uint64
+	arriving atomic.Int64 // its size, if it is large
 
 	mu       sync.Mutex
 	changed  sync.Cond // unsent or closed has changed
 	chunks   []*chunk  // that Flush has yet to take
 	unsent   int       // bytes, in those and in the one that it has taken
+	unnoted  int       // bytes that were queued since noteGrowth was last called
 	flushing bool      // a call of Flush is under way or due
 	closed   bool
 }
@@ -80,12 +83,14 @@ func (c *Conn) ReadFrame() (frame []byte, err error) {
 		if size > int64(c.maxFrame) {
 			return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrFrameTooLarge, size, c.maxFrame)
 		}
-		c.frame, c.have = make([]byte, size), 0
+		c.beginFrame(size)
 	}
 	if err := c.fill(c.frame); err != nil {
 		return nil, err
 	}
-	frame, c.frame, c.have = c.frame, nil, 0
+	if frame, c.frame, c.have = c.frame, nil, 0; len(frame) >= growthStep {
+		c.arriving.Store(0)
+	}
 	return frame, nil
 }
 
@@ -129,7 +134,7 @@ func (c *Conn) Send(build func(buffer []byte) []byte) bool {
 	start := len(last.frames)
 	last.frames = build(append(last.frames, 0, 0, 0, 0))
 	binary.BigEndian.PutUint32(last.frames[start:], uint32(len(last.frames)-start-lengthSize))
-	c.unsent += len(last.frames) - start
+	c.queued(len(last.frames) - start)
 	full, idle := c.unsent > maxUnsentBytes, !c.flushing
 	c.flushing = true
 	c.mu.Unlock()

@@ -10,8 +10,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
@@ -27,19 +29,24 @@ type Hub struct {
 	unsent  chan *Conn // each at most once
 	workers sync.WaitGroup
 
+	conns    sync.Map     // of *Conn to its party
+	grown    atomic.Int64 // bytes since the last sweep
+	sweepDue wake.Signal
+
 	mu      sync.Mutex
 	readers map[string]*reader // by party
 }
 
 // Start returns a hub that works until ctx ends, and can keep so many threads busy.
 func Start(ctx context.Context, threads int) (*Hub, error) {
-	h := &Hub{ctx: ctx, unsent: make(chan *Conn, MaxConnections), readers: map[string]*reader{}}
+	h := &Hub{ctx: ctx, unsent: make(chan *Conn, MaxConnections), readers: map[string]*reader{}, sweepDue: wake.New()}
 	if _, err := h.readerOf(""); err != nil { // A system that cannot run a reader should fail here.
 		return nil, err
 	}
 	for range max(1, threads/2) {
 		h.workers.Go(func() { h.write(ctx) })
 	}
+	h.workers.Go(func() { h.sweep(ctx) })
 	return h, nil
 }
 
@@ -103,6 +110,7 @@ func (h *Hub) Take(secured *tls.Conn, socket *Socket, maxFrame int) *Conn {
 		}
 	}
 	c.Conn = transport.NewFlushedConn(secured, maxFrame, func() { socket.whenDrained(c.enqueue) })
+	c.OnGrowth(h.noteGrowth)
 	context.AfterFunc(socket.life, func() { _ = c.Close() })
 	return c
 }
@@ -119,6 +127,8 @@ func (c *Conn) Listen(party string, read func() error) {
 		return
 	}
 	c.read = read
+	c.hub.conns.Store(c, party)
+	context.AfterFunc(c.socket.life, func() { c.hub.conns.Delete(c) })
 	c.deliver(nil) // the handshake may have read ahead
 	r.listen(c)
 }

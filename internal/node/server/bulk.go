@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net"
 	"sync"
 
 	"tidewater.example/tidewater/internal/node/hub"
@@ -16,13 +17,21 @@ type bulkSlots struct {
 // takeBulkSlot waits until the client has read its earlier replies, and for a slot. Until it releases
 // that, the caller may wait for nothing but the disk. It fails if the client goes meanwhile.
 func (c *session) takeBulkSlot() (release func(), err error) {
-	c.conn.AwaitRoom(hub.MaxUnreadBytes)
 	line, _ := c.bulk.parties.LoadOrStore(c.party, make(chan struct{}, cap(c.bulk.all)))
 	own := line.(chan struct{})
-	select {
-	case own <- struct{}{}:
-	case <-c.ctx.Done():
-		return nil, c.ctx.Err()
+	for {
+		if !c.conn.AwaitRoom(hub.MaxUnreadBytes) {
+			return nil, net.ErrClosed
+		}
+		select {
+		case own <- struct{}{}:
+		case <-c.ctx.Done():
+			return nil, c.ctx.Err()
+		}
+		if c.conn.Unsent() <= hub.MaxUnreadBytes {
+			break
+		}
+		<-own // The calls ahead of it in the line have used the room.
 	}
 	c.bulk.all <- struct{}{}
 	return func() {

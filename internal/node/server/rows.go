@@ -1,11 +1,20 @@
 package server
 
 import (
+	"errors"
+
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-const maxGetsTogether = 64
+const (
+	maxGetsTogether = 64
+	keyOverhead     = 24 // bytes that a parsed key takes besides its own
+	// A reply with more values than this takes its turn with the scans, so that few are being built at once.
+	smallReplyBytes = 64 << 10
+)
+
+var errLargeReply = protocol.Failf(protocol.CodeInvalid, "these rows have more than %d bytes; ask for fewer", protocol.MaxPageSize)
 
 type getCall struct {
 	protocol.Get
@@ -33,11 +42,11 @@ func (s *Server) view(minSize uint64) (state.View, error) {
 
 // moveGets begins on the gets that have been read.
 func (c *session) moveGets() {
-	calls := c.gets
-	if c.gets = nil; len(calls) == 0 {
+	calls, bytes := c.gets, c.getBytes
+	if c.gets, c.getBytes = nil, 0; len(calls) == 0 {
 		return
 	}
-	err := c.spawn(len(calls), func() {
+	err := c.spawn(len(calls), bytes, func() {
 		// Stale reads go first, so that they never wait for a leader.
 		linearizable := calls[:0]
 		for _, call := range calls {
@@ -64,25 +73,31 @@ func (c *session) moveGets() {
 func (c *session) getRows(call *getCall, err error) {
 	var reply *protocol.GetReply
 	if err == nil {
-		reply, err = c.readRows(&call.Get)
+		reply, err = c.readRows(&call.Get, smallReplyBytes)
+	}
+	if errors.Is(err, errLargeReply) {
+		var release func()
+		if release, err = c.takeBulkSlot(); err == nil {
+			defer release()
+			reply, err = c.readRows(&call.Get, protocol.MaxPageSize)
+		}
 	}
 	c.reply(call.number, reply, err)
 }
 
-func (s *Server) readRows(call *protocol.Get) (*protocol.GetReply, error) {
+func (s *Server) readRows(call *protocol.Get, room int) (*protocol.GetReply, error) {
 	view, err := s.view(call.MinSize)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Release()
 	reply := &protocol.GetReply{Size: view.Size(), Time: view.Time(), Values: make([][]byte, len(call.Keys))}
-	room := protocol.MaxPageSize
 	for i, key := range call.Keys {
 		if reply.Values[i], err = view.Get(key); err != nil {
 			return nil, err
 		}
 		if room -= len(reply.Values[i]); room < 0 {
-			return nil, protocol.Failf(protocol.CodeInvalid, "these rows have more than %d bytes; ask for fewer", protocol.MaxPageSize)
+			return nil, errLargeReply
 		}
 	}
 	return reply, nil

@@ -57,6 +57,7 @@ type Server struct {
 	outlook   atomic.Pointer[outlook]
 	strangers atomic.Int32 // connections that were opened under an unknown key
 	bulk      bulkSlots
+	reads     openReads
 	workers   sync.WaitGroup
 }
 
@@ -95,23 +96,25 @@ func (s *Server) Wait() {
 // session is one client connection.
 type session struct {
 	*Server
-	ctx   context.Context
-	conn  *hub.Conn
-	key   sig.PublicKey
-	party string       // whose key that was when the connection opened
-	open  atomic.Int32 // calls other than writes
+	ctx      context.Context
+	conn     *hub.Conn
+	key      sig.PublicKey
+	party    string        // whose key that was when the connection opened
+	open     atomic.Int32  // calls other than writes
+	ownReads *atomic.Int64 // that its party has open
 
 	abridged  atomic.Bool        // the client has asked for that
 	abridgers protocol.Abridgers // guarded by the connection's lock
 
 	// Only read uses these.
-	roster  *governance.Roster
-	reader  string        // whose key it is, by that roster
-	left    bool          // whether that is a member that has left
-	batch   *batch        // of writes that have yet to go to the desk
-	request entry.Request // scratch
-	gets    []getCall     // that have yet to begin
-	hungUp  bool
+	roster   *governance.Roster
+	reader   string        // whose key it is, by that roster
+	left     bool          // whether that is a member that has left
+	batch    *batch        // of writes that have yet to go to the desk
+	request  entry.Request // scratch
+	gets     []getCall     // that have yet to begin
+	getBytes int           // in those
+	hungUp   bool
 
 	mu          sync.Mutex         // keeps a certificate and the reply that cites it together
 	certificate *entry.Certificate // the last one sent
@@ -130,7 +133,7 @@ func (s *Server) Serve(conn *tls.Conn, socket *hub.Socket, key sig.PublicKey) {
 	}
 	s.Metrics.connections.Inc()
 	context.AfterFunc(ctx, s.Metrics.connections.Dec)
-	c := &session{Server: s, ctx: ctx, conn: s.hub.Take(conn, socket, protocol.MaxCallSize), key: key, party: party}
+	c := &session{Server: s, ctx: ctx, conn: s.hub.Take(conn, socket, protocol.MaxCallSize), key: key, party: party, ownReads: s.reads.of(party)}
 	c.conn.Listen(party, c.read)
 }
 
@@ -196,7 +199,7 @@ func (c *session) dispatch(frame protocol.Frame) {
 	case kind == protocol.KindGet:
 		call := getCall{number: frame.Call}
 		if call.Get, err = protocol.ParseGet(frame.Body); err == nil {
-			c.gets = append(c.gets, call)
+			c.gets, c.getBytes = append(c.gets, call), c.getBytes+len(frame.Body)+keyOverhead*len(call.Keys)
 		}
 	case kind == protocol.KindScan:
 		err = parseAndAnswer(c, frame, protocol.ParseScan, c.scan)
@@ -233,22 +236,28 @@ func parseAndAnswer[T any](c *session, frame protocol.Frame, parse func([]byte) 
 
 // answer does work on a goroutine of its own, and sends the result.
 func (c *session) answer(call uint64, work func() (protocol.Body, error)) error {
-	return c.spawn(1, func() {
+	return c.spawn(1, 0, func() {
 		body, err := work()
 		c.reply(call, body, err)
 	})
 }
 
-// spawn runs work, which answers the given number of calls, unless too many are open.
-func (c *session) spawn(calls int, work func()) error {
-	err := c.admit(calls)
-	if err == nil {
-		c.workers.Go(func() {
-			defer c.open.Add(-int32(calls))
-			work()
-		})
+// spawn runs work, which answers the given number of calls of so many bytes, unless too many are open.
+func (c *session) spawn(calls, bytes int, work func()) error {
+	units := int64(1 + bytes/readUnitBytes)
+	if err := c.reads.begin(c.ownReads, units); err != nil {
+		return err
 	}
-	return err
+	if err := c.admit(calls); err != nil {
+		c.reads.end(c.ownReads, units)
+		return err
+	}
+	c.workers.Go(func() {
+		defer c.reads.end(c.ownReads, units)
+		defer c.open.Add(-int32(calls))
+		work()
+	})
+	return nil
 }
 
 // admit counts calls as open, unless that would make too many.
