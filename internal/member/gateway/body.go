@@ -97,6 +97,9 @@ func (c *call) makeRoom(size int64) error {
 // a text's size, so the document and any receipt are cut out first, and left to their own parsers. What
 // remains is held to the limit of any other body.
 func decodeLarge(body []byte, in any) error {
+	if hasTooManyValues(body) {
+		return errTooManyValues
+	}
 	syntax := jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true))
 	if _, err := syntax.ReadValue(); err != nil && !errors.Is(err, io.EOF) {
 		return bodyProblem(err)

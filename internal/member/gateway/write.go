@@ -25,6 +25,8 @@ func (f *File) parse() (file *document.Document, err error) {
 		return nil, malformed(`a file has either "base64" or "json"`)
 	case hasJSON:
 		file, err = document.ParseJSON(f.JSON)
+	case isJSONOfTooManyValues(f.Base64):
+		return nil, errTooManyValues
 	default:
 		file, err = document.Parse(f.Base64)
 	}

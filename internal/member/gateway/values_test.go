@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"errors"
+	"strings"
+	"testing"
+)
+
+func TestOnlyJSONOfTooManyValuesIsRefused(t *testing.T) {
+	list := func(values int) string { return "[" + strings.Repeat("0,", values-1) + "0]" }
+	for name, c := range map[string]struct {
+		file    string
+		refused bool
+	}{
+		"at the limit":     {list(maxValues), false},
+		"one more":         {list(maxValues + 1), true},
+		"with a mark":      {"\ufeff" + list(maxValues+1), true},
+		"commas in a text": {`["\"` + list(maxValues+1) + `"]`, false},
+		"a spreadsheet":    {list(maxValues + 1)[1:], false},
+	} {
+		if _, err := (&File{Base64: []byte(c.file)}).parse(); errors.Is(err, errTooManyValues) != c.refused || !c.refused && err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if err := decodeLarge([]byte(`{"file":{"json":`+list(maxValues+1)+`}}`), new(BillCheck)); !errors.Is(err, errTooManyValues) {
+		t.Errorf("a document in place: %v", err)
+	}
+}
