@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,6 +12,17 @@ import (
 	"testing"
 	"time"
 )
+
+func TestBehindAProxyTheGatewayServesPlainHTTPOnAnyAddress(t *testing.T) {
+	listener, url, err := (&gatewayFlags{listen: "0.0.0.0:0", behindProxy: true}).openListener()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if _, plain := listener.(*net.TCPListener); !plain || !strings.HasPrefix(url, "http://") || !listener.Addr().(*net.TCPAddr).IP.IsUnspecified() {
+		t.Errorf("it listens at %s, with a %T", url, listener)
+	}
+}
 
 func TestGatewayLeavesLoopbackOnlyWithTLS(t *testing.T) {
 	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
