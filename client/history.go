@@ -89,6 +89,8 @@ type Query struct {
 	Node   string        // the node to ask; the default is Options.Node, or else any
 	// MarkLate has Span.Events say which are of late drawings, at the cost of reading those drawings.
 	MarkLate bool
+	// NoKeys leaves Entry.Key 0, and ignores Bytes. It can read the rest of a request that began in a lost range.
+	NoKeys bool
 }
 
 // Entry is a committed entry.
@@ -129,9 +131,13 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 	}
 	span := new(Span)
 	q := question{kind: protocol.KindEvents, body: call, node: cmp.Or(query.Node, c.options.Node), wait: call.Wait, avoid: avoid, asked: &span.Node}
+	parse := protocol.ParseEventsReply
+	if query.NoKeys {
+		q.kind, q.body, parse = protocol.KindEntries, &call.Entries, parseWithNoKeys
+	}
 	seen := c.seen.Load()
 	err := c.ask(ctx, q, func(body []byte) error {
-		reply, err := protocol.ParseEventsReply(body)
+		reply, err := parse(body)
 		if err != nil {
 			return err
 		}
@@ -154,6 +160,11 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 		}
 	}
 	return span, nil
+}
+
+func parseWithNoKeys(body []byte) (protocol.EventsReply, error) {
+	reply, err := protocol.ParseEntriesReply(body)
+	return protocol.EventsReply{EntriesReply: reply, Keys: make([]uint32, len(reply.Entries))}, err
 }
 
 func (c *Client) checkSpan(call *protocol.Entries, reply *protocol.EventsReply) ([]Entry, error) {

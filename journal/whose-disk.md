@@ -38,3 +38,10 @@ A new start closed the old start's link, so two processes took the link from eac
 since a copied counter hands out the same ones. "The first one stays" fails when the copy came first, and delays a restart behind a dead link. "Only link
 to what answers at the address" would cut off nodes that can only dial out. So the address decides, but only between two rivals. A process is called a copy only if it
 greets both before and after another has answered there, which rests on no timeout. It then spoils its own counter, or its next start would trust a stale disk.
+
+## A stop under load passed for a copy
+
+A folder of 0.1.0 was taken for a copy if both a log and a base had changed after the counter. But a node that is stopped under load writes a
+last frame that needs no signature, may be zeroing a spare log, and then saves its bases. On real upgrades that hit 5 of 24 nodes stopped with SIGTERM, and none
+that were killed. It halted 1 of 3 upgrades in which only a majority came back, and paused 2 of 3 rolling ones until a fourth node of five was upgraded.
+Now a spare log does not count, and a log may change within a second of the counter if the bases follow it. A copy would have to come as soon, and in that order.

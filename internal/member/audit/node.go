@@ -37,7 +37,7 @@ func (r remote) Newest(ctx context.Context) (*receipt.Anchor, error) {
 
 func (r remote) Entries(ctx context.Context, from uint64, limit int) ([][]byte, error) {
 	// The checkpoint may be from a node that is a moment ahead of this one.
-	span, err := r.Client.Entries(ctx, client.Query{From: from, Limit: limit, Wait: 2 * time.Second})
+	span, err := r.Client.Entries(ctx, client.Query{From: from, Limit: limit, Wait: 2 * time.Second, NoKeys: true})
 	if err != nil {
 		return nil, err
 	}

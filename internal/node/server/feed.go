@@ -14,17 +14,17 @@ import (
 )
 
 func (c *session) entries(call protocol.Entries) (protocol.Body, error) {
-	reply, err := c.page(protocol.Events{Entries: call, MaxBytes: protocol.MaxEntriesBytes})
+	reply, err := c.page(protocol.Events{Entries: call, MaxBytes: protocol.MaxEntriesBytes}, false)
 	return &reply.EntriesReply, err
 }
 
 func (c *session) events(call protocol.Events) (protocol.Body, error) {
-	reply, err := c.page(call)
+	reply, err := c.page(call, true)
 	return &reply, err
 }
 
-// page reads the committed entries that a call selects.
-func (c *session) page(call protocol.Events) (reply protocol.EventsReply, err error) {
+// page reads the committed entries that a call selects. Without their keys it needs no earlier entry, which may be lost.
+func (c *session) page(call protocol.Events, withKeys bool) (reply protocol.EventsReply, err error) {
 	c.Pipeline.AwaitCommit(call.From+1, call.Wait)
 	committed, err := c.catchUp(0)
 	if err != nil {
@@ -40,7 +40,7 @@ func (c *session) page(call protocol.Events) (reply protocol.EventsReply, err er
 	defer release()
 	view := c.Pipeline.State.View()
 	defer view.Release()
-	p := &page{Server: c.Server, call: call, reply: &reply, view: view, room: call.MaxBytes}
+	p := &page{Server: c.Server, call: call, reply: &reply, view: view, room: call.MaxBytes, withKeys: withKeys}
 	if call.Member != "" {
 		err = p.fillFeed(committed.Size)
 		return reply, err
@@ -61,6 +61,7 @@ type page struct {
 	feed  *feedindex.Feed
 	room  int // bytes
 
+	withKeys bool
 	key      uint32 // that signed the entry before keyKnown
 	keyKnown uint64
 }
@@ -102,7 +103,7 @@ func (p *page) fill(end uint64, maxBytes int) (bytes int, err error) {
 
 func (p *page) consider(stored []byte) (err error) {
 	reply, position := p.reply, p.reply.Next
-	if position == p.call.From || position != p.keyKnown || entry.UnitLength(stored) > 0 {
+	if p.withKeys && (position == p.call.From || position != p.keyKnown || entry.UnitLength(stored) > 0) {
 		if p.key, err = p.keyOf(position, stored); err != nil {
 			return err
 		}
@@ -135,7 +136,7 @@ func concerns(view state.View, names []string, stored []byte) (concerned bool, e
 }
 
 // keyOf returns the number of the key that signed the entry at a position, or 0 if it is no write.
-// Only the first entry of a request names the key, so it looks back for that. It is 0 too if that entry is lost for good.
+// Only the first entry of a request names the key, so it looks back for that.
 func (s *Server) keyOf(position uint64, stored []byte) (uint32, error) {
 	if entry.KindOf(stored) != entry.KindWrite {
 		return 0, nil
@@ -153,9 +154,6 @@ func (s *Server) keyOf(position uint64, stored []byte) (uint32, error) {
 			// A hole ends where a request begins, so a shorter step may still find it.
 			from = end - 1
 			if read, err = s.Pipeline.Ledger.Read(from, end, math.MaxInt); err != nil {
-				if (governance.Span{First: from, End: end}).Within(s.Pipeline.Committed().Roster.Lost) {
-					return 0, nil
-				}
 				return 0, err
 			}
 		}
