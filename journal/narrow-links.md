@@ -46,14 +46,19 @@ From its floor a link took 2 s to reach 3 Mbit/s after the pipe had widened, so 
 is past the last width, and by more for each round with no queue. That gave 2.2 s. The price is that it overshoots a pipe that has not widened: from
 2.6 to 11.6 Mbit/s on a pipe of 4, once. So an overflow that follows a rise takes the last clean rate for the width.
 
+The whole scenario then gave no election, and 7 writes of 23,000 waited up to 2.1 s, so it still fails. Doubling what a clear round adds, with shorter rounds, gave
+2.8 s and a queue of 187 ms in the pacer's own test, and was not kept. The link takes about 1.1 s to reach 10 Mbit/s. The rest is the clients: "busy" has
+halved their windows to a write or two, and a new write waits behind the last 2 s of older ones.
+
 The brake also seems to have fired on a receiver that was only short of processor time, and cut 67 Mbit/s to 4. It now asks the kernel whether packets are missing.
 
 ## A leader on a bad line
 
 At 30% loss a strand carries about five packets a second, so no parity gets 2,000 writes/s through. The pulse made that worse, 3.3 s for 2.3, since the leader
 no longer fell silent. It now resigns, which came 0.5 to 1.1 s after the loss began, and gave 2.4 to 2.5 s. The rest was its own clients, who stayed with it, and the new
-leader's choice of it as a relay. So it names no leader to clients for 3 s, and is the last choice as a relay. A busy machine shows queues that are not the path's, and then a bad
-line passes for a crowded one. That gave 3.6 s at a load average of 163.
+leader's choice of it as a relay. So it names no leader to clients for 3 s, and is the last choice as a relay. Four strikes of 25 to 30%, two of them at the
+leader, then gave a worst wait of 1.74 s, at a load average of 192. A busy machine shows queues that are not the path's, and then a bad
+line passes for a crowded one. That gave 3.6 s in an earlier run, at 163.
 
 ## A joiner
 
@@ -80,6 +85,11 @@ In none of these did the joiner catch up. It needs its own copy of the entries, 
 | both (not kept) | 2.78 | 50,000 | 1.8 |
 
 That is still about 80 µs a packet, where a read and its decryption need under 5. Go's own poller still wakes for each socket, and the receiver also sends 1,000 acks a second.
+
+## Twenty-five voters
+
+In five regions, at 20 writes/s, every promise held. A node had 960 to 1,040 descriptors and 185 to 305 MB. A follower used 0.12 of a core, and the leader 0.31.
+The machine was too busy to try the peak.
 
 ## What is left
 
