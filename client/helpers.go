@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// A read loop verifies about 80,000 single receipts a second, and after an outage a leader sends them
+// A read loop verifies about 80,000 single receipts a second, and after an outage its entry node sends them
 // faster. So a crowded link hands replies to a few helpers, and verifies only those that find them busy.
 
 const (

@@ -36,7 +36,7 @@ type endpoint struct {
 }
 
 // node is the client's standing contact with one node. It keeps a Watch open there, so the client
-// learns of a new leader when the node does, and holds a connection to whichever node that is.
+// learns of a new leader when the node does, and is already connected to whichever node next takes its writes.
 type node struct {
 	endpoint
 	client *Client

@@ -47,7 +47,7 @@ func (n *node) pick() *link {
 	return links[int64(n.client.elapsed()/linkTurn)%int64(len(links))]
 }
 
-// fill dials one link at a time, so that a new leader is not met by a storm of handshakes.
+// fill dials one link at a time, so that a new entry node is not met by a storm of handshakes.
 func (n *node) fill() {
 	defer n.filling.Store(false)
 	// A node that takes no writes gets more links only as long as calls come its way.
