@@ -92,7 +92,7 @@ func (a *app) nodeCreateCommand() *cobra.Command {
 		if within, _ := filepath.Rel(dir, settings.Platform); filepath.IsLocal(within) {
 			return wrongCall("--platform must be outside the node's folder: its counter is what shows that the folder was restored")
 		}
-		if _, err := founding.NewNode(dir, settings, *address, ""); err != nil {
+		if _, err := founding.NewNode(dir, settings, *address); err != nil {
 			return err
 		}
 		return a.printCard(args[0], "To found a ledger, it goes into 'tidewater found charter'. To join one, its owner runs 'tidewater node sign' on it.")

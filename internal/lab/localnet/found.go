@@ -77,11 +77,7 @@ func (n *Network) found(members []names.Member, nodes int) error {
 	if err != nil {
 		return err
 	}
-	rules := n.options.Rules
-	if rules == nil {
-		rules = governance.DefaultRules()
-	}
-	charter, err := founding.Draft("local", rules, cards)
+	charter, err := founding.Draft("local", governance.DefaultRules(), cards)
 	if err != nil {
 		return err
 	}
@@ -126,7 +122,7 @@ func (n *Network) newNode(name, owner, address string, among int) (card founding
 	if n.options.Settings != nil {
 		n.options.Settings(&s)
 	}
-	return founding.NewNode(n.NodeDir(name), s, address, n.options.Code)
+	return founding.NewNode(n.NodeDir(name), s, address)
 }
 
 // cores is read at the start, since a load generator lowers its own share afterwards.

@@ -33,9 +33,6 @@ const (
 // Options say how to make a network and run its nodes. All are optional.
 type Options struct {
 	Members, Nodes int
-	Rules          governance.Rules
-	// Code is the version that Binary reports, if it is not this build's.
-	Code string
 	// Address gives the ledger's address for a new node, instead of a free loopback port.
 	Address func(node string) string
 	// Settings edits a new node's settings.

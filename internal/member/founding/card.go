@@ -9,7 +9,6 @@
 package founding
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -104,8 +103,8 @@ func tidyIfFull(dir string) func(*error) {
 }
 
 // NewNode makes a node's folder, and its card with a report from the platform that s names. The
-// platform gets a key if it has none. code is the version that the node will run, or empty for this build's.
-func NewNode(dir string, s nodedir.Settings, address, code string) (_ Card, err error) {
+// platform gets a key if it has none.
+func NewNode(dir string, s nodedir.Settings, address string) (_ Card, err error) {
 	if err := errors.Join(governance.CheckAddress(address), s.Check()); err != nil {
 		return Card{}, err
 	}
@@ -119,7 +118,6 @@ func NewNode(dir string, s nodedir.Settings, address, code string) (_ Card, err 
 	if err != nil {
 		return Card{}, err
 	}
-	host.Code = cmp.Or(code, host.Code)
 	card := Card{Node: &governance.Admission{Report: host.Report(n, 0), Address: address}}
 	return card, files.WriteJSON(filepath.Join(dir, CardFile), card)
 }

@@ -71,10 +71,8 @@ type PeerStatus struct {
 	Up        bool
 	RoundTrip time.Duration // 0 until measured
 	Match     uint64        // how much of the leader's log it holds
-	Commit    uint64
 	Confirmed bool
 	Whole     bool // it holds the whole history
-	Retired   bool // it has said that it no longer votes or signs
 }
 
 // Peers describes the other nodes of the directory at the log's tip.
@@ -88,8 +86,8 @@ func (c *Core) Peers() []PeerStatus {
 		s := PeerStatus{Name: node.Name, Up: l.up, RoundTrip: l.roundTrip}
 		if c.leading != nil {
 			if p := c.leading.byName[node.Name]; p != nil {
-				s.Up, s.Match, s.Commit = c.up(p) || p.gone && l.up, p.match, p.commit
-				s.Confirmed, s.Whole, s.Retired = p.confirmed, p.whole, p.gone
+				s.Up, s.Match = c.up(p) || p.gone && l.up, p.match
+				s.Confirmed, s.Whole = p.confirmed, p.whole
 			}
 		}
 		peers = append(peers, s)
