@@ -200,7 +200,7 @@ func (l *link) read() {
 
 func (l *link) deliver() error {
 	var certificate *certified
-	var abridgers protocol.Abridgers
+	var abridger protocol.Abridger
 	for {
 		bytes, err := l.conn.ReadFrame()
 		if err != nil {
@@ -208,7 +208,7 @@ func (l *link) deliver() error {
 		}
 		frame, err := protocol.ParseFrame(bytes)
 		if err == nil {
-			frame, err = abridgers.Restore(frame)
+			frame, err = abridger.Restore(frame)
 		}
 		if err != nil {
 			return err

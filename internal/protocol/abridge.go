@@ -11,11 +11,11 @@ const (
 	maxKept  = 2048 // a whole proof, and little for a connection to remember
 )
 
-// Abridgers is what either end of a connection remembers of the last abridged reply.
+// Abridger is what either end of a connection remembers of the last abridged reply.
 //
 // A proof is most of a reply and comes last in it, and those of nearby positions end in the same hashes. So
 // a frame leaves out the bytes with which the last one ended too.
-type Abridgers struct{ last ending }
+type Abridger struct{ last ending }
 
 // ending is the last bytes of a body.
 type ending []byte
@@ -34,7 +34,7 @@ func (e ending) shared(body []byte) (size int) {
 }
 
 // Append appends the abridged form of a KindReply frame.
-func (a *Abridgers) Append(b []byte, call uint64, reply *WriteReply) []byte {
+func (a *Abridger) Append(b []byte, call uint64, reply *WriteReply) []byte {
 	last := &a.last
 	b = Begin(b, KindAbridgedReply, call)
 	start := len(b)
@@ -45,7 +45,7 @@ func (a *Abridgers) Append(b []byte, call uint64, reply *WriteReply) []byte {
 }
 
 // Restore returns the frame that an abridged one stands for, and any other as it is.
-func (a *Abridgers) Restore(f Frame) (Frame, error) {
+func (a *Abridger) Restore(f Frame) (Frame, error) {
 	if f.Kind != KindAbridgedReply {
 		return f, nil
 	}

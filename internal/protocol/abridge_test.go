@@ -14,7 +14,7 @@ func TestAbridgedFramesComeBackWholeAndSaveHalf(t *testing.T) {
 		tree.Append(merkle.LeafHash([]byte{byte(i), byte(i >> 8), byte(i >> 16)}))
 	}
 	random := rand.New(rand.NewPCG(1, 1))
-	var node, client Abridgers
+	var node, client Abridger
 	var whole, sent int
 	for at := uint64(90_000); at < 99_000; at += 1 + random.Uint64N(20) {
 		proof, err := merkle.ProveRange(&tree, at, at+1, at/1000*1000+1000)
@@ -46,7 +46,7 @@ func FuzzRestore(f *testing.F) {
 	f.Add([]byte("abc\x00\x00"), []byte("d\x00\x04"))
 	f.Add([]byte{0}, []byte{0xff, 0xff})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		var a Abridgers
+		var a Abridger
 		earlier, err := a.Restore(Frame{Kind: KindAbridgedReply, Body: first})
 		if err != nil {
 			earlier.Body = nil

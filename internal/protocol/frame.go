@@ -62,7 +62,7 @@ const (
 	KindCertificate
 	_
 	_
-	// KindAbridgedReply stands for a KindReply to a write. See Abridgers.
+	// KindAbridgedReply stands for a KindReply to a write. See Abridger.
 	KindAbridgedReply
 )
 

@@ -179,7 +179,7 @@ func (c *session) sendReceipts(call uint64, reply *protocol.WriteReply, certific
 		c.send(protocol.KindCertificate, 0, certificate)
 	}
 	if c.abridged.Load() {
-		c.conn.Send(func(b []byte) []byte { return c.abridgers.Append(b, call, reply) })
+		c.conn.Send(func(b []byte) []byte { return c.abridger.Append(b, call, reply) })
 	} else {
 		c.send(protocol.KindReply, call, reply)
 	}

@@ -103,8 +103,8 @@ type session struct {
 	open     atomic.Int32  // calls other than writes
 	ownReads *atomic.Int64 // that its party has open
 
-	abridged  atomic.Bool        // the client has asked for that
-	abridgers protocol.Abridgers // guarded by the connection's lock
+	abridged atomic.Bool       // the client has asked for that
+	abridger protocol.Abridger // guarded by the connection's lock
 
 	// Only read uses these.
 	roster   *governance.Roster
