@@ -33,7 +33,7 @@ func (m *Message) Append(b []byte) []byte {
 	case KindAskPreVote, KindAskVote:
 		b = appendBools(append(appendUints(b, m.Size, m.LastTerm, m.Remoteness), m.Nonce[:]...), m.Leaving, m.Invited)
 	case KindPreVote:
-		b = entry.AppendUint(b, m.AskedTerm)
+		b = entry.AppendUint(entry.AppendUint(b, m.AskedTerm), m.Size)
 	case KindTakeLead:
 		b = entry.AppendUint(b, m.Size)
 	case KindVote:
@@ -92,7 +92,7 @@ func Decode(b []byte) (*Message, error) {
 	case KindAskPreVote, KindAskVote:
 		m.Size, m.LastTerm, m.Remoteness, m.Nonce, m.Leaving, m.Invited = number(), number(), number(), nonce(), r.Bool(), r.Bool()
 	case KindPreVote:
-		m.AskedTerm = number()
+		m.AskedTerm, m.Size = number(), number()
 	case KindTakeLead:
 		m.Size = number()
 	case KindVote:

@@ -38,7 +38,7 @@ func sampleMessages() []*Message {
 		{Kind: KindAck, Unreached: []string{"n1", "n2"}},
 		{Kind: KindAskPreVote, Term: 1, Size: 2, LastTerm: 3, Invited: true},
 		{Kind: KindAskPreVote, Remoteness: 1, Leaving: true},
-		{Kind: KindPreVote, Term: 1, AskedTerm: 2},
+		{Kind: KindPreVote, Term: 1, AskedTerm: 2, Size: 3},
 		{Kind: KindAskVote, Term: 1, Size: 2, LastTerm: 3, Nonce: nonce},
 		{Kind: KindAskVote, Nonce: nonce, Leaving: true},
 		{Kind: KindVote, Term: 1, Size: 3, Clock: 2, Nonce: nonce},

@@ -163,6 +163,9 @@ func (c *Core) seekPreVotes() {
 
 func (c *Core) askPreVotes(invited bool) {
 	c.election.preVotes = map[string]bool{c.name: true}
+	for name := range c.otherVoters() {
+		c.link(name).sharedLog = 0
+	}
 	c.askRest(invited)
 }
 
@@ -203,7 +206,7 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	}
 	granted := !refused && c.supports(m.Term, judged) && !c.disk.holdsMessages()
 	if granted {
-		c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term})
+		c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term, Size: c.sharedWith(m)})
 	}
 	if !loyal && m.Term > c.term && (granted || c.role == PreCandidate) { // else a campaign would be spent on learning that
 		c.onHigherTerm(from, m)
@@ -215,6 +218,10 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 
 func (c *Core) onPreVote(from string, m *Message) {
 	e := &c.election
+	// A far voter's vote comes too late to say where its stream should begin. An heir's voters are still being fed.
+	if !e.invited && (c.role == PreCandidate && m.AskedTerm == c.term || c.role == Candidate && m.AskedTerm+1 == c.term) {
+		c.link(from).sharedLog = max(c.link(from).sharedLog, m.Size)
+	}
 	if c.role != PreCandidate && !e.invited || m.AskedTerm != c.term {
 		return
 	}
@@ -243,8 +250,7 @@ func (c *Core) stand() {
 	c.eventf("standing for election in term %d with %d entries", c.term, c.log.Size())
 	// No vote can come back before the request has left, so none is counted before its own is synced.
 	for name := range c.otherVoters() {
-		l := c.link(name)
-		l.clockKnown, l.sharedLog = false, 0
+		c.link(name).clockKnown = false
 		ask := c.ownCampaign().ask(KindAskVote)
 		ask.Nonce = c.config.Nonce
 		c.sendAfterSync(name, ask)
@@ -259,12 +265,15 @@ func (c *Core) onAskVote(from string, m *Message) {
 	}
 	c.role, c.votedFor = Follower, from
 	c.log.SetVote(c.term, c.votedFor)
-	// Two logs that end in one term differ only in length.
-	shared := c.commit
-	if m.LastTerm == c.log.Term() {
-		shared = c.log.Size()
+	c.sendAfterSync(from, &Message{Kind: KindVote, Nonce: m.Nonce, Size: c.sharedWith(m), Clock: c.clock.reading.Wall})
+}
+
+// sharedWith returns how much of a candidate's log this node is sure to hold. Two logs that end in one term differ only in length.
+func (c *Core) sharedWith(ask *Message) uint64 {
+	if ask.LastTerm == c.log.Term() {
+		return c.log.Size()
 	}
-	c.sendAfterSync(from, &Message{Kind: KindVote, Nonce: m.Nonce, Size: shared, Clock: c.clock.reading.Wall})
+	return c.commit
 }
 
 // ballotsLeft starts the wait for an election's result. Counting from the sync, not from the

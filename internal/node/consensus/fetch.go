@@ -50,6 +50,7 @@ func (r *replicator) fetchFor(p *progress) {
 		From: p.next, End: r.commit, MaxBytes: r.limits.messageBytes(p.windowBytes),
 		follower: p.name, term: r.term, epoch: p.epoch, inFlight: p.windowBytes, limits: r.limits,
 	}
+	f.limits.WindowBytes = r.windowFor(p)
 	if r.host.awaitsSnapshot(p) {
 		f.limits.WindowBytes = 0 // one message
 	} else if p.width.narrow() || p.width.Crowded {

@@ -27,7 +27,7 @@ type link struct {
 	campaigned    bool          // on this connection
 
 	// What it has said since this node last stood.
-	sharedLog   uint64 // how much of this node's log it held when it voted; 0 if it has not
+	sharedLog   uint64 // how much of this node's log it held at its vote or pre-vote; 0 if it gave neither
 	clockKnown  bool
 	clockOffset entry.Time
 	clockAt     time.Duration // when that was read
@@ -115,7 +115,9 @@ func (c *Core) onPong(from string, m *Message) {
 		return
 	}
 	l.samples[l.sampled%len(l.samples)] = max(sample, time.Microsecond)
-	l.sampled++
+	if l.sampled++; l.sampled == 1 {
+		c.pingAt = min(c.pingAt, c.clock.now+c.timing.Heartbeat) // until the others hear who is near this node, it has no relay
+	}
 	l.roundTrip, l.answeredAt = slices.Min(l.samples[:min(l.sampled, len(l.samples))]), c.clock.now
 	c.measureReach()
 	c.heardStarting(from, m.Starting)

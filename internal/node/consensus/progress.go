@@ -44,6 +44,7 @@ type progress struct {
 	nextTree    merkle.Hash // the root at next; zero if not at hand
 	window      []flight
 	windowBytes int
+	carried     int // bytes that it has synced on this link, up to a full window
 	sentRound   uint64
 	sentAt      time.Duration
 	certified   uint64 // the size of the last certificate sent

@@ -15,7 +15,7 @@ const (
 	nearFactor = 4
 )
 
-// region is some voters that are far from the leader, and near each other.
+// region is some followers that vote, and are near each other.
 type region []*progress
 
 func (r region) has(name string) bool {
@@ -57,6 +57,26 @@ func (r *replicator) findRegions(near map[string][]string) {
 	for _, group := range r.regions {
 		for _, p := range group {
 			p.region = group
+		}
+	}
+	r.findHome()
+}
+
+// findHome lets the leader's neighbours share a relay too, since in a backlog its uplink is what limits all regions.
+// The extra hop costs nothing if every commit waits for a far voter anyway.
+func (r *replicator) findHome() {
+	var home region
+	far := 0
+	for _, p := range r.followers {
+		if p.region != nil {
+			far++
+		} else if p.voter && p.link.roundTrip > 0 {
+			home = append(home, p)
+		}
+	}
+	if far > len(home) {
+		for _, p := range home {
+			p.region = home
 		}
 	}
 }

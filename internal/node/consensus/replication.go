@@ -30,7 +30,7 @@ func (r *replicator) feed(p *progress) {
 	if p.voter {
 		end = r.voterEnd
 	}
-	for p.next < end && p.link.up && !p.fetching && !p.laneFull() && p.windowBytes < r.limits.WindowBytes && r.clock.due(p.pausedUntil) && !r.gathersFor(p, end) {
+	for p.next < end && p.link.up && !p.fetching && !p.laneFull() && p.windowBytes < r.windowFor(p) && r.clock.due(p.pausedUntil) && !r.gathersFor(p, end) {
 		last := r.hindmost(p)
 		if last.fetching {
 			return
@@ -39,6 +39,14 @@ func (r *replicator) feed(p *progress) {
 			r.fetchFor(last)
 		}
 	}
+}
+
+// windowFor returns how many bytes a follower may have in flight. A link that has been quiet carries little in its
+// first round trip, and twice as much in each next, so the window opens likewise. Entries that waited in the link
+// would come long before their certificates, or not fit the follower's log at all. Those that wait in the ledger
+// leave with a certificate, which lets the follower answer its clients as it goes and spares it their signatures.
+func (r *replicator) windowFor(p *progress) int {
+	return min(1+r.limits.WindowBytes/8+p.carried, r.limits.WindowBytes)
 }
 
 // sendCertificate sends the newest certificate by itself, if nothing else takes it along. It goes the way that the entries go.

@@ -23,6 +23,7 @@ func (r *replicator) acknowledged(p *progress, m *Message) {
 	}
 	for len(p.window) > 0 && p.window[0].end <= p.stored {
 		p.windowBytes -= p.window[0].bytes
+		p.carried = min(p.carried+p.window[0].bytes, r.limits.WindowBytes)
 		p.window, p.storedAt = p.window[1:], r.clock.now
 	}
 }
@@ -56,7 +57,7 @@ func (r *replicator) restartAt(p *progress, size uint64) {
 
 // relinked is for a new connection to a follower. Messages on the last one may have been lost.
 func (r *replicator) relinked(p *progress) {
-	p.beatDue, p.probeDue, p.certified = true, true, p.commit
+	p.beatDue, p.probeDue, p.certified, p.carried = true, true, p.commit, 0
 	if len(p.window) > 0 && p.heardAt > 0 && r.log.Size()-p.next >= manyEntries {
 		// What was in flight is probably lost, and the follower would check all that came after
 		// the gap before it rejected it.

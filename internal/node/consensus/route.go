@@ -15,7 +15,7 @@ const routeMemory = 20
 
 // route is what the leader knows of the way to a far follower.
 type route struct {
-	region  region        // nil if the follower is near, or no voter
+	region  region        // nil if the follower is no voter, or is near a leader that needs no far one
 	relayed bool          // in this term; from then on it keeps an append that comes too soon, and only a probe shows it a loss
 	carrier *progress     // the relay of its last entries, or nil
 	spent   int           // bytes sent since width was read

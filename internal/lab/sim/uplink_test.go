@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/node/consensus"
+)
+
+// These stories are about what a leader must not waste while a backlog drains.
+
+func TestLeadersNeighboursShareOneCopy(t *testing.T) {
+	steadyRelay(t, func(s *stage) {
+		sent, before := 0, s.node(1).status.Size
+		s.tamper(func(l letter) { sent += len(l.Entries) }, sentBy(1), sentTo(2, 3), func(l letter) bool { return !relayed(l) })
+		s.load(2 * ms)
+		s.runFor(time.Second)
+		copies := float64(sent) / float64(s.node(1).status.Size-before)
+		s.expect(copies <= 1 && s.node(3).status.Size > before, "the leader sent its neighbours %.2f copies", copies)
+
+		lag := s.longestLag(3)
+		s.kill(2)
+		s.runFor(time.Second)
+		s.expect(lag() <= 100*ms, "n3 waited %v when its relay died", lag())
+	})
+}
+
+func TestNewLeaderOpensAFarWindowAsItsLinkWarms(t *testing.T) {
+	const window = 256 << 10
+	steadyRelay(t, func(s *stage) {
+		s.kill(1)
+		s.runFor(200 * ms)
+		unheard, sent := s.block(sentBy(7), kind(consensus.KindAck)), 0
+		s.tamper(func(l letter) {
+			for _, e := range l.Entries {
+				sent += len(e)
+			}
+		}, sentTo(7))
+		s.elect(2)
+		s.load(ms / 4)
+		s.runFor(time.Second)
+		s.expect(sent > 0 && sent < window/2, "n7 was sent %d bytes before it had acknowledged any", sent)
+		size := s.node(2).status.Size
+		s.release(unheard)
+		s.until("n7 catches up", func() bool { return s.node(7).status.Commit > size })
+	}, func(w *weather) { w.limits.WindowBytes = window })
+}
+
+func TestPreVoteSaysWhereAFarVotersStreamBegins(t *testing.T) {
+	steadyRelay(t, func(s *stage) {
+		s.load(2 * ms)
+		s.runFor(100 * ms)
+		missed := s.block(sentTo(7), func(l letter) bool { return len(l.Entries) > 0 })
+		s.runFor(60 * ms)
+		s.kill(1)
+		s.runFor(60 * ms)
+		missed.lifted = true
+		s.block(sentBy(7), kind(consensus.KindVote))
+		s.block(sentBy(farNodes...), kind(consensus.KindAskPreVote))
+		rejections := s.record(sentBy(7), kind(consensus.KindAck), func(l letter) bool { return l.Term > 1 && l.Epoch > 0 })
+		s.free = true
+		s.until("a leader", func() bool { return s.leader() != 0 })
+		size := s.node(s.leader()).status.Size
+		s.until("n7 catches up", func() bool { return s.node(7).status.Commit > size })
+		s.expect(len(missed.caught) > 0 && len(rejections.caught) == 0, "n7 rejected appends %d times", len(rejections.caught))
+	})
+}
+
+func TestRestartedVoterSoonHasARelayAgain(t *testing.T) {
+	steadyRelay(t, func(s *stage) {
+		s.load(2 * ms)
+		s.kill(7)
+		s.runFor(50 * ms)
+		s.restart(7)
+		s.runFor(600 * ms)
+		direct := s.record(sentTo(7), func(l letter) bool { return len(l.Entries) > 0 && !relayed(l) })
+		s.runFor(200 * ms)
+		s.expect(len(direct.caught) == 0, "the leader still sent n7 %d appends itself", len(direct.caught))
+	})
+}
