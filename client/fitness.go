@@ -11,7 +11,8 @@ const (
 	// stallAfter, and a round trip, is how long a node may owe writes and answer none before the client looks elsewhere.
 	stallAfter = 300 * time.Millisecond
 	// stallGrace is how much longer it has once another node has shown that the ledger works.
-	stallGrace = 2 * tick
+	stallGrace    = 2 * tick
+	longestWarmUp = 1300 * time.Millisecond
 	// avoidFor is the least time for which a node that could not serve writes gets no new ones.
 	avoidFor = 2 * time.Second
 )
@@ -67,10 +68,18 @@ func (w *network) checkFitness(n *node, now time.Duration) (changed bool) {
 	}
 	if n.prompt.Swap(false) || idle {
 		n.stalled, n.suspect = 0, 0
-	} else if n.stalled += tick; n.stalled > stallAfter+n.roundTrip && !n.stuck {
+	} else if n.stalled += tick; n.stalled > stallAfter+n.roundTrip && !n.stuck && !w.warmsUp(now) {
 		changed = w.investigate(n, now) || changed
 	}
 	return changed
+}
+
+// warmsUp tells whether an outage has just ended. A node far from the leader then has cold links and answers late.
+// But the way past it is as cold, so leaving it would only send the backlog twice.
+func (w *network) warmsUp(now time.Duration) bool {
+	const trips = 8 // to open a link's connections, and for TCP to get up to speed
+	since := time.Duration(w.client.writer.resumedAt.Load())
+	return since > 0 && now-since < min(trips*w.path, longestWarmUp)
 }
 
 // investigate tells a node that is stuck from a ledger that is, as in an election: then no other node can

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
@@ -261,8 +262,10 @@ func (b *batch) forbiddenTooLong() bool {
 // succeed acts on a flight that has a result for every write.
 func (w *writer) succeed(b *batch) {
 	if b.round == w.round { // else its wait tells of a failure or an election, not of a queue
-		now := w.client.elapsed()
-		w.window.answered(b.cost(), b.flying, now-b.left, now)
+		// Those that left as an outage ended have waited for cold links between the nodes.
+		if now := w.client.elapsed(); b.left >= time.Duration(w.resumedAt.Load())+w.window.path {
+			w.window.answered(b.cost(), b.flying, now-b.left, now)
+		}
 		w.pause, w.holdup = 0, nil
 	}
 }

@@ -11,7 +11,10 @@ const (
 	peakCost = 25_000 * 640
 	// queueAllowed is how much longer than its path explains a write may take before the window narrows.
 	queueAllowed = 100 * time.Millisecond
-	longestPath  = 400 * time.Millisecond
+	// A client with a backlog starts with what it submits in this time. A ledger that drains four times as fast
+	// as it is loaded gets through that, from all clients, in under a second.
+	drainStart  = 3 * time.Second
+	longestPath = 400 * time.Millisecond
 )
 
 // window is how much cost the client keeps in flight: enough to fill the path, and little more. So a backlog
@@ -31,12 +34,12 @@ func (w *window) reset(q *queue) {
 		return
 	}
 	// After an outage every client fills its window at once, and new writes would wait behind all of that.
-	// So each starts with what its own new writes need, and as much again for its backlog.
+	// So each starts with a share that goes by its own rate.
 	cost := 0
 	for _, b := range q.fresh {
 		cost += b.cost()
 	}
-	w.size = max(minWindow, int(2*float64(cost)/newFor.Seconds()*(path+queueAllowed.Seconds())))
+	w.size = max(minWindow, int(float64(cost)*drainStart.Seconds()/newFor.Seconds()))
 	w.size = min(w.size, maxWindow)
 }
 

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -29,6 +30,8 @@ const (
 type writer struct {
 	client  *Client
 	helpers helpers
+	// resumedAt is when the client last found a leader after an outage that left it a backlog, or 0.
+	resumedAt atomic.Int64
 
 	mu        sync.Mutex
 	work      sync.Cond // a signer may find something to send
@@ -248,12 +251,16 @@ func (w *writer) setPath(path time.Duration) {
 func (w *writer) redirect(entry *node, lost []*node) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	ended := w.entry == nil
 	if w.entry = entry; entry == nil {
 		return
 	}
 	w.round++
 	w.lastEntry = entry
 	w.window.reset(&w.queue)
+	if ended && !w.queue.backlog.empty() {
+		w.resumedAt.Store(int64(w.client.elapsed()))
+	}
 	w.pause, w.pausedUntil, w.holdup = 0, 0, nil
 	for _, b := range slices.Backward(w.flights) {
 		if slices.Contains(lost, b.link.node) && w.land(b) {
