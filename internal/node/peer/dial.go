@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/transport/braid"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -38,6 +39,8 @@ type dials struct {
 type attempt struct {
 	name   string
 	cancel context.CancelFunc
+	// connected is told the kernel's round trip. What it begins outlives the attempt.
+	connected func(trip time.Duration)
 }
 
 func (d *dials) due() bool {
@@ -81,6 +84,7 @@ func (m *Mesh) startDials(ctx context.Context, running *sync.WaitGroup) {
 		if r := m.remote(node.Name); (len(r.links) == 0 || r.links[len(r.links)-1].misjudged()) && r.dials.due() {
 			wanted, cancel := context.WithCancel(ctx)
 			a := &attempt{name: node.Name, cancel: cancel}
+			a.connected = func(trip time.Duration) { m.startAhead(ctx, running, a.name, trip) }
 			r.dials.open++
 			r.dials.latest, r.dials.unsecured = time.Now(), append(r.dials.unsecured, a)
 			running.Go(func() {
@@ -109,6 +113,7 @@ func (m *Mesh) dialLink(ctx context.Context, a *attempt) (*tls.Conn, greeting, e
 	if err != nil {
 		return nil, greeting{}, err
 	}
+	a.connected(braid.KernelRoundTrip(raw))
 	m.withRemote(a.name, func(r *remote) { r.dials.queued++ })
 	err = raw.begin(ctx)
 	m.withRemote(a.name, func(r *remote) {
@@ -125,7 +130,7 @@ func (m *Mesh) dialLink(ctx context.Context, a *attempt) (*tls.Conn, greeting, e
 		return nil, greeting{}, err
 	}
 	m.withRemote(a.name, func(r *remote) {
-		if r.dials.release(a) {
+		if r.headStart.noteAnswered(); r.dials.release(a) {
 			r.dials.abandon()
 		}
 	})

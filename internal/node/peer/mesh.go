@@ -56,6 +56,7 @@ type Config struct {
 type remote struct {
 	links      []*link
 	dials      dials
+	headStart  headStart
 	strandless bool   // see link
 	fullTicks  uint64 // at which a lane had no room
 }
@@ -250,6 +251,7 @@ func (m *Mesh) add(l *link) {
 		r.links = slices.Insert(r.links, 0, l)
 	}
 	r.dials.abandon()
+	r.headStart.noteLinked()
 	first := len(r.links) == 1
 	delete(m.trouble, name)
 	m.mu.Unlock()

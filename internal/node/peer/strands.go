@@ -63,18 +63,23 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 			}
 			warm := leastStrands
 			if carries {
-				warm = max(warm, min(int(trip/tripPerStrand), mostWarm, strandBudget()/(2*len(m.remotes))))
+				warm = m.warmStrands(trip)
 			}
 			if wanted := max(warm, l.braid.Wanted()); l.dialled && have <= wanted {
 				if l.braid.Crowded() { // its queue passes for distance, and handshakes would add to it
 					wanted = leastStrands
 				}
-				m.dialStrands(running, l, wanted-have-int(l.dialing.Load()))
+				m.dialStrands(running, l, wanted-have-int(l.dialing.Load())-r.headStart.dialing)
 			} else if l.dialled && shed {
 				l.braid.Shed()
 			}
 		}
 	}
+}
+
+// warmStrands returns how many strands an idle link keeps. It needs m.mu.
+func (m *Mesh) warmStrands(trip time.Duration) int {
+	return max(leastStrands, min(int(trip/tripPerStrand), mostWarm, strandBudget()/(2*len(m.remotes))))
 }
 
 func (m *Mesh) dialStrands(running *sync.WaitGroup, l *link, count int) {
@@ -102,24 +107,35 @@ func (m *Mesh) dialStrand(l *link) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := raw.begin(l.ctx); err != nil {
-		return nil, errors.Join(err, raw.Close())
+	conn, key, err := m.secureStrand(l.ctx, raw)
+	if err == nil {
+		err = l.join(conn, key)
 	}
-	conn, key, err := m.secure(l.ctx, raw, transport.StrandProtocol)
 	if err != nil {
+		_ = raw.Close()
 		return nil, err
 	}
+	return conn, nil
+}
+
+func (m *Mesh) secureStrand(ctx context.Context, raw *pacedConn) (*tls.Conn, sig.PublicKey, error) {
+	if err := raw.begin(ctx); err != nil {
+		return nil, sig.PublicKey{}, err
+	}
+	return m.secure(ctx, raw, transport.StrandProtocol)
+}
+
+// join has the other side take a connection that this node has dialled for a strand of the link.
+func (l *link) join(conn *tls.Conn, key sig.PublicKey) error {
 	if key != l.report.TLSKey {
-		return nil, errors.Join(errors.New("another node answers at its address"), raw.Close())
+		return errors.New("another node answers at its address")
 	}
 	defer hangUpLate(l.ctx, conn)()
-	if _, err = conn.Write(l.id[:]); err == nil {
-		_, err = io.ReadFull(conn, make([]byte, 1)) // the other side has found the link
+	if _, err := conn.Write(l.id[:]); err != nil {
+		return err
 	}
-	if err != nil {
-		return nil, errors.Join(err, raw.Close())
-	}
-	return conn, nil
+	_, err := io.ReadFull(conn, make([]byte, 1)) // the other side has found the link
+	return err
 }
 
 // AcceptStrand adds a connection to the link that it names, and returns when it ends. The caller closes it.
