@@ -68,7 +68,7 @@ func (w *network) checkFitness(n *node, now time.Duration) (changed bool) {
 	}
 	if n.prompt.Swap(false) || idle {
 		n.stalled, n.suspect = 0, 0
-	} else if n.stalled += tick; n.stalled > stallAfter+n.roundTrip && !n.stuck && !w.warmsUp(now) {
+	} else if n.stalled += tick; n.stalled > stallAfter+n.roundTrip && !n.stuck && !w.warmsUp(n, now) {
 		changed = w.investigate(n, now) || changed
 	}
 	return changed
@@ -76,10 +76,14 @@ func (w *network) checkFitness(n *node, now time.Duration) (changed bool) {
 
 // warmsUp tells whether an outage has just ended. A node far from the leader then has cold links and answers late.
 // But the way past it is as cold, so leaving it would only send the backlog twice.
-func (w *network) warmsUp(now time.Duration) bool {
+func (w *network) warmsUp(n *node, now time.Duration) bool {
 	const trips = 8 // to open a link's connections, and for TCP to get up to speed
 	since := time.Duration(w.client.writer.resumedAt.Load())
-	return since > 0 && now-since < min(trips*w.path, longestWarmUp)
+	patience := min(trips*w.path, longestWarmUp)
+	if n.silent <= stallAfter {
+		patience *= 3 // it is answering, however late, and has everyone's backlog to catch up on
+	}
+	return since > 0 && now-since < patience
 }
 
 // investigate tells a node that is stuck from a ledger that is, as in an election: then no other node can
