@@ -96,3 +96,6 @@ The machine was too busy to try the peak.
 - Clients leave a node that lags for the leader, and then cross the narrow pipe themselves, outside any limit.
 - At 1 Mbit/s only 20 to 40 writes a second are saved, and some that were admitted take over 2 s. The suite's own echoes take about a third of that pipe.
 - A short link that is too narrow is not gauged.
+- At 5,000 writes/s on 4 Mbit/s there was no election with 7 voters or 13, but new writes waited 5 to 8 s (7 voters) and 21 s (13) after the pipe had widened. The machine
+  could not drain the backlog, and with 13 it missed the bound before the fault too. It needs a quiet machine.
+- A machine that is starved of processor time shows queues, which cut the limit. Admission now follows the limit, so that may slow a drain. It is not measured.
