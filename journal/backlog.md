@@ -120,7 +120,7 @@ Under CUBIC the last few hundred milliseconds are one connection, the busiest me
 
 ### Not built
 
-- **Giving up on old writes in the SDK.** The brief allows refusing writes in an outage, and that would bound any backlog. But the caller would send them again, so it would only hide the wait from the checker.
+- **Giving up on old writes in the SDK.** No promise forbids refusing writes in an outage, and that would bound any backlog. But the caller would send them again, so it would only hide the wait from the checker.
 - **Joining waiting writes under one signature, whatever `MaxBatch` says.** The default already does so, which is why ordinary clients do not meet this. Overriding it would change the suite's workload and nobody's life.
 - **Ending a rush when a follower is later than the rest.** On narrow links all are late, and it would end just where it helps.
 - **Letting any backlog begin a rush.** A lasting flood would leave the other voters too far behind to stand in.
@@ -322,7 +322,7 @@ The builds of a set took turns, three times. Larger clusters were not to be had.
 
 - **A smaller heap instead** (`GOMEMLIMIT` of 350 MiB) traded the faults for 20 collections: 2.01, 3.01 and 3.08 s, against 2.57, 2.60 and 3.13.
 - **Putting off storing had failed twice,** and works now. It keeps more rows in memory, and that memory had been the expensive part.
-- **A heap that is always touched** would be simpler, but an idle node would take 600 MB. So the reserve goes by the rate before the outage and by its length. A reviewer showed that our first version ignored the live heap and `GOMEMLIMIT`, and kept the collector running.
+- **A heap that is always touched** would be simpler, but an idle node would take 600 MB. So the reserve goes by the rate before the outage and by its length. A review showed that our first version ignored the live heap and `GOMEMLIMIT`, and kept the collector running.
   A paused node gets no reserve. One that restarts far from a healthy leader touches it for nothing, and one that is cut off holds it.
 - **Later blackouts of a run are worse,** we think, because the traffic then has more bills to transfer, and a transfer costs more than an issue. We did not isolate that.
 - **Both of the last attack's suspects were real faults,** though neither fix shows above. A follower ran its whole queue before it synced, and acknowledged 60,000 entries at once. A slow repeat stopped everyone's writes.

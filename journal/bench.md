@@ -24,7 +24,7 @@ bills are a fixed series, all at version 1, and a run claims an untouched stretc
 
 ## Departures
 
-"A vessel issues 2,000 to 10,000 bills at once" can mean two things. Sent at one moment, one signature each, those bills are 7.5% of
+That a vessel issues 2,000 to 10,000 bills at once can mean two things. Sent at one moment, one signature each, those bills are 7.5% of
 the writes, so p99 would only tell how fast the largest burst drains. By default a departure takes over the offered rate instead, and
 `--departures` sends whole vessels at one moment, batched as a carrier would, and reports them apart.
 
@@ -32,5 +32,5 @@ the writes, so p99 would only tell how fast the largest burst drains. By default
 
 - Reads first had a goroutine each, with no bound. Offered 100,000/s on a loaded machine, the generator itself fell 934 ms behind.
   Now at most 8,192 are in flight, and the rest queue with their clocks running.
-- etcd first got 190 bytes a put, after the design's "near 200 bytes". Our entries turned out to average 143, and 71 in a batch, so etcd now gets the same.
+- etcd first got 190 bytes a put, since we had expected entries near 200 bytes. Our entries turned out to average 143, and 71 in a batch, so etcd now gets the same.
 - `compare/` first pointed at the product with a `replace` line, and stopped building the first time the product's dependencies moved. It is a workspace now.

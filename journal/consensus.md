@@ -17,7 +17,7 @@ two reviews on paper with two holes that the model found: an unconfirmed node's 
 Three other mistakes lost safety in only 3 to 5 seeds of 20,000, which is why our simulator aims its faults and why the
 rare cases are also scripts.
 
-## Where the code departs from the design
+## Where the code departs from the first draft
 
 **Logs match by Merkle root.** No entry stores a term, which saves bytes on two billion entries a year, and the tree is
 there anyway. A root compares the whole prefix, so Raft's search backward by term is not needed. A rejection names the
@@ -28,15 +28,15 @@ the uncommitted tail, which is bounded.
 **Epochs, not a probing state.** With a full pipeline one gap draws a rejection for each append in flight. Numbering the
 steps back makes all but the first harmless, and covers delayed rejections (CCF #5324, #3723) with the same line.
 
-**Waypoints.** The design kept only the newest certificate. A follower far behind could then commit nothing until it
+**Waypoints.** The draft kept only the newest certificate. A follower far behind could then commit nothing until it
 reached the tip, and would hold all that it had replayed in memory. The ledger keeps one every 8,192 entries or 4 MB.
 
-**The link is inside the handover.** The design had the handover hold the joint certificate. It holds the transition's
+**The link is inside the handover.** The draft had the handover hold the joint certificate. It holds the transition's
 path too, so the lineage is ledger state, and a node that joined from a snapshot can hand it out. For the same reason
 there is no snapshot point during a transition: a node started there could not make that path. A side effect is that
 `apply` itself rejects an early handover; to plant that bug we had to break two packages.
 
-**Entries wait for their root entry.** The design streams entries at once. A follower can sign nothing before the root
+**Entries wait for their root entry.** The draft streams entries at once. A follower can sign nothing before the root
 entry, so streaming would cost it a second message and a second sync.
 
 **A node counts after its first stamp, not at confirmation.** In the model, confirming and syncing are one step. Here
@@ -46,7 +46,7 @@ set needed it, nothing could ever confirm it. This turned up while writing the s
 **The window follows what is synced,** not what is received, so a slow disk or state store slows the stream and memory
 stays bounded.
 
-**A date is judged by the median clock too.** The design has a follower refuse what is dated far ahead, and we first
+**A date is judged by the median clock too.** The draft has a follower refuse what is dated far ahead, and we first
 read that as ahead of its own clock. The fault suite set one clock 1.7 hours back and restarted three of seven nodes:
 nothing committed for 2.86 s, though a majority was up. The simulator had missed it because its skews stayed within the
 bound. Followers now read the other voters' clocks from pings. Judging by the last committed date plus the time since

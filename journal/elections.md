@@ -33,7 +33,7 @@ unconfirmed and cannot vote. So a node gave way for 50 ms on a link of 180, and 
 
 The last seed had two candidates that could not hear each other, and shared their voters. Only the voters can settle that.
 
-A reviewer's seed 902556 then took 2.28 s. The best node was a term behind, and spent its campaign on learning that. A voter with
+Seed 902556, found in review, then took 2.28 s. The best node was a term behind, and spent its campaign on learning that. A voter with
 no leader now enters the term of a pre-vote that it grants.
 
 ## On real processes

@@ -16,7 +16,7 @@ The entry node reads each header from its own ledger, so nothing that the leader
 
 ## Credit: windows, not grants
 
-The plan was for the leader to grant credit to each link and member, and a node to its clients.
+We first meant the leader to grant credit to each link and member, and a node to its clients.
 
 | option | |
 |---|---|

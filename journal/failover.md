@@ -31,7 +31,7 @@ Worst of 40 to 60 seeds, in ms, with 7 voters. Thirteen were within 10 ms of sev
 | at the start | 574 | 1,071 | 1,352 | not comparable: the test then struck an heir too |
 | A follower waits 300 ms, not 500. | 573 | 866 | 1,146 | 913, 1,199, 1,201 |
 | The heir gathers pre-votes while writes go on. | | | | 838, 1,197, 1,349 |
-| Every node assembles certificates (other work). | 496 | 795 | 1,015 | 787, 1,083, 1,308 |
+| Every node assembles certificates ([a separate change](certificates-everywhere.md)). | 496 | 795 | 1,015 | 787, 1,083, 1,308 |
 | Campaigns rank by nearness to the lost leader. | 407 | 705 | 937 | 657, 953, 1,308; in 10 more seeds 773, 1,063, 1,363 |
 | Voters give up a candidate that is out of touch. | | | | 773, 1,063, 1,228 |
 

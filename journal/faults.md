@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
-The suite was written from the requirements and the design, by someone who wrote none of the system and
-read its code only for formats, to plant bugs and to diagnose failures. [docs/promises.md](../docs/promises.md) has the checks, and this page the runs.
+The suite was written from the promises, apart from the system, whose code was
+read only for formats, to plant bugs and to diagnose failures. [docs/promises.md](../docs/promises.md) has the checks, and this page the runs.
 
 ## Choices
 
@@ -356,7 +356,7 @@ That does not show that every election during a fault was needed.
 **The tests were not loosened.** `internal/lab/faults` is as in `03fe72d`. Two tests of `internal/lab/sim` and `internal/node/admission` follow the rush and the surge from 2 to 4 s, and no other assertion in those packages changed.
 `TestRandomDelays` fails on about one seed in 500, none of them among its default 150.
 
-**On separate machines the drain showed no gain.** Only the plan with 7 voters ran, since 14 machines were refused twice. Its blackouts took 1.99, **2.85 and 3.14 s**, against 2.05, 2.62 and 2.56, though the hosts took 0.5% and not 8.7%.
+**On separate machines the drain showed no gain.** Only the plan with 7 voters ran, since we could not get 14 machines. Its blackouts took 1.99, **2.85 and 3.14 s**, against 2.05, 2.62 and 2.56, though the hosts took 0.5% and not 8.7%.
 Each miss had one election, and receipts within 0.7 s. They then came at about 80,000 and 90,000 a second, against 95,000 and 115,000. The clients' machine was the slowest, and there was no profile, so we cannot say which side held them up.
 One run on other hosts cannot show a loss either.
 
@@ -506,8 +506,8 @@ the read barrier, and then the SDK's window. It is mostly TCP. Runs of 15 s:
 
 - **A node left dead after a full disk.** Seed 102 showed an outage of four minutes. A node was still
   exiting on ENOSPC when its space came back, so the driver counted it as up and never restarted it,
-  while three others were wiped. The driver now watches such a node for 2 s. A reviewer who had not
-  written the change found it as strict, and pointed out that a panic passed for a clear stop; it no longer does.
+  while three others were wiped. The driver now watches such a node for 2 s. An independent
+  review of the change found it as strict, and pointed out that a panic passed for a clear stop; it no longer does.
 - **The first fault could strike an empty ledger.** I noticed because the planted missing sync went
   uncaught, and added a second of load before the first round. It still went uncaught: I had removed the
   wrong sync. The lead-in stayed, since a blackout of an empty ledger has nothing to lose.

@@ -7,7 +7,7 @@ the figures of record.
 ## The first run
 
 The first pipeline (e4b996c) held 25,000 writes/s with p50 5.1 to 5.9 ms and p99 12 to 16 ms, and topped out near 50,000/s.
-etcd on the same kind of machine gave 7.5 and 49 ms. We had expected the floor's 2.5 ms. Timers at each stage showed why not:
+etcd on the same kind of machine gave 7.5 and 49 ms. We had expected the 2.5 ms of a bare commit round. Timers at each stage showed why not:
 
 | median, µs | 200 writes/s | 25,000 writes/s |
 |---|---|---|

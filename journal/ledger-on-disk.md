@@ -2,7 +2,7 @@
 
 ## The problem
 
-One sync of the ledger lies on every commit's path, about 2,000 times a second. The floor program had
+One sync of the ledger lies on every commit's path, about 2,000 times a second. A bare commit round, with no ledger behind it, had
 shown that growing a file costs more than overwriting zeroed space: p99 6.5 ms against 2.5 ms for a whole
 commit round. The same store must also be truncated safely, have holes (a joiner, damage), open in the
 same time at 2 billion entries, and give any old entry with its path in a few reads.

@@ -1,5 +1,7 @@
 # Receipts in one round trip, from any region
 
+Previews have since given way to [certificates at every node](certificates-everywhere.md).
+
 ## The problem
 
 With members in three regions, two thirds of them are far from the leader. Their write goes to the leader (40 ms), to a
@@ -20,7 +22,7 @@ ignores every failure. Nodes say nothing new to each other, so releases can be m
 
 ## Why it is safe
 
-The design forbade this, and its model has it as the variant `anyone-assembles`. But the model already demands that every
+Our first rules forbade this, and [their model](consensus.md) has it as the variant `anyone-assembles`. But the model already demands that every
 certificate that *could* be assembled survives. Only reads break: a client can hold a receipt that the leader has not heard of.
 The variant failed 1,306 of 20,000 seeds, all on stale reads. In a copy of the model we made a read wait until the leader's last
 root entry had committed, and 100,000 seeds passed.

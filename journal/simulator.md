@@ -54,7 +54,7 @@ That write is timed in about 61% of seeds: those with no snapshot, hole or stall
 ## Planted bugs
 
 Each is a small edit of the source, compiled through `go test -overlay`, so the product has no hooks. An ordinary test
-run checks that every edit still fits. There are 27: the model's 24 variants, and a second vote in a term, a commit by
+run checks that every edit still fits. There are 27: the 24 variants of [the first model](consensus.md), and a second vote in a term, a commit by
 size alone, and a cut on resend. Two of the model's variants are claims and not code (`promise-from-commit`,
 `anyone-assembles`), so they are planted in the checker, which then fails against the real core.
 
