@@ -62,7 +62,7 @@ groups:
         expr: histogram_quantile(0.99, rate(tidewater_write_wait_seconds_bucket[5m])) > 0.5
         for: 5m
         annotations:
-          summary: One request in a hundred waits more than half a second at the leader.
+          summary: One request in a hundred waits more than half a second at this node.
       - alert: TidewaterSlowDisk
         expr: histogram_quantile(0.99, rate(tidewater_sync_seconds_bucket[5m])) > 0.05
         for: 5m

@@ -67,7 +67,7 @@ and exits 1 on a wrong one. What it writes stays in the ledger for good.`,
 	flags.DurationVar(&config.Duration, "duration", 10*time.Second, "how long to measure")
 	flags.DurationVar(&config.Warmup, "warmup", time.Second, "how long to run first, unmeasured; 0 starts from idle")
 	flags.IntVar(&config.Batch, "batch", 1, "writes per signature")
-	flags.IntVar(&config.Connections, "connections", 64, "connections to the leader, over all members; each has at least one")
+	flags.IntVar(&config.Connections, "connections", 64, "connections to the entry nodes, over all members; each has at least one")
 	flags.Uint64Var(&config.Seed, "seed", 0, "fixes the choices and the schedule, but not the document numbers (default random)")
 	flags.BoolVar(&config.Reads, "reads", false, "send linearizable reads instead of writes")
 	flags.StringVar(&config.Node, "node", "", "with --reads, the node to ask (default: the members spread over the voters)")

@@ -56,7 +56,7 @@ func (a *app) event(op entry.Op, use, short string) *event {
 	flags.StringVar(&e.attempt, "attempt", "", "commands that give one `name` build on the version that the first of them read")
 	flags.Lookup("attempt").Hidden = true // only the command that repeats a write needs it
 	flags.StringVar(&e.receipt, "receipt", "", "write the receipt to this `file`")
-	flags.String("node", "", "has no effect, since a write finds the leader")
+	flags.String("node", "", "has no effect, since a write goes to the nearest node that works")
 	flags.Lookup("node").Hidden = true // a script may pass the same flags to reads and writes
 	e.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := e.prepare(args); err != nil {

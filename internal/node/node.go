@@ -1,8 +1,8 @@
 // Package node wires a node's parts together, and owns their lifetimes.
 //
-// A write passes through them once, in this order: transport, server, admission, state (prepare),
-// pipeline, replica, and from there to the ledger's disk and to peer. Its certificate comes back to the
-// pipeline, and the server answers.
+// At its entry node a write passes through hub, server and intake, and then over peer to the leader. There it
+// passes through admission, state (prepare), pipeline and replica, and goes to the ledger's disk and to peer. The
+// entry node's server answers once that node has the certificate. docs/architecture.md gives each step.
 package node
 
 import (

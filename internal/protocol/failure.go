@@ -16,7 +16,7 @@ const (
 	CodeForbidden                   // the connection's key is not that of a member or auditor, as far as this node knows
 	CodeNotFound                    // the position or size is past this node's commit
 	CodeBusy                        // too much backlog
-	CodeNoLeader                    // this node does not lead, or cannot confirm a linearizable read
+	CodeNoLeader                    // this node cannot get a write to a leader, or cannot confirm a linearizable read
 	CodeUnavailable                 // this node is unconfirmed, behind the session, retired or lacks that history
 	CodeUnknown                     // the writes were appended, and the node cannot tell whether they will commit
 )

@@ -13,7 +13,7 @@ import (
 // Outlook is what a client must know to send its calls to the right node.
 type Outlook struct {
 	Term uint64
-	// Leader is empty if the node knows of none. A node names itself only while it takes writes.
+	// Leader is empty if the node knows of none. A node names a leader only while it can get writes to it.
 	Leader    string
 	Directory merkle.Hash // the hash of the committed directory
 }
@@ -48,7 +48,7 @@ func ParseWatch(b []byte) (Watch, error) {
 type Pulse struct {
 	Outlook
 	// Time is the node's best guess at the ledger time of a request that arrived now, not that of its last
-	// entry. Clients reckon expiries from the leader's.
+	// entry. Clients reckon expiries from their entry node's.
 	Time entry.Time
 }
 

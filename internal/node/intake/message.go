@@ -1,6 +1,6 @@
 // Package intake lets any node take writes. A Desk, at the node that a client talks to, forwards the
 // client's requests to the leader and keeps them until it can tell what became of them. The leader's Judge
-// runs them against its log, and answers with verdicts. docs/protocol.md gives the rules and the reasons.
+// runs them against its log, and answers with verdicts. docs/forwarding.md gives the rules and the reasons.
 //
 // Both are pure: they have no goroutine, read no clock and wait for nothing, so the simulator runs them too.
 package intake
