@@ -52,7 +52,7 @@ var scenarios = map[string]scenario{
 	"peers-disk":  {round: peersDisk},
 	"pass-lead":   {round: passLead},
 	"clock-jump":  {round: clockJump},
-	"impatient":   {round: impatient},
+	"impatient":   {round: impatient, linked: true},
 }
 
 func calm(*local, int) {}

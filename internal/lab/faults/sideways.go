@@ -59,8 +59,10 @@ func impatient(l *local, round int) {
 		return
 	}
 	order := l.lineUp(true)
+	defer l.strandFrom(l.clientEnds(), order[:len(order)-1])() // or the SDK would move on, and wait for no answer
+	time.Sleep(time.Second)
 	together(
-		l.aim(kindNamed("mute"), 2*outlast, order[:1]),
+		l.aim(kindNamed("mute"), 2*outlast-time.Second/2, order[:1]), // it is back in time to win, and saves what it took
 		l.aim(kindNamed("pause"), 2*outlast, order[1:len(order)-len(order)/2]),
 	)
 }
