@@ -92,3 +92,13 @@ func TestLeaderThatLimpsOnDoesNotResign(t *testing.T) {
 		}
 	}
 }
+
+// In each of these the leader's whole region turned slow. Its entries reached two voters between their pre-votes
+// and the request for their votes, which they then refused, and a node of the slow region won.
+func TestLateEntriesSpoilNoElection(t *testing.T) {
+	for _, seed := range []uint64{21001154, 21001214} {
+		if result := runWithDelays(seed, nil); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}

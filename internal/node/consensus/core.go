@@ -193,6 +193,7 @@ func (c *Core) Ready(now Now) Effects {
 		c.lead()
 	}
 	if c.leading == nil {
+		c.endStillness()
 		c.acknowledge()
 		c.certify()
 		c.watchLeader()

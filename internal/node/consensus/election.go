@@ -207,6 +207,7 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	granted := !refused && c.supports(m.Term, judged) && !c.disk.holdsMessages()
 	if granted {
 		c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term, Size: c.sharedWith(m)})
+		c.holdLogStill()
 	}
 	if !loyal && m.Term > c.term && (granted || c.role == PreCandidate) { // else a campaign would be spent on learning that
 		c.onHigherTerm(from, m)

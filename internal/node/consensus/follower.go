@@ -23,6 +23,7 @@ type following struct {
 	rejected      uint64 // the highest epoch in which an append did not fit
 	direct        bool   // it has rejected a relayed append, which it must have from the leader itself
 	gap           gap
+	stillness     stillness
 	refusal       Refusal
 	stored        uint64 // as last reported
 	ackOwed       bool
@@ -71,6 +72,12 @@ func (c *Core) onAppend(from string, m *Message) {
 	if m.Origin == "" {
 		c.heardDirectly(m)
 	}
+	if !c.putOff(m) {
+		c.placeAppend(m)
+	}
+}
+
+func (c *Core) placeAppend(m *Message) {
 	if matched := c.following.matched; !c.keepEarly(m) {
 		if c.takeAppend(m); c.following.matched > matched {
 			c.closeGap()
