@@ -468,6 +468,132 @@ The first three time about 60% of their seeds; in the rest a snapshot, a hole or
 The hard seeds took 1.74 s (1200489 of `TestRandomCuts`), 0.57 s (7015202 of `TestCrashInTransition`), and 0.44, 0.71 and 0.40 s (1025514, 1064195 and 5009529 of `TestInRegions`).
 `668c3ea` limits how long a snapshot point is put off. On it the same seeds of `TestUnderBacklog`, and the first 3,000 of `TestSeeds` and `TestInRegions`, held again.
 
+## The first check of the new write path
+
+This followed the rebuilding of the write path, elections, links, relays and the store. It had 34 runs on real processes, each made once: 41 minutes, 13.2 million receipts,
+235 terms and 61 changes of nodes. **No saved write was lost and no history forked. The simulator found one hang and one slow election. 13 runs broke the 2 s bound.**
+
+The one machine had 32 virtual cores, and other work kept its load average between 44 and 250. **So these runs say little about the bound,** and nothing about it at 25,000/s.
+Waits are the worst with the majorities up. The load is that at a run's start and end. "New" is `8a648cf` with the new scenarios.
+
+| run | seed | voters | writes/s | seconds | commit | load | wait, s | broken |
+|---|---|---|---|---|---|---|---|---|
+| `tail` | 210201 | 7 | 2,000 | 28 | `18a1d8c` | 44–57 | 0.45 | none |
+| `retire` | 210202 | 7 | 2,000 | 33 | `18a1d8c` | 57–70 | 0.97 | none |
+| `mixed --office` | 210101 | 7 | 1,000 | 90 | `18a1d8c` | 44–118 | 0.42 | none |
+| `peers-disk` | 210203 | 7 | 1,000 | 38 | `18a1d8c` | 70–114 | 0.57 | none |
+| `new-disks` | 210204 | 7 | 1,000 | 32 | `18a1d8c` | 114–96 | 0.09 | none |
+| `new-nodes` | 210205 | 7 | 1,000 | 48 | `18a1d8c` | 96–113 | 1.30 | none |
+| `decay` | 210206 | 7 | 2,000 | 31 | `18a1d8c` | 113–99 | 0.14 | none |
+| `mixed` | 210102 | 7 | 25,000 | 127 | `18a1d8c` | 118–80 | 19.50 | **`two-seconds`** ×2 |
+| `rot` | 210207 | 7 | 2,000 | 62 | `18a1d8c` | 99–77 | 0.10 | none |
+| `ahead --regions 80ms` | 210208 | 7 | 1,000 | 43 | `18a1d8c` | 77–102 | 1.15 | none |
+| `pass-lead` | 210209 | 7 | 2,000 | 29 | new | 103–104 | 0.17 | none |
+| `clock-jump` | 210210 | 7 | 1,000 | 24 | new | 104–98 | 0.35 | none |
+| `mixed` | 210103 | 13 | 2,000 | 122 | `18a1d8c` | 80–98 | 2.01 | **`two-seconds`** ×1 |
+| `impatient --regions 80ms` | 210211 | 7 | 1,000 | 43 | new | 98–121 | 1.42 | none |
+| `own-node --regions 80ms` | 210212 | 7 | 1,000 | 26 | `53f4cc1` | 121–116 | 1.11 | none |
+| `go-betweens --regions 80ms` | 210213 | 7 | 1,000 | 54 | `53f4cc1` | 116–165 | 1.55 | none |
+| `stranded` | 210214 | 7 | 1,000 | 30 | `53f4cc1` | 165–144 | 0.61 | none |
+| `starve` | 210215 | 7 | 1,000 | 29 | `53f4cc1` | 144–111 | 0.56 | none |
+| `mixed --regions 80ms` | 73302 | 13 | 2,000 | 182 | `53f4cc1` | 97–93 | 9.42 | **`two-seconds`** ×4 |
+| `amnesia` | 210216 | 13 | 1,000 | 31 | `53f4cc1` | 111–92 | 0.78 | none |
+| `blackout --office` | 210217 | 7 | 5,000 | 32 | `53f4cc1` | 97–131 | 2.30 | **`two-seconds`** ×1 |
+| `join` | 210218 | 7 | 2,000 | 41 | `53f4cc1` | 131–129 | 0.31 | none |
+| `newborn` | 210219 | 7 | 500 | 7 | `53f4cc1` | 125–120 | 0.54 | none |
+| `flood` | 210220 | 7 | 2,000 | 22 | `53f4cc1` | 120–125 | 0.57 | none |
+| `mixed` | 3080 | 7 | 10,000 | 272 | `53f4cc1` | 93–109 | 3.49 | **`two-seconds`** ×1 |
+| `upgrade --office` | 210301 | 5 | 3,000 | 65 | `53f4cc1` | 112–101 | 11.09 | **`exact-reads`** ×642, **`recovers`** ×3, **`trade-rules`** ×562, **`two-seconds`** ×1 |
+| `each` | 210221 | 7 | 1,000 | 72 | `c9cb3d4` | 101–148 | 0.99 | none |
+| `lossy` on packets | 210222 | 7 | 2,000 | 49 | `c9cb3d4` | 148–197 | 24.06 | **`two-seconds`** ×1 |
+| `mixed` | 77002 | 13 | 25,000 | 198 | `c9cb3d4` | 101–213 | 99.26 | **`two-seconds`** ×3 |
+| `narrow` on packets | 210223 | 7 | 2,000 | 214 | `c9cb3d4` | 197–179 | 90.10 | **`recovers`** ×1, **`two-seconds`** ×1 |
+| `long-outage` | 210224 | 7 | 2,000 | 75 | `c9cb3d4` | 179–178 | 12.60 | **`two-seconds`** ×1 |
+| `mixed --regions 180ms` | 3109 | 13 | 1,000 | 161 | `1d51caf` | 145–160 | 7.26 | **`two-seconds`** ×7 |
+| `upgrade` | 210302 | 5 | 2,000 | 60 | `1d51caf` | 174–186 | 2.19 | **`two-seconds`** ×1 |
+| `mixed` | 210104 | 13 | 25,000 | 72 | `258ea73` | 157–195 | 39.70 | **`two-seconds`** ×2 |
+
+Seeds under 100,000 had broken the bound on earlier code. The other such seeds, and the plans for separate machines, were not run for lack of time.
+
+### The machine, or the product
+
+We summed each run's time on a core and its time in the run queue, from the kernel's `schedstat`. The first run at 25,000/s came before that.
+
+| run | evidence | our reading |
+|---|---|---|
+| 210102, 77002, 210104, 5307 | With 13 voters, nodes and clients together got 3 to 9 cores, and 50 to 90 of their threads waited for one. Seed 210102 drained at 20,000 to 60,000 a second, and 77002 fell behind with no fault in force. | The machine. |
+| 210103, 3080, `blackout` | Each miss is the drain after an outage. In 210103 a leader was there in 0.2 s, and the run got 2 to 7 cores while 20 to 60 threads waited. | The machine. |
+| 73302 | The driver, which carries every link, stalled for up to 0.57 s, and followers gave up a sound leader. One miss of 2.24 s came while the leader lost packets and three voters were deaf, with no election. | The machine, though that one miss is not explained. |
+| `lossy` | It got 1 to 2 cores, and a bare echo's p99 was 0.95 s. | The machine. |
+| `narrow` | At 10 Mbit/s it saved 500 to 1,500 writes a second for a minute, on under 3 cores, and drained once it had 5. The joiner then had a long ledger to fetch through that pipe, and missed its 90 s. | Not separated. The pacing of narrow links was rebuilt just after. |
+| 3109 | Most of a backlog of 9,000 went in 2 s. The last 2,000 took 5 s more, which fits the busiest client sitting at its least window. That cannot grow while every write takes 0.5 s. | The machine, made worse by the SDK. Inferred, not traced. |
+| `long-outage` | The first receipts came after 1.2 s. 1,791 new writes then waited up to 12.6 s, which was the whole drain. A write that misses its 2 s seems to fall behind all of the backlog. | The same. |
+| 210102, one election | A cut took 1.7 s to bring a new leader. Two voters that were far behind gave the old one up only when their links timed out, a second after the others. Queued entries seem to count as hearing the leader. | The same, in consensus. |
+
+### An upgrade under load
+
+Five voters of release 0.1.0 were restarted in turn as the new build, under `watch`, and then killed in turn.
+
+The first run found that a folder whose node had been stopped under load passed for a moved one, so writes stopped for 11 s, until every voter was upgraded. `e1f9bda` had just fixed that.
+Its other failures came from how we set it up. The back offices' feeds used the new SDK before the nodes were upgraded, against the changelog's order. And the checker's books know only version 2
+of the rules, while that ledger ran version 1. The examples in the report fit that, but we did not go through all 1,204 complaints.
+
+The second run had no back offices, and every check of safety held. Its one wait of 2.19 s is the documented pause, while the node that makes the majority restarts and migrates.
+
+### In the simulator
+
+No rule of safety broke.
+
+| test | seeds | from | commit | slowest write, s | failed |
+|---|---|---|---|---|---|
+| `TestSeeds` | 2,000 | 21000001 | `8a648cf` | 0.73 | none |
+| `TestInRegions` | 2,000 | 21000001 | `8a648cf` | 1.02 | none |
+| `TestHarsher` | 2,000 | 21000001 | `8a648cf` | 1.18 | none |
+| `TestWithRottingLogs` | 2,000 | 21000001 | `8a648cf` | 0.69 | none |
+| `TestUnprovenDisks` | 2,000 | 21000001 | `8a648cf` | 1.01 | none |
+| `TestRandomCuts` | 2,000 | 21000001 | `8a648cf` | 1.67 | none |
+| `TestCrashInTransition` | 2,000 | 21000001 | `8a648cf` | 1.07 | none |
+| `TestRandomResets` | 2,000 | 21000001 | `8a648cf` | 1.33 | none |
+| `TestRandomDelays` | 2,000 | 21000001 | `53f4cc1` | 2.51 | **see below** |
+| `TestFailoverBetweenRegions` | 3,000 | 21000001 | `53f4cc1` | not kept | none |
+| `TestInRegions` | 3,000 | 22000001 | `88926a8` | 1.75 | none |
+| `TestSeeds` | 1,500 | 22000001 | `88926a8` | 0.72 | none |
+| `TestRandomCuts` | 4,000 | 23000001 | `722eb37` | 1.49 | none |
+| `TestCrashInTransition` | 4,000 | 23000001 | `722eb37` | 1.15 | none |
+
+`TestFailoverBetweenRegions` plays one seed in 15, for each of its cases. One more search, of `TestInRegions` from 22000001 on `53f4cc1`, was stopped early, and had **failed on seed 22000444**.
+
+**Commit stopped for good, with a majority up** (22000444). Regions are worked out anew from pings. After a partition a relay no longer counted to its neighbour's region, and then it died. The leader saw that at every
+heartbeat, and stepped back for the followers *in the relay's region*, which no longer held the one that waited. Commit needed that one. The leader now looks at every follower. `TestRegionOutlastsARelayThatHasLeftIt` fails without that.
+
+**Late entries spoiled an election** (21001154 and 21001214 of `TestRandomDelays`, 2.07 and 2.51 s). The leader's whole region turned slow, and the other four voters agreed on a candidate in their pre-votes. Then the old leader's
+entries reached two of them, 15 ms before the request for their votes, which they refused for their longer logs. A node of the slow region won the next term. Release 0.1.0 missed on about one seed in 500 of this test.
+
+| tried | on the seeds from 21000001 |
+|---|---|
+| as it was | 2 of 2,000 late; p90 0.98 s, p99.9 1.71 s, worst 2.51 s |
+| Drop the lost leader's entries for a turn from the first pre-vote that is granted. | Both seeds still failed: that first one had gone to another candidate, 0.2 s earlier. |
+| The same, from each pre-vote. | Both held, but **20 of the first 567 were late**. A leader that limps on needs a slow round trip to send the entries again. |
+| Keep the entries aside for that turn. | None of 2,000 late; p90 1.06 s, p99.9 1.34 s, worst 1.35 s. We kept this. |
+
+### Promises that had no check
+
+Nothing on real nodes under load tried passing the lead, or a jump of all clocks, and no check noticed ledger time running ahead. "No copy may be saved" was drawn only a few times in `stranded`, though it now rests on
+the entry node too. So there are three more scenarios, and the check `time-not-ahead`. We planted a bug for two of them, and ran one round of each with 5 voters.
+
+| planted | first try | second try |
+|---|---|---|
+| An entry node says "not saved" of a batch whose copy had no verdict. | **Not caught.** The SDK moved to other nodes, left its copies unanswered, and so never took a node's word. | With the clients held to one follower: `refused-absent`, once. |
+| Nodes believe any jump of their clocks. | Only `two-seconds`, since the leader's wait after a gap of a day is a second guard. | With both guards removed: `time-not-ahead`. |
+
+The run of `impatient` with seed 210211 is of the first form.
+
+### A paused node that ended
+
+Once, in the short form of `retire`, a paused node was gone when it should have resumed, with nothing in its log. It did not recur in the 63 pauses here, and **we did not find the cause.** The kernel had killed nothing for memory.
+A panic or a SIGTERM would have left a line in the log, and a hang-up of the process group would have ended the other nodes too. That leaves a SIGKILL from outside. Process ids on that machine were used again about every two minutes,
+so a stale one is our guess. The suite now names the signal.
+
 ## Five checks on separate machines
 
 The same plans ran on five sets of machines. A fixed loop took about 0.3 s on a fast one. Waits are in seconds, for each run's three blackouts.
