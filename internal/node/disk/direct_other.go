@@ -5,3 +5,5 @@ package disk
 import "os"
 
 func openDirect(uintptr) *os.File { return nil }
+
+func surelyAt(string, uintptr) bool { return false }

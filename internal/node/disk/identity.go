@@ -14,6 +14,9 @@ var ErrRemoved = errors.New("it was removed or replaced while in use")
 
 // StillAt returns ErrRemoved if a path no longer leads to a file that was opened there.
 func StillAt(fs vfs.FS, path string, file vfs.File) error {
+	if NativeFiles(fs) && surelyAt(path, file.Fd()) {
+		return nil
+	}
 	named, err := fs.Stat(path)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return &os.PathError{Op: "using", Path: path, Err: ErrRemoved}
