@@ -46,5 +46,6 @@ func (n *node) tuneRuntime() (ballast []byte) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapLimit)
 	}
+	slackenTimers()
 	return make([]byte, ballastBytes)
 }
