@@ -105,6 +105,7 @@ func (c *Core) heartbeat() {
 	for _, p := range l.followers {
 		c.checkPace(p)
 	}
+	c.chooseSpares()
 	c.compareClocks()
 	c.beginTransition()
 	c.reconsiderLead()

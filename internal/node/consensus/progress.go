@@ -49,6 +49,11 @@ type progress struct {
 	sentAt      time.Duration
 	certified   uint64 // the size of the last certificate sent
 	awaited     uint64 // its clients wait for a certificate of at least this size
+	awaitedAt   time.Duration
+	untoldAt    time.Duration // since when it has not been sent the newest certificate; 0 if it has
+
+	spare bool          // see chooseSpares
+	took  time.Duration // from sending it an append until it has synced that, as a moving mean
 
 	beatDue, probeDue bool
 	mendedAt          time.Duration // when a heartbeat last made up for what may have been lost
@@ -136,7 +141,7 @@ const paceSlack = 4
 
 func (c *Core) checkPace(p *progress) {
 	slack := paceSlack*c.timing.Heartbeat + p.link.roundTrip
-	starved := p.next < c.commit && c.clock.since(p.sentAt) > slack || p.fetching || p.failedLoads > 0
+	starved := p.next < c.commit && !p.spare && c.clock.since(p.sentAt) > slack || p.fetching || p.failedLoads > 0
 	if !c.up(p) || starved || len(p.window) > 0 && c.clock.since(p.window[0].sentAt) > slack {
 		p.behindAt = c.clock.now
 	}

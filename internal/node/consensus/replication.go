@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -14,6 +13,7 @@ const manyEntries = 1024
 // replicate sends the followers what they lack, as far as their windows allow, without waiting for acks.
 func (r *replicator) replicate(now head) {
 	r.head = now
+	r.watchSpares()
 	for _, step := range [...]func(*replicator, *progress){(*replicator).watchRelay, (*replicator).feed, (*replicator).sendCertificate, (*replicator).sendBeat} {
 		for _, p := range r.followers {
 			if !p.retired || !p.gone && p.link.up {
@@ -27,8 +27,13 @@ func (r *replicator) feed(p *progress) {
 	// Entries go out with their root entry, so that one message and one sync make them signable.
 	// Only voters see entries that may yet be dropped.
 	end := r.commit
-	if p.voter {
+	if p.untoldAt == 0 && r.certificateFor(p, end) != nil {
+		p.untoldAt = r.clock.now
+	}
+	if p.voter && !p.spare {
 		end = r.voterEnd
+	} else if p.spare && end < p.next+manyEntries && r.certificateLingers(p) {
+		return
 	}
 	for p.next < end && p.link.up && !p.fetching && !p.laneFull() && p.windowBytes < r.windowFor(p) && r.clock.due(p.pausedUntil) && !r.gathersFor(p, end) {
 		last := r.hindmost(p)
@@ -85,15 +90,16 @@ func (r *replicator) sendBeat(p *progress) {
 		Lacking: p.failedLoads >= lackingAfter, Vouched: !p.confirmed && p.nonceEnd > 0 && p.nonceEnd <= r.commit,
 	}
 	if p.sentRound, p.beatDue = m.Round, false; m.Certificate != nil {
-		p.certified = m.Certificate.Size
+		p.certified, p.untoldAt = m.Certificate.Size, 0
 	}
 	r.host.send(p.name, m)
 }
 
-// certificateLingers tells whether a certificate should wait a moment for an append to ride on. It does only where all nodes
-// are near, so that clients use the leader, and while nobody is known to wait at that follower.
+// certificateLingers tells whether a certificate should wait, so that a later one saves the follower checking it. It
+// does only where all nodes are near, so that clients use the leader, and while nobody is known to wait at that follower.
 func (r *replicator) certificateLingers(p *progress) bool {
-	return len(r.regions) == 0 && p.link.roundTrip < leastFarTrip && p.awaited <= p.certified && !r.clock.due(p.sentAt+r.linger)
+	return len(r.regions) == 0 && p.link.roundTrip < leastFarTrip && p.awaited <= p.certified &&
+		(p.untoldAt == 0 || !r.clock.due(p.untoldAt+r.linger))
 }
 
 // gathersFor tells whether a follower is so late that its entries had better wait, and go together. It
@@ -119,7 +125,11 @@ func (l Limits) messageBytes(inFlight int) int {
 // sendRecent sends entries from memory, unless the follower is too far behind for that: it would
 // get no certificate that it can use.
 func (r *replicator) sendRecent(p *progress, end uint64) bool {
-	entries, ok := r.log.Recent(p.next, end, r.limits.messageBytes(p.windowBytes))
+	limit := r.limits.messageBytes(p.windowBytes)
+	if p.spare { // only the last entry has a certificate
+		limit = r.limits.MessageBytes
+	}
+	entries, ok := r.log.Recent(p.next, end, limit)
 	after := p.next + uint64(len(entries))
 	if !ok || after < r.commit {
 		return false
@@ -147,7 +157,9 @@ func (r *replicator) sendEntries(p *progress, loaded Loaded) {
 	for _, q := range party {
 		q.next, q.nextTree, q.failedLoads, q.sentAt = sent.end, sent.tree, 0, sent.sentAt
 		q.window, q.windowBytes, q.spent = append(q.window, sent), q.windowBytes+sent.bytes, q.spent+sent.bytes
-		m.Certificate = cmp.Or(r.certificateFor(q, sent.end), m.Certificate)
+		if c := r.certificateFor(q, sent.end); c != nil && (c.Size > m.Size || !r.certificateLingers(q)) {
+			m.Certificate = c
+		}
 	}
 	r.sendAppend(party, m)
 }
@@ -175,7 +187,7 @@ func (r *replicator) sendAppend(party []*progress, m *Message) {
 	m.Kind, m.Number, m.Epoch, m.Round, m.Commit = KindAppend, r.appends, r.epoch, r.round, r.commit
 	r.sendTogether(party, m, func(p, via *progress) {
 		if m.Certificate != nil && m.Certificate == r.certificate {
-			p.certified = m.Certificate.Size
+			p.certified, p.untoldAt = m.Certificate.Size, 0
 		}
 		if len(m.Entries) > 0 {
 			p.carrier = via

@@ -18,6 +18,7 @@ type replicator struct {
 	term    uint64
 	beganAt time.Duration
 	head
+	sparing
 
 	followers []*progress // in the directory's order, so that a seed replays exactly
 	byName    map[string]*progress
@@ -35,7 +36,8 @@ type head struct {
 	voterEnd    uint64 // the end of its last root entry
 	commit      uint64
 	certificate *entry.Certificate
-	linger      time.Duration // how long a certificate may wait for entries to travel with
+	linger      time.Duration // newsWait, or 0 while the lead is being passed
+	patience    time.Duration // how long commit may stand still before the spares are fed too
 }
 
 // host is all that a replicator asks of the core.
@@ -55,7 +57,7 @@ func (c *Core) newReplicator() replicator {
 func (c *Core) head() head {
 	h := head{voterEnd: c.leading.sealed, commit: c.commit, certificate: c.certificate}
 	if c.leading.passing == nil {
-		h.linger = 2 * c.rootInterval()
+		h.linger, h.patience = newsWait, stallRounds*c.rootInterval()+c.reach
 	}
 	return h
 }
@@ -75,7 +77,7 @@ func (c *Core) Awaits(name string) {
 		return
 	}
 	if p := c.leading.byName[name]; p != nil {
-		p.awaited = c.log.Size()
+		c.leading.await(p, c.log.Size())
 	}
 }
 

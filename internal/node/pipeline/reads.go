@@ -20,19 +20,27 @@ type round struct {
 // Barrier waits until the committed state reflects every write that was saved before the call. It
 // returns false if no leader and majority confirm that in time.
 func (p *Pipeline) Barrier() bool {
-	r := p.round.Load()
-	for ; r == nil; r = p.round.Load() {
-		r = &round{done: make(chan struct{})}
-		if p.round.CompareAndSwap(nil, r) {
-			p.do(p.beginRound)
-			break
-		}
-	}
+	r := p.joinRound()
 	select {
 	case <-r.done:
 		return r.confirmed
 	case <-p.stopped:
 		return false
+	}
+}
+
+// Hurry tells the leader that someone waits here, so that it holds back no news of a commit.
+func (p *Pipeline) Hurry() { p.joinRound() }
+
+func (p *Pipeline) joinRound() *round {
+	for {
+		if r := p.round.Load(); r != nil {
+			return r
+		}
+		if r := (&round{done: make(chan struct{})}); p.round.CompareAndSwap(nil, r) {
+			p.do(p.beginRound)
+			return r
+		}
 	}
 }
 

@@ -18,6 +18,9 @@ func (s *Server) catchUp(minSize uint64) (*pipeline.Committed, error) {
 	if err := s.confirmed(); err != nil {
 		return nil, err
 	}
+	if s.Pipeline.Committed().Size < minSize {
+		s.Pipeline.Hurry()
+	}
 	if committed := s.Pipeline.AwaitCommit(minSize, sessionWait); committed != nil {
 		return committed, nil
 	}

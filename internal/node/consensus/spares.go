@@ -1,0 +1,100 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+)
+
+// Where all nodes are near, commit needs only the quickest few. The other voters are spares: they get entries once those
+// are committed, many rounds' worth in a message. So a spare checks no member's signature, signs nothing and seldom
+// syncs, which saves a third of its work and leaves the network and any shared disk to the others. See journal/round.md.
+
+const (
+	// newsWait is how long a near follower at which nobody waits may go without news of a commit.
+	newsWait = 8 * time.Millisecond
+	// stallRounds is for how many root intervals commit may stand still before the spares are fed too.
+	stallRounds = 3
+)
+
+// sparing is what a replicator keeps for that.
+type sparing struct {
+	prompt    int           // how many followers must be fed at once, or 0 if there are no spares
+	moved     uint64        // the commit point when it last looked
+	stalledAt time.Duration // when it was last found to have waited too long
+	movedAt   time.Duration // since when commit has waited there; 0 if nothing is uncommitted
+}
+
+// chooseSpares runs at each heartbeat. It keeps one more follower prompt than commit needs, so that one failure
+// costs nothing. They are the first in the order of campaigns, since a spare's log would lose an election.
+func (c *Core) chooseSpares() {
+	l := c.leading
+	l.spareNone()
+	var fit []*progress
+	var took []time.Duration
+	for _, p := range l.followers {
+		if p.voter && p.link.roundTrip >= leastFarTrip {
+			return
+		}
+		if p.voter && p.confirmed && p.refusal == NotRefused && c.keepsPace(p) {
+			fit, took = append(fit, p), append(took, l.syncTime(p))
+		}
+	}
+	prompt := l.roster.Current.Majority() // the leader signs too
+	if len(fit) <= prompt || l.roster.Next != nil || c.clock.since(l.stalledAt) < paceSlack*c.timing.Heartbeat {
+		return
+	}
+	slices.Sort(took)
+	slow := 2*took[prompt-1] + c.timing.RootInterval
+	l.prompt = prompt
+	for _, p := range fit {
+		if prompt > 0 && l.syncTime(p) <= slow {
+			prompt--
+		} else {
+			p.spare = p.awaited == 0 || c.clock.since(p.awaitedAt) > 2*c.timing.ElectionTimeout
+		}
+	}
+}
+
+// syncTime is how long a follower has lately taken to sync what it is sent.
+func (r *replicator) syncTime(p *progress) time.Duration {
+	if len(p.window) == 0 {
+		return p.took
+	}
+	return max(p.took, r.clock.since(p.window[0].sentAt))
+}
+
+func (r *replicator) spareNone() {
+	r.prompt = 0
+	for _, p := range r.followers {
+		p.spare = false
+	}
+}
+
+// watchSpares feeds everyone once a link is lost, the lead is being passed, or commit has stood still.
+func (r *replicator) watchSpares() {
+	if r.commit >= r.voterEnd {
+		r.movedAt = 0
+	} else if r.movedAt == 0 || r.moved != r.commit {
+		r.moved, r.movedAt = r.commit, r.clock.now
+	}
+	if r.movedAt > 0 && r.clock.since(r.movedAt) >= r.patience {
+		r.stalledAt = r.clock.now
+	}
+	if r.prompt == 0 {
+		return
+	}
+	linked := 0
+	for _, p := range r.followers {
+		if p.voter && !p.spare && p.link.up {
+			linked++
+		}
+	}
+	if linked < r.prompt || r.linger == 0 || r.movedAt > 0 && r.clock.due(r.movedAt+r.patience) {
+		r.spareNone()
+	}
+}
+
+// await notes that a follower's clients wait for a certificate of at least that size.
+func (r *replicator) await(p *progress, size uint64) {
+	p.awaited, p.awaitedAt, p.spare = max(p.awaited, size), r.clock.now, false
+}
