@@ -26,6 +26,9 @@ const (
 	maxUnapplied = 512
 	// Each member may have this much uncommitted.
 	ownShare = 1536
+	// One that has twice as much as all others together may have only this, while they have anything. A flood
+	// would otherwise take every core of every node, and their writes would queue at each stage.
+	floodShare = 256
 	// Beyond that, all together may have what fills the round trip to a majority at the most that a leader
 	// can do, and what the rest of a commit's time takes at the peak rate. So neither distance nor a slow
 	// disk holds anyone back, while a flood, which only makes commits queue, does.
@@ -182,12 +185,19 @@ func (q *Queue[T]) next(now time.Duration) (best *line[T]) {
 		if q.overdue(l.waiting.first, now) {
 			return l
 		}
-		room := !q.narrow && q.takenWeight < maxTaken && (l.taken < ownShare || float64(q.takenWeight) < shared)
+		room := !q.narrow && q.takenWeight < maxTaken && (l.taken < q.shareOf(l) || float64(q.takenWeight) < shared)
 		if room && l.unapplied.Load() < maxUnapplied && (best == nil || l.taken < best.taken) {
 			best = l
 		}
 	}
 	return best
+}
+
+func (q *Queue[T]) shareOf(l *line[T]) int {
+	if others := q.takenWeight - l.taken; others > 0 {
+		return min(max(floodShare, 2*others), ownShare)
+	}
+	return ownShare
 }
 
 func (q *Queue[T]) overdue(t *Ticket[T], now time.Duration) bool {

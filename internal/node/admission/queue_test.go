@@ -51,7 +51,13 @@ func TestAFloodGetsItsShareAndHoldsUpNobody(t *testing.T) {
 	if !l.Offer("quiet", 1, "quiet") || l.drain()["quiet"] != 1 {
 		t.Fatal("the quiet member waits")
 	}
-	if l.Moved(1, 640, 0); l.drain()["flooder"] != 640 {
+	if l.Moved(1, ownShare-64, 0); l.drain()["flooder"] != floodShare-64 {
+		t.Fatal("beside the quiet member's write, the flooder does not get exactly its smaller share")
+	}
+	if l.Moved(1, ownShare+1, 0); l.drain()["flooder"] != ownShare-(floodShare-64) {
+		t.Fatal("alone again, the flooder does not get its whole share")
+	}
+	if l.Moved(1, ownShare+1+640, 0); l.drain()["flooder"] != 640 {
 		t.Fatal("a commit does not make as much room")
 	}
 }
@@ -64,6 +70,12 @@ func TestTheMemberWithTheLeastTakenGoesFirst(t *testing.T) {
 	if tickets, _ := l.take(1); tickets[0].Batch != "quiet" {
 		t.Fatalf("it takes from %s", tickets[0].Batch)
 	}
+}
+
+func TestAMemberWaitsWhileMuchOfItsOwnIsUnapplied(t *testing.T) {
+	l := newLeader()
+	l.flood("flooder")
+	l.take(128)
 	if tickets, _ := l.take(1 << 20); len(tickets) != (maxUnapplied-128)/64 {
 		t.Fatalf("it takes %d more batches before any is applied", len(tickets))
 	}
