@@ -43,5 +43,5 @@ greets both before and after another has answered there, which rests on no timeo
 
 A folder of 0.1.0 was taken for a copy if both a log and a base had changed after the counter. But a node that is stopped under load writes a
 last frame that needs no signature, may be zeroing a spare log, and then saves its bases. On real upgrades that hit 5 of 24 nodes stopped with SIGTERM, and none
-that were killed. It halted 1 of 3 upgrades in which only a majority came back, and paused 2 of 3 rolling ones until a fourth node of five was upgraded.
+that were killed. It halted 1 of 3 upgrades in which only a majority came back, and stalled all 3 rolling ones, since such a node did not count towards the new majority.
 Now a spare log does not count, and a log may change within a second of the counter if the bases follow it. A copy would have to come as soon, and in that order.
