@@ -53,7 +53,7 @@ func (c *Client) Checkpoint(ctx context.Context, node string) (*entry.Certificat
 			return nil, err
 		}
 	}
-	_, certificate, err := c.Consistency(ctx, node, 1, 0)
+	_, certificate, err := c.Consistency(ctx, node, 0, 0) // a proof from any real size could need entries that are lost
 	return certificate, err
 }
 

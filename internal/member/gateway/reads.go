@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 
 	"tidewater.example/tidewater/client"
@@ -114,6 +115,9 @@ type consistencyQuery struct {
 }
 
 func (c *call) consistency(in *consistencyQuery) (*receipt.Consistency, error) {
+	if in.Old == 0 {
+		return nil, refuse(http.StatusBadRequest, "invalid", "the old size must be from 1 to the new size")
+	}
 	path, err := audit.Through(c.Client).Consistency(c.ctx, in.Old, in.New)
 	return &receipt.Consistency{Old: in.Old, New: in.New, Path: path}, err
 }

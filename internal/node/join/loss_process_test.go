@@ -61,6 +61,7 @@ func TestARangeThatEveryNodeHasLostComesBackFromAnExport(t *testing.T) {
 			c.must(c.Up(c.context()))
 			c.write(1)
 			c.awaitLoss()
+			c.run(0, "", "anchor", "--as", c.Profile("auditor1"), "--out", filepath.Join(t.TempDir(), "anchor.json"))
 			c.run(0, "No node in reach holds entries 0 to ", "status", "--as", c.Profile("bank1"))
 			_, metrics := c.get("n2", "/metrics")
 			if status, body := c.get("n2", "/readyz"); status != http.StatusServiceUnavailable || !strings.Contains(body, "lacks entries 0 to") ||

@@ -72,8 +72,8 @@ func (s *Server) consistency(call *protocol.Consistency) (protocol.Body, error) 
 	switch {
 	case max(call.OldSize, newSize) > committed.Size:
 		return nil, protocol.Failf(protocol.CodeNotFound, "node %s has committed only %d entries", s.Name, committed.Size)
-	case call.OldSize == 0 || call.OldSize > newSize:
-		return nil, protocol.Failf(protocol.CodeInvalid, "the old size must be from 1 to the new size, %d", newSize)
+	case call.OldSize > newSize:
+		return nil, protocol.Failf(protocol.CodeInvalid, "the old size must be at most the new size, %d", newSize)
 	}
 	proof, err := merkle.ProveConsistency(s.Pipeline.Ledger, call.OldSize, newSize)
 	return protocol.JSON(protocol.ConsistencyReply{Proof: proof, Certificate: committed.Certificate}), err
