@@ -6,6 +6,7 @@
 //	genesis.json
 //	data/         the folder of a node that was a voter before and after a change of nodes, and was then killed
 //	export/       the same ledger as tiles
+//	export-with-gap/   from 0.2.0 on: a later export, after the loss of the first entries
 //	receipts/     from both sides of that change
 //	anchor.json   a checkpoint of the second set
 //	bill.json     the document of receipts/issue.json

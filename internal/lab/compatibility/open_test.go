@@ -44,6 +44,9 @@ func TestEveryStoredLedgerOpensWhole(t *testing.T) {
 			s.genesis = must(governance.ReadGenesis(s.path("genesis.json")))
 			s.export = must(audit.Open(s.path("export"), s.genesis.ID()))
 			t.Run("export", s.auditExport)
+			if filepath.Base(path) != "0.1.0.tar.gz" {
+				t.Run("export with a gap", s.auditExportWithGap)
+			}
 			t.Run("receipts", s.verifyReceipts)
 			t.Run("data", s.openData)
 		})
@@ -58,6 +61,14 @@ func (s stored) auditExport(t *testing.T) {
 	check(t, err)
 	if !reflect.DeepEqual(*now, then) || now.Transitions == 0 {
 		t.Errorf("the audit reports %+v, and once reported %+v", *now, then)
+	}
+}
+
+func (s stored) auditExportWithGap(t *testing.T) {
+	export := must(audit.Open(s.path("export-with-gap"), s.genesis.ID()))
+	report := must(export.Audit(t.Context(), s.genesis, audit.Options{Anchor: s.export.Anchor, Scratch: t.TempDir(), Progress: func(_, _ uint64) {}}))
+	if r := report.Remainder; r == nil || len(r.Gaps) != 1 || r.Gaps[0] != (governance.Span{End: 32}) {
+		t.Errorf("the audit reports %+v", r)
 	}
 }
 
