@@ -30,7 +30,6 @@ type progress struct {
 	reach                 time.Duration
 	acceptedAt            time.Duration // when it began to refuse, or was last heard if it does not
 	heardAt, countedAt    time.Duration
-	storedAt              time.Duration // when it last said that it had synced an append
 
 	// Its start, while that is unconfirmed.
 	nonce      entry.Nonce

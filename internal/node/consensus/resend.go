@@ -25,7 +25,7 @@ func (r *replicator) acknowledged(p *progress, m *Message) {
 		p.windowBytes -= p.window[0].bytes
 		p.carried = min(p.carried+p.window[0].bytes, r.limits.WindowBytes)
 		p.took += (r.clock.since(p.window[0].sentAt) - p.took) / 8
-		p.window, p.storedAt = p.window[1:], r.clock.now
+		p.window = p.window[1:]
 	}
 }
 
