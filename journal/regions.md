@@ -44,3 +44,12 @@ All with real packets and 7 voters, on a busy machine.
 
 In the first `go-betweens` run a paused node also ended by a signal, with nothing in its log. That was at the moment when the shell that had started
 the run in the background ended. A run in a session of its own did not show it, but the cause is not proven.
+
+Run again on 2267322, at a load average of 180 to 220 on 32 cores, four scenarios still broke `two-seconds`, and nothing else. `go-betweens` and `own-node` had held since the client's fixes.
+
+| scenario | late writes | worst wait |
+|---|---|---|
+| `long-outage`, 1,000/s | 105 | 3.34 s |
+| `narrow`, 500/s, which now costs no election | 67 | 2.34 s |
+| `each`, 200/s, during `reset`; its `loss` had once stalled commit for 7 s | 1 | 2.08 s |
+| `blackout`, 500/s | 21 | 2.02 s |
