@@ -470,8 +470,8 @@ The hard seeds took 1.74 s (1200489 of `TestRandomCuts`), 0.57 s (7015202 of `Te
 
 ## The first check of the new write path
 
-This followed the rebuilding of the write path, elections, links, relays and the store. It had 34 runs on real processes, each made once: 41 minutes, 13.2 million receipts,
-235 terms and 61 changes of nodes. **No saved write was lost and no history forked. The simulator found one hang and one slow election. 13 runs broke the 2 s bound.**
+This followed the rebuilding of the write path, elections, links, relays and the store. It had 39 runs on real processes, each made once: 48 minutes, 18.4 million receipts,
+269 terms and 73 changes of nodes. **No saved write was lost and no history forked. The simulator found one hang and one slow election. 16 runs broke the 2 s bound.**
 
 The one machine had 32 virtual cores, and other work kept its load average between 44 and 250. **So these runs say little about the bound,** and nothing about it at 25,000/s.
 Waits are the worst with the majorities up. The load is that at a run's start and end. "New" is `8a648cf` with the new scenarios.
@@ -512,6 +512,11 @@ Waits are the worst with the majorities up. The load is that at a run's start an
 | `mixed --regions 180ms` | 3109 | 13 | 1,000 | 161 | `1d51caf` | 145–160 | 7.26 | **`two-seconds`** ×7 |
 | `upgrade` | 210302 | 5 | 2,000 | 60 | `1d51caf` | 174–186 | 2.19 | **`two-seconds`** ×1 |
 | `mixed` | 210104 | 13 | 25,000 | 72 | `258ea73` | 157–195 | 39.70 | **`two-seconds`** ×2 |
+| `mixed --office --regions 80ms` | 210105 | 7 | 1,000 | 135 | `fdeaddf` | 143–206 | 6.01 | **`two-seconds`** ×2 |
+| `mixed` | 5307 | 7 | 25,000 | 103 | `6095049` | 190–108 | 13.91 | **`two-seconds`** ×2 |
+| `impatient` | 210225 | 7 | 500 | 40 | `ec089a1` | 111–97 | 0.63 | none |
+| `mixed --regions 80ms` | 210106 | 7 | 1,000 | 91 | `ec089a1` | 95–75 | 1.57 | none |
+| `mixed` | 210107 | 7 | 25,000 | 87 | `ec089a1` | 75–72 | 2.55 | **`two-seconds`** ×1 |
 
 Seeds under 100,000 had broken the bound on earlier code. The other such seeds, and the plans for separate machines, were not run for lack of time.
 
@@ -528,7 +533,11 @@ We summed each run's time on a core and its time in the run queue, from the kern
 | `narrow` | At 10 Mbit/s it saved 500 to 1,500 writes a second for a minute, on under 3 cores, and drained once it had 5. The joiner then had a long ledger to fetch through that pipe, and missed its 90 s. | Not separated. The pacing of narrow links was rebuilt just after. |
 | 3109 | Most of a backlog of 9,000 went in 2 s. The last 2,000 took 5 s more, which fits the busiest client sitting at its least window. That cannot grow while every write takes 0.5 s. | The machine, made worse by the SDK. Inferred, not traced. |
 | `long-outage` | The first receipts came after 1.2 s. 1,791 new writes then waited up to 12.6 s, which was the whole drain. A write that misses its 2 s seems to fall behind all of the backlog. | The same. |
+| 210105 | For 5.4 s the leader and one more voter had slow links, and a third was cut from the other four. The leader neither passed the lead nor resigned, and changed between two relays that could not reach each other. Writes waited 6.0 s. Its other miss was a drain, on 2 cores. | **Not explained, and it may be the product.** |
+| 210107 | The leader's links lost packets for 6.9 s, and it kept the lead while commit fell behind. Writes waited 2.55 s, and the backlog went as the loss ended. The run got 7 to 10 cores, with 6 to 19 threads waiting. | **Probably the product:** a leader that still commits on a lossy link does not give way. 73302's miss may be the same. |
 | 210102, one election | A cut took 1.7 s to bring a new leader. Two voters that were far behind gave the old one up only when their links timed out, a second after the others. Queued entries seem to count as hearing the leader. | The same, in consensus. |
+
+With `--regions`, only 0.3 to 31% of the receipts from a distant leader came within 1.5 round trips in the runs that we read, under faults and this load. So the one round trip is not confirmed here.
 
 ### An upgrade under load
 
@@ -560,6 +569,13 @@ No rule of safety broke.
 | `TestSeeds` | 1,500 | 22000001 | `88926a8` | 0.72 | none |
 | `TestRandomCuts` | 4,000 | 23000001 | `722eb37` | 1.49 | none |
 | `TestCrashInTransition` | 4,000 | 23000001 | `722eb37` | 1.15 | none |
+| `TestInRegions` | 3,000 | 23000001 | `722eb37` | 1.30 | none |
+| `TestHarsher` | 2,000 | 23000001 | `722eb37` | 1.07 | none |
+| `TestRandomResets` | 1,000 | 23000001 | `722eb37` | 1.35 | none |
+| `TestRandomDelays` | 1,000 | 24000001 | `ec089a1` | 1.44 | none |
+| `TestInRegions` | 2,000 | 24000001 | `ec089a1` | 1.30 | none |
+| `TestSeeds` | 2,000 | 24000001 | `ec089a1` | 0.83 | none |
+| `TestRandomCuts` | 2,000 | 24000001 | `ec089a1` | 1.64 | none |
 
 `TestFailoverBetweenRegions` plays one seed in 15, for each of its cases. One more search, of `TestInRegions` from 22000001 on `53f4cc1`, was stopped early, and had **failed on seed 22000444**.
 
@@ -576,6 +592,9 @@ entries reached two of them, 15 ms before the request for their votes, which the
 | The same, from each pre-vote. | Both held, but **20 of the first 567 were late**. A leader that limps on needs a slow round trip to send the entries again. |
 | Keep the entries aside for that turn. | None of 2,000 late; p90 1.06 s, p99.9 1.34 s, worst 1.35 s. We kept this. |
 
+With both fixes the simulator's own tests passed, and so did the seeds from 24000001 and 23 of the 24 short forms of the suite. **`rot` failed, since it flipped no bit:** its one round aims at an entry, and does nothing if that is not archived yet.
+It should wait for that. We left the test as it is, and did not run it again.
+
 ### Promises that had no check
 
 Nothing on real nodes under load tried passing the lead, or a jump of all clocks, and no check noticed ledger time running ahead. "No copy may be saved" was drawn only a few times in `stranded`, though it now rests on
@@ -590,7 +609,7 @@ The run of `impatient` with seed 210211 is of the first form.
 
 ### A paused node that ended
 
-Once, in the short form of `retire`, a paused node was gone when it should have resumed, with nothing in its log. It did not recur in the 63 pauses here, and **we did not find the cause.** The kernel had killed nothing for memory.
+Once, in the short form of `retire`, a paused node was gone when it should have resumed, with nothing in its log. It did not recur in the 83 pauses here, and **we did not find the cause.** The kernel had killed nothing for memory.
 A panic or a SIGTERM would have left a line in the log, and a hang-up of the process group would have ended the other nodes too. That leaves a SIGKILL from outside. Process ids on that machine were used again about every two minutes,
 so a stale one is our guess. The suite now names the signal.
 
