@@ -1,9 +1,11 @@
 package store
 
 import (
+	"context"
 	"sync/atomic"
 	"unsafe"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 )
 
@@ -12,6 +14,10 @@ const (
 	queueDepth = 128
 	maxQueues  = 32
 )
+
+// inFlight bounds the reads of all queues together. More would make no disk faster, and a sync of the ledger would wait
+// behind them all: a node that replays or catches up has thousands to make at once.
+var inFlight = semaphore.NewWeighted(2 * queueDepth)
 
 // control is the kernel's struct iocb, on a little-endian machine. Its operation, 0, is a read.
 type control struct {
@@ -66,6 +72,9 @@ func takeQueue() *queue {
 
 // readAsynchronously marks the reads that succeed. None is under way when it returns.
 func readAsynchronously(requests []request) {
+	most := int64(min(len(requests), queueDepth))
+	_ = inFlight.Acquire(context.Background(), most) // only a context's end fails it
+	defer inFlight.Release(most)
 	q := takeQueue()
 	if q == nil {
 		return
