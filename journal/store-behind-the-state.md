@@ -85,6 +85,7 @@ A link whose queue is shorter than the allowance shows loss and no delay, and th
 Index rows in the state would give exact positions, but would add a row or two to every write, and a joiner or a migrated node would have to replay the history to get them. One bit for each member and
 block of 256 entries costs nothing on the write path, takes 1 MB a member for 2 billion entries, and may be lost at any time. On 4.2 million entries a member with no entries
 took 0.06 s in place of 3.6. The gain ends where a member has more than one entry in 256: its feed then reads every block, at most 256 entries for each of its own.
+Exact lists have since replaced the bits: see [an-old-ledger.md](an-old-ledger.md).
 
 ## An audit that resumes
 
