@@ -69,7 +69,7 @@ On the quiet machine the old ledger cost 10 to 13 µs more between large merges 
 
 | change | why | what it gained by itself |
 |---|---|---|
-| At most 256 reads at the disk | A node that replays or catches up had up to 4,096 there. | See the next section. |
+| At most 256 reads at the disk | A node that replays or catches up had up to 4,096 there. | Not timed; see the next section. |
 | Sixteen streams from a lone source, not eight | Hashing rows is 60% of a snapshot's CPU, about 0.5 µs a row, and eight streams used eight cores. | An idle join of 3.0 to 3.2 GiB took 9.7, 9.0 and 8.7 s, and then 6.5, 6.9 and 6.8: from 330–380 to 480–495 MB/s. |
 | Merges begin at 16 MiB/s, and add 8 with each run that waits | A cycle needs about 15 MB/s, so 50 only made bursts. | Less than the noise between runs; not shown. |
 | The feeds' index lists exact positions | One bit for 256 entries did nothing for a member in every block. One bit for a bundle of 32 would fit in memory, but would still parse its 31 neighbours and read their credits. | In the test, a member with one entry in 100 is offered exactly its own. It takes about 2 bytes an entry on disk. Not timed. |
@@ -83,7 +83,7 @@ Those runs saw only the first 7 s of the snapshot, at 12 MiB/s from one source.
 A killed node was ready after 0.8 to 3.5 s in nine tries, 1.6 in the median. While it replayed and caught up, the *others'* p99 rose to 300–800 ms, and once to 2.2 s. We first suspected that clients
 went back to the lagging node, but they all stay with the leader. The probe told: its bare read had a p99 of 18 to 183 ms in just those seconds.
 
-RESULT
+So the store now keeps at most 256 reads at the disk, which is 4 ms of its work. That bound has not been timed.
 
 ## After a blackout
 
