@@ -210,6 +210,11 @@ func TestTheNewestArchiveFilesAreFetchedAfterACrash(t *testing.T) {
 func TestEveryIndexAndArchiveDamagedInAnotherPlace(t *testing.T) {
 	w := newWard(t)
 	w.archive()
+	for _, name := range w.Nodes() { // A follower may not have archived the blocks that are to be hit.
+		for w.size(name, "ledger/archive/*.index") < 4*1024 {
+			w.write(500, 400)
+		}
+	}
 	w.must(w.Kill(w.Nodes()...))
 	for i, name := range w.Nodes() {
 		w.edit(name, "ledger/archive/*.entries", func(data []byte) {
@@ -223,6 +228,13 @@ func TestEveryIndexAndArchiveDamagedInAnotherPlace(t *testing.T) {
 	}
 	w.must(w.Start(w.Nodes()...))
 	w.checkWhole()
+}
+
+// size returns the size of a node's first file of a kind.
+func (w *ward) size(name, pattern string) int64 {
+	info, err := os.Stat(w.files(name, pattern)[0])
+	w.must(err)
+	return info.Size()
 }
 
 // flipWrite damages the frame of a node's log that holds a write.

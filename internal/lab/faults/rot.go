@@ -78,6 +78,9 @@ func (d *damage) aim(share float64) {
 }
 
 func (d *damage) strike() {
+	if d.target != nil { // On a young ledger or a slow disk it may not be in the archive yet.
+		await(50*time.Millisecond, d.archived)
+	}
 	// Like one whose disk is restored, the node counts as down until it is confirmed.
 	defer d.begin(record.Fault{Kind: "rot", Nodes: []string{d.node}, Down: []string{d.node}})()
 	if d.halt != nil {
@@ -118,6 +121,12 @@ func (d *damage) files() (paths []string, contents [][]byte) {
 		}
 	}
 	return paths, contents
+}
+
+// archived tells whether the victim's archive has a sound copy of the target.
+func (d *damage) archived() bool {
+	_, contents := d.files()
+	return slices.ContainsFunc(contents, func(content []byte) bool { return bytes.Contains(content, d.target.Bytes) })
 }
 
 // flip does the harm, unless the node has no such file yet, or has not archived the target.
@@ -174,8 +183,7 @@ func (d *damage) unrepaired() error {
 			return fmt.Errorf("it does not serve position %d: %w", d.target.Position, err)
 		}
 		d.Page(d.node+", with a flipped bit,", d.author, d.target.Position, span)
-		_, contents := d.files()
-		if !slices.ContainsFunc(contents, func(content []byte) bool { return bytes.Contains(content, d.target.Bytes) }) {
+		if !d.archived() {
 			return fmt.Errorf("its archive has no sound copy of position %d", d.target.Position)
 		}
 	}

@@ -1,6 +1,7 @@
 package localnet_test
 
 import (
+	"slices"
 	"testing"
 
 	"tidewater.example/tidewater/client"
@@ -23,7 +24,14 @@ func TestSavedWriteIsNotCalledRefusedOnceItsKeyIsRevoked(t *testing.T) {
 	if _, err := c.Write(within(t), issue); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := c.Write(within(t), rotate); err != nil {
+	rotated, err := c.Write(within(t), rotate)
+	if err == nil {
+		// Any node takes writes, and one that has not heard of the change would rightly give the first receipt.
+		_, err = network.Await(within(t), func(status *client.Status) bool {
+			return !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Commit <= rotated.Position })
+		})
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
 	if _, err := c.Write(within(t), issue); client.ResultOf(err) != client.NotNow {
