@@ -54,8 +54,8 @@ func (c *Core) endorse(p *checkpoint, e endorsement) {
 	if p.Size > t.ripe && len(p.tally) >= p.roster.Current.Majority() && quorum(p.roster, p.endorsedBy) {
 		t.ripe = p.Size
 	}
-	if c.leading != nil && len(c.leading.regions) > 0 && !slices.Contains(t.grown, p) {
-		t.grown = append(t.grown, p)
+	if l := c.leading; l != nil && len(l.regions) > 0 && !slices.Contains(l.grown, p) {
+		l.grown = append(l.grown, p)
 	}
 }
 

@@ -27,6 +27,7 @@ type leadership struct {
 	sealedBytes uint64        // of all that had been appended by then
 	snapshot    bool          // the next root entry should be a snapshot point
 	snapshotAt  time.Duration // the earliest for the next
+	grown       []*checkpoint // those with signatures that it has yet to pass on
 
 	roundAt     time.Duration // when the last round for reads began
 	heartbeatAt time.Duration

@@ -48,9 +48,11 @@ func (r *replicator) resend(p *progress) {
 	r.restartBehind(p)
 }
 
+// restartAt never steps back before the genesis, which every node holds: an append at position 0 would pass for a
+// heartbeat. The match of a follower that has not been heard is 0.
 func (r *replicator) restartAt(p *progress, size uint64) {
 	r.epoch++
-	p.epoch, p.next, p.nextTree, p.certified = r.epoch, size, merkle.Hash{}, p.commit
+	p.epoch, p.next, p.nextTree, p.certified = r.epoch, max(size, 1), merkle.Hash{}, p.commit
 	p.window, p.windowBytes = nil, 0
 	p.fetching, p.failedLoads = false, 0
 	p.viaEnd, p.passedAt = 0, 0

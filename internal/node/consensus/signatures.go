@@ -15,8 +15,7 @@ const maxEarly = 1024
 
 // tallying is a node's work on the signatures of the present term.
 type tallying struct {
-	ripe  uint64        // the size of the newest checkpoint with a quorum of signatures
-	grown []*checkpoint // at the leader, those with signatures that it has yet to pass on
+	ripe uint64 // the size of the newest checkpoint with a quorum of signatures
 
 	// Signatures that came before their entries, by size. Within a term a size names one checkpoint.
 	early     map[uint64][]entry.Signer
@@ -94,7 +93,7 @@ func (c *Core) shortOfQuorum() (names []string) {
 
 // passSignatures is the leader's part. It comes after certify, since a certificate makes them needless.
 func (c *Core) passSignatures() {
-	grown := c.tallying.grown
+	grown := c.leading.grown
 	for _, r := range c.leading.regions {
 		var news []Signed
 		for _, p := range grown {
@@ -112,7 +111,7 @@ func (c *Core) passSignatures() {
 		}
 	}
 	clear(grown)
-	c.tallying.grown = grown[:0]
+	c.leading.grown = grown[:0]
 }
 
 // newsFor appends the signatures that a region should be sent now. They are of no use until they make a quorum
