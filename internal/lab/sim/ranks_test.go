@@ -114,7 +114,7 @@ func runInTransition(seed uint64, trace io.Writer) Result {
 		s.keepWriting()
 		s.until("a write commits", func() bool { return s.held.writtenAt > epoch.Add(began) })
 		s.timeRecovery(began)
-		if s.held.next != 0 && !plan[1].has(s.leader()-1) {
+		if n := s.leader(); s.held.next != 0 && n != 0 && !plan[1].has(n-1) {
 			s.count("leaving voters elected")
 		}
 		s.until("the transition ends", func() bool { return s.held.next == 0 })
