@@ -16,3 +16,10 @@ func TestLeaderPassesOnNoSignatureOfItsEarlierTerm(t *testing.T) {
 		t.Fatal(v)
 	}
 }
+
+// A voter dies just after its vote, so the first leader knows too few clocks to date the first entries.
+func TestLedgerWhoseFirstEntriesAreUndatedTakesWrites(t *testing.T) {
+	if v := Run(30105974, nil).Violation; v != nil {
+		t.Fatal(v)
+	}
+}

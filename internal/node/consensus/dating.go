@@ -21,6 +21,8 @@ const (
 	month             = 30 * 24 * time.Hour
 	leapWaitForAMonth = 10
 	leastLeapWait     = 5
+	// Ledger time begins at 0, and stays near that until a leader knows a majority's clocks. The first real date is no leap.
+	undatedBefore = entry.Time(120 * month / time.Millisecond)
 )
 
 // leap is a leader's wait before it takes ledger time across a long gap.
@@ -72,7 +74,7 @@ func (c *Core) gap() time.Duration { return between(c.log.Time(), c.medianTime()
 
 func (c *Core) watchLeap() {
 	l, gap := &c.leading.leap, c.gap()
-	if gap <= longestGap || c.log.Term() == 0 { // a ledger may be founded long before it first runs
+	if gap <= longestGap || c.log.Time() < undatedBefore {
 		*l = leap{}
 		return
 	}
