@@ -15,19 +15,17 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// putTogether saves records under as few signatures as the SDK likes, and returns the last position.
+// putTogether submits records in one call, so that they share signatures, and returns the last position.
 func (d *desk) putTogether(c *client.Client, prefix string, count, size int) (last uint64) {
-	var saved sync.WaitGroup
-	var mu sync.Mutex
-	for i := range count {
-		saved.Go(func() {
-			done := must(c.PutRecord(d.Context(), fmt.Sprint(prefix, i), make([]byte, size)))
-			mu.Lock()
-			defer mu.Unlock()
-			last = max(last, done.Position)
-		})
+	writes, positions := make([]entry.Write, count), make(chan uint64, count)
+	for i := range writes {
+		key := fmt.Sprint(prefix, i)
+		writes[i] = trade.AppendRecord(key, key, make([]byte, size), false)
 	}
-	saved.Wait()
+	c.Submit(d.Context(), writes, func(_ int, saved *client.Saved, err error) { positions <- must(saved, err).Position })
+	for range writes {
+		last = max(last, <-positions)
+	}
 	return last
 }
 
@@ -71,7 +69,7 @@ func TestEveryWriteShowsItsKey(t *testing.T) {
 	d := newDesk(t)
 	d.script("bank1 0 record put first x --receipt first.json\nbank1 0 member key rotate")
 	c := d.client("bank1")
-	d.putTogether(c, "k", 300, 1)
+	last := d.putTogether(c, "k", 300, 1)
 	var inside client.Event // a write that is not the first of its request
 	for span, err := range c.Spans(d.Context(), client.Query{Member: "bank1", Limit: 7}) {
 		for _, e := range must(span, err).Entries {
@@ -83,7 +81,7 @@ func TestEveryWriteShowsItsKey(t *testing.T) {
 				inside = event
 			}
 		}
-		if span.Next == span.Certificate.Size {
+		if span.Next > last {
 			break
 		}
 	}
@@ -116,7 +114,7 @@ func TestAFrameThatIsStillArrivingIsNotSilence(t *testing.T) {
 	}
 	c := must(client.Open(d.Profile("bank1"), client.Options{Dial: dial, Timeout: 2 * time.Second}))
 	defer c.Close()
-	if span, err := c.Entries(d.Context(), client.Query{}); err != nil || span.Next <= last {
+	if span, err := c.Entries(d.Context(), client.Query{Node: d.leader()}); err != nil || span.Next <= last {
 		t.Fatalf("a page that takes 5 s: %v", err)
 	}
 }
