@@ -99,3 +99,9 @@ The machine was too busy to try the peak.
 - At 5,000 writes/s on 4 Mbit/s there was no election with 7 voters or 13, but new writes waited 5 to 8 s (7 voters) and 21 s (13) after the pipe had widened. The machine
   could not drain the backlog, and with 13 it missed the bound before the fault too. It needs a quiet machine.
 - A machine that is starved of processor time shows queues, which cut the limit. Admission now follows the limit, so that may slow a drain. It is not measured.
+
+## One lossy round was taken for a bad line
+
+In a run of `lossy` under the race detector, at 1% loss and 40 writes a second, the leader resigned because "its links lose too many packets".
+The likely cause is that four resends in one round of under 50 packets were enough to pass 8%; the rounds themselves were not recorded.
+With 12 resends or fewer it now takes two such rounds within a second. That puts off leaving a really bad line by a round, which was not measured.

@@ -13,12 +13,15 @@ const (
 	// A round with this share of its packets lost, and more than a few, is lossy.
 	muchLoss  = 0.08
 	fewLosses = 3
+	// One such round proves a bad line only with more losses than this. Otherwise it takes a second.
+	manyLosses = 12
 )
 
 // weather tells a path that overflows from a bad line. Both lose packets, but only the first shows a queue.
 // Parity and repeats help on a bad line, and are what keeps an overflowing path full.
 type weather struct {
 	queueUntil, lossUntil, overflowUntil time.Duration
+	suspectUntil                         time.Duration // until when another lossy round would show a bad line
 	mendedAt                             time.Duration // by when TCP has sent again what the last overflow dropped
 	clear                                int           // rounds in a row with no trace of a queue
 }
@@ -34,7 +37,11 @@ func (w *weather) note(now time.Duration, ended *round) {
 	}
 	share := float64(ended.resent) / float64(max(1, ended.packets))
 	if share > muchLoss && ended.resent > fewLosses {
-		w.lossUntil = now + weatherMemory
+		// A quiet link has few packets in a round, so on a sound line one round can look so by chance.
+		if now < w.suspectUntil || ended.resent > manyLosses {
+			w.lossUntil = now + weatherMemory
+		}
+		w.suspectUntil = now + weatherMemory
 	}
 	if ended.queue > shortQueue && (share > muchLoss || now < w.overflowUntil) {
 		w.overflowed(now)
