@@ -100,8 +100,22 @@ The machine was too busy to try the peak.
   could not drain the backlog, and with 13 it missed the bound before the fault too. It needs a quiet machine.
 - A machine that is starved of processor time shows queues, which cut the limit. Admission now follows the limit, so that may slow a drain. It is not measured.
 
-## One lossy round was taken for a bad line
+## A pause was taken for a bad line
 
-In a run of `lossy` under the race detector, at 1% loss and 40 writes a second, the leader resigned because "its links lose too many packets".
-The likely cause is that four resends in one round of under 50 packets were enough to pass 8%; the rounds themselves were not recorded.
-With 12 resends or fewer it now takes two such rounds within a second. That puts off leaving a really bad line by a round, which was not measured.
+In two runs of `lossy` under the race detector, at 1% loss and 40 writes a second, the leader resigned because "its links lose too many packets".
+We first blamed chance, since four resends in a round of under 50 packets passed 8%, and asked for a second such round unless the first had over 12.
+That guess was wrong, and the test failed again. Its report showed that the process which carries the packets had stood still for 286 ms.
+
+So we stopped that process for 200, 290 and 350 ms, and printed each round. After a pause TCP's timers have fired on every strand, and 20 to 90% of a round's
+packets count as sent again, though none was lost. The other side reports each as a duplicate (DSACK), but those reports are read one or two rounds later.
+
+| rule | rounds in which some link seemed bad, with three pauses a run | elections |
+|---|---|---|
+| Two lossy rounds in a second, or one with over 12 resends | 90, 30, 43, 68, 35, 72 | 1 in 6 runs |
+| Take off the duplicates, and ask for two lossy rounds in a row | many, in its one run | |
+| **The same, with three rounds** | 4, 0, 0, 0, 0, 0 | none |
+
+The four were on an idle link whose new strands had been slow to shake hands. A strand's count now begins when it joins.
+
+It costs time on a line that is really bad. With 28% loss at the leader and 500 writes/s, in four pairs of runs, it resigned after 0.9 to 1.3 s where it had taken 0.6 to 1.2.
+The worst waits were 1.47, 1.60, 1.69 and 2.39 s, against 1.25, 1.43, 1.43 and 1.74. We took that, since short pauses are common and such lines are rare.

@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// strain sends 12 Mbit/s for a second, and then for 300 ms more of which only a share arrives, that much later.
+// strain sends 12 Mbit/s for a second, and then for 500 ms more of which only a share arrives, that much later.
 func strain(share float64, queue time.Duration, losing bool) (p pacer, now time.Duration) {
 	const roundTrip = 80 * time.Millisecond
 	p = newPacer(roundTrip, func() bool { return losing })
 	received := 0.0
-	for now = time.Millisecond; now <= 1300*time.Millisecond; now += time.Millisecond {
+	for now = time.Millisecond; now <= 1500*time.Millisecond; now += time.Millisecond {
 		p.sent(now, 1500, false)
 		r := &report{stamp: now, echo: now - roundTrip}
 		if now <= time.Second {

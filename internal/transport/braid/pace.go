@@ -59,6 +59,7 @@ type round struct {
 	began                  time.Duration
 	opening                report
 	bytes, packets, resent int
+	needless               int // packets that TCP sent again, in this round or before, and that came twice
 	limited                bool
 	queue                  time.Duration // the longest
 }

@@ -27,6 +27,7 @@ type strand struct {
 	carries   [Lanes]*sentBlock
 	restUntil time.Duration
 	resent    uint32 // packets, by TCP
+	needless  uint32
 }
 
 // tcpState is what the kernel knows of a connection. It knows of a full window a round trip before the other
@@ -37,6 +38,7 @@ type tcpState struct {
 	missing   bool
 	idle      bool // none is in flight
 	resent    uint32
+	needless  uint32        // of those, the ones that the other side got twice
 	roundTrip time.Duration // the least
 }
 
@@ -48,6 +50,8 @@ func newStrand(conn net.Conn) *strand {
 	if socket, ok := s.plain().(syscall.Conn); ok {
 		s.socket, _ = socket.SyscallConn() // it fails only once closed, and then so does the first read
 	}
+	tcp := askTCP(s.socket)
+	s.resent, s.needless = tcp.resent, tcp.needless // a slow handshake says nothing of the path as it is now
 	return s
 }
 
@@ -104,7 +108,8 @@ func (s *sender) ask(now time.Duration, of *strand) tcpState {
 		of.close()
 	}
 	s.pacer.resent(now, int(tcp.resent-min(tcp.resent, of.resent)))
-	of.resent = max(tcp.resent, of.resent)
+	s.pacer.round.needless += int(tcp.needless - min(tcp.needless, of.needless))
+	of.resent, of.needless = max(tcp.resent, of.resent), max(tcp.needless, of.needless)
 	return tcp
 }
 

@@ -25,6 +25,7 @@ func askTCP(socket syscall.RawConn) tcpState {
 		missing:   missing,
 		idle:      info.Unacked == 0 && info.Notsent_bytes == 0,
 		resent:    info.Total_retrans,
+		needless:  info.Dsack_dups,
 		roundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 	}
 }

@@ -10,21 +10,24 @@ const (
 	overflowMemory = 3 * time.Second
 	// An overflow is over after so many rounds with no queue.
 	clearRounds = 6
-	// A round with this share of its packets lost, and more than a few, is lossy.
-	muchLoss  = 0.08
-	fewLosses = 3
-	// One such round proves a bad line only with more losses than this. Otherwise it takes a second.
-	manyLosses = 12
+	// A round with this share of its packets lost is lossy.
+	muchLoss = 0.08
+	// So many lossy rounds in a row show a bad line, if they lost more than chance would take from a sound one.
+	spellRounds  = 3
+	chanceLosses = 8
 )
 
 // weather tells a path that overflows from a bad line. Both lose packets, but only the first shows a queue.
 // Parity and repeats help on a bad line, and are what keeps an overflowing path full.
 type weather struct {
 	queueUntil, lossUntil, overflowUntil time.Duration
-	suspectUntil                         time.Duration // until when another lossy round would show a bad line
 	mendedAt                             time.Duration // by when TCP has sent again what the last overflow dropped
 	clear                                int           // rounds in a row with no trace of a queue
+	spell                                spell
 }
+
+// A spell is the latest lossy rounds in a row.
+type spell struct{ rounds, lost int }
 
 func (w *weather) note(now time.Duration, ended *round) {
 	if ended.queue > shortQueue {
@@ -35,18 +38,27 @@ func (w *weather) note(now time.Duration, ended *round) {
 	} else if w.clear > clearRounds {
 		w.overflowUntil = 0
 	}
-	share := float64(ended.resent) / float64(max(1, ended.packets))
-	if share > muchLoss && ended.resent > fewLosses {
-		// A quiet link has few packets in a round, so on a sound line one round can look so by chance.
-		if now < w.suspectUntil || ended.resent > manyLosses {
-			w.lossUntil = now + weatherMemory
-		}
-		w.suspectUntil = now + weatherMemory
-	}
-	if ended.queue > shortQueue && (share > muchLoss || now < w.overflowUntil) {
+	w.noteLosses(now, ended)
+	if ended.queue > shortQueue && (ended.lossy(ended.resent) || now < w.overflowUntil) {
 		w.overflowed(now)
 	}
 }
+
+// noteLosses looks for a bad line. After a pause of the path or of the other machine, TCP has sent a packet again on
+// every strand, and learns only two rounds later that none was lost.
+func (w *weather) noteLosses(now time.Duration, ended *round) {
+	lost := ended.resent - ended.needless
+	if !ended.lossy(lost) {
+		w.spell = spell{}
+		return
+	}
+	w.spell = spell{w.spell.rounds + 1, w.spell.lost + lost}
+	if w.spell.rounds >= spellRounds && w.spell.lost > chanceLosses {
+		w.lossUntil = now + weatherMemory
+	}
+}
+
+func (r *round) lossy(lost int) bool { return float64(lost) > muchLoss*float64(r.packets) }
 
 func (w *weather) overflowed(now time.Duration) {
 	w.queueUntil, w.overflowUntil, w.mendedAt = now+weatherMemory, now+overflowMemory, now+overflowMemory+weatherMemory
