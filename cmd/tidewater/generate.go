@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,7 +50,7 @@ node uses, and gives every node a copy. The bills are those that 'bench --bills'
 				return err
 			}
 			return a.print(result, func(w io.Writer) {
-				fmt.Fprintf(w, "Added %d entries in %.1f s. All %d nodes now hold %d.\n", result.Added, time.Since(start).Seconds(), len(result.Nodes), result.Size)
+				fmt.Fprintf(w, "Added %d entries in %.1f s. The ledger has %d on %s.\n", result.Added, time.Since(start).Seconds(), result.Size, strings.Join(result.Nodes, ", "))
 			})
 		},
 	}
@@ -59,5 +60,7 @@ node uses, and gives every node a copy. The bills are those that 'bench --bills'
 	flags.Uint64Var(&config.Events, "events", 0, "add this many writes of the whole traffic mix among them, on other bills")
 	flags.IntVar(&config.Batch, "batch", 64, "writes per signature")
 	flags.Uint64Var(&config.Seed, "seed", 1, "fixes the choices of --events")
+	flags.StringVar(&config.Node, "node", "", "give the ledger to this node only; with one --time, each machine makes the same")
+	flags.TimeVar(&config.Time, "time", time.Time{}, []string{time.RFC3339}, "date every entry so, in RFC 3339 (default now)")
 	return cmd
 }

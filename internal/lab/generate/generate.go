@@ -14,6 +14,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -34,6 +36,10 @@ type Config struct {
 	Events uint64
 	Batch  int // writes per signature
 	Seed   uint64
+	// Node, if set, is the only node that gets the ledger. Runs with the same Time, on copies of one network, make
+	// the same entries, so each machine can make its own node's ledger in place of fetching it.
+	Node string
+	Time time.Time // of every entry; zero means the clock's
 	// Progress, if set, is told how many writes are done.
 	Progress func(done, total uint64)
 }
@@ -60,7 +66,8 @@ func Run(ctx context.Context, network *localnet.Network, config Config) (*Result
 			nodes = append(nodes, node)
 		}
 	}
-	source, term, err := newest(nodes)
+	takers := slices.DeleteFunc(slices.Clone(nodes), func(n *nodedir.Node) bool { return config.Node != "" && n.Settings.Name != config.Node })
+	source, term, err := newest(takers)
 	if err != nil {
 		return nil, err
 	}
@@ -86,10 +93,10 @@ func Run(ctx context.Context, network *localnet.Network, config Config) (*Result
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range nodes {
+	for _, node := range takers {
 		result.Nodes = append(result.Nodes, node.Settings.Name)
 	}
-	return result, handOut(source, nodes)
+	return result, handOut(source, takers)
 }
 
 func draftOf(node *nodedir.Node) string { return node.DataDir + ".generated" }

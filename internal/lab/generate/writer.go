@@ -74,6 +74,13 @@ func newWriter(network *localnet.Network, nodes []*nodedir.Node, data *datadir.D
 	return w, nil
 }
 
+func (w *writer) now() entry.Time {
+	if w.Time.IsZero() {
+		return entry.TimeOf(time.Now())
+	}
+	return entry.TimeOf(w.Time)
+}
+
 // stockInLedger returns how many stock bills there are already.
 func (w *writer) stockInLedger() (count uint64, err error) {
 	view := w.State.View()
@@ -129,7 +136,7 @@ func (w *writer) run(ctx context.Context) error {
 
 // prepare signs a round's writes and prepares them, in the background.
 func (w *writer) prepare(stock bool, count uint64, step func(i uint64) workload.Step) *round {
-	r, expiry := &round{stock: stock, ready: make(chan struct{})}, max(w.State.Time(), entry.TimeOf(time.Now())).Add(time.Hour)
+	r, expiry := &round{stock: stock, ready: make(chan struct{})}, max(w.State.Time(), w.now()).Add(time.Hour)
 	go func() {
 		defer close(r.ready)
 		byMember := make([][]workload.Step, len(w.members))
@@ -156,7 +163,7 @@ func (w *writer) prepare(stock bool, count uint64, step func(i uint64) workload.
 // save builds and commits a round, and returns how many writes it had.
 func (w *writer) save(r *round) (count uint64, err error) {
 	<-r.ready
-	now := entry.TimeOf(time.Now())
+	now := w.now()
 	for i, request := range r.requests {
 		unit, outcomes := w.State.Build(request, now)
 		if unit != nil {
@@ -184,7 +191,7 @@ func (w *writer) save(r *round) (count uint64, err error) {
 // commit appends a root entry, has a majority sign it, and syncs.
 func (w *writer) commit() error {
 	leader := w.voters[0].Name
-	root := w.State.NextRoot(w.term, leader, entry.TimeOf(time.Now()), w.Ledger)
+	root := w.State.NextRoot(w.term, leader, w.now(), w.Ledger)
 	root.Signature = w.nodeKeys[leader].Sign(root.Message(w.id, w.State.Size()))
 	units, err := w.State.PrepareEntries([][]byte{root.Entry()}, true)
 	if err == nil {
