@@ -89,9 +89,12 @@ type Query struct {
 	Node   string        // the node to ask; the default is Options.Node, or else any
 	// MarkLate has Span.Events say which are of late drawings, at the cost of reading those drawings.
 	MarkLate bool
-	// NoKeys leaves Entry.Key 0, and ignores Bytes. It can read the rest of a request that began in a lost range.
+	// NoKeys leaves Entry.Key 0, and ignores Bytes.
 	NoKeys bool
 }
+
+// UnknownKey is the Key of a write whose request began in a range whose loss the members have accepted.
+const UnknownKey = protocol.UnknownKey
 
 // Entry is a committed entry.
 type Entry struct {

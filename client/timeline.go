@@ -20,7 +20,7 @@ type Event struct {
 	Position    uint64           `json:"position"`
 	Time        entry.Time       `json:"time"`
 	Member      string           `json:"member"`
-	Key         uint32           `json:"key"`             // the number of the member's key that signed it
+	Key         uint32           `json:"key"`             // the number of the member's key that signed it, or UnknownKey
 	Kind        string           `json:"kind"`            // bill, credit, record or governance
 	Name        string           `json:"event,omitempty"` // such as transfer; empty for governance
 	Description string           `json:"description"`

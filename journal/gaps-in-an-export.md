@@ -13,5 +13,5 @@ cannot fetch snapshots, and the state would rest on the nodes' word. So it check
 the loss, and a majority that broke a rule could hide that behind a false gap. So the default is "no verdict", and the auditor names the ranges that it accepts.
 
 **What failed.** The first try on real nodes still stopped: a page names each write's key, which is in the first entry of its request, and that
-was lost. Answering key 0 there would have named the wrong key, so the export now asks for no keys. A feed that starts inside such a request still fails.
+was lost. Answering key 0 there would have named the wrong key, so the export now asks for no keys. A feed that started inside such a request failed too, until it was given a key number that means "unknown".
 Then a loss of the very first entries stopped `export` and `anchor`: the SDK got the newest certificate by asking for a proof from size 1. It now asks from size 0.

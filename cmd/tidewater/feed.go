@@ -130,5 +130,9 @@ func writeEvent(w io.Writer, e client.Event, asJSON bool) {
 		_ = json.NewEncoder(w).Encode(e) // Flush reports a failed write
 		return
 	}
-	fmt.Fprintln(w, inert(fmt.Sprintf("%-8d  %v  %-9s  key %-2d  %s", e.Position, e.Time, e.Member, e.Key, e.Description)))
+	key := fmt.Sprint(e.Key)
+	if e.Key == client.UnknownKey {
+		key = "?"
+	}
+	fmt.Fprintln(w, inert(fmt.Sprintf("%-8d  %v  %-9s  key %-2s  %s", e.Position, e.Time, e.Member, key, e.Description)))
 }

@@ -51,6 +51,9 @@ func ParseEvents(b []byte) (e Events, err error) {
 	return e, err
 }
 
+// UnknownKey stands for the key of a write whose request began in an accepted loss. No key has that number.
+const UnknownKey uint32 = math.MaxUint32
+
 // EventsReply answers Events.
 type EventsReply struct {
 	EntriesReply
@@ -70,7 +73,7 @@ func (e *EventsReply) Append(b []byte) []byte {
 func ParseEventsReply(b []byte) (e EventsReply, err error) {
 	r := entry.NewReader(b)
 	for range r.Count(MaxEntries) {
-		e.Keys = append(e.Keys, uint32(r.Below(math.MaxUint32)))
+		e.Keys = append(e.Keys, uint32(r.Below(math.MaxUint32+1)))
 	}
 	rest := r.Rest()
 	if err = r.Finish("page of events"); err == nil {

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/lab/localnet"
@@ -96,6 +97,37 @@ func TestARangeThatEveryNodeHasLostComesBackFromAnExport(t *testing.T) {
 	}
 }
 
+// checkFeedsBeside reads the entries on both sides of a loss, whose requests it will have cut.
+func (c *cluster) checkFeedsBeside(lost []governance.Span) {
+	c.t.Helper()
+	before, after := lost[0].First-1, lost[len(lost)-1].End
+	for _, member := range []string{"", "bank1"} {
+		span, err := c.writer.Entries(c.context(), client.Query{From: before, Member: member})
+		if err != nil || span.Next != before+1 {
+			c.t.Fatalf("the feed of %q from just before the loss gives %+v, %v", member, span, err)
+		}
+		span, err = c.writer.Entries(c.context(), client.Query{From: after, Member: member})
+		if err != nil || len(span.Entries) == 0 {
+			c.t.Fatalf("the feed of %q from just after the loss gives %+v, %v", member, span, err)
+		}
+		want := client.UnknownKey
+		for _, e := range span.Entries {
+			if entry.KindOf(e.Bytes) != entry.KindWrite {
+				continue
+			}
+			if header, _, _ := entry.ParseHeader(e.Bytes); header.Sealed {
+				want = header.Seal.Key
+			}
+			if e.Key != want {
+				c.t.Fatalf("the write at %d has key %d, not %d", e.Position, e.Key, want)
+			}
+		}
+	}
+	feed := []string{"feed", "--as", c.Profile("bank1"), "--timeout", "3s", "--from"}
+	c.run(3, fmt.Sprint("go on from position ", lost[0].End), append(feed, "0")...)
+	c.run(0, "key2999", "feed", "--as", c.Profile("bank1"), "--from", fmt.Sprint(after))
+}
+
 // These nodes have the usual limits, so they take a snapshot only because the log cannot serve.
 func TestAnAcceptedLossBlocksNothing(t *testing.T) {
 	network := localnettest.Start(t, localnet.Options{Nodes: 3})
@@ -122,6 +154,7 @@ func TestAnAcceptedLossBlocksNothing(t *testing.T) {
 	})
 	c.pass(governance.Action{Lost: lost})
 	c.awaitReady(c.Nodes()...)
+	c.checkFeedsBeside(lost)
 
 	// One node gets a new disk, one loses its state, and one is replaced. Then no first copy is left.
 	c.wipe("n1")

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/feedindex"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
@@ -23,7 +24,7 @@ func (c *session) events(call protocol.Events) (protocol.Body, error) {
 	return &reply, err
 }
 
-// page reads the committed entries that a call selects. Without their keys it needs no earlier entry, which may be lost.
+// page reads the committed entries that a call selects.
 func (c *session) page(call protocol.Events, withKeys bool) (reply protocol.EventsReply, err error) {
 	c.Pipeline.AwaitCommit(call.From+1, call.Wait)
 	committed, err := c.catchUp(0)
@@ -92,6 +93,12 @@ func (p *page) fillFeed(size uint64) error {
 
 // fill moves the reply on towards end, by about maxBytes at most, and adds the entries that the call selects.
 func (p *page) fill(end uint64, maxBytes int) (bytes int, err error) {
+	if lost, found := p.lossAfter(p.reply.Next); found {
+		if lost.First <= p.reply.Next {
+			return 0, fmt.Errorf("%w: the members have accepted the loss of %v, so go on from position %d", ledger.ErrMissing, lost, lost.End)
+		}
+		end = min(end, lost.First) // The ledger would leave out the request that the loss cuts short.
+	}
 	entries, err := p.Pipeline.Ledger.Read(p.reply.Next, end, maxBytes)
 	for ; err == nil && len(entries) > 0 && p.reply.Next < end && !p.isFull(); entries = entries[1:] { // the ledger reads whole units
 		if err = p.consider(entries[0]); err == nil {
@@ -119,6 +126,19 @@ func (p *page) consider(stored []byte) (err error) {
 	}
 	reply.Entries, reply.Keys, p.room = append(reply.Entries, stored), append(reply.Keys, p.key), p.room-len(stored)
 	return nil
+}
+
+// lossAfter returns the first range that ends after a position, that this node lacks, and whose loss is accepted.
+func (s *Server) lossAfter(position uint64) (governance.Span, bool) {
+	for _, hole := range s.Pipeline.Ledger.Missing() {
+		for _, accepted := range s.Pipeline.Ledger.Accepted() {
+			both := governance.Span{First: max(hole.First, accepted.First), End: min(hole.End, accepted.End)}
+			if both.End > max(both.First, position) {
+				return both, true
+			}
+		}
+	}
+	return governance.Span{}, false
 }
 
 // namesOf returns the names in which a member acts: its own, and those of the members that it has succeeded.
@@ -151,8 +171,11 @@ func (s *Server) keyOf(position uint64, stored []byte) (uint32, error) {
 		from := end - min(end, step)
 		read, err := s.Pipeline.Ledger.Read(from, end, math.MaxInt)
 		if err != nil || uint64(len(read)) < end-from {
-			// A hole ends where a request begins, so a shorter step may still find it.
+			// The request may begin after the hole, so a shorter step may still find it.
 			from = end - 1
+			if lost, found := s.lossAfter(from); found && lost.First <= from {
+				return protocol.UnknownKey, nil
+			}
 			if read, err = s.Pipeline.Ledger.Read(from, end, math.MaxInt); err != nil {
 				return 0, err
 			}
