@@ -1,72 +1,71 @@
 package sig
 
 import (
-	"unsafe"
-
 	"filippo.io/edwards25519"
-	"filippo.io/edwards25519/field"
+	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
 // The curve arithmetic here is what package edwards25519 keeps private: adding a precomputed point.
-// It takes variable time, and sees only public values.
+// It takes variable time, and sees only public values. The field is CIRCL's, whose products cost
+// about half as much as that package's.
 
-// point is a curve point in extended coordinates: (x/z, y/z), where t = xy/z. Each is in the range of a product.
-type point struct{ x, y, z, t words }
+// point is a curve point in extended coordinates: (x/z, y/z), where t = xy/z.
+type point struct{ x, y, z, t fp.Elt }
 
 var (
 	identity = pointOf(edwards25519.NewIdentityPoint())
-	half     = wordsOf(fraction(1, 2))
-	curveD   = wordsOf(new(field.Element).Negate(fraction(121665, 121666)))
+	half     = quotient(fp.Elt{1}, fp.Elt{2})
+	minusD   = quotient(fp.Elt{0x41, 0xdb, 1}, fp.Elt{0x42, 0xdb, 1}) // 121665/121666
 )
 
-func fraction(numerator, denominator uint32) *field.Element {
-	f := new(field.Element).One()
-	return f.Mult32(f.Invert(f.Mult32(f, denominator)), numerator)
+func quotient(a, b fp.Elt) fp.Elt {
+	fp.Inv(&b, &b)
+	fp.Mul(&a, &a, &b)
+	return a
 }
 
 func pointOf(q *edwards25519.Point) point {
 	x, y, z, t := q.ExtendedCoordinates()
-	return point{wordsOf(x), wordsOf(y), wordsOf(z), wordsOf(t)}
+	return point{fp.Elt(x.Bytes()), fp.Elt(y.Bytes()), fp.Elt(z.Bytes()), fp.Elt(t.Bytes())}
 }
 
 // normalize divides each point's x and y by its z, with one inversion for all (Montgomery's trick),
 // and leaves z and t stale. No curve point has z = 0, so none can spoil another.
 func normalize(points []point) {
-	product, inverse := words{w0: 1}, words{}
+	product, inverse := fp.Elt{1}, fp.Elt{}
 	for i := range points {
 		points[i].t = product
-		product.multiply(&product, &points[i].z)
+		fp.Mul(&product, &product, &points[i].z)
 	}
-	e := product.element()
-	product = wordsOf(e.Invert(&e))
+	fp.Inv(&product, &product)
 	for i := len(points) - 1; i >= 0; i-- {
 		p := &points[i]
-		inverse.multiply(&product, &p.t)
-		product.multiply(&product, &p.z)
-		p.x.multiply(&p.x, &inverse)
-		p.y.multiply(&p.y, &inverse)
+		fp.Mul(&inverse, &product, &p.t)
+		fp.Mul(&product, &product, &p.z)
+		fp.Mul(&p.x, &p.x, &inverse)
+		fp.Mul(&p.y, &p.y, &inverse)
 	}
 }
 
 // encoding returns the RFC 8032 encoding of a normalized point.
 func (p *point) encoding() [32]byte {
-	x, y := p.x.element(), p.y.element()
-	b := [32]byte(y.Bytes())
-	b[31] |= byte(x.IsNegative() << 7)
-	return b
+	x, y := p.x, p.y
+	fp.Modp(&x)
+	fp.Modp(&y)
+	y[31] |= x[0] << 7
+	return y
 }
 
-// addend is a point in the form that is cheapest to add: (y + x)/2, (y − x)/2 and dxy.
-type addend struct{ plus, minus, dxy words }
+// addend is a point in the form that is cheapest to add: (y + x)/2, (y − x)/2 and −dxy.
+type addend struct{ plus, minus, dxy fp.Elt }
 
 // set converts a normalized point.
 func (a *addend) set(p *point) {
-	*a = addend{} // Fresh memory that is read before it is written takes two page faults, and the second stops other cores.
-	sumAndDifference(&a.plus, &a.minus, &p.y, &p.x)
-	a.plus.multiply(&a.plus, &half)
-	a.minus.multiply(&a.minus, &half)
-	a.dxy.multiply(&p.x, &p.y)
-	a.dxy.multiply(&a.dxy, &curveD)
+	fp.Mul(&a.plus, &p.y, &half)
+	fp.Mul(&a.minus, &p.x, &half)
+	fp.AddSub(&a.plus, &a.minus)
+	fp.Mul(&a.dxy, &p.x, &p.y)
+	fp.Mul(&a.dxy, &a.dxy, &minusD)
 }
 
 // term is an addend with a sign.
@@ -78,22 +77,22 @@ type term struct {
 // add adds a term to p, by the mixed addition of Hisil, Wong, Carter and Dawson (2008, §3.1), with every
 // value halved. That is complete on this curve: it holds for equal points and for points of small order too.
 func (p *point) add(q term) {
-	var a, b, c, e, f, g, h words
+	var c fp.Elt
 	// Negating a point negates x, which swaps the sums and negates c.
-	plus, minus, zPlusC, zMinusC := &q.plus, &q.minus, &g, &f
+	plus, minus, e, f, g, h := &q.plus, &q.minus, &p.x, &p.z, &c, &p.y
 	if q.negative {
-		plus, minus, zPlusC, zMinusC = minus, plus, zMinusC, zPlusC
+		plus, minus, f, g = minus, plus, g, f
 	}
-	sumAndDifference(&b, &a, &p.y, &p.x)
-	c.multiply(&p.t, &q.dxy)
-	a.multiply(&a, minus)
-	b.multiply(&b, plus)
-	sumAndDifference(zPlusC, zMinusC, &p.z, &c)
-	sumAndDifference(&h, &e, &b, &a)
-	p.z.multiply(&f, &g)
-	p.x.multiply(&e, &f)
-	p.y.multiply(&g, &h)
-	p.t.multiply(&e, &h)
+	fp.AddSub(h, e)
+	fp.Mul(&c, &p.t, &q.dxy)
+	fp.Mul(e, e, minus)
+	fp.Mul(h, h, plus)
+	fp.AddSub(&p.z, &c)
+	fp.AddSub(h, e)
+	fp.Mul(&p.t, e, h)
+	fp.Mul(&p.x, e, f)
+	fp.Mul(&p.y, g, h)
+	fp.Mul(&p.z, &p.z, &c)
 }
 
 func (p *point) addAll(terms []term) {
@@ -109,8 +108,7 @@ func (p *point) addAll(terms []term) {
 //go:noinline
 func prefetch(terms []term) (sum byte) {
 	for i := range terms {
-		bytes := (*[unsafe.Sizeof(addend{})]byte)(unsafe.Pointer(terms[i].addend))
-		sum += bytes[0] + bytes[len(bytes)-1]
+		sum += terms[i].plus[0] + terms[i].dxy[fp.Size-1]
 	}
 	return sum
 }
