@@ -25,13 +25,12 @@ func traffic(keys, count int) []Check {
 	return checks
 }
 
-// warmed returns a cache with a table for each allowed key of the checks.
-func warmed(checks []Check) *cache {
-	c := &cache{limit: len(checks)}
+// warmed returns a cache with a table of one grade for each allowed key of the checks.
+func warmed(checks []Check, g *grade) *cache {
+	c := &cache{limit: len(checks), wideLimit: len(checks), building: true}
 	for _, check := range checks {
-		if _, table := c.lookup(check.Key); table == nil && check.Key.Check() == nil {
-			negated, _ := check.Key.negated()
-			c.add(check.Key, negated)
+		for table := c.lookup(check.Key); (table == nil || table.grade != g) && check.Key.Check() == nil; table = c.lookup(check.Key) {
+			c.add(check.Key, must(check.Key.negated()))
 		}
 	}
 	return c
@@ -55,9 +54,9 @@ func BenchmarkVerify(b *testing.B) {
 			return !slices.ContainsFunc(batch, func(c Check) bool { return !c.OK })
 		}
 	}
-	warm := warmed(checks)
 	for _, batch := range []int{1, 4, 64} {
-		run("tables", batch, ours(warm))
+		run("tables", batch, ours(warmed(checks, narrow)))
+		run("wide-tables", batch, ours(warmed(checks, wide)))
 	}
 	run("no-tables", 1, ours(&cache{building: true}))
 	run("standard", 1, func(c []Check) bool { return ed25519.Verify(c[0].Key[:], c[0].Message, c[0].Signature[:]) })
@@ -97,6 +96,6 @@ func BenchmarkSign(b *testing.B) {
 func BenchmarkNewTable(b *testing.B) {
 	negated, _ := GenerateKey().Public().negated()
 	for b.Loop() {
-		newTable(negated, keyWidth)
+		newTable(negated, narrow.keyWidth)
 	}
 }

@@ -17,19 +17,22 @@ const (
 	usesToEarnTable = 100
 	// usesIfExpected is enough for a key that was announced: once it is in use at all, it will be used much.
 	usesIfExpected = 4
-	maxTables      = 96
-	maxCounted     = 4096
+	// usesToWiden is about as many checks as a wide table needs to save what it cost.
+	usesToWiden = 1 << 15
+	// Of each grade.
+	maxTables, maxWideTables = 96, 20
+	maxCounted               = 4096
 	// A table that takes this long shows that the processor is short, and has none to spare for a head start.
 	slowBuild = 50 * time.Millisecond
 )
 
-var shared = &cache{limit: maxTables}
+var shared = &cache{limit: maxTables, wideLimit: maxWideTables}
 
 // cache holds the tables of the keys in use. Reading takes no lock, and no check waits for a table:
 // one goroutine at a time builds them, and replaces the whole set.
 type cache struct {
-	limit  int
-	tables atomic.Pointer[tableSet]
+	limit, wideLimit int
+	tables           atomic.Pointer[tableSet]
 
 	mutex    sync.Mutex
 	uses     map[PublicKey]int // of keys that have no table
@@ -39,29 +42,28 @@ type cache struct {
 
 type tableSet struct {
 	generation uint64
-	base       *table
 	keys       map[PublicKey]*keyTable
 }
 
 type keyTable struct {
-	*table                 // of −A
+	*table   // of −A
+	base     *table
+	grade    *grade
+	samples  atomic.Uint32 // one use in 256
 	lastUsed atomic.Uint64 // a generation, so that cores seldom write to it
 }
 
-// lookup returns the tables of the base point and of a key, or nil.
-func (c *cache) lookup(key PublicKey) (base, negated *table) {
+// lookup returns the tables for a key, or nil.
+func (c *cache) lookup(key PublicKey) *keyTable {
 	set := c.tables.Load()
 	if set == nil {
-		return nil, nil
+		return nil
 	}
 	found := set.keys[key]
-	if found == nil {
-		return nil, nil
-	}
-	if found.lastUsed.Load() != set.generation {
+	if found != nil && found.lastUsed.Load() != set.generation {
 		found.lastUsed.Store(set.generation)
 	}
-	return set.base, found.table
+	return found
 }
 
 // Expect has tables built in the background for keys that are about to be used much, as far as there
@@ -90,6 +92,14 @@ func (c *cache) count(key PublicKey) {
 	if c.credit(key, 1); c.earned(key) && len(c.wanted) < c.limit {
 		c.want(key)
 	}
+}
+
+// widen has a key's table built again, which makes it a wide one.
+func (c *cache) widen(key PublicKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.credit(key, usesToEarnTable)
+	c.want(key)
 }
 
 // credit, earned and want need c.mutex.
@@ -135,22 +145,29 @@ func (c *cache) next() PublicKey {
 	return slices.MaxFunc(c.wanted, func(a, b PublicKey) int { return c.uses[a] - c.uses[b] })
 }
 
-var baseTable = sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint(), baseWidth) })
-
-// add builds a key's table, in place of the one that has been idle longest if the cache is full.
+// add builds a narrow table for a key that has none, and otherwise a wide one. If there are too many of that
+// grade, the one that has been idle longest goes.
 func (c *cache) add(key PublicKey, negated *edwards25519.Point) {
-	added := &keyTable{table: newTable(negated, keyWidth)}
-	next := &tableSet{base: baseTable(), keys: map[PublicKey]*keyTable{}}
+	g, limit := narrow, c.limit
+	if c.lookup(key) != nil {
+		g, limit = wide, c.wideLimit
+	}
+	added := &keyTable{table: newTable(negated, g.keyWidth), base: g.base(), grade: g}
+	next := &tableSet{keys: map[PublicKey]*keyTable{}}
 	if set := c.tables.Load(); set != nil {
 		next.generation, next.keys = set.generation+1, maps.Clone(set.keys)
 	}
-	if len(next.keys) >= c.limit {
-		idlest, since := PublicKey{}, uint64(math.MaxUint64)
-		for other, table := range next.keys {
-			if used := table.lastUsed.Load(); used < since {
-				idlest, since = other, used
-			}
+	delete(next.keys, key)
+	idlest, since, held := PublicKey{}, uint64(math.MaxUint64), 0
+	for other, table := range next.keys {
+		if table.grade != g {
+			continue
 		}
+		if held++; table.lastUsed.Load() < since {
+			idlest, since = other, table.lastUsed.Load()
+		}
+	}
+	if held >= limit {
 		delete(next.keys, idlest)
 	}
 	added.lastUsed.Store(next.generation)

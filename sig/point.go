@@ -95,9 +95,19 @@ func (p *point) add(q term) {
 	fp.Mul(&p.z, &p.z, &c)
 }
 
-func (p *point) addAll(terms []term) {
+// setSum sets p to the sum of some terms.
+func (p *point) setSum(terms []term) {
+	if *p = identity; len(terms) == 0 {
+		return
+	}
 	prefetch(terms)
-	for _, q := range terms {
+	p.y, p.x = terms[0].plus, terms[0].minus
+	if terms[0].negative {
+		p.y, p.x = p.x, p.y
+	}
+	fp.AddSub(&p.y, &p.x)
+	fp.Mul(&p.t, &p.x, &p.y)
+	for _, q := range terms[1:] {
 		p.add(q)
 	}
 }

@@ -6,10 +6,12 @@ import (
 	"crypto/sha512"
 	"encoding/hex"
 	"flag"
+	"maps"
 	"math/big"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -40,11 +42,11 @@ func compare(t *testing.T, checks []Check) (valid int) {
 			valid++
 		}
 	}
-	warm := warmed(checks)
+	warm := warmed(checks, narrow)
 	for name, way := range map[string]struct {
 		cache *cache
 		batch int
-	}{"no tables": {&cache{building: true}, 5}, "tables": {warm, 1}, "tables in batches": {warm, 37}} {
+	}{"no tables": {&cache{building: true}, 5}, "tables": {warm, 1}, "tables in batches": {warm, 37}, "wide tables": {warmed(checks, wide), 37}} {
 		for batch := range slices.Chunk(checks, way.batch) {
 			way.cache.verifyAll(batch)
 		}
@@ -167,10 +169,10 @@ func TestTablesMultiply(t *testing.T) {
 		scalars = append(scalars, power, new(edwards25519.Scalar).Negate(power),
 			new(edwards25519.Scalar).Subtract(power, one), new(edwards25519.Scalar).Add(power, one))
 	}
-	for _, table := range []*table{baseTable(), newTable(edwards25519.NewGeneratorPoint(), keyWidth)} {
+	for _, table := range []*table{narrow.base(), wide.base(), newTable(edwards25519.NewGeneratorPoint(), narrow.keyWidth)} {
 		for _, s := range scalars {
 			sum := []point{identity}
-			sum[0].addAll(table.gather(make([]term, 0, maxTerms), s))
+			sum[0].setSum(table.gather(make([]term, 0, maxTerms), s))
 			normalize(sum)
 			if sum[0].encoding() != [32]byte(new(edwards25519.Point).ScalarBaseMult(s).Bytes()) {
 				t.Fatalf("width %d, scalar %x", table.width, s.Bytes())
@@ -205,15 +207,35 @@ func TestEvictsTheIdlestKey(t *testing.T) {
 	for i := range byte(8) {
 		key := NewPrivateKey([32]byte{i}).Public()
 		c.add(key, must(key.negated()))
-		if _, table := c.lookup(busy); table == nil {
+		if c.lookup(busy) == nil {
 			t.Fatalf("key %d pushed out the one in use", i)
 		}
 	}
 }
 
+func TestBusyKeysGetWideTablesWhileThereIsRoom(t *testing.T) {
+	checks := traffic(3, 4000) // so that some checks of each key count as samples
+	c := warmed(checks, narrow)
+	c.wideLimit = 2
+	for _, table := range c.tables.Load().keys {
+		table.samples.Store(usesToWiden/256 - 1)
+	}
+	c.verifyAll(checks)
+	c.build()
+	runtime.GC() // which frees the tables that were replaced
+	keys := c.tables.Load().keys
+	if len(keys) != 2 || slices.ContainsFunc(slices.Collect(maps.Values(keys)), func(k *keyTable) bool { return k.grade != wide }) {
+		t.Fatalf("the cache holds %v", keys)
+	}
+	c.building = true
+	if c.verifyAll(checks); slices.ContainsFunc(checks, func(c Check) bool { return !c.OK }) {
+		t.Error("a valid signature failed")
+	}
+}
+
 func FuzzVerify(f *testing.F) {
 	checks := traffic(2, 4)
-	warm := warmed(checks)
+	warm := warmed(checks, narrow)
 	for _, c := range checks {
 		f.Add(c.Key[:], c.Signature[:], c.Message)
 	}
@@ -262,7 +284,7 @@ func TestExpectedKeysGetTablesWhileThereIsRoom(t *testing.T) {
 		c.building, keys[0] = true, keys[1]
 	}
 	for i, key := range keys {
-		if _, table := c.lookup(key); (table != nil) != (i < 4) {
+		if table := c.lookup(key); (table != nil) != (i < 4) {
 			t.Errorf("key %d has a table: %v", i, table != nil)
 		}
 	}

@@ -2,48 +2,75 @@ package sig
 
 import (
 	"encoding/binary"
+	"slices"
+	"sync"
 
 	"filippo.io/edwards25519"
 )
 
-// Each bit of width saves a few additions, and doubles a table.
-const (
-	baseWidth = 12 // 4.3 MB, once
-	keyWidth  = 10 // 1.3 MB a key
+// grade is a size of tables. Each bit of width saves a few additions, and doubles a table.
+type grade struct {
+	keyWidth int
+	base     func() *table
+}
+
+var (
+	// A check takes 47 additions with 4.3 MB, and 1.2 MB for each key.
+	narrow = newGrade(12, 10)
+	// It takes 38 with 26 MB, and 4.3 MB for each key.
+	wide = newGrade(15, 12)
 )
 
-// scalarBits is the length of a reduced scalar, and one bit for the carry of signed digits.
-const scalarBits = 254
+// maxTerms is the most additions of a check.
+const maxTerms = 47
 
-const maxTerms = (scalarBits+baseWidth-1)/baseWidth + (scalarBits+keyWidth-1)/keyWidth
+func newGrade(baseWidth, keyWidth int) *grade {
+	return &grade{keyWidth, sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint(), baseWidth) })}
+}
 
-// table holds what multiplying one point needs. A scalar is cut into signed digits of width bits,
-// and row i holds the point times 2^(i·width) times each of 1 to 2^(width−1).
+// A reduced scalar is below 2^scalarBits, or so little above it that no carry reaches its top digit.
+const scalarBits = 252
+
+// table holds what multiplying one point needs. A scalar is cut into signed digits of width bits, and row i
+// holds the point times 2^(i·width) times each of 1 to 2^(width−1). The top digit has no sign, so the last
+// row goes up to its greatest value.
 type table struct {
-	width     int
-	multiples []addend
+	width, top int      // top is the bit at which that digit begins
+	multiples  []addend // good only while the table is reachable
 }
 
 func newTable(p *edwards25519.Point, width int) *table {
-	rows, columns := (scalarBits+width-1)/width, 1<<(width-1)
-	t := &table{width: width, multiples: make([]addend, rows*columns)}
-	points, unit := make([]point, columns), []point{pointOf(p)}
-	for row := range rows {
-		multiples, sum := t.multiples[row*columns:][:columns], identity
-		normalize(unit)
-		multiples[0].set(&unit[0])
+	t, columns := &table{width: width, top: (scalarBits - 1) / width * width}, 1<<(width-1)
+	t.allocate(t.top/width*columns + 1<<(scalarBits-t.top))
+	unit := pointOf(p)
+	for bit, rest := 0, t.multiples; bit <= t.top; bit += width {
+		row := rest
+		if bit < t.top {
+			row, rest = rest[:columns], rest[columns:]
+		}
+		unit = fill(row, unit)
+		unit.add(term{addend: &row[len(row)-1]})
+	}
+	return t
+}
+
+// fill sets a row to the multiples of a point, and returns the last.
+func fill(row []addend, unit point) point {
+	scratch, sum := [256]point{unit}, identity
+	normalize(scratch[:1])
+	row[0].set(&scratch[0])
+	for part := range slices.Chunk(row, len(scratch)) {
+		points := scratch[:len(part)]
 		for i := range points {
-			sum.add(term{addend: &multiples[0]})
+			sum.add(term{addend: &row[0]})
 			points[i] = sum
 		}
 		normalize(points)
 		for i := range points {
-			multiples[i].set(&points[i])
+			part[i].set(&points[i])
 		}
-		sum.add(term{addend: &multiples[columns-1]})
-		unit[0] = sum
 	}
-	return t
+	return sum
 }
 
 // gather appends the terms whose sum is the table's point times s.
@@ -51,10 +78,15 @@ func (t *table) gather(terms []term, s *edwards25519.Scalar) []term {
 	var bytes [36]byte
 	copy(bytes[:], s.Bytes())
 	columns, carry := 1<<(t.width-1), 0
-	for bit, row := 0, 0; bit < scalarBits; bit, row = bit+t.width, row+columns {
-		digit := int(binary.LittleEndian.Uint32(bytes[bit/8:])>>(bit%8))&(2*columns-1) + carry
-		carry = (digit + columns - 1) >> t.width
-		digit -= carry << t.width
+	for bit, row := 0, 0; bit <= t.top; bit, row = bit+t.width, row+columns {
+		digit := int(binary.LittleEndian.Uint32(bytes[bit/8:]) >> (bit % 8))
+		if bit == t.top {
+			digit += carry
+		} else {
+			digit = digit&(2*columns-1) + carry
+			carry = (digit + columns - 1) >> t.width
+			digit -= carry << t.width
+		}
 		if digit != 0 {
 			terms = append(terms, term{&t.multiples[row+max(digit, -digit)-1], digit < 0})
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha512"
 	"errors"
+	"runtime"
 
 	"filippo.io/edwards25519"
 )
@@ -74,9 +75,13 @@ func (c *cache) sum(p *point, check *Check) bool {
 	hash := sha512.Sum512(append(append(append(buffer[:0], check.Signature[:32]...), check.Key[:]...), check.Message...))
 	_, _ = k.SetUniformBytes(hash[:]) // fails only on another length
 
-	if base, key := c.lookup(check.Key); key != nil {
+	if key := c.lookup(check.Key); key != nil {
 		var terms [maxTerms]term
-		p.addAll(key.gather(base.gather(terms[:0], &s), &k))
+		p.setSum(key.gather(key.base.gather(terms[:0], &s), &k))
+		if key.grade == narrow && hash[0] == 0 && key.samples.Add(1)%(usesToWiden/256) == 0 {
+			c.widen(check.Key)
+		}
+		runtime.KeepAlive(key)
 		return true
 	}
 	negated, err := check.Key.negated()
