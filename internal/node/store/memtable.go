@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
@@ -24,6 +23,51 @@ func (l changeLog) row(offset uint32) row {
 	return row{key, l[int(offset)+changeHead+len(key):][:size>>1], size&1 == 1}
 }
 
+// next returns the offset of the change after one.
+func (l changeLog) next(offset uint32) uint32 {
+	r := l.row(offset)
+	return offset + uint32(changeHead+len(r.key)+len(r.value))
+}
+
+// sort orders changes whose keys share their first depth bytes, and keeps the order of those to one key. Keys
+// have long parts in common, which a radix sort passes once, and a comparison every time.
+func (l changeLog) sort(list, scratch []uint32, depth int) {
+	if len(list) <= 12 {
+		slices.SortStableFunc(list, func(a, b uint32) int { return bytes.Compare(l.key(a)[depth:], l.key(b)[depth:]) })
+		return
+	}
+	shared := l.key(list[0])[depth:]
+	for i := 1; i < len(list) && len(shared) > 0; i++ {
+		shared = shared[:commonPrefix(shared, l.key(list[i])[depth:])]
+	}
+	depth += len(shared)
+	var sizes, ends [1 + 256]uint32 // of the keys that end at depth, and of those with each byte there
+	least, most := len(sizes), 0
+	for _, offset := range list {
+		bucket := l.bucket(offset, depth)
+		sizes[bucket], least, most = sizes[bucket]+1, min(least, bucket), max(most, bucket)
+	}
+	for bucket := least; bucket < most; bucket++ {
+		ends[bucket+1] = ends[bucket] + sizes[bucket]
+	}
+	for _, offset := range scratch[:copy(scratch, list)] {
+		end := &ends[l.bucket(offset, depth)]
+		list[*end], *end = offset, *end+1
+	}
+	for bucket := max(least, 1); bucket <= most; bucket++ {
+		if sizes[bucket] > 1 {
+			l.sort(list[ends[bucket]-sizes[bucket]:ends[bucket]], scratch, depth+1)
+		}
+	}
+}
+
+func (l changeLog) bucket(offset uint32, depth int) int {
+	if key := l.key(offset); depth < len(key) {
+		return 1 + int(key[depth])
+	}
+	return 0
+}
+
 // maxBatchBytes keeps a memtable's offsets within 32 bits.
 const maxBatchBytes = 2 << 30
 
@@ -31,6 +75,7 @@ const maxBatchBytes = 2 << 30
 type Batch struct {
 	log     changeLog
 	offsets []uint32
+	scratch []uint32
 	err     error // for Write to return
 }
 
@@ -51,7 +96,7 @@ func (b *Batch) add(key, value []byte, deleted uint32) {
 }
 
 // Reset empties the batch, and keeps its memory.
-func (b *Batch) Reset() { *b = Batch{log: b.log[:0], offsets: b.offsets[:0]} }
+func (b *Batch) Reset() { *b = Batch{log: b.log[:0], offsets: b.offsets[:0], scratch: b.scratch} }
 
 // changes is the rows that are not yet in a run. A value of it never changes: adding makes a new one, which shares
 // most of its memory. So a view is a copy of two slices.
@@ -65,23 +110,21 @@ type changes struct {
 // longestMerge bounds the time that one Write spends on sorting.
 const longestMerge = 1 << 15
 
-// with returns the changes and a batch after them. It may be called once on a value.
+// with returns the changes and a batch after them. It may be called once on a value. The batch goes into the
+// log in the order of its keys, so that whatever walks a list later reads a few streams, and not all over.
 func (c changes) with(b *Batch) changes {
 	if len(b.offsets) == 0 {
 		return c
 	}
-	base, log := uint32(len(c.log)), append(c.log, b.log...)
-	list := make([]uint32, len(b.offsets))
+	b.scratch = slices.Grow(b.scratch[:0], len(b.offsets))
+	b.log.sort(b.offsets, b.scratch[:len(b.offsets)], 0)
+	log, list := slices.Grow(c.log, len(b.log)), make([]uint32, 0, len(b.offsets))
 	for i, offset := range b.offsets {
-		list[i] = base + offset
-	}
-	slices.SortFunc(list, func(a, b uint32) int {
-		if order := bytes.Compare(log.key(a), log.key(b)); order != 0 {
-			return order
+		if i == len(b.offsets)-1 || !bytes.Equal(b.log.key(offset), b.log.key(b.offsets[i+1])) {
+			list = append(list, uint32(len(log)))
+			log = append(log, b.log[offset:b.log.next(offset)]...)
 		}
-		return cmp.Compare(b, a)
-	})
-	list = slices.CompactFunc(list, func(a, b uint32) bool { return bytes.Equal(log.key(a), log.key(b)) })
+	}
 	kept := len(c.sorted)
 	for ; kept > 0 && len(c.sorted[kept-1]) < 2*len(list) && len(c.sorted[kept-1])+len(list) <= longestMerge; kept-- {
 		list = log.merge(c.sorted[kept-1], list)

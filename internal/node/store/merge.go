@@ -151,7 +151,11 @@ func (m *merge) copyRows() error {
 // nothing to hide, and is dropped. Index rows come and go all the time, and a list would otherwise have to pass over
 // every deletion since the last merge into the base.
 func (s *Store) mayHold(runs []*run, key []byte) bool {
-	hash, index := s.secret.hash(key), s.isIndex(key)
+	return s.mayHoldHashed(runs, key, s.secret.hash(key))
+}
+
+func (s *Store) mayHoldHashed(runs []*run, key []byte, hash uint64) bool {
+	index := s.isIndex(key)
 	for _, r := range slices.Backward(runs) { // the older, the larger
 		if index && r.tier > baseTier {
 			continue

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 )
 
 // Writes wait for the disk once a memtable is this many times as large as a flush should be, or a young tier has this
@@ -29,9 +30,9 @@ func (s *Store) Write(b *Batch, at Progress) error {
 		return s.failure
 	}
 	m.changes, m.at, s.dirty = added, at, true
-	for _, offset := range b.offsets {
-		if !s.isIndex(b.log.key(offset)) {
-			m.index(base + offset)
+	for offset := base; int(offset) < len(m.log); offset = m.log.next(offset) {
+		if !s.isIndex(m.log.key(offset)) {
+			m.index(offset)
 		}
 	}
 	due := (at.Size >= s.flushAt || len(m.log) >= s.tuning.flushBytes) && s.hasRoom()
@@ -98,18 +99,18 @@ func (s *Store) flush(m *memtable) error {
 		return err
 	}
 	defer older.release()
-	var rows walker
-	rows.addChanges(m.changes)
-	w := writer{folder: s.folder}
-	_ = rows.walk(func(r row) bool { // it reads no file
-		if r.deleted && !s.mayHold(older.runs, r.key) {
-			return true
-		}
-		if w.add(r); w.full() {
+	var list []uint32
+	for _, before := range slices.Backward(m.sorted) {
+		list = m.log.merge(before, list)
+	}
+	w, needless := writer{folder: s.folder}, s.needless(m.log, list, older.runs)
+	for i := 0; i < len(list) && w.err == nil; i++ {
+		if len(needless) > 0 && needless[0].offset == list[i] {
+			needless = needless[1:]
+		} else if w.add(m.log.row(list[i])); w.full() {
 			_ = w.cut()
 		}
-		return w.err == nil
-	})
+	}
 	tables, err := s.finish(&w, false)
 	if err != nil {
 		return s.fail(fmt.Errorf("writing rows to %s: %w", s.Dir, err))
@@ -119,6 +120,25 @@ func (s *Store) flush(m *memtable) error {
 		e.added = []*run{{tables: tables}}
 	}
 	return s.commit(e)
+}
+
+type deletion struct {
+	hash   uint64
+	offset uint32
+}
+
+// needless returns, in order, the deletions in a list for which mayHold is false. It asks one run about all of them
+// before the next, since its filter then stays in the processor's cache.
+func (s *Store) needless(log changeLog, list []uint32, runs []*run) (deletions []deletion) {
+	for _, offset := range list {
+		if r := log.row(offset); r.deleted {
+			deletions = append(deletions, deletion{s.secret.hash(r.key), offset})
+		}
+	}
+	for i := range slices.Backward(runs) {
+		deletions = slices.DeleteFunc(deletions, func(d deletion) bool { return s.mayHoldHashed(runs[i:i+1], log.key(d.offset), d.hash) })
+	}
+	return deletions
 }
 
 // finish syncs and opens a writer's tables, or removes them.

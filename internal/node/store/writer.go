@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,12 +24,19 @@ type writer struct {
 
 	file             vfs.File // nil between tables
 	info             tableInfo
-	buffer           []byte // whole blocks that are not yet written, and then the open one
-	block            int    // where that begins, or -1
+	*scratch             // nil between tables
+	block            int // where the open block begins in the buffer, or -1
 	written, started int64
 	fences           fenceWriter
-	hashes           []uint64
 }
+
+// scratch is memory that one table leaves to the next.
+type scratch struct {
+	buffer []byte // whole blocks that are not yet written, and then the open one
+	hashes []uint64
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // full tells whether it is time to cut.
 func (w *writer) full() bool {
@@ -37,6 +45,7 @@ func (w *writer) full() bool {
 
 func (w *writer) add(r row) {
 	if w.file == nil && w.err == nil {
+		w.scratch = scratches.Get().(*scratch)
 		w.info, w.block, w.written, w.started = tableInfo{id: random(), first: bytes.Clone(r.key)}, -1, 0, 0
 		w.file, w.err = w.folder.FS.Create(w.folder.path(tableName(w.info.id)), vfs.WriteCategoryUnspecified)
 	}
@@ -103,7 +112,9 @@ func (w *writer) cut() error {
 		w.err = w.file.SyncData()
 	}
 	w.tables, w.err = append(w.tables, w.info), errors.Join(w.err, w.file.Close())
-	w.file, w.fences, w.hashes = nil, fenceWriter{}, w.hashes[:0]
+	w.hashes = w.hashes[:0]
+	scratches.Put(w.scratch)
+	w.file, w.fences, w.scratch = nil, fenceWriter{}, nil
 	return w.err
 }
 
