@@ -46,7 +46,7 @@ func (m *Machine) PrepareEntries(entries [][]byte, checkSignatures bool) ([]*Uni
 
 // Rough costs in microseconds, and how much of them is worth another core.
 const (
-	signatureCost = 15
+	signatureCost = 7
 	entryCost     = 1
 	shareCost     = 200
 )
