@@ -98,9 +98,12 @@ func (w *world) newRequest(writes int) *entry.Request {
 func (w *world) propose(p *process, requests ...*entry.Request) (outcomes []state.Outcome, err error) {
 	w.input(p, func(now replica.Now) {
 		for _, request := range requests {
-			if _, outcomes, err = p.Propose(now, p.state.PrepareRequest(request)); err != nil {
+			p.Time(now)
+			if outcomes, err = nil, p.Takes(); err != nil {
 				w.count("writes turned away")
+				continue
 			}
+			_, outcomes = p.Judge(p.state.PrepareRequest(request))
 		}
 	})
 	return outcomes, err

@@ -36,7 +36,7 @@ func TestInRegions(t *testing.T) {
 
 // Each of these has broken the 2 s bound. A change to elections may send it down another path, so its cause has a script too.
 func TestHardSeedsInRegions(t *testing.T) {
-	for _, seed := range []uint64{902556, 1025514, 1064195, 5009529, 22000444} {
+	for _, seed := range []uint64{902556, 1025514, 1064195, 5009529, 22000444, 30207551} {
 		result := RunInRegions(seed, nil)
 		if t.Logf("seed %d: first write after %v", seed, result.Recovery); result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)

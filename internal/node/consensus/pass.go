@@ -105,6 +105,10 @@ func (c *Core) passLead() {
 	if pass == nil {
 		return
 	}
+	// The heir has died or been cut off. The search for the next may take seconds, and writes need not wait for it.
+	if pass.halted && !pass.able && !pass.cause.drains && c.clock.due(pass.standsBy) {
+		pass.halted = false
+	}
 	switch {
 	case pass.cause.failing != keepTrying && c.clock.due(pass.giveUpAt), pass.cause.stuck && c.commit >= pass.size:
 		// New writes would leave an heir that is about to end this term with too short a log to win the next.

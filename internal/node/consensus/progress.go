@@ -30,6 +30,7 @@ type progress struct {
 	reach                 time.Duration
 	acceptedAt            time.Duration // when it began to refuse, or was last heard if it does not
 	heardAt, countedAt    time.Duration
+	backAt                time.Duration // when it was first heard after a long silence
 
 	// Its start, while that is unconfirmed.
 	nonce      entry.Nonce
@@ -110,6 +111,9 @@ func (c *Core) onAck(from string, m *Message) {
 	}
 	if p.refusal == NotRefused {
 		p.acceptedAt = c.clock.now
+	}
+	if c.clock.since(p.heardAt) > c.timing.ElectionTimeout {
+		p.backAt = c.clock.now
 	}
 	p.heardAt, p.commit, p.reach, p.refusal = c.clock.now, m.Commit, m.Reach, m.Refusal
 	p.confirmed, p.whole, p.unfit, p.gone = m.Confirmed, m.Whole, m.Unfit, m.Retired

@@ -12,7 +12,8 @@ func (r *replicator) acknowledged(p *progress, m *Message) {
 	}
 	if m.Size > p.match {
 		if f := p.oldestOwed(); f != nil {
-			p.delay = max(0, r.clock.since(f.sentAt)-p.link.roundTrip)
+			// An ack that sat out a partition says nothing of how late entries come now.
+			p.delay = max(0, r.clock.since(max(f.sentAt, p.backAt))-p.link.roundTrip)
 		}
 		p.match, p.matchedAt, p.passedAt = m.Size, r.clock.now, 0
 	}

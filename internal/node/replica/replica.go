@@ -42,7 +42,7 @@ type (
 	Width = consensus.Width
 )
 
-// Propose returns these when it has appended nothing. Both are worth a retry.
+// Takes returns these. Both are worth a retry.
 var (
 	ErrNotLeader = consensus.ErrNotLeader
 	ErrBusy      = consensus.ErrBusy
@@ -112,19 +112,9 @@ func (r *Replica) Step(now Now, from string, m *Message) {
 	r.Core.Step(now, from, m)
 }
 
-// Propose runs a request against the state at the log's tip, and appends the writes that the rules
-// allow, as one unit, which is nil if there are none. No outcome may be told to a client before the log
-// that it rests on has committed.
-func (r *Replica) Propose(now Now, request *state.Request) (*state.Unit, []state.Outcome, error) {
-	r.Time(now)
-	if err := r.Takes(); err != nil {
-		return nil, nil, err
-	}
-	built, outcomes := r.Judge(request)
-	return built, outcomes, nil
-}
-
-// Judge is Propose for each request of a batch, which one call of Takes has let in. Time sets its clock.
+// Judge runs a request against the state at the log's tip, and appends the writes that the rules allow, as one
+// unit, which is nil if there are none. Takes must have let its batch in, and Time sets its clock. No outcome may
+// be told to a client before the log that it rests on has committed.
 func (r *Replica) Judge(request *state.Request) (*state.Unit, []state.Outcome) {
 	built, outcomes := r.log.state.Build(request, r.Date())
 	if built != nil {
