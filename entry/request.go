@@ -96,3 +96,9 @@ func (q *Request) Parse(b []byte) error {
 	}
 	return r.Finish("request")
 }
+
+// Header returns that of the first entry which the request makes at a ledger time, if the given writes make none.
+func (q *Request) Header(date Time, omitted []Omitted) Header {
+	seal := Seal{Entries: len(q.Bodies) - len(omitted), Key: q.Key, Expiry: q.Expiry, Signature: q.Signature, Omitted: omitted}
+	return Header{Time: date, Member: q.Member, Sealed: true, Seal: seal}
+}

@@ -4,6 +4,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -76,6 +77,9 @@ func (w *world) call(p *process, requests ...*entry.Request) *call {
 // sawAnswer checks what a node tells a client: "saved" is saved, "not saved" never is, and no denial is stale.
 func (w *world) sawAnswer(p *process, c *call) {
 	committed, position, exceptions := p.tip.prefix(p.status.Commit), c.Verdict.Before, c.Verdict.Exceptions
+	if c.Excerpt != nil {
+		committed = w.checkExcerpt(p, c)
+	}
 	for i, request := range c.requests {
 		body, answer := string(request.Bodies[0]), toldUnknown
 		write, err := entry.ParseWrite(request.Bodies[0])
@@ -90,7 +94,7 @@ func (w *world) sawAnswer(p *process, c *call) {
 			}
 			answer = toldSaved
 		default:
-			answer = checkException(p, c, write.Version, &exceptions[0])
+			answer = checkException(p, c, committed, write.Version, &exceptions[0])
 			exceptions = exceptions[1:]
 		}
 		if (answer == toldNotNow || answer == toldNotTaken) && !c.resent {
@@ -101,9 +105,35 @@ func (w *world) sawAnswer(p *process, c *call) {
 	}
 }
 
+// checkExcerpt checks that a call's excerpt proves all that its answer cites, and returns the history that it vouches for.
+func (w *world) checkExcerpt(p *process, c *call) *record {
+	w.count("answers from an excerpt")
+	certificate := c.Excerpt.Certificate
+	ledger, err := c.Excerpt.LedgerFor(&c.Batch)
+	if err != nil || certificate.Size > w.top.size || w.top.prefix(certificate.Size) != w.records[certificate.Root] {
+		fail("saved-is-saved", "%s answers from an excerpt of %d entries, with %v certified: %v", p.name, certificate.Size, w.top, err)
+	}
+	var cited []uint64
+	for i := range c.Writes - len(c.Verdict.Exceptions) {
+		cited = append(cited, c.Verdict.Before+uint64(i))
+	}
+	for _, e := range c.Verdict.Exceptions {
+		if e.Why == intake.Earlier {
+			cited = append(cited, e.Position)
+		}
+	}
+	for _, position := range cited {
+		e, err := ledger.Entry(position)
+		must(err)
+		path, err := merkle.ProveInclusion(ledger, position, certificate.Size)
+		must(err)
+		must(merkle.CheckInclusion(merkle.LeafHash(e), position, certificate.Size, path, certificate.Root))
+	}
+	return w.top.prefix(certificate.Size)
+}
+
 // checkException checks the reason for which a write to the contested record, at a version, made no entry.
-func checkException(p *process, c *call, version uint64, e *intake.Exception) told {
-	committed := p.tip.prefix(p.status.Commit)
+func checkException(p *process, c *call, committed *record, version uint64, e *intake.Exception) told {
 	switch e.Why {
 	case intake.Earlier:
 		if used := committed.prefix(e.Position + 1); committed.size <= e.Position || used.version != version+1 || used.parent.version != version {

@@ -67,11 +67,20 @@ func harsher(w *world) {
 	})
 }
 
-func TestHarsher(t *testing.T) {
-	playSeeds(t, func(seed uint64, trace io.Writer) Result {
-		if seed/10%2 == 0 {
-			return run(seed, trace, harsher)
+func runHarsher(seed uint64, trace io.Writer) Result {
+	if seed/10%2 == 0 {
+		return run(seed, trace, harsher)
+	}
+	return run(seed, trace, (*world).spread, harsher)
+}
+
+func TestHarsher(t *testing.T) { playSeeds(t, runHarsher) }
+
+// In each of these the heir died after the leader had stopped taking writes for it, and no other could take over for seconds.
+func TestWritesGoOnWhenTheHeirFails(t *testing.T) {
+	for _, seed := range []uint64{30221702, 30221976} {
+		if result := runHarsher(seed, nil); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
-		return run(seed, trace, (*world).spread, harsher)
-	})
+	}
 }

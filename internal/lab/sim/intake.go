@@ -22,6 +22,9 @@ func (w *world) runFront(p *process, readsThrough uint64) {
 	for _, e := range p.judge.Ready(&p.status, readsThrough) {
 		w.forward(p.id, idOf(e.To), &e.Message)
 	}
+	for _, order := range p.judge.Orders(w.clockOf(p).Elapsed, p.Replica, &p.status) {
+		w.forward(p.id, idOf(order.To), order.Fill(p.ledger))
+	}
 	for more := true; more; {
 		effects := p.desk.Ready(w.clockOf(p).Elapsed, &p.status, math.MaxInt)
 		if more = effects.More; len(effects.Send) > 0 {

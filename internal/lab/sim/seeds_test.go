@@ -31,7 +31,7 @@ var hardCases = []string{
 func TestSeeds(t *testing.T) { playSeeds(t, Run, hardCases...) }
 
 func TestInRegions(t *testing.T) {
-	playSeeds(t, RunInRegions, append(hardCases, "commits that a follower made first", "messages relayed")...)
+	playSeeds(t, RunInRegions, append(hardCases, "commits that a follower made first", "messages relayed", "answers from an excerpt")...)
 }
 
 // Each of these has broken the 2 s bound. A change to elections may send it down another path, so its cause has a script too.

@@ -63,6 +63,7 @@ type progress struct {
 	pausedUntil time.Duration
 	failedLoads int           // in a row
 	behindAt    time.Duration // when it was last seen not to keep pace
+	abreastAt   time.Duration // and not to trail
 }
 
 // flight is one append that its follower has yet to sync.
@@ -147,6 +148,9 @@ func (c *Core) checkPace(p *progress) {
 	starved := p.next < c.commit && !p.spare && c.clock.since(p.sentAt) > slack || p.fetching || p.failedLoads > 0
 	if !c.up(p) || starved || len(p.window) > 0 && c.clock.since(p.window[0].sentAt) > slack {
 		p.behindAt = c.clock.now
+	}
+	if !c.trails(p) {
+		p.abreastAt = c.clock.now
 	}
 }
 

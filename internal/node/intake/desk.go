@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/merkle"
 )
@@ -30,6 +31,8 @@ type Batch struct {
 	// Doubtful says that some copy has had no verdict that holds, and may have been saved or be saved yet.
 	// Only a write's refusal, or its entry, then covers all copies.
 	Doubtful bool
+	// Excerpt, if not nil, shows that the verdict holds, though this node has yet to commit that far.
+	Excerpt *Excerpt
 
 	line    *line
 	weight  int
@@ -57,6 +60,8 @@ type Desk struct {
 	held   int
 	flying map[uint64]*Batch
 	judged fifo // by the order of their root entries
+	// excerpts are those that have come since the last Ready.
+	excerpts []*Excerpt
 
 	// Whom it forwards to.
 	term     uint64
@@ -77,7 +82,7 @@ type Effects struct {
 	Send []Forward
 	// More says that Ready should be called again, since one message could not take all.
 	More bool
-	// Finished batches have their Verdict. If it is Judged, it holds as of the status's commit point. Each must be given to Done.
+	// Finished batches have their Verdict. If it is Judged, it holds as of their Excerpt or else the status's commit point. Each must be given to Done.
 	Finished []*Batch
 }
 
@@ -109,8 +114,11 @@ func (d *Desk) Offer(now time.Duration, b *Batch) bool {
 // Done says that a finished batch has been answered. Until then it counts against its line.
 func (d *Desk) Done(b *Batch) { b.line.held, d.held = b.line.held-b.weight, d.held-b.weight }
 
-// Hear takes a message's verdicts.
+// Hear takes a message's verdicts and its excerpt.
 func (d *Desk) Hear(now time.Duration, m *Message) {
+	if m.Excerpt != nil {
+		d.excerpts = append(d.excerpts, m.Excerpt)
+	}
 	for i := range m.Verdicts {
 		b := d.flying[m.Verdicts[i].ID]
 		if b == nil {
@@ -181,6 +189,10 @@ func (d *Desk) Ready(now time.Duration, status *replica.Status, room int) Effect
 		d.recall(now)
 	}
 	d.release(now, status)
+	for _, e := range d.excerpts {
+		d.releaseBy(e, status.Certificate)
+	}
+	d.excerpts = nil
 	for _, l := range d.lines {
 		d.expire(now, status, l, room)
 	}
@@ -226,6 +238,22 @@ func (d *Desk) release(now time.Duration, status *replica.Status) {
 			d.requeue(now, d.judged.pop())
 		default:
 			return
+		}
+	}
+}
+
+// releaseBy finishes the batches that an excerpt covers. A client asks this node for any set that it does not
+// know, so the excerpt's certificate must name the same ones as this node's own.
+func (d *Desk) releaseBy(e *Excerpt, own *entry.Certificate) {
+	if own == nil || own.Set != e.Certificate.Set || own.Joint != e.Certificate.Joint {
+		return
+	}
+	for range len(d.judged.places) - d.judged.head {
+		if next := d.judged.pop(); e.covers(next) {
+			next.Excerpt = e
+			d.finish(next, Judged)
+		} else {
+			d.judged.push(next)
 		}
 	}
 }

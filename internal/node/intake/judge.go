@@ -2,6 +2,7 @@ package intake
 
 import (
 	"errors"
+	"time"
 
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/node/state"
@@ -16,6 +17,10 @@ import (
 type Judge struct {
 	waiting []ruling // by ascending size
 	out     []Envelope
+
+	debts     []debt // in the order of their first verdict, so that a seed replays exactly
+	debtsTerm uint64
+	ordersAt  time.Duration
 }
 
 // Envelope is a message and its addressee.
@@ -53,9 +58,7 @@ func (j *Judge) Hear(now replica.Now, core *replica.Replica, from string, id uin
 		r.judge(core, request, place)
 		place += len(request.Bodies)
 	}
-	if r.size += uint64(place - len(r.Exceptions)); len(r.Exceptions) > 0 {
-		r.Time = core.Time(now)
-	}
+	r.size += uint64(place - len(r.Exceptions))
 	if r.size == status.Sealed {
 		r.ticket = core.Read(now)
 	}
@@ -106,6 +109,7 @@ func (j *Judge) Ready(status *replica.Status, readsThrough uint64) []Envelope {
 			break
 		}
 		j.send(r.from, r.Verdict, at)
+		j.owe(r, at)
 	}
 	left := copy(j.waiting, j.waiting[done:])
 	clear(j.waiting[left:])

@@ -56,7 +56,7 @@ type Verdict struct {
 	ID         uint64
 	Fate       Fate
 	Before     uint64     // the size of the log that the batch met
-	Time       entry.Time // the ledger time then, or a later one
+	Time       entry.Time // the ledger time then, which is the date of its entries
 	Exceptions []Exception
 }
 
@@ -85,7 +85,8 @@ type Message struct {
 	Verdicts []Verdict
 	// At is the root entry on which the verdicts rest whose fate is Judged. Nobody may be told of one
 	// before that very entry has committed.
-	At Point
+	At      Point
+	Excerpt *Excerpt // or nil
 }
 
 // Limits on a message.
@@ -100,6 +101,9 @@ const (
 
 // Append appends the message.
 func (m *Message) Append(b []byte) []byte {
+	if b = entry.AppendBool(b, m.Excerpt != nil); m.Excerpt != nil {
+		b = m.Excerpt.append(b)
+	}
 	b = entry.AppendUint(b, uint64(len(m.Forwards)))
 	for i := range m.Forwards {
 		f := &m.Forwards[i]
@@ -132,6 +136,9 @@ func appendText(b []byte, text string) []byte {
 // Decode parses a message, which shares memory with b.
 func Decode(b []byte) (*Message, error) {
 	r, m := entry.NewReader(b), new(Message)
+	if r.Bool() {
+		m.Excerpt = readExcerpt(&r)
+	}
 	m.Forwards = listOf[Forward](&r, maxItems)
 	for i := range m.Forwards {
 		f := &m.Forwards[i]

@@ -51,10 +51,11 @@ func (s *Server) answerLater(finished []*intake.Batch, committed *pipeline.Commi
 	}
 }
 
-// answerer builds replies from this node's own ledger, in memory that it uses again.
+// answerer builds replies from this node's own ledger or an excerpt of the leader's, in memory that it uses again.
 type answerer struct {
 	*Server
-	prover merkle.Prover
+	ledger intake.Ledger
+	prover merkle.Prover // of that ledger
 	reply  protocol.WriteReply
 }
 
@@ -91,8 +92,10 @@ func (a *answerer) answer(b *batch) {
 }
 
 func (a *answerer) answerJudged(b *batch) {
-	if a.prover.Size != b.committed.Size {
-		a.prover = merkle.Prover{Nodes: a.Pipeline.Ledger, Size: b.committed.Size}
+	certificate, err := a.open(b)
+	if err != nil {
+		b.fail(a.unproved(err))
+		return
 	}
 	position, place, exceptions := b.Verdict.Before, 0, b.Verdict.Exceptions
 	for i, call := range b.calls {
@@ -103,14 +106,33 @@ func (a *answerer) answerJudged(b *batch) {
 		if own > 0 && exceptions[0].Why == intake.Invalid {
 			b.session.fail(call.number, protocol.Failf(protocol.CodeInvalid, "%s", exceptions[0].Reason))
 		} else if err := a.build(b, i, position, place, exceptions[:own]); err != nil {
-			b.session.fail(call.number, protocol.Failf(protocol.CodeUnknown, "node %s cannot prove these writes: %v", a.Name, err))
+			b.session.fail(call.number, a.unproved(err))
 		} else {
-			b.session.sendReceipts(call.number, &a.reply, b.committed.Certificate)
+			b.session.sendReceipts(call.number, &a.reply, certificate)
 		}
 		position, place, exceptions = position+uint64(call.writes-own), place+call.writes, exceptions[own:]
 	}
 	a.Metrics.results[protocol.Saved].Add(float64(position - b.Verdict.Before))
 	a.Metrics.wait.Observe((a.now() - b.arrived).Seconds())
+}
+
+// open turns to the ledger that proves a batch, and returns the certificate that the proofs lead to.
+func (a *answerer) open(b *batch) (certificate *entry.Certificate, err error) {
+	ledger, certificate := intake.Ledger(a.Pipeline.Ledger), b.committed.Certificate
+	if b.Excerpt != nil {
+		if ledger, err = b.Excerpt.LedgerFor(&b.Batch); err != nil {
+			return nil, err
+		}
+		certificate = b.Excerpt.Certificate
+	}
+	if a.ledger != ledger || a.prover.Size != certificate.Size {
+		a.ledger, a.prover = ledger, merkle.Prover{Nodes: ledger, Size: certificate.Size}
+	}
+	return certificate, nil
+}
+
+func (a *answerer) unproved(err error) *protocol.Failure {
+	return protocol.Failf(protocol.CodeUnknown, "node %s cannot prove these writes: %v", a.Name, err)
 }
 
 // build makes the reply to a batch's request, whose entries begin at first, and whose first write has a place in the batch.
@@ -133,7 +155,7 @@ func (a *answerer) build(b *batch, index int, first uint64, place int, exception
 			if request.Bodies == nil {
 				_ = request.Parse(b.Requests[index]) // it has parsed before
 			}
-			result = a.judgeEarlier(request.Member, request.Bodies[i], &exceptions[0], b.committed)
+			result = a.judgeEarlier(request.Member, request.Bodies[i], &exceptions[0])
 			room -= len(result.Header)
 		}
 		if err != nil {
@@ -151,8 +173,8 @@ func (a *answerer) build(b *batch, index int, first uint64, place int, exception
 }
 
 // split returns the two parts of a committed write entry.
-func (s *Server) split(position uint64) (header, body []byte, err error) {
-	stored, err := s.Pipeline.Ledger.Entry(position)
+func (a *answerer) split(position uint64) (header, body []byte, err error) {
+	stored, err := a.ledger.Entry(position)
 	if err == nil {
 		_, body, err = entry.ParseHeader(stored)
 	}
@@ -186,20 +208,24 @@ func (c *session) sendReceipts(call uint64, reply *protocol.WriteReply, certific
 }
 
 // judgeEarlier tells a duplicate from a conflict, by the entry that used the write's version or reference.
-func (s *Server) judgeEarlier(member string, body []byte, e *intake.Exception, committed *pipeline.Committed) protocol.Result {
-	earlier, err := s.Pipeline.Prove(committed, e.Position)
+func (a *answerer) judgeEarlier(member string, body []byte, e *intake.Exception) protocol.Result {
+	earlier, err := a.ledger.Entry(e.Position)
 	var header entry.Header
 	var earlierBody []byte
+	var path []merkle.Hash
 	if err == nil {
-		header, earlierBody, err = entry.ParseHeader(earlier.Entry)
+		header, earlierBody, err = entry.ParseHeader(earlier)
+	}
+	if err == nil {
+		path, err = merkle.ProveInclusion(a.ledger, e.Position, a.prover.Size)
 	}
 	switch {
 	case err != nil:
-		reason := fmt.Sprintf("node %s cannot yet read position %d, which may be this very write: %v", s.Name, e.Position, err)
+		reason := fmt.Sprintf("node %s cannot yet read position %d, which may be this very write: %v", a.Name, e.Position, err)
 		return protocol.Result{Outcome: protocol.Unknown, Rule: "no-history", Reason: reason}
 	case header.Member == member && bytes.Equal(earlierBody, body):
-		header := earlier.Entry[:len(earlier.Entry)-len(body)]
-		return protocol.Result{Outcome: protocol.Duplicate, Position: e.Position, Header: header, Path: earlier.Path}
+		header := earlier[:len(earlier)-len(body)]
+		return protocol.Result{Outcome: protocol.Duplicate, Position: e.Position, Header: header, Path: path}
 	}
 	w, _ := entry.ParseWrite(body) // the rules have read it
 	used := fmt.Sprintf("version %d of %s", w.Version, w.Document)

@@ -23,6 +23,7 @@ func TestOnlyARefusalCoversACopyThatHadNoVerdict(t *testing.T) {
 	a := &answerer{Server: &Server{Config: Config{
 		Pipeline: &pipeline.Pipeline{Config: pipeline.Config{Ledger: empty}}, Metrics: NewMetrics(prometheus.NewRegistry()),
 	}}}
+	a.ledger = a.Pipeline.Ledger
 	request := &entry.Request{Member: "bank1", Bodies: [][]byte{trade.AppendRecord("key", "ref", nil, false).Append(nil)}}
 	for name, test := range map[string]struct {
 		why      intake.Why

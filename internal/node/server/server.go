@@ -57,6 +57,7 @@ type Server struct {
 	outlook   atomic.Pointer[outlook]
 	strangers atomic.Int32 // connections that were opened under an unknown key
 	bulk      bulkSlots
+	orders    chan intake.Order
 	reads     openReads
 	workers   sync.WaitGroup
 }
@@ -71,7 +72,8 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	s := &Server{
 		Config: config, hub: connections,
 		finished: make(chan *batch, intake.MaxBatches), repeats: make(chan *batch, intake.MaxBatches),
-		bulk: bulkSlots{all: make(chan struct{}, max(1, threads/4))},
+		orders: make(chan intake.Order, maxOrders),
+		bulk:   bulkSlots{all: make(chan struct{}, max(1, threads/4))},
 	}
 	s.queue = admission.NewQueue[forwarded](s.now)
 	s.desk.start(s.Pipeline)
@@ -79,6 +81,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	context.AfterFunc(ctx, s.queue.Close)
 	s.announce(s.outlookOf(s.Pipeline.Standing()))
 	s.workers.Go(func() { s.followOutlook(ctx) })
+	s.workers.Go(func() { s.fillOrders(ctx) })
 	for range threads {
 		s.workers.Go(func() { s.judgeWrites(ctx) })
 		s.workers.Go(func() { s.answerWrites(ctx, s.finished) })

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ const (
 	governanceLine = " governing"
 	// deskTick is how often the desk looks at its timers if nothing else happens.
 	deskTick = 5 * time.Millisecond
+	// maxOrders is how many excerpts may wait to be read.
+	maxOrders = 256
 )
 
 // batch is write calls that came together on one connection.
@@ -148,7 +151,7 @@ func (s *Server) Forwarded(from string, frame []byte) error {
 	if busy := s.enqueue(from, m.Forwards); len(busy) > 0 {
 		s.sendVerdicts(from, &intake.Message{Verdicts: busy})
 	}
-	if len(m.Verdicts) > 0 {
+	if len(m.Verdicts) > 0 || m.Excerpt != nil {
 		s.sendVerdicts(s.Name, m)
 	}
 	return nil
@@ -183,5 +186,23 @@ func (s *Server) Stepped(now replica.Now, status *replica.Status, readsThrough u
 	}
 	for _, envelope := range s.judge.Ready(status, readsThrough) {
 		s.sendVerdicts(envelope.To, &envelope.Message)
+	}
+	for _, order := range s.judge.Orders(now.Elapsed, s.Pipeline.Replica, status) {
+		select {
+		case s.orders <- order:
+		default: // that node answers from its own ledger, later
+		}
+	}
+}
+
+// fillOrders sends excerpts to the nodes that trail.
+func (s *Server) fillOrders(ctx context.Context) {
+	for {
+		select {
+		case order := <-s.orders:
+			s.sendVerdicts(order.To, order.Fill(s.Pipeline.Ledger))
+		case <-ctx.Done():
+			return
+		}
 	}
 }

@@ -153,19 +153,18 @@ func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
 		return nil, r.outcomes
 	}
 	m.finishUnit()
-	return m.makeEntries(r, saved, now), r.outcomes
+	return m.makeEntries(r, now), r.outcomes
 }
 
 // makeEntries makes the unit of a request's saved writes.
-func (m *Machine) makeEntries(r *Request, saved int, now entry.Time) *Unit {
-	header := entry.Header{Time: now, Member: r.Member, Sealed: true}
-	header.Seal = entry.Seal{Entries: saved, Key: r.Key, Expiry: r.Expiry, Signature: r.Signature}
+func (m *Machine) makeEntries(r *Request, now entry.Time) *Unit {
+	var omitted []entry.Omitted
 	for i := range r.outcomes {
 		if !r.outcomes[i].IsNew() {
-			header.Seal.Omitted = append(header.Seal.Omitted, entry.Omitted{Index: i, Hash: r.signed.hashes[i]})
+			omitted = append(omitted, entry.Omitted{Index: i, Hash: r.signed.hashes[i]})
 		}
 	}
-	u := &r.built
+	u, header := &r.built, r.Header(now, omitted)
 	u.Kind, u.Time = entry.KindWrite, now
 	for i, body := range r.Bodies {
 		if !r.outcomes[i].IsNew() {

@@ -1,0 +1,67 @@
+package intake
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/node/replica"
+)
+
+const (
+	// orderEvery spaces the excerpts for one node, since each repeats a certificate and the top of the tree.
+	orderEvery = 8 * time.Millisecond
+	// maxClaims bounds what is kept for one node. It is more than a Desk has judged and unanswered in large batches.
+	maxClaims = maxItems
+)
+
+// debt is the verdicts that a node may still need an Excerpt for, in the order in which they left.
+type debt struct {
+	to     string
+	claims []claim
+}
+
+func (j *Judge) owe(r *ruling, at Point) {
+	if j.debtsTerm != at.Term {
+		j.debts, j.debtsTerm = nil, at.Term
+	}
+	i := slices.IndexFunc(j.debts, func(d debt) bool { return d.to == r.from })
+	if i < 0 {
+		i, j.debts = len(j.debts), append(j.debts, debt{to: r.from})
+	}
+	if d := &j.debts[i]; len(d.claims) < maxClaims {
+		d.claims = append(d.claims, claim{id: r.ID, first: r.Before, end: r.size, size: at.Size, exceptions: r.Exceptions})
+	}
+}
+
+// Orders returns the excerpts that are due. Call it after Ready, with the same status. A leader only appends, so
+// once it has committed a verdict's size within the same term, it has committed that very root entry.
+func (j *Judge) Orders(now time.Duration, core *replica.Replica, status *replica.Status) (orders []Order) {
+	if !status.Leads || status.Term != j.debtsTerm {
+		j.debts = nil
+	}
+	if now < j.ordersAt || status.Certificate == nil {
+		return nil
+	}
+	j.ordersAt = now + orderEvery
+	for i := range j.debts {
+		d := &j.debts[i]
+		commit, trails := core.Trails(d.to)
+		if d.to == status.Leader {
+			commit = status.Commit
+		}
+		d.claims = slices.Delete(d.claims, 0, d.through(commit))
+		if due := d.through(status.Certificate.Size); trails && due > 0 {
+			orders = append(orders, Order{To: d.to, certificate: status.Certificate, claims: slices.Clone(d.claims[:due])})
+			d.claims = slices.Delete(d.claims, 0, due)
+		}
+	}
+	return orders
+}
+
+// through counts the claims that a log of that size settles.
+func (d *debt) through(size uint64) (count int) {
+	for count < len(d.claims) && d.claims[count].size <= size {
+		count++
+	}
+	return count
+}
