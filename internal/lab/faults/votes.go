@@ -110,7 +110,11 @@ func (l *local) changeMembers() {
 	defer guest.Close()
 	l.pass(governance.Action{Members: governance.MemberChange{Remove: []string{l.guest}}})
 	l.guest = ""
-	proposal, _ := l.canvass(l.changeOfNodes(0, l.voters[:1]))
+	action := l.changeOfNodes(0, l.voters[:1])
+	if len(l.voters) <= governance.MinVoters { // the ledger would refuse to retire one
+		action = governance.Action{Rules: l.Genesis.Charter.Rules}
+	}
+	proposal, _ := l.canvass(action)
 	l.Write(guest, governance.Vote(proposal, true), record.Write{Contested: true})
 }
 
