@@ -57,7 +57,7 @@ func localCommand(command *cobra.Command, scenario string) *faults.Config {
 	config := loadFlags(command)
 	command.Flags().StringVar(&config.Scenario, "scenario", scenario, "one of "+strings.Join(faults.Scenarios(), ", "))
 	command.Flags().IntVar(&config.Voters, "voters", 7, "the size of the first node set")
-	command.Flags().DurationVar(&config.Outage, "outage", faults.DefaultOutage, "how long the scenario long-outage keeps the power off")
+	command.Flags().DurationVar(&config.Outage, "outage", faults.DefaultOutage, "how long the scenarios long-outage and timed-outage keep the power off")
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		self, err := os.Executable()

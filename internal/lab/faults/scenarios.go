@@ -23,6 +23,8 @@ type scenario struct {
 	aged bool
 	// packets says that proxies will not do.
 	packets bool
+	// timed clients give a write up after the SDK's default timeout.
+	timed bool
 }
 
 var scenarios = map[string]scenario{
@@ -43,16 +45,17 @@ var scenarios = map[string]scenario{
 	"decay":     {round: decay, aged: true},
 	"stranded":  {round: stranded, linked: true},
 
-	"go-betweens": {round: goBetweens, linked: true},
-	"own-node":    {round: ownNode, linked: true},
-	"lossy":       {round: lossy, packets: true},
-	"narrow":      {round: narrow, packets: true},
-	"flood":       {round: flood},
-	"long-outage": {round: longOutage},
-	"peers-disk":  {round: peersDisk},
-	"pass-lead":   {round: passLead},
-	"clock-jump":  {round: clockJump},
-	"impatient":   {round: impatient, linked: true},
+	"go-betweens":  {round: goBetweens, linked: true},
+	"own-node":     {round: ownNode, linked: true},
+	"lossy":        {round: lossy, packets: true},
+	"narrow":       {round: narrow, packets: true},
+	"flood":        {round: flood},
+	"long-outage":  {round: longOutage},
+	"timed-outage": {round: timedOutage, timed: true},
+	"peers-disk":   {round: peersDisk},
+	"pass-lead":    {round: passLead},
+	"clock-jump":   {round: clockJump},
+	"impatient":    {round: impatient, linked: true},
 }
 
 func calm(*local, int) {}

@@ -40,7 +40,7 @@ type Config struct {
 	Scenario    string
 	Voters      int
 	RoundTrip   time.Duration // between any two nodes, before any fault
-	Outage      time.Duration // of the scenario long-outage, if not DefaultOutage
+	Outage      time.Duration // of long-outage and timed-outage, if not DefaultOutage
 	NodeCommand []string      // with a node's folder added, it must call RunNode
 	// Map, if set, puts the nodes and clients in regions that are joined by real packets, in place of proxies.
 	Map       *regions.Map
@@ -79,6 +79,9 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 	}
 	defer t.observer.Close()
 	t.Place = config.place // the observer is the driver's, and always gets through
+	if scenarios[config.Scenario].timed {
+		t.Timeout = 0
+	}
 	if t.load, err = load.New(config.Config, t.Witness, network.Genesis); err != nil {
 		return err
 	}

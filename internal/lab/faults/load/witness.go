@@ -45,6 +45,8 @@ type Witness struct {
 	progress io.Writer
 	// Place, if set, places the clients that are opened from then on.
 	Place Placer
+	// Timeout is that of the clients that are opened from then on. Zero is the SDK's default.
+	Timeout time.Duration
 
 	seen    sync.Map // of certificateKey
 	regions sync.Map // of each client
@@ -60,7 +62,7 @@ var signerSeed = maphash.MakeSeed()
 
 // NewWitness returns a witness that finds each member's folder through profile.
 func NewWitness(recorder *record.Recorder, profile func(member string) string, progress io.Writer) *Witness {
-	return &Witness{Recorder: recorder, profile: profile, progress: progress}
+	return &Witness{Recorder: recorder, profile: profile, progress: progress, Timeout: Patience}
 }
 
 // Say writes a line of progress.
@@ -77,7 +79,7 @@ func (w *Witness) Incident(format string, args ...any) {
 
 // Open returns a new client of a member, with a session of its own.
 func (w *Witness) Open(member string, batch int) (*client.Client, error) {
-	options := client.Options{MaxBatch: batch, Timeout: Patience, Ephemeral: true, ShareWith: w.first.Load()}
+	options := client.Options{MaxBatch: batch, Timeout: w.Timeout, Ephemeral: true, ShareWith: w.first.Load()}
 	var region uint8
 	if w.Place != nil {
 		region, options.Dial = w.Place(member)
