@@ -64,7 +64,6 @@ func (w *writer) abandonOverdue() {
 	}
 	shed := w.shedOverflow(now)
 	w.noteAbandoned(len(shed))
-	w.queue.age(now)
 	w.mu.Unlock()
 	deliver(shed)
 	if len(overdue) > 0 {

@@ -211,3 +211,78 @@ func TestADistantNodeGetsConnectionsWhileTheRateNeedsThem(t *testing.T) {
 		}
 	})
 }
+
+// offer submits 100 writes every so often, and returns the longest wait of those from the first'th hundred on.
+func offer(t *testing.T, c *client.Client, every time.Duration, hundreds, first int) (longest time.Duration) {
+	var all sync.WaitGroup
+	var mu sync.Mutex
+	for number, writes := range slices.Collect(slices.Chunk(records(100*hundreds), 100)) {
+		began := time.Now()
+		all.Add(len(writes))
+		c.Submit(t.Context(), writes, func(_ int, _ *client.Saved, err error) {
+			defer all.Done()
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				t.Error(err)
+			} else if number >= first {
+				longest = max(longest, time.Since(began))
+			}
+		})
+		time.Sleep(every)
+	}
+	all.Wait()
+	return longest
+}
+
+func (f *fakes) answerAfter(wait func() time.Duration) {
+	f.change(func() {
+		f.onWrite = func(call *fakeCall, q *entry.Request) {
+			time.AfterFunc(wait(), func() { f.change(func() { call.answer(f.save(q)) }) })
+		}
+	})
+}
+
+func TestWaitsThatOthersCauseDoNotChokeAClient(t *testing.T) {
+	const wait = 700 * time.Millisecond
+	scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
+		f.answerAfter(func() time.Duration { return wait })
+		if longest := offer(t, c, 50*time.Millisecond, 200, 100); longest > wait+50*time.Millisecond {
+			t.Errorf("under a steady load, a write waited %v", longest)
+		}
+	})
+	scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
+		f.answerAfter(func() time.Duration { return wait })
+		if longest := offer(t, c, 0, 200, 0); longest > 15*time.Second {
+			t.Errorf("20,000 writes at once took %v", longest)
+		}
+	})
+}
+
+func TestAFarClientSendsItsBacklogWhileItsNodeCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outage, catchUp = 8 * time.Second, 1200 * time.Millisecond
+		f := newFakes(t)
+		f.forwards, f.leader, f.roundTrip, f.near = true, "", farTrip, map[string]time.Duration{"n2": time.Millisecond}
+		c, caughtUp := f.open("", client.Options{Timeout: time.Hour}), time.Now().Add(outage+catchUp)
+		f.answerAfter(func() time.Duration { return max(farTrip, time.Until(caughtUp)) })
+		time.AfterFunc(outage, func() { f.elect("n1") })
+		if offer(t, c, 50*time.Millisecond, 160, 0); time.Since(caughtUp) > farTrip/2 {
+			t.Errorf("the backlog took %v longer than the node", time.Since(caughtUp))
+		}
+	})
+}
+
+func TestAWriteThatMissesItsTurnStaysAheadOfTheBacklog(t *testing.T) {
+	scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
+		f.elect("")
+		synctest.Wait()
+		c.Submit(t.Context(), records(50_000)[10_000:], func(int, *client.Saved, error) {})
+		time.Sleep(time.Minute)
+		f.drainAt(2000, func(entry.Write) {})
+		f.elect("n2")
+		if longest := offer(t, c, 0, 30, 0); longest > 4*time.Second {
+			t.Errorf("with half of 2,000 a second, 3,000 new writes took %v", longest)
+		}
+	})
+}

@@ -151,7 +151,7 @@ func (c *Client) keepTime() {
 	for c.sleep(tick, nil) {
 		c.network.checkLinks()
 		c.writer.abandonOverdue()
-		c.writer.rouseToSignAhead()
+		c.writer.tick()
 	}
 }
 

@@ -126,7 +126,7 @@ func (w *network) endpointOf(peer governance.Peer) endpoint {
 }
 
 func (w *network) newNode(life context.Context, e endpoint) *node {
-	n := &node{endpoint: e, client: w.client, wake: wake.New(), lot: rand.Uint32()}
+	n := &node{endpoint: e, client: w.client, wake: wake.New(), lot: rand.Int64()}
 	n.life, n.end = context.WithCancel(life)
 	return n
 }

@@ -15,8 +15,10 @@ const (
 	equallyNear = 10 * time.Millisecond
 	// unknownTrip stands for the round trip to a node that the client has never reached.
 	unknownTrip = 180 * time.Millisecond
-	// newsGrace, and the longest round trip, is how long a node may take to hear of a leader that others know.
+	// newsGrace, and a round trip, is how long a node may take to hear what the client has heard from others.
 	newsGrace = 100 * time.Millisecond
+	// electionTime is enough for one between regions.
+	electionTime = 500 * time.Millisecond
 )
 
 // led tells whether the node can serve writes, by its own word.
@@ -36,6 +38,30 @@ func (w *network) lags(n *node) bool {
 	return false
 }
 
+// latestTerms returns the highest term that any node has entered, and the highest in which one knows a leader. It needs w.mu.
+func (w *network) latestTerms() (entered, led uint64) {
+	for _, n := range w.nodes {
+		if !n.usable() {
+			continue
+		}
+		if entered = max(entered, n.outlook.Term); n.led() {
+			led = max(led, n.outlook.Term)
+		}
+	}
+	return entered, led
+}
+
+// forsaken tells whether most nodes have given up the leader of a term, whatever the rest still say. It needs w.mu.
+func (w *network) forsaken(term uint64) bool {
+	count := 0
+	for _, n := range w.nodes {
+		if n.usable() && n.ledIn == term && !n.led() {
+			count++
+		}
+	}
+	return count > len(w.nodes)/2
+}
+
 // lost tells whether the calls that n holds should be put to another node. It needs w.mu.
 func (w *network) lost(n *node) bool {
 	if !n.usable() || n.mute || n.stuck || w.nodes[n.name] != n {
@@ -44,13 +70,25 @@ func (w *network) lost(n *node) bool {
 	if !w.lags(n) {
 		return false
 	}
+	return n.behind > w.grace(n) || n.outlook.Leader == n.name // a leader that was deposed unawares is most likely silent
+}
+
+// grace is how long a node may lag before it is left. It needs w.mu.
+func (w *network) grace(n *node) time.Duration {
+	if _, led := w.latestTerms(); led > n.outlook.Term && n.linked {
+		return newsGrace + n.roundTrip // it has missed a whole election
+	}
+	// It may still be dialling the others, or be the first to have given their leader up.
 	grace := newsGrace
 	for _, other := range w.nodes {
 		if other.usable() {
 			grace = max(grace, newsGrace+other.roundTrip)
 		}
 	}
-	return n.behind > grace || n.outlook.Leader == n.name // a leader that was deposed unawares is most likely silent
+	if w.forsaken(n.outlook.Term) {
+		grace += electionTime
+	}
+	return grace
 }
 
 // pickEntry returns the entry node, or nil. It may be one that knows no leader, during an election. It needs w.mu.
@@ -82,6 +120,8 @@ func (w *network) pickEntry(leader *node) *node {
 			return 3
 		case !n.led() || w.lags(n):
 			return 2
+		case n == w.standby:
+			return -1
 		case n != leader:
 			return 1
 		}
@@ -95,6 +135,9 @@ func (w *network) route(leader *node) {
 	entry := w.pickEntry(leader)
 	if entry != nil && (!entry.led() || w.lags(entry) || w.awaitsLeader(entry)) {
 		entry = nil // new writes wait here, where they can still be given up for certain
+	}
+	if entry != nil && !entry.distant.Load() && entry != w.entry.Load() {
+		w.standby = nil
 	}
 	if path := w.pathFrom(entry); entry != nil && path != w.path {
 		w.path = path

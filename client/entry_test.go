@@ -187,3 +187,74 @@ func TestHandshakeThatSatOutAPartitionIsNotTakenForDistance(t *testing.T) {
 		}
 	})
 }
+
+// The leader n1 is cut off from n2 and n3, which elect n2. The client reaches all three throughout.
+func TestARegionIsCutOff(t *testing.T) {
+	const elected = 660 * time.Millisecond
+	for home, far := range map[string]int{"n1": 1, "n3": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFakes(t)
+			f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{home: time.Millisecond}
+			c := f.open("", client.Options{MaxBatch: 1})
+			time.Sleep(time.Second)
+			began := time.Now()
+			at := func(moment time.Duration, edit func()) { time.AfterFunc(moment, func() { f.change(edit) }) }
+			f.change(func() {
+				f.onCall = func(call *fakeCall) bool { return call.Kind == protocol.KindGet }
+				f.onWrite = func(call *fakeCall, q *entry.Request) {
+					if call.node != "n1" {
+						at(elected-time.Since(began), func() { call.answer(f.save(q)) })
+					}
+				}
+			})
+			at(300*time.Millisecond, func() { f.leader, f.outlooks = "", map[string]protocol.Outlook{"n1": {Term: 1, Leader: "n1"}} })
+			at(480*time.Millisecond, func() { f.term = 2 })
+			at(600*time.Millisecond, func() { f.outlooks["n1"] = protocol.Outlook{Term: 1} })
+			at(elected, func() { f.leader = "n2" })
+			saveAll(t, c, records(400))
+			// A client that must move needs the news of the leader and one round trip. It has dialled meanwhile.
+			if took := time.Since(began); took > elected+time.Duration(far)*2*farTrip+100*time.Millisecond || f.requestCount() != 400*(1+far) {
+				t.Errorf("beside %s, 400 writes took %v and %d requests", home, took, f.requestCount())
+			}
+		})
+	}
+}
+
+func TestClientPrefersTheNeighbourOfANodeThatIsSlowNowAndThen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{"n2": time.Millisecond, "n3": time.Millisecond}
+		c := f.open("", client.Options{MaxBatch: 1})
+		time.Sleep(time.Second)
+		began := time.Now()
+		// The first node that gets a write stops for 250 ms of each second.
+		answer := func(call *fakeCall, send func()) {
+			wait := farTrip
+			if len(f.entered) > 0 && call.node == f.entered[0] {
+				wait += max(0, 250*time.Millisecond-(time.Since(began)+wait)%time.Second)
+			}
+			time.AfterFunc(wait, func() { f.change(send) })
+		}
+		f.change(func() {
+			f.onWrite = func(call *fakeCall, q *entry.Request) { answer(call, func() { call.answer(f.save(q)) }) }
+			f.onCall = func(call *fakeCall) bool {
+				if call.Kind == protocol.KindGet {
+					answer(call, func() { call.reply(&protocol.GetReply{}) })
+				}
+				return call.Kind == protocol.KindGet
+			}
+		})
+		var all sync.WaitGroup
+		for i := range 300 {
+			all.Go(func() {
+				if _, wait := save(t, c, record(i)); i > 150 && wait > farTrip+10*time.Millisecond {
+					t.Errorf("write %d waited %v", i, wait)
+				}
+			})
+			time.Sleep(20 * time.Millisecond)
+		}
+		if all.Wait(); f.requestCount() != 300 {
+			t.Errorf("300 writes took %d requests", f.requestCount())
+		}
+	})
+}

@@ -35,12 +35,13 @@ type fakes struct {
 	mu        sync.Mutex
 	term      uint64
 	leader    string
-	forwards  bool            // followers take writes; those of 0.1.0 do not
-	astray    map[string]bool // they know no leader
-	entered   []string        // the node that each request came to
-	dead      map[string]bool // they refuse connections
-	paused    map[string]bool // they say nothing
-	serving   int             // connections that are open
+	forwards  bool                        // followers take writes; those of 0.1.0 do not
+	astray    map[string]bool             // they know no leader
+	outlooks  map[string]protocol.Outlook // of those that have their own; without the directory
+	entered   []string                    // the node that each request came to
+	dead      map[string]bool             // they refuse connections
+	paused    map[string]bool             // they say nothing
+	serving   int                         // connections that are open
 	conns     []*fakeConn
 	directory *governance.Directory
 	set       entry.NodeSet
@@ -116,6 +117,10 @@ func (f *fakes) change(edit func()) {
 func (f *fakes) elect(name string) { f.change(func() { f.term, f.leader = f.term+1, name }) }
 
 func (f *fakes) outlook(node string) protocol.Outlook {
+	if own, ok := f.outlooks[node]; ok {
+		own.Directory = f.directory.Hash()
+		return own
+	}
 	if f.astray[node] {
 		return protocol.Outlook{Term: f.term, Directory: f.directory.Hash()}
 	}

@@ -3,8 +3,6 @@ package client
 import (
 	"cmp"
 	"time"
-
-	"tidewater.example/tidewater/internal/protocol"
 )
 
 const (
@@ -19,7 +17,9 @@ const (
 
 // fitness is what speaks against a node as the entry node. It is guarded by network.mu.
 type fitness struct {
-	behind  time.Duration // for how long others have known of a leader that it does not
+	behind  time.Duration // for how long others have known of a leader or a term that it does not
+	apart   time.Duration // for how long it has been silent while only distant nodes disagree with it
+	linked  bool          // it has known a leader since it came up
 	stalled time.Duration // for how long it has owed writes and answered none in good time
 	silent  time.Duration // and none at all
 	ledIn   uint64        // the last term in which it knew a leader
@@ -49,7 +49,8 @@ func (w *network) avoid(n *node, refers bool) {
 // checkFitness runs once a tick, and reports whether the choice of the entry node is worth making again. It needs w.mu.
 func (w *network) checkFitness(n *node, now time.Duration) (changed bool) {
 	was, links := w.lost(n), n.openLinks()
-	if n.behind += tick; !n.usable() || !w.lags(n) {
+	entered, _ := w.latestTerms()
+	if n.behind += tick; !n.usable() || !w.lags(n) && n.outlook.Term == entered {
 		n.behind = 0
 	}
 	n.mute = len(links) > 0 && links[0].unanswered() > closeAfter+2*n.roundTrip
@@ -61,17 +62,37 @@ func (w *network) checkFitness(n *node, now time.Duration) (changed bool) {
 			w.probe(n, now)
 		}
 	}
-	// The leader is never left for a stall, since the others would only forward to it.
-	idle := n.owed.Load() == 0 || n == w.leader.Load()
+	idle := n.owed.Load() == 0
 	if n.silent += tick; n.wrote.Swap(false) || idle {
 		n.silent = 0
 	}
-	if n.prompt.Swap(false) || idle {
+	w.prepareStandby(n)
+	// The leader is never left for a stall, since the others would only forward to it.
+	if n.prompt.Swap(false) || idle || n == w.leader.Load() {
 		n.stalled, n.suspect = 0, 0
 	} else if n.stalled += tick; n.stalled > stallAfter+n.roundTrip && !n.stuck && !w.warmsUp(n, now) {
 		changed = w.investigate(n, now) || changed
 	}
 	return changed
+}
+
+// prepareStandby acts on the first sign that a node's region is cut off: it answers no write, and only distant nodes
+// have given up its leader. The client dials the nearest of those while they hold their election, since the
+// writes that pile up meanwhile need many connections, which take two round trips to open.
+func (w *network) prepareStandby(n *node) {
+	var nearest *node
+	for _, other := range w.nodes {
+		dissents := other.outlook.Term > n.outlook.Term || other.outlook.Term == n.outlook.Term && n.led() && !other.led()
+		if n.silent > stallAfter && dissents && other.usable() && (nearest == nil || other.roundTrip < nearest.roundTrip) {
+			nearest = other
+		}
+	}
+	if n.apart += tick; nearest == nil || nearAs(nearest, n.roundTrip) {
+		n.apart = 0
+	} else if n.apart == 2*tick { // at one tick, the same news may still be on its way to n
+		w.standby = nearest
+		w.client.writer.prepare(nearest)
+	}
 }
 
 // warmsUp tells whether an outage has just ended. A node far from the leader then has cold links and answers late.
@@ -118,12 +139,10 @@ func (w *network) investigate(n *node, now time.Duration) bool {
 	return true
 }
 
-// probe makes a linearizable read of nothing, which succeeds only at a node that keeps up with a working leader.
+// probe finds out whether a node keeps up with a working leader.
 func (w *network) probe(n *node, now time.Duration) {
-	if links := n.openLinks(); !n.probing && n.usable() && len(links) > 0 {
-		call := &protocol.Get{Freshness: protocol.Freshness{Linearizable: true}}
-		_, err := links[0].send(protocol.KindGet, call, openCall{waiter: probeCall{n, now}})
-		n.probing = err == nil
+	if !n.probing && n.usable() {
+		n.probing = n.confirm(probeCall{n, now})
 	}
 }
 

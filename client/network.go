@@ -30,6 +30,8 @@ type network struct {
 	routed            protocol.Outlook // the entry node's, when the writer last heard of it
 	path              time.Duration    // likewise
 	settling, settled uint64           // terms; see awaitsLeader
+	standby           *node            // distant, and has been dialled in time to take over
+	race              race
 
 	caching sync.Mutex // orders writes to the profile's copy of the directory
 }
@@ -74,7 +76,7 @@ func (w *network) setUp(n *node, outlook protocol.Outlook, roundTrip time.Durati
 		return
 	}
 	n.up, n.outlook, n.roundTrip, n.trouble = true, outlook, roundTrip, nil
-	if n.led() && outlook.Term > n.ledIn {
+	if n.linked = n.linked || n.led(); n.led() && outlook.Term > n.ledIn {
 		n.ledIn, n.stalled, n.silent, n.suspect = outlook.Term, 0, 0, 0 // it has yet to try this leader
 	}
 	if named := w.nodes[outlook.Leader]; named != nil && named != n {
@@ -86,7 +88,7 @@ func (w *network) setUp(n *node, outlook protocol.Outlook, roundTrip time.Durati
 func (w *network) setDown(n *node, cause error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	n.up, n.trouble = false, cause
+	n.up, n.linked, n.trouble = false, false, cause
 	w.update()
 }
 
@@ -168,6 +170,7 @@ func (w *network) checkLinks() {
 			w.chase(named, n.outlook.Term)
 		}
 	}
+	w.checkRace(now)
 	// What has silenced the entry node, such as a firewall's restart, may have hit those that would replace it.
 	for _, n := range w.nodes {
 		if links := n.openLinks(); doubted && len(links) > 0 {

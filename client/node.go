@@ -43,7 +43,6 @@ type node struct {
 	life   context.Context
 	end    context.CancelFunc
 	wake   wake.Signal // cuts short the wait to dial again
-	lot    uint32      // drawn at random, so that clients spread over equally near nodes
 
 	links   atomic.Pointer[[]*link] // those that are open; replaced under network.mu
 	distant atomic.Bool
@@ -52,6 +51,8 @@ type node struct {
 	served  atomic.Bool  // it has answered a call other than a Watch since the last tick
 	wrote   atomic.Bool  // it has answered a write since the last tick
 	prompt  atomic.Bool  // and in good time
+	slowest atomic.Int64 // the longest that one of those took
+	answers atomic.Int64 // to writes, since its last race
 	owed    atomic.Int64 // flights that it has yet to answer
 	clock   atomic.Int64 // its ledger time less the client's elapsed milliseconds
 
@@ -59,6 +60,7 @@ type node struct {
 	up         bool // it has answered a Watch on a link that is still open
 	outlook    protocol.Outlook
 	roundTrip  time.Duration
+	lot        int64 // the lowest of equally near nodes is used; drawn at random, so that clients spread
 	trouble    error // why it is not up; nil until the first attempt ends
 	distrusted time.Duration
 	strikes    int // links closed for silence lately
@@ -157,11 +159,14 @@ func (n *node) noteServed() {
 	}
 }
 
-func (n *node) noteWrote(prompt bool) {
+func (n *node) noteWrote(wait, path time.Duration) {
+	if n.answers.Add(1); int64(wait) > n.slowest.Load() {
+		n.slowest.Store(int64(wait))
+	}
 	if n.noteServed(); !n.wrote.Load() {
 		n.wrote.Store(true)
 	}
-	if prompt && !n.prompt.Load() {
+	if wait < stallAfter+path && !n.prompt.Load() {
 		n.prompt.Store(true)
 	}
 }

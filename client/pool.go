@@ -85,9 +85,8 @@ func (n *node) pickToWrite(now time.Duration) *link {
 	for _, l := range links {
 		load += l.load
 	}
-	// Half as many again as are needed now, since dialling takes two round trips.
-	for wanted := min(maxLinks, 1+load*3/2/linkShare); load > 3*linkShare && len(links)+s.dials < wanted && s.dials < maxDials && now >= s.restAt; s.dials++ {
-		go n.widen()
+	if load > 3*linkShare {
+		n.widenFor(load*3/2, now) // more than is needed now, since dialling takes two round trips
 	}
 	// Rounding keeps light traffic on the first links, so that the others can close.
 	l = slices.MinFunc(links, func(a, b *link) int { return cmp.Compare(2*a.load/linkShare, 2*b.load/linkShare) })
@@ -96,6 +95,21 @@ func (n *node) pickToWrite(now time.Duration) *link {
 	}
 	s.current, s.until = l, now+distantTurn
 	return l
+}
+
+// prepare opens the links that a distant node would need to take all unfinished writes.
+func (w *writer) prepare(n *node) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	n.widenFor(w.pending, w.client.elapsed())
+}
+
+// widenFor dials until there are links for so many bytes in flight. It needs writer.mu.
+func (n *node) widenFor(load int, now time.Duration) {
+	s, open := &n.spread, len(n.openLinks())
+	for wanted := min(maxLinks, 1+load/linkShare); open+s.dials < wanted && s.dials < maxDials && now >= s.restAt; s.dials++ {
+		go n.widen()
+	}
 }
 
 func (n *node) widen() {

@@ -177,7 +177,8 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 	var seen uint64
 	outcomes := make([]outcome, 0, inlineWrites)
 	w.mu.Lock()
-	b.link.node.noteWrote(w.client.elapsed()-b.left < stallAfter+w.window.path)
+	now := w.client.elapsed()
+	b.link.node.noteWrote(now-b.left, w.window.path)
 	current := w.land(b) // if not, another attempt is under way, but a receipt is good whoever sent it
 	for i, p := range b.writes {
 		result := &reply.Results[i]
@@ -206,7 +207,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		w.requeue(b, again, nil)
 		w.backOff(b, holdup, false)
 	} else if current {
-		w.succeed(b)
+		w.succeed(b, now)
 	}
 	w.rouse()
 	w.mu.Unlock()
@@ -260,12 +261,10 @@ func (b *batch) forbiddenTooLong() bool {
 }
 
 // succeed acts on a flight that has a result for every write.
-func (w *writer) succeed(b *batch) {
+func (w *writer) succeed(b *batch, now time.Duration) {
+	w.window.blindUntil = min(w.window.blindUntil, now)
 	if b.round == w.round { // else its wait tells of a failure or an election, not of a queue
-		// Those that left as an outage ended have waited for cold links between the nodes.
-		if now := w.client.elapsed(); b.left >= time.Duration(w.resumedAt.Load())+w.window.path {
-			w.window.answered(b.cost(), b.flying, now-b.left, now)
-		}
+		w.window.answered(b.cost(), b.flying, now-b.left, now)
 		w.pause, w.holdup = 0, nil
 	}
 }

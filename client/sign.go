@@ -45,12 +45,3 @@ func (w *writer) signAhead() (signed bool) {
 	}
 	return true
 }
-
-// rouseToSignAhead runs once a tick, since a signer for each new write would cost more than it saves.
-func (w *writer) rouseToSignAhead() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.maySignAhead() {
-		w.addSigner()
-	}
-}

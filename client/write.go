@@ -43,6 +43,7 @@ type submission struct {
 	done     func(index int, saved *Saved, err error)
 	attended bool // its caller waits, and sees for itself when the context ends
 	writes   []pending
+	cost     int // of all of them
 
 	// Room for the usual case.
 	oneWrite   [1]pending
@@ -116,7 +117,7 @@ func (c *Client) submit(s *submission, writes []entry.Write) {
 			s.done(i, nil, err)
 		}
 	}
-	s.writes = all
+	s.writes, s.cost = all, len(bodies)+writeCost*len(all)
 	if err := c.writer.accept(s); err != nil {
 		for i := range all {
 			if !all[i].finished {

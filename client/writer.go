@@ -38,6 +38,7 @@ type writer struct {
 	alarm     *time.Timer
 	alarmAt   time.Duration
 	stopped   bool
+	draining  bool // it has an entry node, and still some of the backlog of an outage
 	signers   int
 	idle      int
 	entry     *node
@@ -77,6 +78,7 @@ func (w *writer) start(c *Client) {
 func (w *writer) accept(s *submission) (refusal *Error) {
 	var own *batch
 	w.mu.Lock()
+	w.window.demand.cost += s.cost
 	switch {
 	case w.stopped:
 		refusal = errClosed()
@@ -240,6 +242,22 @@ func (w *writer) requeue(b *batch, writes []*pending, request *entry.Request) {
 	w.queue.pushAgain(again)
 }
 
+// tick runs once a tick.
+func (w *writer) tick() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.client.elapsed()
+	w.window.tick(now)
+	// A write that was new as an outage ended, or came later, must not fall behind all of that outage's backlog.
+	if w.draining = w.draining && w.entry != nil && !w.queue.backlog.empty(); !w.draining {
+		w.queue.age(now)
+	}
+	// To wake a signer for each write that comes in an outage would cost more than signing ahead saves.
+	if w.ready() || w.maySignAhead() {
+		w.addSigner()
+	}
+}
+
 func (w *writer) setPath(path time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -257,8 +275,9 @@ func (w *writer) redirect(entry *node, lost []*node) {
 	}
 	w.round++
 	w.lastEntry = entry
-	w.window.reset(&w.queue)
+	w.window.reset(!w.queue.backlog.empty(), w.client.elapsed())
 	if ended && !w.queue.backlog.empty() {
+		w.draining, w.window.blindUntil = true, w.client.elapsed()+longestWarmUp
 		w.resumedAt.Store(int64(w.client.elapsed()))
 	}
 	w.pause, w.pausedUntil, w.holdup = 0, 0, nil
