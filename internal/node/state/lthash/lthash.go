@@ -10,8 +10,6 @@ package lthash
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
@@ -62,10 +60,11 @@ type Hasher struct {
 	removed  uint16
 	row      []byte
 	seed     [sha256.Size]byte
+	stream   stream
 }
 
 var (
-	hashers = sync.Pool{New: func() any { return new(Hasher) }}
+	hashers = sync.Pool{New: func() any { return &Hasher{stream: reusableStream()} }}
 	zeros   Sum
 	ones    = Sum(bytes.Repeat([]byte{0xff}, Size))
 )
@@ -94,8 +93,8 @@ func (h *Hasher) expand(remove bool) {
 	if remove {
 		h.removed, mask = h.removed+1, &ones
 	}
-	block, _ := aes.NewCipher(h.seed[:16]) // fails only on a key of the wrong length
-	cipher.NewCTR(block, h.seed[16:]).XORKeyStream(h.expanded[h.waiting][:], mask[:])
+	h.stream.restart(&h.seed)
+	h.stream.XORKeyStream(h.expanded[h.waiting][:], mask[:])
 	if h.waiting++; h.waiting < len(h.expanded) {
 		return
 	}

@@ -9,16 +9,15 @@ import (
 )
 
 // This file is built only with GOEXPERIMENT=simd. It makes a row's key stream in registers and adds it
-// to the sum from there, where crypto/aes leaves a kilobyte of garbage for each row. The sums are the same.
+// to the sum from there. The sums are the same.
 //
 // It is off by default because Go may still change package archsimd. Turn it on for nodes whose processor
-// is what limits them, and for all once Go has settled that package. It halves the cost of
-// hashing and saves 2 KB of garbage a write; journal/batch-path.md has the figures.
+// is what limits them, and for all once Go has settled that package. It saves about 0.9 µs
+// of the 2.3 that hashing costs a write; journal/cost-of-a-write.md has the figures.
 
 var hasVectors = archsimd.X86.AVX2() && archsimd.X86.VAES()
 
 var (
-	roundConstants = [...]uint32{0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36}
 	// Byte shuffles of one block. A negative index gives 0.
 	reversed        = twice([16]int8{15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0})
 	lastWordRotated = twice([16]int8{13, 14, 15, 12, 13, 14, 15, 12, 13, 14, 15, 12, 13, 14, 15, 12})
