@@ -102,6 +102,9 @@ func (w *world) checkMessage(p *process, to int, m *replica.Message) {
 		if leader, ok := w.winners[m.Term]; !ok || nameOf(leader.id) != m.Origin {
 			fail("relay-unchanged", "%s passed on a message from %s under term %d", p.name, m.Origin, m.Term)
 		}
+		if end := m.Size + uint64(len(m.Entries)); m.Kind == consensus.KindAppend && m.Number == 0 && end > p.status.Commit {
+			fail("voters-only", "%s supplied %s with entries that it has not committed", p.name, nameOf(to))
+		}
 		return // the rest was checked when it left the leader
 	}
 	for _, s := range m.Signatures {

@@ -20,7 +20,7 @@ func (m *Message) Append(b []byte) []byte {
 	case KindAppend:
 		b = appendUints(m.appendRoute(b), m.Size, m.Commit, m.Round, m.Epoch, m.Number)
 		b = appendCertificate(appendBools(append(b, m.Tree[:]...), m.Lacking, m.Vouched, m.Probe), m.Certificate)
-		b = entry.AppendUint(b, uint64(len(m.Entries)))
+		b = entry.AppendUint(entry.AppendBytes(b, m.Supplier), uint64(len(m.Entries)))
 		for _, e := range m.Entries {
 			b = entry.AppendBytes(b, e)
 		}
@@ -34,7 +34,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = appendBools(append(appendUints(b, m.Size, m.LastTerm, m.Remoteness), m.Nonce[:]...), m.Leaving, m.Invited)
 	case KindPreVote:
 		b = entry.AppendUint(entry.AppendUint(b, m.AskedTerm), m.Size)
-	case KindTakeLead:
+	case KindTakeLead, KindAskEntries:
 		b = entry.AppendUint(b, m.Size)
 	case KindVote:
 		b = append(entry.AppendTime(entry.AppendUint(b, m.Size), max(m.Clock, 0)), m.Nonce[:]...)
@@ -76,7 +76,7 @@ func Decode(b []byte) (*Message, error) {
 		m.readRoute(&r)
 		m.Size, m.Commit, m.Round, m.Epoch, m.Number = number(), number(), number(), number(), number()
 		m.Tree, m.Lacking, m.Vouched, m.Probe = r.Hash(), r.Bool(), r.Bool(), r.Bool()
-		m.Certificate = readCertificate(&r)
+		m.Certificate, m.Supplier = readCertificate(&r), string(r.Bytes(entry.MaxNameLength))
 		m.Entries = make([][]byte, r.Count(maxEntries))
 		for i := range m.Entries {
 			m.Entries[i] = r.Bytes(entry.MaxSize)
@@ -93,7 +93,7 @@ func Decode(b []byte) (*Message, error) {
 		m.Size, m.LastTerm, m.Remoteness, m.Nonce, m.Leaving, m.Invited = number(), number(), number(), nonce(), r.Bool(), r.Bool()
 	case KindPreVote:
 		m.AskedTerm, m.Size = number(), number()
-	case KindTakeLead:
+	case KindTakeLead, KindAskEntries:
 		m.Size = number()
 	case KindVote:
 		m.Size, m.Clock, m.Nonce = number(), r.Time(), nonce()

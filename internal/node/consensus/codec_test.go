@@ -29,6 +29,8 @@ func sampleMessages() []*Message {
 			Kind: KindAck, Term: 1, Size: 2, Commit: 3, Round: 4, Epoch: 5, Stored: 6, Refusal: RefusedDate, Reach: 7, Clock: 8,
 			Nonce: nonce, Confirmed: true, Unfit: true, Signatures: signatures, Certificate: certificate,
 		},
+		{Kind: KindAppend, Supplier: "n5", Entries: [][]byte{}},
+		{Kind: KindAskEntries, Term: 1, Size: 2},
 		{Kind: KindAck, Whole: true, Unfit: true},
 		{Kind: KindAck, Retired: true},
 		{Kind: KindAck, Direct: true, Number: 4},

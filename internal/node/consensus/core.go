@@ -164,6 +164,8 @@ func (c *Core) stepInTerm(from string, m *Message) {
 		c.onAck(from, m)
 	case KindSignatures:
 		c.onSignatures(m)
+	case KindAskEntries:
+		c.onAskEntries(from, m)
 	case KindAskVote:
 		c.onAskVote(from, m)
 	case KindVote:
@@ -196,6 +198,8 @@ func (c *Core) Ready(now Now) Effects {
 		c.endStillness()
 		c.acknowledge()
 		c.certify()
+		c.askSupplier()
+		c.supplyNeighbours()
 		c.watchLeader()
 	}
 	if c.doubts() {

@@ -18,6 +18,7 @@ type Fetch struct {
 	term, epoch uint64
 	inFlight    int // bytes before the first message
 	limits      Limits
+	certificate *entry.Certificate // a supplier's newest
 }
 
 // Rest returns the Fetch for the messages after one with these entries, and whether any is wanted.

@@ -24,6 +24,8 @@ type following struct {
 	direct        bool   // it has rejected a relayed append, which it must have from the leader itself
 	gap           gap
 	stillness     stillness
+	asking        asking
+	orders        []order // of the neighbours that it supplies
 	refusal       Refusal
 	stored        uint64 // as last reported
 	ackOwed       bool
@@ -71,6 +73,8 @@ func (c *Core) onAppend(from string, m *Message) {
 	}
 	if m.Origin == "" {
 		c.heardDirectly(m)
+	} else if m.fromSupplier() {
+		c.following.asking.through, c.following.asking.at = m.Commit, c.clock.now
 	}
 	if !c.putOff(m) {
 		c.placeAppend(m)
@@ -90,6 +94,7 @@ func (c *Core) heardDirectly(m *Message) {
 	f := c.following
 	if f.leaderCommit = max(f.leaderCommit, m.Commit); m.Size == 0 {
 		f.leaderLacks = m.Lacking
+		f.heardSupplier(m.Supplier)
 	}
 	if f.received = max(f.received, m.Number); m.Round > f.round {
 		f.round, f.ackOwed = m.Round, true

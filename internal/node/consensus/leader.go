@@ -104,6 +104,7 @@ func (c *Core) heartbeat() {
 	l.findRegions(c.near)
 	l.beat()
 	for _, p := range l.followers {
+		c.chooseSupplier(p)
 		c.checkPace(p)
 	}
 	c.chooseSpares()

@@ -33,12 +33,13 @@ const (
 	KindPing
 	KindPong
 	KindSignatures // for the receiver to assemble a certificate from
+	KindAskEntries // send me what you have committed, since the leader says so
 )
 
 func (k Kind) String() string {
 	names := [...]string{
 		"append", "ack", "ask-pre-vote", "pre-vote", "ask-vote", "vote", "outdated", "invite", "can-lead",
-		"take-lead", "resign", "ask-read", "read-index", "ask-snapshot", "ping", "pong", "signatures",
+		"take-lead", "resign", "ask-read", "read-index", "ask-snapshot", "ping", "pong", "signatures", "ask-entries",
 	}
 	if k < KindAppend || int(k-KindAppend) >= len(names) {
 		return fmt.Sprintf("unknown kind %d", byte(k))
@@ -72,12 +73,12 @@ type Message struct {
 
 	// Size is the size of a log. Append: the leader's before Entries, or 0 to say nothing of it. Ack:
 	// the part that is known to be the leader's. AskPreVote, AskVote: the candidate's. Vote: the part
-	// that is known to be the candidate's. ReadIndex: the one to commit. Pong: the sender's.
+	// that is known to be the candidate's. ReadIndex: the one to commit. Pong, AskEntries: the sender's.
 	Size uint64
 	// Nonce names a start. AskVote, Vote: the candidate's. AskRead, ReadIndex: the reader's. Ack: the
 	// sender's, while it is unconfirmed. Ping, Pong: that of the node that pings.
 	Nonce  entry.Nonce
-	Commit uint64     // Append, Ack: the sender's
+	Commit uint64     // Append, Ack: the sender's. A supplier's append: where its answer ends
 	Round  uint64     // Append, Ack
 	Epoch  uint64     // Append: the leader's. Ack: the last in which an append was rejected
 	Number uint64     // Append: its place among all of the term's. Ack: the highest that came directly
@@ -87,13 +88,14 @@ type Message struct {
 	Onward []string // to whom the receiver passes the message on
 	Origin string   // the leader, if the sender is its relay
 
-	// Append. One with no Size is a heartbeat, and only that has Lacking and Vouched.
+	// Append. One with no Size is a heartbeat, and only that has Lacking, Vouched and Supplier.
 	Tree        merkle.Hash        // the Merkle root at Size
 	Entries     [][]byte           // whole units
 	Certificate *entry.Certificate // also in an ack, if the leader's is older
 	Probe       bool               // nothing before Size is still on its way by a relay
 	Lacking     bool               // the leader cannot read the entries that the follower needs
 	Vouched     bool               // the follower's nonce has committed, so it need only catch up
+	Supplier    string             // the neighbour that the follower should ask for entries
 
 	// Ack.
 	Stored     uint64   // how much of Size is synced

@@ -58,6 +58,7 @@ type progress struct {
 	beatDue, probeDue bool
 	mendedAt          time.Duration // when a heartbeat last made up for what may have been lost
 	route
+	supply supply
 
 	fetching    bool
 	pausedUntil time.Duration

@@ -75,7 +75,7 @@ func (r *replicator) present(p *progress) bool {
 
 // shares tells whether a follower can take what is sent to a neighbour.
 func (r *replicator) shares(p *progress) bool {
-	return p.link.up && p.windowBytes < windowsWhileSharing*r.windowFor(p) && r.clock.now >= p.pausedUntil
+	return p.link.up && !p.supplied() && p.windowBytes < windowsWhileSharing*r.windowFor(p) && r.clock.now >= p.pausedUntil
 }
 
 // partyOf returns a follower, and those of its region that pass the test.

@@ -24,6 +24,9 @@ func (r *replicator) replicate(now head) {
 }
 
 func (r *replicator) feed(p *progress) {
+	if p.supplied() {
+		return
+	}
 	// Entries go out with their root entry, so that one message and one sync make them signable.
 	// Only voters see entries that may yet be dropped.
 	end := r.commit
@@ -88,6 +91,7 @@ func (r *replicator) sendBeat(p *progress) {
 	m := &Message{
 		Kind: KindAppend, Round: r.round, Commit: r.commit, Certificate: r.certificateInBeat(p),
 		Lacking: p.failedLoads >= lackingAfter, Vouched: !p.confirmed && p.nonceEnd > 0 && p.nonceEnd <= r.commit,
+		Supplier: p.supplierName(),
 	}
 	if p.sentRound, p.beatDue = m.Round, false; m.Certificate != nil {
 		p.certified, p.untoldAt = m.Certificate.Size, 0

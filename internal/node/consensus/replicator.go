@@ -66,8 +66,13 @@ func (c *Core) fetch(f Fetch) { c.effects.Fetch = append(c.effects.Fetch, f) }
 
 // Fetched takes the answer to one of Effects.Fetch.
 func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
-	if c.clock.advance(now); c.leading != nil && f.term == c.term {
+	if c.clock.advance(now); f.term != c.term {
+		return
+	}
+	if c.leading != nil {
 		c.leading.fetched(c.head(), f, loaded)
+	} else if c.following != nil {
+		c.supplyFetched(f, loaded)
 	}
 }
 

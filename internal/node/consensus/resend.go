@@ -7,6 +7,9 @@ func (r *replicator) acknowledged(p *progress, m *Message) {
 	if m.Epoch >= p.epoch {
 		r.onRejection(p, m)
 	}
+	if m.Direct && p.supplied() { // it holds a tail that only the leader may have it drop
+		p.supply.supplier, p.supply.restsTo = nil, r.clock.now+2*r.timing.Heartbeat+p.link.roundTrip
+	}
 	if m.Number > p.received {
 		p.received, p.receivedAt = m.Number, r.clock.now
 	}

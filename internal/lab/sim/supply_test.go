@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/node/consensus"
+)
+
+// In these stories n1 leads, with n2 and n3 beside it. n4 to n7 are 80 ms away, and so is the joiner n8.
+
+func withFarSpare(t *testing.T, script func(s *stage)) {
+	t.Helper()
+	story(t, 7, func(s *stage) {
+		s.tamper(func(l letter) { l.Reach = 0 }, kind(consensus.KindAck))
+		place(s, []int{0, 0, 0, 1, 1, 1, 1, 1}, func(int, int) time.Duration { return 40 * ms })
+		twoRegions(s)
+		script(s)
+	})
+}
+
+// farJoiner has n8 follow without ever becoming a voter, since n9 never comes.
+func farJoiner(t *testing.T, script func(s *stage)) {
+	t.Helper()
+	withFarSpare(t, func(s *stage) {
+		s.isolate(9)
+		s.decide(1, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+		s.load(5 * ms)
+		s.runFor(3 * time.Second)
+		script(s)
+	})
+}
+
+func TestFarJoinerIsFedByANeighbour(t *testing.T) {
+	farJoiner(t, func(s *stage) {
+		crossed, lag := s.record(sentBy(1, 2, 3), sentTo(8), hasEntries), s.longestLag(8)
+		s.runFor(2 * time.Second)
+		s.expect(len(crossed.caught) == 0 && lag() < 30*ms, "%d appends crossed for n8, which waited %v", len(crossed.caught), lag())
+	})
+}
+
+func TestJoinerOutlastsItsSupplier(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		fault func(s *stage)
+		limit time.Duration
+	}{
+		{"it dies", func(s *stage) { s.kill(7) }, 200 * ms},
+		{"it goes silent", func(s *stage) { s.isolate(7, 9) }, 550 * ms},
+		{"none answers", func(s *stage) { s.block(kind(consensus.KindAskEntries)) }, 900 * ms},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			farJoiner(t, func(s *stage) {
+				asks, lag := s.record(sentTo(7), kind(consensus.KindAskEntries)), s.longestLag(8)
+				s.runFor(100 * ms)
+				c.fault(s)
+				s.runFor(4 * time.Second)
+				s.expect(len(asks.caught) > 0 && lag() <= c.limit, "n8 asked n7 %d times, and waited %v", len(asks.caught), lag())
+			})
+		})
+	}
+}
+
+func TestSuppliedJoinerBecomesAVoterUnderLoad(t *testing.T) {
+	withFarSpare(t, func(s *stage) {
+		longestWait := s.load(5 * ms)
+		s.decide(1, 1, 2, 3, 4, 5, 6, 8)
+		s.awaitSet(1, 2, 3, 4, 5, 6, 8)
+		s.runFor(300 * ms)
+		signed := s.record(sentBy(8), func(l letter) bool { return len(l.Signatures) > 0 })
+		s.runFor(100 * ms)
+		s.expect(len(signed.caught) > 0 && longestWait() < 200*ms, "n8 signed %d times, and writes waited %v", len(signed.caught), longestWait())
+	})
+}
+
+func TestVoterThatIsFarBehindCatchesUpFromANeighbour(t *testing.T) {
+	steadyRelay(t, func(s *stage) {
+		s.kill(5)
+		for range 80 {
+			s.offer(s.node(1), s.newRequest(500))
+			s.runFor(20 * ms)
+		}
+		s.runFor(200 * ms)
+		crossed := 0
+		s.tamper(func(l letter) { crossed += len(l.Entries) }, sentBy(1), sentTo(5))
+		s.restart(5)
+		s.recover()
+		s.expect(crossed < 10_000, "%d entries of 40,000 crossed for n5", crossed)
+	}, func(w *weather) { w.limits.WindowBytes = 256 << 10 })
+}

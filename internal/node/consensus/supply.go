@@ -1,0 +1,192 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+)
+
+// A far node that cannot share its region's stream would need a copy of its own over the pipe and the leader's uplink:
+// a joiner, an observer, or a voter that has fallen behind. So the leader's heartbeats name a neighbour, its supplier,
+// and the leader sends it no entries meanwhile.
+//
+//	leader ── heartbeat: ask n5 ──▶ n8 ── ask-entries ──▶ n5
+//	leader ◀──────── ack ────────── n8 ◀──── appends ──── n5
+//
+// A supplier gives only what it has committed. The leader of its term holds all of that, so its appends say nothing
+// that the leader's own would not, and they are taken as relayed ones are. See journal/neighbours.md.
+
+// supplyRest is for how many election timeouts the leader feeds a follower itself, once a supplier has failed it.
+const supplyRest = 2
+
+// supply is the leader's record of how a follower is supplied.
+type supply struct {
+	supplier *progress     // nil while the leader feeds it
+	mark     uint64        // its supplier's commit point at the last heartbeat
+	movingAt time.Duration // when it was given a supplier, or last stood at the mark
+	failures int           // which also turn the choice to another neighbour
+	restsTo  time.Duration
+}
+
+// supplied tells whether a neighbour feeds a follower. A voter is taken back as soon as it has caught up, since it
+// can sign only what is not yet committed.
+func (p *progress) supplied() bool {
+	if p.voter && p.match >= p.supply.mark {
+		p.supply.supplier = nil
+	}
+	return p.supply.supplier != nil
+}
+
+func (p *progress) supplierName() string {
+	if !p.supplied() {
+		return ""
+	}
+	return p.supply.supplier.name
+}
+
+// chooseSupplier runs at each heartbeat.
+func (c *Core) chooseSupplier(p *progress) {
+	s, now := &p.supply, c.clock.now
+	if p.supplied() && p.match >= s.mark {
+		if s.movingAt = now; c.keepsPace(s.supplier) {
+			p.sentAt = now // so it keeps pace too
+		}
+	}
+	if p.supplied() && now-max(s.movingAt, p.matchedAt) > c.timing.ElectionTimeout+p.link.roundTrip {
+		c.eventf("%s no longer supplies %s: that has taken nothing from position %d", s.supplier.name, p.name, p.match)
+		s.failures, s.restsTo = s.failures+1, now+supplyRest*c.timing.ElectionTimeout
+	}
+	able := c.suppliersFor(p)
+	switch {
+	case len(able) == 0:
+		s.supplier = nil
+		return
+	case !slices.Contains(able, s.supplier):
+		// The first is likely to be the relay, which has work enough.
+		s.supplier, s.movingAt, p.relayed = able[len(able)-1-s.failures%len(able)], now, true
+	}
+	s.mark = s.supplier.commit
+}
+
+// suppliersFor returns the neighbours that should feed a follower in the leader's place, if any.
+func (c *Core) suppliersFor(p *progress) (able []*progress) {
+	if !c.far(p.name) || !c.up(p) || p.retired || c.clock.now < max(p.supply.restsTo, p.directUntil) || c.awaitsSnapshot(p) {
+		return nil
+	}
+	for _, name := range c.near[p.name] {
+		q := c.leading.byName[name]
+		if q == nil || !q.voter || !q.whole || !c.up(q) || q.supplied() {
+			continue
+		}
+		outOfReach := p.next+joinGap < q.next && p.next < q.commit
+		if q == p.supply.supplier || outOfReach || !p.voter && p.next <= q.next {
+			able = append(able, q)
+		}
+	}
+	return able
+}
+
+// asking is a follower's side of being supplied.
+type asking struct {
+	supplier string        // as the last heartbeat said
+	size     uint64        // of its log when it last asked
+	at       time.Duration // when it last asked, or had a part of the answer
+	through  uint64        // where the answer ends; 0 until that begins to come
+}
+
+// fromSupplier tells whether an append is a supplier's. The leader numbers its own.
+func (m *Message) fromSupplier() bool { return m.Origin != "" && m.Number == 0 }
+
+// askSupplier asks for more once the last answer has been taken and the one before it synced, which bounds what waits here.
+func (c *Core) askSupplier() {
+	f := c.following
+	if f == nil || f.asking.supplier == "" || f.lost {
+		return
+	}
+	a, wait := &f.asking, c.timing.ElectionTimeout/2 // for a question or an answer that may have been lost
+	if a.through > 0 && c.match() >= a.through {
+		wait = newsWait
+	}
+	if f.stored >= min(a.size, c.match()) && c.clock.due(a.at+wait) {
+		a.size, a.at, a.through = c.match(), c.clock.now, 0
+		c.send(a.supplier, &Message{Kind: KindAskEntries, Size: a.size})
+	}
+}
+
+// heardSupplier takes a heartbeat's word on who supplies this node.
+func (f *following) heardSupplier(name string) {
+	if name != f.asking.supplier {
+		f.asking = asking{supplier: name}
+	}
+}
+
+// order is a neighbour's question, which waits until there is something to answer.
+type order struct {
+	name     string
+	size     uint64
+	fetching bool
+}
+
+func (c *Core) onAskEntries(from string, m *Message) {
+	f := c.following
+	if node, known := c.log.Roster().Directory().Node(from); f == nil || !known || node.Role == governance.Retired || m.Size == 0 {
+		return
+	}
+	if i := f.orderOf(from); i < 0 {
+		f.orders = append(f.orders, order{name: from, size: m.Size})
+	} else {
+		f.orders[i].size = m.Size
+	}
+}
+
+func (f *following) orderOf(name string) int {
+	return slices.IndexFunc(f.orders, func(o order) bool { return o.name == name })
+}
+
+// supplyNeighbours has the entries read that it has been asked for.
+func (c *Core) supplyNeighbours() {
+	if c.following == nil {
+		return
+	}
+	for i := range c.following.orders {
+		if o := &c.following.orders[i]; !o.fetching && o.size < c.commit {
+			o.fetching = true
+			c.fetch(Fetch{
+				From: o.size, End: c.commit, MaxBytes: c.limits.MessageBytes,
+				follower: o.name, term: c.term, limits: c.limits, certificate: c.certificate,
+			})
+		}
+	}
+}
+
+// supplyFetched answers an order. If the entries cannot be read it says nothing, and the leader soon takes over.
+func (c *Core) supplyFetched(fetch Fetch, loaded Loaded) {
+	f := c.following
+	i := f.orderOf(fetch.follower)
+	if i < 0 {
+		return
+	}
+	if f.orders = slices.Delete(f.orders, i, i+1); loaded.Err != nil {
+		return
+	}
+	var answer []*Message
+	end := fetch.From
+	for part := &loaded; part != nil; part = part.Next {
+		m := &Message{Kind: KindAppend, Origin: f.leader, Size: end, Tree: part.Before, Entries: part.Entries}
+		end = m.end()
+		m.Certificate, answer = newestWithin(end, fetch.certificate, part.Waypoint), append(answer, m)
+	}
+	for _, m := range answer {
+		m.Commit = end
+		c.send(fetch.follower, m)
+	}
+}
+
+func newestWithin(size uint64, newest, waypoint *entry.Certificate) *entry.Certificate {
+	if newest != nil && newest.Size == size {
+		return newest
+	}
+	return waypoint
+}
