@@ -80,7 +80,7 @@ func (s *farRegions) tend(w *forwarded) bool {
 	if w.verdict != nil && p.status.Commit >= w.verdict.size && p.tip.holds(w.verdict) {
 		return true
 	}
-	if to := fmt.Sprint(p.status.Chosen, p.status.Term); p.status.Chosen != "" && to != w.sentTo {
+	if to := fmt.Sprint(p.status.Chosen, p.status.ChosenTerm); p.status.Chosen != "" && to != w.sentTo {
 		w.sentTo = to
 		chosen := s.machines[idOf(p.status.Chosen)]
 		s.carry(p.id, chosen.id, func() { s.judge(w, chosen) })
@@ -96,7 +96,7 @@ func (s *farRegions) judge(w *forwarded, m *machine) {
 		s.offer(p, w.request)
 		tip := p.tip
 		s.carry(p.id, w.at.id, func() { w.verdict = tip })
-	case p.status.Chosen == p.name:
+	case p.status.Chosen == p.name || p.status.Campaigns:
 		s.after(ms, func() { s.judge(w, m) })
 	}
 }
@@ -123,8 +123,8 @@ func justLeader(_ *farRegions, leader int) set { return nodes(leader) }
 func cutOff(s *farRegions, struck set) { s.split(struck) }
 
 var failures = []failure{
-	{"dies", 450 * ms, 800 * ms, justLeader, func(s *farRegions, struck set) { s.kill(s.pick(struck) + 1) }},
-	{"silent", 750 * ms, 1100 * ms, justLeader, cutOff},
+	{"dies", 380 * ms, 800 * ms, justLeader, func(s *farRegions, struck set) { s.kill(s.pick(struck) + 1) }},
+	{"silent", 680 * ms, 1100 * ms, justLeader, cutOff},
 	{"region", 1000 * ms, 1400 * ms, func(s *farRegions, leader int) set { return s.in(s.region[leader-1]) }, cutOff},
 }
 

@@ -13,6 +13,8 @@ type election struct {
 	stopping      bool          // the node is about to stop, and stands no more
 	retreatsUntil time.Duration // its operator has asked it to give way
 	askedAt       time.Duration // when it last asked for pre-votes
+	backed        string        // whom it last gave a pre-vote in this term, other than an heir
+	backedAt      time.Duration
 	preVotes      map[string]bool
 	votes         map[string]bool // nil unless this start stood in this term
 
@@ -26,7 +28,7 @@ func (c *Core) enterTerm(term uint64) {
 	c.log.SetVote(c.term, c.votedFor)
 	c.role, c.leading, c.following = Follower, nil, nil
 	e := &c.election
-	e.votes, e.loyalUntil, e.invited, e.rivals = nil, 0, false, nil
+	e.votes, e.loyalUntil, e.invited, e.rivals, e.backed = nil, 0, false, nil, ""
 }
 
 func (c *Core) onHigherTerm(from string, m *Message) {
@@ -96,7 +98,7 @@ func (c *Core) allowForPause() {
 // heardLeader ends any campaign.
 func (c *Core) heardLeader(name string) {
 	e := &c.election
-	e.lastLeader, e.heardAt, e.votes, e.rivals = name, c.clock.now, nil, nil
+	e.lastLeader, e.heardAt, e.votes, e.rivals, e.backed = name, c.clock.now, nil, nil, ""
 	c.expectLeader(e.heardAt)
 }
 
@@ -213,7 +215,9 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 		c.onHigherTerm(from, m)
 	}
 	if !loyal && m.Term == c.term {
-		c.meetRival(asker)
+		if c.meetRival(asker); granted && !m.Invited && (!c.backs() || c.outranksBacked(asker)) {
+			e.backed, e.backedAt = from, c.clock.now
+		}
 	}
 }
 

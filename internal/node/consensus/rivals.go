@@ -157,3 +157,26 @@ func (c *Core) ballotTrip() time.Duration {
 	}
 	return trip
 }
+
+// backs tells whether the node that has had this one's pre-vote may yet ask for its vote.
+func (c *Core) backs() bool {
+	return c.election.backed != "" && c.clock.since(c.election.backedAt) < c.timing.ElectionTimeout
+}
+
+func (c *Core) outranksBacked(other campaign) bool {
+	return !slices.ContainsFunc(c.election.rivals, func(r *rival) bool { return r.name == c.election.backed && r.outranks(other) })
+}
+
+// chosen returns the node that leads or is likely to, and in which term. Writes that are sent there before the
+// election is over have crossed the distance by then, and warmed the link.
+func (c *Core) chosen() (name string, term uint64) {
+	switch {
+	case c.leader() != "":
+		return c.leader(), c.term
+	case c.backs():
+		return c.election.backed, c.term + 1
+	case c.following == nil && (c.votedFor != c.name || c.role == Candidate):
+		return c.votedFor, c.term
+	}
+	return "", c.term
+}

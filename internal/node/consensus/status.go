@@ -40,7 +40,9 @@ type Status struct {
 	SealedRoot  merkle.Hash        // the Merkle root there
 	Reach       time.Duration      // the round trip to a majority
 	Room        int                // at the leader, how many more bytes of entries the links to a majority take
-	Chosen      string             // the leader or, while there is none, whom this node has voted for in its term
+	Chosen      string             // the leader or, while there is none, whom this node has last given a vote or a pre-vote
+	ChosenTerm  uint64             // in which that node leads, or would
+	Campaigns   bool               // it has asked for votes or pre-votes, and knows no leader
 	ChosenTrip  time.Duration      // the round trip to that node
 	Waiting     string             // at the leader, what a change of nodes waits for
 }
@@ -50,11 +52,10 @@ func (c *Core) Status() Status {
 	s := Status{
 		Role: c.role, Term: c.term, Leader: c.leader(), Confirmed: c.standing.confirmed, Retired: c.standing.erased,
 		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate, CommitTerm: c.commitTerm, Reach: c.reach, Room: c.room(),
-		Impaired: c.leading == nil && c.clock.now < c.election.impairedUntil,
+		Campaigns: c.role == Candidate || c.role == PreCandidate,
+		Impaired:  c.leading == nil && c.clock.now < c.election.impairedUntil,
 	}
-	if s.Chosen = s.Leader; c.leading == nil && c.following == nil && (c.votedFor != c.name || c.role == Candidate) {
-		s.Chosen = c.votedFor
-	}
+	s.Chosen, s.ChosenTerm = c.chosen()
 	if l := c.links[s.Chosen]; l != nil {
 		s.ChosenTrip = l.roundTrip
 	}

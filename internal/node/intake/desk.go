@@ -184,8 +184,8 @@ func (d *Desk) Ready(now time.Duration, status *replica.Status, room int) Effect
 	switch {
 	case status.Chosen == "":
 		d.chosenAt = now // a line that waits for a leader is no backlog
-	case status.Chosen != d.leader || status.Term != d.term:
-		d.leader, d.term = status.Chosen, status.Term
+	case status.Chosen != d.leader || status.ChosenTerm != d.term:
+		d.leader, d.term = status.Chosen, status.ChosenTerm
 		d.recall(now)
 	}
 	d.release(now, status)

@@ -35,7 +35,7 @@ func newStage(t *testing.T) *stage {
 }
 
 func (s *stage) follow(leader string, term uint64) {
-	s.status.Leader, s.status.Chosen, s.status.Term = leader, leader, term
+	s.status.Leader, s.status.Chosen, s.status.Term, s.status.ChosenTerm = leader, leader, term, term
 }
 
 func (s *stage) commit(term, size uint64) {
@@ -109,7 +109,7 @@ func TestAVerdictWaitsForItsVeryRootEntry(t *testing.T) {
 func TestACopyWithNoVerdictIsSentAgainAndLeavesDoubt(t *testing.T) {
 	for name, lose := range map[string]func(s *stage){
 		"a new leader": func(s *stage) { s.follow("n2", 2) },
-		"a candidate":  func(s *stage) { s.status.Leader, s.status.Chosen, s.status.Term = "", "n2", 2 },
+		"a candidate":  func(s *stage) { s.status.Leader, s.status.Chosen, s.status.ChosenTerm = "", "n2", 2 },
 		"a new term":   func(s *stage) { s.follow("n1", 2) },
 		"a new link":   func(s *stage) { s.Relinked(s.now, "n1") },
 	} {

@@ -5,7 +5,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/merkle"
@@ -24,7 +23,7 @@ type place struct {
 	Leader    string // empty if unknown
 	Leads     bool
 	Passing   bool // it leads, but takes no writes, because it is passing the lead on
-	Campaigns bool // it has asked for votes in this term
+	Campaigns bool // it has asked for votes or pre-votes, and knows no leader
 	Impaired  bool // its links are too bad to forward writes
 	Confirmed bool
 	Serves    bool        // it is confirmed and not retired, so it can take writes
@@ -99,7 +98,7 @@ func (p *Pipeline) publish(now replica.Now) {
 	}
 	here := place{
 		Term: status.Term, Leader: status.Leader, Leads: status.Leads, Passing: status.Passing, Impaired: status.Impaired,
-		Campaigns: status.Role == consensus.Candidate, Serves: status.Confirmed && !status.Retired,
+		Campaigns: status.Campaigns, Serves: status.Confirmed && !status.Retired,
 		Confirmed: status.Confirmed, Alone: len(p.linked) == 0, Directory: committed.Roster.Directory().Hash(),
 	}
 	if old := p.Standing(); old == nil || old.place != here {

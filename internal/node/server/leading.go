@@ -43,7 +43,7 @@ func (s *Server) judgeWrites(ctx context.Context) {
 			batch.Release()
 			continue
 		}
-		// Nodes forward to a candidate as soon as they have voted for it, which saves them half a round trip.
+		// Nodes forward to a candidate as soon as they have given it a pre-vote, which saves them the way there.
 		for standing := s.Pipeline.Standing(); standing.Campaigns && ctx.Err() == nil; standing = s.Pipeline.Standing() {
 			select {
 			case <-standing.Outdated:

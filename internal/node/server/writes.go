@@ -175,7 +175,7 @@ func (s *Server) Relinked(name string) {
 func (s *Server) Stepped(now replica.Now, status *replica.Status, readsThrough uint64) {
 	s.queue.Allow(status.Room)
 	last, committed := &s.desk.status, s.Pipeline.Committed() // only this goroutine writes them
-	if committed != s.desk.committed || status.Term != last.Term || status.Chosen != last.Chosen || status.Leads != last.Leads || now.Elapsed > s.tickAt {
+	if committed != s.desk.committed || status.Term != last.Term || status.ChosenTerm != last.ChosenTerm || status.Chosen != last.Chosen || status.Leads != last.Leads || now.Elapsed > s.tickAt {
 		s.tickAt = now.Elapsed + deskTick
 		leading := uint64(0)
 		if status.Leads {
