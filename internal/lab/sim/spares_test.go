@@ -96,3 +96,23 @@ func TestFollowerWithClientsIsNoSpare(t *testing.T) {
 		s.expectSpares(6, 7)
 	})
 }
+
+func TestALoneReadLeavesASpareOne(t *testing.T) {
+	storyWithSpares(t, func(s *stage) {
+		s.read(s.node(7))
+		s.expectSpares(6, 7)
+		s.read(s.node(7))
+		s.runFor(20 * ms)
+		s.expectSpares(6)
+	})
+}
+
+func TestAShortStallCostsTheSparesOnlyAMoment(t *testing.T) {
+	storyWithSpares(t, func(s *stage) {
+		for n := 2; n <= 7; n++ {
+			s.pause(s.machine(n), 5*ms)
+		}
+		s.runFor(40 * ms)
+		s.expectSpares(6, 7)
+	})
+}

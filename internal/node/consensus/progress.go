@@ -50,6 +50,7 @@ type progress struct {
 	certified   uint64 // the size of the last certificate sent
 	awaited     uint64 // its clients wait for a certificate of at least this size
 	awaitedAt   time.Duration
+	usedUntil   time.Duration // it has clients, and so is no spare, until then
 	untoldAt    time.Duration // since when it has not been sent the newest certificate; 0 if it has
 
 	spare bool          // see chooseSpares

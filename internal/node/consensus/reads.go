@@ -79,7 +79,7 @@ func (c *Core) onAskRead(from string, m *Message) {
 		return
 	}
 	if p := l.byName[from]; p != nil {
-		l.await(p, l.sealed)
+		l.await(p, l.sealed, false)
 	}
 	for i := len(l.asks) - 1; i >= 0 && l.asks[i].round == 0; i-- {
 		if a := &l.asks[i]; a.from == from && a.nonce == m.Nonce {

@@ -33,7 +33,7 @@ func (r *replicator) feed(p *progress) {
 	if p.untoldAt == 0 && r.certificateFor(p, end) != nil {
 		p.untoldAt = r.clock.now
 	}
-	if p.voter && !p.spare {
+	if p.voter && !r.spares(p) {
 		end = r.voterEnd
 	} else if p.spare && end < p.next+manyEntries && r.certificateLingers(p) {
 		return
@@ -130,7 +130,7 @@ func (l Limits) messageBytes(inFlight int) int {
 // get no certificate that it can use.
 func (r *replicator) sendRecent(p *progress, end uint64) bool {
 	limit := r.limits.messageBytes(p.windowBytes)
-	if p.spare { // only the last entry has a certificate
+	if r.spares(p) { // only the last entry has a certificate
 		limit = r.limits.MessageBytes
 	}
 	entries, ok := r.log.Recent(p.next, end, limit)

@@ -82,7 +82,7 @@ func (c *Core) Awaits(name string) {
 		return
 	}
 	if p := c.leading.byName[name]; p != nil {
-		c.leading.await(p, c.log.Size())
+		c.leading.await(p, c.log.Size(), true)
 	}
 }
 

@@ -14,14 +14,17 @@ const (
 	newsWait = 8 * time.Millisecond
 	// stallRounds is for how many root intervals commit may stand still before the spares are fed too.
 	stallRounds = 3
+	// stallMemory is how many times as long as it has stood still they are fed afterwards. A busy disk
+	// causes a short stall many times a second, and that must not cost the spares for good.
+	stallMemory = 4
 )
 
 // sparing is what a replicator keeps for that.
 type sparing struct {
 	prompt    int           // how many followers must be fed at once, or 0 if there are no spares
 	moved     uint64        // the commit point when it last looked
-	stalledAt time.Duration // when it was last found to have waited too long
 	movedAt   time.Duration // since when commit has waited there; 0 if nothing is uncommitted
+	feedUntil time.Duration // the spares are fed like the others until then
 }
 
 // chooseSpares runs at each heartbeat. It keeps one more follower prompt than commit needs, so that one failure
@@ -40,7 +43,7 @@ func (c *Core) chooseSpares() {
 		}
 	}
 	prompt := l.roster.Current.Majority() // the leader signs too
-	if len(fit) <= prompt || l.roster.Next != nil || c.clock.since(l.stalledAt) < paceSlack*c.timing.Heartbeat {
+	if len(fit) <= prompt || l.roster.Next != nil {
 		return
 	}
 	slices.Sort(took)
@@ -50,7 +53,7 @@ func (c *Core) chooseSpares() {
 		if prompt > 0 && l.syncTime(p) <= slow {
 			prompt--
 		} else {
-			p.spare = p.awaited == 0 || c.clock.since(p.awaitedAt) > 2*c.timing.ElectionTimeout
+			p.spare = c.clock.now >= p.usedUntil
 		}
 	}
 }
@@ -77,11 +80,8 @@ func (r *replicator) watchSpares() {
 	} else if r.movedAt == 0 || r.moved != r.commit {
 		r.moved, r.movedAt = r.commit, r.clock.now
 	}
-	if r.movedAt > 0 && r.clock.since(r.movedAt) >= r.patience {
-		r.stalledAt = r.clock.now
-	}
-	if r.prompt == 0 {
-		return
+	if r.movedAt > 0 && r.clock.due(r.movedAt+r.patience) {
+		r.feedUntil = max(r.feedUntil, r.clock.now+stallMemory*min(r.clock.since(r.movedAt), r.timing.Heartbeat))
 	}
 	linked := 0
 	for _, p := range r.followers {
@@ -89,12 +89,19 @@ func (r *replicator) watchSpares() {
 			linked++
 		}
 	}
-	if linked < r.prompt || r.linger == 0 || r.movedAt > 0 && r.clock.due(r.movedAt+r.patience) {
+	if linked < r.prompt || r.linger == 0 {
 		r.spareNone()
 	}
 }
 
-// await notes that a follower's clients wait for a certificate of at least that size.
-func (r *replicator) await(p *progress, size uint64) {
-	p.awaited, p.awaitedAt, p.spare = max(p.awaited, size), r.clock.now, false
+// spares tells whether a follower gets only committed entries just now.
+func (r *replicator) spares(p *progress) bool { return p.spare && r.clock.now >= r.feedUntil }
+
+// await notes that a follower's clients wait for a certificate of at least that size. A lone read leaves it a spare,
+// since every node tries one now and then for its health check.
+func (r *replicator) await(p *progress, size uint64, write bool) {
+	if memory := 2 * r.timing.ElectionTimeout; write || p.awaited > 0 && r.clock.since(p.awaitedAt) < memory {
+		p.spare, p.usedUntil = false, r.clock.now+memory
+	}
+	p.awaited, p.awaitedAt = max(p.awaited, size), r.clock.now
 }
