@@ -20,7 +20,8 @@ import (
 const (
 	// lookEvery is the pause between two looks for segments to index.
 	lookEvery = 3 * time.Second
-	// After working for workSlice the task rests for restFactor times as long, so that it holds up no commit.
+	// After working for workSlice the task rests for restFactor times as long, so that it holds up no commit. If
+	// nothing was committed meanwhile it works on: a node that has joined or migrated has the whole ledger to index.
 	workSlice  = 500 * time.Microsecond
 	restFactor = 4
 	// readEntries is how many are read at once.
@@ -108,7 +109,7 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 			d.gaps, d.next = entry.AppendUint(d.gaps, position-d.next), position+1
 		}
 	}
-	for resumed := time.Now(); position < end; {
+	for resumed, size := time.Now(), x.StateSize(); position < end; {
 		stop := min(end, position+readEntries)
 		entries, err := x.Ledger.Read(position, stop, math.MaxInt)
 		if err != nil {
@@ -126,10 +127,12 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 			position++
 		}
 		if worked := time.Since(resumed); worked >= workSlice {
-			if !sleep(ctx, restFactor*worked) {
+			if x.StateSize() != size {
+				sleep(ctx, restFactor*worked)
+			}
+			if resumed, size = time.Now(), x.StateSize(); ctx.Err() != nil {
 				return nil, ctx.Err()
 			}
-			resumed = time.Now()
 		}
 	}
 	return drafts, nil
