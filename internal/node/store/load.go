@@ -10,10 +10,19 @@ const lookupsAtOnce = 256
 
 // lookup is a key that is not yet answered.
 type lookup struct {
-	index   int
-	hash    uint64
-	nextRun int
-	table   *table
+	index int
+	hash  uint64
+	region
+	asked int    // of the region's tables
+	table *table // to be read
+}
+
+// nextTables returns those whose filters are asked together. Most rows that exist are live, so the archive waits.
+func (k *lookup) nextTables() []*table {
+	if k.asked < k.live {
+		return k.tables[k.asked:k.live]
+	}
+	return k.tables[k.asked:]
 }
 
 // answer is a row that a memtable has, or nil for one that it has deleted.
@@ -30,6 +39,7 @@ type loader struct {
 
 	answers                   []answer
 	unknown, seeking, reading []lookup
+	admitted                  []bool
 	requests                  []request
 	pages                     []byte
 }
@@ -104,17 +114,14 @@ func (l *loader) askRuns(lookups []lookup) error {
 	s := l.version.store
 	l.seeking = append(l.seeking[:0], lookups...)
 	for i := range l.seeking {
-		l.seeking[i].hash = s.secret.hash(l.keys[l.seeking[i].index])
+		k := &l.seeking[i]
+		k.hash, k.region = s.secret.hash(l.keys[k.index]), l.version.atlas.regionOf(l.keys[k.index])
 	}
 	for len(l.seeking) > 0 {
-		l.reading = l.reading[:0]
-		for i := 0; i < len(l.version.runs) && len(l.seeking) > 0; i++ {
-			l.probe(i)
+		for l.reading = l.reading[:0]; len(l.seeking) > 0; {
+			l.probe()
 		}
-		for _, absent := range l.seeking {
-			l.found(absent.index, nil)
-		}
-		if l.seeking = l.seeking[:0]; len(l.reading) > 0 {
+		if len(l.reading) > 0 {
 			s.reads.Add(uint64(len(l.reading)))
 			if err := l.read(); err != nil {
 				return err
@@ -124,29 +131,29 @@ func (l *loader) askRuns(lookups []lookup) error {
 	return nil
 }
 
-// probe moves the look-ups that a run admits from seeking to reading. The filters have a loop of their own, in which
-// the processor overlaps their cache misses.
-func (l *loader) probe(index int) {
-	r := l.version.runs[index]
+// probe asks the next filters of every look-up in seeking. It moves those that one admits to reading, and answers those
+// that have no table left. The filters have a loop of their own, in which the processor overlaps their cache misses.
+func (l *loader) probe() {
+	admitted := l.admitted[:0]
 	for i := range l.seeking {
 		k := &l.seeking[i]
-		if k.table = nil; k.nextRun <= index {
-			k.table = r.tableOf(l.keys[k.index])
+		for _, t := range k.nextTables() {
+			admitted = append(admitted, t.filter.admits(k.hash))
 		}
 	}
-	var admitted [lookupsAtOnce]bool
-	for i := range l.seeking {
-		k := &l.seeking[i]
-		admitted[i] = k.table != nil && k.table.filter.admits(k.hash)
-	}
+	l.admitted = admitted
 	left := l.seeking[:0]
-	for i, k := range l.seeking {
-		if admitted[i] {
-			k.nextRun = index + 1
+	for _, k := range l.seeking {
+		count := len(k.nextTables())
+		if i := slices.Index(admitted[:count], true); i >= 0 {
+			k.table, k.asked = k.tables[k.asked+i], k.asked+i+1
 			l.reading = append(l.reading, k)
-		} else {
+		} else if k.asked += count; k.asked < len(k.tables) {
 			left = append(left, k)
+		} else {
+			l.found(k.index, nil)
 		}
+		admitted = admitted[count:]
 	}
 	l.seeking = left
 }

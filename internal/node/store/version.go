@@ -51,6 +51,7 @@ type version struct {
 	store *Store
 	at    Progress
 	runs  []*run // newest first
+	atlas atlas
 	users atomic.Int32
 
 	diskBytes, memoryBytes, filterBytes uint64
@@ -58,7 +59,7 @@ type version struct {
 
 // newVersion returns a version with one user.
 func (s *Store) newVersion(at Progress, runs []*run) *version {
-	v := &version{store: s, at: at, runs: runs}
+	v := &version{store: s, at: at, runs: runs, atlas: newAtlas(runs)}
 	v.users.Store(1)
 	for _, r := range runs {
 		for _, t := range r.tables {
