@@ -53,7 +53,7 @@ func (c Config) path(names ...string) string {
 // storeIn returns the settings of a store in a folder. Filters may take most of the memory, since a byte of
 // filter saves far more reads than a byte of rows.
 func (c Config) storeIn(dir string) rowstore.Config {
-	return rowstore.Config{FS: c.FS, Dir: dir, IsFinal: isSpent, IndexPrefix: rules.IndexPrefix, FilterBytes: c.CacheBytes / 16 * 15}
+	return rowstore.Config{FS: c.FS, Dir: dir, IsFinal: isSpent, IndexPrefix: rules.IndexPrefix, FilterBytes: c.CacheBytes / 8 * 7}
 }
 
 // HeapBytes returns how much of a cache of this size can lie on Go's heap, where it counts against the

@@ -50,8 +50,8 @@ type Config struct {
 	// IndexPrefix, unless 0, is the first byte of keys that are only ever scanned. Load and Get do not find them.
 	// It must never change for a folder.
 	IndexPrefix byte
-	// FilterBytes bounds the memory of filters, roughly. Past it the oldest rows lose theirs, and a new key costs
-	// a read. 0 means DefaultFilterBytes.
+	// FilterBytes bounds the memory of filters, apart from some 150 MB of recent changes. Past it the oldest rows lose
+	// theirs, and a new key costs a read. 0 means DefaultFilterBytes.
 	FilterBytes int64
 	// OnFailure, unless nil, is told once if writing to disk or merging fails. It must not call the store.
 	// From then on Write, Flush and Pin return that error.

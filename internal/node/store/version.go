@@ -65,7 +65,7 @@ func (s *Store) newVersion(at Progress, runs []*run) *version {
 		for _, t := range r.tables {
 			t.users.Add(1)
 			v.diskBytes, v.memoryBytes = v.diskBytes+uint64(t.fileBytes()), v.memoryBytes+uint64(len(t.summary))
-			if r.tier != bottomTier {
+			if r.tier >= baseTier && r.tier != bottomTier { // Young runs come and go, and the bottom is for good.
 				v.filterBytes += uint64(t.filterBytes)
 			}
 		}
