@@ -9,11 +9,7 @@ import (
 	"tidewater.example/tidewater/merkle"
 )
 
-// replayBytes is how much of the ledger is read and prepared at a time.
-const replayBytes = 1 << 20
-
-// replay applies the entries that the state store lacks. Their signatures were checked before they
-// were stored, and each root entry checks the tree and the state again.
+// replay applies the entries that the state store lacks.
 func (l *log) replay(genesis *governance.Genesis) (consensus.Recovered, error) {
 	if l.ledger.Size() == 0 {
 		first := genesis.Entry()
@@ -24,36 +20,11 @@ func (l *log) replay(genesis *governance.Genesis) (consensus.Recovered, error) {
 	if l.state.Size() > found.Commit {
 		return found, fmt.Errorf("the state has %d entries, but the ledger has committed only %d", l.state.Size(), found.Commit)
 	}
-	if l.state.Size() == l.ledger.Size() {
-		return found, nil
-	}
-	tree, err := merkle.EdgeAt(l.ledger, l.state.Size())
-	if err != nil {
-		return found, err
-	}
-	for l.state.Size() < l.ledger.Size() {
-		entries, err := l.ledger.Read(l.state.Size(), l.ledger.Size(), replayBytes)
-		if err != nil {
-			return found, fmt.Errorf("from position %d: %w", l.state.Size(), err)
-		}
-		units, err := l.state.PrepareEntries(entries, false)
-		for i := 0; err == nil && i < len(units); i++ {
-			err = l.replayUnit(units[i], tree, &found)
-		}
-		if err != nil {
-			return found, fmt.Errorf("from position %d: %w", l.state.Size(), err)
-		}
-	}
-	return found, nil
+	err := l.state.Replay(l.ledger, l.ledger.Size(), func(unit *state.Unit, tree *merkle.Edge) error { return l.replayed(unit, tree, &found) })
+	return found, err
 }
 
-func (l *log) replayUnit(unit *state.Unit, tree *merkle.Edge, found *consensus.Recovered) error {
-	if err := l.state.Apply(unit, tree); err != nil {
-		return err
-	}
-	for _, leaf := range unit.Leaves {
-		tree.Append(leaf)
-	}
+func (l *log) replayed(unit *state.Unit, tree *merkle.Edge, found *consensus.Recovered) error {
 	switch size := tree.Size(); {
 	case size == 1: // the genesis needs no certificate, and any start can make it again
 		found.Roster = l.state.Roster()

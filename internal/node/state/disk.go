@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ type diskStore struct {
 	rows    *rowstore.Store
 	cache   *rowcache.Cache
 	pins    *pins
+
+	removing sync.WaitGroup
 
 	opened    time.Time
 	coldUntil atomic.Int64 // a time since then
@@ -47,7 +50,8 @@ func open(config Config) (m *Machine, err error) {
 	if _, err := config.FS.Stat(config.path(damagedFile)); err == nil {
 		return nil, fmt.Errorf("%w: an earlier run met a corrupt file in %s", ErrDamaged, config.Dir)
 	}
-	if err := migrate(config); err != nil {
+	leftovers, err := migrate(config)
+	if err != nil {
 		return nil, err
 	}
 	s := &diskStore{config: config, failure: newFailure(), opened: time.Now()}
@@ -58,6 +62,9 @@ func open(config Config) (m *Machine, err error) {
 	settings.OnFailure = func(err error) { _ = s.fail(err) }
 	if s.rows, err = rowstore.Open(settings); err != nil {
 		return nil, err
+	}
+	for _, name := range leftovers {
+		s.removing.Go(func() { _ = config.FS.RemoveAll(config.path(name)) }) // What stays is found at the next start.
 	}
 	s.pins = openPins(s.rows)
 	s.fitCache()
@@ -141,6 +148,7 @@ func (s *diskStore) pin(size uint64) error { return s.fail(s.pins.add(size)) }
 
 func (s *diskStore) close() error {
 	s.pins.close()
+	defer s.removing.Wait()
 	defer s.cache.Close()
 	return s.fail(s.rows.Close())
 }

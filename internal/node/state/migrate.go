@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,43 +21,53 @@ const (
 	releasedTrash = "rows.old"
 )
 
-// migrate imports a store of release 0.1.0, if there is one, and then removes it.
+// migrate imports a store of release 0.1.0, if there is one. It returns the names that are left to remove, which takes
+// long and need not hold up the start.
 //
 // It only reads the old store until the new one is synced, has the same digest and is in its place. So after a
 // crash it goes on with the ranges that are left. It changes nothing outside Config.Dir, since a disk of that
 // release is trusted by the times of the other files and folders.
-func migrate(c Config) error {
+func migrate(c Config) (leftovers []string, err error) {
 	names, err := c.FS.List(c.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	has := map[string]bool{}
 	for _, name := range names {
 		has[name] = true
 	}
+	if has[earlyLock] {
+		lock, err := c.lockEarly()
+		if err != nil {
+			return nil, err
+		}
+		defer lock.Close()
+	}
 	if has[releasedFolder] && !has[storeFolder] {
 		if err := importReleased(c); err != nil {
-			return fmt.Errorf("migrating the store of release 0.1.0, which is unchanged: %w", err)
+			return nil, fmt.Errorf("migrating the store of release 0.1.0, which is unchanged: %w", err)
 		}
 	}
 	if has[releasedFolder] {
 		// The sync is for a run that was killed just after it had moved the new store into its place.
 		if err := errors.Join(disk.SyncDir(c.FS, c.Dir), c.FS.RemoveAll(c.path(releasedTrash))); err != nil {
-			return err
+			return nil, err
 		}
 		if err := c.FS.Rename(c.path(releasedFolder), c.path(releasedTrash)); err != nil {
-			return err
+			return nil, err
 		}
+		has[releasedTrash] = true
 	}
-	if !has[releasedFolder] && !has[releasedTrash] && !has[releasedPins] && !has[importFolder] {
-		return nil
+	leftovers = slices.DeleteFunc([]string{releasedPins, releasedTrash, earlyFolder, earlyLock}, func(name string) bool { return !has[name] })
+	if len(leftovers) == 0 && !has[importFolder] {
+		return nil, nil
 	}
 	if err := disk.SyncDir(c.FS, c.Dir); err != nil {
-		return err
+		return nil, err
 	}
-	return errors.Join(c.FS.RemoveAll(c.path(releasedPins)), c.FS.RemoveAll(c.path(importFolder)), c.FS.RemoveAll(c.path(releasedTrash)))
+	return leftovers, c.FS.RemoveAll(c.path(importFolder))
 }
 
 func importReleased(c Config) error {
@@ -71,6 +82,9 @@ func importReleased(c Config) error {
 	}
 	if at.ledger != c.Genesis.ID() {
 		return errOtherLedger(at.ledger, c.Genesis.ID())
+	}
+	if adopted, err := adoptEarly(c, at); adopted || err != nil {
+		return err
 	}
 	ranges, bytes, err := old.ranges()
 	if err != nil {

@@ -40,6 +40,12 @@ func Open(config Config) (*Store, error) {
 	return s, nil
 }
 
+// ReadProgress returns what Open would find, and reads only the manifest.
+func ReadProgress(config Config) (Progress, error) {
+	m, err := (&folder{Config: config.withDefaults()}).readManifest(manifestName)
+	return m.at, err
+}
+
 // recover reads the manifest and the pins, and notes what a crash has left over.
 func (s *Store) recover(names []string, open map[uint64]*table) error {
 	if !slices.Contains(names, manifestName) {
