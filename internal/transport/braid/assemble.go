@@ -16,7 +16,7 @@ type assembler struct {
 type arriving struct {
 	bodies       [maxData + maxParity][]byte
 	count, bytes int
-	data, parity int // zero until parity has come
+	data, parity int // zero until the end of the block is known
 	whole        bool
 }
 
@@ -59,10 +59,10 @@ func (a *assembler) add(s shard, pass func([]byte)) error {
 
 func (b *arriving) add(s shard) error {
 	if s.data > 0 {
-		if b.data > 0 && (s.data != b.data || s.parity != b.parity) {
+		if b.data > 0 && (s.data != b.data || s.parity != b.parity && min(s.parity, b.parity) > 0) {
 			return errMalformed
 		}
-		b.data, b.parity = s.data, s.parity
+		b.data, b.parity = s.data, max(s.parity, b.parity) // a bare block gets parity when it is sent again
 	}
 	b.bodies[s.index] = s.body
 	b.count++
@@ -71,6 +71,9 @@ func (b *arriving) add(s shard) error {
 		return nil
 	}
 	for _, body := range b.bodies[:b.data] {
+		if body == nil && b.parity == 0 {
+			return errMalformed
+		}
 		if body == nil {
 			return rebuild(b.bodies[:b.data+b.parity], b.data)
 		}

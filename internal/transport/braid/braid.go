@@ -4,6 +4,7 @@
 // out over many connections, its strands. Each lane's bytes are cut into pieces of one packet, which leave at
 // once. The pieces of a few milliseconds make a block, and parity follows them on other strands. So the other
 // side rebuilds what a stalled strand holds back, and a quiet lane pays for a few small packets only.
+// A path that loses nothing is spared all that: see bare.go.
 //
 // Within a lane, frames arrive in order and once, for as long as the braid is open. Strands may come and go.
 package braid

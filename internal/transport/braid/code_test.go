@@ -26,6 +26,10 @@ func drain(c *cutter, now time.Duration, s shape) (packets [][]byte) {
 	return packets
 }
 
+func sentBefore(t time.Duration) func(*sentBlock) bool {
+	return func(b *sentBlock) bool { return b.sentAt < t }
+}
+
 func feed(t *testing.T, a *assembler, packet []byte, got *[]byte) {
 	t.Helper()
 	s, err := parseShard(slices.Clone(packet))
@@ -86,7 +90,7 @@ func TestALaneSurvivesLossRepeatsAndDisorder(t *testing.T) {
 				feed(t, &a, packet, &got)
 			}
 			if p := a.progress(uint64(len(got))); ms%10 == 0 {
-				c.acknowledge(&p, now-20*time.Millisecond, reportedBlocks)
+				c.acknowledge(&p, sentBefore(now-20*time.Millisecond), reportedBlocks)
 			}
 			if ms > 5000 {
 				t.Fatalf("seed %d: stuck at %d bytes of %d", seed, len(got), len(want))
@@ -103,7 +107,7 @@ func TestALaneStopsAtItsWindow(t *testing.T) {
 	if drain(&c, 0, s); len(c.uncut) < 9*pieceBytes {
 		t.Fatalf("with nothing consumed, it sent %d bytes", c.cut)
 	}
-	c.acknowledge(&progress{consumed: c.cut}, 0, reportedBlocks)
+	c.acknowledge(&progress{consumed: c.cut}, sentBefore(0), reportedBlocks)
 	if drain(&c, time.Second, s); len(c.uncut) > 0 {
 		t.Fatalf("with all consumed, it holds back %d bytes", len(c.uncut))
 	}
@@ -152,7 +156,7 @@ func FuzzPackets(f *testing.F) {
 				if again, err := parseReport(r.append(nil)); err != nil || r != again {
 					t.Fatalf("%+v came back as %+v (%v)", r, again, err)
 				}
-				c.acknowledge(&r.lanes[1], r.echo, reportedBlocks)
+				c.acknowledge(&r.lanes[1], sentBefore(r.echo), reportedBlocks)
 			}
 			if b.receive(packet) != nil {
 				return

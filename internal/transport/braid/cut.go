@@ -46,6 +46,8 @@ type sentBlock struct {
 	sentAt   time.Duration // of the latest shard
 }
 
+func (b *sentBlock) bare() bool { return b.data == len(b.bodies) }
+
 // leaving is a shard that waits for a strand.
 type leaving struct {
 	block *sentBlock
@@ -64,7 +66,7 @@ func (c *cutter) prepare(now time.Duration, s shape) (wake time.Duration) {
 	if len(c.due) > 0 {
 		return now
 	}
-	may := len(c.uncut) > 0 && c.cut-c.consumed < windowBytes && (c.open != nil || len(c.blocks) < windowBlocks)
+	may := c.mayCut()
 	full := may && len(c.uncut) >= pieceBytes
 	switch {
 	// Behind a backlog a block is filled however long that takes, since parity would only lengthen the wait.
@@ -73,7 +75,7 @@ func (c *cutter) prepare(now time.Duration, s shape) (wake time.Duration) {
 		c.close(s.parity(len(c.open.bodies)))
 		return now
 	case full || may && now >= c.gatherUntil:
-		c.cutPiece(now, s.gather)
+		c.cutPiece(now, min(len(c.uncut), pieceBytes), s.gather)
 		return now
 	}
 	wake = never
@@ -86,12 +88,25 @@ func (c *cutter) prepare(now time.Duration, s shape) (wake time.Duration) {
 	return wake
 }
 
-func (c *cutter) cutPiece(now, gather time.Duration) {
+func (c *cutter) mayCut() bool {
+	return len(c.uncut) > 0 && c.cut-c.consumed < windowBytes && (c.open != nil || len(c.blocks) < windowBlocks)
+}
+
+// cutBare makes a whole block due, of up to most bytes and with no parity, and returns its size.
+func (c *cutter) cutBare(now time.Duration, most int) (size int) {
+	size = min(len(c.uncut), most)
+	for left := size; left > 0; left -= pieceBytes {
+		c.cutPiece(now, min(left, pieceBytes), 0)
+	}
+	c.open.data, c.open = len(c.open.bodies), nil
+	return size
+}
+
+func (c *cutter) cutPiece(now time.Duration, size int, gather time.Duration) {
 	if c.open == nil {
 		c.open = &sentBlock{number: c.first + uint64(len(c.blocks)), openedAt: now}
 		c.blocks = append(c.blocks, c.open)
 	}
-	size := min(len(c.uncut), pieceBytes)
 	if size < pieceBytes {
 		c.gatherUntil = now + gather
 	}
@@ -125,10 +140,20 @@ func (c *cutter) repeat(now time.Duration) (wake time.Duration) {
 			return max(due, now+gatherTime)
 		}
 		if now < due+repeatTime && b.unsent == 0 {
-			c.queue(b, 0, b.data+1)
+			c.again(b)
 		}
 	}
 	return never
+}
+
+// again makes a block due once more. A bare one gets parity now, since the path has lost something.
+func (c *cutter) again(b *sentBlock) {
+	end := b.data + 1 // parity says where the block ends
+	if b.bare() {
+		b.bodies = append(b.bodies, parityOf(b.bodies, 1+b.data/3)...)
+		end = len(b.bodies)
+	}
+	c.queue(b, 0, end)
 }
 
 // owedSince returns when the first block that the other side lacks was closed, or never.
@@ -157,24 +182,24 @@ func (c *cutter) pop(lane int, now time.Duration) shard {
 	}
 	b.unsent, b.sentAt = b.unsent-1, now
 	s := shard{lane: lane, stamp: now, block: b.number, index: index, body: b.bodies[index]}
-	if b.data > 0 && index >= b.data {
+	if b.data > 0 && index >= b.data || b.bare() && index == b.data-1 {
 		s.data, s.parity = b.data, len(b.bodies)-b.data
 	}
 	return s
 }
 
-// acknowledge forgets the blocks that have arrived, and sends again up to most of those that left before overdue and have not.
+// acknowledge forgets the blocks that have arrived, and sends again up to most of those that are overdue and have not.
 // TCP mends a lost packet by itself. This is for strands that have died, or are backing off for seconds.
-func (c *cutter) acknowledge(p *progress, overdue time.Duration, most int) {
+func (c *cutter) acknowledge(p *progress, overdue func(*sentBlock) bool, most int) {
 	for c.first < p.next && len(c.blocks) > 0 && c.blocks[0] != c.open {
 		c.blocks[0] = nil
 		c.blocks, c.first = c.blocks[1:], c.first+1
 	}
 	c.consumed = max(c.consumed, min(p.consumed, c.cut))
 	for _, b := range c.blocks[:min(len(c.blocks), reportedBlocks)] {
-		if most > 0 && b != c.open && b.unsent == 0 && b.sentAt < overdue && !p.has(b.number) {
+		if most > 0 && b != c.open && b.unsent == 0 && overdue(b) && !p.has(b.number) {
 			most--
-			c.queue(b, 0, b.data+1) // parity says where the block ends
+			c.again(b)
 		}
 	}
 }

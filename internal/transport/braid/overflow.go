@@ -64,7 +64,9 @@ func (p *pacer) brake(now time.Duration, r *report) {
 
 // resent takes the packets that TCP has sent again. They hold the others up for at most a round.
 func (p *pacer) resent(now time.Duration, packets int) {
-	p.round.resent += packets
+	if p.round.resent += packets; packets > 0 {
+		p.record.lost()
+	}
 	if packets > 0 && p.overflowing(now) {
 		cost := time.Duration(float64(packets) * p.tally.packet / p.limit * float64(time.Second))
 		p.paidUntil = max(p.paidUntil, min(max(p.paidUntil, now)+cost, now+2*leastRound))

@@ -32,6 +32,7 @@ type pacer struct {
 	weather
 	losing      func() bool // whether TCP is missing packets on several strands
 	tally       tally
+	record      record
 	roundTrip   time.Duration
 	limit       float64
 	yields      bool
@@ -88,6 +89,7 @@ func (p *pacer) sent(now time.Duration, bytes int, urgent bool) {
 	p.tally.add(now, bytes)
 	p.round.bytes += bytes
 	p.round.packets++
+	p.record.sound++
 	p.perTrip = max(p.perTrip, float64(p.round.packets)*min(1, float64(p.roundTrip)/float64(leastRound)))
 }
 

@@ -11,6 +11,7 @@ const (
 	idleReportTime = 200 * time.Millisecond
 	// headerBytes is what TLS, TCP and IP add to a packet.
 	headerBytes = 74
+	tlsBytes    = 22
 	// The accepted chances that a block has to wait for TCP. A wait in the first lane could cause an election.
 	controlRisk = 1e-6
 	dataRisk    = 2e-5
@@ -37,9 +38,12 @@ type sender struct {
 	cutters    [Lanes]cutter
 	taken      [Lanes][]byte // the buffers that the cutters are cutting
 	shapes     [Lanes]shape
-	turn       int // among strands
-	favoured   int // among the lanes after the first
-	packet     []byte
+	turn       int    // among strands
+	favoured   int    // among the lanes after the first
+	packets    []byte // of the next write
+	pacedUntil time.Duration
+	proxied    bool
+	bareAt     time.Duration // when bare blocks last emptied the lanes
 	reportedAt time.Duration
 	wanted     int
 	wantedAt   time.Duration
@@ -78,38 +82,53 @@ func (b *Braid) send(roundTrip time.Duration) {
 	}
 }
 
-// step sends at most one shard, from the first lane if it has one, and returns when to step again.
+// step sends a shard, from the first lane if it has one, or some bare blocks. It returns when to step again.
 func (s *sender) step(now time.Duration) (wake time.Duration) {
 	s.pacer.setManners(Manners(s.braid.manners.Load()))
 	if r := s.braid.reported.Swap(nil); r != nil {
 		s.observe(now, r)
 	}
 	wake = s.report(now)
-	if now < s.unsureUntil && now >= s.pacer.overflowUntil {
+	if now < s.unsureUntil && now >= s.pacer.overflowUntil && !s.mayGoBare(&s.cutters[0]) {
 		wake = min(wake, s.cutters[0].repeat(now))
 	}
-	for i := range Lanes {
-		lane := i
-		if i > 0 {
-			lane = 1 + (i+s.favoured)%(Lanes-1)
+	for lane := range Lanes {
+		s.refill(now, lane)
+	}
+	for i, lane := range s.inTurn() {
+		if s.mayGoBare(&s.cutters[lane]) {
+			continue
 		}
 		if wake = min(wake, s.stepLane(now, lane)); wake <= now {
 			s.favoured = (s.favoured + i) % (Lanes - 1)
 			break
 		}
 	}
-	return wake
+	return min(wake, s.stepBare(now))
 }
 
-func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
+// inTurn returns the first lane, and then the others as they are favoured.
+func (s *sender) inTurn() (lanes [Lanes]int) {
+	for i := 1; i < Lanes; i++ {
+		lanes[i] = 1 + (i+s.favoured)%(Lanes-1)
+	}
+	return lanes
+}
+
+// refill gives a lane's cutter the frames that have been queued, and notes whether the lane is stuck.
+func (s *sender) refill(now time.Duration, lane int) {
 	c, q := &s.cutters[lane], &s.braid.queues[lane]
-	if len(c.uncut) < pieceBytes && q.unsent.Load() > int64(len(c.uncut)) {
+	if len(c.uncut) < bareBytes && q.unsent.Load() > int64(len(c.uncut)) {
 		s.taken[lane] = q.take(c.uncut, s.taken[lane])
 		c.uncut = s.taken[lane]
 	}
 	if stuck := c.owedSince() < now-s.pacer.roundTrip-stuckTime; stuck != q.stuck.Load() {
 		q.stuck.Store(stuck)
 	}
+}
+
+func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
+	c, q := &s.cutters[lane], &s.braid.queues[lane]
 	strands := s.braid.Strands()
 	timely := max(fewPieces, int(s.pacer.limit*blockTime.Seconds()/pieceBytes))
 	s.shapes[lane].data = max(1, min(maxData, timely, (strands-reserved(lane, strands))*2/3))
@@ -138,18 +157,26 @@ func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
 	}
 	to.carries[lane] = block
 	next := c.pop(lane, now)
-	s.write(now, to, next.append(append(s.packet[:0], 0, 0)), lane == 0)
+	s.add(now, next.append, lane == 0)
+	s.write(to)
 	return now
 }
 
-func (s *sender) write(now time.Duration, to *strand, packet []byte, urgent bool) {
-	s.packet = packet
-	binary.BigEndian.PutUint16(packet, uint16(len(packet)-lengthSize))
-	if _, err := to.conn.Write(packet); err != nil {
+// add puts the packet that build appends into the next write, and counts it as sent.
+func (s *sender) add(now time.Duration, build func([]byte) []byte, urgent bool) {
+	start := len(s.packets)
+	s.packets = build(append(s.packets, 0, 0))
+	size := len(s.packets) - start
+	binary.BigEndian.PutUint16(s.packets[start:], uint16(size-lengthSize))
+	s.pacer.sent(now, size+headerBytes, urgent)
+	s.braid.sentBytes.Add(uint64(size + headerBytes))
+}
+
+func (s *sender) write(to *strand) {
+	if _, err := to.conn.Write(s.packets); err != nil {
 		to.close()
 	}
-	s.pacer.sent(now, len(packet)+headerBytes, urgent)
-	s.braid.sentBytes.Add(uint64(len(packet) + headerBytes))
+	s.packets = s.packets[:0]
 }
 
 // report sends one if it is due, and returns when the next is.
@@ -174,7 +201,8 @@ func (s *sender) report(now time.Duration) time.Duration {
 	if pulse := s.braid.pulse.Swap(nil); pulse != nil {
 		r.pulse = *pulse
 	}
-	s.write(now, to, r.append(append(s.packet[:0], 0, 0)), true)
+	s.add(now, r.append, true)
+	s.write(to)
 	return now + reportTime
 }
 
@@ -197,15 +225,19 @@ func (s *sender) observe(now time.Duration, r *report) {
 	s.braid.lossy.Store(s.pacer.badLine(now))
 	s.braid.crowded.Store(now < s.pacer.overflowUntil)
 	// A block is overdue when packets that left well after it have come. That of the first lane is sent again
-	// at once. The others are large, and wait until TCP has had its try.
-	patience, most := disorderTime, reportedBlocks
+	// at once, and so is a bare one after a loss. The others are large, and wait until TCP has had its try.
+	most := reportedBlocks
 	if s.pacer.overflowing(now) {
 		most = 0 // TCP is at it, and a second copy would take the place of its own
 	} else if s.pacer.thrifty(now) {
 		most = 3
 	}
 	for lane := range s.cutters {
-		s.cutters[lane].acknowledge(&r.lanes[lane], r.echo-patience, most)
-		patience = disorderTime + 2*s.pacer.roundTrip
+		s.cutters[lane].acknowledge(&r.lanes[lane], func(b *sentBlock) bool {
+			if lane == 0 || b.bare() && !s.pacer.record.clean() {
+				return b.sentAt < r.echo-disorderTime
+			}
+			return b.sentAt < r.echo-disorderTime-2*s.pacer.roundTrip
+		}, most)
 	}
 }

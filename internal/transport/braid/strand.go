@@ -21,19 +21,25 @@ func reserved(lane, strands int) int {
 type strand struct {
 	conn    net.Conn
 	socket  syscall.RawConn // nil if there is none to ask
+	bbr     bool
 	closed  chan struct{}
 	closing sync.Once
 	// carries is the latest block of each lane to have a shard here. A second would stall with the first.
 	carries   [Lanes]*sentBlock
 	restUntil time.Duration
-	resent    uint32 // packets, by TCP
+	rate      float64 // as in tcpState
+	resent    uint32  // packets, by TCP
 	needless  uint32
 }
 
 // tcpState is what the kernel knows of a connection. It knows of a full window a round trip before the other
 // side could say so.
 type tcpState struct {
-	free      bool // a packet would leave at once, with none missing before it
+	free      bool    // a packet would leave at once, with none missing before it
+	room      int     // packets that the window takes, if it is free
+	segment   int     // bytes in each
+	paced     bool    // packets wait although the window has room
+	rate      float64 // bytes a second at which they leave, if they are paced
 	closed    bool
 	missing   bool
 	idle      bool // none is in flight
@@ -50,6 +56,7 @@ func newStrand(conn net.Conn) *strand {
 	if socket, ok := s.plain().(syscall.Conn); ok {
 		s.socket, _ = socket.SyscallConn() // it fails only once closed, and then so does the first read
 	}
+	s.bbr = runsBBR(s.socket)
 	tcp := askTCP(s.socket)
 	s.resent, s.needless = tcp.resent, tcp.needless // a slow handshake says nothing of the path as it is now
 	return s
@@ -106,6 +113,9 @@ func (s *sender) ask(now time.Duration, of *strand) tcpState {
 	tcp := askTCP(of.socket)
 	if tcp.closed { // by another, which its reader cannot see
 		of.close()
+	}
+	if of.rate = tcp.rate; tcp.paced {
+		s.pacedUntil = now + pacingMemory
 	}
 	s.pacer.resent(now, int(tcp.resent-min(tcp.resent, of.resent)))
 	s.pacer.round.needless += int(tcp.needless - min(tcp.needless, of.needless))

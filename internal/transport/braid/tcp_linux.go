@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"strings"
 	"syscall"
 	"time"
 
@@ -23,9 +24,23 @@ func askTCP(socket syscall.RawConn) tcpState {
 	return tcpState{
 		free:      !missing && info.Notsent_bytes == 0 && info.Unacked < info.Snd_cwnd,
 		missing:   missing,
+		paced:     !missing && info.Notsent_bytes > 2*info.Snd_mss && info.Unacked+2 < info.Snd_cwnd,
+		rate:      float64(info.Pacing_rate),
+		room:      int(info.Snd_cwnd) - int(info.Unacked),
+		segment:   int(info.Snd_mss),
 		idle:      info.Unacked == 0 && info.Notsent_bytes == 0,
 		resent:    info.Total_retrans,
 		needless:  info.Dsack_dups,
 		roundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 	}
+}
+
+func runsBBR(socket syscall.RawConn) (bbr bool) {
+	if socket != nil {
+		_ = socket.Control(func(fd uintptr) { // a closed one is never written to
+			name, err := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			bbr = err == nil && strings.HasPrefix(name, "bbr")
+		})
+	}
+	return bbr
 }

@@ -5,3 +5,5 @@ package braid
 import "syscall"
 
 func askTCP(syscall.RawConn) tcpState { return tcpState{free: true} }
+
+func runsBBR(syscall.RawConn) bool { return false }

@@ -33,6 +33,7 @@ type shard struct {
 	block uint64
 	index int
 	// data and parity count the block's shards. They are zero in a piece, which leaves before they are known.
+	// Only the last piece of a bare block has data.
 	data, parity int
 	// body is, in a piece, a 2-byte length and that many bytes. So a rebuilt one can shed its padding.
 	body []byte
@@ -91,7 +92,7 @@ func parseShard(packet []byte) (shard, error) {
 	if f.short || s.lane >= Lanes || len(s.body) <= lengthSize || len(s.body) > lengthSize+pieceBytes {
 		return s, errMalformed
 	}
-	piece := s.data == 0 && s.parity == 0 && s.index < maxData && int(binary.BigEndian.Uint16(s.body)) == len(s.body)-lengthSize
+	piece := (s.data == 0 || s.data == s.index+1) && s.parity == 0 && s.index < maxData && int(binary.BigEndian.Uint16(s.body)) == len(s.body)-lengthSize
 	parity := s.data > 0 && s.data <= maxData && s.parity <= maxParity && s.index >= s.data && s.index < s.data+s.parity
 	if !piece && !parity {
 		return s, errMalformed
