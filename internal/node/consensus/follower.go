@@ -31,6 +31,7 @@ type following struct {
 	ackOwed       bool
 	audience      []string // who gets its signatures, besides the leader
 	audienceUntil time.Duration
+	audienceSize  uint64        // of the log when that was chosen
 	certifiedAt   time.Duration // when an ack last carried a certificate
 }
 

@@ -13,6 +13,9 @@ import (
 // maxEarly bounds the checkpoints for which signatures wait. A node that lags by more commits on the leader's certificates.
 const maxEarly = 1024
 
+// mostFarAudience bounds the far voters to which a follower sends its signatures itself.
+const mostFarAudience = 4
+
 // tallying is a node's work on the signatures of the present term.
 type tallying struct {
 	ripe uint64 // the size of the newest checkpoint with a quorum of signatures
@@ -61,11 +64,11 @@ func (c *Core) onSignatures(m *Message) {
 // shareSignatures gives a follower's new signatures to the other followers that should have them.
 func (c *Core) shareSignatures(signatures []Signed) {
 	f := c.following
-	if !c.far(f.leader) {
-		return
-	}
 	if c.clock.now >= f.audienceUntil {
-		f.audience, f.audienceUntil = append(c.nearerThan(f.leader), c.shortOfQuorum()...), c.clock.now+c.timing.Heartbeat
+		f.audience, f.audienceUntil, f.audienceSize = c.audience(), c.clock.now+c.timing.Heartbeat, c.log.Size()
+	}
+	if len(f.audience) == 0 {
+		return
 	}
 	m := &Message{Kind: KindSignatures, Signatures: signatures}
 	for _, name := range f.audience {
@@ -73,10 +76,35 @@ func (c *Core) shareSignatures(signatures []Signed) {
 	}
 }
 
+func (c *Core) audience() []string {
+	if leader := c.following.leader; c.far(leader) {
+		return append(c.nearerThan(leader), c.shortOfQuorum()...)
+	}
+	return c.pastBusyLeader()
+}
+
+// pastBusyLeader returns the far voters, for a neighbour of a leader that needs some of them. A busy leader takes
+// milliseconds to pass a signature on. It returns none if they are many, or if the load is light.
+func (c *Core) pastBusyLeader() (names []string) {
+	f := c.following
+	const busyEntries = 500 // in a heartbeat's time
+	if c.reach < leastFarTrip || c.log.Size() < f.audienceSize+busyEntries || c.clock.since(f.audienceUntil) > c.timing.Heartbeat {
+		return nil
+	}
+	for name := range c.otherVoters() {
+		if c.link(name).up && c.far(name) {
+			names = append(names, name)
+		}
+	}
+	if len(names) > mostFarAudience {
+		return nil
+	}
+	return names
+}
+
 // shortOfQuorum returns the voters of third regions that make no quorum with the leader's. By way of the leader a
 // signature would take longer to reach them. It returns none if they are many, since every voter sends to each.
 func (c *Core) shortOfQuorum() (names []string) {
-	const most = 4
 	leader, near := c.following.leader, c.nearerThan(c.following.leader)
 	beside := func(name, other string) bool { return name == other || slices.Contains(c.near[other], name) }
 	for name := range c.otherVoters() {
@@ -85,7 +113,7 @@ func (c *Core) shortOfQuorum() (names []string) {
 			names = append(names, name)
 		}
 	}
-	if len(names) > most {
+	if len(names) > mostFarAudience {
 		return nil
 	}
 	return names
