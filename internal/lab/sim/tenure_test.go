@@ -79,3 +79,19 @@ func TestWritesGoOnWhileNoHeirHasItsPreVotes(t *testing.T) {
 		s.expect(s.leader() == 1 && longestWait() <= 10*ms, "n%d leads, and a write waited %v", s.leader(), longestWait())
 	})
 }
+
+// n1 and n2 are as near to a majority as the others, but farther from n6 and n7.
+func TestLeadMovesNearerToTheFarthestRegionAndStillGoesRound(t *testing.T) {
+	const tenure = time.Minute
+	story(t, 7, func(s *stage) {
+		place(s, []int{0, 0, 1, 1, 1, 2, 2}, func(a, b int) time.Duration { return []time.Duration{40 * ms, 90 * ms, 80 * ms}[a+b-1] })
+		s.free = true
+		s.runFor(tenure / 2)
+		var leaders []int
+		for range 4 {
+			leaders = append(leaders, s.leader())
+			s.runFor(tenure)
+		}
+		s.expect(slices.Equal(leaders, []int{3, 4, 5, 1}), "%v led", leaders)
+	}, func(w *weather) { w.timing.Tenure = tenure })
+}

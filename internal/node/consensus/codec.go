@@ -25,7 +25,7 @@ func (m *Message) Append(b []byte) []byte {
 			b = entry.AppendBytes(b, e)
 		}
 	case KindAck:
-		b = appendUints(b, m.Size, m.Commit, m.Round, m.Epoch, m.Number, m.Stored, uint64(m.Refusal), uint64(m.Reach), uint64(max(m.Clock, 0)))
+		b = appendUints(b, m.Size, m.Commit, m.Round, m.Epoch, m.Number, m.Stored, uint64(m.Refusal), uint64(m.Reach), uint64(m.Span), uint64(max(m.Clock, 0)))
 		b = appendBools(append(b, m.Nonce[:]...), m.Confirmed, m.Whole, m.Unfit, m.Retired, m.Direct)
 		b = appendCertificate(appendSignatures(appendNames(b, m.Unreached), m.Signatures), m.Certificate)
 	case KindSignatures:
@@ -83,7 +83,7 @@ func Decode(b []byte) (*Message, error) {
 		}
 	case KindAck:
 		m.Size, m.Commit, m.Round, m.Epoch, m.Number, m.Stored = number(), number(), number(), number(), number(), number()
-		m.Refusal, m.Reach, m.Clock = Refusal(r.Below(uint64(RefusedDate)+1)), time.Duration(number()), r.Time()
+		m.Refusal, m.Reach, m.Span, m.Clock = Refusal(r.Below(uint64(RefusedDate)+1)), time.Duration(number()), time.Duration(number()), r.Time()
 		m.Nonce, m.Confirmed, m.Whole, m.Unfit, m.Retired, m.Direct = nonce(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 		m.Unreached, m.Signatures, m.Certificate = readNames(&r), readSignatures(&r), readCertificate(&r)
 	case KindSignatures:

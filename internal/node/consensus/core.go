@@ -51,6 +51,7 @@ type Core struct {
 	pingedAt  time.Duration
 	pingedFor uint64        // the position of the last vote for a target whose nodes it has pinged
 	reach     time.Duration // see measureReach
+	span      time.Duration // the round trip to the farthest voter; 0 while one has never answered
 
 	refusingSince time.Duration // when it first refused a date since its last commit; 0 if it has not
 

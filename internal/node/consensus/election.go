@@ -18,6 +18,8 @@ type election struct {
 	preVotes      map[string]bool
 	votes         map[string]bool // nil unless this start stood in this term
 
+	inheritedTerm uint64 // the last in which it stood as an heir
+
 	invited bool          // the pre-votes are for taking over from the leader
 	takeAt  uint64        // the size of the log at which to do so; 0 until the leader has said
 	takeBy  time.Duration // the leader waits no longer

@@ -161,6 +161,14 @@ func (c *Core) measureReach() {
 		slices.Sort(trips)
 		c.reach = trips[set.Majority()-1]
 	}
+	c.span = 0
+	for _, voter := range set.Voters {
+		l := c.link(voter.Name)
+		if c.span = max(c.span, l.roundTrip); l.sampled == 0 && voter.Name != c.name {
+			c.span = 0
+			return
+		}
+	}
 }
 
 // presentTrip is the round trip, allowing for a link that has just turned slow.

@@ -102,6 +102,7 @@ type Message struct {
 	Signatures []Signed // also in KindSignatures
 	Refusal    Refusal
 	Reach      time.Duration // the sender's round trip to a majority
+	Span       time.Duration // and to its farthest voter
 	Direct     bool          // it wants what it has rejected from the leader itself, and not from a relay
 	Confirmed  bool
 	Whole      bool

@@ -206,5 +206,6 @@ func (c *Core) onTakeLead(from string, m *Message) {
 func (c *Core) takeLead() {
 	if e := &c.election; e.invited && e.takeAt > 0 && c.match() >= e.takeAt && c.clock.now < e.takeBy {
 		c.stand()
+		e.inheritedTerm = c.term
 	}
 }

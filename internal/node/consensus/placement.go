@@ -19,6 +19,7 @@ type placement struct {
 const (
 	clearGain   = 15 * time.Millisecond
 	steadyPings = 5
+	youngPings  = 20
 )
 
 func worthMoving(reach time.Duration) time.Duration { return max(clearGain, reach/4) }
@@ -53,8 +54,7 @@ func (c *Core) reconsiderLead() {
 		c.beginPassing(toImprove, anyone, "it lacks a part of the history")
 		return
 	}
-	own := c.reach
-	nearer := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool { return p.reach == 0 || p.reach+worthMoving(own) > own })
+	nearer := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool { return !c.betterPlaced(p) })
 	kept := slices.IndexFunc(nearer, func(p *progress) bool { return p.name == place.nearest })
 	switch {
 	case slices.ContainsFunc(l.followers, func(p *progress) bool { return p.width.Crowded }):
@@ -65,9 +65,26 @@ func (c *Core) reconsiderLead() {
 	case kept < 0:
 		place.nearest, place.nearestSince = nearer[0].name, now
 	case now-place.nearestSince >= steadyPings*c.timing.Ping:
-		c.beginPassing(toImprove, only(nearer[0]), fmt.Sprintf("%s reaches a majority in %v, and this node in %v",
-			nearer[0].name, nearer[0].reach.Round(time.Millisecond), own.Round(time.Millisecond)))
+		c.beginPassing(toImprove, only(nearer[0]), fmt.Sprintf("%s reaches a majority in %v and all voters in %v, and this node in %v and %v", nearer[0].name,
+			nearer[0].reach.Round(time.Millisecond), nearer[0].span.Round(time.Millisecond), c.reach.Round(time.Millisecond), c.span.Round(time.Millisecond)))
 	}
+}
+
+// betterPlaced tells whether a voter is clearly nearer to a majority, or as near and clearly nearer to the farthest
+// voter, beside which every write waits for a round trip to the leader. The latter only corrects a recent
+// election, so that turns go round, and jitter gets few tries.
+func (c *Core) betterPlaced(p *progress) bool {
+	if p.reach > 0 && p.reach+worthMoving(c.reach) <= c.reach {
+		return true
+	}
+	byChance := c.election.inheritedTerm != c.term && c.clock.since(c.leading.beganAt) < youngPings*c.timing.Ping
+	return byChance && c.reach >= leastFarTrip && c.far(p.name) && c.asNear(p) && p.span > 0 && p.span+clearGain <= c.span
+}
+
+// asNear tells whether a voter is about as near to a majority as this node. The margin is half of what makes the lead
+// move for distance, so noise does not send it back.
+func (c *Core) asNear(p *progress) bool {
+	return p.reach > 0 && p.reach <= c.reach+worthMoving(c.reach)/2
 }
 
 // stuckOnSlowDisks tells whether commit waits for voters with slow disks, while the others

@@ -27,7 +27,7 @@ type progress struct {
 	unreached             []string
 	unfit, gone           bool
 	refusal               Refusal
-	reach                 time.Duration
+	reach, span           time.Duration
 	acceptedAt            time.Duration // when it began to refuse, or was last heard if it does not
 	heardAt, countedAt    time.Duration
 	backAt                time.Duration // when it was first heard after a long silence
@@ -120,7 +120,7 @@ func (c *Core) onAck(from string, m *Message) {
 	}
 	p.heardAt, p.commit, p.reach, p.refusal = c.clock.now, m.Commit, m.Reach, m.Refusal
 	p.confirmed, p.whole, p.unfit, p.gone = m.Confirmed, m.Whole, m.Unfit, m.Retired
-	p.unreached = m.Unreached
+	p.unreached, p.span = m.Unreached, m.Span
 	c.heardClock(from, m.Clock)
 	if m.Confirmed {
 		p.countedAt, p.round = c.clock.now, max(p.round, m.Round)

@@ -55,11 +55,9 @@ func (c *Core) endTenure(heirs []*progress) {
 }
 
 // nextInTurn returns the heir that follows this node by name, among those that are as near to a majority, after
-// skipping some. The margin is half of what makes the lead move for distance, so noise does not send it back.
+// skipping some.
 func (c *Core) nextInTurn(heirs []*progress, skipped int) *progress {
-	equals := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool {
-		return p.reach == 0 || p.reach > c.reach+worthMoving(c.reach)/2
-	})
+	equals := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool { return !c.asNear(p) })
 	if len(equals) == 0 {
 		return nil
 	}

@@ -18,7 +18,7 @@ const (
 	longestProof = 1 << 24
 	// A write fills at most the window that TCP starts with, since it goes back to that unseen when it has been idle.
 	barePackets = 10
-	// BBR and the queue discipline fq pace a connection: they let a millisecond's worth leave at once, or two packets,
+	// BBR and the queue discipline fq pace a connection: they let a millisecond's worth leave at once,
 	// and hold the next back. Under BBR, or once that has been seen, a write is no larger, and its strand then rests.
 	pacedBurst   = time.Millisecond
 	pacingMemory = 10 * time.Minute
@@ -142,7 +142,7 @@ func (s *sender) pickRoomy(now time.Duration) (to *strand, room int) {
 		if tcp.free {
 			packets := min(tcp.room, barePackets)
 			if s.paces(now, next) {
-				packets = min(packets, max(2, int(tcp.rate*pacedBurst.Seconds())/tcp.segment))
+				packets = min(packets, max(1, int(tcp.rate*pacedBurst.Seconds())/tcp.segment))
 			}
 			return next, max(packetBytes, min(packets*tcp.segment-tlsBytes, bareBytes))
 		}
