@@ -83,10 +83,7 @@ func (s *sender) stepBare(now time.Duration) (wake time.Duration) {
 	if waiting <= room { // else the rest follows at once
 		s.bareAt = now
 	}
-	if s.paces(now, to) && to.rate > 0 {
-		to.restUntil = now + time.Duration(float64(len(s.packets))/to.rate*float64(time.Second))
-	}
-	s.write(to)
+	s.write(now, to)
 	return now
 }
 

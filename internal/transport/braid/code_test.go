@@ -79,6 +79,9 @@ func TestALaneSurvivesLossRepeatsAndDisorder(t *testing.T) {
 				frame := randomBytes(r, 1+r.IntN(1<<r.IntN(15)))
 				want, c.uncut = append(want, frame...), append(c.uncut, frame...)
 			}
+			if len(c.due) == 0 && c.open == nil && c.mayCut() && seed%2 == 1 {
+				c.cutBare(now, 1+r.IntN(bareBytes))
+			}
 			for _, packet := range drain(&c, now, s) {
 				for range 1 + r.IntN(8)/7 {
 					if at := ms + r.IntN(40); r.Float64() >= loss {

@@ -158,7 +158,7 @@ func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
 	to.carries[lane] = block
 	next := c.pop(lane, now)
 	s.add(now, next.append, lane == 0)
-	s.write(to)
+	s.write(now, to)
 	return now
 }
 
@@ -172,7 +172,10 @@ func (s *sender) add(now time.Duration, build func([]byte) []byte, urgent bool) 
 	s.braid.sentBytes.Add(uint64(size + headerBytes))
 }
 
-func (s *sender) write(to *strand) {
+func (s *sender) write(now time.Duration, to *strand) {
+	if s.paces(now, to) && to.rate > 0 { // the kernel would hold the next packet back until then
+		to.restUntil = now + time.Duration(float64(len(s.packets)+headerBytes)/to.rate*float64(time.Second))
+	}
 	if _, err := to.conn.Write(s.packets); err != nil {
 		to.close()
 	}
@@ -202,7 +205,7 @@ func (s *sender) report(now time.Duration) time.Duration {
 		r.pulse = *pulse
 	}
 	s.add(now, r.append, true)
-	s.write(to)
+	s.write(now, to)
 	return now + reportTime
 }
 
