@@ -100,6 +100,10 @@ func (r *Reader) Bool() bool { return r.Below(2) == 1 }
 
 // Uint reads a varint in its shortest form.
 func (r *Reader) Uint() uint64 {
+	if b := r.rest; len(b) > 0 && b[0] < 0x80 {
+		r.rest = b[1:]
+		return uint64(b[0])
+	}
 	n, size := binary.Uvarint(r.rest)
 	if size <= 0 || size > 1 && r.rest[size-1] == 0 {
 		r.Failf("a number is cut short, too large or padded")
@@ -134,7 +138,14 @@ func (r *Reader) Count(limit int) int {
 func (r *Reader) Time() Time { return Time(r.Below(math.MaxInt64)) }
 
 // Bytes reads at most limit bytes after their length.
-func (r *Reader) Bytes(limit int) []byte { return r.Take(r.Count(limit)) }
+func (r *Reader) Bytes(limit int) []byte {
+	if b := r.rest; len(b) > 0 && int(b[0]) <= min(limit, len(b)-1, 0x7f) { // most fields, with no further call
+		end := 1 + int(b[0])
+		r.rest = b[end:]
+		return b[1:end:end]
+	}
+	return r.Take(r.Count(limit))
+}
 
 // Text is Bytes for a string. It does not copy: clone a result that should outlive a large input.
 func (r *Reader) Text(limit int) string {
