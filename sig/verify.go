@@ -47,7 +47,7 @@ type Check struct {
 func VerifyAll(checks []Check) { shared.verifyAll(checks) }
 
 // groupSize is how many checks share one inversion.
-const groupSize = 16
+const groupSize = 32
 
 func (c *cache) verifyAll(checks []Check) {
 	var sums [groupSize]point

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sort"
@@ -44,11 +45,12 @@ func (m *Machine) PrepareEntries(entries [][]byte, checkSignatures bool) ([]*Uni
 	return m.PrepareEntriesAt(0, entries, checkSignatures)
 }
 
-// Rough costs in microseconds, and how much of them is worth another core.
+// Rough costs in microseconds. Each share costs a wake-up, and saves less of the wait than the one before,
+// so their number grows with the root of the work.
 const (
 	signatureCost = 7
 	entryCost     = 1
-	shareCost     = 200
+	shareCost     = 100
 )
 
 // PrepareEntriesAt is PrepareEntries for entries that begin at a known position other than 0. That
@@ -74,7 +76,7 @@ func (m *Machine) prepareEntries(first uint64, entries [][]byte, checkSignatures
 	if checkSignatures {
 		cost += signatureCost * (len(units) - putOff)
 	}
-	shares := max(1, min(cost/shareCost, runtime.GOMAXPROCS(0), len(units)))
+	shares := max(1, min(int(math.Sqrt(float64(cost/shareCost))), runtime.GOMAXPROCS(0), len(units)))
 	if m.inline {
 		shares = 1
 	}
