@@ -62,7 +62,7 @@ func (m *Machine) atomically(s *signed, step func() error) (err error) {
 			m.Rollback(start)
 		}
 	}()
-	m.useFetched(&s.space.rows)
+	m.use(s.space)
 	return step()
 }
 

@@ -97,9 +97,10 @@ func (f *fetchedRows) found(i int, value []byte) {
 	f.bytes = append(f.bytes, value...)
 }
 
-// useFetched makes a batch's rows those that the rules see. If the batch has waited so long that the log
-// no longer reaches back to them, they are read again.
-func (m *Machine) useFetched(f *fetchedRows) {
+// use makes a batch's rows those that the rules see. If the batch has waited so long that the log no longer
+// reaches back to them, they are read again.
+func (m *Machine) use(w *workspace) {
+	f := &w.rows
 	if f.log != m.log || len(f.rows) == 0 {
 		return
 	}
@@ -108,9 +109,25 @@ func (m *Machine) useFetched(f *fetchedRows) {
 	}
 	if !f.inUse {
 		f.inUse = true
-		f.touch()
+		w.touch()
 	}
 	m.txn.fetched = f
+}
+
+// touch brings what another core has prepared into this one's cache.
+//
+//go:noinline
+func (w *workspace) touch() (sum uint64) {
+	for i := range w.signed {
+		s := &w.signed[i]
+		sum += uint64(s.key) + uint64(s.check.Key[0]) + uint64(len(s.check.Message))
+	}
+	for i := range w.writes {
+		if write := &w.writes[i]; write.Document != "" {
+			sum += uint64(write.Document[0]) + uint64(len(write.Payload))
+		}
+	}
+	return sum + w.rows.touch()
 }
 
 // touch brings the rows and their buckets into this core's cache. In loops this short the processor waits
