@@ -166,7 +166,7 @@ func (m *memtable) successor() *memtable {
 	for slots < 2*m.keys {
 		slots *= 2
 	}
-	return &memtable{changes: changes{log: make(changeLog, 0, min(len(m.log)*5/4, 32<<20))}, at: m.at, slots: make([]uint64, slots)}
+	return &memtable{changes: changes{log: make(changeLog, 0, min(cap(m.log), 2*len(m.log), 32<<20))}, at: m.at, slots: make([]uint64, slots)}
 }
 
 // slot returns the key's slot, or the empty one where it belongs.
