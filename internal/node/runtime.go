@@ -16,6 +16,8 @@ const (
 	// touching fresh memory costs more than collecting.
 	ballastBytes = 16 << 20
 	gcPercent    = 200
+	// Each sample for the heap's profile walks a cold stack. At Go's 512 KiB that was up to 0.4 µs a write.
+	heapSampleBytes = 4 << 20
 	// workBytes is the heap for all but the state's cache. With the default cache it keeps a node under 2 GB.
 	workBytes = 850 << 20
 )
@@ -46,6 +48,7 @@ func (n *node) tuneRuntime() (ballast []byte) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapLimit)
 	}
+	runtime.MemProfileRate = heapSampleBytes
 	slackenTimers()
 	return make([]byte, ballastBytes)
 }
