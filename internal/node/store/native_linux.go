@@ -2,26 +2,11 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
-
-// OnHeap tells whether Stats.MemoryBytes counts against the limit of Go's collector.
-const OnHeap = false
-
-// allocate returns aligned memory outside Go's heap, which would otherwise be allowed to grow by a multiple of it.
-func allocate(size int) ([]byte, error) {
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE)
-	if err != nil {
-		return nil, fmt.Errorf("reserving %d bytes for a filter: %w", size, err)
-	}
-	return memory, nil
-}
-
-func free(memory []byte) { _ = unix.Munmap(memory) }
 
 // nativeFile is a table's descriptors: the file system's own, and one that passes the page cache by. Either may be -1.
 type nativeFile struct{ cached, direct int }

@@ -7,7 +7,7 @@ import "errors"
 // OnHeap tells whether Stats.MemoryBytes counts against the limit of Go's collector.
 const OnHeap = true
 
-func allocate(size int) ([]byte, error) { return make([]byte, size), nil }
+func allocate(_, size int) ([]byte, error) { return make([]byte, size), nil }
 
 func free([]byte) {}
 

@@ -97,7 +97,7 @@ func (s *Store) openVersion(m manifest, open map[uint64]*table, filtered bool) (
 		for j, t := range info.tables {
 			if runs[i].tables[j] = open[t.id]; open[t.id] == nil {
 				openers.Go(func() (err error) {
-					runs[i].tables[j], err = s.openTable(t, filtered && info.tier != bottomTier)
+					runs[i].tables[j], err = s.openTable(t, info.tier, filtered && info.tier != bottomTier)
 					return err
 				})
 			}

@@ -21,7 +21,7 @@ type table struct {
 }
 
 // openTable reads a table's summary, with or without the filter.
-func (f *folder) openTable(info tableInfo, filtered bool) (*table, error) {
+func (f *folder) openTable(info tableInfo, tier int, filtered bool) (*table, error) {
 	path := f.path(tableName(info.id))
 	file, err := f.FS.Open(path, vfs.RandomReadsOption)
 	if err != nil {
@@ -32,7 +32,7 @@ func (f *folder) openTable(info tableInfo, filtered bool) (*table, error) {
 	if filtered = filtered && info.filterBytes > 0; filtered {
 		size = info.summaryBytes()
 	}
-	if t.summary, err = allocate(roundUp(size, pageBytes)); err == nil {
+	if t.summary, err = allocate(tier, roundUp(size, pageBytes)); err == nil {
 		t.fences, t.filter, err = t.readSummary(t.summary, filtered)
 	}
 	if err != nil {

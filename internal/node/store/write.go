@@ -146,7 +146,7 @@ func (s *Store) finish(w *writer, uncache bool) (tables []*table, err error) {
 	err = w.cut()
 	for i := 0; i < len(w.tables) && err == nil; i++ {
 		var t *table
-		if t, err = s.openTable(w.tables[i], true); err == nil {
+		if t, err = s.openTable(w.tables[i], w.tier, true); err == nil {
 			if tables = append(tables, t); uncache {
 				t.native.uncache()
 			}
