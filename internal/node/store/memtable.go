@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"runtime"
 	"slices"
 )
 
@@ -99,12 +100,14 @@ func (b *Batch) add(key, value []byte, deleted uint32) {
 func (b *Batch) Reset() { *b = Batch{log: b.log[:0], offsets: b.offsets[:0], scratch: b.scratch} }
 
 // changes is the rows that are not yet in a run. A value of it never changes: adding makes a new one, which shares
-// most of its memory. So a view is a copy of two slices.
+// most of its memory. So a view is a copy of a few slices.
 type changes struct {
 	log changeLog
 	// sorted is lists of offsets, oldest first, each in the order of its keys and with one change for each.
 	// Lists of similar length are merged as they come, which is the sorting that a flush needs anyway.
 	sorted [][]uint32
+	// undoing is the offsets of the deletions that have replaced a change in the lists.
+	undoing []uint32
 }
 
 // longestMerge bounds the time that one Write spends on sorting.
@@ -118,24 +121,39 @@ func (c changes) with(b *Batch) changes {
 	}
 	b.scratch = slices.Grow(b.scratch[:0], len(b.offsets))
 	b.log.sort(b.offsets, b.scratch[:len(b.offsets)], 0)
-	log, list := slices.Grow(c.log, len(b.log)), make([]uint32, 0, len(b.offsets))
-	for i, offset := range b.offsets {
-		if i == len(b.offsets)-1 || !bytes.Equal(b.log.key(offset), b.log.key(b.offsets[i+1])) {
-			list = append(list, uint32(len(log)))
-			log = append(log, b.log[offset:b.log.next(offset)]...)
+	list := make([]uint32, 0, len(b.offsets))
+	c.log = slices.Grow(c.log, len(b.log))
+	for _, offset := range b.offsets {
+		added := uint32(len(c.log))
+		c.log = append(c.log, b.log[offset:b.log.next(offset)]...)
+		if last := len(list) - 1; last >= 0 && bytes.Equal(c.log.key(list[last]), c.log.key(added)) {
+			list = list[:last]
+			c.replaces(added)
 		}
+		list = append(list, added)
 	}
 	kept := len(c.sorted)
 	for ; kept > 0 && len(c.sorted[kept-1]) < 2*len(list) && len(c.sorted[kept-1])+len(list) <= longestMerge; kept-- {
-		list = log.merge(c.sorted[kept-1], list)
+		list = c.merge(c.sorted[kept-1], list)
 	}
-	return changes{log, append(c.sorted[:kept:kept], list)}
+	c.sorted = append(c.sorted[:kept:kept], list)
+	return c
 }
 
-func (l changeLog) merge(older, newer []uint32) []uint32 {
-	merged := make([]uint32, 0, len(older)+len(newer))
+// replaces notes that the change at an offset has replaced another.
+func (c *changes) replaces(offset uint32) {
+	if c.log.row(offset).deleted {
+		c.undoing = append(c.undoing, offset)
+	}
+}
+
+func (c *changes) merge(older, newer []uint32) []uint32 {
+	l, merged := c.log, make([]uint32, 0, len(older)+len(newer))
 	for len(older) > 0 && len(newer) > 0 {
 		order := bytes.Compare(l.key(older[0]), l.key(newer[0]))
+		if order == 0 {
+			c.replaces(newer[0])
+		}
 		if order < 0 {
 			merged = append(merged, older[0])
 		} else {
@@ -151,9 +169,10 @@ func (l changeLog) merge(older, newer []uint32) []uint32 {
 // memtable is changes with a hash index.
 type memtable struct {
 	changes
-	at    Progress
-	slots []uint64 // the top half of a key's hash, then its latest offset plus one
-	keys  int
+	at      Progress
+	slots   []uint64 // the top half of a key's hash, then its latest offset plus one
+	keys    int
+	scratch []uint64
 }
 
 var memtableSeed = maphash.MakeSeed()
@@ -166,7 +185,7 @@ func (m *memtable) successor() *memtable {
 	for slots < 2*m.keys {
 		slots *= 2
 	}
-	return &memtable{changes: changes{log: make(changeLog, 0, min(cap(m.log), 2*len(m.log), 32<<20))}, at: m.at, slots: make([]uint64, slots)}
+	return &memtable{changes: changes{log: make(changeLog, 0, min(cap(m.log), 2*len(m.log), 32<<20))}, at: m.at, slots: make([]uint64, slots), scratch: m.scratch}
 }
 
 // slot returns the key's slot, or the empty one where it belongs.
@@ -187,18 +206,33 @@ func (m *memtable) get(key []byte, hash uint32) (row, bool) {
 	return row{}, false
 }
 
-// index makes the change at an offset the latest of its key.
-func (m *memtable) index(offset uint32) {
+// expect returns the slots' contents for the changes from an offset on, but for index rows, and brings their
+// places into the cache. Every look-up waits while they are indexed, so that should find little left to do.
+func (m *memtable) expect(log changeLog, from uint32, isIndex func(key []byte) bool) (latest []uint64) {
+	for offset := from; int(offset) < len(log); offset = log.next(offset) {
+		if key := log.key(offset); !isIndex(key) {
+			m.scratch = append(m.scratch, uint64(memtableHash(key))<<32|uint64(offset+1))
+		}
+	}
+	latest, m.scratch = m.scratch, m.scratch[:0]
+	var sum uint64
+	for _, slot := range latest {
+		sum += m.slots[slot>>32&uint64(len(m.slots)-1)]
+	}
+	runtime.KeepAlive(sum)
+	return latest
+}
+
+// index makes a change that expect has returned the latest of its key.
+func (m *memtable) index(latest uint64) {
 	if 2*m.keys > len(m.slots) {
 		m.grow()
 	}
-	key := m.log.key(offset)
-	hash := memtableHash(key)
-	slot := m.slot(key, hash)
+	slot := m.slot(m.log.key(uint32(latest)-1), uint32(latest>>32))
 	if *slot == 0 {
 		m.keys++
 	}
-	*slot = uint64(hash)<<32 | uint64(offset+1)
+	*slot = latest
 }
 
 func (m *memtable) grow() {

@@ -20,8 +20,9 @@ func (s *Store) Write(b *Batch, at Progress) error {
 	if len(b.log) > maxBatchBytes {
 		return fmt.Errorf("a batch of %d bytes is above the store's limit of %d", len(b.log), maxBatchBytes)
 	}
-	m, base := s.active, uint32(len(s.active.log))
+	m := s.active
 	added := m.with(b)
+	latest := m.expect(added.log, uint32(len(m.log)), s.isIndex)
 	at.Record = bytes.Clone(at.Record)
 
 	s.mutex.Lock()
@@ -30,10 +31,8 @@ func (s *Store) Write(b *Batch, at Progress) error {
 		return s.failure
 	}
 	m.changes, m.at, s.dirty = added, at, true
-	for offset := base; int(offset) < len(m.log); offset = m.log.next(offset) {
-		if !s.isIndex(m.log.key(offset)) {
-			m.index(offset)
-		}
+	for _, change := range latest {
+		m.index(change)
 	}
 	due := (at.Size >= s.flushAt || len(m.log) >= s.tuning.flushBytes) && s.hasRoom()
 	s.mutex.Unlock()
@@ -100,14 +99,15 @@ func (s *Store) flush(m *memtable) error {
 	}
 	defer older.release()
 	var list []uint32
-	for _, before := range slices.Backward(m.sorted) {
-		list = m.log.merge(before, list)
+	all := m.changes
+	for _, before := range slices.Backward(all.sorted) {
+		list = all.merge(before, list)
 	}
-	w, needless := writer{folder: s.folder}, s.needless(m.log, list, older.runs)
+	w, needless := writer{folder: s.folder}, s.needless(all, older.runs)
 	for i := 0; i < len(list) && w.err == nil; i++ {
-		if len(needless) > 0 && needless[0].offset == list[i] {
-			needless = needless[1:]
-		} else if w.add(m.log.row(list[i])); w.full() {
+		if r := all.log.row(list[i]); r.deleted && needless[list[i]] {
+			continue
+		} else if w.add(r); w.full() {
 			_ = w.cut()
 		}
 	}
@@ -122,23 +122,27 @@ func (s *Store) flush(m *memtable) error {
 	return s.commit(e)
 }
 
-type deletion struct {
-	hash   uint64
-	offset uint32
-}
-
-// needless returns, in order, the deletions in a list for which mayHold is false. It asks one run about all of them
-// before the next, since its filter then stays in the processor's cache.
-func (s *Store) needless(log changeLog, list []uint32, runs []*run) (deletions []deletion) {
-	for _, offset := range list {
-		if r := log.row(offset); r.deleted {
-			deletions = append(deletions, deletion{s.secret.hash(r.key), offset})
-		}
+// needless returns the offsets of deletions that hide nothing in some runs. It looks only at those that have
+// replaced a change: any other is nearly always of a row that a run has, and if not, the next merge drops it.
+// It asks one run about all of them before the next, whose filter then stays in the processor's cache.
+func (s *Store) needless(c changes, runs []*run) map[uint32]bool {
+	type deletion struct {
+		key    []byte
+		hash   uint64
+		offset uint32
+	}
+	deletions := make([]deletion, len(c.undoing))
+	for i, offset := range c.undoing {
+		deletions[i] = deletion{c.log.key(offset), s.secret.hash(c.log.key(offset)), offset}
 	}
 	for i := range slices.Backward(runs) {
-		deletions = slices.DeleteFunc(deletions, func(d deletion) bool { return s.mayHoldHashed(runs[i:i+1], log.key(d.offset), d.hash) })
+		deletions = slices.DeleteFunc(deletions, func(d deletion) bool { return s.mayHoldHashed(runs[i:i+1], d.key, d.hash) })
 	}
-	return deletions
+	offsets := make(map[uint32]bool, len(deletions))
+	for _, d := range deletions {
+		offsets[d.offset] = true
+	}
+	return offsets
 }
 
 // finish syncs and opens a writer's tables, or removes them.
