@@ -40,7 +40,6 @@ func Run(ctx context.Context, plan Plan, target Target) *Result {
 	var all sync.WaitGroup
 	for i := range pacers {
 		all.Go(func() {
-			defer sharpenSleep()()
 			p := pacer{recorder: r, target: target, random: rand.New(rand.NewPCG(plan.Seed, uint64(i))), done: ctx.Done()}
 			share := func(d time.Duration) int { return (int(math.Round(groups*d.Seconds())) + i) / pacers }
 			_ = p.pace(-plan.Warmup, 0, share(plan.Warmup)) && p.pace(0, plan.Duration, share(plan.Duration))

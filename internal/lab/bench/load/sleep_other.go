@@ -4,6 +4,4 @@ package load
 
 import "time"
 
-func sharpenSleep() func() { return func() {} }
-
 func sleep(d time.Duration) { time.Sleep(d) }
