@@ -26,21 +26,22 @@ type Plan struct {
 // once for each. Calls may run at the same time.
 type Target func(Ticket)
 
-// One goroutine schedules at most this many groups, and this many items, a second.
+// One goroutine schedules at most this many groups, and this many items, a second, until there are maxPacers.
 const (
 	groupsPerPacer = 15_000
 	itemsPerPacer  = 150_000
+	maxPacers      = 8
 )
 
 // Run carries out a plan, and returns once every item has finished.
 func Run(ctx context.Context, plan Plan, target Target) *Result {
 	groups := plan.Rate / float64(plan.Group)
-	pacers := int(min(8, math.Ceil(max(groups/groupsPerPacer, plan.Rate/itemsPerPacer))))
-	r := newRecorder(plan)
+	pacers := int(min(maxPacers, math.Ceil(max(groups/groupsPerPacer, plan.Rate/itemsPerPacer))))
+	r := newRecorder(plan, pacers)
 	var all sync.WaitGroup
 	for i := range pacers {
 		all.Go(func() {
-			p := pacer{recorder: r, target: target, random: rand.New(rand.NewPCG(plan.Seed, uint64(i))), done: ctx.Done()}
+			p := pacer{book: r.books[i], target: target, random: rand.New(rand.NewPCG(plan.Seed, uint64(i))), done: ctx.Done()}
 			share := func(d time.Duration) int { return (int(math.Round(groups*d.Seconds())) + i) / pacers }
 			_ = p.pace(-plan.Warmup, 0, share(plan.Warmup)) && p.pace(0, plan.Duration, share(plan.Duration))
 		})
@@ -50,7 +51,7 @@ func Run(ctx context.Context, plan Plan, target Target) *Result {
 }
 
 type pacer struct {
-	*recorder
+	*book
 	target Target
 	random *rand.Rand
 	done   <-chan struct{}
@@ -70,7 +71,7 @@ func (p *pacer) pace(from, to time.Duration, count int) bool {
 		if p.cancelled() || !p.begin(scheduled, now) {
 			return false
 		}
-		p.target(Ticket{p.recorder, scheduled})
+		p.target(Ticket{p.book, scheduled})
 	}
 	return true
 }

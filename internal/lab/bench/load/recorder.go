@@ -2,6 +2,7 @@ package load
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -21,7 +22,7 @@ const (
 
 // Ticket stands for one scheduled group.
 type Ticket struct {
-	recorder  *recorder
+	book      *book
 	scheduled time.Duration // from the end of the warm-up
 }
 
@@ -62,7 +63,7 @@ type Second struct {
 type tally struct {
 	waits   *hdrhistogram.Histogram
 	longest time.Duration
-	ended   time.Time
+	ended   time.Duration // when the last item did
 	counts  [outcomeCount]int
 }
 
@@ -70,9 +71,10 @@ func newTally(digits int) tally {
 	return tally{waits: hdrhistogram.New(1, time.Hour.Microseconds(), digits)}
 }
 
-func (t *tally) add(outcome Outcome, wait time.Duration, items int) {
+func (t *tally) add(outcome Outcome, scheduled, now time.Duration, items int) {
+	wait := now - scheduled
 	t.counts[outcome] += items
-	t.longest = max(t.longest, wait)
+	t.longest, t.ended = max(t.longest, wait), max(t.ended, now)
 	if outcome != Unknown {
 		_ = t.waits.RecordValues(min(wait, time.Hour).Microseconds(), int64(items))
 	}
@@ -82,95 +84,135 @@ func (t *tally) percentile(p float64) float64 { return float64(t.waits.ValueAtPe
 
 func (t *tally) max() float64 { return float64(t.longest.Microseconds()) / 1000 }
 
+func (t *tally) merge(other *tally) {
+	t.waits.Merge(other.waits)
+	t.longest, t.ended = max(t.longest, other.longest), max(t.ended, other.ended)
+	for outcome, count := range other.counts {
+		t.counts[outcome] += count
+	}
+}
+
+// recorder keeps a book for each pacer, since one lock for all would limit the rate.
 type recorder struct {
-	plan Plan
-	zero time.Time
+	plan    Plan
+	zero    time.Time
+	books   []*book
+	overrun atomic.Bool
+}
+
+type book struct {
+	*recorder
+	index int
 
 	mu       sync.Mutex
 	drained  sync.Cond
 	open     int
-	overrun  bool
-	last     time.Duration // when the last item finished
 	warm     [outcomeCount]int
 	total    tally
 	lateness tally
 	seconds  []tally
 }
 
-func newRecorder(plan Plan) *recorder {
-	r := &recorder{plan: plan, total: newTally(3), lateness: newTally(2)}
-	r.drained.L, r.zero = &r.mu, time.Now().Add(plan.Warmup+time.Millisecond)
+func newRecorder(plan Plan, books int) *recorder {
+	r := &recorder{plan: plan}
+	for i := range books {
+		b := &book{recorder: r, index: i, total: newTally(3), lateness: newTally(2)}
+		b.drained.L, r.books = &b.mu, append(r.books, b)
+	}
+	r.zero = time.Now().Add(plan.Warmup + time.Millisecond)
 	return r
 }
 
 func (r *recorder) now() time.Duration { return time.Since(r.zero) }
 
 // begin opens a group, unless the run has overrun.
-func (r *recorder) begin(scheduled, now time.Duration) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if limit := r.plan.MaxBacklog; limit > 0 && float64(r.open)/r.plan.Rate+(now-scheduled).Seconds() > limit.Seconds() {
-		r.overrun = true
+func (b *book) begin(scheduled, now time.Duration) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if limit := b.plan.MaxBacklog; limit > 0 && float64(b.open*len(b.books))/b.plan.Rate+(now-scheduled).Seconds() > limit.Seconds() {
+		b.overrun.Store(true)
 	}
-	if r.overrun {
+	if b.overrun.Load() {
 		return false
 	}
-	if r.open += r.plan.Group; scheduled >= 0 {
-		r.lateness.add(Saved, now-scheduled, 1)
+	if b.open += b.plan.Group; scheduled >= 0 {
+		b.lateness.add(Saved, scheduled, now, 1)
 	}
 	return true
 }
 
+// second needs b.mu.
+func (b *book) second(number int) *tally {
+	for len(b.seconds) <= number {
+		b.seconds = append(b.seconds, newTally(2))
+	}
+	return &b.seconds[number]
+}
+
 // Grow adds items to the group, for a target whose groups vary. Call it before Done.
 func (t Ticket) Grow(items int) {
-	t.recorder.mu.Lock()
-	defer t.recorder.mu.Unlock()
-	t.recorder.open += items
+	t.book.mu.Lock()
+	defer t.book.mu.Unlock()
+	t.book.open += items
 }
 
 // Done ends some items of the group.
 func (t Ticket) Done(outcome Outcome, items int) {
-	r := t.recorder
-	now := r.now()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.open -= items; r.open == 0 {
-		r.drained.Signal()
+	b := t.book
+	now := b.now()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.open -= items; b.open == 0 {
+		b.drained.Signal()
 	}
 	if t.scheduled < 0 {
-		r.warm[outcome] += items
+		b.warm[outcome] += items
 		return
 	}
-	second := int(t.scheduled / time.Second)
-	for len(r.seconds) <= second {
-		r.seconds = append(r.seconds, newTally(2))
+	b.second(int(t.scheduled/time.Second)).add(outcome, t.scheduled, now, items)
+	b.total.add(outcome, t.scheduled, now, items)
+}
+
+// addTo waits until the book's items have finished, and adds it to another.
+func (b *book) addTo(sum *book) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for b.open > 0 {
+		b.drained.Wait()
 	}
-	r.seconds[second].add(outcome, now-t.scheduled, items)
-	r.seconds[second].ended = r.zero.Add(now)
-	r.total.add(outcome, now-t.scheduled, items)
-	r.last = max(r.last, now)
+	sum.total.merge(&b.total)
+	sum.lateness.merge(&b.lateness)
+	for i := range b.seconds {
+		sum.second(i).merge(&b.seconds[i])
+	}
+	for outcome, count := range b.warm {
+		sum.warm[outcome] += count
+	}
 }
 
 func (r *recorder) result() *Result {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for r.open > 0 {
-		r.drained.Wait()
+	sum := &book{total: newTally(3), lateness: newTally(2)}
+	for _, b := range r.books {
+		b.addTo(sum)
 	}
-	t := &r.total
+	t := &sum.total
 	result := &Result{
-		PerSecond: float64(int(float64(t.counts[Saved]+t.counts[Refused]) / max(r.plan.Duration, r.last).Seconds())),
+		PerSecond: float64(int(float64(t.counts[Saved]+t.counts[Refused]) / max(r.plan.Duration, t.ended).Seconds())),
 		P50:       t.percentile(50), P99: t.percentile(99), P999: t.percentile(99.9), Max: t.max(),
-		Saved: t.counts[Saved], Refused: t.counts[Refused], Unknown: t.counts[Unknown], Wrong: t.counts[Wrong] + r.warm[Wrong],
+		Saved: t.counts[Saved], Refused: t.counts[Refused], Unknown: t.counts[Unknown], Wrong: t.counts[Wrong] + sum.warm[Wrong],
 		Offered: r.plan.Rate, Warmup: r.plan.Warmup.Seconds(), Seconds: r.plan.Duration.Seconds(),
-		LateP99: r.lateness.percentile(99), Overrun: r.overrun, AllSaved: t.counts[Saved] + r.warm[Saved],
+		LateP99: sum.lateness.percentile(99), Overrun: r.overrun.Load(), AllSaved: t.counts[Saved] + sum.warm[Saved],
 	}
-	for i := range r.seconds {
-		s := &r.seconds[i]
-		result.Timeline = append(result.Timeline, Second{s.counts[Saved], s.counts[Unknown], s.percentile(50), s.percentile(99), s.max(), s.ended})
+	for i := range sum.seconds {
+		s := &sum.seconds[i]
+		second := Second{Saved: s.counts[Saved], Unknown: s.counts[Unknown], P50: s.percentile(50), P99: s.percentile(99), Max: s.max()}
+		if s.ended > 0 {
+			second.Ended = r.zero.Add(s.ended)
+		}
+		result.Timeline = append(result.Timeline, second)
 	}
 	return result
 }
 
 // Waited returns how long ago the group was scheduled.
-func (t Ticket) Waited() time.Duration { return t.recorder.now() - t.scheduled }
+func (t Ticket) Waited() time.Duration { return t.book.now() - t.scheduled }
