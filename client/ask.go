@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ type question struct {
 	wait  time.Duration // how long the node may rightly take
 	avoid string        // a node to ask last
 	asked *string       // if set, gets the name of the node that answered
+
+	deadline time.Duration // by Client.elapsed; 0 if the context has one
 }
 
 // ask puts a question until accept takes an answer, or time runs out.
@@ -35,129 +38,114 @@ func (c *Client) ask(ctx context.Context, q question, accept func(body []byte) e
 }
 
 func (c *Client) askAround(ctx context.Context, q question, accept func(body []byte) error) error {
-	kit := c.takeKit()
-	defer c.putKit(kit)
 	var (
-		began    = c.elapsed()
-		changed  chan struct{}
-		brief    = true  // kit.timer runs for briefWait, and not yet for the timeout
-		box      mailbox // of the attempt in progress, if there is one
-		l        *link
-		number   uint64
-		trickled uint64 // the link's count when the attempt began, or last got more time
-		tried    = make([]*node, 0, 1)
-		last     *Error
-		rest     <-chan time.Time
-		pause    = firstPause
+		tried = make([]*node, 0, 1)
+		last  *Error
+		rest  <-chan time.Time
+		pause = firstPause
 	)
+	if _, bounded := ctx.Deadline(); !bounded {
+		q.deadline = c.elapsed() + c.options.Timeout + q.wait
+	}
 	for {
-		if box == nil {
-			changed = *c.network.changed.Load()
-			if l = c.network.choose(&q, tried); l != nil {
-				var err error
-				box, tried, trickled = kit.mailbox(), append(tried, l.node), l.trickled.Load()
-				if number, err = l.send(q.kind, q.body, openCall{waiter: box, patient: q.wait > 0}); err != nil {
-					box.answered(answer{err: err})
-				}
-			} else if last != nil && last.final() && (q.node != "" || last.Rule != RuleForbidden) {
-				// Every node in reach has said so. Only the leader's word against a key is final, since a
-				// lagging or retired node has not heard of a new one, and may be the first to be reached.
-				return last
-			} else if q.node != "" && c.network.unlisted(q.node) {
-				return c.network.obstacle(q.node)
-			} else if rest == nil {
-				rest, pause = time.After(pause), min(2*pause, longestPause)
+		changed := *c.network.changed.Load()
+		if l := c.network.choose(&q, tried); l != nil {
+			body, err := c.attempt(ctx, &q, l)
+			if err == nil {
+				err = l.withLineage(ctx, func() error { return accept(body) })
 			}
-		}
-		var news, closed <-chan struct{}
-		if !brief || box == nil {
-			news, closed = changed, c.life.Done()
-		}
-		select {
-		case a := <-box:
-			if kit.box, box = box, nil; a.err == nil {
-				a.err = l.withLineage(ctx, func() error { return accept(a.body) })
-			}
-			if a.err == nil {
+			switch {
+			case err == nil:
 				if l.node.noteServed(); q.asked != nil {
 					*q.asked = l.node.name
 				}
 				return nil
+			case errors.Is(err, errOverdue):
+				return c.giveUp(ctx, &q, last)
+			case errors.Is(err, errCutOff):
+				tried = nil
+				continue
 			}
-			if last = explain(l.node.name, a.err); last.Rule == RuleBadAnswer {
+			if tried, last = append(tried, l.node), explain(l.node.name, err); last.Rule == RuleBadAnswer {
 				c.network.distrust(l.node)
 			} else if last.Rule == "invalid" || last.final() && l.node == c.network.leader.Load() {
 				return last
 			}
 			continue
-		case <-news:
-			changed = *c.network.changed.Load()
-			if box != nil && q.fresh && q.node == "" && c.network.cutOff(l.node) {
-				l.forget(number)
-				box, tried = nil, nil
-			}
-			continue
+		}
+		switch {
+		case last != nil && last.final() && (q.node != "" || last.Rule != RuleForbidden):
+			// Every node in reach has said so. Only the leader's word against a key is final, since a
+			// lagging or retired node has not heard of a new one, and may be the first to be reached.
+			return last
+		case q.node != "" && c.network.unlisted(q.node):
+			return c.network.obstacle(q.node)
+		case rest == nil:
+			rest, pause = time.After(min(pause, q.timeLeft(c))), min(2*pause, longestPause)
+		}
+		select {
+		case <-changed:
 		case <-rest:
-			if rest = nil; box == nil {
-				tried = nil
+			if rest, tried = nil, nil; q.timeLeft(c) <= 0 {
+				return c.giveUp(ctx, &q, last)
 			}
-			continue
-		case <-closed:
+		case <-c.life.Done():
 			return errClosed()
 		case <-ctx.Done():
-		case <-kit.timer.C:
-			if _, bounded := ctx.Deadline(); brief {
-				if brief = false; !bounded {
-					kit.timer.Reset(began + c.options.Timeout + q.wait - c.elapsed())
-				}
-				continue
+			return c.giveUp(ctx, &q, last)
+		}
+	}
+}
+
+func (q *question) timeLeft(c *Client) time.Duration {
+	if q.deadline == 0 {
+		return math.MaxInt64
+	}
+	return q.deadline - c.elapsed()
+}
+
+func (c *Client) giveUp(ctx context.Context, q *question, last *Error) error {
+	if last == nil {
+		last = c.network.obstacle(q.node)
+	}
+	return gaveUp(ctx, last)
+}
+
+// Why an attempt was dropped.
+var (
+	errOverdue = errors.New("the time is up")
+	errCutOff  = errors.New("the node is cut off from the leader")
+)
+
+// attempt puts a question to one node. It needs no timer, and none of the channels that all of a client's
+// calls would contend for, since the link reminds it once a tick if the answer is late.
+func (c *Client) attempt(ctx context.Context, q *question, l *link) (body []byte, err error) {
+	box, _ := c.boxes.Get().(remindedBox)
+	if box == nil {
+		box = make(remindedBox, 2) // a reminder and the answer
+	}
+	trickled := l.trickled.Load()
+	number, err := l.send(q.kind, q.body, openCall{waiter: box, patient: q.wait > 0})
+	for err == nil {
+		select {
+		case a := <-box:
+			if !a.reminder {
+				c.boxes.Put(box)
+				return a.body, a.err
 			}
-			// On a narrow link the answer, or one ahead of it, may still be arriving.
-			if box != nil && l.trickled.Load() != trickled {
-				trickled = l.trickled.Load()
-				kit.timer.Reset(c.options.Timeout)
-				continue
-			}
+		case <-ctx.Done():
 		}
-		if box != nil {
-			l.forget(number)
+		switch overdue := q.timeLeft(c) <= 0; {
+		case ctx.Err() != nil || overdue && l.trickled.Load() == trickled:
+			err = errOverdue
+		case overdue: // on a narrow link the answer, or one ahead of it, may still be arriving
+			trickled, q.deadline = l.trickled.Load(), c.elapsed()+c.options.Timeout
+		case q.fresh && q.node == "" && c.network.cutOff(l.node):
+			err = errCutOff
 		}
-		if last == nil {
-			last = c.network.obstacle(q.node)
-		}
-		return gaveUp(ctx, last)
 	}
-}
-
-// briefWait is how long a question that is under way waits only for its answer and its context. Most end
-// sooner, and so never contend for the channels that all of a client's calls share.
-const briefWait = 20 * time.Millisecond
-
-// kit is what a question needs to wait, kept from one to the next.
-type kit struct {
-	timer *time.Timer
-	box   mailbox // nil while an answer may still come to it
-}
-
-func (c *Client) takeKit() *kit {
-	k, _ := c.kits.Get().(*kit)
-	if k == nil {
-		return &kit{timer: time.NewTimer(briefWait)}
-	}
-	k.timer.Reset(briefWait)
-	return k
-}
-
-func (c *Client) putKit(k *kit) {
-	k.timer.Stop()
-	c.kits.Put(k)
-}
-
-func (k *kit) mailbox() (box mailbox) {
-	if box, k.box = k.box, nil; box == nil {
-		box = make(mailbox, 1)
-	}
-	return box
+	l.forget(number)
+	return nil, err
 }
 
 // final tells whether asking again is useless, provided that the node was not lagging.
@@ -210,10 +198,12 @@ func (w *network) choose(q *question, tried []*node) *link {
 
 // cutOff tells whether n cannot confirm a read, and another node can.
 func (w *network) cutOff(n *node) bool {
+	if entry := w.entry.Load(); entry == nil || entry == n {
+		return false
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	entry := w.entry.Load()
-	return entry != nil && entry != n && w.lost(n)
+	return w.lost(n)
 }
 
 // unlisted tells whether the directory of the leader, or else of the entry node, lacks a node, so that waiting for it is useless.

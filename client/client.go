@@ -67,7 +67,7 @@ type Client struct {
 	verifier *verifier
 	network  network
 	writer   writer
-	kits     sync.Pool
+	boxes    sync.Pool     // of remindedBox
 	seen     atomic.Uint64 // the session: the largest certified size that an answer has shown
 	stored   uint64        // how much of that the profile has
 

@@ -34,6 +34,7 @@ type answer struct {
 	body        []byte
 	err         error // a *protocol.Failure, or one that wraps errLinkLost
 	certificate *certified
+	reminder    bool // it is no answer, and the call is still open
 	crowded     bool // its link has a long backlog of answers to come
 }
 
@@ -43,6 +44,11 @@ type waiter interface{ answered(answer) }
 type mailbox chan answer
 
 func (m mailbox) answered(a answer) { m <- a }
+
+// remindedBox is a mailbox that also gets reminders, and has room for one beside the answer.
+type remindedBox chan answer
+
+func (m remindedBox) answered(a answer) { m <- a }
 
 type ignored struct{}
 
@@ -65,6 +71,8 @@ type link struct {
 	mu       sync.Mutex
 	calls    map[uint64]openCall
 	lastCall uint64
+	reminded int           // open calls with a remindedBox
+	oldCalls uint64        // lastCall at the last tick
 	urgent   int           // open calls that are not patient
 	silence  time.Duration // since the last frame or, if later, since the oldest urgent call
 	pinged   time.Duration // the silence at which a ping left; 0 if none has
@@ -84,6 +92,9 @@ func (l *link) send(kind protocol.Kind, body protocol.Body, call openCall) (uint
 	l.lastCall, l.idle = l.lastCall+1, 0
 	number := l.lastCall
 	l.calls[number] = call
+	if _, ok := call.waiter.(remindedBox); ok {
+		l.reminded++
+	}
 	if !call.patient {
 		if l.urgent++; l.urgent == 1 && l.pinged == 0 {
 			l.silence = 0
@@ -169,6 +180,21 @@ func (l *link) unanswered() time.Duration {
 	return l.silence - l.pinged
 }
 
+// remind wakes the questions that have been open since the last tick, or all, so that they can think again.
+func (l *link) remind(all bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old := l.oldCalls
+	if l.oldCalls = l.lastCall; l.reminded == 0 {
+		return
+	}
+	for number, call := range l.calls {
+		if box, ok := call.waiter.(remindedBox); ok && (all || number <= old) && len(box) == 0 {
+			box <- answer{reminder: true}
+		}
+	}
+}
+
 // forget drops a call, so that its answer is ignored.
 func (l *link) forget(number uint64) {
 	l.mu.Lock()
@@ -181,6 +207,9 @@ func (l *link) take(number uint64) waiter {
 	delete(l.calls, number)
 	if ok && !call.patient {
 		l.urgent--
+	}
+	if _, ok := call.waiter.(remindedBox); ok {
+		l.reminded--
 	}
 	return call.waiter
 }

@@ -135,7 +135,12 @@ func (w *network) update() {
 		}
 	}
 	w.leader.Store(leader)
-	w.route(leader)
+	left := w.entry.Load()
+	if w.route(leader); left != nil && left != w.entry.Load() {
+		for _, l := range left.openLinks() {
+			l.remind(true)
+		}
+	}
 	close(*w.changed.Swap(new(make(chan struct{}))))
 }
 
@@ -151,6 +156,7 @@ func (w *network) checkLinks() {
 		n.closeIdle()
 		struck := false
 		for _, l := range n.openLinks() {
+			l.remind(false)
 			pinged, closed := l.check()
 			if struck = struck || closed; pinged && n == w.entry.Load() {
 				doubted = true
