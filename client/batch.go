@@ -27,6 +27,7 @@ type batch struct {
 	ties    *ties
 
 	link   *link
+	direct bool          // see link.push
 	round  uint64        // writer.round when it left
 	left   time.Duration // when it did
 	flying int           // writer.flying then

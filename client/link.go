@@ -66,6 +66,8 @@ type link struct {
 	roundTrip time.Duration // an upper bound, from the handshake
 	load      int           // the wireBytes of its flights; guarded by writer.mu
 	learning  sync.Mutex
+	buffered  bool        // it is a socket, whose writes do not wait for the reader
+	unflushed atomic.Bool // conn waits for a call of Flush
 	abridged  atomic.Bool // whether that has been asked for
 
 	mu       sync.Mutex
@@ -84,6 +86,20 @@ type link struct {
 
 // send starts a call and returns its number. If it returns an error, nothing was sent.
 func (l *link) send(kind protocol.Kind, body protocol.Body, call openCall) (uint64, error) {
+	defer l.push(false)
+	return l.queue(kind, body, call)
+}
+
+// push sees to it that the queued calls leave. If direct, it writes them itself, which spares the waking of
+// a thread. The caller must then know that the socket has room.
+func (l *link) push(direct bool) {
+	if l.unflushed.Load() && l.unflushed.Swap(false) && (!direct || l.conn.Flush()) {
+		go l.flush()
+	}
+}
+
+// queue is send without push.
+func (l *link) queue(kind protocol.Kind, body protocol.Body, call openCall) (uint64, error) {
 	l.mu.Lock()
 	if l.lost != nil {
 		defer l.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -102,8 +103,8 @@ func (n *node) dial() (*link, error) {
 		return nil, h.err
 	}
 	l := &link{node: n, calls: map[uint64]openCall{}}
-	flush := l.flush
-	l.conn = transport.NewFlushedConn(h.conn, protocol.MaxReplySize, func() { go flush() })
+	_, l.buffered = h.conn.NetConn().(syscall.Conn)
+	l.conn = transport.NewFlushedConn(h.conn, protocol.MaxReplySize, func() { l.unflushed.Store(true) })
 	l.roundTrip = min(h.took/2, longestRoundTrip) // TCP and TLS take one each
 	release := context.AfterFunc(n.life, func() { l.close(errors.New("the client has left this node")) })
 	c.background.Go(func() {

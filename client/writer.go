@@ -24,6 +24,8 @@ const (
 	maxSigners   = 8
 	// A signer takes up to this many requests of a long queue at a time, which share a lock and a packet.
 	longestRun = 16
+	// socketRoom is less than any system buffers for a connection. A link that owes no more can be written to without waiting.
+	socketRoom = 16 << 10
 )
 
 // writer queues writes, and has them signed and sent to the entry node until each has a result.
@@ -92,7 +94,6 @@ func (w *writer) accept(s *submission) (refusal *Error) {
 	}
 	w.mu.Unlock()
 	if own != nil {
-		w.complete(own)
 		w.send(own)
 	}
 	return refusal
@@ -164,12 +165,7 @@ func (w *writer) runSigner() {
 			w.rouse()
 		}
 		w.mu.Unlock()
-		for _, b := range run {
-			w.complete(b)
-		}
-		for _, b := range run {
-			w.send(b)
-		}
+		w.send(run...)
 		clear(run)
 		w.mu.Lock()
 	}
@@ -197,23 +193,28 @@ func (w *writer) takeOff() *batch {
 		w.flights, w.flying, w.lastSent = append(w.flights, b), w.flying+b.cost(), elapsed
 		b.link, b.round, b.left, b.flying, b.place = l, w.round, elapsed, w.flying, len(w.flights)
 		l.load += b.wireBytes()
+		b.direct = l.buffered && l.load <= socketRoom
 		l.node.owed.Add(1)
 		return b
 	}
 	return nil
 }
 
-// complete signs a flight, unless an earlier signature still serves.
-func (w *writer) complete(b *batch) {
-	if b.request.Bodies == nil {
-		w.sign(b.request, b.writes, b.oneBody[:0])
+// send signs flights, unless an earlier signature still serves, and sends them together.
+func (w *writer) send(flights ...*batch) {
+	for _, b := range flights {
+		if b.request.Bodies == nil {
+			w.sign(b.request, b.writes, b.oneBody[:0])
+		}
 	}
-}
-
-func (w *writer) send(b *batch) {
-	b.link.askOnce(protocol.KindAbridge, &b.link.abridged)
-	if _, err := b.link.send(protocol.KindWrite, b.request, openCall{waiter: b}); err != nil {
-		w.failed(b, err, true)
+	for _, b := range flights {
+		b.link.askOnce(protocol.KindAbridge, &b.link.abridged)
+		if _, err := b.link.queue(protocol.KindWrite, b.request, openCall{waiter: b}); err != nil {
+			w.failed(b, err, true)
+		}
+	}
+	for _, b := range slices.Backward(flights) {
+		b.link.push(b.direct)
 	}
 }
 
