@@ -16,6 +16,9 @@ const (
 	crowd  = 16
 	linger = time.Millisecond
 
+	// callerRest is about what signing a request takes.
+	callerRest = 20 * time.Microsecond
+
 	// forbiddenPatience is how long a write is sent again to leaders that do not know the client's key.
 	forbiddenPatience = 2 * time.Second
 
@@ -34,6 +37,7 @@ type writer struct {
 	helpers helpers
 	// resumedAt is when the client last found a leader after an outage that left it a backlog, or 0.
 	resumedAt atomic.Int64
+	lastCall  atomic.Int64 // when a submission last returned, roughly
 
 	mu        sync.Mutex
 	work      sync.Cond // a signer may find something to send
@@ -75,8 +79,9 @@ func (w *writer) start(c *Client) {
 	})
 }
 
-// accept takes all of the writes that are not finished, or none. While the client is quiet, the caller
-// signs and sends its own request, which is quicker than waking a signer.
+// accept takes all of the writes that are not finished, or none. If nothing else waits, the caller signs and sends
+// its own request, which is quicker and cheaper than waking a signer. But calls that come thick and fast may be
+// one goroutine's, which would then be all that signs.
 func (w *writer) accept(s *submission) (refusal *Error) {
 	var own *batch
 	w.mu.Lock()
@@ -87,7 +92,8 @@ func (w *writer) accept(s *submission) (refusal *Error) {
 	case !w.makeRoom(s):
 		refusal = errFull()
 	default:
-		if w.enqueue(s); w.queue.batches == 1 && len(w.flights) < crowd {
+		calm := s.began-time.Duration(w.lastCall.Swap(int64(s.began))) > callerRest
+		if w.enqueue(s); w.queue.batches == 1 && (calm || len(w.flights) < crowd) {
 			own = w.takeOff()
 		}
 		w.rouse()
@@ -95,6 +101,7 @@ func (w *writer) accept(s *submission) (refusal *Error) {
 	w.mu.Unlock()
 	if own != nil {
 		w.send(own)
+		w.lastCall.Store(int64(w.client.elapsed()))
 	}
 	return refusal
 }
