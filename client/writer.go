@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// With crowd requests in flight, a batch that is not full waits up to linger for company.
-	crowd  = 16
-	linger = time.Millisecond
+	// With crowd requests in flight, a batch that is not full waits for company. That spreads about so many
+	// evenly over a write's wait, unless they would be over longestLinger apart.
+	crowd         = 16
+	longestLinger = time.Millisecond
 
 	// callerRest is about what signing a request takes.
 	callerRest = 20 * time.Microsecond
@@ -113,7 +114,7 @@ func (w *writer) ready() bool {
 	}
 	at := w.pausedUntil
 	if len(w.flights) >= crowd && w.queue.writes < w.client.options.MaxBatch && !w.queue.first().full {
-		at = max(at, w.lastSent+linger)
+		at = max(at, w.lastSent+min(longestLinger, max(w.window.path, w.window.unloaded, time.Millisecond)/crowd))
 	}
 	if at == 0 {
 		return true
