@@ -33,6 +33,7 @@ type window struct {
 	loadedAt   time.Duration // when it last had more than that in flight, or started anew
 	blindUntil time.Duration // see tick
 	calmAt     time.Duration // from when a node's last "busy" no longer counts
+	shut       bool
 	demand     demand
 }
 
@@ -77,6 +78,13 @@ func (w *window) tick(now time.Duration) {
 	if w.demand.tick(); now < w.blindUntil && now >= w.calmAt {
 		w.size = min(maxWindow, w.size+w.demand.in(drainPace*tick))
 	}
+}
+
+// holds tells whether nothing more may leave. A window that has filled stays shut until a run of requests fits,
+// or each reply would wake a signer to send one.
+func (w *window) holds(flying int) bool {
+	w.shut = flying > 0 && (flying >= w.size || w.shut && flying > w.size-w.size/32)
+	return w.shut
 }
 
 // least is the narrowest that waits can make the window. They may be due to other clients' queues, or to a node

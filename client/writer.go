@@ -109,7 +109,7 @@ func (w *writer) accept(s *submission) (refusal *Error) {
 
 // ready tells whether the head of the queue may leave, and sets the alarm if only time is lacking.
 func (w *writer) ready() bool {
-	if w.queue.batches == 0 || w.entry == nil || w.stopped || w.flying > 0 && w.flying >= w.window.size {
+	if w.queue.batches == 0 || w.entry == nil || w.stopped || w.window.holds(w.flying) {
 		return false
 	}
 	at := w.pausedUntil
