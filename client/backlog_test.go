@@ -286,3 +286,24 @@ func TestAWriteThatMissesItsTurnStaysAheadOfTheBacklog(t *testing.T) {
 		}
 	})
 }
+
+func TestAShortOutagesBacklogGoesFirstButNotForLong(t *testing.T) {
+	const outage, every, load = 8 * time.Second, 100 * time.Millisecond, 1000
+	for _, pace := range []int{10, 3} {
+		scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
+			f.elect("")
+			back, passed := time.Now().Add(outage), time.Duration(0)
+			later := record(int(outage.Seconds())*load + 100).Document
+			f.drainAt(pace*load, func(w entry.Write) {
+				if w.Document == later {
+					passed = time.Since(back)
+				}
+			})
+			time.AfterFunc(outage, func() { f.elect("n2") })
+			longest := offer(t, c, every, 110, int(outage/every))
+			if f.change(func() {}); passed < 300*time.Millisecond || longest > 2*time.Second {
+				t.Errorf("at %d times the load, a later write left after %v, and one waited %v", pace, passed, longest)
+			}
+		})
+	}
+}

@@ -10,14 +10,22 @@ import (
 // since a client learns late that an outage has ended.
 const newFor = 2 * time.Second
 
+// The backlog of a short outage can be gone in a moment, and has waited longer than what comes after. So later
+// writes first give it yieldFor.
+const (
+	shortOutage = 11 * time.Second // all that can pile up under the default timeout
+	yieldFor    = 800 * time.Millisecond
+)
+
 // queue holds the batches that wait to be sent. Those that were sent before go first. After them, new
 // batches and the backlog take turns, and each gets half while both wait.
 type queue struct {
-	again   byOrder // they come back in any order
-	fresh   line    // the new ones
-	backlog backlog
-	signed  int // this many of fresh have been looked at by nextUnsigned
-	lead    int // by how much cost the new ones have had more than the backlog
+	again     byOrder // they come back in any order
+	fresh     line    // the new ones
+	backlog   backlog
+	signed    int           // this many of fresh have been looked at by nextUnsigned
+	lead      int           // by how much cost the new ones have had more than the backlog
+	yieldFrom time.Duration // if set, those that were submitted later do not pass the backlog yet
 
 	batches, writes int
 }
@@ -28,6 +36,10 @@ func (q *queue) first() *batch {
 		return q.again[0]
 	}
 	for len(q.fresh) > 0 && (q.backlog.empty() || q.lead <= 0) {
+		if q.yieldFrom != 0 && q.fresh[0].began > q.yieldFrom && !q.backlog.empty() {
+			q.lead = 0
+			break
+		}
 		if b := q.fresh[0]; !q.backlog.holdsBack(b) {
 			return b
 		}

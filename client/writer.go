@@ -260,6 +260,9 @@ func (w *writer) tick() {
 	// A write that was new as an outage ended, or came later, must not fall behind all of that outage's backlog.
 	if w.draining = w.draining && w.entry != nil && !w.queue.backlog.empty(); !w.draining {
 		w.queue.age(now)
+		w.queue.yieldFrom = 0
+	} else if w.queue.yieldFrom != 0 {
+		w.queue.yieldFrom = max(w.queue.yieldFrom, now-yieldFor)
 	}
 	// To wake a signer for each write that comes in an outage would cost more than signing ahead saves.
 	if w.ready() || w.maySignAhead() {
@@ -286,8 +289,12 @@ func (w *writer) redirect(entry *node, lost []*node) {
 	w.lastEntry = entry
 	w.window.reset(!w.queue.backlog.empty(), w.client.elapsed())
 	if ended && !w.queue.backlog.empty() {
-		w.draining, w.window.blindUntil = true, w.client.elapsed()+longestWarmUp
-		w.resumedAt.Store(int64(w.client.elapsed()))
+		now := w.client.elapsed()
+		w.draining, w.window.blindUntil, w.queue.yieldFrom = true, now+longestWarmUp, 0
+		w.resumedAt.Store(int64(now))
+		if float64(w.pending) < w.window.demand.rate*shortOutage.Seconds() {
+			w.queue.yieldFrom = now
+		}
 	}
 	w.pause, w.pausedUntil, w.holdup = 0, 0, nil
 	for _, b := range slices.Backward(w.flights) {
