@@ -45,7 +45,7 @@ type writer struct {
 	alarm     *time.Timer
 	alarmAt   time.Duration
 	stopped   bool
-	draining  bool // it has an entry node, and still some of the backlog of an outage
+	draining  bool // an outage has ended, and some of its backlog is left
 	signers   int
 	idle      int
 	entry     *node
@@ -258,7 +258,7 @@ func (w *writer) tick() {
 	now := w.client.elapsed()
 	w.window.tick(now)
 	// A write that was new as an outage ended, or came later, must not fall behind all of that outage's backlog.
-	if w.draining = w.draining && w.entry != nil && !w.queue.backlog.empty(); !w.draining {
+	if w.draining = w.draining && !w.queue.backlog.empty(); !w.draining || w.entry == nil {
 		w.queue.age(now)
 		w.queue.yieldFrom = 0
 	} else if w.queue.yieldFrom != 0 {
@@ -287,9 +287,11 @@ func (w *writer) redirect(entry *node, lost []*node) {
 	}
 	w.round++
 	w.lastEntry = entry
-	w.window.reset(!w.queue.backlog.empty(), w.client.elapsed())
+	now, size := w.client.elapsed(), w.window.size
+	if w.window.reset(!w.queue.backlog.empty(), now); w.draining {
+		w.window.size = max(w.window.size, size) // it has been tried on this very backlog
+	}
 	if ended && !w.queue.backlog.empty() {
-		now := w.client.elapsed()
 		w.draining, w.window.blindUntil, w.queue.yieldFrom = true, now+longestWarmUp, 0
 		w.resumedAt.Store(int64(now))
 		if float64(w.pending) < w.window.demand.rate*shortOutage.Seconds() {
