@@ -11,10 +11,11 @@ import (
 const newFor = 2 * time.Second
 
 // The backlog of a short outage can be gone in a moment, and has waited longer than what comes after. So later
-// writes first give it yieldFor.
+// writes first give it yieldFor, or what is left of yieldWithin after the wait that they must expect.
 const (
 	shortOutage = 11 * time.Second // all that can pile up under the default timeout
 	yieldFor    = 800 * time.Millisecond
+	yieldWithin = 1100 * time.Millisecond
 )
 
 // queue holds the batches that wait to be sent. Those that were sent before go first. After them, new

@@ -262,7 +262,7 @@ func (b *batch) forbiddenTooLong() bool {
 
 // succeed acts on a flight that has a result for every write.
 func (w *writer) succeed(b *batch, now time.Duration) {
-	w.window.blindUntil = min(w.window.blindUntil, now)
+	w.lastWait, w.window.blindUntil = now-b.left, min(w.window.blindUntil, now)
 	if b.round == w.round { // else its wait tells of a failure or an election, not of a queue
 		w.window.answered(b.cost(), b.flying, now-b.left, now)
 		w.pause, w.holdup = 0, nil

@@ -59,6 +59,7 @@ type writer struct {
 	pending   int // the cost of all unfinished writes
 	flying    int // the cost of the flights
 	lastSent  time.Duration
+	lastWait  time.Duration // of the last flight that was answered
 
 	// All failures of one round count as one.
 	round       uint64
@@ -262,7 +263,7 @@ func (w *writer) tick() {
 		w.queue.age(now)
 		w.queue.yieldFrom = 0
 	} else if w.queue.yieldFrom != 0 {
-		w.queue.yieldFrom = max(w.queue.yieldFrom, now-yieldFor)
+		w.queue.yieldFrom = max(w.queue.yieldFrom, now-min(yieldFor, yieldWithin-w.lastWait))
 	}
 	// To wake a signer for each write that comes in an outage would cost more than signing ahead saves.
 	if w.ready() || w.maySignAhead() {
