@@ -13,60 +13,86 @@ import (
 )
 
 // disk makes the ledger's batches durable in two stages: the ledger's sync, and then the platform
-// counter's. Each stage takes all that has queued for it, and the counter's sync for one batch
-// overlaps the ledger's for the next.
+// counter's. Each stage takes all that has queued for it. Two goroutines run it, so that the counter's sync
+// for one batch overlaps the ledger's for the next. Each carries its batch through both stages if it can,
+// since passing it on would wake a thread.
 type disk struct {
 	*Pipeline
 	unwritten, uncounted stage
+	due                  wake.Signal // unwritten has batches, and nobody holds it
 }
 
-func newDisk(p *Pipeline) *disk {
-	return &disk{Pipeline: p, unwritten: stage{filled: wake.New()}, uncounted: stage{filled: wake.New()}}
-}
-
-// stage is a queue whose writer never waits. The replica bounds what it leaves unsynced.
+// stage is a queue that one goroutine holds at a time, and whose writer never waits. The replica bounds what it leaves unsynced.
 type stage struct {
 	mu      sync.Mutex
 	batches []*ledger.Batch
-	filled  wake.Signal
+	held    bool
 }
 
-func (s *stage) push(batches ...*ledger.Batch) {
+// push tells whether the stage is free. If not, its holder will learn of the batches from release.
+func (s *stage) push(batches ...*ledger.Batch) (free bool) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.batches = append(s.batches, batches...)
-	s.mu.Unlock()
-	s.filled.Raise()
+	return !s.held
 }
 
-// take waits for batches, and returns none once ctx ends.
-func (s *stage) take(ctx context.Context) (batches []*ledger.Batch) {
-	for len(batches) == 0 {
-		select {
-		case <-s.filled:
-		case <-ctx.Done():
-			return nil
-		}
-		s.mu.Lock()
-		batches, s.batches = s.batches, nil
-		s.mu.Unlock()
+// hold returns the queued batches, unless another holds the stage. If there are any, the caller must release it.
+func (s *stage) hold() (batches []*ledger.Batch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.held {
+		batches, s.batches, s.held = s.batches, nil, s.batches != nil
 	}
 	return batches
 }
 
-func (d *disk) write(ctx context.Context) error {
-	for batches := d.unwritten.take(ctx); batches != nil; batches = d.unwritten.take(ctx) {
-		began := time.Now()
-		if err := d.Ledger.Write(batches...); err != nil {
-			return fmt.Errorf("the ledger could not be synced, so this node stops; free or replace its disk and start it again: %w", err)
+func (s *stage) release() (more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held = false
+	return s.batches != nil
+}
+
+func (d *disk) add(batch *ledger.Batch) {
+	if d.unwritten.push(batch) {
+		d.due.Raise()
+	}
+}
+
+// run returns when ctx ends. After an error its stage stays held, so nothing later passes for synced.
+func (d *disk) run(ctx context.Context) (err error) {
+	for err == nil {
+		select {
+		case <-d.due:
+		case <-ctx.Done():
+			return nil
 		}
-		d.ObserveSync(time.Since(began))
-		d.uncounted.push(batches...)
+		if err = d.write(); err == nil {
+			err = d.count()
+		}
+	}
+	return err
+}
+
+func (d *disk) write() error {
+	batches, began := d.unwritten.hold(), time.Now()
+	if batches == nil {
+		return nil
+	}
+	if err := d.Ledger.Write(batches...); err != nil {
+		return fmt.Errorf("the ledger could not be synced, so this node stops; free or replace its disk and start it again: %w", err)
+	}
+	d.ObserveSync(time.Since(began))
+	d.uncounted.push(batches...)
+	if d.unwritten.release() {
+		d.due.Raise()
 	}
 	return nil
 }
 
-func (d *disk) count(ctx context.Context) error {
-	for batches := d.uncounted.take(ctx); batches != nil; batches = d.uncounted.take(ctx) {
+func (d *disk) count() error {
+	for batches := d.uncounted.hold(); batches != nil; batches = d.uncounted.hold() {
 		var stamp platform.Stamp
 		for _, batch := range batches {
 			if batch.Stamp != (platform.Stamp{}) {
@@ -80,6 +106,7 @@ func (d *disk) count(ctx context.Context) error {
 		}
 		sequence := batches[len(batches)-1].Sequence
 		d.do(func(now replica.Now) { d.Replica.Synced(now, sequence) })
+		d.uncounted.release()
 	}
 	return nil
 }

@@ -88,7 +88,7 @@ func New(config Config) *Pipeline {
 		Config: config, NeedSnapshot: wake.New(), EraseKey: wake.New(),
 		fatal: make(chan error, 1), stopped: make(chan struct{}), linked: map[string]bool{},
 	}
-	p.disk, p.passed.queue = newDisk(p), make(chan func(), maxPassedOn)
+	p.disk, p.passed.queue = &disk{Pipeline: p, due: wake.New()}, make(chan func(), maxPassedOn)
 	p.early = make(chan func())
 	p.turn.changed.L, p.turn.passed = &p.turn.mu, make(chan struct{}, 1)
 	p.turn.alarm = time.AfterFunc(time.Hour, p.wake)
@@ -101,8 +101,10 @@ func (p *Pipeline) wake() { p.post(func(replica.Now) {}) }
 // Run works until ctx ends or the node cannot go on safely. Nothing of it runs after it returns.
 func (p *Pipeline) Run(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
-	p.workers.Go(func() { fail(p.disk.write(ctx)) })
-	p.workers.Go(func() { fail(p.disk.count(ctx)) })
+	defer fail(nil)
+	for range 2 {
+		p.workers.Go(func() { fail(p.disk.run(ctx)) })
+	}
 	p.workers.Go(p.order)
 	p.workers.Go(func() { p.passed.run(p.stopped) })
 	for range earlyAppends {
@@ -128,7 +130,7 @@ func (p *Pipeline) Run(ctx context.Context) error {
 func (p *Pipeline) carryOut(now replica.Now, effects *replica.Effects) {
 	p.send(effects.Send)
 	if effects.Sync != nil {
-		p.disk.unwritten.push(effects.Sync)
+		p.disk.add(effects.Sync)
 	}
 	p.publish(now)
 	p.finishRounds(now, effects.ReadsThrough)
