@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"tidewater.example/tidewater/internal/transport/poll"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	chunkBytes = 64 << 10
 	// A chunk that a frame has stretched past this is not used again.
 	keptChunkBytes = 1 << 20
+	// SendNow leaves a larger frame to another goroutine, since its sender may have the same for many connections.
+	promptBytes = 1 << 10
 )
 
 // ErrFrameTooLarge is returned for a frame over the limit. Its bytes are left unread.
@@ -37,6 +41,7 @@ type Conn struct {
 	maxFrame   int
 	wake       func()          // sees to it that Flush is called
 	noteGrowth func(bytes int) // may be nil
+	outlet     *poll.Outlet    // that conn writes to, or nil
 
 	// The frame that is being read.
 	length   [lengthSize]byte
@@ -63,6 +68,20 @@ func NewConn(conn net.Conn, maxFrame int) (c *Conn) {
 	}
 	c = NewFlushedConn(conn, maxFrame, func() { go flushAll() })
 	return c
+}
+
+// NewPromptConn is NewConn for a conn that writes to an outlet, which SendNow needs.
+func NewPromptConn(conn net.Conn, outlet *poll.Outlet, maxFrame int) (c *Conn) {
+	start := func() { go c.flushOnce() }
+	c = NewFlushedConn(conn, maxFrame, func() { outlet.WhenDrained(start) })
+	c.outlet = outlet
+	return c
+}
+
+func (c *Conn) flushOnce() {
+	if c.Flush() {
+		c.wake()
+	}
 }
 
 // NewFlushedConn is NewConn for an owner that writes on goroutines of its own. After each call of wake,
@@ -121,7 +140,13 @@ func (c *Conn) Drain() error {
 // Send queues the frame that build appends to its argument, and reports whether the connection is
 // still open. It never waits for the network. Frames queued meanwhile leave in one write. build runs
 // under the connection's lock, so it also orders whatever state it touches.
-func (c *Conn) Send(build func(buffer []byte) []byte) bool {
+func (c *Conn) Send(build func(buffer []byte) []byte) bool { return c.send(build, false) }
+
+// SendNow is Send for a frame that no other is about to follow. If it is small the caller writes it, which
+// takes less time than waking a thread would.
+func (c *Conn) SendNow(build func(buffer []byte) []byte) bool { return c.send(build, c.outlet != nil) }
+
+func (c *Conn) send(build func(buffer []byte) []byte, now bool) bool {
 	c.mu.Lock()
 	if c.closed {
 		c.mu.Unlock()
@@ -136,11 +161,14 @@ func (c *Conn) Send(build func(buffer []byte) []byte) bool {
 	binary.BigEndian.PutUint32(last.frames[start:], uint32(len(last.frames)-start-lengthSize))
 	c.queued(len(last.frames) - start)
 	full, idle := c.unsent > maxUnsentBytes, !c.flushing
-	c.flushing = true
+	c.flushing, now = true, now && c.unsent <= promptBytes
 	c.mu.Unlock()
-	if full {
+	switch {
+	case full:
 		_ = c.Close()
-	} else if idle {
+	case idle && now && c.outlet.Held() == 0:
+		c.flushOnce()
+	case idle:
 		c.wake()
 	}
 	return !full

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/transport/poll"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -81,7 +82,7 @@ func (h *Hub) write(ctx context.Context) {
 		select {
 		case c := <-h.unsent:
 			if c.Flush() {
-				c.socket.whenDrained(c.enqueue)
+				c.socket.outlet.WhenDrained(c.enqueue)
 			}
 		case <-ctx.Done():
 			return
@@ -101,6 +102,7 @@ type Conn struct {
 // Take returns the connection, which runs over socket, as one of the hub's.
 func (h *Hub) Take(secured *tls.Conn, socket *Socket, maxFrame int) *Conn {
 	socket.raw, _ = socket.SyscallConn() // it fails only for a nil connection
+	socket.outlet = poll.NewOutlet(socket.TCPConn, socket.raw, socket.end)
 	c := &Conn{hub: h, socket: socket}
 	c.enqueue = func() {
 		select {
@@ -109,7 +111,7 @@ func (h *Hub) Take(secured *tls.Conn, socket *Socket, maxFrame int) *Conn {
 			_ = c.Close()
 		}
 	}
-	c.Conn = transport.NewFlushedConn(secured, maxFrame, func() { socket.whenDrained(c.enqueue) })
+	c.Conn = transport.NewFlushedConn(secured, maxFrame, func() { socket.outlet.WhenDrained(c.enqueue) })
 	c.OnGrowth(h.noteGrowth)
 	context.AfterFunc(socket.life, func() { _ = c.Close() })
 	return c

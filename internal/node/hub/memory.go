@@ -33,7 +33,7 @@ func (h *Hub) sweep(ctx context.Context) {
 		var held []holding
 		h.conns.Range(func(conn, party any) bool {
 			c := conn.(*Conn)
-			if bytes := c.Held() + c.socket.overflowBytes(); bytes > 0 {
+			if bytes := c.Held() + c.socket.outlet.Held(); bytes > 0 {
 				held = append(held, holding{c, party.(string), bytes})
 			}
 			return true
@@ -77,13 +77,4 @@ func excess(held []holding, limit int) (victims []holding) {
 		total, totals[most] = total-victim.bytes, totals[most]-victim.bytes
 	}
 	return victims
-}
-
-func (s *Socket) overflowBytes() (bytes int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, record := range s.overflow {
-		bytes += len(record)
-	}
-	return bytes
 }

@@ -64,12 +64,9 @@ type link struct {
 }
 
 func newLink(ctx context.Context, conn net.Conn, theirs greeting) *link {
-	l := &link{
-		conn: transport.NewConn(conn, maxFrameSize), report: theirs.Report, instance: theirs.Instance,
-		began: time.Now(), woven: make(chan struct{}),
-	}
+	l := &link{report: theirs.Report, instance: theirs.Instance, began: time.Now(), woven: make(chan struct{})}
 	l.ctx, l.close = context.WithCancel(ctx)
-	l.braid = braid.New(l.ctx)
+	l.conn, l.braid = frames(conn, l.close), braid.New(l.ctx)
 	if trip := braid.KernelRoundTrip(conn); trip >= longTrip { // no proxy hides the distance, so pings need not find it
 		l.distance.samples = slices.Repeat([]time.Duration{trip}, firstSamples)
 	}
@@ -97,7 +94,11 @@ func (l *link) send(lane Lane, build func(buffer []byte) []byte) {
 		l.braid.Send(int(lane), build)
 		return
 	}
-	l.conn.Send(func(buffer []byte) []byte {
+	send := l.conn.SendNow
+	if lane == Forward { // under load these come thick and fast, and gain by sharing a write
+		send = l.conn.Send
+	}
+	send(func(buffer []byte) []byte {
 		before := len(buffer)
 		buffer = build(append(buffer, byte(lane)))
 		l.traffic.Add(uint64(len(buffer) - before))
@@ -110,7 +111,7 @@ func (l *link) say(kind byte) {
 }
 
 func (l *link) ping() {
-	l.conn.Send(func(buffer []byte) []byte {
+	l.conn.SendNow(func(buffer []byte) []byte {
 		return l.distance.appendPing(append(buffer, kindPing), time.Since(l.began))
 	})
 }

@@ -2,10 +2,12 @@ package peer
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"runtime"
 	"syscall"
 
+	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/transport/poll"
 )
 
@@ -39,6 +41,7 @@ type pacedConn struct {
 	holding  bool
 	finished bool
 	feed     poll.Feed
+	outlet   *poll.Outlet // of a link's first connection
 }
 
 // begin waits for the turn in which a dialling side speaks first.
@@ -66,8 +69,24 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 }
 
 func (c *pacedConn) Write(p []byte) (int, error) {
+	if c.outlet != nil {
+		return c.outlet.Write(p)
+	}
 	c.release()
 	return c.tcpConn.Write(p)
+}
+
+// frames takes over a link's first connection, whose writes from then on never wait.
+func frames(conn net.Conn, end func()) *transport.Conn {
+	if secured, ok := conn.(*tls.Conn); ok {
+		if paced, ok := secured.NetConn().(*pacedConn); ok {
+			if raw, err := paced.SyscallConn(); err == nil {
+				paced.outlet = poll.NewOutlet(paced.tcpConn, raw, end)
+				return transport.NewPromptConn(conn, paced.outlet, maxFrameSize)
+			}
+		}
+	}
+	return transport.NewConn(conn, maxFrameSize)
 }
 
 // Feed implements braid.Fed.

@@ -1,4 +1,4 @@
-// Package poll lets one goroutine read many sockets.
+// Package poll lets one goroutine serve many sockets, and never wait for one.
 package poll
 
 import "os"
