@@ -57,10 +57,8 @@ func (f nativeFile) uncache() {
 
 // readNatively does what it can of some reads without a goroutine for each.
 func readNatively(requests []request, direct bool) {
-	if direct && len(requests) > 1 {
-		readAsynchronously(requests)
-	}
 	if direct {
+		readAsynchronously(requests)
 		return
 	}
 	// A page that is not cached is not waited for, but the system starts to read it.
