@@ -102,6 +102,9 @@ func (s *diskStore) fail(err error) error {
 	return s.failure.set(err)
 }
 
+// cacheShareRows is more than a write has at the peak rate.
+const cacheShareRows = 8192
+
 func (s *diskStore) write(rows []rowChange, at *progress) error {
 	defer s.batch.Reset()
 	for _, row := range rows {
@@ -111,12 +114,16 @@ func (s *diskStore) write(rows []rowChange, at *progress) error {
 		return s.fail(err)
 	}
 	s.fitCache()
-	for some := range slices.Chunk(rows, rowcache.TouchRows) {
-		s.cache.Touch(len(some), func(i int) []byte { return some[i].key })
-		for _, row := range some {
-			s.cache.Put(row.key, row.value)
+	// The trailer is one goroutine, and this is a third of its work, so under a great load it needs help.
+	shares := 1 + len(rows)/cacheShareRows
+	forEach(shares, func(share int) {
+		for some := range slices.Chunk(rows[share*len(rows)/shares:(share+1)*len(rows)/shares], rowcache.TouchRows) {
+			s.cache.Touch(len(some), func(i int) []byte { return some[i].key })
+			for _, row := range some {
+				s.cache.Put(row.key, row.value)
+			}
 		}
-	}
+	})
 	return nil
 }
 
