@@ -24,11 +24,14 @@ const (
 	// A member gets no more while this much of its own is taken and not yet applied. That is a few
 	// milliseconds of work, and enough to prepare some batches while others are applied.
 	maxUnapplied = 512
-	// Each member may have this much uncommitted.
+	// A member that writes alone may have this much uncommitted.
 	ownShare = 1536
 	// One that has twice as much as all others together may have only this, while they have anything. A flood
 	// would otherwise take every core of every node, and their writes would queue at each stage.
 	floodShare = 256
+	// When many are busy, twice theirs may come to this. With no more than its own share the busiest member fell
+	// behind while a fifth of the cores were idle.
+	maxShare = 8192
 	// Beyond that, all together may have what fills the round trip to a majority at the most that a leader
 	// can do, and what the rest of a commit's time takes at the peak rate. So neither distance nor a slow
 	// disk holds anyone back, while a flood, which only makes commits queue, does.
@@ -195,7 +198,7 @@ func (q *Queue[T]) next(now time.Duration) (best *line[T]) {
 
 func (q *Queue[T]) shareOf(l *line[T]) int {
 	if others := q.takenWeight - l.taken; others > 0 {
-		return min(max(floodShare, 2*others), ownShare)
+		return min(max(floodShare, 2*others), maxShare)
 	}
 	return ownShare
 }
