@@ -25,6 +25,16 @@ func (s *step) applyToBill() error {
 	if s.usedVersion(&b.History) {
 		return s.earlier(key, &b.History, b.Summary())
 	}
+	err := s.judgeBill(&b)
+	if err == nil && s.write.Op != OpCertify {
+		s.saveBill(key, &b, s.write.Ref == "")
+	}
+	return err
+}
+
+// judgeBill changes a bill as the write says, or returns why not. A Draft runs it early, so it may not use
+// s.tx or s.Time, nor s.Position but for Bill.IssuedAt.
+func (s *step) judgeBill(b *Bill) error {
 	if err := s.admit(); err != nil {
 		return err
 	}
@@ -37,12 +47,8 @@ func (s *step) applyToBill() error {
 	if err := s.checkVersion(&b.History); err != nil {
 		return err
 	}
-	named := s.checkNamed(false, s.newTo(&b, s.event.Holder), s.newTo(&b, s.event.Endorsee))
-	if err := worse(s.changeBill(&b), named); err != nil {
-		return err
-	}
-	s.saveBill(key, &b, s.event.Ref == "")
-	return nil
+	named := s.checkNamed(false, s.newTo(b, s.event.Holder), s.newTo(b, s.event.Endorsee))
+	return worse(s.changeBill(b), named)
 }
 
 // newTo returns the member of a party that an event names, or "" if it has the bill or its title

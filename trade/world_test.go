@@ -2,7 +2,9 @@ package trade_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -73,10 +75,20 @@ func (w *world) Get(key []byte) []byte {
 func (w *world) Put(key, value []byte) { w.changes[string(key)] = value }
 func (w *world) Delete([]byte)         { panic("these rules never delete a row") }
 
-// try runs a write, and keeps nothing.
+// try runs a write, and keeps nothing. It holds a draft of the write to the same result.
 func (w *world) try(member string, write entry.Write) error {
+	c := rules.Context{Position: w.position, Time: w.time, Member: member}
+	var draft trade.Draft
+	draft.Prepare(nil, member, w.roster, write, w.rows[string(trade.BillKey(write.Document))])
+	w.changes = map[string][]byte{}
+	draftErr := draft.Apply(w, c, w.roster, write)
+	drafted := w.changes
 	w.changes, w.reads = map[string][]byte{}, nil
-	return trade.Apply(w, rules.Context{Position: w.position, Time: w.time, Member: member}, w.roster, write)
+	err := trade.Apply(w, c, w.roster, write)
+	if !reflect.DeepEqual(draftErr, err) || !reflect.DeepEqual(drafted, w.changes) {
+		panic(fmt.Sprintf("the draft of %s gives %v and %x, not %v and %x", trade.Describe(write), draftErr, drafted, err, w.changes))
+	}
+	return err
 }
 
 func (w *world) apply(member string, write entry.Write) error {

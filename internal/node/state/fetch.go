@@ -38,6 +38,10 @@ func (f *fetchedRows) want(key []byte) {
 
 func (f *fetchedRows) keyOf(row *fetchedRow) []byte { return f.bytes[row.key:][:row.keyLength] }
 
+func (f *fetchedRows) valueOf(row *fetchedRow) []byte {
+	return rowIn(f.bytes[row.value:], int(row.valueLength))
+}
+
 // slot returns where a key is in the table, or would be.
 func (f *fetchedRows) slot(hash uint64, key []byte) *int32 {
 	for i := hash >> 32; ; i++ {
@@ -57,7 +61,7 @@ func (f *fetchedRows) find(hash uint64, key []byte) (value []byte, loaded bool) 
 	}
 	if index := *f.slot(hash, key); index != 0 {
 		row := &f.rows[index-1]
-		return rowIn(f.bytes[row.value:], int(row.valueLength)), row.loaded
+		return f.valueOf(row), row.loaded
 	}
 	return nil, false
 }
@@ -114,6 +118,8 @@ func (m *Machine) use(w *workspace) {
 	m.txn.fetched = f
 }
 
+const cacheLine = 64
+
 // touch brings what another core has prepared into this one's cache.
 //
 //go:noinline
@@ -124,8 +130,11 @@ func (w *workspace) touch() (sum uint64) {
 	}
 	for i := range w.writes {
 		if write := &w.writes[i]; write.Document != "" {
-			sum += uint64(write.Document[0]) + uint64(len(write.Payload))
+			sum += uint64(write.Document[0]) + uint64(len(write.Payload)) + uint64(write.rows)
 		}
+	}
+	for i := 0; i < len(w.drafts); i += cacheLine {
+		sum += uint64(w.drafts[i])
 	}
 	return sum + w.rows.touch()
 }
@@ -135,7 +144,6 @@ func (w *workspace) touch() (sum uint64) {
 //
 //go:noinline
 func (f *fetchedRows) touch() (sum uint64) {
-	const cacheLine = 64
 	for i := 0; i < len(f.bytes); i += cacheLine {
 		sum += uint64(f.bytes[i])
 	}

@@ -73,6 +73,9 @@ func isStateKey(key []byte) bool {
 }
 
 func (t *txn) touch(key []byte) *touchedRow {
+	if last := len(t.rows) - 1; last >= 0 && bytes.Equal(t.rows[last].key, key) {
+		return &t.rows[last] // a rule mostly puts the row that it has just read
+	}
 	hash := t.log.hash(key)
 	for i := range t.rows {
 		if row := &t.rows[i]; row.hash == hash && bytes.Equal(row.key, key) {

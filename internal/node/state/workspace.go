@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/sig"
@@ -19,6 +20,7 @@ type workspace struct {
 	checks  []sig.Check
 	rows    fetchedRows
 	want    func(key []byte) // rows.want
+	drafts  []byte
 	scratch [256]byte
 	applied int // of its units
 }
@@ -39,6 +41,7 @@ type signed struct {
 
 type write struct {
 	entry.Write
+	draft     trade.Draft
 	malformed error
 	rows      int // how many it is expected to read
 }
@@ -62,7 +65,7 @@ func (w *workspace) begin(log *versionLog, signatures, writes int) {
 func (w *workspace) empty() {
 	clear(w.signed)
 	clear(w.writes)
-	w.signed, w.writes, w.hashes, w.applied = w.signed[:0], w.writes[:0], w.hashes[:0], 0
+	w.signed, w.writes, w.hashes, w.drafts, w.applied = w.signed[:0], w.writes[:0], w.hashes[:0], w.drafts[:0], 0
 	w.rows.log, w.rows.rows, w.rows.bytes = nil, w.rows.rows[:0], w.rows.bytes[:0]
 }
 
@@ -127,6 +130,22 @@ func (m *Machine) checkAndFetch(w *workspace) {
 		}
 	}
 	m.fetch(&w.rows)
+	w.draft(m.tipRoster.Load())
+}
+
+// draft runs as much of the rules as it can on the rows that were fetched, which spares the ordered goroutine.
+func (w *workspace) draft(roster *governance.Roster) {
+	rows := w.rows.rows
+	for i := range w.signed {
+		s := &w.signed[i]
+		for j := range s.writes {
+			write := &s.writes[j]
+			if write.rows > 0 && rows[0].loaded && roster != nil { // a document's own row is its write's first
+				w.drafts = write.draft.Prepare(w.drafts, s.member, roster, write.Write, w.rows.valueOf(&rows[0]))
+			}
+			rows = rows[write.rows:]
+		}
+	}
 }
 
 func (w *workspace) wantRows(s *signed) {

@@ -67,7 +67,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 	if denial != nil && w.Ref != "" {
 		return m.earlierOr(denial, s.member, w.Ref)
 	}
-	roster, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: now, Member: s.member}, w.Write)
+	roster, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: now, Member: s.member}, w)
 	if denial != nil && !errors.As(err, new(rules.Earlier)) {
 		err = denial
 	}
@@ -104,7 +104,7 @@ func earlierAt(referenceRow []byte) error {
 	return rules.Earlier{Position: position}
 }
 
-func (m *Machine) runRules(c rules.Context, w entry.Write) (*governance.Roster, error) {
+func (m *Machine) runRules(c rules.Context, w *write) (*governance.Roster, error) {
 	t := &m.txn
 	if w.Ref != "" {
 		key := m.referenceKey(c.Member, w.Ref)
@@ -114,14 +114,15 @@ func (m *Machine) runRules(c rules.Context, w entry.Write) (*governance.Roster, 
 		t.Put(key, binary.AppendUvarint(t.Room(binary.MaxVarintLen64), c.Position))
 	}
 	if w.Op < entry.FirstGovernanceOp {
-		return m.tip.roster, trade.Apply(t, c, m.tip.roster, w)
+		return m.tip.roster, w.draft.Apply(t, c, m.tip.roster, w.Write)
 	}
 	if w.Ref == "" {
 		return nil, rules.Refuse("malformed", "a governance write must name a reference")
 	}
 	// The roster may keep any part of the write, whose bytes may be used again.
-	c.Member, w.Document, w.Ref, w.Payload = strings.Clone(c.Member), strings.Clone(w.Document), strings.Clone(w.Ref), bytes.Clone(w.Payload)
-	return governance.Apply(keepingTxn{t}, c, m.tip.roster, w)
+	kept := w.Write
+	c.Member, kept.Document, kept.Ref, kept.Payload = strings.Clone(c.Member), strings.Clone(w.Document), strings.Clone(w.Ref), bytes.Clone(w.Payload)
+	return governance.Apply(keepingTxn{t}, c, m.tip.roster, kept)
 }
 
 // IsNew tells whether the write made an entry.
@@ -161,7 +162,7 @@ func (m *Machine) buildWrite(s *signed, key *governance.Key, w *write, now entry
 // has run out only by this leader's clock may be open by the next one's.
 func (m *Machine) refusedAtTip(s *signed, w *write) bool {
 	defer m.txn.discard()
-	_, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: m.tip.time, Member: s.member}, w.Write)
+	_, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: m.tip.time, Member: s.member}, w)
 	denial, denied := errors.AsType[*rules.Denial](err)
 	return denied && denial.Final
 }
