@@ -28,10 +28,18 @@ const (
 
 var shared = &cache{limit: maxTables, wideLimit: maxWideTables}
 
+// WideBytes is the most that wide tables take. On Linux they lie outside Go's heap.
+const WideBytes = 110 << 20
+
+// AllowWide lets the busiest keys have wide tables, which save a third of a check. It is off until then because of
+// their memory. Call it in a program that checks thousands of signatures a second; see journal/cost-of-a-write.md.
+func AllowWide() { shared.wideAllowed.Store(true) }
+
 // cache holds the tables of the keys in use. Reading takes no lock, and no check waits for a table:
 // one goroutine at a time builds them, and replaces the whole set.
 type cache struct {
 	limit, wideLimit int
+	wideAllowed      atomic.Bool
 	tables           atomic.Pointer[tableSet]
 
 	mutex    sync.Mutex

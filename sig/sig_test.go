@@ -217,6 +217,7 @@ func TestBusyKeysGetWideTablesWhileThereIsRoom(t *testing.T) {
 	checks := traffic(3, 4000) // so that some checks of each key count as samples
 	c := warmed(checks, narrow)
 	c.wideLimit = 2
+	c.wideAllowed.Store(true)
 	for _, table := range c.tables.Load().keys {
 		table.samples.Store(usesToWiden/256 - 1)
 	}

@@ -78,7 +78,7 @@ func (c *cache) sum(p *point, check *Check) bool {
 	if key := c.lookup(check.Key); key != nil {
 		var terms [maxTerms]term
 		p.setSum(key.gather(key.base.gather(terms[:0], &s), &k))
-		if key.grade == narrow && hash[0] == 0 && key.samples.Add(1)%(usesToWiden/256) == 0 {
+		if key.grade == narrow && hash[0] == 0 && key.samples.Add(1)%(usesToWiden/256) == 0 && c.wideAllowed.Load() {
 			c.widen(check.Key)
 		}
 		runtime.KeepAlive(key)

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/sig"
 )
 
 const (
@@ -35,7 +36,11 @@ func shareMemory(wantedCache, usable int64) (cache, heapLimit int64) {
 func (n *node) tuneRuntime() (ballast []byte) {
 	settings := &n.home.Settings
 	wanted := cmp.Or(settings.CacheBytes, state.DefaultCacheBytes)
-	cache, heapLimit := shareMemory(wanted, daemon.UsableMemory())
+	usable := daemon.UsableMemory()
+	if usable >= wanted+workBytes+sig.WideBytes {
+		sig.AllowWide()
+	}
+	cache, heapLimit := shareMemory(wanted, usable)
 	if settings.CacheBytes = cache; cache < wanted {
 		n.Log.Warn("the cache is cut to fit the process's memory limit", "cache_bytes", settings.CacheBytes, "wanted", wanted)
 	}
