@@ -80,6 +80,9 @@ func (w *world) sawAnswer(p *process, c *call) {
 	if c.Excerpt != nil {
 		committed = w.checkExcerpt(p, c)
 	}
+	if at := p.named[c.ID]; c.Verdict.Fate == intake.Judged && (committed.size < at.Size || committed.prefix(at.Size) != w.records[at.Root]) {
+		fail("verdict-holds", "%s tells a verdict that rests on %d entries of term %d, on the word of %v", p.name, at.Size, at.Term, committed)
+	}
 	for i, request := range c.requests {
 		body, answer := string(request.Bodies[0]), toldUnknown
 		write, err := entry.ParseWrite(request.Bodies[0])

@@ -15,6 +15,8 @@ type front struct {
 	desk  *intake.Desk
 	judge intake.Judge
 	calls int // that the desk has taken and not finished
+	// named is the root entry on which each verdict rests that the desk has heard, by the id of its copy.
+	named map[uint64]intake.Point
 }
 
 // runFront follows each of a replica's steps.
@@ -58,6 +60,9 @@ func (w *world) forward(from, to int, m *intake.Message) {
 func (w *world) takeForwarded(p *process, now replica.Now, from string, frame []byte) {
 	m, err := intake.Decode(frame)
 	must(err)
+	for _, v := range m.Verdicts {
+		p.named[v.ID] = m.At
+	}
 	p.desk.Hear(now.Elapsed, m)
 	for _, f := range m.Forwards {
 		var prepared []*state.Request

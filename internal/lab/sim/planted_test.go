@@ -189,6 +189,26 @@ var plantedBugs = []plantedBug{
 	{"forward-twice", []edit{
 		{"internal/lab/sim/intake.go", "		w.after(w.travel(from, to, peer.Forward), arrive)", "w.after(w.travel(from, to, peer.Forward), arrive)\nif w.chance(0.2) {\nw.after(w.upTo(500*ms), arrive)\n}"},
 	}},
+	// An excerpt vouches for verdicts whose root entry has not committed.
+	{"excerpt-uncommitted", []edit{
+		inIntake("debt.go", "d.through(status.Certificate.Size)", "d.through(status.Size)"),
+	}},
+	// An excerpt finishes every batch that has a verdict.
+	{"excerpt-for-all", []edit{
+		inIntake("excerpt.go", "	return found\n", "	return found || true\n"),
+	}},
+	// A supplier gives entries that it has not committed.
+	{"supply-uncommitted", []edit{
+		inCore("supply.go", "End: c.commit,", "End: c.log.Size(),"),
+	}},
+	// A voter that has caught up stays with its supplier, and so never signs.
+	{"supply-for-ever", []edit{
+		inCore("supply.go", "p.voter && p.match >= p.supply.mark", "false"),
+	}},
+	// Writes go on to a node that has had a pre-vote, though another has won.
+	{"backs-the-loser", []edit{
+		inCore("rivals.go", "	case c.leader() != \"\":\n\t\treturn c.leader(), c.term", "	case c.leader() != \"\" && c.election.backedAt == 0:\n\t\treturn c.leader(), c.term"),
+	}},
 	// Read ids begin again at each start.
 	{"read-id-reuse", []edit{
 		inCore("reads.go", "m.Nonce != c.config.Nonce || ", ""),
@@ -252,6 +272,7 @@ var packageBugs = []plantedBug{
 	{"conflict-unread", []edit{{"internal/node/server/answers.go", `protocol.Unknown, Rule: "no-history"`, `protocol.Refused, Rule: "no-history"`}}},
 	{"unknown-as-busy", []edit{{"internal/node/server/answers.go", `protocol.CodeUnknown, "node %s passed`, `protocol.CodeBusy, "node %s passed`}}},
 	{"deposed-says-not-saved", []edit{inIntake("judge.go", "if r.size == r.Before {", "if true {")}},
+	{"excerpt-old-term", []edit{inIntake("debt.go", "		j.debts = nil\n", "		return nil\n"), inIntake("debt.go", "j.debts, j.debtsTerm = nil, at.Term", "j.debtsTerm = at.Term")}},
 	{"direct-unsynced", []edit{{"internal/node/disk/direct_linux.go", "|syscall.O_DSYNC", ""}}},
 	{"denial-outlives-batch", []edit{{"internal/node/state/request.go", "*r = Request{", "*r = Request{denial: r.denial, "}}},
 	{"cache-keeps-deleted", []edit{{"internal/node/state/disk.go", "s.cache.Put(row.key, row.value)", "if row.value != nil {\ns.cache.Put(row.key, row.value)\n}"}}},

@@ -3,6 +3,7 @@ package intake
 import (
 	"testing"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/replica"
 )
 
@@ -23,5 +24,19 @@ func TestADeposedLeaderTurnsAwayOnlyWhatMadeNoEntry(t *testing.T) {
 		if v := out[0].Message.Verdicts[0]; v.ID != 2 || v.Fate != NoLeader {
 			t.Errorf("%s: it sends %+v", name, v)
 		}
+	}
+}
+
+// Another leader may have replaced the root entry that such a verdict names, though the log has passed its size.
+func TestALeaderVouchesForNoVerdictOfAnEarlierTerm(t *testing.T) {
+	var j Judge
+	j.owe(&ruling{Verdict: Verdict{ID: 1}, from: "n2"}, Point{Term: 1, Size: 7})
+	j.owe(&ruling{Verdict: Verdict{ID: 2}, from: "n2"}, Point{Term: 3, Size: 9})
+	if claims := j.debts[0].claims; len(claims) != 1 || claims[0].id != 2 {
+		t.Errorf("in term 3 it keeps %+v", claims)
+	}
+	certificate := &entry.Certificate{Checkpoint: entry.Checkpoint{Size: 20}}
+	if orders := j.Orders(0, nil, &replica.Status{Term: 5, Leads: true, Certificate: certificate}); len(orders)+len(j.debts) > 0 {
+		t.Errorf("in term 5 it orders %+v, and keeps %+v", orders, j.debts)
 	}
 }
