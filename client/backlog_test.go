@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,15 +22,15 @@ import (
 // drainAt makes the leader save so many writes a second, in the order in which they come. It returns the longest
 // time for which a request has had to queue there.
 func (f *fakes) drainAt(rate int, seen func(entry.Write)) (longest *time.Duration) {
-	var free time.Time
 	longest = new(time.Duration)
 	f.change(func() {
+		free := cmp.Or(f.queueEnd, new(time.Time))
 		f.onWrite = func(call *fakeCall, q *entry.Request) {
 			for _, body := range q.Bodies {
 				seen(must(entry.ParseWrite(body)))
 			}
-			wait := max(0, time.Until(free)) + time.Duration(len(q.Bodies))*time.Second/time.Duration(rate)
-			free, *longest = time.Now().Add(wait), max(*longest, wait)
+			wait := max(0, time.Until(*free)) + time.Duration(len(q.Bodies))*time.Second/time.Duration(rate)
+			*free, *longest = time.Now().Add(wait), max(*longest, wait)
 			time.AfterFunc(wait, func() { f.change(func() { call.answer(f.save(q)) }) })
 		}
 	})
@@ -37,6 +38,11 @@ func (f *fakes) drainAt(rate int, seen func(entry.Write)) (longest *time.Duratio
 }
 
 func TestNewWritesPassABacklogThatStaysWithTheClient(t *testing.T) {
+	newWritesPassABacklogThatStaysWithTheClient(t, func(*fakes) {})
+	newWritesPassABacklogThatStaysWithTheClient(t, (*fakes).giveCredit)
+}
+
+func newWritesPassABacklogThatStaysWithTheClient(t *testing.T, prepare func(*fakes)) {
 	scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
 		const old, rate = 60_000, 10_000
 		f.elect("")
@@ -51,6 +57,7 @@ func TestNewWritesPassABacklogThatStaysWithTheClient(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Minute)
+		prepare(f)
 		queued := f.drainAt(rate, func(entry.Write) {})
 		f.elect("n2")
 		for i := range 10 {
@@ -75,6 +82,11 @@ func TestNewWritesPassABacklogThatStaysWithTheClient(t *testing.T) {
 }
 
 func TestClientsDoNotSwampADistantLeaderAsAnOutageEnds(t *testing.T) {
+	clientsDoNotSwampADistantLeaderAsAnOutageEnds(t, func(*fakes) {})
+	clientsDoNotSwampADistantLeaderAsAnOutageEnds(t, (*fakes).giveCredit)
+}
+
+func clientsDoNotSwampADistantLeaderAsAnOutageEnds(t *testing.T, prepare func(*fakes)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.forwards, f.leader, f.near = true, "", map[string]time.Duration{"n3": farTrip}
@@ -87,6 +99,7 @@ func TestClientsDoNotSwampADistantLeaderAsAnOutageEnds(t *testing.T) {
 			clients = append(clients, c)
 		}
 		time.Sleep(5 * time.Second)
+		prepare(f)
 		f.drainAt(10_000, func(entry.Write) {})
 		f.elect("n1")
 		for i, c := range clients {
@@ -235,7 +248,10 @@ func offer(t *testing.T, c *client.Client, every time.Duration, hundreds, first 
 	return longest
 }
 
+func (f *fakes) giveCredit() { f.change(func() { f.queueEnd = new(time.Time) }) }
+
 func (f *fakes) answerAfter(wait func() time.Duration) {
+	f.giveCredit()
 	f.change(func() {
 		f.onWrite = func(call *fakeCall, q *entry.Request) {
 			time.AfterFunc(wait(), func() { f.change(func() { call.answer(f.save(q)) }) })
@@ -247,13 +263,13 @@ func TestWaitsThatOthersCauseDoNotChokeAClient(t *testing.T) {
 	const wait = 700 * time.Millisecond
 	scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
 		f.answerAfter(func() time.Duration { return wait })
-		if longest := offer(t, c, 50*time.Millisecond, 200, 100); longest > wait+50*time.Millisecond {
+		if longest := offer(t, c, 50*time.Millisecond, 200, 0); longest > wait+50*time.Millisecond {
 			t.Errorf("under a steady load, a write waited %v", longest)
 		}
 	})
 	scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
 		f.answerAfter(func() time.Duration { return wait })
-		if longest := offer(t, c, 0, 200, 0); longest > 15*time.Second {
+		if longest := offer(t, c, 0, 200, 0); longest > 2*wait {
 			t.Errorf("20,000 writes at once took %v", longest)
 		}
 	})
@@ -279,6 +295,7 @@ func TestAWriteThatMissesItsTurnStaysAheadOfTheBacklog(t *testing.T) {
 		synctest.Wait()
 		c.Submit(t.Context(), records(50_000)[10_000:], func(int, *client.Saved, error) {})
 		time.Sleep(time.Minute)
+		f.giveCredit()
 		f.drainAt(2000, func(entry.Write) {})
 		f.elect("n2")
 		if longest := offer(t, c, 0, 30, 0); longest > 4*time.Second {
@@ -294,6 +311,7 @@ func TestAShortOutagesBacklogGoesFirstButNotForLong(t *testing.T) {
 			f.elect("")
 			back, passed := time.Now().Add(outage), time.Duration(0)
 			later := record(int(outage.Seconds())*load + 100).Document
+			f.giveCredit()
 			f.drainAt(pace*load, func(w entry.Write) {
 				if w.Document == later {
 					passed = time.Since(back)

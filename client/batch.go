@@ -26,12 +26,13 @@ type batch struct {
 	request *entry.Request // signed ahead or for an earlier attempt, or else once it is sent
 	ties    *ties
 
-	link   *link
-	direct bool          // see link.push
-	round  uint64        // writer.round when it left
-	left   time.Duration // when it did
-	flying int           // writer.flying then
-	place  int           // in writer.flights, counted from 1; 0 if it is not in flight
+	link     *link
+	credited bool          // it no longer counts in writer.flying
+	direct   bool          // see link.push
+	round    uint64        // writer.round when it left
+	left     time.Duration // when it did
+	flying   int           // writer.flying then
+	place    int           // in writer.flights, counted from 1; 0 if it is not in flight
 
 	// Room for the usual case, so that a write which is signed alone takes no allocations for it.
 	ownRequest entry.Request

@@ -38,6 +38,7 @@ type fakes struct {
 	forwards  bool                        // followers take writes; those of 0.1.0 do not
 	astray    map[string]bool             // they know no leader
 	outlooks  map[string]protocol.Outlook // of those that have their own; without the directory
+	queueEnd  *time.Time                  // when the leader will have saved all that it has; nil for nodes that give no credit
 	entered   []string                    // the node that each request came to
 	dead      map[string]bool             // they refuse connections
 	paused    map[string]bool             // they say nothing
@@ -206,6 +207,12 @@ func (f *fakes) handle(call *fakeCall) {
 			f.onWrite(call, request)
 		} else {
 			call.answer(f.save(request))
+		}
+	case protocol.KindCredit:
+		if f.queueEnd == nil {
+			call.fail(protocol.CodeInvalid)
+		} else { // a node passes writes on until the leader has 50 ms of work
+			time.AfterFunc(max(0, time.Until(*f.queueEnd))-50*time.Millisecond, func() { f.change(func() { call.reply(protocol.Raw(nil)) }) })
 		}
 	case protocol.KindAbridge:
 		call.fail(protocol.CodeInvalid)

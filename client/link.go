@@ -61,14 +61,15 @@ type openCall struct {
 
 // link is one connection, over which calls are multiplexed.
 type link struct {
-	node      *node
-	conn      *transport.Conn
-	roundTrip time.Duration // an upper bound, from the handshake
-	load      int           // the wireBytes of its flights; guarded by writer.mu
-	learning  sync.Mutex
-	buffered  bool        // it is a socket, whose writes do not wait for the reader
-	unflushed atomic.Bool // conn waits for a call of Flush
-	abridged  atomic.Bool // whether that has been asked for
+	node          *node
+	conn          *transport.Conn
+	roundTrip     time.Duration // an upper bound, from the handshake
+	load          int           // the wireBytes of its flights; guarded by writer.mu
+	learning      sync.Mutex
+	buffered      bool        // it is a socket, whose writes do not wait for the reader
+	unflushed     atomic.Bool // conn waits for a call of Flush
+	givesNoCredit atomic.Bool
+	abridged      atomic.Bool // whether that has been asked for
 
 	mu       sync.Mutex
 	calls    map[uint64]openCall

@@ -262,9 +262,12 @@ func (b *batch) forbiddenTooLong() bool {
 
 // succeed acts on a flight that has a result for every write.
 func (w *writer) succeed(b *batch, now time.Duration) {
-	w.lastWait, w.window.blindUntil = now-b.left, min(w.window.blindUntil, now)
+	w.lastWait = now - b.left
 	if b.round == w.round { // else its wait tells of a failure or an election, not of a queue
-		w.window.answered(b.cost(), b.flying, now-b.left, now)
+		// Those that left as an outage ended have waited for cold links between the nodes.
+		if !b.credited && b.left >= time.Duration(w.resumedAt.Load())+w.window.path {
+			w.window.answered(b.cost(), b.flying, now-b.left, now)
+		}
 		w.pause, w.holdup = 0, nil
 	}
 }

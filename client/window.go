@@ -1,9 +1,6 @@
 package client
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// firstWindow is about 1,000 small writes, which fill any path on one site.
@@ -11,73 +8,42 @@ const (
 	minWindow   = firstWindow / 4 // unless a node has said "busy"
 	maxWindow   = 48 << 20
 	// peakCost is what 25,000 small writes a second cost. A window starts out wide enough for that.
-	peakCost  = 25_000 * 640
-	floodCost = 2 * peakCost
+	peakCost = 25_000 * 640
 	// queueAllowed is how much longer than its path explains a write may take before the window narrows.
 	queueAllowed = 100 * time.Millisecond
-	// A client with a backlog starts with what it submits in this time. A ledger that drains four times as fast
-	// as it is loaded gets through that, from all clients, in under a second.
-	drainStart  = 3 * time.Second
-	drainPace   = 6 // times the steady load
-	longestPath = 400 * time.Millisecond
-	slowestPath = time.Second
+	longestPath  = 400 * time.Millisecond
 )
 
-// window is how much cost the client keeps in flight: enough to fill the path, and little more. So a backlog
-// stays with the client, where new writes can pass it and a change of node does not send it twice.
-// It is guarded by writer.mu.
+// window is how much cost the client keeps in flight without a word from its node. So a backlog stays with the
+// client, where new writes can pass it and a change of node does not send it twice.
+//
+// That word is a receipt or, while writes are queued here, credit: the node says that it has passed a write on to
+// the leader. Receipts alone cannot tell a queue from cold links or slow disks, which a narrower window does not
+// cure. A node of 0.1.0 gives no credit. It is guarded by writer.mu.
 type window struct {
-	size       int
-	path       time.Duration // what the distances between the nodes suggest that a write takes
-	unloaded   time.Duration // what it has lately taken with little in flight, which shows slow disks too
-	loadedAt   time.Duration // when it last had more than that in flight, or started anew
-	blindUntil time.Duration // see tick
-	calmAt     time.Duration // from when a node's last "busy" no longer counts
-	shut       bool
-	demand     demand
+	size     int
+	shut     bool
+	path     time.Duration // what the distances between the nodes suggest that a write takes
+	unloaded time.Duration // what it has lately taken with little in flight, which shows slow disks too
+	calmAt   time.Duration // from when a node's last "busy" no longer counts
 }
 
-// demand measures the callers' steady load.
-type demand struct {
-	costs [16]int // submitted in each of the last periods
-	cost  int     // in this one
-	ticks int
-	rate  float64 // cost a second
+// spanning returns a window that is wide enough for the peak, if a word takes so long.
+func spanning(path time.Duration) int {
+	return max(firstWindow, int(peakCost*min(path, longestPath).Seconds()))
 }
 
-func (d *demand) tick() {
-	const period = 10 // ticks
-	if d.ticks++; d.ticks%period != 0 {
+// reset starts anew, at another node or under another leader. After an outage every client fills its window
+// at once, and new writes would wait behind all of that. So each then starts with about what it has lately submitted.
+func (w *window) reset(q *queue) {
+	if w.size = spanning(w.path); q.backlog.empty() {
 		return
 	}
-	d.costs[d.ticks/period%len(d.costs)], d.cost = d.cost, 0
-	sum := -slices.Max(d.costs[:]) // one burst is no steady load
-	for _, cost := range d.costs {
-		sum += cost
+	cost := 0
+	for i := 0; i < len(q.fresh) && cost < firstWindow; i++ {
+		cost += q.fresh[i].cost()
 	}
-	periods := min(d.ticks/period, len(d.costs))
-	d.rate = float64(sum) / (time.Duration(max(1, periods-1)*period) * tick).Seconds()
-}
-
-// in returns what the steady load comes to in some time.
-func (d *demand) in(time time.Duration) int { return min(maxWindow, int(d.rate*time.Seconds())) }
-
-// reset starts anew, at another node or under another leader. With a backlog every client fills its window
-// at once, and new writes wait behind all of that. So each then has only a share that goes by its own load.
-func (w *window) reset(backlog bool, now time.Duration) {
-	w.loadedAt = now
-	if w.size = max(minWindow, w.demand.in(drainStart)); !backlog {
-		w.size = max(w.size, firstWindow, int(peakCost*min(w.path, longestPath).Seconds()))
-	}
-}
-
-// tick runs once a tick. After an outage, the first receipts come only when the entry node has caught up with
-// the backlogs of all nearer clients, and a far client must not leave the leader idle meanwhile. So until a
-// receipt tells it more, it goes on sending at the pace at which a ledger can be expected to drain.
-func (w *window) tick(now time.Duration) {
-	if w.demand.tick(); now < w.blindUntil && now >= w.calmAt {
-		w.size = min(maxWindow, w.size+w.demand.in(drainPace*tick))
-	}
+	w.size = min(max(cost, minWindow), firstWindow)
 }
 
 // holds tells whether nothing more may leave. A window that has filled stays shut until a run of requests fits,
@@ -87,62 +53,43 @@ func (w *window) holds(flying int) bool {
 	return w.shut
 }
 
-// least is the narrowest that waits can make the window. They may be due to other clients' queues, or to a node
-// that is catching up, and narrowing cures neither. So it always carries the steady load twice over: once
-// for the new writes, and once for the backlog. A flood has no such claim.
-func (w *window) least(wait time.Duration) int {
-	if w.demand.rate > floodCost {
-		return minWindow
+// answered adjusts the window to the wait for a receipt. flying is what was in flight when the request left.
+func (w *window) answered(cost, flying int, wait, now time.Duration) {
+	if wait < w.unloaded {
+		w.unloaded = wait
+	} else if flying-cost < minWindow {
+		w.unloaded += (min(wait, time.Minute) - w.unloaded) * time.Duration(min(cost, minWindow)) / minWindow
 	}
-	return max(minWindow, w.demand.in(min(2*wait, drainStart)))
+	w.scale(cost, flying, maxWindow, wait, min(max(w.path, w.unloaded)*3/2, longestPath), now)
 }
 
-// answered adjusts the window to a flight's wait. Over one round trip that scales it by the target over the
-// wait, from a half to threefold. flying is what was in flight when it left.
-func (w *window) answered(cost, flying int, wait, now time.Duration) {
-	if now-wait < w.blindUntil {
-		return // it has waited for cold links between the nodes
-	}
-	w.learnPath(cost, flying, wait, now)
-	target, least := queueAllowed+max(min(w.path*3/2, longestPath), w.unloaded*3/2), w.least(wait)
+// credited adjusts it to the wait for credit, from a node that is a round trip away. A node passes writes on at
+// once until the leader has enough, so quick credit is no reason to grow far.
+func (w *window) credited(cost, flying int, wait, roundTrip, now time.Duration) {
+	w.scale(cost, flying, max(w.size, spanning(4*roundTrip)), wait, roundTrip*3/2, now)
+}
+
+// scale multiplies the window, over one round trip, by the target over the wait, from a half to threefold.
+func (w *window) scale(cost, flying, most int, wait, explained, now time.Duration) {
+	target := queueAllowed + explained
 	gain := min(2, max(-0.5, float64(target)/float64(max(wait, 1))-1))
 	switch {
-	case w.size < least && now < w.calmAt:
+	case w.size < minWindow && now < w.calmAt:
 		gain = 1.0 / 8
-	case w.size < least:
-		gain = 2 // gentle growth would keep a backlog waiting long after a stall
+	case w.size < minWindow:
+		gain = 2 // only "busy" makes it this narrow, and gentle growth would keep a backlog waiting long after a stall
 	case now < w.calmAt:
 		gain = min(gain, 1.0/8)
 	}
 	switch change := int(gain * float64(cost)); {
 	case change < 0:
-		w.size = max(least, w.size+change)
+		w.size = max(minWindow, w.size+change)
 	case 6*flying >= w.size: // a window that is far from full has not been tried
-		w.size = min(maxWindow, w.size+change)
+		w.size = min(most, w.size+change)
 	}
 }
 
-// learnPath follows the wait with little in flight. A long one is most likely a queue of other clients' writes, which
-// would grow without end if each took it for the path. So it is believed only once it has had time to clear.
-func (w *window) learnPath(cost, flying int, wait, now time.Duration) {
-	if flying-cost >= minWindow {
-		w.unloaded, w.loadedAt = min(w.unloaded, wait), now
-		return
-	}
-	believed := longestPath * 2 / 3
-	if now-w.loadedAt > slowestPath {
-		believed = slowestPath
-	}
-	w.unloaded += max(0, min(wait, believed)-w.unloaded) * time.Duration(min(cost, minWindow)) / minWindow
-	w.unloaded = min(w.unloaded, wait)
-}
-
-// busy halves the window, so that overload causes few resends. As an outage ends, a node says so because its links
-// are cold, and that passes sooner than a window could recover.
+// busy halves the window, so that overload causes few resends.
 func (w *window) busy(flying int, now time.Duration) {
-	used := min(w.size, flying)
-	if w.size = used / 2; now < w.blindUntil {
-		w.size = used
-	}
-	w.calmAt = now + longestPause
+	w.size, w.calmAt = min(w.size, flying)/2, now+longestPause
 }

@@ -43,7 +43,6 @@ type submission struct {
 	done     func(index int, saved *Saved, err error)
 	attended bool // its caller waits, and sees for itself when the context ends
 	writes   []pending
-	cost     int // of all of them
 
 	// Room for the usual case.
 	oneWrite   [1]pending
@@ -117,7 +116,7 @@ func (c *Client) submit(s *submission, writes []entry.Write) {
 			s.done(i, nil, err)
 		}
 	}
-	s.writes, s.cost = all, len(bodies)+writeCost*len(all)
+	s.writes = all
 	if err := c.writer.accept(s); err != nil {
 		for i := range all {
 			if !all[i].finished {

@@ -57,7 +57,7 @@ type writer struct {
 	flights   []*batch // in no order
 	orders    uint64
 	pending   int // the cost of all unfinished writes
-	flying    int // the cost of the flights
+	flying    int // the cost of the flights that have had no credit
 	lastSent  time.Duration
 	lastWait  time.Duration // of the last flight that was answered
 
@@ -86,8 +86,8 @@ func (w *writer) start(c *Client) {
 // one goroutine's, which would then be all that signs.
 func (w *writer) accept(s *submission) (refusal *Error) {
 	var own *batch
+	var pressed bool
 	w.mu.Lock()
-	w.window.demand.cost += s.cost
 	switch {
 	case w.stopped:
 		refusal = errClosed()
@@ -96,13 +96,13 @@ func (w *writer) accept(s *submission) (refusal *Error) {
 	default:
 		calm := s.began-time.Duration(w.lastCall.Swap(int64(s.began))) > callerRest
 		if w.enqueue(s); w.queue.batches == 1 && (calm || len(w.flights) < crowd) {
-			own = w.takeOff()
+			own, pressed = w.takeOff(), w.pressed()
 		}
 		w.rouse()
 	}
 	w.mu.Unlock()
 	if own != nil {
-		w.send(own)
+		w.send(pressed, own)
 		w.lastCall.Store(int64(w.client.elapsed()))
 	}
 	return refusal
@@ -173,8 +173,9 @@ func (w *writer) runSigner() {
 		if unsigned { // else there is too little work to share, and signers would only queue for locks
 			w.rouse()
 		}
+		pressed := w.pressed()
 		w.mu.Unlock()
-		w.send(run...)
+		w.send(pressed, run...)
 		clear(run)
 		w.mu.Lock()
 	}
@@ -209,15 +210,23 @@ func (w *writer) takeOff() *batch {
 	return nil
 }
 
+// pressed tells whether the window may soon hold writes back. Until then, credit is not worth its packets.
+func (w *writer) pressed() bool { return w.draining || 4*w.flying >= 3*w.window.size }
+
 // send signs flights, unless an earlier signature still serves, and sends them together.
-func (w *writer) send(flights ...*batch) {
+func (w *writer) send(forCredit bool, flights ...*batch) {
 	for _, b := range flights {
 		if b.request.Bodies == nil {
 			w.sign(b.request, b.writes, b.oneBody[:0])
 		}
 	}
-	for _, b := range flights {
+	first := 0 // on this link
+	for i, b := range flights {
 		b.link.askOnce(protocol.KindAbridge, &b.link.abridged)
+		if forCredit && (i+1 == len(flights) || flights[i+1].link != b.link) {
+			askCredit(flights[first : i+1])
+			first = i + 1
+		}
 		if _, err := b.link.queue(protocol.KindWrite, b.request, openCall{waiter: b}); err != nil {
 			w.failed(b, err, true)
 		}
@@ -238,7 +247,9 @@ func (w *writer) land(b *batch) bool {
 	moved := w.flights[last]
 	w.flights[b.place-1], moved.place = moved, b.place
 	w.flights[last], b.place = nil, 0
-	w.flights, w.flying = w.flights[:last], w.flying-b.cost()
+	if w.flights = w.flights[:last]; !b.credited {
+		w.flying -= b.cost()
+	}
 	return true
 }
 
@@ -257,7 +268,6 @@ func (w *writer) tick() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.client.elapsed()
-	w.window.tick(now)
 	// A write that was new as an outage ended, or came later, must not fall behind all of that outage's backlog.
 	if w.draining = w.draining && !w.queue.backlog.empty(); !w.draining || w.entry == nil {
 		w.queue.age(now)
@@ -288,14 +298,10 @@ func (w *writer) redirect(entry *node, lost []*node) {
 	}
 	w.round++
 	w.lastEntry = entry
-	now, size := w.client.elapsed(), w.window.size
-	if w.window.reset(!w.queue.backlog.empty(), now); w.draining {
-		w.window.size = max(w.window.size, size) // it has been tried on this very backlog
-	}
-	if ended && !w.queue.backlog.empty() {
-		w.draining, w.window.blindUntil, w.queue.yieldFrom = true, now+longestWarmUp, 0
+	if w.window.reset(&w.queue); ended && !w.queue.backlog.empty() {
+		now := w.client.elapsed()
 		w.resumedAt.Store(int64(now))
-		if float64(w.pending) < w.window.demand.rate*shortOutage.Seconds() {
+		if w.draining, w.queue.yieldFrom = true, 0; len(w.queue.fresh) > 0 && now-w.queue.backlog.first().began < shortOutage {
 			w.queue.yieldFrom = now
 		}
 	}

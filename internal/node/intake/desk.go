@@ -84,6 +84,8 @@ type Effects struct {
 	More bool
 	// Finished batches have their Verdict. If it is Judged, it holds as of their Excerpt or else the status's commit point. Each must be given to Done.
 	Finished []*Batch
+	// Left are the batches that Send has copies of.
+	Left []*Batch
 }
 
 // NewDesk returns a Desk for one start of a node, whose ledger has the given roots. Its ids go on from
@@ -177,7 +179,8 @@ func (d *Desk) requeue(now time.Duration, b *Batch) {
 func (d *Desk) Ready(now time.Duration, status *replica.Status, room int) Effects {
 	clear(d.effects.Send)
 	clear(d.effects.Finished)
-	d.effects = Effects{To: status.Chosen, Send: d.effects.Send[:0], Finished: d.effects.Finished[:0]}
+	clear(d.effects.Left)
+	d.effects = Effects{To: status.Chosen, Send: d.effects.Send[:0], Finished: d.effects.Finished[:0], Left: d.effects.Left[:0]}
 	if status.Leader != "" {
 		d.ledAt = now
 	}
@@ -317,6 +320,6 @@ func (d *Desk) forward(now, trip time.Duration, room int) {
 		b.ID, b.since, b.flying, l.flyingWeight = d.lastID, now, true, l.flyingWeight+b.weight
 		d.flying[b.ID] = b
 		l.flying.push(b)
-		e.Send, sent = append(e.Send, b.Forward), sent+b.bytes()
+		e.Send, e.Left, sent = append(e.Send, b.Forward), append(e.Left, b), sent+b.bytes()
 	}
 }

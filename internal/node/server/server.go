@@ -114,6 +114,7 @@ type session struct {
 	reader   string        // whose key it is, by that roster
 	left     bool          // whether that is a member that has left
 	batch    *batch        // of writes that have yet to go to the desk
+	credit   uint64        // the Credit call that awaits the next write, or 0
 	request  entry.Request // scratch
 	gets     []getCall     // that have yet to begin
 	getBytes int           // in those
@@ -195,7 +196,11 @@ func (c *session) dispatch(frame protocol.Frame) {
 	case c.reader == "":
 		err = protocol.Failf(protocol.CodeForbidden, "node %s knows no member or auditor with this connection's key", c.Name)
 	case kind == protocol.KindWrite:
-		err = c.write(frame)
+		if err = c.write(frame); err != nil {
+			c.awaitCredit(0)
+		}
+	case kind == protocol.KindCredit:
+		c.awaitCredit(frame.Call)
 	case kind == protocol.KindAbridge:
 		c.abridged.Store(true)
 		c.reply(frame.Call, protocol.Raw(nil), nil)

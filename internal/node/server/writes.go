@@ -31,6 +31,7 @@ type batch struct {
 	intake.Batch
 	session   *session
 	calls     []writeCall // one for each request
+	credits   []uint64    // the Credit calls that await its leaving; guarded by the desk, once that has it
 	bytes     int
 	arrived   time.Duration
 	committed *pipeline.Committed // as of which its verdict holds
@@ -83,12 +84,36 @@ func (c *session) write(frame protocol.Frame) error {
 		c.batch = b
 	}
 	b := c.batch
+	if c.credit != 0 {
+		b.credits, c.credit = append(b.credits, c.credit), 0
+	}
 	b.calls, b.Requests = append(b.calls, writeCall{frame.Call, len(request.Bodies)}), append(b.Requests, frame.Body)
 	if b.Writes, b.bytes = b.Writes+len(request.Bodies), b.bytes+len(frame.Body); b.Writes >= batchWrites || b.bytes >= batchBytes {
 		c.moveWrites()
 	}
 	clear(request.Bodies)
 	return nil
+}
+
+// awaitCredit notes a Credit call, which belongs to the next write. An earlier one that has found none is over.
+func (c *session) awaitCredit(call uint64) {
+	if c.credit != 0 {
+		c.reply(c.credit, protocol.Raw(nil), nil)
+	}
+	c.credit = call
+}
+
+func (b *batch) returnCredit() {
+	for _, call := range b.credits {
+		b.session.reply(call, protocol.Raw(nil), nil)
+	}
+	b.credits = nil
+}
+
+func returnCredit(batches []*intake.Batch) {
+	for _, b := range batches {
+		b.Owner.(*batch).returnCredit()
+	}
 }
 
 // moveWrites hands the connection's batch to the desk.
@@ -104,6 +129,7 @@ func (c *session) moveWrites() {
 	})
 	if !taken {
 		b.fail(errBusy)
+		b.returnCredit()
 	}
 }
 
@@ -120,6 +146,8 @@ func (s *Server) atDesk(tell func(now time.Duration)) {
 			room = s.Pipeline.Mesh.Room(to, peer.Forward)
 		}
 		effects := d.Ready(now, &d.status, room)
+		returnCredit(effects.Left)
+		returnCredit(effects.Finished)
 		s.answerLater(effects.Finished, d.committed)
 		if more = effects.More; len(effects.Send) == 0 {
 			continue
