@@ -17,8 +17,8 @@ const (
 	crowd         = 16
 	longestLinger = time.Millisecond
 
-	// callerRest is about what signing a request takes.
-	callerRest = 20 * time.Microsecond
+	// calmGap is a few times what signing and sending a request takes.
+	calmGap = 150 * time.Microsecond
 
 	// forbiddenPatience is how long a write is sent again to leaders that do not know the client's key.
 	forbiddenPatience = 2 * time.Second
@@ -38,7 +38,6 @@ type writer struct {
 	helpers helpers
 	// resumedAt is when the client last found a leader after an outage that left it a backlog, or 0.
 	resumedAt atomic.Int64
-	lastCall  atomic.Int64 // when a submission last returned, roughly
 
 	mu        sync.Mutex
 	work      sync.Cond // a signer may find something to send
@@ -59,6 +58,8 @@ type writer struct {
 	pending   int // the cost of all unfinished writes
 	flying    int // the cost of the flights that have had no credit
 	lastSent  time.Duration
+	lastCall  time.Duration
+	callGap   time.Duration // the recent mean between calls
 	lastWait  time.Duration // of the last flight that was answered
 
 	// All failures of one round count as one.
@@ -94,8 +95,8 @@ func (w *writer) accept(s *submission) (refusal *Error) {
 	case !w.makeRoom(s):
 		refusal = errFull()
 	default:
-		calm := s.began-time.Duration(w.lastCall.Swap(int64(s.began))) > callerRest
-		if w.enqueue(s); w.queue.batches == 1 && (calm || len(w.flights) < crowd) {
+		w.callGap, w.lastCall = w.callGap+(min(s.began-w.lastCall, 4*calmGap)-w.callGap)/16, s.began
+		if w.enqueue(s); w.queue.batches == 1 && (w.callGap > calmGap || len(w.flights) < crowd) {
 			own, pressed = w.takeOff(), w.pressed()
 		}
 		w.rouse()
@@ -103,7 +104,6 @@ func (w *writer) accept(s *submission) (refusal *Error) {
 	w.mu.Unlock()
 	if own != nil {
 		w.send(pressed, own)
-		w.lastCall.Store(int64(w.client.elapsed()))
 	}
 	return refusal
 }
