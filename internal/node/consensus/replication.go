@@ -57,7 +57,11 @@ func (r *replicator) windowFor(p *progress) int {
 	if trip := p.link.roundTrip; trip > 0 && trip < leastFarTrip {
 		return r.limits.WindowBytes
 	}
-	return min(1+r.limits.WindowBytes/8+p.carried, r.limits.WindowBytes)
+	first := r.limits.WindowBytes / 8
+	if !p.voter { // it is likely to get a supplier, and what is in its link by then is wasted
+		first /= 16
+	}
+	return min(1+first+p.carried, r.limits.WindowBytes)
 }
 
 // sendCertificate sends the newest certificate by itself, if nothing else takes it along. It goes the way that the entries go.

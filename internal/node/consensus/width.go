@@ -51,14 +51,27 @@ func (c *Core) Gauge(now Now, ask func(name string) Width) {
 		return
 	}
 	if room, ok := c.ofMajority(func(p *progress) int { return min(p.width.Room, c.roomAhead(p)) }); ok {
+		if c.stuckInCrowd() {
+			room = 0
+		}
 		l.gauge.known, l.gauge.until = true, l.sealedBytes+uint64(room)
 		l.gauge.rate, _ = c.ofMajority(func(p *progress) int { return cmp.Or(p.width.Rate, unlimited.Rate) })
 	}
 }
 
+// longestQueue is for how long an entry that has been taken may wait in the links.
+const longestQueue = 400 * time.Millisecond
+
+// stuckInCrowd tells whether commit is late behind a path that overflows. Entries may be arriving while the signatures
+// on their way back are not.
+func (c *Core) stuckInCrowd() bool {
+	l := c.leading
+	return len(c.tail.checkpoints) > 0 && c.clock.since(max(c.tail.checkpoints[0].at, l.beganAt)) > c.reach+longestQueue &&
+		slices.ContainsFunc(l.followers, func(p *progress) bool { return p.width.Crowded && p.width.narrow() })
+}
+
 // roomAhead bounds what is on its way to a follower by its acks. The lane's own room would not do, since a new relay's is empty.
 func (c *Core) roomAhead(p *progress) int {
-	const longestQueue = 400 * time.Millisecond
 	t, span := &c.tail, p.link.roundTrip+longestQueue
 	had := t.through(p.match)
 	if had == len(t.checkpoints) || p.width.Rate == 0 || p.width == unlimited {

@@ -60,6 +60,8 @@ type link struct {
 	heard        uint64 // pieces of frames and bytes of the braid, at the last tick
 	braidBytes   uint64
 	braidSilence int
+	sentBytes    uint64                // by the braid, at the last tick
+	load         uint64                // about what it has sent in the last two
 	admittedBy   *governance.Directory // against which the report was last checked
 }
 
@@ -69,6 +71,8 @@ func newLink(ctx context.Context, conn net.Conn, theirs greeting) *link {
 	l.conn, l.braid = frames(conn, l.close), braid.New(l.ctx)
 	if trip := braid.KernelRoundTrip(conn); trip >= longTrip { // no proxy hides the distance, so pings need not find it
 		l.distance.samples = slices.Repeat([]time.Duration{trip}, firstSamples)
+	} else {
+		braid.LeaveBBR(conn)
 	}
 	context.AfterFunc(l.ctx, func() { _ = l.conn.Close() })
 	return l

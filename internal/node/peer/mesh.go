@@ -175,6 +175,7 @@ func (m *Mesh) watchLinks(ping bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.setManners(directory)
+	m.shareLimits()
 	for _, r := range m.remotes {
 		for _, l := range r.links {
 			carrier := r.links[len(r.links)-1]

@@ -18,11 +18,14 @@ import (
 const (
 	// MaxStrands is the most that a node has on all its links together.
 	MaxStrands = 2048
-	// An idle long link keeps one strand for each tripPerStrand of its round trip, within these bounds. That
-	// is enough for a new leader to send at the peak rate in its first round trip, while more are dialled.
+	// A new long link dials one strand for each tripPerStrand of its round trip, within these bounds. That
+	// is enough for a new leader to send at the peak rate in its first round trip, while more are dialled. Later it
+	// warms all that a braid can use, for the backlog of a failover.
 	tripPerStrand = 2500 * time.Microsecond
 	leastStrands  = 8
-	mostWarm      = 64
+	mostAtFirst   = 64
+	// warmingStrands is how many a link that is up adds at each tick, if no traffic waits for them.
+	warmingStrands = 1
 	// A strand that is no longer needed is closed every so many ticks, which parity hides.
 	shedTicks   = 5
 	strandRetry = time.Second
@@ -48,7 +51,7 @@ func linkID(conn *tls.Conn) [idSize]byte {
 func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, r := range m.remotes {
+	for name, r := range m.remotes {
 		for i, l := range r.links {
 			trip, carries := l.distance.roundTrip(), i == len(r.links)-1
 			if carries && l.distance.long() && !l.far.Swap(true) {
@@ -63,11 +66,13 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 			}
 			warm := leastStrands
 			if carries {
-				warm = m.warmStrands(trip)
+				warm = m.warmStrands(name, trip, time.Since(l.began))
 			}
 			if wanted := max(warm, l.braid.Wanted()); l.dialled && have <= wanted {
 				if l.braid.Crowded() { // its queue passes for distance, and handshakes would add to it
 					wanted = leastStrands
+				} else if time.Since(l.began) > headStartLife { // handshakes in a crowd would flood a narrow path
+					wanted = min(wanted, max(leastStrands, l.braid.Wanted(), have+int(l.dialing.Load())+warmingStrands))
 				}
 				m.dialStrands(running, l, wanted-have-int(l.dialing.Load())-r.headStart.dialing)
 			} else if l.dialled && shed {
@@ -77,9 +82,17 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 	}
 }
 
-// warmStrands returns how many strands an idle link keeps. It needs m.mu.
-func (m *Mesh) warmStrands(trip time.Duration) int {
-	return max(leastStrands, min(int(trip/tripPerStrand), mostWarm, strandBudget()/(2*len(m.remotes))))
+// warmStrands returns how many strands an idle link keeps. Only one between voters can come to carry the peak at
+// a moment's notice, and a joiner's handshakes would flood a narrow path. It needs m.mu.
+func (m *Mesh) warmStrands(name string, trip, age time.Duration) int {
+	if directory := m.Register.Directory(); !votes(directory, name) || !votes(directory, m.Report.Node) {
+		return leastStrands
+	}
+	warm := braid.MaxStrands
+	if age <= headStartLife {
+		warm = min(int(trip/tripPerStrand), mostAtFirst)
+	}
+	return max(leastStrands, min(warm, strandBudget()/(2*len(m.remotes))))
 }
 
 func (m *Mesh) dialStrands(running *sync.WaitGroup, l *link, count int) {

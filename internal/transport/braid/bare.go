@@ -8,7 +8,7 @@ import (
 // Dealing packets over strands costs a system call, a wake-up and an acknowledgement for each, and parity on top. A path
 // that loses nothing needs none of it. There all that the lanes hold leaves at once, as bare blocks with no parity, in
 // one write to the first strand whose window has room. The first loss then holds the link up for a round trip, and ends
-// that. See journal/between-regions.md.
+// that. A path that overflows gets bare blocks too, since parity would keep it full. See journal/between-regions.md.
 
 const (
 	// A path is clean once it has carried firstProof packets with none lost. One that loses a packet in 1,000 passes
@@ -18,8 +18,8 @@ const (
 	longestProof = 1 << 24
 	// A write fills at most the window that TCP starts with, since it goes back to that unseen when it has been idle.
 	barePackets = 10
-	// BBR and the queue discipline fq pace a connection: they let a millisecond's worth leave at once,
-	// and hold the next back. Under BBR, or once that has been seen, a write is no larger, and its strand then rests.
+	// The queue discipline fq paces a connection: it lets a millisecond's worth leave at once,
+	// and holds the next back. Once that has been seen, a write is no larger, and its strand then rests.
 	pacedBurst   = time.Millisecond
 	pacingMemory = 10 * time.Minute
 	// bareBytes fit in one record of TLS.
@@ -43,9 +43,9 @@ func (r *record) lost() {
 	r.sound, r.proof = 0, max(laterProof, min(r.proof, longestProof))
 }
 
-// mayGoBare tells whether a lane is between blocks, on a path that needs no parity.
+// mayGoBare tells whether a lane is between blocks, on a path that needs no parity or has no room for it.
 func (s *sender) mayGoBare(c *cutter) bool {
-	return s.pacer.record.clean() && !s.proxied && c.open == nil && len(c.due) == 0
+	return (s.pacer.record.clean() || s.braid.crowded.Load()) && !s.proxied && c.open == nil && len(c.due) == 0
 }
 
 // stepBare makes one write for all lanes that may go bare, and returns when to step again.
@@ -121,8 +121,6 @@ func (s *sender) withoutRoom(now time.Duration, urgent bool, waiting int) (wake 
 	return wake
 }
 
-func (s *sender) paces(now time.Duration, on *strand) bool { return on.bbr || now < s.pacedUntil }
-
 // pickRoomy returns the first strand on which packets would leave at once, and how many bytes. So a few strands
 // carry all, and TCP widens their windows.
 func (s *sender) pickRoomy(now time.Duration) (to *strand, room int) {
@@ -138,7 +136,7 @@ func (s *sender) pickRoomy(now time.Duration) (to *strand, room int) {
 		}
 		if tcp.free {
 			packets := min(tcp.room, barePackets)
-			if s.paces(now, next) {
+			if now < s.pacedUntil {
 				packets = min(packets, max(1, int(tcp.rate*pacedBurst.Seconds())/tcp.segment))
 			}
 			return next, max(packetBytes, min(packets*tcp.segment-tlsBytes, bareBytes))

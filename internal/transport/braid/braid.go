@@ -57,6 +57,7 @@ type Braid struct {
 	news      atomic.Bool            // shards have come since the last report left
 	wanted    atomic.Int64
 	limit     atomic.Int64
+	adopted   atomic.Int64 // a limit, until the sender takes it
 	lossy     atomic.Bool
 	manners   atomic.Int32
 	crowded   atomic.Bool
@@ -110,6 +111,7 @@ func (b *Braid) Run(roundTrip time.Duration) error {
 // Carry uses conn as a strand until it or the braid ends, and closes it.
 func (b *Braid) Carry(conn net.Conn) {
 	s := newStrand(conn)
+	leaveBBR(s.socket)
 	defer s.close()
 	defer context.AfterFunc(b.ctx, s.close)()
 	b.change(func(strands []*strand) []*strand { return append(strands, s) })
@@ -182,6 +184,9 @@ func (b *Braid) Wanted() int {
 
 // Limit returns the rate limit, in bytes a second with parity and headers.
 func (b *Braid) Limit() int { return int(b.limit.Load()) }
+
+// Adopt sets the limit to one that another braid has found on the same path. One that gives way does not rise to it.
+func (b *Braid) Adopt(limit int) { b.adopted.Store(int64(limit)) }
 
 // Lossy tells whether the path loses many packets although it has no queue.
 func (b *Braid) Lossy() bool { return b.lossy.Load() }

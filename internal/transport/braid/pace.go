@@ -32,6 +32,7 @@ type pacer struct {
 	weather
 	losing      func() bool // whether TCP is missing packets on several strands
 	tally       tally
+	jumps       jumps
 	record      record
 	roundTrip   time.Duration
 	limit       float64
@@ -107,6 +108,7 @@ func (p *pacer) observe(now time.Duration, r *report) {
 	}
 	p.lastDelay, p.heardAt, p.round.queue = r.delay, now, max(p.round.queue, queue)
 	p.brake(now, r)
+	p.widen(now, r)
 	span := now - p.round.began
 	if span < leastRound || span < p.roundTrip && queue < shortQueue {
 		return
@@ -169,6 +171,7 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 
 // cut takes width for that of the path, keeps to a share of it, and waits some round trips for the effect.
 func (p *pacer) cut(now time.Duration, width, share float64, trips int) {
+	p.jumps.noteCut(now, p.peak)
 	p.width, p.queuedAt, p.settledAt = width, now, now+time.Duration(trips)*p.roundTrip
 	p.limit = max(leastRate, min(p.limit, share*width))
 }

@@ -22,6 +22,7 @@ type receiver struct {
 	inboxes    [Lanes]inbox
 	echo       time.Duration
 	delay      time.Duration
+	fullDelay  time.Duration
 	received   uint64
 	newest     report
 	pulse      pulseBox
@@ -81,6 +82,9 @@ func (r *receiver) note(now, stamp time.Duration, size int) {
 	r.received += uint64(lengthSize + size + headerBytes)
 	if stamp >= r.echo { // one that has been overtaken has waited for TCP, and not in the path's queue
 		r.delay, r.echo = min(r.delay, now-stamp), stamp
+		if size > pieceBytes && (r.fullDelay == 0 || now-stamp < r.fullDelay) {
+			r.fullDelay = now - stamp
+		}
 	}
 }
 
@@ -94,11 +98,11 @@ func (b *Braid) tell() {
 func (b *Braid) report() report {
 	b.in.mu.Lock()
 	defer b.in.mu.Unlock()
-	r := report{stamp: b.now(), echo: b.in.echo, delay: b.in.delay, received: b.in.received}
+	r := report{stamp: b.now(), echo: b.in.echo, delay: b.in.delay, fullDelay: b.in.fullDelay, received: b.in.received}
 	for lane := range r.lanes {
 		r.lanes[lane] = b.in.assemblers[lane].progress(b.in.inboxes[lane].consumed.Load())
 	}
-	b.in.delay = noDelay
+	b.in.delay, b.in.fullDelay = noDelay, 0
 	b.news.Store(false)
 	return r
 }

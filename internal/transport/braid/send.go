@@ -85,6 +85,9 @@ func (b *Braid) send(roundTrip time.Duration) {
 // step sends a shard, from the first lane if it has one, or some bare blocks. It returns when to step again.
 func (s *sender) step(now time.Duration) (wake time.Duration) {
 	s.pacer.setManners(Manners(s.braid.manners.Load()))
+	if s.braid.adopted.Load() > 0 {
+		s.pacer.adopt(float64(s.braid.adopted.Swap(0)))
+	}
 	if r := s.braid.reported.Swap(nil); r != nil {
 		s.observe(now, r)
 	}
@@ -173,7 +176,7 @@ func (s *sender) add(now time.Duration, build func([]byte) []byte, urgent bool) 
 }
 
 func (s *sender) write(now time.Duration, to *strand) {
-	if s.paces(now, to) && to.rate > 0 { // the kernel would hold the next packet back until then
+	if now < s.pacedUntil && to.rate > 0 { // the kernel would hold the next packet back until then
 		to.restUntil = now + time.Duration(float64(len(s.packets)+headerBytes)/to.rate*float64(time.Second))
 	}
 	if _, err := to.conn.Write(s.packets); err != nil {
@@ -231,11 +234,12 @@ func (s *sender) observe(now time.Duration, r *report) {
 	// at once, and so is a bare one after a loss. The others are large, and wait until TCP has had its try.
 	most := reportedBlocks
 	if s.pacer.overflowing(now) {
-		most = 0 // TCP is at it, and a second copy would take the place of its own
+		most = 2 // TCP is at it, but may back off for seconds on the block that all others wait for
 	} else if s.pacer.thrifty(now) {
 		most = 3
 	}
 	for lane := range s.cutters {
+		s.cutters[lane].sparing = now < s.pacer.overflowUntil
 		s.cutters[lane].acknowledge(&r.lanes[lane], func(b *sentBlock) bool {
 			if lane == 0 || b.bare() && !s.pacer.record.clean() {
 				return b.sentAt < r.echo-disorderTime

@@ -21,7 +21,6 @@ func reserved(lane, strands int) int {
 type strand struct {
 	conn    net.Conn
 	socket  syscall.RawConn // nil if there is none to ask
-	bbr     bool
 	closed  chan struct{}
 	closing sync.Once
 	// carries is the latest block of each lane to have a shard here. A second would stall with the first.
@@ -51,12 +50,15 @@ type tcpState struct {
 // KernelRoundTrip returns the least round trip that TCP has seen on conn, or zero. It ends at the nearest proxy.
 func KernelRoundTrip(conn net.Conn) time.Duration { return askTCP(newStrand(conn).socket).roundTrip }
 
+// LeaveBBR has conn use CUBIC or Reno in place of BBR. Every ten seconds BBR cuts a window to four packets for 200 ms,
+// which stalls a connection that carries a whole stream. A braid has a rate limit of its own.
+func LeaveBBR(conn net.Conn) { leaveBBR(newStrand(conn).socket) }
+
 func newStrand(conn net.Conn) *strand {
 	s := &strand{conn: conn, closed: make(chan struct{})}
 	if socket, ok := s.plain().(syscall.Conn); ok {
 		s.socket, _ = socket.SyscallConn() // it fails only once closed, and then so does the first read
 	}
-	s.bbr = runsBBR(s.socket)
 	tcp := askTCP(s.socket)
 	s.resent, s.needless = tcp.resent, tcp.needless // a slow handshake says nothing of the path as it is now
 	return s

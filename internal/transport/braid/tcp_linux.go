@@ -35,12 +35,14 @@ func askTCP(socket syscall.RawConn) tcpState {
 	}
 }
 
-func runsBBR(socket syscall.RawConn) (bbr bool) {
-	if socket != nil {
-		_ = socket.Control(func(fd uintptr) { // a closed one is never written to
-			name, err := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-			bbr = err == nil && strings.HasPrefix(name, "bbr")
-		})
+func leaveBBR(socket syscall.RawConn) {
+	if socket == nil {
+		return
 	}
-	return bbr
+	_ = socket.Control(func(fd uintptr) { // a failure costs only speed
+		name, err := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		if err == nil && strings.HasPrefix(name, "bbr") && unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // which any process may choose
+		}
+	})
 }

@@ -6,4 +6,4 @@ import "syscall"
 
 func askTCP(syscall.RawConn) tcpState { return tcpState{free: true} }
 
-func runsBBR(syscall.RawConn) bool { return false }
+func leaveBBR(syscall.RawConn) {}

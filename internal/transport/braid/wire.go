@@ -10,7 +10,7 @@ import (
 // A strand carries packets, each a 2-byte length and then one of:
 //
 //	shard:  lane, stamp, block, index, data, parity, body
-//	report: reportKind, stamp, echo, delay, received, wanted, then for each lane: next, consumed, whole; and last the pulse
+//	report: reportKind, stamp, echo, delay, fullDelay, received, wanted, then for each lane: next, consumed, whole; and last the pulse
 //
 // The kind and a shard's index and counts are single bytes, whole is a bitmap after its length in bytes, and the rest are varints.
 const (
@@ -41,13 +41,14 @@ type shard struct {
 
 // A report tells the other side how its packets fare.
 type report struct {
-	stamp    time.Duration
-	echo     time.Duration // the newest stamp that has come
-	delay    time.Duration // the least of arrival less stamp since the last report; it includes the clocks' offset
-	received uint64        // bytes on the wire
-	wanted   uint64        // strands
-	lanes    [Lanes]progress
-	pulse    string // a frame, or none
+	stamp     time.Duration
+	echo      time.Duration // the newest stamp that has come
+	delay     time.Duration // the least of arrival less stamp since the last report; it includes the clocks' offset
+	fullDelay time.Duration // the same among full pieces, or zero if none has come
+	received  uint64        // bytes on the wire
+	wanted    uint64        // strands
+	lanes     [Lanes]progress
+	pulse     string // a frame, or none
 }
 
 // progress is how far the receiver of a lane has got.
@@ -71,7 +72,7 @@ func (s *shard) append(b []byte) []byte {
 
 func (r *report) append(b []byte) []byte {
 	b = append(b, reportKind)
-	for _, t := range []time.Duration{r.stamp, r.echo, r.delay} {
+	for _, t := range []time.Duration{r.stamp, r.echo, r.delay, r.fullDelay} {
 		b = appendTime(b, t)
 	}
 	b = binary.AppendUvarint(binary.AppendUvarint(b, r.received), r.wanted)
@@ -103,7 +104,7 @@ func parseShard(packet []byte) (shard, error) {
 func parseReport(packet []byte) (report, error) {
 	f := fields{rest: packet}
 	kind := f.small()
-	r := report{stamp: f.time(), echo: f.time(), delay: f.time(), received: f.number(), wanted: f.number()}
+	r := report{stamp: f.time(), echo: f.time(), delay: f.time(), fullDelay: f.time(), received: f.number(), wanted: f.number()}
 	for i := range r.lanes {
 		p := &r.lanes[i]
 		p.next, p.consumed = f.number(), f.number()

@@ -42,3 +42,9 @@ func (p *pacer) giveWay(now time.Duration, carried float64, pressed, queued bool
 		p.limit *= 1.02
 	}
 }
+
+func (p *pacer) adopt(limit float64) {
+	if !p.yields || limit < p.limit {
+		p.limit = limit
+	}
+}
