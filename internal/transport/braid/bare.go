@@ -8,7 +8,7 @@ import (
 // Dealing packets over strands costs a system call, a wake-up and an acknowledgement for each, and parity on top. A path
 // that loses nothing needs none of it. There all that the lanes hold leaves at once, as bare blocks with no parity, in
 // one write to the first strand whose window has room. The first loss then holds the link up for a round trip, and ends
-// that. A path that overflows gets bare blocks too, since parity would keep it full. See journal/between-regions.md.
+// that. See journal/between-regions.md.
 
 const (
 	// A path is clean once it has carried firstProof packets with none lost. One that loses a packet in 1,000 passes
@@ -43,9 +43,9 @@ func (r *record) lost() {
 	r.sound, r.proof = 0, max(laterProof, min(r.proof, longestProof))
 }
 
-// mayGoBare tells whether a lane is between blocks, on a path that needs no parity or has no room for it.
+// mayGoBare tells whether a lane is between blocks, on a path that needs no parity.
 func (s *sender) mayGoBare(c *cutter) bool {
-	return (s.pacer.record.clean() || s.braid.crowded.Load()) && !s.proxied && c.open == nil && len(c.due) == 0
+	return s.pacer.record.clean() && !s.proxied && c.open == nil && len(c.due) == 0
 }
 
 // stepBare makes one write for all lanes that may go bare, and returns when to step again.

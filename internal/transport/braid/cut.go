@@ -25,9 +25,8 @@ const (
 
 // A cutter turns one lane's bytes into shards, and keeps them until the other side has them.
 type cutter struct {
-	sparing bool // the path has lately overflowed
-	uncut   []byte
-	due     []leaving
+	uncut []byte
+	due   []leaving
 	// blocks are those from first on. The last may be open.
 	blocks        []*sentBlock
 	first         uint64
@@ -147,12 +146,10 @@ func (c *cutter) repeat(now time.Duration) (wake time.Duration) {
 	return never
 }
 
-// again makes a block due once more. A bare one gets parity now, since the path has lost something, unless it is full.
+// again makes a block due once more. A bare one gets parity now, since the path has lost something.
 func (c *cutter) again(b *sentBlock) {
 	end := b.data + 1 // parity says where the block ends
-	if b.bare() && c.sparing {
-		end = b.data
-	} else if b.bare() {
+	if b.bare() {
 		b.bodies = append(b.bodies, parityOf(b.bodies, 1+b.data/3)...)
 		end = len(b.bodies)
 	}

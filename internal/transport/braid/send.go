@@ -234,12 +234,11 @@ func (s *sender) observe(now time.Duration, r *report) {
 	// at once, and so is a bare one after a loss. The others are large, and wait until TCP has had its try.
 	most := reportedBlocks
 	if s.pacer.overflowing(now) {
-		most = 2 // TCP is at it, but may back off for seconds on the block that all others wait for
+		most = 0 // TCP is at it, and a second copy would take the place of its own
 	} else if s.pacer.thrifty(now) {
 		most = 3
 	}
 	for lane := range s.cutters {
-		s.cutters[lane].sparing = now < s.pacer.overflowUntil
 		s.cutters[lane].acknowledge(&r.lanes[lane], func(b *sentBlock) bool {
 			if lane == 0 || b.bare() && !s.pacer.record.clean() {
 				return b.sentAt < r.echo-disorderTime
