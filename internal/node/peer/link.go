@@ -30,16 +30,18 @@ var errUnknownFrame = errors.New("it sent a frame of no known kind")
 // A link begins as one connection. If it proves long, strands are added and its frames move to a braid of
 // them, each direction by itself. The first connection stays, for pings and so that its closing is seen.
 type link struct {
-	ctx      context.Context
-	close    context.CancelFunc
-	conn     *transport.Conn
-	report   governance.Report
-	instance string
-	id       [idSize]byte
-	dialled  bool // by this node, which then dials the strands too
-	began    time.Time
-	distance distance
-	traffic  atomic.Uint64 // bytes of frames on conn, both ways
+	ctx        context.Context
+	close      context.CancelFunc
+	conn       *transport.Conn
+	report     governance.Report
+	instance   string
+	id         [idSize]byte
+	dialled    bool // by this node, which then dials the strands too
+	began      time.Time
+	distance   distance
+	gauge      braid.Gauge
+	traffic    atomic.Uint64 // bytes of frames on conn, both ways
+	plainBytes atomic.Uint64 // of those, the ones sent
 
 	braid  *braid.Braid
 	far    atomic.Bool // either side has said so
@@ -60,8 +62,8 @@ type link struct {
 	heard        uint64 // pieces of frames and bytes of the braid, at the last tick
 	braidBytes   uint64
 	braidSilence int
-	sentBytes    uint64                // by the braid, at the last tick
-	load         uint64                // about what it has sent in the last two
+	sentBytes    uint64                // at the last tick
+	load         uint64                // about what it has sent in the last two, in bytes
 	admittedBy   *governance.Directory // against which the report was last checked
 }
 
@@ -69,6 +71,7 @@ func newLink(ctx context.Context, conn net.Conn, theirs greeting) *link {
 	l := &link{report: theirs.Report, instance: theirs.Instance, began: time.Now(), woven: make(chan struct{})}
 	l.ctx, l.close = context.WithCancel(ctx)
 	l.conn, l.braid = frames(conn, l.close), braid.New(l.ctx)
+	l.gauge = braid.NewGauge(conn)
 	if trip := braid.KernelRoundTrip(conn); trip >= longTrip { // no proxy hides the distance, so pings need not find it
 		l.distance.samples = slices.Repeat([]time.Duration{trip}, firstSamples)
 	} else {
@@ -106,6 +109,7 @@ func (l *link) send(lane Lane, build func(buffer []byte) []byte) {
 		before := len(buffer)
 		buffer = build(append(buffer, byte(lane)))
 		l.traffic.Add(uint64(len(buffer) - before))
+		l.plainBytes.Add(uint64(len(buffer) - before))
 		return buffer
 	})
 }

@@ -76,6 +76,7 @@ type Mesh struct {
 	changing sync.Mutex // held while links change and the handler hears of it, so that it hears in order
 	mu       sync.Mutex
 	remotes  map[string]*remote
+	uplink   uplink
 	twins    map[string]twin
 	trouble  map[string]string // the last problem logged for each node or address
 }

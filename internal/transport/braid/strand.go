@@ -45,10 +45,20 @@ type tcpState struct {
 	resent    uint32
 	needless  uint32        // of those, the ones that the other side got twice
 	roundTrip time.Duration // the least
+	queue     time.Duration // by how much the present round trip is longer
 }
 
 // KernelRoundTrip returns the least round trip that TCP has seen on conn, or zero. It ends at the nearest proxy.
 func KernelRoundTrip(conn net.Conn) time.Duration { return askTCP(newStrand(conn).socket).roundTrip }
+
+// A Gauge asks the kernel about a plain connection.
+type Gauge struct{ socket syscall.RawConn }
+
+// NewGauge returns one for conn.
+func NewGauge(conn net.Conn) Gauge { return Gauge{newStrand(conn).socket} }
+
+// Queued tells whether the connection's packets wait in a queue on their way.
+func (g Gauge) Queued() bool { return askTCP(g.socket).queue > shortQueue }
 
 // LeaveBBR has conn use CUBIC or Reno in place of BBR. Every ten seconds BBR cuts a window to four packets for 200 ms,
 // which stalls a connection that carries a whole stream. A braid has a rate limit of its own.

@@ -51,7 +51,8 @@ func (p *pacer) widen(now time.Duration, r *report) {
 		j.pause = jumpPause
 	}
 	j.at, p.limit, p.queuedAt = now, max(smallRate, width/2), 0
-	if width > shown { // it has overflowed there before, so it goes on in small steps
+	p.paidUntil, p.peak = now, max(p.peak, thriftRate) // its debts and its thrift were those of the low limit
+	if width > shown {                                 // it has overflowed there before, so it goes on in small steps
 		p.width, p.queuedAt = width, now
 	}
 }

@@ -45,6 +45,6 @@ func (p *pacer) giveWay(now time.Duration, carried float64, pressed, queued bool
 
 func (p *pacer) adopt(limit float64) {
 	if !p.yields || limit < p.limit {
-		p.limit = limit
+		p.limit = max(leastRate, limit)
 	}
 }
