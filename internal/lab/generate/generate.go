@@ -72,7 +72,7 @@ func Run(ctx context.Context, network *localnet.Network, config Config) (*Result
 		return nil, err
 	}
 	defer func() {
-		for _, node := range nodes {
+		for _, node := range takers {
 			_ = os.RemoveAll(draftOf(node))
 		}
 	}()

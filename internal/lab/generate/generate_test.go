@@ -3,13 +3,19 @@ package generate_test
 import (
 	"context"
 	"errors"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/lab/bench"
 	"tidewater.example/tidewater/internal/lab/generate"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/merkle"
 )
 
 func TestNetworkCarriesOnFromAGeneratedLedger(t *testing.T) {
@@ -45,5 +51,37 @@ func TestNetworkCarriesOnFromAGeneratedLedger(t *testing.T) {
 	load.Profiles, load.DataDir = bench.Folders(network.Dir)
 	if report, err := bench.Run(t.Context(), load); err != nil || report.Wrong > 0 || report.Saved+report.Refused != 500 {
 		t.Fatalf("updating the generated bills gives %+v, %v", report, err)
+	}
+}
+
+func TestNodesThatAreGeneratedApartHoldOneLedger(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 3})
+	if err := network.AwaitConfirmed(t.Context(), network.Nodes()...); err != nil {
+		t.Fatal(err)
+	}
+	if err := network.Down(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := generate.Run(t.Context(), network, generate.Config{Bills: 1, Batch: 1}); err != nil { // so that all begin alike
+		t.Fatal(err)
+	}
+	var roots []merkle.Hash
+	config := generate.Config{Bills: 5000, Events: 20_000, Batch: 64, Time: time.Now()}
+	for _, config.Node = range network.Nodes()[:2] {
+		result, err := generate.Run(t.Context(), network, config)
+		if err != nil || !slices.Equal(result.Nodes, []string{config.Node}) {
+			t.Fatalf("generating for %s gives %+v, %v", config.Node, result, err)
+		}
+		made, err := ledger.Open(vfs.Default, filepath.Join(network.DataDir(config.Node), "ledger"), ledger.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		roots = append(roots, made.Root())
+		if err := made.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if roots[0] != roots[1] {
+		t.Fatal("their entries differ")
 	}
 }
