@@ -51,6 +51,7 @@ type node struct {
 	lagging  atomic.Pointer[session] // the session whose last trial read failed, if it did
 	erased   atomic.Bool
 
+	heapLimit   int64     // before the filters have taken of it; 0 if the environment sets it
 	installed   bool      // a snapshot has been installed
 	soughtState bool      // peers have been asked for the state since it was last lost
 	rebuilds    int       // after damage

@@ -2,9 +2,11 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/state"
@@ -31,6 +33,31 @@ func shareMemory(wantedCache, usable int64) (cache, heapLimit int64) {
 	return cache, work + state.HeapBytes(cache)
 }
 
+// heapBeside returns the heap's limit beside filters of some size. Those of an old ledger, with its recent changes and
+// the signature tables, outgrow the cache. The heap then gives up as much, in steps, since setting it stops the world.
+func heapBeside(heapLimit, cache, filters int64) int64 {
+	const step = 16 << 20
+	if state.HeapBytes(cache) > 0 { // They count against the limit already.
+		return heapLimit
+	}
+	excess := filters + state.LeastRowBytes(cache) + sig.WideBytes - cache
+	return heapLimit - min(max(0, excess+step-1)/step*step, heapLimit/4)
+}
+
+// fitHeap keeps the heap's limit in step with the store's filters, until ctx ends.
+func (s *session) fitHeap(ctx context.Context) {
+	for set := int64(0); s.heapLimit > 0 && ctx.Err() == nil; {
+		if limit := heapBeside(s.heapLimit, s.home.Settings.CacheBytes, int64(s.data.State.StoreStats().MemoryBytes)); limit != set {
+			debug.SetMemoryLimit(limit)
+			set = limit
+		}
+		select {
+		case <-time.After(5 * time.Second):
+		case <-ctx.Done():
+		}
+	}
+}
+
 // tuneRuntime fits the cache to the process's memory, and sets up the Go runtime where the environment
 // has not. The caller must keep the result alive.
 func (n *node) tuneRuntime() (ballast []byte) {
@@ -52,6 +79,7 @@ func (n *node) tuneRuntime() (ballast []byte) {
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapLimit)
+		n.heapLimit = heapLimit
 	}
 	runtime.MemProfileRate = heapSampleBytes
 	slackenTimers()

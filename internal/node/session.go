@@ -78,6 +78,7 @@ func (s *session) run(stop context.Context) error {
 	parts.Go(func() { end(s.followDirectory(ctx)) })
 	parts.Go(func() { end(s.join(ctx)) })
 	parts.Go(func() { feeds.Run(ctx) })
+	parts.Go(func() { s.fitHeap(ctx) })
 	select {
 	case <-stop.Done():
 		s.leave()

@@ -56,6 +56,9 @@ func (c Config) storeIn(dir string) rowstore.Config {
 	return rowstore.Config{FS: c.FS, Dir: dir, IsFinal: isSpent, IndexPrefix: rules.IndexPrefix, FilterBytes: c.CacheBytes / 8 * 7}
 }
 
+// LeastRowBytes returns what rows keep of a cache of this size, however large the filters grow.
+func LeastRowBytes(cacheBytes int64) int64 { return cacheBytes / 32 }
+
 // HeapBytes returns how much of a cache of this size can lie on Go's heap, where it counts against the
 // collector's limit.
 func HeapBytes(cacheBytes int64) int64 {

@@ -82,7 +82,7 @@ func open(config Config) (m *Machine, err error) {
 
 // fitCache leaves the cache what the filters do not need.
 func (s *diskStore) fitCache() {
-	s.cache.Shrink(max(s.config.CacheBytes-int64(s.rows.Stats().MemoryBytes), s.config.CacheBytes/32))
+	s.cache.Shrink(max(s.config.CacheBytes-int64(s.rows.Stats().MemoryBytes), LeastRowBytes(s.config.CacheBytes)))
 }
 
 // fail stops the machine at any error of an open store, and marks the store if it is damaged.
