@@ -102,3 +102,12 @@ func TestLateEntriesSpoilNoElection(t *testing.T) {
 		}
 	}
 }
+
+// In each of these the gap that a slow link leaves was taken for the delay of every later entry, so a slow relay was kept.
+func TestOneLateAckKeepsNoSlowRelay(t *testing.T) {
+	for _, seed := range []uint64{30003932, 30105506, 30106877, 30218054} {
+		if result := runWithDelays(seed, nil); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
