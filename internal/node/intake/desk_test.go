@@ -229,6 +229,10 @@ func FuzzDecode(f *testing.F) {
 		Forwards: []Forward{{ID: 1, Line: "bank1", Writes: 2, Requests: [][]byte{{1}, {2, 3}}}},
 		Verdicts: []Verdict{{ID: 2, Before: 3, Time: 4, Exceptions: []Exception{{1, Earlier, 5, "rule", "reason"}}}},
 		At:       Point{6, 7, merkle.Hash{8}},
+		Excerpt: &Excerpt{
+			Certificate: &entry.Certificate{Signers: []entry.Signer{{Node: "n1"}}}, ids: []uint64{2},
+			nodes: map[subtree]merkle.Hash{{0, 2}: {9}, {1, 0}: {10}}, entries: map[uint64][]byte{0: {1}, 5: {2}},
+		},
 	}
 	if parsed, err := Decode(sample.Append(nil)); err != nil || !reflect.DeepEqual(parsed, sample) {
 		f.Fatalf("the sample comes back as %+v: %v", parsed, err)

@@ -41,6 +41,10 @@ type subtree struct {
 	index uint64
 }
 
+func (a subtree) compare(b subtree) int {
+	return cmp.Or(a.level-b.level, cmp.Compare(a.index, b.index))
+}
+
 // claim is a verdict that has left, and the size of the log at the root entry that it named.
 type claim struct {
 	id, first, end, size uint64
@@ -204,7 +208,7 @@ func (e *Excerpt) append(b []byte) []byte {
 		b = entry.AppendUint(b, id)
 	}
 	b = entry.AppendUint(b, uint64(len(e.nodes)))
-	for _, at := range slices.SortedFunc(maps.Keys(e.nodes), func(a, b subtree) int { return cmp.Or(a.level-b.level, cmp.Compare(a.index, b.index)) }) {
+	for _, at := range slices.SortedFunc(maps.Keys(e.nodes), subtree.compare) {
 		hash := e.nodes[at]
 		b = append(entry.AppendUint(append(b, byte(at.level)), at.index), hash[:]...)
 	}
@@ -221,13 +225,17 @@ func readExcerpt(r *entry.Reader) *Excerpt {
 	for i := range e.ids {
 		e.ids[i] = r.Uint()
 	}
+	last, least, ordered := subtree{level: -1}, uint64(0), slices.IsSorted(e.ids)
 	for range r.Count(2 * maxExcerptNodes) {
 		at := subtree{int(r.Below(64)), r.Uint()}
-		e.nodes[at] = r.Hash()
+		e.nodes[at], last, ordered = r.Hash(), at, ordered && last.compare(at) < 0
 	}
 	for range r.Count(maxExcerptBytes) {
 		position := r.Below(math.MaxInt64)
-		e.entries[position] = r.Bytes(entry.MaxSize)
+		e.entries[position], least, ordered = r.Bytes(entry.MaxSize), position+1, ordered && least <= position
+	}
+	if !ordered {
+		r.Failf("the excerpt is out of order")
 	}
 	return e
 }
