@@ -72,12 +72,11 @@ func (c *Core) chooseSupplier(p *progress) {
 
 // suppliersFor returns the neighbours that should feed a follower in the leader's place, if any.
 func (c *Core) suppliersFor(p *progress) (able []*progress) {
-	if !c.far(p.name) || !c.up(p) || p.retired || c.clock.now < max(p.supply.restsTo, p.directUntil) || c.awaitsSnapshot(p) {
+	if !c.up(p) || p.retired || c.clock.now < max(p.supply.restsTo, p.directUntil) || c.awaitsSnapshot(p) {
 		return nil
 	}
-	for _, name := range c.near[p.name] {
-		q := c.leading.byName[name]
-		if q == nil || !q.voter || !q.whole || !c.up(q) || q.supplied() {
+	for _, q := range c.neighboursOf(p) {
+		if !q.voter || !q.whole || !c.up(q) || q.supplied() {
 			continue
 		}
 		outOfReach := p.next+joinGap < q.next && p.next < q.commit
@@ -86,6 +85,19 @@ func (c *Core) suppliersFor(p *progress) (able []*progress) {
 		}
 	}
 	return able
+}
+
+// neighboursOf has none for a follower that is near the leader, unless those share a relay to spare its uplink.
+func (c *Core) neighboursOf(p *progress) (neighbours []*progress) {
+	if !c.far(p.name) {
+		return slices.DeleteFunc(slices.Clone(p.region), only(p))
+	}
+	for _, name := range c.near[p.name] {
+		if q := c.leading.byName[name]; q != nil {
+			neighbours = append(neighbours, q)
+		}
+	}
+	return neighbours
 }
 
 // asking is a follower's side of being supplied.
