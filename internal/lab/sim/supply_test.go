@@ -88,3 +88,20 @@ func TestVoterThatIsFarBehindCatchesUpFromANeighbour(t *testing.T) {
 		s.expect(crossed < 10_000, "%d entries of 40,000 crossed for n5", crossed)
 	}, func(w *weather) { w.limits.WindowBytes = 256 << 10 })
 }
+
+func TestLeadersNeighbourThatIsFarBehindSparesItsUplinkToo(t *testing.T) {
+	steadyRelay(t, func(s *stage) {
+		s.kill(3)
+		for range 80 {
+			s.offer(s.node(1), s.newRequest(500))
+			s.runFor(20 * ms)
+		}
+		s.runFor(200 * ms)
+		sent := 0
+		s.tamper(func(l letter) { sent += len(l.Entries) }, sentBy(1), sentTo(3))
+		s.distance[0][2], s.distance[2][0] = 4*ms, 4*ms // so that it is still behind at the next heartbeat
+		s.restart(3)
+		s.recover()
+		s.expect(sent < 20_000, "the leader sent n3 %d entries of 40,000", sent)
+	}, func(w *weather) { w.limits.WindowBytes = 16 << 10 })
+}
