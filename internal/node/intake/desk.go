@@ -15,8 +15,8 @@ const (
 	patience = 2 * time.Second
 	// narrowPatience takes its place while the leader or the link to it is full, so that a batch that does get in is saved in time.
 	narrowPatience = 600 * time.Millisecond
-	// For warmUp after it has turned to a leader, a desk allows warmTrips round trips more for everything. The link is
-	// cold then, and that passes sooner than a client's window would recover from being told "busy".
+	// For warmUp after it has turned to a leader, a desk allows warmTrips more round trips for everything. Its link and
+	// the leader's to a majority are cold then, which passes sooner than a client's window recovers from "busy".
 	warmUp    = 2 * time.Second
 	warmTrips = 3
 	// retryAfter spaces the copies of a batch that the leader turns away.
@@ -197,7 +197,7 @@ func (d *Desk) Ready(now time.Duration, status *replica.Status, room int) Effect
 		d.recall(now)
 	}
 	if d.slack = 0; now-d.chosenAt < warmUp {
-		d.slack = warmTrips * status.ChosenTrip
+		d.slack = warmTrips * max(status.ChosenTrip, status.Reach)
 	}
 	d.release(now, status)
 	for _, e := range d.excerpts {
