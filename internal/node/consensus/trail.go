@@ -14,9 +14,9 @@ func (c *Core) Trails(name string) (commit uint64, trails bool) {
 	}
 	p := c.leading.byName[name]
 	since := c.leading.trailTime(p)
-	moving := min(since, c.clock.since(p.matchedAt)) < c.timing.ElectionTimeout+p.link.roundTrip
+	moving := min(since, c.clock.since(p.matchedAt)) < 2*c.timing.ElectionTimeout+p.link.roundTrip
 	// On a narrow link, anything more that it is sent would make it trail further.
-	return p.commit, c.trails(p) && moving && since < longestTrail && p.link.up && !p.width.narrow() && !p.width.Crowded
+	return p.commit, c.trails(p) && moving && since < longestTrail && p.link.up && !p.width.narrow()
 }
 
 // trails tells whether committed entries have yet to leave for a follower, or are late, or wait for a cold link.
