@@ -61,7 +61,9 @@ func (r *replicator) windowFor(p *progress) int {
 		return r.limits.WindowBytes
 	}
 	first := r.limits.WindowBytes / 8
-	if !p.voter { // it is likely to get a supplier, and what is in its link by then is wasted
+	// One that is no voter is likely to get a supplier, and one that has only just been linked a relay. What is in its own
+	// link by then is wasted, and parts its stream from its neighbours'.
+	if !p.voter || p.link.sampled < 2 && len(p.region) < 2 {
 		first /= 16
 	}
 	return min(1+first+p.carried, r.limits.WindowBytes)
