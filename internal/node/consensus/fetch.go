@@ -56,8 +56,6 @@ func (r *replicator) fetchFor(p *progress) {
 		f.limits.WindowBytes = 0 // one message
 	} else if p.width.narrow() || p.width.Crowded {
 		f.limits.WindowBytes = min(f.limits.WindowBytes, p.windowBytes+p.width.Room)
-	} else if r.paced(p) {
-		f.limits.WindowBytes = min(f.limits.WindowBytes, p.windowBytes+catchUpBytes)
 	}
 	p.fetching = true
 	r.host.fetch(f)

@@ -12,9 +12,6 @@ const manyEntries = 1024
 
 // replicate sends the followers what they lack, as far as their windows allow, without waiting for acks.
 func (r *replicator) replicate(now head) {
-	if now.commit > r.commit {
-		r.uplink.committedAt = r.clock.now
-	}
 	r.head = now
 	r.watchSpares()
 	for _, step := range [...]func(*replicator, *progress){(*replicator).watchRelay, (*replicator).feed, (*replicator).sendCertificate, (*replicator).sendBeat} {
@@ -43,7 +40,7 @@ func (r *replicator) feed(p *progress) {
 	}
 	for p.next < end && p.link.up && !p.fetching && !p.laneFull() && p.windowBytes < r.windowFor(p) && r.clock.due(p.pausedUntil) && !r.gathersFor(p, end) {
 		last := r.hindmost(p)
-		if last.fetching || r.awaitsUplink(last) {
+		if last.fetching {
 			return
 		}
 		if !r.sendRecent(last, end) {
@@ -166,9 +163,6 @@ func (r *replicator) sendRecent(p *progress, end uint64) bool {
 func (r *replicator) sendEntries(p *progress, loaded Loaded) {
 	m := &Message{Size: p.next, Tree: loaded.Before, Entries: loaded.Entries, Certificate: loaded.Waypoint}
 	sent := flight{end: m.end(), bytes: sizeOf(m.Entries), sentAt: r.clock.now, tree: loaded.After}
-	if r.paced(p) {
-		r.chargeUplink(sent.bytes)
-	}
 	party := partyOf(p, func(q *progress) bool { return m.Size <= q.next && q.next < sent.end && r.shares(q) })
 	for _, q := range party {
 		q.next, q.nextTree, q.failedLoads, q.sentAt = sent.end, sent.tree, 0, sent.sentAt

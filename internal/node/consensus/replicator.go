@@ -24,7 +24,6 @@ type replicator struct {
 	byName    map[string]*progress
 	regions   []region
 	suspicion suspicion
-	uplink    uplink
 	appends   uint64 // how many it has sent, which numbers them
 	epoch     uint64 // rises whenever any follower's stream steps back
 	// Every direct append carries the round, and every ack the highest that its sender has seen. A new
