@@ -15,10 +15,6 @@ const (
 	patience = 2 * time.Second
 	// narrowPatience takes its place while the leader or the link to it is full, so that a batch that does get in is saved in time.
 	narrowPatience = 600 * time.Millisecond
-	// For warmUp after it has turned to a leader, a desk allows warmTrips more round trips for everything. Its link and
-	// the leader's to a majority are cold then, which passes sooner than a client's window recovers from "busy".
-	warmUp    = 2 * time.Second
-	warmTrips = 3
 	// retryAfter spaces the copies of a batch that the leader turns away.
 	retryAfter = 5 * time.Millisecond
 	// maxSendBytes is about the most in one message.
@@ -72,7 +68,6 @@ type Desk struct {
 	leader   string
 	chosenAt time.Duration // when that changed, or last had been lost
 	ledAt    time.Duration // when the node last knew a leader
-	slack    time.Duration // see warmUp
 
 	// Since when it has had writes for the leader and no verdict, if it has, and how far commit has moved meanwhile.
 	owedAt, committedAt time.Duration
@@ -109,7 +104,7 @@ func (d *Desk) Offer(now time.Duration, b *Batch) bool {
 	if l.held >= few && (l.held > maxLineHeld || d.held > maxHeld) {
 		return false
 	}
-	if l.overflows(now, d.chosenAt, d.slack) {
+	if !l.waiting.empty() && (l.waitingWeight > maxWaiting || now-max(l.waiting.first().batch.since, d.chosenAt) > maxWaitingTime) {
 		return false
 	}
 	b.line, b.weight, b.offered, b.since, b.Verdict.Fate = l, b.Weight(), now, now, Busy
@@ -195,9 +190,6 @@ func (d *Desk) Ready(now time.Duration, status *replica.Status, room int) Effect
 	case status.Chosen != d.leader || status.ChosenTerm != d.term:
 		d.leader, d.term = status.Chosen, status.ChosenTerm
 		d.recall(now)
-	}
-	if d.slack = 0; now-d.chosenAt < warmUp {
-		d.slack = warmTrips * max(status.ChosenTrip, status.Reach)
 	}
 	d.release(now, status)
 	for _, e := range d.excerpts {
@@ -286,7 +278,7 @@ func (d *Desk) expire(now time.Duration, status *replica.Status, l *line, room i
 	}
 	for !l.waiting.empty() {
 		b := l.waiting.first().batch
-		crowdedOut := (b.crowded || room <= 0) && now-max(b.offered, d.chosenAt) > narrowPatience+d.slack
+		crowdedOut := (b.crowded || room <= 0) && now-max(b.offered, d.chosenAt) > narrowPatience
 		if now-b.offered <= patience && !crowdedOut && !b.Owner.Gone() {
 			return
 		}
@@ -316,7 +308,7 @@ func (d *Desk) forward(now, trip time.Duration, room int) {
 		}
 		d.next = (d.next + 1) % len(d.lines)
 		l := d.lines[d.next]
-		if idle++; !l.mayFly(now, trip, d.slack) {
+		if idle++; !l.mayFly(now, trip) {
 			continue
 		}
 		b := l.waiting.pop()

@@ -194,29 +194,8 @@ func TestLinesTakeTurnsOnANarrowLink(t *testing.T) {
 	}
 }
 
-func TestAColdLinkToANewLeaderIsNoOverload(t *testing.T) {
-	s := newStage(t)
-	s.status.ChosenTrip, s.room = 160*time.Millisecond, 1
-	for range 20 {
-		s.offer("bank1", 1000)
-		s.expect(1)
-		s.now += 20 * time.Millisecond
-	}
-	s.room = 0
-	for range 30 {
-		s.offer("bank1", 1000)
-		s.expect(0)
-		s.now += 20 * time.Millisecond
-	}
-	s.now += narrowPatience
-	if len(s.Ready(s.now, &s.status, 0).Finished) == 0 {
-		t.Error("a link that stays full gives no batch back")
-	}
-}
-
 func TestALateVerdictStopsTheLine(t *testing.T) {
 	s := newStage(t)
-	s.now += warmUp
 	s.status.ChosenTrip = 160 * time.Millisecond
 	b := s.offer("bank1", few)
 	s.expect(1)

@@ -36,7 +36,7 @@ type line struct {
 }
 
 // mayFly tells whether the line's first waiting batch may leave for a leader that is so far away.
-func (l *line) mayFly(now, trip, slack time.Duration) bool {
+func (l *line) mayFly(now, trip time.Duration) bool {
 	if l.waiting.empty() || now < l.pausedUntil {
 		return false
 	}
@@ -44,15 +44,7 @@ func (l *line) mayFly(now, trip, slack time.Duration) bool {
 		return true
 	}
 	window := leastWindow + int(windowPerSecond*trip.Seconds())
-	return l.flyingWeight < window && now-l.flying.first().batch.since < trip+lateVerdict+slack
-}
-
-// overflows tells whether so much waits, or has for so long since a leader was chosen, that a new batch must be turned away.
-func (l *line) overflows(now, chosenAt, slack time.Duration) bool {
-	if l.waiting.empty() {
-		return false
-	}
-	return l.waitingWeight > maxWaiting+int(windowPerSecond*slack.Seconds()) || now-max(l.waiting.first().batch.since, chosenAt) > maxWaitingTime+slack
+	return l.flyingWeight < window && now-l.flying.first().batch.since < trip+lateVerdict
 }
 
 // dropLanded keeps the oldest batch in flight at the front.
