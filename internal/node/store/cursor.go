@@ -187,6 +187,11 @@ func (w *walker) walk(visit func(row) (more bool)) error {
 	return w.err
 }
 
+// hides tells whether an older cursor has a row with the key that is being visited.
+func (w *walker) hides() bool {
+	return len(w.active) > 1 && bytes.Equal(w.active[0].row.key, w.active[1].row.key)
+}
+
 func (w *walker) close() {
 	for _, c := range w.all {
 		c.close()

@@ -137,7 +137,7 @@ func (m *merge) copyRows() error {
 		case m.kept.full() || m.archived.full():
 			m.next = bytes.Clone(r.key)
 			return false
-		case r.deleted && !s.mayHold(older, r.key):
+		case r.deleted && (m.into >= baseTier || rows.hides()) && !s.mayHold(older, r.key):
 		case m.into == baseTier && !s.isIndex(r.key) && (r.deleted || s.IsFinal(r.key, r.value)):
 			m.archived.add(r)
 		default:
@@ -149,7 +149,8 @@ func (m *merge) copyRows() error {
 
 // mayHold tells, without a read, whether any of some runs may have a row with this key. If none has, its deletion has
 // nothing to hide, and is dropped. Index rows come and go all the time, and a list would otherwise have to pass over
-// every deletion since the last merge into the base.
+// every deletion since the last merge into the base. Until that merge it is asked only about a deletion that has met
+// the row it deletes: any other is nearly always still on its way there.
 func (s *Store) mayHold(runs []*run, key []byte) bool {
 	return s.mayHoldHashed(runs, key, s.secret.hash(key))
 }

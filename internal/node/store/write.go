@@ -123,8 +123,7 @@ func (s *Store) flush(m *memtable) error {
 }
 
 // needless returns the offsets of deletions that hide nothing in some runs. It looks only at those that have
-// replaced a change: any other is nearly always of a row that a run has, and if not, the next merge drops it.
-// It asks one run about all of them before the next, whose filter then stays in the processor's cache.
+// replaced a change, as mayHold says. It asks one run about all of them before the next, so that its filter stays in the cache.
 func (s *Store) needless(c changes, runs []*run) map[uint32]bool {
 	type deletion struct {
 		key    []byte
