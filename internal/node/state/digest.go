@@ -7,13 +7,9 @@ import (
 	"tidewater.example/tidewater/internal/node/state/lthash"
 )
 
-const (
-	// hashShare is how many writes are hashed at a time. A root entry may have to wait that long for a helper.
-	hashShare = 16
-	// sharesPerHelper are worth another core: about 150 microseconds of work, where waking it may cost 30. It
-	// stays for as long as shares keep coming.
-	sharesPerHelper = 4
-)
+// hashShare is how many writes are worth handing to another core: about 100 microseconds of work,
+// where waking that core may cost 30.
+const hashShare = 64
 
 // stretch is a part of the log.
 type stretch struct{ from, end place }
@@ -28,58 +24,51 @@ type digester struct {
 
 	mutex   sync.Mutex
 	waiting []stretch
-	helpers int
-	running sync.WaitGroup // those who have taken shares that are not yet in the sum
+	running sync.WaitGroup // shares that have left waiting, and are not yet in the sum
 	sum     lthash.Sum
 }
 
-// offer counts a write, and has the log's new versions hashed if there are enough of them.
+// offer counts a write, and starts hashing the log's new versions if there are enough of them.
 func (d *digester) offer() {
 	if d.offered++; d.offered >= hashShare {
-		d.hand(true)
+		d.hand()
+		go d.work()
 	}
 }
 
-func (d *digester) hand(helped bool) {
+func (d *digester) hand() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.waiting, d.handed, d.offered = append(d.waiting, stretch{d.handed, d.log.end}), d.log.end, 0
-	if helped && len(d.waiting) >= (d.helpers+1)*sharesPerHelper {
-		d.helpers++
-		go d.work(1)
-	}
 }
 
-// work hashes shares until none is waiting, and then counts off so many helpers.
-func (d *digester) work(helpers int) {
+// work hashes shares until none is waiting.
+func (d *digester) work() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.waiting) > 0 {
+	for len(d.waiting) > 0 {
+		share := d.waiting[0]
+		d.waiting = slices.Delete(d.waiting, 0, 1)
 		d.running.Add(1)
-		defer d.running.Done()
-		hasher := lthash.NewHasher()
-		for len(d.waiting) > 0 {
-			share := d.waiting[0]
-			d.waiting = slices.Delete(d.waiting, 0, 1)
-			d.mutex.Unlock()
-			d.hash(hasher, share)
-			d.mutex.Lock()
-		}
-		d.sum.Add(new(hasher.Finish()))
+		d.mutex.Unlock()
+		difference := d.differenceOf(share)
+		d.mutex.Lock()
+		d.sum.Add(&difference.Sum)
+		differences.Put(difference)
+		d.running.Done()
 	}
-	d.helpers -= helpers
 }
 
 // finish returns when all that was handed over is in the sum.
 func (d *digester) finish() {
-	d.work(0)
+	d.work()
 	d.running.Wait()
 }
 
 // settle returns the sum after the whole log.
 func (d *digester) settle() *lthash.Sum {
 	if d.handed < d.log.end {
-		d.hand(false)
+		d.hand()
 	}
 	d.finish()
 	return &d.sum
@@ -89,20 +78,22 @@ func (d *digester) settle() *lthash.Sum {
 func (d *digester) rewind(end place) {
 	if end < d.handed {
 		d.finish()
-		hasher := lthash.NewHasher()
-		d.hash(hasher, stretch{end, d.handed})
-		d.sum.Subtract(new(hasher.Finish()))
+		d.sum.Subtract(&d.differenceOf(stretch{end, d.handed}).Sum)
 		d.handed = end
 	}
 }
 
-var hashedChanges = sync.Pool{New: func() any { return new(netChanges) }}
+// difference is what a stretch does to the sum.
+type difference struct {
+	lthash.Sum
+	changes netChanges
+}
 
-// hash gives a hasher what a stretch does to the sum.
-func (d *digester) hash(hasher *lthash.Hasher, s stretch) {
-	changes := hashedChanges.Get().(*netChanges)
-	defer hashedChanges.Put(changes)
-	for _, row := range changes.gather(d.log, s.from, s.end) {
+var differences = sync.Pool{New: func() any { return new(difference) }}
+
+func (d *digester) differenceOf(s stretch) *difference {
+	hasher, result := lthash.NewHasher(), differences.Get().(*difference)
+	for _, row := range result.changes.gather(d.log, s.from, s.end) {
 		if row.value != nil {
 			hasher.Add(row.key, row.value)
 		}
@@ -110,4 +101,6 @@ func (d *digester) hash(hasher *lthash.Hasher, s stretch) {
 			hasher.Remove(row.key, row.previous)
 		}
 	}
+	result.Sum = hasher.Finish()
+	return result
 }
