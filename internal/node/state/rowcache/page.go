@@ -70,27 +70,6 @@ func (p *page) add(h hash, key, value []byte, spent bool) {
 	p.marks[0].tag++
 }
 
-func (p *page) compact() {
-	old := p.count()
-	n := 0
-	start := p.marks[0].end
-	for i := range old {
-		m := p.marks[i+1]
-		if m.tag != deadTag {
-			to := p.marks[n].end
-			if to != start {
-				copy(p.data[to:], p.data[start:m.end])
-			}
-			n++
-			p.marks[n].tag, p.marks[n].end = m.tag, to+m.end-start
-		}
-		start = m.end
-	}
-	p.marks[0].tag = uint16(n)
-}
-
-const deadTag = 0
-
 func (p *page) remove(i int) {
 	n, start, end := p.count(), p.marks[i].end, p.marks[i+1].end
 	copy(p.data[start:], p.data[end:p.marks[n].end])

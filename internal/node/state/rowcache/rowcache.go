@@ -38,7 +38,7 @@ type shard struct {
 // hash picks a shard with its top half, and a page and a tag with the rest.
 type hash uint64
 
-func (h hash) tag() uint16 { return max(1, uint16(h>>8)&^spentBit) }
+func (h hash) tag() uint16 { return uint16(h>>8) &^ spentBit }
 
 // Ticket lets a reader fill in the row that it has missed, unless it may have changed since.
 type Ticket uint64
@@ -170,7 +170,7 @@ func (c *Cache) Put(key, value []byte) {
 		return
 	}
 	if i := p.find(h, key); i >= 0 {
-		p.marks[i+1].tag = deadTag
+		p.remove(i)
 	}
 	c.insert(s, h, key, value)
 }
@@ -191,9 +191,6 @@ func (c *Cache) insert(s *shard, h hash, key, value []byte) {
 	if len(value) == 0 || size > maxRecordBytes || len(key) > maxKeyBytes {
 		return
 	}
-	if !p.hasRoom(size) {
-		p.compact()
-	}
 	for !p.hasRoom(size) && s.pages.Load() < s.limit {
 		c.double(s, c.shardOf(h))
 		p = c.pageOf(s, h)
@@ -213,9 +210,6 @@ func (c *Cache) double(s *shard, number int) {
 		old := *low
 		low.marks[0].tag, high.marks[0].tag = 0, 0
 		for j := range old.count() {
-			if old.marks[j+1].tag == deadTag {
-				continue
-			}
 			key, value := old.record(j)
 			h := c.hashOf(key)
 			c.pageOf(s, h).add(h, key, value, old.isSpent(j))
