@@ -45,6 +45,7 @@ type cache struct {
 	mutex    sync.Mutex
 	uses     map[PublicKey]int // of keys that have no table
 	wanted   []PublicKey       // their tables are to be built
+	busy     []PublicKey       // their wide tables are to be built after those
 	building bool
 }
 
@@ -93,6 +94,20 @@ func (c *cache) expect(keys []PublicKey) {
 	}
 }
 
+// ExpectBusy is Expect for keys that will at once sign a flood. If AllowWide has been called, as many as
+// there is room for then get wide tables, without having to earn them.
+func ExpectBusy(keys []PublicKey) { shared.expectBusy(keys) }
+
+func (c *cache) expectBusy(keys []PublicKey) {
+	c.expect(keys)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.wideAllowed.Load() {
+		c.busy = slices.Clone(keys[:min(len(keys), c.wideLimit)])
+		c.startBuilding()
+	}
+}
+
 // count notes a use of a key that has no table, and has one built when it is earned.
 func (c *cache) count(key PublicKey) {
 	c.mutex.Lock()
@@ -110,7 +125,7 @@ func (c *cache) widen(key PublicKey) {
 	c.want(key)
 }
 
-// credit, earned and want need c.mutex.
+// credit, earned, want and startBuilding need c.mutex.
 func (c *cache) credit(key PublicKey, uses int) {
 	if c.uses == nil || len(c.uses) >= maxCounted {
 		c.uses = map[PublicKey]int{}
@@ -124,6 +139,10 @@ func (c *cache) want(key PublicKey) {
 	if !slices.Contains(c.wanted, key) {
 		c.wanted = append(c.wanted, key)
 	}
+	c.startBuilding()
+}
+
+func (c *cache) startBuilding() {
 	if !c.building {
 		c.building = true
 		go c.build()
@@ -133,23 +152,31 @@ func (c *cache) want(key PublicKey) {
 func (c *cache) build() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(c.wanted) > 0 {
+	for len(c.wanted)+len(c.busy) > 0 {
 		key := c.next()
 		c.mutex.Unlock()
-		began := time.Now()
-		if negated, err := key.negated(); err == nil {
+		narrow.base() // first, so that it is not taken for a slow build
+		began, held := time.Now(), c.lookup(key)
+		if negated, err := key.negated(); err == nil && (held == nil || held.grade == narrow) {
 			c.add(key, negated)
 		}
 		c.mutex.Lock()
 		delete(c.uses, key)
-		slow := time.Since(began) > slowBuild
+		slow := held == nil && time.Since(began) > slowBuild
 		c.wanted = slices.DeleteFunc(c.wanted, func(other PublicKey) bool { return other == key || slow && !c.earned(other) })
+		if slow {
+			c.busy = nil
+		}
 	}
 	c.building = false
 }
 
-// next returns the wanted key that has been used most without its table. It needs c.mutex.
-func (c *cache) next() PublicKey {
+// next returns the wanted key that has been used most without its table, or else takes a busy one. It needs c.mutex.
+func (c *cache) next() (key PublicKey) {
+	if len(c.wanted) == 0 {
+		key, c.busy = c.busy[0], c.busy[1:]
+		return key
+	}
 	return slices.MaxFunc(c.wanted, func(a, b PublicKey) int { return c.uses[a] - c.uses[b] })
 }
 

@@ -234,6 +234,23 @@ func TestBusyKeysGetWideTablesWhileThereIsRoom(t *testing.T) {
 	}
 }
 
+func TestKeysThatAreExpectedToBeBusyNeedNotEarnWideTables(t *testing.T) {
+	checks := traffic(3, 100)
+	c := warmed(checks, narrow)
+	keys := slices.Collect(maps.Keys(c.tables.Load().keys))
+	for _, allowed := range []bool{false, true} {
+		c.wideLimit, c.building = 2, true
+		c.wideAllowed.Store(allowed)
+		c.expectBusy(keys)
+		c.build()
+		for i, key := range keys {
+			if isWide := c.lookup(key).grade == wide; isWide != (allowed && i < 2) {
+				t.Errorf("wide tables are allowed: %v, and key %d has one: %v", allowed, i, isWide)
+			}
+		}
+	}
+}
+
 func FuzzVerify(f *testing.F) {
 	checks := traffic(2, 4)
 	warm := warmed(checks, narrow)

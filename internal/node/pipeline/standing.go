@@ -87,7 +87,10 @@ func (p *Pipeline) publish(now replica.Now) {
 		committed = &Committed{Size: status.Commit, Certificate: certificate, Roster: view.Roster(), Outdated: make(chan struct{})}
 		view.Release()
 		if old == nil || old.Roster != committed.Roster {
-			sig.Expect(signingKeys(committed.Roster))
+			keys := signingKeys(committed.Roster)
+			if sig.Expect(keys); old == nil && committed.Size >= busyLedger {
+				sig.ExpectBusy(keys[len(committed.Roster.Current.Voters):])
+			}
 			for _, span := range committed.Roster.Lost {
 				p.Ledger.AcceptLoss(ledger.Span(span))
 			}
@@ -108,7 +111,10 @@ func (p *Pipeline) publish(now replica.Now) {
 	}
 }
 
-// signingKeys returns the keys that sign under load. A node gets ready for them while it waits for its
+// busyLedger is a size that shows a ledger to be in earnest, and so worth half a second of a core at each start.
+const busyLedger = 1 << 16
+
+// signingKeys returns the keys that sign under load, the voters' first. A node gets ready for them while it waits for its
 // peers, since what follows a start is often a backlog.
 func signingKeys(roster *governance.Roster) (keys []sig.PublicKey) {
 	for _, voter := range roster.Current.Voters {
