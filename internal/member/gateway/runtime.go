@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"tidewater.example/tidewater/internal/daemon"
@@ -15,10 +16,16 @@ const (
 	plannedBytes = 1536 << 20
 	// ownFiles are the descriptors that callers cannot have, so that the gateway can always dial the nodes.
 	ownFiles = 1024
+	// mostThreads serve over twice the peak. Further ones would spend their time waking each other to look for
+	// work: see journal/client-cost.md.
+	mostThreads = 12
 )
 
 // TuneRuntime sets up the Go runtime for a process that is a gateway. The caller must keep the result alive.
 func TuneRuntime() (ballast []byte) {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > mostThreads {
+		runtime.GOMAXPROCS(mostThreads)
+	}
 	usable := min(daemon.UsableMemory(), plannedBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(usable)
