@@ -135,10 +135,12 @@ func (w *network) update() {
 		}
 	}
 	w.leader.Store(leader)
-	left := w.entry.Load()
-	if w.route(leader); left != nil && left != w.entry.Load() {
-		for _, l := range left.openLinks() {
-			l.remind(true)
+	w.route(leader)
+	for _, n := range w.nodes {
+		if w.entry.Load() != nil && w.lost(n) {
+			for _, l := range n.openLinks() {
+				l.remind(true)
+			}
 		}
 	}
 	close(*w.changed.Swap(new(make(chan struct{}))))
