@@ -62,6 +62,7 @@ type link struct {
 	heard        uint64 // pieces of frames and bytes of the braid, at the last tick
 	braidBytes   uint64
 	braidSilence int
+	yields       bool                  // so its limit says little of the path
 	sentBytes    uint64                // at the last tick
 	load         uint64                // about what it has sent in the last two, in bytes
 	admittedBy   *governance.Directory // against which the report was last checked

@@ -15,7 +15,7 @@ func (m *Mesh) setManners(directory *governance.Directory) {
 	var pressed, others []*link
 	for name, r := range m.remotes {
 		for _, l := range r.links {
-			if !votes(directory, name) {
+			if l.yields = !votes(directory, name); l.yields {
 				others = append(others, l)
 			} else if l.braid.SetManners(braid.Equal); l.braided() && l.full() {
 				pressed = append(pressed, l)

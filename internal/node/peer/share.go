@@ -77,7 +77,7 @@ func (m *Mesh) shareLimits() {
 	for _, l := range long {
 		busiest := l
 		for _, other := range long {
-			if other.load > busiest.load && l.sharesPath(other) {
+			if other.load > busiest.load && !other.yields && l.sharesPath(other) {
 				busiest = other
 			}
 		}
