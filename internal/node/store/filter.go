@@ -29,6 +29,39 @@ func (f *filter) admits(hash uint64) bool {
 	return f.wide.Fingerprints == nil || f.wide.Contains(hash)
 }
 
+// appendSlots appends the three places that admits will read, so that a caller can fetch many ahead. It repeats the
+// library's arithmetic, which the format fixes. A mistake here would cost only time.
+func (f *filter) appendSlots(slots []*byte, hash uint64) []*byte {
+	if f.narrow.Fingerprints != nil {
+		return appendFuseSlots(slots, &f.narrow, hash)
+	} else if f.wide.Fingerprints != nil {
+		return appendFuseSlots(slots, &f.wide, hash)
+	}
+	return slots
+}
+
+func appendFuseSlots[T uint8 | uint16](slots []*byte, f *xorfilter.BinaryFuse[T], hash uint64) []*byte {
+	hash += f.Seed
+	hash = (hash ^ hash>>33) * 0xff51afd7ed558ccd
+	hash = (hash ^ hash>>33) * 0xc4ceb9fe1a85ec53
+	hash ^= hash >> 33
+	high, _ := bits.Mul64(hash, uint64(f.SegmentCountLength))
+	first := uint32(high)
+	second, third := (first+f.SegmentLength)^uint32(hash>>18)&f.SegmentLengthMask, (first+2*f.SegmentLength)^uint32(hash)&f.SegmentLengthMask
+	return append(slots, (*byte)(unsafe.Pointer(&f.Fingerprints[first])), (*byte)(unsafe.Pointer(&f.Fingerprints[second])),
+		(*byte)(unsafe.Pointer(&f.Fingerprints[third])))
+}
+
+// touch reads some bytes. In a loop this short the processor waits for many misses together.
+//
+//go:noinline
+func touch(slots []*byte) (sum byte) {
+	for _, slot := range slots {
+		sum += *slot
+	}
+	return sum
+}
+
 const filterHead = 16
 
 var filterBuilders = sync.Pool{New: func() any { return new(xorfilter.BinaryFuseBuilder) }}

@@ -24,6 +24,12 @@ func TestFiltersAdmitTheirKeysAndFewOthers(t *testing.T) {
 			if !ok || slices.ContainsFunc(hashes, func(hash uint64) bool { return !f.admits(hash) }) {
 				t.Fatalf("a filter of %d keys has lost one", count)
 			}
+			for _, slot := range f.appendSlots(nil, hashes[0]) {
+				if *slot++; f.admits(hashes[0]) {
+					t.Errorf("a filter of %d keys does not read a slot that is fetched for it", count)
+				}
+				*slot--
+			}
 			wrong := 0
 			for range probes {
 				if f.admits(random.Uint64()) {

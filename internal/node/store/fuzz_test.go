@@ -77,6 +77,7 @@ func FuzzFilter(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte, hash uint64) {
 		if parsed, ok := parseFilter(b); ok {
 			parsed.admits(hash) // must stay within its bytes
+			touch(parsed.appendSlots(nil, hash))
 			if size := len(parsed.narrow.Fingerprints) + 2*len(parsed.wide.Fingerprints); filterHead+size != len(b) {
 				t.Fatalf("%d bytes gave %d of fingerprints", len(b), size)
 			}

@@ -40,6 +40,7 @@ type loader struct {
 	answers                   []answer
 	unknown, seeking, reading []lookup
 	admitted                  []bool
+	slots                     []*byte
 	requests                  []request
 	pages                     []byte
 }
@@ -132,8 +133,9 @@ func (l *loader) askRuns(lookups []lookup) error {
 }
 
 // probe asks the next filters of every look-up in seeking. It moves those that one admits to reading, and answers those
-// that have no table left. The filters have a loop of their own, in which the processor overlaps their cache misses.
+// that have no table left.
 func (l *loader) probe() {
+	l.touchFilters()
 	admitted := l.admitted[:0]
 	for i := range l.seeking {
 		k := &l.seeking[i]
@@ -156,6 +158,20 @@ func (l *loader) probe() {
 		admitted = admitted[count:]
 	}
 	l.seeking = left
+}
+
+// touchFilters brings into the processor's cache what probe will read. Asked one by one, each filter costs a whole miss.
+func (l *loader) touchFilters() {
+	slots := l.slots[:0]
+	for i := range l.seeking {
+		k := &l.seeking[i]
+		for _, t := range k.nextTables() {
+			slots = t.filter.appendSlots(slots, k.hash)
+		}
+	}
+	touch(slots)
+	clear(slots) // The tables may go.
+	l.slots = slots
 }
 
 // read answers the look-ups in reading, or moves them back to seeking.
