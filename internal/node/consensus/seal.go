@@ -25,7 +25,7 @@ func (c *Core) seal() {
 // where writes are few, a round would take more of the links than its writes do.
 func (c *Core) rootInterval() time.Duration {
 	least := c.timing.RootInterval
-	usual := 5 + c.reach/(2*least)
+	usual := 2 + c.reach/(2*least)
 	interval := max(least, least*time.Duration(len(c.tail.checkpoints))/usual)
 	if c.reach < leastFarTrip {
 		return interval
