@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"tidewater.example/tidewater/entry"
 )
 
 // following is what a node knows of the leader of its term, and what it owes that leader.
@@ -204,7 +206,10 @@ func (c *Core) takeUnit(m *Message, position uint64, unit Unit) bool {
 		return false
 	}
 	c.Appended(parts)
-	c.disk.dirty = true
+	// Nothing can be signed before a root entry, so writes wait for its sync, unless they could fill the leader's window.
+	if parts.Kind != entry.KindWrite || c.tail.appended-c.disk.bytes > uint64(c.limits.WindowBytes/16) {
+		c.disk.dirty = true
+	}
 	if position >= c.following.leaderCommit || c.following.refusal == RefusedInvalid {
 		c.following.refusal = NotRefused
 	}

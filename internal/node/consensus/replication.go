@@ -27,7 +27,6 @@ func (r *replicator) feed(p *progress) {
 	if p.supplied() {
 		return
 	}
-	// Entries go out with their root entry, so that one message and one sync make them signable.
 	// Only voters see entries that may yet be dropped.
 	end := r.commit
 	if p.untoldAt == 0 && r.certificateFor(p, end) != nil {

@@ -33,7 +33,7 @@ type replicator struct {
 
 // head is what a leader has to give out.
 type head struct {
-	voterEnd    uint64 // the end of its last root entry
+	voterEnd    uint64 // the end of its last root entry, or of what it shows ahead of the next
 	commit      uint64
 	certificate *entry.Certificate
 	linger      time.Duration // newsWait, or 0 while the lead is being passed
@@ -55,7 +55,7 @@ func (c *Core) newReplicator() replicator {
 }
 
 func (c *Core) head() head {
-	h := head{voterEnd: c.leading.sealed, commit: c.commit, certificate: c.certificate}
+	h := head{voterEnd: max(c.leading.sealed, c.leading.shown), commit: c.commit, certificate: c.certificate}
 	if c.leading.passing == nil {
 		h.linger, h.patience = newsWait, stallRounds*c.rootInterval()+c.reach
 	}

@@ -6,16 +6,26 @@ import (
 	"tidewater.example/tidewater/entry"
 )
 
+// showEntries is how many entries are worth a message of their own.
+const showEntries = 8
+
 // seal appends a root entry if anything waits for one: at once if none is in flight, and otherwise at
 // a steady pace. Waiting for the one in flight would cost a long link a second round trip.
+//
+// Where all voters are near, they are shown the first three fifths of a round before its root entry. They check
+// those while the rest gathers, which takes about as long. See journal/round.md.
 func (c *Core) seal() {
 	l := c.leading
 	wanted := c.log.Size() > l.sealed || c.snapshotDue() || between(c.log.Time(), c.ledgerTime()) > idleRootAfter
 	for _, p := range l.followers {
 		wanted = wanted || p.nonceWaits
 	}
-	if wanted && (c.commit == l.sealed || c.clock.due(l.sealedAt+c.rootInterval())) {
+	switch interval := c.rootInterval(); {
+	case !wanted:
+	case c.commit == l.sealed || c.clock.due(l.sealedAt+interval):
 		c.appendRoot()
+	case l.shown <= l.sealed && c.log.Size() >= l.sealed+showEntries && c.clock.since(l.sealedAt) >= interval*3/5 && len(l.regions) == 0:
+		l.shown = c.log.Size()
 	}
 }
 
