@@ -23,8 +23,6 @@ const (
 	chunkBytes = 64 << 10
 	// A chunk that a frame has stretched past this is not used again.
 	keptChunkBytes = 1 << 20
-	// SendNow leaves a larger frame to another goroutine, since its sender may have the same for many connections.
-	promptBytes = 1 << 10
 )
 
 // ErrFrameTooLarge is returned for a frame over the limit. Its bytes are left unread.
@@ -70,15 +68,16 @@ func NewConn(conn net.Conn, maxFrame int) (c *Conn) {
 	return c
 }
 
-// NewPromptConn is NewConn for a conn that writes to an outlet, which SendNow needs.
-func NewPromptConn(conn net.Conn, outlet *poll.Outlet, maxFrame int) (c *Conn) {
-	start := func() { go c.flushOnce() }
-	c = NewFlushedConn(conn, maxFrame, func() { outlet.WhenDrained(start) })
+// NewOutletConn is NewFlushedConn for a conn that writes to an outlet. It calls wake only once that holds nothing,
+// and the owner must then call FlushOnce.
+func NewOutletConn(conn net.Conn, outlet *poll.Outlet, maxFrame int, wake func()) *Conn {
+	c := NewFlushedConn(conn, maxFrame, func() { outlet.WhenDrained(wake) })
 	c.outlet = outlet
 	return c
 }
 
-func (c *Conn) flushOnce() {
+// FlushOnce writes one chunk, and leaves any more to a later wake.
+func (c *Conn) FlushOnce() {
 	if c.Flush() {
 		c.wake()
 	}
@@ -140,13 +139,7 @@ func (c *Conn) Drain() error {
 // Send queues the frame that build appends to its argument, and reports whether the connection is
 // still open. It never waits for the network. Frames queued meanwhile leave in one write. build runs
 // under the connection's lock, so it also orders whatever state it touches.
-func (c *Conn) Send(build func(buffer []byte) []byte) bool { return c.send(build, false) }
-
-// SendNow is Send for a frame that no other is about to follow. If it is small the caller writes it, which
-// takes less time than waking a thread would.
-func (c *Conn) SendNow(build func(buffer []byte) []byte) bool { return c.send(build, c.outlet != nil) }
-
-func (c *Conn) send(build func(buffer []byte) []byte, now bool) bool {
+func (c *Conn) Send(build func(buffer []byte) []byte) bool {
 	c.mu.Lock()
 	if c.closed {
 		c.mu.Unlock()
@@ -161,17 +154,37 @@ func (c *Conn) send(build func(buffer []byte) []byte, now bool) bool {
 	binary.BigEndian.PutUint32(last.frames[start:], uint32(len(last.frames)-start-lengthSize))
 	c.queued(len(last.frames) - start)
 	full, idle := c.unsent > maxUnsentBytes, !c.flushing
-	c.flushing, now = true, now && c.unsent <= promptBytes
+	c.flushing = true
 	c.mu.Unlock()
-	switch {
-	case full:
+	if full {
 		_ = c.Close()
-	case idle && now && c.outlet.Held() == 0:
-		c.flushOnce()
-	case idle:
+	} else if idle {
 		c.wake()
 	}
 	return !full
+}
+
+// Promptly runs send, and has the frames that it sends leave in one write. If they are at most so many bytes the
+// caller makes that write, which takes less time than waking a thread would. It never waits for the network either.
+func (c *Conn) Promptly(bytes int, send func()) {
+	c.mu.Lock()
+	idle := !c.flushing
+	c.flushing = true
+	c.mu.Unlock()
+	if send(); !idle {
+		return
+	}
+	c.mu.Lock()
+	unsent := c.unsent
+	c.flushing = unsent > 0
+	c.mu.Unlock()
+	switch {
+	case unsent == 0:
+	case unsent <= bytes && c.outlet != nil && c.outlet.Held() == 0:
+		c.FlushOnce()
+	default:
+		c.wake()
+	}
 }
 
 // AwaitRoom waits until at most limit bytes are unsent, and reports whether the connection is open.

@@ -81,9 +81,7 @@ func (h *Hub) write(ctx context.Context) {
 	for {
 		select {
 		case c := <-h.unsent:
-			if c.Flush() {
-				c.socket.outlet.WhenDrained(c.enqueue)
-			}
+			c.FlushOnce()
 		case <-ctx.Done():
 			return
 		}
@@ -93,10 +91,9 @@ func (h *Hub) write(ctx context.Context) {
 // Conn is a connection of a Hub. Its ReadFrame gives ErrNoInput rather than wait.
 type Conn struct {
 	*transport.Conn
-	hub     *Hub
-	socket  *Socket
-	read    func() error
-	enqueue func()
+	hub    *Hub
+	socket *Socket
+	read   func() error
 }
 
 // Take returns the connection, which runs over socket, as one of the hub's.
@@ -104,14 +101,13 @@ func (h *Hub) Take(secured *tls.Conn, socket *Socket, maxFrame int) *Conn {
 	socket.raw, _ = socket.SyscallConn() // it fails only for a nil connection
 	socket.outlet = poll.NewOutlet(socket.TCPConn, socket.raw, socket.end)
 	c := &Conn{hub: h, socket: socket}
-	c.enqueue = func() {
+	c.Conn = transport.NewOutletConn(secured, socket.outlet, maxFrame, func() {
 		select {
 		case h.unsent <- c:
 		default: // Closed connections are still in the queue. Its own workers must not wait for it.
 			_ = c.Close()
 		}
-	}
-	c.Conn = transport.NewFlushedConn(secured, maxFrame, func() { socket.outlet.WhenDrained(c.enqueue) })
+	})
 	c.OnGrowth(h.noteGrowth)
 	context.AfterFunc(socket.life, func() { _ = c.Close() })
 	return c

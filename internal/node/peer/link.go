@@ -25,6 +25,9 @@ const (
 // and control frames would wait behind more for seconds. The rest waits for the strands.
 const earlyBytes = 64 << 10
 
+// promptBytes is the most that a sender writes itself. A busy leader's appends are larger, and it has better things to do.
+const promptBytes = 1 << 10
+
 var errUnknownFrame = errors.New("it sent a frame of no known kind")
 
 // A link begins as one connection. If it proves long, strands are added and its frames move to a braid of
@@ -102,16 +105,18 @@ func (l *link) send(lane Lane, build func(buffer []byte) []byte) {
 		l.braid.Send(int(lane), build)
 		return
 	}
-	send := l.conn.SendNow
+	own := promptBytes
 	if lane == Forward { // under load these come thick and fast, and gain by sharing a write
-		send = l.conn.Send
+		own = 0
 	}
-	send(func(buffer []byte) []byte {
-		before := len(buffer)
-		buffer = build(append(buffer, byte(lane)))
-		l.traffic.Add(uint64(len(buffer) - before))
-		l.plainBytes.Add(uint64(len(buffer) - before))
-		return buffer
+	l.conn.Promptly(own, func() {
+		l.conn.Send(func(buffer []byte) []byte {
+			before := len(buffer)
+			buffer = build(append(buffer, byte(lane)))
+			l.traffic.Add(uint64(len(buffer) - before))
+			l.plainBytes.Add(uint64(len(buffer) - before))
+			return buffer
+		})
 	})
 }
 
@@ -120,8 +125,10 @@ func (l *link) say(kind byte) {
 }
 
 func (l *link) ping() {
-	l.conn.SendNow(func(buffer []byte) []byte {
-		return l.distance.appendPing(append(buffer, kindPing), time.Since(l.began))
+	l.conn.Promptly(promptBytes, func() {
+		l.conn.Send(func(buffer []byte) []byte {
+			return l.distance.appendPing(append(buffer, kindPing), time.Since(l.began))
+		})
 	})
 }
 

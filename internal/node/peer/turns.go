@@ -77,12 +77,12 @@ func (c *pacedConn) Write(p []byte) (int, error) {
 }
 
 // frames takes over a link's first connection, whose writes from then on never wait.
-func frames(conn net.Conn, end func()) *transport.Conn {
+func frames(conn net.Conn, end func()) (framed *transport.Conn) {
 	if secured, ok := conn.(*tls.Conn); ok {
 		if paced, ok := secured.NetConn().(*pacedConn); ok {
 			if raw, err := paced.SyscallConn(); err == nil {
 				paced.outlet = poll.NewOutlet(paced.tcpConn, raw, end)
-				return transport.NewPromptConn(conn, paced.outlet, maxFrameSize)
+				return transport.NewOutletConn(conn, paced.outlet, maxFrameSize, func() { go framed.FlushOnce() })
 			}
 		}
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // answersTogether is about how many writes a worker answers at a time. Neighbours share most of their proofs.
-const answersTogether = 32
+const answersTogether = 12
 
 var errBusy = protocol.Failf(protocol.CodeBusy, "too much of this member's backlog is waiting; try again shortly")
 
@@ -64,9 +64,7 @@ func (s *Server) answerWrites(ctx context.Context, chains <-chan *batch) {
 	for {
 		select {
 		case first := <-chains:
-			for b := first; b != nil; b = b.next {
-				a.answer(b)
-			}
+			a.answerChain(first, len(chains) == 0)
 			s.desk.Lock()
 			for b := first; b != nil; b = b.next {
 				s.desk.Done(&b.Batch)
@@ -75,6 +73,28 @@ func (s *Server) answerWrites(ctx context.Context, chains <-chan *batch) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// answerChain answers one connection's batches after another's. Unless other chains wait, it writes each
+// connection's replies itself. If they do, the hub's writers put more in each write.
+func (a *answerer) answerChain(first *batch, unhurried bool) {
+	own := 0
+	if unhurried {
+		own = batchBytes
+	}
+	for ; first != nil; first = first.next {
+		if first.answered {
+			continue
+		}
+		first.session.conn.Promptly(own, func() {
+			for b := first; b != nil; b = b.next {
+				if b.session == first.session {
+					a.answer(b)
+					b.answered = true
+				}
+			}
+		})
 	}
 }
 

@@ -36,6 +36,7 @@ type batch struct {
 	arrived   time.Duration
 	committed *pipeline.Committed // as of which its verdict holds
 	next      *batch              // that is answered with it
+	answered  bool
 
 	// Room for the usual case.
 	oneCall    [1]writeCall
