@@ -64,12 +64,6 @@ func (t *turn) takeQueue() []input {
 	return t.spare
 }
 
-func (t *turn) idle() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.queue) == 0
-}
-
 // release gives up the turn, unless inputs have queued meanwhile.
 func (t *turn) release() (released bool) {
 	t.mu.Lock()
@@ -122,11 +116,7 @@ func (p *Pipeline) order() {
 }
 
 // burst runs the queued inputs, and carries out what they lead to. The caller holds the turn.
-func (p *Pipeline) burst() {
-	if runInSteps(p.turn.takeQueue(), p.Clock.Now, p.finishStep); p.turn.idle() {
-		p.State.HashAhead()
-	}
-}
+func (p *Pipeline) burst() { runInSteps(p.turn.takeQueue(), p.Clock.Now, p.finishStep) }
 
 func runInSteps(inputs []input, clock func() replica.Now, finishStep func(replica.Now)) {
 	began := clock()

@@ -11,9 +11,6 @@ import (
 // where waking that core may cost 30.
 const hashShare = 64
 
-// idleShare is how many writes are worth hashing when there is nothing else to do.
-const idleShare = 4
-
 // stretch is a part of the log.
 type stretch struct{ from, end place }
 
@@ -36,14 +33,6 @@ func (d *digester) offer() {
 	if d.offered++; d.offered >= hashShare {
 		d.hand()
 		go d.work()
-	}
-}
-
-// HashAhead does some of the next root entry's work. It is for when the ordered goroutine has nothing else to do.
-func (m *Machine) HashAhead() {
-	if d := &m.digest; d.offered >= idleShare {
-		d.hand()
-		d.work()
 	}
 }
 
