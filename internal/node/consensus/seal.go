@@ -35,8 +35,8 @@ func (c *Core) seal() {
 // where writes are few, a round would take more of the links than its writes do.
 func (c *Core) rootInterval() time.Duration {
 	least := c.timing.RootInterval
-	usual := 2 + c.reach/(2*least)
-	interval := max(least, least*time.Duration(len(c.tail.checkpoints))/usual)
+	usual := 1.25 + float64(c.reach/(2*least)) // near voters then seldom have a third, which would only queue for the disk
+	interval := max(least, time.Duration(float64(least)*float64(len(c.tail.checkpoints))/usual))
 	if c.reach < leastFarTrip {
 		return interval
 	}
