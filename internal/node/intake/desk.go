@@ -17,6 +17,8 @@ const (
 	narrowPatience = 600 * time.Millisecond
 	// retryAfter spaces the copies of a batch that the leader turns away.
 	retryAfter = 5 * time.Millisecond
+	// sweepInterval spaces the looks at every line's deadlines while batches leave as they come.
+	sweepInterval = time.Millisecond
 	// maxSendBytes is about the most in one message.
 	maxSendBytes = 256 << 10
 )
@@ -54,12 +56,14 @@ type Desk struct {
 	rootAt func(size uint64) (merkle.Hash, error)
 	lastID uint64
 
-	lines  []*line // in the order of their first batch, so that a seed replays exactly
-	byName map[string]*line
-	next   int // the line that sends first
-	held   int
-	flying map[uint64]*Batch
-	judged fifo // by the order of their root entries
+	lines   []*line // in the order of their first batch, so that a seed replays exactly
+	byName  map[string]*line
+	next    int // the line that sends first
+	held    int
+	waiting int // batches, in all lines
+	sweepAt time.Duration
+	flying  map[uint64]*Batch
+	judged  fifo // by the order of their root entries
 	// excerpts are those that have come since the last Ready.
 	excerpts []*Excerpt
 
@@ -110,6 +114,7 @@ func (d *Desk) Offer(now time.Duration, b *Batch) bool {
 	b.line, b.weight, b.offered, b.since, b.Verdict.Fate = l, b.Weight(), now, now, Busy
 	l.held, d.held, l.waitingWeight = l.held+b.weight, d.held+b.weight, l.waitingWeight+b.weight
 	l.waiting.push(b)
+	d.waiting++
 	return true
 }
 
@@ -147,7 +152,7 @@ func (d *Desk) Relinked(now time.Duration, name string) {
 // recall gives up every copy in flight, so that its batch is sent again.
 func (d *Desk) recall(now time.Duration) {
 	for _, l := range d.lines {
-		for _, p := range slices.Backward(slices.Clone(l.flying.places[l.flying.head:])) {
+		for _, p := range slices.Backward(l.flying.places[l.flying.head:]) { // the list shrinks only when its first lands
 			if !p.landed() {
 				d.giveUpCopy(now, p.batch)
 			}
@@ -172,6 +177,13 @@ func (d *Desk) land(b *Batch) {
 func (d *Desk) requeue(now time.Duration, b *Batch) {
 	b.since, b.line.waitingWeight = now, b.line.waitingWeight+b.weight
 	b.line.waiting.pushFront(b)
+	d.waiting++
+}
+
+func (d *Desk) dequeue(l *line) *Batch {
+	b := l.waiting.pop()
+	d.waiting, l.waitingWeight = d.waiting-1, l.waitingWeight-b.weight
+	return b
 }
 
 // Ready returns the work that is due. Call it after any other method, and whenever the replica's status
@@ -196,11 +208,17 @@ func (d *Desk) Ready(now time.Duration, status *replica.Status, room int) Effect
 		d.releaseBy(e, status.Certificate)
 	}
 	d.excerpts = nil
-	for _, l := range d.lines {
-		d.expire(now, status, l, room)
+	if now >= d.sweepAt {
+		d.sweepAt = now + sweepInterval
+		for _, l := range d.lines {
+			d.expire(now, status, l, room)
+		}
 	}
 	if status.Chosen != "" {
 		d.forward(now, status.ChosenTrip, room)
+	}
+	if d.waiting > 0 {
+		d.sweepAt = now
 	}
 	d.watchAnswers(now, status)
 	return d.effects
@@ -210,8 +228,7 @@ func (d *Desk) watchAnswers(now time.Duration, status *replica.Status) {
 	if status.Commit != d.commit {
 		d.commit, d.committedAt = status.Commit, now
 	}
-	waiting := len(d.flying) > 0 || slices.ContainsFunc(d.lines, func(l *line) bool { return !l.waiting.empty() })
-	if !waiting || status.Leader == "" {
+	if len(d.flying)+d.waiting == 0 || status.Leader == "" {
 		d.owedAt = 0
 	} else if d.owedAt == 0 {
 		d.owedAt = now
@@ -282,7 +299,7 @@ func (d *Desk) expire(now time.Duration, status *replica.Status, l *line, room i
 		if now-b.offered <= patience && !crowdedOut && !b.Owner.Gone() {
 			return
 		}
-		l.waitingWeight -= l.waiting.pop().weight
+		d.dequeue(l)
 		switch {
 		case b.Doubtful:
 			d.finish(b, Unknown)
@@ -302,7 +319,7 @@ func (d *Desk) finish(b *Batch, fate Fate) {
 // forward sends a batch of each line in turn, so that on a narrow link none crowds out another.
 func (d *Desk) forward(now, trip time.Duration, room int) {
 	e, sent := &d.effects, 0
-	for idle := 0; idle < len(d.lines) && sent < room; {
+	for idle := 0; d.waiting > 0 && idle < len(d.lines) && sent < room; {
 		if e.More = sent >= maxSendBytes || len(e.Send) == maxItems; e.More {
 			return
 		}
@@ -311,8 +328,8 @@ func (d *Desk) forward(now, trip time.Duration, room int) {
 		if idle++; !l.mayFly(now, trip) {
 			continue
 		}
-		b := l.waiting.pop()
-		if l.waitingWeight, idle = l.waitingWeight-b.weight, 0; b.Owner.Gone() {
+		b := d.dequeue(l)
+		if idle = 0; b.Owner.Gone() {
 			d.finish(b, Unknown)
 			continue
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -142,7 +143,7 @@ func (s *Server) atDesk(tell func(now time.Duration)) {
 	now := s.now()
 	tell(now)
 	for more := true; more; {
-		room := batchBytes << 10
+		room := math.MaxInt // the way to its own queue is no link
 		if to := d.status.Chosen; to != s.Name {
 			room = s.Pipeline.Mesh.Room(to, peer.Forward)
 		}
