@@ -2,9 +2,13 @@ package transport
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"testing"
+
+	"tidewater.example/tidewater/internal/transport/poll"
 )
 
 func TestABacklogArrivesWholeAndInOrder(t *testing.T) {
@@ -30,3 +34,48 @@ func TestABacklogArrivesWholeAndInOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestPromptFramesNeverWaitForAReaderAndKeepTheirOrder(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	near, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	far, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	raw, _ := near.(*net.TCPConn).SyscallConn()
+	outlet := poll.NewOutlet(near, raw, func() { t.Error("the outlet has failed") })
+	var sender *Conn
+	var wakes atomic.Int32
+	sender = NewOutletConn(overOutlet{near, outlet}, outlet, 0, func() { wakes.Add(1); go sender.FlushOnce() })
+	receiver := NewConn(far, 1000)
+	defer sender.Close()
+	defer receiver.Close()
+
+	frame := func(b []byte, i int) []byte { return fmt.Appendf(b, "%1000d", i) }
+	const frames = 30_000 // far more than the kernel holds
+	for i := range frames {
+		sender.Promptly(2000, func() { sender.Send(func(b []byte) []byte { return frame(b, i) }) })
+		if i == 0 && (wakes.Load() > 0 || sender.Unsent() > 0) {
+			t.Fatal("the sender has not written the first frame itself")
+		}
+	}
+	for i := range frames {
+		if got, err := receiver.ReadFrame(); err != nil || !bytes.Equal(got, frame(nil, i)) {
+			t.Fatalf("frame %d is %q: %v", i, bytes.TrimSpace(got), err)
+		}
+	}
+}
+
+type overOutlet struct {
+	net.Conn
+	outlet *poll.Outlet
+}
+
+func (c overOutlet) Write(b []byte) (int, error) { return c.outlet.Write(b) }
