@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -82,6 +83,6 @@ func (n *node) tuneRuntime() (ballast []byte) {
 		n.heapLimit = heapLimit
 	}
 	runtime.MemProfileRate = heapSampleBytes
-	slackenTimers()
+	wake.Slacken()
 	return make([]byte, ballastBytes)
 }
