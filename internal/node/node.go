@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +39,7 @@ type Options struct {
 // node is what lasts as long as the process.
 type node struct {
 	Options
+	heap     heap
 	home     *nodedir.Node
 	platform *platform.Platform
 	counter  *platform.Counter
@@ -83,7 +83,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 	var flushLog func()
 	n.Log, flushLog = daemon.QueueLog(options.Log)
 	defer flushLog()
-	defer runtime.KeepAlive(n.tuneRuntime())
+	n.tuneRuntime()
 	if limit := daemon.FileLimit(); limit < ownFiles {
 		n.Log.Warn("the limit on open files is too low for a large ledger; raise it", "limit", limit, "to_at_least", ownFiles)
 	}

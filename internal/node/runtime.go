@@ -15,11 +15,6 @@ import (
 )
 
 const (
-	// An idle node's heap is tiny, so a sudden load would begin with dozens of collections. The ballast is
-	// never touched, and only makes the heap grow further between them. More room than this is slower:
-	// touching fresh memory costs more than collecting.
-	ballastBytes = 16 << 20
-	gcPercent    = 200
 	// Each sample for the heap's profile walks a cold stack. At Go's 512 KiB that was up to 0.4 µs a write.
 	heapSampleBytes = 4 << 20
 	// workBytes is the heap for all but the state's cache. With the default cache it keeps a node under 2 GB.
@@ -60,8 +55,8 @@ func (s *session) fitHeap(ctx context.Context) {
 }
 
 // tuneRuntime fits the cache to the process's memory, and sets up the Go runtime where the environment
-// has not. The caller must keep the result alive.
-func (n *node) tuneRuntime() (ballast []byte) {
+// has not.
+func (n *node) tuneRuntime() {
 	settings := &n.home.Settings
 	wanted := cmp.Or(settings.CacheBytes, state.DefaultCacheBytes)
 	usable := daemon.UsableMemory()
@@ -75,14 +70,12 @@ func (n *node) tuneRuntime() (ballast []byte) {
 	if settings.Threads > 0 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(settings.Threads)
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
+	n.heap.size = uint64(min(heapBytes, heapLimit/2))
+	n.heap.tend()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapLimit)
 		n.heapLimit = heapLimit
 	}
 	runtime.MemProfileRate = heapSampleBytes
 	wake.Slacken()
-	return make([]byte, ballastBytes)
 }

@@ -81,6 +81,7 @@ func (n *node) watchHealth() (stop func()) {
 		})
 	}
 	repeat(n.sampleVitals)
+	repeat(n.heap.tend)
 	var readAt time.Time
 	repeat(func() {
 		if n.lagging.Load() != nil || time.Since(readAt) >= readPeriod {
