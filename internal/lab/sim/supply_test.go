@@ -105,3 +105,15 @@ func TestLeadersNeighbourThatIsFarBehindSparesItsUplinkToo(t *testing.T) {
 		s.expect(sent < 20_000, "the leader sent n3 %d entries of 40,000", sent)
 	}, func(w *weather) { w.limits.WindowBytes = 16 << 10 })
 }
+
+// A follower puts off its sync until a root entry comes, and the leader sends no more until it has synced.
+func TestJoinerWithNoNeighbourGetsPastARoundThatFillsItsFirstWindow(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		place(s, []int{0, 0, 0, 1}, func(int, int) time.Duration { return 40 * ms })
+		_, err := s.propose(s.node(1), s.newRequest(1000), s.newRequest(1000), s.newRequest(1000), s.newRequest(1000))
+		must(err)
+		s.runFor(100 * ms)
+		s.decide(1, 1, 2, 3, 4)
+		s.awaitSet(1, 2, 3, 4)
+	})
+}

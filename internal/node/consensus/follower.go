@@ -207,7 +207,7 @@ func (c *Core) takeUnit(m *Message, position uint64, unit Unit) bool {
 	}
 	c.Appended(parts)
 	// Nothing can be signed before a root entry, so writes wait for its sync, unless they could fill the leader's window.
-	if parts.Kind != entry.KindWrite || c.tail.appended-c.disk.bytes > uint64(c.limits.WindowBytes/16) {
+	if parts.Kind != entry.KindWrite || c.tail.appended-c.disk.bytes > uint64(c.limits.leastWindow()) {
 		c.disk.dirty = true
 	}
 	if position >= c.following.leaderCommit || c.following.refusal == RefusedInvalid {

@@ -60,10 +60,13 @@ func (r *replicator) windowFor(p *progress) int {
 	// One that is no voter is likely to get a supplier, and one that has only just been linked a relay. What is in its own
 	// link by then is wasted, and parts its stream from its neighbours'.
 	if !p.voter || p.link.sampled < 2 && len(p.region) < 2 {
-		first /= 16
+		first = r.limits.leastWindow()
 	}
 	return min(1+first+p.carried, r.limits.WindowBytes)
 }
+
+// leastWindow is less than any window. A follower must not leave more unsynced while it waits for further entries.
+func (l Limits) leastWindow() int { return l.WindowBytes / 128 }
 
 // sendCertificate sends the newest certificate by itself, if nothing else takes it along. It goes the way that the entries go.
 func (r *replicator) sendCertificate(p *progress) {
