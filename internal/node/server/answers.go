@@ -25,6 +25,11 @@ func (b *batch) fail(failure *protocol.Failure) {
 	}
 }
 
+// readsOldEntries tells whether its answer may wait for the disk, which must not hold up other replies.
+func (b *batch) readsOldEntries() bool {
+	return slices.ContainsFunc(b.Verdict.Exceptions, func(e intake.Exception) bool { return e.Why == intake.Earlier })
+}
+
 // answerLater hands finished batches to the workers. Their channels have room for all that a desk holds.
 func (s *Server) answerLater(finished []*intake.Batch, committed *pipeline.Committed) {
 	var first, last *batch
@@ -33,8 +38,8 @@ func (s *Server) answerLater(finished []*intake.Batch, committed *pipeline.Commi
 		b := f.Owner.(*batch)
 		b.committed = committed
 		switch {
-		case slices.ContainsFunc(b.Verdict.Exceptions, func(e intake.Exception) bool { return e.Why == intake.Earlier }):
-			s.repeats <- b // it reads old entries, which must not hold up other replies
+		case b.readsOldEntries():
+			s.repeats <- b
 			continue
 		case first == nil:
 			first, last = b, b
@@ -79,6 +84,10 @@ func (s *Server) answerWrites(ctx context.Context, chains <-chan *batch) {
 // answerChain answers one connection's batches after another's. Unless other chains wait, it writes each
 // connection's replies itself. If they do, the hub's writers put more in each write.
 func (a *answerer) answerChain(first *batch, unhurried bool) {
+	if first.readsOldEntries() { // It comes alone, and nothing else would leave on its connection during Promptly.
+		a.answer(first)
+		return
+	}
 	own := 0
 	if unhurried {
 		own = batchBytes
