@@ -104,7 +104,7 @@ type attempt struct {
 func (a *attempt) write(socket syscall.RawConn, b []byte) (int, error) {
 	if a.run == nil {
 		a.run = func(fd uintptr) bool {
-			a.n, a.err = syscall.Write(int(fd), a.buffer)
+			a.n, a.err = writeTo(syscall.Write, fd, a.buffer)
 			return true
 		}
 	}
@@ -119,4 +119,9 @@ func (a *attempt) write(socket syscall.RawConn, b []byte) (int, error) {
 		return 0, a.err
 	}
 	return a.n, nil
+}
+
+// writeTo hides the type of a descriptor. The SDK imports this package, and must build for Windows too.
+func writeTo[FD ~int | ~uintptr](write func(FD, []byte) (int, error), fd uintptr, b []byte) (int, error) {
+	return write(FD(fd), b)
 }
