@@ -1,8 +1,11 @@
 package node
 
 import (
+	"log/slog"
+	"runtime/debug"
 	"testing"
 
+	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/sig"
 )
@@ -23,5 +26,16 @@ func TestTheHeapGivesWayToAnOldLedgersFilters(t *testing.T) {
 	}
 	if heapBeside(limit, cache, 4*cache) < limit/2 {
 		t.Error("filters leave the heap no room to work")
+	}
+}
+
+func TestTheHeapsSizeFitsTheOperatorsLimit(t *testing.T) {
+	const limit = 200 << 20
+	t.Setenv("GOMEMLIMIT", "200MiB")
+	t.Setenv("GOGC", "100") // so that this process's setting stays
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
+	n := &node{Options: Options{Log: slog.New(slog.DiscardHandler)}, home: new(nodedir.Node)}
+	if n.tuneRuntime(); n.heap.size > limit/2 {
+		t.Errorf("the heap is kept at %d bytes", n.heap.size)
 	}
 }
