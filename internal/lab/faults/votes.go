@@ -112,18 +112,20 @@ func (l *local) changeMembers() {
 	l.guest = ""
 	action := l.changeOfNodes(0, l.voters[:1])
 	if len(l.voters) <= governance.MinVoters { // the ledger would refuse to retire one
-		action = governance.Action{Rules: l.Genesis.Charter.Rules}
+		action = l.otherRules()
 	}
 	proposal, _ := l.canvass(action)
 	l.Write(guest, governance.Vote(proposal, true), record.Write{Contested: true})
 }
 
-// changeRules switches a change of nodes between needing a plain majority, and needing eight votes
+func (l *local) changeRules() { l.pass(l.otherRules()) }
+
+// otherRules switches a change of nodes between needing a plain majority, and needing eight votes
 // of which three are banks'.
-func (l *local) changeRules() {
+func (l *local) otherRules() governance.Action {
 	rules := maps.Clone(l.Genesis.Charter.Rules)
 	if l.roster().Rules[governance.KindNodes].Count != 8 {
 		rules[governance.KindNodes] = governance.Rule{Count: 8, Minimums: map[governance.Class]int{governance.Bank: 3}, LapseSeconds: 3600}
 	}
-	l.pass(governance.Action{Rules: rules})
+	return governance.Action{Rules: rules}
 }
