@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// strain sends 12 Mbit/s for a second, and then for 500 ms more of which only a share arrives, that much later.
-func strain(share float64, queue time.Duration, losing bool) (p pacer, now time.Duration) {
+// strain sends 12 Mbit/s for a second, and then for a while more. Of that only a share arrives, later by the queue.
+func strain(while time.Duration, share float64, queue time.Duration, losing bool) (p pacer, now time.Duration) {
 	const roundTrip = 80 * time.Millisecond
 	p = newPacer(roundTrip, func() bool { return losing })
 	received := 0.0
-	for now = time.Millisecond; now <= 1500*time.Millisecond; now += time.Millisecond {
+	for now = time.Millisecond; now <= time.Second+while; now += time.Millisecond {
 		p.sent(now, 1500, false)
 		r := &report{stamp: now, echo: now - roundTrip}
 		if now <= time.Second {
@@ -26,14 +26,17 @@ func strain(share float64, queue time.Duration, losing bool) (p pacer, now time.
 }
 
 func TestAnOverflowIsToldFromABadLineAndABusyPeer(t *testing.T) {
-	if p, now := strain(0.3, 50*time.Millisecond, true); p.limit > 4e6/8 || !p.overflowing(now) || p.badLine(now) {
-		t.Errorf("an overflow leaves %+v", p)
-	}
-	if p, now := strain(0.7, 0, true); p.limit < 4e6/8 || p.overflowing(now) || !p.badLine(now) {
-		t.Errorf("a bad line leaves %+v", p)
-	}
-	if p, _ := strain(0.3, 50*time.Millisecond, false); p.limit < startRate {
-		t.Errorf("a busy peer leaves %+v", p)
+	const soon, threeRoundsOn = 300 * time.Millisecond, 500 * time.Millisecond
+	for _, while := range []time.Duration{soon, threeRoundsOn} {
+		if p, now := strain(while, 0.3, 50*time.Millisecond, true); p.limit > 4e6/8 || !p.overflowing(now) || p.badLine(now) {
+			t.Errorf("an overflow of %v leaves %+v", while, p)
+		}
+		if p, now := strain(while, 0.7, 0, true); p.limit < 4e6/8 || p.overflowing(now) || while == threeRoundsOn && !p.badLine(now) {
+			t.Errorf("a bad line of %v leaves %+v", while, p)
+		}
+		if p, _ := strain(while, 0.3, 50*time.Millisecond, false); p.limit < startRate {
+			t.Errorf("a peer that is busy for %v leaves %+v", while, p)
+		}
 	}
 }
 
