@@ -143,3 +143,35 @@ A leader passes the lead after a day to the next voter by name that is as near t
 The operator asks with SIGUSR1. The metrics port has no authentication, and a call in the client protocol would need a rule for who may make it; whoever can signal the process could stop it anyway.
 
 A leader at an unlisted address harms no write, now that any node forwards. But `status` said that no node led and that writes waited. It now takes the word of a majority.
+
+## The second attempt
+
+With a paused leader and 25,000 writes/s, the election ended after 0.47 s, and C waited 1.04 s. About 14,000 writes pile up meanwhile, and the new leader's link to B is cold:
+32 strands, each with TCP's first window, carry 1,700 entries in the first round trip. C's oldest writes came last to the leader, and so stood behind all the others.
+
+| change | in the simulator: dies, silent, region | on separate machines, paused |
+|---|---|---|
+| before | 407, 705, 937 ms | C 1.04, 1.04 s |
+| [Excerpts](drain.md#the-second-attempt) | it has no bandwidth | C 1.09, 1.04, 0.96 s: no gain |
+| Nodes forward at their pre-vote, not their vote (823f29a) | 339, 628, 946 | C 0.85 to 1.04 s, median 0.89, in six. The old leader's own clients now wait longest, about 0.99. |
+| Links between voters keep 128 strands | | The first 14,000 entries commit 0.27 s after the election, not 0.41. Medians of five: A 0.84, C 0.79 s. |
+| Links start at 400 Mbit/s, not 150 | | 0.24 s; A 0.82, C 0.73. Dropped, since it would flood narrow pipes. |
+
+**While 3 of 7 retire** the four that stay may need all three regions. A write from C then needs 80 ms before the fault, 160 for the pre-vote, 160 for the vote and about 200 to commit, which is the goal of 0.6 s before any backlog.
+The same 50 seeds gave these, as median and worst in ms:
+
+| attempt | dies | silent | |
+|---|---|---|---|
+| Forwarding at the pre-vote | 485, 647 | 775, 945 | The worst is as without it, since every voter is in the quorum. |
+| Another design: the dead leader's first neighbour stands with no pre-vote | 408, 641 | | Dropped. The worst stays, and one reset connection would depose a leader. |
+| A voter asks 50 ms sooner, as the others' loyalty ends | | 775, 896 | Dropped. The worst of `TestRandomCuts` rose from 1.33 to 1.86 s, and a pause of 330 ms would cost an election. |
+
+### Seeds that broke the bound
+
+| seeds | cause | change |
+|---|---|---|
+| `TestHarsher` 30221702 (7.7 s) and 30221976 (3.0 s) | The leader had stopped taking writes for an heir, which then died. It stayed stopped until the attempt ended. That lasts five round trips, and an answer that had sat out a pause made one 1.8 s. A leaving leader never ends it. | It takes writes again once that heir has had time to stand. |
+| `TestInRegions` 30207551 (2.9 s); `TestRandomDelays` 30003932, 30105506, 30106877 and 30218054 (2.1 to 2.2 s, now 1.04 to 1.13) | A follower's first ack after a partition or a gap was taken for the delay of its entries. The leader then waited that much longer to give up a relay. | The delay counts from when the follower was heard again. |
+
+Passing over a relay whose answers have turned slow moved the p90 of `TestRandomDelays` by 18 ms and its worst not at all, and was dropped.
+Then 6,000 fresh seeds each of `TestHarsher`, `TestInRegions`, `TestRandomCuts` and `TestCrashInTransition`, and 1,500 of `TestRandomDelays`, had a worst wait of 1.72 s.
