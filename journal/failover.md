@@ -175,3 +175,16 @@ The same 50 seeds gave these, as median and worst in ms:
 
 Passing over a relay whose answers have turned slow moved the p90 of `TestRandomDelays` by 18 ms and its worst not at all, and was dropped.
 Then 6,000 fresh seeds each of `TestHarsher`, `TestInRegions`, `TestRandomCuts` and `TestCrashInTransition`, and 1,500 of `TestRandomDelays`, had a worst wait of 1.72 s.
+
+### No election on poor links
+
+On separate machines with 1% loss and 20 ms of jitter between regions, one voter was paused for 150 ms each second, and every other time it was the leader. No election came in 200 s with 13 voters
+and 150 s with 7, both at 25,000 writes/s, nor in 220 s with 7 at 600/s. That is 9.5 minutes and 561 pauses, not the 30 minutes that were asked for.
+
+**One wait was 2.04 s,** and the next worst 0.69. A pause of C's relay made the leader move to the other voter there, whose link was cold, lossy and 10 s old. Waiting 200 ms for a relay, not 125, would have
+kept it. But a silent relay then costs its region 319 ms, and the test of that allows 250. So it stays as it is.
+
+With 160 runs of the simulator's test, not 20, the lead was *passed* in 8. It had two causes, both in the rule that corrects an election by the distance to the farthest voter:
+
+- A node's clock leaves out its own pause, so a ping that spanned one seemed 50 ms quicker, and the least of eight samples counts. Such a sample now never lowers the round trip. That left 2 of 200.
+- Jitter made a neighbour seem to be in another region. It must now be half as far as the majority.

@@ -182,6 +182,19 @@ func playSome(t *testing.T, oneIn uint64, run func(uint64, io.Writer) Result) {
 	})
 }
 
+// A voter's clock leaves out its own pause. A round trip that spanned one once seemed short, and drew the lead to it.
+func TestAPauseShortensNoRoundTrip(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		threeRegions(s, 180*ms)
+		s.runFor(2 * time.Second)
+		for range 40 {
+			s.pause(s.machine(4), 150*ms)
+			s.runFor(170 * ms)
+			s.expect(s.node(4).status.Reach >= 180*ms, "n4 takes a majority to be %v away", s.node(4).status.Reach)
+		}
+	}, sevenMachines)
+}
+
 // The default seeds come to 30 minutes for each size.
 func TestPoorLinksAndShortStallsCauseNoElection(t *testing.T) {
 	for _, voters := range []int{7, 13} {

@@ -114,6 +114,10 @@ func (c *Core) onPong(from string, m *Message) {
 	if sample < 0 || sample > c.timing.ElectionTimeout {
 		return
 	}
+	// The clock leaves out most of this node's own pause, so an answer that came during one seems too quick.
+	if m.SentAt < c.clock.pausedAt {
+		sample = max(sample, l.roundTrip)
+	}
 	l.samples[l.sampled%len(l.samples)] = max(sample, time.Microsecond)
 	if l.sampled++; l.sampled == 1 {
 		c.pingAt = min(c.pingAt, c.clock.now+c.timing.Heartbeat) // until the others hear who is near this node, it has no relay

@@ -78,7 +78,8 @@ func (c *Core) betterPlaced(p *progress) bool {
 		return true
 	}
 	byChance := c.election.inheritedTerm != c.term && c.clock.since(c.leading.beganAt) < youngPings*c.timing.Ping
-	return byChance && c.reach >= leastFarTrip && c.far(p.name) && c.asNear(p) && p.span > 0 && p.span+clearGain <= c.span
+	elsewhere := c.far(p.name) && p.link.roundTrip > c.reach/2 // jitter alone can make a neighbour seem far
+	return byChance && c.reach >= leastFarTrip && elsewhere && c.asNear(p) && p.span > 0 && p.span+clearGain <= c.span
 }
 
 // asNear tells whether a voter is about as near to a majority as this node. The margin is half of what makes the lead
