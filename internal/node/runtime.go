@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/state"
-	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -78,5 +77,5 @@ func (n *node) tuneRuntime() {
 		n.heapLimit = heapLimit
 	}
 	runtime.MemProfileRate = heapSampleBytes
-	wake.Slacken()
+	slackenTimers()
 }

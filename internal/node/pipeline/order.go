@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/node/replica"
-	"tidewater.example/tidewater/internal/wake"
 )
 
 // maxQueuedInputs is small so that a backlog of writes forms in admission, where it is served fairly. It
@@ -131,7 +130,6 @@ func runInSteps(inputs []input, clock func() replica.Now, finishStep func(replic
 }
 
 func (p *Pipeline) finishStep(now replica.Now) {
-	wake.Sharpen() // every thread gets here before long
 	t := &p.turn
 	p.Replica.Gauge(now, p.width)
 	effects := p.Replica.Ready(now)
