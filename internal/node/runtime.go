@@ -71,7 +71,7 @@ func (n *node) tuneRuntime() {
 	}
 	// The heap could never fill a size near the limit that GOMEMLIMIT has set, and would be warmed without end.
 	n.heap.size = uint64(min(heapBytes, heapLimit/2, debug.SetMemoryLimit(-1)/2))
-	n.heap.tend()
+	n.heap.tend(0)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapLimit)
 		n.heapLimit = heapLimit

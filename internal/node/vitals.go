@@ -81,7 +81,13 @@ func (n *node) watchHealth() (stop func()) {
 		})
 	}
 	repeat(n.sampleVitals)
-	repeat(n.heap.tend)
+	repeat(func() {
+		if s := n.current.Load(); s != nil {
+			n.heap.tend(s.pipeline.Committed().Size)
+		} else {
+			n.heap.tend(0)
+		}
+	})
 	var readAt time.Time
 	repeat(func() {
 		if n.lagging.Load() != nil || time.Since(readAt) >= readPeriod {
