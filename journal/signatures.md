@@ -1,5 +1,7 @@
 # Checking signatures
 
+The arithmetic is now CIRCL's, and busy keys get wider tables: see [the cost of a write](cost-of-a-write.md).
+
 ## The problem
 
 Every node checks every write's signature. With seven nodes on one machine and crypto/ed25519 at about 39 µs, that is

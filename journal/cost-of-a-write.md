@@ -1,0 +1,55 @@
+# What a write costs, whatever the rounds
+
+Every node checks a write's signature, fetches its rows, runs its rules, hashes it and stores it. That limits the drain after an outage,
+and what a machine can serve. Entries, rows, digests and the answer to every signature are unchanged by all that follows.
+
+## How it was measured
+
+Separate runs on a shared machine differ by more than any of these changes gains. So **the followers of one network ran different builds
+at once**, each under `perf record -g -e cpu-clock` for 4 s, and the samples were sorted by their stacks. They get the same entries under the same noise:
+two followers of one build agree within about 0.1 µs on each part, but for merges, which come in bursts. Figures are µs of one node's CPU for a write, on a
+busy Zen 5, unless a machine is named. "Singles" is 30,000 to 50,000 writes/s, and "batches" is 100,000 to 150,000 with 64 to a signature.
+
+## Each change alone
+
+| change | before | after | |
+|---|---|---|---|
+| CIRCL's field arithmetic in place of our own (edd5d6d) | sums 8.1 | 7.3 | An addition takes 104 ns against 116–123. It also removes our carry chains. |
+| Tables of 16 and 13 bits, not 12 and 10 | sums and misses 9.9 | 8.8 | Fewer additions, but each miss is dearer. |
+| Huge pages under the tables | misses 2.65; wide ones 3.3 | 1.4; 1.7 | In a virtual machine half of a miss is the page walk. |
+| Kept of those two (7849495): 15 and 12 bits on huge pages, for keys that have earned them | checks 11.8 | 9.3 | With CIRCL, 4 to 8 s into a run, when only the busiest keys had them. |
+| Writer keys get them as a node starts (9dc58e6) | | | See [the drain](#the-drain). |
+| An append of 25 writes stays on one core (31bb113) | a follower's parsing, scheduler and stacks 8.9 | 6.7 | The estimate of a check's cost was twice too high. |
+| One AES stream for all rows (703589c) | digest 3.35, collector 0.55 | 2.3, 0.15 | See below. |
+| Radix sort, rows kept in sorted order, a flush's probes run by run (13d0bab) | write 1.35, flush 2.0 | 0.9, 1.25 | Batches. |
+| A flush probes only for deletions that undo a change; slots are fetched before the lock (95843d0) | flush 1.65, write 1.2 | 0.8, 1.05 | Batches. |
+| The same for young merges (bacbf49) | 1.2–1.8 | 0.8–1.3 | Batches. |
+| Five small ones (417823f to 2277175): short fields, larger shares, fetching a prepared batch, the memtable's size, fewer heap samples | 20.7–21.0 in all | 20.1–20.3 | Batches. Measured only together. |
+| The rules of bills run ahead (cabfe1e) | in order 1.9, ahead 1.1 | 1.25, 1.65 | The same CPU. See below. |
+| The busiest member may have 8,192 uncommitted, not 1,536 (9cfe754) | 201,000, 212,000/s | 257,000/s | Zen 3, offered 270,000 in batches, 9 s. One run after. |
+| The row cache is filled on several cores (8ad3be5) | | | Not measured alone. The trailer's 3 µs were one goroutine's, and it is now half busy at 240,000/s. |
+
+**The AES stream.** [Earlier](state-digest.md) we left this, as 4% of a follower. With the rest cheaper it was 9% in batches, and two thirds of all garbage.
+We found no well-kept library that takes a new key without allocating. So the key schedule is written into the standard library's own fields, after
+reflection has shown that their names, types and offsets are the expected ones, and a trial has given the same bytes as a new stream. Otherwise every row gets
+a new stream, as before, and a test says so. `GOEXPERIMENT=simd` takes the digest on from 2.3 to 1.4. It stays off, since Go may change that package.
+
+**Drafts.** At saturation a fifth of the cores were idle, and the leader's ordered goroutine was busy 90 to 99% of the time. A bill's rules need no
+position, so they now run where its row is fetched. On 32 Zen 3 threads at 240,000/s in batches, in three alternating runs of 9 s, that goroutine
+went from 98, 91 and 92% to 80, 81 and 77%, and the p99 from 2,086, 80 and 119 ms to 80, 61 and 43.
+
+## Not kept
+
+| attempt | result |
+|---|---|
+| Another design for checks: affine additions in a tree, with an inversion for each level of a batch. An addend is then one cache line. | The arithmetic alone takes 131 ns an addition in batches of 32, and 123 in 256, against 104. One product less does not pay for six separate subtractions. |
+| A true batch equation | Not built. To give the same answers it must take a root for each `R`, and show that `R` has no part of small order. The root alone is as dear as 25 additions. |
+| `math/big` for the inversion | 2.6 against 3.4 µs, with garbage, for a whole group of checks. |
+| A profile-guided build, from profiles of real nodes | 16.4–16.9 against 15.4–15.9 in batches. Worse, for the second time. |
+| Huge pages under the whole heap | Nothing beyond the tables' gain, and the first touch of one takes 6 ms here. |
+| Replaced rows stay in the cache's page until it is full (7a39823) | 1.19 against 1.21. The wait for the page only moves to the unlock. |
+| Another design for the store: flush at 16 MB, about 85,000 entries, and not at 32,000 | −1.0 in batches, from fewer runs and merges. A crash would replay 2.6 times as much, so it lengthens an outage. |
+| Digest helpers that stay while shares of 16 keep coming (11a8a55) | The same CPU. The leader's ordered goroutine spent 14–18% of its time on the digest, against 14–16%. |
+| A second `go` after each helper's, so that a thief need not sleep before it takes the helper | 15–16% against 14–16%. |
+| Lanes added by segmentio/asm | Not built. It could save 0.35, but leaves the upper halves of the vector registers dirty, and is slower than our words without AVX2. |
+| Five or eight threads for each node, not 32 | 236,000 and 242,000/s against 212,000, in one run each and before the larger share. Not followed up. |
