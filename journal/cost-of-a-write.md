@@ -53,3 +53,33 @@ went from 98, 91 and 92% to 80, 81 and 77%, and the p99 from 2,086, 80 and 119 m
 | A second `go` after each helper's, so that a thief need not sleep before it takes the helper | 15–16% against 14–16%. |
 | Lanes added by segmentio/asm | Not built. It could save 0.35, but leaves the upper halves of the vector registers dirty, and is slower than our words without AVX2. |
 | Five or eight threads for each node, not 32 | 236,000 and 242,000/s against 212,000, in one run each and before the larger share. Not followed up. |
+
+## The drain
+
+These are from the [drain's](drain.md) single runs, on slow 8-core machines, and the builds differ by much besides this work. The leader's process took 39 to 44 µs a
+write at first, and 34 to 40 with all but the last change. A profile then showed checks running on narrow tables, and 2.5 to 3.6% of each node going on wide ones that came too late.
+They are now ready 0.5 s after a start, when the leader has just been chosen. The next build took 28 µs with 7 voters and 34 with 13, **for a goal of 25.**
+Putting off the store's writes saved 6 µs in one run, and made the drain no shorter, as [before](backlog.md).
+
+## The budget that is left
+
+Seven voters on 32 Zen 3 threads, near saturation, at 8ad3be5, before the drafts and the last change to merges. The roofline's best known is from another such machine.
+
+| µs a write | singles: leader | follower | batches: leader | follower | what bounds it |
+|---|---|---|---|---|---|
+| signatures | 8.5 | 8.4 | 0.3 | 0.2 | 37 to 47 additions of 7 products, and a miss for each. Only vector arithmetic would halve it. |
+| digest | 2.2 | 2.2 | 2.3 | 2.2 | 2.1 rows: AES 0.8, SHA-256 0.4, adding lanes 0.5 |
+| parsing, rules, entries, tree | 4.3 | 4.1 | 3.0 | 3.1 | flat; no function has 0.3 |
+| reading rows | 1.5 | 1.3 | 1.5 | 1.3 | cache misses |
+| storing rows, merging | 3.8 | 3.9 | 3.8 | 4.0 | 2.6 changes a write with the index rows, each sorted, copied and filtered again at each tier |
+| the feeds' index | 1.2 | 1.0 | 1.0 | 1.0 | it reads and parses each entry twice more |
+| log, scheduler, collector | 4.4 | 2.9 | 2.0 | 1.4 | rounds |
+| sockets, intake, receipts | 11.0 | 1.6 | 2.6 | 0.3 | |
+| all | 36.9 | 25.7 | 16.7 | 13.8 | |
+| best known | 12.4 | 11.6 | 3.4 | 3.1 | |
+
+In batches the largest part is the store, with reading: 5.3 µs, where the roofline assumes 300 cycles to sort and store a row, and no merges or feeds. Its last three
+attempts were the young merges (kept, about 0.4), lazy removal (nothing) and larger flushes (1.0, refused). So it is not yet true that three attempts have gained less than the noise.
+In singles it is the signatures, where the affine design, the other inversion and the profile-guided build each gained nothing that we could use.
+
+This work made the source about 360 lines longer: 121 in the store, 97 for the AES stream and 62 for drafts.
