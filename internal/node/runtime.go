@@ -36,7 +36,7 @@ func heapBeside(heapLimit, cache, filters int64) int64 {
 		return heapLimit
 	}
 	excess := filters + state.LeastRowBytes(cache) + sig.WideBytes - cache
-	return heapLimit - min(max(0, excess+step-1)/step*step, heapLimit/4)
+	return heapLimit - min(max(0, excess+step-1)/step*step, filters/step*step, heapLimit/4) // a young ledger costs it nothing
 }
 
 // fitHeap keeps the heap's limit in step with the store's filters, until ctx ends.
