@@ -30,6 +30,7 @@ What was missing was a way to tell. A full packet takes 12 ms to pass 1 Mbit/s, 
 | and no parity while the path overflows, and two blocks are sent again at each report | 1.5 to 2.7 | 3 of 17, and one election |
 | the same with four blocks, each after a round trip | 1.6 to 2.3 | 3 of 6, and one election |
 | **the jump, which also ends the old limit's debts** | 1.3 to 2.2 | 1 of 11 |
+| the same links on 0bb7262, with that hour's other changes to the node and the SDK | 1.2 to 2.6, and 4.4 on an overloaded machine | 5 of 11 |
 
 Doing without parity on a full path looked right, and did not pay. At 5,000 writes/s on 4 Mbit/s it saved 7,700 to 9,400 writes in the 10 s, against 6,600 to 9,800. It is in 752d1fc, and d12c264 removes it.
 
@@ -38,7 +39,7 @@ behind a narrow path that overflows, the leader takes nothing while its oldest r
 
 ## What is left
 
-At 1 Mbit/s some writes that a node has taken still wait over 2 s: 40 to 160 batches in a run, where it was 130 to 240. The pipe is full without any entries.
+At 1 Mbit/s some writes that a node has taken still wait over 2 s: 40 to 160 batches in a run, where it was 130 to 240. On 0bb7262 it is 200 to 1,240, and the cause of that rise was not traced. The pipe is full without any entries.
 
 | from A to B, kbit/s | |
 |---|---|
@@ -48,3 +49,7 @@ At 1 Mbit/s some writes that a node has taken still wait over 2 s: 40 to 160 bat
 | 400 to 500 | the leader's two links, a quarter of it sent again by TCP |
 
 So a quarter of all packets are lost whatever the limit, and a block waits for TCP's timeouts. The next steps are fewer dials by clients, and fewer pings on a crowded path.
+
+On separate machines at 25,000 writes/s, the pipes from A were cut from 100 to 20 Mbit/s for 10 s, once. There was no election, and about 4,000 writes a second were saved at the leader's node alone.
+About 500 of that node's batches waited over 2 s, nearly all in the first 7 s. That shaper lets bursts through, so the limit jumped to 24 and rose to 50 Mbit/s before the jumps grew rare.
+Whether the jumps made it worse was not measured. New writes then waited up to 3.8 s while the backlog drained through 100 Mbit/s.
