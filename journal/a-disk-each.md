@@ -34,8 +34,8 @@ Three things about these machines colour every wait below.
 | The filters' slots are fetched in a loop of their own | See below. | That look-up: 2.6–3.1 µs, then 1.5–1.9, in five alternating runs. |
 | One goroutine makes all direct reads | A leader's workers made 5,000 calls a second for 3.5 reads each, and each kept one of Go's processors while it waited. Runnable goroutines waited 8.5 s in a trace of 2 s, against 2.9 on a fresh ledger. | At the peak less than the noise: p99 36 ms, then 32, with the same CPU. A drain rose from 78,000–98,000/s to 99,000–118,000, but that pair also differs by other changes. It stays since it replaces a pool and a semaphore. |
 | A replay fetches rows ahead of the rules | The disk and the rules took turns. | 14 µs an entry in one start, then 10 to 12 in four. |
-| Young runs are outside the filters' budget | 720 million keys had 926 to 943 MB of filters, against a budget of 917. A passing peak would have begun the merge into the bottom, and cost a read for each new key for good. | That merge did not begin, at up to MAXFLT MB. |
-| The heap gives way to the filters | In the long run a node reached MAXRSS MB. | RSSAFTER |
+| Young runs are outside the filters' budget | 720 million keys had 926 to 943 MB of filters, against a budget of 917. A passing peak would have begun the merge into the bottom, and cost a read for each new key for good. | That merge did not begin, at up to 1,020 MB. |
+| The heap gives way to the filters | In the long run a node reached 2,020 MB. | Not measured alone. On the final build the most was 1,790 MB, in drains beside 1,010 MB of filters, but its heap is also smaller for other reasons. |
 | The feeds' index does not rest while nothing commits | A node that has joined or migrated has the whole ledger to index. | 70,000 entries a second under load, and 450,000 idle: 100 million took under 4 minutes. |
 
 **Two earlier verdicts were wrong.** [store-of-runs.md](store-of-runs.md) found that huge pages make a start slow. They do where the host has to find memory for them, but a restart gets back the pages
@@ -50,7 +50,79 @@ the processor to look far enough ahead. Working out all addresses first, and the
 
 Only larger batches help, and gathering 32 reads takes a leader 1.8 ms. We did not build that.
 
-RESULTS
+## Thirty minutes: the peak held
+
+Build 828bc40, which lacks the fetching of slots and the heap's giving way. Updates fell evenly on 26 million bills. All 45 million writes were answered, none wrongly, with no election, through two merges into the base.
+The p50 was 14.8 ms, the p99 33 and the worst wait 311. The p99 of each minute was, in ms:
+
+    41 27 35 30 34 28 32 30 33 31 32 28 54 37 28
+    31 34 42 34 34 34 29 30 37 28 25 27 27 25 36
+
+A fresh ledger on that build had 10.6 and 22, in one minute just afterwards. **So only 2 minutes of 30 were within 5 ms of it**, and the median minute was 10 above. Of the 4 ms at the median, about 1.5 are
+the two fetches and about 1 the slower syncs, by the bare disks' table. The fresh ledger beside a bare reader suggests that the rest is the machine's too, but it is one run.
+
+| | n1, the leader | n2 | n3 | goal |
+|---|---|---|---|---|
+| reads a write; in the worst minute up to 0.87 | 0.83 | 0.83 | 0.82 | 0.95 |
+| bytes written a write, in a whole cycle | 615 | 613 | 586–612 | 700 |
+| most memory, MB | 2,020 | 2,001 | 2,009 | 2,000 |
+| CPU µs a write, old and fresh | 118, 96 | 67, 46 | 76, 53 | 15 more |
+
+**The CPU is 21 to 23 µs more.** A follower's profile during a merge into the base has: submitting and awaiting reads 8.7 µs, merges 9.3 (about half that over a cycle), filters 4.2, finding the tables 1.1,
+finding and checking the page 2.9, and the row cache's evictions 0.9. A fresh ledger spends 3 to 4 on the same. The largest part over a cycle is the reads, and the three attempts on it above gained nothing.
+Left to try: bisecting the fences of a batch in step, and merging a base in which few rows have changed without decoding each.
+
+## Failures, on b22a215
+
+| | runs |
+|---|---|
+| Ready after a kill at the peak, from the new process's start, s | n1: 2.1, 1.7. n2: 3.8, 1.2. n3: 3.2, 3.1. The old process took 0.2 to 0.7 more to go. |
+| the same on f24f7d2, and before huge pages | 1.8, 1.7; 1.3, 1.7; 6.1, 4.8. Before: 2.5, 2.6; 1.7, 1.7; 3.9, 4.5. |
+| All paused for 8 s: worst wait of a write made after the return, s | 2.6, 1.7, 2.5. At the end of the long run, during a merge into the base: 2.4, 2.2, 2.2. |
+| the worst wait of all, s | 8.6, 8.6, 9.0, and 8.4, 8.7, 8.6 |
+| the drain's first two seconds, thousand writes/s | 86, 109, 84, and 87, 87, 91 |
+| All killed, and started 8 s later: worst wait in the first whole second after the election; and of all, s | 1.9, 2.1; and 10.9, 10.3. Eight starts were ready in 1.6 to 3.2 s, and one in 10.7, while its host stole three cores. |
+
+**The 2 s are missed, for the start and for new writes.** A start on a calm host is 0.6 to 0.8 s to open, 0.2 to 0.3 to replay, and 0.5 to 0.7 to catch up with what it has missed. All three scale with the disk, and the slow runs were on overloaded hosts, as far as we looked.
+Starting without the oldest filters would save 0.3 s, but cost eight reads for each new key meanwhile, so it was not built.
+
+The slowest disk allows 123,000 writes/s at 0.86 reads each, so the drain is at 68 to 89% of that. These short runs needed only 0.6 to 0.8 reads a write, so the disks themselves were at 55 to 70%. The leader's 8 cores, which also carry the tunnels, are the likelier limit.
+The SDK lets a short outage's backlog go first for a while, and writes to hot records wait behind it anyway. So a new write waits about as long as the drain takes, and 2 s need about 105,000/s. Merges do not yet yield to a drain.
+
+## A join
+
+n3 was wiped at the peak, and started 30 s later. The others' p99, in ms, in the median and the worst second:
+
+| | before | while it joined |
+|---|---|---|
+| e39de15 or just before, page cache dropped every 2 s | 23, 59 | 23, 135 |
+| b22a215 | 19, 30 | 17, 59; the next worst second had 30 |
+
+**The worst second misses 1.5 times**, in 3 seconds of 68 and then in 1 of 60. With two voters left, every stall of either shows. Most of the first run's fell where a merge had just freed its files, on either node, which also happens with no joiner; the cause is not proved.
+Killed after 45 s, the joiner kept 29 of 267 ranges. Once the load ended, the remaining 4 GB of state came at about 125 MB/s and 8.5 GB of history at 140, which is 54 and 60% of the bare network. 500 MB/s cannot be shown on these machines.
+
+## A fresh ledger, beside 89f8e56
+
+Three alternating runs of 3 to 10 s, each release with its own load generator. Waits are mostly the network's, and vary more between runs than between releases.
+
+| | 89f8e56: p50, ms | p99 | nodes' CPU µs | b22a215: p50 | p99 | CPU |
+|---|---|---|---|---|---|---|
+| 25,000 writes/s | 16, 8.6, 14 | 364, 17, 27 | 240–245 | 8.2, 12, 9.0 | 16, 24, 19 | 193–216 |
+| 25,000 reads/s | 13, 7.6, 10 | 49, 50, 50 | 137–156 | 8.0, 11, 7.1 | 70, 45, 52 | 125–128 |
+| 100 records of 64,000 bytes a second | 12, 15, 13 | 20, 26, 19 | 11,600–13,100 | 11, 15, 14 | 18, 24, 24 | 11,400–12,000 |
+| a list of 100 | 9.9, 13, 9.9 | 18, 18, 14 | | 8.3, 12, 8.4 | 13, 17, 13 | |
+
+## Feeds and audits
+
+| | 1 million entries | 10 million | 100 million |
+|---|---|---|---|
+| feed from 0 of a member with no entries, s | 0.01 | 0.01 | 0.02 |
+| of one with 3.4% of them, µs for each of its own | 11 | 10 | 14, over the first 40 million and across the network |
+| of one with 60% | 1.6 | 1.8 | |
+| first audit, s | 4.4 | 21 | not run |
+| `audit --resume` of 100,000 more, s | 1.1, 1.0, 1.0 | 0.9, 1.0 | |
+
+The first two columns are from a busy machine of 32 threads. `export` checks all that its folder holds, so its update took 1 s and 4 s.
 
 ## A migration outside the pause
 

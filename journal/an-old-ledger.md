@@ -3,6 +3,8 @@
 The store had been run behind real nodes only on 40 million entries, for seconds, with a p99 of 81 to 752 ms that nobody could explain. This is the search for
 the cause, and the first long run. Every run has three nodes and the load on **one** machine and **one** virtual disk, at 25,000 writes/s in batches of 64.
 
+[A later run](a-disk-each.md) gave each node a disk of its own.
+
 Beside each ran a probe that knows nothing of the ledger. It times a direct read of 4 KB every 2 ms, a write with `fdatasync` every 5 ms, and a wake-up.
 
 ## The p99 is the disk's

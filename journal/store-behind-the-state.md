@@ -50,7 +50,7 @@ A released disk is trusted by the times of its ledger's files, until the node's 
 would have made a kill in that time cost the node its stamp. So the state opens first, and touches nothing outside its folder. Three real nodes of 0.1.0 on 4 million entries, one of which had joined from a
 snapshot, were killed under that release and again during the migration. All came back trusted.
 
-The node that makes the new majority migrates inside the upgrade's pause. Migrating a checkpoint beside the running old node would avoid that; it is not built.
+The node that makes the new majority migrates inside the upgrade's pause. Migrating a checkpoint beside the running old node avoids that, and [has since been built](a-disk-each.md#a-migration-outside-the-pause).
 
 ## Snapshots that resume
 
