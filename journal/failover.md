@@ -187,4 +187,4 @@ kept it. But a silent relay then costs its region 319 ms, and the test of that a
 With 160 runs of the simulator's test, not 20, the lead was *passed* in 8. It had two causes, both in the rule that corrects an election by the distance to the farthest voter:
 
 - A node's clock leaves out its own pause, so a ping that spanned one seemed 50 ms quicker, and the least of eight samples counts. Such a sample now never lowers the round trip. That left 2 of 200.
-- Jitter made a neighbour seem to be in another region. It must now be half as far as the majority.
+- Jitter made a neighbour seem to be in another region. It must now be half as far as the majority. That left none of 400.
