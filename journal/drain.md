@@ -2,7 +2,7 @@
 
 **The problem.** After all nodes had been down for 8 s at 25,000 writes/s, the last of the 200,000 waiting writes was saved 5 to 7 s after
 their return. The promise is 2 s. The first attempt, below, left 4.1 to 4.3 s in the better runs, and once 10.5 s.
-[The second](#the-second-attempt) left about 2.6 s, so **the promise is still missed at that rate.**
+[The second](#the-second-attempt) left 2.3 to 2.9 s, so **the promise is still missed at that rate.**
 [regions-measured.md](regions-measured.md) has the setting and every run. Times here are from the start of the processes, and are those of
 the farthest region, C. The ports open about 0.3 s later, and the promise counts from then.
 
