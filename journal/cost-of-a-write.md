@@ -61,6 +61,17 @@ write at first, and 34 to 40 with all but the last change. A profile then showed
 They are now ready 0.5 s after a start, when the leader has just been chosen. The next build took 28 µs with 7 voters and 34 with 13, **for a goal of 25.**
 Putting off the store's writes saved 6 µs in one run, and made the drain no shorter, as [before](backlog.md).
 
+## For 60 s
+
+Seven voters and their clients on 32 Zen 3 threads, at 9dc58e6, just after the roofline, one run each. No answer was wrong or missing.
+
+| offered | best known | ratio | goal | p50, p99, ms | nodes' µs a write |
+|---|---|---|---|---|---|
+| 105,000 single writes/s | 217,000 | 0.48 | 0.6 | 1,588; 3,058 | 189 |
+| 220,000/s, 64 to a signature | 932,000 | 0.24 | 0.4 | 29; 128 | 99 |
+
+**Neither held a p99 under 100 ms,** so these ratios are upper limits for that machine, and lower rates were not run. The first run waited 174 CPU seconds for its busy host.
+
 ## The budget that is left
 
 Seven voters on 32 Zen 3 threads, near saturation, at 8ad3be5, before the drafts and the last change to merges. The roofline's best known is from another such machine.
