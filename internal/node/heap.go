@@ -16,7 +16,7 @@ const (
 	warmBytes = 16 << 20
 )
 
-// heap keeps Go's heap at a fixed size. See journal/round.md.
+// heap keeps Go's heap at a fixed size. See journal/round-traced.md.
 type heap struct {
 	size    uint64
 	percent int
