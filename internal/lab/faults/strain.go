@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/faults/record"
@@ -24,6 +25,26 @@ func (l *local) withoutElection(strain string, pass func()) {
 	}
 }
 
+// placingTime is how long after an election the leader may pass the lead to a more central region.
+const placingTime = 21 * time.Second
+
+// awaitPlacing lets that move come before a strain, which would be blamed for the new term.
+func (l *local) awaitPlacing() {
+	if l.packets == nil {
+		return
+	}
+	farthest := make([]time.Duration, l.config.Map.Regions())
+	for a := range farthest {
+		for b := range farthest {
+			farthest[a] = max(farthest[a], l.config.Map.RoundTrip(a+1, b+1))
+		}
+	}
+	central := func() bool { return farthest[l.regionOf(l.leader)-1] == slices.Min(farthest) }
+	for end := time.Now().Add(placingTime); !central() && time.Now().Before(end); l.settle() {
+		time.Sleep(time.Second)
+	}
+}
+
 // degrade changes the links between regions. That excuses no wait, unless the fault lists cuts.
 func (l *local) degrade(fault record.Fault, quality regions.Quality) (lift func()) {
 	l.Say("the links between regions are now %+v", quality)
@@ -34,6 +55,9 @@ func (l *local) degrade(fault record.Fault, quality regions.Quality) (lift func(
 // lossy loses one packet in 100, or in 1,000. In every other round the leader fails meanwhile.
 func lossy(l *local, round int) {
 	quality := regions.Quality{LossPercent: 100 * tolerableLoss / float64(1+9*(round/2%2)), Mbit: l.packets.Mbit}
+	if round%2 == 0 {
+		l.awaitPlacing()
+	}
 	defer l.degrade(record.Fault{Kind: "lost-packets"}, quality)()
 	if round%2 == 0 {
 		l.withoutElection("losing packets", func() { time.Sleep(strainFor) })
@@ -67,6 +91,7 @@ func narrow(l *local, round int) {
 		}
 	}
 	enough.Mbit = max(1, enough.Mbit/5)
+	l.awaitPlacing()
 	l.withoutElection("a narrow pipe", func() {
 		defer l.degrade(fault, enough)()
 		time.Sleep(strainFor)
@@ -86,6 +111,7 @@ func flood(l *local, round int) {
 		l.must(l.load.Flood(l.guest, fmt.Sprint("flood/", round), 2*outlast))
 	}
 	if round%2 == 0 {
+		l.awaitPlacing()
 		l.withoutElection("a flood", pour)
 	} else {
 		together(pour, after(between(l.draw, time.Second, outlast), l.aim(kindNamed("kill"), outlast, []string{l.leader})))
