@@ -103,6 +103,7 @@ func foundCommand() *cobra.Command {
 func watchCommand() *cobra.Command {
 	command := &cobra.Command{Use: "watch NETWORK DIR", Short: "Load a network that runs elsewhere, and keep the evidence in DIR", Args: cobra.ExactArgs(2)}
 	config := loadFlags(command)
+	command.Flags().BoolVar(&config.Timed, "timed", false, "give writes up after the SDK's default timeout, and not after 90 s")
 	texts := command.Flags().StringArray("change", nil, "vote on the nodes, such as 30s,+n8,-n2")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		var changes []faults.Change

@@ -35,6 +35,7 @@ type Config struct {
 	Duration time.Duration // no round of faults begins after it
 	Progress io.Writer     // takes a line for each fault and vote
 	Office   string        // if set, the tidewater binary with which the clients of package office run too
+	Timed    bool          // the clients give a write up after the SDK's default timeout
 
 	// The rest is for a network on this machine.
 	Scenario    string
@@ -79,7 +80,7 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 	}
 	defer t.observer.Close()
 	t.Place = config.place // the observer is the driver's, and always gets through
-	if scenarios[config.Scenario].timed {
+	if config.Timed || scenarios[config.Scenario].timed {
 		t.Timeout = 0
 	}
 	if t.load, err = load.New(config.Config, t.Witness, network.Genesis); err != nil {
