@@ -73,19 +73,3 @@ func TestHeartbeatThatAResignationOvertookRevivesNobody(t *testing.T) {
 		s.expect(s.node(7).status.Leader == "", "n7 follows %s", s.node(7).status.Leader)
 	})
 }
-
-// Pings drown in a path that overflows, while acks ride on its reports. The majority is then no nearer than before.
-func TestLeaderGoesByItsLinksWhilePingsGoUnanswered(t *testing.T) {
-	steadyRelay(t, func(s *stage) {
-		narrow := replica.Width{Room: 5000, Rate: 1e6 / 8, Crowded: true}
-		s.narrowTo(narrow, farNodes...)
-		s.block(sentTo(1), func(l letter) bool { return l.Kind == consensus.KindPong })
-		s.until("n1 has no reach", func() bool { return s.node(1).status.Reach == 0 })
-		s.runFor(100 * ms)
-		s.expect(s.node(1).status.Leads && s.node(1).status.Room == narrow.Room, "n1 is now %+v", s.node(1).status)
-		appends := s.record(sentBy(1), sentTo(2), hasEntries)
-		s.load(2 * ms)
-		s.runFor(500 * ms)
-		s.expect(len(appends.caught) > 2 && len(appends.caught) < 10, "%d rounds in half a second", len(appends.caught))
-	})
-}

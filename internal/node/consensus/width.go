@@ -47,8 +47,7 @@ func (c *Core) Gauge(now Now, ask func(name string) Width) {
 			p.width = ask(carrier.name)
 		}
 	}
-	// A path that overflows can hold up every pong. The reach is then 0, though the majority is no nearer.
-	if drowned := c.reach == 0 && c.inCrowd(); c.reach < leastFarTrip && !drowned {
+	if c.reach < leastFarTrip {
 		return
 	}
 	if room, ok := c.ofMajority(func(p *progress) int { return min(p.width.Room, c.roomAhead(p)) }); ok {
@@ -67,12 +66,8 @@ const longestQueue = 400 * time.Millisecond
 // on their way back are not.
 func (c *Core) stuckInCrowd() bool {
 	l := c.leading
-	return len(c.tail.checkpoints) > 0 && c.clock.since(max(c.tail.checkpoints[0].at, l.beganAt)) > c.reach+longestQueue && c.inCrowd()
-}
-
-// inCrowd tells whether the path to some far voter overflows, and is narrow.
-func (c *Core) inCrowd() bool {
-	return slices.ContainsFunc(c.leading.followers, func(p *progress) bool { return p.width.Crowded && p.width.narrow() })
+	return len(c.tail.checkpoints) > 0 && c.clock.since(max(c.tail.checkpoints[0].at, l.beganAt)) > c.reach+longestQueue &&
+		slices.ContainsFunc(l.followers, func(p *progress) bool { return p.width.Crowded && p.width.narrow() })
 }
 
 // roomAhead bounds what is on its way to a follower by its acks. The lane's own room would not do, since a new relay's is empty.
