@@ -70,6 +70,6 @@ A first version compared the nodes only while a write was late. It never caught 
 
 - On a pipe that is far too narrow, far clients find their node stuck, and dial the leader's region through the same pipe: about 200 kbit/s of 1,000. "Busy" from the node cannot count as progress,
   since a node that passes nothing on says it too.
-- In `regions --scenario narrow --seed 400003`, five writes that came 80 ms after the pipe had widened waited 2.34 s. That is not traced.
+- In `regions --scenario narrow --seed 400003`, five writes that came 80 ms after the pipe had widened waited 2.34 s. See [narrow-links.md](narrow-links.md#writes-that-come-just-after-the-pipe-has-widened).
 - A member can have 2,048 writes at the leader and 1,000 at its node. On a ledger that saves under about 20,000 a second, twelve backlogs would keep a new write waiting for 2 s.
   Only a grant out of one budget at the leader would mend that.
