@@ -95,3 +95,21 @@ func TestLeadMovesNearerToTheFarthestRegionAndStillGoesRound(t *testing.T) {
 		s.expect(slices.Equal(leaders, []int{3, 4, 5, 1}), "%v led", leaders)
 	}, func(w *weather) { w.timing.Tenure = tenure })
 }
+
+// n1 is alone in the most central region.
+func TestLeadDoesNotGoBackToABadLine(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		place(s, []int{0, 1, 1, 2, 2}, func(a, b int) time.Duration { return []time.Duration{40 * ms, 80 * ms, 90 * ms}[a+b-1] })
+		s.free = true
+		s.runFor(30 * time.Second)
+		s.expect(s.leader() == 1, "n%d leads at first", s.leader())
+		s.narrowTo(replica.Width{Rate: 1 << 20, Lossy: true}, 2, 3, 4, 5)
+		s.block(sentBy(1), hasEntries)
+		s.load(10 * ms)
+		s.runFor(3 * time.Second)
+		term := s.node(1).status.Term
+		s.expect(!s.node(1).status.Leads, "n1 still leads")
+		s.runFor(30 * time.Second)
+		s.expect(s.node(1).status.Term == term, "term %d became %d", term, s.node(1).status.Term)
+	})
+}

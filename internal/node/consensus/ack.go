@@ -25,7 +25,7 @@ func (c *Core) acknowledge() {
 		Kind: KindAck, Round: f.round, Epoch: f.rejected, Direct: f.direct, Number: f.received, Refusal: f.refusal,
 		Size: c.match(), Stored: f.stored, Commit: c.commit, Clock: c.clock.reading.Wall,
 		Confirmed: c.counts(), Retired: c.standing.erased, Whole: c.log.Whole(),
-		Unfit: c.reluctant(), Reach: c.reach, Span: c.span, Unreached: c.unreached(),
+		Unfit: c.reluctant(), Reach: c.reach, Span: c.offeredSpan(), Unreached: c.unreached(),
 	}
 	if !c.standing.confirmed {
 		m.Nonce = c.config.Nonce

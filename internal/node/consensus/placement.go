@@ -82,6 +82,14 @@ func (c *Core) betterPlaced(p *progress) bool {
 	return byChance && c.reach >= leastFarTrip && elsewhere && c.asNear(p) && p.span > 0 && p.span+clearGain <= c.span
 }
 
+// offeredSpan keeps a node that has left the lead for its bad links from getting it back by that correction.
+func (c *Core) offeredSpan() time.Duration {
+	if until := c.election.impairedUntil; until > 0 && c.clock.since(until) < youngPings*c.timing.Ping {
+		return 0
+	}
+	return c.span
+}
+
 // asNear tells whether a voter is about as near to a majority as this node. The margin is half of what makes the lead
 // move for distance, so noise does not send it back.
 func (c *Core) asNear(p *progress) bool {
