@@ -84,3 +84,18 @@ hand-off can cost 400 µs. Removing hand-offs was cheaper than sharpening the na
 **Page faults.** While the heap grew, at 4,000 to 9,000 faults a second, the p99 of five seconds was 8.5 to 14 ms. Afterwards it was 7 to 8.5.
 
 **Parsing twice.** The leader still parses its own clients' requests twice. That takes 37 ns and allocates nothing, less than keeping the result would cost.
+
+## The last comparison
+
+Three more pairs of 60 s, on 9db6101. The host was busy in the first pair. Higher rates ran after each peak run of the new build.
+
+| | 89f8e56 | 9db6101 |
+|---|---|---|
+| p50, ms | 4.57, 4.08, 4.12 | 5.50, 4.52, 4.21 |
+| p99, ms | 13.0, 8.4, 8.5 | 17.3, 9.8, 9.0 |
+| the generator's lateness, p99 | 1.9, 1.1, 1.1 | 4.2, 2.5, 2.3 |
+| nodes' CPU, µs a write | 462, 418, 415 | 309, 302, 294 |
+| p99 at 95,000 single writes/s | | 134, 30, 39 |
+| p99 at 190,000/s, 64 to a signature | | 40, 39, 37 |
+
+The new build's p99 was longer in all three pairs. The difference is about that of the generators' lateness, but we have not shown that this is its cause.
