@@ -18,10 +18,18 @@ func released(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = 0, 1 }
 
 // The hash is the one that code version 0.1.0 gives. If it differs, ledgers of that release no longer replay.
 func TestVersion1WritesTheRowsThatItAlwaysDid(t *testing.T) {
-	const want = "9e4b9068a3b0fe6bfe7240558a2998e9ef851918b6ff658a32f58837c6a391ec"
+	wantRows(t, released, 1, "9e4b9068a3b0fe6bfe7240558a2998e9ef851918b6ff658a32f58837c6a391ec")
+}
+
+// Likewise for code version 0.2.0.
+func TestVersion2WritesTheRowsThatItAlwaysDid(t *testing.T) {
+	wantRows(t, func(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = 2, 2 }, 2, "3ba67f0687fe28247cef532aed27eb6d9f23a6581d73d0613bb6419620e734e5")
+}
+
+func wantRows(t *testing.T, charter func(*governance.Charter), apply int, want string) {
 	all := sha256.New()
 	for seed := range uint64(40) {
-		w, random := worldOf(t, governancetest.NewWith(1, 6, 5, released)), rand.New(rand.NewPCG(seed, 1))
+		w, random := worldOf(t, governancetest.NewWith(1, 6, 5, charter)), rand.New(rand.NewPCG(seed, 1))
 		var made []merkle.Hash
 		for range 80 {
 			switch version := fmt.Sprint("v", random.IntN(2)); random.IntN(12) {
@@ -32,7 +40,7 @@ func TestVersion1WritesTheRowsThatItAlwaysDid(t *testing.T) {
 			case 2, 3, 4, 5, 6:
 				action := w.randomAction(random)
 				if change := random.IntN(6); change < 2 {
-					action.Code = []governance.CodeChange{{Drop: []string{version}}, {Accept: []governance.Code{{Version: version, Apply: 1}}}}[change]
+					action.Code = []governance.CodeChange{{Drop: []string{version}}, {Accept: []governance.Code{{Version: version, Apply: apply}}}}[change]
 				}
 				if hash, err := w.tryPropose(action); err == nil {
 					made = append(made, hash)

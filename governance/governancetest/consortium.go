@@ -83,6 +83,9 @@ func NewWith(seed uint64, members, nodes int, edit func(*governance.Charter)) *C
 // every version, so the action RaiseVersion is valid at any time.
 func AtVersion1(c *governance.Charter) { c.ApplyVersion = 0 }
 
+// AtVersion2 is AtVersion1 for version 2.
+func AtVersion2(c *governance.Charter) { c.ApplyVersion = 2 }
+
 // RaiseVersion is the action that puts the newest version of apply in force.
 var RaiseVersion = governance.Action{Code: governance.CodeChange{ApplyVersion: governance.MaxApplyVersion}}
 
