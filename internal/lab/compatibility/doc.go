@@ -12,6 +12,8 @@
 //	bill.json     the document of receipts/issue.json
 //	audit.json    what that release's audit reported
 //
+// 0.2.0-early.tar.gz is from a build of that version before its release.
+//
 // A release that adds a stored format adds its own, after extending testdata/story.sh to use that format:
 //
 //	go test ./internal/lab/compatibility -run TestStore -store

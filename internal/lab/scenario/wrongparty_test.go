@@ -38,7 +38,7 @@ func TestNoCommandGivesMoneyOrTitleToTheWrongParty(t *testing.T) {
 
 func TestOneProposalCannotRelabelAReleaseAndRaiseTheRules(t *testing.T) {
 	d := newDesk(t)
-	d.shell("bank1", "tidewater propose code --remove 0.2.0 --add 0.2.0 --supports 4 --apply 4", 1)
+	d.shell("bank1", "tidewater propose code --remove 0.3.0 --add 0.3.0 --supports 4 --apply 4", 1)
 }
 
 func TestASuccessorIssuesInBulkInItsLeaversName(t *testing.T) {
