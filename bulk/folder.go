@@ -1,13 +1,11 @@
 package bulk
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 
 	"tidewater.example/tidewater/document"
 )
@@ -16,27 +14,47 @@ var (
 	// litter is what systems, editors and browsers leave in a folder by themselves.
 	litter = regexp.MustCompile(`(?i)^(\.|~\$|~.*\.tmp$|#.*#$|(eh)?thumbs\.db|desktop\.ini$|icon\r$)|(~|\.(tmp|temp|bak|swp|lnk|part|crdownload|download)|zone\.identifier)$`)
 	// notOneBill is a name that people give to a list, an archive or a copy. Its bill could never be taken back.
-	notOneBill = regexp.MustCompile(`(?i)\.(xls[xmb]?|ods|csv|tsv|jsonl|zip|7z|rar|tar|t?gz|log|db|ini)$|^copy of |( \(\d+\)| copy( \d+)?|conflicted copy.*)\.[^.]*$`)
+	notOneBill = regexp.MustCompile(`(?i)\.(xls[xmb]?|ods|csv|tsv|jsonl|zip|7z|rar|tar|t?gz|log|db|ini)$|^copy of |(\(\d+\)|\([^()]*\bcopy\b[^()]*\)| copy( \d+)?|conflicted copy.*)\.[^.]*$`)
 )
 
 func (r *reader) openFolder() (iter.Seq[place], error) {
-	names, err := os.ReadDir(r.Path)
+	all, err := os.ReadDir(r.Path)
+	if err != nil {
+		return nil, err
+	}
+	var names, byName []string
+	for _, file := range all {
+		if name := file.Name(); !file.IsDir() {
+			if names = append(names, name); r.numbersByName(name) {
+				byName = append(byName, name)
+			}
+		}
+	}
+	copies := r.copiesAmong(byName)
 	return func(yield func(place) bool) {
 		for _, name := range names {
+			path := filepath.Join(r.Path, name)
 			read := func(item *Item) error {
-				if item.Skipped = litter.MatchString(name.Name()); item.Skipped {
+				switch item.Skipped = litter.MatchString(name); {
+				case item.Skipped:
 					return nil
+				case copies[name] != "":
+					return fmt.Errorf("%q has the same content as %q, and one document is one bill: move the copy away", name, copies[name])
+				case r.NumberFromName && !r.numbersByName(name):
+					return r.readDoubtful(item, path)
 				}
-				if r.NumberFromName && notOneBill.MatchString(name.Name()) {
-					return r.readDoubtful(item, filepath.Join(r.Path, name.Name()))
-				}
-				return r.readFile(item, filepath.Join(r.Path, name.Name()), r.Defaults)
+				return r.readFile(item, path, r.Defaults)
 			}
-			if !name.IsDir() && !yield(place{name: name.Name(), read: read}) {
+			if !yield(place{name, read, func() []string { return r.numbersOfFile(path, r.numbersByName(name)) }}) {
 				return
 			}
 		}
-	}, err
+	}, nil
+}
+
+// numbersByName tells whether a file of the folder takes its name, if it has no number of its own.
+func (r *reader) numbersByName(name string) bool {
+	return r.NumberFromName && !litter.MatchString(name) && !notOneBill.MatchString(name)
 }
 
 // readDoubtful takes a file whose name is no bill's number only if it has a number of its own.
@@ -57,7 +75,7 @@ func (r *reader) readFile(item *Item, path string, terms Terms) error {
 		return err
 	}
 	if r.NumberFromName && file.Number == "" && terms.Number == "" {
-		terms.Number = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+		terms.Number = stem(path)
 	}
 	return item.complete(file, terms)
 }
@@ -76,6 +94,5 @@ func (r *reader) document(path string) (*document.Document, error) {
 
 func (item *Item) complete(file *document.Document, terms Terms) (err error) {
 	item.Bill, err = terms.Bill(file)
-	item.Bill.Number = cmp.Or(item.Bill.Number, file.Number) // so that it claims its number even if it fails
 	return err
 }

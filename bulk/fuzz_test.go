@@ -2,10 +2,17 @@ package bulk
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"tidewater.example/tidewater/trade"
 )
+
+func sameNumber(a, b string) bool {
+	a, _ = trade.NormalizeNumber(a)
+	b, _ = trade.NormalizeNumber(b)
+	return a == b
+}
 
 func FuzzLine(f *testing.F) {
 	f.Add([]byte(`{"transportDocumentReference": "A", "isToOrder": true}`))
@@ -18,8 +25,12 @@ func FuzzLine(f *testing.F) {
 		}
 		var item Item
 		r := reader{Source: Source{Defaults: Terms{Holder: trade.Party{Member: "bank1"}}}}
+		numbers := r.numbersOfLine(line)
 		if r.readLine(&item, line) != nil {
 			return
+		}
+		if !slices.ContainsFunc(numbers, func(number string) bool { return sameNumber(number, item.Bill.Number) }) {
+			t.Fatalf("%q has the number %q, but would claim %q if it were at fault", line, item.Bill.Number, numbers)
 		}
 		if b := item.Bill; b.File == nil || b.Holder.IsZero() || b.Number == "" || b.Straight && b.Endorsee.IsZero() && !b.Blank {
 			t.Fatalf("%q gives %+v", line, b)

@@ -42,7 +42,10 @@ func (r *reader) openLines() (iter.Seq[place], error) {
 	if err != nil {
 		return nil, err
 	}
-	l := lines{Scanner: bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))}
+	raw := bufio.NewReader(file)
+	mark, _ := raw.Peek(2) // a failure comes again at the first line
+	isUTF16 := string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+	l := lines{Scanner: bufio.NewScanner(transform.NewReader(raw, unicode.BOMOverride(transform.Nop)))}
 	l.Buffer(nil, document.MaxSize)
 	more := l.next()
 	// CSV, an array, or an object that is laid out over many lines, is one mistake and not one a line.
@@ -55,9 +58,12 @@ func (r *reader) openLines() (iter.Seq[place], error) {
 			release, text := r.texts.take(int64(len(l.Bytes()))), bytes.Clone(l.Bytes())
 			read := func(item *Item) error {
 				defer release()
+				if isUTF16 && bytes.ContainsRune(text, '\ufffd') { // which the decoder puts for what it cannot read
+					return errors.New("the UTF-16 text holds a lone surrogate, or U+FFFD: save the file as UTF-8")
+				}
 				return r.readLine(item, text)
 			}
-			if !yield(place{fmt.Sprint("line ", l.number), read}) {
+			if !yield(place{fmt.Sprint("line ", l.number), read, func() []string { return r.numbersOfLine(text) }}) {
 				return
 			}
 		}
@@ -91,10 +97,11 @@ func (r *reader) readLine(item *Item, text []byte) error {
 		return errors.New(strings.Replace(err.Error(), "line 1: ", "", 1))
 	}
 	l, err := parseLine(text, r.Defaults)
-	item.Bill.Number, item.Version = cmp.Or(file.Number, l.Number), l.version
-	switch {
+	switch item.Version = l.version; {
 	case err != nil:
 		return err
+	case l.isDCSA && (l.file != "" || l.document.Value != nil && file.Transport == nil):
+		return errors.New(`the line is a DCSA document or request, and also has a "file" or "document": keep one, and give a bill's number as "number"`)
 	case l.isDCSA:
 		return item.complete(file, l.Terms)
 	case l.file == "" && l.document.Value == nil:
@@ -103,15 +110,21 @@ func (r *reader) readLine(item *Item, text []byte) error {
 		return fmt.Errorf("the line has the unknown field %.80q", l.unknown)
 	case l.file != "" && l.document.Value != nil:
 		return errors.New(`a line has either a "file" or a "document"`)
-	case filepath.IsAbs(l.file):
-		return r.readFile(item, l.file, l.Terms)
 	case l.file != "":
-		return r.readFile(item, filepath.Join(filepath.Dir(r.Path), l.file), l.Terms)
+		return r.readFile(item, r.beside(l.file), l.Terms)
 	}
 	if file, err = document.ParseJSON(l.document.Value); err != nil {
 		return fmt.Errorf(`"document": %w`, err)
 	}
 	return item.complete(file, l.Terms)
+}
+
+// beside returns the path of a file that a line names.
+func (r *reader) beside(file string) string {
+	if filepath.IsAbs(file) {
+		return file
+	}
+	return filepath.Join(filepath.Dir(r.Path), file)
 }
 
 // parseLine takes its keys in any case, since a "Holder" that was passed over would send the bill to the default.

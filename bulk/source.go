@@ -39,14 +39,16 @@ type Item struct {
 	Done    *client.Done   // once it is saved
 	Err     error
 
-	repeats *Item // an earlier item that is the very same write
+	numbers []string // its own, or all that it may have if it is at fault
+	repeats *Item    // an earlier item that is the very same write
 	settled chan struct{}
 }
 
 // place is where a document is, and how to read it.
 type place struct {
-	name string
-	read func(*Item) error
+	name    string
+	read    func(*Item) error
+	numbers func() []string // what can be told of its number if it is at fault; nil if nothing
 }
 
 // Read returns the source's documents in order, each with its terms or its fault. It asks no node.
@@ -73,7 +75,10 @@ func (s Source) Read() (iter.Seq[*Item], error) {
 			} else if failures == MaxUnreadable {
 				item.Err = fmt.Errorf("%w; that is %d failures in a row, so nothing from here on was read", item.Err, failures)
 			}
-			if item.claimNumber(first); !yield(item) || failures == MaxUnreadable {
+			for _, number := range item.numbers {
+				item.claim(number, first)
+			}
+			if !yield(item) || failures == MaxUnreadable {
 				return
 			}
 		}
@@ -88,13 +93,16 @@ type reader struct {
 func readItem(p place) *Item {
 	item := &Item{Place: p.name, settled: make(chan struct{})}
 	item.Err = p.read(item)
+	if item.numbers = []string{item.Bill.Number}; item.Err != nil && p.numbers != nil {
+		item.numbers = append(item.numbers, p.numbers()...)
+	}
 	return item
 }
 
-// claimNumber gives a number to the first item that has it, whatever then becomes of that item. A later
+// claim gives a number to the first item that has it, whatever then becomes of that item. A later
 // one is never sent, or it could be issued in the first one's place on another run.
-func (item *Item) claimNumber(claims map[string]*Item) {
-	number, err := trade.NormalizeNumber(item.Bill.Number)
+func (item *Item) claim(number string, claims map[string]*Item) {
+	number, err := trade.NormalizeNumber(number)
 	if err != nil {
 		return
 	}

@@ -1,0 +1,101 @@
+package bulk
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf16"
+
+	"tidewater.example/tidewater/trade"
+)
+
+// sent returns the places whose documents would be issued, from a folder or from its "bills" if it has that.
+func sent(t *testing.T, contents map[string]string) (places []string) {
+	source := Source{Path: t.TempDir(), Defaults: Terms{Holder: trade.Party{Member: "bank1"}}, NumberFromName: true}
+	for name, content := range contents {
+		if err := os.WriteFile(filepath.Join(source.Path, name), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if contents["bills"] != "" {
+		source.Path = filepath.Join(source.Path, "bills")
+	}
+	items, err := source.Read()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for item := range items {
+		if item.Err == nil && !item.Skipped {
+			places = append(places, item.Place)
+		}
+	}
+	return places
+}
+
+func TestADocumentThatCannotBeReadKeepsItsNumber(t *testing.T) {
+	const later = `{"transportDocumentReference": "A"}`
+	for _, first := range []string{
+		"{\"goods\": \"R\xf6sterei\", \"transportDocumentReference\": \"A\"}",
+		`{"weight": 0.10000000000000001, "transportDocumentReference": "A"}`,
+		`{"goods": "\ud800", "transportDocumentReference": "A"}`,
+		`{"transportDocumentReference": "B", "transportDocumentReference": "A"}`,
+		`{"transportDocumentReference": "A", "goods": "cut sh`,
+		`{"issueTo": {}, "document": {"a": 1, "a": 2, "transportDocumentReference": "A"}}`,
+	} {
+		if got := sent(t, map[string]string{"1.json": first, "2.json": later}); got != nil {
+			t.Errorf("after the file %s: %v", first, got)
+		}
+		for _, line := range []string{first, `{"file": "1.json"}`} {
+			if got := sent(t, map[string]string{"bills": line + "\n" + later, "1.json": first}); got != nil {
+				t.Errorf("after the line %s, for %s: %v", line, first, got)
+			}
+		}
+	}
+	for _, line := range []string{`{"file": "A.pdf"}`, `{"file": "1.json", "holder": "Bank 2"}`, `{"holder": "a", "Holder": "b", "Number": "a"}`} {
+		if got := sent(t, map[string]string{"bills": line + "\n" + later, "1.json": later}); got != nil {
+			t.Errorf("after the line %s: %v", line, got)
+		}
+	}
+	if got := sent(t, map[string]string{"A.pdf": "", "A.txt": "text", "B.csv": "a list", "B.pdf": "a scan"}); !slices.Equal(got, []string{"B.pdf"}) {
+		t.Errorf("beside an empty scan: %v", got)
+	}
+}
+
+func TestALineThatIsADocumentAndNamesAnotherIsRefused(t *testing.T) {
+	got := sent(t, map[string]string{"a.pdf": "a scan", "bills": `{"transportDocumentReference": "A", "file": "a.pdf"}
+{"transportDocumentReference": "B", "document": {"transportDocumentReference": "B"}}
+{"issueTo": {}, "number": "C", "File": "a.pdf"}
+{"issueTo": {}, "number": "D", "Document": {"transportDocumentReference": "D"}}
+{"issueTo": {}, "document": {"transportDocumentReference": "E"}, "file": "a.pdf"}
+{"issueTo": {}, "document": {"transportDocumentReference": "F"}}`})
+	if !slices.Equal(got, []string{"line 6"}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestACopyOfAFileIsNoFurtherBill(t *testing.T) {
+	for _, name := range []string{"A1(1).pdf", "A1 (copy).pdf", "A1 (Copy 2).pdf", "A1 (another copy).pdf", "A1 (3rd copy).pdf"} {
+		if got := sent(t, map[string]string{name: "edited since", "A1.pdf": "a scan"}); !slices.Equal(got, []string{"A1.pdf"}) {
+			t.Errorf("beside %s: %v", name, got)
+		}
+	}
+	got := sent(t, map[string]string{
+		"A1.pdf": "scan a", "A1 - Kopie.pdf": "scan a", "A1 2.pdf": "scan a", "Kopie van A1.pdf": "scan a",
+		"B1.pdf": "scan b", "B2.pdf": "scan b", "C1.pdf": "scan c",
+	})
+	if !slices.Equal(got, []string{"A1.pdf", "C1.pdf"}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestALoneSurrogateInUTF16LinesIsRefused(t *testing.T) {
+	var text []byte
+	for _, unit := range utf16.Encode([]rune("\ufeff" + `{"transportDocumentReference": "A", "goods": "?"}` + "\n" + `{"transportDocumentReference": "B"}`)) {
+		text = append(text, byte(unit), byte(unit>>8))
+	}
+	if got := sent(t, map[string]string{"bills": strings.Replace(string(text), "?\x00", "\x00\xd8", 1)}); !slices.Equal(got, []string{"line 2"}) {
+		t.Errorf("got %v", got)
+	}
+}
