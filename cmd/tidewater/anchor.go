@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -58,12 +57,10 @@ If the file holds an anchor already, the new one must be proved to extend it.`,
 
 // readPinned reads an anchor that is about to be replaced, and returns nil if there is none yet.
 func readPinned(path string) (*receipt.Anchor, error) {
-	if err := spareReceipt(path); err != nil {
-		return nil, err
-	}
-	anchor, err := audit.ReadFile(path, receipt.ParseAnchor)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return anchor, err
+	return readReplaced(path, "an anchor", func(file []byte) (*receipt.Anchor, error) {
+		if _, err := receipt.Parse(file); err == nil { // which ParseAnchor takes too
+			return nil, errors.New("it is a receipt")
+		}
+		return receipt.ParseAnchor(file)
+	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/tidewater/bulk"
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -147,7 +148,7 @@ func (b *bulkIssue) makeReceiptFolder() error {
 		progress("No receipts are kept. Counterparties need them: run this again with --receipts FOLDER to get them.")
 		return nil
 	}
-	if err := os.MkdirAll(b.receipts, 0o700); err != nil {
+	if err := files.MakeDir(b.receipts); err != nil {
 		return err
 	}
 	folder, err := os.Stat(b.receipts)
@@ -157,21 +158,25 @@ func (b *bulkIssue) makeReceiptFolder() error {
 	return err
 }
 
-// keepReceipt does not sync, since running the command again writes the receipt again.
+// keepReceipt leaves NUMBER.json to a later issue of the number, if this one is void.
 func (b *bulkIssue) keepReceipt(done *client.Done) error {
 	if b.receipts == "" {
 		return nil
 	}
 	_, number, _ := strings.Cut(done.Event.Document, "/")
 	path := filepath.Join(b.receipts, url.PathEscape(number)+".json")
-	err := spareOtherFile(path)
-	if err == nil {
-		if err = os.WriteFile(path, done.Receipt().Marshal(), 0o600); err == nil {
-			return nil
-		}
-		_ = os.Truncate(path, 0) // the next run would spare a part of a receipt
+	if !done.Void {
+		return keepReceipt(path, done.Receipt)
 	}
-	return savedBut(done.Position, receiptNotWritten, err)
+	r := done.Receipt()
+	err := storeReceipt(path, r)
+	if errors.Is(err, errOtherSalt) {
+		err = storeReceipt(aside(path, r), r)
+	}
+	if err != nil {
+		return savedBut(done.Position, receiptNotWritten, err)
+	}
+	return nil
 }
 
 func (a *app) reportBulk(cmd *cobra.Command, b *bulkIssue, items iter.Seq[*bulk.Item]) error {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"os"
 	"regexp"
@@ -16,7 +18,7 @@ import (
 // flag's name and a value, each of which is added unless the value is empty or the flag was given.
 func (a *app) commandLine(cmd *cobra.Command, picked ...string) string {
 	var added []string
-	for pair := range slices.Chunk(append(picked, "as", a.as), 2) {
+	for pair := range slices.Chunk(append(picked, "input", a.input, "as", a.as), 2) {
 		if pair[1] != "" && !cmd.Flags().Changed(pair[0]) {
 			added = append(added, "--"+pair[0], pair[1])
 		}
@@ -34,21 +36,37 @@ func (a *app) commandLine(cmd *cobra.Command, picked ...string) string {
 
 var plainWord = regexp.MustCompile(`^[A-Za-z0-9_/.,:=@%+-]+$`)
 
-// shellQuote quotes a word for a POSIX shell. The result is one line that is safe to show in a terminal.
+// shellQuote quotes a word so that any POSIX shell reads it back exactly, and it is safe to show in a terminal.
+// A line end stays as it is, since a shell would drop one that printf made.
 func shellQuote(word string) string {
 	if plainWord.MatchString(word) {
 		return word
 	}
-	if utf8.ValidString(word) && !strings.ContainsFunc(word, func(r rune) bool { return !unicode.IsGraphic(r) }) {
-		return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-	}
-	var quoted strings.Builder
-	for _, c := range []byte(word) {
-		if c < ' ' || c > '~' || c == '\'' || c == '\\' {
-			fmt.Fprintf(&quoted, `\%03o`, c)
-		} else {
-			quoted.WriteByte(c)
+	quoted := []byte{'\''}
+	for len(word) > 0 {
+		r, size := utf8.DecodeRuneInString(word)
+		switch {
+		case r == '\'':
+			quoted = append(quoted, `'\''`...)
+		case r == '\n' || r != utf8.RuneError && unicode.IsGraphic(r):
+			quoted = append(quoted, word[:size]...)
+		default:
+			for _, c := range []byte(word[:size]) {
+				quoted = fmt.Appendf(quoted, `'"$(printf '\%03o')"'`, c)
+			}
 		}
+		word = word[size:]
 	}
-	return "$'" + quoted.String() + "'"
+	return string(quoted) + "'"
+}
+
+// tieTo makes a printed repeat stand for this input alone. A file may have changed by then, and a pipe be empty.
+func (a *app) tieTo(input []byte) error {
+	sum := sha256.Sum256(input)
+	digest := hex.EncodeToString(sum[:16])
+	if a.input != "" && a.input != digest {
+		return wrongCall("this repeats a write, but not with what the first run read, so nothing was sent: give it the same files or bytes")
+	}
+	a.input = digest
+	return nil
 }

@@ -60,7 +60,10 @@ files of a fork that 'tidewater monitor' has saved, which need no proof.`,
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(spareReceipt(c.out), checkReceiptPath(c.out, args[0]), checkReceiptPath(c.out, args[1]), c.read(g.ID(), args)); err != nil {
+		if _, err := readReplaced(c.out, "a proof", receipt.ParseConsistency); err != nil {
+			return err
+		}
+		if err := c.read(g.ID(), args); err != nil {
 			return err
 		}
 		result := comparisonResult{Old: c.older.Certificate.Size, New: c.newer.Certificate.Size}

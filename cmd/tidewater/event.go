@@ -18,6 +18,7 @@ import (
 // event is the command for one event of a bill, credit or record. Its flags write into action.
 type event struct {
 	*cobra.Command
+	app      *app
 	action   client.Action
 	file     string
 	receipt  string
@@ -43,7 +44,7 @@ type eventResult struct {
 
 // event returns the command for an op, whose first argument is the document's id unless it issues one.
 func (a *app) event(op entry.Op, use, short string) *event {
-	e := &event{Command: &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}}
+	e := &event{app: a, Command: &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}}
 	e.action.Op = op
 	flags := e.Flags()
 	flags.Uint64Var(&e.action.Version, "version", 0, "save it only if the document is at this version")
@@ -98,6 +99,9 @@ func (e *event) prepare(args []string) (err error) {
 	if e.file != "" {
 		if e.action.File, err = document.Read(e.file); err != nil {
 			return unreadableIsWrongCall(err)
+		}
+		if err := e.app.tieTo(e.action.File.Checksum[:]); err != nil {
+			return err
 		}
 	}
 	if e.complete != nil {

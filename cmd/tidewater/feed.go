@@ -112,7 +112,7 @@ func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, c
 		return settle()
 	}
 	a.printed = true
-	fmt.Fprint(out, onlyIf(asList, `{"events":[`))
+	fmt.Fprint(out, onlyIf(endsInMidLine(os.Stdout), "\n"), onlyIf(asList, `{"events":[`))
 	err := readFeed(ctx, reader, follow)
 	if asList {
 		fmt.Fprintf(out, `],"next":%d}`+"\n", reader.Next())
@@ -123,6 +123,23 @@ func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, c
 		return exitError{exitNotNow, flushErr}
 	}
 	return err
+}
+
+// endsInMidLine tells whether a file may end in a part of an event, as a kill or a full disk leaves it.
+// That event comes again, and would be lost to a reader if it were joined to the part.
+func endsInMidLine(out *os.File) bool {
+	info, err := out.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return false
+	}
+	readable, err := os.Open(out.Name()) // a shell opens it only for writing
+	if err != nil {
+		return true
+	}
+	defer readable.Close()
+	var last [1]byte
+	_, err = readable.ReadAt(last[:], info.Size()-1)
+	return err != nil || last[0] != '\n'
 }
 
 func writeEvent(w io.Writer, e client.Event, asJSON bool) {

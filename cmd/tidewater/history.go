@@ -48,11 +48,7 @@ func writeReceipts(folder string, events []client.Event) error {
 		return err
 	}
 	for _, e := range events {
-		path := filepath.Join(folder, fmt.Sprint(e.Position, ".json"))
-		if err := spareOtherFile(path); err != nil {
-			return err
-		}
-		if err := storeReceipt(path, e.Receipt); err != nil {
+		if err := storeReceipt(filepath.Join(folder, fmt.Sprint(e.Position, ".json")), e.Receipt); err != nil {
 			return err
 		}
 	}

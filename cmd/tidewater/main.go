@@ -44,7 +44,8 @@ type app struct {
 	as      string
 	json    bool
 	timeout time.Duration
-	printed bool // standard output has its one JSON value
+	input   string // a digest of what a write has read from a file
+	printed bool   // standard output has its one JSON value
 }
 
 func (a *app) commands() []*cobra.Command {
@@ -97,6 +98,8 @@ func run() int {
 	flags.StringVar(&a.as, "as", os.Getenv("TIDEWATER_AS"), "a member's or auditor's profile `folder` (or TIDEWATER_AS)")
 	flags.BoolVar(&a.json, "json", false, "print one JSON value")
 	flags.DurationVar(&a.timeout, "timeout", 10*time.Second, "how long to wait for the network's answer")
+	flags.StringVar(&a.input, "input", "", "write only if what is read from files has this `digest`")
+	flags.Lookup("input").Hidden = true // only the command that repeats a write needs it
 	root.AddCommand(a.commands()...)
 	ran := false
 	markRuns(root, &ran)

@@ -57,6 +57,9 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 		if err != nil {
 			return unreadableIsWrongCall(err)
 		}
+		if err := a.tieTo(governance.MarshalFile(action)); err != nil {
+			return err
+		}
 		if len(action.Kinds()) == 0 {
 			return wrongCall("say what to change: see '%s --help'", cmd.CommandPath())
 		}

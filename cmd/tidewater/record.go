@@ -36,8 +36,10 @@ func (a *app) recordPutCommand() *cobra.Command {
 		if err := checkReceiptPath(e.receipt, *path); err != nil {
 			return err
 		}
-		e.action.Value, err = files.ReadAtMost(*path, trade.MaxValueSize)
-		return unreadableIsWrongCall(err)
+		if e.action.Value, err = files.ReadAtMost(*path, trade.MaxValueSize); err != nil {
+			return unreadableIsWrongCall(err)
+		}
+		return a.tieTo(e.action.Value)
 	}
 	return e.Command
 }

@@ -2,12 +2,14 @@
 package files
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -17,12 +19,12 @@ import (
 var ErrNotPlain = errors.New("not a plain file")
 
 // Replace leaves either the old content or the new, whatever happens, and the new once it returns.
-// It follows a link, and refuses anything but a plain file, which a rename would destroy.
+// It follows a link, and refuses what CheckReplaceable does.
 func Replace(path string, content []byte, mode os.FileMode) error {
-	if info, err := os.Stat(path); err == nil {
-		if !info.Mode().IsRegular() {
-			return fmt.Errorf("%s is %w, so it cannot be replaced", path, ErrNotPlain)
-		}
+	if err := CheckReplaceable(path); err != nil {
+		return err
+	}
+	if _, err := os.Stat(path); err == nil {
 		if path, err = filepath.EvalSymlinks(path); err != nil {
 			return err
 		}
@@ -40,6 +42,33 @@ func Replace(path string, content []byte, mode os.FileMode) error {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))
+}
+
+// CheckReplaceable refuses what a rename would destroy: anything but a plain file, and a name such as /dev/stdout,
+// which stands for a file that somebody has open and may be appending to.
+func CheckReplaceable(path string) error {
+	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || namesDescriptor(path)) {
+		return fmt.Errorf("%s is %w, so it cannot be replaced", path, ErrNotPlain)
+	}
+	return nil
+}
+
+// namesDescriptor tells whether a path, which must exist, leads to its file through a table of open files.
+func namesDescriptor(path string) bool {
+	for {
+		dir, _ := filepath.Split(path)
+		dir, err := filepath.EvalSymlinks(cmp.Or(dir, "."))
+		if dir == "/dev/fd" || strings.HasPrefix(dir, "/proc/") {
+			return true
+		}
+		target, linkErr := os.Readlink(path)
+		if err != nil || linkErr != nil {
+			return false
+		}
+		if path = target; !filepath.IsAbs(target) {
+			path = dir + string(filepath.Separator) + target
+		}
+	}
 }
 
 // MakeDir durably creates a private folder and its missing parents. A sync of a new folder makes its
