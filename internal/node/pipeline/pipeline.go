@@ -78,6 +78,7 @@ type Pipeline struct {
 	disk   *disk
 	linked map[string]bool
 	status replica.Status // as of the last step
+	losses []loss         // that the ledger has yet to be told of
 	rounds []*round
 	served uint64 // read tickets through this one are confirmed
 }

@@ -5,7 +5,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
@@ -91,14 +90,13 @@ func (p *Pipeline) publish(now replica.Now) {
 			if sig.Expect(keys); old == nil && committed.Size >= busyLedger {
 				sig.ExpectBusy(keys[len(committed.Roster.Current.Voters):])
 			}
-			for _, span := range committed.Roster.Lost {
-				p.Ledger.AcceptLoss(ledger.Span(span))
-			}
+			p.noteLosses(committed)
 		}
 		if p.committed.Store(committed); old != nil {
 			close(old.Outdated)
 		}
 	}
+	p.saveBeyondHoles()
 	here := place{
 		Term: status.Term, Leader: status.Leader, Leads: status.Leads, Passing: status.Passing, Impaired: status.Impaired,
 		Campaigns: status.Campaigns, Serves: status.Confirmed && !status.Retired,

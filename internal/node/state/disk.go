@@ -151,6 +151,10 @@ func (s *diskStore) add(row rowChange) {
 	}
 }
 
+func (s *diskStore) save() error { return s.fail(s.rows.Flush()) }
+
+func (s *diskStore) saved() uint64 { return s.rows.Flushed() }
+
 func (s *diskStore) pin(size uint64) error { return s.fail(s.pins.add(size)) }
 
 func (s *diskStore) close() error {

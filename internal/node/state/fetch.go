@@ -6,6 +6,10 @@ import (
 	"slices"
 )
 
+// fetchBytesPerRow is what a batch may hold for each row that it wants, on average. A write of 30 bytes can name a row
+// of 64 KB, and thousands of them wait at once. Rows that do not fit are read when their turn comes.
+const fetchBytesPerRow = 512
+
 // fetchedRows is what the store had of the rows that a batch will read. With the log from since on, it
 // gives each of them as it is at the tip, however many entries have been applied or undone meanwhile.
 type fetchedRows struct {
@@ -14,6 +18,7 @@ type fetchedRows struct {
 	rows  []fetchedRow
 	slots []int32 // a hash table of indexes into rows, plus one
 	bytes []byte
+	room  int // how many more bytes of values it may take
 
 	// What the store is asked for.
 	keys    [][]byte
@@ -75,7 +80,7 @@ func (m *Machine) fetch(f *fetchedRows) {
 		return
 	}
 	stored := hold(&m.trailer.stored)
-	f.since, f.inUse = stored.end, false
+	f.since, f.inUse, f.room = stored.end, false, fetchBytesPerRow*len(f.rows)
 	f.touch()
 	m.log.rewinding.RLock()
 	for i := range f.rows {
@@ -96,6 +101,10 @@ func (m *Machine) fetch(f *fetchedRows) {
 }
 
 func (f *fetchedRows) found(i int, value []byte) {
+	if len(value) > f.room {
+		return
+	}
+	f.room -= len(value)
 	row := &f.rows[f.indexes[i]]
 	row.value, row.valueLength, row.loaded = len(f.bytes), int32(len(value)), true
 	f.bytes = append(f.bytes, value...)

@@ -111,6 +111,10 @@ func (s *MemoryStore) write(rows []rowChange, at *progress) error {
 	return nil
 }
 
+func (s *MemoryStore) save() error { return nil }
+
+func (s *MemoryStore) saved() uint64 { return s.Size() }
+
 func (s *MemoryStore) pin(uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -24,6 +24,9 @@ type store interface {
 	// write changes the rows, their index rows and the progress at once. A crash may lose the last
 	// few writes, but never a part of one. The bytes are only lent.
 	write(rows []rowChange, at *progress) error
+	// save returns once all writes so far are on disk, and saved returns the size that is.
+	save() error
+	saved() uint64
 	// pin keeps a copy of the present state, whose size is given, for joiners.
 	pin(size uint64) error
 	close() error

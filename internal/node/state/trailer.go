@@ -24,6 +24,7 @@ type trailer struct {
 	// oldest <= stored <= durable <= committed. No view lies before oldest.
 	oldest, stored, durable atomic.Pointer[batch]
 
+	saving  saving
 	changes netChanges // scratch
 
 	due, advanced wake.Signal
@@ -81,13 +82,23 @@ func (t *trailer) run() {
 
 func (t *trailer) catchUp() {
 	for goal := t.durable.Load(); t.stored.Load() != goal && t.machine.failure.err() == nil; {
-		if err := t.storeNext(goal); err != nil {
-			_ = t.machine.failure.set(err)
-		}
+		t.try(func() error { return t.storeNext(goal) })
 		t.release()
 		t.advanced.Raise()
+		t.try(t.saveIfDue)
 	}
 	t.release()
+	t.try(t.saveIfDue)
+}
+
+// try runs a step unless the machine has stopped, and stops it if the step fails.
+func (t *trailer) try(step func() error) {
+	if t.machine.failure.err() != nil {
+		return
+	}
+	if err := step(); err != nil {
+		_ = t.machine.failure.set(err)
+	}
 }
 
 // storeNext writes the net effect of some batches on the way to goal. It never passes a snapshot point.

@@ -5,7 +5,8 @@ import (
 	"sync"
 )
 
-// lookupsAtOnce bounds the memory of a Load, and lets the disk start early on a large one.
+// lookupsAtOnce bounds the look-ups of a Load that are open, and the pages that it reads together. So it bounds its
+// memory, and lets the disk start early on a large one.
 const lookupsAtOnce = 256
 
 // lookup is a key that is not yet answered.
@@ -176,26 +177,44 @@ func (l *loader) touchFilters() {
 
 // read answers the look-ups in reading, or moves them back to seeking.
 func (l *loader) read() error {
-	if size := len(l.reading) * pageBytes; size > len(l.pages) {
-		l.pages = aligned(min(2*size, lookupsAtOnce*pageBytes))
+	for left := l.reading; len(left) > 0; left = left[len(l.requests):] {
+		if err := l.readSome(left); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// plan makes requests for the first few look-ups: as many as fit in lookupsAtOnce pages, and at least one.
+func (l *loader) plan(lookups []lookup) error {
 	l.requests = l.requests[:0]
-	defer func() { clear(l.requests) }()
-	for i, k := range l.reading {
+	used := 0
+	for _, k := range lookups {
 		page, pages, err := k.table.find(l.keys[k.index])
 		if err != nil {
 			return err
 		}
-		into := l.pages[i*pageBytes:][:pageBytes]
-		if pages > 1 {
-			into = aligned(pages * pageBytes)
+		size := pages * pageBytes
+		if used > 0 && used+size > lookupsAtOnce*pageBytes {
+			break
 		}
-		l.requests = append(l.requests, request{table: k.table, page: page, into: into})
+		if used+size > len(l.pages) { // The earlier requests keep the old memory.
+			l.pages = aligned(max(used+size, min(2*(used+size), lookupsAtOnce*pageBytes)))
+		}
+		l.requests, used = append(l.requests, request{table: k.table, page: page, into: l.pages[used:][:size]}), used+size
+	}
+	return nil
+}
+
+func (l *loader) readSome(lookups []lookup) error {
+	defer func() { clear(l.requests) }()
+	if err := l.plan(lookups); err != nil {
+		return err
 	}
 	if err := readAll(l.requests, l.version.direct()); err != nil {
 		return err
 	}
-	for i, k := range l.reading {
+	for i, k := range lookups[:len(l.requests)] {
 		r := &l.requests[i]
 		list, intact := unsealBlock(r.into, r.table.place(r.page))
 		switch count, last, equal := seek(list, l.keys[k.index]); {

@@ -61,6 +61,16 @@ func (s *Store) Progress() Progress {
 	return s.active.at
 }
 
+// Flushed returns the size that Open would find after a crash, or 0 once the store is closed.
+func (s *Store) Flushed() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.current == nil {
+		return 0
+	}
+	return s.current.at.Size
+}
+
 // hold returns the current version, which must be released.
 func (s *Store) hold() (*version, error) {
 	s.mutex.RLock()

@@ -206,3 +206,31 @@ func TestAStoredFolderStillOpens(t *testing.T) {
 	rows.compare(t, s)
 	must(t, errors.Join(s.Scrub(t.Context(), 0), s.Close()))
 }
+
+func TestALoadOfLargeRowsReadsFewAtOnce(t *testing.T) {
+	s := open(t, testConfig(vfs.NewMem()))
+	defer s.Close()
+	keys, value := make([][]byte, 100), bytes.Repeat([]byte("large"), 12_000)
+	var b Batch
+	for i := range keys {
+		keys[i] = fmt.Append(nil, "b", i)
+		b.Set(keys[i], value)
+	}
+	must(t, errors.Join(s.Write(&b, progressAt(1)), s.Flush()))
+	found := 0
+	l := &loader{keys: keys}
+	l.found = func(_ int, lent []byte) {
+		held := 0
+		for _, r := range l.requests {
+			held += len(r.into)
+		}
+		if found++; held > lookupsAtOnce*pageBytes || !bytes.Equal(lent, value) {
+			t.Fatalf("a value of %d bytes came from a read of %d", len(lent), held)
+		}
+	}
+	must(t, l.askMemtables(s))
+	defer l.version.release()
+	if must(t, l.askRuns(l.unknown)); found != len(keys) {
+		t.Fatalf("%d of %d rows were found", found, len(keys))
+	}
+}
