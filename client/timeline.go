@@ -141,7 +141,7 @@ func (c *Client) events(ctx context.Context, kind trade.Kind, id string, h *trad
 }
 
 func (c *Client) eventAt(ctx context.Context, kind trade.Kind, id string, mark trade.Mark) (Event, error) {
-	proof, key, err := c.receiptAt(ctx, protocol.Receipt{Position: mark.Position, Key: true})
+	proof, key, err := c.receiptAt(ctx, protocol.Receipt{Position: mark.Position, Key: true, Document: trade.Key(kind, id)})
 	if err != nil {
 		return Event{}, err
 	}

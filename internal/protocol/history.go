@@ -119,6 +119,8 @@ type Receipt struct {
 	Position uint64 `json:"position"`
 	MinSize  uint64 `json:"min_size"`      // as in Freshness
 	Key      bool   `json:"key,omitempty"` // asks for Inclusion.Key
+	// Document is the key of the row whose history lists the position. It lets a member that has left read that history.
+	Document []byte `json:"document,omitempty"`
 }
 
 // Inclusion is a receipt without its lineage, which clients keep.

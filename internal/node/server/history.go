@@ -40,8 +40,11 @@ func (s *Server) reach(size, minSize uint64) (*pipeline.Committed, error) {
 	return s.catchUp(minSize)
 }
 
-func (s *Server) receipt(call *protocol.Receipt) (protocol.Body, error) {
-	inclusion, err := s.include(call)
+func (c *session) receipt(call *protocol.Receipt) (protocol.Body, error) {
+	inclusion, err := c.include(call)
+	if err == nil {
+		err = c.confineReceipt(call, inclusion.Entry)
+	}
 	return protocol.JSON(inclusion), err
 }
 

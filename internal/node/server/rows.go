@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 )
@@ -18,7 +19,8 @@ var errLargeReply = protocol.Failf(protocol.CodeInvalid, "these rows have more t
 
 type getCall struct {
 	protocol.Get
-	number uint64
+	frame      protocol.Frame
+	admittedBy *governance.Roster
 }
 
 // barrier returns once the committed state is fit for a linearizable read that has already arrived.
@@ -65,7 +67,7 @@ func (c *session) moveGets() {
 		c.Metrics.reads.Add(float64(len(calls)))
 	})
 	for i := 0; err != nil && i < len(calls); i++ {
-		c.reply(calls[i].number, nil, err)
+		c.reply(calls[i].frame.Call, nil, err)
 	}
 }
 
@@ -73,24 +75,27 @@ func (c *session) moveGets() {
 func (c *session) getRows(call *getCall, err error) {
 	var reply *protocol.GetReply
 	if err == nil {
-		reply, err = c.readRows(&call.Get, smallReplyBytes)
+		reply, err = c.readRows(call, smallReplyBytes)
 	}
 	if errors.Is(err, errLargeReply) {
 		var release func()
 		if release, err = c.takeBulkSlot(); err == nil {
 			defer release()
-			reply, err = c.readRows(&call.Get, protocol.MaxPageSize)
+			reply, err = c.readRows(call, protocol.MaxPageSize)
 		}
 	}
-	c.reply(call.number, reply, err)
+	c.reply(call.frame.Call, reply, err)
 }
 
-func (s *Server) readRows(call *protocol.Get, room int) (*protocol.GetReply, error) {
-	view, err := s.view(call.MinSize)
+func (c *session) readRows(call *getCall, room int) (*protocol.GetReply, error) {
+	view, err := c.view(call.MinSize)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Release()
+	if err := c.recheck(call.admittedBy, view.Roster(), call.frame); err != nil {
+		return nil, err
+	}
 	reply := &protocol.GetReply{Size: view.Size(), Time: view.Time(), Values: make([][]byte, len(call.Keys))}
 	for i, key := range call.Keys {
 		if reply.Values[i], err = view.Get(key); err != nil {

@@ -2,6 +2,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/admission"
 	"tidewater.example/tidewater/internal/node/feedindex"
 	"tidewater.example/tidewater/internal/node/hub"
@@ -110,9 +110,7 @@ type session struct {
 	abridger protocol.Abridger // guarded by the connection's lock
 
 	// Only read uses these.
-	roster   *governance.Roster
-	reader   string        // whose key it is, by that roster
-	left     bool          // whether that is a member that has left
+	rights                 // by which calls are admitted
 	batch    *batch        // of writes that have yet to go to the desk
 	credit   uint64        // the Credit call that awaits the next write, or 0
 	request  entry.Request // scratch
@@ -178,10 +176,7 @@ func (c *session) hangUp(why error) {
 func (c *session) dispatch(frame protocol.Frame) {
 	if roster := c.Pipeline.Committed().Roster; roster != c.roster {
 		c.moveWrites()
-		c.roster = roster
-		c.reader, _ = roster.Reader(c.key)
-		member, _ := roster.Member(c.reader)
-		c.left = member.Left
+		c.rights = c.rightsUnder(roster)
 	}
 	var err error
 	if c.left {
@@ -194,7 +189,7 @@ func (c *session) dispatch(frame protocol.Frame) {
 	case kind == protocol.KindDirectory:
 		err = c.answer(frame.Call, c.directory)
 	case c.reader == "":
-		err = protocol.Failf(protocol.CodeForbidden, "node %s knows no member or auditor with this connection's key", c.Name)
+		err = c.turnAwayStranger(frame)
 	case kind == protocol.KindWrite:
 		if err = c.write(frame); err != nil {
 			c.awaitCredit(0)
@@ -205,7 +200,7 @@ func (c *session) dispatch(frame protocol.Frame) {
 		c.abridged.Store(true)
 		c.reply(frame.Call, protocol.Raw(nil), nil)
 	case kind == protocol.KindGet:
-		call := getCall{number: frame.Call}
+		call := getCall{frame: frame, admittedBy: c.roster}
 		if call.Get, err = protocol.ParseGet(frame.Body); err == nil {
 			c.gets, c.getBytes = append(c.gets, call), c.getBytes+len(frame.Body)+keyOverhead*len(call.Keys)
 		}
@@ -215,11 +210,6 @@ func (c *session) dispatch(frame protocol.Frame) {
 		err = parseAndAnswer(c, frame, protocol.ParseEntries, c.entries)
 	case kind == protocol.KindEvents:
 		err = parseAndAnswer(c, frame, protocol.ParseEvents, c.events)
-	case kind == protocol.KindReceipt && c.left:
-		member := c.reader
-		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Receipt], func(call *protocol.Receipt) (protocol.Body, error) {
-			return c.formerReceipt(member, call)
-		})
 	case kind == protocol.KindReceipt:
 		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Receipt], c.receipt)
 	case kind == protocol.KindConsistency:
@@ -239,7 +229,11 @@ func parseAndAnswer[T any](c *session, frame protocol.Frame, parse func([]byte) 
 	if err != nil {
 		return err
 	}
-	return c.answer(frame.Call, func() (protocol.Body, error) { return work(call) })
+	admittedBy := c.roster
+	return c.answer(frame.Call, func() (protocol.Body, error) {
+		body, err := work(call)
+		return body, cmp.Or(c.recheck(admittedBy, c.newestRoster(), frame), err)
+	})
 }
 
 // answer does work on a goroutine of its own, and sends the result.
