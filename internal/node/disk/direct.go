@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"syscall"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -41,8 +40,7 @@ func (o *Overwriter) Overwrite(file vfs.File, data []byte, offset int64) error {
 		return Overwrite(file, data, offset)
 	}
 	if len(o.buffer) < len(data) {
-		room := make([]byte, 2*len(data)+PageBytes)
-		o.buffer = room[-uintptr(unsafe.Pointer(&room[0]))%PageBytes:]
+		o.buffer = aligned(2 * len(data))
 	}
 	_, err := o.direct.WriteAt(o.buffer[:copy(o.buffer, data)], offset)
 	if errors.Is(err, syscall.EINVAL) { // the disk's sectors are larger than a page, and nothing was written

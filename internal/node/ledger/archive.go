@@ -59,17 +59,23 @@ func newArchive(fs vfs.FS, dir string, options Options) *archive {
 	}
 }
 
-// read returns a bundle from the disk. If it is damaged it becomes a hole.
-func (a *archive) read(number uint64) (*record, error) {
+// read returns a stored bundle. If it is damaged it becomes a hole.
+func (a *archive) read(number uint64) (*record, error) { return a.readWith(number, a.load) }
+
+func (a *archive) load(number uint64) (*record, error) {
+	s, err := a.slot(number)
+	if err != nil {
+		return nil, err
+	}
+	return a.loadAt(s, number)
+}
+
+func (a *archive) readWith(number uint64, load func(number uint64) (*record, error)) (*record, error) {
 	span := a.span(number)
 	if a.holes.has(span.First) {
 		return nil, ErrMissing
 	}
-	var stored *record
-	s, err := a.slot(number)
-	if err == nil {
-		stored, err = a.loadAt(s, number)
-	}
+	stored, err := load(number)
 	if errors.Is(err, errDamaged) {
 		a.lose(span)
 		a.suspects.add(span.First >> a.segmentHeight)

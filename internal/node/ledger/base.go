@@ -69,7 +69,8 @@ type baseFiles struct {
 
 func baseName(i int) string { return fmt.Sprint(i+1, ".base") }
 
-// open reads the copies, and leaves both of them durable and equal.
+// open reads the copies, and leaves both of them durable and equal. It writes both even if they look so: after
+// a failed sync Linux shows a base that never reached the disk, and no later sync brings it there.
 func (f *baseFiles) open(fs vfs.FS, dir string) error {
 	var found [2]*base
 	for i := range found {
@@ -82,14 +83,25 @@ func (f *baseFiles) open(fs vfs.FS, dir string) error {
 			return err
 		}
 	}
-	good, bad := 0, 1
+	newest, other := 0, 1
 	if found[0] == nil || found[1] != nil && found[1].generation > found[0].generation {
-		good, bad = 1, 0
+		newest, other = 1, 0
 	}
-	if f.last = found[good]; f.last == nil || found[bad] != nil && found[bad].generation == f.last.generation {
+	if f.last = found[newest]; f.last == nil {
 		return nil
 	}
-	return disk.Overwrite(f.copies[bad], f.last.encode(), 0)
+	// The copy that a failed save may have left in doubt goes first, so that a tear spares the sound one.
+	order := []int{other, newest}
+	if found[other] != nil && found[other].generation < f.last.generation {
+		order = []int{newest, other}
+	}
+	data := f.last.encode()
+	for _, i := range order {
+		if err := disk.Overwrite(f.copies[i], data, 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // save returns once the base is durable.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -168,14 +169,18 @@ func (f *files) read(key fileKey, b []byte, offset int64) error {
 		return err
 	}
 	defer f.release(file)
-	switch n, err := file.ReadAt(b, offset); {
-	case n == len(b):
-		return nil
-	case err == nil || errors.Is(err, io.EOF) || disk.Unreadable(err):
-		return errDamaged
-	default:
-		return err
+	if n, err := file.ReadAt(b, offset); n < len(b) {
+		return asDamage(cmp.Or(err, io.EOF))
 	}
+	return nil
+}
+
+// asDamage turns the failure of a read into errDamaged, if it lies with the data.
+func asDamage(err error) error {
+	if errors.Is(err, io.EOF) || disk.Unreadable(err) {
+		return errDamaged
+	}
+	return err
 }
 
 // size returns a file's length, which is 0 if it does not exist or the medium has lost it.

@@ -34,6 +34,20 @@ func (f *frame) appendPayload(b []byte) []byte {
 	return appendEntries(entry.AppendUint(b, f.first), f.entries)
 }
 
+func (f *frame) blocks(blockBytes int) []byte {
+	return appendBlocks(nil, blockBytes, f.sequence, f.appendPayload(nil))
+}
+
+// isIn tells whether blocks are this frame's, and intact.
+func (f *frame) isIn(blocks []byte, blockBytes int) bool {
+	for index := range len(blocks) / blockBytes {
+		if b, ok := parseBlock(blocks[index*blockBytes:][:blockBytes]); !ok || b.sequence != f.sequence || int(b.index) != index {
+			return false
+		}
+	}
+	return true
+}
+
 // parseFrame ignores the padding that follows the payload.
 func parseFrame(sequence uint64, payload []byte) (*frame, error) {
 	r := entry.NewReader(payload)

@@ -14,6 +14,7 @@ type Span struct{ First, End uint64 }
 type holes struct {
 	spanSet
 	accepted spanSet // positions whose loss the members have accepted, whether this node lacks them or not
+	returned spanSet // those of them that another node holds
 }
 
 // spanSet is a set of positions that readers use with no lock.
@@ -41,6 +42,16 @@ func (h *spanSet) at(position uint64) (Span, bool) {
 func (h *spanSet) has(position uint64) bool {
 	_, ok := h.at(position)
 	return ok
+}
+
+// within returns the part of the set that lies in a span.
+func (h *spanSet) within(span Span) (parts []Span) {
+	for _, s := range h.list() {
+		if s = (Span{max(s.First, span.First), min(s.End, span.End)}); s.First < s.End {
+			parts = append(parts, s)
+		}
+	}
+	return parts
 }
 
 // set adds a span, or takes it out.

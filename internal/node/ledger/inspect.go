@@ -28,13 +28,15 @@ type inspector struct {
 	sizes map[uint64][2]int64 // of each segment's two files, when they were last found sound
 }
 
-// Inspect checks that the ledger's files are still there, and as long as the index says. What is lost
-// of the history becomes a hole, and a lost index is written again. Unless the ledger is Inline it
-// does this by itself, twice a second. Any goroutine may call it.
+// Inspect checks that the ledger's files are still there, and as long as the index says, and reads a piece
+// of the log back. What is lost is written again if memory still has it, and so is an index. Other history
+// becomes a hole, which is saved. Unless the ledger is Inline it does this by itself, twice a second. Any
+// goroutine may call it.
 func (l *Ledger) Inspect() error {
 	l.inspector.Lock()
 	defer l.inspector.Unlock()
-	if err := cmp.Or(l.failed(), l.checkNames()); err != nil {
+	failure := l.inspectVitals()
+	if err := l.failed(); err != nil {
 		return err
 	}
 	count, due := l.archive.segments(), l.archive.suspects.list()
@@ -42,7 +44,6 @@ func (l *Ledger) Inspect() error {
 		due = append(due, l.inspector.next%count)
 		l.inspector.next++
 	}
-	var failure error
 	for _, segment := range due {
 		lacksIndex, err := l.inspect(segment)
 		if err == nil && lacksIndex {
@@ -52,7 +53,28 @@ func (l *Ledger) Inspect() error {
 			failure = err
 		}
 	}
-	return failure
+	return cmp.Or(l.settleHoles(), failure)
+}
+
+// inspectVitals checks the log and the base. It stops the ledger if one of their files has been removed.
+func (l *Ledger) inspectVitals() error {
+	l.upkeep.Lock()
+	defer l.upkeep.Unlock()
+	if _, err := l.lostFiles(); l.fail(err) != nil || l.failed() != nil {
+		return l.failed()
+	}
+	return l.checkLog(logBytesPerInspection)
+}
+
+// settleHoles saves a base if there are new holes, which closes those that memory can fill. A node that forgot
+// the others in a crash would count as a copy of what it lacks.
+func (l *Ledger) settleHoles() error {
+	l.upkeep.Lock()
+	defer l.upkeep.Unlock()
+	if err := l.failed(); err != nil || !l.archive.newHoles.Load() {
+		return err
+	}
+	return l.fail(l.moveBase())
 }
 
 // inspectAll is the inspection at Open. It leaves the mending of the index to the next one.

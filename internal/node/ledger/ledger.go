@@ -57,8 +57,12 @@ type Ledger struct {
 	changed        bool
 	cutCertificate *entry.Certificate
 
-	upkeep     sync.Mutex // held while the archive or the base is written
-	sinceBase  int        // bytes filled in since the base was saved; under upkeep
+	upkeep       sync.Mutex // held while the archive or the base is written, and guards the next three
+	sinceBase    int        // bytes filled in since the base was saved
+	spoiledFills int        // in a row that the disk has not given back
+	checkedFrame uint64     // where the check of the log goes on
+
+	secured    atomic.Uint64 // the archive's size when the base was saved; the window holds all that follows
 	failure    atomic.Pointer[error]
 	due        wake.Signal // wakes the goroutine that does the upkeep
 	closing    chan struct{}
@@ -101,14 +105,14 @@ func (l *Ledger) Append(entries [][]byte, leaves []merkle.Hash) {
 	l.changed = true
 }
 
-// trimmed drops the oldest archived bundles from a window that has grown too large.
+// trimmed drops from a window that has grown too large the oldest bundles that a base has secured.
 func (l *Ledger) trimmed(w *window) *window {
 	limit := l.options.RecentBytes
 	if l.windowCost <= limit+limit/32 {
 		return w
 	}
-	first, archived := w.first, l.archive.size.Load()
-	for ; first < archived && l.windowCost > limit; first += 1 << w.height {
+	first, secured := w.first, l.secured.Load()
+	for ; first < secured && l.windowCost > limit; first += 1 << w.height {
 		b, _ := w.locate(first)
 		for _, data := range b.entries {
 			l.windowCost -= cost(data)

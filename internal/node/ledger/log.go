@@ -25,6 +25,8 @@ type log struct {
 	sinceUpkeep     int64
 	payload, blocks []byte
 
+	writing sync.Mutex // held while frames are written or erased; taken after Ledger.upkeep
+
 	mutex      sync.Mutex // guards the rest; never held while the disk is used
 	files      []*logFile
 	current    *logFile
@@ -59,6 +61,8 @@ const (
 
 // write adds one frame, which is durable when it returns.
 func (g *log) write(batches []*Batch) (need, error) {
+	g.writing.Lock()
+	defer g.writing.Unlock()
 	g.mutex.Lock()
 	f, discarded := g.compose(batches)
 	g.mutex.Unlock()
@@ -72,13 +76,15 @@ func (g *log) write(batches []*Batch) (need, error) {
 	if err := erase(discarded); err != nil {
 		return upkeepNotDue, err
 	}
-	if err := disk.StillAt(g.fs, g.fs.PathJoin(g.dir, f.place.file.name), f.place.file); errors.Is(err, disk.ErrRemoved) {
-		return upkeepNotDue, err
-	}
 	if cap(g.blocks) > g.options.LogBytes {
 		g.payload, g.blocks = nil, nil
 	}
-	return g.publish(f), nil
+	// Even in a file that is lost the frame is the tip: it has replaced others, and is put back with that file.
+	needs := g.publish(f)
+	if err := disk.StillAt(g.fs, g.fs.PathJoin(g.dir, f.place.file.name), f.place.file); errors.Is(err, disk.ErrRemoved) {
+		return upkeepNotDue, err
+	}
+	return needs, nil
 }
 
 // compose merges batches into the next frame. It also returns where the frames lie that it replaces.
@@ -184,9 +190,14 @@ func (g *log) release(replayFrom uint64) {
 
 // erase durably zeroes parts of log files.
 func erase(places []extent) error {
+	return overwrite(places, func(i int) []byte { return make([]byte, places[i].length) })
+}
+
+// overwrite durably gives parts of log files new contents.
+func overwrite(places []extent, contents func(i int) []byte) error {
 	var touched []*logFile
-	for _, place := range places {
-		if err := disk.WriteAt(place.file, make([]byte, place.length), place.offset); err != nil {
+	for i, place := range places {
+		if err := disk.WriteAt(place.file, contents(i), place.offset); err != nil {
 			return err
 		}
 		if !slices.Contains(touched, place.file) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -134,6 +135,7 @@ func (l *Ledger) replay(b *base) (matches bool, err error) {
 	l.committed.Store(b.stretch.End())
 	l.certificate.Store(b.certificate)
 	l.archive.size.Store(w.first)
+	l.secured.Store(w.first)
 	l.archive.holes.spans.Store(&b.holes)
 	for _, data := range b.stretch.Entries {
 		l.windowCost += cost(data)
@@ -190,8 +192,13 @@ func (l *Ledger) Close() error {
 	if err == nil {
 		err = l.moveBase()
 	}
-	l.putBack()
-	return errors.Join(err, l.closeFiles())
+	if err == nil || errors.Is(err, disk.ErrRemoved) {
+		err = errors.Join(err, l.checkLog(math.MaxInt64))
+	}
+	lost, _ := l.lostFiles()
+	err = errors.Join(err, l.closeFiles())
+	l.putBack(lost)
+	return err
 }
 
 func (l *Ledger) closeFiles() error {

@@ -53,7 +53,7 @@ func (l *Ledger) rebase(s *Stretch) error {
 		dropped = append(dropped, f.place)
 	}
 	t := l.log.tip
-	if err := l.saveBase(&base{replayFrom: t.sequence + 1, synced: t.sequence, marks: t.marks, stretch: s, holes: l.Missing()}); err != nil {
+	if err := l.saveBase(&base{replayFrom: t.sequence + 1, synced: t.sequence, marks: t.marks, stretch: s}); err != nil {
 		return err
 	}
 	return erase(dropped)

@@ -2,54 +2,78 @@ package ledger
 
 import (
 	"errors"
-	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/node/disk"
 )
 
-// A file that is removed while it is open can still be written and synced, and is gone at the next
-// start. So the log checks its file's name after each sync, before anything is vouched for, and an
+// A file that is removed or replaced while it is open can still be written and synced, and is gone at the
+// next start. So the log checks its file's name after each sync, before anything is vouched for, and an
 // inspection checks the others. The ledger then stops with disk.ErrRemoved, and is to be opened again.
 
-// vitalFiles returns the open files of the log and the base, by path.
-func (l *Ledger) vitalFiles() map[string]vfs.File {
+// strangerSuffix ends the name of a file that had taken the place of one of the ledger's.
+const strangerSuffix = ".replaced"
+
+// vitalFile is a file of the log or the base.
+type vitalFile struct {
+	vfs.File
+	path     string
+	contents func() []byte // all that a restart needs of it, from memory
+}
+
+// vitalFiles needs the upkeep lock, since the upkeep itself removes spare files.
+func (l *Ledger) vitalFiles() (all []vitalFile) {
 	g := l.log
-	all := map[string]vfs.File{}
 	for i, file := range l.bases.copies {
-		all[g.fs.PathJoin(g.dir, baseName(i))] = file
+		all = append(all, vitalFile{file, g.fs.PathJoin(g.dir, baseName(i)), l.bases.last.encode})
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, file := range g.files {
-		all[g.fs.PathJoin(g.dir, file.name)] = file
+		all = append(all, vitalFile{file.File, g.fs.PathJoin(g.dir, file.name), func() []byte { return l.image(file) }})
 	}
 	return all
 }
 
-// checkNames stops the ledger if a file of the log or the base has been removed.
-func (l *Ledger) checkNames() error {
-	l.upkeep.Lock() // The upkeep itself removes spare files.
-	defer l.upkeep.Unlock()
-	for path, file := range l.vitalFiles() {
-		if err := disk.StillAt(l.log.fs, path, file); errors.Is(err, disk.ErrRemoved) {
-			return l.fail(err)
+// image returns a log file up to its last frame that counts.
+func (l *Ledger) image(file *logFile) (data []byte) {
+	for _, f := range l.loggedFrames() {
+		if f.place.file == file {
+			data = append(data, make([]byte, max(0, f.place.offset+f.place.length-int64(len(data))))...)
+			copy(data[f.place.offset:], f.blocks(l.options.BlockBytes))
 		}
 	}
-	return nil
+	return data
 }
 
-// putBack copies removed files of the log and the base back from their descriptors. Otherwise a job
-// that clears out *.log on every machine would cost the newest entries and a majority of the stamps.
-func (l *Ledger) putBack() {
-	for path, file := range l.vitalFiles() {
-		if _, err := l.log.fs.Stat(path); !errors.Is(err, os.ErrNotExist) {
-			continue
+// lostFiles returns the vital files whose names no longer lead to them, and says so of one.
+func (l *Ledger) lostFiles() (lost []vitalFile, cause error) {
+	lost = slices.DeleteFunc(l.vitalFiles(), func(file vitalFile) bool {
+		err := disk.StillAt(l.log.fs, file.path, file.File)
+		if !errors.Is(err, disk.ErrRemoved) {
+			return true
+		}
+		cause = err
+		return false
+	})
+	return lost, cause
+}
+
+// putBack writes lost files again, once they are closed and their space is free. Otherwise a job that clears
+// out or rotates *.log on every machine would cost the newest entries and a majority of the stamps.
+func (l *Ledger) putBack(lost []vitalFile) {
+	fs := l.log.fs
+	for _, file := range lost {
+		if stranger, err := fs.Stat(file.path); err == nil && (stranger.Size() > 0 || stranger.IsDir()) {
+			_ = fs.Rename(file.path, file.path+strangerSuffix) // The ledger's own file matters more.
 		}
 		// This fails if the folder has gone too. The next Open then finds the loss.
-		if data, _, err := disk.ReadAround(file); err == nil && disk.ReplaceFile(l.log.fs, path, data) == nil {
-			l.options.Log.Warn("a file of the ledger was removed while in use, and has been put back", "path", path)
+		if err := disk.ReplaceFile(fs, file.path, file.contents()); err != nil {
+			l.options.Log.Warn("a file of the ledger was removed while in use, and cannot be put back", "path", file.path, "cause", err)
+		} else {
+			l.options.Log.Warn("a file of the ledger was removed while in use, and has been put back", "path", file.path)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -34,21 +35,37 @@ func (l *Ledger) Fill(s *Stretch, size uint64, proof []merkle.Hash) error {
 	if err := errors.Join(l.archive.storeEdge(w), l.archive.store(s.First, w.bundles, math.MaxInt)); err != nil {
 		return l.fail(err)
 	}
-	return l.filled(s)
+	if err = l.filled(s); !errors.Is(err, errDamaged) {
+		l.spoiledFills = 0
+	} else if l.spoiledFills++; l.spoiledFills == maxRewrites {
+		return l.fail(errUnread(Span{s.First, s.End()}, l.archive.files.dir))
+	}
+	return err
 }
 
-// filled closes the hole that a stored stretch was in.
+// filled closes the hole that a stored stretch was in, if the disk gives the stretch back.
 func (l *Ledger) filled(s *Stretch) error {
-	wasWhole := l.Whole() // It is while an accepted loss is filled in.
-	l.archive.holes.set(Span{s.First, s.End()}, false)
-	complete := len(l.Missing()) == 0
+	a, span := l.archive, Span{s.First, s.End()}
+	// Others go by these moments when they give up a copy of their own, so the sync comes first.
+	counts := len(a.holes.accepted.within(span)) > 0 || !l.Whole() && l.wholeWith(span)
+	if counts {
+		if err := a.files.sync(); err != nil {
+			return l.fail(err)
+		}
+	}
+	if err := a.confirm(span); errors.Is(err, errDamaged) {
+		return errors.Join(ErrMissing, errUnread(span, a.files.dir), err)
+	} else if err != nil {
+		return err
+	}
+	a.holes.set(span, false)
 	for _, data := range s.Entries {
 		l.sinceBase += len(data)
 	}
-	if l.sinceBase < fillBytesPerBase && !complete && l.Whole() == wasWhole && len(l.archive.files.unsynced) < maxOpenFiles/2 {
+	if l.sinceBase < fillBytesPerBase && !counts && len(a.files.unsynced) < maxOpenFiles/2 {
 		return nil
 	}
-	if err := l.moveBase(); err != nil || !complete {
+	if err := l.moveBase(); err != nil || len(l.Missing()) > 0 {
 		return l.fail(err)
 	}
 	return l.fail(l.archive.files.removeSetAside())
@@ -82,7 +99,7 @@ func (l *Ledger) Archived() uint64 { return l.archive.size.Load() }
 // BundleEntries returns the length of a bundle.
 func (l *Ledger) BundleEntries() uint64 { return 1 << l.options.BundleHeight }
 
-// Check reads about maxBytes of an archived span from the disk, checks it against the tree, and writes
+// Check reads about maxBytes of an archived span past the page cache, checks it against the tree, and writes
 // again what the index has lost of it. It returns where it stopped. What fails becomes a hole. What
 // passes stops being one, so a node that had to start over keeps the history that it still has; that
 // works once the holes after it are filled, since the check needs the tree to its right. Any goroutine may call it.
@@ -90,14 +107,14 @@ func (l *Ledger) Check(span Span, maxBytes int) (end uint64, err error) {
 	a := l.archive
 	span.End = min(span.End, l.Archived())
 	hole, reclaiming := a.holes.at(span.First)
-	read := a.read
+	read := a.sweep().read
 	if reclaiming {
 		// Records in a hole do not count, so only the lock keeps them from being overwritten.
 		l.upkeep.Lock()
 		defer l.upkeep.Unlock()
 		span.End, read = min(span.End, hole.End), a.leftover
 	}
-	s, err := l.extract(span, maxBytes, read)
+	s, err := l.extract(span, maxBytes, span.End, read)
 	if errors.Is(err, errDamaged) {
 		err = ErrMissing
 	}
@@ -131,25 +148,26 @@ func (l *Ledger) mendIndex(w *window, reclaiming bool) error {
 	if err := l.failed(); err != nil {
 		return err
 	}
-	a, mended := l.archive, 0
+	a, sweep, mended := l.archive, l.archive.sweep(), false
 	for i, b := range w.bundles {
 		number := w.first>>w.height + uint64(i)
 		s, err := a.slot(number)
 		if err != nil {
 			return err
 		}
-		changed, err := a.mend(number, a.appendNodes(s.append(nil, number), number, b), a.slotOffset(number))
-		if changed {
-			mended++
+		want := a.appendNodes(s.append(nil, number), number, b)
+		got := make([]byte, len(want))
+		if sweep.bytes(a.indexFile(number), got, a.slotOffset(number)) != nil || !bytes.Equal(got, want) {
+			mended, err = true, a.files.write(a.indexFile(number), want, a.slotOffset(number))
 		}
 		if err == nil && reclaiming {
-			err = a.adopt(number)
+			err = a.adopt(s, number, b)
 		}
 		if err != nil {
 			return l.fail(err)
 		}
 	}
-	if mended == 0 {
+	if !mended {
 		return nil
 	}
 	if file := a.indexFile(w.first >> w.height); file != a.lastMended { // A lost file is mended in hundreds of pieces.
@@ -159,11 +177,13 @@ func (l *Ledger) mendIndex(w *window, reclaiming bool) error {
 	return l.fail(a.files.sync())
 }
 
-// adopt prepares for a record that is already on disk to count: it may never have been synced, and
-// the next record must go after it.
-func (a *archive) adopt(number uint64) error {
-	delete(a.ends, a.entriesFile(number))
-	_, entriesErr := a.files.touch(a.entriesFile(number))
-	_, indexErr := a.files.touch(a.indexFile(number))
-	return errors.Join(entriesErr, indexErr)
+// adopt prepares for a record that is already in its file to count. It may be in the page cache alone, if its
+// sync failed or the disk has lost it since, so it is written again. The next record must go after it.
+func (a *archive) adopt(s slot, number uint64, b *bundle) error {
+	key := a.entriesFile(number)
+	delete(a.ends, key)
+	if _, err := a.files.touch(a.indexFile(number)); err != nil {
+		return err
+	}
+	return a.files.write(key, record{number: number, waypoint: b.waypoint.Load(), entries: b.entries}.append(nil), s.offset)
 }

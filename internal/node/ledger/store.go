@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 	"math/bits"
 )
@@ -85,24 +84,16 @@ func (a *archive) findEnd(key fileKey, bytes int64) (end int64, err error) {
 	return end, nil
 }
 
-// storeEdge writes the nodes on a window's edge, which the proofs of all its entries need.
+// storeEdge writes the nodes on a window's edge, which the proofs of all its entries need. It writes them even if
+// they seem to be there, since their sync may have failed.
 func (a *archive) storeEdge(w *window) error {
 	for rest := w.first; rest != 0; rest &= rest - 1 {
 		level := bits.TrailingZeros64(rest)
 		index := w.first>>level - 1
 		number, offset := a.nodePlace(level, index)
-		if _, err := a.mend(number, appendNode(nil, level, index, w.edge[level]), offset); err != nil {
+		if err := a.files.write(a.indexFile(number), appendNode(nil, level, index, w.edge[level]), offset); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// mend writes bytes to a bundle's index file, unless they are there.
-func (a *archive) mend(number uint64, want []byte, offset int64) (changed bool, err error) {
-	got := make([]byte, len(want))
-	if a.files.read(a.indexFile(number), got, offset) == nil && bytes.Equal(got, want) {
-		return false, nil
-	}
-	return true, a.files.write(a.indexFile(number), want, offset)
 }

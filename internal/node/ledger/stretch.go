@@ -85,10 +85,11 @@ func (l *Ledger) Base(size uint64) (*Stretch, error) {
 // Extract returns a committed span that begins at a bundle boundary. It stops early, at such a
 // boundary, at a hole or once it has maxBytes. Any goroutine may call it.
 func (l *Ledger) Extract(span Span, maxBytes int) (*Stretch, error) {
-	return l.extract(span, maxBytes, l.archive.read)
+	return l.extract(span, maxBytes, 0, l.archive.read)
 }
 
-func (l *Ledger) extract(span Span, maxBytes int, read func(number uint64) (*record, error)) (*Stretch, error) {
+// extract uses read for the bundles before stored, and for those that the window lacks.
+func (l *Ledger) extract(span Span, maxBytes int, stored uint64, read func(number uint64) (*record, error)) (*Stretch, error) {
 	if span.End > l.Committed() {
 		return nil, ErrBeyond
 	}
@@ -103,7 +104,7 @@ func (l *Ledger) extract(span Span, maxBytes int, read func(number uint64) (*rec
 	s := &Stretch{First: span.First, Edge: edge.Hashes()}
 	for bytes := 0; s.End() < span.End && bytes < maxBytes; {
 		r := &record{}
-		if s.End() >= max(w.first, l.archive.size.Load()) {
+		if s.End() >= max(w.first, stored) {
 			b, _ := w.locate(s.End())
 			r.entries, r.waypoint = b.entries, b.waypoint.Load()
 		} else if r, err = read(s.End() >> w.height); err != nil {

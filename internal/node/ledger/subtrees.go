@@ -72,7 +72,7 @@ func (l *Ledger) LearnHashes(offered map[Subtree]merkle.Hash) (learned int, err 
 	}
 	for _, s := range proved {
 		number, offset := l.archive.nodePlace(s.Level, s.Index)
-		if _, err := l.archive.mend(number, appendNode(nil, s.Level, s.Index, offered[s]), offset); err != nil {
+		if err := l.archive.files.write(l.archive.indexFile(number), appendNode(nil, s.Level, s.Index, offered[s]), offset); err != nil {
 			return 0, l.fail(err)
 		}
 	}

@@ -51,25 +51,30 @@ func (l *Ledger) moveBase() error {
 	if last := l.bases.last; t.sequence < last.synced { // The chain ends at a gap, and the base knows more.
 		t.sequence, t.marks = last.synced, last.marks
 	}
-	l.archive.newHoles.Store(false)
 	stretch, err := l.Base(size)
 	if err != nil {
 		return err
 	}
 	return l.saveBase(&base{
-		replayFrom: replayFrom, synced: t.sequence, marks: t.marks, certificate: t.certificate,
-		stretch: stretch, holes: l.Missing(),
+		replayFrom: replayFrom, synced: t.sequence, marks: t.marks, certificate: t.certificate, stretch: stretch,
 	})
 }
 
+// saveBase saves a base with the present holes, and lets go of the log before it.
 func (l *Ledger) saveBase(b *base) error {
-	if err := l.archive.files.sync(); err != nil {
+	if err := l.refill(); err != nil {
 		return err
 	}
+	if err := l.secureArchive(); err != nil {
+		return err
+	}
+	l.archive.newHoles.Store(false)
+	b.holes = l.Missing()
 	if err := l.bases.save(b); err != nil {
 		return err
 	}
 	l.log.release(b.replayFrom)
+	l.secured.Store(l.Archived())
 	l.sinceBase = 0
 	return nil
 }

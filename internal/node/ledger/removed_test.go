@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/tidewater/internal/node/disk"
+)
+
+// withTail makes a log of committed frames, and then some that no base can stand in for.
+func (d *driver) withTail() {
+	d.grow(d.Size() + 30)
+	for range 4 {
+		d.add(2)
+		must(d.t, d.write())
+	}
+}
+
+func eachFile(t *testing.T, pattern string, harm func(path string) error) {
+	t.Helper()
+	paths, err := filepath.Glob(folder + "/" + pattern)
+	must(t, err)
+	for _, path := range paths {
+		must(t, harm(path))
+	}
+}
+
+func TestAReplacedLogOrBaseIsPutBack(t *testing.T) {
+	for _, stranger := range []string{"", "something else"} {
+		for _, pattern := range []string{"*.log", "*.base", "[0-9].*"} {
+			for _, writes := range []bool{false, true} {
+				d, _, _ := twins(t, 0)
+				d.withTail()
+				eachFile(t, pattern, func(path string) error {
+					return errors.Join(os.Remove(path), os.WriteFile(path, []byte(stranger), 0o600))
+				})
+				if writes { // a truncation, which erases frames before the loss is noticed
+					d.truncate(d.Size() - 4)
+					_ = d.write()
+					d.synced = d.writing
+				}
+				if err := d.Inspect(); !errors.Is(err, disk.ErrRemoved) {
+					t.Fatalf("%s: the inspection gives %v", pattern, err)
+				}
+				_ = d.Close()
+				d.open()
+				if err := differs(d.Ledger, d.synced); err != nil {
+					t.Fatalf("%s replaced by %q, with a write %t: %v", pattern, stranger, writes, err)
+				}
+				if kept, _ := filepath.Glob(folder + "/*.replaced"); len(kept) > 0 != (stranger != "") {
+					t.Fatalf("of %q, %v are kept", stranger, kept)
+				}
+				d.withTail()
+				d.reopen()
+				must(t, errors.Join(differs(d.Ledger, d.synced), d.Close()))
+			}
+		}
+	}
+}
+
+func TestALogThatIsCutShortInPlaceIsWrittenAgain(t *testing.T) {
+	for _, left := range []int64{0, 300} {
+		for _, stopped := range []bool{false, true} {
+			d, _, _ := twins(t, 0)
+			d.withTail()
+			eachFile(t, "[0-9].*", func(path string) error { return os.Truncate(path, left) })
+			d.add(1)
+			if must(t, d.write()); stopped {
+				must(t, d.Close())
+			} else {
+				must(t, errors.Join(d.Inspect(), d.closeFiles()))
+			}
+			d.open()
+			if err := differs(d.Ledger, d.synced); err != nil {
+				t.Fatalf("with %d bytes left, stopped %t: %v", left, stopped, err)
+			}
+			must(t, d.Close())
+		}
+	}
+}
+
+func TestDecayOfTheLogAndTheBaseIsMendedWhileTheyAreOpen(t *testing.T) {
+	for i := 0; ; i++ {
+		d, fs := onCache(t, 1)
+		if d.withTail(); i == len(d.log.frames) {
+			return
+		}
+		place := d.log.frames[i].place
+		fs.Rot(folder+"/"+place.file.name, place.offset+20)
+		fs.Rot(folder+"/1.base", 20)
+		fs.Rot(folder+"/2.base", 20)
+		must(t, d.Inspect())
+		d.cutPower(fs)
+		if err := differs(d.Ledger, d.synced); err != nil {
+			t.Fatalf("frame %d: %v", i, err)
+		}
+	}
+}
+
+// A frame that a truncation erases looks damaged to a check that runs beside it.
+func TestACheckBesideWritesBringsNoDiscardedFrameBack(t *testing.T) {
+	d, fs := onCache(t, 1)
+	l, stop, stopped := d.Ledger, make(chan struct{}), make(chan error)
+	go func() {
+		for err := error(nil); ; err = errors.Join(err, l.Inspect()) {
+			select {
+			case <-stop:
+				stopped <- err
+				return
+			default:
+			}
+		}
+	}()
+	for range 1500 {
+		must(t, d.step())
+	}
+	close(stop)
+	must(t, <-stopped)
+	d.cutPower(fs)
+	must(t, differs(d.Ledger, d.synced))
+}

@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"errors"
+	"math"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/node/disk"
+)
+
+// onlyLogged commits entries and does no upkeep, so they are in the log alone.
+func (d *driver) onlyLogged() {
+	d.add(20)
+	d.commit(d.Size())
+	d.cut()
+	_, err := d.log.write(d.batches)
+	must(d.t, err)
+	d.batches, d.synced = nil, d.now.clone()
+}
+
+// freshlyArchived adds entries that are in the archive, and in the log too. It returns the first bundle of them.
+func (d *driver) freshlyArchived() Span {
+	first := d.Archived()
+	d.onlyLogged()
+	must(d.t, errors.Join(d.archiveBefore(d.Size()), d.archive.files.sync()))
+	return Span{first, first + d.BundleEntries()}
+}
+
+func TestTheLogIsNotReleasedForADamagedArchive(t *testing.T) {
+	for name, harm := range map[string]func(path string) error{
+		"overwritten": func(path string) error { return os.WriteFile(path, make([]byte, 100), 0o600) },
+		"emptied":     func(path string) error { return os.Truncate(path, 0) },
+		"removed":     os.Remove,
+	} {
+		for _, noticed := range []bool{true, false} {
+			for _, stopped := range []bool{true, false} {
+				d, _, _ := twins(t, 0)
+				d.freshlyArchived()
+				must(t, harm(archivePath(0, false)))
+				if noticed {
+					scrub(t, d.Ledger)
+				}
+				if !stopped {
+					d.grow(100)
+				}
+				d.reopen()
+				if err := differs(d.Ledger, d.synced); err != nil {
+					t.Fatalf("%s, noticed %t, stopped %t: %v", name, noticed, stopped, err)
+				}
+				must(t, d.Close())
+			}
+		}
+	}
+}
+
+func TestAHoleIsFilledFromMemory(t *testing.T) {
+	d, _, _ := twins(t, 0)
+	bundle := d.freshlyArchived()
+	must(t, os.WriteFile(archivePath(0, false), make([]byte, 100), 0o600))
+	if scrub(t, d.Ledger); d.Whole() {
+		t.Fatal("the damage is not noticed")
+	}
+	if _, err := d.Extract(bundle, math.MaxInt); err != nil {
+		t.Errorf("a peer is not given what memory holds: %v", err)
+	}
+	must(t, d.Inspect())
+	if scrub(t, d.Ledger); !d.Whole() {
+		t.Fatalf("the holes are %v", d.Missing())
+	}
+}
+
+func TestTheLogIsKeptIfTheArchiveDoesNotReadBack(t *testing.T) {
+	d, fs := onCache(t, 1)
+	d.onlyLogged()
+	fs.Garble = ofKind(".entries")
+	if d.Close() == nil {
+		t.Error("a disk that stores zeros is not reported")
+	}
+	fs.Garble = nil
+	must(t, fs.Evict())
+	d.open()
+	must(t, differs(d.Ledger, d.synced))
+}
+
+func TestAHoleStaysUntilItsEntriesReadBack(t *testing.T) {
+	d, peer, fs := joined(t)
+	fs.Garble = ofKind(".entries")
+	for hole := d.Missing()[0]; d.Failure() == nil; {
+		if err := d.fillPiece(peer, hole); err == nil || d.Whole() {
+			t.Fatalf("a disk that stores zeros is whole: %v", err)
+		}
+	}
+}
+
+func TestTheScrubReadsPastTheCache(t *testing.T) {
+	for _, index := range []bool{false, true} {
+		d, fs := onCache(t, 1)
+		d.grow(100)
+		d.reopen()
+		before, err := disk.ReadFile(fs, archivePath(32, index))
+		must(t, err)
+		fs.Rot(archivePath(32, index), 30)
+		if scrub(t, d.Ledger); d.Whole() != index {
+			t.Fatalf("in the index: %t; the holes are %v", index, d.Missing())
+		}
+		scrub(t, d.Ledger) // The cache still has a sound copy.
+		d.cutPower(fs)
+		if after, _ := disk.ReadFile(fs, archivePath(32, index)); !slices.Equal(before, after) {
+			t.Fatalf("in the index: %t; the disk is not mended", index)
+		}
+		must(t, differs(d.Ledger, d.synced))
+	}
+}
+
+func TestAHoleOutlastsACrash(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	d := newDriver(t, 1, memory, Tiny())
+	d.grow(100)
+	d.reopen()
+	must(t, errors.Join(d.archive.files.write(fileKey{}, make([]byte, 10), 0), d.archive.files.sync()))
+	scrub(t, d.Ledger)
+	must(t, d.Inspect())
+	l, err := Open(memory.CrashClone(vfs.CrashCloneCfg{}), folder, Tiny())
+	if must(t, err); !slices.Equal(l.Missing(), []Span{{0, 4}}) {
+		t.Fatalf("the holes are %v, and were %v", l.Missing(), d.Missing())
+	}
+}
