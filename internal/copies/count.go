@@ -43,7 +43,8 @@ type Count struct {
 	Holders  []string `json:"holders,omitempty"`  // those voters
 	Others   []string `json:"others,omitempty"`   // other nodes that hold it, retired ones too
 	Lost     []Span   `json:"lost,omitempty"`     // what no node that answered holds
-	Accepted []Span   `json:"accepted,omitempty"` // losses that the members have accepted; they are not counted
+	Accepted []Span   `json:"accepted,omitempty"` // losses that the members have accepted
+	Returned []Span   `json:"returned,omitempty"` // those of them that some node holds; the rest are not counted
 }
 
 // Take counts the copies that the given voters have.
@@ -55,15 +56,13 @@ func Take(holdings []Holding, voters []string, accepted []Span) Count {
 	count := Count{Voters: len(voters), Accepted: Union(accepted)}
 	lacking := make([][]Span, len(holdings))
 	for i, h := range holdings {
+		newest := []Span{{First: h.Commit, End: size}}
 		if h.Following && size-h.Commit <= newestEntries {
-			h.Commit = size
+			newest = Without(newest, Without(newest, count.Accepted)) // It may find nobody to get those from.
 		}
-		lacking[i] = Union(h.Holes, []Span{{First: h.Commit, End: size}})
+		lacking[i] = Union(h.Holes, newest)
 	}
 	for _, piece := range cut(size, append(slices.Clone(lacking), count.Accepted)) {
-		if has(count.Accepted, piece.First) {
-			continue
-		}
 		var holders, others []string
 		for i, h := range holdings {
 			switch {
@@ -74,9 +73,15 @@ func Take(holdings []Holding, voters []string, accepted []Span) Count {
 				others = append(others, h.Node)
 			}
 		}
+		if has(count.Accepted, piece.First) {
+			if len(holders)+len(others) == 0 {
+				continue
+			}
+			count.Returned = append(count.Returned, piece)
+		}
 		count.note(piece, holders, others)
 	}
-	count.Lost = Union(count.Lost)
+	count.Lost, count.Returned = Union(count.Lost), Union(count.Returned)
 	return count
 }
 
@@ -124,8 +129,11 @@ func (c Count) String() string {
 		text = fmt.Sprintf("Entries %s are held by only %d of the %d voters. Keep the data of %s.",
 			Describe([]Span{c.Scarcest}), c.Copies, c.Voters, strings.Join(slices.Concat(c.Holders, c.Others), ", "))
 	}
-	if len(c.Accepted) > 0 {
-		text += fmt.Sprintf(" That leaves out entries %s, whose loss the members have accepted.", Describe(c.Accepted))
+	if gone := Without(c.Accepted, c.Returned); len(gone) > 0 {
+		text += fmt.Sprintf(" That leaves out entries %s, whose loss the members have accepted.", Describe(gone))
+	}
+	if len(c.Returned) > 0 {
+		text += fmt.Sprintf(" Entries %s are back, after their loss was accepted.", Describe(c.Returned))
 	}
 	return text
 }

@@ -36,6 +36,9 @@ func TestWhatTheCountSays(t *testing.T) {
 		"Every entry is held by at least 3 of the 3 voters. That leaves out entries 0 to 63, whose loss the members have accepted.": {
 			holdings: []Holding{holed("a"), holed("b"), holed("c")}, accepted: []Span{{End: 64}},
 		},
+		"Entries 0 to 63 are held by only 1 of the 3 voters. Keep the data of a. Entries 0 to 63 are back, after their loss was accepted.": {
+			holdings: []Holding{whole("a"), holed("b"), {Node: "c", Following: true}}, accepted: []Span{{End: 64}},
+		},
 	} {
 		if got := Take(c.holdings, []string{"a", "b", "c"}, c.accepted).String(); got != want {
 			t.Errorf("got  %s\nwant %s", got, want)
@@ -73,13 +76,14 @@ func TestCountAgreesWithANaiveOne(t *testing.T) {
 					}
 				}
 			}
-			counted := !holds(accepted, position)
+			counted := !holds(accepted, position) || byAny > 0
 			if counted {
 				fewest = min(fewest, byVoters)
 			}
 			if holds(count.Lost, position) != (counted && byAny == 0) ||
 				holds([]Span{count.Scarcest}, position) && (!counted || byVoters != count.Copies) ||
-				holds(left, position) != (counted && holds(holdings[0].Holes, position)) {
+				holds(count.Returned, position) != (holds(accepted, position) && byAny > 0) ||
+				holds(left, position) != (!holds(accepted, position) && holds(holdings[0].Holes, position)) {
 				t.Fatalf("position %d of %+v without %v: got %#v, and %v left", position, holdings, accepted, count, left)
 			}
 		}

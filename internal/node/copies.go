@@ -10,6 +10,8 @@ import (
 func (s *session) checkHistory(causes *protocol.Causes) {
 	if wanted := s.transfers.Wanted(); len(wanted) > 0 {
 		causes.Add(protocol.CauseHistoryPartial, "it still lacks entries %s of the history, so remove no other node's data", copies.Describe(wanted))
+	} else if reason := s.transfers.Unsettled(); reason != "" {
+		causes.Add(protocol.CauseHistoryPartial, "%s, so remove no node's data", reason)
 	}
 }
 

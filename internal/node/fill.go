@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -39,8 +40,8 @@ type Filled struct {
 	Trouble string        `json:"trouble,omitempty"` // why the export could not give all that it should
 }
 
-// Fill fills the holes of the stopped node whose folder is dir from an auditor's export. It changes nothing
-// that the node holds, and stores nothing that does not match the node's own tree.
+// Fill reads the history of the stopped node whose folder is dir, and fills its holes from an auditor's export. It
+// changes nothing that the node holds, and stores nothing that does not match the node's own tree.
 func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error) {
 	home, err := nodedir.Load(dir)
 	if err != nil {
@@ -64,11 +65,17 @@ func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error)
 	if err != nil {
 		return filled, err
 	}
-	if filled.Entries, err = (&join.Node{Ledger: data.Ledger}).FillFrom(ctx, export); err != nil {
+	// The node may have ended before it met the damage, or before it had saved the hole.
+	history := &join.Node{Ledger: data.Ledger, Log: slog.Default()}
+	history.Survey(ctx, 0)
+	if filled.Entries, err = history.FillFrom(ctx, export); err != nil {
 		filled.Trouble = err.Error()
 	}
 	for _, span := range data.Ledger.Lacking() {
 		filled.Lacking = append(filled.Lacking, copies.Span(span))
+	}
+	if filled.Trouble == "" && len(filled.Lacking) > 0 && len(copies.Without(filled.Lacking, export.Gaps())) == 0 {
+		filled.Trouble = "the export lacks them too, since their loss was accepted before it was made"
 	}
 	return filled, errors.Join(data.Close(), ctx.Err())
 }

@@ -273,7 +273,7 @@ var packageBugs = []plantedBug{
 	{"unknown-as-busy", []edit{{"internal/node/server/answers.go", `protocol.CodeUnknown, "node %s passed`, `protocol.CodeBusy, "node %s passed`}}},
 	{"deposed-says-not-saved", []edit{inIntake("judge.go", "if r.size == r.Before {", "if true {")}},
 	{"excerpt-old-term", []edit{inIntake("debt.go", "		j.debts = nil\n", "		return nil\n"), inIntake("debt.go", "j.debts, j.debtsTerm = nil, at.Term", "j.debtsTerm = at.Term")}},
-	{"direct-unsynced", []edit{{"internal/node/disk/direct_linux.go", "|syscall.O_DSYNC", ""}}},
+	{"direct-unsynced", []edit{{"internal/node/disk/direct_linux.go", "|unix.O_DSYNC", ""}}},
 	{"denial-outlives-batch", []edit{{"internal/node/state/request.go", "*r = Request{", "*r = Request{denial: r.denial, "}}},
 	{"cache-keeps-deleted", []edit{{"internal/node/state/disk.go", "s.cache.Put(row.key, row.value)", "if row.value != nil {\ns.cache.Put(row.key, row.value)\n}"}}},
 	{"abandoned-stays-signed", []edit{{"client/batch.go", "b.bytes, b.request = b.bytes-len(p.body), nil", "b.bytes -= len(p.body)"}}},

@@ -71,6 +71,21 @@ func (r *Readback) load(name string, file vfs.File, offset int64, length int) (e
 	return nil
 }
 
+// ReadStored is ReadFile past the page cache.
+func ReadStored(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	return data, (&Readback{FS: fs}).Read(path, file, data, 0)
+}
+
 // aligned returns memory that begins at a page, as direct reads and writes need.
 func aligned(length int) []byte {
 	room := make([]byte, length+PageBytes)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,15 +15,17 @@ import (
 const (
 	// A census costs a handshake with every node, so the pause between two grows with their number.
 	censusPausePerNode = time.Second
-	// A retired node asks more often, since its operator is waiting.
-	retiredPausePerNode = 100 * time.Millisecond
+	// A retired node asks more often, since its operator is waiting. So does one that must ask to be ready.
+	hastyPausePerNode = 100 * time.Millisecond
 )
 
 // census is what came of asking the other nodes what they hold.
 type census struct {
-	count    copies.Count
-	relieved bool   // this node is retired, and the voters can do without it
-	waiting  string // what that waits for
+	count         copies.Count
+	others        map[string]holding // of those that answered
+	heardMajority bool               // of the voters, in this census or an earlier one
+	relieved      bool               // this node is retired, and the voters can do without it
+	waiting       string             // what that waits for
 }
 
 // Copies returns the copies of the history as the node last counted them. Until it has asked the others,
@@ -36,8 +39,8 @@ func (n *Node) Copies() *copies.Count {
 }
 
 // StillNeeded says why a node is not safe to switch off for good. It is empty once the node is retired,
-// and a majority of the voters has since read its whole history back. It is not final: should the voters
-// lose what they read, the node is needed again.
+// and a majority of the voters holds all that it holds and has since read its whole history back. It is not
+// final: should the voters lose what they read, the node is needed again.
 func (n *Node) StillNeeded() string {
 	switch c := n.census.Load(); {
 	case c != nil && c.relieved:
@@ -55,8 +58,8 @@ func (n *Node) takeCensuses(ctx context.Context) {
 	for sleep(ctx, retryPause) {
 		serving := n.named(governance.Voter, governance.Joiner, governance.Observer)
 		pause := censusPausePerNode
-		if n.isRetired(n.Name) {
-			pause = retiredPausePerNode
+		if n.isRetired(n.Name) || n.mustAsk() {
+			pause = hastyPausePerNode
 		}
 		if time.Since(askedAt).Seconds() < share*float64(len(serving))*pause.Seconds() {
 			continue
@@ -83,18 +86,22 @@ func (n *Node) count(own holding, others map[string]holding) *census {
 			holdings = append(holdings, h.Holding)
 		}
 	}
-	c := &census{count: copies.Take(holdings, voters, n.Accepted())}
+	c := &census{count: copies.Take(holdings, voters, n.Accepted()), others: others}
+	heard := slices.DeleteFunc(slices.Clone(holdings), func(h copies.Holding) bool { return !slices.Contains(voters, h.Node) })
+	last := n.census.Load()
+	c.heardMajority = 2*len(heard) > len(voters) || last != nil && last.heardMajority
 	if !n.isRetired(n.Name) {
 		return c
 	}
 	var late []string
 	for _, name := range voters {
-		if h, ok := others[name]; !ok || h.readBack < max(own.Commit, 1) {
+		// A voter passes over an accepted loss in its reading, though this node may hold the range.
+		if h, ok := others[name]; !ok || h.readBack < max(own.Commit, 1) || len(own.gives(h.Holes, n.Ledger.BundleEntries())) > 0 {
 			late = append(late, name)
 		}
 	}
 	if c.relieved = 2*len(late) < len(voters); !c.relieved {
-		c.waiting = fmt.Sprintf("a majority of the voters must first read the whole history back, and %s have not", strings.Join(late, ", "))
+		c.waiting = fmt.Sprintf("a majority of the voters must first hold all that it holds and read the whole history back, and %s have not", strings.Join(late, ", "))
 	}
 	return c
 }

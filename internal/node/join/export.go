@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
 )
@@ -17,6 +18,8 @@ const exportPiece = 256
 type Export interface {
 	merkle.Nodes
 	Size() uint64
+	// Gaps returns the ranges that it lacks, since their loss was accepted before it was made.
+	Gaps() []copies.Span
 	// Entries returns the entries from first up to end.
 	Entries(first, end uint64) ([][]byte, error)
 }
@@ -44,8 +47,8 @@ func (n *Node) FillFrom(ctx context.Context, export Export) (filled uint64, fail
 	if err != nil {
 		return 0, err
 	}
-	end := size - size%n.Ledger.BundleEntries()
-	for _, hole := range n.missingOf(ledger.Span{End: end}) {
+	held := holding{Holding: copies.Holding{Commit: size, Holes: export.Gaps()}}
+	for _, hole := range held.gives(asCounted(n.Ledger.Missing()), n.Ledger.BundleEntries()) {
 		for hole.First < hole.End {
 			piece := ledger.Span{First: hole.First, End: min(hole.End, hole.First-hole.First%exportPiece+exportPiece)}
 			bytes, err := n.fillPiece(export, piece, size)

@@ -47,6 +47,11 @@ func (h holding) gives(spans []copies.Span, bundleEntries uint64) (held []copies
 	return held
 }
 
+// lacks returns the part of some spans that the node does not hold.
+func (h holding) lacks(spans []copies.Span) []copies.Span {
+	return copies.Without(spans, copies.Without([]copies.Span{{End: h.Commit}}, h.Holes))
+}
+
 func (n *Node) holding() holding {
 	h := holding{Holding: copies.Holding{Node: n.Name, Commit: n.Ledger.Committed(), Holes: n.Holes()}}
 	h.Following = n.Following != nil && n.Following()
@@ -74,6 +79,7 @@ func (n *Node) takeStock() []copies.Span {
 func (n *Node) watchStock(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep(ctx, retryPause) {
 		n.takeStock()
+		n.tellReturned()
 	}
 }
 
@@ -97,7 +103,7 @@ func (n *Node) Holes() []copies.Span { return copies.Abridge(n.lacks()) }
 func (n *Node) Accepted() []copies.Span { return asCounted(n.Ledger.Accepted()) }
 
 // Wanted returns what keeps the node's history from being whole.
-func (n *Node) Wanted() []copies.Span { return copies.Without(n.lacks(), n.Accepted()) }
+func (n *Node) Wanted() []copies.Span { return copies.Without(n.lacks(), n.excused()) }
 
 // named returns the listed nodes that have one of some roles.
 func (n *Node) named(roles ...governance.Role) (names []string) {

@@ -71,9 +71,15 @@ func TestOnlyHashesThatLeadToTheNodesOwnTreeAreLearned(t *testing.T) {
 type forged struct {
 	*ledger.Ledger
 	position uint64
+	gaps     []governance.Span
 }
 
+func (f forged) Gaps() []governance.Span { return f.gaps }
+
 func (f forged) Entries(first, end uint64) (entries [][]byte, err error) {
+	if slices.ContainsFunc(f.gaps, func(gap governance.Span) bool { return gap.First < end && first < gap.End }) {
+		return nil, errors.New("that is in a gap")
+	}
 	for position := first; position < end && err == nil; position++ {
 		data := []byte("forged")
 		if position != f.position {
@@ -96,6 +102,16 @@ func TestOnlyWhatMatchesTheNodesTreeIsTakenFromAnExport(t *testing.T) {
 	filled, err := h.FillFrom(t.Context(), forged{Ledger: intact.Ledger, position: 200})
 	if filled != 128 || err == nil || !slices.Equal(h.Ledger.Missing(), []ledger.Span{{First: 128, End: 256}}) {
 		t.Fatalf("an export with one forged entry gave %d entries (%v), and left %v", filled, err, h.Ledger.Missing())
+	}
+}
+
+func TestTheEntriesBesideAnExportsGapAreFilledIn(t *testing.T) {
+	intact, _ := newSource(t, 1)
+	h, _ := newSource(t, 1)
+	h.loseSegment(128)
+	_, err := h.FillFrom(t.Context(), forged{Ledger: intact.Ledger, gaps: []governance.Span{{First: 160, End: 192}}})
+	if err != nil || !slices.Equal(h.Ledger.Missing(), []ledger.Span{{First: 160, End: 192}}) {
+		t.Fatalf("the holes are %v (%v)", h.Ledger.Missing(), err)
 	}
 }
 

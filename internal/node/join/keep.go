@@ -61,7 +61,7 @@ func chunks(spans []ledger.Span) (cut []ledger.Span) {
 }
 
 func (n *Node) wantedEntries() uint64 {
-	return copies.Entries(copies.Without(n.takeStock(), n.Accepted()))
+	return copies.Entries(copies.Without(n.takeStock(), n.excused()))
 }
 
 // fill returns when the history is whole, or ctx ends.

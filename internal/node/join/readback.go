@@ -42,22 +42,26 @@ func (n *Node) readBackOnRequest(ctx context.Context) {
 		if now := len(n.named(governance.Retired)); now != retired {
 			retired, position = now, 0
 		}
-		// What is not archived yet is in the log and in memory, and a certificate has vouched for it.
 		// A file that was removed can still be read while it is open, and only the inspection finds that.
 		committed, archived := n.Ledger.Committed(), n.Ledger.Archived()
-		if position = n.readOn(ctx, position, archived); position >= archived && n.Ledger.Inspect() == nil {
+		if position = n.readOn(ctx, position, archived); position < archived || n.Ledger.Inspect() != nil {
+			continue
+		}
+		// What is not archived yet is in the log. Once is enough for that, since a retired node is sent no more.
+		if n.readBack.since(retired) > 0 || n.Ledger.CheckLog() == nil {
 			n.readBack.done.Store(&reading{retired: retired, size: committed})
 		}
 	}
 }
 
 // readOn checks the archive from a position, and returns how far it got. It stops at what is wanted, to
-// go on once that has been filled in, and passes over accepted losses.
+// go on once that has been filled in, and passes over excused losses. Those that return later are read back as
+// they are stored.
 func (n *Node) readOn(ctx context.Context, position, end uint64) uint64 {
 	for position < end && n.yield(ctx, historyBytes) {
 		left, lacking := []copies.Span{{First: position, End: end}}, n.takeStock()
 		held := append(copies.Without(left, lacking), copies.Span{First: end, End: end})[0]
-		if passed := []copies.Span{{First: position, End: held.First}}; len(copies.Without(passed, n.Accepted())) > 0 {
+		if passed := []copies.Span{{First: position, End: held.First}}; len(copies.Without(passed, n.excused())) > 0 {
 			break
 		}
 		if position = held.First; position == end {

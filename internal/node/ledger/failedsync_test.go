@@ -107,7 +107,10 @@ func TestFailedSyncsAndRestartsLoseNothing(t *testing.T) {
 				must(t, d.step())
 			}
 			fs.Refuse = ofKind([]string{"", ".base", "1.base", "2.base", ".log", ".entries", ".index"}[d.random.IntN(7)])
-			for steps := d.random.IntN(60); steps > 0 && d.step() == nil; steps-- {
+			for range d.random.IntN(60) {
+				if d.step() != nil {
+					break
+				}
 			}
 			_ = d.Close()
 			for range d.random.IntN(4) {

@@ -103,6 +103,10 @@ func (f *folder) readManifest(name string) (manifest, error) {
 	if err != nil {
 		return manifest{}, readFailure(f.path(name), err)
 	}
+	return f.parseManifest(name, sealed)
+}
+
+func (f *folder) parseManifest(name string, sealed []byte) (manifest, error) {
 	b, intact := disk.Unseal(sealed, 0)
 	if !intact || len(b) == 0 {
 		return manifest{}, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, f.path(name))

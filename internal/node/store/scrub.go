@@ -44,7 +44,11 @@ func (s *Store) scrubManifest() error {
 	if err != nil {
 		return err
 	}
-	m, err := s.readManifest(manifestName)
+	sealed, err := disk.ReadStored(s.FS, s.path(manifestName))
+	if err != nil {
+		return readFailure(s.path(manifestName), err)
+	}
+	m, err := s.parseManifest(manifestName, sealed)
 	if err == nil && (m.secret != s.secret || m.at.Size != current.at.Size) {
 		return fmt.Errorf("%w: %s has been replaced", ErrDamaged, s.path(manifestName))
 	}

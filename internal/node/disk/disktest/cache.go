@@ -153,7 +153,7 @@ func (f *cachedFile) ReadPastCache(b []byte, offset int64) (int, error) {
 	f.fs.mutex.Lock()
 	defer f.fs.mutex.Unlock()
 	if len(f.dirty) > 0 && f.fs.Refuse != nil && f.fs.Refuse(f.path) {
-		return f.File.ReadAt(b, offset) // so that the failure falls on the sync
+		return f.ReadAt(b, offset) // so that the failure falls on the sync
 	}
 	if err := f.writeBack(); err != nil {
 		return 0, err
