@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/rules"
@@ -23,7 +22,7 @@ func (p *Proposal) limitsNodes() bool {
 
 // guarded tells whether the harm that a proposal can do depends on the nodes, of which apply knows little.
 func (p *Proposal) guarded() bool {
-	return p.State == governance.Open && (p.limitsNodes() || !p.Action.Nodes.IsZero() || len(p.Action.Lost) > 0)
+	return p.State == governance.Open && (p.limitsNodes() || !p.Action.Nodes.IsZero() || len(p.Action.Members.Remove) > 0 || len(p.Action.Lost) > 0)
 }
 
 // guard judges an open proposal as if it passed now.
@@ -35,7 +34,28 @@ func (c *Client) guard(ctx context.Context, p *Proposal) (Progress, error) {
 	if err != nil {
 		return Progress{}, err
 	}
+	// Status does not wait for a node that is far away, and what a node has not said counts against the proposal.
+	risks, unheard := p.risks(status), silent(status)
+	if risks.Objection == "" || len(unheard) == 0 {
+		return risks, nil
+	}
+	if status, err = c.status(ctx, true); err != nil {
+		return Progress{}, err
+	}
+	if slices.ContainsFunc(silent(status), func(name string) bool { return !slices.Contains(unheard, name) }) {
+		return risks, nil // what such a node has said may be the objection
+	}
 	return p.risks(status), nil
+}
+
+// silent returns the nodes that have not answered, but for retired ones.
+func silent(status *Status) (names []string) {
+	for _, n := range status.Nodes {
+		if !n.Up && n.Role != string(governance.Retired) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }
 
 func (p *Proposal) risks(status *Status) (risks Progress) {
@@ -48,7 +68,7 @@ func (p *Proposal) risks(status *Status) (risks Progress) {
 	}
 	risks.objectTo(p.roster.CheckStep(p.after))
 	p.judgeNodes(&risks, status.Nodes)
-	p.judgeMajorities(&risks, status.Nodes)
+	p.judgeMajorities(&risks, status)
 	p.judgeHistory(&risks, status)
 	return risks
 }
@@ -72,11 +92,14 @@ func (r *Progress) caution(text string, nodes []string) {
 	}
 }
 
-// shutsOut tells whether a node that answers could take no part once the proposal has passed, whether
-// by this proposal or by an earlier one. A release that does not say which apply it supports has version 1.
-func (p *Proposal) shutsOut(n NodeStatus) bool {
-	return n.Up && (!p.after.Accepts(n.Code, n.Platform) || max(1, n.Supports) < p.after.ApplyVersion)
+// release returns what a node that answers runs. One that does not say which apply it supports has version 1.
+func (n *NodeStatus) release() governance.Release {
+	return governance.Release{Code: n.Code, Platform: n.Platform, Supports: max(1, n.Supports)}
 }
+
+// shutsOut tells whether a node that answers could take no part once the proposal has passed, whether
+// by this proposal or by an earlier one.
+func (p *Proposal) shutsOut(n NodeStatus) bool { return n.Up && !p.after.Admits(n.release()) }
 
 func (p *Proposal) judgeNodes(risks *Progress, nodes []NodeStatus) {
 	var down, unconfirmed, stranded, expelled []string
@@ -103,21 +126,25 @@ func (p *Proposal) judgeNodes(risks *Progress, nodes []NodeStatus) {
 	}
 }
 
-func (p *Proposal) judgeMajorities(risks *Progress, nodes []NodeStatus) {
-	among := func(set *entry.NodeSet, match func(NodeStatus) bool) int {
-		return len(slices.DeleteFunc(slices.Clone(nodes), func(n NodeStatus) bool { return !set.Has(n.Name) || !match(n) }))
+func (p *Proposal) judgeMajorities(risks *Progress, status *Status) {
+	nodes := map[string]NodeStatus{}
+	for _, n := range status.Nodes {
+		nodes[n.Name] = n
 	}
-	// The present sets count even if the proposal retires them, since a drop takes effect at once. A node that
-	// is down cannot say what it uses. One that is not confirmed needs a leader, and there would be none.
-	works := func(n NodeStatus) bool { return n.Signs && !p.shutsOut(n) }
-	for _, set := range []*entry.NodeSet{&p.roster.Current, p.roster.Next} {
-		if set != nil && p.limitsNodes() && among(set, works) < set.Majority() {
-			risks.object(RuleWouldHalt, "it would stop the ledger, as no majority is up and caught up on a code version and platform key "+
-				"that would do; move the nodes first")
-		}
+	// The leader's word that a node signs does not say what it runs. One that is not confirmed needs a leader, and there would be none.
+	risks.objectTo(p.roster.CheckMajorities(p.after, func(name string) (governance.Release, bool) {
+		n := nodes[name]
+		return n.release(), n.Up && n.Signs
+	}))
+	if leader := nodes[status.Leader]; leader.Up && leader.release().Supports < p.after.ApplyVersion {
+		risks.object(RuleWouldHalt, "it would stop the leader, %s, whose release cannot run version %d of apply; upgrade that node first", leader.Name, p.after.ApplyVersion)
 	}
-	// A leader waits for a new set's nodes that are down. But it may take one that has just been shut out for sound.
-	if set := p.after.Target; set != nil && !p.Action.Nodes.IsZero() && among(set, p.shutsOut) > governance.Survives(*set) {
+	// A leader waits for a new set's nodes that are down. But one of an earlier release may take one that has just been shut out for sound.
+	set := p.after.Target
+	if set == nil || p.Action.Nodes.IsZero() {
+		return
+	}
+	if shut := slices.DeleteFunc(governance.Names(*set), func(name string) bool { return !p.shutsOut(nodes[name]) }); len(shut) > governance.Survives(*set) {
 		risks.object(RuleWouldHalt, "it would stop the ledger, as the new set has no majority without its nodes that are shut out; move those first")
 	}
 }
@@ -129,6 +156,9 @@ func (p *Proposal) judgeHistory(risks *Progress, status *Status) {
 		if !span.Within(copies.Union(now.Lost, now.Accepted)) {
 			risks.object(RuleHistoryHeld, "a node still holds entries among %v; name only what 'tidewater status' calls lost", span)
 		}
+	}
+	if unheard := silent(status); len(unheard) > 0 && (len(p.Action.Lost) > 0 || p.after.ShutsOutMoreThan(p.roster) && len(now.Lost) > 0) {
+		risks.object(RuleHistoryHeld, "these nodes do not answer, and may hold entries that no other does: %s; start them, or vote with --anyway if their disks are gone", strings.Join(unheard, ", "))
 	}
 	// A node that is shut out can give its copy to nobody.
 	kept := (&Status{Nodes: slices.DeleteFunc(slices.Clone(status.Nodes), p.shutsOut)}).Copies(voters)

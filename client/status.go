@@ -15,6 +15,9 @@ const statusGrace = 250 * time.Millisecond
 // statusLimit bounds Status while most nodes are silent.
 const statusLimit = 2 * time.Second
 
+// patientLimit takes the place of both where every node's answer matters. A new connection takes four round trips.
+const patientLimit = 3 * time.Second
+
 // The parts of a node's account of itself.
 type (
 	// Account is what a node says of itself. Nothing in it is proved.
@@ -52,10 +55,13 @@ type Status struct {
 
 // Status asks every node of the directory at once, retired ones too. Nodes that are down are part of
 // the answer, not an error.
-func (c *Client) Status(ctx context.Context) (*Status, error) {
+func (c *Client) Status(ctx context.Context) (*Status, error) { return c.status(ctx, false) }
+
+// status gives every node all of patientLimit if it is patient.
+func (c *Client) status(ctx context.Context, patient bool) (*Status, error) {
 	for {
 		directory := c.network.listed()
-		status, refusal := c.survey(ctx, directory.Nodes)
+		status, refusal := c.survey(ctx, directory.Nodes, patient)
 		if refusal != nil {
 			return nil, refusal
 		}
@@ -78,7 +84,7 @@ func (c *Client) NodeStatus(ctx context.Context, name string) (*NodeStatus, erro
 			return nil, errorf(NotNow, RuleNoNode, "the directory lists no node %.40q", name)
 		}
 	}
-	status, err := c.survey(ctx, []governance.Peer{peer})
+	status, err := c.survey(ctx, []governance.Peer{peer}, false)
 	if err != nil {
 		return nil, err
 	}
@@ -86,8 +92,12 @@ func (c *Client) NodeStatus(ctx context.Context, name string) (*NodeStatus, erro
 }
 
 // survey returns an error only if the nodes refuse the client.
-func (c *Client) survey(ctx context.Context, peers []governance.Peer) (*Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusLimit)
+func (c *Client) survey(ctx context.Context, peers []governance.Peer, patient bool) (*Status, error) {
+	limit := statusLimit
+	if patient {
+		limit = patientLimit
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	began, status := time.Now(), &Status{Nodes: make([]NodeStatus, len(peers))}
 	results, serving := make(chan error, len(peers)), 0
@@ -115,7 +125,7 @@ func (c *Client) survey(ctx context.Context, peers []governance.Peer) (*Status, 
 		if failure, ok := errors.AsType[*protocol.Failure](err); ok && failure.Code == protocol.CodeForbidden {
 			refusal = errorf(Refused, failure.Code.String(), "%s", failure.Reason)
 		} else if err == nil {
-			if up++; up == serving/2+1 {
+			if up++; up == serving/2+1 && !patient {
 				time.AfterFunc(statusGrace+time.Since(began), cancel)
 			}
 		}

@@ -19,7 +19,7 @@ const MaxChangesPerMinute = 120
 // the write is turned down.
 func Apply(tx rules.Txn, c rules.Context, r *Roster, w entry.Write) (*Roster, error) {
 	payload, err := parsePayload(w)
-	if err == nil && w.Op != OpVote && w.Op != OpWithdraw {
+	if err == nil && isPaced(w.Op) && !r.LeavesPaceToLeader(w.Op) {
 		err = pace(tx, c)
 	}
 	if err != nil {
@@ -44,6 +44,19 @@ func Apply(tx rules.Txn, c rules.Context, r *Roster, w entry.Write) (*Roster, er
 	return after, nil
 }
 
+func isPaced(op entry.Op) bool {
+	return op >= entry.FirstGovernanceOp && op != OpVote && op != OpWithdraw
+}
+
+// LeavesPaceToLeader tells whether it is for the leader to hold an op to MaxChangesPerMinute. Before version 3
+// apply does that by ledger time, so a member's changes do not come back while that stands still.
+func (r *Roster) LeavesPaceToLeader(op entry.Op) bool { return r.ApplyVersion >= 3 && isPaced(op) }
+
+// TooManyChanges is the denial of a write past MaxChangesPerMinute.
+func TooManyChanges(member string) *rules.Denial {
+	return rules.NotNow("too-many-changes", "%s has made %d proposals and changes of keys or addresses in this minute, which is the limit", member, MaxChangesPerMinute)
+}
+
 // pace counts a write against its member's allowance for this minute of ledger time.
 func pace(tx rules.Txn, c rules.Context) error {
 	key := append(slices.Clone(pacePrefix), c.Member...)
@@ -53,7 +66,7 @@ func pace(tx rules.Txn, c rules.Context) error {
 		used = row.Uint()
 	}
 	if used >= MaxChangesPerMinute {
-		return rules.NotNow("too-many-changes", "%s has made %d proposals and changes of keys or addresses in this minute, which is the limit", c.Member, used)
+		return TooManyChanges(c.Member)
 	}
 	tx.Put(key, entry.AppendUint(entry.AppendUint(nil, minute), used+1))
 	return nil

@@ -137,8 +137,9 @@ func TestNotesAreBoundedAndPlain(t *testing.T) {
 	}
 }
 
+// From version 3 the leader sees to this.
 func TestOneMemberCannotFloodTheRoster(t *testing.T) {
-	w := newWorld(t, 12, 7)
+	w := worldOf(t, governancetest.NewWith(1, 12, 7, governancetest.AtVersion2))
 	move := governance.SetAddress("ref", "n1", "example.org:1")
 	for range governance.MaxChangesPerMinute {
 		w.must(w.write("bank1", move))

@@ -11,12 +11,14 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/join"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/node/server"
+	"tidewater.example/tidewater/internal/version"
 )
 
 const (
@@ -102,6 +104,7 @@ func (s *session) assemble() error {
 	config := replica.Config{
 		Name: s.home.Settings.Name, Genesis: s.home.Genesis, Ledger: s.data.Ledger, State: s.data.State,
 		Seed: mathrand.Uint64(), Start: start, Limits: s.Limits,
+		Release:  governance.Release{Code: version.Code, Platform: s.platform.Key(), Supports: governance.MaxApplyVersion},
 		Trusted:  !s.data.Ledger.Damaged() && s.counter.Trusts(s.data.Ledger.Stamp()),
 		Unproven: s.counter.MayOwn(s.data.Ledger.Stamp()),
 	}

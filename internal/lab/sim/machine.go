@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/platform"
@@ -98,6 +100,8 @@ func (w *world) start(m *machine) {
 		Name: m.name, Genesis: w.consortium.Genesis, Ledger: p.ledger, State: p.state, Seed: w.random.Uint64(),
 		Start: start, Trusted: p.counter.Trusts(p.ledger.Stamp()), Timing: w.weather.timing, Limits: w.weather.limits,
 	}
+	p.release = governance.Release{Code: governancetest.Code, Platform: w.consortium.Platform.Public(), Supports: governance.MaxApplyVersion}
+	config.Release = p.release
 	if m.unproven {
 		config.Trusted, config.Unproven = false, true
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/replica"
@@ -30,6 +31,7 @@ type process struct {
 	syncing   bool
 	fetching  bool // a snapshot
 	stamped   bool
+	release   governance.Release // that of every node
 	stopping  bool
 
 	// What the checker last saw.
@@ -55,6 +57,7 @@ func (p *process) batches() (batches []*ledger.Batch) {
 func (p *process) alive() bool { return p.process == p }
 
 func (p *process) relink(now replica.Now, name string) {
+	p.Greeted(name, p.release)
 	p.LinkUp(name)
 	p.desk.Relinked(now.Elapsed, name)
 }

@@ -27,6 +27,9 @@ func (c *Core) beginTransition() {
 		return
 	}
 	ready := func(name string) bool {
+		if !roster.Admits(c.releaseOf(name)) { // the links to a node that has just been shut out are open a moment longer
+			return false
+		}
 		p := l.byName[name]
 		return name == c.name || p != nil && p.confirmed && p.match >= settled && c.up(p) && c.keepsPace(p)
 	}
@@ -58,7 +61,7 @@ func (c *Core) obstacle(next *entry.NodeSet, ready func(name string) bool) strin
 	// Otherwise replacing nodes one by one could lose old entries.
 	whole := func(name string) bool {
 		if name == c.name {
-			return c.log.Whole()
+			return ready(name) && c.log.Whole()
 		}
 		return ready(name) && c.leading.byName[name].whole
 	}
@@ -68,7 +71,7 @@ func (c *Core) obstacle(next *entry.NodeSet, ready func(name string) bool) strin
 	// This node's own links show nothing of theirs. A firewall may admit only the present nodes.
 	cut := slices.DeleteFunc(governance.Names(*next), func(name string) bool {
 		if name == c.name {
-			return couldLead(c.unreached(), &roster.Current, next)
+			return ready(name) && couldLead(c.unreached(), &roster.Current, next)
 		}
 		return ready(name) && couldLead(c.leading.byName[name].unreached, &roster.Current, next)
 	})

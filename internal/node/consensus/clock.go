@@ -47,3 +47,6 @@ func (k *clock) offsetOf(wall entry.Time) entry.Time { return wall.Add(-k.readin
 func (c *Core) jitter(limit time.Duration) time.Duration {
 	return time.Duration(c.random.Int64N(int64(limit) + 1))
 }
+
+// Elapsed returns the last reading of the monotonic clock.
+func (c *Core) Elapsed() time.Duration { return c.clock.reading.Elapsed }

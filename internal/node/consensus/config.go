@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -24,6 +25,7 @@ type Config struct {
 	Trusted bool        // the disk is undamaged, and its stamp is not behind the platform counter
 	// Unproven says that the disk would be trusted, if it were known to be this node's own.
 	Unproven bool
+	Release  governance.Release // what this node runs
 	Timing   Timing
 	Limits   Limits
 }

@@ -24,8 +24,9 @@ type leadership struct {
 	sealed      uint64 // the end of the last root entry
 	sealedRoot  merkle.Hash
 	sealedAt    time.Duration
-	sealedBytes uint64        // of all that had been appended by then
-	shown       uint64        // the end of what voters get ahead of the next root entry
+	sealedBytes uint64 // of all that had been appended by then
+	shown       uint64 // the end of what voters get ahead of the next root entry
+	rootAsked   bool
 	snapshot    bool          // the next root entry should be a snapshot point
 	snapshotAt  time.Duration // the earliest for the next
 	grown       []*checkpoint // those with signatures that it has yet to pass on

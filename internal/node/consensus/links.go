@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 )
 
 // link is what a node knows of its connection to a peer, whatever the term.
 type link struct {
 	up         bool
 	shakyUntil time.Duration // after it has closed
+	release    governance.Release
+	greetedAt  time.Duration
 
 	// The round trip is the least of the latest samples: queues only ever add to the distance.
 	samples       [8]time.Duration

@@ -16,7 +16,7 @@ const showEntries = 8
 // those while the rest gathers, which takes about as long. See journal/round-traced.md.
 func (c *Core) seal() {
 	l := c.leading
-	wanted := c.log.Size() > l.sealed || c.snapshotDue() || between(c.log.Time(), c.ledgerTime()) > idleRootAfter
+	wanted := c.log.Size() > l.sealed || l.rootAsked || c.snapshotDue() || between(c.log.Time(), c.ledgerTime()) > idleRootAfter
 	for _, p := range l.followers {
 		wanted = wanted || p.nonceWaits
 	}
@@ -28,6 +28,9 @@ func (c *Core) seal() {
 		l.shown = c.log.Size()
 	}
 }
+
+// AskRoot has the leader append a root entry soon, also if no write waits for one.
+func (c *Core) AskRoot() { c.leading.rootAsked = true }
 
 // rootInterval grows when more root entries are in flight than the distance explains. Each costs every node a sync
 // and some signatures, and the leader a pause for the state digest. Then that saves little of the wait, and takes
@@ -63,6 +66,7 @@ func (c *Core) appendRoot() {
 	root.Signature = c.standing.key.Sign(root.Message(c.config.Ledger, position))
 	c.appendOwn(root.Entry())
 	l.sealed, l.sealedAt, l.sealedBytes = c.log.Size(), c.clock.now, c.tail.appended
+	l.rootAsked = false
 	l.sealedRoot, _ = c.treeAt(l.sealed) // the tail has it
 	c.disk.dirty = true
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -31,11 +32,23 @@ var errOtherRelease = errors.New("its release cannot link to this one; this node
 type greeting struct {
 	Ledger entry.ID          `json:"ledger"`
 	Report governance.Report `json:"report"`
+	// Supports is the highest version of apply that the sender can run.
+	Supports int `json:"supports,omitempty"`
 	// Instance is random, and tells a node from a copy of it. Copies are instances that the sender has turned away.
 	Instance string   `json:"instance"`
 	Copies   []string `json:"copies,omitempty"`
 	// Proof shows the sender's admission to a node that lags. The genesis needs none.
 	Proof *protocol.DirectoryReply `json:"proof,omitempty"`
+}
+
+// Release returns what a node said that it runs on the link that carries frames to it, or nothing if there is none.
+func (m *Mesh) Release(of string) governance.Release {
+	l := m.linkTo(of)
+	if l == nil {
+		return governance.Release{}
+	}
+	const unsaid = 2 // of the releases that link to this one, only 0.2.0 does not say
+	return governance.Release{Code: l.report.Code, Platform: l.report.Platform, Supports: cmp.Or(l.supports, unsaid)}
 }
 
 // Greet finds out which admitted node holds key, the TLS key at the other end of conn. It closes conn
@@ -47,7 +60,9 @@ func (m *Mesh) Greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (go
 
 func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (greeting, error) {
 	defer hangUpLate(ctx, conn)()
-	theirs, err := exchange(conn, greeting{Ledger: m.Register.id, Report: m.Report, Instance: m.instance, Copies: m.copies(), Proof: m.Register.Proof()})
+	theirs, err := exchange(conn, greeting{
+		Ledger: m.Register.id, Report: m.Report, Supports: governance.MaxApplyVersion, Instance: m.instance, Copies: m.copies(), Proof: m.Register.Proof(),
+	})
 	if err == nil {
 		if err = m.admit(theirs, key); err == nil {
 			err = m.checkCopies(theirs)

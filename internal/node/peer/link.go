@@ -37,6 +37,7 @@ type link struct {
 	close      context.CancelFunc
 	conn       *transport.Conn
 	report     governance.Report
+	supports   int
 	instance   string
 	id         [idSize]byte
 	dialled    bool // by this node, which then dials the strands too
@@ -72,7 +73,7 @@ type link struct {
 }
 
 func newLink(ctx context.Context, conn net.Conn, theirs greeting) *link {
-	l := &link{report: theirs.Report, instance: theirs.Instance, began: time.Now(), woven: make(chan struct{})}
+	l := &link{report: theirs.Report, supports: theirs.Supports, instance: theirs.Instance, began: time.Now(), woven: make(chan struct{})}
 	l.ctx, l.close = context.WithCancel(ctx)
 	l.conn, l.braid = frames(conn, l.close), braid.New(l.ctx)
 	l.gauge = braid.NewGauge(conn)

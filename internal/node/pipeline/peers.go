@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -13,6 +14,7 @@ type Mesh interface {
 	Send(to string, lane peer.Lane, build func(buffer []byte) []byte)
 	Room(to string, lane peer.Lane) int
 	Pace(to string) peer.Pace
+	Release(of string) governance.Release
 }
 
 func (p *Pipeline) width(to string) replica.Width {
@@ -68,8 +70,10 @@ func (p *Pipeline) take(from string, message *replica.Message) {
 
 // LinkUp tells the replica that messages reach a node by a new link.
 func (p *Pipeline) LinkUp(name string) {
+	release := p.Mesh.Release(name)
 	p.afterPassed(func(replica.Now) {
 		p.linked[name] = true
+		p.Replica.Greeted(name, release)
 		p.Replica.LinkUp(name)
 		p.Front.Relinked(name)
 	})

@@ -62,6 +62,7 @@ type Config struct {
 	Trusted bool // the platform counter trusts the ledger's stamp
 	// Unproven says that the stamp may be this node's own, or another's.
 	Unproven bool
+	Release  governance.Release // what this node runs
 	Timing   Timing
 	Limits   Limits
 }
@@ -94,7 +95,7 @@ func Open(config Config, now Now) (*Replica, error) {
 	core := consensus.New(consensus.Config{
 		Name: config.Name, Key: config.Key, Ledger: id, Nonce: config.Nonce, Seed: config.Seed,
 		Trusted: config.Trusted && !config.Ledger.Damaged(), Unproven: config.Unproven && !config.Trusted && !config.Ledger.Damaged(),
-		Timing: config.Timing, Limits: config.Limits,
+		Release: config.Release, Timing: config.Timing, Limits: config.Limits,
 	}, l, found, now)
 	return &Replica{Core: core, id: id, log: l}, nil
 }
@@ -116,7 +117,7 @@ func (r *Replica) Step(now Now, from string, m *Message) {
 // unit, which is nil if there are none. Takes must have let its batch in, and Time sets its clock. No outcome may
 // be told to a client before the log that it rests on has committed.
 func (r *Replica) Judge(request *state.Request) (*state.Unit, []state.Outcome) {
-	built, outcomes := r.log.state.Build(request, r.Date())
+	built, outcomes := r.log.state.BuildFor(r.Core, request, r.Date())
 	if built != nil {
 		r.log.ledger.Append(built.Entries, built.Leaves)
 		r.Appended(unit{built}.Parts())

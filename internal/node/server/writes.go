@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/pipeline"
@@ -19,8 +18,6 @@ const (
 	// A connection gathers this many writes or bytes into a batch, if it has that many at once.
 	batchWrites = 64
 	batchBytes  = 64 << 10
-	// governanceLine follows a member's name in that of the line for its proposals and votes, which pass its other writes.
-	governanceLine = " governing"
 	// deskTick is how often the desk looks at its timers if nothing else happens.
 	deskTick = 5 * time.Millisecond
 	// maxOrders is how many excerpts may wait to be read.
@@ -58,6 +55,7 @@ type desk struct {
 	*intake.Desk
 	status    replica.Status
 	committed *pipeline.Committed
+	recent    recentRequests // has its own lock
 }
 
 func (d *desk) start(p *pipeline.Pipeline) {
@@ -73,10 +71,7 @@ func (c *session) write(frame protocol.Frame) error {
 	if standing := c.Pipeline.Standing(); !standing.Serves {
 		return protocol.Failf(protocol.CodeUnavailable, "node %s takes no writes, since it has just started or has retired", c.Name)
 	}
-	line := c.reader // the request's own name is not checked yet
-	if first := request.Bodies[0]; len(first) > 0 && entry.Op(first[0]) >= entry.FirstGovernanceOp {
-		line += governanceLine
-	}
+	line := c.lineFor(request)
 	if c.batch != nil && c.batch.Line != line {
 		c.moveWrites()
 	}

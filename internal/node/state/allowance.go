@@ -2,8 +2,10 @@ package state
 
 import (
 	"strings"
+	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/rules"
 )
 
@@ -26,10 +28,17 @@ type memberKey struct {
 	number uint32
 }
 
-// allowances holds what each key's denied writes have cost in one second of ledger time.
+// allowances goes by the leader's monotonic clock, since ledger time can stand still while writes commit.
 type allowances struct {
-	second entry.Time
-	spent  map[memberKey]int
+	second  time.Duration
+	spent   map[memberKey]int // on each key's denied writes in that second
+	changes map[string]pace   // by member
+}
+
+// pace counts a member's saved changes in the minute that began with the first of them.
+type pace struct {
+	until time.Duration
+	made  int
 }
 
 // deniedCost is 0 for all but the costly writes.
@@ -43,15 +52,32 @@ func (w *write) deniedCost() int {
 	return 0
 }
 
-// check returns a denial if the key that signed may make no more costly writes in this second.
-func (a *allowances) check(s *signed, now entry.Time) *rules.Denial {
-	if second := now / 1000; second != a.second || a.spent == nil {
+// check returns a denial if the key that signed may make no more costly writes in this second, or if the
+// write is paced and its member may make no more changes in this minute.
+func (a *allowances) check(s *signed, paced bool, now time.Duration) *rules.Denial {
+	if second := now.Truncate(time.Second); second != a.second || a.spent == nil {
 		a.second, a.spent = second, map[memberKey]int{}
 	}
-	if a.spent[memberKey{s.member, s.key}] < deniedCostPerSecond {
-		return nil
+	if a.spent[memberKey{s.member, s.key}] >= deniedCostPerSecond {
+		return rules.NotNow("busy", "too many costly writes under key %d of %s have been denied in this second", s.key, s.member)
 	}
-	return rules.NotNow("busy", "too many costly writes under key %d of %s have been denied in this second", s.key, s.member)
+	if p := a.changes[s.member]; paced && now < p.until && p.made >= governance.MaxChangesPerMinute {
+		return governance.TooManyChanges(s.member)
+	}
+	return nil
+}
+
+// count notes a paced write that has been saved.
+func (a *allowances) count(s *signed, now time.Duration) {
+	if a.changes == nil {
+		a.changes = map[string]pace{}
+	}
+	p := a.changes[s.member]
+	if now >= p.until {
+		p = pace{until: now + time.Minute}
+	}
+	p.made++
+	a.changes[strings.Clone(s.member)] = p
 }
 
 func (a *allowances) charge(s *signed, cost int) {

@@ -62,8 +62,10 @@ func configOn(fs vfs.FS, people *governancetest.Consortium) Config {
 }
 
 // newChain founds a ledger on a file system, or in memory if that is nil.
-func newChain(t testing.TB, fs vfs.FS) *chain {
-	c := &chain{t: t, people: newConsortium(), tree: new(merkle.Edge), now: startTime}
+func newChain(t testing.TB, fs vfs.FS) *chain { return newChainOf(t, fs, newConsortium()) }
+
+func newChainOf(t testing.TB, fs vfs.FS, people *governancetest.Consortium) *chain {
+	c := &chain{t: t, people: people, tree: new(merkle.Edge), now: startTime}
 	if fs == nil {
 		c.Machine = NewInMemory(c.people.Genesis, NewMemoryStore())
 	} else {

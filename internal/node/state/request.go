@@ -124,10 +124,15 @@ func (m *Machine) PrepareBatch(b *Batch) []*Request {
 	return b.prepared
 }
 
-// Build runs a request's writes at the tip, as the leader does, and makes entries of those that the
+// Build is BuildFor where there is no network.
+func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
+	return m.BuildFor(alone(now), r, now)
+}
+
+// BuildFor runs a request's writes at the tip, for the leader, and makes entries of those that the
 // rules allow. It returns their unit, already applied, or nil if there are none. Ledger time never
 // runs backward, so a now before the tip's time counts as that.
-func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
+func (m *Machine) BuildFor(leader Leader, r *Request, now entry.Time) (*Unit, []Outcome) {
 	s := r.signed
 	now = max(now, m.tip.time)
 	saved := 0
@@ -137,7 +142,7 @@ func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
 			return denial
 		}
 		for i := range r.outcomes {
-			if r.outcomes[i] = m.buildWrite(s, &key, &s.writes[i], now); r.outcomes[i].IsNew() {
+			if r.outcomes[i] = m.buildWrite(leader, s, &key, &s.writes[i], now); r.outcomes[i].IsNew() {
 				saved++
 			}
 		}

@@ -59,8 +59,8 @@ func (m *Machine) authorize(s *signed, key governance.Key, w *write, now entry.T
 }
 
 // applyWrite applies one authenticated write at the tip, or returns why not and changes nothing.
-// It keeps key up to date, since a request may revoke the key that signed it.
-func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry.Time) error {
+// It keeps key up to date, since a request may revoke the key that signed it. leader is nil if the write is another's entry.
+func (m *Machine) applyWrite(leader Leader, s *signed, key *governance.Key, w *write, now entry.Time) error {
 	// A duplicate is recognised for ever, whatever has happened to its key. Only the rules can tell
 	// that a version has been used, but a reference needs none of them.
 	denial := m.authorize(s, *key, w, now)
@@ -71,12 +71,20 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 	if denial != nil && !errors.As(err, new(rules.Earlier)) {
 		err = denial
 	}
+	if err == nil && leader != nil && w.Op == governance.OpVote && roster != m.tip.roster {
+		err = leader.CheckVote(roster)
+	}
 	if err != nil {
 		m.txn.discard()
 		return err
 	}
 	if roster != m.tip.roster {
-		*key, _ = roster.Key(s.member, s.key)
+		var listed bool
+		// The roster forgets only revoked keys. Before version 3 of apply, such a key passed for a writer key in the
+		// rest of its request, and entries of that kind must still replay.
+		if *key, listed = roster.Key(s.member, s.key); !listed {
+			key.Revoked = leader != nil || roster.ApplyVersion >= 3
+		}
 	}
 	m.tip.size, m.tip.time, m.tip.roster, m.tip.sum, m.tip.snapshot = m.tip.size+1, now, roster, nil, false
 	m.tip.bytes += m.txn.accept()
@@ -128,7 +136,7 @@ func (m *Machine) runRules(c rules.Context, w *write) (*governance.Roster, error
 // IsNew tells whether the write made an entry.
 func (o *Outcome) IsNew() bool { return !o.Earlier && o.Denial == nil }
 
-func (m *Machine) buildWrite(s *signed, key *governance.Key, w *write, now entry.Time) Outcome {
+func (m *Machine) buildWrite(leader Leader, s *signed, key *governance.Key, w *write, now entry.Time) Outcome {
 	if w.malformed != nil {
 		return Outcome{Denial: rules.Refuse("malformed", "%v", w.malformed)}
 	}
@@ -136,24 +144,31 @@ func (m *Machine) buildWrite(s *signed, key *governance.Key, w *write, now entry
 	if cost > 0 && m.authorize(s, *key, w, now) != nil {
 		cost = 0 // its rules will not run
 	}
+	paced := cost > 0 && m.tip.roster.LeavesPaceToLeader(w.Op)
 	if cost > 0 {
-		if denial := m.allowances.check(s, now); denial != nil {
+		if denial := m.allowances.check(s, paced, leader.Elapsed()); denial != nil {
 			return outcomeOf(m.earlierOr(denial, s.member, w.Ref))
 		}
 	}
-	err := m.applyWrite(s, key, w, now)
+	err := m.applyWrite(leader, s, key, w, now)
 	if err == nil {
+		if paced {
+			m.allowances.count(s, leader.Elapsed())
+		}
 		return Outcome{Position: m.tip.size - 1}
 	}
 	outcome := outcomeOf(err)
-	if denial := outcome.Denial; denial != nil && cost > 0 {
-		m.allowances.charge(s, cost)
-		if denial.Final && (w.Op == governance.OpVote || w.Op == governance.OpWithdraw) {
-			denial.Final = m.refusedAtTip(s, w)
-		}
+	denial := outcome.Denial
+	if denial == nil {
+		return outcome
 	}
-	if denial := outcome.Denial; denial != nil && denial.Rule == trade.RulePastExpiry {
-		denial.Final = m.refusedAtTip(s, w)
+	if cost > 0 {
+		m.allowances.charge(s, cost)
+	}
+	if mayBeLate := cost > 0 && (w.Op == governance.OpVote || w.Op == governance.OpWithdraw) || denial.Rule == trade.RulePastExpiry; mayBeLate && denial.Final {
+		if denial.Final = m.refusedAtTip(s, w); !denial.Final {
+			leader.AskRoot() // or on an idle ledger every repeat would be "not now" too
+		}
 	}
 	return outcome
 }
@@ -184,7 +199,7 @@ func (m *Machine) applyWrites(u *Unit) error {
 		return denial
 	}
 	for i := range u.signed.writes {
-		if err := m.applyWrite(u.signed, &key, &u.signed.writes[i], u.Time); err != nil {
+		if err := m.applyWrite(nil, u.signed, &key, &u.signed.writes[i], u.Time); err != nil {
 			return &EntryError{i, fmt.Errorf("the rules do not allow the write: %w", err)}
 		}
 	}

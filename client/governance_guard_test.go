@@ -1,0 +1,35 @@
+package client
+
+import (
+	"testing"
+
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
+)
+
+// n3 signs by the leader's word, but has not answered the client.
+func TestTheGuardDoesNotCountOnWhatANodeHasNotSaid(t *testing.T) {
+	people := governancetest.NewWith(1, 12, 3, func(c *governance.Charter) {
+		c.Codes = append(c.Codes, governance.Code{Version: "next", Apply: governance.MaxApplyVersion})
+	})
+	lost := []governance.Span{{First: 1, End: 3}}
+	node := func(name, code string) NodeStatus {
+		return NodeStatus{Up: true, Signs: true, Account: Account{
+			Name: name, Role: "voter", Code: code, Platform: people.Platform.Public(), Supports: governance.MaxApplyVersion, Confirmed: true, Commit: 9, Holes: lost,
+		}}
+	}
+	for rule, action := range map[string]governance.Action{
+		RuleWouldHalt:   {Code: governance.CodeChange{Drop: []string{governancetest.Code}}},
+		RuleHistoryHeld: {Lost: lost},
+	} {
+		p := explainProposal(&governance.Proposal{Motion: governance.Motion{Action: action}, State: governance.Open}, people.Genesis.Roster())
+		status := &Status{Leader: "n1", Nodes: []NodeStatus{node("n1", "next"), node("n2", governancetest.Code), node("n3", "next")}}
+		if risks := p.risks(status); risks.Objection != "" {
+			t.Errorf("with every answer: %s", risks.Objection)
+		}
+		status.Nodes[2] = NodeStatus{Signs: true, Account: Account{Name: "n3", Role: "voter"}}
+		if risks := p.risks(status); risks.rule != rule {
+			t.Errorf("without the answer of n3 the rule is %q, not %q", risks.rule, rule)
+		}
+	}
+}

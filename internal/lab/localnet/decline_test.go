@@ -1,0 +1,77 @@
+package localnet_test
+
+import (
+	"testing"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+)
+
+// unguarded casts a yes that no client has judged.
+func unguarded(t *testing.T, network *localnet.Network, member, id string) error {
+	c := localnettest.Client(t, network, member)
+	return failure(c.Write(within(t), governance.Vote(must(c.Proposal(within(t), client.Read{}, id))(t).Hash, true)))
+}
+
+// wantDeclined carries an action past the clients' guard, up to the deciding vote, which the leader must decline.
+func wantDeclined(t *testing.T, network *localnet.Network, action governance.Action) {
+	t.Helper()
+	c := localnettest.Client(t, network, "bank1")
+	roster := must(c.Roster(within(t), client.Read{}))(t)
+	id, _, err := c.Propose(within(t), "unguarded", governance.Motion{Action: action})
+	check(t, err)
+	voters := roster.Electorate()[:roster.Needs(action).Yes]
+	for _, m := range voters[1:] {
+		check(t, unguarded(t, network, m.Name, id))
+	}
+	if err := unguarded(t, network, voters[0].Name, id); !failedBy(err, client.RuleWouldHalt) || client.ResultOf(err) != client.NotNow {
+		t.Fatalf("the deciding vote gave %v", err)
+	}
+	stillWrites(t, c)
+}
+
+func TestTheLeaderDeclinesToShutOutAMajority(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 3, Members: 3, Settings: ownPlatforms})
+	wantDeclined(t, network, dropPlatformsOf(t, localnettest.Client(t, network, "bank1"), "n2", "n3"))
+}
+
+func TestTheLeaderDoesNotCountOnAVoterThatIsDown(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 3, Members: 3, Settings: ownPlatforms})
+	check(t, network.AwaitConfirmed(within(t), network.Nodes()...))
+	c := localnettest.Client(t, network, "bank1")
+	drop := dropPlatformsOf(t, c, "n2")
+	check(t, network.Stop("n3"))
+	wantDeclined(t, network, drop)
+}
+
+func TestTheLeaderDeclinesAVersionThatItCannotRun(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 3, Members: 3})
+	code, claimed := network.Genesis.Charter.Codes[0].Version, governance.MaxApplyVersion+1
+	enact(t, network, governance.Action{Code: governance.CodeChange{Drop: []string{code}, Accept: []governance.Code{{Version: code, Apply: claimed}}}})
+	wantDeclined(t, network, governance.Action{Code: governance.CodeChange{ApplyVersion: claimed}})
+}
+
+func TestTheLeaderDeclinesToLeaveTheLedgerToLeavers(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 6})
+	leave := nodes(nil, "n4", "n5", "n6")
+	for _, n := range network.Genesis.Roster().Nodes[3:] {
+		leave.Members.Remove = append(leave.Members.Remove, n.Owner)
+	}
+	wantDeclined(t, network, leave)
+}
+
+// Each proposal is safe by itself, and every guard has seen that.
+func TestADropIsJudgedByTheVotersAtItsDecidingVote(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 5, Members: 5, Settings: ownPlatforms})
+	check(t, network.AwaitConfirmed(within(t), network.Nodes()...))
+	c := localnettest.Client(t, network, "bank1")
+	id, decider, err := network.Canvass(within(t), dropPlatformsOf(t, c, "n4", "n5"))
+	check(t, err)
+	enact(t, network, nodes(nil, "n2", "n3"))
+	if err := unguarded(t, network, decider, id); !failedBy(err, client.RuleWouldHalt) {
+		t.Fatalf("the deciding vote gave %v", err)
+	}
+	stillWrites(t, c)
+}

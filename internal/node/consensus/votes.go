@@ -1,0 +1,40 @@
+package consensus
+
+import (
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/rules"
+)
+
+// Greeted reports what a peer runs. It comes before the LinkUp of the connection on which the peer said so.
+func (c *Core) Greeted(name string, release governance.Release) {
+	l := c.link(name)
+	l.release, l.greetedAt = release, c.clock.now
+}
+
+func (c *Core) releaseOf(name string) governance.Release {
+	if name == c.name {
+		return c.config.Release
+	}
+	return c.link(name).release
+}
+
+// CheckVote returns why the leader must not append a vote that makes the roster at its tip into after, or nil.
+// What a client has found out is stale when its vote arrives. Only the leader knows the voters at that very position.
+func (c *Core) CheckVote(after *governance.Roster) error {
+	if own := c.config.Release.Supports; after.ApplyVersion > c.log.Roster().ApplyVersion && after.ApplyVersion > own {
+		return rules.NotNow(governance.RuleWouldHalt, "it would stop the leader, %s, whose release runs apply only up to version %d; upgrade that node first", c.name, own)
+	}
+	return c.log.Roster().CheckMajorities(after, func(name string) (governance.Release, bool) {
+		return c.releaseOf(name), name == c.name || c.couldSign(c.leading.byName[name])
+	})
+}
+
+// couldSign tells whether a follower has shown that it takes this leader's entries, and is confirmed. What it
+// said before its last greeting may have come from an earlier start.
+func (c *Core) couldSign(p *progress) bool {
+	if p == nil || !c.up(p) || p.heardAt <= p.link.greetedAt {
+		return false
+	}
+	stuck := p.refusal != NotRefused || len(p.window) > 0 && c.clock.since(p.window[0].sentAt) > c.timing.ElectionTimeout+p.link.roundTrip
+	return p.confirmed && p.match >= c.leading.began && !stuck && !p.fetching && p.failedLoads == 0
+}

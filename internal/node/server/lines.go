@@ -1,0 +1,67 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/sig"
+)
+
+// A member's proposals, votes and changes of keys pass its other writes, in lines whose names end as follows. A
+// writer key must not be able to fill those, or it could hold off its own revocation.
+const (
+	// governingLine is for connections under the governance key.
+	governingLine = " governing"
+	// signedLine is for what that key has signed, and a gateway or another program sends under a writer key.
+	signedLine = " signed"
+)
+
+// replayGap spaces the copies of one request in signedLine. Any member can read a saved request, and send it again.
+const replayGap = 250 * time.Millisecond
+
+// lineFor returns the line in which a request of this connection waits.
+func (c *session) lineFor(request *entry.Request) string {
+	if first := request.Bodies[0]; len(first) == 0 || entry.Op(first[0]) < entry.FirstGovernanceOp {
+		return c.reader // the request's own name is not checked yet
+	}
+	return c.governanceLineFor(request, c.Pipeline.Time(), c.now())
+}
+
+func (c *session) governanceLineFor(request *entry.Request, date entry.Time, now time.Duration) string {
+	member, known := c.roster.Member(c.reader)
+	key := member.GovernanceKey()
+	switch {
+	case !known:
+		return c.reader
+	case c.key == key.Public:
+		return c.reader + governingLine
+	case request.Member != c.reader || request.Key != key.Number || request.Expiry < date:
+		return c.reader
+	}
+	message := entry.AppendRequestMessage(nil, c.roster.Ledger, request.Member, request.Key, request.Expiry, merkle.RootOf(request.BodyHashes()))
+	if !sig.Verify(key.Public, message, request.Signature) || !c.desk.recent.add(request.Signature, now) {
+		return c.reader
+	}
+	return c.reader + signedLine
+}
+
+// recentRequests holds the signatures of the requests that have joined a signedLine in the present replayGap.
+type recentRequests struct {
+	mu    sync.Mutex
+	until time.Duration
+	seen  map[sig.Signature]bool
+}
+
+// add tells whether a signature is new.
+func (r *recentRequests) add(signature sig.Signature, now time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now >= r.until {
+		r.until, r.seen = now+replayGap, map[sig.Signature]bool{}
+	}
+	isNew := !r.seen[signature]
+	r.seen[signature] = true
+	return isNew
+}

@@ -1,0 +1,26 @@
+package state
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+)
+
+// Leader is what the node that builds entries knows, and its followers do not. It can only keep a write out of the
+// ledger, so it is no part of apply, and serves under every version.
+type Leader interface {
+	// Elapsed reads a monotonic clock. Ledger time can stand still while writes commit.
+	Elapsed() time.Duration
+	// CheckVote returns a *rules.Denial if a vote must not make the roster at the tip into after now.
+	CheckVote(after *governance.Roster) error
+	// AskRoot asks for a root entry, which brings the ledger's time up to the leader's.
+	AskRoot()
+}
+
+// alone leads a ledger that has no network, at a ledger time.
+type alone entry.Time
+
+func (a alone) Elapsed() time.Duration           { return time.Duration(a) * time.Millisecond }
+func (alone) CheckVote(*governance.Roster) error { return nil }
+func (alone) AskRoot()                           {}

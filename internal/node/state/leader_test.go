@@ -1,0 +1,126 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/rules"
+	"tidewater.example/tidewater/trade"
+)
+
+// testLeader builds on a chain, and does not move its ledger time.
+type testLeader struct {
+	*chain
+	elapsed   time.Duration
+	objection error
+	rootAsked bool
+}
+
+func (l *testLeader) Elapsed() time.Duration             { return l.elapsed }
+func (l *testLeader) CheckVote(*governance.Roster) error { return l.objection }
+func (l *testLeader) AskRoot()                           { l.rootAsked = true }
+
+func (l *testLeader) judge(member string, writes ...entry.Write) []Outcome {
+	u, outcomes := l.BuildFor(l, l.PrepareRequest(l.people.Request(member, never, writes...)), l.now)
+	if u != nil {
+		l.record(u)
+	}
+	return outcomes
+}
+
+// want takes the rule that must deny the last write, or "" if it must be saved.
+func (l *testLeader) want(rule, member string, writes ...entry.Write) {
+	l.t.Helper()
+	if o := l.judge(member, writes...)[len(writes)-1]; rule == "" && !o.IsNew() || rule != "" && (o.Denial == nil || o.Denial.Rule != rule) {
+		l.t.Fatalf("got %+v (%v), want the rule %q", o, o.Denial, rule)
+	}
+}
+
+// canvass saves a proposal and all its votes but the deciding one, which it returns.
+func (c *chain) canvass(action governance.Action) governancetest.Step {
+	steps := c.people.Pass(c.Roster(), action)
+	for _, step := range steps[:len(steps)-1] {
+		c.save(step.Member, step.Write)
+	}
+	return steps[len(steps)-1]
+}
+
+func TestAVoteThatTheLeaderDeclinesLeavesNoTrace(t *testing.T) {
+	l := &testLeader{chain: newChain(t, nil), objection: rules.NotNow(governance.RuleWouldHalt, "it would")}
+	last := l.canvass(governance.Action{Auditors: governance.AuditorChange{Remove: []string{"auditor1"}}})
+	roster, digest := l.Roster(), l.Digest()
+	if denial := l.judge(last.Member, last.Write)[0].Denial; denial == nil || denial.Final || l.Roster() != roster || l.Digest() != digest {
+		t.Fatalf("the vote gave %+v, or changed the state", denial)
+	}
+	l.objection = nil
+	l.want("", last.Member, last.Write)
+}
+
+func TestAllowancesComeBackWhileLedgerTimeStandsStill(t *testing.T) {
+	l := &testLeader{chain: newChain(t, nil)}
+	move := func(i int) entry.Write { return governance.SetAddress(fmt.Sprint(i), "n1", "host:1") }
+	for i := range governance.MaxChangesPerMinute {
+		l.want("", "bank1", move(i))
+	}
+	l.elapsed += time.Minute - 1
+	l.want("too-many-changes", "bank1", move(-1))
+	l.want("", "bank2", governance.SetAddress("move", "n2", "host:2"))
+	if !l.judge("bank1", move(0))[0].Earlier {
+		t.Fatal("a duplicate is not recognised meanwhile")
+	}
+	l.elapsed++
+	l.want("", "bank1", move(-1))
+
+	l.want("busy", "bank1", slices.Repeat([]entry.Write{governance.SetAddress("denied", "n2", "host:1")}, 1000)...)
+	l.elapsed += time.Second
+	l.want("", "bank1", move(-2))
+}
+
+func TestALateVoteAsksForTheRootEntryThatMakesItsRefusalFinal(t *testing.T) {
+	l := &testLeader{chain: newChain(t, nil)}
+	last := l.canvass(governance.Action{Auditors: governance.AuditorChange{Remove: []string{"auditor1"}}})
+	l.now = l.now.Add(governance.MaxLapse)
+	if l.want("proposal-closed", last.Member, last.Write); !l.rootAsked {
+		t.Fatal("no root entry was asked for")
+	}
+	l.root(false)
+	l.rootAsked = false
+	if denial := l.judge(last.Member, last.Write)[0].Denial; !denial.Final || l.rootAsked {
+		t.Fatalf("the repeat gave %+v, and asked for a root entry: %v", denial, l.rootAsked)
+	}
+}
+
+func TestAKeyThatTheRosterForgetsIsRevoked(t *testing.T) {
+	for version := 1; version <= governance.MaxApplyVersion; version++ {
+		people := governancetest.NewWith(1, 12, 4, func(c *governance.Charter) { c.ApplyVersion = version })
+		l := &testLeader{chain: newChainOf(t, nil, people)}
+		const thief = "shipper2" // whose vote decides
+		l.save("shipper1", issue(1, thief))
+		for i := range uint32(47) { // so that the new keys push its governance key off the list
+			key := governance.ProveKey(people.Genesis.ID(), thief, people.NewKey(fmt.Sprint(i)))
+			l.save(thief, governance.ChangeKeys(fmt.Sprint(i), governance.KeyChange{Add: []governance.NewKey{key}, Revoke: []uint32{i + 1}}))
+		}
+		card := people.Member(thief).Card
+		card.GovernanceKey, card.WriterKey = people.NewKey("new governance").Public(), people.NewKey("new writer").Public()
+		writes := []entry.Write{
+			l.canvass(governance.Action{Members: governance.MemberChange{Rekey: []governance.Card{card}}}).Write,
+			trade.Transfer("shipper1/B1", 1, trade.Party{Member: "bank1"}),
+		}
+
+		// Leaders of earlier releases made entries of both writes, and only the versions that those ran must replay them.
+		size, header := l.Size(), people.Request(thief, never, writes...).Header(l.now, nil)
+		first := append(header.Append(nil), writes[0].Body()...)
+		header.Sealed = false
+		if err := l.follow(first, append(header.Append(nil), writes[1].Body()...)); (err == nil) != (version < 3) {
+			t.Fatalf("under version %d a follower says %v", version, err)
+		}
+		l.Rollback(size)
+		l.cut(size)
+		l.want("revoked-key", thief, writes...)
+	}
+}
