@@ -3,8 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"errors"
 	"slices"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/sig"
 )
@@ -85,11 +88,38 @@ func (c *Client) readProposal(row Row, roster *governance.Roster, at *Values) (*
 }
 
 // Propose makes a proposal, and returns its id, which is the same at each try with the same reference.
-// Proposing is not voting.
+// Proposing is not voting. If the ledger lacks the proofs of the motion's cards, it writes those first.
 func (c *Client) Propose(ctx context.Context, ref string, motion governance.Motion) (id string, saved *Saved, err error) {
 	write, hash := governance.Propose(c.genesis.ID(), c.profile.Name, ref, motion)
+	id = governance.ProposalID(hash)
+	cards := slices.DeleteFunc(motion.Action.Cards(), func(card governance.Card) bool { return !card.HasProof() })
+	for _, card := range cards {
+		if err := card.CheckProof(); err != nil {
+			return id, nil, errorf(WrongCall, "bad-key", "%v", err)
+		}
+	}
 	saved, err = c.Write(ctx, write)
-	return governance.ProposalID(hash), saved, err
+	unproved, denied := errors.AsType[*Error](err)
+	if !denied || unproved.Rule != governance.RuleUnprovedKeys || len(cards) == 0 {
+		return id, saved, err
+	}
+	saved, err = c.proveAndWrite(ctx, cards, write)
+	// The proofs may let in a copy of the first try that has had no answer.
+	if failure, failed := errors.AsType[*Error](err); failed && failure.Result != Refused && unproved.MayBeSaved {
+		doubtful := *failure
+		doubtful.MayBeSaved, doubtful.Until = true, max(failure.Until, unproved.Until)
+		err = &doubtful
+	}
+	return id, saved, err
+}
+
+func (c *Client) proveAndWrite(ctx context.Context, cards []governance.Card, proposal entry.Write) (*Saved, error) {
+	for _, card := range cards {
+		if _, err := c.Write(ctx, governance.ProveCard(rand.Text(), card)); err != nil {
+			return nil, errorf(NotNow, governance.RuleUnprovedKeys, "the proof of the card of %s must be saved before the proposal: %v", card.Name, err)
+		}
+	}
+	return c.Write(ctx, proposal)
 }
 
 // Vote casts the member's vote. The same vote again is a duplicate, and counts once. It casts no yes for a

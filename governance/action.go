@@ -80,6 +80,21 @@ func (r *Roster) Preview(a Action) (*Roster, error) {
 	return d.seal(), nil
 }
 
+// PreviewProposal is Preview of an action that is yet to be proposed, on a ledger of a size. It also checks what
+// only a new proposal is held to.
+func (r *Roster) PreviewProposal(a Action, size uint64) (*Roster, error) {
+	after, err := r.Preview(a)
+	if err = cmp.Or(err, checkPast(a.Lost, size)); err != nil {
+		return nil, err
+	}
+	for _, card := range a.Cards() {
+		if err := card.CheckProof(); err != nil && (card.HasProof() || r.ApplyVersion >= 3) {
+			return nil, err
+		}
+	}
+	return after, nil
+}
+
 // amend returns a draft with the action done, under a version of apply. It is the only way in which a
 // vote changes the roster. A rejected proposal's row names the first check that failed, so their order
 // is part of the rules.

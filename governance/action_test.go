@@ -221,7 +221,7 @@ func TestAVoteTakesBackStolenKeysAndEndsAnAudit(t *testing.T) {
 	w.vote(stolen, true, "bank1")
 	w.wantReader(w.Auditor, "auditor1")
 	w.pass(governance.Action{
-		Members:  governance.MemberChange{Rekey: []governance.Card{{Name: "bank1", Class: governance.Bank, GovernanceKey: governor.Public(), WriterKey: writer.Public()}}},
+		Members:  governance.MemberChange{Rekey: []governance.Card{governance.NewCard("bank1", governance.Bank, governor, writer)}},
 		Auditors: governance.AuditorChange{Remove: []string{"auditor1"}},
 	})
 	w.wantState(stolen, "lapsed")

@@ -35,6 +35,8 @@ func Apply(tx rules.Txn, c rules.Context, r *Roster, w entry.Write) (*Roster, er
 		err = withdraw(tx, c, r, w.Document, *payload)
 	case *KeyChange:
 		after, err = changeKeys(tx, c, r, w.Document, *payload)
+	case *Card:
+		err = proveCard(tx, c, r, w.Document, *payload)
 	case *move:
 		after, err = setAddress(tx, c, r, w.Document, payload.Address)
 	}

@@ -29,6 +29,8 @@ func Describe(w entry.Write) string {
 			say.add("revoke writer key %d", number)
 		}
 		return strings.Join(say, "; ")
+	case *Card:
+		return fmt.Sprintf("prove that %.40q holds governance key %s and writer key %s", payload.Name, KeyText(payload.GovernanceKey), KeyText(payload.WriterKey))
 	case *move:
 		return fmt.Sprintf("move node %s to %s", w.Document, payload.Address)
 	default:
@@ -57,7 +59,7 @@ func (a Action) Describe() []string {
 		say.add("put version %d of apply in force, for good", a.Code.ApplyVersion)
 	}
 	for _, card := range a.Members.Admit {
-		say.add("admit %s as a member (%s), with governance key %s", card.Name, card.Class, KeyText(card.GovernanceKey))
+		say.add("admit %s as a member (%s), with governance key %s and writer key %s", card.Name, card.Class, KeyText(card.GovernanceKey), KeyText(card.WriterKey))
 	}
 	for _, card := range a.Members.Rekey {
 		say.add("revoke every key of %s, and give it governance key %s and writer key %s", card.Name, KeyText(card.GovernanceKey), KeyText(card.WriterKey))
@@ -81,7 +83,8 @@ func (a Action) Describe() []string {
 	}
 	admit := func(nodes []Admission, role string) {
 		for _, n := range nodes {
-			say.add("add node %s as %s (owner %s, at %s, code %s)", n.Report.Node, role, n.Report.Owner, n.Address, n.Report.Code)
+			say.add("add node %s as %s (owner %s, at %s, code %s), with signing key %s and TLS key %s, on platform key %s",
+				n.Report.Node, role, n.Report.Owner, n.Address, n.Report.Code, KeyText(n.Report.Key), KeyText(n.Report.TLSKey), KeyText(n.Report.Platform))
 		}
 	}
 	admit(a.Nodes.Add, "a voter")

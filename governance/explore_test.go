@@ -77,6 +77,11 @@ func explore(t *testing.T, c *governancetest.Consortium, singly bool, actions ..
 	e := &explorer{t: t, ledger: c.Genesis.ID(), actions: actions, singly: singly, seen: map[string]bool{}, found: map[string]bool{}, passed: map[int]bool{}}
 	first := &moment{rows: governancetest.Rows{}, now: 1}
 	first.roster = governance.Found(first.rows, c.Genesis)
+	for _, action := range actions {
+		for _, card := range action.Cards() {
+			first = e.write(first, c.Members[0].Name, governance.ProveCard("proof", card))
+		}
+	}
 	judged := map[string]bool{}
 	for e.visit(first, ""); len(e.queue) > 0; e.queue = e.queue[1:] {
 		m := e.queue[0]

@@ -45,6 +45,9 @@ func (c *Charter) roster() (*Roster, error) {
 	if err := entry.CheckName(c.Name); err != nil {
 		return nil, fmt.Errorf("the ledger's name: %w", err)
 	}
+	if card, ok := find(c.Members, Card.HasProof); ok {
+		return nil, fmt.Errorf("a charter holds its cards without their proofs: remove the \"proof\" of %.40q", card.Name)
+	}
 	signed := Genesis{Charter: *c, Signatures: make([]sig.Signature, len(c.Members))}
 	if size := len(entry.Genesis(entry.MarshalCanonical(&signed))); size > entry.MaxSize {
 		return nil, fmt.Errorf("the genesis would have %d bytes, and the limit is %d: admit some members or nodes later, by vote", size, entry.MaxSize)

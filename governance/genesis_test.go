@@ -55,7 +55,7 @@ func TestACharterTooLargeForOneEntryIsRefusedBeforeAnyoneSigns(t *testing.T) {
 	charter := c.Genesis.Charter
 	charter.Members = slices.Clone(charter.Members)
 	for len(charter.Members) < governance.MaxMembers {
-		charter.Members = append(charter.Members, c.NewMember(fmt.Sprintf("member-with-a-long-name-%08d", len(charter.Members)), governance.Shipper).Card)
+		charter.Members = append(charter.Members, c.NewMember(fmt.Sprintf("member-with-a-long-name-%08d", len(charter.Members)), governance.Shipper).WithoutProof())
 	}
 	for len(charter.Nodes) < entry.MaxVoters {
 		charter.Nodes = append(slices.Clip(charter.Nodes), c.NewNode(fmt.Sprint("n", len(charter.Nodes)+1), charter.Members[len(charter.Nodes)].Name).Admission)

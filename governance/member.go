@@ -69,14 +69,6 @@ type Auditor struct {
 	Left bool          `json:"left,omitempty"`
 }
 
-// Card is what an organisation hands to the others to become a member, or to have its keys replaced.
-type Card struct {
-	Name          string        `json:"name"`
-	Class         Class         `json:"class"`
-	GovernanceKey sig.PublicKey `json:"governance_key"`
-	WriterKey     sig.PublicKey `json:"writer_key"`
-}
-
 // MemberChange changes the membership.
 type MemberChange struct {
 	Admit  []Card   `json:"admit,omitempty"`

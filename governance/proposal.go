@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -63,7 +64,7 @@ type Proposal struct {
 func ProposalHash(ledger entry.ID, proposer, ref string, m Motion) merkle.Hash {
 	b := append([]byte("tidewater proposal v1\n"), ledger[:]...)
 	b = entry.AppendBytes(entry.AppendBytes(b, proposer), ref)
-	return sha256.Sum256(append(b, entry.MarshalCanonical(m)...))
+	return sha256.Sum256(append(b, entry.MarshalCanonical(m.withoutProofs())...))
 }
 
 // ProposalID returns the short name by which people know a proposal. The ledger keeps it unique.
@@ -166,7 +167,7 @@ func propose(tx rules.Txn, c rules.Context, r *Roster, w entry.Write, m Motion) 
 	if _, err := r.amend(r.asProposed(m.Action), r.ApplyVersion); err != nil {
 		return err
 	}
-	if err := checkPast(m.Action.Lost, c.Position); err != nil {
+	if err := cmp.Or(checkPast(m.Action.Lost, c.Position), checkProved(tx, r, m.Action)); err != nil {
 		return err
 	}
 	lapse := MaxLapse

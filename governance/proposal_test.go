@@ -157,7 +157,8 @@ func TestAProposalIsToldInPlainWords(t *testing.T) {
 	after, err := w.roster.Preview(action)
 	w.must(err)
 	const want = `remove member bank5
-add node n8 as a voter (owner bank1, at n8.invalid:7400, code test)
+add node n8 as a voter (owner bank1, at n8.invalid:7400, code test), with signing key OqHHa1OdyjfbSFDZL30Qkl/0y34BM5spN6PlQxZK6pM= ` +
+		`and TLS key VDtT0v3H42Lu4lKCNq5lUB118jDEH9vEPV9YPy6VBpw=, on platform key l2I3yUd/ZjyQqJWf3ypyB0QiM8/6PbbgQanXAn7N1Ag=
 retire node n5
 retire node n6
 retire node n7

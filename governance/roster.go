@@ -2,8 +2,8 @@
 // auditors and nodes are, and how recorded votes change that. It is pure, so the leader, every
 // follower and every auditor reach the same result from the same entries.
 //
-// Its rows, all canonical JSON, are the Roster, one Proposal for each ever made, and one entry.Link
-// for each finished change of nodes. docs/governance.md is the manual.
+// Its rows, all canonical JSON, are the Roster, one Proposal for each ever made, a mark for each card that
+// has been proved, and one entry.Link for each finished change of nodes. docs/governance.md is the manual.
 package governance
 
 import (
@@ -26,6 +26,7 @@ var (
 	RosterKey      = []byte{rules.GovernancePrefix, 'r'}
 	LinkPrefix     = []byte{rules.GovernancePrefix, 'l'}
 	ProposalPrefix = []byte{rules.GovernancePrefix, 'p'}
+	provedPrefix   = []byte{rules.GovernancePrefix, 'c'}
 	pacePrefix     = []byte{rules.GovernancePrefix, 'q'}
 )
 

@@ -78,6 +78,9 @@ func (w *world) handover() error {
 
 func (w *world) tryPropose(action governance.Action) (merkle.Hash, error) {
 	w.t.Helper()
+	for _, step := range w.Prove(w.roster, action) {
+		_ = w.write(step.Member, step.Write) // the proposal of an altered card is denied too
+	}
 	step, hash := w.Propose(w.roster.Electorate()[0].Name, action)
 	return hash, w.write(step.Member, step.Write)
 }
@@ -190,8 +193,7 @@ func succeed(a governance.Action, leaver, successor string) governance.Action {
 }
 
 func rekey(c *governancetest.Consortium, member string) governance.Action {
-	card := c.Member(member).Card
-	card.GovernanceKey, card.WriterKey = c.NewKey("new governance "+member).Public(), c.NewKey("new writer "+member).Public()
+	card := governance.NewCard(member, c.Member(member).Class, c.NewKey("new governance "+member), c.NewKey("new writer "+member))
 	return governance.Action{Members: governance.MemberChange{Rekey: []governance.Card{card}}}
 }
 

@@ -3,6 +3,7 @@ package governance
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
@@ -18,6 +19,7 @@ const (
 	OpWithdraw                                    // likewise
 	OpChangeKeys                                  // no document
 	OpSetAddress                                  // the document is the node's name
+	OpProveCard                                   // no document
 )
 
 type ballot struct {
@@ -58,8 +60,12 @@ func keyMessage(ledger entry.ID, member string) []byte {
 // Propose returns the write that makes a proposal, and the proposal's hash. Proposing is not voting.
 func Propose(ledger entry.ID, proposer, ref string, m Motion) (entry.Write, merkle.Hash) {
 	hash := ProposalHash(ledger, proposer, ref, m)
-	return newWrite(OpPropose, ProposalID(hash), ref, m), hash
+	return newWrite(OpPropose, ProposalID(hash), ref, m.withoutProofs()), hash
 }
+
+// ProveCard returns the write that puts a card's proof on the ledger. From version 3 of apply, it must come
+// before a proposal with that card. Any member may make it, and it grants nothing.
+func ProveCard(ref string, card Card) entry.Write { return newWrite(OpProveCard, "", ref, card) }
 
 // Vote returns the write that casts a vote. Its reference follows from the vote, so the same vote
 // from any of the member's machines is the same write.
@@ -117,6 +123,8 @@ func parsePayload(w entry.Write) (payload any, err error) {
 		payload = new(KeyChange)
 	case OpSetAddress:
 		payload = new(move)
+	case OpProveCard:
+		payload = new(Card)
 	default:
 		// A later version of apply may know it.
 		return nil, rules.NotNow("unknown-op", "op %#x is not a governance op in the version of apply that is in force", byte(w.Op))
@@ -127,6 +135,9 @@ func parsePayload(w entry.Write) (payload any, err error) {
 	}
 	if err := decode(w.Payload, payload, "governance write"); err != nil {
 		return nil, rules.Refuse("malformed", "%v", err)
+	}
+	if m, ok := payload.(*Motion); ok && slices.ContainsFunc(m.Action.Cards(), Card.HasProof) {
+		return nil, rules.Refuse("malformed", "a proposal holds its cards without their proofs")
 	}
 	return payload, nil
 }

@@ -99,7 +99,7 @@ func (a *app) signCharterCommand() *cobra.Command {
 
 func (a *app) printCharter(charter *governance.Charter, written, next string) error {
 	fingerprint := fmt.Sprintf("%x", sha256.Sum256(charter.Message()))
-	return a.print(map[string]string{"file": written, "fingerprint": fingerprint}, func(w io.Writer) {
+	return a.print(map[string]any{"file": written, "fingerprint": fingerprint, "effects": charter.Describe()}, func(w io.Writer) {
 		fmt.Fprintf(w, "The charter of %s, with fingerprint %s, will:\n", charter.Name, fingerprint)
 		writeItems(w, charter.Describe())
 		if written != "" {

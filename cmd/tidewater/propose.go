@@ -43,7 +43,11 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 	dryRun := cmd.Flags().Bool("dry-run", false, "check and show what it would do, and propose nothing")
 	write := a.governanceWrite(cmd, true)
 	cmd.RunE = write.run(func(ctx context.Context, c *client.Client, args []string) error {
-		roster, err := c.Roster(ctx, client.Read{})
+		read, err := c.Get(ctx, client.Read{}, governance.RosterKey)
+		if err != nil {
+			return err
+		}
+		roster, err := governance.DecodeRoster(read.Values[0])
 		if err != nil {
 			return err
 		}
@@ -64,7 +68,7 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 			return wrongCall("say what to change: see '%s --help'", cmd.CommandPath())
 		}
 		effects, needs := action.Describe(), roster.Needs(action)
-		if after, err := roster.Preview(action); err == nil {
+		if after, err := roster.PreviewProposal(action, read.Position+1); err == nil {
 			holdings, _ := c.Holdings(ctx, action) // voters are shown them too, so a proposal need not wait for them
 			effects = slices.Concat(effects, roster.Consequences(after), holdings)
 		} else if *dryRun || !cmd.Flags().Changed("ref") {

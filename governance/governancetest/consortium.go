@@ -61,7 +61,7 @@ func NewWith(seed uint64, members, nodes int, edit func(*governance.Charter)) *C
 		Codes:     []governance.Code{{Version: Code, Apply: governance.MaxApplyVersion}},
 	}
 	for _, m := range names.Members(members) {
-		charter.Members = append(charter.Members, c.NewMember(m.Name, m.Class).Card)
+		charter.Members = append(charter.Members, c.NewMember(m.Name, m.Class).WithoutProof())
 	}
 	for i := range nodes {
 		charter.Nodes = append(charter.Nodes, c.NewNode(names.Node(i), c.Members[i%members].Name).Admission)
@@ -97,7 +97,7 @@ func (c *Consortium) NewKey(label string) *sig.PrivateKey {
 // NewMember makes the keys of a member to be.
 func (c *Consortium) NewMember(name string, class governance.Class) *Member {
 	m := &Member{Governance: c.NewKey("governance " + name), Writer: c.NewKey("writer " + name)}
-	m.Card = governance.Card{Name: name, Class: class, GovernanceKey: m.Governance.Public(), WriterKey: m.Writer.Public()}
+	m.Card = governance.NewCard(name, class, m.Governance, m.Writer)
 	c.Members = append(c.Members, m)
 	return m
 }
@@ -152,11 +152,22 @@ func (c *Consortium) Propose(member string, action governance.Action) (Step, mer
 	return Step{member, w}, hash
 }
 
-// Pass returns a proposal, and then yes votes up to the one that decides it under roster r.
+// Prove returns the writes of those proofs of an action's cards that roster r calls for.
+func (c *Consortium) Prove(r *governance.Roster, action governance.Action) (steps []Step) {
+	for _, card := range action.Cards() {
+		if r.ApplyVersion >= 3 && card.HasProof() {
+			c.refs++
+			steps = append(steps, Step{r.Electorate()[0].Name, governance.ProveCard(fmt.Sprint("proof-", c.refs), card)})
+		}
+	}
+	return steps
+}
+
+// Pass returns a proposal after its proofs, and then yes votes up to the one that decides it under roster r.
 func (c *Consortium) Pass(r *governance.Roster, action governance.Action) []Step {
 	members, needs := r.Electorate(), r.Needs(action)
 	proposal, hash := c.Propose(members[0].Name, action)
-	steps := []Step{proposal}
+	steps := append(c.Prove(r, action), proposal)
 	for i := 0; !needs.MetBy(members[:i]); i++ {
 		steps = append(steps, Step{members[i].Name, governance.Vote(hash, true)})
 	}

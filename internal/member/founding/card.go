@@ -66,9 +66,7 @@ func NewMember(dir, name string, class governance.Class, saltSecret []byte) (Car
 		GovernanceKey: sig.GenerateKey(), GovernanceKeyNumber: governance.FirstGovernanceKey,
 		WriterKey: sig.GenerateKey(), WriterKeyNumber: governance.FirstWriterKey,
 	}
-	return createProfile(p, Card{Member: &governance.Card{
-		Name: name, Class: class, GovernanceKey: p.GovernanceKey.Public(), WriterKey: p.WriterKey.Public(),
-	}})
+	return createProfile(p, Card{Member: new(governance.NewCard(name, class, p.GovernanceKey, p.WriterKey))})
 }
 
 // NewAuditor makes an auditor's profile, and its card.

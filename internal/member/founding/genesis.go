@@ -22,7 +22,10 @@ func Draft(name string, rules governance.Rules, cards []Card) (*governance.Chart
 	for _, card := range cards {
 		switch {
 		case card.Member != nil:
-			c.Members = append(c.Members, *card.Member)
+			if err := card.Member.CheckProof(); err != nil && card.Member.HasProof() {
+				return nil, err
+			}
+			c.Members = append(c.Members, card.Member.WithoutProof())
 		case card.Auditor != nil:
 			c.Auditors = append(c.Auditors, *card.Auditor)
 		case card.Node != nil:

@@ -105,8 +105,7 @@ func TestAKeyThatTheRosterForgetsIsRevoked(t *testing.T) {
 			key := governance.ProveKey(people.Genesis.ID(), thief, people.NewKey(fmt.Sprint(i)))
 			l.save(thief, governance.ChangeKeys(fmt.Sprint(i), governance.KeyChange{Add: []governance.NewKey{key}, Revoke: []uint32{i + 1}}))
 		}
-		card := people.Member(thief).Card
-		card.GovernanceKey, card.WriterKey = people.NewKey("new governance").Public(), people.NewKey("new writer").Public()
+		card := governance.NewCard(thief, governance.Shipper, people.NewKey("new governance"), people.NewKey("new writer"))
 		writes := []entry.Write{
 			l.canvass(governance.Action{Members: governance.MemberChange{Rekey: []governance.Card{card}}}).Write,
 			trade.Transfer("shipper1/B1", 1, trade.Party{Member: "bank1"}),
