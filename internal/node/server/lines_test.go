@@ -13,7 +13,7 @@ func TestAWriterKeyCannotFillTheLinesOfTheGovernanceKey(t *testing.T) {
 	const today entry.Time = 1000
 	people := governancetest.New(1, 12, 3)
 	bank, revoke := people.Member("bank1"), governance.RevokeKey(1)
-	c := &session{Server: new(Server), roster: people.Genesis.Roster(), reader: "bank1", key: bank.WriterKey}
+	c := &session{Server: new(Server), rights: rights{roster: people.Genesis.Roster(), reader: "bank1"}, key: bank.WriterKey}
 	want := func(line, what string, request *entry.Request, now time.Duration) {
 		t.Helper()
 		if got := c.governanceLineFor(request, today, now); got != line {
