@@ -34,7 +34,7 @@ func (r *Roster) CheckMajorities(after *Roster, signer func(node string) (Releas
 			continue
 		}
 		if left := count(set.Voters, goesOn); limitsNodes && left < set.Majority() {
-			return rules.NotNow(RuleWouldHalt, "it could stop the ledger, as only %d of the %d voters are known to be up and caught up on a code version "+
+			return rules.NotNow(RuleWouldHalt, "it would stop the ledger for all that is known, as only %d of the %d voters are seen to be up and caught up on a code version "+
 				"and platform key that would do, and it takes %d; move or start the nodes first", left, len(set.Voters), set.Majority())
 		}
 		if owned := after.ownedByLeavers(*set); owned > Survives(*set) && owned > r.ownedByLeavers(*set) {
