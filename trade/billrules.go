@@ -47,14 +47,19 @@ func (s *step) judgeBill(b *Bill) error {
 	if err := s.checkVersion(&b.History); err != nil {
 		return err
 	}
-	named := s.checkNamed(false, s.newTo(b, s.event.Holder), s.newTo(b, s.event.Endorsee))
+	named := s.checkNamed(false, b.newTo(s.event.Holder), b.newTo(s.event.Endorsee))
+	if s.version1() && !isFinal(named) {
+		if named = s.checkNamed(false, s.event.Holder.Member, s.event.Endorsee.Member); isFinal(named) {
+			named = untilVersion2(named)
+		}
+	}
 	return worse(s.changeBill(b), named)
 }
 
 // newTo returns the member of a party that an event names, or "" if it has the bill or its title
-// already. Then it may be named although it has left.
-func (s *step) newTo(b *Bill, p Party) string {
-	if !s.version1() && (p.Member == b.Holder.Member || p.Member == b.Endorsee.Member) {
+// already. Then, from version 2, it may be named although it has left.
+func (b *Bill) newTo(p Party) string {
+	if p.Member == b.Holder.Member || p.Member == b.Endorsee.Member {
 		return ""
 	}
 	return p.Member

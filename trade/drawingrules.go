@@ -46,6 +46,8 @@ func (s *step) checkRole(c *Credit) error {
 	if op == OpPresent || op == OpWithdraw {
 		switch {
 		case s.Member == c.Beneficiary.Member, op == OpWithdraw && issues && !s.version1():
+		case op == OpWithdraw && issues && s.Member != c.Nominated && s.Member != c.Advising:
+			return untilVersion2(c.refuse(RuleNotParty, "the issuer may not withdraw a drawing"))
 		case s.Member != c.Nominated && s.Member != c.Advising:
 			return c.refuse(RuleNotParty, "only the beneficiary or its nominated or advising bank may present or withdraw")
 		case op == OpPresent && s.hasLeft(s.Member):
@@ -97,6 +99,9 @@ func (s *step) changeDrawing(c *Credit, d *Drawing) error {
 
 func (s *step) refuseDrawing(d *Drawing) error {
 	if s.version1() {
+		if d.State == Refused {
+			return untilVersion2(d.refuse(RuleWrongState, "a drawing is refused at most once"))
+		}
 		if d.State != Presented {
 			return d.refuse(RuleWrongState, "a drawing is refused at most once, before it is honoured or withdrawn")
 		}
@@ -113,8 +118,10 @@ func (s *step) refuseDrawing(d *Drawing) error {
 func (s *step) withdraw(c *Credit, d *Drawing) error {
 	switch {
 	case s.Member == d.Presenter:
-	case s.version1() || s.Member != Issuer(c.ID):
+	case s.Member != Issuer(c.ID):
 		return d.refuse(RuleNotParty, "only its presenter may withdraw a drawing")
+	case s.version1():
+		return untilVersion2(d.refuse(RuleNotParty, "only its presenter may withdraw a drawing"))
 	case d.owing(s.Member) != [2]string{}:
 		return rules.NotNow(RuleWrongState, "the issuer returns a drawing only once it and any confirmer have refused: %s", d.Summary())
 	}

@@ -189,13 +189,7 @@ func (x *explorer) judgeDenials() {
 			}
 		}
 	}
-	none := new(big.Int)
-	x.spread(later, func(from int, e edge) *big.Int {
-		if x.nodes[from].version1 != x.nodes[e.to].version1 { // a refusal stands only under its own version
-			return none
-		}
-		return &unchanged[e.raised]
-	})
+	x.spread(later, func(_ int, e edge) *big.Int { return &unchanged[e.raised] })
 	for at, n := range x.nodes {
 		v, _ := x.look(n.state)
 		for i, m := range x.moves {

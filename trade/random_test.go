@@ -159,7 +159,8 @@ func (r *run) step() {
 	case errors.As(err, &earlier) != (used >= 0), used >= 0 && earlier.Position != r.twin.history[string(keyOf(e))][used].Position:
 		r.t.Fatalf("%s at version %d: got %v; the history is %v", trade.Describe(write), e.Version, err, r.twin.history[string(keyOf(e))])
 	case err != nil:
-		if r.reached[outcome(err)]++; strings.HasPrefix(outcome(err), "refused") {
+		// Without a rise of version, what waits for one must never be saved either.
+		if r.reached[outcome(err)]++; strings.HasPrefix(outcome(err), "refused") || r.onlyVersion1 && outcome(err) == "not now apply-version" {
 			r.refused = append(r.refused, attempt{who, write})
 		}
 		return

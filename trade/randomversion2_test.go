@@ -63,7 +63,7 @@ func (r *run) govern() {
 	switch {
 	case r.IntN(500) > 0:
 	case m.old:
-		m.old, r.refused = false, nil // a refusal stands only under its own version
+		m.old = false
 		r.world.setVersion(2)
 	case known && m.members[successor] && leaver != successor && leaver[0] == successor[0]:
 		m.members[leaver], m.successors[leaver] = false, successor

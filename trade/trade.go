@@ -6,7 +6,8 @@
 // a credit's terms, uses up a version. So a write that names the present version and breaks a rule
 // about those can never succeed: by the time that they differ, its version is gone. What changes
 // without a version (drawings, ledger time, who is a member) gives "not now", unless it is for good.
-// That holds within one version of the rules: version 2 allows a member that has left more than version 1.
+// That holds across versions of the rules too: what a later one allows, an earlier one must not refuse. So
+// a new form of write takes a new op, which earlier releases answer with "not now".
 //
 // The roster's ApplyVersion says which version judges a write. Under version 1 the same writes must be
 // saved, and leave the same bytes, as in every earlier release. Each difference asks step.version1.
@@ -23,6 +24,7 @@ import (
 // The names of the rules, as rules.Denial reports them.
 const (
 	RuleMalformed        = "malformed"
+	RuleUnknownOp        = "unknown-op"
 	RuleConflict         = "conflict"
 	RuleFutureVersion    = "future-version"
 	RuleNotFound         = "not-found"
@@ -64,7 +66,7 @@ func Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Wri
 	case KindRecord:
 		return s.applyToRecord()
 	}
-	return rules.Refuse(RuleMalformed, "op %d is unknown to this release", w.Op)
+	return rules.NotNow(RuleUnknownOp, "op %d is unknown to the version of apply that is in force", w.Op)
 }
 
 // step is one write on its way through the rules.
@@ -105,17 +107,13 @@ func (s *step) admit() error {
 		}
 		s.Member = e.For
 	}
-	open := afterLeaving
-	if !s.version1() {
-		open |= finishes
-	}
 	author, known := s.roster.Member(s.Member)
 	switch {
 	case !known:
 		return rules.NotNow(RuleUnknownMember, "%s is not a member", s.Member)
 	case author.Successor != "" && e.For == "":
 		return rules.Refuse(RuleMemberLeft, "%s has left, and only its successor, %s, acts in its name", s.Member, author.Successor)
-	case author.Left && op.traits&open == 0:
+	case author.Left && op.traits&(afterLeaving|finishes) == 0:
 		return rules.Refuse(RuleMemberLeft, "%s has left, and may only finish what it has begun", s.Member)
 	case op.traits&byIssuer != 0 && Issuer(e.Document) != s.Member:
 		return rules.Refuse(RuleNotIssuer, "only %s, whose number it is, may %s %s %s", Issuer(e.Document), op.name, op.kind, e.Document)
@@ -123,6 +121,8 @@ func (s *step) admit() error {
 		return rules.Refuse(RuleWrongClass, "only a shipper may %s a %s, and the class of %s is %v", op.name, op.kind, s.Member, author.Class)
 	case op.traits&byBank != 0 && author.Class != governance.Bank:
 		return rules.Refuse(RuleWrongClass, "only a bank may %s a %s, and the class of %s is %v", op.name, op.kind, s.Member, author.Class)
+	case author.Left && op.traits&afterLeaving == 0 && s.version1():
+		return untilVersion2(rules.Refuse(RuleMemberLeft, "%s has left", s.Member))
 	}
 	return nil
 }

@@ -160,8 +160,8 @@ func TestNumberHasOneSpelling(t *testing.T) {
 
 func TestMalformedWritesAreRefused(t *testing.T) {
 	w := worldAfter(t, 9)
+	_ = w.expect(t, "not now unknown-op", "shipper2", entry.Write{Op: 0x7f, Document: billID}) // a later version may know it
 	for _, write := range []entry.Write{
-		{Op: 0x7f, Document: billID},
 		{Op: trade.OpPledge, Document: billID, Version: 2, Payload: []byte{0}},
 		{Op: trade.OpPledge, Document: billID, Ref: "r"},
 		trade.NoteBill(billID, "", commitment),

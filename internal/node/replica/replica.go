@@ -117,13 +117,18 @@ func (r *Replica) Step(now Now, from string, m *Message) {
 // unit, which is nil if there are none. Takes must have let its batch in, and Time sets its clock. No outcome may
 // be told to a client before the log that it rests on has committed.
 func (r *Replica) Judge(request *state.Request) (*state.Unit, []state.Outcome) {
-	built, outcomes := r.log.state.BuildFor(r.Core, request, r.Date())
+	built, outcomes := r.log.state.BuildFor(leader{r}, request, r.Date())
 	if built != nil {
 		r.log.ledger.Append(built.Entries, built.Leaves)
 		r.Appended(unit{built}.Parts())
 	}
 	return built, outcomes
 }
+
+// leader is the replica as a state.Leader.
+type leader struct{ *Replica }
+
+func (l leader) Entries() state.Entries { return l.log.ledger }
 
 // Synced reports that the batches through sequence are on disk, and that the platform counter has
 // durably advanced to their stamps.

@@ -82,6 +82,7 @@ func (s *Server) prepare(batch *state.Batch, tickets []*ticket) []*ticket {
 		}
 	}
 	prepared := s.Pipeline.State.PrepareBatch(batch)
+	s.desk.recaller.Recall(prepared)
 	for _, t := range kept {
 		t.Batch.prepared, prepared = prepared[:len(t.Batch.Requests)], prepared[len(t.Batch.Requests):]
 	}

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -56,10 +57,12 @@ type desk struct {
 	status    replica.Status
 	committed *pipeline.Committed
 	recent    recentRequests // has its own lock
+	recaller  state.Recaller // likewise
 }
 
 func (d *desk) start(p *pipeline.Pipeline) {
 	d.Desk = intake.NewDesk(rand.Uint64N(1<<48), p.Ledger.RootAt)
+	d.recaller.Machine, d.recaller.Entries = p.State, p.Ledger
 }
 
 // write adds a call to the connection's batch.

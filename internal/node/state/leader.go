@@ -16,6 +16,8 @@ type Leader interface {
 	CheckVote(after *governance.Roster) error
 	// AskRoot asks for a root entry, which brings the ledger's time up to the leader's.
 	AskRoot()
+	// Entries returns the ledger up to the request that is being built, or nil if it cannot be read back.
+	Entries() Entries
 }
 
 // alone leads a ledger that has no network, at a ledger time.
@@ -24,3 +26,4 @@ type alone entry.Time
 func (a alone) Elapsed() time.Duration           { return time.Duration(a) * time.Millisecond }
 func (alone) CheckVote(*governance.Roster) error { return nil }
 func (alone) AskRoot()                           {}
+func (alone) Entries() Entries                   { return nil }

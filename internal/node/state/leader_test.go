@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -19,14 +20,29 @@ type testLeader struct {
 	elapsed   time.Duration
 	objection error
 	rootAsked bool
+	holes     []governance.Span
+	recaller  *Recaller
 }
 
 func (l *testLeader) Elapsed() time.Duration             { return l.elapsed }
 func (l *testLeader) CheckVote(*governance.Roster) error { return l.objection }
 func (l *testLeader) AskRoot()                           { l.rootAsked = true }
 
+func (l *testLeader) Entries() Entries { return l }
+
+func (l *testLeader) Entry(position uint64) ([]byte, error) {
+	if (governance.Span{First: position, End: position + 1}).Within(l.holes) {
+		return nil, errors.New("a hole")
+	}
+	return l.entries[position], nil
+}
+
 func (l *testLeader) judge(member string, writes ...entry.Write) []Outcome {
-	u, outcomes := l.BuildFor(l, l.PrepareRequest(l.people.Request(member, never, writes...)), l.now)
+	request := l.PrepareRequest(l.people.Request(member, never, writes...))
+	if l.recaller != nil {
+		l.recaller.Recall([]*Request{request})
+	}
+	u, outcomes := l.BuildFor(l, request, l.now)
 	if u != nil {
 		l.record(u)
 	}

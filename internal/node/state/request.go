@@ -16,6 +16,8 @@ type Request struct {
 	signed *signed
 	denial *rules.Denial
 
+	recollection recollection
+
 	// Room for what Build returns, so that the ordered goroutine need not allocate it.
 	built    Unit
 	outcomes []Outcome
@@ -142,7 +144,7 @@ func (m *Machine) BuildFor(leader Leader, r *Request, now entry.Time) (*Unit, []
 			return denial
 		}
 		for i := range r.outcomes {
-			if r.outcomes[i] = m.buildWrite(leader, s, &key, &s.writes[i], now); r.outcomes[i].IsNew() {
+			if r.outcomes[i] = m.buildWrite(leader, r, &key, &s.writes[i], now); r.outcomes[i].IsNew() {
 				saved++
 			}
 		}

@@ -59,8 +59,9 @@ func (m *Machine) authorize(s *signed, key governance.Key, w *write, now entry.T
 }
 
 // applyWrite applies one authenticated write at the tip, or returns why not and changes nothing.
-// It keeps key up to date, since a request may revoke the key that signed it. leader is nil if the write is another's entry.
-func (m *Machine) applyWrite(leader Leader, s *signed, key *governance.Key, w *write, now entry.Time) error {
+// It keeps key up to date, since a request may revoke the key that signed it.
+// decline is the leader's last word on a write that the rules allow. It is nil if the write is an entry already.
+func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry.Time, decline func(after *governance.Roster) error) error {
 	// A duplicate is recognised for ever, whatever has happened to its key. Only the rules can tell
 	// that a version has been used, but a reference needs none of them.
 	denial := m.authorize(s, *key, w, now)
@@ -71,8 +72,8 @@ func (m *Machine) applyWrite(leader Leader, s *signed, key *governance.Key, w *w
 	if denial != nil && !errors.As(err, new(rules.Earlier)) {
 		err = denial
 	}
-	if err == nil && leader != nil && w.Op == governance.OpVote && roster != m.tip.roster {
-		err = leader.CheckVote(roster)
+	if err == nil && decline != nil {
+		err = decline(roster)
 	}
 	if err != nil {
 		m.txn.discard()
@@ -83,7 +84,7 @@ func (m *Machine) applyWrite(leader Leader, s *signed, key *governance.Key, w *w
 		// The roster forgets only revoked keys. Before version 3 of apply, such a key passed for a writer key in the
 		// rest of its request, and entries of that kind must still replay.
 		if *key, listed = roster.Key(s.member, s.key); !listed {
-			key.Revoked = leader != nil || roster.ApplyVersion >= 3
+			key.Revoked = decline != nil || roster.ApplyVersion >= 3
 		}
 	}
 	m.tip.size, m.tip.time, m.tip.roster, m.tip.sum, m.tip.snapshot = m.tip.size+1, now, roster, nil, false
@@ -136,7 +137,8 @@ func (m *Machine) runRules(c rules.Context, w *write) (*governance.Roster, error
 // IsNew tells whether the write made an entry.
 func (o *Outcome) IsNew() bool { return !o.Earlier && o.Denial == nil }
 
-func (m *Machine) buildWrite(leader Leader, s *signed, key *governance.Key, w *write, now entry.Time) Outcome {
+func (m *Machine) buildWrite(leader Leader, r *Request, key *governance.Key, w *write, now entry.Time) Outcome {
+	s := r.signed
 	if w.malformed != nil {
 		return Outcome{Denial: rules.Refuse("malformed", "%v", w.malformed)}
 	}
@@ -150,7 +152,16 @@ func (m *Machine) buildWrite(leader Leader, s *signed, key *governance.Key, w *w
 			return outcomeOf(m.earlierOr(denial, s.member, w.Ref))
 		}
 	}
-	err := m.applyWrite(leader, s, key, w, now)
+	var objection error
+	if trade.Version1CouldHarm(m.tip.roster, w.Write) && m.beganUnderVersion1() && leader.Entries() != nil && m.authorize(s, *key, w, now) == nil {
+		objection = m.checkVersion1Faults(leader.Entries(), r, w)
+	}
+	err := m.applyWrite(s, key, w, now, func(after *governance.Roster) error {
+		if w.Op == governance.OpVote && after != m.tip.roster {
+			return leader.CheckVote(after)
+		}
+		return objection
+	})
 	if err == nil {
 		if paced {
 			m.allowances.count(s, leader.Elapsed())
@@ -199,7 +210,7 @@ func (m *Machine) applyWrites(u *Unit) error {
 		return denial
 	}
 	for i := range u.signed.writes {
-		if err := m.applyWrite(nil, u.signed, &key, &u.signed.writes[i], u.Time); err != nil {
+		if err := m.applyWrite(u.signed, &key, &u.signed.writes[i], u.Time, nil); err != nil {
 			return &EntryError{i, fmt.Errorf("the rules do not allow the write: %w", err)}
 		}
 	}
