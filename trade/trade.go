@@ -51,6 +51,7 @@ const (
 	RuleAlreadyPaid      = "already-paid"
 	RuleSameParty        = "same-party"
 	RuleNotSuccessor     = "not-successor"
+	RuleVersion1Fault    = "version-1-fault"
 	RuleApplyVersion     = "apply-version"
 )
 

@@ -25,24 +25,23 @@ func Version1CouldHarm(roster *governance.Roster, w entry.Write) bool {
 
 // CheckVersion1Faults returns "not now" for a write that would take money or a bill from its owner by a fault of
 // version 1. The rules must go on allowing such a write, so that old entries replay, but a leader need not append
-// one. It changes no row, and its answer counts only for a write that Apply allows.
+// one. It is no refusal, since a leader of an earlier release would. It changes no row, and its answer counts
+// only for a write that Apply allows.
 func CheckVersion1Faults(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Write, paidUnder PaidUnder) error {
 	s := step{tx: tx, Context: c, roster: roster, write: w}
-	var err error
-	switch {
-	case !Version1CouldHarm(roster, w) || s.event.parse(w) != nil:
-	case KindOf(w.Op) == KindCredit:
-		err = s.checkPaidBefore(paidUnder)
-	default:
-		var b Bill
-		s.loadBill(w.Document, &b)
-		s.roster = &governance.Roster{ApplyVersion: 2}
-		err = s.changeBill(&b)
+	if !Version1CouldHarm(roster, w) || s.event.parse(w) != nil {
+		return nil
 	}
-	if denial, ok := err.(*rules.Denial); ok { //nolint:errorlint // denials are never wrapped here
-		denial.Final = false // a leader of an earlier release would save it
+	if KindOf(w.Op) == KindCredit {
+		return s.checkPaidBefore(paidUnder)
 	}
-	return err
+	var b Bill
+	s.loadBill(w.Document, &b)
+	s.roster = &governance.Roster{ApplyVersion: 2}
+	if err := s.changeBill(&b); err != nil {
+		return rules.NotNow(RuleVersion1Fault, "%v", err)
+	}
+	return nil
 }
 
 func (s *step) checkPaidBefore(paidUnder PaidUnder) error {
@@ -59,7 +58,7 @@ func (s *step) checkPaidBefore(paidUnder PaidUnder) error {
 		for _, id := range credits {
 			b.Paid = []Payment{{id, s.loadCredit(id).Beneficiary}}
 			if err := s.checkUnpaid(&b, &c); err != nil {
-				return err
+				return rules.NotNow(RuleVersion1Fault, "%v", err)
 			}
 		}
 	}

@@ -25,7 +25,7 @@ func (a *app) voteCommand() *cobra.Command {
 			return nil
 		}),
 	}
-	anyway := cmd.Flags().Bool("anyway", false, "vote yes even if that would stop the ledger, or give up history that a node holds")
+	anyway := cmd.Flags().Bool("anyway", false, "vote yes without asking the nodes first; the leader still declines a deciding vote that would stop the ledger")
 	write := a.governanceWrite(cmd, false)
 	cmd.RunE = write.run(func(ctx context.Context, c *client.Client, args []string) error {
 		p, err := readProposal(ctx, c, args[0])

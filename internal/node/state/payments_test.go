@@ -78,11 +78,11 @@ func TestABillThatWasPaidForUnderVersion1IsNotPaidForAgain(t *testing.T) {
 			if recalled {
 				l.recaller = &Recaller{Machine: l.Machine, Entries: l}
 			}
-			l.want("already-paid", exporter, present("bank1/A", "2", l.billVersion()))
-			l.want("already-paid", exporter, present("bank2/B", "1", l.billVersion()))
+			l.want(trade.RuleVersion1Fault, exporter, present("bank1/A", "2", l.billVersion()))
+			l.want(trade.RuleVersion1Fault, exporter, present("bank2/B", "1", l.billVersion()))
 
 			l.save(exporter, present("bank2/B", "1", l.billVersion())) // by a leader of an earlier release
-			l.want("already-paid", "bank2", honour("bank2/B", "1", l.billVersion()))
+			l.want(trade.RuleVersion1Fault, "bank2", honour("bank2/B", "1", l.billVersion()))
 			l.want("", exporter, trade.Withdraw("bank2/B", "back", "1", []trade.BillVersion{{ID: theBill, Version: l.billVersion()}}))
 
 			l.move(exporter, "shipper3") // sold on
@@ -98,7 +98,7 @@ func TestAPaymentInTheSameRequestCounts(t *testing.T) {
 	l.save("bank1", trade.IssueCredit("bank1/D", parties, trade.CreditTerms{Commitment: trade.Commitment{1}, Expiry: never, Cap: trade.Whole}))
 	l.move(exporter, "bank1")
 	l.save("bank1", present("bank1/D", "1", 2))
-	l.want("already-paid", "bank1", trade.Honour("bank1/D", "honour", "1", []trade.BillVersion{{ID: theBill, Version: 3}}), present("bank1/D", "2", 4))
+	l.want(trade.RuleVersion1Fault, "bank1", trade.Honour("bank1/D", "honour", "1", []trade.BillVersion{{ID: theBill, Version: 3}}), present("bank1/D", "2", 4))
 }
 
 func TestALeaderThatCannotReadABillsPastDoesNotGuess(t *testing.T) {
@@ -118,13 +118,13 @@ func TestALeaderThatCannotReadABillsPastDoesNotGuess(t *testing.T) {
 func TestUnderVersion1NoBillIsTakenFromItsOwner(t *testing.T) {
 	l := underVersion1(t)
 	l.save(exporter, trade.Endorse(theBill, 1, trade.Endorsement{Endorsee: trade.Party{Member: "bank1"}}))
-	l.want("not-endorsee", exporter, trade.Surrender(theBill, 2, true))
+	l.want(trade.RuleVersion1Fault, exporter, trade.Surrender(theBill, 2, true))
 	l.move(exporter, "bank1")
 	l.want("", "bank1", trade.Surrender(theBill, 3, true))
 	l.save("shipper1", trade.AcceptSurrender(theBill, 4, "bank1"))
 	again := func(holder string) entry.Write {
 		return trade.IssueBill(theBill, 5, trade.BillTerms{Commitment: trade.Commitment{2}, Holder: trade.Party{Member: holder}})
 	}
-	l.want("not-holder", "shipper1", again("bank2"))
+	l.want(trade.RuleVersion1Fault, "shipper1", again("bank2"))
 	l.want("", "shipper1", again("bank1"))
 }
