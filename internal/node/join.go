@@ -25,8 +25,9 @@ func (n *node) folder() datadir.Config {
 
 func (s *session) newTransfers() *join.Node {
 	return &join.Node{
-		Name: s.home.Settings.Name, Ledger: s.data.Ledger, State: s.data.State, Lineage: s.lineage, AskSnapshot: s.pipeline.AskSnapshot,
-		Following: func() bool { return s.pipeline.Standing().Confirmed }, OpenExport: s.openExport, Peers: bulkPeers{s}, Log: s.Log,
+		Name: s.home.Settings.Name, Ledger: s.data.Ledger, State: s.data.State, Folder: s.data.Folder, Lineage: s.lineage,
+		AskSnapshot: s.pipeline.AskSnapshot, Following: func() bool { return s.pipeline.Standing().Confirmed },
+		OpenExport: s.openExport, Peers: bulkPeers{s}, Log: s.Log,
 	}
 }
 
@@ -69,8 +70,9 @@ func (s *session) join(ctx context.Context) error {
 	defer keeping.Wait()
 	defer cancel()
 	keeping.Go(func() { s.transfers.Keep(ctx) })
+	keeping.Go(func() { s.dropAside(ctx) })
 	for s.awaitNeed(ctx) {
-		if err := s.fetchUntil(ctx, s.logServes); err == nil {
+		if err := s.fetchUntil(ctx, s.transfers.Fetch, s.logServes); err == nil {
 			return s.install()
 		} else if !errors.Is(err, context.Canceled) {
 			return fmt.Errorf("fetching a snapshot: %w", err)
@@ -126,7 +128,7 @@ func (s *session) logServes(ctx context.Context) bool {
 }
 
 // fetchUntil fetches a snapshot. It calls needless over and over, and gives up once that is true.
-func (s *session) fetchUntil(ctx context.Context, needless func(context.Context) bool) error {
+func (s *session) fetchUntil(ctx context.Context, fetch func(context.Context, datadir.Config) error, needless func(context.Context) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -138,7 +140,7 @@ func (s *session) fetchUntil(ctx context.Context, needless func(context.Context)
 			}
 		}
 	})
-	return s.transfers.Fetch(ctx, s.data.Folder)
+	return fetch(ctx, s.data.Folder)
 }
 
 // install ends the session after a fetch, so that the next one finds the snapshot in place.

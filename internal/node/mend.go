@@ -31,8 +31,8 @@ func (s *session) seeksState() bool {
 // mend is a session with no replica, for stores from which none can start. It gets from peers the
 // entries that the replay lacks, or a snapshot in place of a long replay.
 //
-// It discards nothing, and serves its own history meanwhile. So even if every node is damaged, each in
-// another place, they all come back with all that they had vouched for.
+// It discards nothing, and meanwhile serves its own history and what it can read of its state. So even if every
+// node is damaged, each in another place, they all come back with all that they had vouched for.
 func (s *session) mend(stop context.Context) error {
 	start, err := s.counter.Begin()
 	if err != nil {
@@ -46,8 +46,13 @@ func (s *session) mend(stop context.Context) error {
 		"state", s.data.State.Size(), "commit", s.data.Ledger.Committed(), "holes", len(s.data.Ledger.Missing()))
 	s.mesh = s.newMesh(start)
 	s.transfers = &join.Node{
-		Name: s.home.Settings.Name, Ledger: s.data.Ledger, State: s.data.State, Lineage: s.provedLineage,
+		Name: s.home.Settings.Name, Ledger: s.data.Ledger, State: s.data.State, Folder: s.data.Folder, Lineage: s.provedLineage,
 		OpenExport: s.openExport, Peers: listedPeers{bulkPeers{s}}, Log: s.Log,
+	}
+	if !s.data.Replayable() {
+		if s.transfers.OldState = s.data.Salvage(); s.transfers.OldState != nil {
+			defer s.transfers.OldState.Close()
+		}
 	}
 	ctx, cancel := context.WithCancel(stop)
 	var parts sync.WaitGroup
@@ -92,7 +97,7 @@ func (s *session) fetchUntilReplayable(ctx context.Context) error {
 			return context.Canceled
 		}
 	}
-	return s.fetchUntil(ctx, replayable)
+	return s.fetchUntil(ctx, s.transfers.Fetch, replayable)
 }
 
 // seekDirectory asks the seeds who the nodes are until ctx ends, since all those that this node knew may
@@ -115,7 +120,7 @@ func (s *session) seekDirectory(ctx context.Context) {
 // fetchIfOffered gives up if no snapshot is on its way for a while: the others may be waiting for this node.
 func (s *session) fetchIfOffered(ctx context.Context) error {
 	busyAt := time.Now()
-	return s.fetchUntil(ctx, func(context.Context) bool {
+	return s.fetchUntil(ctx, s.transfers.FetchIfSound, func(context.Context) bool {
 		time.Sleep(mendPoll)
 		if p := s.transfers.Progress(); p != nil && (p.Phase == join.PhaseSnapshot || p.Phase == join.PhaseBuilding) {
 			busyAt = time.Now()
@@ -125,12 +130,12 @@ func (s *session) fetchIfOffered(ctx context.Context) error {
 }
 
 // provedLineage is what a node knows of the node sets without its state: what came with the directory.
-func (n *node) provedLineage() (receipt.Lineage, *entry.Certificate, error) {
-	lineage := receipt.Lineage{Genesis: n.home.Genesis.Hash(), First: n.home.Genesis.FirstSet()}
-	if proof := n.register.Proof(); proof != nil {
+func (s *session) provedLineage() (receipt.Lineage, *entry.Certificate, error) {
+	lineage := receipt.Lineage{Genesis: s.home.Genesis.Hash(), First: s.home.Genesis.FirstSet()}
+	if proof := s.register.Proof(); proof != nil {
 		lineage.Links = proof.Links
 	}
-	return lineage, nil, nil
+	return lineage, s.data.Ledger.Certificate(), nil
 }
 
 // listedPeers is the nodes of the last directory known, for a session that keeps no links.

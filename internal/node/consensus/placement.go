@@ -109,8 +109,8 @@ func (c *Core) stuckOnSlowDisks() bool {
 		quorum(l.roster, func(name string) bool { return name != c.name && !slow(l.byName[name]) })
 }
 
-// stuckOnHole tells whether commit waits for a voter that this node cannot feed, while an heir could. No
-// snapshot helps then, since a snapshot point must commit.
+// stuckOnHole tells whether commit waits for a voter that this node cannot feed, while an heir could. That
+// is quicker than a snapshot.
 func (c *Core) stuckOnHole() bool {
 	l := c.leading
 	starved := func(p *progress) bool { return p.voter && p.failedLoads > 0 }

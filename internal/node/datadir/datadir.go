@@ -2,6 +2,7 @@
 //
 //	ledger/     the entries, the tree, the election vote and the stamp
 //	state/      the rows, at some committed position of the ledger
+//	aside/      states that were damaged or replaced, until a later one is verified and on disk
 //	incoming/   a snapshot's rows, while they are downloaded; they outlast a restart
 //	install     says that incoming/ is complete and verified, and where the ledger goes on from
 //	ledger-id   whose folder this is
@@ -117,7 +118,7 @@ func (c Config) claim() (io.Closer, error) {
 	return lock, nil
 }
 
-// Open opens a data folder. It finishes an install that a crash cut short, and empties a state that is
+// Open opens a data folder. It finishes an install that a crash cut short, and sets aside a state that is
 // damaged. An empty or missing folder gives empty stores with no stamp.
 func Open(c Config) (*Data, error) {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
@@ -193,10 +194,10 @@ func (d *Data) Replayable() bool {
 
 func (d *Data) resetState(c Config) (err error) {
 	if d.State != nil {
-		_ = d.State.Close() // Its files are about to go.
+		_ = d.State.Close() // Nothing has been written.
 		d.State = nil
 	}
-	if err := c.discard(c.State().Dir); err != nil {
+	if err := c.setStateAside(); err != nil {
 		return err
 	}
 	d.State, err = state.Open(c.State())

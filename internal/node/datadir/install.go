@@ -54,7 +54,7 @@ func (c Config) swap(base *ledger.Stretch) error {
 	if err := ledger.Rebase(c.FS, c.LedgerDir(), c.Ledger, base); err != nil {
 		return err
 	}
-	if err := c.discard(c.State().Dir); err != nil {
+	if err := c.setStateAside(); err != nil {
 		return err
 	}
 	if err := c.FS.Rename(c.Incoming().Dir, c.State().Dir); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,8 @@ import (
 const (
 	// Hashing rows and writing them to sorted files takes a core for each stream. With few sources each gets more than these.
 	streamsPerSource = 2
-	// A snapshot is given up after this many passes in a row in which the sources that answered had none.
+	// A snapshot is given up after this many passes in a row in which the sources that answered had none,
+	// or no sound copy of some row.
 	maxRefusedPasses = 50
 )
 
@@ -27,8 +29,9 @@ var errGivenUp = errors.New("the snapshot cannot be completed")
 // fetch is one call of Fetch.
 type fetch struct {
 	*Node
-	folder  datadir.Config
-	givenUp uint64 // the size of the last snapshot that was
+	folder    datadir.Config
+	givenUp   map[uint64]int // how often the snapshot of each size was
+	soundOnly bool           // it takes no snapshot that is known to be damaged, or that it has given up
 
 	banned sync.Map // names of sources that have sent something wrong
 }
@@ -39,8 +42,17 @@ type fetch struct {
 // It outlasts any failure of sources, and fails only when ctx ends or the node's own disk does. What it
 // has received when ctx ends stays on disk, and the next call goes on from there.
 func (n *Node) Fetch(ctx context.Context, folder datadir.Config) error {
+	return n.fetch(ctx, folder, false)
+}
+
+// FetchIfSound is Fetch for a node that could replay instead. It does not go on trying sources that are damaged.
+func (n *Node) FetchIfSound(ctx context.Context, folder datadir.Config) error {
+	return n.fetch(ctx, folder, true)
+}
+
+func (n *Node) fetch(ctx context.Context, folder datadir.Config, soundOnly bool) error {
 	defer n.snapshot.end()
-	f := &fetch{Node: n, folder: folder}
+	f := &fetch{Node: n, folder: folder, givenUp: map[uint64]int{}, soundOnly: soundOnly}
 	for {
 		n.snapshot.begin(PhaseWaiting, 0, nil)
 		o, root := f.earlierOffer()
@@ -57,14 +69,15 @@ func (n *Node) Fetch(ctx context.Context, folder datadir.Config) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if errors.Is(err, state.ErrDamaged) { // What was received has been harmed on this node's disk.
+		harmed := errors.Is(err, state.ErrDamaged) || errors.Is(err, os.ErrNotExist) // what was received, on this node's disk
+		if harmed {
 			err = errors.Join(errGivenUp, err)
 		}
 		if cleaning := datadir.DiscardIncoming(folder); cleaning != nil || !errors.Is(err, errGivenUp) {
 			return errors.Join(err, cleaning)
 		}
-		if !errors.Is(err, state.ErrBadSnapshot) { // Otherwise only the offer was bad.
-			f.givenUp = o.base.End()
+		if !harmed && !errors.Is(err, state.ErrBadSnapshot) { // Otherwise the sources' rows may well be sound.
+			f.givenUp[o.base.End()]++
 		}
 		n.Log.Warn("starting the snapshot over", "size", o.base.End(), "cause", err)
 	}
@@ -162,6 +175,9 @@ func (d *download) receiveAll(ctx context.Context) error {
 		result := d.share(ctx, pick, streamsEach(len(pick())), len(parts), func(l *link, job int) error {
 			return d.receive(l, parts[job])
 		})
+		if result.done == 0 && stalled > leaderAfterPasses {
+			d.stitchAll(ctx, parts, &result)
+		}
 		if result.done > 0 && ctx.Err() == nil {
 			stalled, refused = 0, 0
 			continue

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/receipt"
@@ -43,6 +44,10 @@ type Node struct {
 	Name   string
 	Ledger *ledger.Ledger
 	State  *state.Machine
+	// OldState is what can be read of a state that has been set aside. It may be nil.
+	OldState *state.Salvage
+	// Folder is where the stores are. It may be zero.
+	Folder datadir.Config
 	// Lineage returns the node's newest certificate, which may be nil, and the lineage up to the sets
 	// that it names.
 	Lineage func() (receipt.Lineage, *entry.Certificate, error)

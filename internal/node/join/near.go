@@ -56,6 +56,9 @@ func (d *distances) nearFirst(names []string) []string {
 
 // dial opens a link, which lasts until ctx ends. The dial itself also ends with dialling.
 func (n *Node) dial(ctx, dialling context.Context, name string) (*link, error) {
+	if name == ownDisk {
+		return n.dialOwnDisk(ctx), nil
+	}
 	began := time.Now()
 	conn, err := n.Peers.Dial(dialling, name)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -21,6 +22,11 @@ const (
 // findOffer waits for a verified offer of a snapshot that is ahead of this node, and asks for one to be
 // made if there is none. It returns nil once ctx ends.
 func (f *fetch) findOffer(ctx context.Context) (found *offer, root *entry.Root) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel()
+	candidates := make(chan []candidate, 1)
 	var askedAt time.Time
 	for stalled := 0; ; stalled++ {
 		// One job: the first source that has an offer ends the pass.
@@ -32,7 +38,9 @@ func (f *fetch) findOffer(ctx context.Context) (found *offer, root *entry.Root) 
 			return found, root
 		}
 		if time.Since(askedAt) >= askAgainAfter {
-			if !askedAt.IsZero() {
+			if askedAt.IsZero() {
+				watching.Go(func() { f.watchStandstill(ctx, candidates) })
+			} else {
 				f.Log.Info("no peer has offered a snapshot yet", "last", result.err)
 				f.pardon()
 			}
@@ -42,7 +50,13 @@ func (f *fetch) findOffer(ctx context.Context) (found *offer, root *entry.Root) 
 				return err
 			})
 		}
-		if !sleep(ctx, retryPause) {
+		select {
+		case some := <-candidates:
+			if found, root = f.lastResort(ctx, some); found != nil {
+				return found, root
+			}
+		case <-time.After(retryPause):
+		case <-ctx.Done():
 			return nil, nil
 		}
 	}
@@ -60,9 +74,13 @@ func (f *fetch) askOffer(l *link) (*offer, *entry.Root, error) {
 		return nil, nil, err
 	}
 	size := slices.Max(append(listed.sizes, 0))
-	if size <= max(f.stateSize(), f.givenUp) || size+freshEntries < listed.committed {
+	if size <= f.stateSize() || f.givenUp[size] > 0 || size+freshEntries < listed.committed {
 		return nil, nil, fmt.Errorf("%w: it has no fresh snapshot", errRefused)
 	}
+	return f.askOfferAt(l, size)
+}
+
+func (f *fetch) askOfferAt(l *link, size uint64) (*offer, *entry.Root, error) {
 	o, err := ask(l, request{kind: askOffer, size: size}, readOffer)
 	if err != nil {
 		return nil, nil, err

@@ -7,23 +7,22 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/state"
 )
 
 // earlierRun stands for the source of what was received before this call of Fetch. It is no node's name.
 const earlierRun = "(an earlier run)"
 
-// offerPath names the file that holds the offer whose rows are being received.
-func offerPath(folder datadir.Config) string {
-	return folder.FS.PathJoin(folder.Incoming().Dir, "offer")
-}
+// offerPath names the file that holds the offer whose rows are being received. It stays with them once they are installed.
+func offerPath(store state.Config) string { return store.FS.PathJoin(store.Dir, "offer") }
 
 func (f *fetch) keepOffer(o *offer) error {
-	return disk.ReplaceFile(f.folder.FS, offerPath(f.folder), disk.Seal(o.append(nil), 0, 0))
+	return disk.ReplaceFile(f.folder.FS, offerPath(f.folder.Incoming()), disk.Seal(o.append(nil), 0, 0))
 }
 
 // keptOffer returns nil if there is none that is intact.
-func keptOffer(folder datadir.Config) *offer {
-	sealed, _ := disk.ReadFile(folder.FS, offerPath(folder))
+func keptOffer(store state.Config) *offer {
+	sealed, _ := disk.ReadFile(store.FS, offerPath(store))
 	body, _ := disk.Unseal(sealed, 0)
 	r := entry.NewReader(body)
 	if o := readOffer(&r); r.Finish("offer") == nil {
@@ -33,10 +32,19 @@ func keptOffer(folder datadir.Config) *offer {
 	return nil
 }
 
+// installedOffer returns the offer from which the node's state came, or nil. Until the next commit, it is the node's only
+// proof of that state.
+func (n *Node) installedOffer() *offer {
+	if n.Folder.FS == nil {
+		return nil
+	}
+	return keptOffer(n.Folder.State())
+}
+
 // earlierOffer returns the offer of a download that was cut short, however old, if it is still ahead of this node.
 // Should the sources have dropped that snapshot, the download finds out.
 func (f *fetch) earlierOffer() (*offer, *entry.Root) {
-	o := keptOffer(f.folder)
+	o := keptOffer(f.folder.Incoming())
 	if o == nil || o.base.End() <= f.stateSize() {
 		return nil, nil
 	}
@@ -53,7 +61,7 @@ func (n *Node) DropOutdated(folder datadir.Config) {
 	if _, err := folder.FS.Stat(folder.Incoming().Dir); errors.Is(err, os.ErrNotExist) {
 		return
 	}
-	if o := keptOffer(folder); o == nil || o.base.End() <= n.stateSize() {
+	if o := keptOffer(folder.Incoming()); o == nil || o.base.End() <= n.stateSize() {
 		_ = datadir.DiscardIncoming(folder) // It only takes up room, and the next call tries again.
 	}
 }

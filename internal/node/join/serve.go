@@ -70,6 +70,9 @@ func (s *session) pin(size uint64) (err error) {
 	if s.pinned == nil || s.pinnedSize != size {
 		s.unpin()
 		s.pinned, err = s.State.OpenSnapshot(size)
+		if err != nil && s.OldState != nil {
+			s.pinned, err = s.OldState.OpenSnapshot(size)
+		}
 		s.pinnedSize = size
 	}
 	return err
@@ -122,10 +125,18 @@ func (s *session) prepare(q request) (func(b []byte) []byte, error) {
 	case askHashes:
 		return s.hashes(q.subtrees).append, nil
 	case askList, askPoint:
-		if q.kind == askPoint && s.AskSnapshot != nil {
+		if q.kind == askPoint && s.AskSnapshot == nil {
+			return nil, errors.New("this node is in touch with no leader")
+		} else if q.kind == askPoint {
 			s.AskSnapshot()
 		}
 		return listing{committed: s.Ledger.Committed(), sizes: s.State.Snapshots()}.append, nil
+	case askPin:
+		var old uint64
+		if s.State.Pin(); s.OldState != nil {
+			old = s.OldState.Size()
+		}
+		return func(b []byte) []byte { return entry.AppendUint(b, old) }, nil
 	case askOffer:
 		o, err := s.offer(q.size)
 		return o.append, err
@@ -146,15 +157,18 @@ func (s *session) prepare(q request) (func(b []byte) []byte, error) {
 }
 
 func (s *session) offer(size uint64) (*offer, error) {
+	if err := s.pin(size); err != nil {
+		return nil, err
+	}
+	if o := s.installedOffer(); o != nil && o.base.End() == size {
+		return o, nil
+	}
 	lineage, certificate, err := s.Lineage()
 	if err != nil {
 		return nil, err
 	}
 	if certificate == nil || certificate.Size < size {
 		return nil, fmt.Errorf("this node has no certificate for size %d yet", size)
-	}
-	if err := s.pin(size); err != nil {
-		return nil, err
 	}
 	o := &offer{links: lineage.Links, certificate: certificate}
 	if o.base, err = s.Ledger.Base(size); err != nil {

@@ -2,6 +2,8 @@ package join_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -46,4 +48,76 @@ func TestAKillAfterAnAcceptedLossCostsNoRow(t *testing.T) {
 	c.must(c.Kill(c.Nodes()...))
 	c.must(c.Start(c.Nodes()...))
 	c.checkRecords()
+}
+
+// flipInState flips a bit in a stopped node's largest file of a kind, so far into it.
+func (c *cluster) flipInState(name, pattern string, share float64) {
+	c.t.Helper()
+	paths, err := filepath.Glob(filepath.Join(c.DataDir(name), "state/store", pattern))
+	c.must(err)
+	var path string
+	var content []byte
+	for _, other := range paths {
+		b, err := os.ReadFile(other)
+		if c.must(err); len(b) > len(content) {
+			path, content = other, b
+		}
+	}
+	content[int(share*float64(len(content)))] ^= 1
+	c.must(os.WriteFile(path, content, 0o600))
+}
+
+func (c *cluster) awaitNothingAside() {
+	c.t.Helper()
+	c.eventually("the old states to go", func() bool {
+		left, _ := filepath.Glob(filepath.Join(c.DataDir("*"), "aside"))
+		return len(left) == 0
+	})
+}
+
+func TestOneSoundStateRestoresTheOthersWithNoCommit(t *testing.T) {
+	c := loseFirstEntries(t)
+	c.must(c.Kill("n2", "n3"))
+	c.flipInState("n2", "manifest", 0.1)
+	c.flipInState("n3", "manifest", 0.5)
+	c.must(c.Start("n2"))
+	c.write(1) // n3 is still down.
+	c.must(c.Start("n3"))
+	c.checkRecords()
+	c.awaitNothingAside()
+}
+
+func TestStatesDamagedInDifferentPagesMendEachOther(t *testing.T) {
+	c := loseFirstEntries(t)
+	c.write(20_000)
+	c.must(c.Stop("n1"))
+	c.write(50) // The states differ in size.
+	c.must(c.Down())
+	for i, name := range c.Nodes() {
+		c.flipInState(name, "*.table", []float64{0.45, 0.1, 0.8}[i])
+		c.must(os.WriteFile(filepath.Join(c.DataDir(name), "state/damaged"), nil, 0o600)) // as the scrub would
+	}
+	c.must(c.Start(c.Nodes()...))
+	for _, name := range c.Nodes() {
+		c.awaitLog(name, "the state is set aside", 1)
+	}
+	c.must(c.Kill(c.Nodes()...))
+	c.must(c.Start(c.Nodes()...))
+	c.checkRecords()
+	c.awaitNothingAside()
+}
+
+// The one voter that could make a majority lacks entries that the other cannot give.
+func TestALaggingVoterAndOneWithAHoleMakeAMajority(t *testing.T) {
+	c := startCluster(t, 3)
+	c.write(1)
+	c.must(c.Stop("n3"))
+	c.write(3000)
+	c.write(1)
+	c.must(c.Stop("n1", "n2"))
+	c.spoil(20_000, "n1")
+	c.must(c.Start("n1", "n3"))
+	c.write(1)
+	c.must(c.Start("n2"))
+	c.checkAllHold()
 }

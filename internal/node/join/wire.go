@@ -29,6 +29,7 @@ const (
 	askHistory                        // a span's first entries, proved against at most a size
 	askHolding                        // what the source holds of the history
 	askHashes                         // the hashes that it knows of some subtrees
+	askPin                            // have the source pin its state as it is; the reply is the size of its old state, or 0
 )
 
 type request struct {

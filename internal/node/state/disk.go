@@ -35,7 +35,7 @@ type diskStore struct {
 }
 
 // Open opens the store in a folder, or creates an empty one. It first migrates a store of release 0.1.0.
-// It returns ErrDamaged if the folder must be removed and the state rebuilt.
+// It returns ErrDamaged if the folder must be set aside and the state rebuilt.
 func Open(config Config) (*Machine, error) {
 	m, err := open(config.withDefaults())
 	if errors.Is(err, rowstore.ErrDamaged) && !errors.Is(err, ErrDamaged) {
@@ -54,30 +54,45 @@ func open(config Config) (m *Machine, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &diskStore{config: config, failure: newFailure(), opened: time.Now()}
-	if s.cache, err = rowcache.New(config.CacheBytes, isSpent); err != nil {
-		return nil, err
-	}
-	settings := config.storeIn(config.path(storeFolder))
-	settings.OnFailure = func(err error) { _ = s.fail(err) }
-	if s.rows, err = rowstore.Open(settings); err != nil {
+	s, err := openDiskStore(config, config.storeIn(config.path(storeFolder)))
+	if err != nil {
 		return nil, err
 	}
 	for _, name := range leftovers {
 		s.removing.Go(func() { _ = config.FS.RemoveAll(config.path(name)) }) // What stays is found at the next start.
 	}
-	s.pins = openPins(s.rows)
-	s.fitCache()
-	at, err := decodeProgress(s.rows.Progress().Record)
-	if err != nil {
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
-	} else {
+	at, err := s.progress()
+	if err == nil {
 		m, err = newMachine(config.Genesis, s, at, s.failure, false)
 	}
 	if err != nil {
 		_ = s.close() // Nothing has been written.
 	}
 	return m, err
+}
+
+func openDiskStore(config Config, settings rowstore.Config) (*diskStore, error) {
+	cache, err := rowcache.New(config.CacheBytes, isSpent)
+	if err != nil {
+		return nil, err
+	}
+	opened := &diskStore{config: config, failure: newFailure(), cache: cache, opened: time.Now()}
+	settings.OnFailure = func(err error) { _ = opened.fail(err) }
+	if opened.rows, err = rowstore.Open(settings); err != nil {
+		cache.Close()
+		return nil, err
+	}
+	opened.pins = openPins(opened.rows)
+	opened.fitCache()
+	return opened, nil
+}
+
+func (s *diskStore) progress() (progress, error) {
+	at, err := decodeProgress(s.rows.Progress().Record)
+	if err != nil {
+		return at, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return at, nil
 }
 
 // fitCache leaves the cache what the filters do not need.

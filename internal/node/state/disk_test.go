@@ -3,6 +3,8 @@ package state
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -235,5 +238,47 @@ func TestFlippedBitIsFoundAndRemembered(t *testing.T) {
 	_ = m.Close()
 	if _, err := Open(config); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("the next start gives %v", err)
+	}
+}
+
+// The next store would be opened at the same path.
+func TestCloseWaitsForADamagedStoreOnASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, slow := vfs.NewMem(), new(atomic.Bool)
+		c := newChain(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if strings.Contains(op.Path, "manifest") && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && slow.Swap(false) {
+				time.Sleep(3 * closeGrace)
+			}
+			return nil
+		})))
+		c.settle(true)
+		c.save("shipper1", issue(1, "bank1"))
+		c.settle(false)
+		flipBits(t, disk, "state/store", ".table", 100)
+		if err := c.Scrub(t.Context(), 0); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("the scrub gives %v", err)
+		}
+		slow.Store(true)
+		_ = c.Close()
+		if lock, err := disk.Lock("state/store/lock"); err != nil || slow.Load() {
+			t.Errorf("the old store is still at work: %v", err)
+			time.Sleep(3 * closeGrace)
+		} else {
+			check(t, lock.Close())
+		}
+	})
+}
+
+func TestARemovedStoreIsDamage(t *testing.T) {
+	c := newChain(t, nil)
+	config := Config{Dir: t.TempDir(), Genesis: c.people.Genesis, CacheBytes: 1 << 20}
+	m := must(Open(config))
+	defer m.Close()
+	check(t, os.RemoveAll(filepath.Join(config.Dir, storeFolder)))
+	c.root(true)
+	check(t, c.resume(m).follow(c.entries...))
+	_ = m.Advance() // It may see the failure already.
+	if err := <-m.Failed(); !errors.Is(err, ErrDamaged) || errors.Is(err, os.ErrInvalid) {
+		t.Fatalf("the failure is %v", err)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"sync/atomic"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/state/lthash"
@@ -27,9 +26,24 @@ var stateSpans = []KeyRange{
 
 // Snapshot is the state rows as they were pinned at a root entry. It is safe for concurrent use.
 type Snapshot struct {
-	pins   *pins
-	pin    *pin
-	broken atomic.Bool
+	stored *rowstore.View
+	scan   func(span KeyRange, visit func(key, value []byte) bool) error
+	close  func()
+}
+
+func snapshotOf(stored *rowstore.View, release func()) *Snapshot {
+	scan := func(span KeyRange, visit func(key, value []byte) bool) error {
+		return stored.Scan(span.Start, span.End, visit)
+	}
+	return &Snapshot{stored: stored, scan: scan, close: release}
+}
+
+// Pin has the store pinned at the last durable root entry, as if that were a snapshot point. It does not wait.
+// Any goroutine may call it.
+func (m *Machine) Pin() {
+	if m.trailer.pinWanted.Store(true); !m.inline {
+		m.trailer.due.Raise()
+	}
 }
 
 // Snapshots returns the sizes at which the store is pinned on disk, in ascending order. Any goroutine may call it.
@@ -50,15 +64,15 @@ func (m *Machine) OpenSnapshot(size uint64) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{pins: s.pins, pin: found}, nil
+	return snapshotOf(found.view, func() { s.pins.release(found) }), nil
 }
 
 // Close must be called once, after all other calls have returned.
-func (s *Snapshot) Close() { s.pins.release(s.pin, s.broken.Load()) }
+func (s *Snapshot) Close() { s.close() }
 
 // Ranges cuts all keys into ranges of similar size. Every node can serve any node's ranges.
 func (s *Snapshot) Ranges() (ranges []KeyRange) {
-	for _, r := range s.pin.view.Ranges(rangeBytes, MaxRanges) {
+	for _, r := range s.stored.Ranges(rangeBytes, MaxRanges) {
 		ranges = append(ranges, KeyRange(r))
 	}
 	return ranges
@@ -84,13 +98,10 @@ func stateParts(r KeyRange) (parts []KeyRange) {
 func (s *Snapshot) visit(r KeyRange, visit func(key, value []byte) bool) error {
 	more := true
 	for _, span := range stateParts(r) {
-		err := s.pin.view.Scan(span.Start, span.End, func(key, value []byte) bool {
+		err := s.scan(span, func(key, value []byte) bool {
 			more = visit(key, value)
 			return more
 		})
-		if errors.Is(err, rowstore.ErrDamaged) {
-			s.broken.Store(true)
-		}
 		if err != nil || !more {
 			return err
 		}
@@ -99,7 +110,7 @@ func (s *Snapshot) visit(r KeyRange, visit func(key, value []byte) bool) error {
 }
 
 // Export writes the rows of a range in order: each is its key and its value, after their lengths
-// as varints. An empty key ends the stream.
+// as varints. An empty key ends the stream. At damage it writes the rows before that, and no end.
 func (s *Snapshot) Export(w io.Writer, r KeyRange) error {
 	const chunkBytes = 256 << 10
 	chunk := make([]byte, 0, chunkBytes+1024)
@@ -111,10 +122,13 @@ func (s *Snapshot) Export(w io.Writer, r KeyRange) error {
 		}
 		return writeErr == nil
 	})
-	if err = errors.Join(err, writeErr); err == nil {
-		_, err = w.Write(append(chunk, 0))
+	if err == nil {
+		chunk = append(chunk, 0)
 	}
-	return err
+	if writeErr == nil {
+		_, writeErr = w.Write(chunk)
+	}
+	return errors.Join(err, writeErr)
 }
 
 // Digest hashes the rows of a range. It shows which source has sent bad rows.

@@ -156,6 +156,27 @@ func (im *Import) Receive(i int, r *bufio.Reader) (merkle.Hash, error) {
 	return im.take(i, func(add func(key, value []byte) error) error { return readRows(r, add) })
 }
 
+// ReceivePieces is Receive from several Exports. Whenever one ends early, it calls next for one of the rest of the range.
+func (im *Import) ReceivePieces(i int, next func(rest KeyRange) (*bufio.Reader, error)) (merkle.Hash, error) {
+	rest := im.parts[i].span
+	rest.Start = bytes.Clone(rest.Start)
+	return im.take(i, func(add func(key, value []byte) error) error {
+		for {
+			r, err := next(rest)
+			if err != nil {
+				return err
+			}
+			err = readRows(r, func(key, value []byte) error {
+				rest.Start = append(append(rest.Start[:0], key...), 0)
+				return add(key, value)
+			})
+			if !errors.Is(err, errEndsEarly) {
+				return err
+			}
+		}
+	})
+}
+
 // take writes a range's rows to a part, and notes the index rows that they imply.
 func (im *Import) take(i int, rows func(add func(key, value []byte) error) error) (digest merkle.Hash, err error) {
 	p := &im.parts[i]

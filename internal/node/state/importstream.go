@@ -16,6 +16,8 @@ const (
 	maxValueBytes = 16 << 20
 )
 
+var errEndsEarly = errors.New("the snapshot ends early")
+
 // readRows reads what Snapshot.Export wrote. The bytes are only lent.
 func readRows(r *bufio.Reader, visit func(key, value []byte) error) (err error) {
 	var key, value []byte
@@ -45,7 +47,7 @@ func readField(r *bufio.Reader, buffer []byte, limit uint64) ([]byte, error) {
 		_, err = io.ReadFull(r, buffer)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the snapshot ends early: %w", err)
+		return nil, fmt.Errorf("%w: %w", errEndsEarly, err)
 	}
 	return buffer, nil
 }

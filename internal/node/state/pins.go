@@ -32,7 +32,6 @@ type pin struct {
 	view   *rowstore.View // open while it has users
 	users  int
 	expiry *time.Timer
-	broken bool
 }
 
 // openPins gives each pin of an earlier run a new lifetime.
@@ -94,7 +93,7 @@ func (p *pins) acquire(size uint64) (*pin, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	found := p.bySize[size]
-	if found == nil || found.broken || p.closed {
+	if found == nil || p.closed {
 		return nil, ErrNoSnapshot
 	}
 	if found.users == 0 {
@@ -108,18 +107,15 @@ func (p *pins) acquire(size uint64) (*pin, error) {
 	return found, nil
 }
 
-// release ends one use. A pin in which damage was met goes with its last user.
-func (p *pins) release(used *pin, broken bool) {
+// release ends one use. A pin in which damage was met stays, for the sake of its other pages.
+func (p *pins) release(used *pin) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	used.broken = used.broken || broken
 	if used.users--; used.users > 0 {
 		return
 	}
 	used.view.Close()
-	if used.view = nil; used.broken {
-		p.drop(used)
-	} else if !p.closed {
+	if used.view = nil; !p.closed {
 		used.expiry.Reset(pinLifetime)
 	}
 }

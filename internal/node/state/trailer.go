@@ -1,10 +1,12 @@
 package state
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -14,7 +16,7 @@ const (
 	trailerTick     = 100 * time.Millisecond
 
 	maxReplayBacklog = 8 * storeWriteBytes
-	// closeGrace is how long Close waits for a store that has failed, and may never return.
+	// closeGrace is how long Close waits for a store whose failure ends the process, and which may never return.
 	closeGrace = time.Second
 )
 
@@ -24,8 +26,9 @@ type trailer struct {
 	// oldest <= stored <= durable <= committed. No view lies before oldest.
 	oldest, stored, durable atomic.Pointer[batch]
 
-	saving  saving
-	changes netChanges // scratch
+	saving    saving
+	pinWanted atomic.Bool
+	changes   netChanges // scratch
 
 	due, advanced wake.Signal
 	stop, stopped chan struct{}
@@ -89,6 +92,10 @@ func (t *trailer) catchUp() {
 	}
 	t.release()
 	t.try(t.saveIfDue)
+	// The genesis is no root entry, and so vouches for no rows.
+	if size := t.stored.Load().size; t.pinWanted.Swap(false) && size > 1 {
+		t.try(func() error { return t.machine.store.pin(size) })
+	}
 }
 
 // try runs a step unless the machine has stopped, and stops it if the step fails.
@@ -136,6 +143,10 @@ func (t *trailer) close() error {
 	select {
 	case <-t.stopped:
 	case <-t.machine.failure.done:
+		// After these failures the folder is opened again, and no two stores may write to it.
+		if err := t.machine.failure.err(); errors.Is(err, ErrDamaged) || errors.Is(err, disk.ErrRemoved) {
+			<-t.stopped
+		}
 		select {
 		case <-t.stopped:
 		case <-time.After(closeGrace):

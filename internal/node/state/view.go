@@ -98,6 +98,20 @@ func (v View) Scan(prefix, after []byte, limit int) ([]Row, error) {
 	if limit <= 0 || !span.contains(span.Start) {
 		return nil, nil
 	}
+	var rows []Row
+	err := v.visit(span, func(key, value []byte) bool {
+		rows = append(rows, Row{bytes.Clone(key), append([]byte{}, value...)})
+		return len(rows) < limit
+	})
+	if err != nil {
+		return nil, err
+	}
+	return rows, nil
+}
+
+// visit shows the rows of a span in order, until visit returns false. The span holds only index rows, or none. The bytes
+// are only lent.
+func (v View) visit(span KeyRange, visit func(key, value []byte) bool) error {
 	oldest := hold(&v.machine.trailer.stored) // the store is at or past this from now on
 	defer oldest.views.Add(-1)
 	if v.at.size < oldest.size {
@@ -105,15 +119,10 @@ func (v View) Scan(prefix, after []byte, limit int) ([]Row, error) {
 	}
 	var corrections map[string][]byte
 	var keys []string
-	var rows []Row
-	add := func(key, value []byte) bool {
-		rows = append(rows, Row{key, value})
-		return len(rows) < limit
-	}
-	// addCorrected adds the corrected rows up to and including a key, or all of them for nil.
-	addCorrected := func(through []byte) bool {
+	// visitCorrected visits the corrected rows up to and including a key, or all of them for nil.
+	visitCorrected := func(through []byte) bool {
 		for ; len(keys) > 0 && (through == nil || keys[0] <= string(through)); keys = keys[1:] {
-			if value := corrections[keys[0]]; value != nil && !add([]byte(keys[0]), bytes.Clone(value)) {
+			if value := corrections[keys[0]]; value != nil && !visit([]byte(keys[0]), value) {
 				return false
 			}
 		}
@@ -124,19 +133,16 @@ func (v View) Scan(prefix, after []byte, limit int) ([]Row, error) {
 		corrections = v.corrections(oldest, stored, span)
 		keys = slices.Sorted(maps.Keys(corrections))
 	}, func(key, value []byte) bool {
-		more = addCorrected(key)
+		more = visitCorrected(key)
 		if _, corrected := corrections[string(key)]; more && !corrected {
-			more = add(bytes.Clone(key), append([]byte{}, value...))
+			more = visit(key, value)
 		}
 		return more
 	})
-	if err != nil {
-		return nil, err
+	if err == nil && more {
+		visitCorrected(nil)
 	}
-	if more {
-		addCorrected(nil)
-	}
-	return rows, nil
+	return err
 }
 
 // corrections returns the rows in span that differ between the store, at size stored, and the view.

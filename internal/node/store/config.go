@@ -53,6 +53,8 @@ type Config struct {
 	// FilterBytes bounds the memory of filters, apart from some 150 MB of recent changes. Past it the oldest rows lose
 	// theirs, and a new key costs a read. 0 means DefaultFilterBytes.
 	FilterBytes int64
+	// ReadOnly opens only the manifest's tables, and merges and removes nothing. The store must exist, and get no Write.
+	ReadOnly bool
 	// OnFailure, unless nil, is told once if writing to disk or merging fails. It must not call the store.
 	// From then on Write, Flush and Pin return that error.
 	OnFailure func(error)

@@ -31,7 +31,7 @@ func Open(config Config) (*Store, error) {
 	s.active = (&memtable{at: s.current.at}).successor()
 	s.scheduleFlush()
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	if !s.tuning.byHand {
+	if !s.tuning.byHand && !s.ReadOnly {
 		s.background.Go(func() { s.remover.run(s.ctx) })
 		for _, tier := range mergedTiers {
 			s.background.Go(func() { s.keepMerging(tier) })
@@ -49,7 +49,7 @@ func ReadProgress(config Config) (Progress, error) {
 // recover reads the manifest and the pins, and notes what a crash has left over.
 func (s *Store) recover(names []string, open map[uint64]*table) error {
 	if !slices.Contains(names, manifestName) {
-		if slices.Contains(names, buildName) || slices.ContainsFunc(names, isTable) {
+		if s.ReadOnly || slices.Contains(names, buildName) || slices.ContainsFunc(names, isTable) {
 			return fmt.Errorf("%w: %s is missing, or was never finished", ErrDamaged, s.path(manifestName))
 		}
 		s.secret = secret{random(), random()}
@@ -62,7 +62,7 @@ func (s *Store) recover(names []string, open map[uint64]*table) error {
 		return err
 	}
 	s.secret = m.secret
-	if s.current, err = s.openVersion(m, open, true); err != nil {
+	if s.current, err = s.openVersion(m, open, true); err != nil || s.ReadOnly {
 		return err
 	}
 	for _, name := range names {

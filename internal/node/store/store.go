@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -100,6 +102,9 @@ func (s *Store) await(condition func() bool) error {
 
 // fail stops all writing, and returns the first reason that was given for it.
 func (s *Store) fail(err error) error {
+	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) { // The folder has been removed.
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
 	s.remover.stop()
 	s.mutex.Lock()
 	first := s.failure == nil

@@ -47,7 +47,9 @@ func (w *writer) add(r row) {
 	if w.file == nil && w.err == nil {
 		w.scratch = scratches.Get().(*scratch)
 		w.info, w.block, w.written, w.started = tableInfo{id: random(), first: bytes.Clone(r.key)}, -1, 0, 0
-		w.file, w.err = w.folder.FS.Create(w.folder.path(tableName(w.info.id)), vfs.WriteCategoryUnspecified)
+		if w.file, w.err = w.folder.FS.Create(w.folder.path(tableName(w.info.id)), vfs.WriteCategoryUnspecified); w.err != nil {
+			w.file = nil // It may have come as a nil *os.File.
+		}
 	}
 	if w.err != nil {
 		return
