@@ -10,6 +10,8 @@ package lthash
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
@@ -60,11 +62,10 @@ type Hasher struct {
 	removed  uint16
 	row      []byte
 	seed     [sha256.Size]byte
-	stream   stream
 }
 
 var (
-	hashers = sync.Pool{New: func() any { return &Hasher{stream: reusableStream()} }}
+	hashers = sync.Pool{New: func() any { return new(Hasher) }}
 	zeros   Sum
 	ones    = Sum(bytes.Repeat([]byte{0xff}, Size))
 )
@@ -93,8 +94,8 @@ func (h *Hasher) expand(remove bool) {
 	if remove {
 		h.removed, mask = h.removed+1, &ones
 	}
-	h.stream.restart(&h.seed)
-	h.stream.XORKeyStream(h.expanded[h.waiting][:], mask[:])
+	block, _ := aes.NewCipher(h.seed[:16]) // fails only on a key of the wrong length
+	cipher.NewCTR(block, h.seed[16:]).XORKeyStream(h.expanded[h.waiting][:], mask[:])
 	if h.waiting++; h.waiting < len(h.expanded) {
 		return
 	}

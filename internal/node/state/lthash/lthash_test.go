@@ -7,10 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/big"
-	"runtime"
 	"testing"
-
-	"golang.org/x/sys/cpu"
 )
 
 // naiveSum follows the package comment one lane and one AES block at a time.
@@ -101,24 +98,6 @@ func TestVectorsAgreeWhereverTheCounterCarries(t *testing.T) {
 			if h.expand(remove); done && got != h.Finish() {
 				t.Fatalf("the sums for seed %x differ", h.seed)
 			}
-		}
-	}
-}
-
-// If a new release of Go fails this, digests are still right, but cost half as much again.
-func TestTheStreamIsUsedAgain(t *testing.T) {
-	reused := reusableStream()
-	if reused.fields == nil && runtime.GOARCH == "amd64" && cpu.X86.HasAES {
-		t.Error("crypto/cipher's stream has changed: bring streamFields up to date")
-	}
-	for i := range 10_000 {
-		seed, made := sha256.Sum256(fmt.Append(nil, i)), stream{}
-		var got, want Sum
-		reused.restart(&seed)
-		made.restart(&seed)
-		reused.XORKeyStream(got[:], zeros[:])
-		if made.XORKeyStream(want[:], zeros[:]); got != want {
-			t.Fatalf("the streams of seed %x differ", seed)
 		}
 	}
 }

@@ -70,3 +70,6 @@ func addByVectors(sum *Sum, seed *[32]byte, subtract bool) (done bool) {
 	archsimd.ClearAVXUpperBits() // or the SHA instructions that follow are slow
 	return true
 }
+
+// roundConstants are those of FIPS 197, §5.2.
+var roundConstants = [...]uint32{0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36}
