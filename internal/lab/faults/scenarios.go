@@ -45,6 +45,8 @@ var scenarios = map[string]scenario{
 	"decay":     {round: decay, aged: true},
 	"stranded":  {round: stranded, linked: true},
 
+	"shared-damage": {round: sharedDamage, aged: true},
+
 	"go-betweens":  {round: goBetweens, linked: true},
 	"own-node":     {round: ownNode, linked: true},
 	"lossy":        {round: lossy, packets: true},
