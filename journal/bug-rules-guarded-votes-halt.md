@@ -15,7 +15,7 @@ link, has heard since that it is confirmed, and sees it take entries. Greetings 
 is of 0.2.0, and supports 2. A transition no longer counts a node whose release the roster has just dropped. None of this is in `apply`, so it holds on old ledgers too.
 
 **Tests.** `TestADropIsJudgedByTheVotersAtItsDecidingVote` and the four `TestTheLeaderD...` in `lab/localnet`; in `governance`,
-`TestAVoteMustLeaveAMajorityThatIsKnownToGoOn` and `TestLeaversNeverOwnMoreVotersThanTheSetCanLose`. The check before a transition has no test of its own.
+`TestAVoteMustLeaveAMajorityThatIsKnownToGoOn` and `TestLeaversNeverOwnMoreVotersThanTheSetCanLose`. In the simulator, `TestNoTransitionCountsOnNodesThatAreShutOut`.
 
 **Cost.** One more field in the greeting, which 0.2.0 ignores. A deciding vote may need a repeat just after an election or a restart.
 Members that together own more voters than the set can lose must be removed one at a time. A leader of 0.2.0 makes no such check.
