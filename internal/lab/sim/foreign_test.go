@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/consensus"
 )
 
 // giveN2TheDiskOfN3 saves a write without n3, stops every node, and leaves the write on n1's disk alone.
@@ -105,4 +106,22 @@ func upgradeMovedDisks(w *world) {
 
 func TestUnprovenDisks(t *testing.T) {
 	playSeeds(t, func(seed uint64, trace io.Writer) Result { return run(seed, trace, upgradeMovedDisks) }, "upgrades", "progress demanded")
+}
+
+// The leader's last entry and its signature are still on their way when it comes back with a peer's disk.
+func TestAnUnprovenDiskIsNotConfirmedWhileItsSignatureIsOnItsWay(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		late := s.block(sentBy(1), kind(consensus.KindAppend, consensus.KindSignatures))
+		s.write(1)
+		s.runFor(20 * ms)
+		s.kill(1)
+		s.machine(1).disk, s.machine(1).unproven = s.machine(3).disk.clone(), true
+		s.restart(1)
+		s.until("n1 is confirmed", func() bool { return s.node(1).status.Confirmed })
+		size := s.node(2).status.Size
+		s.release(late)
+		s.settle()
+		s.expect(s.node(2).status.Size == size, "n2 takes nothing more from the start that n1 has forgotten")
+		s.recover()
+	})
 }

@@ -11,12 +11,17 @@ import (
 // the others can commit, they confirm the node as usual. If not, it asks every other voter what it holds.
 // Whatever this node signed and saw committed, another voter signed too, so the best of their logs has it.
 // Whomever it voted for has entered that term, so the highest of their terms covers its votes.
+//
+// A signature of its last start may still be on its way, and the entry with it, so a voter that lacks the entry
+// now may yet complete a certificate. So the node asks twice. The first answers give a term that is past all in
+// which it can have signed. It moves the voters into that, and only their answers from there show the best log.
 
 // comparison is what a node with such a disk has learned from the other voters.
 type comparison struct {
 	sound    map[string]bool // by each voter that has answered
 	term     uint64          // the highest
 	best     campaign        // the best log
+	fence    uint64          // the term from which answers count; 0 until all have answered once
 	complete bool
 }
 
@@ -27,6 +32,10 @@ func (c *Core) soundDisk() bool { return c.standing.confirmed || c.config.Truste
 func (c *Core) heardLog(from string, m *Message) {
 	k := &c.standing.comparison
 	if !c.config.Unproven || m.Nonce != c.config.Nonce || k.sound[from] {
+		return
+	}
+	if m.Term < k.fence {
+		c.sayOutdated(from)
 		return
 	}
 	if k.sound == nil {
@@ -61,6 +70,14 @@ func (c *Core) unheard() (names []string) {
 func (c *Core) confirmByComparison() {
 	k := &c.standing.comparison
 	if !c.config.Unproven || c.standing.confirmed || len(c.unheard()) > 0 {
+		return
+	}
+	if k.fence == 0 {
+		// A new term would depose a leader, who may well confirm this node without that.
+		if c.leader() == "" && c.clock.due(c.standing.ownDiskAt) {
+			k.fence, k.sound, k.best = max(k.term, c.term)+1, nil, campaign{}
+			c.enterTerm(k.fence)
+		}
 		return
 	}
 	if !k.complete {
