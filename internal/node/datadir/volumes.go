@@ -34,7 +34,11 @@ func isLink(path string) bool {
 	return err == nil
 }
 
-// checkVolumes returns ErrNotMounted if a part is a link that leads nowhere, or a bare mount point.
+func (c Config) notMounted(dir string) error {
+	return fmt.Errorf("%s: %w; mount it, or remove %s if the folder no longer has a volume of its own", dir, ErrNotMounted, c.volumesPath())
+}
+
+// checkVolumes returns ErrNotMounted if a part is a bare mount point, or a link that leads into one or nowhere.
 // Taking that for an empty disk would leave the real one behind its counter. Otherwise it notes which
 // parts are volumes, for the next start.
 func (c Config) checkVolumes() error {
@@ -46,13 +50,21 @@ func (c Config) checkVolumes() error {
 	for _, part := range parts {
 		dir := c.path(part)
 		_, err := c.FS.Stat(dir)
-		switch exists := !errors.Is(err, os.ErrNotExist); {
+		exists := !errors.Is(err, os.ErrNotExist)
+		if exists && isLink(dir) {
+			mounts, err := c.checkLink(part, strings.Fields(string(noted)))
+			if err != nil {
+				return err
+			}
+			volumes += mounts
+		}
+		switch {
 		case !exists && isLink(dir):
 			return fmt.Errorf("%s is a link to a folder that does not exist, so it seems that %w; mount it, or create that folder", dir, ErrNotMounted)
 		case exists && c.isVolume(dir):
 			volumes += part + "\n"
 		case exists && slices.Contains(strings.Fields(string(noted)), part):
-			return fmt.Errorf("%s: %w; mount it, or remove %s if the folder no longer has a volume of its own", dir, ErrNotMounted, c.volumesPath())
+			return c.notMounted(dir)
 		}
 	}
 	if volumes == string(noted) {

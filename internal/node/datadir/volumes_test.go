@@ -3,6 +3,7 @@ package datadir_test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -83,5 +84,54 @@ func TestNothingIsWrittenIntoAFolderThatTookThePlaceOfTheOpenOne(t *testing.T) {
 	_ = data.Close()
 	if files := disktest.Files(t, vfs.Default, config.Dir); len(files) > 0 {
 		t.Fatalf("the new folder got %v", files)
+	}
+}
+
+// mounts is the real file system, with the renames refused that Linux refuses between mount points.
+type mounts struct {
+	vfs.FS
+	points []string // the innermost first
+}
+
+func (m mounts) Rename(from, to string) error {
+	holder := func(path string) int {
+		dir, _ := filepath.EvalSymlinks(filepath.Dir(path))
+		return slices.IndexFunc(m.points, func(point string) bool { return strings.HasPrefix(dir+"/", point+"/") })
+	}
+	if _, err := os.Stat(filepath.Dir(to)); err == nil && holder(from) != holder(to) {
+		return syscall.EXDEV
+	}
+	return m.FS.Rename(from, to)
+}
+
+func TestAVolumeBehindALinkIsWaitedFor(t *testing.T) {
+	for _, part := range []string{"", "/ledger", "/ledger/archive", "/state"} {
+		for _, below := range []string{"", "/n 1"} {
+			config, _ := setUp(t)
+			root, err := filepath.EvalSymlinks(t.TempDir())
+			must(t, err)
+			// The link's own folder is on another mount than the mount point, whether or not the volume is there.
+			outer, volume := root+"/mnt", root+"/mnt/volume"
+			config.FS, config.Dir = mounts{vfs.Default, []string{volume, outer}}, root+"/n1/data"
+			bare := config
+			bare.FS = mounts{vfs.Default, []string{outer}}
+			link := config.Dir + part
+			must(t, errors.Join(os.MkdirAll(volume+below, 0o700), os.MkdirAll(filepath.Dir(link), 0o700), os.Symlink(volume+below, link)))
+			openAndClose(t, config)
+
+			must(t, errors.Join(os.Rename(volume, volume+".away"), os.MkdirAll(volume+below, 0o700)))
+			noted, err := os.ReadFile(config.Dir + ".volumes")
+			must(t, err)
+			byLastRelease := strings.Fields(string(noted))
+			byLastRelease = slices.DeleteFunc(byLastRelease, func(word string) bool { return strings.ContainsAny(word, "@=") })
+			for _, list := range []string{string(noted), strings.Join(byLastRelease, "\n")} {
+				must(t, os.WriteFile(config.Dir+".volumes", []byte(list), 0o600))
+				if _, err := datadir.Open(bare); !errors.Is(err, datadir.ErrNotMounted) || len(disktest.Files(t, vfs.Default, volume)) > 0 {
+					t.Fatalf("with data%s linked to a bare mount point%s, and the list %q: %v", part, below, list, err)
+				}
+			}
+			must(t, os.WriteFile(config.Dir+".volumes", noted, 0o600))
+			openAndClose(t, config) // a new and empty volume
+		}
 	}
 }
