@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"tidewater.example/tidewater/internal/node"
 
@@ -149,14 +152,26 @@ func (a *app) nodeRunCommand() *cobra.Command {
 		Short: "Run a node until it is told to stop",
 		Long: "Run the node whose folder is DIR. It logs to standard error, as JSON lines with --json.\n" +
 			"On SIGTERM or SIGINT a leader passes the lead on before it stops.\n" +
-			"On SIGUSR1 it passes the lead on and keeps running. It ignores SIGHUP.",
+			"On SIGUSR1 it passes the lead on and keeps running. It ignores SIGHUP.\n" +
+			"It exits with 4 if a disk is full, and should then not be started until there is room.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var handler slog.Handler = slog.NewTextHandler(os.Stderr, nil)
 			if a.json {
 				handler = slog.NewJSONHandler(os.Stderr, nil)
 			}
-			return node.Run(cmd.Context(), args[0], node.Options{Log: slog.New(handler)})
+			return markFullDisk(node.Run(cmd.Context(), args[0], node.Options{Log: slog.New(handler)}))
 		},
 	}
+}
+
+// exitDiskFull tells a supervisor not to start the node again. A start can sign even on a full disk, since the log is
+// allocated ahead, and a copy that is being made to a larger disk would then be an old one.
+const exitDiskFull = 4
+
+func markFullDisk(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return exitError{exitDiskFull, fmt.Errorf("%w; make room, and only then start the node again", err)}
+	}
+	return err
 }
