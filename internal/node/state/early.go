@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/node/disk"
-	rowstore "tidewater.example/tidewater/internal/node/store"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -145,11 +144,7 @@ func adoptEarly(c Config, released progress) (adopted bool, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	var at progress
-	stored, err := rowstore.ReadProgress(early.storeIn(early.path(storeFolder)))
-	if err == nil {
-		at, err = decodeProgress(stored.Record)
-	}
+	at, err := early.storedProgress()
 	behind := released.size - min(released.size, at.size)
 	if err != nil || slices.Contains(names, damagedFile) || at.ledger != released.ledger || behind > max(released.size/replayCostRatio, 1<<20) {
 		c.Log.Warn("the store of 'tidewater node migrate' is unfinished, damaged or too old, and is not used", "size", at.size, "cause", err)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/tidewater/internal/node/disk"
+	rowstore "tidewater.example/tidewater/internal/node/store"
 )
 
 // The folders of release 0.1.0 inside Config.Dir. It kept its rows and its snapshots in Pebble.
@@ -19,7 +20,15 @@ const (
 	releasedPins   = "pins"
 	// releasedTrash is the rows while they are removed.
 	releasedTrash = "rows.old"
+	// outdatedFolder is this release's store, after the node has gone back to 0.1.0 and that has got further.
+	outdatedFolder = "store.old"
 )
+
+// HasReleased tells whether the folder has a store of release 0.1.0, which Open would take away.
+func HasReleased(c Config) bool {
+	_, err := c.FS.Stat(c.FS.PathJoin(c.Dir, releasedFolder))
+	return err == nil
+}
 
 // migrate imports a store of release 0.1.0, if there is one. It returns the names that are left to remove, which takes
 // long and need not hold up the start.
@@ -45,8 +54,19 @@ func migrate(c Config) (leftovers []string, err error) {
 		}
 		defer lock.Close()
 	}
+	if has[releasedFolder] && has[storeFolder] {
+		outdated, err := setAsideIfOutdated(c)
+		if err != nil {
+			return nil, err
+		}
+		has[storeFolder], has[outdatedFolder] = !outdated, has[outdatedFolder] || outdated
+	}
 	if has[releasedFolder] && !has[storeFolder] {
-		if err := importReleased(c); err != nil {
+		err := importReleased(c)
+		if errors.Is(err, ErrDamaged) && has[outdatedFolder] { // An old state is better than none.
+			err = c.FS.Rename(c.path(outdatedFolder), c.path(storeFolder))
+		}
+		if err != nil {
 			return nil, fmt.Errorf("migrating the store of release 0.1.0, which is unchanged: %w", err)
 		}
 	}
@@ -60,7 +80,7 @@ func migrate(c Config) (leftovers []string, err error) {
 		}
 		has[releasedTrash] = true
 	}
-	leftovers = slices.DeleteFunc([]string{releasedPins, releasedTrash, earlyFolder, earlyLock}, func(name string) bool { return !has[name] })
+	leftovers = slices.DeleteFunc([]string{releasedPins, releasedTrash, outdatedFolder, earlyFolder, earlyLock}, func(name string) bool { return !has[name] })
 	if len(leftovers) == 0 && !has[importFolder] {
 		return nil, nil
 	}
@@ -68,6 +88,42 @@ func migrate(c Config) (leftovers []string, err error) {
 		return nil, err
 	}
 	return leftovers, c.FS.RemoveAll(c.path(importFolder))
+}
+
+// setAsideIfOutdated is for a folder with both stores. They are equal if a migration was cut short at its end.
+// The old release's is ahead if that has run since.
+func setAsideIfOutdated(c Config) (outdated bool, err error) {
+	old, err := openReleased(c)
+	var released progress
+	if err == nil {
+		released, err = old.progress()
+		old.close()
+	}
+	if errors.Is(err, ErrDamaged) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	own, _ := c.storedProgress() // one that cannot be read is at 0
+	if released.size <= own.size {
+		return false, nil
+	}
+	if err := c.FS.RemoveAll(c.path(outdatedFolder)); err != nil {
+		return false, err
+	}
+	if err := c.FS.Rename(c.path(storeFolder), c.path(outdatedFolder)); err != nil {
+		return false, err
+	}
+	return true, disk.SyncDir(c.FS, c.Dir)
+}
+
+// storedProgress reads how far the folder's store is, without opening it.
+func (c Config) storedProgress() (progress, error) {
+	stored, err := rowstore.ReadProgress(c.storeIn(c.path(storeFolder)))
+	if err != nil {
+		return progress{}, err
+	}
+	return decodeProgress(stored.Record)
 }
 
 func importReleased(c Config) error {

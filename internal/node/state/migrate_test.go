@@ -132,3 +132,36 @@ func TestAReleasedStoreWithAFlippedBitIsDamaged(t *testing.T) {
 		t.Fatalf("opening gives %v", err)
 	}
 }
+
+// wentBack is released, beside the store of a trial of this release from before all of the chain's entries.
+func wentBack(t *testing.T) (*chain, *vfs.MemFS) {
+	c, fs := released(t, func(*pebble.DB) {})
+	trial := configOn(fs, c.people)
+	trial.Dir = "trial"
+	check(t, must(Open(trial)).Close())
+	check(t, errors.Join(fs.Rename("trial/"+storeFolder, "state/"+storeFolder), disk.SyncDir(fs, "state")))
+	return c, fs
+}
+
+func TestTheStoreOfATrialGivesWayToTheOldReleasesNewerOne(t *testing.T) {
+	c, fs := wentBack(t)
+	var mutex sync.Mutex
+	var crashes []vfs.FS
+	c.checkMigrates(disktest.BeforeChanges(fs, func() error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		crashes = append(crashes, fs.CrashClone(vfs.CrashCloneCfg{}))
+		return nil
+	}))
+	for _, crashed := range crashes {
+		c.checkMigrates(crashed)
+	}
+}
+
+func TestTheStoreOfATrialStaysIfTheNewerOneIsDamaged(t *testing.T) {
+	c, fs := wentBack(t)
+	check(t, disk.ReplaceFile(fs, "state/store/witness", nil))
+	flipBits(t, fs, "state/rows", ".sst", 100)
+	check(t, must(Open(configOn(fs, c.people))).Close())
+	must(fs.Stat("state/store/witness"))
+}
