@@ -117,15 +117,21 @@ func InstallInNode(g *governance.Genesis, dir string, seeds ...string) error {
 			return err
 		}
 	}
-	if listed, founder := g.Roster().Directory().Node(n.Settings.Name); founder && !installed {
+	if listed, founder := g.Roster().Directory().Node(n.Settings.Name); founder && (!installed || n.New()) {
 		if listed.Key != n.Settings.Key || listed.TLSKey != n.TLSKey.Public() {
 			return fmt.Errorf("the genesis has a node %s with other keys than those in %s", listed.Name, dir)
 		}
 		if err := foundDisk(g, n); err != nil {
 			return err
 		}
+	} else if founder && n.NeverUsed() { // An earlier release made the folder, and left no mark.
+		return fmt.Errorf("%s is there already, but node %s shows no sign of an install, so nothing was done. If the node has never run, "+
+			"move that file out of its folder, and install it from there. If it has, just start it", path, listed.Name)
 	}
-	return WriteGenesis(g, path)
+	if err := WriteGenesis(g, path); err != nil {
+		return err
+	}
+	return n.EndNew()
 }
 
 // WriteGenesis writes genesis.json. It never replaces another ledger's, from which receipts verify.

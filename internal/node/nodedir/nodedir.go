@@ -5,6 +5,7 @@
 //	signing.key   signs checkpoints; erased at retirement
 //	tls.key
 //	card.json     its report and address, for the members who admit it
+//	new           until the genesis is installed
 //	genesis.json
 //	directory.json
 //	data/
@@ -26,6 +27,9 @@ import (
 
 // GenesisFile is the name of a node's copy of the genesis.
 const GenesisFile = "genesis.json"
+
+// LockFile is the name of the file that a process locks while it uses the node's folder.
+const LockFile = "lock"
 
 const (
 	settingsFile   = "node.json"
@@ -73,6 +77,9 @@ func Create(dir string, s Settings) (*Node, error) {
 		return nil, err
 	}
 	if err := errors.Join(sig.WriteKeyFile(n.path(signingKeyFile), n.SigningKey), sig.WriteKeyFile(n.path(tlsKeyFile), n.TLSKey)); err != nil {
+		return nil, err
+	}
+	if err := files.Replace(n.path(newFile), []byte(newText), 0o644); err != nil {
 		return nil, err
 	}
 	if err := files.WriteJSON(n.path(settingsFile), s); err != nil {

@@ -1,0 +1,47 @@
+package founding_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/internal/member/founding"
+	"tidewater.example/tidewater/internal/node/nodedir"
+)
+
+func TestAGenesisThatWasSavedInTheNodesFolderIsStillInstalled(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	for _, i := range []string{"1", "2", "3"} {
+		s.ok("member create bank%s --name bank%s --class bank", i, i)
+		s.ok("node create n%s --name n%s --owner bank%s --address 127.0.0.1:%s --platform platform", i, i, i, i)
+	}
+	s.ok("found charter --out charter.json bank1/card.json bank2/card.json bank3/card.json n1/card.json n2/card.json n3/card.json")
+	for _, i := range []string{"1", "2", "3"} {
+		s.ok("found sign charter.json --as bank%s --out %s.json", i, i)
+	}
+	s.ok("found genesis charter.json 1.json 2.json 3.json --out n1/genesis.json")
+	n1, n2 := filepath.Join(s.dir, "n1"), filepath.Join(s.dir, "n2")
+	home, err := nodedir.Load(n1)
+	s.must(err)
+
+	if err := home.BeforeStart(false); err == nil || !strings.Contains(err.Error(), "found install") {
+		t.Errorf("a start before the install gives %v", err)
+	}
+	s.ok("found install n1/genesis.json --node n1")
+	_, err = os.Stat(filepath.Join(home.DataDir, "ledger"))
+	s.must(err)
+
+	// Not even the loss of both its disk and its counter lets it be founded again.
+	counters, _ := filepath.Glob(filepath.Join(s.dir, "platform", "n1.*.counter"))
+	s.must(errors.Join(os.RemoveAll(home.DataDir), os.Remove(counters[0])))
+	_ = founding.InstallInNode(home.Genesis, n1)
+	if _, err := os.Stat(home.DataDir); err == nil {
+		t.Error("a second install stamped an empty disk")
+	}
+
+	// An earlier release left no mark in the folders that it made.
+	s.must(errors.Join(os.RemoveAll(filepath.Join(n2, "new")), founding.WriteGenesis(home.Genesis, filepath.Join(n2, nodedir.GenesisFile))))
+	s.run(1, "move that file out", "found install n2/genesis.json --node n2")
+}
