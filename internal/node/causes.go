@@ -26,9 +26,11 @@ var checks = []func(*session, *protocol.Causes){
 
 // causes returns all that is wrong with the node now.
 func (n *node) causes() (causes protocol.Causes) {
-	switch s := n.current.Load(); {
+	switch s, unaccepted := n.current.Load(), n.unaccepted.Load(); {
 	case n.erased.Load():
 		causes.Add(protocol.CauseRetired, "it is retired")
+	case unaccepted != nil:
+		causes.Add(protocol.CauseNotAdmitted, "%v; it has changed nothing, so the release that it ran before can go on", *unaccepted)
 	case s == nil:
 		causes.Add(protocol.CauseOpening, "it is opening its stores, or mending them from its peers")
 	default:
@@ -56,7 +58,7 @@ func (s *session) checkStanding(causes *protocol.Causes) {
 			causes.Add(protocol.CauseBehind, "it is far behind leader %s, or that has no majority", standing.Leader)
 		}
 	case standing.Leader == "" && len(s.lastVitals().Unheard) > 0:
-		causes.Add(protocol.CauseUnconfirmed, "its data folder is from release 0.1.0 and has been moved or copied since, so it may be another node's. "+
+		causes.Add(protocol.CauseUnconfirmed, "its data folder is from release 0.1.0, and has been moved, copied or run on another release since, so it may be old or another node's. "+
 			"It counts once a majority commits without it, or once it has compared its log with those of %s", strings.Join(s.lastVitals().Unheard, ", "))
 	case standing.Leader == "" && listed.Role == governance.Voter && s.lastVitals().OldDisk:
 		causes.Add(protocol.CauseOldDisk, "its data folder is empty, damaged, an old copy or another node's, so it counts only once a majority commits without it. "+

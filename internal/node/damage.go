@@ -36,7 +36,7 @@ func (n *node) openData(stop context.Context) (*datadir.Data, error) {
 			return nil, nil
 		case <-time.After(pause):
 		}
-		data, err := datadir.Open(n.folder())
+		data, err := n.openFolder()
 		if !errors.Is(err, datadir.ErrNotMounted) && !errors.Is(err, disk.ErrRemoved) {
 			return data, err
 		}

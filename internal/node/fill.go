@@ -13,7 +13,6 @@ import (
 
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/member/audit"
-	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/join"
 	"tidewater.example/tidewater/internal/node/nodedir"
 )
@@ -51,17 +50,17 @@ func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error)
 	if err != nil {
 		return filled, err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(dir, lockFile))
+	lock, err := vfs.Default.Lock(filepath.Join(dir, nodedir.LockFile))
 	if err != nil {
 		return filled, fmt.Errorf("node %s seems to be running: stop it first, or put the export at %s, where it finds it by itself: %w",
 			home.Settings.Name, filepath.Join(dir, exportFolder), err)
 	}
 	defer lock.Close()
-	folder := (&node{Options: Options{FS: vfs.Default}, home: home}).folder()
-	if _, err := os.Stat(folder.LedgerDir()); err != nil {
+	n := &node{Options: Options{FS: vfs.Default}, home: home}
+	if _, err := os.Stat(n.folder().LedgerDir()); err != nil {
 		return filled, fmt.Errorf("node %s has no ledger to fill in; start it, and it joins from its peers: %w", home.Settings.Name, err)
 	}
-	data, err := datadir.Open(folder)
+	data, err := n.openStopped()
 	if err != nil {
 		return filled, err
 	}

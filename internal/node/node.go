@@ -25,8 +25,6 @@ import (
 	"tidewater.example/tidewater/internal/version"
 )
 
-const lockFile = "lock"
-
 // Options lets a test replace the machine under a node. The zero value is the real machine.
 type Options struct {
 	FS    vfs.FS
@@ -50,6 +48,8 @@ type node struct {
 	vitals   atomic.Pointer[vitals]
 	lagging  atomic.Pointer[session] // the session whose last trial read failed, if it did
 	erased   atomic.Bool
+	// unaccepted is why the node waits before it opens its stores, while it does.
+	unaccepted atomic.Pointer[error]
 
 	heapLimit   int64     // before the filters have taken of it; 0 if the environment sets it
 	installed   bool      // a snapshot has been installed
@@ -73,7 +73,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 	if err != nil {
 		return err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(dir, lockFile))
+	lock, err := vfs.Default.Lock(filepath.Join(dir, nodedir.LockFile))
 	if err != nil {
 		return fmt.Errorf("node %s seems to be running already: %w", home.Settings.Name, err)
 	}
@@ -100,6 +100,9 @@ func Run(ctx context.Context, dir string, options Options) error {
 		return err
 	}
 	defer n.counter.Close()
+	if err := home.BeforeStart(n.counter.Begun()); err != nil {
+		return err
+	}
 	if n.watch, err = deathwatch.Start(); err != nil {
 		n.Log.Warn("should this node be killed, the others will take up to 300 ms longer to notice", "reason", err)
 	}
@@ -114,13 +117,15 @@ func Run(ctx context.Context, dir string, options Options) error {
 	defer n.giveWayOnSignal()()
 
 	n.Log.Info("starting", "node", home.Settings.Name, "code", version.Code, "ledger", home.Genesis.ID(), "listen", home.Settings.Listen)
-	for {
+	n.awaitAcceptance(ctx)
+	for ctx.Err() == nil {
 		var again reopen
 		if err := n.runSession(ctx); !errors.As(err, &again) || ctx.Err() != nil {
 			return err
 		}
 		n.Log.Info("reopening the stores", "reason", again.reason)
 	}
+	return nil
 }
 
 // reopen ends a session so that its stores can be changed, and asks for another.

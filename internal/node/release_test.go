@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"crypto/tls"
+	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
@@ -10,14 +12,15 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-func TestTheFirstNodeOfAnUpgradeSaysWhatItWaitsFor(t *testing.T) {
+// amongOldNodes returns a network whose n2 and n3 run a release that cannot link to this one.
+func amongOldNodes(t *testing.T) *localnet.Network {
 	network := localnettest.Create(t, localnet.Options{Nodes: 3})
 	config := transport.ServerConfig(sig.GenerateKey())
 	config.NextProtos = []string{"tidewater-peer/1"} // as release 0.1.0 answers
 	for _, name := range []string{"n2", "n3"} {
 		listener, err := tls.Listen("tcp", network.Address(name), config)
 		must(t, err)
-		defer listener.Close()
+		t.Cleanup(func() { _ = listener.Close() })
 		go func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 				_ = conn.(*tls.Conn).HandshakeContext(t.Context()) // it fails, and tells the caller why
@@ -25,6 +28,21 @@ func TestTheFirstNodeOfAnUpgradeSaysWhatItWaitsFor(t *testing.T) {
 			}
 		}()
 	}
+	return network
+}
+
+func TestAReleaseThatIsNotAcceptedDoesNotSayToGoOn(t *testing.T) {
+	network := amongOldNodes(t)
+	must(t, network.StartBinary("n1", localnettest.Release(t, "9.9.9")))
+	for strings.Count(network.LogTail("n1", 100), "its release cannot link") < 2 {
+		must(t, t.Context().Err(), network.Crashed("n1"))
+		time.Sleep(10 * time.Millisecond)
+	}
+	showsCause(t, network, "n1", "not-admitted")
+}
+
+func TestTheFirstNodeOfAnUpgradeSaysWhatItWaitsFor(t *testing.T) {
+	network := amongOldNodes(t)
 	must(t, network.Start("n1"))
 	statusSays(t, network, 3, "it waits for a majority of the voters to run its release, which cannot link to that of n2, n3")
 	showsCause(t, network, "n1", "other-release")

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -89,7 +90,7 @@ func writeUntilStopped(ctx context.Context, t *testing.T, c *client.Client) (sto
 	}
 }
 
-func TestANetworkKilledUnderTheLastReleaseIsRaisedToVersion2(t *testing.T) {
+func TestANetworkKilledUnder010IsRaisedToVersion2(t *testing.T) {
 	n := revive(t, "testdata/networks/0.1.0.tar.gz", "0.2.0")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -107,6 +108,38 @@ func TestANetworkKilledUnderTheLastReleaseIsRaisedToVersion2(t *testing.T) {
 	if version := must(auditor.Roster(ctx, client.Read{})).ApplyVersion; version != 2 {
 		t.Fatalf("after the vote the ledger runs version %d", version)
 	}
+	n.checkOldReceipts(ctx)
+}
+
+// The nodes go to this release and back one at a time, and no write may fail.
+func TestANetworkOf020IsUpgradedUnderLoad(t *testing.T) {
+	old := earlier(t, "0.2.0")
+	n := revive(t, "testdata/networks/0.2.0.tar.gz", "0.3.0")
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	for _, node := range n.Nodes() {
+		check(t, n.StartBinary(node, old))
+	}
+	check(t, n.AwaitConfirmed(ctx, n.Nodes()...))
+	stop := writeUntilStopped(ctx, t, localnettest.Client(t, n.Network, "insurer1"))
+	for _, binary := range []string{n.binary, old, n.binary} {
+		for _, node := range n.Nodes() {
+			check(t, errors.Join(n.Stop(node), n.StartBinary(node, binary), n.AwaitConfirmed(ctx, n.Nodes()...)))
+		}
+	}
+	raise := governance.Action{Code: governance.CodeChange{Drop: []string{"0.2.0"}, ApplyVersion: 3}}
+	check(t, n.AwaitApplied(ctx, must(n.Pass(ctx, raise))))
+	stop()
+	n.checkOldReceipts(ctx)
+}
+
+func TestANetworkKilledUnder020StartsOnItsOwnStores(t *testing.T) {
+	revive(t, "testdata/networks/0.2.0.tar.gz", "0.3.0").checkStartsOnItsOwnStores()
+}
+
+// checkOldReceipts finishes the stored network's bill, and finds each of its receipts on every node and in an export.
+func (n revived) checkOldReceipts(ctx context.Context) {
+	t, auditor := n.t, localnettest.Client(n.t, n.Network, "auditor1")
 	n.run("bill surrender shipper1/OLD-1 --as net/members/bank1")
 	n.run("bill accept shipper1/OLD-1 --as net/members/shipper1")
 

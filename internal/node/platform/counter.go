@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,15 +24,8 @@ func (s Stamp) Before(other Stamp) bool {
 	return s.Start < other.Start || s.Start == other.Start && s.Sync < other.Sync
 }
 
-// The counter's file has two pages, which are written in turn, so a torn write leaves the value
-// before it. A page holds its record twice, so a flipped bit does not set the counter back.
-const (
-	counterFormat      = 1
-	counterPageBytes   = 4096
-	counterRecordBytes = 1 + 4*8 + disk.ChecksumBytes
-	// startBits is the room for starts below the random part of a start number.
-	startBits = 20
-)
+// startBits is the room for starts below the random part of a start number.
+const startBits = 20
 
 // Owner is whom a counter counts for. Nodes of different ledgers may share a name and a platform.
 type Owner struct {
@@ -47,28 +41,6 @@ func (o Owner) place() uint64 {
 	return binary.LittleEndian.Uint64(hash[:])
 }
 
-// reading is a counter's value.
-type reading struct {
-	writes uint64 // 0 if the counter is missing or unreadable
-	start  uint64
-	last   Stamp // until the first advance, sync 0 of the first start
-}
-
-// newestReading finds the newest intact record in a counter's file.
-func newestReading(data []byte, place uint64) (newest reading) {
-	for _, offset := range []int{0, counterRecordBytes, counterPageBytes, counterPageBytes + counterRecordBytes} {
-		if offset+counterRecordBytes > len(data) {
-			break
-		}
-		record, ok := disk.Unseal(data[offset:offset+counterRecordBytes], place)
-		field := func(i int) uint64 { return binary.LittleEndian.Uint64(record[1+8*i:]) }
-		if ok && record[0] == counterFormat && field(0) > newest.writes {
-			newest = reading{writes: field(0), start: field(1), last: Stamp{Start: field(2), Sync: field(3)}}
-		}
-	}
-	return newest
-}
-
 // Counter stands in for the monotonic counter of secure hardware. It is kept outside the node's
 // folder, so it shows when that folder has been wiped, restored, or swapped for another node's. It is
 // for one goroutine at a time.
@@ -76,62 +48,35 @@ type Counter struct {
 	// Random is read when the counter begins. The default is crypto/rand.
 	Random io.Reader
 
+	fs        vfs.FS
+	dir, path string
+	place     uint64
+	released  *released    // nil if there is none, and after the first advance
+	release   func() error // ends what OpenNodeCounter has begun
+
+	saving sync.Mutex // keeps the watch on the file's name from a write
 	reading
-	file     vfs.File
-	pages    disk.Overwriter
-	place    uint64
-	lock     io.Closer // nil unless OpenNodeCounter took one
-	released *released // nil unless it stands in for this counter until the first advance
-	failed   error
-	page     [counterPageBytes]byte
+	kept         finding // as saved with the reading
+	folder, file vfs.File
+	pages        disk.Overwriter
+	failed       error
+	page         [counterPageBytes]byte
 }
 
 // OpenCounter opens a counter in the platform's folder. A real node uses OpenNodeCounter.
 func OpenCounter(fs vfs.FS, dir string, owner Owner) (*Counter, error) {
-	if err := disk.MakeDir(fs, dir); err != nil {
+	c := &Counter{Random: rand.Reader, fs: fs, dir: dir, path: fs.PathJoin(dir, owner.fileName()), place: owner.place()}
+	err := disk.MakeDir(fs, dir)
+	if err == nil {
+		c.folder, err = fs.OpenDir(dir)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("opening the platform counter: %w", err)
 	}
-	path := fs.PathJoin(dir, owner.fileName())
-	file, data, err := openDurably(fs, dir, path)
-	if disk.Unreadable(err) {
-		// A page that can still be read may be a step behind, and vouch for an old disk. So all of it counts as lost.
-		if err = fs.Rename(path, path+disk.SetAsideSuffix); err == nil {
-			file, data, err = openDurably(fs, dir, path)
-		}
+	if err := c.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("reading the platform counter: %w", err), c.folder.Close())
 	}
-	if err != nil {
-		return nil, fmt.Errorf("reading the platform counter: %w", err)
-	}
-	return &Counter{Random: rand.Reader, reading: newestReading(data, owner.place()), file: file, pages: disk.NewOverwriter(fs), place: owner.place()}, nil
-}
-
-// openDurably opens and reads a file. The last process may have died before its sync, so it syncs what it returns.
-func openDurably(fs vfs.FS, dir, path string) (vfs.File, []byte, error) {
-	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, nil, err
-	}
-	data, err := disk.ReadAll(file)
-	if err = errors.Join(err, file.SyncData(), disk.SyncDir(fs, dir)); err != nil {
-		return nil, nil, errors.Join(err, file.Close())
-	}
-	return file, data, nil
-}
-
-func (c *Counter) save() error {
-	if c.failed != nil {
-		return c.failed
-	}
-	c.writes++
-	record := append(c.page[:0], counterFormat)
-	for _, field := range [...]uint64{c.writes, c.start, c.last.Start, c.last.Sync} {
-		record = binary.LittleEndian.AppendUint64(record, field)
-	}
-	copy(c.page[counterRecordBytes:], disk.Seal(record, 0, c.place))
-	if err := c.pages.Overwrite(c.file, c.page[:], int64(c.writes%2)*counterPageBytes); err != nil {
-		c.failed = fmt.Errorf("advancing the platform counter: %w", err)
-	}
-	return c.failed
+	return c, nil
 }
 
 // drawFirstStart begins a new or lost counter at a random number. So no stamp of another node, and none
@@ -149,6 +94,8 @@ func (c *Counter) drawFirstStart() error {
 // Found begins the counter of a founding node, and returns the stamp for its first disk. It refuses a
 // counter that has been used, because a second founding would pass an emptied disk off as whole.
 func (c *Counter) Found() (Stamp, error) {
+	c.saving.Lock()
+	defer c.saving.Unlock()
 	switch {
 	case c.released != nil && c.released.used():
 		return Stamp{}, fmt.Errorf("%s shows that a node of this name has run under release 0.1.0. If it is this node, just start it. "+
@@ -165,8 +112,13 @@ func (c *Counter) Found() (Stamp, error) {
 	return c.last, c.save()
 }
 
+// Begun tells whether the counter has been founded or has counted a start, under any release.
+func (c *Counter) Begun() bool { return c.writes > 0 || c.released != nil }
+
 // Begin durably counts a start, and returns its number.
 func (c *Counter) Begin() (start uint64, err error) {
+	c.saving.Lock()
+	defer c.saving.Unlock()
 	if c.writes > 0 {
 		c.start++
 	} else if err := c.drawFirstStart(); err != nil {
@@ -178,12 +130,16 @@ func (c *Counter) Begin() (start uint64, err error) {
 // Trusts tells whether a disk with this stamp holds all that its node ever vouched for: the stamp is
 // from an earlier start of this counter, and not behind it. Call it after Begin and before Advance.
 func (c *Counter) Trusts(stamp Stamp) bool {
-	return !stamp.Before(c.last) && stamp.Start < c.start || c.MayOwn(stamp) && c.released.stillStays()
+	return c.fits(stamp) && c.ownVouches(stamp) || c.releasedVouches(stamp)
 }
+
+func (c *Counter) fits(stamp Stamp) bool { return !stamp.Before(c.last) && stamp.Start < c.start }
 
 // Advance moves the counter to a stamp that is already on the node's disk. It is durable when Advance
 // returns. A stamp that is not ahead, such as the zero stamp, costs nothing. A failure is final.
 func (c *Counter) Advance(stamp Stamp) error {
+	c.saving.Lock()
+	defer c.saving.Unlock()
 	if !c.last.Before(stamp) {
 		return c.failed
 	}
@@ -191,22 +147,23 @@ func (c *Counter) Advance(stamp Stamp) error {
 	if err := c.save(); err != nil {
 		return err
 	}
-	c.dropReleased()
-	return nil
+	return c.dropReleased()
 }
 
 // Disown ends the counter's trust in every disk so far. It is for a machine that has turned out to be a
 // copy: its disk and counter agree, but know nothing of what the original has signed since.
 func (c *Counter) Disown() error {
-	c.start++
-	return c.Advance(Stamp{Start: c.start, Sync: 1})
+	start, err := c.Begin()
+	if err != nil {
+		return err
+	}
+	return c.Advance(Stamp{Start: start, Sync: 1})
 }
 
 // Close releases the counter's file.
-func (c *Counter) Close() error {
-	err := errors.Join(c.pages.Close(), c.file.Close())
-	if c.lock != nil {
-		err = errors.Join(err, c.lock.Close())
+func (c *Counter) Close() (err error) {
+	if c.release != nil {
+		err = c.release()
 	}
-	return err
+	return errors.Join(err, c.pages.Close(), c.file.Close(), c.folder.Close())
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,6 +12,8 @@ import (
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/nodedir"
 )
+
+const namePoll = 200 * time.Millisecond
 
 // OpenNodeCounter opens a real node's counter, and keeps every other process from it until Close. Call it
 // before anything changes the node's data folder.
@@ -27,10 +30,38 @@ func OpenNodeCounter(fs vfs.FS, ledger entry.ID, n *nodedir.Node) (*Counter, err
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	if c.lock = lock; c.last.Sync == 0 {
-		if c.released, err = findReleased(fs, dir, owner.Node, n.DataDir); err != nil {
+	stopWatch := c.watchName()
+	c.release = func() error { return errors.Join(stopWatch(), lock.Close()) }
+	// Release 0.1.0 runs only ledgers that began under version 1. Beside any other, its counter is a namesake's.
+	if n.Genesis == nil || n.Genesis.Charter.ApplyVersion <= 1 {
+		if err := c.findReleased(owner.Node, n.DataDir); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
 	}
 	return c, nil
+}
+
+// watchName looks after the file's name while the node is idle, and once more when it is stopped.
+func (c *Counter) watchName() (stop func() error) {
+	check := func() error {
+		c.saving.Lock()
+		defer c.saving.Unlock()
+		return c.keepName()
+	}
+	stopping, last := make(chan struct{}), make(chan error)
+	go func() {
+		for {
+			select {
+			case <-time.After(namePoll):
+				_ = check() // The next advance reports the failure.
+			case <-stopping:
+				last <- check()
+				return
+			}
+		}
+	}()
+	return func() error {
+		close(stopping)
+		return <-last
+	}
 }

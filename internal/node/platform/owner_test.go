@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/nodedir"
 )
@@ -141,9 +142,16 @@ func TestAnOldDiskThatHasNotStayedInPlaceIsUnproven(t *testing.T) {
 
 func TestAnOldCounterServesItsOwnNodeUntilTheNewOneHasAdvanced(t *testing.T) {
 	n, old, trial := newOldNode(t, 3, Stamp{3, 50}), Stamp{3, 50}, entry.ID{1}
-	n.start(trial, func(c *Counter, start uint64) {
+	n.start(trial, func(c *Counter, _ uint64) {
 		if _, err := c.Found(); err == nil || c.Trusts(Stamp{2, 7}) {
 			t.Error("a namesake is founded, or its disk trusted")
+		}
+	})
+	namesake := *n.Node
+	namesake.Genesis = &governance.Genesis{Charter: governance.Charter{ApplyVersion: 2}}
+	oldNode{&namesake, t}.start(trial, func(c *Counter, start uint64) {
+		if c.Trusts(old) || c.MayOwn(old) {
+			t.Error("a namesake in a later ledger goes by the old counter")
 		}
 		advance(t, c, Stamp{start, 1})
 	})
@@ -167,4 +175,53 @@ func TestAnOldCounterServesItsOwnNodeUntilTheNewOneHasAdvanced(t *testing.T) {
 			}
 		})
 	}
+}
+
+// firstStart is a start that writes to the ledger's files, as opening and closing it does, and ends before its first stamp.
+func (n oldNode) firstStart(content string) (trusted bool) {
+	c, err := OpenNodeCounter(vfs.Default, entry.ID{}, n.Node)
+	check(n.t, err)
+	check(n.t, c.BeforeWriting())
+	for _, name := range []string{"1.base", "1.log"} {
+		check(n.t, os.WriteFile(n.path("ledger/"+name), []byte(content), 0o600))
+	}
+	c.NoteLedger(content)
+	_, err = c.Begin()
+	trusted = c.Trusts(Stamp{3, 50})
+	check(n.t, err, c.Close())
+	return trusted
+}
+
+func TestAFirstStartThatEndsEarlyCostsNoTrustAndLendsNone(t *testing.T) {
+	n := newOldNode(t, 3, Stamp{3, 50})
+	for start := range 2 {
+		if !n.firstStart("own") {
+			t.Errorf("start %d takes the node's own folder for a copy", start+1)
+		}
+	}
+	if n.firstStart("a peer's") {
+		t.Error("a ledger that has been written over since is trusted")
+	}
+	check(t, os.Rename(n.DataDir, n.DataDir+"2"), os.CopyFS(n.DataDir, os.DirFS(n.DataDir+"2")))
+	if n.firstStart("own") {
+		t.Error("a folder that has been copied in since is trusted")
+	}
+}
+
+func TestAChownUnderTheOldReleaseCostsNoTrust(t *testing.T) {
+	n := newOldNode(t, 3, Stamp{3, 50})
+	counter := filepath.Join(n.Settings.Platform, "n1.counter")
+	record, err := os.ReadFile(counter)
+	check(t, err, os.WriteFile(filepath.Join(n.Settings.Platform, keyFile), nil, 0o600)) // now changed after ledger-id
+	time.Sleep(tick)
+	check(t, os.WriteFile(n.path("ledger/1.log"), []byte("the node goes on"), 0o600))
+	check(t, os.WriteFile(counter, record, 0o600))
+	written, err := os.Stat(n.path("ledger/1.log"))
+	check(t, err, os.Chtimes(counter, time.Time{}, written.ModTime().Add(tick)))
+	time.Sleep(tick)
+	n.start(entry.ID{}, func(c *Counter, _ uint64) {
+		if !c.Trusts(Stamp{3, 50}) {
+			t.Error("the folder is taken for a copy")
+		}
+	})
 }

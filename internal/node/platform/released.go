@@ -1,177 +1,181 @@
 package platform
 
 import (
-	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"tidewater.example/tidewater/internal/node/disk"
 )
 
 // Release 0.1.0 named a counter after its node alone, and numbered every node's starts from 1. So neither
-// its counters nor its stamps say whose they are. Such a counter is only read, and only until the node's own
-// has advanced.
+// its counters nor its stamps say whose they are. Such a counter is only read, and is removed when the node's
+// own advances.
+//
+// A node that has gone back to that release has both counters, and each knows nothing of what was signed
+// under the other. So only the one that advanced last may vouch for a disk. If it is not known which that
+// is, neither does, and a disk that fits either is only one that the node may own.
 
-const (
-	// releasedLead is how many syncs that release let a disk be ahead of its counter.
-	releasedLead = 32
-	// releasedLag is the longest that a counter is expected to take to follow a write to the disk.
-	releasedLag = time.Second
-)
+// releasedLead is how many syncs that release let a disk be ahead of its counter.
+const releasedLead = 32
 
 // released is a counter of release 0.1.0.
 type released struct {
 	reading
-	fs   vfs.FS
-	path string
-	// diskStayed says that the data folder is the one that was in use when the counter last moved.
-	diskStayed bool
-	ledgerDir  string
-	ledger     os.FileInfo // that folder when the process started; nil if there was none
-	fitted     bool        // it has matched this node's disk, so it is not that of a namesake in another ledger
+	finding
+	path, dataDir string
+	moved         time.Time // its file's last write
+	lost          bool      // it has been written, but cannot be read
+	ledgerDiffers bool      // from the one in the finding
 }
 
-// findReleased returns nil if the node has no such counter, or the medium has lost it.
-func findReleased(fs vfs.FS, dir, node, dataDir string) (*released, error) {
-	r := &released{fs: fs, path: filepath.Join(dir, node+".counter")}
+// finding is what the times of the files showed before this release first wrote to any. It is kept in the
+// spare room of the node's own counter, which release 0.2.0 clears at each write. So it lasts only until
+// an earlier release runs again.
+type finding struct {
+	Of               uint64 // the fingerprint of the released counter
+	Start            uint64 // the own counter's at the time; later stamps are newer than all that was found
+	OwnOutdated      bool
+	ReleasedOutdated bool
+	Folder           uint64 // the data folder, if it has stayed in place; otherwise 0
+	Ledger           uint64 // what that held when it was first opened; 0 until then
+}
+
+func fingerprint(values ...any) uint64 {
+	hash := sha256.Sum256(fmt.Appendln(nil, values...))
+	return max(1, binary.LittleEndian.Uint64(hash[:]))
+}
+
+// findReleased looks for the node's counter of release 0.1.0, and judges which counter vouches.
+func (c *Counter) findReleased(node, dataDir string) error {
+	r := &released{path: filepath.Join(c.dir, node+".counter"), dataDir: dataDir}
 	info, err := os.Stat(r.path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil
+		return nil
 	}
-	data, readErr := disk.ReadFile(fs, r.path)
-	if err = errors.Join(err, readErr); disk.Unreadable(err) {
-		return nil, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("reading the platform counter of release 0.1.0: %w", err)
+	var data []byte
+	if err == nil {
+		r.moved = info.ModTime()
+		data, err = disk.ReadFile(c.fs, r.path)
 	}
-	r.reading = newestReading(data, 0)
-	r.diskStayed = !r.used() || !copiedSince(dir, dataDir) &&
-		placedBefore(dataDir, info.ModTime()) && writtenSince(dataDir, info.ModTime().Add(-releasedLag))
-	r.ledgerDir = filepath.Join(dataDir, "ledger")
-	r.ledger, _ = os.Stat(r.ledgerDir)
-	return r, nil
+	if err != nil && !disk.Unreadable(err) {
+		return fmt.Errorf("reading the platform counter of release 0.1.0: %w", err)
+	}
+	if err == nil {
+		r.reading = newestReading(data, 0)
+	}
+	r.lost = r.writes == 0 && (err != nil || len(data) > 0)
+	c.released = r
+	if r.finding = c.kept; r.Of != fingerprint(r.reading) {
+		own, err := c.file.Stat()
+		if err != nil {
+			return fmt.Errorf("reading the platform counter: %w", err)
+		}
+		r.finding = finding{
+			Of: fingerprint(r.reading), Start: c.start,
+			OwnOutdated:      r.advancedAfter(own.ModTime(), r.moved) && !copiedSince(c.dir, dataDir, r.moved),
+			ReleasedOutdated: r.last == Stamp{} && !r.lost || c.advancedAfter(r.moved, own.ModTime()) && !copiedSince(c.dir, dataDir, own.ModTime()),
+		}
+	}
+	c.lookAtFolder()
+	return nil
 }
 
-// stillStays tells whether diskStayed holds now. A node whose folder is swapped opens the new one without a restart.
-func (r *released) stillStays() bool {
-	now, _ := os.Stat(r.ledgerDir)
-	return r.diskStayed && (!r.used() || os.SameFile(r.ledger, now))
+// advancedAfter tells whether a counter whose file was last written at one time has advanced after another.
+// The last write may instead have counted a start that vouched for nothing.
+func (r reading) advancedAfter(moment, written time.Time) bool {
+	return r.last.Sync > 0 && r.last.Start == r.start && written.After(moment)
+}
+
+// lookAtFolder judges the data folder, unless it is the one that has been found in place before.
+func (c *Counter) lookAtFolder() {
+	r := c.released
+	if folder := identify(r.dataDir); folder != r.Folder && (!r.used() || stayedInPlace(c.dir, r.dataDir, r.moved)) && folder != 0 {
+		r.Folder, r.Ledger = folder, 0
+	}
 }
 
 // used tells whether the node has been started. If not, it has vouched for nothing.
 func (r *released) used() bool { return r.start > 1 }
 
-// copiedSince tells whether the platform's folder was copied after the data folder was made, which gives its
-// counters a time that says nothing. Its key is otherwise older than any node.
-func copiedSince(dir, dataDir string) bool {
-	key, _ := changedAt(filepath.Join(dir, keyFile))
-	made, _ := changedAt(filepath.Join(dataDir, "ledger-id"))
-	return key.After(made)
+// NeededByRelease tells whether release 0.1.0 may still trust the node's disk, which it cannot once the
+// counter has advanced.
+func (c *Counter) NeededByRelease() bool { return c.released != nil && !c.releasedOutdated() }
+
+// BeforeWriting durably keeps what the files' times show. Call it each time before the data folder is opened.
+func (c *Counter) BeforeWriting() error {
+	if !c.NeededByRelease() {
+		return nil
+	}
+	if c.lookAtFolder(); c.released.finding == c.kept {
+		return nil
+	}
+	_, err := c.Begin() // so that this write cannot be taken for an advance
+	return err
 }
 
-// placedBefore tells whether a data folder was where it is before the given time. Copying, moving or linking
-// a file sets its time of change, and no tool can set that back.
-func placedBefore(dataDir string, moment time.Time) bool {
-	for _, name := range []string{"", "ledger-id"} {
-		if at, ok := changedAt(filepath.Join(dataDir, name)); !ok || !at.Before(moment) {
-			return false
+// NoteLedger takes values that describe what the opened ledger holds. Call it before Begin. The times of the
+// files say nothing after the first start, so from then on this shows whether they have been written over.
+func (c *Counter) NoteLedger(values ...any) {
+	if r := c.released; r != nil && r.Folder != 0 && r.Folder == identify(r.dataDir) {
+		if r.Ledger == 0 {
+			r.Ledger = fingerprint(values...)
 		}
+		r.ledgerDiffers = r.Ledger != fingerprint(values...)
 	}
-	// The node itself adds and removes spare logs, so the folder may have changed, though not by a move.
-	dir := filepath.Join(dataDir, "ledger")
-	bases, basesOK := changesAfter(moment, dir, ".base")
-	logs, logsOK := changesAfter(moment, dir, ".log")
-	if at, ok := changedAt(dir); !ok || !basesOK || !logsOK || !at.Before(moment) && !writtenAt(dir, at) {
-		return false
-	}
-	// A copy that overwrites the files in place changes both a base and a log. So does a node that is stopped
-	// under load. But its last write to a log comes at once after the counter's last move, and before any base.
-	return len(bases) == 0 || !slices.ContainsFunc(logs, func(log change) bool {
-		return !log.written || log.at.After(moment.Add(releasedLag)) ||
-			slices.ContainsFunc(bases, func(base change) bool { return !base.written || !log.at.Before(base.at) })
-	})
 }
 
-// change is the last change to a file.
-type change struct {
-	at      time.Time
-	written bool // it was a write, and not a move or a copy that kept the file's date
+func (c *Counter) releasedOutdated() bool {
+	return c.released.ReleasedOutdated || c.last.Sync > 0 && c.last.Start > c.released.Start
 }
 
-// changesAfter returns the changes since a time to one kind of file. It leaves out files that begin with a
-// page of zeros, as a spare log does until it is used.
-func changesAfter(moment time.Time, dir, suffix string) (changes []change, ok bool) {
-	files, err := os.ReadDir(dir)
-	for _, file := range files {
-		path := filepath.Join(dir, file.Name())
-		if at, ok := changedAt(path); filepath.Ext(path) == suffix && (!ok || at.After(moment)) && !unused(path) {
-			changes = append(changes, change{at, ok && writtenAt(path, at)})
-		}
-	}
-	return changes, err == nil
+// ownVouches tells whether release 0.1.0 is known to have signed nothing since a stamp of the node's own counter.
+func (c *Counter) ownVouches(stamp Stamp) bool {
+	return !c.NeededByRelease() || stamp.Start > c.released.Start
 }
 
-func unused(path string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	page, err := io.ReadAll(io.LimitReader(file, disk.PageBytes))
-	return err == nil && bytes.Count(page, []byte{0}) == len(page)
-}
-
-func writtenAt(path string, moment time.Time) bool {
-	info, err := os.Lstat(path)
-	return err == nil && info.ModTime().Equal(moment)
-}
-
-func changedAt(path string) (at time.Time, ok bool) {
-	var stat unix.Stat_t
-	err := unix.Lstat(path, &stat)
-	return time.Unix(stat.Ctim.Unix()), err == nil
-}
-
-// writtenSince tells whether a data folder's ledger was in use at the given time or later. That gives away
-// an older volume that is mounted in the place of the node's own.
-func writtenSince(dataDir string, moment time.Time) bool {
-	files, _ := os.ReadDir(filepath.Join(dataDir, "ledger")) // a folder that cannot be read shows nothing
-	for _, file := range files {
-		if info, err := file.Info(); err == nil && info.ModTime().After(moment) {
-			return true
-		}
-	}
-	return false
-}
-
-// MayOwn tells whether a stamp of release 0.1.0 is one that this node's disk could have. Another node's
-// can be such a stamp too, so it proves nothing unless Trusts agrees.
-func (c *Counter) MayOwn(stamp Stamp) bool {
+// releasedVouches tells whether the counter of release 0.1.0 vouches for a stamp, and for the folder that has it.
+func (c *Counter) releasedVouches(stamp Stamp) bool {
 	r := c.released
-	if r == nil || r.last == (Stamp{}) || stamp.Before(r.last) || stamp.Start > r.start {
-		return false
-	}
-	lead := stamp.Sync
-	if stamp.Start == r.last.Start {
-		lead -= r.last.Sync
-	}
-	r.fitted = r.fitted || lead <= releasedLead
-	return lead <= releasedLead
+	return c.NeededByRelease() && r.fits(stamp) && (c.last.Sync == 0 || r.OwnOutdated) &&
+		r.Folder != 0 && r.Folder == identify(r.dataDir) && !r.ledgerDiffers
 }
 
-// dropReleased removes the old counter once it is outdated. Should the new one be lost, the old would
-// otherwise vouch for a backup from the day of the upgrade.
-func (c *Counter) dropReleased() {
-	if r := c.released; r != nil && r.fitted {
-		_ = r.fs.Remove(r.path) // if it stays, it counts only should the new one be lost
+// fits tells whether this node's disk could have a stamp. Another node's could too.
+func (r *released) fits(stamp Stamp) bool {
+	if r.last == (Stamp{}) || stamp.Before(r.last) || stamp.Start > r.start {
+		return false
+	}
+	if stamp.Start == r.last.Start {
+		return stamp.Sync-r.last.Sync <= releasedLead
+	}
+	return stamp.Sync <= releasedLead
+}
+
+// MayOwn tells whether nothing shows a stamp to be old or another node's, on a node that release 0.1.0 has run.
+// It proves nothing unless Trusts agrees.
+func (c *Counter) MayOwn(stamp Stamp) bool {
+	return c.NeededByRelease() && (c.released.fits(stamp) || c.fits(stamp) && !c.released.OwnOutdated)
+}
+
+// dropReleased durably removes the old counter, before the node signs what that would not know of. It would
+// otherwise vouch for a backup from the day of the upgrade, to release 0.1.0 or if the new one is lost.
+func (c *Counter) dropReleased() error {
+	if c.released == nil {
+		return nil
+	}
+	err := c.fs.Remove(c.released.path)
+	if err == nil || errors.Is(err, os.ErrNotExist) {
+		err = disk.SyncDir(c.fs, c.dir)
+	}
+	if err != nil {
+		c.failed = fmt.Errorf("removing the platform counter of release 0.1.0: %w", err)
+		return c.failed
 	}
 	c.released = nil
+	return nil
 }

@@ -1,0 +1,67 @@
+package platform
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/nodedir"
+)
+
+func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
+	for _, harm := range []string{"removed", "replaced by an old copy", "removed while idle", "in a replaced folder"} {
+		t.Run(harm, func(t *testing.T) {
+			home := &nodedir.Node{DataDir: t.TempDir(), Settings: nodedir.Settings{Name: owner.Node, Platform: t.TempDir() + "/platform"}}
+			dir := home.Settings.Platform
+			path := filepath.Join(dir, owner.fileName())
+			c, err := OpenNodeCounter(vfs.Default, owner.Ledger, home)
+			check(t, err)
+			start, err := c.Begin()
+			check(t, err, c.Advance(Stamp{start, 1}))
+			old, err := os.ReadFile(path)
+			check(t, err, c.Advance(Stamp{start, 2}))
+
+			switch harm {
+			case "replaced by an old copy":
+				check(t, disk.ReplaceFile(vfs.Default, path, old))
+			case "in a replaced folder":
+				check(t, os.Rename(dir, dir+".hidden"), os.Mkdir(dir, 0o700), os.WriteFile(path, old, 0o600))
+			default:
+				check(t, os.Remove(path))
+			}
+			last := Stamp{start, 2}
+			if harm != "removed while idle" {
+				last.Sync++
+				if err := c.Advance(last); (err != nil) != (harm == "in a replaced folder") {
+					t.Fatalf("advancing gives %v", err)
+				}
+			}
+			_ = c.Close()
+
+			c, err = OpenCounter(vfs.Default, dir, owner)
+			check(t, err)
+			defer c.Close()
+			if _, err := c.Begin(); err != nil || c.Trusts(Stamp{start, 1}) || !c.Trusts(last) {
+				t.Errorf("the next start finds %v, and the node had signed at %v (%v)", c.last, last, err)
+			}
+		})
+	}
+}
+
+func FuzzCounterFile(f *testing.F) {
+	c := &Counter{reading: reading{writes: 2, start: 7}, kept: finding{Of: 1, Folder: 9}}
+	c.encode()
+	f.Add(c.page[:200])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		read := &Counter{reading: newestReading(data, 0)}
+		read.kept = keptFinding(data, 0, read.writes)
+		again := make([]byte, 2*counterPageBytes)
+		copy(again[read.encode():], read.page[:])
+		if read.writes > 0 && (newestReading(again, 0) != read.reading || keptFinding(again, 0, read.writes) != read.kept) {
+			t.Error("what was read is not written the same")
+		}
+	})
+}
