@@ -1,6 +1,7 @@
 package document
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -65,8 +66,9 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 	}
 	inner := fieldsOf(outer.document)
 	if inner.number.Value == nil {
-		for _, f := range [...]fields{outer, fieldsOf(outer.parties), fieldsOf(outer.body)} {
+		for _, f := range [...]fields{outer, inner, fieldsOf(outer.body)} {
 			d.addTitle(f.roles)
+			d.readTerms(f)
 		}
 		return d, nil
 	}
@@ -85,13 +87,31 @@ func (d *Document) readDCSA(f fields) error {
 	if json.Unmarshal(f.number.Value, &d.Number) != nil {
 		return fmt.Errorf("transportDocumentReference is %.80s, but DCSA makes it a string", f.number.Value)
 	}
-	if f.toOrder.Value != nil && json.Unmarshal(f.toOrder.Value, &d.ToOrder) != nil {
-		return fmt.Errorf("isToOrder is %.80s, but DCSA makes it true or false", f.toOrder.Value)
+	if _, err := f.isToOrder(); err != nil {
+		return err
 	}
-	d.addTitle(fieldsOf(f.parties).roles)
+	d.readTerms(f)
 	d.addOwn(f.roles)
-	d.Waybill = codeOf(f.kind) == "SWB"
+	return nil
+}
+
+func (f fields) isToOrder() (toOrder *bool, err error) {
+	if f.toOrder.Value != nil && json.Unmarshal(f.toOrder.Value, &toOrder) != nil {
+		return nil, fmt.Errorf("isToOrder is %.80s, but DCSA makes it true or false", f.toOrder.Value)
+	}
+	return toOrder, nil
+}
+
+// readTerms takes what DCSA's fields say of the title, whether or not the number is among them.
+func (d *Document) readTerms(f fields) {
+	d.addTitle(rolesIn(f.parties))
+	toOrder, err := f.isToOrder()
+	d.ToOrder, d.Waybill = cmp.Or(d.ToOrder, toOrder), d.Waybill || codeOf(f.kind) == "SWB"
 	switch status := codeOf(f.status); {
+	case err != nil:
+		d.Unfit = err
+	case toOrder != nil && *toOrder != *d.ToOrder:
+		d.Unfit = errors.New("the document has isToOrder both true and false")
 	case f.surrender.Value != nil:
 		d.Unfit = errors.New("the file is a DCSA surrender request, not a transport document")
 	case status == "VOIDED" || strings.Contains(status, "SURRENDER"):
@@ -99,8 +119,23 @@ func (d *Document) readDCSA(f fields) error {
 	case d.Waybill && d.ToOrder != nil && *d.ToOrder:
 		d.Unfit = errors.New("the document is a sea waybill (SWB), which cannot be to order, yet its isToOrder is true")
 	}
-	return nil
 }
+
+// rolesIn reads documentParties. In older forms of DCSA's standard that is a list, whose items name their function.
+func rolesIn(parties canonical.Span) []roleField {
+	roles := fieldsOf(parties).roles
+	for item := range parties.Items() {
+		if role, ok := partyFunctions[codeOf(item.Member("partyFunction"))]; ok && len(roles) <= maxParties {
+			if party := item.Member("party"); !namesNobody(party) {
+				item = party
+			}
+			roles = append(roles, roleField{role, item})
+		}
+	}
+	return roles
+}
+
+var partyFunctions = map[string]Role{"CN": Consignee, "END": Endorsee}
 
 // textOf returns a string's text, and "" for any other value.
 func textOf(s canonical.Span) (text string) {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"tidewater.example/tidewater/internal/canonical"
 	"tidewater.example/tidewater/trade"
 )
@@ -69,16 +67,11 @@ func (d *Document) addParty(role Role, value canonical.Span) {
 	}
 	name := cmp.Or(textOf(value.Member("partyName")), textOf(value.Member("name")), textOf(value))
 	party := Party{Role: role, Name: fmt.Sprintf("%.100s", name)}
-	codes := jsontext.NewDecoder(bytes.NewBuffer(value.Member("identifyingCodes").Value), jsontext.AllowDuplicateNames(true))
-	opening, err := codes.ReadToken()
-	for isList := err == nil && opening.Kind() == '['; isList; {
-		var code canonical.Span
-		if code.Value, err = codes.ReadValue(); err != nil {
-			break // at the list's end
-		}
+	for code := range value.Member("identifyingCodes").Items() {
 		if !strings.EqualFold(textOf(code.Member("codeListName")), CodeList) {
 			continue
 		}
+		var err error
 		if party.OnLedger, err = trade.ParseParty(textOf(code.Member("partyCode"))); err != nil {
 			d.Unfit = fmt.Errorf("the %s code of the document's %s: %w", CodeList, role, err)
 			return

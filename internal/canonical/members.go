@@ -45,3 +45,21 @@ func (s Span) Member(name string) Span {
 	}
 	return Span{}
 }
+
+// Items yields the values of an array, as Members does those of an object.
+func (s Span) Items() iter.Seq[Span] {
+	return func(yield func(Span) bool) {
+		if s.Value.Kind() != '[' {
+			return
+		}
+		decoder := newDecoder(s.Value)
+		_, err := decoder.ReadToken()
+		for err == nil && decoder.PeekKind() != ']' {
+			value, err := decoder.ReadValue()
+			end := int(decoder.InputOffset())
+			if start := end - len(value); err != nil || !yield(Span{s.Offset + start, s.Value[start:end:end]}) {
+				return
+			}
+		}
+	}
+}
