@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/receipt"
@@ -32,9 +33,11 @@ func (c *Client) CheckBill(ctx context.Context, read Read, file *document.Docume
 	}
 	event, err := trade.ParseEvent(proved.Write)
 	if err != nil || event.Op != trade.OpIssueBill {
-		return nil, 0, errorf(Refused, "invalid", "the receipt is valid, but is not for the issue of a bill")
+		return nil, 0, errorf(WrongCall, "not-compared", "the receipt is valid, but is not for the issue of a bill")
 	}
-	if err := file.Verify(proved.Write, issue.Salt); err != nil {
+	if err := file.Verify(proved.Write, issue.Salt); errors.Is(err, document.ErrNotCompared) {
+		return nil, 0, errorf(WrongCall, "not-compared", "%v", err)
+	} else if err != nil {
 		return nil, 0, errorf(Refused, "invalid", "%v", err)
 	}
 	read.MinPosition = max(read.MinPosition, proved.Position)

@@ -100,7 +100,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	options.Timeout = cmp.Or(options.Timeout, 10*time.Second)
 	options.Ephemeral = options.Ephemeral || profile.Dir == ""
 	if options.Dial == nil {
-		options.Dial = dial
+		options.Dial = Dial
 	}
 	c := &Client{profile: profile, genesis: genesis, options: options, credential: profile.WriterKey, opened: time.Now()}
 	if options.Governing {

@@ -26,6 +26,9 @@ func (c *Client) Directory(ctx context.Context) (*governance.Directory, error) {
 	return c.network.listed(), nil
 }
 
+// KnownDirectory returns the newest directory that the client or its profile has verified. It asks no node.
+func (c *Client) KnownDirectory() *governance.Directory { return c.network.listed() }
+
 func (w *network) listed() *governance.Directory {
 	w.mu.Lock()
 	defer w.mu.Unlock()

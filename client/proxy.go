@@ -16,9 +16,9 @@ import (
 // maxProxyAnswer bounds the status line and headers with which a proxy answers.
 const maxProxyAnswer = 64 << 10
 
-// dial connects to a node, through the proxy that HTTPS_PROXY and NO_PROXY name for it, if any. The proxy
-// only carries bytes: the node's key is checked from end to end, as ever.
-func dial(ctx context.Context, _, address string) (net.Conn, error) {
+// Dial is the default of Options.Dial. It connects to a node, through the proxy that HTTPS_PROXY and NO_PROXY name
+// for it, if any. The proxy only carries bytes: the node's key is checked from end to end, as ever.
+func Dial(ctx context.Context, _, address string) (net.Conn, error) {
 	proxy, err := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
 	switch {
 	case err != nil:

@@ -43,7 +43,7 @@ If the file holds an anchor already, the new one must be proved to extend it.`,
 				_, err = audit.Join(cmd.Context(), id, source, old, anchor)
 			}
 			if err != nil {
-				return keepFork(filepath.Dir(*out), err)
+				return keepFork(filepath.Dir(*out), a.orFork(cmd.Context(), c, err, old, nil))
 			}
 			if err := files.Replace(*out, anchor.Marshal(), 0o644); err != nil {
 				return err

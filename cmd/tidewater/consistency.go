@@ -68,7 +68,9 @@ files of a fork that 'tidewater monitor' has saved, which need no proof.`,
 		}
 		result := comparisonResult{Old: c.older.Certificate.Size, New: c.newer.Certificate.Size}
 		proof, err := a.compare(cmd.Context(), &c)
-		if err != nil {
+		if err != nil && exitStatus(err) != exitRefused {
+			return err
+		} else if err != nil {
 			result.Fork, result.Error = errors.Is(err, receipt.ErrFork), err.Error()
 			return a.invalid(result, err)
 		}
@@ -133,17 +135,18 @@ func (a *app) compare(ctx context.Context, c *comparison) (proof *receipt.Consis
 	case c.ledger != "":
 		export, openErr := audit.Open(c.ledger, c.id)
 		if openErr != nil {
-			return nil, unreadableIsWrongCall(openErr)
+			return nil, fromExport(unreadableIsWrongCall(openErr))
 		}
-		if err = cmp.Or(export.Holds(newer), export.Holds(older)); err == nil {
+		if err = cmp.Or(export.Admits(c.older.Anchor), export.Admits(c.newer.Anchor)); err == nil {
 			proof, err = export.Consistency(older.Size, newer.Size)
 		}
+		err = keepFork(".", fromExport(err))
 	case a.as == "":
 		err = wrongCall("the checkpoints have sizes %d and %d, so a proof is needed: give --proof, --ledger or --as", older.Size, newer.Size)
 	default:
 		err = a.using(c.node, func(session *client.Client) (err error) {
 			proof, err = audit.Join(ctx, c.id, audit.Through(session), c.older.Anchor, c.newer.Anchor)
-			return keepFork(".", err)
+			return keepFork(".", a.orFork(ctx, session, err, c.newer.Anchor, nil))
 		})
 	}
 	if err != nil {

@@ -2,10 +2,12 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -59,6 +61,25 @@ func readNamed[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
 	return parsed, nil
 }
 
+// fromExport keeps a fault of an export from passing for one of the evidence that it was asked about.
+func fromExport(err error) error {
+	if _, chosen := errors.AsType[exitError](err); err == nil || chosen || errors.Is(err, receipt.ErrFork) {
+		return err
+	}
+	return exitError{exitNotNow, err}
+}
+
+// orFork returns the fork that is behind a client's failure, if the nodes show one, and otherwise the failure.
+func (a *app) orFork(ctx context.Context, c *client.Client, err error, pinned *receipt.Anchor, export *audit.Export) error {
+	if _, proved := errors.AsType[*audit.Fork](err); err == nil || proved || pinned == nil || ctx.Err() != nil {
+		return err
+	}
+	return cmp.Or(audit.SeekFork(ctx, c, a.nodeTimeout(), pinned, export), err)
+}
+
+// nodeTimeout is how long one node may hold up a comparison of all.
+func (a *app) nodeTimeout() time.Duration { return min(a.timeout, 3*time.Second) }
+
 // keepFork saves the evidence in dir if err is a fork, and adds where it is.
 func keepFork(dir string, err error) error {
 	fork, ok := errors.AsType[*audit.Fork](err)
@@ -67,7 +88,7 @@ func keepFork(dir string, err error) error {
 	}
 	first, second, saveErr := fork.Save(dir)
 	if saveErr != nil {
-		return fmt.Errorf("%w; the proof could not be saved: %w", err, saveErr)
+		return exitError{exitRefused, fmt.Errorf("%w; the proof could not be saved: %w", err, saveErr)}
 	}
 	return fmt.Errorf("%w\nAnyone can check this offline: tidewater consistency %s %s --genesis genesis.json", err, shellQuote(first), shellQuote(second))
 }

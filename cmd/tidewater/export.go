@@ -31,10 +31,17 @@ after an interruption. It refuses a history that does not extend the one in the 
 			}
 			export, fetched, err := update(cmd.Context(), *out, c.Genesis().ID(), audit.Through(c), reportProgress("entries"))
 			if err != nil {
+				if old, openErr := audit.Open(*out, c.Genesis().ID()); openErr == nil {
+					err = a.orFork(cmd.Context(), c, err, old.Anchor, old)
+				}
 				return keepFork(*out, err)
 			}
 			at := export.Anchor.Certificate
 			result := map[string]any{"size": at.Size, "root": at.Root, "fetched": fetched, "checked": !*newOnly}
+			if len(export.GivenUp) > 0 {
+				result["given_up"] = export.GivenUp
+				progress("The folder could not prove entries %s, and no node has them. They are a gap until their files come back from a backup.", copies.Describe(export.GivenUp))
+			}
 			if gaps := export.Gaps(); len(gaps) > 0 {
 				result["gaps"] = gaps
 				return a.printf(result, "%s %s %d of %d entries (%d new), with root %v. It lacks entries %s, whose loss the members have accepted.",

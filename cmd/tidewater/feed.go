@@ -97,7 +97,7 @@ func readFeed(ctx context.Context, reader *feed.Reader, follow bool) error {
 func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, cursor string) error {
 	out, printed, asList := bufio.NewWriter(os.Stdout), 0, a.json && !follow
 	settle := feed.Settler(os.Stdout)
-	if reader.KeepCursor = settle == nil; reader.KeepCursor && cursor != "" {
+	if reader.KeepCursor = settle == nil || asList; settle == nil && cursor != "" {
 		progress("The output is a pipe, so the cursor moves only when its reader runs: tidewater feed done POSITION --cursor %s", shellQuote(cursor))
 	}
 	reader.Handle = func(_ context.Context, events []client.Event) error {
@@ -106,7 +106,7 @@ func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, c
 			writeEvent(out, event, a.json)
 			printed++
 		}
-		if err := out.Flush(); err != nil || settle == nil || cursor == "" {
+		if err := out.Flush(); err != nil || reader.KeepCursor || cursor == "" {
 			return err
 		}
 		return settle()
@@ -119,8 +119,14 @@ func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, c
 	} else {
 		progress("%d listed. To go on from here, use --from %d", printed, reader.Next())
 	}
-	if flushErr := out.Flush(); err == nil && flushErr != nil {
-		return exitError{exitNotNow, flushErr}
+	endErr := out.Flush()
+	if endErr == nil && asList && settle != nil && cursor != "" { // no reader can parse the list before it has its end
+		if endErr = settle(); endErr == nil {
+			endErr = reader.StoreCursor()
+		}
+	}
+	if err == nil && endErr != nil {
+		return exitError{exitNotNow, endErr}
 	}
 	return err
 }

@@ -16,7 +16,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/member/audit"
 )
 
 // Exit statuses, which outside scripts rely on.
@@ -126,8 +129,10 @@ func exitStatus(err error) int {
 	switch {
 	case errors.As(err, &chosen):
 		return chosen.status
-	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, audit.ErrNotHeld):
 		return exitNotNow
+	case errors.Is(err, document.ErrNotCompared), client.ResultOf(err) == client.WrongCall:
+		return exitWrongCall
 	}
 	return statusOfSurroundings(err)
 }

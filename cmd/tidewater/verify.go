@@ -1,14 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -81,8 +76,8 @@ from 'tidewater receipt'.`,
 			return err
 		}
 		result := v.verdict(args[0], r, err)
-		if result.unread != nil {
-			return result.unread
+		if result.unjudged != nil {
+			return result.unjudged
 		}
 		if !result.Valid {
 			return a.invalid(result, errors.New(result.Error))
@@ -109,11 +104,11 @@ func newVerification(genesis *governance.Genesis, anchorPath, ledger string) (v 
 		return v, nil
 	}
 	if v.export, err = audit.Open(ledger, genesis.ID()); err != nil {
-		return nil, unreadableIsWrongCall(err)
+		return nil, fromExport(unreadableIsWrongCall(err))
 	}
 	if v.anchor != nil {
-		if err := cmp.Or(audit.Compatible(genesis.ID(), v.anchor, v.export.Anchor), v.export.Holds(v.anchor.Certificate.Checkpoint)); err != nil {
-			return nil, fmt.Errorf("the anchor: %w", err)
+		if err := v.export.Admits(v.anchor); err != nil {
+			return nil, fmt.Errorf("the anchor: %w", fromExport(err))
 		}
 	}
 	v.trust, err = v.trust.Merge(v.export.Anchor.Lineage)
@@ -130,12 +125,16 @@ func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 			_, err = v.export.Receipt(r.Position)
 		}
 		if err == nil && proved.Member != "" && proved.Key == nil {
-			proved.Key = new(uint32)
-			*proved.Key, err = v.export.Key(r.Position)
+			if key, keyErr := v.export.Key(r.Position); keyErr == nil {
+				proved.Key = &key
+			} else if !errors.Is(keyErr, audit.ErrNotHeld) { // a gap may cut the request, and the key is only a detail
+				err = keyErr
+			}
 		}
+		err = fromExport(err)
 	case v.anchor != nil:
 		if err = v.anchor.Admits(proved.Checkpoint, v.proof); errors.Is(err, receipt.ErrNeedsProof) {
-			err = fmt.Errorf("%w: add --ledger, or --proof from 'tidewater consistency'", err)
+			err = wrongCall("%w: add --ledger, or --proof from 'tidewater consistency'", err)
 		}
 	}
 	return proved, err
@@ -143,7 +142,7 @@ func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 
 func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) verdict {
 	if isUnread(readErr) {
-		return verdict{unread: readErr}
+		return verdict{File: path, Error: readErr.Error(), unjudged: readErr}
 	}
 	if readErr != nil {
 		return verdict{File: path, Error: readErr.Error()}
@@ -153,67 +152,15 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 	if err == nil && v.document != nil {
 		matched, err = v.document.Match(proved.Write, r.Salt)
 	}
-	if isUnread(err) {
-		return verdict{unread: err}
-	}
-	if errors.Is(err, document.ErrNotCompared) {
-		return verdict{File: path, Error: fmt.Sprintf("%s is a true receipt, but %v", path, err)}
-	}
-	if err != nil {
+	switch {
+	case err == nil:
+		return verdict{File: path, Valid: true, provedFacts: v.facts(proved, matched)}
+	case exitStatus(err) == exitRefused:
 		return verdict{File: path, Error: fmt.Sprintf("%s is not valid: %v", path, err)}
+	case errors.Is(err, document.ErrNotCompared):
+		err = fmt.Errorf("%s is a true receipt, but %w", path, err)
+	default:
+		err = fmt.Errorf("no verdict on %s: %w", path, err)
 	}
-	return verdict{File: path, Valid: true, provedFacts: v.facts(proved, matched)}
-}
-
-type folderVerdict struct {
-	Valid    bool      `json:"valid"`
-	Checked  int       `json:"checked"`
-	Anchored bool      `json:"anchored"`
-	Invalid  []verdict `json:"invalid"`
-}
-
-func (a *app) verifyFolder(cmd *cobra.Command, v *verification, dir string) error {
-	var paths []string
-	err := fs.WalkDir(os.DirFS(dir), ".", func(path string, d fs.DirEntry, err error) error {
-		if err == nil && !d.IsDir() && strings.EqualFold(filepath.Ext(path), ".json") {
-			paths = append(paths, filepath.Join(dir, path))
-		}
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("reading %s: %w", dir, err)
-	} else if len(paths) == 0 {
-		return wrongCall("there is no *.json file under %s", dir)
-	}
-	result, report := folderVerdict{Anchored: v.anchor != nil, Invalid: []verdict{}}, reportProgress("receipts")
-	judge := func(path string) verdict {
-		r, err := audit.ReadFile(path, receipt.Parse) // plain files only, since a pipe among them would never end
-		return v.verdict(path, r, err)
-	}
-	for one := range audit.InParallel(paths, judge) {
-		if one.unread != nil {
-			return one.unread
-		}
-		if !one.Valid {
-			result.Invalid = append(result.Invalid, one)
-		}
-		result.Checked++
-		if report(uint64(result.Checked), uint64(len(paths))); cmd.Context().Err() != nil {
-			return cmd.Context().Err()
-		}
-	}
-	result.Valid = len(result.Invalid) == 0
-	err = a.print(result, func(w io.Writer) {
-		for _, one := range result.Invalid {
-			fmt.Fprintln(w, one.Error)
-		}
-		fmt.Fprintf(w, "%d of %d receipts are valid.\n", result.Checked-len(result.Invalid), result.Checked)
-		if !result.Anchored {
-			fmt.Fprintln(w, noAnchorWarning)
-		}
-	})
-	if err == nil && !result.Valid {
-		err = fmt.Errorf("%d of %d receipts are not valid", len(result.Invalid), result.Checked)
-	}
-	return err
+	return verdict{File: path, Error: err.Error(), unjudged: err}
 }

@@ -20,7 +20,7 @@ type verdict struct {
 	Error string `json:"error,omitempty"`
 	*provedFacts
 
-	unread error // there is no verdict, since a file could not be read
+	unjudged error // why there is no verdict
 }
 
 type provedFacts struct {
@@ -84,7 +84,7 @@ func describeProved(p *receipt.Proved) string {
 func (v verdict) write(w io.Writer) {
 	fmt.Fprintf(w, "Valid: %s\n", v.Event)
 	if v.Member != "" {
-		key := "a key that an earlier entry of its batch names; --ledger finds it"
+		key := "a key that an earlier entry of its batch names" + onlyIf(!v.InExport, "; --ledger finds it")
 		if v.Key != nil {
 			key = fmt.Sprintf("its key %d", *v.Key)
 		}

@@ -104,3 +104,22 @@ func TestAPrintedRepeatSavesTheBytesThatWereGivenOrNothing(t *testing.T) {
 		inSh(repeat, 0)
 	}
 }
+
+// The cursor must not pass events that are in a list with no end, which no reader can parse.
+func TestAListThatIsCutShortMovesNoCursor(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.write("value", strings.Repeat("x", 60_000))
+	for range 40 { // more than one span
+		d.script("bank1 0 record put k --value-file value")
+	}
+	whole := d.shell("bank1", "tidewater feed --json", 0)
+	limit := (len(whole) - 1) / 1024 // of ulimit's blocks, so that the disk fills near the end
+	d.shell("bank1", fmt.Sprintf("trap '' XFSZ; ulimit -f %d; tidewater feed --json --cursor cursor >events", limit), 3)
+	if again := d.shell("bank1", "tidewater feed --json --cursor cursor >events; cat events", 0); strings.Count(again, `"position"`) != strings.Count(whole, `"position"`) {
+		t.Errorf("the second run lists %d events of 40", strings.Count(again, `"position"`))
+	}
+	if last := d.shell("bank1", "tidewater feed --json --cursor cursor", 0); strings.Contains(last, `"position"`) {
+		t.Error("a whole list has not moved the cursor")
+	}
+}

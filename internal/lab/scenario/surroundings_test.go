@@ -97,5 +97,6 @@ func TestCommandsGoThroughAProxy(t *testing.T) {
 	}
 	through := func(url string) string { return "NO_PROXY= no_proxy= HTTPS_PROXY=" + url + " tidewater " }
 	d.shell("bank1", through(strings.Replace(proxy.URL, "//", "//a:b@", 1))+"record put k v", 0, "Saved")
+	d.shell("bank1", through(strings.Replace(proxy.URL, "//", "//a:b@", 1))+"monitor --out watch --once", 0, "consistent")
 	d.shell("bank1", through(proxy.URL)+"record get k --timeout 1s", 3, "HTTPS_PROXY", "407")
 }

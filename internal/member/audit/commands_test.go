@@ -95,7 +95,7 @@ func TestAnAuditorFollowsALedgerThroughAChangeOfNodes(t *testing.T) {
 	s.check(network.AwaitApplied(ctx, id))
 	s.run(0, "bill transfer shipper1/TW-1 --to bank2 --as net/members/bank1 --receipt receipts/transfer.json")
 
-	s.run(1, "verify receipts/transfer.json $GENESIS --ledger ledger", "export again")
+	s.run(3, "verify receipts/transfer.json $GENESIS --ledger ledger", "export again")
 	s.run(0, "consistency receipts/transfer.json receipts/issue.json $AS")
 	s.run(0, "anchor $AS --out anchor.json")
 	s.run(2, "anchor $AS --out receipts/issue.json", "would be lost")
@@ -117,13 +117,14 @@ func TestAnAuditorFollowsALedgerThroughAChangeOfNodes(t *testing.T) {
 	s.write("changed.json", bytes.Replace(s.read("bill.json"), []byte("12"), []byte("13"), 1))
 	s.run(0, "verify receipts/issue.json $GENESIS --file indented.json", "shipper1", "past event", "No anchor")
 	s.run(1, "verify receipts/issue.json $GENESIS --file changed.json", "not the document")
-	s.run(1, "verify receipts/issue.json $GENESIS --anchor anchor.json", "consistency proof")
+	s.run(2, "verify receipts/issue.json $GENESIS --anchor anchor.json", "consistency proof")
 	s.run(0, "verify receipts/issue.json $GENESIS --anchor anchor.json --proof proof.json --json", `"anchored":true`)
 	s.run(0, "verify receipts $GENESIS --anchor anchor.json --ledger ledger", "2 of 2")
 	s.run(0, "consistency receipts/issue.json anchor.json $GENESIS --proof proof.json")
 	s.run(0, "consistency receipts/issue.json watch/anchor.json $GENESIS --ledger ledger")
 	s.run(0, "audit ledger $GENESIS --anchor anchor.json --json", `"transitions":1`)
 	s.run(3, "monitor $AS --out once --once --timeout 200ms", "no node could be checked")
+	s.run(3, "monitor $AS --out once --once --timeout 200ms --node n4", "no node could be checked")
 	s.run(2, "verify receipts/issue.json")
 	s.run(2, "verify missing.json $GENESIS")
 
@@ -142,7 +143,8 @@ func TestAnAuditorFollowsALedgerThroughAChangeOfNodes(t *testing.T) {
 		s.write(name, bytes.Replace(s.read(name), []byte("TW-1"), []byte("TW-2"), 1))
 	}
 	s.run(1, "audit ledger $GENESIS", "position "+issue.Position.String()+": the entry was changed")
-	s.run(1, "verify receipts/issue.json $GENESIS --ledger ledger", "damaged")
+	s.run(3, "verify receipts/issue.json $GENESIS --ledger ledger", "damaged")
+	s.run(1, "verify receipts $GENESIS --ledger ledger", "moved.json is not valid", "no verdict")
 }
 
 // Restoring every node together with its platform counter is the one way to make honest nodes fork.

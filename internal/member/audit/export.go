@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -22,8 +24,13 @@ const (
 type Export struct {
 	Anchor *receipt.Anchor
 	Trust  *receipt.Trust
-	tiles  *tiles
+	// GivenUp is set by Update. It has the lost entries that the folder had no gap for, and that it could not prove.
+	GivenUp []governance.Span
+	tiles   *tiles
 }
+
+// ErrNotHeld means that an export ends too early or has a gap, which says nothing against what was asked of it.
+var ErrNotHeld = errors.New("the export cannot tell")
 
 // Open opens an export of a ledger. Tiles are checked as they are used.
 func Open(dir string, id entry.ID) (*Export, error) {
@@ -35,7 +42,11 @@ func Open(dir string, id entry.ID) (*Export, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the export in %s: %w", dir, err)
 	}
-	return &Export{Anchor: anchor, Trust: trust, tiles: openTiles(dir, anchor.Certificate.Size, anchor.Certificate.Root)}, nil
+	return openAt(dir, anchor, trust), nil
+}
+
+func openAt(dir string, anchor *receipt.Anchor, trust *receipt.Trust) *Export {
+	return &Export{Anchor: anchor, Trust: trust, tiles: openTiles(dir, anchor.Certificate.Size, anchor.Certificate.Root)}
 }
 
 // Gaps returns the lost ranges that the export lacks.
@@ -53,6 +64,20 @@ func (e *Export) Holds(c entry.Checkpoint) error {
 	return err
 }
 
+// Admits is Compatible and Holds for an anchor. A conflict is a *Fork, unless the entry that would prove it is missing.
+func (e *Export) Admits(a *receipt.Anchor) error {
+	if err := Compatible(e.Trust.ID(), a, e.Anchor); err != nil {
+		return err
+	}
+	err := e.Holds(a.Certificate.Checkpoint)
+	if errors.Is(err, receipt.ErrFork) {
+		if r, missing := e.Receipt(a.Certificate.Size - 1); missing == nil {
+			return cmp.Or(Extends(e.Trust.ID(), a, r), err)
+		}
+	}
+	return err
+}
+
 // Consistency returns the proof that one size of the export extends another.
 func (e *Export) Consistency(old, size uint64) (*receipt.Consistency, error) {
 	if err := e.reaches(size); err != nil {
@@ -65,7 +90,7 @@ func (e *Export) Consistency(old, size uint64) (*receipt.Consistency, error) {
 // Receipt issues a receipt for any position, under the export's certificate.
 func (e *Export) Receipt(position uint64) (*receipt.Receipt, error) {
 	if position >= e.tiles.size {
-		return nil, fmt.Errorf("the export ends at position %d: export again", e.tiles.size-1)
+		return nil, fmt.Errorf("%w: it ends at position %d, so export again", ErrNotHeld, e.tiles.size-1)
 	}
 	if err := e.tiles.gaps.lacks(position, position+1); err != nil {
 		return nil, err
@@ -124,7 +149,7 @@ func (e *Export) requestStart(position uint64) (uint64, error) {
 
 func (e *Export) reaches(size uint64) error {
 	if size > e.tiles.size {
-		return fmt.Errorf("the export has %d entries, and does not reach the checkpoint of size %d: export again", e.tiles.size, size)
+		return fmt.Errorf("%w: it has %d entries, and does not reach the checkpoint of size %d, so export again", ErrNotHeld, e.tiles.size, size)
 	}
 	return nil
 }

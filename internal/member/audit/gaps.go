@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"sort"
 
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/merkle"
 )
@@ -158,61 +156,7 @@ func (g gaps) leaf(position uint64, e []byte) merkle.Hash {
 // lacks returns an error if any of a range is in a gap.
 func (g gaps) lacks(first, end uint64) error {
 	if found, ok := g.within(governance.Span{First: first, End: end}); ok {
-		return fmt.Errorf("the export lacks %v, which were lost before it was made", found.Span)
+		return fmt.Errorf("%w: it lacks %v, whose loss the members have accepted", ErrNotHeld, found.Span)
 	}
 	return nil
-}
-
-// findGaps returns the gaps that an export will have at a size: what is lost, less what the folder holds.
-// It goes by the node's word, so a false one can keep entries out of an export, but never take any away.
-func findGaps(ctx context.Context, node Node, lost []governance.Span, held *tiles, size uint64) (found gaps, err error) {
-	kept := copies.Without([]governance.Span{{End: held.size}}, held.gaps.spans())
-	if held.broken != nil { // the record of its gaps may be what is damaged
-		kept = copies.Without(kept, held.unreadable(lost))
-	}
-	for _, span := range copies.Without(lost, kept) {
-		if span.End >= size {
-			break
-		}
-		g, err := proveGap(ctx, node, span)
-		if err != nil {
-			return nil, fmt.Errorf("bridging the lost %v: %w", span, err)
-		}
-		found = append(found, g)
-	}
-	return found, nil
-}
-
-// unreadable returns those of the ranges whose first entry the folder does not hold.
-func (t *tiles) unreadable(spans []governance.Span) []governance.Span {
-	return slices.DeleteFunc(slices.Clone(spans), func(s governance.Span) bool {
-		entries, _ := t.bundle(s.First / tileWidth)
-		return s.First%tileWidth < uint64(len(entries)) && len(entries[s.First%tileWidth]) > 0
-	})
-}
-
-// proveGap takes a gap's hashes from the paths of the entries on either side. Each of its subtrees is the
-// sibling of an ancestor of one of those, or it would be part of a larger one.
-func proveGap(ctx context.Context, node Node, span governance.Span) (gap, error) {
-	sides := []uint64{span.End}
-	if span.First > 0 {
-		sides = append(sides, span.First-1)
-	}
-	siblings := map[subtree]merkle.Hash{}
-	for _, position := range sides {
-		r, err := node.Receipt(ctx, position)
-		if err != nil {
-			return gap{}, err
-		}
-		for level, path := 0, r.Path; len(path) > 0 && level < 64; level++ {
-			if sibling := (subtree{level, position>>level ^ 1}); sibling.span().First < r.Certificate.Size {
-				siblings[sibling], path = path[0], path[1:]
-			}
-		}
-	}
-	g := gap{Span: span}
-	for _, s := range subtrees(span) {
-		g.Hashes = append(g.Hashes, siblings[s])
-	}
-	return g, nil
 }

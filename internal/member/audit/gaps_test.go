@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 )
 
 func lose(bounds ...uint64) (lost []governance.Span) {
@@ -142,4 +144,22 @@ func TestAGapsHashesAreHeldToTheRoot(t *testing.T) {
 		}
 	}
 	l.checkGaps(t, dir)
+}
+
+// A gap can cut a request, whose first entry names the key.
+func TestAReceiptBesideAGapIsValid(t *testing.T) {
+	l, dir, receipts := found().grow("A", 200), t.TempDir(), t.TempDir()
+	l.lost = lose(0, 32)
+	export := l.export(t, dir)
+	if _, err := export.Key(32); err == nil {
+		t.Fatal("the gap cuts no request")
+	}
+	for position := uint64(32); position < 100; position++ {
+		must(0, os.WriteFile(filepath.Join(receipts, fmt.Sprint(position, ".json")), must(export.Receipt(position)).Marshal(), 0o600))
+	}
+	genesis := filepath.Join(t.TempDir(), "genesis.json")
+	must(0, os.WriteFile(genesis, l.Genesis.Marshal(), 0o600))
+	if said, err := exec.Command(localnettest.Binary(t), "verify", receipts, "--ledger", dir, "--genesis", genesis).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, said)
+	}
 }

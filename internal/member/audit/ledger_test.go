@@ -161,13 +161,23 @@ func (l *ledger) Entries(_ context.Context, from uint64, limit int) ([][]byte, e
 }
 
 func (l *ledger) Consistency(_ context.Context, old, size uint64) ([]merkle.Hash, error) {
+	if endsInLoss(old, l.lost) != nil {
+		return nil, errDown
+	}
 	return merkle.ProveConsistency(&l.tree, old, size)
+}
+
+func (l *ledger) hasLost(position uint64) bool {
+	return slices.ContainsFunc(l.lost, func(s governance.Span) bool { return s.First <= position && position < s.End })
 }
 
 func (l *ledger) Receipt(_ context.Context, position uint64) (*receipt.Receipt, error) {
 	path, err := merkle.ProveInclusion(&l.tree, position, l.size())
 	if err != nil {
 		return nil, err
+	}
+	if l.hasLost(position) {
+		return nil, errDown
 	}
 	return &receipt.Receipt{Position: position, Entry: l.entries[position], Path: path, Certificate: l.newest, Lineage: l.anchor().Lineage}, nil
 }

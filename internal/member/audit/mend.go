@@ -2,7 +2,10 @@ package audit
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -18,25 +21,28 @@ var errOtherRoot = errors.New("the node's entries do not lead to its root: compa
 
 // mend reads all of a folder's tiles, and replaces those that are missing or wrong. It fills in what is
 // no longer in a gap. It returns the tiles opened afresh, and how many entries it had to fetch.
-func mend(ctx context.Context, held *tiles, lacking gaps, node Node, progress Progress) (*tiles, uint64, error) {
-	m := &mender{held: held, gaps: lacking, node: node}
+func mend(ctx context.Context, plan mender, progress Progress) (*tiles, uint64, error) {
+	m := plan
 	err := m.run(ctx, progress)
 	if errors.Is(err, errOtherRoot) {
 		// Some bundle was changed together with its hashes, so only the node can tell which.
-		m = &mender{held: held, gaps: lacking, node: node, fetchAll: true}
+		m = plan
+		m.fetchAll = true
 		err = m.run(ctx, progress)
 	}
 	if err == nil {
-		err = lacking.write(held.dir)
+		err = m.gaps.write(m.held.dir)
 	}
-	return openTiles(held.dir, held.size, held.root), m.fetched, err
+	return openTiles(m.held.dir, m.held.size, m.held.root), m.fetched, err
 }
 
 // mender builds the tree again from the bottom, and compares each tile with its file. It replaces none
 // until the root has come out right.
 type mender struct {
 	held     *tiles
+	lost     []copies.Span // no node has these, and findGaps has proved the folder's entries outside the gaps
 	gaps     gaps
+	givenUp  []copies.Span // the parts of the gaps that are new
 	node     Node
 	fetchAll bool
 
@@ -56,6 +62,9 @@ type mended struct {
 
 func (m *mender) run(ctx context.Context, progress Progress) error {
 	err := m.rebuild(ctx, progress)
+	if err == nil && len(m.givenUp) > 0 { // the tiles are about to lose hashes that only this file will have
+		err = m.gaps.write(m.held.dir)
+	}
 	for _, path := range m.staged {
 		if err != nil {
 			_ = os.Remove(path + stagedSuffix)
@@ -120,7 +129,7 @@ func (m *mender) mendBundle(ctx context.Context, index uint64) (result mended) {
 	hashes, hashesErr := m.held.readHashes(hashesName)
 	own := m.gaps.leaves(first, entries)
 	if result.leaves, result.err = own, ctx.Err(); m.fetchAll || entriesErr != nil || hashesErr != nil || !slices.Equal(own, hashes) {
-		run := m.fetchAround(ctx, first, first+uint64(name.width))
+		run := m.fetchAround(ctx, first, first+uint64(name.width), entries)
 		if result.leaves, result.fetched, result.err = m.gaps.leaves(first, run.entries), true, run.err; result.err != nil {
 			return result
 		}
@@ -129,7 +138,7 @@ func (m *mender) mendBundle(ctx context.Context, index uint64) (result mended) {
 			for _, e := range run.entries {
 				content = appendToBundle(content, e)
 			}
-			result.err = m.stage(name, content, &result.staged)
+			result.err = errors.Join(m.keepRemains(name), m.stage(name, content, &result.staged))
 		}
 		result.err = errors.Join(result.err, m.compare(hashesName, result.leaves, &result.staged))
 	}
@@ -139,10 +148,27 @@ func (m *mender) mendBundle(ctx context.Context, index uint64) (result mended) {
 	return result
 }
 
-// fetchAround is fetchRun with an empty entry for each that is in a gap.
-func (m *mender) fetchAround(ctx context.Context, first, end uint64) batch {
+// keepRemains copies a bundle that is about to be replaced, if it should hold entries that are given up. One wrong
+// length hides all the entries after it, and a person may yet get them out.
+func (m *mender) keepRemains(name tile) error {
+	whole := subtree{tileHeight, name.index}.span()
+	if copies.Entries(copies.Without([]copies.Span{whole}, m.givenUp)) == tileWidth {
+		return nil
+	}
+	content, _, err := m.held.read(name, maxBundleSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return files.Replace(filepath.Join(m.held.dir, fmt.Sprintf("damaged-bundle-%d-%.4x", name.index, sha256.Sum256(content))), content, 0o644)
+}
+
+// fetchAround is fetchRun, but keeps what the folder has of lost entries.
+func (m *mender) fetchAround(ctx context.Context, first, end uint64, own [][]byte) batch {
 	all := batch{entries: make([][]byte, end-first)}
-	for _, held := range copies.Without([]copies.Span{{First: first, End: end}}, m.gaps.spans()) {
+	copy(all.entries, own)
+	for _, held := range copies.Without([]copies.Span{{First: first, End: end}}, m.lost) {
 		run := fetchRun(ctx, m.node, held.First, held.End)
 		if run.err != nil {
 			return run

@@ -89,6 +89,21 @@ func (m *Monitor) look(ctx context.Context, nodes map[string]Node) []Sighting {
 	return all
 }
 
+// standsInLoss tells whether a proof failed since it would need lost entries. That is the older node's trouble.
+func (m *Monitor) standsInLoss(ctx context.Context, node Node, older *Sighting, failure error) bool {
+	if _, forked := errors.AsType[*Fork](failure); forked {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, m.Timeout)
+	defer cancel()
+	lost, _ := node.Lost(ctx) // if that fails, the first failure stands
+	if endsInLoss(older.Size, lost) == nil {
+		return false
+	}
+	older.Trouble = fmt.Sprintf("its checkpoint of size %d lies in a range that is lost, so nothing ties it to later ones", older.Size)
+	return true
+}
+
 // joinAll has a node prove that its checkpoint extends the older ones and Head, and makes it Head.
 func (m *Monitor) joinAll(ctx context.Context, node Node, top *Sighting, older []*Sighting) error {
 	join := func(older *receipt.Anchor) error {
@@ -98,7 +113,7 @@ func (m *Monitor) joinAll(ctx context.Context, node Node, top *Sighting, older [
 		return err
 	}
 	for _, s := range older {
-		if err := join(s.anchor); err != nil {
+		if err := join(s.anchor); err != nil && !m.standsInLoss(ctx, node, s, err) {
 			return err
 		}
 	}

@@ -1,14 +1,12 @@
 package audit
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"os"
-	"path/filepath"
 	"sync"
 
 	"tidewater.example/tidewater/entry"
@@ -110,24 +108,16 @@ func noVerdict(err error) error { return fmt.Errorf("%w: %w", ErrUnfinished, err
 
 // checkFiles checks what needs no replay: the files that other tools read, and the anchor's lineage.
 func (e *Export) checkFiles(anchor *receipt.Anchor) error {
-	note, err := e.Trust.Note(e.Anchor.Certificate)
-	if err != nil {
+	if err := e.checkNote(); err != nil || anchor == nil {
 		return err
-	}
-	for name, want := range map[string][]byte{checkpointFile: note, verifiersFile: verifiers(e.Trust, e.Anchor.Certificate)} {
-		if found, err := readFile(filepath.Join(e.tiles.dir, name), receipt.MaxFileSize); err != nil {
-			return err
-		} else if !bytes.Equal(found, want) {
-			return fmt.Errorf("the export's %s file does not match its %s: export again", name, AnchorFile)
-		}
-	}
-	if anchor == nil {
-		return nil
 	}
 	if err := Compatible(e.Trust.ID(), anchor, e.Anchor); err != nil {
 		return fmt.Errorf("the anchor: %w", err)
 	}
-	return e.reaches(anchor.Certificate.Size)
+	if size := anchor.Certificate.Size; size > e.Size() {
+		return fmt.Errorf("the export has %d entries, and does not reach the anchor's %d: it is cut short, or older than the anchor", e.Size(), size)
+	}
+	return nil
 }
 
 // replay is one pass over an export: bundles are read and compared with their hashes, regrouped into

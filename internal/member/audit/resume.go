@@ -53,7 +53,7 @@ func (r *replay) open(config state.Config) error {
 	config.Dir = r.path(stateFolder)
 	earlier, err := ReadFile(r.path(auditedFile), receipt.ParseAnchor)
 	if err == nil {
-		if err := r.extends(earlier); err != nil {
+		if err := r.Admits(earlier); err != nil {
 			return fmt.Errorf("the earlier audit in %s: %w", r.folder, err)
 		}
 		r.machine, err = state.Open(config)
@@ -70,13 +70,6 @@ func (r *replay) open(config state.Config) error {
 		return noVerdict(err)
 	}
 	return r.resume(r.machine.Size())
-}
-
-func (r *replay) extends(earlier *receipt.Anchor) error {
-	if err := Compatible(r.Trust.ID(), earlier, r.Anchor); err != nil {
-		return err
-	}
-	return r.Holds(earlier.Certificate.Checkpoint)
 }
 
 // resume sets the replay to where the state is. After an audit that did not finish, it counts the entries

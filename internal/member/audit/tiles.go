@@ -164,11 +164,13 @@ func (t *tiles) Node(level int, index uint64) (merkle.Hash, error) {
 	return t.gaps.fold(name, hashes[first%tileWidth:][:1<<(level%tileHeight)]), nil
 }
 
+// maxBundleSize has room for an entry too many, so that an audit can say where it was added.
+const maxBundleSize = (tileWidth + 1) * (2 + entry.MaxSize)
+
 // bundle returns a bundle's entries, unchecked. With an error come those that could be read.
 func (t *tiles) bundle(index uint64) ([][]byte, error) {
 	name := tileAt(bundleLevel, index, t.size)
-	// There is room for an entry too many, so that an audit can say where it was added.
-	content, width, err := t.read(name, (tileWidth+1)*(2+entry.MaxSize))
+	content, width, err := t.read(name, maxBundleSize)
 	if err != nil {
 		return nil, err
 	}

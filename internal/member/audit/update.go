@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/ordered"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
 )
 
 const (
@@ -57,14 +59,14 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	}
 
 	from := openTiles(dir, 0, merkle.RootOf(nil))
-	var older *entry.Checkpoint // the node's, if it is not ahead of the folder
-	if old, err := Open(dir, id); err == nil {
+	var older *receipt.Anchor // the node's, if it is not ahead of the folder
+	if old, err := openToMend(dir, trust); err == nil {
 		if from = old.tiles; target.Certificate.Size > from.size {
 			if _, err = Join(ctx, id, node, old.Anchor, target); err != nil {
 				err = errors.Join(err, endsInLoss(from.size, lost))
 			}
 		} else if err = Compatible(id, old.Anchor, target); err == nil {
-			older = &target.Certificate.Checkpoint
+			older = target
 			target, trust = old.Anchor, old.Trust // publishing again finishes a run that crashed at its very end
 		}
 		if err != nil {
@@ -80,29 +82,28 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	if endsInLoss(held.size, lost) != nil {
 		held = from
 	}
-	if !check { // only the check fills a gap
-		lost = copies.Union(lost, held.gaps.spans())
+	if !check && held.broken != nil {
+		return nil, 0, needsCheck(dir, held.broken)
 	}
-	lacking, err := findGaps(ctx, node, lost, held, target.Certificate.Size)
+	lacking, err := findGaps(ctx, node, lost, held, target.Certificate.Size, check)
 	if err != nil {
 		return nil, 0, err
 	}
+	givenUp := copies.Without(lacking.spans(), copies.Union(held.gaps.spans(), []copies.Span{{First: held.size, End: math.MaxUint64}}))
 	if !check {
 		err = lacking.write(dir)
-	} else if held, fetched, err = mend(ctx, held, lacking, node, progress); err != nil {
+	} else if held, fetched, err = mend(ctx, mender{held: held, lost: lost, gaps: lacking, givenUp: givenUp, node: node}, progress); err != nil {
 		err = fmt.Errorf("mending the export in %s: %w", dir, err)
+	}
+	if err == nil && older != nil {
+		err = (&Export{Anchor: target, Trust: trust, tiles: held}).Admits(older)
 	}
 	if err != nil {
 		return nil, 0, err
-	}
-	if older != nil {
-		if err := (&Export{tiles: held}).Holds(*older); err != nil {
-			return nil, 0, err
-		}
 	}
 	w, err := resume(held)
 	if err != nil {
-		return nil, 0, fmt.Errorf("the export in %s is damaged, and needs an export that checks it: %w", dir, err)
+		return nil, 0, needsCheck(dir, err)
 	}
 	w.flushed = append(w.flushed, from.size)
 	first := w.tree.Size()
@@ -126,8 +127,26 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	if err := w.publish(target, trust); err != nil {
 		return nil, 0, err
 	}
-	export, err = Open(dir, id)
-	return export, fetched + w.tree.Size() - first, err
+	if export, err = Open(dir, id); err != nil {
+		return nil, 0, err
+	}
+	export.GivenUp = givenUp
+	return export, fetched + w.tree.Size() - first, nil
+}
+
+// openToMend is Open, and also takes a folder whose anchor is missing or damaged, if its checkpoint file is sound.
+func openToMend(dir string, trust *receipt.Trust) (*Export, error) {
+	export, err := Open(dir, trust.ID())
+	if err != nil {
+		if anchor, noteErr := anchorFromNote(dir, trust); noteErr == nil {
+			return openAt(dir, anchor, trust), nil
+		}
+	}
+	return export, err
+}
+
+func needsCheck(dir string, damage error) error {
+	return fmt.Errorf("the export in %s is damaged, and needs an export that checks it: %w", dir, damage)
 }
 
 // endsInLoss explains why an export cannot go on from a size that no node can prove to be of its history.

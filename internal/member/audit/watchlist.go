@@ -11,75 +11,72 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/receipt"
 )
 
-// WatchList follows the ledger's directory, and keeps a client for each node that talks to that node
-// alone and knows only the genesis. One shared client would settle on a lineage and a session, and
-// then discard the very answers that show a fork.
+// WatchList follows the ledger's directory. For each round it gives each node a new client, which talks to that node
+// alone and knows only the genesis. Any other client has settled on a lineage and a session, and would discard the
+// very answers that show a fork.
 type WatchList struct {
-	guide     *client.Client
-	only      []string
-	directory *governance.Directory
-	clients   map[endpoint]*client.Client
+	guide   *client.Client
+	only    []string
+	clients []*client.Client
 }
-
-type endpoint struct{ name, address string }
 
 // NewWatchList returns a list of the named nodes, or if there are none, of all that have not retired.
 func NewWatchList(guide *client.Client, only []string) *WatchList {
 	return &WatchList{guide: guide, only: only}
 }
 
-// Nodes returns the nodes by name. If no directory comes in time, the last one stands.
+// Nodes returns the nodes by name, and closes those that it returned before. If no directory comes in time, the
+// last one stands, and a name that it lacks is a node that cannot be reached.
 func (l *WatchList) Nodes(ctx context.Context, timeout time.Duration) (map[string]Node, error) {
+	l.Close()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if directory, err := l.guide.Directory(ctx); err == nil {
-		for _, name := range l.only {
-			if _, known := directory.Node(name); !known {
-				return nil, fmt.Errorf("the ledger lists no node %.40q", name)
-			}
+	_, unanswered := l.guide.Directory(ctx)
+	directory, nodes := l.guide.KnownDirectory(), map[string]Node{}
+	for _, name := range l.only {
+		if _, known := directory.Node(name); !known && unanswered == nil {
+			return nil, fmt.Errorf("the ledger lists no node %.40q", name)
 		}
-		l.directory = directory
+		nodes[name] = unlisted{err: unanswered}
 	}
-	nodes, kept := map[string]Node{}, map[endpoint]*client.Client{}
-	defer func() {
-		l.Close()
-		l.clients = kept
-	}()
-	for _, peer := range cmp.Or(l.directory, l.guide.Genesis().Roster().Directory()).Nodes {
-		if len(l.only) == 0 && peer.Role == governance.Retired || len(l.only) > 0 && !slices.Contains(l.only, peer.Name) {
-			continue
-		}
-		at := endpoint{peer.Name, peer.Address}
-		c := l.clients[at]
-		if delete(l.clients, at); c == nil {
-			var err error
-			if c, err = l.connect(at); err != nil {
+	for _, peer := range directory.Nodes {
+		if len(l.only) == 0 && peer.Role != governance.Retired || slices.Contains(l.only, peer.Name) {
+			c, err := l.connect(peer)
+			if err != nil {
 				return nil, err
 			}
+			nodes[peer.Name], l.clients = Through(c), append(l.clients, c)
 		}
-		nodes[peer.Name], kept[at] = Through(c), c
-	}
-	if len(nodes) == 0 {
-		return nil, errors.New("the genesis lists none of the named nodes, and no node has answered with a later list")
 	}
 	return nodes, nil
 }
 
-func (l *WatchList) connect(at endpoint) (*client.Client, error) {
+// unlisted is a node whose address is not known yet. With no checkpoint, it is asked nothing else.
+type unlisted struct {
+	Node
+	err error
+}
+
+func (u unlisted) Newest(context.Context) (*receipt.Anchor, error) {
+	return nil, fmt.Errorf("no node has given a list that names it: %w", u.err)
+}
+
+func (l *WatchList) connect(peer governance.Peer) (*client.Client, error) {
 	genesis, profile := l.guide.Genesis(), *l.guide.Profile()
 	profile.Dir, profile.Seeds = "", nil
-	if founder, _ := genesis.Roster().Directory().Node(at.name); founder.Address != at.address {
-		profile.Seeds = []string{cmp.Or(profile.Addresses[at.name], at.address)}
+	if founder, _ := genesis.Roster().Directory().Node(peer.Name); founder.Address != peer.Address {
+		profile.Seeds = []string{cmp.Or(profile.Addresses[peer.Name], peer.Address)}
 	}
 	dial := func(ctx context.Context, node, address string) (net.Conn, error) {
-		if node != "" && node != at.name {
+		if node != "" && node != peer.Name {
 			return nil, errors.ErrUnsupported
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return client.Dial(ctx, node, address)
 	}
-	return client.New(&profile, genesis, client.Options{Node: at.name, Dial: dial})
+	return client.New(&profile, genesis, client.Options{Node: peer.Name, Dial: dial})
 }
 
 // Close ends the list's own clients.
@@ -87,4 +84,23 @@ func (l *WatchList) Close() {
 	for _, c := range l.clients {
 		_ = c.Close() // they store nothing
 	}
+	l.clients = nil
+}
+
+// SeekFork is for a client that got no good answer, perhaps since the nodes have left the history that it knows.
+// It compares each node with an anchor, and with an export unless that is nil. It returns a *Fork, or nil.
+func SeekFork(ctx context.Context, guide *client.Client, timeout time.Duration, pinned *receipt.Anchor, export *Export) error {
+	list := NewWatchList(guide, nil)
+	defer list.Close()
+	nodes, _ := list.Nodes(ctx, 0) // if that fails there is no node to compare
+	m := Monitor{ID: guide.Genesis().ID(), Timeout: timeout, Head: pinned}
+	sightings, err := m.Round(ctx, nodes)
+	for _, s := range sightings {
+		if err == nil && export != nil && s.anchor != nil {
+			if fork, ok := errors.AsType[*Fork](export.Admits(s.anchor)); ok {
+				return fork
+			}
+		}
+	}
+	return err
 }

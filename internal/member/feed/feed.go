@@ -14,7 +14,7 @@ import (
 type Reader struct {
 	// Handle gets each run of events, in order. Success means that they need never come again.
 	Handle func(ctx context.Context, events []client.Event) error
-	// KeepCursor leaves the cursor's file to Done, for a Handle that only passes events on.
+	// KeepCursor leaves the cursor's file to Done or StoreCursor, for a Handle that does not finish with the events.
 	KeepCursor bool
 
 	client *client.Client
@@ -40,7 +40,7 @@ func Open(ctx context.Context, c *client.Client, query client.Query, path string
 	if err := c.CheckStart(ctx, r.query); client.ResultOf(err) == client.Refused {
 		return nil, err
 	}
-	if err := r.storeCursor(); err != nil {
+	if err := r.StoreCursor(); err != nil {
 		return nil, cursorError(path, err)
 	}
 	return r, nil
@@ -96,10 +96,11 @@ func (r *Reader) take(ctx context.Context, span *client.Span) error {
 	if r.query.From = span.Next; r.KeepCursor {
 		return nil
 	}
-	return r.storeCursor()
+	return r.StoreCursor()
 }
 
-func (r *Reader) storeCursor() error {
+// StoreCursor moves the cursor's file to Next.
+func (r *Reader) StoreCursor() error {
 	if r.path == "" {
 		return nil
 	}

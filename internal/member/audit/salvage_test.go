@@ -1,0 +1,148 @@
+package audit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/copies"
+)
+
+func flip(dir, name string, offset int) {
+	content := must(os.ReadFile(filepath.Join(dir, name)))
+	content[offset%len(content)] ^= 1
+	must(0, os.WriteFile(filepath.Join(dir, name), content, 0o644))
+}
+
+// holdsAllBut wants an export that proves every entry outside its gaps, and passes an audit.
+func (l *ledger) holdsAllBut(t *testing.T, dir string, gaps []governance.Span, how string) {
+	t.Helper()
+	export, _, err := Update(t.Context(), dir, l.id(), l, quietly)
+	if err != nil {
+		t.Fatalf("%s: %v", how, err)
+	}
+	if !slices.Equal(export.Gaps(), gaps) {
+		t.Fatalf("%s: the export lacks %v, not %v", how, export.Gaps(), gaps)
+	}
+	if _, err := l.audit(t, dir, l.anchor()); err != nil {
+		t.Fatalf("%s: %v", how, err)
+	}
+}
+
+// The export is made when 320 to 351 are lost, and then becomes the only copy of the entries on both sides.
+func onlyCopy(t *testing.T) (*ledger, string) {
+	l, dir := found().grow("A", 1100), t.TempDir()
+	l.lost = lose(320, 352)
+	l.export(t, dir)
+	l.lost = lose(0, 32, 200, 800)
+	return l, dir
+}
+
+func TestNoDamageButToAnEntryCostsAnExportItsOnlyCopy(t *testing.T) {
+	l, dir := onlyCopy(t)
+	sound, random := contents(dir), rand.New(rand.NewPCG(3, 4))
+	l.holdsAllBut(t, dir, lose(320, 352), "with no damage")
+	if _, _, err := Extend(t.Context(), dir, l.id(), l, quietly); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(sound)) {
+		if strings.HasPrefix(name, "tile/entries/") {
+			continue
+		}
+		// Only gaps.json has the hash of the gap, unless a node can give it.
+		if l.lost = lose(0, 32, 200, 800); name == gapsFile {
+			l.lost = lose(0, 32, 320, 352, 400, 800)
+		}
+		for how, harm := range map[string]func(){
+			"removed": func() { must(0, os.Remove(filepath.Join(dir, name))) },
+			"flipped": func() { flip(dir, name, random.IntN(1<<20)) },
+		} {
+			harm()
+			l.holdsAllBut(t, dir, lose(320, 352), name+" "+how)
+			if !maps.Equal(sound, contents(dir)) {
+				t.Fatalf("with %s %s, the folder is not as it was", name, how)
+			}
+		}
+	}
+}
+
+func TestAnExportGivesUpOnlyTheLostEntryThatIsDamaged(t *testing.T) {
+	for _, position := range []uint64{0, 200, 319, 353, 512, 799} {
+		l, dir := onlyCopy(t)
+		name := tileAt(bundleLevel, position/tileWidth, l.size()).path()
+		sound := contents(dir)[name]
+		flip(dir, name, bytes.Index([]byte(sound), l.entries[position])+len(l.entries[position])-1)
+		damaged, want := contents(dir)[name], copies.Union(lose(320, 352), lose(position, position+1))
+		for range 2 {
+			l.holdsAllBut(t, dir, want, fmt.Sprint("with damage at ", position))
+		}
+		if !slices.Contains(slices.Collect(maps.Values(contents(dir))), damaged) {
+			t.Errorf("the bytes of the damaged bundle at %d are gone", position)
+		}
+		must(0, os.WriteFile(filepath.Join(dir, name), []byte(sound), 0o644))
+		l.holdsAllBut(t, dir, lose(320, 352), "with the bundle back from a backup")
+	}
+}
+
+func TestAnExportThatIsKilledAsItPublishesIsStillValid(t *testing.T) {
+	l, dir := found().grow("A", 100), t.TempDir()
+	l.export(t, dir)
+	before := contents(dir)
+	opened := must(Open(dir, l.id()))
+	l.replace("n4").export(t, dir)
+	if _, err := opened.Audit(t.Context(), l.Genesis, Options{Scratch: t.TempDir(), Progress: quietly}); err != nil {
+		t.Errorf("an audit that began before the export: %v", err)
+	}
+	put := func(name, content string) { must(0, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o644)) }
+	for _, name := range []string{checkpointFile, verifiersFile} {
+		put(name, before[name])
+		if _, err := l.audit(t, dir, nil); err != nil {
+			t.Errorf("with the earlier %s: %v", name, err)
+		}
+	}
+
+	other := t.TempDir()
+	found().grow("B", 100).export(t, other)
+	for _, forged := range []string{contents(other)[checkpointFile], before[checkpointFile] + "more\n", strings.Replace(before[checkpointFile], "n2 ", "n3 ", 1)} {
+		put(checkpointFile, forged)
+		if _, err := l.audit(t, dir, nil); err == nil {
+			t.Errorf("the audit passes with the checkpoint %q", forged)
+		}
+	}
+
+	must(0, errors.Join(os.Remove(filepath.Join(dir, checkpointFile)), os.Remove(filepath.Join(dir, verifiersFile))))
+	if _, err := l.audit(t, dir, nil); err == nil {
+		t.Error("a finished export passes without its checkpoint")
+	}
+	put(unfinishedFile, "{}")
+	if _, err := l.audit(t, dir, nil); err != nil {
+		t.Errorf("after a first export was killed: %v", err)
+	}
+}
+
+func TestAnExportProvesAShorterFork(t *testing.T) {
+	dir := t.TempDir()
+	found().grow("A", 50).grow("A", 300).export(t, dir)
+	shorter := found().grow("A", 50).grow("B", 100)
+	_, _, err := Update(t.Context(), dir, shorter.id(), shorter, quietly)
+	if fork, ok := errors.AsType[*Fork](err); !ok || !errors.As(Extends(shorter.id(), fork.First, fork.Receipt), &fork) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStaleNodeInsideALossDoesNotStopTheMonitor(t *testing.T) {
+	m, ahead := newMonitor(), found().grow("A", 64).grow("A", 200)
+	ahead.lost = lose(32, 96)
+	sightings, err := m.Round(t.Context(), map[string]Node{"n1": found().grow("A", 64), "n2": ahead})
+	if err != nil || m.Head.Certificate.Size != 200 || sightings[0].Trouble == "" || sightings[1].Trouble != "" {
+		t.Errorf("%+v, %v", sightings, err)
+	}
+}
