@@ -135,7 +135,7 @@ func (a *app) compare(ctx context.Context, c *comparison) (proof *receipt.Consis
 	case c.ledger != "":
 		export, openErr := audit.Open(c.ledger, c.id)
 		if openErr != nil {
-			return nil, fromExport(unreadableIsWrongCall(openErr))
+			return nil, unopenedExport(openErr)
 		}
 		if err = cmp.Or(export.Admits(c.older.Anchor), export.Admits(c.newer.Anchor)); err == nil {
 			proof, err = export.Consistency(older.Size, newer.Size)

@@ -63,10 +63,18 @@ func readNamed[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
 
 // fromExport keeps a fault of an export from passing for one of the evidence that it was asked about.
 func fromExport(err error) error {
-	if _, chosen := errors.AsType[exitError](err); err == nil || chosen || errors.Is(err, receipt.ErrFork) {
+	if err == nil || exitStatus(err) == exitWrongCall && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, receipt.ErrFork) {
 		return err
 	}
 	return exitError{exitNotNow, err}
+}
+
+// unopenedExport is fromExport for a folder that may be no export at all.
+func unopenedExport(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return wrongCall("%w", err)
+	}
+	return fromExport(err)
 }
 
 // orFork returns the fork that is behind a client's failure, if the nodes show one, and otherwise the failure.

@@ -129,7 +129,7 @@ func exitStatus(err error) int {
 	switch {
 	case errors.As(err, &chosen):
 		return chosen.status
-	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, audit.ErrNotHeld):
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, audit.ErrNotHeld), errors.Is(err, audit.ErrUnproved):
 		return exitNotNow
 	case errors.Is(err, document.ErrNotCompared), client.ResultOf(err) == client.WrongCall:
 		return exitWrongCall

@@ -104,7 +104,7 @@ func newVerification(genesis *governance.Genesis, anchorPath, ledger string) (v 
 		return v, nil
 	}
 	if v.export, err = audit.Open(ledger, genesis.ID()); err != nil {
-		return nil, fromExport(unreadableIsWrongCall(err))
+		return nil, unopenedExport(err)
 	}
 	if v.anchor != nil {
 		if err := v.export.Admits(v.anchor); err != nil {

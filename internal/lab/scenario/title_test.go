@@ -93,5 +93,5 @@ func TestAnIssuanceRequestIssuesTheDocumentInside(t *testing.T) {
 		bank1    0 verify old-receipt.json --file old.json => matches
 		shipper1 0 bill issue --file old.json --holder bank1 --receipt again.json => Already saved
 		bank1    0 bill show --file old.json --proof again.json => live document`)
-	d.shell("bank1", fmt.Sprint("tidewater receipt ", done.Position, " --receipt bare.json && tidewater verify bare.json --file old.json"), 1, "true receipt", "not compared")
+	d.shell("bank1", fmt.Sprint("tidewater receipt ", done.Position, " --receipt bare.json && tidewater verify bare.json --file old.json"), 2, "true receipt", "not compared")
 }

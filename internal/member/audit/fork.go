@@ -13,6 +13,9 @@ import (
 	"tidewater.example/tidewater/receipt"
 )
 
+// ErrUnproved means that a node's answer proves nothing, for the ledger or against it.
+var ErrUnproved = errors.New("nothing is proved")
+
 // Fork is proof that majorities have signed two histories. Anyone can check it offline, with
 // Compatible or, if it holds a receipt, Extends.
 type Fork struct {
@@ -110,5 +113,5 @@ func Join(ctx context.Context, id entry.ID, node Node, older, newer *receipt.Anc
 			}
 		}
 	}
-	return nil, fmt.Errorf("the node's proof is false: %w", err)
+	return nil, fmt.Errorf("%w: the node's proof is false: %w", ErrUnproved, err)
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -58,7 +59,7 @@ func (m *Monitor) Round(ctx context.Context, nodes map[string]Node) ([]Sighting,
 	}
 	slices.SortStableFunc(seen, func(a, b *Sighting) int { return cmp.Compare(b.Size, a.Size) })
 	for i, top := range seen {
-		err := m.joinAll(ctx, nodes[top.Node], top, seen[i+1:])
+		err := m.joinAll(ctx, nodes, top, seen[i+1:])
 		if _, forked := errors.AsType[*Fork](err); forked || err == nil {
 			return all, err
 		}
@@ -89,33 +90,19 @@ func (m *Monitor) look(ctx context.Context, nodes map[string]Node) []Sighting {
 	return all
 }
 
-// standsInLoss tells whether a proof failed since it would need lost entries. That is the older node's trouble.
-func (m *Monitor) standsInLoss(ctx context.Context, node Node, older *Sighting, failure error) bool {
-	if _, forked := errors.AsType[*Fork](failure); forked {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, m.Timeout)
-	defer cancel()
-	lost, _ := node.Lost(ctx) // if that fails, the first failure stands
-	if endsInLoss(older.Size, lost) == nil {
-		return false
-	}
-	older.Trouble = fmt.Sprintf("its checkpoint of size %d lies in a range that is lost, so nothing ties it to later ones", older.Size)
-	return true
-}
-
 // joinAll has a node prove that its checkpoint extends the older ones and Head, and makes it Head.
-func (m *Monitor) joinAll(ctx context.Context, node Node, top *Sighting, older []*Sighting) error {
-	join := func(older *receipt.Anchor) error {
-		ctx, cancel := context.WithTimeout(ctx, m.Timeout)
-		defer cancel()
-		_, err := Join(ctx, m.ID, node, older, top.anchor)
-		return err
-	}
-	for _, s := range older {
-		if err := join(s.anchor); err != nil && !m.standsInLoss(ctx, node, s, err) {
+func (m *Monitor) joinAll(ctx context.Context, nodes map[string]Node, top *Sighting, older []*Sighting) error {
+	var stranded []*Sighting
+	for i, s := range older {
+		err := m.join(ctx, nodes, s.anchor, top)
+		if err == nil {
+			continue
+		}
+		// No proof can begin inside a lost range. If no node can give one, the newest is not to blame.
+		if errors.Is(err, receipt.ErrFork) || errors.Is(err, ErrUnproved) || m.anyJoins(ctx, nodes, s, older[:i]) {
 			return err
 		}
+		stranded = append(stranded, s)
 	}
 	if m.Head != nil && m.Head.Certificate.Size > top.Size {
 		for _, s := range append([]*Sighting{top}, older...) {
@@ -124,10 +111,37 @@ func (m *Monitor) joinAll(ctx context.Context, node Node, top *Sighting, older [
 		return nil
 	}
 	if m.Head != nil {
-		if err := join(m.Head); err != nil {
+		if err := m.join(ctx, nodes, m.Head, top); err != nil {
 			return err
 		}
 	}
+	for _, s := range stranded {
+		s.Trouble = fmt.Sprintf("no node gives the proof that it extends this one's checkpoint of size %d, which may lie in a lost range", s.Size)
+	}
 	m.Head = top.anchor
 	return nil
+}
+
+func (m *Monitor) join(ctx context.Context, nodes map[string]Node, older *receipt.Anchor, newer *Sighting) error {
+	ctx, cancel := context.WithTimeout(ctx, m.Timeout)
+	defer cancel()
+	_, err := Join(ctx, m.ID, nodes[newer.Node], older, newer.anchor)
+	return err
+}
+
+// anyJoins tells whether any of the nodes that are ahead of one proves that it extends it, or that it does not.
+func (m *Monitor) anyJoins(ctx context.Context, nodes map[string]Node, older *Sighting, others []*Sighting) bool {
+	var proved atomic.Bool
+	var group sync.WaitGroup
+	for _, other := range others {
+		if other.Size > older.Size {
+			group.Go(func() {
+				if err := m.join(ctx, nodes, older.anchor, other); err == nil || errors.Is(err, receipt.ErrFork) {
+					proved.Store(true)
+				}
+			})
+		}
+	}
+	group.Wait()
+	return proved.Load()
 }

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -57,13 +59,20 @@ func (r remote) Lost(ctx context.Context) ([]copies.Span, error) {
 	if err != nil {
 		return nil, err
 	}
-	lost := roster.Lost
-	for _, n := range status.Nodes {
-		if n.Confirmed {
-			lost = copies.Without(lost, copies.Without([]copies.Span{{End: n.Commit}}, n.Holes))
+	return stillLost(roster.Lost, status.Nodes, r.KnownDirectory()), nil
+}
+
+// stillLost takes from the accepted ranges what an export can get. A client asks no retired node, and one whose
+// ledger ends inside a range cannot tie its entries to the later ones.
+func stillLost(accepted []copies.Span, nodes []client.NodeStatus, directory *governance.Directory) []copies.Span {
+	lost := accepted
+	for _, n := range nodes {
+		if peer, _ := directory.Node(n.Name); n.Confirmed && peer.Role != governance.Retired {
+			passed := slices.DeleteFunc(slices.Clone(accepted), func(s copies.Span) bool { return s.End >= n.Commit })
+			lost = copies.Without(lost, copies.Without(passed, n.Holes))
 		}
 	}
-	return lost, nil
+	return lost
 }
 
 func (r remote) Consistency(ctx context.Context, old, size uint64) ([]merkle.Hash, error) {

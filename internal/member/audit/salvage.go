@@ -78,7 +78,11 @@ func proveGap(ctx context.Context, node Node, span copies.Span) (gap, error) {
 	}
 	g := gap{Span: span}
 	for _, s := range subtrees(span) {
-		g.Hashes = append(g.Hashes, siblings[s])
+		hash, proved := siblings[s]
+		if !proved {
+			return gap{}, fmt.Errorf("%w: a node that is behind has answered", ErrUnproved)
+		}
+		g.Hashes = append(g.Hashes, hash)
 	}
 	return g, nil
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
 )
@@ -144,5 +145,17 @@ func TestAStaleNodeInsideALossDoesNotStopTheMonitor(t *testing.T) {
 	sightings, err := m.Round(t.Context(), map[string]Node{"n1": found().grow("A", 64), "n2": ahead})
 	if err != nil || m.Head.Certificate.Size != 200 || sightings[0].Trouble == "" || sightings[1].Trouble != "" {
 		t.Errorf("%+v, %v", sightings, err)
+	}
+}
+
+func TestOnlyANodeThatAnExportCanUseNarrowsALoss(t *testing.T) {
+	directory := &governance.Directory{Nodes: []governance.Peer{{Name: "retired", Role: governance.Retired}, {Name: "stale"}, {Name: "voter"}}}
+	node := func(name string, commit uint64, holes ...uint64) (n client.NodeStatus) {
+		n.Name, n.Confirmed, n.Commit, n.Holes = name, true, commit, lose(holes...)
+		return n
+	}
+	nodes := []client.NodeStatus{node("retired", 500), node("stale", 61), node("voter", 500, 0, 128)}
+	if got := stillLost(lose(0, 160), nodes, directory); !slices.Equal(got, lose(0, 128)) {
+		t.Errorf("got %v", got)
 	}
 }

@@ -113,7 +113,9 @@ test("awkward documents get the same checksum, or the same refusal", async (t) =
     await t.test(name, () => {
       writeFileSync(path("awkward"), content);
       const issue = `bill issue --file awkward --number A${index} --holder bank1 --receipt awkward.json`;
-      const { status, stdout } = attempt("shipper1", issue);
+      // This one has a checksum, but is no bill: nothing tells whether it is to order.
+      const note = "bill note shipper1/TWL-2027-000117 --file awkward --receipt awkward.json";
+      const { status, stdout } = attempt("shipper1", name === "a kind with no DCSA number" ? note : issue);
       assert.equal(status === 0, expected !== "refused", stdout);
       if (status === 0) check("awkward.json", { document: content });
     });
