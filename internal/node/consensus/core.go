@@ -197,6 +197,7 @@ func (c *Core) Ready(now Now) Effects {
 	}
 	if c.leading == nil {
 		c.endStillness()
+		c.takeHeld()
 		c.acknowledge()
 		c.certify()
 		c.askSupplier()

@@ -4,6 +4,9 @@ import "slices"
 
 // When the leader changes the way to a far follower, later entries can overtake earlier ones. So such a follower keeps
 // an append that comes too soon. Only the leader can tell whether the earlier ones are late or lost.
+//
+// A follower that catches up also keeps appends while its store lags. Small entries can replace large rows, so the
+// leader's window alone does not bound its memory.
 
 // maxEarlyAppends is seconds of them.
 const maxEarlyAppends = 8192
@@ -13,6 +16,7 @@ type gap struct {
 	appends []*Message // by ascending Size
 	bytes   int
 	relayed bool // some append of this term has come through a relay
+	held    bool // they wait for the store
 }
 
 // keepEarly tells whether an append comes too soon, and has been kept. Before the first append of a term has fitted,
@@ -20,7 +24,10 @@ type gap struct {
 func (c *Core) keepEarly(m *Message) bool {
 	f := c.following
 	g := &f.gap
-	if g.relayed = g.relayed || m.Origin != ""; !g.relayed || m.Probe || m.Size <= c.log.Size() || f.matched == 0 {
+	g.relayed = g.relayed || m.Origin != ""
+	if c.awaitsStore(m) {
+		g.held = true
+	} else if !g.relayed && !g.held || m.Probe || m.Size <= c.log.Size() || f.matched == 0 {
 		return false
 	}
 	if len(g.appends) == maxEarlyAppends || g.bytes > (windowsWhileSharing+1)*max(c.limits.WindowBytes, c.limits.MessageBytes) {
@@ -35,11 +42,31 @@ func (c *Core) keepEarly(m *Message) bool {
 	return true
 }
 
-// closeGap takes the appends that now fit. It is for when the log has grown.
+// awaitsStore tells whether an append brings committed entries to a node whose store has too much to do. It waits only
+// if the whole log is certified, since the store can then catch up with no help.
+func (c *Core) awaitsStore(m *Message) bool {
+	size := c.log.Size()
+	return len(m.Entries) > 0 && m.Certificate != nil && m.Certificate.Size > size &&
+		c.certificate != nil && c.certificate.Size == size && c.log.Congested()
+}
+
+// closeGap takes the appends that now fit. It is for when the log has grown. With no relay, one that does not fit is
+// taken too, and so rejected.
 func (c *Core) closeGap() {
-	for g := &c.following.gap; len(g.appends) > 0 && g.appends[0].Size <= c.log.Size(); {
+	g := &c.following.gap
+	for g.held = false; len(g.appends) > 0 && (g.appends[0].Size <= c.log.Size() || !g.relayed); {
 		m := g.appends[0]
+		if g.held = c.awaitsStore(m); g.held {
+			return
+		}
 		g.appends[0], g.appends, g.bytes = nil, g.appends[1:], g.bytes-sizeOf(m.Entries)
 		c.takeAppend(m)
+	}
+}
+
+// takeHeld takes the appends that have waited for the store, as far as it has room.
+func (c *Core) takeHeld() {
+	if f := c.following; f != nil && f.gap.held && c.clock.now >= f.stillness.until {
+		c.closeGap()
 	}
 }

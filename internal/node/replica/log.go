@@ -17,10 +17,16 @@ import (
 // maxBacklogBytes bounds the changes that wait in memory for the state store.
 const maxBacklogBytes = 256 << 20
 
+// manyEntries is how many committed entries a follower gets before a certificate lets it store them. Each may replace a
+// row of 64 KB, which stays in memory until then. A message of ordinary entries has fewer.
+const manyEntries = 4096
+
 // log is the core's consensus.Log and consensus.Preparer. It keeps the ledger and the state at the same tip.
 type log struct {
 	ledger *ledger.Ledger
 	state  *state.Machine
+
+	maxBacklog int64
 
 	stamp    platform.Stamp  // the last that this start has used
 	cut      *ledger.Batch   // by the Ready under way
@@ -43,7 +49,7 @@ func (l *log) Term() uint64               { return l.state.Term() }
 func (l *log) Time() entry.Time           { return l.state.Time() }
 func (l *log) Roster() *governance.Roster { return l.state.Roster() }
 func (l *log) Whole() bool                { return l.ledger.Whole() }
-func (l *log) Congested() bool            { return l.state.Backlog() > maxBacklogBytes }
+func (l *log) Congested() bool            { return l.state.Backlog() > l.maxBacklog }
 
 func (l *log) Root() merkle.Hash {
 	if size := l.ledger.Size(); size != l.treeSize {
@@ -66,6 +72,9 @@ func (l *log) Holds(position uint64, leaves []merkle.Hash) bool {
 }
 
 func (l *log) Recent(from, end uint64, maxBytes int) ([][]byte, bool) {
+	if min(end, l.ledger.Committed()) > from+manyEntries {
+		return nil, false
+	}
 	return l.ledger.Recent(from, end, maxBytes)
 }
 

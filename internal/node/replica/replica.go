@@ -85,7 +85,7 @@ type Effects struct {
 
 // Open brings the state up to the ledger's tip, and starts the node unconfirmed.
 func Open(config Config, now Now) (*Replica, error) {
-	l := &log{ledger: config.Ledger, state: config.State}
+	l := &log{ledger: config.Ledger, state: config.State, maxBacklog: maxBacklogBytes}
 	l.stamp.Start = config.Start
 	found, err := l.replay(config.Genesis)
 	if err != nil {
@@ -171,10 +171,12 @@ func loadMessage(l *ledger.Ledger, f Fetch) (loaded Loaded) {
 		loaded.Resume, loaded.After = pastHole(l, f)
 		return loaded
 	}
-	// A message stops at its last waypoint, which spares the follower the signatures of all that it holds.
+	// A message stops at a waypoint, which spares the follower the signatures of all that it holds.
 	end := f.From + uint64(len(loaded.Entries))
 	for next := l.Waypoint(f.From); next != nil && next.Size <= end; next = l.Waypoint(next.Size) {
-		loaded.Waypoint = next
+		if loaded.Waypoint = next; next.Size-f.From >= manyEntries {
+			break
+		}
 	}
 	if loaded.Waypoint != nil {
 		end = loaded.Waypoint.Size

@@ -235,3 +235,42 @@ func TestEveryFullMessageOfHistoryEndsWithItsCertificate(t *testing.T) {
 		t.Errorf("the history took %d messages, want a few that are at least half full", messages)
 	}
 }
+
+func TestAFollowerThatCatchesUpWaitsForItsStore(t *testing.T) {
+	a := newAuthor(t, ledger.Options{Inline: true})
+	follower, now := newReplica(t, a.people, "n2", ledger.Options{Inline: true}), Now{Wall: today}
+	follower.log.maxBacklog = 1
+	var ends []uint64
+	for i := range 4 {
+		from := a.Size()
+		a.write(fmt.Sprint(i), true)
+		a.send(follower, from, a.seal("n1", "n3"))
+		ends = append(ends, a.Size())
+	}
+	for _, end := range ends {
+		effects := follower.Ready(now)
+		if size := follower.log.Size(); size != end || effects.Sync == nil {
+			t.Fatalf("the follower has %d entries, not %d; its sync is %v", size, end, effects.Sync)
+		}
+		must(0, follower.log.ledger.Write(effects.Sync))
+		follower.Synced(now, effects.Sync.Sequence)
+	}
+}
+
+func TestNoMessageOfHistoryHasVeryManyEntries(t *testing.T) {
+	a := newAuthor(t, ledger.Options{Inline: true})
+	for i := range 8 {
+		var writes []entry.Write
+		for j := range entry.MaxWrites {
+			writes = append(writes, trade.PutRecord(fmt.Sprint(j), uint64(i), nil, false))
+		}
+		built, _ := a.state.Build(a.state.PrepareRequest(a.people.Request("bank1", today+1000, writes...)), today)
+		a.ledger.Append(built.Entries, built.Leaves)
+		a.Commit(a.seal("n1", "n2"))
+	}
+	loaded := Load(a.ledger, Fetch{From: 1, End: a.Size(), MaxBytes: 512 << 10})
+	recent, _ := a.Recent(1, a.Size(), 512<<10)
+	if most := manyEntries + 2*(entry.MaxWrites+1); loaded.Err != nil || len(loaded.Entries) > most || len(recent) > most {
+		t.Fatalf("a message has %d entries from the files (%v), and %d from memory", len(loaded.Entries), loaded.Err, len(recent))
+	}
+}
