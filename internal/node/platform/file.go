@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -69,14 +70,18 @@ func (c *Counter) load() error {
 	return nil
 }
 
-// openDurably opens and reads a file. The last process may have died before its sync, so it syncs what it returns.
+// openDurably opens a file, and returns what the disk holds of it. The last process may have died before its sync,
+// or of a failed one, which leaves a page in the cache that no later sync writes.
 func openDurably(fs vfs.FS, dir, path string) (vfs.File, []byte, error) {
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, nil, err
 	}
-	data, err := disk.ReadAll(file)
-	if err = errors.Join(err, file.SyncData(), disk.SyncDir(fs, dir)); err != nil {
+	data := make([]byte, 2*counterPageBytes)
+	if err = errors.Join(file.SyncData(), disk.SyncDir(fs, dir)); err == nil {
+		err = (&disk.Readback{FS: fs}).Read(path, file, data, 0)
+	}
+	if err != nil && !errors.Is(err, io.EOF) { // A new counter is short, and the rest counts as zeros.
 		return nil, nil, errors.Join(err, file.Close())
 	}
 	return file, data, nil

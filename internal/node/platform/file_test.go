@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/disk/disktest"
 	"tidewater.example/tidewater/internal/node/nodedir"
 )
 
@@ -64,4 +65,24 @@ func FuzzCounterFile(f *testing.F) {
 			t.Error("what was read is not written the same")
 		}
 	})
+}
+
+// After a failed sync the cache is a step ahead of the disk. A start that believed it would write over the one page
+// that has the last value which the node vouched for.
+func TestAStartAfterAFailedSyncLeavesTheLastSyncedPageAlone(t *testing.T) {
+	refuse, garble := false, false
+	fs := &disktest.PageCache{FS: vfs.NewMem(), Refuse: func(string) bool { return refuse }, Garble: func(string) bool { return garble }}
+	c, start, _ := beginCounter(t, fs)
+	advance(t, c, Stamp{start, 1})
+	advance(t, c, Stamp{start, 2})
+	if refuse = true; c.Advance(Stamp{start, 3}) == nil {
+		t.Fatal("the sync did not fail")
+	}
+	refuse, garble = false, true // the power fails during the next start's first write
+	next, _, _ := beginCounter(t, fs)
+	garble = false
+	check(t, c.Close(), next.Close(), fs.Evict())
+	if c, _, last := beginCounter(t, fs); c.Trusts(Stamp{start, 1}) || last != (Stamp{start, 2}) {
+		t.Errorf("the counter has fallen back to %v", last)
+	}
 }

@@ -225,3 +225,19 @@ func TestAChownUnderTheOldReleaseCostsNoTrust(t *testing.T) {
 		}
 	})
 }
+
+// This is a known issue, and is expected to fail. Nothing on a disk of release 0.1.0 names its node, and a volume
+// that is mounted in another's place keeps its times.
+func TestKnownIssueAPeersVolumeThatStoppedInStepPassesAtTheUpgrade(t *testing.T) {
+	stamp := Stamp{3, 50}
+	peer, n := newOldNode(t, 3, stamp), newOldNode(t, 3, stamp)
+	log, err := os.Stat(peer.path("ledger/1.log"))
+	check(t, err, os.Chtimes(filepath.Join(n.Settings.Platform, "n1.counter"), time.Time{}, log.ModTime().Add(releasedLag/2)))
+	n.DataDir = peer.DataDir
+	n.start(entry.ID{}, func(c *Counter, _ uint64) {
+		if !c.Trusts(stamp) {
+			t.Fatal("the peer's volume is no longer trusted: make this a plain test, and remove the known issue")
+		}
+		t.Log("failed as expected: the peer's volume is trusted")
+	})
+}
