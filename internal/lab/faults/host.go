@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/faults/disk"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
+	"tidewater.example/tidewater/internal/version"
 )
 
 // hardware is the state of a node's machine, as the driver sends it down the node's standard input.
@@ -31,6 +33,9 @@ type hardware struct {
 // a few hundred entries takes a snapshot, and pages of its disk can go bad.
 const agedVariable = "TIDEWATER_FAULTS_AGED"
 
+// codeVariable, if set in a node's environment, is the code version that it reports, as another release would.
+const codeVariable = "TIDEWATER_FAULTS_CODE"
+
 // clearStop is the exit status of a node that stops with a reason. A panic gives 2.
 const clearStop = 1
 
@@ -39,6 +44,7 @@ const clearStop = 1
 func RunNode(dir string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
+	version.Code = cmp.Or(os.Getenv(codeVariable), version.Code)
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	drive, skew := disk.New(), new(atomic.Int64)
 	pages := &disktest.BadPages{FS: drive}

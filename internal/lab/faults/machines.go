@@ -44,18 +44,19 @@ type machines struct {
 	inputs map[string]*os.File // the standard input of each node's newest process
 	output map[string]*os.File // our end of it
 	wired  map[string]map[string]string
+	codes  map[string]string // the code version of each node that is not to run this build's
 }
 
 func nodeName(number int) string { return fmt.Sprint("n", number) }
 
 func newMachines(dir string, config Config) (m *machines, err error) {
-	m = &machines{inputs: map[string]*os.File{}, output: map[string]*os.File{}, wired: map[string]map[string]string{}}
+	m = &machines{inputs: map[string]*os.File{}, output: map[string]*os.File{}, wired: map[string]map[string]string{}, codes: map[string]string{}}
 	for i := range config.Voters + spareNodes {
 		m.names = append(m.names, nodeName(i+1))
 	}
 	options := localnet.Options{Nodes: config.Voters, Command: func(name, dir string) *exec.Cmd {
 		command := exec.Command(config.NodeCommand[0], slices.Concat(config.NodeCommand[1:], []string{dir})...)
-		command.Stdin, command.Env = m.inputs[name], append(os.Environ(), "GORACE=halt_on_error=1")
+		command.Stdin, command.Env = m.inputs[name], append(os.Environ(), "GORACE=halt_on_error=1", codeVariable+"="+m.codes[name])
 		if scenarios[config.Scenario].aged {
 			command.Env = append(command.Env, agedVariable+"=1")
 		}

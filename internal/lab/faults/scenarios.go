@@ -55,6 +55,7 @@ var scenarios = map[string]scenario{
 	"long-outage":  {round: longOutage},
 	"timed-outage": {round: timedOutage, timed: true},
 	"peers-disk":   {round: peersDisk},
+	"go-back":      {round: goBack},
 	"pass-lead":    {round: passLead},
 	"clock-jump":   {round: clockJump},
 	"impatient":    {round: impatient, linked: true},
