@@ -5,13 +5,12 @@
 //	aside/      states that were damaged or replaced, until a later one is verified and on disk
 //	incoming/   a snapshot's rows, while they are downloaded; they outlast a restart
 //	install     says that incoming/ is complete and verified, and where the ledger goes on from
-//	ledger-id   whose folder this is
+//	ledger-id   whose folder this is; each part that may be a volume has one too
 //
 // The folder, ledger/, ledger/archive/ and state/ may each be a volume of its own.
 package datadir
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -96,7 +95,7 @@ func Found(fs vfs.FS, dir string, genesis *governance.Genesis, counter *platform
 	return l.Write(l.Cut(stamp))
 }
 
-// claim creates and locks the folder, and checks that it is this ledger's.
+// claim creates and locks the folder, and checks that all its parts are this ledger's.
 func (c Config) claim() (io.Closer, error) {
 	if err := disk.MakeDir(c.FS, c.Dir); err != nil {
 		return nil, fmt.Errorf("creating the data folder: %w", err)
@@ -105,12 +104,8 @@ func (c Config) claim() (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("locking %s (is the node running already?): %w", c.Dir, err)
 	}
-	id := c.Genesis.ID()
-	sealed, err := disk.ReadFile(c.FS, c.path("ledger-id"))
-	if found, ok := disk.Unseal(sealed, 0); ok && !bytes.Equal(found, id[:]) {
-		err = fmt.Errorf("%s holds ledger %x, but the node's genesis is that of %v", c.Dir, found, id)
-	} else if !ok && (err == nil || errors.Is(err, os.ErrNotExist) || disk.Unreadable(err)) {
-		err = disk.ReplaceFile(c.FS, c.path("ledger-id"), disk.Seal(id[:], 0, 0))
+	if err = c.checkOwners(); err == nil {
+		err = c.mark(c.Dir)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -151,7 +146,9 @@ func (d *Data) open(c Config) (err error) {
 	// The state comes first, since it may take long to migrate. A disk of release 0.1.0 is trusted by the times
 	// of its ledger's files, which must still be untouched if the node is killed meanwhile.
 	var stateErr error
-	if d.State, stateErr = state.Open(c.State()); stateErr != nil && !errors.Is(stateErr, state.ErrDamaged) {
+	if d.State, stateErr = state.Open(c.State()); errors.Is(stateErr, state.ErrOtherLedger) {
+		return refusal(fmt.Errorf("%s holds the state of another ledger", c.State().Dir))
+	} else if stateErr != nil && !errors.Is(stateErr, state.ErrDamaged) {
 		return stateErr
 	}
 	if d.Ledger, err = ledger.Open(c.FS, c.LedgerDir(), c.Ledger); err != nil {
@@ -169,7 +166,7 @@ func (d *Data) open(c Config) (err error) {
 	if err != nil {
 		return err
 	}
-	return d.guard.hold(c.State().Dir)
+	return errors.Join(d.guard.hold(c.State().Dir), c.markParts())
 }
 
 // Check returns why the stores cannot go on, or nil. With disk.ErrRemoved, a folder or a file has been

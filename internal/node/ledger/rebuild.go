@@ -11,15 +11,23 @@ import (
 // An index file holds nothing that its entries file does not imply. Readers work around a damaged
 // one, as below, and Check writes it again.
 
-// findNode reads a node at or above the height of a bundle, or else computes it.
-func (a *archive) findNode(level int, index uint64) (merkle.Hash, error) {
+// storedNode reads a node at or above the height of a bundle from the index.
+func (a *archive) storedNode(level int, index uint64) (merkle.Hash, error) {
 	number, offset := a.nodePlace(level, index)
 	var sealed [nodeBytes]byte
-	if err := a.files.read(a.indexFile(number), sealed[:], offset); err != nil && !errors.Is(err, errDamaged) {
+	if err := a.files.read(a.indexFile(number), sealed[:], offset); err != nil {
 		return merkle.Hash{}, err
 	}
 	if hash, ok := disk.Unseal(sealed[:], nodeName(level, index)); ok {
 		return merkle.Hash(hash), nil
+	}
+	return merkle.Hash{}, errDamaged
+}
+
+// findNode reads such a node, or else computes it.
+func (a *archive) findNode(level int, index uint64) (merkle.Hash, error) {
+	if hash, err := a.storedNode(level, index); !errors.Is(err, errDamaged) {
+		return hash, err
 	}
 	if level == a.bundleHeight {
 		return a.nodeInBundle(level, index)

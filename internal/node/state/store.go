@@ -83,8 +83,11 @@ func (p *progress) stored() rowstore.Progress {
 	return rowstore.Progress{Size: p.size, Record: p.encode()}
 }
 
+// ErrOtherLedger is the kind of ErrDamaged that means that a store is sound, and not this ledger's.
+var ErrOtherLedger = fmt.Errorf("%w: it belongs to another ledger", ErrDamaged)
+
 func errOtherLedger(found, wanted entry.ID) error {
-	return fmt.Errorf("%w: it belongs to ledger %v, not %v", ErrDamaged, found, wanted)
+	return fmt.Errorf("%w, %v and not %v", ErrOtherLedger, found, wanted)
 }
 
 // decodeProgress reads what encode made. A new store has none.
