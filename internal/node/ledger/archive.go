@@ -28,6 +28,8 @@ type archive struct {
 	log   *slog.Logger
 	size  atomic.Uint64 // every bundle before it is stored, or in a hole
 	holes holes
+	// logged is the commit at Open. Records past it have outlasted a damaged log or base, and may be the last copy.
+	logged uint64
 
 	suspects suspects
 	newHoles atomic.Bool // there are holes that the base does not list

@@ -88,7 +88,7 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	l.bases.last = b
+	l.bases.last, l.archive.logged = b, l.Committed()
 	if intact && matches {
 		l.begin(l.log.tip.marks)
 		if baseless {

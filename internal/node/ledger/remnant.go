@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -18,7 +19,7 @@ import (
 
 const remnantSuffix = ".remnant"
 
-// keepRemnant durably stores the bundles past the archive.
+// keepRemnant durably stores the bundles past the archive, and reads them back.
 func (l *Ledger) keepRemnant() error {
 	w := l.window.Load()
 	s := &Stretch{First: l.Archived()}
@@ -34,7 +35,15 @@ func (l *Ledger) keepRemnant() error {
 	}
 	s.Edge = edge.Hashes()
 	path := l.log.fs.PathJoin(l.log.dir, fmt.Sprint(s.First, remnantSuffix))
-	return disk.ReplaceFile(l.log.fs, path, disk.Seal(s.Append([]byte{format}), 0, 0))
+	sealed := disk.Seal(s.Append([]byte{format}), 0, 0)
+	if err := disk.ReplaceFile(l.log.fs, path, sealed); err != nil {
+		return err
+	}
+	stored, err := disk.ReadStored(l.log.fs, path)
+	if err == nil && !bytes.Equal(stored, sealed) {
+		return errUnread(Span{s.First, s.End()}, path)
+	}
+	return err
 }
 
 // UseRemnants fills holes from the remnants, as far as those can be checked against the tree by now. Once no

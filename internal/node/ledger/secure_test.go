@@ -129,3 +129,36 @@ func TestAHoleOutlastsACrash(t *testing.T) {
 		t.Fatalf("the holes are %v, and were %v", l.Missing(), d.Missing())
 	}
 }
+
+// A node that has lost its bases takes the first entries from the leader again. Its old records of later
+// ones may be the last copy.
+func TestCatchingUpOverwritesNoRecordThatTheLogLacks(t *testing.T) {
+	d, peer := newDriver(t, 1, vfs.NewMem(), Tiny()), newDriver(t, 1, vfs.NewMem(), Tiny())
+	d.options.WaypointEntries = 1000 // so the records are shorter the first time
+	d.reopen()
+	d.grow(100)
+	peer.grow(100)
+	must(t, errors.Join(d.Close(), d.fs.Remove(folder+"/1.base"), d.fs.Remove(folder+"/2.base")))
+	again := newDriver(t, 1, d.fs, Tiny())
+	again.grow(18)
+	base, err := peer.Base(peer.Size())
+	must(t, errors.Join(err, again.Close(), Rebase(d.fs, folder, Tiny(), base)))
+	again.open()
+	scrub(t, again.Ledger)
+	must(t, serves(again.Ledger, peer.now, false))
+}
+
+func TestASnapshotReplacesNoLogWhoseRemnantDoesNotReadBack(t *testing.T) {
+	d, fs := onCache(t, 1)
+	peer := newDriver(t, 2, vfs.NewMem(), Tiny())
+	peer.grow(100)
+	d.add(10)
+	base, err := peer.Base(peer.Size())
+	must(t, errors.Join(err, d.write(), d.Close()))
+	fs.Garble = ofKind(".remnant.new")
+	if Rebase(fs, folder, Tiny(), base) == nil {
+		t.Error("a disk that stores zeros is not reported")
+	}
+	d.open()
+	must(t, differs(d.Ledger, d.synced))
+}

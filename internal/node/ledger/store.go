@@ -39,8 +39,8 @@ func (a *archive) store(first uint64, bundles []*bundle, pieceBytes int) error {
 }
 
 // end returns where the next record goes in an entries file: after the last one that counts, or that
-// may yet be reclaimed from a hole. What a crash left beyond that is overwritten, so the file stays one
-// unbroken series of records.
+// may yet be reclaimed. What a crash left beyond that is in the log too, and is overwritten, so the file stays
+// one unbroken series of records.
 func (a *archive) end(key fileKey) (int64, error) {
 	bytes, err := a.files.size(key)
 	if err != nil {
@@ -63,12 +63,13 @@ func (a *archive) findEnd(key fileKey, bytes int64) (end int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	first := key.first >> a.bundleHeight
-	for number := min(first+a.bundlesPerSegment(), a.size.Load()>>a.bundleHeight); number > first; {
+	first, size := key.first>>a.bundleHeight, a.size.Load()
+	for number := first + a.bundlesPerSegment(); number > first; {
 		number--
 		s, indexed := slots[number]
-		switch {
-		case !a.holes.has(a.span(number).First):
+		switch span := a.span(number); {
+		case span.First >= size && span.End <= a.logged:
+		case span.First < size && !a.holes.has(span.First):
 			if !indexed {
 				s = slot{offset: bytes}
 			}
