@@ -1,0 +1,14 @@
+package join_test
+
+import "testing"
+
+func TestFillFindsDamageThatTheNodeHadNotMet(t *testing.T) {
+	c := startCluster(t, 3)
+	c.write(300)
+	c.write(1)
+	c.checkAllHold()
+	export := c.export()
+	c.must(c.Down())
+	c.spoil(0, "n1")
+	c.run(0, "Filled in 32 entries", "node", "fill", c.NodeDir("n1"), "--from", export)
+}
