@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -42,6 +41,9 @@ type Options struct {
 	Timeout time.Duration
 	// Ephemeral starts a new session, and writes nothing to the profile.
 	Ephemeral bool
+	// NoSession takes answers that are older than earlier ones. It is for a monitor, to which a node that
+	// has gone back is evidence, and no reason to ask another.
+	NoSession bool
 	// Governing connects under the governance key, for when the writer key is revoked.
 	Governing bool
 	// WithoutGovernanceKey keeps Open from reading that key's file, for a program that only writes.
@@ -64,13 +66,11 @@ type Client struct {
 	credential *sig.PrivateKey
 	opened     time.Time
 
-	verifier *verifier
-	network  network
-	writer   writer
-	boxes    sync.Pool     // of remindedBox
-	seen     atomic.Uint64 // the session: the largest certified size that an answer has shown
-	stored   uint64        // how much of that the profile has
-
+	verifier   *verifier
+	network    network
+	writer     writer
+	boxes      sync.Pool // of remindedBox
+	session    session
 	life       context.Context
 	end        context.CancelFunc
 	background sync.WaitGroup
@@ -109,26 +109,25 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	if c.credential == nil {
 		return nil, fmt.Errorf("the profile of %s lacks the key to connect with", profile.Name)
 	}
-	if err := errors.Join(c.openVerifier(), c.loadSession()); err != nil {
+	if err := errors.Join(c.openVerifier(), c.session.open(profile, options)); err != nil {
 		return nil, err
 	}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.writer.start(c)
 	c.network.start(c)
 	c.background.Go(c.keepTime)
-	c.background.Go(c.keepSession)
 	return c, nil
 }
 
-// Close ends every call that is still waiting, and stores the session in the profile. It waits for
-// callbacks of Submit, so they must not call it.
+// Close ends every call that is still waiting, and reports if the session could not be stored in the profile.
+// It waits for callbacks of Submit, so they must not call it.
 func (c *Client) Close() (err error) {
 	c.closing.Do(func() {
 		c.end()
 		c.writer.stop()
 		c.network.stop()
 		c.background.Wait()
-		err = c.storeSession()
+		err = c.session.close()
 	})
 	return err
 }

@@ -50,15 +50,18 @@ func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
 // CheckStart refuses a query that begins past the ledger's end. No reader of this ledger can have got there.
 func (c *Client) CheckStart(ctx context.Context, query Query) error {
 	// A stale read settles most cases, and needs no majority.
+	last := c.Position()
 	for _, stale := range []bool{true, false} {
-		if query.From <= c.Position()+1 {
+		if query.From <= last+1 {
 			return nil
 		}
-		if _, err := c.Get(ctx, Read{Stale: stale, Node: query.Node}); err != nil {
+		now, err := c.Get(ctx, Read{Stale: stale, Node: query.Node})
+		if err != nil {
 			return err
 		}
+		last = now.Position
 	}
-	if last := c.Position(); query.From > last+1 {
+	if query.From > last+1 {
 		return errorf(Refused, RuleCursor, "position %d is past the end of this ledger, whose last is %d: is it from another ledger?", query.From, last)
 	}
 	return nil

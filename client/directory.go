@@ -17,9 +17,18 @@ import (
 const cacheFile = "network.json"
 
 // Directory returns the admitted nodes, verified from the genesis, after asking a node for its newest.
+// They are not behind the session.
 func (c *Client) Directory(ctx context.Context) (*governance.Directory, error) {
-	err := c.ask(ctx, question{kind: protocol.KindDirectory, body: protocol.Raw(nil), node: c.options.Node, fresh: true},
-		func(body []byte) error { return c.network.learn(body) })
+	seen := c.session.minSize()
+	err := c.ask(ctx, question{kind: protocol.KindDirectory, body: protocol.Raw(nil), node: c.options.Node, fresh: true}, func(body []byte) error {
+		if err := c.network.learn(body); err != nil {
+			return err
+		}
+		if err := c.session.advance(seen, c.network.listedSize()); err != nil {
+			return protocol.Failf(protocol.CodeUnavailable, "its directory is behind: %v", err) // the call cannot tell it the session
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -33,6 +42,13 @@ func (w *network) listed() *governance.Directory {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.directory
+}
+
+// listedSize returns the size of the ledger as of which the directory holds.
+func (w *network) listedSize() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.listedAt + 1
 }
 
 func (w *network) directoryHash() merkle.Hash {

@@ -24,7 +24,7 @@ func (c *Client) Receipt(ctx context.Context, position uint64) (*receipt.Receipt
 // receiptAt also returns the key that signed a write, if the call asks for it.
 func (c *Client) receiptAt(ctx context.Context, call protocol.Receipt) (proved *receipt.Receipt, key uint32, err error) {
 	position := call.Position
-	call.MinSize = min(c.seen.Load(), position+1)
+	call.MinSize = min(c.session.minSize(), position+1)
 	err = c.ask(ctx, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: c.options.Node}, func(body []byte) error {
 		reply, err := protocol.ParseJSON[protocol.Inclusion](body)
 		if err != nil {
@@ -61,7 +61,7 @@ func (c *Client) Checkpoint(ctx context.Context, node string) (*entry.Certificat
 // certificate, verified. A newSize of 0 means that certificate's. The caller holds the roots, so it
 // checks the proof, with merkle.CheckConsistency.
 func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize uint64) ([]merkle.Hash, *entry.Certificate, error) {
-	call := protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: c.seen.Load()}
+	call := protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: c.session.minSize()}
 	q := question{kind: protocol.KindConsistency, body: protocol.JSON(call), node: cmp.Or(node, c.options.Node), fresh: true}
 	var reply *protocol.ConsistencyReply
 	err := c.ask(ctx, q, func(body []byte) (err error) {
@@ -71,7 +71,10 @@ func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize 
 		if reply.Certificate == nil {
 			return errors.New("the certificate is missing")
 		}
-		return c.verifier.check(c.verifier.intern(reply.Certificate))
+		if err := c.verifier.check(c.verifier.intern(reply.Certificate)); err != nil {
+			return err
+		}
+		return c.session.advance(call.MinSize, reply.Certificate.Size)
 	})
 	if err != nil {
 		return nil, nil, err
@@ -116,9 +119,24 @@ type Span struct {
 	late map[uint64]bool // by position
 }
 
-// Entries returns one span of the ledger.
+// Entries returns one span of the ledger. A member's is selected by a roster that is not behind the session
+// or, if it is from the start, not behind any vote that was saved before the call.
 func (c *Client) Entries(ctx context.Context, query Query) (*Span, error) {
+	if query.From <= 1 {
+		if err := c.awaitSuccessions(ctx, query); err != nil {
+			return nil, err
+		}
+	}
 	return c.entries(ctx, query, "")
+}
+
+// awaitSuccessions moves the session past every vote so far, which may have given a member another's events.
+// The reader may have heard of such a vote through another profile.
+func (c *Client) awaitSuccessions(ctx context.Context, query Query) (err error) {
+	if query.Member != "" {
+		_, err = c.Get(ctx, Read{Node: query.Node})
+	}
+	return err
 }
 
 func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span, error) {
@@ -129,7 +147,8 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 	}
 	call := &protocol.Events{MaxBytes: pageLimit(query.Bytes, protocol.MaxEntriesBytes)}
 	call.Entries = protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
-	if query.From < c.seen.Load() {
+	seen := c.session.minSize()
+	if query.From < seen {
 		call.Wait = max(call.Wait, time.Second)
 	}
 	span := new(Span)
@@ -138,7 +157,6 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 	if query.NoKeys {
 		q.kind, q.body, parse = protocol.KindEntries, &call.Entries, parseWithNoKeys
 	}
-	seen := c.seen.Load()
 	err := c.ask(ctx, q, func(body []byte) error {
 		reply, err := parse(body)
 		if err != nil {
@@ -147,6 +165,10 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 		if reply.Next == call.From && call.From < seen {
 			return protocol.Failf(protocol.CodeUnavailable, "it has not reached position %d, which this session has seen", call.From)
 		}
+		// A node whose roster lacks a succession would pass over the leaver's events, and the reader's cursor with it.
+		if call.Member != "" && reply.Next > call.From && reply.Certificate.Size < seen {
+			return protocol.Failf(protocol.CodeUnavailable, "it has %d entries, and this session has seen %d", reply.Certificate.Size, seen)
+		}
 		span.Next, span.Certificate = reply.Next, reply.Certificate
 		span.Entries, err = c.checkSpan(&call.Entries, &reply)
 		return err
@@ -154,8 +176,10 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 	if err != nil {
 		return nil, err
 	}
-	if span.Next > query.From {
-		c.observeSize(span.Next)
+	if query.Member != "" {
+		c.session.observe(span.Certificate.Size) // no later page is selected by an older roster
+	} else if span.Next > query.From {
+		c.session.observe(span.Next)
 	}
 	if query.MarkLate {
 		if err := c.findLate(ctx, query.Node, span); err != nil {

@@ -12,13 +12,15 @@ import (
 // LateNote ends the description of an event whose drawing was presented after its credit's expiry.
 const LateNote = " (presented late)"
 
+// largeRowsTogether is how many drawings fit in one answer, though each lists trade.MaxBills bills.
+const largeRowsTogether = protocol.MaxPageSize / (trade.MaxBills * 2 * entry.MaxDocumentLength)
+
 // lateAmong returns the positions of the events whose drawings are late. No entry says that, since the rules
 // find it out. It never changes, so any node that has reached the session can tell.
 func (c *Client) lateAmong(ctx context.Context, node string, events []Event) (map[uint64]bool, error) {
 	events = slices.DeleteFunc(slices.Clone(events), func(e Event) bool { return e.Details.Drawing == "" })
 	late := map[uint64]bool{}
-	// A row lists up to trade.MaxBills bills, and this many of the largest fit in one answer.
-	for events := range slices.Chunk(events, protocol.MaxPageSize/(trade.MaxBills*2*entry.MaxDocumentLength)) {
+	for events := range slices.Chunk(events, largeRowsTogether) {
 		keys := make([][]byte, len(events))
 		for i, e := range events {
 			keys[i] = trade.DrawingKey(e.Details.Document, e.Details.Drawing)

@@ -1,13 +1,11 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"tidewater.example/tidewater/entry"
@@ -35,9 +33,8 @@ type Item struct {
 	Drawing *trade.Drawing `json:"drawing,omitempty"`
 }
 
-// ListPage holds items that are on a list as of Position, in order of kind and id. Paging meets, once,
-// every item that stays on the list throughout. It may miss one that joins meanwhile, or that passes
-// to a member which the list's has succeeded.
+// ListPage is a run of a list exactly as it is at Position, in order of kind and id. Paging meets, once,
+// every item that stays on the list throughout. It may miss one that joins between two pages.
 type ListPage struct {
 	Position uint64 `json:"position"`
 	Items    []Item `json:"items"`
@@ -48,89 +45,62 @@ type ListPage struct {
 func (c *Client) List(ctx context.Context, read Read, query ListQuery) (*ListPage, error) {
 	member := cmp.Or(query.Member, c.profile.Name)
 	after, err := base64.RawURLEncoding.DecodeString(query.After)
-	if err != nil {
+	if err != nil || len(after) > protocol.MaxKeyLength {
 		err = fmt.Errorf("%.40q is not the cursor of a page", query.After)
 	}
 	if err := errors.Join(err, entry.CheckName(member)); err != nil {
 		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
 	}
-	roster, err := c.Roster(ctx, read)
-	if err != nil {
-		return nil, err
+	call := &protocol.List{
+		Freshness: c.freshness(read), List: query.List, Member: member, Kind: query.Kind, After: after, Limit: pageLimit(query.Limit, protocol.MaxRows),
 	}
-	read.Stale = true // the session has reached the roster
-	// Its own list comes last, so that a bill which it takes over meanwhile is met in one or the other.
-	names := append(roster.Predecessors(member), member)
-	keys, page, err := c.scanLists(ctx, read, query, names, after)
-	if err != nil || len(keys) == 0 {
-		return page, err
-	}
-	rows, err := c.Get(ctx, read, keys...)
-	if err != nil {
-		return nil, err
-	}
-	page.Position = rows.Position
-	for i, value := range rows.Values {
-		listings := trade.AppendListings(nil, keys[i], value)
-		still := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-			return !slices.Contains(listings, trade.Listing{List: query.List, Member: name})
-		})
-		if len(still) == 0 {
-			continue
+	reply := new(protocol.ListReply)
+	err = c.ask(ctx, c.readQuestion(protocol.KindList, call, read), func(body []byte) (err error) {
+		if *reply, err = protocol.ParseListReply(body); err != nil {
+			return err
 		}
-		item := decodeItem(keys[i], value)
-		item.For = append(item.For, slices.DeleteFunc(still, func(name string) bool { return name == member })...)
+		return c.session.advance(call.MinSize, reply.Size)
+	})
+	if hasRule(err, protocol.CodeInvalid.String()) { // the call is valid, so the node does not know its kind
+		reply, err = c.listPiecemeal(ctx, read, call)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return pageOf(call, reply)
+}
+
+func pageOf(call *protocol.List, reply *protocol.ListReply) (*ListPage, error) {
+	page := &ListPage{Position: reply.Size - 1, Items: []Item{}}
+	for _, row := range reply.Rows {
+		item, err := decodeItem(row.Key, row.Value)
+		if err != nil {
+			return nil, badRow(err)
+		}
+		listings := trade.AppendListings(nil, row.Key, row.Value)
+		for _, name := range reply.Names {
+			if name != call.Member && slices.Contains(listings, trade.Listing{List: call.List, Member: name}) {
+				item.For = append(item.For, name)
+			}
+		}
 		page.Items = append(page.Items, item)
+	}
+	if count := len(reply.Rows); reply.More && count > 0 {
+		page.Next = base64.RawURLEncoding.EncodeToString(reply.Rows[count-1].Key)
 	}
 	return page, nil
 }
 
-// scanLists merges the lists of some members. It returns the keys of one page's rows, and that page with no items.
-func (c *Client) scanLists(ctx context.Context, read Read, query ListQuery, names []string, after []byte) ([][]byte, *ListPage, error) {
-	page, found := &ListPage{Items: []Item{}}, map[string]bool{}
-	var last string // if any list goes on, the key up to which all are known
-	for _, name := range names {
-		list := slices.Clip(trade.ListPrefix(query.List, name))
-		prefix := list
-		if query.Kind != 0 {
-			prefix = append(prefix, byte(query.Kind))
-		}
-		index, err := c.Scan(ctx, read, prefix, slices.Concat(list, after), query.Limit)
-		if err != nil {
-			return nil, nil, err
-		}
-		var key string
-		for _, row := range index.Rows {
-			key = string(bytes.TrimPrefix(row.Key, list))
-			found[key] = true
-		}
-		if page.Position = index.Position; index.More && key != "" {
-			last = min(cmp.Or(last, key), key)
-		}
-	}
-	var keys [][]byte
-	for _, key := range slices.Sorted(maps.Keys(found)) {
-		if last != "" && key > last || len(keys) == pageLimit(query.Limit, protocol.MaxRows) {
-			last = string(keys[len(keys)-1])
-			break
-		}
-		keys = append(keys, []byte(key))
-	}
-	page.Next = base64.RawURLEncoding.EncodeToString([]byte(last))
-	return keys, page, nil
-}
-
-// decodeItem decodes a row that implies an index row, and so is well formed.
-func decodeItem(key, value []byte) Item {
+func decodeItem(key, value []byte) (Item, error) {
 	kind, id, number := trade.SplitKey(key)
 	switch kind {
 	case trade.KindBill:
-		bill, _ := trade.DecodeBill(id, value)
-		return Item{Kind: kind, ID: id, Summary: bill.Summary(), Bill: &bill}
+		bill, err := trade.DecodeBill(id, value)
+		return Item{Kind: kind, ID: id, Summary: bill.Summary(), Bill: &bill}, err
 	case trade.KindCredit:
-		credit, _ := trade.DecodeCredit(id, value)
-		return Item{Kind: kind, ID: id, Summary: credit.Summary(), Credit: &credit}
+		credit, err := trade.DecodeCredit(id, value)
+		return Item{Kind: kind, ID: id, Summary: credit.Summary(), Credit: &credit}, err
 	}
-	drawing, _ := trade.DecodeDrawing(id, number, value)
-	return Item{Kind: kind, ID: id, Summary: drawing.Summary(), Drawing: &drawing}
+	drawing, err := trade.DecodeDrawing(id, number, value)
+	return Item{Kind: kind, ID: id, Summary: drawing.Summary(), Drawing: &drawing}, err
 }

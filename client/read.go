@@ -53,7 +53,7 @@ func (c *Client) Get(ctx context.Context, read Read, keys ...[]byte) (*Values, e
 		if len(reply.Values) != len(keys) {
 			return fmt.Errorf("it has %d values for %d keys", len(reply.Values), len(keys))
 		}
-		if err := c.advance(call.MinSize, reply.Size); err != nil {
+		if err := c.session.advance(call.MinSize, reply.Size); err != nil {
 			return err
 		}
 		values = &Values{Position: reply.Size - 1, Time: reply.Time, Values: reply.Values}
@@ -75,7 +75,7 @@ func (c *Client) Scan(ctx context.Context, read Read, prefix, after []byte, limi
 		if err != nil {
 			return err
 		}
-		if err := c.advance(call.MinSize, reply.Size); err != nil {
+		if err := c.session.advance(call.MinSize, reply.Size); err != nil {
 			return err
 		}
 		page = &Page{Position: reply.Size - 1, Time: reply.Time, Rows: reply.Rows, More: reply.More}
@@ -101,18 +101,9 @@ func pageLimit(limit, most int) int {
 }
 
 func (c *Client) freshness(read Read) protocol.Freshness {
-	return protocol.Freshness{Linearizable: !read.Stale, MinSize: max(c.seen.Load(), read.MinPosition+1, read.MinPosition)}
+	return protocol.Freshness{Linearizable: !read.Stale, MinSize: max(c.session.minSize(), read.MinPosition+1, read.MinPosition)}
 }
 
 func (c *Client) readQuestion(kind protocol.Kind, body protocol.Body, read Read) question {
 	return question{kind: kind, body: body, node: cmp.Or(read.Node, c.options.Node), fresh: !read.Stale}
-}
-
-// advance moves the session to an answer's size, and refuses an answer that would take it backward.
-func (c *Client) advance(minSize, size uint64) error {
-	if size < minSize {
-		return fmt.Errorf("it is from size %d, and the session has seen %d", size, minSize)
-	}
-	c.observeSize(size)
-	return nil
 }

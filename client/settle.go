@@ -174,7 +174,8 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 	}
 	var again []*pending
 	var holdup *Error
-	var seen uint64
+	var seen, certified uint64
+	judged := max(reply.Size, 1) // the size that the next write met
 	outcomes := make([]outcome, 0, inlineWrites)
 	w.mu.Lock()
 	now := w.client.elapsed()
@@ -183,7 +184,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 	for i, p := range b.writes {
 		result := &reply.Results[i]
 		if result.Outcome <= protocol.Duplicate {
-			seen = max(seen, result.Position+1)
+			seen, judged, certified = max(seen, result.Position+1), max(judged, result.Position+1), saved[i].certificate.Size
 			outcomes = w.finish(outcomes, outcome{write: p, saved: &saved[i]})
 			continue
 		}
@@ -191,16 +192,17 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 			p.unanswered--
 		}
 		denial := &Error{Result: NotNow, Rule: strings.Clone(result.Rule), Reason: strings.Clone(result.Reason)}
-		switch {
-		case !current:
-		case result.Outcome == protocol.Unknown || expired:
-			again, holdup = append(again, p), denial
-		default:
-			if result.Outcome == protocol.Refused {
-				denial.Result = Refused
+		if result.Outcome == protocol.Unknown || expired {
+			if current {
+				again, holdup = append(again, p), denial
 			}
-			seen, denial.Position = max(seen, reply.Size), max(reply.Size, 1)-1
-			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(denial.unjudged(), true)})
+			continue
+		}
+		if denial.Position = judged - 1; result.Outcome == protocol.Refused {
+			denial.Result = Refused
+		}
+		if denial = denial.unjudged(); current || denial.Result == Refused { // a refusal covers the other attempt too
+			seen, outcomes = max(seen, judged), w.finish(outcomes, outcome{write: p, err: p.failure(denial, true)})
 		}
 	}
 	if len(again) > 0 {
@@ -210,8 +212,12 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		w.succeed(b, now)
 	}
 	w.rouse()
+	crowded := len(w.flights) > 0
 	w.mu.Unlock()
-	w.client.observeSize(seen)
+	if crowded {
+		w.client.session.store(certified) // which covers the replies that follow, so that they need not wait for the profile
+	}
+	w.client.session.observe(seen)
 	deliver(outcomes)
 }
 

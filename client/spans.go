@@ -8,14 +8,18 @@ import (
 )
 
 // Spans is Feed a span at a time, for a reader that stores its place after each. Span.Next moves on
-// also through stretches of the ledger in which the query selects nothing.
+// also through stretches of the ledger in which the query selects nothing. A member's feed needs a majority to begin.
 func (c *Client) Spans(ctx context.Context, query Query) iter.Seq2[*Span, error] {
 	return func(yield func(*Span, error) bool) {
 		query, avoid := query, ""
 		query.Wait = cmp.Or(query.Wait, time.Second)
-		for {
+		for begun := false; ; {
 			var span *Span
 			err := c.CheckStart(ctx, query)
+			if err == nil && !begun {
+				err = c.awaitSuccessions(ctx, query)
+				begun = err == nil
+			}
 			if err == nil {
 				span, err = c.entries(ctx, query, avoid)
 			}

@@ -52,6 +52,7 @@ const (
 	KindAbridge // no bodies; asks for the answers to writes on this connection to be abridged
 	KindEvents  // Events, EventsReply
 	KindCredit  // no bodies; is answered once the next write on this connection no longer waits at the node
+	KindList    // List, ListReply
 )
 
 // What a node sends.

@@ -57,6 +57,8 @@ var formats = []struct {
 	{&Pulse{outlook, 99}, reparse(ParsePulse)},
 	{&Failure{CodeNoLeader, "why", "n2"}, reparse(byValue(ParseFailure))},
 	{certificate, reparse(byValue(ParseCertificate))},
+	{&List{fresh, 'h', "bank1", 'b', []byte("k"), 10}, reparse(ParseList)},
+	{&ListReply{[]string{"bank5", "bank1"}, ScanReply{Size: 3, More: true, Rows: []Row{{[]byte("k"), []byte("v")}}}}, reparse(ParseListReply)},
 }
 
 func TestBodiesRoundTripAndRefuseAnyOtherLength(t *testing.T) {

@@ -15,7 +15,7 @@ const (
 	Saved     Outcome = iota // by this request; WriteReply.Proof covers it
 	Duplicate                // by an earlier request, or earlier in this one; it has its own path
 	Refused                  // no later state could allow these signed bytes
-	NotNow                   // a rule denies it as of WriteReply.Size
+	NotNow                   // a rule denies it, after WriteReply.Size entries and the Saved results before it
 	Unknown                  // this node cannot tell, or the reply is full; send it again
 )
 
@@ -32,7 +32,7 @@ type Result struct {
 
 // WriteReply answers a request. Its proofs lead to the last certificate sent on the connection.
 type WriteReply struct {
-	Size uint64 // the committed size as of which the results hold
+	Size uint64 // the committed size that the first write met
 	// Time is the ledger time at which the request was judged, or a later one. A client that sees it
 	// past the request's expiry signs the refused writes again.
 	Time    entry.Time

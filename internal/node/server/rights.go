@@ -98,6 +98,9 @@ func (r *rights) confine(frame protocol.Frame) error {
 			slices.ContainsFunc(namesOf(r.roster, r.reader), func(name string) bool {
 				return bytes.HasPrefix(call.Prefix, trade.ListPrefix(trade.Held, name)) || bytes.HasPrefix(call.Prefix, trade.ListPrefix(trade.Awaiting, name))
 			})
+	case protocol.KindList:
+		call, err := protocol.ParseList(frame.Body)
+		allowed = err != nil || slices.Contains(namesOf(r.roster, r.reader), call.Member)
 	case protocol.KindEntries:
 		call, err := protocol.ParseEntries(frame.Body)
 		allowed = err != nil || call.Member == r.reader

@@ -108,6 +108,27 @@ func (c *session) readRows(call *getCall, room int) (*protocol.GetReply, error) 
 	return reply, nil
 }
 
+// bulkView returns a state that is fresh enough, and a bulk slot in which to read it.
+func (c *session) bulkView(freshness protocol.Freshness) (view state.View, release func(), err error) {
+	if freshness.Linearizable {
+		if err := c.barrier(); err != nil {
+			return view, nil, err
+		}
+	}
+	if _, err := c.catchUp(freshness.MinSize); err != nil {
+		return view, nil, err
+	}
+	releaseSlot, err := c.takeBulkSlot()
+	if err != nil {
+		return view, nil, err
+	}
+	view = c.Pipeline.State.View()
+	return view, func() {
+		view.Release()
+		releaseSlot()
+	}, nil
+}
+
 // scanStep bounds the rows held at once, since each may be large.
 const scanStep = 128
 
@@ -115,21 +136,11 @@ func (c *session) scan(call protocol.Scan) (protocol.Body, error) {
 	if len(call.Prefix) == 0 {
 		return nil, protocol.Failf(protocol.CodeInvalid, "a scan needs a prefix")
 	}
-	if call.Linearizable {
-		if err := c.barrier(); err != nil {
-			return nil, err
-		}
-	}
-	if _, err := c.catchUp(call.MinSize); err != nil {
-		return nil, err
-	}
-	release, err := c.takeBulkSlot()
+	view, release, err := c.bulkView(call.Freshness)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	view := c.Pipeline.State.View()
-	defer view.Release()
 	reply := &protocol.ScanReply{Size: view.Size(), Time: view.Time(), More: true}
 	for after, room := call.After, protocol.MaxPageSize; len(reply.Rows) < call.Limit && reply.More; {
 		step := min(scanStep, call.Limit-len(reply.Rows))

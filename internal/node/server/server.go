@@ -206,6 +206,8 @@ func (c *session) dispatch(frame protocol.Frame) {
 		}
 	case kind == protocol.KindScan:
 		err = parseAndAnswer(c, frame, protocol.ParseScan, c.scan)
+	case kind == protocol.KindList:
+		err = parseAndAnswer(c, frame, protocol.ParseList, c.list)
 	case kind == protocol.KindEntries:
 		err = parseAndAnswer(c, frame, protocol.ParseEntries, c.entries)
 	case kind == protocol.KindEvents:

@@ -1,0 +1,139 @@
+package client_test
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/trade"
+)
+
+// through returns a client of a member whose every call passes a function first, which may change its bytes.
+func (r *rig) through(member string, see func(frame []byte)) *client.Client {
+	profile := r.profile(member)
+	relay := func(from, to *transport.Conn, see func([]byte)) {
+		defer to.Close()
+		for frame, err := from.ReadFrame(); err == nil; frame, err = from.ReadFrame() {
+			see(frame)
+			to.Send(protocol.Raw(frame).Append)
+		}
+	}
+	return r.openAs(profile, client.Options{Ephemeral: true, Dial: func(ctx context.Context, node, address string) (net.Conn, error) {
+		secured, _, err := transport.Dial(ctx, address, transport.ClientProtocol, profile.WriterKey)
+		if err != nil {
+			return nil, err
+		}
+		near, far := net.Pipe()
+		caller := transport.NewConn(tls.Server(far, transport.ServerConfig(must(nodedir.Load(r.NodeDir(node))).TLSKey)), protocol.MaxCallSize)
+		called := transport.NewConn(secured, protocol.MaxReplySize)
+		go relay(caller, called, see)
+		go relay(called, caller, func([]byte) {})
+		return near, nil
+	}})
+}
+
+// hideList makes a node take the call for a list as one of 0.2.0 does.
+func hideList(frame []byte) {
+	if protocol.Kind(frame[0]) > protocol.KindCredit {
+		frame[0] = 0x7f
+	}
+}
+
+func TestAListIsExactlyTheStateAtItsPosition(t *testing.T) {
+	r := startRig(t)
+	carrier, bills := r.open("shipper1"), new(atomic.Int32)
+	for holder, release := range map[string]func([]byte){"bank1": func([]byte) {}, "bank2": hideList} {
+		// Before each of the first calls, one bill leaves the list and another joins it.
+		bank := r.open(holder)
+		type tenure struct {
+			id          string
+			from, until uint64
+		}
+		var tenures []tenure
+		var turn sync.Mutex
+		over := false
+		churn := func() {
+			turn.Lock()
+			defer turn.Unlock()
+			if over || len(tenures) == 8 {
+				return
+			}
+			issued := r.issue(carrier, fmt.Sprint(bills.Add(1)), holder)
+			if tenures = append(tenures, tenure{id: issued.Event.Document, from: issued.Position}); len(tenures) > 1 {
+				old := &tenures[len(tenures)-2]
+				old.until = must(bank.Transfer(t.Context(), old.id, trade.Party{Member: "bank3"})).Position
+			}
+			must(bank.Get(t.Context(), client.Read{Node: r.leader}))
+		}
+		reader := r.through(holder, func(frame []byte) {
+			if kind := protocol.Kind(frame[0]); kind == protocol.KindGet || kind == protocol.KindScan || kind > protocol.KindCredit {
+				churn()
+			}
+			release(frame)
+		})
+		page := must(reader.List(t.Context(), client.Read{Node: r.leader}, client.ListQuery{List: trade.Held}))
+		var got, want []string
+		for _, item := range page.Items {
+			got = append(got, item.ID+" "+item.Bill.Holder.Member)
+		}
+		turn.Lock()
+		over = true
+		turn.Unlock()
+		for _, held := range tenures {
+			if held.from <= page.Position && (held.until == 0 || held.until > page.Position) {
+				want = append(want, held.id+" "+holder)
+			}
+		}
+		if len(want) == 0 || fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Errorf("the list of %s at position %d is %v, not %v", holder, page.Position, got, want)
+		}
+	}
+}
+
+func TestAListOfLargeDrawingsComesInPages(t *testing.T) {
+	const drawings = 1000
+	r, ctx := startRig(t), t.Context()
+	carrier := r.open("shipper1")
+	must(r.open("bank1").IssueCredit(ctx, "L", trade.CreditParties{Beneficiary: trade.Party{Member: "shipper1"}}, client.Terms{File: file("terms"), Expiry: trade.MaxExpiry}))
+	// Each drawing lists its bills by their ids, which together pass what one reply holds.
+	length := 62
+	each := protocol.MaxPageSize/drawings/(length+len("shipper1/")) + 1
+	var issues, presentations []entry.Write
+	for d := range drawings {
+		presented := trade.Presentation{Drawing: fmt.Sprint(d), Share: 1}
+		for b := range each {
+			id := "shipper1/" + (fmt.Sprint(d, "-", b, "-") + strings.Repeat("X", length))[:length]
+			issues = append(issues, trade.IssueBill(id, 0, trade.BillTerms{Holder: trade.Party{Member: "shipper1"}}))
+			presented.Bills = append(presented.Bills, trade.BillVersion{ID: id, Version: 1})
+		}
+		presentations = append(presentations, trade.Present("bank1/L", fmt.Sprint(d), presented))
+	}
+	saveAll(t, carrier, issues)
+	saveAll(t, carrier, presentations)
+	for _, reader := range []*client.Client{r.open("bank1"), r.through("bank1", hideList)} {
+		met := map[string]int{}
+		for query, more := (client.ListQuery{List: trade.Awaiting}), true; more; more = query.After != "" {
+			page, err := reader.List(ctx, client.Read{}, query)
+			r.check(err)
+			for _, item := range page.Items {
+				if met[item.Drawing.Number]++; met[item.Drawing.Number] > 1 {
+					t.Fatalf("drawing %s comes twice", item.Drawing.Number)
+				}
+			}
+			query.After = page.Next
+		}
+		if len(met) != drawings {
+			t.Errorf("%d drawings are listed", len(met))
+		}
+	}
+}
