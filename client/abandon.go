@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 )
 
@@ -120,7 +121,7 @@ func (w *writer) stop() {
 	w.stopped = true
 	w.alarm.Stop()
 	w.work.Broadcast()
-	for _, b := range append(w.queue.all(), w.flights...) {
+	for _, b := range slices.Concat(w.queue.all(), w.flights, slices.Collect(maps.Keys(w.order.held))) {
 		for _, p := range b.writes {
 			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(errClosed(), false)})
 		}

@@ -14,8 +14,8 @@ const (
 	writeCost = 512
 )
 
-// batch is one attempt to send some writes as a request. While it waits it holds writes of one submission,
-// and others join it as it leaves. It does not change once it is in flight.
+// batch is one attempt to send some writes as a request. It begins with writes of one submission,
+// and others join it while it is held or as it leaves. It does not change once it is in flight.
 type batch struct {
 	writer  *writer
 	order   uint64
@@ -24,8 +24,10 @@ type batch struct {
 	bytes   int
 	full    bool           // it travels as it is
 	request *entry.Request // signed ahead or for an earlier attempt, or else once it is sent
-	ties    *ties
 
+	waits    int  // how many of its writes' places hold it out of the queue
+	waiting  bool // it is in the backlog, and not at the front
+	hurried  bool // a new write waits for it
 	link     *link
 	credited bool          // it no longer counts in writer.flying
 	direct   bool          // see link.push
@@ -52,8 +54,13 @@ func (b *batch) expiry(now entry.Time) entry.Time {
 
 // fits tells whether more writes may share b's signature.
 func (b *batch) fits(first *pending, writes, bytes int) bool {
-	return !b.full && len(first.body) <= entry.MaxBatchedBodySize && b.writes[0].governing == first.governing &&
-		len(b.writes)+writes <= b.writer.client.options.MaxBatch && b.bytes+bytes <= entry.MaxRequestSize
+	return !b.full && b.hasRoom(first, writes, bytes, b.writer.client.options.MaxBatch)
+}
+
+// hasRoom tells whether a request of at most so many writes can hold these after b's.
+func (b *batch) hasRoom(first *pending, writes, bytes, most int) bool {
+	return max(len(first.body), len(b.writes[0].body)) <= entry.MaxBatchedBodySize && b.writes[0].governing == first.governing &&
+		len(b.writes)+writes <= most && b.bytes+bytes <= entry.MaxRequestSize
 }
 
 func (b *batch) add(writes ...*pending) {
@@ -84,7 +91,7 @@ func (w *writer) enqueue(s *submission) {
 		if open == nil || !open.fits(p, 1, len(p.body)) {
 			next := &s.firstBatch
 			if open != nil {
-				w.queue.pushFresh(open)
+				w.admit(open)
 				next = new(batch)
 			}
 			w.orders++
@@ -96,7 +103,7 @@ func (w *writer) enqueue(s *submission) {
 		s.unfinished++
 	}
 	if open != nil {
-		w.queue.pushFresh(open)
+		w.admit(open)
 		w.watch(s)
 	}
 }

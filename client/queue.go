@@ -36,15 +36,11 @@ func (q *queue) first() *batch {
 	if len(q.again) > 0 {
 		return q.again[0]
 	}
-	for len(q.fresh) > 0 && (q.backlog.empty() || q.lead <= 0) {
-		if q.yieldFrom != 0 && q.fresh[0].began > q.yieldFrom && !q.backlog.empty() {
-			q.lead = 0
-			break
+	if len(q.fresh) > 0 && (q.backlog.empty() || q.lead <= 0) {
+		if q.yieldFrom == 0 || q.fresh[0].began <= q.yieldFrom || q.backlog.empty() {
+			return q.fresh[0]
 		}
-		if b := q.fresh[0]; !q.backlog.holdsBack(b) {
-			return b
-		}
-		q.backlog.hurry(q.popFresh())
+		q.lead = 0
 	}
 	return q.backlog.first()
 }
@@ -97,6 +93,11 @@ func (q *queue) nextUnsigned() *batch {
 
 func (q *queue) pushFresh(b *batch) {
 	q.fresh = append(q.fresh, b)
+	q.batches, q.writes = q.batches+1, q.writes+len(b.writes)
+}
+
+func (q *queue) pushOld(b *batch) {
+	q.backlog.push(b)
 	q.batches, q.writes = q.batches+1, q.writes+len(b.writes)
 }
 

@@ -156,6 +156,7 @@ func (w *writer) finish(outcomes []outcome, o outcome) []outcome {
 		return outcomes
 	}
 	o.write.finished = true
+	w.leave(o.write)
 	w.pending -= len(o.write.body) + writeCost
 	if o.write.unfinished--; o.write.unfinished == 0 {
 		w.forget(o.write.submission)

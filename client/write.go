@@ -60,7 +60,8 @@ type pending struct {
 	index     int
 	body      []byte
 	governing bool
-
+	places    []place // guarded by writer.mu once it is admitted
+	ownPlaces [2]place
 	// Guarded by writer.mu.
 	finished   bool       // someone has taken on calling done
 	unanswered int        // copies that were sent, and of which no node has said that they made no entry
@@ -92,8 +93,8 @@ func (c *Client) Write(ctx context.Context, write entry.Write) (*Saved, error) {
 // Submit is Write for many writes, without waiting. It calls done exactly once for each, with its index,
 // from any goroutine, maybe at the same time, and maybe before it returns. done must not block.
 //
-// Writes that fit in one request are applied in their order. There is no order between requests, so a
-// write that builds on one in another call must await its result.
+// Writes that fit in one request are applied in their order, and so are a client's writes on one document, key
+// or reference: each leaves with the one before it, or once that has a result. Other writes have no order.
 func (c *Client) Submit(ctx context.Context, writes []entry.Write, done func(index int, saved *Saved, err error)) {
 	c.submit(&submission{ctx: ctx, done: done}, writes)
 }
@@ -114,6 +115,8 @@ func (c *Client) submit(s *submission, writes []entry.Write) {
 		if err := c.checkWrite(p); err != nil {
 			p.finished = true
 			s.done(i, nil, err)
+		} else {
+			p.findPlaces(&writes[i])
 		}
 	}
 	s.writes = all

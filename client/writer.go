@@ -50,6 +50,7 @@ type writer struct {
 	entry     *node
 	lastEntry *node // whose word on the ledger's time serves while there is none
 	queue     queue
+	order     order
 	patience  patience
 	overflow  overflow
 	window    window
@@ -73,6 +74,7 @@ type writer struct {
 
 func (w *writer) start(c *Client) {
 	w.client, w.work.L = c, &w.mu
+	w.order.last, w.order.held = map[uint64]*place{}, map[*batch]struct{}{}
 	w.helpers.start = c.background.Go
 	w.alarm = time.AfterFunc(time.Hour, func() {
 		w.mu.Lock()
@@ -275,6 +277,7 @@ func (w *writer) tick() {
 	} else if w.queue.yieldFrom != 0 {
 		w.queue.yieldFrom = max(w.queue.yieldFrom, now-min(yieldFor, yieldWithin-w.lastWait))
 	}
+	w.hurryAhead(now)
 	// To wake a signer for each write that comes in an outage would cost more than signing ahead saves.
 	if w.ready() || w.maySignAhead() {
 		w.addSigner()
@@ -298,6 +301,7 @@ func (w *writer) redirect(entry *node, lost []*node) {
 	}
 	w.round++
 	w.lastEntry = entry
+	w.hurryAhead(w.client.elapsed())
 	if w.window.reset(&w.queue); ended && !w.queue.backlog.empty() {
 		now := w.client.elapsed()
 		w.resumedAt.Store(int64(now))
