@@ -130,8 +130,7 @@ func (c *Client) do(ctx context.Context, a *Action) (*Done, error) {
 	e := &done.Event
 	if e.Document = id; a.File != nil {
 		if done.File, err = c.committedFile(ctx, a, id); err != nil {
-			a.HasVersion = true // a repeat of an issue that could read nothing is held to version 0
-			return nil, err
+			return nil, unread(a, err)
 		}
 		e.Commitment, done.salt = done.File.Commit(c.profile.SaltSecret, id)
 	}
@@ -140,14 +139,17 @@ func (c *Client) do(ctx context.Context, a *Action) (*Done, error) {
 		err = c.issueBill(ctx, a, done)
 	case trade.OpPresent:
 		if done.Saved, err = c.present(ctx, a, e, isNew); err == nil {
-			late, _ := c.lateAmong(ctx, "", []Event{{Details: *e}}) // it is saved, whether or not this can be read
-			done.Late = late[0]
+			err = c.findIfLate(ctx, done)
 		}
 	case trade.OpCertify:
 		done.Saved, err = c.certify(ctx, a, e)
 	default:
+		guessed := actsOnDrawing(e.Op) && !isNew && e.Drawing == ""
 		if err = notYet(c.fill(ctx, a, done, isNew)); err == nil {
 			done.Saved, err = c.send(ctx, a, e)
+		}
+		if guessed {
+			err = unsettled(a, err)
 		}
 	}
 	return done, err

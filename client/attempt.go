@@ -58,17 +58,27 @@ func (p *Profile) AsAttempt(name string) Option {
 // LacksVersion reports whether an action will read the version that it builds on. In ActionError.Again,
 // that means that nothing was sent.
 func (a *Action) LacksVersion() bool {
-	return !a.HasVersion && !trade.NamesRef(a.Op) && a.Op != trade.OpIssueBill && a.Op != trade.OpIssueCredit
+	return !a.HasVersion && !trade.NamesRef(a.Op) && a.Op != trade.OpIssueCredit
+}
+
+// agreeOn returns the version that the first of an action's repeats has read, given the one that this has.
+func (a *Action) agreeOn(present uint64) (uint64, error) {
+	if a.memory == nil {
+		return present, nil
+	}
+	first, err := a.memory(present)
+	if err != nil {
+		return 0, errorf(WrongCall, "no-memory", "nothing was sent, since the attempt's version cannot be kept in the profile (%v); name the version that the document is at", err)
+	}
+	return first, nil
 }
 
 // buildOn fixes the version of an event, given its document's. Nothing can be filled in for a version that is
 // still to come: the ledger might reach it while the write travels, and save what an older one had said.
 func buildOn(a *Action, e *trade.Event, h *trade.History, position uint64) (err error) {
 	if !a.HasVersion {
-		if e.Version = h.Version; a.memory != nil {
-			if e.Version, err = a.memory(h.Version); err != nil {
-				return errorf(WrongCall, "no-memory", "nothing was sent, since the attempt's version cannot be kept in the profile (%v); name the version, which is now %d", err, h.Version)
-			}
+		if e.Version, err = a.agreeOn(h.Version); err != nil {
+			return err
 		}
 		a.Version, a.HasVersion = e.Version, true
 	}
@@ -84,7 +94,7 @@ func buildOn(a *Action, e *trade.Event, h *trade.History, position uint64) (err 
 func unread(a *Action, err error) error {
 	switch {
 	case a.HasVersion, a.memory != nil:
-	case hasRule(err, trade.RuleNotFound):
+	case hasRule(err, trade.RuleNotFound) && a.Op != trade.OpIssueBill:
 		a.Version, a.HasVersion = 1, true // that of its issue
 	default:
 		a.memory = rememberInProgram()
@@ -98,7 +108,10 @@ func (c *Client) eventOfReference(ctx context.Context, e *trade.Event) (first tr
 	if err != nil || rows.Values[0] == nil {
 		return first, false, err
 	}
-	position, _ := binary.Uvarint(rows.Values[0])
+	position, length := binary.Uvarint(rows.Values[0])
+	if length <= 0 {
+		return first, false, badRow(fmt.Errorf("the row of reference %q names no position", e.Ref))
+	}
 	proof, err := c.Receipt(ctx, position)
 	if err != nil {
 		return first, false, err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -106,6 +107,16 @@ func (c *Client) onlyDrawing(ctx context.Context, e *trade.Event, isNew bool) (s
 		return "", errorf(WrongCall, RuleWhichDrawing, "say which drawing to %s, since none is in a state for it: %s", trade.OpName(e.Op), credit.Summary())
 	}
 	return "", errorf(WrongCall, RuleWhichDrawing, "say which drawing of credit %s to %s, such as %s", credit.ID, trade.OpName(e.Op), strings.Join(fitting[:min(len(fitting), 5)], " or "))
+}
+
+// unsettled keeps a refusal from a call that named its reference, and left the client to find its drawing. A refusal
+// leaves no trace, so once there is a second drawing, a repeat could not tell which one had been refused.
+func unsettled(a *Action, err error) error {
+	refusal, _ := errors.AsType[*Error](err)
+	if ResultOf(err) != Refused || a.Drawing == "" || refusal.Rule == trade.RuleConflict {
+		return err
+	}
+	return errorf(WrongCall, RuleWhichDrawing, "say which drawing to %s, since that of drawing %s is not allowed: %s", trade.OpName(a.Op), a.Drawing, refusal.Reason)
 }
 
 func canFollow(op entry.Op, member string, d *trade.Drawing) bool {

@@ -137,6 +137,13 @@ func softened(refusal error) error {
 	return &soft
 }
 
+// savedButUnread is the error of an action that is saved, but whose answer lacks a part. Its repeat gives the whole.
+func savedButUnread(ctx context.Context, saved *Saved, part string, cause error) *Error {
+	unsure := errorf(Unknown, RuleNoAnswer, "the write is saved at position %d, but %s could not be read: %v", saved.Position, part, cause)
+	unsure.MayBeSaved, unsure.Until, unsure.ended = true, saved.Time, ctx.Err()
+	return unsure
+}
+
 // gaveUp is the error of a call that ran out of time, given the last thing that held it up.
 func gaveUp(ctx context.Context, last *Error) *Error {
 	e := errorf(NotNow, last.Rule, "gave up waiting: %s", last.Reason)

@@ -83,25 +83,32 @@ func (b *NewBill) takeKind(file *document.Document) error {
 }
 
 func (b *NewBill) takeParties(file *document.Document) error {
-	title := document.Endorsee
+	title, other := document.Endorsee, document.Consignee
 	if b.Straight {
-		title = document.Consignee
+		title, other = other, title
 	}
 	if b.Blank && !b.Endorsee.IsZero() {
 		return fmt.Errorf("a blank bill has no %s", title)
 	}
+	// The party that has the title goes first, so that the order of the document's keys plays no part.
 	var named *document.Party
-	for i, p := range file.Parties {
-		term := &b.Holder
-		if p.Role != document.Holder {
-			term, named = &b.Endorsee, &file.Parties[i]
-		}
-		switch {
-		case p.OnLedger.IsZero() || p.Role != document.Holder && b.Blank:
-		case term.IsZero() && (p.Role == document.Holder || p.Role == title):
-			*term = p.OnLedger
-		case !term.IsZero() && *term != p.OnLedger:
-			return fmt.Errorf("the document names %v as its %s, but the bill would go to %v", p.OnLedger, p.Role, *term)
+	titled := false
+	for _, role := range [...]document.Role{document.Holder, title, other} {
+		for i, p := range file.Parties {
+			if p.Role != role {
+				continue
+			}
+			term := &b.Holder
+			if role != document.Holder {
+				term, named = &b.Endorsee, cmp.Or(named, &file.Parties[i])
+			}
+			switch {
+			case p.OnLedger.IsZero() || role != document.Holder && b.Blank || role == other && (titled || term.IsZero()):
+			case term.IsZero() || *term == p.OnLedger:
+				*term, titled = p.OnLedger, role == title
+			default:
+				return fmt.Errorf("the document names %v as its %s, but the bill would go to %v", p.OnLedger, p.Role, *term)
+			}
 		}
 	}
 	switch {

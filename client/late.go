@@ -40,6 +40,16 @@ func (c *Client) lateAmong(ctx context.Context, node string, events []Event) (ma
 	return late, nil
 }
 
+// findIfLate completes a presentation that is saved. "Not late" lets a bank pay, so it is never a default.
+func (c *Client) findIfLate(ctx context.Context, done *Done) error {
+	late, err := c.lateAmong(ctx, "", []Event{{Position: done.Position, Details: done.Event}})
+	if err != nil {
+		return savedButUnread(ctx, done.Saved, "whether the drawing is late", err)
+	}
+	done.Late = late[done.Position]
+	return nil
+}
+
 // findLate notes which of a span's events are of late drawings.
 func (c *Client) findLate(ctx context.Context, node string, span *Span) (err error) {
 	var events []Event

@@ -109,7 +109,12 @@ func (c *Client) withVersions(ctx context.Context, e *trade.Event, given []trade
 		return nil, err
 	}
 	// If the drawing exists, this may be its presentation again, which named the versions before the lock.
-	existing, _ := trade.DecodeDrawing(e.Document, e.Drawing, rows.Values[0])
+	var existing trade.Drawing
+	if rows.Values[0] != nil {
+		if existing, err = trade.DecodeDrawing(e.Document, e.Drawing, rows.Values[0]); err != nil {
+			return nil, badRow(err)
+		}
+	}
 	for i := range bills {
 		named, value := &bills[i], rows.Values[1+i]
 		locked := slices.IndexFunc(existing.Bills, func(b trade.BillVersion) bool { return b.ID == named.ID })

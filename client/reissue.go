@@ -1,89 +1,87 @@
 package client
 
 import (
-	"bytes"
 	"context"
+	"math"
 	"slices"
 
 	"tidewater.example/tidewater/trade"
 )
 
-// firstVoidVersion is that of a bill after its issue, a surrender and the acceptance of that.
-const firstVoidVersion = 3
+const (
+	// firstVoidVersion is that of a bill after its issue, a surrender and the acceptance of that.
+	firstVoidVersion = 3
+	// noVersion is what the repeats of an issue remember if the first of them found its document void.
+	noVersion = math.MaxUint64
+)
 
 // issueBill saves an issue. If the action names its version, nothing is read before it is sent.
 func (c *Client) issueBill(ctx context.Context, a *Action, done *Done) (err error) {
-	e, named := &done.Event, a.HasVersion
-	if named {
-		done.Saved, err = c.send(ctx, a, e)
-	} else {
-		done.Saved, err = c.issueAtPresentVersion(ctx, a, e)
+	e, asksForLive := &done.Event, !a.HasVersion && a.memory == nil
+	if !a.HasVersion {
+		if e.Version, err = c.pickIssueVersion(ctx, a, e); err != nil {
+			return err
+		}
 	}
-	if err != nil || !done.Duplicate {
+	if done.Saved, err = c.send(ctx, a, e); err != nil || !done.Duplicate {
 		return err
 	}
 	bill, err := c.Bill(ctx, Read{}, e.Document)
 	if err != nil {
-		unsure := errorf(Unknown, RuleNoAnswer, "the issue is saved at position %d, but whether the bill has been voided since could not be read: %v", done.Position, err)
-		unsure.MayBeSaved, unsure.Until, unsure.ended = true, done.Time, ctx.Err()
-		return unsure
+		return savedButUnread(ctx, done.Saved, "whether the bill has been voided since", err)
 	}
-	if done.Void = bill.State == trade.Void || bill.IssuedAt != done.Position; !done.Void || named {
-		return nil
+	if done.Void = bill.State == trade.Void || bill.IssuedAt != done.Position; done.Void && asksForLive {
+		return errorf(WrongCall, RuleVoid, "this document was issued at position %d, and has just been voided: name version %d to get the old receipt", done.Position, e.Version)
 	}
-	// The caller may want the old receipt, or a live bill. Neither may be given in place of the other.
-	a.Version, a.HasVersion = 0, false
-	if bill.State == trade.Void {
-		return errorf(WrongCall, RuleVoid, "this document was issued at position %d, and bill %s is now void: name version %d to issue it again, or version %d to get the old receipt",
-			done.Position, bill.ID, bill.Version, e.Version)
-	}
-	return errorf(WrongCall, RuleVoid, "this document was issued at position %d, and is void, since bill %s was issued anew at position %d: name version %d to get the old receipt",
-		done.Position, bill.ID, bill.IssuedAt, e.Version)
+	return nil
 }
 
-// issueAtPresentVersion begins with any node's state, which costs no round among the nodes. That is right
-// for every new number, and the ledger answers any wrong version with a conflict.
-func (c *Client) issueAtPresentVersion(ctx context.Context, a *Action, e *trade.Event) (saved *Saved, err error) {
-	a.HasVersion = true // a repeat is held to version 0 if nothing can be read
-	if e.Version, err = c.versionToIssue(ctx, Read{Stale: true}, e); err != nil {
-		return nil, err
+// pickIssueVersion reads linearizably, since every repeat is held to the version that it finds.
+func (c *Client) pickIssueVersion(ctx context.Context, a *Action, e *trade.Event) (uint64, error) {
+	version, void, err := c.versionToIssue(ctx, e)
+	if err != nil {
+		return 0, unread(a, err)
 	}
-	if saved, err = c.send(ctx, a, e); !hasRule(err, trade.RuleConflict) {
-		return saved, err
+	switch first, err := a.agreeOn(version); {
+	case err != nil:
+		return 0, err
+	case first != noVersion:
+		return first, nil
 	}
-	switch version, readErr := c.versionToIssue(ctx, Read{}, e); {
-	case readErr != nil:
-		return nil, readErr
-	case version == e.Version:
-		return nil, err
-	default:
-		e.Version = version
-		return c.send(ctx, a, e)
-	}
+	return version, void
 }
 
-// versionToIssue returns the version at which this very issue was last saved, or else that at which its
-// number is void, or else 0.
-func (c *Client) versionToIssue(ctx context.Context, read Read, issue *trade.Event) (uint64, error) {
-	bill, err := c.Bill(ctx, read, issue.Document)
+// versionToIssue returns the version at which this document became the live bill, or else that at which its
+// number is void, or else 0. If its document is void it returns noVersion and says why: the caller may want the
+// old receipt, or a live bill, or have picked the wrong file.
+func (c *Client) versionToIssue(ctx context.Context, issue *trade.Event) (version uint64, void, err error) {
+	bill, err := c.Bill(ctx, Read{}, issue.Document)
 	if hasRule(err, trade.RuleNotFound) || err == nil && bill.Version < firstVoidVersion {
-		return 0, nil
+		return 0, nil, nil
 	}
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	events, err := c.events(ctx, trade.KindBill, bill.ID, &bill.History, 0, bill.Events)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	payload := issue.Write().Payload
 	for _, event := range slices.Backward(events) {
-		if event.Write.Op == trade.OpIssueBill && bytes.Equal(event.Write.Payload, payload) {
-			return event.Write.Version, nil
+		// The parties are not compared, since a bill is issued again to whoever surrendered it.
+		switch {
+		case event.Write.Op != trade.OpIssueBill || event.Details.Commitment != issue.Commitment:
+		case bill.State == trade.Void:
+			return noVersion, errorf(WrongCall, RuleVoid, "this document was issued at position %d, and bill %s is now void: name version %d to issue it again, or version %d to get the old receipt",
+				event.Position, bill.ID, bill.Version, event.Write.Version), nil
+		case bill.IssuedAt != event.Position:
+			return noVersion, errorf(WrongCall, RuleVoid, "this document was issued at position %d, and is void, since bill %s was issued anew at position %d: name version %d to get the old receipt",
+				event.Position, bill.ID, bill.IssuedAt, event.Write.Version), nil
+		default:
+			return event.Write.Version, nil, nil // with other parties, that is a conflict
 		}
 	}
 	if bill.State == trade.Void {
-		return bill.Version, nil
+		return bill.Version, nil, nil
 	}
-	return 0, nil
+	return 0, nil, nil
 }

@@ -59,6 +59,15 @@ func (c *call) problemOf(err error) *Problem {
 	return p
 }
 
+// isTrouble tells whether a "not now" comes from the network, and not from a rule or from the guard on votes.
+func isTrouble(e *client.Error) bool {
+	switch e.Rule {
+	case client.RuleBusy, client.RuleNoLeader, client.RuleNoAnswer, client.RuleBadAnswer, client.RuleForbidden, client.RuleClosed, "unavailable", "expired":
+		return true
+	}
+	return e.Rule != client.RuleNoNode && e.Unwrap() != nil // it ran out of time
+}
+
 // statusOf keeps 5xx for the network's troubles: a load balancer takes those as a reason to shun the
 // gateway, which a drawing that is over its cap must not cause.
 func statusOf(e *client.Error, reading bool) int {
@@ -68,7 +77,7 @@ func statusOf(e *client.Error, reading bool) int {
 		return http.StatusGatewayTimeout
 	case missing && (reading || e.Result == client.Refused):
 		return http.StatusNotFound
-	case e.Result == client.NotNow && (e.Position > 0 || e.Rule == client.RuleNoNode || e.Rule == client.RuleWouldHalt):
+	case e.Result == client.NotNow && (e.Position > 0 || !isTrouble(e)):
 		return http.StatusFailedDependency
 	case e.Result == client.NotNow:
 		return http.StatusServiceUnavailable
