@@ -55,7 +55,7 @@ func TestThePrintedCommandIssuesAVoidBillAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	repeat = strings.Replace(repeat, "--timeout 1s", "", 1)
-	d.equal("it names the void version", strings.Contains(repeat, "--version 3"), true)
+	d.equal("it is held to no version that a minority gave", strings.Contains(repeat, "--attempt") && !strings.Contains(repeat, "--version"), true)
 	d.shell("shipper1", repeat, 0, `"version":4`) // the copy that got no answer may have been saved
 	d.shell("bank1", "tidewater bill history shipper1/A1", 0, "4 of 4 events")
 	d.shell("shipper1", repeat, 0, `"version":4`, `"duplicate":true`)
