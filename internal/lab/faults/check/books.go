@@ -16,7 +16,8 @@ type books struct {
 	credits  map[string]*credit
 	versions map[record.Fingerprint][]version // of each row that a client read
 	denials  map[uint64][]record.Denial       // by size
-	feeds    map[string][]uint64              // the positions in the feed of each member that was followed
+	feeds    map[string][]uint64              // the positions in the feed of each member, without its predecessors'
+	holdings *holdings                        // nil unless lists were read
 }
 
 type bill struct {
@@ -58,8 +59,8 @@ func openBooks(r *record.Record) *books {
 	for _, denial := range r.Denials {
 		b.denials[denial.Size] = append(b.denials[denial.Size], denial)
 	}
-	for _, page := range r.Pages {
-		b.feeds[page.Member] = nil
+	if len(r.Lists) > 0 {
+		b.holdings = &holdings{of: map[string][]*tenure{}, present: map[string]*tenure{}, older: map[string]bool{}}
 	}
 	return b
 }
@@ -67,7 +68,13 @@ func openBooks(r *record.Record) *books {
 // readTrade enters a saved write in the books and the feeds.
 func (c *run) readTrade(position uint64, header entry.Header, write entry.Write) error {
 	b := c.books
-	if b == nil || position < c.record.Before {
+	if b == nil {
+		return nil
+	}
+	if position < c.record.Before {
+		if b.holdings != nil && write.Op == trade.OpIssueBill {
+			b.holdings.older[write.Document] = true
+		}
 		return nil
 	}
 	if write.Op >= entry.FirstGovernanceOp {
@@ -252,6 +259,9 @@ func (b *books) publish(position uint64, e trade.Event) {
 		key := record.FingerprintOf(named.ID)
 		if held, ok := b.bills[key]; ok {
 			show(key, record.BillState(held.holder, held.version, held.locked))
+			if b.holdings != nil {
+				b.holdings.note(position, named.ID, held)
+			}
 		}
 	}
 	if c := b.credits[e.Document]; c != nil {

@@ -76,7 +76,10 @@ type Report struct {
 	CreditEvents int `json:"credit_events,omitempty"`
 	Denials      int `json:"denials,omitempty"` // by rules of trade, judged again
 	FeedEvents   int `json:"feed_events,omitempty"`
-	Audited      int `json:"audited,omitempty"` // entries
+	Lists        int `json:"lists,omitempty"` // pages
+	Checkpoints  int `json:"checkpoints,omitempty"`
+	Inherited    int `json:"inherited,omitempty"` // pages of successors' feeds
+	Audited      int `json:"audited,omitempty"`   // entries
 
 	// Distant counts the new writes that were saved by a leader in another region than their client.
 	// Quick counts those of them that took less than one and a half round trips.
@@ -117,8 +120,8 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "ledger  %d entries on %d nodes, %d certificates, %d proofs, %d terms, %d proposals passed, %d changes of nodes (%d elections inside one)\n",
 		r.Entries, r.Copies, r.Certificates, r.Proofs, r.Terms, r.Passed, r.Transitions, r.Interrupted)
 	if r.CreditEvents+r.Audited > 0 {
-		fmt.Fprintf(&b, "office  %d events of credits, %d denials judged again, %d events of feeds, %d entries audited\n",
-			r.CreditEvents, r.Denials, r.FeedEvents, r.Audited)
+		fmt.Fprintf(&b, "office  %d events of credits, %d denials judged again, %d events of feeds, %d pages of successors' feeds, %d of lists, %d checkpoints, %d entries audited\n",
+			r.CreditEvents, r.Denials, r.FeedEvents, r.Inherited, r.Lists, r.Checkpoints, r.Audited)
 	}
 	if r.Distant > 0 {
 		fmt.Fprintf(&b, "regions %d receipts from a distant leader, %.1f%% of them within 1.5 round trips\n", r.Distant, 100*float64(r.Quick)/float64(r.Distant))
@@ -147,7 +150,8 @@ type run struct {
 	*Report
 	record  *record.Record
 	history *history
-	books   *books // nil unless the record has evidence that needs them
+	books   *books        // nil unless the record has evidence that needs them
+	seenBy  map[int]floor // each session
 }
 
 // Run judges a record against the ledger that the run ended with. An error means that it could not.
@@ -156,7 +160,7 @@ func Run(r *record.Record, ledger iter.Seq2[[]byte, error]) (*Report, error) {
 		Violations: map[Promise]*Violation{}, Results: map[string]int{}, Faults: map[string]int{},
 		Reads: len(r.Reads), Certificates: len(r.Certificates), Proofs: len(r.Proofs),
 	}}
-	if r.Office || len(r.Pages) > 0 {
+	if r.Office || len(r.Pages)+len(r.Lists) > 0 {
 		c.books = openBooks(r)
 	}
 	if err := c.readLedger(ledger); err != nil {
@@ -169,7 +173,10 @@ func Run(r *record.Record, ledger iter.Seq2[[]byte, error]) (*Report, error) {
 	c.checkWrites()
 	c.checkOrder()
 	c.checkDates()
+	c.seenBy = c.sessions()
 	c.checkReads()
+	c.checkLists()
+	c.checkCheckpointReads()
 	c.checkRegisters()
 	c.checkWaits()
 	c.countDistant()

@@ -22,8 +22,8 @@ func (b *books) feed(position uint64, author string, e trade.Event) {
 	}
 	slices.Sort(concerned)
 	for _, member := range slices.Compact(concerned) {
-		if all, followed := b.feeds[member]; followed && member != "" {
-			b.feeds[member] = append(all, position)
+		if member != "" {
+			b.feeds[member] = append(b.feeds[member], position)
 		}
 	}
 }
@@ -36,12 +36,16 @@ func (c *run) checkFeeds() {
 			c.broke(FeedsWhole, "%s went from position %d to %d, of %d", page.Source, page.From, page.Next, c.Entries)
 			continue
 		}
-		want := c.selected(page)
+		// A page may count a succession that nobody had seen when its reader began.
+		want := c.selected(page, c.history.known.before(page.Begun))
+		if latest := c.selected(page, never); slices.Equal(page.Positions, latest) {
+			want = latest
+		}
+		if page.Begun != 0 && len(c.history.assembly.heritage[page.Member]) > 0 {
+			c.Inherited++
+		}
 		if !slices.Equal(page.Positions, want) {
-			i := 0
-			for i < min(len(want), len(page.Positions)) && want[i] == page.Positions[i] {
-				i++
-			}
+			i := agreeing(page.Positions, want)
 			c.broke(FeedsWhole, "%s gave %v where the feed of %q from %d to %d has %v", page.Source,
 				page.Positions[i:min(i+3, len(page.Positions))], page.Member, page.From, page.Next, want[i:min(i+3, len(want))])
 			continue
@@ -54,18 +58,28 @@ func (c *run) checkFeeds() {
 	}
 }
 
-// selected returns the positions that belong on a page.
-func (c *run) selected(page record.Page) (positions []uint64) {
+// selected returns the positions that belong on a page, by the successions among the first size entries.
+func (c *run) selected(page record.Page, size uint64) (positions []uint64) {
 	if page.Member == "" {
 		for position := page.From; position < page.Next; position++ {
 			positions = append(positions, position)
 		}
 		return positions
 	}
-	all := c.books.feeds[page.Member]
-	first, _ := slices.BinarySearch(all, page.From)
-	end, _ := slices.BinarySearch(all, page.Next)
-	return all[first:end]
+	names := []string{page.Member}
+	for _, s := range c.history.assembly.heritage[page.Member] {
+		if s.position < size {
+			names = append(names, s.leaver)
+		}
+	}
+	for _, name := range names {
+		all := c.books.feeds[name]
+		first, _ := slices.BinarySearch(all, page.From)
+		end, _ := slices.BinarySearch(all, page.Next)
+		positions = append(positions, all[first:end]...)
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
 }
 
 // checkDenialSizes demands that a denial is as fresh as a linearizable read.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/faults/record"
 	"tidewater.example/tidewater/trade"
 )
@@ -154,6 +155,65 @@ func TestFeeds(t *testing.T) {
 			s.Pages[0].Leaves = []record.Fingerprint{record.FingerprintOf(string(s.entries[2]))}
 			s.entries[2][9] ^= 1
 		}, broken},
+	}))
+}
+
+func TestASuccessorsFeed(t *testing.T) {
+	// bank3 succeeds bank2, which is a party to the credit. The page ends before the vote.
+	page := func(voteFirst bool, positions ...uint64) func(s *story) {
+		return func(s *story) {
+			begun := s.tick()
+			change := governance.MemberChange{Remove: []string{"bank2"}, Succeed: []governance.Succession{{Leaver: "bank2", Successor: "bank3"}}}
+			if s.vote(governance.Action{Members: change}, 12); voteFirst {
+				begun = s.tick()
+			}
+			s.Pages = append(s.Pages, record.Page{Member: "bank3", Next: 12, Positions: positions, Begun: begun})
+		}
+	}
+	try(t, afterOpening([]doctoring{
+		{"it has the leaver's events", page(true, 2, 6, 10), nil},
+		{"it lacks them", page(true), breaks(FeedsWhole)},
+		{"it lacks one", page(true, 2, 10), breaks(FeedsWhole)},
+		{"it began before the vote", page(false), nil},
+		{"it began before the vote, and was answered after it", page(false, 2, 6, 10), nil},
+	}))
+}
+
+func TestListsAndCheckpoints(t *testing.T) {
+	// shipper2 gets B0 at position 4 and B1 at 8. They are locked at 6 and 10.
+	free, locked := record.BillState("shipper2", 1, false), record.BillState("shipper2", 2, true)
+	b0, b1 := record.Held{ID: "shipper1/B0", State: locked}, record.Held{ID: "shipper1/B1", State: locked}
+	answer := func(s *story, size uint64) record.Answer {
+		return record.Answer{Session: 1, Size: size, Call: s.tick(), Return: s.tick()}
+	}
+	list := func(s *story, size uint64, bills ...record.Held) *record.List {
+		s.Lists = append(s.Lists, record.List{Answer: answer(s, size), Member: "shipper2", Bills: bills})
+		return &s.Lists[len(s.Lists)-1]
+	}
+	checkpoint := func(s *story, size uint64) *record.Answer {
+		s.Checkpoints = append(s.Checkpoints, answer(s, size))
+		return &s.Checkpoints[len(s.Checkpoints)-1]
+	}
+	inexact := breaks(ExactReads)
+	try(t, afterOpening([]doctoring{
+		{"sound ones", func(s *story) {
+			list(s, 4)
+			list(s, 5, record.Held{ID: b0.ID, State: free})
+			list(s, 8, b0)
+			checkpoint(s, 12).Linearizable = true
+			list(s, 12, b0).Through = b0.ID
+			list(s, 12, b1).After = b0.ID
+		}, nil},
+		{"a list lacks a bill that had joined", func(s *story) { list(s, 12, b0) }, inexact},
+		{"it lacks one that left later", func(s *story) { s.save("bank1", honour(0), 0); list(s, 12, b1) }, inexact},
+		{"it has one that had left", func(s *story) { s.save("bank1", honour(0), 0); list(s, 14, b0, b1) }, inexact},
+		{"it has a later row", func(s *story) { list(s, 6, b0) }, inexact},
+		{"a page skips a bill", func(s *story) { list(s, 12, b1).Through = b1.ID }, inexact},
+		{"it is from the future", func(s *story) { list(s, 13, b0, b1) }, inexact},
+		{"a linearizable list is stale", func(s *story) { list(s, 8, b0).Linearizable = true }, breaks(FreshReads)},
+		{"a linearizable checkpoint is stale", func(s *story) { checkpoint(s, 8).Linearizable = true }, breaks(FreshReads)},
+		{"a list is behind a checkpoint", func(s *story) { checkpoint(s, 12); list(s, 8, b0) }, breaks(SessionsAdvance)},
+		{"a checkpoint is behind a list", func(s *story) { list(s, 12, b0, b1); checkpoint(s, 8) }, breaks(SessionsAdvance)},
 	}))
 }
 

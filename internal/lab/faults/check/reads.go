@@ -19,7 +19,7 @@ type version struct {
 
 // checkReads checks each read by the position that it carries.
 func (c *run) checkReads() {
-	versions, sessions := c.versions(), c.sessions()
+	versions := c.versions()
 	for _, r := range c.record.Reads {
 		all := versions[r.Key]
 		if r.Replayed {
@@ -33,13 +33,32 @@ func (c *run) checkReads() {
 		if r.Size > c.Entries || r.Value != want.value {
 			c.broke(ExactReads, "a read at %v (node %q) is not the state at its size, %d, which position %d wrote", r.Return, r.Node, r.Size, want.position)
 		}
-		if size := c.history.known.before(r.Call); r.Linearizable && r.Size < size {
-			c.broke(FreshReads, "a linearizable read begun at %v (node %q) shows size %d, after size %d was seen", r.Call, r.Node, r.Size, size)
-		}
-		if size := sessions[r.Session].before(r.Call); r.Size < size {
-			c.broke(SessionsAdvance, "session %d went back from size %d to %d at %v (node %q)", r.Session, size, r.Size, r.Return, r.Node)
+		c.checkFresh("read", r.Answer())
+	}
+}
+
+func (c *run) checkFresh(what string, r record.Answer) {
+	if size := c.history.known.before(r.Call); r.Linearizable && r.Size < size {
+		c.broke(FreshReads, "a linearizable %s begun at %v (node %q) shows size %d, after size %d was seen", what, r.Call, r.Node, r.Size, size)
+	}
+	if size := c.seenBy[r.Session].before(r.Call); r.Size < size {
+		c.broke(SessionsAdvance, "session %d went back from size %d to %d with a %s at %v (node %q)", r.Session, size, r.Size, what, r.Return, r.Node)
+	}
+}
+
+// answers yields every read, list and checkpoint.
+func (c *run) answers(yield func(record.Answer) bool) {
+	for i := range c.record.Reads {
+		if !yield(c.record.Reads[i].Answer()) {
+			return
 		}
 	}
+	for _, list := range c.record.Lists {
+		if !yield(list.Answer) {
+			return
+		}
+	}
+	slices.Values(c.record.Checkpoints)(yield)
 }
 
 // versions returns the history of each key that was read, in the ledger's order.
@@ -69,7 +88,7 @@ func (c *run) sessions() map[int]floor {
 			sightings[w.Session] = append(sightings[w.Session], sighting{w.Return, w.Position + 1})
 		}
 	}
-	for _, r := range c.record.Reads {
+	for r := range c.answers {
 		if r.Session != 0 {
 			sightings[r.Session] = append(sightings[r.Session], sighting{r.Return, r.Size})
 		}

@@ -19,6 +19,12 @@ type assembly struct {
 	admitted map[string]entry.Voter // every node ever voted in
 	intended map[string]bool        // the voters once every passed change is carried out
 	past     []constitution
+	heritage map[string][]succession // by successor
+}
+
+type succession struct {
+	position uint64
+	leaver   string
 }
 
 type motion struct {
@@ -37,7 +43,7 @@ type constitution struct {
 func found(genesis *governance.Genesis) *assembly {
 	a := &assembly{
 		members: map[string]governance.Class{}, rules: governance.Rules{}, open: map[string]*motion{},
-		admitted: map[string]entry.Voter{}, intended: map[string]bool{},
+		admitted: map[string]entry.Voter{}, intended: map[string]bool{}, heritage: map[string][]succession{},
 	}
 	charter := genesis.Charter
 	a.enact(0, governance.Action{
@@ -102,6 +108,9 @@ func (a *assembly) enact(position uint64, action governance.Action) {
 	}
 	for _, name := range action.Members.Remove {
 		delete(a.members, name)
+	}
+	for _, s := range action.Members.Succeed {
+		a.heritage[s.Successor] = append(a.heritage[s.Successor], succession{position, s.Leaver})
 	}
 	maps.Copy(a.rules, action.Rules)
 	if !action.Members.IsZero() || len(action.Rules) > 0 {

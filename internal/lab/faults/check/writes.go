@@ -104,7 +104,7 @@ func (c *run) known() floor {
 			sightings = append(sightings, sighting{w.Return, w.Position + 1})
 		}
 	}
-	for _, r := range c.record.Reads {
+	for r := range c.answers {
 		sightings = append(sightings, sighting{r.Return, r.Size})
 	}
 	return newFloor(sightings)

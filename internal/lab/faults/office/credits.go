@@ -217,6 +217,6 @@ func describeRow(key, row []byte) (name, state record.Fingerprint, err error) {
 		return record.DrawingKey(id, number), record.DrawingState(d.State.String(), d.Payer, uint64(d.Share), d.Late), err
 	default:
 		b, err := trade.DecodeBill(id, row)
-		return record.FingerprintOf(id), record.BillState(b.Holder.Member, b.Version, b.Credit != ""), err
+		return record.FingerprintOf(id), billState(&b), err
 	}
 }

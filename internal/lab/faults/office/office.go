@@ -1,5 +1,5 @@
 // Package office is the members' back offices in a fault run: desks that race over letters of credit,
-// readers of feeds, callers of two gateways, and an auditor. They run beside package load's clients,
+// readers of feeds and lists, callers of two gateways, and an auditor. They run beside package load's clients,
 // with connections and random choices of their own, and add to the same record.
 package office
 
@@ -67,6 +67,7 @@ const (
 	gatewayStream = 1 << 20
 	deskStreams   = 2 << 20
 	callerStreams = 3 << 20
+	browserStream = 4 << 20
 )
 
 func (o *Office) random(stream int) *rand.Rand { return rand.New(rand.NewPCG(o.Seed, uint64(stream))) }
@@ -74,6 +75,11 @@ func (o *Office) random(stream int) *rand.Rand { return rand.New(rand.NewPCG(o.S
 // Run works until ctx ends, and then lets the feeds catch up. An error means that the driver failed.
 func (o *Office) Run(ctx context.Context) error {
 	bank, shipper := o.classes[governance.Bank][0], o.classes[governance.Shipper][0]
+	browser, err := o.Open(bank, 1)
+	if err != nil {
+		return err
+	}
+	defer browser.Close()
 	pair, err := o.startGateways(bank)
 	if err != nil {
 		return errors.Join(err, pair.close())
@@ -86,6 +92,7 @@ func (o *Office) Run(ctx context.Context) error {
 		writers.Go(func() { o.runDesk(ctx, deskStreams+i) })
 		writers.Go(func() { pair.runCaller(ctx, callerStreams+i) })
 	}
+	writers.Go(func() { o.runBrowser(ctx, browser) })
 	end := newFinish()
 	for _, member := range []string{bank, shipper, ""} {
 		readers.Go(func() { o.followFeed(end, member) })
@@ -95,7 +102,7 @@ func (o *Office) Run(ctx context.Context) error {
 	// A feed of events shows no progress over other members' writes, so it needs a last one of its own.
 	end.set(pair.send(context.Background(), pair.newPut("last", "last"), 0, 0).Position + 1)
 	readers.Wait()
-	return errors.Join(failure, pair.close())
+	return errors.Join(failure, pair.close(), o.succeed(ctx))
 }
 
 // pause waits for a random time of up to most, or until ctx ends.

@@ -23,6 +23,35 @@ type Page struct {
 	From, Next uint64
 	Positions  []uint64
 	Leaves     []Fingerprint // of those entries, unless the feed shows only their meaning
+	Begun      Instant       // if set, when the reader began; the page must count every succession that had been seen by then
+}
+
+// Answer is when a read was made, and the size of the ledger that it speaks of.
+type Answer struct {
+	Session      int
+	Node         string // empty if the client chose
+	Linearizable bool
+	Call, Return Instant
+	Size         uint64
+}
+
+// Answer returns that part of a read.
+func (r *Read) Answer() Answer {
+	return Answer{Session: r.Session, Node: r.Node, Linearizable: r.Linearizable, Call: r.Call, Return: r.Return, Size: r.Size}
+}
+
+// List is a page of the bills that a member holds.
+type List struct {
+	Answer
+	Member         string
+	After, Through string // the ids that it covers; empty for the start and the end
+	Bills          []Held
+}
+
+// Held is a bill on a list.
+type Held struct {
+	ID    string
+	State Fingerprint // see BillState
 }
 
 // Audit is the outcome of exporting the ledger and auditing that.

@@ -182,6 +182,8 @@ type Record struct {
 	Pressure     []Pressure
 	Denials      []Denial
 	Pages        []Page
+	Lists        []List
+	Checkpoints  []Answer
 	Audits       []Audit
 	Flips        []Flip
 	Surveys      []Survey
@@ -207,6 +209,8 @@ func (r *Record) Merge(other *Record) {
 	r.Pressure = append(r.Pressure, other.Pressure...)
 	r.Denials = append(r.Denials, other.Denials...)
 	r.Pages = append(r.Pages, other.Pages...)
+	r.Lists = append(r.Lists, other.Lists...)
+	r.Checkpoints = append(r.Checkpoints, other.Checkpoints...)
 	r.Audits = append(r.Audits, other.Audits...)
 	r.Flips = append(r.Flips, other.Flips...)
 	r.Surveys = append(r.Surveys, other.Surveys...)
