@@ -42,30 +42,33 @@ func (c *Client) Proposal(ctx context.Context, read Read, id string) (*Proposal,
 
 // Proposals reads every proposal, the newest first.
 func (c *Client) Proposals(ctx context.Context, read Read) ([]*Proposal, error) {
+	// Beside the roster of a later epoch, a proposal that has just passed would be shown as lapsed.
 	var rows []Row
-	for after, more := []byte(nil), true; more; {
-		page, err := c.Scan(ctx, read, governance.ProposalPrefix, after, 0)
-		if err != nil {
+	var values *Values
+	var roster *governance.Roster
+	for {
+		before := roster
+		var err error
+		if values, err = c.Get(ctx, read, governance.RosterKey); err != nil {
 			return nil, err
 		}
-		if rows, more = append(rows, page.Rows...), page.More && len(page.Rows) > 0; more {
-			after = rows[len(rows)-1].Key
+		if roster, err = governance.DecodeRoster(values.Values[0]); err != nil {
+			return nil, err
 		}
-	}
-	// The roster comes last, so that no proposal is from a later epoch than it.
-	values, err := c.Get(ctx, read, governance.RosterKey)
-	if err != nil {
-		return nil, err
-	}
-	roster, err := governance.DecodeRoster(values.Values[0])
-	if err != nil {
-		return nil, err
+		if before != nil && before.Epoch == roster.Epoch {
+			break
+		}
+		if rows, err = c.scanAll(ctx, read, governance.ProposalPrefix); err != nil {
+			return nil, err
+		}
 	}
 	proposals := make([]*Proposal, len(rows))
 	for i, row := range rows {
-		if proposals[i], err = c.readProposal(row, roster, values); err != nil {
+		p, err := c.readProposal(row, roster, values)
+		if err != nil {
 			return nil, err
 		}
+		proposals[i] = p
 	}
 	slices.SortFunc(proposals, func(a, b *Proposal) int { return cmp.Compare(b.Position, a.Position) })
 	return proposals, nil

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
@@ -135,5 +136,23 @@ func TestAListOfLargeDrawingsComesInPages(t *testing.T) {
 		if len(met) != drawings {
 			t.Errorf("%d drawings are listed", len(met))
 		}
+	}
+}
+
+func TestAProposalThatPassesWhileItIsListedIsNotCalledLapsed(t *testing.T) {
+	r, ctx := startRig(t), t.Context()
+	id, decider, err := r.Canvass(ctx, governance.Action{Members: governance.MemberChange{Remove: []string{"insurer3"}}})
+	r.check(err)
+	var scanned atomic.Bool
+	decide := sync.OnceFunc(func() { r.check(r.Vote(ctx, decider, id)) })
+	reader := r.through("bank1", func(frame []byte) {
+		if kind := protocol.Kind(frame[0]); kind == protocol.KindScan {
+			scanned.Store(true)
+		} else if kind == protocol.KindGet && scanned.Load() {
+			decide()
+		}
+	})
+	if p := must(reader.Proposals(ctx, client.Read{}))[0]; p.State != governance.Open && p.State != governance.Applied {
+		t.Errorf("it is %s: %s", p.State, p.Reason)
 	}
 }

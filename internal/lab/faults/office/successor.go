@@ -41,6 +41,9 @@ func (o *Office) succeed(ctx context.Context) error {
 		defer c.Close()
 		readers = append(readers, c)
 	}
+	if roster.ApplyVersion >= 3 {
+		o.Write(o.clients[successor], governance.ProveCard(o.prefix+"/card", card), record.Write{})
+	}
 	if err := o.pass(ctx, "admit", governance.MemberChange{Admit: []governance.Card{card}}); err != nil {
 		return err
 	}
