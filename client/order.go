@@ -143,10 +143,10 @@ func (w *writer) hurryAhead(now time.Duration) {
 			}
 		}
 	}
-	for i := 0; i < len(o.recent); i++ {
-		for p, j := o.recent[i], 0; j < len(p.places) && !p.finished; j++ {
-			hurry(&p.places[j])
-			hurry(p.places[j].before)
+	for ; len(o.recent) > 0; o.recent = o.recent[1:] {
+		for p, i := o.recent[0], 0; i < len(p.places) && !p.finished; i++ {
+			hurry(&p.places[i])
+			hurry(p.places[i].before)
 		}
 	}
 	o.recent = nil
