@@ -173,6 +173,12 @@ func TestEveryReadBesideAFollowerThatLags(t *testing.T) {
 		return shows(c.Entries(ctx, client.Query{Member: "bank4"}))(func(*client.Span) bool { return true })
 	})
 	all.Wait()
+
+	monitor := s.openAs(s.freshProfile(), client.Options{NoSession: true})
+	must(monitor.Checkpoint(t.Context(), s.leader))
+	if behind := must(monitor.Checkpoint(t.Context(), s.lagging)); behind.Size > s.last {
+		t.Errorf("with no session, the follower shows size %d", behind.Size)
+	}
 }
 
 func TestAWriteIsInTheProfilesSessionBeforeItsCallerHearsOfIt(t *testing.T) {

@@ -76,7 +76,7 @@ func (l *WatchList) connect(peer governance.Peer) (*client.Client, error) {
 		}
 		return client.Dial(ctx, node, address)
 	}
-	return client.New(&profile, genesis, client.Options{Node: peer.Name, Dial: dial})
+	return client.New(&profile, genesis, client.Options{Node: peer.Name, Dial: dial, NoSession: true})
 }
 
 // Close ends the list's own clients.
