@@ -123,7 +123,12 @@ func FuzzApply(f *testing.F) {
 		governance.ChangeKeys("ref", governance.KeyChange{Add: []governance.NewKey{key}, Revoke: []uint32{1}}),
 	}
 	for range 20 {
-		step, _ := start.Propose("bank1", start.randomAction(random))
+		action := start.randomAction(random)
+		for _, proof := range start.Prove(start.roster, action) {
+			start.must(start.write(proof.Member, proof.Write))
+			writes = append(writes, proof.Write)
+		}
+		step, _ := start.Propose("bank1", action)
 		writes = append(writes, step.Write)
 	}
 	for _, write := range writes {
@@ -144,7 +149,8 @@ func FuzzApply(f *testing.F) {
 			t.Fatalf("%v is no denial", err)
 		}
 		if err == nil && write.Op == governance.OpPropose {
-			if state := w.proposal(w.carry(hash)).State; state != governance.Passed && state != governance.Applied {
+			tooOld := slices.ContainsFunc(motion.Action.Code.Accept, func(c governance.Code) bool { return c.Apply < w.roster.ApplyVersion })
+			if state := w.proposal(w.carry(hash)).State; tooOld == (state == governance.Passed || state == governance.Applied) {
 				t.Fatalf("a valid proposal that all voted for is %s", state)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
 )
@@ -20,6 +21,16 @@ const (
 
 // replayGap spaces the copies of one request in signedLine. Any member can read a saved request, and send it again.
 const replayGap = 250 * time.Millisecond
+
+// partyOf returns whose share of the node a connection's calls use up. A governance key has one apart from its
+// member's writer keys, since it must read before it votes or revokes.
+func partyOf(roster *governance.Roster, key sig.PublicKey) (party string, known bool) {
+	party, known = roster.Reader(key)
+	if member, isMember := roster.Member(party); isMember && member.GovernanceKey().Public == key {
+		party += governingLine
+	}
+	return party, known
+}
 
 // lineFor returns the line in which a request of this connection waits.
 func (c *session) lineFor(request *entry.Request) string {

@@ -37,3 +37,12 @@ func TestAWriterKeyCannotFillTheLinesOfTheGovernanceKey(t *testing.T) {
 	c.key = bank.GovernanceKey
 	want("bank1 governing", "a request over the governance key's connection", genuine, replayGap)
 }
+
+func TestAGovernanceKeyHasItsOwnShareOfTheNode(t *testing.T) {
+	people := governancetest.New(1, 12, 3)
+	roster, bank := people.Genesis.Roster(), people.Member("bank1")
+	writer, _ := partyOf(roster, bank.WriterKey)
+	if governor, known := partyOf(roster, bank.GovernanceKey); !known || governor == writer || writer != "bank1" {
+		t.Fatalf("the keys count as %q and %q", governor, writer)
+	}
+}

@@ -125,7 +125,7 @@ type session struct {
 // Serve begins to answer the calls on a connection, whose other end holds key, until its socket closes.
 func (s *Server) Serve(conn *tls.Conn, socket *hub.Socket, key sig.PublicKey) {
 	ctx := socket.Context()
-	party, known := s.Pipeline.Committed().Roster.Reader(key)
+	party, known := partyOf(s.Pipeline.Committed().Roster, key)
 	if !known {
 		context.AfterFunc(ctx, func() { s.strangers.Add(-1) })
 		if s.strangers.Add(1) > maxStrangers {
