@@ -162,7 +162,7 @@ func (p *Proposal) judgeHistory(risks *Progress, status *Status) {
 	}
 	// A node that is shut out can give its copy to nobody.
 	kept := (&Status{Nodes: slices.DeleteFunc(slices.Clone(status.Nodes), p.shutsOut)}).Copies(voters)
-	if p.limitsNodes() && slices.ContainsFunc(kept.Lost, func(s governance.Span) bool { return !s.Within(now.Lost) }) {
+	if p.limitsNodes() && len(copies.Without(kept.Lost, now.Lost))+len(copies.Without(now.Returned, kept.Returned)) > 0 {
 		risks.object(RuleHistoryHeld, "it would shut out the only nodes that hold part of the history; wait until the others have fetched it")
 	}
 	// New nodes hold nothing yet, so only the voters that stay are counted.

@@ -33,3 +33,26 @@ func TestTheGuardDoesNotCountOnWhatANodeHasNotSaid(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGuardKeepsTheOnlyHolderOfARangeThatHasReturned(t *testing.T) {
+	people := governancetest.NewWith(1, 12, 3, func(c *governance.Charter) {
+		c.Codes = append(c.Codes, governance.Code{Version: "next", Apply: governance.MaxApplyVersion})
+	})
+	lost := []governance.Span{{First: 1, End: 3}}
+	node := func(name, code string, holes []governance.Span) NodeStatus {
+		return NodeStatus{Up: true, Signs: true, Account: Account{
+			Name: name, Role: "voter", Code: code, Platform: people.Platform.Public(), Supports: governance.MaxApplyVersion, Confirmed: true,
+			Commit: 9, Holes: holes, Accepted: lost,
+		}}
+	}
+	drop := governance.Action{Code: governance.CodeChange{Drop: []string{governancetest.Code}}}
+	p := explainProposal(&governance.Proposal{Motion: governance.Motion{Action: drop}, State: governance.Open}, people.Genesis.Roster())
+	status := &Status{Leader: "n1", Nodes: []NodeStatus{node("n1", "next", lost), node("n2", governancetest.Code, nil), node("n3", "next", lost)}}
+	if p.risks(status).Objection == "" {
+		t.Error("the only holder may be shut out")
+	}
+	status.Nodes[0].Holes = nil
+	if risks := p.risks(status); risks.Objection != "" {
+		t.Errorf("once another holds the range: %s", risks.Objection)
+	}
+}

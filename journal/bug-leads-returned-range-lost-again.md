@@ -12,9 +12,10 @@ turned up with the only copy, and was called safe to switch off after 0.8 s.
 - A node wants, and fetches at once, an accepted range that another held at its last census. It is not whole meanwhile, also for a change of nodes.
 - The others hear of a returned range only at their next census. So its holder is not ready while a voter lacks it and no majority has it. With an accepted loss, no node is ready before it has heard a majority.
 - A retired node counts only voters that hold all that it holds. Such a range is synced and read back before it is reported.
-- `copies.Take` counts the range, and names it in `returned`.
+- `copies.Take` counts the range, and names it in `returned`. The guard objects to a vote that would shut out its only holders.
 
-**Tests.** `TestARetiredNodeIsNeededWhileItAloneHoldsAnAcceptedLoss`, `TestAnAcceptedLossIsWantedWhileAnotherNodeHoldsIt`, `TestNoNodeIsReadyWhileARangeIsOnItsWayBack`, and
+**Tests.** `TestARetiredNodeIsNeededWhileItAloneHoldsAnAcceptedLoss`, `TestAnAcceptedLossIsWantedWhileAnotherNodeHoldsIt`, `TestNoNodeIsReadyWhileARangeIsOnItsWayBack`,
+`TestTheGuardKeepsTheOnlyHolderOfARangeThatHasReturned`, and
 `TestCountAgreesWithANaiveOne`, whose twin now counts such ranges. Both finds' scripts and their controls exit 0.
 
 **Cost.** On a ledger with an accepted loss, `/readyz` waits for one census after each start. `status --json` has one more field. The protocol is unchanged.
