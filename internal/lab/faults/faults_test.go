@@ -41,6 +41,7 @@ func TestShortForm(t *testing.T) {
 		{scenario: "ahead", duration: 5 * time.Second, regions: 80 * time.Millisecond},
 		{scenario: "go-betweens", regions: 80 * time.Millisecond}, {scenario: "own-node"}, {scenario: "flood"}, {scenario: "peers-disk"},
 		{scenario: "pass-lead"}, {scenario: "clock-jump"}, {scenario: "impatient"}, {scenario: "go-back"},
+		{scenario: "failed-syncs", duration: 15 * time.Second},
 		{scenario: "long-outage"}, {scenario: "lossy", packets: true}, {scenario: "narrow", packets: true},
 	} {
 		t.Run(short.scenario, func(t *testing.T) {

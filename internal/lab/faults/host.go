@@ -47,6 +47,9 @@ func RunNode(dir string) int {
 	version.Code = cmp.Or(os.Getenv(codeVariable), version.Code)
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	drive, skew := disk.New(), new(atomic.Int64)
+	if err := drive.KeepRefusalsIn(refusalsIn(dir)); err != nil {
+		panic(fmt.Sprint("the test hardware failed: ", err))
+	}
 	pages := &disktest.BadPages{FS: drive}
 	go func() {
 		if err := obey(os.Stdin, drive, pages, skew); err != nil {

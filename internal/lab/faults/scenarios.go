@@ -56,6 +56,7 @@ var scenarios = map[string]scenario{
 	"timed-outage": {round: timedOutage, timed: true},
 	"peers-disk":   {round: peersDisk},
 	"go-back":      {round: goBack},
+	"failed-syncs": {round: failedSyncs},
 	"pass-lead":    {round: passLead},
 	"clock-jump":   {round: clockJump},
 	"impatient":    {round: impatient, linked: true},

@@ -1,4 +1,4 @@
-// Package disk wraps the real file system in one that can turn slow, fill up and lose power.
+// Package disk wraps the real file system in one that can turn slow, fill up, fail to sync and lose power.
 //
 // Writes go straight through, so killing the process keeps them, as the page cache would. Each one
 // is remembered with what it replaced until its file is synced, so that PowerLoss can take it back.
@@ -23,6 +23,7 @@ type Disk struct {
 	vfs.FS
 	slowness atomic.Int64
 	full     atomic.Bool
+	refusals refusals
 
 	power sync.RWMutex // held for reading by whatever changes the disk
 
@@ -52,7 +53,7 @@ func (d *Disk) PowerLoss(seed uint64) error {
 	for path, h := range d.files {
 		err = errors.Join(err, h.undo(path, lose))
 	}
-	return err
+	return errors.Join(err, d.refusals.evict())
 }
 
 func (d *Disk) needSpace(path string) error {
@@ -67,6 +68,9 @@ func (d *Disk) track(path string, inner vfs.File, created bool) vfs.File {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	path = filepath.Clean(path)
+	if created {
+		d.refusals.move(path, "")
+	}
 	if created || d.files[path] == nil {
 		d.files[path] = &history{unlisted: created}
 	}
@@ -78,6 +82,7 @@ func (d *Disk) move(from, to string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	from = filepath.Clean(from)
+	d.refusals.move(from, to)
 	var paths []string
 	for path := range d.files {
 		if path == from || strings.HasPrefix(path, from+string(filepath.Separator)) {

@@ -100,6 +100,7 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	f.history.unsynced = append(f.history.unsynced, c)
+	f.disk.refusals.written(f.path, offset, c.length)
 	return f.File.WriteAt(p, offset)
 }
 
@@ -122,10 +123,17 @@ func (f *file) Fd() uintptr { return vfs.InvalidFd }
 // sync covers only the writes that came before it began.
 func (f *file) sync(flush func() error) error {
 	h := f.history
+	f.disk.power.RLock()
 	h.mutex.Lock()
-	covered := h.synced + len(h.unsynced)
+	err := f.refuse()
+	covered, rewritten := h.synced+len(h.unsynced), f.disk.refusals.dirty(f.path)
 	h.mutex.Unlock()
+	f.disk.power.RUnlock()
+	if err != nil {
+		return err
+	}
 	return f.disk.sync(flush, func() {
+		f.disk.refusals.edit(f.path, func(p *stalePage) bool { return !slices.Contains(rewritten, p) })
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		if covered > h.synced {
