@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -43,23 +44,26 @@ func (a *archive) findNode(level int, index uint64) (merkle.Hash, error) {
 	return merkle.NodeHash(left, right), nil
 }
 
-// rebuiltSlots is what a pass over an entries file found.
-type rebuiltSlots struct {
+// keptPasses is far more than the readers that walk the archive at once. Each takes about half a megabyte.
+const keptPasses = 32
+
+// rebuiltSlots is the last few passes, each over another file, with the one that was used last at the end.
+type rebuiltSlots []*filePass
+
+// filePass is what a pass over an entries file found.
+type filePass struct {
 	file  fileKey
 	bytes int64
 	slots map[uint64]slot
 }
 
 // serves tells whether the pass still holds for a bundle. Records stay where they are while a file grows.
-func (r *rebuiltSlots) serves(file fileKey, bytes int64, number uint64) bool {
-	if r == nil || r.file != file {
-		return false
-	}
+func (r *filePass) serves(bytes int64, number uint64) bool {
 	_, found := r.slots[number]
 	return r.bytes == bytes || r.bytes < bytes && found
 }
 
-// rebuiltSlot finds a record by reading its whole file. The result serves until another file is read.
+// rebuiltSlot finds a record by reading its whole file. The result serves for the file's other records.
 func (a *archive) rebuiltSlot(number uint64) (slot, error) {
 	a.rebuilding.Lock()
 	defer a.rebuilding.Unlock()
@@ -68,14 +72,24 @@ func (a *archive) rebuiltSlot(number uint64) (slot, error) {
 	if err != nil {
 		return slot{}, err
 	}
-	found := a.rebuilt.Load()
-	if !found.serves(key, bytes, number) {
-		found = &rebuiltSlots{file: key, bytes: bytes, slots: map[uint64]slot{}}
+	var found *filePass
+	var others rebuiltSlots
+	kept := a.rebuilt.Load()
+	for _, pass := range *cmp.Or(kept, new(rebuiltSlots)) {
+		if pass.file != key {
+			others = append(others, pass)
+		} else if pass.serves(bytes, number) {
+			found = pass
+		}
+	}
+	if found == nil {
+		found = &filePass{file: key, bytes: bytes, slots: map[uint64]slot{}}
 		if err := a.findRecords(found); err != nil {
 			return slot{}, err
 		}
-		a.rebuilt.Store(found)
 	}
+	others = append(others[max(0, len(others)+1-keptPasses):], found)
+	a.rebuilt.CompareAndSwap(kept, &others) // unless a file has changed meanwhile, and all were dropped
 	if s, ok := found.slots[number]; ok {
 		return s, nil
 	}
@@ -84,7 +98,7 @@ func (a *archive) rebuiltSlot(number uint64) (slot, error) {
 
 // findRecords follows the series of records. After a damaged header it goes on where the index says that
 // a record begins or ends. Searching for the next header instead might find a member's bytes.
-func (a *archive) findRecords(found *rebuiltSlots) error {
+func (a *archive) findRecords(found *filePass) error {
 	indexed, err := a.storedSlots(found.file)
 	if err != nil {
 		return err
