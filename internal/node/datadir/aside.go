@@ -65,7 +65,33 @@ func (d *Data) HasAside() bool {
 
 // DropAside removes the states that are set aside. The caller must know that the state on disk is verified, and at
 // least as new as any of them.
-func (d *Data) DropAside() error { return d.Folder.FS.RemoveAll(d.Folder.workPath(asideFolder)) }
+func (d *Data) DropAside() error {
+	c := d.Folder
+	states, failed := c.asideStates()
+	for _, old := range states {
+		names, err := c.FS.List(old.Dir)
+		for _, name := range slices.DeleteFunc(names, isForeign) {
+			err = errors.Join(err, c.FS.RemoveAll(c.FS.PathJoin(old.Dir, name)))
+		}
+		failed = errors.Join(failed, err)
+		_ = c.FS.Remove(old.Dir) // It stays if it holds anything else.
+	}
+	_ = c.FS.Remove(c.workPath(asideFolder))
+	return failed
+}
+
+// The files that others keep in a state's folder.
+const (
+	feedsFile = "feeds"
+	// OfferFile is the offer of the snapshot from which the state came.
+	OfferFile = "offer"
+)
+
+// isForeign tells whether a name in a state's folder is no part of the state. The folder may be on a volume that has
+// other uses, and such files are neither moved nor removed.
+func isForeign(name string) bool {
+	return name != feedsFile && name != OfferFile && !state.OwnsName(name)
+}
 
 // Salvage opens the newest state that is set aside and can be opened, or returns nil. No replica may be running.
 func (d *Data) Salvage() *state.Salvage {

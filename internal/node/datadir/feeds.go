@@ -6,7 +6,7 @@ import "tidewater.example/tidewater/internal/node/feedindex"
 func (d *Data) Feeds() *feedindex.Index {
 	c := d.Folder
 	return feedindex.New(feedindex.Config{
-		FS: c.FS, Path: c.FS.PathJoin(c.State().Dir, "feeds"), Ledger: d.Ledger, Log: c.Log,
+		FS: c.FS, Path: c.FS.PathJoin(c.State().Dir, feedsFile), Ledger: d.Ledger, Log: c.Log,
 		StateSize: func() uint64 {
 			view := d.State.View()
 			defer view.Release()

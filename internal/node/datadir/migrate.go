@@ -11,3 +11,22 @@ func MigrateEarly(c Config) (size uint64, err error) {
 	defer history.Close() // It was only read.
 	return state.MigrateEarly(c.State(), history, ledger.ErrMissing)
 }
+
+// openState opens the state. That opens the ledger too, if an early migration has entries left to replay.
+func (d *Data) openState(c Config) (*state.Machine, error) {
+	config := c.State()
+	config.History = func() (state.History, uint64, error) {
+		if err := d.openLedger(c); err != nil {
+			return nil, 0, err
+		}
+		return d.Ledger, d.Ledger.Committed(), nil
+	}
+	return state.Open(config)
+}
+
+func (d *Data) openLedger(c Config) (err error) {
+	if d.Ledger == nil {
+		d.Ledger, err = ledger.Open(c.FS, c.LedgerDir(), c.Ledger)
+	}
+	return err
+}

@@ -97,24 +97,18 @@ func (c Config) nestState() error {
 	if err != nil {
 		return err
 	}
-	if slices.Contains(names, workFolder) && len(slices.DeleteFunc(slices.Clone(names), staysOuter)) == 0 {
+	if slices.Contains(names, workFolder) && len(slices.DeleteFunc(slices.Clone(names), isForeign)) == 0 {
 		return nil
 	}
 	inner := c.FS.PathJoin(outer, workFolder, "state")
 	if err := disk.MakeDir(c.FS, inner); err != nil {
 		return err
 	}
-	for _, name := range slices.DeleteFunc(names, staysOuter) {
+	for _, name := range slices.DeleteFunc(names, isForeign) {
 		to := c.FS.PathJoin(inner, name)
 		if err := errors.Join(c.FS.RemoveAll(to), c.FS.Rename(c.FS.PathJoin(outer, name), to)); err != nil {
 			return err
 		}
 	}
 	return errors.Join(disk.SyncDir(c.FS, inner), disk.SyncDir(c.FS, outer))
-}
-
-// staysOuter tells whether a name in a state's volume is no part of a store. File systems keep their
-// own things under lost+found and under names that begin with a dot.
-func staysOuter(name string) bool {
-	return name == workFolder || name == "lost+found" || name[0] == '.'
 }

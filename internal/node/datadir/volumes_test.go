@@ -45,10 +45,10 @@ func TestEachPartWorksOnAVolumeAndIsWaitedFor(t *testing.T) {
 		config, _ := setUp(t)
 		bare := config
 		openAndClose(t, config)
-		must(t, disk.ReplaceFile(config.FS, config.Dir+"/state/witness", nil))
+		must(t, disk.ReplaceFile(config.FS, config.Dir+"/state/feeds", nil))
 		config.FS = mounted{config.FS, config.Dir + part}
 		openAndClose(t, config)
-		_, err := config.FS.Stat(config.State().Dir + "/witness")
+		_, err := config.FS.Stat(config.State().Dir + "/feeds")
 		must(t, err)
 
 		// A state is thrown away, and a snapshot takes the place of the next.
@@ -59,7 +59,7 @@ func TestEachPartWorksOnAVolumeAndIsWaitedFor(t *testing.T) {
 		must(t, errors.Join(incoming.Close(), disk.ReplaceFile(config.FS, config.Incoming().Dir+"/installed", nil)))
 		must(t, datadir.Install(config, &ledger.Stretch{Entries: [][]byte{config.Genesis.Entry()}}))
 		openAndClose(t, config)
-		if names, _ := config.FS.List(config.State().Dir); !slices.Contains(names, "installed") || slices.Contains(names, "witness") {
+		if names, _ := config.FS.List(config.State().Dir); !slices.Contains(names, "installed") || slices.Contains(names, "feeds") {
 			t.Fatalf("with data%s mounted, the state holds %v", part, names)
 		}
 
@@ -133,5 +133,24 @@ func TestAVolumeBehindALinkIsWaitedFor(t *testing.T) {
 			must(t, os.WriteFile(config.Dir+".volumes", noted, 0o600))
 			openAndClose(t, config) // a new and empty volume
 		}
+	}
+}
+
+func TestOtherFilesOnTheStatesVolumeAreLeftAlone(t *testing.T) {
+	config, _ := setUp(t)
+	openAndClose(t, config)
+	config.FS = mounted{config.FS, config.Dir + "/state"}
+	must(t, disk.ReplaceFile(config.FS, config.Dir+"/state/backup", nil))
+	openAndClose(t, config)
+	// Release 0.2.0 moved such files into the state's folder.
+	must(t, disk.ReplaceFile(config.FS, config.State().Dir+"/moved", nil))
+	must(t, disk.ReplaceFile(config.FS, config.State().Dir+"/damaged", nil))
+	data, err := datadir.Open(config)
+	must(t, err)
+	must(t, errors.Join(data.DropAside(), data.Close()))
+	_, err = config.FS.Stat(config.Dir + "/state/backup")
+	must(t, err)
+	if names, _ := config.FS.List(config.Dir + "/state/volume/aside/1"); !slices.Equal(names, []string{"moved"}) {
+		t.Fatalf("the old state's folder holds %v", names)
 	}
 }

@@ -14,7 +14,7 @@ import (
 const earlierRun = "(an earlier run)"
 
 // offerPath names the file that holds the offer whose rows are being received. It stays with them once they are installed.
-func offerPath(store state.Config) string { return store.FS.PathJoin(store.Dir, "offer") }
+func offerPath(store state.Config) string { return store.FS.PathJoin(store.Dir, datadir.OfferFile) }
 
 func (f *fetch) keepOffer(o *offer) error {
 	return disk.ReplaceFile(f.folder.FS, offerPath(f.folder.Incoming()), disk.Seal(o.append(nil), 0, 0))

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,8 @@ type Config struct {
 	// CacheBytes is the memory for the store's filters, and for rows in what those leave. 0 means DefaultCacheBytes.
 	CacheBytes int64
 	Log        *slog.Logger // may be nil
+	// History returns the node's ledger and its committed size. Open calls it only to finish an early migration. It may be nil.
+	History func() (History, uint64, error)
 }
 
 // DefaultCacheBytes has room for the filters of over 720 million rows, and keeps a busy node under 2 GB.
@@ -34,6 +37,13 @@ const (
 	// damagedFile records damage that was met while running, which opening might not meet again.
 	damagedFile = "damaged"
 )
+
+// OwnsName tells whether this release or an earlier one keeps a part of the state under that name in Config.Dir.
+func OwnsName(name string) bool {
+	return slices.Contains([]string{
+		storeFolder, importFolder, damagedFile, releasedFolder, releasedPins, releasedTrash, outdatedFolder, earlyFolder, earlyLock,
+	}, name)
+}
 
 func (c Config) withDefaults() Config {
 	if c.FS == nil {

@@ -60,18 +60,10 @@ func catchUpEarly(c Config, history History, end error) (size uint64, err error)
 	if err != nil {
 		return 0, err
 	}
-	size = m.Size()
-	err = m.Replay(history, math.MaxUint64, func(u *Unit, tree *merkle.Edge) error {
-		if u.Root == nil {
-			return nil
-		}
-		size = tree.Size()
-		return m.Advance()
-	})
-	if errors.Is(err, end) {
+	if err = m.Replay(history, math.MaxUint64, m.advanceAtRoots); errors.Is(err, end) {
 		err = nil
 	}
-	return size, errors.Join(err, m.Close())
+	return m.committed.Load().size, errors.Join(err, m.Close())
 }
 
 func (c Config) lockEarly() (io.Closer, error) {
@@ -136,8 +128,8 @@ func (c Config) discardEarly() error {
 // An entry takes about as long to replay as this many take to migrate.
 const replayCostRatio = 64
 
-// adoptEarly moves the early store into place. It discards one that is unfinished, damaged, or so old that migrating
-// is quicker than replaying.
+// adoptEarly moves the early store into place, once it has all that the old release's has. It discards one that is
+// unfinished, damaged, so old that migrating is quicker than replaying, or cannot be brought up to date.
 func adoptEarly(c Config, released progress) (adopted bool, err error) {
 	early := c.early()
 	names, err := c.FS.List(early.Dir)
@@ -146,7 +138,11 @@ func adoptEarly(c Config, released progress) (adopted bool, err error) {
 	}
 	at, err := early.storedProgress()
 	behind := released.size - min(released.size, at.size)
-	if err != nil || slices.Contains(names, damagedFile) || at.ledger != released.ledger || behind > max(released.size/replayCostRatio, 1<<20) {
+	worthIt := err == nil && !slices.Contains(names, damagedFile) && at.ledger == released.ledger && behind <= max(released.size/replayCostRatio, 1<<20)
+	if worthIt && behind > 0 {
+		err = replayEarly(c, released.size)
+	}
+	if !worthIt || err != nil {
 		c.Log.Warn("the store of 'tidewater node migrate' is unfinished, damaged or too old, and is not used", "size", at.size, "cause", err)
 		return false, c.discardEarly()
 	}
@@ -155,4 +151,30 @@ func adoptEarly(c Config, released progress) (adopted bool, err error) {
 	}
 	c.Log.Info("took the store of 'tidewater node migrate'", "size", at.size)
 	return true, errors.Join(disk.SyncDir(c.FS, c.Dir), disk.SyncDir(c.FS, early.Dir))
+}
+
+// replayEarly brings the early store to a size that is committed. The entries may be damaged, and the old release's
+// store would then be the only copy of what they did.
+func replayEarly(c Config, size uint64) error {
+	if c.History == nil {
+		return errors.New("there is no history to bring it up to date with")
+	}
+	history, committed, err := c.History()
+	if err != nil {
+		return err
+	} else if committed < size {
+		return fmt.Errorf("the ledger has committed only %d of %d entries", committed, size)
+	}
+	m, err := Open(c.early())
+	if err != nil {
+		return err
+	}
+	return errors.Join(m.Replay(history, size, m.advanceAtRoots), m.Close())
+}
+
+func (m *Machine) advanceAtRoots(u *Unit, _ *merkle.Edge) error {
+	if u.Root == nil {
+		return nil
+	}
+	return m.Advance()
 }

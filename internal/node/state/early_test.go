@@ -2,8 +2,10 @@ package state
 
 import (
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -100,4 +102,32 @@ func TestANodeDoesNotStartBesideAnEarlyMigration(t *testing.T) {
 	}
 	check(t, lock.Close())
 	c.checkMigrates(fs)
+}
+
+// behindReleased returns a disk whose early store has been passed by the old release's.
+func behindReleased(t *testing.T) (*chain, *vfs.MemFS) {
+	c, fs := released(t, func(*pebble.DB) {})
+	m := must(Open(configOn(fs, c.people).early()))
+	check(t, c.resume(m).follow(c.entries[0]))
+	check(t, errors.Join(m.Advance(), m.Close()))
+	return c, fs
+}
+
+func TestAnEarlyStoreIsTakenOnlyOnceItHasCaughtUp(t *testing.T) {
+	for _, readable := range []bool{true, false} {
+		c, fs := behindReleased(t)
+		config, log := configOn(fs, c.people), new(strings.Builder)
+		config.Log = slog.New(slog.NewTextHandler(log, nil))
+		entries := history(c.entries)
+		if !readable {
+			entries = entries[:1]
+		}
+		config.History = func() (History, uint64, error) { return entries, c.Size(), nil }
+		m := must(Open(config))
+		if m.Size() != c.Size() || strings.Contains(log.String(), "took the store") != readable {
+			t.Fatalf("the state is at size %d, and that of the old release was at %d:\n%s", m.Size(), c.Size(), log)
+		}
+		check(t, m.Close())
+		c.checkMigrates(fs)
+	}
 }
