@@ -1,43 +1,19 @@
 // Takes the files, and verifies again whenever one changes.
 
-import { Invalid, maxDocumentBytes, readGenesis, verify } from "../src/index.js";
-import { element, visible } from "./element.js";
-import { ledgerSection, provedSections, verdict } from "./report.js";
+import { type Inputs, Invalid, readGenesis, verify } from "../src/index.js";
+import { element } from "./element.js";
+import { ledgerSection, provedSections, validVerdict, verdict } from "./report.js";
+import { Slot, Unreadable } from "./slot.js";
 
 const result = document.getElementById("result")!;
 
-const slots = {
-  genesis: slot("genesis", "Genesis", "genesis.json, from the founders. It is the one file that you trust."),
-  receipt: slot("receipt", "Receipt", "The receipt that you were sent."),
-  document: slot("document", "Document (optional)", "The bill, credit or other file that came with it."),
-  anchor: slot("anchor", "Anchor (optional)", "A checkpoint that you have pinned, or a receipt that you trust."),
-  proof: slot("proof", "Consistency proof (optional)", "Needed if the receipt is older than the anchor."),
-};
-
-function slot(id: string, title: string, hint: string): HTMLInputElement {
-  const input = Object.assign(element("input", ""), { id, type: "file" });
-  const chosen = element("span", "chosen");
-  const remove = Object.assign(element("button", "", "Remove"), { type: "button", ariaLabel: `Remove the ${id}` });
-  const label = element("label", "", element("strong", "", title), element("small", "", hint), chosen, input);
-  document.getElementById("files")!.append(element("div", "slot", label, remove));
-
-  const showChoice = () => {
-    const file = input.files?.[0];
-    chosen.textContent = file ? visible(file.name) : "Drop a file here, or choose one";
-    remove.hidden = !file;
-  };
-  input.addEventListener("change", () => {
-    showChoice();
-    void refresh();
-  });
-  remove.addEventListener("click", () => {
-    input.value = "";
-    input.dispatchEvent(new Event("change"));
-    input.focus();
-  });
-  showChoice();
-  return input;
-}
+const slots = [
+  new Slot("genesis", "Genesis", "genesis.json, from the founders. It is the one file that you trust.", refresh),
+  new Slot("receipt", "Receipt", "The receipt that you were sent.", refresh),
+  new Slot("document", "Document (optional)", "The bill, credit or other file that came with it.", refresh),
+  new Slot("anchor", "Anchor (optional)", "A checkpoint that you have pinned, or a receipt that you trust.", refresh),
+  new Slot("proof", "Consistency proof (optional)", "Needed if the receipt is older than the anchor.", refresh),
+];
 
 let latestRun = 0;
 
@@ -46,13 +22,25 @@ async function refresh(): Promise<void> {
   const run = ++latestRun;
   result.replaceChildren(verdict("busy", "Checking…", ""));
   const sections = await judge().catch((error: unknown) => [rejection(error)]);
-  if (run === latestRun) result.replaceChildren(...sections);
+  if (run !== latestRun) return;
+  result.replaceChildren(...sections);
+  await watch(run);
+}
+
+/** Takes a run's verdict away once one of its files changes on the disk, of which no event tells. */
+async function watch(run: number): Promise<void> {
+  try {
+    while (run === latestRun) {
+      await Promise.all(slots.map((slot) => slot.read(1)));
+      await new Promise((resolve) => setTimeout(resolve, 500));
+    }
+  } catch (error) {
+    if (run === latestRun) result.replaceChildren(rejection(error));
+  }
 }
 
 async function judge(): Promise<HTMLElement[]> {
-  const [genesisFile, receipt, document, anchor, proof] = await Promise.all(
-    [slots.genesis, slots.receipt, slots.document, slots.anchor, slots.proof].map(contents),
-  );
+  const [genesisFile, receipt, document, anchor, proof] = await Promise.all(slots.map((slot) => slot.read()));
   if (!genesisFile) {
     return [verdict("waiting", `Add the genesis${receipt ? "" : " and a receipt"}`, "Nothing has been checked yet.")];
   }
@@ -63,21 +51,21 @@ async function judge(): Promise<HTMLElement[]> {
       ledgerSection(genesis),
     ];
   }
+  return [...judgeReceipt({ ledger: genesis.ledger, receipt, document, anchor, proof }), ledgerSection(genesis)];
+}
+
+function judgeReceipt(inputs: Inputs): HTMLElement[] {
   try {
-    const proved = verify({ ledger: genesis.ledger, receipt, document, anchor, proof });
-    return [...provedSections(proved), ledgerSection(genesis)];
+    const proved = verify(inputs);
+    return [validVerdict(proved), ...provedSections(proved)];
   } catch (error) {
-    return [rejection(error), ledgerSection(genesis)];
+    const isTrue = error instanceof Invalid && error.reason === "not-compared";
+    return [rejection(error), ...(isTrue ? provedSections(verify({ ...inputs, document: undefined })) : [])];
   }
 }
 
-/** Reads one byte past the largest limit: enough for a huge file to be refused without filling the memory. */
-async function contents(input: HTMLInputElement): Promise<Uint8Array | undefined> {
-  const file = input.files?.[0];
-  return file && new Uint8Array(await file.slice(0, maxDocumentBytes + 1).arrayBuffer());
-}
-
 function rejection(error: unknown): HTMLElement {
+  if (error instanceof Unreadable) return verdict("undecided", "No verdict", error.message);
   if (!(error instanceof Invalid)) {
     return verdict("undecided", "No verdict", `The files could not be checked. Choose them again. (${String(error)})`);
   }
@@ -87,7 +75,8 @@ function rejection(error: unknown): HTMLElement {
     "not-compared": "The receipt is valid, but the document was not compared",
     "needs-proof": "Not proved",
   }[error.reason as string];
-  const section = verdict(error.reason === "not-compared" ? "undecided" : "invalid", title ?? "Not valid", sentence);
+  const isOpen = error.reason === "not-compared" || error.reason === "needs-proof";
+  const section = verdict(isOpen ? "undecided" : "invalid", title ?? "Not valid", sentence);
   section.append(element("small", "", `Rule: ${error.reason}`));
   return section;
 }

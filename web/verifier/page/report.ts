@@ -10,11 +10,15 @@ export function verdict(tone: "busy" | "waiting" | "valid" | "invalid" | "undeci
   return element("section", `verdict ${tone}`, element("h2", "", title), element("p", "", detail));
 }
 
+/** The headline for a valid receipt. */
+export function validVerdict({ documentMatched, position }: Proved): HTMLElement {
+  const title = documentMatched ? "Valid receipt, and the document matches" : "Valid receipt";
+  return verdict("valid", title, `This entry is committed at position ${position} of the ledger below.`);
+}
+
 /** What a valid receipt proves, who signed, and what is left open. */
 export function provedSections(proved: Proved): HTMLElement[] {
-  const title = proved.documentMatched ? "Valid receipt, and the document matches" : "Valid receipt";
   return [
-    verdict("valid", title, `This entry is committed at position ${proved.position} of the ledger below.`),
     section("What is proved", table([...entryRows(proved.entry), ...evidenceRows(proved)])),
     section("What is not proved", element("ul", "", ...limits(proved).map((limit) => element("li", "", limit)))),
     section("Who signed", ...proved.sets.flatMap(signers), table([["checkpoint", checkpoint(proved)]])),
@@ -83,16 +87,14 @@ function evidenceRows({ documentMatched, insideRequest, anchor }: Proved): Row[]
   return rows;
 }
 
-function limits({ entry, documentMatched, insideRequest, anchor, size }: Proved): string[] {
+function limits({ entry, documentMatched, hasSalt, insideRequest, anchor, size }: Proved): string[] {
   const limits = [
     "What has happened since, such as who holds a bill today, or whether it is void. Ask a member to look that up.",
   ];
   if (entry.kind === "write" && entry.commitment) {
-    limits.push(
-      documentMatched
-        ? "That what the document says is true. The ledger never saw its contents."
-        : "Which file was recorded. Add the document to check that.",
-    );
+    if (documentMatched) limits.push("That what the document says is true. The ledger never saw its contents.");
+    else if (hasSalt) limits.push("Which file was recorded. Add the document to check that.");
+    else limits.push("Which file was recorded. This receipt has no salt; ask for the one that the writer got.");
   }
   if (insideRequest) limits.push("The rest of the issuance request, such as to whom it says to issue the bill.");
   if (!anchor || anchor.size < size) {

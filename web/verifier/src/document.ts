@@ -29,8 +29,12 @@ export function checkDocument(
   demand(salt?.length === 32, "not-compared", "the receipt has no salt; ask for the receipt that the writer got");
   const matches = (sum: Uint8Array) => equalBytes(sha256(concatBytes(salt, sum)), commitment!);
   if (matches(whole)) return "whole";
-  const inside = issuesBill ? transportInside(parseContainer(textOf(file)) ?? {}) : undefined;
-  demand(inside && matches(canonicalSum(inside)), "document", "it is not the one that was recorded");
+  const value = parseContainer(textOf(file));
+  const inside = issuesBill ? transportInside(value ?? {}) : undefined;
+  const cause = value
+    ? "its content, or the receipt's salt, has changed"
+    : "its bytes, which include its line ends, or the receipt's salt, have changed";
+  demand(inside && matches(canonicalSum(inside)), "document", cause);
   return "inside";
 }
 

@@ -30,6 +30,8 @@ export interface Proved {
   root: string;
   /** The node set that signed, or both during a change of nodes. */
   sets: { number: number; signers: Signer[] }[];
+  /** Whether the receipt holds the salt, without which no document can be compared. */
+  hasSalt: boolean;
   /** Whether a document was given. If so, it matched. */
   documentMatched: boolean;
   /** What matched is the transport document inside the file, an issuance request. The rest of that is not proved. */
@@ -89,6 +91,7 @@ export function verify({ ledger, ...files }: Inputs): Proved {
     size: certificate.size,
     root: base64.encode(certificate.root),
     sets: sets.map((set) => ({ number: set.number, signers: signersOf(certificate, set) })),
+    hasSalt: receipt.salt?.length === 32,
     documentMatched: files.document !== undefined,
     insideRequest: matched === "inside",
     anchor: anchored,

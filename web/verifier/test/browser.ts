@@ -31,6 +31,23 @@ export async function choose(page: Page, files: Record<string, string | undefine
   return result(page);
 }
 
+/** Drops a file on a slot, and returns the text of the result. */
+export async function drop(page: Page, slot: string, path: string): Promise<string> {
+  const browser = await page.context().newCDPSession(page);
+  const input = page.locator(`#${slot}`);
+  const box = (await input.boundingBox())!;
+  await input.evaluate((target) => {
+    target.removeAttribute("data-dropped");
+    target.addEventListener("drop", () => setTimeout(() => target.setAttribute("data-dropped", "")), { once: true });
+  });
+  const data = { items: [], files: [path], dragOperationsMask: 1 };
+  for (const type of ["dragEnter", "dragOver", "drop"] as const) {
+    await browser.send("Input.dispatchDragEvent", { type, x: box.x + 20, y: box.y + 20, data });
+  }
+  await page.waitForSelector(`#${slot}[data-dropped]`, { state: "attached" });
+  return result(page);
+}
+
 /** Waits for the verdict, and returns the text of the result. */
 export async function result(page: Page): Promise<string> {
   await page.waitForSelector(".verdict:not(.busy)");

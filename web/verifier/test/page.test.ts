@@ -1,9 +1,22 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { checkLayout, choose, openPage, result } from "./browser.js";
+import { copyFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { checkLayout, choose, drop, openPage, result } from "./browser.js";
 import { vectorPath, vectors } from "./support.js";
 
 const genesis = vectorPath(vectors.genesis);
+
+/** Copies a receipt and its document to where a test may change them. */
+function copies(t: TestContext) {
+  const folder = mkdtempSync(join(tmpdir(), "tidewater-verifier-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  const files = { receipt: join(folder, "receipt.json"), document: join(folder, "bill.txt") };
+  copyFileSync(vectorPath("cases/document.json"), files.receipt);
+  copyFileSync(vectorPath("cases/document.txt"), files.document);
+  return files;
+}
 
 test("the page gives every vector its verdict", async (t) => {
   const page = await openPage(t);
@@ -12,7 +25,7 @@ test("the page gives every vector its verdict", async (t) => {
     const files = Object.entries({ receipt, anchor, proof, document });
     const text = await choose(page, Object.fromEntries(files.map(([slot, file]) => [slot, file && vectorPath(file)])));
     assert.match(text, valid ? /^Valid receipt/ : new RegExp(`^Rule: ${reason}$`, "m"), name);
-    assert.equal(text.includes("What is proved"), valid, name);
+    assert.equal(text.includes("What is proved"), valid || reason === "not-compared", name);
   }
 });
 
@@ -21,19 +34,9 @@ test("files can be dropped and removed, and the verdict follows them", async (t)
   assert.match(await result(page), /^Add the genesis and a receipt/);
   await checkLayout(page, "empty");
 
-  const browser = await page.context().newCDPSession(page);
-  async function drop(slot: string, file: string) {
-    const box = (await page.locator(`#${slot}`).boundingBox())!;
-    const data = { items: [], files: [file], dragOperationsMask: 1 };
-    for (const type of ["dragEnter", "dragOver", "drop"] as const) {
-      await browser.send("Input.dispatchDragEvent", { type, x: box.x + 20, y: box.y + 20, data });
-    }
-    await page.getByLabel(`Remove the ${slot}`).waitFor();
-    return result(page);
-  }
-  await drop("genesis", genesis);
-  assert.match(await drop("receipt", vectorPath("cases/document.json")), /^Valid receipt\n[^]*Add the document/);
-  assert.match(await drop("document", vectorPath("cases/document-changed.txt")), /^The document does not match/);
+  await drop(page, "genesis", genesis);
+  assert.match(await drop(page, "receipt", vectorPath("cases/document.json")), /^Valid receipt\n[^]*Add the document/);
+  assert.match(await drop(page, "document", vectorPath("cases/document-changed.txt")), /^The document does not match/);
   await checkLayout(page, "mismatch");
 
   await page.getByLabel("Remove the document").click();
@@ -54,4 +57,55 @@ test("a receipt with no salt gives no verdict on the document", async (t) => {
   });
   assert.match(text, /^The receipt is valid, but the document was not compared/);
   assert.doesNotMatch(text, /does not match/);
+});
+
+test("a receipt with no salt does not ask for the document, and still proves its entry beside one", async (t) => {
+  const { receipt, document } = vectors.vectors.find(({ name }) => name === "document-no-salt")!;
+  const page = await openPage(t);
+  const alone = await choose(page, { genesis, receipt: vectorPath(receipt) });
+  assert.match(alone, /This receipt has no salt/);
+  assert.doesNotMatch(alone, /Add the document/);
+  const beside = await choose(page, { document: vectorPath(document!) });
+  assert.equal(beside.slice(beside.indexOf("What is proved")), alone.slice(alone.indexOf("What is proved")));
+});
+
+test("a mismatch is not blamed on the document alone", async (t) => {
+  const text = await choose(await openPage(t), {
+    genesis,
+    receipt: vectorPath("cases/document-wrong-salt.json"),
+    document: vectorPath("cases/document.txt"),
+  });
+  assert.match(text, /its content, or the receipt's salt, has changed/);
+});
+
+for (const way of ["chosen", "dropped"]) {
+  test(`a file that is ${way} again under the same name is judged as it is now`, async (t) => {
+    const [page, files] = [await openPage(t), copies(t)];
+    const give = (slot: keyof typeof files) =>
+      way === "chosen" ? choose(page, { [slot]: files[slot] }) : drop(page, slot, files[slot]);
+    await choose(page, { genesis });
+    await give("receipt");
+    assert.match(await give("document"), /^Valid receipt, and the document matches/);
+    assert.match(await give("document"), /^Valid receipt, and the document matches/);
+
+    copyFileSync(vectorPath("cases/document-changed.txt"), files.document);
+    assert.match(await give("document"), /^The document does not match/);
+    copyFileSync(vectorPath("cases/document.txt"), files.document);
+    assert.match(await give("document"), /^Valid receipt, and the document matches/);
+
+    const receipt = JSON.parse(readFileSync(files.receipt, "utf8"));
+    writeFileSync(files.receipt, JSON.stringify({ ...receipt, position: receipt.position + 1 }));
+    assert.match(await give("receipt"), /^Not valid/);
+  });
+}
+
+test("the verdict goes when its file changes or vanishes, though nobody chooses it again", async (t) => {
+  const [page, files] = [await openPage(t), copies(t)];
+  assert.match(await choose(page, { genesis, ...files }), /^Valid receipt, and the document matches/);
+  copyFileSync(vectorPath("cases/document-changed.txt"), files.document);
+  await page.getByText("No verdict").waitFor();
+  assert.match(await result(page), /bill.txt has changed/);
+  assert.match(await choose(page, { document: files.document }), /^The document does not match/);
+  rmSync(files.receipt);
+  await page.getByText("receipt.json has changed").waitFor();
 });
