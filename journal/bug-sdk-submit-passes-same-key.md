@@ -20,3 +20,12 @@ operations on a map.
 Keeping to `MaxBatch` for held writes was rejected on paper: the fault suite sends about 350 writes a second on one key of one client at its
 peak, and 160 ms would let 6 through. Two limits remain. A write that ended with `MayBeSaved` holds nothing back, or its own repeat would
 wait 30 s. And if a node answers "unknown" for one write of a request and saves a later one, the first is sent again and judged after it.
+
+The waits were compared on the fake nodes of the SDK's tests, in virtual time. One client sent 2,500 writes a second, 40% of them on 64 busy keys, to a
+leader that saves 15,000. These are the median and the longest wait of the writes that came in the 10 s after an outage:
+
+| round trip, outage | other keys, before | after | busy keys, before | after |
+|---|---|---|---|---|
+| 160 ms, 2 s | 0.16, 0.72 s | 0.16, 0.59 s | 0.16, 0.72 s | 0.24, 0.78 s |
+| 2 ms, 60 s | 0.16, 0.42 s | 0.18, 0.45 s | 0.18, 4.7 s | 0.32, 6.6 s |
+| 160 ms, 60 s | 0.42, 0.77 s | 0.44, 0.78 s | 0.44, 5.0 s | 0.90, 10.8 s |
