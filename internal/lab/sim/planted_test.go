@@ -246,10 +246,10 @@ var plantedBugs = []plantedBug{
 // nodeBugs lie outside the simulator, so the tests on real nodes must catch them.
 var nodeBugs = []plantedBug{
 	{"scan-no-barrier", []edit{
-		{"internal/node/server/rows.go", "	if call.Linearizable {\n\t\tif err := c.barrier()", "	if false {\n\t\tif err := c.barrier()"},
+		{"internal/node/server/rows.go", "	if freshness.Linearizable {\n\t\tif err := c.barrier()", "	if false {\n\t\tif err := c.barrier()"},
 	}},
 	{"not-found-no-barrier", []edit{
-		{"internal/node/server/rows.go", "			if call.Linearizable {", "			if early, err := c.readRows(&call.Get); call.Linearizable && (err != nil || early.Values[0] != nil) {"},
+		{"internal/node/server/rows.go", "			if call.Linearizable {", "			if early, err := c.readRows(&call, smallReplyBytes); call.Linearizable && (err != nil || early.Values[0] != nil) {"},
 	}},
 	{"denial-no-barrier", []edit{
 		{"internal/node/intake/judge.go", "r.ticket > 0 && r.ticket <= readsThrough", "r.ticket > 0"},
