@@ -164,7 +164,7 @@ func propose(tx rules.Txn, c rules.Context, r *Roster, w entry.Write, m Motion) 
 	if tx.Get(ProposalKey(p.ID())) != nil {
 		return rules.Refuse("name-taken", "there is already a proposal %s; use another reference", p.ID())
 	}
-	if _, err := r.amend(r.asProposed(m.Action), r.ApplyVersion); err != nil {
+	if _, err := r.amend(m.Action, r.ApplyVersion); err != nil {
 		return err
 	}
 	if err := cmp.Or(checkPast(m.Action.Lost, c.Position), checkProved(tx, r, m.Action)); err != nil {

@@ -149,8 +149,7 @@ func FuzzApply(f *testing.F) {
 			t.Fatalf("%v is no denial", err)
 		}
 		if err == nil && write.Op == governance.OpPropose {
-			tooOld := slices.ContainsFunc(motion.Action.Code.Accept, func(c governance.Code) bool { return c.Apply < w.roster.ApplyVersion })
-			if state := w.proposal(w.carry(hash)).State; tooOld == (state == governance.Passed || state == governance.Applied) {
+			if state := w.proposal(w.carry(hash)).State; state != governance.Passed && state != governance.Applied {
 				t.Fatalf("a valid proposal that all voted for is %s", state)
 			}
 		}

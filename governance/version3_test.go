@@ -11,8 +11,5 @@ func TestAReleaseThatCannotRunTheVersionInForceIsNeverAccepted(t *testing.T) {
 	accept := changeCode(governance.CodeChange{Accept: []governance.Code{{Version: "old", Apply: 1}}})
 	worldOf(t, governancetest.NewWith(1, 12, 3, governancetest.AtVersion2)).wantRefused(accept, "apply-version", "only up to version 1")
 
-	w := newWorld(t, 12, 3)
-	_, err := w.roster.Preview(accept)
-	w.wantDenied(err, "apply-version", "only up to version 1")
-	w.wantState(w.pass(accept), "rejected (no longer valid when it had the votes: apply-version)")
+	newWorld(t, 12, 3).wantRefused(accept, "apply-version", "only up to version 1")
 }
