@@ -12,7 +12,7 @@ import (
 // Credit is a letter of credit as of one position.
 type Credit struct {
 	Position uint64 `json:"position"`
-	Expired  bool   `json:"expired"` // by the ledger time at that position
+	Expired  bool   `json:"expired"` // the expiry that it has at that position has passed, by the nodes' clock now
 	trade.Credit
 }
 
@@ -22,7 +22,7 @@ func (c *Client) Credit(ctx context.Context, read Read, id string) (*Credit, err
 	if err != nil {
 		return nil, err
 	}
-	return &Credit{at.Position, at.Time > credit.Expiry, credit}, nil
+	return &Credit{at.Position, c.network.presentTime(at.Time) > credit.Expiry, credit}, nil
 }
 
 // Terms are a credit's terms. document.CapOf turns an amount and a tolerance into a cap.

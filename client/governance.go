@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -37,44 +36,14 @@ func (c *Client) Proposal(ctx context.Context, read Read, id string) (*Proposal,
 	if err != nil {
 		return nil, err
 	}
-	return c.readProposal(Row{Key: governance.ProposalKey(id), Value: values.Values[1]}, roster, values)
+	p, err := c.decodeProposal(Row{Key: governance.ProposalKey(id), Value: values.Values[1]})
+	if err != nil {
+		return nil, err
+	}
+	return explainProposal(p.At(roster, c.network.presentTime(values.Time)), roster), nil
 }
 
-// Proposals reads every proposal, the newest first.
-func (c *Client) Proposals(ctx context.Context, read Read) ([]*Proposal, error) {
-	// Beside the roster of a later epoch, a proposal that has just passed would be shown as lapsed.
-	var rows []Row
-	var values *Values
-	var roster *governance.Roster
-	for {
-		before := roster
-		var err error
-		if values, err = c.Get(ctx, read, governance.RosterKey); err != nil {
-			return nil, err
-		}
-		if roster, err = governance.DecodeRoster(values.Values[0]); err != nil {
-			return nil, err
-		}
-		if before != nil && before.Epoch == roster.Epoch {
-			break
-		}
-		if rows, err = c.scanAll(ctx, read, governance.ProposalPrefix); err != nil {
-			return nil, err
-		}
-	}
-	proposals := make([]*Proposal, len(rows))
-	for i, row := range rows {
-		p, err := c.readProposal(row, roster, values)
-		if err != nil {
-			return nil, err
-		}
-		proposals[i] = p
-	}
-	slices.SortFunc(proposals, func(a, b *Proposal) int { return cmp.Compare(b.Position, a.Position) })
-	return proposals, nil
-}
-
-func (c *Client) readProposal(row Row, roster *governance.Roster, at *Values) (*Proposal, error) {
+func (c *Client) decodeProposal(row Row) (*governance.Proposal, error) {
 	p, err := governance.DecodeProposal(row.Value)
 	if err != nil {
 		return nil, err
@@ -82,12 +51,7 @@ func (c *Client) readProposal(row Row, roster *governance.Roster, at *Values) (*
 	if p.Hash != governance.ProposalHash(c.genesis.ID(), p.Proposer, p.Ref, p.Motion) || !slices.Equal(governance.ProposalKey(p.ID()), row.Key) {
 		return nil, errorf(NotNow, "bad-answer", "a node's copy of proposal %s does not match its id", p.ID())
 	}
-	// The time of an idle ledger stands still, so a vote sent now would be judged by the leader's clock.
-	now := at.Time
-	if n := cmp.Or(c.network.leader.Load(), c.network.entry.Load()); n != nil {
-		now = max(now, n.time())
-	}
-	return explainProposal(p.At(roster, now), roster), nil
+	return p, nil
 }
 
 // Propose makes a proposal, and returns its id, which is the same at each try with the same reference.

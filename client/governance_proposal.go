@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -19,9 +20,10 @@ type Proposal struct {
 	No   []string `json:"no"`
 
 	// The rest is filled in only while the proposal is open.
-	Undecided    []string `json:"undecided,omitempty"`
-	Consequences []string `json:"consequences,omitempty"` // if it passed now
-	Obstacle     string   `json:"obstacle,omitempty"`     // why it would be rejected if it had the votes now
+	Undecided    []string             `json:"undecided,omitempty"`
+	Lacks        governance.Threshold `json:"lacks,omitzero"`         // what of Needs the yes votes have yet to meet
+	Consequences []string             `json:"consequences,omitempty"` // if it passed now
+	Obstacle     string               `json:"obstacle,omitempty"`     // why it would be rejected if it had the votes now
 
 	// Voters and Survives are the node set that a change of nodes leads to, and how many failures it
 	// survives. They are filled in while such a proposal is open or passed.
@@ -45,11 +47,15 @@ func explainProposal(stored *governance.Proposal, roster *governance.Roster) *Pr
 	set := roster.Intended()
 	switch p.State {
 	case governance.Open:
+		var yes []governance.Member
 		for _, m := range roster.Electorate() {
-			if _, voted := p.Ballot(m.Name); !voted {
+			if ballot, voted := p.Ballot(m.Name); !voted {
 				p.Undecided = append(p.Undecided, m.Name)
+			} else if ballot.Yes {
+				yes = append(yes, m)
 			}
 		}
+		p.Lacks = unmet(p.Needs, yes)
 		after, err := roster.Preview(p.Action)
 		if err != nil {
 			p.Obstacle, p.obstacle = err.Error(), err
@@ -67,6 +73,19 @@ func explainProposal(stored *governance.Proposal, roster *governance.Roster) *Pr
 		p.Voters, p.Survives = governance.Names(set), governance.Survives(set)
 	}
 	return p
+}
+
+// unmet returns what is left of a threshold once some members have voted yes.
+func unmet(t governance.Threshold, yes []governance.Member) governance.Threshold {
+	left := governance.Threshold{Yes: max(t.Yes-len(yes), 0), Minimums: maps.Clone(t.Minimums), From: slices.Clone(t.From)}
+	for _, m := range yes {
+		if left.Minimums[m.Class] > 0 {
+			left.Minimums[m.Class]--
+		}
+		left.From = slices.DeleteFunc(left.From, func(name string) bool { return name == m.Name })
+	}
+	maps.DeleteFunc(left.Minimums, func(_ governance.Class, least int) bool { return least == 0 })
+	return left
 }
 
 // Progress is what the nodes themselves show about a proposal.

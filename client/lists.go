@@ -27,7 +27,8 @@ type Item struct {
 	Kind    trade.Kind     `json:"kind"`
 	ID      string         `json:"id"` // of a drawing, its credit's
 	Summary string         `json:"summary"`
-	For     []string       `json:"for,omitempty"` // the members, since succeeded, from whose lists it comes
+	Expired bool           `json:"expired,omitempty"` // of a credit, as in Credit
+	For     []string       `json:"for,omitempty"`     // the members, since succeeded, from whose lists it comes
 	Bill    *trade.Bill    `json:"bill,omitempty"`
 	Credit  *trade.Credit  `json:"credit,omitempty"`
 	Drawing *trade.Drawing `json:"drawing,omitempty"`
@@ -67,15 +68,18 @@ func (c *Client) List(ctx context.Context, read Read, query ListQuery) (*ListPag
 	if err != nil {
 		return nil, err
 	}
-	return pageOf(call, reply)
+	return pageOf(call, reply, c.network.presentTime(reply.Time))
 }
 
-func pageOf(call *protocol.List, reply *protocol.ListReply) (*ListPage, error) {
+func pageOf(call *protocol.List, reply *protocol.ListReply, now entry.Time) (*ListPage, error) {
 	page := &ListPage{Position: reply.Size - 1, Items: []Item{}}
 	for _, row := range reply.Rows {
 		item, err := decodeItem(row.Key, row.Value)
 		if err != nil {
 			return nil, badRow(err)
+		}
+		if item.Expired = item.Credit != nil && now > item.Credit.Expiry; item.Expired {
+			item.Summary += "; it has expired"
 		}
 		listings := trade.AppendListings(nil, row.Key, row.Value)
 		for _, name := range reply.Names {

@@ -84,19 +84,6 @@ func (c *Client) Scan(ctx context.Context, read Read, prefix, after []byte, limi
 	return page, err
 }
 
-// scanAll reads every row with a prefix. Each page may be from a later state than the one before.
-func (c *Client) scanAll(ctx context.Context, read Read, prefix []byte) (rows []Row, err error) {
-	for after := []byte(nil); ; after = rows[len(rows)-1].Key {
-		page, err := c.Scan(ctx, read, prefix, after, 0)
-		if err != nil {
-			return nil, err
-		}
-		if rows = append(rows, page.Rows...); !page.More || len(page.Rows) == 0 {
-			return rows, nil
-		}
-	}
-}
-
 func checkKeys(keys ...[]byte) error {
 	for _, key := range keys {
 		if len(key) > protocol.MaxKeyLength {

@@ -58,7 +58,7 @@ func (e *Event) describe() string {
 	case OpCancel:
 		return "propose to cancel " + subject
 	case OpAcceptAmendment, OpRejectAmendment:
-		return op.name + " the amendment of " + subject
+		return op.name + " the pending amendment or cancellation of " + subject
 	case OpPresent:
 		return fmt.Sprintf("present %s for %v%s", subject, e.Share, describeBills(e.Bills))
 	case OpPutRecord:
