@@ -150,7 +150,7 @@ func TestAHistoryOfLargeRecordsComesInSmallPages(t *testing.T) {
 	for next := any(0); next != nil; {
 		page := g.ok(t, fmt.Sprint("/v1/records/history?id=large&skip=", next), nil)
 		events := page["events"].([]any)
-		if next = page["next"]; len(events)*64_000 > maxHistoryBytes {
+		if next = page["next"]; len(events)*64_000 > maxPageBytes {
 			t.Fatalf("a page has %d values", len(events))
 		}
 		for _, event := range events {

@@ -135,9 +135,7 @@ type OfDrawing struct {
 }
 
 func (d *OfDrawing) fill(a *client.Action) (*File, error) {
-	if a.Document, a.Drawing = d.ID, d.Drawing; d.Drawing == "" {
-		return nil, malformed(`"drawing" is empty`)
-	}
+	a.Document, a.Drawing = d.ID, d.Drawing
 	return nil, nil
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"tidewater.example/tidewater/internal/canonical"
 )
 
 // field is a parameter of a query, or a member of a body. Its json tag names it, and says whether it may
@@ -36,13 +38,13 @@ func fieldsOf(t reflect.Type) (fields []field) {
 // pass for one that was left out.
 func (c *call) decode(in any, fields []field) (err error) {
 	value := reflect.ValueOf(in).Elem()
+	var body []byte
 	switch {
 	case c.route.method == http.MethodGet:
 		err = decodeQuery(c.r.URL.RawQuery, value, fields)
 	case c.r.URL.RawQuery != "":
 		err = malformed("%s takes no query; its fields go in the body", c.route.path)
 	default:
-		var body []byte
 		if body, err = c.readBody(); err != nil {
 			return err
 		}
@@ -57,7 +59,27 @@ func (c *call) decode(in any, fields []field) (err error) {
 			err = malformed("%q is missing. %s", f.name, f.Tag.Get("doc"))
 		}
 	}
-	return err
+	if err != nil || !bytes.Contains(body, []byte(`""`)) {
+		return err
+	}
+	return checkNoneEmpty(body)
+}
+
+// mayBeEmpty names the fields for which an empty text is plainly meant. Any other is most likely a variable that
+// was not set, and must not pass for a field that was left out: an honour would skip its check of the amount.
+var mayBeEmpty = []string{"after", "cursor", "node", "note", "value"}
+
+func checkNoneEmpty(body []byte) error {
+	for name, member := range (canonical.Span{Value: body}).Members() {
+		if string(member.Value) == `""` && !slices.Contains(mayBeEmpty, name) {
+			return isEmpty(name)
+		}
+	}
+	return nil
+}
+
+func isEmpty(name string) error {
+	return malformed("%q is empty; give it a value, or leave it out", name)
 }
 
 // decodeBody is strict where encoding/json is not: a name twice or in another case, or bytes that are not
@@ -127,6 +149,9 @@ func (f *field) set(value reflect.Value, text string) error {
 	default:
 		if enum := f.Tag.Get("enum"); enum != "" && !slices.Contains(strings.Split(enum, ","), text) {
 			return malformed("%q is one of %s, not %.40q", f.name, enum, text)
+		}
+		if text == "" && !f.required && !slices.Contains(mayBeEmpty, f.name) {
+			return isEmpty(f.name)
 		}
 		value.SetString(text)
 	}

@@ -38,13 +38,15 @@ const (
 	maxFileBodies = 192 << 20 // of all requests in flight that are larger than maxBody
 	maxHeader     = 16 << 10
 
-	maxGathering    = 8         // histories of records that are being fetched; more wait their turn
-	maxHistoryBytes = 512 << 10 // of the payloads in a page of a history
+	maxGathering = 8         // histories of records and lists of proposals that are being fetched; more wait their turn
+	maxPageBytes = 512 << 10 // of the payloads in a page of a history, or the proposals in a page
 
 	headerTimeout = 5 * time.Second
 	readTimeout   = time.Minute
 	writeTimeout  = 2 * time.Minute
 	idleTimeout   = 2 * time.Minute
+	// stopTimeout is the longest that a request can take, so a stop cuts off none that could still be answered.
+	stopTimeout = headerTimeout + writeTimeout
 )
 
 // Config is what a gateway needs.
@@ -53,7 +55,7 @@ type Config struct {
 	Tokens Tokens
 	// Hosts are the names by which callers may reach it, besides localhost and IP addresses.
 	Hosts []string
-	// Patience is how long a stop waits for the requests in flight.
+	// Patience is how long a large page waits for its turn to be gathered.
 	Patience time.Duration
 	Log      *slog.Logger
 }
@@ -107,10 +109,10 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	stopped.Go(func() {
 		<-ctx.Done()
 		g.stop()
-		patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), g.Patience)
+		patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
 		defer cancel()
 		if server.Shutdown(patience) != nil {
-			cutShort = errors.Join(fmt.Errorf("some requests were still unanswered after %v", g.Patience), server.Close())
+			cutShort = errors.Join(fmt.Errorf("some requests were still unanswered after %v", stopTimeout), server.Close())
 		}
 	})
 	err := daemon.Serve(server, listener, maxConnections())

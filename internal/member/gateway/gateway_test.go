@@ -42,6 +42,9 @@ func TestGateway(t *testing.T) {
 	t.Run("feed", w.feed)
 	t.Run("guards", w.guards)
 	t.Run("bad input", w.badInput)
+	t.Run("empty fields", w.emptyFields)
+	t.Run("large proposals", w.largeProposals)
+	t.Run("stop during an upload", w.stopDuringUpload)
 	t.Run("limits", w.limits)
 	t.Run("stop and outage", w.stopAndOutage)
 }

@@ -1,9 +1,6 @@
 package gateway
 
 import (
-	"cmp"
-	"slices"
-
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
 )
@@ -30,21 +27,13 @@ type proposalsQuery struct {
 	freshness
 }
 
-// ProposalPage is a run of proposals, newest first.
-type ProposalPage struct {
-	Proposals []*client.Proposal `json:"proposals"`
-	Next      uint64             `json:"next,omitempty"`
-}
-
-func (c *call) proposals(in *proposalsQuery) (*ProposalPage, error) {
-	all, err := c.Client.Proposals(c.ctx, in.read())
-	page := &ProposalPage{Proposals: slices.DeleteFunc(all, func(p *client.Proposal) bool {
-		return in.Before != 0 && p.Position >= in.Before || p.State != cmp.Or(governance.State(in.State), p.State)
-	})}
-	if limit := pageSize(in.Limit); len(page.Proposals) > limit {
-		page.Proposals, page.Next = page.Proposals[:limit], page.Proposals[limit-1].Position
+func (c *call) proposals(in *proposalsQuery) (*client.ProposalPage, error) {
+	if err := c.awaitTurn(); err != nil {
+		return nil, err
 	}
-	return page, err
+	defer c.gathering.Release(1)
+	query := client.ProposalQuery{State: governance.State(in.State), Before: in.Before, Limit: pageSize(in.Limit), Bytes: maxPageBytes}
+	return c.Client.ProposalPage(c.ctx, in.read(), query)
 }
 
 // ShownProposal is a proposal with all that a member should know before it votes.

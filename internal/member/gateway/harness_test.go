@@ -31,7 +31,7 @@ type served struct {
 	stop func() error
 }
 
-func serve(t testing.TB, network *localnet.Network, member string, options client.Options) *served {
+func serve(t testing.TB, network *localnet.Network, member string, options client.Options, edits ...func(*Config)) *served {
 	t.Helper()
 	options.Ephemeral = true // two gateways of a member must not learn positions through its folder
 	c, err := client.Open(network.Profile(member), options)
@@ -42,7 +42,11 @@ func serve(t testing.TB, network *localnet.Network, member string, options clien
 	if options.WithoutGovernanceKey {
 		tokens.Govern = ""
 	}
-	g := New(Config{Client: c, Tokens: tokens, Hosts: []string{"ledger.example"}, Patience: time.Minute, Log: slog.Default()})
+	config := Config{Client: c, Tokens: tokens, Hosts: []string{"ledger.example"}, Patience: time.Minute, Log: slog.Default()}
+	for _, edit := range edits {
+		edit(&config)
+	}
+	g := New(config)
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- g.Serve(ctx, listener) }()

@@ -60,14 +60,22 @@ func history(kind trade.Kind, name string) *route {
 	}).on(pageLane)
 }
 
+// awaitTurn takes one of the places for gathering a page from megabytes of rows. The caller releases it.
+func (c *call) awaitTurn() error {
+	turn, cancel := context.WithTimeout(c.ctx, c.Patience)
+	defer cancel()
+	if c.gathering.Acquire(turn, 1) != nil {
+		return notNow(client.RuleBusy, "the gateway has too many histories of records and lists of proposals in flight")
+	}
+	return nil
+}
+
 // history bounds the memory of pages. A hundred large records are megabytes, so few such pages are
 // gathered at once, and a page is cut short before it waits for a slow caller.
 func (c *call) history(kind trade.Kind, in *historyQuery) (*client.HistoryPage, error) {
 	if kind == trade.KindRecord {
-		turn, cancel := context.WithTimeout(c.ctx, c.Patience)
-		defer cancel()
-		if c.gathering.Acquire(turn, 1) != nil {
-			return nil, notNow(client.RuleBusy, "the gateway has too many histories of records in flight")
+		if err := c.awaitTurn(); err != nil {
+			return nil, err
 		}
 		defer c.gathering.Release(1)
 	}
@@ -77,7 +85,7 @@ func (c *call) history(kind trade.Kind, in *historyQuery) (*client.HistoryPage, 
 	}
 	size := 0
 	for i, event := range page.Events {
-		if size += len(event.Write.Payload); size > maxHistoryBytes {
+		if size += len(event.Write.Payload); size > maxPageBytes {
 			page.Events, page.Next = slices.Clone(page.Events[:i]), in.Skip+uint64(i)
 			break
 		}

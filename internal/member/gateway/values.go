@@ -15,25 +15,28 @@ const maxValues = 1_000_000
 var errTooManyValues = refuse(http.StatusRequestEntityTooLarge, "too-large",
 	"the gateway takes JSON of at most %d values; use the tidewater command or the SDK for this document", maxValues)
 
-// hasTooManyValues counts the commas between a JSON text's values. It does not check the syntax.
+// hasTooManyValues counts the values inside a JSON text's arrays and objects. It does not check the syntax.
 func hasTooManyValues(text []byte) bool {
-	commas, quoted := 0, false
-	for i := 0; i < len(text) && commas < maxValues; i++ {
+	values, quoted, due := 0, false, false // one is due after a comma or an opening bracket
+	for i := 0; i < len(text) && values <= maxValues; i++ {
 		switch c := text[i]; {
 		case c == '\\':
 			i++
-		case c == '"':
-			quoted = !quoted
-		case c == ',' && !quoted:
-			commas++
+		case quoted:
+			quoted = c != '"'
+		case c > ' ':
+			if due && c != ']' && c != '}' {
+				values++
+			}
+			quoted, due = c == '"', c == ',' || c == '[' || c == '{'
 		}
 	}
-	return commas == maxValues
+	return values > maxValues
 }
 
 // isJSONOfTooManyValues is hasTooManyValues for a file that may be of any kind.
 func isJSONOfTooManyValues(file []byte) bool {
-	if bytes.Count(file, []byte{','}) < maxValues {
+	if bytes.Count(file, []byte{','})+bytes.Count(file, []byte{'['})+bytes.Count(file, []byte{'{'}) <= maxValues {
 		return false
 	}
 	text := entry.FileText(file)

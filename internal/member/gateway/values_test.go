@@ -16,6 +16,9 @@ func TestOnlyJSONOfTooManyValuesIsRefused(t *testing.T) {
 		"one more":         {list(maxValues + 1), true},
 		"with a mark":      {"\ufeff" + list(maxValues+1), true},
 		"commas in a text": {`["\"` + list(maxValues+1) + `"]`, false},
+		"nested arrays":    {"[" + strings.Repeat("[[[0]]],", maxValues/4) + "0]", true},
+		"nested objects":   {"[" + strings.Repeat(`{"a":{"a":{"a":0}}},`, maxValues/4) + "0]", true},
+		"empty ones":       {"[" + strings.Repeat("[ ],{},", maxValues/2-1) + "0,0]", false},
 		"a spreadsheet":    {list(maxValues + 1)[1:], false},
 	} {
 		if _, err := (&File{Base64: []byte(c.file)}).parse(); errors.Is(err, errTooManyValues) != c.refused || !c.refused && err != nil {

@@ -47,18 +47,10 @@ func (p *party) UnmarshalText(text []byte) (err error) {
 
 // Acting says in whose name an event of a bill or credit is written.
 type Acting struct {
-	For *string `json:"for,omitempty" doc:"A member that has left, and whose successor you are. By default you act in your own name."`
+	For string `json:"for,omitempty" doc:"A member that has left, and whose successor you are. By default you act in your own name."`
 }
 
-func (n *Acting) actFor(a *client.Action) error {
-	if n.For == nil {
-		return nil
-	}
-	if a.For = *n.For; a.For == "" {
-		return malformed(`"for" is empty`)
-	}
-	return nil
-}
+func (n *Acting) actsFor() string { return n.For }
 
 // Versioned names a document, and the version that a write builds on.
 type Versioned struct {
@@ -115,8 +107,8 @@ func event[In any, Body filler[In]](op entry.Op, name, summary string) *route {
 	r := post(writeScope, path, name, summary, func(c *call, in *In) (*Saved, error) {
 		a := client.Action{Event: trade.Event{Op: op}}
 		file, err := Body(in).fill(&a)
-		if acting, ok := any(in).(interface{ actFor(*client.Action) error }); ok && err == nil {
-			err = acting.actFor(&a)
+		if acting, ok := any(in).(interface{ actsFor() string }); ok {
+			a.For = acting.actsFor()
 		}
 		if err == nil && trade.NamesRef(op) && !a.HasVersion {
 			a.Ref, err = c.reference()

@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"maps"
+	"testing"
+)
+
+// emptyFields gives, as an unset variable would, each text whose absence means something.
+func (w *world) emptyFields(t *testing.T) {
+	const credit = "bank1/LC-EMPTY"
+	bank := w.as("bank1")
+	issue := object{"file": file("terms"), "number": "LC-EMPTY", "beneficiary": "shipper2", "expiry": "2099-04-30"}
+	refuses := func(g *served, path string, body object, names ...string) {
+		t.Helper()
+		for _, name := range names {
+			body := maps.Clone(body)
+			body[name] = ""
+			g.send(t, path, body, keyHeader, "empty "+name).is(t, 400, "refused", "malformed", `"`+name+`" is empty`)
+		}
+	}
+	refuses(bank, "/v1/credits/issue", issue, "tolerance", "nominated", "advising", "confirming")
+	bank.ok(t, "/v1/credits/issue", issue)
+	refuses(bank, "/v1/credits/amend", at(credit, 1, object{"file": file("new terms")}), "amount", "original", "percent", "tolerance")
+	demand := object{"id": credit, "percent": "90"}
+	refuses(w.as("shipper2"), "/v1/credits/present", demand, "drawing")
+	drawing := object{"id": credit, "drawing": w.as("shipper2").ok(t, "/v1/credits/present", demand, keyHeader, "ninety")["drawing"]}
+	refuses(bank, "/v1/credits/honour", drawing, "amount", "original", "percent", "for")
+	large := object{"file": object{"base64": make([]byte, 2*maxBody)}, "holder": "bank1"}
+	refuses(w.as("shipper1"), "/v1/bills/issue", large, "number")
+	expect(t, bank.ok(t, "/v1/credits/show?id="+credit, nil), object{"drawn": 0, "open_drawings": 1})
+
+	for _, path := range []string{"/v1/lists/held", "/v1/lists/awaiting", "/v1/feed"} {
+		bank.send(t, path+"?member=", nil).is(t, 400, "refused", "malformed", `"member" is empty`)
+	}
+	bank.ok(t, "/v1/lists/held?after=&node=", nil)
+	bank.ok(t, "/v1/feed?cursor=", nil)
+}
