@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/internal/node/consensus"
 )
 
 const (
@@ -168,4 +172,87 @@ func TestATailDatedAheadDoesNotBlockABareMajority(t *testing.T) {
 		s.recover(write)
 		s.expect(s.node(2).Health(time.Second).Clock.LedgerAhead > day, "n2 warns that ledger time is ahead")
 	})
+}
+
+// Taken together, the voters of both sets have four wrong clocks of seven.
+func TestAMinorityOfEachSetDoesNotMoveTime(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		for _, n := range []int{4, 5, 6, 7} {
+			s.machine(n).skew = 20 * time.Hour
+		}
+		s.restart(6, 7)
+		unsigned := s.block(kind(consensus.KindAck, consensus.KindSignatures), func(l letter) bool {
+			return len(l.Signatures) > 0 && s.node(1).tip.next != 0
+		})
+		s.decide(1, 1, 2, 3, 6, 7)
+		s.until("the transition begins", func() bool { return s.node(1).tip.next != 0 })
+		s.settle()
+		s.release(unsigned)
+		s.awaitSet(1, 2, 3, 6, 7)
+		s.expectLedgerTime(0)
+	})
+}
+
+// expectToldTime checks the time that a node tells its clients, which they sign expiries by.
+func (s *stage) expectToldTime(n int, least, most time.Duration) {
+	p := s.node(n)
+	off := time.Duration(p.Time(s.clockOf(p))-epoch.Add(s.now)) * ms
+	s.expect(least <= off && off <= most, "n%d tells a time that is off by %v", n, off)
+}
+
+func TestAFollowerTellsLedgerTimeAndNotItsOwn(t *testing.T) {
+	for _, skew := range []time.Duration{2 * time.Minute, 15 * day, -day} {
+		t.Run(skew.String(), func(t *testing.T) {
+			story(t, 3, func(s *stage) {
+				s.machine(2).skew = skew
+				s.restart(2)
+				s.expectToldTime(2, -time.Minute, time.Second)
+				s.runFor(5 * time.Second)
+				s.expectToldTime(2, -time.Second, time.Second)
+				s.isolate(2)
+				s.runFor(5 * time.Second)
+				s.expectToldTime(2, -time.Minute, time.Second)
+			})
+		})
+	}
+}
+
+func TestNoNodeTellsOfALeapThatMayNotCome(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.startAllAhead(year)
+		s.runFor(5 * time.Second)
+		for n := 1; n <= 3; n++ {
+			s.expectToldTime(n, -time.Minute, time.Second)
+		}
+	}, waryOfJumps)
+}
+
+func TestTheWaitForALeapOutlastsItsLeader(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.startAllAhead(30 * day) // a wait of 10 s
+		s.load(100 * ms)
+		before := s.held.writtenAt
+		for turn := range 4 {
+			s.runFor(4 * time.Second)
+			s.expect(turn > 1 || s.held.writtenAt == before, "no write is taken during the wait")
+			s.elect(s.leader()%3 + 1)
+		}
+		s.expect(s.held.writtenAt > before, "a write commits, though no leader lasts for the whole wait")
+	}, waryOfJumps)
+}
+
+// To the nodes this is the same as a power cut of 20 hours, after which they must go on.
+func TestAllNodesStartHoursAheadAndLedgerTimeStays(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.startAllAhead(20 * time.Hour)
+		s.recover()
+		s.setClocks(0)
+		s.settle()
+		known.Bug(t, "most-clocks-wrong", func() error {
+			if violation := catch(func() { s.expectLedgerTime(0) }); violation != nil {
+				return fmt.Errorf("with every clock set right: %v", violation)
+			}
+			return nil
+		})
+	}, waryOfJumps)
 }

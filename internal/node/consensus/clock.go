@@ -19,6 +19,7 @@ type clock struct {
 	wake        time.Duration // the earliest timer that this Ready has found pending
 
 	earlyMedian, lateMedian entry.Time // offsets; see compareClocks
+	leap                    leap
 }
 
 func (k *clock) advance(reading Now) {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -25,36 +26,55 @@ const (
 	undatedBefore = entry.Time(120 * month / time.Millisecond)
 )
 
-// leap is a leader's wait before it takes ledger time across a long gap.
+// leap is the wait before ledger time crosses a long gap. Every node counts it, so that a new leader need not begin anew.
 type leap struct {
-	seen   bool
+	from   entry.Time // the log's time, which stays while the wait lasts; 0 if there is no gap
 	seenAt time.Duration
 	wait   time.Duration // what is left of it
+	logged bool
 }
 
 // compareClocks weighs the voters' clocks, so that no minority of them matters. A leader knows a
 // majority of them from the votes that elected it; other nodes learn them from pings.
 //
-// A leader dates by the latest time that a majority of all voters is known to have reached. That is the
-// median once it knows every clock; the median of only some could be a minority's. A follower judges by the
-// later median of those that it knows, so that it refuses no date which a leader could fairly have chosen.
+// Each set of a transition is weighed by itself, and the earlier one counts. Two minorities can be most of
+// the voters of both sets together.
 func (c *Core) compareClocks() {
-	k, voters := &c.clock, 1
-	offsets := append(make([]entry.Time, 0, 2*entry.MaxVoters), k.offsetOf(k.reading.Wall))
-	for name := range c.otherVoters() {
-		if voters++; c.knowsClock(name) {
-			offsets = append(offsets, c.link(name).clockOffset)
+	k, roster := &c.clock, c.log.Roster()
+	early, late := entry.Time(math.MaxInt64), entry.Time(math.MaxInt64)
+	for _, set := range setsOf(roster) {
+		// The latest time that a majority of the set is known to have reached is the median once every clock is
+		// known; the median of only some could be a minority's. A follower judges by the later median of those
+		// that it knows, so that it refuses no date which a leader could fairly have chosen.
+		if offsets := c.knownOffsets(&set); len(offsets) > 0 {
+			early, late = min(early, offsets[max(0, len(offsets)-set.Majority())]), min(late, offsets[len(offsets)/2])
+		}
+	}
+	if late == math.MaxInt64 {
+		return // it is no voter, and hears none
+	}
+	informed := quorum(roster, c.knowsClock)
+	if !informed {
+		early = min(early, k.earlyMedian) // so few clocks may slow time down, but not move it on
+	}
+	k.earlyMedian, k.lateMedian = early, late
+	if informed || c.leaps() {
+		c.watchLeap()
+	}
+}
+
+// knownOffsets returns the clocks that are known of a set's voters, the earliest first.
+func (c *Core) knownOffsets(set *entry.NodeSet) []entry.Time {
+	offsets := make([]entry.Time, 0, len(set.Voters))
+	for _, voter := range set.Voters {
+		if voter.Name == c.name {
+			offsets = append(offsets, c.clock.offsetOf(c.clock.reading.Wall))
+		} else if c.knowsClock(voter.Name) {
+			offsets = append(offsets, c.link(voter.Name).clockOffset)
 		}
 	}
 	slices.Sort(offsets)
-	early := offsets[max(0, len(offsets)-voters/2-1)]
-	if !quorum(c.log.Roster(), c.knowsClock) {
-		early = min(early, k.earlyMedian) // so few clocks may slow time down, but not move it on
-	}
-	k.earlyMedian, k.lateMedian = early, offsets[len(offsets)/2]
-	if c.leading != nil {
-		c.watchLeap()
-	}
+	return offsets
 }
 
 // knowsClock leaves out a node that is gone or silent: its clock may have been set since.
@@ -72,34 +92,36 @@ func (c *Core) medianTime() entry.Time { return c.clock.earlyMedian.Add(c.clock.
 // gap is how far the voters' clocks are past the log.
 func (c *Core) gap() time.Duration { return between(c.log.Time(), c.medianTime()) }
 
+func (c *Core) leaps() bool { return c.gap() > longestGap && c.log.Time() >= undatedBefore }
+
 func (c *Core) watchLeap() {
-	l, gap := &c.leading.leap, c.gap()
-	if gap <= longestGap || c.log.Time() < undatedBefore {
+	l, gap := &c.clock.leap, c.gap()
+	if !c.leaps() {
 		*l = leap{}
 		return
 	}
+	if l.from != c.log.Time() { // a node that was only behind has waited for another gap than this
+		*l = leap{from: c.log.Time(), seenAt: c.clock.now}
+	}
 	months := float64(gap) / float64(month)
 	wait := min(c.timing.JumpWait, time.Duration(max(leastLeapWait, leapWaitForAMonth*months*months))*time.Second)
-	if !l.seen {
-		l.seen, l.seenAt = true, c.clock.now
-		c.eventf("the clocks are %v past the last entry: taking no writes for %v, in case they are wrong", gap.Round(time.Hour), wait)
-	}
 	l.wait = max(0, wait-c.clock.since(l.seenAt))
+	if c.leading != nil && l.wait > 0 && !l.logged {
+		l.logged = true
+		c.eventf("the clocks are %v past the last entry: taking no writes for %v, in case they are wrong", gap.Round(time.Hour), l.wait.Round(time.Second))
+	}
 }
 
-// Time returns the date that the leader would give the next write. Another node can only guess it from
-// its own clock.
+// Time returns the date that this node would give the next write if it led. Clients sign expiries and judge
+// deadlines by it, so it too follows no minority's clock. A node that knows too few clocks gives an earlier time.
 func (c *Core) Time(now Now) entry.Time {
 	c.clock.advance(now)
-	if c.leading == nil {
-		return max(c.log.Time(), c.clock.reading.Wall)
-	}
-	return max(c.log.Time(), c.medianTime())
+	return c.ledgerTime()
 }
 
 // ledgerTime is the date for the leader's next entry.
 func (c *Core) ledgerTime() entry.Time {
-	if c.leading.leap.wait > 0 {
+	if c.clock.leap.wait > 0 {
 		return c.log.Time()
 	}
 	return max(c.log.Time(), c.medianTime())
@@ -130,15 +152,15 @@ func (c *Core) checkDate(date entry.Time, inherited bool) error {
 // ClockHealth is what an operator should know of the clocks. Each field is 0 if all is well.
 type ClockHealth struct {
 	Jump        time.Duration // of this node's clock, which it does not yet believe
-	Leap        time.Duration // at the leader, the gap that ledger time has yet to cross
+	Leap        time.Duration // unless it follows a leader, the gap that ledger time has yet to cross
 	LeapWait    time.Duration // until it does
 	LedgerAhead time.Duration // of this node's clock
 }
 
 func (c *Core) clockHealth() ClockHealth {
 	h := ClockHealth{Jump: c.clock.wall.doubted()}
-	if l := c.leading; l != nil && l.leap.wait > 0 {
-		h.Leap, h.LeapWait = c.gap(), l.leap.wait
+	if wait := c.clock.leap.wait; wait > 0 && (c.leading != nil || c.leader() == "") { // a follower may just be behind
+		h.Leap, h.LeapWait = c.gap(), wait
 	}
 	if ahead := between(c.clock.reading.Wall, c.log.Time()); ahead > c.timing.MaxAhead {
 		h.LedgerAhead = ahead

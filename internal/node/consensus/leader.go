@@ -38,7 +38,6 @@ type leadership struct {
 	passing    *passing
 	restUntil  map[passCause]time.Duration // after an attempt to pass the lead has failed
 	placement  placement
-	leap       leap
 	gauge      gauge
 	soundBeats int    // heartbeats at which its links to a quorum were not lossy
 	waiting    string // what a change of nodes waits for
@@ -66,7 +65,7 @@ func (c *Core) Takes() error {
 		return ErrNotLeader
 	}
 	t, limit := &c.tail, c.limits.UncommittedBytes
-	if t.appended-t.committed > limit || t.appended-c.disk.bytes > 4*limit || c.log.Congested() || c.leading.leap.wait > 0 {
+	if t.appended-t.committed > limit || t.appended-c.disk.bytes > 4*limit || c.log.Congested() || c.clock.leap.wait > 0 {
 		return ErrBusy
 	}
 	return nil

@@ -139,6 +139,7 @@ func (c *Core) onPing(from string, m *Message) {
 		c.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault
 	}
 	c.heardClock(from, m.Clock)
+	c.compareClocks()
 	if m.Starting { // that spares a start the round trip of its own ping
 		c.heardStarting(from, true)
 	}
