@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/protocol"
@@ -13,24 +14,27 @@ import (
 	"tidewater.example/tidewater/merkle"
 )
 
-// cacheFile holds the newest directory as a node sent it. It is verified again at each start.
+// cacheFile holds the newest directory, with its whole proof. It is verified again at each start.
 const cacheFile = "network.json"
 
 // Directory returns the admitted nodes, verified from the genesis, after asking a node for its newest.
 // They are not behind the session.
 func (c *Client) Directory(ctx context.Context) (*governance.Directory, error) {
 	seen := c.session.minSize()
-	err := c.ask(ctx, question{kind: protocol.KindDirectory, body: protocol.Raw(nil), node: c.options.Node, fresh: true}, func(body []byte) error {
-		if err := c.network.learn(body); err != nil {
-			return err
+	for more := true; more; {
+		call := c.network.directoryCall()
+		err := c.ask(ctx, question{kind: protocol.KindDirectory, body: call, node: c.options.Node, fresh: true}, func(body []byte) (err error) {
+			if more, err = c.network.learn(call, body); more || err != nil {
+				return err
+			}
+			if err := c.session.advance(seen, c.network.listedSize()); err != nil {
+				return protocol.Failf(protocol.CodeUnavailable, "its directory is behind: %v", err) // the call cannot tell it the session
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		if err := c.session.advance(seen, c.network.listedSize()); err != nil {
-			return protocol.Failf(protocol.CodeUnavailable, "its directory is behind: %v", err) // the call cannot tell it the session
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
 	}
 	return c.network.listed(), nil
 }
@@ -57,23 +61,43 @@ func (w *network) directoryHash() merkle.Hash {
 	return w.hash
 }
 
-// refresh learns the lineage and the directory from the node at a link.
-func (w *network) refresh(ctx context.Context, l *link) error {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	body, err := l.ask(ctx, protocol.KindDirectory, protocol.Raw(nil), false)
-	if err != nil {
-		return err
-	}
-	return w.learn(body)
+func (w *network) links() []entry.Link { return w.client.verifier.trust.Load().Lineage().Links }
+
+func (w *network) directoryCall() protocol.DirectoryCall {
+	return protocol.DirectoryCall{Held: len(w.links())}
 }
 
-// learn adopts the directory in a reply, if it verifies and is the newest yet.
-func (w *network) learn(body []byte) error {
-	directory, position, err := w.verify(body)
-	if err != nil {
-		return err
+// refresh learns the lineage and the directory from the node at a link.
+func (w *network) refresh(ctx context.Context, l *link) error {
+	for {
+		call := w.directoryCall()
+		asking, cancel := context.WithTimeout(ctx, dialTimeout)
+		body, err := l.ask(asking, protocol.KindDirectory, call, false)
+		cancel()
+		if err != nil {
+			return err
+		}
+		if more, err := w.learn(call, body); !more || err != nil {
+			return err
+		}
 	}
+}
+
+// learn takes the answer to a call, and tells whether another page must follow. It adopts the directory
+// of the last, if that verifies and is the newest yet.
+func (w *network) learn(call protocol.DirectoryCall, body []byte) (more bool, err error) {
+	reply, err := w.extend(body)
+	if err != nil {
+		return false, err
+	}
+	if _, err := reply.HeldAfter(call.Held); err != nil || reply.More {
+		return reply.More, err
+	}
+	directory, err := w.verify(reply)
+	if err != nil {
+		return false, err
+	}
+	position := reply.Root.Position
 	w.caching.Lock()
 	defer w.caching.Unlock()
 	w.mu.Lock()
@@ -84,33 +108,35 @@ func (w *network) learn(body []byte) error {
 	}
 	w.mu.Unlock()
 	if differs && !w.client.options.Ephemeral {
-		_ = files.Replace(w.client.profile.path(cacheFile), body, 0o644) // a read-only profile still works, from older addresses
+		reply.Links = w.links()
+		_ = files.Replace(w.client.profile.path(cacheFile), protocol.JSON(reply), 0o644) // a read-only profile still works, from older addresses
 	}
-	return nil
+	return false, nil
 }
 
-// verify checks the body of a DirectoryReply, and extends the lineage by it.
-func (w *network) verify(body []byte) (*governance.Directory, uint64, error) {
+// extend parses the body of a DirectoryReply, and extends the lineage by it.
+func (w *network) extend(body []byte) (*protocol.DirectoryReply, error) {
 	reply, err := protocol.ParseJSON[protocol.DirectoryReply](body)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	if err := w.client.verifier.extend(reply.Links); err != nil {
-		return nil, 0, err
-	}
+	return reply, w.client.verifier.extend(reply.Links)
+}
+
+func (w *network) verify(reply *protocol.DirectoryReply) (*governance.Directory, error) {
 	if err := w.client.verifier.checkInclusion(&reply.Root); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	directory, err := reply.Listed()
-	return directory, reply.Root.Position, err
+	return reply.Listed()
 }
 
 // loadCache returns the profile's directory or, if it has no valid one, that of the genesis.
 func (w *network) loadCache() (*governance.Directory, uint64) {
 	if profile := w.client.profile; profile.Dir != "" {
-		if body, err := os.ReadFile(profile.path(cacheFile)); err == nil {
-			if directory, position, err := w.verify(body); err == nil {
-				return directory, position
+		body, _ := os.ReadFile(profile.path(cacheFile)) // a missing file does not parse
+		if reply, err := w.extend(body); err == nil {
+			if directory, err := w.verify(reply); err == nil {
+				return directory, reply.Root.Position
 			}
 		}
 	}

@@ -26,9 +26,12 @@ func FuzzProofs(f *testing.F) {
 		if err := c.openVerifier(); err != nil {
 			t.Fatal(err)
 		}
-		if listed, _, err := (&network{client: c}).verify(body); err == nil {
-			if believed = true; listed.Hash() != directory.Hash() {
-				t.Fatalf("a false directory verifies: %s", body)
+		w := &network{client: c}
+		if reply, err := w.extend(body); err == nil {
+			if listed, err := w.verify(reply); err == nil {
+				if believed = true; listed.Hash() != directory.Hash() {
+					t.Fatalf("a false directory verifies: %s", body)
+				}
 			}
 		}
 		if reply, err := protocol.ParseJSON[protocol.Inclusion](body); err == nil && c.verifier.checkInclusion(reply) == nil {

@@ -27,7 +27,7 @@ var checks = []func(*session, *protocol.Causes){
 // causes returns all that is wrong with the node now.
 func (n *node) causes() (causes protocol.Causes) {
 	switch s, unaccepted := n.current.Load(), n.unaccepted.Load(); {
-	case n.erased.Load():
+	case n.retired():
 		causes.Add(protocol.CauseRetired, "it is retired")
 	case unaccepted != nil:
 		causes.Add(protocol.CauseNotAdmitted, "%v; it has changed nothing, so the release that it ran before can go on", *unaccepted)

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/protocol"
 )
@@ -22,8 +24,6 @@ func (s *session) addHistory(status *protocol.Status) {
 	if !s.register.Retired(status.Name) {
 		return
 	}
-	if status.Keep = s.transfers.StillNeeded(); status.Keep == "" && !s.erased.Load() {
-		status.Keep = "it has yet to erase its signing key"
-	}
+	status.Keep = cmp.Or(s.transfers.StillNeeded(), s.keyKept())
 	status.SafeToStop = status.Keep == ""
 }

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 )
@@ -74,27 +72,20 @@ func TestAnErasingThatACrashCutShortIsFinished(t *testing.T) {
 	key, elsewhere := filepath.Join(network.NodeDir("n4"), "signing.key"), filepath.Join(t.TempDir(), "key")
 	text, err := os.ReadFile(key)
 	must(t, err)
-	awaitSafe := func() {
-		_, err := network.Await(patient(t), func(status *client.Status) bool {
-			return slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.SafeToStop })
-		})
-		must(t, err)
-	}
-	_, err = network.Pass(patient(t), governance.Action{Nodes: governance.NodeChange{Retire: []string{"n4"}}})
-	must(t, err)
-	awaitSafe()
-	must(t, network.Stop("n4"), os.Symlink(elsewhere, key+".erasing"))
-	refusesToStart(t, network, "n4", "mount that volume") // the key may still be there
+	retire(t, network, "n4")
+	awaitNode(t, network, safeToStop)
+	must(t, network.Stop("n4"), os.Symlink(elsewhere, key+".erasing"), network.Start("n4"))
+	awaitNode(t, network, keptFor("mount that volume")) // the key may still be there
 
 	another, err := os.ReadFile(filepath.Join(network.NodeDir("n1"), "signing.key"))
-	must(t, err, os.WriteFile(elsewhere, another, 0o600))
-	refusesToStart(t, network, "n4", "another node's key")
+	must(t, err, files.Replace(elsewhere, another, 0o600))
+	awaitNode(t, network, keptFor("another node's key"))
 	if kept, _ := os.ReadFile(elsewhere); !bytes.Equal(kept, another) {
 		t.Fatal("it has destroyed another node's key")
 	}
 
-	must(t, os.WriteFile(elsewhere, text, 0o600), network.Start("n4"))
-	awaitSafe()
+	must(t, files.Replace(elsewhere, text, 0o600))
+	awaitNode(t, network, safeToStop)
 	if left, _ := filepath.Glob(key + "*"); left != nil {
 		t.Errorf("the node says that it is safe to switch off, but its key is in %v", left)
 	}

@@ -105,11 +105,6 @@ func (s *session) fetchUntilReplayable(ctx context.Context) error {
 func (s *session) seekDirectory(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.mesh.AskSeeds(ctx)
-		if s.retired() && !s.erased.Load() {
-			if err := s.eraseKey(); err != nil {
-				s.Log.Error("this node is retired, but still has its signing key", "cause", err)
-			}
-		}
 		select {
 		case <-time.After(seedPause):
 		case <-ctx.Done():

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,7 @@ type node struct {
 	vitals   atomic.Pointer[vitals]
 	lagging  atomic.Pointer[session] // the session whose last trial read failed, if it did
 	erased   atomic.Bool
+	keptBy   atomic.Pointer[error] // why keepProof's last try failed, if it did
 	// unaccepted is why the node waits before it opens its stores, while it does.
 	unaccepted atomic.Pointer[error]
 
@@ -90,10 +92,10 @@ func Run(ctx context.Context, dir string, options Options) error {
 	if n.register, err = peer.OpenRegister(home.Genesis, home.DirectoryPath(), n.Log); err != nil {
 		return err
 	}
-	if err := n.accountForKey(); err != nil {
+	if n.platform, err = platform.Open(home.Settings.Platform); err != nil {
 		return err
 	}
-	if n.platform, err = platform.Open(home.Settings.Platform); err != nil {
+	if err := n.accountForKey(ctx); err != nil {
 		return err
 	}
 	if n.counter, err = platform.OpenNodeCounter(n.FS, home.Genesis.ID(), home); err != nil {
@@ -117,6 +119,11 @@ func Run(ctx context.Context, dir string, options Options) error {
 	defer n.giveWayOnSignal()()
 
 	n.Log.Info("starting", "node", home.Settings.Name, "code", version.Code, "ledger", home.Genesis.ID(), "listen", home.Settings.Listen)
+	ctx, cancel := context.WithCancel(ctx)
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	defer cancel()
+	keeping.Go(func() { n.keepProof(ctx) })
 	n.awaitAcceptance(ctx)
 	for ctx.Err() == nil {
 		var again reopen

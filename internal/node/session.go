@@ -77,7 +77,7 @@ func (s *session) run(stop context.Context) error {
 	parts.Go(func() { s.mesh.Run(ctx) })
 	parts.Go(func() { end(s.mesh.AwaitCopied(ctx)) })
 	parts.Go(func() { s.accept(ctx, listener) })
-	parts.Go(func() { end(s.followDirectory(ctx)) })
+	parts.Go(func() { s.followDirectory(ctx) })
 	parts.Go(func() { end(s.join(ctx)) })
 	parts.Go(func() { feeds.Run(ctx) })
 	parts.Go(func() { s.fitHeap(ctx) })
@@ -109,7 +109,7 @@ func (s *session) assemble() error {
 		Trusted:  !s.data.Ledger.Damaged() && s.counter.Trusts(s.data.Ledger.Stamp()),
 		Unproven: s.counter.MayOwn(s.data.Ledger.Stamp()),
 	}
-	if !s.erased.Load() {
+	if !s.retired() {
 		config.Key = s.home.SigningKey
 	}
 	_, _ = rand.Read(config.Nonce[:]) // it cannot fail

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"math"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -22,4 +23,48 @@ func (d *DirectoryReply) Listed() (*governance.Directory, error) {
 		return nil, errors.New("the directory is not the one that its root entry names")
 	}
 	return directory, nil
+}
+
+const (
+	// pageLinks of the largest sets take half of MaxReplySize.
+	pageLinks = 128
+	// A page repeats this many links that its reader holds, so that the reader notices a node with other ones.
+	repeatedLinks = 32
+)
+
+// Page returns the next part of a whole proof for a reader that holds so many links of the lineage, and how many it
+// holds with that. Only the last page has the directory and its root entry.
+func (d *DirectoryReply) Page(held int) (page *DirectoryReply, then int) {
+	from := max(0, min(held, len(d.Links))-repeatedLinks)
+	if end := from + pageLinks; end < len(d.Links) {
+		return &DirectoryReply{Links: d.Links[from:end], More: true}, end
+	}
+	return &DirectoryReply{Links: d.Links[from:], Directory: d.Directory, Root: d.Root}, len(d.Links)
+}
+
+// HeldAfter returns how many links a reader that asked with held has, once it has checked this page. It refuses
+// a page that promises more and brings nothing new, since those could go on for ever.
+func (d *DirectoryReply) HeldAfter(held int) (int, error) {
+	then := 0
+	if len(d.Links) > 0 {
+		then = int(d.Links[len(d.Links)-1].Set.Number)
+	}
+	if d.More && then <= held {
+		return held, errors.New("a page of the lineage has no new link")
+	}
+	return then, nil
+}
+
+// DirectoryCall asks for the page of a DirectoryReply that follows so many links. A call with no body asks for the whole,
+// and nodes before 0.3.0 answer with the whole in any case.
+type DirectoryCall struct{ Held int }
+
+// Append appends the call.
+func (c DirectoryCall) Append(b []byte) []byte { return entry.AppendUint(b, uint64(c.Held)) }
+
+// ParseDirectoryCall parses the body of a KindDirectory call that has one.
+func ParseDirectoryCall(b []byte) (DirectoryCall, error) {
+	r := entry.NewReader(b)
+	c := DirectoryCall{Held: int(r.Below(math.MaxInt32))}
+	return c, r.Finish("directory call")
 }

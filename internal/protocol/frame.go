@@ -45,7 +45,7 @@ const (
 	KindWatch                       // Watch, Pulse
 	KindReceipt                     // JSON: Receipt, Inclusion
 	KindConsistency                 // JSON: Consistency, ConsistencyReply
-	KindDirectory                   // no body; JSON: DirectoryReply
+	KindDirectory                   // DirectoryCall, or no body; JSON: DirectoryReply
 	KindStatus                      // no body; JSON: Status
 	_                               // this number and the next are not used again
 	_

@@ -67,6 +67,8 @@ type DirectoryReply struct {
 	Links     []entry.Link    `json:"links"`     // the whole lineage, up to every set that the node's newest certificate names
 	Directory json.RawMessage `json:"directory"` // a governance.Directory
 	Root      Inclusion       `json:"root"`      // a root entry that holds the directory's hash
+	// More marks a Page that has only links.
+	More bool `json:"more,omitempty"`
 }
 
 // Status is a node's own account of itself. Nothing in it is proved.

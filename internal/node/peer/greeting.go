@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -37,8 +38,12 @@ type greeting struct {
 	// Instance is random, and tells a node from a copy of it. Copies are instances that the sender has turned away.
 	Instance string   `json:"instance"`
 	Copies   []string `json:"copies,omitempty"`
-	// Proof shows the sender's admission to a node that lags. The genesis needs none.
+	// Proof shows the sender's admission to a node that lags. The genesis needs none, and a long one follows in pages.
 	Proof *protocol.DirectoryReply `json:"proof,omitempty"`
+	// Knows is missing from the greetings of releases that neither send pages nor take them.
+	Knows *knowledge `json:"knows,omitempty"`
+
+	bulk bool // it came on a connection for a snapshot or history, and not on a link
 }
 
 // Release returns what a node said that it runs on the link that carries frames to it, or nothing if there is none.
@@ -59,11 +64,24 @@ func (m *Mesh) Greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (go
 }
 
 func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (greeting, error) {
-	defer hangUpLate(ctx, conn)()
-	theirs, err := exchange(conn, greeting{
-		Ledger: m.Register.id, Report: m.Report, Supports: governance.MaxApplyVersion, Instance: m.instance, Copies: m.copies(), Proof: m.Register.Proof(),
-	})
+	known := m.Register.known.Load()
+	ours := greeting{
+		Ledger: m.Register.id, Report: m.Report, Supports: governance.MaxApplyVersion, Instance: m.instance, Copies: m.copies(),
+		Knows: m.Register.knowledge(known),
+	}
+	if known.short {
+		ours.Proof = known.proof
+	}
+	theirs, err := exchange(ctx, conn, ours)
+	switch {
+	case err != nil:
+	case owesPages(ours, theirs):
+		err = sendPages(patientConn{ctx, conn}, known.proof, theirs.Knows.Links)
+	case owesPages(theirs, ours):
+		err = m.fetchPages(patientConn{ctx, conn}, key, ours.Knows.Links)
+	}
 	if err == nil {
+		theirs.bulk = conn.ConnectionState().NegotiatedProtocol == transport.BulkProtocol
 		if err = m.admit(theirs, key); err == nil {
 			err = m.checkCopies(theirs)
 		}
@@ -87,33 +105,38 @@ func hangUpLate(ctx context.Context, conn *tls.Conn) (inTime func()) {
 	}
 }
 
-func exchange(conn net.Conn, ours greeting) (theirs greeting, err error) {
-	body := entry.MarshalCanonical(ours)
+func exchange(ctx context.Context, conn *tls.Conn, ours greeting) (theirs greeting, err error) {
+	defer hangUpLate(ctx, conn)()
 	// Both sides speak first, so a greeting larger than the socket's buffers must not hold up the read.
 	sent := make(chan error, 1)
-	go func() {
-		_, err := conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
-		sent <- err
-	}()
+	go func() { sent <- writeFrame(conn, ours) }()
 	if theirs, err = readGreeting(conn); err != nil {
 		return theirs, err
 	}
 	return theirs, <-sent
 }
 
-func readGreeting(r io.Reader) (g greeting, err error) {
+func readGreeting(r io.Reader) (greeting, error) { return readFrame[greeting](r, maxGreetingSize) }
+
+func writeFrame(w io.Writer, v any) error {
+	body := entry.MarshalCanonical(v)
+	_, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
+	return err
+}
+
+func readFrame[T any](r io.Reader, limit uint32) (v T, err error) {
 	var size uint32
 	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
-		return g, err
+		return v, err
 	}
-	if size > maxGreetingSize {
-		return g, fmt.Errorf("its greeting has %d bytes; the limit is %d", size, maxGreetingSize)
+	if size > limit {
+		return v, fmt.Errorf("its greeting has %d bytes; the limit is %d", size, limit)
 	}
 	body, err := io.ReadAll(io.LimitReader(r, int64(size)))
-	if err != nil {
-		return g, err
+	if err == nil {
+		err = json.Unmarshal(body, &v)
 	}
-	return g, json.Unmarshal(body, &g)
+	return v, err
 }
 
 func (m *Mesh) admit(g greeting, key sig.PublicKey) error {
@@ -130,10 +153,20 @@ func (m *Mesh) admit(g greeting, key sig.PublicKey) error {
 		}
 	}
 	directory := m.Register.Directory()
-	if err := directory.CheckReport(m.Report); err != nil {
+	if err := checkReport(directory, m.Report, g.bulk); err != nil {
 		return fmt.Errorf("this node is not admitted: %w", err)
 	}
-	return directory.CheckReport(g.Report)
+	return checkReport(directory, g.Report, g.bulk)
+}
+
+// checkReport knows a retired node on a bulk connection by its keys alone, since the members may have dropped its platform key
+// or code version. It is given nothing of the ledger, and what it gives is checked. It must still learn whether the voters
+// can do without its history, and serve that if not.
+func checkReport(directory *governance.Directory, report governance.Report, bulk bool) error {
+	if n, _ := directory.Node(report.Node); bulk && n.Role == governance.Retired && n.Key == report.Key && n.TLSKey == report.TLSKey {
+		return nil
+	}
+	return directory.CheckReport(report)
 }
 
 // logOnce logs why there is no link, unless that was also the last reason.

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -19,16 +21,19 @@ import (
 type Register struct {
 	id   entry.ID
 	path string
-	log  *slog.Logger
 
 	learning sync.Mutex
-	trust    *receipt.Trust
+	trust    atomic.Pointer[receipt.Trust] // it is ahead of known while pages arrive
 	known    atomic.Pointer[listing]
+
+	saving sync.Mutex
+	saved  merkle.Hash // of the directory that a start would find
 }
 
 type listing struct {
 	directory *governance.Directory
 	proof     *protocol.DirectoryReply // nil for the genesis
+	short     bool                     // the proof fits in a greeting
 	replaced  chan struct{}
 }
 
@@ -38,17 +43,19 @@ func OpenRegister(genesis *governance.Genesis, path string, log *slog.Logger) (*
 	if err != nil {
 		return nil, err
 	}
-	r := &Register{id: genesis.ID(), path: path, log: log, trust: trust}
+	r := &Register{id: genesis.ID(), path: path}
+	r.trust.Store(trust)
 	r.known.Store(&listing{directory: genesis.Roster().Directory(), replaced: make(chan struct{})})
 	if text, err := os.ReadFile(path); err == nil {
 		proof, err := protocol.ParseJSON[protocol.DirectoryReply](text)
 		if err == nil {
-			err = r.Learn(proof)
+			err = r.adopt(proof)
 		}
 		if err != nil {
 			log.Warn("ignoring the saved directory", "file", path, "reason", err)
 		}
 	}
+	r.saved = r.Directory().Hash()
 	return r, nil
 }
 
@@ -67,15 +74,61 @@ func (r *Register) Retired(name string) bool {
 	return ok && node.Role == governance.Retired
 }
 
+func (r *Register) knowledge(of *listing) *knowledge {
+	k := &knowledge{Directory: of.directory.Hash(), Links: len(r.trust.Load().Lineage().Links)}
+	if of.proof != nil {
+		k.Position = of.proof.Root.Position
+	}
+	return k
+}
+
 // Learn checks a proof that is newer than the one held, and keeps it. It ignores an older one.
 func (r *Register) Learn(proof *protocol.DirectoryReply) error {
+	if err := r.adopt(proof); err != nil {
+		return err
+	}
+	_ = r.Save() // a node with a full disk must still know its peers; the owner tries again, and reports a failure
+	return nil
+}
+
+// Save returns nil once the directory is on disk, with its proof.
+func (r *Register) Save() error {
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	known := r.known.Load()
+	if hash := known.directory.Hash(); hash != r.saved {
+		if err := files.Replace(r.path, protocol.JSON(known.proof), 0o644); err != nil {
+			return fmt.Errorf("the directory could not be saved: %w", err)
+		}
+		r.saved = hash
+	}
+	return nil
+}
+
+// learnPage takes the page that follows so many links, and returns how many the next follows. The links are
+// kept at once, so a connection that breaks need not bring them again.
+func (r *Register) learnPage(page *protocol.DirectoryReply, held int) (int, error) {
+	r.learning.Lock()
+	trust, err := r.trust.Load().Extend(page.Links)
+	if err == nil {
+		r.trust.Store(trust)
+		held, err = page.HeldAfter(held)
+	}
+	r.learning.Unlock()
+	if err != nil || page.More {
+		return held, err
+	}
+	return held, r.Learn(page)
+}
+
+func (r *Register) adopt(proof *protocol.DirectoryReply) error {
 	r.learning.Lock()
 	defer r.learning.Unlock()
 	old := r.known.Load()
 	if old.proof != nil && proof.Root.Position <= old.proof.Root.Position {
 		return nil
 	}
-	trust, err := r.trust.Extend(proof.Links)
+	trust, err := r.trust.Load().Extend(proof.Links)
 	if err != nil {
 		return err
 	}
@@ -90,14 +143,10 @@ func (r *Register) Learn(proof *protocol.DirectoryReply) error {
 	if err != nil {
 		return err
 	}
-	r.trust = trust
-	r.known.Store(&listing{directory: directory, proof: proof, replaced: make(chan struct{})})
+	// What it passes on must be whole, whatever it was given.
+	proof = &protocol.DirectoryReply{Links: trust.Lineage().Links, Directory: proof.Directory, Root: root}
+	r.trust.Store(trust)
+	r.known.Store(&listing{directory: directory, proof: proof, short: len(protocol.JSON(proof)) <= longestShortProof, replaced: make(chan struct{})})
 	close(old.replaced)
-	if directory.Hash() != old.directory.Hash() {
-		// Without the file the node still runs, and learns the same again from its ledger or a peer.
-		if err := files.Replace(r.path, protocol.JSON(proof), 0o644); err != nil {
-			r.log.Warn("the directory could not be saved", "reason", err)
-		}
-	}
 	return nil
 }

@@ -57,8 +57,8 @@ type Pipeline struct {
 	Config
 	// Front must be set before Run.
 	Front Front
-	// NeedSnapshot and EraseKey are each raised when the replica asks for that.
-	NeedSnapshot, EraseKey wake.Signal
+	// NeedSnapshot is raised when the replica asks for one.
+	NeedSnapshot wake.Signal
 
 	turn    turn
 	passed  passedOn
@@ -86,7 +86,7 @@ type Pipeline struct {
 // New returns a pipeline, which must then be Run.
 func New(config Config) *Pipeline {
 	p := &Pipeline{
-		Config: config, NeedSnapshot: wake.New(), EraseKey: wake.New(),
+		Config: config, NeedSnapshot: wake.New(),
 		fatal: make(chan error, 1), stopped: make(chan struct{}), linked: map[string]bool{},
 	}
 	p.disk, p.passed.queue = &disk{Pipeline: p, due: wake.New()}, make(chan func(), maxPassedOn)
@@ -144,9 +144,6 @@ func (p *Pipeline) carryOut(now replica.Now, effects *replica.Effects) {
 	}
 	if effects.NeedSnapshot {
 		p.NeedSnapshot.Raise()
-	}
-	if effects.EraseKey {
-		p.EraseKey.Raise()
 	}
 	for _, event := range effects.Events {
 		p.Log.Info(event)

@@ -187,7 +187,7 @@ func (c *session) dispatch(frame protocol.Frame) {
 	case kind == protocol.KindWatch:
 		err = c.watch(frame)
 	case kind == protocol.KindDirectory:
-		err = c.answer(frame.Call, c.directory)
+		err = c.directory(frame)
 	case c.reader == "":
 		err = c.turnAwayStranger(frame)
 	case kind == protocol.KindWrite:
