@@ -17,15 +17,23 @@ export class Failure extends Error {
   }
 }
 
+/** session tells of a "refused" event when the gateway does not take the token, which is then forgotten. */
+export const session = new EventTarget();
+
 let position = 0;
 
 async function call<Answer>(target: string, init: RequestInit): Promise<Answer> {
+  const token = sessionStorage.getItem(tokenKey);
   const headers = {
-    Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`,
+    Authorization: `Bearer ${token}`,
     "Content-Type": "application/json",
     "Tidewater-Position": String(position),
   };
   const response = await fetch(target, { ...init, headers, signal: AbortSignal.timeout(30_000) });
+  if (response.status === 401 && token === sessionStorage.getItem(tokenKey)) {
+    forgetToken();
+    session.dispatchEvent(new Event("refused"));
+  }
   position = Math.max(position, Number(response.headers.get("Tidewater-Position")));
   const body: unknown = await response.json();
   if (!response.ok) throw new Failure(body as Problem);

@@ -1,15 +1,13 @@
 import type { Bill, Credit, CreditAtPosition, DrawingPage, Event, HistoryPage, RecordAtPosition } from "./api";
 import { get } from "./api";
-import { address, badge, button, card, type Content, download, facts, form, h, link, notice, quiet, table, type Tone } from "./dom";
+import { address, badge, button, card, type Content, download, facts, form, h, link, notice, quiet, table } from "./dom";
 import { live, pager, placeOf, type Visit } from "./live";
-import { capital, count, moment, percent, plural, sentence, stateName } from "./words";
+import { creditBadge, drawingState, stateBadge } from "./standing";
+import { capital, count, moment, percent, plural, sentence } from "./words";
 
 const kinds = { bill: "Bill of lading", credit: "Letter of credit", record: "Record" };
 type Kind = keyof typeof kinds;
 
-const tones: Record<string, Tone> = { active: "good", open: "good", honoured: "good", presented: "info", refused: "bad", void: "bad" };
-
-export const stateBadge = (state: string) => badge(tones[state] ?? (state.startsWith("surrendered") ? "warn" : "plain"), stateName(state));
 export const documentLink = (kind: Kind, id: string) => link(address("document", { kind, id }), id);
 
 export function titleOf(bill: Bill): string {
@@ -50,15 +48,15 @@ function shown(visit: Visit, kind: Kind, id: string): Content {
   ]);
 }
 
-const heading = (kind: Kind, id: string, state?: string) =>
-  h("div", "row spread", h("div", "", h("h3", "", kinds[kind]), h("h2", "", id)), state && stateBadge(state));
+const heading = (kind: Kind, id: string, state?: Content) =>
+  h("div", "row spread", h("div", "", h("h3", "", kinds[kind]), h("h2", "", id)), state);
 
 const commitment = (hash: string) => quiet("Commitment to its content: ", h("code", "", hash));
 
 function billCard(bill: Bill): Content {
   return card(
     "",
-    heading("bill", bill.id, bill.state),
+    heading("bill", bill.id, stateBadge(bill.state)),
     facts({
       Holder: bill.holder,
       Title: capital(titleOf(bill)),
@@ -86,14 +84,14 @@ function pendingChange({ amendment }: Credit): Content {
 function creditCard(credit: CreditAtPosition): Content {
   return card(
     "",
-    heading("credit", credit.id, credit.state),
+    heading("credit", credit.id, creditBadge(credit.state, credit.expired)),
     pendingChange(credit),
     facts({
       Beneficiary: credit.beneficiary,
       "Nominated bank": credit.nominated ?? "None",
       Advised: credit.advised ? `By ${credit.advising ?? credit.nominated}` : "No",
       Confirmed: credit.confirmed ? `By ${credit.confirming ?? credit.nominated}` : "No",
-      Expiry: [moment(credit.expiry), credit.expired && [" ", badge("warn", "Expired")]],
+      Expiry: [moment(credit.expiry), credit.expired && " (expired)"],
       Drawn: `${percent(credit.drawn)} of the original amount`,
       Cap: percent(credit.cap),
       Version: count(credit.version),
@@ -106,7 +104,7 @@ function drawingsCard(visit: Visit, { drawings, next }: DrawingPage): Content {
   if (!drawings?.length) return null;
   const rows = table(drawings, [
     ["Drawing", (drawing) => [drawing.drawing, quiet(`by ${drawing.presenter}`)]],
-    ["State", (drawing) => [stateBadge(drawing.state), quiet([drawing.payer && `by ${drawing.payer}`, drawing.waived && "waived", drawing.late && "late"].filter(Boolean).join(", "))]],
+    ["State", drawingState],
     ["Bills", (drawing) => drawing.bills?.map((bill) => h("p", "", documentLink("bill", bill.id)))],
     ["Share", (drawing) => percent(drawing.share), "number"],
   ]);
@@ -128,7 +126,7 @@ function timelineEntry({ position, time, member, description, receipt }: Event):
   const signers = receipt?.certificate.signers?.map((signer) => signer.node).join(", ");
   return h(
     "li",
-    "",
+    { "data-key": String(position) },
     h("div", "", h("p", "", h("strong", "", member), ": ", sentence(description)), quiet(`${moment(time)} · position ${count(position)} · signed by ${signers}`)),
     h("div", "row", badge("good", "Receipt verified"), button("Download", "small", () => download(`receipt-${position}.json`, receipt))),
   );

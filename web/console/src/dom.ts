@@ -14,6 +14,20 @@ export function fill(element: Element, ...content: Content[]): void {
   element.replaceChildren(...nodesOf(content));
 }
 
+/**
+ * markFocus returns a function that gives the focus back after a redraw. A control is known by its words and
+ * by the data-key around it, so the focus never passes to the like control of another proposal.
+ */
+export function markFocus(): () => void {
+  const identity = (control: Element) => JSON.stringify([control.closest("[data-key]")?.getAttribute("data-key"), control.getAttribute("href"), control.textContent]);
+  const focused = document.activeElement?.closest("main :is(a, button)");
+  const marked = focused && identity(focused);
+  return () => {
+    if (!focused || focused.isConnected) return;
+    [...document.querySelectorAll<HTMLElement>("main :is(a, button)")].find((control) => identity(control) === marked)?.focus({ preventScroll: true });
+  };
+}
+
 /** h makes an element. Its second argument is the attributes, or the classes alone. */
 export function h<Tag extends keyof HTMLElementTagNameMap>(
   tag: Tag,

@@ -1,5 +1,5 @@
 import type { About } from "./api";
-import { type Content, explain, fill, h, link, quiet } from "./dom";
+import { type Content, explain, fill, h, link, markFocus, quiet } from "./dom";
 import { moment } from "./words";
 
 /** Visit is one stay on a page. */
@@ -12,7 +12,7 @@ export interface Visit {
 
 /**
  * live returns a part of a page that keeps itself current. It redraws only when the data has changed, so
- * that focus and selected text last. Old data is never left to pass for current: it is dimmed and dated.
+ * that selected text lasts, and it keeps the focus. Old data is never left to pass for current: it is dimmed and dated.
  */
 export function live<Data>(visit: Visit, seconds: number, load: () => Promise<Data>, draw: (data: Data) => Content): HTMLElement {
   const trouble = h("div", { class: "stack", role: "alert" });
@@ -36,7 +36,9 @@ export function live<Data>(visit: Visit, seconds: number, load: () => Promise<Da
         warn(explain(loaded.reason));
       } else {
         const text = JSON.stringify(loaded.value);
+        const refocus = markFocus();
         if (text !== drawn) fill(body, draw(loaded.value));
+        refocus();
         [drawn, loadedAt] = [text, Date.now()];
         fill(trouble);
         body.classList.remove("outdated");

@@ -1,5 +1,5 @@
 // The frame of the console: signing in, and showing the page that the address names.
-import { type About, Failure, forgetToken, get, hasToken, keepToken } from "./api";
+import { type About, Failure, forgetToken, get, hasToken, keepToken, session } from "./api";
 import { documentPage } from "./documents";
 import { address, button, card, type Content, download, explain, fill, form, h, link, notice, quiet } from "./dom";
 import type { Visit } from "./live";
@@ -52,7 +52,14 @@ function showConsole(about: About): void {
     document.title = `${main.querySelector("h1")?.textContent} · ${about.name} · Tidewater`;
   }
 
+  function leave(): void {
+    stay.abort();
+    removeEventListener("hashchange", turn);
+    showSignIn(notice("warn", "The gateway no longer takes your token."));
+  }
+
   addEventListener("hashchange", turn);
+  session.addEventListener("refused", leave, { once: true });
   turn();
 }
 
@@ -73,7 +80,6 @@ async function enter(): Promise<void> {
     showConsole(await get<About>("status/about"));
   } catch (error) {
     const wrong = error instanceof Failure && error.problem.status === 401;
-    if (wrong) forgetToken();
     showSignIn(wrong ? notice("bad", "That is not one of this gateway's tokens.") : explain(error));
   }
 }

@@ -1,28 +1,33 @@
-import { type About, get, post, type Proposal, type ProposalPage, type Saved, type ShownProposal, type Vote } from "./api";
-import { address, badge, button, card, type Content, download, explain, fill, h, link, notice, quiet, type Tone } from "./dom";
+import { type About, Failure, get, post, type Proposal, type ProposalPage, type Saved, type ShownProposal, type Vote } from "./api";
+import { address, badge, button, card, type Content, download, explain, fill, h, link, markFocus, notice, quiet, type Tone } from "./dom";
 import { live, pager, placeOf, type Visit } from "./live";
 import { capital, count, moment, plural, sentence } from "./words";
 
 const tones: Record<string, Tone> = { open: "info", passed: "warn", applied: "good", rejected: "bad" };
 
 export function proposalsPage(visit: Visit): Content {
-  // Open proposals come first, so that old ones can never push one out of sight.
-  async function load() {
-    const [open, all] = await Promise.all([
-      get<ProposalPage>("governance/proposals", { state: "open", limit: 20, before: placeOf(visit, "open") }),
-      get<ProposalPage>("governance/proposals", { limit: 20, before: placeOf(visit, "before") }),
-    ]);
-    const shown = await Promise.all((open.proposals ?? []).map((p) => get<ShownProposal>("governance/proposal", { id: p.proposal })));
-    return { shown, nextOpen: open.next, decided: (all.proposals ?? []).filter((p) => p.state !== "open"), next: all.next };
+  // Those that are open or under way have lists of their own, so that old ones can never push one out of sight.
+  async function list(place: string, state?: string) {
+    const page = await get<ProposalPage>("governance/proposals", { state, limit: 20, before: placeOf(visit, place) });
+    const listed = (page.proposals ?? []).filter((p) => state || (p.state !== "open" && p.state !== "passed"));
+    const hasProgress = (p: Proposal) => state || (p.state === "applied" && p.action.nodes?.retire?.length);
+    const proposals = await Promise.all(listed.map((p) => (hasProgress(p) ? get<ShownProposal>("governance/proposal", { id: p.proposal }) : p)));
+    return { place, proposals, next: page.next };
   }
+  const load = () => Promise.all([list("open", "open"), list("passed", "passed"), list("before")]);
+  const part = (title: string, { place, proposals, next }: Awaited<ReturnType<typeof list>>) => [
+    title && proposals.length > 0 && h("h2", "", title),
+    proposals.map((p) => proposalCard(p, visit.about)),
+    pager(visit, place, next),
+  ];
   return [
     h("h1", "", "Proposals"),
     whyNoVote(visit.about),
-    live(visit, 3, load, ({ shown, nextOpen, decided, next }) => [
-      shown.length > 0 ? shown.map((p) => proposalCard(p, visit.about)) : card("", quiet("No proposal is open.")),
-      pager(visit, "open", nextOpen),
-      decided.length > 0 && [h("h2", "", "Decided"), decided.map((p) => proposalCard(p, visit.about))],
-      pager(visit, "before", next),
+    live(visit, 3, load, ([open, passed, decided]) => [
+      open.proposals.length === 0 && card("", quiet("No proposal is open.")),
+      part("", open),
+      part("Passed, and under way", passed),
+      part("Decided", decided),
     ]),
   ];
 }
@@ -51,18 +56,25 @@ function substance(p: Proposal | ShownProposal): Content {
     progress.objection && notice("warn", "No yes vote is cast now.", sentence(progress.objection)),
     lines("Unfinished business", progress.holdings),
     progress.cautions?.map((caution) => notice("warn", "Caution.", sentence(caution))),
-    progress.waiting && notice("info", "Under way.", sentence(progress.waiting)),
+    progress.waiting && notice("info", "Under way.", sentence(`it waits for ${progress.waiting}`)),
     lines("Keep running", progress.keep_running),
     lines("Safe to switch off", progress.safe_to_stop),
     lines("Retired, but not heard from", progress.unreached),
   ];
 }
 
+/** whose names those without whom no number of votes is enough. */
+const whose = ({ from, minimums }: Proposal["needs"]) =>
+  [...(from ?? []), ...Object.entries(minimums ?? {}).flatMap(([kind, least]) => (least > 0 ? [plural(least, kind)] : []))].join(" and ");
+
 function tally(p: Proposal): Content {
   const groups: [string, Tone, string[]][] = [["Yes", "good", p.yes ?? []], ["Not voted", "plain", p.undecided ?? []], ["No", "bad", p.no ?? []]];
-  const minimums = Object.entries(p.needs.minimums ?? {}).map(([kind, least]) => plural(least, kind));
+  const [yes, required, lacking] = [p.yes?.length ?? 0, whose(p.needs), p.lacks && whose(p.lacks)];
+  const isCountAll = yes < p.needs.yes || (yes === p.needs.yes && !required);
   return [
-    h("p", "", h("strong", "", `${p.yes?.length ?? 0} of the ${p.needs.yes} yes votes needed`), minimums.length > 0 && `, among them ${minimums.join(" and ")}`),
+    h("p", "", h("strong", "", isCountAll ? `${yes} of the ${p.needs.yes} yes votes needed` : plural(yes, "yes vote"))),
+    (required || !isCountAll) && quiet(`It needs ${plural(p.needs.yes, "yes vote")}${required && `, with the yes of ${required}`}.`),
+    lacking && h("p", "", `It still lacks the yes of ${lacking}.`),
     p.state === "open" && h("div", { class: "tally", "aria-hidden": "true" }, groups.map(([, tone, members]) => members.map(() => h("span", tone)))),
     h("div", "", groups.map(([name, , members]) => members.length > 0 && quiet(h("strong", "", `${name}: `), members.join(", ")))),
     p.state === "open" ? quiet(`It lapses on ${moment(p.deadline)}.`) : p.reason && quiet(sentence(p.reason)),
@@ -75,8 +87,9 @@ function proposalCard(p: Proposal | ShownProposal, about: About): Content {
   const own = p.votes?.find((ballot) => ballot.member === about.name);
   const mayVote = about.token === "govern" && p.state === "open" && p.undecided?.includes(about.name);
   const choices = h("div", "row", button("Vote yes", "primary", () => confirmVote(p, about, true)), button("Vote no", "", () => confirmVote(p, about, false)));
-  return card(
-    "",
+  return h(
+    "section",
+    { class: "card stack", "data-key": p.proposal },
     h("div", "row spread", h("div", "", title, quiet(`By ${p.proposer}, at position ${count(p.position)}`)), badge(tones[p.state] ?? "plain", capital(p.state))),
     h("div", "pair", h("div", "stack", substance(p), note), h("div", "stack", tally(p), own && h("p", "", `${about.name} voted ${own.yes ? "yes" : "no"}.`), mayVote && choices)),
   );
@@ -96,13 +109,19 @@ function confirmVote(p: Proposal, about: About, yes: boolean): void {
       fill(outcome, notice("good", "Your vote is saved.", `It is at position ${count(saved.position)}, and its receipt has been verified.`));
       cast.replaceWith(button("Download the receipt", "", () => download(`receipt-${saved.position}.json`, saved.receipt)));
     } catch (error) {
-      fill(outcome, explain(error), quiet("Casting the same vote again is safe: it counts once."));
+      const isFinal = error instanceof Failure && error.problem.result === "refused";
+      fill(outcome, explain(error), !isFinal && quiet("Casting the same vote again is safe: it counts once."));
+      if (isFinal) cast.remove();
       cast.disabled = false;
     }
   });
   const content = [h("h2", "", `Vote ${word} on proposal ${p.proposal}?`), substance(p), h("p", "", `This is signed with the governance key of ${about.name}, and cannot be changed.`)];
   const dialog = h("dialog", { class: "card", "aria-label": "Confirm your vote" }, h("div", "stack", content, outcome, h("div", "row", close, cast)));
-  dialog.addEventListener("close", () => dialog.remove());
+  const refocus = markFocus();
+  dialog.addEventListener("close", () => {
+    dialog.remove();
+    refocus();
+  });
   document.body.append(dialog);
   dialog.showModal();
 }

@@ -1,24 +1,22 @@
 // The console in headless Chromium, on a real network. Screenshots go to build/screenshots/.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
-import { after, afterEach, before, test } from "node:test";
-import { type Browser, chromium, type Page } from "playwright-core";
+import { after, before, test } from "node:test";
+import { type Page } from "playwright-core";
 import * as api from "../build/api";
+import { browser, follow, picture, sees, signIn } from "./browser";
 import { type Gateway, Network, sample } from "./network";
 
 const markup = `<IMG SRC=X ONERROR=ALERT(1)>"'&AMP;?#`;
 const [bill, credit] = ["shipper1/TWL-2027-000117", "bank1/LC-2027-0042"];
 
 let network: Network;
-let browser: Browser;
 let plain: Gateway;
 let governing: Gateway;
 let proposal: string;
-let mishaps: string[] = [];
 
 before(async () => {
   network = new Network(5);
@@ -34,47 +32,9 @@ before(async () => {
   for (const member of ["bank2", "bank3", "bank4", "shipper1", "shipper2", "insurer1"]) network.as(member, "vote", proposal, "yes");
   network.as("insurer2", "vote", proposal, "no");
   [plain, governing] = await Promise.all([network.gateway("bank1"), network.gateway("bank1", "--governance")]);
-  browser = await chromium.launch({
-    executablePath: process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium || command -v chromium-browser"], { encoding: "utf8" }).trim(),
-    args: ["--disable-gpu", "--disable-quic"],
-  });
 });
 
-after(async () => {
-  await browser?.close();
-  network?.close();
-});
-
-afterEach(async () => {
-  await Promise.all(browser.contexts().map((context) => context.close()));
-  const found = mishaps;
-  mishaps = [];
-  assert.deepEqual(found, []);
-});
-
-async function signIn(gateway: Gateway, token = gateway.token("read"), hash = ""): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width: 1200, height: 800 } });
-  page.on("pageerror", (error) => mishaps.push(error.message));
-  page.on("dialog", (dialog) => mishaps.push(`a script ran: ${dialog.message()}`));
-  page.on("console", (message) => message.type() === "error" && !message.text().startsWith("Failed to load resource") && mishaps.push(message.text()));
-  await page.goto(`${gateway.url}/${hash}`);
-  await page.getByLabel("Access token").fill(token);
-  await page.getByRole("button", { name: "Sign in" }).click();
-  return page;
-}
-
-const sees = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor();
-const follow = (page: Page, name: string) => page.getByRole("link", { name, exact: true }).first().click();
-
-/** picture takes a wide and a narrow screenshot. Neither may scroll sideways, or hold an element made from data. */
-async function picture(page: Page, name: string): Promise<void> {
-  assert.equal(await page.locator(":is(main, dialog) :is(img, b, script)").count(), 0);
-  for (const [shape, width] of [["narrow", 360], ["wide", 1200]] as const) {
-    await page.setViewportSize({ width, height: 800 });
-    await page.screenshot({ path: `build/screenshots/${name}-${shape}.png`, fullPage: true });
-    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width, `${name} is wider than a ${shape} window`);
-  }
-}
+after(() => network?.close());
 
 async function save(page: Page, button: string): Promise<string> {
   const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: button, exact: true }).last().click()]);
@@ -200,4 +160,8 @@ test("a change of nodes that waits does not hide the margin", async (t) => {
   const page = await signIn(await small.gateway("bank1"));
   for (const text of ["It waits for n4 to start", "Operating without 1 voter.", "One more failure would stop writes."]) await sees(page, text);
   await picture(page, "change-waits");
+
+  await follow(page, "Proposals");
+  for (const text of ["Passed, and under way", /It waits for n4 to start.*n4 does not answer/]) await sees(page, text);
+  assert.equal(await page.getByText("Decided").count(), 0);
 });

@@ -1,0 +1,49 @@
+// Headless Chromium for the tests of one file. A test fails on any script error or dialog.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, afterEach, before } from "node:test";
+import { type Browser, chromium, type Page } from "playwright-core";
+import type { Gateway } from "./network";
+
+export let browser: Browser;
+let mishaps: string[] = [];
+
+before(async () => {
+  browser = await chromium.launch({
+    executablePath: process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium || command -v chromium-browser"], { encoding: "utf8" }).trim(),
+    args: ["--disable-gpu", "--disable-quic"],
+  });
+});
+
+after(() => browser?.close());
+
+afterEach(async () => {
+  await Promise.all(browser.contexts().map((context) => context.close()));
+  const found = mishaps;
+  mishaps = [];
+  assert.deepEqual(found, []);
+});
+
+export async function signIn(gateway: Gateway, token = gateway.token("read"), hash = ""): Promise<Page> {
+  const page = await browser.newPage({ viewport: { width: 1200, height: 800 } });
+  page.on("pageerror", (error) => mishaps.push(error.message));
+  page.on("dialog", (dialog) => mishaps.push(`a script ran: ${dialog.message()}`));
+  page.on("console", (message) => message.type() === "error" && !message.text().startsWith("Failed to load resource") && mishaps.push(message.text()));
+  await page.goto(`${gateway.url}/${hash}`);
+  await page.getByLabel("Access token").fill(token);
+  await page.getByRole("button", { name: "Sign in" }).click();
+  return page;
+}
+
+export const sees = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor();
+export const follow = (page: Page, name: string) => page.getByRole("link", { name, exact: true }).first().click();
+
+/** picture takes a wide and a narrow screenshot. Neither may scroll sideways, or hold an element made from data. */
+export async function picture(page: Page, name: string): Promise<void> {
+  assert.equal(await page.locator(":is(main, dialog) :is(img, b, script)").count(), 0);
+  for (const [shape, width] of [["narrow", 360], ["wide", 1200]] as const) {
+    await page.setViewportSize({ width, height: 800 });
+    await page.screenshot({ path: `build/screenshots/${name}-${shape}.png`, fullPage: true });
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width, `${name} is wider than a ${shape} window`);
+  }
+}
