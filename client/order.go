@@ -2,10 +2,12 @@ package client
 
 import (
 	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -124,6 +126,23 @@ func (w *writer) adjust(b *batch, change int) {
 		w.queue.pushFresh(b)
 	}
 	w.rouse()
+}
+
+// overtaken tells whether a write that a node calls unknown could, if it were sent again, be saved after a later
+// one of its request on the same subject. A rule has denied it, so it ends as "not now". It needs writer.mu.
+func (b *batch) overtaken(index int, results []protocol.Result) bool {
+	if rule := results[index].Rule; rule == "no-history" || rule == "reply-full" {
+		return false // its version or reference is used up
+	}
+	shared := func(later place) bool {
+		return slices.ContainsFunc(b.writes[index].places, func(own place) bool { return own.subject == later.subject })
+	}
+	for i := index + 1; i < len(results); i++ {
+		if results[i].Outcome == protocol.Saved && slices.ContainsFunc(b.writes[i].places, shared) {
+			return true
+		}
+	}
+	return false
 }
 
 // hurryAhead takes all that new writes wait for to the front of the backlog. In an outage every write is new

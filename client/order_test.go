@@ -134,3 +134,30 @@ func TestCloseEndsWritesThatWaitForEarlierOnes(t *testing.T) {
 		}
 	})
 }
+
+// A node says "unknown" of a write that a rule denies while an earlier copy is in doubt.
+func TestAWriteIsNotSentAgainBehindALaterOneThatIsSaved(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		f.onWrite = func(call *fakeCall, q *entry.Request) {
+			f.onWrite = nil
+			last := *q
+			last.Bodies = q.Bodies[2:]
+			last.Sign(f.Genesis.ID(), f.Member("bank1").Writer)
+			reply, certificate := f.save(&last)
+			doubtful := protocol.Result{Outcome: protocol.Unknown, Rule: trade.RuleFutureVersion}
+			reply.Results = append([]protocol.Result{doubtful, doubtful}, reply.Results...)
+			call.answer(reply, certificate)
+		}
+		var all sync.WaitGroup
+		all.Add(3)
+		c.Submit(t.Context(), []entry.Write{numbered("key", 1), numbered("other", 2), numbered("key", 3)}, func(i int, _ *client.Saved, err error) {
+			defer all.Done()
+			if i == 0 {
+				wantError(t, err, client.NotNow, trade.RuleFutureVersion, true)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+		all.Wait()
+	})
+}

@@ -193,7 +193,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 			p.unanswered--
 		}
 		denial := &Error{Result: NotNow, Rule: strings.Clone(result.Rule), Reason: strings.Clone(result.Reason)}
-		if result.Outcome == protocol.Unknown || expired {
+		if result.Outcome == protocol.Unknown && !b.overtaken(i, reply.Results) || expired {
 			if current {
 				again, holdup = append(again, p), denial
 			}

@@ -18,8 +18,11 @@ request whatever `MaxBatch` says, so a run with `--batch 1` no longer signs ever
 operations on a map.
 
 Keeping to `MaxBatch` for held writes was rejected on paper: the fault suite sends about 350 writes a second on one key of one client at its
-peak, and 160 ms would let 6 through. Two limits remain. A write that ended with `MayBeSaved` holds nothing back, or its own repeat would
-wait 30 s. And if a node answers "unknown" for one write of a request and saves a later one, the first is sent again and judged after it.
+peak, and 160 ms would let 6 through. One limit remains. A write that ended with `MayBeSaved` holds nothing back, or its own repeat would
+wait 30 s.
+
+The first version still sent a write again if a node had called it unknown, though a later one on its key had been saved in the same request.
+It now ends as "not now" (`TestAWriteIsNotSentAgainBehindALaterOneThatIsSaved`).
 
 The waits were compared on the fake nodes of the SDK's tests, in virtual time. One client sent 2,500 writes a second, 40% of them on 64 busy keys, to a
 leader that saves 15,000. These are the median and the longest wait of the writes that came in the 10 s after an outage:
