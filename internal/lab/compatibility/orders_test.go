@@ -176,9 +176,10 @@ func (u *upgrade) finish() {
 	for _, r := range u.saved {
 		must(receipt.Verify(r, u.Genesis.ID()))
 		for _, node := range u.Nodes() {
-			held := must(auditor.Entries(u.ctx, client.Query{From: r.Position, Limit: 1, Node: node})).Entries
+			// A follower may not have the certificate of the last write yet.
+			held := must(auditor.Entries(u.ctx, client.Query{From: r.Position, Limit: 1, Node: node, Wait: 30 * time.Second})).Entries
 			if len(held) == 0 || !bytes.Equal(held[0].Bytes, r.Entry) {
-				u.t.Fatalf("%s does not hold the write that was saved at %d", node, r.Position)
+				u.t.Fatalf("%s does not hold the write that was saved at %d, but %v", node, r.Position, held)
 			}
 		}
 	}
