@@ -105,11 +105,11 @@ func (w *network) learn(call protocol.DirectoryCall, body []byte) (more bool, er
 	differs := newer && directory.Hash() != w.hash
 	if newer {
 		w.list(directory, position)
+		w.proof = reply
 	}
 	w.mu.Unlock()
 	if differs && !w.client.options.Ephemeral {
-		reply.Links = w.links()
-		_ = files.Replace(w.client.profile.path(cacheFile), protocol.JSON(reply), 0o644) // a read-only profile still works, from older addresses
+		_ = w.writeCache(w.client.profile) // a read-only profile still works, from older addresses
 	}
 	return false, nil
 }
@@ -130,12 +130,23 @@ func (w *network) verify(reply *protocol.DirectoryReply) (*governance.Directory,
 	return reply.Listed()
 }
 
+// writeCache stores the newest directory in a profile, with the whole lineage. It needs w.caching.
+func (w *network) writeCache(p *Profile) error {
+	if w.proof == nil {
+		return nil
+	}
+	whole := *w.proof
+	whole.Links = w.links()
+	return files.Replace(p.path(cacheFile), protocol.JSON(&whole), 0o644)
+}
+
 // loadCache returns the profile's directory or, if it has no valid one, that of the genesis.
 func (w *network) loadCache() (*governance.Directory, uint64) {
 	if profile := w.client.profile; profile.Dir != "" {
 		body, _ := os.ReadFile(profile.path(cacheFile)) // a missing file does not parse
 		if reply, err := w.extend(body); err == nil {
 			if directory, err := w.verify(reply); err == nil {
+				w.proof = reply
 				return directory, reply.Root.Position
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -97,7 +98,9 @@ func errClosed() *Error { return errorf(NotNow, RuleClosed, "the client is close
 func explain(node string, err error) *Error {
 	if failure, ok := errors.AsType[*protocol.Failure](err); ok {
 		result := NotNow
-		if failure.Code == protocol.CodeInvalid || failure.Code == protocol.CodeForbidden {
+		// Released nodes tell a call that is new to them from a wrong one only by these words.
+		isNew := strings.HasPrefix(failure.Reason, "calls of kind ")
+		if failure.Code == protocol.CodeInvalid && !isNew || failure.Code == protocol.CodeForbidden {
 			result = Refused
 		}
 		return errorf(result, failure.Code.String(), "node %s: %s", node, failure.Reason)

@@ -40,6 +40,12 @@ func (c *Client) AddProfile(ctx context.Context, dir string) (change KeyChanged,
 	if change, err = c.addPendingKey(ctx, &p); err != nil {
 		return change, err
 	}
+	// The addresses in the genesis may all be dead by now.
+	c.network.caching.Lock()
+	err = c.network.writeCache(&p)
+	if c.network.caching.Unlock(); err != nil {
+		return change, err
+	}
 	if err := CreateProfile(&p, c.genesis.Marshal()); err != nil {
 		return change, err
 	}

@@ -33,7 +33,8 @@ type network struct {
 	standby           *node            // distant, and has been dialled in time to take over
 	race              race
 
-	caching sync.Mutex // orders writes to the profile's copy of the directory
+	caching sync.Mutex               // orders writes to the profile's copy of the directory
+	proof   *protocol.DirectoryReply // of the directory, unless that is the genesis's; under caching
 }
 
 func (w *network) start(c *Client) {

@@ -68,14 +68,21 @@ func CreateProfile(p *Profile, genesis []byte) error {
 // LoadProfile reads a profile's settings and keys.
 func LoadProfile(dir string) (*Profile, error) { return loadProfile(dir, true) }
 
-func loadProfile(dir string, withGovernanceKey bool) (*Profile, error) {
+func loadSettings(dir string) (*Profile, error) {
 	p := &Profile{Dir: dir}
-	err := files.ReadJSON(p.path(settingsFile), p)
-	if err != nil {
+	if err := files.ReadJSON(p.path(settingsFile), p); err != nil {
 		return nil, fmt.Errorf("%s is not a member's or auditor's profile: %w", dir, err)
 	}
 	if err := entry.CheckName(p.Name); err != nil {
 		return nil, fmt.Errorf("%s: %w", p.path(settingsFile), err)
+	}
+	return p, nil
+}
+
+func loadProfile(dir string, withGovernanceKey bool) (*Profile, error) {
+	p, err := loadSettings(dir)
+	if err != nil {
+		return nil, err
 	}
 	if p.WriterKey, err = sig.ReadKeyFile(p.WriterKeyPath()); err != nil {
 		return nil, err

@@ -79,7 +79,12 @@ groups:
         annotations:
           summary: No majority of the voters holds some of the history. Wipe and retire no node; 'tidewater status' names the holders.
       - alert: TidewaterDiskFilling
-        expr: predict_linear(tidewater_disk_free_bytes[6h], 7 * 86400) < 0 or tidewater_disk_free_bytes < 20e9
+        # Parts that share a disk raise one alert. The platform's folder does not grow, and needs little room.
+        expr: >-
+          min without (part) (
+            predict_linear(tidewater_disk_free_bytes[6h], 7 * 86400) < 0
+            or tidewater_disk_free_bytes{part!="platform"} < 20e9 or tidewater_disk_free_bytes < 1e6
+            or predict_linear(tidewater_disk_free_inodes[6h], 7 * 86400) < 0 or tidewater_disk_free_inodes < 1000)
         for: 30m
         annotations:
-          summary: The disk will be full within a week. A node stops when it is.
+          summary: A volume of the node will run out of space or inodes within a week; the metrics' label "part" says which. A node stops when it does.

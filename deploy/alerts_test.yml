@@ -66,3 +66,14 @@ tests:
       - expr: max_over_time(ALERTS{alertstate="firing"}[10m])
         eval_time: 10m
         exp_samples: []
+  - name: a full archive, a state with no inodes, and a small platform volume that is no trouble
+    interval: 1m
+    input_series:
+      - { series: 'tidewater_disk_free_bytes{instance="n1",part="data"}', values: 100000000000x40 }
+      - { series: 'tidewater_disk_free_bytes{instance="n1",part="data/ledger/archive"}', values: 1000000000x40 }
+      - { series: 'tidewater_disk_free_inodes{instance="n2",part="data/state"}', values: 10x40 }
+      - { series: 'tidewater_disk_free_bytes{instance="n3",part="platform"}', values: 1000000000x40 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterDiskFilling",alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{ labels: '{instance="n1"}', value: 1 }, { labels: '{instance="n2"}', value: 1 }]

@@ -61,16 +61,19 @@ func (a *app) memberCreateCommand() *cobra.Command {
 	saltFrom := cmd.Flags().String("salt-from", "", "when replacing a member's keys: its old `profile`, whose salt secret must be kept")
 	require(cmd, "name")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
-		old := &client.Profile{}
+		var secret []byte
 		if *saltFrom != "" {
-			if old, err = client.LoadProfile(*saltFrom); err != nil {
-				return err
+			if secret, err = client.ReadSaltSecret(*saltFrom, *name); err != nil {
+				return wrongCall("--salt-from: %w", err)
 			}
 		}
 		if *class == "" {
 			_, err = founding.NewAuditor(args[0], *name)
 		} else {
-			_, err = founding.NewMember(args[0], *name, governance.Class(*class), old.SaltSecret)
+			_, err = founding.NewMember(args[0], *name, governance.Class(*class), secret)
+		}
+		if err == nil && *saltFrom != "" {
+			err = client.CopyDirectory(*saltFrom, args[0])
 		}
 		if err != nil {
 			return err

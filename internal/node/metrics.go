@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -81,9 +80,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("peer_up", "On the leader: 1 if the peer could sign now.", count(p.Signs()), labels)
 		gauge("peer_lag_entries", "On the leader: committed entries that the peer lacks.", status.Commit-min(status.Commit, p.Match), labels)
 	}
-	if usage, err := vfs.Default.GetDiskUsage(c.home.DataDir); err == nil {
-		gauge("disk_free_bytes", "Space left on the disk that holds the node's data.", usage.AvailBytes, nil)
-	}
+	collectDisks(out, c.home)
 }
 
 func count(b bool) uint64 {

@@ -130,20 +130,40 @@ func (n *Network) Nodes() []string { return n.list("nodes") }
 // Retired tells whether a node holds the proof of its retirement, and has erased its signing key.
 func (n *Network) Retired(name string) bool {
 	node, err := nodedir.LoadIdentity(n.NodeDir(name))
-	if err != nil || node.SigningKey != nil {
-		return false
+	return err == nil && node.SigningKey == nil && node.RetiredIn(directoryOf(node))
+}
+
+// inService returns the nodes whose retirement no node has seen. One that was down at the time has not
+// seen its own, and another may have its port by now.
+func (n *Network) inService() []string {
+	nodes := map[string]*nodedir.Node{}
+	var directories []*governance.Directory
+	for _, name := range n.Nodes() {
+		if node, err := nodedir.LoadIdentity(n.NodeDir(name)); err == nil {
+			nodes[name], directories = node, append(directories, directoryOf(node))
+		}
 	}
+	return slices.DeleteFunc(n.Nodes(), func(name string) bool {
+		return nodes[name] != nil && slices.ContainsFunc(directories, nodes[name].RetiredIn)
+	})
+}
+
+// directoryOf returns the newest directory that a node can prove, which is empty if it has no genesis.
+func directoryOf(node *nodedir.Node) *governance.Directory {
 	genesis, err := governance.ReadGenesis(filepath.Join(node.Dir, nodedir.GenesisFile))
 	if err != nil {
-		return false
+		return new(governance.Directory)
 	}
 	register, err := peer.OpenRegister(genesis, node.DirectoryPath(), slog.New(slog.DiscardHandler))
-	return err == nil && node.RetiredIn(register.Directory())
+	if err != nil {
+		return new(governance.Directory)
+	}
+	return register.Directory()
 }
 
 func (n *Network) addresses() (addresses []string) {
-	for _, name := range n.Nodes() {
-		if address := n.Address(name); address != "" && !n.Retired(name) {
+	for _, name := range n.inService() {
+		if address := n.Address(name); address != "" {
 			addresses = append(addresses, address)
 		}
 	}

@@ -63,7 +63,7 @@ func (n *Network) observeAs(ctx context.Context, member string, look func(*clien
 // Up starts every stopped node that has not retired. It returns once writes commit, and each voter that
 // it started is confirmed, so that the network can at once survive as many failures as it ever can.
 func (n *Network) Up(ctx context.Context) error {
-	began, wanted := time.Now(), slices.DeleteFunc(n.Nodes(), n.Retired)
+	began, wanted := time.Now(), n.inService()
 	var started []string
 	return n.observe(ctx, func(c *client.Client) error {
 		// Looked at every time, since a node that was running may have been on its way out.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -31,7 +30,7 @@ type child struct {
 // starts every node that has not retired.
 func (n *Network) Start(nodes ...string) error {
 	if len(nodes) == 0 {
-		nodes = slices.DeleteFunc(n.Nodes(), n.Retired)
+		nodes = n.inService()
 	}
 	for _, name := range nodes {
 		if err := n.StartBinary(name, n.options.Binary); err != nil {

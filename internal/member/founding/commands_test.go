@@ -216,7 +216,14 @@ func TestGoverningFromTheCommandLine(t *testing.T) {
 	s.ok("record put a 3 --as %s", bank)
 
 	// A lost governance key, an auditor, and a member that comes and goes.
-	s.ok("member create bank1-new --name bank1 --class bank --salt-from %s", bank)
+	s.ok("member create keyless --name bank1 --class bank --salt-from %s", bank)
+	for _, key := range []string{"writer-1.key", "governance-0.key"} {
+		if err := os.Remove(filepath.Join(s.dir, "keyless", key)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.run(2, "is a profile of bank1", "member create wrong --name bank2 --class bank --salt-from keyless")
+	s.ok("member create bank1-new --name bank1 --class bank --salt-from keyless")
 	s.ok("found install net/genesis.json --as bank1-new")
 	s.pass("member --rekey bank1-new", shipper, insurer)
 	s.run(3, "knows no member or auditor", "record put a 4 --as %s", bank)

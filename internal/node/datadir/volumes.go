@@ -18,6 +18,9 @@ var ErrNotMounted = errors.New("its volume is not mounted")
 // parts are the folders that may be on volumes of their own, each after the one that holds it.
 var parts = []string{".", "ledger", "ledger/archive", "state"}
 
+// Parts returns the folders that may be on volumes of their own, as paths from the data folder.
+func Parts() []string { return slices.Clone(parts) }
+
 // volumesPath names the file that lists the parts that are. It lies beside the data folder, where it
 // can be read while none of them is mounted.
 func (c Config) volumesPath() string { return c.path(".") + ".volumes" }

@@ -1,0 +1,48 @@
+package client_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+func TestANewProfileKnowsWhereTheNodesAreNow(t *testing.T) {
+	r, ctx := startRig(t), t.Context()
+	node := r.Genesis.Roster().Nodes[0]
+	parent, moved := r.open(node.Owner), strings.Replace(node.Address, "127.0.0.1", "localhost", 1)
+	must(parent.SetAddress(ctx, "move", node.Name, moved))
+	must(parent.Directory(ctx))
+	dir := filepath.Join(t.TempDir(), "server")
+	must(parent.AddProfile(ctx, dir))
+	child := r.openAs(must(client.LoadProfile(dir)), client.Options{Dial: only("none")})
+	if known, _ := child.KnownDirectory().Node(node.Name); known.Address != moved {
+		t.Errorf("it looks for %s at %s", node.Name, known.Address)
+	}
+}
+
+func TestANodeTooOldForACheckpointGivesNoVerdict(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		f.onCall = func(call *fakeCall) bool {
+			if call.Kind == protocol.KindConsistency {
+				call.fail(protocol.CodeInvalid)
+			}
+			return call.Kind == protocol.KindConsistency
+		}
+		_, err := c.Checkpoint(t.Context(), "n1")
+		wantError(t, err, client.NotNow, client.RuleNoNode, false)
+	})
+}
+
+func TestANodeTooOldForACallGivesNoVerdict(t *testing.T) {
+	r := startRig(t)
+	reader := r.through("bank1", func(frame []byte) {
+		if protocol.Kind(frame[0]) == protocol.KindScan {
+			frame[0] = 0x7f
+		}
+	})
+	_, err := reader.Scan(t.Context(), client.Read{}, []byte("b"), nil, 1)
+	wantError(t, err, client.NotNow, "invalid", false)
+}
