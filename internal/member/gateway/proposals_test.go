@@ -13,7 +13,7 @@ func (w *world) largeProposals(t *testing.T) {
 	g := w.as("bank3")
 	var large governance.Motion
 	for i := range 2250 { // about 60 KB
-		large.Action.Code.Accept = append(large.Action.Code.Accept, governance.Code{Version: fmt.Sprintf("%x", i), Apply: 2})
+		large.Action.Code.Accept = append(large.Action.Code.Accept, governance.Code{Version: fmt.Sprintf("%x", i), Apply: governance.MaxApplyVersion})
 	}
 	small := governance.Motion{Action: governance.Action{Code: governance.CodeChange{Accept: large.Action.Code.Accept[:1]}}}
 	var made, met []any

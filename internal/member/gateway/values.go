@@ -15,9 +15,12 @@ const maxValues = 1_000_000
 var errTooManyValues = refuse(http.StatusRequestEntityTooLarge, "too-large",
 	"the gateway takes JSON of at most %d values; use the tidewater command or the SDK for this document", maxValues)
 
-// hasTooManyValues counts the values inside a JSON text's arrays and objects. It does not check the syntax.
-func hasTooManyValues(text []byte) bool {
-	values, quoted, due := 0, false, false // one is due after a comma or an opening bracket
+func hasTooManyValues(text []byte) bool { return countValues(text) > maxValues }
+
+// countValues counts the values inside a JSON text's arrays and objects, up to one past the limit. It does
+// not check the syntax.
+func countValues(text []byte) (values int) {
+	quoted, due := false, false // one is due after a comma or an opening bracket
 	for i := 0; i < len(text) && values <= maxValues; i++ {
 		switch c := text[i]; {
 		case c == '\\':
@@ -31,7 +34,7 @@ func hasTooManyValues(text []byte) bool {
 			quoted, due = c == '"', c == ',' || c == '[' || c == '{'
 		}
 	}
-	return values > maxValues
+	return values
 }
 
 // isJSONOfTooManyValues is hasTooManyValues for a file that may be of any kind.

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"testing"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 func TestOnlyJSONOfTooManyValuesIsRefused(t *testing.T) {
@@ -28,4 +31,28 @@ func TestOnlyJSONOfTooManyValuesIsRefused(t *testing.T) {
 	if err := decodeLarge([]byte(`{"file":{"json":`+list(maxValues+1)+`}}`), new(BillCheck)); !errors.Is(err, errTooManyValues) {
 		t.Errorf("a document in place: %v", err)
 	}
+}
+
+func FuzzValuesAreCountedAsADecoderWould(f *testing.F) {
+	f.Add([]byte(`{"a,[":[[ ],{},"\\\"",[1, {"b":null}]]}`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		got := countValues(text)
+		if !jsontext.Value(text).IsValid() {
+			return
+		}
+		want, decoder := 0, jsontext.NewDecoder(bytes.NewReader(text))
+		for {
+			inside, tokens := decoder.StackIndex(decoder.StackDepth())
+			token, err := decoder.ReadToken()
+			if err != nil {
+				break
+			}
+			if inside == '[' && token.Kind() != ']' || inside == '{' && tokens%2 == 1 {
+				want++
+			}
+		}
+		if got != want {
+			t.Errorf("%d values, want %d", got, want)
+		}
+	})
 }
