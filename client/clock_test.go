@@ -1,47 +1,42 @@
 package client_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/trade"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/protocol"
 )
 
-func TestACreditExpiresOnAQuietLedger(t *testing.T) {
-	r, ctx := startRig(t), t.Context()
-	bank, parties := r.open("bank1"), trade.CreditParties{Beneficiary: trade.Party{Member: "shipper1"}}
-	must(bank.IssueCredit(ctx, "LONG", parties, client.Terms{File: file("long"), Expiry: trade.MaxExpiry}))
-	var expiry entry.Time
-	for life := time.Second; ; life *= 2 { // a slow machine may miss the expiry
-		expiry = entry.TimeOf(time.Now().Add(life))
-		_, err := bank.IssueCredit(ctx, "SHORT", parties, client.Terms{File: file("short"), Expiry: expiry})
-		if err == nil {
-			break
-		} else if client.ResultOf(err) != client.Refused {
-			t.Fatal(err)
-		}
-	}
-	for waiting := patiently(t); !must(bank.Credit(ctx, client.Read{}, "bank1/SHORT")).Expired; time.Sleep(20 * time.Millisecond) {
-		if waiting.Err() != nil {
-			t.Fatalf("the credit is not marked, long after %v", expiry)
-		}
-	}
-	if now := entry.TimeOf(time.Now()); now < expiry.Add(-100*time.Millisecond) {
-		t.Errorf("it is marked at %v, before %v", now, expiry)
-	}
-	time.Sleep(time.Second) // another client's view of the clock may be a little behind
-	for _, read := range []client.Read{{}, {Stale: true}, {Stale: true, Node: r.lagging}} {
-		read.MinPosition = bank.Position()
-		if !must(r.open("bank1").Credit(ctx, read, "bank1/SHORT")).Expired || must(bank.Credit(ctx, read, "bank1/LONG")).Expired {
-			t.Errorf("%+v: a credit is marked wrongly", read)
-		}
-		for _, item := range must(bank.List(ctx, read, client.ListQuery{List: trade.Held})).Items {
-			if want := item.ID == "bank1/SHORT"; item.Expired != want || strings.Contains(item.Summary, "expired") != want {
-				t.Errorf("%+v: %+v", read, item)
+// The deciding vote may have come after the state that was read, and before the deadline.
+func TestOnlyAReadThatSawEveryVoteInTimeCallsAProposalLapsed(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		roster, made := f.Genesis.Roster(), f.now()
+		p := &governance.Proposal{Proposer: "bank1", Ref: "r", State: governance.Open, Epoch: roster.Epoch, Deadline: made.Add(time.Minute)}
+		p.Hash = governance.ProposalHash(f.Genesis.ID(), p.Proposer, p.Ref, p.Motion)
+		f.change(func() {
+			f.roundTrip = 100 * time.Millisecond
+			f.onCall = func(call *fakeCall) bool {
+				if call.Kind == protocol.KindGet {
+					call.reply(&protocol.GetReply{Size: f.tree.Size(), Time: made, Values: [][]byte{entry.MarshalCanonical(roster), entry.MarshalCanonical(p)}})
+				}
+				return call.Kind == protocol.KindGet
+			}
+		})
+		expect := func(what string, read client.Read, want governance.State) {
+			t.Helper()
+			if got := must(c.Proposal(t.Context(), read, p.ID())).State; got != want {
+				t.Errorf("%s calls it %s", what, got)
 			}
 		}
-	}
+		save(t, c, record(1))
+		time.Sleep(time.Duration(p.Deadline-f.now())*time.Millisecond - time.Millisecond)
+		f.change(func() { f.roundTrip = 400 * time.Millisecond })
+		expect("a read that is answered past the deadline", client.Read{}, governance.Open)
+		time.Sleep(time.Second)
+		expect("a stale read", client.Read{Stale: true}, governance.Open)
+		expect("a read that begins past the deadline", client.Read{}, governance.Lapsed)
+	})
 }

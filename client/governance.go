@@ -23,6 +23,7 @@ func (c *Client) Roster(ctx context.Context, read Read) (*governance.Roster, err
 // Proposal reads one proposal. Its content is checked against its id, so a member that got the id from
 // the proposer sees what it will vote on, whichever node answers.
 func (c *Client) Proposal(ctx context.Context, read Read, id string) (*Proposal, error) {
+	began := c.elapsed()
 	values, err := c.Get(ctx, read, governance.RosterKey, governance.ProposalKey(id))
 	if err != nil {
 		return nil, err
@@ -40,7 +41,7 @@ func (c *Client) Proposal(ctx context.Context, read Read, id string) (*Proposal,
 	if err != nil {
 		return nil, err
 	}
-	return explainProposal(p.At(roster, c.network.presentTime(values.Time)), roster), nil
+	return explainProposal(p.At(roster, c.settledTime(read, began, values.Time)), roster), nil
 }
 
 func (c *Client) decodeProposal(row Row) (*governance.Proposal, error) {

@@ -37,6 +37,7 @@ func (c *Client) Proposals(ctx context.Context, read Read) ([]*Proposal, error) 
 func (c *Client) ProposalPage(ctx context.Context, read Read, query ProposalQuery) (*ProposalPage, error) {
 	var found *newestProposals
 	for epoch := uint64(0); ; {
+		began := c.elapsed()
 		values, err := c.Get(ctx, read, governance.RosterKey)
 		if err != nil {
 			return nil, err
@@ -50,7 +51,7 @@ func (c *Client) ProposalPage(ctx context.Context, read Read, query ProposalQuer
 			return found.page(roster), nil
 		}
 		epoch = roster.Epoch
-		if found, err = c.scanProposals(ctx, read, query, roster, c.network.presentTime(values.Time)); err != nil {
+		if found, err = c.scanProposals(ctx, read, query, roster, c.settledTime(read, began, values.Time)); err != nil {
 			return nil, err
 		}
 	}

@@ -73,12 +73,8 @@ func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (gr
 		ours.Proof = known.proof
 	}
 	theirs, err := exchange(ctx, conn, ours)
-	switch {
-	case err != nil:
-	case owesPages(ours, theirs):
-		err = sendPages(patientConn{ctx, conn}, known.proof, theirs.Knows.Links)
-	case owesPages(theirs, ours):
-		err = m.fetchPages(patientConn{ctx, conn}, key, ours.Knows.Links)
+	if err == nil {
+		err = m.passPages(patientConn{ctx, conn}, key, ours, theirs, known.proof)
 	}
 	if err == nil {
 		theirs.bulk = conn.ConnectionState().NegotiatedProtocol == transport.BulkProtocol

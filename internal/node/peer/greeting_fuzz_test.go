@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
+	"io"
 	"log/slog"
 	"path/filepath"
 	"testing"
@@ -50,4 +52,28 @@ func FuzzGreeting(f *testing.F) {
 		f.Add(body)
 	}
 	f.Fuzz(func(t *testing.T, body []byte) { _ = greet(t, body) })
+}
+
+// FuzzPages checks that no run of pages panics, or teaches a node more than it proves.
+func FuzzPages(f *testing.F) {
+	people := governancetest.New(1, 12, 3)
+	proof := prove(f, people, 2, withRetirees(people, 1))
+	var honest bytes.Buffer
+	for _, page := range []*protocol.DirectoryReply{{Links: proof.Links[:1], More: true}, proof} {
+		if err := writeFrame(&honest, page); err != nil {
+			f.Fatal(err)
+		}
+	}
+	f.Add(honest.Bytes())
+	f.Fuzz(func(t *testing.T, pages []byte) {
+		m, _ := meshOf(t, people, people.Node("n1"))
+		before := m.Register.Directory()
+		err := m.fetchPages(bufio.NewReadWriter(bufio.NewReader(bytes.NewReader(pages)), bufio.NewWriter(io.Discard)), 0)
+		if after := m.Register.Directory(); after != before && !bytes.Equal(after.Encode(), proof.Directory) || len(m.Register.trust.Load().Sets()) > 3 {
+			t.Fatalf("pages were believed for more than they prove: %q", pages)
+		}
+		if bytes.Equal(pages, honest.Bytes()) && (err != nil || !m.Register.Retired("gone0")) {
+			t.Fatalf("honest pages were not believed: %v", err)
+		}
+	})
 }

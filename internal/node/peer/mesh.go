@@ -71,7 +71,7 @@ type Mesh struct {
 	answering *tls.Config
 	sentBytes atomic.Uint64
 	strands   atomic.Int32 // of all links, open or being dialled
-	fetching  sync.Map     // the TLS keys of the peers whose pages are on their way
+	paging    sync.Map     // the TLS keys of the peers with which pages of a proof are being passed
 	lost      wake.Signal  // a node is to be dialled without waiting for the tick
 
 	changing sync.Mutex // held while links change and the handler hears of it, so that it hears in order

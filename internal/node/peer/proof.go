@@ -37,6 +37,23 @@ func owesPages(from, to greeting) bool {
 		from.Knows.Position > to.Knows.Position && from.Knows.Directory != to.Knows.Directory
 }
 
+// passPages sends or takes the pages that follow two greetings, if any do. It passes one proof at a time to or from each
+// peer: dials pile up while there is no link, and would share a narrow line and the processor.
+func (m *Mesh) passPages(conn io.ReadWriter, key sig.PublicKey, ours, theirs greeting, proof *protocol.DirectoryReply) error {
+	sends := owesPages(ours, theirs)
+	if !sends && !owesPages(theirs, ours) {
+		return nil
+	}
+	if _, busy := m.paging.LoadOrStore(key, nil); busy {
+		return errors.New("the proof of the directory is still on its way")
+	}
+	defer m.paging.Delete(key)
+	if sends {
+		return sendPages(conn, proof, theirs.Knows.Links)
+	}
+	return m.fetchPages(conn, ours.Knows.Links)
+}
+
 // sendPages waits for a byte in answer to each page, so that the link does not begin while the other side still checks them.
 func sendPages(conn io.ReadWriter, proof *protocol.DirectoryReply, held int) error {
 	for {
@@ -51,12 +68,7 @@ func sendPages(conn io.ReadWriter, proof *protocol.DirectoryReply, held int) err
 	}
 }
 
-// fetchPages takes one proof at a time from each peer. Dials pile up while there is no link, and would share a narrow line.
-func (m *Mesh) fetchPages(conn io.ReadWriter, key sig.PublicKey, held int) error {
-	if _, busy := m.fetching.LoadOrStore(key, nil); busy {
-		return errors.New("its proof of the directory is still on its way")
-	}
-	defer m.fetching.Delete(key)
+func (m *Mesh) fetchPages(conn io.ReadWriter, held int) error {
 	for {
 		page, err := readFrame[protocol.DirectoryReply](conn, maxPageSize)
 		if err == nil {

@@ -3,10 +3,12 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/entry"
@@ -18,7 +20,7 @@ import (
 )
 
 // prove makes up a ledger whose set of n1 to n3 has changed so often, and which then has the given directory.
-func prove(t *testing.T, c *governancetest.Consortium, changes uint64, directory *governance.Directory) *protocol.DirectoryReply {
+func prove(t testing.TB, c *governancetest.Consortium, changes uint64, directory *governance.Directory) *protocol.DirectoryReply {
 	t.Helper()
 	var tree merkle.Tree
 	tree.Append(c.Genesis.Hash())
@@ -64,26 +66,28 @@ func learn(t *testing.T, proof *protocol.DirectoryReply, meshes ...*Mesh) {
 
 func TestLinksOpenHoweverLongTheProof(t *testing.T) {
 	c := governancetest.New(1, 12, 3)
-	for name, proof := range map[string]*protocol.DirectoryReply{
-		"many sets":  prove(t, c, 700, withRetirees(c, 1)),
-		"many nodes": prove(t, c, 1, withRetirees(c, 25_000)),
-	} {
-		for _, lagging := range []string{"neither", "caller", "called"} {
-			t.Run(name+"/"+lagging+" lags", func(t *testing.T) {
-				one, heard := meshOf(t, c, c.Node("n1"))
-				two, _ := meshOf(t, c, c.Node("n2"))
-				learn(t, proof, map[string][]*Mesh{"neither": {one, two}, "caller": {two}, "called": {one}}[lagging]...)
-				address, _ := listen(t, answer(two, two.Accept))
-				runAgainst(t, one, address)
-				heard.await(t, "n2 up")
-				for _, m := range []*Mesh{one, two} {
-					restarted, err := OpenRegister(c.Genesis, m.Register.path, m.Log)
-					if err != nil || restarted.Proof() == nil || restarted.Proof().Root.Position != proof.Root.Position {
-						t.Errorf("%s has not kept the whole proof (%v)", m.Report.Node, err)
-					}
+	huge := withRetirees(c, 1)
+	huge.Nodes[3].Address = strings.Repeat("x", maxGreetingSize) // stands for many retirees, and is quicker to parse
+	paged := prove(t, c, 140, withRetirees(c, 700))
+	if len(protocol.JSON(paged)) <= longestShortProof {
+		t.Fatal("the proof fits in a greeting")
+	}
+	for lagging, proof := range map[string]*protocol.DirectoryReply{"neither": prove(t, c, 1, huge), "caller": paged, "called": paged} {
+		t.Run(lagging+" lags", func(t *testing.T) {
+			one, heard := meshOf(t, c, c.Node("n1"))
+			two, _ := meshOf(t, c, c.Node("n2"))
+			learn(t, proof, map[string][]*Mesh{"neither": {one, two}, "caller": {two}, "called": {one}}[lagging]...)
+			address, _ := listen(t, answer(two, two.Accept))
+			runAgainst(t, one, address)
+			heard.await(t, "n2 up")
+			if late := map[string]*Mesh{"caller": one, "called": two}[lagging]; late != nil {
+				unsaved := late.Register.Save() // waits for a save that is under way
+				restarted, err := OpenRegister(c.Genesis, late.Register.path, late.Log)
+				if err = errors.Join(unsaved, err); err != nil || !restarted.Retired("gone0") {
+					t.Errorf("it has not kept the whole proof (%v)", err)
 				}
-			})
-		}
+			}
+		})
 	}
 }
 

@@ -32,9 +32,15 @@ type Register struct {
 
 type listing struct {
 	directory *governance.Directory
+	hash      merkle.Hash              // of directory, which does not keep it
 	proof     *protocol.DirectoryReply // nil for the genesis
 	short     bool                     // the proof fits in a greeting
 	replaced  chan struct{}
+}
+
+func newListing(directory *governance.Directory, proof *protocol.DirectoryReply) *listing {
+	short := len(protocol.JSON(proof)) <= longestShortProof
+	return &listing{directory: directory, hash: directory.Hash(), proof: proof, short: short, replaced: make(chan struct{})}
 }
 
 // OpenRegister starts from the proof in the file at path or, if that holds no valid one, from the genesis.
@@ -45,7 +51,7 @@ func OpenRegister(genesis *governance.Genesis, path string, log *slog.Logger) (*
 	}
 	r := &Register{id: genesis.ID(), path: path}
 	r.trust.Store(trust)
-	r.known.Store(&listing{directory: genesis.Roster().Directory(), replaced: make(chan struct{})})
+	r.known.Store(newListing(genesis.Roster().Directory(), nil))
 	if text, err := os.ReadFile(path); err == nil {
 		proof, err := protocol.ParseJSON[protocol.DirectoryReply](text)
 		if err == nil {
@@ -55,7 +61,7 @@ func OpenRegister(genesis *governance.Genesis, path string, log *slog.Logger) (*
 			log.Warn("ignoring the saved directory", "file", path, "reason", err)
 		}
 	}
-	r.saved = r.Directory().Hash()
+	r.saved = r.known.Load().hash
 	return r, nil
 }
 
@@ -75,7 +81,7 @@ func (r *Register) Retired(name string) bool {
 }
 
 func (r *Register) knowledge(of *listing) *knowledge {
-	k := &knowledge{Directory: of.directory.Hash(), Links: len(r.trust.Load().Lineage().Links)}
+	k := &knowledge{Directory: of.hash, Links: len(r.trust.Load().Lineage().Links)}
 	if of.proof != nil {
 		k.Position = of.proof.Root.Position
 	}
@@ -95,12 +101,11 @@ func (r *Register) Learn(proof *protocol.DirectoryReply) error {
 func (r *Register) Save() error {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	known := r.known.Load()
-	if hash := known.directory.Hash(); hash != r.saved {
+	if known := r.known.Load(); known.hash != r.saved {
 		if err := files.Replace(r.path, protocol.JSON(known.proof), 0o644); err != nil {
 			return fmt.Errorf("the directory could not be saved: %w", err)
 		}
-		r.saved = hash
+		r.saved = known.hash
 	}
 	return nil
 }
@@ -146,7 +151,7 @@ func (r *Register) adopt(proof *protocol.DirectoryReply) error {
 	// What it passes on must be whole, whatever it was given.
 	proof = &protocol.DirectoryReply{Links: trust.Lineage().Links, Directory: proof.Directory, Root: root}
 	r.trust.Store(trust)
-	r.known.Store(&listing{directory: directory, proof: proof, short: len(protocol.JSON(proof)) <= longestShortProof, replaced: make(chan struct{})})
+	r.known.Store(newListing(directory, proof))
 	close(old.replaced)
 	return nil
 }
