@@ -68,7 +68,7 @@ func TestLinksOpenHoweverLongTheProof(t *testing.T) {
 	c := governancetest.New(1, 12, 3)
 	huge := withRetirees(c, 1)
 	huge.Nodes[3].Address = strings.Repeat("x", maxGreetingSize) // stands for many retirees, and is quicker to parse
-	paged := prove(t, c, 140, withRetirees(c, 700))
+	paged := prove(t, c, 140, withRetirees(c, 1200))
 	if len(protocol.JSON(paged)) <= longestShortProof {
 		t.Fatal("the proof fits in a greeting")
 	}
