@@ -14,7 +14,8 @@ func (s *Status) Copies(voters []string) Copies {
 	var accepted []governance.Span
 	for _, n := range s.Nodes {
 		if n.Up {
-			holdings = append(holdings, copies.Holding{Node: n.Name, Commit: n.Commit, Holes: n.Holes, Following: n.Confirmed})
+			following := n.Confirmed && n.Role != string(governance.Retired)
+			holdings = append(holdings, copies.Holding{Node: n.Name, Commit: n.Commit, Holes: n.Holes, Following: following})
 			accepted = append(accepted, n.Accepted...)
 		}
 	}

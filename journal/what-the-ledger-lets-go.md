@@ -33,9 +33,9 @@ frames are of no use to a repair by hand. That is beyond the promises, and has n
 | `adopt` | a record in a hole | The same bytes replace it, after they are proved. |
 | `disk.WriteAt` | the rest of a page that cannot be read | It was lost already. The zeros fail their checksums, and become a hole. |
 | `lose` | nothing | It only marks a hole. The bytes stay, and `Check` takes back what is sound. |
-| `files.acquire`, `removeSetAside` | a file that cannot be opened | It is renamed, and removed only when no hole is left, accepted or not, and a base says so. A second unusable file of the same name replaces the first. |
+| `files.acquire`, `removeSetAside` | a file that the disk cannot open | A lack of permission does not count. It is renamed, and removed only when no hole is left, accepted or not, and a base says so. A second unusable file of the same name replaces the first. |
 | `UseRemnants` | a remnant | Only when no hole is left. The last hole closes after a sync and a read-back. |
-| `trimmed` | bundles in memory | Only those that a saved base has secured. |
+| `trimmed` | bundles in memory | Only those that a saved base has secured. The hashes that cover a hole are stored with that base. |
 
 ## Other nodes' copies
 

@@ -50,15 +50,16 @@ type Count struct {
 // Take counts the copies that the given voters have.
 func Take(holdings []Holding, voters []string, accepted []Span) Count {
 	var size uint64
+	scarce := accepted
 	for _, h := range holdings {
-		size = max(size, h.Commit)
+		size, scarce = max(size, h.Commit), Union(scarce, h.Holes)
 	}
 	count := Count{Voters: len(voters), Accepted: Union(accepted)}
 	lacking := make([][]Span, len(holdings))
 	for i, h := range holdings {
 		newest := []Span{{First: h.Commit, End: size}}
 		if h.Following && size-h.Commit <= newestEntries {
-			newest = Without(newest, Without(newest, count.Accepted)) // It may find nobody to get those from.
+			newest = Without(newest, Without(newest, scarce)) // Where a copy is gone, only a real one counts.
 		}
 		lacking[i] = Union(h.Holes, newest)
 	}

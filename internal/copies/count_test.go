@@ -30,6 +30,9 @@ func TestWhatTheCountSays(t *testing.T) {
 		"Entries 0 to 63 are held by only 0 of the 3 voters. Keep the data of old.": {
 			holdings: []Holding{holed("a"), holed("b"), holed("c"), {Node: "old", Commit: 500}},
 		},
+		"No node in reach holds entries 0 to 63. Start a node that does, retired or not, or fill them in from an export.": {
+			holdings: []Holding{holed("a"), holed("b"), {Node: "c", Following: true}},
+		},
 		"No node in reach holds entries 32 to 63. Start a node that does, retired or not, or fill them in from an export.": {
 			holdings: []Holding{holed("a"), holed("b"), {Node: "old", Commit: 32}},
 		},

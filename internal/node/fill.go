@@ -39,8 +39,8 @@ type Filled struct {
 	Trouble string        `json:"trouble,omitempty"` // why the export could not give all that it should
 }
 
-// Fill reads the history of the stopped node whose folder is dir, and fills its holes from an auditor's export. It
-// changes nothing that the node holds, and stores nothing that does not match the node's own tree.
+// Fill reads the history of the stopped node whose folder is dir, and fills its holes and any gap in its log from an
+// auditor's export. It changes nothing that the node holds, and stores nothing that does not match the node's own tree.
 func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error) {
 	home, err := nodedir.Load(dir)
 	if err != nil {
@@ -64,10 +64,24 @@ func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error)
 	if err != nil {
 		return filled, err
 	}
+	for gap, open := data.Ledger.Gap(); open; gap, open = data.Ledger.Gap() {
+		if trouble := (&join.Node{Ledger: data.Ledger}).PatchFrom(export); trouble != nil {
+			filled.Lacking, filled.Trouble = []copies.Span{copies.Span(gap)}, "its log has lost them, and so needs "+trouble.Error()
+			return filled, data.Close()
+		}
+		filled.Entries += gap.End - gap.First
+		if err := data.Close(); err != nil {
+			return filled, err
+		}
+		if data, err = n.openStopped(); err != nil { // which may show a further gap
+			return filled, err
+		}
+	}
 	// The node may have ended before it met the damage, or before it had saved the hole.
 	history := &join.Node{Ledger: data.Ledger, Log: slog.Default()}
 	history.Survey(ctx, 0)
-	if filled.Entries, err = history.FillFrom(ctx, export); err != nil {
+	entries, err := history.FillFrom(ctx, export)
+	if filled.Entries += entries; err != nil {
 		filled.Trouble = err.Error()
 	}
 	for _, span := range data.Ledger.Lacking() {

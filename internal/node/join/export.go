@@ -43,6 +43,9 @@ func (n *Node) fillFromExport(ctx context.Context) error {
 // It goes on past what is damaged in the export, and returns the first such failure. Of the Node it needs
 // only Ledger.
 func (n *Node) FillFrom(ctx context.Context, export Export) (filled uint64, failed error) {
+	if err := n.learnHashes(export); err != nil {
+		return 0, err
+	}
 	size, err := n.commonSize(export)
 	if err != nil {
 		return 0, err
@@ -64,6 +67,25 @@ func (n *Node) FillFrom(ctx context.Context, export Export) (filled uint64, fail
 		}
 	}
 	return filled, failed
+}
+
+// learnHashes takes from an export the hashes inside holes that the node has lost. Without them it may know its
+// root at no size that the export reaches.
+func (n *Node) learnHashes(export Export) error {
+	offered := hashes{}
+	for _, s := range n.Ledger.Unhashed() {
+		if s.Index >= export.Size()>>s.Level {
+			continue
+		}
+		if hash, err := export.Node(s.Level, s.Index); err == nil {
+			offered[s] = hash
+		}
+	}
+	if len(offered) == 0 {
+		return nil
+	}
+	_, err := n.Ledger.LearnHashes(offered)
+	return err
 }
 
 // commonSize returns the largest size at which the node can compare the export with its own tree. Where

@@ -13,12 +13,15 @@ import (
 // ErrNoSource means that no peer gives the entries of a gap, though the others commit without this node.
 var ErrNoSource = errors.New("no peer has the entries that the log has lost")
 
-// PatchLog closes the ledger's gap with entries from a peer. No replica may be running.
+// PatchLog closes the ledger's gap with entries from its own archive, a peer or an export. No replica may be running.
 //
 // Giving up costs the node its stamp, and then only a working majority can confirm it. So it keeps asking
 // until it has seen such a majority at work for as long as patience, however long its peers take to start.
 func (n *Node) PatchLog(ctx context.Context, patience time.Duration) error {
 	gap, _ := n.Ledger.Gap()
+	if n.Ledger.PatchFromArchive() == nil {
+		return nil
+	}
 	var others progressWatch
 	complainedAt := time.Now()
 	for stalled := 0; ; stalled++ {
@@ -46,13 +49,21 @@ func (n *Node) PatchLog(ctx context.Context, patience time.Duration) error {
 		}
 		asking.Wait()
 		done()
+		if !patched && n.OpenExport != nil {
+			export, err := n.OpenExport()
+			if export != nil {
+				err = n.PatchFrom(export)
+				patched = err == nil
+			}
+			last = errors.Join(last, err)
+		}
 		switch {
 		case patched || n.Ledger.Failure() != nil:
 			return n.Ledger.Failure()
 		case others.movedFor() >= patience:
 			return errors.Join(ErrNoSource, last)
 		case time.Since(complainedAt) >= complainEvery:
-			n.Log.Warn("no peer has given the entries that the log has lost; keep this node's data, and start the other nodes",
+			n.Log.Warn("no peer has given the entries that the log has lost; keep this node's data, and start the other nodes or give this one an export",
 				"first", gap.First, "end", gap.End, "last", last)
 			complainedAt = time.Now()
 		}
@@ -60,6 +71,19 @@ func (n *Node) PatchLog(ctx context.Context, patience time.Duration) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// PatchFrom closes the ledger's gap with entries from an export. Of the Node it needs only Ledger.
+func (n *Node) PatchFrom(export Export) error {
+	gap, _ := n.Ledger.Gap()
+	entries, err := export.Entries(gap.First, gap.End)
+	if err == nil {
+		err = n.Ledger.Patch(entries)
+	}
+	if err != nil {
+		return fmt.Errorf("entries %d to %d of the export: %w", gap.First, gap.End-1, err)
+	}
+	return nil
 }
 
 // askGap returns a span's entries from one peer, unchecked.

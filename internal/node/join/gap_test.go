@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/disk/disktest"
 )
 
 // newGapped returns a host whose log has lost a committed frame, and a sound twin.
@@ -59,5 +61,31 @@ func TestAGapIsGivenUpOnlyWhileTheOthersCommit(t *testing.T) {
 	})
 	if err := <-result; !errors.Is(err, ErrNoSource) {
 		t.Fatalf("while the others commit: %v", err)
+	}
+}
+
+func TestAGapThatNoPeerFillsIsPatchedFromAnExport(t *testing.T) {
+	gapped, source := newGapped(t, nil)
+	gapped.OpenExport = func() (Export, error) { return forged{Ledger: source.Ledger, position: math.MaxUint64}, nil }
+	gapped.checkPatched(source)
+}
+
+func TestAGapIsPatchedFromTheNodesOwnArchive(t *testing.T) {
+	gapped, source := newGapped(t, nil)
+	for _, path := range disktest.Files(t, source.folder.FS, "data/ledger/archive") { // as if the crash had spared them
+		data, err := disk.ReadFile(source.folder.FS, path)
+		must(t, errors.Join(err, disk.ReplaceFile(gapped.folder.FS, path, data)))
+	}
+	gapped.reopen()
+	gapped.checkPatched(source)
+}
+
+func (h *host) checkPatched(source *host) {
+	h.t.Helper()
+	ctx, cancel := context.WithTimeout(h.t.Context(), time.Minute)
+	defer cancel()
+	must(h.t, h.PatchLog(ctx, time.Hour))
+	if h.reopen(); h.Ledger.Damaged() || h.Ledger.Root() != source.Ledger.Root() {
+		h.t.Fatalf("it has %d entries, and damaged is %t", h.Ledger.Size(), h.Ledger.Damaged())
 	}
 }

@@ -54,7 +54,7 @@ func (h holding) lacks(spans []copies.Span) []copies.Span {
 
 func (n *Node) holding() holding {
 	h := holding{Holding: copies.Holding{Node: n.Name, Commit: n.Ledger.Committed(), Holes: n.Holes()}}
-	h.Following = n.Following != nil && n.Following()
+	h.Following = n.Following != nil && n.Following() && !n.isRetired(n.Name)
 	if len(n.Wanted()) == 0 {
 		h.readBack = n.readBack.since(len(n.named(governance.Retired)))
 	}

@@ -115,6 +115,24 @@ func TestTheEntriesBesideAnExportsGapAreFilledIn(t *testing.T) {
 	}
 }
 
+// short is an export that ends early.
+type short struct {
+	forged
+	size uint64
+}
+
+func (s short) Size() uint64 { return s.size }
+
+// The node knows its root at no size that the export reaches. Its own later entries lead there from the export's hashes.
+func TestAnExportThatEndsSoonAfterALostFileFillsIt(t *testing.T) {
+	intact, _ := newSource(t, 1)
+	h, _ := newSource(t, 1)
+	h.loseSegment(0)
+	if filled, err := h.FillFrom(t.Context(), short{forged{Ledger: intact.Ledger, position: 500}, 150}); filled != 128 || err != nil {
+		t.Fatalf("it gave %d entries (%v)", filled, err)
+	}
+}
+
 // retiredCaller is a Peers that lists one retired node.
 type retiredCaller struct{ network }
 

@@ -78,9 +78,10 @@ func (f *files) acquire(key fileKey, create bool) (*openFile, error) {
 	return f.use(key, opened), nil
 }
 
-// unusable tells whether an error in opening a file lies with that file, not with the process.
+// unusable tells whether an error in opening a file lies with that file, not with the process. A lack of
+// permission is no damage: the operator can cure it, and the file may be the last copy.
 func unusable(err error) bool {
-	return disk.Unreadable(err) || errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EISDIR)
+	return disk.Unreadable(err) || errors.Is(err, syscall.EISDIR)
 }
 
 // removeSetAside removes the files that could not be opened, once all that they held is stored again.

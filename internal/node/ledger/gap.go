@@ -72,6 +72,21 @@ func (l *Ledger) Patch(entries [][]byte) error {
 	return l.patch(entries[l.gap.kept-span.First:])
 }
 
+// PatchFromArchive is Patch with the archive's own records. Those past the base do not count, but have often reached
+// the disk. It is for the ordered goroutine.
+func (l *Ledger) PatchFromArchive() error {
+	span, _ := l.Gap()
+	var entries [][]byte
+	for position := span.First; position < span.End; position += l.BundleEntries() {
+		stored, err := l.archive.load(position >> l.options.BundleHeight)
+		if err != nil {
+			return err
+		}
+		entries = append(entries, stored.entries[:min(l.BundleEntries(), span.End-position)]...)
+	}
+	return l.Patch(entries)
+}
+
 // patchAlone closes a gap in which only frames without entries were lost, and tells whether it did.
 func (l *Ledger) patchAlone() (bool, error) {
 	first := l.gap.after.frames[0].first

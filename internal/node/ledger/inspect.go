@@ -143,6 +143,9 @@ func (l *Ledger) looksSound(segment uint64) (bool, error) {
 		if dropped {
 			a.suspects.add(segment)
 			a.rebuilt.Store(nil)
+			if key.index && len(l.Missing()) > 0 { // The next base stores the hashes that cover them again.
+				a.newHoles.Store(true)
+			}
 		}
 	}
 	if known, ok := l.inspector.sizes[segment]; ok && known == sizes {

@@ -92,3 +92,10 @@ func (l *Ledger) refill() error {
 	}
 	return nil
 }
+
+// keepEdge stores the hashes on the window's edge that cover a hole. Their index may have been lost with the
+// entries, and no later entry could be proved once the window has moved on.
+func (l *Ledger) keepEdge() error {
+	a := l.archive
+	return a.storeEdgeWhere(l.window.Load(), func(s Subtree) bool { return len(a.holes.within(s.span())) > 0 })
+}

@@ -5,9 +5,11 @@ import (
 	"math"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/tidewater/internal/node/disk"
 )
@@ -159,6 +161,46 @@ func TestASnapshotReplacesNoLogWhoseRemnantDoesNotReadBack(t *testing.T) {
 	if Rebase(fs, folder, Tiny(), base) == nil {
 		t.Error("a disk that stores zeros is not reported")
 	}
+	d.open()
+	must(t, differs(d.Ledger, d.synced))
+}
+
+// The hashes on the tree's edge that cover a lost archive are left only in the base and the window, which move on.
+func TestALossDoesNotSpreadToLaterEntries(t *testing.T) {
+	for _, running := range []bool{true, false} {
+		d, _, _ := twins(t, 75)
+		if d.reopen(); !running {
+			must(t, d.Close())
+		}
+		eachFile(t, "archive/*", os.Remove)
+		if !running {
+			d.open()
+		}
+		lost := []Span{{0, d.Archived()}}
+		must(t, d.Inspect())
+		d.grow(200)
+		if d.reopen(); !slices.Equal(d.Lacking(), lost) {
+			t.Errorf("running %t: it lost %v, and now lacks %v", running, lost, d.Lacking())
+		}
+		must(t, d.Close())
+	}
+}
+
+func TestAFileThatMayNotBeOpenedIsNoDamage(t *testing.T) {
+	denied := false
+	d := newDriver(t, 1, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if denied && op.Kind == errorfs.OpOpen && ofKind(".entries")(op.Path) {
+			return &os.PathError{Op: "open", Path: op.Path, Err: syscall.EACCES}
+		}
+		return nil
+	})), Tiny())
+	d.grow(100)
+	must(t, d.Close())
+	denied = true
+	if _, err := Open(d.fs, folder, Tiny()); !errors.Is(err, os.ErrPermission) {
+		t.Errorf("opening gives %v", err)
+	}
+	denied = false
 	d.open()
 	must(t, differs(d.Ledger, d.synced))
 }

@@ -88,9 +88,16 @@ func (a *archive) findEnd(key fileKey, bytes int64) (end int64, err error) {
 // storeEdge writes the nodes on a window's edge, which the proofs of all its entries need. It writes them even if
 // they seem to be there, since their sync may have failed.
 func (a *archive) storeEdge(w *window) error {
+	return a.storeEdgeWhere(w, func(Subtree) bool { return true })
+}
+
+func (a *archive) storeEdgeWhere(w *window, wanted func(Subtree) bool) error {
 	for rest := w.first; rest != 0; rest &= rest - 1 {
 		level := bits.TrailingZeros64(rest)
 		index := w.first>>level - 1
+		if !wanted(Subtree{level, index}) {
+			continue
+		}
 		number, offset := a.nodePlace(level, index)
 		if err := a.files.write(a.indexFile(number), appendNode(nil, level, index, w.edge[level]), offset); err != nil {
 			return err

@@ -1,5 +1,7 @@
 package ledger
 
+import "errors"
+
 const archivePieceBytes = 256 << 10
 
 // keepUp copies committed entries to the archive, moves the base when that frees a log file, and has
@@ -62,7 +64,7 @@ func (l *Ledger) moveBase() error {
 
 // saveBase saves a base with the present holes, and lets go of the log before it.
 func (l *Ledger) saveBase(b *base) error {
-	if err := l.refill(); err != nil {
+	if err := errors.Join(l.refill(), l.keepEdge()); err != nil {
 		return err
 	}
 	if err := l.secureArchive(); err != nil {
