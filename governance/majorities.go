@@ -6,6 +6,10 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
+// MaxRosterSize bounds the roster, in bytes, up to which nodes are admitted. It lists every node that there has been, and is
+// read in one reply of at most 4 MiB. The rest is left for members' keys.
+const MaxRosterSize = 3 << 20
+
 // Release is what a node runs, by its own word. The ledger does not record it, so no rule of apply may read it.
 type Release struct {
 	Code     string
@@ -23,6 +27,12 @@ func (r *Roster) Admits(release Release) bool {
 //
 // The leader judges each deciding vote by it, and a client each yes. It is no part of apply.
 func (r *Roster) CheckMajorities(after *Roster, signer func(node string) (Release, bool)) error {
+	if len(after.Nodes) > len(r.Nodes) {
+		if size := len(after.Encode()); size > MaxRosterSize {
+			return rules.NotNow(RuleWouldHalt, "with the %d nodes that it has ever had, the roster would have %d bytes, and members could soon not read it to vote; "+
+				"no node is admitted past %d", len(after.Nodes), size, MaxRosterSize)
+		}
+	}
 	limitsNodes := after.ShutsOutMoreThan(r) || after.ApplyVersion > r.ApplyVersion
 	goesOn := func(v entry.Voter) bool {
 		release, signs := signer(v.Name)

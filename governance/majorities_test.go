@@ -55,3 +55,13 @@ func TestLeaversNeverOwnMoreVotersThanTheSetCanLose(t *testing.T) {
 	w.must(w.handover())
 	w.must(w.judge(second, none, ""))
 }
+
+func TestNoNodeIsAdmittedToARosterThatCouldNoLongerBeRead(t *testing.T) {
+	w, none := newWorld(t, 12, 4), governance.Release{}
+	admit := governance.Action{Nodes: governance.NodeChange{Observe: []governance.Admission{w.NewNode("n5", "insurer1").Admission}}}
+	w.must(w.judge(admit, none, ""))
+	gone := governance.Peer{Name: "gone", Owner: "bank1", Role: governance.Retired, Address: strings.Repeat("x", governance.MaxRosterSize)} // stands for many
+	w.roster.Nodes = append(slices.Clone(w.roster.Nodes), gone)
+	w.wantDenied(w.judge(admit, none, ""), "would-halt", "the roster would have")
+	w.must(w.judge(retire("n1"), none, ""))
+}

@@ -256,3 +256,23 @@ func TestAllNodesStartHoursAheadAndLedgerTimeStays(t *testing.T) {
 		})
 	}, waryOfJumps)
 }
+
+// Two of the three voters that are left have slow clocks when the leader dies.
+func TestABareMajorityWithMostlySlowClocksElectsInTime(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.free = true
+		longestWait := s.load(20 * ms)
+		s.runFor(300 * ms)
+		s.machine(4).skew, s.machine(5).skew = -time.Hour, -time.Hour
+		s.runFor(1200 * ms)
+		s.kill(1, 2)
+		s.runFor(8 * time.Second)
+		s.expect(longestWait() < 7*time.Second, "writes go on in the end, with no clock set")
+		known.Bug(t, "slow-clocks-delay-writes", func() error {
+			if longestWait() > promisedWait {
+				return fmt.Errorf("no write committed for %v", longestWait())
+			}
+			return nil
+		})
+	}, waryOfJumps)
+}
