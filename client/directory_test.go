@@ -40,7 +40,9 @@ func TestALongLineageComesInPagesAndIsKeptWhole(t *testing.T) {
 		if err := c.Close(); err != nil {
 			t.Fatal(err)
 		}
-		f.change(func() { f.dead = map[string]bool{"n1": true, "n2": true, "n3": true, "n4": true, "n5": true, "n6": true} })
+		f.change(func() {
+			f.dead = map[string]bool{"n1": true, "n2": true, "n3": true, "n4": true, "n5": true, "n6": true}
+		})
 		if got := len(f.open(dir, client.Options{}).Lineage().Links); got != changes+1 {
 			t.Errorf("the profile has kept %d links", got)
 		}

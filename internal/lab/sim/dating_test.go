@@ -250,7 +250,7 @@ func TestAllNodesStartHoursAheadAndLedgerTimeStays(t *testing.T) {
 		s.settle()
 		known.Bug(t, "most-clocks-wrong", func() error {
 			if violation := catch(func() { s.expectLedgerTime(0) }); violation != nil {
-				return fmt.Errorf("with every clock set right: %v", violation)
+				return fmt.Errorf("with every clock set right: %w", violation)
 			}
 			return nil
 		})

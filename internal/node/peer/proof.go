@@ -97,7 +97,8 @@ func (c patientConn) Read(b []byte) (int, error) {
 
 func (c patientConn) Write(b []byte) (written int, err error) {
 	for written < len(b) && err == nil {
-		inTime, n := hangUpLate(c.ctx, c.conn), 0
+		var n int
+		inTime := hangUpLate(c.ctx, c.conn)
 		n, err = c.conn.Write(b[written:min(len(b), written+leastProgress)])
 		inTime()
 		written += n
