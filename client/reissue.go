@@ -52,7 +52,7 @@ func (c *Client) pickIssueVersion(ctx context.Context, a *Action, e *trade.Event
 }
 
 // versionToIssue returns the version at which this document became the live bill, or else that at which its
-// number is void, or else 0. If its document is void it returns noVersion and says why: the caller may want the
+// number is void, or else 0. If its document is void, or may be, it returns noVersion and says why: the caller may want the
 // old receipt, or a live bill, or have picked the wrong file.
 func (c *Client) versionToIssue(ctx context.Context, issue *trade.Event) (version uint64, void, err error) {
 	bill, err := c.Bill(ctx, Read{}, issue.Document)
@@ -80,8 +80,18 @@ func (c *Client) versionToIssue(ctx context.Context, issue *trade.Event) (versio
 			return event.Write.Version, nil, nil // with other parties, that is a conflict
 		}
 	}
-	if bill.State == trade.Void {
-		return bill.Version, nil, nil
+	if bill.State != trade.Void {
+		return 0, nil, nil
 	}
-	return 0, nil, nil
+	if i := slices.IndexFunc(events, c.mayHaveAnotherSalt); i >= 0 {
+		return noVersion, errorf(WrongCall, RuleVoid, "bill %s is void, and was issued at position %d under keys of %s whose salt secret this profile may lack, so this file may be "+
+			"the void document: name version %d if it is to be the live one", bill.ID, events[i].Position, events[i].Member, bill.Version), nil
+	}
+	return bill.Version, nil, nil
+}
+
+// mayHaveAnotherSalt tells whether an event is an issue whose commitment this profile may be unable to reproduce: that of a
+// member that it has succeeded, or one from before a vote replaced its keys.
+func (c *Client) mayHaveAnotherSalt(event Event) bool {
+	return event.Write.Op == trade.OpIssueBill && (event.Member != c.profile.Name || event.Key < c.profile.GovernanceKeyNumber)
 }

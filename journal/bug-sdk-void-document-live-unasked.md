@@ -10,4 +10,5 @@ Found by an independent test of the SDK, by a model.
 
 **Test.** `TestAVoidDocumentStaysVoidWhoeverWouldHoldIt`.
 
-**Cost.** None. A successor has another salt secret, so it cannot tell that a file is the one that its leaver had issued.
+**Cost.** None. A successor has another salt secret, so it cannot tell that a file is the one that its leaver had issued: see
+[the successor's case](bug-client-successor-revives-void-document.md).

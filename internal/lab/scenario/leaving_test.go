@@ -93,7 +93,7 @@ func TestTheDocumentsOfMembersThatLeaveAllReachTheirEnd(t *testing.T) {
 	}
 	d.script(`
 		shipper3 0 bill accept shipper4/carried --in-name-of shipper4
-		shipper3 0 bill issue --file amended --number carried --holder bank2 --in-name-of shipper4 --receipt r.json => issue bill shipper4/CARRIED
+		shipper3 0 bill issue --file amended --number carried --holder bank2 --in-name-of shipper4 --version 3 --receipt r.json => issue bill shipper4/CARRIED
 		bank2    0 verify r.json --file amended => shipper3; in the name of shipper4
 		bank2    0 bill surrender shipper4/carried
 		shipper3 0 bill accept shipper4/carried --in-name-of shipper4`)
