@@ -18,8 +18,10 @@ type ListQuery struct {
 	List   trade.List
 	Member string     // the default is the client's own
 	Kind   trade.Kind // the default is every kind
-	After  string     // the Next of the page before
-	Limit  int        // the default and the most is 1,000
+	// WithDrawings lets a list of credits have the drawings too, which only an Awaiting list holds.
+	WithDrawings bool
+	After        string // the Next of the page before
+	Limit        int    // the default and the most is 1,000
 }
 
 // Item is a bill, credit or drawing on a list. One of its last three fields is set.
@@ -54,6 +56,9 @@ func (c *Client) List(ctx context.Context, read Read, query ListQuery) (*ListPag
 	}
 	call := &protocol.List{
 		Freshness: c.freshness(read), List: query.List, Member: member, Kind: query.Kind, After: after, Limit: pageLimit(query.Limit, protocol.MaxRows),
+	}
+	if query.WithDrawings && query.Kind == trade.KindCredit { // those two are all that come after the bills
+		call.Kind, call.After = 0, []byte(max(string(after), string([]byte{byte(trade.KindCredit)})))
 	}
 	reply := new(protocol.ListReply)
 	err = c.ask(ctx, c.readQuestion(protocol.KindList, call, read), func(body []byte) (err error) {

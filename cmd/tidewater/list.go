@@ -14,7 +14,7 @@ import (
 
 // listCommand lists one kind of document or, for kind 0, all.
 func (a *app) listCommand(kind trade.Kind) *cobra.Command {
-	query := client.ListQuery{List: trade.Held, Kind: kind}
+	query := client.ListQuery{List: trade.Held, Kind: kind, WithDrawings: true}
 	cmd := &cobra.Command{Use: "list", Args: cobra.NoArgs, Short: map[trade.Kind]string{
 		0:                "List the bills that you hold and your open credits, or all that awaits you",
 		trade.KindBill:   "List the bills that you hold, or the surrenders that await you",
