@@ -7,8 +7,7 @@ a number of the gateway's choosing, and a list or feed with `member=` showed the
 **Cause.** Go's empty string stood for both. `to` and `for` had each been given a check of their own.
 
 **Fix.** The decoder refuses an empty text in any field of a body or a query, as the commands do for flags. The exceptions are `after`,
-`cursor`, `node`, `note` and a record's `value`, where it is plainly meant. A `null` still counts as left out, since generated clients
-send it for what is not set.
+`cursor`, `node`, `note` and a record's `value`, where it is plainly meant. A `null` was [a later find](bug-gateway-null-skips-check.md).
 
 **Test.** `TestGateway/empty_fields`, which got 200 for the honour before the fix.
 

@@ -109,8 +109,8 @@ type Presentation struct {
 	Acting
 	ID string `json:"id" doc:"The credit's id."`
 	Amount
-	Bills    []string `json:"bills,omitempty" doc:"The ids of up to 100 bills that you hold."`
-	Versions []uint64 `json:"bill_versions,omitempty" doc:"Their versions, in the same order. Without them the gateway reads the present ones, and a bill that cannot be presented gives not now."`
+	Bills    []string `json:"bills,omitempty" nullable:"false" doc:"The ids of up to 100 bills that you hold."`
+	Versions []uint64 `json:"bill_versions,omitempty" nullable:"false" doc:"Their versions, in the same order. Without them the gateway reads the present ones, and a bill that cannot be presented gives not now."`
 	Drawing  string   `json:"drawing,omitempty" doc:"A number that is new to the credit. By default it follows from the Idempotency-Key."`
 	File     *File    `json:"file,omitempty" doc:"The other documents, such as the invoice."`
 }

@@ -59,7 +59,7 @@ func (c *call) decode(in any, fields []field) (err error) {
 			err = malformed("%q is missing. %s", f.name, f.Tag.Get("doc"))
 		}
 	}
-	if err != nil || !bytes.Contains(body, []byte(`""`)) {
+	if err != nil || !bytes.Contains(body, []byte(`""`)) && !bytes.Contains(body, []byte("null")) {
 		return err
 	}
 	return checkNoneEmpty(body)
@@ -69,10 +69,17 @@ func (c *call) decode(in any, fields []field) (err error) {
 // was not set, and must not pass for a field that was left out: an honour would skip its check of the amount.
 var mayBeEmpty = []string{"after", "cursor", "node", "note", "value"}
 
+// mayBeNull names the fields for which null plainly says "nobody" or "none". Any other, such as an amount or a
+// version, guards the write or decides what it does.
+var mayBeNull = []string{"to", "holder", "endorsee", "nominated", "advising", "confirming", "file", "add", "revoke", "note", "node"}
+
 func checkNoneEmpty(body []byte) error {
 	for name, member := range (canonical.Span{Value: body}).Members() {
 		if string(member.Value) == `""` && !slices.Contains(mayBeEmpty, name) {
 			return isEmpty(name)
+		}
+		if member.Value.Kind() == 'n' && !slices.Contains(mayBeNull, name) {
+			return malformed("%q is null; give it a value, or leave it out", name)
 		}
 	}
 	return nil

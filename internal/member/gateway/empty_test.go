@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"maps"
+	"slices"
 	"testing"
 )
 
@@ -16,6 +17,9 @@ func (w *world) emptyFields(t *testing.T) {
 			body := maps.Clone(body)
 			body[name] = ""
 			g.send(t, path, body, keyHeader, "empty "+name).is(t, 400, "refused", "malformed", `"`+name+`" is empty`)
+			if body[name] = nil; !slices.Contains(mayBeNull, name) {
+				g.send(t, path, body, keyHeader, "null "+name).is(t, 400, "refused", "malformed", `"`+name+`" is null`)
+			}
 		}
 	}
 	refuses(bank, "/v1/credits/issue", issue, "tolerance", "nominated", "advising", "confirming")
@@ -25,6 +29,13 @@ func (w *world) emptyFields(t *testing.T) {
 	refuses(w.as("shipper2"), "/v1/credits/present", demand, "drawing")
 	drawing := object{"id": credit, "drawing": w.as("shipper2").ok(t, "/v1/credits/present", demand, keyHeader, "ninety")["drawing"]}
 	refuses(bank, "/v1/credits/honour", drawing, "amount", "original", "percent", "for")
+	for path, body := range map[string]object{
+		"/v1/credits/honour":  {"id": credit, "drawing": drawing["drawing"], "amount": nil, "original": nil},
+		"/v1/credits/present": {"id": credit, "percent": "1", "bill_versions": nil},
+		"/v1/records/put":     {"id": "guarded", "value": "dg==", "version": nil},
+	} {
+		bank.send(t, path, body, keyHeader, "null "+path).is(t, 400, "refused", "malformed", "is null")
+	}
 	large := object{"file": object{"base64": make([]byte, 2*maxBody)}, "holder": "bank1"}
 	refuses(w.as("shipper1"), "/v1/bills/issue", large, "number")
 	expect(t, bank.ok(t, "/v1/credits/show?id="+credit, nil), object{"drawn": 0, "open_drawings": 1})
