@@ -16,6 +16,7 @@ const (
 	GovernancePrefix = 'g'
 	HistoryPrefix    = 'h'
 	RecordPrefix     = 'k'
+	BystandersPrefix = 'n'
 	ReferencePrefix  = 'r'
 	// IndexPrefix marks rows that a node derives from the others. They stay out of the state digest
 	// and of snapshots, and no rule reads them.

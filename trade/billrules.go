@@ -47,6 +47,8 @@ func (s *step) judgeBill(b *Bill) error {
 	if err := s.checkVersion(&b.History); err != nil {
 		return err
 	}
+	s.noteBystander(b.Holder.Member)
+	s.noteBystander(b.Endorsee.Member)
 	named := s.checkNamed(false, b.newTo(s.event.Holder), b.newTo(s.event.Endorsee))
 	if s.version1() && !isFinal(named) {
 		if named = s.checkNamed(false, s.event.Holder.Member, s.event.Endorsee.Member); isFinal(named) {

@@ -19,6 +19,8 @@ type Draft struct {
 	row     []byte
 	fields  []byte // as they will be, if the write is at position 0
 	history History
+
+	bystanders []string
 }
 
 // Prepare drafts a write, if it is one that the rules allow to change a bill with this row. The draft shares memory
@@ -33,7 +35,7 @@ func (d *Draft) Prepare(room []byte, member string, roster *governance.Roster, w
 	}
 	start := len(room)
 	room = b.appendFields(room)
-	*d = Draft{roster: roster, row: row, fields: room[start:], history: b.History}
+	*d = Draft{roster: roster, row: row, fields: room[start:], history: b.History, bystanders: s.bystanders}
 	return room
 }
 
@@ -42,7 +44,7 @@ func (d *Draft) Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, 
 	if d.roster != roster {
 		return Apply(tx, c, roster, w)
 	}
-	s := step{tx: tx, Context: c}
+	s := step{tx: tx, Context: c, bystanders: d.bystanders}
 	key := s.key(KindBill, w.Document)
 	if !bytes.Equal(tx.Get(key), d.row) {
 		return Apply(tx, c, roster, w)
@@ -52,5 +54,6 @@ func (d *Draft) Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, 
 		fields, issuedAt = fields[:len(fields)-1], entry.AppendUint(s.room(binary.MaxVarintLen64), c.Position)
 	}
 	s.save(key, fields, issuedAt, &d.history, w.Ref == "")
+	s.saveBystanders()
 	return nil
 }

@@ -143,6 +143,7 @@ func (s *step) unlockBills(c *Credit, d *Drawing) error {
 				return err
 			}
 		}
+		s.noteBystander(b.Endorsee.Member) // the holder is a party to the credit
 		b.Credit, b.Drawing = "", ""
 		s.saveBill(key, &b, true)
 	}

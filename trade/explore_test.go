@@ -81,7 +81,7 @@ func (x *explorer) change(s state, m move) state {
 
 func (x *explorer) roster(m members) *governance.Roster {
 	if x.rosters[m] == nil {
-		r := governance.Roster{ApplyVersion: 2}
+		r := governance.Roster{ApplyVersion: governance.MaxApplyVersion}
 		if m.version1 {
 			r.ApplyVersion = 1
 		}

@@ -17,7 +17,7 @@ type scene struct {
 	name             string
 	members, leavers []string // any one of the leavers may leave
 	successors       []string // any of its class may then succeed it, and be replaced by another
-	rises            bool     // it begins under version 1, and may rise to version 2 in any state
+	rises            bool     // it begins under version 1, and may rise to the newest in any state
 	answers          bool     // honours may be reimbursed and disputed
 	bills            int
 	parties          []Party // who may be given a bill
@@ -100,7 +100,7 @@ const (
 	timePasses change = "time passes an expiry"
 	leaves     change = "leaves"
 	succeeds   change = "is made the successor"
-	rises      change = "version 2 comes into force"
+	rises      change = "the newest version comes into force"
 )
 
 var lies = []func(*Claim){

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/rules"
 )
 
 // A state is the rows, each at version 1 with no history, and what an onlooker remembers.
@@ -14,6 +15,8 @@ type state struct {
 	paid     [2]uint8 // for each bill, the credits that have paid against it
 	accepted [2]uint8 // for each credit, the members that have accepted what is pending
 	refused  [4]uint8 // for each live drawing, the members that have refused it
+
+	bystanders string // the row that the last event left, until look takes it
 }
 
 // members is what a state's roster says.
@@ -35,8 +38,16 @@ func (s *state) Get(key []byte) []byte {
 	}
 	return nil
 }
-func (s *state) Put(key, value []byte) { s.rows[rowOf(key)] = string(value) }
-func (s *state) Delete([]byte)         { panic("these rules never delete a row") }
+
+func (s *state) Put(key, value []byte) {
+	if key[0] == rules.BystandersPrefix {
+		s.bystanders = string(value)
+	} else {
+		s.rows[rowOf(key)] = string(value)
+	}
+}
+
+func (s *state) Delete([]byte) { panic("these rules never delete a row") }
 
 func rowOf(key []byte) int {
 	return slices.IndexFunc(rowKeys[:], func(k []byte) bool { return string(k) == string(key) })
@@ -48,11 +59,13 @@ type view struct {
 	bills    [2]Bill
 	credits  [2]Credit
 	drawings [4]Drawing
+	told     []byte // the row of bystanders
 }
 
 // look decodes a state and drops its history. It also returns the rows that are above version 1.
 func (x *explorer) look(s state) (v *view, raised uint8) {
-	v = &view{state: s}
+	v = &view{state: s, told: []byte(s.bystanders)}
+	v.bystanders = ""
 	for i, row := range s.rows {
 		var fields []byte
 		var h *History

@@ -13,13 +13,18 @@ func eachMentioned(w entry.Write, visit func(member string)) {
 	if kind := KindOf(w.Op); kind != KindBill && kind != KindCredit {
 		return
 	}
-	eachNamed(visit, Issuer(w.Document))
-	if e, err := ParseEvent(w); err == nil {
-		eachNamed(visit, e.For, e.Holder.Member, e.Endorsee.Member, e.Surrenderer)
-		e.eachParty(visit)
-		for _, bill := range e.Bills {
-			eachNamed(visit, Issuer(bill.ID))
-		}
+	e, err := ParseEvent(w)
+	if err != nil {
+		e = Event{Document: w.Document}
+	}
+	e.eachMentioned(visit)
+}
+
+func (e *Event) eachMentioned(visit func(member string)) {
+	eachNamed(visit, Issuer(e.Document), e.For, e.Holder.Member, e.Endorsee.Member, e.Surrenderer, e.Claim.Holder.Member, e.Claim.Endorsee.Member)
+	e.eachParty(visit)
+	for _, bill := range e.Bills {
+		eachNamed(visit, Issuer(bill.ID))
 	}
 }
 
@@ -35,9 +40,9 @@ func eachNamed(visit func(member string), members ...string) {
 	}
 }
 
-// Concerns is Mentions, and also true for every event of a credit to which the member is a party. It
-// is the filter of a member's feed. get reads a row from any state that includes the write; a credit's
-// parties never change, so every node gives the same answer at any time.
+// Concerns is Mentions, and also true for every event of a credit to which the member is a party. With EachBystander
+// it is the filter of a member's feed. get reads a row from any state that includes the write; a
+// credit's parties never change, so every node gives the same answer at any time.
 func Concerns(member string, w entry.Write, get func(key []byte) ([]byte, error)) (concerned bool, err error) {
 	if err = EachConcerned(w, get, func(name string) { concerned = concerned || name == member }); concerned {
 		return true, nil

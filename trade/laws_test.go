@@ -22,6 +22,7 @@ func (x *explorer) bit(member string) uint8 { return 1 << (slices.Index(x.member
 func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must law) {
 	told := func(member string) bool {
 		concerns, _ := Concerns(member, w, func(key []byte) ([]byte, error) { return after.Get(key), nil })
+		_ = EachBystander(2, w, func([]byte) ([]byte, error) { return after.told, nil }, func(name string) { concerns = concerns || name == member })
 		return member == "" || member == m.who || concerns
 	}
 	if m.change != "" {
@@ -38,6 +39,7 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 	if m.Op == OpCertify {
 		e, _ := ParseEvent(w)
 		b, c := before.bills[m.row], e.Claim
+		must(told(b.Holder.Member) && told(b.Endorsee.Member), "the holder or the endorsee is not told of a certificate")
 		must(before.rows == after.rows, "certifying changes a row")
 		must(c.State == b.State && c.Holder == b.Holder && c.Endorsee == b.Endorsee && c.Pledged == b.Pledged && c.Credit == b.Credit, "a falsehood is certified")
 	}
@@ -48,14 +50,8 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 		}
 		byHolder, titled := m.who == b.Holder.Member, b.Endorsee.IsZero() || b.Endorsee == b.Holder
 		must(told(a.Holder.Member) && told("carrier"), "the holder or the carrier is not told of: "+OpName(m.Op))
-		if x.rises && !titled && b.State != Active {
-			must(told(b.Holder.Member) && told(b.Endorsee.Member), excuse+"a feed may miss the end of a bill surrendered without the title")
-		} else {
-			must(told(b.Holder.Member), "the last holder is not told of: "+OpName(m.Op))
-			changed := a.Endorsee != b.Endorsee || a.State != b.State
-			must(!changed || told(b.Endorsee.Member) && told(a.Endorsee.Member), "an endorsee is not told that its title ends or begins")
-		}
-		must(told(a.Endorsee.Member), excuse+"an endorsee is not told where its bill goes")
+		must(told(b.Holder.Member), "the last holder is not told of: "+OpName(m.Op))
+		must(told(b.Endorsee.Member) && told(a.Endorsee.Member), "an endorsee is not told of: "+OpName(m.Op))
 		paidFor := m.Op == OpHonour && b.Credit == m.Document && b.Drawing == m.Drawing
 		must(a.Holder.Member != before.left || slices.Contains([]string{b.Holder.Member, b.Endorsee.Member}, before.left) || paidFor, "a leaver is given a bill")
 		if b.State == 0 || b.State == Void {

@@ -54,6 +54,7 @@ func (s *step) lockBill(named BillVersion, c *Credit, d *Drawing) error {
 	if err := s.checkUnpaid(&b, c); err != nil {
 		return err
 	}
+	s.noteBystander(b.Endorsee.Member) // the holder is a party to the credit
 	b.Credit, b.Drawing = d.Credit, d.Number
 	s.saveBill(key, &b, true)
 	return nil

@@ -59,7 +59,15 @@ const (
 // caller has already looked up the write's reference, if it names one, and undoes a write that fails.
 func Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Write) error {
 	s := step{tx: tx, Context: c, roster: roster, write: w, signer: c.Member}
-	switch KindOf(w.Op) {
+	err := s.apply()
+	if err == nil {
+		s.saveBystanders()
+	}
+	return err
+}
+
+func (s *step) apply() error {
+	switch KindOf(s.write.Op) {
 	case KindBill:
 		return s.applyToBill()
 	case KindCredit:
@@ -67,7 +75,7 @@ func Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Wri
 	case KindRecord:
 		return s.applyToRecord()
 	}
-	return rules.NotNow(RuleUnknownOp, "op %d is unknown to the version of apply that is in force", w.Op)
+	return rules.NotNow(RuleUnknownOp, "op %d is unknown to the version of apply that is in force", s.write.Op)
 }
 
 // step is one write on its way through the rules.
@@ -78,6 +86,7 @@ type step struct {
 	roster        *governance.Roster
 	write         entry.Write
 	event         Event // set by admit
+	bystanders    []string
 }
 
 // room returns an empty slice for a key or a row.

@@ -116,12 +116,12 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 			return nil, err
 		}
 		entries = entries[:min(uint64(len(entries)), stop-position)] // the ledger reads whole units
-		get, err := x.readCredits(entries)
+		get, err := x.readRows(position, entries)
 		if err != nil {
 			return nil, err
 		}
 		for _, stored := range entries {
-			if err := EachConcerned(stored, get, visit); err != nil {
+			if err := EachConcerned(position, stored, get, visit); err != nil {
 				return nil, err
 			}
 			position++
@@ -138,16 +138,20 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 	return drafts, nil
 }
 
-// readCredits returns a reader of the rows that EachConcerned needs for some entries. In old history each of those
+// readRows returns a reader of the rows that EachConcerned needs for some entries. In old history each of those
 // comes from the disk, and one after another they would take longer than the ledger takes to grow.
-func (x *Index) readCredits(entries [][]byte) (get func(key []byte) ([]byte, error), err error) {
+func (x *Index) readRows(first uint64, entries [][]byte) (get func(key []byte) ([]byte, error), err error) {
 	var keys, values [][]byte
 	places := map[string]int{}
-	for _, stored := range entries {
-		if _, w, isWrite, _ := parse(stored); isWrite && trade.KindOf(w.Op) == trade.KindCredit { // EachConcerned reports an error
-			key := trade.CreditKey(w.Document)
-			if _, known := places[string(key)]; !known {
-				places[string(key)], keys = len(keys), append(keys, key)
+	want := func(key []byte) {
+		if _, known := places[string(key)]; !known && key != nil {
+			places[string(key)], keys = len(keys), append(keys, key)
+		}
+	}
+	for i, stored := range entries {
+		if _, w, isWrite, _ := parse(stored); isWrite { // EachConcerned reports an error
+			if want(trade.BystandersKey(first+uint64(i), w)); trade.KindOf(w.Op) == trade.KindCredit {
+				want(trade.CreditKey(w.Document))
 			}
 		}
 	}

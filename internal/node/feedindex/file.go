@@ -17,6 +17,10 @@ import (
 // a checksum. The root keeps it from serving another history. A list is, for each of the member's entries, how many
 // others lie between it and the one before, and then a checksum that depends on the root and the list's place.
 const (
+	// selection is part of every checksum. It rises when other entries come to concern a member, so that the lists
+	// of an earlier release are made anew.
+	selection = 1
+
 	lengthBytes    = 4
 	maxRecordBytes = 16 << 20
 	maxLists       = 1 << 16
@@ -36,7 +40,7 @@ type list struct {
 }
 
 func (r *record) place(l list) uint64 {
-	return binary.LittleEndian.Uint64(r.root[:]) + uint64(l.offset)
+	return binary.LittleEndian.Uint64(r.root[:]) + uint64(l.offset) + selection
 }
 
 func (r *record) encode() []byte {
@@ -44,7 +48,7 @@ func (r *record) encode() []byte {
 	for _, l := range r.lists {
 		b = entry.AppendUint(entry.AppendBytes(b, l.member), uint64(l.length))
 	}
-	return disk.Seal(b, 0, 0)
+	return disk.Seal(b, 0, selection)
 }
 
 // layOut places the lists after a record of some length at an offset, and returns where they end.
@@ -58,7 +62,7 @@ func (r *record) layOut(offset int64, recordBytes int) (end int64) {
 
 // parseRecord returns nil for a record that is damaged.
 func parseRecord(sealed []byte) *record {
-	body, intact := disk.Unseal(sealed, 0)
+	body, intact := disk.Unseal(sealed, selection)
 	r := entry.NewReader(body)
 	parsed := &record{number: r.Uint(), root: r.Hash()}
 	for count := r.Count(maxLists); count > 0 && r.Err() == nil; count-- {

@@ -61,7 +61,7 @@ func (x *Index) set(number uint64, r *record) {
 
 // EachConcerned visits, perhaps more than once, the members in whose feeds an entry belongs. get reads a row
 // from any state that includes the entry.
-func EachConcerned(stored []byte, get func(key []byte) ([]byte, error), visit func(member string)) error {
+func EachConcerned(position uint64, stored []byte, get func(key []byte) ([]byte, error), visit func(member string)) error {
 	member, w, isWrite, err := parse(stored)
 	if !isWrite {
 		return err
@@ -69,7 +69,10 @@ func EachConcerned(stored []byte, get func(key []byte) ([]byte, error), visit fu
 	if visit(member); w.Op >= entry.FirstGovernanceOp {
 		return nil
 	}
-	return trade.EachConcerned(w, get, visit)
+	if err := trade.EachConcerned(w, get, visit); err != nil {
+		return err
+	}
+	return trade.EachBystander(position, w, get, visit)
 }
 
 func parse(stored []byte) (member string, w entry.Write, isWrite bool, err error) {

@@ -22,10 +22,11 @@ type history struct {
 	rare    []uint64
 	holes   []ledger.Span
 	reads   int
+	rows    map[string][]byte
 }
 
 func newHistory(seed uint64) *history {
-	h, random := new(history), rand.New(rand.NewPCG(seed, 0))
+	h, random := &history{rows: map[string][]byte{}}, rand.New(rand.NewPCG(seed, 0))
 	for position := range uint64(10_000) {
 		holder := "bank1"
 		if random.IntN(100) == 0 {
@@ -57,6 +58,12 @@ func (h *history) Node(level int, index uint64) (merkle.Hash, error) {
 func (h *history) index(t *testing.T, fs vfs.FS) *Index {
 	x := New(Config{
 		FS: fs, Path: "feeds", Ledger: h, StateSize: func() uint64 { return uint64(len(h.entries)) }, Log: slog.New(slog.DiscardHandler), SegmentHeight: 10,
+		GetAll: func(keys [][]byte) (values [][]byte, err error) {
+			for _, key := range keys {
+				values = append(values, h.rows[string(key)])
+			}
+			return values, nil
+		},
 	})
 	h.reads = 0
 	t.Cleanup(x.close)
@@ -173,4 +180,21 @@ func FuzzList(f *testing.F) {
 			t.Fatal("the list does not encode as it was read")
 		}
 	})
+}
+
+func TestTheIndexListsABystander(t *testing.T) {
+	h := newHistory(1)
+	header, transfer := entry.Header{Time: 1, Member: "bank1"}, trade.Transfer("shipper1/B1", 1, trade.Party{Member: "bank2"})
+	for _, position := range []uint64{600, 2000} {
+		h.entries[position], h.rare = transfer.Append(header.Append(nil)), append(h.rare, position)
+		h.rows[string(trade.BystandersKey(position, transfer))] = entry.AppendBytes(nil, "rare")
+	}
+	h.offered(t, h.index(t, vfs.NewMem()))
+}
+
+func TestARecordOfAnEarlierReleaseIsNotTakenUp(t *testing.T) {
+	sealed := (&record{}).encode()
+	if parseRecord(sealed) == nil || parseRecord(disk.Seal(sealed[:len(sealed)-disk.ChecksumBytes], 0, 0)) != nil {
+		t.Error("lists that leave out certificates would serve feeds")
+	}
 }

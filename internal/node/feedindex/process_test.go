@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/generate"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -59,6 +60,16 @@ func TestANodePassesOverOthersEntriesInOneCall(t *testing.T) {
 		}
 		return rows[string(key)], nil
 	}
+	bystanders := map[string][]byte{}
+	for after, more := []byte(nil), true; more; {
+		page, err := c.Scan(t.Context(), client.Read{}, []byte{rules.BystandersPrefix}, after, 0)
+		check(err)
+		for _, row := range page.Rows {
+			bystanders[string(row.Key)], after = row.Value, row.Key
+		}
+		more = page.More
+	}
+	getBystanders := func(key []byte) ([]byte, error) { return bystanders[string(key)], nil }
 	for _, member := range []string{"shipper2", "bank2"} {
 		want := positions("", func(e *client.Entry) bool {
 			header, body, _ := entry.ParseHeader(e.Bytes)
@@ -68,6 +79,7 @@ func TestANodePassesOverOthersEntriesInOneCall(t *testing.T) {
 			}
 			concerned, err := trade.Concerns(member, w, get)
 			check(err)
+			check(trade.EachBystander(e.Position, w, getBystanders, func(name string) { concerned = concerned || name == member }))
 			return header.Member == member || concerned
 		})
 		if got := positions(member, func(*client.Entry) bool { return true }); len(want) == 0 || len(rows) == 0 || !slices.Equal(got, want) {

@@ -119,7 +119,7 @@ func (p *page) consider(stored []byte) (err error) {
 		if !p.feed.MayConcern(position) {
 			return nil
 		}
-		if selected, err := concerns(p.view, p.names, stored); !selected {
+		if selected, err := concerns(p.view, p.names, position, stored); !selected {
 			return err
 		}
 		reply.Positions = append(reply.Positions, position)
@@ -150,8 +150,8 @@ func namesOf(roster *governance.Roster, member string) []string {
 }
 
 // concerns tells whether an entry belongs in the feed of the member that has these names.
-func concerns(view state.View, names []string, stored []byte) (concerned bool, err error) {
-	err = feedindex.EachConcerned(stored, view.Get, func(member string) { concerned = concerned || slices.Contains(names, member) })
+func concerns(view state.View, names []string, position uint64, stored []byte) (concerned bool, err error) {
+	err = feedindex.EachConcerned(position, stored, view.Get, func(member string) { concerned = concerned || slices.Contains(names, member) })
 	return concerned && err == nil, err
 }
 

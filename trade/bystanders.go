@@ -1,0 +1,64 @@
+package trade
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/rules"
+)
+
+// A bystander holds a bill, or has its title, when an event that does not name it touches the bill. The event belongs in
+// its feed, but neither the entry nor a later state of the bill shows that. So from version 3 such an event leaves a
+// row with its bystanders' names, under its position.
+
+// BystandersKey returns the key of the row that names the bystanders of a write, or nil if it can have none.
+func BystandersKey(position uint64, w entry.Write) []byte {
+	firstIssue := w.Op == OpIssueBill && w.Version == 0
+	if KindOf(w.Op) == KindBill && w.Op != OpCertify && !firstIssue || ops[w.Op].fields&hasBills != 0 {
+		return bystandersKey(position)
+	}
+	return nil
+}
+
+func bystandersKey(position uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), rules.BystandersPrefix), position)
+}
+
+// EachBystander visits the bystanders of the write at a position. get reads a row from any state that includes the write.
+func EachBystander(position uint64, w entry.Write, get func(key []byte) ([]byte, error), visit func(member string)) error {
+	key := BystandersKey(position, w)
+	if key == nil {
+		return nil
+	}
+	row, err := get(key)
+	if err != nil {
+		return err
+	}
+	r := entry.NewReader(row)
+	for r.Len() > 0 && r.Err() == nil {
+		eachNamed(visit, r.Name())
+	}
+	return r.Finish("bystanders' row")
+}
+
+// noteBystander takes a member that has a part in a bill before the write changes it.
+func (s *step) noteBystander(member string) {
+	if member == "" || member == s.Member || s.roster.ApplyVersion < 3 || slices.Contains(s.bystanders, member) {
+		return
+	}
+	named := false
+	if s.event.eachMentioned(func(name string) { named = named || name == member }); !named {
+		s.bystanders = append(s.bystanders, member)
+	}
+}
+
+func (s *step) saveBystanders() {
+	var row []byte
+	for _, member := range s.bystanders {
+		row = entry.AppendBytes(row, member)
+	}
+	if row != nil {
+		s.tx.Put(bystandersKey(s.Position), row)
+	}
+}
