@@ -90,6 +90,27 @@ func TestACopyOfAFileIsNoFurtherBill(t *testing.T) {
 	}
 }
 
+func TestAYearInANameIsNoSignOfACopy(t *testing.T) {
+	if got := sent(t, map[string]string{"MSC4471(2027).pdf": "a scan"}); len(got) != 1 {
+		t.Error("it was refused")
+	}
+}
+
+func TestTheCopyOfAFileThatCannotBeReadIsNoBill(t *testing.T) {
+	if got := sent(t, map[string]string{"A1.json": "no json", "A1 - Kopie.txt": "no json", "B1.txt": "another"}); !slices.Equal(got, []string{"B1.txt"}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestADocumentInAnEnvelopeGoesToNoBearerUnasked(t *testing.T) {
+	got := sent(t, map[string]string{"bills": `{"number": "A", "document": [{"isToOrder": false}]}
+{"number": "B", "document": [{"isToOrder": false}], "consignee": "bank2"}
+{"number": "C", "document": {"isToOrder": "Y"}, "blank": true}`})
+	if !slices.Equal(got, []string{"line 2", "line 3"}) {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestALoneSurrogateInUTF16LinesIsRefused(t *testing.T) {
 	var text []byte
 	for _, unit := range utf16.Encode([]rune("\ufeff" + `{"transportDocumentReference": "A", "goods": "?"}` + "\n" + `{"transportDocumentReference": "B"}`)) {

@@ -20,19 +20,25 @@ func (r *reader) copiesAmong(names []string) map[string]string {
 			bySize[info.Size()] = append(bySize[info.Size()], name)
 		}
 	}
-	byContent := map[document.Checksum][]string{}
+	byContent, copies := map[document.Checksum][]string{}, map[string]string{}
 	for _, names := range bySize {
 		if len(names) == 1 {
 			continue
 		}
+		var unread, read []string
 		for _, name := range names {
-			// A file that cannot be read is reported in its turn.
-			if file, err := r.document(filepath.Join(r.Path, name)); err == nil && file.Number == "" {
-				byContent[file.Checksum] = append(byContent[file.Checksum], name)
+			if file, err := r.document(filepath.Join(r.Path, name)); err != nil {
+				unread = append(unread, name) // it is reported in its turn, and may be the original of any other
+			} else if file.Number == "" {
+				byContent[file.Checksum], read = append(byContent[file.Checksum], name), append(read, name)
+			}
+		}
+		for _, name := range read {
+			if i := slices.IndexFunc(unread, func(original string) bool { return strings.Contains(stem(name), stem(original)) }); i >= 0 {
+				copies[name] = unread[i]
 			}
 		}
 	}
-	copies := map[string]string{}
 	for _, same := range byContent {
 		original := slices.MinFunc(same, func(a, b string) int { return cmp.Compare(len(stem(a)), len(stem(b))) })
 		stranger := slices.IndexFunc(same, func(name string) bool { return !strings.Contains(stem(name), stem(original)) })

@@ -14,7 +14,7 @@ var (
 	// litter is what systems, editors and browsers leave in a folder by themselves.
 	litter = regexp.MustCompile(`(?i)^(\.|~\$|~.*\.tmp$|#.*#$|(eh)?thumbs\.db|desktop\.ini$|icon\r$)|(~|\.(tmp|temp|bak|swp|lnk|part|crdownload|download)|zone\.identifier)$`)
 	// notOneBill is a name that people give to a list, an archive or a copy. Its bill could never be taken back.
-	notOneBill = regexp.MustCompile(`(?i)\.(xls[xmb]?|ods|csv|tsv|jsonl|zip|7z|rar|tar|t?gz|log|db|ini)$|^copy of |(\(\d+\)|\([^()]*\bcopy\b[^()]*\)| copy( \d+)?|conflicted copy.*)\.[^.]*$`)
+	notOneBill = regexp.MustCompile(`(?i)\.(xls[xmb]?|ods|csv|tsv|jsonl|zip|7z|rar|tar|t?gz|log|db|ini)$|^copy of |( \(\d+\)|\(\d\d?\)|\([^()]*\bcopy\b[^()]*\)| copy( \d+)?|conflicted copy.*)\.[^.]*$`)
 )
 
 func (r *reader) openFolder() (iter.Seq[place], error) {
@@ -39,7 +39,7 @@ func (r *reader) openFolder() (iter.Seq[place], error) {
 				case item.Skipped:
 					return nil
 				case copies[name] != "":
-					return fmt.Errorf("%q has the same content as %q, and one document is one bill: move the copy away", name, copies[name])
+					return fmt.Errorf("%q seems to have the same content as %q, and one document is one bill: move the copy away", name, copies[name])
 				case r.NumberFromName && !r.numbersByName(name):
 					return r.readDoubtful(item, path)
 				}

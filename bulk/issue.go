@@ -13,6 +13,9 @@ import (
 // window is how many issues are in flight at once: enough to fill a request while another commits.
 const window = 2000
 
+// keepers is how many saved issues are kept at once. Each may need files open, of which a process has few.
+const keepers = 32
+
 // Issue issues the items that Read found sound, and yields every item in order, with its outcome. If keep
 // is not nil it is given each that is saved, from many goroutines, and its error becomes the item's.
 // The options, such as client.InNameOf, go with every issue.
@@ -20,12 +23,25 @@ func Issue(ctx context.Context, c *client.Client, items iter.Seq[*Item], keep fu
 	return func(yield func(*Item) bool) {
 		ctx, giveUp := context.WithCancel(ctx)
 		defer giveUp()
+		keep := limited(keep)
 		ordered.Map(items, window, func(item *Item) *Item {
 			if item.issue(ctx, c, keep, options); errors.Is(item.Err, context.DeadlineExceeded) {
 				giveUp() // the network is down, and the rest need not each wait as long
 			}
 			return item
 		})(yield)
+	}
+}
+
+func limited(keep func(*client.Done) error) func(*client.Done) error {
+	turns := make(chan struct{}, keepers)
+	return func(done *client.Done) error {
+		if keep == nil {
+			return nil
+		}
+		turns <- struct{}{}
+		defer func() { <-turns }()
+		return keep(done)
 	}
 }
 
@@ -39,7 +55,7 @@ func (item *Item) issue(ctx context.Context, c *client.Client, keep func(*client
 	}
 	// Left to pick a version, a second run would issue a line that the first refused, once its number is void.
 	item.Done, item.Err = c.IssueBill(ctx, item.Bill, append(slices.Clip(options), client.AtVersion(item.Version))...)
-	if item.Err == nil && keep != nil {
+	if item.Err == nil {
 		item.Err = keep(item.Done)
 	}
 }

@@ -120,6 +120,8 @@ func (b *NewBill) takeParties(file *document.Document) error {
 		return fmt.Errorf("the document names its %s, %q, but not which member is the bill's %s: %w", named.Role, named.Name, title, ErrNoTitle)
 	case b.Straight:
 		return fmt.Errorf("the bill is straight, but has no consignee: %w", ErrNoTitle)
+	case file.Doubt != "":
+		return fmt.Errorf("the document's field %s suggests that the bill is not to bearer: %w", file.Doubt, ErrNoTitle)
 	}
 	return nil
 }

@@ -105,21 +105,23 @@ func (f fields) isToOrder() (toOrder *bool, err error) {
 // readTerms takes what DCSA's fields say of the title, whether or not the number is among them.
 func (d *Document) readTerms(f fields) {
 	d.addTitle(rolesIn(f.parties))
-	toOrder, err := f.isToOrder()
-	d.ToOrder, d.Waybill = cmp.Or(d.ToOrder, toOrder), d.Waybill || codeOf(f.kind) == "SWB"
+	toOrder, _ := f.isToOrder() // one that cannot be read is a Doubt
+	d.ToOrder, d.Waybill = cmp.Or(d.ToOrder, toOrder), d.Waybill || codeOf(f.kind) == waybill
 	switch status := codeOf(f.status); {
-	case err != nil:
-		d.Unfit = err
 	case toOrder != nil && *toOrder != *d.ToOrder:
 		d.Unfit = errors.New("the document has isToOrder both true and false")
 	case f.surrender.Value != nil:
 		d.Unfit = errors.New("the file is a DCSA surrender request, not a transport document")
-	case status == "VOIDED" || strings.Contains(status, "SURRENDER"):
+	case hasEnded(status):
 		d.Unfit = fmt.Errorf("the document's transportDocumentStatus is %.80q, so it cannot be issued", status)
 	case d.Waybill && d.ToOrder != nil && *d.ToOrder:
 		d.Unfit = errors.New("the document is a sea waybill (SWB), which cannot be to order, yet its isToOrder is true")
 	}
 }
+
+const waybill = "SWB"
+
+func hasEnded(status string) bool { return status == "VOIDED" || strings.Contains(status, "SURRENDER") }
 
 // rolesIn reads documentParties. In older forms of DCSA's standard that is a list, whose items name their function.
 func rolesIn(parties canonical.Span) []roleField {

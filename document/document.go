@@ -50,6 +50,8 @@ type Document struct {
 
 	// Parties are those whom it names as the holder, consignee or endorsee.
 	Parties []Party
+	// Doubt, if it names no consignee or endorsee, is where it has a field that speaks against a blank bill all the same.
+	Doubt string
 	// Unfit, if not nil, is why it cannot be issued as a bill.
 	Unfit error
 	// Transport is the transport document inside an issuance request. That is what travels on, so the

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -41,7 +42,11 @@ func ParseJSON(content []byte) (*Document, error) {
 	if fault != nil {
 		return nil, fmt.Errorf("line %d: %w", lineAt(text, fault.Offset), fault)
 	}
-	return describe(form, canonical.Span{Value: text})
+	d, err := describe(form, canonical.Span{Value: text})
+	if err == nil && !slices.ContainsFunc(d.Parties, func(p Party) bool { return p.Role != Holder }) {
+		d.Doubt = doubtIn(text)
+	}
+	return d, err
 }
 
 func checkSyntax(text []byte) error {

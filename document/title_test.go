@@ -22,9 +22,28 @@ func TestTermsAreReadWithOrWithoutANumber(t *testing.T) {
 			}
 		}
 	}
-	for _, text := range []string{`{"isToOrder": "false"}`, `{"isToOrder": true, "data": {"isToOrder": false}}`} {
-		if d, err := ParseJSON([]byte(text)); err != nil || d.Unfit == nil {
-			t.Errorf("%s must keep its checksum, and be unfit: %+v, %v", text, d, err)
+	if d, err := ParseJSON([]byte(`{"isToOrder": true, "data": {"isToOrder": false}}`)); err != nil || d.Unfit == nil {
+		t.Errorf("a document that is both must keep its checksum, and be unfit: %+v, %v", d, err)
+	}
+}
+
+func TestTermsInAnyEnvelopeAreADoubt(t *testing.T) {
+	for terms, doubtful := range map[string]bool{
+		`"isToOrder": false`: true, `"IsToOrder": "N"`: true, `"is_to_order": 0`: true, `"transportDocumentTypeCode": "swb"`: true,
+		`"transportDocumentStatus": "VOIDED"`: true, `"documentParties": {"consignee": {"partyName": "Nord"}}`: true,
+		`"documentParties": [{"partyFunction": "CN"}]`: true, `"Consignee Name": "Nord"`: true,
+		`"isToOrder": true`: false, `"consignee": null`: false, `"endorsee": {}`: false, `"goods": ["consignee", "x"]`: false,
+		`"transportDocumentStatus": "ISSUED"`: false, `"partyFunction": "OS"`: false, `"note": "isToOrder", "b": false`: false,
+	} {
+		for _, text := range []string{
+			`[{` + terms + `}]`, `{"data": {"transportDocument": {` + terms + `}}}`, `{"transportDocumentReference": "A", "shippingInstruction": {` + terms + `}}`,
+		} {
+			if d, err := ParseJSON([]byte(text)); err != nil || d.Unfit != nil || (d.Doubt != "") != doubtful {
+				t.Errorf("%s gives %+v, %v", text, d, err)
+			}
 		}
+	}
+	if d, err := ParseJSON([]byte(`{"isToOrder": "Y"}`)); err != nil || d.Unfit != nil || d.Doubt != `"/isToOrder"` {
+		t.Errorf("an isToOrder in a carrier's own form gives %+v, %v", d, err)
 	}
 }

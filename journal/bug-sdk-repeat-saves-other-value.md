@@ -14,5 +14,5 @@ repeat, which is a wrong call with any other bytes.
 **Cost.** A repeat with a line end in a value spans several lines.
 
 **Options and wrong turns.** A line end cannot come from `printf`, since a shell drops it from the end of a substitution. A proposal that
-fails before it has read its files has no digest, and has sent nothing. A bulk issue has none either: its rerun is meant to take mended
-documents.
+fails before it has read its files has no digest, and has sent nothing. A bulk issue had none at first, which was wrong:
+bug-rev1-bulk-repeat-not-tied.md.

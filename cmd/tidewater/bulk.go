@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -85,7 +87,7 @@ func (s *bulkSummary) add(item *bulk.Item) {
 	switch {
 	case item.Err != nil:
 		f := failureOf(withFlagHint(item.Err))
-		if _, unread := errors.AsType[*fs.PathError](item.Err); unread && item.Done == nil && !errors.Is(item.Err, fs.ErrNotExist) {
+		if isUnreadItem(item) {
 			f.Result = client.NotNow.String()
 		}
 		if r.Result, r.Rule, r.Error = f.Result, f.Rule, f.Error; r.Result == client.Refused.String() {
@@ -132,6 +134,11 @@ func (a *app) issueMany(cmd *cobra.Command, b *bulkIssue) error {
 	if err != nil {
 		return unreadableIsWrongCall(err)
 	}
+	if items = a.tiedTo(items, &err); a.input != "" { // a repeat is compared whole before any of it is sent
+		if items = slices.Values(slices.Collect(items)); err != nil {
+			return err
+		}
+	}
 	if b.dryRun {
 		return a.reportBulk(cmd, b, items)
 	}
@@ -141,6 +148,31 @@ func (a *app) issueMany(cmd *cobra.Command, b *bulkIssue) error {
 		}
 		return a.reportBulk(cmd, b, bulk.Issue(cmd.Context(), c, items, b.keepReceipt, client.InNameOf(b.inNameOf)))
 	})
+}
+
+// tiedTo passes the items on, and at their end ties the repeat to the bills among them. A run that could not read
+// them all is not tied, since its repeat must take more than it has seen.
+func (a *app) tiedTo(items iter.Seq[*bulk.Item], err *error) iter.Seq[*bulk.Item] {
+	return func(yield func(*bulk.Item) bool) {
+		bills, whole := sha256.New(), true
+		for item := range items {
+			if whole = whole && !isUnreadItem(item); item.Err == nil && !item.Skipped {
+				fmt.Fprintf(bills, "%q %v %v %d\n", item.Bill.Number, termsOf(item.Bill), item.Bill.File.Checksum, item.Version)
+			}
+			if !yield(item) {
+				return
+			}
+		}
+		if whole || a.input != "" {
+			*err = a.tieTo(bills.Sum(nil))
+		}
+	}
+}
+
+// isUnreadItem tells whether an item's file is there, and may well be sound.
+func isUnreadItem(item *bulk.Item) bool {
+	_, unread := errors.AsType[*fs.PathError](item.Err)
+	return unread && item.Done == nil && !errors.Is(item.Err, fs.ErrNotExist)
 }
 
 func (b *bulkIssue) makeReceiptFolder() error {

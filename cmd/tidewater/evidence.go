@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -82,11 +81,8 @@ func (a *app) orFork(ctx context.Context, c *client.Client, err error, pinned *r
 	if _, proved := errors.AsType[*audit.Fork](err); err == nil || proved || pinned == nil || ctx.Err() != nil {
 		return err
 	}
-	return cmp.Or(audit.SeekFork(ctx, c, a.nodeTimeout(), pinned, export), err)
+	return cmp.Or(audit.SeekFork(ctx, c, a.timeout, pinned, export), err)
 }
-
-// nodeTimeout is how long one node may hold up a comparison of all.
-func (a *app) nodeTimeout() time.Duration { return min(a.timeout, 3*time.Second) }
 
 // keepFork saves the evidence in dir if err is a fork, and adds where it is.
 func keepFork(dir string, err error) error {

@@ -55,6 +55,7 @@ so that reader moves the cursor itself, with 'tidewater feed done'. A crash can 
 			}
 			if *handler != "" {
 				reader.Handle, a.printed = feed.Command(*handler), true
+				fmt.Print(onlyIf(endsInMidLine(os.Stdout), "\n")) // the handler writes there
 				return readFeed(cmd.Context(), reader, *follow)
 			}
 			return a.printFeed(cmd.Context(), reader, *follow, *cursor)

@@ -58,7 +58,7 @@ action. For different rules, or more platform keys, edit the file before anyone 
 		if err != nil {
 			return err
 		}
-		if err := files.WriteJSON(*out, charter); err != nil {
+		if err := writeOutput(*out, governance.MarshalFile(charter)); err != nil {
 			return err
 		}
 		return a.printCharter(charter, *out, "Send it to every founder, for 'tidewater found sign'.")
@@ -89,7 +89,7 @@ func (a *app) signCharterCommand() *cobra.Command {
 		if *out == "" {
 			*out = founder.Name + ".signature.json"
 		}
-		if err := files.WriteJSON(*out, signature); err != nil {
+		if err := writeOutput(*out, governance.MarshalFile(signature)); err != nil {
 			return err
 		}
 		return a.printCharter(charter, *out, "Send it on only if all of the above is right, and the other founders see the same fingerprint.")

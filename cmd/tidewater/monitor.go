@@ -58,7 +58,7 @@ to one history, and then moves that anchor forward. It runs until it is interrup
 			return err
 		}
 		err = a.using("", func(c *client.Client) error {
-			m.ID, m.Timeout = c.Genesis().ID(), a.nodeTimeout()
+			m.ID, m.Timeout = c.Genesis().ID(), a.timeout
 			return m.follow(cmd.Context(), audit.NewWatchList(c, *names), *interval, *once)
 		})
 		if _, m.last.Fork = errors.AsType[*audit.Fork](err); err != nil {

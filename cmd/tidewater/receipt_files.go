@@ -40,6 +40,16 @@ func readReplaced[T any](path, kind string, parse func([]byte) (*T, error)) (*T,
 	return old, err
 }
 
+// writeOutput replaces a file that is not meant for a receipt, unless it is the home of a salt.
+func writeOutput(path string, content []byte) error {
+	if old, err := audit.ReadFile(path, receipt.Parse); err == nil && len(old.Salt) > 0 {
+		if same, err := receipt.Parse(content); err != nil || !bytes.Equal(same.Salt, old.Salt) {
+			return wrongCall("%s is a receipt, and its salt would be lost: name another file", path)
+		}
+	}
+	return files.Replace(path, content, 0o644)
+}
+
 // checkReceiptPath finds, before anything is saved, the usual reasons why a receipt cannot be written.
 func checkReceiptPath(path, input string) error {
 	existing, err := os.Stat(path)

@@ -63,7 +63,7 @@ func (a *app) recordGetCommand() *cobra.Command {
 			result.Value, result.Binary = &shown, nil
 		}
 		if *out != "" {
-			if err := files.Replace(*out, record.Value, 0o644); err != nil {
+			if err := writeOutput(*out, record.Value); err != nil {
 				return err
 			}
 			return a.printf(result, "Wrote %d bytes to %s, as of position %d.", len(record.Value), *out, record.Position)

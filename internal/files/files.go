@@ -29,7 +29,7 @@ func Replace(path string, content []byte, mode os.FileMode) error {
 			return err
 		}
 	}
-	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	f, err := os.CreateTemp(filepath.Dir(path), draftPrefix+"*")
 	if err != nil {
 		return fmt.Errorf("writing %s: %w", path, errors.Unwrap(err)) // without the draft's random name
 	}
@@ -43,6 +43,11 @@ func Replace(path string, content []byte, mode os.FileMode) error {
 	}
 	return SyncDir(filepath.Dir(path))
 }
+
+const draftPrefix = ".new-"
+
+// IsDraft tells whether a name is one that Replace leaves behind if it is killed.
+func IsDraft(name string) bool { return strings.HasPrefix(name, draftPrefix) }
 
 // CheckReplaceable refuses what a rename would destroy: anything but a plain file, and a name such as /dev/stdout,
 // which stands for a file that somebody has open and may be appending to.

@@ -25,6 +25,8 @@ func TestNoCommandLosesASalt(t *testing.T) {
 		bank1 2 consistency r.json r.json --out spoilt.json => would be lost
 		shipper1 0 bill issue --file b.txt --number B --holder bank1 --receipt r.json => is kept as r.at-%[1]d.json
 		bank1 0 bill show --file a.txt --proof r.at-%[1]d.json
+		bank1 0 record put k v
+		bank1 2 record get k --out r.json => would be lost
 		bank1 0 bill show --file b.txt --proof r.json`, first.Position))
 	if d.read("spoilt.json") != spoilt {
 		t.Error("a receipt that does not parse was replaced")
@@ -62,6 +64,26 @@ func TestAnOutputThatIsAppendedToKeepsWhatItHeld(t *testing.T) {
 	}
 }
 
+func TestAHandlerGetsWholeLinesThoughTheFeedIsKilled(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.write("value", strings.Repeat("x", 60_000))
+	for range 4 { // more than a pipe holds
+		d.script("bank1 0 record put k --value-file value")
+	}
+	d.shell("bank1", `tidewater feed --exec 'kill -9 $PPID; cat >events' | cat`, 0) // the pipe ends when the handler has
+	if events := d.read("events"); !strings.HasSuffix(events, "}\n") {
+		t.Errorf("the handler got %d bytes, which end in mid-line", len(events))
+	}
+}
+
+func TestABulkIssueKeepsItsReceiptsWithFewOpenFiles(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.writeVoyage("voyage.jsonl", 1500)
+	d.shell("shipper1", "ulimit -n 128; tidewater bill issue --from voyage.jsonl --holder bank1 --receipts receipts", 0)
+}
+
 func TestAPrintedRepeatSavesTheBytesThatWereGivenOrNothing(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t)
@@ -93,7 +115,9 @@ func TestAPrintedRepeatSavesTheBytesThatWereGivenOrNothing(t *testing.T) {
 		}
 	}
 
+	d.write("bills", `{"number": "B1", "document": {"goods": "the coffee"}}`)
 	for file, repeat := range map[string]string{
+		"bills":       d.shell("shipper1", "tidewater bill issue --from bills --holder bank2 2>&1 >/dev/full | tail -n 1", 0),
 		"bill":        repeatOf("tidewater bill issue --file bill --number A1 --holder bank2 --as " + d.Profile("shipper1")),
 		"action.json": d.shell("bank1", "tidewater propose file action.json 2>&1 >/dev/full | tail -n 1", 0),
 	} {

@@ -134,11 +134,7 @@ func (m *mender) mendBundle(ctx context.Context, index uint64) (result mended) {
 			return result
 		}
 		if entriesErr != nil || !slices.Equal(own, result.leaves) {
-			var content []byte
-			for _, e := range run.entries {
-				content = appendToBundle(content, e)
-			}
-			result.err = errors.Join(m.keepRemains(name), m.stage(name, content, &result.staged))
+			result.err = errors.Join(m.keepRemains(name), m.stage(name, joinBundle(run.entries), &result.staged))
 		}
 		result.err = errors.Join(result.err, m.compare(hashesName, result.leaves, &result.staged))
 	}
@@ -155,13 +151,17 @@ func (m *mender) keepRemains(name tile) error {
 	if copies.Entries(copies.Without([]copies.Span{whole}, m.givenUp)) == tileWidth {
 		return nil
 	}
-	content, _, err := m.held.read(name, maxBundleSize)
+	return m.held.keepDamaged(name)
+}
+
+func (t *tiles) keepDamaged(name tile) error {
+	content, _, err := t.read(name, maxBundleSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return files.Replace(filepath.Join(m.held.dir, fmt.Sprintf("damaged-bundle-%d-%.4x", name.index, sha256.Sum256(content))), content, 0o644)
+	return files.Replace(filepath.Join(t.dir, fmt.Sprintf("damaged-bundle-%d-%.4x", name.index, sha256.Sum256(content))), content, 0o644)
 }
 
 // fetchAround is fetchRun, but keeps what the folder has of lost entries.

@@ -21,6 +21,8 @@ type Monitor struct {
 	Timeout time.Duration // for each question to a node
 	// Head is the newest checkpoint known to extend every earlier Head. It may be nil at first.
 	Head *receipt.Anchor
+
+	beyond *receipt.Anchor // does the work of a Head that lies in a lost range, and stays pinned there
 }
 
 // Sighting is what one round found of one node.
@@ -45,7 +47,7 @@ func (m *Monitor) Round(ctx context.Context, nodes map[string]Node) ([]Sighting,
 	}
 	// Some forks need no node's help to prove, so look for those first.
 	for i, s := range seen {
-		others := []*receipt.Anchor{m.Head}
+		others := []*receipt.Anchor{m.Head, m.beyond}
 		for _, earlier := range seen[:i] {
 			others = append(others, earlier.anchor)
 		}
@@ -69,12 +71,12 @@ func (m *Monitor) Round(ctx context.Context, nodes map[string]Node) ([]Sighting,
 }
 
 func (m *Monitor) look(ctx context.Context, nodes map[string]Node) []Sighting {
-	ctx, cancel := context.WithTimeout(ctx, m.Timeout)
-	defer cancel()
 	all := make([]Sighting, len(nodes))
 	var group sync.WaitGroup
 	for i, name := range slices.Sorted(maps.Keys(nodes)) {
 		group.Go(func() {
+			ctx, cancel := waitFor(ctx, nodes[name], m.Timeout)
+			defer cancel()
 			anchor, err := nodes[name].Newest(ctx)
 			if err == nil {
 				_, err = anchor.Verify(m.ID)
@@ -104,26 +106,45 @@ func (m *Monitor) joinAll(ctx context.Context, nodes map[string]Node, top *Sight
 		}
 		stranded = append(stranded, s)
 	}
-	if m.Head != nil && m.Head.Certificate.Size > top.Size {
+	troubleAll := func(format string, size uint64) error {
 		for _, s := range append([]*Sighting{top}, older...) {
-			s.Trouble = fmt.Sprintf("no node in reach has the checkpoint of size %d, which was seen before", m.Head.Certificate.Size)
+			s.Trouble = fmt.Sprintf(format, size)
 		}
 		return nil
 	}
-	if m.Head != nil {
-		if err := m.join(ctx, nodes, m.Head, top); err != nil {
+	if last := cmp.Or(m.beyond, m.Head); last != nil && last.Certificate.Size > top.Size {
+		return troubleAll("no node in reach has the checkpoint of size %d, which was seen before", last.Certificate.Size)
+	}
+	if err := m.join(ctx, nodes, m.beyond, top); err != nil {
+		return err
+	}
+	if err := m.join(ctx, nodes, m.Head, top); err != nil {
+		if errors.Is(err, receipt.ErrFork) || !m.headIsLost(ctx, nodes[top.Node]) {
 			return err
 		}
+		m.beyond = top.anchor
+		return troubleAll("the anchor of size %d lies in a lost range, so nothing ties it to later entries: keep it, and monitor into a new folder", m.Head.Certificate.Size)
 	}
 	for _, s := range stranded {
 		s.Trouble = fmt.Sprintf("no node gives the proof that it extends this one's checkpoint of size %d, which may lie in a lost range", s.Size)
 	}
-	m.Head = top.anchor
+	m.Head, m.beyond = top.anchor, nil
 	return nil
 }
 
+// headIsLost goes by a node's word, so it never lets Head move.
+func (m *Monitor) headIsLost(ctx context.Context, node Node) bool {
+	ctx, cancel := waitFor(ctx, node, m.Timeout)
+	defer cancel()
+	lost, err := node.Lost(ctx)
+	return err == nil && endsInLoss(m.Head.Certificate.Size, lost) != nil
+}
+
 func (m *Monitor) join(ctx context.Context, nodes map[string]Node, older *receipt.Anchor, newer *Sighting) error {
-	ctx, cancel := context.WithTimeout(ctx, m.Timeout)
+	if older == nil {
+		return nil
+	}
+	ctx, cancel := waitFor(ctx, nodes[newer.Node], m.Timeout)
 	defer cancel()
 	_, err := Join(ctx, m.ID, nodes[newer.Node], older, newer.anchor)
 	return err

@@ -93,6 +93,9 @@ func (t *tiles) salvage(lost gap) (lacking gaps, err error) {
 	for i, top := range subtrees(lost.Span) {
 		s.descend(top, lost.Hashes[i])
 	}
+	if err := t.adopt(s.unproved); err != nil {
+		return nil, err
+	}
 	var spans []copies.Span
 	for part := range s.unproved {
 		spans = append(spans, part.span())
@@ -197,9 +200,15 @@ func (s *salvager) leavesAt(position uint64) []merkle.Hash {
 }
 
 func (s *salvager) note(err error) {
-	if _, fromSystem := errors.AsType[*fs.PathError](err); fromSystem && !errors.Is(err, fs.ErrNotExist) && s.unread == nil {
+	if mayBeSound(err) && s.unread == nil {
 		s.unread = err
 	}
+}
+
+// mayBeSound tells whether a failure to read a file says nothing of what it holds.
+func mayBeSound(err error) bool {
+	_, fromSystem := errors.AsType[*fs.PathError](err)
+	return fromSystem && !errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *salvager) unprovedHash(part subtree) merkle.Hash {

@@ -148,6 +148,46 @@ func TestAStaleNodeInsideALossDoesNotStopTheMonitor(t *testing.T) {
 	}
 }
 
+func TestAMonitorWhoseAnchorIsLostStillSeesAFork(t *testing.T) {
+	m, ledger, rival := newMonitor(), found().grow("A", 64).grow("A", 200), found().grow("A", 64).grow("B", 300)
+	m.Head, ledger.lost, rival.lost = found().grow("A", 64).anchor(), lose(32, 96), lose(32, 96)
+	sightings, err := m.Round(t.Context(), map[string]Node{"n1": ledger})
+	if err != nil || m.Head.Certificate.Size != 64 || !strings.Contains(sightings[0].Trouble, "new folder") {
+		t.Errorf("%+v, %v", sightings, err)
+	}
+	if _, err := m.Round(t.Context(), map[string]Node{"n1": rival}); !errors.As(err, new(*Fork)) {
+		t.Errorf("the next round gave %v", err)
+	}
+}
+
+func TestAnExportTakesLostEntriesFromABundleOfAnotherSize(t *testing.T) {
+	for _, grown := range []uint64{200, 600} {
+		l, dir := found().grow("A", 100), t.TempDir()
+		l.export(t, dir)
+		name := lastTile(bundleLevel, l.size()).path()
+		backup := contents(dir)[name]
+		l.grow("A", grown).export(t, dir)
+		must(0, os.RemoveAll(filepath.Join(dir, "tile/entries")))
+		l.lost = lose(32, 96)
+		l.holdsAllBut(t, dir, l.lost, "with no bundle")
+
+		must(0, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o755))
+		must(0, os.WriteFile(filepath.Join(dir, name), []byte(backup), 0o644))
+		l.grow("A", 700)
+		if _, _, err := Extend(t.Context(), dir, l.id(), l, quietly); err != nil || contents(dir)[name] != backup {
+			t.Fatalf("a run with no check has not kept the bundle: %v", err)
+		}
+		l.holdsAllBut(t, dir, nil, "with the bundle back from a backup")
+	}
+}
+
+func TestAnExportBeginsOnANewVolumeOrAfterAKill(t *testing.T) {
+	dir := t.TempDir()
+	must(0, os.Mkdir(filepath.Join(dir, "lost+found"), 0o700))
+	must(0, os.WriteFile(filepath.Join(dir, ".new-123"), nil, 0o600))
+	found().grow("A", 10).export(t, dir)
+}
+
 func TestOnlyANodeThatAnExportCanUseNarrowsALoss(t *testing.T) {
 	directory := &governance.Directory{Nodes: []governance.Peer{{Name: "retired", Role: governance.Retired}, {Name: "stale"}, {Name: "voter"}}}
 	node := func(name string, commit uint64, holes ...uint64) (n client.NodeStatus) {

@@ -188,6 +188,13 @@ func appendToBundle(bundle, e []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(bundle, uint16(len(e))), e...)
 }
 
+func joinBundle(entries [][]byte) (bundle []byte) {
+	for _, e := range entries {
+		bundle = appendToBundle(bundle, e)
+	}
+	return bundle
+}
+
 // splitBundle returns up to limit entries.
 func splitBundle(bundle []byte, limit int) ([][]byte, error) {
 	entries := make([][]byte, 0, limit)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"tidewater.example/tidewater/entry"
@@ -105,7 +106,7 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	if err != nil {
 		return nil, 0, needsCheck(dir, err)
 	}
-	w.flushed = append(w.flushed, from.size)
+	w.flushed, w.gaps = append(w.flushed, from.size), lacking
 	first := w.tree.Size()
 	for _, g := range lacking {
 		if g.First < w.tree.Size() {
@@ -184,7 +185,7 @@ func claim(dir string) error {
 	}
 	if others, err := os.ReadDir(dir); err != nil {
 		return err
-	} else if len(others) > 0 {
+	} else if slices.ContainsFunc(others, func(e os.DirEntry) bool { return e.Name() != "lost+found" && !files.IsDraft(e.Name()) }) {
 		return fmt.Errorf("%s is neither empty nor an export: name a new folder", dir)
 	}
 	return files.WriteJSON(marker, unfinished{})

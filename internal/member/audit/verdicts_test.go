@@ -40,6 +40,17 @@ func TestWhatAnExportCannotTellIsNoVerdict(t *testing.T) {
 	s.run(2, "bill show $AS --file bill.txt --proof "+bare[0], "not compared")
 }
 
+func TestTheMonitorWaitsForANodeThatIsSlowToAnswer(t *testing.T) {
+	t.Parallel()
+	network := localnettest.Start(t, localnet.Options{Members: 6, Nodes: 3})
+	s := newShell(t, network.Dir)
+	s.check(network.Pause(network.Nodes()...))
+	resumed := make(chan error)
+	time.AfterFunc(7*time.Second, func() { resumed <- network.Resume(network.Nodes()...) })
+	defer func() { s.check(<-resumed) }()
+	s.run(0, "monitor $AS --out watch --once --timeout 1m", "consistent")
+}
+
 // A client keeps to the history that it has seen, so the commands must look at a fork with new eyes.
 func TestEveryCommandProvesThatARetiredSetSignsOn(t *testing.T) {
 	network := localnettest.Create(t, localnet.Options{Members: 6, Nodes: 3})

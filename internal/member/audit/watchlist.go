@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/client"
@@ -21,6 +22,27 @@ type WatchList struct {
 	guide   *client.Client
 	only    []string
 	clients []*client.Client
+	guided  bool // the guide has answered before, so it needs no time to connect
+}
+
+// shortWait is how long a node that takes no connection may hold up a round. A far node needs longer to answer.
+const shortWait = 3 * time.Second
+
+// watched is a node that is known to take connections, or not.
+type watched struct {
+	Node
+	connected atomic.Bool
+}
+
+// waitFor returns the context for one question to a node.
+func waitFor(ctx context.Context, node Node, timeout time.Duration) (context.Context, func()) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	early := time.AfterFunc(shortWait, func() {
+		if w, ok := node.(*watched); ok && !w.connected.Load() {
+			cancel()
+		}
+	})
+	return ctx, func() { early.Stop(); cancel() }
 }
 
 // NewWatchList returns a list of the named nodes, or if there are none, of all that have not retired.
@@ -32,9 +54,13 @@ func NewWatchList(guide *client.Client, only []string) *WatchList {
 // last one stands, and a name that it lacks is a node that cannot be reached.
 func (l *WatchList) Nodes(ctx context.Context, timeout time.Duration) (map[string]Node, error) {
 	l.Close()
+	if l.guided {
+		timeout = min(timeout, shortWait)
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, unanswered := l.guide.Directory(ctx)
+	l.guided = l.guided || unanswered == nil
 	directory, nodes := l.guide.KnownDirectory(), map[string]Node{}
 	for _, name := range l.only {
 		if _, known := directory.Node(name); !known && unanswered == nil {
@@ -44,11 +70,11 @@ func (l *WatchList) Nodes(ctx context.Context, timeout time.Duration) (map[strin
 	}
 	for _, peer := range directory.Nodes {
 		if len(l.only) == 0 && peer.Role != governance.Retired || slices.Contains(l.only, peer.Name) {
-			c, err := l.connect(peer)
+			node, err := l.connect(peer)
 			if err != nil {
 				return nil, err
 			}
-			nodes[peer.Name], l.clients = Through(c), append(l.clients, c)
+			nodes[peer.Name] = node
 		}
 	}
 	return nodes, nil
@@ -64,19 +90,28 @@ func (u unlisted) Newest(context.Context) (*receipt.Anchor, error) {
 	return nil, fmt.Errorf("no node has given a list that names it: %w", u.err)
 }
 
-func (l *WatchList) connect(peer governance.Peer) (*client.Client, error) {
-	genesis, profile := l.guide.Genesis(), *l.guide.Profile()
+func (l *WatchList) connect(peer governance.Peer) (*watched, error) {
+	genesis, profile, w := l.guide.Genesis(), *l.guide.Profile(), new(watched)
+	present := cmp.Or(profile.Addresses[peer.Name], peer.Address)
 	profile.Dir, profile.Seeds = "", nil
 	if founder, _ := genesis.Roster().Directory().Node(peer.Name); founder.Address != peer.Address {
-		profile.Seeds = []string{cmp.Or(profile.Addresses[peer.Name], peer.Address)}
+		profile.Seeds = []string{present}
 	}
 	dial := func(ctx context.Context, node, address string) (net.Conn, error) {
 		if node != "" && node != peer.Name {
 			return nil, errors.ErrUnsupported
 		}
-		return client.Dial(ctx, node, address)
+		conn, err := client.Dial(ctx, node, address)
+		if err == nil || address == present {
+			w.connected.Store(err == nil)
+		}
+		return conn, err
 	}
-	return client.New(&profile, genesis, client.Options{Node: peer.Name, Dial: dial, NoSession: true})
+	c, err := client.New(&profile, genesis, client.Options{Node: peer.Name, Dial: dial, NoSession: true})
+	if err == nil {
+		w.Node, l.clients = Through(c), append(l.clients, c)
+	}
+	return w, err
 }
 
 // Close ends the list's own clients.

@@ -27,6 +27,7 @@ type writer struct {
 	hashes  [tileLevels][]byte // each level's last tile
 	bundle  []byte
 	flushed []uint64 // sizes whose partial tiles may be on disk
+	gaps    gaps
 	folders map[string]bool
 	writes  errgroup.Group
 }
@@ -193,7 +194,11 @@ func (w *writer) publish(anchor *receipt.Anchor, trust *receipt.Trust) error {
 	err = os.RemoveAll(filepath.Join(w.dir, unfinishedFile))
 	for _, size := range w.flushed {
 		for level := bundleLevel; level < tileLevels; level++ {
-			if old := lastTile(level, size); old.index < lastTile(level, w.tree.Size()).index {
+			old := lastTile(level, size)
+			if _, lacks := w.gaps.within(subtree{tileHeight, old.index}.span()); lacks && level == bundleLevel {
+				continue // a shorter bundle may have what the full one lacks
+			}
+			if old.index < lastTile(level, w.tree.Size()).index {
 				err = errors.Join(err, os.RemoveAll(filepath.Join(w.dir, old.full().path()+".p")))
 			}
 		}
