@@ -164,9 +164,13 @@ func (w *writer) finish(outcomes []outcome, o outcome) []outcome {
 	return append(outcomes, o)
 }
 
+func isCutShort(r *protocol.Result) bool {
+	return r.Outcome == protocol.Unknown && r.Rule == protocol.RuleCutShort
+}
+
 // settle acts on a reply that has been verified.
 func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
-	if slices.ContainsFunc(reply.Results, func(r protocol.Result) bool { return r.Outcome == protocol.Unknown }) {
+	if slices.ContainsFunc(reply.Results, func(r protocol.Result) bool { return r.Outcome == protocol.Unknown && !isCutShort(&r) }) {
 		w.client.network.avoid(b.link.node, false) // another may hold the entry that this one lacks
 	}
 	expired := reply.Time > b.request.Expiry
@@ -189,10 +193,13 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 			outcomes = w.finish(outcomes, outcome{write: p, saved: &saved[i]})
 			continue
 		}
-		if result.Outcome != protocol.Unknown {
+		if result.Outcome != protocol.Unknown || isCutShort(result) {
 			p.unanswered--
 		}
 		denial := &Error{Result: NotNow, Rule: strings.Clone(result.Rule), Reason: strings.Clone(result.Reason)}
+		if isCutShort(result) {
+			denial.Rule = RuleBusy
+		}
 		if result.Outcome == protocol.Unknown && !b.overtaken(i, reply.Results) || expired {
 			if current {
 				again, holdup = append(again, p), denial

@@ -19,6 +19,9 @@ const (
 	Unknown                  // this node cannot tell, or the reply is full; send it again
 )
 
+// RuleCutShort comes with Unknown, for a write that the leader was too busy to judge. No copy that the node passed on has saved it.
+const RuleCutShort = "cut-short"
+
 // Result is the answer to one write.
 type Result struct {
 	Outcome Outcome

@@ -103,7 +103,7 @@ func (w *world) propose(p *process, requests ...*entry.Request) (outcomes []stat
 				w.count("writes turned away")
 				continue
 			}
-			_, outcomes = p.Judge(p.state.PrepareRequest(request))
+			_, outcomes = p.Judge(nil, p.state.PrepareRequest(request))
 		}
 	})
 	return outcomes, err

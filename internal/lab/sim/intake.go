@@ -71,7 +71,7 @@ func (w *world) takeForwarded(p *process, now replica.Now, from string, frame []
 			must(request.Parse(encoded))
 			prepared = append(prepared, p.state.PrepareRequest(request))
 		}
-		if p.judge.Hear(now, p.Replica, from, f.ID, prepared) > 0 {
+		if p.judge.Hear(now, p.Replica, nil, from, f.ID, prepared) > 0 {
 			w.moment(proposed, p.id, idOf(from))
 		}
 	}

@@ -80,6 +80,7 @@ type line[T any] struct {
 	waiting              fifo[T]
 	waitingWeight, taken int
 	unapplied            atomic.Int64
+	account              account
 }
 
 // Queue is safe for concurrent use. Applied and Moved take no lock: their caller runs the replica, and
@@ -189,7 +190,7 @@ func (q *Queue[T]) next(now time.Duration) (best *line[T]) {
 			return l
 		}
 		room := !q.narrow && q.takenWeight < maxTaken && (l.taken < q.shareOf(l) || float64(q.takenWeight) < shared)
-		if room && l.unapplied.Load() < maxUnapplied && (best == nil || l.taken < best.taken) {
+		if room && l.unapplied.Load() < maxUnapplied && l.account.debt(now) <= holdDebt && (best == nil || l.taken < best.taken) {
 			best = l
 		}
 	}

@@ -40,9 +40,9 @@ type ruling struct {
 	ticket uint64 // of a read, if the log then ended with a root entry
 }
 
-// Hear runs a batch from a node against the log's tip, whole or not at all. It returns the size of the
+// Hear runs a batch from a node against the log's tip, as far as its turn reaches. It returns the size of the
 // log that the batch has left, or 0 if it was turned away.
-func (j *Judge) Hear(now replica.Now, core *replica.Replica, from string, id uint64, requests []*state.Request) (size uint64) {
+func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, from string, id uint64, requests []*state.Request) (size uint64) {
 	r := ruling{Verdict: Verdict{ID: id, Time: core.Time(now)}, from: from}
 	if err := core.Takes(); err != nil {
 		if r.Fate = NoLeader; errors.Is(err, replica.ErrBusy) {
@@ -55,7 +55,7 @@ func (j *Judge) Hear(now replica.Now, core *replica.Replica, from string, id uin
 	r.term, r.Before, r.size = status.Term, status.Size, status.Size
 	place := 0
 	for _, request := range requests {
-		r.judge(core, request, place)
+		r.judge(core, turn, request, place)
 		place += len(request.Bodies)
 	}
 	r.size += uint64(place - len(r.Exceptions))
@@ -68,17 +68,19 @@ func (j *Judge) Hear(now replica.Now, core *replica.Replica, from string, id uin
 }
 
 // judge runs one request, whose first write has the given place in the batch.
-func (r *ruling) judge(core *replica.Replica, request *state.Request, place int) {
+func (r *ruling) judge(core *replica.Replica, turn *state.Turn, request *state.Request, place int) {
 	if denial := request.Denial(); denial != nil {
 		for i := range request.Bodies {
 			r.Exceptions = append(r.Exceptions, Exception{Write: place + i, Why: Invalid, Reason: denial.Reason})
 		}
 		return
 	}
-	_, outcomes := core.Judge(request)
+	_, outcomes := core.Judge(turn, request)
 	for i, outcome := range outcomes {
 		e := Exception{Write: place + i}
 		switch denial := outcome.Denial; {
+		case denial == state.CutShort:
+			e.Why = Unreached
 		case denial != nil && denial.Final:
 			e.Why, e.Rule, e.Reason = Refused, denial.Rule, denial.Reason
 		case denial != nil:

@@ -65,11 +65,16 @@ type Why byte
 
 // The reasons.
 const (
-	Refused Why = iota // by a rule, for good
-	NotNow             // by a rule, in the state that it met
-	Earlier            // the entry at Position has used its version or reference; only that entry tells if it is this very write
-	Invalid            // its whole request is wrongly signed
+	Refused   Why = iota // by a rule, for good
+	NotNow               // by a rule, in the state that it met
+	Earlier              // the entry at Position has used its version or reference; only that entry tells if it is this very write
+	Invalid              // its whole request is wrongly signed
+	Unreached            // the batch's turn ended before it, so no rule has seen it
 )
+
+// nowhere is a position that no ledger has. Unreached travels as Earlier at this position. A desk of 0.2.0 then says
+// "unknown", which is true, and has its client send the write again.
+const nowhere = math.MaxInt64
 
 // Exception is a write that made no entry.
 type Exception struct {
@@ -122,6 +127,9 @@ func (m *Message) Append(b []byte) []byte {
 		b = entry.AppendUint(append(entry.AppendUint(b, v.ID), byte(v.Fate)), v.Before)
 		b = entry.AppendUint(entry.AppendTime(b, v.Time), uint64(len(v.Exceptions)))
 		for _, e := range v.Exceptions {
+			if e.Why == Unreached {
+				e.Why, e.Position = Earlier, nowhere
+			}
 			b = entry.AppendUint(append(entry.AppendUint(b, uint64(e.Write)), byte(e.Why)), e.Position)
 			b = appendText(appendText(b, e.Rule), e.Reason)
 		}
@@ -159,6 +167,9 @@ func Decode(b []byte) (*Message, error) {
 			e := &v.Exceptions[j]
 			e.Write, e.Why, e.Position = int(r.Below(MaxBatchWrites)), Why(r.Below(uint64(Invalid)+1)), r.Uint()
 			e.Rule, e.Reason = r.Text(maxTextLength), r.Text(maxTextLength)
+			if e.Why == Earlier && e.Position == nowhere {
+				e.Why, e.Position = Unreached, 0
+			}
 		}
 	}
 	return m, r.Finish("message about forwarded writes")

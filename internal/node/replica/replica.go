@@ -116,8 +116,8 @@ func (r *Replica) Step(now Now, from string, m *Message) {
 // Judge runs a request against the state at the log's tip, and appends the writes that the rules allow, as one
 // unit, which is nil if there are none. Takes must have let its batch in, and Time sets its clock. No outcome may
 // be told to a client before the log that it rests on has committed.
-func (r *Replica) Judge(request *state.Request) (*state.Unit, []state.Outcome) {
-	built, outcomes := r.log.state.BuildFor(leader{r}, request, r.Date())
+func (r *Replica) Judge(turn *state.Turn, request *state.Request) (*state.Unit, []state.Outcome) {
+	built, outcomes := r.log.state.BuildFor(leader{r}, turn, request, r.Date())
 	if built != nil {
 		r.log.ledger.Append(built.Entries, built.Leaves)
 		r.Appended(unit{built}.Parts())

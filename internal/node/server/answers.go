@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/pipeline"
+	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/trade"
@@ -212,6 +213,13 @@ func (a *answerer) split(position uint64) (header, body []byte, err error) {
 
 // denial is a rule's answer. "Not now" covers only the copy that was judged, so beside a doubtful one it must not be said.
 func denial(e *intake.Exception, doubtful bool) protocol.Result {
+	if e.Why == intake.Unreached {
+		result := protocol.Result{Outcome: protocol.Unknown, Rule: protocol.RuleCutShort, Reason: state.CutShort.Reason}
+		if doubtful {
+			result.Rule = state.CutShort.Rule
+		}
+		return result
+	}
 	result := protocol.Result{Outcome: protocol.NotNow, Rule: e.Rule, Reason: e.Reason}
 	if e.Why == intake.Refused {
 		result.Outcome = protocol.Refused

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/node/admission"
 	"tidewater.example/tidewater/internal/node/intake"
@@ -19,8 +21,9 @@ const coldWritesTogether = 256
 // forwarded is a batch at the leader, from any node's desk.
 type forwarded struct {
 	intake.Forward
-	from     string
-	prepared []*state.Request
+	from      string
+	prepared  []*state.Request
+	fetchWork time.Duration
 }
 
 type ticket = admission.Ticket[forwarded]
@@ -51,12 +54,24 @@ func (s *Server) judgeWrites(ctx context.Context) {
 			}
 		}
 		s.Pipeline.Do(func(now replica.Now) {
-			for _, t := range tickets {
-				b := &t.Batch
-				s.queue.Applied(t, s.judge.Hear(now, s.Pipeline.Replica, b.from, b.ID, b.prepared))
-			}
+			s.hear(now, tickets)
 			batch.Release()
 		})
+	}
+}
+
+// hear gives each batch its turn on the ordered goroutine, and charges its line for it. No heartbeat leaves
+// meanwhile, so after one turn's time the rest go back to their desks, which send them again.
+func (s *Server) hear(now replica.Now, tickets []*ticket) {
+	for i, t := range tickets {
+		if s.queue.Overdrawn(t) || i > 0 && s.now()-now.Elapsed > state.MaxTurnWork {
+			s.turnAway(t, intake.Busy)
+			continue
+		}
+		b, turn := &t.Batch, state.BeginTurn(s.now)
+		size := s.judge.Hear(now, s.Pipeline.Replica, &turn, b.from, b.ID, b.prepared)
+		s.queue.Settle(t, turn.Work()+b.fetchWork)
+		s.queue.Applied(t, size)
 	}
 }
 
@@ -75,21 +90,30 @@ func (s *Server) prepare(batch *state.Batch, tickets []*ticket) []*ticket {
 		case standing.Passing || !standing.Leads && !standing.Campaigns:
 			s.turnAway(t, intake.NoLeader)
 		// Parsing fails only if the node that forwarded the batch is broken, since that has parsed it too.
-		case t.Overdue || !batch.Parse(t.Batch.Requests, t.Batch.Writes):
+		case t.Overdue || s.queue.Overdrawn(t) || !batch.Parse(t.Batch.Requests, t.Batch.Writes):
 			s.turnAway(t, intake.Busy)
 		default:
 			kept = append(kept, t)
 		}
 	}
 	prepared := s.Pipeline.State.PrepareBatch(batch)
-	s.desk.recaller.Recall(prepared)
-	for _, t := range kept {
-		t.Batch.prepared, prepared = prepared[:len(t.Batch.Requests)], prepared[len(t.Batch.Requests):]
-	}
-	return kept
+	return slices.DeleteFunc(kept, func(t *ticket) bool {
+		b := &t.Batch
+		b.prepared, prepared = prepared[:len(b.Requests)], prepared[len(b.Requests):]
+		for _, r := range b.prepared {
+			b.fetchWork += r.FetchWork()
+		}
+		if s.queue.Overdrawn(t) {
+			s.turnAway(t, intake.Busy)
+			return true
+		}
+		s.queue.Charge(t, s.desk.recaller.Recall(b.prepared, s.now))
+		return false
+	})
 }
 
 func (s *Server) turnAway(t *ticket, fate intake.Fate) {
+	s.queue.Charge(t, t.Batch.fetchWork)
 	s.sendVerdicts(t.Batch.from, &intake.Message{Verdicts: []intake.Verdict{{ID: t.Batch.ID, Fate: fate}}})
 	s.queue.Applied(t, 0)
 }

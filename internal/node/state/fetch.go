@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
+	"time"
 )
 
 // fetchBytesPerRow is what a batch may hold for each row that it wants, on average. A write of 30 bytes can name a row
@@ -33,6 +34,7 @@ type fetchedRow struct {
 	hash                   uint64
 	key, value             int
 	keyLength, valueLength int32
+	size                   int32 // in the store, also if it is not loaded
 	loaded                 bool
 }
 
@@ -101,13 +103,21 @@ func (m *Machine) fetch(f *fetchedRows) {
 }
 
 func (f *fetchedRows) found(i int, value []byte) {
-	if len(value) > f.room {
+	row := &f.rows[f.indexes[i]]
+	if row.size = int32(len(value)); len(value) > f.room {
 		return
 	}
 	f.room -= len(value)
-	row := &f.rows[f.indexes[i]]
 	row.value, row.valueLength, row.loaded = len(f.bytes), int32(len(value)), true
 	f.bytes = append(f.bytes, value...)
+}
+
+// fetchWork returns about how long the store takes to read rows: a microsecond each, and a nanosecond a byte.
+func fetchWork(rows []fetchedRow) (work time.Duration) {
+	for i := range rows {
+		work += time.Microsecond + time.Duration(rows[i].size)
+	}
+	return work
 }
 
 // use makes a batch's rows those that the rules see. If the batch has waited so long that the log no longer

@@ -3,7 +3,6 @@ package state
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +21,16 @@ type testLeader struct {
 	rootAsked bool
 	holes     []governance.Span
 	recaller  *Recaller
+
+	// The clock of its turns moves by tick at each reading, and by entryTime for each entry that is read.
+	worked, tick, entryTime time.Duration
+	turn                    Turn          // the last
+	recall                  time.Duration // the work of the last
+}
+
+func (l *testLeader) clock() time.Duration {
+	l.worked += l.tick
+	return l.worked
 }
 
 func (l *testLeader) Elapsed() time.Duration             { return l.elapsed }
@@ -34,15 +43,17 @@ func (l *testLeader) Entry(position uint64) ([]byte, error) {
 	if (governance.Span{First: position, End: position + 1}).Within(l.holes) {
 		return nil, errors.New("a hole")
 	}
+	l.worked += l.entryTime
 	return l.entries[position], nil
 }
 
 func (l *testLeader) judge(member string, writes ...entry.Write) []Outcome {
 	request := l.PrepareRequest(l.people.Request(member, never, writes...))
 	if l.recaller != nil {
-		l.recaller.Recall([]*Request{request})
+		l.recall = l.recaller.Recall([]*Request{request}, l.clock)
 	}
-	u, outcomes := l.BuildFor(l, request, l.now)
+	l.turn = BeginTurn(l.clock)
+	u, outcomes := l.BuildFor(l, &l.turn, request, l.now)
 	if u != nil {
 		l.record(u)
 	}
@@ -91,10 +102,6 @@ func TestAllowancesComeBackWhileLedgerTimeStandsStill(t *testing.T) {
 	}
 	l.elapsed++
 	l.want("", "bank1", move(-1))
-
-	l.want("busy", "bank1", slices.Repeat([]entry.Write{governance.SetAddress("denied", "n2", "host:1")}, 1000)...)
-	l.elapsed += time.Second
-	l.want("", "bank1", move(-2))
 }
 
 func TestALateVoteAsksForTheRootEntryThatMakesItsRefusalFinal(t *testing.T) {

@@ -49,9 +49,9 @@ type Machine struct {
 	digest digester
 
 	// As leader.
-	allowances allowances
-	header     []byte // scratch
-	entries    []byte // the block that new entries go into
+	paces   paces
+	header  []byte // scratch
+	entries []byte // the block that new entries go into
 
 	_         [64]byte                          // other goroutines read the rest
 	tipRoster atomic.Pointer[governance.Roster] // for checking signatures ahead of apply
@@ -88,7 +88,7 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 	if inline {
 		shape = smallShape
 	}
-	m := &Machine{genesis: genesis, id: genesis.ID(), store: s, log: newVersionLog(shape), inline: inline, failure: f}
+	m := &Machine{genesis: genesis, id: genesis.ID(), store: s, log: newVersionLog(shape), inline: inline, failure: f, paces: paces{}}
 	m.tip = point{size: at.size, time: at.time, term: at.term, leader: at.leader, end: m.log.end, sum: &at.sum}
 	if at.size > 0 {
 		if at.ledger != m.id {

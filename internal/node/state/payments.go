@@ -1,10 +1,13 @@
 package state
 
 import (
+	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -14,12 +17,6 @@ import (
 
 // Version 1 of apply kept no record of payments in a bill's row, and no later rule can find one. So on a ledger that
 // began under it, the leader reads a bill's entries of that time before it lets the bill be presented or paid for.
-const (
-	// maxRecalled bounds the rows and entries that are read for one request, before its turn.
-	maxRecalled = 20_000
-	// maxRecalledInOrder bounds those that are left for its turn: the events that have come since, which are in memory.
-	maxRecalledInOrder = 2_000
-)
 
 // Entries is a ledger's entries.
 type Entries interface {
@@ -33,16 +30,13 @@ type recalled struct {
 	err     error    // a denial, if they could not all be read
 }
 
-// recollection is what has been found out for one request.
-type recollection struct {
-	bills map[string]recalled
-	read  int // rows and entries, in this request's turn or before it
-}
-
-// Recaller reads ahead what BuildFor would otherwise read in order. It is safe for concurrent use.
+// Recaller reads ahead what BuildFor would otherwise read in order. It remembers how far it has got with each bill, so a
+// long past is read over several turns. It is safe for concurrent use.
 type Recaller struct {
 	Machine *Machine
 	Entries Entries
+
+	memory recollection
 
 	mu       sync.Mutex
 	raisedBy uint64 // version 1 had ended by this position; 0 until that is known
@@ -50,12 +44,13 @@ type Recaller struct {
 
 func (m *Machine) beganUnderVersion1() bool { return m.genesis.Roster().ApplyVersion == 1 }
 
-// Recall finds the payments of version 1 for the bills that prepared requests present or pay for.
-func (c *Recaller) Recall(requests []*Request) {
+// Recall finds the payments of version 1 for the bills that prepared requests present or pay for. It takes a turn of
+// its own by a clock, and returns the work of that. A write that it has not reached will be cut short.
+func (c *Recaller) Recall(requests []*Request, clock func() time.Duration) time.Duration {
 	if !c.Machine.beganUnderVersion1() {
-		return
+		return 0
 	}
-	view := c.Machine.View()
+	view, turn := c.Machine.View(), BeginTurn(clock)
 	defer view.Release()
 	for _, r := range requests {
 		if !r.signed.checked || !r.signed.check.OK {
@@ -63,36 +58,43 @@ func (c *Recaller) Recall(requests []*Request) {
 		}
 		for i := range r.signed.writes {
 			if w := &r.signed.writes[i]; w.Op == trade.OpPresent || w.Op == trade.OpHonour {
-				c.recall(view, &r.recollection, w.Write)
+				w.unrecalled = turn.isOver() || !c.recall(view, &turn, r, w.Write)
 			}
 		}
-		r.recollection.read = 0
 	}
+	return turn.Work()
 }
 
-func (c *Recaller) recall(view View, into *recollection, w entry.Write) {
+// recall tells whether the turn was long enough for all the bills of a write.
+func (c *Recaller) recall(view View, turn *Turn, r *Request, w entry.Write) bool {
+	defer turn.step(0)
 	event, _ := trade.ParseEvent(w)
+	reader, end := paymentReader{view.Roster(), view.Get, writesIn(c.Entries), turn}, c.endOfVersion1(view)
 	for _, named := range event.Bills {
-		if _, done := into.bills[named.ID]; done {
-			continue
+		found := c.memory.get(named.ID)
+		if found.end < end {
+			if turn.step(0); turn.isOver() {
+				return false
+			}
+			row, err := view.Get(trade.BillKey(named.ID))
+			b, malformed := trade.DecodeBill(named.ID, row)
+			if err != nil || malformed != nil { // as if it does not exist yet: all of its past is read in order
+				continue
+			}
+			found = reader.readOn(&b, found, end)
+			if c.memory.put(named.ID, found); errors.Is(found.err, CutShort) {
+				return false
+			}
 		}
-		found := recalled{end: math.MaxUint64}
-		if view.Roster().ApplyVersion == 1 {
-			found.end = view.Size()
+		if view.Roster().ApplyVersion > 1 {
+			found.end = math.MaxUint64
 		}
-		row, err := view.Get(trade.BillKey(named.ID))
-		if err != nil {
-			continue
+		if r.recalled == nil {
+			r.recalled = map[string]recalled{}
 		}
-		if b, err := trade.DecodeBill(named.ID, row); err == nil {
-			reader := paymentReader{view.Roster(), view.Get, writesIn(c.Entries), &into.read, maxRecalled}
-			found.credits, found.err = reader.paidUnder(&b, 0, c.endOfVersion1(view))
-		}
-		if into.bills == nil {
-			into.bills = map[string]recalled{}
-		}
-		into.bills[named.ID] = found
+		r.recalled[named.ID] = found
 	}
+	return true
 }
 
 // endOfVersion1 returns a size below which a view has all its entries of version 1. That keeps a leader that lacks some
@@ -118,6 +120,10 @@ func firstRise(view View) uint64 {
 			return first
 		}
 		for _, row := range rows {
+			// Any member can make large proposals, but only a majority can pass them.
+			if !bytes.Contains(row.Value, []byte(`"state":"applied"`)) && !bytes.Contains(row.Value, []byte(`"state":"passed"`)) {
+				continue
+			}
 			p, err := governance.DecodeProposal(row.Value)
 			if err == nil && p.Action.Code.ApplyVersion != 0 && (p.State == governance.Applied || p.State == governance.Passed) {
 				first = min(first, p.StateAt)
@@ -128,7 +134,7 @@ func firstRise(view View) uint64 {
 }
 
 // checkVersion1Faults is trade.CheckVersion1Faults for a write of a request that is being built.
-func (m *Machine) checkVersion1Faults(entries Entries, r *Request, w *write) error {
+func (m *Machine) checkVersion1Faults(entries Entries, turn *Turn, r *Request, w *write) error {
 	defer m.txn.discard()
 	writeAt := func(position uint64) (entry.Write, error) {
 		for i := range r.outcomes { // the request's own entries are not in the ledger yet
@@ -142,14 +148,16 @@ func (m *Machine) checkVersion1Faults(entries Entries, r *Request, w *write) err
 		return writesIn(entries)(position)
 	}
 	get := func(key []byte) ([]byte, error) { return m.txn.Get(key), nil }
-	reader := paymentReader{m.tip.roster, get, writeAt, &r.recollection.read, maxRecalledInOrder}
+	reader := paymentReader{m.tip.roster, get, writeAt, turn}
 	return trade.CheckVersion1Faults(&m.txn, rules.Context{Member: r.Member}, m.tip.roster, w.Write, func(b *trade.Bill) ([]string, error) {
-		known := r.recollection.bills[b.ID]
-		if known.err != nil || known.end == math.MaxUint64 {
-			return known.credits, known.err
+		known := r.recalled[b.ID]
+		if known.err == nil && known.end != math.MaxUint64 {
+			known = reader.readOn(b, known, m.tip.size)
 		}
-		since, err := reader.paidUnder(b, known.end, m.tip.size)
-		return slices.Concat(known.credits, since), err
+		if len(known.credits) >= trade.MaxPayments {
+			return nil, rules.NotNow(trade.RuleVersion1Fault, "bill %s has been paid for %d times, which is the limit", b.ID, trade.MaxPayments)
+		}
+		return known.credits, known.err
 	})
 }
 
@@ -170,39 +178,36 @@ type paymentReader struct {
 	roster  *governance.Roster
 	get     func(key []byte) ([]byte, error)
 	writeAt func(position uint64) (entry.Write, error)
-	read    *int
-	limit   int
+	turn    *Turn
 }
 
-// paidUnder returns the credits of a bill's honours from one position up to another, or a denial.
-func (p paymentReader) paidUnder(b *trade.Bill, first, end uint64) (credits []string, err error) {
-	spend := func() error {
-		if *p.read++; *p.read > p.limit {
-			return rules.NotNow("busy", "the bills of this request have more than %d events to look through", p.limit)
-		}
-		return nil
-	}
-	get := func(key []byte) ([]byte, error) {
-		if err := spend(); err != nil {
-			return nil, err
-		}
-		return p.get(key)
-	}
-	err = b.VisitChanges(first, end, get, func(position uint64) error {
-		if err := spend(); err != nil {
-			return err
+// readOn adds to what is known of a bill its honours up to a position. It reads at least one entry, and then no more than
+// its turn allows.
+func (p paymentReader) readOn(b *trade.Bill, known recalled, end uint64) recalled {
+	err := b.VisitChanges(known.end, end, p.get, func(position uint64) error {
+		if len(known.credits) >= trade.MaxPayments {
+			return errors.New("it has had all the payments that a bill may have")
 		}
 		w, err := p.writeAt(position)
-		if err != nil && (governance.Span{First: position, End: position + 1}).Within(p.roster.Lost) {
-			return nil // the members have voted that nothing waits for it
+		// If the entry is lost, the members have voted that nothing waits for it.
+		if err != nil && !(governance.Span{First: position, End: position + 1}).Within(p.roster.Lost) {
+			return err
 		}
-		if err == nil && w.Op == trade.OpHonour {
-			credits = append(credits, strings.Clone(w.Document))
+		if known.end = position + 1; err == nil && w.Op == trade.OpHonour {
+			known.credits = append(slices.Clip(known.credits), strings.Clone(w.Document))
 		}
-		return err
+		if p.turn.step(0); p.turn.isOver() {
+			return CutShort
+		}
+		return nil
 	})
-	if err != nil {
-		return nil, rules.NotNow("busy", "the leader cannot tell now whether bill %s was paid for under version 1 of apply: %v", b.ID, err)
+	switch {
+	case err == nil:
+		known.end = max(known.end, end)
+	case errors.Is(err, CutShort):
+		known.err = CutShort
+	default:
+		known.err = rules.NotNow("busy", "the leader cannot tell now whether bill %s was paid for under version 1 of apply: %v", b.ID, err)
 	}
-	return credits, nil
+	return known
 }

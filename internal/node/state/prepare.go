@@ -110,7 +110,7 @@ func countEntries(units []*Unit) (count int) {
 func (m *Machine) prepareUnits(units []*Unit, checkSignatures bool, putOff int) *EntryError {
 	w, index := workspaces.Get().(*workspace), 0
 	w.begin(m.log, len(units), countEntries(units))
-	defer m.checkAndFetch(w)
+	defer m.checkAndFetch(w, math.MaxInt)
 	for i, u := range units {
 		writes := 0
 		if u.Kind == entry.KindWrite {

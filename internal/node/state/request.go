@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/merkle"
@@ -16,7 +17,8 @@ type Request struct {
 	signed *signed
 	denial *rules.Denial
 
-	recollection recollection
+	recalled  map[string]recalled // by bill
+	fetchWork time.Duration
 
 	// Room for what Build returns, so that the ordered goroutine need not allocate it.
 	built    Unit
@@ -25,6 +27,9 @@ type Request struct {
 
 // Denial returns the refusal of a request whose signature is wrong, which holds in any state, or nil.
 func (r *Request) Denial() *rules.Denial { return r.denial }
+
+// FetchWork returns about how long it took to read the request's rows ahead. They are read together with others'.
+func (r *Request) FetchWork() time.Duration { return r.fetchWork }
 
 // Batch is requests that are prepared together, in memory that is used again and again. It belongs to one
 // goroutine at a time.
@@ -91,6 +96,9 @@ func (m *Machine) PrepareRequests(requests []*entry.Request) []*Request {
 	return m.PrepareBatch(b)
 }
 
+// maxRowsAhead bounds the rows that are read ahead for one request. It can name 100,000, and its turn may reach few.
+const maxRowsAhead = 8192
+
 // PrepareBatch does all the work on a batch's requests that needs no order, and returns them. It checks
 // their signatures together, and reads their rows together. Any goroutine may call it.
 func (m *Machine) PrepareBatch(b *Batch) []*Request {
@@ -114,8 +122,10 @@ func (m *Machine) PrepareBatch(b *Batch) []*Request {
 		}
 		m.expectSignature(s, merkle.RootOf(s.hashes), r.Signature)
 	}
-	m.checkAndFetch(&b.workspace)
+	m.checkAndFetch(&b.workspace, maxRowsAhead)
+	rows := b.rows.rows
 	for _, r := range b.prepared {
+		r.fetchWork, rows = fetchWork(rows[:r.signed.rows]), rows[r.signed.rows:]
 		// A key that is not committed may be rolled back, and its number given to another.
 		if s, roster := r.signed, m.committed.Load().roster; s.checked && !s.check.OK && roster != nil {
 			if key, _ := roster.Key(s.member, s.key); key.Public == s.check.Key {
@@ -128,24 +138,34 @@ func (m *Machine) PrepareBatch(b *Batch) []*Request {
 
 // Build is BuildFor where there is no network.
 func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
-	return m.BuildFor(alone(now), r, now)
+	return m.BuildFor(alone(now), nil, r, now)
 }
 
 // BuildFor runs a request's writes at the tip, for the leader, and makes entries of those that the
 // rules allow. It returns their unit, already applied, or nil if there are none. Ledger time never
-// runs backward, so a now before the tip's time counts as that.
-func (m *Machine) BuildFor(leader Leader, r *Request, now entry.Time) (*Unit, []Outcome) {
+// runs backward, so a now before the tip's time counts as that. Writes that come after the end of the turn are CutShort.
+func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time) (*Unit, []Outcome) {
 	s := r.signed
 	now = max(now, m.tip.time)
 	saved := 0
+	defer turn.step(0)
 	err := m.atomically(s, func() error {
 		key, denial := m.authenticate(s)
 		if denial != nil {
 			return denial
 		}
 		for i := range r.outcomes {
-			if r.outcomes[i] = m.buildWrite(leader, r, &key, &s.writes[i], now); r.outcomes[i].IsNew() {
+			outcome, before := &r.outcomes[i], m.tip.bytes
+			if *outcome = (Outcome{Denial: CutShort}); turn.isOver() {
+				continue
+			}
+			if !s.writes[i].unrecalled {
+				*outcome = m.buildWrite(leader, turn, r, &key, &s.writes[i], now)
+			}
+			if turn.step(m.tip.bytes - before); outcome.IsNew() {
 				saved++
+			} else if outcome.Denial == CutShort {
+				turn.end()
 			}
 		}
 		return nil

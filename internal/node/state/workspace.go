@@ -33,6 +33,7 @@ type signed struct {
 	expiry  entry.Time
 	writes  []write
 	hashes  []merkle.Hash
+	rows    int       // of all its writes
 	trusted bool      // the signature needs no check
 	checked bool      // check.OK is the answer for check.Key
 	check   sig.Check // Message and Signature are set unless trusted
@@ -41,9 +42,10 @@ type signed struct {
 
 type write struct {
 	entry.Write
-	draft     trade.Draft
-	malformed error
-	rows      int // how many it is expected to read
+	draft      trade.Draft
+	malformed  error
+	rows       int  // how many are read ahead for it
+	unrecalled bool // the Recaller's turn ended before it had read the past of the write's bills
 }
 
 // maxPooledBytes keeps the rare workspace that has held huge rows from being used again.
@@ -111,7 +113,7 @@ func (m *Machine) expectSignature(s *signed, writes merkle.Hash, signature sig.S
 
 // checkAndFetch checks the signatures whose keys are known, and fetches rows for all but the forgeries.
 // It does each for the whole batch at once, which is cheaper.
-func (m *Machine) checkAndFetch(w *workspace) {
+func (m *Machine) checkAndFetch(w *workspace, rowsEach int) {
 	w.checks = w.checks[:0]
 	for i := range w.signed {
 		if s := &w.signed[i]; s.checked {
@@ -126,7 +128,7 @@ func (m *Machine) checkAndFetch(w *workspace) {
 			s.check.OK, checks = checks[0].OK, checks[1:]
 		}
 		if !s.checked || s.check.OK {
-			w.wantRows(s)
+			w.wantRows(s, rowsEach)
 		}
 	}
 	m.fetch(&w.rows)
@@ -148,10 +150,10 @@ func (w *workspace) draft(roster *governance.Roster) {
 	}
 }
 
-func (w *workspace) wantRows(s *signed) {
+func (w *workspace) wantRows(s *signed, limit int) {
 	for i := range s.writes {
 		write, first := &s.writes[i], len(w.rows.rows)
-		if write.malformed != nil {
+		if write.malformed != nil || s.rows >= limit {
 			continue
 		}
 		if write.Op < entry.FirstGovernanceOp {
@@ -161,5 +163,6 @@ func (w *workspace) wantRows(s *signed) {
 			w.want(rules.AppendReferenceKey(w.scratch[:0], s.member, write.Ref))
 		}
 		write.rows = len(w.rows.rows) - first
+		s.rows += write.rows
 	}
 }

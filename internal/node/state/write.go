@@ -137,24 +137,19 @@ func (m *Machine) runRules(c rules.Context, w *write) (*governance.Roster, error
 // IsNew tells whether the write made an entry.
 func (o *Outcome) IsNew() bool { return !o.Earlier && o.Denial == nil }
 
-func (m *Machine) buildWrite(leader Leader, r *Request, key *governance.Key, w *write, now entry.Time) Outcome {
+func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governance.Key, w *write, now entry.Time) Outcome {
 	s := r.signed
 	if w.malformed != nil {
 		return Outcome{Denial: rules.Refuse("malformed", "%v", w.malformed)}
 	}
-	cost := w.deniedCost()
-	if cost > 0 && m.authorize(s, *key, w, now) != nil {
-		cost = 0 // its rules will not run
-	}
-	paced := cost > 0 && m.tip.roster.LeavesPaceToLeader(w.Op)
-	if cost > 0 {
-		if denial := m.allowances.check(s, paced, leader.Elapsed()); denial != nil {
-			return outcomeOf(m.earlierOr(denial, s.member, w.Ref))
-		}
+	authorized := m.authorize(s, *key, w, now) == nil
+	paced := authorized && m.tip.roster.LeavesPaceToLeader(w.Op)
+	if paced && m.paces.usedUp(s.member, leader.Elapsed()) {
+		return outcomeOf(m.earlierOr(governance.TooManyChanges(s.member), s.member, w.Ref))
 	}
 	var objection error
-	if trade.Version1CouldHarm(m.tip.roster, w.Write) && m.beganUnderVersion1() && leader.Entries() != nil && m.authorize(s, *key, w, now) == nil {
-		objection = m.checkVersion1Faults(leader.Entries(), r, w)
+	if authorized && trade.Version1CouldHarm(m.tip.roster, w.Write) && m.beganUnderVersion1() && leader.Entries() != nil {
+		objection = m.checkVersion1Faults(leader.Entries(), turn, r, w)
 	}
 	err := m.applyWrite(s, key, w, now, func(after *governance.Roster) error {
 		if w.Op == governance.OpVote && after != m.tip.roster {
@@ -164,7 +159,7 @@ func (m *Machine) buildWrite(leader Leader, r *Request, key *governance.Key, w *
 	})
 	if err == nil {
 		if paced {
-			m.allowances.count(s, leader.Elapsed())
+			m.paces.count(s.member, leader.Elapsed())
 		}
 		return Outcome{Position: m.tip.size - 1}
 	}
@@ -173,10 +168,7 @@ func (m *Machine) buildWrite(leader Leader, r *Request, key *governance.Key, w *
 	if denial == nil {
 		return outcome
 	}
-	if cost > 0 {
-		m.allowances.charge(s, cost)
-	}
-	if mayBeLate := cost > 0 && (w.Op == governance.OpVote || w.Op == governance.OpWithdraw) || denial.Rule == trade.RulePastExpiry; mayBeLate && denial.Final {
+	if mayBeLate := authorized && (w.Op == governance.OpVote || w.Op == governance.OpWithdraw) || denial.Rule == trade.RulePastExpiry; mayBeLate && denial.Final {
 		if denial.Final = m.refusedAtTip(s, w); !denial.Final {
 			leader.AskRoot() // or on an idle ledger every repeat would be "not now" too
 		}
