@@ -12,6 +12,16 @@ func (d *Data) Feeds() *feedindex.Index {
 			defer view.Release()
 			return view.Size()
 		},
+		Members: func() (names []string) {
+			view := d.State.View()
+			defer view.Release()
+			if roster := view.Roster(); roster != nil {
+				for _, m := range roster.Members {
+					names = append(names, m.Name)
+				}
+			}
+			return names
+		},
 		GetAll: func(keys [][]byte) ([][]byte, error) {
 			view := d.State.View()
 			defer view.Release()

@@ -43,7 +43,9 @@ type Config struct {
 	// StateSize returns the committed size of the state, and GetAll reads rows of a state that is at least as new.
 	StateSize func() uint64
 	GetAll    func(keys [][]byte) ([][]byte, error)
-	Log       *slog.Logger
+	// Members returns the names of all who are or were members, in such a state.
+	Members func() []string
+	Log     *slog.Logger
 
 	SegmentHeight int // a segment has 1<<SegmentHeight entries; 0 is right for a node
 }
@@ -62,8 +64,8 @@ func (x *Index) load(ctx context.Context) {
 	if _, err := x.FS.Stat(x.Path); err != nil || x.open() != nil {
 		return
 	}
-	for more := true; more && ctx.Err() == nil; {
-		more = x.loadNext()
+	for names, more := append(x.Members(), strangers), true; more && ctx.Err() == nil; {
+		more = x.loadNext(names)
 	}
 }
 
@@ -99,11 +101,14 @@ type draft struct {
 
 func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, err error) {
 	position, byMember := first, map[string]*draft{}
+	for _, member := range append(x.Members(), strangers) {
+		d := &draft{member: unique.Make(member).Value(), next: first}
+		byMember[d.member], drafts = d, append(drafts, d)
+	}
 	visit := func(member string) {
 		d := byMember[member]
 		if d == nil {
-			d = &draft{member: unique.Make(member).Value(), next: first} // a copy, since the name lies in the entry's bytes
-			byMember[d.member], drafts = d, append(drafts, d)
+			d = byMember[strangers]
 		}
 		if position >= d.next {
 			d.gaps, d.next = entry.AppendUint(d.gaps, position-d.next), position+1
@@ -134,6 +139,9 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 				return nil, ctx.Err()
 			}
 		}
+	}
+	if len(byMember[strangers].gaps) == 0 {
+		drafts = slices.DeleteFunc(drafts, func(d *draft) bool { return len(d.gaps) == 0 })
 	}
 	return drafts, nil
 }

@@ -69,7 +69,7 @@ func (f *Feed) load(number uint64) bool {
 	}
 	f.loaded, f.wanted = nil, f.wanted[:0]
 	for _, l := range r.lists {
-		if !slices.Contains(f.members, l.member) {
+		if wanted := slices.Contains(f.members, l.member) || l.member == strangers && r.lacksAny(f.members); !wanted {
 			continue
 		}
 		if gaps, intact := f.index.readList(r, l); !intact || !f.include(gaps) {

@@ -2,6 +2,7 @@ package feedindex
 
 import (
 	"encoding/binary"
+	"slices"
 	"unique"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,11 @@ const (
 	maxListBytes   = 1 << 20
 )
 
+// strangers stands for all names that were no member's when the segment was indexed, of which a write may mention any.
+// A record with this list has one for every member too, so a member without one was admitted later. The name is longer
+// than a member's, so release 0.2.0 takes such a record for damaged, and indexes the segment again.
+const strangers = "names that were no member's by then"
+
 type record struct {
 	number uint64
 	root   merkle.Hash
@@ -37,6 +43,13 @@ type record struct {
 type list struct {
 	member         string
 	offset, length int64
+}
+
+// lacksAny tells whether one of some members has no list.
+func (r *record) lacksAny(members []string) bool {
+	return slices.ContainsFunc(members, func(member string) bool {
+		return !slices.ContainsFunc(r.lists, func(l list) bool { return l.member == member })
+	})
 }
 
 func (r *record) place(l list) uint64 {
@@ -66,7 +79,7 @@ func parseRecord(sealed []byte) *record {
 	r := entry.NewReader(body)
 	parsed := &record{number: r.Uint(), root: r.Hash()}
 	for count := r.Count(maxLists); count > 0 && r.Err() == nil; count-- {
-		member := unique.Make(r.Text(entry.MaxNameLength)).Value()
+		member := unique.Make(r.Text(len(strangers))).Value()
 		parsed.lists = append(parsed.lists, list{member: member, length: int64(r.Below(maxListBytes))})
 	}
 	if !intact || r.Finish("feed index") != nil {
@@ -111,8 +124,9 @@ func (x *Index) close() {
 	}
 }
 
-// loadNext takes up a record of an earlier run if it fits the ledger, and tells whether there was one.
-func (x *Index) loadNext() bool {
+// loadNext takes up a record of an earlier run if it fits the ledger, and tells whether there was one. Release
+// 0.2.0 gave each stranger a list, which would stay in memory. So a segment with other names than these is indexed again.
+func (x *Index) loadNext(names []string) bool {
 	length := x.read(x.end, lengthBytes)
 	if length == nil || binary.LittleEndian.Uint32(length) > maxRecordBytes {
 		return false
@@ -122,7 +136,8 @@ func (x *Index) loadNext() bool {
 	if r == nil {
 		return false
 	}
-	if x.end = r.layOut(x.end, len(sealed)); r.number < x.StateSize()>>x.SegmentHeight {
+	known := !slices.ContainsFunc(r.lists, func(l list) bool { return !slices.Contains(names, l.member) })
+	if x.end = r.layOut(x.end, len(sealed)); known && r.number < x.StateSize()>>x.SegmentHeight {
 		if root, err := x.Ledger.Node(x.SegmentHeight, r.number); err == nil && root == r.root {
 			x.set(r.number, r)
 		}

@@ -23,10 +23,12 @@ type history struct {
 	holes   []ledger.Span
 	reads   int
 	rows    map[string][]byte
+	members []string
 }
 
 func newHistory(seed uint64) *history {
-	h, random := &history{rows: map[string][]byte{}}, rand.New(rand.NewPCG(seed, 0))
+	h := &history{rows: map[string][]byte{}, members: []string{"shipper1", "bank1", "rare", "nobody"}}
+	random := rand.New(rand.NewPCG(seed, 0))
 	for position := range uint64(10_000) {
 		holder := "bank1"
 		if random.IntN(100) == 0 {
@@ -64,6 +66,7 @@ func (h *history) index(t *testing.T, fs vfs.FS) *Index {
 			}
 			return values, nil
 		},
+		Members: func() []string { return h.members },
 	})
 	h.reads = 0
 	t.Cleanup(x.close)
@@ -152,6 +155,43 @@ func TestTheFileServesOnlyItsOwnHistoryAndOnlyWhereItIsIntact(t *testing.T) {
 	}
 	other := newHistory(2)
 	other.offered(t, other.index(t, fs))
+}
+
+func TestNamesThatAreNoMembersTakeNoMemory(t *testing.T) {
+	h, fs := newHistory(1), vfs.NewMem()
+	var strangers []string
+	for position := 0; position < len(h.entries); position += 2 {
+		if !slices.Contains(h.rare, uint64(position)) {
+			strangers = append(strangers, fmt.Sprint("stranger", position))
+			w := trade.Certify(strangers[len(strangers)-1]+"/B", "ref", trade.Claim{})
+			h.entries[position] = w.Append((&entry.Header{Time: 1, Member: "bank1"}).Append(nil))
+		}
+	}
+	members := h.members
+	h.members = slices.Concat(members, strangers) // which gives the file that 0.2.0 wrote
+	want := h.offered(t, h.index(t, fs))
+
+	h.members = members
+	for restarts := range 2 {
+		x := h.index(t, fs)
+		for number, r := range x.segments {
+			if len(r.lists) > len(members)+1 {
+				t.Fatalf("segment %d has %d lists", number, len(r.lists))
+			}
+		}
+		if got := h.offered(t, x); got != want || restarts > 0 && h.reads > 0 {
+			t.Errorf("the members are offered %d entries, not %d, after %d reads", got, want, h.reads)
+		}
+	}
+}
+
+func TestAMemberGetsTheEntriesFromBeforeItsAdmission(t *testing.T) {
+	h, fs := newHistory(1), vfs.NewMem()
+	members := h.members
+	h.members = []string{"shipper1", "bank1"}
+	h.offered(t, h.index(t, fs))
+	h.members = members
+	h.offered(t, h.index(t, fs))
 }
 
 func FuzzParseRecord(f *testing.F) {
