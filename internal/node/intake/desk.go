@@ -105,7 +105,7 @@ func (d *Desk) Offer(now time.Duration, b *Batch) bool {
 		l = new(line)
 		d.lines, d.byName[b.Line] = append(d.lines, l), l
 	}
-	if l.held >= few && (l.held > maxLineHeld || d.held > maxHeld) {
+	if l.held >= few && l.held > maxHeld-d.held {
 		return false
 	}
 	if !l.waiting.empty() && (l.waitingWeight > maxWaiting || now-max(l.waiting.first().batch.since, d.chosenAt) > maxWaitingTime) {

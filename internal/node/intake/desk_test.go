@@ -179,6 +179,25 @@ func TestAFloodWaitsInItsOwnLine(t *testing.T) {
 	s.expect(1)
 }
 
+// Batches are held until they are answered, which takes long if a member repeats old writes.
+func TestOneMembersLinesLeaveRoomForTheOthers(t *testing.T) {
+	s := newStage(t)
+	fill := func(line string) (held int) {
+		for b := newBatch(line, 1000); s.Offer(s.now, b); b = newBatch(line, 1000) {
+			s.expect(1)
+			s.answer(b.ID, Judged, Point{Term: 1, Size: 90})
+			held += b.Writes
+		}
+		return held
+	}
+	for _, line := range []string{"bank1", "bank1 governing", "bank1 signed"} {
+		fill(line)
+	}
+	if held := fill("bank2"); held < 10_000 || s.held > maxHeld {
+		t.Errorf("another member may have %d writes, and the desk holds %d", held, s.held)
+	}
+}
+
 func TestLinesTakeTurnsOnANarrowLink(t *testing.T) {
 	s := newStage(t)
 	s.room = 1
@@ -227,7 +246,7 @@ func TestADeskTellsWhenOnlyItsWritesGoUnanswered(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	sample := &Message{
 		Forwards: []Forward{{ID: 1, Line: "bank1", Writes: 2, Requests: [][]byte{{1}, {2, 3}}}},
-		Verdicts: []Verdict{{ID: 2, Before: 3, Time: 4, Exceptions: []Exception{{1, Earlier, 5, "rule", "reason"}}}},
+		Verdicts: []Verdict{{ID: 2, Before: 3, Time: 4, Exceptions: []Exception{{1, Earlier, 5, "rule", "reason"}, {Write: 2, Why: Unreached}}}},
 		At:       Point{6, 7, merkle.Hash{8}},
 		Excerpt: &Excerpt{
 			Certificate: &entry.Certificate{Signers: []entry.Signer{{Node: "n1"}}}, ids: []uint64{2},

@@ -20,8 +20,8 @@ const (
 	// Past any of these, a member's new batch is turned away.
 	maxWaiting     = 16 << 10
 	maxWaitingTime = 300 * time.Millisecond
-	maxLineHeld    = 96 << 10
-	maxHeld        = 192 << 10 // by all lines together
+	// maxHeld is for all lines together. Each may hold as much as is still free, so a few cannot take it all.
+	maxHeld = 192 << 10
 )
 
 // MaxBatches is more than a Desk ever holds.
