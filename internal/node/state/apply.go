@@ -57,7 +57,7 @@ func (m *Machine) atomically(s *signed, step func() error) (err error) {
 		default:
 			panic(cause)
 		}
-		if m.txn.fetched = nil; err != nil {
+		if m.txn.fetched, m.txn.gathered = nil, nil; err != nil {
 			m.txn.discard()
 			m.Rollback(start)
 		}

@@ -43,10 +43,11 @@ type Machine struct {
 	inline  bool // no goroutines: all work is done by its caller
 	failure *failure
 
-	tip    point
-	points []point // the end of each uncommitted unit
-	txn    txn
-	digest digester
+	tip        point
+	points     []point // the end of each uncommitted unit
+	txn        txn
+	digest     digester
+	gatherFrom int64 // gatherBytes, but for tests
 
 	// As leader.
 	paces   paces
@@ -88,7 +89,7 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 	if inline {
 		shape = smallShape
 	}
-	m := &Machine{genesis: genesis, id: genesis.ID(), store: s, log: newVersionLog(shape), inline: inline, failure: f, paces: paces{}}
+	m := &Machine{genesis: genesis, id: genesis.ID(), store: s, log: newVersionLog(shape), inline: inline, failure: f, gatherFrom: gatherBytes, paces: paces{}}
 	m.tip = point{size: at.size, time: at.time, term: at.term, leader: at.leader, end: m.log.end, sum: &at.sum}
 	if at.size > 0 {
 		if at.ledger != m.id {

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -127,4 +128,41 @@ func TestUnderVersion1NoBillIsTakenFromItsOwner(t *testing.T) {
 	}
 	l.want(trade.RuleVersion1Fault, "shipper1", again("bank2"))
 	l.want("", "shipper1", again("bank1"))
+}
+
+func TestALongPastIsReadOverSeveralTurns(t *testing.T) {
+	const moves = 300
+	l := underVersion1(t)
+	l.payOnce(moves)
+	last := l.canvass(governancetest.RaiseVersion)
+	l.save(last.Member, last.Write)
+	l.settle(false)
+	l.recaller, l.entryTime = &Recaller{Machine: l.Machine, Entries: l}, time.Millisecond
+	writes := []entry.Write{present("bank1/A", "2", l.billVersion()), trade.AppendRecord("key", "later", nil, false)}
+	for {
+		began := l.worked
+		outcomes := l.judge(exporter, writes...)
+		if took := l.worked - began; took > MaxTurnWork || took != l.recall || l.worked > 3*moves*l.entryTime {
+			t.Fatalf("a turn took %v, of which %v were counted ahead, and all together %v", took, l.recall, l.worked)
+		}
+		if outcomes[0].Denial != CutShort {
+			break
+		}
+		if outcomes[1].Denial != CutShort {
+			t.Fatal("a later write has passed the one that was cut short")
+		}
+	}
+	began := l.worked
+	if l.want(trade.RuleVersion1Fault, exporter, writes[0]); l.worked != began {
+		t.Error("the past is read again")
+	}
+}
+
+func TestWhatWasNotRecalledIsReadOnlyUntilTheTurnEnds(t *testing.T) {
+	l := underVersion1(t)
+	l.payOnce(300)
+	l.entryTime = time.Millisecond
+	if o := l.judge(exporter, present("bank1/A", "2", l.billVersion()))[0]; o.Denial != CutShort || l.worked > MaxTurnWork {
+		t.Errorf("after %v it gave %+v", l.worked, o.Denial)
+	}
 }

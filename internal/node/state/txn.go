@@ -13,12 +13,13 @@ import (
 //
 // All the bytes that it returns are used again once that entry is done.
 type txn struct {
-	log     *versionLog
-	store   store
-	fetched *fetchedRows // for the unit being applied, or nil
-	rows    []touchedRow
-	room    []byte
-	misses  int // rows that had not been fetched ahead
+	log      *versionLog
+	store    store
+	fetched  *fetchedRows // for the unit being applied, or nil
+	rows     []touchedRow
+	room     []byte
+	misses   int       // rows that had not been fetched ahead
+	gathered *gathered // or nil
 }
 
 // touchedRow is a row that the entry has read or changed.
@@ -88,6 +89,9 @@ func (t *txn) touch(key []byte) *touchedRow {
 }
 
 func (t *txn) read(hash uint64, key []byte) (value []byte, at place) {
+	if row := t.gathered.find(key); row != nil {
+		return row.value, 0
+	}
 	from := t.log.floor()
 	value, fetched := t.fetched.find(hash, key)
 	if fetched {
@@ -110,7 +114,9 @@ func (t *txn) read(hash uint64, key []byte) (value []byte, at place) {
 // accept adds the entry's changes to the log, and returns how many bytes they take there.
 func (t *txn) accept() (total int64) {
 	for i := range t.rows {
-		if row := &t.rows[i]; row.changed {
+		if row := &t.rows[i]; row.changed && t.gathered != nil {
+			t.gathered.add(row)
+		} else if row.changed {
 			size := versionHead + len(row.key) + len(row.value) + len(row.previous)
 			t.log.reserve(size)
 			t.log.add(row)

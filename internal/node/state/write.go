@@ -201,10 +201,15 @@ func (m *Machine) applyWrites(u *Unit) error {
 	if denial != nil {
 		return denial
 	}
+	before := m.tip.bytes
 	for i := range u.signed.writes {
+		if m.tip.bytes-before > m.gatherFrom {
+			m.txn.gather()
+		}
 		if err := m.applyWrite(u.signed, &key, &u.signed.writes[i], u.Time, nil); err != nil {
 			return &EntryError{i, fmt.Errorf("the rules do not allow the write: %w", err)}
 		}
 	}
+	m.tip.bytes += m.txn.acceptGathered()
 	return nil
 }
