@@ -82,9 +82,20 @@ func (c *Client) Propose(ctx context.Context, ref string, motion governance.Moti
 }
 
 func (c *Client) proveAndWrite(ctx context.Context, cards []governance.Card, proposal entry.Write) (*Saved, error) {
+	var proofs []entry.Write
 	for _, card := range cards {
-		if _, err := c.Write(ctx, governance.ProveCard(rand.Text(), card)); err != nil {
-			return nil, errorf(NotNow, governance.RuleUnprovedKeys, "the proof of the card of %s must be saved before the proposal: %v", card.Name, err)
+		proofs = append(proofs, governance.ProveCard(rand.Text(), card))
+	}
+	failures := make(chan error, len(proofs))
+	c.Submit(ctx, proofs, func(i int, _ *Saved, err error) { // together, since there may be 200 and the leader far away
+		if err != nil {
+			err = errorf(NotNow, governance.RuleUnprovedKeys, "the proof of the card of %s must be saved before the proposal: %v", cards[i].Name, err)
+		}
+		failures <- err
+	})
+	for range proofs {
+		if err := <-failures; err != nil {
+			return nil, err
 		}
 	}
 	return c.Write(ctx, proposal)

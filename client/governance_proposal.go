@@ -116,9 +116,9 @@ func (c *Client) Progress(ctx context.Context, p *Proposal) (progress Progress, 
 			return progress, err
 		}
 		if me, _ := p.roster.Member(c.profile.Name); !me.Left { // a leaver may not read the others' lists
-			progress.Holdings, err = c.Holdings(ctx, p.Action)
+			progress.Holdings = c.holdingsForVoters(ctx, p.Action)
 		}
-		return progress, err
+		return progress, nil
 	case p.State == governance.Passed, p.State == governance.Applied && len(p.Action.Nodes.Retire) > 0:
 		return c.followChange(ctx, p)
 	}

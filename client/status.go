@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/governance"
@@ -17,6 +18,9 @@ const statusLimit = 2 * time.Second
 
 // patientLimit takes the place of both where every node's answer matters. A new connection takes four round trips.
 const patientLimit = 3 * time.Second
+
+// maxSurveys lets Status follow a whole change of nodes: the vote, the transition and the handover.
+const maxSurveys = 4
 
 // The parts of a node's account of itself.
 type (
@@ -57,15 +61,19 @@ type Status struct {
 // the answer, not an error.
 func (c *Client) Status(ctx context.Context) (*Status, error) { return c.status(ctx, false) }
 
-// status gives every node all of patientLimit if it is patient.
+// status gives every node all of patientLimit if it is patient. It asks again if it has learnt of a newer directory
+// meanwhile. Any member can move its node as often as it likes, so a new address counts only the first time.
 func (c *Client) status(ctx context.Context, patient bool) (*Status, error) {
-	for {
-		directory := c.network.listed()
-		status, refusal := c.survey(ctx, directory.Nodes, patient)
+	for surveys := 1; ; surveys++ {
+		asked := c.network.listed().Nodes
+		status, refusal := c.survey(ctx, asked, patient)
 		if refusal != nil {
 			return nil, refusal
 		}
-		if c.network.listed().Hash() == directory.Hash() || ctx.Err() != nil {
+		current := slices.EqualFunc(asked, c.network.listed().Nodes, func(old, peer governance.Peer) bool {
+			return old.Role == peer.Role && (old.Address == peer.Address || surveys > 1)
+		})
+		if current || surveys == maxSurveys || ctx.Err() != nil {
 			status.countSigners()
 			return status, nil
 		}

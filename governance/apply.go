@@ -46,9 +46,8 @@ func Apply(tx rules.Txn, c rules.Context, r *Roster, w entry.Write) (*Roster, er
 	return after, nil
 }
 
-func isPaced(op entry.Op) bool {
-	return op >= entry.FirstGovernanceOp && op != OpVote && op != OpWithdraw
-}
+// isPaced leaves out the proofs of cards, of which one proposal may need more than a minute's changes.
+func isPaced(op entry.Op) bool { return op == OpPropose || op == OpChangeKeys || op == OpSetAddress }
 
 // LeavesPaceToLeader tells whether it is for the leader to hold an op to MaxChangesPerMinute. Before version 3
 // apply does that by ledger time, so a member's changes do not come back while that stands still.

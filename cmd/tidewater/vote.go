@@ -32,9 +32,9 @@ func (a *app) voteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		risks, err := c.Progress(ctx, p)
-		if err != nil {
-			return err
+		var risks client.Progress
+		if args[1] == "yes" && !*anyway {
+			risks, _ = c.Progress(ctx, p) // it only informs, and Vote asks the nodes for itself
 		}
 		var briefing strings.Builder
 		writeItems(&briefing, slices.Concat(p.Does, p.Consequences, risks.Holdings, risks.Cautions))
