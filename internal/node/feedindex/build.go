@@ -64,8 +64,8 @@ func (x *Index) load(ctx context.Context) {
 	if _, err := x.FS.Stat(x.Path); err != nil || x.open() != nil {
 		return
 	}
-	for names, more := append(x.Members(), strangers), true; more && ctx.Err() == nil; {
-		more = x.loadNext(names)
+	for more := true; more && ctx.Err() == nil; {
+		more = x.loadNext()
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 const (
 	// selection is part of every checksum. It rises when other entries come to concern a member, so that the lists
 	// of an earlier release are made anew.
-	selection = 1
+	selection = 2
 
 	lengthBytes    = 4
 	maxRecordBytes = 16 << 20
@@ -29,9 +29,8 @@ const (
 )
 
 // strangers stands for all names that were no member's when the segment was indexed, of which a write may mention any.
-// A record with this list has one for every member too, so a member without one was admitted later. The name is longer
-// than a member's, so release 0.2.0 takes such a record for damaged, and indexes the segment again.
-const strangers = "names that were no member's by then"
+// A record with this list has one for every member too, so a member without one was admitted later.
+const strangers = ""
 
 type record struct {
 	number uint64
@@ -79,7 +78,7 @@ func parseRecord(sealed []byte) *record {
 	r := entry.NewReader(body)
 	parsed := &record{number: r.Uint(), root: r.Hash()}
 	for count := r.Count(maxLists); count > 0 && r.Err() == nil; count-- {
-		member := unique.Make(r.Text(len(strangers))).Value()
+		member := unique.Make(r.Text(entry.MaxNameLength)).Value()
 		parsed.lists = append(parsed.lists, list{member: member, length: int64(r.Below(maxListBytes))})
 	}
 	if !intact || r.Finish("feed index") != nil {
@@ -124,9 +123,8 @@ func (x *Index) close() {
 	}
 }
 
-// loadNext takes up a record of an earlier run if it fits the ledger, and tells whether there was one. Release
-// 0.2.0 gave each stranger a list, which would stay in memory. So a segment with other names than these is indexed again.
-func (x *Index) loadNext(names []string) bool {
+// loadNext takes up a record of an earlier run if it fits the ledger, and tells whether there was one.
+func (x *Index) loadNext() bool {
 	length := x.read(x.end, lengthBytes)
 	if length == nil || binary.LittleEndian.Uint32(length) > maxRecordBytes {
 		return false
@@ -136,8 +134,7 @@ func (x *Index) loadNext(names []string) bool {
 	if r == nil {
 		return false
 	}
-	known := !slices.ContainsFunc(r.lists, func(l list) bool { return !slices.Contains(names, l.member) })
-	if x.end = r.layOut(x.end, len(sealed)); known && r.number < x.StateSize()>>x.SegmentHeight {
+	if x.end = r.layOut(x.end, len(sealed)); r.number < x.StateSize()>>x.SegmentHeight {
 		if root, err := x.Ledger.Node(x.SegmentHeight, r.number); err == nil && root == r.root {
 			x.set(r.number, r)
 		}

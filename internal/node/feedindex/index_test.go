@@ -159,23 +159,17 @@ func TestTheFileServesOnlyItsOwnHistoryAndOnlyWhereItIsIntact(t *testing.T) {
 
 func TestNamesThatAreNoMembersTakeNoMemory(t *testing.T) {
 	h, fs := newHistory(1), vfs.NewMem()
-	var strangers []string
-	for position := 0; position < len(h.entries); position += 2 {
+	want := h.offered(t, h.index(t, vfs.NewMem()))
+	for position := range h.entries {
 		if !slices.Contains(h.rare, uint64(position)) {
-			strangers = append(strangers, fmt.Sprint("stranger", position))
-			w := trade.Certify(strangers[len(strangers)-1]+"/B", "ref", trade.Claim{})
+			w := trade.Certify(fmt.Sprintf("stranger%d/B", position), "ref", trade.Claim{})
 			h.entries[position] = w.Append((&entry.Header{Time: 1, Member: "bank1"}).Append(nil))
 		}
 	}
-	members := h.members
-	h.members = slices.Concat(members, strangers) // which gives the file that 0.2.0 wrote
-	want := h.offered(t, h.index(t, fs))
-
-	h.members = members
 	for restarts := range 2 {
 		x := h.index(t, fs)
 		for number, r := range x.segments {
-			if len(r.lists) > len(members)+1 {
+			if len(r.lists) > len(h.members)+1 {
 				t.Fatalf("segment %d has %d lists", number, len(r.lists))
 			}
 		}
