@@ -102,6 +102,9 @@ func (s *session) checkProgress(causes *protocol.Causes) {
 	if v.SyncWait > stallLimit {
 		causes.Add(protocol.CauseDiskStalled, "a sync has taken %v; look at the disks of its data folder and its platform's folder", v.SyncWait.Round(time.Second))
 	}
+	if v.ReadWait > stallLimit && !causes.Has(protocol.CauseDiskStalled) {
+		causes.Add(protocol.CauseDiskStalled, "a read is %v overdue; look at the disks of its data folder", v.ReadWait.Round(time.Second))
+	}
 	if wait := v.at.Sub(v.relievedAt); wait > stallLimit {
 		causes.Add(protocol.CauseStateStalled, "its state store has not kept up for %v; look at the disk of its data folder", wait.Round(time.Second))
 	}
@@ -111,6 +114,8 @@ func (s *session) checkProgress(causes *protocol.Causes) {
 			culprits = "entries are not being stored by " + strings.Join(v.Stalled, ", ")
 		}
 		causes.Add(protocol.CauseCommitStalled, "an entry has waited %v to commit: %s", wait.Round(time.Second), culprits)
+	} else if v.LeaderStalls {
+		causes.Add(protocol.CauseCommitStalled, "writes wait at leader %s, and get nowhere; its own status says why", s.pipeline.Standing().Leader)
 	}
 }
 

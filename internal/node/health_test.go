@@ -81,9 +81,10 @@ func gatewayReadiness(t *testing.T, network *localnet.Network) (await func(code 
 	}
 }
 
-func TestStalledSyncsAreSeenEverywhere(t *testing.T) {
+// startStallable starts three nodes. stall makes the syncs of one hang until it is started again.
+func startStallable(t *testing.T) (network *localnet.Network, stall func(name string)) {
 	disks := map[string]*os.File{}
-	network := localnettest.Start(t, localnet.Options{Nodes: 3, Command: func(name, dir string) *exec.Cmd {
+	network = localnettest.Start(t, localnet.Options{Nodes: 3, Command: func(name, dir string) *exec.Cmd {
 		input, disk, err := os.Pipe()
 		must(t, err)
 		disks[name] = disk
@@ -91,14 +92,22 @@ func TestStalledSyncsAreSeenEverywhere(t *testing.T) {
 		cmd.Stdin, cmd.Env = input, append(os.Environ(), slowableNode+"="+dir)
 		return cmd
 	}})
+	t.Cleanup(func() {
+		must(t, network.Close()) // before the pipes are collected
+		clear(disks)
+	})
+	return network, func(name string) {
+		must(t, json.NewEncoder(disks[name]).Encode(map[string]time.Duration{"Slowness": time.Hour}))
+	}
+}
+
+func TestStalledSyncsAreSeenEverywhere(t *testing.T) {
+	network, stall := startStallable(t)
 	awaitGateway, c := gatewayReadiness(t, network), localnettest.Client(t, network, "bank1")
 	awaitGateway(http.StatusOK)
 	leader, err := network.Leader(patient(t))
 	must(t, err)
 	followers := slices.DeleteFunc(network.Nodes(), func(name string) bool { return name == leader })
-	stall := func(name string) {
-		must(t, json.NewEncoder(disks[name]).Encode(map[string]time.Duration{"Slowness": time.Hour}))
-	}
 	write := func(number int) error {
 		_, err := c.Write(t.Context(), trade.AppendRecord("stall", fmt.Sprint(number), nil, false))
 		return err
@@ -127,8 +136,16 @@ func TestStalledSyncsAreSeenEverywhere(t *testing.T) {
 	must(t, network.Kill(followers...), network.Up(patient(t)))
 	awaitGateway(http.StatusOK)
 	statusSays(t, network, 0, "if 1 of the voters at work failed")
-	must(t, network.Close()) // before the pipes are collected
-	clear(disks)
+}
+
+func TestAnIdleLedgerShowsDisksThatHang(t *testing.T) {
+	network, stall := startStallable(t)
+	statusSays(t, network, 0, "if 1 of the voters at work failed")
+	for _, name := range []string{"n2", "n3"} {
+		stall(name)
+		showsCause(t, network, name, "disk-stalled")
+	}
+	statusSays(t, network, 3, "Writes cannot commit")
 }
 
 func TestTheMarginLeavesOutVotersThatAreCutOff(t *testing.T) {

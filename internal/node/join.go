@@ -82,49 +82,37 @@ func (s *session) join(ctx context.Context) error {
 }
 
 // awaitNeed tells whether the node should fetch a snapshot, or else waits until ctx ends.
-//
-// The ledger grows while a large snapshot travels, so the node may be far behind again once it is in.
-// It then keeps to the log for as long as that moves: otherwise it might fetch snapshots for ever.
 func (s *session) awaitNeed(ctx context.Context) bool {
 	for {
 		select {
 		case <-s.pipeline.NeedSnapshot:
+			return true
 		case <-time.After(settleTime):
 			s.transfers.DropOutdated(s.data.Folder)
-			continue
 		case <-ctx.Done():
 			return false
 		}
-		if !s.installed {
-			return true
-		}
-		if moved, asked := s.watchLog(ctx); asked && !moved {
-			return true
-		}
 	}
 }
 
-// watchLog waits a while, and tells whether the commit has moved and whether the replica has asked for
-// a snapshot in that time.
-func (s *session) watchLog(ctx context.Context) (moved, asked bool) {
-	before := s.pipeline.Committed().Size
+// logServes waits a while, and tells whether the log has turned out to serve after all. The replica hears whether the
+// snapshot got on in that time.
+func (s *session) logServes(ctx context.Context) bool {
+	before := s.transfers.Progress()
 	select {
 	case <-time.After(settleTime):
 	case <-ctx.Done():
-		return false, false
+		return false
+	}
+	if after := s.transfers.Progress(); before != nil && after != nil && (after.Done > before.Done || after.Phase == join.PhaseBuilding) {
+		s.pipeline.Do(s.pipeline.Replica.SnapshotArrives)
 	}
 	select {
 	case <-s.pipeline.NeedSnapshot:
-		asked = true
+		return false
 	default:
+		return s.pipeline.Standing().Leader != ""
 	}
-	return s.pipeline.Committed().Size > before, asked
-}
-
-// logServes waits a while, and tells whether the log has turned out to serve after all.
-func (s *session) logServes(ctx context.Context) bool {
-	_, asked := s.watchLog(ctx)
-	return !asked && s.pipeline.Standing().Leader != ""
 }
 
 // fetchUntil fetches a snapshot. It calls needless over and over, and gives up once that is true.

@@ -54,7 +54,7 @@ type node struct {
 	unaccepted atomic.Pointer[error]
 
 	heapLimit   int64     // before the filters have taken of it; 0 if the environment sets it
-	installed   bool      // a snapshot has been installed
+	installed   bool      // the last session ended by installing a snapshot
 	soughtState bool      // peers have been asked for the state since it was last lost
 	rebuilds    int       // after damage
 	reopenAt    time.Time // the earliest start of the session after the last of them

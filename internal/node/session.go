@@ -104,7 +104,7 @@ func (s *session) assemble() error {
 	}
 	config := replica.Config{
 		Name: s.home.Settings.Name, Genesis: s.home.Genesis, Ledger: s.data.Ledger, State: s.data.State,
-		Seed: mathrand.Uint64(), Start: start, Limits: s.Limits,
+		Seed: mathrand.Uint64(), Start: start, Limits: s.Limits, FromSnapshot: s.installed,
 		Release:  governance.Release{Code: version.Code, Platform: s.platform.Key(), Supports: governance.MaxApplyVersion},
 		Trusted:  !s.data.Ledger.Damaged() && s.counter.Trusts(s.data.Ledger.Stamp()),
 		Unproven: s.counter.MayOwn(s.data.Ledger.Stamp()),
@@ -122,7 +122,7 @@ func (s *session) assemble() error {
 	s.Log.Info("opened", "start", start, "size", s.data.Ledger.Size(), "replayed", s.data.Ledger.Size()-stored,
 		"took", time.Since(clock.Began), "disk_current", config.Trusted)
 
-	s.mesh = s.newMesh(start)
+	s.installed, s.mesh = false, s.newMesh(start)
 	s.pipeline = pipeline.New(pipeline.Config{
 		Replica: core, Ledger: s.data.Ledger, State: s.data.State, Counter: s.counter, Clock: clock, Mesh: s.mesh, Log: s.Log,
 		ObserveSync: func(took time.Duration) { s.metrics.sync.Observe(took.Seconds()) },

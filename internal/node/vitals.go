@@ -113,6 +113,7 @@ func (n *node) sampleVitals() {
 	n.vitals.Store(last) // a session's first sample may hang too
 	if health, running := s.pipeline.Health(stallLimit); running {
 		n.vitals.Store(last.next(health, time.Now()))
+		s.pipeline.Do(s.pipeline.Replica.TryDisk)
 	}
 }
 

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/intake"
@@ -17,6 +19,10 @@ type front struct {
 	calls int // that the desk has taken and not finished
 	// named is the root entry on which each verdict rests that the desk has heard, by the id of its copy.
 	named map[uint64]intake.Point
+
+	// The forwarded batches whose reads have hung, by number.
+	batchesRead uint64
+	unread      []uint64
 }
 
 // runFront follows each of a replica's steps.
@@ -64,7 +70,23 @@ func (w *world) takeForwarded(p *process, now replica.Now, from string, frame []
 		p.named[v.ID] = m.At
 	}
 	p.desk.Hear(now.Elapsed, m)
-	for _, f := range m.Forwards {
+	if !p.readsHang || len(m.Forwards) == 0 {
+		w.judgeForwarded(p, now, from, m.Forwards)
+		return
+	}
+	p.batchesRead++
+	number := p.batchesRead
+	p.unread = append(p.unread, number)
+	p.Preparing(p.unread[0])
+	w.afterRead(p, func(now replica.Now) {
+		p.unread = slices.DeleteFunc(p.unread, func(other uint64) bool { return other == number })
+		p.Preparing(cmp.Or(p.unread...))
+		w.judgeForwarded(p, now, from, m.Forwards)
+	})
+}
+
+func (w *world) judgeForwarded(p *process, now replica.Now, from string, forwards []intake.Forward) {
+	for _, f := range forwards {
 		var prepared []*state.Request
 		for _, encoded := range f.Requests {
 			request := new(entry.Request)

@@ -46,7 +46,7 @@ func (w *world) install(m, source *machine, base *ledger.Stretch) {
 	w.logf("%s installs the snapshot of size %d from %s", m.name, base.End(), source.name)
 	w.crash(m, true)
 	must(ledger.Rebase(m.disk.fs, ledgerDir, ledger.Tiny(), base))
-	m.disk.store = source.disk.store.Snapshot(base.End())
+	m.disk.store, m.installed = source.disk.store.Snapshot(base.End()), true
 	w.start(m)
 }
 

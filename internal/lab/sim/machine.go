@@ -43,6 +43,8 @@ type machine struct {
 	starts      int
 	pausedUntil time.Duration
 	syncDelay   time.Duration // added to every sync
+	readsHang   bool          // the rows that forwarded writes need, and the entries that a Fetch asks for, do not come
+	installed   bool          // its last process ended by installing a snapshot
 }
 
 // image is a node's data folder.
@@ -102,6 +104,7 @@ func (w *world) start(m *machine) {
 	}
 	p.release = governance.Release{Code: governancetest.Code, Platform: w.consortium.Platform.Public(), Supports: governance.MaxApplyVersion}
 	config.Release = p.release
+	config.FromSnapshot, m.installed = m.installed, false
 	if m.unproven {
 		config.Trusted, config.Unproven = false, true
 	}

@@ -23,6 +23,9 @@ type network struct {
 	intercept func(l letter) bool
 	// width says what a link takes. Without it, all take everything.
 	width func(from, to int) replica.Width
+	// line is the bytes of entries that a link carries in a second, or 0 for any, and freeAt when it has sent all so far.
+	line   [maxMachines][maxMachines]int
+	freeAt [maxMachines][maxMachines]time.Duration
 	// delayForward may keep a message about forwarded writes, by returning true. arrive delivers it.
 	delayForward func(from int, m *intake.Message, arrive func()) bool
 }
@@ -56,8 +59,13 @@ func (w *world) post(from, to int, m *replica.Message) {
 	if m.InStream() {
 		lane = peer.Replicate
 	}
+	var queued time.Duration
+	if rate, free := w.line[from][to], &w.freeAt[from][to]; rate > 0 && m.InStream() {
+		*free = max(*free, w.now) + time.Duration(len(m.Append(nil)))*time.Second/time.Duration(rate)
+		queued = *free - w.now
+	}
 	for again := true; again; again = w.chance(w.weather.duplicate) {
-		w.deliver(w.travel(from, to, lane), l)
+		w.deliver(queued+w.travel(from, to, lane), l)
 	}
 }
 
@@ -84,6 +92,7 @@ func (w *world) deliver(delay time.Duration, l letter) {
 		}
 		m, err := replica.Decode(frame)
 		must(err)
+		m.Arrived = w.clockOf(p).Elapsed
 		w.input(p, func(now replica.Now) {
 			for _, e := range m.PassOn(nameOf(l.from)) {
 				w.count("messages relayed")

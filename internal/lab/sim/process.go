@@ -92,6 +92,15 @@ func (w *world) input(p *process, give func(now replica.Now)) {
 	}
 }
 
+// afterRead is input for what must first be read from the disk.
+func (w *world) afterRead(p *process, give func(now replica.Now)) {
+	if p.readsHang && p.alive() {
+		w.after(20*ms, func() { w.afterRead(p, give) })
+	} else {
+		w.input(p, give)
+	}
+}
+
 func (w *world) wake(p *process, at time.Duration) {
 	if p.wakeAt > w.now && p.wakeAt <= at {
 		return
@@ -128,7 +137,7 @@ func (w *world) ready(p *process) {
 	for _, f := range effects.Fetch {
 		w.count("fetches from the ledger")
 		w.after(w.upTo(w.weather.syncDelay), func() {
-			w.input(p, func(now replica.Now) { p.Fetched(now, f, replica.Load(p.ledger, f)) })
+			w.afterRead(p, func(now replica.Now) { p.Fetched(now, f, replica.Load(p.ledger, f)) })
 		})
 	}
 	if effects.NeedSnapshot {

@@ -74,3 +74,79 @@ func TestNewLeaderCountsOnNoSilentVoterToSpareAFarFollower(t *testing.T) {
 		s.expect(s.now-began < 100*ms, "commit took %v", s.now-began)
 	}, farBehindAt40)
 }
+
+func TestFarFollowerIsFedAtFullSpeedOnceAnotherDiskHangs(t *testing.T) {
+	for _, hung := range []int{1, 2} {
+		t.Run(nameOf(hung-1), func(t *testing.T) {
+			story(t, 3, func(s *stage) {
+				s.kill(3)
+				s.longHistory()
+				s.restart(3)
+				s.expectTrickle(3)
+				s.machine(hung).syncDelay, s.free = time.Hour, true
+				longestWait := s.load(10 * ms)
+				s.runFor(4 * time.Second)
+				s.expect(longestWait() < promisedWait, "a write waited %v", longestWait())
+			}, farBehindAt40)
+		})
+	}
+}
+
+func TestFarFollowerWhoseSnapshotNeverComesCatchesUpByTheLog(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.kill(3)
+		s.longHistory()
+		s.restart(3)
+		s.load(50 * ms) // more than the trickle
+		s.runFor(7 * time.Second)
+		s.expect(s.node(3).status.Commit+10 > s.held.size, "n3 has %d entries of %d", s.node(3).status.Commit, s.held.size)
+	}, farBehindAt40)
+}
+
+// fallFarBehindAgain leaves n3 far behind in a process that began with a snapshot.
+func (s *stage) fallFarBehindAgain() (missed *filter) {
+	s.kill(3)
+	s.longHistory()
+	s.filters = nil
+	s.restart(3)
+	s.until("n3 starts from a snapshot", func() bool { return s.counts["snapshots installed"] == 1 })
+	s.recover()
+	missed = s.block(sentTo(3), hasEntries)
+	s.load(10 * ms)
+	s.runFor(time.Second)
+	return missed
+}
+
+func TestNodeThatBeganWithASnapshotGetsTheLogAtFullSpeed(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.fallFarBehindAgain().lifted = true
+		s.runFor(500 * ms)
+		s.expect(s.node(3).status.Commit+10 > s.held.size && s.counts["snapshots installed"] == 1, "n3 has %d entries of %d", s.node(3).status.Commit, s.held.size)
+	}, farBehindAt40)
+}
+
+func TestNodeTakesASecondSnapshotIfItsLagGrows(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.fallFarBehindAgain().lifted = true
+		s.line[0][2] = 5000
+		s.until("a second snapshot", func() bool { return s.counts["snapshots installed"] == 2 })
+	}, farBehindAt40)
+}
+
+// n4 has had the deciding vote, and then falls behind without a restart. Its stream flows, but slowly.
+func TestTransitionWaitsForAJoinerThatHasFallenBehind(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.kill(5)
+		s.decide(1, 1, 2, 4, 5)
+		s.runFor(time.Second)
+		missed := s.block(sentTo(4), hasEntries)
+		for range 300 {
+			s.save(1)
+		}
+		s.restart(5)
+		s.runFor(time.Second)
+		s.line[0][3], missed.lifted = 40_000, true
+		s.until("the transition begins", func() bool { return s.node(1).tip.next != 0 })
+		s.expect(s.node(4).status.Size+10 > s.node(1).status.Size, "n4 has %d entries of %d", s.node(4).status.Size, s.node(1).status.Size)
+	}, func(w *weather) { w.limits.WindowBytes, w.limits.MessageBytes = 1000, 400 })
+}

@@ -8,6 +8,7 @@ func (c *Core) acknowledge() {
 	if f == nil {
 		return
 	}
+	c.endToil()
 	signed := c.signCheckpoints(f.leaderCommit)
 	// The leader's window follows this number, so holding it back is what slows the stream.
 	if stored := min(c.match(), c.disk.size); stored != f.stored && !c.log.Congested() {
@@ -25,7 +26,7 @@ func (c *Core) acknowledge() {
 		Kind: KindAck, Round: f.round, Epoch: f.rejected, Direct: f.direct, Number: f.received, Refusal: f.refusal,
 		Size: c.match(), Stored: f.stored, Commit: c.commit, Clock: c.clock.reading.Wall,
 		Confirmed: c.counts(), Retired: c.standing.erased, Whole: c.log.Whole(),
-		Unfit: c.reluctant(), Reach: c.reach, Span: c.offeredSpan(), Unreached: c.unreached(),
+		Reluctant: c.reluctant(), Traits: c.ownTraits(), Reach: c.reach, Span: c.offeredSpan(), Unreached: c.unreached(),
 	}
 	if !c.standing.confirmed {
 		m.Nonce = c.config.Nonce

@@ -11,11 +11,19 @@ import (
 const (
 	maxEntries    = 1 << 20
 	maxSignatures = 4096
+	maxBallast    = 1 << 20
 )
+
+// withTraits is set in a message's first byte if its traits follow its term.
+const withTraits = 0x80
 
 // Append appends the message as it travels between nodes.
 func (m *Message) Append(b []byte) []byte {
-	b = entry.AppendUint(append(b, byte(m.Kind)), m.Term)
+	if m.Traits == 0 {
+		b = entry.AppendUint(append(b, byte(m.Kind)), m.Term)
+	} else {
+		b = append(entry.AppendUint(append(b, byte(m.Kind)|withTraits), m.Term), byte(m.Traits))
+	}
 	switch m.Kind {
 	case KindAppend:
 		b = appendUints(m.appendRoute(b), m.Size, m.Commit, m.Round, m.Epoch, m.Number)
@@ -26,7 +34,7 @@ func (m *Message) Append(b []byte) []byte {
 		}
 	case KindAck:
 		b = appendUints(b, m.Size, m.Commit, m.Round, m.Epoch, m.Number, m.Stored, uint64(m.Refusal), uint64(m.Reach), uint64(m.Span), uint64(max(m.Clock, 0)))
-		b = appendBools(append(b, m.Nonce[:]...), m.Confirmed, m.Whole, m.Unfit, m.Retired, m.Direct)
+		b = appendBools(append(b, m.Nonce[:]...), m.Confirmed, m.Whole, m.Reluctant, m.Retired, m.Direct)
 		b = appendCertificate(appendSignatures(appendNames(b, m.Unreached), m.Signatures), m.Certificate)
 	case KindSignatures:
 		b = appendSignatures(m.appendRoute(b), m.Signatures)
@@ -34,8 +42,12 @@ func (m *Message) Append(b []byte) []byte {
 		b = appendBools(append(appendUints(b, m.Size, m.LastTerm, m.Remoteness), m.Nonce[:]...), m.Leaving, m.Invited)
 	case KindPreVote:
 		b = entry.AppendUint(entry.AppendUint(b, m.AskedTerm), m.Size)
-	case KindTakeLead, KindAskEntries:
+	case KindTakeLead, KindAskEntries, KindTrial:
 		b = entry.AppendUint(b, m.Size)
+	case KindBallast:
+		b = entry.AppendBytes(entry.AppendUint(b, uint64(m.SentAt)), m.Ballast)
+	case KindWeighed:
+		b = entry.AppendUint(b, uint64(m.SentAt))
 	case KindVote:
 		b = append(entry.AppendTime(entry.AppendUint(b, m.Size), max(m.Clock, 0)), m.Nonce[:]...)
 	case KindAskRead, KindReadIndex:
@@ -70,7 +82,13 @@ func Decode(b []byte) (*Message, error) {
 		copy(n[:], r.Take(len(n)))
 		return n
 	}
-	m := &Message{Kind: Kind(r.Byte()), Term: number()}
+	first := r.Byte()
+	m := &Message{Kind: Kind(first &^ withTraits), Term: number()}
+	if first&withTraits != 0 {
+		if m.Traits = Traits(r.Byte()); !m.Traits.has(Said) {
+			r.Failf("traits that say nothing")
+		}
+	}
 	switch m.Kind {
 	case KindAppend:
 		m.readRoute(&r)
@@ -84,7 +102,7 @@ func Decode(b []byte) (*Message, error) {
 	case KindAck:
 		m.Size, m.Commit, m.Round, m.Epoch, m.Number, m.Stored = number(), number(), number(), number(), number(), number()
 		m.Refusal, m.Reach, m.Span, m.Clock = Refusal(r.Below(uint64(RefusedDate)+1)), time.Duration(number()), time.Duration(number()), r.Time()
-		m.Nonce, m.Confirmed, m.Whole, m.Unfit, m.Retired, m.Direct = nonce(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
+		m.Nonce, m.Confirmed, m.Whole, m.Reluctant, m.Retired, m.Direct = nonce(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 		m.Unreached, m.Signatures, m.Certificate = readNames(&r), readSignatures(&r), readCertificate(&r)
 	case KindSignatures:
 		m.readRoute(&r)
@@ -93,8 +111,12 @@ func Decode(b []byte) (*Message, error) {
 		m.Size, m.LastTerm, m.Remoteness, m.Nonce, m.Leaving, m.Invited = number(), number(), number(), nonce(), r.Bool(), r.Bool()
 	case KindPreVote:
 		m.AskedTerm, m.Size = number(), number()
-	case KindTakeLead, KindAskEntries:
+	case KindTakeLead, KindAskEntries, KindTrial:
 		m.Size = number()
+	case KindBallast:
+		m.SentAt, m.Ballast = time.Duration(number()), r.Bytes(maxBallast)
+	case KindWeighed:
+		m.SentAt = time.Duration(number())
 	case KindVote:
 		m.Size, m.Clock, m.Nonce = number(), r.Time(), nonce()
 	case KindAskRead, KindReadIndex:

@@ -25,9 +25,11 @@ type Config struct {
 	Trusted bool        // the disk is undamaged, and its stamp is not behind the platform counter
 	// Unproven says that the disk would be trusted, if it were known to be this node's own.
 	Unproven bool
-	Release  governance.Release // what this node runs
-	Timing   Timing
-	Limits   Limits
+	// FromSnapshot says that this start follows the installing of a snapshot.
+	FromSnapshot bool
+	Release      governance.Release // what this node runs
+	Timing       Timing
+	Limits       Limits
 }
 
 // Timing sets the pace. No safety rule depends on it. A zero field takes its default.

@@ -38,6 +38,7 @@ type Core struct {
 	commit      uint64             // the size of the committed log
 	certificate *entry.Certificate // the newest; nil or short of commit only at genesis or after a snapshot
 	commitTerm  uint64             // of the root entry that ends there; 0 until this start has committed one
+	committedAt time.Duration      // when commit last moved
 	tail        tail
 	tallying    tallying
 	near        map[string][]string // by far voter, those that it last said were near it
@@ -45,6 +46,7 @@ type Core struct {
 	election  election
 	standing  standing
 	disk      disk
+	reading   reading
 	reads     reads
 	links     map[string]*link
 	pingAt    time.Duration
@@ -55,6 +57,7 @@ type Core struct {
 
 	refusingSince time.Duration // when it first refused a date since its last commit; 0 if it has not
 
+	catchUp      catchUp
 	wantSnapshot bool // the owner has asked for a snapshot point, and no leader has been told yet
 	effects      Effects
 }
@@ -69,6 +72,7 @@ type Effects struct {
 	// ReadsThrough is the highest ticket that the committed state may now answer. It never falls.
 	ReadsThrough uint64
 	// NeedSnapshot stays set for as long as the log is a poor way, or no way, for this node to catch up.
+	// The owner must fetch one meanwhile, and call SnapshotArrives as that gets on.
 	NeedSnapshot bool
 	// EraseKey is set once, when the disk holds the proof that this node is retired.
 	EraseKey bool
@@ -109,7 +113,7 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 	c.clock = clock{reading: now, longestStep: 2 * c.timing.Heartbeat, ledgerTime: log.Time}
 	offset := c.clock.offsetOf(now.Wall)
 	c.clock.wall = steadyWall{wait: c.timing.JumpWait, believed: offset, latest: offset}
-	c.disk.size = log.Size()
+	c.disk.size, c.catchUp.byLog = log.Size(), config.FromSnapshot
 	c.standing = standing{key: config.Key, erased: config.Key == nil, ownDiskAt: c.timing.OwnDiskWait}
 	for _, end := range found.Tail {
 		c.tail.add(end, c.clock.now)
@@ -171,6 +175,12 @@ func (c *Core) stepInTerm(from string, m *Message) {
 		c.onAskVote(from, m)
 	case KindVote:
 		c.onVote(from, m)
+	case KindTrial:
+		c.onTrial(from, m)
+	case KindBallast:
+		c.send(from, &Message{Kind: KindWeighed, SentAt: m.SentAt})
+	case KindWeighed:
+		c.onWeighed(from, m)
 	case KindInvite:
 		c.onInvite(from)
 	case KindCanLead:
@@ -198,6 +208,7 @@ func (c *Core) Ready(now Now) Effects {
 	if c.leading == nil {
 		c.endStillness()
 		c.takeHeld()
+		c.watchLag()
 		c.acknowledge()
 		c.certify()
 		c.askSupplier()

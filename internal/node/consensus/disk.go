@@ -20,6 +20,7 @@ type disk struct {
 	certificateDueAt time.Duration
 
 	syncTook time.Duration // the last one
+	syncedAt time.Duration // when it ended
 	slowAt   time.Duration // when its last slow sync ended; 0 if none has
 }
 
@@ -63,7 +64,7 @@ func (c *Core) Synced(now Now, sequence uint64) {
 	for len(d.pending) > 0 && d.pending[0].sequence <= sequence {
 		done := d.pending[0]
 		d.pending = d.pending[1:]
-		d.size, d.bytes = done.size, done.bytes
+		d.size, d.bytes, d.syncedAt = done.size, done.bytes, c.clock.now
 		if done.stamped {
 			d.stamped = done.size
 		}
@@ -80,6 +81,14 @@ func (c *Core) Synced(now Now, sequence uint64) {
 			c.effects.Send = append(c.effects.Send, done.held...)
 			c.ballotsLeft()
 		}
+	}
+}
+
+// TryDisk starts a sync if there has been none of late, since a disk that hangs shows in nothing else.
+func (c *Core) TryDisk(now Now) {
+	c.clock.advance(now)
+	if d := &c.disk; c.counts() && len(d.pending) == 0 && c.clock.since(d.syncedAt) >= 2*c.timing.Ping {
+		d.dirty = true
 	}
 }
 
@@ -125,14 +134,22 @@ func (d *disk) trails(now time.Duration) time.Duration {
 	return now - d.pending[0].overtakenAt
 }
 
+// waits returns the age of the oldest sync under way.
+func (d *disk) waits(now time.Duration) time.Duration {
+	if len(d.pending) == 0 {
+		return 0
+	}
+	return now - d.pending[0].startedAt
+}
+
 // unfit tells whether this node would make a poor leader: its storage has lagged of late, or it lacks
 // old entries, without which it cannot answer a resend.
 func (c *Core) unfit() bool {
-	return c.slowWithin(slowMemory*c.timing.SlowSync) || c.log.Congested() || !c.log.Whole()
+	return c.slowWithin(slowMemory*c.timing.SlowSync) || c.storageLags() || c.clock.now < c.election.failedUntil || !c.log.Whole()
 }
 
 // slowWithin tells whether a sync is overdue, or one has been within the given time.
 func (c *Core) slowWithin(memory time.Duration) bool {
 	d := &c.disk
-	return len(d.pending) > 0 && c.clock.since(d.pending[0].startedAt) > c.timing.SlowSync || d.slowAt > 0 && c.clock.since(d.slowAt) < memory
+	return d.waits(c.clock.now) > c.timing.SlowSync || d.slowAt > 0 && c.clock.since(d.slowAt) < memory
 }

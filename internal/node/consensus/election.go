@@ -5,13 +5,15 @@ import "time"
 // election is a node's part in choosing a leader.
 type election struct {
 	impairedUntil time.Duration // after it has given up the lead for its bad links
+	failedUntil   time.Duration // and for its storage
+	narrowUntil   time.Duration // and for its narrow line
 	heardAt       time.Duration // when the leader was last heard
 	lastLeader    string
 	standAt       time.Duration // when to give the leader up or, without one, to campaign
 	loyalUntil    time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
 	rivals        []*rival
 	stopping      bool          // the node is about to stop, and stands no more
-	retreatsUntil time.Duration // its operator has asked it to give way
+	retreatsUntil time.Duration // its operator has asked it to give way, or its line has proved narrow
 	askedAt       time.Duration // when it last asked for pre-votes
 	backed        string        // whom it last gave a pre-vote in this term, other than an heir
 	backedAt      time.Duration

@@ -14,6 +14,7 @@ type Fetch struct {
 	From, End uint64
 	MaxBytes  int // of the first message
 
+	number      uint64
 	follower    string
 	term, epoch uint64
 	inFlight    int // bytes before the first message

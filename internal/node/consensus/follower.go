@@ -19,6 +19,7 @@ type following struct {
 	matched      uint64
 	leaderCommit uint64
 	leaderLacks  bool
+	leaderStalls bool
 
 	round         uint64 // the highest seen
 	received      uint64 // the highest number of an append that came directly
@@ -27,6 +28,8 @@ type following struct {
 	gap           gap
 	stillness     stillness
 	asking        asking
+	toil          toil
+	trial         trial
 	orders        []order // of the neighbours that it supplies
 	refusal       Refusal
 	stored        uint64 // as last reported
@@ -56,7 +59,7 @@ func (c *Core) oweAck() {
 
 func (c *Core) follow(leader string) *following {
 	if c.following == nil {
-		c.following = &following{leader: leader, ackOwed: true}
+		c.following = &following{leader: leader, ackOwed: true, toil: toil{periodAt: c.clock.reading.Elapsed}}
 		c.eventf("following %s in term %d", leader, c.term)
 		c.reads.askAgain()
 	}
@@ -79,6 +82,9 @@ func (c *Core) onAppend(from string, m *Message) {
 	} else if m.fromSupplier() {
 		c.following.asking.through, c.following.asking.at = m.Commit, c.clock.now
 	}
+	if len(m.Entries) > 0 {
+		c.beginToil(m)
+	}
 	if !c.putOff(m) {
 		c.placeAppend(m)
 	}
@@ -96,7 +102,7 @@ func (c *Core) placeAppend(m *Message) {
 func (c *Core) heardDirectly(m *Message) {
 	f := c.following
 	if f.leaderCommit = max(f.leaderCommit, m.Commit); m.Size == 0 {
-		f.leaderLacks = m.Lacking
+		f.leaderLacks, f.leaderStalls = m.Lacking, m.Traits.has(Stalled)
 		f.heardSupplier(m.Supplier)
 	}
 	if f.received = max(f.received, m.Number); m.Round > f.round {

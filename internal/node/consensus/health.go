@@ -9,6 +9,8 @@ type Health struct {
 	Refusing     bool          // the leader's latest entry
 	Congested    bool          // the state store is too far behind for the node to take more
 	SyncWait     time.Duration // of the oldest sync under way or, if that is less, of a slow one that has just ended
+	ReadWait     time.Duration // of the read that is most overdue
+	LeaderStalls bool          // this node follows a leader which says that its writes get nowhere
 	// Stalled are, at the leader, the followers that answer but do not store what they are sent.
 	Stalled []string
 	// Unheard are the voters that this node must hear from, since it cannot tell that its disk is its own.
@@ -21,15 +23,14 @@ type Health struct {
 // Health takes a wait of more than patience for a stall.
 func (c *Core) Health(patience time.Duration) Health {
 	h := Health{
-		Size: c.log.Size(), Commit: c.commit, OldDisk: !c.config.Trusted && !c.config.Unproven, Congested: c.log.Congested(),
+		Size: c.log.Size(), Commit: c.commit, OldDisk: !c.config.Trusted && !c.config.Unproven, Congested: c.log.Congested() && !c.log.Overfull(),
+		ReadWait: max(c.batchWait(), c.loadWait()), LeaderStalls: c.following != nil && !c.following.lost && c.following.leaderStalls,
 		Refusing: c.following != nil && c.following.refusal != NotRefused, Unheard: c.unheard(), Clock: c.clockHealth(),
 	}
 	if c.disk.slowAt > 0 && c.clock.since(c.disk.slowAt) < patience {
 		h.SyncWait = c.disk.syncTook
 	}
-	if len(c.disk.pending) > 0 {
-		h.SyncWait = max(h.SyncWait, c.clock.since(c.disk.pending[0].startedAt))
-	}
+	h.SyncWait = max(h.SyncWait, c.disk.waits(c.clock.now))
 	if c.leading != nil {
 		for _, p := range c.leading.followers {
 			if c.up(p) && (p.refusal != NotRefused || len(p.window) > 0 && c.clock.since(p.window[0].sentAt) > patience) {

@@ -33,11 +33,13 @@ type leadership struct {
 
 	roundAt     time.Duration // when the last round for reads began
 	heartbeatAt time.Duration
+	commits     []commitMark // at the latest heartbeats, the oldest first
 	asks        []ask
 
 	passing    *passing
 	restUntil  map[passCause]time.Duration // after an attempt to pass the lead has failed
 	placement  placement
+	lateness   lateness
 	gauge      gauge
 	soundBeats int    // heartbeats at which its links to a quorum were not lossy
 	waiting    string // what a change of nodes waits for
@@ -46,6 +48,7 @@ type leadership struct {
 func (c *Core) becomeLeader() {
 	c.role, c.election.votes, c.standing.hadLeader = Leader, nil, true
 	c.leading = &leadership{replicator: c.newReplicator(), began: c.log.Size(), restUntil: map[passCause]time.Duration{}}
+	c.leading.placement.relievedAt = c.clock.now
 	c.eventf("leading term %d, from position %d", c.term, c.log.Size())
 	c.reads.askAgain()
 	c.trackFollowers()
@@ -64,12 +67,14 @@ func (c *Core) Takes() error {
 	if c.leading == nil || c.leading.halted() {
 		return ErrNotLeader
 	}
-	t, limit := &c.tail, c.limits.UncommittedBytes
-	if t.appended-t.committed > limit || t.appended-c.disk.bytes > 4*limit || c.log.Congested() || c.clock.leap.wait > 0 {
+	if c.tail.appended-c.tail.committed > c.limits.UncommittedBytes || c.unsyncedFull() || c.log.Congested() || c.clock.leap.wait > 0 {
 		return ErrBusy
 	}
 	return nil
 }
+
+// unsyncedFull tells whether the log is as far past this node's own sync as it may be.
+func (c *Core) unsyncedFull() bool { return c.tail.appended-c.disk.bytes > 4*c.limits.UncommittedBytes }
 
 // Date is the ledger time for the requests of a batch, which one call of Takes has let in. Time sets its clock.
 // The owner appends them to the log itself, and reports each unit to Appended.
@@ -103,7 +108,8 @@ func (c *Core) heartbeat() {
 		return
 	}
 	l.findRegions(c.near)
-	l.beat()
+	l.beat(c.stalled())
+	c.noteCommit()
 	for _, p := range l.followers {
 		c.chooseSupplier(p)
 		c.checkPace(p)
@@ -145,10 +151,19 @@ func (c *Core) checkQuorum() bool {
 		c.resign(c.timing.ElectionTimeout)
 	case c.linksTurnedBad():
 		c.eventf("no longer leading: its links lose too many packets")
-		c.election.impairedUntil = c.clock.now + 6*c.timing.ElectionTimeout
-		c.resign(4 * c.timing.ElectionTimeout)
+		c.leaveForLinks()
+	case c.lineIsNarrow():
+		c.eventf("no longer leading: its links are too narrow for the load, and another voter's are not")
+		c.election.retreatsUntil, c.election.narrowUntil = max(c.election.retreatsUntil, c.clock.now+shunsLead), c.clock.now+narrowMemory
+		c.leaveForLinks()
 	}
 	return c.leading != nil
+}
+
+// leaveForLinks resigns, since no heir could get the whole log in time, and sends this node's clients elsewhere.
+func (c *Core) leaveForLinks() {
+	c.election.impairedUntil = c.clock.now + 6*c.timing.ElectionTimeout
+	c.resign(4 * c.timing.ElectionTimeout)
 }
 
 // answers tells whether a follower is connected, and has lately been heard from while it counted. Those

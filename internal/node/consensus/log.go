@@ -36,6 +36,8 @@ type Log interface {
 	Whole() bool
 	// Congested tells whether so much waits for the state store that no more should be taken on.
 	Congested() bool
+	// Overfull tells whether it is congested mostly by uncommitted changes, which the store cannot take.
+	Overfull() bool
 
 	// NextRoot returns the root entry that belongs at the tip, still unsigned.
 	NextRoot(term uint64, leader string, date entry.Time) *entry.Root

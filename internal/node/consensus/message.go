@@ -34,12 +34,16 @@ const (
 	KindPong
 	KindSignatures // for the receiver to assemble a certificate from
 	KindAskEntries // send me what you have committed, since the leader says so
+	KindTrial      // show that your links are much wider than mine
+	KindBallast    // bytes that only try a link
+	KindWeighed    // they have come
 )
 
 func (k Kind) String() string {
 	names := [...]string{
 		"append", "ack", "ask-pre-vote", "pre-vote", "ask-vote", "vote", "outdated", "invite", "can-lead",
 		"take-lead", "resign", "ask-read", "read-index", "ask-snapshot", "ping", "pong", "signatures", "ask-entries",
+		"trial", "ballast", "weighed",
 	}
 	if k < KindAppend || int(k-KindAppend) >= len(names) {
 		return fmt.Sprintf("unknown kind %d", byte(k))
@@ -68,12 +72,14 @@ type Signed struct {
 
 // Message is what nodes tell each other. Each kind uses a few of the fields.
 type Message struct {
-	Kind Kind
-	Term uint64
+	Kind   Kind
+	Term   uint64
+	Traits Traits // Ack, and an Append that is a heartbeat
 
 	// Size is the size of a log. Append: the leader's before Entries, or 0 to say nothing of it. Ack:
 	// the part that is known to be the leader's. AskPreVote, AskVote: the candidate's. Vote: the part
 	// that is known to be the candidate's. ReadIndex: the one to commit. Pong, AskEntries: the sender's.
+	// Trial: no size, but the bytes that the leader's links carry in a second.
 	Size uint64
 	// Nonce names a start. AskVote, Vote: the candidate's. AskRead, ReadIndex: the reader's. Ack: the
 	// sender's, while it is unconfirmed. Ping, Pong: that of the node that pings.
@@ -106,7 +112,7 @@ type Message struct {
 	Direct     bool          // it wants what it has rejected from the leader itself, and not from a relay
 	Confirmed  bool
 	Whole      bool
-	Unfit      bool // it would rather not lead
+	Reluctant  bool // it would rather not lead, for whatever reason
 	Retired    bool
 	Unreached  []string // during a change of nodes: the present and future voters that do not answer it
 
@@ -116,11 +122,16 @@ type Message struct {
 	Remoteness uint64        // AskPreVote, AskVote: how far the candidate was from its last leader
 	AskedTerm  uint64        // PreVote
 	Ticket     uint64        // AskRead, ReadIndex
-	SentAt     time.Duration // Ping, Pong: for how long the node that pings had been running
+	SentAt     time.Duration // Ping, Pong: for how long the node that pings had been running. Ballast, Weighed: likewise, when the trial began
 	Sound      bool          // Pong: nothing shows the sender's disk to be empty, damaged or old
 	Starting   bool          // Ping, Pong: the sender has helped to commit nothing since it started, or has long had no leader
 
 	Near []string // Ping: the voters that are much nearer to the sender than the receiver is
+
+	Ballast []byte
+
+	// Arrived is the receiver's Now.Elapsed when the message left its link. Its owner sets that.
+	Arrived time.Duration
 
 	// What Prepare found.
 	prepared    bool
@@ -130,7 +141,7 @@ type Message struct {
 }
 
 // InStream tells whether a message must keep its place among the entries. All others are small, and may overtake those.
-func (m *Message) InStream() bool { return m.Kind == KindAppend && m.Size > 0 }
+func (m *Message) InStream() bool { return m.Kind == KindAppend && m.Size > 0 || m.Kind == KindBallast }
 
 // Vital tells whether a message says that a leadership goes on, or has ended.
 func (m *Message) Vital() bool {

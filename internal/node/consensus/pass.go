@@ -16,6 +16,7 @@ import (
 type passing struct {
 	cause  passCause
 	suits  func(*progress) bool // whom to invite
+	first  *progress            // and whom before the others, or nil
 	size   uint64               // of the log when the attempt began
 	halted bool                 // it takes no more writes
 
@@ -23,6 +24,7 @@ type passing struct {
 	heir     *progress // the last that was invited
 	able     bool      // the heir has its pre-votes, and has yet to be told to stand
 	retryAt  time.Duration
+	anyAt    time.Duration // until then the willing heirs have their turn
 	giveUpAt time.Duration
 	standsBy time.Duration // until then, an heir that was told to stand may still do so
 }
@@ -31,9 +33,10 @@ type passing struct {
 type passCause struct {
 	stuck   bool // the log cannot commit, and the attempt ends if it does
 	drains  bool // the log commits first, since this node will not be there to give its clients their receipts
-	anyHeir bool // one that says it is unfit will do, if there is no other
+	anyHeir bool // one that is reluctant will do, after the others
 	failing fallback
 	rest    int // in election timeouts, before the next attempt for the same cause
+	abstain int // and before it stands again, if it steps down
 }
 
 // fallback is what a leader does when no heir takes over.
@@ -48,6 +51,8 @@ const (
 var (
 	toImprove = passCause{failing: leadOn, rest: 10}
 	toUnstick = passCause{stuck: true, anyHeir: true, failing: leadOn, rest: 2}
+	toEscape  = passCause{anyHeir: true, failing: leadOn, rest: 10}
+	toRecover = passCause{anyHeir: true, failing: stepDown, abstain: 2}
 	toStop    = passCause{drains: true, anyHeir: true, failing: stepDown}
 	toLeave   = passCause{anyHeir: true, failing: keepTrying} // only an heir can write the handover
 )
@@ -78,7 +83,7 @@ func (c *Core) beginPassing(cause passCause, suits func(*progress) bool, why str
 	}
 	l.passing = &passing{
 		cause: cause, suits: suits, size: c.log.Size(), halted: cause.drains || l.halted(),
-		giveUpAt: c.clock.now + c.timing.ElectionTimeout/2 + 5*trip,
+		anyAt: c.clock.now + 2*c.timing.Heartbeat + 2*trip, giveUpAt: c.clock.now + c.timing.ElectionTimeout/2 + 5*trip,
 	}
 }
 
@@ -96,7 +101,7 @@ func (c *Core) endPassing() {
 	l.passing, l.placement.nearest = nil, ""
 	l.restUntil[cause] = c.clock.now + time.Duration(cause.rest)*c.timing.ElectionTimeout
 	if cause.failing == stepDown {
-		c.resign(0)
+		c.resign(time.Duration(cause.abstain) * c.timing.ElectionTimeout)
 	}
 }
 
@@ -132,9 +137,13 @@ func (c *Core) catchUpTime() time.Duration { return paceSlack * c.timing.Heartbe
 
 func (c *Core) inviteHeir() {
 	pass := c.leading.passing
-	heirs := slices.DeleteFunc(c.heirs(pass.cause.anyHeir), func(p *progress) bool {
+	needed := pass.cause.anyHeir && (c.clock.now >= pass.anyAt || !slices.ContainsFunc(c.heirs(false), pass.suits))
+	heirs := slices.DeleteFunc(c.heirs(needed), func(p *progress) bool {
 		return !pass.suits(p) || p.stored < pass.size && (pass.cause.stuck || !c.keepsPace(p))
 	})
+	if i := slices.Index(heirs, pass.first); i > 0 {
+		heirs = slices.Insert(slices.Delete(heirs, i, i+1), 0, pass.first)
+	}
 	if len(heirs) > 0 {
 		pass.heir = heirs[pass.tries%len(heirs)]
 		pass.tries++
@@ -154,24 +163,23 @@ func (c *Core) onCanLead(from string) {
 	}
 }
 
-// heirs returns the voters that could lead, the nearest to a majority first. Those that say they
-// are unfit are left out, unless one is needed and there is no other.
+// heirs returns the voters that could lead, the nearest to a majority first. Those that would
+// rather not come last, and only if an heir is needed.
 func (c *Core) heirs(needed bool) []*progress {
-	var fit, unfit []*progress
+	var fit, reluctant, slow []*progress
 	roster := c.log.Roster()
 	staying := lastSet(roster)
 	for _, p := range c.leading.followers {
 		switch {
 		case !staying.Has(p.name) || !p.confirmed || !c.up(p) || p.refusal != NotRefused:
 		case roster.Next != nil && !couldLead(p.unreached, &roster.Current, roster.Next):
-		case p.unfit:
-			unfit = append(unfit, p)
+		case p.traits.has(SlowDisk | Failed):
+			slow = append(slow, p)
+		case p.reluctant:
+			reluctant = append(reluctant, p)
 		default:
 			fit = append(fit, p)
 		}
-	}
-	if len(fit) == 0 && needed {
-		return unfit
 	}
 	rank := func(p *progress) time.Duration {
 		if p.reach == 0 || c.shaky(p.name) {
@@ -183,6 +191,9 @@ func (c *Core) heirs(needed bool) []*progress {
 	slices.SortStableFunc(fit, func(a, b *progress) int {
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.link.roundTrip/clearGain, b.link.roundTrip/clearGain))
 	})
+	if needed {
+		return slices.Concat(fit, reluctant, slow)
+	}
 	return fit
 }
 

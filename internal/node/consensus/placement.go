@@ -11,7 +11,7 @@ type placement struct {
 	nearest      string // the voter that has been clearly nearer to a majority since nearestSince
 	nearestSince time.Duration
 	turnsOffered int           // since its tenure ended
-	relievedAt   time.Duration // when the state store was last seen to keep up; 0 before the first look
+	relievedAt   time.Duration // when the state store was last seen to keep up
 }
 
 // A move for the sake of distance must save at least clearGain and a quarter of the round trip, for
@@ -29,24 +29,24 @@ func worthMoving(reach time.Duration) time.Duration { return max(clearGain, reac
 func (c *Core) reconsiderLead() {
 	l, now := c.leading, c.clock.now
 	place := &l.placement
-	if !c.log.Congested() || place.relievedAt == 0 {
+	if !c.log.Congested() {
 		place.relievedAt = now
 	}
+	c.judgeStorage()
 	if c.mayPass(toUnstick) && c.stuckOnSlowDisks() {
 		c.beginPassing(toUnstick, anyone, "its majority needs slow disks, and another node may hear voters that it does not")
 	}
 	if c.mayPass(toUnstick) && c.stuckOnHole() {
-		c.beginPassing(toUnstick, anyone, "its majority needs a voter that lacks entries which this node lacks too")
+		c.beginPassing(toUnstick, couldFeed, "its majority needs a voter that lacks entries which this node lacks too")
+	}
+	if c.mayPass(toEscape) && c.established() && c.behindSlowLinks() {
+		c.beginPassing(toEscape, c.couldEscapeTo, "its links have turned slow")
 	}
 	if !c.mayPass(toImprove) || !c.established() {
 		return
 	}
-	if c.behindSlowLinks() {
-		c.beginPassing(toImprove, c.couldEscapeTo, "its links have turned slow")
-		return
-	}
 	heirs := slices.DeleteFunc(c.heirs(false), func(p *progress) bool { return !c.keepsPace(p) })
-	if len(heirs) > 0 && max(c.disk.trails(now), now-place.relievedAt) > c.timing.SlowSync {
+	if len(heirs) > 0 && max(c.disk.trails(now), c.congestedFor()) > c.timing.SlowSync {
 		c.beginPassing(toImprove, anyone, "its storage lags behind the others'")
 		return
 	}
@@ -100,10 +100,14 @@ func (c *Core) asNear(p *progress) bool {
 // would be a quorum without this node if the silent ones are up. Only an heir can find that out.
 func (c *Core) stuckOnSlowDisks() bool {
 	l := c.leading
-	if len(c.tail.checkpoints) == 0 || c.clock.since(max(c.tail.checkpoints[0].at, l.beganAt)) < c.timing.ElectionTimeout+c.reach {
+	patience := c.timing.ElectionTimeout + c.reach
+	if c.commitWait() < patience {
 		return false
 	}
-	slow := func(p *progress) bool { return c.up(p) && p.unfit && p.stored < c.tail.checkpoints[0].Size }
+	// One that catches up has much to store, and a new term would only set it back.
+	slow := func(p *progress) bool {
+		return c.up(p) && p.traits.has(SlowDisk) && p.stored < c.tail.checkpoints[0].Size && (p.match >= c.commit || c.clock.since(p.storedAt) > 2*patience)
+	}
 	return slices.ContainsFunc(l.followers, slow) &&
 		!quorum(l.roster, func(name string) bool { return name == c.name || c.up(l.byName[name]) && !slow(l.byName[name]) }) &&
 		quorum(l.roster, func(name string) bool { return name != c.name && !slow(l.byName[name]) })
@@ -114,20 +118,22 @@ func (c *Core) stuckOnSlowDisks() bool {
 func (c *Core) stuckOnHole() bool {
 	l := c.leading
 	starved := func(p *progress) bool { return p.voter && p.failedLoads > 0 }
-	return len(c.tail.checkpoints) > 0 && slices.ContainsFunc(l.followers, starved) && len(c.heirs(false)) > 0 &&
+	return len(c.tail.checkpoints) > 0 && slices.ContainsFunc(l.followers, starved) && slices.ContainsFunc(c.heirs(true), couldFeed) &&
 		!quorum(l.roster, func(name string) bool { return name == c.name || c.maySign(l.byName[name]) && !starved(l.byName[name]) })
 }
+
+func couldFeed(p *progress) bool { return p.whole && p.failedLoads == 0 }
 
 // entriesStuck tells whether commit has long waited for voters that answer but take nothing, while the others could
 // commit without this node. Heartbeats pass queued entries, so they can get through a link that loses most of the rest.
 // No heir could get the whole log, so the lead cannot be passed. On a link that is only slow or narrow, entries do arrive.
 func (c *Core) entriesStuck() bool {
-	l, patience := c.leading, 2*c.timing.ElectionTimeout
-	if len(c.tail.checkpoints) == 0 || c.clock.since(max(c.tail.checkpoints[0].at, l.beganAt)) < patience+c.reach {
+	l, patience := c.leading, c.failAfter()
+	if c.commitWait() < patience+c.reach {
 		return false
 	}
 	starved := func(p *progress) bool {
-		sound := !p.unfit && p.refusal == NotRefused && p.link.longerBack() < c.suddenDelay()/2
+		sound := !p.traits.has(SlowDisk) && p.refusal == NotRefused && p.link.longerBack() < c.suddenDelay()/2
 		return sound && p.match < c.tail.checkpoints[0].Size && c.clock.since(p.matchedAt) > patienceWith(p, patience)
 	}
 	able := func(name string) bool { return name != c.name && c.answers(l.byName[name]) && l.byName[name].reach > 0 }
@@ -142,7 +148,7 @@ func (c *Core) behindSlowLinks() bool {
 	prompt := func(name string) bool {
 		return name == c.name || c.answers(l.byName[name]) && !c.slowBack(l.byName[name])
 	}
-	return !quorum(l.roster, prompt) && slices.ContainsFunc(c.heirs(false), c.couldEscapeTo)
+	return !quorum(l.roster, prompt) && slices.ContainsFunc(c.heirs(true), c.couldEscapeTo)
 }
 
 // slowBack asks for more than one such answer, so that one hiccup moves nothing.
@@ -150,6 +156,6 @@ func (c *Core) slowBack(p *progress) bool {
 	return p.link.slowBackSince > 0 && c.clock.since(p.link.slowBackSince) >= patienceWith(p, c.timing.Ping)+c.timing.Heartbeat
 }
 
-func (c *Core) couldEscapeTo(p *progress) bool { return c.slowBack(p) && p.reach > 0 }
+func (c *Core) couldEscapeTo(p *progress) bool { return c.slowBack(p) && p.reach > 0 && c.able(p) }
 
 func only(heir *progress) func(*progress) bool { return func(p *progress) bool { return p == heir } }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -20,12 +21,13 @@ type progress struct {
 	// What it has said.
 	match, stored, commit uint64
 	said                  uint64        // the size in its last ack, which is less than match if it has come back with less
-	matchedAt             time.Duration // when match last rose
+	matchedAt, storedAt   time.Duration // when match and stored last rose
 	round                 uint64        // the highest that it echoed while it counted
 	echoed                uint64        // the highest at all
 	confirmed, whole      bool
 	unreached             []string
-	unfit, gone           bool
+	reluctant, gone       bool
+	traits                Traits
 	refusal               Refusal
 	reach, span           time.Duration
 	acceptedAt            time.Duration // when it began to refuse, or was last heard if it does not
@@ -53,6 +55,8 @@ type progress struct {
 	usedUntil   time.Duration // it has clients, and so is no spare, until then
 	untoldAt    time.Duration // since when it has not been sent the newest certificate; 0 if it has
 
+	delivered, deliveredThen int // the bytes that it has acknowledged in all, and when entries began to be late
+
 	spare bool          // see chooseSpares
 	took  time.Duration // from sending it an append until it has synced that, as a moving mean
 
@@ -64,6 +68,7 @@ type progress struct {
 	fetching    bool
 	pausedUntil time.Duration
 	failedLoads int           // in a row
+	reachedAt   time.Duration // the latest time whose commit point it has reached; 0 if that is long past
 	behindAt    time.Duration // when it was last seen not to keep pace
 	abreastAt   time.Duration // and not to trail
 }
@@ -119,8 +124,8 @@ func (c *Core) onAck(from string, m *Message) {
 		p.backAt = c.clock.now
 	}
 	p.heardAt, p.commit, p.reach, p.refusal = c.clock.now, m.Commit, m.Reach, m.Refusal
-	p.confirmed, p.whole, p.unfit, p.gone = m.Confirmed, m.Whole, m.Unfit, m.Retired
-	p.unreached, p.span = m.Unreached, m.Span
+	p.confirmed, p.whole, p.reluctant, p.gone = m.Confirmed, m.Whole, m.Reluctant, m.Retired
+	p.unreached, p.span, p.traits = m.Unreached, m.Span, traitsOf(m)
 	c.heardClock(from, m.Clock)
 	if m.Confirmed {
 		p.countedAt, p.round = c.clock.now, max(p.round, m.Round)
@@ -145,10 +150,31 @@ func (c *Core) up(p *progress) bool {
 // once it has kept pace for as long again, which lets it close what was left of the gap.
 const paceSlack = 4
 
+// commitMark is the leader's commit point at a heartbeat.
+type commitMark struct {
+	size uint64
+	at   time.Duration
+}
+
+// noteCommit keeps marks for longer than any follower may trail.
+func (c *Core) noteCommit() {
+	l := c.leading
+	l.commits = slices.DeleteFunc(l.commits, func(m commitMark) bool { return c.clock.since(m.at) > 2*c.timing.ElectionTimeout })
+	l.commits = append(l.commits, commitMark{c.commit, c.clock.now})
+}
+
+// checkPace goes by what a follower has reached, and by how its stream flows.
 func (c *Core) checkPace(p *progress) {
 	slack := paceSlack*c.timing.Heartbeat + p.link.roundTrip
+	p.reachedAt = 0
+	for _, mark := range c.leading.commits {
+		if mark.size <= p.said {
+			p.reachedAt = mark.at
+		}
+	}
+	lags := p.reachedAt == 0 || c.clock.since(p.reachedAt) > slack+c.timing.Heartbeat
 	starved := p.next < c.commit && !p.spare && c.clock.since(p.sentAt) > slack || p.fetching || p.failedLoads > 0
-	if !c.up(p) || starved || len(p.window) > 0 && c.clock.since(p.window[0].sentAt) > slack {
+	if !c.up(p) || lags || starved || len(p.window) > 0 && c.clock.since(p.window[0].sentAt) > slack {
 		p.behindAt = c.clock.now
 	}
 	if !c.trails(p) {

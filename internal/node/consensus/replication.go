@@ -99,7 +99,7 @@ func (r *replicator) sendBeat(p *progress) {
 	m := &Message{
 		Kind: KindAppend, Round: r.round, Commit: r.commit, Certificate: r.certificateInBeat(p),
 		Lacking: p.failedLoads >= lackingAfter, Vouched: !p.confirmed && p.nonceEnd > 0 && p.nonceEnd <= r.commit,
-		Supplier: p.supplierName(),
+		Supplier: p.supplierName(), Traits: (Said | Stalled).when(r.stalled && p.link.takesTraits()),
 	}
 	if p.sentRound, p.beatDue = m.Round, false; m.Certificate != nil {
 		p.certified, p.untoldAt = m.Certificate.Size, 0
@@ -126,12 +126,14 @@ func (r *replicator) gathersFor(p *progress, end uint64) bool {
 	return late > lateAfter && !r.clock.due(p.window[len(p.window)-1].sentAt+min(late/8, longestWait))
 }
 
+// firstPackets is the bytes that a cold link carries in its first round trip.
+const firstPackets = 12 << 10
+
 // messageBytes lets a message be no larger than all those in flight before it. A message is of no
 // use until it is whole, and a cold link carries only a few packets in its first round trip and twice
 // as many in each next. So the follower hears something in each, and never takes the leader for silent.
 func (l Limits) messageBytes(inFlight int) int {
-	const firstFlight = 12 << 10
-	return min(max(inFlight, firstFlight), l.MessageBytes)
+	return min(max(inFlight, firstPackets), l.MessageBytes)
 }
 
 // sendRecent sends entries from memory, unless the follower is too far behind for that: it would

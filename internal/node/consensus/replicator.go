@@ -28,7 +28,8 @@ type replicator struct {
 	epoch     uint64 // rises whenever any follower's stream steps back
 	// Every direct append carries the round, and every ack the highest that its sender has seen. A new
 	// round is a heartbeat, and also what a read waits for.
-	round uint64
+	round   uint64
+	stalled bool // as the heartbeats say
 }
 
 // head is what a leader has to give out.
@@ -62,10 +63,14 @@ func (c *Core) head() head {
 	return h
 }
 
-func (c *Core) fetch(f Fetch) { c.effects.Fetch = append(c.effects.Fetch, f) }
+func (c *Core) fetch(f Fetch) {
+	f.number = c.reading.beginLoad(c.clock.now)
+	c.effects.Fetch = append(c.effects.Fetch, f)
+}
 
 // Fetched takes the answer to one of Effects.Fetch.
 func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
+	c.reading.endLoad(f.number)
 	if c.clock.advance(now); f.term != c.term {
 		return
 	}
@@ -87,8 +92,8 @@ func (c *Core) Awaits(name string) {
 }
 
 // beat begins a round for which every follower gets a heartbeat, and makes up for what may have been lost.
-func (r *replicator) beat() {
-	r.round++
+func (r *replicator) beat(stalled bool) {
+	r.round, r.stalled = r.round+1, stalled
 	for _, p := range r.followers {
 		if p.beatDue = true; p.width.narrow() && r.clock.since(p.mendedAt) < r.timing.ElectionTimeout {
 			continue // all that is probably still on its way

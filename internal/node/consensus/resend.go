@@ -18,10 +18,17 @@ func (r *replicator) acknowledged(p *progress, m *Message) {
 			// An ack that sat out a partition says nothing of how late entries come now.
 			p.delay = max(0, r.clock.since(max(f.sentAt, p.backAt))-p.link.roundTrip)
 		}
+		for _, f := range p.window {
+			if p.match < f.end && f.end <= m.Size {
+				p.delivered += f.bytes
+			}
+		}
 		p.match, p.matchedAt, p.passedAt = m.Size, r.clock.now, 0
 	}
 	p.echoed = max(p.echoed, m.Round)
-	p.said, p.stored = m.Size, max(p.stored, m.Stored)
+	if p.said = m.Size; m.Stored > p.stored {
+		p.stored, p.storedAt = m.Stored, r.clock.now
+	}
 	if p.match > p.next {
 		r.restartAt(p, p.match)
 	}

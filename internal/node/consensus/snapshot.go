@@ -1,5 +1,7 @@
 package consensus
 
+import "time"
+
 // AskSnapshot asks the leader, as soon as there is one, for a snapshot point. The request can be
 // lost, so ask again if none appears.
 func (c *Core) AskSnapshot(now Now) {
@@ -20,10 +22,50 @@ func (c *Core) snapshotDue() bool {
 	return l.snapshot && c.log.Roster().Next == nil && c.clock.due(l.snapshotAt)
 }
 
-func (c *Core) needsSnapshot() bool {
-	f := c.following
-	return f != nil && c.standing.key != nil && f.leaderCommit > c.match() &&
-		(f.leaderLacks || c.farBehind(c.match(), f.leaderCommit))
+// catchUp is a follower's choice between the log and a snapshot.
+type catchUp struct {
+	// The ledger grows while a snapshot travels, so a node may be far behind again once that is in. It then keeps to
+	// the log for as long as its lag shrinks, or it might fetch snapshots for ever.
+	byLog bool
+	lag   uint64 // when it last looked; 0 if it has not under this leader
+	lagAt time.Duration
+
+	needed   bool          // a snapshot
+	movingAt time.Duration // when the need began, or more of the snapshot last came
+}
+
+// watchLag decides whether this node needs a snapshot.
+func (c *Core) watchLag() {
+	k, f := &c.catchUp, c.following
+	if f == nil || c.standing.key == nil || f.leaderCommit <= c.match() {
+		k.needed, k.lag = false, 0
+		return
+	}
+	lag, far := f.leaderCommit-c.match(), c.farBehind(c.match(), f.leaderCommit)
+	if k.lag == 0 || c.clock.since(k.lagAt) >= 2*c.failAfter() {
+		const leastGain = 64 // the share of SnapshotGap by which the lag must have shrunk
+		k.byLog = k.byLog && (k.lag == 0 || far && lag+c.limits.SnapshotGap/leastGain < k.lag)
+		k.lag, k.lagAt = lag, c.clock.now
+	}
+	// History without waypoints may hold more changes than fit in memory before the next certificate.
+	needed := f.leaderLacks || c.log.Overfull() || far && !k.byLog
+	if needed && !k.needed {
+		k.movingAt = c.clock.now
+	}
+	k.needed = needed
+}
+
+func (c *Core) needsSnapshot() bool { return c.catchUp.needed && c.following != nil }
+
+// SnapshotArrives says that the owner has got further with a snapshot. It is due every few seconds.
+func (c *Core) SnapshotArrives(now Now) {
+	c.clock.advance(now)
+	c.catchUp.movingAt = c.clock.now
+}
+
+// fetchesSnapshot is false once the snapshot has long got nowhere, so that the log may serve after all.
+func (c *Core) fetchesSnapshot() bool {
+	return c.needsSnapshot() && c.clock.since(c.catchUp.movingAt) < 5*c.failAfter()
 }
 
 // farBehind tells whether a snapshot would beat the log. The state grows with the ledger, so the gap
@@ -32,16 +74,18 @@ func (c *Core) farBehind(size, commit uint64) bool {
 	return commit > size && commit-size > max(c.limits.SnapshotGap, commit/8)
 }
 
-// awaitsSnapshot tells whether a follower is about to start again from a snapshot, and commit can do
-// without it meanwhile. Its feed then slows to a trickle. It never stops, since the snapshot may fail.
+// awaitsSnapshot tells whether a follower says that it is fetching a snapshot, and commit moves without it. Its
+// feed then slows to a trickle. It never stops, since the snapshot may fail.
 //
 // At full speed a whole window leaves within milliseconds, so the answer must not turn on a passing
 // moment. The others need only be ahead of this follower, not at the commit point, and a new leader
 // gives them time to be heard. Of several that are far behind, those that a quorum needs keep full speed.
-// The distance goes by where the stream stands, since match is 0 until the follower's first acknowledgement.
 func (c *Core) awaitsSnapshot(p *progress) bool {
 	roster := c.log.Roster()
-	return c.farBehind(p.next, c.commit) && !p.retired && roster.Next == nil && quorum(roster, func(name string) bool {
+	if !p.traits.has(Fetching) || p.retired || roster.Next != nil || p.voter && c.commitWait() > c.timing.SlowSync+c.reach {
+		return false
+	}
+	return quorum(roster, func(name string) bool {
 		other := c.leading.byName[name]
 		return name == c.name || c.maySign(other) && other.next > p.next
 	})

@@ -29,7 +29,7 @@ type Status struct {
 	Leader      string // "" if none is known
 	Leads       bool   // Role is Leader
 	Passing     bool   // it leads, but takes no writes while it hands the lead on
-	Impaired    bool   // its links have just cost it the lead, so clients do better at another node
+	Impaired    bool   // its links have just cost it the lead, or its storage hangs, so clients do better at another node
 	Confirmed   bool   // until it is, it must answer no read
 	Retired     bool   // it no longer votes or signs
 	Size        uint64
@@ -53,7 +53,7 @@ func (c *Core) Status() Status {
 		Role: c.role, Term: c.term, Leader: c.leader(), Confirmed: c.standing.confirmed, Retired: c.standing.erased,
 		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate, CommitTerm: c.commitTerm, Reach: c.reach, Room: c.room(),
 		Campaigns: c.role == Candidate || c.role == PreCandidate,
-		Impaired:  c.leading == nil && c.clock.now < c.election.impairedUntil,
+		Impaired:  c.leading == nil && (c.clock.now < c.election.impairedUntil || c.storageHangs()),
 	}
 	s.Chosen, s.ChosenTerm = c.chosen()
 	if l := c.links[s.Chosen]; l != nil {

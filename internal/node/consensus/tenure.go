@@ -17,7 +17,7 @@ var ErrNoHeir = errors.New("no other voter is fit to lead")
 // the lead would come straight back, if that node is clearly the nearest to a majority.
 const retreatTime = time.Hour
 
-// GiveWay passes the lead to the next voter that is as near to a majority or, failing that, to the nearest.
+// GiveWay passes the lead to the next voter that is as near to a majority or, if that cannot take it, to the nearest that can.
 func (c *Core) GiveWay(now Now) error {
 	c.clock.advance(now)
 	switch {
@@ -28,11 +28,8 @@ func (c *Core) GiveWay(now Now) error {
 	}
 	c.election.retreatsUntil = c.clock.now + retreatTime
 	if c.leading.passing == nil {
-		suits := anyone
-		if next := c.nextInTurn(c.heirs(false), 0); next != nil {
-			suits = only(next)
-		}
-		c.beginPassing(toImprove, suits, "its operator asks for that")
+		c.beginPassing(toImprove, anyone, "its operator asks for that")
+		c.leading.passing.first = c.nextInTurn(c.heirs(false), 0)
 	}
 	return nil
 }

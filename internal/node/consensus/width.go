@@ -66,7 +66,7 @@ const longestQueue = 400 * time.Millisecond
 // on their way back are not.
 func (c *Core) stuckInCrowd() bool {
 	l := c.leading
-	return len(c.tail.checkpoints) > 0 && c.clock.since(max(c.tail.checkpoints[0].at, l.beganAt)) > c.reach+longestQueue &&
+	return c.commitWait() > c.reach+longestQueue &&
 		slices.ContainsFunc(l.followers, func(p *progress) bool { return p.width.Crowded && p.width.narrow() })
 }
 

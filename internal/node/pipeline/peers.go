@@ -1,6 +1,8 @@
 package pipeline
 
 import (
+	"time"
+
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/replica"
@@ -43,6 +45,7 @@ func (p *Pipeline) Receive(from string, lane peer.Lane, frame []byte) error {
 	if err != nil {
 		return err
 	}
+	message.Arrived = time.Since(p.Clock.Began)
 	p.send(message.PassOn(from))
 	if prepared := p.prepareEarly(message); prepared != nil || message.InStream() && (len(message.Onward) > 0 || p.passed.busy()) {
 		p.passed.add(p.stopped, func() {

@@ -51,6 +51,8 @@ func (l *log) Roster() *governance.Roster { return l.state.Roster() }
 func (l *log) Whole() bool                { return l.ledger.Whole() }
 func (l *log) Congested() bool            { return l.state.Backlog() > l.maxBacklog }
 
+func (l *log) Overfull() bool { return l.Congested() && l.state.Uncommitted() > l.maxBacklog/2 }
+
 func (l *log) Root() merkle.Hash {
 	if size := l.ledger.Size(); size != l.treeSize {
 		l.tree, l.treeSize = l.ledger.Root(), size

@@ -62,9 +62,11 @@ type Config struct {
 	Trusted bool // the platform counter trusts the ledger's stamp
 	// Unproven says that the stamp may be this node's own, or another's.
 	Unproven bool
-	Release  governance.Release // what this node runs
-	Timing   Timing
-	Limits   Limits
+	// FromSnapshot says that this start follows the installing of a snapshot.
+	FromSnapshot bool
+	Release      governance.Release // what this node runs
+	Timing       Timing
+	Limits       Limits
 }
 
 // Replica belongs to one ordered goroutine, except for Prepare. Its other inputs are the core's.
@@ -95,7 +97,7 @@ func Open(config Config, now Now) (*Replica, error) {
 	core := consensus.New(consensus.Config{
 		Name: config.Name, Key: config.Key, Ledger: id, Nonce: config.Nonce, Seed: config.Seed,
 		Trusted: config.Trusted && !config.Ledger.Damaged(), Unproven: config.Unproven && !config.Trusted && !config.Ledger.Damaged(),
-		Release: config.Release, Timing: config.Timing, Limits: config.Limits,
+		FromSnapshot: config.FromSnapshot, Release: config.Release, Timing: config.Timing, Limits: config.Limits,
 	}, l, found, now)
 	return &Replica{Core: core, id: id, log: l}, nil
 }

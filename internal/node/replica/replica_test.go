@@ -257,6 +257,25 @@ func TestAFollowerThatCatchesUpWaitsForItsStore(t *testing.T) {
 	}
 }
 
+// History that came from an export has no waypoints.
+func TestAFollowerThatNoCertificateReachesAsksForASnapshot(t *testing.T) {
+	a, now := newAuthor(t, ledger.Tiny()), Now{Wall: today}
+	follower := newReplica(t, a.people, "n2", ledger.Tiny())
+	a.send(follower, 0, nil)
+	from := a.Size()
+	a.write("first", true)
+	a.seal()
+	a.send(follower, from, nil)
+	follower.Step(now, "n1", &Message{Kind: consensus.KindAppend, Term: 1, Commit: a.Size() + 100})
+	if follower.Ready(now).NeedSnapshot {
+		t.Fatal("it asks for a snapshot while it has room")
+	}
+	follower.log.maxBacklog = 1
+	if need, health := follower.Ready(now).NeedSnapshot, follower.Health(0); !need || health.Congested {
+		t.Fatalf("it needs a snapshot: %v; it blames its store: %v", need, health.Congested)
+	}
+}
+
 func TestNoMessageOfHistoryHasVeryManyEntries(t *testing.T) {
 	a := newAuthor(t, ledger.Options{Inline: true})
 	for i := range 8 {

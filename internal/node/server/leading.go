@@ -39,10 +39,12 @@ func (s *Server) enqueue(from string, forwards []intake.Forward) (busy []intake.
 }
 
 // judgeWrites checks signatures and fetches rows, on many goroutines at once, and then has the batches judged in order.
-func (s *Server) judgeWrites(ctx context.Context) {
+func (s *Server) judgeWrites(ctx context.Context, worker int) {
 	for tickets := s.takeWrites(); tickets != nil; tickets = s.takeWrites() {
 		batch := state.NewBatch()
-		if tickets = s.prepare(batch, tickets); len(tickets) == 0 {
+		s.preparing.begin(worker)
+		tickets = s.prepare(batch, tickets)
+		if s.preparing.end(worker); len(tickets) == 0 {
 			batch.Release()
 			continue
 		}

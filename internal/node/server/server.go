@@ -53,6 +53,7 @@ type Server struct {
 	queue     *admission.Queue[forwarded]
 	judge     intake.Judge  // only the ordered goroutine uses this
 	tickAt    time.Duration // and this
+	preparing preparing
 	hub       *hub.Hub
 	outlook   atomic.Pointer[outlook]
 	strangers atomic.Int32 // connections that were opened under an unknown key
@@ -82,8 +83,9 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	s.announce(s.outlookOf(s.Pipeline.Standing()))
 	s.workers.Go(func() { s.followOutlook(ctx) })
 	s.workers.Go(func() { s.fillOrders(ctx) })
-	for range threads {
-		s.workers.Go(func() { s.judgeWrites(ctx) })
+	s.preparing.workers = make([]atomic.Uint64, threads)
+	for worker := range threads {
+		s.workers.Go(func() { s.judgeWrites(ctx, worker) })
 		s.workers.Go(func() { s.answerWrites(ctx, s.finished) })
 		s.workers.Go(func() { s.answerWrites(ctx, s.repeats) })
 	}

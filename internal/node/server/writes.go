@@ -209,6 +209,7 @@ func (s *Server) Stepped(now replica.Now, status *replica.Status, readsThrough u
 		if status.Leads {
 			leading = status.Term
 		}
+		s.Pipeline.Replica.Preparing(s.preparing.oldest())
 		s.queue.Moved(leading, status.Commit, status.Reach)
 		s.atDesk(func(time.Duration) { s.desk.status, s.desk.committed = *status, committed })
 	}

@@ -130,6 +130,9 @@ func (m *Machine) Digest() merkle.Hash { return m.digest.settle().Digest() }
 // Backlog returns the bytes of changes that are not yet in the store.
 func (m *Machine) Backlog() int64 { return m.tip.bytes - m.trailer.stored.Load().bytes }
 
+// Uncommitted returns the part of the backlog that is past the commit point.
+func (m *Machine) Uncommitted() int64 { return m.tip.bytes - m.committed.Load().bytes }
+
 // Failed delivers the first failure, which wraps ErrStopped. The node must then stop.
 func (m *Machine) Failed() <-chan error { return m.failure.report }
 

@@ -1,0 +1,303 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/node/consensus"
+	"tidewater.example/tidewater/internal/node/replica"
+)
+
+// In these stories a leader sends its heartbeats, and yet fails the writes.
+
+func (s *stage) expectSavedInTime(n int) {
+	began, c := s.now, s.call(s.node(n), s.newRequest(1))
+	s.expectTold(c, toldSaved)
+	s.expect(s.now-began < promisedWait, "a write at n%d took %v", n, s.now-began)
+}
+
+// moveLeadTo1 leaves n2 and n3 reluctant.
+func (s *stage) moveLeadTo1() {
+	s.elect(2)
+	for _, n := range []int{2, 3} {
+		s.runFor(time.Second)
+		must(s.askToGiveWay(n))
+		s.until("the next leads", func() bool { return s.leader() == n%3+1 })
+	}
+	s.runFor(time.Second)
+}
+
+func TestLeaderWhoseReadsHangPassesTheLead(t *testing.T) {
+	for _, voters := range []int{3, 5} {
+		for _, at := range []int{1, 2} {
+			t.Run(fmt.Sprintf("%d voters, writes at n%d", voters, at), func(t *testing.T) {
+				story(t, voters, func(s *stage) {
+					s.free, s.machine(1).readsHang = true, true
+					s.expectSavedInTime(at)
+					s.expect(s.node(1).status.Impaired, "n1 sends its clients elsewhere")
+					s.runFor(time.Minute)
+					s.expect(s.leader() > 1 && s.counts["elections"] == 2, "n%d leads, after %d elections", s.leader(), s.counts["elections"])
+				})
+			})
+		}
+	}
+}
+
+func TestLeaderLosesTheLeadForAHungReadThoughOtherWritesCommit(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.runFor(time.Second)
+		s.load(10 * ms) // these need no read
+		s.machine(1).readsHang = true
+		s.expectSavedInTime(2)
+	})
+}
+
+func TestLeaderWhoseHeirsAllFailResigns(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.block(kind(consensus.KindInvite))
+		s.free, s.machine(1).readsHang = true, true
+		s.expectSavedInTime(2)
+	})
+}
+
+func TestReadsThatAreSlowEverywhereDoNotSendTheLeadRound(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.free = true
+		for range 5 {
+			leader := s.machine(s.leader())
+			leader.readsHang = true
+			s.call(leader.process, s.newRequest(1))
+			s.runFor(1500 * ms)
+			leader.readsHang = false
+			s.runFor(100 * ms)
+		}
+		s.expect(s.counts["elections"] == 3, "the lead moved %d times", s.counts["elections"]-1)
+	})
+}
+
+func TestAShortHangOfReadsMovesNothing(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.free = true
+		for range 10 {
+			s.machine(1).readsHang = true
+			c := s.call(s.node(2), s.newRequest(1))
+			s.runFor(800 * ms)
+			s.machine(1).readsHang = false
+			s.expectTold(c, toldSaved)
+		}
+		s.expect(s.counts["elections"] == 1, "n1 leads throughout")
+	})
+}
+
+func TestEveryNodeKnowsOfAStallThatNoHeirCanEnd(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.kill(3)
+		s.machine(1).readsHang = true
+		s.call(s.node(1), s.newRequest(1))
+		s.runFor(promisedWait + 200*ms)
+		s.expect(s.node(1).Health(promisedWait).ReadWait > promisedWait && s.node(2).Health(promisedWait).LeaderStalls, "both nodes tell of the stall")
+		s.machine(1).readsHang = false
+		s.settle()
+		s.expect(s.node(1).Health(promisedWait).ReadWait == 0 && !s.node(2).Health(promisedWait).LeaderStalls, "and of its end")
+	})
+}
+
+func TestLeaderWhoseSyncsHangPassesTheLeadToVotersThatGaveWay(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.moveLeadTo1()
+		s.machine(1).syncDelay = time.Hour
+		longestWait := s.load(10 * ms)
+		s.runFor(10 * time.Second)
+		s.expect(s.leader() > 1 && longestWait() < promisedWait, "n%d leads, and a write waited %v", s.leader(), longestWait())
+	}, func(w *weather) { w.limits.UncommittedBytes = 20 << 10 })
+}
+
+func TestLeaderWhoseArchiveHangsLeavesALaggardToAnother(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.kill(3)
+		s.longHistory()
+		s.machine(1).readsHang = true
+		s.restart(3)
+		s.free = true
+		s.until("n3 catches up", func() bool { return s.node(3).status.Commit == s.held.size })
+	})
+}
+
+func TestLeaderWhoseArchiveHangsResignsIfCommitNeedsALaggardThatGaveWay(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.runFor(time.Second)
+		for _, n := range []int{1, 2, 3} {
+			must(s.askToGiveWay(n))
+			s.runFor(time.Second)
+		}
+		s.elect(1)
+		missed := s.block(sentTo(2, 3), hasEntries)
+		s.longHistory()
+		s.runFor(time.Second)
+		s.free, s.machine(1).readsHang, missed.lifted = true, true, true
+		s.kill(5)
+		longestWait := s.load(10 * ms)
+		s.runFor(4 * time.Second)
+		s.expect(longestWait() < promisedWait, "a write waited %v", longestWait())
+	})
+}
+
+// n3 has given way, and is needed while it catches up over a long time. No disk is slow.
+func TestLeadStaysWhileANeededVoterCatchesUp(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.elect(3)
+		s.runFor(time.Second)
+		must(s.askToGiveWay(3))
+		s.runFor(time.Second)
+		s.elect(1)
+		missed := s.block(sentTo(3), hasEntries)
+		s.longHistory()
+		s.kill(4, 5)
+		s.free, s.line[0][2], missed.lifted = true, 5000, true
+		s.line[1][2] = s.line[0][2]
+		began, elections := s.now, s.counts["elections"]
+		s.save(1)
+		s.expect(s.now-began > promisedWait && s.counts["elections"] == elections, "%d elections in %v", s.counts["elections"]-elections, s.now-began)
+	}, oneUnitPerMessage)
+}
+
+func TestLeaderThatGivesWayTriesEveryHeir(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.runFor(2 * time.Second)
+		s.block(sentBy(2), kind(consensus.KindAskPreVote))
+		must(s.askToGiveWay(1))
+		s.runFor(time.Second)
+		s.expect(s.leader() > 2, "n%d leads", s.leader())
+	})
+}
+
+func TestLeaderBehindSlowLinksPassesTheLeadToVotersThatGaveWay(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.moveLeadTo1()
+		s.load(10 * ms)
+		for range 4 { // by steps, so that nobody takes it for silent
+			for other := 1; other < 3; other++ {
+				s.distance[0][other] += 50 * ms
+				s.distance[other][0] += 50 * ms
+			}
+			s.runFor(100 * ms)
+		}
+		s.runFor(4 * time.Second)
+		s.expect(s.leader() > 1, "n%d leads", s.leader())
+	})
+}
+
+// apart puts each of five voters in a site of its own.
+func apart(s *stage, oneWay time.Duration) {
+	place(s, []int{0, 1, 2, 3, 4}, func(int, int) time.Duration { return oneWay })
+	s.free = true
+	s.runFor(10 * time.Second)
+}
+
+// narrowLines limits every link that has one of the nodes at an end.
+func (s *stage) narrowLines(rate int, numbers ...int) {
+	for a := range nodes(numbers...).ids() {
+		for b := range s.all.ids() {
+			s.line[a][b], s.line[b][a] = rate, rate
+		}
+	}
+}
+
+// heavyLoad offers the leader some 100 KB of entries a second. The result tells for how long the log has been uncommitted at worst.
+func (s *stage) heavyLoad(length time.Duration) (worst time.Duration) {
+	type offered struct {
+		at, size uint64
+	}
+	var waiting []offered
+	for end := s.now + length; s.now < end; s.runFor(20 * ms) {
+		for len(waiting) > 0 && s.held.size >= waiting[0].size {
+			waiting = waiting[1:]
+		}
+		if len(waiting) > 0 {
+			worst = max(worst, s.now-time.Duration(waiting[0].at))
+		}
+		if n := s.leader(); n != 0 {
+			s.offer(s.node(n), s.newRequest(30))
+			waiting = append(waiting, offered{uint64(s.now), s.node(n).status.Size})
+		}
+	}
+	return worst
+}
+
+func TestLeaderWithANarrowLineOfItsOwnResigns(t *testing.T) {
+	for _, oneWay := range []time.Duration{0, 20 * ms, 80 * ms} {
+		t.Run(oneWay.String(), func(t *testing.T) {
+			story(t, 5, func(s *stage) {
+				apart(s, oneWay)
+				s.narrowLines(30_000, 1)
+				worst := s.heavyLoad(6 * time.Second)
+				s.expect(s.leader() > 1 && s.counts["elections"] == 2 && worst < promisedWait, "n%d leads after %d elections, and a write waited %v", s.leader(), s.counts["elections"], worst)
+			})
+		})
+	}
+}
+
+func TestLinesThatAreAllNarrowCauseNoElection(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 20*ms)
+		s.narrowLines(30_000, 1, 2, 3, 4, 5)
+		trials := s.record(kind(consensus.KindTrial))
+		s.heavyLoad(6 * time.Second)
+		s.expect(s.counts["elections"] == 1 && len(trials.caught) > 0 && len(trials.caught) <= 3, "%d elections, %d trials", s.counts["elections"], len(trials.caught))
+	})
+}
+
+// Ballast passes every link at once, and entries pass none.
+func TestTrialsThatMisleadCostTwoElectionsAtMost(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 20*ms)
+		s.narrowLines(30_000, 1, 2, 3, 4, 5)
+		s.block(kind(consensus.KindBallast), func(l letter) bool { s.deliver(20*ms, l); return true })
+		s.heavyLoad(12 * time.Second)
+		s.expect(s.counts["elections"] <= 3, "the lead moved %d times", s.counts["elections"]-1)
+	})
+}
+
+// Each append takes the followers a long time, as on a crowded machine.
+func TestBusyFollowersDoNotPassForANarrowLine(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 0)
+		var free [maxMachines]time.Duration
+		s.block(sentBy(1), hasEntries, func(l letter) bool {
+			p := s.machines[l.to].process
+			m, err := replica.Decode(l.Append(nil))
+			must(err)
+			free[l.to] = max(free[l.to], s.now)
+			m.Arrived = free[l.to] - p.began
+			free[l.to] += time.Duration(len(l.Entries)) * 2 * ms
+			s.after(free[l.to]-s.now, func() { s.input(p, func(now replica.Now) { p.Step(now, "n1", m) }) })
+			return true
+		})
+		trials := s.record(kind(consensus.KindTrial))
+		worst := s.heavyLoad(3 * time.Second)
+		s.expect(worst > time.Second && s.counts["elections"] == 1 && len(trials.caught) == 0, "%d elections, %d trials, and a wait of %v", s.counts["elections"], len(trials.caught), worst)
+	})
+}
+
+func TestANodeOfTheLastReleaseIsSentNothingThatItCannotRead(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 0)
+		last := s.node(2).release
+		last.Supports = 2
+		for _, n := range []int{1, 3, 4, 5} {
+			s.node(n).Greeted("n2", last)
+		}
+		s.record(sentTo(2), func(l letter) bool {
+			s.expect(l.Traits == 0 && l.Kind <= consensus.KindAskEntries, "n2 is sent %+v", l.Message)
+			return false
+		})
+		s.narrowLines(30_000, 1)
+		s.heavyLoad(3 * time.Second)
+		s.expect(s.leader() > 1, "n1 still leads")
+		if s.leader() != 2 {
+			s.elect(2)
+		}
+		s.save(2)
+	})
+}

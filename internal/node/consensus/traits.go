@@ -1,0 +1,85 @@
+package consensus
+
+import "time"
+
+// Traits is what a node says of itself, so that its peer need not guess. A node of release 0.2.0 says none, and is told none.
+type Traits uint8
+
+// The traits. An ack has any but Stalled, which is for heartbeats.
+const (
+	Said     Traits = 1 << iota // so a trait that is missing is denied
+	SlowDisk                    // its storage lags just now
+	Idle                        // it spends most of its time waiting for entries
+	Fetching                    // it is fetching a snapshot
+	Failed                      // its storage has lately cost it the lead
+	Narrow                      // and its line
+	Wider                       // its links have just passed the leader's trial
+	Stalled                     // writes wait at the leader, and have long got nowhere
+)
+
+func (t Traits) has(trait Traits) bool { return t&trait != 0 }
+
+func (t Traits) when(holds bool) Traits {
+	if holds {
+		return t
+	}
+	return 0
+}
+
+// takesTraits tells whether a peer's release can decode traits and the messages of a trial. Those came with version 3 of apply.
+func (l *link) takesTraits() bool { return l.release.Supports >= 3 }
+
+// ownTraits is for an ack.
+func (c *Core) ownTraits() Traits {
+	f := c.following
+	if !c.link(f.leader).takesTraits() {
+		return 0
+	}
+	return Said | SlowDisk.when(c.storageLags()) | Idle.when(c.idle()) | Fetching.when(c.fetchesSnapshot()) |
+		Failed.when(c.clock.now < c.election.failedUntil) | Narrow.when(c.clock.now < c.election.narrowUntil) |
+		Wider.when(c.clock.now < f.trial.passedUntil)
+}
+
+// traitsOf reads an ack. Release 0.2.0 has one word for every reason not to lead, and may mean a slow disk by it.
+func traitsOf(ack *Message) Traits {
+	if ack.Traits.has(Said) {
+		return ack.Traits
+	}
+	return SlowDisk.when(ack.Reluctant && ack.Whole)
+}
+
+// toil measures how much of its time a follower spends on entries, from their arrival to the end of the step that takes them.
+// Entries that reach an idle follower late were late in the link.
+type toil struct {
+	// These are readings of Now.Elapsed.
+	from, until time.Duration // of the last stretch of work; until is the smaller while that lasts
+	periodAt    time.Duration
+
+	spent  time.Duration // in this period
+	busyAt time.Duration // the end of the last period of which that was over half
+}
+
+// beginToil is for an append with entries.
+func (c *Core) beginToil(m *Message) {
+	if t := &c.following.toil; t.from <= t.until && m.Arrived > 0 {
+		t.from = max(m.Arrived, t.until+1)
+	}
+}
+
+// endToil is for the end of each step.
+func (c *Core) endToil() {
+	t, now := &c.following.toil, c.clock.reading.Elapsed
+	if t.from > t.until {
+		t.spent, t.until = t.spent+now-t.from, max(now, t.from)
+	}
+	if period := now - t.periodAt; period >= paceSlack*c.timing.Heartbeat {
+		if t.spent > period/2 {
+			t.busyAt = c.clock.now
+		}
+		t.spent, t.periodAt = 0, now
+	}
+}
+
+func (c *Core) idle() bool {
+	return c.clock.since(max(c.following.toil.busyAt, c.clock.pausedAt)) > c.timing.ElectionTimeout
+}

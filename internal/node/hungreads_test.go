@@ -1,0 +1,84 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/trade"
+)
+
+// hungReads is a disk whose reads of the state, once it hangs, wait until it is released.
+type hungReads struct {
+	vfs.FS
+	hangs    atomic.Bool
+	released chan struct{}
+}
+
+type hungFile struct {
+	slowFile
+	fs *hungReads
+}
+
+func (fs *hungReads) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	if err != nil || !strings.HasSuffix(path, ".table") {
+		return file, err
+	}
+	return hungFile{slowFile{File: file}, fs}, nil
+}
+
+func (f hungFile) ReadAt(b []byte, offset int64) (int, error) {
+	if f.fs.hangs.Load() {
+		<-f.fs.released
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func TestALeaderWhoseReadsHangLosesTheLeadAndSaysWhy(t *testing.T) {
+	w := newWard(t)
+	update := func(reference string) {
+		_, err := w.writer.Write(patient(t), trade.AppendRecord("cold", reference, []byte("value"), false))
+		w.must(err)
+	}
+	update("first")
+	w.checkWhole()
+	w.must(w.Stop("n3"))
+	fs := &hungReads{FS: vfs.Default, released: make(chan struct{})}
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	defer close(fs.released)
+	running.Go(func() {
+		if err := node.Run(ctx, w.NodeDir("n3"), node.Options{FS: fs, Log: slog.New(slog.DiscardHandler)}); err != nil {
+			t.Errorf("n3 stopped: %v", err)
+		}
+	})
+	w.checkWhole()
+	eventually(t, func() error {
+		leader, err := w.Leader(patient(t))
+		if err == nil && leader != "n3" {
+			w.must(syscall.Kill(w.PID(leader), syscall.SIGUSR1))
+			return fmt.Errorf("%s leads", leader)
+		}
+		return err
+	})
+
+	fs.hangs.Store(true)
+	update("second")
+	eventually(t, func() error {
+		if _, body := get(t, w.Network, "n3", "/readyz"); strings.HasPrefix(body, "ok") {
+			return fmt.Errorf("n3 is %s", body)
+		}
+		return nil
+	})
+}
