@@ -301,3 +301,44 @@ func TestANodeOfTheLastReleaseIsSentNothingThatItCannotRead(t *testing.T) {
 		s.save(2)
 	})
 }
+
+// One answer to a ping is seconds late, just before the lead is passed. The word to stand is then lost.
+func TestOneLateAnswerDoesNotHaltWritesForAnHeir(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.runFor(2 * time.Second)
+		held := s.block(sentBy(2), sentTo(1), kind(consensus.KindPong))
+		s.runFor(4 * time.Second)
+		held.caught = held.caught[:1]
+		s.release(held)
+		s.runFor(ms)
+		lost, longestWait := s.block(kind(consensus.KindTakeLead)), s.load(10*ms)
+		must(s.askToGiveWay(1))
+		s.until("the heir is told to stand", func() bool { return len(lost.caught) > 0 })
+		lost.lifted = true
+		s.runFor(5 * time.Second)
+		s.expect(longestWait() < promisedWait, "a write waited %v", longestWait())
+	})
+}
+
+// Remoteness stops counting 1.5 s after the leader was last heard. A candidate that took a better rank than it had told
+// its rivals would stand together with one that took itself for the best.
+func TestCandidateKeepsTheRankThatItHasToldItsRivals(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.tamper(func(l letter) { l.Reach = 0 }, kind(consensus.KindAck))
+		place(s, []int{0, 1, 1}, func(int, int) time.Duration { return 40 * ms })
+		s.runFor(10 * time.Second)
+		var heardAt time.Duration
+		s.tamper(func(letter) { heardAt = s.now + 40*ms }, sentBy(1), sentTo(2), kind(consensus.KindAppend))
+		s.runFor(100 * ms)
+		s.kill(1)
+		s.free = true
+		s.block(sentBy(3), kind(consensus.KindAskPreVote))
+		held := s.block(kind(consensus.KindPreVote))
+		told, asked := s.record(sentBy(2), kind(consensus.KindAskPreVote)), s.record(sentBy(2), kind(consensus.KindAskVote))
+		s.runFor(heardAt + 1501*ms - s.now)
+		rank := told.caught[len(told.caught)-1].Remoteness
+		s.release(held)
+		s.until("n2 stands", func() bool { return len(asked.caught) > 0 })
+		s.expect(rank > 0 && asked.caught[0].Remoteness == rank, "it said %d, and stood with %d", rank, asked.caught[0].Remoteness)
+	})
+}

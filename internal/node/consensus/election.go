@@ -17,6 +17,7 @@ type election struct {
 	askedAt       time.Duration // when it last asked for pre-votes
 	backed        string        // whom it last gave a pre-vote in this term, other than an heir
 	backedAt      time.Duration
+	remoteness    uint64 // as it has told those that it asked for them: it must rank itself as they do
 	preVotes      map[string]bool
 	votes         map[string]bool // nil unless this start stood in this term
 
@@ -168,7 +169,7 @@ func (c *Core) seekPreVotes() {
 }
 
 func (c *Core) askPreVotes(invited bool) {
-	c.election.preVotes = map[string]bool{c.name: true}
+	c.election.preVotes, c.election.remoteness = map[string]bool{c.name: true}, c.remoteness()
 	for name := range c.otherVoters() {
 		c.link(name).sharedLog = 0
 	}

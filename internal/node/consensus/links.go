@@ -179,10 +179,11 @@ func (c *Core) measureReach() {
 	}
 }
 
-// presentTrip is the round trip, allowing for a link that has just turned slow.
-func (l *link) presentTrip() time.Duration {
+// presentTrip is the round trip, allowing for a link that has just turned slow. Writes may wait for as long, and one
+// answer can be late by any time, so it allows for no more than the bound on a write has room for.
+func (c *Core) presentTrip(l *link) time.Duration {
 	if l.slowBackSince > 0 {
-		return l.latestTrip
+		return min(l.latestTrip, c.failAfter())
 	}
 	return l.roundTrip
 }

@@ -78,7 +78,7 @@ func (c *Core) beginPassing(cause passCause, suits func(*progress) bool, why str
 	l, trip := c.leading, c.reach
 	for _, p := range c.heirs(cause.anyHeir) {
 		if p.link.slowBackSince > 0 {
-			trip = max(trip, p.link.latestTrip)
+			trip = max(trip, c.presentTrip(p.link))
 		}
 	}
 	l.passing = &passing{
@@ -122,7 +122,7 @@ func (c *Core) passLead() {
 		}
 	case pass.able:
 		if size := c.log.Size(); l.sealed == size && (c.commit == size || !pass.cause.drains) {
-			trip := pass.heir.link.presentTrip()
+			trip := c.presentTrip(pass.heir.link)
 			pass.able, pass.retryAt, pass.standsBy = false, c.clock.now+c.timing.Heartbeat+trip, c.clock.now+c.catchUpTime()+trip
 			c.send(pass.heir.name, &Message{Kind: KindTakeLead, Size: size})
 		}
@@ -147,7 +147,7 @@ func (c *Core) inviteHeir() {
 	if len(heirs) > 0 {
 		pass.heir = heirs[pass.tries%len(heirs)]
 		pass.tries++
-		pass.retryAt = c.clock.now + c.timing.Heartbeat + pass.heir.link.presentTrip() + pass.heir.reach
+		pass.retryAt = c.clock.now + c.timing.Heartbeat + c.presentTrip(pass.heir.link) + pass.heir.reach
 		c.send(pass.heir.name, &Message{Kind: KindInvite})
 	}
 }

@@ -25,7 +25,7 @@ type rival struct {
 }
 
 func (c *Core) ownCampaign() campaign {
-	return campaign{c.name, c.log.Term(), c.log.Size(), c.remoteness(), isLeaving(c.log.Roster(), c.name)}
+	return campaign{c.name, c.log.Term(), c.log.Size(), c.election.remoteness, isLeaving(c.log.Roster(), c.name)}
 }
 
 // remoteness counts only for the first election after a leader is lost. Later it gives nobody a head start.
