@@ -158,5 +158,8 @@ func NamesVersion(op entry.Op) bool { return ops[op].traits&onVersion != 0 }
 // NamesRef reports whether an op may name a reference.
 func NamesRef(op entry.Op) bool { return ops[op].traits&onRef != 0 }
 
+// NamesBills reports whether an op of a credit names bills, and may change them all.
+func NamesBills(op entry.Op) bool { return ops[op].fields&hasBills != 0 }
+
 // NeedsCommitment reports whether an op always commits to a document.
 func NeedsCommitment(op entry.Op) bool { return ops[op].fields&hasCommitment != 0 }

@@ -51,7 +51,8 @@ type Ledger struct {
 	votedFor       string
 	windowCost     int
 	lastWaypoint   uint64
-	waypointBytes  int // committed since lastWaypoint
+	waypointBytes  int    // committed since lastWaypoint
+	extraWeight    uint64 // of those entries, beyond one each
 	cuts           uint64
 	uncut          uint64 // the first position that the next batch must hold
 	changed        bool
@@ -161,12 +162,13 @@ func (l *Ledger) Commit(c *entry.Certificate) {
 	}
 	w := l.window.Load()
 	for position := committed; position < c.Size; position++ {
-		l.waypointBytes += len(w.entry(position))
+		e := w.entry(position)
+		l.waypointBytes, l.extraWeight = l.waypointBytes+len(e), l.extraWeight+uint64(Weight(e)-1)
 	}
-	if c.Size-l.lastWaypoint >= uint64(l.options.WaypointEntries) || l.waypointBytes >= l.options.WaypointBytes {
+	if c.Size-l.lastWaypoint+l.extraWeight >= uint64(l.options.WaypointEntries) || l.waypointBytes >= l.options.WaypointBytes {
 		b, _ := w.locate(c.Size - 1)
 		b.waypoint.Store(c)
-		l.lastWaypoint, l.waypointBytes = c.Size, 0
+		l.lastWaypoint, l.waypointBytes, l.extraWeight = c.Size, 0, 0
 	}
 	l.committed.Store(c.Size)
 	l.certificate.Store(c)

@@ -16,7 +16,7 @@ type Options struct {
 	LogBytes int
 	// RecentBytes is how much of what is already archived stays in memory too.
 	RecentBytes int
-	// A certificate is kept as a waypoint once this many entries or bytes follow the last one. A message
+	// A certificate is kept as a waypoint once this many entries, by their Weight, or bytes follow the last one. A message
 	// to a lagging node should reach the next, or that node must check every signature in it.
 	WaypointEntries, WaypointBytes int
 

@@ -17,7 +17,7 @@ import (
 // maxBacklogBytes bounds the changes that wait in memory for the state store.
 const maxBacklogBytes = 256 << 20
 
-// manyEntries is how many committed entries a follower gets before a certificate lets it store them. Each may replace a
+// manyEntries is how many committed entries, by their ledger.Weight, a follower gets before a certificate lets it store them. Each may replace a
 // row of 64 KB, which stays in memory until then. A message of ordinary entries has fewer.
 const manyEntries = 4096
 
@@ -74,10 +74,15 @@ func (l *log) Holds(position uint64, leaves []merkle.Hash) bool {
 }
 
 func (l *log) Recent(from, end uint64, maxBytes int) ([][]byte, bool) {
-	if min(end, l.ledger.Committed()) > from+manyEntries {
+	committed := max(from, min(end, l.ledger.Committed())) - from
+	if committed > manyEntries {
 		return nil, false
 	}
-	return l.ledger.Recent(from, end, maxBytes)
+	entries, ok := l.ledger.Recent(from, end, maxBytes)
+	if ledger.Weight(entries[:min(len(entries), int(committed))]...) > manyEntries {
+		return nil, false
+	}
+	return entries, ok
 }
 
 func (l *log) Prove(position, size uint64) ([]merkle.Hash, error) {

@@ -175,10 +175,10 @@ func loadMessage(l *ledger.Ledger, f Fetch) (loaded Loaded) {
 	}
 	// A message stops at a waypoint, which spares the follower the signatures of all that it holds.
 	end := f.From + uint64(len(loaded.Entries))
-	for next := l.Waypoint(f.From); next != nil && next.Size <= end; next = l.Waypoint(next.Size) {
-		if loaded.Waypoint = next; next.Size-f.From >= manyEntries {
-			break
-		}
+	weight, weighed := 0, uint64(0)
+	for next := l.Waypoint(f.From); next != nil && next.Size <= end && weight < manyEntries; next = l.Waypoint(next.Size) {
+		weight += ledger.Weight(loaded.Entries[weighed : next.Size-f.From]...)
+		loaded.Waypoint, weighed = next, next.Size-f.From
 	}
 	if loaded.Waypoint != nil {
 		end = loaded.Waypoint.Size

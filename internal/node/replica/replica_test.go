@@ -276,6 +276,35 @@ func TestAFollowerThatNoCertificateReachesAsksForASnapshot(t *testing.T) {
 	}
 }
 
+// Each of these bills could have a row of 15 KB.
+func TestNoMessageOfHistoryRewritesVeryManyBills(t *testing.T) {
+	a := newAuthor(t, ledger.Options{Inline: true})
+	save := func(member string, writes ...entry.Write) {
+		built, _ := a.state.Build(a.state.PrepareRequest(a.people.Request(member, today+1000, writes...)), today)
+		a.ledger.Append(built.Entries, built.Leaves)
+		a.Commit(a.seal("n1", "n2"))
+	}
+	bank, bills := trade.Party{Member: "bank1"}, make([]trade.BillVersion, trade.MaxBills)
+	for i := range bills {
+		bills[i].ID = fmt.Sprint("shipper1/", i)
+		save("shipper1", trade.IssueBill(bills[i].ID, 0, trade.BillTerms{Commitment: trade.Commitment{1}, Holder: bank}))
+	}
+	save("bank1", trade.IssueCredit("bank1/C", trade.CreditParties{Beneficiary: bank}, trade.CreditTerms{Commitment: trade.Commitment{1}, Expiry: today, Cap: trade.Whole}))
+	from := a.Size()
+	for i := range 300 {
+		for j := range bills {
+			bills[j].Version++
+		}
+		op := [...]entry.Op{trade.OpPresent, trade.OpWithdraw}[i%2]
+		save("bank1", trade.Event{Op: op, Document: "bank1/C", Ref: fmt.Sprint(i), Drawing: fmt.Sprint(i / 2), Share: 1, Bills: bills}.Write())
+	}
+	loaded := Load(a.ledger, Fetch{From: from, End: a.Size(), MaxBytes: 512 << 10})
+	recent, _ := a.Recent(from, a.Size(), 512<<10)
+	if most := 2 * 120; loaded.Waypoint == nil || len(loaded.Entries) > most || len(recent) > most { // half are root entries
+		t.Fatalf("a message has %d entries from the files (%v), and %d from memory", len(loaded.Entries), loaded.Err, len(recent))
+	}
+}
+
 func TestNoMessageOfHistoryHasVeryManyEntries(t *testing.T) {
 	a := newAuthor(t, ledger.Options{Inline: true})
 	for i := range 8 {
