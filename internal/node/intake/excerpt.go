@@ -58,6 +58,22 @@ type Order struct {
 	claims      []claim
 }
 
+// Split parts the batches that have met earlier entries from the rest. Those entries may have to come from the disk,
+// and may fill an excerpt, and any member can repeat old writes. A part with no batch is nil.
+func (o *Order) Split() (fresh, repeats *Order) {
+	for _, c := range o.claims {
+		part := &fresh
+		if slices.ContainsFunc(c.exceptions, func(e Exception) bool { return e.Why == Earlier }) {
+			part = &repeats
+		}
+		if *part == nil {
+			*part = &Order{To: o.To, certificate: o.certificate}
+		}
+		(*part).claims = append((*part).claims, c)
+	}
+	return fresh, repeats
+}
+
 // Fill reads the excerpt. It leaves out any batch that the ledger cannot prove.
 func (o *Order) Fill(ledger Ledger) *Message {
 	e := &Excerpt{Certificate: o.certificate, nodes: map[subtree]merkle.Hash{}, entries: map[uint64][]byte{}}

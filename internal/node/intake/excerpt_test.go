@@ -120,6 +120,21 @@ func TestABatchThatMetManyLargeEntriesWaitsForTheNodesOwnLedger(t *testing.T) {
 	}
 }
 
+func TestRepeatsCrowdNoOtherBatchOutOfItsExcerpt(t *testing.T) {
+	whole, repeated := new(wholeLedger), claim{id: 1}
+	for range 2 * maxExcerptBytes / entry.MaxSize {
+		repeated.exceptions = append(repeated.exceptions, Exception{Why: Earlier, Position: whole.Size()})
+		whole.add(make([]byte, entry.MaxSize))
+	}
+	order := Order{
+		certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: whole.Size()}}, claims: []claim{repeated, {id: 2, first: 1, end: 2}},
+	}
+	fresh, repeats := order.Split()
+	if e := fresh.Fill(whole).Excerpt; !slices.Equal(e.ids, []uint64{2}) || len(e.entries) > 0 || len(repeats.claims) != 1 {
+		t.Errorf("the excerpt covers %v, with %d old entries", e.ids, len(e.entries))
+	}
+}
+
 func TestAnExcerptFinishesOnlyTheJudgedCopiesThatItNames(t *testing.T) {
 	s := newStage(t)
 	passed, named, unjudged := s.offer("bank1", 1), s.offer("bank1", 1), s.offer("bank1", 1)

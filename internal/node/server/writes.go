@@ -224,12 +224,27 @@ func (s *Server) Stepped(now replica.Now, status *replica.Status, readsThrough u
 	}
 }
 
-// fillOrders sends excerpts to the nodes that trail.
+// fillOrders sends excerpts to the nodes that trail. Those for repeats may wait for the disk, so they go apart.
 func (s *Server) fillOrders(ctx context.Context) {
+	fill := func(order *intake.Order) {
+		if order != nil && ctx.Err() == nil {
+			s.sendVerdicts(order.To, order.Fill(s.Pipeline.Ledger))
+		}
+	}
+	slow := make(chan *intake.Order, maxOrders)
+	defer close(slow)
+	s.workers.Go(func() {
+		for order := range slow {
+			fill(order)
+		}
+	})
 	for {
 		select {
 		case order := <-s.orders:
-			s.sendVerdicts(order.To, order.Fill(s.Pipeline.Ledger))
+			fresh, repeats := order.Split()
+			if fill(fresh); repeats != nil && len(slow) < cap(slow) {
+				slow <- repeats
+			}
 		case <-ctx.Done():
 			return
 		}
