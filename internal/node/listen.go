@@ -34,8 +34,8 @@ func (s *session) accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	all, clients := connectionLimits(daemon.FileLimit())
-	slots, clientSlots := make(chan struct{}, all), make(chan struct{}, clients)
+	all, _ := connectionLimits(daemon.FileLimit())
+	slots := make(chan struct{}, all)
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -47,7 +47,7 @@ func (s *session) accept(ctx context.Context, listener net.Listener) {
 			socket := hub.NewSocket(ctx, raw.(*net.TCPConn))
 			context.AfterFunc(socket.Context(), func() { <-slots })
 			connections.Go(func() {
-				if kept := s.serve(ctx, socket, clientSlots); !kept {
+				if kept := s.serve(ctx, socket); !kept {
 					_ = socket.Close()
 				}
 			})
@@ -58,7 +58,7 @@ func (s *session) accept(ctx context.Context, listener net.Listener) {
 }
 
 // serve tells whether the connection lives on, as a client's.
-func (s *session) serve(ctx context.Context, socket *hub.Socket, clientSlots chan struct{}) (kept bool) {
+func (s *session) serve(ctx context.Context, socket *hub.Socket) (kept bool) {
 	conn, key, err := s.mesh.Answer(ctx, socket)
 	if err != nil {
 		return false
@@ -73,14 +73,11 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket, clientSlots cha
 	}
 	switch asked {
 	case transport.ClientProtocol:
-		select {
-		case clientSlots <- struct{}{}:
-			context.AfterFunc(socket.Context(), func() { <-clientSlots })
-			s.server.Serve(conn, socket, key)
+		refusal := s.server.Serve(conn, socket, key)
+		if refusal == nil {
 			return true
-		default:
-			turnAway(conn, protocol.Failf(protocol.CodeBusy, "it has all of the %d connections that clients may keep open", cap(clientSlots)))
 		}
+		turnAway(conn, refusal)
 	case transport.PeerProtocol:
 		s.mesh.Accept(ctx, conn, key)
 	case transport.StrandProtocol:

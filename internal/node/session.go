@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/join"
 	"tidewater.example/tidewater/internal/node/peer"
@@ -63,8 +64,10 @@ func (s *session) run(stop context.Context) error {
 
 	ctx, end := context.WithCancelCause(context.Background())
 	feeds := s.data.Feeds()
+	_, clients := connectionLimits(daemon.FileLimit())
 	s.server, err = server.Start(ctx, server.Config{
 		Name: settings.Name, Pipeline: s.pipeline, Status: s.status, Directory: n.register.Proof, Metrics: n.metrics.server, Feeds: feeds,
+		MaxConnections: clients,
 	})
 	if err != nil {
 		end(nil)

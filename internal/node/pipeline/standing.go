@@ -50,28 +50,6 @@ func (p *Pipeline) Time() entry.Time {
 	return entry.Time(p.timeOffset.Load()).Add(time.Since(p.Clock.Began))
 }
 
-// AwaitCommit returns the newest commit point once it has at least size entries and a certificate,
-// or nil if that takes longer than wait.
-func (p *Pipeline) AwaitCommit(size uint64, wait time.Duration) *Committed {
-	var timeout <-chan time.Time
-	for {
-		c := p.Committed()
-		if c.Size >= size && c.Certificate != nil {
-			return c
-		}
-		if timeout == nil {
-			timeout = time.After(wait)
-		}
-		select {
-		case <-c.Outdated:
-		case <-timeout:
-			return nil
-		case <-p.stopped:
-			return nil
-		}
-	}
-}
-
 func (p *Pipeline) publish(now replica.Now) {
 	p.status = p.Replica.Status()
 	status := &p.status

@@ -1,10 +1,7 @@
 package server
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/intake"
@@ -12,7 +9,6 @@ import (
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
-	"tidewater.example/tidewater/trade"
 )
 
 // answersTogether is about how many writes a worker answers at a time. Neighbours share most of their proofs.
@@ -26,12 +22,7 @@ func (b *batch) fail(failure *protocol.Failure) {
 	}
 }
 
-// readsOldEntries tells whether its answer may wait for the disk, which must not hold up other replies.
-func (b *batch) readsOldEntries() bool {
-	return slices.ContainsFunc(b.Verdict.Exceptions, func(e intake.Exception) bool { return e.Why == intake.Earlier })
-}
-
-// answerLater hands finished batches to the workers. Their channels have room for all that a desk holds.
+// answerLater hands finished batches to the workers. Their channel has room for all that a desk holds.
 func (s *Server) answerLater(finished []*intake.Batch, committed *pipeline.Committed) {
 	var first, last *batch
 	writes := 0
@@ -40,7 +31,7 @@ func (s *Server) answerLater(finished []*intake.Batch, committed *pipeline.Commi
 		b.committed = committed
 		switch {
 		case b.readsOldEntries():
-			s.repeats <- b
+			s.answerRepeatLater(b)
 			continue
 		case first == nil:
 			first, last = b, b
@@ -65,12 +56,12 @@ type answerer struct {
 	reply  protocol.WriteReply
 }
 
-func (s *Server) answerWrites(ctx context.Context, chains <-chan *batch) {
+func (s *Server) answerWrites(ctx context.Context) {
 	a := &answerer{Server: s}
 	for {
 		select {
-		case first := <-chains:
-			a.answerChain(first, len(chains) == 0)
+		case first := <-s.finished:
+			a.answerChain(first, len(s.finished) == 0)
 			s.desk.Lock()
 			for b := first; b != nil; b = b.next {
 				s.desk.Done(&b.Batch)
@@ -85,10 +76,6 @@ func (s *Server) answerWrites(ctx context.Context, chains <-chan *batch) {
 // answerChain answers one connection's batches after another's. Unless other chains wait, it writes each
 // connection's replies itself. If they do, the hub's writers put more in each write.
 func (a *answerer) answerChain(first *batch, unhurried bool) {
-	if first.readsOldEntries() { // It comes alone, and nothing else would leave on its connection during Promptly.
-		a.answer(first)
-		return
-	}
 	own := 0
 	if unhurried {
 		own = batchBytes
@@ -135,6 +122,8 @@ func (a *answerer) answerJudged(b *batch) {
 		}
 		if own > 0 && exceptions[0].Why == intake.Invalid {
 			b.session.fail(call.number, protocol.Failf(protocol.CodeInvalid, "%s", exceptions[0].Reason))
+		} else if b.late && own == call.writes && !b.Doubtful { // so no copy of it has made an entry
+			b.session.fail(call.number, errBusy)
 		} else if err := a.build(b, i, position, place, exceptions[:own]); err != nil {
 			b.session.fail(call.number, a.unproved(err))
 		} else {
@@ -185,7 +174,7 @@ func (a *answerer) build(b *batch, index int, first uint64, place int, exception
 			if request.Bodies == nil {
 				_ = request.Parse(b.Requests[index]) // it has parsed before
 			}
-			result = a.judgeEarlier(request.Member, request.Bodies[i], &exceptions[0])
+			result = a.judgeEarlier(b, request.Member, request.Bodies[i], &exceptions[0])
 			room -= len(result.Header)
 		}
 		if err != nil {
@@ -242,36 +231,4 @@ func (c *session) sendReceipts(call uint64, reply *protocol.WriteReply, certific
 	} else {
 		c.send(protocol.KindReply, call, reply)
 	}
-}
-
-// judgeEarlier tells a duplicate from a conflict, by the entry that used the write's version or reference.
-func (a *answerer) judgeEarlier(member string, body []byte, e *intake.Exception) protocol.Result {
-	earlier, err := a.ledger.Entry(e.Position)
-	var header entry.Header
-	var earlierBody []byte
-	var path []merkle.Hash
-	if err == nil {
-		header, earlierBody, err = entry.ParseHeader(earlier)
-	}
-	if err == nil {
-		path, err = merkle.ProveInclusion(a.ledger, e.Position, a.prover.Size)
-	}
-	switch {
-	case err != nil:
-		reason := fmt.Sprintf("node %s cannot yet read position %d, which may be this very write: %v", a.Name, e.Position, err)
-		return protocol.Result{Outcome: protocol.Unknown, Rule: "no-history", Reason: reason}
-	case header.Member == member && bytes.Equal(earlierBody, body):
-		header := earlier[:len(earlier)-len(body)]
-		return protocol.Result{Outcome: protocol.Duplicate, Position: e.Position, Header: header, Path: path}
-	}
-	w, _ := entry.ParseWrite(body) // the rules have read it
-	used := fmt.Sprintf("version %d of %s", w.Version, w.Document)
-	if w.Ref != "" {
-		used = fmt.Sprintf("reference %q", w.Ref)
-	}
-	reason := fmt.Sprintf("another write, by %s at position %d, has used %s", header.Member, e.Position, used)
-	if e.Reason != "" {
-		reason += "; " + e.Reason
-	}
-	return protocol.Result{Outcome: protocol.Refused, Rule: trade.RuleConflict, Reason: reason}
 }

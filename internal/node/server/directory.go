@@ -12,6 +12,11 @@ func (c *session) directory(frame protocol.Frame) error {
 		}
 	}
 	return c.answer(frame.Call, func() (protocol.Body, error) {
+		turn, err := c.takeNoticeTurn()
+		if err != nil {
+			return nil, err
+		}
+		defer turn.end()
 		proof, err := c.proveDirectory()
 		if err != nil {
 			return nil, err

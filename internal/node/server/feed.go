@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -26,7 +27,7 @@ func (c *session) events(call protocol.Events) (protocol.Body, error) {
 
 // page reads the committed entries that a call selects.
 func (c *session) page(call protocol.Events, withKeys bool) (reply protocol.EventsReply, err error) {
-	c.Pipeline.AwaitCommit(call.From+1, call.Wait)
+	c.commits.await(c.ctx, call.From+1, time.Now().Add(call.Wait))
 	committed, err := c.catchUp(0)
 	if err != nil {
 		return reply, err
@@ -34,11 +35,11 @@ func (c *session) page(call protocol.Events, withKeys bool) (reply protocol.Even
 	if reply.Next, reply.Certificate = call.From, committed.Certificate; call.From >= committed.Size {
 		return reply, nil
 	}
-	release, err := c.takeBulkSlot()
+	turn, err := c.takeBulkTurn()
 	if err != nil {
 		return reply, err
 	}
-	defer release()
+	defer turn.end()
 	view := c.Pipeline.State.View()
 	defer view.Release()
 	p := &page{Server: c.Server, call: call, reply: &reply, view: view, room: call.MaxBytes, withKeys: withKeys}

@@ -1,10 +1,15 @@
 package server
 
 import (
+	"time"
+
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 )
+
+// sessionWait is how long a node that is behind a session waits to catch up.
+const sessionWait = 250 * time.Millisecond
 
 func (s *Server) confirmed() error {
 	if !s.Pipeline.Standing().Confirmed {
@@ -14,57 +19,61 @@ func (s *Server) confirmed() error {
 }
 
 // catchUp returns a commit point that may answer a session which has seen minSize entries.
-func (s *Server) catchUp(minSize uint64) (*pipeline.Committed, error) {
-	if err := s.confirmed(); err != nil {
+func (c *session) catchUp(minSize uint64) (*pipeline.Committed, error) {
+	return c.catchUpBy(minSize, time.Now().Add(sessionWait))
+}
+
+func (c *session) catchUpBy(minSize uint64, deadline time.Time) (*pipeline.Committed, error) {
+	if err := c.confirmed(); err != nil {
 		return nil, err
 	}
-	if s.Pipeline.Committed().Size < minSize {
-		s.Pipeline.Hurry()
+	if c.Pipeline.Committed().Size < minSize {
+		c.Pipeline.Hurry()
 	}
-	if committed := s.Pipeline.AwaitCommit(minSize, sessionWait); committed != nil {
+	if committed := c.commits.await(c.ctx, minSize, deadline); committed != nil {
 		return committed, nil
 	}
-	return nil, protocol.Failf(protocol.CodeUnavailable, "node %s has a certificate for fewer than %d entries, which this session has seen", s.Name, max(2, minSize))
+	return nil, protocol.Failf(protocol.CodeUnavailable, "node %s has a certificate for fewer than %d entries, which this session has seen", c.Name, max(2, minSize))
 }
 
 // reach is catchUp for a call that cites the first size entries. "Not found" is an answer about the
 // present, so a commit point that lacks them is returned only as a linearizable read.
-func (s *Server) reach(size, minSize uint64) (*pipeline.Committed, error) {
-	committed, err := s.catchUp(minSize)
+func (c *session) reach(size, minSize uint64) (*pipeline.Committed, error) {
+	committed, err := c.catchUp(minSize)
 	if err != nil || committed.Size >= size {
 		return committed, err
 	}
-	if err := s.barrier(); err != nil {
+	if err := c.barrier(); err != nil {
 		return nil, err
 	}
-	return s.catchUp(minSize)
+	return c.catchUp(minSize)
 }
 
 func (c *session) receipt(call *protocol.Receipt) (protocol.Body, error) {
-	inclusion, err := c.include(call)
+	committed, err := c.reach(max(call.Position, call.Position+1), call.MinSize) // the sum may overflow
+	if err != nil {
+		return nil, err
+	}
+	if call.Position >= committed.Size {
+		return nil, protocol.Failf(protocol.CodeNotFound, "position %d is not committed; the last is %d", call.Position, committed.Size-1)
+	}
+	turn, err := c.takeBulkTurn()
+	if err != nil {
+		return nil, err
+	}
+	defer turn.end()
+	inclusion, err := c.Pipeline.Prove(committed, call.Position)
+	if err == nil && call.Key {
+		inclusion.Key, err = c.keyOf(call.Position, inclusion.Entry)
+	}
 	if err == nil {
 		err = c.confineReceipt(call, inclusion.Entry)
 	}
 	return protocol.JSON(inclusion), err
 }
 
-func (s *Server) include(call *protocol.Receipt) (protocol.Inclusion, error) {
-	committed, err := s.reach(max(call.Position, call.Position+1), call.MinSize) // the sum may overflow
-	if err != nil {
-		return protocol.Inclusion{}, err
-	}
-	if call.Position >= committed.Size {
-		return protocol.Inclusion{}, protocol.Failf(protocol.CodeNotFound, "position %d is not committed; the last is %d", call.Position, committed.Size-1)
-	}
-	inclusion, err := s.Pipeline.Prove(committed, call.Position)
-	if err == nil && call.Key {
-		inclusion.Key, err = s.keyOf(call.Position, inclusion.Entry)
-	}
-	return inclusion, err
-}
-
-func (s *Server) consistency(call *protocol.Consistency) (protocol.Body, error) {
-	committed, err := s.reach(max(call.OldSize, call.NewSize), call.MinSize)
+func (c *session) consistency(call *protocol.Consistency) (protocol.Body, error) {
+	committed, err := c.reach(max(call.OldSize, call.NewSize), call.MinSize)
 	if err != nil {
 		return nil, err
 	}
@@ -74,10 +83,15 @@ func (s *Server) consistency(call *protocol.Consistency) (protocol.Body, error) 
 	}
 	switch {
 	case max(call.OldSize, newSize) > committed.Size:
-		return nil, protocol.Failf(protocol.CodeNotFound, "node %s has committed only %d entries", s.Name, committed.Size)
+		return nil, protocol.Failf(protocol.CodeNotFound, "node %s has committed only %d entries", c.Name, committed.Size)
 	case call.OldSize > newSize:
 		return nil, protocol.Failf(protocol.CodeInvalid, "the old size must be at most the new size, %d", newSize)
 	}
-	proof, err := merkle.ProveConsistency(s.Pipeline.Ledger, call.OldSize, newSize)
+	turn, err := c.takeBulkTurn()
+	if err != nil {
+		return nil, err
+	}
+	defer turn.end()
+	proof, err := merkle.ProveConsistency(c.Pipeline.Ledger, call.OldSize, newSize)
 	return protocol.JSON(protocol.ConsistencyReply{Proof: proof, Certificate: committed.Certificate}), err
 }

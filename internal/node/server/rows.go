@@ -1,7 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"errors"
+	"slices"
+	"time"
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/state"
@@ -34,69 +37,85 @@ func (s *Server) barrier() error {
 	return nil
 }
 
-// view returns the committed state once it has caught up with a session.
-func (s *Server) view(minSize uint64) (state.View, error) {
-	if _, err := s.catchUp(minSize); err != nil {
-		return state.View{}, err
+// moveGets begins on the gets that have been read. Stale reads go apart, so that they never wait for a leader.
+func (c *session) moveGets() {
+	calls := c.gets
+	c.gets = nil
+	if stale := slices.IndexFunc(calls, func(call getCall) bool { return !call.Linearizable }); stale < 0 {
+		c.beginGets(calls)
+	} else {
+		c.beginGets(slices.DeleteFunc(slices.Clone(calls), func(call getCall) bool { return !call.Linearizable }))
+		c.beginGets(slices.DeleteFunc(calls, func(call getCall) bool { return call.Linearizable }))
 	}
-	return s.Pipeline.State.View(), nil
 }
 
-// moveGets begins on the gets that have been read.
-func (c *session) moveGets() {
-	calls, bytes := c.gets, c.getBytes
-	if c.gets, c.getBytes = nil, 0; len(calls) == 0 {
+// beginGets has one goroutine answer calls that are all linearizable, or all stale.
+func (c *session) beginGets(calls []getCall) {
+	if len(calls) == 0 {
 		return
 	}
-	err := c.spawn(len(calls), bytes, func() {
-		// Stale reads go first, so that they never wait for a leader.
-		linearizable := calls[:0]
-		for _, call := range calls {
-			if call.Linearizable {
-				linearizable = append(linearizable, call)
-			} else {
-				c.getRows(&call, nil)
-			}
-		}
-		if len(linearizable) > 0 {
-			err := c.barrier()
-			for i := range linearizable {
-				c.getRows(&linearizable[i], err)
-			}
-		}
-		c.Metrics.reads.Add(float64(len(calls)))
-	})
+	bytes := 0
+	for i := range calls {
+		bytes += len(calls[i].frame.Body) + keyOverhead*len(calls[i].Keys)
+	}
+	c.failGets(calls, c.spawn(len(calls), bytes, func() { c.answerGets(calls) }))
+}
+
+func (c *session) failGets(calls []getCall, err error) (failed bool) {
 	for i := 0; err != nil && i < len(calls); i++ {
 		c.reply(calls[i].frame.Call, nil, err)
 	}
+	return err != nil
 }
 
-// getRows answers a call, with err if its barrier failed.
-func (c *session) getRows(call *getCall, err error) {
-	var reply *protocol.GetReply
-	if err == nil {
-		reply, err = c.readRows(call, smallReplyBytes)
+// answerGets lets no call wait behind one that takes longer. It goes by the sessions that they must catch up with,
+// which share one deadline, and leaves large replies until last.
+func (c *session) answerGets(calls []getCall) {
+	defer c.Metrics.reads.Add(float64(len(calls)))
+	if calls[0].Linearizable && c.failGets(calls, c.barrier()) {
+		return
 	}
-	if errors.Is(err, errLargeReply) {
-		var release func()
-		if release, err = c.takeBulkSlot(); err == nil {
-			defer release()
-			reply, err = c.readRows(call, protocol.MaxPageSize)
+	slices.SortStableFunc(calls, func(a, b getCall) int { return cmp.Compare(a.MinSize, b.MinSize) })
+	var large []getCall
+	began := time.Now()
+	for i := range calls {
+		if reply, err := c.getSmall(&calls[i], began); errors.Is(err, errLargeReply) {
+			large = append(large, calls[i])
+		} else {
+			c.reply(calls[i].frame.Call, reply, err)
 		}
 	}
-	c.reply(call.frame.Call, reply, err)
+	for i := range large {
+		turn, err := c.takeBulkTurn()
+		if c.failGets(large[i:], err) {
+			return
+		}
+		reply, err := c.readRows(&large[i], protocol.MaxPageSize)
+		c.reply(large[i].frame.Call, reply, err)
+		turn.end()
+	}
 }
 
-func (c *session) readRows(call *getCall, room int) (*protocol.GetReply, error) {
-	view, err := c.view(call.MinSize)
+func (c *session) getSmall(call *getCall, began time.Time) (*protocol.GetReply, error) {
+	if _, err := c.catchUpBy(call.MinSize, began.Add(sessionWait)); err != nil {
+		return nil, err
+	}
+	turn, err := c.lanes.rows.take(c.ctx, c.party.Load().name, began.Add(turnWait))
 	if err != nil {
 		return nil, err
 	}
+	defer turn.end()
+	return c.readRows(call, smallReplyBytes)
+}
+
+// readRows needs a node that has caught up with the call's session.
+func (c *session) readRows(call *getCall, room int) (reply *protocol.GetReply, err error) {
+	view := c.Pipeline.State.View()
 	defer view.Release()
 	if err := c.recheck(call.admittedBy, view.Roster(), call.frame); err != nil {
 		return nil, err
 	}
-	reply := &protocol.GetReply{Size: view.Size(), Time: view.Time(), Values: make([][]byte, len(call.Keys))}
+	reply = &protocol.GetReply{Size: view.Size(), Time: view.Time(), Values: make([][]byte, len(call.Keys))}
 	for i, key := range call.Keys {
 		if reply.Values[i], err = view.Get(key); err != nil {
 			return nil, err
@@ -108,7 +127,7 @@ func (c *session) readRows(call *getCall, room int) (*protocol.GetReply, error) 
 	return reply, nil
 }
 
-// bulkView returns a state that is fresh enough, and a bulk slot in which to read it.
+// bulkView returns a state that is fresh enough, and a bulk turn in which to read it.
 func (c *session) bulkView(freshness protocol.Freshness) (view state.View, release func(), err error) {
 	if freshness.Linearizable {
 		if err := c.barrier(); err != nil {
@@ -118,14 +137,14 @@ func (c *session) bulkView(freshness protocol.Freshness) (view state.View, relea
 	if _, err := c.catchUp(freshness.MinSize); err != nil {
 		return view, nil, err
 	}
-	releaseSlot, err := c.takeBulkSlot()
+	turn, err := c.takeBulkTurn()
 	if err != nil {
 		return view, nil, err
 	}
 	view = c.Pipeline.State.View()
 	return view, func() {
 		view.Release()
-		releaseSlot()
+		turn.end()
 	}, nil
 }
 

@@ -3,6 +3,7 @@ package server
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/admission"
 	"tidewater.example/tidewater/internal/node/feedindex"
 	"tidewater.example/tidewater/internal/node/hub"
@@ -19,18 +21,8 @@ import (
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/sig"
-)
-
-const (
-	// Limits on what one connection has open at a time. Past them the answer is "busy".
-	maxOpenCalls = 4096
-	// A key that the ledger does not know may only look for the leader and the directory.
-	maxOpenStrangerCalls = 8
-	// Anyone can make such a key, so together they get only a few of the node's connections.
-	maxStrangers = 256
-	// How long a node that is behind a session waits to catch up.
-	sessionWait = 250 * time.Millisecond
 )
 
 // Config is what a Server works with.
@@ -42,6 +34,8 @@ type Config struct {
 	Directory func() *protocol.DirectoryReply
 	Metrics   *Metrics
 	Feeds     *feedindex.Index // may be nil
+	// MaxConnections is how many clients may keep open.
+	MaxConnections int
 }
 
 // Server is safe for concurrent use.
@@ -49,15 +43,16 @@ type Server struct {
 	Config
 	desk      desk
 	finished  chan *batch // each the first of a chain
-	repeats   chan *batch
+	repeats   repeats
 	queue     *admission.Queue[forwarded]
 	judge     intake.Judge  // only the ordered goroutine uses this
 	tickAt    time.Duration // and this
 	preparing preparing
 	hub       *hub.Hub
 	outlook   atomic.Pointer[outlook]
-	strangers atomic.Int32 // connections that were opened under an unknown key
-	bulk      bulkSlots
+	seats     seats
+	lanes     lanes
+	commits   commits
 	orders    chan intake.Order
 	reads     openReads
 	workers   sync.WaitGroup
@@ -72,9 +67,11 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	}
 	s := &Server{
 		Config: config, hub: connections,
-		finished: make(chan *batch, intake.MaxBatches), repeats: make(chan *batch, intake.MaxBatches),
-		orders: make(chan intake.Order, maxOrders),
-		bulk:   bulkSlots{all: make(chan struct{}, max(1, threads/4))},
+		finished: make(chan *batch, intake.MaxBatches), repeats: repeats{lines: map[string][]*batch{}},
+		orders:  make(chan intake.Order, maxOrders),
+		lanes:   newLanes(threads),
+		seats:   seats{limit: config.MaxConnections, byKey: map[sig.PublicKey]*list.List{}},
+		commits: commits{newest: config.Pipeline.Committed, added: wake.New()},
 	}
 	s.queue = admission.NewQueue[forwarded](s.now)
 	s.desk.start(s.Pipeline)
@@ -82,12 +79,12 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	context.AfterFunc(ctx, s.queue.Close)
 	s.announce(s.outlookOf(s.Pipeline.Standing()))
 	s.workers.Go(func() { s.followOutlook(ctx) })
+	s.workers.Go(func() { s.commits.follow(ctx) })
 	s.workers.Go(func() { s.fillOrders(ctx) })
 	s.preparing.workers = make([]atomic.Uint64, threads)
 	for worker := range threads {
 		s.workers.Go(func() { s.judgeWrites(ctx, worker) })
-		s.workers.Go(func() { s.answerWrites(ctx, s.finished) })
-		s.workers.Go(func() { s.answerWrites(ctx, s.repeats) })
+		s.workers.Go(func() { s.answerWrites(ctx) })
 	}
 	return s, nil
 }
@@ -104,41 +101,52 @@ type session struct {
 	ctx      context.Context
 	conn     *hub.Conn
 	key      sig.PublicKey
-	party    string        // whose key that was when the connection opened
-	open     atomic.Int32  // calls other than writes
-	ownReads *atomic.Int64 // that its party has open
+	party    atomic.Pointer[party] // whose key that is
+	open     atomic.Int32          // calls other than writes
+	watching atomic.Bool           // a Watch waits that counts against no limit
+	bulkLine bulkLine
 
 	abridged atomic.Bool       // the client has asked for that
 	abridger protocol.Abridger // guarded by the connection's lock
 
 	// Only read uses these.
-	rights                 // by which calls are admitted
-	batch    *batch        // of writes that have yet to go to the desk
-	credit   uint64        // the Credit call that awaits the next write, or 0
-	request  entry.Request // scratch
-	gets     []getCall     // that have yet to begin
-	getBytes int           // in those
-	hungUp   bool
+	rights           // by which calls are admitted
+	batch  *batch    // of writes that have yet to go to the desk
+	credit uint64    // the Credit call that awaits the next write, or 0
+	gets   []getCall // that have yet to begin
+	hungUp bool
 
 	mu          sync.Mutex         // keeps a certificate and the reply that cites it together
 	certificate *entry.Certificate // the last one sent
 }
 
 // Serve begins to answer the calls on a connection, whose other end holds key, until its socket closes.
-func (s *Server) Serve(conn *tls.Conn, socket *hub.Socket, key sig.PublicKey) {
-	ctx := socket.Context()
-	party, known := partyOf(s.Pipeline.Committed().Roster, key)
-	if !known {
-		context.AfterFunc(ctx, func() { s.strangers.Add(-1) })
-		if s.strangers.Add(1) > maxStrangers {
-			_ = socket.Close()
-			return
-		}
+// If there is no room for it, it returns why.
+func (s *Server) Serve(conn *tls.Conn, socket *hub.Socket, key sig.PublicKey) *protocol.Failure {
+	ctx, roster := socket.Context(), s.Pipeline.Committed().Roster
+	leave, refusal := s.seats.take(roster, key, socket)
+	if refusal == errManyStrangers { // Telling it why would keep its connection for a while.
+		_ = socket.Close()
+	}
+	if refusal != nil {
+		return refusal
 	}
 	s.Metrics.connections.Inc()
-	context.AfterFunc(ctx, s.Metrics.connections.Dec)
-	c := &session{Server: s, ctx: ctx, conn: s.hub.Take(conn, socket, protocol.MaxCallSize), key: key, party: party, ownReads: s.reads.of(party)}
-	c.conn.Listen(party, c.read)
+	context.AfterFunc(ctx, func() {
+		leave()
+		s.Metrics.connections.Dec()
+	})
+	c := &session{Server: s, ctx: ctx, conn: s.hub.Take(conn, socket, protocol.MaxCallSize), key: key}
+	c.adopt(roster)
+	c.conn.Listen(c.party.Load().name, c.read)
+	return nil
+}
+
+// adopt has a roster decide what the connection may call, and who is charged for it.
+func (c *session) adopt(roster *governance.Roster) {
+	name, _ := partyOf(roster, c.key)
+	c.rights = c.rightsUnder(roster)
+	c.party.Store(c.reads.of(name))
 }
 
 // read starts on the calls that have come. Those that came together go on together: reads then share
@@ -178,7 +186,7 @@ func (c *session) hangUp(why error) {
 func (c *session) dispatch(frame protocol.Frame) {
 	if roster := c.Pipeline.Committed().Roster; roster != c.roster {
 		c.moveWrites()
-		c.rights = c.rightsUnder(roster)
+		c.adopt(roster)
 	}
 	var err error
 	if c.left {
@@ -204,7 +212,7 @@ func (c *session) dispatch(frame protocol.Frame) {
 	case kind == protocol.KindGet:
 		call := getCall{frame: frame, admittedBy: c.roster}
 		if call.Get, err = protocol.ParseGet(frame.Body); err == nil {
-			c.gets, c.getBytes = append(c.gets, call), c.getBytes+len(frame.Body)+keyOverhead*len(call.Keys)
+			c.gets = append(c.gets, call)
 		}
 	case kind == protocol.KindScan:
 		err = parseAndAnswer(c, frame, protocol.ParseScan, c.scan)
@@ -219,7 +227,7 @@ func (c *session) dispatch(frame protocol.Frame) {
 	case kind == protocol.KindConsistency:
 		err = parseAndAnswer(c, frame, protocol.ParseJSON[protocol.Consistency], c.consistency)
 	case kind == protocol.KindStatus:
-		err = c.answer(frame.Call, func() (protocol.Body, error) { return protocol.JSON(c.Status()), nil })
+		err = c.answer(frame.Call, c.status)
 	default:
 		err = protocol.Failf(protocol.CodeInvalid, "calls of kind %d are unknown to this release", kind)
 	}
@@ -234,9 +242,9 @@ func parseAndAnswer[T any](c *session, frame protocol.Frame, parse func([]byte) 
 		return err
 	}
 	admittedBy := c.roster
-	return c.answer(frame.Call, func() (protocol.Body, error) {
+	return c.spawn(1, 2*len(frame.Body), func() { // the parsed call may be a copy
 		body, err := work(call)
-		return body, cmp.Or(c.recheck(admittedBy, c.newestRoster(), frame), err)
+		c.reply(frame.Call, body, cmp.Or(c.recheck(admittedBy, c.newestRoster(), frame), err))
 	})
 }
 
@@ -250,32 +258,14 @@ func (c *session) answer(call uint64, work func() (protocol.Body, error)) error 
 
 // spawn runs work, which answers the given number of calls of so many bytes, unless too many are open.
 func (c *session) spawn(calls, bytes int, work func()) error {
-	units := int64(1 + bytes/readUnitBytes)
-	if err := c.reads.begin(c.ownReads, units); err != nil {
-		return err
-	}
-	if err := c.admit(calls); err != nil {
-		c.reads.end(c.ownReads, units)
+	admitted, err := c.admit(calls, bytes)
+	if err != nil {
 		return err
 	}
 	c.workers.Go(func() {
-		defer c.reads.end(c.ownReads, units)
-		defer c.open.Add(-int32(calls))
+		defer admitted.end()
 		work()
 	})
-	return nil
-}
-
-// admit counts calls as open, unless that would make too many.
-func (c *session) admit(calls int) error {
-	limit := maxOpenCalls
-	if c.reader == "" {
-		limit = maxOpenStrangerCalls
-	}
-	if int(c.open.Load())+calls > limit {
-		return protocol.Failf(protocol.CodeBusy, "this connection has too many calls open; the limit is %d", limit)
-	}
-	c.open.Add(int32(calls))
 	return nil
 }
 

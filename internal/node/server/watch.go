@@ -49,7 +49,8 @@ func (s *Server) pulse() *protocol.Pulse {
 	return &protocol.Pulse{Outlook: s.outlook.Load().Outlook, Time: s.Pipeline.Time()}
 }
 
-// watch waits without a goroutine, since every client keeps one such call open at every node.
+// watch waits without a goroutine, since every client keeps one such call open at every node. That one is never
+// told "busy", or a flood of reads would cost clients their links. Any more count as reads.
 func (c *session) watch(frame protocol.Frame) error {
 	call, err := protocol.ParseWatch(frame.Body)
 	if err != nil {
@@ -60,14 +61,19 @@ func (c *session) watch(frame protocol.Frame) error {
 		c.reply(number, c.pulse(), nil)
 		return nil
 	}
-	if err := c.admit(1); err != nil {
-		return err
+	over := func() { c.watching.Store(false) }
+	if c.watching.Swap(true) {
+		admitted, err := c.admit(1, 0)
+		if err != nil {
+			return err
+		}
+		over = admitted.end
 	}
 	waiting, end := context.WithTimeout(o.current, call.Wait)
 	release := context.AfterFunc(c.ctx, end)
 	context.AfterFunc(waiting, func() {
 		release()
-		c.open.Add(-1)
+		over()
 		c.reply(number, c.pulse(), nil)
 	})
 	return nil

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/pipeline"
@@ -36,6 +37,8 @@ type batch struct {
 	committed *pipeline.Committed // as of which its verdict holds
 	next      *batch              // that is answered with it
 	answered  bool
+	readUntil time.Time // after which no earlier entry is read for it
+	late      bool      // that had passed before its answer began
 
 	// Room for the usual case.
 	oneCall    [1]writeCall
@@ -67,14 +70,14 @@ func (d *desk) start(p *pipeline.Pipeline) {
 
 // write adds a call to the connection's batch.
 func (c *session) write(frame protocol.Frame) error {
-	request := &c.request
+	var request entry.Request // It points into the frame, so the session must not keep it.
 	if err := request.Parse(frame.Body); err != nil {
 		return err
 	}
 	if standing := c.Pipeline.Standing(); !standing.Serves {
 		return protocol.Failf(protocol.CodeUnavailable, "node %s takes no writes, since it has just started or has retired", c.Name)
 	}
-	line := c.lineFor(request)
+	line := c.lineFor(&request)
 	if c.batch != nil && c.batch.Line != line {
 		c.moveWrites()
 	}
@@ -91,7 +94,6 @@ func (c *session) write(frame protocol.Frame) error {
 	if b.Writes, b.bytes = b.Writes+len(request.Bodies), b.bytes+len(frame.Body); b.Writes >= batchWrites || b.bytes >= batchBytes {
 		c.moveWrites()
 	}
-	clear(request.Bodies)
 	return nil
 }
 

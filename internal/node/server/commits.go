@@ -1,0 +1,105 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater/internal/node/pipeline"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// commits wakes the calls that wait for a size to commit, and no others. A call that waits for a far position
+// therefore costs nothing at each commit.
+type commits struct {
+	newest func() *pipeline.Committed
+	added  wake.Signal
+
+	mu    sync.Mutex
+	marks []*mark // by ascending size
+}
+
+// mark is a size that calls wait for.
+type mark struct {
+	size    uint64
+	waiters int
+	reached chan struct{}
+}
+
+func reaches(c *pipeline.Committed, size uint64) bool { return c.Size >= size && c.Certificate != nil }
+
+// await returns the newest commit point once it has at least size entries and a certificate. It returns nil if the
+// deadline passes or ctx ends first.
+func (w *commits) await(ctx context.Context, size uint64, deadline time.Time) *pipeline.Committed {
+	for {
+		if c := w.newest(); reaches(c, size) {
+			return c
+		}
+		wait := time.Until(deadline)
+		if wait <= 0 || ctx.Err() != nil {
+			return nil
+		}
+		m := w.join(size)
+		select {
+		case <-m.reached:
+		case <-time.After(wait):
+			w.leave(m)
+		case <-ctx.Done():
+			w.leave(m)
+		}
+	}
+}
+
+func (w *commits) find(size uint64) (place int, found bool) {
+	return slices.BinarySearchFunc(w.marks, size, func(m *mark, size uint64) int { return cmp.Compare(m.size, size) })
+}
+
+func (w *commits) join(size uint64) *mark {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	place, found := w.find(size)
+	if !found {
+		w.marks = slices.Insert(w.marks, place, &mark{size: size, reached: make(chan struct{})})
+		w.added.Raise()
+	}
+	w.marks[place].waiters++
+	return w.marks[place]
+}
+
+func (w *commits) leave(m *mark) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	m.waiters--
+	if place, found := w.find(m.size); found && w.marks[place] == m && m.waiters == 0 {
+		w.marks = slices.Delete(w.marks, place, place+1)
+	}
+}
+
+// follow wakes the waiters until ctx ends. It sleeps through commits while there are none.
+func (w *commits) follow(ctx context.Context) {
+	for ctx.Err() == nil {
+		var moved <-chan struct{}
+		if c := w.newest(); w.release(c) {
+			moved = c.Outdated
+		}
+		select {
+		case <-moved:
+		case <-w.added:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// release wakes those that a commit point satisfies, and tells whether others are left.
+func (w *commits) release(c *pipeline.Committed) (left bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	due := 0
+	for ; due < len(w.marks) && reaches(c, w.marks[due].size); due++ {
+		close(w.marks[due].reached)
+	}
+	w.marks = slices.Delete(w.marks, 0, due)
+	return len(w.marks) > 0
+}

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/intake"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/trade"
+)
+
+// repeats holds the finished batches in which a write has met an earlier entry. A write of a few bytes can make the
+// node read and hash megabytes to answer it. So each line is answered by a goroutine of its own, which takes a turn
+// for each such write. The desk bounds what waits here.
+type repeats struct {
+	mu    sync.Mutex
+	lines map[string][]*batch // a line is listed while its goroutine runs
+}
+
+// readsOldEntries tells whether its answer may wait for the disk, which must not hold up other replies.
+func (b *batch) readsOldEntries() bool {
+	return slices.ContainsFunc(b.Verdict.Exceptions, func(e intake.Exception) bool { return e.Why == intake.Earlier })
+}
+
+// answerRepeatLater never waits.
+func (s *Server) answerRepeatLater(b *batch) {
+	b.readUntil = time.Now().Add(turnWait)
+	s.repeats.mu.Lock()
+	defer s.repeats.mu.Unlock()
+	waiting, running := s.repeats.lines[b.Line]
+	if s.repeats.lines[b.Line] = append(waiting, b); !running {
+		s.workers.Go(func() { s.answerRepeats(b.Line) })
+	}
+}
+
+// next returns a line's oldest batch. If there is none, the line's goroutine must end.
+func (r *repeats) next(line string) *batch {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	waiting := r.lines[line]
+	if len(waiting) == 0 {
+		delete(r.lines, line)
+		return nil
+	}
+	b := waiting[0]
+	waiting[0], r.lines[line] = nil, waiting[1:]
+	return b
+}
+
+func (s *Server) answerRepeats(line string) {
+	a := &answerer{Server: s}
+	for b := s.repeats.next(line); b != nil; b = s.repeats.next(line) {
+		// A batch that begins in time gets a time of its own. Otherwise each of a long line would be cut off as it began.
+		now := time.Now()
+		if b.late = now.After(b.readUntil); !b.late {
+			b.readUntil = now.Add(turnWait)
+		}
+		a.answer(b)
+		s.desk.Lock()
+		s.desk.Done(&b.Batch)
+		s.desk.Unlock()
+	}
+}
+
+// judgeEarlier answers a write whose version or reference an entry has used, unless its line has had its share.
+func (a *answerer) judgeEarlier(b *batch, member string, body []byte, e *intake.Exception) protocol.Result {
+	if time.Now().Before(b.readUntil) {
+		if turn, err := a.lanes.repeats.take(b.session.ctx, b.Line, b.readUntil); err == nil {
+			defer turn.end()
+			return a.compareEarlier(member, body, e)
+		}
+	}
+	return protocol.Result{Outcome: protocol.Unknown, Rule: protocol.CodeBusy.String(), Reason: errBusy.Reason}
+}
+
+// compareEarlier tells a duplicate from a conflict. Only a duplicate needs a proof.
+func (a *answerer) compareEarlier(member string, body []byte, e *intake.Exception) protocol.Result {
+	earlier, err := a.ledger.Entry(e.Position)
+	if err != nil {
+		return a.unread(e.Position, err)
+	}
+	header, earlierBody, err := entry.ParseHeader(earlier)
+	if err != nil {
+		return a.unread(e.Position, err)
+	}
+	if header.Member == member && bytes.Equal(earlierBody, body) {
+		path, err := merkle.ProveInclusion(a.ledger, e.Position, a.prover.Size)
+		if err != nil {
+			return a.unread(e.Position, err)
+		}
+		// The header is copied, or a reply would keep a whole bundle alive for each of its results.
+		return protocol.Result{Outcome: protocol.Duplicate, Position: e.Position, Header: bytes.Clone(earlier[:len(earlier)-len(body)]), Path: path}
+	}
+	w, _ := entry.ParseWrite(body) // the rules have read it
+	used := fmt.Sprintf("version %d of %s", w.Version, w.Document)
+	if w.Ref != "" {
+		used = fmt.Sprintf("reference %q", w.Ref)
+	}
+	reason := fmt.Sprintf("another write, by %s at position %d, has used %s", header.Member, e.Position, used)
+	if e.Reason != "" {
+		reason += "; " + e.Reason
+	}
+	return protocol.Result{Outcome: protocol.Refused, Rule: trade.RuleConflict, Reason: reason}
+}
+
+func (a *answerer) unread(position uint64, err error) protocol.Result {
+	reason := fmt.Sprintf("node %s cannot yet read position %d, which may be this very write: %v", a.Name, position, err)
+	return protocol.Result{Outcome: protocol.Unknown, Rule: "no-history", Reason: reason}
+}

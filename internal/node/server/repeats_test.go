@@ -1,0 +1,180 @@
+package server
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/hub"
+	"tidewater.example/tidewater/internal/node/intake"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/pipeline"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/trade"
+)
+
+// serverOf returns as much of a server as answers writes.
+func serverOf(stored *ledger.Ledger) *Server {
+	s := &Server{
+		Config: Config{Pipeline: &pipeline.Pipeline{Config: pipeline.Config{Ledger: stored}}, Metrics: NewMetrics(prometheus.NewRegistry())},
+		lanes:  newLanes(1), repeats: repeats{lines: map[string][]*batch{}},
+	}
+	s.desk.start(s.Pipeline)
+	return s
+}
+
+// slowArchive is a server whose ledger takes bundleTime to read each old bundle.
+type slowArchive struct {
+	*Server
+	t     *testing.T
+	reads atomic.Int64
+	next  uint64 // a position in a bundle that has not been read
+}
+
+const bundleTime = 300 * time.Millisecond
+
+var repeated = trade.AppendRecord("key", "ref", make([]byte, 200), false).Append(nil)
+
+// withSlowArchive runs a test on a made-up clock. Every entry is bank1's copy of repeated.
+func withSlowArchive(t *testing.T, test func(*testing.T, *slowArchive)) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &slowArchive{t: t}
+		stored := must(ledger.Open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && a.Server != nil && !strings.Contains(op.Path, "index") {
+				a.reads.Add(1)
+				time.Sleep(bundleTime)
+			}
+			return nil
+		})), "ledger", ledger.Tiny()))
+		defer stored.Close()
+		header := (&entry.Request{Member: "bank1", Key: 1, Bodies: [][]byte{repeated}}).Header(1, nil)
+		for range 400 {
+			e := append(header.Append(nil), repeated...)
+			stored.Append([][]byte{e}, []merkle.Hash{merkle.LeafHash(e)})
+			stored.Commit(&entry.Certificate{Checkpoint: entry.Checkpoint{Size: stored.Size(), Root: stored.Root()}})
+			if err := stored.Write(stored.Cut(platform.Stamp{})); err != nil {
+				t.Fatal(err)
+			}
+		}
+		a.Server = serverOf(stored)
+		defer a.workers.Wait()
+		test(t, a)
+	})
+}
+
+type caller struct {
+	*session
+	far  *transport.Conn
+	quit context.CancelFunc
+}
+
+func (a *slowArchive) connect() caller {
+	near, far := net.Pipe()
+	ctx, quit := context.WithCancel(a.t.Context())
+	c := caller{&session{Server: a.Server, ctx: ctx, conn: &hub.Conn{Conn: transport.NewConn(near, protocol.MaxCallSize)}}, transport.NewConn(far, protocol.MaxReplySize), quit}
+	a.t.Cleanup(func() { _, _ = c.conn.Close(), c.far.Close() })
+	return c
+}
+
+// repeat finishes a request whose writes have each met an entry in another old bundle.
+func (a *slowArchive) repeat(c caller, member string, writes int, doubtful bool) {
+	b, request := &batch{session: c.session, calls: []writeCall{{number: 1, writes: writes}}}, entry.Request{Member: member}
+	b.Line, b.Owner, b.Writes, b.Doubtful = member, b, writes, doubtful
+	for i := range writes {
+		request.Bodies = append(request.Bodies, repeated)
+		b.Verdict.Exceptions = append(b.Verdict.Exceptions, intake.Exception{Write: i, Why: intake.Earlier, Position: a.next})
+		a.next += 1 << ledger.Tiny().BundleHeight
+	}
+	b.Requests = [][]byte{request.Append(nil)}
+	a.desk.Lock()
+	defer a.desk.Unlock()
+	if !a.desk.Offer(0, &b.Batch) {
+		a.t.Fatal("the desk is full")
+	}
+	b.Verdict.Fate = intake.Judged
+	a.answerLater([]*intake.Batch{&b.Batch}, &pipeline.Committed{Certificate: a.Pipeline.Ledger.Certificate()})
+}
+
+// answer returns the next answer, which is a failure or the results of a write.
+func (c caller) answer() (protocol.Code, []protocol.Result) {
+	for {
+		switch frame := must(protocol.ParseFrame(must(c.far.ReadFrame()))); frame.Kind {
+		case protocol.KindFailure:
+			return must(protocol.ParseFailure(frame.Body)).Code, nil
+		case protocol.KindReply:
+			return 0, must(protocol.ParseWriteReply(frame.Body)).Results
+		}
+	}
+}
+
+func TestOneMembersRepeatsHoldUpNoOthers(t *testing.T) {
+	withSlowArchive(t, func(t *testing.T, a *slowArchive) {
+		flooder, other, began := a.connect(), a.connect(), time.Now()
+		for range 20 {
+			a.repeat(flooder, "bank2", 1, false)
+		}
+		a.repeat(other, "bank1", 1, false)
+		if _, results := other.answer(); len(results) != 1 || results[0].Outcome != protocol.Duplicate || time.Since(began) != bundleTime {
+			t.Errorf("the other member got %+v after %v", results, time.Since(began))
+		}
+		for i := range 20 {
+			code, results := flooder.answer()
+			if inTime := time.Duration(i)*bundleTime < turnWait; inTime && (code != 0 || results[0].Rule != trade.RuleConflict) || !inTime && code != protocol.CodeBusy {
+				t.Errorf("request %d of the flood got %v, %+v", i, code, results)
+			}
+		}
+	})
+}
+
+func TestARequestOfRepeatsIsCutShort(t *testing.T) {
+	withSlowArchive(t, func(t *testing.T, a *slowArchive) {
+		c := a.connect()
+		a.repeat(c, "bank1", 20, false)
+		a.repeat(c, "bank1", 1, true)
+		_, results := c.answer()
+		if len(results) != 20 || results[0].Outcome != protocol.Duplicate || results[19].Outcome != protocol.Unknown || a.reads.Load() > int64(turnWait/bundleTime)+1 {
+			t.Errorf("after %d reads the results are %+v", a.reads.Load(), results)
+		}
+		// "Busy" would promise that the request has made no entry, and an earlier copy of this one may have.
+		if code, results := c.answer(); code != 0 || results[0].Outcome != protocol.Unknown {
+			t.Errorf("a doubtful request got %v, %+v", code, results)
+		}
+	})
+}
+
+func TestNothingIsReadForACallerThatHasGone(t *testing.T) {
+	withSlowArchive(t, func(t *testing.T, a *slowArchive) {
+		c := a.connect()
+		a.repeat(c, "bank1", 3, false)
+		a.repeat(c, "bank1", 3, false)
+		synctest.Wait()
+		c.quit()
+		if a.workers.Wait(); a.reads.Load() != 1 {
+			t.Errorf("%d bundles were read", a.reads.Load())
+		}
+	})
+}
+
+func TestAReplyThatWaitsForTheDiskHoldsUpNoOther(t *testing.T) {
+	withSlowArchive(t, func(t *testing.T, a *slowArchive) {
+		c, began := a.connect(), time.Now()
+		a.repeat(c, "bank1", 1, false)
+		synctest.Wait()
+		c.reply(2, protocol.Raw(nil), nil)
+		if frame := must(protocol.ParseFrame(must(c.far.ReadFrame()))); a.reads.Load() != 1 || frame.Call != 2 || time.Since(began) > 0 {
+			t.Error("the answer to a ping waits too")
+		}
+	})
+}
