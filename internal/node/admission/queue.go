@@ -7,6 +7,7 @@ package admission
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,7 +120,7 @@ func (q *Queue[T]) Offer(name string, weight int, batch T) bool {
 	defer q.mu.Unlock()
 	if t.line = q.lines[name]; t.line == nil {
 		t.line = new(line[T])
-		q.lines[name] = t.line
+		q.lines[strings.Clone(name)] = t.line // it may lie in a large frame
 	}
 	l := t.line
 	if l.waitingWeight > maxWaiting {

@@ -121,7 +121,7 @@ func (c *copier) copyFor(claim *claim) bool {
 		if err != nil || !c.prove(e.Position, e.Position+1) {
 			return false
 		}
-		c.to.entries[e.Position], c.bytes = earlier, c.bytes+len(earlier)
+		c.to.entries[e.Position], c.bytes = slices.Clone(earlier), c.bytes+len(earlier) // or it would keep its bundle alive
 	}
 	return claim.first == claim.end || c.prove(claim.first, claim.end)
 }

@@ -157,3 +157,14 @@ func TestAnExcerptFinishesOnlyTheJudgedCopiesThatItNames(t *testing.T) {
 		t.Errorf("it finishes %+v", finished)
 	}
 }
+
+// An archived entry lies in the memory of its whole bundle, which may be a thousand times what the excerpt counts.
+func TestAnExcerptKeepsNoBundleAlive(t *testing.T) {
+	whole := new(wholeLedger)
+	whole.add([]byte("earlier"))
+	order := Order{certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: 1}}, claims: []claim{{exceptions: []Exception{{Why: Earlier}}}}}
+	excerpt := order.Fill(whole).Excerpt
+	if clear(whole.entries[0]); string(excerpt.entries[0]) != "earlier" {
+		t.Error("the excerpt's entry is part of the bundle")
+	}
+}
