@@ -3,11 +3,14 @@ package join
 import (
 	"context"
 	"time"
+
+	"tidewater.example/tidewater/internal/transport/plateau"
 )
 
 // TCP speeds up until the narrowest link's queue overflows, and commits then wait in that queue too. So on a
 // long link a source sends no faster than keeps the queue short. It sees the queue as the part of the round trip
-// that is over the least, and so also gives way when commit traffic grows.
+// that is over the least, and so also gives way when commit traffic grows. But a route may get longer, and
+// jitter keeps the mean over the least. So a delay that stays put while the rate falls is taken for the path's own.
 const (
 	// Below this round trip both ends are at one site. Acknowledgements that are put off would pass for a queue there.
 	sameSite = 2 * time.Millisecond
@@ -37,6 +40,16 @@ type giveWay struct {
 	free         time.Time
 	judgedAt     time.Time
 	sent         int // since then
+
+	own   plateau.Plateau // how much of the round trip, over the least, has proved to be no queue
+	trial trial
+}
+
+// A trial lasts from a cut until the rate has come back, or the cuts have shortened the round trip.
+type trial struct {
+	began        time.Time
+	rate, growth float64 // before it; the rate is 0 if there is none
+	delays       plateau.Finder
 }
 
 // await waits for the turn of some bytes, and returns how many of them may go now.
@@ -50,9 +63,18 @@ func (g *giveWay) await(ctx context.Context, bytes int) (int, error) {
 		g.rate, g.growth, g.judgedAt = firstRate, firstGrowth, now
 	}
 	if elapsed := now.Sub(g.judgedAt); elapsed >= max(present, 10*pieceTime) {
-		g.judge(float64(g.sent)/elapsed.Seconds(), present-least > allowedQueue+least/8)
+		allowed := allowedQueue + least/8
+		if present-least < g.own.Least-allowed-(g.own.Most-g.own.Least) { // the route has become shorter again
+			g.own = plateau.Plateau{}
+		}
+		queued := present-least > g.own.Most+allowed
+		if queued && g.trial.rate == 0 {
+			g.trial = trial{began: now, rate: g.rate, growth: g.growth}
+		}
+		g.judge(float64(g.sent)/elapsed.Seconds(), queued)
 		g.judgedAt, g.sent = now, 0
 	}
+	g.try(now, present, least)
 	bytes = min(bytes, max(leastPiece, int(g.rate*pieceTime.Seconds())))
 	wait := max(-pieceTime, g.free.Sub(now)) // A sleep that was too long is made up for.
 	g.free, g.sent = now.Add(wait+time.Duration(float64(bytes)/g.rate*float64(time.Second))), g.sent+bytes
@@ -68,5 +90,21 @@ func (g *giveWay) judge(used float64, queued bool) {
 		g.rate, g.growth = max(leastRate, cutback*min(g.rate, max(used, g.rate/2))), laterGrowth
 	} else if used >= g.rate/2 {
 		g.rate *= g.growth
+	}
+}
+
+// try undoes the cuts of a trial once the round trip has stayed put though they have halved the rate.
+func (g *giveWay) try(now time.Time, present, least time.Duration) {
+	t := &g.trial
+	if t.rate == 0 {
+		return
+	}
+	level, found := t.delays.Add(now.Sub(t.began), least, present-least)
+	switch {
+	case g.rate >= t.rate && g.rate > leastRate, found && level.Least <= g.own.Least+allowedQueue:
+		*t = trial{}
+	case found && g.rate <= max(t.rate/2, leastRate):
+		g.own, g.rate, g.growth = level, t.rate, t.growth
+		*t = trial{}
 	}
 }

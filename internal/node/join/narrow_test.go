@@ -1,6 +1,7 @@
 package join
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -21,7 +22,7 @@ func TestBulkTakesWhatCommitsLeaveOfANarrowLink(t *testing.T) {
 			seen, _ := slices.BinarySearchFunc(samples, time.Now().Add(-least), func(s sample, at time.Time) int { return s.at.Compare(at) })
 			return least + samples[max(0, seen-1)].queue, least
 		}}
-		for _, commits := range []float64{1. / 3, 2. / 3} {
+		for _, commits := range []float64{1. / 3, 2. / 3, 0.9} {
 			var sent float64
 			var worst time.Duration
 			for began := time.Now(); time.Since(began) < 25*time.Second; {
@@ -38,6 +39,40 @@ func TestBulkTakesWhatCommitsLeaveOfANarrowLink(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestBulkIsNotHeldBackByADelayThatIsNoQueue(t *testing.T) {
+	const ms = time.Millisecond
+	random := rand.New(rand.NewPCG(1, 2))
+	for name, test := range map[string]struct{ least, from, to time.Duration }{
+		"jitter":                    {45 * ms, 55 * ms, 68 * ms},
+		"jitter near the allowance": {45 * ms, 51 * ms, 58 * ms},
+		"much jitter":               {45 * ms, 80 * ms, 130 * ms},
+		"a longer route":            {16 * ms, 190 * ms, 191 * ms},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const width = 25e6 // of the sender's disk
+			began, sent := time.Now(), 0
+			present, drawn := test.least, began
+			g := giveWay{trips: func() (time.Duration, time.Duration) {
+				if time.Since(drawn) > 20*ms {
+					present, drawn = test.from+time.Duration(random.Int64N(int64(test.to-test.from))), time.Now()
+				}
+				return present, test.least
+			}}
+			for time.Since(began) < 30*time.Second {
+				turn := time.Now()
+				bytes, _ := g.await(t.Context(), 256<<10)
+				time.Sleep(time.Duration(float64(bytes)/width*float64(time.Second)) - time.Since(turn))
+				sent += bytes
+			}
+			if share := float64(sent) / 30 / width; share < 0.5 {
+				t.Errorf("%s: it sent %.3f of what it could", name, share)
+			} else {
+				t.Log(name, share)
+			}
+		})
+	}
 }
 
 func TestBulkIsNotHeldBackWithinASite(t *testing.T) {

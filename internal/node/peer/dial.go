@@ -129,6 +129,11 @@ func (m *Mesh) dialLink(ctx context.Context, a *attempt) (*tls.Conn, greeting, e
 	if err != nil {
 		return nil, greeting{}, err
 	}
+	// A node may have taken a dead one's address. If it were greeted, it would move its frames to a link that is about to close.
+	if other := m.holderOf(key); other != "" && other != a.name {
+		_ = raw.Close()
+		return nil, greeting{}, errAnswers(other)
+	}
 	m.withRemote(a.name, func(r *remote) {
 		if r.headStart.noteAnswered(); r.dials.release(a) {
 			r.dials.abandon()
@@ -141,6 +146,18 @@ func (m *Mesh) dialLink(ctx context.Context, a *attempt) (*tls.Conn, greeting, e
 	theirs, err := m.greetNamed(ctx, conn, key, a.name)
 	return conn, theirs, err
 }
+
+// holderOf returns the listed node that has a TLS key, or "".
+func (m *Mesh) holderOf(key sig.PublicKey) string {
+	for _, node := range m.Register.Directory().Nodes {
+		if node.TLSKey == key {
+			return node.Name
+		}
+	}
+	return ""
+}
+
+func errAnswers(other string) error { return fmt.Errorf("node %s answers at its address", other) }
 
 // DialBulk opens a connection of its own to a node, for a snapshot or history.
 func (m *Mesh) DialBulk(ctx context.Context, name string) (net.Conn, error) {
@@ -206,7 +223,7 @@ func (m *Mesh) greetNamed(ctx context.Context, conn *tls.Conn, key sig.PublicKey
 	theirs, err := m.greet(ctx, conn, key)
 	if err == nil && theirs.Report.Node != name {
 		_ = conn.NetConn().Close()
-		err = fmt.Errorf("node %s answers at its address", theirs.Report.Node)
+		err = errAnswers(theirs.Report.Node)
 	}
 	return theirs, err
 }

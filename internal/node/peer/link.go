@@ -66,6 +66,8 @@ type link struct {
 	heard        uint64 // pieces of frames and bytes of the braid, at the last tick
 	braidBytes   uint64
 	braidSilence int
+	lanes        [braid.Lanes]standstill
+	press        pressure
 	yields       bool                  // so its limit says little of the path
 	sentBytes    uint64                // at the last tick
 	load         uint64                // about what it has sent in the last two, in bytes
@@ -253,6 +255,31 @@ func (l *link) carry(conn net.Conn) {
 	if l.braided() && l.braid.Strands() == 0 {
 		l.close()
 	}
+}
+
+// A standstill counts the ticks for which none of what a lane has sent is known to have arrived.
+type standstill struct {
+	arrived uint64
+	ticks   int
+}
+
+// stalled is called at each tick, and tells whether a lane has stood still for too long. Whatever the cause, and
+// however lively the other lanes are, a new link starts afresh. On a path that overflows its handshakes would
+// only add to the crowd, so there it waits longer.
+func (l *link) stalled() (stalled bool) {
+	patience := stalledTicks
+	if l.braid.Crowded() {
+		patience *= 4
+	}
+	for lane := range l.lanes {
+		s := &l.lanes[lane]
+		if arrived, stuck := l.braid.Progress(lane); !stuck || arrived != s.arrived {
+			*s = standstill{arrived: arrived}
+		} else if s.ticks++; s.ticks >= patience {
+			stalled = true
+		}
+	}
+	return stalled
 }
 
 // silent is called at each tick, and tells whether the link has been silent for too long.

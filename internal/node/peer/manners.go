@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"time"
+
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/transport/braid"
 )
@@ -10,6 +12,25 @@ func votes(directory *governance.Directory, name string) bool {
 	return node.Role == governance.Voter
 }
 
+// pressed is called at each tick, and tells whether others should wait for a link to a voter. If that has not given it room
+// within a second, they were not in its way: its line may be narrow at the far end, or its reader slow.
+func (l *link) pressed() bool {
+	return l.press.note(l.braided() && l.full())
+}
+
+// pressure counts the ticks at which a link was full, less those since at which it was not.
+type pressure int
+
+func (p *pressure) note(full bool) (fresh bool) {
+	const second = pressure(time.Second / tick)
+	if full {
+		*p = min(*p+1, 2*second)
+	} else {
+		*p = max(*p-1, 0)
+	}
+	return full && *p <= second
+}
+
 // setManners has the long links to joiners and observers give way to those to voters. It needs the mesh's lock.
 func (m *Mesh) setManners(directory *governance.Directory) {
 	var pressed, others []*link
@@ -17,7 +38,7 @@ func (m *Mesh) setManners(directory *governance.Directory) {
 		for _, l := range r.links {
 			if l.yields = !votes(directory, name); l.yields {
 				others = append(others, l)
-			} else if l.braid.SetManners(braid.Equal); l.braided() && l.full() {
+			} else if l.braid.SetManners(braid.Equal); l.pressed() {
 				pressed = append(pressed, l)
 			}
 		}

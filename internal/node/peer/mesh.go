@@ -24,6 +24,8 @@ const (
 	// A link that is silent for this many ticks is dropped and dialled again, since TCP could back off
 	// for many seconds after a partition. Counting ticks, not time, forgives this node's own pauses.
 	silentTicks = 12
+	// So is one with a lane that is stuck, and has made no progress for this many.
+	stalledTicks = 20
 	// Pings are most of what a large idle network sends. At this pace one can still be lost twice.
 	pingTicks    = 4
 	crossingTime = time.Second
@@ -150,7 +152,7 @@ func (m *Mesh) Run(ctx context.Context) {
 		m.watchLinks(ticks%pingTicks == 0)
 		m.startDials(ctx, &dials)
 		m.tendStrands(&dials, ticks%shedTicks == 0)
-		if ticks%silentTicks == 0 && len(m.Linked()) == 0 {
+		if m.seedsDue(ticks) {
 			for _, address := range m.Seeds {
 				dials.Go(func() { m.askSeed(ctx, address) })
 			}
@@ -182,7 +184,7 @@ func (m *Mesh) watchLinks(ping bool) {
 		for _, l := range r.links {
 			carrier := r.links[len(r.links)-1]
 			replaced := l != carrier && l.misjudged() && time.Since(carrier.began) > crossingTime
-			if l.silent() || replaced || directory != l.admittedBy && directory.CheckReport(l.report) != nil {
+			if l.silent() || l.stalled() || replaced || directory != l.admittedBy && directory.CheckReport(l.report) != nil {
 				l.close()
 				continue
 			}

@@ -60,6 +60,7 @@ func (m *Mesh) shareLimits() {
 			if most = max(most, l.load); l.braided() {
 				long = append(long, l)
 			} else if !l.distance.long() {
+				l.gauge.Look()
 				short = append(short, l)
 			}
 		}

@@ -16,6 +16,8 @@ const (
 	firstProof   = 1 << 12
 	laterProof   = 1 << 16
 	longestProof = 1 << 24
+	// doubtTime is enough to hear, on every strand, which resends were needless.
+	doubtTime = 3 * time.Second
 	// A write fills at most the window that TCP starts with, since it goes back to that unseen when it has been idle.
 	barePackets = 10
 	// The queue discipline fq paces a connection: it lets a millisecond's worth leave at once,
@@ -32,6 +34,14 @@ const (
 type record struct {
 	sound int // packets since the last loss
 	proof int // how many it takes, if more than firstProof
+	doubt doubt
+}
+
+// A doubt is a run of resends that may yet all prove needless, as after a pause.
+type doubt struct {
+	packets      int
+	until        time.Duration
+	sound, proof int // before the first
 }
 
 func (r *record) clean() bool { return r.sound >= max(firstProof, r.proof) }
@@ -41,6 +51,23 @@ func (r *record) lost() {
 		r.proof *= 4
 	}
 	r.sound, r.proof = 0, max(laterProof, min(r.proof, longestProof))
+}
+
+// resent counts TCP's resends as a loss, and takes that back if the other side gets them all twice.
+func (r *record) resent(now time.Duration, packets, needless int) {
+	d := &r.doubt
+	if packets > 0 {
+		if d.packets == 0 || now >= d.until {
+			*d = doubt{until: now + doubtTime, sound: r.sound, proof: r.proof}
+		}
+		d.packets += packets
+		r.lost()
+	}
+	if needless > 0 && d.packets > 0 && now < d.until {
+		if d.packets = max(0, d.packets-needless); d.packets == 0 {
+			r.sound, r.proof = r.sound+d.sound, d.proof
+		}
+	}
 }
 
 // mayGoBare tells whether a lane is between blocks, on a path that needs no parity.
@@ -130,13 +157,12 @@ func (s *sender) pickRoomy(now time.Duration) (to *strand, room int) {
 			continue
 		}
 		tcp := s.ask(now, next)
-		// The kernel sees neither the losses nor the window beyond a proxy.
-		if s.proxied = tcp.roundTrip < s.pacer.roundTrip/2; s.proxied {
+		if s.proxied {
 			return nil, 0
 		}
 		if tcp.free {
 			packets := min(tcp.room, barePackets)
-			if now < s.pacedUntil {
+			if now < s.pacedUntil && tcp.segment > 0 {
 				packets = min(packets, max(1, int(tcp.rate*pacedBurst.Seconds())/tcp.segment))
 			}
 			return next, max(packetBytes, min(packets*tcp.segment-tlsBytes, bareBytes))

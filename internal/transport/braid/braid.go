@@ -66,10 +66,11 @@ type Braid struct {
 
 // A queue holds a lane's frames until the sender takes them.
 type queue struct {
-	mu     sync.Mutex
-	frames []byte
-	unsent atomic.Int64 // bytes, here and with the sender
-	stuck  atomic.Bool  // what has been sent is long overdue at the other side
+	mu      sync.Mutex
+	frames  []byte
+	unsent  atomic.Int64  // bytes, here and with the sender
+	stuck   atomic.Bool   // what has been sent is long overdue at the other side
+	arrived atomic.Uint64 // blocks, in order
 }
 
 // take returns rest and then the queued frames, in buffer if it is not too large to keep.
@@ -167,6 +168,11 @@ func (b *Braid) allowance(lane int) int {
 		return 0 // the limit has yet to find out
 	}
 	return min(maxRoom, int(float64(b.limit.Load())*queueTime.Seconds()))
+}
+
+// Progress returns a count that grows as a lane's bytes are known to arrive, and whether some are long overdue.
+func (b *Braid) Progress(lane int) (arrived uint64, stuck bool) {
+	return b.queues[lane].arrived.Load(), b.queues[lane].stuck.Load()
 }
 
 // Unsent returns the bytes that wait in a lane.

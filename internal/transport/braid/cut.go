@@ -190,7 +190,8 @@ func (c *cutter) pop(lane int, now time.Duration) shard {
 
 // acknowledge forgets the blocks that have arrived, and sends again up to most of those that are overdue and have not.
 // TCP mends a lost packet by itself. This is for strands that have died, or are backing off for seconds.
-func (c *cutter) acknowledge(p *progress, overdue func(*sentBlock) bool, most int) {
+// It tells whether it has sent any again.
+func (c *cutter) acknowledge(p *progress, overdue func(*sentBlock) bool, most int) (missing bool) {
 	for c.first < p.next && len(c.blocks) > 0 && c.blocks[0] != c.open {
 		c.blocks[0] = nil
 		c.blocks, c.first = c.blocks[1:], c.first+1
@@ -198,8 +199,9 @@ func (c *cutter) acknowledge(p *progress, overdue func(*sentBlock) bool, most in
 	c.consumed = max(c.consumed, min(p.consumed, c.cut))
 	for _, b := range c.blocks[:min(len(c.blocks), reportedBlocks)] {
 		if most > 0 && b != c.open && b.unsent == 0 && overdue(b) && !p.has(b.number) {
-			most--
+			most, missing = most-1, true
 			c.again(b)
 		}
 	}
+	return missing
 }

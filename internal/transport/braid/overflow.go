@@ -62,11 +62,10 @@ func (p *pacer) brake(now time.Duration, r *report) {
 	}
 }
 
-// resent takes the packets that TCP has sent again. They hold the others up for at most a round.
-func (p *pacer) resent(now time.Duration, packets int) {
-	if p.round.resent += packets; packets > 0 {
-		p.record.lost()
-	}
+// resent takes the packets that TCP has sent again, and those that have proved needless. They hold the others up for at most a round.
+func (p *pacer) resent(now time.Duration, packets, needless int) {
+	p.round.resent, p.round.needless = p.round.resent+packets, p.round.needless+needless
+	p.record.resent(now, packets, needless)
 	if packets > 0 && p.overflowing(now) {
 		cost := time.Duration(float64(packets) * p.tally.packet / p.limit * float64(time.Second))
 		p.paidUntil = max(p.paidUntil, min(max(p.paidUntil, now)+cost, now+2*leastRound))

@@ -16,7 +16,7 @@ func strain(while time.Duration, share float64, queue time.Duration, losing bool
 		if now <= time.Second {
 			received += 1500
 		} else if received, r.delay = received+share*1500, queue; losing && now > 1200*time.Millisecond {
-			p.resent(now, 1)
+			p.resent(now, 1, 0)
 		}
 		if r.received = uint64(received); now%reportTime == 0 && r.echo > 0 {
 			p.observe(now, r)

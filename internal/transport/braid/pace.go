@@ -34,6 +34,9 @@ type pacer struct {
 	tally       tally
 	jumps       jumps
 	record      record
+	trial       trial
+	back        way
+	firstTrip   time.Duration
 	roundTrip   time.Duration
 	limit       float64
 	yields      bool
@@ -66,8 +69,11 @@ type round struct {
 	queue                  time.Duration // the longest
 }
 
+// lost is negative if more resends have proved needless than were made in this round.
+func (r *round) lost() int { return r.resent - r.needless }
+
 func newPacer(roundTrip time.Duration, losing func() bool) pacer {
-	return pacer{roundTrip: roundTrip, losing: losing, limit: startRate, loss: usualLoss, base: never, nextBase: never}
+	return pacer{firstTrip: roundTrip, roundTrip: roundTrip, losing: losing, limit: startRate, loss: usualLoss, base: never, nextBase: never}
 }
 
 // allowedAt returns when the next packet may leave.
@@ -100,6 +106,7 @@ func (p *pacer) observe(now time.Duration, r *report) {
 		p.base, p.nextBase, p.baseEnds = p.nextBase, never, now+baseMemory
 	}
 	p.base, p.nextBase = min(p.base, r.delay), min(p.nextBase, r.delay)
+	p.judge(now, r.delay-p.base)
 	queue := min(r.delay, p.lastDelay) - p.base // one long delay may be a pause of the other process
 	if p.heardAt > 0 && now-p.heardAt > outageTime {
 		// What was lost or held up meanwhile says nothing about the path's width.
@@ -116,6 +123,7 @@ func (p *pacer) observe(now time.Duration, r *report) {
 	ended := p.round
 	p.round = round{began: now, opening: *r}
 	p.perTrip = float64(ended.packets) * float64(p.roundTrip) / float64(span)
+	p.trial.note(&ended)
 	if ended.began >= p.resumedAt || ended.queue > shortQueue {
 		p.note(now, &ended)
 	}
@@ -130,25 +138,31 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 	// A loss holds back what follows it on a strand, so one round can show less than the path has carried.
 	carried := min(max(delivered, p.delivered), p.limit)
 	p.delivered, p.peak = delivered, max(min(delivered, p.limit), 0.995*p.peak)
-	loss, queued := float64(ended.resent)/float64(max(ended.packets, 100)), max(ended.queue, p.lastQueue) > shortQueue
+	loss, queued := float64(ended.lost())/float64(max(ended.packets, 100)), max(ended.queue, p.lastQueue) > shortQueue
 	pressed := ended.limited && offered > 0.8*p.limit
 	if p.queuedAt > 0 && queue > shortQueue/3 && pressed {
 		p.width, p.queuedAt = max(p.width, carried), now // an overflow hides part of the width, so the first guess is low
 	}
+	if pressed && queue > shortQueue {
+		p.try() // it may be held where it is, with no cut
+	}
 	switch swollen := queue > longQueue && p.lastQueue > longQueue; {
-	case p.yields && loss <= 0.03:
+	case p.yields && loss <= overflowLoss:
 		p.giveWay(now, carried, pressed, queue > shortQueue)
 	case loss > muchLoss && !queued && now >= p.mendedAt:
 		// A policer drops without a queue, but so does a bad line, which a lower rate would not help.
-		// So this cut stops at smallRate, and is soon undone.
+		// So this cut stops at smallRate, and is soon undone. It waits until the resends have had time to prove needless.
+		if p.spell.rounds < spellRounds {
+			return
+		}
 		p.cut(now, max(carried, smallRate/0.8), 0.8, 2)
 		p.queuedAt = 0
-	case swollen && loss <= 0.03 && max(offered, carried) > leastRate:
+	case swollen && loss <= overflowLoss && max(offered, carried) > leastRate:
 		// It may be a pause of either process, in which little was sent. So this goes by halves.
 		p.cut(now, max(carried, p.peak/2), 0.8, 2)
 		p.peak = p.width
 		return
-	case loss > 0.03 && queued && max(offered, carried) > leastRate:
+	case loss > overflowLoss && queued && max(offered, carried) > leastRate:
 		p.cut(now, max(carried, min(p.limit/2, offered/2, smallRate)), 0.8, 2) // TCP reports the losses a round trip after the queue shows
 		p.peak = carried
 		return
@@ -165,12 +179,13 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 		p.limit = 1.03*p.limit + p.lift()
 	}
 	if !queued {
-		p.loss += min(0.25, float64(ended.packets)/4000) * (min(1, loss) - p.loss)
+		p.loss = max(0, p.loss+min(0.25, float64(ended.packets)/4000)*(min(1, loss)-p.loss))
 	}
 }
 
 // cut takes width for that of the path, keeps to a share of it, and waits some round trips for the effect.
 func (p *pacer) cut(now time.Duration, width, share float64, trips int) {
+	p.try()
 	p.jumps.noteCut(now, p.peak)
 	p.width, p.queuedAt, p.settledAt = width, now, now+time.Duration(trips)*p.roundTrip
 	p.limit = max(leastRate, min(p.limit, share*width))

@@ -11,6 +11,7 @@ type pipe struct {
 	buffer         time.Duration
 	loss           float64       // by chance
 	standing       time.Duration // another sender's queue
+	others         float64       // the share of the width that other senders take, from 5 s on
 	manners        Manners
 }
 
@@ -21,7 +22,7 @@ func (path pipe) run() (share float64, worst time.Duration) {
 	p := newPacer(roundTrip, always)
 	p.setManners(path.manners)
 	reports, losses := map[time.Duration]*report{}, map[time.Duration]float64{}
-	var queued, received, carried, owed, lost float64
+	var queued, own, received, carried, owed, lost float64
 	for now := time.Millisecond; now < time.Minute; now += time.Millisecond {
 		for owed += path.offered / 1000; owed >= packet && p.allowedAt(now) <= now; owed -= packet {
 			p.sent(now, packet, false)
@@ -29,11 +30,15 @@ func (path pipe) run() (share float64, worst time.Duration) {
 				losses[now+roundTrip]++
 			} else {
 				losses[now+roundTrip] += path.loss
-				queued += packet
+				queued, own = queued+packet, own+packet
 			}
 		}
 		left := min(queued, path.width/1000)
-		queued, received = queued-left, received+left
+		if queued -= left; now > 5*time.Second {
+			queued += path.others * path.width / 1000
+		}
+		left *= own / max(queued+left, 1)
+		own, received = own-left, received+left
 		queue := time.Duration(queued / path.width * float64(time.Second))
 		if now > 30*time.Second {
 			carried, worst = carried+left, max(worst, queue)
@@ -120,8 +125,8 @@ func TestALinkThatGivesWayFindsTheRoomWithoutFillingTheQueue(t *testing.T) {
 	if share, worst := free.run(); share < 0.7 || worst > longQueue {
 		t.Errorf("it used %.2f of a free path, with a queue of up to %v", share, worst)
 	}
-	free.standing = 20 * time.Millisecond
-	if share, _ := free.run(); share > 0.1 {
-		t.Errorf("it used %.2f of a path on which others queue", share)
+	free.others = 0.92
+	if share, worst := free.run(); share > 0.1 || worst > longQueue {
+		t.Errorf("it used %.2f of a path that others all but fill, with a queue of up to %v", share, worst)
 	}
 }

@@ -25,6 +25,8 @@ const (
 	parityRate = 4e6 / 8
 	// A lane is stuck once a block has not been reported this long after its round trip.
 	stuckTime = 250 * time.Millisecond
+	// A block that is missing this long may have been on a strand that has been closed.
+	abandonTime = 1500 * time.Millisecond
 	// Behind a backlog a block takes about this long to leave, however narrow the link.
 	blockTime = 100 * time.Millisecond
 	// wantMemory is for how long strands are kept after the traffic that needed them.
@@ -39,6 +41,7 @@ type sender struct {
 	taken      [Lanes][]byte // the buffers that the cutters are cutting
 	shapes     [Lanes]shape
 	turn       int    // among strands
+	reportTurn int    // the same, for reports
 	favoured   int    // among the lanes after the first
 	packets    []byte // of the next write
 	pacedUntil time.Duration
@@ -226,24 +229,28 @@ func (s *sender) observe(now time.Duration, r *report) {
 	}
 	if r.delay != noDelay {
 		s.pacer.observe(now, r)
+		s.pacer.followRoute(now, r)
 	}
 	s.braid.limit.Store(int64(s.pacer.limit))
 	s.braid.lossy.Store(s.pacer.badLine(now))
 	s.braid.crowded.Store(now < s.pacer.overflowUntil)
 	// A block is overdue when packets that left well after it have come. That of the first lane is sent again
 	// at once, and so is a bare one after a loss. The others are large, and wait until TCP has had its try.
-	most := reportedBlocks
+	most, left := reportedBlocks, r.echo-disorderTime
 	if s.pacer.overflowing(now) {
-		most = 0 // TCP is at it, and a second copy would take the place of its own
+		most, left = 1, left-abandonTime // until then TCP is at it, and a second copy would take the place of its own
 	} else if s.pacer.thrifty(now) {
 		most = 3
 	}
 	for lane := range s.cutters {
-		s.cutters[lane].acknowledge(&r.lanes[lane], func(b *sentBlock) bool {
-			if lane == 0 || b.bare() && !s.pacer.record.clean() {
-				return b.sentAt < r.echo-disorderTime
-			}
-			return b.sentAt < r.echo-disorderTime-2*s.pacer.roundTrip
+		c := &s.cutters[lane]
+		missing := c.acknowledge(&r.lanes[lane], func(b *sentBlock) bool {
+			late := b.sentAt < left-2*s.pacer.roundTrip
+			return late || b.sentAt < left && (lane == 0 || b.bare() && !s.pacer.record.clean())
 		}, most)
+		s.braid.queues[lane].arrived.Store(c.first)
+		if missing && s.pacer.record.clean() {
+			s.pacer.record.lost() // beyond a proxy, where TCP does not see it
+		}
 	}
 }

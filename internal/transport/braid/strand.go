@@ -8,6 +8,10 @@ import (
 	"time"
 )
 
+// A strand is closed, and so replaced, once TCP has waited in vain so many times in a row. Each wait is twice the last,
+// up to two minutes, so it would stay stuck long after its path has mended. A pause that the link outlasts causes fewer.
+const mostTimeouts = 3
+
 // reserved returns how many of the first strands a lane may not use. Reports have some to themselves, so that they
 // find one with no lost packet before them. The first lane has more, for when the others have filled every window.
 func reserved(lane, strands int) int {
@@ -41,24 +45,16 @@ type tcpState struct {
 	rate      float64 // bytes a second at which they leave, if they are paced
 	closed    bool
 	missing   bool
+	timeouts  int  // in a row
 	idle      bool // none is in flight
 	resent    uint32
 	needless  uint32        // of those, the ones that the other side got twice
 	roundTrip time.Duration // the least
-	queue     time.Duration // by how much the present round trip is longer
+	smoothed  time.Duration // the present one
 }
 
 // KernelRoundTrip returns the least round trip that TCP has seen on conn, or zero. It ends at the nearest proxy.
 func KernelRoundTrip(conn net.Conn) time.Duration { return askTCP(newStrand(conn).socket).roundTrip }
-
-// A Gauge asks the kernel about a plain connection.
-type Gauge struct{ socket syscall.RawConn }
-
-// NewGauge returns one for conn.
-func NewGauge(conn net.Conn) Gauge { return Gauge{newStrand(conn).socket} }
-
-// Queued tells whether the connection's packets wait in a queue on their way.
-func (g Gauge) Queued() bool { return askTCP(g.socket).queue > shortQueue }
 
 // LeaveBBR has conn use CUBIC or Reno in place of BBR. Every ten seconds BBR cuts a window to four packets for 200 ms,
 // which stalls a connection that carries a whole stream. A braid has a rate limit of its own.
@@ -109,12 +105,12 @@ func (s *sender) pick(now time.Duration, lane int, block *sentBlock) *strand {
 }
 
 // pickIdle is pick for a report. It prefers a strand with nothing in flight, since any of that may have been lost.
+// It takes them in turn, since one that has stalled beyond a proxy is always idle.
 func (s *sender) pickIdle(now time.Duration) *strand {
-	for _, next := range *s.braid.strands.Load() {
-		if now < next.restUntil {
-			continue
-		}
-		if s.ask(now, next).idle {
+	strands := *s.braid.strands.Load()
+	for range strands {
+		s.reportTurn = (s.reportTurn + 1) % len(strands)
+		if next := strands[s.reportTurn]; now >= next.restUntil && s.ask(now, next).idle {
 			return next
 		}
 	}
@@ -123,14 +119,19 @@ func (s *sender) pickIdle(now time.Duration) *strand {
 
 func (s *sender) ask(now time.Duration, of *strand) tcpState {
 	tcp := askTCP(of.socket)
-	if tcp.closed { // by another, which its reader cannot see
-		of.close()
+	if tcp.timeouts >= mostTimeouts {
+		abort(of.socket)
+		tcp = tcpState{closed: true}
 	}
+	if tcp.closed { // perhaps by another, which its reader cannot see
+		of.close()
+		return tcp
+	}
+	s.proxied = tcp.roundTrip <= s.pacer.firstTrip/2 // the kernel sees neither the losses nor the window beyond a proxy
 	if of.rate = tcp.rate; tcp.paced {
 		s.pacedUntil = now + pacingMemory
 	}
-	s.pacer.resent(now, int(tcp.resent-min(tcp.resent, of.resent)))
-	s.pacer.round.needless += int(tcp.needless - min(tcp.needless, of.needless))
+	s.pacer.resent(now, int(tcp.resent-min(tcp.resent, of.resent)), int(tcp.needless-min(tcp.needless, of.needless)))
 	of.resent, of.needless = max(tcp.resent, of.resent), max(tcp.needless, of.needless)
 	return tcp
 }

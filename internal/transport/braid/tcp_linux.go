@@ -24,16 +24,24 @@ func askTCP(socket syscall.RawConn) tcpState {
 	return tcpState{
 		free:      !missing && info.Notsent_bytes == 0 && info.Unacked < info.Snd_cwnd,
 		missing:   missing,
+		timeouts:  int(info.Retransmits),
 		paced:     !missing && info.Notsent_bytes > 2*info.Snd_mss && info.Unacked+2 < info.Snd_cwnd,
 		rate:      float64(info.Pacing_rate),
 		room:      int(info.Snd_cwnd) - int(info.Unacked),
 		segment:   int(info.Snd_mss),
 		idle:      info.Unacked == 0 && info.Notsent_bytes == 0,
 		resent:    info.Total_retrans,
-		queue:     time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+		smoothed:  time.Duration(info.Rtt) * time.Microsecond,
 		needless:  info.Dsack_dups,
 		roundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 	}
+}
+
+// abort has a close reset the connection. An ordinary one would reach the other side only after what is stuck.
+func abort(socket syscall.RawConn) {
+	_ = socket.Control(func(fd uintptr) { // if it fails, the other side finds out at its next write
+		_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
 }
 
 func leaveBBR(socket syscall.RawConn) {

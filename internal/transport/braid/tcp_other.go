@@ -6,4 +6,6 @@ import "syscall"
 
 func askTCP(syscall.RawConn) tcpState { return tcpState{free: true} }
 
+func abort(syscall.RawConn) {}
+
 func leaveBBR(syscall.RawConn) {}

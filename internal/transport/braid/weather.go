@@ -39,7 +39,7 @@ func (w *weather) note(now time.Duration, ended *round) {
 		w.overflowUntil = 0
 	}
 	w.noteLosses(now, ended)
-	if ended.queue > shortQueue && (ended.lossy(ended.resent) || now < w.overflowUntil) {
+	if ended.queue > shortQueue && (ended.lossy(ended.lost()) || now < w.overflowUntil) {
 		w.overflowed(now)
 	}
 }
@@ -47,7 +47,7 @@ func (w *weather) note(now time.Duration, ended *round) {
 // noteLosses looks for a bad line. After a pause of the path or of the other machine, TCP has sent a packet again on
 // every strand, and learns only two rounds later that none was lost.
 func (w *weather) noteLosses(now time.Duration, ended *round) {
-	lost := ended.resent - ended.needless
+	lost := ended.lost()
 	if !ended.lossy(lost) {
 		w.spell = spell{}
 		return
