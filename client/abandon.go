@@ -100,14 +100,16 @@ func (w *writer) noteAbandoned(writes int) {
 	}
 }
 
+// dead tells whether nobody waits for a batch. It needs writer.mu.
+func (b *batch) dead() bool {
+	return !slices.ContainsFunc(b.writes, func(p *pending) bool { return !p.finished })
+}
+
 // dropDead frees batches that nobody waits for, which a long outage or a mute node would pile up.
 func (w *writer) dropDead() {
-	dead := func(b *batch) bool {
-		return !slices.ContainsFunc(b.writes, func(p *pending) bool { return !p.finished })
-	}
-	w.queue.drop(dead)
+	w.queue.drop((*batch).dead)
 	for _, b := range slices.Backward(w.flights) {
-		if dead(b) {
+		if b.dead() {
 			w.land(b)
 		}
 	}

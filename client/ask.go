@@ -50,7 +50,7 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 	for {
 		changed := *c.network.changed.Load()
 		if l := c.network.choose(&q, tried); l != nil {
-			body, err := c.attempt(ctx, &q, l)
+			l, body, err := c.attempt(ctx, &q, l, tried)
 			if err == nil {
 				err = l.withLineage(ctx, func() error { return accept(body) })
 			}
@@ -64,6 +64,8 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 				return c.giveUp(ctx, &q, last)
 			case errors.Is(err, errCutOff):
 				tried = nil
+				continue
+			case errors.Is(err, errShunned):
 				continue
 			}
 			if tried, last = append(tried, l.node), explain(l.node.name, err); last.Rule == RuleBadAnswer {
@@ -115,23 +117,34 @@ func (c *Client) giveUp(ctx context.Context, q *question, last *Error) error {
 var (
 	errOverdue = errors.New("the time is up")
 	errCutOff  = errors.New("the node is cut off from the leader")
+	errShunned = errors.New("the node answers no reads, and another does")
 )
 
 // attempt puts a question to one node. It needs no timer, and none of the channels that all of a client's
 // calls would contend for, since the link reminds it once a tick if the answer is late.
-func (c *Client) attempt(ctx context.Context, q *question, l *link) (body []byte, err error) {
+// It returns the link that has answered, which may then be another's.
+func (c *Client) attempt(ctx context.Context, q *question, l *link, tried []*node) (from *link, body []byte, err error) {
 	box, _ := c.boxes.Get().(remindedBox)
 	if box == nil {
 		box = make(remindedBox, 2) // a reminder and the answer
 	}
 	trickled := l.trickled.Load()
+	heard := trickled
+	due := c.elapsed() + q.wait
+	copies := seconds{first: l.node, began: due, next: due + readPatience + l.roundTrip}
+	defer copies.forget()
 	number, err := l.send(q.kind, q.body, openCall{waiter: box, patient: q.wait > 0})
 	for err == nil {
 		select {
 		case a := <-box:
 			if !a.reminder {
 				c.boxes.Put(box)
-				return a.body, a.err
+				return l, a.body, a.err
+			}
+		case other := <-copies.answers:
+			if copies.take(other) {
+				l.forget(number)
+				return other.link, other.answer.body, other.answer.err
 			}
 		case <-ctx.Done():
 		}
@@ -140,12 +153,19 @@ func (c *Client) attempt(ctx context.Context, q *question, l *link) (body []byte
 			err = errOverdue
 		case overdue: // on a narrow link the answer, or one ahead of it, may still be arriving
 			trickled, q.deadline = l.trickled.Load(), c.elapsed()+c.options.Timeout
-		case q.fresh && q.node == "" && c.network.cutOff(l.node):
+		case q.node != "":
+		case q.fresh && c.network.cutOff(l.node):
 			err = errCutOff
+		case c.network.deserted(l.node, q, tried):
+			err = errShunned
+		case l.trickled.Load() != heard: // a copy would only share the line
+			heard, copies.next = l.trickled.Load(), max(copies.next, c.elapsed()+readPatience)
+		default:
+			copies.add(q, tried)
 		}
 	}
 	l.forget(number)
-	return nil, err
+	return l, nil, err
 }
 
 // final tells whether asking again is useless, provided that the node was not lagging.
@@ -157,7 +177,7 @@ func (w *network) choose(q *question, tried []*node) *link {
 	if q.kind == protocol.KindDirectory && leader != nil {
 		first = leader // nothing in that call makes a follower catch up first
 	}
-	if q.fresh && q.node == "" && first != nil && len(tried) == 0 {
+	if q.fresh && q.node == "" && first != nil && len(tried) == 0 && !first.outrun() {
 		if l := first.pick(); l != nil {
 			return l
 		}
@@ -170,7 +190,15 @@ func (w *network) choose(q *question, tried []*node) *link {
 		}
 		return nil
 	}
-	var best *node
+	if best := w.best(q, tried); best != nil {
+		return best.pick()
+	}
+	return nil
+}
+
+// best returns the node that is likeliest to answer soon, or nil. It needs w.mu.
+func (w *network) best(q *question, tried []*node) (best *node) {
+	leader := w.leader.Load()
 	var bestCost time.Duration
 	for _, n := range w.nodes {
 		if !n.usable() || slices.Contains(tried, n) {
@@ -179,6 +207,9 @@ func (w *network) choose(q *question, tried []*node) *link {
 		cost := n.roundTrip
 		if !n.led() || n.stuck {
 			cost += time.Hour
+		}
+		if n.shunned() {
+			cost += 2 * time.Hour
 		}
 		if n.name == q.avoid {
 			cost += time.Minute
@@ -190,10 +221,7 @@ func (w *network) choose(q *question, tried []*node) *link {
 			best, bestCost = n, cost
 		}
 	}
-	if best == nil {
-		return nil
-	}
-	return best.pick()
+	return best
 }
 
 // cutOff tells whether n cannot confirm a read, and another node can.

@@ -30,7 +30,6 @@ type batch struct {
 	hurried  bool // a new write waits for it
 	link     *link
 	credited bool          // it no longer counts in writer.flying
-	direct   bool          // see link.push
 	round    uint64        // writer.round when it left
 	left     time.Duration // when it did
 	flying   int           // writer.flying then

@@ -148,10 +148,12 @@ func (c *Client) elapsed() time.Duration { return time.Since(c.opened) }
 // keepTime enforces timeouts. Counting ticks rather than reading a clock means that a client which
 // was itself paused does not blame its connections.
 func (c *Client) keepTime() {
-	for c.sleep(tick, nil) {
+	for ticked := tick; c.sleep(tick, nil); ticked += tick {
 		c.network.checkLinks()
 		c.writer.abandonOverdue()
-		c.writer.tick()
+		if c.writer.tick(); ticked%sweepTime == 0 {
+			c.forgetFinished()
+		}
 	}
 }
 

@@ -31,6 +31,7 @@ type fakes struct {
 	near      map[string]time.Duration // the round trips of nodes that are nearer
 	stall     time.Duration            // of each handshake
 	skew      time.Duration            // of ledger time from the client's clock
+	wrap      func(net.Conn) net.Conn  // the client's end of each connection, if set
 
 	mu        sync.Mutex
 	term      uint64
@@ -158,6 +159,9 @@ func (f *fakes) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	}
 	near, far := net.Pipe()
 	go f.serve(node.Name, tls.Server(far, transport.ServerConfig(node.TLSKey)))
+	if f.wrap != nil {
+		return f.wrap(near), nil
+	}
 	return near, nil
 }
 

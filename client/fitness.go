@@ -31,6 +31,8 @@ type fitness struct {
 	avoidUntil time.Duration // 0 if it is not avoided; after that time a probe must succeed first
 	refers     bool          // it forwards nothing, as nodes of 0.1.0 do not
 
+	line lineWatch
+
 	probing  bool
 	provedAt time.Duration // when the last probe that succeeded was sent
 	answerAt time.Duration // and when it did
@@ -47,7 +49,7 @@ func (w *network) avoid(n *node, refers bool) {
 }
 
 // checkFitness runs once a tick, and reports whether the choice of the entry node is worth making again. It needs w.mu.
-func (w *network) checkFitness(n *node, now time.Duration) (changed bool) {
+func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (changed bool) {
 	was, links := w.lost(n), n.openLinks()
 	entered, _ := w.latestTerms()
 	if n.behind += tick; !n.usable() || !w.lags(n) && n.outlook.Term == entered {
@@ -62,7 +64,7 @@ func (w *network) checkFitness(n *node, now time.Duration) (changed bool) {
 			w.probe(n, now)
 		}
 	}
-	idle := n.owed.Load() == 0
+	idle := n.owed.Load() == 0 || uploading // it owes no answer to what it has yet to get
 	if n.silent += tick; n.wrote.Swap(false) || idle {
 		n.silent = 0
 	}

@@ -27,6 +27,9 @@ const crowdedCalls = 1000
 // busyCalls is how many open calls make it likely that another is about to follow.
 const busyCalls = 2
 
+// socketRoom is less than any system buffers for a connection.
+const socketRoom = 16 << 10
+
 var errLinkLost = errors.New("the connection was lost")
 
 // answer is the end of a call.
@@ -56,29 +59,34 @@ func (ignored) answered(answer) {}
 
 type openCall struct {
 	waiter  waiter
-	patient bool // the node may rightly sit on it
+	patient bool  // the node may rightly sit on it
+	behind  int64 // link.queued before it
 }
 
 // link is one connection, over which calls are multiplexed.
 type link struct {
 	node          *node
 	conn          *transport.Conn
+	uplink        *uplink       // under conn
 	roundTrip     time.Duration // an upper bound, from the handshake
 	load          int           // the wireBytes of its flights; guarded by writer.mu
 	learning      sync.Mutex
 	buffered      bool        // it is a socket, whose writes do not wait for the reader
 	unflushed     atomic.Bool // conn waits for a call of Flush
 	givesNoCredit atomic.Bool
-	abridged      atomic.Bool // whether that has been asked for
+	abridged      atomic.Bool  // whether that has been asked for
+	queued, taken atomic.Int64 // bytes of all calls, and those that an answer shows the node to have read
 
 	mu       sync.Mutex
 	calls    map[uint64]openCall
 	lastCall uint64
 	reminded int           // open calls with a remindedBox
 	oldCalls uint64        // lastCall at the last tick
+	swept    uint64        // lastCall at the last sweep
 	urgent   int           // open calls that are not patient
 	silence  time.Duration // since the last frame or, if later, since the oldest urgent call
 	pinged   time.Duration // the silence at which a ping left; 0 if none has
+	ahead    int64         // bytes that have yet to leave before that ping does
 	lost     error
 	idle     time.Duration // since the last call began
 	pieces   uint64        // of frames, as of the last tick
@@ -91,9 +99,10 @@ func (l *link) send(kind protocol.Kind, body protocol.Body, call openCall) (uint
 	return l.queue(kind, body, call)
 }
 
-// push sees to it that the queued calls leave. If direct, it writes them itself, which spares the waking of
-// a thread. The caller must then know that the socket has room.
+// push sees to it that the queued calls leave. If direct, and the socket is sure to have room, it writes
+// them itself, which spares the waking of a thread.
 func (l *link) push(direct bool) {
+	direct = direct && l.buffered && l.queued.Load()-l.taken.Load() <= socketRoom
 	if l.unflushed.Load() && l.unflushed.Swap(false) && (!direct || l.conn.Flush()) {
 		go l.flush()
 	}
@@ -108,6 +117,7 @@ func (l *link) queue(kind protocol.Kind, body protocol.Body, call openCall) (uin
 	}
 	l.lastCall, l.idle = l.lastCall+1, 0
 	number := l.lastCall
+	call.behind = l.queued.Load()
 	l.calls[number] = call
 	if _, ok := call.waiter.(remindedBox); ok {
 		l.reminded++
@@ -119,7 +129,11 @@ func (l *link) queue(kind protocol.Kind, body protocol.Body, call openCall) (uin
 	}
 	l.mu.Unlock()
 	// If this fails, the read loop fails too, and answers the call.
-	l.conn.Send(func(b []byte) []byte { return body.Append(protocol.Begin(b, kind, number)) })
+	l.conn.Send(func(b []byte) []byte {
+		with := body.Append(protocol.Begin(b, kind, number))
+		l.queued.Add(int64(len(with) - len(b)))
+		return with
+	})
 	return number, nil
 }
 
@@ -279,6 +293,7 @@ func (l *link) deliver() error {
 		}
 		l.mu.Lock()
 		l.silence, l.pinged = 0, 0
+		l.taken.Store(max(l.taken.Load(), l.calls[frame.Call].behind))
 		w := l.take(frame.Call)
 		a.crowded = l.urgent > crowdedCalls
 		l.mu.Unlock()
@@ -298,12 +313,18 @@ func (l *link) close(cause error) {
 }
 
 // check runs once a tick. It pings a link that has been silent too long, and then closes it. It needs network.mu.
-func (l *link) check() (pinged, closed bool) {
+func (l *link) check(sent upload) (pinged, closed bool) {
 	roundTrip, strikes := l.roundTrip, l.node.strikes
 	if l.node.up {
 		roundTrip = min(roundTrip, l.node.roundTrip) // the handshake may have sat out a partition
 	}
 	l.mu.Lock()
+	// Only what is ahead of the ping counts, since the system of a paused node goes on taking what comes later.
+	if l.pinged == 0 {
+		l.ahead = sent.waiting
+	} else if l.ahead > 0 && sent.moved > 0 {
+		l.ahead, l.pinged = l.ahead-sent.moved, max(l.pinged, l.silence-roundTrip)
+	}
 	if len(l.calls) == 0 || l.lost != nil {
 		l.mu.Unlock()
 		return false, false

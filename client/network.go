@@ -158,9 +158,12 @@ func (w *network) checkLinks() {
 		}
 		n.closeIdle()
 		struck := false
+		var all upload
 		for _, l := range n.openLinks() {
 			l.remind(false)
-			pinged, closed := l.check()
+			sent := l.uplink.measure(l.conn.Unsent())
+			all = upload{all.moved + sent.moved, all.waiting + sent.waiting}
+			pinged, closed := l.check(sent)
 			if struck = struck || closed; pinged && n == w.entry.Load() {
 				doubted = true
 			}
@@ -172,7 +175,7 @@ func (w *network) checkLinks() {
 			n.distrusted = 0
 			w.update()
 		}
-		if w.checkFitness(n, now) {
+		if w.checkFitness(n, now, n.line.slow(all, n.roundTrip)) {
 			w.update()
 		}
 		if named := w.nodes[n.outlook.Leader]; w.needsLeader() && n.up && named != nil && !named.up {

@@ -57,6 +57,9 @@ type node struct {
 	owed    atomic.Int64 // flights that it has yet to answer
 	clock   atomic.Int64 // its ledger time less the client's elapsed milliseconds
 
+	seconded     atomic.Int32 // its questions that have been put to another node too
+	shunnedUntil atomic.Int64 // see outrun
+
 	// Guarded by network.mu.
 	up         bool // it has answered a Watch on a link that is still open
 	outlook    protocol.Outlook
@@ -102,9 +105,9 @@ func (n *node) dial() (*link, error) {
 	if h.err != nil {
 		return nil, h.err
 	}
-	l := &link{node: n, calls: map[uint64]openCall{}}
+	l := &link{node: n, uplink: &uplink{Conn: h.conn}, calls: map[uint64]openCall{}}
 	_, l.buffered = h.conn.NetConn().(syscall.Conn)
-	l.conn = transport.NewFlushedConn(h.conn, protocol.MaxReplySize, func() { l.unflushed.Store(true) })
+	l.conn = transport.NewFlushedConn(l.uplink, protocol.MaxReplySize, func() { l.unflushed.Store(true) })
 	l.roundTrip = min(h.took/2, longestRoundTrip) // TCP and TLS take one each
 	release := context.AfterFunc(n.life, func() { l.close(errors.New("the client has left this node")) })
 	c.background.Go(func() {

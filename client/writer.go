@@ -28,8 +28,6 @@ const (
 	maxSigners   = 8
 	// A signer takes up to this many requests of a long queue at a time, which share a lock and a packet.
 	longestRun = 16
-	// socketRoom is less than any system buffers for a connection. A link that owes no more can be written to without waiting.
-	socketRoom = 16 << 10
 )
 
 // writer queues writes, and has them signed and sent to the entry node until each has a result.
@@ -205,7 +203,6 @@ func (w *writer) takeOff() *batch {
 		w.flights, w.flying, w.lastSent = append(w.flights, b), w.flying+b.cost(), elapsed
 		b.link, b.round, b.left, b.flying, b.place = l, w.round, elapsed, w.flying, len(w.flights)
 		l.load += b.wireBytes()
-		b.direct = l.buffered && l.load <= socketRoom
 		l.node.owed.Add(1)
 		return b
 	}
@@ -234,7 +231,7 @@ func (w *writer) send(forCredit bool, flights ...*batch) {
 		}
 	}
 	for _, b := range slices.Backward(flights) {
-		b.link.push(b.direct)
+		b.link.push(true)
 	}
 }
 

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// A node may answer pings and no reads, as when its disk hangs. But a read may also be long at any node. So a late question
+// stays where it is, and is put to a second node as well. If that one is much quicker, other reads follow it for a while.
+
+const (
+	// readPatience, and a round trip, is how long a question waits before it is put to one more node.
+	readPatience = 400 * time.Millisecond
+	// mostSeconded is how many of a node's questions may be with others too, since it may be late only because all are busy.
+	mostSeconded = 16
+	shunFor      = 5 * time.Second
+)
+
+// seconds are the copies of a question that one node is late with.
+type seconds struct {
+	first   *node
+	began   time.Duration // when an answer was due
+	next    time.Duration // when another copy is
+	open    []*second
+	answers chan *second // nil until there is a copy
+}
+
+type second struct {
+	link    *link
+	number  uint64
+	sent    time.Duration
+	answer  answer
+	answers chan<- *second
+}
+
+func (s *second) answered(a answer) {
+	s.answer = a
+	s.answers <- s
+}
+
+// mostCopies are open at once. With the first that is a majority of seven.
+const mostCopies = 3
+
+// add sends one more copy, if that is due.
+func (s *seconds) add(q *question, tried []*node) {
+	c := s.first.client
+	now := c.elapsed()
+	if now < s.next || len(s.open) == mostCopies {
+		return
+	}
+	if s.answers == nil && s.first.seconded.Add(1) > mostSeconded {
+		s.first.seconded.Add(-1)
+		return
+	} else if s.answers == nil {
+		s.answers = make(chan *second, mostCopies)
+	}
+	s.next = now + max(readPatience, (now-s.began)/2)
+	asked := append(slices.Clone(tried), s.first)
+	for _, other := range s.open {
+		asked = append(asked, other.link.node)
+	}
+	if l := c.network.choose(q, asked); l != nil {
+		another := &second{link: l, sent: now, answers: s.answers}
+		var err error
+		if another.number, err = l.send(q.kind, q.body, openCall{waiter: another, patient: q.wait > 0}); err == nil {
+			s.open = append(s.open, another)
+		}
+	}
+}
+
+// take tells whether the answer to a copy is one to the question. "Busy" is not, nor is the refusal of an older release.
+func (s *seconds) take(from *second) bool {
+	s.open = slices.DeleteFunc(s.open, func(other *second) bool { return other == from })
+	if err := from.answer.err; err != nil {
+		failure, said := errors.AsType[*protocol.Failure](err)
+		if !said || failure.Code == protocol.CodeInvalid || !explain(from.link.node.name, err).final() {
+			return false
+		}
+	}
+	// After an election both answer at about the same time, and then it is chance that this one came first.
+	if now := s.first.client.elapsed(); now-from.sent < from.sent-s.began {
+		s.first.shunnedUntil.Store(int64(now + shunFor))
+	}
+	return true
+}
+
+func (s *seconds) forget() {
+	for _, other := range s.open {
+		other.link.forget(other.number)
+	}
+	if s.answers != nil {
+		s.first.seconded.Add(-1)
+	}
+}
+
+// outrun tells whether another node has lately answered a read that n had long left unanswered.
+func (n *node) outrun() bool {
+	until := time.Duration(n.shunnedUntil.Load())
+	return until != 0 && n.client.elapsed() < until
+}
+
+// shunned tells whether reads should go to another node. It needs network.mu.
+func (n *node) shunned() bool { return n.mute || n.outrun() }
+
+// deserted tells whether a question should leave n, for a node that is not shunned.
+func (w *network) deserted(n *node, q *question, tried []*node) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !n.shunned() {
+		return false
+	}
+	best := w.best(q, tried)
+	return best != nil && !best.shunned()
+}
