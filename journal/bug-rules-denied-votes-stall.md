@@ -11,7 +11,7 @@
 A member has three lines, so that a writer key cannot hold off its own revocation.
 
 **Wrong guesses.** The first plan answered a cut write with "not now". But no rule has seen it, so it may be a duplicate, and clients of 0.2.0 would not send it again. It is "unknown", with a rule by which this SDK knows that it is in no doubt.
-An entry node of 0.2.0 knows no such verdict, so it travels as a repeat of a position that no ledger has. Charging all work, and not only that beyond the weight, would have held a lone honest member to a quarter of the leader.
+An entry node of 0.2.0 knows no such verdict, so it travels as a repeat of a position that no ledger has. With an SDK and entry nodes of 0.2.0 under a new leader, all 60 writes of a cut request were saved. Charging all work, and not only that beyond the weight, would have held a lone honest member to a quarter of the leader.
 
 **Tests.** `TestEveryKindOfWriteHasItsCostliestInput`, `TestNoRequestOutlastsItsTurn`, `TestARequestThatIsCutShortIsSavedInOrder`, `TestCostlyBatchesGetOnlyAShareOfTheTime`, `TestAMemberAtThePeakIsNeverHeld`, `TestAWriteThatIsCutShortIsBusyAndInNoDoubt`.
 They replace `TestDeniedWritesCannotKeepTheLeaderBusy`, which tested the prices. `TestNoFloodOfWritesHoldsUpTheOthers` ran the table's 19 floods on three nodes that shared four cores: the longest wait of another member was 110 ms, with no election and at most 424 MB.
@@ -29,5 +29,8 @@ The second column has all fixes of this release up to that day. Neither release 
 
 **Two leads of the same kind.** One member's three lines could take all that an entry node holds, and leave the others 64 writes each. A line may now hold only as much as is still free (`TestOneMembersLinesLeaveRoomForTheOthers`).
 One goroutine filled all excerpts, and one member's repeats could fill an excerpt or keep it at the disk. Repeats now get their own (`TestRepeatsCrowdNoOtherBatchOutOfItsExcerpt`). Neither was shown on real nodes.
+
+**Two leads that were left.** A list that a million bills had left took 0.1 s to read on real nodes, since `View.Scan` walks deleted rows until the store merges them. That is off the ordered goroutine, and no vote waits for it.
+The SDK's `makeRoom` takes one submission of any size, but that is memory which its own caller has filled already.
 
 **Left.** A turn cannot end within a write. The costliest that one member can make takes some tens of milliseconds, and more on a slow disk. A leader of 0.2.0 has none of this.
