@@ -15,7 +15,13 @@ take, so a crowded machine does not pass for a narrow line.
 for one, so a few packets no longer count. A small window did too, and since ballast has no window, every trial passed and the lead went to
 and fro every second for ever. Now an append itself must be late, or the lane full, and two such resignations in a minute end the trials.
 
-**Test.** `TestLeaderWithANarrowLineOfItsOwnResigns`, `TestLinesThatAreAllNarrowCauseNoElection`, `TestBusyFollowersDoNotPassForANarrowLine`
+With 80 ms of round trip the request for a trial waits a second in the full path. Putting it into the heartbeats did not help, since they wait
+as long, but it saved a kind of message. The worst write then takes 1.9 s, so with longer links or a greater overload the first may be late. Within one site
+all lanes share a connection, and the resignation waited 1.8 s behind the entries, so writes took 2.7 s. There the voter that has passed now
+ousts the leader itself.
+
+**Test.** `TestLeaderWhoseWordsWaitBehindItsEntriesIsOusted`,
+`TestLeaderWithANarrowLineOfItsOwnResigns`, `TestLinesThatAreAllNarrowCauseNoElection`, `TestBusyFollowersDoNotPassForANarrowLine`
 and `TestTrialsThatMisleadCostTwoElectionsAtMost`, for which the simulator learned narrow lines. The find's script: no write of 120,000 took
 over 2 s, and the worst 1.6 s.
 

@@ -24,8 +24,9 @@ type network struct {
 	// width says what a link takes. Without it, all take everything.
 	width func(from, to int) replica.Width
 	// line is the bytes of entries that a link carries in a second, or 0 for any, and freeAt when it has sent all so far.
-	line   [maxMachines][maxMachines]int
-	freeAt [maxMachines][maxMachines]time.Duration
+	line    [maxMachines][maxMachines]int
+	freeAt  [maxMachines][maxMachines]time.Duration
+	oneLane bool // all other messages wait behind them, as on a short link
 	// delayForward may keep a message about forwarded writes, by returning true. arrive delivers it.
 	delayForward func(from int, m *intake.Message, arrive func()) bool
 }
@@ -60,7 +61,7 @@ func (w *world) post(from, to int, m *replica.Message) {
 		lane = peer.Replicate
 	}
 	var queued time.Duration
-	if rate, free := w.line[from][to], &w.freeAt[from][to]; rate > 0 && m.InStream() {
+	if rate, free := w.line[from][to], &w.freeAt[from][to]; rate > 0 && (m.InStream() || w.oneLane) {
 		*free = max(*free, w.now) + time.Duration(len(m.Append(nil)))*time.Second/time.Duration(rate)
 		queued = *free - w.now
 	}

@@ -238,13 +238,36 @@ func TestLeaderWithANarrowLineOfItsOwnResigns(t *testing.T) {
 	}
 }
 
+func TestLeaderWhoseWordsWaitBehindItsEntriesIsOusted(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 0)
+		s.narrowLines(30_000, 1)
+		s.oneLane = true
+		var impaired bool
+		s.after(promisedWait, func() { impaired = s.leader() > 1 && s.node(1).status.Impaired })
+		s.heavyLoad(4 * time.Second)
+		s.expect(impaired && s.counts["elections"] == 2, "n%d leads after %d elections; in time: %v", s.leader(), s.counts["elections"], impaired)
+	})
+}
+
+func TestLeaderThatOneVoterAloneOustsIsFollowedAgain(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.free = true
+		s.forge(2, 3, replica.Message{Kind: consensus.KindOust, Term: s.node(1).status.Term})
+		s.settle()
+		s.expect(s.node(3).status.Leader == "", "n3 gives n1 up")
+		s.runFor(time.Second)
+		s.expect(s.node(3).status.Leader == "n1" && s.counts["elections"] == 1, "n3 follows %q", s.node(3).status.Leader)
+	})
+}
+
 func TestLinesThatAreAllNarrowCauseNoElection(t *testing.T) {
 	story(t, 5, func(s *stage) {
 		apart(s, 20*ms)
 		s.narrowLines(30_000, 1, 2, 3, 4, 5)
-		trials := s.record(kind(consensus.KindTrial))
+		ballast := s.record(kind(consensus.KindBallast))
 		s.heavyLoad(6 * time.Second)
-		s.expect(s.counts["elections"] == 1 && len(trials.caught) > 0 && len(trials.caught) <= 3, "%d elections, %d trials", s.counts["elections"], len(trials.caught))
+		s.expect(s.counts["elections"] == 1 && len(ballast.caught) > 0 && len(ballast.caught) <= 3*3*8, "%d elections, %d pieces of ballast", s.counts["elections"], len(ballast.caught))
 	})
 }
 
@@ -274,9 +297,9 @@ func TestBusyFollowersDoNotPassForANarrowLine(t *testing.T) {
 			s.after(free[l.to]-s.now, func() { s.input(p, func(now replica.Now) { p.Step(now, "n1", m) }) })
 			return true
 		})
-		trials := s.record(kind(consensus.KindTrial))
+		ballast := s.record(kind(consensus.KindBallast))
 		worst := s.heavyLoad(3 * time.Second)
-		s.expect(worst > time.Second && s.counts["elections"] == 1 && len(trials.caught) == 0, "%d elections, %d trials, and a wait of %v", s.counts["elections"], len(trials.caught), worst)
+		s.expect(worst > time.Second && s.counts["elections"] == 1 && len(ballast.caught) == 0, "%d elections, %d pieces of ballast, and a wait of %v", s.counts["elections"], len(ballast.caught), worst)
 	})
 }
 

@@ -26,6 +26,9 @@ func (m *Message) Append(b []byte) []byte {
 	}
 	switch m.Kind {
 	case KindAppend:
+		if m.Traits != 0 {
+			b = entry.AppendUint(b, m.Trial)
+		}
 		b = appendUints(m.appendRoute(b), m.Size, m.Commit, m.Round, m.Epoch, m.Number)
 		b = appendCertificate(appendBools(append(b, m.Tree[:]...), m.Lacking, m.Vouched, m.Probe), m.Certificate)
 		b = entry.AppendUint(entry.AppendBytes(b, m.Supplier), uint64(len(m.Entries)))
@@ -42,7 +45,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = appendBools(append(appendUints(b, m.Size, m.LastTerm, m.Remoteness), m.Nonce[:]...), m.Leaving, m.Invited)
 	case KindPreVote:
 		b = entry.AppendUint(entry.AppendUint(b, m.AskedTerm), m.Size)
-	case KindTakeLead, KindAskEntries, KindTrial:
+	case KindTakeLead, KindAskEntries:
 		b = entry.AppendUint(b, m.Size)
 	case KindBallast:
 		b = entry.AppendBytes(entry.AppendUint(b, uint64(m.SentAt)), m.Ballast)
@@ -91,6 +94,9 @@ func Decode(b []byte) (*Message, error) {
 	}
 	switch m.Kind {
 	case KindAppend:
+		if m.Traits != 0 {
+			m.Trial = number()
+		}
 		m.readRoute(&r)
 		m.Size, m.Commit, m.Round, m.Epoch, m.Number = number(), number(), number(), number(), number()
 		m.Tree, m.Lacking, m.Vouched, m.Probe = r.Hash(), r.Bool(), r.Bool(), r.Bool()
@@ -111,7 +117,7 @@ func Decode(b []byte) (*Message, error) {
 		m.Size, m.LastTerm, m.Remoteness, m.Nonce, m.Leaving, m.Invited = number(), number(), number(), nonce(), r.Bool(), r.Bool()
 	case KindPreVote:
 		m.AskedTerm, m.Size = number(), number()
-	case KindTakeLead, KindAskEntries, KindTrial:
+	case KindTakeLead, KindAskEntries:
 		m.Size = number()
 	case KindBallast:
 		m.SentAt, m.Ballast = time.Duration(number()), r.Bytes(maxBallast)
@@ -125,7 +131,7 @@ func Decode(b []byte) (*Message, error) {
 		m.Size, m.LastTerm = number(), number()
 		m.SentAt, m.Clock, m.Starting, m.Nonce, m.Sound = time.Duration(number()), r.Time(), r.Bool(), nonce(), r.Bool()
 		m.Near = readNames(&r)
-	case KindOutdated, KindInvite, KindCanLead, KindResign, KindAskSnapshot:
+	case KindOutdated, KindInvite, KindCanLead, KindResign, KindAskSnapshot, KindOust:
 	default:
 		r.Failf("%v", m.Kind)
 	}

@@ -11,6 +11,7 @@ package consensus
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -175,12 +176,12 @@ func (c *Core) stepInTerm(from string, m *Message) {
 		c.onAskVote(from, m)
 	case KindVote:
 		c.onVote(from, m)
-	case KindTrial:
-		c.onTrial(from, m)
 	case KindBallast:
 		c.send(from, &Message{Kind: KindWeighed, SentAt: m.SentAt})
 	case KindWeighed:
 		c.onWeighed(from, m)
+	case KindOust:
+		c.onOust()
 	case KindInvite:
 		c.onInvite(from)
 	case KindCanLead:
@@ -189,7 +190,7 @@ func (c *Core) stepInTerm(from string, m *Message) {
 		c.onTakeLead(from, m)
 	case KindResign:
 		if c.loseLeader(from, "it resigned"); c.following != nil && c.following.leader == from {
-			c.following.resigned = true
+			c.following.deafUntil = math.MaxInt64
 		}
 	}
 }
@@ -213,6 +214,7 @@ func (c *Core) Ready(now Now) Effects {
 		c.certify()
 		c.askSupplier()
 		c.supplyNeighbours()
+		c.watchTrial()
 		c.watchLeader()
 	}
 	if c.doubts() {

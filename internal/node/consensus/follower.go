@@ -10,9 +10,9 @@ import (
 
 // following is what a node knows of the leader of its term, and what it owes that leader.
 type following struct {
-	leader   string
-	lost     bool // it has given the leader up, until it hears from it again
-	resigned bool // so it never will: a heartbeat can only be one that the news has overtaken
+	leader    string
+	lost      bool          // it has given the leader up, until it hears from it again
+	deafUntil time.Duration // until then a heartbeat can only be one that the news of its end has overtaken
 
 	// matched is how much of the log has been seen to equal the leader's. A leader only appends, so it
 	// holds for the whole term. Anything past it may be left from an earlier term.
@@ -74,7 +74,7 @@ func (c *Core) onAppend(from string, m *Message) {
 		return
 	}
 	// Entries can come after the news that their leader has died or resigned. Only a heartbeat undoes that.
-	if f := c.following; f == nil || m.Origin == "" && (!f.lost || m.Size == 0 && !f.resigned) {
+	if f := c.following; f == nil || m.Origin == "" && (!f.lost || m.Size == 0 && c.clock.now >= f.deafUntil) {
 		c.follow(from)
 	}
 	if m.Origin == "" {
@@ -104,6 +104,7 @@ func (c *Core) heardDirectly(m *Message) {
 	if f.leaderCommit = max(f.leaderCommit, m.Commit); m.Size == 0 {
 		f.leaderLacks, f.leaderStalls = m.Lacking, m.Traits.has(Stalled)
 		f.heardSupplier(m.Supplier)
+		c.beginTrial(m.Trial)
 	}
 	if f.received = max(f.received, m.Number); m.Round > f.round {
 		f.round, f.ackOwed = m.Round, true

@@ -153,9 +153,7 @@ func (c *Core) checkQuorum() bool {
 		c.eventf("no longer leading: its links lose too many packets")
 		c.leaveForLinks()
 	case c.lineIsNarrow():
-		c.eventf("no longer leading: its links are too narrow for the load, and another voter's are not")
-		c.election.retreatsUntil, c.election.narrowUntil = max(c.election.retreatsUntil, c.clock.now+shunsLead), c.clock.now+narrowMemory
-		c.leaveForLinks()
+		c.leaveNarrowLine()
 	}
 	return c.leading != nil
 }

@@ -34,16 +34,16 @@ const (
 	KindPong
 	KindSignatures // for the receiver to assemble a certificate from
 	KindAskEntries // send me what you have committed, since the leader says so
-	KindTrial      // show that your links are much wider than mine
 	KindBallast    // bytes that only try a link
 	KindWeighed    // they have come
+	KindOust       // my links have passed the trial, and the leader cannot be heard in time
 )
 
 func (k Kind) String() string {
 	names := [...]string{
 		"append", "ack", "ask-pre-vote", "pre-vote", "ask-vote", "vote", "outdated", "invite", "can-lead",
 		"take-lead", "resign", "ask-read", "read-index", "ask-snapshot", "ping", "pong", "signatures", "ask-entries",
-		"trial", "ballast", "weighed",
+		"ballast", "weighed", "oust",
 	}
 	if k < KindAppend || int(k-KindAppend) >= len(names) {
 		return fmt.Sprintf("unknown kind %d", byte(k))
@@ -79,7 +79,6 @@ type Message struct {
 	// Size is the size of a log. Append: the leader's before Entries, or 0 to say nothing of it. Ack:
 	// the part that is known to be the leader's. AskPreVote, AskVote: the candidate's. Vote: the part
 	// that is known to be the candidate's. ReadIndex: the one to commit. Pong, AskEntries: the sender's.
-	// Trial: no size, but the bytes that the leader's links carry in a second.
 	Size uint64
 	// Nonce names a start. AskVote, Vote: the candidate's. AskRead, ReadIndex: the reader's. Ack: the
 	// sender's, while it is unconfirmed. Ping, Pong: that of the node that pings.
@@ -94,7 +93,7 @@ type Message struct {
 	Onward []string // to whom the receiver passes the message on
 	Origin string   // the leader, if the sender is its relay
 
-	// Append. One with no Size is a heartbeat, and only that has Lacking, Vouched and Supplier.
+	// Append. One with no Size is a heartbeat, and only that has Lacking, Vouched, Supplier and Trial.
 	Tree        merkle.Hash        // the Merkle root at Size
 	Entries     [][]byte           // whole units
 	Certificate *entry.Certificate // also in an ack, if the leader's is older
@@ -102,6 +101,7 @@ type Message struct {
 	Lacking     bool               // the leader cannot read the entries that the follower needs
 	Vouched     bool               // the follower's nonce has committed, so it need only catch up
 	Supplier    string             // the neighbour that the follower should ask for entries
+	Trial       uint64             // the follower should show that its links carry far more bytes in a second than this; it comes only with Traits
 
 	// Ack.
 	Stored     uint64   // how much of Size is synced

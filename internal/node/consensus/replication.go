@@ -99,8 +99,12 @@ func (r *replicator) sendBeat(p *progress) {
 	m := &Message{
 		Kind: KindAppend, Round: r.round, Commit: r.commit, Certificate: r.certificateInBeat(p),
 		Lacking: p.failedLoads >= lackingAfter, Vouched: !p.confirmed && p.nonceEnd > 0 && p.nonceEnd <= r.commit,
-		Supplier: p.supplierName(), Traits: (Said | Stalled).when(r.stalled && p.link.takesTraits()),
+		Supplier: p.supplierName(),
 	}
+	if r.clock.now < p.triesUntil {
+		m.Trial = p.trialRate
+	}
+	m.Traits = (Said | Stalled.when(r.stalled)).when(p.link.takesTraits() && (r.stalled || m.Trial > 0))
 	if p.sentRound, p.beatDue = m.Round, false; m.Certificate != nil {
 		p.certified, p.untoldAt = m.Certificate.Size, 0
 	}

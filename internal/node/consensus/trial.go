@@ -8,8 +8,11 @@ import (
 // A leader whose entries are late in its links cannot tell whether its own line is narrow, or all are: the others' links
 // carry next to nothing. So it has a voter try them, and gives up the lead only to links that have proved wider.
 //
-//	leader ── trial ──▶ voter ── ballast ──▶ the other voters
-//	leader ◀─ Wider ─── voter ◀─ weighed ───
+//	leader ── heartbeat ──▶ voter ── ballast ──▶ the other voters
+//	leader ◀─── Wider ───── voter ◀─ weighed ───
+//
+// On a short link all lanes share one connection, so a resignation would wait behind the entries. A voter that has
+// passed, and finds the leader's answers late, therefore ousts it.
 
 const (
 	// The ballast is what the leader's links carry in this many times the trial's length.
@@ -34,10 +37,11 @@ type lateness struct {
 
 // trial is a follower's attempt to get ballast to a quorum in time.
 type trial struct {
-	beganAt       time.Duration // which also names it
-	piece         []byte        // nil once it is over
-	sent, weighed map[string]int
-	passedUntil   time.Duration
+	beganAt        time.Duration // by Now.Elapsed, since links carry on through a pause; it also names the trial
+	piece          []byte        // nil once it is over
+	sent, weighed  map[string]int
+	passedUntil    time.Duration
+	rate, appended uint64 // of the leader's links, and the count of bytes that this node had from them by then
 }
 
 // lateInLink tells whether entries reach a follower late, though it is ready for them.
@@ -67,7 +71,7 @@ func (c *Core) lineIsNarrow() bool {
 	late := slices.DeleteFunc(slices.Clone(l.followers), func(p *progress) bool { return !c.lateInLink(p) })
 	// If those are a quorum, every other quorum needs one of them. A few packets fill no link: they are late for another reason.
 	if !quorum(l.roster, region(late).has) || c.tail.appended-c.tail.committed < firstPackets {
-		if now-n.lastAt > paceSlack*c.timing.Heartbeat {
+		if now-n.lastAt > c.timing.ElectionTimeout {
 			n.since = 0
 		}
 		return false
@@ -80,35 +84,41 @@ func (c *Core) lineIsNarrow() bool {
 			p.deliveredThen = p.delivered
 		}
 	}
-	if n.lastAt = now; now-n.since < c.timing.ElectionTimeout {
+	if n.lastAt = now; now-n.since < paceSlack*c.timing.Heartbeat {
 		return false
 	}
-	rate := 0
+	rate, lasted := 0, now-n.since >= c.timing.ElectionTimeout
 	for _, p := range late {
 		rate = max(rate, int(float64(p.delivered-p.deliveredThen)/(now-n.since).Seconds()))
 	}
 	switch {
 	case rate == 0 || rate > mostTrialRate || c.narrowEverywhere(): // the first is for entriesStuck
-	case slices.ContainsFunc(late, func(p *progress) bool { return p.traits.has(Wider) }):
-		return rate <= 2*n.tried // else its links were only cold
-	case now >= n.retryAt:
+	case slices.ContainsFunc(l.followers, func(p *progress) bool { return c.up(p) && p.traits.has(Wider) }):
+		return lasted && rate <= 2*n.tried // else its links were only cold
+	case now >= n.retryAt && (lasted || c.tail.appended-c.tail.committed > uint64(rate)*3/4): // the longer the queue, the later the word gets through
 		n.tried, n.retryAt = max(rate, leastTrialRate), now+c.failAfter()<<min(n.tries, 5)
 		p := late[n.tries%len(late)]
 		n.tries++
 		c.eventf("its entries are late in its links, which carry %d bytes a second: asking %s to try its own", rate, p.name)
-		c.send(p.name, &Message{Kind: KindTrial, Size: uint64(n.tried)})
+		p.trialRate, p.triesUntil = uint64(n.tried), now+c.timing.ElectionTimeout
 	}
 	return false
 }
 
-func (c *Core) onTrial(from string, m *Message) {
-	if c.following == nil || c.leader() != from {
+// beginTrial takes a heartbeat's request. Several heartbeats repeat each.
+func (c *Core) beginTrial(rate uint64) {
+	f := c.following
+	if rate == 0 || f.lost || f.trial.rate > 0 && c.clock.reading.Elapsed-f.trial.beganAt < c.failAfter() {
 		return
 	}
-	bytes := int(float64(min(m.Size, mostTrialRate)) * trialFactor * c.failAfter().Seconds())
-	c.following.trial = trial{beganAt: c.clock.now, piece: make([]byte, min(bytes/trialPieces, maxBallast)), sent: map[string]int{}, weighed: map[string]int{}}
+	c.pingAt = c.clock.now
+	bytes := int(float64(min(rate, mostTrialRate)) * trialFactor * c.failAfter().Seconds())
+	f.trial = trial{
+		beganAt: c.clock.reading.Elapsed, rate: rate, appended: c.tail.appended,
+		piece: make([]byte, min(bytes/trialPieces, maxBallast)), sent: map[string]int{}, weighed: map[string]int{},
+	}
 	for name := range c.otherVoters() {
-		if l := c.link(name); name != from && l.up && l.takesTraits() {
+		if l := c.link(name); name != f.leader && l.up && l.takesTraits() {
 			c.sendBallast(name, firstPieces)
 		}
 	}
@@ -131,12 +141,49 @@ func (c *Core) onWeighed(from string, m *Message) {
 		return
 	}
 	switch t.weighed[from]++; {
-	case c.clock.since(t.beganAt) > c.failAfter() || c.clock.pausedAt > t.beganAt:
+	case c.clock.reading.Elapsed-t.beganAt > c.failAfter():
 		t.piece = nil
 	case quorum(c.log.Roster(), func(name string) bool { return name == c.name || t.weighed[name] >= trialPieces }):
-		t.piece, t.passedUntil = nil, c.clock.now+c.timing.ElectionTimeout
+		t.piece, t.passedUntil = nil, c.clock.now+c.failAfter()
+		c.eventf("its links have passed the leader's trial, in %v", (c.clock.reading.Elapsed - t.beganAt).Round(time.Millisecond))
 		c.oweAck()
 	default:
 		c.sendBallast(from, 2)
 	}
+}
+
+// watchTrial ousts the leader, if this node's links have passed a trial and the leader's are too full for it to say so in time.
+func (c *Core) watchTrial() {
+	f := c.following
+	if f == nil || f.lost || c.clock.now >= f.trial.passedUntil || c.owesAtMost(f.leader, c.suddenDelay()) {
+		return
+	}
+	t := &f.trial
+	if taken := float64(c.tail.appended - t.appended); taken == 0 || taken > 2*float64(t.rate)*(c.clock.reading.Elapsed-t.beganAt).Seconds() {
+		return // the leader has paused, or its links were only cold
+	}
+	for name := range c.otherVoters() {
+		if c.link(name).takesTraits() {
+			c.send(name, &Message{Kind: KindOust})
+		}
+	}
+	c.onOust()
+}
+
+// onOust has a follower pass over its leader's heartbeats for as long as an election takes. Should that leader
+// go on after all, it is followed again.
+func (c *Core) onOust() {
+	if f := c.following; f != nil {
+		f.trial.passedUntil, f.deafUntil = 0, max(f.deafUntil, c.clock.now+c.failAfter())
+		c.loseLeader(f.leader, "its links are too narrow for the load")
+	} else if c.leading != nil {
+		c.leaveNarrowLine()
+	}
+}
+
+func (c *Core) leaveNarrowLine() {
+	c.eventf("no longer leading: its links are too narrow for the load, and another voter's are not")
+	e := &c.election
+	e.retreatsUntil, e.narrowUntil = max(e.retreatsUntil, c.clock.now+shunsLead), c.clock.now+narrowMemory
+	c.leaveForLinks()
 }
