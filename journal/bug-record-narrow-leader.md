@@ -20,7 +20,11 @@ as long, but it saved a kind of message. The worst write then takes 1.9 s, so wi
 all lanes share a connection, and the resignation waited 1.8 s behind the entries, so writes took 2.7 s. There the voter that has passed now
 ousts the leader itself.
 
-**Test.** `TestLeaderWhoseWordsWaitBehindItsEntriesIsOusted`,
+On real packets, trials went on while all pipes widened again, and the leader's rate was a mean over the narrow time too. It now counts from
+the request, and ballast spares the way to the leader's neighbours.
+
+**Test.** `TestLinesThatAllWidenDuringATrialCauseNoElection`,
+`TestLeaderWhoseWordsWaitBehindItsEntriesIsOusted`,
 `TestLeaderWithANarrowLineOfItsOwnResigns`, `TestLinesThatAreAllNarrowCauseNoElection`, `TestBusyFollowersDoNotPassForANarrowLine`
 and `TestTrialsThatMisleadCostTwoElectionsAtMost`, for which the simulator learned narrow lines. The find's script: no write of 120,000 took
 over 2 s, and the worst 1.6 s.

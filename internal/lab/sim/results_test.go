@@ -271,6 +271,36 @@ func TestLinesThatAreAllNarrowCauseNoElection(t *testing.T) {
 	})
 }
 
+func TestLinesThatAllWidenDuringATrialCauseNoElection(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 20*ms)
+		began, narrow, rate := s.now, 10_000, 10_000
+		for n := 2; n <= 5; n++ {
+			queue := s.block(sentBy(1), sentTo(n), func(l letter) bool { return l.InStream() })
+			var carry func()
+			carry = func() {
+				took := ms
+				if len(queue.caught) > 0 {
+					took = time.Duration(len(queue.caught[0].Append(nil))) * time.Second / time.Duration(rate)
+					s.deliver(20*ms, queue.caught[0])
+					queue.caught = queue.caught[1:]
+				}
+				s.after(took, carry)
+			}
+			carry()
+		}
+		s.block(kind(consensus.KindBallast), func(l letter) bool {
+			if s.now-began > 6*time.Second {
+				rate = 50 * narrow
+				s.deliver(200*ms, l)
+			}
+			return true
+		})
+		s.heavyLoad(10 * time.Second)
+		s.expect(rate > narrow && s.counts["elections"] == 1, "the lead moved %d times", s.counts["elections"]-1)
+	}, func(w *weather) { w.limits.MessageBytes = 1 })
+}
+
 // Ballast passes every link at once, and entries pass none.
 func TestTrialsThatMisleadCostTwoElectionsAtMost(t *testing.T) {
 	story(t, 5, func(s *stage) {

@@ -55,7 +55,7 @@ type progress struct {
 	usedUntil   time.Duration // it has clients, and so is no spare, until then
 	untoldAt    time.Duration // since when it has not been sent the newest certificate; 0 if it has
 
-	delivered, deliveredThen int    // the bytes that it has acknowledged in all, and when entries began to be late
+	delivered, deliveredThen int    // the bytes that it has acknowledged in all, and at lateness.measuredAt
 	trialRate                uint64 // for which its heartbeats ask, until triesUntil
 	triesUntil               time.Duration
 

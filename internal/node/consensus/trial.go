@@ -30,6 +30,7 @@ const (
 // lateness is the leader's record of the time for which its entries have been late.
 type lateness struct {
 	since, lastAt time.Duration // since is 0 while they are not
+	measuredAt    time.Duration // from when the rate counts: since, or the last request for a trial
 	tries         int
 	retryAt       time.Duration
 	tried         int // the rate that the last trial had to beat
@@ -63,6 +64,13 @@ func (c *Core) narrowEverywhere() bool {
 	return count >= 2 || count == 1 && c.clock.now < c.election.narrowUntil
 }
 
+func (l *leadership) measureAnew() {
+	l.lateness.measuredAt = l.clock.now
+	for _, p := range l.followers {
+		p.deliveredThen = p.delivered
+	}
+}
+
 // lineIsNarrow tells whether this leader's links have held commit back, and another voter's have proved much wider.
 // It runs at each heartbeat.
 func (c *Core) lineIsNarrow() bool {
@@ -80,25 +88,24 @@ func (c *Core) lineIsNarrow() bool {
 		if n.since = now; now-n.lastAt > 2*c.failAfter() {
 			n.tries, n.retryAt = 0, 0
 		}
-		for _, p := range l.followers {
-			p.deliveredThen = p.delivered
-		}
+		l.measureAnew()
 	}
-	if n.lastAt = now; now-n.since < paceSlack*c.timing.Heartbeat {
+	if n.lastAt = now; now-n.measuredAt < paceSlack*c.timing.Heartbeat {
 		return false
 	}
 	rate, lasted := 0, now-n.since >= c.timing.ElectionTimeout
 	for _, p := range late {
-		rate = max(rate, int(float64(p.delivered-p.deliveredThen)/(now-n.since).Seconds()))
+		rate = max(rate, int(float64(p.delivered-p.deliveredThen)/(now-n.measuredAt).Seconds()))
 	}
 	switch {
 	case rate == 0 || rate > mostTrialRate || c.narrowEverywhere(): // the first is for entriesStuck
 	case slices.ContainsFunc(l.followers, func(p *progress) bool { return c.up(p) && p.traits.has(Wider) }):
-		return lasted && rate <= 2*n.tried // else its links were only cold
+		return lasted && rate <= 2*n.tried // else its links were only cold, or have widened too
 	case now >= n.retryAt && (lasted || c.tail.appended-c.tail.committed > uint64(rate)*3/4): // the longer the queue, the later the word gets through
 		n.tried, n.retryAt = max(rate, leastTrialRate), now+c.failAfter()<<min(n.tries, 5)
 		p := late[n.tries%len(late)]
 		n.tries++
+		l.measureAnew()
 		c.eventf("its entries are late in its links, which carry %d bytes a second: asking %s to try its own", rate, p.name)
 		p.trialRate, p.triesUntil = uint64(n.tried), now+c.timing.ElectionTimeout
 	}
@@ -117,8 +124,14 @@ func (c *Core) beginTrial(rate uint64) {
 		beganAt: c.clock.reading.Elapsed, rate: rate, appended: c.tail.appended,
 		piece: make([]byte, min(bytes/trialPieces, maxBallast)), sent: map[string]int{}, weighed: map[string]int{},
 	}
+	open := func(name string) bool {
+		return name == c.name || name != f.leader && c.link(name).up && c.link(name).takesTraits()
+	}
+	// The way to the leader's neighbours is the one that is full.
+	elsewhere := func(name string) bool { return open(name) && !slices.Contains(c.near[f.leader], name) }
+	suffice := quorum(c.log.Roster(), elsewhere)
 	for name := range c.otherVoters() {
-		if l := c.link(name); name != f.leader && l.up && l.takesTraits() {
+		if elsewhere(name) || open(name) && !suffice {
 			c.sendBallast(name, firstPieces)
 		}
 	}
