@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
@@ -29,18 +32,28 @@ func (c *Client) tryPiecemeal(ctx context.Context, read Read, call *protocol.Lis
 	}
 	read.Stale = true // the session has reached the roster
 	reply, exact = &protocol.ListReply{Names: append(roster.Predecessors(call.Member), call.Member)}, true
-	keys, more, err := call.Keys(reply.Names, func(prefix, after []byte) ([]Row, error) {
-		index, err := c.Scan(ctx, read, prefix, after, call.Limit)
-		if err != nil {
-			return nil, err
-		}
-		exact = exact && (reply.Size == 0 || reply.Size == index.Position+1)
-		reply.Size = index.Position + 1
-		return index.Rows, nil
+	// The indexes count only if they are of one size. On a ledger that is in use, that takes asking for all at once.
+	var scans errgroup.Group
+	var mu sync.Mutex
+	indexes := map[string][]Row{}
+	_, _, _ = call.Keys(reply.Names, func(prefix, after []byte) ([]Row, error) {
+		scans.Go(func() error {
+			index, err := c.Scan(ctx, read, prefix, after, call.Limit)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			exact = exact && (reply.Size == 0 || reply.Size == index.Position+1)
+			reply.Size, indexes[string(prefix)] = index.Position+1, index.Rows
+			return nil
+		})
+		return nil, nil
 	})
-	if err != nil || !exact {
+	if err := scans.Wait(); err != nil || !exact {
 		return nil, false, err
 	}
+	keys, more, _ := call.Keys(reply.Names, func(prefix, _ []byte) ([]Row, error) { return indexes[string(prefix)], nil })
 	reply.More = more
 	for keys := range slices.Chunk(keys, largeRowsTogether/2) {
 		rows, unchanged, err := c.rowsAsOf(ctx, read, reply.Size-1, keys)

@@ -1,7 +1,6 @@
 package document
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -87,29 +86,19 @@ func (d *Document) readDCSA(f fields) error {
 	if json.Unmarshal(f.number.Value, &d.Number) != nil {
 		return fmt.Errorf("transportDocumentReference is %.80s, but DCSA makes it a string", f.number.Value)
 	}
-	if _, err := f.isToOrder(); err != nil {
-		return err
+	if f.toOrder.Value != nil && json.Unmarshal(f.toOrder.Value, &d.ToOrder) != nil {
+		return fmt.Errorf("isToOrder is %.80s, but DCSA makes it true or false", f.toOrder.Value)
 	}
+	d.Waybill = codeOf(f.kind) == waybill
 	d.readTerms(f)
 	d.addOwn(f.roles)
 	return nil
 }
 
-func (f fields) isToOrder() (toOrder *bool, err error) {
-	if f.toOrder.Value != nil && json.Unmarshal(f.toOrder.Value, &toOrder) != nil {
-		return nil, fmt.Errorf("isToOrder is %.80s, but DCSA makes it true or false", f.toOrder.Value)
-	}
-	return toOrder, nil
-}
-
-// readTerms takes what DCSA's fields say of the title, whether or not the number is among them.
+// readTerms takes the parties and the status from DCSA's fields, whether or not the number is among them.
 func (d *Document) readTerms(f fields) {
 	d.addTitle(rolesIn(f.parties))
-	toOrder, _ := f.isToOrder() // one that cannot be read is a Doubt
-	d.ToOrder, d.Waybill = cmp.Or(d.ToOrder, toOrder), d.Waybill || codeOf(f.kind) == waybill
 	switch status := codeOf(f.status); {
-	case toOrder != nil && *toOrder != *d.ToOrder:
-		d.Unfit = errors.New("the document has isToOrder both true and false")
 	case f.surrender.Value != nil:
 		d.Unfit = errors.New("the file is a DCSA surrender request, not a transport document")
 	case hasEnded(status):

@@ -9,6 +9,7 @@ blank. A stranger could surrender it.
 
 **Fix.** `readTerms` reads them at the top, and in `document`, `data` and `credentialSubject`, with or without a number. It also reads the
 list of parties that older DCSA documents have. What is wrong goes in `Unfit`, so no checksum changes and old receipts verify.
+Taking the bill's kind from there too was a mistake: bug-client-saved-issue-refused-after-upgrade.md.
 
 **Test.** `TestTermsAreReadWithOrWithoutANumber`, and the find's script.
 

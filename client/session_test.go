@@ -1,0 +1,58 @@
+package client
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+	"testing"
+)
+
+func sessionIn(t *testing.T, dir string) *session {
+	s := new(session)
+	if err := s.open(&Profile{Dir: dir}, Options{}); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestEveryReadOfAProgramSeesWhatAnotherHasShown(t *testing.T) {
+	dir := t.TempDir()
+	writer, reader := sessionIn(t, dir), sessionIn(t, dir)
+	for size := uint64(1); size <= 500 && !t.Failed(); size++ {
+		writer.observe(size)
+		var reads sync.WaitGroup
+		for range 8 {
+			reads.Go(func() {
+				if least := reader.minSize(); least != size {
+					t.Errorf("a read asks for size %d, after %d was shown", least, size)
+				}
+			})
+		}
+		reads.Wait()
+	}
+}
+
+func TestAProfileThatHangsHoldsUpNoCallForLong(t *testing.T) {
+	t.Parallel()
+	s := sessionIn(t, t.TempDir())
+	pipe := s.folder.name(7) // opening it waits for a reader
+	if err := errors.Join(os.Mkdir(s.folder.path, 0o700), syscall.Mkfifo(pipe, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	s.observe(7)
+	if s.observe(8); s.minSize() != 8 || !errors.Is(s.close(), errProfileStalls) {
+		t.Errorf("the session is at %d, and closes with %v", s.minSize(), s.close())
+	}
+	reader, err := os.Open(pipe)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	for s.close() != nil { // until the visit that hung has ended
+		continue
+	}
+	if _, err := os.Stat(s.folder.name(8)); err != nil {
+		t.Error(err)
+	}
+}
