@@ -35,7 +35,7 @@ func (s *session) minSize() uint64 {
 	if s.folder == nil {
 		return s.seen.Load()
 	}
-	s.folder.await(0) // another program may have shown all that is stored
+	_ = s.folder.await(0) // another program may have shown all that is stored
 	return max(s.seen.Load(), s.folder.largest.Load())
 }
 
@@ -67,7 +67,7 @@ func (s *session) raise(size uint64) {
 // must not cost a saved write its receipt, so only close reports that.
 func (s *session) store(size uint64) {
 	if s.folder != nil && size > s.folder.largest.Load() {
-		s.folder.await(size)
+		_ = s.folder.await(size)
 	}
 }
 
