@@ -1,12 +1,16 @@
 package localnet_test
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/faults/proxy"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/trade"
 )
 
 // unguarded casts a yes that no client has judged.
@@ -74,4 +78,33 @@ func TestADropIsJudgedByTheVotersAtItsDecidingVote(t *testing.T) {
 		t.Fatalf("the deciding vote gave %v", err)
 	}
 	stillWrites(t, c)
+}
+
+// The leader reaches both of the others, but they could not go on without it.
+func TestTheLeaderIsNotShutOutWhileTheOthersCannotReachEachOther(t *testing.T) {
+	network := localnettest.Create(t, localnet.Options{Nodes: 3, Members: 3, Settings: ownPlatforms})
+	links := wire(t, network)
+	check(t, network.Up(within(t)))
+	check(t, network.AwaitConfirmed(within(t), network.Nodes()...))
+	c, leader := localnettest.Client(t, network, "bank1"), must(network.Leader(within(t)))(t)
+	id, decider, err := network.Canvass(within(t), dropPlatformsOf(t, c, leader))
+	check(t, err)
+
+	others, cut := without(network.Nodes(), leader), proxy.Condition{Cut: true}
+	healOut, healIn := impose(links, others[:1], others[1:], cut), impose(links, others[1:], others[:1], cut)
+	for i, name := range others {
+		eventually(t, name+" to give its link up", func() bool {
+			log, _ := os.ReadFile(network.LogPath(name))
+			return strings.Contains(string(log), `msg="link down" peer=`+others[1-i])
+		})
+	}
+	stillWrites(t, c)
+	if err := unguarded(t, network, decider, id); !failedBy(err, client.RuleWouldHalt) {
+		t.Fatalf("the deciding vote gave %v", err)
+	}
+
+	healOut()
+	healIn()
+	eventually(t, "the vote to be cast", func() bool { return unguarded(t, network, decider, id) == nil })
+	must(c.Write(within(t), trade.AppendRecord("later", "later", []byte("x"), false)))(t)
 }

@@ -81,15 +81,17 @@ func (c *Core) obstacle(next *entry.NodeSet, ready func(name string) bool) strin
 	return ""
 }
 
-// unreached returns the present and future voters that do not answer this node, if a change of nodes is under way.
+// unreached returns the present and future voters that do not answer this node.
 func (c *Core) unreached() (names []string) {
 	roster := c.log.Roster()
-	if roster.Target == nil && roster.Next == nil {
-		return nil
-	}
-	for _, node := range roster.Directory().Nodes {
-		if node.Name != c.name && isOrWillBeVoter(roster, node.Name) && (!c.inTouch(node.Name) || !c.hasAnswered(c.link(node.Name))) {
-			names = append(names, node.Name)
+	for _, set := range []*entry.NodeSet{&roster.Current, roster.Next, roster.Target} {
+		if set == nil {
+			continue
+		}
+		for _, v := range set.Voters {
+			if v.Name != c.name && (!c.inTouch(v.Name) || !c.hasAnswered(c.link(v.Name))) && !slices.Contains(names, v.Name) {
+				names = append(names, v.Name)
+			}
 		}
 	}
 	return names

@@ -114,7 +114,7 @@ type Message struct {
 	Whole      bool
 	Reluctant  bool // it would rather not lead, for whatever reason
 	Retired    bool
-	Unreached  []string // during a change of nodes: the present and future voters that do not answer it
+	Unreached  []string // the present and future voters that do not answer it
 
 	LastTerm   uint64        // AskPreVote, AskVote, Pong: the term of the sender's last entry
 	Invited    bool          // AskPreVote: the leader has asked the sender to take over

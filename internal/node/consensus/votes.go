@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/rules"
 )
@@ -24,9 +26,21 @@ func (c *Core) CheckVote(after *governance.Roster) error {
 	if own := c.config.Release.Supports; after.ApplyVersion > c.log.Roster().ApplyVersion && after.ApplyVersion > own {
 		return rules.NotNow(governance.RuleWouldHalt, "it would stop the leader, %s, whose release runs apply only up to version %d; upgrade that node first", c.name, own)
 	}
-	return c.log.Roster().CheckMajorities(after, func(name string) (governance.Release, bool) {
-		return c.releaseOf(name), name == c.name || c.couldSign(c.leading.byName[name])
-	})
+	goesOnWithout := func(unreached []string) error {
+		return c.log.Roster().CheckMajorities(after, func(name string) (governance.Release, bool) {
+			return c.releaseOf(name), (name == c.name || c.couldSign(c.leading.byName[name])) && !slices.Contains(unreached, name)
+		})
+	}
+	if err := goesOnWithout(nil); err != nil || after.Admits(c.config.Release) {
+		return err
+	}
+	// This node's links end with the vote, so another must be able to gather the majority over its own.
+	for _, p := range c.leading.followers {
+		if c.log.Roster().Current.Has(p.name) && c.couldSign(p) && after.Admits(p.link.release) && goesOnWithout(p.unreached) == nil {
+			return nil
+		}
+	}
+	return rules.NotNow(governance.RuleWouldHalt, "it would shut out the leader, %s, and none of the voters that would go on reaches a majority without it; mend their links first", c.name)
 }
 
 // couldSign tells whether a follower has shown that it takes this leader's entries, and is confirmed. What it
