@@ -12,10 +12,17 @@ import (
 )
 
 // foundDisk stamps a founding node's disk, which lets it take part before any other node can confirm it.
+// It leaves alone a node that has run.
 func foundDisk(g *governance.Genesis, n *nodedir.Node) error {
+	if n.HasRun() {
+		return nil
+	}
 	counter, err := platform.OpenNodeCounter(vfs.Default, g.ID(), n)
 	if err != nil {
 		return err
 	}
-	return errors.Join(datadir.Found(vfs.Default, n.DataDir, g, counter), counter.Close())
+	if err = datadir.Found(vfs.Default, n.DataDir, g, counter); errors.Is(err, platform.ErrHasRun) && !n.New() {
+		err = nil // its folder has been put together anew
+	}
+	return errors.Join(err, counter.Close())
 }

@@ -16,6 +16,9 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
+// earlierReleases are the code versions that cannot run a new ledger. A report does not say what its release supports.
+var earlierReleases = []string{"0.1.0", "0.2.0"}
+
 // Draft gathers cards into a charter. It accepts the platforms and code versions that the nodes' reports name.
 func Draft(name string, rules governance.Rules, cards []Card) (*governance.Charter, error) {
 	c := &governance.Charter{Format: entry.Format, Name: name, Rules: rules, ApplyVersion: governance.MaxApplyVersion}
@@ -30,6 +33,10 @@ func Draft(name string, rules governance.Rules, cards []Card) (*governance.Chart
 			c.Auditors = append(c.Auditors, *card.Auditor)
 		case card.Node != nil:
 			report, address := card.Node.Report, card.Node.Address
+			if slices.Contains(earlierReleases, report.Code) {
+				return nil, fmt.Errorf("the card of node %s names code version %s, which cannot run version %d of apply, with which a new ledger begins: "+
+					"its owner must create the node with this release", report.Node, report.Code, governance.MaxApplyVersion)
+			}
 			// The ledger allows this, since a replacement may take over an address. At founding it is a slip.
 			if i := slices.IndexFunc(c.Nodes, func(a governance.Admission) bool { return a.Address == address }); i >= 0 {
 				return nil, fmt.Errorf("nodes %s and %s both have the address %s", c.Nodes[i].Report.Node, report.Node, address)
@@ -101,7 +108,7 @@ func InstallInProfile(g *governance.Genesis, dir string, seeds ...string) error 
 
 // InstallInNode gives a node the genesis, and seeds as InstallInProfile does. The first time, it also
 // founds the ledger on the disk of a node that the genesis names. It never does so again, since a
-// wiped disk founded anew would pass for whole.
+// wiped disk founded anew would pass for whole. A node that has run and lost its genesis gets only that.
 func InstallInNode(g *governance.Genesis, dir string, seeds ...string) error {
 	n, err := nodedir.LoadIdentity(dir)
 	if err != nil {

@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/internal/node/nodedir"
 )
@@ -44,4 +47,31 @@ func TestAGenesisThatWasSavedInTheNodesFolderIsStillInstalled(t *testing.T) {
 	// An earlier release left no mark in the folders that it made.
 	s.must(errors.Join(os.RemoveAll(filepath.Join(n2, "new")), founding.WriteGenesis(home.Genesis, filepath.Join(n2, nodedir.GenesisFile))))
 	s.run(1, "move that file out", "found install n2/genesis.json --node n2")
+}
+
+func TestANodeThatLostItsGenesisIsGivenItAgain(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Members: 3, Nodes: 3})
+	s := shell{t, network.Dir}
+	s.ok("record put a 1 --as members/bank1")
+	s.must(network.Down())
+	for name, lost := range map[string][]string{"n1": nil, "n2": {nodedir.LockFile}, "n3": {"data"}} {
+		for _, file := range append(lost, nodedir.GenesisFile) {
+			s.must(os.RemoveAll(filepath.Join(network.NodeDir(name), file)))
+		}
+		s.ok("found install %s --node %s", network.GenesisPath(), network.NodeDir(name))
+	}
+	if _, err := os.Stat(network.DataDir("n3")); err == nil {
+		t.Error("an empty disk was stamped")
+	}
+	s.must(network.Up(t.Context()))
+	s.ok("record put a 2 --version 1 --as members/bank1")
+}
+
+func TestNoCharterIsMadeOfCardsWhoseReleaseCannotRunIt(t *testing.T) {
+	for _, code := range []string{"0.1.0", "0.2.0"} {
+		node := &governance.Admission{Report: governance.Report{Node: "n1", Code: code}}
+		if _, err := founding.Draft("old", governance.DefaultRules(), []founding.Card{{Node: node}}); err == nil || !strings.Contains(err.Error(), "cannot run") {
+			t.Errorf("a card of %s gives %v", code, err)
+		}
+	}
 }

@@ -83,7 +83,7 @@ func Found(fs vfs.FS, dir string, genesis *governance.Genesis, counter *platform
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
 	if term, _ := l.Vote(); term > 0 || l.Size() > 1 || l.Damaged() {
-		return fmt.Errorf("%s has been used by a running node, so it cannot be founded again: just start the node", dir)
+		return fmt.Errorf("%s has been used by a running node, so it cannot be founded again: %w, so just start it", dir, platform.ErrHasRun)
 	}
 	stamp, err := counter.Found()
 	if err != nil {

@@ -51,3 +51,9 @@ func (n *Node) NeverUsed() bool {
 	}
 	return true
 }
+
+// HasRun tells whether the folder shows that the node has been started with a genesis.
+func (n *Node) HasRun() bool {
+	_, err := os.Lstat(n.path(LockFile))
+	return err == nil && !n.New()
+}

@@ -91,6 +91,9 @@ func (c *Counter) drawFirstStart() error {
 	return nil
 }
 
+// ErrHasRun is why a node's disk cannot be founded again.
+var ErrHasRun = errors.New("this node has run before")
+
 // Found begins the counter of a founding node, and returns the stamp for its first disk. It refuses a
 // counter that has been used, because a second founding would pass an emptied disk off as whole.
 func (c *Counter) Found() (Stamp, error) {
@@ -103,7 +106,7 @@ func (c *Counter) Found() (Stamp, error) {
 	case c.writes == 1 && c.last.Sync == 1: // a founding that was cut short
 		return c.last, nil
 	case c.writes > 0:
-		return Stamp{}, errors.New("the platform counter shows that this node has run before: just start it, and it catches up from the others")
+		return Stamp{}, fmt.Errorf("the platform counter shows that %w: just start it, and it catches up from the others", ErrHasRun)
 	}
 	if err := c.drawFirstStart(); err != nil {
 		return Stamp{}, err
