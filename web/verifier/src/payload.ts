@@ -172,6 +172,7 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x82: ["withdraw a proposal", content],
   0x83: ["change writer keys", content],
   0x84: ["set a node's address", content],
+  0x85: ["prove a card", content],
 };
 
 const [recordPut, firstGovernanceOp] = [0x40, 0x80];
