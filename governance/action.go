@@ -81,14 +81,14 @@ func (r *Roster) Preview(a Action) (*Roster, error) {
 }
 
 // PreviewProposal is Preview of an action that is yet to be proposed, on a ledger of a size. It also checks what
-// only a new proposal is held to.
-func (r *Roster) PreviewProposal(a Action, size uint64) (*Roster, error) {
+// only a new proposal is held to. proved holds the cards whose proofs are on the ledger already.
+func (r *Roster) PreviewProposal(a Action, size uint64, proved ...Card) (*Roster, error) {
 	after, err := r.Preview(a)
 	if err = cmp.Or(err, checkPast(a.Lost, size)); err != nil {
 		return nil, err
 	}
 	for _, card := range a.Cards() {
-		if err := card.CheckProof(); err != nil && (card.HasProof() || r.ApplyVersion >= 3) {
+		if err := card.CheckProof(); err != nil && (card.HasProof() || r.ApplyVersion >= 3 && !slices.Contains(proved, card)) {
 			return nil, err
 		}
 	}

@@ -72,7 +72,8 @@ func (m Motion) withoutProofs() Motion {
 	return m
 }
 
-func (c Card) provedKey() []byte {
+// ProvedKey returns the key of the row that exists once the card's proof is on the ledger.
+func (c Card) ProvedKey() []byte {
 	hash := sha256.Sum256(c.message())
 	return slices.Concat(provedPrefix, hash[:])
 }
@@ -90,7 +91,7 @@ func proveCard(tx rules.Txn, c rules.Context, r *Roster, document string, card C
 	if err := card.CheckProof(); err != nil {
 		return err
 	}
-	tx.Put(card.provedKey(), entry.MarshalCanonical(true))
+	tx.Put(card.ProvedKey(), entry.MarshalCanonical(true))
 	return nil
 }
 
@@ -99,7 +100,7 @@ func checkProved(tx rules.Txn, r *Roster, a Action) error {
 	if r.ApplyVersion < 3 {
 		return nil
 	}
-	if card, ok := find(a.Cards(), func(c Card) bool { return tx.Get(c.provedKey()) == nil }); ok {
+	if card, ok := find(a.Cards(), func(c Card) bool { return tx.Get(c.ProvedKey()) == nil }); ok {
 		return rules.NotNow(RuleUnprovedKeys, "nothing on the ledger proves that %s holds both keys of its card; "+
 			"make the card, and propose it, with code version 0.3.0 or later", card.Name)
 	}

@@ -67,8 +67,12 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 		if len(action.Kinds()) == 0 {
 			return wrongCall("say what to change: see '%s --help'", cmd.CommandPath())
 		}
+		proved, err := provedCards(ctx, c, action)
+		if err != nil {
+			return err
+		}
 		effects, needs := action.Describe(), roster.Needs(action)
-		if after, err := roster.PreviewProposal(action, read.Position+1); err == nil {
+		if after, err := roster.PreviewProposal(action, read.Position+1, proved...); err == nil {
 			holdings, _ := c.Holdings(ctx, action) // voters are shown them too, so a proposal need not wait for them
 			effects = slices.Concat(effects, roster.Consequences(after), holdings)
 		} else if *dryRun || !cmd.Flags().Changed("ref") {
@@ -92,6 +96,20 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 		})
 	})
 	return cmd
+}
+
+// provedCards returns those of an action's cards that bring no proof, and need none. A proposal shows its cards so.
+func provedCards(ctx context.Context, c *client.Client, action governance.Action) (proved []governance.Card, err error) {
+	for _, card := range slices.DeleteFunc(action.Cards(), governance.Card.HasProof) {
+		rows, err := c.Get(ctx, client.Read{}, card.ProvedKey())
+		if err != nil {
+			return nil, err
+		}
+		if rows.Values[0] != nil {
+			proved = append(proved, card)
+		}
+	}
+	return proved, nil
 }
 
 // proposedUnder returns the action that the member has proposed under a reference, or nil.
