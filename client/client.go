@@ -45,7 +45,7 @@ type Options struct {
 	// NoSession takes answers that are older than earlier ones. It is for a monitor, to which a node that
 	// has gone back is evidence, and no reason to ask another.
 	NoSession bool
-	// Governing connects under the governance key, for when the writer key is revoked.
+	// Governing connects under the governance key, for when the writer key is revoked or lost.
 	Governing bool
 	// WithoutGovernanceKey keeps Open from reading that key's file, for a program that only writes.
 	WithoutGovernanceKey bool
@@ -80,7 +80,7 @@ type Client struct {
 
 // Open loads the profile in dir and starts to connect. It does not wait for the network.
 func Open(dir string, options Options) (*Client, error) {
-	profile, err := loadProfile(dir, !options.WithoutGovernanceKey)
+	profile, err := loadProfile(dir, options)
 	if err != nil {
 		return nil, err
 	}

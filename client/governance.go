@@ -102,7 +102,7 @@ func (c *Client) proveAndWrite(ctx context.Context, cards []governance.Card, pro
 }
 
 // Vote casts the member's vote. The same vote again is a duplicate, and counts once. It casts no yes for a
-// proposal that would stop the ledger for good, or give up history; Write with governance.Vote has no such guard.
+// proposal that would stop the ledger for good, or give up history; VoteAnyway has no such guard.
 func (c *Client) Vote(ctx context.Context, id string, yes bool) (*Saved, error) {
 	preparing := context.WithValue(ctx, forWrite{}, true)
 	p, err := c.Proposal(preparing, Read{}, id)
@@ -121,6 +121,16 @@ func (c *Client) Vote(ctx context.Context, id string, yes bool) (*Saved, error) 
 	return c.Write(ctx, governance.Vote(p.Hash, yes))
 }
 
+// VoteAnyway is Vote without the client's guard, such as for a loss while a node is gone for good. The leader still declines
+// a deciding vote that would stop the ledger.
+func (c *Client) VoteAnyway(ctx context.Context, id string, yes bool) (*Saved, error) {
+	p, err := c.Proposal(context.WithValue(ctx, forWrite{}, true), Read{}, id)
+	if err != nil {
+		return nil, err
+	}
+	return c.Write(ctx, governance.Vote(p.Hash, yes))
+}
+
 // Withdraw ends an open proposal that the member made.
 func (c *Client) Withdraw(ctx context.Context, id string) (*Saved, error) {
 	p, err := c.Proposal(context.WithValue(ctx, forWrite{}, true), Read{}, id)
@@ -133,8 +143,7 @@ func (c *Client) Withdraw(ctx context.Context, id string) (*Saved, error) {
 // AddWriterKey gives the member another writer key, and returns its number. Store the key first: it is
 // safe to call again with the same one.
 func (c *Client) AddWriterKey(ctx context.Context, key *sig.PrivateKey) (number uint32, saved *Saved, err error) {
-	added := governance.ProveKey(c.genesis.ID(), c.profile.Name, key)
-	if saved, err = c.Write(ctx, governance.AddKey(added)); err != nil {
+	if saved, err = c.Write(ctx, c.addition(key)); err != nil {
 		return 0, nil, err
 	}
 	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
@@ -142,7 +151,7 @@ func (c *Client) AddWriterKey(ctx context.Context, key *sig.PrivateKey) (number 
 		return 0, saved, err
 	}
 	member, _ := roster.Member(c.profile.Name)
-	listed, ok := member.Find(added.Public)
+	listed, ok := member.Find(key.Public())
 	if !ok || listed.Revoked {
 		return 0, saved, errorf(Refused, "key-revoked", "the key was added at position %d, and has been revoked since", saved.Position)
 	}

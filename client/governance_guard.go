@@ -158,7 +158,7 @@ func (p *Proposal) judgeHistory(risks *Progress, status *Status) {
 		}
 	}
 	if unheard := silent(status); len(unheard) > 0 && (len(p.Action.Lost) > 0 || p.after.ShutsOutMoreThan(p.roster) && len(now.Lost) > 0) {
-		risks.object(RuleHistoryHeld, "these nodes do not answer, and may hold entries that no other does: %s; start them, or vote with --anyway if their disks are gone", strings.Join(unheard, ", "))
+		risks.object(RuleHistoryHeld, "these nodes do not answer, and may hold entries that no other does: %s; start them, or vote anyway (--anyway, VoteAnyway, or \"anyway\" at a gateway) if their disks are gone", strings.Join(unheard, ", "))
 	}
 	// A node that is shut out can give its copy to nobody.
 	kept := (&Status{Nodes: slices.DeleteFunc(slices.Clone(status.Nodes), p.shutsOut)}).Copies(voters)

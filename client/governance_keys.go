@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -20,6 +22,9 @@ const (
 	retiringKeyFile = "writer-retiring.json"
 )
 
+// ruleProfile names a wrong call that is about a profile's folder.
+const ruleProfile = "profile"
+
 // KeyChanged is how far a change of key has got. If it has a Saved and comes with an error, the ledger lists
 // the new key, and the same call again finishes the change.
 type KeyChanged struct {
@@ -27,10 +32,13 @@ type KeyChanged struct {
 	New, Old uint32 // the keys' numbers; only a rotation has an old one
 }
 
-// AddProfile makes a profile for a server, with a writer key of its own and no governance key.
+// AddProfile makes a profile for a server, with a writer key of its own and no governance key. If it has made that
+// profile before, it returns the first receipt.
 func (c *Client) AddProfile(ctx context.Context, dir string) (change KeyChanged, err error) {
-	if _, err := LoadProfile(dir); err == nil {
-		return change, fmt.Errorf("%s holds a profile already", dir)
+	if made, err := loadSettings(dir); err == nil {
+		return c.repeatAddProfile(ctx, made)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return change, errorf(WrongCall, ruleProfile, "%v", err)
 	}
 	p := *c.profile
 	p.Dir, p.GovernanceKey = dir, nil
@@ -52,38 +60,147 @@ func (c *Client) AddProfile(ctx context.Context, dir string) (change KeyChanged,
 	return change, os.Remove(p.path(pendingKeyFile))
 }
 
-// RotateWriterKey gives the client's profile a new writer key, and revokes its old one. The old one works
-// until the new one is safely in the profile. Afterwards the profile must be opened again.
-func (c *Client) RotateWriterKey(ctx context.Context) (change KeyChanged, err error) {
+func (c *Client) repeatAddProfile(ctx context.Context, made *Profile) (change KeyChanged, err error) {
+	key, err := sig.ReadKeyFile(made.WriterKeyPath())
+	if err != nil {
+		return change, errorf(WrongCall, ruleProfile, "%s holds a profile whose key cannot be read (%v): name a new folder, and revoke key %d of %s if it is lost",
+			made.Dir, err, made.WriterKeyNumber, made.Name)
+	}
+	if added, err := c.hasSaved(ctx, c.addition(key)); err != nil {
+		return change, err
+	} else if !added {
+		return change, errorf(WrongCall, ruleProfile, "%s holds a profile already", made.Dir)
+	}
+	if change.New, change.Saved, err = c.AddWriterKey(ctx, key); err != nil {
+		return KeyChanged{}, err
+	}
+	if pending, err := sig.ReadKeyFile(made.path(pendingKeyFile)); err == nil && pending.Public() == key.Public() && made.KeyToRotate() == change.New {
+		return change, os.Remove(made.path(pendingKeyFile))
+	}
+	return change, nil
+}
+
+// KeyToRotate returns the number of the key that RotateWriterKey would revoke: the profile's own, unless a rotation is unfinished.
+func (p *Profile) KeyToRotate() (number uint32) {
+	if files.ReadJSON(p.path(retiringKeyFile), &number) != nil {
+		return p.WriterKeyNumber
+	}
+	return number
+}
+
+// RotateWriterKey is ReplaceWriterKey of the profile's KeyToRotate. Each call finishes a rotation, or makes a new one.
+func (c *Client) RotateWriterKey(ctx context.Context) (KeyChanged, error) {
+	return c.ReplaceWriterKey(ctx, c.profile.KeyToRotate())
+}
+
+// ReplaceWriterKey gives the client's profile a new writer key in place of the one with that number, and revokes that. A repeat
+// gives the first receipt. The old key works until the new one is safely in the profile, unless the member has as many
+// as it may. Afterwards the profile must be opened again.
+func (c *Client) ReplaceWriterKey(ctx context.Context, old uint32) (change KeyChanged, err error) {
+	if options := c.options; !options.Governing && c.profile.GovernanceKey != nil { // these connections end with the old key
+		options.Governing = true
+		governing, err := New(c.profile, c.genesis, options)
+		if err != nil {
+			return change, err
+		}
+		defer governing.Close()
+		return governing.ReplaceWriterKey(ctx, old)
+	}
 	p := *c.profile
-	if p.WriterKey, err = p.pendingKey(); err != nil {
+	switch {
+	case old != p.KeyToRotate():
+		return c.repeatRotation(ctx, old)
+	case old == p.WriterKeyNumber:
+		change, err = c.takeNewKey(ctx, &p)
+	default: // it was cut short after that
+		change, err = c.repeatAddition(ctx, p.WriterKeyNumber)
+	}
+	if change.Old = old; err != nil {
 		return change, err
 	}
-	old, retiring := p.WriterKeyNumber, p.path(retiringKeyFile)
-	if p.WriterKey.Public() != c.profile.WriterKey.Public() {
-		err = files.WriteJSON(retiring, old)
-	} else if err = files.ReadJSON(retiring, &old); errors.Is(err, fs.ErrNotExist) {
-		err = errors.Join(errors.New("the last change of key did finish; run this again for another"), os.Remove(p.path(pendingKeyFile)))
+	if err := c.ensureRevoked(ctx, old); err != nil {
+		return change, err
+	}
+	if err := os.Remove(p.path(pendingKeyFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return change, err
+	}
+	return change, os.Remove(p.path(retiringKeyFile))
+}
+
+// takeNewKey puts a new writer key on the ledger, and then in the profile.
+func (c *Client) takeNewKey(ctx context.Context, p *Profile) (change KeyChanged, err error) {
+	old, held := p.WriterKeyNumber, p.WriterKey
+	if p.WriterKey, err = p.pendingKey(); err == nil && held != nil && held.Public() == p.WriterKey.Public() { // the last change left it
+		if err = os.Remove(p.path(pendingKeyFile)); err == nil {
+			p.WriterKey, err = p.pendingKey()
+		}
+	}
+	if err == nil {
+		err = files.WriteJSON(p.path(retiringKeyFile), old)
 	}
 	if err != nil {
 		return change, err
 	}
-	if change, err = c.addPendingKey(ctx, &p); err != nil {
-		return change, err
-	}
-	change.Old = old
-	if err := p.Save(); err != nil {
-		return change, err
-	}
-	if _, err := c.RevokeWriterKey(ctx, old); err != nil {
-		if failure, ok := errors.AsType[*Error](err); !ok || failure.Rule != "key-revoked" {
-			return change, err
+	if change, err = c.addPendingKey(ctx, p); hasRule(err, governance.RuleKeyCount) {
+		if err = c.ensureRevoked(ctx, old); err == nil { // which makes room
+			change, err = c.addPendingKey(ctx, p)
 		}
 	}
-	if err := os.Remove(retiring); err != nil {
+	if err != nil {
 		return change, err
 	}
-	return change, os.Remove(p.path(pendingKeyFile))
+	return change, p.Save()
+}
+
+func (c *Client) ensureRevoked(ctx context.Context, number uint32) error {
+	if _, err := c.RevokeWriterKey(ctx, number); !hasRule(err, "key-revoked") {
+		return err
+	}
+	return nil
+}
+
+// repeatRotation answers for a rotation that has finished. A profile keeps each of its keys, so the next is the one that it added.
+func (c *Client) repeatRotation(ctx context.Context, old uint32) (KeyChanged, error) {
+	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
+	if err != nil {
+		return KeyChanged{}, err
+	}
+	if key, listed := roster.Key(c.profile.Name, old); !listed || key.Revoked {
+		for number := old; number < c.profile.WriterKeyNumber; number++ {
+			if change, err := c.repeatAddition(ctx, number+1); !errors.Is(err, fs.ErrNotExist) {
+				change.Old = old
+				return change, err
+			}
+		}
+	}
+	return KeyChanged{}, errorf(WrongCall, ruleProfile, "key %d is not one that %s has replaced, and it can now replace only key %d", old, c.profile.Dir, c.profile.KeyToRotate())
+}
+
+// repeatAddition returns the receipt for a key that was added for this profile. It adds none.
+func (c *Client) repeatAddition(ctx context.Context, number uint32) (change KeyChanged, err error) {
+	p := *c.profile
+	p.WriterKeyNumber, change.New = number, number
+	key, err := sig.ReadKeyFile(p.WriterKeyPath())
+	if err != nil {
+		return change, err
+	}
+	if added, err := c.hasSaved(ctx, c.addition(key)); err != nil {
+		return change, err
+	} else if !added {
+		return change, errorf(WrongCall, ruleProfile, "key %d of %s did not come by a rotation", number, p.Dir)
+	}
+	change.Saved, err = c.Write(ctx, c.addition(key))
+	return change, err
+}
+
+func (c *Client) addition(key *sig.PrivateKey) entry.Write {
+	return governance.AddKey(governance.ProveKey(c.genesis.ID(), c.profile.Name, key))
+}
+
+// hasSaved tells whether the member has used a write's reference.
+func (c *Client) hasSaved(ctx context.Context, w entry.Write) (bool, error) {
+	rows, err := c.Get(context.WithValue(ctx, forWrite{}, true), Read{}, rules.AppendReferenceKey(nil, c.profile.Name, w.Ref))
+	return err == nil && rows.Values[0] != nil, err
 }
 
 // addPendingKey puts the profile's writer key on the ledger, and its number in the profile.

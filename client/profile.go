@@ -66,7 +66,12 @@ func CreateProfile(p *Profile, genesis []byte) error {
 }
 
 // LoadProfile reads a profile's settings and keys.
-func LoadProfile(dir string) (*Profile, error) { return loadProfile(dir, true) }
+func LoadProfile(dir string) (*Profile, error) { return loadProfile(dir, Options{}) }
+
+// LoadGoverningProfile is LoadProfile for work under the governance key. It leaves WriterKey nil if that file is lost.
+func LoadGoverningProfile(dir string) (*Profile, error) {
+	return loadProfile(dir, Options{Governing: true})
+}
 
 func loadSettings(dir string) (*Profile, error) {
 	p := &Profile{Dir: dir}
@@ -79,15 +84,15 @@ func loadSettings(dir string) (*Profile, error) {
 	return p, nil
 }
 
-func loadProfile(dir string, withGovernanceKey bool) (*Profile, error) {
+func loadProfile(dir string, options Options) (*Profile, error) {
 	p, err := loadSettings(dir)
 	if err != nil {
 		return nil, err
 	}
-	if p.WriterKey, err = sig.ReadKeyFile(p.WriterKeyPath()); err != nil {
+	if p.WriterKey, err = sig.ReadKeyFile(p.WriterKeyPath()); err != nil && (!options.Governing || !errors.Is(err, fs.ErrNotExist)) {
 		return nil, err
 	}
-	if !withGovernanceKey {
+	if options.WithoutGovernanceKey {
 		return p, nil
 	}
 	if p.GovernanceKey, err = sig.ReadKeyFile(p.GovernanceKeyPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -13,6 +13,9 @@ const (
 	FirstWriterKey     uint32 = 1
 )
 
+// RuleKeyCount names the denial of a change that would leave a member too few writer keys, or too many.
+const RuleKeyCount = "key-count"
+
 // Key is one of a member's keys. A governance key signs governance ops, and a writer key all others.
 type Key struct {
 	Number     uint32        `json:"number"`
@@ -44,7 +47,7 @@ func changeKeys(tx rules.Txn, c rules.Context, r *Roster, document string, chang
 		m.Keys[i].Revoked = true
 	}
 	if live := len(m.WriterKeys()) + len(change.Add); live < 1 || live > MaxWriterKeys {
-		return nil, rules.NotNow("key-count", "%s would have %d writer keys; it needs 1 to %d, so add a new key as you revoke the last", m.Name, live, MaxWriterKeys)
+		return nil, rules.NotNow(RuleKeyCount, "%s would have %d writer keys; it needs 1 to %d, so add a new key as you revoke the last", m.Name, live, MaxWriterKeys)
 	}
 	for _, key := range change.Add {
 		if !sig.Verify(key.Public, keyMessage(c.Ledger, c.Member), key.Proof) {

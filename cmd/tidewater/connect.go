@@ -26,10 +26,14 @@ func (a *app) connected(run connectedFunc) runFunc {
 	}
 }
 
-// governing is connected under the governance key, which still works when the writer key is revoked.
+// governing is connected under the governance key, which still works when the writer key is revoked or lost.
 func (a *app) governing(run connectedFunc) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
-		profile, err := a.loadProfile()
+		dir, err := a.profile()
+		if err != nil {
+			return err
+		}
+		profile, err := client.LoadGoverningProfile(dir)
 		if err == nil {
 			err = founding.CheckGovernanceKey(profile)
 		}

@@ -13,6 +13,7 @@ type governanceWrite struct {
 	app          *app
 	takesRef     bool // otherwise the reference follows from the write
 	ref, receipt string
+	picked       []string // further flags that a repeat needs, as for commandLine
 }
 
 func (a *app) governanceWrite(cmd *cobra.Command, takesRef bool) *governanceWrite {
@@ -37,7 +38,7 @@ func (w *governanceWrite) run(write connectedFunc) runFunc {
 		if err == nil || exitStatus(err) == exitWrongCall {
 			return err
 		}
-		return w.app.failedWrite(cmd, err, "ref", w.ref)
+		return w.app.failedWrite(cmd, err, append(w.picked, "ref", w.ref)...)
 	}
 }
 

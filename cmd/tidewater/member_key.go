@@ -50,7 +50,7 @@ func (a *app) keyListCommand() *cobra.Command {
 					if key.Revoked {
 						state = "revoked"
 					}
-					if key.Public == c.Profile().WriterKey.Public() {
+					if own := c.Profile().WriterKey; own != nil && key.Public == own.Public() {
 						state += ", this profile's"
 					}
 					fmt.Fprintf(w, "%d\t%s\t%s\t%s\n", key.Number, use, governance.KeyText(key.Public), state)
@@ -85,14 +85,19 @@ func (a *app) keyRotateCommand() *cobra.Command {
 		Long:  "Give this profile a new writer key, and revoke its old one. Programs that have the profile open must open it again.",
 		Args:  cobra.NoArgs,
 	}
+	old := cmd.Flags().Uint32("replace", 0, "the `number` of the key to replace, with which the command can be run again (default: the profile's present key)")
 	write := a.governanceWrite(cmd, false)
 	cmd.RunE = write.run(func(ctx context.Context, c *client.Client, _ []string) error {
-		change, err := c.RotateWriterKey(ctx)
+		if !cmd.Flags().Changed("replace") {
+			*old = c.Profile().KeyToRotate()
+		}
+		write.picked = []string{"replace", fmt.Sprint(*old)}
+		change, err := c.ReplaceWriterKey(ctx, *old)
 		if err := write.keepKeyChange(change, err); err != nil {
 			return err
 		}
 		return a.printf(map[string]any{"position": change.Saved.Position, "key": change.New},
-			"Saved at position %d: this profile writes with key %d, and key %d is revoked.", change.Saved.Position, change.New, change.Old)
+			"Saved at position %d: this profile got key %d, and key %d is revoked.", change.Saved.Position, change.New, change.Old)
 	})
 	return cmd
 }
@@ -133,6 +138,9 @@ func (a *app) keyAdoptCommand() *cobra.Command {
 				return err
 			}
 			old, profile := c.Profile(), *c.Profile()
+			if profile.WriterKey == nil {
+				return wrongCall("%s is missing", profile.WriterKeyPath())
+			}
 			writer, listed := member.Find(profile.WriterKey.Public())
 			if !listed || profile.GovernanceKey == nil || member.GovernanceKey().Public != profile.GovernanceKey.Public() {
 				return fmt.Errorf("the keys in %s are not those that the ledger has for %s", profile.Dir, profile.Name)

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/governance"
 )
 
 func (a *app) voteCommand() *cobra.Command {
@@ -39,7 +38,11 @@ func (a *app) voteCommand() *cobra.Command {
 		var briefing strings.Builder
 		writeItems(&briefing, slices.Concat(p.Does, p.Consequences, risks.Holdings, risks.Cautions))
 		progress("%s votes %s on proposal %s, by %s:\n%s", c.Profile().Name, args[1], p.ID, p.Proposer, strings.TrimRight(briefing.String(), "\n"))
-		saved, err := write.keep(cast(ctx, c, p, args[1] == "yes", *anyway))
+		cast := c.Vote
+		if *anyway {
+			cast = c.VoteAnyway
+		}
+		saved, err := write.keep(cast(ctx, p.ID, args[1] == "yes"))
 		if err != nil {
 			return err
 		}
@@ -59,11 +62,4 @@ func (a *app) voteCommand() *cobra.Command {
 		})
 	})
 	return cmd
-}
-
-func cast(ctx context.Context, c *client.Client, p *client.Proposal, yes, anyway bool) (*client.Saved, error) {
-	if anyway {
-		return c.Write(ctx, governance.Vote(p.Hash, yes))
-	}
-	return c.Vote(ctx, p.ID, yes)
 }

@@ -19,14 +19,16 @@ func running(t *testing.T, members int) shell {
 	return shell{t, filepath.Dir(network.Profile("bank1"))}
 }
 
-// onFullDisk runs a command that can make no file of more than so many blocks, and wants it to fail.
-func (s shell) onFullDisk(blocks, line string) {
+// onFullDisk runs a command that can make no file of more than so many blocks, and wants it to fail. It returns the output.
+func (s shell) onFullDisk(blocks, line string) string {
 	s.t.Helper()
 	cmd := exec.CommandContext(s.t.Context(), "sh", "-c", "ulimit -f "+blocks+`; exec "$0" `+line, localnettest.Binary(s.t))
 	cmd.Dir = s.dir
-	if output, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(output), "file too large") {
+	output, err := cmd.CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "file too large") {
 		s.t.Fatalf("tidewater %s: %v\n%s", line, err, output)
 	}
+	return string(output)
 }
 
 func TestAChangeOfKeyOnAFullDiskLosesNothingAndCanBeRepeated(t *testing.T) {

@@ -185,6 +185,8 @@ func (w *world) governance(t *testing.T) {
 	}
 	drop := change("drop", object{"drop": []string{version.Code}})
 	w.as("bank1").send(t, "/v1/governance/vote", drop).is(t, 424, "not now", "would-halt", "would stop the ledger")
+	drop["anyway"] = true
+	w.as("bank1").ok(t, "/v1/governance/vote", drop)
 
 	added := governance.ProveKey(w.Genesis.ID(), "bank1", sig.GenerateKey())
 	w.twice(t, "bank1", "/v1/governance/keys", object{"add": []any{added}}, keyHeader, "key")

@@ -75,11 +75,16 @@ type OfProposal struct {
 // Vote is a member's vote.
 type Vote struct {
 	OfProposal
-	Yes *bool `json:"yes" nullable:"false" doc:"true for yes, false for no. A vote cannot be changed."`
+	Yes    *bool `json:"yes" nullable:"false" doc:"true for yes, false for no. A vote cannot be changed."`
+	Anyway bool  `json:"anyway,omitempty" doc:"Do not ask the nodes first, such as for a loss while a node is gone for good. The leader still declines a deciding vote that would stop the ledger."`
 }
 
 func (c *call) vote(in *Vote) (*Saved, error) {
-	saved, err := c.Client.Vote(c.ctx, in.ID, *in.Yes)
+	cast := c.Client.Vote
+	if in.Anyway {
+		cast = c.Client.VoteAnyway
+	}
+	saved, err := cast(c.ctx, in.ID, *in.Yes)
 	return governed(in.ID, saved, err)
 }
 
