@@ -68,9 +68,9 @@ func TestALeaverReadsTheHistoryOfABillThatItNamesAndNoOtherReceipt(t *testing.T)
 	other := r.issue(carrier, "OTHER", "bank1").Position
 	put := must(carrier.PutRecord(ctx, "key", []byte("value"))).Position
 	r.pass(governance.Action{Members: governance.MemberChange{Remove: []string{"bank5"}}})
-	note := must(carrier.NoteBill(ctx, "shipper1/OWN", file("a note"))).Position
-	if page, err := leaver.History(ctx, client.Read{}, trade.KindBill, "shipper1/OWN", 0, 0); err != nil || page.Events[1].Position != note {
-		t.Errorf("the history of its own bill: %+v, %v", page, err)
+	note := must(carrier.NoteBill(ctx, "shipper1/OTHER", file("a note"))).Position
+	if page, err := leaver.History(ctx, client.Read{}, trade.KindBill, "shipper1/OTHER", 0, 0); err != nil || page.Events[1].Position != note {
+		t.Errorf("the history of a bill that it names: %+v, %v", page, err)
 	}
 	must(leaver.Get(ctx, client.Read{Node: r.leader}))
 	conn := r.dial(r.leader, leaver.Profile().WriterKey)
