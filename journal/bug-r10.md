@@ -8,5 +8,9 @@ The leader now appends a root entry when it holds back such a refusal, so the re
 
 **A revoked key: left.** An earlier copy of the write may be saved, so "refused" could be false, and a node may not tell a revoked key what the ledger holds. The same write under a live key gets the true answer.
 
-**A member that leaves or is succeeded: left.** With its excuse removed, the test that tries every order of events showed over 20 kinds. Most are writes in another's name, which a vote could
-still allow unless the document rules them out for good. The rest depend on which successors later votes may name. Calling one of them refused by mistake would be a wrong answer, where "not now" costs only a repeat, so no change was made.
+**A write in another's name: fixed in part.** It was "not now" (`not-successor`) before any other rule was asked. The other rules now judge it as if the succession had come, and a refusal by them stands.
+`TestAWriteInAnothersNameIsRefusedIfNoSuccessionCouldSaveIt` shows it. No saved write changes, so it holds under every version.
+
+**The rest of leaving and succession: left.** Taking the named member for one that has left in every rule would refuse more. That was tried, and the test of every order of events found writes that were
+refused and later saved: a bank can still confirm before it leaves. What remains depends on the order of later votes and events. A wrong refusal is a wrong answer, where "not now" costs only a repeat.
+`TestEverySequenceOfEvents` shows it as a known bug.

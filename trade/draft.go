@@ -30,7 +30,7 @@ func (d *Draft) Prepare(room []byte, member string, roster *governance.Roster, w
 		return room
 	}
 	s, b := step{Context: rules.Context{Member: member}, roster: roster, write: w, signer: member}, Bill{ID: w.Document}
-	if row != nil && b.decode(w.Document, row) != nil || s.usedVersion(&b.History) || s.judgeBill(&b) != nil {
+	if row != nil && b.decode(w.Document, row) != nil || s.usedVersion(&b.History) || s.judgeBill(&b) != nil || s.untilSuccession != nil {
 		return room
 	}
 	start := len(room)

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/rules"
 )
 
@@ -175,6 +176,8 @@ func (x *explorer) spread(sets []big.Int, passes func(from int, e edge) *big.Int
 	}
 }
 
+const neverLifts = excuse + `a "not now" may never lift where a member leaves or is succeeded`
+
 // judgeDenials compares each denial with what becomes of the same bytes in all later states.
 func (x *explorer) judgeDenials() {
 	later := make([]big.Int, len(x.nodes))
@@ -203,7 +206,7 @@ func (x *explorer) judgeDenials() {
 				case wrongly:
 					kind = `"refused" is saved later: ` + OpName(m.Op) + ", " + denial.Rule
 				case denial.Rule == RuleNotSuccessor || v.left != "":
-					kind = excuse + `a "not now" may never lift where a member leaves or is succeeded`
+					kind = neverLifts
 				}
 				x.report(kind, at, i)
 			}
@@ -235,6 +238,12 @@ func TestEverySequenceOfEvents(t *testing.T) {
 			}
 		}
 	}
+	known.Bug(t, "not-now-for-ever", func() error {
+		if trace, shown := shortest[neverLifts]; shown {
+			return errors.New(strings.Join(trace, "; "))
+		}
+		return nil
+	})
 	for _, kind := range slices.Sorted(maps.Keys(shortest)) {
 		t.Log(kind, strings.Join(shortest[kind], "\n"))
 		if limit, excused := strings.CutPrefix(kind, excuse); !excused {

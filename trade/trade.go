@@ -63,7 +63,7 @@ func Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Wri
 	if err == nil {
 		s.saveBystanders()
 	}
-	return err
+	return worse(s.untilSuccession, err)
 }
 
 func (s *step) apply() error {
@@ -86,7 +86,9 @@ type step struct {
 	roster        *governance.Roster
 	write         entry.Write
 	event         Event // set by admit
-	bystanders    []string
+	// untilSuccession denies a write in another's name. The other rules still judge it, since they may refuse it for good.
+	untilSuccession error
+	bystanders      []string
 }
 
 // room returns an empty slice for a key or a row.
@@ -112,12 +114,16 @@ func (s *step) admit() error {
 		return rules.NotNow(RuleApplyVersion, "this write needs version 2 of apply, which the members have yet to put in force by vote")
 	}
 	if e.For != "" {
-		if err := s.checkSuccessor(); err != nil {
-			return err
+		if s.untilSuccession = s.checkSuccessor(); isFinal(s.untilSuccession) {
+			return s.untilSuccession
+		}
+		if _, known := s.roster.Member(e.For); !known {
+			return s.untilSuccession
 		}
 		s.Member = e.For
 	}
 	author, known := s.roster.Member(s.Member)
+	author.Left = author.Left || e.For != ""
 	switch {
 	case !known:
 		return rules.NotNow(RuleUnknownMember, "%s is not a member", s.Member)
