@@ -14,5 +14,9 @@ The answer is "not now", since a leader of 0.2.0 would save the write.
 
 **Why not in version 3.** No row leads from a bill to its drawings, so `apply` would have had to go through every drawing in the one entry that raises the version. So followers and audits do not check this.
 
-**Left.** A payment whose entry is in an accepted loss is not seen. A refusal under version 1 binds no other bank, since the row does not say whose it was; the bank can refuse again.
-A bill that was already surrendered without the title can be issued again to anyone, since the carrier must be able to return it to its owner.
+**Two more of the kind.** After the vote, the leader reads who refused a drawing under version 1, in at most 256 of its credit's entries, and holds the other bank to it
+(`TestARefusalUnderVersion1BindsAsALaterOneDoes`). It also lets a bill that was surrendered without the title be issued again only to its owner, or to the same holder with the same owner
+(`TestABillThatWasSurrenderedWithoutItsTitleStaysItsOwners`).
+
+**Left.** A payment whose entry is in an accepted loss is not seen (`TestAPaymentOfVersion1InAnAcceptedLoss`). Only a scan of every drawing could find it. To take each lost entry for a payment would
+hold up every bill with an event in that range for good, which is what the vote on the loss is there to end.

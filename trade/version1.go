@@ -1,6 +1,9 @@
 package trade
 
 import (
+	"cmp"
+	"errors"
+	"math"
 	"sort"
 
 	"tidewater.example/tidewater/entry"
@@ -17,29 +20,82 @@ func untilVersion2(refusal error) error {
 // not known. Such a payment left no mark in the bill's row, so only the entries show it.
 type PaidUnder func(b *Bill) (credits []string, err error)
 
+// WriteAt returns the write at a position, and its member.
+type WriteAt func(position uint64) (member string, w entry.Write, err error)
+
 // Version1CouldHarm tells whether CheckVersion1Faults has anything to check.
 func Version1CouldHarm(roster *governance.Roster, w entry.Write) bool {
-	takesBill := w.Op == OpSurrender || w.Op == OpIssueBill && w.Version > 0
-	return w.Op == OpPresent || w.Op == OpHonour || takesBill && roster.ApplyVersion < 2
+	if w.Op == OpSurrender {
+		return roster.ApplyVersion < 2
+	}
+	return w.Op == OpPresent || w.Op == OpHonour || w.Op == OpRefuse || w.Op == OpIssueBill && w.Version > 0
 }
 
 // CheckVersion1Faults returns "not now" for a write that would take money or a bill from its owner by a fault of
 // version 1. The rules must go on allowing such a write, so that old entries replay, but a leader need not append
 // one. It is no refusal, since a leader of an earlier release would. It changes no row, and its answer counts
 // only for a write that Apply allows.
-func CheckVersion1Faults(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Write, paidUnder PaidUnder) error {
+func CheckVersion1Faults(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Write, paidUnder PaidUnder, writeAt WriteAt) error {
 	s := step{tx: tx, Context: c, roster: roster, write: w}
 	if !Version1CouldHarm(roster, w) || s.event.parse(w) != nil {
 		return nil
 	}
 	if KindOf(w.Op) == KindCredit {
+		if err := s.checkRefusedBefore(writeAt); err != nil {
+			return err
+		}
 		return s.checkPaidBefore(paidUnder)
 	}
 	var b Bill
 	s.loadBill(w.Document, &b)
+	if e := &s.event; b.State == Void && !b.holderHasTitle() && e.Holder != b.Endorsee && (e.Holder != b.Holder || e.Endorsee != b.Endorsee) {
+		return rules.NotNow(RuleVersion1Fault, "a bill that was surrendered without the title is issued again only to its owner, or to the same holder with the same owner: %s", b.Summary())
+	}
+	if !s.version1() {
+		return nil
+	}
 	s.roster = &governance.Roster{ApplyVersion: 2}
 	if err := s.changeBill(&b); err != nil {
 		return rules.NotNow(RuleVersion1Fault, "%v", err)
+	}
+	return nil
+}
+
+// maxBeforeRefusal bounds the events of a credit that are read in search of a refusal.
+const maxBeforeRefusal = 256
+
+var errSearchEnds = errors.New("the search ends")
+
+// checkRefusedBefore lets the issuer's or the confirmer's refusal under version 1 bind the other bank, as a later one does. The row
+// does not say whose it was. That bank may not add a refusal either, after which the row would name it as the only one.
+func (s *step) checkRefusedBefore(writeAt WriteAt) error {
+	e := &s.event
+	if s.version1() || e.Op == OpPresent {
+		return nil
+	}
+	c := s.loadCredit(e.Document)
+	binds := func(bank string) bool { return bank == Issuer(c.ID) || bank == c.Confirmer() }
+	d, err := DecodeDrawing(c.ID, e.Drawing, s.tx.Get(DrawingKey(c.ID, e.Drawing)))
+	if err != nil || d.version2 || d.State != Refused || binds(cmp.Or(e.For, s.Member)) {
+		return nil //nolint:nilerr // the rules answer for a drawing that is not there
+	}
+	refuser, read := "", 0
+	get := func(key []byte) ([]byte, error) { return s.tx.Get(key), nil }
+	err = c.visitEvents(CreditKey(c.ID), d.PresentedAt+1, math.MaxUint64, false, get, func(position uint64) error {
+		member, w, err := writeAt(position)
+		if event, _ := ParseEvent(w); err == nil && w.Op == OpRefuse && event.Drawing == d.Number {
+			refuser = member
+		}
+		if read++; err == nil && (refuser != "" || read == maxBeforeRefusal) {
+			return errSearchEnds
+		}
+		return err
+	})
+	switch {
+	case refuser == "":
+		return rules.NotNow(RuleVersion1Fault, "the leader cannot tell who refused under version 1 of apply (%v), so only the issuer or the confirmer may answer: %s", err, d.Summary())
+	case binds(refuser):
+		return rules.NotNow(RuleVersion1Fault, "%s refused under version 1 of apply, so only the issuer or the confirmer may answer: %s", refuser, d.Summary())
 	}
 	return nil
 }
@@ -75,11 +131,16 @@ func (s *step) loadCredit(id string) Credit {
 
 // VisitChanges visits the positions, from first up to end, of the events that used up a version of a bill, until
 // visit returns an error. get reads a row.
-func (b *Bill) VisitChanges(first, end uint64, get func(key []byte) ([]byte, error), visit func(position uint64) error) (err error) {
-	key, pages := BillKey(b.ID), int(b.Pages())
+func (b *Bill) VisitChanges(first, end uint64, get func(key []byte) ([]byte, error), visit func(position uint64) error) error {
+	return b.visitEvents(BillKey(b.ID), first, end, true, get, visit)
+}
+
+// visitEvents is VisitChanges for any document, and for the events that used up a version or for those that did not.
+func (h *History) visitEvents(key []byte, first, end uint64, versioned bool, get func(key []byte) ([]byte, error), visit func(position uint64) error) (err error) {
+	pages := int(h.Pages())
 	page := func(number int) (marks []Mark, version uint64) {
 		if number == pages {
-			return b.Recent(), b.recentVersion()
+			return h.Recent(), h.recentVersion()
 		}
 		var row []byte
 		if row, err = get(PageKey(key, uint64(number))); err == nil {
@@ -101,7 +162,7 @@ func (b *Bill) VisitChanges(first, end uint64, get func(key []byte) ([]byte, err
 			if err != nil || mark.Position >= end {
 				return err
 			}
-			if mark.Position >= first && mark.Version > version {
+			if mark.Position >= first && (mark.Version > version) == versioned {
 				err = visit(mark.Position)
 			}
 			version = mark.Version

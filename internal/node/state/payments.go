@@ -158,19 +158,28 @@ func (m *Machine) checkVersion1Faults(entries Entries, turn *Turn, r *Request, w
 			return nil, rules.NotNow(trade.RuleVersion1Fault, "bill %s has been paid for %d times, which is the limit", b.ID, trade.MaxPayments)
 		}
 		return known.credits, known.err
+	}, func(position uint64) (string, entry.Write, error) {
+		turn.step(0)
+		return readWrite(entries, position)
 	})
+}
+
+func readWrite(entries Entries, position uint64) (member string, w entry.Write, err error) {
+	stored, err := entries.Entry(position)
+	if err != nil {
+		return "", w, err
+	}
+	header, body, err := entry.ParseHeader(stored)
+	if err == nil {
+		w, err = entry.ParseWrite(body)
+	}
+	return header.Member, w, err
 }
 
 func writesIn(entries Entries) func(position uint64) (entry.Write, error) {
 	return func(position uint64) (entry.Write, error) {
-		e, err := entries.Entry(position)
-		if err == nil {
-			_, e, err = entry.ParseHeader(e)
-		}
-		if err != nil {
-			return entry.Write{}, err
-		}
-		return entry.ParseWrite(e)
+		_, w, err := readWrite(entries, position)
+		return w, err
 	}
 }
 
