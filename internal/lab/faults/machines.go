@@ -54,7 +54,7 @@ func newMachines(dir string, config Config) (m *machines, err error) {
 	for i := range config.Voters + spareNodes {
 		m.names = append(m.names, nodeName(i+1))
 	}
-	options := localnet.Options{Nodes: config.Voters, Command: func(name, dir string) *exec.Cmd {
+	options := localnet.Options{Nodes: config.Voters, Apply: scenarios[config.Scenario].apply, Command: func(name, dir string) *exec.Cmd {
 		command := exec.Command(config.NodeCommand[0], slices.Concat(config.NodeCommand[1:], []string{dir})...)
 		command.Stdin, command.Env = m.inputs[name], append(os.Environ(), "GORACE=halt_on_error=1", codeVariable+"="+m.codes[name])
 		if scenarios[config.Scenario].aged {

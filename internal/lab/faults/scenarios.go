@@ -25,6 +25,8 @@ type scenario struct {
 	packets bool
 	// timed clients give a write up after the SDK's default timeout.
 	timed bool
+	// apply, unless 0, is the version with which the ledger begins.
+	apply int
 }
 
 var scenarios = map[string]scenario{
@@ -55,6 +57,7 @@ var scenarios = map[string]scenario{
 	"long-outage":  {round: longOutage},
 	"timed-outage": {round: timedOutage, timed: true},
 	"peers-disk":   {round: peersDisk},
+	"rise":         {round: rise, apply: 1},
 	"go-back":      {round: goBack},
 	"failed-syncs": {round: failedSyncs},
 	"pass-lead":    {round: passLead},

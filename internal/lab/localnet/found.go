@@ -81,6 +81,7 @@ func (n *Network) found(members []names.Member, nodes int) error {
 	if err != nil {
 		return err
 	}
+	charter.ApplyVersion = cmp.Or(n.options.Apply, charter.ApplyVersion)
 	signatures := make([]founding.Signature, len(members))
 	if err := inParallel(len(members), func(i int) error {
 		founder, err := client.LoadProfile(n.Profile(members[i].Name))

@@ -33,6 +33,8 @@ const (
 // Options say how to make a network and run its nodes. All are optional.
 type Options struct {
 	Members, Nodes int
+	// Apply, unless 0, is the version of apply with which the ledger begins.
+	Apply int
 	// Address gives the ledger's address for a new node, instead of a free loopback port.
 	Address func(node string) string
 	// Settings edits a new node's settings.

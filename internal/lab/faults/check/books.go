@@ -9,7 +9,7 @@ import (
 )
 
 // books are the bills, credits and records of a run, kept by the tables of docs/trade.md. They know
-// only the newest version of the rules, the events that the suite's clients send, and no customers.
+// each version of the rules, but only the events that the suite's clients send, and no customers.
 type books struct {
 	bills    map[record.Fingerprint]bill
 	records  map[record.Fingerprint]uint64 // their versions
@@ -17,6 +17,7 @@ type books struct {
 	versions map[record.Fingerprint][]version // of each row that a client read
 	denials  map[uint64][]record.Denial       // by size
 	feeds    map[string][]uint64              // the positions in the feed of each member, without its predecessors'
+	version1 bool                             // whether it judges the next event
 	holdings *holdings                        // nil unless lists were read
 }
 
@@ -43,6 +44,7 @@ type drawing struct {
 	trade.Event
 	state, presenter, payer string
 	late                    bool
+	awaitsSettling          bool            // it was honoured under version 1, which counts it as open until then
 	refused                 map[string]bool // by whom
 }
 
@@ -85,6 +87,7 @@ func (c *run) readTrade(position uint64, header entry.Header, write entry.Write)
 	if err != nil {
 		return err
 	}
+	b.version1 = c.history.assembly.apply == 1
 	if effect := b.judge(header, event); effect != nil {
 		effect()
 		b.publish(position, event)
@@ -104,6 +107,7 @@ func (c *run) checkDenials(size uint64) {
 	if c.books == nil {
 		return
 	}
+	c.books.version1 = c.history.assembly.apply == 1
 	for _, denial := range c.books.denials[size] {
 		c.Denials++
 		write, _ := entry.ParseWrite(denial.Body) // the driver made it
@@ -125,7 +129,7 @@ func (b *books) judge(by entry.Header, e trade.Event) (effect func()) {
 	case e.Op == trade.OpTransfer:
 		return when(held == bill{by.Member, e.Version, false}, func() { b.bills[key] = bill{holder: e.Holder.Member, version: e.Version + 1} })
 	case e.Op == trade.OpIssueCredit:
-		return when(c == nil && by.Time <= e.Expiry, func() {
+		return when(c == nil && (by.Time <= e.Expiry || b.version1), func() {
 			b.credits[e.Document] = &credit{
 				CreditParties: e.CreditParties, issuer: by.Member, state: "open", version: 1, cap: e.Cap, expiry: e.Expiry,
 				drawings: map[string]*drawing{}, paid: map[string]bool{},
@@ -136,7 +140,7 @@ func (b *books) judge(by entry.Header, e trade.Event) (effect func()) {
 	case e.Ref != "":
 		return b.judgeDrawing(c, by, e)
 	default:
-		change := c.judgeTerms(by, e)
+		change := c.judgeTerms(by, e, b.version1)
 		return when(change != nil && e.Version == c.version, func() { change(); c.version++ })
 	}
 }
@@ -148,8 +152,9 @@ func when(allowed bool, effect func()) func() {
 	return effect
 }
 
-func (c *credit) judgeTerms(by entry.Header, e trade.Event) (effect func()) {
-	answers := c.pending != nil && (by.Member == c.Beneficiary.Member || by.Member == c.confirmer) && !c.accepted[by.Member]
+func (c *credit) judgeTerms(by entry.Header, e trade.Event, version1 bool) (effect func()) {
+	asked := c.pending != nil && (by.Member == c.Beneficiary.Member || by.Member == c.confirmer)
+	answers := asked && !c.accepted[by.Member]
 	switch e.Op {
 	case trade.OpConfirm:
 		return when(by.Member == c.Confirming && c.confirmer == "", func() { c.confirmer = by.Member })
@@ -158,14 +163,14 @@ func (c *credit) judgeTerms(by entry.Header, e trade.Event) (effect func()) {
 			c.pending, c.accepted = &e, map[string]bool{"": true} // nobody stands in for a missing confirmer
 		})
 	case trade.OpRejectAmendment:
-		return when(answers, func() { c.pending = nil })
+		return when(answers || asked && version1, func() { c.pending = nil })
 	case trade.OpAcceptAmendment:
 		if !answers {
 			return nil
 		}
 		return c.judgeAcceptance(by.Member)
 	case trade.OpClose:
-		expired := by.Time > c.expiry && (c.pending == nil || by.Time > c.pending.Expiry)
+		expired := by.Time > c.expiry && (version1 || c.pending == nil || by.Time > c.pending.Expiry)
 		return when(by.Member == c.issuer && expired && c.openDrawings() == 0, func() { c.state, c.pending = "closed", nil })
 	}
 	return nil
@@ -205,21 +210,21 @@ func (b *books) judgeDrawing(c *credit, by entry.Header, e trade.Event) (effect 
 	live := d.live() && sameBills && b.hold(d.presenter, e.Bills, true)
 	switch e.Op {
 	case trade.OpHonour:
-		may := by.Member == c.issuer || bank && !d.late && (by.Member == c.confirmer || !d.refused[c.issuer])
+		may := by.Member == c.issuer || bank && b.version1 || bank && !d.late && (by.Member == c.confirmer || !d.refused[c.issuer])
 		return when(live && may && by.Member != d.presenter && c.drawn+d.Share <= c.cap, func() {
-			d.state, d.payer, c.drawn = "honoured", by.Member, c.drawn+d.Share
+			d.state, d.payer, c.drawn, d.awaitsSettling = "honoured", by.Member, c.drawn+d.Share, b.version1
 			b.move(e.Bills, by.Member, false)
 			for _, named := range e.Bills {
 				c.paid[named.ID] = true
 			}
 		})
 	case trade.OpWithdraw:
-		returns := by.Member == c.issuer && d.refused[c.issuer] && (d.late || c.confirmer == "" || d.refused[c.confirmer])
+		returns := !b.version1 && by.Member == c.issuer && d.refused[c.issuer] && (d.late || c.confirmer == "" || d.refused[c.confirmer])
 		return when(live && (by.Member == d.presenter || returns), func() { d.state = "withdrawn"; b.move(e.Bills, d.presenter, false) })
 	case trade.OpRefuse:
-		return when(bank && d.live() && !d.refused[by.Member], func() { d.state, d.refused[by.Member] = "refused", true })
+		return when(bank && d.live() && !d.refused[by.Member] && (!b.version1 || d.state == "presented"), func() { d.state, d.refused[by.Member] = "refused", true })
 	case trade.OpSettle:
-		return when(d.state == "honoured" && by.Member == d.payer, func() { d.state = "settled" })
+		return when(d.state == "honoured" && by.Member == d.payer, func() { d.state, d.awaitsSettling = "settled", false })
 	}
 	return nil
 }
@@ -228,7 +233,7 @@ func (d *drawing) live() bool { return d.state == "presented" || d.state == "ref
 
 func (c *credit) openDrawings() (count uint64) {
 	for _, d := range c.drawings {
-		if d.live() {
+		if d.live() || d.awaitsSettling {
 			count++
 		}
 	}

@@ -18,6 +18,7 @@ type assembly struct {
 	open     map[string]*motion     // by proposal id
 	admitted map[string]entry.Voter // every node ever voted in
 	intended map[string]bool        // the voters once every passed change is carried out
+	apply    int                    // the version in force
 	past     []constitution
 	heritage map[string][]succession // by successor
 }
@@ -46,6 +47,7 @@ func found(genesis *governance.Genesis) *assembly {
 		admitted: map[string]entry.Voter{}, intended: map[string]bool{}, heritage: map[string][]succession{},
 	}
 	charter := genesis.Charter
+	a.apply = max(1, charter.ApplyVersion)
 	a.enact(0, governance.Action{
 		Members: governance.MemberChange{Admit: charter.Members}, Rules: charter.Rules, Nodes: governance.NodeChange{Add: charter.Nodes},
 	})
@@ -112,6 +114,7 @@ func (a *assembly) enact(position uint64, action governance.Action) {
 	for _, s := range action.Members.Succeed {
 		a.heritage[s.Successor] = append(a.heritage[s.Successor], succession{position, s.Leaver})
 	}
+	a.apply = max(a.apply, action.Code.ApplyVersion)
 	maps.Copy(a.rules, action.Rules)
 	if !action.Members.IsZero() || len(action.Rules) > 0 {
 		clear(a.open)
