@@ -8,6 +8,6 @@
 
 **Fix.** It is named "prove a card".
 
-**Test.** None of its own.
+**Test.** "every governance op has a name", in web/verifier/test/payload.test.ts.
 
 **Cost.** None.
