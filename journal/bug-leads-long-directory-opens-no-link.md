@@ -19,3 +19,5 @@ newer one's greeting. A ledger admits about 14,000 nodes in its life: that is a 
 
 **Left.** A receipt holds the whole lineage, and its format ends at 16 MiB: about 10,000 changes of four voters, and fewer of more.
 A cure needs a new format. `TestAReceiptCanBeReadHoweverLongItsLineage` is expected to fail.
+Nothing else serves the verifiers that are in use: they refuse a larger file, and need every link from the genesis with its signatures.
+Leaving out the indentation would only put the limit off.
