@@ -105,8 +105,11 @@ func Run(ctx context.Context, dir string, options Options) error {
 	if err := home.BeforeStart(n.counter.Begun()); err != nil {
 		return err
 	}
-	if n.watch, err = deathwatch.Start(); err != nil {
+	unwatched := func(err error) {
 		n.Log.Warn("should this node be killed, the others will take up to 300 ms longer to notice", "reason", err)
+	}
+	if n.watch, err = deathwatch.Start(unwatched); err != nil {
+		unwatched(err)
 	}
 	defer n.watch.Stop()
 	n.metrics = newMetrics(n)

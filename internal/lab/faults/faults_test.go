@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"flag"
 	"os"
 	"path/filepath"
@@ -30,6 +31,7 @@ func TestShortForm(t *testing.T) {
 	for _, short := range []struct {
 		scenario string
 		duration time.Duration // 0 is one round
+		rate     int           // 0 is 40
 		office   bool
 		regions  time.Duration
 		packets  bool
@@ -42,12 +44,12 @@ func TestShortForm(t *testing.T) {
 		{scenario: "go-betweens", regions: 80 * time.Millisecond}, {scenario: "own-node"}, {scenario: "flood"}, {scenario: "peers-disk"},
 		{scenario: "pass-lead"}, {scenario: "clock-jump"}, {scenario: "impatient"}, {scenario: "go-back"}, {scenario: "rise", office: true},
 		{scenario: "failed-syncs", duration: 15 * time.Second},
-		{scenario: "long-outage"}, {scenario: "lossy", packets: true}, {scenario: "narrow", packets: true},
+		{scenario: "reroute", rate: 400}, {scenario: "long-outage"}, {scenario: "lossy", packets: true}, {scenario: "narrow", packets: true},
 	} {
 		t.Run(short.scenario, func(t *testing.T) {
 			localnettest.TakeTurn(t)
 			config := Config{
-				Config: load.Config{Seed: 1, Rate: 40, Batch: 1, Sessions: 2, Regions: short.regions}, Dir: t.TempDir(), Progress: t.Output(),
+				Config: load.Config{Seed: 1, Rate: cmp.Or(short.rate, 40), Batch: 1, Sessions: 2, Regions: short.regions}, Dir: t.TempDir(), Progress: t.Output(),
 				Scenario: short.scenario, Duration: max(time.Millisecond, short.duration, *duration), Voters: 5, NodeCommand: []string{self, "node"},
 				Outage: outlast,
 			}

@@ -89,7 +89,9 @@ func (l *local) aim(kind faultKind, hold time.Duration, victims []string) func()
 // impose puts conditions on the links between two groups.
 func (l *local) impose(kind string, group, peers []string, out, in proxy.Condition) (lift func()) {
 	fault := record.Fault{Kind: kind, Nodes: group}
-	broken := func(c proxy.Condition) bool { return c.Cut || c.Loss > tolerableLoss || c.Delay > tolerableDelay }
+	broken := func(c proxy.Condition) bool {
+		return c.Cut || c.Loss > tolerableLoss || c.Delay+c.Jitter > tolerableDelay
+	}
 	var lifts []func()
 	for _, name := range group {
 		for _, peer := range peers {

@@ -18,9 +18,10 @@ const maxHosts = 250
 
 // Condition is what is wrong with the way from one host to another, on top of the map.
 type Condition struct {
-	Cut   bool
-	Delay time.Duration
-	Loss  float64 // the share of packets
+	Cut    bool
+	Delay  time.Duration
+	Jitter time.Duration // the most that is added to that, by chance
+	Loss   float64       // the share of packets
 }
 
 // Network is hosts in regions. Its methods are safe for concurrent use.

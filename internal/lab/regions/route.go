@@ -125,7 +125,7 @@ func (n *Network) decide(from *host, p *packet, now time.Time) *host {
 		if condition.Cut || rand.Float64() < condition.Loss {
 			return nil
 		}
-		p.due = p.due.Add(condition.Delay)
+		p.due = p.due.Add(condition.Delay + rand.N(condition.Jitter+1))
 	}
 	return to
 }

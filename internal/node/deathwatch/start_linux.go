@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Start runs this program again, as the watcher.
-func Start() (*Watch, error) {
+// Start runs this program again, as the watcher. If that fails later on, lost is told why, once.
+func Start(lost func(error)) (*Watch, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, os.NewSyscallError("socketpair", err)
@@ -37,7 +37,7 @@ func Start() (*Watch, error) {
 		letGo()
 		return nil, errors.Join(err, control.Close())
 	}
-	return &Watch{control: control.(*net.UnixConn), stop: sync.OnceFunc(func() {
+	return &Watch{lost: lost, control: control.(*net.UnixConn), stop: sync.OnceFunc(func() {
 		_ = watcher.Process.Kill()
 		_ = watcher.Wait()
 		_ = control.Close()

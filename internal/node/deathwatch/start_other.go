@@ -3,4 +3,4 @@
 package deathwatch
 
 // Start returns no watch: only Linux needs one.
-func Start() (*Watch, error) { return nil, nil } //nolint:nilnil // a nil Watch does nothing
+func Start(func(error)) (*Watch, error) { return nil, nil } //nolint:nilnil // a nil Watch does nothing

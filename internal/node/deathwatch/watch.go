@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -20,7 +21,9 @@ const stuckAfter = 250 * time.Millisecond
 
 // Watch is a process's end of its watcher. It is safe for concurrent use, and a nil one does nothing.
 type Watch struct {
-	stop func()
+	stop  func()
+	lost  func(error)
+	ended atomic.Bool
 
 	mu      sync.Mutex
 	control *net.UnixConn // each message is a number, with a socket to hold under it or none to let that go
@@ -30,6 +33,7 @@ type Watch struct {
 // Stop ends the watcher, which hangs nothing up.
 func (w *Watch) Stop() {
 	if w != nil {
+		w.ended.Store(true)
 		w.stop()
 	}
 }
@@ -53,10 +57,18 @@ func (w *Watch) Hold(ctx context.Context, conn syscall.Conn) {
 }
 
 // tell ends a watcher that does not listen, since it would keep closed connections open.
+// It tries twice, since a pause of this process can use up the time of one try.
 func (w *Watch) tell(number uint64, rights []byte) {
-	_ = w.control.SetWriteDeadline(time.Now().Add(stuckAfter))
-	if _, _, err := w.control.WriteMsgUnix(binary.NativeEndian.AppendUint64(nil, number), rights, nil); err != nil {
+	var err error
+	for range 2 {
+		_ = w.control.SetWriteDeadline(time.Now().Add(stuckAfter / 2))
+		if _, _, err = w.control.WriteMsgUnix(binary.NativeEndian.AppendUint64(nil, number), rights, nil); err == nil {
+			return
+		}
+	}
+	if !w.ended.Swap(true) {
 		w.stop()
+		w.lost(err)
 	}
 }
 

@@ -44,7 +44,7 @@ func pair(t *testing.T) (near, far *net.TCPConn) {
 
 func start(t *testing.T) *Watch {
 	t.Helper()
-	w, err := Start()
+	w, err := Start(func(err error) { t.Errorf("the watcher is lost: %v", err) })
 	check(t, err)
 	t.Cleanup(w.Stop)
 	return w
@@ -105,4 +105,19 @@ func TestAClosedListenerFreesItsPortAtOnce(t *testing.T) {
 	again, err := net.Listen("tcp", l.Addr().String())
 	check(t, err)
 	check(t, again.Close())
+}
+
+func TestTheLossOfAWatcherIsToldOnce(t *testing.T) {
+	told := 0
+	w, err := Start(func(error) { told++ })
+	check(t, err)
+	defer w.Stop()
+	check(t, w.control.CloseWrite()) // as if it had died
+	near, _ := pair(t)
+	for range 2 {
+		w.Hold(context.Background(), near)
+	}
+	if told != 1 {
+		t.Errorf("it was told %d times", told)
+	}
 }

@@ -14,6 +14,10 @@ const (
 	// turnBytes is the most that is read from a socket before the others have had their turn.
 	turnBytes = 64 << 10
 	maxEvents = 128
+	// A socket that was closed before it was removed stays in the set, and ready, for as long as another process holds it.
+	// After so many turns with nothing else, the set is looked at only every vainPause.
+	mostVainTurns = 100
+	vainPause     = time.Millisecond
 )
 
 // Set is an epoll set that tells one goroutine which sockets have input. That waits for the set through Go's
@@ -88,7 +92,10 @@ func (s *Set) Run() {
 		return ready > 0 || failed != nil // only a signal can fail it
 	}
 	read := func(fd uintptr) { n, failed = syscall.Read(int(fd), buffer) }
-	for s.set.Read(look) == nil {
+	for vain := 0; s.set.Read(look) == nil; vain++ {
+		if vain > mostVainTurns {
+			time.Sleep(vainPause)
+		}
 		for _, event := range events[:max(ready, 0)] {
 			s.mu.Lock()
 			m := s.members[event.Fd]
@@ -96,6 +103,7 @@ func (s *Set) Run() {
 			if m.take == nil {
 				continue
 			}
+			vain = 0
 			switch closed := m.socket.Control(read); {
 			case closed == nil && n > 0:
 				m.take(buffer[:n])

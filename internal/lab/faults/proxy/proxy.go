@@ -16,9 +16,10 @@ const retransmission = 200 * time.Millisecond
 
 // Condition is what is wrong with one direction of a link.
 type Condition struct {
-	Cut   bool // nothing arrives, not even the news that the connection has closed
-	Delay time.Duration
-	Loss  float64 // the share of packets that are sent twice
+	Cut    bool // nothing arrives, not even the news that the connection has closed
+	Delay  time.Duration
+	Jitter time.Duration // the most that is added to that, by chance
+	Loss   float64       // the share of packets that are sent twice
 }
 
 type direction struct{ from, to string }
@@ -109,6 +110,9 @@ func (n *Network) fate(way direction) (cut bool, delay time.Duration, changed <-
 	defer n.mutex.Unlock()
 	for condition := range n.imposed[way] {
 		cut, delay = cut || condition.Cut, delay+condition.Delay
+		if condition.Jitter > 0 {
+			delay += time.Duration(n.random.Int64N(int64(condition.Jitter)))
+		}
 		if n.random.Float64() < condition.Loss {
 			delay += retransmission
 		}
