@@ -11,16 +11,19 @@ import (
 func reroute(l *local, round int) {
 	const ms = time.Millisecond
 	jitter := time.Duration(1-round%2) * 10 * ms
-	lift := func() {}
-	for _, route := range []struct{ delay, hold time.Duration }{
-		{6 * ms, 3 * outlast}, // links that began short must first find that they are long
-		{tolerableDelay - jitter, 2 * outlast},
-		{30 * ms, outlast},
-	} {
-		half := proxy.Condition{Delay: route.delay / 2, Jitter: jitter / 2} // each pair gets it twice, once for each end
+	route := func(delay time.Duration) (lift func()) {
+		half := proxy.Condition{Delay: delay / 2, Jitter: jitter / 2} // each pair gets it twice, once for each end
+		return l.impose("reroute", l.voters, l.voters, half, half)
+	}
+	lift := route(6 * ms)
+	for _, name := range l.voters {
+		l.links.Reset(name) // so that the links begin as long ones
+	}
+	time.Sleep(2 * outlast)
+	for _, delay := range []time.Duration{tolerableDelay - jitter, 30 * ms} {
 		lift()
-		lift = l.impose("reroute", l.voters, l.voters, half, half)
-		time.Sleep(route.hold)
+		lift = route(delay)
+		time.Sleep(2 * outlast)
 	}
 	lift()
 }
