@@ -49,7 +49,7 @@ type Config struct {
 	Report   governance.Report // for this start
 	Register *Register
 	Dial     map[string]string // addresses to use in place of the directory's, by node
-	Seeds    []string          // where to ask for the directory when no known node answers
+	Seeds    []string          // where to ask for the directory when voters are out of reach
 	Log      *slog.Logger
 	Watch    *deathwatch.Watch // holds the links that this node dials; it may be nil
 }
