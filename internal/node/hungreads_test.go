@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -9,9 +8,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/trade"
 )
@@ -43,27 +44,46 @@ func (f hungFile) ReadAt(b []byte, offset int64) (int, error) {
 	return f.File.ReadAt(b, offset)
 }
 
-func TestALeaderWhoseReadsHangLosesTheLeadAndSaysWhy(t *testing.T) {
+func (w *ward) updateCold(reference string) {
+	_, err := w.writer.Write(patient(w.t), trade.AppendRecord("cold", reference, []byte("value"), false))
+	w.must(err)
+}
+
+// newWardWithHungReads has n3 run on such a disk, with the row of updateCold in its tables.
+func newWardWithHungReads(t *testing.T) (*ward, *hungReads) {
 	w := newWard(t)
-	update := func(reference string) {
-		_, err := w.writer.Write(patient(t), trade.AppendRecord("cold", reference, []byte("value"), false))
-		w.must(err)
-	}
-	update("first")
+	w.updateCold("first")
 	w.checkWhole()
 	w.must(w.Stop("n3"))
 	fs := &hungReads{FS: vfs.Default, released: make(chan struct{})}
-	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
-	defer close(fs.released)
+	t.Cleanup(func() {
+		close(fs.released)
+		running.Wait()
+	})
 	running.Go(func() {
-		if err := node.Run(ctx, w.NodeDir("n3"), node.Options{FS: fs, Log: slog.New(slog.DiscardHandler)}); err != nil {
+		if err := node.Run(t.Context(), w.NodeDir("n3"), node.Options{FS: fs, Log: slog.New(slog.DiscardHandler)}); err != nil {
 			t.Errorf("n3 stopped: %v", err)
 		}
 	})
 	w.checkWhole()
+	return w, fs
+}
+
+func TestAnIdleNodeShowsThatTheVolumeOfItsStateHangs(t *testing.T) {
+	w, fs := newWardWithHungReads(t)
+	fs.hangs.Store(true)
+	known.Bug(t, "idle-hung-state-volume", func() error {
+		time.Sleep(6 * time.Second)
+		if _, body := get(t, w.Network, "n3", "/readyz"); !strings.Contains(body, "a read is") {
+			return fmt.Errorf("n3 says %q", body)
+		}
+		return nil
+	})
+}
+
+func TestALeaderWhoseReadsHangLosesTheLeadAndSaysWhy(t *testing.T) {
+	w, fs := newWardWithHungReads(t)
 	eventually(t, func() error {
 		leader, err := w.Leader(patient(t))
 		if err == nil && leader != "n3" {
@@ -74,7 +94,7 @@ func TestALeaderWhoseReadsHangLosesTheLeadAndSaysWhy(t *testing.T) {
 	})
 
 	fs.hangs.Store(true)
-	update("second")
+	w.updateCold("second")
 	eventually(t, func() error {
 		if _, body := get(t, w.Network, "n3", "/readyz"); strings.HasPrefix(body, "ok") {
 			return fmt.Errorf("n3 is %s", body)

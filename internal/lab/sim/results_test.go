@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -204,7 +205,7 @@ func (s *stage) narrowLines(rate int, numbers ...int) {
 	}
 }
 
-// heavyLoad offers the leader some 100 KB of entries a second. The result tells for how long the log has been uncommitted at worst.
+// heavyLoad offers the leader 1,500 writes a second. The result tells for how long the log has been uncommitted at worst.
 func (s *stage) heavyLoad(length time.Duration) (worst time.Duration) {
 	type offered struct {
 		at, size uint64
@@ -393,5 +394,20 @@ func TestCandidateKeepsTheRankThatItHasToldItsRivals(t *testing.T) {
 		s.release(held)
 		s.until("n2 stands", func() bool { return len(asked.caught) > 0 })
 		s.expect(rank > 0 && asked.caught[0].Remoteness == rank, "it said %d, and stood with %d", rank, asked.caught[0].Remoteness)
+	})
+}
+
+// The others' lines would carry the load, but do not pass the trial.
+func TestLeaderLeavesANarrowLineForOnesThatAreALittleWider(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 20*ms)
+		s.narrowLines(150_000, 2, 3, 4, 5)
+		s.narrowLines(40_000, 1)
+		known.Bug(t, "narrow-leader-little-wider", func() error {
+			if worst := s.heavyLoad(10 * time.Second); worst > promisedWait {
+				return fmt.Errorf("a write waited %v", worst)
+			}
+			return nil
+		})
 	})
 }
