@@ -11,8 +11,15 @@ import (
 )
 
 // n1 leads from a snapshot, and lacks what n3 needs. Nothing commits without n3, and n2 could feed it.
-func TestALeaderPassesTheLeadWhenItsHoleBlocksCommit(t *testing.T) {
+func TestALeaderPassesTheLeadWhenItsHoleBlocksCommit(t *testing.T) { holeBlocksCommit(t, false) }
+
+func TestALeaderWithAHolePassesTheLeadToVotersThatGaveWay(t *testing.T) { holeBlocksCommit(t, true) }
+
+func holeBlocksCommit(t *testing.T, reluctant bool) {
 	story(t, 5, func(s *stage) {
+		if reluctant {
+			s.tamper(func(l letter) { l.Reluctant = true }, kind(consensus.KindAck))
+		}
 		s.withholdHistory = true
 		s.kill(1)
 		s.elect(2)
