@@ -12,7 +12,8 @@ salt. Two carriers' bills with one number both keep their receipts.
 
 **Test.** `TestNoCommandLosesASalt`, and the find's script.
 
-**Cost.** Each receipt of a bulk issue is now synced, with its folder. COST_BULK
+**Cost.** Each receipt of a bulk issue is now synced, with its folder. 5,000 bills with their receipts take 5.0 s (4.8 to 5.0), against 0.74 s (0.73 to 0.90) on
+ed60c38, over three alternating runs with three nodes on the same disk.
 
 **Options and wrong turns.** "The later position keeps the name" was dropped, since a receipt of another ledger in the folder would then
 keep it for ever.
