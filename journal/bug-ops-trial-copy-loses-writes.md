@@ -15,6 +15,8 @@ voter. The finding is kept in the spare room of the counter's page. 0.2.0 clears
 it lapses as soon as either earlier release runs. The old counter is removed durably before any signature leaves, or the node stops.
 That removal is safe: it comes after the disk's new stamp and the new counter are both synced.
 
+The files' times proved unfit for this, and [the counters' values now decide](bug-ops3-trial-copy-passes-by-file-times.md).
+
 **Tests.** `TestOnlyOneCounterVouchesInEveryOrderOfReleases` plays all 4,681 orders of up to four starts of three releases against the counters, and offers
 every earlier copy. `TestEveryOrderOfAnUpgrade` plays 80 orders of vote, start, kill, going back and restoring on the real programs, from 0.1.0, from
 0.1.0 after a trial of 0.2.0, and from 0.2.0; three of each by default.

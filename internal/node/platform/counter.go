@@ -56,7 +56,8 @@ type Counter struct {
 
 	saving sync.Mutex // keeps the watch on the file's name from a write
 	reading
-	kept         finding // as saved with the reading
+	found        finding // what the file held when it was opened
+	kept         finding // what is saved with the reading; zero unless the old counter has been looked for
 	folder, file vfs.File
 	pages        disk.Overwriter
 	failed       error

@@ -66,7 +66,7 @@ func (c *Counter) load() error {
 		return err
 	}
 	c.file, c.pages, c.reading = file, disk.NewOverwriter(c.fs), newestReading(data, c.place)
-	c.kept = keptFinding(data, c.place, c.writes)
+	c.found = keptFinding(data, c.place, c.writes)
 	return nil
 }
 
@@ -106,7 +106,7 @@ func (c *Counter) save() error {
 		return c.failed
 	}
 	c.writes++
-	if c.kept = (finding{}); c.released != nil {
+	if c.released != nil {
 		c.kept = c.released.finding
 	}
 	offset := c.encode()

@@ -25,6 +25,10 @@ type history struct {
 	old     []Stamp // on every copy of its disk that lacks something which it has signed
 	current []Stamp // on those that lack nothing
 	signer  string  // the release that signed last
+	// misdated names the counter whose file is dated ahead before each start of this release, if any.
+	misdated string
+	// unordered says that release 0.2.0 has written its counter, and this one has seen no advance of either since.
+	unordered, watched bool
 }
 
 // unsynced is the real file system without its syncs, which only a power cut needs.
@@ -82,6 +86,9 @@ func (h *history) open(release string) (c *Counter) {
 	fs, dir := unsynced{vfs.Default}, h.Settings.Platform
 	var err error
 	if release == "0.3.0" {
+		if path := filepath.Join(dir, h.misdated); h.misdated != "" {
+			_ = os.Chtimes(path, time.Time{}, time.Now().Add(time.Minute)) // it may not exist
+		}
 		c, err = OpenNodeCounter(fs, owner.Ledger, h.Node)
 	} else {
 		c, err = OpenCounter(fs, dir, owner)
@@ -121,6 +128,14 @@ func (h *history) step(step string) {
 	}
 	h.must(c.Close())
 	h.tick()
+	switch {
+	case release == "0.2.0":
+		h.unordered, h.watched = true, false
+	case release == "0.3.0":
+		h.unordered, h.watched = h.unordered && words[1] != "signs", true
+	case words[1] == "signs" && h.watched:
+		h.unordered = false
+	}
 }
 
 // judge starts this release after the steps, with every copy that the node's disk has ever had.
@@ -132,6 +147,7 @@ func (h *history) judge(steps []string) {
 		}
 		h.must(c.Close())
 	}
+	_, missing := os.Stat(filepath.Join(h.Settings.Platform, "n1.counter"))
 	c := h.open("0.3.0")
 	h.must(c.BeforeWriting())
 	c.NoteLedger(h.stamp)
@@ -140,10 +156,12 @@ func (h *history) judge(steps []string) {
 	if slices.ContainsFunc(h.old, c.Trusts) {
 		h.t.Errorf("after %q an old copy is trusted", steps)
 	}
-	// Doubt is left only by a start of an earlier release that signs nothing.
+	// Doubt is left only by a start of an earlier release that signs nothing, or by two counters whose values show no order.
 	plain := !slices.ContainsFunc(steps, func(s string) bool { return s == "0.1.0 starts" || s == "0.2.0 starts" })
+	unordered := h.unordered && missing == nil
 	switch {
-	case !c.Trusts(h.stamp) && (plain || !c.MayOwn(h.stamp)):
+	case h.misdated != "" && unordered: // The times may turn the wrong disk away.
+	case !c.Trusts(h.stamp) && (plain && !unordered && h.misdated == "" || !c.MayOwn(h.stamp)):
 		h.t.Errorf("after %q the node's own disk is not trusted; may own it: %t", steps, c.MayOwn(h.stamp))
 	case plain && slices.ContainsFunc(h.old, c.MayOwn):
 		h.t.Errorf("after %q an old copy may be the node's own", steps)
@@ -151,13 +169,20 @@ func (h *history) judge(steps []string) {
 	h.must(c.Close())
 }
 
-func TestOnlyOneCounterVouchesInEveryOrderOfReleases(t *testing.T) {
+func TestOnlyOneCounterVouchesInEveryOrderOfReleases(t *testing.T) { playOrders(t, 4, "") }
+
+func TestNoFileTimeLetsACounterVouch(t *testing.T) {
+	playOrders(t, 3, owner.fileName())
+	playOrders(t, 3, "n1.counter")
+}
+
+func playOrders(t *testing.T, length int, misdated string) {
 	kinds := []string{
 		"0.1.0 signs", "0.1.0 starts", "0.2.0 signs", "0.2.0 signs beside the old counter", "0.2.0 starts",
 		"0.3.0 signs", "0.3.0 stamps", "0.3.0 starts",
 	}
 	orders, root := [][]string{nil}, t.TempDir()
-	for i := 0; len(orders[i]) < 4; i++ {
+	for i := 0; len(orders[i]) < length; i++ {
 		for _, kind := range kinds {
 			orders = append(orders, append(slices.Clone(orders[i]), kind))
 		}
@@ -167,7 +192,7 @@ func TestOnlyOneCounterVouchesInEveryOrderOfReleases(t *testing.T) {
 	for i, steps := range orders {
 		playing.Go(func() error {
 			dir := filepath.Join(root, fmt.Sprint(i))
-			h := &history{t: t, Node: &nodedir.Node{Dir: dir, DataDir: dir + "/data", Settings: nodedir.Settings{Name: "n1", Platform: dir}}}
+			h := &history{t: t, misdated: misdated, Node: &nodedir.Node{Dir: dir, DataDir: dir + "/data", Settings: nodedir.Settings{Name: "n1", Platform: dir}}}
 			h.must(os.MkdirAll(dir+"/data/ledger", 0o700))
 			h.write("ledger-id", "ledger/spare")
 			// This file is dated ahead, so that no pause of the test makes the folder look unused.

@@ -241,3 +241,21 @@ func TestKnownIssueAPeersVolumeThatStoppedInStepPassesAtTheUpgrade(t *testing.T)
 		t.Log("failed as expected: the peer's volume is trusted")
 	})
 }
+
+func TestAnOldCounterThatIsPutBackAfterTheUpgradeVouchesForNothing(t *testing.T) {
+	for _, last := range []Stamp{{3, 50}, {2, 9}} {
+		n := newOldNode(t, 3, Stamp{3, 50})
+		var own Stamp
+		n.start(entry.ID{}, func(c *Counter, start uint64) {
+			own = Stamp{start, 1}
+			advance(t, c, own)
+		})
+		backup := newOldNode(t, last.Start, last)
+		check(t, os.Rename(filepath.Join(backup.Settings.Platform, "n1.counter"), filepath.Join(n.Settings.Platform, "n1.counter")))
+		n.start(entry.ID{}, func(c *Counter, _ uint64) {
+			if !c.Trusts(own) || c.Trusts(last) || c.MayOwn(last) {
+				t.Errorf("the old counter at %v counts again", last)
+			}
+		})
+	}
+}

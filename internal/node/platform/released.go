@@ -19,6 +19,9 @@ import (
 // A node that has gone back to that release has both counters, and each knows nothing of what was signed
 // under the other. So only the one that advanced last may vouch for a disk. If it is not known which that
 // is, neither does, and a disk that fits either is only one that the node may own.
+//
+// Their values show the order: each write of this release notes how far the old counter had advanced. Release 0.2.0
+// notes nothing. The files' times, which a copy or a wrong clock puts in any order, never let a counter vouch.
 
 // releasedLead is how many syncs that release let a disk be ahead of its counter.
 const releasedLead = 32
@@ -33,17 +36,22 @@ type released struct {
 	ledgerDiffers bool      // from the one in the finding
 }
 
-// finding is what the times of the files showed before this release first wrote to any. It is kept in the
-// spare room of the node's own counter, which release 0.2.0 clears at each write. So it lasts only until
-// an earlier release runs again.
+// finding is what this release knew of the old counter when it last wrote to its own. It is kept in the
+// spare room of that, which release 0.2.0 clears at each write.
 type finding struct {
-	Of               uint64 // the fingerprint of the released counter
-	Start            uint64 // the own counter's at the time; later stamps are newer than all that was found
-	OwnOutdated      bool
-	ReleasedOutdated bool
-	Folder           uint64 // the data folder, if it has stayed in place; otherwise 0
-	Ledger           uint64 // what that held when it was first opened; 0 until then
+	Of    uint64 // the fingerprint of the released counter
+	Last  Stamp  // its last advance, also once it has been removed
+	Start uint64 // the own counter's when that advance was found; later stamps are newer than it
+
+	OwnOutdated, ReleasedOutdated bool // by the counters' values
+	OwnSeemsOld, ReleasedSeemsOld bool // by their files' times, which only turn disks away
+
+	Folder uint64 // the data folder, if it has stayed in place; otherwise 0
+	Ledger uint64 // what that held when it was first opened; 0 until then
 }
+
+// gone is the finding once there is no old counter.
+func (f finding) gone() finding { return finding{Last: f.Last, ReleasedOutdated: true} }
 
 func fingerprint(values ...any) uint64 {
 	hash := sha256.Sum256(fmt.Appendln(nil, values...))
@@ -55,6 +63,7 @@ func (c *Counter) findReleased(node, dataDir string) error {
 	r := &released{path: filepath.Join(c.dir, node+".counter"), dataDir: dataDir}
 	info, err := os.Stat(r.path)
 	if errors.Is(err, os.ErrNotExist) {
+		c.kept = c.found.gone()
 		return nil
 	}
 	var data []byte
@@ -69,20 +78,40 @@ func (c *Counter) findReleased(node, dataDir string) error {
 		r.reading = newestReading(data, 0)
 	}
 	r.lost = r.writes == 0 && (err != nil || len(data) > 0)
-	c.released = r
-	if r.finding = c.kept; r.Of != fingerprint(r.reading) {
-		own, err := c.file.Stat()
-		if err != nil {
-			return fmt.Errorf("reading the platform counter: %w", err)
-		}
-		r.finding = finding{
-			Of: fingerprint(r.reading), Start: c.start,
-			OwnOutdated:      r.advancedAfter(own.ModTime(), r.moved) && !copiedSince(c.dir, dataDir, r.moved),
-			ReleasedOutdated: r.last == Stamp{} && !r.lost || c.advancedAfter(r.moved, own.ModTime()) && !copiedSince(c.dir, dataDir, own.ModTime()),
-		}
+	c.released, c.kept = r, c.found
+	if r.finding, err = c.judgeOrder(); err != nil {
+		return err
+	}
+	if of := fingerprint(r.reading); r.Of != of { // That release has had the folder since.
+		r.Of, r.Folder, r.Ledger = of, 0, 0
 	}
 	c.lookAtFolder()
 	return nil
+}
+
+// judgeOrder finds out which counter advanced last, if that can be known.
+func (c *Counter) judgeOrder() (finding, error) {
+	r, before := c.released, c.found
+	noted, removed := before != finding{}, c.outdatedBy(before)
+	// A counter that was lost begins at a random number. One that has merely fallen back has not advanced.
+	stood := r.last.Start>>startBits == before.Last.Start>>startBits && !before.Last.Before(r.last)
+	f := finding{Last: r.last, Start: c.start}
+	switch {
+	case r.last == Stamp{} && !r.lost:
+		f.ReleasedOutdated = true
+	case noted && !r.lost && stood, noted && r.lost && !removed && before.Last == Stamp{}:
+		f = before
+	case noted && !r.lost && (removed || before.Last != Stamp{}):
+		f.OwnOutdated = true
+	default:
+		own, err := c.file.Stat()
+		if err != nil {
+			return f, fmt.Errorf("reading the platform counter: %w", err)
+		}
+		f.OwnSeemsOld = r.advancedAfter(own.ModTime(), r.moved) && !copiedSince(c.dir, r.dataDir, r.moved)
+		f.ReleasedSeemsOld = c.advancedAfter(r.moved, own.ModTime()) && !copiedSince(c.dir, r.dataDir, own.ModTime())
+	}
+	return f, nil
 }
 
 // advancedAfter tells whether a counter whose file was last written at one time has advanced after another.
@@ -104,7 +133,9 @@ func (r *released) used() bool { return r.start > 1 }
 
 // NeededByRelease tells whether release 0.1.0 may still trust the node's disk, which it cannot once the
 // counter has advanced.
-func (c *Counter) NeededByRelease() bool { return c.released != nil && !c.releasedOutdated() }
+func (c *Counter) NeededByRelease() bool {
+	return c.released != nil && !c.outdatedBy(c.released.finding)
+}
 
 // BeforeWriting durably keeps what the files' times show. Call it each time before the data folder is opened.
 func (c *Counter) BeforeWriting() error {
@@ -129,8 +160,9 @@ func (c *Counter) NoteLedger(values ...any) {
 	}
 }
 
-func (c *Counter) releasedOutdated() bool {
-	return c.released.ReleasedOutdated || c.last.Sync > 0 && c.last.Start > c.released.Start
+// outdatedBy tells whether the node's own counter has advanced after the old one that a finding describes.
+func (c *Counter) outdatedBy(f finding) bool {
+	return f.ReleasedOutdated || c.last.Sync > 0 && c.last.Start > f.Start
 }
 
 // ownVouches tells whether release 0.1.0 is known to have signed nothing since a stamp of the node's own counter.
@@ -159,7 +191,8 @@ func (r *released) fits(stamp Stamp) bool {
 // MayOwn tells whether nothing shows a stamp to be old or another node's, on a node that release 0.1.0 has run.
 // It proves nothing unless Trusts agrees.
 func (c *Counter) MayOwn(stamp Stamp) bool {
-	return c.NeededByRelease() && (c.released.fits(stamp) || c.fits(stamp) && !c.released.OwnOutdated)
+	r := c.released
+	return c.NeededByRelease() && (r.fits(stamp) && !r.ReleasedSeemsOld || c.fits(stamp) && !r.OwnOutdated && !r.OwnSeemsOld)
 }
 
 // dropReleased durably removes the old counter, before the node signs what that would not know of. It would
@@ -176,6 +209,6 @@ func (c *Counter) dropReleased() error {
 		c.failed = fmt.Errorf("removing the platform counter of release 0.1.0: %w", err)
 		return c.failed
 	}
-	c.released = nil
+	c.released, c.kept = nil, c.kept.gone()
 	return nil
 }
