@@ -22,7 +22,7 @@ const acceptancePoll = 500 * time.Millisecond
 // members have not accepted this release, a majority that did so could commit on neither. Release 0.2.0 needs
 // no such care: it reads all that this one writes, and shares its counter.
 func (n *node) checkWayBack() error {
-	if !n.counter.NeededByRelease() && !state.HasReleased(n.folder().State()) {
+	if !n.counter.NeededByRelease() && !state.HasReleased(n.folder().ReleasedState()) {
 		return nil
 	}
 	return n.register.Directory().CheckReport(n.platform.Report(n.home, 0))

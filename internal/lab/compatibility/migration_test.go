@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/rules"
@@ -65,6 +66,17 @@ func TestNodesThatAllDieWhileTheyMigrateStillTrustTheirDisks(t *testing.T) {
 		}
 	}
 	n.checkStartsOnItsOwnStores()
+}
+
+func TestAnotherLedgersStateOf010IsRefusedAndStaysWhereThatReleaseLooksForIt(t *testing.T) {
+	theirs := filepath.Join(unpack(t, "testdata/networks/0.1.0-joined.tar.gz"), "net/nodes/n1/data/state")
+	ours := datadir.Config{FS: vfs.Default, Dir: t.TempDir(), Genesis: governancetest.New(1, 12, 4).Genesis}
+	check(t, os.Symlink(theirs, filepath.Join(ours.Dir, "state")))
+	before := must(filepath.Glob(theirs + "/*"))
+	_, err := datadir.Open(ours)
+	if after := must(filepath.Glob(theirs + "/*")); err == nil || !strings.Contains(err.Error(), "right volumes") || !reflect.DeepEqual(before, after) {
+		t.Errorf("the error is %v, and the volume holds %v", err, after)
+	}
 }
 
 func TestANodeThatJoinedUnderTheLastReleaseHasTheOthersRows(t *testing.T) {

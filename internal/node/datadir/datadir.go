@@ -69,10 +69,11 @@ type Data struct {
 // Found gives a founding node its first disk: the genesis entry, under a stamp that its counter knows.
 func Found(fs vfs.FS, dir string, genesis *governance.Genesis, counter *platform.Counter) (err error) {
 	c := Config{FS: fs, Dir: dir, Genesis: genesis}
-	if err := c.checkVolumes(); err != nil {
+	noteVolumes, err := c.checkVolumes()
+	if err != nil {
 		return err
 	}
-	lock, err := c.claim()
+	lock, err := c.claim(noteVolumes)
 	if err != nil {
 		return err
 	}
@@ -96,16 +97,19 @@ func Found(fs vfs.FS, dir string, genesis *governance.Genesis, counter *platform
 }
 
 // claim creates and locks the folder, and checks that all its parts are this ledger's.
-func (c Config) claim() (io.Closer, error) {
+func (c Config) claim(noteVolumes func() error) (io.Closer, error) {
 	if err := disk.MakeDir(c.FS, c.Dir); err != nil {
 		return nil, fmt.Errorf("creating the data folder: %w", err)
+	}
+	if err := c.checkPlaces(); err != nil {
+		return nil, refusal(err)
 	}
 	lock, err := c.FS.Lock(c.path("lock"))
 	if err != nil {
 		return nil, fmt.Errorf("locking %s (is the node running already?): %w", c.Dir, err)
 	}
 	if err = c.checkOwners(); err == nil {
-		err = c.mark(c.Dir)
+		err = errors.Join(noteVolumes(), c.mark(c.Dir))
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -118,23 +122,24 @@ func (c Config) claim() (io.Closer, error) {
 func Open(c Config) (*Data, error) {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.Ledger.Log = c.Log
-	if err := c.checkVolumes(); err != nil {
+	noteVolumes, err := c.checkVolumes()
+	if err != nil {
 		return nil, err
 	}
 	d := &Data{guard: &guard{FS: c.FS, folders: map[string]vfs.File{}}}
 	c.FS = d.guard
 	d.Folder = c
-	if err := d.open(c); err != nil {
+	if err := d.open(c, noteVolumes); err != nil {
 		return nil, errors.Join(cmp.Or(d.guard.check(), err), d.Close())
 	}
 	return d, nil
 }
 
-func (d *Data) open(c Config) (err error) {
+func (d *Data) open(c Config, noteVolumes func() error) (err error) {
 	if err := d.guard.hold(c.Dir); err != nil {
 		return fmt.Errorf("creating the data folder: %w", err)
 	}
-	if d.lock, err = c.claim(); err != nil {
+	if d.lock, err = c.claim(noteVolumes); err != nil {
 		return err
 	}
 	if err := errors.Join(d.guard.hold(c.LedgerDir()), d.guard.hold(c.path("ledger/archive")), c.nestState()); err != nil {

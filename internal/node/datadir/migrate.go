@@ -9,7 +9,17 @@ import (
 func MigrateEarly(c Config) (size uint64, err error) {
 	history := ledger.NewPeek(c.FS, c.LedgerDir(), c.Ledger)
 	defer history.Close() // It was only read.
-	return state.MigrateEarly(c.State(), history, ledger.ErrMissing)
+	return state.MigrateEarly(c.ReleasedState(), history, ledger.ErrMissing)
+}
+
+// ReleasedState is State for the folder in which release 0.1.0 has its rows, if it has any. That release knows
+// nothing of state/volume/, so after a trial of a later one it builds them beside that, until Open moves them.
+func (c Config) ReleasedState() state.Config {
+	outer := c.State()
+	if outer.Dir = c.path("state"); state.HasReleased(outer) {
+		return outer
+	}
+	return c.State()
 }
 
 // openState opens the state. That opens the ledger too, if an early migration has entries left to replay.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -107,4 +108,63 @@ func TestAnotherLedgersVolumeIsRefusedAndLeftAsItIs(t *testing.T) {
 			must(t, data.Close())
 		}
 	}
+}
+
+// onVolumes moves each part of a data folder to a folder of its own, and returns those.
+func onVolumes(t *testing.T, c datadir.Config) []string {
+	volumes := datadir.Parts()
+	for i, part := range slices.Backward(datadir.Parts()) {
+		from, err := filepath.EvalSymlinks(filepath.Join(c.Dir, part))
+		volumes[i] = filepath.Join(t.TempDir(), "volume")
+		must(t, errors.Join(err, os.Rename(from, volumes[i])))
+	}
+	return volumes
+}
+
+func openOn(t *testing.T, c datadir.Config, volumes []string) (*datadir.Data, error) {
+	for i, part := range datadir.Parts() {
+		must(t, errors.Join(os.RemoveAll(filepath.Join(c.Dir, part)), os.Symlink(volumes[i], filepath.Join(c.Dir, part))))
+	}
+	return datadir.Open(c)
+}
+
+func TestVolumesThatHaveTradedPartsAreRefused(t *testing.T) {
+	parts := datadir.Parts()
+	for _, marked := range []bool{true, false} {
+		for i := range parts {
+			for j := range i {
+				c := folderOf(t, 1, 100)
+				volumes := onVolumes(t, c)
+				for _, volume := range volumes[1:] {
+					if !marked {
+						unmark(t, volume)
+					}
+				}
+				traded := slices.Clone(volumes)
+				traded[i], traded[j] = traded[j], traded[i]
+				if _, err := openOn(t, c, traded); err == nil || !strings.Contains(err.Error(), "right volumes") {
+					t.Fatalf("%s and %s, marked %t: %v", parts[i], parts[j], marked, err)
+				}
+				data, err := openOn(t, c, volumes)
+				must(t, err)
+				if data.Ledger.Size() != 100 || !data.Ledger.Whole() || data.State.Size() != 1 {
+					t.Errorf("%s and %s, marked %t: back in place they have lost something", parts[i], parts[j], marked)
+				}
+				must(t, data.Close())
+			}
+		}
+	}
+}
+
+func TestAVolumeThatWasRefusedIsNotWaitedFor(t *testing.T) {
+	ours, theirs := folderOf(t, 1, 100), folderOf(t, 2, 100)
+	place, volume := ours.LedgerDir(), theirs.LedgerDir()
+	wrong := ours
+	wrong.FS = mounted{vfs.Default, place}
+	must(t, errors.Join(os.Rename(place, place+".hidden"), os.Rename(volume, place)))
+	if _, err := datadir.Open(wrong); err == nil {
+		t.Fatal("another ledger's volume is opened")
+	}
+	must(t, errors.Join(os.Rename(place, volume), os.Rename(place+".hidden", place)))
+	openAndClose(t, ours)
 }

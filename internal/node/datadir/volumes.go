@@ -42,38 +42,35 @@ func (c Config) notMounted(dir string) error {
 }
 
 // checkVolumes returns ErrNotMounted if a part is a bare mount point, or a link that leads into one or nowhere.
-// Taking that for an empty disk would leave the real one behind its counter. Otherwise it notes which
-// parts are volumes, for the next start.
-func (c Config) checkVolumes() error {
+// Taking that for an empty disk would leave the real one behind its counter. Otherwise it returns a function that notes
+// which parts are volumes, for the next start. That must wait until they have passed, or a wrong one would be waited for.
+func (c Config) checkVolumes() (note func() error, err error) {
 	noted, err := disk.ReadFile(c.FS, c.volumesPath())
 	if err != nil && !errors.Is(err, os.ErrNotExist) && !disk.Unreadable(err) {
-		return err
+		return nil, err
 	}
 	var volumes string
 	for _, part := range parts {
 		dir := c.path(part)
-		_, err := c.FS.Stat(dir)
-		exists := !errors.Is(err, os.ErrNotExist)
-		if exists && isLink(dir) {
-			mounts, err := c.checkLink(part, strings.Fields(string(noted)))
-			if err != nil {
-				return err
-			}
-			volumes += mounts
+		if _, err := c.FS.Stat(dir); errors.Is(err, os.ErrNotExist) && isLink(dir) {
+			return nil, fmt.Errorf("%s is a link to a folder that does not exist, so it seems that %w; mount it, or create that folder", dir, ErrNotMounted)
+		} else if errors.Is(err, os.ErrNotExist) {
+			continue
 		}
-		switch {
-		case !exists && isLink(dir):
-			return fmt.Errorf("%s is a link to a folder that does not exist, so it seems that %w; mount it, or create that folder", dir, ErrNotMounted)
-		case exists && c.isVolume(dir):
-			volumes += part + "\n"
-		case exists && slices.Contains(strings.Fields(string(noted)), part):
-			return c.notMounted(dir)
+		words, err := c.surveyPart(part, strings.Fields(string(noted)))
+		if err != nil {
+			return nil, err
+		}
+		for _, word := range words {
+			volumes += word + "\n"
 		}
 	}
-	if volumes == string(noted) {
-		return nil
-	}
-	return disk.ReplaceFile(c.FS, c.volumesPath(), []byte(volumes))
+	return func() error {
+		if volumes == string(noted) {
+			return nil
+		}
+		return disk.ReplaceFile(c.FS, c.volumesPath(), []byte(volumes))
+	}, nil
 }
 
 // The state is replaced by renaming folders, which cannot be done to a mount point or across mounts,

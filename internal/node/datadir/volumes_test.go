@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -152,5 +153,60 @@ func TestOtherFilesOnTheStatesVolumeAreLeftAlone(t *testing.T) {
 	must(t, err)
 	if names, _ := config.FS.List(config.Dir + "/state/volume/aside/1"); !slices.Equal(names, []string{"moved"}) {
 		t.Fatalf("the old state's folder holds %v", names)
+	}
+}
+
+// onDisk returns a data folder on the real file system, in which one part exists.
+func onDisk(t *testing.T, part string) datadir.Config {
+	config, _ := setUp(t)
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	must(t, errors.Join(err, os.MkdirAll(filepath.Join(root, "n1/data", part), 0o700)))
+	config.FS, config.Dir = vfs.Default, root+"/n1/data"
+	return config
+}
+
+// Only root can make a device or a bind mount, so the list is written as a start on the volume would leave it.
+func TestABareFolderThatIsBoundInAVolumesPlaceIsWaitedFor(t *testing.T) {
+	for _, part := range datadir.Parts() {
+		for _, word := range []string{"=", "@=%2F"} { // it was another device; it was the root of a file system
+			if word != "=" && runtime.GOOS != "linux" {
+				continue
+			}
+			config := onDisk(t, part)
+			config.FS = mounts{vfs.Default, []string{filepath.Join(config.Dir, part)}}
+			must(t, os.WriteFile(config.Dir+".volumes", []byte(part+"\n"+part+word+"\n"), 0o600))
+			if _, err := datadir.Open(config); !errors.Is(err, datadir.ErrNotMounted) || len(disktest.Files(t, vfs.Default, config.Dir)) > 0 {
+				t.Errorf("with %s%s in the list: %v", part, word, err)
+			}
+		}
+	}
+}
+
+func TestAMountThatOnlyASandboxHasIsNotWaitedFor(t *testing.T) {
+	for _, part := range datadir.Parts() {
+		for _, linked := range []bool{false, true} {
+			outside := onDisk(t, part)
+			folder := filepath.Join(outside.Dir, part)
+			if target := filepath.Join(outside.Dir, "../../elsewhere"); linked {
+				must(t, errors.Join(os.Rename(folder, target), os.Symlink(target, folder)))
+				folder = target
+			}
+			inside := outside
+			inside.FS = mounts{vfs.Default, []string{folder}}
+			openAndClose(t, inside)
+			openAndClose(t, outside)
+			openAndClose(t, inside)
+		}
+	}
+}
+
+func TestAStateOf010IsFoundBesideTheNestedOneOfATrial(t *testing.T) {
+	config, _ := setUp(t)
+	openAndClose(t, config)
+	config.FS = mounted{config.FS, config.Dir + "/state"}
+	openAndClose(t, config)
+	must(t, disk.MakeDir(config.FS, config.Dir+"/state/rows"))
+	if _, err := datadir.MigrateEarly(config); errors.Is(err, state.ErrNotReleased) {
+		t.Error(err)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +61,22 @@ func CheckOwner(fs vfs.FS, dir string, options Options, genesis merkle.Hash) err
 		}
 	}
 	return nil
+}
+
+var (
+	logOrBaseName = regexp.MustCompile(`^[12]\.(log|base)$`)
+	entriesName   = regexp.MustCompile(`^[0-9]{20}\.entries$`)
+)
+
+// HoldsLog tells whether a folder is that of a ledger, by the names in it.
+func HoldsLog(fs vfs.FS, dir string) bool { return holdsName(fs, dir, logOrBaseName) }
+
+// HoldsArchive tells whether a folder is that of an archive, by the names in it.
+func HoldsArchive(fs vfs.FS, dir string) bool { return holdsName(fs, dir, entriesName) }
+
+func holdsName(fs vfs.FS, dir string, pattern *regexp.Regexp) bool {
+	names, _ := fs.List(dir) // One that is missing or unreadable shows nothing.
+	return slices.ContainsFunc(names, pattern.MatchString)
 }
 
 // contradicts tells whether the index has hashes on a stretch's edge, and all of them differ. If any agrees,

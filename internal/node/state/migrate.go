@@ -93,12 +93,7 @@ func migrate(c Config) (leftovers []string, err error) {
 // setAsideIfOutdated is for a folder with both stores. They are equal if a migration was cut short at its end.
 // The old release's is ahead if that has run since.
 func setAsideIfOutdated(c Config) (outdated bool, err error) {
-	old, err := openReleased(c)
-	var released progress
-	if err == nil {
-		released, err = old.progress()
-		old.close()
-	}
+	released, err := c.releasedProgress()
 	if errors.Is(err, ErrDamaged) {
 		return false, nil
 	} else if err != nil {
@@ -115,6 +110,24 @@ func setAsideIfOutdated(c Config) (outdated bool, err error) {
 		return false, err
 	}
 	return true, disk.SyncDir(c.FS, c.Dir)
+}
+
+// OfOtherLedger tells whether a store in the folder, of any release, is another ledger's. It changes none, and
+// leaves one that it cannot read to Open.
+func OfOtherLedger(config Config) bool {
+	c := config.withDefaults()
+	other := func(at progress, err error) bool { return err == nil && at.size > 0 && at.ledger != c.Genesis.ID() }
+	return other(c.storedProgress()) || HasReleased(c) && other(c.releasedProgress())
+}
+
+// releasedProgress reads how far the store of release 0.1.0 is.
+func (c Config) releasedProgress() (progress, error) {
+	old, err := openReleased(c)
+	if err != nil {
+		return progress{}, err
+	}
+	defer old.close()
+	return old.progress()
 }
 
 // storedProgress reads how far the folder's store is, without opening it.

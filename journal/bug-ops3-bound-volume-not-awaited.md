@@ -1,0 +1,16 @@
+# A late volume behind a bind mount was taken for an empty disk
+
+**Found by.** An independent test of the operator's tools on real processes, by a model.
+
+**How it showed.** Each node's volume was bound at `data/`, as a container does. Two of three restarted before it was mounted, began anew and advanced their counters. On their volumes they then had old disks.
+
+**Cause.** The node asked only whether the part was a mount point, and a bind mount of a bare folder is one.
+
+**Fix.** For all four parts, `data.volumes` notes whether the folder is another device than its parent (`datadir/mounts.go`). That is not enough if the bare folder is on a third device, as it is where
+a container's own root holds the node's folder. So it also notes the folder's path within its file system. If that has grown at the front, as from `/n1` to `/mnt/volume/n1`, and no node has used the folder, the node waits.
+
+**Test.** `TestABareFolderThatIsBoundInAVolumesPlaceIsWaitedFor`, with a written list, since only root can mount. Both kinds were also run on real mounts.
+
+**Cost.** An empty folder on a shared volume that replaces a whole volume is waited for, until `data.volumes` is removed.
+
+**What is left.** The first start on this release has only the list of 0.2.0, which cannot tell. Nor can it be told if the bare folder is on a third device, and the volume was itself a folder of another name that was bound there.
