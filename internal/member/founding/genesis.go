@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -124,16 +125,20 @@ func InstallInNode(g *governance.Genesis, dir string, seeds ...string) error {
 			return err
 		}
 	}
-	if listed, founder := g.Roster().Directory().Node(n.Settings.Name); founder && (!installed || n.New()) {
+	listed, founder := g.Roster().Directory().Node(n.Settings.Name)
+	// A folder that has served another ledger looks like one that has lost its counter. So does one that an earlier release made.
+	if founder && !n.New() && (installed || n.HasRun()) && !platform.HasCounter(g, n) {
+		return fmt.Errorf("node %s has no platform counter for this ledger, and its folder is not marked as new, so no disk was founded. "+
+			"If it has run this ledger, just start it, with the genesis at %s. If it never has, move that file out of its folder, remove %s, "+
+			"and install again", listed.Name, path, filepath.Join(dir, nodedir.LockFile))
+	}
+	if founder && (!installed || n.New()) {
 		if listed.Key != n.Settings.Key || listed.TLSKey != n.TLSKey.Public() {
 			return fmt.Errorf("the genesis has a node %s with other keys than those in %s", listed.Name, dir)
 		}
 		if err := foundDisk(g, n); err != nil {
 			return err
 		}
-	} else if founder && n.NeverUsed() { // An earlier release made the folder, and left no mark.
-		return fmt.Errorf("%s is there already, but node %s shows no sign of an install, so nothing was done. If the node has never run, "+
-			"move that file out of its folder, and install it from there. If it has, just start it", path, listed.Name)
 	}
 	if err := WriteGenesis(g, path); err != nil {
 		return err

@@ -75,3 +75,31 @@ func TestNoCharterIsMadeOfCardsWhoseReleaseCannotRunIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInstallInAFolderThatHasRunAnotherLedgerSaysThatItFoundsNoDisk(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	for _, i := range []string{"1", "2", "3"} {
+		s.ok("member create bank%s --name bank%s --class bank", i, i)
+		s.ok("node create n%s --name n%s --owner bank%s --address 127.0.0.1:%s --platform platform", i, i, i, i)
+	}
+	for _, name := range []string{"rehearsal", "real"} {
+		s.ok("found charter --name %s --out %s.charter bank1/card.json bank2/card.json bank3/card.json n1/card.json n2/card.json n3/card.json", name, name)
+		for _, i := range []string{"1", "2", "3"} {
+			s.ok("found sign %s.charter --as bank%s --out %s.%s", name, i, name, i)
+		}
+		s.ok("found genesis %[1]s.charter %[1]s.1 %[1]s.2 %[1]s.3 --out %[1]s.json", name)
+	}
+	at := func(name string) string { return filepath.Join(s.dir, name) }
+	s.ok("found install rehearsal.json --node n1")
+	s.must(errors.Join(os.WriteFile(at("n1/lock"), nil, 0o600), os.RemoveAll(at("n1/data")), os.Remove(at("n1/genesis.json"))))
+
+	s.run(1, "no disk was founded", "found install real.json --node n1")
+	s.must(os.Link(at("real.json"), at("n1/genesis.json")))
+	s.run(1, "no disk was founded", "found install n1/genesis.json --node n1")
+
+	s.must(errors.Join(os.Remove(at("n1/genesis.json")), os.Remove(at("n1/lock"))))
+	s.ok("found install real.json --node n1")
+	_, err := os.Stat(at("n1/data/ledger"))
+	s.must(err)
+	s.ok("found install real.json --node n1")
+}

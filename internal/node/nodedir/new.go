@@ -42,16 +42,6 @@ func (n *Node) BeforeStart(counted bool) error {
 	return n.EndNew()
 }
 
-// NeverUsed tells whether the folder shows no trace of a founding or a start.
-func (n *Node) NeverUsed() bool {
-	for _, path := range []string{n.DataDir, n.path(LockFile)} {
-		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-			return false
-		}
-	}
-	return true
-}
-
 // HasRun tells whether the folder shows that the node has been started with a genesis.
 func (n *Node) HasRun() bool {
 	_, err := os.Lstat(n.path(LockFile))

@@ -3,12 +3,14 @@ package platform
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/nodedir"
 )
@@ -32,13 +34,24 @@ func OpenNodeCounter(fs vfs.FS, ledger entry.ID, n *nodedir.Node) (*Counter, err
 	}
 	stopWatch := c.watchName()
 	c.release = func() error { return errors.Join(stopWatch(), lock.Close()) }
-	// Release 0.1.0 runs only ledgers that began under version 1. Beside any other, its counter is a namesake's.
-	if n.Genesis == nil || n.Genesis.Charter.ApplyVersion <= 1 {
+	if n.Genesis == nil || releaseRuns(n.Genesis) {
 		if err := c.findReleased(owner.Node, n.DataDir); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
 	}
 	return c, nil
+}
+
+// releaseRuns tells whether release 0.1.0 can have run a ledger. Beside any other, its counter is a namesake's.
+func releaseRuns(g *governance.Genesis) bool { return g.Charter.ApplyVersion <= 1 }
+
+// HasCounter tells whether any release has written a counter for the node in a ledger. The node may be running.
+func HasCounter(g *governance.Genesis, n *nodedir.Node) bool {
+	written := func(name string) bool {
+		info, err := os.Stat(filepath.Join(n.Settings.Platform, name))
+		return err == nil && info.Size() > 0
+	}
+	return written(Owner{Ledger: g.ID(), Node: n.Settings.Name}.fileName()) || releaseRuns(g) && written(releasedName(n.Settings.Name))
 }
 
 // watchName looks after the file's name while the node is idle, and once more when it is stopped.

@@ -26,6 +26,8 @@ import (
 // releasedLead is how many syncs that release let a disk be ahead of its counter.
 const releasedLead = 32
 
+func releasedName(node string) string { return node + ".counter" }
+
 // released is a counter of release 0.1.0.
 type released struct {
 	reading
@@ -60,7 +62,7 @@ func fingerprint(values ...any) uint64 {
 
 // findReleased looks for the node's counter of release 0.1.0, and judges which counter vouches.
 func (c *Counter) findReleased(node, dataDir string) error {
-	r := &released{path: filepath.Join(c.dir, node+".counter"), dataDir: dataDir}
+	r := &released{path: filepath.Join(c.dir, releasedName(node)), dataDir: dataDir}
 	info, err := os.Stat(r.path)
 	if errors.Is(err, os.ErrNotExist) {
 		c.kept = c.found.gone()
