@@ -10,6 +10,10 @@ second of the node's last signature, and its stamp is within 32 syncs. Two stopp
 **What was tried.** Trusting no disk of 0.1.0, so that each compares logs with every voter. That is safe against one such copy, but two upgraded nodes of three then commit nothing while the third runs 0.1.0, and a ledger with one dead voter
 could never resume. No rule on the node alone does better: its own disk, had it lagged, and the copy of a peer that lagged can have the same bytes and times.
 
+**Why no whole fix exists.** Let n1 be down, and n3 lag. In one run n2 has its own disk, and the last write never reached it. In another it signed that write with n1, and has an earlier
+snapshot of n1's volume, whose count of syncs was ahead of its own. Stamp, counter, entries and times can be the same in both, and 0.1.0 can no longer be made to write more. n2 and n3 must resume in the
+first run, or an upgrade with one dead voter would end the ledger. So they resume in the second.
+
 **Not tried.** Nodes could tell each other the identity of their folders, and count two equal ones once. That would catch a copy of a stopped volume, though not an earlier snapshot.
 
 **Test.** `TestKnownIssueAPeersVolumeThatStoppedInStepPassesAtTheUpgrade`, which is expected to fail.

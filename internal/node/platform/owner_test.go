@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/nodedir"
 )
@@ -235,10 +236,12 @@ func TestKnownIssueAPeersVolumeThatStoppedInStepPassesAtTheUpgrade(t *testing.T)
 	check(t, err, os.Chtimes(filepath.Join(n.Settings.Platform, "n1.counter"), time.Time{}, log.ModTime().Add(releasedLag/2)))
 	n.DataDir = peer.DataDir
 	n.start(entry.ID{}, func(c *Counter, _ uint64) {
-		if !c.Trusts(stamp) {
-			t.Fatal("the peer's volume is no longer trusted: make this a plain test, and remove the known issue")
-		}
-		t.Log("failed as expected: the peer's volume is trusted")
+		known.Bug(t, "peers-volume-of-0.1.0", func() error {
+			if c.Trusts(stamp) {
+				return errors.New("the peer's volume is trusted")
+			}
+			return nil
+		})
 	})
 }
 
