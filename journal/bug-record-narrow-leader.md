@@ -23,7 +23,11 @@ ousts the leader itself.
 On real packets, trials went on while all pipes widened again, and the leader's rate was a mean over the narrow time too. It now counts from
 the request, and ballast spares the way to the leader's neighbours.
 
-**Test.** `TestLinesThatAllWidenDuringATrialCauseNoElection`,
+Under the race detector, on five cores shared with other runs, `flood` then had an election. A voter that was idle when the trial was asked for
+ousted the leader a second later, when all were starved. It must now be idle still, and a node that runs late blames no line.
+
+**Test.** `TestNodesThatAreShortOfTimeBlameNoLine`,
+`TestLinesThatAllWidenDuringATrialCauseNoElection`,
 `TestLeaderWhoseWordsWaitBehindItsEntriesIsOusted`,
 `TestLeaderWithANarrowLineOfItsOwnResigns`, `TestLinesThatAreAllNarrowCauseNoElection`, `TestBusyFollowersDoNotPassForANarrowLine`
 and `TestTrialsThatMisleadCostTwoElectionsAtMost`, for which the simulator learned narrow lines. The find's script: no write of 120,000 took

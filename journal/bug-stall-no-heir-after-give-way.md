@@ -15,6 +15,9 @@ before.
 **Wrong guesses and failed attempts.** Putting the reluctant at the end of one list was not enough: just after an election the willing heir
 has not been heard yet, and a voter without the history got the lead.
 
+On a crowded machine every voter is reluctant, for its slow syncs, which had kept the rules for slow links quiet. So a reluctant voter counts for
+those only if it says that it is idle.
+
 **Test.** `TestLeaderWhoseSyncsHangPassesTheLeadToVotersThatGaveWay`, `TestLeaderBehindSlowLinksPassesTheLeadToVotersThatGaveWay`,
 `TestLeaderThatGivesWayTriesEveryHeir` and `TestANodeOfTheLastReleaseIsSentNothingThatItCannotRead`. The find's script: a gap of 0.1 s.
 

@@ -218,7 +218,7 @@ func (s *stage) heavyLoad(length time.Duration) (worst time.Duration) {
 		if len(waiting) > 0 {
 			worst = max(worst, s.now-time.Duration(waiting[0].at))
 		}
-		if n := s.leader(); n != 0 {
+		if n := s.leader(); n != 0 && s.running(n-1) != nil {
 			s.offer(s.node(n), s.newRequest(30))
 			waiting = append(waiting, offered{uint64(s.now), s.node(n).status.Size})
 		}
@@ -410,4 +410,31 @@ func TestLeaderLeavesANarrowLineForOnesThatAreALittleWider(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+// On a crowded machine entries wait for a processor, wherever they are. That looks like a queue in the links.
+func TestNodesThatAreShortOfTimeBlameNoLine(t *testing.T) {
+	for name, starved := range map[string]set{"leader": nodes(1), "followers": nodes(2, 3, 4, 5)} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 5, func(s *stage) {
+				apart(s, 0)
+				s.narrowLines(30_000, 1)
+				s.oneLane = true
+				var starve func()
+				starve = func() {
+					for id := range starved.ids() {
+						s.pause(s.machines[id], 110*ms)
+					}
+					s.after(400*ms, starve)
+				}
+				if starved.has(0) {
+					starve()
+				} else {
+					s.after(500*ms, starve) // they were idle when the trial was asked for
+				}
+				s.heavyLoad(3 * time.Second)
+				s.expect(s.counts["elections"] == 1, "the lead moved")
+			})
+		})
+	}
 }

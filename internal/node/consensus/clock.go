@@ -16,6 +16,7 @@ type clock struct {
 	now         time.Duration
 	longestStep time.Duration
 	pausedAt    time.Duration // when the last longer step ended
+	lateAt      time.Duration // when it last ran over a heartbeat later than it had asked to
 	wake        time.Duration // the earliest timer that this Ready has found pending
 
 	earlyMedian, lateMedian entry.Time // offsets; see compareClocks
@@ -24,8 +25,12 @@ type clock struct {
 
 func (k *clock) advance(reading Now) {
 	if step := reading.Elapsed - k.reading.Elapsed; step >= 0 {
+		late := k.now+step > max(k.now, k.wake)+k.longestStep/2
 		if k.now += min(step, k.longestStep); step > k.longestStep {
 			k.pausedAt = k.now
+		}
+		if late {
+			k.lateAt = k.now
 		}
 		k.reading = reading
 		k.reading.Wall = k.wall.read(k.offsetOf(reading.Wall), k.offsetOf(k.ledgerTime()), reading.Elapsed).Add(reading.Elapsed)

@@ -133,7 +133,7 @@ func (c *Core) entriesStuck() bool {
 		return false
 	}
 	starved := func(p *progress) bool {
-		sound := !p.traits.has(SlowDisk) && p.refusal == NotRefused && p.link.longerBack() < c.suddenDelay()/2
+		sound := p.unhindered() && p.refusal == NotRefused && p.link.longerBack() < c.suddenDelay()/2
 		return sound && p.match < c.tail.checkpoints[0].Size && c.clock.since(p.matchedAt) > patienceWith(p, patience)
 	}
 	able := func(name string) bool { return name != c.name && c.answers(l.byName[name]) && l.byName[name].reach > 0 }
@@ -156,6 +156,8 @@ func (c *Core) slowBack(p *progress) bool {
 	return p.link.slowBackSince > 0 && c.clock.since(p.link.slowBackSince) >= patienceWith(p, c.timing.Ping)+c.timing.Heartbeat
 }
 
-func (c *Core) couldEscapeTo(p *progress) bool { return c.slowBack(p) && p.reach > 0 && c.able(p) }
+func (c *Core) couldEscapeTo(p *progress) bool {
+	return c.slowBack(p) && p.reach > 0 && c.able(p) && p.unhindered()
+}
 
 func only(heir *progress) func(*progress) bool { return func(p *progress) bool { return p == heir } }

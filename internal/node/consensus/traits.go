@@ -48,6 +48,12 @@ func traitsOf(ack *Message) Traits {
 	return SlowDisk.when(ack.Reluctant && ack.Whole)
 }
 
+// unhindered tells whether a follower's lateness can be put down to the leader. One that is reluctant may be so
+// because its machine is crowded, unless it says that it is idle.
+func (p *progress) unhindered() bool {
+	return !p.traits.has(SlowDisk) && (!p.reluctant || p.traits.has(Idle))
+}
+
 // toil measures how much of its time a follower spends on entries, from their arrival to the end of the step that takes them.
 // Entries that reach an idle follower late were late in the link.
 type toil struct {
@@ -56,7 +62,7 @@ type toil struct {
 	periodAt    time.Duration
 
 	spent  time.Duration // in this period
-	busyAt time.Duration // the end of the last period of which that was over half
+	busyAt time.Duration // the end of the last period of which that was over a third
 }
 
 // beginToil is for an append with entries.
@@ -73,7 +79,7 @@ func (c *Core) endToil() {
 		t.spent, t.until = t.spent+now-t.from, max(now, t.from)
 	}
 	if period := now - t.periodAt; period >= paceSlack*c.timing.Heartbeat {
-		if t.spent > period/2 {
+		if t.spent > period/3 {
 			t.busyAt = c.clock.now
 		}
 		t.spent, t.periodAt = 0, now
@@ -81,5 +87,10 @@ func (c *Core) endToil() {
 }
 
 func (c *Core) idle() bool {
-	return c.clock.since(max(c.following.toil.busyAt, c.clock.pausedAt)) > c.timing.ElectionTimeout
+	return c.clock.since(c.following.toil.busyAt) > c.failAfter() && !c.shortOfTime()
+}
+
+// shortOfTime tells whether this node has lately had to wait for a processor. Its links' goroutines have then waited too.
+func (c *Core) shortOfTime() bool {
+	return c.clock.lateAt > 0 && c.clock.since(c.clock.lateAt) < c.failAfter()
 }

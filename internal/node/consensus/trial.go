@@ -78,7 +78,7 @@ func (c *Core) lineIsNarrow() bool {
 	n := &l.lateness
 	late := slices.DeleteFunc(slices.Clone(l.followers), func(p *progress) bool { return !c.lateInLink(p) })
 	// If those are a quorum, every other quorum needs one of them. A few packets fill no link: they are late for another reason.
-	if !quorum(l.roster, region(late).has) || c.tail.appended-c.tail.committed < firstPackets {
+	if !quorum(l.roster, region(late).has) || c.tail.appended-c.tail.committed < firstPackets || c.shortOfTime() {
 		if now-n.lastAt > c.timing.ElectionTimeout {
 			n.since = 0
 		}
@@ -168,7 +168,7 @@ func (c *Core) onWeighed(from string, m *Message) {
 // watchTrial ousts the leader, if this node's links have passed a trial and the leader's are too full for it to say so in time.
 func (c *Core) watchTrial() {
 	f := c.following
-	if f == nil || f.lost || c.clock.now >= f.trial.passedUntil || c.owesAtMost(f.leader, c.suddenDelay()) {
+	if f == nil || f.lost || c.clock.now >= f.trial.passedUntil || !c.idle() || c.owesAtMost(f.leader, c.suddenDelay()) {
 		return
 	}
 	t := &f.trial
