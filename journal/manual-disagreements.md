@@ -14,7 +14,7 @@ A model listed them while it gathered the promises of 0.2.0. Another settled eac
 | 8 | Any clock counts as up and no jump moves time, or neither. | Any clock counts as up, so the [wait for wrong clocks](bug-r25.md) is an open bug. A jump that lasts [cannot be told from an outage](bug-r13.md), so that promise now names its hour. |
 | 9 | A narrow link causes no election, or can. | The promise. The election behind a path that drops without queueing is an open bug. No fix was tried here. |
 | 10 | A join does not slow commits, or doubles the p99. | The promise, which is marked as missed on an old ledger. No fix was tried here. |
-| 11 | A lying leader can only stall, or can fork. | It can fork. |
+| 11 | A lying leader can only stall, or can fork. | It [can fork](bug-r32.md). |
 | 12 | An outsider cannot read, or gets the directory. | It reads no write or row. It does get the directory, the leader and a root entry: a node that lags cannot tell an outsider from a new key, whose client needs those to find a node that knows it. |
 | 13 | Waits of 10.9 s, or of 9 s. | Both were [measured](a-disk-each.md): after a kill, and after a pause. |
 | 14 | A connection too many is closed, or told "busy". | The party that has most loses its newest, or is told "busy" if it is the one that dials. One page says it now. |
