@@ -81,7 +81,8 @@ func (m *Mesh) dialAhead(ctx context.Context, name string, answered, linked <-ch
 	}
 	if conn != nil && err == nil {
 		<-linked
-		if l := m.linkTo(name); l != nil && l.distance.long() && l.join(conn, key) == nil {
+		// The other side may have found the link long before this one has measured it.
+		if l := m.linkTo(name); l != nil && (l.far.Load() || l.distance.long()) && l.join(conn, key) == nil {
 			return l, conn
 		}
 	}

@@ -17,15 +17,11 @@ func TestAStrandThatWasBegunEarlyJoinsItsLink(t *testing.T) {
 	eventually(t, "a braid", p.braided)
 	past := make(chan struct{})
 	close(past)
-	// Crossed dials may still be settling on one link, and the other side refuses strands for the other.
-	eventually(t, "the other side takes the strand", func() bool {
-		l, conn := p.one.dialAhead(t.Context(), "n2", past, past)
-		if conn == nil {
-			return false
-		}
-		defer conn.NetConn().Close()
-		return l == p.one.linkTo("n2")
-	})
+	l, conn := p.one.dialAhead(t.Context(), "n2", past, past)
+	if conn == nil || l != p.one.linkTo("n2") {
+		t.Fatal("the other side did not take the strand")
+	}
+	conn.NetConn().Close()
 	p.refusing.Store(true)
 	if _, conn := p.one.dialAhead(t.Context(), "n2", past, past); conn != nil {
 		t.Error("a strand that was refused is taken for joined")
