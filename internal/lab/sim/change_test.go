@@ -164,7 +164,7 @@ func TestBug22NoCredentialOfANodeExpires(t *testing.T) {
 		s.recover()
 		s.decide(s.leader(), 1, 2, 3, 4) // on a report signed fifty years ago
 		s.awaitSet(1, 2, 3, 4)
-	})
+	}, longWrong)
 }
 
 // A vote retires three of seven under load, and a fault strikes at each step of the change.

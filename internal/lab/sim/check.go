@@ -11,6 +11,7 @@ import (
 type checker struct {
 	records     map[merkle.Hash]*record
 	winners     map[uint64]win // by term
+	ballots     map[ballot]win // the first candidate that each node voted for, which may be itself
 	certified   []*record      // every certificate that could be assembled, whether or not one was
 	top, held   *record        // the highest of those, and the highest that a node did assemble
 	transitions []*record
@@ -23,7 +24,13 @@ type checker struct {
 
 type win struct {
 	id  int
-	tip *record // with which it won
+	tip *record // with which it won, or stood
+}
+
+// ballot is one node's vote in one term.
+type ballot struct {
+	id   int
+	term uint64
 }
 
 func (w *world) onFatal(p *process, err error) {
@@ -127,8 +134,34 @@ func (w *world) checkMessage(p *process, to int, m *replica.Message) {
 	if (m.Confirmed || m.Kind == consensus.KindVote && !p.unproven || m.Kind == consensus.KindAskVote) && !p.stamped {
 		fail("stamped-first", "%s sent a %v that counts before it had stamped its disk", p.name, m.Kind)
 	}
+	if m.Kind == consensus.KindAskVote {
+		w.ballots[ballot{p.id, m.Term}] = win{p.id, p.synced}
+	}
 	if m.Kind == consensus.KindVote {
+		w.sawVote(p, to, m.Term)
 		w.moment(voted, p.id, to)
+	}
+}
+
+// sawVote holds a vote from a disk of unproven owner, which may come before the stamp, to all that the stamp
+// would vouch for: that the node remembers its votes and its signatures. That holds whether or not the candidate wins.
+func (w *world) sawVote(p *process, to int, term uint64) {
+	candidate := w.ballots[ballot{to, term}]
+	earlier, hasVoted := w.ballots[ballot{p.id, term}]
+	if !hasVoted {
+		w.ballots[ballot{p.id, term}] = candidate
+	}
+	if p.stamped {
+		return
+	}
+	w.count("votes before the stamp")
+	if hasVoted && earlier.id != to {
+		fail("stamped-first", "%s voted for %s and then, unstamped, for %s in term %d", p.name, nameOf(earlier.id), nameOf(to), term)
+	}
+	for _, c := range w.certified {
+		if c.signers.has(p.id) && term > c.signedIn && !candidate.tip.holds(c) {
+			fail("stamped-first", "%s had signed %v, and voted unstamped for %s with %v", p.name, c, nameOf(to), candidate.tip)
+		}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 // A winner first knows only the clocks of those who voted for it, and time cannot be turned back.
 func TestMinorityOfFastClocksCannotMoveLedgerTime(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	clockStory(t, 7, func(s *stage) {
 		for n := 2; n <= 4; n++ {
 			s.machine(n).skew = 48 * time.Hour
 		}
@@ -27,7 +27,7 @@ func TestMinorityOfFastClocksCannotMoveLedgerTime(t *testing.T) {
 // The leader may be one of the fast ones. It once trusted its own clock as far as the median of those
 // that it knew, so three fast clocks of seven could commit a date an hour ahead.
 func TestLeaderWithAFastClockCannotMoveLedgerTime(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	clockStory(t, 7, func(s *stage) {
 		s.settle()
 		for _, n := range []int{1, 6, 7} {
 			s.kill(n)

@@ -117,13 +117,13 @@ func TestLedgerTimeIsTheMedianAndNeverRunsBackward(t *testing.T) {
 		s.settle()
 		s.save(1)
 		s.expect(s.node(1).state.Time() == first, "time stands still until the clocks reach it")
-	})
+	}, longWrong)
 }
 
 func TestVoterWithASlowClockStillHelpsCommit(t *testing.T) {
 	for _, founders := range []int{3, 7} {
 		t.Run(fmt.Sprint(founders), func(t *testing.T) {
-			story(t, founders, func(s *stage) {
+			clockStory(t, founders, func(s *stage) {
 				s.free = true
 				s.runFor(2 * time.Second)
 				for n := founders; n > founders/2+1; n-- {
@@ -151,7 +151,7 @@ func TestEntryDatedFarAheadNeverCounts(t *testing.T) {
 		s.until("another node leads", func() bool { return s.leader() > 1 })
 		s.recover()
 		s.expect(copiesIn(s.held, write) == 0 && s.node(2).state.Time() <= epoch.Add(s.now), "the date is gone for good")
-	})
+	}, longWrong)
 }
 
 func TestUncommittedLogIsBounded(t *testing.T) {

@@ -14,8 +14,16 @@ const (
 	year = 365 * day
 )
 
-// waryOfJumps gives the nodes their usual doubt of a clock that jumps.
-func waryOfJumps(w *weather) { w.timing.JumpWait = 0 }
+// longWrong has the nodes believe a clock as soon as a script sets it, as they would one that has long been wrong.
+func longWrong(w *weather) { w.timing.JumpWait = time.Nanosecond }
+
+// clockStory tells a story twice, since the doubt of a clock that has just jumped would hide a fault in weighing the clocks.
+func clockStory(t *testing.T, founders int, script func(s *stage)) {
+	t.Helper()
+	t.Parallel()
+	t.Run("just jumped", func(t *testing.T) { story(t, founders, script) })
+	t.Run("long wrong", func(t *testing.T) { story(t, founders, script, longWrong) })
+}
 
 func (s *stage) setClocks(skew time.Duration) {
 	for _, m := range s.machines {
@@ -50,7 +58,7 @@ func TestAllClocksJumpAheadAndLedgerTimeStays(t *testing.T) {
 				s.setClocks(0)
 				s.expectLedgerTime(0)
 				s.expect(s.node(2).Health(time.Second).Clock.Jump == 0, "the warning ends")
-			}, waryOfJumps)
+			})
 		})
 	}
 }
@@ -63,7 +71,7 @@ func TestTheWayBackFromAJumpIntoThePastIsNoJump(t *testing.T) {
 		s.setClocks(0)
 		s.settle()
 		s.expectLedgerTime(0)
-	}, waryOfJumps)
+	})
 }
 
 func TestAJumpThatLastsIsBelieved(t *testing.T) {
@@ -84,7 +92,7 @@ func TestAClockThatStartsBehindTheLedgerMayBeSetAtOnce(t *testing.T) {
 		s.setClocks(0)
 		s.settle()
 		s.expectLedgerTime(0)
-	}, waryOfJumps)
+	})
 }
 
 func (s *stage) startAllAhead(skew time.Duration) {
@@ -101,7 +109,7 @@ func TestAllNodesStartAYearAheadAndLedgerTimeStays(t *testing.T) {
 		s.setClocks(0)
 		s.settle()
 		s.expectLedgerTime(0)
-	}, waryOfJumps)
+	})
 }
 
 func TestANetworkThatWasOffForAMonthResumes(t *testing.T) {
@@ -109,7 +117,7 @@ func TestANetworkThatWasOffForAMonthResumes(t *testing.T) {
 		s.startAllAhead(30 * day)
 		s.expect(s.writesWithin(12*time.Second), "a write commits")
 		s.expect(s.node(s.leader()).state.Time() > epoch.Add(30*day), "and is not dated a month ago")
-	}, waryOfJumps)
+	})
 }
 
 // Otherwise a quiet month would look like an outage, and the next write would wait.
@@ -119,7 +127,7 @@ func TestAnIdleLedgerKeepsTime(t *testing.T) {
 		s.setClocks(2 * time.Hour)
 		s.runFor(time.Second)
 		s.expect(s.held.size == size+1 && s.node(2).state.Time() > epoch.Add(2*time.Hour), "one root entry dates the log")
-	})
+	}, longWrong)
 }
 
 // dieAhead ends n3 while its clock is wrong, and the leader has read it.
@@ -132,7 +140,7 @@ func (s *stage) dieAhead(skew time.Duration) {
 }
 
 func TestADeadNodesClockDoesNotCount(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	clockStory(t, 3, func(s *stage) {
 		s.dieAhead(year)
 		s.machine(2).skew = year
 		s.runFor(200 * ms)
@@ -141,7 +149,7 @@ func TestADeadNodesClockDoesNotCount(t *testing.T) {
 }
 
 func TestALeaderAloneDatesNothingAhead(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	clockStory(t, 3, func(s *stage) {
 		s.dieAhead(2 * day)
 		s.isolate(1)
 		s.machine(1).skew = 2 * day
@@ -171,12 +179,12 @@ func TestATailDatedAheadDoesNotBlockABareMajority(t *testing.T) {
 		blind.lifted = true
 		s.recover(write)
 		s.expect(s.node(2).Health(time.Second).Clock.LedgerAhead > day, "n2 warns that ledger time is ahead")
-	})
+	}, longWrong)
 }
 
 // Taken together, the voters of both sets have four wrong clocks of seven.
 func TestAMinorityOfEachSetDoesNotMoveTime(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	clockStory(t, 5, func(s *stage) {
 		for _, n := range []int{4, 5, 6, 7} {
 			s.machine(n).skew = 20 * time.Hour
 		}
@@ -203,7 +211,7 @@ func (s *stage) expectToldTime(n int, least, most time.Duration) {
 func TestAFollowerTellsLedgerTimeAndNotItsOwn(t *testing.T) {
 	for _, skew := range []time.Duration{2 * time.Minute, 15 * day, -day} {
 		t.Run(skew.String(), func(t *testing.T) {
-			story(t, 3, func(s *stage) {
+			clockStory(t, 3, func(s *stage) {
 				s.machine(2).skew = skew
 				s.restart(2)
 				s.expectToldTime(2, -time.Minute, time.Second)
@@ -224,7 +232,7 @@ func TestNoNodeTellsOfALeapThatMayNotCome(t *testing.T) {
 		for n := 1; n <= 3; n++ {
 			s.expectToldTime(n, -time.Minute, time.Second)
 		}
-	}, waryOfJumps)
+	})
 }
 
 func TestTheWaitForALeapOutlastsItsLeader(t *testing.T) {
@@ -238,7 +246,7 @@ func TestTheWaitForALeapOutlastsItsLeader(t *testing.T) {
 			s.elect(s.leader()%3 + 1)
 		}
 		s.expect(s.held.writtenAt > before, "a write commits, though no leader lasts for the whole wait")
-	}, waryOfJumps)
+	})
 }
 
 // To the nodes this is the same as a power cut of 20 hours, after which they must go on.
@@ -254,7 +262,7 @@ func TestAllNodesStartHoursAheadAndLedgerTimeStays(t *testing.T) {
 			}
 			return nil
 		})
-	}, waryOfJumps)
+	})
 }
 
 // Two of the three voters that are left have slow clocks when the leader dies.
@@ -274,5 +282,5 @@ func TestABareMajorityWithMostlySlowClocksElectsInTime(t *testing.T) {
 			}
 			return nil
 		})
-	}, waryOfJumps)
+	})
 }

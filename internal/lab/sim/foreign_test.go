@@ -105,7 +105,7 @@ func upgradeMovedDisks(w *world) {
 }
 
 func TestUnprovenDisks(t *testing.T) {
-	playSeeds(t, func(seed uint64, trace io.Writer) Result { return run(seed, trace, upgradeMovedDisks) }, "upgrades", "progress demanded")
+	playSeeds(t, func(seed uint64, trace io.Writer) Result { return run(seed, trace, upgradeMovedDisks) }, "upgrades", "votes before the stamp", "progress demanded")
 }
 
 // The leader's last entry and its signature are still on their way when it comes back with a peer's disk.

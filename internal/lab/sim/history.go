@@ -56,6 +56,7 @@ func (w *world) beginHistory() {
 	genesis := &record{size: 1, kind: entry.KindGenesis, current: w.weather.plan[0], certified: true}
 	w.records = map[merkle.Hash]*record{w.consortium.Genesis.Hash(): genesis}
 	w.top, w.held, w.winners, w.saved = genesis, genesis, map[uint64]win{}, map[string]uint64{}
+	w.ballots = map[ballot]win{}
 	w.neverSaved = map[string]string{}
 }
 

@@ -209,6 +209,22 @@ var plantedBugs = []plantedBug{
 	{"backs-the-loser", []edit{
 		inCore("rivals.go", "	case c.leader() != \"\":\n\t\treturn c.leader(), c.term", "	case c.leader() != \"\" && c.election.backedAt == 0:\n\t\treturn c.leader(), c.term"),
 	}},
+	// A disk of unproven owner votes for any log that is as good as its own.
+	{"unproven-votes-blind", []edit{
+		inCore("compare.go", " && other.compareLog(k.best) >= 0", ""),
+	}},
+	// The leader steps back to position 0 for a follower that it has not heard.
+	{"resend-genesis", []edit{
+		inCore("resend.go", "max(size, 1)", "size"),
+	}},
+	// The first real date of a ledger counts as a leap.
+	{"first-date-leaps", []edit{
+		inCore("dating.go", "c.log.Time() >= undatedBefore", "c.log.Term() > 0"),
+	}},
+	// Only a failed relay's present neighbours are sent its entries again.
+	{"resend-by-region", []edit{
+		inCore("route.go", "(relay *progress) {\n\tfor _, q := range r.followers {", "(relay *progress) {\n\tfor _, q := range relay.region {"),
+	}},
 	// Read ids begin again at each start.
 	{"read-id-reuse", []edit{
 		inCore("reads.go", "m.Nonce != c.config.Nonce || ", ""),
@@ -249,7 +265,7 @@ var nodeBugs = []plantedBug{
 		{"internal/node/server/rows.go", "	if freshness.Linearizable {\n\t\tif err := c.barrier()", "	if false {\n\t\tif err := c.barrier()"},
 	}},
 	{"not-found-no-barrier", []edit{
-		{"internal/node/server/rows.go", "			if call.Linearizable {", "			if early, err := c.readRows(&call, smallReplyBytes); call.Linearizable && (err != nil || early.Values[0] != nil) {"},
+		{"internal/node/server/rows.go", "if calls[0].Linearizable &&", "if early, err := c.readRows(&calls[0], smallReplyBytes); calls[0].Linearizable && (err != nil || early.Values[0] != nil) &&"},
 	}},
 	{"denial-no-barrier", []edit{
 		{"internal/node/intake/judge.go", "r.ticket > 0 && r.ticket <= readsThrough", "r.ticket > 0"},
@@ -269,7 +285,7 @@ var nodeBugs = []plantedBug{
 // packageBugs are caught by the tests of the package that holds them.
 var packageBugs = []plantedBug{
 	{"not-now-despite-doubt", []edit{{"internal/node/server/answers.go", "} else if doubtful {", "} else if false {"}}},
-	{"conflict-unread", []edit{{"internal/node/server/answers.go", `protocol.Unknown, Rule: "no-history"`, `protocol.Refused, Rule: "no-history"`}}},
+	{"conflict-unread", []edit{{"internal/node/server/repeats.go", `protocol.Unknown, Rule: "no-history"`, `protocol.Refused, Rule: "no-history"`}}},
 	{"unknown-as-busy", []edit{{"internal/node/server/answers.go", `protocol.CodeUnknown, "node %s passed`, `protocol.CodeBusy, "node %s passed`}}},
 	{"deposed-says-not-saved", []edit{inIntake("judge.go", "if r.size == r.Before {", "if true {")}},
 	{"excerpt-old-term", []edit{inIntake("debt.go", "		j.debts = nil\n", "		return nil\n"), inIntake("debt.go", "j.debts, j.debtsTerm = nil, at.Term", "j.debtsTerm = at.Term")}},

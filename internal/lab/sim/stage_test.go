@@ -32,6 +32,16 @@ type filter struct {
 // story runs a script on n1 and up, with n1 leading and every founder in step. There are ten machines.
 func story(t *testing.T, founders int, script func(s *stage), changes ...func(*weather)) {
 	t.Helper()
+	storyFromGenesis(t, founders, func(s *stage) {
+		s.elect(1)
+		s.settle()
+		script(s)
+	}, changes...)
+}
+
+// storyFromGenesis runs a script on founders that have held no election yet.
+func storyFromGenesis(t *testing.T, founders int, script func(s *stage), changes ...func(*weather)) {
+	t.Helper()
 	t.Parallel()
 	var out io.Writer
 	if *trace {
@@ -40,8 +50,6 @@ func story(t *testing.T, founders int, script func(s *stage), changes ...func(*w
 	s := newStage(founders, rand.New(rand.NewPCG(1, 1)), out, changes...)
 	if violation := catch(func() {
 		s.found()
-		s.elect(1)
-		s.settle()
 		script(s)
 	}); violation != nil {
 		t.Fatalf("at %v: %v (add -story for the story)", s.now, violation)
@@ -50,7 +58,6 @@ func story(t *testing.T, founders int, script func(s *stage), changes ...func(*w
 
 func newStage(founders int, random *rand.Rand, trace io.Writer, changes ...func(*weather)) *stage {
 	calm := weather{plan: []set{1<<founders - 1}, machines: 10, delay: ms / 5, syncDelay: ms / 2, inOrder: true}
-	calm.timing.JumpWait = time.Nanosecond // a script sets clocks that have long been wrong, unless it asks for waryOfJumps
 	for _, change := range changes {
 		change(&calm)
 	}
