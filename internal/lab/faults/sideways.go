@@ -51,7 +51,7 @@ func clockJump(l *local, round int) {
 
 // impatient adds clients that give each write up after a while, and are told whether it may yet be saved. Every
 // other round is one of mixed. In the rest the leader takes writes that it cannot answer, and no majority is up
-// for longer than an entry node keeps them.
+// for longer than an entry node keeps them. In half of those the clients reach only one follower.
 func impatient(l *local, round int) {
 	defer l.keepTrying(fmt.Sprint("impatient/", round), rand.New(rand.NewPCG(l.draw.Uint64(), 0)))()
 	if round%2 == 1 {
@@ -59,10 +59,14 @@ func impatient(l *local, round int) {
 		return
 	}
 	order := l.lineUp(true)
-	defer l.strandFrom(l.clientEnds(), order[:len(order)-1])() // or the SDK would move on, and wait for no answer
-	time.Sleep(time.Second)
+	muted := 2 * outlast
+	if round%4 == 0 {
+		defer l.strandFrom(l.clientEnds(), order[:len(order)-1])() // or the SDK would move on, and wait for no answer
+		time.Sleep(time.Second)
+		muted -= time.Second / 2 // it is back in time to win, and saves what it took
+	}
 	together(
-		l.aim(kindNamed("mute"), 2*outlast-time.Second/2, order[:1]), // it is back in time to win, and saves what it took
+		l.aim(kindNamed("mute"), muted, order[:1]),
 		l.aim(kindNamed("pause"), 2*outlast, order[1:len(order)-len(order)/2]),
 	)
 }

@@ -3,7 +3,9 @@ package faults
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/faults/record"
@@ -15,34 +17,48 @@ import (
 // strainFor is long enough for TCP to settle at the rate that the strain allows.
 const strainFor = 4 * outlast
 
-// withoutElection lets a strain pass, which must not cost the leader its place.
+// withoutElection lets a strain pass, which must not cost the leader its place. It may hand the lead to a voter
+// that is better placed, as it would without the strain. The strain then comes again for the new leader.
 func (l *local) withoutElection(strain string, pass func()) {
-	leader, term := l.leader, l.status(l.leader).Term
+	leader, term, logged := l.leader, l.status(l.leader).Term, len(l.logOf(l.leader))
 	pass()
 	l.settle() // a leader that has lost its place may not know of the next term yet
-	if now := l.status(l.leader).Term; now != term {
+	switch now := l.status(l.leader).Term; {
+	case now == term:
+	case now == term+1 && l.betterPlaced(l.leader, leader) && passedForDistance(l.logOf(leader)[logged:], l.leader):
+		l.withoutElection(strain, pass)
+	default:
 		l.Incident("%s cost an election: %s led term %d, and now %s leads term %d", strain, leader, term, l.leader, now)
 	}
 }
 
-// placingTime is how long after an election the leader may pass the lead to a more central region.
-const placingTime = 21 * time.Second
+func (l *local) logOf(name string) string {
+	text, err := os.ReadFile(l.LogPath(name))
+	l.must(err)
+	return string(text)
+}
 
-// awaitPlacing lets that move come before a strain, which would be blamed for the new term.
-func (l *local) awaitPlacing() {
+// passedForDistance tells whether the last reason that a leader gave for passing the lead was the heir's place, and that attempt did not fail.
+func passedForDistance(log, heir string) bool {
+	const passing = "passing the lead on: "
+	last := log[max(0, strings.LastIndex(log, passing)):]
+	return strings.HasPrefix(last, passing+heir+" reaches a majority in ") && !strings.Contains(last, "no node took the lead")
+}
+
+// betterPlaced tells whether the map puts a voter nearer to a majority than another, or as near and nearer to the farthest voter.
+func (l *local) betterPlaced(name, other string) bool {
 	if l.packets == nil {
-		return
+		return false
 	}
-	farthest := make([]time.Duration, l.config.Map.Regions())
-	for a := range farthest {
-		for b := range farthest {
-			farthest[a] = max(farthest[a], l.config.Map.RoundTrip(a+1, b+1))
+	distances := func(from string) []time.Duration {
+		var trips []time.Duration
+		for _, to := range l.voters {
+			trips = append(trips, l.config.Map.RoundTrip(l.regionOf(from), l.regionOf(to)))
 		}
+		slices.Sort(trips)
+		return []time.Duration{trips[len(trips)/2], trips[len(trips)-1]}
 	}
-	central := func() bool { return farthest[l.regionOf(l.leader)-1] == slices.Min(farthest) }
-	for end := time.Now().Add(placingTime); !central() && time.Now().Before(end); l.settle() {
-		time.Sleep(time.Second)
-	}
+	return slices.Compare(distances(name), distances(other)) < 0
 }
 
 // degrade changes the links between regions. That excuses no wait, unless the fault lists cuts.
@@ -55,9 +71,6 @@ func (l *local) degrade(fault record.Fault, quality regions.Quality) (lift func(
 // lossy loses one packet in 100, or in 1,000. In every other round the leader fails meanwhile.
 func lossy(l *local, round int) {
 	quality := regions.Quality{LossPercent: 100 * tolerableLoss / float64(1+9*(round/2%2)), Mbit: l.packets.Mbit}
-	if round%2 == 0 {
-		l.awaitPlacing()
-	}
 	defer l.degrade(record.Fault{Kind: "lost-packets"}, quality)()
 	if round%2 == 0 {
 		l.withoutElection("losing packets", func() { time.Sleep(strainFor) })
@@ -68,7 +81,7 @@ func lossy(l *local, round int) {
 }
 
 // narrow gives each pipe 100 Mbit/s for 25,000 writes a second, and a node joins. In every other round the
-// pipes are far too narrow for the load, which excuses waits but no election.
+// pipes are far too narrow for the load, which excuses waits, but no election and no stall.
 func narrow(l *local, round int) {
 	const leastMbit = 10 // what rounds cost at any rate
 	enough := regions.Quality{LossPercent: l.packets.LossPercent, Mbit: float64(l.config.Rate) * 100 / 25_000}
@@ -82,7 +95,7 @@ func narrow(l *local, round int) {
 		}
 		return
 	}
-	fault := record.Fault{Kind: "too-narrow", Backlog: true}
+	fault := record.Fault{Kind: "too-narrow", Backlog: true, Trickle: true}
 	for _, a := range l.voters {
 		for _, b := range l.voters {
 			if l.regionOf(a) < l.regionOf(b) {
@@ -91,7 +104,6 @@ func narrow(l *local, round int) {
 		}
 	}
 	enough.Mbit = max(1, enough.Mbit/5)
-	l.awaitPlacing()
 	l.withoutElection("a narrow pipe", func() {
 		defer l.degrade(fault, enough)()
 		time.Sleep(strainFor)
@@ -106,12 +118,13 @@ func flood(l *local, round int) {
 		l.must(l.Advertise())
 	}
 	fault := record.Fault{Kind: "flood", Nodes: []string{l.guest}}
+	pours := 0
 	pour := func() {
+		pours++
 		defer l.begin(fault)()
-		l.must(l.load.Flood(l.guest, fmt.Sprint("flood/", round), 2*outlast))
+		l.must(l.load.Flood(l.guest, fmt.Sprint("flood/", round, "/", pours), 2*outlast))
 	}
 	if round%2 == 0 {
-		l.awaitPlacing()
 		l.withoutElection("a flood", pour)
 	} else {
 		together(pour, after(between(l.draw, time.Second, outlast), l.aim(kindNamed("kill"), outlast, []string{l.leader})))

@@ -114,7 +114,10 @@ func TestAFrameThatIsStillArrivingIsNotSilence(t *testing.T) {
 	}
 	c := must(client.Open(d.Profile("bank1"), client.Options{Dial: dial, Timeout: 2 * time.Second}))
 	defer c.Close()
-	if span, err := c.Entries(d.Context(), client.Query{Node: d.leader()}); err != nil || span.Next <= last {
+	for _, node := range d.Nodes() { // a page ends at its node's certificate, so each must have committed the last write
+		must(d.client("bank1").Get(d.Context(), client.Read{Node: node}))
+	}
+	if span, err := c.Entries(d.Context(), client.Query{}); err != nil || span.Next <= last {
 		t.Fatalf("a page that takes 5 s: %v", err)
 	}
 }

@@ -209,6 +209,8 @@ func TestWaits(t *testing.T) {
 		{"the clients cannot reach the leader", func(s *story) { s.strand(long, "n1"); s.put(long) }, breaks(TwoSeconds)},
 		{"the backlog of a long outage is slow", func(s *story) { s.pileUp(long, four); s.put(2 * long) }, nil},
 		{"a new write waits behind it", func(s *story) { s.pileUp(long, four); s.put(long + time.Second); s.put(long) }, breaks(TwoSeconds)},
+		{"writes trickle through a narrow pipe", func(s *story) { s.throttle(long, four); s.put(time.Second); s.put(time.Second); s.put(time.Second) }, nil},
+		{"none gets through it", func(s *story) { s.throttle(long, four); s.put(long) }, breaks(TwoSeconds)},
 		{"a flooder waits", func(s *story) { s.put(long); s.Writes[len(s.Writes)-1].Flood = true }, nil},
 		{"they wait on after they can", func(s *story) { s.strand(long, "n1"); s.put(2 * long) }, breaks(TwoSeconds)},
 		{"they cannot reach any follower", func(s *story) { s.strand(long, "n2", "n3", "n4", "n5", "n6", "n7"); s.put(long) }, breaks(TwoSeconds)},

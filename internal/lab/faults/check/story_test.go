@@ -133,6 +133,11 @@ func (s *story) pileUp(length time.Duration, down []string) {
 	s.fail(length, down)
 }
 
+// throttle records that some nodes are, from now on, behind a pipe that is too narrow for the load.
+func (s *story) throttle(length time.Duration, behind []string) {
+	s.Faults = append(s.Faults, record.Fault{Kind: "test", From: s.now, To: s.now.Add(length), Down: behind, Backlog: true, Trickle: true})
+}
+
 // loseRace records that one side of a race was refused, and returns the other side.
 func (s *story) loseRace() entry.Write {
 	rival := trade.Transfer("shipper1/A", 1, trade.Party{Member: "bank2"})

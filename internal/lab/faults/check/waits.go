@@ -164,6 +164,29 @@ func (c *run) checkWaits() {
 	}
 	c.WorstAbleWait, c.WorstAbleWhen = worst.length(), c.circumstances(worst)
 	c.reportLate(late)
+	for _, fault := range c.record.Faults {
+		if fault.Trickle {
+			c.checkTrickle(span{fault.From, fault.To})
+		}
+	}
+}
+
+// checkTrickle is for a span in which not all writes can keep the bound. None may wait it out while no other is saved.
+func (c *run) checkTrickle(during span) {
+	receipts := []record.Instant{during.from, during.to}
+	for _, w := range c.record.Writes {
+		if w.Result == record.Saved && during.from < w.Return && w.Return < during.to {
+			receipts = append(receipts, w.Return)
+		}
+	}
+	slices.Sort(receipts)
+	for i := range len(receipts) - 1 {
+		stall := span{receipts[i], receipts[i+1]}
+		waitsItOut := func(w record.Write) bool { return stall.overlap(span{w.Call, w.Return}).length() > Bound }
+		if stall.length() > Bound && slices.ContainsFunc(c.record.Writes, waitsItOut) {
+			c.broke(TwoSeconds, "no write was saved for %v %s", stall.length().Round(time.Millisecond), c.circumstances(stall))
+		}
+	}
 }
 
 // countDistant shows whether a run has used the quick path to a receipt. It judges nothing.

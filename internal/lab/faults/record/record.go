@@ -144,6 +144,8 @@ type Fault struct {
 	// Backlog says that the writes which pile up during this fault, while there is no majority, may take longer
 	// than the bound to be saved. Those that are submitted with the majorities up may not.
 	Backlog bool `json:"backlog,omitempty"`
+	// Trickle says that the links of Cut still carry a part of the load, so some write must be saved within each bound.
+	Trickle bool `json:"trickle,omitempty"`
 }
 
 func (f Fault) String() string { return fmt.Sprintf("%s %v %v–%v", f.Kind, f.Nodes, f.From, f.To) }
