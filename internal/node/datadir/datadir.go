@@ -59,7 +59,7 @@ func (c Config) Incoming() state.Config {
 type Data struct {
 	Ledger *ledger.Ledger
 	State  *state.Machine
-	// Folder is for changes to the folder while it is open. Its file system stops working when Check does.
+	// Folder is for changes to the folder while it is open. Its file system does not work in a part that has been replaced.
 	Folder Config
 
 	guard *guard
@@ -220,13 +220,13 @@ func (c Config) discard(dir string) error {
 	return errors.Join(disk.SyncDir(c.FS, c.FS.PathDir(trash)), c.FS.RemoveAll(trash))
 }
 
-// Close closes both stores, and unlocks the folder.
+// Close closes both stores, and unlocks the folder. If the ledger's folders have been deleted, they get what memory has of them.
 func (d *Data) Close() (err error) {
 	if d.State != nil {
 		err = d.State.Close()
 	}
 	if d.Ledger != nil {
-		err = errors.Join(err, d.Ledger.Close())
+		err = errors.Join(err, d.guard.remake(d.Folder.LedgerDir()), d.guard.remake(d.Folder.path("ledger/archive")), d.Ledger.Close())
 	}
 	if d.lock != nil {
 		err = errors.Join(err, d.lock.Close())

@@ -2,7 +2,14 @@
 
 package disk
 
-import "os"
+import (
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // differ is false on systems that do not let an open file be replaced.
 func differ(_, _ os.FileInfo) bool { return false }
+
+// Deleted tells whether an open file or folder is known to have no name left.
+func Deleted(vfs.File) bool { return false }

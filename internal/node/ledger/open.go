@@ -189,8 +189,8 @@ func (l *Ledger) Close() error {
 	close(l.closing)
 	l.background.Wait()
 	err := l.failed()
-	if err == nil {
-		err = l.moveBase()
+	if err == nil || errors.Is(err, disk.ErrRemoved) { // A removal leaves no doubt about the disk.
+		err = errors.Join(err, l.saveWindow())
 	}
 	if err == nil || errors.Is(err, disk.ErrRemoved) {
 		err = errors.Join(err, l.checkLog(math.MaxInt64))
@@ -199,6 +199,16 @@ func (l *Ledger) Close() error {
 	err = errors.Join(err, l.closeFiles())
 	l.putBack(lost)
 	return err
+}
+
+// saveWindow stores all that is committed in the window and not on disk, whether it never was or has just been removed.
+func (l *Ledger) saveWindow() error {
+	for segment := l.window.Load().first >> l.options.SegmentHeight; segment < l.archive.segments(); segment++ {
+		if _, err := l.inspect(segment); err != nil {
+			return err
+		}
+	}
+	return l.moveBase()
 }
 
 func (l *Ledger) closeFiles() error {

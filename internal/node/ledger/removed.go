@@ -69,7 +69,7 @@ func (l *Ledger) putBack(lost []vitalFile) {
 		if stranger, err := fs.Stat(file.path); err == nil && (stranger.Size() > 0 || stranger.IsDir()) {
 			_ = fs.Rename(file.path, file.path+strangerSuffix) // The ledger's own file matters more.
 		}
-		// This fails if the folder has gone too. The next Open then finds the loss.
+		// This fails if another folder has taken the place of the ledger's. The next Open then finds the loss.
 		if err := disk.ReplaceFile(fs, file.path, file.contents()); err != nil {
 			l.options.Log.Warn("a file of the ledger was removed while in use, and cannot be put back", "path", file.path, "cause", err)
 		} else {
