@@ -284,3 +284,18 @@ func TestABareMajorityWithMostlySlowClocksElectsInTime(t *testing.T) {
 		})
 	})
 }
+
+func TestAFollowerThatHearsOnlyTheLeaderTellsThePresentTime(t *testing.T) {
+	for _, skew := range []time.Duration{0, -day, day} {
+		t.Run(skew.String(), func(t *testing.T) {
+			story(t, 5, func(s *stage) {
+				s.sever(nodes(5), nodes(2, 3, 4))
+				s.machine(5).skew = skew
+				s.restart(5)
+				s.runFor(20 * time.Second)
+				s.expect(s.leader() == 1, "n1 still leads")
+				s.expectToldTime(5, -time.Second, time.Second)
+			})
+		})
+	}
+}

@@ -113,10 +113,22 @@ func (c *Core) watchLeap() {
 }
 
 // Time returns the date that this node would give the next write if it led. Clients sign expiries and judge
-// deadlines by it, so it too follows no minority's clock. A node that knows too few clocks gives an earlier time.
+// deadlines by it, so it too follows no minority's clock. A follower may know too few clocks, and so also goes by
+// its leader's word.
 func (c *Core) Time(now Now) entry.Time {
 	c.clock.advance(now)
+	if l := c.links[c.leader()]; l != nil && c.leading == nil && l.median != 0 && c.knowsClock(c.leader()) {
+		return max(c.ledgerTime(), l.median.Add(c.clock.since(l.medianAt)))
+	}
 	return c.ledgerTime()
+}
+
+// medianToTell is the time that a ping passes on, or 0.
+func (c *Core) medianToTell() uint64 {
+	if c.leaps() || c.medianTime() < undatedBefore {
+		return 0
+	}
+	return uint64(c.medianTime())
 }
 
 // ledgerTime is the date for the leader's next entry.

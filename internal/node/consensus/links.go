@@ -34,6 +34,9 @@ type link struct {
 	clockKnown  bool
 	clockOffset entry.Time
 	clockAt     time.Duration // when that was read
+
+	median   entry.Time // of the voters' clocks, by its last ping; 0 if that did not say
+	medianAt time.Duration
 }
 
 func (c *Core) link(name string) *link {
@@ -97,7 +100,10 @@ func (c *Core) ping() {
 			if !l.owesPong {
 				l.owesPong, l.owesSince = true, c.clock.now
 			}
-			c.send(node.Name, &Message{Kind: KindPing, Near: c.nearerThan(node.Name), Nonce: c.config.Nonce, SentAt: c.clock.now, Clock: c.clock.reading.Wall, Starting: c.starting()})
+			c.send(node.Name, &Message{
+				Kind: KindPing, Near: c.nearerThan(node.Name), Nonce: c.config.Nonce, SentAt: c.clock.now,
+				Clock: c.clock.reading.Wall, Size: c.medianToTell(), Starting: c.starting(),
+			})
 		}
 	}
 }
@@ -139,6 +145,7 @@ func (c *Core) onPing(from string, m *Message) {
 		c.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault
 	}
 	c.heardClock(from, m.Clock)
+	c.link(from).median, c.link(from).medianAt = entry.Time(m.Size), c.clock.now
 	c.compareClocks()
 	if m.Starting { // that spares a start the round trip of its own ping
 		c.heardStarting(from, true)

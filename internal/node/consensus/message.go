@@ -79,6 +79,7 @@ type Message struct {
 	// Size is the size of a log. Append: the leader's before Entries, or 0 to say nothing of it. Ack:
 	// the part that is known to be the leader's. AskPreVote, AskVote: the candidate's. Vote: the part
 	// that is known to be the candidate's. ReadIndex: the one to commit. Pong, AskEntries: the sender's.
+	// Ping: no size, but the time that most voters' clocks have reached, or 0.
 	Size uint64
 	// Nonce names a start. AskVote, Vote: the candidate's. AskRead, ReadIndex: the reader's. Ack: the
 	// sender's, while it is unconfirmed. Ping, Pong: that of the node that pings.
