@@ -92,8 +92,12 @@ func (o *order) nearestAhead(b *batch) (nearest *batch) {
 	return nearest
 }
 
-// leave takes a finished write out of its lines, and queues what waited only for it. It needs w.mu.
+// leave takes a write that this client will save no more out of its lines, and queues what waited only for it. It needs w.mu.
 func (w *writer) leave(p *pending) {
+	if p.outOfLine {
+		return
+	}
+	p.outOfLine = true
 	for i := range p.places {
 		at := &p.places[i]
 		before, after := at.before, at.after
@@ -128,17 +132,25 @@ func (w *writer) adjust(b *batch, change int) {
 	w.rouse()
 }
 
-// overtaken tells whether a write that a node calls unknown could, if it were sent again, be saved after a later
-// one of its request on the same subject. A rule has denied it, so it ends as "not now". It needs writer.mu.
+// usedUp tells whether an entry has taken the version or reference of a write that a node calls unknown. That
+// entry may be the write, but no other can be any more.
+func usedUp(r *protocol.Result) bool {
+	return r.Outcome == protocol.Unknown && (r.Rule == "no-history" || r.Rule == "reply-full" || r.Rule == protocol.RuleRepeatWaits)
+}
+
+// overtaken tells whether a write that a reply has not saved could, if it were sent again, be saved after a later one of its
+// request on the same subject. That one may be an unanswered copy's work. The write ends as "not now". It needs writer.mu.
 func (b *batch) overtaken(index int, results []protocol.Result) bool {
-	if rule := results[index].Rule; rule == "no-history" || rule == "reply-full" {
-		return false // its version or reference is used up
+	p := b.writes[index]
+	if usedUp(&results[index]) {
+		return false
 	}
 	shared := func(later place) bool {
-		return slices.ContainsFunc(b.writes[index].places, func(own place) bool { return own.subject == later.subject })
+		return slices.ContainsFunc(p.places, func(own place) bool { return own.subject == later.subject })
 	}
 	for i := index + 1; i < len(results); i++ {
-		if results[i].Outcome == protocol.Saved && slices.ContainsFunc(b.writes[i].places, shared) {
+		repeat := results[i].Outcome == protocol.Duplicate || usedUp(&results[i])
+		if (results[i].Outcome == protocol.Saved || repeat && p.unanswered > 0) && slices.ContainsFunc(b.writes[i].places, shared) {
 			return true
 		}
 	}

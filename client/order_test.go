@@ -161,3 +161,57 @@ func TestAWriteIsNotSentAgainBehindALaterOneThatIsSaved(t *testing.T) {
 		all.Wait()
 	})
 }
+
+func TestAWriteIsNotSentAgainBehindALaterOneThatALostCopyHasSaved(t *testing.T) {
+	for _, lost := range []bool{true, false} {
+		scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+			answer := func(call *fakeCall, q *entry.Request) {
+				f.onWrite = nil
+				last := *q
+				last.Bodies = q.Bodies[1:]
+				last.Sign(f.Genesis.ID(), f.Member("bank1").Writer)
+				reply, certificate := f.save(&last)
+				reply.Results[0].Outcome, reply.Results[0].Path = protocol.Duplicate, reply.Proof
+				reply.Results = append([]protocol.Result{{Outcome: protocol.Unknown, Rule: protocol.RuleCutShort}}, reply.Results...)
+				call.answer(reply, certificate)
+			}
+			if f.onWrite = answer; lost {
+				f.onWrite = func(call *fakeCall, _ *entry.Request) {
+					f.onWrite = answer
+					call.fail(protocol.CodeUnknown)
+				}
+			}
+			var all sync.WaitGroup
+			all.Add(2)
+			c.Submit(t.Context(), []entry.Write{numbered("key", 1), numbered("key", 2)}, func(i int, _ *client.Saved, err error) {
+				defer all.Done()
+				if i == 0 && lost {
+					wantError(t, err, client.NotNow, client.RuleBusy, true)
+				} else if err != nil {
+					t.Error(err)
+				}
+			})
+			all.Wait()
+		})
+	}
+}
+
+func TestARepeatThatNoNodeCanReadHoldsNoLaterWriteBack(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		repeat := numbered("key", 1)
+		f.onWrite = func(call *fakeCall, q *entry.Request) {
+			if w, _ := entry.ParseWrite(q.Bodies[0]); w.Ref != repeat.Ref {
+				call.answer(f.save(q))
+				return
+			}
+			call.deny(protocol.Unknown, "no-history")
+		}
+		c.Submit(t.Context(), []entry.Write{repeat}, func(int, *client.Saved, error) {})
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if _, err := c.Write(ctx, numbered("key", 2)); err != nil {
+			t.Error(err)
+		}
+	})
+}

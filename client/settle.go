@@ -177,7 +177,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 	if expired {
 		b.link.node.setTime(reply.Time)
 	}
-	var again []*pending
+	var again, repeats []*pending
 	var holdup *Error
 	var seen, certified uint64
 	judged := max(reply.Size, 1) // the size that the next write met
@@ -197,11 +197,18 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 			p.unanswered--
 		}
 		denial := &Error{Result: NotNow, Rule: strings.Clone(result.Rule), Reason: strings.Clone(result.Reason)}
-		if isCutShort(result) {
+		if isCutShort(result) || result.Rule == protocol.RuleRepeatWaits {
 			denial.Rule = RuleBusy
 		}
-		if result.Outcome == protocol.Unknown && !b.overtaken(i, reply.Results) || expired {
-			if current {
+		overtaken := b.overtaken(i, reply.Results)
+		if overtaken && denial.Rule == RuleBusy {
+			denial.Reason = "a later write on the same document or key has been saved first"
+		}
+		if (result.Outcome == protocol.Unknown || expired) && !overtaken {
+			if current && usedUp(result) {
+				w.leave(p)
+				repeats, holdup = append(repeats, p), denial
+			} else if current {
 				again, holdup = append(again, p), denial
 			}
 			continue
@@ -209,12 +216,16 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		if denial.Position = judged - 1; result.Outcome == protocol.Refused {
 			denial.Result = Refused
 		}
-		if denial = denial.unjudged(); current || denial.Result == Refused { // a refusal covers the other attempt too
+		if denial = denial.unjudged(); current || overtaken || denial.Result == Refused { // a refusal covers the other attempt too
 			seen, outcomes = max(seen, judged), w.finish(outcomes, outcome{write: p, err: p.failure(denial, true)})
 		}
 	}
-	if len(again) > 0 {
-		w.requeue(b, again, nil)
+	for _, writes := range [][]*pending{repeats, again} { // apart, or the leader would hold the others back for the repeats
+		if len(writes) > 0 {
+			w.requeue(b, writes, nil)
+		}
+	}
+	if holdup != nil {
 		w.backOff(b, holdup, false)
 	} else if current {
 		w.succeed(b, now)

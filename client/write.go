@@ -64,6 +64,7 @@ type pending struct {
 	ownPlaces [2]place
 	// Guarded by writer.mu.
 	finished   bool       // someone has taken on calling done
+	outOfLine  bool       // it holds no later write back any more
 	unanswered int        // copies that were sent, and of which no node has said that they made no entry
 	until      entry.Time // the latest expiry of any copy
 

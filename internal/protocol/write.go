@@ -22,6 +22,9 @@ const (
 // RuleCutShort comes with Unknown, for a write that the leader was too busy to judge. No copy that the node passed on has saved it.
 const RuleCutShort = "cut-short"
 
+// RuleRepeatWaits comes with Unknown, for a write whose version or reference is used up by an entry that the node was too busy to read.
+const RuleRepeatWaits = "repeat-waits"
+
 // Result is the answer to one write.
 type Result struct {
 	Outcome Outcome

@@ -75,7 +75,7 @@ func (a *answerer) judgeEarlier(b *batch, member string, body []byte, e *intake.
 			return a.compareEarlier(member, body, e)
 		}
 	}
-	return protocol.Result{Outcome: protocol.Unknown, Rule: protocol.CodeBusy.String(), Reason: errBusy.Reason}
+	return protocol.Result{Outcome: protocol.Unknown, Rule: protocol.RuleRepeatWaits, Reason: errBusy.Reason}
 }
 
 // compareEarlier tells a duplicate from a conflict. Only a duplicate needs a proof.

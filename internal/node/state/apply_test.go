@@ -277,3 +277,17 @@ func FuzzApply(f *testing.F) {
 		}
 	})
 }
+
+func TestACopyOfARequestSavesNoWriteBehindALaterOneOnItsKey(t *testing.T) {
+	for _, later := range []entry.Write{issue(1, "bank1"), trade.AppendRecord("k", "second", nil, false)} {
+		c, denial, earlier := newChain(t, nil), "not now not-found", note(1, "a")
+		if later.Ref != "" {
+			event := trade.Event{Op: trade.OpPutRecord, Document: "k", Version: 1}
+			denial, earlier = "not now "+trade.RuleFutureVersion, event.Write()
+		}
+		c.expect(c.submit("shipper1", earlier, later), denial, "saved 1")
+		c.expect(c.submit("shipper1", issue(2, "bank1"), earlier, issue(3, "bank1"), later), "saved 2", "not now busy", "not now busy", "earlier 1")
+		c.expect(c.submit("shipper1", earlier, issue(3, "bank1"), issue(2, "bank1")), "saved 3", "saved 4", "earlier 2")
+		check(t, newChain(t, nil).follow(c.entries[1:]...))
+	}
+}

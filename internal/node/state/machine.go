@@ -50,9 +50,10 @@ type Machine struct {
 	gatherFrom int64 // gatherBytes, but for tests
 
 	// As leader.
-	paces   paces
-	header  []byte // scratch
-	entries []byte // the block that new entries go into
+	paces       paces
+	header      []byte // scratch
+	subjectRoom [2 * entry.MaxDocumentLength]byte
+	entries     []byte // the block that new entries go into
 
 	_         [64]byte                          // other goroutines read the rest
 	tipRoster atomic.Pointer[governance.Roster] // for checking signatures ahead of apply

@@ -154,17 +154,21 @@ func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time
 		if denial != nil {
 			return denial
 		}
+		repeats, onlyRepeats := m.findRepeats(s), false
 		for i := range r.outcomes {
 			outcome, before := &r.outcomes[i], m.tip.bytes
-			if *outcome = (Outcome{Denial: CutShort}); turn.isOver() {
+			if *outcome = (Outcome{Denial: CutShort}); turn.isOver() || onlyRepeats && !repeats.usedUp(i) {
 				continue
 			}
 			if !s.writes[i].unrecalled {
-				*outcome = m.buildWrite(leader, turn, r, &key, &s.writes[i], now)
+				*outcome = m.buildWrite(leader, turn, r, &key, &s.writes[i], now, repeats.overtaken(i))
 			}
-			if turn.step(m.tip.bytes - before); outcome.IsNew() {
+			switch turn.step(m.tip.bytes - before); {
+			case outcome.IsNew():
 				saved++
-			} else if outcome.Denial == CutShort {
+			case outcome.Denial == errOvertaken:
+				outcome.Denial, onlyRepeats = CutShort, true
+			case outcome.Denial == CutShort:
 				turn.end()
 			}
 		}
