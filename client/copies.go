@@ -15,11 +15,32 @@ func (s *Status) Copies(voters []string) Copies {
 	for _, n := range s.Nodes {
 		if n.Up {
 			following := n.Confirmed && n.Role != string(governance.Retired)
-			holdings = append(holdings, copies.Holding{Node: n.Name, Commit: n.Commit, Holes: n.Holes, Following: following})
+			holdings = append(holdings, copies.Holding{Node: n.Name, Commit: s.usable(n), Holes: n.Holes, Following: following})
 			accepted = append(accepted, n.Accepted...)
 		}
 	}
 	return copies.Take(holdings, voters, accepted)
+}
+
+// usable returns how many of a node's entries count. A retired node's ledger may end inside a hole that all voters
+// have. What none of them can check against its tree is then no copy.
+func (s *Status) usable(n NodeStatus) uint64 {
+	var most uint64
+	heard := false
+	for _, voter := range s.Nodes {
+		if !voter.Up || voter.Role != string(governance.Voter) {
+			continue
+		}
+		size, asked := voter.Checkable[n.Name]
+		if !asked {
+			return n.Commit
+		}
+		most, heard = max(most, size), true
+	}
+	if !heard {
+		return n.Commit
+	}
+	return min(most, n.Commit)
 }
 
 func (s *Status) countHistory() Copies {

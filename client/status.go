@@ -120,6 +120,8 @@ func (c *Client) survey(ctx context.Context, peers []governance.Peer, patient bo
 			if node.Up = err == nil; node.Up {
 				account.Name, account.Role = node.Name, node.Role
 				node.Account = *account
+			} else if keep, ok := protocol.ReadMendingRetiree(err.Error()); ok && peer.Role == governance.Retired {
+				node.Up, node.Keep, node.SafeToStop = true, keep, keep == ""
 			} else {
 				node.Trouble = err.Error()
 			}

@@ -20,10 +20,13 @@ func (s *session) checkHistory(causes *protocol.Causes) {
 // addHistory says what the node holds and, if it is retired, whether the others can do without that.
 func (s *session) addHistory(status *protocol.Status) {
 	status.Holes, status.Accepted = s.transfers.Holes(), s.transfers.Accepted()
-	status.Whole = len(s.transfers.Wanted()) == 0
+	status.Whole, status.Checkable = len(s.transfers.Wanted()) == 0, s.transfers.Checkable()
 	if !s.register.Retired(status.Name) {
 		return
 	}
-	status.Keep = cmp.Or(s.transfers.StillNeeded(), s.keyKept())
+	status.Keep = s.stillNeeded()
 	status.SafeToStop = status.Keep == ""
 }
+
+// stillNeeded says why a retired node is not safe to switch off, or is empty.
+func (s *session) stillNeeded() string { return cmp.Or(s.transfers.StillNeeded(), s.keyKept()) }

@@ -67,7 +67,7 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket) (kept bool) {
 	asked := conn.ConnectionState().NegotiatedProtocol
 	if s.pipeline == nil && asked != transport.BulkProtocol { // The node is mending its stores.
 		if asked == transport.ClientProtocol {
-			turnAway(conn, protocol.Failf(protocol.CodeUnavailable, "it is mending its stores from its peers, and takes no other part until that is done"))
+			turnAway(conn, s.mendingRefusal())
 		}
 		return false
 	}

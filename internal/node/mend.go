@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/join"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -79,10 +80,23 @@ func (s *session) mend(stop context.Context) error {
 		return s.install()
 	case !errors.Is(err, context.Canceled):
 		return fmt.Errorf("fetching a snapshot: %w", err)
-	case ctx.Err() != nil:
+	}
+	// A retired node is given nothing. It goes on serving what it holds, and only an export can still mend it.
+	for ctx.Err() == nil && s.retired() && !s.data.Replayable() {
+		time.Sleep(folderPoll)
+	}
+	if ctx.Err() != nil {
 		return nil
 	}
 	return reopen{reason: "the ledger can be replayed"}
+}
+
+// mendingRefusal is all that a mending session tells a client.
+func (s *session) mendingRefusal() *protocol.Failure {
+	if s.retired() {
+		return protocol.MendingRetiree(s.stillNeeded())
+	}
+	return protocol.Failf(protocol.CodeUnavailable, "it is mending its stores from its peers, and takes no other part until that is done")
 }
 
 // fetchUntilReplayable waits for the holes to be filled. If that takes long it fetches a snapshot meanwhile,
@@ -90,7 +104,7 @@ func (s *session) mend(stop context.Context) error {
 func (s *session) fetchUntilReplayable(ctx context.Context) error {
 	replayable := func(context.Context) bool {
 		time.Sleep(mendPoll)
-		return s.data.Replayable()
+		return s.data.Replayable() || s.retired()
 	}
 	for began := time.Now(); time.Since(began) < offerWait; {
 		if replayable(ctx) || ctx.Err() != nil {

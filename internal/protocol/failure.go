@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 
 	"tidewater.example/tidewater/entry"
 )
@@ -58,4 +60,24 @@ func ParseFailure(b []byte) (*Failure, error) {
 	r := entry.NewReader(b)
 	f := &Failure{Code: Code(r.Byte()), Reason: r.Text(maxTextLength), Leader: r.Text(entry.MaxNameLength)}
 	return f, r.Finish("failure")
+}
+
+// A node that is mending its stores may not know the members' keys, so it turns every client away. A retired one says
+// in these words whether it is still needed.
+const (
+	mendingRetiree = "it is retired and its stores are damaged; "
+	retireeSafe    = "it is safe to switch off"
+)
+
+// MendingRetiree is the refusal of a retired node that cannot start from its stores. keep is as in Status.
+func MendingRetiree(keep string) *Failure {
+	return Failf(CodeUnavailable, "%s%s", mendingRetiree, cmp.Or(keep, retireeSafe))
+}
+
+// ReadMendingRetiree returns what MendingRetiree was given, if a text ends with its reason.
+func ReadMendingRetiree(text string) (keep string, ok bool) {
+	if _, keep, ok = strings.Cut(text, mendingRetiree); keep == retireeSafe {
+		return "", true
+	}
+	return keep, ok
 }

@@ -93,6 +93,7 @@ func (n *Node) count(own holding, others map[string]holding) *census {
 	if !n.isRetired(n.Name) {
 		return c
 	}
+	own.Holes = n.lacks() // Abridged ones would hide what it holds between them.
 	var late []string
 	for _, name := range voters {
 		// A voter passes over an accepted loss in its reading, though this node may hold the range.

@@ -207,6 +207,18 @@ func TestARetiredNodeThatIsStartedAgainServesWhatItHolds(t *testing.T) {
 	}
 }
 
+func TestARetiredNodeThatCannotReplayIsCalledSafe(t *testing.T) {
+	c := startCluster(t, 4)
+	c.write(3000)
+	c.replace(nil, "n4")
+	c.awaitSafe("n4")
+	c.must(c.Stop("n4"))
+	c.spoil(100, "n4")
+	c.must(os.RemoveAll(filepath.Join(c.DataDir("n4"), "state")))
+	c.must(c.Start("n4"))
+	c.awaitSafe("n4")
+}
+
 func TestAMendingVoterFindsTheNodesThatReplacedThoseItKnew(t *testing.T) {
 	for _, teacher := range []string{"seeds", "peers"} {
 		t.Run(teacher, func(t *testing.T) {

@@ -2,7 +2,6 @@ package join
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"tidewater.example/tidewater/internal/copies"
@@ -88,23 +87,17 @@ func (n *Node) learnHashes(export Export) error {
 	return err
 }
 
-// commonSize returns the largest size at which the node can compare the export with its own tree. Where
-// the export ends inside a hole, that is the end of one of the export's complete subtrees.
+// commonSize returns the largest size at which the node can compare the export with its own tree.
 func (n *Node) commonSize(export Export) (uint64, error) {
-	for size := min(export.Size(), n.Ledger.Committed()); size > 0; size &= size - 1 {
-		own, err := n.Ledger.RootAt(size)
-		if errors.Is(err, ledger.ErrMissing) {
-			continue
-		} else if err != nil {
-			return 0, err
-		}
-		theirs, err := merkle.Root(export, size)
-		if err == nil && theirs != own {
-			err = fmt.Errorf("the export and this node have different histories of %d entries: compare the export with an auditor's anchor", size)
-		}
-		return size, err
+	size, own, err := n.knownRoot(export.Size())
+	if size == 0 {
+		return 0, err
 	}
-	return 0, nil
+	theirs, err := merkle.Root(export, size)
+	if err == nil && theirs != own {
+		err = fmt.Errorf("the export and this node have different histories of %d entries: compare the export with an auditor's anchor", size)
+	}
+	return size, err
 }
 
 func (n *Node) fillPiece(export Export, piece ledger.Span, size uint64) (bytes int, err error) {

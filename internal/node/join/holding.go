@@ -61,6 +61,15 @@ func (n *Node) holding() holding {
 	return h
 }
 
+// holdingOf leaves out what the node holds before a span, so that the span's own holes need not be abridged.
+func (n *Node) holdingOf(span ledger.Span) holding {
+	h := n.holding()
+	if span.First > 0 {
+		h.Holes = copies.Abridge(copies.Union([]copies.Span{{End: span.First}}, n.lacks()))
+	}
+	return h
+}
+
 func asCounted(spans []ledger.Span) (counted []copies.Span) {
 	for _, s := range spans {
 		counted = append(counted, copies.Span(s))

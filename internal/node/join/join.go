@@ -67,6 +67,7 @@ type Node struct {
 	history   meter
 	lacking   atomic.Pointer[[]copies.Span] // as takeStock last found it
 	readBack  readBack
+	checkable checkable
 	census    atomic.Pointer[census]
 }
 

@@ -132,18 +132,6 @@ func (n *Node) missingOf(chunk ledger.Span) (missing []copies.Span) {
 	return missing
 }
 
-// offeredBy returns what a source says that it holds of the holes within a chunk.
-func (n *Node) offeredBy(l *link, chunk ledger.Span) ([]copies.Span, error) {
-	if l.holding == nil {
-		h, err := ask(l, request{kind: askHolding}, readHolding)
-		if err != nil {
-			return nil, err
-		}
-		l.holding = &h
-	}
-	return l.holding.gives(n.missingOf(chunk), n.Ledger.BundleEntries()), nil
-}
-
 // reclaim takes back what a crash or the loss of the base has left of a chunk on the node's own disk.
 func (n *Node) reclaim(ctx context.Context, chunk ledger.Span) {
 	for _, hole := range n.missingOf(chunk) {
@@ -169,7 +157,7 @@ func (n *Node) fillChunk(ctx context.Context, l *link, chunk ledger.Span) error 
 			return err
 		}
 		span := ledger.Span(spans[0])
-		h, err := ask(l, request{kind: askHistory, size: n.Ledger.Committed(), span: span}, readHistory)
+		h, err := ask(l, request{kind: askHistory, size: l.holding.Commit, span: span}, readHistory)
 		if err != nil {
 			l.holding = nil // The source may have found damage only now.
 			return err

@@ -121,7 +121,7 @@ func (s *session) prepare(q request) (func(b []byte) []byte, error) {
 		if retired {
 			s.readBack.asked.Store(true)
 		}
-		return s.holding().append, nil
+		return s.holdingOf(q.span).append, nil
 	case askHashes:
 		return s.hashes(q.subtrees).append, nil
 	case askList, askPoint:

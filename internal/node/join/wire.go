@@ -27,7 +27,7 @@ const (
 	askRows                           // a key range of that snapshot
 	askDigest                         // the digest of such a range
 	askHistory                        // a span's first entries, proved against at most a size
-	askHolding                        // what the source holds of the history
+	askHolding                        // what the source holds of the history, or of a span if one is given
 	askHashes                         // the hashes that it knows of some subtrees
 	askPin                            // have the source pin its state as it is; the reply is the size of its old state, or 0
 )
