@@ -62,7 +62,7 @@ seeds between regions and in harsher weather. 1,000 seeds held.
 ## 9d57b6d
 
 The pipe carries a fraction of the load, so most writes must wait, and the bound cannot be asked of each. But the round would have passed had nothing been saved at all.
-Now no write may wait 2 s while no other is saved. In the one run made, of 5 voters at 1,000/s, nothing was saved for 2.02 s. It was not traced. `narrow` keeps the check, and the script `too-narrow-stall` plays that run as a known issue.
+Now no write may wait 2 s while no other is saved. In both runs made, of 5 voters at 1,000/s, nothing was saved for over 2 s: 2.02 and 2.20. It was not traced. `narrow` keeps the check, and the script `too-narrow-stall` plays that run as a known issue.
 The short form never reaches this round. Nothing yet checks that a write which is admitted there is prompt.
 
 ## Fixes that rested on seeds
