@@ -9,8 +9,11 @@
 **Fix.** For all four parts, `data.volumes` notes whether the folder is another device than its parent (`datadir/mounts.go`). That is not enough if the bare folder is on a third device, as it is where
 a container's own root holds the node's folder. So it also notes the folder's path within its file system. If that has grown at the front, as from `/n1` to `/mnt/volume/n1`, and no node has used the folder, the node waits.
 
+**What did not work.** At first the device was demanded of any bound folder. That stopped [the cure for a full disk](bug-ops-full-disk-move-while-unit-restarts.md) where the data had been moved to a folder
+on the parent's device. So a bound folder that a node has used passes (`TestDataThatWasMovedToABoundFolderIsNotWaitedFor`).
+
 **Test.** `TestABareFolderThatIsBoundInAVolumesPlaceIsWaitedFor`, with a written list, since only root can mount. Both kinds were also run on real mounts.
 
 **Cost.** An empty folder on a shared volume that replaces a whole volume is waited for, until `data.volumes` is removed.
 
-**What is left.** The first start on this release has only the list of 0.2.0, which cannot tell. Nor can it be told if the bare folder is on a third device, and the volume was itself a folder of another name that was bound there.
+**What is left.** An old copy of the data in the bare folder is taken for moved data. The first start on this release has only the list of 0.2.0, which cannot tell. Nor can it be told if the bare folder is on a third device, and the volume was itself a folder of another name that was bound there.

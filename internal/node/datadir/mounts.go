@@ -43,6 +43,9 @@ func (c Config) surveyPart(part string, noted []string) ([]string, error) {
 			return nil, err
 		}
 	}
+	if c.isVolume(dir) && c.hasMark(dir) { // The data has been moved, and the new folder is bound in its place.
+		s.noted = slices.DeleteFunc(slices.Clone(noted), func(word string) bool { return word == part+"=" })
+	}
 	if err := s.mountPoint(dir, part, part+"="); err != nil || len(s.words) == 0 || !onDisk {
 		return s.words, err
 	}

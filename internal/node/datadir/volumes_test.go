@@ -210,3 +210,11 @@ func TestAStateOf010IsFoundBesideTheNestedOneOfATrial(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestDataThatWasMovedToABoundFolderIsNotWaitedFor(t *testing.T) {
+	config := onDisk(t, ".")
+	config.FS = mounts{vfs.Default, []string{config.Dir}}
+	openAndClose(t, config)
+	must(t, os.WriteFile(config.Dir+".volumes", []byte(".\n.=\n.@=%2F\n"), 0o600))
+	openAndClose(t, config)
+}
