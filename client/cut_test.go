@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -19,4 +20,30 @@ func TestAWriteThatIsCutShortIsBusyAndInNoDoubt(t *testing.T) {
 			t.Errorf("after %d requests: %+v", f.requestCount(), e)
 		}
 	})
+}
+
+// Its version or reference is used up, so no later write can have passed it.
+func TestARepeatThatANodeHasNotReadIsSentAgainBehindALaterWrite(t *testing.T) {
+	for _, rule := range []string{protocol.RuleRepeatWaits, "no-history", "reply-full"} {
+		scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+			f.onWrite = func(call *fakeCall, q *entry.Request) {
+				f.onWrite = nil
+				last := *q
+				last.Bodies = q.Bodies[1:]
+				last.Sign(f.Genesis.ID(), f.Member("bank1").Writer)
+				reply, certificate := f.save(&last)
+				reply.Results = append([]protocol.Result{{Outcome: protocol.Unknown, Rule: rule}}, reply.Results...)
+				call.answer(reply, certificate)
+			}
+			var all sync.WaitGroup
+			all.Add(2)
+			c.Submit(t.Context(), []entry.Write{numbered("key", 1), numbered("key", 2)}, func(i int, _ *client.Saved, err error) {
+				defer all.Done()
+				if err != nil {
+					t.Errorf("after %s, write %d: %v", rule, i, err)
+				}
+			})
+			all.Wait()
+		})
+	}
 }

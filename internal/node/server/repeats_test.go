@@ -144,7 +144,8 @@ func TestARequestOfRepeatsIsCutShort(t *testing.T) {
 		a.repeat(c, "bank1", 20, false)
 		a.repeat(c, "bank1", 1, true)
 		_, results := c.answer()
-		if len(results) != 20 || results[0].Outcome != protocol.Duplicate || results[19].Outcome != protocol.Unknown || a.reads.Load() > int64(turnWait/bundleTime)+1 {
+		if len(results) != 20 || results[0].Outcome != protocol.Duplicate || results[19].Outcome != protocol.Unknown || results[19].Rule != protocol.RuleRepeatWaits ||
+			a.reads.Load() > int64(turnWait/bundleTime)+1 {
 			t.Errorf("after %d reads the results are %+v", a.reads.Load(), results)
 		}
 		// "Busy" would promise that the request has made no entry, and an earlier copy of this one may have.
