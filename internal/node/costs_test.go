@@ -187,13 +187,22 @@ func stageOnNodes(t *testing.T) (*stage, *localnet.Network) {
 
 // Each of these writes builds on the one before, and together they change 30 MB.
 func TestARequestThatIsCutShortIsSavedInOrder(t *testing.T) {
-	s, _ := stageOnNodes(t)
+	s, network := stageOnNodes(t)
 	s.issueBills()
+	unknown := func() (sum float64) {
+		for _, node := range network.Nodes() {
+			sum += metric(t, network, node, `tidewater_writes_total\{result="unknown"\}`)
+		}
+		return sum
+	}
+	before := unknown()
 	var writes []entry.Write
 	for i := range trade.MaxPayments / 2 {
 		writes = append(writes, s.payment(i)...)
 	}
-	s.save(flooder, writes...)
+	if s.save(flooder, writes...); unknown() == before {
+		t.Error("no write was cut short")
+	}
 }
 
 func TestNoFloodOfWritesHoldsUpTheOthers(t *testing.T) {

@@ -23,7 +23,7 @@ func (l *leader) work(span time.Duration, costs map[string]time.Duration) (got m
 				continue
 			}
 			l.clock, got[t.Batch], l.size = l.clock+costs[t.Batch], got[t.Batch]+costs[t.Batch], l.size+1
-			l.Settle(t, costs[t.Batch])
+			l.Settle(t, costs[t.Batch], 1)
 			l.Applied(t, l.size)
 		}
 	}
@@ -48,7 +48,7 @@ func TestBatchesThatWereTakenTogetherStopAtTheLimit(t *testing.T) {
 	for _, ticket := range tickets {
 		if !l.Overdrawn(ticket) {
 			l.clock += 5 * time.Millisecond
-			l.Settle(ticket, 5*time.Millisecond)
+			l.Settle(ticket, 5*time.Millisecond, 1)
 		}
 	}
 	if took := l.clock - began; took > 2*maxDebt {
@@ -62,5 +62,28 @@ func TestAMemberAtThePeakIsNeverHeld(t *testing.T) {
 	got, turnedAway := newLeader().work(span, map[string]time.Duration{"busy": 40 * time.Microsecond})
 	if got["busy"] < span*9/10 || turnedAway > 0 {
 		t.Errorf("it got %v of %v, and %d batches were turned away", got["busy"], span, turnedAway)
+	}
+}
+
+func TestOnlySavedWeightPaysForWork(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		saved      int
+		work, debt time.Duration
+	}{
+		"nothing saved":         {0, 40 * ms, 40 * ms},
+		"a few saved":           {100, 40 * ms, 37 * ms},
+		"all saved, and costly": {3000, 40 * ms, 30 * ms},
+		"all saved, and cheap":  {3000, 5 * ms, 0},
+	} {
+		const earlier = 20 * ms // which no later batch pays for
+		l := newLeader()
+		l.Offer("member", 3000, "member")
+		tickets, _ := l.take(1)
+		l.Charge(tickets[0], earlier)
+		l.Settle(tickets[0], test.work, test.saved)
+		if got := tickets[0].line.account.debt(l.clock) - earlier; got != test.debt {
+			t.Errorf("%s: the debt has grown by %v, want %v", name, got, test.debt)
+		}
 	}
 }

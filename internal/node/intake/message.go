@@ -24,7 +24,10 @@ type Forward struct {
 const weightBytes = 512
 
 // Weight is what the batch counts for against a limit.
-func (f *Forward) Weight() int { return f.Writes + f.bytes()/weightBytes }
+func (f *Forward) Weight() int { return WeightOf(f.Writes, f.bytes()) }
+
+// WeightOf is the weight of so many writes, with so many bytes in all.
+func WeightOf(writes, bytes int) int { return writes + bytes/weightBytes }
 
 func (f *Forward) bytes() (sum int) {
 	for _, request := range f.Requests {

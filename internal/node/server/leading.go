@@ -72,7 +72,7 @@ func (s *Server) hear(now replica.Now, tickets []*ticket) {
 		}
 		b, turn := &t.Batch, state.BeginTurn(s.now)
 		size := s.judge.Hear(now, s.Pipeline.Replica, &turn, b.from, b.ID, b.prepared)
-		s.queue.Settle(t, turn.Work()+b.fetchWork)
+		s.queue.Settle(t, turn.Work()+b.fetchWork, intake.WeightOf(turn.Saved()))
 		s.queue.Applied(t, size)
 	}
 }

@@ -166,6 +166,7 @@ func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time
 			switch turn.step(m.tip.bytes - before); {
 			case outcome.IsNew():
 				saved++
+				turn.save(r.Bodies[i])
 			case outcome.Denial == errOvertaken:
 				outcome.Denial, onlyRepeats = CutShort, true
 			case outcome.Denial == CutShort:

@@ -27,6 +27,7 @@ type Turn struct {
 	clock                  func() time.Duration
 	last, elapsed, longest time.Duration
 	changed                int64 // bytes
+	saved, savedBytes      int
 	ended                  bool
 }
 
@@ -36,6 +37,15 @@ func BeginTurn(clock func() time.Duration) Turn { return Turn{clock: clock, last
 // Work returns the time that the turn has taken, or what its changes will take if that is more.
 func (t *Turn) Work() time.Duration {
 	return max(t.elapsed-max(0, t.longest-longestStepWork), time.Duration(t.changed)*changedByteWork)
+}
+
+// Saved returns how many writes the turn has saved, and the bytes of their bodies.
+func (t *Turn) Saved() (writes, bytes int) { return t.saved, t.savedBytes }
+
+func (t *Turn) save(body []byte) {
+	if t != nil {
+		t.saved, t.savedBytes = t.saved+1, t.savedBytes+len(body)
+	}
 }
 
 // step counts the time since the last step, and the bytes that were changed in it.
