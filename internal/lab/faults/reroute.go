@@ -7,7 +7,7 @@ import (
 )
 
 // reroute makes the routes between all voters longer, and then shorter, though not as short as they were. They lose nothing and
-// stay within what counts as connected, so no wait is excused. In every other round their delay jitters too.
+// stay within what counts as connected, so no wait is excused, and no election. In every other round their delay jitters too.
 func reroute(l *local, round int) {
 	const ms = time.Millisecond
 	jitter := time.Duration(1-round%2) * 10 * ms
@@ -20,10 +20,13 @@ func reroute(l *local, round int) {
 		l.links.Reset(name) // so that the links begin as long ones
 	}
 	time.Sleep(2 * outlast)
-	for _, delay := range []time.Duration{tolerableDelay - jitter, 30 * ms} {
-		lift()
-		lift = route(delay)
-		time.Sleep(2 * outlast)
-	}
+	l.settle() // the resets have cost the leader its place
+	l.withoutElection("a longer route", func() {
+		for _, delay := range []time.Duration{tolerableDelay - jitter, 30 * ms} {
+			lift()
+			lift = route(delay)
+			time.Sleep(2 * outlast)
+		}
+	})
 	lift()
 }

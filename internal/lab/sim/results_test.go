@@ -302,6 +302,104 @@ func TestLinesThatAllWidenDuringATrialCauseNoElection(t *testing.T) {
 	}, func(w *weather) { w.limits.MessageBytes = 1 })
 }
 
+// lengthen adds to each way that has one of the nodes at an end.
+func (s *stage) lengthen(by time.Duration, ends set) {
+	for a := range s.all.ids() {
+		for b := range s.all.ids() {
+			if a != b && (ends.has(a) || ends.has(b)) {
+				s.distance[a][b] += by
+			}
+		}
+	}
+}
+
+func TestLongerRoutesCauseNoElection(t *testing.T) {
+	for name, c := range map[string]struct {
+		ends set
+		by   time.Duration
+		cut  bool // the leader's links slow down for a second, until they find that it does not help
+	}{
+		"all":             {ends: nodes(1, 2, 3, 4, 5), by: 94 * ms},
+		"all, with a cut": {ends: nodes(1, 2, 3, 4, 5), by: 50 * ms, cut: true},
+		"all, by more":    {ends: nodes(1, 2, 3, 4, 5), by: 110 * ms},
+		"the leader's":    {ends: nodes(1), by: 80 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 5, func(s *stage) {
+				apart(s, 6*ms)
+				s.heavyLoad(time.Second)
+				if s.lengthen(c.by, c.ends); c.cut {
+					s.narrowLines(30_000, 1)
+					s.after(time.Second, func() { s.narrowLines(0, 1) })
+				}
+				s.heavyLoad(4 * time.Second)
+				s.expect(s.counts["elections"] == 1, "the lead moved")
+			})
+		})
+	}
+}
+
+// The leader's links are busy with their backlog, and take two seconds to find the new room.
+func TestLinesThatWidenLastAtTheLeaderCauseNoElection(t *testing.T) {
+	for _, oneLane := range []bool{false, true} {
+		t.Run(fmt.Sprint("one lane: ", oneLane), func(t *testing.T) {
+			story(t, 5, func(s *stage) {
+				apart(s, 20*ms)
+				s.narrowLines(50_000, 1, 2, 3, 4, 5)
+				s.oneLane = oneLane
+				s.heavyLoad(2 * time.Second)
+				s.narrowLines(0, 2, 3, 4, 5)
+				s.narrowLines(50_000, 1)
+				s.freeAt = [maxMachines][maxMachines]time.Duration{0: s.freeAt[0]}
+				s.heavyLoad(2 * time.Second)
+				s.narrowLines(0, 1)
+				s.heavyLoad(4 * time.Second)
+				s.expect(s.counts["elections"] == 1, "the lead moved")
+			})
+		})
+	}
+}
+
+func TestLeaderWhoseLineAloneStaysNarrowResigns(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 20*ms)
+		s.narrowLines(30_000, 1)
+		lost := s.block(kind(consensus.KindBallast))
+		s.heavyLoad(time.Second)
+		lost.lifted = true
+		s.heavyLoad(7 * time.Second)
+		s.expect(s.leader() > 1 && s.counts["elections"] == 2, "n%d leads after %d elections", s.leader(), s.counts["elections"])
+	})
+}
+
+// Entries are late for a moment, which brings a trial about. The leader then answers no ping for a while.
+func TestLeaderThatHesitatesDuringATrialIsNotOusted(t *testing.T) {
+	for name, hesitate := range map[string]func(*stage){
+		"paused": func(s *stage) { s.pause(s.machine(1), 300*ms) },
+		"busy": func(s *stage) {
+			held := s.block(sentTo(1), kind(consensus.KindPing))
+			s.after(400*ms, func() { s.release(held) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 5, func(s *stage) {
+				apart(s, 0)
+				s.narrowLines(30_000, 1)
+				asked := false
+				s.tamper(func(l letter) {
+					if l.Trial > 0 && !asked {
+						asked = true
+						s.narrowLines(0, 1)
+						s.after(0, func() { hesitate(s) })
+					}
+				}, sentBy(1))
+				s.heavyLoad(3 * time.Second)
+				s.expect(asked && s.counts["elections"] == 1, "a trial was asked for: %v; the lead moved %d times", asked, s.counts["elections"]-1)
+			})
+		})
+	}
+}
+
 // Ballast passes every link at once, and entries pass none.
 func TestTrialsThatMisleadCostTwoElectionsAtMost(t *testing.T) {
 	story(t, 5, func(s *stage) {

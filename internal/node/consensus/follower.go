@@ -104,7 +104,7 @@ func (c *Core) heardDirectly(m *Message) {
 	if f.leaderCommit = max(f.leaderCommit, m.Commit); m.Size == 0 {
 		f.leaderLacks, f.leaderStalls = m.Lacking, m.Traits.has(Stalled)
 		f.heardSupplier(m.Supplier)
-		c.beginTrial(m.Trial)
+		c.beginTrial(m.Trial, m.Traits.has(Decisive))
 	}
 	if f.received = max(f.received, m.Number); m.Round > f.round {
 		f.round, f.ackOwed = m.Round, true

@@ -157,7 +157,7 @@ func (c *Core) slowBack(p *progress) bool {
 }
 
 func (c *Core) couldEscapeTo(p *progress) bool {
-	return c.slowBack(p) && p.reach > 0 && c.able(p) && p.unhindered()
+	return c.slowBack(p) && p.reach > 0 && c.able(p) && p.unhindered() && !p.traits.has(Farther)
 }
 
 func only(heir *progress) func(*progress) bool { return func(p *progress) bool { return p == heir } }

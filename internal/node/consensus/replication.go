@@ -104,7 +104,7 @@ func (r *replicator) sendBeat(p *progress) {
 	if r.clock.now < p.triesUntil {
 		m.Trial = p.trialRate
 	}
-	m.Traits = (Said | Stalled.when(r.stalled)).when(p.link.takesTraits() && (r.stalled || m.Trial > 0))
+	m.Traits = (Said | Stalled.when(r.stalled) | Decisive.when(m.Trial > 0 && p.decisive)).when(p.link.takesTraits() && (r.stalled || m.Trial > 0))
 	if p.sentRound, p.beatDue = m.Round, false; m.Certificate != nil {
 		p.certified, p.untoldAt = m.Certificate.Size, 0
 	}

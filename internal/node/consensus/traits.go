@@ -5,7 +5,7 @@ import "time"
 // Traits is what a node says of itself, so that its peer need not guess. A node of release 0.2.0 says none, and is told none.
 type Traits uint8
 
-// The traits. An ack has any but Stalled, which is for heartbeats.
+// The traits of an ack.
 const (
 	Said     Traits = 1 << iota // so a trait that is missing is denied
 	SlowDisk                    // its storage lags just now
@@ -14,7 +14,13 @@ const (
 	Failed                      // its storage has lately cost it the lead
 	Narrow                      // and its line
 	Wider                       // its links have just passed the leader's trial
-	Stalled                     // writes wait at the leader, and have long got nowhere
+	Farther                     // its links to the other voters have grown longer, so the leader's are not alone in that
+)
+
+// The traits of a heartbeat, beside Said. They use the same bits.
+const (
+	Decisive Traits = Wider   // a voter that passes this trial may oust the leader
+	Stalled  Traits = Farther // writes wait at the leader, and have long got nowhere
 )
 
 func (t Traits) has(trait Traits) bool { return t&trait != 0 }
@@ -37,7 +43,7 @@ func (c *Core) ownTraits() Traits {
 	}
 	return Said | SlowDisk.when(c.storageLags()) | Idle.when(c.idle()) | Fetching.when(c.fetchesSnapshot()) |
 		Failed.when(c.clock.now < c.election.failedUntil) | Narrow.when(c.clock.now < c.election.narrowUntil) |
-		Wider.when(c.clock.now < f.trial.passedUntil)
+		Wider.when(c.clock.now < f.trial.passedUntil) | Farther.when(c.farther())
 }
 
 // traitsOf reads an ack. Release 0.2.0 has one word for every reason not to lead, and may mean a slow disk by it.
@@ -88,6 +94,15 @@ func (c *Core) endToil() {
 
 func (c *Core) idle() bool {
 	return c.clock.since(c.following.toil.busyAt) > c.failAfter() && !c.shortOfTime()
+}
+
+// farther tells whether every quorum without the leader needs a link whose last ping took clearly longer than its round trip.
+// That is the least of several samples, so it takes seconds to show a longer route.
+func (c *Core) farther() bool {
+	return !quorum(c.log.Roster(), func(name string) bool {
+		l := c.links[name]
+		return name != c.following.leader && (l == nil || !c.hasAnswered(l) || l.latestTrip <= l.roundTrip+c.timing.Heartbeat)
+	})
 }
 
 // shortOfTime tells whether this node has lately had to wait for a processor. Its links' goroutines have then waited too.

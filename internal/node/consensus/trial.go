@@ -13,6 +13,9 @@ import (
 //
 // On a short link all lanes share one connection, so a resignation would wait behind the entries. A voter that has
 // passed, and finds the leader's answers late, therefore ousts it.
+//
+// Links that have been narrow for a while carry little for seconds after their path has widened, while a trial passes at once.
+// So only a trial at the onset of the trouble is decisive by itself. Any later one must be passed twice, that long apart.
 
 const (
 	// The ballast is what the leader's links carry in this many times the trial's length.
@@ -25,6 +28,8 @@ const (
 	shunsLead = 10 * time.Minute
 	// narrowMemory is for how long it says why.
 	narrowMemory = time.Minute
+	// recoveryTime is how long links get to find that their path has widened.
+	recoveryTime = 3 * time.Second
 )
 
 // lateness is the leader's record of the time for which its entries have been late.
@@ -33,7 +38,11 @@ type lateness struct {
 	measuredAt    time.Duration // from when the rate counts: since, or the last request for a trial
 	tries         int
 	retryAt       time.Duration
-	tried         int // the rate that the last trial had to beat
+	tried         int       // the rate that the last trial had to beat
+	asked         *progress // for that trial; nil once it has been passed without deciding
+
+	heldSince, heldAt time.Duration // the first and last heartbeat of the latest spell in which writes were held back, for any reason
+	passedBy          *progress     // the voter that is to be asked again
 }
 
 // trial is a follower's attempt to get ballast to a quorum in time.
@@ -42,6 +51,7 @@ type trial struct {
 	piece          []byte        // nil once it is over
 	sent, weighed  map[string]int
 	passedUntil    time.Duration
+	decisive       bool
 	rate, appended uint64 // of the leader's links, and the count of bytes that this node had from them by then
 }
 
@@ -71,11 +81,20 @@ func (l *leadership) measureAnew() {
 	}
 }
 
+// holdsBack tells whether the links take no more entries, or commit is later than a longer route would explain.
+func (c *Core) holdsBack() bool { return c.room() == 0 || c.commitWait() > c.reach+longestQueue }
+
 // lineIsNarrow tells whether this leader's links have held commit back, and another voter's have proved much wider.
 // It runs at each heartbeat.
 func (c *Core) lineIsNarrow() bool {
 	l, now := c.leading, c.clock.now
 	n := &l.lateness
+	if c.holdsBack() {
+		if n.heldAt == 0 || now-n.heldAt > c.failAfter() {
+			n.heldSince = now
+		}
+		n.heldAt = now
+	}
 	late := slices.DeleteFunc(slices.Clone(l.followers), func(p *progress) bool { return !c.lateInLink(p) })
 	// If those are a quorum, every other quorum needs one of them. A few packets fill no link: they are late for another reason.
 	if !quorum(l.roster, region(late).has) || c.tail.appended-c.tail.committed < firstPackets || c.shortOfTime() {
@@ -86,7 +105,7 @@ func (c *Core) lineIsNarrow() bool {
 	}
 	if n.since == 0 {
 		if n.since = now; now-n.lastAt > 2*c.failAfter() {
-			n.tries, n.retryAt = 0, 0
+			n.tries, n.retryAt, n.asked, n.passedBy = 0, 0, nil, nil
 		}
 		l.measureAnew()
 	}
@@ -97,31 +116,46 @@ func (c *Core) lineIsNarrow() bool {
 	for _, p := range late {
 		rate = max(rate, int(float64(p.delivered-p.deliveredThen)/(now-n.measuredAt).Seconds()))
 	}
-	switch {
+	switch p := n.asked; {
 	case rate == 0 || rate > mostTrialRate || c.narrowEverywhere(): // the first is for entriesStuck
-	case slices.ContainsFunc(l.followers, func(p *progress) bool { return c.up(p) && p.traits.has(Wider) }):
-		return lasted && rate <= 2*n.tried // else its links were only cold, or have widened too
+	case p != nil && c.up(p) && p.traits.has(Wider) && p.decisive:
+		return lasted && c.holdsBack() && rate <= 2*n.tried // else its links were only cold, or have widened too
+	case p != nil && c.up(p) && p.traits.has(Wider):
+		n.asked, n.passedBy, n.retryAt = nil, p, now+recoveryTime
 	case now >= n.retryAt && (lasted || c.tail.appended-c.tail.committed > uint64(rate)*3/4): // the longer the queue, the later the word gets through
-		n.tried, n.retryAt = max(rate, leastTrialRate), now+c.failAfter()<<min(n.tries, 5)
-		p := late[n.tries%len(late)]
-		n.tries++
-		l.measureAnew()
-		c.eventf("its entries are late in its links, which carry %d bytes a second: asking %s to try its own", rate, p.name)
-		p.trialRate, p.triesUntil = uint64(n.tried), now+c.timing.ElectionTimeout
+		c.askForTrial(late, rate)
 	}
 	return false
 }
 
+// askForTrial has the next of the late voters try its links against the rate of this leader's.
+func (c *Core) askForTrial(late []*progress, rate int) {
+	n, now := &c.leading.lateness, c.clock.now
+	p := late[n.tries%len(late)]
+	again := slices.Contains(late, n.passedBy) && rate <= 2*n.tried
+	if again {
+		p = n.passedBy
+	}
+	onset := n.tries == 0 && (now-n.heldAt > c.failAfter() || now-n.heldSince < c.failAfter())
+	n.tried, n.retryAt = max(rate, leastTrialRate), now+c.failAfter()<<min(n.tries, 5)
+	n.tries, n.asked, n.passedBy = n.tries+1, p, nil
+	c.leading.measureAnew()
+	c.eventf("its entries are late in its links, which carry %d bytes a second: asking %s to try its own", rate, p.name)
+	p.trialRate, p.triesUntil, p.decisive = uint64(n.tried), now+c.timing.ElectionTimeout, onset || again
+	c.pingAt = now // which shows the voter how long this node's words wait
+}
+
 // beginTrial takes a heartbeat's request. Several heartbeats repeat each.
-func (c *Core) beginTrial(rate uint64) {
+func (c *Core) beginTrial(rate uint64, decisive bool) {
 	f := c.following
 	if rate == 0 || f.lost || f.trial.rate > 0 && c.clock.reading.Elapsed-f.trial.beganAt < c.failAfter() {
 		return
 	}
 	c.pingAt = c.clock.now
+	c.ping() // ahead of the ballast
 	bytes := int(float64(min(rate, mostTrialRate)) * trialFactor * c.failAfter().Seconds())
 	f.trial = trial{
-		beganAt: c.clock.reading.Elapsed, rate: rate, appended: c.tail.appended,
+		beganAt: c.clock.reading.Elapsed, decisive: decisive, rate: rate, appended: c.tail.appended,
 		piece: make([]byte, min(bytes/trialPieces, maxBallast)), sent: map[string]int{}, weighed: map[string]int{},
 	}
 	open := func(name string) bool {
@@ -157,7 +191,10 @@ func (c *Core) onWeighed(from string, m *Message) {
 	case c.clock.reading.Elapsed-t.beganAt > c.failAfter():
 		t.piece = nil
 	case quorum(c.log.Roster(), func(name string) bool { return name == c.name || t.weighed[name] >= trialPieces }):
-		t.piece, t.passedUntil = nil, c.clock.now+c.failAfter()
+		if t.piece = nil; c.farther() { // the leader's links slow down for a moment on a longer route, as this node's would
+			return
+		}
+		t.passedUntil = c.clock.now + c.failAfter()
 		c.eventf("its links have passed the leader's trial, in %v", (c.clock.reading.Elapsed - t.beganAt).Round(time.Millisecond))
 		c.oweAck()
 	default:
@@ -168,7 +205,11 @@ func (c *Core) onWeighed(from string, m *Message) {
 // watchTrial ousts the leader, if this node's links have passed a trial and the leader's are too full for it to say so in time.
 func (c *Core) watchTrial() {
 	f := c.following
-	if f == nil || f.lost || c.clock.now >= f.trial.passedUntil || !c.idle() || c.owesAtMost(f.leader, c.suddenDelay()) {
+	if f == nil || f.lost || c.clock.now >= f.trial.passedUntil || !f.trial.decisive || !c.idle() || c.owesAtMost(f.leader, c.suddenDelay()) {
+		return
+	}
+	// A leader that is paused or busy answers late too. But it falls silent, or what it does say arrives promptly.
+	if c.clock.since(c.election.heardAt) > c.timing.Heartbeat || c.link(f.leader).longerBack() < c.suddenDelay() {
 		return
 	}
 	t := &f.trial
