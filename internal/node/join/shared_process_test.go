@@ -114,6 +114,7 @@ func TestALaggingVoterAndOneWithAHoleMakeAMajority(t *testing.T) {
 	c.must(c.Stop("n3"))
 	c.write(3000)
 	c.write(1)
+	c.checkHolds("n1") // or its archive may not have the entry yet
 	c.must(c.Stop("n1", "n2"))
 	c.spoil(20_000, "n1")
 	c.must(c.Start("n1", "n3"))
