@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"unicode/utf16"
 
+	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -99,6 +101,35 @@ func TestAYearInANameIsNoSignOfACopy(t *testing.T) {
 func TestTheCopyOfAFileThatCannotBeReadIsNoBill(t *testing.T) {
 	if got := sent(t, map[string]string{"A1.json": "no json", "A1 - Kopie.txt": "no json", "B1.txt": "another"}); !slices.Equal(got, []string{"B1.txt"}) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestAFileAtFaultHoldsUpNoOtherOfItsSize(t *testing.T) {
+	if got := sent(t, map[string]string{"BL-1.json": `{"a": 1]`, "BL-10.json": `{"a": 2}`}); !slices.Equal(got, []string{"BL-10.json"}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestADocumentInAnEnvelopeKeepsItsKindUnlessFlagsGiveTheTitle(t *testing.T) {
+	party := `"documentParties": {"%s": {"identifyingCodes": [{"codeListName": "Tidewater", "partyCode": "bank2"}]}}`
+	for text, straight := range map[string]bool{
+		`"isToOrder": true, ` + fmt.Sprintf(party, "consignee") + `, "endorsee": {"identifyingCodes": [{"codeListName": "Tidewater", "partyCode": "bank2"}]}`: false,
+		`"isToOrder": true, ` + fmt.Sprintf(party, "consignee"):                 false,
+		`"isToOrder": false, ` + fmt.Sprintf(party, "endorsee"):                 true,
+		`"transportDocumentTypeCode": "SWB", ` + fmt.Sprintf(party, "endorsee"): true,
+	} {
+		file, err := document.ParseJSON([]byte(`{"data": {` + text + `}}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		terms := Terms{Number: "A", Holder: trade.Party{Member: "bank1"}}
+		if bill, err := terms.Bill(file); err == nil && bill.Straight != straight {
+			t.Errorf("%s is issued as %+v", text, bill)
+		}
+		terms.Blank = true // as 0.2.0 issued it
+		if bill, err := terms.Bill(file); err != nil || bill.Straight {
+			t.Errorf("%s is issued blank as %+v, %v", text, bill, err)
+		}
 	}
 }
 

@@ -38,8 +38,8 @@ func (r *reader) openFolder() (iter.Seq[place], error) {
 				switch item.Skipped = litter.MatchString(name); {
 				case item.Skipped:
 					return nil
-				case copies[name] != "":
-					return fmt.Errorf("%q seems to have the same content as %q, and one document is one bill: move the copy away", name, copies[name])
+				case copies[name] != nil:
+					return copies[name]
 				case r.NumberFromName && !r.numbersByName(name):
 					return r.readDoubtful(item, path)
 				}
@@ -59,7 +59,7 @@ func (r *reader) numbersByName(name string) bool {
 
 // readDoubtful takes a file whose name is no bill's number only if it has a number of its own.
 func (r *reader) readDoubtful(item *Item, path string) error {
-	file, err := r.document(path)
+	file, err := r.document(path, document.Read)
 	if err == nil && file.Number == "" {
 		err = fmt.Errorf("%q is named like a list, an archive or a copy, not like a bill: move it away, or give its number in a JSON Lines file", item.Place)
 	}
@@ -70,7 +70,7 @@ func (r *reader) readDoubtful(item *Item, path string) error {
 }
 
 func (r *reader) readFile(item *Item, path string, terms Terms) error {
-	file, err := r.document(path)
+	file, err := r.document(path, document.Read)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (r *reader) readFile(item *Item, path string, terms Terms) error {
 	return item.complete(file, terms)
 }
 
-func (r *reader) document(path string) (*document.Document, error) {
+func (r *reader) document(path string, read func(string) (*document.Document, error)) (*document.Document, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -89,7 +89,7 @@ func (r *reader) document(path string) (*document.Document, error) {
 		return nil, fmt.Errorf("%s is not a plain file", path)
 	}
 	defer r.files.take(info.Size())()
-	return document.Read(path)
+	return read(path)
 }
 
 func (item *Item) complete(file *document.Document, terms Terms) (err error) {

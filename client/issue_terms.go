@@ -68,6 +68,7 @@ func (b *NewBill) takeKind(file *document.Document) error {
 		return slices.ContainsFunc(file.Parties, func(p document.Party) bool { return p.Role == role })
 	}
 	switch {
+	case file.Number == "" && (b.Straight || b.Blank || !b.Endorsee.IsZero()): // It may be no DCSA document, so the caller's word stands.
 	case file.Waybill && b.Blank:
 		return errors.New("a sea waybill is no document of title, so it cannot be blank: name its consignee")
 	case file.Waybill:

@@ -14,7 +14,8 @@ import (
 )
 
 // profilePatience is how long the profile's disk may hold up a call. After that it counts as one that cannot be written.
-const profilePatience = 2 * time.Second
+// It is counted in steps, so that a pause of the whole program is only one of them.
+const profilePatience, patienceStep = 2 * time.Second, 100 * time.Millisecond
 
 var errProfileStalls = fmt.Errorf("storing the session: the profile's disk has not answered for %v", profilePatience)
 
@@ -32,10 +33,10 @@ type sessionFolder struct {
 }
 
 type visit struct {
-	size  uint64 // to add
-	began time.Time
-	done  chan struct{}
-	err   error
+	size uint64 // to add
+	hung bool   // a caller has given up on it
+	done chan struct{}
+	err  error
 }
 
 // await returns after a visit that began after the call, and added size.
@@ -48,21 +49,29 @@ func (f *sessionFolder) await(size uint64) error {
 	if v.size = max(v.size, size); f.present == nil {
 		go f.work(f.begin())
 	}
-	left := profilePatience - time.Since(f.present.began)
+	hung := f.present.hung
 	f.mu.Unlock()
-	select {
-	case <-v.done:
-		return v.err
-	case <-time.After(left):
+	if hung {
 		return errProfileStalls
 	}
+	for range profilePatience / patienceStep {
+		select {
+		case <-v.done:
+			return v.err
+		case <-time.After(patienceStep):
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.present != nil {
+		f.present.hung = true
+	}
+	return errProfileStalls
 }
 
 // begin needs f.mu.
 func (f *sessionFolder) begin() *visit {
-	if f.present, f.next = f.next, nil; f.present != nil {
-		f.present.began = time.Now()
-	}
+	f.present, f.next = f.next, nil
 	return f.present
 }
 

@@ -68,6 +68,9 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 		for _, f := range [...]fields{outer, inner, fieldsOf(outer.body)} {
 			d.addTitle(f.roles)
 			d.readTerms(f)
+			if kind := f.toOrder.Value.Kind(); kind == 'f' || kind == 't' && d.ToOrder == nil {
+				d.ToOrder = new(kind == 't')
+			}
 		}
 		return d, nil
 	}
@@ -89,15 +92,15 @@ func (d *Document) readDCSA(f fields) error {
 	if f.toOrder.Value != nil && json.Unmarshal(f.toOrder.Value, &d.ToOrder) != nil {
 		return fmt.Errorf("isToOrder is %.80s, but DCSA makes it true or false", f.toOrder.Value)
 	}
-	d.Waybill = codeOf(f.kind) == waybill
 	d.readTerms(f)
 	d.addOwn(f.roles)
 	return nil
 }
 
-// readTerms takes the parties and the status from DCSA's fields, whether or not the number is among them.
+// readTerms takes the parties, the type and the status from DCSA's fields, whether or not the number is among them.
 func (d *Document) readTerms(f fields) {
 	d.addTitle(rolesIn(f.parties))
+	d.Waybill = d.Waybill || codeOf(f.kind) == waybill
 	switch status := codeOf(f.status); {
 	case f.surrender.Value != nil:
 		d.Unfit = errors.New("the file is a DCSA surrender request, not a transport document")

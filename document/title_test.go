@@ -5,8 +5,8 @@ import "testing"
 // A document that has no number of its own still says whether it may go to bearer.
 func TestTermsAreReadWithOrWithoutANumber(t *testing.T) {
 	for terms, holds := range map[string]func(*Document) bool{
-		`"isToOrder": false`:                                      func(d *Document) bool { return d.Doubt != "" },
-		`"transportDocumentTypeCode": "SWB"`:                      func(d *Document) bool { return d.Doubt != "" },
+		`"isToOrder": false`:                                      func(d *Document) bool { return d.ToOrder != nil && !*d.ToOrder },
+		`"transportDocumentTypeCode": "SWB"`:                      func(d *Document) bool { return d.Waybill },
 		`"transportDocumentStatus": "VOIDED"`:                     func(d *Document) bool { return d.Unfit != nil },
 		`"surrenderRequestCode": "SREQ"`:                          func(d *Document) bool { return d.Unfit != nil },
 		`"documentParties": {"consignee": {"partyName": "Nord"}}`: func(d *Document) bool { return len(d.Parties) == 1 && d.Parties[0].Role == Consignee },
@@ -22,9 +22,8 @@ func TestTermsAreReadWithOrWithoutANumber(t *testing.T) {
 			}
 		}
 	}
-	// 0.2.0 has issued these to order. The same write must stay possible, or its receipt could not be had again.
 	for _, text := range []string{`{"isToOrder": false}`, `{"transportDocumentTypeCode": "SWB"}`, `{"isToOrder": true, "data": {"isToOrder": false}}`} {
-		if d, err := ParseJSON([]byte(text)); err != nil || d.Unfit != nil || d.ToOrder != nil || d.Waybill || d.Doubt == "" {
+		if d, err := ParseJSON([]byte(text)); err != nil || d.Unfit != nil || d.Doubt == "" {
 			t.Errorf("%s gives %+v, %v", text, d, err)
 		}
 	}

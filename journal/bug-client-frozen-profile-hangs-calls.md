@@ -6,7 +6,7 @@
 
 **Cause.** A regression. The session is now stored before each answer, and that was done on the caller's goroutine with no bound.
 
-**Fix.** One goroutine does the folder's work. Callers wait until its present visit is 2 s old, and then go on with the client's own
+**Fix.** One goroutine does the folder's work. Callers wait 2 s, and then go on with the client's own
 session, as they do if the profile cannot be written.
 
 **Test.** `TestAProfileThatHangsHoldsUpNoCallForLong`, and the find's script.

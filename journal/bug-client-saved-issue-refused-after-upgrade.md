@@ -8,7 +8,8 @@ receipt and salt again.
 **Cause.** A regression. The fix of bug-client-straight-bill-goes-to-bearer.md made such a bill straight, and no flag could ask for the old
 write.
 
-**Fix.** With no number beside it, `isToOrder` or the type gives no terms, as in 0.2.0. It is a doubt, so the caller must name a party or
+**Fix.** With no number beside it, `isToOrder` or the type gives way to a flag, as in 0.2.0. At first it gave no terms at all:
+bug-rev4-envelope-gets-wrong-kind.md. It is a doubt, so the caller must name a party or
 ask for a blank bill.
 
 **Test.** `TestTermsAreReadWithOrWithoutANumber`, and the find's script.
