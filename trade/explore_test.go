@@ -2,6 +2,7 @@ package trade
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/big"
 	"os"
@@ -61,7 +62,15 @@ func (x *explorer) try(v *view, m move) (state, entry.Write, error) {
 		e.Version = 1
 	}
 	w := e.Write()
-	err := Apply(&next, rules.Context{Position: 2, Time: v.now(), Member: m.signer}, x.roster(v.members), w)
+	at, roster := rules.Context{Position: 2, Time: v.now(), Member: m.signer}, x.roster(v.members)
+	err := Apply(&next, at, roster, w)
+	if !v.version1 { // Version 2 differs only by the row for feeds, so all other laws are proved of it too.
+		earlier, second := v.state, *roster
+		second.ApplyVersion = 2
+		if errOf2 := Apply(&earlier, at, &second, w); earlier.rows != next.rows || fmt.Sprint(errOf2) != fmt.Sprint(err) {
+			panic(fmt.Sprintf("versions 2 and 3 differ on %+v: %v, and %v", e, errOf2, err))
+		}
+	}
 	return next, w, err
 }
 
