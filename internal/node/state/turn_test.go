@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -50,4 +51,25 @@ func TestAUnitThatRewritesItsRowsOverAndOverIsAppliedInLittleMemory(t *testing.T
 	check(t, follower.follow(leader.entries[21:]...))
 	check(t, follower.Advance())
 	follower.checkAgainstTwin()
+}
+
+// A unit is undone as a whole, so a node keeps each of its rows as it was and as it is.
+func TestAUnitThatChangesManyLargeRowsIsAppliedInLittleMemory(t *testing.T) {
+	const turnBytes = int64(MaxTurnWork / changedByteWork)
+	leader, follower := newChain(t, nil), newChain(t, nil)
+	var writes []entry.Write
+	for i := range 200 {
+		leader.save("bank1", trade.PutRecord(fmt.Sprint(i), 0, make([]byte, trade.MaxValueSize), false))
+		writes = append(writes, trade.PutRecord(fmt.Sprint(i), 1, nil, false))
+	}
+	check(t, follower.follow(leader.entries[1:]...))
+	size, before := len(leader.entries), follower.Backlog()
+	leader.save("bank1", writes...)
+	check(t, follower.follow(leader.entries[size:]...))
+	known.Bug(t, "old-request-needs-memory", func() error {
+		if kept := follower.Backlog() - before; kept > 2*turnBytes {
+			return fmt.Errorf("it keeps %d bytes for one request of %d small writes", kept, len(writes))
+		}
+		return nil
+	})
 }
