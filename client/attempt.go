@@ -102,23 +102,35 @@ func unread(a *Action, err error) error {
 	return err
 }
 
-// eventOfReference returns the saved event that has used e's reference, for what its first copy had filled in.
-func (c *Client) eventOfReference(ctx context.Context, e *trade.Event) (first trade.Event, found bool, err error) {
-	rows, err := c.Get(ctx, Read{}, rules.AppendReferenceKey(nil, c.profile.Name, e.Ref))
+// savedUnder returns the member's write that has used a reference, or nil.
+func (c *Client) savedUnder(ctx context.Context, ref string) (*Event, error) {
+	rows, err := c.Get(ctx, Read{}, rules.AppendReferenceKey(nil, c.profile.Name, ref))
 	if err != nil || rows.Values[0] == nil {
-		return first, false, err
+		return nil, err
 	}
 	position, length := binary.Uvarint(rows.Values[0])
 	if length <= 0 {
-		return first, false, badRow(fmt.Errorf("the row of reference %q names no position", e.Ref))
+		return nil, badRow(fmt.Errorf("the row of reference %q names no position", ref))
 	}
 	proof, err := c.Receipt(ctx, position)
 	if err != nil {
-		return first, false, err
+		return nil, err
 	}
 	saved, err := Entry{Position: position, Bytes: proof.Entry}.Event()
-	if first = saved.Details; err == nil && (first.Op != e.Op || first.Document != e.Document || first.For != e.For) {
-		return first, false, errorf(Refused, trade.RuleConflict, "another write, at position %d, has used reference %q", position, e.Ref)
+	if err != nil {
+		return nil, badRow(err)
 	}
-	return first, true, badRow(err)
+	return &saved, nil
+}
+
+// eventOfReference returns the saved event that has used e's reference, for what its first copy had filled in.
+func (c *Client) eventOfReference(ctx context.Context, e *trade.Event) (first trade.Event, found bool, err error) {
+	saved, err := c.savedUnder(ctx, e.Ref)
+	if saved == nil {
+		return first, false, err
+	}
+	if first = saved.Details; first.Op != e.Op || first.Document != e.Document || first.For != e.For {
+		return first, false, errorf(Refused, trade.RuleConflict, "another write, at position %d, has used reference %q", saved.Position, e.Ref)
+	}
+	return first, true, nil
 }

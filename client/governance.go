@@ -44,6 +44,15 @@ func (c *Client) Proposal(ctx context.Context, read Read, id string) (*Proposal,
 	return explainProposal(p.At(roster, c.settledTime(read, began, values.Time)), roster), nil
 }
 
+// ProposalUnder reads the proposal that the member has made under a reference. It returns nil if there is none.
+func (c *Client) ProposalUnder(ctx context.Context, ref string) (*Proposal, error) {
+	saved, err := c.savedUnder(ctx, ref)
+	if saved == nil || saved.Write.Op != governance.OpPropose {
+		return nil, err
+	}
+	return c.Proposal(ctx, Read{}, saved.Write.Document)
+}
+
 func (c *Client) decodeProposal(row Row) (*governance.Proposal, error) {
 	p, err := governance.DecodeProposal(row.Value)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/sig"
+	"tidewater.example/tidewater/trade"
 )
 
 func TestAProposalMayHaveMoreCardsThanAMemberHasChangesInAMinute(t *testing.T) {
@@ -48,4 +49,43 @@ func TestAProposalIsShownThoughTheHoldingsCannotBeRead(t *testing.T) {
 			t.Errorf("got %q, %v", progress.Holdings, err)
 		}
 	})
+}
+
+// Any member can make the list of proposals long.
+func TestNoOtherProposalIsReadForAnUnusedReference(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.onCall = func(call *fakeCall) bool {
+			if call.Kind == protocol.KindGet {
+				keys := must(protocol.ParseGet(call.Body)).Keys
+				rows := make([][]byte, len(keys))
+				if string(keys[0]) == string(governance.RosterKey) {
+					rows[0] = f.Genesis.Roster().Encode()
+				}
+				call.reply(&protocol.GetReply{Size: f.tree.Size(), Values: rows})
+			}
+			return call.Kind == protocol.KindGet || call.Kind == protocol.KindScan // no scan is ever answered
+		}
+		if p, err := f.open("", client.Options{}).ProposalUnder(t.Context(), "ref"); p != nil || err != nil {
+			t.Errorf("got %+v, %v", p, err)
+		}
+	})
+}
+
+func TestAProposalIsFoundByItsOwnMembersReference(t *testing.T) {
+	network := localnettest.Start(t, localnet.Options{Nodes: 3})
+	proposer, other := localnettest.Client(t, network, "bank1"), localnettest.Client(t, network, "bank2")
+	var motion governance.Motion
+	motion.Action.Members.Remove = []string{"bank5"}
+	id, _, err := proposer.Propose(t.Context(), "ref", motion)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p, err := proposer.ProposalUnder(t.Context(), "ref"); p == nil || p.ID != id {
+		t.Errorf("the proposer got %+v, %v", p, err)
+	}
+	must(other.Write(t.Context(), trade.AppendRecord("key", "ref", nil, false)))
+	if p, err := other.ProposalUnder(t.Context(), "ref"); p != nil || err != nil {
+		t.Errorf("a member that used the reference for a record got %+v, %v", p, err)
+	}
 }

@@ -114,16 +114,14 @@ func provedCards(ctx context.Context, c *client.Client, action governance.Action
 
 // proposedUnder returns the action that the member has proposed under a reference, or nil.
 func proposedUnder(ctx context.Context, c *client.Client, ref string) (*governance.Action, error) {
-	proposals, err := c.Proposals(ctx, client.Read{})
+	p, err := c.ProposalUnder(ctx, ref)
 	if client.ResultOf(err) == client.Refused {
-		return nil, nil // a member that has left may not list them, but may still repeat a write
+		return nil, nil // a member that has left may not read everything, but may still repeat a write
 	}
-	for _, p := range proposals {
-		if p.Proposer == c.Profile().Name && p.Ref == ref {
-			return &p.Action, nil
-		}
+	if p == nil {
+		return nil, err
 	}
-	return nil, err
+	return &p.Action, nil
 }
 
 // rule returns the rule that flags edit.
