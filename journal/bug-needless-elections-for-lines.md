@@ -19,7 +19,8 @@ A voter ousts only a leader whose words keep coming, and come late.
 
 **Wrong guesses and failed attempts.** The trial was taken for the only cause. The first rerun of `reroute` had its election from the older rule for slow links,
 whose threshold of 200 ms that scenario just meets on a crowded machine. The election of `narrow` did not come again on real packets in one run of the old code;
-the simulator shows it.
+the simulator shows it. The fix at first heeded only the latest trial. With 160 ms of round trip a request waits over a second in the full path, so the first
+trial's result came after the second request and was lost, and a write waited 6 s (`TestAFirstTrialDecidesThoughItsRequestWaitedInThePath`).
 
 **Test.** `TestLongerRoutesCauseNoElection`, `TestLinesThatWidenLastAtTheLeaderCauseNoElection` and `TestLeaderThatHesitatesDuringATrialIsNotOusted`
 fail without the fix. `TestLeaderWhoseLineAloneStaysNarrowResigns` shows that a later trial still counts. `reroute` now fails on an election.

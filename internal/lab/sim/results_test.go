@@ -251,6 +251,32 @@ func TestLeaderWhoseWordsWaitBehindItsEntriesIsOusted(t *testing.T) {
 	})
 }
 
+func TestLeadLeavesASiteWhoseLineIsNarrow(t *testing.T) {
+	for _, c := range []struct {
+		voters  int
+		site    set
+		oneLane bool
+	}{{5, nodes(1, 2), false}, {5, nodes(1, 2), true}, {7, nodes(1, 2, 3), false}} {
+		t.Run(fmt.Sprintf("%d voters, one lane: %v", c.voters, c.oneLane), func(t *testing.T) {
+			story(t, c.voters, func(s *stage) {
+				s.free, s.oneLane = true, c.oneLane
+				s.runFor(10 * time.Second)
+				for a := range c.site.ids() {
+					for b := range s.all.ids() {
+						if !c.site.has(b) {
+							s.line[a][b], s.line[b][a] = 30_000, 30_000
+						}
+					}
+				}
+				s.heavyLoad(promisedWait)
+				s.expect(s.leader() > 0 && !c.site.has(s.leader()-1), "n%d leads", s.leader())
+				s.heavyLoad(3 * time.Second)
+				s.expect(s.counts["elections"] == 2, "the lead moved %d times", s.counts["elections"]-1)
+			})
+		})
+	}
+}
+
 func TestLeaderThatOneVoterAloneOustsIsFollowedAgain(t *testing.T) {
 	story(t, 5, func(s *stage) {
 		s.free = true
@@ -358,6 +384,24 @@ func TestLinesThatWidenLastAtTheLeaderCauseNoElection(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFirstTrialDecidesThoughItsRequestWaitedInThePath(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 20*ms)
+		s.narrowLines(30_000, 1)
+		s.block(sentBy(1), func(l letter) bool {
+			if l.Trial > 0 {
+				s.deliver(1100*ms, l)
+				beat := *l.Message
+				beat.Trial, beat.Traits = 0, 0
+				s.deliver(20*ms, letter{l.from, l.to, &beat})
+			}
+			return l.Trial > 0
+		})
+		s.heavyLoad(3 * time.Second)
+		s.expect(s.leader() > 1, "n%d leads", s.leader())
+	})
 }
 
 func TestLeaderWhoseLineAloneStaysNarrowResigns(t *testing.T) {

@@ -189,7 +189,7 @@ func (c *Core) stepInTerm(from string, m *Message) {
 	case KindTakeLead:
 		c.onTakeLead(from, m)
 	case KindResign:
-		if c.loseLeader(from, "it resigned"); c.following != nil && c.following.leader == from {
+		if c.leaveLeader(from, "it resigned"); c.following != nil && c.following.leader == from {
 			c.following.deafUntil = math.MaxInt64
 		}
 	}

@@ -20,6 +20,7 @@ type following struct {
 	leaderCommit uint64
 	leaderLacks  bool
 	leaderStalls bool
+	beside       bool // see Beside
 
 	round         uint64 // the highest seen
 	received      uint64 // the highest number of an append that came directly
@@ -102,7 +103,7 @@ func (c *Core) placeAppend(m *Message) {
 func (c *Core) heardDirectly(m *Message) {
 	f := c.following
 	if f.leaderCommit = max(f.leaderCommit, m.Commit); m.Size == 0 {
-		f.leaderLacks, f.leaderStalls = m.Lacking, m.Traits.has(Stalled)
+		f.leaderLacks, f.leaderStalls, f.beside = m.Lacking, m.Traits.has(Stalled), m.Traits.has(Beside)
 		f.heardSupplier(m.Supplier)
 		c.beginTrial(m.Trial, m.Traits.has(Decisive))
 	}

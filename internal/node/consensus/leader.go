@@ -161,8 +161,11 @@ func (c *Core) checkQuorum() bool {
 // leaveForLinks resigns, since no heir could get the whole log in time, and sends this node's clients elsewhere.
 func (c *Core) leaveForLinks() {
 	c.election.impairedUntil = c.clock.now + 6*c.timing.ElectionTimeout
-	c.resign(4 * c.timing.ElectionTimeout)
+	c.resign(c.linksAbstention())
 }
+
+// linksAbstention is for how long a node behind bad links leaves the election to others.
+func (c *Core) linksAbstention() time.Duration { return 4 * c.timing.ElectionTimeout }
 
 // answers tells whether a follower is connected, and has lately been heard from while it counted. Those
 // who still hear this leader elect no other until it has resigned, so it waits no longer than they would:

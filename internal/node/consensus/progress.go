@@ -58,7 +58,8 @@ type progress struct {
 	delivered, deliveredThen int    // the bytes that it has acknowledged in all, and at lateness.measuredAt
 	trialRate                uint64 // for which its heartbeats ask, until triesUntil
 	triesUntil               time.Duration
-	decisive                 bool // one pass of that trial is enough
+	decisive                 bool          // one pass of that trial is enough
+	besideUntil              time.Duration // its heartbeats say Beside until then
 
 	spare bool          // see chooseSpares
 	took  time.Duration // from sending it an append until it has synced that, as a moving mean

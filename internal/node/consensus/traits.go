@@ -19,6 +19,7 @@ const (
 
 // The traits of a heartbeat, beside Said. They use the same bits.
 const (
+	Beside   Traits = Narrow  // the follower gets its entries in time during a trial, so it would lead behind the same line
 	Decisive Traits = Wider   // a voter that passes this trial may oust the leader
 	Stalled  Traits = Farther // writes wait at the leader, and have long got nowhere
 )

@@ -116,12 +116,15 @@ func (c *Core) lineIsNarrow() bool {
 	for _, p := range late {
 		rate = max(rate, int(float64(p.delivered-p.deliveredThen)/(now-n.measuredAt).Seconds()))
 	}
-	switch p := n.asked; {
+	passed := func(p *progress) bool { return p != nil && c.up(p) && p.traits.has(Wider) }
+	// A request can wait so long in the full path that the next has been made before its result is known.
+	decided := func(p *progress) bool { return passed(p) && p.decisive && now < p.triesUntil+2*c.failAfter() }
+	switch {
 	case rate == 0 || rate > mostTrialRate || c.narrowEverywhere(): // the first is for entriesStuck
-	case p != nil && c.up(p) && p.traits.has(Wider) && p.decisive:
+	case slices.ContainsFunc(l.followers, decided):
 		return lasted && c.holdsBack() && rate <= 2*n.tried // else its links were only cold, or have widened too
-	case p != nil && c.up(p) && p.traits.has(Wider):
-		n.asked, n.passedBy, n.retryAt = nil, p, now+recoveryTime
+	case passed(n.asked):
+		n.asked, n.passedBy, n.retryAt = nil, n.asked, now+recoveryTime
 	case now >= n.retryAt && (lasted || c.tail.appended-c.tail.committed > uint64(rate)*3/4): // the longer the queue, the later the word gets through
 		c.askForTrial(late, rate)
 	}
@@ -142,6 +145,11 @@ func (c *Core) askForTrial(late []*progress, rate int) {
 	c.leading.measureAnew()
 	c.eventf("its entries are late in its links, which carry %d bytes a second: asking %s to try its own", rate, p.name)
 	p.trialRate, p.triesUntil, p.decisive = uint64(n.tried), now+c.timing.ElectionTimeout, onset || again
+	for _, q := range c.leading.followers {
+		if q.besideUntil = 0; q.match > c.commit && !slices.Contains(late, q) {
+			q.besideUntil = now + 3*c.failAfter() // the request's way, the trial, and the time for which a pass counts
+		}
+	}
 	c.pingAt = now // which shows the voter how long this node's words wait
 }
 
@@ -229,9 +237,19 @@ func (c *Core) watchTrial() {
 func (c *Core) onOust() {
 	if f := c.following; f != nil {
 		f.trial.passedUntil, f.deafUntil = 0, max(f.deafUntil, c.clock.now+c.failAfter())
-		c.loseLeader(f.leader, "its links are too narrow for the load")
+		c.leaveLeader(f.leader, "its links are too narrow for the load")
 	} else if c.leading != nil {
 		c.leaveNarrowLine()
+	}
+}
+
+// leaveLeader acts on a resignation or an ousting. The voters on the leader's side of a narrow line hold the longest logs, and would
+// win. They leave the election to the late voters, who are a quorum.
+func (c *Core) leaveLeader(name, why string) {
+	c.loseLeader(name, why)
+	if f, e := c.following, &c.election; f != nil && f.leader == name && f.beside {
+		f.beside, e.standAt = false, c.clock.now+c.linksAbstention()
+		e.retreatsUntil = max(e.retreatsUntil, c.clock.now+shunsLead)
 	}
 }
 
