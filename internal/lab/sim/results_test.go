@@ -554,6 +554,21 @@ func TestLeaderLeavesANarrowLineForOnesThatAreALittleWider(t *testing.T) {
 	})
 }
 
+// The request for a trial waits in the full path, and the trial and the election each take round trips.
+func TestLeaderLeavesANarrowLineInTimeOnLongLinks(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 80*ms)
+		s.narrowLines(30_000, 1)
+		s.oneLane = true
+		known.Bug(t, "narrow-leader-leaves-late", func() error {
+			if s.heavyLoad(promisedWait); s.leader() <= 1 {
+				return fmt.Errorf("no other voter leads after %v", promisedWait)
+			}
+			return nil
+		})
+	})
+}
+
 // On a crowded machine entries wait for a processor, wherever they are. That looks like a queue in the links.
 func TestNodesThatAreShortOfTimeBlameNoLine(t *testing.T) {
 	for name, starved := range map[string]set{"leader": nodes(1), "followers": nodes(2, 3, 4, 5)} {

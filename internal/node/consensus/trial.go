@@ -122,7 +122,7 @@ func (c *Core) lineIsNarrow() bool {
 	switch {
 	case rate == 0 || rate > mostTrialRate || c.narrowEverywhere(): // the first is for entriesStuck
 	case slices.ContainsFunc(l.followers, decided):
-		return lasted && c.holdsBack() && rate <= 2*n.tried // else its links were only cold, or have widened too
+		return lasted && now-n.heldAt < c.timing.ElectionTimeout && rate <= 2*n.tried // else its links were only cold, or have widened too
 	case passed(n.asked):
 		n.asked, n.passedBy, n.retryAt = nil, n.asked, now+recoveryTime
 	case now >= n.retryAt && (lasted || c.tail.appended-c.tail.committed > uint64(rate)*3/4): // the longer the queue, the later the word gets through
