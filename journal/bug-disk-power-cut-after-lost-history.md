@@ -20,3 +20,6 @@ The state also goes to disk 10 s after a change, since damage can lie unnoticed.
 **What is left.** If every copy of an entry is destroyed within 10 s of its commit, and every node dies before it has noticed, the entry and its rows are gone.
 
 **Wrong turns.** The first process test waited a minute on each node, for a read that can never be answered.
+
+**The find's script** can no longer set its case up, since a node now mends that damage from its memory. It does once 700 records of 60 KB are written before the
+damage, and each node is then asked for its feed. So changed, it fails on ed60c38 and holds now. Nobody else has checked that change.

@@ -22,3 +22,6 @@ passed for a route, and each undoing raised it further, to 2 s. The tolerance is
 
 **Cost.** A link no longer gives way to another sender's queue if that is constant. A longer route that also loses over 3% of its packets still looks like an
 overflow, for up to a minute.
+
+**The test that was replaced.** A review found the new `TestALinkThatGivesWayFindsTheRoomWithoutFillingTheQueue` less strict, since it lost the case of another sender's
+constant queue. That case is back, as the expected failure `no-way-for-a-standing-queue`: to the link it looks the same as a longer route.

@@ -37,7 +37,7 @@ That held for 2,914 votes in 3,000 seeds. It catches the planted bug `unproven-v
 
 ## 650ffa7
 
-Holding the clients to one follower adds a case, but it also took away the case of clients that move on. The two now take turns. The loss of the regions was not explained.
+Holding the clients to one follower adds a case, but it also took away the case of clients that move on. Every second such round now plays both. (They first took turns, which a review found to halve the first case.) The loss of the regions was not explained.
 
 With regions the short form held in 5 runs of 5, with waits of 1.0 to 1.3 s. Under the race detector it broke the bound in 5 of 7, by waits of 2.1 to 5.9 s, and without regions in 1 of 3.
 The cause was not traced, and too few cores are part of it. So the short form has its regions except under the detector, and the script `impatient-in-regions` keeps that case as a known issue.

@@ -51,16 +51,23 @@ func clockJump(l *local, round int) {
 
 // impatient adds clients that give each write up after a while, and are told whether it may yet be saved. Every
 // other round is one of mixed. In the rest the leader takes writes that it cannot answer, and no majority is up
-// for longer than an entry node keeps them. In half of those the clients reach only one follower.
+// for longer than an entry node keeps them. The clients then reach only one follower, and half of those rounds are played again with all in reach.
 func impatient(l *local, round int) {
 	defer l.keepTrying(fmt.Sprint("impatient/", round), rand.New(rand.NewPCG(l.draw.Uint64(), 0)))()
 	if round%2 == 1 {
 		mixed(l, round)
 		return
 	}
+	if l.outlastEntryNodes(true); round%4 == 2 {
+		time.Sleep(2 * time.Second)
+		l.outlastEntryNodes(false)
+	}
+}
+
+func (l *local) outlastEntryNodes(stranded bool) {
 	order := l.lineUp(true)
 	muted := 2 * outlast
-	if round%4 == 0 {
+	if stranded {
 		defer l.strandFrom(l.clientEnds(), order[:len(order)-1])() // or the SDK would move on, and wait for no answer
 		time.Sleep(time.Second)
 		muted -= time.Second / 2 // it is back in time to win, and saves what it took

@@ -1,8 +1,11 @@
 package braid
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/known"
 )
 
 // A pipe is a path with a queue of limited length, in steps of a millisecond.
@@ -129,4 +132,12 @@ func TestALinkThatGivesWayFindsTheRoomWithoutFillingTheQueue(t *testing.T) {
 	if share, worst := free.run(); share > 0.1 || worst > longQueue {
 		t.Errorf("it used %.2f of a path that others all but fill, with a queue of up to %v", share, worst)
 	}
+	// To the link this is the same as a route that has grown longer, to which it must not give way.
+	free.others, free.standing = 0, 20*time.Millisecond
+	known.Bug(t, "no-way-for-a-standing-queue", func() error {
+		if share, _ := free.run(); share > 0.1 {
+			return fmt.Errorf("it used %.2f of a path on which others queue", share)
+		}
+		return nil
+	})
 }
