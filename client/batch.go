@@ -71,6 +71,11 @@ func (b *batch) add(writes ...*pending) {
 }
 
 func (b *batch) dropFinished() {
+	if slices.ContainsFunc(b.writes, func(p *pending) bool { return p.finished }) {
+		for _, p := range b.writes {
+			p.lostCompany = p.lostCompany || p.unanswered > 0
+		}
+	}
 	b.writes = slices.DeleteFunc(b.writes, func(p *pending) bool {
 		if p.finished {
 			b.bytes, b.request = b.bytes-len(p.body), nil

@@ -53,6 +53,7 @@ type fakes struct {
 	saved     map[string]uint64 // by member and body
 	requests  []*entry.Request
 	// onWrite replaces the honest answer to a write, and onCall that to any other call if it returns true.
+	seal    *entry.Seal // for the next entry
 	onWrite func(*fakeCall, *entry.Request)
 	onCall  func(*fakeCall) bool
 }
@@ -328,7 +329,11 @@ func (f *fakes) save(request *entry.Request) (*protocol.WriteReply, *entry.Certi
 			result.Outcome, result.Rule = protocol.Refused, "expired"
 			continue
 		default:
-			position = f.append(append((&entry.Header{Time: f.now(), Member: request.Member}).Append(nil), body...))
+			header := entry.Header{Time: f.now(), Member: request.Member}
+			if f.seal != nil {
+				header.Sealed, header.Seal, f.seal = true, *f.seal, nil
+			}
+			position = f.append(append(header.Append(nil), body...))
 			f.saved[key] = position
 		}
 		result.Position, result.Header = position, f.entries[position][:len(f.entries[position])-len(body)]

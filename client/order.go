@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -140,7 +141,7 @@ func usedUp(r *protocol.Result) bool {
 
 // overtaken tells whether a write that a reply has not saved could, if it were sent again, be saved after a later one of its
 // request on the same subject. That one may be an unanswered copy's work. The write ends as "not now". It needs writer.mu.
-func (b *batch) overtaken(index int, results []protocol.Result) bool {
+func (b *batch) overtaken(index int, results []protocol.Result, saved []Saved) bool {
 	p := b.writes[index]
 	if usedUp(&results[index]) {
 		return false
@@ -149,12 +150,36 @@ func (b *batch) overtaken(index int, results []protocol.Result) bool {
 		return slices.ContainsFunc(p.places, func(own place) bool { return own.subject == later.subject })
 	}
 	for i := index + 1; i < len(results); i++ {
-		repeat := results[i].Outcome == protocol.Duplicate || usedUp(&results[i])
-		if (results[i].Outcome == protocol.Saved || repeat && p.unanswered > 0) && slices.ContainsFunc(b.writes[i].places, shared) {
+		switch {
+		case !slices.ContainsFunc(b.writes[i].places, shared):
+		case results[i].Outcome == protocol.Saved:
+			return true
+		case p.unanswered == 0:
+		case usedUp(&results[i]), results[i].Outcome == protocol.Duplicate && p.mayBePassedOver(i, results, saved):
 			return true
 		}
 	}
 	return false
+}
+
+// mayBePassedOver tells whether the request that saved a later duplicate may have held this write too. If not, that one
+// repeats a write of its own. A request's first entry lists the writes that it left out.
+func (p *pending) mayBePassedOver(later int, results []protocol.Result, saved []Saved) bool {
+	next := saved[later].Position + 1
+	for i := later; i >= 0; i-- {
+		if usedUp(&results[i]) {
+			return true // it may be that first entry
+		}
+		if results[i].Outcome != protocol.Duplicate || saved[i].Position != next-1 {
+			continue
+		}
+		if header, _, _ := entry.ParseHeader(saved[i].header); header.Sealed { // the reply has been verified
+			own := merkle.LeafHash(p.body)
+			return slices.ContainsFunc(header.Seal.Omitted, func(o entry.Omitted) bool { return o.Hash == own })
+		}
+		next--
+	}
+	return p.lostCompany
 }
 
 // hurryAhead takes all that new writes wait for to the front of the backlog. In an outage every write is new

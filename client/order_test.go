@@ -163,10 +163,17 @@ func TestAWriteIsNotSentAgainBehindALaterOneThatIsSaved(t *testing.T) {
 }
 
 func TestAWriteIsNotSentAgainBehindALaterOneThatALostCopyHasSaved(t *testing.T) {
-	for _, lost := range []bool{true, false} {
+	const lostCopy, alone, inABatch = "a lost copy", "an earlier request of its own", "an earlier batch"
+	for _, test := range []struct {
+		lost    bool
+		savedBy string
+	}{{true, lostCopy}, {true, alone}, {true, inABatch}, {false, alone}} {
+		lost := test.lost
 		scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
 			answer := func(call *fakeCall, q *entry.Request) {
-				f.onWrite = nil
+				f.onWrite, f.seal = nil, map[string]*entry.Seal{
+					lostCopy: {Entries: 1, Expiry: q.Expiry, Omitted: []entry.Omitted{{Hash: q.BodyHashes()[0]}}}, alone: {Entries: 1, Expiry: q.Expiry},
+				}[test.savedBy]
 				last := *q
 				last.Bodies = q.Bodies[1:]
 				last.Sign(f.Genesis.ID(), f.Member("bank1").Writer)
@@ -185,10 +192,10 @@ func TestAWriteIsNotSentAgainBehindALaterOneThatALostCopyHasSaved(t *testing.T) 
 			all.Add(2)
 			c.Submit(t.Context(), []entry.Write{numbered("key", 1), numbered("key", 2)}, func(i int, _ *client.Saved, err error) {
 				defer all.Done()
-				if i == 0 && lost {
+				if i == 0 && test.savedBy == lostCopy {
 					wantError(t, err, client.NotNow, client.RuleBusy, true)
 				} else if err != nil {
-					t.Error(err)
+					t.Errorf("%+v: %v", test, err)
 				}
 			})
 			all.Wait()

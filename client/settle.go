@@ -200,7 +200,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		if isCutShort(result) || result.Rule == protocol.RuleRepeatWaits {
 			denial.Rule = RuleBusy
 		}
-		overtaken := b.overtaken(i, reply.Results)
+		overtaken := b.overtaken(i, reply.Results, saved)
 		if overtaken && denial.Rule == RuleBusy {
 			denial.Reason = "a later write on the same document or key has been saved first"
 		}
