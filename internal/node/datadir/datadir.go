@@ -126,7 +126,7 @@ func Open(c Config) (*Data, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Data{guard: &guard{FS: c.FS, folders: map[string]vfs.File{}}}
+	d := &Data{guard: &guard{FS: c.FS, folders: map[string]heldFolder{}}}
 	c.FS = d.guard
 	d.Folder = c
 	if err := d.open(c, noteVolumes); err != nil {

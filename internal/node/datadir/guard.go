@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/ledger"
 )
 
 // guard is a file system that stops working inside any of the stores' folders that is no longer the one that
@@ -20,7 +21,14 @@ type guard struct {
 	vfs.FS
 
 	mutex   sync.RWMutex
-	folders map[string]vfs.File
+	folders map[string]heldFolder
+}
+
+// heldFolder is an open folder, and where it was when it was opened.
+type heldFolder struct {
+	vfs.File
+	target string      // its path without links; empty if it is not on a disk
+	volume os.FileInfo // the mount point that it was under
 }
 
 // hold adds a folder, which it creates if need be.
@@ -28,38 +36,58 @@ func (g *guard) hold(dir string) error {
 	if err := disk.MakeDir(g, dir); err != nil {
 		return err
 	}
+	return g.adopt(dir)
+}
+
+// adopt holds the folder that has a name now, in the place of any that had it before.
+func (g *guard) adopt(dir string) error {
 	folder, err := g.OpenDir(dir)
 	if err != nil {
 		return err
 	}
+	held := heldFolder{File: folder, target: resolve(dir)}
+	held.volume = volumeOf(held.target)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.folders[dir] = folder
-	return nil
+	if old, ok := g.folders[dir]; ok {
+		err = old.Close()
+	}
+	g.folders[dir] = held
+	return err
 }
 
-// remake puts an empty folder in the place of one that has been deleted, not merely moved or hidden.
+// remake goes on in a new folder if one has been deleted, not merely moved or hidden. If its name is still there, as a link
+// or as a folder that someone has made again, that must lead to the same volume, and to no other ledger's files.
 func (g *guard) remake(dir string) error {
 	g.mutex.RLock()
-	folder := g.folders[dir]
+	old, held := g.folders[dir]
 	g.mutex.RUnlock()
-	if _, err := g.Stat(dir); folder == nil || !errors.Is(err, os.ErrNotExist) || !disk.Deleted(folder) {
+	if !held || !disk.Deleted(old.File) {
 		return nil
 	}
 	if err := g.check(g.PathDir(dir)); err != nil {
 		return err
 	}
-	if err := disk.MakeDir(g.FS, dir); err != nil {
+	_, err := g.Stat(dir)
+	switch missing := errors.Is(err, os.ErrNotExist); {
+	case missing && !isLink(dir):
+		if err := disk.MakeDir(g.FS, dir); err != nil {
+			return err
+		}
+		return g.adopt(dir)
+	case missing && os.SameFile(volumeOf(old.target), old.volume):
+		if err := disk.MakeDir(g.FS, old.target); err != nil {
+			return err
+		}
+	}
+	used := Config{FS: g.FS}.hasMark(dir) || ledger.HoldsLog(g.FS, dir) || ledger.HoldsArchive(g.FS, dir)
+	if used || !os.SameFile(volumeOf(resolve(dir)), old.volume) {
+		return nil
+	}
+	if err := disk.SyncDir(g.FS, g.PathDir(resolve(dir))); err != nil { // Whoever made it may not have.
 		return err
 	}
-	made, err := g.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.folders[dir] = made
-	return folder.Close()
+	return g.adopt(dir)
 }
 
 // check looks at the folders that hold any of some paths, or at all if none is given.
@@ -70,7 +98,7 @@ func (g *guard) check(paths ...string) error {
 		if len(paths) > 0 && !slices.ContainsFunc(paths, func(path string) bool { return within(filepath.Clean(path), filepath.Clean(dir)) }) {
 			continue
 		}
-		if err := disk.StillAt(g.FS, dir, folder); errors.Is(err, disk.ErrRemoved) {
+		if err := disk.StillAt(g.FS, dir, folder.File); errors.Is(err, disk.ErrRemoved) {
 			return err
 		}
 	}

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/node/disk"
 )
@@ -30,6 +33,29 @@ func (c Config) volumesPath() string { return c.path(".") + ".volumes" }
 func (c Config) isVolume(dir string) bool {
 	const absent = ".no-such-file"
 	return errors.Is(c.FS.Rename(c.FS.PathJoin(c.FS.PathDir(dir), absent), c.FS.PathJoin(dir, absent)), syscall.EXDEV)
+}
+
+// resolve returns the absolute path of a folder without links, or "" if the disk has no such folder.
+func resolve(dir string) string {
+	path, err := filepath.Abs(dir)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		return ""
+	}
+	return path
+}
+
+// volumeOf returns the nearest mount point at or above a resolved path, which need not exist any more. It is nil if that is unknown.
+func volumeOf(path string) os.FileInfo {
+	for path != filepath.Dir(path) && !(Config{FS: vfs.Default}).isVolume(path) {
+		path = filepath.Dir(path)
+	}
+	if info, err := os.Stat(path); err == nil && filepath.IsAbs(path) {
+		return info
+	}
+	return nil
 }
 
 func isLink(path string) bool {
