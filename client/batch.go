@@ -125,6 +125,7 @@ func (w *writer) gather() *batch {
 		b.add(next.writes...)
 		b.began = min(b.began, next.began)
 	}
+	w.endOvertaken(b)
 	b.dropFinished()
 	return b
 }

@@ -182,6 +182,31 @@ func (p *pending) mayBePassedOver(later int, results []protocol.Result, saved []
 	return p.lostCompany
 }
 
+// endOvertaken ends the writes of a batch that come before one on the same subject that has given up, and may be saved.
+// That one is not sent again, so the leader could not tell that they come too late. It needs w.mu.
+func (w *writer) endOvertaken(b *batch) {
+	var doubtful map[uint64]bool // subjects
+	var outcomes []outcome
+	for _, p := range slices.Backward(b.writes) {
+		if doubtful != nil && !p.outOfLine && slices.ContainsFunc(p.places, func(at place) bool { return doubtful[at.subject] }) {
+			cause := errorf(NotNow, RuleBusy, "a later write on the same document or key has given up, and may have been saved first")
+			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(cause, false)})
+		}
+		if !p.inDoubt || p.unanswered == 0 {
+			continue
+		}
+		if doubtful == nil {
+			doubtful = map[uint64]bool{}
+		}
+		for _, at := range p.places {
+			doubtful[at.subject] = true
+		}
+	}
+	if ended := outcomes; len(ended) > 0 {
+		w.client.background.Go(func() { deliver(ended) })
+	}
+}
+
 // hurryAhead takes all that new writes wait for to the front of the backlog. In an outage every write is new
 // for a while, so only those count that still are as it ends. It needs w.mu.
 func (w *writer) hurryAhead(now time.Duration) {

@@ -203,6 +203,37 @@ func TestAWriteIsNotSentAgainBehindALaterOneThatALostCopyHasSaved(t *testing.T) 
 	}
 }
 
+func TestAWriteIsNotSentAgainWithoutALaterOneThatHasGivenUp(t *testing.T) {
+	for _, lastKey := range []string{"key", "other"} {
+		scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+			short, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var calls []*fakeCall
+			f.change(func() { f.onWrite = func(call *fakeCall, _ *entry.Request) { calls = append(calls, call) } })
+			pause := func() { time.Sleep(200 * time.Millisecond) }
+			ignore, result := func(int, *client.Saved, error) {}, make(chan error, 1)
+			c.Submit(t.Context(), []entry.Write{numbered("key", 1), numbered("other", 2)}, ignore)
+			pause()
+			// These wait for the first request, and so share the second.
+			c.Submit(t.Context(), []entry.Write{numbered("key", 3)}, func(_ int, _ *client.Saved, err error) { result <- err })
+			c.Submit(short, []entry.Write{numbered(lastKey, 4)}, ignore)
+			f.change(func() { calls[0].answer(f.save(f.requests[0])) })
+			pause()
+			cancel()
+			pause()
+			f.change(func() {
+				f.onWrite = nil
+				calls[1].fail(protocol.CodeUnknown)
+			})
+			if err := <-result; lastKey == "key" {
+				wantError(t, err, client.Unknown, client.RuleBusy, true)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 func TestARepeatThatNoNodeCanReadHoldsNoLaterWriteBack(t *testing.T) {
 	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
 		repeat := numbered("key", 1)

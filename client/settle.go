@@ -155,7 +155,7 @@ func (w *writer) finish(outcomes []outcome, o outcome) []outcome {
 	if o.write.finished {
 		return outcomes
 	}
-	o.write.finished = true
+	o.write.finished, o.write.inDoubt = true, o.err != nil && o.err.MayBeSaved
 	w.leave(o.write)
 	w.pending -= len(o.write.body) + writeCost
 	if o.write.unfinished--; o.write.unfinished == 0 {

@@ -64,6 +64,7 @@ type pending struct {
 	ownPlaces [2]place
 	// Guarded by writer.mu.
 	finished    bool       // someone has taken on calling done
+	inDoubt     bool       // it has ended with MayBeSaved
 	outOfLine   bool       // it holds no later write back any more
 	lostCompany bool       // an unanswered copy's request held a write that its present one lacks
 	unanswered  int        // copies that were sent, and of which no node has said that they made no entry
