@@ -22,6 +22,17 @@ func (s *Status) Copies(voters []string) Copies {
 	return copies.Take(holdings, voters, accepted)
 }
 
+// Uncounted returns the retired nodes that run and are still needed, but are too damaged to say what they hold.
+// They may have entries that Copies calls lost.
+func (s *Status) Uncounted() (names []string) {
+	for _, n := range s.Nodes {
+		if n.Up && n.Role == string(governance.Retired) && n.Keep != "" && n.Code == "" { // Every account names a code version.
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
 // usable returns how many of a node's entries count. A retired node's ledger may end inside a hole that all voters
 // have. What none of them can check against its tree is then no copy.
 func (s *Status) usable(n NodeStatus) uint64 {

@@ -157,8 +157,12 @@ func (p *Proposal) judgeHistory(risks *Progress, status *Status) {
 			risks.object(RuleHistoryHeld, "a node still holds entries among %v; name only what 'tidewater status' calls lost", span)
 		}
 	}
-	if unheard := silent(status); len(unheard) > 0 && (len(p.Action.Lost) > 0 || p.after.ShutsOutMoreThan(p.roster) && len(now.Lost) > 0) {
+	givesUp := len(p.Action.Lost) > 0 || p.after.ShutsOutMoreThan(p.roster) && len(now.Lost) > 0
+	if unheard := silent(status); len(unheard) > 0 && givesUp {
 		risks.object(RuleHistoryHeld, "these nodes do not answer, and may hold entries that no other does: %s; start them, or vote anyway (--anyway, VoteAnyway, or \"anyway\" at a gateway) if their disks are gone", strings.Join(unheard, ", "))
+	}
+	if uncounted := status.Uncounted(); len(uncounted) > 0 && givesUp {
+		risks.object(RuleHistoryHeld, "these retired nodes are too damaged to say what they hold, and may hold entries that no other does: %s; let the voters fetch from them, and vote anyway (--anyway, VoteAnyway, or \"anyway\" at a gateway) only if the entries stay lost", strings.Join(uncounted, ", "))
 	}
 	// A node that is shut out can give its copy to nobody.
 	kept := (&Status{Nodes: slices.DeleteFunc(slices.Clone(status.Nodes), p.shutsOut)}).Copies(voters)

@@ -56,3 +56,32 @@ func TestTheGuardKeepsTheOnlyHolderOfARangeThatHasReturned(t *testing.T) {
 		t.Errorf("once another holds the range: %s", risks.Objection)
 	}
 }
+
+func TestTheGuardDoesNotTakeADamagedRetireeForEmpty(t *testing.T) {
+	people := governancetest.NewWith(1, 12, 3, func(c *governance.Charter) {
+		c.Codes = append(c.Codes, governance.Code{Version: "next", Apply: governance.MaxApplyVersion})
+	})
+	lost := []governance.Span{{First: 1, End: 3}}
+	var voters []NodeStatus
+	for _, name := range []string{"n1", "n2", "n3"} {
+		voters = append(voters, NodeStatus{Up: true, Signs: true, Account: Account{
+			Name: name, Role: "voter", Code: "next", Platform: people.Platform.Public(), Supports: governance.MaxApplyVersion, Confirmed: true, Commit: 9, Holes: lost,
+		}})
+	}
+	for _, action := range []governance.Action{{Lost: lost}, {Code: governance.CodeChange{Drop: []string{governancetest.Code}}}} {
+		p := explainProposal(&governance.Proposal{Motion: governance.Motion{Action: action}, State: governance.Open}, people.Genesis.Roster())
+		for _, c := range []struct {
+			retiree NodeStatus
+			rule    string
+		}{
+			{NodeStatus{Up: true, Account: Account{Keep: "the voters have holes"}}, RuleHistoryHeld},
+			{NodeStatus{Up: true, Account: Account{Keep: "the voters have holes", Code: governancetest.Code, Commit: 9, Holes: lost}}, ""},
+			{NodeStatus{}, ""},
+		} {
+			c.retiree.Name, c.retiree.Role = "n4", "retired"
+			if risks := p.risks(&Status{Leader: "n1", Nodes: append([]NodeStatus{c.retiree}, voters...)}); risks.rule != c.rule {
+				t.Errorf("%+v beside %+v: the rule is %q, not %q", action, c.retiree, risks.rule, c.rule)
+			}
+		}
+	}
+}

@@ -40,7 +40,11 @@ func writeStatus(w io.Writer, status *client.Status) {
 	if status.Leader != "" {
 		fmt.Fprintf(w, "%s leads, in term %d. %d entries are committed.\n%s\n", status.Leader, status.Term, status.Commit, marginText(status.Margin))
 	}
-	fmt.Fprintf(w, "%s\n\n", status.History)
+	fmt.Fprint(w, status.History)
+	if uncounted := status.Uncounted(); len(uncounted) > 0 && len(status.History.Lost) > 0 {
+		fmt.Fprintf(w, " Keep the data of %s: too damaged to be counted, it may still hold them.", strings.Join(uncounted, ", "))
+	}
+	fmt.Fprint(w, "\n\n")
 	fmt.Fprintln(w, "NODE\tOWNER\tROLE\tADDRESS\tCODE\tCOMMIT\tSTATE")
 	for _, n := range status.Nodes {
 		code, commit := "-", "-"
