@@ -21,6 +21,7 @@ import (
 type hungReads struct {
 	vfs.FS
 	hangs    atomic.Bool
+	met      atomic.Bool // a read has hung
 	released chan struct{}
 }
 
@@ -39,6 +40,7 @@ func (fs *hungReads) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 
 func (f hungFile) ReadAt(b []byte, offset int64) (int, error) {
 	if f.fs.hangs.Load() {
+		f.fs.met.Store(true)
 		<-f.fs.released
 	}
 	return f.File.ReadAt(b, offset)
@@ -62,7 +64,7 @@ func newWardWithHungReads(t *testing.T) (*ward, *hungReads) {
 		running.Wait()
 	})
 	running.Go(func() {
-		if err := node.Run(t.Context(), w.NodeDir("n3"), node.Options{FS: fs, Log: slog.New(slog.DiscardHandler)}); err != nil {
+		if err := node.Run(t.Context(), w.NodeDir("n3"), node.Options{FS: fs, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}); err != nil {
 			t.Errorf("n3 stopped: %v", err)
 		}
 	})
@@ -83,6 +85,16 @@ func TestAnIdleNodeShowsThatTheVolumeOfItsStateHangs(t *testing.T) {
 }
 
 func TestALeaderWhoseReadsHangLosesTheLeadAndSaysWhy(t *testing.T) {
+	met := false
+	for try := 0; try < 3 && !met && !t.Failed(); try++ { // A node that has the row in memory reads nothing, and so shows nothing.
+		t.Run(fmt.Sprint("network ", try), func(t *testing.T) { met = hangTheLeadersReads(t) })
+	}
+	if !met && !t.Failed() {
+		t.Error("no write made the leader read its disk")
+	}
+}
+
+func hangTheLeadersReads(t *testing.T) (met bool) {
 	w, fs := newWardWithHungReads(t)
 	eventually(t, func() error {
 		leader, err := w.Leader(patient(t))
@@ -94,11 +106,14 @@ func TestALeaderWhoseReadsHangLosesTheLeadAndSaysWhy(t *testing.T) {
 	})
 
 	fs.hangs.Store(true)
-	w.updateCold("second")
+	if w.updateCold("second"); !fs.met.Load() {
+		return false
+	}
 	eventually(t, func() error {
 		if _, body := get(t, w.Network, "n3", "/readyz"); strings.HasPrefix(body, "ok") {
 			return fmt.Errorf("n3 is %s", body)
 		}
 		return nil
 	})
+	return true
 }
