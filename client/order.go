@@ -182,6 +182,22 @@ func (p *pending) mayBePassedOver(later int, results []protocol.Result, saved []
 	return p.lostCompany
 }
 
+// noteLostCompany marks the writes that go again without a first entry that lists them, or may list them, as left out.
+func noteLostCompany(again []*pending, results []protocol.Result, saved []Saved) {
+	omitted, unread := map[merkle.Hash]bool{}, false
+	for i := range results {
+		if unread = unread || usedUp(&results[i]); results[i].Outcome == protocol.Duplicate {
+			header, _, _ := entry.ParseHeader(saved[i].header) // the reply has been verified
+			for _, o := range header.Seal.Omitted {
+				omitted[o.Hash] = true
+			}
+		}
+	}
+	for _, p := range again {
+		p.lostCompany = p.lostCompany || p.unanswered > 0 && (unread || omitted[merkle.LeafHash(p.body)])
+	}
+}
+
 // endOvertaken ends the writes of a batch that come before one on the same subject that has given up, and may be saved.
 // That one is not sent again, so the leader could not tell that they come too late. It needs w.mu.
 func (w *writer) endOvertaken(b *batch) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -232,6 +233,44 @@ func TestAWriteIsNotSentAgainWithoutALaterOneThatHasGivenUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The lost copy has saved the first write and the third. The leader's next turn ends after the first.
+func TestAWriteStaysOvertakenWhenTheFirstEntryOfItsLostCopyHasLeftTheRequest(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		duplicateAt := func(index int, call *fakeCall, q *entry.Request) {
+			one := *q
+			one.Bodies = q.Bodies[index : index+1]
+			one.Sign(f.Genesis.ID(), f.Member("bank1").Writer)
+			reply, certificate := f.save(&one)
+			duplicate := reply.Results[0]
+			duplicate.Outcome, duplicate.Path = protocol.Duplicate, reply.Proof
+			reply.Results = slices.Repeat([]protocol.Result{{Outcome: protocol.Unknown, Rule: protocol.RuleCutShort}}, len(q.Bodies))
+			reply.Results[index] = duplicate
+			call.answer(reply, certificate)
+		}
+		third := func(call *fakeCall, q *entry.Request) {
+			f.onWrite = nil
+			duplicateAt(1, call, q)
+		}
+		second := func(call *fakeCall, q *entry.Request) {
+			f.onWrite, f.seal = third, &entry.Seal{Entries: 2, Expiry: q.Expiry, Omitted: []entry.Omitted{{Index: 1, Hash: q.BodyHashes()[1]}}}
+			duplicateAt(0, call, q)
+		}
+		f.onWrite = func(call *fakeCall, _ *entry.Request) {
+			f.onWrite = second
+			call.fail(protocol.CodeUnknown)
+		}
+		var all sync.WaitGroup
+		all.Add(3)
+		c.Submit(t.Context(), []entry.Write{numbered("other", 1), numbered("key", 2), numbered("key", 3)}, func(i int, _ *client.Saved, err error) {
+			defer all.Done()
+			if (err != nil) != (i == 1) {
+				t.Errorf("write %d: %v", i, err)
+			}
+		})
+		all.Wait()
+	})
 }
 
 func TestARepeatThatNoNodeCanReadHoldsNoLaterWriteBack(t *testing.T) {

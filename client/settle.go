@@ -220,6 +220,9 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 			seen, outcomes = max(seen, judged), w.finish(outcomes, outcome{write: p, err: p.failure(denial, true)})
 		}
 	}
+	if len(again) > 0 {
+		noteLostCompany(again, reply.Results, saved)
+	}
 	for _, writes := range [][]*pending{repeats, again} { // apart, or the leader would hold the others back for the repeats
 		if len(writes) > 0 {
 			w.requeue(b, writes, nil)

@@ -67,10 +67,10 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 	if inner.number.Value == nil {
 		for _, f := range [...]fields{outer, inner, fieldsOf(outer.body)} {
 			d.addTitle(f.roles)
-			d.readTerms(f)
 			if kind := f.toOrder.Value.Kind(); kind == 'f' || kind == 't' && d.ToOrder == nil {
 				d.ToOrder = new(kind == 't')
 			}
+			d.readTerms(f)
 		}
 		return d, nil
 	}

@@ -8,6 +8,7 @@ func TestTermsAreReadWithOrWithoutANumber(t *testing.T) {
 		`"isToOrder": false`:                                      func(d *Document) bool { return d.ToOrder != nil && !*d.ToOrder },
 		`"transportDocumentTypeCode": "SWB"`:                      func(d *Document) bool { return d.Waybill },
 		`"transportDocumentStatus": "VOIDED"`:                     func(d *Document) bool { return d.Unfit != nil },
+		`"transportDocumentTypeCode": "SWB", "isToOrder": true`:   func(d *Document) bool { return d.Unfit != nil },
 		`"surrenderRequestCode": "SREQ"`:                          func(d *Document) bool { return d.Unfit != nil },
 		`"documentParties": {"consignee": {"partyName": "Nord"}}`: func(d *Document) bool { return len(d.Parties) == 1 && d.Parties[0].Role == Consignee },
 		`"documentParties": [{"partyFunction": "OS"}, {"partyFunction": "END", "party": {"partyName": "Nord"}}]`: func(d *Document) bool {

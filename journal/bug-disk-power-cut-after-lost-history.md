@@ -22,4 +22,5 @@ The state also goes to disk 10 s after a change, since damage can lie unnoticed.
 **Wrong turns.** The first process test waited a minute on each node, for a read that can never be answered.
 
 **The find's script** can no longer set its case up, since a node now mends that damage from its memory. It does once 700 records of 60 KB are written before the
-damage, and each node is then asked for its feed. So changed, it fails on ed60c38 and holds now. Nobody else has checked that change.
+damage, and each node is then asked for its feed. So changed, it holds now, but it is less strict: it failed on ed60c38 in one run, and passed in a reviewer's three,
+probably because those records make the node save its state. So no script shows this bug reliably any more.

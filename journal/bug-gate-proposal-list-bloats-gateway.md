@@ -13,4 +13,4 @@ applied the query.
 **Cost.** A page may be shorter than its `limit`, with a `next`. Proposals are stored by id, so a page still takes time in proportion to
 all of them. `proposal list` prints them all, and so still holds them all.
 
-**The find's script** proposes releases that support version 2, which a new ledger refuses. With `"apply": 3` it holds, at 464 MiB. Nobody else has checked that change.
+**The find's script** proposes releases that support version 2, which a new ledger refuses. With `"apply": 3` it holds, at 464 MiB. A reviewer saw that fail on ed60c38.

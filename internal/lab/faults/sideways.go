@@ -58,7 +58,8 @@ func impatient(l *local, round int) {
 		mixed(l, round)
 		return
 	}
-	if l.outlastEntryNodes(true); round%4 == 2 {
+	l.outlastEntryNodes(true)
+	if round%4 == 2 {
 		time.Sleep(2 * time.Second)
 		l.outlastEntryNodes(false)
 	}
