@@ -93,14 +93,14 @@ func (d *disk) write() error {
 
 func (d *disk) count() error {
 	for batches := d.uncounted.hold(); batches != nil; batches = d.uncounted.hold() {
-		var stamp platform.Stamp
+		var stamped *ledger.Batch
 		for _, batch := range batches {
 			if batch.Stamp != (platform.Stamp{}) {
-				stamp = batch.Stamp
+				stamped = batch
 			}
 		}
-		if stamp != (platform.Stamp{}) {
-			if err := d.Counter.Advance(stamp); err != nil {
+		if stamped != nil {
+			if err := d.Counter.Advance(stamped.Stamp, stamped.Reach); err != nil {
 				return fmt.Errorf("the platform counter could not be advanced, so this node stops: %w", err)
 			}
 		}

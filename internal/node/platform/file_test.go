@@ -21,9 +21,9 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 			c, err := OpenNodeCounter(vfs.Default, owner.Ledger, home)
 			check(t, err)
 			start, err := c.Begin()
-			check(t, err, c.Advance(Stamp{start, 1}))
+			check(t, err, c.Advance(Stamp{start, 1}, Reach{}))
 			old, err := os.ReadFile(path)
-			check(t, err, c.Advance(Stamp{start, 2}))
+			check(t, err, c.Advance(Stamp{start, 2}, Reach{}))
 
 			switch harm {
 			case "replaced by an old copy":
@@ -36,7 +36,7 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 			last := Stamp{start, 2}
 			if harm != "removed while idle" {
 				last.Sync++
-				if err := c.Advance(last); (err != nil) != (harm == "in a replaced folder") {
+				if err := c.Advance(last, Reach{}); (err != nil) != (harm == "in a replaced folder") {
 					t.Fatalf("advancing gives %v", err)
 				}
 			}
@@ -53,15 +53,17 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 }
 
 func FuzzCounterFile(f *testing.F) {
-	c := &Counter{reading: reading{writes: 2, start: 7}, kept: finding{Of: 1, Folder: 9}}
+	c := &Counter{reading: reading{writes: 2, start: 7}, kept: finding{Of: 1, Folder: 9}, reach: Reach{3, 2, 50}}
 	c.encode()
-	f.Add(c.page[:200])
+	f.Add(c.page[:300])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		read := &Counter{reading: newestReading(data, 0)}
-		read.kept = keptFinding(data, 0, read.writes)
+		read.readNotes(data)
+		read.kept = read.found
 		again := make([]byte, 2*counterPageBytes)
 		copy(again[read.encode():], read.page[:])
-		if read.writes > 0 && (newestReading(again, 0) != read.reading || keptFinding(again, 0, read.writes) != read.kept) {
+		back := &Counter{reading: newestReading(again, 0)}
+		if back.readNotes(again); read.writes > 0 && (back.reading != read.reading || back.found != read.found || back.reach != read.reach) {
 			t.Error("what was read is not written the same")
 		}
 	})
@@ -75,7 +77,7 @@ func TestAStartAfterAFailedSyncLeavesTheLastSyncedPageAlone(t *testing.T) {
 	c, start, _ := beginCounter(t, fs)
 	advance(t, c, Stamp{start, 1})
 	advance(t, c, Stamp{start, 2})
-	if refuse = true; c.Advance(Stamp{start, 3}) == nil {
+	if refuse = true; c.Advance(Stamp{start, 3}, Reach{}) == nil {
 		t.Fatal("the sync did not fail")
 	}
 	refuse, garble = false, true // the power fails during the next start's first write
