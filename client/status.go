@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/governance"
@@ -41,6 +42,7 @@ type NodeStatus struct {
 	Address string `json:"address"`
 	Up      bool   `json:"up"`
 	Trouble string `json:"trouble,omitempty"` // why it is not up
+	Mending bool   `json:"mending,omitempty"` // it runs, and is not up only because it is mending its stores
 	// Signs is true of a voter that could sign a write now. Only Client.Status sets it, and Obstacle.
 	Signs    bool   `json:"signs"`
 	Obstacle string `json:"obstacle,omitempty"` // what the leader has against a node that reports nothing wrong itself
@@ -123,7 +125,7 @@ func (c *Client) survey(ctx context.Context, peers []governance.Peer, patient bo
 			} else if keep, ok := protocol.ReadMendingRetiree(err.Error()); ok && peer.Role == governance.Retired {
 				node.Up, node.Keep, node.SafeToStop = true, keep, keep == ""
 			} else {
-				node.Trouble = err.Error()
+				node.Trouble, node.Mending = err.Error(), strings.HasSuffix(err.Error(), protocol.Mending)
 			}
 			results <- err
 		}()

@@ -13,5 +13,5 @@ answers late for down.
 
 **Test.** `TestAnIdleLedgerShowsDisksThatHang`.
 
-**Cost.** An idle node writes a frame and advances its counter every 2 s. A volume that holds only the state or the archive is not tried,
-and shows at its first read.
+**Cost.** An idle node writes a frame and advances its counter every 2 s. It also reads a page of its state and one of its archive past the cache, since those may be volumes of their own
+(`TestAnIdleNodeShowsThatTheVolumeOfItsStateHangs`). The first fix left those out. An empty file is passed over, since closing a lock file would release the lock.

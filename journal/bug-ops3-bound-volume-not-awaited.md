@@ -16,4 +16,5 @@ on the parent's device. So a bound folder that a node has used passes (`TestData
 
 **Cost.** An empty folder on a shared volume that replaces a whole volume is waited for, until `data.volumes` is removed.
 
-**What is left.** An old copy of the data in the bare folder is taken for moved data. The first start on this release has only the list of 0.2.0, which cannot tell. Nor can it be told if the bare folder is on a third device, and the volume was itself a folder of another name that was bound there.
+**What is left.** The list of 0.2.0 has neither note, so with it the node waits at any empty folder that is listed. An old copy of the data in the bare folder is taken for moved data (`old-copy-under-late-volume`, expected to fail).
+The node then catches up as from a backup, and only the counter could tell the two apart, after the folder has been opened. Nor can it be told if the bare folder is on a third device, and the volume was itself a folder of another name that was bound there.

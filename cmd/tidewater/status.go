@@ -88,6 +88,8 @@ func writeCauses(w io.Writer, n client.NodeStatus) {
 func nodeState(n client.NodeStatus, leader string) string {
 	retired := n.Role == string(governance.Retired)
 	switch {
+	case n.Mending:
+		return "mending its stores from its peers; keep it running"
 	case !n.Up && retired:
 		return "off"
 	case !n.Up && n.Signs:

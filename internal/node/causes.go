@@ -105,8 +105,8 @@ func (s *session) checkProgress(causes *protocol.Causes) {
 	if v.SyncWait > stallLimit {
 		causes.Add(protocol.CauseDiskStalled, "a sync has taken %v; look at the disks of its data folder and its platform's folder", v.SyncWait.Round(time.Second))
 	}
-	if v.ReadWait > stallLimit && !causes.Has(protocol.CauseDiskStalled) {
-		causes.Add(protocol.CauseDiskStalled, "a read is %v overdue; look at the disks of its data folder", v.ReadWait.Round(time.Second))
+	if wait := max(v.ReadWait, s.toucher.wait()); wait > stallLimit && !causes.Has(protocol.CauseDiskStalled) {
+		causes.Add(protocol.CauseDiskStalled, "a read is %v overdue; look at the disks of its data folder", wait.Round(time.Second))
 	}
 	if wait := v.at.Sub(v.relievedAt); wait > stallLimit {
 		causes.Add(protocol.CauseStateStalled, "its state store has not kept up for %v; look at the disk of its data folder", wait.Round(time.Second))

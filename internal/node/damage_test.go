@@ -268,7 +268,8 @@ func TestDamageInsideLogsIsMendedAfterAllCrash(t *testing.T) {
 				}
 			}
 			w.must(w.Start("n1", "n2"))
-			w.awaitLog("n1", "mending the stores")
+			_, err := w.Await(patient(t), func(status *client.Status) bool { return status.Nodes[0].Mending && !status.Nodes[2].Mending })
+			w.must(err)
 			w.must(w.Start("n3"))
 			w.checkWhole()
 		})

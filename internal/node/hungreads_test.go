@@ -8,11 +8,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/trade"
 )
@@ -21,7 +19,7 @@ import (
 type hungReads struct {
 	vfs.FS
 	hangs    atomic.Bool
-	met      atomic.Bool // a read has hung
+	met      atomic.Bool // a read of rows has hung
 	released chan struct{}
 }
 
@@ -40,7 +38,9 @@ func (fs *hungReads) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 
 func (f hungFile) ReadAt(b []byte, offset int64) (int, error) {
 	if f.fs.hangs.Load() {
-		f.fs.met.Store(true)
+		if len(b) > 1 { // not the byte with which the node tries its volumes
+			f.fs.met.Store(true)
+		}
 		<-f.fs.released
 	}
 	return f.File.ReadAt(b, offset)
@@ -75,8 +75,7 @@ func newWardWithHungReads(t *testing.T) (*ward, *hungReads) {
 func TestAnIdleNodeShowsThatTheVolumeOfItsStateHangs(t *testing.T) {
 	w, fs := newWardWithHungReads(t)
 	fs.hangs.Store(true)
-	known.Bug(t, "idle-hung-state-volume", func() error {
-		time.Sleep(6 * time.Second)
+	eventually(t, func() error {
 		if _, body := get(t, w.Network, "n3", "/readyz"); !strings.Contains(body, "a read is") {
 			return fmt.Errorf("n3 says %q", body)
 		}

@@ -96,7 +96,7 @@ func (s *session) mendingRefusal() *protocol.Failure {
 	if s.retired() {
 		return protocol.MendingRetiree(s.stillNeeded())
 	}
-	return protocol.Failf(protocol.CodeUnavailable, "it is mending its stores from its peers, and takes no other part until that is done")
+	return protocol.Failf(protocol.CodeUnavailable, "%s", protocol.Mending)
 }
 
 // fetchUntilReplayable waits for the holes to be filled. If that takes long it fetches a snapshot meanwhile,

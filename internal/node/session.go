@@ -37,6 +37,7 @@ type session struct {
 	mesh      *peer.Mesh
 	server    *server.Server
 	transfers *join.Node
+	toucher   toucher
 }
 
 func (n *node) runSession(stop context.Context) error {
@@ -84,6 +85,7 @@ func (s *session) run(stop context.Context) error {
 	parts.Go(func() { end(s.join(ctx)) })
 	parts.Go(func() { feeds.Run(ctx) })
 	parts.Go(func() { s.fitHeap(ctx) })
+	go s.toucher.run(ctx, s.folder().Touch)
 	select {
 	case <-stop.Done():
 		s.leave()

@@ -65,6 +65,9 @@ func ParseFailure(b []byte) (*Failure, error) {
 // A node that is mending its stores may not know the members' keys, so it turns every client away. A retired one says
 // in these words whether it is still needed.
 const (
+	// Mending is the reason that any other gives.
+	Mending = "it is mending its stores from its peers, and takes no other part until that is done"
+
 	mendingRetiree = "it is retired and its stores are damaged; "
 	retireeSafe    = "it is safe to switch off"
 )

@@ -43,6 +43,10 @@ func (c Config) surveyPart(part string, noted []string) ([]string, error) {
 			return nil, err
 		}
 	}
+	listedBy020 := slices.Contains(noted, part) && !slices.ContainsFunc(noted, func(word string) bool { return strings.HasPrefix(word, part+"@") })
+	if names, err := os.ReadDir(dir); err == nil && len(names) == 0 && listedBy020 && !isLink(dir) { // That release left files in it.
+		return nil, s.notMounted(dir)
+	}
 	if c.isVolume(dir) && c.hasMark(dir) { // The data has been moved, and the new folder is bound in its place.
 		s.noted = slices.DeleteFunc(slices.Clone(noted), func(word string) bool { return word == part+"=" })
 	}

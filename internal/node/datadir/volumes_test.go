@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
@@ -168,13 +169,17 @@ func onDisk(t *testing.T, part string) datadir.Config {
 // Only root can make a device or a bind mount, so the list is written as a start on the volume would leave it.
 func TestABareFolderThatIsBoundInAVolumesPlaceIsWaitedFor(t *testing.T) {
 	for _, part := range datadir.Parts() {
-		for _, word := range []string{"=", "@=%2F"} { // it was another device; it was the root of a file system
-			if word != "=" && runtime.GOOS != "linux" {
+		for _, word := range []string{"", "=", "@=%2F"} { // 0.2.0 wrote the list; it was another device; it was the root of a file system
+			if word == "@=%2F" && runtime.GOOS != "linux" {
 				continue
 			}
 			config := onDisk(t, part)
 			config.FS = mounts{vfs.Default, []string{filepath.Join(config.Dir, part)}}
-			must(t, os.WriteFile(config.Dir+".volumes", []byte(part+"\n"+part+word+"\n"), 0o600))
+			list := part + "\n"
+			if word != "" {
+				list += part + "@#1\n" + part + word + "\n"
+			}
+			must(t, os.WriteFile(config.Dir+".volumes", []byte(list), 0o600))
 			if _, err := datadir.Open(config); !errors.Is(err, datadir.ErrNotMounted) || len(disktest.Files(t, vfs.Default, config.Dir)) > 0 {
 				t.Errorf("with %s%s in the list: %v", part, word, err)
 			}
@@ -209,6 +214,22 @@ func TestAStateOf010IsFoundBesideTheNestedOneOfATrial(t *testing.T) {
 	if _, err := datadir.MigrateEarly(config); errors.Is(err, state.ErrNotReleased) {
 		t.Error(err)
 	}
+}
+
+func TestAnOldCopyInABareFolderThatIsBoundIsWaitedFor(t *testing.T) {
+	bare := onDisk(t, ".")
+	bare.FS = mounts{vfs.Default, []string{bare.Dir}}
+	openAndClose(t, bare) // The data was then copied to a volume, which is not mounted now.
+	must(t, os.WriteFile(bare.Dir+".volumes", []byte(".\n.=\n.@=%2F\n.@#1\n"), 0o600))
+	known.Bug(t, "old-copy-under-late-volume", func() error {
+		data, err := datadir.Open(bare)
+		if errors.Is(err, datadir.ErrNotMounted) {
+			return nil
+		}
+		must(t, err)
+		must(t, data.Close())
+		return errors.New("the node goes on with the old copy")
+	})
 }
 
 func TestDataThatWasMovedToABoundFolderIsNotWaitedFor(t *testing.T) {

@@ -83,6 +83,7 @@ function charts({ now, seconds }: Activity): Content {
 // Nodes answer at slightly different moments, so one is called behind only if it lacks what was committed
 // at the look before.
 function condition(node: NodeStatus, committedBefore: number): Content {
+  if (node.mending) return badge("warn", "Mending its stores");
   if (!node.up) return h("span", { title: node.trouble ?? "" }, node.signs ? badge("warn", "At work, out of reach") : badge("bad", "No answer"));
   if (node.role === "retired") return [badge("plain", node.safe_to_stop ? "Safe to switch off" : "Leaving"), node.keep && quiet(sentence(`keep it running: ${node.keep}`))];
   const reasons = [...(node.causes ?? []).map((cause) => cause.detail), node.obstacle].map((reason) => reason && quiet(sentence(reason)));
