@@ -58,7 +58,7 @@ func (a Action) parts() []part {
 	}
 }
 
-// Kinds returns the kinds whose rules the action must satisfy.
+// Kinds returns the kinds of the action's parts. It must satisfy their rules, and maybe others: see Needs.
 func (a Action) Kinds() (kinds []Kind) {
 	for _, p := range a.parts() {
 		for _, kind := range p.kinds {

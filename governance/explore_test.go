@@ -1,6 +1,7 @@
 package governance_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -78,8 +79,8 @@ func explore(t *testing.T, c *governancetest.Consortium, singly bool, actions ..
 	first := &moment{rows: governancetest.Rows{}, now: 1}
 	first.roster = governance.Found(first.rows, c.Genesis)
 	for _, action := range actions {
-		for _, card := range action.Cards() {
-			first = e.write(first, c.Members[0].Name, governance.ProveCard("proof", card))
+		for _, card := range action.Cards() { // before version 3 a card needs no proof, and gets none
+			first = cmp.Or(e.write(first, c.Members[0].Name, governance.ProveCard("proof", card)), first)
 		}
 	}
 	judged := map[string]bool{}
@@ -129,10 +130,10 @@ func (e *explorer) write(m *moment, who string, w entry.Write) *moment {
 	})
 }
 
-// vote returns m itself if the vote is refused.
+// vote returns m itself if the vote is refused, or if the leader declines it.
 func (e *explorer) vote(m *moment, i int, who string, yes bool) *moment {
 	next := e.write(m, who, governance.Vote(m.made[i], yes))
-	if next == nil {
+	if next == nil || m.roster.ApplyVersion < 3 && next.roster != m.roster && m.roster.CheckDecided(next.rows, governance.ProposalID(m.made[i])) != nil {
 		return m
 	}
 	next.trace += fmt.Sprintf("\n%s votes %v on %d", who, map[bool]string{true: "yes", false: "no"}[yes], i)
@@ -254,4 +255,37 @@ func TestEveryOrderOfProposalsAcrossARiseOfVersion(t *testing.T) {
 		explore(t, c, false, governancetest.RaiseVersion, changeCode(governance.CodeChange{Drop: []string{"new"}}),
 			replace("n1", c.NewNode("n5", "bank1").Admission), promote("n1"), succeed(expel("bank2", "n2"), "bank2", "bank1"), expel("insurer1", "n4"))
 	})
+}
+
+// Each member votes by itself, so every set of members gets its chance at each way round a stricter rule.
+func TestEveryOrderOfProposalsUnderUnequalRules(t *testing.T) {
+	two := governance.Rule{Count: 2, LapseSeconds: 3600}
+	for name, strict := range map[string]governance.Rule{
+		"count": {Count: 3}, "share": {MoreThan: governance.Fraction{Numerator: 1, Denominator: 2}},
+		"class": {Count: 2, Minimums: map[governance.Class]int{governance.Bank: 1}},
+	} {
+		for _, version := range []int{2, 3} {
+			c := governancetest.NewWith(1, 4, 3, func(charter *governance.Charter) { // insurer1 owns no node
+				for _, kind := range governance.Kinds {
+					charter.Rules[kind] = two
+				}
+				charter.Rules[governance.KindNodes] = setRule(governance.KindNodes, strict).Rules[governance.KindNodes]
+				charter.ApplyVersion = version
+			})
+			admit := governance.Action{Members: governance.MemberChange{Admit: []governance.Card{c.NewMember("bank3", governance.Bank).Card}}}
+			for way, action := range map[string]governance.Action{"keys": rekey(c, "bank1"), "admission": admit, "removal": remove("insurer1"), "rule": setRule(governance.KindNodes, two)} {
+				leavesTooFew, slow := name == "count" && way == "removal", version < 3 && (name != "class" || way != "keys")
+				if leavesTooFew || slow && !*thorough {
+					continue
+				}
+				actions := []governance.Action{action}
+				if version < 3 {
+					actions = append(actions, changeCode(governance.CodeChange{ApplyVersion: 3}))
+				} else if *thorough {
+					actions = append(actions, setRule(governance.KindMember, governance.Rule{Count: 3}))
+				}
+				t.Run(fmt.Sprint(name, " ", way, " ", version), func(t *testing.T) { explore(t, c, true, actions...) })
+			}
+		}
+	}
 }

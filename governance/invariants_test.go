@@ -15,13 +15,12 @@ import (
 const (
 	leaversCanHalt     = "Members that have left can halt the ledger until the handover"
 	leaverWaits        = "A leaver's node can wait for its replacement"
-	fewerCanTakeKeys   = "Fewer members than a rule asks for can vote themselves the others' keys"
 	nobodyActs         = "A leaver can be left with nobody to act for it"
 	version1IsAsItWas  = "Version 1 of `apply` keeps its faults"
 	explainedInThePage = "../docs/governance.md"
 )
 
-var excused = []string{leaversCanHalt, leaverWaits, fewerCanTakeKeys, nobodyActs, version1IsAsItWas}
+var excused = []string{leaversCanHalt, leaverWaits, nobodyActs, version1IsAsItWas}
 
 func TestTheManualExplainsAllThatIsExcused(t *testing.T) {
 	page, err := os.ReadFile(explainedInThePage)
@@ -76,6 +75,7 @@ func (e *explorer) judgeVote(m, next *moment, i int) {
 	for _, kind := range action.Kinds() {
 		e.must(next, enough(old, kind, func(v governance.Member) bool { return saidYes(v.Name) }), "a proposal passes without its votes")
 	}
+	e.judgePower(next, old, saidYes)
 	for _, member := range next.roster.Members {
 		before, _ := old.Member(member.Name)
 		e.must(next, member.Successor == before.Successor || saidYes(member.Successor), "a member becomes a successor without its own yes")
@@ -95,6 +95,25 @@ func (e *explorer) judgeVote(m, next *moment, i int) {
 			e.mustFromVersion2(next, !slices.ContainsFunc(other.Nodes.Add, func(n governance.Admission) bool { return set.Has(n.Report.Node) }) &&
 				!slices.ContainsFunc(other.Nodes.Retire, func(n string) bool { return old.Current.Has(n) && !set.Has(n) }),
 				"a proposal is recorded as lapsed, but changes the voters")
+		}
+	}
+}
+
+// judgePower tries every set of members, and gives it every key that the vote has granted. If that lets it meet a rule
+// that it did not meet, those who voted yes must have met that rule. So no run of votes by a set that fails a rule ends
+// with its meeting it.
+func (e *explorer) judgePower(next *moment, old *governance.Roster, saidYes func(string) bool) {
+	members := old.Electorate()
+	for _, kind := range governance.Kinds {
+		if enough(old, kind, func(v governance.Member) bool { return saidYes(v.Name) }) {
+			continue
+		}
+		for set := range 1 << len(members) {
+			holds := func(v governance.Member) bool {
+				i := slices.IndexFunc(members, func(m governance.Member) bool { return m.GovernanceKey() == v.GovernanceKey() })
+				return i < 0 || set>>i&1 == 1
+			}
+			e.must(next, enough(old, kind, holds) || !enough(next.roster, kind, holds), "members that fail a rule change who can meet it")
 		}
 	}
 }
@@ -123,7 +142,6 @@ func (e *explorer) judgeRoster(at *moment) {
 		for _, kind := range governance.Kinds {
 			e.must(at, !enough(r, kind, alone), "one member can decide alone")
 			e.must(at, enough(r, kind, func(v governance.Member) bool { return !alone(v) }), "one member can block the rest")
-			e.must(at, r.Threshold(kind).Yes <= r.Threshold(governance.KindMember).Yes, fewerCanTakeKeys)
 		}
 		for _, set := range sets {
 			e.must(at, owned(r, set, alone) <= governance.Survives(set), "one member can halt the ledger")

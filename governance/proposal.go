@@ -97,6 +97,8 @@ func (p *Proposal) At(r *Roster, now entry.Time) *Proposal {
 		at.State, at.Reason = Lapsed, "its time ran out at "+p.Deadline.String()
 	case p.Epoch != r.Epoch:
 		at.State, at.Reason = Lapsed, "the rules or the membership changed while it was open, or a code version or platform key was dropped"
+	case r.ApplyVersion >= 3: // it may have been made under an earlier version, which asks for less
+		at.Needs = r.Needs(p.Action)
 	}
 	return &at
 }
@@ -138,8 +140,8 @@ func openProposal(tx rules.Txn, c rules.Context, r *Roster, id string, hash merk
 	if p.Hash != hash {
 		return nil, rules.Refuse("other-proposal", "the signed hash is not that of proposal %s", id)
 	}
-	if at := p.At(r, c.Time); at.State != Open {
-		return nil, rules.Refuse("proposal-closed", "proposal %s is no longer open: %s", id, at.Outcome())
+	if p = p.At(r, c.Time); p.State != Open {
+		return nil, rules.Refuse("proposal-closed", "proposal %s is no longer open: %s", id, p.Outcome())
 	}
 	return p, nil
 }
@@ -174,7 +176,7 @@ func propose(tx rules.Txn, c rules.Context, r *Roster, w entry.Write, m Motion) 
 	for _, kind := range m.Action.Kinds() {
 		lapse = min(lapse, r.Rules[kind].Lapse())
 	}
-	// Neither can go out of date: the proposal lapses with the rules and membership that they come from.
+	// The proposal lapses with the rules and membership that these come from.
 	p.Deadline, p.Needs = c.Time.Add(lapse), r.Needs(m.Action)
 	p.Position, p.Epoch, p.State, p.StateAt = c.Position, r.Epoch, Open, c.Position
 	p.put(tx)
@@ -205,8 +207,19 @@ func vote(tx rules.Txn, c rules.Context, r *Roster, id string, payload ballot) (
 		return nil, rules.Refuse("already-voted", "%s has already voted %s on proposal %s, at position %d", c.Member, yesOrNo(b.Yes), id, b.Position)
 	}
 	p.Votes = append(p.Votes, Ballot{Member: c.Member, Yes: payload.Yes, Position: c.Position})
+	switch yes, possible := p.tally(r); {
+	case p.Needs.MetBy(yes):
+		return pass(tx, c.Position, r, p), nil
+	case !p.Needs.MetBy(possible):
+		p.end(tx, Rejected, c.Position, "voted down")
+	default:
+		p.put(tx)
+	}
+	return r, nil
+}
 
-	var yes, possible []Member
+// tally returns the members that have voted yes, and those that have or still may.
+func (p *Proposal) tally(r *Roster) (yes, possible []Member) {
 	for _, m := range r.Electorate() {
 		b, voted := p.Ballot(m.Name)
 		if b.Yes {
@@ -216,15 +229,7 @@ func vote(tx rules.Txn, c rules.Context, r *Roster, id string, payload ballot) (
 			possible = append(possible, m)
 		}
 	}
-	switch {
-	case p.Needs.MetBy(yes):
-		return pass(tx, c.Position, r, p), nil
-	case !p.Needs.MetBy(possible):
-		p.end(tx, Rejected, c.Position, "voted down")
-	default:
-		p.put(tx)
-	}
-	return r, nil
+	return yes, possible
 }
 
 // pass carries out a proposal that has its votes. The deciding vote is saved either way.

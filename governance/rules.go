@@ -88,15 +88,6 @@ func (r *Roster) Threshold(kinds ...Kind) Threshold {
 	return t
 }
 
-// Needs returns what a proposal of an action needs.
-func (r *Roster) Needs(a Action) Threshold {
-	t := r.Threshold(a.Kinds()...)
-	if len(a.Members.Succeed) > 0 {
-		t.From = slices.Compact(slices.Sorted(slices.Values(collect(a.Members.Succeed, func(s Succession) string { return s.Successor }))))
-	}
-	return t
-}
-
 // MetBy tells whether yes votes from these members would be enough.
 func (t Threshold) MetBy(members []Member) bool {
 	for class, least := range t.Minimums {

@@ -1,14 +1,26 @@
-# The rule for members is the real limit on every other (open)
+# The weakest rule was the real limit on every other
 
-**Found by** the tests that try every order of proposals in `governance`, which excuse it.
+**Found by** the tests that try every order of proposals in `governance`, which excused it.
 
-**How it shows.** Nodes change by 10 votes of 12, and members by 7. Seven members vote new keys, which they hold, for three others. They then cast ten votes.
-Adding members of their own does the same against a count.
+**How it showed.** Nodes change by 10 votes of 12, and members by 7. Seven members vote new keys, which they hold, for three others. They then cast ten votes.
+Members of their own do the same against a count, and removals against a share. Seven that meet the rule for `rules` could simply lower the one for nodes.
 
-**Cause.** New keys are for a member that has lost its own, so that member cannot be asked to agree. The ledger cannot tell whose hands a new key is in.
+**Cause.** A proposal was held to the rule of what it does, and not to the rules whose voters or terms it changes.
 
-**What the fix would be.** In a new version of `apply`, a proposal that adds a member or gives new keys must meet every kind's rule. So this one needs no new feature, but it
-changes rules that members have voted for. And a member that has lost its key cannot vote for its new one, so it could lose its seat for good where a strict rule needs its class.
-It is a choice for the members, who can make it today by a rule for `member` that is as strict as the rest, as the default rules are. **It was not tried.**
+**Fix.** From version 3 a change of members needs every kind's rule, and a change of rules also each rule that it replaces. So while a set of members fails a rule,
+nothing that it passes alone changes that rule, the electorate or a governance key, and it goes on failing. A proposal that is open at the rise to version 3 has its needs worked out again,
+since that rise lapses nothing.
 
-**Test.** `TestFewerMembersThanARuleAsksForCannotMeetIt`, in `governance`, is expected to fail.
+Before version 3 the leader declines the deciding vote (`weaker-rule`). It cannot wait for more votes, since the old `apply` closes a proposal at the first that is enough. The members have two ways on:
+the vote to version 3, or making `rules` and then `member` as strict as the rest, which the leader allows. A leader of 0.2.0 still saves such a vote, and followers must take it, as old entries must replay.
+
+**A lost key.** No rule may need any one member, and that holds for all rules together, so the others can always replace one key. Where so many are lost that the rest fail a rule, those seats are now lost for good,
+and with them every change of members. No fix can avoid that: the ledger sees the same votes whether three keys were lost or seven members only say so.
+
+**Not covered.** Members that meet the rule for `nodes` choose the operators, and a majority of those can certify anything. An audit finds that.
+
+**Tests.** The explorer's `judgePower` tries every set of members at each vote that passes, with no excuse. `TestEveryOrderOfProposalsUnderUnequalRules` gives it counts, shares and class minimums, also across the rise.
+Its old law compared only the counts of two rules, and so missed classes and the change of rules. Also `TestFewerMembersThanARuleAsksForCannotMeetIt`, `TestAProposalThatIsOpenAtTheRiseToVersion3IsHeldToIt`,
+`TestTheOthersCanAlwaysReplaceALostKey`, and in `state` `TestBeforeVersion3TheLeaderLetsNobodyRoundAStricterRule`. The fault suite's recount has the new rule, and its driver casts the votes that a proposal needs.
+
+**Cost.** None under the default rules. Under unequal ones, a change of members needs as many votes as the strictest.

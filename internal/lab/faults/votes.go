@@ -23,7 +23,7 @@ func (t *trial) canvass(action governance.Action) (proposal merkle.Hash, decide 
 	write, proposal := governance.Propose(t.network.Genesis.ID(), founders[0].Name, fmt.Sprint("faults/", int64(record.Now())), governance.Motion{Action: action})
 	t.Say("proposing: %v", action.Describe())
 	t.Write(t.load.Client(founders[0].Name), write, record.Write{})
-	needed := t.roster().Threshold(action.Kinds()...).Yes
+	needed := t.roster().Needs(action).Yes
 	ballots := []func(){vote(0, true), vote(len(founders)-1, false)}
 	for founder := range needed - 1 {
 		ballots = append(ballots, vote(founder, true))

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -156,7 +157,7 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 			return errOvertaken
 		}
 		if w.Op == governance.OpVote && after != m.tip.roster {
-			return leader.CheckVote(after)
+			return cmp.Or(m.tip.roster.CheckDecided(&m.txn, w.Document), leader.CheckVote(after))
 		}
 		return objection
 	})

@@ -154,6 +154,11 @@ func TestChanges(t *testing.T) {
 		{"seven votes retire three nodes", func(s *story) { retire(s, 7); s.handOver(); s.put(0) }, nil},
 		{"six votes do", func(s *story) { retire(s, 6); s.handOver() }, breaks(ChangesVoted)},
 		{"seven do where the rules now ask eight", func(s *story) { s.vote(stricter, 7); retire(s, 7) }, breaks(ChangesVoted)},
+		{"seven lower the rule that asks eight", func(s *story) {
+			s.vote(stricter, 7)
+			s.vote(governance.Action{Rules: governance.DefaultRules()}, 7)
+			retire(s, 7)
+		}, breaks(ChangesVoted)},
 		{"a removed member decides", func(s *story) {
 			s.vote(governance.Action{Members: governance.MemberChange{Remove: []string{"insurer3"}}}, 7)
 			s.save("insurer3", governance.Vote(s.vote(retireThree, 5), true), 0)

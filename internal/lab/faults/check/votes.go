@@ -89,7 +89,7 @@ func (a *assembly) carried(m *motion, now entry.Time) bool {
 			byClass[class]++
 		}
 	}
-	for _, kind := range m.action.Kinds() {
+	for _, kind := range a.kindsToMeet(m.action) {
 		rule := a.rules[kind]
 		share := rule.MoreThan
 		if yes < rule.Count || share.Denominator > 0 && yes*share.Denominator <= len(a.members)*share.Numerator || now > m.proposed.Add(rule.Lapse()) {
@@ -102,6 +102,17 @@ func (a *assembly) carried(m *motion, now entry.Time) bool {
 		}
 	}
 	return true
+}
+
+// kindsToMeet adds, from version 3 of apply, each rule that an action replaces, and all if it changes the members.
+func (a *assembly) kindsToMeet(action governance.Action) []governance.Kind {
+	switch {
+	case a.apply < 3:
+		return action.Kinds()
+	case !action.Members.IsZero():
+		return governance.Kinds
+	}
+	return slices.AppendSeq(action.Kinds(), maps.Keys(action.Rules))
 }
 
 func (a *assembly) enact(position uint64, action governance.Action) {
