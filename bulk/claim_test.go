@@ -92,6 +92,12 @@ func TestACopyOfAFileIsNoFurtherBill(t *testing.T) {
 	}
 }
 
+func TestJSONThatIsSavedAnewIsACopy(t *testing.T) {
+	if got := sent(t, map[string]string{"A1.json": "{\n\"a\": 1}", "A1 - Kopie.json": "\ufeff{\r\n  \"a\": 1}\r\n"}); !slices.Equal(got, []string{"A1.json"}) {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestAYearInANameIsNoSignOfACopy(t *testing.T) {
 	if got := sent(t, map[string]string{"MSC4471(2027).pdf": "a scan"}); len(got) != 1 {
 		t.Error("it was refused")

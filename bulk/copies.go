@@ -17,32 +17,21 @@ import (
 // its content. No list has every program's name for a copy, but each adds to the original's. So the original is
 // the file whose name is part of all the others'. If there is none, nothing tells which number is meant.
 func (r *reader) copiesAmong(names []string) map[string]error {
-	bySize := map[int64][]string{}
-	for _, name := range names {
-		if info, err := os.Stat(filepath.Join(r.Path, name)); err == nil {
-			bySize[info.Size()] = append(bySize[info.Size()], name)
+	byContent, copies := map[document.Checksum][]string{}, map[string]error{}
+	read, unread := map[string]bool{}, map[string]error{}
+	for _, name := range names { // A file at fault is reported in its turn.
+		file, err := r.document(filepath.Join(r.Path, name), document.ReadToCheck)
+		if _, failed := errors.AsType[*fs.PathError](err); failed {
+			unread[name] = err
+		} else if err == nil && file.Number == "" {
+			byContent[file.Checksum], read[name] = append(byContent[file.Checksum], name), file.JSON
 		}
 	}
-	byContent, copies := map[document.Checksum][]string{}, map[string]error{}
-	for _, names := range bySize {
-		if len(names) == 1 {
-			continue
-		}
-		var read []string
-		unread := map[string]error{}
-		for _, name := range names { // A file at fault is reported in its turn.
-			file, err := r.document(filepath.Join(r.Path, name), document.ReadToCheck)
-			if _, failed := errors.AsType[*fs.PathError](err); failed {
-				unread[name] = err
-			} else if err == nil && file.Number == "" {
-				byContent[file.Checksum], read = append(byContent[file.Checksum], name), append(read, name)
-			}
-		}
-		for original, err := range unread {
-			for _, name := range read {
-				if strings.Contains(stem(name), stem(original)) {
-					copies[name] = fmt.Errorf("%q may be a copy of a file that cannot be read: %w", name, err)
-				}
+	for original, err := range unread {
+		for name, isJSON := range read {
+			// JSON of any size can be the same document.
+			if strings.Contains(stem(name), stem(original)) && (isJSON || r.sameSize(name, original)) {
+				copies[name] = fmt.Errorf("%q may be a copy of a file that cannot be read: %w", name, err)
 			}
 		}
 	}
@@ -58,6 +47,12 @@ func (r *reader) copiesAmong(names []string) map[string]error {
 		}
 	}
 	return copies
+}
+
+func (r *reader) sameSize(name, other string) bool {
+	a, errA := os.Stat(filepath.Join(r.Path, name))
+	b, errB := os.Stat(filepath.Join(r.Path, other))
+	return errA == nil && errB == nil && a.Size() == b.Size()
 }
 
 func isCopy(name, other string) error {

@@ -66,6 +66,9 @@ func (d *Document) addParty(role Role, value canonical.Span) {
 		return
 	}
 	name := cmp.Or(textOf(value.Member("partyName")), textOf(value.Member("name")), textOf(value))
+	if value.Value.Kind() == '0' {
+		name = string(value.Value)
+	}
 	party := Party{Role: role, Name: fmt.Sprintf("%.100s", name)}
 	for code := range value.Member("identifyingCodes").Items() {
 		if !strings.EqualFold(textOf(code.Member("codeListName")), CodeList) {
@@ -98,5 +101,5 @@ func namesNobody(s canonical.Span) bool {
 	case '{', '[':
 		return len(bytes.TrimSpace(s.Value[1:])) == 1
 	}
-	return true
+	return s.Value.Kind() != '0' && s.Value.Kind() != 't' // A customer's number names somebody, and so does a bare "true".
 }

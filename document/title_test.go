@@ -32,6 +32,7 @@ func TestTermsAreReadWithOrWithoutANumber(t *testing.T) {
 
 func TestTermsInAnyEnvelopeAreADoubt(t *testing.T) {
 	for terms, doubtful := range map[string]bool{
+		`"consignee": 4711`: true, `"endorsee": true`: true, `"consignee": false`: false,
 		`"isToOrder": false`: true, `"IsToOrder": "N"`: true, `"is_to_order": 0`: true, `"transportDocumentTypeCode": "swb"`: true,
 		`"transportDocumentStatus": "VOIDED"`: true, `"documentParties": {"consignee": {"partyName": "Nord"}}`: true,
 		`"documentParties": [{"partyFunction": "CN"}]`: true, `"Consignee Name": "Nord"`: true,

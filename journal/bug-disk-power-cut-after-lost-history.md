@@ -21,6 +21,5 @@ The state also goes to disk 10 s after a change, since damage can lie unnoticed.
 
 **Wrong turns.** The first process test waited a minute on each node, for a read that can never be answered.
 
-**The find's script** can no longer set its case up, since a node now mends that damage from its memory. It does once 700 records of 60 KB are written before the
-damage, and each node is then asked for its feed. So changed, it holds now, but it is less strict: it failed on ed60c38 in one run, and passed in a reviewer's three,
-probably because those records make the node save its state. So no script shows this bug reliably any more.
+**The find's script** can no longer set its case up, since a node now mends that damage from its memory. A first replacement pushed the entries out of memory with large records. That was less strict: it passed on ed60c38
+in three runs of four, probably because those records make the node save its state. The second only kills and starts each node before the damage. It shows the bug on ed60c38 in three runs of three, and holds now.

@@ -69,7 +69,7 @@ func (a *app) usingWith(options client.Options, work func(c *client.Client) erro
 	if closeErr := c.Close(); closeErr != nil {
 		progress("tidewater: the session's position was not stored: %v", closeErr)
 	}
-	if result := client.ResultOf(err); result == client.NotNow || result == client.Unknown {
+	if result := client.ResultOf(withoutVerdict(err)); result == client.NotNow || result == client.Unknown {
 		return exitError{exitNotNow, err}
 	}
 	return err

@@ -26,11 +26,19 @@ func savedBut(position uint64, what string, cause error) error {
 	return afterSaving{fmt.Errorf("the write is saved at position %d, but %s: %w", position, what, cause)}
 }
 
+// withoutVerdict turns the nodes' refusal of a key into "not now". It is no verdict on what was asked under that key.
+func withoutVerdict(err error) error {
+	if cause, ok := errors.AsType[*client.Error](err); ok && cause.Rule == client.RuleForbidden && cause.Result == client.Refused {
+		cause.Result = client.NotNow
+	}
+	return err
+}
+
 func failureOf(err error) failure {
 	f := failure{Error: err.Error(), Result: client.Refused.String()}
 	if _, saved := errors.AsType[afterSaving](err); saved {
 		f.Result = resultSaved
-	} else if cause, ok := errors.AsType[*client.Error](err); ok {
+	} else if cause, ok := errors.AsType[*client.Error](withoutVerdict(err)); ok {
 		f.Result, f.Rule = cause.Result.String(), cause.Rule
 	} else if exitStatus(err) == exitNotNow {
 		f.Result = client.Unknown.String()

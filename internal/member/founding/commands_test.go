@@ -213,6 +213,7 @@ func TestGoverningFromTheCommandLine(t *testing.T) {
 	s.run(2, "needs the governance key", "vote %s yes --as server", id)
 	s.ok("member key revoke %s --as %s", server, bank)
 	s.run(3, "knows no member or auditor", "record put a 2 --as server")
+	s.run(3, "not now", "record get a --as server") // Exit 1 would say that there is no such record.
 	s.ok("record put a 3 --as %s", bank)
 
 	// A lost governance key, an auditor, and a member that comes and goes.
