@@ -233,7 +233,7 @@ func TestGoverningFromTheCommandLine(t *testing.T) {
 	s.ok("member add auditor2 --auditor")
 	s.pass("auditor --add net/auditors/auditor2 --remove auditor1", "bank1-new", shipper)
 	s.run(0, "auditor (has left)", "roster --as net/auditors/auditor2")
-	s.run(1, "", "roster --as net/auditors/auditor1")
+	s.run(3, "knows no member or auditor", "roster --as net/auditors/auditor1")
 	s.ok("member add bank2 --class bank")
 	s.pass("member --add net/members/bank2", shipper, insurer)
 	s.pass("rules --kind member --count 2 --lapse 1h", shipper, insurer, "net/members/bank2")
