@@ -14,6 +14,6 @@ could never resume. No rule on the node alone does better: its own disk, had it 
 snapshot of n1's volume, whose count of syncs was ahead of its own. Stamp, counter, entries and times can be the same in both, and 0.1.0 can no longer be made to write more. n2 and n3 must resume in the
 first run, or an upgrade with one dead voter would end the ledger. So they resume in the second.
 
-**Not tried.** Nodes could tell each other the identity of their folders, and count two equal ones once. That would catch a copy of a stopped volume, though not an earlier snapshot.
+**What would only narrow it.** Nodes could tell each other the identity of their folders, and count two equal ones once. That catches a copy only where its original is in the same majority. It does nothing in the two runs above, so it was not built.
 
 **Test.** `TestKnownIssueAPeersVolumeThatStoppedInStepPassesAtTheUpgrade`, which is expected to fail.

@@ -3,8 +3,23 @@ package node
 import (
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
 )
+
+// belief is a reading of the wall clock that the node trusts. It lasts as long as the process, so that a jump
+// is still in doubt after the stores have been reopened.
+type belief struct {
+	taken time.Time // by the monotonic clock
+	wall  entry.Time
+}
+
+func (b belief) at(moment time.Time) entry.Time { return b.wall.Add(moment.Sub(b.taken)) }
+
+// keepBelief is for a session whose pipeline has ended.
+func (s *session) keepBelief() {
+	s.believed = belief{s.pipeline.Clock.Began, s.pipeline.Replica.FirstWall()}
+}
 
 // checkClock warns of clocks that ledger time does not follow.
 func (s *session) checkClock(causes *protocol.Causes) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/deathwatch"
 	"tidewater.example/tidewater/internal/node/nodedir"
@@ -54,6 +55,7 @@ type node struct {
 	unaccepted atomic.Pointer[error]
 
 	heapLimit   int64     // before the filters have taken of it; 0 if the environment sets it
+	believed    belief    // of the wall clock, as the last session left it
 	installed   bool      // the last session ended by installing a snapshot
 	soughtState bool      // peers have been asked for the state since it was last lost
 	rebuilds    int       // after damage
@@ -81,7 +83,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 	}
 	defer lock.Close()
 
-	n := &node{Options: options, home: home}
+	n := &node{Options: options, home: home, believed: belief{time.Now(), entry.TimeOf(options.Clock())}}
 	var flushLog func()
 	n.Log, flushLog = daemon.QueueLog(options.Log)
 	defer flushLog()

@@ -94,6 +94,7 @@ func (s *session) run(stop context.Context) error {
 	}
 	parts.Wait()
 	s.server.Wait()
+	s.keepBelief()
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 		return s.disownIfCopy(err)
 	}
@@ -121,7 +122,7 @@ func (s *session) assemble() error {
 	_, _ = rand.Read(config.Nonce[:]) // it cannot fail
 	clock := pipeline.Clock{Began: time.Now(), Wall: s.Clock}
 	stored := s.data.State.Size()
-	core, err := replica.Open(config, clock.Now())
+	core, err := replica.Open(config, replica.Now{Wall: s.believed.at(clock.Began)})
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,10 @@ func (s *steadyWall) read(offset, ledger entry.Time, elapsed time.Duration) entr
 // doubted returns the length of a jump ahead that is not yet believed, or 0.
 func (s *steadyWall) doubted() time.Duration { return max(0, between(s.believed, s.latest)) }
 
+// FirstWall returns the wall time at which Now.Elapsed was 0, as the node believes it now. A core believes its first
+// reading, so the next one of this process must count on from that.
+func (c *Core) FirstWall() entry.Time { return c.clock.wall.believed }
+
 // between returns the time from a to b, or some centuries if it is more.
 func between(a, b entry.Time) time.Duration {
 	const most = entry.Time(250 * 365 * 24 * time.Hour / time.Millisecond)

@@ -3,6 +3,8 @@ package safety
 import (
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -98,5 +100,30 @@ func TestLedgerTimeStaysWhenAllClocksJumpAYear(t *testing.T) {
 		if skew > 0 {
 			r.awaitCause("n1", "clock-jump")
 		}
+	}
+}
+
+func TestANodeThatReopensItsStoresStillDoubtsAJump(t *testing.T) {
+	r := newRig(t, localnet.Options{})
+	machines, c := r.runMachines(), r.client("bank1")
+	for _, m := range machines {
+		m.skew.Store(int64(20 * time.Hour))
+	}
+	for _, name := range r.Nodes() {
+		r.awaitCause(name, "clock-jump")
+		state := filepath.Join(r.DataDir(name), "state")
+		r.check(os.Rename(state, state+".moved"))
+		for ctx := r.within(time.Minute); ; time.Sleep(10 * time.Millisecond) { // until the next session has made another
+			if _, err := os.Stat(state); err == nil {
+				break
+			}
+			r.check(ctx.Err())
+		}
+		r.check(r.AwaitConfirmed(r.within(time.Minute), r.Nodes()...))
+	}
+	r.save(c, "key", "value")
+	values, err := c.Get(r.within(time.Minute), linearizable, []byte("any"))
+	if r.check(err); values.Time > entry.TimeOf(time.Now().Add(time.Second)) {
+		t.Fatalf("ledger time is %v", values.Time)
 	}
 }
