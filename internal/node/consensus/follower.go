@@ -167,7 +167,6 @@ func (c *Core) holdsPrefix(m *Message) bool {
 func (c *Core) takeEntries(m *Message) bool {
 	f, position := c.following, m.Size
 	f.matched = max(f.matched, position)
-	c.waiveCertified(m)
 	for _, unit := range m.units {
 		end := position + uint64(len(unit.Parts().Entries))
 		if position >= c.match() {

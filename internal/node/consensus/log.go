@@ -24,8 +24,6 @@ type Log interface {
 
 	// RootAt returns the Merkle root of a recent prefix.
 	RootAt(size uint64) (merkle.Hash, error)
-	// EdgeAt returns the tree's edge there, from which the caller can grow another tree.
-	EdgeAt(size uint64) (*merkle.Edge, error)
 	// Holds tells whether the uncommitted entries from position on begin with those of these leaves.
 	Holds(position uint64, leaves []merkle.Hash) bool
 	// Recent returns whole units, at least one, unless they have left memory.

@@ -168,6 +168,6 @@ func (m *Message) Prepare(id entry.ID, preparer Preparer, committed uint64) {
 		}
 	}
 	if len(m.Entries) > 0 {
-		m.units, m.malformed = preparer.Prepare(m.Size, m.Entries, m.certifiedSize())
+		m.units, m.malformed = preparer.Prepare(m.Size, m.Entries)
 	}
 }

@@ -51,7 +51,7 @@ func (r *replicator) feed(p *progress) {
 // windowFor returns how many bytes a follower may have in flight. A long link that has been quiet carries little in its
 // first round trip, and twice as much in each next, so the window opens likewise. Entries that waited in the link
 // would come long before their certificates, or not fit the follower's log at all. Those that wait in the ledger
-// leave with a certificate, which lets the follower answer its clients as it goes and spares it their signatures.
+// leave with a certificate, which lets the follower answer its clients as it goes.
 func (r *replicator) windowFor(p *progress) int {
 	if trip := p.link.roundTrip; trip > 0 && trip < leastFarTrip {
 		return r.limits.WindowBytes

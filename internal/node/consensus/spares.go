@@ -6,8 +6,8 @@ import (
 )
 
 // Where all nodes are near, commit needs only the quickest few. The other voters are spares: they get entries once those
-// are committed, many rounds' worth in a message. So a spare checks no member's signature, signs nothing and seldom
-// syncs, which saves a third of its work and leaves the network and any shared disk to the others. See journal/round.md.
+// are committed, many rounds' worth in a message. So a spare signs nothing and seldom
+// syncs, which leaves the network and any shared disk to the others. See journal/round.md.
 
 const (
 	// newsWait is how long a near follower at which nobody waits may go without news of a commit.

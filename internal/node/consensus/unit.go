@@ -14,8 +14,6 @@ var ErrOwnFault = errors.New("this node cannot apply entries")
 // Unit is one request's entries, or any other single entry, which the Log is ready to apply.
 type Unit interface {
 	Parts() Parts
-	// Waive spares the unit the check of its signature, since it is known to be committed.
-	Waive()
 }
 
 // Parts is all that the core knows of a unit.
@@ -31,7 +29,7 @@ type Parts struct {
 type Preparer interface {
 	// Roster is that of the log's tip, or a recent one.
 	Roster() *governance.Roster
-	// Prepare parses entries that begin at a position, and checks the signatures of those past the certified size.
+	// Prepare parses entries that begin at a position, and checks their signatures, whatever certificate they come with.
 	// An error comes with the units before the entry that caused it.
-	Prepare(position uint64, entries [][]byte, certified uint64) ([]Unit, error)
+	Prepare(position uint64, entries [][]byte) ([]Unit, error)
 }

@@ -17,7 +17,7 @@ type Options struct {
 	// RecentBytes is how much of what is already archived stays in memory too.
 	RecentBytes int
 	// A certificate is kept as a waypoint once this many entries, by their Weight, or bytes follow the last one. A message
-	// to a lagging node should reach the next, or that node must check every signature in it.
+	// to a lagging node should reach the next, or that node cannot commit what it holds.
 	WaypointEntries, WaypointBytes int
 
 	// The rest is part of the stored format, and must be the same at every Open and on every node.

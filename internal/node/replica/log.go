@@ -62,8 +62,6 @@ func (l *log) Root() merkle.Hash {
 
 func (l *log) RootAt(size uint64) (merkle.Hash, error) { return l.ledger.RootAt(size) }
 
-func (l *log) EdgeAt(size uint64) (*merkle.Edge, error) { return merkle.EdgeAt(l.ledger, size) }
-
 func (l *log) Holds(position uint64, leaves []merkle.Hash) bool {
 	for i, leaf := range leaves {
 		if held, err := l.ledger.Node(0, position+uint64(i)); err != nil || held != leaf {
@@ -93,8 +91,8 @@ func (l *log) NextRoot(term uint64, leader string, date entry.Time) *entry.Root 
 	return l.state.NextRoot(term, leader, date, l)
 }
 
-func (l *log) Prepare(position uint64, entries [][]byte, certified uint64) ([]consensus.Unit, error) {
-	prepared, err := l.state.PrepareCertified(position, entries, certified)
+func (l *log) Prepare(position uint64, entries [][]byte) ([]consensus.Unit, error) {
+	prepared, err := l.state.PrepareEntriesAt(position, entries, true)
 	units := make([]consensus.Unit, len(prepared))
 	for i, u := range prepared {
 		units[i] = unit{u}

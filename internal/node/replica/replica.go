@@ -177,7 +177,7 @@ func loadMessage(l *ledger.Ledger, f Fetch) (loaded Loaded) {
 		loaded.Resume, loaded.After = pastHole(l, f)
 		return loaded
 	}
-	// A message stops at a waypoint, which spares the follower the signatures of all that it holds.
+	// A message stops at a waypoint, so that the follower can commit all that it holds.
 	end := f.From + uint64(len(loaded.Entries))
 	weight, weighed := 0, uint64(0)
 	for next := l.Waypoint(f.From); next != nil && next.Size <= end && weight < manyEntries; next = l.Waypoint(next.Size) {

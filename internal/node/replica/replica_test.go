@@ -102,9 +102,8 @@ func (a author) send(to *Replica, from uint64, certificate *entry.Certificate) {
 	to.Step(Now{Wall: today}, "n1", a.message(from, certificate))
 }
 
-// A write with no signature shows which ones a follower checks. Each log is the genesis, a good write, a
-// root entry, that write at position 3, and a root entry.
-func TestOnlyACertificateForTheseVeryEntriesWaivesTheirSignatures(t *testing.T) {
+// Each log is the genesis, a good write, a root entry, a write with no signature at position 3, and a root entry.
+func TestNoCertificateMakesAFollowerTakeAnUnsignedWrite(t *testing.T) {
 	build := func(t *testing.T, reference string) (a author, early, whole *entry.Certificate) {
 		a = newAuthor(t, ledger.Tiny())
 		a.write("first", true)
@@ -123,7 +122,7 @@ func TestOnlyACertificateForTheseVeryEntriesWaivesTheirSignatures(t *testing.T) 
 		certificate  *entry.Certificate
 		size, commit uint64
 	}{
-		"a majority's":          {whole, 5, 5},
+		"a majority's":          {whole, 3, 1},
 		"none":                  {nil, 3, 1},
 		"one that ends before":  {early, 3, 3},
 		"one that ends beyond":  {a.people.Certify(beyond, "n1", "n2"), 3, 1},
@@ -147,7 +146,7 @@ func TestOnlyACertificateForTheseVeryEntriesWaivesTheirSignatures(t *testing.T) 
 
 // Each log is a change of nodes that has got so far, then a write with no signature, and a root entry. It
 // comes in two messages, and the second may be prepared while the first has yet to be applied.
-func TestOnlyTheSetsThatCommitNeedsWaiveSignatures(t *testing.T) {
+func TestNoSetOfAChangeOfNodesWaivesSignatures(t *testing.T) {
 	steps := []func(author){author.voteN2Out, author.transition, author.handOver}
 	sets := []struct {
 		number  uint64
@@ -174,9 +173,8 @@ func TestOnlyTheSetsThatCommitNeedsWaiveSignatures(t *testing.T) {
 					}
 					follower.Step(Now{Wall: today}, "n1", first)
 					follower.Step(Now{Wall: today}, "n1", second)
-					waived := follower.Status().Size > ends[last]
-					if needed := signedAs == last; waived && !needed || !waived && needed && cut == last && !early {
-						t.Errorf("after step %d, cut after step %d, signed as after step %d, prepared early %v: waived %v", last, cut, signedAs, early, waived)
+					if size := follower.Status().Size; size != ends[last] {
+						t.Errorf("after step %d, cut after step %d, signed as after step %d, prepared early %v: it holds %d entries, want %d", last, cut, signedAs, early, size, ends[last])
 					}
 				}
 			}

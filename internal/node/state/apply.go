@@ -21,7 +21,7 @@ type Tree interface{ Root() merkle.Hash }
 // wraps ErrStopped if this node is at fault, and is otherwise an *EntryError: the unit is invalid here.
 func (m *Machine) Apply(u *Unit, tree Tree) error {
 	if u.signed == nil { // it has been applied before, and undone
-		if err := m.prepareUnits([]*Unit{u}, !u.trusted, 0); err != nil {
+		if err := m.prepareUnits([]*Unit{u}, !u.trusted); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"math"
 	"runtime"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -25,7 +24,7 @@ type Unit struct {
 
 	signed   *signed // nil once applied
 	position uint64  // for which a root entry's signature was checked
-	trusted  bool    // its signature needs no check
+	trusted  bool    // it is from this node's own ledger, so its signature needs no check
 }
 
 // EntryError says which of several entries is invalid.
@@ -56,25 +55,10 @@ const (
 // PrepareEntriesAt is PrepareEntries for entries that begin at a known position other than 0. That
 // lets it check the signatures of root entries too, which would otherwise be left to Apply.
 func (m *Machine) PrepareEntriesAt(first uint64, entries [][]byte, checkSignatures bool) ([]*Unit, error) {
-	return m.prepareEntries(first, entries, checkSignatures, 0)
-}
-
-// PrepareCertified is PrepareEntriesAt for entries of which a certificate is said to cover those
-// below a size. It puts their signatures off: Apply checks each, unless the unit has been Waived.
-func (m *Machine) PrepareCertified(first uint64, entries [][]byte, certified uint64) ([]*Unit, error) {
-	return m.prepareEntries(first, entries, true, certified)
-}
-
-// Waive spares the unit the check of its signature, and no other. The caller must know that a majority
-// has certified this very unit after this very log.
-func (u *Unit) Waive() { u.trusted = true }
-
-func (m *Machine) prepareEntries(first uint64, entries [][]byte, checkSignatures bool, certified uint64) ([]*Unit, error) {
 	units, splitErr := splitUnits(first, entries)
-	putOff := sort.Search(len(units), func(i int) bool { return units[i].position >= certified })
 	cost := entryCost * len(entries)
 	if checkSignatures {
-		cost += signatureCost * (len(units) - putOff)
+		cost += signatureCost * len(units)
 	}
 	shares := max(1, min(int(math.Sqrt(float64(cost/shareCost))), runtime.GOMAXPROCS(0), len(units)))
 	if m.inline {
@@ -83,7 +67,7 @@ func (m *Machine) prepareEntries(first uint64, entries [][]byte, checkSignatures
 	invalid := make([]*EntryError, shares)
 	forEach(shares, func(share int) {
 		from, to := share*len(units)/shares, (share+1)*len(units)/shares
-		invalid[share] = m.prepareUnits(units[from:to], checkSignatures, putOff-from)
+		invalid[share] = m.prepareUnits(units[from:to], checkSignatures)
 	})
 	for share, err := range invalid {
 		if err == nil {
@@ -106,12 +90,12 @@ func countEntries(units []*Unit) (count int) {
 	return count
 }
 
-// prepareUnits prepares units up to the first that is invalid. It puts off the signatures of the first putOff.
-func (m *Machine) prepareUnits(units []*Unit, checkSignatures bool, putOff int) *EntryError {
+// prepareUnits prepares units up to the first that is invalid.
+func (m *Machine) prepareUnits(units []*Unit, checkSignatures bool) *EntryError {
 	w, index := workspaces.Get().(*workspace), 0
 	w.begin(m.log, len(units), countEntries(units))
 	defer m.checkAndFetch(w, math.MaxInt)
-	for i, u := range units {
+	for _, u := range units {
 		writes := 0
 		if u.Kind == entry.KindWrite {
 			writes = len(u.Entries)
@@ -120,7 +104,6 @@ func (m *Machine) prepareUnits(units []*Unit, checkSignatures bool, putOff int) 
 		if err := m.parseUnit(u); err != nil {
 			return &EntryError{index + err.Index, err.Err}
 		}
-		u.signed.checked = u.signed.checked && i >= putOff
 		index += len(u.Entries)
 	}
 	return nil
