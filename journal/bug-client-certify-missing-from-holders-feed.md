@@ -14,5 +14,4 @@ now runs version 3, and has lost its two excuses for feeds.
 
 **Cost.** A row of about 20 bytes for each such event, and a lookup for each event of a bill that a feed or the index looks at. Each node builds its index once more, in the background.
 
-**Left.** Entries from before version 3 have no such rows (`TestFeedsOfEntriesBeforeVersion3`). The parties could be worked out by reading a bill's entries back to its last endorsement. That was
-not built: each transfer in the ledger would cost reads in proportion to its bill's past, for every feed, and a hole anywhere in that past would stop the feeds of members that have nothing to do with it.
+Entries from before version 3 have no such rows, and have [a fix of their own](bug-feed-before-version-3.md).

@@ -10,7 +10,7 @@ import (
 
 // A bystander holds a bill, or has its title, when an event that does not name it touches the bill. The event belongs in
 // its feed, but neither the entry nor a later state of the bill shows that. So from version 3 such an event leaves a
-// row with its bystanders' names, under its position.
+// row with its bystanders' names, under its position. For earlier events a Witness works them out.
 
 // BystandersKey returns the key of the row that names the bystanders of a write, or nil if it can have none.
 func BystandersKey(position uint64, w entry.Write) []byte {

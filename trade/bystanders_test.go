@@ -2,36 +2,131 @@ package trade_test
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/trade"
 )
 
-// endorseeIsTold has a bill that is endorsed to one bank pass between two others.
-func endorseeIsTold(t *testing.T, version int) error {
-	w := newWorld()
-	w.setVersion(version)
-	terms := trade.BillTerms{Holder: trade.Party{Member: "bank1"}, Endorsee: trade.Party{Member: "bank3"}}
-	_ = w.expect(t, "saved", "shipper1", trade.IssueBill(billID, 0, terms))
-	transfer := trade.Transfer(billID, 1, trade.Party{Member: "bank2"})
-	_ = w.expect(t, "saved", "bank1", transfer)
-	told, get := false, func(key []byte) ([]byte, error) { return w.rows[string(key)], nil }
-	if err := trade.EachBystander(w.bill(billID).ChangedAt, transfer, get, func(member string) { told = member == "bank3" }); err != nil {
-		t.Fatal(err)
+func (w *world) get(key []byte) ([]byte, error) { return w.rows[string(key)], nil }
+
+var errHole = errors.New("a hole")
+
+func (w *world) witness() *trade.Witness {
+	return &trade.Witness{End: w.position, WriteAt: func(position uint64) (string, entry.Write, error) {
+		saved, held := w.saved[position]
+		if !held {
+			return "", entry.Write{}, errHole
+		}
+		return saved.who, saved.write, nil
+	}}
+}
+
+// told returns the members in whose feeds a saved write is, with or without a witness.
+func (w *world) told(position uint64, x *trade.Witness) ([]string, error) {
+	saved := w.saved[position]
+	names := map[string]bool{saved.who: true}
+	visit := func(member string) { names[member] = true }
+	err := errors.Join(trade.EachConcerned(saved.write, w.get, visit),
+		trade.EachBystander(position, saved.write, w.get, visit), x.EachBystander(position, saved.write, w.get, visit))
+	return slices.Sorted(maps.Keys(names)), err
+}
+
+// wander has a bill that is endorsed to bank3 pass to and fro between two others, and returns the position of its issue.
+func wander(t *testing.T, w *world, moves uint64) uint64 {
+	issue, banks := w.position, []string{"bank1", "bank2"}
+	_ = w.expect(t, "saved", "shipper1", trade.IssueBill(billID, 0, trade.BillTerms{Holder: trade.Party{Member: "bank1"}, Endorsee: trade.Party{Member: "bank3"}}))
+	for i := range moves {
+		_ = w.expect(t, "saved", banks[i%2], trade.Transfer(billID, i+1, trade.Party{Member: banks[(i+1)%2]}))
 	}
-	if !told {
-		return errors.New("the transfer is not in the endorsee's feed")
-	}
-	return nil
+	return issue
 }
 
 func TestAnEndorseeIsToldWhereItsBillGoes(t *testing.T) {
-	if err := endorseeIsTold(t, 3); err != nil {
-		t.Error(err)
+	const moves = 3 * trade.PageEvents
+	for version := 1; version <= governance.MaxApplyVersion; version++ {
+		w := newWorld()
+		w.setVersion(version)
+		issue, x, reads := wander(t, w, moves), w.witness(), 0
+		if version >= 3 {
+			x.End = issue
+		}
+		writeAt := x.WriteAt
+		x.WriteAt = func(position uint64) (string, entry.Write, error) { reads++; return writeAt(position) }
+		for position := issue; position < w.position; position++ {
+			if told, err := w.told(position, x); err != nil || !slices.Contains(told, "bank3") {
+				t.Fatalf("under version %d, event %d is in the feeds of %v: %v", version, position-issue, told, err)
+			}
+		}
+		if reads > moves {
+			t.Errorf("under version %d, %d entries were read for %d events", version, reads, moves)
+		}
 	}
 }
 
-func TestFeedsOfEntriesBeforeVersion3(t *testing.T) {
-	known.Bug(t, "feed-before-version-3", func() error { return endorseeIsTold(t, 2) })
+func TestAWitnessDoesNotGuessAtAnEntryThatMayYetTurnUp(t *testing.T) {
+	w := newWorld()
+	w.setVersion(2)
+	issue := wander(t, w, 3)
+	delete(w.saved, issue+1)
+	if told, err := w.told(issue+2, w.witness()); !errors.Is(err, errHole) {
+		t.Errorf("beside a hole it tells %v: %v", told, err)
+	}
+	if told, err := w.told(issue+3, w.witness()); err != nil || !slices.Contains(told, "bank3") {
+		t.Errorf("of the last change, which the row shows, it tells %v: %v", told, err)
+	}
+	x := w.witness()
+	x.Lost = []governance.Span{{First: issue + 1, End: issue + 2}}
+	if told, err := w.told(issue+2, x); err != nil || !slices.Contains(told, "bank3") {
+		t.Errorf("after an accepted loss it tells %v: %v", told, err)
+	}
+}
+
+// Who had each bill is noted as each write is saved. The witness is asked at once, and again at the end.
+func TestFeedsAreTheSameUnderEveryVersion(t *testing.T) {
+	byWitness := 0
+	for seed := range *seeds {
+		r := newRun(t, seed, 1+int(seed%3), map[string]int{})
+		w, want := r.world, map[uint64][]string{}
+		check := func(position uint64, x *trade.Witness) {
+			if got, err := w.told(position, x); err != nil || !slices.Equal(got, want[position]) {
+				t.Fatalf("seed %d: %s is in the feeds of %v, not %v: %v", seed, trade.Describe(w.saved[position].write), got, want[position], err)
+			}
+		}
+		for range 1000 {
+			who, write := r.draw()
+			position, had := w.position, w.partiesTo(write)
+			if w.apply(who, write) != nil {
+				continue
+			}
+			byRows, _ := w.told(position, nil)
+			want[position] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(byRows, had, w.partiesTo(write)))))
+			byWitness += len(want[position]) - len(byRows)
+			check(position, w.witness())
+		}
+		x := w.witness()
+		for _, position := range slices.Sorted(maps.Keys(want)) {
+			check(position, x)
+		}
+	}
+	if byWitness < 100 {
+		t.Errorf("only %d bystanders had no row", byWitness)
+	}
+}
+
+// partiesTo returns the holders and endorsees of the bills that a write names.
+func (w *world) partiesTo(write entry.Write) (members []string) {
+	e, _ := trade.ParseEvent(write)
+	if trade.KindOf(write.Op) == trade.KindBill {
+		e.Bills = []trade.BillVersion{{ID: write.Document}}
+	}
+	for _, named := range e.Bills {
+		if b, err := trade.DecodeBill(named.ID, w.rows[string(trade.BillKey(named.ID))]); err == nil {
+			members = append(members, b.Holder.Member, b.Endorsee.Member)
+		}
+	}
+	return slices.DeleteFunc(members, func(member string) bool { return member == "" })
 }

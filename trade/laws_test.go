@@ -20,10 +20,14 @@ func (x *explorer) bit(member string) uint8 { return 1 << (slices.Index(x.member
 
 // judgeEvent holds one saved event to the laws, and notes in after what later laws must know of it.
 func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must law) {
-	told := func(member string) bool {
+	named := func(member string) bool { // which is all that tells a member under version 2, short of reading the bill's past
 		concerns, _ := Concerns(member, w, func(key []byte) ([]byte, error) { return after.Get(key), nil })
-		_ = EachBystander(2, w, func([]byte) ([]byte, error) { return after.told, nil }, func(name string) { concerns = concerns || name == member })
 		return member == "" || member == m.who || concerns
+	}
+	told := func(member string) bool {
+		concerns := named(member)
+		_ = EachBystander(2, w, func([]byte) ([]byte, error) { return after.told, nil }, func(name string) { concerns = concerns || name == member })
+		return concerns
 	}
 	if m.change != "" {
 		return
@@ -39,7 +43,7 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 	if m.Op == OpCertify {
 		e, _ := ParseEvent(w)
 		b, c := before.bills[m.row], e.Claim
-		must(told(b.Holder.Member) && told(b.Endorsee.Member), "the holder or the endorsee is not told of a certificate")
+		must(named(b.Holder.Member) && named(b.Endorsee.Member), "the holder or the endorsee is not told of a certificate")
 		must(before.rows == after.rows, "certifying changes a row")
 		must(c.State == b.State && c.Holder == b.Holder && c.Endorsee == b.Endorsee && c.Pledged == b.Pledged && c.Credit == b.Credit, "a falsehood is certified")
 	}
@@ -49,9 +53,14 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 			continue
 		}
 		byHolder, titled := m.who == b.Holder.Member, b.Endorsee.IsZero() || b.Endorsee == b.Holder
-		must(told(a.Holder.Member) && told("carrier"), "the holder or the carrier is not told of: "+OpName(m.Op))
+		must(named(a.Holder.Member) && named("carrier"), "the holder or the carrier is not told of: "+OpName(m.Op))
 		must(told(b.Holder.Member), "the last holder is not told of: "+OpName(m.Op))
 		must(told(b.Endorsee.Member) && told(a.Endorsee.Member), "an endorsee is not told of: "+OpName(m.Op))
+		if endsVersion1Fault := x.rises && !titled && b.State != Active; !endsVersion1Fault {
+			must(named(b.Holder.Member), "under version 2, the last holder is not told of: "+OpName(m.Op))
+			changed := a.Endorsee != b.Endorsee || a.State != b.State
+			must(!changed || named(b.Endorsee.Member) && named(a.Endorsee.Member), "under version 2, an endorsee is not told that its title ends or begins")
+		}
 		paidFor := m.Op == OpHonour && b.Credit == m.Document && b.Drawing == m.Drawing
 		must(a.Holder.Member != before.left || slices.Contains([]string{b.Holder.Member, b.Endorsee.Member}, before.left) || paidFor, "a leaver is given a bill")
 		if b.State == 0 || b.State == Void {
@@ -94,7 +103,7 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 	}
 	i := slices.Index(creditIDs, m.Document)
 	b, a, issuer, me := before.credits[i], after.credits[i], Issuer(m.Document), x.bit(m.who)
-	must(told(issuer) && told(a.Beneficiary.Member) && told(a.Nominated) && told(a.Advising) && told(a.Confirming), "a party to a credit is not told")
+	must(named(issuer) && named(a.Beneficiary.Member) && named(a.Nominated) && named(a.Advising) && named(a.Confirming), "a party to a credit is not told")
 	must(b.State == 0 || a.CreditParties == b.CreditParties && (b.State == Open || a.State == b.State), "a credit changes its parties, or opens again")
 	must(a.Confirmed == b.Confirmed || a.Confirmer() == m.who, "a bank is made the confirmer, or let off, by another")
 	switch m.Op {

@@ -22,6 +22,7 @@ type world struct {
 	roster   *governance.Roster
 	position uint64
 	time     entry.Time
+	saved    map[uint64]attempt
 
 	changes map[string][]byte
 	reads   []string
@@ -40,7 +41,7 @@ var sixMembers = func() *governance.Roster {
 }()
 
 func newWorld() *world {
-	return &world{rows: map[string][]byte{}, roster: sixMembers, position: 1 << 33, time: 1000}
+	return &world{rows: map[string][]byte{}, saved: map[uint64]attempt{}, roster: sixMembers, position: 1 << 33, time: 1000}
 }
 
 // setMember admits a member, whose name gives its class, or makes it leave.
@@ -95,6 +96,7 @@ func (w *world) apply(member string, write entry.Write) error {
 	err := w.try(member, write)
 	if err == nil {
 		maps.Copy(w.rows, w.changes)
+		w.saved[w.position] = attempt{member, write}
 		w.position++
 	}
 	return err

@@ -1,12 +1,23 @@
 package scenario
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 )
 
 func TestAFeedHasEveryEventOfABillThatItsMemberHoldsOrOwns(t *testing.T) {
-	d := newDesk(t)
+	for _, version := range []int{2, 3} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			testFeedsOfBystanders(&desk{T: t, Network: localnettest.Start(t, localnet.Options{Nodes: 3, Apply: version}), folder: t.TempDir()})
+		})
+	}
+}
+
+func testFeedsOfBystanders(d *desk) {
 	d.write("doc", "a document")
 	d.script(`
 		shipper1 0 bill issue --file doc --number A --holder bank1 --endorsee bank5

@@ -1,6 +1,9 @@
 package datadir
 
-import "tidewater.example/tidewater/internal/node/feedindex"
+import (
+	"tidewater.example/tidewater/internal/node/feedindex"
+	"tidewater.example/tidewater/trade"
+)
 
 // Feeds returns a new index of the members' feeds. Its file lies with the state, and goes when that is replaced.
 func (d *Data) Feeds() *feedindex.Index {
@@ -21,6 +24,11 @@ func (d *Data) Feeds() *feedindex.Index {
 				}
 			}
 			return names
+		},
+		Witness: func() *trade.Witness {
+			view := d.State.View()
+			defer view.Release()
+			return d.State.Witness(view, d.Ledger)
 		},
 		GetAll: func(keys [][]byte) ([][]byte, error) {
 			view := d.State.View()

@@ -1,8 +1,8 @@
 package feedindex
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"math"
 	"slices"
@@ -45,6 +45,8 @@ type Config struct {
 	GetAll    func(keys [][]byte) ([][]byte, error)
 	// Members returns the names of all who are or were members, in such a state.
 	Members func() []string
+	// Witness returns a new one for such a state. If it is nil, the ledger began under version 3 of apply.
+	Witness func() *trade.Witness
 	Log     *slog.Logger
 
 	SegmentHeight int // a segment has 1<<SegmentHeight entries; 0 is right for a node
@@ -114,6 +116,10 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 			d.gaps, d.next = entry.AppendUint(d.gaps, position-d.next), position+1
 		}
 	}
+	var witness *trade.Witness
+	if x.Witness != nil {
+		witness = x.Witness()
+	}
 	for resumed, size := time.Now(), x.StateSize(); position < end; {
 		stop := min(end, position+readEntries)
 		entries, err := x.Ledger.Read(position, stop, math.MaxInt)
@@ -121,12 +127,12 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 			return nil, err
 		}
 		entries = entries[:min(uint64(len(entries)), stop-position)] // the ledger reads whole units
-		get, err := x.readRows(position, entries)
+		get, err := x.readRows(witness, position, entries)
 		if err != nil {
 			return nil, err
 		}
 		for _, stored := range entries {
-			if err := EachConcerned(position, stored, get, visit); err != nil {
+			if err := cmp.Or(EachConcerned(position, stored, get, visit), EachWitnessed(witness, position, stored, get, visit)); err != nil {
 				return nil, err
 			}
 			position++
@@ -146,9 +152,9 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 	return drafts, nil
 }
 
-// readRows returns a reader of the rows that EachConcerned needs for some entries. In old history each of those
+// readRows returns a reader of rows that has read ahead those that some entries need. In old history each of those
 // comes from the disk, and one after another they would take longer than the ledger takes to grow.
-func (x *Index) readRows(first uint64, entries [][]byte) (get func(key []byte) ([]byte, error), err error) {
+func (x *Index) readRows(witness *trade.Witness, first uint64, entries [][]byte) (get func(key []byte) ([]byte, error), err error) {
 	var keys, values [][]byte
 	places := map[string]int{}
 	want := func(key []byte) {
@@ -161,6 +167,9 @@ func (x *Index) readRows(first uint64, entries [][]byte) (get func(key []byte) (
 			if want(trade.BystandersKey(first+uint64(i), w)); trade.KindOf(w.Op) == trade.KindCredit {
 				want(trade.CreditKey(w.Document))
 			}
+			for _, id := range witness.Bills(first+uint64(i), w) {
+				want(trade.BillKey(id))
+			}
 		}
 	}
 	if len(keys) > 0 {
@@ -170,7 +179,11 @@ func (x *Index) readRows(first uint64, entries [][]byte) (get func(key []byte) (
 		if i, known := places[string(key)]; known {
 			return values[i], nil
 		}
-		return nil, fmt.Errorf("the row %q was not read ahead", key)
+		page, err := x.GetAll([][]byte{key}) // of a bill's long history
+		if err != nil {
+			return nil, err
+		}
+		return page[0], nil
 	}, err
 }
 

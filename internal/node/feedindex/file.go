@@ -20,7 +20,7 @@ import (
 const (
 	// selection is part of every checksum. It rises when other entries come to concern a member, so that the lists
 	// of an earlier release are made anew.
-	selection = 2
+	selection = 3
 
 	lengthBytes    = 4
 	maxRecordBytes = 16 << 20

@@ -75,6 +75,18 @@ func EachConcerned(position uint64, stored []byte, get func(key []byte) ([]byte,
 	return trade.EachBystander(position, w, get, visit)
 }
 
+// EachWitnessed adds to EachConcerned, for an entry from before version 3 of apply, the members that only its bills' pasts show.
+func EachWitnessed(x *trade.Witness, position uint64, stored []byte, get func(key []byte) ([]byte, error), visit func(member string)) error {
+	if x == nil || position >= x.End {
+		return nil
+	}
+	_, w, isWrite, err := parse(stored)
+	if !isWrite {
+		return err
+	}
+	return x.EachBystander(position, w, get, visit)
+}
+
 func parse(stored []byte) (member string, w entry.Write, isWrite bool, err error) {
 	if entry.KindOf(stored) != entry.KindWrite {
 		return "", w, false, nil

@@ -10,9 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -24,6 +26,7 @@ type history struct {
 	reads   int
 	rows    map[string][]byte
 	members []string
+	witness func() *trade.Witness
 }
 
 func newHistory(seed uint64) *history {
@@ -66,7 +69,7 @@ func (h *history) index(t *testing.T, fs vfs.FS) *Index {
 			}
 			return values, nil
 		},
-		Members: func() []string { return h.members },
+		Members: func() []string { return h.members }, Witness: h.witness,
 	})
 	h.reads = 0
 	t.Cleanup(x.close)
@@ -224,6 +227,37 @@ func TestTheIndexListsABystander(t *testing.T) {
 		h.rows[string(trade.BystandersKey(position, transfer))] = entry.AppendBytes(nil, "rare")
 	}
 	h.offered(t, h.index(t, vfs.NewMem()))
+}
+
+// The bill's history fills pages, which are not read ahead.
+func TestTheIndexListsABystanderFromBeforeVersion3(t *testing.T) {
+	h, rows := newHistory(1), governancetest.Rows{}
+	roster := governancetest.NewWith(1, 12, 3, governancetest.AtVersion2).Genesis.Roster()
+	bank := trade.Party{Member: "bank1"}
+	header, w := entry.Header{Time: 1, Member: "shipper1"}, trade.IssueBill("shipper1/X", 0, trade.BillTerms{Holder: bank, Endorsee: trade.Party{Member: "bank2"}})
+	h.members, h.rare = append(h.members, "bank2"), nil
+	for i := range uint64(3 * trade.PageEvents) {
+		position := 100 * (i + 1)
+		if err := trade.Apply(rows, rules.Context{Position: position, Member: header.Member}, roster, w); err != nil {
+			t.Fatal(err)
+		}
+		h.entries[position], h.rare = w.Append(header.Append(nil)), append(h.rare, position)
+		header.Member, w = bank.Member, trade.Transfer("shipper1/X", i+1, bank)
+	}
+	h.rows, h.witness = rows, func() *trade.Witness {
+		return &trade.Witness{End: 5000, WriteAt: func(position uint64) (string, entry.Write, error) {
+			member, w, _, err := parse(h.entries[position])
+			return member, w, err
+		}}
+	}
+	var listed []uint64
+	feed := h.index(t, vfs.NewMem()).Feed([]string{"bank2"})
+	for first, end := feed.Next(0); first < 5000; first, end = feed.Next(end) {
+		listed = append(listed, first)
+	}
+	if !slices.Equal(listed, h.rare) {
+		t.Errorf("the endorsee's entries are listed as %v, not %v", listed, h.rare)
+	}
 }
 
 func TestARecordOfAnEarlierReleaseIsNotTakenUp(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/trade"
 )
 
 func (c *session) entries(call protocol.Entries) (protocol.Body, error) {
@@ -63,6 +64,8 @@ type page struct {
 	feed  *feedindex.Feed
 	room  int // bytes
 
+	witness *trade.Witness
+
 	withKeys bool
 	key      uint32 // that signed the entry before keyKnown
 	keyKnown uint64
@@ -74,7 +77,7 @@ func (p *page) isFull() bool { return len(p.reply.Entries) >= p.call.Limit || p.
 // as the largest page holds, however few of those entries it selects.
 func (p *page) fillFeed(size uint64) error {
 	p.names = namesOf(p.view.Roster(), p.call.Member)
-	p.feed = p.Feeds.Feed(p.names)
+	p.feed, p.witness = p.Feeds.Feed(p.names), p.witnessOf(p.view)
 	entries, bytes := uint64(protocol.MaxEntries), protocol.MaxEntriesBytes
 	for entries > 0 && bytes > 0 && !p.isFull() {
 		first, end := p.feed.Next(p.reply.Next)
@@ -120,7 +123,7 @@ func (p *page) consider(stored []byte) (err error) {
 		if !p.feed.MayConcern(position) {
 			return nil
 		}
-		if selected, err := concerns(p.view, p.names, position, stored); !selected {
+		if selected, err := concerns(p.view, p.witness, p.names, position, stored); !selected {
 			return err
 		}
 		reply.Positions = append(reply.Positions, position)
@@ -150,9 +153,16 @@ func namesOf(roster *governance.Roster, member string) []string {
 	return append(roster.Predecessors(member), member)
 }
 
+func (s *Server) witnessOf(view state.View) *trade.Witness {
+	return s.Pipeline.State.Witness(view, s.Pipeline.Ledger)
+}
+
 // concerns tells whether an entry belongs in the feed of the member that has these names.
-func concerns(view state.View, names []string, position uint64, stored []byte) (concerned bool, err error) {
-	err = feedindex.EachConcerned(position, stored, view.Get, func(member string) { concerned = concerned || slices.Contains(names, member) })
+func concerns(view state.View, witness *trade.Witness, names []string, position uint64, stored []byte) (concerned bool, err error) {
+	visit := func(member string) { concerned = concerned || slices.Contains(names, member) }
+	if err = feedindex.EachConcerned(position, stored, view.Get, visit); err == nil && !concerned {
+		err = feedindex.EachWitnessed(witness, position, stored, view.Get, visit)
+	}
 	return concerned && err == nil, err
 }
 

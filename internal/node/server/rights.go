@@ -127,7 +127,7 @@ func (c *session) confineReceipt(call *protocol.Receipt, stored []byte) error {
 	if !now.left || isEventOf(call.Document, stored) {
 		return nil
 	}
-	if allowed, err := concerns(view, namesOf(now.roster, now.reader), call.Position, stored); !allowed {
+	if allowed, err := concerns(view, c.witnessOf(view), namesOf(now.roster, now.reader), call.Position, stored); !allowed {
 		return cmp.Or(err, confined(now.reader))
 	}
 	return nil

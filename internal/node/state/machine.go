@@ -59,6 +59,7 @@ type Machine struct {
 	tipRoster atomic.Pointer[governance.Roster] // for checking signatures ahead of apply
 	committed atomic.Pointer[batch]
 	trailer   trailer
+	rises     rises
 }
 
 // point is what the machine knows at a unit's end, besides its rows.

@@ -1,12 +1,10 @@
 package state
 
 import (
-	"bytes"
 	"errors"
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -37,9 +35,6 @@ type Recaller struct {
 	Entries Entries
 
 	memory recollection
-
-	mu       sync.Mutex
-	raisedBy uint64 // version 1 had ended by this position; 0 until that is known
 }
 
 func (m *Machine) beganUnderVersion1() bool { return m.genesis.Roster().ApplyVersion == 1 }
@@ -69,7 +64,7 @@ func (c *Recaller) Recall(requests []*Request, clock func() time.Duration) time.
 func (c *Recaller) recall(view View, turn *Turn, r *Request, w entry.Write) bool {
 	defer turn.step(0)
 	event, _ := trade.ParseEvent(w)
-	reader, end := paymentReader{view.Roster(), view.Get, writesIn(c.Entries), turn}, c.endOfVersion1(view)
+	reader, end := paymentReader{view.Roster(), view.Get, writesIn(c.Entries), turn}, c.Machine.endOfVersion(view, 1)
 	for _, named := range event.Bills {
 		found := c.memory.get(named.ID)
 		if found.end < end {
@@ -95,42 +90,6 @@ func (c *Recaller) recall(view View, turn *Turn, r *Request, w entry.Write) bool
 		r.recalled[named.ID] = found
 	}
 	return true
-}
-
-// endOfVersion1 returns a size below which a view has all its entries of version 1. That keeps a leader that lacks some
-// history from holding up the bills of later times.
-func (c *Recaller) endOfVersion1(view View) uint64 {
-	if view.Roster().ApplyVersion == 1 {
-		return view.Size()
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.raisedBy == 0 {
-		c.raisedBy = firstRise(view)
-	}
-	return c.raisedBy
-}
-
-// firstRise returns the position at which a rise of version was first on record as in force, or failing that the view's size.
-func firstRise(view View) uint64 {
-	first := view.Size()
-	for after := []byte(nil); ; {
-		rows, err := view.Scan(governance.ProposalPrefix, after, 64)
-		if err != nil || len(rows) == 0 {
-			return first
-		}
-		for _, row := range rows {
-			// Any member can make large proposals, but only a majority can pass them.
-			if !bytes.Contains(row.Value, []byte(`"state":"applied"`)) && !bytes.Contains(row.Value, []byte(`"state":"passed"`)) {
-				continue
-			}
-			p, err := governance.DecodeProposal(row.Value)
-			if err == nil && p.Action.Code.ApplyVersion != 0 && (p.State == governance.Applied || p.State == governance.Passed) {
-				first = min(first, p.StateAt)
-			}
-		}
-		after = rows[len(rows)-1].Key
-	}
 }
 
 // checkVersion1Faults is trade.CheckVersion1Faults for a write of a request that is being built.

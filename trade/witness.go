@@ -1,0 +1,107 @@
+package trade
+
+import (
+	"cmp"
+	"errors"
+	"math"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+)
+
+// Witness works out the bystanders of writes from before version 3, which left no row of them, from their bills'
+// earlier entries. It remembers how far it has got with each bill, so it suits one walk forward by one goroutine.
+// A nil Witness knows of no such write.
+type Witness struct {
+	End     uint64 // version 3 was in force by this position
+	WriteAt WriteAt
+	Lost    []governance.Span // whose loss the members have accepted
+
+	seen map[string]ownership // by bill
+}
+
+// ownership is who had a bill, and who its title, after its entries below a position.
+type ownership struct {
+	end              uint64
+	holder, endorsee string
+	unknown          error // why an entry since the last issue or endorsement could not be read
+}
+
+// Bills returns the bills whose rows EachBystander reads for the write at a position.
+func (x *Witness) Bills(position uint64, w entry.Write) (ids []string) {
+	switch {
+	case x == nil || position >= x.End || BystandersKey(position, w) == nil:
+		return nil
+	case w.Op == OpEndorse: // its author had the bill and the title
+		return nil
+	case KindOf(w.Op) == KindBill:
+		return []string{w.Document}
+	}
+	e, _ := ParseEvent(w) // it was saved
+	for _, named := range e.Bills {
+		ids = append(ids, named.ID)
+	}
+	return ids
+}
+
+// EachBystander visits the bystanders of the write at a position, and perhaps members that it names or is by. get reads
+// a row from any state that includes the write. It fails if it needs an entry that cannot be read, unless that
+// entry's loss is accepted: nothing waits for such an entry, so the bill then counts as it was before it.
+func (x *Witness) EachBystander(position uint64, w entry.Write, get func(key []byte) ([]byte, error), visit func(member string)) error {
+	for _, id := range x.Bills(position, w) {
+		row, err := get(BillKey(id))
+		if err != nil {
+			return err
+		}
+		b, err := DecodeBill(id, row)
+		if err != nil {
+			return err
+		}
+		// No other write ends a title, and the holder that one replaces is its author or a party to its credit.
+		had := ownership{holder: b.Holder.Member, endorsee: b.Endorsee.Member}
+		err = b.VisitChanges(position+1, math.MaxUint64, get, func(uint64) error { return errSearchEnds })
+		if errors.Is(err, errSearchEnds) || err == nil && w.Op == OpIssueBill {
+			had, err = x.before(position, &b, get)
+		}
+		if err != nil {
+			return err
+		}
+		eachNamed(visit, had.holder, had.endorsee)
+	}
+	return nil
+}
+
+func (x *Witness) before(position uint64, b *Bill, get func(key []byte) ([]byte, error)) (ownership, error) {
+	had := x.seen[b.ID]
+	if had.end > position {
+		had = ownership{}
+	}
+	err := b.VisitChanges(had.end, position, get, func(at uint64) error {
+		if member, w, err := x.WriteAt(at); err == nil {
+			had.follow(member, w)
+		} else if !(governance.Span{First: at, End: at + 1}).Within(x.Lost) {
+			had.unknown = err
+		}
+		return nil
+	})
+	if err != nil {
+		return had, err
+	}
+	if x.seen == nil {
+		x.seen = map[string]ownership{}
+	}
+	had.end = position
+	x.seen[b.ID] = had
+	return had, had.unknown
+}
+
+// follow takes a saved write that changed the bill.
+func (o *ownership) follow(signer string, w entry.Write) {
+	e, _ := ParseEvent(w)
+	if w.Op == OpHonour || w.Op == OpEndorse {
+		o.holder = cmp.Or(e.For, signer)
+	}
+	if o.holder = cmp.Or(e.Holder.Member, o.holder); w.Op == OpIssueBill || w.Op == OpEndorse {
+		o.endorsee, o.unknown = e.Endorsee.Member, nil
+	}
+}
