@@ -18,5 +18,8 @@ The answer is "not now", since a leader of 0.2.0 would save the write.
 (`TestARefusalUnderVersion1BindsAsALaterOneDoes`). It also lets a bill that was surrendered without the title be issued again only to its owner, or to the same holder with the same owner
 (`TestABillThatWasSurrenderedWithoutItsTitleStaysItsOwners`).
 
-**Left.** A payment whose entry is in an accepted loss is not seen (`TestAPaymentOfVersion1InAnAcceptedLoss`). Only a scan of every drawing could find it. To take each lost entry for a payment would
-hold up every bill with an event in that range for good, which is what the vote on the loss is there to end.
+**In an accepted loss.** At first a lost entry counted as no payment, so that bill could be paid for again. Now not knowing holds the bill. A payment comes straight after its presentation, so one lost change hides nothing:
+either the change before it is no presentation, or it names a drawing whose row says whether it was honoured. Two lost changes in a row, other than the issue, may be both. The leader then says "not now" to every presentation
+and honour of that bill, until the entries are found. `TestAPaymentOfVersion1InAnAcceptedLoss` tries every set of lost entries, with and without a payment.
+
+That costs such a bill its use under credits, perhaps for good, though it may never have been paid for. It can still be transferred and surrendered. A scan of every drawing would be exact, but takes a new index on the leader.

@@ -25,7 +25,15 @@ type Entries interface {
 type recalled struct {
 	end     uint64
 	credits []string // under which it was paid for
+	lock    lock     // after the last of those entries
 	err     error    // a denial, if they could not all be read
+}
+
+// lock is what a bill's entries show of a drawing that holds it. Only then can its next change be a payment.
+type lock struct {
+	issued          bool
+	credit, drawing string
+	unknown         bool // its last change is lost, and may have been a presentation
 }
 
 // Recaller reads ahead what BuildFor would otherwise read in order. It remembers how far it has got with each bill, so a
@@ -157,13 +165,16 @@ func (p paymentReader) readOn(b *trade.Bill, known recalled, end uint64) recalle
 			return errors.New("it has had all the payments that a bill may have")
 		}
 		w, err := p.writeAt(position)
-		// If the entry is lost, the members have voted that nothing waits for it.
-		if err != nil && !(governance.Span{First: position, End: position + 1}).Within(p.roster.Lost) {
+		switch {
+		case err == nil:
+			known.follow(w)
+		case (governance.Span{First: position, End: position + 1}).Within(p.roster.Lost):
+			err = p.followLost(&known)
+		}
+		if err != nil {
 			return err
 		}
-		if known.end = position + 1; err == nil && w.Op == trade.OpHonour {
-			known.credits = append(slices.Clip(known.credits), strings.Clone(w.Document))
-		}
+		known.end = position + 1
 		if p.turn.step(0); p.turn.isOver() {
 			return CutShort
 		}
@@ -174,8 +185,48 @@ func (p paymentReader) readOn(b *trade.Bill, known recalled, end uint64) recalle
 		known.end = max(known.end, end)
 	case errors.Is(err, CutShort):
 		known.err = CutShort
+	case errors.Is(err, errLostPayment):
+		known.err = rules.NotNow(trade.RuleVersion1Fault, "bill %s may have been paid for under version 1 of apply: the entries that would show it are lost, "+
+			"so it backs no drawing unless they are found", b.ID)
 	default:
 		known.err = rules.NotNow("busy", "the leader cannot tell now whether bill %s was paid for under version 1 of apply: %v", b.ID, err)
 	}
 	return known
+}
+
+func (r *recalled) follow(w entry.Write) {
+	r.lock = lock{issued: true}
+	switch w.Op {
+	case trade.OpPresent:
+		event, _ := trade.ParseEvent(w) // it was saved
+		r.lock.credit, r.lock.drawing = strings.Clone(w.Document), strings.Clone(event.Drawing)
+	case trade.OpHonour:
+		r.credits = append(slices.Clip(r.credits), strings.Clone(w.Document))
+	}
+}
+
+var errLostPayment = errors.New("a lost entry may have been a payment")
+
+// followLost takes a change whose loss the members have accepted. If it ended a drawing that is known, that drawing's
+// row says how. If the change before is lost too, nothing leads to a drawing, and the two may hide a payment.
+func (p paymentReader) followLost(known *recalled) error {
+	was := known.lock
+	if was.unknown {
+		return errLostPayment
+	}
+	if was.credit != "" {
+		row, err := p.get(trade.DrawingKey(was.credit, was.drawing))
+		if err != nil {
+			return err
+		}
+		d, err := trade.DecodeDrawing(was.credit, was.drawing, row)
+		if err != nil {
+			return err
+		}
+		if d.Payer != "" {
+			known.credits = append(slices.Clip(known.credits), was.credit)
+		}
+	}
+	known.lock = lock{issued: true, unknown: was.issued && was.credit == ""}
+	return nil
 }

@@ -34,8 +34,8 @@ func (c *recollection) put(bill string, found recalled) {
 	if c.newer == nil || c.bytes > recollectionBytes {
 		c.newer, c.older, c.bytes = map[string]recalled{}, c.newer, 0
 	}
-	c.newer[strings.Clone(bill)] = recalled{end: found.end, credits: found.credits}
-	c.bytes += recalledOverhead + len(bill)
+	c.newer[strings.Clone(bill)] = recalled{end: found.end, credits: found.credits, lock: found.lock}
+	c.bytes += recalledOverhead + len(bill) + len(found.lock.credit) + len(found.lock.drawing)
 	for _, credit := range found.credits {
 		c.bytes += recalledOverhead + len(credit)
 	}

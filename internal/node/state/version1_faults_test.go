@@ -1,13 +1,11 @@
 package state
 
 import (
-	"errors"
 	"testing"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -49,16 +47,42 @@ func TestABillThatWasSurrenderedWithoutItsTitleStaysItsOwners(t *testing.T) {
 	}
 }
 
+// The bill is issued, moves, is presented, is paid for or withdrawn, and moves again. Any of those five entries may be lost.
 func TestAPaymentOfVersion1InAnAcceptedLoss(t *testing.T) {
-	l := underVersion1(t)
-	paidAt := l.payOnce(0)
-	l.enact(governancetest.RaiseVersion)
-	l.holes = []governance.Span{{First: paidAt, End: paidAt + 1}}
-	l.enact(governance.Action{Lost: l.holes})
-	known.Bug(t, "version-1-payment-lost", func() error {
-		if l.judge(exporter, present("bank2/B", "1", l.billVersion()))[0].IsNew() {
-			return errors.New("a bill that has been paid for is presented again")
+	const changes = 5
+	for mode := range 2 << changes {
+		l, paid := underVersion1(t), mode>>changes == 1
+		issuedAt, first := must(trade.DecodeBill(theBill, l.txn.Get(trade.BillKey(theBill)))).IssuedAt, l.Size()
+		l.txn.discard()
+		l.move(exporter, exporter)
+		l.save(exporter, present("bank1/A", "1", l.billVersion()))
+		if paid {
+			l.save("bank1", honour("bank1/A", "1", l.billVersion()))
+			l.move("bank1", exporter)
+		} else {
+			l.save(exporter, trade.Withdraw("bank1/A", "back", "1", []trade.BillVersion{{ID: theBill, Version: l.billVersion()}}))
+			l.move(exporter, exporter)
 		}
-		return nil
-	})
+		l.enact(governancetest.RaiseVersion)
+		lost := func(change int) bool { return mode>>change&1 == 1 }
+		for change, position := range [changes]uint64{issuedAt, first, first + 1, first + 2, first + 3} {
+			if lost(change) {
+				l.holes = append(l.holes, governance.Span{First: position, End: position + 1})
+			}
+		}
+		if l.holes != nil {
+			l.enact(governance.Action{Lost: l.holes})
+		}
+		l.settle(false)
+		couldHideOne := lost(1) && lost(2) || lost(2) && lost(3)
+		for _, l.recaller = range []*Recaller{nil, {Machine: l.Machine, Entries: l}} {
+			size := l.Size()
+			o := l.judge(exporter, present("bank2/B", "1", l.billVersion()))[0]
+			if held := o.Denial != nil && o.Denial.Rule == trade.RuleVersion1Fault; held == o.IsNew() || held != (paid || couldHideOne) {
+				t.Fatalf("paid for: %v; lost: %05b; a new presentation gives %+v (%v)", paid, mode&(1<<changes-1), o, o.Denial)
+			}
+			l.Rollback(size)
+			l.cut(size)
+		}
+	}
 }
