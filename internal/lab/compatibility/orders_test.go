@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
@@ -74,6 +75,16 @@ func TestEveryOrderOfAnUpgrade(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Nodes of 0.1.0 link to no later release, so two of three are no majority while the second is being upgraded.
+func TestWritesGoOnHalfwayThroughAnUpgradeFrom010(t *testing.T) {
+	t.Parallel()
+	u := beginUpgrade(t, "0.1.0")
+	u.vote()
+	u.restart(u.binary, "n1")
+	check(t, u.Stop("n2"))
+	known.Bug(t, "pause-after-0.1.0", func() error { return u.write(4 * time.Second) })
 }
 
 func beginUpgrade(t *testing.T, from string) *upgrade {
