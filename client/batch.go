@@ -71,11 +71,6 @@ func (b *batch) add(writes ...*pending) {
 }
 
 func (b *batch) dropFinished() {
-	if slices.ContainsFunc(b.writes, func(p *pending) bool { return p.finished }) {
-		for _, p := range b.writes {
-			p.lostCompany = p.lostCompany || p.unanswered > 0
-		}
-	}
 	b.writes = slices.DeleteFunc(b.writes, func(p *pending) bool {
 		if p.finished {
 			b.bytes, b.request = b.bytes-len(p.body), nil
@@ -125,7 +120,6 @@ func (w *writer) gather() *batch {
 		b.add(next.writes...)
 		b.began = min(b.began, next.began)
 	}
-	w.endOvertaken(b)
 	b.dropFinished()
 	return b
 }

@@ -8,12 +8,12 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
-	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/trade"
 )
 
 // Nothing keeps two requests in order: signers race, a node checks requests side by side, and either may be sent
 // again. So a batch is held out of the queue until every earlier write on its subjects has a result.
+// Within a request the leader keeps the order, in every copy: it saves no write while an earlier one on its subject is open.
 
 // order has, for each subject, the line of the unfinished writes that touch it. It is guarded by writer.mu.
 type order struct {
@@ -139,88 +139,21 @@ func usedUp(r *protocol.Result) bool {
 	return r.Outcome == protocol.Unknown && (r.Rule == "no-history" || r.Rule == "reply-full" || r.Rule == protocol.RuleRepeatWaits)
 }
 
-// overtaken tells whether a write that a reply has not saved could, if it were sent again, be saved after a later one of its
-// request on the same subject. That one may be an unanswered copy's work. The write ends as "not now". It needs writer.mu.
-func (b *batch) overtaken(index int, results []protocol.Result, saved []Saved) bool {
-	p := b.writes[index]
+// overtaken tells whether a reply has saved a later write on the subject of one that it has left open, as only a leader
+// of 0.2.0 does. That one must not be sent again. It needs writer.mu.
+func (b *batch) overtaken(index int, results []protocol.Result) bool {
 	if usedUp(&results[index]) {
 		return false
 	}
 	shared := func(later place) bool {
-		return slices.ContainsFunc(p.places, func(own place) bool { return own.subject == later.subject })
+		return slices.ContainsFunc(b.writes[index].places, func(own place) bool { return own.subject == later.subject })
 	}
 	for i := index + 1; i < len(results); i++ {
-		switch {
-		case !slices.ContainsFunc(b.writes[i].places, shared):
-		case results[i].Outcome == protocol.Saved:
-			return true
-		case p.unanswered == 0:
-		case usedUp(&results[i]), results[i].Outcome == protocol.Duplicate && p.mayBePassedOver(i, results, saved):
+		if results[i].Outcome == protocol.Saved && slices.ContainsFunc(b.writes[i].places, shared) {
 			return true
 		}
 	}
 	return false
-}
-
-// mayBePassedOver tells whether the request that saved a later duplicate may have held this write too. If not, that one
-// repeats a write of its own. A request's first entry lists the writes that it left out.
-func (p *pending) mayBePassedOver(later int, results []protocol.Result, saved []Saved) bool {
-	next := saved[later].Position + 1
-	for i := later; i >= 0; i-- {
-		if usedUp(&results[i]) {
-			return true // it may be that first entry
-		}
-		if results[i].Outcome != protocol.Duplicate || saved[i].Position != next-1 {
-			continue
-		}
-		if header, _, _ := entry.ParseHeader(saved[i].header); header.Sealed { // the reply has been verified
-			own := merkle.LeafHash(p.body)
-			return slices.ContainsFunc(header.Seal.Omitted, func(o entry.Omitted) bool { return o.Hash == own })
-		}
-		next--
-	}
-	return p.lostCompany
-}
-
-// noteLostCompany marks the writes that go again without a first entry that lists them, or may list them, as left out.
-func noteLostCompany(again []*pending, results []protocol.Result, saved []Saved) {
-	omitted, unread := map[merkle.Hash]bool{}, false
-	for i := range results {
-		if unread = unread || usedUp(&results[i]); results[i].Outcome == protocol.Duplicate {
-			header, _, _ := entry.ParseHeader(saved[i].header) // the reply has been verified
-			for _, o := range header.Seal.Omitted {
-				omitted[o.Hash] = true
-			}
-		}
-	}
-	for _, p := range again {
-		p.lostCompany = p.lostCompany || p.unanswered > 0 && (unread || omitted[merkle.LeafHash(p.body)])
-	}
-}
-
-// endOvertaken ends the writes of a batch that come before one on the same subject that has given up, and may be saved.
-// That one is not sent again, so the leader could not tell that they come too late. It needs w.mu.
-func (w *writer) endOvertaken(b *batch) {
-	var doubtful map[uint64]bool // subjects
-	var outcomes []outcome
-	for _, p := range slices.Backward(b.writes) {
-		if doubtful != nil && !p.outOfLine && slices.ContainsFunc(p.places, func(at place) bool { return doubtful[at.subject] }) {
-			cause := errorf(NotNow, RuleBusy, "a later write on the same document or key has given up, and may have been saved first")
-			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(cause, false)})
-		}
-		if !p.inDoubt || p.unanswered == 0 {
-			continue
-		}
-		if doubtful == nil {
-			doubtful = map[uint64]bool{}
-		}
-		for _, at := range p.places {
-			doubtful[at.subject] = true
-		}
-	}
-	if ended := outcomes; len(ended) > 0 {
-		w.client.background.Go(func() { deliver(ended) })
-	}
 }
 
 // hurryAhead takes all that new writes wait for to the front of the backlog. In an outage every write is new

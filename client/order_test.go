@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
@@ -136,7 +136,7 @@ func TestCloseEndsWritesThatWaitForEarlierOnes(t *testing.T) {
 	})
 }
 
-// A node says "unknown" of a write that a rule denies while an earlier copy is in doubt.
+// A node says "unknown" of a write that a rule denies while an earlier copy is in doubt. A leader of 0.2.0 saves the next.
 func TestAWriteIsNotSentAgainBehindALaterOneThatIsSaved(t *testing.T) {
 	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
 		f.onWrite = func(call *fakeCall, q *entry.Request) {
@@ -163,113 +163,34 @@ func TestAWriteIsNotSentAgainBehindALaterOneThatIsSaved(t *testing.T) {
 	})
 }
 
-func TestAWriteIsNotSentAgainBehindALaterOneThatALostCopyHasSaved(t *testing.T) {
-	const lostCopy, alone, inABatch = "a lost copy", "an earlier request of its own", "an earlier batch"
-	for _, test := range []struct {
-		lost    bool
-		savedBy string
-	}{{true, lostCopy}, {true, alone}, {true, inABatch}, {false, alone}} {
-		lost := test.lost
-		scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
-			answer := func(call *fakeCall, q *entry.Request) {
-				f.onWrite, f.seal = nil, map[string]*entry.Seal{
-					lostCopy: {Entries: 1, Expiry: q.Expiry, Omitted: []entry.Omitted{{Hash: q.BodyHashes()[0]}}}, alone: {Entries: 1, Expiry: q.Expiry},
-				}[test.savedBy]
-				last := *q
-				last.Bodies = q.Bodies[1:]
-				last.Sign(f.Genesis.ID(), f.Member("bank1").Writer)
-				reply, certificate := f.save(&last)
-				reply.Results[0].Outcome, reply.Results[0].Path = protocol.Duplicate, reply.Proof
-				reply.Results = append([]protocol.Result{{Outcome: protocol.Unknown, Rule: protocol.RuleCutShort}}, reply.Results...)
-				call.answer(reply, certificate)
-			}
-			if f.onWrite = answer; lost {
-				f.onWrite = func(call *fakeCall, _ *entry.Request) {
-					f.onWrite = answer
-					call.fail(protocol.CodeUnknown)
-				}
-			}
-			var all sync.WaitGroup
-			all.Add(2)
-			c.Submit(t.Context(), []entry.Write{numbered("key", 1), numbered("key", 2)}, func(i int, _ *client.Saved, err error) {
-				defer all.Done()
-				if i == 0 && test.savedBy == lostCopy {
-					wantError(t, err, client.NotNow, client.RuleBusy, true)
-				} else if err != nil {
-					t.Errorf("%+v: %v", test, err)
-				}
-			})
-			all.Wait()
-		})
-	}
-}
-
-func TestAWriteIsNotSentAgainWithoutALaterOneThatHasGivenUp(t *testing.T) {
-	for _, lastKey := range []string{"key", "other"} {
-		scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
-			short, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			var calls []*fakeCall
-			f.change(func() { f.onWrite = func(call *fakeCall, _ *entry.Request) { calls = append(calls, call) } })
-			pause := func() { time.Sleep(200 * time.Millisecond) }
-			ignore, result := func(int, *client.Saved, error) {}, make(chan error, 1)
-			c.Submit(t.Context(), []entry.Write{numbered("key", 1), numbered("other", 2)}, ignore)
-			pause()
-			// These wait for the first request, and so share the second.
-			c.Submit(t.Context(), []entry.Write{numbered("key", 3)}, func(_ int, _ *client.Saved, err error) { result <- err })
-			c.Submit(short, []entry.Write{numbered(lastKey, 4)}, ignore)
-			f.change(func() { calls[0].answer(f.save(f.requests[0])) })
-			pause()
-			cancel()
-			pause()
-			f.change(func() {
-				f.onWrite = nil
-				calls[1].fail(protocol.CodeUnknown)
-			})
-			if err := <-result; lastKey == "key" {
-				wantError(t, err, client.Unknown, client.RuleBusy, true)
+// Each pair is a note that is "not now", and the issue that would make it valid.
+func TestAWriteThatWaitsForANotNowGoesAgainAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pairs, trip = 20, 10 * time.Millisecond
+		nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
+		nodes.roundTrip = trip
+		nodes.onWrite = func(call *fakeCall, q *entry.Request) { call.answer(nodes.judge(q, nil, false), nodes.certify(nodes.set)) }
+		c := nodes.openShipper(client.Options{})
+		save(t, c, record(0))
+		var writes []entry.Write
+		for i := range pairs {
+			id := fmt.Sprint("shipper1/B", i)
+			writes = append(writes, trade.NoteBill(id, id, trade.Commitment{1}), trade.IssueBill(id, 0, trade.BillTerms{Holder: trade.Party{Member: "bank1"}}))
+		}
+		var all sync.WaitGroup
+		all.Add(len(writes))
+		began := time.Now()
+		c.Submit(t.Context(), writes, func(i int, _ *client.Saved, err error) {
+			defer all.Done()
+			if i%2 == 0 {
+				wantError(t, err, client.NotNow, trade.RuleNotFound, false)
 			} else if err != nil {
 				t.Error(err)
 			}
 		})
-	}
-}
-
-// The lost copy has saved the first write and the third. The leader's next turn ends after the first.
-func TestAWriteStaysOvertakenWhenTheFirstEntryOfItsLostCopyHasLeftTheRequest(t *testing.T) {
-	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
-		duplicateAt := func(index int, call *fakeCall, q *entry.Request) {
-			one := *q
-			one.Bodies = q.Bodies[index : index+1]
-			one.Sign(f.Genesis.ID(), f.Member("bank1").Writer)
-			reply, certificate := f.save(&one)
-			duplicate := reply.Results[0]
-			duplicate.Outcome, duplicate.Path = protocol.Duplicate, reply.Proof
-			reply.Results = slices.Repeat([]protocol.Result{{Outcome: protocol.Unknown, Rule: protocol.RuleCutShort}}, len(q.Bodies))
-			reply.Results[index] = duplicate
-			call.answer(reply, certificate)
+		if all.Wait(); time.Since(began) > (pairs+1)*trip {
+			t.Errorf("they took %v", time.Since(began))
 		}
-		third := func(call *fakeCall, q *entry.Request) {
-			f.onWrite = nil
-			duplicateAt(1, call, q)
-		}
-		second := func(call *fakeCall, q *entry.Request) {
-			f.onWrite, f.seal = third, &entry.Seal{Entries: 2, Expiry: q.Expiry, Omitted: []entry.Omitted{{Index: 1, Hash: q.BodyHashes()[1]}}}
-			duplicateAt(0, call, q)
-		}
-		f.onWrite = func(call *fakeCall, _ *entry.Request) {
-			f.onWrite = second
-			call.fail(protocol.CodeUnknown)
-		}
-		var all sync.WaitGroup
-		all.Add(3)
-		c.Submit(t.Context(), []entry.Write{numbered("other", 1), numbered("key", 2), numbered("key", 3)}, func(i int, _ *client.Saved, err error) {
-			defer all.Done()
-			if (err != nil) != (i == 1) {
-				t.Errorf("write %d: %v", i, err)
-			}
-		})
-		all.Wait()
 	})
 }
 

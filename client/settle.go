@@ -155,7 +155,7 @@ func (w *writer) finish(outcomes []outcome, o outcome) []outcome {
 	if o.write.finished {
 		return outcomes
 	}
-	o.write.finished, o.write.inDoubt = true, o.err != nil && o.err.MayBeSaved
+	o.write.finished = true
 	w.leave(o.write)
 	w.pending -= len(o.write.body) + writeCost
 	if o.write.unfinished--; o.write.unfinished == 0 {
@@ -167,6 +167,8 @@ func (w *writer) finish(outcomes []outcome, o outcome) []outcome {
 func isCutShort(r *protocol.Result) bool {
 	return r.Outcome == protocol.Unknown && r.Rule == protocol.RuleCutShort
 }
+
+func isNotNow(r protocol.Result) bool { return r.Outcome == protocol.NotNow }
 
 // settle acts on a reply that has been verified.
 func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
@@ -200,10 +202,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		if isCutShort(result) || result.Rule == protocol.RuleRepeatWaits {
 			denial.Rule = RuleBusy
 		}
-		overtaken := b.overtaken(i, reply.Results, saved)
-		if overtaken && denial.Rule == RuleBusy {
-			denial.Reason = "a later write on the same document or key has been saved first"
-		}
+		overtaken := b.overtaken(i, reply.Results)
 		if (result.Outcome == protocol.Unknown || expired) && !overtaken {
 			if current && usedUp(result) {
 				w.leave(p)
@@ -220,18 +219,16 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 			seen, outcomes = max(seen, judged), w.finish(outcomes, outcome{write: p, err: p.failure(denial, true)})
 		}
 	}
-	if len(again) > 0 {
-		noteLostCompany(again, reply.Results, saved)
-	}
 	for _, writes := range [][]*pending{repeats, again} { // apart, or the leader would hold the others back for the repeats
 		if len(writes) > 0 {
 			w.requeue(b, writes, nil)
 		}
 	}
-	if holdup != nil {
-		w.backOff(b, holdup, false)
-	} else if current {
+	switch {
+	case holdup == nil && current:
 		w.succeed(b, now)
+	case holdup != nil && (expired || !slices.ContainsFunc(reply.Results, isNotNow)): // what waited for a "not now" can go at once
+		w.backOff(b, holdup, false)
 	}
 	w.rouse()
 	crowded := len(w.flights) > 0

@@ -63,12 +63,10 @@ type pending struct {
 	places    []place // guarded by writer.mu once it is admitted
 	ownPlaces [2]place
 	// Guarded by writer.mu.
-	finished    bool       // someone has taken on calling done
-	inDoubt     bool       // it has ended with MayBeSaved
-	outOfLine   bool       // it holds no later write back any more
-	lostCompany bool       // an unanswered copy's request held a write that its present one lacks
-	unanswered  int        // copies that were sent, and of which no node has said that they made no entry
-	until       entry.Time // the latest expiry of any copy
+	finished   bool       // someone has taken on calling done
+	outOfLine  bool       // it holds no later write back any more
+	unanswered int        // copies that were sent, and of which no node has said that they made no entry
+	until      entry.Time // the latest expiry of any copy
 
 	forbiddenUntil time.Duration // by Client.elapsed; 0 until a leader has turned the client's key away
 }

@@ -285,7 +285,8 @@ func TestACopyOfARequestSavesNoWriteBehindALaterOneOnItsKey(t *testing.T) {
 			event := trade.Event{Op: trade.OpPutRecord, Document: "k", Version: 1}
 			denial, earlier = "not now "+trade.RuleFutureVersion, event.Write()
 		}
-		c.expect(c.submit("shipper1", earlier, later), denial, "saved 1")
+		c.expect(c.submit("shipper1", earlier, later, issue(2, "bank1")), denial, "not now busy", "not now busy")
+		c.expect(c.submit("shipper1", later), "saved 1")
 		c.expect(c.submit("shipper1", issue(2, "bank1"), earlier, issue(3, "bank1"), later), "saved 2", "not now busy", "not now busy", "earlier 1")
 		c.expect(c.submit("shipper1", earlier, issue(3, "bank1"), issue(2, "bank1")), "saved 3", "saved 4", "earlier 2")
 		check(t, newChain(t, nil).follow(c.entries[1:]...))

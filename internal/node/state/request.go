@@ -154,23 +154,25 @@ func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time
 		if denial != nil {
 			return denial
 		}
-		repeats, onlyRepeats := m.findRepeats(s), false
+		order, onlyRepeats := m.beginSequence(s), false
 		for i := range r.outcomes {
 			outcome, before := &r.outcomes[i], m.tip.bytes
-			if *outcome = (Outcome{Denial: CutShort}); turn.isOver() || onlyRepeats && !repeats.usedUp(i) {
+			if *outcome = (Outcome{Denial: CutShort}); turn.isOver() || onlyRepeats && !order.usedUp(i) {
 				continue
 			}
 			if !s.writes[i].unrecalled {
-				*outcome = m.buildWrite(leader, turn, r, &key, &s.writes[i], now, repeats.overtaken(i))
+				*outcome = m.buildWrite(leader, turn, r, &key, &s.writes[i], now, order.forbids(i))
 			}
 			switch turn.step(m.tip.bytes - before); {
 			case outcome.IsNew():
 				saved++
 				turn.save(r.Bodies[i])
-			case outcome.Denial == errOvertaken:
+			case outcome.Denial == errOutOfOrder:
 				outcome.Denial, onlyRepeats = CutShort, true
 			case outcome.Denial == CutShort:
 				turn.end()
+			case outcome.Denial != nil && !outcome.Denial.Final:
+				order.leaveOpen(i)
 			}
 		}
 		return nil

@@ -16,7 +16,7 @@ const (
 )
 
 // CutShort stands for the outcome of a write that its turn did not reach. No rule has seen that write, so it may
-// be a duplicate. All later writes of the turn have it too, unless it stands for one that is overtaken.
+// be a duplicate. All later writes of the turn have it too, unless it stands for one that would be out of order.
 var CutShort = rules.NotNow("busy", "the writes before this one have used up their turn at the leader")
 
 // Turn measures what one batch of requests costs the leader, and ends once that is MaxTurnWork. A write's size says

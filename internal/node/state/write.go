@@ -138,7 +138,7 @@ func (m *Machine) runRules(c rules.Context, w *write) (*governance.Roster, error
 // IsNew tells whether the write made an entry.
 func (o *Outcome) IsNew() bool { return !o.Earlier && o.Denial == nil }
 
-func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governance.Key, w *write, now entry.Time, overtaken bool) Outcome {
+func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governance.Key, w *write, now entry.Time, outOfOrder bool) Outcome {
 	s := r.signed
 	if w.malformed != nil {
 		return Outcome{Denial: rules.Refuse("malformed", "%v", w.malformed)}
@@ -153,8 +153,8 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 		objection = m.checkVersion1Faults(leader.Entries(), turn, r, w)
 	}
 	err := m.applyWrite(s, key, w, now, func(after *governance.Roster) error {
-		if overtaken {
-			return errOvertaken
+		if outOfOrder {
+			return errOutOfOrder
 		}
 		if w.Op == governance.OpVote && after != m.tip.roster {
 			return cmp.Or(m.tip.roster.CheckDecided(&m.txn, w.Document), leader.CheckVote(after))
