@@ -3,9 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -21,6 +24,9 @@ const (
 	// retiringKeyFile holds the number of the key that a rotation has yet to revoke.
 	retiringKeyFile = "writer-retiring.json"
 )
+
+// replacedKeyFile holds the number of the key that a finished rotation has put in place of an old one.
+func replacedKeyFile(old uint32) string { return fmt.Sprintf("writer-%d.replaced.json", old) }
 
 // ruleProfile names a wrong call that is about a profile's folder.
 const ruleProfile = "profile"
@@ -61,6 +67,11 @@ func (c *Client) AddProfile(ctx context.Context, dir string) (change KeyChanged,
 }
 
 func (c *Client) repeatAddProfile(ctx context.Context, made *Profile) (change KeyChanged, err error) {
+	if plain, err := made.hasOnlyItsFirstKey(); err != nil {
+		return change, err
+	} else if !plain {
+		return change, errorf(WrongCall, ruleProfile, "%s holds a profile already, with a governance key or a rotated one: name a new folder", made.Dir)
+	}
 	key, err := sig.ReadKeyFile(made.WriterKeyPath())
 	if err != nil {
 		return change, errorf(WrongCall, ruleProfile, "%s holds a profile whose key cannot be read (%v): name a new folder, and revoke key %d of %s if it is lost",
@@ -74,10 +85,19 @@ func (c *Client) repeatAddProfile(ctx context.Context, made *Profile) (change Ke
 	if change.New, change.Saved, err = c.AddWriterKey(ctx, key); err != nil {
 		return KeyChanged{}, err
 	}
-	if pending, err := sig.ReadKeyFile(made.path(pendingKeyFile)); err == nil && pending.Public() == key.Public() && made.KeyToRotate() == change.New {
+	if pending, err := sig.ReadKeyFile(made.path(pendingKeyFile)); err == nil && pending.Public() == key.Public() {
 		return change, os.Remove(made.path(pendingKeyFile))
 	}
 	return change, nil
+}
+
+// hasOnlyItsFirstKey tells whether the folder is as AddProfile leaves it: with no governance key, and no trace of a rotation.
+func (p *Profile) hasOnlyItsFirstKey() (bool, error) {
+	found, err := os.ReadDir(p.Dir)
+	return !slices.ContainsFunc(found, func(file fs.DirEntry) bool {
+		name := file.Name()
+		return strings.HasPrefix(name, "governance-") || strings.HasPrefix(name, "writer-") && name != pendingKeyFile && p.path(name) != p.WriterKeyPath()
+	}), err
 }
 
 // KeyToRotate returns the number of the key that RotateWriterKey would revoke: the profile's own, unless a rotation is unfinished.
@@ -124,6 +144,9 @@ func (c *Client) ReplaceWriterKey(ctx context.Context, old uint32) (change KeyCh
 	if err := os.Remove(p.path(pendingKeyFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return change, err
 	}
+	if err := files.WriteJSON(p.path(replacedKeyFile(old)), change.New); err != nil {
+		return change, err
+	}
 	return change, os.Remove(p.path(retiringKeyFile))
 }
 
@@ -159,21 +182,20 @@ func (c *Client) ensureRevoked(ctx context.Context, number uint32) error {
 	return nil
 }
 
-// repeatRotation answers for a rotation that has finished. A profile keeps each of its keys, so the next is the one that it added.
+// repeatRotation answers for a rotation that has finished.
 func (c *Client) repeatRotation(ctx context.Context, old uint32) (KeyChanged, error) {
-	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
-	if err != nil {
-		return KeyChanged{}, err
+	var number uint32
+	err := files.ReadJSON(c.profile.path(replacedKeyFile(old)), &number)
+	if errors.Is(err, fs.ErrNotExist) {
+		return KeyChanged{}, errorf(WrongCall, ruleProfile, "key %d is not one that %s has replaced, and it can now replace only key %d", old, c.profile.Dir, c.profile.KeyToRotate())
+	} else if err != nil {
+		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%v", err)
 	}
-	if key, listed := roster.Key(c.profile.Name, old); !listed || key.Revoked {
-		for number := old; number < c.profile.WriterKeyNumber; number++ {
-			if change, err := c.repeatAddition(ctx, number+1); !errors.Is(err, fs.ErrNotExist) {
-				change.Old = old
-				return change, err
-			}
-		}
+	change, err := c.repeatAddition(ctx, number)
+	if change.Old = old; errors.Is(err, fs.ErrNotExist) {
+		err = errorf(WrongCall, ruleProfile, "key %d was replaced by key %d, without whose file the receipt cannot be found: %v", old, number, err)
 	}
-	return KeyChanged{}, errorf(WrongCall, ruleProfile, "key %d is not one that %s has replaced, and it can now replace only key %d", old, c.profile.Dir, c.profile.KeyToRotate())
+	return change, err
 }
 
 // repeatAddition returns the receipt for a key that was added for this profile. It adds none.

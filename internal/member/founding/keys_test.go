@@ -38,6 +38,24 @@ func TestTheRepeatOfAChangeOfKeyIsTheSameWrite(t *testing.T) {
 	s.ok("record put a 1 --as server")
 }
 
+func TestAChangeOfKeyIsNotTakenForTheRepeatOfAnother(t *testing.T) {
+	s := running(t, 3)
+	s.ok("member key add server --as bank1")
+	s.ok("member key revoke 2 --as bank1")
+	rotated := s.run(0, "key 3, and key 1 is revoked", "member key rotate --as bank1")
+	s.run(2, "can now replace only key 3", "member key rotate --replace 2 --as bank1")
+	s.run(2, "holds a profile already", "member key add bank1 --as bank1")
+
+	// Nor is it a server's profile once its governance key is elsewhere.
+	s.must(os.CopyFS(filepath.Join(s.dir, "copy"), os.DirFS(filepath.Join(s.dir, "bank1"))))
+	s.must(os.Remove(filepath.Join(s.dir, "copy", "governance-0.key")))
+	s.run(2, "holds a profile already", "member key add copy --as bank1")
+
+	s.must(os.Remove(filepath.Join(s.dir, "bank1", "writer-1.key")))
+	s.run(0, rotated, "member key rotate --replace 1 --as bank1")
+	s.wantKeys("bank1", 3)
+}
+
 func TestAProfileThatLostItsWriterKey(t *testing.T) {
 	s := running(t, 3)
 	s.ok("member key add server --as bank1")
