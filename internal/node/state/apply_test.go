@@ -75,7 +75,7 @@ func (c *chain) pass(action governance.Action) {
 
 func TestEachWriteOfARequestHasItsOwnOutcome(t *testing.T) {
 	c := newChain(t, nil)
-	r := c.people.Request("shipper1", never, transfer(1, 1, "bank2"), issue(1, "bank1"), issue(1, "bank1"), note(1, "a"), note(1, "a"), transfer(1, 1, "bank2"))
+	r := c.people.Request("shipper1", never, transfer(2, 1, "bank2"), issue(1, "bank1"), issue(1, "bank1"), note(1, "a"), note(1, "a"), transfer(1, 1, "bank2"))
 	r.Bodies = append(r.Bodies, []byte{1})
 	r.Sign(c.people.Genesis.ID(), c.people.Member("shipper1").Writer)
 	c.expect(c.build(c.PrepareRequest(r)), "not now not-found", "saved 1", "earlier 1", "saved 2", "earlier 2", "refused not-holder", "refused malformed")
@@ -84,7 +84,7 @@ func TestEachWriteOfARequestHasItsOwnOutcome(t *testing.T) {
 
 func TestADeniedWriteDoesNotUseItsReference(t *testing.T) {
 	c := newChain(t, nil)
-	c.expect(c.submit("shipper1", note(1, "a"), issue(1, "bank1"), note(1, "a")), "not now not-found", "saved 1", "saved 2")
+	c.expect(c.submit("shipper1", note(2, "a"), issue(1, "bank1"), note(1, "a")), "not now not-found", "saved 1", "saved 2")
 	c.expect(c.submit("bank1", note(1, "a")), "saved 3")
 }
 
