@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
@@ -99,6 +101,38 @@ func TestAListIsExactlyTheStateAtItsPosition(t *testing.T) {
 			t.Errorf("the list of %s at position %d is %v, not %v", holder, page.Position, got, want)
 		}
 	}
+}
+
+func TestASuccessorGetsItsListFromOldNodesWhileOthersWrite(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		roster, began := *f.Genesis.Roster(), time.Now()
+		roster.Members = slices.Clone(roster.Members)
+		leaver := &roster.Members[slices.IndexFunc(roster.Members, func(m governance.Member) bool { return m.Name == "bank2" })]
+		leaver.Left, leaver.Successor = true, "bank1"
+		scanned := map[string]bool{}
+		f.change(func() {
+			f.roundTrip = 20 * time.Millisecond
+			f.onCall = func(call *fakeCall) bool {
+				size := 10 + uint64(time.Since(began)/(2*time.Millisecond)) // 500 writes a second
+				switch call.Kind {
+				case protocol.KindList:
+					call.fail(protocol.CodeInvalid)
+				case protocol.KindGet:
+					call.reply(&protocol.GetReply{Size: size, Values: [][]byte{roster.Encode()}})
+				case protocol.KindScan:
+					scanned[string(must(protocol.ParseScan(call.Body)).Prefix)] = true
+					call.reply(&protocol.ScanReply{Size: size})
+				default:
+					return false
+				}
+				return true
+			}
+		})
+		_, err := c.List(t.Context(), client.Read{}, client.ListQuery{List: trade.Held})
+		if f.change(func() {}); err != nil || len(scanned) != 2 {
+			t.Errorf("%d indexes were read: %v", len(scanned), err)
+		}
+	})
 }
 
 func TestAListOfLargeDrawingsComesInPages(t *testing.T) {

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// The test runs itself in a process of its own, which stops while a visit to the folder is under way.
+func TestAPausedProgramStillReadsTheProfilesSession(t *testing.T) {
+	const variable = "TIDEWATER_TEST_PAUSED_PROFILE"
+	if dir := os.Getenv(variable); dir != "" {
+		readAfterAPause(t, dir)
+		return
+	}
+	t.Parallel()
+	program := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+	program.Env = append(os.Environ(), variable+"="+t.TempDir())
+	if output, err := program.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}
+
+func readAfterAPause(t *testing.T, dir string) {
+	s := sessionIn(t, dir)
+	pipe := s.folder.name(7) // opening it waits for a reader
+	if err := errors.Join(os.Mkdir(s.folder.path, 0o700), syscall.Mkfifo(pipe, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	go s.observe(7)
+	for visiting := false; !visiting; time.Sleep(time.Millisecond) {
+		s.folder.mu.Lock()
+		visiting = s.folder.present != nil
+		s.folder.mu.Unlock()
+	}
+	pause := strconv.Itoa(int(profilePatience/time.Second) + 1)
+	if err := exec.CommandContext(t.Context(), "sh", "-c", "kill -STOP $PPID; sleep "+pause+"; kill -CONT $PPID").Run(); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(s.folder.name(9), nil, 0o600); err != nil { // as another program would
+		t.Fatal(err)
+	}
+	time.AfterFunc(patienceStep, func() { _, _ = os.ReadFile(pipe) })
+	if least := s.minSize(); least != 9 {
+		t.Errorf("a read asks for size %d, though the profile has 9", least)
+	}
+}
