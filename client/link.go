@@ -276,6 +276,9 @@ func (l *link) deliver() error {
 		a := answer{body: frame.Body, certificate: certificate}
 		switch frame.Kind {
 		case protocol.KindReply:
+			if frame.Call == 0 {
+				l.node.receivedAt.Store(int64(l.node.client.elapsed()))
+			}
 		case protocol.KindCertificate:
 			if certificate, err = l.node.client.verifier.parse(frame.Body); err != nil {
 				return err

@@ -175,7 +175,7 @@ func (w *network) checkLinks() {
 			n.distrusted = 0
 			w.update()
 		}
-		if w.checkFitness(n, now, n.line.slow(all, n.roundTrip)) {
+		if w.checkFitness(n, now, n.line.slow(all, n.roundTrip) || n.receiving(now)) {
 			w.update()
 		}
 		if named := w.nodes[n.outlook.Leader]; w.needsLeader() && n.up && named != nil && !named.up {

@@ -59,6 +59,7 @@ type node struct {
 
 	seconded     atomic.Int32 // its questions that have been put to another node too
 	shunnedUntil atomic.Int64 // see outrun
+	receivedAt   atomic.Int64 // see receiving
 
 	// Guarded by network.mu.
 	up         bool // it has answered a Watch on a link that is still open

@@ -169,7 +169,9 @@ func TestAWriteThatWaitsForANotNowGoesAgainAtOnce(t *testing.T) {
 		const pairs, trip = 20, 10 * time.Millisecond
 		nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
 		nodes.roundTrip = trip
-		nodes.onWrite = func(call *fakeCall, q *entry.Request) { call.answer(nodes.judge(q, nil, false), nodes.certify(nodes.set)) }
+		nodes.onWrite = func(call *fakeCall, q *entry.Request) {
+			call.answer(nodes.judge(q, nil, false), nodes.certify(nodes.set))
+		}
 		c := nodes.openShipper(client.Options{})
 		save(t, c, record(0))
 		var writes []entry.Write

@@ -130,6 +130,9 @@ func (c *Conn) fill(b []byte) error {
 // and this tells one that is still arriving from silence. Any goroutine may call it.
 func (c *Conn) Pieces() uint64 { return c.pieces.Load() }
 
+// Midframe tells whether ReadFrame has read only a part of a frame. It belongs to the goroutine that reads.
+func (c *Conn) Midframe() bool { return c.frame != nil || c.have > 0 }
+
 // Drain discards input until reading fails, and returns why.
 func (c *Conn) Drain() error {
 	_, err := io.Copy(io.Discard, c.conn)

@@ -110,11 +110,12 @@ type session struct {
 	abridger protocol.Abridger // guarded by the connection's lock
 
 	// Only read uses these.
-	rights           // by which calls are admitted
-	batch  *batch    // of writes that have yet to go to the desk
-	credit uint64    // the Credit call that awaits the next write, or 0
-	gets   []getCall // that have yet to begin
-	hungUp bool
+	rights             // by which calls are admitted
+	batch    *batch    // of writes that have yet to go to the desk
+	credit   uint64    // the Credit call that awaits the next write, or 0
+	gets     []getCall // that have yet to begin
+	hungUp   bool
+	arriving time.Duration // see noteArrival; 0 if the input has ended with a whole frame
 
 	mu          sync.Mutex         // keeps a certificate and the reply that cites it together
 	certificate *entry.Certificate // the last one sent
@@ -152,6 +153,7 @@ func (c *session) adopt(roster *governance.Roster) {
 // read starts on the calls that have come. Those that came together go on together: reads then share
 // one barrier and one goroutine.
 func (c *session) read() error {
+	defer c.noteArrival()
 	defer c.moveWrites()
 	defer c.moveGets()
 	for !c.hungUp {
