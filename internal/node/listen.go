@@ -4,11 +4,15 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/hub"
+	"tidewater.example/tidewater/internal/node/lobby"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
@@ -28,42 +32,54 @@ func connectionLimits(fileLimit int) (all, clients int) {
 }
 
 // accept serves the node's one port until ctx ends, and returns when every connection has ended or
-// is the server's.
+// is the server's. On a full port, a caller that has not shown who it is gives way to the newcomer.
 func (s *session) accept(ctx context.Context, listener net.Listener) {
 	listener = s.watch.Listener(listener.(*net.TCPListener))
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	all, _ := connectionLimits(daemon.FileLimit())
-	slots := make(chan struct{}, all)
+	var open atomic.Int64
+	var unknown lobby.Lobby[*hub.Socket]
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
 			time.Sleep(5 * time.Millisecond) // out of descriptors, most likely; that passes
 			continue
 		}
-		select {
-		case slots <- struct{}{}:
-			socket := hub.NewSocket(ctx, raw.(*net.TCPConn))
-			context.AfterFunc(socket.Context(), func() { <-slots })
-			connections.Go(func() {
-				if kept := s.serve(ctx, socket); !kept {
-					_ = socket.Close()
-				}
-			})
-		default:
-			_ = raw.Close()
+		if open.Load() >= int64(all) {
+			victim, found := unknown.Oust()
+			if !found {
+				_ = raw.Close()
+				continue
+			}
+			_ = victim.Close()
 		}
+		open.Add(1)
+		socket := hub.NewSocket(ctx, raw.(*net.TCPConn))
+		leaveLobby := unknown.Enter(raw.RemoteAddr(), socket)
+		context.AfterFunc(socket.Context(), func() {
+			leaveLobby() // first, or a newcomer could be let in for a place that was free already
+			open.Add(-1)
+		})
+		connections.Go(func() {
+			if kept := s.serve(ctx, socket, leaveLobby); !kept {
+				_ = socket.Close()
+			}
+		})
 	}
 }
 
-// serve tells whether the connection lives on, as a client's.
-func (s *session) serve(ctx context.Context, socket *hub.Socket) (kept bool) {
+// serve tells whether the connection lives on, as a client's. It calls leaveLobby once the caller is a listed node, or has a client's seat.
+func (s *session) serve(ctx context.Context, socket *hub.Socket, leaveLobby func()) (kept bool) {
 	conn, key, err := s.mesh.Answer(ctx, socket)
 	if err != nil {
 		return false
 	}
 	s.watch.Hold(socket.Context(), socket)
+	if slices.ContainsFunc(s.mesh.Register.Directory().Nodes, func(n governance.Peer) bool { return n.TLSKey == key }) {
+		leaveLobby()
+	}
 	asked := conn.ConnectionState().NegotiatedProtocol
 	if s.pipeline == nil && asked != transport.BulkProtocol { // The node is mending its stores.
 		if asked == transport.ClientProtocol {
@@ -75,6 +91,7 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket) (kept bool) {
 	case transport.ClientProtocol:
 		refusal := s.server.Serve(conn, socket, key)
 		if refusal == nil {
+			leaveLobby()
 			return true
 		}
 		turnAway(conn, refusal)

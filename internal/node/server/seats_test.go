@@ -2,6 +2,7 @@ package server
 
 import (
 	"container/list"
+	"net"
 	"slices"
 	"testing"
 
@@ -11,9 +12,12 @@ import (
 )
 
 type seated struct {
+	from   net.IP
 	closed bool
 	leave  func()
 }
+
+func (s *seated) RemoteAddr() net.Addr { return &net.TCPAddr{IP: s.from} }
 
 func (s *seated) Close() error {
 	s.closed = true
