@@ -50,7 +50,7 @@ func (s *step) checkRole(c *Credit) error {
 			return untilVersion2(c.refuse(RuleNotParty, "the issuer may not withdraw a drawing"))
 		case s.Member != c.Nominated && s.Member != c.Advising:
 			return c.refuse(RuleNotParty, "only the beneficiary or its nominated or advising bank may present or withdraw")
-		case op == OpPresent && s.hasLeft(s.Member):
+		case op == OpPresent && (s.hasLeft(s.Member) || s.event.For != ""):
 			return c.refuse(RuleMemberLeft, "a member that has left may present only under a credit in its own favour")
 		}
 		return nil

@@ -13,7 +13,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/rules"
 )
 
@@ -97,10 +96,16 @@ func (x *explorer) roster(m members) *governance.Roster {
 		}
 		for _, name := range x.members {
 			member := governance.Member{Name: name, Class: classOf(name)}
-			if name == m.left {
+			switch name {
+			case m.left:
 				member.Left, member.Successor = true, m.successor
+			case m.second.Leaver:
+				member.Left, member.Successor = true, m.second.Successor
 			}
 			r.Members = append(r.Members, member)
+			if member.Successor != "" && !slices.Contains(x.members, member.Successor) {
+				r.Members = append(r.Members, governance.Member{Name: member.Successor, Class: member.Class})
+			}
 		}
 		x.rosters[m], _ = governance.DecodeRoster(r.Encode())
 	}
@@ -185,13 +190,11 @@ func (x *explorer) spread(sets []big.Int, passes func(from int, e edge) *big.Int
 	}
 }
 
-const neverLifts = excuse + `a "not now" may never lift where a member leaves or is succeeded`
-
 // judgeDenials compares each denial with what becomes of the same bytes in all later states.
 func (x *explorer) judgeDenials() {
 	later := make([]big.Int, len(x.nodes))
 	for at, n := range x.nodes {
-		later[at].Set(&n.saved)
+		later[at].Or(&n.saved, x.savedAfterVotes(n))
 	}
 	var unchanged [256]big.Int // the moves whose bytes outlast the raising of some rows
 	for raised := range unchanged {
@@ -211,11 +214,8 @@ func (x *explorer) judgeDenials() {
 				_, _, err := x.try(v, m)
 				denial, _ := errors.AsType[*rules.Denial](err)
 				kind := `"not now" can never be saved: ` + OpName(m.Op) + ", " + denial.Rule
-				switch {
-				case wrongly:
+				if wrongly {
 					kind = `"refused" is saved later: ` + OpName(m.Op) + ", " + denial.Rule
-				case denial.Rule == RuleNotSuccessor || v.left != "":
-					kind = neverLifts
 				}
 				x.report(kind, at, i)
 			}
@@ -247,12 +247,6 @@ func TestEverySequenceOfEvents(t *testing.T) {
 			}
 		}
 	}
-	known.Bug(t, "not-now-for-ever", func() error {
-		if trace, shown := shortest[neverLifts]; shown {
-			return errors.New(strings.Join(trace, "; "))
-		}
-		return nil
-	})
 	for _, kind := range slices.Sorted(maps.Keys(shortest)) {
 		t.Log(kind, strings.Join(shortest[kind], "\n"))
 		if limit, excused := strings.CutPrefix(kind, excuse); !excused {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/rules"
 )
 
@@ -23,6 +24,7 @@ type state struct {
 type members struct {
 	left, successor string
 	version1        bool
+	second          governance.Succession // only in what widen returns
 }
 
 // one reports whether two members are one party.

@@ -8,6 +8,10 @@ import (
 // honour takes up a live drawing.
 func (s *step) honour(c *Credit, d *Drawing) error {
 	denial := s.checkPayer(c, d, s.Member)
+	// A write in a bank's name is saved only once that has left. Until then it may still confirm.
+	if s.event.For != "" && s.Member != Issuer(c.ID) && s.Member != c.Confirmer() && !s.mayYetConfirm(c, s.Member) {
+		denial = worse(denial, d.refuse(RuleMemberLeft, leaverHonours))
+	}
 	if !s.version1() && d.Presenter != c.Beneficiary.Member {
 		denial = worse(denial, s.checkApart(d.Presenter, d, ownPresentation))
 	}
@@ -37,7 +41,10 @@ func (s *step) payFor(b *Bill, c *Credit) error {
 	return nil
 }
 
-const ownPresentation = "a bank that presents for another member cannot honour its own presentation"
+const (
+	ownPresentation = "a bank that presents for another member cannot honour its own presentation"
+	leaverHonours   = "a bank that has left may honour only under a credit that it issued or confirmed"
+)
 
 // checkPayer says why a bank with a part in the credit may not honour a live drawing, whatever the cap.
 func (s *step) checkPayer(c *Credit, d *Drawing, bank string) error {
@@ -54,7 +61,7 @@ func (s *step) checkPayer(c *Credit, d *Drawing, bank string) error {
 	case bank == c.Confirmer():
 		return nil
 	case s.hasLeft(bank):
-		return d.refuse(RuleMemberLeft, "a bank that has left may honour only under a credit that it issued or confirmed")
+		return d.refuse(RuleMemberLeft, leaverHonours)
 	case slices.Contains(d.RefusedBy, issuer) || slices.Contains(d.RefusedBy, c.Confirmer()):
 		denial := d.refuse(RuleWrongState, "once the issuer or the confirmer has refused a drawing, only those two may honour it")
 		denial.Final = !s.mayYetConfirm(c, bank)

@@ -16,3 +16,13 @@ func TestAWriteInAnothersNameIsRefusedIfNoSuccessionCouldSaveIt(t *testing.T) {
 	pledge := trade.Event{Op: trade.OpPledge, Document: billID, Version: 1, For: "bank1"}
 	_ = w.expect(t, "refused member-left", "bank3", pledge.Write())
 }
+
+func TestNobodyWaitsToDoInALeaversNameWhatALeaverMayNot(t *testing.T) {
+	w := newWorld()
+	parties := trade.CreditParties{Beneficiary: trade.Party{Member: "shipper2"}, Nominated: "bank2"}
+	w.play(t, line{saved, "bank1", trade.IssueCredit(creditID, parties, lasting)},
+		line{"refused member-left", "bank3", inNameOf("bank2", present(creditID, "1", nil))},
+		line{saved, "shipper2", present(creditID, "1", nil)},
+		line{"refused member-left", "bank3", inNameOf("bank2", honour)},
+		line{"not now not-successor", "bank3", inNameOf("bank1", honour)})
+}

@@ -67,7 +67,7 @@ func TestASuccessorAndItsLeaverAreOneParty(t *testing.T) {
 	w := confirmedCredit(t)
 	forIssuer := inNameOf("bank1", honour)
 	w.play(t, line{saved, "bank2", present(creditID, "1", nil)},
-		line{"not now not-successor", "bank2", forIssuer}, line{"refused not-successor", "shipper2", forIssuer})
+		line{"not now not-successor", "bank3", forIssuer}, line{"refused same-party", "bank2", forIssuer}, line{"refused not-successor", "shipper2", forIssuer})
 	w.succeed("bank1", "bank2")
 	w.play(t, line{"refused member-left", "bank1", honour}, line{"refused same-party", "bank2", forIssuer},
 		line{"refused member-left", "bank2", inNameOf("bank1", trade.Amend(creditID, 2, lasting))},

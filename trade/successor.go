@@ -38,7 +38,8 @@ func (s *step) heir(name string) string {
 
 // checkApart requires that the write's author is another party than a member.
 func (s *step) checkApart(member string, d *Drawing, reason string) error {
-	if !s.oneParty(s.Member, member) {
+	// A write in another's name is only ever saved while its signer is one party with that name.
+	if member != s.signer && !s.oneParty(s.Member, member) {
 		return nil
 	}
 	if member != s.Member {
