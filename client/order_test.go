@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
 )
@@ -160,6 +162,36 @@ func TestAWriteIsNotSentAgainBehindALaterOneThatIsSaved(t *testing.T) {
 			}
 		})
 		all.Wait()
+	})
+}
+
+// Such a leader judges each write by itself. The client cannot tell that it has, once the reply is lost.
+func TestOrderHoldsWhenTheReplyOfAnOldLeaderIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
+		writes := []entry.Write{
+			trade.NoteBill("shipper1/B", "note", trade.Commitment{1}),
+			trade.IssueBill("shipper1/B", 0, trade.BillTerms{Holder: trade.Party{Member: "bank1"}}),
+		}
+		nodes.onWrite = func(call *fakeCall, q *entry.Request) {
+			for _, write := range writes {
+				nodes.judge(nodes.Request("shipper1", q.Expiry, write), nil, false)
+			}
+			nodes.onWrite = func(call *fakeCall, q *entry.Request) {
+				call.answer(nodes.judge(q, nil, false), nodes.certify(nodes.set))
+			}
+			call.fail(protocol.CodeUnknown)
+		}
+		calls := []*modelCall{{name: "note", write: writes[0]}, {name: "issue", write: writes[1]}}
+		var all sync.WaitGroup
+		all.Add(len(calls))
+		nodes.openShipper(client.Options{}).Submit(t.Context(), writes, func(i int, saved *client.Saved, err error) {
+			defer all.Done()
+			calls[i].saved = saved
+			calls[i].failure, _ = errors.AsType[*client.Error](err)
+		})
+		all.Wait()
+		known.Bug(t, "order-under-leader-of-0.2.0", func() error { return nodes.judgeCalls(calls) })
 	})
 }
 

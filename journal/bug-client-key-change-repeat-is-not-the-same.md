@@ -6,7 +6,7 @@
 
 **Cause.** Nothing in the command said which change it was, once the files of an unfinished one were gone.
 
-**Fix.** The printed repeat names the key with `--replace`, and the SDK has `ReplaceWriterKey`. A profile keeps its old keys, so a repeat finds the one that was added, and sends the same write. `key add` does so with the folder's key. Both first check that the ledger has that write, so neither adds a stray key.
+**Fix.** The printed repeat names the key with `--replace`, and the SDK has `ReplaceWriterKey`. A profile keeps its old keys, so a repeat finds the one that was added, and sends the same write. `key add` does so with the folder's key. Both first check that the ledger has that write, so neither adds a stray key. [That took too much for a repeat.](bug-key-change-taken-for-a-repeat.md)
 
 **Test.** `TestTheRepeatOfAChangeOfKeyIsTheSameWrite`.
 

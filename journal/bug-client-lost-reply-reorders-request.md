@@ -15,3 +15,5 @@ A lead was true too: a repeat whose entry no node could read held all later writ
 **Tests.** `TestACopyOfARequestSavesNoWriteBehindALaterOneOnItsKey`, `TestAWriteIsNotSentAgainBehindALaterOneThatALostCopyHasSaved`, `TestARepeatThatNoNodeCanReadHoldsNoLaterWriteBack`.
 
 **Cost.** The leader hashes the keys of each request that has several writes. A request with a new write before a repeat on the same key takes one more round trip. A client or a leader of 0.2.0 can still reorder.
+
+**Since.** [A rule at the leader](bug-order-guesses-end-valid-writes.md) has replaced what the client did here, and a model test its scripted tests of a lost copy.

@@ -9,7 +9,7 @@ in turn.
 
 **Fix.** They are asked for at once.
 
-**Test.** The find's script. `TestAListIsExactlyTheStateAtItsPosition` holds the list to its position.
+**Test.** The find's script, and `TestASuccessorGetsItsListFromOldNodesWhileOthersWrite`. `TestAListIsExactlyTheStateAtItsPosition` holds the list to its position.
 
 **Cost.** None. On a very busy ledger the answer can still be "not now" until the nodes are upgraded.
 

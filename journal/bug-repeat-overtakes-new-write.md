@@ -18,3 +18,5 @@ with seed 400003 kept that promise, and still broke the 2 s bound.
 
 **Options and wrong turns.** Comparing the duplicate's position with what the client had seen before would miss a write that another client
 saved a moment earlier.
+
+**Since.** [A rule at the leader](bug-order-guesses-end-valid-writes.md) has replaced what the client did here, and a model test its scripted tests of a lost copy.

@@ -8,6 +8,6 @@
 
 **Fix.** It counts as hung only once a caller has waited for 20 steps of 100 ms. A pause is one step.
 
-**Test.** The find's script. No Go test pauses its own process.
+**Test.** The find's script, and `TestAPausedProgramStillReadsTheProfilesSession`, which stops a process of its own for 3 s.
 
 **Cost.** A call that comes during a hang's first 2 s waits 2 s of its own.

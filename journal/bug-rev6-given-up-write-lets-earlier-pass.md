@@ -14,3 +14,5 @@ exact answer, but could save a write after its caller had given up, and past the
 **Test.** `TestAWriteIsNotSentAgainWithoutALaterOneThatHasGivenUp`.
 
 **Cost.** Such a write ends with `MayBeSaved` before its own deadline, also if the lost copy has saved it. Its caller has to repeat it to find out.
+
+**Since.** [A rule at the leader](bug-order-guesses-end-valid-writes.md) has replaced what the client did here, and a model test its scripted tests of a lost copy.

@@ -15,3 +15,5 @@ the third. Only a write that gave up was counted as leaving a request.
 
 **Options and wrong turns.** This is the third fix in a row to the order after a lost reply, each of which left a case. The rule has no
 model test over all orders of copies, cuts and give-ups, and needs one.
+
+**Since.** [A rule at the leader](bug-order-guesses-end-valid-writes.md) has replaced what the client did here, and a model test its scripted tests of a lost copy.

@@ -12,4 +12,4 @@ a slow line count against a node. Bytes after the ping prove nothing, since the 
 **Test.** `TestAnUploadIsNotTakenForSilence`.
 
 **Cost.** A system call a tick for each busy connection. The client cannot see into a proxy's buffer, nor outside Linux into its own system's. If such a buffer holds
-more than about 400 ms of the line, the connection is still dropped, and given twice as long the next time.
+more than about 400 ms of the line, the connection is still dropped, and given twice as long the next time. [A later fix](bug-sdk-upload-behind-deep-buffer.md) ends that.
