@@ -60,7 +60,7 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 	if n.avoidUntil != 0 && now >= n.avoidUntil {
 		if n.provedAt >= n.avoidUntil && n.answerAt-n.provedAt < stallAfter+w.path {
 			n.avoidUntil, n.refers, n.stuck, changed = 0, false, false, true
-		} else if n.led() {
+		} else if n.led() && !w.barred(n) {
 			w.probe(n, now)
 		}
 	}
@@ -121,7 +121,7 @@ func (w *network) investigate(n *node, now time.Duration) bool {
 	}
 	for _, other := range w.nodes {
 		switch {
-		case other == n || !other.led():
+		case other == n || !other.led() || w.barred(other):
 		case other.provedAt < n.suspect:
 			w.probe(other, now)
 		case now-other.answerAt >= stallGrace:

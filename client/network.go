@@ -32,6 +32,7 @@ type network struct {
 	settling, settled uint64           // terms; see awaitsLeader
 	standby           *node            // distant, and has been dialled in time to take over
 	race              race
+	crossing          crossing
 
 	caching sync.Mutex               // orders writes to the profile's copy of the directory
 	proof   *protocol.DirectoryReply // of the directory, unless that is the genesis's; under caching
@@ -183,6 +184,7 @@ func (w *network) checkLinks() {
 		}
 	}
 	w.checkRace(now)
+	w.checkCrossing(now)
 	// What has silenced the entry node, such as a firewall's restart, may have hit those that would replace it.
 	for _, n := range w.nodes {
 		if links := n.openLinks(); doubted && len(links) > 0 {

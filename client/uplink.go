@@ -16,8 +16,9 @@ import (
 type uplink struct {
 	*tls.Conn
 	written  atomic.Int64
-	finished atomic.Int64 // of that, by calls of Write that have returned
-	left     int64        // as of the last tick; guarded by network.mu
+	finished atomic.Int64     // of that, by calls of Write that have returned
+	left     int64            // as of the last tick; guarded by network.mu
+	counted  transport.Losses // likewise
 }
 
 func (u *uplink) Write(frames []byte) (n int, err error) {
