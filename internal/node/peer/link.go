@@ -33,19 +33,17 @@ var errUnknownFrame = errors.New("it sent a frame of no known kind")
 // A link begins as one connection. If it proves long, strands are added and its frames move to a braid of
 // them, each direction by itself. The first connection stays, for pings and so that its closing is seen.
 type link struct {
-	ctx        context.Context
-	close      context.CancelFunc
-	conn       *transport.Conn
-	report     governance.Report
-	supports   int
-	instance   string
-	id         [idSize]byte
-	dialled    bool // by this node, which then dials the strands too
-	began      time.Time
-	distance   distance
-	gauge      braid.Gauge
-	traffic    atomic.Uint64 // bytes of frames on conn, both ways
-	plainBytes atomic.Uint64 // of those, the ones sent
+	ctx      context.Context
+	close    context.CancelFunc
+	conn     *transport.Conn
+	report   governance.Report
+	supports int
+	instance string
+	id       [idSize]byte
+	dialled  bool // by this node, which then dials the strands too
+	began    time.Time
+	distance distance
+	traffic  atomic.Uint64 // bytes of frames on conn, both ways
 
 	braid  *braid.Braid
 	far    atomic.Bool // either side has said so
@@ -78,7 +76,6 @@ func newLink(ctx context.Context, conn net.Conn, theirs greeting) *link {
 	l := &link{report: theirs.Report, supports: theirs.Supports, instance: theirs.Instance, began: time.Now(), woven: make(chan struct{})}
 	l.ctx, l.close = context.WithCancel(ctx)
 	l.conn, l.braid = frames(conn, l.close), braid.New(l.ctx)
-	l.gauge = braid.NewGauge(conn)
 	if trip := braid.KernelRoundTrip(conn); trip >= longTrip { // no proxy hides the distance, so pings need not find it
 		l.distance.samples = slices.Repeat([]time.Duration{trip}, firstSamples)
 	} else {
@@ -117,7 +114,6 @@ func (l *link) send(lane Lane, build func(buffer []byte) []byte) {
 			before := len(buffer)
 			buffer = build(append(buffer, byte(lane)))
 			l.traffic.Add(uint64(len(buffer) - before))
-			l.plainBytes.Add(uint64(len(buffer) - before))
 			return buffer
 		})
 	})

@@ -79,7 +79,6 @@ type Mesh struct {
 	changing sync.Mutex // held while links change and the handler hears of it, so that it hears in order
 	mu       sync.Mutex
 	remotes  map[string]*remote
-	uplink   uplink
 	twins    map[string]twin
 	trouble  map[string]string // the last problem logged for each node or address
 }
@@ -227,6 +226,9 @@ func (m *Mesh) Accept(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
 func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, theirs greeting, dialled bool) {
 	l := newLink(ctx, conn, theirs)
 	l.id, l.dialled = linkID(conn), dialled
+	if !votes(m.Register.Directory(), theirs.Report.Node) {
+		l.early = earlyBytes * 7 / 8 // the first connection knows no limit, and so cannot give way
+	}
 	if dialled {
 		m.Watch.Hold(l.ctx, conn.NetConn().(syscall.Conn))
 	}

@@ -71,7 +71,9 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 			if wanted := max(warm, l.braid.Wanted()); l.dialled && have <= wanted {
 				if l.braid.Crowded() { // its queue passes for distance, and handshakes would add to it
 					wanted = leastStrands
-				} else if time.Since(l.began) > headStartLife { // handshakes in a crowd would flood a narrow path
+				} else if l.braid.Tight() && !shed {
+					wanted = max(leastStrands, l.braid.Wanted())
+				} else if l.braid.Tight() || time.Since(l.began) > headStartLife { // handshakes in a crowd would flood a narrow path
 					wanted = min(wanted, max(leastStrands, l.braid.Wanted(), have+int(l.dialing.Load())+warmingStrands))
 				}
 				m.dialStrands(running, l, wanted-have-int(l.dialing.Load())-r.headStart.dialing)

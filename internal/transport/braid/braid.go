@@ -61,6 +61,7 @@ type Braid struct {
 	lossy     atomic.Bool
 	manners   atomic.Int32
 	crowded   atomic.Bool
+	tight     atomic.Bool
 	sentBytes atomic.Uint64
 }
 
@@ -199,6 +200,9 @@ func (b *Braid) Lossy() bool { return b.lossy.Load() }
 
 // Crowded tells whether the path has lately overflowed.
 func (b *Braid) Crowded() bool { return b.crowded.Load() }
+
+// Tight tells whether the path has lately shown a queue, in either direction.
+func (b *Braid) Tight() bool { return b.tight.Load() }
 
 // SentBytes returns how much has been sent, with parity and headers.
 func (b *Braid) SentBytes() uint64 { return b.sentBytes.Load() }

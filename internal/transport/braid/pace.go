@@ -16,6 +16,7 @@ const (
 	// A queue on the path is first noticed at shortQueue, and at longQueue it is too long whoever made it.
 	shortQueue  = 12 * time.Millisecond
 	longQueue   = 80 * time.Millisecond
+	tightMemory = 30 * time.Second
 	widthMemory = 6 * time.Second
 	// A gap this long between reports is an outage or a pause.
 	outageTime = 3 * idleReportTime
@@ -36,6 +37,7 @@ type pacer struct {
 	record      record
 	trial       trial
 	back        way
+	passage     passage
 	firstTrip   time.Duration
 	roundTrip   time.Duration
 	limit       float64
@@ -53,6 +55,8 @@ type pacer struct {
 	round          round
 	lastQueue      time.Duration
 	heardAt        time.Duration
+	rebasedUntil   time.Duration // the base may hold others' queue, in which a full packet can be as quick as any
+	tightUntil     time.Duration // a queue has lately shown that the path has little to spare
 	queuedAt       time.Duration // when the width was last confirmed, or zero
 	lastDelay      time.Duration
 	resumedAt      time.Duration // a round that began earlier shows the last outage
@@ -114,6 +118,9 @@ func (p *pacer) observe(now time.Duration, r *report) {
 		p.settledAt = max(p.settledAt, p.resumedAt)
 	}
 	p.lastDelay, p.heardAt, p.round.queue = r.delay, now, max(p.round.queue, queue)
+	if max(queue, p.back.queue(now-r.stamp)) > shortQueue { // each packet is acknowledged, so a queue on the way back counts too
+		p.tightUntil = now + tightMemory
+	}
 	p.brake(now, r)
 	p.widen(now, r)
 	span := now - p.round.began
@@ -172,7 +179,12 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 			p.cut(now, max(carried, 0.85*p.peak), 0.9, 1)
 		}
 	case pressed:
-		p.limit = p.limit*p.step(now) + p.lift()
+		risen := p.limit*p.step(now) + p.lift()
+		if p.nearWidth(now) {
+			risen = min(risen, p.limit*carefulStep)
+		}
+		p.limit = risen
+	case p.nearWidth(now): // a quiet path has no queue, however narrow it is
 	case now >= p.overflowUntil && !p.queued(now) && p.limit < startRate:
 		p.limit = 1.15*p.limit + p.lift()
 	case !queued && p.limit < startRate:
@@ -186,7 +198,7 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 // cut takes width for that of the path, keeps to a share of it, and waits some round trips for the effect.
 func (p *pacer) cut(now time.Duration, width, share float64, trips int) {
 	p.try()
-	p.jumps.noteCut(now, p.peak)
+	p.jumps.noteCut(now, p.roundTrip, p.peak)
 	p.width, p.queuedAt, p.settledAt = width, now, now+time.Duration(trips)*p.roundTrip
 	p.limit = max(leastRate, min(p.limit, share*width))
 }
@@ -219,6 +231,15 @@ func (p *pacer) searching(now time.Duration) bool {
 	return p.queuedAt == 0 || now-p.queuedAt > widthMemory || p.limit > 3*p.width
 }
 
+// provenRate is the rate by which a link reckons what it can spend on headers and parity. The limit alone would not do, since
+// that of a link with no backlog is only a guess.
+func (p *pacer) provenRate(now time.Duration) float64 {
+	if now < p.tightUntil {
+		return min(p.limit, max(p.peak, 2*smallRate))
+	}
+	return p.limit
+}
+
 // gathering returns for how long small frames are gathered. On a narrow link their headers and parity would
 // otherwise take much of it.
 func (p *pacer) gathering(now time.Duration) time.Duration {
@@ -226,7 +247,7 @@ func (p *pacer) gathering(now time.Duration) time.Duration {
 	if p.thrifty(now) {
 		return thriftyGather
 	}
-	return max(gatherTime, min(time.Duration(float64(gatherTime)*wide/p.limit), longestGather))
+	return max(gatherTime, min(time.Duration(float64(gatherTime)*wide/p.provenRate(now)), longestGather))
 }
 
 // stalled returns the chance that a strand is waiting for a lost packet, unknown to the sender.

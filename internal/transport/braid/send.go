@@ -65,7 +65,7 @@ func (b *Braid) send(roundTrip time.Duration) {
 			if lane == 0 {
 				return parityFor(data, stalled, controlRisk, 3)
 			}
-			return parityFor(data, stalled, dataRisk, min(maxParity, 3+data/4, 1+int(s.pacer.limit/parityRate)))
+			return parityFor(data, stalled, dataRisk, min(maxParity, 3+data/4, 1+int(s.pacer.provenRate(b.now())/parityRate)))
 		}
 	}
 	timer := time.NewTimer(0)
@@ -233,6 +233,7 @@ func (s *sender) observe(now time.Duration, r *report) {
 	}
 	s.braid.limit.Store(int64(s.pacer.limit))
 	s.braid.lossy.Store(s.pacer.badLine(now))
+	s.braid.tight.Store(now < s.pacer.tightUntil)
 	s.braid.crowded.Store(now < s.pacer.overflowUntil)
 	// A block is overdue when packets that left well after it have come. That of the first lane is sent again
 	// at once, and so is a bare one after a loss. The others are large, and wait until TCP has had its try.

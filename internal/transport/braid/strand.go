@@ -50,7 +50,6 @@ type tcpState struct {
 	resent    uint32
 	needless  uint32        // of those, the ones that the other side got twice
 	roundTrip time.Duration // the least
-	smoothed  time.Duration // the present one
 }
 
 // KernelRoundTrip returns the least round trip that TCP has seen on conn, or zero. It ends at the nearest proxy.

@@ -31,7 +31,6 @@ func askTCP(socket syscall.RawConn) tcpState {
 		segment:   int(info.Snd_mss),
 		idle:      info.Unacked == 0 && info.Notsent_bytes == 0,
 		resent:    info.Total_retrans,
-		smoothed:  time.Duration(info.Rtt) * time.Microsecond,
 		needless:  info.Dsack_dups,
 		roundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 	}

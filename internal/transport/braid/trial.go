@@ -47,7 +47,7 @@ func (p *pacer) judge(now, queue time.Duration) {
 	if t.open = false; level.Least <= shortQueue { // the cuts have done their work
 		return
 	}
-	p.base += level.Least
+	p.base, p.rebasedUntil = p.base+level.Least, now+overflowMemory
 	p.nextBase = max(p.nextBase, p.base)
 	p.limit, p.peak, p.paidUntil = max(p.limit, t.limit), max(p.peak, t.peak), now
 	p.weather, p.queuedAt, p.lastQueue, p.round.queue = weather{}, 0, 0, 0

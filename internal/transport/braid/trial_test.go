@@ -116,13 +116,3 @@ func TestResendsThatProveNeedlessAreNoLoss(t *testing.T) {
 		t.Error("a real loss beside a needless resend is forgiven")
 	}
 }
-
-func TestAGaugeTakesOnlyANewDelayForAQueue(t *testing.T) {
-	var g Gauge
-	g.note(ms)
-	for look := 1; look <= 2*gaugeSamples; look++ {
-		if g.note(30 * ms); g.Queued() != (look < gaugeSamples) {
-			t.Errorf("at look %d, queued is %v", look, g.Queued())
-		}
-	}
-}

@@ -8,6 +8,7 @@ const longestTrip = 400 * time.Millisecond
 // A way is the least delay of the reports that have come in the last second or so.
 type way struct {
 	least, next time.Duration // of two spans and of the later one
+	last        time.Duration
 	ends        time.Duration
 }
 
@@ -19,8 +20,11 @@ func (w *way) note(now, delay time.Duration) {
 	if now >= w.ends {
 		w.least, w.next, w.ends = w.next, delay, now+span
 	}
-	w.least, w.next = min(w.least, delay), min(w.next, delay)
+	w.least, w.next, w.last = min(w.least, delay), min(w.next, delay), delay
 }
+
+// queue returns by how much a delay and the one before it both exceed the least.
+func (w *way) queue(delay time.Duration) time.Duration { return min(delay, w.last) - w.least }
 
 // followRoute keeps the round trip up with a route that has become longer. Blocks would otherwise seem overdue, and
 // their lanes stuck. The clocks' offset is in the delay of each way, and not in their sum.

@@ -25,7 +25,7 @@ func (p *pacer) setManners(m Manners) {
 	if m == Waiting {
 		p.limit = min(p.limit, thriftRate)
 	} else if m == Yielding && !p.yields {
-		p.limit = min(p.limit, max(smallRate, p.peak))
+		p.limit = min(p.limit, max(thriftRate, p.peak))
 	}
 	p.yields = m != Equal
 }
@@ -33,9 +33,9 @@ func (p *pacer) setManners(m Manners) {
 // giveWay sets the limit after a round. With a backlog, it gives up some at any queue, so that other links need not.
 func (p *pacer) giveWay(now time.Duration, carried float64, pressed, queued bool) {
 	switch {
-	case queued && pressed && carried > 2*thriftRate:
+	case queued && pressed && carried > thriftRate/2:
 		p.cut(now, max(carried, p.limit/2), 0.8, 1)
-	case queued || !pressed && p.limit >= max(smallRate, 2*carried):
+	case queued || !pressed && p.limit >= max(thriftRate, 2*carried):
 	case p.searching(now) || p.limit < 0.75*p.width:
 		p.limit *= yieldStep
 	default:
