@@ -37,6 +37,9 @@ func (c *Core) beginTransition() {
 	for _, next := range roster.NextSets(ready) {
 		obstacle := c.obstacle(&next, ready)
 		if obstacle == "" {
+			obstacle = c.awaitTrailers(&next)
+		}
+		if obstacle == "" {
 			l.waiting = ""
 			c.eventf("beginning the transition to node set %d at position %d", next.Number, c.log.Size())
 			c.appendOwn(entry.Transition(next))

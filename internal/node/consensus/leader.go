@@ -43,6 +43,7 @@ type leadership struct {
 	gauge      gauge
 	soundBeats int    // heartbeats at which its links to a quorum were not lossy
 	waiting    string // what a change of nodes waits for
+	grace      grace
 }
 
 func (c *Core) becomeLeader() {

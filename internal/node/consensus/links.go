@@ -101,7 +101,7 @@ func (c *Core) ping() {
 				l.owesPong, l.owesSince = true, c.clock.now
 			}
 			c.send(node.Name, &Message{
-				Kind: KindPing, Near: c.nearerThan(node.Name), Nonce: c.config.Nonce, SentAt: c.clock.now,
+				Kind: KindPing, Near: c.nearToTell(node.Name), Nonce: c.config.Nonce, SentAt: c.clock.now,
 				Clock: c.clock.reading.Wall, Size: c.medianToTell(), Starting: c.starting(),
 			})
 		}

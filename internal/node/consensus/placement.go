@@ -39,7 +39,7 @@ func (c *Core) reconsiderLead() {
 	if c.mayPass(toUnstick) && c.stuckOnHole() {
 		c.beginPassing(toUnstick, couldFeed, "its majority needs a voter that lacks entries which this node lacks too")
 	}
-	if c.mayPass(toEscape) && c.established() && c.behindSlowLinks() {
+	if c.mayPass(toEscape) && c.established() && !c.inCrowd() && c.behindSlowLinks() {
 		c.beginPassing(toEscape, c.couldEscapeTo, "its links have turned slow")
 	}
 	if !c.mayPass(toImprove) || !c.established() {
@@ -57,7 +57,7 @@ func (c *Core) reconsiderLead() {
 	nearer := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool { return !c.betterPlaced(p) })
 	kept := slices.IndexFunc(nearer, func(p *progress) bool { return p.name == place.nearest })
 	switch {
-	case slices.ContainsFunc(l.followers, func(p *progress) bool { return p.width.Crowded }):
+	case c.inCrowd():
 		place.nearest = "" // a queue passes for distance, and would go where the lead goes
 	case len(nearer) == 0 || l.roster.Next != nil:
 		place.nearest = ""

@@ -181,7 +181,7 @@ func (c *Core) checkPace(p *progress) {
 	if !c.up(p) || lags || starved || len(p.window) > 0 && c.clock.since(p.window[0].sentAt) > slack {
 		p.behindAt = c.clock.now
 	}
-	if !c.trails(p) {
+	if !c.trails(p) || p.width.Crowded {
 		p.abreastAt = c.clock.now
 	}
 }

@@ -26,16 +26,30 @@ func (c *Core) far(name string) bool { return c.link(name).roundTrip >= leastFar
 
 // nearerThan returns the voters that are much nearer than the named node, if that is far.
 func (c *Core) nearerThan(name string) (near []string) {
-	if !c.far(name) {
-		return nil
-	}
-	limit := c.link(name).roundTrip / nearFactor
 	for other := range c.otherVoters() {
-		if l := c.link(other); c.hasAnswered(l) && l.roundTrip < limit {
+		if c.muchNearer(other, name) {
 			near = append(near, other)
 		}
 	}
 	return near
+}
+
+// nearToTell adds those that are about to vote. Each would otherwise be sent its own copy of the entries until the next ping.
+func (c *Core) nearToTell(name string) []string {
+	near := c.nearerThan(name)
+	if roster := c.log.Roster(); roster.Target != nil {
+		for _, voter := range roster.Target.Voters {
+			if !isVoter(roster, voter.Name) && c.muchNearer(voter.Name, name) {
+				near = append(near, voter.Name)
+			}
+		}
+	}
+	return near
+}
+
+func (c *Core) muchNearer(name, than string) bool {
+	l := c.link(name)
+	return c.far(than) && c.hasAnswered(l) && l.roundTrip < c.link(than).roundTrip/nearFactor
 }
 
 // findRegions groups the far voters. Two share a region only if each says that the other is near.

@@ -41,7 +41,7 @@ func (c *Core) rootInterval() time.Duration {
 	usual := 1.25 + float64(c.reach/(2*least)) // near voters then seldom have a third, which would only queue for the disk
 	interval := max(least, time.Duration(float64(least)*float64(len(c.tail.checkpoints))/usual))
 	if c.reach < leastFarTrip {
-		return interval
+		return max(interval, c.affordableInterval())
 	}
 	const fewEntries = 24
 	if c.log.Size()-c.leading.sealed < fewEntries {

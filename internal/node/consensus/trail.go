@@ -1,9 +1,14 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"tidewater.example/tidewater/entry"
+)
 
 // longestTrail is for how long a follower that trails without a break is helped to answer its clients' writes. It cannot
-// be helped with their reads, so they had better find it slow, and move on.
+// be helped with their reads, so they had better find it slow, and move on. Time behind a path that overflows does not count:
+// they would move across that path, where their receipts take several times the room of an excerpt.
 const longestTrail = 5 * time.Second
 
 // Trails returns the commit point that a follower has last reported, and whether it is catching up, so that it will
@@ -15,8 +20,7 @@ func (c *Core) Trails(name string) (commit uint64, trails bool) {
 	p := c.leading.byName[name]
 	since := c.clock.since(max(p.abreastAt, p.backAt, c.leading.beganAt))
 	moving := min(since, c.clock.since(p.matchedAt)) < 2*c.timing.ElectionTimeout+p.link.roundTrip
-	// On a narrow link, anything more that it is sent would make it trail further.
-	return p.commit, c.trails(p) && moving && since < longestTrail && p.link.up && !p.width.narrow()
+	return p.commit, c.trails(p) && moving && since < longestTrail && p.link.up
 }
 
 // trails tells whether committed entries have yet to leave for a follower, or are late, or wait for a cold link.
@@ -28,4 +32,25 @@ func (c *Core) trails(p *progress) bool {
 	f := p.oldestOwed()
 	return p.next < c.commit || f != nil && c.clock.since(f.sentAt) > p.link.roundTrip+c.timing.Heartbeat ||
 		p.link.roundTrip >= leastFarTrip && p.carried < c.limits.WindowBytes && p.windowBytes > firstFlight+p.carried
+}
+
+// A grace is the time for which the transition to a set waits for voters that trail.
+type grace struct {
+	set   uint64
+	until time.Duration
+}
+
+// awaitTrailers says which voter a transition that could begin should wait for, or "". A node has no use for an excerpt of
+// a set that it does not know, so its clients would wait while it catches up, which behind a narrow link takes seconds.
+func (c *Core) awaitTrailers(next *entry.NodeSet) string {
+	l := c.leading
+	if l.grace.set != next.Number {
+		l.grace = grace{next.Number, c.clock.now + 2*longestTrail}
+	}
+	for _, p := range l.followers {
+		if c.up(p) && !c.keepsPace(p) && next.Has(p.name) && (p.width.Crowded || p.width.narrow()) && c.clock.now < l.grace.until {
+			return p.name + " to catch up behind a narrow link"
+		}
+	}
+	return ""
 }

@@ -47,7 +47,8 @@ func (c *Core) Gauge(now Now, ask func(name string) Width) {
 			p.width = ask(carrier.name)
 		}
 	}
-	if c.reach < leastFarTrip {
+	// A path that overflows can hold up every pong. The reach is then 0, though the majority is no nearer.
+	if c.reach < leastFarTrip && (c.reach > 0 || !c.inCrowd()) {
 		return
 	}
 	if room, ok := c.ofMajority(func(p *progress) int { return min(p.width.Room, c.roomAhead(p)) }); ok {
@@ -59,8 +60,13 @@ func (c *Core) Gauge(now Now, ask func(name string) Width) {
 	}
 }
 
-// longestQueue is for how long an entry that has been taken may wait in the links.
-const longestQueue = 400 * time.Millisecond
+const (
+	// The leader takes what the links carry in a round trip and usualQueue. A write on a busy key waits for several commits in
+	// a row, and each for that queue. And if the path narrows to a third, the queue is three times as long.
+	usualQueue = 150 * time.Millisecond
+	// It takes nothing while an entry has waited in them for longestQueue.
+	longestQueue = 400 * time.Millisecond
+)
 
 // stuckInCrowd tells whether commit is late behind a path that overflows. Entries may be arriving while the signatures
 // on their way back are not.
@@ -70,18 +76,23 @@ func (c *Core) stuckInCrowd() bool {
 		slices.ContainsFunc(l.followers, func(p *progress) bool { return p.width.Crowded && p.width.narrow() })
 }
 
+// inCrowd tells whether the path to some far voter has lately overflowed.
+func (c *Core) inCrowd() bool {
+	return slices.ContainsFunc(c.leading.followers, func(p *progress) bool { return p.width.Crowded })
+}
+
 // roomAhead bounds what is on its way to a follower by its acks. The lane's own room would not do, since a new relay's is empty.
 func (c *Core) roomAhead(p *progress) int {
-	t, span := &c.tail, p.link.roundTrip+longestQueue
+	t := &c.tail
 	had := t.through(p.match)
 	if had == len(t.checkpoints) || p.width.Rate == 0 || p.width == unlimited {
 		return unlimited.Room
 	}
 	owed := t.checkpoints[had]
-	if c.clock.since(max(owed.at, c.leading.beganAt)) > span {
+	if c.clock.since(max(owed.at, c.leading.beganAt)) > p.link.roundTrip+longestQueue {
 		return 0
 	}
-	return max(0, int(float64(p.width.Rate)*span.Seconds()*2/3)-int(t.appended-owed.bytes)) // the rest is parity and headers
+	return max(0, int(float64(p.width.Rate)*(p.link.roundTrip+usualQueue).Seconds()*2/3)-int(t.appended-owed.bytes)) // the rest is parity and headers
 }
 
 // laneFull tells whether a follower's next entries would only queue. They wait in the log instead, from where they can still
