@@ -69,9 +69,8 @@ func (n *node) tuneRuntime() {
 	if settings.Threads > 0 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(settings.Threads)
 	}
-	// The heap could never fill a size near the limit that GOMEMLIMIT has set, and would be warmed without end.
 	n.heap.size = uint64(min(heapBytes, heapLimit/2, debug.SetMemoryLimit(-1)/2))
-	n.heap.tend(0)
+	n.heap.tend()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapLimit)
 		n.heapLimit = heapLimit

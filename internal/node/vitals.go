@@ -81,13 +81,7 @@ func (n *node) watchHealth() (stop func()) {
 		})
 	}
 	repeat(n.sampleVitals)
-	repeat(func() {
-		if s := n.current.Load(); s != nil {
-			n.heap.tend(s.pipeline.Committed().Size)
-		} else {
-			n.heap.tend(0)
-		}
-	})
+	repeat(n.heap.tend)
 	var readAt time.Time
 	repeat(func() {
 		if n.lagging.Load() != nil || time.Since(readAt) >= readPeriod {
