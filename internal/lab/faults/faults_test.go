@@ -5,8 +5,6 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"testing"
 	"time"
 
@@ -23,15 +21,6 @@ func TestMain(m *testing.M) {
 		os.Exit(RunNode(os.Args[2]))
 	}
 	m.Run()
-}
-
-// impatientRegions leaves the distance out under the race detector. With both, the backlog can break the bound: that is the
-// known issue impatient-in-regions, which has a script.
-func impatientRegions() time.Duration {
-	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		return 0
-	}
-	return 80 * time.Millisecond
 }
 
 func TestShortForm(t *testing.T) {
@@ -53,7 +42,7 @@ func TestShortForm(t *testing.T) {
 		{scenario: "new-disks"}, {scenario: "new-nodes"}, {scenario: "decay"}, {scenario: "shared-damage"},
 		{scenario: "ahead", duration: 5 * time.Second, regions: 80 * time.Millisecond},
 		{scenario: "go-betweens", regions: 80 * time.Millisecond}, {scenario: "own-node"}, {scenario: "flood"}, {scenario: "peers-disk"},
-		{scenario: "pass-lead"}, {scenario: "clock-jump"}, {scenario: "impatient", regions: impatientRegions()}, {scenario: "go-back"}, {scenario: "rise", office: true},
+		{scenario: "pass-lead"}, {scenario: "clock-jump"}, {scenario: "impatient", regions: 80 * time.Millisecond}, {scenario: "go-back"}, {scenario: "rise", office: true},
 		{scenario: "failed-syncs", duration: 15 * time.Second},
 		{scenario: "reroute", rate: 400}, {scenario: "long-outage"}, {scenario: "lossy", packets: true}, {scenario: "narrow", packets: true},
 	} {
