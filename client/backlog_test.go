@@ -168,16 +168,23 @@ func TestAFullClientKeepsRoomForNewWrites(t *testing.T) {
 		time.Sleep(time.Minute)
 
 		began := time.Now()
-		_, err := c.Write(t.Context(), record(1))
+		err := submitOne(t, c, record(1))
 		if wantError(t, err, client.NotNow, client.RuleBusy, false); time.Since(began) > 3*time.Second || errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("with no end to the outage, a new write ended after %v with %v", time.Since(began), err)
 		}
 		f.drainAt(20, func(entry.Write) {})
 		time.AfterFunc(time.Second, func() { f.elect("n2") })
-		if _, wait := save(t, c, record(1)); wait > 2*time.Second {
-			t.Errorf("a new write waited %v", wait)
+		began = time.Now()
+		if err := submitOne(t, c, record(1)); err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("a new write ended after %v with %v", time.Since(began), err)
 		}
 	})
+}
+
+func submitOne(t *testing.T, c *client.Client, write entry.Write) error {
+	result := make(chan error, 1)
+	c.Submit(t.Context(), []entry.Write{write}, func(_ int, _ *client.Saved, err error) { result <- err })
+	return <-result
 }
 
 func TestWindowFillsAPathThatNoDistanceExplains(t *testing.T) {

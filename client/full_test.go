@@ -8,7 +8,6 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/lab/known"
 )
 
 func TestAnOutageThatFillsTheClient(t *testing.T) {
@@ -23,10 +22,7 @@ func TestAnOutageThatFillsTheClient(t *testing.T) {
 		}
 		f.drainAt(20, func(entry.Write) {})
 		time.AfterFunc(30*time.Second, func() { f.elect("n2") })
-		known.Bug(t, "full-client", func() error {
-			_, err := c.Write(t.Context(), record(1)) // its caller would wait for the outage to end
-			return err
-		})
+		save(t, c, record(1)) // its caller waits for the outage to end
 		time.Sleep(30 * time.Second)
 	})
 }

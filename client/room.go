@@ -28,9 +28,10 @@ func (s *submission) overflowCost() (cost int) {
 	return cost
 }
 
-// makeRoom reports whether the client takes a submission. It needs w.mu.
+// makeRoom reports whether the client takes a submission. A caller that waits for its write holds those bytes
+// itself, and sends no more meanwhile, so to turn it away would bound nothing. It needs w.mu.
 func (w *writer) makeRoom(s *submission) bool {
-	if w.pending <= maxPending {
+	if w.pending <= maxPending || s.attended {
 		return true
 	}
 	o, cost := &w.overflow, s.overflowCost()
