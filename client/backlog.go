@@ -6,6 +6,7 @@ import "slices"
 type backlog struct {
 	hurried line
 	waiting line // the rest; it may also hold hurried ones, but never at its head
+	ration  ration
 }
 
 func (k *backlog) empty() bool { return len(k.hurried)+len(k.waiting) == 0 }
@@ -31,20 +32,29 @@ func (k *backlog) trim() {
 		k.waiting.pop()
 	}
 	if k.empty() {
-		*k = backlog{}
+		k.hurried, k.waiting = nil, nil
 	}
 }
 
-func (k *backlog) first() *batch {
+// head returns the batch at the front. The backlog must not be empty.
+func (k *backlog) head() *batch {
 	if len(k.hurried) > 0 {
 		return k.hurried[0]
 	}
 	return k.waiting[0]
 }
 
+// first returns the head if that may leave, or else nil.
+func (k *backlog) first() *batch {
+	if len(k.hurried) == 0 && (len(k.waiting) == 0 || k.ration.usedUp()) {
+		return nil
+	}
+	return k.head()
+}
+
 // take removes the first batch.
 func (k *backlog) take(b *batch) {
-	if b.waiting = false; b.hurried {
+	if b.waiting, b.old = false, true; b.hurried {
 		k.hurried.pop()
 	} else {
 		k.waiting.pop()

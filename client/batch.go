@@ -28,6 +28,8 @@ type batch struct {
 	waits    int  // how many of its writes' places hold it out of the queue
 	waiting  bool // it is in the backlog, and not at the front
 	hurried  bool // a new write waits for it
+	old      bool // it has left the backlog, and counts against its ration
+	rationed int  // what did so when it left
 	link     *link
 	credited bool          // it no longer counts in writer.flying
 	round    uint64        // writer.round when it left
@@ -113,12 +115,12 @@ func (w *writer) gather() *batch {
 	w.queue.take(b)
 	for !b.full && w.queue.batches > 0 {
 		next := w.queue.first()
-		if next.full || !b.fits(next.writes[0], len(next.writes), next.bytes) {
+		if next == nil || next.full || !b.fits(next.writes[0], len(next.writes), next.bytes) {
 			break
 		}
 		w.queue.take(next)
 		b.add(next.writes...)
-		b.began = min(b.began, next.began)
+		b.began, b.old = min(b.began, next.began), b.old || next.old
 	}
 	b.dropFinished()
 	return b

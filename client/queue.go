@@ -31,18 +31,31 @@ type queue struct {
 	batches, writes int
 }
 
-// first returns the batch whose turn it is. The queue must not be empty.
+// first returns the batch whose turn it is, or nil if none may leave.
 func (q *queue) first() *batch {
 	if len(q.again) > 0 {
 		return q.again[0]
 	}
-	if len(q.fresh) > 0 && (q.backlog.empty() || q.lead <= 0) {
+	old := q.backlog.first()
+	if len(q.fresh) > 0 && (old == nil || q.lead <= 0) {
 		if q.yieldFrom == 0 || q.fresh[0].began <= q.yieldFrom || q.backlog.empty() {
 			return q.fresh[0]
 		}
 		q.lead = 0
 	}
-	return q.backlog.first()
+	return old
+}
+
+// resume begins the drain of an outage's backlog.
+func (q *queue) resume(now time.Duration) {
+	lately := 0
+	for _, b := range q.fresh {
+		lately += b.cost()
+	}
+	q.backlog.ration.resume(lately / int(newFor/time.Second))
+	if q.yieldFrom = 0; lately > 0 && now-q.backlog.head().began < shortOutage {
+		q.yieldFrom = now
+	}
 }
 
 // take removes the batch that first has just returned.
@@ -60,7 +73,7 @@ func (q *queue) take(b *batch) {
 	if len(q.fresh) == 0 {
 		q.lead = max(q.lead, 0) // neither side saves up turns that it had no use for
 	}
-	if q.backlog.empty() {
+	if q.backlog.first() == nil {
 		q.lead = 0
 	}
 }

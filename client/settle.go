@@ -287,11 +287,15 @@ func (b *batch) forbiddenTooLong() bool {
 
 // succeed acts on a flight that has a result for every write.
 func (w *writer) succeed(b *batch, now time.Duration) {
-	w.lastWait = now - b.left
+	w.lastWait, w.queue.backlog.ration.blind = now-b.left, false
+	// Those that left as an outage ended have waited for cold links between the nodes.
+	warm := b.left >= time.Duration(w.resumedAt.Load())+w.window.path
+	if warm && b.old {
+		w.queue.backlog.ration.answered(b.rationed, w.lastWait, w.window.explained())
+	}
 	if b.round == w.round { // else its wait tells of a failure or an election, not of a queue
-		// Those that left as an outage ended have waited for cold links between the nodes.
-		if !b.credited && b.left >= time.Duration(w.resumedAt.Load())+w.window.path {
-			w.window.answered(b.cost(), b.flying, now-b.left, now)
+		if warm && !b.credited {
+			w.window.answered(b.cost(), b.flying, w.lastWait, now)
 		}
 		w.pause, w.holdup = 0, nil
 	}

@@ -60,8 +60,11 @@ func (w *window) answered(cost, flying int, wait, now time.Duration) {
 	} else if flying-cost < minWindow {
 		w.unloaded += (min(wait, time.Minute) - w.unloaded) * time.Duration(min(cost, minWindow)) / minWindow
 	}
-	w.scale(cost, flying, maxWindow, wait, min(max(w.path, w.unloaded)*3/2, longestPath), now)
+	w.scale(cost, flying, maxWindow, wait, w.explained(), now)
 }
+
+// explained is how long a receipt may take with no queue on its way.
+func (w *window) explained() time.Duration { return min(max(w.path, w.unloaded)*3/2, longestPath) }
 
 // credited adjusts it to the wait for credit, from a node that is a round trip away. A node passes writes on at
 // once until the leader has enough, so quick credit is no reason to grow far.

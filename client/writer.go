@@ -110,7 +110,7 @@ func (w *writer) accept(s *submission) (refusal *Error) {
 
 // ready tells whether the head of the queue may leave, and sets the alarm if only time is lacking.
 func (w *writer) ready() bool {
-	if w.queue.batches == 0 || w.entry == nil || w.stopped || w.window.holds(w.flying) {
+	if w.queue.first() == nil || w.entry == nil || w.stopped || w.window.holds(w.flying) {
 		return false
 	}
 	at := w.pausedUntil
@@ -202,6 +202,10 @@ func (w *writer) takeOff() *batch {
 		}
 		w.flights, w.flying, w.lastSent = append(w.flights, b), w.flying+b.cost(), elapsed
 		b.link, b.round, b.left, b.flying, b.place = l, w.round, elapsed, w.flying, len(w.flights)
+		if r := &w.queue.backlog.ration; b.old {
+			r.flying += b.cost()
+			b.rationed = r.flying
+		}
 		l.load += b.wireBytes()
 		l.node.owed.Add(1)
 		return b
@@ -241,7 +245,9 @@ func (w *writer) land(b *batch) bool {
 		return false
 	}
 	b.link.load -= b.wireBytes()
-	b.link.node.owed.Add(-1)
+	if b.link.node.owed.Add(-1); b.old {
+		w.queue.backlog.ration.flying -= b.cost()
+	}
 	last := len(w.flights) - 1
 	moved := w.flights[last]
 	w.flights[b.place-1], moved.place = moved, b.place
@@ -275,6 +281,7 @@ func (w *writer) tick() {
 		w.queue.yieldFrom = max(w.queue.yieldFrom, now-min(yieldFor, yieldWithin-w.lastWait))
 	}
 	w.hurryAhead(now)
+	w.queue.backlog.ration.tick()
 	// To wake a signer for each write that comes in an outage would cost more than signing ahead saves.
 	if w.ready() || w.maySignAhead() {
 		w.addSigner()
@@ -302,9 +309,8 @@ func (w *writer) redirect(entry *node, lost []*node) {
 	if w.window.reset(&w.queue); ended && !w.queue.backlog.empty() {
 		now := w.client.elapsed()
 		w.resumedAt.Store(int64(now))
-		if w.draining, w.queue.yieldFrom = true, 0; len(w.queue.fresh) > 0 && now-w.queue.backlog.first().began < shortOutage {
-			w.queue.yieldFrom = now
-		}
+		w.draining = true
+		w.queue.resume(now)
 	}
 	w.pause, w.pausedUntil, w.holdup = 0, 0, nil
 	for _, b := range slices.Backward(w.flights) {
