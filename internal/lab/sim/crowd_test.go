@@ -61,7 +61,7 @@ func TestLeaderKeepsTheQueueInItsLinksShort(t *testing.T) {
 func TestNodeThatTrailsBehindACrowdedPathAnswersItsClients(t *testing.T) {
 	story(t, 7, func(s *stage) {
 		place(s, []int{0, 0, 0, 0, 0, 0, 1}, func(int, int) time.Duration { return 40 * ms })
-		s.runFor(3 * time.Second)
+		s.runFor(11 * time.Second)
 		s.narrowTo(crowded, 7)
 		s.block(sentTo(7), hasEntries)
 		s.load(20 * ms)
@@ -91,7 +91,7 @@ func TestNewVoterSharesItsRegionsCopyAtOnce(t *testing.T) {
 func TestTransitionWaitsAWhileForAVoterThatTrailsBehindANarrowLink(t *testing.T) {
 	story(t, 7, func(s *stage) {
 		place(s, []int{0, 0, 0, 0, 0, 0, 1, 0}, func(int, int) time.Duration { return 40 * ms })
-		s.runFor(3 * time.Second)
+		s.runFor(11 * time.Second)
 		s.narrowTo(crowded, 7)
 		s.block(sentTo(7), hasEntries)
 		s.load(50 * ms)
