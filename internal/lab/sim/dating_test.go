@@ -275,13 +275,24 @@ func TestABareMajorityWithMostlySlowClocksElectsInTime(t *testing.T) {
 		s.runFor(1200 * ms)
 		s.kill(1, 2)
 		s.runFor(8 * time.Second)
-		s.expect(longestWait() < 7*time.Second, "writes go on in the end, with no clock set")
-		known.Bug(t, "slow-clocks-delay-writes", func() error {
-			if longestWait() > promisedWait {
-				return fmt.Errorf("no write committed for %v", longestWait())
-			}
-			return nil
-		})
+		s.expect(longestWait() < promisedWait, "no write committed for %v", longestWait())
+	})
+}
+
+// The slow ones have just started, so they know of no better clocks than those that dated their logs.
+func TestVotersThatStartWithSlowClocksTakeAnInheritedTailInTime(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.save(1)
+		s.settle()
+		s.kill(4, 5)
+		s.runFor(time.Second)
+		s.block(sentTo(2), hasEntries)
+		s.write(1)
+		s.settle()
+		s.kill(1, 2)
+		s.free, s.machine(4).skew, s.machine(5).skew = true, -time.Hour, -time.Hour
+		s.restart(4, 5)
+		s.expect(s.writesWithin(promisedWait), "a write commits")
 	})
 }
 

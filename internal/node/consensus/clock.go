@@ -20,6 +20,7 @@ type clock struct {
 	wake        time.Duration // the earliest timer that this Ready has found pending
 
 	earlyMedian, lateMedian entry.Time // offsets; see compareClocks
+	lastAgreed              entry.Time // and the one that this node judged dates by at its last commit
 	leap                    leap
 }
 

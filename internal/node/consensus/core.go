@@ -114,6 +114,7 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 	c.clock = clock{reading: now, longestStep: 2 * c.timing.Heartbeat, ledgerTime: log.Time}
 	offset := c.clock.offsetOf(now.Wall)
 	c.clock.wall = steadyWall{wait: c.timing.JumpWait, believed: offset, latest: offset}
+	c.clock.lastAgreed = c.clock.offsetOf(log.Time())
 	c.disk.size, c.catchUp.byLog = log.Size(), config.FromSnapshot
 	c.standing = standing{key: config.Key, erased: config.Key == nil, ownDiskAt: c.timing.OwnDiskWait}
 	for _, end := range found.Tail {

@@ -139,16 +139,22 @@ func (c *Core) ledgerTime() entry.Time {
 	return max(c.log.Time(), c.medianTime())
 }
 
+// latestFair is the offset of this node's own clock or of the voters' median, whichever is later.
+func (k *clock) latestFair() entry.Time { return max(k.offsetOf(k.reading.Wall), k.lateMedian) }
+
 // checkDate refuses a date that is too late to accept on the leader's word. A date that the log has
 // reached already is not. Nor is one that most clocks agree with, when this node's own is slow.
 //
-// An entry that the leader has inherited from an earlier term may be committed, so it can never drop that.
-// Voters that lack the entry are given time to elect one of their own. If they have not, the ledger cannot
-// go on without it.
+// An entry that the leader has inherited from an earlier term may be committed, so it can never drop that. It was
+// dated by that term's clocks, which may be gone, so those count too. If it is too late even by them, voters that lack
+// it are given time to elect one of their own. If they have not, the ledger cannot go on without it.
 func (c *Core) checkDate(date entry.Time, inherited bool) error {
 	k := &c.clock
-	now := max(k.reading.Wall, k.lateMedian.Add(k.reading.Elapsed))
-	if date <= c.log.Time() || date <= now.Add(c.timing.MaxAhead) {
+	offset := k.latestFair()
+	if inherited {
+		offset = max(offset, k.lastAgreed)
+	}
+	if date <= c.log.Time() || date <= offset.Add(k.reading.Elapsed+c.timing.MaxAhead) {
 		return nil
 	}
 	if c.refusingSince == 0 {
