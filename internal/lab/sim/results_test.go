@@ -554,18 +554,14 @@ func TestLeaderLeavesANarrowLineForOnesThatAreALittleWider(t *testing.T) {
 	})
 }
 
-// The request for a trial waits in the full path, and the trial and the election each take round trips.
+// The request for a trial would wait in the full path, and the trial and the election each take round trips.
 func TestLeaderLeavesANarrowLineInTimeOnLongLinks(t *testing.T) {
 	story(t, 5, func(s *stage) {
 		apart(s, 80*ms)
 		s.narrowLines(30_000, 1)
 		s.oneLane = true
-		known.Bug(t, "narrow-leader-leaves-late", func() error {
-			if s.heavyLoad(promisedWait); s.leader() <= 1 {
-				return fmt.Errorf("no other voter leads after %v", promisedWait)
-			}
-			return nil
-		})
+		s.heavyLoad(promisedWait)
+		s.expect(s.leader() > 1, "no other voter leads after %v", promisedWait)
 	})
 }
 

@@ -55,6 +55,8 @@ func sampleMessages() []*Message {
 		{Kind: KindAck, Traits: Said | Fetching, Size: 2},
 		{Kind: KindAppend, Traits: Said | Stalled, Trial: 5, Entries: [][]byte{}},
 		{Kind: KindOust, Term: 1},
+		{Kind: KindPing, Traits: Said | Late},
+		{Kind: KindResign, Traits: Said | Beside},
 		{Kind: KindBallast, SentAt: 3, Ballast: []byte{0, 0}},
 		{Kind: KindWeighed, SentAt: 3},
 		{Kind: KindPing, SentAt: 1, Nonce: nonce},

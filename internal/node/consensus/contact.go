@@ -22,7 +22,7 @@ func (c *Core) doubts() bool {
 	if l := c.leading; l != nil {
 		return !quorum(l.roster, func(name string) bool { return name == c.name || lately(l.byName[name].countedAt) })
 	}
-	return c.leader() == "" || c.clock.due(c.election.heardAt+c.doubtAfter())
+	return c.leader() == "" || c.clock.due(c.election.heardAt+c.doubtAfter()) || c.leaderIsLate()
 }
 
 // probe brings the next ping forward.
@@ -60,7 +60,7 @@ func (c *Core) shaky(name string) bool { return c.clock.now < c.link(name).shaky
 // noteDelay takes the time that a ping's answer took.
 func (c *Core) noteDelay(name string, took time.Duration) {
 	l := c.link(name)
-	l.latestTrip = took
+	l.latestTrip, l.recentTrip = took, max(min(took, c.failAfter()), l.recentTrip*3/4)
 	switch {
 	case took <= c.likelyTrip(name)+c.suddenDelay():
 		l.usualOffset, l.slowBackSince = l.clockOffset, 0

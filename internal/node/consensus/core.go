@@ -190,8 +190,9 @@ func (c *Core) stepInTerm(from string, m *Message) {
 	case KindTakeLead:
 		c.onTakeLead(from, m)
 	case KindResign:
-		if c.leaveLeader(from, "it resigned"); c.following != nil && c.following.leader == from {
-			c.following.deafUntil = math.MaxInt64
+		if f := c.following; f != nil && f.leader == from {
+			f.beside, f.deafUntil = f.beside || m.Traits.has(Beside), math.MaxInt64
+			c.leaveLeader("it resigned")
 		}
 	}
 }
@@ -215,6 +216,7 @@ func (c *Core) Ready(now Now) Effects {
 		c.certify()
 		c.askSupplier()
 		c.supplyNeighbours()
+		c.watchLateness()
 		c.watchTrial()
 		c.watchLeader()
 	}

@@ -21,6 +21,7 @@ type following struct {
 	leaderLacks  bool
 	leaderStalls bool
 	beside       bool // see Beside
+	watch        watch
 
 	round         uint64 // the highest seen
 	received      uint64 // the highest number of an append that came directly
@@ -61,6 +62,7 @@ func (c *Core) oweAck() {
 func (c *Core) follow(leader string) *following {
 	if c.following == nil {
 		c.following = &following{leader: leader, ackOwed: true, toil: toil{periodAt: c.clock.reading.Elapsed}}
+		c.following.watch = watch{timeAt: c.clock.now + c.timing.Ping, periodAt: c.clock.now, appended: c.tail.appended}
 		c.eventf("following %s in term %d", leader, c.term)
 		c.reads.askAgain()
 	}
@@ -104,8 +106,11 @@ func (c *Core) heardDirectly(m *Message) {
 	f := c.following
 	if f.leaderCommit = max(f.leaderCommit, m.Commit); m.Size == 0 {
 		f.leaderLacks, f.leaderStalls, f.beside = m.Lacking, m.Traits.has(Stalled), m.Traits.has(Beside)
+		f.watch.excused = m.Traits.has(Excused)
 		f.heardSupplier(m.Supplier)
-		c.beginTrial(m.Trial, m.Traits.has(Decisive))
+		if decisive := m.Traits.has(Decisive); !decisive || !c.pastOnset() {
+			c.beginTrial(m.Trial, decisive)
+		}
 	}
 	if f.received = max(f.received, m.Number); m.Round > f.round {
 		f.round, f.ackOwed = m.Round, true

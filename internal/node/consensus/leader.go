@@ -109,7 +109,7 @@ func (c *Core) heartbeat() {
 		return
 	}
 	l.findRegions(c.near)
-	l.beat(c.stalled())
+	l.beat(Stalled.when(c.stalled()) | Excused.when(c.excused()))
 	c.noteCommit()
 	for _, p := range l.followers {
 		c.chooseSupplier(p)
@@ -149,7 +149,7 @@ func (c *Core) checkQuorum() bool {
 		c.resign(4 * c.timing.ElectionTimeout)
 	case c.entriesStuck():
 		c.eventf("no longer leading: its heartbeats reach the other voters, but its entries do not")
-		c.resign(c.timing.ElectionTimeout)
+		c.resignWithSite(c.timing.ElectionTimeout)
 	case c.linksTurnedBad():
 		c.eventf("no longer leading: its links lose too many packets")
 		c.leaveForLinks()
@@ -162,7 +162,23 @@ func (c *Core) checkQuorum() bool {
 // leaveForLinks resigns, since no heir could get the whole log in time, and sends this node's clients elsewhere.
 func (c *Core) leaveForLinks() {
 	c.election.impairedUntil = c.clock.now + 6*c.timing.ElectionTimeout
-	c.resign(c.linksAbstention())
+	c.resignWithSite(c.linksAbstention())
+}
+
+// resignWithSite first tells the voters that have had this leader's entries to stay out of the election, if the others are a
+// quorum. They hold the longest logs, and would win and lead behind the same line.
+func (c *Core) resignWithSite(abstain time.Duration) {
+	l := c.leading
+	beyond := func(name string) bool {
+		p := l.byName[name]
+		return p != nil && c.answers(p) && p.reach > 0 && (p.width.Lossy || p.match <= c.commit)
+	}
+	for name := range c.otherVoters() {
+		if !beyond(name) && c.link(name).takesTraits() && quorum(l.roster, beyond) {
+			c.send(name, &Message{Kind: KindResign, Traits: Said | Beside})
+		}
+	}
+	c.resign(abstain)
 }
 
 // linksAbstention is for how long a node behind bad links leaves the election to others.

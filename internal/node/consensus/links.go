@@ -21,6 +21,7 @@ type link struct {
 	roundTrip     time.Duration // 0 until measured
 	answeredAt    time.Duration
 	latestTrip    time.Duration
+	recentTrip    time.Duration // the longest of the last few, fading
 	usualOffset   entry.Time    // clockOffset at the last prompt answer; a slow way back lowers it
 	slowBackSince time.Duration // since when answers have been slow on their way back; 0 if the last was not
 	owesPong      bool
@@ -28,6 +29,7 @@ type link struct {
 
 	startingUntil time.Duration // until then, its word that it is starting holds
 	campaigned    bool          // on this connection
+	lateUntil     time.Duration // until then, its word holds that its leader's messages come late
 
 	// What it has said since this node last stood.
 	sharedLog   uint64 // how much of this node's log it held at its vote or pre-vote; 0 if it gave neither
@@ -88,6 +90,7 @@ func (c *Core) ping() {
 		c.pingAt, c.pingedFor = c.clock.now, roster.DecidedAt
 	}
 	if !c.clock.due(c.pingAt) {
+		c.timeLeader()
 		return
 	}
 	c.pingedAt, c.pingAt = c.clock.now, c.clock.now+c.timing.Ping
@@ -97,15 +100,21 @@ func (c *Core) ping() {
 	}
 	for _, node := range roster.Directory().Nodes {
 		if l := c.link(node.Name); node.Name != c.name && l.up && (c.leading != nil || isOrWillBeVoter(roster, node.Name)) {
-			if !l.owesPong {
-				l.owesPong, l.owesSince = true, c.clock.now
-			}
-			c.send(node.Name, &Message{
-				Kind: KindPing, Near: c.nearToTell(node.Name), Nonce: c.config.Nonce, SentAt: c.clock.now,
-				Clock: c.clock.reading.Wall, Size: c.medianToTell(), Starting: c.starting(),
-			})
+			c.sendPing(node.Name, c.config.Nonce)
 		}
 	}
+}
+
+// sendPing leaves the nonce out if the answer is not to count for the distance.
+func (c *Core) sendPing(name string, nonce entry.Nonce) {
+	l := c.link(name)
+	if !l.owesPong {
+		l.owesPong, l.owesSince = true, c.clock.now
+	}
+	c.send(name, &Message{
+		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | Late).when(l.takesTraits() && c.findsLeaderLate()),
+		Clock: c.clock.reading.Wall, Size: c.medianToTell(), Starting: c.starting(),
+	})
 }
 
 func (c *Core) onPong(from string, m *Message) {
@@ -120,7 +129,7 @@ func (c *Core) onPong(from string, m *Message) {
 	c.compareClocks()
 	// An answer that sat out a partition or a pause says nothing of the distance, and would stretch
 	// every timer that allows for it.
-	if sample < 0 || sample > c.timing.ElectionTimeout {
+	if sample < 0 || sample > c.timing.ElectionTimeout || m.Nonce == (entry.Nonce{}) {
 		return
 	}
 	// The clock leaves out most of this node's own pause, so an answer that came during one seems too quick.
@@ -145,6 +154,7 @@ func (c *Core) onPing(from string, m *Message) {
 		c.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault
 	}
 	c.heardClock(from, m.Clock)
+	c.heardLate(from, m)
 	c.link(from).median, c.link(from).medianAt = entry.Time(m.Size), c.clock.now
 	c.compareClocks()
 	if m.Starting { // that spares a start the round trip of its own ping

@@ -74,7 +74,7 @@ type Signed struct {
 type Message struct {
 	Kind   Kind
 	Term   uint64
-	Traits Traits // Ack, and an Append that is a heartbeat
+	Traits Traits // Ack, Ping, Resign, and an Append that is a heartbeat
 
 	// Size is the size of a log. Append: the leader's before Entries, or 0 to say nothing of it. Ack:
 	// the part that is known to be the leader's. AskPreVote, AskVote: the candidate's. Vote: the part
@@ -82,7 +82,7 @@ type Message struct {
 	// Ping: no size, but the time that most voters' clocks have reached, or 0.
 	Size uint64
 	// Nonce names a start. AskVote, Vote: the candidate's. AskRead, ReadIndex: the reader's. Ack: the
-	// sender's, while it is unconfirmed. Ping, Pong: that of the node that pings.
+	// sender's, while it is unconfirmed. Ping, Pong: that of the node that pings, or none if it only times its leader.
 	Nonce  entry.Nonce
 	Commit uint64     // Append, Ack: the sender's. A supplier's append: where its answer ends
 	Round  uint64     // Append, Ack

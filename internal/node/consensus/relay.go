@@ -59,11 +59,19 @@ func (r *replicator) pickRelay(party []*progress) (relay *progress) {
 		return nil
 	}
 	for _, p := range party {
-		if (relay == nil || p.failedAt < relay.failedAt) && p.refusal == NotRefused && r.present(p) {
+		if (relay == nil || p.failedAt < relay.failedAt) && p.refusal == NotRefused && r.present(p) && !r.slowerThanNeighbour(p) {
 			relay = p
 		}
 	}
 	return relay
+}
+
+// slowerThanNeighbour tells whether a follower's acks come much later than usual, and a neighbour's do not. A full pipe
+// delays them alike. Only new messages take another way, so nothing is sent twice.
+func (r *replicator) slowerThanNeighbour(p *progress) bool {
+	return slices.ContainsFunc(p.region, func(q *progress) bool {
+		return p.link.longerBack() > q.link.longerBack()+r.silence() && q.refusal == NotRefused && r.present(q)
+	})
 }
 
 // present tells whether a far follower is connected, and has been heard about as lately as its neighbours. When

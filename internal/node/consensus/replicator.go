@@ -28,8 +28,8 @@ type replicator struct {
 	epoch     uint64 // rises whenever any follower's stream steps back
 	// Every direct append carries the round, and every ack the highest that its sender has seen. A new
 	// round is a heartbeat, and also what a read waits for.
-	round   uint64
-	stalled bool // as the heartbeats say
+	round uint64
+	says  Traits // of itself, in the heartbeats
 }
 
 // head is what a leader has to give out.
@@ -92,8 +92,8 @@ func (c *Core) Awaits(name string) {
 }
 
 // beat begins a round for which every follower gets a heartbeat, and makes up for what may have been lost.
-func (r *replicator) beat(stalled bool) {
-	r.round, r.stalled = r.round+1, stalled
+func (r *replicator) beat(says Traits) {
+	r.round, r.says = r.round+1, says
 	for _, p := range r.followers {
 		if p.beatDue = true; p.width.narrow() && r.clock.since(p.mendedAt) < r.timing.ElectionTimeout {
 			continue // all that is probably still on its way

@@ -43,7 +43,7 @@ type Status struct {
 	Chosen      string             // the leader or, while there is none, whom this node has last given a vote or a pre-vote
 	ChosenTerm  uint64             // in which that node leads, or would
 	Campaigns   bool               // it has asked for votes or pre-votes, and knows no leader
-	ChosenTrip  time.Duration      // the round trip to that node
+	ChosenTrip  time.Duration      // the round trip to that node, as it is just now
 	Waiting     string             // at the leader, what a change of nodes waits for
 }
 
@@ -57,7 +57,7 @@ func (c *Core) Status() Status {
 	}
 	s.Chosen, s.ChosenTerm = c.chosen()
 	if l := c.links[s.Chosen]; l != nil {
-		s.ChosenTrip = l.roundTrip
+		s.ChosenTrip = max(l.roundTrip, l.recentTrip)
 	}
 	if l := c.leading; l != nil {
 		s.Leads, s.Passing, s.Waiting = true, l.halted(), l.waiting

@@ -15,7 +15,7 @@ type stillness struct {
 // holdLogStill follows a pre-vote. No append waits for more than one turn, however many are granted.
 func (c *Core) holdLogStill() {
 	if f := c.following; f != nil && f.lost && len(f.stillness.appends) == 0 {
-		f.stillness.until = c.clock.now + c.rivalTime()
+		f.stillness.until = max(f.stillness.until, c.clock.now+c.rivalTime())
 	}
 }
 

@@ -17,12 +17,16 @@ const (
 	Farther                     // its links to the other voters have grown longer, so the leader's are not alone in that
 )
 
-// The traits of a heartbeat, beside Said. They use the same bits.
+// The traits of a heartbeat, beside Said. They use the same bits. A resignation may have Beside too.
 const (
-	Beside   Traits = Narrow  // the follower gets its entries in time during a trial, so it would lead behind the same line
+	Excused  Traits = Idle    // its lateness is no ground for a trial that it has not asked for
+	Beside   Traits = Narrow  // the follower gets its entries in time while a quorum does not, so it would lead behind the same line
 	Decisive Traits = Wider   // a voter that passes this trial may oust the leader
 	Stalled  Traits = Farther // writes wait at the leader, and have long got nowhere
 )
+
+// Late is the one trait of a ping, beside Said: see findsLeaderLate.
+const Late Traits = Narrow
 
 func (t Traits) has(trait Traits) bool { return t&trait != 0 }
 

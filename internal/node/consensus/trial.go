@@ -42,6 +42,7 @@ type lateness struct {
 	asked         *progress // for that trial; nil once it has been passed without deciding
 
 	heldSince, heldAt time.Duration // the first and last heartbeat of the latest spell in which writes were held back, for any reason
+	didWell           bool          // it has once gone for a second without that
 	passedBy          *progress     // the voter that is to be asked again
 }
 
@@ -52,6 +53,7 @@ type trial struct {
 	sent, weighed  map[string]int
 	passedUntil    time.Duration
 	decisive       bool
+	unasked        bool
 	rate, appended uint64 // of the leader's links, and the count of bytes that this node had from them by then
 }
 
@@ -68,10 +70,11 @@ func (c *Core) lateInLink(p *progress) bool {
 	return late && queued && p.voter && p.reach > 0 && c.able(p) && p.traits.has(Idle) && p.link.takesTraits()
 }
 
-// narrowEverywhere tells whether two nodes have lately left the lead for their lines. The trials then prove too little.
+// narrowEverywhere tells whether two nodes have lately left the lead for their lines. The trials then prove too little,
+// unless the last has brought a leader that did well.
 func (c *Core) narrowEverywhere() bool {
 	count := c.leading.count(func(p *progress) bool { return c.up(p) && p.traits.has(Narrow) })
-	return count >= 2 || count == 1 && c.clock.now < c.election.narrowUntil
+	return !c.leading.lateness.didWell && (count >= 2 || count == 1 && c.clock.now < c.election.narrowUntil)
 }
 
 func (l *leadership) measureAnew() {
@@ -84,6 +87,11 @@ func (l *leadership) measureAnew() {
 // holdsBack tells whether the links take no more entries, or commit is later than a longer route would explain.
 func (c *Core) holdsBack() bool { return c.room() == 0 || c.commitWait() > c.reach+longestQueue }
 
+// blamesNoLine tells whether late entries would have another cause. A few packets fill no link, unless that takes no more.
+func (c *Core) blamesNoLine() bool {
+	return c.shortOfTime() || c.tail.appended-c.tail.committed < firstPackets && c.room() > 0
+}
+
 // lineIsNarrow tells whether this leader's links have held commit back, and another voter's have proved much wider.
 // It runs at each heartbeat.
 func (c *Core) lineIsNarrow() bool {
@@ -95,9 +103,10 @@ func (c *Core) lineIsNarrow() bool {
 		}
 		n.heldAt = now
 	}
+	n.didWell = n.didWell || now-max(n.heldAt, l.beganAt) > c.failAfter()
 	late := slices.DeleteFunc(slices.Clone(l.followers), func(p *progress) bool { return !c.lateInLink(p) })
-	// If those are a quorum, every other quorum needs one of them. A few packets fill no link: they are late for another reason.
-	if !quorum(l.roster, region(late).has) || c.tail.appended-c.tail.committed < firstPackets || c.shortOfTime() {
+	// If those are a quorum, every other quorum needs one of them.
+	if !quorum(l.roster, region(late).has) || c.blamesNoLine() {
 		if now-n.lastAt > c.timing.ElectionTimeout {
 			n.since = 0
 		}
@@ -139,7 +148,7 @@ func (c *Core) askForTrial(late []*progress, rate int) {
 	if again {
 		p = n.passedBy
 	}
-	onset := n.tries == 0 && (now-n.heldAt > c.failAfter() || now-n.heldSince < c.failAfter())
+	onset := n.tries == 0 && c.atOnset()
 	n.tried, n.retryAt = max(rate, leastTrialRate), now+c.failAfter()<<min(n.tries, 5)
 	n.tries, n.asked, n.passedBy = n.tries+1, p, nil
 	c.leading.measureAnew()
@@ -213,7 +222,7 @@ func (c *Core) onWeighed(from string, m *Message) {
 // watchTrial ousts the leader, if this node's links have passed a trial and the leader's are too full for it to say so in time.
 func (c *Core) watchTrial() {
 	f := c.following
-	if f == nil || f.lost || c.clock.now >= f.trial.passedUntil || !f.trial.decisive || !c.idle() || c.owesAtMost(f.leader, c.suddenDelay()) {
+	if f == nil || f.lost || c.clock.now >= f.trial.passedUntil || !f.trial.decisive || !c.idle() || !c.answersLate(f.leader) {
 		return
 	}
 	// A leader that is paused or busy answers late too. But it falls silent, or what it does say arrives promptly.
@@ -221,8 +230,9 @@ func (c *Core) watchTrial() {
 		return
 	}
 	t := &f.trial
-	if taken := float64(c.tail.appended - t.appended); taken == 0 || taken > 2*float64(t.rate)*(c.clock.reading.Elapsed-t.beganAt).Seconds() {
-		return // the leader has paused, or its links were only cold
+	onlyCold := float64(c.tail.appended-t.appended) > 2*float64(t.rate)*(c.clock.reading.Elapsed-t.beganAt).Seconds()
+	if !quorum(c.log.Roster(), c.saysLate) && (t.unasked || onlyCold) {
+		return
 	}
 	for name := range c.otherVoters() {
 		if c.link(name).takesTraits() {
@@ -236,8 +246,9 @@ func (c *Core) watchTrial() {
 // go on after all, it is followed again.
 func (c *Core) onOust() {
 	if f := c.following; f != nil {
+		f.beside = f.beside || !c.answersLate(f.leader) && quorum(c.log.Roster(), c.saysLate)
 		f.trial.passedUntil, f.deafUntil = 0, max(f.deafUntil, c.clock.now+c.failAfter())
-		c.leaveLeader(f.leader, "its links are too narrow for the load")
+		c.leaveLeader("its links are too narrow for the load")
 	} else if c.leading != nil {
 		c.leaveNarrowLine()
 	}
@@ -245,9 +256,13 @@ func (c *Core) onOust() {
 
 // leaveLeader acts on a resignation or an ousting. The voters on the leader's side of a narrow line hold the longest logs, and would
 // win. They leave the election to the late voters, who are a quorum.
-func (c *Core) leaveLeader(name, why string) {
-	c.loseLeader(name, why)
-	if f, e := c.following, &c.election; f != nil && f.leader == name && f.beside {
+func (c *Core) leaveLeader(why string) {
+	f, e := c.following, &c.election
+	c.loseLeader(f.leader, why)
+	if c.answersLate(f.leader) { // its entries will go on coming for longer than a turn
+		f.stillness.until = c.clock.now + c.failAfter()
+	}
+	if f.beside {
 		f.beside, e.standAt = false, c.clock.now+c.linksAbstention()
 		e.retreatsUntil = max(e.retreatsUntil, c.clock.now+shunsLead)
 	}
