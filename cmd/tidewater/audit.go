@@ -55,8 +55,10 @@ It then exits with 3, unless --lost names the gap.`,
 			return err
 		}
 		export, err := audit.Open(args[0], g.ID())
-		if err != nil {
-			return unreadableIsWrongCall(err)
+		if errors.Is(err, audit.ErrNoAnchor) {
+			return unopenedExport(err)
+		} else if err != nil {
+			return err
 		}
 		report, err := export.Audit(cmd.Context(), g, options)
 		if errors.Is(err, audit.ErrUnfinished) || isUnread(err) {

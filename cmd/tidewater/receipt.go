@@ -46,9 +46,10 @@ that file is renewed in place.`,
 				return err
 			})
 		} else if export, openErr := audit.Open(*ledger, g.ID()); openErr != nil {
-			err = unreadableIsWrongCall(openErr)
+			err = unopenedExport(openErr)
 		} else {
 			r, err = export.Receipt(position)
+			err = fromExport(err)
 		}
 		if err != nil {
 			return err

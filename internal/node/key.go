@@ -45,6 +45,7 @@ func (n *node) keepProof(ctx context.Context) {
 		case <-replaced:
 		case <-retry:
 		case <-ctx.Done():
+			_ = n.register.Save() // The ledger or a peer can prove it again.
 			return
 		}
 	}

@@ -134,6 +134,12 @@ func TestAnAuditorFollowsALedgerThroughAChangeOfNodes(t *testing.T) {
 	s.run(0, "receipt "+issue.Position.String()+" $GENESIS --ledger ledger --receipt receipts/issue.json")
 	s.run(0, "verify receipts/issue.json $GENESIS --anchor anchor.json --file bill.json", "matches")
 
+	whole := s.read("ledger/anchor.json")
+	s.write("ledger/anchor.json", whole[:100])
+	s.run(3, "audit ledger $GENESIS", "no finished export")
+	s.run(3, "receipt 1 $GENESIS --ledger ledger", "no finished export")
+	s.write("ledger/anchor.json", whole)
+
 	s.write("receipts/moved.json", bytes.Replace(s.read("receipts/issue.json"), []byte(`"position": `), []byte(`"position": 1`), 1))
 	s.run(1, "verify receipts $GENESIS", "moved.json is not valid", "2 of 3")
 	bundles, err := filepath.Glob(s.path("ledger/tile/entries/000.p/*"))

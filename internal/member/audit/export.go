@@ -32,11 +32,14 @@ type Export struct {
 // ErrNotHeld means that an export ends too early or has a gap, which says nothing against what was asked of it.
 var ErrNotHeld = errors.New("the export cannot tell")
 
+// ErrNoAnchor means that a folder's anchor is missing or cannot be read, which says nothing of its entries.
+var ErrNoAnchor = errors.New("no finished export")
+
 // Open opens an export of a ledger. Tiles are checked as they are used.
 func Open(dir string, id entry.ID) (*Export, error) {
 	anchor, err := ReadFile(filepath.Join(dir, AnchorFile), receipt.ParseAnchor)
 	if err != nil {
-		return nil, fmt.Errorf("%s holds no finished export: %w", dir, err)
+		return nil, fmt.Errorf("%s holds %w: %w", dir, ErrNoAnchor, err)
 	}
 	trust, err := anchor.Verify(id)
 	if err != nil {

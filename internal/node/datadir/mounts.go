@@ -31,6 +31,15 @@ type survey struct {
 	sameFolder   bool
 }
 
+func listedBy020(part string, noted []string) bool {
+	return slices.Contains(noted, part) && !slices.ContainsFunc(noted, func(word string) bool { return strings.HasPrefix(word, part+"@") })
+}
+
+// wasMountPoint tells whether a part may have been a volume that was mounted right there, and not behind a link.
+func wasMountPoint(part string, noted []string) bool {
+	return listedBy020(part, noted) || slices.Contains(noted, part+"=") && !slices.Contains(noted, part+"@")
+}
+
 // surveyPart returns the words for a part that exists, or ErrNotMounted.
 func (c Config) surveyPart(part string, noted []string) ([]string, error) {
 	dir := c.path(part)
@@ -43,8 +52,7 @@ func (c Config) surveyPart(part string, noted []string) ([]string, error) {
 			return nil, err
 		}
 	}
-	listedBy020 := slices.Contains(noted, part) && !slices.ContainsFunc(noted, func(word string) bool { return strings.HasPrefix(word, part+"@") })
-	if names, err := os.ReadDir(dir); err == nil && len(names) == 0 && listedBy020 && !isLink(dir) { // That release left files in it.
+	if names, err := os.ReadDir(dir); err == nil && len(names) == 0 && listedBy020(part, noted) && !isLink(dir) { // That release left files in it.
 		return nil, s.notMounted(dir)
 	}
 	if c.isVolume(dir) && c.hasMark(dir) { // The data has been moved, and the new folder is bound in its place.

@@ -80,6 +80,8 @@ func (c Config) checkVolumes() (note func() error, err error) {
 		dir := c.path(part)
 		if _, err := c.FS.Stat(dir); errors.Is(err, os.ErrNotExist) && isLink(dir) {
 			return nil, fmt.Errorf("%s is a link to a folder that does not exist, so it seems that %w; mount it, or create that folder", dir, ErrNotMounted)
+		} else if errors.Is(err, os.ErrNotExist) && wasMountPoint(part, strings.Fields(string(noted))) {
+			return nil, c.notMounted(dir) // Some mounters make the mount point too.
 		} else if errors.Is(err, os.ErrNotExist) {
 			continue
 		}

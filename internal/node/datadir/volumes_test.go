@@ -187,6 +187,18 @@ func TestABareFolderThatIsBoundInAVolumesPlaceIsWaitedFor(t *testing.T) {
 	}
 }
 
+func TestAVolumeWhoseMountPointIsMissingTooIsWaitedFor(t *testing.T) {
+	for _, part := range datadir.Parts() {
+		for _, list := range []string{part, part + "\n" + part + "=\n" + part + "@#1"} {
+			config := onDisk(t, part)
+			must(t, errors.Join(os.Remove(filepath.Join(config.Dir, part)), os.WriteFile(config.Dir+".volumes", []byte(list), 0o600)))
+			if _, err := datadir.Open(config); !errors.Is(err, datadir.ErrNotMounted) {
+				t.Errorf("with %q in the list: %v", list, err)
+			}
+		}
+	}
+}
+
 func TestAMountThatOnlyASandboxHasIsNotWaitedFor(t *testing.T) {
 	for _, part := range datadir.Parts() {
 		for _, linked := range []bool{false, true} {

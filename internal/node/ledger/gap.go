@@ -143,17 +143,21 @@ func (l *Ledger) patch(entries [][]byte) error {
 	return nil
 }
 
-// DropGap gives up on the Gap, if there is one. The ledger keeps what comes before it, and loses its
+// DropGap gives up on the Gap, or on any other damage to the log. The ledger keeps what comes before it, and loses its
 // stamp. The first Write does the same. It is for the ordered goroutine, until then.
 func (l *Ledger) DropGap() error {
 	g := l.gap
-	if g == nil {
+	if g == nil && l.wreck.Load() == nil {
 		return nil
-	} else if g.patched {
+	} else if g != nil && g.patched {
 		return errPatched
 	}
 	l.upkeep.Lock()
 	defer l.upkeep.Unlock()
-	l.gap = nil
-	return l.fail(l.salvage(g.scan, g.salvaged))
+	if g != nil {
+		l.options.Log.Warn("the ledger's log is damaged; the node keeps what is provably committed and takes the rest from its peers", "kept", g.salvaged.size)
+		l.gap = nil
+		l.wreck.Store(&wreck{g.scan, g.salvaged})
+	}
+	return l.salvage()
 }

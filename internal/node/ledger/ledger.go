@@ -63,7 +63,8 @@ type Ledger struct {
 	spoiledFills int        // in a row that the disk has not given back
 	checkedFrame uint64     // where the check of the log goes on
 
-	secured    atomic.Uint64 // the archive's size when the base was saved; the window holds all that follows
+	secured    atomic.Uint64         // the archive's size when the base was saved; the window holds all that follows
+	wreck      atomic.Pointer[wreck] // it changes under the upkeep lock
 	failure    atomic.Pointer[error]
 	due        wake.Signal // wakes the goroutine that does the upkeep
 	closing    chan struct{}

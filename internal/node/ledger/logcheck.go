@@ -28,6 +28,9 @@ func (l *Ledger) CheckLog() error {
 
 // checkLog checks the base and about so many bytes of the log. The caller holds the upkeep lock.
 func (l *Ledger) checkLog(bytes int64) error {
+	if l.wreck.Load() != nil {
+		return nil
+	}
 	if err := l.checkBases(); err != nil {
 		return err
 	}

@@ -110,10 +110,12 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 	}
 	l.Truncate(l.Committed())
 	l.begin(left.marks)
-	if l.gap == nil {
-		return l.salvage(found, left)
+	if l.gap != nil {
+		l.gap.salvaged = left
+	} else {
+		l.options.Log.Warn("the ledger's log is damaged, or a log or base is missing; unless that is put right, the node keeps what is provably committed and takes the rest from its peers", "kept", left.size)
+		l.wreck.Store(&wreck{found, left})
 	}
-	l.gap.salvaged = left
 	return nil
 }
 
@@ -164,14 +166,28 @@ func (l *Ledger) salvageable(found *scan, b *base) tip {
 	return tip{sequence: max(found.highest, b.synced), size: l.Committed(), marks: m, certificate: l.Certificate()}
 }
 
-// salvage durably drops the rest of a damaged log.
-func (l *Ledger) salvage(found *scan, left tip) error {
-	l.options.Log.Warn("the ledger's log is damaged; the node keeps what is provably committed and takes the rest from its peers", "kept", left.size)
-	l.log.setChain(nil, left)
-	if err := l.moveBase(); err != nil {
-		return err
+// wreck is a damaged log that no peer can patch. Its files stay as they are until something must be written, since
+// the damage may be only a file that an operator has moved, and can put back.
+type wreck struct {
+	scan *scan
+	left tip
+}
+
+// salvage durably drops the rest of a damaged log, if there is one. The caller holds the upkeep lock.
+func (l *Ledger) salvage() error {
+	w := l.wreck.Load()
+	if w == nil {
+		return nil
 	}
-	return l.log.resume(found)
+	l.log.setChain(nil, w.left)
+	err := l.saveTip()
+	if err == nil {
+		err = l.log.resume(w.scan)
+	}
+	if err == nil {
+		l.wreck.Store(nil)
+	}
+	return l.fail(err)
 }
 
 func leafHashes(entries [][]byte) []merkle.Hash {
@@ -203,6 +219,9 @@ func (l *Ledger) Close() error {
 
 // saveWindow stores all that is committed in the window and not on disk, whether it never was or has just been removed.
 func (l *Ledger) saveWindow() error {
+	if l.wreck.Load() != nil {
+		return nil
+	}
 	for segment := l.window.Load().first >> l.options.SegmentHeight; segment < l.archive.segments(); segment++ {
 		if _, err := l.inspect(segment); err != nil {
 			return err

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/node/disk"
 )
@@ -120,4 +123,24 @@ func TestACheckBesideWritesBringsNoDiscardedFrameBack(t *testing.T) {
 	must(t, <-stopped)
 	d.cutPower(fs)
 	must(t, differs(d.Ledger, d.synced))
+}
+
+func TestFilesThatAreMissingAtOneStartCanBePutBack(t *testing.T) {
+	for _, pattern := range []string{"*.log", "*.base"} {
+		d, _, _ := twins(t, 0)
+		d.withTail()
+		must(t, d.Close())
+		eachFile(t, pattern, func(path string) error { return os.Rename(path, path+".1") })
+		l, err := Open(vfs.Default, folder, Tiny())
+		if must(t, err); !l.Damaged() {
+			t.Fatalf("without %s it is not damaged", pattern)
+		}
+		must(t, errors.Join(l.Inspect(), l.Close()))
+		eachFile(t, pattern+".1", func(path string) error { return os.Rename(path, strings.TrimSuffix(path, ".1")) })
+		d.open()
+		if err := differs(d.Ledger, d.synced); err != nil || d.Damaged() {
+			t.Errorf("with %s back, damaged is %t: %v", pattern, d.Damaged(), err)
+		}
+		must(t, d.Close())
+	}
 }

@@ -46,6 +46,13 @@ func (l *Ledger) archiveBefore(size uint64) error {
 // moveBase makes the archive durable up to the newest synced certificate, and saves a base there.
 // The order matters: a crash before the base is saved finds the old base and all of its log.
 func (l *Ledger) moveBase() error {
+	if l.wreck.Load() != nil {
+		return l.salvage()
+	}
+	return l.saveTip()
+}
+
+func (l *Ledger) saveTip() error {
 	t, size, replayFrom, _ := l.log.survey(l.bases.last.stretch.End())
 	if err := l.archiveBefore(size); err != nil {
 		return err

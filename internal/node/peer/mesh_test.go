@@ -174,6 +174,9 @@ func TestALaggingNodeAcceptsAPeerOnProofOfItsAdmission(t *testing.T) {
 	if err := greet("n2", "n3"); err != nil {
 		t.Fatal(err)
 	}
+	if err := m.Register.Save(); err != nil { // as the node does when the directory is replaced
+		t.Fatal(err)
+	}
 	restarted, err := OpenRegister(c.Genesis, m.Register.path, m.Log)
 	if err != nil || restarted.Directory().CheckReport(report) != nil {
 		t.Fatalf("the admission was forgotten at a restart (%v)", err)

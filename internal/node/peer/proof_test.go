@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -81,7 +82,7 @@ func TestLinksOpenHoweverLongTheProof(t *testing.T) {
 			runAgainst(t, one, address)
 			heard.await(t, "n2 up")
 			if late := map[string]*Mesh{"caller": one, "called": two}[lagging]; late != nil {
-				unsaved := late.Register.Save() // waits for a save that is under way
+				unsaved := late.Register.Save()
 				restarted, err := OpenRegister(c.Genesis, late.Register.path, late.Log)
 				if err = errors.Join(unsaved, err); err != nil || !restarted.Retired("gone0") {
 					t.Errorf("it has not kept the whole proof (%v)", err)
@@ -135,5 +136,21 @@ func TestAProofThatCouldNotBeSavedIsSavedLater(t *testing.T) {
 	}
 	if restarted, err := OpenRegister(c.Genesis, m.Register.path, m.Log); err != nil || !restarted.Retired("gone0") {
 		t.Fatalf("the proof is not on disk (%v)", err)
+	}
+}
+
+func TestADiskThatHangsKeepsNoDirectoryFromBeingLearned(t *testing.T) {
+	c := governancetest.New(1, 12, 3)
+	m, _ := meshOf(t, c, c.Node("n1"))
+	proof, learned := prove(t, c, 1, withRetirees(c, 1)), make(chan error, 1)
+	m.Register.saving.Lock() // as a save does that never ends
+	go func() { learned <- m.Register.Learn(proof) }()
+	select {
+	case err := <-learned:
+		if err != nil || !m.Register.Retired("gone0") {
+			t.Errorf("it is not learned (%v)", err)
+		}
+	case <-time.After(time.Minute):
+		t.Error("learning waits for the disk")
 	}
 }

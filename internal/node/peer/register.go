@@ -55,7 +55,7 @@ func OpenRegister(genesis *governance.Genesis, path string, log *slog.Logger) (*
 	if text, err := os.ReadFile(path); err == nil {
 		proof, err := protocol.ParseJSON[protocol.DirectoryReply](text)
 		if err == nil {
-			err = r.adopt(proof)
+			err = r.Learn(proof)
 		}
 		if err != nil {
 			log.Warn("ignoring the saved directory", "file", path, "reason", err)
@@ -88,16 +88,8 @@ func (r *Register) knowledge(of *listing) *knowledge {
 	return k
 }
 
-// Learn checks a proof that is newer than the one held, and keeps it. It ignores an older one.
-func (r *Register) Learn(proof *protocol.DirectoryReply) error {
-	if err := r.adopt(proof); err != nil {
-		return err
-	}
-	_ = r.Save() // a node with a full disk must still know its peers; the owner tries again, and reports a failure
-	return nil
-}
-
-// Save returns nil once the directory is on disk, with its proof.
+// Save returns nil once the directory is on disk, with its proof. Only the owner calls it, since a node whose disk
+// is full or hangs must still learn of its peers.
 func (r *Register) Save() error {
 	r.saving.Lock()
 	defer r.saving.Unlock()
@@ -126,7 +118,8 @@ func (r *Register) learnPage(page *protocol.DirectoryReply, held int) (int, erro
 	return held, r.Learn(page)
 }
 
-func (r *Register) adopt(proof *protocol.DirectoryReply) error {
+// Learn checks a proof that is newer than the one held, and holds it instead. It ignores an older one.
+func (r *Register) Learn(proof *protocol.DirectoryReply) error {
 	r.learning.Lock()
 	defer r.learning.Unlock()
 	old := r.known.Load()

@@ -149,7 +149,18 @@ func (c *Counter) keepName() error {
 	return c.failed
 }
 
+// strangerSuffix ends the name of a copy of a file that had taken the counter's place.
+const strangerSuffix = ".replaced"
+
 func (c *Counter) putBack() error {
+	if stranger, err := disk.ReadFile(c.fs, c.path); err == nil && newestReading(stranger, c.place).last.Sync > 0 {
+		if c.last.Sync == 0 { // That is the true one, then.
+			return errors.New("a counter that has been used has taken the place of this new one; start the node again")
+		}
+		if err := disk.ReplaceFile(c.fs, c.path+strangerSuffix, stranger); err != nil {
+			return err
+		}
+	}
 	data := make([]byte, 2*counterPageBytes)
 	copy(data[c.encode():], c.page[:])
 	if err := disk.ReplaceFile(c.fs, c.path, data); err != nil {

@@ -88,3 +88,25 @@ func TestAStartAfterAFailedSyncLeavesTheLastSyncedPageAlone(t *testing.T) {
 		t.Errorf("the counter has fallen back to %v", last)
 	}
 }
+
+func TestANewCounterLeavesTheTrueOneThatComesBack(t *testing.T) {
+	home := &nodedir.Node{DataDir: t.TempDir(), Settings: nodedir.Settings{Name: owner.Node, Platform: t.TempDir() + "/platform"}}
+	dir := home.Settings.Platform
+	begin := func() (*Counter, uint64) {
+		c, err := OpenNodeCounter(vfs.Default, owner.Ledger, home)
+		check(t, err)
+		start, err := c.Begin()
+		check(t, err)
+		return c, start
+	}
+	c, start := begin()
+	check(t, c.Advance(Stamp{start, 1}, Reach{}), c.Close(), os.Rename(dir, dir+".true"))
+	c, _ = begin()
+	check(t, os.Rename(dir, dir+".wrong"), os.Rename(dir+".true", dir))
+	_ = c.Close() // It looks at its name once more.
+	c, _ = begin()
+	defer c.Close()
+	if !c.Trusts(Stamp{start, 1}) {
+		t.Error("the true counter is gone")
+	}
+}

@@ -1,0 +1,15 @@
+# One start without its log made a disk untrusted for good
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed.** `*.log` was renamed on two stopped nodes of three, and they were started once. Putting every byte back cured nothing. With `*.base`, the start erased the log.
+
+**Cause.** `Open` salvaged a damaged log at once. That wrote both bases past the missing frames, and erased the frames that no base led to. Nothing needed that yet.
+
+**Fix.** The salvage waits for the first write or the first new base, as it did for a gap. A node that no leader feeds makes neither.
+
+**Wrong guesses.** We first meant to treat a missing file as a gap. But a node gives a gap up only once it has seen the others commit, which an idle ledger never shows.
+
+**Test.** `TestFilesThatAreMissingAtOneStartCanBePutBack`. The find's script no longer halts two nodes of three, since [they now elect the third](bug-r20.md). With the logs of all three moved, it sets its case up and holds.
+
+**Cost.** None.
