@@ -1,0 +1,110 @@
+package server
+
+import (
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/node/hub"
+	"tidewater.example/tidewater/internal/node/intake"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/peer"
+	"tidewater.example/tidewater/internal/node/pipeline"
+	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/transport"
+)
+
+// creditor is a follower's server with one client. It is also the link to the leader.
+type creditor struct {
+	pipeline.Mesh
+	*session
+	t       *testing.T
+	room    int
+	sent    []intake.Forward
+	credits chan uint64 // the calls that have been answered
+}
+
+func (c *creditor) Room(string, peer.Lane) int { return c.room }
+
+func (c *creditor) Send(_ string, _ peer.Lane, build func([]byte) []byte) {
+	c.sent = append(c.sent, must(intake.Decode(build(nil))).Forwards...)
+}
+
+func withCreditor(t *testing.T, test func(*creditor)) {
+	synctest.Test(t, func(t *testing.T) {
+		empty := must(ledger.Open(vfs.NewMem(), "ledger", ledger.Options{Inline: true}))
+		defer empty.Close()
+		near, far := net.Pipe()
+		node, client := transport.NewConn(near, protocol.MaxCallSize), transport.NewConn(far, protocol.MaxReplySize)
+		defer node.Close()
+		defer client.Close()
+		s := serverOf(empty)
+		c := &creditor{t: t, session: &session{Server: s, ctx: t.Context(), conn: &hub.Conn{Conn: node}}, room: 1 << 20, credits: make(chan uint64, 16)}
+		s.Name, s.finished, s.Pipeline.Mesh, s.Pipeline.Clock.Began = "n2", make(chan *batch, 16), c, time.Now()
+		s.desk.status = replica.Status{Term: 1, Leader: "n1", Chosen: "n1", ChosenTerm: 1}
+		go func() {
+			for data, err := client.ReadFrame(); err == nil; data, err = client.ReadFrame() {
+				if frame := must(protocol.ParseFrame(data)); frame.Kind == protocol.KindReply {
+					c.credits <- frame.Call
+				}
+			}
+		}()
+		test(c)
+	})
+}
+
+// offer hands the desk a batch of so many writes, with a call for credit.
+func (c *creditor) offer(credit uint64, writes int) {
+	c.batch = &batch{session: c.session, credits: []uint64{credit}}
+	c.batch.Line, c.batch.Writes, c.batch.Owner = "bank1", writes, c.batch
+	c.moveWrites()
+}
+
+func (c *creditor) wait(d time.Duration) {
+	time.Sleep(d)
+	c.atDesk(func(time.Duration) {})
+}
+
+func (c *creditor) expect(when string, want ...uint64) {
+	c.t.Helper()
+	var got []uint64
+	for synctest.Wait(); len(c.credits) > 0; {
+		got = append(got, <-c.credits)
+	}
+	if !slices.Equal(got, want) {
+		c.t.Errorf("%s, the calls %v got credit, not %v", when, got, want)
+	}
+}
+
+func TestCreditComesOnceAsABatchLeavesForTheLeader(t *testing.T) {
+	withCreditor(t, func(c *creditor) {
+		for credit := range uint64(3) {
+			c.offer(credit+1, intake.MaxBatchWrites)
+		}
+		c.expect("while the leader has enough of this member's", 1, 2)
+		c.sendVerdicts(c.Name, &intake.Message{Verdicts: []intake.Verdict{{ID: c.sent[0].ID}}, At: intake.Point{Term: 1, Size: 9}})
+		c.expect("at a verdict that has yet to commit", 3)
+		c.Relinked("n1")
+		if c.expect("as batches are sent again"); len(c.sent) != 5 {
+			c.t.Errorf("%d copies have left", len(c.sent))
+		}
+	})
+}
+
+func TestABatchThatIsTurnedAwayReturnsItsCredit(t *testing.T) {
+	withCreditor(t, func(c *creditor) {
+		c.room = 0
+		c.offer(1, 1)
+		c.wait(400 * time.Millisecond)
+		c.expect("while the link is full")
+		c.offer(2, 1)
+		c.expect("as its line is too old", 2)
+		c.wait(2 * time.Second)
+		c.expect("as it is given back", 1)
+	})
+}
