@@ -128,7 +128,7 @@ func (s *sender) refill(now time.Duration, lane int) {
 		s.taken[lane] = q.take(c.uncut, s.taken[lane])
 		c.uncut = s.taken[lane]
 	}
-	if stuck := c.owedSince() < now-s.pacer.roundTrip-stuckTime; stuck != q.stuck.Load() {
+	if stuck := c.owedSince() < now-s.pacer.stuckAfter(now); stuck != q.stuck.Load() {
 		q.stuck.Store(stuck)
 	}
 }

@@ -32,3 +32,12 @@ func (p *pacer) followRoute(now time.Duration, r *report) {
 	p.back.note(now, now-r.stamp)
 	p.roundTrip = max(p.firstTrip, min(p.base+p.back.least, longestTrip))
 }
+
+// stuckAfter is for how long a block may go unreported. Reports that are late on their own way say nothing against the
+// block's, and the round trip takes a second to show that. On a path that overflows they are late for the blocks.
+func (p *pacer) stuckAfter(now time.Duration) time.Duration {
+	if now < p.overflowUntil {
+		return p.roundTrip + stuckTime
+	}
+	return p.roundTrip + stuckTime + min(p.back.last-p.back.least, longestTrip)
+}
