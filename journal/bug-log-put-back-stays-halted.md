@@ -10,6 +10,6 @@
 
 **Wrong guesses.** We first meant to treat a missing file as a gap. But a node gives a gap up only once it has seen the others commit, which an idle ledger never shows.
 
-**Test.** `TestFilesThatAreMissingAtOneStartCanBePutBack`. The find's script no longer halts two nodes of three, since [they now elect the third](bug-r20.md). With the logs of all three moved, it sets its case up and holds.
+**Test.** `TestFilesThatAreMissingAtOneStartCanBePutBack`. The find's script no longer reaches its halt, since its nodes have lost nothing and [now know that](bug-r20.md). On real processes we moved all three logs just after a write. That halted; with the logs back, the write was there and writes went on.
 
 **Cost.** None.
