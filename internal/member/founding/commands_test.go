@@ -237,7 +237,7 @@ func TestGoverningFromTheCommandLine(t *testing.T) {
 	s.ok("member add bank2 --class bank")
 	s.pass("member --add net/members/bank2", shipper, insurer)
 	s.pass("rules --kind member --count 2 --lapse 1h", shipper, insurer, "net/members/bank2")
-	s.pass("member --remove bank2", shipper, insurer)
+	s.pass("member --remove bank2", shipper, insurer, "bank1-new") // It needs the votes for every kind.
 
 	s.ok("down")
 	s.run(3, "no node in reach leads", "status --as %s", shipper)
