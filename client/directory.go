@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"os"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -65,6 +66,20 @@ func (w *network) links() []entry.Link { return w.client.verifier.trust.Load().L
 
 func (w *network) directoryCall() protocol.DirectoryCall {
 	return protocol.DirectoryCall{Held: len(w.links())}
+}
+
+// follow learns the directory that a node has named, unless the client has it, and tells whether that has worked. All nodes
+// name a new one at once, and their answers to every client would overflow a narrow path. So each gives the one before it a moment.
+func (w *network) follow(ctx context.Context, l *link, named merkle.Hash) bool {
+	if named == w.directoryHash() {
+		return true
+	}
+	select {
+	case w.following <- struct{}{}:
+		defer func() { <-w.following }()
+	case <-time.After(longestRoundTrip):
+	}
+	return named == w.directoryHash() || w.refresh(ctx, l) == nil
 }
 
 // refresh learns the lineage and the directory from the node at a link.

@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -61,5 +64,27 @@ func TestPagesThatBringNothingAreNotAskedForEver(t *testing.T) {
 		})
 		_, err := c.Directory(t.Context())
 		wantError(t, err, client.NotNow, client.RuleBadAnswer, false)
+	})
+}
+
+func TestANewDirectoryIsFetchedFromOneNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, asked := newFakes(t), 0
+		f.roundTrip, f.directory = 80*time.Millisecond, &governance.Directory{Nodes: slices.Clone(f.directory.Nodes)}
+		f.directory.Nodes[2].Owner = "insurer1"
+		f.appendRoot()
+		f.onCall = func(call *fakeCall) bool {
+			if call.Kind == protocol.KindDirectory {
+				asked++
+			}
+			return false
+		}
+		c := f.open("", client.Options{})
+		time.Sleep(time.Second)
+		f.change(func() {
+			if asked != 1 || c.KnownDirectory().Hash() != f.directory.Hash() {
+				t.Errorf("it has asked %d times", asked)
+			}
+		})
 	})
 }

@@ -34,12 +34,14 @@ type network struct {
 	race              race
 	crossing          crossing
 
+	following chan struct{} // full while a directory that a node has named is being fetched
+
 	caching sync.Mutex               // orders writes to the profile's copy of the directory
 	proof   *protocol.DirectoryReply // of the directory, unless that is the genesis's; under caching
 }
 
 func (w *network) start(c *Client) {
-	w.client, w.nodes = c, map[string]*node{}
+	w.client, w.nodes, w.following = c, map[string]*node{}, make(chan struct{}, 1)
 	w.changed.Store(new(make(chan struct{})))
 	directory, position := w.loadCache()
 	w.mu.Lock()
@@ -187,7 +189,7 @@ func (w *network) checkLinks() {
 	w.checkCrossing(now)
 	// What has silenced the entry node, such as a firewall's restart, may have hit those that would replace it.
 	for _, n := range w.nodes {
-		if links := n.openLinks(); doubted && len(links) > 0 {
+		if links := n.openLinks(); doubted && len(links) > 0 && !w.barred(n) {
 			links[0].challenge()
 		}
 	}

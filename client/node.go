@@ -151,7 +151,7 @@ func (n *node) watch(l *link) error {
 			roundTrip = min(roundTrip, extra)
 		}
 		n.client.network.setUp(n, pulse.Outlook, roundTrip)
-		if pulse.Directory != checked && (pulse.Directory == n.client.network.directoryHash() || n.client.network.refresh(n.life, l) == nil) {
+		if pulse.Directory != checked && n.client.network.follow(n.life, l, pulse.Directory) {
 			checked = pulse.Directory
 		}
 		call = protocol.Watch{Known: pulse.Outlook, Wait: watchWait}
