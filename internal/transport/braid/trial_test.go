@@ -1,9 +1,12 @@
 package braid
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/known"
 )
 
 const ms = time.Millisecond
@@ -14,6 +17,7 @@ type route struct {
 	loss    float64
 	manners Manners
 	surges  bool // the load trebles at 8 s
+	oneWay  bool // the way back stays as it was
 }
 
 // run offers a steady load for 15 s, and returns the pacer, and the longest that any of the load waited for the limit from 4 s on.
@@ -40,7 +44,11 @@ func (path route) run() (p pacer, worst time.Duration) {
 		}
 		worst = max(worst, time.Duration(owed/offered*float64(time.Second)))
 		if delay := path.delay(now); now%reportTime == 0 {
-			reports[now+2*delay] = &report{stamp: now + delay + time.Hour, echo: now, delay: time.Hour + delay, received: uint64(received)}
+			back := delay
+			if path.oneWay {
+				back = path.delay(0)
+			}
+			reports[now+delay+back] = &report{stamp: now + delay + time.Hour, echo: now, delay: time.Hour + delay, received: uint64(received)}
 		}
 		if r := reports[now]; r != nil {
 			p.observe(now, r)
@@ -81,6 +89,23 @@ func TestACutThatDoesNotShortenTheDelayIsUndone(t *testing.T) {
 		}
 		t.Log(name, worst)
 	}
+}
+
+// This is all that a link sees of another sender's constant queue, too.
+func TestAJoinerIsNotHeldBackByARouteThatGrowsLongerOneWay(t *testing.T) {
+	if _, worst := (route{delay: steps(8*ms, 30*ms, 30*ms), manners: Yielding, surges: true, oneWay: true}).run(); worst > time.Second {
+		t.Errorf("the load waited %v", worst)
+	}
+}
+
+// To the link this is the same as a queue that others keep overflowing, which the next test has.
+func TestALongerRouteThatAlsoLosesPacketsIsNotThrottled(t *testing.T) {
+	known.Bug(t, "longer-lossy-route", func() error {
+		if _, worst := (route{delay: steps(8*ms, 95*ms, 95*ms), loss: 0.1}).run(); worst > time.Second {
+			return fmt.Errorf("the load waited %v", worst)
+		}
+		return nil
+	})
 }
 
 func TestAQueueThatOverflowsIsNotTakenForALongerRoute(t *testing.T) {

@@ -1,8 +1,11 @@
 package braid
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/known"
 )
 
 func TestOnlyLastingLossIsABadLine(t *testing.T) {
@@ -28,4 +31,28 @@ func TestOnlyLastingLossIsABadLine(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A leader resigns if every majority needs a bad line, though the next would meet the same policer.
+func TestAPolicerIsNotTakenForABadLine(t *testing.T) {
+	const width = 2e6 / 8
+	known.Bug(t, "policer-costs-election", func() (err error) {
+		p, passed, tokens := newPacer(80*ms, always), uint64(0), 0.0
+		for now := ms; now < 5*time.Second && err == nil; now += ms {
+			if tokens = min(tokens+width/1000, 10*pieceBytes); p.allowedAt(now) <= now {
+				if p.sent(now, pieceBytes, false); tokens < pieceBytes {
+					p.resent(now, 1, 0)
+				} else {
+					tokens, passed = tokens-pieceBytes, passed+pieceBytes
+				}
+			}
+			if now%reportTime == 0 {
+				p.observe(now, &report{stamp: now, echo: now, delay: time.Hour, received: passed})
+			}
+			if p.badLine(now) {
+				err = fmt.Errorf("the line passes for bad after %v", now)
+			}
+		}
+		return err
+	})
 }
