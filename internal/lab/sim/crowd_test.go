@@ -100,7 +100,24 @@ func TestTransitionWaitsAWhileForAVoterThatTrailsBehindANarrowLink(t *testing.T)
 		s.decide(1, 1, 2, 3, 4, 5, 6, 7, 8)
 		s.runFor(5 * time.Second)
 		s.expect(len(transitions.caught) == 0, "the transition has begun")
-		s.runFor(7 * time.Second)
+		s.runFor(27 * time.Second)
 		s.expect(len(transitions.caught) > 0, "the transition still waits")
 	})
+}
+
+// It takes a unit in each round trip, which is less than the load.
+func TestNodeThatCatchesUpOnALimitedLinkGoesOnAnsweringItsClients(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		place(s, []int{0, 0, 0, 0, 0, 0, 1}, func(int, int) time.Duration { return 40 * ms })
+		s.runFor(11 * time.Second)
+		s.narrowTo(replica.Width{Room: 1, Rate: 4e6 / 8}, 7)
+		cut := s.block(sentTo(7), hasEntries)
+		s.load(5 * ms)
+		s.runFor(3 * time.Second)
+		s.release(cut)
+		s.runFor(3 * time.Second)
+		c := s.put(7, 0)
+		s.runFor(300 * ms)
+		s.expect(c.Excerpt != nil, "n7 has had no excerpt")
+	}, oneUnitPerMessage)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // longestTrail is for how long a follower that trails without a break is helped to answer its clients' writes. It cannot
-// be helped with their reads, so they had better find it slow, and move on. Time behind a path that overflows does not count:
+// be helped with their reads, so they had better find it slow, and move on. That does not hold behind a full path:
 // they would move across that path, where their receipts take several times the room of an excerpt.
 const longestTrail = 5 * time.Second
 
@@ -20,7 +20,7 @@ func (c *Core) Trails(name string) (commit uint64, trails bool) {
 	p := c.leading.byName[name]
 	since := c.clock.since(max(p.abreastAt, p.backAt, c.leading.beganAt))
 	moving := min(since, c.clock.since(p.matchedAt)) < 2*c.timing.ElectionTimeout+p.link.roundTrip
-	return p.commit, c.trails(p) && moving && since < longestTrail && p.link.up
+	return p.commit, c.trails(p) && moving && (since < longestTrail || p.width.heldDown()) && p.link.up
 }
 
 // trails tells whether committed entries have yet to leave for a follower, or are late, or wait for a cold link.
@@ -34,6 +34,9 @@ func (c *Core) trails(p *progress) bool {
 		p.link.roundTrip >= leastFarTrip && p.carried < c.limits.WindowBytes && p.windowBytes > firstFlight+p.carried
 }
 
+// longestGrace is enough to catch up on ten seconds of a load that takes three quarters of the link.
+const longestGrace = 30 * time.Second
+
 // A grace is the time for which the transition to a set waits for voters that trail.
 type grace struct {
 	set   uint64
@@ -45,10 +48,10 @@ type grace struct {
 func (c *Core) awaitTrailers(next *entry.NodeSet) string {
 	l := c.leading
 	if l.grace.set != next.Number {
-		l.grace = grace{next.Number, c.clock.now + 2*longestTrail}
+		l.grace = grace{next.Number, c.clock.now + longestGrace}
 	}
 	for _, p := range l.followers {
-		if c.up(p) && !c.keepsPace(p) && next.Has(p.name) && (p.width.Crowded || p.width.narrow()) && c.clock.now < l.grace.until {
+		if p.width.heldDown() && c.up(p) && !c.keepsPace(p) && next.Has(p.name) && c.clock.now < l.grace.until {
 			return p.name + " to catch up behind a narrow link"
 		}
 	}

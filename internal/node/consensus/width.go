@@ -24,6 +24,9 @@ type Width struct {
 // narrow tells whether a certificate with each heartbeat would take a share of the link that matters.
 func (w Width) narrow() bool { return w.Rate > 0 && w.Rate < 8e6/8 }
 
+// heldDown tells whether a full path has cut the link to less than the peak load needs.
+func (w Width) heldDown() bool { return w.Crowded || w.Rate > 0 && w.Rate < 36e6/8 }
+
 var unlimited = Width{Room: math.MaxInt32, Rate: math.MaxInt32}
 
 // gauge is the width of the way to a majority.

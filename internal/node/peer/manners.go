@@ -12,6 +12,12 @@ func votes(directory *governance.Directory, name string) bool {
 	return node.Role == governance.Voter
 }
 
+// giveWay is for a new link to a joiner or an observer, whose backlog would leave at the full rate before the next tick.
+func (l *link) giveWay() {
+	l.braid.SetManners(braid.Yielding)
+	l.early = earlyBytes * 7 / 8 // the first connection knows no limit, so it gets little
+}
+
 // pressed is called at each tick, and tells whether others should wait for a link to a voter. If that has not given it room
 // within a second, they were not in its way: its line may be narrow at the far end, or its reader slow.
 func (l *link) pressed() bool {

@@ -227,7 +227,7 @@ func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, theirs greeting, diall
 	l := newLink(ctx, conn, theirs)
 	l.id, l.dialled = linkID(conn), dialled
 	if !votes(m.Register.Directory(), theirs.Report.Node) {
-		l.early = earlyBytes * 7 / 8 // the first connection knows no limit, and so cannot give way
+		l.giveWay()
 	}
 	if dialled {
 		m.Watch.Hold(l.ctx, conn.NetConn().(syscall.Conn))
