@@ -16,4 +16,9 @@ A node that had been down for 50 s of that flood caught up in 3 s, and no node p
 
 **Cost.** That request takes about 50 s. History with events of many bills has more waypoints.
 
-**Left.** An old unit that changes many different large rows still takes twice their size in memory, since a unit is kept or undone whole. History that 0.2.0 stored keeps its waypoints.
+**Left.** An old unit that changes many different large rows still takes twice their size in memory, since a unit is kept or undone whole (`TestAUnitThatChangesManyLargeRowsIsAppliedInLittleMemory` is expected to fail).
+The worst is 1,000 writes of 100 bills of 15 KB each, or 3 GB. Such a unit is committed, so it cannot be refused or cut short. The store takes rows only at a committed root entry, which comes after the whole unit,
+so until then each new row must be held somewhere. Dropping the old values, which the store has too, would halve that and still leave it unbounded. A bound takes a place on the disk for uncommitted rows, which
+reads, the digest and a rollback would all have to know. That is a new mechanism in every write's path, and it was not built.
+
+History that 0.2.0 stored keeps its waypoints.

@@ -7,8 +7,8 @@ import "math"
 // prices says what each kind of work costs, in seconds. The same formulas run on two lists:
 //
 //   - The bound counts only the execution unit that limits each kind of work, and never lets a core or the disk
-//     fall asleep. Only a majority takes part in each round: the other followers get their entries later, with a
-//     certificate that spares them the signatures. It is a lower bound for these algorithms in scalar code with the
+//     fall asleep. Only a majority takes part in each round: the other followers get their entries later, and
+//     their checks of signatures are not counted. It is a lower bound for these algorithms in scalar code with the
 //     standard library's SHA and AES. Vector code could pass it. Its syncs, messages and reads are the cheapest that
 //     were measured.
 //   - The best known is what library calls took on threads that sleep when idle, with every follower in every round.
