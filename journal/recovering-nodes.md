@@ -34,7 +34,7 @@ A majority has checked a committed entry's signature, and a snapshot already res
 | End each message at a certificate, and match its root before applying anything. | No change on the wire. It needs a waypoint every 1,024 entries, not 8,192: by our estimate 0.2 to 0.3% more ledger. **Kept.** |
 
 Preparation only puts those checks off, and `apply` makes them unless the core has waived them. So a mistake in between costs time, and admits nothing.
-The price is in docs/threats.md: a lagging node no longer stops at a forged write that a majority has certified.
+The price was that a lagging node no longer stopped at a forged write that a majority had certified, and so [the waiver was removed again](bug-r34.md).
 
 The first waiver compared only the certificate's set number with the tip's. So past a transition entry the old set alone could waive, where
 commit needs both: when the entry was in the same message, or in one not yet applied when this one was prepared. A tail about to be dropped

@@ -119,6 +119,7 @@ func TestAProposalIsRepeatableAfterTheRosterHasChanged(t *testing.T) {
 	shortening := d.json("bank1", shorten, 0)
 	d.pass(d.json("bank1", "propose rules --kind code --count 8", 0).Proposal)
 	removal := d.json("bank1", remove, 0)
+	d.shell("shipper3", "tidewater vote "+removal.Proposal+" yes", 0) // it needs the 8 votes for code too
 	d.pass(removal.Proposal)
 	d.equal("the removal", d.json("bank1", remove, 0).Position, removal.Position)
 	d.equal("the change of rules", d.json("bank1", shorten, 0).Position, shortening.Position)
