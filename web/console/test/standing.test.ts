@@ -98,7 +98,7 @@ test("a tally names the consent that it lacks, and a successor sees in whose nam
 
 test("a tally does not claim a class that has not voted", async () => {
   vote(propose("bank2", "rules", "--kind", "rules", "--count", "3", "--minimum", "insurer=1"), "bank1", "bank2", "bank3", "bank4", "shipper1", "shipper2");
-  const id = propose("bank2", "rules", "--kind", "code", "--lapse", "200h");
+  const id = propose("bank2", "rules", "--kind", "rules", "--lapse", "200h");
   vote(id, "bank1", "bank2", "bank3", "bank4");
   const page = await voting(id);
   await sees(page, "It still lacks the yes of 1 insurer.");
