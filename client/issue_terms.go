@@ -59,6 +59,9 @@ func (b *NewBill) takeNumber(file *document.Document) error {
 	if given, _ := trade.NormalizeNumber(b.Number); err == nil && b.Number != "" && given != number {
 		return fmt.Errorf("the number is given as %.80q, but the document's transportDocumentReference is %q", b.Number, file.Number)
 	}
+	if i := slices.IndexFunc(file.References, func(r string) bool { return r != number }); err == nil && i >= 0 {
+		return fmt.Errorf("the number is given as %.80q, but the file holds a document whose transportDocumentReference is %.80q", b.Number, file.References[i])
+	}
 	b.Number = number
 	return err
 }

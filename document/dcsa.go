@@ -3,6 +3,7 @@ package document
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -15,7 +16,7 @@ type fields struct {
 	number, toOrder, kind, status, parties canonical.Span // of a transport document
 	document, issueTo                      canonical.Span // of an issuance request
 	surrender                              canonical.Span // of a surrender request
-	body                                   canonical.Span // of a TradeTrust document
+	data, subject                          canonical.Span // of a TradeTrust document
 	roles                                  []roleField
 }
 
@@ -43,8 +44,10 @@ func fieldsOf(object canonical.Span) (f fields) {
 			f.issueTo = value
 		case "surrenderRequestCode":
 			f.surrender = value
-		case "data", "credentialSubject":
-			f.body = value
+		case "data":
+			f.data = value
+		case "credentialSubject":
+			f.subject = value
 		default:
 			for _, role := range [...]Role{Holder, Consignee, Endorsee} {
 				if strings.EqualFold(name, string(role)) {
@@ -65,13 +68,14 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 	}
 	inner := fieldsOf(outer.document)
 	if inner.number.Value == nil {
-		for _, f := range [...]fields{outer, inner, fieldsOf(outer.body)} {
-			d.addTitle(f.roles)
-			if kind := f.toOrder.Value.Kind(); kind == 'f' || kind == 't' && d.ToOrder == nil {
-				d.ToOrder = new(kind == 't')
-			}
-			d.readTerms(f)
+		data, subject := fieldsOf(outer.data), fieldsOf(outer.subject)
+		for _, f := range [...]fields{outer, inner, data, subject} {
+			d.readOther(f)
 		}
+		if disagree(data, subject) {
+			d.Unfit = errors.New("the file's data and its credentialSubject give different terms, so it is not plain which is the bill")
+		}
+		d.References = referencesIn(whole.Value)
 		return d, nil
 	}
 	transport := &Document{Checksum: form.Sum(outer.document.Offset), JSON: true}
@@ -83,6 +87,37 @@ func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
 	request.addParty(Holder, outer.issueTo)
 	request.addOwn(outer.roles)
 	return &request, nil
+}
+
+// readOther reads a part of JSON that is no DCSA transport document.
+func (d *Document) readOther(f fields) {
+	d.addTitle(f.roles)
+	if kind := f.toOrder.Value.Kind(); kind == 'f' || kind == 't' && d.ToOrder == nil {
+		d.ToOrder = new(kind == 't')
+	}
+	d.readTerms(f)
+}
+
+// disagree tells whether two parts both give terms, and not the same.
+func disagree(one, other fields) bool {
+	a, b := termsOf(one), termsOf(other)
+	return len(a) > 0 && len(b) > 0 && !maps.Equal(a, b)
+}
+
+func termsOf(f fields) map[any]bool {
+	var d Document
+	d.readOther(f)
+	terms := map[any]bool{}
+	for _, p := range d.Parties {
+		terms[p] = true
+	}
+	if d.ToOrder != nil {
+		terms["to order"] = *d.ToOrder
+	}
+	if d.Waybill {
+		terms[waybill] = true
+	}
+	return terms
 }
 
 func (d *Document) readDCSA(f fields) error {

@@ -48,6 +48,10 @@ type Document struct {
 	ToOrder *bool
 	Waybill bool // it is a sea waybill, which is no document of title
 
+	// References, in JSON that has no Number, are up to two different transportDocumentReferences that lie deeper in it.
+	// They give no number, but the one that is given must agree with them.
+	References []string
+
 	// Parties are those whom it names as the holder, consignee or endorsee.
 	Parties []Party
 	// Doubt, if it names no consignee or endorsee, is where it has a field that speaks against a blank bill all the same.

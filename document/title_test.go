@@ -51,3 +51,19 @@ func TestTermsInAnyEnvelopeAreADoubt(t *testing.T) {
 		t.Errorf("an isToOrder in a carrier's own form gives %+v, %v", d, err)
 	}
 }
+
+func TestBothBodiesOfAnEnvelopeAreRead(t *testing.T) {
+	const straight = `{"isToOrder": false, "consignee": "Nord"}`
+	for other, ambiguous := range map[string]bool{
+		`{"id": 7}`: false, `{"consignee": "Nord", "isToOrder": false}`: false, `{"isToOrder": true}`: true, `{"isToOrder": false, "consignee": "Sud"}`: true,
+	} {
+		for _, text := range []string{
+			`{"data": ` + straight + `, "credentialSubject": ` + other + `}`, `{"credentialSubject": ` + other + `, "data": ` + straight + `}`,
+			`{"credentialSubject": ` + straight + `, "data": ` + other + `}`, `{"data": ` + other + `, "credentialSubject": ` + straight + `}`,
+		} {
+			if d, err := ParseJSON([]byte(text)); err != nil || (d.Unfit != nil) != ambiguous || d.ToOrder == nil || *d.ToOrder {
+				t.Errorf("%s gives %+v, %v", text, d, err)
+			}
+		}
+	}
+}
