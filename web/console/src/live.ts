@@ -19,6 +19,7 @@ export function live<Data>(visit: Visit, seconds: number, load: () => Promise<Da
   const body = h("div", "stack", quiet("Loading…"));
   let drawn: string | undefined;
   let loadedAt = 0;
+  let next: ReturnType<typeof setTimeout> | undefined; // undefined during a load
 
   function warn(cause: Content): void {
     fill(trouble, cause, drawn !== undefined && quiet(`What follows is from ${moment(loadedAt)}. The console keeps trying.`));
@@ -27,6 +28,7 @@ export function live<Data>(visit: Visit, seconds: number, load: () => Promise<Da
   }
 
   async function refresh(): Promise<void> {
+    next = undefined;
     if (visit.left.aborted) return;
     if (!document.hidden || drawn === undefined) {
       const slow = setTimeout(() => trouble.hasChildNodes() || warn(quiet("Waiting for an answer…")), 3000);
@@ -44,9 +46,19 @@ export function live<Data>(visit: Visit, seconds: number, load: () => Promise<Da
         body.classList.remove("outdated");
       }
     }
-    setTimeout(refresh, seconds * 1000);
+    next = setTimeout(refresh, seconds * 1000);
   }
 
+  // A hidden tab loads nothing, so what it shows when it comes back is old.
+  function comeBack(): void {
+    if (document.hidden) return;
+    if (drawn !== undefined && !trouble.hasChildNodes()) warn(quiet("Waiting for an answer…"));
+    if (next === undefined) return;
+    clearTimeout(next);
+    void refresh();
+  }
+
+  document.addEventListener("visibilitychange", comeBack, { signal: visit.left });
   void refresh();
   return h("div", "stack", trouble, body);
 }

@@ -165,3 +165,18 @@ test("a change of nodes that waits does not hide the margin", async (t) => {
   for (const text of ["Passed, and under way", /It waits for n4 to start.*n4 does not answer/]) await sees(page, text);
   assert.equal(await page.getByText("Decided").count(), 0);
 });
+
+test("a tab that comes back dims what it shows until it has an answer", async () => {
+  const page = await signIn(plain);
+  await follow(page, "Our documents");
+  await sees(page, "In favour of shipper2");
+  const dimmed = await page.evaluate(() => {
+    for (const hidden of [true, false]) {
+      Object.defineProperty(document, "hidden", { value: hidden, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+    }
+    return [...document.querySelectorAll(".outdated")].map((part) => part.textContent).join();
+  });
+  assert.match(dimmed, /In favour of shipper2/);
+  await page.waitForFunction(() => !document.querySelector(".outdated"));
+});
