@@ -150,7 +150,7 @@ func (c *Client) Withdraw(ctx context.Context, id string) (*Saved, error) {
 }
 
 // AddWriterKey gives the member another writer key, and returns its number. Store the key first: it is
-// safe to call again with the same one.
+// safe to call again with the same one. If that key has been revoked since, the first receipt comes with a WrongCall.
 func (c *Client) AddWriterKey(ctx context.Context, key *sig.PrivateKey) (number uint32, saved *Saved, err error) {
 	if saved, err = c.Write(ctx, c.addition(key)); err != nil {
 		return 0, nil, err
@@ -162,7 +162,7 @@ func (c *Client) AddWriterKey(ctx context.Context, key *sig.PrivateKey) (number 
 	member, _ := roster.Member(c.profile.Name)
 	listed, ok := member.Find(key.Public())
 	if !ok || listed.Revoked {
-		return 0, saved, errorf(Refused, "key-revoked", "the key was added at position %d, and has been revoked since", saved.Position)
+		return listed.Number, saved, errorf(WrongCall, ruleKeyRevoked, "the key was added at position %d, and has been revoked since", saved.Position)
 	}
 	return listed.Number, saved, nil
 }

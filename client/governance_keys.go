@@ -31,26 +31,40 @@ func replacedKeyFile(old uint32) string { return fmt.Sprintf("writer-%d.replaced
 // ruleProfile names a wrong call that is about a profile's folder.
 const ruleProfile = "profile"
 
+const ruleKeyRevoked = "key-revoked"
+
 // KeyChanged is how far a change of key has got. If it has a Saved and comes with an error, the ledger lists
 // the new key, and the same call again finishes the change.
 type KeyChanged struct {
 	Saved    *Saved // of the write that added the key
 	New, Old uint32 // the keys' numbers; only a rotation has an old one
+	Revoked  bool   // AddProfile made the profile earlier, and its key has been revoked since
 }
 
 // AddProfile makes a profile for a server, with a writer key of its own and no governance key. If it has made that
 // profile before, it returns the first receipt.
 func (c *Client) AddProfile(ctx context.Context, dir string) (change KeyChanged, err error) {
+	if _, err := loadSettings(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return change, errorf(WrongCall, ruleProfile, "%v", err)
+	}
+	if err := c.checkAdopted(ctx); err != nil {
+		return change, err
+	}
+	if err := files.MakeDir(dir); err != nil {
+		return change, err
+	}
+	unlock, err := lockProfile(dir)
+	if err != nil {
+		return change, err
+	}
+	defer unlock()
 	if made, err := loadSettings(dir); err == nil {
 		return c.repeatAddProfile(ctx, made)
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return change, errorf(WrongCall, ruleProfile, "%v", err)
-	}
-	p := *c.profile
-	p.Dir, p.GovernanceKey = dir, nil
-	if p.WriterKey, err = p.pendingKey(); err != nil {
 		return change, err
 	}
+	p := *c.profile
+	p.Dir, p.GovernanceKey, p.WriterKeyNumber = dir, nil, 0
 	if change, err = c.addPendingKey(ctx, &p); err != nil {
 		return change, err
 	}
@@ -60,7 +74,7 @@ func (c *Client) AddProfile(ctx context.Context, dir string) (change KeyChanged,
 	if c.network.caching.Unlock(); err != nil {
 		return change, err
 	}
-	if err := CreateProfile(&p, c.genesis.Marshal()); err != nil {
+	if err := p.create(c.genesis.Marshal()); err != nil {
 		return change, err
 	}
 	return change, os.Remove(p.path(pendingKeyFile))
@@ -82,13 +96,12 @@ func (c *Client) repeatAddProfile(ctx context.Context, made *Profile) (change Ke
 	} else if !added {
 		return change, errorf(WrongCall, ruleProfile, "%s holds a profile already", made.Dir)
 	}
-	if change.New, change.Saved, err = c.AddWriterKey(ctx, key); err != nil {
+	_, change.Saved, err = c.AddWriterKey(ctx, key)
+	change.New, change.Revoked = made.WriterKeyNumber, hasRule(err, ruleKeyRevoked)
+	if err != nil && !change.Revoked {
 		return KeyChanged{}, err
 	}
-	if pending, err := sig.ReadKeyFile(made.path(pendingKeyFile)); err == nil && pending.Public() == key.Public() {
-		return change, os.Remove(made.path(pendingKeyFile))
-	}
-	return change, nil
+	return change, removeCopy(made.path(pendingKeyFile), made.WriterKeyPath())
 }
 
 // hasOnlyItsFirstKey tells whether the folder is as AddProfile leaves it: with no governance key, and no trace of a rotation.
@@ -102,7 +115,8 @@ func (p *Profile) hasOnlyItsFirstKey() (bool, error) {
 
 // KeyToRotate returns the number of the key that RotateWriterKey would revoke: the profile's own, unless a rotation is unfinished.
 func (p *Profile) KeyToRotate() (number uint32) {
-	if files.ReadJSON(p.path(retiringKeyFile), &number) != nil {
+	// A number below the governance key's is from before the profile's keys were adopted, and names none of them.
+	if files.ReadJSON(p.path(retiringKeyFile), &number) != nil || number < p.GovernanceKeyNumber {
 		return p.WriterKeyNumber
 	}
 	return number
@@ -110,13 +124,18 @@ func (p *Profile) KeyToRotate() (number uint32) {
 
 // RotateWriterKey is ReplaceWriterKey of the profile's KeyToRotate. Each call finishes a rotation, or makes a new one.
 func (c *Client) RotateWriterKey(ctx context.Context) (KeyChanged, error) {
-	return c.ReplaceWriterKey(ctx, c.profile.KeyToRotate())
+	return c.rotate(ctx, (*Profile).KeyToRotate)
 }
 
 // ReplaceWriterKey gives the client's profile a new writer key in place of the one with that number, and revokes that. A repeat
 // gives the first receipt. The old key works until the new one is safely in the profile, unless the member has as many
 // as it may. Afterwards the profile must be opened again.
-func (c *Client) ReplaceWriterKey(ctx context.Context, old uint32) (change KeyChanged, err error) {
+func (c *Client) ReplaceWriterKey(ctx context.Context, old uint32) (KeyChanged, error) {
+	return c.rotate(ctx, func(*Profile) uint32 { return old })
+}
+
+// rotate locks the profile, and replaces the key that pick finds in it as it then is.
+func (c *Client) rotate(ctx context.Context, pick func(*Profile) uint32) (change KeyChanged, err error) {
 	if options := c.options; !options.Governing && c.profile.GovernanceKey != nil { // these connections end with the old key
 		options.Governing = true
 		governing, err := New(c.profile, c.genesis, options)
@@ -124,14 +143,32 @@ func (c *Client) ReplaceWriterKey(ctx context.Context, old uint32) (change KeyCh
 			return change, err
 		}
 		defer governing.Close()
-		return governing.ReplaceWriterKey(ctx, old)
+		return governing.rotate(ctx, pick)
 	}
-	p := *c.profile
+	if err := c.checkAdopted(ctx); err != nil {
+		return change, err
+	}
+	unlock, err := lockProfile(c.profile.Dir)
+	if err != nil {
+		return change, err
+	}
+	defer unlock()
+	p, err := loadProfile(c.profile.Dir, Options{Governing: true, WithoutGovernanceKey: true}) // so that saving cannot bring back one that was moved away
+	if err != nil {
+		return change, errorf(WrongCall, ruleProfile, "%v", err)
+	}
+	if err := p.removeUnadopted(); err != nil {
+		return change, err
+	}
+	return c.replaceKey(ctx, p, pick(p))
+}
+
+func (c *Client) replaceKey(ctx context.Context, p *Profile, old uint32) (change KeyChanged, err error) {
 	switch {
 	case old != p.KeyToRotate():
-		return c.repeatRotation(ctx, old)
+		return c.repeatRotation(ctx, p, old)
 	case old == p.WriterKeyNumber:
-		change, err = c.takeNewKey(ctx, &p)
+		change, err = c.takeNewKey(ctx, p)
 	default: // it was cut short after that
 		change, err = c.repeatAddition(ctx, p.WriterKeyNumber)
 	}
@@ -152,16 +189,8 @@ func (c *Client) ReplaceWriterKey(ctx context.Context, old uint32) (change KeyCh
 
 // takeNewKey puts a new writer key on the ledger, and then in the profile.
 func (c *Client) takeNewKey(ctx context.Context, p *Profile) (change KeyChanged, err error) {
-	old, held := p.WriterKeyNumber, p.WriterKey
-	if p.WriterKey, err = p.pendingKey(); err == nil && held != nil && held.Public() == p.WriterKey.Public() { // the last change left it
-		if err = os.Remove(p.path(pendingKeyFile)); err == nil {
-			p.WriterKey, err = p.pendingKey()
-		}
-	}
-	if err == nil {
-		err = files.WriteJSON(p.path(retiringKeyFile), old)
-	}
-	if err != nil {
+	old := p.WriterKeyNumber
+	if err := files.WriteJSON(p.path(retiringKeyFile), old); err != nil {
 		return change, err
 	}
 	if change, err = c.addPendingKey(ctx, p); hasRule(err, governance.RuleKeyCount) {
@@ -172,22 +201,22 @@ func (c *Client) takeNewKey(ctx context.Context, p *Profile) (change KeyChanged,
 	if err != nil {
 		return change, err
 	}
-	return change, p.Save()
+	return change, p.save()
 }
 
 func (c *Client) ensureRevoked(ctx context.Context, number uint32) error {
-	if _, err := c.RevokeWriterKey(ctx, number); !hasRule(err, "key-revoked") {
+	if _, err := c.RevokeWriterKey(ctx, number); !hasRule(err, ruleKeyRevoked) {
 		return err
 	}
 	return nil
 }
 
 // repeatRotation answers for a rotation that has finished.
-func (c *Client) repeatRotation(ctx context.Context, old uint32) (KeyChanged, error) {
+func (c *Client) repeatRotation(ctx context.Context, p *Profile, old uint32) (KeyChanged, error) {
 	var number uint32
-	err := files.ReadJSON(c.profile.path(replacedKeyFile(old)), &number)
+	err := files.ReadJSON(p.path(replacedKeyFile(old)), &number)
 	if errors.Is(err, fs.ErrNotExist) {
-		return KeyChanged{}, errorf(WrongCall, ruleProfile, "key %d is not one that %s has replaced, and it can now replace only key %d", old, c.profile.Dir, c.profile.KeyToRotate())
+		return KeyChanged{}, errorf(WrongCall, ruleProfile, "key %d is not one that %s has replaced, and it can now replace only key %d", old, p.Dir, p.KeyToRotate())
 	} else if err != nil {
 		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%v", err)
 	}
@@ -225,22 +254,40 @@ func (c *Client) hasSaved(ctx context.Context, w entry.Write) (bool, error) {
 	return err == nil && rows.Values[0] != nil, err
 }
 
-// addPendingKey puts the profile's writer key on the ledger, and its number in the profile.
+// addPendingKey puts the new key of an unfinished change on the ledger, or else a fresh one, and gives it to p.
+// The key is on disk before it is sent.
 func (c *Client) addPendingKey(ctx context.Context, p *Profile) (KeyChanged, error) {
-	number, saved, err := c.AddWriterKey(ctx, p.WriterKey)
-	if ResultOf(err) == Refused {
-		return KeyChanged{}, errors.Join(err, os.Remove(p.path(pendingKeyFile)))
+	pending := p.path(pendingKeyFile)
+	key, err := ensureKey(pending, sig.GenerateKey())
+	if err != nil {
+		return KeyChanged{}, err
 	}
-	p.WriterKeyNumber = number
+	number, saved, err := c.AddWriterKey(ctx, key)
+	added := *p
+	added.WriterKey, added.WriterKeyNumber = key, number
+	switch {
+	case saved != nil && hasRule(err, ruleKeyRevoked), err == nil && number == p.WriterKeyNumber:
+		// The key was revoked while the change lay unfinished, or is the very one to be replaced.
+		if err := p.dropPending(added.WriterKeyPath()); err != nil {
+			return KeyChanged{}, err
+		}
+		return c.addPendingKey(ctx, p)
+	case ResultOf(err) == Refused:
+		return KeyChanged{}, errors.Join(err, os.Remove(pending))
+	case err == nil:
+		*p = added
+	}
 	return KeyChanged{Saved: saved, New: number}, err
 }
 
-// pendingKey returns the new key of an unfinished change, or else makes one. It is on disk when this returns.
-func (p *Profile) pendingKey() (*sig.PrivateKey, error) {
-	if err := files.MakeDir(p.Dir); err != nil {
-		return nil, err
+// dropPending removes the pending key, and the copy that may lie under its number unless the profile uses that.
+func (p *Profile) dropPending(numbered string) error {
+	if numbered != p.WriterKeyPath() {
+		if err := removeCopy(numbered, p.path(pendingKeyFile)); err != nil {
+			return err
+		}
 	}
-	return ensureKey(p.path(pendingKeyFile), sig.GenerateKey())
+	return os.Remove(p.path(pendingKeyFile))
 }
 
 // ensureKey returns the key that a file holds, after storing this one there if it holds none. An empty file

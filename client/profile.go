@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/sig"
 )
@@ -47,11 +49,21 @@ func CreateProfile(p *Profile, genesis []byte) error {
 	if err := entry.CheckName(p.Name); err != nil {
 		return err
 	}
-	if _, err := os.Stat(p.path(settingsFile)); err == nil {
-		return fmt.Errorf("%s holds a profile already", p.Dir)
-	}
 	if err := files.MakeDir(p.Dir); err != nil {
 		return err
+	}
+	unlock, err := lockProfile(p.Dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return p.create(genesis)
+}
+
+// create needs the folder's lock.
+func (p *Profile) create(genesis []byte) error {
+	if _, err := os.Stat(p.path(settingsFile)); err == nil {
+		return fmt.Errorf("%s holds a profile already", p.Dir)
 	}
 	if p.SaltSecret == nil {
 		p.SaltSecret = make([]byte, 32)
@@ -62,7 +74,25 @@ func CreateProfile(p *Profile, genesis []byte) error {
 			return err
 		}
 	}
-	return p.Save()
+	return p.save()
+}
+
+// EditSettings lets edit change a profile's settings, but not its keys, while no other change of the profile is under way.
+func EditSettings(dir string, edit func(*Profile) error) error {
+	unlock, err := lockProfile(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	p, err := LoadProfile(dir)
+	if err != nil {
+		return err
+	}
+	before := governance.MarshalFile(p)
+	if err := edit(p); err != nil || bytes.Equal(before, governance.MarshalFile(p)) {
+		return err
+	}
+	return p.saveSettings()
 }
 
 // LoadProfile reads a profile's settings and keys.
@@ -102,14 +132,32 @@ func loadProfile(dir string, options Options) (*Profile, error) {
 }
 
 // Save stores the settings, and any key whose number is new. Each key has a file named by its number,
-// so a change of key takes effect in one step, and never destroys the key before it.
+// so a change of key takes effect in one step, and never destroys the key before it. It refuses
+// a profile that was loaded before a change of key, which would put the revoked key back.
 func (p *Profile) Save() error {
+	unlock, err := lockProfile(p.Dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if stored, err := loadSettings(p.Dir); err == nil && (stored.WriterKeyNumber > p.WriterKeyNumber || stored.GovernanceKeyNumber > p.GovernanceKeyNumber) {
+		return fmt.Errorf("%s has newer keys than those to be saved: load it again", p.Dir)
+	}
+	return p.save()
+}
+
+// save needs the folder's lock.
+func (p *Profile) save() error {
 	if p.WriterKey == nil {
 		return errors.New("a profile needs a writer key")
 	}
 	if err := errors.Join(keepKey(p.WriterKeyPath(), p.WriterKey), keepKey(p.GovernanceKeyPath(), p.GovernanceKey)); err != nil {
 		return err
 	}
+	return p.saveSettings()
+}
+
+func (p *Profile) saveSettings() error {
 	text, err := json.MarshalIndent(p, "", "  ")
 	if err != nil {
 		return err

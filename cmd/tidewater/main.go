@@ -133,6 +133,8 @@ func exitStatus(err error) int {
 		return exitNotNow
 	case errors.Is(err, document.ErrNotCompared), client.ResultOf(err) == client.WrongCall:
 		return exitWrongCall
+	case client.ResultOf(err) == client.NotNow:
+		return exitNotNow
 	}
 	return statusOfSurroundings(err)
 }

@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -72,6 +70,10 @@ func (a *app) keyAddCommand() *cobra.Command {
 		if err := write.keepKeyChange(change, err); err != nil {
 			return err
 		}
+		if change.Revoked {
+			return a.printf(map[string]any{"position": change.Saved.Position, "key": change.New, "revoked": true},
+				"Saved at position %d: %s got key %d, which has been revoked since. For a live key, name a new folder.", change.Saved.Position, args[0], change.New)
+		}
 		return a.printf(map[string]any{"position": change.Saved.Position, "key": change.New},
 			"Saved at position %d: %s writes with key %d.", change.Saved.Position, args[0], change.New)
 	})
@@ -133,28 +135,11 @@ func (a *app) keyAdoptCommand() *cobra.Command {
 		Short: "After a vote has replaced your keys, record their numbers in the new profile",
 		Args:  cobra.NoArgs,
 		RunE: a.governing(func(ctx context.Context, c *client.Client, _ []string) error {
-			member, err := ownMember(ctx, c)
-			if err != nil {
+			profile, err := c.AdoptKeys(ctx)
+			if client.ResultOf(err) == client.WrongCall {
+				return wrongCall("%w", err)
+			} else if err != nil {
 				return err
-			}
-			old, profile := c.Profile(), *c.Profile()
-			if profile.WriterKey == nil {
-				return wrongCall("%s is missing", profile.WriterKeyPath())
-			}
-			writer, listed := member.Find(profile.WriterKey.Public())
-			if !listed || profile.GovernanceKey == nil || member.GovernanceKey().Public != profile.GovernanceKey.Public() {
-				return fmt.Errorf("the keys in %s are not those that the ledger has for %s", profile.Dir, profile.Name)
-			}
-			profile.WriterKeyNumber, profile.GovernanceKeyNumber = writer.Number, member.GovernanceKey().Number
-			if err := profile.Save(); err != nil {
-				return err
-			}
-			// Saving copied the keys under their new numbers. A stray copy would stay behind when its owner
-			// moves the governance key to a safer place.
-			if profile.GovernanceKeyNumber != old.GovernanceKeyNumber {
-				if err := errors.Join(os.Remove(old.GovernanceKeyPath()), os.Remove(old.WriterKeyPath())); err != nil {
-					return err
-				}
 			}
 			return a.printf(map[string]any{"governance_key": profile.GovernanceKeyNumber, "key": profile.WriterKeyNumber},
 				"This profile votes with key %d, and writes with key %d.", profile.GovernanceKeyNumber, profile.WriterKeyNumber)

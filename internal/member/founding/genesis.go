@@ -96,15 +96,12 @@ func Assemble(c *governance.Charter, signatures []Signature) (*governance.Genesi
 // InstallInProfile gives a member or an auditor the genesis, and seeds at which to find a ledger
 // whose founding nodes have gone.
 func InstallInProfile(g *governance.Genesis, dir string, seeds ...string) error {
-	p, err := client.LoadProfile(dir)
-	if err != nil {
-		return err
-	}
-	if err := WriteGenesis(g, filepath.Join(dir, client.GenesisFile)); err != nil || len(seeds) == 0 {
-		return err
-	}
-	p.Seeds = seeds
-	return p.Save()
+	return client.EditSettings(dir, func(p *client.Profile) error {
+		if len(seeds) > 0 {
+			p.Seeds = seeds
+		}
+		return WriteGenesis(g, filepath.Join(dir, client.GenesisFile))
+	})
 }
 
 // InstallInNode gives a node the genesis, and seeds as InstallInProfile does. The first time, it also

@@ -1,0 +1,26 @@
+package client
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+)
+
+const errSharingViolation = syscall.Errno(32)
+
+// tryLock opens a file in the folder, and shares it with nobody.
+func tryLock(dir string) (unlock func(), err error) {
+	path := filepath.Join(dir, "profile.lock")
+	name, err := syscall.UTF16PtrFromString(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := syscall.CreateFile(name, syscall.GENERIC_WRITE, 0, nil, syscall.OPEN_ALWAYS, syscall.FILE_ATTRIBUTE_NORMAL, 0)
+	if errors.Is(err, errSharingViolation) {
+		return nil, errLocked
+	} else if err != nil {
+		return nil, &fs.PathError{Op: "lock", Path: path, Err: err}
+	}
+	return func() { _ = syscall.CloseHandle(file) }, nil
+}
