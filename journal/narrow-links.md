@@ -122,7 +122,7 @@ The worst waits were 1.47, 1.60, 1.69 and 2.39 s, against 1.25, 1.43, 1.43 and 1
 
 ## Writes that come just after the pipe has widened
 
-`regions --scenario narrow --seed 400003 --duration 45s` breaks `two-seconds`. **It is traced, and not fixed.** We logged each sending and answer in the clients, and the
+`regions --scenario narrow --seed 400003 --duration 45s` breaks `two-seconds`. It is traced here, and [bug-full-link.md](bug-full-link.md) has what was done about it. We logged each sending and answer in the clients, and the
 leader's log and the links' limits ten times a second. The suspect was the SDK's credit. The traces do not show new writes behind a deep queue at the leader: in two late drains
 it had under 1,000 uncommitted by 1.2 s, and the late writes were still with far clients. We ran no build without credit, so its share is not measured.
 

@@ -1,0 +1,83 @@
+# Writes are late on a full link (partly fixed)
+
+**Found by** the fault suite's `narrow`, and traced by a model. It goes on from [narrow-links.md](narrow-links.md).
+
+**How it showed.** At 2,000 writes/s on pipes of 10 Mbit/s, writes waited over 2 s beside a joiner, just after a pipe of 1.6 Mbit/s had widened, and for up to 32 s behind a backlog.
+
+We logged each link's limit and lanes, the leader's log, each client's queues, and the bytes that each pair of hosts offered to each pipe.
+
+## Causes that are fixed
+
+| cause | evidence | fix | test |
+|---|---|---|---|
+| **Clients left a region that lagged, across the pipe that made it lag.** | Their receipts took 5 to 15 Mbit/s, and the entries need 4. The links gave way to them, down to 1.3 Mbit/s, so it never ended. | A crossing that loses over 5% of its packets is given up (`client/crossing.go`). | `TestClientKeepsToANearNodeWhileItsCrossingOverflows`, `TestClientComesBackFromACrossingThatOverflowsAndTriesAgainLater` |
+| A region behind a narrow link got no excerpts, so that its clients would leave. | Flights of 7 to 9 s. | It gets them for as long as it catches up, and a transition waits up to 30 s for it. | `TestNodeThatTrailsBehindACrowdedPathAnswersItsClients`, `TestNodeThatCatchesUpOnALimitedLinkGoesOnAnsweringItsClients`, `TestTransitionWaitsAWhileForAVoterThatTrailsBehindANarrowLink` |
+| **The budget for the uplink undid every cut.** A busy machine's short links showed a queue. | Every link was set to 24 to 35 Mbit/s ten times a second, for 3 s, on a pipe of 10. | Removed, with its tests. Its gain had been [within the noise](between-regions.md#the-uplink) but for the worst case. | |
+| A link that is never held back kept its first limit, and spent packets as if the path had 150 Mbit/s. | 8.5 of 10 Mbit/s were in use before any joiner. | After a queue it gathers by what it carries, and adds strands slowly. That leaves 5 to 7. | `TestAQueueEitherWayMakesALightLinkSparePackets` |
+| The limit doubled in each round, and a queue shows two rounds late. A quiet link's rose without end. | 6, 13, 26 Mbit/s and an overflow, every 1.5 s. | Small steps near the width that full packets show. | `TestALimitRisesWithCareNearTheWidthThatFullPacketsShow` |
+| Any cut within 6 s of a jump put off the next. | 2 Mbit/s for 1.3 s on an empty pipe of 10. | Only a cut that follows at once does. | `TestALateCutDoesNotPutOffTheNextJump` |
+| Others' queue passed for a route, and then a full packet seemed quick. | A jump from 0.2 to 13 Mbit/s on a pipe of 1.6. | No jump for 3 s after that. | `TestAQueueThatPassesForARouteCausesNoJump` |
+| A joiner's link sent 200 KB before its manners were set. | 4 Mbit/s beside the voters' 6.5. | It gives way from the start, at 1.5 Mbit/s. | `TestALinkThatGivesWayBeginsWithATrickle`, for the rate only |
+| A new voter got its own copy until the next ping. | 3.8 Mbit/s for a second. | Pings name the nodes that are about to vote. | `TestNewVoterSharesItsRegionsCopyAtOnce` |
+| Every client fetched each new directory from every node. | 3 Mbit/s, twice in each join. | One fetch at a time. | `TestANewDirectoryIsFetchedFromOneNode` |
+| The leader kept 400 ms of entries in its links. | A write on a busy key waits for that three or four times. | 150 ms. | `TestLeaderKeepsTheQueueInItsLinksShort` |
+
+The leader's own mistakes on a far too narrow pipe are in [bug-too-narrow-stall.md](bug-too-narrow-stall.md).
+
+**Cost.** For 30 s after a queue, small frames wait up to 7.5 ms on each hop. A join over a long link starts more slowly. A change of nodes can wait 30 s longer.
+A client whose long path has just overflowed waits for up to 16 s with near nodes that answer pings and no writes. A leader whose uplink is full may drain a backlog less evenly, which was not measured.
+
+## What is still open
+
+`narrow` still fails. After 10 s at 1.6 Mbit/s about 18,000 writes are waiting, the pipe is wide for 0.7 to 1.6 s, and then has 10 Mbit/s. The links have just reached 30 to 80 Mbit/s, so they overflow again, and stand
+still for about a second. The region that no commit needed is up to 19,000 entries behind, and its verdicts and excerpts share the pipe with those. A new write on a busy key waits for two to four such flights in a row.
+
+| attempt | why it failed | kept |
+|---|---|---|
+| 1. Links that spare packets, and clients that never leave their region for a stall | Clients still left by way of their neighbours, and the region still lagged: 17 s. | the links' part |
+| 2. A node names the leader in "busy" if that is what has no room, and its clients then stay | Refusals do not cross a jammed link, and a leader with a near majority makes none: 18 s. | no |
+| 3. A change of design: a lagging region is served by excerpts in place of being left, and a crossing must prove itself | It ends the collapse, but not the second after the pipe narrows again. | yes |
+| 4. For 4 s after an overflow, admission goes by 1.3 times what the link has carried | No gain that showed. | no |
+| 5. The same with a ration of 16 writes for the backlog, or new writes strictly before it. Both also without the leader's cut of a request at a duplicate. | 3.5 to 6.7 s. | no |
+| 6. A quiet link that was cut for the relay's overflow takes half of the relay's limit, since verdicts wait in it | No gain that showed. | no |
+
+What is left to try is one limit for all the links that share a path, in which verdicts go before a region's old entries.
+
+**The command with seed 420015 can ask for the impossible.** Its third join gives the leader's region four of seven voters. If the run lasts into the next round, the checker finds a majority up, and holds every write to 2 s.
+Each far region then has about 700 writes/s and 1.6 Mbit/s. Their requests alone take 1.7 Mbit/s, and their receipts 4.5.
+
+## Every run
+
+Seven or five voters and the driver shared six cores, on a machine with a load average of 50 to 190. Each cell is how many writes broke the bound, and the worst wait in seconds, for each stretch.
+A is `--seed 420015 --voters 7 --rate 2000`, B is `--seed 400003 --duration 45s`, and C is `--seed 400003 --voters 5 --rate 1000 --duration 25s`. No run had an election.
+
+| build | | late | no write saved for 2 s |
+|---|---|---|---|
+| before | A | 27, 2.5; 2,188, 8.0; 551, 4.7 | twice |
+| | B | 31, 2.8; 7, 2.3; 743, 3.5; 3, 2.2; 88, 2.9 | once |
+| attempt 1 | A | 37, 2.6; 16, 2.8; 4,013, 10.9; 19,102, 17.1 | |
+| and careful steps, and one copy for a new voter | B | 53, 2.9; 115, 2.6; 29, 2.4 | |
+| attempt 2 | A | 2,791, 10.9; 25,566, 17.7 | |
+| attempt 3 | A | 6,272, 12.3; 10,831, 14.7 | |
+| | B | 10, 2.3; 6,210, 8.0 | |
+| | C | 9, 3.0 | |
+| no budget for the uplink; 150 ms | A | 421, 4.4; 26,550, 13.1 (the impossible round) | |
+| | B | 39, 2.7; 1,073, 4.6; 2,429, 6.7 | |
+| | C | 232, 3.6 | |
+| a transition waits 10 s | B | 2, 2.0; 1,735, 4.7; 1,395, 4.8 | |
+| one fetch of a directory; the backlog's ration | B | 1, 2.1; 203, 3.6; 4, 2.2 | |
+| no pings to barred nodes | B | 220, 3.5; 1,981, 6.4; 11, 2.5 | |
+| | C | 261, 3.7 | |
+| | A | 1, 2.0; 8,356, 9.9; 2,574, 7.0 | |
+| attempt 4, without the cut at a duplicate | B | 972, 5.2; 56, 2.8 | |
+| attempt 5, ration | A | 4,594, 6.7; 3,983, 5.6 | |
+| | B | 1,154, 3.9 | |
+| attempt 5, new writes first | B | 367, 3.5 | |
+| attempt 6 | B | 7, 2.2; 2,035, 7.6 | |
+| | B | 829, 4.7 | |
+| **as it is now** | B | 5, 2.1; 1,657, 4.8 | |
+| | B | 6, 2.5; 1,232, 4.9 | |
+| | B | 16, 2.3; 1,085, 4.9; 3, 2.2 | |
+
+With 1% loss and six pauses of 300 ms, of the leader and of the path, there was no election, and the worst wait was 1.08 s. `lossy` passed.
+At 25,000 writes/s on sound links no write was told "busy", in two runs before and two after. Six cores are too few for that rate, so all four broke the bound: 3.0 and 4.9 s before, 3.5 and 3.4 s after.
