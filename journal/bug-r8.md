@@ -14,5 +14,4 @@ that passes it. So `long-outage` does not save all that piles up at the peak rat
 That run also broke `two-seconds`: new writes waited up to 9.3 s. It shared its cores with other work, at a load average of 67, and was not repeated
 on a quiet machine.
 
-**Looked at again, and not changed.** `Submit` does not block, so whatever a client does not turn away it must hold. Letting `Write` wait for room would only move the same bytes to its callers, and would end the
-prompt "busy" that tells them to slow down. `TestAnOutageThatFillsTheClient` shows it as a known bug, and docs/promises.md now states the limit.
+**Since then** `Write` is taken however full the client is. `Submit` does not block, so it keeps the limit: see [bug-full-client](bug-full-client.md).

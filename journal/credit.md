@@ -73,3 +73,5 @@ A first version compared the nodes only while a write was late. It never caught 
 - In `regions --scenario narrow --seed 400003`, five writes that came 80 ms after the pipe had widened waited 2.34 s. See [narrow-links.md](narrow-links.md#writes-that-come-just-after-the-pipe-has-widened).
 - A member can have 2,048 writes at the leader and 1,000 at its node. On a ledger that saves under about 20,000 a second, twelve backlogs would keep a new write waiting for 2 s.
   Only a grant out of one budget at the leader would mend that.
+
+The backlog has since been [rationed by its receipts](bug-outage-backlog.md), which mends the last of these.
