@@ -48,8 +48,8 @@ Each far region then has about 700 writes/s and 1.6 Mbit/s. Their requests alone
 
 ## Every run
 
-Seven or five voters and the driver shared six cores, on a machine with a load average of 50 to 190. Each cell is how many writes broke the bound, and the worst wait in seconds, for each stretch.
-A is `--seed 420015 --voters 7 --rate 2000`, B is `--seed 400003 --duration 45s`, and C is `--seed 400003 --voters 5 --rate 1000 --duration 25s`. No run had an election.
+Seven or five voters and the driver shared six cores, on a machine with a load average of 35 to 190. Each cell is how many writes broke the bound, and the worst wait in seconds, for each stretch.
+A is `--seed 420015 --voters 7 --rate 2000`, B is `--seed 400003 --duration 45s`, and C is `--seed 400003 --voters 5 --rate 1000 --duration 25s`. No run had an election but one of C, whose first leader passed the lead to a better placed node during the first join.
 
 | build | | late | no write saved for 2 s |
 |---|---|---|---|
@@ -78,6 +78,11 @@ A is `--seed 420015 --voters 7 --rate 2000`, B is `--seed 400003 --duration 45s`
 | **as it is now** | B | 5, 2.1; 1,657, 4.8 | |
 | | B | 6, 2.5; 1,232, 4.9 | |
 | | B | 16, 2.3; 1,085, 4.9; 3, 2.2 | |
+| | A | 695, 5.5; 2,824, 6.8 | |
+| | A | 202, 3.7; 1,544, 5.3; 14,275, 12.3 (the impossible round) | |
+| | C | 106, 3.1 | |
+| | C | 86, 3.1 | |
+| | C | held | |
 
 With 1% loss and six pauses of 300 ms, of the leader and of the path, there was no election, and the worst wait was 1.08 s. `lossy` passed.
 At 25,000 writes/s on sound links no write was told "busy", in two runs before and two after. Six cores are too few for that rate, so all four broke the bound: 3.0 and 4.9 s before, 3.5 and 3.4 s after.

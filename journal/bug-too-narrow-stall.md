@@ -10,7 +10,7 @@
 | With no timely pong the reach was 0, which passed for a near majority. The leader took 7,000 writes on links of 0.3 Mbit/s. | It goes by its links while one is crowded. | `TestLeaderGoesByItsLinksWhilePingsGoUnanswered` |
 | Answers that waited for lost packets passed for slow links. This is why the fix above had once been undone. | It does not pass the lead for that while a link is crowded. | `TestLeaderDoesNotTakeACrowdedPathForSlowLinks` |
 
-No later run had such a gap or an election. They are listed in [bug-full-link.md](bug-full-link.md#every-run).
+No later run had such a gap, or an election on that pipe. They are listed in [bug-full-link.md](bug-full-link.md#every-run).
 
 **Cost.** A leader whose links really turn slow stays while one of its paths overflows, unless its followers replace it.
 
