@@ -174,3 +174,29 @@ func (s *stage) timeWrites(length time.Duration) {
 		fail("two-seconds", "a write waited %v", s.recovery)
 	}
 }
+
+// The leader is in the only sound majority, and the others may each take themselves for a quorum without it.
+func TestANeededLeaderWhoseConnectionsCloseIsBackInTime(t *testing.T) {
+	playSome(t, 15, func(seed uint64, trace io.Writer) Result {
+		s := newStage(7, rand.New(rand.NewPCG(seed, 1)), trace, sevenMachines)
+		s.free = true
+		s.drawRegions()
+		return s.result(catch(func() {
+			leader := s.leaderUnderLoad(1500 * ms)
+			sound := nodes(leader)
+			for sound.size() < 4 {
+				sound |= setOf(s.pick(s.all &^ sound))
+			}
+			for a := range (s.all &^ sound).ids() {
+				for b := range (s.all &^ nodes(leader)).ids() {
+					if a != b && s.chance(0.6) {
+						s.sever(setOf(a), setOf(b))
+					}
+				}
+			}
+			s.runFor(s.upTo(2 * time.Second))
+			s.reset(leader, s.upTo(100*ms), 2)
+			s.timeWrites(4 * time.Second)
+		}))
+	})
+}

@@ -113,3 +113,15 @@ func TestLeadDoesNotGoBackToABadLine(t *testing.T) {
 		s.expect(s.node(1).status.Term == term, "term %d became %d", term, s.node(1).status.Term)
 	})
 }
+
+func TestLeaderThatIsAskedToGiveWayTriesAgain(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.runFor(2 * time.Second)
+		lost := s.block(kind(consensus.KindInvite))
+		must(s.askToGiveWay(1))
+		s.runFor(time.Second)
+		lost.lifted = true
+		s.runFor(6 * time.Second)
+		s.expect(s.leader() > 1, "n%d leads", s.leader())
+	})
+}

@@ -11,6 +11,7 @@ type placement struct {
 	nearest      string // the voter that has been clearly nearer to a majority since nearestSince
 	nearestSince time.Duration
 	turnsOffered int           // since its tenure ended
+	asked        bool          // by its operator to give way, which it tries until it has
 	relievedAt   time.Duration // when the state store was last seen to keep up
 }
 
@@ -52,6 +53,10 @@ func (c *Core) reconsiderLead() {
 	}
 	if len(heirs) > 0 && !c.log.Whole() {
 		c.beginPassing(toImprove, anyone, "it lacks a part of the history")
+		return
+	}
+	if len(heirs) > 0 && place.asked && now < c.election.retreatsUntil {
+		c.passAsAsked()
 		return
 	}
 	nearer := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool { return !c.betterPlaced(p) })

@@ -26,12 +26,16 @@ func (c *Core) GiveWay(now Now) error {
 	case len(c.heirs(false)) == 0:
 		return ErrNoHeir
 	}
-	c.election.retreatsUntil = c.clock.now + retreatTime
+	c.election.retreatsUntil, c.leading.placement.asked = c.clock.now+retreatTime, true
 	if c.leading.passing == nil {
-		c.beginPassing(toImprove, anyone, "its operator asks for that")
-		c.leading.passing.first = c.nextInTurn(c.heirs(false), 0)
+		c.passAsAsked()
 	}
 	return nil
+}
+
+func (c *Core) passAsAsked() {
+	c.beginPassing(toImprove, anyone, "its operator asks for that")
+	c.leading.passing.first = c.nextInTurn(c.heirs(false), 0)
 }
 
 // reluctant tells whether a leader should invite this node only if it has no other heir.

@@ -1,0 +1,44 @@
+# Slow or lossy links at a minority made writes late
+
+**Found by.** The fault suite's `mixed` and `ahead`, in the check of 0.2.0. A model traced them on real nodes, with stamps in the client, the desk and the leader.
+
+**How it showed.** Waits of 2.2 to 4.5 s at low rates. With the leader's links 55 to 300 ms longer each way, or losing 15 or 28%, they were up to 3.6 s.
+
+**Where the writes waited.**
+
+| place | cause | fix |
+|---|---|---|
+| At the entry node, up to 1 s, and then "busy" | It went by the least round trip of 8 s. Once verdicts took 50 ms longer, a member got 64 writes in each round trip. | It goes by the present trip. A follower pings its leader every 100 ms while there are writes. |
+| In the leader's log, about 1 s | A lane counted as stuck when its reports were late on their own way, and was fed no more. | That lateness is allowed for, unless the path overflows. |
+| Under a slow leader, 1.8 s | The request for a trial took the slow way. | [The followers decide](bug-narrow-leader-leaves-late.md). |
+| The same, for good | A leader whose links took nothing had few entries in flight, and so blamed no line. After two resignations in a minute no trial was made. | Links that take nothing count. So do trials under a leader that has done well for a second. |
+| In the client, on busy keys, for four to six commits | **Open.** The leader cuts a request short if a later write of it on the same key is a duplicate (rule 2 in `state/overtake.go`). That costs a second commit, and the request behind it waits for both. | |
+
+Without rule 2 the seeds below pass. It stops a stray copy of a write that has ended in doubt, which `TestOrderAndResultsHoldThroughEveryFault` demands and the manual does not promise.
+So it was left in. It could be made exact if a request said whether its client has dropped an earlier write from it. That was not built.
+
+**Runs.** The worst wait with majorities up, in seconds, on 6 cores of a busy machine. Each figure is one run.
+
+| seed | before | first fixes | all fixes | and without rule 2 |
+|---|---|---|---|---|
+| 430078 | 2.34; 2.88 on 3 cores | 2.07 | 1.92* | |
+| 420001 | | 2.68 | 2.45* | 1.44 |
+| 430028 | | | 3.18* | 1.47 |
+| 430032 | | 1.72 | | |
+| 430060 | | | 1.83 | |
+| 430052 | | | 2.88† | |
+| 430016, 13 voters | | | 11.16* | |
+| `retire`, 13 voters, 1,000/s, 410003 | | | 3.02*, 2.69 | 4.28†, 1.55 |
+
+\* The simulator ran on the same cores, at idle priority. † By mistake two runs shared the cores.
+In 430016 the nodes were starved: the driver stalled for up to 476 ms, and followers found the leader silent with no fault on it. 430066 and 430080 were not run.
+
+With only the leader's links impaired (5 voters, 3,000/s) the worst was 3.58 s before, and 2.83 and 4.38 s with two drafts. With the third draft and without rule 2 it was 2.02 s, for one write.
+With all fixes, 7 voters and 1,000/s it was 2.23 s, for two writes. 1% loss and a pause of 300 ms at the leader caused no election there.
+
+**Wrong guesses and failed attempts.** The leader's hold on the lead was taken for the whole cause. The present trip alone left 2.2 to 2.8 s, and so did the followers' trial, since most late writes were on busy keys.
+A draft that tried a leader whose messages were only late one way, under a light load, broke two stories of overload. The leader now says when it would blame no line itself.
+
+**Test.** `internal/lab/sim/late_test.go` and `TestReportsThatComeLateMakeNoLaneStuck`. The script `slow-links` stays.
+
+**Cost.** Ten more pings a second from each follower while there are writes. A desk sends more to a leader whose pings are late for a queue.
