@@ -14,7 +14,7 @@
 | The same, for good | A leader whose links took nothing had few entries in flight, and so blamed no line. After two resignations in a minute no trial was made. | Links that take nothing count. So do trials under a leader that has done well for a second. |
 | In the client, on busy keys, for four to six commits | **Open.** The leader cuts a request short if a later write of it on the same key is a duplicate (rule 2 in `state/overtake.go`). That costs a second commit, and the request behind it waits for both. | |
 
-Without rule 2 the seeds below pass. It stops a stray copy of a write that has ended in doubt, which `TestOrderAndResultsHoldThroughEveryFault` demands and the manual does not promise.
+Without rule 2, three of the four runs below pass. It stops a stray copy of a write that has ended in doubt, which `TestOrderAndResultsHoldThroughEveryFault` demands and the manual does not promise.
 So it was left in. It could be made exact if a request said whether its client has dropped an earlier write from it. That was not built.
 
 **Runs.** The worst wait with majorities up, in seconds, on 6 cores of a busy machine. Each figure is one run.
@@ -27,11 +27,12 @@ So it was left in. It could be made exact if a request said whether its client h
 | 430032 | | 1.72 | | |
 | 430060 | | | 1.83 | |
 | 430052 | | | 2.88† | |
-| 430016, 13 voters | | | 11.16* | |
+| 430016, 13 voters | | | 11.16* | 13.02 |
 | `retire`, 13 voters, 1,000/s, 410003 | | | 3.02*, 2.69 | 4.28†, 1.55 |
 
 \* The simulator ran on the same cores, at idle priority. † By mistake two runs shared the cores.
-In 430016 the nodes were starved: the driver stalled for up to 476 ms, and followers found the leader silent with no fault on it. 430066 and 430080 were not run.
+430016 is open, and no fix was tried. Both worst waits came while five wiped nodes caught up on the same 6 cores. The nodes looked starved: the driver stalled for up to 476 ms,
+and a resignation took 1.3 s to be seen. It has not been run on more cores, nor before catching up came to check every signature. 430066 and 430080 were not run.
 
 With only the leader's links impaired (5 voters, 3,000/s) the worst was 3.58 s before, and 2.83 and 4.38 s with two drafts. With the third draft and without rule 2 it was 2.02 s, for one write.
 With all fixes, 7 voters and 1,000/s it was 2.23 s, for two writes. 1% loss and a pause of 300 ms at the leader caused no election there.
