@@ -253,10 +253,6 @@ var plantedBugs = []plantedBug{
 	{"compare-with-one", []edit{
 		inCore("compare.go", "len(c.unheard()) > 0", "len(k.sound) == 0"),
 	}},
-	// A node whose last frames are lost goes by the others' logs alone.
-	{"lost-reach-ignored", []edit{
-		inCore("compare.go", "campaign{lastTerm: c.config.Lost.LastTerm, size: c.config.Lost.Size}", "campaign{}"),
-	}},
 	// Such a node votes for any log that is as good as its own.
 	{"compare-no-floor", []edit{
 		inCore("compare.go", " && other.compareLog(k.best) >= 0", ""),

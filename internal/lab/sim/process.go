@@ -22,7 +22,6 @@ type process struct {
 	ledger       *ledger.Ledger
 	state        *state.Machine
 	counter      *platform.Counter
-	compares     bool // its disk is in doubt or cut short
 	storeAtStart *state.MemoryStore
 	began        time.Duration
 	fuse         int // disk operations until the power is cut; negative if it is not about to be
@@ -182,7 +181,7 @@ func (w *world) finishSync(p *process, written []cut) {
 		return
 	}
 	for _, c := range written {
-		must(p.counter.Advance(c.batch.Stamp, c.batch.Reach))
+		must(p.counter.Advance(c.batch.Stamp))
 		p.stamped = p.stamped || c.batch.Stamp != platform.Stamp{}
 	}
 	p.unproven = p.unproven && !p.stamped

@@ -120,8 +120,8 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 	for _, end := range found.Tail {
 		c.tail.add(end, c.clock.now)
 	}
-	if term := max(log.Term(), config.Lost.Term); term > c.term { // a snapshot can be newer than the vote
-		c.enterTerm(term)
+	if log.Term() > c.term { // a snapshot can be newer than the vote
+		c.enterTerm(log.Term())
 	}
 	c.retireIfListed(found.Roster)
 	return c

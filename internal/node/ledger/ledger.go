@@ -84,9 +84,8 @@ type marks struct {
 type Batch struct {
 	Sequence  uint64 // 1 for the first batch after Open
 	Stamp     platform.Stamp
-	Reach     platform.Reach // for the counter; Write ignores it
-	Size      uint64         // the ledger's size
-	Certified uint64         // the size of the newest certificate that is on disk once this batch is; 0 if none
+	Size      uint64 // the ledger's size
+	Certified uint64 // the size of the newest certificate that is on disk once this batch is; 0 if none
 
 	entries     [][]byte // they end at Size, and replace whatever an earlier batch had there
 	term        uint64

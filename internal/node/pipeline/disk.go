@@ -93,14 +93,14 @@ func (d *disk) write() error {
 
 func (d *disk) count() error {
 	for batches := d.uncounted.hold(); batches != nil; batches = d.uncounted.hold() {
-		var stamped *ledger.Batch
+		var stamp platform.Stamp
 		for _, batch := range batches {
 			if batch.Stamp != (platform.Stamp{}) {
-				stamped = batch
+				stamp = batch.Stamp
 			}
 		}
-		if stamped != nil {
-			if err := d.Counter.Advance(stamped.Stamp, stamped.Reach); err != nil {
+		if stamp != (platform.Stamp{}) {
+			if err := d.Counter.Advance(stamp); err != nil {
 				return fmt.Errorf("the platform counter could not be advanced, so this node stops: %w", err)
 			}
 		}

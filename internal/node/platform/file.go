@@ -12,13 +12,12 @@ import (
 )
 
 // The counter's file has two pages, which are written in turn, so a torn write leaves the value
-// before it. A page holds its record twice, so a flipped bit does not set the counter back. A finding and a reach may follow.
+// before it. A page holds its record twice, so a flipped bit does not set the counter back. A finding may follow.
 const (
 	counterFormat      = 1
 	counterPageBytes   = 4096
 	counterRecordBytes = 1 + 4*8 + disk.ChecksumBytes
 	findingOffset      = 2 * counterRecordBytes
-	reachOffset        = 256
 )
 
 // reading is a counter's value.
@@ -43,29 +42,15 @@ func newestReading(data []byte, place uint64) (newest reading) {
 	return newest
 }
 
-// note is a value that is kept in the spare room of a page, and holds only for that write.
-type note interface{ finding | Reach }
-
-// keptNote returns the note that was saved with the given write, or the zero one.
-func keptNote[N note](data []byte, offset int, place, writes uint64) (n N) {
-	from := int(writes%2)*counterPageBytes + offset
-	if end := from + binary.Size(n) + disk.ChecksumBytes; end <= len(data) {
+// keptFinding returns the finding that was saved with the given write, or the zero one.
+func keptFinding(data []byte, place, writes uint64) (f finding) {
+	from := int(writes%2)*counterPageBytes + findingOffset
+	if end := from + binary.Size(f) + disk.ChecksumBytes; end <= len(data) {
 		if record, ok := disk.Unseal(data[from:end], place+writes); ok {
-			_, _ = binary.Decode(record, binary.LittleEndian, &n) // it has the right size
+			_, _ = binary.Decode(record, binary.LittleEndian, &f) // it has the right size
 		}
 	}
-	return n
-}
-
-func (c *Counter) readNotes(data []byte) {
-	c.found, c.reach = keptNote[finding](data, findingOffset, c.place, c.writes), keptNote[Reach](data, reachOffset, c.place, c.writes)
-}
-
-func putNote[N note](c *Counter, offset int, n N) {
-	if n != *new(N) {
-		record, _ := binary.Append(c.page[:offset], binary.LittleEndian, n) // its size is fixed
-		disk.Seal(record, offset, c.place+c.writes)
-	}
+	return f
 }
 
 // load opens and reads the counter's file.
@@ -81,7 +66,7 @@ func (c *Counter) load() error {
 		return err
 	}
 	c.file, c.pages, c.reading = file, disk.NewOverwriter(c.fs), newestReading(data, c.place)
-	c.readNotes(data)
+	c.found = keptFinding(data, c.place, c.writes)
 	return nil
 }
 
@@ -109,9 +94,10 @@ func (c *Counter) encode() (offset int64) {
 		record = binary.LittleEndian.AppendUint64(record, field)
 	}
 	copy(c.page[counterRecordBytes:], disk.Seal(record, 0, c.place))
-	clear(c.page[findingOffset:])
-	putNote(c, findingOffset, c.kept)
-	putNote(c, reachOffset, c.reach)
+	if clear(c.page[findingOffset:]); c.kept != (finding{}) {
+		record, _ = binary.Append(c.page[:findingOffset], binary.LittleEndian, c.kept) // its size is fixed
+		disk.Seal(record, findingOffset, c.place+c.writes)
+	}
 	return int64(c.writes%2) * counterPageBytes
 }
 

@@ -13,7 +13,6 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/ledger"
-	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
@@ -63,8 +62,6 @@ type Config struct {
 	Trusted bool // the platform counter trusts the ledger's stamp
 	// Unproven says that the stamp may be this node's own, or another's.
 	Unproven bool
-	// Lost is the counter's reach, if the ledger has lost its last frames.
-	Lost platform.Reach
 	// FromSnapshot says that this start follows the installing of a snapshot.
 	FromSnapshot bool
 	Release      governance.Release // what this node runs
@@ -100,7 +97,6 @@ func Open(config Config, now Now) (*Replica, error) {
 	core := consensus.New(consensus.Config{
 		Name: config.Name, Key: config.Key, Ledger: id, Nonce: config.Nonce, Seed: config.Seed,
 		Trusted: config.Trusted && !config.Ledger.Damaged(), Unproven: config.Unproven && !config.Trusted && !config.Ledger.Damaged(),
-		Lost:         consensus.Reach(config.Lost),
 		FromSnapshot: config.FromSnapshot, Release: config.Release, Timing: config.Timing, Limits: config.Limits,
 	}, l, found, now)
 	return &Replica{Core: core, id: id, log: l}, nil
