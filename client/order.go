@@ -2,7 +2,10 @@ package client
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -136,7 +139,9 @@ func (w *writer) adjust(b *batch, change int) {
 // usedUp tells whether an entry has taken the version or reference of a write that a node calls unknown. That
 // entry may be the write, but no other can be any more.
 func usedUp(r *protocol.Result) bool {
-	return r.Outcome == protocol.Unknown && (r.Rule == "no-history" || r.Rule == "reply-full" || r.Rule == protocol.RuleRepeatWaits)
+	// A follower of 0.2.0 words a write that was cut short as one that is saved at a position which no ledger has.
+	cut := r.Rule == "no-history" && strings.Contains(r.Reason, strconv.FormatInt(math.MaxInt64, 10))
+	return r.Outcome == protocol.Unknown && !cut && (r.Rule == "no-history" || r.Rule == "reply-full" || r.Rule == protocol.RuleRepeatWaits)
 }
 
 // overtaken tells whether a reply has saved a later write on the subject of one that it has left open, as only a leader

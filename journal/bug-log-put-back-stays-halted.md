@@ -10,6 +10,8 @@
 
 **Wrong guesses.** We first meant to treat a missing file as a gap. But a node gives a gap up only once it has seen the others commit, which an idle ledger never shows.
 
-**Test.** `TestFilesThatAreMissingAtOneStartCanBePutBack`. The find's script no longer reaches its halt, since its nodes have lost nothing and [now know that](bug-r20.md). On real processes we moved all three logs just after a write. That halted; with the logs back, the write was there and writes went on.
+**Test.** `TestFilesThatAreMissingAtOneStartCanBePutBack`. On real processes we moved all three logs just after a write. That halted; with the logs back, the write was there and writes went on.
 
 **Cost.** None.
+
+**A hole in the fix.** A second independent test put the bases back while the nodes ran. Each then took the true base for a stranger, and wrote an empty one in its place. A damaged ledger now puts no file back.

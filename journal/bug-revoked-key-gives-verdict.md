@@ -11,3 +11,5 @@
 **Test.** The commands' story in `internal/member/founding` reads under a revoked key.
 
 **Cost.** A forbidden read exits 3, not 1. The SDK and the gateway answer as before.
+
+**A bug in the fix.** It also softened the SDK's own refusal of an auditor's write, so a script would repeat that for ever. An independent test found it, and so did `TestWholeTradeLeavesNoContentOnNodes`. Only a node's answer is softened now.

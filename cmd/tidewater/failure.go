@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,8 @@ func savedBut(position uint64, what string, cause error) error {
 
 // withoutVerdict turns the nodes' refusal of a key into "not now". It is no verdict on what was asked under that key.
 func withoutVerdict(err error) error {
-	if cause, ok := errors.AsType[*client.Error](err); ok && cause.Rule == client.RuleForbidden && cause.Result == client.Refused {
+	cause, ok := errors.AsType[*client.Error](err)
+	if ok && cause.Rule == client.RuleForbidden && cause.Result == client.Refused && strings.HasPrefix(cause.Reason, "node ") { // The SDK's own stands.
 		cause.Result = client.NotNow
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -75,12 +76,10 @@ func newWardWithHungReads(t *testing.T) (*ward, *hungReads) {
 func TestAnIdleNodeShowsThatTheVolumeOfItsStateHangs(t *testing.T) {
 	w, fs := newWardWithHungReads(t)
 	fs.hangs.Store(true)
-	eventually(t, func() error {
-		if _, body := get(t, w.Network, "n3", "/readyz"); !strings.Contains(body, "a read is") {
-			return fmt.Errorf("n3 says %q", body)
-		}
-		return nil
-	})
+	time.Sleep(6 * time.Second)
+	if _, body := get(t, w.Network, "n3", "/readyz"); !strings.Contains(body, "a read is") {
+		t.Errorf("n3 says %q", body)
+	}
 }
 
 func TestALeaderWhoseReadsHangLosesTheLeadAndSaysWhy(t *testing.T) {

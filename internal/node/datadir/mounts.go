@@ -52,7 +52,8 @@ func (c Config) surveyPart(part string, noted []string) ([]string, error) {
 			return nil, err
 		}
 	}
-	if names, err := os.ReadDir(dir); err == nil && len(names) == 0 && listedBy020(part, noted) && !isLink(dir) { // That release left files in it.
+	if names, err := os.ReadDir(dir); err == nil && len(names) == 0 && listedBy020(part, noted) && !isLink(dir) && part != "ledger/archive" {
+		// That release left files in it. Only a young ledger's archive has none.
 		return nil, s.notMounted(dir)
 	}
 	if c.isVolume(dir) && c.hasMark(dir) { // The data has been moved, and the new folder is bound in its place.

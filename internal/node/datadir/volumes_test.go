@@ -170,7 +170,7 @@ func onDisk(t *testing.T, part string) datadir.Config {
 func TestABareFolderThatIsBoundInAVolumesPlaceIsWaitedFor(t *testing.T) {
 	for _, part := range datadir.Parts() {
 		for _, word := range []string{"", "=", "@=%2F"} { // 0.2.0 wrote the list; it was another device; it was the root of a file system
-			if word == "@=%2F" && runtime.GOOS != "linux" {
+			if word == "@=%2F" && runtime.GOOS != "linux" || word == "" && part == "ledger/archive" { // That may rightly be empty.
 				continue
 			}
 			config := onDisk(t, part)

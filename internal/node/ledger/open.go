@@ -213,7 +213,9 @@ func (l *Ledger) Close() error {
 	}
 	lost, _ := l.lostFiles()
 	err = errors.Join(err, l.closeFiles())
-	l.putBack(lost)
+	if l.wreck.Load() == nil { // Otherwise what has taken their place may be the true files.
+		l.putBack(lost)
+	}
 	return err
 }
 

@@ -135,8 +135,10 @@ func TestFilesThatAreMissingAtOneStartCanBePutBack(t *testing.T) {
 		if must(t, err); !l.Damaged() {
 			t.Fatalf("without %s it is not damaged", pattern)
 		}
-		must(t, errors.Join(l.Inspect(), l.Close()))
+		must(t, l.Inspect())
 		eachFile(t, pattern+".1", func(path string) error { return os.Rename(path, strings.TrimSuffix(path, ".1")) })
+		_ = l.Inspect() // It may find its own files replaced.
+		_ = l.Close()
 		d.open()
 		if err := differs(d.Ledger, d.synced); err != nil || d.Damaged() {
 			t.Errorf("with %s back, damaged is %t: %v", pattern, d.Damaged(), err)
