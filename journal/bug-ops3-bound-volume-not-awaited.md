@@ -20,3 +20,4 @@ on the parent's device. So a bound folder that a node has used passes (`TestData
 The node then catches up as from a backup, and only the counter could tell the two apart, after the folder has been opened. Nor can it be told if the bare folder is on a third device, and the volume was itself a folder of another name that was bound there.
 
 The wait at an empty folder that 0.2.0 listed at first took in the archive, which is empty on a young ledger. An independent test found that such a node did not start, so the archive is left out.
+The next test showed the price: a late archive volume is again not waited for at that start, and the test skips that case. The ledger's base knows whether the archive should be empty, and the check should ask it.
