@@ -155,6 +155,9 @@ func (w *world) sawVote(p *process, to int, term uint64) {
 		return
 	}
 	w.count("votes before the stamp")
+	if p.votedUnstampedIn = term; p.counter.VotedIn() < term {
+		fail("stamped-first", "%s voted unstamped in term %d, and its counter does not know", p.name, term)
+	}
 	if hasVoted && earlier.id != to {
 		fail("stamped-first", "%s voted for %s and then, unstamped, for %s in term %d", p.name, nameOf(earlier.id), nameOf(to), term)
 	}

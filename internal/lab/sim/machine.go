@@ -45,6 +45,8 @@ type machine struct {
 	syncDelay   time.Duration // added to every sync
 	readsHang   bool          // the rows that forwarded writes need, and the entries that a Fetch asks for, do not come
 	installed   bool          // its last process ended by installing a snapshot
+
+	votedUnstampedIn uint64 // the last such term
 }
 
 // image is a node's data folder.
@@ -101,6 +103,7 @@ func (w *world) start(m *machine) {
 	config := replica.Config{
 		Name: m.name, Genesis: w.consortium.Genesis, Ledger: p.ledger, State: p.state, Seed: w.random.Uint64(),
 		Start: start, Trusted: p.counter.Trusts(p.ledger.Stamp()), Timing: w.weather.timing, Limits: w.weather.limits,
+		VotedIn: p.counter.VotedIn(),
 	}
 	p.release = governance.Release{Code: governancetest.Code, Platform: w.consortium.Platform.Public(), Supports: governance.MaxApplyVersion}
 	config.Release = p.release
@@ -119,6 +122,9 @@ func (w *world) start(m *machine) {
 	p.tip = w.recordOf(p.ledger, p.ledger.Size())
 	p.synced, p.status = p.tip, p.Status()
 	w.logf("%s starts in term %d with %v, commit %d, trusted %v", m.name, p.status.Term, p.tip, p.status.Commit, config.Trusted)
+	if config.Trusted && !p.ledger.Damaged() && p.status.Term < m.votedUnstampedIn {
+		fail("stamped-first", "%s trusts a disk of term %d, and has voted in term %d", m.name, p.status.Term, m.votedUnstampedIn)
+	}
 	w.connect(p)
 	w.keepHistory(p)
 	w.ready(p)

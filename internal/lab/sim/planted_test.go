@@ -36,7 +36,7 @@ type plantedBug struct {
 var plantedBugs = []plantedBug{
 	// An unconfirmed node's syncs advance the counter.
 	{"launder", []edit{
-		inCore("disk.go", "c.log.Flush(stamped)", "c.log.Flush(true)"),
+		inCore("disk.go", "c.log.Flush(stamped,", "c.log.Flush(true,"),
 	}},
 	// The counter does not number the starts.
 	{"plain-counter", []edit{
@@ -252,6 +252,10 @@ var plantedBugs = []plantedBug{
 	// A node whose disk may be another's goes by the first voter that it hears.
 	{"compare-with-one", []edit{
 		inCore("compare.go", "len(c.unheard()) > 0", "len(k.sound) == 0"),
+	}},
+	// The counter's note of such a node's vote binds no later start.
+	{"noted-vote-ignored", []edit{
+		inCore("core.go", "config.VotedIn > 0 && config.VotedIn >= c.term", "false"),
 	}},
 	// Such a node votes for any log that is as good as its own.
 	{"compare-no-floor", []edit{

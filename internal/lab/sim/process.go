@@ -181,7 +181,7 @@ func (w *world) finishSync(p *process, written []cut) {
 		return
 	}
 	for _, c := range written {
-		must(p.counter.Advance(c.batch.Stamp))
+		must(ledger.Count(p.counter, c.batch))
 		p.stamped = p.stamped || c.batch.Stamp != platform.Stamp{}
 	}
 	p.unproven = p.unproven && !p.stamped

@@ -123,6 +123,10 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 	if log.Term() > c.term { // a snapshot can be newer than the vote
 		c.enterTerm(log.Term())
 	}
+	if config.VotedIn > 0 && config.VotedIn >= c.term {
+		c.enterTerm(config.VotedIn)
+		c.spendVote()
+	}
 	c.retireIfListed(found.Roster)
 	return c
 }

@@ -48,8 +48,9 @@ type Log interface {
 	Commit(certificate *entry.Certificate)
 	SetVote(term uint64, votedFor string)
 	// Flush starts a sync of all changes so far. If stamped, the sync also stamps the disk, and is
-	// not done until the platform counter has advanced. Sequence numbers rise.
-	Flush(stamped bool) (sequence uint64)
+	// not done until the platform counter has advanced. If a vote waits for it, it is not done until
+	// the counter knows of that, by a stamp or without. Sequence numbers rise.
+	Flush(stamped, votes bool) (sequence uint64)
 }
 
 // RootEnd is a log that ends with a root entry.

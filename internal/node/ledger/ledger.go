@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -86,11 +87,25 @@ type Batch struct {
 	Stamp     platform.Stamp
 	Size      uint64 // the ledger's size
 	Certified uint64 // the size of the newest certificate that is on disk once this batch is; 0 if none
+	Votes     bool   // a vote waits for it; the owner sets this, for Count
 
 	entries     [][]byte // they end at Size, and replace whatever an earlier batch had there
 	term        uint64
 	votedFor    string
 	certificate *entry.Certificate
+}
+
+// Count makes the platform counter cover batches that have been written. Only then are they synced.
+func Count(counter *platform.Counter, written ...*Batch) error {
+	for _, b := range slices.Backward(written) {
+		if b.Stamp != (platform.Stamp{}) {
+			return counter.Advance(b.Stamp)
+		}
+		if b.Votes {
+			return counter.NoteVote(b.term) // No earlier one is stamped, or this would be too.
+		}
+	}
+	return nil
 }
 
 // Append adds whole units, given their leaf hashes. It is for the ordered goroutine.

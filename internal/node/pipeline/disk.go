@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/node/ledger"
-	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -93,16 +92,8 @@ func (d *disk) write() error {
 
 func (d *disk) count() error {
 	for batches := d.uncounted.hold(); batches != nil; batches = d.uncounted.hold() {
-		var stamp platform.Stamp
-		for _, batch := range batches {
-			if batch.Stamp != (platform.Stamp{}) {
-				stamp = batch.Stamp
-			}
-		}
-		if stamp != (platform.Stamp{}) {
-			if err := d.Counter.Advance(stamp); err != nil {
-				return fmt.Errorf("the platform counter could not be advanced, so this node stops: %w", err)
-			}
+		if err := ledger.Count(d.Counter, batches...); err != nil {
+			return fmt.Errorf("the platform counter could not be advanced, so this node stops: %w", err)
 		}
 		sequence := batches[len(batches)-1].Sequence
 		d.do(func(now replica.Now) { d.Replica.Synced(now, sequence) })

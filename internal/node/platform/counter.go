@@ -56,6 +56,7 @@ type Counter struct {
 
 	saving sync.Mutex // keeps the watch on the file's name from a write
 	reading
+	vote         vote
 	found        finding // what the file held when it was opened
 	kept         finding // what is saved with the reading; zero unless the old counter has been looked for
 	folder, file vfs.File
@@ -147,6 +148,7 @@ func (c *Counter) Advance(stamp Stamp) error {
 	if !c.last.Before(stamp) {
 		return c.failed
 	}
+	c.vote = vote{}
 	c.last = stamp
 	if err := c.save(); err != nil {
 		return err

@@ -12,12 +12,11 @@ import (
 )
 
 // The counter's file has two pages, which are written in turn, so a torn write leaves the value
-// before it. A page holds its record twice, so a flipped bit does not set the counter back. A finding may follow.
+// before it. A page holds its record twice, so a flipped bit does not set the counter back. Notes may follow.
 const (
 	counterFormat      = 1
 	counterPageBytes   = 4096
 	counterRecordBytes = 1 + 4*8 + disk.ChecksumBytes
-	findingOffset      = 2 * counterRecordBytes
 )
 
 // reading is a counter's value.
@@ -42,15 +41,13 @@ func newestReading(data []byte, place uint64) (newest reading) {
 	return newest
 }
 
-// keptFinding returns the finding that was saved with the given write, or the zero one.
-func keptFinding(data []byte, place, writes uint64) (f finding) {
-	from := int(writes%2)*counterPageBytes + findingOffset
-	if end := from + binary.Size(f) + disk.ChecksumBytes; end <= len(data) {
-		if record, ok := disk.Unseal(data[from:end], place+writes); ok {
-			_, _ = binary.Decode(record, binary.LittleEndian, &f) // it has the right size
-		}
+// decode takes the counter's value from its file.
+func (c *Counter) decode(data []byte) {
+	c.reading = newestReading(data, c.place)
+	c.found = keptNote[finding](data, findingOffset, c.place, c.writes)
+	if c.vote = keptNote[vote](data, voteOffset, c.place, c.writes); c.vote.Term > 0 {
+		c.last = c.vote.Last
 	}
-	return f
 }
 
 // load opens and reads the counter's file.
@@ -65,8 +62,8 @@ func (c *Counter) load() error {
 	if err != nil {
 		return err
 	}
-	c.file, c.pages, c.reading = file, disk.NewOverwriter(c.fs), newestReading(data, c.place)
-	c.found = keptFinding(data, c.place, c.writes)
+	c.file, c.pages = file, disk.NewOverwriter(c.fs)
+	c.decode(data)
 	return nil
 }
 
@@ -89,15 +86,14 @@ func openDurably(fs vfs.FS, dir, path string) (vfs.File, []byte, error) {
 
 // encode fills the page with the counter's value, and returns where in the file it goes.
 func (c *Counter) encode() (offset int64) {
-	record := append(c.page[:0], counterFormat)
-	for _, field := range [...]uint64{c.writes, c.start, c.last.Start, c.last.Sync} {
+	record, last := append(c.page[:0], counterFormat), c.recorded()
+	for _, field := range [...]uint64{c.writes, c.start, last.Start, last.Sync} {
 		record = binary.LittleEndian.AppendUint64(record, field)
 	}
 	copy(c.page[counterRecordBytes:], disk.Seal(record, 0, c.place))
-	if clear(c.page[findingOffset:]); c.kept != (finding{}) {
-		record, _ = binary.Append(c.page[:findingOffset], binary.LittleEndian, c.kept) // its size is fixed
-		disk.Seal(record, findingOffset, c.place+c.writes)
-	}
+	clear(c.page[findingOffset:])
+	putNote(c, findingOffset, c.kept)
+	putNote(c, voteOffset, c.vote)
 	return int64(c.writes%2) * counterPageBytes
 }
 

@@ -53,15 +53,16 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 }
 
 func FuzzCounterFile(f *testing.F) {
-	c := &Counter{reading: reading{writes: 2, start: 7}, kept: finding{Of: 1, Folder: 9}}
+	c := &Counter{reading: reading{writes: 2, start: 7}, kept: finding{Of: 1, Folder: 9}, vote: vote{3, Stamp{6, 1}}}
 	c.encode()
-	f.Add(c.page[:200])
+	f.Add(c.page[:400])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		read := &Counter{reading: newestReading(data, 0)}
-		read.kept = keptFinding(data, 0, read.writes)
+		var read, back Counter
+		read.decode(data)
+		read.kept = read.found
 		again := make([]byte, 2*counterPageBytes)
 		copy(again[read.encode():], read.page[:])
-		if read.writes > 0 && (newestReading(again, 0) != read.reading || keptFinding(again, 0, read.writes) != read.kept) {
+		if back.decode(again); read.writes > 0 && (back.reading != read.reading || back.found != read.found || back.vote != read.vote) {
 			t.Error("what was read is not written the same")
 		}
 	})

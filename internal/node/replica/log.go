@@ -132,13 +132,14 @@ func (l *log) Commit(certificate *entry.Certificate) {
 
 func (l *log) SetVote(term uint64, votedFor string) { l.ledger.SetVote(term, votedFor) }
 
-func (l *log) Flush(stamped bool) uint64 {
+func (l *log) Flush(stamped, votes bool) uint64 {
 	var stamp platform.Stamp
 	if stamped {
 		l.stamp.Sync++
 		stamp = l.stamp
 	}
 	l.cut = l.ledger.Cut(stamp)
+	l.cut.Votes = votes
 	l.unsynced = append(l.unsynced, l.cut)
 	return l.cut.Sequence
 }

@@ -62,6 +62,8 @@ type Config struct {
 	Trusted bool // the platform counter trusts the ledger's stamp
 	// Unproven says that the stamp may be this node's own, or another's.
 	Unproven bool
+	// VotedIn is the term of the vote that the platform counter has noted, or 0.
+	VotedIn uint64
 	// FromSnapshot says that this start follows the installing of a snapshot.
 	FromSnapshot bool
 	Release      governance.Release // what this node runs
@@ -97,7 +99,7 @@ func Open(config Config, now Now) (*Replica, error) {
 	core := consensus.New(consensus.Config{
 		Name: config.Name, Key: config.Key, Ledger: id, Nonce: config.Nonce, Seed: config.Seed,
 		Trusted: config.Trusted && !config.Ledger.Damaged(), Unproven: config.Unproven && !config.Trusted && !config.Ledger.Damaged(),
-		FromSnapshot: config.FromSnapshot, Release: config.Release, Timing: config.Timing, Limits: config.Limits,
+		VotedIn: config.VotedIn, FromSnapshot: config.FromSnapshot, Release: config.Release, Timing: config.Timing, Limits: config.Limits,
 	}, l, found, now)
 	return &Replica{Core: core, id: id, log: l}, nil
 }

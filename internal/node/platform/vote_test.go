@@ -1,0 +1,52 @@
+package platform
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/node/disk"
+)
+
+func TestAVoteWithoutAStampIsKeptUntilTheNextAdvance(t *testing.T) {
+	fs := vfs.NewMem()
+	c, start, _ := beginCounter(t, fs)
+	own := Stamp{start, 9}
+	advance(t, c, own)
+	c, _, _ = beginCounter(t, fs)
+	check(t, c.NoteVote(7))
+	for range 2 {
+		if c, start, _ = beginCounter(t, fs); c.VotedIn() != 7 || !c.Trusts(own) || c.Trusts(Stamp{own.Start, 8}) {
+			t.Fatalf("it has voted in term %d, and its last advance is %v", c.VotedIn(), c.last)
+		}
+	}
+
+	data, err := disk.ReadFile(fs, c.path)
+	check(t, err)
+	if unaware := (Counter{reading: newestReading(data, c.place)}); unaware.fits(own) {
+		t.Error("a release that reads no notes trusts a disk that knows nothing of the vote")
+	}
+	for i := range data {
+		flipped, read := slices.Clone(data), Counter{place: c.place}
+		flipped[i] ^= 1
+		if read.decode(flipped); read.VotedIn() != 7 || read.last != own {
+			t.Fatalf("with byte %d flipped it has voted in term %d, and its last advance is %v", i, read.VotedIn(), read.last)
+		}
+	}
+
+	advance(t, c, Stamp{start, 1})
+	if c, _, _ = beginCounter(t, fs); c.VotedIn() != 0 || c.Trusts(own) || !c.Trusts(Stamp{start, 1}) {
+		t.Errorf("after an advance it has voted in term %d, and its last advance is %v", c.VotedIn(), c.last)
+	}
+}
+
+func TestTheNotesOfAPageDoNotOverlap(t *testing.T) {
+	offsets := []int{findingOffset, voteOffset, secondNotes}
+	for i, n := range []any{finding{}, vote{}} {
+		if end := offsets[i] + binary.Size(n) + disk.ChecksumBytes; end > offsets[i+1] {
+			t.Errorf("a %T ends at %d", n, end)
+		}
+	}
+}
