@@ -276,6 +276,31 @@ func TestDamageInsideLogsIsMendedAfterAllCrash(t *testing.T) {
 	}
 }
 
+func TestAMajoritysLastFramesAreDamagedWhileAllAreDown(t *testing.T) {
+	for name, withWrite := range map[string]bool{"the last frame": false, "and the last write's": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWard(t)
+			w.checkWhole()
+			w.write(1, 0)
+			w.checkCommitted()
+			time.Sleep(200 * time.Millisecond) // for the frame with the certificate
+			w.must(w.Kill(w.Nodes()...))
+			for _, name := range []string{"n1", "n2"} {
+				w.edit(name, "ledger/*.log", func(data []byte) {
+					if used := bytes.TrimRight(data, "\x00"); len(used) > 0 {
+						used[len(used)-1] ^= 1
+					}
+				})
+				if withWrite {
+					w.flipWrite(name, w.made)
+				}
+			}
+			w.must(w.Start(w.Nodes()...))
+			w.checkWhole()
+		})
+	}
+}
+
 // checkCommitted waits until all nodes have the same commit, so that each write gets a frame of its own.
 func (w *ward) checkCommitted() {
 	_, err := w.Await(patient(w.t), func(status *client.Status) bool {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 
@@ -28,30 +27,16 @@ func TestWritesResumeAfterAMajorityHasLostItsDisks(t *testing.T) {
 				if restored {
 					disks = []image{s.machine(1).disk.clone(), s.machine(2).disk.clone()}
 				}
-				s.save(1)
-				s.settle()
+				for range 40 { // TestWritesResumeOnCopiesThatAreAFewSyncsOld has the case of one write.
+					s.save(1)
+					s.settle()
+				}
 				s.kill(1, 2, 3)
 				s.machine(1).disk, s.machine(2).disk = disks[0], disks[1]
 				known.Bug(t, "majority-of-disks-lost", s.resumes)
 			})
 		})
 	}
-}
-
-func TestWritesResumeAfterAMajoritysLastFramesAreDamaged(t *testing.T) {
-	story(t, 3, func(s *stage) {
-		s.save(1)
-		s.tamper(withoutSignatures) // no certificate covers the next write
-		last := s.write(1)
-		s.settle()
-		s.kill(1, 2, 3)
-		for n := 1; n <= 2; n++ {
-			s.machine(n).rotten = true
-			s.flip(s.machine(n), func(data []byte) int { return bytes.LastIndex(data, last.Bodies[0]) })
-		}
-		s.filters = nil
-		known.Bug(t, "majority-of-last-frames-damaged", s.resumes)
-	})
 }
 
 func TestOneVoterThatLiesInAnElectionUndoesNoSavedWrite(t *testing.T) {

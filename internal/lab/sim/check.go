@@ -131,7 +131,7 @@ func (w *world) checkMessage(p *process, to int, m *replica.Message) {
 			}
 		}
 	}
-	if (m.Confirmed || m.Kind == consensus.KindVote && !p.unproven || m.Kind == consensus.KindAskVote) && !p.stamped {
+	if (m.Confirmed || m.Kind == consensus.KindVote && !p.compares || m.Kind == consensus.KindAskVote) && !p.stamped {
 		fail("stamped-first", "%s sent a %v that counts before it had stamped its disk", p.name, m.Kind)
 	}
 	if m.Kind == consensus.KindAskVote {
@@ -143,7 +143,7 @@ func (w *world) checkMessage(p *process, to int, m *replica.Message) {
 	}
 }
 
-// sawVote holds a vote from a disk of unproven owner, which may come before the stamp, to all that the stamp
+// sawVote holds a vote from a disk that is in doubt or cut short, which may come before the stamp, to all that the stamp
 // would vouch for: that the node remembers its votes and its signatures. That holds whether or not the candidate wins.
 func (w *world) sawVote(p *process, to int, term uint64) {
 	candidate := w.ballots[ballot{to, term}]

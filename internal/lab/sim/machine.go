@@ -103,14 +103,16 @@ func (w *world) start(m *machine) {
 	config := replica.Config{
 		Name: m.name, Genesis: w.consortium.Genesis, Ledger: p.ledger, State: p.state, Seed: w.random.Uint64(),
 		Start: start, Trusted: p.counter.Trusts(p.ledger.Stamp()), Timing: w.weather.timing, Limits: w.weather.limits,
+		Lost:    p.counter.Lost(p.ledger.Stamp(), p.ledger.Damaged()),
 		VotedIn: p.counter.VotedIn(),
 	}
 	p.release = governance.Release{Code: governancetest.Code, Platform: w.consortium.Platform.Public(), Supports: governance.MaxApplyVersion}
 	config.Release = p.release
 	config.FromSnapshot, m.installed = m.installed, false
 	if m.unproven {
-		config.Trusted, config.Unproven = false, true
+		config.Trusted, config.Unproven, config.Lost = false, true, platform.Reach{}
 	}
+	p.compares = config.Unproven || config.Lost != platform.Reach{}
 	if !m.erased {
 		config.Key = w.consortium.Node(m.name).Key
 	}

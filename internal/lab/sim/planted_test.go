@@ -257,6 +257,10 @@ var plantedBugs = []plantedBug{
 	{"noted-vote-ignored", []edit{
 		inCore("core.go", "config.VotedIn > 0 && config.VotedIn >= c.term", "false"),
 	}},
+	// A node whose last frames are lost goes by the others' logs alone.
+	{"lost-reach-ignored", []edit{
+		inCore("compare.go", "campaign{lastTerm: c.config.Lost.LastTerm, size: c.config.Lost.Size}", "campaign{}"),
+	}},
 	// Such a node votes for any log that is as good as its own.
 	{"compare-no-floor", []edit{
 		inCore("compare.go", " && other.compareLog(k.best) >= 0", ""),

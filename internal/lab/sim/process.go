@@ -22,6 +22,7 @@ type process struct {
 	ledger       *ledger.Ledger
 	state        *state.Machine
 	counter      *platform.Counter
+	compares     bool // its disk is in doubt or cut short
 	storeAtStart *state.MemoryStore
 	began        time.Duration
 	fuse         int // disk operations until the power is cut; negative if it is not about to be

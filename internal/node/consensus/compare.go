@@ -16,6 +16,16 @@ import (
 // now may yet complete a certificate. So the node asks twice. The first answers give a term that is past all in
 // which it can have signed. It moves the voters into that, and only their answers from there show the best log.
 
+// A node whose last frames are damaged compares too. The others that signed with it may have lost the same frames, so
+// their logs are no measure. Its counter knows how far it had got, and it takes no log for the best that falls short of that.
+// The counter alone would do, but it may have been restored with the disk.
+
+// Reach is a node's term, and the end of its log.
+type Reach struct{ Term, LastTerm, Size uint64 }
+
+// compares tells whether the node may be confirmed by a comparison.
+func (c *Core) compares() bool { return c.config.Unproven || c.config.Lost != Reach{} }
+
 // comparison is what a node with such a disk has learned from the other voters.
 type comparison struct {
 	sound    map[string]bool // by each voter that has answered
@@ -31,7 +41,7 @@ func (c *Core) soundDisk() bool { return c.standing.confirmed || c.config.Truste
 // heardLog takes a voter's accounts of its log since this start, up to the first from a sound disk.
 func (c *Core) heardLog(from string, m *Message) {
 	k := &c.standing.comparison
-	if !c.config.Unproven || m.Nonce != c.config.Nonce || k.sound[from] {
+	if !c.compares() || m.Nonce != c.config.Nonce || k.sound[from] {
 		return
 	}
 	if m.Term < k.fence {
@@ -42,19 +52,20 @@ func (c *Core) heardLog(from string, m *Message) {
 		k.sound = map[string]bool{}
 	}
 	k.sound[from], k.term = m.Sound, max(k.term, m.Term)
-	if log := (campaign{lastTerm: m.LastTerm, size: m.Size}); log.compareLog(k.best) > 0 {
+	// An unsound voter cannot stand. Only an unproven node, which has no other measure, must wait for a log like its.
+	if log := (campaign{lastTerm: m.LastTerm, size: m.Size}); log.compareLog(k.best) > 0 && (m.Sound || c.config.Unproven) {
 		k.best = log
 	}
 }
 
 // unheard returns the voters that a comparison still waits for.
 func (c *Core) unheard() (names []string) {
-	if !c.config.Unproven || c.standing.confirmed {
+	if !c.compares() || c.standing.confirmed {
 		return nil
 	}
 	k := &c.standing.comparison
 	// Every majority must include two sound disks, since one of them may be in the wrong place.
-	enough := !slices.ContainsFunc(setsOf(c.log.Roster()), func(set entry.NodeSet) bool {
+	enough := !c.config.Unproven || !slices.ContainsFunc(setsOf(c.log.Roster()), func(set entry.NodeSet) bool {
 		unsound := slices.DeleteFunc(governance.Names(set), func(name string) bool { return name == c.name || k.sound[name] })
 		return len(unsound) > set.Majority()-2
 	})
@@ -69,13 +80,13 @@ func (c *Core) unheard() (names []string) {
 // confirmByComparison confirms the node once it has heard every voter, and its log is as good as any of theirs.
 func (c *Core) confirmByComparison() {
 	k := &c.standing.comparison
-	if !c.config.Unproven || c.standing.confirmed || len(c.unheard()) > 0 {
+	if !c.compares() || c.standing.confirmed || len(c.unheard()) > 0 {
 		return
 	}
 	if k.fence == 0 {
 		// A new term would depose a leader, who may well confirm this node without that.
 		if c.leader() == "" && c.clock.due(c.standing.ownDiskAt) {
-			k.fence, k.sound, k.best = max(k.term, c.term)+1, nil, campaign{}
+			k.fence, k.sound, k.best = max(k.term, c.term)+1, nil, campaign{lastTerm: c.config.Lost.LastTerm, size: c.config.Lost.Size}
 			c.enterTerm(k.fence)
 		}
 		return

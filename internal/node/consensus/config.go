@@ -25,6 +25,8 @@ type Config struct {
 	Trusted bool        // the disk is undamaged, and its stamp is not behind the platform counter
 	// Unproven says that the disk would be trusted, if it were known to be this node's own.
 	Unproven bool
+	// Lost is how far the node had got, if its disk has lost its last frames.
+	Lost Reach
 	// VotedIn is the term of a vote that the platform counter knows of, and this disk may not.
 	VotedIn uint64
 	// FromSnapshot says that this start follows the installing of a snapshot.

@@ -120,8 +120,8 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 	for _, end := range found.Tail {
 		c.tail.add(end, c.clock.now)
 	}
-	if log.Term() > c.term { // a snapshot can be newer than the vote
-		c.enterTerm(log.Term())
+	if term := max(log.Term(), config.Lost.Term); term > c.term { // a snapshot can be newer than the vote
+		c.enterTerm(term)
 	}
 	if config.VotedIn > 0 && config.VotedIn >= c.term {
 		c.enterTerm(config.VotedIn)

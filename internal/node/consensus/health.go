@@ -6,6 +6,7 @@ import "time"
 type Health struct {
 	Size, Commit uint64
 	OldDisk      bool          // only the others can confirm this start
+	CutShort     bool          // but it has only lost its last frames, so a voter that has them will do
 	Refusing     bool          // the leader's latest entry
 	Congested    bool          // the state store is too far behind for the node to take more
 	SyncWait     time.Duration // of the oldest sync under way or, if that is less, of a slow one that has just ended
@@ -13,7 +14,7 @@ type Health struct {
 	LeaderStalls bool          // this node follows a leader which says that its writes get nowhere
 	// Stalled are, at the leader, the followers that answer but do not store what they are sent.
 	Stalled []string
-	// Unheard are the voters that this node must hear from, since it cannot tell that its disk is its own.
+	// Unheard are the voters that this node must hear from, since its disk is in doubt or cut short.
 	Unheard []string
 	Clock   ClockHealth
 	// Sets has the voters of both sets during a transition.
@@ -23,8 +24,9 @@ type Health struct {
 // Health takes a wait of more than patience for a stall.
 func (c *Core) Health(patience time.Duration) Health {
 	h := Health{
-		Size: c.log.Size(), Commit: c.commit, OldDisk: !c.config.Trusted && !c.config.Unproven, Congested: c.log.Congested() && !c.log.Overfull(),
-		ReadWait: max(c.batchWait(), c.loadWait()), LeaderStalls: c.following != nil && !c.following.lost && c.following.leaderStalls,
+		Size: c.log.Size(), Commit: c.commit, OldDisk: !c.config.Trusted && !c.config.Unproven, CutShort: c.config.Lost != Reach{},
+		Congested: c.log.Congested() && !c.log.Overfull(),
+		ReadWait:  max(c.batchWait(), c.loadWait()), LeaderStalls: c.following != nil && !c.following.lost && c.following.leaderStalls,
 		Refusing: c.following != nil && c.following.refusal != NotRefused, Unheard: c.unheard(), Clock: c.clockHealth(),
 	}
 	if c.disk.slowAt > 0 && c.clock.since(c.disk.slowAt) < patience {

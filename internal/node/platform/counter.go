@@ -56,6 +56,7 @@ type Counter struct {
 
 	saving sync.Mutex // keeps the watch on the file's name from a write
 	reading
+	reach        Reach // at the last advance; zero if it is not known
 	vote         vote
 	found        finding // what the file held when it was opened
 	kept         finding // what is saved with the reading; zero unless the old counter has been looked for
@@ -142,12 +143,13 @@ func (c *Counter) fits(stamp Stamp) bool { return !stamp.Before(c.last) && stamp
 
 // Advance moves the counter to a stamp that is already on the node's disk. It is durable when Advance
 // returns. A stamp that is not ahead, such as the zero stamp, costs nothing. A failure is final.
-func (c *Counter) Advance(stamp Stamp) error {
+func (c *Counter) Advance(stamp Stamp, reach Reach) error {
 	c.saving.Lock()
 	defer c.saving.Unlock()
 	if !c.last.Before(stamp) {
 		return c.failed
 	}
+	c.reach = reach
 	c.vote = vote{}
 	c.last = stamp
 	if err := c.save(); err != nil {
@@ -163,7 +165,7 @@ func (c *Counter) Disown() error {
 	if err != nil {
 		return err
 	}
-	return c.Advance(Stamp{Start: start, Sync: 1})
+	return c.Advance(Stamp{Start: start, Sync: 1}, Reach{})
 }
 
 // Close releases the counter's file.

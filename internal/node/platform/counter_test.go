@@ -32,7 +32,7 @@ func beginCounter(t testing.TB, fs vfs.FS) (c *Counter, start uint64, last Stamp
 
 func advance(t testing.TB, c *Counter, stamp Stamp) {
 	t.Helper()
-	if err := c.Advance(stamp); err != nil {
+	if err := c.Advance(stamp, Reach{}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -109,9 +109,9 @@ func TestCounterFailureIsFinal(t *testing.T) {
 	var failure error
 	c, start, _ := beginCounter(t, disktest.BeforeChanges(vfs.NewMem(), func() error { return failure }))
 	failure = syscall.EIO
-	first := c.Advance(Stamp{start, 1})
+	first := c.Advance(Stamp{start, 1}, Reach{})
 	failure = nil
-	for _, err := range []error{first, c.Advance(Stamp{start, 1}), c.Advance(Stamp{start, 2})} {
+	for _, err := range []error{first, c.Advance(Stamp{start, 1}, Reach{}), c.Advance(Stamp{start, 2}, Reach{})} {
 		if !errors.Is(err, syscall.EIO) {
 			t.Fatalf("got %v", err)
 		}

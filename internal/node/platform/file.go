@@ -45,6 +45,7 @@ func newestReading(data []byte, place uint64) (newest reading) {
 func (c *Counter) decode(data []byte) {
 	c.reading = newestReading(data, c.place)
 	c.found = keptNote[finding](data, findingOffset, c.place, c.writes)
+	c.reach = keptNote[Reach](data, reachOffset, c.place, c.writes)
 	if c.vote = keptNote[vote](data, voteOffset, c.place, c.writes); c.vote.Term > 0 {
 		c.last = c.vote.Last
 	}
@@ -94,6 +95,7 @@ func (c *Counter) encode() (offset int64) {
 	clear(c.page[findingOffset:])
 	putNote(c, findingOffset, c.kept)
 	putNote(c, voteOffset, c.vote)
+	putNote(c, reachOffset, c.reach)
 	return int64(c.writes%2) * counterPageBytes
 }
 

@@ -21,9 +21,9 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 			c, err := OpenNodeCounter(vfs.Default, owner.Ledger, home)
 			check(t, err)
 			start, err := c.Begin()
-			check(t, err, c.Advance(Stamp{start, 1}))
+			check(t, err, c.Advance(Stamp{start, 1}, Reach{}))
 			old, err := os.ReadFile(path)
-			check(t, err, c.Advance(Stamp{start, 2}))
+			check(t, err, c.Advance(Stamp{start, 2}, Reach{}))
 
 			switch harm {
 			case "replaced by an old copy":
@@ -36,7 +36,7 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 			last := Stamp{start, 2}
 			if harm != "removed while idle" {
 				last.Sync++
-				if err := c.Advance(last); (err != nil) != (harm == "in a replaced folder") {
+				if err := c.Advance(last, Reach{}); (err != nil) != (harm == "in a replaced folder") {
 					t.Fatalf("advancing gives %v", err)
 				}
 			}
@@ -53,7 +53,7 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 }
 
 func FuzzCounterFile(f *testing.F) {
-	c := &Counter{reading: reading{writes: 2, start: 7}, kept: finding{Of: 1, Folder: 9}, vote: vote{3, Stamp{6, 1}}}
+	c := &Counter{reading: reading{writes: 2, start: 7}, kept: finding{Of: 1, Folder: 9}, vote: vote{3, Stamp{6, 1}}, reach: Reach{3, 2, 50}}
 	c.encode()
 	f.Add(c.page[:400])
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -62,7 +62,7 @@ func FuzzCounterFile(f *testing.F) {
 		read.kept = read.found
 		again := make([]byte, 2*counterPageBytes)
 		copy(again[read.encode():], read.page[:])
-		if back.decode(again); read.writes > 0 && (back.reading != read.reading || back.found != read.found || back.vote != read.vote) {
+		if back.decode(again); read.writes > 0 && (back.reading != read.reading || back.found != read.found || back.vote != read.vote || back.reach != read.reach) {
 			t.Error("what was read is not written the same")
 		}
 	})
@@ -76,7 +76,7 @@ func TestAStartAfterAFailedSyncLeavesTheLastSyncedPageAlone(t *testing.T) {
 	c, start, _ := beginCounter(t, fs)
 	advance(t, c, Stamp{start, 1})
 	advance(t, c, Stamp{start, 2})
-	if refuse = true; c.Advance(Stamp{start, 3}) == nil {
+	if refuse = true; c.Advance(Stamp{start, 3}, Reach{}) == nil {
 		t.Fatal("the sync did not fail")
 	}
 	refuse, garble = false, true // the power fails during the next start's first write
@@ -99,7 +99,7 @@ func TestANewCounterLeavesTheTrueOneThatComesBack(t *testing.T) {
 		return c, start
 	}
 	c, start := begin()
-	check(t, c.Advance(Stamp{start, 1}), c.Close(), os.Rename(dir, dir+".true"))
+	check(t, c.Advance(Stamp{start, 1}, Reach{}), c.Close(), os.Rename(dir, dir+".true"))
 	c, _ = begin()
 	check(t, os.Rename(dir, dir+".wrong"), os.Rename(dir+".true", dir))
 	_ = c.Close() // It looks at its name once more.

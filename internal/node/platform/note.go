@@ -11,10 +11,11 @@ import (
 const (
 	findingOffset = 2 * counterRecordBytes
 	voteOffset    = 256
+	reachOffset   = 320
 	secondNotes   = 1024
 )
 
-type note interface{ finding | vote }
+type note interface{ finding | vote | Reach }
 
 // keptNote returns the note that was saved with the given write, or the zero one.
 func keptNote[N note](data []byte, offset int, place, writes uint64) (n N) {

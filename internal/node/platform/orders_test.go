@@ -120,7 +120,7 @@ func (h *history) step(step string) {
 		h.write("ledger/1.log")
 	}
 	if first := c.last.Sync == 0; words[1] == "signs" {
-		h.must(c.Advance(h.stamp))
+		h.must(c.Advance(h.stamp, Reach{}))
 		h.old, h.current, h.signer = append(h.old, h.current...), nil, release
 		if release == "0.2.0" && first && len(words) == 2 {
 			h.must(os.RemoveAll(filepath.Join(h.Settings.Platform, "n1.counter")))

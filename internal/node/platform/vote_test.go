@@ -43,8 +43,8 @@ func TestAVoteWithoutAStampIsKeptUntilTheNextAdvance(t *testing.T) {
 }
 
 func TestTheNotesOfAPageDoNotOverlap(t *testing.T) {
-	offsets := []int{findingOffset, voteOffset, secondNotes}
-	for i, n := range []any{finding{}, vote{}} {
+	offsets := []int{findingOffset, voteOffset, reachOffset, secondNotes}
+	for i, n := range []any{finding{}, vote{}, Reach{}} {
 		if end := offsets[i] + binary.Size(n) + disk.ChecksumBytes; end > offsets[i+1] {
 			t.Errorf("a %T ends at %d", n, end)
 		}

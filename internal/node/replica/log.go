@@ -138,7 +138,9 @@ func (l *log) Flush(stamped, votes bool) uint64 {
 		l.stamp.Sync++
 		stamp = l.stamp
 	}
+	term, _ := l.ledger.Vote()
 	l.cut = l.ledger.Cut(stamp)
+	l.cut.Reach = platform.Reach{Term: term, LastTerm: l.Term(), Size: l.Size()}
 	l.cut.Votes = votes
 	l.unsynced = append(l.unsynced, l.cut)
 	return l.cut.Sequence

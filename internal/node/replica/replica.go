@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
@@ -62,6 +63,8 @@ type Config struct {
 	Trusted bool // the platform counter trusts the ledger's stamp
 	// Unproven says that the stamp may be this node's own, or another's.
 	Unproven bool
+	// Lost is the counter's reach, if the ledger has lost its last frames.
+	Lost platform.Reach
 	// VotedIn is the term of the vote that the platform counter has noted, or 0.
 	VotedIn uint64
 	// FromSnapshot says that this start follows the installing of a snapshot.
@@ -99,6 +102,7 @@ func Open(config Config, now Now) (*Replica, error) {
 	core := consensus.New(consensus.Config{
 		Name: config.Name, Key: config.Key, Ledger: id, Nonce: config.Nonce, Seed: config.Seed,
 		Trusted: config.Trusted && !config.Ledger.Damaged(), Unproven: config.Unproven && !config.Trusted && !config.Ledger.Damaged(),
+		Lost:    consensus.Reach(config.Lost),
 		VotedIn: config.VotedIn, FromSnapshot: config.FromSnapshot, Release: config.Release, Timing: config.Timing, Limits: config.Limits,
 	}, l, found, now)
 	return &Replica{Core: core, id: id, log: l}, nil
