@@ -9,6 +9,6 @@
 **Fix.** The leader tries again every 5 s while it has an heir, for the hour in which it would rather not lead.
 
 **Test.** `TestLeaderThatIsAskedToGiveWayTriesAgain`. The scenario was run once more, and never came to a second try. At the same point the leader refused the request,
-since its restarted heir was not yet up and all others had given way within the hour. That run was stopped without a verdict. So 35 s of `pass-lead` at 1% loss has yet to pass.
+since its restarted heir was not yet up and all others had given way within the hour. That run was stopped without a verdict. [That refusal](bug-give-way-finds-all-asked.md) is fixed too.
 
 **Cost.** None.

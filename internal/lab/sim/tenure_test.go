@@ -125,3 +125,21 @@ func TestLeaderThatIsAskedToGiveWayTriesAgain(t *testing.T) {
 		s.expect(s.leader() > 1, "n%d leads", s.leader())
 	})
 }
+
+func TestLeaderGivesWayThoughAllOthersHaveBeenAsked(t *testing.T) {
+	for name, firstTryFails := range map[string]bool{"at once": false, "at the second try": true} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 3, func(s *stage) {
+				s.moveLeadTo1()
+				elections, lost := s.counts["elections"], s.block(kind(consensus.KindInvite))
+				lost.lifted = !firstTryFails
+				s.expect(s.askToGiveWay(1) == nil, "n1 takes the request")
+				s.runFor(time.Second)
+				s.expect(firstTryFails == (s.leader() == 1), "n%d leads after a second", s.leader())
+				lost.lifted = true
+				s.runFor(time.Minute)
+				s.expect(s.leader() > 1 && s.counts["elections"] == elections+1, "n%d leads, after %d elections", s.leader(), s.counts["elections"]-elections)
+			})
+		})
+	}
+}

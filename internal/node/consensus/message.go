@@ -108,7 +108,7 @@ type Message struct {
 	Stored     uint64   // how much of Size is synced
 	Signatures []Signed // also in KindSignatures
 	Refusal    Refusal
-	Reach      time.Duration // the sender's round trip to a majority
+	Reach      time.Duration // the sender's round trip to a majority; 0 if none answers, or if it is stopping
 	Span       time.Duration // and to its farthest voter
 	Direct     bool          // it wants what it has rejected from the leader itself, and not from a relay
 	Confirmed  bool

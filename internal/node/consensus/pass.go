@@ -34,6 +34,7 @@ type passCause struct {
 	stuck   bool // the log cannot commit, and the attempt ends if it does
 	drains  bool // the log commits first, since this node will not be there to give its clients their receipts
 	anyHeir bool // one that is reluctant will do, after the others
+	asked   bool // by the operator
 	failing fallback
 	rest    int // in election timeouts, before the next attempt for the same cause
 	abstain int // and before it stands again, if it steps down
@@ -50,6 +51,7 @@ const (
 
 var (
 	toImprove = passCause{failing: leadOn, rest: 10}
+	toGiveWay = passCause{asked: true, anyHeir: true, failing: leadOn, rest: 10}
 	toUnstick = passCause{stuck: true, anyHeir: true, failing: leadOn, rest: 2}
 	toEscape  = passCause{anyHeir: true, failing: leadOn, rest: 10}
 	toRecover = passCause{anyHeir: true, failing: stepDown, abstain: 2}

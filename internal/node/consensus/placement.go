@@ -43,6 +43,9 @@ func (c *Core) reconsiderLead() {
 	if c.mayPass(toEscape) && c.established() && !c.inCrowd() && c.behindSlowLinks() {
 		c.beginPassing(toEscape, c.couldEscapeTo, "its links have turned slow")
 	}
+	if c.mayPass(toGiveWay) && c.established() && c.stillAsked() {
+		c.passAsAsked()
+	}
 	if !c.mayPass(toImprove) || !c.established() {
 		return
 	}
@@ -53,10 +56,6 @@ func (c *Core) reconsiderLead() {
 	}
 	if len(heirs) > 0 && !c.log.Whole() {
 		c.beginPassing(toImprove, anyone, "it lacks a part of the history")
-		return
-	}
-	if len(heirs) > 0 && place.asked && now < c.election.retreatsUntil {
-		c.passAsAsked()
 		return
 	}
 	nearer := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool { return !c.betterPlaced(p) })

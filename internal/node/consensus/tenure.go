@@ -18,12 +18,13 @@ var ErrNoHeir = errors.New("no other voter is fit to lead")
 const retreatTime = time.Hour
 
 // GiveWay passes the lead to the next voter that is as near to a majority or, if that cannot take it, to the nearest that can.
+// One that has itself been asked comes last, but will do: the latest request counts most.
 func (c *Core) GiveWay(now Now) error {
 	c.clock.advance(now)
 	switch {
 	case c.leading == nil:
 		return ErrNotLeader
-	case len(c.heirs(false)) == 0:
+	case !slices.ContainsFunc(c.heirs(true), couldRelieve):
 		return ErrNoHeir
 	}
 	c.election.retreatsUntil, c.leading.placement.asked = c.clock.now+retreatTime, true
@@ -33,9 +34,28 @@ func (c *Core) GiveWay(now Now) error {
 	return nil
 }
 
+// stillAsked tells whether an earlier request has yet to be met, and could be now.
+func (c *Core) stillAsked() bool {
+	return c.leading.placement.asked && c.clock.now < c.election.retreatsUntil &&
+		slices.ContainsFunc(c.heirs(true), func(p *progress) bool { return couldRelieve(p) && c.keepsPace(p) })
+}
+
 func (c *Core) passAsAsked() {
-	c.beginPassing(toImprove, anyone, "its operator asks for that")
+	c.beginPassing(toGiveWay, couldRelieve, "its operator asks for that")
 	c.leading.passing.first = c.nextInTurn(c.heirs(false), 0)
+}
+
+// couldRelieve tells whether a voter is willing to lead, or names no fault of its own that speaks against it.
+func couldRelieve(p *progress) bool {
+	return !p.reluctant || p.reach > 0 && p.whole && !p.traits.has(SlowDisk|Failed|Narrow)
+}
+
+// offeredReach is none from a node that is stopping, since it will not stand.
+func (c *Core) offeredReach() time.Duration {
+	if c.election.stopping {
+		return 0
+	}
+	return c.reach
 }
 
 // reluctant tells whether a leader should invite this node only if it has no other heir.
