@@ -19,5 +19,4 @@ on the parent's device. So a bound folder that a node has used passes (`TestData
 **What is left.** The list of 0.2.0 has neither note, so with it the node waits at any empty folder that is listed. An old copy of the data in the bare folder is taken for moved data (`old-copy-under-late-volume`, expected to fail).
 The node then catches up as from a backup, and only the counter could tell the two apart, after the folder has been opened. Nor can it be told if the bare folder is on a third device, and the volume was itself a folder of another name that was bound there.
 
-The wait at an empty folder that 0.2.0 listed at first took in the archive, which is empty on a young ledger. An independent test found that such a node did not start, so the archive is left out.
-The next test showed the price: a late archive volume is again not waited for at that start, and the test skips that case. The ledger's base knows whether the archive should be empty, and the check should ask it.
+The archive of a young ledger is rightly empty. That took two more fixes: [one](bug-empty-archive-volume-stalls-upgrade.md) and [its opposite](bug-late-archive-volume-at-upgrade.md).

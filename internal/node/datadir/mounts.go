@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"tidewater.example/tidewater/internal/node/ledger"
 )
 
 // That a folder is a mount point says little. A container binds a bare folder as readily as a volume, and a sandbox
@@ -52,8 +54,7 @@ func (c Config) surveyPart(part string, noted []string) ([]string, error) {
 			return nil, err
 		}
 	}
-	if names, err := os.ReadDir(dir); err == nil && len(names) == 0 && listedBy020(part, noted) && !isLink(dir) && part != "ledger/archive" {
-		// That release left files in it. Only a young ledger's archive has none.
+	if listedBy020(part, noted) && !isLink(dir) && s.lacksItsFiles(dir) {
 		return nil, s.notMounted(dir)
 	}
 	if c.isVolume(dir) && c.hasMark(dir) { // The data has been moved, and the new folder is bound in its place.
@@ -64,6 +65,13 @@ func (c Config) surveyPart(part string, noted []string) ([]string, error) {
 	}
 	err := s.placeInFileSystem()
 	return append(s.words, inode), err
+}
+
+// lacksItsFiles tells whether a folder is empty, though release 0.2.0 has left files in the part. It left none in
+// a young ledger's archive.
+func (s *survey) lacksItsFiles(dir string) bool {
+	names, err := os.ReadDir(dir)
+	return err == nil && len(names) == 0 && (s.part != "ledger/archive" || !ledger.Young(s.FS, s.LedgerDir()))
 }
 
 // mountPoint notes a folder under the first word if it is a mount point, and under the second if it is another device too.
@@ -97,8 +105,7 @@ func (s *survey) followLink() error {
 	if err != nil {
 		return err
 	}
-	if names, err := os.ReadDir(target); err == nil && len(names) == 0 && !s.isVolume(target) &&
-		slices.Contains(s.noted, s.part) && !slices.Contains(s.noted, s.part+"@") {
+	if slices.Contains(s.noted, s.part) && !slices.Contains(s.noted, s.part+"@") && !s.isVolume(target) && s.lacksItsFiles(target) {
 		return s.notMounted(target)
 	}
 	s.words = append(s.words, s.part+"@")

@@ -12,12 +12,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
 )
 
 // mounted refuses the renames that Linux refuses when a folder is a mount point.
@@ -119,6 +122,7 @@ func TestAVolumeBehindALinkIsWaitedFor(t *testing.T) {
 			bare.FS = mounts{vfs.Default, []string{outer}}
 			link := config.Dir + part
 			must(t, errors.Join(os.MkdirAll(volume+below, 0o700), os.MkdirAll(filepath.Dir(link), 0o700), os.Symlink(volume+below, link)))
+			grow(t, config, 40)
 			openAndClose(t, config)
 
 			must(t, errors.Join(os.Rename(volume, volume+".away"), os.MkdirAll(volume+below, 0o700)))
@@ -170,7 +174,7 @@ func onDisk(t *testing.T, part string) datadir.Config {
 func TestABareFolderThatIsBoundInAVolumesPlaceIsWaitedFor(t *testing.T) {
 	for _, part := range datadir.Parts() {
 		for _, word := range []string{"", "=", "@=%2F"} { // 0.2.0 wrote the list; it was another device; it was the root of a file system
-			if word == "@=%2F" && runtime.GOOS != "linux" || word == "" && part == "ledger/archive" { // That may rightly be empty.
+			if word == "@=%2F" && runtime.GOOS != "linux" {
 				continue
 			}
 			config := onDisk(t, part)
@@ -182,6 +186,42 @@ func TestABareFolderThatIsBoundInAVolumesPlaceIsWaitedFor(t *testing.T) {
 			must(t, os.WriteFile(config.Dir+".volumes", []byte(list), 0o600))
 			if _, err := datadir.Open(config); !errors.Is(err, datadir.ErrNotMounted) || len(disktest.Files(t, vfs.Default, config.Dir)) > 0 {
 				t.Errorf("with %s%s in the list: %v", part, word, err)
+			}
+		}
+	}
+}
+
+// grow gives a new ledger committed entries, as a release that marks no part would.
+func grow(t *testing.T, config datadir.Config, size int) {
+	t.Helper()
+	l, err := ledger.Open(config.FS, config.LedgerDir(), ledger.Options{Inline: true})
+	must(t, err)
+	for range size {
+		l.Append([][]byte{config.Genesis.Entry()}, []merkle.Hash{config.Genesis.Hash()})
+	}
+	l.Commit(&entry.Certificate{Checkpoint: entry.Checkpoint{Size: l.Size(), Root: l.Root()}})
+	must(t, errors.Join(l.Write(l.Cut(platform.Stamp{})), l.Close()))
+}
+
+func TestAnEmptyArchiveThat020ListedIsWaitedForUnlessTheLedgerIsYoung(t *testing.T) {
+	for size, want := range map[int]error{2: nil, 40: datadir.ErrNotMounted} {
+		for _, linked := range []bool{false, true} {
+			config := onDisk(t, ".")
+			grow(t, config, size)
+			archive, volume := config.Dir+"/ledger/archive", config.Dir+"/ledger/archive"
+			must(t, errors.Join(os.RemoveAll(archive), os.WriteFile(config.Dir+".volumes", []byte("ledger/archive\n"), 0o600)))
+			if linked {
+				volume = filepath.Join(config.Dir, "../../volume")
+				must(t, errors.Join(os.MkdirAll(volume+"/n1", 0o700), os.Symlink(volume+"/n1", archive)))
+			}
+			must(t, os.MkdirAll(volume, 0o700))
+			config.FS = mounts{vfs.Default, []string{volume}}
+			data, err := datadir.Open(config)
+			if !errors.Is(err, want) {
+				t.Errorf("with %d entries, and linked being %t: %v", size, linked, err)
+			}
+			if err == nil {
+				must(t, data.Close())
 			}
 		}
 	}

@@ -74,6 +74,19 @@ func HoldsLog(fs vfs.FS, dir string) bool { return holdsName(fs, dir, logOrBaseN
 // HoldsArchive tells whether a folder is that of an archive, by the names in it.
 func HoldsArchive(fs vfs.FS, dir string) bool { return holdsName(fs, dir, entriesName) }
 
+// Young tells whether the base in a ledger's folder shows that nothing need be in its archive yet. It writes nothing.
+func Young(fs vfs.FS, dir string) (young bool) {
+	for i := range 2 {
+		data, _ := disk.ReadFile(fs, fs.PathJoin(dir, baseName(i))) // One that is missing or unreadable shows nothing.
+		b, err := parseBase(data)
+		if err != nil || b != nil && b.stretch.First > 0 {
+			return false
+		}
+		young = young || b != nil
+	}
+	return young
+}
+
 func holdsName(fs vfs.FS, dir string, pattern *regexp.Regexp) bool {
 	names, _ := fs.List(dir) // One that is missing or unreadable shows nothing.
 	return slices.ContainsFunc(names, pattern.MatchString)
