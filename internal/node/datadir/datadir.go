@@ -14,7 +14,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 
@@ -63,7 +62,7 @@ type Data struct {
 	Folder Config
 
 	guard *guard
-	lock  io.Closer
+	lock  *locks
 }
 
 // Found gives a founding node its first disk: the genesis entry, under a stamp that its counter knows.
@@ -97,18 +96,22 @@ func Found(fs vfs.FS, dir string, genesis *governance.Genesis, counter *platform
 }
 
 // claim creates and locks the folder, and checks that all its parts are this ledger's.
-func (c Config) claim(noteVolumes func() error) (io.Closer, error) {
+func (c Config) claim(noteVolumes func() error) (*locks, error) {
 	if err := disk.MakeDir(c.FS, c.Dir); err != nil {
 		return nil, fmt.Errorf("creating the data folder: %w", err)
 	}
 	if err := c.checkPlaces(); err != nil {
 		return nil, refusal(err)
 	}
-	lock, err := c.FS.Lock(c.path("lock"))
+	file, err := c.FS.Lock(c.path("lock"))
 	if err != nil {
 		return nil, fmt.Errorf("locking %s (is the node running already?): %w", c.Dir, err)
 	}
-	if err = c.checkOwners(); err == nil {
+	lock := &locks{file: file}
+	if err = lock.lockParts(c); err == nil {
+		err = c.checkOwners()
+	}
+	if err == nil {
 		err = errors.Join(noteVolumes(), c.mark(c.Dir))
 	}
 	if err != nil {
@@ -142,7 +145,10 @@ func (d *Data) open(c Config, noteVolumes func() error) (err error) {
 	if d.lock, err = c.claim(noteVolumes); err != nil {
 		return err
 	}
-	if err := errors.Join(d.guard.hold(c.LedgerDir()), d.guard.hold(c.path("ledger/archive")), c.nestState()); err != nil {
+	if err := errors.Join(d.guard.hold(c.LedgerDir()), d.guard.hold(c.path("ledger/archive")), d.lock.lockParts(c)); err != nil {
+		return err
+	}
+	if err := c.nestState(); err != nil {
 		return err
 	}
 	if err := c.finishInstall(); err != nil {
@@ -171,7 +177,7 @@ func (d *Data) open(c Config, noteVolumes func() error) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.guard.hold(c.State().Dir), c.markParts())
+	return errors.Join(d.guard.hold(c.State().Dir), d.lock.lockParts(c), c.markParts())
 }
 
 // Check returns why the stores cannot go on, or nil. With disk.ErrRemoved, a folder or a file has been
