@@ -12,7 +12,7 @@ nothing that it passes alone changes that rule, the electorate or a governance k
 since that rise lapses nothing.
 
 Before version 3 the leader declines the deciding vote (`weaker-rule`). It cannot wait for more votes, since the old `apply` closes a proposal at the first that is enough. The members have two ways on:
-the vote to version 3, or making `rules` and then `member` as strict as the rest, which the leader allows. A leader of 0.2.0 still saves such a vote, and followers must take it, as old entries must replay.
+the vote to version 3, or making `rules` and then `member` as strict as the rest, which the leader allows. [A leader of 0.2.0 still saves such a vote](bug-weaker-rule-under-leader-of-0.2.0.md).
 
 **A lost key.** No rule may need any one member, and that holds for all rules together, so the others can always replace one key. Where so many are lost that the rest fail a rule, those seats are now lost for good,
 and with them every change of members. No fix can avoid that: the ledger sees the same votes whether three keys were lost or seven members only say so.
