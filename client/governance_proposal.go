@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/rules"
 )
 
 // Proposal is a proposal as it stands, with what a member should know before it votes.
@@ -90,7 +92,7 @@ func unmet(t governance.Threshold, yes []governance.Member) governance.Threshold
 
 // Progress is what the nodes themselves show about a proposal.
 type Progress struct {
-	// Cautions say, while it is open, how passing it now would strand a node or leave a change waiting.
+	// Cautions say, while it is open, how passing it now would strand a node or leave a change waiting, or why its votes may not do.
 	Cautions []string `json:"cautions,omitempty"`
 	Halts    bool     `json:"halts,omitempty"` // it would shut out so many voters that no majority is left
 	// Objection says why Vote casts no yes for it now.
@@ -114,6 +116,9 @@ func (c *Client) Progress(ctx context.Context, p *Proposal) (progress Progress, 
 	case p.State == governance.Open:
 		if progress, err = c.guard(ctx, p); err != nil {
 			return progress, err
+		}
+		if denial, weak := errors.AsType[*rules.Denial](p.roster.CheckNeeds(p.Action)); weak {
+			progress.Cautions = append(progress.Cautions, "the leader may decline its deciding vote: "+denial.Reason)
 		}
 		if me, _ := p.roster.Member(c.profile.Name); !me.Left { // a leaver may not read the others' lists
 			progress.Holdings = c.holdingsForVoters(ctx, p.Action)

@@ -84,7 +84,7 @@ func (r *Roster) Preview(a Action) (*Roster, error) {
 // only a new proposal is held to. proved holds the cards whose proofs are on the ledger already.
 func (r *Roster) PreviewProposal(a Action, size uint64, proved ...Card) (*Roster, error) {
 	after, err := r.Preview(a)
-	if err = cmp.Or(err, checkPast(a.Lost, size)); err != nil {
+	if err = cmp.Or(err, checkPast(a.Lost, size), r.CheckNeeds(a)); err != nil {
 		return nil, err
 	}
 	for _, card := range a.Cards() {

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"fmt"
 	"slices"
 
 	"tidewater.example/tidewater/rules"
@@ -42,8 +43,47 @@ func (r *Roster) CheckDecided(tx rules.Txn, id string) error {
 	p := loadProposal(tx, id)
 	yes, _ := p.tally(r)
 	if needs := r.needs(p.Action, p.Action.kindsAtStake()); !needs.MetBy(yes) {
-		return rules.NotNow(RuleWeakerRule, "it changes who can meet a stricter rule, and so takes %v, but version %d of apply would pass it with these %d; "+
-			"put version 3 in force first, or make the rule for %q proposals as strict, and then that for %q", needs, r.ApplyVersion, len(yes), KindRules, KindMember)
+		return r.weakerRule(needs, fmt.Sprintf("these %d", len(yes)))
 	}
 	return nil
+}
+
+// CheckNeeds returns "not now" if votes that are enough for the version in force could fail CheckDecided. Votes cannot
+// be taken back, so such a proposal can be left with no vote that may come next.
+func (r *Roster) CheckNeeds(a Action) error {
+	own, all := r.Needs(a), r.needs(a, a.kindsAtStake())
+	if !own.implies(all, r.Electorate()) {
+		return r.weakerRule(all, own.String())
+	}
+	return nil
+}
+
+// CheckProposed is CheckNeeds for a leader, of the proposal that tx has just taken. It lets one in that version 3 can
+// still save. That takes a rise which drops no code version, since a drop lapses the proposal.
+func (r *Roster) CheckProposed(tx rules.Txn, id string) error {
+	if !slices.ContainsFunc(r.Codes, func(c Code) bool { return c.Apply < 3 }) {
+		return nil
+	}
+	return r.CheckNeeds(loadProposal(tx, id).Action)
+}
+
+func (r *Roster) weakerRule(needs Threshold, enough string) error {
+	return rules.NotNow(RuleWeakerRule, "it changes who can meet a stricter rule, and so takes %v, but version %d of apply would pass it with %s; "+
+		"put version 3 in force first, or make the rule for %q proposals as strict, and then that for %q; "+
+		"a change of rules, or a drop of a code version, lapses the proposals that are open", needs, r.ApplyVersion, enough, KindRules, KindMember)
+}
+
+// implies tells whether all votes of an electorate that meet t also meet another threshold, which has the same From.
+func (t Threshold) implies(other Threshold, electorate []Member) bool {
+	fewest := 0
+	for _, class := range Classes {
+		outside := count(electorate, func(m Member) bool { return m.Class != class })
+		named := count(electorate, func(m Member) bool { return m.Class == class && slices.Contains(t.From, m.Name) })
+		least := max(t.Minimums[class], named, t.Yes-outside)
+		if least < other.Minimums[class] {
+			return false
+		}
+		fewest += least
+	}
+	return max(t.Yes, fewest) >= other.Yes
 }

@@ -1,6 +1,7 @@
 package governance_test
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -73,5 +74,51 @@ func TestTheOthersCanAlwaysReplaceALostKey(t *testing.T) {
 			}
 		}
 		w.wantState(hash, "applied")
+	}
+}
+
+func TestBeforeVersion3AProposalIsMadeOnlyIfAllVotesThatCloseItAreEnough(t *testing.T) {
+	c := governancetest.NewWith(1, 9, 3, governancetest.AtVersion2)
+	random, refused := rand.New(rand.NewPCG(1, 2)), 0
+	for range 400 {
+		r := c.Genesis.Roster()
+		members, rules := r.Electorate(), governance.DefaultRules()
+		for _, kind := range []governance.Kind{governance.KindMember, governance.KindNodes} {
+			rules[kind] = governance.Rule{Count: 4 + random.IntN(5), LapseSeconds: 3600, Minimums: map[governance.Class]int{governance.Classes[random.IntN(3)]: 1}}
+		}
+		early := *r
+		early.Rules = rules
+		late := early
+		late.ApplyVersion = 3
+		action := remove("bank4")
+		if random.IntN(2) == 0 {
+			action = succeed(action, "bank4", "bank1")
+		}
+		own, all, enough := early.Needs(action), late.Needs(action), true
+		for set := range 1 << len(members) {
+			var yes []governance.Member
+			for i, m := range members {
+				if set>>i&1 == 1 {
+					yes = append(yes, m)
+				}
+			}
+			enough = enough && (!own.MetBy(yes) || all.MetBy(yes))
+		}
+		if err := early.CheckNeeds(action); enough != (err == nil) || late.CheckNeeds(action) != nil {
+			t.Fatalf("it closes with %v, and takes %v: %v", own, all, err)
+		} else if err != nil {
+			refused++
+		}
+	}
+	if refused == 0 || refused == 400 {
+		t.Errorf("%d of 400 were refused", refused)
+	}
+}
+
+func TestAProposalThatTheLeaderWouldNotLetPassIsNotSent(t *testing.T) {
+	w := worldOf(t, governancetest.NewWith(1, 12, 3, governancetest.AtVersion2))
+	w.pass(tenForNodes)
+	if _, err := w.roster.PreviewProposal(remove("insurer3"), w.position); err == nil || !strings.Contains(err.Error(), "takes 10") {
+		t.Errorf("its preview gave %v", err)
 	}
 }

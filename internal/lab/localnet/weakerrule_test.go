@@ -17,6 +17,9 @@ func TestNoMembersGetRoundAStricterRuleBeforeOrAfterTheRise(t *testing.T) {
 	c, members := localnettest.Client(t, network, "bank1"), network.Genesis.Charter.Members
 	id, _, err := c.Propose(within(t), "expel", governance.Motion{Action: governance.Action{Members: governance.MemberChange{Remove: []string{members[6].Name}}}})
 	check(t, err)
+	if progress := must(c.Progress(within(t), must(c.Proposal(within(t), client.Read{}, id))(t)))(t); len(progress.Cautions) != 1 {
+		t.Errorf("its voters are told %q", progress.Cautions)
+	}
 	for _, m := range members[:3] {
 		check(t, unguarded(t, network, m.Name, id))
 	}

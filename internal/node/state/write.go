@@ -159,6 +159,9 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 		if w.Op == governance.OpVote && after != m.tip.roster {
 			return cmp.Or(m.tip.roster.CheckDecided(&m.txn, w.Document), leader.CheckVote(after))
 		}
+		if w.Op == governance.OpPropose {
+			return m.tip.roster.CheckProposed(&m.txn, w.Document)
+		}
 		return objection
 	})
 	if err == nil {
