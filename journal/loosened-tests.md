@@ -1,18 +1,18 @@
 # Fault tests that had become easier
 
 Eight changes to tests between 0.1.0 and 0.2.0 had no independent check. A model that wrote none of them judged each from its diff, and ran the strict forms.
-The machine was crowded, and the runs had four cores. Nobody else has yet checked the replacements below.
+The machine was crowded, and the runs had four cores. [Another model has checked the replacements](fault-tests-reviewed.md).
 
 | change | less strict? | now |
 |---|---|---|
 | 981dd49: wait for the lead to reach the central region before a strain | Yes | Replaced |
 | 8db1bfa: try an early strand until it joins | Yes, and it hid a fault | Restored, and the fault fixed |
 | 943927e: a disk of unproven owner may vote before its stamp | Yes | The exception stays, and has checks of its own |
-| 650ffa7: `impatient` at one follower, and with no regions | In part | Restored; **fails under the race detector** |
+| 650ffa7: `impatient` at one follower, and with no regions | In part | Restored; it failed under the race detector, [which is fixed](bug-impatient-in-regions.md) |
 | 776b202: the feed's tests | One of three edits | Restored |
 | b7e32cf: scripts believe a jump of the clocks at once | Yes | Restored |
 | 5198e33: no backlog weather | Not for the code that remained | New weather |
-| 9d57b6d: no wait is judged on a far too narrow pipe | A gap from the start | Stalls are judged; **that fails** |
+| 9d57b6d: no wait is judged on a far too narrow pipe | A gap from the start | Stalls are judged; that failed, [and is partly fixed](bug-too-narrow-stall.md) |
 
 ## 981dd49
 

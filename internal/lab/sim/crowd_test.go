@@ -59,9 +59,14 @@ func TestLeaderKeepsTheQueueInItsLinksShort(t *testing.T) {
 
 // Its clients would otherwise cross the path that keeps it behind.
 func TestNodeThatTrailsBehindACrowdedPathAnswersItsClients(t *testing.T) {
+	t.Run("the link has just grown long", func(t *testing.T) { trailBehindACrowdedPath(t, 3*time.Second) })
+	t.Run("it is known to be long", func(t *testing.T) { trailBehindACrowdedPath(t, 11*time.Second) })
+}
+
+func trailBehindACrowdedPath(t *testing.T, longFor time.Duration) {
 	story(t, 7, func(s *stage) {
 		place(s, []int{0, 0, 0, 0, 0, 0, 1}, func(int, int) time.Duration { return 40 * ms })
-		s.runFor(11 * time.Second)
+		s.runFor(longFor)
 		s.narrowTo(crowded, 7)
 		s.block(sentTo(7), hasEntries)
 		s.load(20 * ms)
@@ -98,9 +103,9 @@ func TestTransitionWaitsAWhileForAVoterThatTrailsBehindANarrowLink(t *testing.T)
 		s.runFor(500 * ms)
 		transitions := s.record(carries(entry.KindTransition))
 		s.decide(1, 1, 2, 3, 4, 5, 6, 7, 8)
-		s.runFor(5 * time.Second)
+		s.runFor(29 * time.Second)
 		s.expect(len(transitions.caught) == 0, "the transition has begun")
-		s.runFor(27 * time.Second)
+		s.runFor(2 * time.Second)
 		s.expect(len(transitions.caught) > 0, "the transition still waits")
 	})
 }

@@ -295,6 +295,11 @@ func TestLinesThatAreAllNarrowCauseNoElection(t *testing.T) {
 		ballast := s.record(kind(consensus.KindBallast))
 		s.heavyLoad(6 * time.Second)
 		s.expect(s.counts["elections"] == 1 && len(ballast.caught) > 0 && len(ballast.caught) <= 3*3*8, "%d elections, %d pieces of ballast", s.counts["elections"], len(ballast.caught))
+		trials := map[time.Duration]bool{} // by when each began
+		for _, l := range ballast.caught {
+			trials[l.SentAt] = true
+		}
+		s.expect(len(trials) <= 3, "%d trials", len(trials))
 	})
 }
 
