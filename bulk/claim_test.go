@@ -110,6 +110,18 @@ func TestTheCopyOfAFileThatCannotBeReadIsNoBill(t *testing.T) {
 	}
 }
 
+func TestJSONOfAnySizeMayBeTheCopyOfAFileThatCannotBeOpened(t *testing.T) {
+	source := Source{Path: t.TempDir(), Defaults: Terms{Holder: trade.Party{Member: "bank1"}}, NumberFromName: true}
+	if err := os.WriteFile(filepath.Join(source.Path, "A1 - Kopie.json"), []byte(`{"a": 1}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	// As if the original had been moved away since the folder was listed.
+	copies := (&reader{Source: source, files: newBudget()}).copiesAmong([]string{"A1.json", "A1 - Kopie.json"})
+	if copies["A1 - Kopie.json"] == nil {
+		t.Error("it would be issued")
+	}
+}
+
 func TestAFileAtFaultHoldsUpNoOtherOfItsSize(t *testing.T) {
 	if got := sent(t, map[string]string{"BL-1.json": `{"a": 1]`, "BL-10.json": `{"a": 2}`}); !slices.Equal(got, []string{"BL-10.json"}) {
 		t.Errorf("got %v", got)

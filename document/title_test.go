@@ -11,6 +11,7 @@ func TestTermsAreReadWithOrWithoutANumber(t *testing.T) {
 		`"transportDocumentTypeCode": "SWB", "isToOrder": true`:   func(d *Document) bool { return d.Unfit != nil },
 		`"surrenderRequestCode": "SREQ"`:                          func(d *Document) bool { return d.Unfit != nil },
 		`"documentParties": {"consignee": {"partyName": "Nord"}}`: func(d *Document) bool { return len(d.Parties) == 1 && d.Parties[0].Role == Consignee },
+		`"documentParties": {"consignee": 4711}`:                  func(d *Document) bool { return len(d.Parties) == 1 && d.Parties[0].Name == "4711" },
 		`"documentParties": [{"partyFunction": "OS"}, {"partyFunction": "END", "party": {"partyName": "Nord"}}]`: func(d *Document) bool {
 			return len(d.Parties) == 1 && d.Parties[0] == Party{Role: Endorsee, Name: "Nord"}
 		},

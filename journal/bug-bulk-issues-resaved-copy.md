@@ -11,3 +11,5 @@
 **Test.** `TestJSONThatIsSavedAnewIsACopy`.
 
 **Cost.** With `--number-from-name` each file is read twice.
+
+**Without the fix.** A review by another model took it out, and the test failed. No test noticed if only JSON of the same size could be the copy of a file that cannot be opened. `TestJSONOfAnySizeMayBeTheCopyOfAFileThatCannotBeOpened` now does.

@@ -11,3 +11,5 @@
 **Test.** `TestANewCounterLeavesTheTrueOneThatComesBack`.
 
 **Cost.** None.
+
+**Without the fix.** A review by another model took it out, and the test failed. No test noticed if the replaced file was not kept. `TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain` now does.

@@ -11,3 +11,5 @@
 **Test.** The commands' story in `internal/member/audit`.
 
 **Cost.** None.
+
+**Without the fix.** A review by another model took it out of each command in turn, and the story failed each time.

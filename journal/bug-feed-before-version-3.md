@@ -19,3 +19,5 @@ The feed stops at the loss and names it.
 
 **Cost.** For entries from before version 3: a read of the bill's row for each event that a feed or the index looks at, and of the bill's earlier entries unless it is the last change. A node that is still filling in its history
 may not be able to serve such a feed yet.
+
+**Without the fix.** A review by another model took it out of the witness, the index and the server in turn, and the tests of each failed. None noticed if the node gave its index no witness, or asked none about a leaver's receipt. `TestTheIndexOfALedgerFromBeforeVersion3HasAWitness` and `TestALeaverGetsTheReceiptsOfItsFeedFromBeforeVersion3` now do.

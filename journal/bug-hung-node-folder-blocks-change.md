@@ -11,3 +11,5 @@
 **Test.** `TestADiskThatHangsKeepsNoDirectoryFromBeingLearned`.
 
 **Cost.** A node that is killed just after it has learned a directory learns it again.
+
+**Without the fix.** A review by another model took it out, and the test failed. The last save, as the node stops, has no test of its own.

@@ -11,3 +11,5 @@
 **Test.** `TestAVolumeWhoseMountPointIsMissingTooIsWaitedFor`.
 
 **Cost.** An operator who gives up such a volume must remove `data.volumes`, as the node's message says.
+
+**Without the fix.** A review by another model took it out, and the test failed.

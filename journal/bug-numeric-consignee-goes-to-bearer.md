@@ -11,3 +11,5 @@
 **Test.** `TestTermsInAnyEnvelopeAreADoubt`.
 
 **Cost.** Such a document needs a flag that gives its title, also if the number is 0.
+
+**Without the fix.** A review by another model took it out, and the test failed. No test noticed if the party lost its number as a name. `TestTermsAreReadWithOrWithoutANumber` now does.

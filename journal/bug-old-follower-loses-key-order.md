@@ -11,3 +11,5 @@
 **Test.** `TestACutThatAnOldFollowerWordsFreesNoKey`. The model of order never answers as such a follower does, and so missed it.
 
 **Cost.** None.
+
+**Without the fix.** A review by another model took it out, and the test failed.

@@ -20,3 +20,5 @@ on the parent's device. So a bound folder that a node has used passes (`TestData
 The node then catches up as from a backup, and only the counter could tell the two apart, after the folder has been opened. Nor can it be told if the bare folder is on a third device, and the volume was itself a folder of another name that was bound there.
 
 The archive of a young ledger is rightly empty. That took two more fixes: [one](bug-empty-archive-volume-stalls-upgrade.md) and [its opposite](bug-late-archive-volume-at-upgrade.md).
+
+**Without the fix.** A review by another model found that 6e744b2 had no test for the empty archive. `TestAnEmptyArchiveThat020ListedIsWaitedForUnlessTheLedgerIsYoung` came later, and failed without either of those two fixes.

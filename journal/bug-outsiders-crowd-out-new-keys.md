@@ -16,3 +16,5 @@ No rule can do better, since until then the node sees nothing but an address and
 **Tests.** `TestCallersThatNeverSayWhoTheyAreKeepNobodyOut`, on real processes; `TestOutsidersKeepNoNewKeyFromConnecting`; `TestTheOldestOfTheAddressWithMostGivesWay`.
 
 **Cost.** On a full port, a pass over the addresses in the lobby for each new connection.
+
+**Without the fix.** A review by another model took it out in five places, and one of these tests failed each time. They passed if a seated client or a listed node stayed in the lobby, where a flood would close it first. The test on real processes now holds one of each.

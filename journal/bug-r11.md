@@ -23,3 +23,5 @@ either the change before it is no presentation, or it names a drawing whose row 
 and honour of that bill, until the entries are found. `TestAPaymentOfVersion1InAnAcceptedLoss` tries every set of lost entries, with and without a payment.
 
 That costs such a bill its use under credits, perhaps for good, though it may never have been paid for. It can still be transferred and surrendered. A scan of every drawing would be exact, but takes a new index on the leader.
+
+**Without the fix for an accepted loss.** A review by another model took it out, and then each of its two rules. `TestAPaymentOfVersion1InAnAcceptedLoss` failed each time.

@@ -12,6 +12,8 @@
 
 **Tests.** `TestNoCertificateMakesAFollowerTakeAnUnsignedWrite` and `TestNoSetOfAChangeOfNodesWaivesSignatures`, in `internal/node/replica`. They had demanded the waiver, and now forbid it.
 
+**Without the fix.** A review by another model took it out by undoing d7ee190, and both tests failed.
+
 ## Cost
 
 Each figure is one run, of e90ec6d with and without the waiver, on eight cores that other work shared. CPU is in seconds, with seven voters.

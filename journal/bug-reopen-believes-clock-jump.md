@@ -11,3 +11,5 @@
 **Test.** `TestANodeThatReopensItsStoresStillDoubtsAJump`.
 
 **Cost.** The hour of doubt begins anew at each reopening.
+
+**Without the fix.** A review by another model took it out, and the test failed. It passes without `keepBelief` alone, which matters only once the believed time has moved by over 5 minutes. That part has no test.

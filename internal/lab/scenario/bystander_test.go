@@ -17,6 +17,15 @@ func TestAFeedHasEveryEventOfABillThatItsMemberHoldsOrOwns(t *testing.T) {
 	}
 }
 
+func TestALeaverGetsTheReceiptsOfItsFeedFromBeforeVersion3(t *testing.T) {
+	d := &desk{T: t, Network: localnettest.Start(t, localnet.Options{Nodes: 3, Apply: 2}), folder: t.TempDir()}
+	d.write("doc", "a document")
+	d.script("shipper1 0 bill issue --file doc --number A --holder bank1 --endorsee bank5")
+	moved := must(d.client("bank1").Transfer(d.Context(), "shipper1/A", party("shipper2")))
+	d.remove("--remove bank5")
+	d.script(fmt.Sprint("bank5 0 receipt ", moved.Position, " --receipt moved.json"))
+}
+
 func testFeedsOfBystanders(d *desk) {
 	d.write("doc", "a document")
 	d.script(`

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -125,6 +126,19 @@ func TestACheckBesideWritesBringsNoDiscardedFrameBack(t *testing.T) {
 	must(t, differs(d.Ledger, d.synced))
 }
 
+// logsAndBases returns what the logs and bases hold, by path.
+func logsAndBases(t *testing.T) map[string]string {
+	all := map[string]string{}
+	for _, pattern := range []string{"*.log", "*.base"} {
+		eachFile(t, pattern, func(path string) error {
+			data, err := os.ReadFile(path)
+			all[path] = string(data)
+			return err
+		})
+	}
+	return all
+}
+
 func TestFilesThatAreMissingAtOneStartCanBePutBack(t *testing.T) {
 	for _, pattern := range []string{"*.log", "*.base"} {
 		d, _, _ := twins(t, 0)
@@ -135,7 +149,10 @@ func TestFilesThatAreMissingAtOneStartCanBePutBack(t *testing.T) {
 		if must(t, err); !l.Damaged() {
 			t.Fatalf("without %s it is not damaged", pattern)
 		}
-		must(t, l.Inspect())
+		found := logsAndBases(t)
+		if must(t, errors.Join(l.Inspect(), l.CheckLog())); !maps.Equal(found, logsAndBases(t)) {
+			t.Errorf("without %s, a check has changed its files", pattern)
+		}
 		eachFile(t, pattern+".1", func(path string) error { return os.Rename(path, strings.TrimSuffix(path, ".1")) })
 		_ = l.Inspect() // It may find its own files replaced.
 		_ = l.Close()

@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -41,6 +42,9 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 				}
 			}
 			_ = c.Close()
+			if kept, err := os.ReadFile(path + strangerSuffix); harm == "replaced by an old copy" && !bytes.Equal(kept, old) {
+				t.Errorf("the file that it replaced is not kept (%v)", err)
+			}
 
 			c, err = OpenCounter(vfs.Default, dir, owner)
 			check(t, err)
