@@ -23,6 +23,11 @@ type base struct {
 	holes       []Span
 }
 
+// tip is that of a log with no frame past the base.
+func (b *base) tip() tip {
+	return tip{sequence: b.replayFrom - 1, size: b.stretch.End(), marks: b.marks, certificate: b.certificate}
+}
+
 const baseHeaderBytes = 1 + 4 // format, length
 
 func (b *base) encode() []byte {

@@ -84,6 +84,10 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 	}
 	// A new ledger saves its base before it makes a log file.
 	intact := l.log.chain(found, b) && (!baseless || len(l.log.files) == 0)
+	if t := l.log.tip; intact && (t.size < b.stretch.End() || t.marks.term < b.marks.term) { // The frames are of an earlier life of this folder.
+		intact, found.frames = false, nil
+		l.log.setChain(nil, b.tip())
+	}
 	matches, err := l.replay(b)
 	if err != nil {
 		return err
@@ -156,6 +160,9 @@ func (l *Ledger) replay(b *base) (matches bool, err error) {
 	return true, nil
 }
 
+// unseenFrames is more than a lost file can hold. Their numbers are not used again, since that file may be put back.
+const unseenFrames = 1 << 32
+
 // salvageable returns what a damaged log proves to be committed, with the latest election vote that it shows.
 func (l *Ledger) salvageable(found *scan, b *base) tip {
 	m := b.marks
@@ -163,7 +170,7 @@ func (l *Ledger) salvageable(found *scan, b *base) tip {
 		m = found.frames[last].marks
 	}
 	m.stamp, m.damaged = platform.Stamp{}, true
-	return tip{sequence: max(found.highest, b.synced), size: l.Committed(), marks: m, certificate: l.Certificate()}
+	return tip{sequence: max(found.highest, b.synced) + unseenFrames, size: l.Committed(), marks: m, certificate: l.Certificate()}
 }
 
 // wreck is a damaged log that no peer can patch. Its files stay as they are until something must be written, since

@@ -163,3 +163,32 @@ func TestFilesThatAreMissingAtOneStartCanBePutBack(t *testing.T) {
 		must(t, d.Close())
 	}
 }
+
+// The old files hold frames that the base has never heard of, and that the ledger has since gone past.
+func TestALogThatIsPutBackTooLateIsNotTakenForThePresentOne(t *testing.T) {
+	for _, lost := range []string{"*.log", "*.base"} {
+		d, _, _ := twins(t, 0)
+		for range 8 {
+			d.add(1)
+			must(t, d.write())
+		}
+		must(t, d.Close())
+		eachFile(t, "*.log", func(path string) error { return os.Rename(path, path+".1") })
+		eachFile(t, lost, os.Remove)
+		d.synced = picture{}
+		d.open()
+		grown := map[string]int{"*.log": 3, "*.base": 12}[lost] // An emptied folder numbers its frames from 1 again.
+		d.add(grown)
+		d.commit(d.Size())
+		must(t, errors.Join(d.write(), d.Close()))
+		eachFile(t, "*.log", os.Remove)
+		eachFile(t, "*.log.1", func(path string) error { return os.Rename(path, strings.TrimSuffix(path, ".1")) })
+
+		if d.open(); d.Size() != uint64(grown) {
+			t.Fatalf("after the loss of %s it has %d entries, not %d", lost, d.Size(), grown)
+		}
+		d.grow(d.Size() + 5)
+		d.reopen()
+		must(t, errors.Join(differs(d.Ledger, d.synced), d.Close()))
+	}
+}

@@ -83,7 +83,7 @@ func (s *scan) read(file *logFile, data []byte, blockBytes int, replayFrom uint6
 // other that is incomplete, and not skipped by a truncation, has been damaged. Damage to the highest
 // looks like a tear; if the node had vouched for it, the platform counter is then ahead of the stamp.
 func (g *log) chain(s *scan, b *base) (intact bool) {
-	g.tip = tip{sequence: b.replayFrom - 1, size: b.stretch.End(), marks: b.marks, certificate: b.certificate}
+	g.tip = b.tip()
 	for _, f := range s.frames {
 		if g.leadsTo(f) || f.previous < b.replayFrom && f.first <= b.stretch.End() {
 			g.link(f)
