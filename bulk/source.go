@@ -5,6 +5,7 @@
 package bulk
 
 import (
+	"errors"
 	"context"
 	"fmt"
 	"iter"
@@ -44,6 +45,9 @@ type Item struct {
 	settled chan struct{}
 }
 
+// mayBeSaved tells whether a node must be asked about an item that has been read.
+func (item *Item) mayBeSaved() bool { return item.Err == nil || errors.Is(item.Err, client.ErrUnfit) }
+
 // place is where a document is, and how to read it.
 type place struct {
 	name    string
@@ -70,7 +74,7 @@ func (s Source) Read() (iter.Seq[*Item], error) {
 	return func(yield func(*Item) bool) {
 		first, failures := map[string]*Item{}, 0
 		for item := range ordered.Map(places, 4*runtime.GOMAXPROCS(0), readItem) {
-			if failures++; item.Err == nil {
+			if failures++; item.mayBeSaved() {
 				failures = 0
 			} else if failures == MaxUnreadable {
 				item.Err = fmt.Errorf("%w; that is %d failures in a row, so nothing from here on was read", item.Err, failures)

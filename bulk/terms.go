@@ -28,7 +28,7 @@ func (t Terms) Bill(file *document.Document) (client.NewBill, error) {
 		bill.Endorsee, bill.Straight = t.Consignee, true
 	}
 	bill, err := bill.Complete()
-	if err == nil && bill.Straight && !t.Endorsee.IsZero() {
+	if (err == nil || errors.Is(err, client.ErrUnfit)) && bill.Straight && !t.Endorsee.IsZero() {
 		err = ErrEndorseeOfStraight
 	}
 	return bill, err

@@ -119,6 +119,13 @@ type forWrite struct{}
 
 func (c *Client) do(ctx context.Context, a *Action) (*Done, error) {
 	id, err := c.normalize(a)
+	if errors.Is(err, ErrUnfit) {
+		if repeats, unknown := c.mayRepeatIssue(ctx, a, id); unknown != nil {
+			return nil, unread(a, unknown)
+		} else if repeats {
+			err = nil
+		}
+	}
 	if err != nil {
 		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
 	}

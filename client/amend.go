@@ -30,8 +30,12 @@ func (m Amount) Cap() (trade.Share, error) {
 func (c *Client) fillAmendment(ctx context.Context, amount Amount, e *trade.Event, credit *Credit) (err error) {
 	keepsTolerance := amount != Amount{} && amount.Tolerance == ""
 	terms := pastTerms{inForce: credit.CreditTerms}
-	if keepsTolerance || e.Version < credit.Version {
-		if terms, err = c.termsAt(ctx, credit, e.Version); err != nil {
+	// The event that leaves an amendment pending changes no term.
+	sameTerms := e.Version >= credit.Version || e.Version+1 == credit.Version && credit.Amendment.Pending
+	if keepsTolerance || !sameTerms {
+		if terms, err = c.termsAt(ctx, credit, e.Version); isLost(err) {
+			return errorf(WrongCall, RuleLostTerms, "the entries that give the terms of credit %s at version %d are lost, so give the expiry, and the amount with its tolerance", credit.ID, e.Version)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -41,6 +41,7 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 	var (
 		tried = make([]*node, 0, 1)
 		last  *Error
+		lost  *Error // what a node has said of an accepted loss in this round
 		rest  <-chan time.Time
 		pause = firstPause
 	)
@@ -70,6 +71,8 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 			}
 			if tried, last = append(tried, l.node), explain(l.node.name, err); last.Rule == RuleBadAnswer {
 				c.network.distrust(l.node)
+			} else if isLost(last) {
+				lost = last
 			} else if last.Rule == "invalid" || last.final() && l.node == c.network.leader.Load() {
 				return last
 			}
@@ -80,6 +83,8 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 			// Every node in reach has said so. Only the leader's word against a key is final, since a
 			// lagging or retired node has not heard of a new one, and may be the first to be reached.
 			return last
+		case lost != nil && pause == longestPause: // Several rounds have found no node that holds it.
+			return lost
 		case q.node != "" && c.network.unlisted(q.node):
 			return c.network.obstacle(q.node)
 		case rest == nil:
@@ -88,7 +93,7 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 		select {
 		case <-changed:
 		case <-rest:
-			if rest, tried = nil, nil; q.timeLeft(c) <= 0 {
+			if rest, tried, lost = nil, nil, nil; q.timeLeft(c) <= 0 {
 				return c.giveUp(ctx, &q, last)
 			}
 		case <-c.life.Done():

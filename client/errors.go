@@ -53,6 +53,7 @@ const (
 	RuleVoid         = "void"          // an issue names no version, and its very document has been voided
 	RuleWhichDrawing = "which-drawing" // an event names no drawing, and there are several
 	RuleWrongAmount  = "wrong-amount"  // the drawing is for another share than the one expected
+	RuleLostTerms    = "lost-terms"    // an amendment leaves out a term, and the entries that give it are lost
 	RuleNoTolerance  = "no-tolerance"  // an amendment gives an amount, and the credit's tolerance is not known
 )
 

@@ -234,8 +234,8 @@ func (c *Client) checkSpan(call *protocol.Entries, reply *protocol.EventsReply) 
 }
 
 // Feed yields the entries that query selects, in order, with no gap or repeat, and waits for more. It
-// moves between nodes as they fail, and ends only with ctx, the client, or a refusal, after yielding
-// that error. To resume, start from the last position handled plus one, which a Cursor can store.
+// moves between nodes as they fail, and ends only with ctx, the client, a refusal, or at a loss that
+// the members have accepted, after yielding that error. To resume, start from the last position handled plus one, which a Cursor can store.
 // A start past the ledger's end is refused.
 func (c *Client) Feed(ctx context.Context, query Query) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {

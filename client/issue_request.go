@@ -26,7 +26,7 @@ func (c *Client) committedFile(ctx context.Context, a *Action, id string) (*docu
 	whole, _ := a.File.Commit(c.profile.SaltSecret, id)
 	var events []Event
 	if bill.Version > firstVoidVersion { // another document may have replaced it
-		events, err = c.events(ctx, trade.KindBill, id, &bill.History, 0, bill.Events)
+		events, _, err = c.survivingEvents(ctx, bill)
 	}
 	if bill.Commitment == whole || slices.ContainsFunc(events, func(e Event) bool { return e.Write.Op == trade.OpIssueBill && e.Details.Commitment == whole }) {
 		return a.File, err

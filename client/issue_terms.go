@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,17 +37,29 @@ var (
 	ErrNoTitle  = errors.New("name the member that has the title, or ask for a blank bill, which any holder can surrender")
 )
 
+// ErrUnfit is in an error of Complete that is about the file, if the terms are whole all the same. Such a file is never
+// issued anew. But an earlier release may have issued it, and IssueBill then gives that receipt.
+var ErrUnfit = errors.New("the file cannot be issued as this bill")
+
+type unfitError struct{ error }
+
+func (e unfitError) Unwrap() []error { return []error{e.error, ErrUnfit} }
+
 // Complete returns the terms on which the bill would be issued, with all that its document supplies.
 // It asks no node. IssueBill does this itself.
 func (b NewBill) Complete() (NewBill, error) {
 	file := cmp.Or(b.File, new(document.Document))
-	if file.Unfit != nil {
-		return b, file.Unfit
-	}
+
 	for _, step := range [...]func(*NewBill, *document.Document) error{(*NewBill).takeNumber, (*NewBill).takeKind, (*NewBill).takeParties} {
 		if err := step(&b, file); err != nil {
-			return b, err
+			return b, cmp.Or(file.Unfit, err)
 		}
+	}
+	if file.Unfit != nil {
+		return b, unfitError{file.Unfit}
+	}
+	if i := slices.IndexFunc(file.References, func(r string) bool { return r != b.Number }); i >= 0 {
+		return b, unfitError{fmt.Errorf("the number is given as %.80q, but the file holds a document whose transportDocumentReference is %.80q", b.Number, file.References[i])}
 	}
 	return b, nil
 }
@@ -58,9 +71,6 @@ func (b *NewBill) takeNumber(file *document.Document) error {
 	number, err := trade.NormalizeNumber(cmp.Or(file.Number, b.Number))
 	if given, _ := trade.NormalizeNumber(b.Number); err == nil && b.Number != "" && given != number {
 		return fmt.Errorf("the number is given as %.80q, but the document's transportDocumentReference is %q", b.Number, file.Number)
-	}
-	if i := slices.IndexFunc(file.References, func(r string) bool { return r != number }); err == nil && i >= 0 {
-		return fmt.Errorf("the number is given as %.80q, but the file holds a document whose transportDocumentReference is %.80q", b.Number, file.References[i])
 	}
 	b.Number = number
 	return err
@@ -130,12 +140,32 @@ func (b *NewBill) takeParties(file *document.Document) error {
 	return nil
 }
 
-// completeIssue gives the issue of a bill its whole terms, and returns the bill's id.
+// completeIssue gives the issue of a bill its whole terms, and returns the bill's id, also with ErrUnfit.
 func (c *Client) completeIssue(a *Action) (string, error) {
 	b, err := NewBill{File: a.File, Number: a.Document, Straight: a.Straight, Holder: a.Holder, Endorsee: a.Endorsee, Blank: a.Blank}.Complete()
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrUnfit) {
 		return "", err
 	}
 	a.Straight, a.Holder, a.Endorsee = b.Straight, b.Holder, b.Endorsee
-	return trade.ID(c.actor(&a.Event), b.Number)
+	id, invalid := trade.ID(c.actor(&a.Event), b.Number)
+	return id, cmp.Or(invalid, err)
+}
+
+// mayRepeatIssue tells whether an issue may be saved already, and cannot be saved anew.
+func (c *Client) mayRepeatIssue(ctx context.Context, a *Action, id string) (bool, error) {
+	bill, err := c.Bill(ctx, Read{}, id)
+	if hasRule(err, trade.RuleNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if a.HasVersion && a.Version >= bill.Version || !a.HasVersion && bill.State == trade.Void {
+		return false, nil
+	}
+	commits := func(file *document.Document) bool {
+		commitment, _ := file.Commit(c.profile.SaltSecret, id)
+		return commitment == bill.Commitment
+	}
+	mayBeReplaced := a.HasVersion && bill.Version > firstVoidVersion
+	return mayBeReplaced || commits(a.File) || a.File.Transport != nil && commits(a.File.Transport), nil
 }

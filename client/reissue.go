@@ -62,7 +62,7 @@ func (c *Client) versionToIssue(ctx context.Context, issue *trade.Event) (versio
 	if err != nil {
 		return 0, nil, err
 	}
-	events, err := c.events(ctx, trade.KindBill, bill.ID, &bill.History, 0, bill.Events)
+	events, whole, err := c.survivingEvents(ctx, bill)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -79,6 +79,10 @@ func (c *Client) versionToIssue(ctx context.Context, issue *trade.Event) (versio
 		default:
 			return event.Write.Version, nil, nil // with other parties, that is a conflict
 		}
+	}
+	if !whole {
+		return noVersion, errorf(WrongCall, RuleVoid, "some of the history of bill %s is lost, so this file may have been issued before: name the version, which is %d "+
+			"for a new issue if the bill is void", bill.ID, bill.Version), nil
 	}
 	if bill.State != trade.Void {
 		return 0, nil, nil

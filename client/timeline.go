@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -128,16 +129,18 @@ func (c *Client) events(ctx context.Context, kind trade.Kind, id string, h *trad
 	if err != nil {
 		return nil, err
 	}
-	events := make([]Event, len(marks))
+	events, losses := make([]Event, len(marks)), make([]error, len(marks))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(16)
 	for i, mark := range marks {
 		group.Go(func() (err error) {
-			events[i], err = c.eventAt(ctx, kind, id, mark)
+			if events[i], err = c.eventAt(ctx, kind, id, mark); isLost(err) {
+				losses[i], err = err, nil
+			}
 			return err
 		})
 	}
-	return events, group.Wait()
+	return events, cmp.Or(group.Wait(), cmp.Or(losses...))
 }
 
 func (c *Client) eventAt(ctx context.Context, kind trade.Kind, id string, mark trade.Mark) (Event, error) {

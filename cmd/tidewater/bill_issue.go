@@ -56,7 +56,7 @@ A bill cannot be taken back, so look first with --dry-run.`
 		}
 		version := e.action.Version
 		e.action.Event, e.action.Blank = bill.Action().Event, bill.Blank
-		if e.action.Version = version; err != nil {
+		if e.action.Version = version; err != nil && (many.dryRun || !errors.Is(err, client.ErrUnfit)) {
 			return a.failedWrite(e.Command, &client.Error{Result: client.Refused, Rule: trade.RuleMalformed, Reason: err.Error()})
 		}
 		return nil

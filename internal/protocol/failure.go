@@ -62,6 +62,16 @@ func ParseFailure(b []byte) (*Failure, error) {
 	return f, r.Finish("failure")
 }
 
+const acceptedLoss = "the members have accepted the loss of "
+
+// AcceptedLoss is the answer to a call for entries that the node lacks, and whose loss the members have accepted.
+func AcceptedLoss(lost fmt.Stringer, end uint64) *Failure {
+	return Failf(CodeUnavailable, "%s%v, so go on from position %d", acceptedLoss, lost, end)
+}
+
+// NamesAcceptedLoss tells whether a text has the reason of an AcceptedLoss.
+func NamesAcceptedLoss(text string) bool { return strings.Contains(text, acceptedLoss) }
+
 // A node that is mending its stores may not know the members' keys, so it turns every client away. A retired one says
 // in these words whether it is still needed.
 const (

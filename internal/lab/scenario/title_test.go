@@ -95,3 +95,23 @@ func TestAnIssuanceRequestIssuesTheDocumentInside(t *testing.T) {
 		bank1    0 bill show --file old.json --proof again.json => live document`)
 	d.shell("bank1", fmt.Sprint("tidewater receipt ", done.Position, " --receipt bare.json && tidewater verify bare.json --file old.json"), 2, "true receipt", "not compared")
 }
+
+func TestAnIssueThatAnEarlierReleaseSavedCanBeRepeatedThoughItsFileIsNowRefused(t *testing.T) {
+	d := newDesk(t)
+	for _, number := range []string{"H1", "H2"} {
+		d.write("bills/"+number+".json", fmt.Sprintf(`{"blNumber": %q, "masterBill": {"transportDocumentReference": "M77"}}`, number))
+	}
+	unchecked := &document.Document{Checksum: must(document.Parse([]byte(d.read("bills/H1.json")))).Checksum, JSON: true}
+	must(d.client("shipper1").IssueBill(d.Context(), client.NewBill{File: unchecked, Number: "H1", Holder: party("bank1")}))
+	d.write("other.json", `{"masterBill": {"transportDocumentReference": "M77"}}`)
+	d.script(`
+		shipper1 0 bill issue --file bills/H1.json --number H1 --holder bank1 --json => "duplicate":true
+		shipper1 1 bill issue --from bills --number-from-name --holder bank1 --receipts out => 1 refused; M77
+		shipper1 1 bill issue --file other.json --number H1 --holder bank1 => M77
+		bank1    1 bill show shipper1/H2
+		bank1    0 bill surrender shipper1/H1 --for amendment
+		shipper1 0 bill accept shipper1/H1
+		shipper1 1 bill issue --file bills/H1.json --number H1 --holder bank1 --version 3 => M77
+		shipper1 0 bill issue --file bills/H1.json --number H1 --holder bank1 --version 0 --json => "duplicate":true`)
+	d.shell("bank1", "test -s out/H1.json", 0)
+}

@@ -69,11 +69,13 @@ func (c *call) feedPage(in *feedPageQuery) (*FeedPage, error) {
 		return nil, err
 	}
 	page, began, size := &FeedPage{Position: now.Position, Events: []client.Event{}}, time.Now(), 0
-	for limit := pageSize(in.Limit); query.From <= now.Position && len(page.Events) < limit && size < feedBytes && time.Since(began) < feedPageTime; {
+	for limit, from := pageSize(in.Limit), query.From; query.From <= now.Position && len(page.Events) < limit && size < feedBytes && time.Since(began) < feedPageTime; {
 		query.Limit = 3 * limit // root entries count against it, and on a quiet ledger every other entry is one
 		span, err := c.Client.Entries(c.ctx, query)
-		if err != nil {
+		if err != nil && query.From == from {
 			return nil, err
+		} else if err != nil {
+			break // The next page begins with what cannot be read.
 		}
 		for event, err := range span.Events() {
 			if err != nil {

@@ -9,7 +9,6 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/feedindex"
-	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
@@ -99,7 +98,7 @@ func (p *page) fillFeed(size uint64) error {
 func (p *page) fill(end uint64, maxBytes int) (bytes int, err error) {
 	if lost, found := p.lossAfter(p.reply.Next); found {
 		if lost.First <= p.reply.Next {
-			return 0, fmt.Errorf("%w: the members have accepted the loss of %v, so go on from position %d", ledger.ErrMissing, lost, lost.End)
+			return 0, protocol.AcceptedLoss(lost, lost.End)
 		}
 		end = min(end, lost.First) // The ledger would leave out the request that the loss cuts short.
 	}

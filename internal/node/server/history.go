@@ -63,6 +63,9 @@ func (c *session) receipt(call *protocol.Receipt) (protocol.Body, error) {
 	}
 	defer turn.end()
 	inclusion, err := c.Pipeline.Prove(committed, call.Position)
+	if lost, found := c.lossAfter(call.Position); err != nil && found && lost.First <= call.Position {
+		return nil, protocol.AcceptedLoss(lost, lost.End)
+	}
 	if err == nil && call.Key {
 		inclusion.Key, err = c.keyOf(call.Position, inclusion.Entry)
 	}

@@ -1,5 +1,5 @@
 import type { Bill, Credit, CreditAtPosition, DrawingPage, Event, HistoryPage, RecordAtPosition } from "./api";
-import { get } from "./api";
+import { Failure, get } from "./api";
 import { address, badge, button, card, type Content, download, facts, form, h, link, notice, quiet, table } from "./dom";
 import { live, pager, placeOf, type Visit } from "./live";
 import { creditBadge, drawingState, stateBadge } from "./standing";
@@ -31,11 +31,13 @@ function search(kind: Kind, id: string): Content {
 }
 
 function shown(visit: Visit, kind: Kind, id: string): Content {
-  let history: HistoryPage | undefined;
+  let history: HistoryPage | "lost" | undefined;
   async function load() {
     // The position moves with every write to the ledger, and would redraw the page for nothing.
     const { position: _, ...state } = await get<{ position: number; events: number }>(`${kind}s/show`, { id });
-    if (history?.total !== state.events) history = await get<HistoryPage>(`${kind}s/history`, { id, limit: 50, skip: placeOf(visit, "skip") });
+    if (typeof history !== "object" || history.total !== state.events) {
+      history = await get<HistoryPage>(`${kind}s/history`, { id, limit: 50, skip: placeOf(visit, "skip") }).catch(ifLost);
+    }
     const page = kind === "credit" ? await get<DrawingPage>("credits/drawings", { id, limit: 25, after: placeOf(visit, "after") }) : undefined;
     return { state: state as unknown, history, drawings: page && { ...page, position: 0 } };
   }
@@ -132,7 +134,13 @@ function timelineEntry({ position, time, member, description, receipt }: Event):
   );
 }
 
-function timeline(visit: Visit, history: HistoryPage): Content {
+function ifLost(failure: unknown): "lost" {
+  if (failure instanceof Failure && failure.message.includes("have accepted the loss of")) return "lost";
+  throw failure;
+}
+
+function timeline(visit: Visit, history: HistoryPage | "lost"): Content {
+  if (history === "lost") return notice("warn", "Some of this document's history is lost.", "The members have accepted that loss. The state above is not affected.");
   return card(
     `Timeline: ${plural(history.total, "event")}`,
     h("ol", "timeline", history.events?.map(timelineEntry)),
