@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
 )
 
 const (
 	// requestLifetime is the longest, in ledger time, that a copy that got no answer may still be saved.
-	requestLifetime = 30 * time.Second
+	requestLifetime = protocol.RequestLifetime
 	// A write's cost is its size plus writeCost, so that one figure bounds both bytes and numbers.
 	writeCost = 512
 )
@@ -48,9 +49,10 @@ func (b *batch) cost() int { return b.bytes + writeCost*len(b.writes) }
 // wireBytes guesses the bytes of its request or of the reply, whichever is larger.
 func (b *batch) wireBytes() int { return 600 + b.bytes }
 
-// expiry runs from when the writes were submitted. The oldest are still left two thirds of a lifetime.
+// expiry runs from when the writes were submitted. The oldest are still left two thirds of a lifetime. It needs writer.mu.
 func (b *batch) expiry(now entry.Time) entry.Time {
-	return now.Add(requestLifetime - min(b.writer.client.elapsed()-b.began, requestLifetime/3))
+	wanted := now.Add(requestLifetime - min(b.writer.client.elapsed()-b.began, requestLifetime/3))
+	return b.writer.strays.expiry(b.writes, wanted, now)
 }
 
 // fits tells whether more writes may share b's signature.

@@ -16,7 +16,7 @@ import (
 
 // Nothing keeps two requests in order: signers race, a node checks requests side by side, and either may be sent
 // again. So a batch is held out of the queue until every earlier write on its subjects has a result.
-// Within a request the leader keeps the order, in every copy: it saves no write while an earlier one on its subject is open.
+// Within a request the leader keeps the order, in every copy: it saves no write while an earlier one is open.
 
 // order has, for each subject, the line of the unfinished writes that touch it. It is guarded by writer.mu.
 type order struct {
@@ -137,28 +137,20 @@ func (w *writer) adjust(b *batch, change int) {
 }
 
 // usedUp tells whether an entry has taken the version or reference of a write that a node calls unknown. That
-// entry may be the write, but no other can be any more.
+// entry may be the write, but no other can be any more. A follower of 0.2.0 words a write that was cut short as one
+// that is saved at a position which no ledger has, or as "reply-full".
 func usedUp(r *protocol.Result) bool {
-	// A follower of 0.2.0 words a write that was cut short as one that is saved at a position which no ledger has.
-	cut := r.Rule == "no-history" && strings.Contains(r.Reason, strconv.FormatInt(math.MaxInt64, 10))
-	return r.Outcome == protocol.Unknown && !cut && (r.Rule == "no-history" || r.Rule == "reply-full" || r.Rule == protocol.RuleRepeatWaits)
+	unread := r.Rule == "no-history" && !strings.Contains(r.Reason, strconv.FormatInt(math.MaxInt64, 10))
+	return r.Outcome == protocol.Unknown && (unread || r.Rule == protocol.RuleRepeatWaits)
 }
 
-// overtaken tells whether a reply has saved a later write on the subject of one that it has left open, as only a leader
-// of 0.2.0 does. That one must not be sent again. It needs writer.mu.
-func (b *batch) overtaken(index int, results []protocol.Result) bool {
-	if usedUp(&results[index]) {
+// overtaken tells whether a reply has saved a later write than one that it has left open, as only a leader
+// of 0.2.0 does. That one must not be sent again. Such a leader cuts nothing short.
+func overtaken(index int, results []protocol.Result) bool {
+	if r := &results[index]; usedUp(r) || r.Rule == "reply-full" {
 		return false
 	}
-	shared := func(later place) bool {
-		return slices.ContainsFunc(b.writes[index].places, func(own place) bool { return own.subject == later.subject })
-	}
-	for i := index + 1; i < len(results); i++ {
-		if results[i].Outcome == protocol.Saved && slices.ContainsFunc(b.writes[i].places, shared) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(results[index+1:], func(r protocol.Result) bool { return r.Outcome == protocol.Saved })
 }
 
 // hurryAhead takes all that new writes wait for to the front of the backlog. In an outage every write is new

@@ -23,14 +23,21 @@ var orderSeeds = flag.Int("order-seeds", 16, "how many seeds the model of order 
 
 // The real client writes to the real state machine through nodes that lose, delay, double and cut its requests. Then every
 // result is held against the ledger. A seed fixes the writes and the draws of faults, but not the client's own lots.
-func TestOrderAndResultsHoldThroughEveryFault(t *testing.T) {
+func TestOrderAndResultsHoldThroughEveryFault(t *testing.T) { checkOrderAndResults(t, false) }
+
+func TestOrderAndResultsHoldThroughOldFollowers(t *testing.T) { checkOrderAndResults(t, true) }
+
+func checkOrderAndResults(t *testing.T, oldFollowers bool) {
 	for seed := range uint64(*orderSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			options := client.Options{Timeout: time.Hour, MaxBatch: []int{client.DefaultBatch, client.DefaultBatch, 3, 1}[seed%4]}
 			synctest.Test(t, func(t *testing.T) {
 				nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(seed, 1)))
-				callers := &callers{t: t, client: nodes.openShipper(options), random: rand.New(rand.NewPCG(seed, 2))}
+				if oldFollowers {
+					nodes.old = func() bool { return nodes.random.IntN(3) > 0 }
+				}
+				callers := &callers{t: t, client: nodes.openShipper(options), maxBatch: options.MaxBatch, random: rand.New(rand.NewPCG(seed, 2))}
 				var rounds [][]*modelCall
 				for round := range 40 {
 					nodes.upset()
@@ -56,15 +63,17 @@ type modelCall struct {
 	repeat  bool // of an earlier call that has ended
 	valid   bool // in every state
 	patient bool
+	request *entry.Write // the first write of its call, if that fits in one request
 	saved   *client.Saved
 	failure *client.Error
 }
 
 type callers struct {
-	t      *testing.T
-	client *client.Client
-	random *rand.Rand
-	count  int
+	t        *testing.T
+	client   *client.Client
+	random   *rand.Rand
+	count    int
+	maxBatch int
 }
 
 // draw returns a write that is like no other. A note is "not now" until its bill is issued, and a put until its record
@@ -103,6 +112,9 @@ func (c *callers) play(round int) (calls []*modelCall) {
 				call = &modelCall{write: earlier.write, name: earlier.name, valid: earlier.valid, repeat: true}
 			}
 			call.patient, writes[i], calls = patient, call.write, append(calls, call)
+			if len(writes) <= c.maxBatch {
+				call.request = &writes[0]
+			}
 		}
 		mu.Unlock()
 		own := calls[first:]
@@ -147,7 +159,8 @@ func (u *unreliable) judgeCalls(calls []*modelCall) (broken error) {
 		for _, later := range calls[i+1:] {
 			laterBody := later.write.Body()
 			passed, ok := u.made[string(laterBody)]
-			if !ok || later.repeat || later.write.Document != call.write.Document || passed.position > made.position {
+			together := call.request != nil && call.request == later.request && later.failure == nil
+			if !ok || later.repeat || later.write.Document != call.write.Document && !together || passed.position > made.position {
 				continue
 			}
 			// Nothing can stop a stray copy of a write that has ended in doubt, unless it shows what came after.

@@ -155,7 +155,7 @@ func TestAWriteIsNotSentAgainBehindALaterOneThatIsSaved(t *testing.T) {
 		all.Add(3)
 		c.Submit(t.Context(), []entry.Write{numbered("key", 1), numbered("other", 2), numbered("key", 3)}, func(i int, _ *client.Saved, err error) {
 			defer all.Done()
-			if i == 0 {
+			if i < 2 {
 				wantError(t, err, client.NotNow, trade.RuleFutureVersion, true)
 			} else if err != nil {
 				t.Error(err)
@@ -198,7 +198,7 @@ func TestOrderHoldsWhenTheReplyOfAnOldLeaderIsLost(t *testing.T) {
 // Each pair is a note that is "not now", and the issue that would make it valid.
 func TestAWriteThatWaitsForANotNowGoesAgainAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const pairs, trip = 20, 10 * time.Millisecond
+		const pairs, trip = 99, 10 * time.Millisecond
 		nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
 		nodes.roundTrip = trip
 		nodes.onWrite = func(call *fakeCall, q *entry.Request) {
@@ -222,7 +222,7 @@ func TestAWriteThatWaitsForANotNowGoesAgainAtOnce(t *testing.T) {
 				t.Error(err)
 			}
 		})
-		if all.Wait(); time.Since(began) > (pairs+1)*trip {
+		if all.Wait(); time.Since(began) > 2*trip {
 			t.Errorf("they took %v", time.Since(began))
 		}
 	})

@@ -155,7 +155,9 @@ func (w *writer) finish(outcomes []outcome, o outcome) []outcome {
 	if o.write.finished {
 		return outcomes
 	}
-	o.write.finished = true
+	if o.write.finished = true; o.err != nil && o.err.MayBeSaved {
+		w.strays.note(o.write)
+	}
 	w.leave(o.write)
 	w.pending -= len(o.write.body) + writeCost
 	if o.write.unfinished--; o.write.unfinished == 0 {
@@ -202,8 +204,8 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		if isCutShort(result) || result.Rule == protocol.RuleRepeatWaits {
 			denial.Rule = RuleBusy
 		}
-		overtaken := b.overtaken(i, reply.Results)
-		if (result.Outcome == protocol.Unknown || expired) && !overtaken {
+		passed := overtaken(i, reply.Results)
+		if (result.Outcome == protocol.Unknown || expired) && !passed {
 			if current && usedUp(result) {
 				w.leave(p)
 				repeats, holdup = append(repeats, p), denial
@@ -215,7 +217,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		if denial.Position = judged - 1; result.Outcome == protocol.Refused {
 			denial.Result = Refused
 		}
-		if denial = denial.unjudged(); current || overtaken || denial.Result == Refused { // a refusal covers the other attempt too
+		if denial = denial.unjudged(); current || passed || denial.Result == Refused { // a refusal covers the other attempt too
 			seen, outcomes = max(seen, judged), w.finish(outcomes, outcome{write: p, err: p.failure(denial, true)})
 		}
 	}

@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -26,6 +28,7 @@ type unreliable struct {
 	filler  *state.Request // uses up a step of a turn
 	made    map[string]madeEntry
 	judged  []judgedCopy
+	old     func() bool // if set, it tells whether the next reply is worded by a follower of 0.2.0
 }
 
 // madeEntry is how a body came into the ledger.
@@ -162,8 +165,28 @@ func (u *unreliable) judgeBadly(q *entry.Request, fate string, doubtful bool) *p
 			reply.Results[i] = protocol.Result{Outcome: protocol.Unknown, Rule: unread}
 		}
 	}
+	if u.old != nil && u.old() {
+		u.wordAsOldFollower(reply.Results)
+	}
 	u.judged = append(u.judged, judgedCopy{fate, q, reply.Results})
 	return reply
+}
+
+// wordAsOldFollower rewords results as a follower of 0.2.0 does. It takes a write that was cut short for a repeat
+// at a position that no ledger has, and never says that a repeat waits.
+func (u *unreliable) wordAsOldFollower(results []protocol.Result) {
+	for i, result := range results {
+		switch {
+		case result.Rule == protocol.RuleRepeatWaits:
+			results[i].Rule = "no-history"
+		case result.Rule != protocol.RuleCutShort && result.Reason != state.CutShort.Reason:
+		case i > 0 && u.random.IntN(4) == 0:
+			results[i] = protocol.Result{Outcome: protocol.Unknown, Rule: "reply-full"}
+		default:
+			reason := fmt.Sprintf("node n2 cannot yet read position %d, which may be this very write", int64(math.MaxInt64))
+			results[i] = protocol.Result{Outcome: protocol.Unknown, Rule: "no-history", Reason: reason}
+		}
+	}
 }
 
 // judge runs one copy at the leader, commits its entries, and returns the reply that an entry node would make.

@@ -49,6 +49,7 @@ type writer struct {
 	lastEntry *node // whose word on the ledger's time serves while there is none
 	queue     queue
 	order     order
+	strays    strays
 	patience  patience
 	overflow  overflow
 	window    window

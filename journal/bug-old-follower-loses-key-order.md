@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Without the fix.** A review by another model took it out, and the test failed.
+
+**Since.** `TestOrderAndResultsHoldThroughOldFollowers` runs the model with such answers, and fails in 16 seeds of 16 without this fix. That follower also words a cut as `reply-full`, once a reply holds
+4 MiB of repeats. The client trusted that too, which was found by reading and also fails 16 seeds of 16. Such a write now keeps its place in line.

@@ -28,6 +28,9 @@ func (m *Machine) Apply(u *Unit, tree Tree) error {
 	u.signed.trusted = u.trusted
 	err := m.atomically(u.signed, func() error { return m.applyUnit(u, tree) })
 	if err == nil {
+		if u.Kind == entry.KindWrite {
+			m.fences.note(u.signed)
+		}
 		m.finishUnit()
 		u.signed.release()
 		u.signed = nil

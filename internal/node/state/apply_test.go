@@ -75,16 +75,17 @@ func (c *chain) pass(action governance.Action) {
 
 func TestEachWriteOfARequestHasItsOwnOutcome(t *testing.T) {
 	c := newChain(t, nil)
-	r := c.people.Request("shipper1", never, transfer(2, 1, "bank2"), issue(1, "bank1"), issue(1, "bank1"), note(1, "a"), note(1, "a"), transfer(1, 1, "bank2"))
+	r := c.people.Request("shipper1", never, issue(1, "bank1"), issue(1, "bank1"), note(1, "a"), note(1, "a"), transfer(2, 1, "bank2"), transfer(1, 1, "bank2"))
 	r.Bodies = append(r.Bodies, []byte{1})
 	r.Sign(c.people.Genesis.ID(), c.people.Member("shipper1").Writer)
-	c.expect(c.build(c.PrepareRequest(r)), "not now not-found", "saved 1", "earlier 1", "saved 2", "earlier 2", "refused not-holder", "refused malformed")
+	c.expect(c.build(c.PrepareRequest(r)), "saved 1", "earlier 1", "saved 2", "earlier 2", "not now not-found", "refused not-holder", "refused malformed")
 	check(t, newChain(t, nil).follow(c.entries[1:]...))
 }
 
 func TestADeniedWriteDoesNotUseItsReference(t *testing.T) {
 	c := newChain(t, nil)
-	c.expect(c.submit("shipper1", note(2, "a"), issue(1, "bank1"), note(1, "a")), "not now not-found", "saved 1", "saved 2")
+	c.expect(c.submit("shipper1", note(2, "a"), note(2, "a")), "not now not-found", "not now not-found")
+	c.expect(c.submit("shipper1", issue(1, "bank1"), note(1, "a")), "saved 1", "saved 2")
 	c.expect(c.submit("bank1", note(1, "a")), "saved 3")
 }
 
@@ -261,7 +262,7 @@ func FuzzApply(f *testing.F) {
 	c := newChain(f, nil)
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 12 {
-		c.build(c.PrepareRequest(c.randomRequest(random)))
+		c.buildToEnd(c.PrepareRequest(c.randomRequest(random)))
 	}
 	c.settle(false)
 	for _, e := range [][]byte{c.rootEntry(func(*entry.Root) {}), entry.Transition(c.Roster().Current), c.forge(c.people.Request("shipper1", never, issue(99, "bank1")), c.now)[0]} {

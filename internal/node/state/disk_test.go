@@ -24,7 +24,7 @@ import (
 // fill commits some random requests, and returns the size.
 func (c *chain) fill(random *rand.Rand, requests int, snapshot bool) uint64 {
 	for range requests {
-		c.build(c.PrepareRequest(c.randomRequest(random)))
+		c.buildToEnd(c.PrepareRequest(c.randomRequest(random)))
 	}
 	return c.settle(snapshot)
 }

@@ -119,6 +119,22 @@ func (c *chain) build(r *Request) []Outcome {
 	return outcomes
 }
 
+// buildToEnd builds a request, and then what is cut short of it, as a client would have it.
+func (c *chain) buildToEnd(r *Request) {
+	for {
+		var rest []entry.Write
+		for i, outcome := range c.build(r) {
+			if write, err := entry.ParseWrite(r.Bodies[i]); err == nil && outcome.Denial == CutShort {
+				rest = append(rest, write)
+			}
+		}
+		if rest == nil {
+			return
+		}
+		r = c.PrepareRequest(c.people.Request(r.Member, r.Expiry, rest...))
+	}
+}
+
 func (c *chain) submit(member string, writes ...entry.Write) []Outcome {
 	return c.build(c.PrepareRequest(c.people.Request(member, never, writes...)))
 }

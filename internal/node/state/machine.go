@@ -51,6 +51,7 @@ type Machine struct {
 
 	// As leader.
 	paces       paces
+	fences      fences // kept by followers too, since any may come to lead
 	header      []byte // scratch
 	subjectRoom [2 * entry.MaxDocumentLength]byte
 	entries     []byte // the block that new entries go into
@@ -93,6 +94,7 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 	}
 	m := &Machine{genesis: genesis, id: genesis.ID(), store: s, log: newVersionLog(shape), inline: inline, failure: f, gatherFrom: gatherBytes, paces: paces{}}
 	m.tip = point{size: at.size, time: at.time, term: at.term, leader: at.leader, end: m.log.end, sum: &at.sum}
+	m.fences = fencesFrom(at.time)
 	if at.size > 0 {
 		if at.ledger != m.id {
 			return nil, errOtherLedger(at.ledger, m.id)

@@ -1,41 +1,76 @@
 package state
 
 import (
+	"strings"
+
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
 
 // A request may be judged many times, since answers get lost, and no copy knows of the others. Two rules keep its
-// writes on one subject in order all the same:
+// writes in order all the same:
 //
 //  1. A write is not saved while an earlier one is "not now", since another copy may find that one valid. So wherever a
 //     write is saved, those before it are settled for good, and a client may send the rest of a request again as it is.
-//  2. A write is not saved if a later one may be saved already. That stops a stray copy of a write which its client has
-//     ended, to go on with the later one.
+//  2. A copy that may be a stray saves no write if a later one may be saved already. Its client may have ended the
+//     first, to go on with the second.
 //
-// Either way the write is cut short, with all that follow but the repeats. The client sends them again without
-// the writes that have had their answer.
+// Either way the write is cut short, with all that follow but the repeats and those that are "not now". The client sends
+// them again without the writes that have had their answer.
+//
+// Rule 2 cannot tell a stray from a request that only holds a repeat, and costs that one a second commit. So it applies
+// only behind a fence (see protocol.IsFence). If the client sets no fences, it applies to all writes that share a subject.
 
 var errOutOfOrder = rules.NotNow("busy", "the write could be saved out of order with another of its request")
 
-// sequence is what the leader knows of the order of one request's writes.
+// fences knows up to which expiry a member's requests may be strays. A fence that is rolled back stays, which costs only time.
+type fences struct {
+	unseen   entry.Time // covers the fences that were saved before the machine was opened
+	byMember map[string]entry.Time
+}
+
+func fencesFrom(opened entry.Time) fences {
+	return fences{unseen: opened.Add(protocol.RequestLifetime), byMember: map[string]entry.Time{}}
+}
+
+// note takes a request that has made entries.
+func (f *fences) note(s *signed) {
+	if protocol.IsFence(s.expiry) && s.expiry > f.byMember[s.member] {
+		f.byMember[strings.Clone(s.member)] = s.expiry
+	}
+}
+
+func (f *fences) cover(s *signed) bool { return s.expiry <= max(f.unseen, f.byMember[s.member]) }
+
+// sequence is what rule 2 knows of one request's writes.
 type sequence struct {
 	m        *Machine
 	s        *signed
-	open     map[uint64]bool   // the subjects of the writes that have been "not now"
-	last     map[uint64]int    // by subject, the last write that is used up, unless it is the request's first on it
+	lastUsed int               // behind a fence, the last write that is used up
+	last     map[uint64]int    // by subject, the same, unless it is the request's first on it; for a client that sets no fences
 	versions map[uint64]uint64 // of documents, so that no row is read twice
 }
 
-// beginSequence looks up only the writes that follow another on the same subject.
 func (m *Machine) beginSequence(s *signed) sequence {
 	q := sequence{m: m, s: s}
-	if len(s.writes) < 2 {
-		return q
+	switch {
+	case len(s.writes) < 2:
+	case !protocol.ClientFences(s.expiry):
+		q.findLastBySubject()
+	case m.fences.cover(s):
+		for q.lastUsed = len(s.writes) - 1; q.lastUsed > 0 && !q.usedUp(q.lastUsed); {
+			q.lastUsed--
+		}
 	}
-	first := make(map[uint64]int, len(s.writes))
-	for i := range s.writes {
+	return q
+}
+
+// findLastBySubject looks up only the writes that follow another on the same subject.
+func (q *sequence) findLastBySubject() {
+	first := make(map[uint64]int, len(q.s.writes))
+	for i := range q.s.writes {
 		follows := false
 		q.subjects(i, func(subject uint64) {
 			if at, seen := first[subject]; !seen {
@@ -52,7 +87,6 @@ func (m *Machine) beginSequence(s *signed) sequence {
 		}
 		q.subjects(i, func(subject uint64) { q.last[subject] = i })
 	}
-	return q
 }
 
 // subjects visits a hash of each row that a write names. All governance has one subject.
@@ -93,18 +127,16 @@ func (q *sequence) usedUp(index int) bool {
 	return w.Version < version
 }
 
-// leaveOpen notes that a write is denied, but not for good.
-func (q *sequence) leaveOpen(index int) {
-	if q.open == nil {
-		q.open = map[uint64]bool{}
-	}
-	q.subjects(index, func(subject uint64) { q.open[subject] = true })
-}
-
-// forbids tells whether either rule keeps a write from being saved.
-func (q *sequence) forbids(index int) (found bool) {
-	if q.open != nil || q.last != nil {
-		q.subjects(index, func(subject uint64) { found = found || q.open[subject] || q.last[subject] > index })
+// mayBePassed tells whether rule 2 keeps a write from being saved.
+func (q *sequence) mayBePassed(index int) bool {
+	found := q.lastUsed > index
+	if !found && q.last != nil {
+		q.subjects(index, func(subject uint64) { found = found || q.last[subject] > index })
 	}
 	return found
+}
+
+// isOpen tells whether a rule has denied the write, but not for good.
+func (o *Outcome) isOpen() bool {
+	return o.Denial != nil && !o.Denial.Final && o.Denial != CutShort && o.Denial != errOutOfOrder
 }

@@ -147,21 +147,21 @@ func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
 func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time) (*Unit, []Outcome) {
 	s := r.signed
 	now = max(now, m.tip.time)
-	saved := 0
+	saved, onlyRepeats, metNotNow := 0, false, false
 	defer turn.step(0)
 	err := m.atomically(s, func() error {
 		key, denial := m.authenticate(s)
 		if denial != nil {
 			return denial
 		}
-		order, onlyRepeats := m.beginSequence(s), false
+		order := m.beginSequence(s)
 		for i := range r.outcomes {
 			outcome, before := &r.outcomes[i], m.tip.bytes
 			if *outcome = (Outcome{Denial: CutShort}); turn.isOver() || onlyRepeats && !order.usedUp(i) {
 				continue
 			}
 			if !s.writes[i].unrecalled {
-				*outcome = m.buildWrite(leader, turn, r, &key, &s.writes[i], now, order.forbids(i))
+				*outcome = m.buildWrite(leader, turn, r, &key, &s.writes[i], now, metNotNow || order.mayBePassed(i))
 			}
 			switch turn.step(m.tip.bytes - before); {
 			case outcome.IsNew():
@@ -171,8 +171,8 @@ func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time
 				outcome.Denial, onlyRepeats = CutShort, true
 			case outcome.Denial == CutShort:
 				turn.end()
-			case outcome.Denial != nil && !outcome.Denial.Final:
-				order.leaveOpen(i)
+			case outcome.isOpen():
+				metNotNow = true
 			}
 		}
 		return nil
@@ -183,11 +183,16 @@ func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time
 		}
 		return nil, r.outcomes
 	}
-	if saved == 0 {
-		return nil, r.outcomes
+	var unit *Unit
+	if saved > 0 {
+		m.fences.note(s)
+		m.finishUnit()
+		unit = m.makeEntries(r, now)
 	}
-	m.finishUnit()
-	return m.makeEntries(r, now), r.outcomes
+	if onlyRepeats && metNotNow {
+		m.lookAhead(leader, turn, r, now)
+	}
+	return unit, r.outcomes
 }
 
 // makeEntries makes the unit of a request's saved writes.

@@ -55,7 +55,7 @@ func TestJoinerFollowsOnFromASnapshot(t *testing.T) {
 	c, random, disk := newChain(t, vfs.NewMem()), rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
 	c.fill(random, 20, false)
 	for range 20 {
-		c.build(c.PrepareRequest(c.randomRequest(random)))
+		c.buildToEnd(c.PrepareRequest(c.randomRequest(random)))
 	}
 	size := c.root(true)
 	c.fill(random, 20, false) // durable together with the snapshot point, and not part of it

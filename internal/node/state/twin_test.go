@@ -44,7 +44,7 @@ func runRandomHistory(c *chain, random *rand.Rand) {
 			prepared = append(prepared, c.PrepareRequest(c.randomRequest(random)))
 		case 4, 5, 6, 7:
 			if len(prepared) > 0 {
-				c.build(prepared[0])
+				c.buildToEnd(prepared[0])
 				prepared, ends = prepared[1:], append(ends, c.Size())
 			}
 		case 8:
@@ -108,7 +108,7 @@ func TestMemoryIsFreedOnceTheStoreHasIt(t *testing.T) {
 	old := c.View()
 	for range 20 {
 		c.PrepareRequest(c.randomRequest(random)) // and dropped
-		c.build(c.PrepareRequest(c.randomRequest(random)))
+		c.buildToEnd(c.PrepareRequest(c.randomRequest(random)))
 		c.settle(false)
 	}
 	if c.Backlog() != 0 {

@@ -1,0 +1,46 @@
+package client_test
+
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+func TestAStrayCopySavesNothingBehindAWriteThatALaterCallHasRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
+		var stray, last *entry.Request
+		answer := func(call *fakeCall, q *entry.Request) {
+			last = q
+			call.answer(nodes.judge(q, nil, false), nodes.certify(nodes.set))
+		}
+		nodes.onWrite = answer
+		c := nodes.openShipper(client.Options{})
+		time.Sleep(time.Minute) // a leader is wary of all requests as it starts
+		save(t, c, record(0))
+		nodes.change(func() { nodes.onWrite = func(_ *fakeCall, q *entry.Request) { stray = q } })
+		writes := []entry.Write{numbered("key", 1), numbered("other", 2)}
+		var all sync.WaitGroup
+		all.Add(len(writes))
+		c.Submit(within(t, 100*time.Millisecond), writes, func(int, *client.Saved, error) { all.Done() })
+		all.Wait()
+
+		nodes.change(func() { nodes.onWrite = answer })
+		save(t, c, writes[1])
+		save(t, c, record(3))
+		nodes.change(func() {
+			if first := nodes.judge(stray, nil, false).Results[0]; first.Outcome == protocol.Saved {
+				t.Error("the first write was saved after the second")
+			}
+			if protocol.IsFence(last.Expiry) || !protocol.ClientFences(last.Expiry) {
+				t.Errorf("a new write went with the expiry %v", last.Expiry)
+			}
+		})
+	})
+}

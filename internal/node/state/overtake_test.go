@@ -1,0 +1,86 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/trade"
+)
+
+const cutShort = "not now busy"
+
+func (c *chain) submitUntil(expiry entry.Time, writes ...entry.Write) []Outcome {
+	return c.build(c.PrepareRequest(c.people.Request("shipper1", expiry, writes...)))
+}
+
+func TestNoWriteIsSavedBehindANotNowOnAnotherKey(t *testing.T) {
+	c := newChain(t, nil)
+	c.expect(c.submit("shipper1", issue(1, "bank1"), note(2, "a"), issue(3, "bank1")), "saved 1", "not now not-found", cutShort)
+}
+
+func TestEveryNotNowOfARequestIsToldAtOnce(t *testing.T) {
+	c := newChain(t, nil)
+	before := c.Digest()
+	early := func(version uint64) entry.Write { return trade.PutRecord("k", version, nil, false) }
+	c.expect(c.submit("shipper1", note(1, "a"), issue(1, "bank1"), note(2, "b"), issue(2, "bank1"), early(5), early(0), early(6)),
+		"not now not-found", cutShort, "not now not-found", cutShort, "not now future-version", cutShort, "not now future-version")
+	// What an earlier write would make valid is not denied.
+	c.expect(c.submit("shipper1", note(9, "c"), issue(1, "bank1"), note(1, "a"), early(0), early(1)), "not now not-found", cutShort, cutShort, cutShort, cutShort)
+	if c.Size() != 1 || c.Digest() != before {
+		t.Fatal("trying the writes has left a trace")
+	}
+	c.expect(c.submit("shipper1", issue(1, "bank1"), note(9, "c"), issue(2, "bank1"), note(2, "b"), note(3, "d")),
+		"saved 1", "not now not-found", cutShort, cutShort, "not now not-found")
+	c.root(false)
+	check(t, newChain(t, nil).follow(c.entries[1:]...))
+}
+
+// Each transfer is denied for a version that its bill will lack, but today for a bill that does not exist.
+func TestNoRuleIsNamedForAStateThatHasNotComeAbout(t *testing.T) {
+	for _, pairs := range []int{maxLeftToTry, maxLeftToTry + 1} {
+		writes := []entry.Write{note(99, "a")}
+		for i := range pairs {
+			writes = append(writes, issue(i, "bank1"), transfer(i, 5, "bank2"))
+		}
+		for i, outcome := range newChain(t, nil).submit("shipper1", writes...)[1:] {
+			ended := i%2 == 1 && pairs > maxLeftToTry
+			if outcome.isOpen() != ended || outcome.Denial.Rule != "busy" {
+				t.Errorf("of %d pairs, write %d got %v", pairs, i+1, outcome.Denial)
+			}
+		}
+	}
+}
+
+func TestOnlyARequestBehindAFenceWaitsForItsRepeats(t *testing.T) {
+	leader, expiry := newChain(t, nil), protocol.PlainExpiry(startTime+100_000)
+	add := func(number int) entry.Write { return trade.AppendRecord("k", fmt.Sprint(number), nil, false) }
+	leader.expect(leader.submitUntil(expiry, add(0)), "saved 1")
+	leader.expect(leader.submitUntil(expiry, add(1), add(0)), "saved 2", "earlier 1")
+	leader.expect(leader.submitUntil(protocol.FenceExpiry(expiry), add(3)), "saved 3")
+	next := newChain(t, nil)
+	check(t, next.follow(leader.entries[1:]...))
+	for _, c := range []*chain{leader, next} {
+		c.expect(c.submitUntil(expiry, issue(1, "bank1"), add(2), add(3)), cutShort, cutShort, "earlier 3")
+		c.expect(c.submitUntil(expiry, add(3), add(4)), "earlier 3", "saved 4")
+		c.expect(c.submitUntil(protocol.PlainExpiry(expiry+1000), add(5), add(3)), "saved 5", "earlier 3")
+	}
+}
+
+func TestAFenceHoldsAfterARestart(t *testing.T) {
+	files := vfs.NewMem()
+	c, expiry := newChain(t, files), protocol.PlainExpiry(startTime.Add(protocol.RequestLifetime))
+	writes := []entry.Write{issue(1, "bank1"), issue(2, "bank1")}
+	c.expect(c.submitUntil(protocol.FenceExpiry(expiry), writes[1]), "saved 1")
+	c.settle(false)
+	check(t, c.Close())
+	c = c.resume(must(Open(configOn(files, c.people))))
+	defer c.Close()
+	if c.Size() != 3 {
+		t.Fatalf("the store has %d entries", c.Size())
+	}
+	c.expect(c.submitUntil(expiry, writes...), cutShort, "earlier 1")
+}
