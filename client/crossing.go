@@ -20,13 +20,16 @@ const (
 	// The client stays for firstStay, and twice as long each time that it finds the path full again.
 	firstStay   = 4 * time.Second
 	longestStay = 16 * time.Second
+	// To stay must prove itself too. It ends once the near nodes have answered no write for longer than this, which leaves time for one crossing.
+	homePatience = 1500 * time.Millisecond
 )
 
 // crossing is what the client knows of its paths to the distant nodes. It is guarded by network.mu.
 type crossing struct {
 	packets, lost float64
 	stay, until   time.Duration
-	barred        bool // the distant nodes get no writes
+	starved       time.Duration // for how long, during a stay, the near nodes have owed writes and answered none
+	barred        bool          // the distant nodes get no writes
 }
 
 // note takes a tick's packets, and tells whether the paths have lately overflowed.
@@ -44,6 +47,15 @@ func (c *crossing) note(now time.Duration, packets, lost int) bool {
 	return now < c.until
 }
 
+// checkStay runs once a tick, and ends a stay that saves no write. Only new losses begin another.
+func (c *crossing) checkStay(now time.Duration, starving bool) {
+	if c.starved += tick; !starving || !c.barred {
+		c.starved = 0
+	} else if c.starved > homePatience {
+		c.until, c.packets, c.lost = now, 0, 0
+	}
+}
+
 // losses returns how many packets a connection has carried since the last call, and about how many it has lost.
 func (u *uplink) losses() (packets, lost int) {
 	before := u.counted
@@ -59,9 +71,11 @@ func (u *uplink) losses() (packets, lost int) {
 // checkCrossing runs once a tick. It needs w.mu.
 func (w *network) checkCrossing(now time.Duration) {
 	packets, lost, home := 0, 0, false
+	silent, answering := false, false
 	for _, n := range w.nodes {
 		if !n.distant.Load() {
 			home = home || n.usable() && n.led() && !n.mute && !n.refers && !w.lags(n)
+			silent, answering = silent || n.silent > 0, answering || n.silent == 0 && n.owed.Load() > 0
 			continue
 		}
 		for _, l := range n.openLinks() {
@@ -69,6 +83,7 @@ func (w *network) checkCrossing(now time.Duration) {
 			packets, lost = packets+carried, lost+dropped
 		}
 	}
+	w.crossing.checkStay(now, silent && !answering)
 	if barred := w.crossing.note(now, packets, lost) && home; barred != w.crossing.barred {
 		w.crossing.barred = barred
 		w.update()

@@ -56,3 +56,19 @@ func TestClientComesBackFromACrossingThatOverflowsAndTriesAgainLater(t *testing.
 		f.wantEntered("n2", "n1", "n2", "n1")
 	})
 }
+
+func TestClientLeavesNearNodesThatAreStuckThoughItsCrossingHasOverflowed(t *testing.T) {
+	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
+		f.change(func() {
+			f.onWrite = func(call *fakeCall, q *entry.Request) {
+				if f.entered[len(f.entered)-1] != "n2" {
+					call.answer(f.save(q))
+				}
+			}
+		})
+		c.NoteLosses(200, 30)
+		if _, wait := save(t, c, record(1)); wait > 2*time.Second {
+			t.Errorf("waited %v", wait)
+		}
+	})
+}

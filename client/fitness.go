@@ -121,10 +121,10 @@ func (w *network) investigate(n *node, now time.Duration) bool {
 	}
 	for _, other := range w.nodes {
 		switch {
-		case other == n || !other.led() || w.barred(other):
+		case other == n || !other.led():
 		case other.provedAt < n.suspect:
 			w.probe(other, now)
-		case now-other.answerAt >= stallGrace:
+		case now-other.answerAt >= stallGrace && !w.barred(other):
 			n.stuck = true
 		}
 	}
