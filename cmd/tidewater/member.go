@@ -61,19 +61,17 @@ func (a *app) memberCreateCommand() *cobra.Command {
 	saltFrom := cmd.Flags().String("salt-from", "", "when replacing a member's keys: its old `profile`, whose salt secret must be kept")
 	require(cmd, "name")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
-		var secret []byte
+		var old *founding.OldProfile
 		if *saltFrom != "" {
-			if secret, err = client.ReadSaltSecret(*saltFrom, *name); err != nil {
+			old = &founding.OldProfile{Dir: *saltFrom}
+			if old.SaltSecret, err = client.ReadSaltSecret(*saltFrom, *name); err != nil {
 				return wrongCall("--salt-from: %w", err)
 			}
 		}
 		if *class == "" {
-			_, err = founding.NewAuditor(args[0], *name)
+			_, err = founding.NewAuditor(args[0], *name, old)
 		} else {
-			_, err = founding.NewMember(args[0], *name, governance.Class(*class), secret)
-		}
-		if err == nil && *saltFrom != "" {
-			err = client.CopyDirectory(*saltFrom, args[0])
+			_, err = founding.NewMember(args[0], *name, governance.Class(*class), old)
 		}
 		if err != nil {
 			return err

@@ -41,7 +41,7 @@ func (n *Network) AddMember(name string, class governance.Class) (governance.Car
 
 // AddAuditor makes the profile of an auditor that a vote can then admit.
 func (n *Network) AddAuditor(name string) (governance.Auditor, error) {
-	card, err := founding.NewAuditor(n.path("auditors", name), name)
+	card, err := founding.NewAuditor(n.path("auditors", name), name, nil)
 	if err != nil {
 		return governance.Auditor{}, err
 	}

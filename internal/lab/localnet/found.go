@@ -70,7 +70,7 @@ func (n *Network) found(members []names.Member, nodes int) error {
 		case node < nodes:
 			cards[i], err = n.newNode(names.Node(node), members[node%len(members)].Name, "", nodes)
 		default:
-			cards[i], err = founding.NewAuditor(n.path("auditors", names.Auditor), names.Auditor)
+			cards[i], err = founding.NewAuditor(n.path("auditors", names.Auditor), names.Auditor, nil)
 		}
 		return err
 	})

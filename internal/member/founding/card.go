@@ -14,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
@@ -55,69 +54,63 @@ func ReadCard(path string) (card Card, err error) {
 	return card, nil
 }
 
-// NewMember makes a profile with new keys, and its card. A member that is replacing its keys passes
-// its salt secret; otherwise that is nil.
-func NewMember(dir, name string, class governance.Class, saltSecret []byte) (Card, error) {
+// OldProfile is what a member that replaces its keys keeps of an earlier profile.
+type OldProfile struct {
+	Dir        string // whose knowledge of the nodes is copied
+	SaltSecret []byte
+}
+
+// NewMember makes a profile with new keys, and its card. old is nil for a member that has had no keys.
+func NewMember(dir, name string, class governance.Class, old *OldProfile) (Card, error) {
 	if !slices.Contains(governance.Classes, class) {
 		return Card{}, fmt.Errorf("%q is not a class of member: use bank, shipper or insurer", class)
 	}
 	p := &client.Profile{
-		Dir: dir, Name: name, SaltSecret: saltSecret,
+		Dir: dir, Name: name,
 		GovernanceKey: sig.GenerateKey(), GovernanceKeyNumber: governance.FirstGovernanceKey,
 		WriterKey: sig.GenerateKey(), WriterKeyNumber: governance.FirstWriterKey,
 	}
-	return createProfile(p, Card{Member: new(governance.NewCard(name, class, p.GovernanceKey, p.WriterKey))})
+	return createProfile(p, Card{Member: new(governance.NewCard(name, class, p.GovernanceKey, p.WriterKey))}, old)
 }
 
 // NewAuditor makes an auditor's profile, and its card.
-func NewAuditor(dir, name string) (Card, error) {
+func NewAuditor(dir, name string, old *OldProfile) (Card, error) {
 	p := &client.Profile{Dir: dir, Name: name, Auditor: true, WriterKey: sig.GenerateKey()}
-	return createProfile(p, Card{Auditor: &governance.Auditor{Name: name, Key: p.WriterKey.Public()}})
+	return createProfile(p, Card{Auditor: &governance.Auditor{Name: name, Key: p.WriterKey.Public()}}, old)
 }
 
-func createProfile(p *client.Profile, card Card) (_ Card, err error) {
-	defer tidyIfFull(p.Dir)(&err)
-	if err := client.CreateProfile(p, nil); err != nil {
+func createProfile(p *client.Profile, card Card, old *OldProfile) (Card, error) {
+	if err := entry.CheckName(p.Name); err != nil {
 		return Card{}, err
 	}
-	return card, files.WriteJSON(filepath.Join(p.Dir, CardFile), card)
-}
-
-// tidyIfFull returns a function that removes the files that a folder has gained since, if the disk ran out of
-// room. They hold keys that no card names, and would block the next try.
-func tidyIfFull(dir string) func(*error) {
-	before, _ := os.ReadDir(dir)
-	return func(err *error) {
-		if !errors.Is(*err, syscall.ENOSPC) && !errors.Is(*err, syscall.EDQUOT) && !errors.Is(*err, syscall.EFBIG) {
-			return
-		}
-		after, _ := os.ReadDir(dir)
-		for _, file := range after {
-			if !slices.ContainsFunc(before, func(old os.DirEntry) bool { return old.Name() == file.Name() }) {
-				*err = errors.Join(*err, os.Remove(filepath.Join(dir, file.Name())))
-			}
-		}
+	if old != nil {
+		p.SaltSecret = old.SaltSecret
 	}
+	return makeFolder(p.Dir, "profile", func() (Card, error) {
+		if err := client.CreateProfile(p, nil); err != nil || old == nil {
+			return card, err
+		}
+		return card, client.CopyDirectory(old.Dir, p.Dir)
+	})
 }
 
 // NewNode makes a node's folder, and its card with a report from the platform that s names. The
 // platform gets a key if it has none.
-func NewNode(dir string, s nodedir.Settings, address string) (_ Card, err error) {
+func NewNode(dir string, s nodedir.Settings, address string) (Card, error) {
 	if err := errors.Join(governance.CheckAddress(address), s.Check()); err != nil {
 		return Card{}, err
 	}
-	// The platform comes first: a folder with keys and no card could be neither used nor made again.
 	host, err := platform.OpenOrCreate(s.PlatformDir(dir))
 	if err != nil {
 		return Card{}, err
 	}
-	defer tidyIfFull(dir)(&err)
-	n, err := nodedir.Create(dir, s)
-	if err != nil {
-		return Card{}, err
-	}
-	card := Card{Node: &governance.Admission{Report: host.Report(n, 0), Address: address}}
-	return card, files.WriteJSON(filepath.Join(dir, CardFile), card)
+	return makeFolder(dir, "node", func() (Card, error) {
+		n, err := nodedir.Create(dir, s)
+		if err != nil {
+			return Card{}, err
+		}
+		return Card{Node: &governance.Admission{Report: host.Report(n, 0), Address: address}}, nil
+	})
 }
 
 // SignNode adds the owner's signature to the card of a node that is to join a running ledger.

@@ -4,9 +4,11 @@
 package platform
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"tidewater.example/tidewater/governance"
@@ -39,13 +41,30 @@ func OpenOrCreate(dir string) (*Platform, error) {
 	if err := files.MakeDir(dir); err != nil {
 		return nil, err
 	}
-	if err := sig.WriteKeyFile(filepath.Join(dir, keyFile), sig.GenerateKey()); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := createKey(filepath.Join(dir, keyFile)); err != nil {
 		return nil, err
 	}
 	if err := files.SyncDir(dir); err != nil {
 		return nil, err
 	}
 	return Open(dir)
+}
+
+// createKey makes a key unless there is one. It links the whole file into place, so that neither a kill nor a
+// program that races with it finds an empty one.
+func createKey(path string) error {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	draft := filepath.Join(filepath.Dir(path), ".new-"+rand.Text())
+	if err := sig.WriteKeyFile(draft, sig.GenerateKey()); err != nil {
+		return err
+	}
+	defer os.Remove(draft)
+	if err := os.Link(draft, path); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 // Key returns what the members must accept.
