@@ -9,6 +9,7 @@
 **Fix.** The waiver is gone. A node checks every signature on what it applies, and skips them only when it replays its own ledger. A follower now stops at the forged write.
 
 **What it does not do.** The majority's receipt for that write still verifies, and the same majority can hand a lagging node a false snapshot, whose history is checked only against the certified root. `audit` finds both.
+A check of signatures in that history would add nothing: the node has the members' keys from the same snapshot. Only a replay from the genesis would, and that is the audit. One source cannot alter it (`TestBadHistoryIsRejectedAndAnotherSourceFinishes`).
 
 **Tests.** `TestNoCertificateMakesAFollowerTakeAnUnsignedWrite` and `TestNoSetOfAChangeOfNodesWaivesSignatures`, in `internal/node/replica`. They had demanded the waiver, and now forbid it.
 

@@ -4,7 +4,7 @@
 
 | what | why it stays, and what it would take |
 |---|---|
-| Packets, or handshakes by the thousand a second, can fill a link or a port's queue. | They arrive before any key is shown, and a full link is full before the node sees it. It takes a firewall. |
+| Packets, or handshakes by the thousand a second, can fill a link or a port's queue. | They arrive before any key is shown, and a full link is full before the node sees it. It takes [a firewall](bug-outsiders-flood.md). |
 | A member can fill every disk. | Its writes are valid, and a limit must be the same at every node. It takes quotas in the rules, which members vote on. |
 | The metrics port asks for no credentials. | It shows no ledger data. It takes a token, which existing scrapers would not send. |
 | Profiles hold keys unencrypted. | A program that starts unattended must be able to read them. It takes a key store or hardware. |

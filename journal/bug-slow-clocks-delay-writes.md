@@ -14,5 +14,4 @@ that. Neither follows from the leader's word, so a leader cannot walk ledger tim
 
 **Test.** `TestABareMajorityWithMostlySlowClocksElectsInTime` and `TestVotersThatStartWithSlowClocksTakeAnInheritedTailInTime`.
 
-**Cost.** None. The 5 s remain where a voter starts with a slow clock and a log that is over 10 minutes older than the tail, and most clocks that it hears are slow.
-Nothing then tells it from a tail that wrong clocks have dated ahead, and ledger time cannot be turned back.
+**Cost.** None. The 5 s remain [where the log is old too](bug-slow-clocks-and-old-log.md).

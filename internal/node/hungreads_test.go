@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -21,6 +22,7 @@ type hungReads struct {
 	vfs.FS
 	hangs    atomic.Bool
 	met      atomic.Bool // a read of rows has hung
+	tried    atomic.Bool // so has a try of the volume
 	released chan struct{}
 }
 
@@ -41,6 +43,8 @@ func (f hungFile) ReadAt(b []byte, offset int64) (int, error) {
 	if f.fs.hangs.Load() {
 		if len(b) > 1 { // not the byte with which the node tries its volumes
 			f.fs.met.Store(true)
+		} else {
+			f.fs.tried.Store(true)
 		}
 		<-f.fs.released
 	}
@@ -76,10 +80,24 @@ func newWardWithHungReads(t *testing.T) (*ward, *hungReads) {
 func TestAnIdleNodeShowsThatTheVolumeOfItsStateHangs(t *testing.T) {
 	w, fs := newWardWithHungReads(t)
 	fs.hangs.Store(true)
-	time.Sleep(6 * time.Second)
-	if _, body := get(t, w.Network, "n3", "/readyz"); !strings.Contains(body, "a read is") {
-		t.Errorf("n3 says %q", body)
-	}
+	eventually(t, func() error { // TestAVolumeThatHangsIsOverdueWithinSixSeconds has the time that this may take.
+		if !fs.tried.Load() {
+			return errors.New("n3 has not tried the volume")
+		}
+		return nil
+	})
+	time.Sleep(2 * time.Second) // That read is now overdue, however late it began.
+	eventually(t, func() error {
+		_, body := get(t, w.Network, "n3", "/readyz")
+		switch {
+		case strings.Contains(body, "a read is"):
+		case strings.Contains(body, "it has handled no message"), strings.Contains(body, "a sync has taken"):
+			return fmt.Errorf("a stall of the machine hides the read: %s", body)
+		default:
+			t.Errorf("n3 says %q", body)
+		}
+		return nil
+	})
 }
 
 func TestALeaderWhoseReadsHangLosesTheLeadAndSaysWhy(t *testing.T) {

@@ -97,17 +97,29 @@ func TestBug17SuccessiveLeadersCannotBeginDifferentChanges(t *testing.T) {
 	})
 }
 
-// Fabric #4066.
+// Fabric #4066. n2 is the heir. From afar it ends the term long after the last signatures have arrived. From nearby it
+// does so before, and n1 must get its receipts as a follower.
 func TestBug18RemovedLeaderAnswersItsClientsAndTheChangeCompletes(t *testing.T) {
-	story(t, 5, func(s *stage) {
-		s.distance[0] = [maxMachines]time.Duration{0, 5 * ms, 5 * ms, 5 * ms, 5 * ms} // something is always in flight
-		s.load(2 * ms)
-		s.decide(1, 2, 3, 4)
-		s.until("n1 stops leading", func() bool { return !s.node(1).status.Leads })
-		old := s.node(1).status
-		s.expect(old.Commit == old.Size, "n1 has a receipt for all that it took: commit %d of %d", old.Commit, old.Size)
-		s.awaitSet(2, 3, 4)
-	})
+	const others = 5 * ms // something is always in flight
+	for toHeir, late := range map[time.Duration]time.Duration{4 * others: 0, others: 2 * others, others / 5: 2 * others} {
+		t.Run(toHeir.String(), func(t *testing.T) {
+			story(t, 5, func(s *stage) {
+				s.distance[0] = [maxMachines]time.Duration{0, toHeir, others, others, others}
+				s.load(2 * ms)
+				s.decide(1, 2, 3, 4)
+				s.until("n1 stops leading", func() bool { return !s.node(1).status.Leads })
+				old := s.node(1)
+				size, root := old.ledger.Size(), old.ledger.Root()
+				if late > 0 {
+					s.runFor(late)
+				}
+				kept, err := old.ledger.RootAt(size)
+				s.expect(old.status.Commit >= size && err == nil && kept == root, "n1 has a receipt for all that it took: commit %d of %d", old.status.Commit, size)
+				s.awaitSet(2, 3, 4)
+				s.expect(s.leader() == 2, "n2 was the heir")
+			})
+		})
+	}
 }
 
 // Fabric #3992.

@@ -296,6 +296,31 @@ func TestVotersThatStartWithSlowClocksTakeAnInheritedTailInTime(t *testing.T) {
 	})
 }
 
+func TestVotersThatStartWithSlowClocksAndAnOldLogTakeAnInheritedTailInTime(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.save(1)
+		s.settle()
+		s.kill(4, 5)
+		s.setClocks(20 * time.Minute) // so long have they been down
+		s.runFor(2 * time.Second)
+		s.save(1)
+		s.block(sentTo(2), hasEntries)
+		s.write(1)
+		s.settle()
+		s.kill(1, 2)
+		s.free, s.machine(4).skew, s.machine(5).skew = true, -time.Hour, -time.Hour
+		s.restart(4, 5)
+		began := s.now
+		s.expect(s.writesWithin(4*promisedWait), "a write commits in the end")
+		known.Bug(t, "slow-clocks-and-old-log", func() error {
+			if wait := s.now - began; wait > promisedWait {
+				return fmt.Errorf("the first write commits after %v", wait)
+			}
+			return nil
+		})
+	}, longWrong)
+}
+
 func TestAFollowerThatHearsOnlyTheLeaderTellsThePresentTime(t *testing.T) {
 	for _, skew := range []time.Duration{0, -day, day} {
 		t.Run(skew.String(), func(t *testing.T) {

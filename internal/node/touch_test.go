@@ -1,0 +1,21 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAVolumeThatHangsIsOverdueWithinSixSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tried toucher
+		answers := make(chan struct{})
+		defer close(answers)
+		go tried.run(t.Context(), func() { <-answers })
+		answers <- struct{}{} // It hangs just after a try, which is the worst moment.
+		time.Sleep(6 * time.Second)
+		if wait := tried.wait(); wait <= stallLimit {
+			t.Errorf("the read has waited %v", wait)
+		}
+	})
+}
