@@ -16,7 +16,7 @@ func (w *world) get(key []byte) ([]byte, error) { return w.rows[string(key)], ni
 var errHole = errors.New("a hole")
 
 func (w *world) witness() *trade.Witness {
-	return &trade.Witness{End: w.position, WriteAt: func(position uint64) (string, entry.Write, error) {
+	return &trade.Witness{End: w.position, Recall: new(trade.Recall), WriteAt: func(position uint64) (string, entry.Write, error) {
 		saved, held := w.saved[position]
 		if !held {
 			return "", entry.Write{}, errHole
@@ -63,6 +63,23 @@ func TestAnEndorseeIsToldWhereItsBillGoes(t *testing.T) {
 		}
 		if reads > moves {
 			t.Errorf("under version %d, %d entries were read for %d events", version, reads, moves)
+		}
+	}
+}
+
+// Each page of a feed has a witness of its own.
+func TestABillsLongPastIsReplayedOnceForAllWitnesses(t *testing.T) {
+	const moves = 1000
+	w, shared := newWorld(), new(trade.Recall)
+	w.setVersion(2)
+	issue := wander(t, w, moves)
+	for i, position := range []uint64{moves, moves - 1, 500, moves, 129, 64, 63} {
+		x, reads := w.witness(), 0
+		writeAt := x.WriteAt
+		x.Recall, x.WriteAt = shared, func(position uint64) (string, entry.Write, error) { reads++; return writeAt(position) }
+		want, _ := w.told(issue+position-1, w.witness())
+		if told, err := w.told(issue+position-1, x); err != nil || !slices.Equal(told, want) || i > 0 && reads >= 64 {
+			t.Errorf("event %d is in the feeds of %v, not %v, after %d reads: %v", position, told, want, reads, err)
 		}
 	}
 }

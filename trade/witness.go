@@ -16,13 +16,14 @@ type Witness struct {
 	End     uint64 // version 3 was in force by this position
 	WriteAt WriteAt
 	Lost    []governance.Span // whose loss the members have accepted
+	Recall  *Recall
 
 	seen map[string]ownership // by bill
 }
 
 // ownership is who had a bill, and who its title, after its entries below a position.
 type ownership struct {
-	end              uint64
+	end, changes     uint64
 	holder, endorsee string
 	unknown          error // why an entry since the last issue or endorsement could not be read
 }
@@ -76,11 +77,17 @@ func (x *Witness) before(position uint64, b *Bill, get func(key []byte) ([]byte,
 	if had.end > position {
 		had = ownership{}
 	}
+	if recalled := x.Recall.latest(b.ID, position); recalled.end > had.end {
+		had = recalled
+	}
 	err := b.VisitChanges(had.end, position, get, func(at uint64) error {
 		if member, w, err := x.WriteAt(at); err == nil {
 			had.follow(member, w)
 		} else if !(governance.Span{First: at, End: at + 1}).Within(x.Lost) {
 			had.unknown = err
+		}
+		if had.end, had.changes = at+1, had.changes+1; had.changes%recallEvery == 0 && had.unknown == nil {
+			x.Recall.keep(b.ID, had)
 		}
 		return nil
 	})

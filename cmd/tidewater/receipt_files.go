@@ -97,10 +97,22 @@ func storeReceipt(path string, r *receipt.Receipt) error {
 	})
 }
 
-// replaceReceipt keeps the salt of the same entry's receipt. It replaces another salt only once release has succeeded.
+// contradicts tells whether an old receipt proves, with a sound one, that their ledger has forked.
+func contradicts(old, r *receipt.Receipt) bool {
+	if old.Position != r.Position || bytes.Equal(old.Entry, r.Entry) {
+		return false
+	}
+	_, err := receipt.Verify(old, r.Lineage.ID())
+	return err == nil
+}
+
+// replaceReceipt keeps the salt of the same entry's receipt, and any proof of a fork. It replaces another salt only once release has succeeded.
 func replaceReceipt(path string, r *receipt.Receipt, release func(old *receipt.Receipt) error) error {
 	old, err := readReplaced(path, "a receipt", receipt.Parse)
 	switch {
+	case old != nil && contradicts(old, r):
+		return errors.Join(fmt.Errorf("%w: %s proves another entry at position %d, and stays as it is; the new receipt goes to %s",
+			receipt.ErrFork, path, r.Position, aside(path, r)), storeReceipt(aside(path, r), r))
 	case old == nil || len(old.Salt) == 0:
 	case !bytes.Equal(old.Entry, r.Entry):
 		err = release(old)

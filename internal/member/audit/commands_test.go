@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,8 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/receipt"
 )
 
 // shell runs the real binary in a folder where net is a network's folder.
@@ -165,7 +168,9 @@ func TestTheMonitorProvesAForkOfRealNodes(t *testing.T) {
 	}
 	copyOver(network.Dir, s.path("backup"))
 	s.check(network.Up(t.Context()))
-	s.run(0, "record put key first --as net/members/bank1")
+	s.run(0, "record put key first --as net/members/bank1 --receipt r.json")
+	kept, err := audit.ReadFile(s.path("r.json"), receipt.Parse)
+	s.check(err)
 	s.run(0, "monitor $AS --out watch --once")
 	s.check(network.Down())
 
@@ -175,6 +180,10 @@ func TestTheMonitorProvesAForkOfRealNodes(t *testing.T) {
 		s.run(0, "record put key second --as net/members/bank1")
 	}
 	said := s.run(1, "monitor $AS --out watch --once", "has forked")
+	s.run(1, fmt.Sprint("receipt ", kept.Position, " $AS --receipt r.json"), "has forked")
+	if now, err := os.ReadFile(s.path("r.json")); err != nil || string(now) != string(kept.Marshal()) {
+		t.Errorf("the renewal has replaced the receipt from before the fork: %v", err)
+	}
 	s.check(network.Down())
 	s.run(1, regexp.MustCompile(`consistency \S+ \S+`).FindString(said)+" $GENESIS --json", `"fork":true`)
 }

@@ -245,7 +245,7 @@ func TestTheIndexListsABystanderFromBeforeVersion3(t *testing.T) {
 		header.Member, w = bank.Member, trade.Transfer("shipper1/X", i+1, bank)
 	}
 	h.rows, h.witness = rows, func() *trade.Witness {
-		return &trade.Witness{End: 5000, WriteAt: func(position uint64) (string, entry.Write, error) {
+		return &trade.Witness{End: 5000, Recall: new(trade.Recall), WriteAt: func(position uint64) (string, entry.Write, error) {
 			member, w, _, err := parse(h.entries[position])
 			return member, w, err
 		}}

@@ -99,6 +99,11 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 			if err := l.moveBase(); err != nil {
 				return err
 			}
+		} else if len(l.log.files) == 0 { // The base shows no loss, but the files may only have been moved, with later frames in them.
+			left := l.log.tip
+			left.sequence += unseenFrames
+			l.wreck.Store(&wreck{found, left})
+			return nil
 		}
 		return l.log.resume(found)
 	}
@@ -173,7 +178,7 @@ func (l *Ledger) salvageable(found *scan, b *base) tip {
 	return tip{sequence: max(found.highest, b.synced) + unseenFrames, size: l.Committed(), marks: m, certificate: l.Certificate()}
 }
 
-// wreck is a damaged log that no peer can patch. Its files stay as they are until something must be written, since
+// wreck is a missing log, or a damaged one that no peer can patch. Its files stay as they are until something must be written, since
 // the damage may be only a file that an operator has moved, and can put back.
 type wreck struct {
 	scan *scan

@@ -192,3 +192,18 @@ func TestALogThatIsPutBackTooLateIsNotTakenForThePresentOne(t *testing.T) {
 		must(t, errors.Join(differs(d.Ledger, d.synced), d.Close()))
 	}
 }
+
+// After a clean stop the base needs no frame, so nothing shows that the missing log had any.
+func TestALogThatIsPutBackWhileTheLedgerIsOpenStays(t *testing.T) {
+	d, _, _ := twins(t, 30)
+	d.reopen()
+	d.add(2)
+	must(t, errors.Join(d.write(), d.closeFiles()))
+	eachFile(t, "*.log", func(path string) error { return os.Rename(path, path+".1") })
+	l, err := Open(vfs.Default, folder, Tiny())
+	must(t, err)
+	eachFile(t, "*.log.1", func(path string) error { return os.Rename(path, strings.TrimSuffix(path, ".1")) })
+	_ = l.Close() // It may have noticed.
+	d.open()
+	must(t, errors.Join(differs(d.Ledger, d.synced), d.Close()))
+}

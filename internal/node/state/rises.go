@@ -13,6 +13,8 @@ import (
 type rises struct {
 	mu   sync.Mutex
 	ends [governance.MaxApplyVersion]uint64
+
+	recall trade.Recall
 }
 
 // endOfVersion returns a size below which a view has all its entries of a version of apply or an earlier one. That keeps
@@ -62,7 +64,7 @@ func (m *Machine) Witness(view View, entries Entries) *trade.Witness {
 		return nil
 	}
 	return &trade.Witness{
-		End: m.endOfVersion(view, 2), Lost: view.Roster().Lost,
+		End: m.endOfVersion(view, 2), Lost: view.Roster().Lost, Recall: &m.rises.recall,
 		WriteAt: func(position uint64) (string, entry.Write, error) { return readWrite(entries, position) },
 	}
 }
