@@ -86,6 +86,7 @@ func TestACopyOfAFileIsNoFurtherBill(t *testing.T) {
 	got := sent(t, map[string]string{
 		"A1.pdf": "scan a", "A1 - Kopie.pdf": "scan a", "A1 2.pdf": "scan a", "Kopie van A1.pdf": "scan a",
 		"B1.pdf": "scan b", "B2.pdf": "scan b", "C1.pdf": "scan c",
+		"D1 (1).pdf": "scan d", "D1 (1) - Kopie.pdf": "scan d",
 	})
 	if !slices.Equal(got, []string{"A1.pdf", "C1.pdf"}) {
 		t.Errorf("got %v", got)

@@ -22,15 +22,15 @@ func (r *reader) openFolder() (iter.Seq[place], error) {
 	if err != nil {
 		return nil, err
 	}
-	var names, byName []string
+	var names, compared []string
 	for _, file := range all {
 		if name := file.Name(); !file.IsDir() {
-			if names = append(names, name); r.numbersByName(name) {
-				byName = append(byName, name)
+			if names = append(names, name); r.NumberFromName && !litter.MatchString(name) {
+				compared = append(compared, name)
 			}
 		}
 	}
-	copies := r.copiesAmong(byName)
+	copies := r.copiesAmong(compared)
 	return func(yield func(place) bool) {
 		for _, name := range names {
 			path := filepath.Join(r.Path, name)

@@ -168,9 +168,11 @@ func (c *Client) replaceKey(ctx context.Context, p *Profile, old uint32) (change
 	case old != p.KeyToRotate():
 		return c.repeatRotation(ctx, p, old)
 	case old == p.WriterKeyNumber:
-		change, err = c.takeNewKey(ctx, p)
+		change, err = c.takeNewKey(ctx, p, old)
 	default: // it was cut short after that
-		change, err = c.repeatAddition(ctx, p.WriterKeyNumber)
+		if change, err = c.repeatAddition(ctx, p.WriterKeyNumber); hasRule(err, ruleKeyRevoked) {
+			change, err = c.takeNewKey(ctx, p, old)
+		}
 	}
 	if change.Old = old; err != nil {
 		return change, err
@@ -188,8 +190,7 @@ func (c *Client) replaceKey(ctx context.Context, p *Profile, old uint32) (change
 }
 
 // takeNewKey puts a new writer key on the ledger, and then in the profile.
-func (c *Client) takeNewKey(ctx context.Context, p *Profile) (change KeyChanged, err error) {
-	old := p.WriterKeyNumber
+func (c *Client) takeNewKey(ctx context.Context, p *Profile, old uint32) (change KeyChanged, err error) {
 	if err := files.WriteJSON(p.path(retiringKeyFile), old); err != nil {
 		return change, err
 	}
@@ -221,13 +222,15 @@ func (c *Client) repeatRotation(ctx context.Context, p *Profile, old uint32) (Ke
 		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%v", err)
 	}
 	change, err := c.repeatAddition(ctx, number)
-	if change.Old = old; errors.Is(err, fs.ErrNotExist) {
+	if change.Old = old; hasRule(err, ruleKeyRevoked) { // since then
+		err = nil
+	} else if errors.Is(err, fs.ErrNotExist) {
 		err = errorf(WrongCall, ruleProfile, "key %d was replaced by key %d, without whose file the receipt cannot be found: %v", old, number, err)
 	}
 	return change, err
 }
 
-// repeatAddition returns the receipt for a key that was added for this profile. It adds none.
+// repeatAddition returns the receipt for a key that was added for this profile, also with the refusal that it has been revoked. It adds none.
 func (c *Client) repeatAddition(ctx context.Context, number uint32) (change KeyChanged, err error) {
 	p := *c.profile
 	p.WriterKeyNumber, change.New = number, number
@@ -240,7 +243,7 @@ func (c *Client) repeatAddition(ctx context.Context, number uint32) (change KeyC
 	} else if !added {
 		return change, errorf(WrongCall, ruleProfile, "key %d of %s did not come by a rotation", number, p.Dir)
 	}
-	change.Saved, err = c.Write(ctx, c.addition(key))
+	_, change.Saved, err = c.AddWriterKey(ctx, key)
 	return change, err
 }
 

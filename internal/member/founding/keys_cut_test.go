@@ -68,6 +68,23 @@ func TestChangesOfKeyBesideOtherRuns(t *testing.T) {
 	})
 }
 
+func TestARotationFinishesThoughItsNewKeyHasBeenRevoked(t *testing.T) {
+	s := running(t, 3)
+	// This run was killed just before it revoked key 1.
+	c, key := s.open("bank1"), sig.GenerateKey()
+	number, _, err := c.AddWriterKey(t.Context(), key)
+	s.must(err)
+	p := c.Profile()
+	p.WriterKey, p.WriterKeyNumber = key, number
+	s.must(p.Save())
+	s.must(os.WriteFile(filepath.Join(p.Dir, "writer-retiring.json"), []byte("1"), 0o600))
+
+	s.ok("member key revoke 2 --as bank1")
+	s.ok("member key rotate --as bank1")
+	s.wantKeys("bank1", 3)
+	s.ok("record put a 1 --as bank1")
+}
+
 func TestAdoptingKeysAfterAnEarlyRotationOrAKill(t *testing.T) {
 	s := running(t, 3)
 	s.ok("member create new --name bank1 --class bank --salt-from bank1")
