@@ -25,7 +25,7 @@ We logged each link's limit and lanes, the leader's log, each client's queues, a
 The leader's own mistakes on a far too narrow pipe are in [bug-too-narrow-stall.md](bug-too-narrow-stall.md).
 
 **Cost.** For 30 s after a queue, small frames wait up to 7.5 ms on each hop. A join over a long link starts more slowly. A change of nodes can wait 30 s longer.
-A client whose long path has just overflowed waits for up to 16 s with near nodes that answer pings and no writes. A leader whose uplink is full may drain a backlog less evenly, which was not measured.
+A client whose long path has just overflowed [waits 1.5 s](bug-client-stays-with-stuck-near-nodes.md) with near nodes that answer pings and no writes. A leader whose uplink is full may drain a backlog less evenly, which was not measured.
 
 ## What is still open
 
