@@ -83,7 +83,7 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 			// Every node in reach has said so. Only the leader's word against a key is final, since a
 			// lagging or retired node has not heard of a new one, and may be the first to be reached.
 			return last
-		case lost != nil && pause == longestPause: // Several rounds have found no node that holds it.
+		case lost != nil && pause == longestPause && c.network.triedAll(): // Several rounds have found no node that holds it.
 			return lost
 		case q.node != "" && c.network.unlisted(q.node):
 			return c.network.obstacle(q.node)
@@ -237,6 +237,18 @@ func (w *network) cutOff(n *node) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.lost(n)
+}
+
+// triedAll tells whether the first dial of every node has ended. Until then one that is not up may only be far away.
+func (w *network) triedAll() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, n := range w.nodes {
+		if !n.up && n.trouble == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // unlisted tells whether the directory of the leader, or else of the entry node, lacks a node, so that waiting for it is useless.

@@ -30,28 +30,17 @@ func (c *Client) guard(ctx context.Context, p *Proposal) (Progress, error) {
 	if !p.guarded() {
 		return Progress{}, nil
 	}
-	status, err := c.Status(ctx)
+	status, err := c.status(ctx, true)
 	if err != nil {
 		return Progress{}, err
-	}
-	// Status does not wait for a node that is far away, and what a node has not said counts against the proposal.
-	risks, unheard := p.risks(status), silent(status)
-	if risks.Objection == "" || len(unheard) == 0 {
-		return risks, nil
-	}
-	if status, err = c.status(ctx, true); err != nil {
-		return Progress{}, err
-	}
-	if slices.ContainsFunc(silent(status), func(name string) bool { return !slices.Contains(unheard, name) }) {
-		return risks, nil // what such a node has said may be the objection
 	}
 	return p.risks(status), nil
 }
 
-// silent returns the nodes that have not answered, but for retired ones.
+// silent returns the nodes that have not answered, but for retired ones that are off: most of those never return.
 func silent(status *Status) (names []string) {
 	for _, n := range status.Nodes {
-		if !n.Up && n.Role != string(governance.Retired) {
+		if n.Unheard || !n.Up && n.Role != string(governance.Retired) {
 			names = append(names, n.Name)
 		}
 	}

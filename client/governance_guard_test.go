@@ -77,6 +77,7 @@ func TestTheGuardDoesNotTakeADamagedRetireeForEmpty(t *testing.T) {
 			{NodeStatus{Up: true, Account: Account{Keep: "the voters have holes"}}, RuleHistoryHeld},
 			{NodeStatus{Up: true, Account: Account{Keep: "the voters have holes", Code: governancetest.Code, Commit: 9, Holes: lost}}, ""},
 			{NodeStatus{}, ""},
+			{NodeStatus{Unheard: true}, RuleHistoryHeld},
 		} {
 			c.retiree.Name, c.retiree.Role = "n4", "retired"
 			if risks := p.risks(&Status{Leader: "n1", Nodes: append([]NodeStatus{c.retiree}, voters...)}); risks.rule != c.rule {

@@ -106,6 +106,8 @@ type Progress struct {
 	KeepRunning []string `json:"keep_running,omitempty"`
 	// Unreached nodes have no more part in the ledger, but have not been heard to erase their signing keys.
 	Unreached []string `json:"unreached,omitempty"`
+	// Unheard are those of the Unreached that may well run, and be needed: see NodeStatus.Unheard.
+	Unheard []string `json:"unheard,omitempty"`
 
 	rule string // of the objection
 }
@@ -146,7 +148,9 @@ func (c *Client) followChange(ctx context.Context, p *Proposal) (progress Progre
 		case n.SafeToStop:
 			progress.SafeToStop = append(progress.SafeToStop, name)
 		case !n.Up && p.State == governance.Applied:
-			progress.Unreached = append(progress.Unreached, name)
+			if progress.Unreached = append(progress.Unreached, name); n.Unheard {
+				progress.Unheard = append(progress.Unheard, name)
+			}
 		default:
 			progress.KeepRunning = append(progress.KeepRunning, name)
 		}

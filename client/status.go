@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -11,13 +12,13 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// Once most nodes have answered, Status gives the others this long, plus as long again as those took.
-const statusGrace = 250 * time.Millisecond
-
-// statusLimit bounds Status while most nodes are silent.
+// statusLimit is how long Status waits for a node. It may be far away, and a new connection takes four round trips.
 const statusLimit = 2 * time.Second
 
-// patientLimit takes the place of both where every node's answer matters. A new connection takes four round trips.
+// Once most nodes have answered, those that they do not hear either get only this long, plus as long again as that took.
+const statusGrace = 250 * time.Millisecond
+
+// patientLimit takes the place of both where every node's answer matters.
 const patientLimit = 3 * time.Second
 
 // maxSurveys lets Status follow a whole change of nodes: the vote, the transition and the handover.
@@ -43,6 +44,8 @@ type NodeStatus struct {
 	Up      bool   `json:"up"`
 	Trouble string `json:"trouble,omitempty"` // why it is not up
 	Mending bool   `json:"mending,omitempty"` // it runs, and is not up only because it is mending its stores
+	// Unheard is true of a node that is not up, but may well run: its time to answer ran out, or it turned the client away.
+	Unheard bool `json:"unheard,omitempty"`
 	// Signs is true of a voter that could sign a write now. Only Client.Status sets it, and Obstacle.
 	Signs    bool   `json:"signs"`
 	Obstacle string `json:"obstacle,omitempty"` // what the leader has against a node that reports nothing wrong itself
@@ -109,37 +112,42 @@ func (c *Client) survey(ctx context.Context, peers []governance.Peer, patient bo
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
+	type result struct {
+		at   int
+		node NodeStatus
+		err  error
+	}
 	began, status := time.Now(), &Status{Nodes: make([]NodeStatus, len(peers))}
-	results, serving := make(chan error, len(peers)), 0
+	results, awaited, serving := make(chan result, len(peers)), map[string]governance.Role{}, 0
 	for i, peer := range peers {
-		if peer.Role != governance.Retired {
+		if awaited[peer.Name] = peer.Role; peer.Role != governance.Retired {
 			serving++
 		}
 		go func() {
-			node, e := &status.Nodes[i], c.network.endpointOf(peer)
-			*node = NodeStatus{Account: Account{Name: peer.Name, Role: string(peer.Role)}, Owner: peer.Owner, Address: e.address}
-			account, err := c.account(ctx, e)
-			if node.Up = err == nil; node.Up {
-				account.Name, account.Role = node.Name, node.Role
-				node.Account = *account
-			} else if keep, ok := protocol.ReadMendingRetiree(err.Error()); ok && peer.Role == governance.Retired {
-				node.Up, node.Keep, node.SafeToStop = true, keep, keep == ""
-			} else {
-				node.Trouble, node.Mending = err.Error(), strings.HasSuffix(err.Error(), protocol.Mending)
-			}
-			results <- err
+			node, err := c.examine(ctx, peer)
+			results <- result{i, node, err}
 		}()
 	}
 	var refusal error
-	up := 0
-	for range peers {
-		err := <-results
-		if failure, ok := errors.AsType[*protocol.Failure](err); ok && failure.Code == protocol.CodeForbidden {
-			refusal = errorf(Refused, failure.Code.String(), "%s", failure.Reason)
-		} else if err == nil {
-			if up++; up == serving/2+1 && !patient {
-				time.AfterFunc(statusGrace+time.Since(began), cancel)
+	var grace <-chan time.Time
+	up, graceOver := 0, false
+	for answers := 0; answers < len(peers); {
+		select {
+		case <-grace:
+			graceOver = true
+		case r := <-results:
+			answers, status.Nodes[r.at] = answers+1, r.node
+			delete(awaited, r.node.Name)
+			if failure, ok := errors.AsType[*protocol.Failure](r.err); ok && failure.Code == protocol.CodeForbidden {
+				refusal = errorf(Refused, failure.Code.String(), "%s", failure.Reason)
+			} else if r.err == nil {
+				if up++; up == serving/2+1 && !patient {
+					grace = time.After(statusGrace + time.Since(began))
+				}
 			}
+		}
+		if graceOver && status.missesAll(awaited) {
+			cancel()
 		}
 	}
 	if up == 0 && refusal != nil {
@@ -157,6 +165,42 @@ func (c *Client) survey(ctx context.Context, peers []governance.Peer, patient bo
 	}
 	status.History = status.countHistory()
 	return status, nil
+}
+
+// missesAll tells whether the nodes that have answered do not hear any of the awaited ones either.
+// That shows nothing of a retired node, with which they need keep no link.
+func (s *Status) missesAll(awaited map[string]governance.Role) bool {
+	for name, role := range awaited {
+		if role == governance.Retired || slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool {
+			return n.Leader == name || slices.ContainsFunc(n.Peers, func(p PeerAccount) bool { return p.Name == name && p.Up })
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+// examine returns what a node says of itself, or why it has not.
+func (c *Client) examine(ctx context.Context, peer governance.Peer) (NodeStatus, error) {
+	e := c.network.endpointOf(peer)
+	node := NodeStatus{Account: Account{Name: peer.Name, Role: string(peer.Role)}, Owner: peer.Owner, Address: e.address}
+	account, err := c.account(ctx, e)
+	if node.Up = err == nil; node.Up {
+		account.Name, account.Role = node.Name, node.Role
+		node.Account = *account
+	} else if keep, ok := protocol.ReadMendingRetiree(err.Error()); ok && peer.Role == governance.Retired {
+		node.Up, node.Keep, node.SafeToStop = true, keep, keep == ""
+	} else {
+		node.Trouble, node.Mending = err.Error(), strings.HasSuffix(err.Error(), protocol.Mending)
+		_, spoke := errors.AsType[*protocol.Failure](err)
+		node.Unheard = spoke || ctx.Err() != nil || timedOut(err)
+	}
+	return node, err
+}
+
+func timedOut(err error) bool {
+	failure, ok := errors.AsType[net.Error](err)
+	return ok && failure.Timeout()
 }
 
 // account asks over the standing link if there is one. Otherwise it dials, so that the answer tells of

@@ -130,7 +130,8 @@ func (v proposalView) writeStanding(w io.Writer) {
 	row("Waits for", v.Waiting)
 	row("Keep running", v.KeepRunning...)
 	row("Safe to switch off", v.SafeToStop...)
-	row("Retired and off", v.Unreached...)
+	row("Retired, and may still run", v.Unheard...)
+	row("Retired and off", slices.DeleteFunc(slices.Clone(v.Unreached), func(name string) bool { return slices.Contains(v.Unheard, name) })...)
 }
 
 func (a *app) proposalListCommand() *cobra.Command {

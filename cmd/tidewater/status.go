@@ -90,6 +90,8 @@ func nodeState(n client.NodeStatus, leader string) string {
 	switch {
 	case n.Mending:
 		return "mending its stores from its peers; keep it running"
+	case n.Unheard && retired:
+		return "not heard, and may still run: " + n.Trouble
 	case !n.Up && retired:
 		return "off"
 	case !n.Up && n.Signs:

@@ -32,14 +32,17 @@ func (a *app) voteCommand() *cobra.Command {
 			return err
 		}
 		var risks client.Progress
+		cleared := *anyway
 		if args[1] == "yes" && !*anyway {
-			risks, _ = c.Progress(ctx, p) // it only informs, and Vote asks the nodes for itself
+			// This is the guard's own judgement. To ask again would wait once more for each silent node.
+			risks, err = c.Progress(ctx, p)
+			cleared = err == nil && risks.Objection == ""
 		}
 		var briefing strings.Builder
 		writeItems(&briefing, slices.Concat(p.Does, p.Consequences, risks.Holdings, risks.Cautions))
 		progress("%s votes %s on proposal %s, by %s:\n%s", c.Profile().Name, args[1], p.ID, p.Proposer, strings.TrimRight(briefing.String(), "\n"))
 		cast := c.Vote
-		if *anyway {
+		if cleared {
 			cast = c.VoteAnyway
 		}
 		saved, err := write.keep(cast(ctx, p.ID, args[1] == "yes"))

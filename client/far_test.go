@@ -1,0 +1,81 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+func TestStatusTellsARetireeThatIsFarOrSilentFromOneThatIsOff(t *testing.T) {
+	for name, test := range map[string]struct {
+		paused, dead, refuses bool
+		up, unheard           bool
+	}{
+		"far":                   {up: true},
+		"paused":                {paused: true, unheard: true},
+		"it does not know us":   {refuses: true, unheard: true},
+		"nothing listens there": {dead: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFakes(t)
+				f.roundTrip, f.near = time.Millisecond, map[string]time.Duration{"n4": 200 * time.Millisecond}
+				f.paused["n4"], f.dead["n4"] = test.paused, test.dead
+				f.onCall = func(call *fakeCall) bool {
+					if !test.refuses || call.node != "n4" {
+						return false
+					}
+					call.fail(protocol.CodeForbidden)
+					return true
+				}
+				retiree := governance.Peer{Name: "n4", Address: "far:1", TLSKey: f.NewNode("n4", "bank4").TLSKey.Public(), Role: governance.Retired}
+				f.directory = &governance.Directory{Nodes: append(slices.Clone(f.directory.Nodes), retiree)}
+				f.appendRoot()
+				c := f.open("", client.Options{})
+				time.Sleep(time.Second)
+				if n := must(c.Status(t.Context())).Nodes[3]; n.Up != test.up || n.Unheard != test.unheard {
+					t.Errorf("up is %v, and unheard %v: %s", n.Up, n.Unheard, n.Trouble)
+				}
+			})
+		})
+	}
+}
+
+func TestStatusWaitsForAFarVoterThatTheOthersHear(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.roundTrip, f.near = time.Millisecond, map[string]time.Duration{"n3": 200 * time.Millisecond}
+		f.onCall = func(call *fakeCall) bool {
+			if call.Kind != protocol.KindStatus || call.node != "n1" {
+				return false
+			}
+			call.reply(protocol.JSON(protocol.Status{Term: 1, Leader: "n1", Peers: []protocol.PeerStatus{{Name: "n3", Up: true}}}))
+			return true
+		}
+		if n := must(f.open("", client.Options{}).Status(t.Context())).Nodes[2]; !n.Up {
+			t.Errorf("n3 is not up: %s", n.Trouble)
+		}
+	})
+}
+
+func TestEntriesAreNotCalledLostBeforeAFarNodeHasBeenReached(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.roundTrip, f.near = time.Millisecond, map[string]time.Duration{"n3": 200 * time.Millisecond}
+		f.onCall = func(call *fakeCall) bool {
+			if call.Kind != protocol.KindReceipt || call.node == "n3" {
+				return false
+			}
+			call.send(protocol.AcceptedLoss(governance.Span{First: 1, End: 2}, 2).Append(protocol.Begin(nil, protocol.KindFailure, call.Call)))
+			return true
+		}
+		if _, err := f.open("", client.Options{}).Receipt(t.Context(), 1); err != nil {
+			t.Error(err)
+		}
+	})
+}
