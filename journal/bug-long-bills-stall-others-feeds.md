@@ -11,3 +11,7 @@
 **Test.** `TestABillsLongPastIsReplayedOnceForAllWitnesses` counts the reads.
 
 **Cost.** Up to 30 MB on a ledger with 16 million such changes; past that the node forgets them all and begins again. The first feed after a start can still take that one replay, about 10 µs for each change.
+
+**What stays open.** The tester's script still fails its first half: the feed just after the upgrade timed out on three crowded cores, and all three later ones were served. The endorsee can be as far back as the issue,
+and rows from before version 3 do not say where. Reading forward from the head would serve most feeds, at the price of a second way to work out the same thing; it was not built.
+`TestTheFirstWitnessOfALongLivedBillReadsLittle` is expected to fail.

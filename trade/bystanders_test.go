@@ -2,12 +2,14 @@ package trade_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -82,6 +84,24 @@ func TestABillsLongPastIsReplayedOnceForAllWitnesses(t *testing.T) {
 			t.Errorf("event %d is in the feeds of %v, not %v, after %d reads: %v", position, told, want, reads, err)
 		}
 	}
+}
+
+func TestTheFirstWitnessOfALongLivedBillReadsLittle(t *testing.T) {
+	w, reads := newWorld(), 0
+	w.setVersion(2)
+	wander(t, w, 1000)
+	x := w.witness()
+	writeAt := x.WriteAt
+	x.WriteAt = func(position uint64) (string, entry.Write, error) { reads++; return writeAt(position) }
+	if _, err := w.told(w.position-2, x); err != nil {
+		t.Fatal(err)
+	}
+	known.Bug(t, "first-feed-replays-long-bills", func() error {
+		if reads > 64 {
+			return fmt.Errorf("it reads %d entries to judge one", reads)
+		}
+		return nil
+	})
 }
 
 func TestAWitnessDoesNotGuessAtAnEntryThatMayYetTurnUp(t *testing.T) {
