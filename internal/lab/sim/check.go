@@ -151,6 +151,9 @@ func (w *world) sawVote(p *process, to int, term uint64) {
 	if !hasVoted {
 		w.ballots[ballot{p.id, term}] = candidate
 	}
+	if p.stamped && hasVoted && earlier.id != to && term == p.votedUnstampedIn {
+		fail("stamped-first", "%s voted unstamped for %s and then for %s in term %d", p.name, nameOf(earlier.id), nameOf(to), term)
+	}
 	if p.stamped {
 		return
 	}

@@ -129,22 +129,29 @@ func TestAnUnprovenDiskIsNotConfirmedWhileItsSignatureIsOnItsWay(t *testing.T) {
 // n2's own disk knows nothing of the vote that it gave from a peer's.
 func TestAVoteFromAnUnprovenDiskBindsTheDiskThatComesBack(t *testing.T) {
 	story(t, 3, func(s *stage) {
-		s.isolate(3)
+		peers := s.machine(3).disk.clone()
 		saved := s.save(1)
+		s.settle()
 		s.kill(1, 2, 3)
-		s.heal()
 		own := s.machine(2).disk
-		s.machine(2).disk, s.machine(2).unproven = s.machine(3).disk.clone(), true
+		s.machine(2).disk, s.machine(2).unproven = peers, true
 		s.restart(1, 2, 3)
 		s.runFor(5 * time.Second)
 		s.block(sentBy(1), sentTo(3))
 		s.block(sentBy(1), kind(consensus.KindAppend))
 		s.elect(1)
+		s.isolate(1)
+		rival := s.block(sentBy(3), kind(consensus.KindAskVote))
+		s.stand(3)
+		s.settle()
+		s.expect(len(rival.caught) > 0 && s.node(3).status.Term == s.machine(2).votedUnstampedIn, "n3 stands in the term of that vote")
 		s.machine(2).unproven = false
 		s.restore(2, own)
-		s.isolate(1)
+		s.until("n2 counts", func() bool { return s.node(2).stamped })
+		s.release(rival)
+		s.settle()
 		s.free = true
 		s.until("n2 and n3 elect one of themselves", func() bool { return s.node(2).status.Leads || s.node(3).status.Leads })
-		s.recover(saved, s.save(2))
+		s.recover(saved, s.save(s.leader()))
 	})
 }

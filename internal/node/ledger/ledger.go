@@ -243,6 +243,11 @@ func (l *Ledger) Write(batches ...*Batch) error {
 	if err := l.failed(); err != nil || len(batches) == 0 {
 		return err
 	}
+	// Only a vote is not worth the files that may be put back. With no stamp, it is the platform counter that keeps it.
+	if w := l.wreck.Load(); w != nil && !slices.ContainsFunc(batches, w.isPassedBy) {
+		l.log.written += uint64(len(batches))
+		return nil
+	}
 	if err := l.DropGap(); err != nil {
 		return err
 	}

@@ -185,6 +185,11 @@ type wreck struct {
 	left tip
 }
 
+// isPassedBy tells whether a batch has more to store than a term and a vote.
+func (w *wreck) isPassedBy(b *Batch) bool {
+	return len(b.entries) > 0 || b.Size != w.left.size || b.certificate != w.left.certificate || b.Stamp != platform.Stamp{}
+}
+
 // salvage durably drops the rest of a damaged log, if there is one. The caller holds the upkeep lock.
 func (l *Ledger) salvage() error {
 	w := l.wreck.Load()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/platform"
 )
 
 // withTail makes a log of committed frames, and then some that no base can stand in for.
@@ -206,4 +207,31 @@ func TestALogThatIsPutBackWhileTheLedgerIsOpenStays(t *testing.T) {
 	_ = l.Close() // It may have noticed.
 	d.open()
 	must(t, errors.Join(differs(d.Ledger, d.synced), d.Close()))
+}
+
+func TestAVoteSpoilsNoLogThatCanBePutBack(t *testing.T) {
+	for _, putBack := range []bool{true, false} {
+		d, _, _ := twins(t, 0)
+		d.withTail()
+		must(t, d.Close())
+		eachFile(t, "*.log", func(path string) error { return os.Rename(path, path+".1") })
+		l, err := Open(vfs.Default, folder, Tiny())
+		must(t, err)
+		l.SetVote(7, "n3")
+		must(t, l.Write(l.Cut(platform.Stamp{})))
+		if !putBack {
+			must(t, l.Write(l.Cut(platform.Stamp{Start: 2, Sync: 1})))
+		}
+		must(t, l.Close())
+		if putBack {
+			eachFile(t, "*.log.1", func(path string) error { return os.Rename(path, strings.TrimSuffix(path, ".1")) })
+		}
+		d.open()
+		if term, votedFor := d.Vote(); putBack {
+			must(t, differs(d.Ledger, d.synced))
+		} else if term != 7 || votedFor != "n3" {
+			t.Errorf("the stamp covers a vote for %q in term %d", votedFor, term)
+		}
+		must(t, d.Close())
+	}
 }

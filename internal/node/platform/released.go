@@ -1,12 +1,14 @@
 package platform
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/internal/node/disk"
@@ -60,26 +62,44 @@ func fingerprint(values ...any) uint64 {
 	return max(1, binary.LittleEndian.Uint64(hash[:]))
 }
 
-// findReleased looks for the node's counter of release 0.1.0, and judges which counter vouches.
-func (c *Counter) findReleased(node, dataDir string) error {
-	r := &released{path: filepath.Join(c.dir, releasedName(node)), dataDir: dataDir}
-	info, err := os.Stat(r.path)
+// readReleased returns nil if there is no such file.
+func (c *Counter) readReleased(path string) (*released, error) {
+	r := &released{path: path}
+	info, err := os.Stat(path)
 	if errors.Is(err, os.ErrNotExist) {
-		c.kept = c.found.gone()
-		return nil
+		return nil, nil
 	}
 	var data []byte
 	if err == nil {
 		r.moved = info.ModTime()
-		data, err = disk.ReadFile(c.fs, r.path)
+		data, err = disk.ReadFile(c.fs, path)
 	}
 	if err != nil && !disk.Unreadable(err) {
-		return fmt.Errorf("reading the platform counter of release 0.1.0: %w", err)
+		return nil, fmt.Errorf("reading the platform counter of release 0.1.0: %w", err)
 	}
 	if err == nil {
 		r.reading = newestReading(data, 0)
 	}
 	r.lost = r.writes == 0 && (err != nil || len(data) > 0)
+	return r, nil
+}
+
+// findReleased looks for the node's counter of release 0.1.0, and judges which counter vouches.
+func (c *Counter) findReleased(node, dataDir string) error {
+	path := filepath.Join(c.dir, releasedName(node))
+	r, err := c.readReleased(path)
+	if err == nil && (r == nil || r.last.Sync == 0 && !r.lost) { // That release may have begun one in the place of a hidden one.
+		var hidden *released
+		hidden, err = c.readReleased(path + hiddenSuffix)
+		r = cmp.Or(hidden, r)
+	}
+	if err != nil {
+		return err
+	} else if r == nil {
+		c.kept = c.found.gone()
+		return nil
+	}
+	r.dataDir = dataDir
 	c.released, c.kept = r, c.found
 	if r.finding, err = c.judgeOrder(); err != nil {
 		return err
@@ -197,17 +217,36 @@ func (c *Counter) MayOwn(stamp Stamp) bool {
 	return c.NeededByRelease() && (r.fits(stamp) && !r.ReleasedSeemsOld || c.fits(stamp) && !r.OwnOutdated && !r.OwnSeemsOld)
 }
 
+// hiddenSuffix ends the name of an old counter that only this release may go by.
+const hiddenSuffix = ".before-vote"
+
+// hideReleased keeps the old counter from the earlier releases, which would not know of a vote that this one notes.
+func (c *Counter) hideReleased() error {
+	r := c.released
+	if r == nil || strings.HasSuffix(r.path, hiddenSuffix) {
+		return nil
+	}
+	if err := errors.Join(c.fs.Rename(r.path, r.path+hiddenSuffix), disk.SyncDir(c.fs, c.dir)); err != nil {
+		c.failed = fmt.Errorf("renaming the platform counter of release 0.1.0: %w", err)
+		return c.failed
+	}
+	r.path += hiddenSuffix
+	return nil
+}
+
 // dropReleased durably removes the old counter, before the node signs what that would not know of. It would
 // otherwise vouch for a backup from the day of the upgrade, to release 0.1.0 or if the new one is lost.
 func (c *Counter) dropReleased() error {
 	if c.released == nil {
 		return nil
 	}
-	err := c.fs.Remove(c.released.path)
-	if err == nil || errors.Is(err, os.ErrNotExist) {
-		err = disk.SyncDir(c.fs, c.dir)
+	var err error
+	for _, suffix := range [...]string{hiddenSuffix, ""} {
+		if failed := c.fs.Remove(strings.TrimSuffix(c.released.path, hiddenSuffix) + suffix); !errors.Is(failed, os.ErrNotExist) {
+			err = errors.Join(err, failed)
+		}
 	}
-	if err != nil {
+	if err = errors.Join(err, disk.SyncDir(c.fs, c.dir)); err != nil {
 		c.failed = fmt.Errorf("removing the platform counter of release 0.1.0: %w", err)
 		return c.failed
 	}

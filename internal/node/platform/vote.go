@@ -14,7 +14,10 @@ func (c *Counter) NoteVote(term uint64) error {
 	c.saving.Lock()
 	defer c.saving.Unlock()
 	c.vote = vote{Term: max(term, c.vote.Term), Last: c.last}
-	return c.save()
+	if err := c.save(); err != nil {
+		return err
+	}
+	return c.hideReleased()
 }
 
 // VotedIn returns the term of that vote until the counter advances, and otherwise 0. Whatever its disk says,
@@ -22,7 +25,7 @@ func (c *Counter) NoteVote(term uint64) error {
 func (c *Counter) VotedIn() uint64 { return c.vote.Term }
 
 // recorded returns the last advance as the record gives it. While there is a vote that is past every stamp, so that
-// a release which cannot read the note trusts no disk. A counter that has never advanced vouches for none as it is.
+// a release which cannot read the note trusts no disk. If it has never advanced, hiding the counter of 0.1.0 does that.
 func (c *Counter) recorded() Stamp {
 	if c.vote.Term > 0 && c.last.Sync > 0 {
 		return Stamp{Start: c.start, Sync: 1}

@@ -2,11 +2,14 @@ package platform
 
 import (
 	"encoding/binary"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/disk"
 )
 
@@ -48,5 +51,26 @@ func TestTheNotesOfAPageDoNotOverlap(t *testing.T) {
 		if end := offsets[i] + binary.Size(n) + disk.ChecksumBytes; end > offsets[i+1] {
 			t.Errorf("a %T ends at %d", n, end)
 		}
+	}
+}
+
+func TestAVoteHidesTheOldCounterFromEarlierReleases(t *testing.T) {
+	n, own := newOldNode(t, 3, Stamp{3, 50}), Stamp{3, 50}
+	old := filepath.Join(n.Settings.Platform, "n1.counter")
+	n.start(entry.ID{}, func(c *Counter, _ uint64) { check(t, c.NoteVote(7), c.NoteVote(8)) })
+	if _, err := os.Stat(old); err == nil {
+		t.Fatal("an earlier release would still go by its counter")
+	}
+	for range 2 {
+		n.start(entry.ID{}, func(c *Counter, _ uint64) {
+			if !c.Trusts(own) || c.VotedIn() != 8 {
+				t.Errorf("its own disk is trusted: %t, after a vote in term %d", c.Trusts(own), c.VotedIn())
+			}
+		})
+		check(t, os.WriteFile(old, nil, 0o600)) // as a start of 0.1.0 does
+	}
+	n.start(entry.ID{}, func(c *Counter, start uint64) { advance(t, c, Stamp{start, 1}) })
+	if left, err := filepath.Glob(old + "*"); err != nil || len(left) > 0 {
+		t.Errorf("after an advance these are left: %v, %v", left, err)
 	}
 }
