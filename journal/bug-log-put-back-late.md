@@ -10,4 +10,5 @@
 
 **Test.** `TestALogThatIsPutBackTooLateIsNotTakenForThePresentOne`, which panicked in the same way without the fix.
 
-**Cost.** None.
+**Cost.** A log that came back just after the node had taken its first entries used to pass, by the luck of its numbers. Now it is ignored. If that happens on a majority, writes wait until
+the voter that led them is back. Two scripts of [the forgotten vote](bug-r20.md) relied on that luck to set their case up; the variant that puts whole folders back is not affected, and holds.
