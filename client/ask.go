@@ -229,9 +229,9 @@ func (w *network) best(q *question, tried []*node) (best *node) {
 	return best
 }
 
-// cutOff tells whether n cannot confirm a read, and another node can.
+// cutOff tells whether n cannot confirm a read, and the entry node can. If reads pass that one over, choose might only return n again.
 func (w *network) cutOff(n *node) bool {
-	if entry := w.entry.Load(); entry == nil || entry == n {
+	if entry := w.entry.Load(); entry == nil || entry == n || entry.outrun() {
 		return false
 	}
 	w.mu.Lock()

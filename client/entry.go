@@ -64,7 +64,7 @@ func (w *network) forsaken(term uint64) bool {
 
 // lost tells whether the calls that n holds should be put to another node. It needs w.mu.
 func (w *network) lost(n *node) bool {
-	if !n.usable() || n.mute || n.stuck || w.barred(n) || w.nodes[n.name] != n {
+	if !n.usable() || n.mute || n.stuck || w.nodes[n.name] != n {
 		return true
 	}
 	if !w.lags(n) {
@@ -96,7 +96,7 @@ func (w *network) pickEntry(leader *node) *node {
 	var fit, spare []*node
 	for _, n := range w.nodes {
 		switch {
-		case !n.usable() || w.barred(n):
+		case !n.usable():
 		case n.refers && !w.lags(n) && w.nodes[n.outlook.Leader] != nil && w.nodes[n.outlook.Leader].up:
 			return leader // if that is distrusted, the writes wait for it
 		case n.avoidUntil == 0 && !w.lost(n):

@@ -13,10 +13,3 @@ func (c *Client) OpenCalls() (count int) {
 	}
 	return count
 }
-
-// NoteLosses stands for the system's counts on the connections to distant nodes.
-func (c *Client) NoteLosses(packets, lost int) {
-	c.network.mu.Lock()
-	defer c.network.mu.Unlock()
-	c.network.crossing.note(c.elapsed(), packets, lost)
-}

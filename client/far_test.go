@@ -79,3 +79,31 @@ func TestEntriesAreNotCalledLostBeforeAFarNodeHasBeenReached(t *testing.T) {
 		}
 	})
 }
+
+// The near node is shunned for a late read, and the one that takes its place has lost the leader unawares.
+func TestAReadIsNotSentToOneNodeOverAndOver(t *testing.T) {
+	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
+		f.change(func() {
+			f.onCall = func(call *fakeCall) bool { return call.Kind == protocol.KindGet && call.node == "n2" }
+		})
+		must(c.Get(t.Context(), client.Read{}, []byte("key")))
+		sent := 0
+		f.change(func() {
+			f.outlooks = map[string]protocol.Outlook{"n2": {Term: 2, Leader: "n2"}}
+			f.onCall = func(call *fakeCall) bool {
+				if call.Kind != protocol.KindGet {
+					return false
+				}
+				sent++
+				return call.node != "n2"
+			}
+		})
+		began := time.Now()
+		must(c.Get(t.Context(), client.Read{}, []byte("key")))
+		f.change(func() {
+			if took := time.Since(began); took > 2*time.Second || sent > 3 {
+				t.Errorf("it was sent %d times, and took %v", sent, took)
+			}
+		})
+	})
+}

@@ -60,7 +60,7 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 	if n.avoidUntil != 0 && now >= n.avoidUntil {
 		if n.provedAt >= n.avoidUntil && n.answerAt-n.provedAt < stallAfter+w.path {
 			n.avoidUntil, n.refers, n.stuck, changed = 0, false, false, true
-		} else if n.led() && !w.barred(n) {
+		} else if n.led() {
 			w.probe(n, now)
 		}
 	}
@@ -127,7 +127,7 @@ func (w *network) investigate(n *node, now time.Duration) bool {
 		case other == n || !other.led():
 		case other.provedAt < n.suspect:
 			w.probe(other, now)
-		case now-other.answerAt >= stallGrace && !w.barred(other):
+		case now-other.answerAt >= stallGrace:
 			n.stuck = true
 		}
 	}

@@ -32,7 +32,6 @@ type network struct {
 	settling, settled uint64           // terms; see awaitsLeader
 	standby           *node            // distant, and has been dialled in time to take over
 	race              race
-	crossing          crossing
 
 	following chan struct{} // full while a directory that a node has named is being fetched
 
@@ -186,10 +185,9 @@ func (w *network) checkLinks() {
 		}
 	}
 	w.checkRace(now)
-	w.checkCrossing(now)
 	// What has silenced the entry node, such as a firewall's restart, may have hit those that would replace it.
 	for _, n := range w.nodes {
-		if links := n.openLinks(); doubted && len(links) > 0 && !w.barred(n) {
+		if links := n.openLinks(); doubted && len(links) > 0 {
 			links[0].challenge()
 		}
 	}

@@ -16,9 +16,8 @@ import (
 type uplink struct {
 	*tls.Conn
 	written  atomic.Int64
-	finished atomic.Int64     // of that, by calls of Write that have returned
-	left     int64            // as of the last tick; guarded by network.mu
-	counted  transport.Losses // likewise
+	finished atomic.Int64 // of that, by calls of Write that have returned
+	left     int64        // as of the last tick; guarded by network.mu
 }
 
 func (u *uplink) Write(frames []byte) (n int, err error) {

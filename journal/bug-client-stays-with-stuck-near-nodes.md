@@ -11,3 +11,5 @@
 **Test.** `TestClientLeavesNearNodesThatAreStuckThoughItsCrossingHasOverflowed`, on fake nodes. It was not shown on real ones, which takes both a full pipe and a hung node.
 
 **Cost.** Clients of a region that answers nothing for 1.5 s cross a full path once more. The effect on `narrow` was not measured.
+
+**Since then** the stay has been [taken out altogether](bug-core3-one-percent-loss-bars-sound-nodes.md), and this test with it.

@@ -10,7 +10,7 @@ We logged each link's limit and lanes, the leader's log, each client's queues, a
 
 | cause | evidence | fix | test |
 |---|---|---|---|
-| **Clients left a region that lagged, across the pipe that made it lag.** | Their receipts took 5 to 15 Mbit/s, and the entries need 4. The links gave way to them, down to 1.3 Mbit/s, so it never ended. | A crossing that loses over 5% of its packets is given up (`client/crossing.go`). | `TestClientKeepsToANearNodeWhileItsCrossingOverflows`, `TestClientComesBackFromACrossingThatOverflowsAndTriesAgainLater` |
+| **Clients left a region that lagged, across the pipe that made it lag.** | Their receipts took 5 to 15 Mbit/s, and the entries need 4. The links gave way to them, down to 1.3 Mbit/s, so it never ended. | A crossing that loses over 5% of its packets is given up. That did harm, and was [taken out again](bug-core3-one-percent-loss-bars-sound-nodes.md). | |
 | A region behind a narrow link got no excerpts, so that its clients would leave. | Flights of 7 to 9 s. | It gets them for as long as it catches up, and a transition waits up to 30 s for it. | `TestNodeThatTrailsBehindACrowdedPathAnswersItsClients`, `TestNodeThatCatchesUpOnALimitedLinkGoesOnAnsweringItsClients`, `TestTransitionWaitsAWhileForAVoterThatTrailsBehindANarrowLink` |
 | **The budget for the uplink undid every cut.** A busy machine's short links showed a queue. | Every link was set to 24 to 35 Mbit/s ten times a second, for 3 s, on a pipe of 10. | Removed, with its tests. Its gain had been [within the noise](between-regions.md#the-uplink) but for the worst case. | |
 | A link that is never held back kept its first limit, and spent packets as if the path had 150 Mbit/s. | 8.5 of 10 Mbit/s were in use before any joiner. | After a queue it gathers by what it carries, and adds strands slowly. That leaves 5 to 7. | `TestAQueueEitherWayMakesALightLinkSparePackets` |
