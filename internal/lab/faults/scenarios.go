@@ -53,6 +53,7 @@ var scenarios = map[string]scenario{
 	"own-node":     {round: ownNode, linked: true},
 	"lossy":        {round: lossy, packets: true},
 	"narrow":       {round: narrow, packets: true},
+	"policed":      {round: policed, packets: true},
 	"cut-off":      {round: cutOff, packets: true},
 	"reroute":      {round: reroute},
 	"flood":        {round: flood},

@@ -95,6 +95,17 @@ func narrow(l *local, round int) {
 		}
 		return
 	}
+	enough.Mbit = max(1, enough.Mbit/5)
+	l.tooNarrow("a narrow pipe", enough)
+}
+
+// policed makes the pipes far too narrow for the load, and has them drop what they cannot carry without queueing it.
+func policed(l *local, _ int) {
+	time.Sleep(outlast)
+	l.tooNarrow("a policer", regions.Quality{LossPercent: l.packets.LossPercent, Mbit: max(2, float64(l.config.Rate)*20/25_000), Policed: true})
+}
+
+func (l *local) tooNarrow(strain string, quality regions.Quality) {
 	fault := record.Fault{Kind: "too-narrow", Backlog: true, Trickle: true}
 	for _, a := range l.voters {
 		for _, b := range l.voters {
@@ -103,9 +114,8 @@ func narrow(l *local, round int) {
 			}
 		}
 	}
-	enough.Mbit = max(1, enough.Mbit/5)
-	l.withoutElection("a narrow pipe", func() {
-		defer l.degrade(fault, enough)()
+	l.withoutElection(strain, func() {
+		defer l.degrade(fault, quality)()
 		time.Sleep(strainFor)
 	})
 }

@@ -25,6 +25,7 @@ type Map struct {
 type Quality struct {
 	LossPercent float64 // of packets, each way
 	Mbit        float64 // what one region may send to another in a second; 0 is no limit
+	Policed     bool    // the pipe has no queue: it lets a short burst through at once, and drops the rest
 }
 
 // Regions returns how many regions there are, or 0 if no number of them has that many pairs.

@@ -33,8 +33,8 @@ type pipe struct {
 }
 
 // admit returns when a packet will have left the pipe, or false if it is dropped.
-func (p *pipe) admit(now time.Time, size int, mbit float64) (time.Time, bool) {
-	if mbit > 0 {
+func (p *pipe) admit(now time.Time, size int, quality Quality) (time.Time, bool) {
+	if quality.Mbit > 0 {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if p.free.Before(now) {
@@ -42,8 +42,10 @@ func (p *pipe) admit(now time.Time, size int, mbit float64) (time.Time, bool) {
 		} else if p.free.Sub(now) > queueLimit {
 			return now, false
 		}
-		p.free = p.free.Add(time.Duration(float64(size) * 8e3 / mbit))
-		now = p.free
+		p.free = p.free.Add(time.Duration(float64(size) * 8e3 / quality.Mbit))
+		if !quality.Policed {
+			now = p.free
+		}
 	}
 	p.carried.Add(uint64(size))
 	return now, true
@@ -116,7 +118,7 @@ func (n *Network) decide(from *host, p *packet, now time.Time) *host {
 	}
 	if from.region != to.region {
 		var admitted bool
-		if p.due, admitted = n.pipes[from.region][to.region].admit(now, p.size, n.quality.Mbit); !admitted || 100*rand.Float64() < n.quality.LossPercent {
+		if p.due, admitted = n.pipes[from.region][to.region].admit(now, p.size, n.quality); !admitted || 100*rand.Float64() < n.quality.LossPercent {
 			return nil
 		}
 		p.due = p.due.Add((n.RoundTrip(from.region, to.region) + rand.N(n.Jitter+1)) / 2)
