@@ -229,6 +229,9 @@ func (q *Queue[T]) Applied(t *Ticket[T], size uint64) {
 	var none T
 	t.Batch, t.term = none, q.term.Load() // the ticket outlives the batch's bytes
 	t.end.Store(size + 1)
+	if size > 0 && q.room.Load() < maxTaken { // many more may be applied before Allow says so
+		q.room.Add(-int64(t.weight))
+	}
 	q.unapplied.Add(-int64(t.weight))
 	if left := t.line.unapplied.Add(-int64(t.weight)); size == 0 || left < maxUnapplied && left+int64(t.weight) >= maxUnapplied {
 		q.changed.Raise()

@@ -5,6 +5,22 @@ import (
 	"time"
 )
 
+// One step of the replica can apply any number of batches, and only its end says how much room is left.
+func TestAppliedBatchesUseUpTheRoom(t *testing.T) {
+	l, applied := newLeader(), 0
+	l.Allow(10 * bytesPerWeight)
+	for range 100 {
+		l.Offer("member", 1, "member")
+	}
+	for tickets, _ := l.take(1); len(tickets) > 0; tickets, _ = l.take(1) {
+		applied++
+		l.Applied(tickets[0], uint64(applied))
+	}
+	if applied != 10 {
+		t.Errorf("%d writes went into the room for 10", applied)
+	}
+}
+
 func TestNothingIsTakenWhileTheLinksHaveNoRoom(t *testing.T) {
 	l := newLeader()
 	l.Allow(0)
