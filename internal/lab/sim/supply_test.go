@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/node/consensus"
+	"tidewater.example/tidewater/internal/node/replica"
 )
 
 // In these stories n1 leads, with n2 and n3 beside it. n4 to n7 are 80 ms away, and so is the joiner n8.
@@ -115,5 +116,16 @@ func TestJoinerWithNoNeighbourGetsPastARoundThatFillsItsFirstWindow(t *testing.T
 		s.runFor(100 * ms)
 		s.decide(1, 1, 2, 3, 4)
 		s.awaitSet(1, 2, 3, 4)
+	})
+}
+
+// What waits in a joiner's lane still crosses the pipe after a neighbour has taken over again.
+func TestLeaderFeedsAJoinerOnlyWhatItsLaneTakes(t *testing.T) {
+	farJoiner(t, func(s *stage) {
+		s.narrowTo(replica.Width{Rate: 1.5e6 / 8}, 8)
+		s.block(kind(consensus.KindAskEntries))
+		crossing := s.block(sentBy(1), sentTo(8), hasEntries)
+		s.runFor(1400 * ms)
+		s.expect(len(crossing.caught) > 0 && len(crossing.caught) <= 2, "%d appends went into a full lane", len(crossing.caught))
 	})
 }

@@ -37,7 +37,7 @@ type gauge struct {
 	until uint64 // the count of appended bytes at which it has no room
 }
 
-// Gauge asks for the width of the links to far voters, if that is due. It may be called before any Ready.
+// Gauge asks for the width of the links to far followers, if that is due. It may be called before any Ready.
 func (c *Core) Gauge(now Now, ask func(name string) Width) {
 	l := c.leading
 	if l == nil || now.Elapsed-l.gauge.at < gaugeInterval {
@@ -46,8 +46,11 @@ func (c *Core) Gauge(now Now, ask func(name string) Width) {
 	l.gauge = gauge{at: now.Elapsed}
 	for _, p := range l.followers {
 		p.width, p.spent = unlimited, 0
-		if carrier := cmp.Or(p.carrier, p); p.voter && p.link.roundTrip >= leastFarTrip {
+		if carrier := cmp.Or(p.carrier, p); p.link.roundTrip >= leastFarTrip {
 			p.width = ask(carrier.name)
+		}
+		if !p.voter { // no commit waits for it, so its link bounds only its own feed
+			p.width = Width{Room: p.width.Room, Rate: p.width.Rate}
 		}
 	}
 	// A path that overflows can hold up every pong. The reach is then 0, though the majority is no nearer.

@@ -54,7 +54,7 @@ func (m *Mesh) startAhead(ctx context.Context, running *sync.WaitGroup, name str
 	unanswered, answered := context.WithCancel(life)
 	unlinked, linked := context.WithCancel(life)
 	h.began, h.answered, h.linked = time.Now(), answered, linked
-	for range min(m.warmStrands(name, trip, 0), strandBudget()-int(m.strands.Load())) {
+	for range min(m.warmStrands(name, trip, true), strandBudget()-int(m.strands.Load())) {
 		m.strands.Add(1)
 		h.dialing++
 		running.Go(func() {

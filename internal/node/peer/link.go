@@ -66,6 +66,7 @@ type link struct {
 	braidSilence int
 	lanes        [braid.Lanes]standstill
 	press        pressure
+	joined       bool                  // one of its ends was no voter at first
 	yields       bool                  // so its limit says little of the path
 	sentBytes    uint64                // at the last tick
 	load         uint64                // about what it has sent in the last two, in bytes

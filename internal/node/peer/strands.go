@@ -64,16 +64,16 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 			if have >= leastStrands && !l.braided() {
 				l.moveToBraid()
 			}
-			warm := leastStrands
+			warm, young := leastStrands, m.young(l, name)
 			if carries {
-				warm = m.warmStrands(name, trip, time.Since(l.began))
+				warm = m.warmStrands(name, trip, young)
 			}
 			if wanted := max(warm, l.braid.Wanted()); l.dialled && have <= wanted {
 				if l.braid.Crowded() { // its queue passes for distance, and handshakes would add to it
 					wanted = leastStrands
 				} else if l.braid.Tight() && !shed {
 					wanted = max(leastStrands, l.braid.Wanted())
-				} else if l.braid.Tight() || time.Since(l.began) > headStartLife { // handshakes in a crowd would flood a narrow path
+				} else if l.braid.Tight() || !young { // handshakes in a crowd would flood a narrow path
 					wanted = min(wanted, max(leastStrands, l.braid.Wanted(), have+int(l.dialing.Load())+warmingStrands))
 				}
 				m.dialStrands(running, l, wanted-have-int(l.dialing.Load())-r.headStart.dialing)
@@ -84,14 +84,26 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 	}
 }
 
+// young tells whether a link may dial its strands all at once. One to a joiner never may, though that can come to vote
+// within a second: all of its links would do so in the same moment, and no commit waits for them. It needs m.mu.
+func (m *Mesh) young(l *link, name string) bool {
+	l.joined = l.joined || !m.betweenVoters(name)
+	return !l.joined && time.Since(l.began) <= headStartLife
+}
+
+func (m *Mesh) betweenVoters(name string) bool {
+	directory := m.Register.Directory()
+	return votes(directory, name) && votes(directory, m.Report.Node)
+}
+
 // warmStrands returns how many strands an idle link keeps. Only one between voters can come to carry the peak at
 // a moment's notice, and a joiner's handshakes would flood a narrow path. It needs m.mu.
-func (m *Mesh) warmStrands(name string, trip, age time.Duration) int {
-	if directory := m.Register.Directory(); !votes(directory, name) || !votes(directory, m.Report.Node) {
+func (m *Mesh) warmStrands(name string, trip time.Duration, young bool) int {
+	if !m.betweenVoters(name) {
 		return leastStrands
 	}
 	warm := braid.MaxStrands
-	if age <= headStartLife {
+	if young {
 		warm = min(int(trip/tripPerStrand), mostAtFirst)
 	}
 	return max(leastStrands, min(warm, strandBudget()/(2*len(m.remotes))))
