@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -99,7 +100,8 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 			if err := l.moveBase(); err != nil {
 				return err
 			}
-		} else if len(l.log.files) == 0 { // The base shows no loss, but the files may only have been moved, with later frames in them.
+		} else if !slices.ContainsFunc(l.log.files, func(file *logFile) bool { return file.bytes > 0 }) {
+			// The base shows no loss, but the files may only have been moved, with later frames in them.
 			left := l.log.tip
 			left.sequence += unseenFrames
 			l.wreck.Store(&wreck{found, left})

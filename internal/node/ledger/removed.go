@@ -67,6 +67,9 @@ func (l *Ledger) putBack(lost []vitalFile) {
 	fs := l.log.fs
 	for _, file := range lost {
 		if stranger, err := fs.Stat(file.path); err == nil && (stranger.Size() > 0 || stranger.IsDir()) {
+			if !stranger.IsDir() && l.holdsNothingIn(file) {
+				continue // It may be the true file, which was away when the ledger was opened.
+			}
 			_ = fs.Rename(file.path, file.path+strangerSuffix) // The ledger's own file matters more.
 		}
 		// This fails if another folder has taken the place of the ledger's. The next Open then finds the loss.
@@ -76,6 +79,11 @@ func (l *Ledger) putBack(lost []vitalFile) {
 			l.options.Log.Warn("a file of the ledger was removed while in use, and has been put back", "path", file.path)
 		}
 	}
+}
+
+// holdsNothingIn tells whether a file has no frame or entry to lose, and the ledger has written none since it was opened.
+func (l *Ledger) holdsNothingIn(file vitalFile) bool {
+	return l.log.written == 0 && (l.Size() == 0 || len(file.contents()) == 0)
 }
 
 // Failure returns why the ledger has stopped, or nil. Any goroutine may call it.

@@ -196,17 +196,27 @@ func TestALogThatIsPutBackTooLateIsNotTakenForThePresentOne(t *testing.T) {
 
 // After a clean stop the base needs no frame, so nothing shows that the missing log had any.
 func TestALogThatIsPutBackWhileTheLedgerIsOpenStays(t *testing.T) {
-	d, _, _ := twins(t, 30)
-	d.reopen()
-	d.add(2)
-	must(t, errors.Join(d.write(), d.closeFiles()))
-	eachFile(t, "*.log", func(path string) error { return os.Rename(path, path+".1") })
-	l, err := Open(vfs.Default, folder, Tiny())
-	must(t, err)
-	eachFile(t, "*.log.1", func(path string) error { return os.Rename(path, strings.TrimSuffix(path, ".1")) })
-	_ = l.Close() // It may have noticed.
-	d.open()
-	must(t, errors.Join(differs(d.Ledger, d.synced), d.Close()))
+	for name, standIn := range map[string]func(){
+		"nothing":         func() {},
+		"an empty file":   func() { must(t, os.WriteFile(folder+"/1.log", nil, 0o600)) },
+		"a spare file":    func() { must(t, os.WriteFile(folder+"/1.log", make([]byte, Tiny().LogBytes), 0o600)) },
+		"not even a base": func() { eachFile(t, "*.base", func(path string) error { return os.Rename(path, path+".1") }) },
+	} {
+		d, _, _ := twins(t, 30)
+		d.reopen()
+		d.add(2)
+		must(t, errors.Join(d.write(), d.closeFiles()))
+		eachFile(t, "*.log", func(path string) error { return os.Rename(path, path+".1") })
+		standIn()
+		l, err := Open(vfs.Default, folder, Tiny())
+		must(t, err)
+		eachFile(t, "*.1", func(path string) error { return os.Rename(path, strings.TrimSuffix(path, ".1")) })
+		_ = l.Close() // It may have noticed.
+		d.open()
+		if err := errors.Join(differs(d.Ledger, d.synced), d.Close()); err != nil {
+			t.Errorf("with %s in its place: %v", name, err)
+		}
+	}
 }
 
 func TestAVoteSpoilsNoLogThatCanBePutBack(t *testing.T) {

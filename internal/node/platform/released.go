@@ -196,6 +196,7 @@ func (c *Counter) ownVouches(stamp Stamp) bool {
 func (c *Counter) releasedVouches(stamp Stamp) bool {
 	r := c.released
 	return c.NeededByRelease() && r.fits(stamp) && (c.last.Sync == 0 || r.OwnOutdated) &&
+		(!r.hidden() || c.vote.Term > 0) && // Otherwise release 0.2.0 has cleared the note of the vote.
 		r.Folder != 0 && r.Folder == identify(r.dataDir) && !r.ledgerDiffers
 }
 
@@ -220,10 +221,12 @@ func (c *Counter) MayOwn(stamp Stamp) bool {
 // hiddenSuffix ends the name of an old counter that only this release may go by.
 const hiddenSuffix = ".before-vote"
 
+func (r *released) hidden() bool { return strings.HasSuffix(r.path, hiddenSuffix) }
+
 // hideReleased keeps the old counter from the earlier releases, which would not know of a vote that this one notes.
 func (c *Counter) hideReleased() error {
 	r := c.released
-	if r == nil || strings.HasSuffix(r.path, hiddenSuffix) {
+	if r == nil || r.hidden() {
 		return nil
 	}
 	if err := errors.Join(c.fs.Rename(r.path, r.path+hiddenSuffix), disk.SyncDir(c.fs, c.dir)); err != nil {

@@ -69,7 +69,16 @@ func TestAVoteHidesTheOldCounterFromEarlierReleases(t *testing.T) {
 		})
 		check(t, os.WriteFile(old, nil, 0o600)) // as a start of 0.1.0 does
 	}
-	n.start(entry.ID{}, func(c *Counter, start uint64) { advance(t, c, Stamp{start, 1}) })
+	n.start(entry.ID{}, func(c *Counter, _ uint64) { // as a start of 0.2.0 does
+		c.vote, c.kept, c.released = vote{}, finding{}, nil
+		check(t, c.save())
+	})
+	n.start(entry.ID{}, func(c *Counter, start uint64) {
+		if c.Trusts(own) || !c.MayOwn(own) {
+			t.Errorf("with the note gone its disk is trusted: %t, and may be its own: %t", c.Trusts(own), c.MayOwn(own))
+		}
+		advance(t, c, Stamp{start, 1})
+	})
 	if left, err := filepath.Glob(old + "*"); err != nil || len(left) > 0 {
 		t.Errorf("after an advance these are left: %v, %v", left, err)
 	}
