@@ -167,3 +167,20 @@ func (w *world) partiesTo(write entry.Write) (members []string) {
 	}
 	return slices.DeleteFunc(members, func(member string) bool { return member == "" })
 }
+
+func TestWhatWasGuessedDuringALossIsNotRecalledAfterIt(t *testing.T) {
+	w := newWorld()
+	w.setVersion(2)
+	issue := wander(t, w, 200)
+	recall, saved, position := new(trade.Recall), w.saved[issue], issue+150
+	for _, held := range []bool{false, true} {
+		if delete(w.saved, issue); held {
+			w.saved[issue] = saved
+		}
+		x := w.witness()
+		x.Recall, x.Lost = recall, []governance.Span{{First: issue, End: issue + 1}}
+		if told, err := w.told(position, x); err != nil || slices.Contains(told, "bank3") != held {
+			t.Errorf("with the issue held: %t, it tells %v (%v)", held, told, err)
+		}
+	}
+}

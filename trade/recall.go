@@ -40,9 +40,12 @@ func (r *Recall) keep(bill string, point ownership) {
 		r.points, r.count = map[string][]ownership{}, 0
 	}
 	points := r.points[bill]
-	if i := sort.Search(len(points), func(i int) bool { return points[i].end >= point.end }); i == len(points) || points[i].end != point.end {
-		// The names would otherwise hold on to the entries that they were read from.
-		point.holder, point.endorsee = strings.Clone(point.holder), strings.Clone(point.endorsee)
+	// The names would otherwise hold on to the entries that they were read from.
+	point.holder, point.endorsee = strings.Clone(point.holder), strings.Clone(point.endorsee)
+	point.skipped = slices.Clip(point.skipped) // Several witnesses may go on from it.
+	if i := sort.Search(len(points), func(i int) bool { return points[i].end >= point.end }); i < len(points) && points[i].end == point.end {
+		points[i] = point // The old one may have skipped an entry that has come back.
+	} else {
 		r.points[strings.Clone(bill)] = slices.Insert(points, i, point)
 		r.count++
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -25,7 +26,8 @@ type Witness struct {
 type ownership struct {
 	end, changes     uint64
 	holder, endorsee string
-	unknown          error // why an entry since the last issue or endorsement could not be read
+	unknown          error    // why an entry since the last issue or endorsement could not be read
+	skipped          []uint64 // those of them whose loss is accepted
 }
 
 // Bills returns the bills whose rows EachBystander reads for the write at a position.
@@ -77,13 +79,15 @@ func (x *Witness) before(position uint64, b *Bill, get func(key []byte) ([]byte,
 	if had.end > position {
 		had = ownership{}
 	}
-	if recalled := x.Recall.latest(b.ID, position); recalled.end > had.end {
+	if recalled := x.Recall.latest(b.ID, position); recalled.end > had.end && !slices.ContainsFunc(recalled.skipped, x.counts) {
 		had = recalled
 	}
 	err := b.VisitChanges(had.end, position, get, func(at uint64) error {
 		if member, w, err := x.WriteAt(at); err == nil {
 			had.follow(member, w)
-		} else if !(governance.Span{First: at, End: at + 1}).Within(x.Lost) {
+		} else if x.excuses(at) {
+			had.skipped = append(had.skipped, at)
+		} else {
 			had.unknown = err
 		}
 		if had.end, had.changes = at+1, had.changes+1; had.changes%recallEvery == 0 && had.unknown == nil {
@@ -102,6 +106,16 @@ func (x *Witness) before(position uint64, b *Bill, get func(key []byte) ([]byte,
 	return had, had.unknown
 }
 
+func (x *Witness) excuses(position uint64) bool {
+	return governance.Span{First: position, End: position + 1}.Within(x.Lost)
+}
+
+// counts tells whether an entry that an earlier witness skipped must not be skipped now, as when it has come back.
+func (x *Witness) counts(position uint64) bool {
+	_, _, err := x.WriteAt(position)
+	return err == nil || !x.excuses(position)
+}
+
 // follow takes a saved write that changed the bill.
 func (o *ownership) follow(signer string, w entry.Write) {
 	e, _ := ParseEvent(w)
@@ -109,6 +123,6 @@ func (o *ownership) follow(signer string, w entry.Write) {
 		o.holder = cmp.Or(e.For, signer)
 	}
 	if o.holder = cmp.Or(e.Holder.Member, o.holder); w.Op == OpIssueBill || w.Op == OpEndorse {
-		o.endorsee, o.unknown = e.Endorsee.Member, nil
+		o.endorsee, o.unknown, o.skipped = e.Endorsee.Member, nil, nil
 	}
 }

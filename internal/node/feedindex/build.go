@@ -3,6 +3,7 @@ package feedindex
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"slices"
@@ -120,6 +121,11 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 	if x.Witness != nil {
 		witness = x.Witness()
 	}
+	// The index outlasts a loss. So an entry whose bystanders only a lost one could tell is listed for everybody.
+	afterLoss := witness != nil && len(witness.Lost) > 0
+	if afterLoss {
+		witness.Lost = nil
+	}
 	for resumed, size := time.Now(), x.StateSize(); position < end; {
 		stop := min(end, position+readEntries)
 		entries, err := x.Ledger.Read(position, stop, math.MaxInt)
@@ -132,7 +138,12 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 			return nil, err
 		}
 		for _, stored := range entries {
-			if err := cmp.Or(EachConcerned(position, stored, get, visit), EachWitnessed(witness, position, stored, get, visit)); err != nil {
+			err := cmp.Or(EachConcerned(position, stored, get, visit), EachWitnessed(witness, position, stored, get, visit))
+			if afterLoss && errors.Is(err, ledger.ErrMissing) {
+				for member := range byMember {
+					visit(member)
+				}
+			} else if err != nil {
 				return nil, err
 			}
 			position++

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -258,6 +259,30 @@ func TestTheIndexListsABystanderFromBeforeVersion3(t *testing.T) {
 	if !slices.Equal(listed, h.rare) {
 		t.Errorf("the endorsee's entries are listed as %v, not %v", listed, h.rare)
 	}
+
+	t.Run("and the issue is lost for a while", func(t *testing.T) {
+		whole, issue := h.witness, h.rare[0]
+		h.holes, h.witness = []ledger.Span{{First: issue, End: issue + 1}}, func() *trade.Witness {
+			x := whole()
+			x.Lost, x.WriteAt = []governance.Span{{First: issue, End: issue + 1}}, func(position uint64) (string, entry.Write, error) {
+				if position == issue {
+					return "", entry.Write{}, ledger.ErrMissing
+				}
+				return whole().WriteAt(position)
+			}
+			return x
+		}
+		fs := vfs.NewMem()
+		h.index(t, fs)
+		h.holes, h.witness, listed = nil, whole, nil
+		feed := h.index(t, fs).Feed([]string{"bank2"})
+		for first, end := feed.Next(0); first < 5000; first, end = feed.Next(end) {
+			listed = append(listed, first)
+		}
+		if !slices.Equal(listed, h.rare) {
+			t.Errorf("once it is back, the endorsee's entries are listed as %v, not %v", listed, h.rare)
+		}
+	})
 }
 
 func TestARecordOfAnEarlierReleaseIsNotTakenUp(t *testing.T) {
