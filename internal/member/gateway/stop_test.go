@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -24,4 +26,18 @@ func (w *world) stopDuringUpload(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 	})}
 	expect(t, g.ok(t, "/v1/records/put", body, "Expect", "100-continue"), object{"version": 1})
+}
+
+func TestTheUnitWaitsForAsLongAsAStopMayTake(t *testing.T) {
+	unit, err := os.ReadFile("../../../deploy/tidewater-gateway.service")
+	if err != nil {
+		t.Fatal(err)
+	}
+	wait := 90 * time.Second // systemd's default
+	if set := regexp.MustCompile(`\nTimeoutStopSec=(\d+)\n`).FindSubmatch(unit); set != nil {
+		wait, err = time.ParseDuration(string(set[1]) + "s")
+	}
+	if err != nil || wait <= stopTimeout {
+		t.Errorf("systemd waits %v, and a stop may take %v (%v)", wait, stopTimeout, err)
+	}
 }
