@@ -45,7 +45,7 @@ If the file holds an anchor already, the new one must be proved to extend it.`,
 			if err != nil {
 				return keepFork(filepath.Dir(*out), a.orFork(cmd.Context(), c, err, old, nil))
 			}
-			if err := files.Replace(*out, anchor.Marshal(), 0o644); err != nil {
+			if err := pin(*out, anchor); err != nil {
 				return err
 			}
 			pinned := anchor.Certificate.Checkpoint
@@ -57,10 +57,29 @@ If the file holds an anchor already, the new one must be proved to extend it.`,
 
 // readPinned reads an anchor that is about to be replaced, and returns nil if there is none yet.
 func readPinned(path string) (*receipt.Anchor, error) {
+	if err := checkNotOfExport(path); err != nil {
+		return nil, err
+	}
 	return readReplaced(path, "an anchor", func(file []byte) (*receipt.Anchor, error) {
 		if _, err := receipt.Parse(file); err == nil { // which ParseAnchor takes too
 			return nil, errors.New("it is a receipt")
 		}
 		return receipt.ParseAnchor(file)
 	})
+}
+
+// pin replaces an anchor. An export may have been made in its folder since it was read.
+func pin(path string, anchor *receipt.Anchor) error {
+	if err := checkNotOfExport(path); err != nil {
+		return err
+	}
+	return files.Replace(path, anchor.Marshal(), 0o644)
+}
+
+// checkNotOfExport keeps an export's anchor from being moved past its entries, where it would prove none of them.
+func checkNotOfExport(path string) error {
+	if dir := filepath.Dir(path); filepath.Base(path) == audit.AnchorFile && audit.HoldsExport(dir) {
+		return wrongCall("%s is an export, and only 'tidewater export' may move its %s: name another place", dir, audit.AnchorFile)
+	}
+	return nil
 }

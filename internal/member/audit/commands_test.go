@@ -104,6 +104,8 @@ func TestAnAuditorFollowsALedgerThroughAChangeOfNodes(t *testing.T) {
 	s.run(2, "anchor $AS --out receipts/issue.json", "would be lost")
 	s.run(0, "consistency receipts/issue.json anchor.json $AS --out proof.json")
 	s.run(0, "monitor $AS --out once --once", "n4  consistent")
+	s.run(2, "monitor $AS --out ledger --once", "is an export")
+	s.run(2, "anchor $AS --out ledger/anchor.json", "is an export")
 	s.run(0, "export $AS --out ledger --node n4")
 	s.check(monitor.Process.Signal(syscall.SIGTERM))
 	if err := monitor.Wait(); err != nil || !strings.Contains(watched.String(), `"fork":false`) {

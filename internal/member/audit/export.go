@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"tidewater.example/tidewater/entry"
@@ -34,6 +35,12 @@ var ErrNotHeld = errors.New("the export cannot tell")
 
 // ErrNoAnchor means that a folder's anchor is missing or cannot be read, which says nothing of its entries.
 var ErrNoAnchor = errors.New("no finished export")
+
+// HoldsExport tells whether a folder is that of an export, finished or not, by the names in it.
+func HoldsExport(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, "tile", "entries"))
+	return err == nil
+}
 
 // Open opens an export of a ledger. Tiles are checked as they are used.
 func Open(dir string, id entry.ID) (*Export, error) {
