@@ -15,7 +15,7 @@ The rule: nothing goes until its replacement is verified and on disk. "Read back
 | `checkBases`, `mendLog` | damaged bytes | Memory's copy of the same base or frame replaces them. Frames are mended with the sync goroutine kept out. |
 | `putBack` | a stranger in a file's place | It is kept as `.replaced` unless it is empty. A later stranger of the same name replaces an earlier one. |
 | `patch` | the frames around a gap | The entries lead to the log's own certificate, and go through `saveBase`. |
-| `rebase` | the whole log, for a snapshot | What is committed goes through `saveBase`. The other whole bundles are in a remnant that is synced and read back. A ledger that holds the snapshot's point keeps everything. |
+| `rebase` | the whole log, for a snapshot | What is committed goes through `saveBase`. The other whole bundles are in a remnant that is synced and read back. A ledger that holds the snapshot's point keeps everything. A log that is missing or damaged is left alone, and its base is kept. |
 | `salvage`, `DropGap` | all after the last certificate before the damage | **Safe only by the other nodes.** See below. |
 | `disk.OpenAround` | a file that cannot be opened | It is renamed, never removed. |
 
@@ -34,7 +34,8 @@ frames are of no use to a repair by hand. That is beyond the promises, and has n
 | `disk.WriteAt` | the rest of a page that cannot be read | It was lost already. The zeros fail their checksums, and become a hole. |
 | `lose` | nothing | It only marks a hole. The bytes stay, and `Check` takes back what is sound. |
 | `files.acquire`, `removeSetAside` | a file that the disk cannot open | A lack of permission does not count. It is renamed, and removed only when no hole is left, accepted or not, and a base says so. A second unusable file of the same name replaces the first. |
-| `UseRemnants` | a remnant | Only when no hole is left. The last hole closes after a sync and a read-back. |
+| `UseRemnants` | a remnant | Only when no hole is left, and the files that now have the archive's names give its positions back. |
+| `stopAwaiting` | the base that was kept for a missing log | Only once it is the present base again, or the node stores something and so gives that log up. |
 | `trimmed` | bundles in memory | Only those that a saved base has secured. The hashes that cover a hole are stored with that base. |
 
 ## Other nodes' copies

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +17,7 @@ func (a *app) nodeFillCommand() *cobra.Command {
 		Use:   "fill FOLDER",
 		Short: "Fill the holes in a stopped node's history from an auditor's export",
 		Long: "Fill the holes in a stopped node's history from an export, checked against the node's own tree. Once the node " +
-			"runs again, the others fetch from it what they lack. The exit status is 3 if holes remain.",
+			"runs again, the others fetch from it what they lack. The exit status is 3 if holes remain, or the log is missing.",
 		Args: cobra.ExactArgs(1),
 	}
 	from := cmd.Flags().String("from", "", "the export's `folder`")
@@ -24,17 +27,22 @@ func (a *app) nodeFillCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if len(filled.Lacking) == 0 {
+		if len(filled.Lacking) == 0 && !filled.LogLost {
 			return a.printf(filled, "Filled in %d entries. The node has no known hole: start it.", filled.Entries)
 		}
 		if err := a.printf(filled, "Filled in %d entries.", filled.Entries); err != nil {
 			return err
 		}
-		reason := "the export ends too early; try a later one, or start the node so that its peers give the rest"
-		if filled.Trouble != "" {
-			reason = filled.Trouble
+		var lacks []string
+		if len(filled.Lacking) > 0 {
+			reason := cmp.Or(filled.Trouble, "the export ends too early; try a later one, or start the node so that its peers give the rest")
+			lacks = append(lacks, fmt.Sprintf("the node still lacks entries %s: %s", copies.Describe(filled.Lacking), reason))
 		}
-		return exitError{exitNotNow, fmt.Errorf("the node still lacks entries %s: %s", copies.Describe(filled.Lacking), reason)}
+		if filled.LogLost {
+			lacks = append(lacks, "the node's log is missing or damaged, and an export cannot replace it: "+
+				"put back any log or base that was only moved, or else start the node so that the others confirm it")
+		}
+		return exitError{exitNotNow, errors.New(strings.Join(lacks, "; and "))}
 	}
 	return cmd
 }

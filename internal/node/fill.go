@@ -37,6 +37,8 @@ type Filled struct {
 	Entries uint64        `json:"filled"`
 	Lacking []copies.Span `json:"lacking,omitempty"` // what the node still cannot give with a proof
 	Trouble string        `json:"trouble,omitempty"` // why the export could not give all that it should
+	// LogLost says that the log is missing or has lost its end. No export can show what the node had promised there.
+	LogLost bool `json:"log_lost,omitempty"`
 }
 
 // Fill reads the history of the stopped node whose folder is dir, and fills its holes and any gap in its log from an
@@ -77,6 +79,7 @@ func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error)
 			return filled, err
 		}
 	}
+	filled.LogLost = data.Ledger.AwaitsLog()
 	// The node may have ended before it met the damage, or before it had saved the hole.
 	history := &join.Node{Ledger: data.Ledger, Log: slog.Default()}
 	history.Survey(ctx, 0)

@@ -1,6 +1,10 @@
 package join_test
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
 
 func TestFillFindsDamageThatTheNodeHadNotMet(t *testing.T) {
 	c := startCluster(t, 3)
@@ -11,4 +15,11 @@ func TestFillFindsDamageThatTheNodeHadNotMet(t *testing.T) {
 	c.must(c.Down())
 	c.spoil(0, "n1")
 	c.run(0, "Filled in 32 entries", "node", "fill", c.NodeDir("n1"), "--from", export)
+
+	logs, err := filepath.Glob(filepath.Join(c.DataDir("n1"), "ledger", "*.log"))
+	c.must(err)
+	for _, log := range logs {
+		c.must(os.Rename(log, log+".1"))
+	}
+	c.run(3, "log is missing", "node", "fill", c.NodeDir("n1"), "--from", export)
 }

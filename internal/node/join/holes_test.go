@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
 )
@@ -44,6 +45,23 @@ func TestTwoNodesThatLostNeighbouringSegmentsMendEachOther(t *testing.T) {
 	a.Peers, b.Peers = newNetwork(t, b, map[string]quirks{"b": {}}), newNetwork(t, a, map[string]quirks{"a": {}})
 	b.keep()
 	a.keepUntil(intact, func() bool { return a.Ledger.Whole() && b.Ledger.Whole() })
+}
+
+func TestABundleThatIsLostHidesNoneThatIsPutBack(t *testing.T) {
+	h, _ := newSource(t, 1)
+	fs, path := h.folder.FS, fmt.Sprintf("data/ledger/archive/%020d.entries", 0)
+	must(t, h.data.Close())
+	records, err := disk.ReadFile(fs, path)
+	must(t, errors.Join(err, fs.Remove(path)))
+	h.open(h.Peers)
+	must(t, errors.Join(h.Ledger.Inspect(), h.data.Close()))
+	records[0]++
+	must(t, disk.ReplaceFile(fs, path, records))
+	h.open(h.Peers)
+	h.reclaim(t.Context(), ledger.Span{End: chunkEntries})
+	if holes := h.Ledger.Missing(); !slices.Equal(holes, []ledger.Span{{End: h.Ledger.BundleEntries()}}) {
+		t.Fatalf("with one damaged bundle, the holes are %v", holes)
+	}
 }
 
 func TestOnlyHashesThatLeadToTheNodesOwnTreeAreLearned(t *testing.T) {

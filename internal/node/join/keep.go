@@ -132,10 +132,11 @@ func (n *Node) missingOf(chunk ledger.Span) (missing []copies.Span) {
 	return missing
 }
 
-// reclaim takes back what a crash or the loss of the base has left of a chunk on the node's own disk.
+// reclaim takes back what the node's own disk has of a chunk's holes, as after a crash, the loss of the base, or
+// the return of a file.
 func (n *Node) reclaim(ctx context.Context, chunk ledger.Span) {
-	for _, hole := range n.missingOf(chunk) {
-		for span := ledger.Span(hole); span.First < span.End; {
+	for _, span := range n.Ledger.Leftovers(chunk) {
+		for span.First < span.End {
 			end, err := n.Ledger.Check(span, historyBytes)
 			if err != nil || !n.yield(ctx, historyBytes/maxSources) {
 				break

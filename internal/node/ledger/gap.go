@@ -146,6 +146,9 @@ func (l *Ledger) patch(entries [][]byte) error {
 // DropGap gives up on the Gap, or on any other damage to the log. The ledger keeps what comes before it, and loses its
 // stamp. The first Write does the same. It is for the ordered goroutine, until then.
 func (l *Ledger) DropGap() error {
+	if err := l.stopAwaiting(); err != nil {
+		return l.fail(err)
+	}
 	g := l.gap
 	if g == nil && l.wreck.Load() == nil {
 		return nil
@@ -157,7 +160,7 @@ func (l *Ledger) DropGap() error {
 	if g != nil {
 		l.options.Log.Warn("the ledger's log is damaged; the node keeps what is provably committed and takes the rest from its peers", "kept", g.salvaged.size)
 		l.gap = nil
-		l.wreck.Store(&wreck{g.scan, g.salvaged})
+		l.wreck.Store(&wreck{scan: g.scan, left: g.salvaged})
 	}
 	return l.salvage()
 }

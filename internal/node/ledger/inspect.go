@@ -143,6 +143,7 @@ func (l *Ledger) looksSound(segment uint64) (bool, error) {
 		if dropped {
 			a.suspects.add(segment)
 			a.rebuilt.Store(nil)
+			delete(a.ends, a.segmentFile(segment)) // What has taken its place may be longer, and the last copy.
 			if key.index && len(l.Missing()) > 0 { // The next base stores the hashes that cover them again.
 				a.newHoles.Store(true)
 			}

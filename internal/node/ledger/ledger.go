@@ -66,6 +66,7 @@ type Ledger struct {
 
 	secured    atomic.Uint64         // the archive's size when the base was saved; the window holds all that follows
 	wreck      atomic.Pointer[wreck] // it changes under the upkeep lock
+	awaiting   atomic.Bool           // a base is kept for a log that may be put back
 	failure    atomic.Pointer[error]
 	due        wake.Signal // wakes the goroutine that does the upkeep
 	closing    chan struct{}

@@ -20,11 +20,7 @@ import (
 // checks the archive's files by name and size. All that it returns is durable.
 func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 	options = options.withDefaults()
-	l := &Ledger{
-		options: options, bases: &baseFiles{}, due: wake.New(), closing: make(chan struct{}),
-		inspector: inspector{sizes: map[uint64][2]int64{}},
-		log:       &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
-	}
+	l := newLedger(fs, dir, options)
 	err := l.load(fs, dir)
 	if errors.Is(err, errPatched) {
 		if err := l.closeFiles(); err != nil {
@@ -46,6 +42,14 @@ func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 		l.background.Go(l.keepInspecting)
 	}
 	return l, nil
+}
+
+func newLedger(fs vfs.FS, dir string, options Options) *Ledger {
+	return &Ledger{
+		options: options, bases: &baseFiles{}, due: wake.New(), closing: make(chan struct{}),
+		inspector: inspector{sizes: map[uint64][2]int64{}},
+		log:       &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
+	}
 }
 
 func (l *Ledger) keepInspecting() {
@@ -74,22 +78,14 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 	if err := disk.MakeDir(fs, l.archive.files.dir); err != nil {
 		return err
 	}
+	if err := l.returnToAwaited(); err != nil {
+		return err
+	}
 	b, baseless := l.bases.last, l.bases.last == nil
 	if baseless {
 		b = &base{replayFrom: 1, stretch: &Stretch{}}
 	}
-	l.log.replayFrom = b.replayFrom
-	found, err := l.log.open()
-	if err != nil {
-		return err
-	}
-	// A new ledger saves its base before it makes a log file.
-	intact := l.log.chain(found, b) && (!baseless || len(l.log.files) == 0)
-	if t := l.log.tip; intact && (t.size < b.stretch.End() || t.marks.term < b.marks.term) { // The frames are of an earlier life of this folder.
-		intact, found.frames = false, nil
-		l.log.setChain(nil, b.tip())
-	}
-	matches, err := l.replay(b)
+	found, intact, matches, err := l.loadLog(b, baseless)
 	if err != nil {
 		return err
 	}
@@ -104,7 +100,7 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 			// The base shows no loss, but the files may only have been moved, with later frames in them.
 			left := l.log.tip
 			left.sequence += unseenFrames
-			l.wreck.Store(&wreck{found, left})
+			l.wreck.Store(&wreck{scan: found, left: left})
 			return nil
 		}
 		return l.log.resume(found)
@@ -125,9 +121,26 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 		l.gap.salvaged = left
 	} else {
 		l.options.Log.Warn("the ledger's log is damaged, or a log or base is missing; unless that is put right, the node keeps what is provably committed and takes the rest from its peers", "kept", left.size)
-		l.wreck.Store(&wreck{found, left})
+		l.wreck.Store(&wreck{scan: found, left: left, baseless: baseless})
 	}
 	return nil
+}
+
+// loadLog reads the log, and replays its chain from a base. It tells whether that is all that was synced, and
+// whether its certificates match.
+func (l *Ledger) loadLog(b *base, baseless bool) (found *scan, intact, matches bool, err error) {
+	l.log.replayFrom = b.replayFrom
+	if found, err = l.log.open(); err != nil {
+		return nil, false, false, err
+	}
+	// A new ledger saves its base before it makes a log file.
+	intact = l.log.chain(found, b) && (!baseless || len(l.log.files) == 0)
+	if t := l.log.tip; intact && (t.size < b.stretch.End() || t.marks.term < b.marks.term) { // The frames are of an earlier life of this folder.
+		intact, found.frames = false, nil
+		l.log.setChain(nil, b.tip())
+	}
+	matches, err = l.replay(b)
+	return found, intact, matches, err
 }
 
 // begin takes what has been loaded to be all that is on disk.
@@ -183,14 +196,18 @@ func (l *Ledger) salvageable(found *scan, b *base) tip {
 // wreck is a missing log, or a damaged one that no peer can patch. Its files stay as they are until something must be written, since
 // the damage may be only a file that an operator has moved, and can put back.
 type wreck struct {
-	scan *scan
-	left tip
+	scan     *scan
+	left     tip
+	baseless bool
 }
 
 // isPassedBy tells whether a batch has more to store than a term and a vote.
 func (w *wreck) isPassedBy(b *Batch) bool {
 	return len(b.entries) > 0 || b.Size != w.left.size || b.certificate != w.left.certificate || b.Stamp != platform.Stamp{}
 }
+
+// AwaitsLog tells whether the log is missing or damaged, and could still be put back. Any goroutine may call it.
+func (l *Ledger) AwaitsLog() bool { return l.wreck.Load() != nil }
 
 // salvage durably drops the rest of a damaged log, if there is one. The caller holds the upkeep lock.
 func (l *Ledger) salvage() error {

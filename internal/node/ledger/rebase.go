@@ -26,7 +26,12 @@ func (l *Ledger) rebase(s *Stretch) error {
 	if err != nil {
 		return err
 	}
-	if err := l.DropGap(); err != nil {
+	if w := l.wreck.Load(); w != nil {
+		err = l.passOverWreck(w)
+	} else if l.gap != nil {
+		err = l.DropGap()
+	}
+	if err != nil {
 		return err
 	}
 	own, err := l.RootAt(s.End())
@@ -44,7 +49,7 @@ func (l *Ledger) rebase(s *Stretch) error {
 	if err := errors.Join(l.archiveBefore(l.Committed()), l.archive.storeEdge(edge)); err != nil {
 		return err
 	}
-	if err := l.keepRemnant(); err != nil {
+	if err := l.keepUnarchived(); err != nil {
 		return err
 	}
 	l.archive.holes.set(Span{l.Archived(), s.First}, true)

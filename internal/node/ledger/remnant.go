@@ -2,8 +2,11 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
@@ -11,16 +14,20 @@ import (
 	"tidewater.example/tidewater/merkle"
 )
 
-// A node that takes a snapshot may have signed entries that it does not know to be committed. They become
-// part of a hole, yet it may be one of the few that hold them. Nothing can check them at that moment, so they
-// are kept in a file beside the log, a remnant, until the history is whole.
+// A remnant is a file beside the log with entries that the log lets go of while the archive is no safe place for
+// them. It stays until the history is whole. There are two occasions for one.
 //
+// A node that takes a snapshot may have signed entries that it does not know to be committed. They become
+// part of a hole, yet it may be one of the few that hold them, and nothing can check them at that moment.
 // Only whole bundles are kept. The voters that first certified the end of a bundle hold all of it.
+//
+// An archive file with a hole may stand in for one that is missing. Whoever finds that one puts it back
+// under the same name, which destroys all that has been archived there meanwhile.
 
 const remnantSuffix = ".remnant"
 
-// keepRemnant durably stores the bundles past the archive, and reads them back.
-func (l *Ledger) keepRemnant() error {
+// keepUnarchived keeps the bundles past the archive as a remnant.
+func (l *Ledger) keepUnarchived() error {
 	w := l.window.Load()
 	s := &Stretch{First: l.Archived()}
 	for end := l.Size() >> w.height << w.height; s.End() < end; {
@@ -34,7 +41,27 @@ func (l *Ledger) keepRemnant() error {
 		return err
 	}
 	s.Edge = edge.Hashes()
-	path := l.log.fs.PathJoin(l.log.dir, fmt.Sprint(s.First, remnantSuffix))
+	return l.keepRemnant(s)
+}
+
+// keepBesideHole keeps as a remnant what has been archived since the last base in a file with a hole.
+func (l *Ledger) keepBesideHole() error {
+	first, height := l.secured.Load(), l.options.SegmentHeight
+	start := first >> height << height
+	fresh := Span{first, min(l.Archived(), start+1<<height)}
+	if fresh.First == fresh.End || len(l.archive.holes.within(Span{start, first})) == 0 {
+		return nil
+	}
+	s, err := l.Extract(fresh, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	return l.keepRemnant(s)
+}
+
+// keepRemnant durably stores whole bundles, and reads them back.
+func (l *Ledger) keepRemnant(s *Stretch) error {
+	path := l.log.fs.PathJoin(l.log.dir, fmt.Sprintf("%d-%d%s", s.First, s.End(), remnantSuffix))
 	sealed := disk.Seal(s.Append([]byte{format}), 0, 0)
 	if err := disk.ReplaceFile(l.log.fs, path, sealed); err != nil {
 		return err
@@ -46,30 +73,61 @@ func (l *Ledger) keepRemnant() error {
 	return err
 }
 
+// remnant is such a file, with the positions that it may hold.
+type remnant struct {
+	path string
+	Span
+}
+
+// remnants lists the newest first, since older history is checked against the tree to its right.
+func (l *Ledger) remnants() (all []remnant, err error) {
+	names, err := l.log.fs.List(l.log.dir)
+	for _, name := range names {
+		if span, is := strings.CutSuffix(name, remnantSuffix); is {
+			r := remnant{path: l.log.fs.PathJoin(l.log.dir, name)}
+			if _, err := fmt.Sscanf(span, "%d-%d", &r.First, &r.End); err != nil { // Release 0.2.0 named no end.
+				r.End = r.First + maxGapEntries
+			}
+			all = append(all, r)
+		}
+	}
+	slices.SortFunc(all, func(a, b remnant) int { return cmp.Or(cmp.Compare(b.End, a.End), cmp.Compare(a.First, b.First)) })
+	return all, err
+}
+
 // UseRemnants fills holes from the remnants, as far as those can be checked against the tree by now. Once no
 // hole is left, it removes them. Any goroutine may call it.
 func (l *Ledger) UseRemnants() error {
-	fs, dir := l.log.fs, l.log.dir
-	names, failed := fs.List(dir)
-	for _, name := range names {
-		if !strings.HasSuffix(name, remnantSuffix) {
-			continue
-		}
-		path := fs.PathJoin(dir, name)
-		if len(l.Missing()) > 0 {
-			sealed, err := disk.ReadFile(fs, path)
+	all, failed := l.remnants()
+	for _, r := range all {
+		if len(l.archive.holes.within(r.Span)) > 0 {
+			sealed, err := disk.ReadFile(l.log.fs, r.path)
 			failed = errors.Join(failed, err)
 			l.fillFromRemnant(sealed)
 		}
-		if len(l.Missing()) == 0 {
-			failed = errors.Join(failed, fs.Remove(path))
-		}
+	}
+	for _, r := range all {
+		failed = errors.Join(failed, l.dropRemnant(r))
 	}
 	return failed
 }
 
-// fillFromRemnant takes from a remnant each hole that ends within it. The tree is known from a hole's end on.
-// A remnant that is damaged, or that a later leader did not adopt, fills nothing.
+// dropRemnant removes a remnant if the history is whole, and the archive's files give its positions back.
+func (l *Ledger) dropRemnant(r remnant) error {
+	if len(l.Missing()) > 0 {
+		return nil
+	}
+	l.upkeep.Lock()
+	defer l.upkeep.Unlock()
+	span := Span{r.First, min(r.End, l.Archived())}
+	if err := errors.Join(l.failed(), l.readBackByName(span)); err != nil || len(l.Missing()) > 0 {
+		return err
+	}
+	return l.log.fs.Remove(r.path)
+}
+
+// fillFromRemnant takes what a remnant has of the holes. One that is damaged, or that a later leader did not
+// adopt, fills nothing. A failure of the disk shows at the next Write.
 func (l *Ledger) fillFromRemnant(sealed []byte) {
 	record, _ := disk.Unseal(sealed, 0)
 	r := entry.NewReader(record)
@@ -77,13 +135,31 @@ func (l *Ledger) fillFromRemnant(sealed []byte) {
 	if version != format || r.Finish("remnant") != nil {
 		return
 	}
-	for _, hole := range l.Missing() {
-		if hole.End <= s.First || hole.End > s.End() {
-			continue
-		}
+	l.learnFrom(s)
+	for _, hole := range l.archive.holes.within(Span{s.First, s.End()}) {
+		piece := &Stretch{First: s.First, Edge: s.Edge, Entries: s.Entries[:hole.End-s.First]}
+		piece.Waypoints = slices.DeleteFunc(slices.Clone(s.Waypoints), func(c *entry.Certificate) bool { return c.Size > hole.End })
 		size := l.Committed()
 		if proof, err := merkle.ProveConsistency(l, hole.End, size); err == nil {
-			_ = l.Fill(&Stretch{First: s.First, Edge: s.Edge, Entries: s.Entries[:hole.End-s.First]}, size, proof) // a disk's failure shows at the next Write
+			_ = l.Fill(piece, size, proof)
 		}
 	}
+}
+
+// learnFrom takes from a stretch the hashes that the ledger lacks, as it does if an older index was put back too.
+func (l *Ledger) learnFrom(s *Stretch) {
+	w, err := s.window(l.options.BundleHeight)
+	if err != nil {
+		return
+	}
+	offered := map[Subtree]merkle.Hash{}
+	for _, t := range l.Unhashed() {
+		if t.span().End > s.End() {
+			continue
+		}
+		if hash, err := w.Node(t.Level, t.Index); err == nil {
+			offered[t] = hash
+		}
+	}
+	_, _ = l.LearnHashes(offered)
 }

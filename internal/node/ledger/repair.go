@@ -143,6 +143,21 @@ func (l *Ledger) Check(span Span, maxBytes int) (end uint64, err error) {
 	return s.End(), l.filled(s)
 }
 
+// Leftovers returns the parts of the holes within a span whose records are on the disk after all, for Check to
+// reclaim. Any goroutine may call it.
+func (l *Ledger) Leftovers(span Span) []Span {
+	a := l.archive
+	var found spanSet
+	for _, hole := range a.holes.within(span) {
+		for number := hole.First >> a.bundleHeight; number < hole.End>>a.bundleHeight; number++ {
+			if _, err := a.leftover(number); err == nil {
+				found.set(a.span(number), true)
+			}
+		}
+	}
+	return found.list()
+}
+
 // mendIndex makes the index agree with bundles that have just been read and verified.
 func (l *Ledger) mendIndex(w *window, reclaiming bool) error {
 	if err := l.failed(); err != nil {

@@ -21,17 +21,7 @@ func (l *Ledger) secureArchive() error {
 	a := l.archive
 	for rewrites := 0; ; rewrites++ {
 		fresh := Span{l.secured.Load(), l.Archived()}
-		for segment := fresh.First >> a.segmentHeight; fresh.First < fresh.End && segment < a.segments(); segment++ {
-			if sound, err := l.looksSound(segment); err != nil { // A file that was removed can still be read.
-				return err
-			} else if !sound {
-				a.suspects.add(segment)
-			}
-		}
-		if err := a.files.sync(); err != nil {
-			return err
-		}
-		if err := a.readBack(fresh); err != nil {
+		if err := l.readBackByName(fresh); err != nil {
 			return err
 		}
 		if len(a.holes.within(fresh)) == 0 {
@@ -43,6 +33,22 @@ func (l *Ledger) secureArchive() error {
 			return err
 		}
 	}
+}
+
+// readBackByName syncs the archive, and reads a span back from the files that now have its names.
+func (l *Ledger) readBackByName(span Span) error {
+	a := l.archive
+	for segment := span.First >> a.segmentHeight; span.First < span.End && segment<<a.segmentHeight < span.End; segment++ {
+		if sound, err := l.looksSound(segment); err != nil { // A file that was removed can still be read.
+			return err
+		} else if !sound {
+			a.suspects.add(segment)
+		}
+	}
+	if err := l.fail(a.files.sync()); err != nil {
+		return err
+	}
+	return a.readBack(span)
 }
 
 // readBack makes a hole of each bundle in a span that the disk does not give.

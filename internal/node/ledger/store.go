@@ -47,7 +47,8 @@ func (a *archive) end(key fileKey) (int64, error) {
 		return 0, err
 	}
 	end, known := a.ends[key]
-	if !known {
+	// A file that has grown by itself may be a missing one, copied back over the one that was made in its place.
+	if !known || bytes > end && len(a.holes.within(Span{key.first, key.first + 1<<a.segmentHeight})) > 0 {
 		if end, err = a.findEnd(key, bytes); err != nil {
 			return 0, err
 		}

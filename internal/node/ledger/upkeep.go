@@ -45,9 +45,11 @@ func (l *Ledger) archiveBefore(size uint64) error {
 
 // moveBase makes the archive durable up to the newest synced certificate, and saves a base there.
 // The order matters: a crash before the base is saved finds the old base and all of its log.
+// Beside a wreck the base stays where it is, so that the log still fits it, and only its holes change.
 func (l *Ledger) moveBase() error {
 	if l.wreck.Load() != nil {
-		return l.salvage()
+		same := *l.bases.last
+		return l.saveBase(&same)
 	}
 	return l.saveTip()
 }
@@ -75,6 +77,9 @@ func (l *Ledger) saveBase(b *base) error {
 		return err
 	}
 	if err := l.secureArchive(); err != nil {
+		return err
+	}
+	if err := l.keepBesideHole(); err != nil {
 		return err
 	}
 	l.archive.newHoles.Store(false)
