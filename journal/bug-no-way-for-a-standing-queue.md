@@ -1,8 +1,6 @@
-# Three paths that a link cannot tell from others (open)
+# A joiner does not give way to a constant queue (open)
 
-**Found by** reviews of the pacer, by a model. Each has an expected failure in `internal/transport/braid`.
-
-## `no-way-for-a-standing-queue`
+**Found by** reviews of the pacer, by a model. It has an expected failure in `internal/transport/braid`.
 
 A joiner does not give way to another sender whose queue stays the same whatever the joiner sends. Its reports are then those of a route that has grown longer one way, which
 [must not throttle it](bug-record-longer-route.md). `TestAJoinerIsNotHeldBackByARouteThatGrowsLongerOneWay` has that twin. These were tried on the pacer's models.
@@ -15,12 +13,4 @@ A joiner does not give way to another sender whose queue stays the same whatever
 
 No rule can pass both, since the inputs are the same. The link does give way as soon as it lengthens that queue.
 
-## `longer-lossy-route`
-
-A route that grows longer and also loses over 3% of its packets shows a constant delay with losses. So does a queue that others keep overflowing, to which a link must give way.
-It is throttled until the old least delay is forgotten, which takes up to a minute. No fix was tried.
-
-## `policer-costs-election`
-
-A path that drops what it cannot carry, with no queue, loses packets as a bad line does, and the leader resigns. Only a lower rate tells them apart, and to wait for that would keep a leader
-longer on a line that is really bad. The test shows the link's verdict, and `TestLeaderLeavesABadLineButNotACrowdedOne` what the leader makes of it. No fix was tried.
+Two more paths are as hard to tell from others: [a longer route that loses packets](bug-longer-lossy-route.md), and [a policer](bug-policer-costs-election.md).

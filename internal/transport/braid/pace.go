@@ -48,6 +48,7 @@ type pacer struct {
 	delivered   float64       // in the last round
 	width       float64       // at which a queue last formed
 	loss        float64
+	ownLoss     float64 // the share of lost packets that a trial has put down to the route
 	perTrip     float64 // packets lately sent in one round trip
 
 	base, nextBase time.Duration // least delays, of two spans of baseMemory and of the later one
@@ -131,6 +132,7 @@ func (p *pacer) observe(now time.Duration, r *report) {
 	p.round = round{began: now, opening: *r}
 	p.perTrip = float64(ended.packets) * float64(p.roundTrip) / float64(span)
 	p.trial.note(&ended)
+	p.ownLoss = min(p.ownLoss, 2*p.trial.share())
 	if ended.began >= p.resumedAt || ended.queue > shortQueue {
 		p.note(now, &ended)
 	}
@@ -156,7 +158,7 @@ func (p *pacer) adjust(now time.Duration, ended *round, offered, delivered float
 	switch swollen := queue > longQueue && p.lastQueue > longQueue; {
 	case p.yields && loss <= overflowLoss:
 		p.giveWay(now, carried, pressed, queue > shortQueue)
-	case loss > muchLoss && !queued && now >= p.mendedAt:
+	case loss > muchLoss+p.ownLoss && !queued && now >= p.mendedAt:
 		// A policer drops without a queue, but so does a bad line, which a lower rate would not help.
 		// So this cut stops at smallRate, and is soon undone. It waits until the resends have had time to prove needless.
 		if p.spell.rounds < spellRounds {

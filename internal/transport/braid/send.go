@@ -232,7 +232,7 @@ func (s *sender) observe(now time.Duration, r *report) {
 		s.pacer.followRoute(now, r)
 	}
 	s.braid.limit.Store(int64(s.pacer.limit))
-	s.braid.lossy.Store(s.pacer.badLine(now))
+	s.braid.lossy.Store(s.pacer.lossy(now))
 	s.braid.tight.Store(now < s.pacer.tightUntil)
 	s.braid.crowded.Store(now < s.pacer.overflowUntil)
 	// A block is overdue when packets that left well after it have come. That of the first lane is sent again

@@ -98,14 +98,39 @@ func TestAJoinerIsNotHeldBackByARouteThatGrowsLongerOneWay(t *testing.T) {
 	}
 }
 
-// To the link this is the same as a queue that others keep overflowing, which the next test has.
 func TestALongerRouteThatAlsoLosesPacketsIsNotThrottled(t *testing.T) {
+	for _, loss := range []float64{0.04, 0.07, 0.1} {
+		p, worst := route{delay: steps(8*ms, 95*ms, 95*ms), loss: loss}.run()
+		if p.lossUntil = time.Hour; worst > time.Second || p.lossy(time.Minute) && loss > muchLoss {
+			t.Errorf("with %v lost, the load waited %v, and a bad line is %v", loss, worst, p.lossy(time.Minute))
+		}
+	}
+}
+
+// To the link this is all but the same as a queue that others keep overflowing, which a later test has.
+func TestALongerRouteThatLosesManyPacketsIsNotThrottled(t *testing.T) {
 	known.Bug(t, "longer-lossy-route", func() error {
-		if _, worst := (route{delay: steps(8*ms, 95*ms, 95*ms), loss: 0.1}).run(); worst > time.Second {
+		if _, worst := (route{delay: steps(8*ms, 95*ms, 95*ms), loss: 0.15}).run(); worst > time.Second {
 			return fmt.Errorf("the load waited %v", worst)
 		}
 		return nil
 	})
+}
+
+// A queue that only just overflows loses no more than a route may, but its length goes up and down by a packet or two.
+func TestOnlyAFlatDelayExcusesLosses(t *testing.T) {
+	for swing, isRoute := range map[time.Duration]bool{ms: true, 6 * ms: false} {
+		p := newPacer(80*ms, always)
+		p.base = 0
+		p.try()
+		for now := reportTime; now < 5*time.Second; now += reportTime {
+			p.trial.note(&round{packets: 50, resent: 5})
+			p.judge(now, 40*ms+min(now%(2*reportTime), swing)-p.base)
+		}
+		if (p.base > 0) != isRoute {
+			t.Errorf("with a swing of %v the base is %v", swing, p.base)
+		}
+	}
 }
 
 func TestAQueueThatOverflowsIsNotTakenForALongerRoute(t *testing.T) {

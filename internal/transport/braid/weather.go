@@ -69,6 +69,9 @@ func (w *weather) badLine(now time.Duration) bool {
 	return now < w.lossUntil && !w.queued(now) && now >= w.mendedAt
 }
 
+// lossy is badLine, but for losses that came with a longer route. All links may have those, so they are no ground to resign at once.
+func (p *pacer) lossy(now time.Duration) bool { return p.badLine(now) && p.ownLoss < overflowLoss }
+
 // thrifty tells whether the first lane must do with as few packets as it can. It never waits for the limit, and
 // a handful of links' heartbeats and pings with all their parity would fill a path of 1 Mbit/s by themselves.
 func (p *pacer) thrifty(now time.Duration) bool {

@@ -52,6 +52,15 @@ func (f *Finder) Add(now, roundTrip, delay time.Duration) (p Plateau, found bool
 	return p, found
 }
 
+// Spread returns how far apart the delays of the latest spans have been.
+func (f *Finder) Spread() time.Duration {
+	least, most := f.spans[0].Least, f.spans[0].Most
+	for _, s := range f.spans {
+		least, most = min(least, s.Least), max(most, s.Most)
+	}
+	return most - least
+}
+
 func (f *Finder) plateau() (p Plateau, found bool) {
 	var leasts, jitters [spans]time.Duration
 	for i, s := range f.spans {
