@@ -86,3 +86,77 @@ A is `--seed 420015 --voters 7 --rate 2000`, B is `--seed 400003 --duration 45s`
 
 With 1% loss and six pauses of 300 ms, of the leader and of the path, there was no election, and the worst wait was 1.08 s. `lossy` passed.
 At 25,000 writes/s on sound links no write was told "busy", in two runs before and two after. Six cores are too few for that rate, so all four broke the bound: 3.0 and 4.9 s before, 3.5 and 3.4 s after.
+
+## A second trace
+
+We logged the same things again, and found three more causes. Each has a test that fails without its fix. None of A, B and C holds yet.
+
+| cause | evidence | fix | test |
+|---|---|---|---|
+| The room on the links was renewed only at the end of a step, and applied batches did not use it up. | 2,105 writes were taken within 220 ms, on links of 0.8 Mbit/s. That this was their way in is inferred. No later run had over 366 in such a time. | They do. | `TestAppliedBatchesUseUpTheRoom` |
+| A joiner's lane was not gauged. When a busy joiner's supplier was given up, the leader put a whole window there. | 1.3 to 4.2 Mbit/s crossed for 3.6 s, also after the joiner had caught up. | It is gauged. | `TestLeaderFeedsAJoinerOnlyWhatItsLaneTakes` |
+| A joiner that came to vote within 2 s of its links dialled up to 64 strands on each at once. | About 4.5 Mbit/s into a pipe that had 2.5 to spare. | It adds ten a second. | `TestANewVotersLinkDoesNotDialAllItsStrandsAtOnce` |
+
+**Cost.** A new voter that leads at once has few strands, as one that joined slowly always had. A far joiner or observer on under 8 Mbit/s is probed for lost entries twice a second, as voters are.
+
+What is late now:
+
+- **After the pipe narrows again,** TCP owes what left before the first report: 40 to 50 Mbit/s for 0.3 s is over a second of a pipe of 10. The region that no commit needs then trails by 10,000 entries, and its verdicts take 1 to 2 s.
+- **Just after it has widened,** commit resumes in 0.5 to 0.7 s, and the backlog takes 1.3 s more. The late writes spent most of their wait in their clients.
+- **Beside a joiner,** the load takes 7.5 of the 10 Mbit/s. Any overflow makes the region trail, and clients that cross then add 2 to 4.
+- **On a far too narrow pipe,** 5.9 Mbit/s for 0.4 s is over 2 s of the 1.1 that the echoes and acks leave of 1.6.
+
+| attempt | why it failed | kept |
+|---|---|---|
+| 7. A change of design: at a deep cut the link resets all busy strands but 16, which cancels TCP's debt, and sends their blocks again. | It was worse. | no |
+| 8. Only the shards on stalled strands are sent again, after one round trip. That needs no change of format. | Fewer writes were late, but on 1 Mbit/s nothing was saved for 2.3 and 2.9 s. | no |
+| 9. The same, but not under 1.5 Mbit/s. | No gain that showed. | no |
+
+The runs had six cores, and those with a dagger three. The machine's load average was 5 to 12 in the first of each kind, and about 50 to 70 in most others. No run had an election but
+the first of C, whose leader passed the lead to a better placed node. *Impossible* is the round that the sum above is for.
+
+| build | | late |
+|---|---|---|
+| before | A | 3,748, 6.4; 2,541, 6.1 |
+| | A | 4,788, 6.8; 4,676, 8.6 |
+| | B | 2, 2.2; 398, 3.7; 7, 2.1 |
+| | C | 428, 3.9 |
+| with [flat delays](bug-longer-lossy-route.md), as all below | A | 4,876, 10.3; 9,145, 10.2 |
+| | B | 60, 2.8; 8, 2.2; 2, 2.0 |
+| | B† | 46, 3.1; 1,373, 5.3; 6, 2.2 |
+| | B† | 1,689, 5.9; 66, 3.4; 3, 2.1; 105, 3.4 |
+| | C† | 495, 3.9 |
+| | C | 400, 4.7 |
+| | C | 441, 3.7 |
+| the first two fixes | A | 7, 2.2; 613, 5.0; 1,788, 6.7; 71, 3.7 |
+| | B | 108, 2.8; 107, 2.9; 1,770, 5.5 |
+| | C | 163, 3.3 |
+| attempt 7 | A | 7,942, 12.8; 8,554, 10.2; 1, 2.0 |
+| | C | 492, 3.7 |
+| attempt 8 | A | 401, 4.6; 1,620, 7.2; 14,900, 12.8 (impossible) |
+| | B | 3, 2.1; 90, 2.7; 674, 4.3 |
+| | C | 99, 3.2; nothing saved for 2.3 s |
+| | C | 53, 2.8; nothing saved for 2.9 s |
+| all three fixes | A | 138, 3.5; 1,891, 5.8; 13,737, 11.6 (impossible) |
+| | B | 4, 2.1; 1,000, 5.8 |
+| attempt 9 | A | 312, 3.9; 6,784, 7.8; 14,013, 11.8 (impossible) |
+| | B | 17, 2.5; 850, 5.4; 331, 3.8 |
+| later changes to the clients and the order of writes, without the three fixes | A | 1,242, 4.3; 22, 2.3; 2,173, 5.4; nothing saved for 2.5 s |
+| | A | 4,204, 6.1; 8,906, 10.6 |
+| | A | 9,504, 10.6; 12,831, 9.9 |
+| **the same with them, as it is now** | A | 978, 4.3; 11,018, 9.1 |
+| | A | 4,035, 7.4; 10,081, 9.7 |
+| | A | 9,475, 8.7; 351, 2.7; 8,439, 10.1 |
+| | A | 856, 5.1; 9,653, 9.7 |
+| | B | 24, 2.7; 4,429, 16.0; 61, 2.8; 237, 2.9 |
+| | B | 1, 2.0; 2,747, 6.7 |
+| | B | 475, 5.5; 2,611, 7.0 |
+| | C | 580, 4.1 |
+| | C | 170, 3.8 |
+| | C | 68, 3.6; nothing saved for 2.1 s |
+
+The fixes seemed to help before those later changes, and show no gain after them. The last rows are worse than the first, and these runs do not say why. The suspect is that
+clients again leave near nodes across a path that has overflowed.
+
+With 1% loss and pauses of 300 ms, of the leader and of its path, there was no election, and the worst wait was 0.86 s. `lossy`, `reroute` and `join` held. `blackout` at 5,000/s
+and `cut-off` at 3,000/s broke the bound on so busy a machine: 2.06 and 2.16 s, against 2.53 and 2.64 s before.

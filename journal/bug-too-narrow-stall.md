@@ -17,3 +17,5 @@ No later run had such a gap, or an election on that pipe. They are listed in [bu
 **Still open.** What the leader took just before the pipe narrowed waits 2 to 5 s to commit, and meanwhile only a few writes a second are answered. TCP sends every dropped packet again, on about a hundred strands,
 and clients' pings and the suite's echoes take half of the pipe. The script `too-narrow-stall` now also looks for that wait. Three changes made it no shorter: fewer packets in flight after a queue,
 150 ms of entries in the links in place of 400, and the change of design that keeps clients and their pings off the path. A report could say which pieces of a block are missing, so that only those are sent again. That changes the format, and was not tried.
+
+The sender can tell that by itself, and [attempts 7 to 9](bug-full-link.md#a-second-trace) tried it, and the cancelling of TCP's debt. Neither helped. That trace also has the sum for the wait, and one more cause that is fixed.
