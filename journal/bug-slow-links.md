@@ -12,10 +12,10 @@
 | In the leader's log, about 1 s | A lane counted as stuck when its reports were late on their own way, and was fed no more. | That lateness is allowed for, unless the path overflows. |
 | Under a slow leader, 1.8 s | The request for a trial took the slow way. | [The followers decide](bug-narrow-leader-leaves-late.md). |
 | The same, for good | A leader whose links took nothing had few entries in flight, and so blamed no line. After two resignations in a minute no trial was made. | Links that take nothing count. So do trials under a leader that has done well for a second. |
-| In the client, on busy keys, for four to six commits | **Open.** The leader cuts a request short if a later write of it on the same key is a duplicate (rule 2 in `state/overtake.go`). That costs a second commit, and the request behind it waits for both. | |
+| In the client, on busy keys, for four to six commits | The leader cut a request short if a later write of it on the same key was a duplicate (rule 2 in `state/overtake.go`). That cost a second commit, and the request behind it waited for both. | [Fences](bug-outage-backlog.md#fences). |
 
 Without rule 2, three of the four runs below pass. It stops a stray copy of a write that has ended in doubt, which `TestOrderAndResultsHoldThroughEveryFault` demands and the manual does not promise.
-So it was left in. It could be made exact if a request said whether its client has dropped an earlier write from it. That was not built.
+So it was left in at first. It now applies only where a client has dropped an earlier write from a request.
 
 **Runs.** The worst wait with majorities up, in seconds, on 6 cores of a busy machine. Each figure is one run.
 
