@@ -129,3 +129,14 @@ func TestLeaderFeedsAJoinerOnlyWhatItsLaneTakes(t *testing.T) {
 		s.expect(len(crossing.caught) > 0 && len(crossing.caught) <= 2, "%d appends went into a full lane", len(crossing.caught))
 	})
 }
+
+// On a slow link the leader's own stream needs more than a second to get anywhere.
+func TestLeaderKeepsAJoinerLongerEachTimeThatASupplierFails(t *testing.T) {
+	farJoiner(t, func(s *stage) {
+		asks := s.block(kind(consensus.KindAskEntries))
+		s.runFor(5500 * ms)
+		before := len(asks.caught)
+		s.runFor(2500 * ms)
+		s.expect(len(asks.caught) == before, "n8 was sent to a supplier again soon after the third had failed")
+	})
+}

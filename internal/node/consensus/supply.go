@@ -19,7 +19,11 @@ import (
 // that the leader's own would not, and they are taken as relayed ones are. See journal/neighbours.md.
 
 // supplyRest is for how many election timeouts the leader feeds a follower itself, once a supplier has failed it.
-const supplyRest = 2
+// That doubles with each failure. On slow links neither feed gets anywhere in its first second, and they would take turns for ever.
+const (
+	supplyRest      = 2
+	supplyDoublings = 5
+)
 
 // supply is the leader's record of how a follower is supplied.
 type supply struct {
@@ -56,7 +60,7 @@ func (c *Core) chooseSupplier(p *progress) {
 	}
 	if p.supplied() && now-max(s.movingAt, p.matchedAt) > c.timing.ElectionTimeout+p.link.roundTrip {
 		c.eventf("%s no longer supplies %s: that has taken nothing from position %d", s.supplier.name, p.name, p.match)
-		s.failures, s.restsTo = s.failures+1, now+supplyRest*c.timing.ElectionTimeout
+		s.failures, s.restsTo = s.failures+1, now+supplyRest*c.timing.ElectionTimeout<<min(s.failures, supplyDoublings)
 	}
 	able := c.suppliersFor(p)
 	switch {
