@@ -1,6 +1,6 @@
 # A far joiner never caught up, and a change of nodes waited for good
 
-**Found by** the fault suite: `run --scenario mixed --seed 430078 --voters 5 --rate 3000 --regions 80ms --duration 150s`, on 4 cores. It broke `recovers` in 3 runs of 3, one of them at 5efb4a1.
+**Found by** the fault suite: `run --scenario mixed --seed 430078 --voters 5 --rate 3000 --regions 80ms --duration 150s`, on 4 cores. It broke `recovers` in 3 runs of 3, one of them at 5efb4a1. The commit before the fix stalled too.
 
 **How it showed.** The joiner stood still at one position for minutes, even with no load. Every 1.6 s the leader logged that the supplier no longer supplied it.
 

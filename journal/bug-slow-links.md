@@ -43,3 +43,19 @@ A draft that tried a leader whose messages were only late one way, under a light
 **Test.** `internal/lab/sim/late_test.go` and `TestReportsThatComeLateMakeNoLaneStuck`. The script `slow-links` stays.
 
 **Cost.** Ten more pings a second from each follower while there are writes. A desk sends more to a leader whose pings are late for a queue.
+
+## With fences
+
+Every run since, with the worst wait with majorities up, in seconds. Each had 4 cores of a busy machine. Only 420001 has passed three times.
+
+| seed | 5efb4a1 | with [fences](bug-outage-backlog.md#fences) | and with the [joiner's fix](bug-joiner-between-two-feeds.md) |
+|---|---|---|---|
+| 430078 | 2.14‡ | 1.30‡§, 1.26‡, and one that was stopped once its joiner had stalled | 1.49, 1.43 |
+| 430028 | | 2.76‡§ | 2.29 |
+| 430032 | | 3.22‡§ | one, stopped after 25 s to free its cores |
+| 430052 | | 4.22‡§ | 1.66 |
+| 430060 | | 2.20§ | |
+| 430080 | | 2.11§ | |
+| 420001 | | 1.37, 1.47, 1.59 | |
+
+‡ A joiner never caught up, which broke `recovers`. § Tests ran on the same cores. Both worst waits of 430028 came after an outage that left 15,000 writes, with two nodes wiped. The script `slow-links` now plays that seed.
