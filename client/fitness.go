@@ -64,9 +64,6 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 			w.probe(n, now)
 		}
 	}
-	if w.entry.Load() == nil && !n.led() && !w.lags(n) {
-		w.probe(n, now) // it may have lost only its own link to the leader, and asks for a way round if someone waits there
-	}
 	idle := n.owed.Load() == 0 || uploading // it owes no answer to what it has yet to get
 	if n.silent += tick; n.wrote.Swap(false) || idle {
 		n.silent = 0

@@ -44,18 +44,17 @@ type Core struct {
 	tallying    tallying
 	near        map[string][]string // by far voter, those that it last said were near it
 
-	election    election
-	standing    standing
-	disk        disk
-	reading     reading
-	reads       reads
-	links       map[string]*link
-	pingAt      time.Duration
-	pingedAt    time.Duration
-	pingedFor   uint64        // the position of the last vote for a target whose nodes it has pinged
-	reach       time.Duration // see measureReach
-	wantedUntil time.Duration // until then, the word of a stranded voter holds
-	span        time.Duration // the round trip to the farthest voter; 0 while one has never answered
+	election  election
+	standing  standing
+	disk      disk
+	reading   reading
+	reads     reads
+	links     map[string]*link
+	pingAt    time.Duration
+	pingedAt  time.Duration
+	pingedFor uint64        // the position of the last vote for a target whose nodes it has pinged
+	reach     time.Duration // see measureReach
+	span      time.Duration // the round trip to the farthest voter; 0 while one has never answered
 
 	refusingSince time.Duration // when it first refused a date since its last commit; 0 if it has not
 

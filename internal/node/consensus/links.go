@@ -30,7 +30,6 @@ type link struct {
 	startingUntil time.Duration // until then, its word that it is starting holds
 	campaigned    bool          // on this connection
 	lateUntil     time.Duration // until then, its word holds that its leader's messages come late
-	wantedUntil   time.Duration // and that it hears a voter which is stranded
 
 	// What it has said since this node last stood.
 	sharedLog   uint64 // how much of this node's log it held at its vote or pre-vote; 0 if it gave neither
@@ -112,9 +111,8 @@ func (c *Core) sendPing(name string, nonce entry.Nonce) {
 	if !l.owesPong {
 		l.owesPong, l.owesSince = true, c.clock.now
 	}
-	traits := Late.when(c.findsLeaderLate()) | c.leftOutTraits(name)
 	c.send(name, &Message{
-		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | traits).when(l.takesTraits() && traits != 0),
+		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | Late).when(l.takesTraits() && c.findsLeaderLate()),
 		Clock: c.clock.reading.Wall, Size: c.medianToTell(), Starting: c.starting(),
 	})
 }
@@ -157,7 +155,6 @@ func (c *Core) onPing(from string, m *Message) {
 	}
 	c.heardClock(from, m.Clock)
 	c.heardLate(from, m)
-	c.heardLeftOut(from, m)
 	c.link(from).median, c.link(from).medianAt = entry.Time(m.Size), c.clock.now
 	c.compareClocks()
 	if m.Starting { // that spares a start the round trip of its own ping

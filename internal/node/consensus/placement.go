@@ -26,7 +26,7 @@ const (
 func worthMoving(reach time.Duration) time.Duration { return max(clearGain, reach/4) }
 
 // reconsiderLead passes the lead if this node's storage lags or has holes, if its links have turned slow, if
-// another voter reaches more voters or is clearly nearer to a majority, or if it is another's turn.
+// another voter is clearly nearer to a majority, or if it is another's turn.
 func (c *Core) reconsiderLead() {
 	l, now := c.leading, c.clock.now
 	place := &l.placement
@@ -58,11 +58,6 @@ func (c *Core) reconsiderLead() {
 		c.beginPassing(toImprove, anyone, "it lacks a part of the history")
 		return
 	}
-	if l.roster.Next == nil && !c.inCrowd() && slices.ContainsFunc(heirs, c.bringsIn) {
-		c.beginPassing(toImprove, c.bringsIn, "another voter reaches one that this node does not")
-		return
-	}
-	heirs = slices.DeleteFunc(heirs, func(p *progress) bool { return !c.leavesNoneOut(p) })
 	nearer := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool { return !c.betterPlaced(p) })
 	kept := slices.IndexFunc(nearer, func(p *progress) bool { return p.name == place.nearest })
 	switch {

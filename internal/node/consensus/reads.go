@@ -12,7 +12,6 @@ import (
 type reads struct {
 	issued, asked, answered, released uint64 // tickets, each at most the one before
 	askedAt                           time.Duration
-	movedAt                           time.Duration // when the last answer came, or the first ticket after it
 	grants                            []grant
 }
 
@@ -36,9 +35,6 @@ type ask struct {
 // reflects every write that was saved before this call. Changes of leader only delay that.
 func (c *Core) Read(now Now) (ticket uint64) {
 	c.clock.advance(now)
-	if c.reads.issued == c.reads.answered {
-		c.reads.movedAt = c.clock.now
-	}
 	c.reads.issued++
 	return c.reads.issued
 }
@@ -135,7 +131,7 @@ func (c *Core) onReadIndex(m *Message) {
 	if m.Nonce != c.config.Nonce || m.Ticket <= r.answered || m.Ticket > r.issued {
 		return
 	}
-	r.answered, r.asked, r.movedAt = m.Ticket, max(r.asked, m.Ticket), c.clock.now
+	r.answered, r.asked = m.Ticket, max(r.asked, m.Ticket)
 	// A node that lags for long keeps one grant for all its later tickets. They only wait longer.
 	const maxGrants = 1024
 	r.grants = append(r.grants[:min(len(r.grants), maxGrants-1)], grant{m.Ticket, m.Term, m.Size})

@@ -25,12 +25,8 @@ const (
 	Stalled  Traits = Farther // writes wait at the leader, and have long got nowhere
 )
 
-// The traits of a ping, beside Said.
-const (
-	Late     Traits = Narrow  // see findsLeaderLate
-	Stranded Traits = Wider   // someone waits at the sender, and no leader answers it
-	Wanted   Traits = Farther // the sender hears both its leader and a voter that is stranded
-)
+// Late is the one trait of a ping, beside Said: see findsLeaderLate.
+const Late Traits = Narrow
 
 func (t Traits) has(trait Traits) bool { return t&trait != 0 }
 
