@@ -16,4 +16,7 @@ and the platform counter judges the stamp as at any start.
 
 All 82 walks then passed: 71 once the files were back, and 11 by themselves. Those include seeds 17, 18 and 50 of the first kind, and 81 of the second.
 
+On a ledger of 2.4 million entries, two nodes without logs and states installed a snapshot from a third that was behind. With the files back, all were ready and had the last write.
+In a run before it the third was not behind, and the nodes recovered by themselves.
+
 **Cost.** One small file. After the return the node may need a second snapshot.
