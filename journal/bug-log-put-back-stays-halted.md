@@ -14,10 +14,6 @@
 
 **Cost.** None.
 
-<<<<<<< Updated upstream
-**A hole in the fix.** A second independent test put the bases back while the nodes ran. Each then took the true base for a stranger, and wrote an empty one in its place. A damaged ledger now puts no file back.
+**A hole in the fix.** [A base that was put back while the node ran was displaced](bug-base-put-back-displaced.md).
 
 **Without the fix.** A review by another model took it out, and the test failed. It also failed if a damaged ledger put its files back, or saved its window. It passed if the check of the log rewrote the bases, and now compares the files.
-=======
-**A hole in the fix.** [A base that was put back while the node ran was displaced](bug-base-put-back-displaced.md).
->>>>>>> Stashed changes

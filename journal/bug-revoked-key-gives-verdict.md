@@ -12,10 +12,6 @@
 
 **Cost.** A forbidden read exits 3, not 1. The SDK and the gateway answer as before.
 
-<<<<<<< Updated upstream
-**A bug in the fix.** It also softened the SDK's own refusal of an auditor's write, so a script would repeat that for ever. An independent test found it, and so did `TestWholeTradeLeavesNoContentOnNodes`. Only a node's answer is softened now.
+**A bug in the fix.** [An auditor's write became "not now" too](bug-auditor-write-not-now.md).
 
 **Without the fix.** A review by another model took it out, and the story failed. Without the later correction, `TestWholeTradeLeavesNoContentOnNodes` failed.
-=======
-**A bug in the fix.** [An auditor's write became "not now" too](bug-auditor-write-not-now.md).
->>>>>>> Stashed changes
