@@ -10,4 +10,7 @@ The test now has three distances. With a far heir it makes the old demand, with 
 **A volume that hangs on an idle node.** `TestAnIdleNodeShows…` slept 6 s, of which the node needs 4, and then asked once. It now waits until the node's read has hung, and wants the report 2 s later. It asks again only if the node names a stall of the machine, which hides the read.
 The 6 s are checked on a simulated clock, by `TestAVolumeThatHangsIsOverdueWithinSixSeconds`. The first fails if the report is left out, and the second if the node tries its volumes half as often.
 
+An independent check found that form looser: a node that tried its volumes every 10 s passed. The first try must now come within 4 s, so the 6 s hold on real processes too.
+It judged `TestBug18…` mixed: stricter on the root, with 10 ms of grace in the original case.
+
 **Cost.** None.

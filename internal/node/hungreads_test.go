@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -80,12 +79,11 @@ func newWardWithHungReads(t *testing.T) (*ward, *hungReads) {
 func TestAnIdleNodeShowsThatTheVolumeOfItsStateHangs(t *testing.T) {
 	w, fs := newWardWithHungReads(t)
 	fs.hangs.Store(true)
-	eventually(t, func() error { // TestAVolumeThatHangsIsOverdueWithinSixSeconds has the time that this may take.
-		if !fs.tried.Load() {
-			return errors.New("n3 has not tried the volume")
+	for began := time.Now(); !fs.tried.Load(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 4*time.Second {
+			t.Fatal("n3 has not tried the volume")
 		}
-		return nil
-	})
+	}
 	time.Sleep(2 * time.Second) // That read is now overdue, however late it began.
 	eventually(t, func() error {
 		_, body := get(t, w.Network, "n3", "/readyz")

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -95,19 +97,39 @@ func TestNewVoterSharesItsRegionsCopyAtOnce(t *testing.T) {
 // No excerpt is of use to it once the set has changed, and its clients would wait until it had caught up.
 func TestTransitionWaitsAWhileForAVoterThatTrailsBehindANarrowLink(t *testing.T) {
 	story(t, 7, func(s *stage) {
-		place(s, []int{0, 0, 0, 0, 0, 0, 1, 0}, func(int, int) time.Duration { return 40 * ms })
-		s.runFor(11 * time.Second)
-		s.narrowTo(crowded, 7)
-		s.block(sentTo(7), hasEntries)
-		s.load(50 * ms)
-		s.runFor(500 * ms)
-		transitions := s.record(carries(entry.KindTransition))
-		s.decide(1, 1, 2, 3, 4, 5, 6, 7, 8)
+		transitions := s.voteBesideATrailingVoter(11 * time.Second)
 		s.runFor(29 * time.Second)
 		s.expect(len(transitions.caught) == 0, "the transition has begun")
 		s.runFor(2 * time.Second)
 		s.expect(len(transitions.caught) > 0, "the transition still waits")
 	})
+}
+
+// The leader takes such a link for a short one for 10 s, and asks for the width of none of those.
+func TestTransitionWaitsForAVoterWhoseLinkHasJustGrownLongAndNarrow(t *testing.T) {
+	story(t, 7, func(s *stage) {
+		transitions := s.voteBesideATrailingVoter(3 * time.Second)
+		s.runFor(9 * time.Second)
+		known.Bug(t, "transition-leaves-voter-behind", func() error {
+			if len(transitions.caught) > 0 {
+				return errors.New("the transition has begun")
+			}
+			return nil
+		})
+	})
+}
+
+// voteBesideATrailingVoter has n7 fall behind on a link that has been long for some time, and records the transitions.
+func (s *stage) voteBesideATrailingVoter(longFor time.Duration) *filter {
+	place(s, []int{0, 0, 0, 0, 0, 0, 1, 0}, func(int, int) time.Duration { return 40 * ms })
+	s.runFor(longFor)
+	s.narrowTo(crowded, 7)
+	s.block(sentTo(7), hasEntries)
+	s.load(50 * ms)
+	s.runFor(500 * ms)
+	transitions := s.record(carries(entry.KindTransition))
+	s.decide(1, 1, 2, 3, 4, 5, 6, 7, 8)
+	return transitions
 }
 
 // It takes a unit in each round trip, which is less than the load.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/platform"
 )
 
@@ -143,4 +145,26 @@ func TestASnapshotDoesNotGiveUpAMissingLog(t *testing.T) {
 			must(t, d.Close())
 		}
 	}
+}
+
+func TestAnArchiveFileIsPutBackWithoutItsIndex(t *testing.T) {
+	d, _, _ := twins(t, 38)
+	d.reopen()
+	must(t, d.Close())
+	eachFile(t, "archive/*.index", os.Remove)
+	putBack := moveAway(t, "archive/*.entries")
+	d.open()
+	must(t, d.Inspect())
+	d.grow(58)
+	must(t, d.Close())
+	putBack()
+	d.open()
+	d.mendAlone()
+	known.Bug(t, "archive-put-back-without-index", func() error {
+		if !d.Whole() {
+			return fmt.Errorf("every entry is on disk, but the holes are %v", d.Missing())
+		}
+		return nil
+	})
+	must(t, d.Close())
 }
