@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
 )
@@ -68,6 +69,22 @@ func TestOnlyARequestBehindAFenceWaitsForItsRepeats(t *testing.T) {
 		c.expect(c.submitUntil(expiry, add(3), add(4)), "earlier 3", "saved 4")
 		c.expect(c.submitUntil(protocol.PlainExpiry(expiry+1000), add(5), add(3)), "saved 5", "earlier 3")
 	}
+}
+
+// A client of 0.2.0 sets no fence, and its expiry is any millisecond.
+func TestAStrayCopyOfAnOldClientSavesNoWriteBehindALaterOne(t *testing.T) {
+	c, expiry := newChain(t, nil), startTime.Add(protocol.RequestLifetime)
+	known.Bug(t, "old-client-stray-copy", func() error {
+		for i := range 100 {
+			add := func(name string) entry.Write { return trade.AppendRecord("k", fmt.Sprint(name, i), nil, false) }
+			c.submitUntil(expiry-entry.Time(i), add("later"))
+			before := len(c.entries)
+			if c.submitUntil(expiry-entry.Time(i), add("earlier"), add("later")); len(c.entries) > before {
+				return fmt.Errorf("with the expiry %d the earlier write is saved last", expiry-entry.Time(i))
+			}
+		}
+		return nil
+	})
 }
 
 func TestAFenceHoldsAfterARestart(t *testing.T) {
