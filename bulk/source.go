@@ -5,8 +5,8 @@
 package bulk
 
 import (
-	"errors"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"os"
