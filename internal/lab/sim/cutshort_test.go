@@ -191,3 +191,19 @@ func (w *world) runOnCopy(m *machine, short image) {
 func TestWholeDisksThatArePutBack(t *testing.T) {
 	playSeeds(t, func(seed uint64, trace io.Writer) Result { return run(seed, trace, putWholeDisksBack) }, "disks put back after a vote", "progress demanded")
 }
+
+// A new term would begin their catching up anew, and the count of failed loads that sends them for a snapshot.
+func TestALeaderWaitsForTheVotersThatElectedItFromDisksThatAreCutShort(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.save(1)
+		last := s.cutShort()
+		slow := s.block(hasEntries)
+		s.restart(1, 2, 3)
+		s.until("n3 leads", func() bool { return s.leader() == 3 })
+		term := s.node(3).status.Term
+		s.runFor(3 * time.Second)
+		s.expect(s.leader() == 3 && s.node(3).status.Term == term, "n3 still leads term %d", term)
+		s.release(slow)
+		s.recover(last)
+	})
+}

@@ -107,3 +107,11 @@ func (c *Core) mayElect(other campaign) bool {
 	k := &c.standing.comparison
 	return k.complete && !c.standing.confirmed && c.standing.key != nil && other.compareLog(k.best) >= 0
 }
+
+// awaitsElector tells whether a follower has voted for this leader in that way, and is still catching up. Its replies do
+// not count yet, but a new election would only begin that anew.
+func (c *Core) awaitsElector(p *progress) bool {
+	l := c.leading
+	sameStart := p.link.greetedAt <= l.beganAt
+	return l.electors[p.name] && sameStart && c.up(p) && !p.confirmed && c.clock.since(l.beganAt) < 10*c.timing.ElectionTimeout
+}

@@ -36,6 +36,7 @@ type leadership struct {
 	commits     []commitMark // at the latest heartbeats, the oldest first
 	asks        []ask
 
+	electors   map[string]bool
 	passing    *passing
 	restUntil  map[passCause]time.Duration // after an attempt to pass the lead has failed
 	placement  placement
@@ -47,8 +48,9 @@ type leadership struct {
 }
 
 func (c *Core) becomeLeader() {
+	electors := c.election.votes
 	c.role, c.election.votes, c.standing.hadLeader = Leader, nil, true
-	c.leading = &leadership{replicator: c.newReplicator(), began: c.log.Size(), restUntil: map[passCause]time.Duration{}}
+	c.leading = &leadership{replicator: c.newReplicator(), began: c.log.Size(), electors: electors, restUntil: map[passCause]time.Duration{}}
 	c.leading.placement.relievedAt = c.clock.now
 	c.eventf("leading term %d, from position %d", c.term, c.log.Size())
 	c.reads.askAgain()
@@ -139,7 +141,9 @@ func (c *Core) checkQuorum() bool {
 				"Its state or its release differs from theirs: move its data folder aside while the other voters commit, and keep that until the node is ready again", c.commit)
 		}
 	}
-	answers := func(name string) bool { return name == c.name || c.answers(l.byName[name]) }
+	answers := func(name string) bool {
+		return name == c.name || c.answers(l.byName[name]) || c.awaitsElector(l.byName[name])
+	}
 	switch {
 	case !quorum(roster, answers):
 		c.eventf("no longer leading: no majority answers")

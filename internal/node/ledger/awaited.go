@@ -62,7 +62,7 @@ func (l *Ledger) returnToAwaited() error {
 func logFits(fs vfs.FS, dir string, options Options, b *base) (bool, error) {
 	trial := newLedger(fs, dir, options)
 	_, intact, matches, err := trial.loadLog(b, false)
-	return intact && matches && len(trial.log.files) > 0, errors.Join(err, trial.closeFiles())
+	return intact && matches && !trial.log.absent(), errors.Join(err, trial.closeFiles())
 }
 
 // stopAwaiting durably removes the kept base, if there is one.

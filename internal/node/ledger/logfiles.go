@@ -33,6 +33,11 @@ type logFile struct {
 
 func (f *logFile) Close() error { return errors.Join(f.frames.Close(), f.File.Close()) }
 
+// absent tells whether the log, as it was opened, has no file but empty ones.
+func (g *log) absent() bool {
+	return !slices.ContainsFunc(g.files, func(file *logFile) bool { return file.bytes > 0 })
+}
+
 // isSpare tells whether a file holds no frame that a restart needs. The caller holds the mutex.
 func (g *log) isSpare(file *logFile) bool { return file != g.current && file.last < g.replayFrom }
 

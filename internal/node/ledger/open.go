@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -96,7 +95,7 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 			if err := l.moveBase(); err != nil {
 				return err
 			}
-		} else if !slices.ContainsFunc(l.log.files, func(file *logFile) bool { return file.bytes > 0 }) {
+		} else if l.log.absent() {
 			// The base shows no loss, but the files may only have been moved, with later frames in them.
 			left := l.log.tip
 			left.sequence += unseenFrames

@@ -147,6 +147,19 @@ func TestASnapshotDoesNotGiveUpAMissingLog(t *testing.T) {
 	}
 }
 
+func TestAnEmptyFileIsNoLogThatHasComeBack(t *testing.T) {
+	d, peer, _ := twins(t, 70)
+	peer.grow(200)
+	snapshot, err := peer.Base(peer.Size())
+	must(t, errors.Join(err, d.Close()))
+	eachFile(t, "*.log", func(path string) error { return os.Truncate(path, 0) })
+	must(t, Rebase(vfs.Default, folder, Tiny(), snapshot))
+	if d.open(); d.Size() != snapshot.End() {
+		t.Errorf("after a snapshot at %d it has %d entries", snapshot.End(), d.Size())
+	}
+	must(t, d.Close())
+}
+
 func TestAnArchiveFileIsPutBackWithoutItsIndex(t *testing.T) {
 	d, _, _ := twins(t, 38)
 	d.reopen()
