@@ -106,6 +106,8 @@ func TestAnAuditorFollowsALedgerThroughAChangeOfNodes(t *testing.T) {
 	s.run(0, "monitor $AS --out once --once", "n4  consistent")
 	s.run(2, "monitor $AS --out ledger --once", "is an export")
 	s.run(2, "anchor $AS --out ledger/anchor.json", "is an export")
+	s.check(os.Symlink("ledger/anchor.json", s.path("link.json")))
+	s.run(2, "anchor $AS --out link.json", "is an export")
 	s.run(0, "export $AS --out ledger --node n4")
 	s.check(monitor.Process.Signal(syscall.SIGTERM))
 	if err := monitor.Wait(); err != nil || !strings.Contains(watched.String(), `"fork":false`) {
