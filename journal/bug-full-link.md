@@ -160,3 +160,8 @@ clients again leave near nodes across a path that has overflowed.
 
 With 1% loss and pauses of 300 ms, of the leader and of its path, there was no election, and the worst wait was 0.86 s. `lossy`, `reroute` and `join` held. `blackout` at 5,000/s
 and `cut-off` at 3,000/s broke the bound on so busy a machine: 2.06 and 2.16 s, against 2.53 and 2.64 s before.
+
+## Without the client's bar
+
+At b48a58d, seed 420015 gave worst waits of 12.5, 14.1 and 12.4 s, three runs side by side on 8 cores each. With the bar it had given 9.1 to 10.1 s, so taking that out has probably made this case worse.
+Two runs at a low priority, beside other work, gave 12.5 s and **90 s**, which is the client's patience: some write was never saved. That run's folder was not kept, so it is not explained.

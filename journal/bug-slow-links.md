@@ -59,3 +59,18 @@ Every run since, with the worst wait with majorities up, in seconds. Each had 4 
 | 420001 | | 1.37, 1.47, 1.59 | |
 
 ‡ A joiner never caught up, which broke `recovers`. § Tests ran on the same cores. Both worst waits of 430028 came after an outage that left 15,000 writes, with two nodes wiped. The script `slow-links` now plays that seed.
+
+## With more cores
+
+These are all the runs, at b48a58d, on a machine whose other 8 cores were busy. Every promise held in each. An earlier run of 430016 was stopped within seconds, to free its cores.
+
+| run | cores | worst wait, s |
+|---|---|---|
+| R 49: `retire`, 13 voters, 1,000/s, 410003, for 40 s | 24 | 1.23, 1.26, 1.30 |
+| R 48: 430016 | 24 | 1.01 |
+| R 48: 430066 | 24 | 1.24 |
+| R 17: 430035 | 8 | 1.00 |
+| R 46: 430028 | 8 | 1.69 |
+| R 46: 430078 | 8 | 1.37 |
+
+So the 13 s of 430016 was want of cores. R 49 has not been run at its own rate of 25,000/s.
