@@ -138,3 +138,14 @@ Both figures are from before 0.1.0.
 - A backlog's drain, or anything else, on links narrower than a gigabit.
 - On the large ledger: the search for `most`, and every other `compare` row.
 - Earlier releases and etcd wherever no figure stands for them.
+
+## Other runs of 0.3.0 at the peak
+
+Seven voters at 25,000 writes/s, in alternating runs of 30 s. Each cell is the p99 in ms, and the nodes' CPU in µs a write.
+
+| builds | the newer | the older |
+|---|---|---|
+| d04ae6b against ed60c38, on a busy host | 65, 390; 26, 401; 36, 382 | 497, 335; 23, 332; 12, 330 |
+| 33c4fff against 63cfece; the host was busy in the first three runs | 44, 368; 10.5, 375; 10.4, 367; 10.7, 363 | 19, 386; 13, 389; 10.6, 371; 10.1, 364 |
+
+An earlier build of 0.3.0 had a p99 of 10.1 (9.4–14.4) and 337 µs (327–363) in six runs, against 9.2 (8.0–11.3) and 317 (302–346) for 0.2.0.
