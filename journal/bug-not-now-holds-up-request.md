@@ -7,8 +7,7 @@
 **Cause.** The leader's rule of order judged nothing after the first such pair.
 
 **Fix.** The leader runs the rest of the request, undoes it, and names every write that was "not now" in that trial (state/lookahead.go). The client's second request is then saved whole.
-A denial is given only if the real state gives the same rule, so no answer cites a state that has not come about. Other writes that the trial denies go again. If they are over three,
-they end as "not now" with the rule `busy`, which claims nothing of the state. Otherwise 25 credits, each with a drawing that fits and one that then does not, would take 25 round trips.
+A denial is given only if the real state gives the same rule, so no answer cites a state that has not come about. Other writes that the trial denies go again. [That can still take many round trips](bug-passed-over-for-a-state-to-come.md).
 
 | the find's script, on three real nodes | before | after |
 |---|---|---|

@@ -11,12 +11,10 @@ import (
 // A request stops at a valid write that follows a "not now". Were nothing more said of it, each further "not now" would
 // cost it another round trip. So the leader tries the rest out, and tells those too. The client's next request is then saved whole.
 
-// maxLeftToTry is how many more round trips a request may take, so that each "not now" names the rule that is behind it.
-const maxLeftToTry = 3
-
 var errOnlyTried = errors.New("the writes were only tried")
 
-// lookAhead answers those of a request's writes that were cut short, and would be "not now" in their turn. The tip must end a unit.
+// lookAhead answers those of a request's writes that were cut short, and would be "not now" in their turn. One that no rule denies
+// until an earlier write is saved stays cut short. The tip must end a unit.
 func (m *Machine) lookAhead(leader Leader, turn *Turn, r *Request, now entry.Time) {
 	s, foreseen := r.signed, m.tryRest(turn, r, now)
 	// A failure is the node's own, and leaves the writes cut short.
@@ -25,7 +23,6 @@ func (m *Machine) lookAhead(leader Leader, turn *Turn, r *Request, now entry.Tim
 		if denial != nil {
 			return denial
 		}
-		var left []int // which no rule denies that way until an earlier write is saved
 		for i := range foreseen {
 			if foreseen[i] == nil || turn.isOver() {
 				continue
@@ -33,13 +30,6 @@ func (m *Machine) lookAhead(leader Leader, turn *Turn, r *Request, now entry.Tim
 			present := m.buildWrite(leader, turn, r, &key, &s.writes[i], now, true)
 			if turn.step(0); present.isOpen() && present.Denial.Rule == foreseen[i].Rule {
 				r.outcomes[i] = present
-			} else {
-				left = append(left, i)
-			}
-		}
-		if len(left) > maxLeftToTry {
-			for _, i := range left {
-				r.outcomes[i].Denial = rules.NotNow("busy", "it was passed over, since once the writes before it are saved it would be denied as %s: %s", foreseen[i].Rule, foreseen[i].Reason)
 			}
 		}
 		return nil

@@ -42,18 +42,22 @@ func TestEveryNotNowOfARequestIsToldAtOnce(t *testing.T) {
 
 // Each transfer is denied for a version that its bill will lack, but today for a bill that does not exist.
 func TestNoRuleIsNamedForAStateThatHasNotComeAbout(t *testing.T) {
-	for _, pairs := range []int{maxLeftToTry, maxLeftToTry + 1} {
-		writes := []entry.Write{note(99, "a")}
-		for i := range pairs {
-			writes = append(writes, issue(i, "bank1"), transfer(i, 5, "bank2"))
-		}
-		for i, outcome := range newChain(t, nil).submit("shipper1", writes...)[1:] {
-			ended := i%2 == 1 && pairs > maxLeftToTry
-			if outcome.isOpen() != ended || outcome.Denial.Rule != "busy" {
-				t.Errorf("of %d pairs, write %d got %v", pairs, i+1, outcome.Denial)
-			}
+	writes := []entry.Write{note(99, "a")}
+	for i := range 25 {
+		writes = append(writes, issue(i, "bank1"), transfer(i, 5, "bank2"))
+	}
+	c := newChain(t, nil)
+	for i, outcome := range c.submit("shipper1", writes...)[1:] {
+		if outcome.Denial != CutShort {
+			t.Errorf("write %d got %v", i+1, outcome.Denial)
 		}
 	}
+	known.Bug(t, "dependent-denials-take-round-trips", func() error {
+		if last := c.submit("shipper1", writes[1:]...)[49]; last.Denial == CutShort {
+			return fmt.Errorf("the second request is answered %v too", last.Denial)
+		}
+		return nil
+	})
 }
 
 func TestOnlyARequestBehindAFenceWaitsForItsRepeats(t *testing.T) {
