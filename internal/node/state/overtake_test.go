@@ -54,7 +54,7 @@ func TestNoRuleIsNamedForAStateThatHasNotComeAbout(t *testing.T) {
 	}
 	known.Bug(t, "dependent-denials-take-round-trips", func() error {
 		if last := c.submit("shipper1", writes[1:]...)[49]; last.Denial == CutShort {
-			return fmt.Errorf("the second request is answered %v too", last.Denial)
+			return fmt.Errorf("the second request is cut short too: %w", last.Denial)
 		}
 		return nil
 	})
