@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -87,7 +88,7 @@ func TestClientsDoNotSwampADistantLeaderAsAnOutageEnds(t *testing.T) {
 }
 
 func clientsDoNotSwampADistantLeaderAsAnOutageEnds(t *testing.T, prepare func(*fakes)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.forwards, f.leader, f.near = true, "", map[string]time.Duration{"n3": farTrip}
 		var clients []*client.Client
@@ -212,7 +213,7 @@ func TestWindowFillsAPathThatNoDistanceExplains(t *testing.T) {
 }
 
 func TestADistantNodeGetsConnectionsWhileTheRateNeedsThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.roundTrip = farTrip
 		c := f.open("", client.Options{})
@@ -283,7 +284,7 @@ func TestWaitsThatOthersCauseDoNotChokeAClient(t *testing.T) {
 }
 
 func TestAFarClientSendsItsBacklogWhileItsNodeCatchesUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const outage, catchUp = 8 * time.Second, 1200 * time.Millisecond
 		f := newFakes(t)
 		f.forwards, f.leader, f.roundTrip, f.near = true, "", farTrip, map[string]time.Duration{"n2": time.Millisecond}

@@ -6,15 +6,15 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 // dialsOfOneNode counts how often a client with no node in reach dials n1, before its first dial times out.
 func dialsOfOneNode(t *testing.T, dial func(context.Context) (net.Conn, error)) (count int64) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		var dials atomic.Int64
 		c := must(client.New(f.profile(""), f.Genesis, client.Options{Dial: func(ctx context.Context, node, _ string) (net.Conn, error) {

@@ -4,15 +4,15 @@ import (
 	"errors"
 	"sync"
 	"testing"
-	"testing/synctest"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
 func TestAWriteThatIsCutShortIsBusyAndInNoDoubt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.onWrite = func(call *fakeCall, _ *entry.Request) { call.deny(protocol.Unknown, protocol.RuleCutShort) }
 		_, err := f.open("", client.Options{}).Write(t.Context(), record(1))

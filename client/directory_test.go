@@ -3,18 +3,18 @@ package client_test
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
 func TestALongLineageComesInPagesAndIsKeptWhole(t *testing.T) {
 	const changes = 300
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f, dir := newFakes(t), t.TempDir()
 		for range changes {
 			next := entry.NodeSet{Number: f.set.Number + 1, Voters: f.set.Voters}
@@ -68,7 +68,7 @@ func TestPagesThatBringNothingAreNotAskedForEver(t *testing.T) {
 }
 
 func TestANewDirectoryIsFetchedFromOneNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f, asked := newFakes(t), 0
 		f.roundTrip, f.directory = 80*time.Millisecond, &governance.Directory{Nodes: slices.Clone(f.directory.Nodes)}
 		f.directory.Nodes[2].Owner = "insurer1"

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -16,7 +16,7 @@ const farTrip = 160 * time.Millisecond
 
 // abroad runs a story with a client that is beside n2, and far from the leader n1 and from n3.
 func abroad(t *testing.T, story func(t *testing.T, f *fakes, c *client.Client)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{"n2": time.Millisecond}
 		c := f.open("", client.Options{MaxBatch: 1})
@@ -45,7 +45,7 @@ func TestWritesAndReadsGoToTheNearestNode(t *testing.T) {
 }
 
 func TestClientsSpreadOverNearNodesUnlessOneOfThemLeads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{"n2": time.Millisecond, "n3": 3 * time.Millisecond}
 		var clients []*client.Client
@@ -171,7 +171,7 @@ func TestASlowDrainIsProgress(t *testing.T) {
 }
 
 func TestHandshakeThatSatOutAPartitionIsNotTakenForDistance(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.roundTrip, f.stall = time.Millisecond, 2*time.Second
 		c := f.open("", client.Options{})
@@ -192,7 +192,7 @@ func TestHandshakeThatSatOutAPartitionIsNotTakenForDistance(t *testing.T) {
 func TestARegionIsCutOff(t *testing.T) {
 	const elected = 660 * time.Millisecond
 	for home, far := range map[string]int{"n1": 1, "n3": 0} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			f := newFakes(t)
 			f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{home: time.Millisecond}
 			c := f.open("", client.Options{MaxBatch: 1})
@@ -221,7 +221,7 @@ func TestARegionIsCutOff(t *testing.T) {
 }
 
 func TestClientPrefersTheNeighbourOfANodeThatIsSlowNowAndThen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{"n2": time.Millisecond, "n3": time.Millisecond}
 		c := f.open("", client.Options{MaxBatch: 1})

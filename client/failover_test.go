@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -58,7 +59,7 @@ func TestBlackHolesCostUnderASecond(t *testing.T) {
 }
 
 func TestSlowCommitOnASlowLinkCausesNoResend(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.roundTrip = 180 * time.Millisecond
 		f.onWrite = func(call *fakeCall, q *entry.Request) {
@@ -101,7 +102,7 @@ func TestOverloadCausesFewResends(t *testing.T) {
 }
 
 func TestNewClientIsQuickBesideDeadAndPausedNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.dead["n1"], f.paused["n2"], f.leader = true, true, "n3"
 		began, c := time.Now(), f.open("", client.Options{})
@@ -119,7 +120,7 @@ func TestNewClientIsQuickBesideDeadAndPausedNodes(t *testing.T) {
 }
 
 func TestClientFollowsAWholeNewSetAndRemembersIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f, dir := newFakes(t), t.TempDir()
 		c := f.open(dir, client.Options{})
 		before, _ := save(t, c, record(1))

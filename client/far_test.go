@@ -3,11 +3,11 @@ package client_test
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -22,7 +22,7 @@ func TestStatusTellsARetireeThatIsFarOrSilentFromOneThatIsOff(t *testing.T) {
 		"nothing listens there": {dead: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				f := newFakes(t)
 				f.roundTrip, f.near = time.Millisecond, map[string]time.Duration{"n4": 200 * time.Millisecond}
 				f.paused["n4"], f.dead["n4"] = test.paused, test.dead
@@ -47,7 +47,7 @@ func TestStatusTellsARetireeThatIsFarOrSilentFromOneThatIsOff(t *testing.T) {
 }
 
 func TestStatusWaitsForAFarVoterThatTheOthersHear(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.roundTrip, f.near = time.Millisecond, map[string]time.Duration{"n3": 200 * time.Millisecond}
 		f.onCall = func(call *fakeCall) bool {
@@ -64,7 +64,7 @@ func TestStatusWaitsForAFarVoterThatTheOthersHear(t *testing.T) {
 }
 
 func TestEntriesAreNotCalledLostBeforeAFarNodeHasBeenReached(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.roundTrip, f.near = time.Millisecond, map[string]time.Duration{"n3": 200 * time.Millisecond}
 		f.onCall = func(call *fakeCall) bool {

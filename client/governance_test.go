@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/protocol"
@@ -31,7 +31,7 @@ func TestAProposalMayHaveMoreCardsThanAMemberHasChangesInAMinute(t *testing.T) {
 }
 
 func TestAProposalIsShownThoughTheHoldingsCannotBeRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		stored := &governance.Proposal{Proposer: "bank1", Ref: "ref", State: governance.Open, Deadline: f.now().Add(governance.MaxLapse)}
 		stored.Action.Members.Remove = []string{"bank5"}
@@ -53,7 +53,7 @@ func TestAProposalIsShownThoughTheHoldingsCannotBeRead(t *testing.T) {
 
 // Any member can make the list of proposals long.
 func TestNoOtherProposalIsReadForAnUnusedReference(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.onCall = func(call *fakeCall) bool {
 			if call.Kind == protocol.KindGet {

@@ -7,18 +7,18 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
 )
 
 // besideFollower is scenario for a client that has n2, a follower, for its nearest node.
 func besideFollower(t *testing.T, wrap func(net.Conn) net.Conn, story func(t *testing.T, f *fakes, c *client.Client)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.roundTrip, f.near, f.forwards, f.wrap = 40*time.Millisecond, map[string]time.Duration{"n2": time.Millisecond}, true, wrap
 		c := f.open("", client.Options{})

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -32,7 +32,7 @@ func checkOrderAndResults(t *testing.T, oldFollowers bool) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			options := client.Options{Timeout: time.Hour, MaxBatch: []int{client.DefaultBatch, client.DefaultBatch, 3, 1}[seed%4]}
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(seed, 1)))
 				if oldFollowers {
 					nodes.old = func() bool { return nodes.random.IntN(3) > 0 }

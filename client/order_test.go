@@ -8,11 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
@@ -167,7 +167,7 @@ func TestAWriteIsNotSentAgainBehindALaterOneThatIsSaved(t *testing.T) {
 
 // Such a leader judges each write by itself. The client cannot tell that it has, once the reply is lost.
 func TestOrderHoldsWhenTheReplyOfAnOldLeaderIsLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
 		writes := []entry.Write{
 			trade.NoteBill("shipper1/B", "note", trade.Commitment{1}),
@@ -197,7 +197,7 @@ func TestOrderHoldsWhenTheReplyOfAnOldLeaderIsLost(t *testing.T) {
 
 // Each pair is a note that is "not now", and the issue that would make it valid.
 func TestAWriteThatWaitsForANotNowGoesAgainAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const pairs, trip = 99, 10 * time.Millisecond
 		nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
 		nodes.roundTrip = trip

@@ -5,13 +5,14 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 )
 
 // Calls that were given up still fill the socket of a node that has stopped reading.
 func TestACallerDoesNotWriteToASocketThatMayBeFull(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		l := &link{calls: map[uint64]openCall{}, buffered: true}
 		l.conn = transport.NewFlushedConn(near, 0, func() { l.unflushed.Store(true) })

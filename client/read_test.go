@@ -5,10 +5,10 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -34,7 +34,7 @@ func TestSessionNeverGoesBackward(t *testing.T) {
 }
 
 func TestClientsOfOneProfileNeverLowerItsSession(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f, dir := newFakes(t), t.TempDir()
 		if err := os.WriteFile(filepath.Join(dir, "network.json"), []byte("{damaged"), 0o600); err != nil {
 			t.Fatal(err)

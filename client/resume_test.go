@@ -4,17 +4,17 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
 // After an outage the node beside the client is a second late, since its links to the leader are cold.
 func TestBacklogDrainsThroughANearNodeThatWarmsUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const rate, seconds, warmUp = 500, 8, time.Second
 		f := newFakes(t)
 		f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{"n2": time.Millisecond}

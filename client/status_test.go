@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 func TestStatusEndsWhileANodeKeepsMoving(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.roundTrip, f.paused["n3"], f.dead["n4"] = 160*time.Millisecond, true, true
 		f.directory = &governance.Directory{Nodes: append(slices.Clone(f.directory.Nodes), governance.Peer{Name: f.NewNode("n4", "bank4").Name, Role: governance.Observer})}

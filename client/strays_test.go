@@ -4,16 +4,16 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
 func TestAStrayCopySavesNothingBehindAWriteThatALaterCallHasRepeated(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
 		var stray, last *entry.Request
 		answer := func(call *fakeCall, q *entry.Request) {

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
@@ -19,7 +20,7 @@ import (
 
 // scenario runs a story against fake nodes, with a client that has found the leader.
 func scenario(t *testing.T, options client.Options, story func(t *testing.T, f *fakes, c *client.Client)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		c := f.open("", options)
 		must(c.AwaitLeader(t.Context()))

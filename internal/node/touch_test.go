@@ -2,12 +2,13 @@ package node
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 func TestAVolumeThatHangsIsOverdueWithinSixSeconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var tried toucher
 		answers := make(chan struct{})
 		defer close(answers)

@@ -4,14 +4,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 // A link of 100 Mbit/s and 80 ms is a queue that the sender sees a round trip late. Commits take a third of it,
 // and later two thirds.
 func TestBulkTakesWhatCommitsLeaveOfANarrowLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const capacity, least = 12.5e6, 80 * time.Millisecond
 		type sample struct {
 			at    time.Time
@@ -50,7 +51,7 @@ func TestBulkIsNotHeldBackByADelayThatIsNoQueue(t *testing.T) {
 		"much jitter":               {45 * ms, 80 * ms, 130 * ms},
 		"a longer route":            {16 * ms, 190 * ms, 191 * ms},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			const width = 25e6 // of the sender's disk
 			began, sent := time.Now(), 0
 			present, drawn := test.least, began

@@ -6,8 +6,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 // regions is a Peers in which the nodes whose names say so are 160 ms away.
@@ -23,7 +24,7 @@ func (r regions) Dial(ctx context.Context, name string) (net.Conn, error) {
 func TestFarSourcesGiveOnlyWhatTheNearOnesDoNot(t *testing.T) {
 	const jobs = 100
 	for nearGives, wantFar := range map[int]int32{jobs: 0, 60: 40, 0: jobs} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			n := &Node{Peers: regions{func() []string { return []string{"far1", "near1", "far2", "near2"} }}}
 			var fromFar atomic.Int32
 			suits := func(l *link, job int) (bool, error) { return job < nearGives || strings.HasPrefix(l.name, "far"), nil }

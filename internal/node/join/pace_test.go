@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 func TestBulkWorkWaitsOnlyWhileTheBacklogOfAStallCommits(t *testing.T) {
@@ -59,7 +60,7 @@ func TestSourceDoesNothingForARequestDuringADrain(t *testing.T) {
 // The other side gives up on a link that is silent for silenceLimit.
 func TestBytesWaitForADrainButNotForEver(t *testing.T) {
 	source, _ := newSource(t, 1)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		began := time.Now()
 		later := began.Add(time.Hour) // so that no sample ends the drain
 		source.pacer = pacer{flowing: true, load: 1, sampledAt: later, resumedAt: later}
@@ -71,7 +72,7 @@ func TestBytesWaitForADrainButNotForEver(t *testing.T) {
 
 func TestAStallIsSeenThoughNobodyAsksForAnything(t *testing.T) {
 	source, _ := newSource(t, 1)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		source.pacer = pacer{flowing: true, committed: source.Ledger.Committed(), movedAt: time.Now()}
 		ctx, cancel := context.WithTimeout(t.Context(), stallAfter+2*retryPause)
 		defer cancel()

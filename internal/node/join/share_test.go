@@ -6,10 +6,10 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 // comings is a Peers whose followers depend on the time, and whose connections carry nothing.
@@ -35,7 +35,7 @@ func TestALongPassKeepsItsNumberOfSources(t *testing.T) {
 		"they restart in turn":  func(source string, second int) bool { return second/5 != int(source[0]-'a')+1 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				began := time.Now()
 				second := func() int { return int(time.Since(began) / time.Second) }
 				n := &Node{Peers: comings(func() (up []string) {
@@ -68,7 +68,7 @@ func TestALongPassKeepsItsNumberOfSources(t *testing.T) {
 
 // Otherwise the leader, which is asked only after passes that brought nothing, would never be.
 func TestAPassThatGetsNowhereEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		n := &Node{Peers: comings(func() []string { return []string{"a", "b"} })}

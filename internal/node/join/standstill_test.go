@@ -11,13 +11,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
@@ -58,7 +58,7 @@ func grown(t *testing.T, fs vfs.FS, commits int) *host {
 }
 
 func TestANodeOffersItsStateWithNoCommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		source := grown(t, vfs.NewMem(), 3)
 		second := newHost(t, vfs.NewMem(), source.people, newHosts(t, map[string]*host{"a": source}))
 		second.join(source, source.Ledger.Size())
@@ -94,7 +94,7 @@ func (h *host) mendFrom(peers Peers) {
 }
 
 func TestTwoDamagedStatesOfDifferentSizesMakeASoundOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		sound, ahead, behind := grown(t, vfs.NewMem(), 11), grown(t, vfs.NewMem(), 11), grown(t, vfs.NewMem(), 10)
 		// The ledger of the one that is behind has the last commit, and its store does not.
 		must(t, behind.State.Close())
@@ -113,7 +113,7 @@ func TestTwoDamagedStatesOfDifferentSizesMakeASoundOne(t *testing.T) {
 }
 
 func TestStatesDamagedInTheSameRowsAreKept(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		a, b := grown(t, vfs.NewMem(), 10), grown(t, vfs.NewMem(), 10)
 		table := a.spoilPage(3)
 		b.spoilPage(3)

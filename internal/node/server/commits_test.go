@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/wake"
 )
 
 func TestACommitWakesOnlyTheCallsThatWaitForIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var newest atomic.Pointer[pipeline.Committed]
 		var looks, served, dropped atomic.Int64
 		commit := func(size uint64, certificate *entry.Certificate) {

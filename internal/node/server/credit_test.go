@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/node/hub"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -36,7 +37,7 @@ func (c *creditor) Send(_ string, _ peer.Lane, build func([]byte) []byte) {
 }
 
 func withCreditor(t *testing.T, test func(*creditor)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		empty := must(ledger.Open(vfs.NewMem(), "ledger", ledger.Options{Inline: true}))
 		defer empty.Close()
 		near, far := net.Pipe()

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/node/admission"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -36,7 +37,7 @@ const largeRecords = 100
 
 // withLeader runs a test on a made-up clock. bank1 has largeRecords, and no debt.
 func withLeader(t *testing.T, test func(*testing.T, *testLeader)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		l := &testLeader{t: t, people: governancetest.New(1, 12, 3)}
 		l.clock = pipeline.Clock{Began: time.Now(), Wall: func() time.Time { return time.Now().Add(-l.setBack) }}
 		for _, name := range []string{"n1", "n2", "n3"} {

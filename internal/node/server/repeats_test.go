@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/node/hub"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -49,7 +50,7 @@ var repeated = trade.AppendRecord("key", "ref", make([]byte, 200), false).Append
 
 // withSlowArchive runs a test on a made-up clock. Every entry is bank1's copy of repeated.
 func withSlowArchive(t *testing.T, test func(*testing.T, *slowArchive)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		a := &slowArchive{t: t}
 		stored := must(ledger.Open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt && a.Server != nil && !strings.Contains(op.Path, "index") {

@@ -7,8 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 // keepBusy has callers take turns of one length for a party until ctx ends, and adds up their time.
@@ -29,7 +30,7 @@ func keepBusy(ctx context.Context, running *sync.WaitGroup, lane *turns, party s
 }
 
 func TestPartiesGetEqualTimeWhateverTheirCallsCost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var running sync.WaitGroup
 		ctx, stop := context.WithCancel(t.Context())
 		lane := newTurns(1, 1)
@@ -47,7 +48,7 @@ func TestPartiesGetEqualTimeWhateverTheirCallsCost(t *testing.T) {
 }
 
 func TestAQuietPartyGoesBeforeEveryFlood(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var running sync.WaitGroup
 		ctx, stop := context.WithCancel(t.Context())
 		lane := newTurns(1, 2)
@@ -64,7 +65,7 @@ func TestAQuietPartyGoesBeforeEveryFlood(t *testing.T) {
 }
 
 func TestAPartyWhoseTurnsNeverEndStopsOnlyItself(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		lane, began := newLanes(1).bulk, time.Now()
 		must(lane.take(t.Context(), "stuck", began))
 		if _, err := lane.take(t.Context(), "stuck", began.Add(turnWait)); !errors.Is(err, errNoTurn) || time.Since(began) != turnWait {
@@ -75,7 +76,7 @@ func TestAPartyWhoseTurnsNeverEndStopsOnlyItself(t *testing.T) {
 }
 
 func TestNoSlotIsLostOrSharedAsCallersGiveUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var running sync.WaitGroup
 		var holders atomic.Int32
 		lane, random := newTurns(2, 3), rand.New(rand.NewPCG(1, 1))

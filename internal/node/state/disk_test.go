@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +18,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 // fill commits some random requests, and returns the size.
@@ -124,7 +124,7 @@ func reopened(t *testing.T, fails func(errorfs.Op) bool) (*chain, *atomic.Bool) 
 
 // Time is simulated, because a row that waits long between its prefetch and apply is rightly swept.
 func TestRowsBeyondTheCacheAreRead(t *testing.T) {
-	synctest.Test(t, rowsBeyondTheCacheAreRead)
+	bubble.Run(t, rowsBeyondTheCacheAreRead)
 }
 
 func rowsBeyondTheCacheAreRead(t *testing.T) {
@@ -243,7 +243,7 @@ func TestFlippedBitIsFoundAndRemembered(t *testing.T) {
 
 // The next store would be opened at the same path.
 func TestCloseWaitsForADamagedStoreOnASlowDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		disk, slow := vfs.NewMem(), new(atomic.Bool)
 		c := newChain(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if strings.Contains(op.Path, "manifest") && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && slow.Swap(false) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -23,7 +24,7 @@ func (c *chain) sizeAfterPowerCut(disk *vfs.MemFS) uint64 {
 }
 
 func TestTheStateIsSavedOnRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		c := newChain(t, disk)
 		c.save("shipper1", issue(1, "bank1"))
@@ -42,7 +43,7 @@ func TestTheStateIsSavedOnRequest(t *testing.T) {
 }
 
 func TestAQuietStateIsSaved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		c := newChain(t, disk)
 		c.save("shipper1", issue(1, "bank1"))
@@ -69,7 +70,7 @@ const largeValue = 64_000
 
 // Few entries and few new bytes can stand for a long replay.
 func TestReplacingLargeRowsSavesTheState(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		c := newChain(t, disk)
 		const count = saveBytes/largeValue + 300

@@ -10,13 +10,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 )
 
@@ -167,7 +167,7 @@ func rowsOf(c *chain, size uint64) (rows []Row) {
 
 // After a failed Open the folder may get a new store, with pins of the same names.
 func TestFailedOpenLeavesPinsAlone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		disk := vfs.NewMem()
 		c := newChain(t, disk)
 		size := c.settle(true)
