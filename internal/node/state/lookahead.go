@@ -2,10 +2,9 @@ package state
 
 import (
 	"errors"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/rules"
 )
 
 // A request stops at a valid write that follows a "not now". Were nothing more said of it, each further "not now" would
@@ -16,7 +15,7 @@ var errOnlyTried = errors.New("the writes were only tried")
 // lookAhead answers those of a request's writes that were cut short, and would be "not now" in their turn. One that no rule denies
 // until an earlier write is saved stays cut short. The tip must end a unit.
 func (m *Machine) lookAhead(leader Leader, turn *Turn, r *Request, now entry.Time) {
-	s, foreseen := r.signed, m.tryRest(turn, r, now)
+	s, foreseen := r.signed, m.tryRest(leader, turn, r, now)
 	// A failure is the node's own, and leaves the writes cut short.
 	_ = m.atomically(s, func() error {
 		key, denial := m.authenticate(s)
@@ -24,11 +23,11 @@ func (m *Machine) lookAhead(leader Leader, turn *Turn, r *Request, now entry.Tim
 			return denial
 		}
 		for i := range foreseen {
-			if foreseen[i] == nil || turn.isOver() {
+			if r.outcomes[i].Denial != CutShort || !foreseen[i].isOpen() || turn.isOver() {
 				continue
 			}
 			present := m.buildWrite(leader, turn, r, &key, &s.writes[i], now, true)
-			if turn.step(0); present.isOpen() && present.Denial.Rule == foreseen[i].Rule {
+			if turn.step(0); present.isOpen() && present.Denial.Rule == foreseen[i].Denial.Rule {
 				r.outcomes[i] = present
 			}
 		}
@@ -36,26 +35,24 @@ func (m *Machine) lookAhead(leader Leader, turn *Turn, r *Request, now entry.Tim
 	})
 }
 
-// tryRest runs the writes that were cut short, and undoes them. It returns the denial of each that was "not now".
-func (m *Machine) tryRest(turn *Turn, r *Request, now entry.Time) []*rules.Denial {
-	s, denials := r.signed, make([]*rules.Denial, len(r.outcomes))
+// tryRest judges the writes that were cut short just as a request of them would be, and undoes all that. It returns the
+// outcomes that it came to. It leaves half of the turn's rest, in which those can be told.
+func (m *Machine) tryRest(leader Leader, turn *Turn, r *Request, now entry.Time) []Outcome {
+	s, halfway := r.signed, turn.halfway()
+	defer func(outcomes []Outcome, all paces) { r.outcomes, m.paces = outcomes, all }(r.outcomes, m.paces)
+	r.outcomes, m.paces = slices.Clone(r.outcomes), paces{s.member: m.paces[s.member]}
 	_ = m.atomically(s, func() error {
 		key, denial := m.authenticate(s)
 		if denial != nil {
 			return denial
 		}
-		for i := 0; i < len(s.writes) && !turn.isOver() && !s.writes[i].unrecalled; i++ {
-			if r.outcomes[i].Denial != CutShort || s.writes[i].malformed != nil {
-				continue
-			}
-			before := m.tip.bytes
-			err := m.applyWrite(s, &key, &s.writes[i], now, func(*governance.Roster) error { return nil })
-			turn.step(m.tip.bytes - before)
-			if denial, denied := errors.AsType[*rules.Denial](err); denied && !denial.Final {
-				denials[i] = denial
+		for i := 0; i < len(s.writes) && !turn.isPast(halfway) && !s.writes[i].unrecalled; i++ {
+			if before := m.tip.bytes; r.outcomes[i].Denial == CutShort {
+				r.outcomes[i] = m.buildWrite(leader, turn, r, &key, &s.writes[i], now, false)
+				turn.step(m.tip.bytes - before)
 			}
 		}
 		return errOnlyTried
 	})
-	return denials
+	return r.outcomes
 }

@@ -66,3 +66,13 @@ func (t *Turn) end() {
 		t.ended = true
 	}
 }
+
+// halfway returns the work at which half of what the turn has left now is gone.
+func (t *Turn) halfway() time.Duration {
+	if t == nil {
+		return 0
+	}
+	return (t.Work() + MaxTurnWork) / 2
+}
+
+func (t *Turn) isPast(work time.Duration) bool { return t != nil && (t.ended || t.Work() >= work) }

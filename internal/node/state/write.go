@@ -153,14 +153,14 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 		objection = m.checkVersion1Faults(leader.Entries(), turn, r, w)
 	}
 	err := m.applyWrite(s, key, w, now, func(after *governance.Roster) error {
-		if outOfOrder {
+		switch {
+		case w.Op == governance.OpVote && after != m.tip.roster:
+			objection = cmp.Or(m.tip.roster.CheckDecided(&m.txn, w.Document), leader.CheckVote(after))
+		case w.Op == governance.OpPropose:
+			objection = m.tip.roster.CheckProposed(&m.txn, w.Document)
+		}
+		if objection == nil && outOfOrder {
 			return errOutOfOrder
-		}
-		if w.Op == governance.OpVote && after != m.tip.roster {
-			return cmp.Or(m.tip.roster.CheckDecided(&m.txn, w.Document), leader.CheckVote(after))
-		}
-		if w.Op == governance.OpPropose {
-			return m.tip.roster.CheckProposed(&m.txn, w.Document)
 		}
 		return objection
 	})
