@@ -4,10 +4,10 @@
 
 **How it showed.** 25 presentations that were `version-1-fault`, between valid writes, took 2.7 s over 100 ms. With 99, valid writes timed out.
 
-**Cause.** [the trial knew no objections](bug-trial-saves-declined-write.md). And behind a "not now" a write was called out of order before the leader had been asked for its objection.
+**Cause.** [The trial knew no objections](bug-trial-saves-declined-write.md). And behind a "not now" a write was called out of order before the leader had been asked for its objection.
 
-**Fix.** the same, and an objection now comes first, as a rule's denial always did.
+**Fix.** The same, and an objection now comes first, as a rule's denial always did.
 
 **Test.** `TestWritesThatTheLeaderDeclinesAreToldAtOnce` failed before. The tester's script now takes 0.21 s for both sizes.
 
-**Cost.** none.
+**Cost.** None.

@@ -78,11 +78,10 @@ func pin(path string, anchor *receipt.Anchor) error {
 
 // checkNotOfExport keeps an export's anchor from being moved past its entries, where it would prove none of them.
 func checkNotOfExport(path string) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	if dir := filepath.Dir(path); filepath.Base(path) == audit.AnchorFile && audit.HoldsExport(dir) {
-		return wrongCall("%s is an export, and only 'tidewater export' may move its %s: name another place", dir, audit.AnchorFile)
+	for _, name := range files.NamesOf(path) {
+		if dir := filepath.Dir(name); filepath.Base(name) == audit.AnchorFile && audit.HoldsExport(dir) {
+			return wrongCall("%s is an export, and only 'tidewater export' may move its %s: name another place", dir, audit.AnchorFile)
+		}
 	}
 	return nil
 }

@@ -9,13 +9,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 )
 
-// ErrNotPlain means that a path is a folder, a pipe or a device.
+// ErrNotPlain means that a path is a folder, a pipe, a device or a link to nothing.
 var ErrNotPlain = errors.New("not a plain file")
 
 // Replace leaves either the old content or the new, whatever happens, and the new once it returns.
@@ -49,31 +50,44 @@ const draftPrefix = ".new-"
 // IsDraft tells whether a name is one that Replace leaves behind if it is killed.
 func IsDraft(name string) bool { return strings.HasPrefix(name, draftPrefix) }
 
-// CheckReplaceable refuses what a rename would destroy: anything but a plain file, and a name such as /dev/stdout,
-// which stands for a file that somebody has open and may be appending to.
+// CheckReplaceable refuses what a rename would destroy: anything but a plain file, a name such as /dev/stdout, which
+// stands for a file that somebody has open and may be appending to, and a link whose file may only be away for now.
 func CheckReplaceable(path string) error {
-	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || namesDescriptor(path)) {
+	info, err := os.Stat(path)
+	if err == nil && (!info.Mode().IsRegular() || slices.ContainsFunc(NamesOf(path), isDescriptor)) {
 		return fmt.Errorf("%s is %w, so it cannot be replaced", path, ErrNotPlain)
+	}
+	if target, linkErr := os.Readlink(path); err != nil && linkErr == nil {
+		return fmt.Errorf("%s is %w, but a link to %s that leads nowhere: bring that file back, or remove the link", path, ErrNotPlain, target)
 	}
 	return nil
 }
 
-// namesDescriptor tells whether a path, which must exist, leads to its file through a table of open files.
-func namesDescriptor(path string) bool {
-	for {
-		dir, _ := filepath.Split(path)
+// maxLinks is how many links Linux follows.
+const maxLinks = 40
+
+// NamesOf returns a path and each name that its links lead through, with the links in their folders resolved.
+func NamesOf(path string) (names []string) {
+	for range maxLinks + 1 {
+		dir, base := filepath.Split(path)
 		dir, err := filepath.EvalSymlinks(cmp.Or(dir, "."))
-		if dir == "/dev/fd" || strings.HasPrefix(dir, "/proc/") {
-			return true
+		if err != nil {
+			break
 		}
-		target, linkErr := os.Readlink(path)
-		if err != nil || linkErr != nil {
-			return false
+		names = append(names, filepath.Join(dir, base))
+		if path, err = os.Readlink(path); err != nil {
+			break
 		}
-		if path = target; !filepath.IsAbs(target) {
-			path = dir + string(filepath.Separator) + target
+		if !filepath.IsAbs(path) {
+			path = dir + string(filepath.Separator) + path
 		}
 	}
+	return names
+}
+
+// isDescriptor tells whether a name is in a table of open files.
+func isDescriptor(name string) bool {
+	return filepath.Dir(name) == "/dev/fd" || strings.HasPrefix(filepath.Dir(name), "/proc/")
 }
 
 // MakeDir durably creates a private folder and its missing parents. A sync of a new folder makes its

@@ -28,6 +28,9 @@ func TestReplaceKeepsLinksAndPipes(t *testing.T) {
 	if MakeDir(file) == nil {
 		t.Error("a file passed for a folder")
 	}
+	if err := errors.Join(os.Remove(file), Replace(link, []byte("new"), 0o600)); !errors.Is(err, ErrNotPlain) {
+		t.Errorf("a link whose file is away gave %v", err)
+	}
 }
 
 func readName(t *testing.T, content string) (string, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -108,6 +109,11 @@ func TestAnAuditorFollowsALedgerThroughAChangeOfNodes(t *testing.T) {
 	s.run(2, "anchor $AS --out ledger/anchor.json", "is an export")
 	s.check(os.Symlink("ledger/anchor.json", s.path("link.json")))
 	s.run(2, "anchor $AS --out link.json", "is an export")
+	s.check(errors.Join(os.Rename(s.path("ledger/anchor.json"), s.path("far.json")), os.Symlink("../far.json", s.path("ledger/anchor.json"))))
+	s.run(2, "monitor $AS --out ledger --once", "is an export")
+	s.run(2, "anchor $AS --out link.json", "is an export")
+	s.check(os.Symlink("late-volume/anchor.json", s.path("late.json")))
+	s.run(2, "anchor $AS --out late.json", "leads nowhere")
 	s.run(0, "export $AS --out ledger --node n4")
 	s.check(monitor.Process.Signal(syscall.SIGTERM))
 	if err := monitor.Wait(); err != nil || !strings.Contains(watched.String(), `"fork":false`) {
