@@ -164,4 +164,28 @@ and `cut-off` at 3,000/s broke the bound on so busy a machine: 2.06 and 2.16 s, 
 ## Without the client's bar
 
 At b48a58d, seed 420015 gave worst waits of 12.5, 14.1 and 12.4 s, three runs side by side on 8 cores each. With the bar it had given 9.1 to 10.1 s, so taking that out has probably made this case worse.
-Two runs at a low priority, beside other work, gave 12.5 s and **90 s**, which is the client's patience: some write was never saved. That run's folder was not kept, so it is not explained.
+Two runs at a low priority, beside other work, gave 12.5 s and **90 s**, which is the client's patience: some write was never saved. That run's folder was not kept.
+
+## The wait of 90 s
+
+A model looked for a hang, and found only overload. It ran A at 9aad8fe on too few cores. In the runs with a dagger, each client also said every 3 s where its oldest write was, once that was 20 s old.
+
+| cores | worst wait, s | |
+|---|---|---|
+| 3 | 25.1; 22.0; 43.8†; 18.5† | No write was given up. |
+| 2 | 90 | It saved about 500 writes a second of 2,000, and then none for 40 s, amid elections. Bare echoes took up to 8 s. 277,000 writes were not saved. |
+| 2, and 8 after a minute | 65.9† | The backlog was gone 30 s after the cores came. |
+| 8, then 1 for 75 s, then 8 | 90† | Bare echoes took up to 14 s. Writes were saved again within 3 s of the cores' return, and the backlog was gone in 25 s. |
+
+The oldest write was always in a queue that moved, or in flight: for 3.1 s at most, or 9.4 s on one core. The driver carries every packet, so when it is starved, so is the network.
+That the first run was of this kind is likely, but not shown.
+
+**Under lasting overload the oldest writes hardly move.** Writes that are sent again go first, then new ones take half, and the backlog's half goes first to what the new ones wait for.
+In the run of 43.8 s, the busiest member's oldest write aged 13 s in 15, while its nodes said "busy". So a backlog can reach its timeout while newer writes are saved.
+
+**A region behind feed readers** is overload too. Five voters had pipes of 10 Mbit/s, no fault, and a load with large records and feeds. One node was "far behind" for 72 s, and ready 0.4 s after the load ended.
+Writes waited up to 16 s, or 38 s for a client of one node. With 0.3 of that load no node was behind and every promise held. No run lost a write or gave a wrong answer.
+
+**A joiner that is short of cores may not catch up** while the load lasts. This is open, and no fix was tried. In the run of 43.8 s it stayed about 60,000 entries behind for 90 s after the pipes had widened.
+The leader gave its supplier up five times in a row, each time within 2 s, and then fed it for 32 s itself. Another run showed a likely cause, in `askSupplier`: a joiner that has had no part of an answer
+for 250 ms asks again, and the supplier answers each question in full, with up to 8 MB. It sent the same entries four and five times, and the joiner took nothing new while it worked through them.

@@ -4,6 +4,19 @@
 
 **How it shows.** A majority is paused for 7 s. As it resumes, the client's near node has only 2 Mbit/s out. Writes then wait 2.4 to 2.8 s, in 4 runs of 4, though the way past that node takes 0.2 s. Either fault alone costs under a second.
 
-**Cause.** By reading, `warmsUp` in client/fitness.go. After an outage the client does not question its entry node for 1.3 s, or three times that while the node answers anything. No fix has been tried.
+**Cause.** In part, `warmsUp` in client/fitness.go. After an outage the client does not question its entry node for 1.3 s, or three times that while the node answers anything.
+
+**Attempts.** Two removals were tried, and neither was kept. The first run of each had 3 cores, and the later ones shared 8.
+
+| build | the script's worst wait, s | the client's tests | `blackout` between regions, s |
+|---|---|---|---|
+| as it is | 2.41, 2.44, 2.29, 2.31 | | 2.37, 2.08 |
+| no threefold patience | 2.60, 2.20, 2.33, 2.36 | pass | |
+| no `warmsUp` at all | 2.01, 1.33, 2.03, 2.02; with tracing 1.93, 2.08 | two fail: a far client leaves a node that is only cold, and its backlog is late | 2.47, 2.68 |
+
+`blackout` had 7 voters and 3,000 writes/s on 8 cores, for 30 s, with seeds 420001 and 420002.
+
+The trace without `warmsUp` shows where the time goes. The client finds the leader after 0.3 s. The near node answers the first few writes in good time, which ends the first suspicion, so it is left 1.15 s later.
+The backlog then needs 0.5 s more, for connections to a far node. To leave sooner, the client would have to tell a narrow line from a cold one within half a second.
 
 **Test.** The script `slow-near-node-after-outage` is expected to fail.
