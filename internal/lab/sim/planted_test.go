@@ -217,6 +217,14 @@ var plantedBugs = []plantedBug{
 	{"resend-genesis", []edit{
 		inCore("resend.go", "max(size, 1)", "size"),
 	}},
+	// The signatures that a leader has yet to pass on outlive its term.
+	{"pass-old-signatures", []edit{
+		inCore("signatures.go", "type tallying struct {", "type tallying struct {\ngrown []*checkpoint"),
+		inCore("certificate.go", "l.grown = append(l.grown, p)", "c.tallying.grown = append(c.tallying.grown, p)"),
+		inCore("certificate.go", "slices.Contains(l.grown, p)", "slices.Contains(c.tallying.grown, p)"),
+		inCore("signatures.go", "grown := c.leading.grown", "grown := c.tallying.grown"),
+		inCore("signatures.go", "c.leading.grown = grown[:0]", "c.tallying.grown = grown[:0]"),
+	}},
 	// The first real date of a ledger counts as a leap.
 	{"first-date-leaps", []edit{
 		inCore("dating.go", "c.log.Time() >= undatedBefore", "c.log.Term() > 0"),

@@ -16,8 +16,9 @@ type route struct {
 	delay   func(now time.Duration) time.Duration // one way
 	loss    float64
 	manners Manners
-	surges  bool // the load trebles at 8 s
-	oneWay  bool // the way back stays as it was
+	surges  bool   // the load trebles at 8 s
+	oneWay  bool   // the way back stays as it was
+	draw    uint64 // picks the packets that are lost
 }
 
 // run offers a steady load for 15 s, and returns the pacer, and the longest that any of the load waited for the limit from 4 s on.
@@ -26,7 +27,7 @@ func (path route) run() (p pacer, worst time.Duration) {
 	offered := 1e6
 	p = newPacer(2*path.delay(0), func() bool { return false })
 	p.setManners(path.manners)
-	random := rand.New(rand.NewPCG(1, 2))
+	random := rand.New(rand.NewPCG(1+path.draw, 2))
 	reports := map[time.Duration]*report{}
 	var owed, received float64
 	for now := ms; now < 15*time.Second; now += ms {
@@ -107,6 +108,22 @@ func TestALongerRouteThatAlsoLosesPacketsIsNotThrottled(t *testing.T) {
 	}
 }
 
+// throttledInSomeDraw tells of the first of 30 draws of its losses in which the load waits over a second.
+func (path route) throttledInSomeDraw() error {
+	for path.draw = range 30 {
+		if _, worst := path.run(); worst > time.Second {
+			return fmt.Errorf("with %v lost, the load waited %v in draw %d", path.loss, worst, path.draw)
+		}
+	}
+	return nil
+}
+
+func TestALongerRouteThatLosesFewPacketsIsNotThrottledWhicheverTheyAre(t *testing.T) {
+	if err := (route{delay: steps(8*ms, 95*ms, 95*ms), loss: 0.07}).throttledInSomeDraw(); err != nil {
+		t.Error(err)
+	}
+}
+
 // To the link this is all but the same as a queue that others keep overflowing, which a later test has.
 func TestALongerRouteThatLosesManyPacketsIsNotThrottled(t *testing.T) {
 	known.Bug(t, "longer-lossy-route", func() error {
@@ -115,6 +132,13 @@ func TestALongerRouteThatLosesManyPacketsIsNotThrottled(t *testing.T) {
 		}
 		return nil
 	})
+	known.Bug(t, "longer-lossy-route", route{delay: steps(8*ms, 95*ms, 95*ms), loss: 0.1}.throttledInSomeDraw)
+
+	random := rand.New(rand.NewPCG(3, 4))
+	jittering := func(now time.Duration) time.Duration {
+		return steps(8*ms, 90*ms, 90*ms)(now) + time.Duration(random.IntN(15))*ms
+	}
+	known.Bug(t, "longer-lossy-route", route{delay: jittering, loss: 0.03}.throttledInSomeDraw)
 }
 
 // A queue that only just overflows loses no more than a route may, but its length goes up and down by a packet or two.
