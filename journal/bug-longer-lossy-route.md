@@ -34,4 +34,18 @@ In the runs of `narrow` that logged it, no queue passed for a route by the new r
 
 **Cost.** A link does not give way on a wide pipe that others keep overflowing so evenly that its delay is flat, and under 15% is lost. If such a route later turns really bad at the leader, only a trial replaces that, about 0.3 s later.
 
-**Still open,** as `longer-lossy-route`: a route that loses a tenth or more, or that jitters as well, is throttled for up to a minute.
+**Still open,** as `longer-lossy-route`: a route that loses a tenth or more, or that jitters as well, is throttled.
+
+## Other draws
+
+A review by another model ran the tests' route with 100 other draws of the lost packets. Each cell counts those in which the load waited over 1 s, and over 2 s. The jitter is up to 15 ms.
+
+| lost | 1% | 2% | 3% | 4% | 7% | 8% | 9% | 10% | 15% |
+|---|---|---|---|---|---|---|---|---|---|
+| no jitter | 0 | 0 | 0 | 0 | 0 | 0 | 1, 0 | 12, 1 | 98, 98 |
+| jitter | 0 | 1, 0 | 26, 11 | 88, 69 | 100, 100 | 100, 100 | 100, 100 | 100, 100 | 100, 100 |
+
+So the plain test passes at 10% by its draw. The expected failure had only 15% without jitter, and now also has 10%, and 3% with jitter. 7% has a plain test of 30 draws.
+
+We had said that the throttle lasts up to a minute. **In this model it lasts as long as the route does.** In most of 20 runs of 400 s with 15% lost, the load was over 3 minutes behind at the end.
+With jitter and 3 to 10% lost, waits of over a second still came in the last minute of most runs, and the worst were 5 to 12 s. Only the throttle at 10% without jitter ended, within 3 s. No spell on real packets was that long.

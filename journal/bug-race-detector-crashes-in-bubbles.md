@@ -18,4 +18,4 @@ The linter refuses `synctest.Test` anywhere else. Without `-race` the same tests
 
 **Test:** `TestTimersThatAreDueAtOnceAllFire`, under `-race` on 4 cores. It crashed in 20 runs of 20 without the fix, and in 0 of 20 with it.
 
-**Cost:** none to the product. Under the detector, these tests see fewer interleavings.
+**Cost:** none to the product. Under the detector, these tests see fewer interleavings, and [the client has only one signer in them](fault-tests-reviewed.md#one-thread-for-a-bubble).

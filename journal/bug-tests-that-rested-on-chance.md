@@ -11,6 +11,6 @@ The test now has three distances. With a far heir it makes the old demand, with 
 The 6 s are checked on a simulated clock, by `TestAVolumeThatHangsIsOverdueWithinSixSeconds`. The first fails if the report is left out, and the second if the node tries its volumes half as often.
 
 An independent check found that form looser: a node that tried its volumes every 10 s passed. The first try must now come within 4 s, so the 6 s hold on real processes too.
-It judged `TestBug18…` mixed: stricter on the root, with 10 ms of grace in the original case.
+It judged `TestBug18…` mixed: stricter on the root, with 10 ms of grace in the original case. [A later review](fault-tests-reviewed.md#since-0b8f03c) took that away again.
 
 **Cost.** None.

@@ -1,7 +1,7 @@
 # Changes to the fault tests since 0.2.0
 
 This is a review by a model that wrote none of them. It covers every change to `internal/lab/faults` and `internal/lab/sim` from ed60c38 to 0b8f03c, and some tests elsewhere.
-A test that is newer than 0.2.0 is compared with its own first form. No seed was changed, and no limit of the fault suite. The restorations are the review's own, and nobody else has checked them.
+A test that is newer than 0.2.0 is compared with its own first form. No seed was changed, and no limit of the fault suite. The restorations are the review's own. [A second review](#since-0b8f03c) has checked them, and the later changes.
 
 | test | verdict | reason |
 |---|---|---|
@@ -46,4 +46,52 @@ A test that is newer than 0.2.0 is compared with its own first form. No seed was
 | 5198e33 | replaced | `TestUnderBacklog` makes real backlogs. The feature that the old weather served is gone. |
 | 943927e | **not restored** | The system fails the old rule by design. See `sim/check.go`. |
 | 9d57b6d | **partly restored** | Stalls are judged. The wait of a write that was admitted is not, and [the system would fail that](bug-too-narrow-stall.md). |
-| three fixes that rested on seeds | replaced | Each has a script. A fourth, for seed 30009791, has none. |
+| three fixes that rested on seeds | replaced | Each has a script. A fourth, for seed 30009791, has one now: see below. |
+
+## Since 0b8f03c
+
+Another model, which wrote none of these changes either, judged every commit up to a7e94d7 that changes or removes a line of a test, a script or the lab. Commits that only add cases are left out.
+Its own restorations add cases or take away a grace, and nobody else has checked them.
+
+| commit and test | verdict | reason |
+|---|---|---|
+| 18ef8e1, the restorations above | stricter | `reroute` keeps its first play. The stories keep their cases, and 29 to 31 s lies within 5 to 32. |
+| c0636d0, a4e1ac8, 79f3415 | stricter | Every old demand stays, and more are made. |
+| caa58ac, the model of order and `order_test.go` | stricter | Order is judged across a request's keys. 99 pairs get two round trips, where 20 got 21. |
+| caa58ac, `state` | as strict | Two tests and one in the client had wanted a write saved behind a "not now", which was [the bug](bug-order-across-keys.md). They keep each other outcome. The random histories send again what is cut short, so they lose no load. |
+| caa58ac, two scripts removed | as strict | Their bugs are fixed, and have plain tests in `state/overtake_test.go`. |
+| bc0085b, a755bf0 | as strict | They follow a call, and add `policed`. `narrow` is unchanged. |
+| 48e2fcb, `TestBug18…` | **was looser; restored** | The original distance had gained 10 ms of grace. The system passes without it, so that case has none again. It passes [narrowly](bug-tests-that-rested-on-chance.md), but the same way in every run. |
+| 48e2fcb and d04ae6b, `TestAnIdleNodeShows…` | as strict, with one excuse | The first commit was looser. Since the second, 4 s for the try and 2 s for the report are the old 6 s. Tries every 5 or 10 s fail it. The excuse: it asks again, for up to 30 s, while the node names another stall. The node tries every 2 s, so a machine that stalls it for 2 s more fails the test, as it did before. |
+| b20eeb6 and 3f3634d | as strict | The second undoes the first, and its tests. `stranded_test.go` is as it was. |
+| 99d37f6, `sim/check.go` | stricter | One more rule. |
+| 99d37f6, the story of a disk that comes back | **had lost a case; restored** | It gained a rival in the same term, but the peer no longer lagged. Both forms now run. Both fail if the noted vote is ignored. |
+| 3c4411d, `crossing_test.go` removed | as strict | Two tests demanded [a mechanism that is gone](bug-core3-one-percent-loss-bars-sound-nodes.md). Without it the third is the case "stuck" of `TestClientLeavesAnEntryNodeThatFailsAndComesBack`, which allows 0.9 s and not 2. |
+| e3d40ac, `removed_test.go` | stricter | The old case is one of four. |
+| e3d40ac, `platform/vote_test.go` | **had lost a case; restored** | The advance came only after the vote's note was erased. The advance with the note has a test of its own again. |
+| 3c46fcc, `longer-lossy-route` | **covered too little; widened** | The case of 10% became a plain test, but passes by its draw. [The expected failure now has it too](bug-longer-lossy-route.md#other-draws). |
+| 0dc80d2 and befa91c, the scripts `outage-backlog` and `slow-links` | other cases; they judge nothing | Each expected failure moved to another seed, and the first to another scenario and rate. Neither can fail CI. The cases that they left (420012 and 430078) did not become plain tests, since they take minutes on quiet cores. |
+| d04ae6b, `crowd_test.go` | stricter | The story is the same. The case of 3 s, which the system fails, is an expected failure. |
+| d90549a and 9aad8fe, `TestNoRuleIsNamedForAStateThatHasNotComeAbout` | stricter on answers; **looser on time, which the system fails** | The old test demanded [a wrong answer](bug-passed-over-for-a-state-to-come.md). The new one fails on the code before d90549a, for each of its 25 transfers. The bound on round trips that the old answer bought is now an expected failure. |
+| 38deeed, `lab/bubble` | as strict without `-race`; **sees less with it, and cannot be restored** | See below. No assertion changed. |
+
+### One thread for a bubble
+
+The reasoning is right by the source of Go 1.26.8. `timer.unlockAndRun` uses `bubble.timers.raceCtx` for every timer of a bubble. `modify` and `maybeRunChan` call it on the caller's thread, with no lock of the bubble's.
+They and the bubble's own loop call it on the system stack, which keeps its processor. So with one processor two calls cannot overlap. The package's test crashed in 10 runs of 10 without the fix, and in 0 of 10 with it.
+
+| a planted race, under `-race` | reported in `bubble.Run` | in a plain bubble |
+|---|---|---|
+| two goroutines: at once, after equal sleeps, after unequal ones, after timers that are due; and two `AfterFunc` | 20 of 20 each | 20 of 20 each |
+| the same under a lock, as a control | 0 of 20 | 0 of 20 |
+| between two uses of one lock, so that only a true overlap shows it | 0 of 20 | 1 of 20 |
+
+One more thing is lost. Code that sizes itself by `GOMAXPROCS` runs alone in such a bubble: the client has one signer, and the state prepares in one share.
+A race that was planted between two signers was reported by no test in a bubble. Two tests of `client` on real nodes did report it, so CI would still fail.
+
+### Two fixes that lacked a test
+
+| fix | with it taken out | the new test |
+|---|---|---|
+| A leader's signatures end with its term | Seed 30009791 passes: it no longer reaches the bug. | `TestSignatureThatALeaderHadYetToPassOnEndsWithItsTerm` fails. The planted bug is `pass-old-signatures`. |
+| A fence expires no sooner than the stray that it covers | With `FenceExpiry(plain)` in `client/strays.go`, the tests of order and of strays pass. A request that is no fence at all already failed three. | `TestAFenceCoversAStrayThatExpiresLaterThanANewRequest` fails with either, by a write that is saved out of order. |

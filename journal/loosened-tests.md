@@ -75,4 +75,4 @@ Each bug was planted again, and is in `planted_test.go`. Two of the three seeds 
 | 30105974 | Yes | `TestTheFirstRealDateOfALedgerIsNoLeap`, which is new |
 | 22000444 | No | `TestRegionOutlastsARelayThatHasLeftIt` |
 
-The first script checks the cause, an append at position 0, and does not play the halt that followed. The signature of an earlier term (30009791), which could only cost time, still has only its seed.
+The first script checks the cause, an append at position 0, and does not play the halt that followed. Seed 30009791, for the signature of an earlier term, had also ceased to reach its bug. It now has `TestSignatureThatALeaderHadYetToPassOnEndsWithItsTerm`.

@@ -97,11 +97,11 @@ func TestBug17SuccessiveLeadersCannotBeginDifferentChanges(t *testing.T) {
 	})
 }
 
-// Fabric #4066. n2 is the heir. From afar it ends the term long after the last signatures have arrived. From nearby it
-// does so before, and n1 must get its receipts as a follower.
+// Fabric #4066. n2 is the heir. From afar it ends the term long after the last signatures have arrived, and from the
+// others' distance just after. From nearby it does so before, and n1 must get its receipts as a follower.
 func TestBug18RemovedLeaderAnswersItsClientsAndTheChangeCompletes(t *testing.T) {
 	const others = 5 * ms // something is always in flight
-	for toHeir, late := range map[time.Duration]time.Duration{4 * others: 0, others: 2 * others, others / 5: 2 * others} {
+	for toHeir, late := range map[time.Duration]time.Duration{4 * others: 0, others: 0, others / 5: 2 * others} {
 		t.Run(toHeir.String(), func(t *testing.T) {
 			story(t, 5, func(s *stage) {
 				s.distance[0] = [maxMachines]time.Duration{0, toHeir, others, others, others}

@@ -155,3 +155,26 @@ func TestAVoteFromAnUnprovenDiskBindsTheDiskThatComesBack(t *testing.T) {
 		s.recover(saved, s.save(s.leader()))
 	})
 }
+
+// The same, but the disk is that of a peer which still lags when it stands.
+func TestAVoteFromALaggardsDiskBindsTheDiskThatComesBack(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.isolate(3)
+		saved := s.save(1)
+		s.kill(1, 2, 3)
+		s.heal()
+		own := s.machine(2).disk
+		s.machine(2).disk, s.machine(2).unproven = s.machine(3).disk.clone(), true
+		s.restart(1, 2, 3)
+		s.runFor(5 * time.Second)
+		s.block(sentBy(1), sentTo(3))
+		s.block(sentBy(1), kind(consensus.KindAppend))
+		s.elect(1)
+		s.machine(2).unproven = false
+		s.restore(2, own)
+		s.isolate(1)
+		s.free = true
+		s.until("n2 and n3 elect one of themselves", func() bool { return s.node(2).status.Leads || s.node(3).status.Leads })
+		s.recover(saved, s.save(2))
+	})
+}

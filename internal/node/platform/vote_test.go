@@ -83,3 +83,14 @@ func TestAVoteHidesTheOldCounterFromEarlierReleases(t *testing.T) {
 		t.Errorf("after an advance these are left: %v, %v", left, err)
 	}
 }
+
+func TestAnAdvanceRemovesTheHiddenCounterWhileTheVoteIsStillNoted(t *testing.T) {
+	n := newOldNode(t, 3, Stamp{3, 50})
+	old := filepath.Join(n.Settings.Platform, "n1.counter")
+	n.start(entry.ID{}, func(c *Counter, _ uint64) { check(t, c.NoteVote(7)) })
+	check(t, os.WriteFile(old, nil, 0o600)) // as a start of 0.1.0 does
+	n.start(entry.ID{}, func(c *Counter, start uint64) { advance(t, c, Stamp{start, 1}) })
+	if left, err := filepath.Glob(old + "*"); err != nil || len(left) > 0 {
+		t.Errorf("after an advance these are left: %v, %v", left, err)
+	}
+}
