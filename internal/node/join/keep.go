@@ -93,10 +93,11 @@ func (n *Node) fill(ctx context.Context) {
 func (n *Node) fillPass(ctx context.Context, stalled int) (failed error) {
 	pick := n.historySources(stalled)
 	if stalled > 0 {
+		failed = n.Ledger.FindStrays()
 		for _, chunk := range chunks(n.Ledger.Missing()) {
 			n.reclaim(ctx, chunk)
 		}
-		failed = errors.Join(n.Ledger.UseRemnants(), n.fillFromExport(ctx), n.fetchHashes(ctx, pick()))
+		failed = errors.Join(failed, n.Ledger.UseRemnants(), n.fillFromExport(ctx), n.fetchHashes(ctx, pick()))
 	}
 	jobs := chunks(n.Ledger.Missing())
 	return errors.Join(failed, n.shareAmong(ctx, pick, streamsEach(len(pick())), len(jobs),

@@ -33,6 +33,7 @@ type archive struct {
 
 	suspects suspects
 	newHoles atomic.Bool // there are holes that the base does not list
+	strays   sync.Map    // slots by bundle number; it changes under Ledger.upkeep
 
 	bundles [cachedBundles]atomic.Pointer[record]
 	nodes   func() *[cachedNodes]atomic.Pointer[cachedNode]
@@ -92,9 +93,9 @@ func (a *archive) lose(span Span) {
 	a.log.Warn("part of the history is damaged on this node's disk, and will be fetched from its peers", "first", span.First, "end", span.End)
 }
 
-// leftover returns a bundle of a hole, if the index still leads to it.
+// leftover returns a bundle of a hole, if its file still has it.
 func (a *archive) leftover(number uint64) (*record, error) {
-	s, err := a.storedSlot(number)
+	s, err := a.leftoverSlot(number)
 	if err != nil {
 		return nil, err
 	}

@@ -84,7 +84,7 @@ func (a *archive) rebuiltSlot(number uint64) (slot, error) {
 	}
 	if found == nil {
 		found = &filePass{file: key, bytes: bytes, slots: map[uint64]slot{}}
-		if err := a.findRecords(found); err != nil {
+		if err := a.findRecords(found, func(uint64, slot) bool { return true }); err != nil {
 			return slot{}, err
 		}
 	}
@@ -96,9 +96,9 @@ func (a *archive) rebuiltSlot(number uint64) (slot, error) {
 	return slot{}, errDamaged
 }
 
-// findRecords follows the series of records. After a damaged header it goes on where the index says that
-// a record begins or ends. Searching for the next header instead might find a member's bytes.
-func (a *archive) findRecords(found *filePass) error {
+// findRecords follows the series of records, and reads those that are wanted. After a damaged header it goes on where
+// the index says that a record begins or ends. Searching for the next header instead might find a member's bytes.
+func (a *archive) findRecords(found *filePass, wanted func(number uint64, s slot) bool) error {
 	indexed, err := a.storedSlots(found.file)
 	if err != nil {
 		return err
@@ -125,13 +125,15 @@ func (a *archive) findRecords(found *filePass) error {
 			continue
 		}
 		s := slot{offset: offset, length: length}
+		if offset = s.end(); !wanted(number, s) {
+			continue
+		}
 		if stored, err := a.loadAt(s, number); err == nil {
 			s.waypoint = stored.waypoint != nil
 			found.slots[number] = s
 		} else if !errors.Is(err, errDamaged) {
 			return err
 		}
-		offset += int64(length)
 	}
 	return nil
 }

@@ -164,9 +164,13 @@ func (l *Ledger) mendIndex(w *window, reclaiming bool) error {
 		return err
 	}
 	a, sweep, mended := l.archive, l.archive.sweep(), false
+	locate := a.slot
+	if reclaiming {
+		locate = a.leftoverSlot
+	}
 	for i, b := range w.bundles {
 		number := w.first>>w.height + uint64(i)
-		s, err := a.slot(number)
+		s, err := locate(number)
 		if err != nil {
 			return err
 		}
@@ -197,6 +201,7 @@ func (l *Ledger) mendIndex(w *window, reclaiming bool) error {
 func (a *archive) adopt(s slot, number uint64, b *bundle) error {
 	key := a.entriesFile(number)
 	delete(a.ends, key)
+	a.strays.Delete(number)
 	if _, err := a.files.touch(a.indexFile(number)); err != nil {
 		return err
 	}

@@ -64,6 +64,9 @@ func (a *archive) findEnd(key fileKey, bytes int64) (end int64, err error) {
 	if err != nil {
 		return 0, err
 	}
+	if end, err = a.findStrays(key, bytes, slots); err != nil {
+		return 0, err
+	}
 	first, size := key.first>>a.bundleHeight, a.size.Load()
 	for number := first + a.bundlesPerSegment(); number > first; {
 		number--

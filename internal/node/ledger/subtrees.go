@@ -64,19 +64,33 @@ func (l *Ledger) LearnHashes(offered map[Subtree]merkle.Hash) (learned int, err 
 		return 0, err
 	}
 	unhashed := l.Unhashed()
-	var proved []Subtree
+	var proved []subtreeHash
 	for _, s := range unhashed {
 		if l.leadsToKnownHash(s, offered, unhashed) {
-			proved = append(proved, s)
+			proved = append(proved, subtreeHash{s, offered[s]})
 		}
 	}
+	return len(proved), l.storeHashes(proved)
+}
+
+type subtreeHash struct {
+	Subtree
+	hash merkle.Hash
+}
+
+// storeHashes durably writes proved hashes into the index. The caller holds the upkeep lock.
+func (l *Ledger) storeHashes(proved []subtreeHash) error {
+	if err := l.failed(); err != nil {
+		return err
+	}
+	a := l.archive
 	for _, s := range proved {
-		number, offset := l.archive.nodePlace(s.Level, s.Index)
-		if err := l.archive.files.write(l.archive.indexFile(number), appendNode(nil, s.Level, s.Index, offered[s]), offset); err != nil {
-			return 0, l.fail(err)
+		number, offset := a.nodePlace(s.Level, s.Index)
+		if err := a.files.write(a.indexFile(number), appendNode(nil, s.Level, s.Index, s.hash), offset); err != nil {
+			return l.fail(err)
 		}
 	}
-	return len(proved), l.fail(l.archive.files.sync())
+	return l.fail(a.files.sync())
 }
 
 func (l *Ledger) leadsToKnownHash(s Subtree, offered map[Subtree]merkle.Hash, unhashed []Subtree) bool {
