@@ -159,7 +159,7 @@ func (l *Ledger) looksSound(segment uint64) (bool, error) {
 		a.lose(Span{a.span(held[0]).First, a.span(held[len(held)-1]).End})
 		delete(a.ends, key)
 		a.rebuilt.Store(nil)
-		return true, nil
+		return true, l.noteMissed(key.first)
 	}
 	err := a.fits(held, sizes[0])
 	if errors.Is(err, errDamaged) {

@@ -59,9 +59,11 @@ func TestAnArchiveFileThatIsPutBackCostsNoLaterEntry(t *testing.T) {
 				if err := differs(d.Ledger, d.synced); err != nil || !d.Whole() {
 					t.Fatalf("%v, size %d, running %t: the holes are %v: %v", moved, size, running, d.Missing(), err)
 				}
+				eachFile(t, "*"+missedSuffix, os.Remove)
+				must(t, d.UseRemnants())
 				eachFile(t, "*", func(path string) error {
 					if strings.HasSuffix(path, remnantSuffix) {
-						t.Errorf("%s outlasts the holes", path)
+						t.Errorf("%s outlasts the holes and the note", path)
 					}
 					return nil
 				})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strings"
 
@@ -22,9 +23,13 @@ import (
 // Only whole bundles are kept. The voters that first certified the end of a bundle hold all of it.
 //
 // An archive file with a hole may stand in for one that is missing. Whoever finds that one puts it back
-// under the same name, which destroys all that has been archived there meanwhile.
+// under the same name, which destroys all that has been archived there meanwhile. If the file was seen to be
+// missing, that can happen long after the hole has been filled. So a note says so, and the remnants stay while it does.
 
-const remnantSuffix = ".remnant"
+const (
+	remnantSuffix = ".remnant"
+	missedSuffix  = ".missed"
+)
 
 // keepUnarchived keeps the bundles past the archive as a remnant.
 func (l *Ledger) keepUnarchived() error {
@@ -44,19 +49,42 @@ func (l *Ledger) keepUnarchived() error {
 	return l.keepRemnant(s)
 }
 
-// keepBesideHole keeps as a remnant what has been archived since the last base in a file with a hole.
-func (l *Ledger) keepBesideHole() error {
-	first, height := l.secured.Load(), l.options.SegmentHeight
-	start := first >> height << height
-	fresh := Span{first, min(l.Archived(), start+1<<height)}
-	if fresh.First == fresh.End || len(l.archive.holes.within(Span{start, first})) == 0 {
+// missedPath names the empty file that says that the archive file of a position has been missing.
+func (l *Ledger) missedPath(position uint64) string {
+	height := l.options.SegmentHeight
+	return l.log.fs.PathJoin(l.log.dir, fmt.Sprint(position>>height<<height, missedSuffix))
+}
+
+// noteMissed durably notes that an archive file is missing, if later entries can still go into its stand-in.
+func (l *Ledger) noteMissed(first uint64) error {
+	if first+1<<l.options.SegmentHeight <= l.secured.Load() {
 		return nil
 	}
-	s, err := l.Extract(fresh, math.MaxInt)
-	if err != nil {
-		return err
+	return l.fail(disk.ReplaceFile(l.log.fs, l.missedPath(first), nil))
+}
+
+func (l *Ledger) wasMissed(position uint64) bool {
+	_, err := l.log.fs.Stat(l.missedPath(position))
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// keepBesideStandIns keeps as remnants what has been archived since the last base in files that have a hole, or were missed.
+func (l *Ledger) keepBesideStandIns() error {
+	height := l.options.SegmentHeight
+	for first := l.secured.Load(); first < l.Archived(); first = (first>>height + 1) << height {
+		start := first >> height << height
+		if len(l.archive.holes.within(Span{start, first})) == 0 && !l.wasMissed(first) {
+			continue
+		}
+		s, err := l.Extract(Span{first, min(l.Archived(), start+1<<height)}, math.MaxInt)
+		if err == nil {
+			err = l.keepRemnant(s)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return l.keepRemnant(s)
+	return nil
 }
 
 // keepRemnant durably stores whole bundles, and reads them back.
@@ -114,7 +142,7 @@ func (l *Ledger) UseRemnants() error {
 
 // dropRemnant removes a remnant if the history is whole, and the archive's files give its positions back.
 func (l *Ledger) dropRemnant(r remnant) error {
-	if len(l.Missing()) > 0 {
+	if len(l.Missing()) > 0 || l.wasMissed(r.First) {
 		return nil
 	}
 	l.upkeep.Lock()

@@ -79,7 +79,7 @@ func (l *Ledger) saveBase(b *base) error {
 	if err := l.secureArchive(); err != nil {
 		return err
 	}
-	if err := l.keepBesideHole(); err != nil {
+	if err := l.keepBesideStandIns(); err != nil {
 		return err
 	}
 	l.archive.newHoles.Store(false)

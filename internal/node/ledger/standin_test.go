@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/disk/disktest"
+)
+
+// The file is moved while the ledger runs, and memory or a peer makes its stand-in whole.
+func TestAFileThatIsPutBackOverAWholeStandInCostsNoLaterEntry(t *testing.T) {
+	for size := uint64(8); size < 70; size += 3 {
+		for _, more := range []uint64{12, 80} {
+			d, peer := newDriver(t, 1, vfs.NewMem(), Tiny()), newDriver(t, 1, vfs.NewMem(), Tiny())
+			d.grow(size)
+			peer.grow(size + more)
+			must(t, d.keepUp())
+			path := archivePath((d.Archived()-1)&^31, false)
+			must(t, errors.Join(d.fs.Rename(path, "away"), d.Inspect()))
+			fill(t, d.Ledger, peer.Ledger)
+			d.grow(size + more/2)
+			d.reopen()
+			d.grow(size + more)
+			must(t, errors.Join(d.UseRemnants(), d.Close(), d.fs.Rename("away", path)))
+			d.open()
+			d.mendAlone()
+			if err := differs(d.Ledger, d.synced); err != nil {
+				t.Fatalf("%d entries and %d more: the holes are %v: %v", size, more, d.Missing(), err)
+			}
+		}
+	}
+}
+
+func TestCrashBesideAStandIn(t *testing.T) {
+	for seed := range max(1, *crashSeeds/4) {
+		random, memory, path := rand.New(rand.NewPCG(seed, 8)), vfs.NewCrashableMem(), archivePath(0, false)
+		var d *driver
+		var moved []byte
+		d = newDriver(t, seed, disktest.BeforeChanges(memory, func() error {
+			if moved == nil {
+				return nil
+			}
+			after := &driver{t: t, fs: disktest.PowerLoss(t, memory, random), options: Tiny()}
+			after.open()
+			must(t, errors.Join(after.Inspect(), after.UseRemnants(), after.Close(), disk.ReplaceFile(after.fs, path, moved)))
+			after.open()
+			if after.mendAlone(); differs(after.Ledger, d.synced) != nil {
+				must(t, differs(after.Ledger, d.writing))
+			}
+			return nil
+		}), Tiny())
+		d.grow(10)
+		must(t, d.moveBase())
+		old := contents(t, memory)[path]
+		must(t, errors.Join(memory.Remove(path), disk.SyncDir(memory, folder+"/archive")))
+		moved = old
+		must(t, d.Inspect())
+		d.grow(45)
+		must(t, d.Close())
+	}
+}
+
+// Nothing tells the ledger that a copy has been made, so it keeps no second one of what follows.
+func TestAnOldCopyOfAnArchiveFileCostsNoLaterEntry(t *testing.T) {
+	d, path := newDriver(t, 1, vfs.NewMem(), Tiny()), archivePath(32, false)
+	d.grow(42)
+	d.reopen()
+	old, copied := contents(t, d.fs)[path], d.Archived()
+	d.grow(200)
+	must(t, errors.Join(d.Close(), disk.ReplaceFile(d.fs, path, old)))
+	d.open()
+	d.mendAlone()
+	must(t, serves(d.Ledger, d.synced, true))
+	known.Bug(t, "old-copy-over-archive-file", func() error {
+		if d.Whole() {
+			return nil
+		}
+		lost := []Span{{copied, 64}}
+		if !slices.Equal(d.Lacking(), lost) {
+			t.Errorf("it lacks %v by its own account, and %v in truth", d.Lacking(), lost)
+		}
+		for position := range d.Size() {
+			if _, err := d.Entry(position); (err != nil) != (copied <= position && position < 64) {
+				t.Errorf("with %v lost, reading %d gives %v", lost, position, err)
+			}
+		}
+		if onDisk := d.heldAnywhere(lost[0]); len(onDisk) > 0 {
+			t.Errorf("positions %v are still in some file", onDisk)
+		}
+		return fmt.Errorf("%v is in no file", lost)
+	})
+}
+
+// heldAnywhere returns the positions of a span whose marks are in any of the ledger's files.
+func (d *driver) heldAnywhere(span Span) (held []uint64) {
+	for _, data := range contents(d.t, d.fs) {
+		for position := span.First; position < span.End; position++ {
+			if bytes.Contains(data, fmt.Appendf(nil, "<entry %d>", position+1)) {
+				held = append(held, position)
+			}
+		}
+	}
+	return held
+}
