@@ -86,7 +86,16 @@ func (l *Ledger) inspectAll() error {
 			l.archive.suspects.add(segment)
 		}
 	}
-	return nil
+	// The base may know nothing yet of the newest file. Only its index then shows that it is missing.
+	next := l.archive.segmentFile(l.archive.segments())
+	bytes, err := l.archive.files.size(next)
+	if err != nil || bytes > 0 {
+		return err
+	}
+	if bytes, err = l.archive.files.size(fileKey{first: next.first, index: true}); err != nil || bytes == 0 {
+		return err
+	}
+	return l.noteMissed(next.first)
 }
 
 // inspect reads a segment's records only if its files do not look right, or a reader has met damage there.

@@ -39,6 +39,22 @@ func TestAFileThatIsPutBackOverAWholeStandInCostsNoLaterEntry(t *testing.T) {
 	}
 }
 
+func TestAFileThatTheBaseKnowsNothingOfCanBePutBack(t *testing.T) {
+	d, path := newDriver(t, 1, vfs.NewMem(), Tiny()), archivePath(32, false)
+	d.grow(28)
+	d.reopen()
+	d.grow(38)
+	must(t, errors.Join(d.archiveBefore(d.Size()), d.closeFiles(), d.fs.Rename(path, "away")))
+	if d.open(); d.Archived() > 32 {
+		t.Fatalf("the base has moved to %d", d.Archived())
+	}
+	d.grow(70)
+	must(t, errors.Join(d.Close(), d.fs.Rename("away", path)))
+	d.open()
+	d.mendAlone()
+	must(t, differs(d.Ledger, d.synced))
+}
+
 func TestCrashBesideAStandIn(t *testing.T) {
 	for seed := range max(1, *crashSeeds/4) {
 		random, memory, path := rand.New(rand.NewPCG(seed, 8)), vfs.NewCrashableMem(), archivePath(0, false)
