@@ -88,11 +88,22 @@ func (s *session) awaitNeed(ctx context.Context) bool {
 		case <-s.pipeline.NeedSnapshot:
 			return true
 		case <-time.After(settleTime):
+			if s.awaitsRetiree() {
+				s.Log.Warn("the ledger on this disk ends before a change of voters, and there is no leader; fetching a snapshot to learn the present voters")
+				return true
+			}
 			s.transfers.DropOutdated(s.data.Folder)
 		case <-ctx.Done():
 			return false
 		}
 	}
+}
+
+// awaitsRetiree tells whether the node waits to compare its log with that of a voter who has provably retired since.
+// No answer will come, and with no leader only a snapshot can bring it past that change.
+func (s *session) awaitsRetiree() bool {
+	return s.pipeline.Standing().Leader == "" && !s.register.Retired(s.home.Settings.Name) &&
+		slices.ContainsFunc(s.lastVitals().Unheard, s.register.Retired)
 }
 
 // logServes waits a while, and tells whether the log has turned out to serve after all. The replica hears whether the

@@ -57,24 +57,3 @@ func TestOneVoterThatLiesInAnElectionUndoesNoSavedWrite(t *testing.T) {
 		})
 	})
 }
-
-// What n1 and n2 have lost includes a change of voters, so they wait to hear from the one that has left.
-func TestDisksThatAreCutShortOfAChangeOfVotersResumeWithoutTheRetiree(t *testing.T) {
-	story(t, 3, func(s *stage) {
-		short := []image{s.machine(1).disk.clone(), s.machine(2).disk.clone()}
-		s.restart(4)
-		s.decide(1, 1, 2, 4)
-		s.awaitSet(1, 2, 4)
-		s.settle()
-		s.kill(1, 2, 3, 4)
-		s.machine(1).disk, s.machine(2).disk = short[0], short[1]
-		s.restart(1, 2, 4)
-		s.expect(s.node(1).compares && s.node(2).compares, "both disks count as cut short")
-		known.Bug(t, "cut-short-waits-for-retiree", func() error {
-			if s.free = true; !s.writesWithin(patience) {
-				return errors.New("all voters are up and n4 holds the whole ledger, but no write commits")
-			}
-			return nil
-		})
-	})
-}

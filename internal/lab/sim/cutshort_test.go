@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -206,4 +207,56 @@ func TestALeaderWaitsForTheVotersThatElectedItFromDisksThatAreCutShort(t *testin
 		s.release(slow)
 		s.recover(last)
 	})
+}
+
+// takeState installs a source's state as it is, as a node does where nothing commits. It tells whether that was any gain.
+func (w *world) takeState(p, source *process) bool {
+	store := source.disk.store.Clone()
+	base, err := source.ledger.Base(store.Size())
+	if err != nil || store.Size() <= max(1, p.status.Commit) {
+		return false
+	}
+	w.installState(p.machine, source.machine, base, store)
+	return true
+}
+
+// What n1 and n2 have lost includes a change of voters, so they wait to hear from the one that has left. A node
+// learns that from its directory, and fetches a snapshot.
+func TestDisksThatAreCutShortOfAChangeOfVotersResumeWithoutTheRetiree(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		short := []image{s.machine(1).disk.clone(), s.machine(2).disk.clone()}
+		s.restart(4)
+		s.decide(1, 1, 2, 4)
+		s.awaitSet(1, 2, 4)
+		saved := s.save(s.leader())
+		s.settle()
+		s.kill(1, 2, 3, 4)
+		s.machine(1).disk, s.machine(2).disk = short[0], short[1]
+		s.restart(1, 2, 4)
+		s.runFor(2 * time.Second)
+		for _, n := range []int{1, 2} {
+			s.expect(slices.Contains(s.node(n).Health(time.Second).Unheard, "n3"), "n%d waits for n3", n)
+			s.expect(s.takeState(s.node(n), s.node(4)) && s.node(n).compares, "n%d has a snapshot, and is still cut short", n)
+		}
+		s.recover(saved)
+	})
+}
+
+// snapshotsBesideComparisons gives one to any node that compares logs and has no leader, whomever it waits for.
+func snapshotsBesideComparisons(w *world) {
+	w.repeat(100*ms, func() bool {
+		for id := range w.machines {
+			if p := w.running(id); p != nil && p.compares && !p.status.Confirmed && p.status.Leader == "" && w.chance(0.5) &&
+				slices.ContainsFunc(w.sources(p), func(source *process) bool { return w.takeState(p, source) }) {
+				w.count("snapshots beside a comparison")
+			}
+		}
+		return !w.calm
+	})
+}
+
+func TestDisksThatAreCutShortAndTakeSnapshots(t *testing.T) {
+	playSeeds(t, func(seed uint64, trace io.Writer) Result {
+		return run(seed, trace, []func(*world){cutAllShort, putWholeDisksBack}[seed%2], snapshotsBesideComparisons)
+	}, "snapshots beside a comparison", "votes before the stamp")
 }

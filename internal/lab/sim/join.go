@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -42,11 +43,15 @@ func (w *world) fetchSnapshot(p *process) {
 }
 
 func (w *world) install(m, source *machine, base *ledger.Stretch) {
+	w.installState(m, source, base, source.disk.store.Snapshot(base.End()))
+}
+
+func (w *world) installState(m, source *machine, base *ledger.Stretch, store *state.MemoryStore) {
 	w.count("snapshots installed")
 	w.logf("%s installs the snapshot of size %d from %s", m.name, base.End(), source.name)
 	w.crash(m, true)
 	must(ledger.Rebase(m.disk.fs, ledgerDir, ledger.Tiny(), base))
-	m.disk.store, m.installed = source.disk.store.Snapshot(base.End()), true
+	m.disk.store, m.installed = store, true
 	w.start(m)
 }
 
