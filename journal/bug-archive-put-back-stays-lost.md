@@ -25,4 +25,4 @@ Both forms of the tester's script pass. Of the walks with seeds 1 to 82, four th
 
 **Cost.** A node with a hole in its newest archive file, which includes a joiner, writes that file's further entries twice: 262,144 at most. Beside a loss that stays, the second copy stays too. The effect on latency was not measured.
 
-**Left.** [A file whose index is gone for good](bug-archive-put-back-without-index.md).
+**Later fixes.** [A file whose index is gone for good](bug-archive-put-back-without-index.md), and [one that is put back over a whole file](bug-archive-put-back-destroys-later-writes.md).

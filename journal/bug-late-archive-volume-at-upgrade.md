@@ -12,5 +12,6 @@
 
 **Tests.** `TestAnEmptyArchiveThat020ListedIsWaitedForUnlessTheLedgerIsYoung`. `TestABareFolderThatIsBoundInAVolumesPlaceIsWaitedFor` has its case for the archive back.
 `TestAVolumeBehindALinkIsWaitedFor` now has a ledger of 40 entries, since an empty one has no archive to wait for.
+A review feared an endless wait at a young ledger with one damaged base, or at a joiner. `TestAnArchiveThat020LeftWithoutEntriesIsNotWaitedFor` shows neither: one intact base is enough, and a snapshot leaves an index in the archive, as it does in 0.2.0.
 
 **Cost.** Two small reads, at that one start.

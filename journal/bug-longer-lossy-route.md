@@ -31,6 +31,7 @@ At 10% the links prove their share in time in about half of the spells.
 In the runs of `narrow` that logged it, no queue passed for a route by the new rule.
 
 **Tests.** `TestALongerRouteThatAlsoLosesPacketsIsNotThrottled`, which was the expected failure and now has 4 and 7% beside its 10%, and `TestOnlyAFlatDelayExcusesLosses`.
+Both fail without the new rule. The second also fails without the bound on the spread, and the first if the route's own losses cause a cut, or count as a bad line.
 
 **Cost.** A link does not give way on a wide pipe that others keep overflowing so evenly that its delay is flat, and under 15% is lost. If such a route later turns really bad at the leader, only a trial replaces that, about 0.3 s later.
 

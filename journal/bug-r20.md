@@ -30,4 +30,4 @@ The expected failure for a restored majority now has copies that are 40 writes o
 **Cost.** Each write of the counter holds 56 more bytes of its page. It is still one write and one sync.
 
 **What stays open.** If no sound voter has what the damaged frames held, nobody is elected, since a receipt for it may exist. That is a [lost majority](bug-r19.md).
-A node that has also lost [a change of voters](bug-cut-short-waits-for-retiree.md) waits for the wrong ones.
+A node that has also lost [a change of voters](bug-cut-short-waits-for-retiree.md) first takes a snapshot.

@@ -291,3 +291,28 @@ func TestDataThatWasMovedToABoundFolderIsNotWaitedFor(t *testing.T) {
 	must(t, os.WriteFile(config.Dir+".volumes", []byte(".\n.=\n.@=%2F\n"), 0o600))
 	openAndClose(t, config)
 }
+
+func TestAnArchiveThat020LeftWithoutEntriesIsNotWaitedFor(t *testing.T) {
+	peer := onDisk(t, ".")
+	grow(t, peer, 40)
+	source, err := ledger.Open(peer.FS, peer.LedgerDir(), ledger.Options{Inline: true})
+	must(t, err)
+	snapshot, err := source.Base(40)
+	must(t, errors.Join(err, source.Close()))
+	for name, prepare := range map[string]func(dir string) error{
+		"the first base is damaged":  func(dir string) error { return os.WriteFile(dir+"/1.base", []byte("damaged"), 0o600) },
+		"the second base is missing": func(dir string) error { return os.Remove(dir + "/2.base") },
+		"it has taken a snapshot":    func(dir string) error { return ledger.Rebase(vfs.Default, dir, ledger.Options{}, snapshot) },
+	} {
+		config := peer
+		config.Dir = filepath.Join(t.TempDir(), "data")
+		grow(t, config, 2)
+		must(t, errors.Join(prepare(config.LedgerDir()), os.WriteFile(config.Dir+".volumes", []byte("ledger/archive\n"), 0o600)))
+		config.FS = mounts{vfs.Default, []string{config.Dir + "/ledger/archive"}}
+		data, err := datadir.Open(config)
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		must(t, data.Close())
+	}
+}
