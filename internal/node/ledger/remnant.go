@@ -124,7 +124,7 @@ func (l *Ledger) remnants() (all []remnant, err error) {
 }
 
 // UseRemnants fills holes from the remnants, as far as those can be checked against the tree by now. Once no
-// hole is left, it removes them. Any goroutine may call it.
+// hole is left, it removes them, but for those of a file that was missed. Any goroutine may call it.
 func (l *Ledger) UseRemnants() error {
 	all, failed := l.remnants()
 	for _, r := range all {
