@@ -64,6 +64,11 @@ func TestStraysOfAnotherLedgerAreNotServed(t *testing.T) {
 		if _, err := d.Entry(40); !errors.Is(err, ErrMissing) {
 			t.Fatalf("reading another ledger's entry gives %v", err)
 		}
+		for size := range d.Size() {
+			if root, err := d.RootAt(size); err == nil && root != d.synced.root(size) {
+				t.Fatalf("the root at %d is another ledger's", size)
+			}
+		}
 		must(t, errors.Join(serves(d.Ledger, d.synced, true), d.Close()))
 	}
 	peer := newDriver(t, 1, vfs.NewMem(), Tiny())
