@@ -50,7 +50,7 @@ A test that is newer than 0.2.0 is compared with its own first form. No seed was
 
 ## Since 0b8f03c
 
-Another model, which wrote none of these changes either, judged every commit up to a7e94d7 that changes or removes a line of a test, a script or the lab. Commits that only add cases are left out.
+Another model, which wrote none of these changes either, judged every commit up to 19e0886 that changes or removes a line of a test, a script or the lab. Commits that only add cases are left out.
 Its own restorations add cases or take away a grace, and nobody else has checked them.
 
 | commit and test | verdict | reason |
@@ -74,6 +74,9 @@ Its own restorations add cases or take away a grace, and nobody else has checked
 | d04ae6b, `crowd_test.go` | stricter | The story is the same. The case of 3 s, which the system fails, is an expected failure. |
 | d90549a and 9aad8fe, `TestNoRuleIsNamedForAStateThatHasNotComeAbout` | stricter on answers; **looser on time, which the system fails** | The old test demanded [a wrong answer](bug-passed-over-for-a-state-to-come.md). The new one fails on the code before d90549a, for each of its 25 transfers. The bound on round trips that the old answer bought is now an expected failure. |
 | 38deeed, `lab/bubble` | as strict without `-race`; **sees less with it, and cannot be restored** | See below. No assertion changed. |
+| c0a088a, `ledger/putback_test.go` | stricter | An expected failure is now a plain test, with its own case and five more. |
+| e227854, the same file | **looser in one demand, which the system fails by design** | No remnant may outlast the holes, but only once the test has removed the note of a missed file. Until then [they stay on purpose](bug-archive-put-back-destroys-later-writes.md). The demands on entries are unchanged. |
+| 5e9ce75, the story of disks cut short of a change of voters | replaced; as strict together | The expected failure is now a plain story, in which the script installs the snapshot. That a node fetches it by itself is left to `TestAMajorityLosesItsLogsBackPastAChangeOfVoters`, on real processes. |
 
 ### One thread for a bubble
 
