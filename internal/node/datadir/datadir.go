@@ -95,6 +95,8 @@ func Found(fs vfs.FS, dir string, genesis *governance.Genesis, counter *platform
 	return l.Write(l.Cut(stamp))
 }
 
+const lockFile = "lock"
+
 // claim creates and locks the folder, and checks that all its parts are this ledger's.
 func (c Config) claim(noteVolumes func() error) (*locks, error) {
 	if err := disk.MakeDir(c.FS, c.Dir); err != nil {
@@ -103,7 +105,7 @@ func (c Config) claim(noteVolumes func() error) (*locks, error) {
 	if err := c.checkPlaces(); err != nil {
 		return nil, refusal(err)
 	}
-	file, err := c.FS.Lock(c.path("lock"))
+	file, err := c.FS.Lock(c.path(lockFile))
 	if err != nil {
 		return nil, fmt.Errorf("locking %s (is the node running already?): %w", c.Dir, err)
 	}
@@ -149,6 +151,9 @@ func (d *Data) open(c Config, noteVolumes func() error) (err error) {
 		return err
 	}
 	if err := c.nestState(); err != nil {
+		return err
+	}
+	if err := c.settle(); err != nil {
 		return err
 	}
 	if err := c.finishInstall(); err != nil {
