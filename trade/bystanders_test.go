@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -181,6 +182,79 @@ func TestWhatWasGuessedDuringALossIsNotRecalledAfterIt(t *testing.T) {
 		x.Recall, x.Lost = recall, []governance.Span{{First: issue, End: issue + 1}}
 		if told, err := w.told(position, x); err != nil || slices.Contains(told, "bank3") != held {
 			t.Errorf("with the issue held: %t, it tells %v (%v)", held, told, err)
+		}
+	}
+}
+
+// noted has a bill pass to and fro, with a run of notes after its issue and after each move. It returns the issue's position.
+func noted(t *testing.T, w *world, runs ...int) uint64 {
+	issue, banks := wander(t, w, 0), []string{"bank1", "bank2"}
+	for i, notes := range runs {
+		if i > 0 {
+			_ = w.expect(t, "saved", banks[(i+1)%2], trade.Transfer(billID, uint64(i), trade.Party{Member: banks[i%2]}))
+		}
+		for range notes {
+			_ = w.expect(t, "saved", "shipper1", trade.NoteBill(billID, fmt.Sprint(w.position), trade.Commitment{1}))
+		}
+	}
+	return issue
+}
+
+func TestAWitnessReadsLittleForALongRunOfNotes(t *testing.T) {
+	const notes = 2000
+	w, reads := newWorld(), 0
+	w.setVersion(2)
+	issue := noted(t, w, notes, notes)
+	get := func(key []byte) ([]byte, error) { reads++; return w.get(key) }
+	// Each page of a feed has a witness of its own, and may begin anywhere.
+	for _, first := range []uint64{issue, issue + notes - 1, issue + notes + 2} {
+		x := w.witness()
+		reads = 0
+		for position := first; position < w.position; position++ {
+			if err := x.EachBystander(position, w.saved[position].write, get, func(string) {}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if reads > 100 {
+			t.Errorf("from event %d on it reads %d rows", first-issue, reads)
+		}
+	}
+}
+
+// The runs begin and end anywhere in a page. One witness goes on while the bill does, as that of the index may.
+func TestNotesAreToldToWhoHadTheBillThen(t *testing.T) {
+	for seed := range uint64(40) {
+		random, runs := rand.New(rand.NewPCG(seed, 0)), make([]int, 5)
+		for i := range runs {
+			runs[i] = random.IntN(6)*trade.PageEvents/2*random.IntN(3) + random.IntN(3)
+		}
+		var x *trade.Witness
+		for length := range runs {
+			w := newWorld()
+			w.setVersion(2)
+			issue := noted(t, w, runs[:length+1]...)
+			if x == nil {
+				x = w.witness()
+			}
+			x.End, x.WriteAt = w.position, w.witness().WriteAt
+			var changes, visited []uint64
+			for position := issue; position < w.position; position++ {
+				if w.saved[position].write.Op != trade.OpNoteBill {
+					changes = append(changes, position)
+					continue
+				}
+				want := []string{[]string{"bank2", "bank1"}[len(changes)%2], "bank3", "shipper1"}
+				for _, x := range []*trade.Witness{x, w.witness()} {
+					if told, err := w.told(position, x); err != nil || !slices.Equal(told, want) {
+						t.Fatalf("runs %v: event %d is in the feeds of %v, not %v: %v", runs[:length+1], position-issue, told, want, err)
+					}
+				}
+			}
+			b := w.bill(billID)
+			err := b.VisitChanges(0, w.position, w.get, func(position uint64) error { visited = append(visited, position); return nil })
+			if err != nil || !slices.Equal(visited, changes) {
+				t.Fatalf("runs %v: the changes are %v, not %v: %v", runs[:length+1], visited, changes, err)
+			}
 		}
 	}
 }

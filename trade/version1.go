@@ -149,15 +149,19 @@ func (h *History) visitEvents(key []byte, first, end uint64, versioned bool, get
 		r := entry.NewReader(row)
 		return marks, r.Uint()
 	}
-	from := sort.Search(pages, func(number int) bool {
-		if err != nil {
-			return true
-		}
-		marks, _ := page(number)
-		return err != nil || marks[PageEvents-1].Position >= first
-	})
-	for number := from; err == nil && number <= pages; number++ {
+	// search returns the first page, not before from, whose last event has come far enough.
+	search := func(from int, far func(last Mark) bool) int {
+		return from + sort.Search(pages-from, func(i int) bool {
+			if err != nil {
+				return true
+			}
+			marks, _ := page(from + i)
+			return err != nil || far(marks[PageEvents-1])
+		})
+	}
+	for number := search(0, func(last Mark) bool { return last.Position >= first }); err == nil && number <= pages; {
 		marks, version := page(number)
+		before := version
 		for _, mark := range marks {
 			if err != nil || mark.Position >= end {
 				return err
@@ -166,6 +170,10 @@ func (h *History) visitEvents(key []byte, first, end uint64, versioned bool, get
 				err = visit(mark.Position)
 			}
 			version = mark.Version
+		}
+		// Nothing bounds the notes between two changes, so a run of them is passed over.
+		if number++; versioned && version == before && number < pages {
+			number = search(number, func(last Mark) bool { return last.Version > version })
 		}
 	}
 	return err

@@ -19,7 +19,14 @@ type Witness struct {
 	Lost    []governance.Span // whose loss the members have accepted
 	Recall  *Recall
 
-	seen map[string]ownership // by bill
+	seen  map[string]ownership // by bill
+	notes map[string]noteRun   // by bill, the latest
+}
+
+// noteRun is a stretch of positions in which a bill did not change, so that all its notes there have the same bystanders.
+type noteRun struct {
+	first, end uint64
+	had        ownership
 }
 
 // ownership is who had a bill, and who its title, after its entries below a position.
@@ -52,26 +59,41 @@ func (x *Witness) Bills(position uint64, w entry.Write) (ids []string) {
 // entry's loss is accepted: nothing waits for such an entry, so the bill then counts as it was before it.
 func (x *Witness) EachBystander(position uint64, w entry.Write, get func(key []byte) ([]byte, error), visit func(member string)) error {
 	for _, id := range x.Bills(position, w) {
-		row, err := get(BillKey(id))
-		if err != nil {
-			return err
-		}
-		b, err := DecodeBill(id, row)
-		if err != nil {
-			return err
-		}
-		// No other write ends a title, and the holder that one replaces is its author or a party to its credit.
-		had := ownership{holder: b.Holder.Member, endorsee: b.Endorsee.Member}
-		err = b.VisitChanges(position+1, math.MaxUint64, get, func(uint64) error { return errSearchEnds })
-		if errors.Is(err, errSearchEnds) || err == nil && w.Op == OpIssueBill {
-			had, err = x.before(position, &b, get)
-		}
+		had, err := x.owners(position, w.Op, id, get)
 		if err != nil {
 			return err
 		}
 		eachNamed(visit, had.holder, had.endorsee)
 	}
 	return nil
+}
+
+// owners returns the holder and endorsee that the write at a position found, unless it names them or is by them.
+func (x *Witness) owners(position uint64, op entry.Op, id string, get func(key []byte) ([]byte, error)) (ownership, error) {
+	if run := x.notes[id]; op == OpNoteBill && run.first <= position && position < run.end {
+		return run.had, nil
+	}
+	row, err := get(BillKey(id))
+	if err != nil {
+		return ownership{}, err
+	}
+	b, err := DecodeBill(id, row)
+	if err != nil {
+		return ownership{}, err
+	}
+	// No other write ends a title, and the holder that one replaces is its author or a party to its credit.
+	had, end := ownership{holder: b.Holder.Member, endorsee: b.Endorsee.Member}, b.ChangedAt+1
+	err = b.VisitChanges(position+1, math.MaxUint64, get, func(next uint64) error { end = next; return errSearchEnds })
+	if errors.Is(err, errSearchEnds) || err == nil && op == OpIssueBill {
+		had, err = x.before(position, &b, get)
+	}
+	if err == nil && op == OpNoteBill {
+		if x.notes == nil {
+			x.notes = map[string]noteRun{}
+		}
+		x.notes[id] = noteRun{position, end, had}
+	}
+	return had, err
 }
 
 func (x *Witness) before(position uint64, b *Bill, get func(key []byte) ([]byte, error)) (ownership, error) {
