@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/document"
@@ -70,11 +69,10 @@ func (t pastTerms) tolerance() string {
 // termsAt reads a credit's history backward from a version, to the last amendment that was not rejected.
 // One that was still pending may pass for it, but then the ledger takes no other amendment anyway.
 func (c *Client) termsAt(ctx context.Context, credit *Credit, version uint64) (terms pastTerms, err error) {
-	marks, err := c.marks(ctx, trade.CreditKey(credit.ID), &credit.History, 0, credit.Events)
+	marks, err := c.changes(ctx, trade.CreditKey(credit.ID), &credit.History)
 	if err != nil {
 		return terms, err
 	}
-	marks = slices.CompactFunc(marks, func(a, b trade.Mark) bool { return a.Version == b.Version })
 	issue, err := c.eventAt(ctx, trade.KindCredit, credit.ID, marks[0])
 	if err != nil {
 		return terms, err

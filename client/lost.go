@@ -14,9 +14,13 @@ func isLost(err error) bool {
 	return ok && e.Rule == protocol.CodeUnavailable.String() && protocol.NamesAcceptedLoss(e.Reason)
 }
 
-// survivingEvents returns a bill's events, but for those whose loss the members have accepted.
+// survivingEvents returns a bill's events, but for its notes and those whose loss the members have accepted.
 func (c *Client) survivingEvents(ctx context.Context, bill *Bill) (events []Event, whole bool, err error) {
-	all, err := c.events(ctx, trade.KindBill, bill.ID, &bill.History, 0, bill.Events)
+	marks, err := c.changes(ctx, trade.BillKey(bill.ID), &bill.History)
+	if err != nil {
+		return nil, false, err
+	}
+	all, err := c.events(ctx, trade.KindBill, bill.ID, marks)
 	if !isLost(err) {
 		return all, true, err
 	}

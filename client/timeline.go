@@ -79,7 +79,11 @@ func (c *Client) History(ctx context.Context, read Read, kind trade.Kind, id str
 	if end < page.Total {
 		page.Next = end
 	}
-	if page.Events, err = c.events(ctx, kind, id, &history, skip, end); err != nil {
+	marks, err := c.marks(ctx, trade.Key(kind, id), &history, skip, end)
+	if err != nil {
+		return nil, err
+	}
+	if page.Events, err = c.events(ctx, kind, id, marks); err != nil {
 		return nil, err
 	}
 	late, err := c.lateAmong(ctx, read.Node, page.Events)
@@ -123,12 +127,14 @@ func (c *Client) marks(ctx context.Context, key []byte, h *trade.History, first,
 	return marks[from : from+end-first], nil
 }
 
-// events fetches a document's events from the first up to end.
-func (c *Client) events(ctx context.Context, kind trade.Kind, id string, h *trade.History, first, end uint64) ([]Event, error) {
-	marks, err := c.marks(ctx, trade.Key(kind, id), h, first, end)
-	if err != nil {
-		return nil, err
-	}
+// changes returns the places of those of a document's events that used up a version.
+func (c *Client) changes(ctx context.Context, key []byte, h *trade.History) ([]trade.Mark, error) {
+	marks, err := c.marks(ctx, key, h, 0, h.Events)
+	return slices.CompactFunc(marks, func(a, b trade.Mark) bool { return a.Version == b.Version }), err
+}
+
+// events fetches the events of a document that are at some places.
+func (c *Client) events(ctx context.Context, kind trade.Kind, id string, marks []trade.Mark) ([]Event, error) {
 	events, losses := make([]Event, len(marks)), make([]error, len(marks))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(16)
