@@ -19,6 +19,8 @@ type Witness struct {
 	Lost    []governance.Span // whose loss the members have accepted
 	Recall  *Recall
 
+	replayed int
+
 	seen  map[string]ownership // by bill
 	notes map[string]noteRun   // by bill, the latest
 }
@@ -35,6 +37,14 @@ type ownership struct {
 	holder, endorsee string
 	unknown          error    // why an entry since the last issue or endorsement could not be read
 	skipped          []uint64 // those of them whose loss is accepted
+}
+
+// Replayed returns how many earlier entries it has read.
+func (x *Witness) Replayed() int {
+	if x == nil {
+		return 0
+	}
+	return x.replayed
 }
 
 // Bills returns the bills whose rows EachBystander reads for the write at a position.
@@ -105,6 +115,7 @@ func (x *Witness) before(position uint64, b *Bill, get func(key []byte) ([]byte,
 		had = recalled
 	}
 	err := b.VisitChanges(had.end, position, get, func(at uint64) error {
+		x.replayed++
 		if member, w, err := x.WriteAt(at); err == nil {
 			had.follow(member, w)
 		} else if x.excuses(at) {

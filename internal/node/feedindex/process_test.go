@@ -1,6 +1,7 @@
 package feedindex_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -85,5 +86,56 @@ func TestANodePassesOverOthersEntriesInOneCall(t *testing.T) {
 		if got := positions(member, func(*client.Entry) bool { return true }); len(want) == 0 || len(rows) == 0 || !slices.Equal(got, want) {
 			t.Fatalf("the feed of %s has %d entries, and the ledger %d for it", member, len(got), len(want))
 		}
+	}
+}
+
+// A page holds a turn that others' receipts need. The ledger is too short for the index, whose build would replay the bill first.
+func TestAPageEndsOnceItHasReplayedALongPast(t *testing.T) {
+	const moves, id = 33_000, "shipper1/B"
+	network := localnettest.Start(t, localnet.Options{Nodes: 3, Apply: 2})
+	c := localnettest.Client(t, network, "shipper1")
+	carrier := trade.Party{Member: "shipper1"}
+	writes := []entry.Write{trade.IssueBill(id, 0, trade.BillTerms{Commitment: trade.Commitment{1}, Holder: carrier, Endorsee: trade.Party{Member: "bank3"}})}
+	for version := range uint64(moves) {
+		writes = append(writes, trade.Transfer(id, version+1, trade.Party{Member: "shipper1", Customer: fmt.Sprint(version % 2)}))
+	}
+	var positions []uint64
+	for batch := range slices.Chunk(writes, 1000) {
+		saved, ended := make([]uint64, len(batch)), make(chan error, len(batch))
+		c.Submit(t.Context(), batch, func(i int, s *client.Saved, err error) {
+			if err == nil {
+				saved[i] = s.Position
+			}
+			ended <- err
+		})
+		for range batch {
+			if err := <-ended; err != nil {
+				t.Fatal(err)
+			}
+		}
+		positions = append(positions, saved...)
+	}
+	want := positions[len(positions)-5:]
+	var got []uint64
+	for span, err := range c.Spans(t.Context(), client.Query{From: want[0], Member: "bank3", Node: "n1"}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, e := range span.Entries {
+			got = append(got, e.Position)
+		}
+		if span.Next > want[4] {
+			break
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the endorsee's feed has %v, not %v", got, want)
+	}
+	span, err := c.Entries(t.Context(), client.Query{From: want[0], Member: "bank3", Node: "n2"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if span.Next > want[1] {
+		t.Errorf("a page from %d goes on to %d after the replay", want[0], span.Next)
 	}
 }

@@ -70,7 +70,13 @@ type page struct {
 	keyKnown uint64
 }
 
-func (p *page) isFull() bool { return len(p.reply.Entries) >= p.call.Limit || p.room <= 0 }
+// maxReplayed ends a page whose witness has read this many entries, in about a third of turnWait. Nothing else bounds
+// the pasts of a page's bills, and others' receipts wait for its turn.
+const maxReplayed = 1 << 15
+
+func (p *page) isFull() bool {
+	return len(p.reply.Entries) >= p.call.Limit || p.room <= 0 || p.witness.Replayed() >= maxReplayed
+}
 
 // fillFeed passes over the stretches in which the index knows of nothing for the member. It reads as much
 // as the largest page holds, however few of those entries it selects.
