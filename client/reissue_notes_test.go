@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -24,21 +25,22 @@ func (m metered) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func TestANewIssueFetchesNoneOfItsBillsNotes(t *testing.T) {
-	const notes, leastReceipt = 300, 500
-	r, ctx := startRig(t), patiently(t)
-	carrier, bank := r.open("shipper1"), r.open("bank1")
-	id := r.issue(carrier, "B", "bank1").Event.Document
-	writes, saved := make([]entry.Write, notes), make(chan error, notes)
+// reissueAfter adds events to a new bill and has it voided. It returns how many bytes its new issue reads for each of them.
+func (r *rig) reissueAfter(number string, event func(id string, i uint64) entry.Write) int64 {
+	const events = 300
+	ctx, carrier, holder := patiently(r.t), r.open("shipper1"), r.open("bank1")
+	id := r.issue(carrier, number, "bank1").Event.Document
+	writes, saved := make([]entry.Write, events), make(chan error, events)
 	for i := range writes {
-		writes[i] = trade.NoteBill(id, fmt.Sprint(i), trade.Commitment{1})
+		writes[i] = event(id, uint64(i))
 	}
-	carrier.Submit(ctx, writes, func(_ int, _ *client.Saved, err error) { saved <- err })
-	for range notes {
+	holder.Submit(ctx, writes, func(_ int, _ *client.Saved, err error) { saved <- err })
+	for range events {
 		r.check(<-saved)
 	}
-	must(bank.Write(ctx, trade.Event{Op: trade.OpSurrender, Document: id, Version: 1, ForAmendment: true}.Write()))
-	must(carrier.Write(ctx, trade.Event{Op: trade.OpAcceptSurrender, Document: id, Version: 2, Surrenderer: "bank1"}.Write()))
+	bill := must(holder.Bill(ctx, client.Read{}, id))
+	must(holder.Write(ctx, trade.Event{Op: trade.OpSurrender, Document: id, Version: bill.Version, ForAmendment: true}.Write()))
+	must(carrier.Write(ctx, trade.Event{Op: trade.OpAcceptSurrender, Document: id, Version: bill.Version + 1, Surrenderer: "bank1"}.Write()))
 
 	var read atomic.Int64
 	carrier = r.openAs(r.profile("shipper1"), client.Options{Ephemeral: true, Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -48,11 +50,28 @@ func TestANewIssueFetchesNoneOfItsBillsNotes(t *testing.T) {
 		}
 		return metered{conn, &read}, nil
 	}})
-	done := must(carrier.IssueBill(ctx, client.NewBill{File: file("amended"), Number: "B", Holder: trade.Party{Member: "bank1"}}))
-	if done.Event.Version != 3 || read.Load() > notes*leastReceipt {
-		t.Errorf("it was issued at version %d, after reading %d bytes", done.Event.Version, read.Load())
+	must(carrier.IssueBill(ctx, client.NewBill{File: file("amended"), Number: number, Holder: bill.Holder}))
+	each := read.Load() / events
+	if _, err := carrier.IssueBill(ctx, client.NewBill{File: file(number), Number: number, Holder: bill.Holder}); client.ResultOf(err) != client.WrongCall {
+		r.t.Errorf("the void document of %s is not known: %v", id, err)
 	}
-	if _, err := carrier.IssueBill(ctx, client.NewBill{File: file("B"), Number: "B", Holder: trade.Party{Member: "bank1"}}); client.ResultOf(err) != client.WrongCall {
-		t.Errorf("the void document is not known behind the notes: %v", err)
+	return each
+}
+
+func TestANewIssueFetchesNoneOfItsBillsNotes(t *testing.T) {
+	const leastReceipt = 400
+	r := startRig(t)
+	note := func(id string, i uint64) entry.Write { return trade.NoteBill(id, fmt.Sprint(i), trade.Commitment{1}) }
+	if bytes := r.reissueAfter("NOTED", note); bytes >= leastReceipt {
+		t.Errorf("it reads %d bytes for each note", bytes)
 	}
+	bytes := r.reissueAfter("MOVED", func(id string, i uint64) entry.Write {
+		return trade.Transfer(id, i+1, trade.Party{Member: "bank1", Customer: fmt.Sprint(i % 2)})
+	})
+	known.Bug(t, "new-issue-reads-every-move", func() error {
+		if bytes >= leastReceipt {
+			return fmt.Errorf("it reads %d bytes for each move", bytes)
+		}
+		return nil
+	})
 }

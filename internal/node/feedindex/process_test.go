@@ -1,6 +1,7 @@
 package feedindex_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -116,8 +117,10 @@ func TestAPageEndsOnceItHasReplayedALongPast(t *testing.T) {
 		positions = append(positions, saved...)
 	}
 	want := positions[len(positions)-5:]
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
 	var got []uint64
-	for span, err := range c.Spans(t.Context(), client.Query{From: want[0], Member: "bank3", Node: "n1"}) {
+	for span, err := range c.Spans(ctx, client.Query{From: want[0], Member: "bank3", Node: "n1"}) {
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -131,7 +134,7 @@ func TestAPageEndsOnceItHasReplayedALongPast(t *testing.T) {
 	if !slices.Equal(got, want) {
 		t.Errorf("the endorsee's feed has %v, not %v", got, want)
 	}
-	span, err := c.Entries(t.Context(), client.Query{From: want[0], Member: "bank3", Node: "n2"})
+	span, err := c.Entries(ctx, client.Query{From: want[0], Member: "bank3", Node: "n2"})
 	if err != nil {
 		t.Fatal(err)
 	}
