@@ -13,7 +13,7 @@
 **Cost.** Up to 30 MB on a ledger with 16 million such changes; past that the node forgets them all and begins again. The first feed after a start can still take that one replay, about 10 µs for each change.
 
 **A second fix.** The tester's script still failed its first half: the feed just after the upgrade timed out on three crowded cores, and all three later ones were served.
-A page now [ends once it has replayed much](bug-many-notes-stall-all-feeds.md), so the feed goes on page by page. On four crowded cores it was served in 22 s.
+A page now [ends once it has replayed much](bug-many-notes-stall-all-feeds.md), so the feed goes on page by page. On four crowded cores it was served in 22 s, and the script passed; the index took 357 s to build there.
 
 **What stays open.** That feed is slow, and the past of one entry's bills is replayed in one turn, however long it is. The endorsee can be as far back as the issue,
 and rows from before version 3 do not say where. Reading forward from the head would serve most feeds, at the price of a second way to work out the same thing; it was not built.
