@@ -65,6 +65,24 @@ func TestADocumentThatCannotBeReadKeepsItsNumber(t *testing.T) {
 	}
 }
 
+func TestANumberOfTheWrongTypeIsKeptForItsLine(t *testing.T) {
+	for _, first := range []string{`{"number": 4711, "document": {"a": 1}}`, `{"transportDocumentReference": 4711}`} {
+		if got := sent(t, map[string]string{"bills": first + "\n" + `{"transportDocumentReference": "4711"}`}); got != nil {
+			t.Errorf("after the line %s: %v", first, got)
+		}
+	}
+}
+
+func TestAByProductOfADocumentIsNoBill(t *testing.T) {
+	got := sent(t, map[string]string{
+		"A1.pdf.filepart": "a", "A2.edi.5f3a.partial": "b", "A3.PDF.p7s": "c", "A4.json.uploading": "{", "A5.1.pdf": "e",
+		"a6.json.json": `{"transportDocumentReference": "A6"}`,
+	})
+	if !slices.Equal(got, []string{"A5.1.pdf", "a6.json.json"}) {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestALineThatIsADocumentAndNamesAnotherIsRefused(t *testing.T) {
 	got := sent(t, map[string]string{"a.pdf": "a scan", "bills": `{"transportDocumentReference": "A", "file": "a.pdf"}
 {"transportDocumentReference": "B", "document": {"transportDocumentReference": "B"}}

@@ -12,9 +12,10 @@ import (
 
 var (
 	// litter is what systems, editors and browsers leave in a folder by themselves.
-	litter = regexp.MustCompile(`(?i)^(\.|~\$|~.*\.tmp$|#.*#$|(eh)?thumbs\.db|desktop\.ini$|icon\r$)|(~|\.(tmp|temp|bak|swp|lnk|part|crdownload|download)|zone\.identifier)$`)
-	// notOneBill is a name that people give to a list, an archive or a copy. Its bill could never be taken back.
-	notOneBill = regexp.MustCompile(`(?i)\.(xls[xmb]?|ods|csv|tsv|jsonl|zip|7z|rar|tar|t?gz|log|db|ini)$|^copy of |( \(\d+\)|\(\d\d?\)|\([^()]*\bcopy\b[^()]*\)| copy( \d+)?|conflicted copy.*)\.[^.]*$`)
+	litter = regexp.MustCompile(`(?i)^(\.|~\$|~.*\.tmp$|#.*#$|(eh)?thumbs\.db|desktop\.ini$|icon\r$)|(~|\.(tmp|temp|bak|swp|lnk|part|partial|filepart|crdownload|download)|zone\.identifier)$`)
+	// notOneBill is a name that people give to a list, an archive or a copy, or that a program makes from a document's whole name,
+	// as for an upload or a signature. Its bill could never be taken back.
+	notOneBill = regexp.MustCompile(`(?i)\.(xls[xmb]?|ods|csv|tsv|jsonl|zip|7z|rar|tar|t?gz|log|db|ini)$|^copy of |( \(\d+\)|\(\d\d?\)|\([^()]*\bcopy\b[^()]*\)| copy( \d+)?|conflicted copy.*|\.(pdf|json|xml|txt|docx?|tiff?|jpe?g|png))\.[^.]*$`)
 )
 
 func (r *reader) openFolder() (iter.Seq[place], error) {
@@ -61,7 +62,7 @@ func (r *reader) numbersByName(name string) bool {
 func (r *reader) readDoubtful(item *Item, path string) error {
 	file, err := r.document(path, document.Read)
 	if err == nil && file.Number == "" {
-		err = fmt.Errorf("%q is named like a list, an archive or a copy, not like a bill: move it away, or give its number in a JSON Lines file", item.Place)
+		err = fmt.Errorf("%q is named like a list, an archive, a copy or a by-product of another file, not like a bill: move it away, or give its number in a JSON Lines file", item.Place)
 	}
 	if err != nil {
 		return err

@@ -56,7 +56,7 @@ func salvage(text io.Reader) (s salvaged) {
 		if err != nil || depth == 0 {
 			return s
 		}
-		if _, length := decoder.StackIndex(depth); depth > 2 || token.Kind() != '"' || length%2 == 1 {
+		if _, length := decoder.StackIndex(depth); depth > 2 || token.Kind() != '"' && token.Kind() != '0' || length%2 == 1 {
 			continue
 		}
 		value := token.String()
