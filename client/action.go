@@ -119,16 +119,22 @@ type forWrite struct{}
 
 func (c *Client) do(ctx context.Context, a *Action) (*Done, error) {
 	id, err := c.normalize(a)
-	if errors.Is(err, ErrUnfit) {
+	if err == nil {
+		return c.doNormalized(ctx, a, id)
+	}
+	if errors.Is(err, ErrUnfit) { // The objection stands, unless this very write may be saved already.
 		if repeats, unknown := c.mayRepeatIssue(ctx, a, id); unknown != nil {
 			return nil, unread(a, unknown)
 		} else if repeats {
-			err = nil
+			if done, err := c.doNormalized(ctx, a, id); !hasRule(err, trade.RuleConflict) {
+				return done, err
+			}
 		}
 	}
-	if err != nil {
-		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
-	}
+	return nil, &Error{Result: Refused, Rule: trade.RuleMalformed, Reason: err.Error(), objection: err}
+}
+
+func (c *Client) doNormalized(ctx context.Context, a *Action, id string) (_ *Done, err error) {
 	isNew := a.Ref == "" && !a.HasVersion
 	if isNew && trade.NamesRef(a.Op) {
 		a.Ref = rand.Text()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,7 @@ const (
 	RuleForbidden = "forbidden"              // the node that was asked does not know this client's key, or knows it as revoked
 	RuleWouldHalt = governance.RuleWouldHalt // the proposal voted for would shut out a majority of the nodes
 	RuleClosed    = "closed"                 // the client was closed
+	RuleLostEntry = "lost-entry"             // the entry that has used the write's version or reference is in an accepted loss
 
 	RuleVoid         = "void"          // an issue names no version, and its very document has been voided
 	RuleWhichDrawing = "which-drawing" // an event names no drawing, and there are several
@@ -67,7 +69,8 @@ type Error struct {
 	MayBeSaved bool
 	Until      entry.Time // with MayBeSaved, the ledger time after which no such copy can be saved
 
-	ended error // the context's error, if that ended the call
+	ended     error // the context's error, if that ended the call
+	objection error // the client's own, if that refused the call
 }
 
 func (e *Error) Error() string {
@@ -78,8 +81,8 @@ func (e *Error) Error() string {
 	return text
 }
 
-// Unwrap returns the context's error, if that is what ended the call.
-func (e *Error) Unwrap() error { return e.ended }
+// Unwrap returns the context's error or the client's own objection, if that is what ended the call.
+func (e *Error) Unwrap() error { return cmp.Or(e.ended, e.objection) }
 
 // ResultOf returns the result in an error of this package, and 0 for nil or any other error.
 func ResultOf(err error) Result {

@@ -152,19 +152,33 @@ func (c *Client) Withdraw(ctx context.Context, id string) (*Saved, error) {
 // AddWriterKey gives the member another writer key, and returns its number. Store the key first: it is
 // safe to call again with the same one. If that key has been revoked since, the first receipt comes with a WrongCall.
 func (c *Client) AddWriterKey(ctx context.Context, key *sig.PrivateKey) (number uint32, saved *Saved, err error) {
-	if saved, err = c.Write(ctx, c.addition(key)); err != nil {
+	number, saved, err = c.ensureAdded(ctx, key)
+	return number, saved, checkReceipt(saved, err)
+}
+
+// ensureAdded is AddWriterKey, but succeeds with no receipt if the write is in an accepted loss and the roster lists the key.
+func (c *Client) ensureAdded(ctx context.Context, key *sig.PrivateKey) (number uint32, saved *Saved, err error) {
+	if saved, err = c.Write(ctx, c.addition(key)); err != nil && !hasRule(err, RuleLostEntry) {
 		return 0, nil, err
 	}
-	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
+	member, err := c.ownMember(ctx)
 	if err != nil {
 		return 0, saved, err
 	}
-	member, _ := roster.Member(c.profile.Name)
 	listed, ok := member.Find(key.Public())
 	if !ok || listed.Revoked {
-		return listed.Number, saved, errorf(WrongCall, ruleKeyRevoked, "the key was added at position %d, and has been revoked since", saved.Position)
+		return listed.Number, saved, errorf(WrongCall, ruleKeyRevoked, "the key was added, and has been revoked since")
 	}
 	return listed.Number, saved, nil
+}
+
+// ownMember reads the client's member for a change of key. One that has left has no keys.
+func (c *Client) ownMember(ctx context.Context) (member governance.Member, err error) {
+	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
+	if err == nil {
+		member, _ = roster.Member(c.profile.Name)
+	}
+	return member, err
 }
 
 // RevokeWriterKey revokes one of the member's writer keys. What it has signed and saved stands.

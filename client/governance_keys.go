@@ -33,6 +33,18 @@ const ruleProfile = "profile"
 
 const ruleKeyRevoked = "key-revoked"
 
+// ErrReceiptLost means that a change of key is finished, as the roster shows, but that the write which added the key is in an
+// accepted loss, and so has no receipt.
+var ErrReceiptLost = errors.New("the key was added by a write whose loss the members have accepted, so there is no receipt")
+
+// checkReceipt is the last step of a change of key. The steps before it go by the roster, and need no receipt.
+func checkReceipt(saved *Saved, err error) error {
+	if err == nil && saved == nil {
+		return ErrReceiptLost
+	}
+	return err
+}
+
 // KeyChanged is how far a change of key has got. If it has a Saved and comes with an error, the ledger lists
 // the new key, and the same call again finishes the change.
 type KeyChanged struct {
@@ -43,7 +55,12 @@ type KeyChanged struct {
 
 // AddProfile makes a profile for a server, with a writer key of its own and no governance key. If it has made that
 // profile before, it returns the first receipt.
-func (c *Client) AddProfile(ctx context.Context, dir string) (change KeyChanged, err error) {
+func (c *Client) AddProfile(ctx context.Context, dir string) (KeyChanged, error) {
+	change, err := c.addProfile(ctx, dir)
+	return change, checkReceipt(change.Saved, err)
+}
+
+func (c *Client) addProfile(ctx context.Context, dir string) (change KeyChanged, err error) {
 	if _, err := loadSettings(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return change, errorf(WrongCall, ruleProfile, "%v", err)
 	}
@@ -96,7 +113,7 @@ func (c *Client) repeatAddProfile(ctx context.Context, made *Profile) (change Ke
 	} else if !added {
 		return change, errorf(WrongCall, ruleProfile, "%s holds a profile already", made.Dir)
 	}
-	_, change.Saved, err = c.AddWriterKey(ctx, key)
+	_, change.Saved, err = c.ensureAdded(ctx, key)
 	change.New, change.Revoked = made.WriterKeyNumber, hasRule(err, ruleKeyRevoked)
 	if err != nil && !change.Revoked {
 		return KeyChanged{}, err
@@ -160,7 +177,8 @@ func (c *Client) rotate(ctx context.Context, pick func(*Profile) uint32) (change
 	if err := p.removeUnadopted(); err != nil {
 		return change, err
 	}
-	return c.replaceKey(ctx, p, pick(p))
+	change, err = c.replaceKey(ctx, p, pick(p))
+	return change, checkReceipt(change.Saved, err)
 }
 
 func (c *Client) replaceKey(ctx context.Context, p *Profile, old uint32) (change KeyChanged, err error) {
@@ -206,10 +224,17 @@ func (c *Client) takeNewKey(ctx context.Context, p *Profile, old uint32) (change
 }
 
 func (c *Client) ensureRevoked(ctx context.Context, number uint32) error {
-	if _, err := c.RevokeWriterKey(ctx, number); !hasRule(err, ruleKeyRevoked) {
-		return err
+	_, err := c.RevokeWriterKey(ctx, number)
+	if hasRule(err, RuleLostEntry) {
+		member, unread := c.ownMember(ctx)
+		if unread != nil || !slices.ContainsFunc(member.Keys, func(k governance.Key) bool { return k.Number == number && !k.Revoked }) {
+			return unread
+		}
 	}
-	return nil
+	if hasRule(err, ruleKeyRevoked) {
+		return nil
+	}
+	return err
 }
 
 // repeatRotation answers for a rotation that has finished.
@@ -243,7 +268,7 @@ func (c *Client) repeatAddition(ctx context.Context, number uint32) (change KeyC
 	} else if !added {
 		return change, errorf(WrongCall, ruleProfile, "key %d of %s did not come by a rotation", number, p.Dir)
 	}
-	_, change.Saved, err = c.AddWriterKey(ctx, key)
+	_, change.Saved, err = c.ensureAdded(ctx, key)
 	return change, err
 }
 
@@ -265,11 +290,11 @@ func (c *Client) addPendingKey(ctx context.Context, p *Profile) (KeyChanged, err
 	if err != nil {
 		return KeyChanged{}, err
 	}
-	number, saved, err := c.AddWriterKey(ctx, key)
+	number, saved, err := c.ensureAdded(ctx, key)
 	added := *p
 	added.WriterKey, added.WriterKeyNumber = key, number
 	switch {
-	case saved != nil && hasRule(err, ruleKeyRevoked), err == nil && number == p.WriterKeyNumber:
+	case ResultOf(err) == WrongCall && hasRule(err, ruleKeyRevoked), err == nil && number == p.WriterKeyNumber:
 		// The key was revoked while the change lay unfinished, or is the very one to be replaced.
 		if err := p.dropPending(added.WriterKeyPath()); err != nil {
 			return KeyChanged{}, err

@@ -37,8 +37,8 @@ var (
 	ErrNoTitle  = errors.New("name the member that has the title, or ask for a blank bill, which any holder can surrender")
 )
 
-// ErrUnfit is in an error of Complete that is about the file, if the terms are whole all the same. Such a file is never
-// issued anew. But an earlier release may have issued it, and IssueBill then gives that receipt.
+// ErrUnfit is in an error of Complete that is about the file, or about the parties that it names or lacks. The bill is never
+// issued anew on those terms. But an earlier release, which read less of a file, may have issued it, and IssueBill then gives that receipt.
 var ErrUnfit = errors.New("the file cannot be issued as this bill")
 
 type unfitError struct{ error }
@@ -49,14 +49,24 @@ func (e unfitError) Unwrap() []error { return []error{e.error, ErrUnfit} }
 // It asks no node. IssueBill does this itself.
 func (b NewBill) Complete() (NewBill, error) {
 	file := cmp.Or(b.File, new(document.Document))
-
-	for _, step := range [...]func(*NewBill, *document.Document) error{(*NewBill).takeNumber, (*NewBill).takeKind, (*NewBill).takeParties} {
+	askedStraight := b.Straight
+	for _, step := range [...]func(*NewBill, *document.Document) error{(*NewBill).takeNumber, (*NewBill).takeKind} {
 		if err := step(&b, file); err != nil {
 			return b, cmp.Or(file.Unfit, err)
 		}
 	}
-	if file.Unfit != nil {
-		return b, unfitError{file.Unfit}
+	if b.Blank && !b.Endorsee.IsZero() {
+		return b, errors.New("a blank bill has no consignee or endorsee")
+	}
+	err := b.takeParties(file)
+	switch {
+	case errors.Is(err, ErrNoHolder):
+		return b, cmp.Or(file.Unfit, err)
+	case errors.Is(err, ErrNoTitle): // A release that issued it saw no title in the file, and so no kind.
+		b.Straight = askedStraight
+	}
+	if err = cmp.Or(file.Unfit, err); err != nil {
+		return b, unfitError{err}
 	}
 	if i := slices.IndexFunc(file.References, func(r string) bool { return r != b.Number }); i >= 0 {
 		return b, unfitError{fmt.Errorf("the number is given as %.80q, but the file holds a document whose transportDocumentReference is %.80q", b.Number, file.References[i])}
@@ -100,9 +110,6 @@ func (b *NewBill) takeParties(file *document.Document) error {
 	title, other := document.Endorsee, document.Consignee
 	if b.Straight {
 		title, other = other, title
-	}
-	if b.Blank && !b.Endorsee.IsZero() {
-		return fmt.Errorf("a blank bill has no %s", title)
 	}
 	// The party that has the title goes first, so that the order of the document's keys plays no part.
 	var named *document.Party

@@ -61,6 +61,9 @@ func TestTermsOfAnIssue(t *testing.T) {
 		got := fmt.Sprintf("%v %v %v.", bill.Holder, bill.Straight, bill.Endorsee)
 		if err != nil {
 			got = err.Error()
+			if again, err := bill.Complete(); err == nil || again != bill {
+				t.Errorf("%s: refused terms changed to %+v, %v", c.file, again, err)
+			}
 		} else if again, err := bill.Complete(); err != nil || again != bill {
 			t.Errorf("%s: complete terms changed to %+v, %v", c.file, again, err)
 		}

@@ -170,6 +170,10 @@ func isCutShort(r *protocol.Result) bool {
 	return r.Outcome == protocol.Unknown && r.Rule == protocol.RuleCutShort
 }
 
+// meetsLoss tells whether a write's version or reference was used by an entry whose loss the members have accepted. Whether
+// that entry is this write cannot be told, and sending it again will not help.
+func meetsLoss(r *protocol.Result) bool { return usedUp(r) && protocol.NamesAcceptedLoss(r.Reason) }
+
 func isNotNow(r protocol.Result) bool { return r.Outcome == protocol.NotNow }
 
 // settle acts on a reply that has been verified.
@@ -203,6 +207,11 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		denial := &Error{Result: NotNow, Rule: strings.Clone(result.Rule), Reason: strings.Clone(result.Reason)}
 		if isCutShort(result) || result.Rule == protocol.RuleRepeatWaits {
 			denial.Rule = RuleBusy
+		}
+		if current && meetsLoss(result) {
+			denial.Rule = RuleLostEntry
+			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(denial, false)})
+			continue
 		}
 		passed := overtaken(i, reply.Results)
 		if (result.Outcome == protocol.Unknown || expired) && !passed {

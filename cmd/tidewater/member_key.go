@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -71,11 +72,9 @@ func (a *app) keyAddCommand() *cobra.Command {
 			return err
 		}
 		if change.Revoked {
-			return a.printf(map[string]any{"position": change.Saved.Position, "key": change.New, "revoked": true},
-				"Saved at position %d: %s got key %d, which has been revoked since. For a live key, name a new folder.", change.Saved.Position, args[0], change.New)
+			return a.printKeyChange(change, fmt.Sprintf("%s got key %d, which has been revoked since. For a live key, name a new folder.", args[0], change.New))
 		}
-		return a.printf(map[string]any{"position": change.Saved.Position, "key": change.New},
-			"Saved at position %d: %s writes with key %d.", change.Saved.Position, args[0], change.New)
+		return a.printKeyChange(change, fmt.Sprintf("%s writes with key %d.", args[0], change.New))
 	})
 	return cmd
 }
@@ -98,14 +97,29 @@ func (a *app) keyRotateCommand() *cobra.Command {
 		if err := write.keepKeyChange(change, err); err != nil {
 			return err
 		}
-		return a.printf(map[string]any{"position": change.Saved.Position, "key": change.New},
-			"Saved at position %d: this profile got key %d, and key %d is revoked.", change.Saved.Position, change.New, change.Old)
+		return a.printKeyChange(change, fmt.Sprintf("this profile got key %d, and key %d is revoked.", change.New, change.Old))
 	})
 	return cmd
 }
 
+func (a *app) printKeyChange(change client.KeyChanged, outcome string) error {
+	result, where := map[string]any{"key": change.New}, "Saved in a range whose loss the members have accepted"
+	if change.Saved != nil {
+		result["position"], where = change.Saved.Position, fmt.Sprint("Saved at position ", change.Saved.Position)
+	}
+	if change.Revoked {
+		result["revoked"] = true
+	}
+	return a.printf(result, "%s: %s", where, outcome)
+}
+
 func (w *governanceWrite) keepKeyChange(change client.KeyChanged, err error) error {
-	if err != nil && change.Saved != nil {
+	switch lost := errors.Is(err, client.ErrReceiptLost); {
+	case lost && w.receipt == "":
+		return nil
+	case lost:
+		return afterSaving{fmt.Errorf("the change of key is finished, but %w", err)}
+	case err != nil && change.Saved != nil:
 		return savedBut(change.Saved.Position, "the change of key is not finished", err)
 	}
 	_, err = w.keep(change.Saved, err)

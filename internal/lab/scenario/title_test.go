@@ -115,3 +115,29 @@ func TestAnIssueThatAnEarlierReleaseSavedCanBeRepeatedThoughItsFileIsNowRefused(
 		shipper1 0 bill issue --file bills/H1.json --number H1 --holder bank1 --version 0 --json => "duplicate":true`)
 	d.shell("bank1", "test -s out/H1.json", 0)
 }
+
+func TestAnIssueWhosePartiesAnEarlierReleaseDidNotReadCanBeRepeated(t *testing.T) {
+	d := newDesk(t)
+	coded := `{"data": {"documentParties": {"consignee": {"identifyingCodes": [{"codeListName": "Tidewater", "partyCode": "bank3"}]}}}}`
+	issueUnread := func(path, content string, bill client.NewBill) {
+		d.write(path, content)
+		bill.File, bill.Holder = &document.Document{Checksum: must(document.Parse([]byte(content))).Checksum, JSON: true}, party("bank1")
+		must(d.client("shipper1").IssueBill(d.Context(), bill))
+	}
+	issueUnread("coded.json", coded, client.NewBill{Number: "A", Endorsee: party("bank2")})
+	issueUnread("bills/B.json", `{"transportDocumentStatus": "VOIDED"}`, client.NewBill{Number: "B"})
+	issueUnread("bills/C.json", `{"consignee": 4711}`, client.NewBill{Number: "C"})
+	issueUnread("bills/D.json", `{"isToOrder": false}`, client.NewBill{Number: "D"})
+	d.write("bills/E.json", `{"consignee": 4712}`)
+	d.script(`
+		shipper1 0 bill issue --file coded.json --number A --holder bank1 --endorsee bank2 --json => "duplicate":true
+		shipper1 1 bill issue --file coded.json --number A --holder bank1 --endorsee bank4 => names bank3
+		shipper1 1 bill issue --file coded.json --number E --holder bank1 --endorsee bank2 => names bank3
+		shipper1 0 bill issue --file bills/B.json --number B --holder bank1 --json => "duplicate":true
+		shipper1 1 bill issue --from bills --number-from-name --holder bank1 => 3 saved (3 of them before), 1 refused; --blank
+		bank1    1 bill show shipper1/E
+		bank1    0 bill surrender shipper1/C --for amendment
+		shipper1 0 bill accept shipper1/C`)
+	d.write("again.jsonl", `{"file": "bills/C.json", "number": "C", "version": 3}`)
+	d.script(`shipper1 1 bill issue --from again.jsonl --holder bank1 => not which member`)
+}

@@ -10,11 +10,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/sig"
 )
 
 // acceptLossOf damages the bundle that holds a text on every node, and has the members accept its loss.
@@ -68,10 +70,32 @@ func TestMembersGoOnPastAnAcceptedLoss(t *testing.T) {
 		c.must(os.WriteFile(path, fmt.Appendf(nil, `{"document": {"transportDocumentReference": "R1", "isToOrder": true, "goods": %q}, "issueTo": {"partyName": "A bank"}}`, goods), 0o600))
 		return path
 	}
-	c.write(63) // so that both issues fall in one bundle, after some that stay
+	c.write(63) // so that both issues and the changes of key fall in one bundle, after some that stay
 	c.run(0, "", as("shipper1", "bill", "issue", "--file", request("tea"), "--holder", "bank1")...)
 	c.run(0, "", as("bank1", "credit", "issue", "--file", request("terms"), "--number", "C", "--beneficiary", "shipper2", "--expiry", "2099-01-01")...)
+	rotating, server := []string{"bank2", "bank3", "bank4"}, t.TempDir()
+	for i, member := range rotating {
+		c.cutRotation(member, i+1)
+	}
+	c.run(0, "", as("bank5", "member", "key", "add", server)...)
 	lost := c.acceptLossOf("shipper1/R1")
+
+	// A repeat of a lost write is answered, and does not wait out its time.
+	c.run(3, `"rule":"lost-entry"`, as("shipper1", "bill", "issue", "--file", request("tea"), "--holder", "bank1", "--json")...)
+	for _, member := range rotating {
+		c.run(0, "accepted: this profile got key 2, and key 1 is revoked", as(member, "member", "key", "rotate")...)
+		c.run(0, "got key 3, and key 2 is revoked", as(member, "member", "key", "rotate")...)
+		c.run(0, "accepted: this profile got key 2", as(member, "member", "key", "rotate", "--replace", "1")...)
+	}
+	c.run(0, "writes with key 2", as("bank5", "member", "key", "add", server)...)
+	c.run(3, "is finished, but", as("bank5", "member", "key", "add", server, "--receipt", filepath.Join(t.TempDir(), "receipt.json"))...)
+	roster, err := c.writer.Roster(c.context(), client.Read{})
+	c.must(err)
+	for _, name := range rotating {
+		if member, _ := roster.Member(name); len(member.WriterKeys()) != 1 {
+			t.Errorf("%s has the keys %v", name, member.Keys)
+		}
+	}
 
 	c.run(3, fmt.Sprint("go on from position ", lost.End), as("bank1", "feed", "--follow")...)
 	if events := c.feedPage().Events; len(events) < 32 || events[len(events)-1].Position >= lost.First {
@@ -92,4 +116,24 @@ func TestMembersGoOnPastAnAcceptedLoss(t *testing.T) {
 	c.run(0, "", as("shipper2", "credit", "accept", "bank1/C")...)
 	c.run(2, "are lost, so give the expiry", as("bank1", amend...)...)
 	c.run(0, "", as("bank1", append(amend, "--percent", "100", "--tolerance", "0")...)...)
+}
+
+// cutRotation leaves a member's profile as a rotation of key 1 does that is killed after so many of its three steps.
+func (c *cluster) cutRotation(member string, steps int) {
+	c.t.Helper()
+	governing, err := client.Open(c.Profile(member), client.Options{Governing: true, Timeout: time.Minute})
+	c.must(err)
+	defer governing.Close()
+	p := *governing.Profile()
+	p.WriterKey = sig.GenerateKey()
+	c.must(os.WriteFile(filepath.Join(p.Dir, "writer-retiring.json"), []byte("1"), 0o600))
+	c.must(sig.WriteKeyFile(filepath.Join(p.Dir, "writer-pending.key"), p.WriterKey))
+	p.WriterKeyNumber, _, err = governing.AddWriterKey(c.context(), p.WriterKey)
+	if c.must(err); steps > 1 {
+		c.must(p.Save())
+	}
+	if steps > 2 {
+		_, err = governing.RevokeWriterKey(c.context(), 1)
+		c.must(err)
+	}
 }

@@ -110,5 +110,8 @@ func (a *answerer) compareEarlier(member string, body []byte, e *intake.Exceptio
 
 func (a *answerer) unread(position uint64, err error) protocol.Result {
 	reason := fmt.Sprintf("node %s cannot yet read position %d, which may be this very write: %v", a.Name, position, err)
+	if lost, found := a.lossAfter(position); found && lost.First <= position {
+		reason = fmt.Sprintf("position %d may be this very write, but %s", position, protocol.AcceptedLoss(lost, lost.End).Reason)
+	}
 	return protocol.Result{Outcome: protocol.Unknown, Rule: "no-history", Reason: reason}
 }
