@@ -149,3 +149,13 @@ Seven voters at 25,000 writes/s, in alternating runs of 30 s. Each cell is the p
 | 33c4fff against 63cfece; the host was busy in the first three runs | 44, 368; 10.5, 375; 10.4, 367; 10.7, 363 | 19, 386; 13, 389; 10.6, 371; 10.1, 364 |
 
 An earlier build of 0.3.0 had a p99 of 10.1 (9.4–14.4) and 337 µs (327–363) in six runs, against 9.2 (8.0–11.3) and 317 (302–346) for 0.2.0.
+
+## 0.3.0 at the peak, once more
+
+Three alternating runs of 30 s at 25,000/s, at 8f6a48a. The set before it gave a p99 of 10.2 (10.1–11.2) ms against 9.1 (8.9–20.8), and 367 µs a write against 327.
+
+| | 0.3.0 | 0.2.0 |
+|---|---|---|
+| p99, ms | 12.07, 11.18, 11.29 | 10.94, 9.58, 9.97 |
+| worst wait, ms | 35.8, 26.8, 33.7 | 23.7, 22.7, 22.4 |
+| CPU of all nodes, µs a write | 363, 356, 360 | 323, 308, 312 |
