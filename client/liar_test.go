@@ -30,3 +30,28 @@ func TestOneNodeCannotFalsifyARead(t *testing.T) {
 		})
 	})
 }
+
+func TestOneNodeCannotBlockASession(t *testing.T) {
+	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
+		save(t, c, record(1))
+		f.change(func() {
+			f.onCall = func(call *fakeCall) bool {
+				lies := call.Kind == protocol.KindGet && call.node == "n2"
+				if lies {
+					call.reply(&protocol.GetReply{Size: 1 << 40, Values: [][]byte{nil}})
+				}
+				return lies
+			}
+		})
+		readSoundNode := func() error {
+			_, err := c.Get(t.Context(), client.Read{Node: "n1"}, []byte("key"))
+			return err
+		}
+		if err := readSoundNode(); err != nil {
+			t.Fatal(err)
+		}
+		_, _ = c.Get(t.Context(), client.Read{Node: "n2"}, []byte("key")) // A fix may refuse this answer.
+		known.Bug(t, "liar-blocks-session", readSoundNode)
+		save(t, c, record(2))
+	})
+}

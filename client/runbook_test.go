@@ -1,6 +1,9 @@
 package client_test
 
 import (
+	"context"
+	"errors"
+	"net"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -21,6 +24,27 @@ func TestANewProfileKnowsWhereTheNodesAreNow(t *testing.T) {
 	if known, _ := child.KnownDirectory().Node(node.Name); known.Address != moved {
 		t.Errorf("it looks for %s at %s", node.Name, known.Address)
 	}
+}
+
+func TestASeedLeadsAProfileWhoseNodesHaveAllGone(t *testing.T) {
+	r := startRig(t)
+	node := r.Genesis.Roster().Nodes[0]
+	moved := strings.Replace(node.Address, "127.0.0.1", "localhost", 1)
+	must(r.open(node.Owner).SetAddress(t.Context(), "move", node.Name, moved))
+	onlyMoved := client.Options{Ephemeral: true, Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+		if address != moved {
+			return nil, errors.New("nothing is there any more")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", node.Address)
+	}}
+	unused := r.profile("insurer1")
+	_, err := r.openAs(unused, onlyMoved).Roster(briefly(t), client.Read{})
+	if client.ResultOf(err) != client.NotNow {
+		t.Fatalf("with no seed: %v", err)
+	}
+	seeded := r.profile("insurer1")
+	seeded.Seeds = []string{moved}
+	must(r.openAs(seeded, onlyMoved).Roster(t.Context(), client.Read{}))
 }
 
 func TestANodeTooOldForACheckpointGivesNoVerdict(t *testing.T) {

@@ -141,6 +141,13 @@ func TestNoPartyEndsACreditEarlyOrKeepsItOpen(t *testing.T) {
 		confirmedCredit(t).play(t, line{saved, "bank1", trade.Cancel(creditID, 2)}, line{saved, "shipper2", trade.AcceptAmendment(creditID, 3)},
 			line{"refused wrong-state", "shipper2", trade.RejectAmendment(creditID, 4)})
 	})
+	t.Run("a silent confirmer", func(t *testing.T) {
+		w := confirmedCredit(t)
+		w.play(t, line{saved, "shipper2", present(creditID, "1", nil)}, line{saved, "bank1", refuse})
+		w.time = lasting.Expiry + 1
+		w.play(t, line{"not now wrong-state", "bank1", withdraw}, line{"not now open-drawings", "bank1", trade.Close(creditID, 2)},
+			line{saved, "shipper2", withdraw}, line{saved, "bank1", trade.Close(creditID, 2)})
+	})
 	t.Run("a silent presenter", func(t *testing.T) {
 		w := confirmedCredit(t)
 		w.play(t, line{saved, "shipper2", present(creditID, "1", nil)}, line{saved, "bank1", refuse}, line{"not now wrong-state", "bank1", withdraw},
