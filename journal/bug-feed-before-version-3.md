@@ -10,7 +10,7 @@
 Otherwise it reads the bill's earlier entries, each once for a page or a segment of the index. A node that lacks one says so, and does not guess. A ledger that began under version 3 does none of this.
 
 **Limit.** Nothing may wait for an entry whose loss is accepted, so the bill then counts as it was before that entry. Who got the title by a lost endorsement, and lost it again, is recorded nowhere.
-The feed stops at the loss and names it.
+The feed stops at the loss and names it. What it omits after that is [an open bug](bug-feed-omits-after-lost-move.md).
 
 **Tests.** `TestFeedsAreTheSameUnderEveryVersion` plays random events under each version, against the parties as they were. `TestAnEndorseeIsToldWhereItsBillGoes` also bounds the reads.
 `TestAWitnessDoesNotGuessAtAnEntryThatMayYetTurnUp`, `TestTheIndexListsABystanderFromBeforeVersion3`, and on real processes `TestAFeedHasEveryEventOfABillThatItsMemberHoldsOrOwns`.
