@@ -24,7 +24,7 @@ until it has been, since holes show only when they are read.
 A joiner of 0.2.0 whose only source has a damaged pin now keeps trying that pin, until another source has the same one or the damaged node rebuilds.
 
 **What is left.** The nodes keep their states but do not come back if no position has a readable copy of every row. That is so if the same rows are damaged
-everywhere; if a node's replay needs its own bad page to reach the others; or if too many states have lost a manifest or a table's summary.
+everywhere; if a node's replay needs its own bad page to reach the others; or if too many states have lost a manifest or a table's summary. That is [an open bug](bug-same-rows-damaged-past-a-loss.md).
 
 **Not built.** Letting a damaged node run on until it needs the bad page would give all nodes one snapshot point. But merges meet the damage too, and
 a node would vote on a store that is known to be bad.

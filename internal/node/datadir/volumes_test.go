@@ -227,6 +227,24 @@ func TestAnEmptyArchiveThat020ListedIsWaitedForUnlessTheLedgerIsYoung(t *testing
 	}
 }
 
+// The folder is a mount point, as a bind mount makes it, but on the device of its parent.
+func TestAYoungLedgersLateArchiveIsWaitedForAtTheUpgrade(t *testing.T) {
+	config := onDisk(t, ".")
+	grow(t, config, 2)
+	bare := config.Dir + "/ledger/archive"
+	must(t, errors.Join(os.RemoveAll(bare), os.Mkdir(bare, 0o700), os.WriteFile(config.Dir+".volumes", []byte("ledger/archive\n"), 0o600)))
+	config.FS = mounts{vfs.Default, []string{bare}}
+	known.Bug(t, "young-archive-late-at-upgrade", func() error {
+		data, err := datadir.Open(config)
+		if errors.Is(err, datadir.ErrNotMounted) {
+			return nil
+		}
+		must(t, err)
+		must(t, data.Close())
+		return errors.New("the node will archive into the bare folder")
+	})
+}
+
 func TestAVolumeWhoseMountPointIsMissingTooIsWaitedFor(t *testing.T) {
 	for _, part := range datadir.Parts() {
 		for _, list := range []string{part, part + "\n" + part + "=\n" + part + "@#1"} {

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
@@ -121,9 +122,11 @@ func TestStatesDamagedInTheSameRowsAreKept(t *testing.T) {
 		a.mendFrom(newHosts(t, map[string]*host{"b": b}))
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		if err := a.Fetch(ctx, a.folder); !errors.Is(err, context.DeadlineExceeded) || !holdsFile(a.folder.FS, "data", table) {
+		err := a.Fetch(ctx, a.folder)
+		if !errors.Is(err, context.DeadlineExceeded) || !holdsFile(a.folder.FS, "data", table) {
 			t.Fatalf("the fetch ends with %v, or the table is gone", err)
 		}
+		known.Bug(t, "same-rows-damaged-past-a-loss", func() error { return err })
 	})
 }
 
