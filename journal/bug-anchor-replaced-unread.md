@@ -1,4 +1,4 @@
-# A running monitor writes over a file that has taken its anchor's place (open)
+# A running monitor wrote over a file that had taken its anchor's place
 
 **Found by** a model that read the code for [the list of what is overwritten](where-evidence-and-keys-are-let-go.md).
 
@@ -7,6 +7,8 @@ the same file refuses it. By the code, a later anchor or one from the other side
 
 **Cause.** `monitor` and `anchor` read the file once, as they start. `pin` then checks only that it is no export's.
 
-**Tried.** Nothing. `pin` could read the file again, and refuse one that is not what the command last read or wrote.
+**Fix.** `pin` reads the file again. It refuses whatever a start would, and an anchor that is neither the one that it last held nor the new one.
 
-**Test.** `TestAFileThatTookAnAnchorsPlaceIsNotPinnedOver` is expected to fail, as `anchor-replaced-unread`.
+**Test.** `TestAFileThatTookAnAnchorsPlaceIsNotPinnedOver` failed before, and the finder's script passes.
+
+**Cost.** Two commands can no longer share one anchor at once: the later exits with 3. There is no lock, so a file that arrives between the reading and the rename is still replaced.

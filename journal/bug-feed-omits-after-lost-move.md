@@ -1,4 +1,4 @@
-# After a lost transfer or endorsement, a feed omits events from before version 3 (open)
+# After a lost transfer or endorsement, a feed omitted events from before version 3
 
 **Found by** an independent test of the operator's tools, by a model, which saw two nodes' feeds differ by 3 events. [The fix for old feeds](bug-feed-before-version-3.md) had named the omission as a limit.
 
@@ -15,6 +15,8 @@ So the difference between nodes is only in events too many, which any member may
 **Cause.** Before version 3 only a bill's earlier entries tell who had it. `Witness.before` skips one whose loss is accepted, and so names the holder before. The index only narrows what the witness is asked about:
 an old one rules bank1 out, but cannot put bank2 in. An event is right if it names the member, or if the bill has not changed since. Events under version 3 have a row of their own, and are right.
 
-**Tried.** No fix. One could give such an event to every member, as the rebuilt index already lists it for all. An old index would then serve exactly the right ones.
+**Fix.** Such an event goes to every member that the index lists it for. A rebuilt index lists it for all, and an old one for exactly the right ones.
 
-**Test.** `TestAHolderByALostEntryIsToldOfLaterNotes` is expected to fail, as `feed-omits-after-lost-move`. It also holds the last two cases to be right.
+**Test.** `TestAHolderByALostEntryIsToldOfLaterNotes` failed before. The tester's script was run again on three real nodes: no feed lacked an event. A node with a rebuilt index gave 13 to 20 too many, in feeds of 5,000 to 61,000, and one with its old index none.
+
+**Cost.** After such a loss, a node with a rebuilt index gives those events to members that had no part in them. Any member may read them anyway.

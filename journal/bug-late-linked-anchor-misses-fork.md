@@ -10,4 +10,4 @@
 
 **Test.** `TestReplaceKeepsLinksAndPipes` failed before. `TestAnAuditorFollowsALedgerThroughAChangeOfNodes` runs the command, and the tester's script passes.
 
-**Cost.** A link that is made before its file exists is now a wrong call. Make the file first, if only an empty one.
+**Cost.** A link that is made before its file exists is now a wrong call. Name the file itself the first time. A running monitor exits with 2 if its linked anchor is away.

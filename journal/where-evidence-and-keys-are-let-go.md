@@ -31,7 +31,7 @@ All go through `replaceReceipt` in `cmd/tidewater`, which refuses a file that is
 
 | place | what goes | why that is safe |
 |---|---|---|
-| `pin` | the anchor of `anchor` or `monitor` | The new one is proved to extend the one that was read at the start. A receipt, any other file and an export's anchor are refused then. **Not safe if the file has changed since.** |
+| `pin` | the anchor of `anchor` or `monitor` | The new one is proved to extend the one that was read at the start. A receipt, any other file and an export's anchor are refused then. So is a file that has [changed since](bug-anchor-replaced-unread.md). |
 | `consistency --out` | an earlier proof | Any other file is refused. A node can give it again. |
 | `Fork.Save` | nothing | Each proof gets a new folder. |
 | `WriteGenesis` | nothing | Another ledger's genesis is refused. |
@@ -52,7 +52,6 @@ All go through `replaceReceipt` in `cmd/tidewater`, which refuses a file that is
 
 ## Where the rule is not met in full
 
-- A running monitor [writes over whatever has taken its anchor's place](bug-anchor-replaced-unread.md).
 - Receipts have no lock. Of two commands that write different receipts to one path at once, the later can replace the other's salt. The issuer's profile can derive that again.
 - A receipt with no salt is replaced by another entry's even if it is of another ledger, or its entry is in an accepted loss. No node can give it again then.
 - A renewal replaces a certificate that may be the only proof of [a fork after its entry](bug-renewal-destroys-proof-of-fork.md).

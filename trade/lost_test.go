@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -23,7 +22,7 @@ func TestAHolderByALostEntryIsToldOfLaterNotes(t *testing.T) {
 			if x.Lost = []governance.Span{{First: transfer, End: transfer + 1}}; version >= 3 {
 				x.End = 0
 			}
-			if told := must(w.told(note, x)); !slices.Contains(told, "bank2") {
+			if told := must(w.told(note, x)); !slices.Contains(told, "bank2") && !slices.Contains(told, trade.Anybody) {
 				return fmt.Errorf("under version %d, a note on the bill of bank2 is only in the feeds of %v", version, told)
 			}
 			return nil
@@ -32,9 +31,7 @@ func TestAHolderByALostEntryIsToldOfLaterNotes(t *testing.T) {
 			t.Error(err)
 		}
 		w.play(t, line{saved, "bank2", trade.Transfer(billID, 2, party("bank1"))})
-		if version < 3 {
-			known.Bug(t, "feed-omits-after-lost-move", tellsHolder)
-		} else if err := tellsHolder(); err != nil {
+		if err := tellsHolder(); err != nil {
 			t.Error(err)
 		}
 	}

@@ -25,6 +25,9 @@ type Witness struct {
 	notes map[string]noteRun   // by bill, the latest
 }
 
+// Anybody stands for a bystander that only a lost entry could name. It is no member's name.
+const Anybody = "*"
+
 // noteRun is a stretch of positions in which a bill did not change, so that all its notes there have the same bystanders.
 type noteRun struct {
 	first, end uint64
@@ -66,14 +69,16 @@ func (x *Witness) Bills(position uint64, w entry.Write) (ids []string) {
 
 // EachBystander visits the bystanders of the write at a position, and perhaps members that it names or is by. get reads
 // a row from any state that includes the write. It fails if it needs an entry that cannot be read, unless that
-// entry's loss is accepted: nothing waits for such an entry, so the bill then counts as it was before it.
+// entry's loss is accepted. Nothing waits for such an entry, and it may have given the bill to any member, so it then visits Anybody too.
 func (x *Witness) EachBystander(position uint64, w entry.Write, get func(key []byte) ([]byte, error), visit func(member string)) error {
 	for _, id := range x.Bills(position, w) {
 		had, err := x.owners(position, w.Op, id, get)
 		if err != nil {
 			return err
 		}
-		eachNamed(visit, had.holder, had.endorsee)
+		if eachNamed(visit, had.holder, had.endorsee); len(had.skipped) > 0 {
+			visit(Anybody)
+		}
 	}
 	return nil
 }

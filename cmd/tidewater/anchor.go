@@ -45,7 +45,7 @@ If the file holds an anchor already, the new one must be proved to extend it.`,
 			if err != nil {
 				return keepFork(filepath.Dir(*out), a.orFork(cmd.Context(), c, err, old, nil))
 			}
-			if err := pin(*out, anchor); err != nil {
+			if err := pin(*out, old, anchor); err != nil {
 				return err
 			}
 			pinned := anchor.Certificate.Checkpoint
@@ -68,10 +68,15 @@ func readPinned(path string) (*receipt.Anchor, error) {
 	})
 }
 
-// pin replaces an anchor. An export may have been made in its folder since it was read.
-func pin(path string, anchor *receipt.Anchor) error {
-	if err := checkNotOfExport(path); err != nil {
+// pin replaces an anchor by one that is proved to extend old. It reads the file again, since anything may have taken its place.
+func pin(path string, old, anchor *receipt.Anchor) error {
+	present, err := readPinned(path)
+	if err != nil {
 		return err
+	}
+	is := func(a *receipt.Anchor) bool { return a != nil && present.Certificate != nil && a.Certificate.Root == present.Certificate.Root }
+	if present != nil && !is(old) && !is(anchor) {
+		return exitError{exitNotNow, fmt.Errorf("another program has changed %s, so it stays as it is: run this again, to go on from that anchor", path)}
 	}
 	return files.Replace(path, anchor.Marshal(), 0o644)
 }

@@ -98,7 +98,7 @@ func (m *monitoring) follow(ctx context.Context, list *audit.WatchList, interval
 		if m.Head != nil {
 			m.last.Size = m.Head.Certificate.Size
 			if before == nil || before.Certificate.Size < m.last.Size {
-				if err := pin(m.anchorPath(), m.Head); err != nil {
+				if err := pin(m.anchorPath(), before, m.Head); err != nil {
 					return err
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -38,8 +39,10 @@ var ErrNoAnchor = errors.New("no finished export")
 
 // HoldsExport tells whether a folder is that of an export, finished or not, by the names in it.
 func HoldsExport(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, "tile", "entries"))
-	return err == nil
+	return slices.ContainsFunc([]string{"tile/entries", verifiersFile}, func(name string) bool { // The tiles may be on a volume that is away.
+		_, err := os.Stat(filepath.Join(dir, name))
+		return err == nil
+	})
 }
 
 // Open opens an export of a ledger. Tiles are checked as they are used.

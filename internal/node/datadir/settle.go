@@ -11,32 +11,35 @@ import (
 // settle syncs all that the stores are about to find. The node has synced its own files, but a copy of them that has been
 // moved or restored may be only in the page cache. The node would sign for it, and a power cut would then take it.
 func (c Config) settle() error {
-	dirs := []string{c.path("ledger/archive"), c.LedgerDir(), c.State().Dir, c.Incoming().Dir, c.workPath("."), c.path("state"), c.path(".")}
+	states := []string{c.State().Dir, c.Incoming().Dir}
+	dirs := slices.Concat(states, []string{c.path("ledger/archive"), c.LedgerDir(), c.workPath("."), c.path("state"), c.path(".")})
 	slices.Sort(dirs)
 	for _, dir := range slices.Compact(dirs) {
-		names, err := c.FS.List(dir)
-		if err != nil {
-			continue // Whatever is missing or cannot be read is for the stores to judge.
-		}
-		for _, name := range names {
-			if name != lockFile { // To close that would unlock it.
-				err = errors.Join(err, c.syncFile(c.FS.PathJoin(dir, name)))
-			}
-		}
-		if err := errors.Join(err, disk.SyncDir(c.FS, dir)); err != nil {
+		// Any other part may be the root of a volume, with folders that are not the node's.
+		if err := c.syncFolder(dir, slices.Contains(states, dir)); err != nil {
 			return fmt.Errorf("syncing %s: %w", dir, err)
 		}
 	}
 	return nil
 }
 
-func (c Config) syncFile(path string) error {
-	if info, err := c.FS.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return nil
-	}
-	file, err := c.FS.Open(path)
+// syncFolder syncs a folder's files, and those of its own folders if asked. What is missing or cannot be read is for the stores to judge.
+func (c Config) syncFolder(dir string, withFolders bool) (failed error) {
+	names, err := c.FS.List(dir)
 	if err != nil {
 		return nil
 	}
-	return errors.Join(file.Sync(), file.Close())
+	for _, name := range names {
+		path := c.FS.PathJoin(dir, name)
+		switch info, err := c.FS.Stat(path); {
+		case err != nil, name == lockFile: // To close that would unlock it.
+		case info.Mode().IsRegular():
+			if file, err := c.FS.Open(path); err == nil {
+				failed = errors.Join(failed, file.Sync(), file.Close())
+			}
+		case info.IsDir() && withFolders:
+			failed = errors.Join(failed, c.syncFolder(path, false))
+		}
+	}
+	return errors.Join(failed, disk.SyncDir(c.FS, dir))
 }

@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -56,8 +57,9 @@ func TestATrialThatIsTooLongForItsTurnTellsWhatItHasFound(t *testing.T) {
 		l.save("shipper1", trade.PutRecord(fmt.Sprint(i), 0, make([]byte, trade.MaxValueSize), false))
 		writes = append(writes, note(i, fmt.Sprint(i)), trade.PutRecord(fmt.Sprint(i), 1, nil, false))
 	}
-	for trips := 1; len(writes) > 0; trips++ {
-		if trips > 8 {
+	trips := 0
+	for len(writes) > 0 {
+		if trips++; trips > 8 {
 			t.Fatalf("%d writes are left after 8 round trips", len(writes))
 		}
 		var rest []entry.Write
@@ -68,4 +70,10 @@ func TestATrialThatIsTooLongForItsTurnTellsWhatItHasFound(t *testing.T) {
 		}
 		writes = rest
 	}
+	known.Bug(t, "costly-request-with-denials", func() error {
+		if trips > 3 { // two turns for the rows, and one for the denials
+			return fmt.Errorf("it took %d round trips", trips)
+		}
+		return nil
+	})
 }
