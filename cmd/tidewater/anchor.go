@@ -74,7 +74,9 @@ func pin(path string, old, anchor *receipt.Anchor) error {
 	if err != nil {
 		return err
 	}
-	is := func(a *receipt.Anchor) bool { return a != nil && present.Certificate != nil && a.Certificate.Root == present.Certificate.Root }
+	is := func(a *receipt.Anchor) bool {
+		return a != nil && present.Certificate != nil && a.Certificate.Root == present.Certificate.Root
+	}
 	if present != nil && !is(old) && !is(anchor) {
 		return exitError{exitNotNow, fmt.Errorf("another program has changed %s, so it stays as it is: run this again, to go on from that anchor", path)}
 	}

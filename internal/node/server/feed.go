@@ -164,7 +164,9 @@ func (s *Server) witnessOf(view state.View) *trade.Witness {
 
 // concerns tells whether an entry belongs in the feed of the member that has these names.
 func concerns(view state.View, witness *trade.Witness, names []string, position uint64, stored []byte) (concerned bool, err error) {
-	visit := func(member string) { concerned = concerned || member == trade.Anybody || slices.Contains(names, member) }
+	visit := func(member string) {
+		concerned = concerned || member == trade.Anybody || slices.Contains(names, member)
+	}
 	if err = feedindex.EachConcerned(position, stored, view.Get, visit); err == nil && !concerned {
 		err = feedindex.EachWitnessed(witness, position, stored, view.Get, visit)
 	}
