@@ -135,7 +135,7 @@ func TestJSONOfAnySizeMayBeTheCopyOfAFileThatCannotBeOpened(t *testing.T) {
 		t.Fatal(err)
 	}
 	// As if the original had been moved away since the folder was listed.
-	copies := (&reader{Source: source, files: newBudget()}).copiesAmong([]string{"A1.json", "A1 - Kopie.json"})
+	copies := (&reader{Source: source, files: newBudget()}).objectionsAmong([]string{"A1.json", "A1 - Kopie.json"})
 	if copies["A1 - Kopie.json"] == nil {
 		t.Error("it would be issued")
 	}
@@ -185,6 +185,18 @@ func TestALoneSurrogateInUTF16LinesIsRefused(t *testing.T) {
 		text = append(text, byte(unit), byte(unit>>8))
 	}
 	if got := sent(t, map[string]string{"bills": strings.Replace(string(text), "?\x00", "\x00\xd8", 1)}); !slices.Equal(got, []string{"line 2"}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestNoFileTakesByItsNameANumberThatOtherContentHasToo(t *testing.T) {
+	got := sent(t, map[string]string{
+		"A.md5": "sum of a", "A.pdf": "scan a", "B.pdf": "scan b", "b.sig": "signature of b",
+		"C.md5": "sum of c", "C.pdf": "", "D.asc": "signature of d", "D.json": `{"transportDocumentReference": "D"}`,
+		"E.pdf": "scan e", "E.pdf.sha256.txt": "sum of e", "E.pdf_.gstmp": "sc", "E.sync-conflict-20270107-ABC.pdf": "scan e, edited",
+		"F.pdf": "scan f", "F.tif": "scan f", "G.json": `{"transportDocumentReference": "G"}`, "G.pdf": "scan g",
+	})
+	if !slices.Equal(got, []string{"E.pdf", "F.pdf", "F.tif", "G.json"}) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"os"
@@ -11,11 +12,12 @@ import (
 )
 
 var (
-	// litter is what systems, editors and browsers leave in a folder by themselves.
-	litter = regexp.MustCompile(`(?i)^(\.|~\$|~.*\.tmp$|#.*#$|(eh)?thumbs\.db|desktop\.ini$|icon\r$)|(~|\.(tmp|temp|bak|swp|lnk|part|partial|filepart|crdownload|download)|zone\.identifier)$`)
+	// litter is what systems, editors and browsers leave in a folder by themselves. No node is asked about it, so a name that
+	// a release has taken for a bill belongs in notOneBill.
+	litter = regexp.MustCompile(`(?i)^(\.|~\$|~.*\.tmp$|#.*#$|(eh)?thumbs\.db|desktop\.ini$|icon\r$)|(~|\.(tmp|temp|bak|swp|lnk|part|crdownload|download)|zone\.identifier)$`)
 	// notOneBill is a name that people give to a list, an archive or a copy, or that a program makes from a document's whole name,
 	// as for an upload or a signature. Its bill could never be taken back.
-	notOneBill = regexp.MustCompile(`(?i)\.(xls[xmb]?|ods|csv|tsv|jsonl|zip|7z|rar|tar|t?gz|log|db|ini)$|^copy of |( \(\d+\)|\(\d\d?\)|\([^()]*\bcopy\b[^()]*\)| copy( \d+)?|conflicted copy.*|\.(pdf|json|xml|txt|docx?|tiff?|jpe?g|png))\.[^.]*$`)
+	notOneBill = regexp.MustCompile(`(?i)\.(xls[xmb]?|ods|csv|tsv|jsonl|zip|7z|rar|tar|t?gz|log|db|ini|partial|filepart)$|^copy of |( \(\d+\)|\(\d\d?\)|\([^()]*\bcopy\b[^()]*\)| copy( \d+)?|(conflicted copy|\.sync-conflict-).*|\.(pdf|json|xml|txt|docx?|tiff?|jpe?g|png)([._].*)?)\.[^.]*$`)
 )
 
 func (r *reader) openFolder() (iter.Seq[place], error) {
@@ -31,20 +33,20 @@ func (r *reader) openFolder() (iter.Seq[place], error) {
 			}
 		}
 	}
-	copies := r.copiesAmong(compared)
+	objections := r.objectionsAmong(compared)
 	return func(yield func(place) bool) {
 		for _, name := range names {
 			path := filepath.Join(r.Path, name)
 			read := func(item *Item) error {
-				switch item.Skipped = litter.MatchString(name); {
-				case item.Skipped:
+				if item.Skipped = litter.MatchString(name); item.Skipped {
 					return nil
-				case copies[name] != nil:
-					return copies[name]
-				case r.NumberFromName && !r.numbersByName(name):
-					return r.readDoubtful(item, path)
 				}
-				return r.readFile(item, path, r.Defaults)
+				item.objection = objections[name]
+				err := r.readFile(item, path, r.Defaults)
+				if file := item.Bill.File; file != nil && file.Number == "" && r.NumberFromName && !r.numbersByName(name) {
+					item.objection = cmp.Or(item.objection, isDoubtful(name))
+				}
+				return err
 			}
 			if !yield(place{name, read, func() []string { return r.numbersOfFile(path, r.numbersByName(name)) }}) {
 				return
@@ -58,16 +60,8 @@ func (r *reader) numbersByName(name string) bool {
 	return r.NumberFromName && !litter.MatchString(name) && !notOneBill.MatchString(name)
 }
 
-// readDoubtful takes a file whose name is no bill's number only if it has a number of its own.
-func (r *reader) readDoubtful(item *Item, path string) error {
-	file, err := r.document(path, document.Read)
-	if err == nil && file.Number == "" {
-		err = fmt.Errorf("%q is named like a list, an archive, a copy or a by-product of another file, not like a bill: move it away, or give its number in a JSON Lines file", item.Place)
-	}
-	if err != nil {
-		return err
-	}
-	return item.complete(file, r.Defaults)
+func isDoubtful(name string) error {
+	return fmt.Errorf("%q is named like a list, an archive, a copy or a by-product of another file, not like a bill: move it away, or give its number in a JSON Lines file", name)
 }
 
 func (r *reader) readFile(item *Item, path string, terms Terms) error {

@@ -40,9 +40,10 @@ type Item struct {
 	Done    *client.Done   // once it is saved
 	Err     error
 
-	numbers []string // its own, or all that it may have if it is at fault
-	repeats *Item    // an earlier item that is the very same write
-	settled chan struct{}
+	numbers   []string // its own, or all that it may have if it is at fault
+	objection error    // to its name, its number or its place in the source
+	repeats   *Item    // an earlier item that is, or may be, the very same write
+	settled   chan struct{}
 }
 
 // mayBeSaved tells whether a node must be asked about an item that has been read.
@@ -97,14 +98,31 @@ type reader struct {
 func readItem(p place) *Item {
 	item := &Item{Place: p.name, settled: make(chan struct{})}
 	item.Err = p.read(item)
-	if item.numbers = []string{item.Bill.Number}; item.Err != nil && p.numbers != nil {
+	if item.objection == nil { // Otherwise its name may give it no claim.
+		item.numbers = []string{item.Bill.Number}
+	} else if item.Bill.File != nil {
+		item.object(item.objection)
+	}
+	if item.Err != nil && p.numbers != nil {
 		item.numbers = append(item.numbers, p.numbers()...)
 	}
 	return item
 }
 
+// object keeps an item whose file has been read from being issued anew. It may have been saved all the same, by an earlier
+// release or when the source was different, and must then give its receipt. That is what a client does with an unfit file.
+func (item *Item) object(objection error) {
+	if item.objection = objection; !item.mayBeSaved() {
+		item.Err = objection
+		return
+	}
+	file := *item.Bill.File
+	file.Unfit, item.Bill.File = objection, &file
+	_, item.Err = item.Bill.Complete()
+}
+
 // claim gives a number to the first item that has it, whatever then becomes of that item. A later
-// one is never sent, or it could be issued in the first one's place on another run.
+// one is never issued anew, or it could be issued in the first one's place on another run.
 func (item *Item) claim(number string, claims map[string]*Item) {
 	number, err := trade.NormalizeNumber(number)
 	if err != nil {
@@ -115,10 +133,13 @@ func (item *Item) claim(number string, claims map[string]*Item) {
 		claim := *item // as it was read: the item itself changes as it is issued
 		claims[number] = &claim
 	case item.Err != nil:
-	case first.Err == nil && item.isSameWrite(first):
-		item.repeats = first
 	default:
-		item.Err = fmt.Errorf("%s has the number %s too, and comes first", first.Place, number)
+		if first.Err == nil {
+			item.repeats = first
+		}
+		if first.Err != nil || !item.isSameWrite(first) {
+			item.object(fmt.Errorf("%s has the number %s too, and comes first", first.Place, number))
+		}
 	}
 }
 

@@ -160,6 +160,9 @@ func (c *Client) completeIssue(a *Action) (string, error) {
 
 // mayRepeatIssue tells whether an issue may be saved already, and cannot be saved anew.
 func (c *Client) mayRepeatIssue(ctx context.Context, a *Action, id string) (bool, error) {
+	if a.File == nil { // No release can have read less of it.
+		return false, nil
+	}
 	bill, err := c.Bill(ctx, Read{}, id)
 	if hasRule(err, trade.RuleNotFound) {
 		return false, nil

@@ -6,8 +6,8 @@
 
 **Cause.** The endings of unfinished files were a list, which lacked these.
 
-**Fix.** Both are skipped now. As no list is whole, a name that adds any ending to that of a PDF, JSON, XML, text, Word or image file gives no number.
+**Fix.** Both are refused now. As no list is whole, a name that adds any ending to that of a PDF, JSON, XML, text, Word or image file gives no number.
 
 **Test.** `TestAByProductOfADocumentIsNoBill`.
 
-**Cost.** A file that is meant, such as a signed `A1.pdf.p7m`, needs its number from `--number` or a line. So does the repeat of one that was issued by its name.
+**Cost.** A file that is meant, such as a signed `A1.pdf.p7m`, needs its number from `--number` or a line. Skipping the two, as this fix first did, hid bills that were saved (bug-bulk-rerun-refuses-saved-bills.md).
