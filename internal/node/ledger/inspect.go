@@ -85,6 +85,9 @@ func (l *Ledger) inspectAll() error {
 		} else if lacksIndex {
 			l.archive.suspects.add(segment)
 		}
+		if err := l.completeRemnants(segment); err != nil {
+			return err
+		}
 	}
 	// The base may know nothing yet of the newest file. Only its index then shows that it is missing.
 	next := l.archive.segmentFile(l.archive.segments())

@@ -87,6 +87,39 @@ func (l *Ledger) keepBesideStandIns() error {
 	return nil
 }
 
+// completeRemnants keeps what a missed file's stand-in holds and no remnant does. It is for Open: release 0.2.0 may
+// have run since the note was left, and that keeps no such remnants and removes those that it finds.
+func (l *Ledger) completeRemnants(segment uint64) error {
+	height := l.options.SegmentHeight
+	if !l.wasMissed(segment << height) {
+		return nil
+	}
+	kept, err := l.remnants()
+	if err != nil {
+		return err
+	}
+	var unkept spanSet
+	unkept.set(Span{segment << height, min(l.Archived(), (segment+1)<<height)}, true)
+	for _, r := range kept {
+		unkept.set(r.Span, false)
+	}
+	for _, hole := range l.archive.holes.list() {
+		unkept.set(hole, false)
+	}
+	for len(unkept.list()) > 0 {
+		span := unkept.list()[0]
+		s, err := l.Extract(span, l.options.LogBytes)
+		if err == nil {
+			span.End, err = s.End(), l.fail(l.keepRemnant(s))
+		}
+		if err != nil && !errors.Is(err, ErrMissing) { // Damage must not prevent the start. The next one tries again.
+			return err
+		}
+		unkept.set(span, false)
+	}
+	return nil
+}
+
 // keepRemnant durably stores whole bundles, and reads them back.
 func (l *Ledger) keepRemnant(s *Stretch) error {
 	path := l.log.fs.PathJoin(l.log.dir, fmt.Sprintf("%d-%d%s", s.First, s.End(), remnantSuffix))

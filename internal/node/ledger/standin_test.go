@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -125,4 +127,92 @@ func (d *driver) heldAnywhere(span Span) (held []uint64) {
 		}
 	}
 	return held
+}
+
+// Writes come between the return of the file and the inspection that finds what the index no longer describes.
+func TestAFileThatIsPutBackUnderLoadIsNotWrittenOver(t *testing.T) {
+	for _, copied := range []bool{false, true} {
+		for _, whole := range []bool{false, true} {
+			for size := uint64(6); size < 16; size++ {
+				d, peer, _ := twins(t, size)
+				d.reopen()
+				d.grow(size + 8)
+				must(t, d.moveBase())
+				path := archivePath(0, false)
+				old, err := os.ReadFile(path)
+				must(t, err)
+				putBack := moveAway(t, "archive/*.entries")
+				if must(t, d.Inspect()); whole {
+					peer.grow(d.Size())
+					fill(t, d.Ledger, peer.Ledger)
+				}
+				if copied {
+					must(t, os.WriteFile(path, old, 0o600))
+				} else {
+					putBack()
+				}
+				d.grow(d.Size() + 4)
+				must(t, d.moveBase())
+				d.grow(d.Size() + 4)
+				must(t, d.moveBase())
+				if now, _ := os.ReadFile(path); !bytes.HasPrefix(now, old) {
+					t.Errorf("size %d, copied %t, whole %t: the file has been written over", size, copied, whole)
+				}
+				d.mendAlone()
+				d.reopen()
+				d.mendAlone()
+				must(t, errors.Join(differs(d.Ledger, d.synced), d.Close()))
+			}
+		}
+	}
+}
+
+// afterAnOlderRelease returns a closed ledger that has filled a stand-in and kept no remnants, as release 0.2.0 does.
+func afterAnOlderRelease(t *testing.T, size uint64, suffixes ...string) *driver {
+	d := newDriver(t, 1, vfs.NewCrashableMem(), Tiny())
+	d.grow(10)
+	d.reopen()
+	must(t, errors.Join(d.fs.Rename(archivePath(0, false), "away"), d.Inspect()))
+	d.grow(size)
+	must(t, d.Close())
+	for path := range contents(t, d.fs) {
+		if slices.Contains(suffixes, filepath.Ext(path)) {
+			must(t, d.fs.Remove(path))
+		}
+	}
+	return d
+}
+
+// startAndPutBack runs the ledger once, puts the file back, and returns what is wrong then.
+func (d *driver) startAndPutBack() error {
+	d.open()
+	must(d.t, errors.Join(d.closeFiles(), d.fs.Rename("away", archivePath(0, false))))
+	d.open()
+	d.mendAlone()
+	return differs(d.Ledger, d.synced)
+}
+
+func TestAStartMakesTheRemnantsBehindANoteWhole(t *testing.T) {
+	for _, size := range []uint64{20, 31, 90} {
+		d, random := afterAnOlderRelease(t, size, remnantSuffix), rand.New(rand.NewPCG(size, 9))
+		memory, _ := d.fs.(*vfs.MemFS)
+		must(t, errors.Join(disk.SyncDir(memory, folder), disk.SyncDir(memory, "")))
+		d.fs = disktest.BeforeChanges(memory, func() error {
+			after := &driver{t: t, fs: disktest.PowerLoss(t, memory, random), options: Tiny(), synced: d.synced}
+			must(t, after.startAndPutBack())
+			return nil
+		})
+		d.open()
+		must(t, d.closeFiles())
+		d.fs = memory
+		must(t, d.startAndPutBack())
+	}
+}
+
+// Release 0.2.0 leaves no note, and a hole alone does not tell a stand-in from a file that is being fetched.
+func TestAFileThatAnOlderReleaseMissedCanBePutBack(t *testing.T) {
+	d := afterAnOlderRelease(t, 90, remnantSuffix, missedSuffix)
+	err := d.startAndPutBack()
+	must(t, serves(d.Ledger, d.synced, true))
+	known.Bug(t, "stand-in-of-older-release", func() error { return err })
 }

@@ -8,9 +8,12 @@ import (
 	"tidewater.example/tidewater/merkle"
 )
 
-// A stray is a sound record of a hole that the index does not lead to. A file that is put back is full of them if its
+// A stray is a sound record that the index does not lead to. A file that is put back is full of them if its
 // index is gone, or has come to describe the file that stood in for it. It may be the last copy, so no write goes over it.
 // Where it lies is kept in memory alone, until Check has proved it against the tree.
+//
+// The record of any archived bundle counts, hole or not. If the file comes back while the ledger runs, a write can
+// come before the inspection that makes holes of what the stand-in held.
 
 func (a *archive) leftoverSlot(number uint64) (slot, error) {
 	stray, _ := a.strays.Load(number)
@@ -27,8 +30,8 @@ func (a *archive) findStrays(key fileKey, bytes int64, indexed map[uint64]slot) 
 	}
 	pass := &filePass{file: key, bytes: bytes, slots: map[uint64]slot{}}
 	if err := a.findRecords(pass, func(number uint64, s slot) bool {
-		listed := indexed[number]
-		return a.holes.has(a.span(number).First) && (listed.offset != s.offset || listed.length != s.length)
+		listed, first := indexed[number], a.span(number).First
+		return (first < a.size.Load() || a.holes.has(first)) && (listed.offset != s.offset || listed.length != s.length)
 	}); err != nil {
 		return 0, err
 	}
