@@ -85,9 +85,10 @@ func (l *Ledger) inspectAll() error {
 		} else if lacksIndex {
 			l.archive.suspects.add(segment)
 		}
-		if err := l.completeRemnants(segment); err != nil {
-			return err
-		}
+	}
+	// Release 0.2.0 may have run since a note was left. It keeps no remnants for it, and removes those that it finds.
+	if err := l.completeRemnants(Span{0, l.Archived()}); err != nil {
+		return err
 	}
 	// The base may know nothing yet of the newest file. Only its index then shows that it is missing.
 	next := l.archive.segmentFile(l.archive.segments())

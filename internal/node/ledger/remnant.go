@@ -69,6 +69,7 @@ func (l *Ledger) wasMissed(position uint64) bool {
 }
 
 // keepBesideStandIns keeps as remnants what has been archived since the last base in files that have a hole, or were missed.
+// For the latter it also keeps what memory has stored again from before that base.
 func (l *Ledger) keepBesideStandIns() error {
 	height := l.options.SegmentHeight
 	for first := l.secured.Load(); first < l.Archived(); first = (first>>height + 1) << height {
@@ -84,22 +85,25 @@ func (l *Ledger) keepBesideStandIns() error {
 			return err
 		}
 	}
-	return nil
+	return l.completeRemnants(Span{l.window.Load().first, l.secured.Load()})
 }
 
-// completeRemnants keeps what a missed file's stand-in holds and no remnant does. It is for Open: release 0.2.0 may
-// have run since the note was left, and that keeps no such remnants and removes those that it finds.
-func (l *Ledger) completeRemnants(segment uint64) error {
+// completeRemnants keeps the part of a span that files which were missed hold, and no remnant does.
+func (l *Ledger) completeRemnants(within Span) error {
 	height := l.options.SegmentHeight
-	if !l.wasMissed(segment << height) {
+	var unkept spanSet
+	for first := within.First; first < within.End; first = (first>>height + 1) << height {
+		if l.wasMissed(first) {
+			unkept.set(Span{first, min(within.End, (first>>height+1)<<height)}, true)
+		}
+	}
+	if len(unkept.list()) == 0 {
 		return nil
 	}
 	kept, err := l.remnants()
 	if err != nil {
 		return err
 	}
-	var unkept spanSet
-	unkept.set(Span{segment << height, min(l.Archived(), (segment+1)<<height)}, true)
 	for _, r := range kept {
 		unkept.set(r.Span, false)
 	}
@@ -108,11 +112,12 @@ func (l *Ledger) completeRemnants(segment uint64) error {
 	}
 	for len(unkept.list()) > 0 {
 		span := unkept.list()[0]
+		span.End = min(span.End, (span.First>>height+1)<<height) // A remnant goes with the note of one file.
 		s, err := l.Extract(span, l.options.LogBytes)
 		if err == nil {
 			span.End, err = s.End(), l.fail(l.keepRemnant(s))
 		}
-		if err != nil && !errors.Is(err, ErrMissing) { // Damage must not prevent the start. The next one tries again.
+		if err != nil && !errors.Is(err, ErrMissing) { // Damage must not stop the ledger. The next start tries again.
 			return err
 		}
 		unkept.set(span, false)

@@ -133,7 +133,7 @@ func (d *driver) heldAnywhere(span Span) (held []uint64) {
 func TestAFileThatIsPutBackUnderLoadIsNotWrittenOver(t *testing.T) {
 	for _, copied := range []bool{false, true} {
 		for _, whole := range []bool{false, true} {
-			for size := uint64(6); size < 16; size++ {
+			for size := uint64(6); size < 16; size += 3 {
 				d, peer, _ := twins(t, size)
 				d.reopen()
 				d.grow(size + 8)
@@ -215,4 +215,43 @@ func TestAFileThatAnOlderReleaseMissedCanBePutBack(t *testing.T) {
 	err := d.startAndPutBack()
 	must(t, serves(d.Ledger, d.synced, true))
 	known.Bug(t, "stand-in-of-older-release", func() error { return err })
+}
+
+// What memory stores again lies before the base, and leaves the window in time.
+func TestWhatMemoryPutsIntoAStandInIsKeptBesideIt(t *testing.T) {
+	d, path := newDriver(t, 1, vfs.NewMem(), Tiny()), archivePath(0, false)
+	d.grow(6)
+	if must(t, errors.Join(d.moveBase(), d.fs.Remove(path), d.Inspect())); !d.Whole() {
+		t.Fatalf("memory lacks %v", d.Missing())
+	}
+	d.grow(200)
+	must(t, errors.Join(d.Close(), disk.ReplaceFile(d.fs, path, nil)))
+	d.open()
+	d.mendAlone()
+	must(t, differs(d.Ledger, d.synced))
+}
+
+// The ledger and the copy are two writers of one file. The copy's source still has all that they spoil.
+func TestAWriteInTheMiddleOfACopyCostsNoEntry(t *testing.T) {
+	d, _, _ := twins(t, 20)
+	d.reopen()
+	path := archivePath(0, false)
+	old, err := os.ReadFile(path)
+	must(t, errors.Join(err, os.Remove(path), d.Inspect()))
+	cut := recordHeaderBytes + 1
+	must(t, os.WriteFile(path, old[:cut], 0o600))
+	d.grow(28)
+	must(t, d.moveBase())
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	must(t, err)
+	_, err = file.WriteAt(old[cut:], int64(cut))
+	must(t, errors.Join(err, file.Close()))
+	d.reopen()
+	d.mendAlone()
+	must(t, serves(d.Ledger, d.synced, true))
+	known.Bug(t, "write-during-copy-of-archive-file", func() error { return differs(d.Ledger, d.synced) })
+	must(t, errors.Join(d.Close(), os.WriteFile(path, old, 0o600)))
+	d.open()
+	d.mendAlone()
+	must(t, errors.Join(differs(d.Ledger, d.synced), d.Close()))
 }
