@@ -21,6 +21,8 @@ written over. The entries had survived through peers, and through the remnants t
 random steps around the return lost entries in 3 of 300 cases, all by a copy over a whole stand-in that was shorter than the old file.
 With the remnants of the second fix it lost none. By `mv` the script then passed 3 of 3, with no page written over.
 
+By `cp` it passed 2 of 2, though four of the six files were written over. The control passed.
+
 **Still open.** A copy and a running node are two writers of one file. The node finds the end of the half-made copy, and writes over what
 the copy has put there meanwhile. A second look at the file's size would only narrow that race. If every node spoils the same bundle, it is
 lost until the copy is made again with the node stopped (`write-during-copy-of-archive-file`, in `TestAWriteInTheMiddleOfACopyCostsNoEntry`).
