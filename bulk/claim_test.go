@@ -10,6 +10,7 @@ import (
 	"unicode/utf16"
 
 	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -199,4 +200,23 @@ func TestNoFileTakesByItsNameANumberThatOtherContentHasToo(t *testing.T) {
 	if !slices.Equal(got, []string{"E.pdf", "F.pdf", "F.tif", "G.json"}) {
 		t.Errorf("got %v", got)
 	}
+}
+
+func TestAnUnfinishedUploadIsNoBillAndKeepsNoNumber(t *testing.T) {
+	got := sent(t, map[string]string{
+		"A1.json.filepart": `{"transportDocumentReference": "A1"}`, "A1_v2.json": `{"transportDocumentReference": "A1", "v": 2}`,
+		"A2.json.partial": `{"transportDocumentReference": "A2", "cut`, "A2_v2.json": `{"transportDocumentReference": "A2"}`,
+	})
+	if !slices.Equal(got, []string{"A1_v2.json", "A2_v2.json"}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestAChecksumIsNoBillWhileItsDocumentIsUploaded(t *testing.T) {
+	known.Bug(t, "by-product-alone-becomes-a-bill", func() error {
+		if got := sent(t, map[string]string{"A1.md5": "sum", "A1.pdf.part": "half"}); len(got) > 0 {
+			return fmt.Errorf("%v is issued", got)
+		}
+		return nil
+	})
 }

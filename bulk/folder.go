@@ -15,6 +15,8 @@ var (
 	// litter is what systems, editors and browsers leave in a folder by themselves. No node is asked about it, so a name that
 	// a release has taken for a bill belongs in notOneBill.
 	litter = regexp.MustCompile(`(?i)^(\.|~\$|~.*\.tmp$|#.*#$|(eh)?thumbs\.db|desktop\.ini$|icon\r$)|(~|\.(tmp|temp|bak|swp|lnk|part|crdownload|download)|zone\.identifier)$`)
+	// unfinished is an upload that has not ended, or has broken off. It is no bill, whatever number it holds.
+	unfinished = regexp.MustCompile(`(?i)\.(partial|filepart)$`)
 	// notOneBill is a name that people give to a list, an archive or a copy, or that a program makes from a document's whole name,
 	// as for an upload or a signature. Its bill could never be taken back.
 	notOneBill = regexp.MustCompile(`(?i)\.(xls[xmb]?|ods|csv|tsv|jsonl|zip|7z|rar|tar|t?gz|log|db|ini|partial|filepart)$|^copy of |( \(\d+\)|\(\d\d?\)|\([^()]*\bcopy\b[^()]*\)| copy( \d+)?|(conflicted copy|\.sync-conflict-).*|\.(pdf|json|xml|txt|docx?|tiff?|jpe?g|png)([._].*)?)\.[^.]*$`)
@@ -41,14 +43,20 @@ func (r *reader) openFolder() (iter.Seq[place], error) {
 				if item.Skipped = litter.MatchString(name); item.Skipped {
 					return nil
 				}
-				item.objection = objections[name]
+				if item.objection = objections[name]; unfinished.MatchString(name) {
+					item.objection = fmt.Errorf("%q is named like an unfinished upload: finish that, or move it away", name)
+				}
 				err := r.readFile(item, path, r.Defaults)
 				if file := item.Bill.File; file != nil && file.Number == "" && r.NumberFromName && !r.numbersByName(name) {
 					item.objection = cmp.Or(item.objection, isDoubtful(name))
 				}
 				return err
 			}
-			if !yield(place{name, read, func() []string { return r.numbersOfFile(path, r.numbersByName(name)) }}) {
+			numbers := func() []string { return r.numbersOfFile(path, r.numbersByName(name)) }
+			if unfinished.MatchString(name) {
+				numbers = nil
+			}
+			if !yield(place{name, read, numbers}) {
 				return
 			}
 		}

@@ -86,10 +86,6 @@ func (l *Ledger) inspectAll() error {
 			l.archive.suspects.add(segment)
 		}
 	}
-	// Release 0.2.0 may have run since a note was left. It keeps no remnants for it, and removes those that it finds.
-	if err := l.completeRemnants(Span{0, l.Archived()}); err != nil {
-		return err
-	}
 	// The base may know nothing yet of the newest file. Only its index then shows that it is missing.
 	next := l.archive.segmentFile(l.archive.segments())
 	bytes, err := l.archive.files.size(next)

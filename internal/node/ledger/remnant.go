@@ -117,7 +117,7 @@ func (l *Ledger) completeRemnants(within Span) error {
 		if err == nil {
 			span.End, err = s.End(), l.fail(l.keepRemnant(s))
 		}
-		if err != nil && !errors.Is(err, ErrMissing) { // Damage must not stop the ledger. The next start tries again.
+		if err != nil && !errors.Is(err, ErrMissing) { // Damage must not stop the ledger.
 			return err
 		}
 		unkept.set(span, false)

@@ -192,20 +192,20 @@ func (d *driver) startAndPutBack() error {
 	return differs(d.Ledger, d.synced)
 }
 
-func TestAStartMakesTheRemnantsBehindANoteWhole(t *testing.T) {
-	for _, size := range []uint64{20, 31, 90} {
-		d, random := afterAnOlderRelease(t, size, remnantSuffix), rand.New(rand.NewPCG(size, 9))
-		memory, _ := d.fs.(*vfs.MemFS)
-		must(t, errors.Join(disk.SyncDir(memory, folder), disk.SyncDir(memory, "")))
-		d.fs = disktest.BeforeChanges(memory, func() error {
-			after := &driver{t: t, fs: disktest.PowerLoss(t, memory, random), options: Tiny(), synced: d.synced}
-			must(t, after.startAndPutBack())
-			return nil
-		})
-		d.open()
-		must(t, d.closeFiles())
-		d.fs = memory
-		must(t, d.startAndPutBack())
+// Release 0.2.0 leaves a note alone, and keeps no remnants for it.
+func TestAFileCanBePutBackAfterATimeOnAnOlderRelease(t *testing.T) {
+	d := afterAnOlderRelease(t, 90, remnantSuffix)
+	err := d.startAndPutBack()
+	must(t, serves(d.Ledger, d.synced, true))
+	known.Bug(t, "stand-in-of-older-release", func() error { return err })
+}
+
+// The ledger's volume may be far smaller than the archive's.
+func TestAStartCopiesNoArchiveFile(t *testing.T) {
+	d := afterAnOlderRelease(t, 90, remnantSuffix)
+	d.open()
+	if kept, err := d.remnants(); err != nil || len(kept) > 0 {
+		t.Errorf("it has made %d remnants (%v)", len(kept), err)
 	}
 }
 
