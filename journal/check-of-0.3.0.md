@@ -1,6 +1,6 @@
 # The last check of release 0.3.0
 
-All of it ran on one machine of 32 cores, mostly beside other tests, so the load average is given with each run. The last change to the product is e8fd833. It differs from 435d440 in one objection of
+All of it ran on one machine of 32 cores, mostly beside other tests, so the load average is given with each run. One [fix to the mending of states](bug-first-mended-node-serves-nobody.md) came after all of it. The last commit that was checked is e8fd833. It differs from 435d440 in one objection of
 bulk issue, and in a copy that a start no longer makes. a7e94d7 is earlier by the last fixes to the archive, the start, the feeds and the commands.
 
 **No saved write was lost, no history forked, and no answer was wrong,** in 59 runs of all 34 scenarios, with 11.7 million receipts. **The 2 s bound broke in 15 of them.** `policed` also cost elections, as is known.

@@ -37,6 +37,10 @@ type stitcher struct {
 
 // stitchAll stitches ranges until one fails, and adds what came of that to a pass.
 func (d *download) stitchAll(ctx context.Context, parts []int, result *pass) {
+	// A source that has been mended beside this node has these very rows in a new state, and serves them only once it has pinned that.
+	if d.OldState != nil {
+		askEach(ctx, d.Node, d.everyone(), request{kind: askPin}, (*entry.Reader).Uint)
+	}
 	for _, i := range parts {
 		err := d.stitch(ctx, i)
 		if errors.Is(err, errNoSoundCopy) {
