@@ -21,9 +21,4 @@
 // Each testdata/networks/VERSION.tar.gz is a whole network that the release ran until it was killed under load,
 // written by killed.sh beside it. In VERSION-joined.tar.gz, written by joined.sh, one node came from a snapshot.
 // Their private keys serve these tests alone.
-//
-// Some tests run the past releases themselves, which they build from the repository's history. To play every order of
-// an upgrade's steps, and not only a few:
-//
-//	go test ./internal/lab/compatibility -run EveryOrder -orders -timeout 60m
 package compatibility

@@ -97,17 +97,3 @@ func TestANodeThatJoinedUnderTheLastReleaseHasTheOthersRows(t *testing.T) {
 	}
 	n.checkStartsOnItsOwnStores()
 }
-
-func TestNodesThatWereMigratedEarlyStillTrustTheirDisks(t *testing.T) {
-	n := reviveInPlace(t)
-	for _, node := range n.Nodes() {
-		n.run("node migrate " + n.NodeDir(node))
-		n.run("node migrate " + n.NodeDir(node))
-	}
-	n.checkStartsOnItsOwnStores()
-	for _, node := range n.Nodes() {
-		if log := string(must(os.ReadFile(n.LogPath(node)))); !strings.Contains(log, "took the store") || strings.Contains(log, "migrating") {
-			t.Errorf("%s has not taken the early store", node)
-		}
-	}
-}

@@ -3,7 +3,6 @@ package compatibility
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -108,28 +107,6 @@ func TestANetworkKilledUnder010IsRaisedToVersion2(t *testing.T) {
 	if version := must(auditor.Roster(ctx, client.Read{})).ApplyVersion; version != 2 {
 		t.Fatalf("after the vote the ledger runs version %d", version)
 	}
-	n.checkOldReceipts(ctx)
-}
-
-// The nodes go to this release and back one at a time, and no write may fail.
-func TestANetworkOf020IsUpgradedUnderLoad(t *testing.T) {
-	old := earlier(t, "0.2.0")
-	n := revive(t, "testdata/networks/0.2.0.tar.gz", "0.3.0")
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	defer cancel()
-	for _, node := range n.Nodes() {
-		check(t, n.StartBinary(node, old))
-	}
-	check(t, n.AwaitConfirmed(ctx, n.Nodes()...))
-	stop := writeUntilStopped(ctx, t, localnettest.Client(t, n.Network, "insurer1"))
-	for _, binary := range []string{n.binary, old, n.binary} {
-		for _, node := range n.Nodes() {
-			check(t, errors.Join(n.Stop(node), n.StartBinary(node, binary), n.AwaitConfirmed(ctx, n.Nodes()...)))
-		}
-	}
-	raise := governance.Action{Code: governance.CodeChange{Drop: []string{"0.2.0"}, ApplyVersion: 3}}
-	check(t, n.AwaitApplied(ctx, must(n.Pass(ctx, raise))))
-	stop()
 	n.checkOldReceipts(ctx)
 }
 

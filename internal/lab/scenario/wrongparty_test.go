@@ -1,8 +1,12 @@
 package scenario
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/version"
 )
 
 func TestNoCommandGivesMoneyOrTitleToTheWrongParty(t *testing.T) {
@@ -38,7 +42,7 @@ func TestNoCommandGivesMoneyOrTitleToTheWrongParty(t *testing.T) {
 
 func TestOneProposalCannotRelabelAReleaseAndRaiseTheRules(t *testing.T) {
 	d := newDesk(t)
-	d.shell("bank1", "tidewater propose code --remove 0.3.0 --add 0.3.0 --supports 4 --apply 4", 1)
+	d.shell("bank1", fmt.Sprintf("tidewater propose code --remove %[1]s --add %[1]s --supports %[2]d --apply %[2]d", version.Code, governance.MaxApplyVersion+1), 1)
 }
 
 func TestASuccessorIssuesInBulkInItsLeaversName(t *testing.T) {
