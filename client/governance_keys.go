@@ -329,7 +329,7 @@ func ensureKey(path string, key *sig.PrivateKey) (*sig.PrivateKey, error) {
 	if stored, err := sig.ReadKeyFile(path); !errors.Is(err, fs.ErrNotExist) {
 		return stored, err
 	}
-	if err := sig.WriteKeyFile(path, key); err != nil {
+	if err := files.WriteKey(path, key); err != nil {
 		return nil, err
 	}
 	return key, files.SyncDir(filepath.Dir(path))

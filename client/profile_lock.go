@@ -3,18 +3,18 @@ package client
 import (
 	"errors"
 	"time"
+
+	"tidewater.example/tidewater/internal/files"
 )
 
 // lockPatience is how long a change of a profile waits for another to finish.
 const lockPatience = time.Second
 
-var errLocked = errors.New("locked")
-
 // lockProfile keeps every other change out of a profile's folder, until unlock is called or the program ends.
 // A change must decide by what it reads after that. Programs that only use the profile take no lock.
 func lockProfile(dir string) (unlock func(), err error) {
 	for range lockPatience / patienceStep {
-		if unlock, err = tryLock(dir); !errors.Is(err, errLocked) {
+		if unlock, err = files.LockDir(dir); !errors.Is(err, files.ErrLocked) {
 			return unlock, err
 		}
 		time.Sleep(patienceStep)

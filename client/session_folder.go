@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/tidewater/internal/files"
 )
 
 // profilePatience is how long the profile's disk may hold up a call. After that it counts as one that cannot be written.
@@ -90,7 +92,7 @@ func (f *sessionFolder) work(v *visit) {
 // visit adds a name if it is new, removes all but the largest, and returns that.
 func (f *sessionFolder) visit(size uint64) (largest uint64, err error) {
 	if last := f.largest.Load(); size > last && os.Rename(f.name(last), f.name(size)) != nil {
-		if err = errors.Join(os.MkdirAll(f.path, 0o700), os.WriteFile(f.name(size), nil, 0o600)); err != nil {
+		if err = errors.Join(files.MakeDir(f.path), os.WriteFile(f.name(size), nil, 0o600)); err != nil {
 			err = fmt.Errorf("storing the session: %w", err)
 		}
 	}
@@ -109,12 +111,12 @@ func (f *sessionFolder) name(size uint64) string {
 }
 
 func (f *sessionFolder) list() ([]uint64, error) {
-	files, err := os.ReadDir(f.path)
+	all, err := os.ReadDir(f.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("reading the session: %w", err)
 	}
 	var sizes []uint64
-	for _, file := range files {
+	for _, file := range all {
 		if size, err := strconv.ParseUint(file.Name(), 10, 64); err == nil && file.Name() == strconv.FormatUint(size, 10) {
 			sizes = append(sizes, size)
 		}

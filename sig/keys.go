@@ -102,17 +102,19 @@ func ReadKeyFile(path string) (*PrivateKey, error) {
 	return &PrivateKey{key}, nil
 }
 
+// MarshalKey returns the content of a key's file.
+func MarshalKey(key *PrivateKey) []byte {
+	der, _ := x509.MarshalPKCS8PrivateKey(key.key) // It fails only for a type of key that it does not know.
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
+}
+
 // WriteKeyFile stores a key that only its owner can read. It never overwrites a file, and leaves none if it fails.
 func WriteKeyFile(path string, key *PrivateKey) error {
-	der, err := x509.MarshalPKCS8PrivateKey(key.key)
-	if err != nil {
-		return err
-	}
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}))
+	_, err = f.Write(MarshalKey(key))
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/copies"
@@ -49,11 +48,11 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	if err != nil {
 		return nil, 0, err
 	}
-	folder, err := lock(dir)
+	unlock, err := lock(dir)
 	if err != nil {
 		return nil, 0, err
 	}
-	defer folder.Close()
+	defer unlock()
 	lost, err := node.Lost(ctx)
 	if err != nil {
 		return nil, 0, err
@@ -160,21 +159,24 @@ func endsInLoss(size uint64, lost []copies.Span) error {
 	return nil
 }
 
-// lock makes a folder, and keeps other updates out of it until the result is closed. Of two at once, the
-// one with the older checkpoint could publish last.
-func lock(dir string) (*os.File, error) {
+// lock makes a folder, and keeps other updates out of it. Of two at once, the one with the older checkpoint could
+// publish last. The lock on a name reaches the other machines that use a share. Release 0.3.0 locks the folder itself.
+func lock(dir string) (unlock func(), err error) {
 	if err := files.MakeSharedDir(dir); err != nil {
 		return nil, err
 	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return nil, err
+	unlockDir, err := files.LockDir(dir)
+	if err == nil {
+		var unlockName func()
+		if unlockName, err = files.LockName(filepath.Join(dir, unfinishedFile)); err == nil {
+			return func() { unlockName(); unlockDir() }, nil
+		}
+		unlockDir()
 	}
-	// A network file system may have no such locks, and is still a good place for an export.
-	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil, errors.Join(fmt.Errorf("another export into %s is running, so wait for it to end: %w", dir, err), folder.Close())
+	if errors.Is(err, files.ErrLocked) {
+		return nil, fmt.Errorf("another export into %s is running, so wait for it to end: %w", dir, err)
 	}
-	return folder, nil
+	return nil, fmt.Errorf("an export needs a folder in which it can write and lock files: %w", err)
 }
 
 // claim marks a folder as an export's, unless it holds something else.

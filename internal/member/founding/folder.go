@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
@@ -32,11 +31,12 @@ func makeFolder(dir, what string, fill func() (Card, error)) (Card, error) {
 		return Card{}, err
 	}
 	defer mark.Close() // Its sync has reported any error.
-	if err := syscall.Flock(int(mark.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return Card{}, fmt.Errorf("locking %s (is another program making that folder?): %w", path, err)
+	unlock, err := files.Lock(mark)
+	if err != nil {
+		return Card{}, fmt.Errorf("is another program making that folder? %w", err)
 	}
-	defer func() { _ = syscall.Flock(int(mark.Fd()), syscall.LOCK_UN) }() // Closing is not enough while a fork shares the file.
-	if err := checkUnused(dir, what); err != nil {                        // Another program has finished meanwhile.
+	defer unlock()
+	if err := checkUnused(dir, what); err != nil { // Another program has finished meanwhile.
 		_ = os.Remove(path)
 		return Card{}, err
 	}
@@ -48,7 +48,8 @@ func makeFolder(dir, what string, fill func() (Card, error)) (Card, error) {
 		return Card{}, err
 	}
 	_, err = mark.Write(governance.MarshalFile(card))
-	if err := errors.Join(err, mark.Chmod(0o644), mark.Sync()); err != nil {
+	_ = mark.Chmod(0o644) // This only undoes the umask, and some shares have no modes.
+	if err := errors.Join(err, mark.Sync()); err != nil {
 		return Card{}, err
 	}
 	if err := os.Rename(path, filepath.Join(dir, CardFile)); err != nil {

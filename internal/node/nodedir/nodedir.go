@@ -76,7 +76,7 @@ func Create(dir string, s Settings) (*Node, error) {
 	if err := files.MakeDir(dir); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(sig.WriteKeyFile(n.path(signingKeyFile), n.SigningKey), sig.WriteKeyFile(n.path(tlsKeyFile), n.TLSKey)); err != nil {
+	if err := errors.Join(files.WriteKey(n.path(signingKeyFile), n.SigningKey), files.WriteKey(n.path(tlsKeyFile), n.TLSKey)); err != nil {
 		return nil, err
 	}
 	if err := files.Replace(n.path(newFile), []byte(newText), 0o644); err != nil {

@@ -1,4 +1,4 @@
-package client
+package files
 
 import (
 	"errors"
@@ -9,8 +9,8 @@ import (
 
 const errSharingViolation = syscall.Errno(32)
 
-// tryLock opens a file in the folder, and shares it with nobody.
-func tryLock(dir string) (unlock func(), err error) {
+// LockDir opens a file in the folder, and shares it with nobody. On Windows only the SDK runs, which locks only profiles.
+func LockDir(dir string) (unlock func(), err error) {
 	path := filepath.Join(dir, "profile.lock")
 	name, err := syscall.UTF16PtrFromString(path)
 	if err != nil {
@@ -18,8 +18,9 @@ func tryLock(dir string) (unlock func(), err error) {
 	}
 	file, err := syscall.CreateFile(name, syscall.GENERIC_WRITE, 0, nil, syscall.OPEN_ALWAYS, syscall.FILE_ATTRIBUTE_NORMAL, 0)
 	if errors.Is(err, errSharingViolation) {
-		return nil, errLocked
-	} else if err != nil {
+		err = ErrLocked
+	}
+	if err != nil {
 		return nil, &fs.PathError{Op: "lock", Path: path, Err: err}
 	}
 	return func() { _ = syscall.CloseHandle(file) }, nil

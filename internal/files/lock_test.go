@@ -1,0 +1,70 @@
+package files
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+)
+
+func TestALockKeepsOthersOutUntilItIsReleased(t *testing.T) {
+	dir := t.TempDir()
+	long := filepath.Join(dir, strings.Repeat("x", 255))
+	for name, lock := range map[string]func() (func(), error){
+		"folder": func() (func(), error) { return LockDir(dir) },
+		"name":   func() (func(), error) { return LockName(long) },
+	} {
+		for range 2 {
+			unlock, err := lock()
+			if err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+			if _, err := lock(); !errors.Is(err, ErrLocked) {
+				t.Errorf("%s: a second lock gave %v", name, err)
+			}
+			unlock()
+		}
+	}
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("the locks left %v", left)
+	}
+}
+
+func TestChangesUnderTheLockOfANameAllCount(t *testing.T) {
+	const programs, changes = 4, 25
+	dir := t.TempDir()
+	names := []string{filepath.Join(dir, "count"), filepath.Join(dir, "link")}
+	if err := errors.Join(os.WriteFile(names[0], []byte("0"), 0o600), os.Symlink("count", names[1])); err != nil {
+		t.Fatal(err)
+	}
+	increment := func(path string) error {
+		unlock, err := LockName(path)
+		for errors.Is(err, ErrLocked) {
+			unlock, err = LockName(path)
+		}
+		if err != nil {
+			return err
+		}
+		defer unlock()
+		text, err := os.ReadFile(path)
+		count, _ := strconv.Atoi(string(text))
+		return errors.Join(err, Replace(path, []byte(strconv.Itoa(count+1)), 0o600))
+	}
+	var all sync.WaitGroup
+	for i := range programs {
+		all.Go(func() {
+			for range changes {
+				if err := increment(names[i%2]); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	all.Wait()
+	if text, _ := os.ReadFile(names[0]); string(text) != strconv.Itoa(programs*changes) {
+		t.Errorf("%s of %d changes count", text, programs*changes)
+	}
+}
