@@ -87,9 +87,9 @@ func TestActionsThatCannotBeProposed(t *testing.T) {
 		{"another member's key", admit(func(c *governance.Card) { c.GovernanceKey = owner.Public() }), "key-taken", "bank1"},
 		{"no platform", governance.Action{Platforms: governance.PlatformChange{Drop: []sig.PublicKey{w.Platform.Public()}}}, "nothing-accepted", "no node could start"},
 		{"no code", code(governance.CodeChange{Drop: []string{"test"}}), "nothing-accepted", "no node could start"},
-		{"all code swapped at once", code(governance.CodeChange{Accept: []governance.Code{{Version: "next", Apply: 3}}, Drop: []string{"test"}}), "nothing-accepted", "accept the new one first"},
-		{"apply ahead of the code", code(governance.CodeChange{ApplyVersion: 4}), "apply-version", "only up to version 3"},
-		{"apply not raised", code(governance.CodeChange{ApplyVersion: 3}), "apply-version", "only raise"},
+		{"all code swapped at once", code(governance.CodeChange{Accept: []governance.Code{{Version: "next", Apply: governance.MaxApplyVersion}}, Drop: []string{"test"}}), "nothing-accepted", "accept the new one first"},
+		{"apply ahead of the code", code(governance.CodeChange{ApplyVersion: governance.MaxApplyVersion + 1}), "apply-version", "only up to version 4"},
+		{"apply not raised", code(governance.CodeChange{ApplyVersion: governance.MaxApplyVersion}), "apply-version", "only raise"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			here := *w
@@ -158,9 +158,9 @@ func TestReportsAtEachStart(t *testing.T) {
 	report.Start, report.Code = 9, "next"
 	check := func() error { return w.roster.Directory().CheckReport(report.Sign(w.Platform)) }
 	w.wantDenied(check(), "code-not-accepted", "next")
-	w.pass(governance.Action{Code: governance.CodeChange{Accept: []governance.Code{{Version: "next", Apply: 4}}}})
+	w.pass(governance.Action{Code: governance.CodeChange{Accept: []governance.Code{{Version: "next", Apply: governance.MaxApplyVersion + 1}}}})
 	w.must(check())
-	if w.pass(governance.Action{Code: governance.CodeChange{Drop: []string{"test"}, ApplyVersion: 4}}); w.roster.ApplyVersion != 4 {
+	if w.pass(governance.Action{Code: governance.CodeChange{Drop: []string{"test"}, ApplyVersion: governance.MaxApplyVersion + 1}}); w.roster.ApplyVersion != governance.MaxApplyVersion+1 {
 		t.Fatal("the version of apply was not raised")
 	}
 	w.now = w.now.Add(100 * 365 * 24 * time.Hour)

@@ -238,9 +238,9 @@ func TestEveryOrderOfProposals(t *testing.T) {
 
 func TestEveryOrderOfProposalsAcrossARiseOfVersion(t *testing.T) {
 	c := governancetest.NewWith(1, 4, 4, released)
-	old, next := []string{governancetest.Code}, []governance.Code{{Version: "new", Apply: 3}}
+	old, next := []string{governancetest.Code}, []governance.Code{{Version: "new", Apply: governance.MaxApplyVersion}}
 	t.Run("releases", func(t *testing.T) {
-		again, other := []governance.Code{{Version: governancetest.Code, Apply: 3}}, []sig.PublicKey{c.NewKey("other platform").Public()}
+		again, other := []governance.Code{{Version: governancetest.Code, Apply: governance.MaxApplyVersion}}, []sig.PublicKey{c.NewKey("other platform").Public()}
 		platforms := func(change governance.PlatformChange) governance.Action { return governance.Action{Platforms: change} }
 		explore(t, c, false, changeCode(governance.CodeChange{Accept: next}), changeCode(governance.CodeChange{Drop: old}),
 			changeCode(governance.CodeChange{Drop: []string{"new"}}), governancetest.RaiseVersion, changeCode(governance.CodeChange{Drop: old, Accept: again, ApplyVersion: 2}),

@@ -51,7 +51,7 @@ func TestAProposalThatExpelsNeverLapsesOnceItHasPassed(t *testing.T) {
 
 func TestAReleaseIsNotRelabelledByTheVoteThatRaisesApply(t *testing.T) {
 	w := worldOf(t, governancetest.NewWith(1, 12, 7, released))
-	relabel := governance.CodeChange{Drop: []string{"test"}, Accept: []governance.Code{{Version: "test", Apply: 3}}, ApplyVersion: 3}
+	relabel := governance.CodeChange{Drop: []string{"test"}, Accept: []governance.Code{{Version: "test", Apply: governance.MaxApplyVersion}}, ApplyVersion: governance.MaxApplyVersion}
 	w.wantState(w.pass(changeCode(relabel)), "rejected (no longer valid when it had the votes: apply-version)")
 	relabel.ApplyVersion = 0
 	w.wantState(w.pass(changeCode(relabel)), "applied")
@@ -60,7 +60,7 @@ func TestAReleaseIsNotRelabelledByTheVoteThatRaisesApply(t *testing.T) {
 
 func TestNothingIsDroppedWhileTheVotersChange(t *testing.T) {
 	w := newWorld(t, 12, 7)
-	w.pass(changeCode(governance.CodeChange{Accept: []governance.Code{{Version: "next", Apply: 3}}}))
+	w.pass(changeCode(governance.CodeChange{Accept: []governance.Code{{Version: "next", Apply: governance.MaxApplyVersion}}}))
 	drop := changeCode(governance.CodeChange{Drop: []string{"test"}})
 	w.wantRefused(governance.Action{Code: drop.Code, Nodes: retire("n7").Nodes}, "would-halt", "while the voters change")
 	w.pass(retire("n7"))
