@@ -22,7 +22,7 @@ func (w *world) judge(action governance.Action, release governance.Release, node
 func TestAVoteMustLeaveAMajorityThatIsKnownToGoOn(t *testing.T) {
 	w := worldOf(t, governancetest.NewWith(1, 12, 5, governancetest.AtVersion2))
 	w.pass(changeCode(governance.CodeChange{Accept: []governance.Code{{Version: "next", Apply: governance.MaxApplyVersion}}}))
-	next := governance.Release{Code: "next", Platform: w.Platform.Public(), Supports: 3}
+	next := governance.Release{Code: "next", Platform: w.Platform.Public(), Supports: governance.MaxApplyVersion}
 	old, overrated := next, next
 	old.Code, overrated.Supports = governancetest.Code, 2
 
