@@ -90,7 +90,7 @@ func TestClientsDoNotSwampADistantLeaderAsAnOutageEnds(t *testing.T) {
 func clientsDoNotSwampADistantLeaderAsAnOutageEnds(t *testing.T, prepare func(*fakes)) {
 	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
-		f.forwards, f.leader, f.near = true, "", map[string]time.Duration{"n3": farTrip}
+		f.leader, f.near = "", map[string]time.Duration{"n3": farTrip}
 		var clients []*client.Client
 		writes := records(40_000)
 		for writes := range slices.Chunk(writes, 5000) {
@@ -287,7 +287,7 @@ func TestAFarClientSendsItsBacklogWhileItsNodeCatchesUp(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		const outage, catchUp = 8 * time.Second, 1200 * time.Millisecond
 		f := newFakes(t)
-		f.forwards, f.leader, f.roundTrip, f.near = true, "", farTrip, map[string]time.Duration{"n2": time.Millisecond}
+		f.leader, f.roundTrip, f.near = "", farTrip, map[string]time.Duration{"n2": time.Millisecond}
 		c, caughtUp := f.open("", client.Options{Timeout: time.Hour}), time.Now().Add(outage+catchUp)
 		f.answerAfter(func() time.Duration { return max(farTrip, time.Until(caughtUp)) })
 		time.AfterFunc(outage, func() { f.elect("n1") })

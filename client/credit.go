@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"slices"
 
 	"tidewater.example/tidewater/internal/protocol"
@@ -12,16 +11,11 @@ type credit []*batch
 
 // askCredit comes before the last of some flights on one link.
 func askCredit(flights []*batch) {
-	if l := flights[0].link; !l.givesNoCredit.Load() {
-		_, _ = l.queue(protocol.KindCredit, protocol.Raw(nil), openCall{waiter: credit(slices.Clone(flights))})
-	}
+	_, _ = flights[0].link.queue(protocol.KindCredit, protocol.Raw(nil), openCall{waiter: credit(slices.Clone(flights))})
 }
 
 func (c credit) answered(a answer) {
 	l, w := c[0].link, c[0].writer
-	if failure, ok := errors.AsType[*protocol.Failure](a.err); ok && failure.Code == protocol.CodeInvalid {
-		l.givesNoCredit.Store(true)
-	}
 	if a.err != nil {
 		return
 	}

@@ -97,8 +97,6 @@ func (w *network) pickEntry(leader *node) *node {
 	for _, n := range w.nodes {
 		switch {
 		case !n.usable():
-		case n.refers && !w.lags(n) && w.nodes[n.outlook.Leader] != nil && w.nodes[n.outlook.Leader].up:
-			return leader // if that is distrusted, the writes wait for it
 		case n.avoidUntil == 0 && !w.lost(n):
 			fit = append(fit, n)
 		case n.led() && !w.lags(n):
@@ -197,7 +195,7 @@ func (w *network) leaderThrough(entry *node) string {
 	if leader := w.leader.Load(); leader != nil && !w.lags(leader) {
 		return leader.name
 	}
-	if entry.answerAt != 0 && now-entry.answerAt <= stallGrace && !entry.refers {
+	if entry.answerAt != 0 && now-entry.answerAt <= stallGrace {
 		return entry.outlook.Leader
 	}
 	w.probe(entry, now)

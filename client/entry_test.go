@@ -18,7 +18,7 @@ const farTrip = 160 * time.Millisecond
 func abroad(t *testing.T, story func(t *testing.T, f *fakes, c *client.Client)) {
 	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
-		f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{"n2": time.Millisecond}
+		f.roundTrip, f.near = farTrip, map[string]time.Duration{"n2": time.Millisecond}
 		c := f.open("", client.Options{MaxBatch: 1})
 		time.Sleep(time.Second)
 		story(t, f, c)
@@ -47,7 +47,7 @@ func TestWritesAndReadsGoToTheNearestNode(t *testing.T) {
 func TestClientsSpreadOverNearNodesUnlessOneOfThemLeads(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
-		f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{"n2": time.Millisecond, "n3": 3 * time.Millisecond}
+		f.roundTrip, f.near = farTrip, map[string]time.Duration{"n2": time.Millisecond, "n3": 3 * time.Millisecond}
 		var clients []*client.Client
 		for range 30 {
 			clients = append(clients, f.open("", client.Options{}))
@@ -65,17 +65,6 @@ func TestClientsSpreadOverNearNodesUnlessOneOfThemLeads(t *testing.T) {
 		for _, c := range clients {
 			_ = c.Close()
 		}
-	})
-}
-
-func TestAFollowerThatForwardsNothingSendsTheClientToTheLeader(t *testing.T) {
-	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
-		f.change(func() { f.forwards = false })
-		if _, wait := save(t, c, record(1)); wait > farTrip+time.Millisecond {
-			t.Errorf("waited %v", wait)
-		}
-		save(t, c, record(2))
-		f.wantEntered("n2", "n1", "n1")
 	})
 }
 
@@ -194,7 +183,7 @@ func TestARegionIsCutOff(t *testing.T) {
 	for home, far := range map[string]int{"n1": 1, "n3": 0} {
 		bubble.Run(t, func(t *testing.T) {
 			f := newFakes(t)
-			f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{home: time.Millisecond}
+			f.roundTrip, f.near = farTrip, map[string]time.Duration{home: time.Millisecond}
 			c := f.open("", client.Options{MaxBatch: 1})
 			time.Sleep(time.Second)
 			began := time.Now()
@@ -223,7 +212,7 @@ func TestARegionIsCutOff(t *testing.T) {
 func TestClientPrefersTheNeighbourOfANodeThatIsSlowNowAndThen(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
-		f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{"n2": time.Millisecond, "n3": time.Millisecond}
+		f.roundTrip, f.near = farTrip, map[string]time.Duration{"n2": time.Millisecond, "n3": time.Millisecond}
 		c := f.open("", client.Options{MaxBatch: 1})
 		time.Sleep(time.Second)
 		began := time.Now()

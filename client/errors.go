@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -50,7 +49,7 @@ const (
 	RuleForbidden = "forbidden"              // the node that was asked does not know this client's key, or knows it as revoked
 	RuleWouldHalt = governance.RuleWouldHalt // the proposal voted for would shut out a majority of the nodes
 	RuleClosed    = "closed"                 // the client was closed
-	RuleLostEntry = "lost-entry"             // the entry that has used the write's version or reference is in an accepted loss
+	RuleLostEntry = protocol.RuleLostEntry   // the entry that has used the write's version or reference is in an accepted loss
 
 	RuleVoid         = "void"          // an issue names no version, and its very document has been voided
 	RuleWhichDrawing = "which-drawing" // an event names no drawing, and there are several
@@ -69,8 +68,11 @@ type Error struct {
 	MayBeSaved bool
 	Until      entry.Time // with MayBeSaved, the ledger time after which no such copy can be saved
 
-	ended     error // the context's error, if that ended the call
-	objection error // the client's own, if that refused the call
+	Node string // the node whose answer this is, if it is no rule's answer and not the client's own
+
+	detail    protocol.Detail // of that node's failure
+	ended     error           // the context's error, if that ended the call
+	objection error           // the client's own, if that refused the call
 }
 
 func (e *Error) Error() string {
@@ -102,12 +104,12 @@ func errClosed() *Error { return errorf(NotNow, RuleClosed, "the client is close
 func explain(node string, err error) *Error {
 	if failure, ok := errors.AsType[*protocol.Failure](err); ok {
 		result := NotNow
-		// Released nodes tell a call that is new to them from a wrong one only by these words.
-		isNew := strings.HasPrefix(failure.Reason, "calls of kind ")
-		if failure.Code == protocol.CodeInvalid && !isNew || failure.Code == protocol.CodeForbidden {
+		if failure.Code == protocol.CodeInvalid && failure.Detail != protocol.DetailUnknownCall || failure.Code == protocol.CodeForbidden {
 			result = Refused
 		}
-		return errorf(result, failure.Code.String(), "node %s: %s", node, failure.Reason)
+		e := errorf(result, failure.Code.String(), "node %s: %s", node, failure.Reason)
+		e.Node, e.detail = node, failure.Detail
+		return e
 	}
 	if errors.Is(err, errLinkLost) {
 		return errorf(NotNow, RuleNoAnswer, "node %s: %v", node, err)
@@ -154,6 +156,7 @@ func savedButUnread(ctx context.Context, saved *Saved, part string, cause error)
 // gaveUp is the error of a call that ran out of time, given the last thing that held it up.
 func gaveUp(ctx context.Context, last *Error) *Error {
 	e := errorf(NotNow, last.Rule, "gave up waiting: %s", last.Reason)
+	e.Node, e.detail = last.Node, last.detail
 	if e.ended = ctx.Err(); e.ended == nil {
 		e.ended = context.DeadlineExceeded
 	}

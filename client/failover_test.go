@@ -27,8 +27,11 @@ func TestWriteFollowsTheLeadAtOnce(t *testing.T) {
 				f.onWrite = func(call *fakeCall, q *entry.Request) {
 					f.save(q)
 					fail(f, call)
-					f.onWrite = nil
+					elected := time.Now().Add(election)
 					time.AfterFunc(election, func() { f.elect("n3") })
+					f.onWrite = func(call *fakeCall, q *entry.Request) { // a follower keeps a write until there is a leader
+						time.AfterFunc(time.Until(elected), func() { f.change(func() { call.answer(f.save(q)) }) })
+					}
 				}
 				if saved, wait := save(t, c, record(1)); wait != election || !saved.Duplicate || len(f.saved) != 1 {
 					t.Errorf("waited %v for %+v", wait, saved)

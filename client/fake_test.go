@@ -36,7 +36,6 @@ type fakes struct {
 	mu        sync.Mutex
 	term      uint64
 	leader    string
-	forwards  bool                        // followers take writes; those of 0.1.0 do not
 	astray    map[string]bool             // they know no leader
 	outlooks  map[string]protocol.Outlook // of those that have their own; without the directory
 	queueEnd  *time.Time                  // when the leader will have saved all that it has; nil for nodes that give no credit
@@ -206,9 +205,7 @@ func (f *fakes) handle(call *fakeCall) {
 	case protocol.KindWrite:
 		request := must(entry.ParseRequest(call.Body))
 		f.requests, f.entered = append(f.requests, request), append(f.entered, call.node)
-		if call.node != f.leader && !f.forwards {
-			call.send((&protocol.Failure{Code: protocol.CodeNoLeader, Leader: f.leader}).Append(protocol.Begin(nil, protocol.KindFailure, call.Call)))
-		} else if f.onWrite != nil {
+		if f.onWrite != nil {
 			f.onWrite(call, request)
 		} else {
 			call.answer(f.save(request))
@@ -219,6 +216,8 @@ func (f *fakes) handle(call *fakeCall) {
 		} else { // a node passes writes on until the leader has 50 ms of work
 			time.AfterFunc(max(0, time.Until(*f.queueEnd))-50*time.Millisecond, func() { f.change(func() { call.reply(protocol.Raw(nil)) }) })
 		}
+	case protocol.KindHello:
+		call.reply(protocol.Raw(nil))
 	case protocol.KindAbridge:
 		call.fail(protocol.CodeInvalid)
 	case protocol.KindGet:

@@ -29,7 +29,6 @@ type fitness struct {
 	stuck   bool // its stall has outlasted another node's probe
 
 	avoidUntil time.Duration // 0 if it is not avoided; after that time a probe must succeed first
-	refers     bool          // it forwards nothing, as nodes of 0.1.0 do not
 
 	line lineWatch
 
@@ -39,11 +38,11 @@ type fitness struct {
 }
 
 // avoid sends new writes elsewhere for a while, if there is anywhere else.
-func (w *network) avoid(n *node, refers bool) {
+func (w *network) avoid(n *node) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if n.avoidUntil == 0 || refers && !n.refers {
-		n.avoidUntil, n.refers = w.client.elapsed()+avoidFor, refers
+	if n.avoidUntil == 0 {
+		n.avoidUntil = w.client.elapsed() + avoidFor
 		w.update()
 	}
 }
@@ -59,7 +58,7 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 	changed = w.lost(n) != was
 	if n.avoidUntil != 0 && now >= n.avoidUntil {
 		if n.provedAt >= n.avoidUntil && n.answerAt-n.provedAt < stallAfter+w.path {
-			n.avoidUntil, n.refers, n.stuck, changed = 0, false, false, true
+			n.avoidUntil, n.stuck, changed = 0, false, true
 		} else if n.led() {
 			w.probe(n, now)
 		}

@@ -54,9 +54,6 @@ func (c *Client) Checkpoint(ctx context.Context, node string) (*entry.Certificat
 		}
 	}
 	_, certificate, err := c.Consistency(ctx, node, 0, 0) // a proof from any real size could need entries that are lost
-	if hasRule(err, protocol.CodeInvalid.String()) {      // the call is valid, but not to release 0.1.0
-		return nil, errorf(NotNow, RuleNoNode, "the node that was asked runs too old a release to give a checkpoint; upgrade it, or use the command of its own release")
-	}
 	return certificate, err
 }
 

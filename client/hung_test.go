@@ -20,7 +20,7 @@ import (
 func besideFollower(t *testing.T, wrap func(net.Conn) net.Conn, story func(t *testing.T, f *fakes, c *client.Client)) {
 	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
-		f.roundTrip, f.near, f.forwards, f.wrap = 40*time.Millisecond, map[string]time.Duration{"n2": time.Millisecond}, true, wrap
+		f.roundTrip, f.near, f.wrap = 40*time.Millisecond, map[string]time.Duration{"n2": time.Millisecond}, wrap
 		c := f.open("", client.Options{})
 		time.Sleep(5 * time.Second)
 		story(t, f, c)

@@ -32,6 +32,11 @@ const socketRoom = 16 << 10
 
 var errLinkLost = errors.New("the connection was lost")
 
+// hangUp is why a node has closed a connection. It does not unwrap, so that no call takes the failure for its own answer.
+type hangUp struct{ failure *protocol.Failure }
+
+func (h hangUp) Error() string { return h.failure.Reason }
+
 // answer is the end of a call.
 type answer struct {
 	body        []byte
@@ -71,9 +76,9 @@ type link struct {
 	roundTrip     time.Duration // an upper bound, from the handshake
 	load          int           // the wireBytes of its flights; guarded by writer.mu
 	learning      sync.Mutex
-	buffered      bool        // it is a socket, whose writes do not wait for the reader
-	unflushed     atomic.Bool // conn waits for a call of Flush
-	givesNoCredit atomic.Bool
+	buffered      bool         // it is a socket, whose writes do not wait for the reader
+	unflushed     atomic.Bool  // conn waits for a call of Flush
+	greeted       atomic.Bool  // the node has taken the Hello, so its release is later than 0.3.0; settled before any other answer
 	abridged      atomic.Bool  // whether that has been asked for
 	queued, taken atomic.Int64 // bytes of all calls, and those that an answer shows the node to have read
 
@@ -153,7 +158,7 @@ func (l *link) ask(ctx context.Context, kind protocol.Kind, body protocol.Body, 
 	}
 }
 
-// askOnce turns on an option of the connection. An older node refuses, and goes on without.
+// askOnce turns on an option of the connection.
 func (l *link) askOnce(kind protocol.Kind, asked *atomic.Bool) {
 	if !asked.Load() && !asked.Swap(true) {
 		_, _ = l.send(kind, protocol.Raw(nil), openCall{waiter: ignored{}})
@@ -285,11 +290,12 @@ func (l *link) deliver() error {
 			}
 			continue
 		case protocol.KindFailure:
-			if a.err, err = protocol.ParseFailure(frame.Body); err != nil {
+			failure, err := protocol.ParseFailure(frame.Body)
+			if err != nil {
 				return err
 			}
-			if frame.Call == 0 {
-				return errors.New(a.err.Error()) // about the connection, so no call may take it for its own
+			if a.err = failure; frame.Call == 0 {
+				return hangUp{failure}
 			}
 		default:
 			return fmt.Errorf("the node sent a frame of unknown kind %d", frame.Kind)

@@ -67,9 +67,6 @@ func (c *Client) List(ctx context.Context, read Read, query ListQuery) (*ListPag
 		}
 		return c.session.advance(call.MinSize, reply.Size)
 	})
-	if hasRule(err, protocol.CodeInvalid.String()) { // the call is valid, so the node does not know its kind
-		reply, err = c.listPiecemeal(ctx, read, call)
-	}
 	if err != nil {
 		return nil, err
 	}

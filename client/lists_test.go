@@ -5,12 +5,10 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
@@ -45,94 +43,53 @@ func (r *rig) through(member string, see func(frame []byte)) *client.Client {
 	}})
 }
 
-// hideList makes a node take the call for a list as one of 0.2.0 does.
-func hideList(frame []byte) {
-	if protocol.Kind(frame[0]) > protocol.KindCredit {
-		frame[0] = 0x7f
-	}
-}
-
 func TestAListIsExactlyTheStateAtItsPosition(t *testing.T) {
 	r := startRig(t)
 	carrier, bills := r.open("shipper1"), new(atomic.Int32)
-	for holder, release := range map[string]func([]byte){"bank1": func([]byte) {}, "bank2": hideList} {
-		// Before each of the first calls, one bill leaves the list and another joins it.
-		bank := r.open(holder)
-		type tenure struct {
-			id          string
-			from, until uint64
-		}
-		var tenures []tenure
-		var turn sync.Mutex
-		over := false
-		churn := func() {
-			turn.Lock()
-			defer turn.Unlock()
-			if over || len(tenures) == 8 {
-				return
-			}
-			issued := r.issue(carrier, fmt.Sprint(bills.Add(1)), holder)
-			if tenures = append(tenures, tenure{id: issued.Event.Document, from: issued.Position}); len(tenures) > 1 {
-				old := &tenures[len(tenures)-2]
-				old.until = must(bank.Transfer(t.Context(), old.id, trade.Party{Member: "bank3"})).Position
-			}
-			must(bank.Get(t.Context(), client.Read{Node: r.leader}))
-		}
-		reader := r.through(holder, func(frame []byte) {
-			if kind := protocol.Kind(frame[0]); kind == protocol.KindGet || kind == protocol.KindScan || kind > protocol.KindCredit {
-				churn()
-			}
-			release(frame)
-		})
-		page := must(reader.List(t.Context(), client.Read{Node: r.leader}, client.ListQuery{List: trade.Held}))
-		var got, want []string
-		for _, item := range page.Items {
-			got = append(got, item.ID+" "+item.Bill.Holder.Member)
-		}
-		turn.Lock()
-		over = true
-		turn.Unlock()
-		for _, held := range tenures {
-			if held.from <= page.Position && (held.until == 0 || held.until > page.Position) {
-				want = append(want, held.id+" "+holder)
-			}
-		}
-		if len(want) == 0 || fmt.Sprint(got) != fmt.Sprint(want) {
-			t.Errorf("the list of %s at position %d is %v, not %v", holder, page.Position, got, want)
-		}
+	const holder = "bank1"
+	// Before each of the first calls, one bill leaves the list and another joins it.
+	bank := r.open(holder)
+	type tenure struct {
+		id          string
+		from, until uint64
 	}
-}
-
-func TestASuccessorGetsItsListFromOldNodesWhileOthersWrite(t *testing.T) {
-	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
-		roster, began := *f.Genesis.Roster(), time.Now()
-		roster.Members = slices.Clone(roster.Members)
-		leaver := &roster.Members[slices.IndexFunc(roster.Members, func(m governance.Member) bool { return m.Name == "bank2" })]
-		leaver.Left, leaver.Successor = true, "bank1"
-		scanned := map[string]bool{}
-		f.change(func() {
-			f.roundTrip = 20 * time.Millisecond
-			f.onCall = func(call *fakeCall) bool {
-				size := 10 + uint64(time.Since(began)/(2*time.Millisecond)) // 500 writes a second
-				switch call.Kind {
-				case protocol.KindList:
-					call.fail(protocol.CodeInvalid)
-				case protocol.KindGet:
-					call.reply(&protocol.GetReply{Size: size, Values: [][]byte{roster.Encode()}})
-				case protocol.KindScan:
-					scanned[string(must(protocol.ParseScan(call.Body)).Prefix)] = true
-					call.reply(&protocol.ScanReply{Size: size})
-				default:
-					return false
-				}
-				return true
-			}
-		})
-		_, err := c.List(t.Context(), client.Read{}, client.ListQuery{List: trade.Held})
-		if f.change(func() {}); err != nil || len(scanned) != 2 {
-			t.Errorf("%d indexes were read: %v", len(scanned), err)
+	var tenures []tenure
+	var turn sync.Mutex
+	over := false
+	churn := func() {
+		turn.Lock()
+		defer turn.Unlock()
+		if over || len(tenures) == 8 {
+			return
+		}
+		issued := r.issue(carrier, fmt.Sprint(bills.Add(1)), holder)
+		if tenures = append(tenures, tenure{id: issued.Event.Document, from: issued.Position}); len(tenures) > 1 {
+			old := &tenures[len(tenures)-2]
+			old.until = must(bank.Transfer(t.Context(), old.id, trade.Party{Member: "bank3"})).Position
+		}
+		must(bank.Get(t.Context(), client.Read{Node: r.leader}))
+	}
+	reader := r.through(holder, func(frame []byte) {
+		if kind := protocol.Kind(frame[0]); kind == protocol.KindGet || kind == protocol.KindScan || kind == protocol.KindList {
+			churn()
 		}
 	})
+	page := must(reader.List(t.Context(), client.Read{Node: r.leader}, client.ListQuery{List: trade.Held}))
+	var got, want []string
+	for _, item := range page.Items {
+		got = append(got, item.ID+" "+item.Bill.Holder.Member)
+	}
+	turn.Lock()
+	over = true
+	turn.Unlock()
+	for _, held := range tenures {
+		if held.from <= page.Position && (held.until == 0 || held.until > page.Position) {
+			want = append(want, held.id+" "+holder)
+		}
+	}
+	if len(want) == 0 || fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("the list of %s at position %d is %v, not %v", holder, page.Position, got, want)
+	}
 }
 
 func TestAListOfLargeDrawingsComesInPages(t *testing.T) {
@@ -155,21 +112,20 @@ func TestAListOfLargeDrawingsComesInPages(t *testing.T) {
 	}
 	saveAll(t, carrier, issues)
 	saveAll(t, carrier, presentations)
-	for _, reader := range []*client.Client{r.open("bank1"), r.through("bank1", hideList)} {
-		met := map[string]int{}
-		for query, more := (client.ListQuery{List: trade.Awaiting}), true; more; more = query.After != "" {
-			page, err := reader.List(ctx, client.Read{}, query)
-			r.check(err)
-			for _, item := range page.Items {
-				if met[item.Drawing.Number]++; met[item.Drawing.Number] > 1 {
-					t.Fatalf("drawing %s comes twice", item.Drawing.Number)
-				}
+	reader := r.open("bank1")
+	met := map[string]int{}
+	for query, more := (client.ListQuery{List: trade.Awaiting}), true; more; more = query.After != "" {
+		page, err := reader.List(ctx, client.Read{}, query)
+		r.check(err)
+		for _, item := range page.Items {
+			if met[item.Drawing.Number]++; met[item.Drawing.Number] > 1 {
+				t.Fatalf("drawing %s comes twice", item.Drawing.Number)
 			}
-			query.After = page.Next
 		}
-		if len(met) != drawings {
-			t.Errorf("%d drawings are listed", len(met))
-		}
+		query.After = page.Next
+	}
+	if len(met) != drawings {
+		t.Errorf("%d drawings are listed", len(met))
 	}
 }
 

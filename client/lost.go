@@ -11,7 +11,7 @@ import (
 // isLost tells whether a read failed for entries whose loss the members have accepted. Asking again will not help.
 func isLost(err error) bool {
 	e, ok := errors.AsType[*Error](err)
-	return ok && e.Rule == protocol.CodeUnavailable.String() && protocol.NamesAcceptedLoss(e.Reason)
+	return ok && e.detail == protocol.DetailAcceptedLoss
 }
 
 // survivingEvents returns a bill's events, but for its notes and those whose loss the members have accepted.

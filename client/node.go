@@ -120,6 +120,7 @@ func (n *node) dial() (*link, error) {
 		l.close(err)
 		return nil, err
 	}
+	l.greet()
 	n.change(func(links []*link) []*link {
 		l.mu.Lock()
 		defer l.mu.Unlock()

@@ -2,10 +2,6 @@ package client
 
 import (
 	"hash/maphash"
-	"math"
-	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -137,20 +133,9 @@ func (w *writer) adjust(b *batch, change int) {
 }
 
 // usedUp tells whether an entry has taken the version or reference of a write that a node calls unknown. That
-// entry may be the write, but no other can be any more. A follower of 0.2.0 words a write that was cut short as one
-// that is saved at a position which no ledger has, or as "reply-full".
+// entry may be the write, but no other can be any more.
 func usedUp(r *protocol.Result) bool {
-	unread := r.Rule == "no-history" && !strings.Contains(r.Reason, strconv.FormatInt(math.MaxInt64, 10))
-	return r.Outcome == protocol.Unknown && (unread || r.Rule == protocol.RuleRepeatWaits)
-}
-
-// overtaken tells whether a reply has saved a later write than one that it has left open, as only a leader
-// of 0.2.0 does. That one must not be sent again. Such a leader cuts nothing short.
-func overtaken(index int, results []protocol.Result) bool {
-	if r := &results[index]; usedUp(r) || r.Rule == "reply-full" {
-		return false
-	}
-	return slices.ContainsFunc(results[index+1:], func(r protocol.Result) bool { return r.Outcome == protocol.Saved })
+	return r.Outcome == protocol.Unknown && (r.Rule == protocol.RuleNoHistory || r.Rule == protocol.RuleRepeatWaits || r.Rule == protocol.RuleLostEntry)
 }
 
 // hurryAhead takes all that new writes wait for to the front of the backlog. In an outage every write is new

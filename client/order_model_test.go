@@ -23,20 +23,13 @@ var orderSeeds = flag.Int("order-seeds", 16, "how many seeds the model of order 
 
 // The real client writes to the real state machine through nodes that lose, delay, double and cut its requests. Then every
 // result is held against the ledger. A seed fixes the writes and the draws of faults, but not the client's own lots.
-func TestOrderAndResultsHoldThroughEveryFault(t *testing.T) { checkOrderAndResults(t, false) }
-
-func TestOrderAndResultsHoldThroughOldFollowers(t *testing.T) { checkOrderAndResults(t, true) }
-
-func checkOrderAndResults(t *testing.T, oldFollowers bool) {
+func TestOrderAndResultsHoldThroughEveryFault(t *testing.T) {
 	for seed := range uint64(*orderSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			options := client.Options{Timeout: time.Hour, MaxBatch: []int{client.DefaultBatch, client.DefaultBatch, 3, 1}[seed%4]}
 			bubble.Run(t, func(t *testing.T) {
 				nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(seed, 1)))
-				if oldFollowers {
-					nodes.old = func() bool { return nodes.random.IntN(3) > 0 }
-				}
 				callers := &callers{t: t, client: nodes.openShipper(options), maxBatch: options.MaxBatch, random: rand.New(rand.NewPCG(seed, 2))}
 				var rounds [][]*modelCall
 				for round := range 40 {

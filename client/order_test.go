@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/bubble"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
 )
@@ -135,63 +133,6 @@ func TestCloseEndsWritesThatWaitForEarlierOnes(t *testing.T) {
 		if _ = c.Close(); ended.Load() != 2500 || unsent.Load() != 2499 {
 			t.Errorf("%d writes ended, and %d had never left", ended.Load(), unsent.Load())
 		}
-	})
-}
-
-// A node says "unknown" of a write that a rule denies while an earlier copy is in doubt. A leader of 0.2.0 saves the next.
-func TestAWriteIsNotSentAgainBehindALaterOneThatIsSaved(t *testing.T) {
-	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
-		f.onWrite = func(call *fakeCall, q *entry.Request) {
-			f.onWrite = nil
-			last := *q
-			last.Bodies = q.Bodies[2:]
-			last.Sign(f.Genesis.ID(), f.Member("bank1").Writer)
-			reply, certificate := f.save(&last)
-			doubtful := protocol.Result{Outcome: protocol.Unknown, Rule: trade.RuleFutureVersion}
-			reply.Results = append([]protocol.Result{doubtful, doubtful}, reply.Results...)
-			call.answer(reply, certificate)
-		}
-		var all sync.WaitGroup
-		all.Add(3)
-		c.Submit(t.Context(), []entry.Write{numbered("key", 1), numbered("other", 2), numbered("key", 3)}, func(i int, _ *client.Saved, err error) {
-			defer all.Done()
-			if i < 2 {
-				wantError(t, err, client.NotNow, trade.RuleFutureVersion, true)
-			} else if err != nil {
-				t.Error(err)
-			}
-		})
-		all.Wait()
-	})
-}
-
-// Such a leader judges each write by itself. The client cannot tell that it has, once the reply is lost.
-func TestOrderHoldsWhenTheReplyOfAnOldLeaderIsLost(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
-		nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(1, 1)))
-		writes := []entry.Write{
-			trade.NoteBill("shipper1/B", "note", trade.Commitment{1}),
-			trade.IssueBill("shipper1/B", 0, trade.BillTerms{Holder: trade.Party{Member: "bank1"}}),
-		}
-		nodes.onWrite = func(call *fakeCall, q *entry.Request) {
-			for _, write := range writes {
-				nodes.judge(nodes.Request("shipper1", q.Expiry, write), nil, false)
-			}
-			nodes.onWrite = func(call *fakeCall, q *entry.Request) {
-				call.answer(nodes.judge(q, nil, false), nodes.certify(nodes.set))
-			}
-			call.fail(protocol.CodeUnknown)
-		}
-		calls := []*modelCall{{name: "note", write: writes[0]}, {name: "issue", write: writes[1]}}
-		var all sync.WaitGroup
-		all.Add(len(calls))
-		nodes.openShipper(client.Options{}).Submit(t.Context(), writes, func(i int, saved *client.Saved, err error) {
-			defer all.Done()
-			calls[i].saved = saved
-			calls[i].failure, _ = errors.AsType[*client.Error](err)
-		})
-		all.Wait()
-		known.Bug(t, "order-under-leader-of-0.2.0", func() error { return nodes.judgeCalls(calls) })
 	})
 }
 

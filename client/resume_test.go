@@ -17,7 +17,7 @@ func TestBacklogDrainsThroughANearNodeThatWarmsUp(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		const rate, seconds, warmUp = 500, 8, time.Second
 		f := newFakes(t)
-		f.forwards, f.roundTrip, f.near = true, farTrip, map[string]time.Duration{"n2": time.Millisecond}
+		f.roundTrip, f.near = farTrip, map[string]time.Duration{"n2": time.Millisecond}
 		c := f.open("", client.Options{MaxBatch: 1, Timeout: time.Minute})
 		time.Sleep(time.Second)
 		f.elect("")

@@ -47,19 +47,6 @@ func TestASeedLeadsAProfileWhoseNodesHaveAllGone(t *testing.T) {
 	must(r.openAs(seeded, onlyMoved).Roster(t.Context(), client.Read{}))
 }
 
-func TestANodeTooOldForACheckpointGivesNoVerdict(t *testing.T) {
-	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
-		f.onCall = func(call *fakeCall) bool {
-			if call.Kind == protocol.KindConsistency {
-				call.fail(protocol.CodeInvalid)
-			}
-			return call.Kind == protocol.KindConsistency
-		}
-		_, err := c.Checkpoint(t.Context(), "n1")
-		wantError(t, err, client.NotNow, client.RuleNoNode, false)
-	})
-}
-
 func TestANodeTooOldForACallGivesNoVerdict(t *testing.T) {
 	r := startRig(t)
 	reader := r.through("bank1", func(frame []byte) {

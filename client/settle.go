@@ -172,14 +172,16 @@ func isCutShort(r *protocol.Result) bool {
 
 // meetsLoss tells whether a write's version or reference was used by an entry whose loss the members have accepted. Whether
 // that entry is this write cannot be told, and sending it again will not help.
-func meetsLoss(r *protocol.Result) bool { return usedUp(r) && protocol.NamesAcceptedLoss(r.Reason) }
+func meetsLoss(r *protocol.Result) bool {
+	return r.Outcome == protocol.Unknown && r.Rule == protocol.RuleLostEntry
+}
 
 func isNotNow(r protocol.Result) bool { return r.Outcome == protocol.NotNow }
 
 // settle acts on a reply that has been verified.
 func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 	if slices.ContainsFunc(reply.Results, func(r protocol.Result) bool { return r.Outcome == protocol.Unknown && !isCutShort(&r) }) {
-		w.client.network.avoid(b.link.node, false) // another may hold the entry that this one lacks
+		w.client.network.avoid(b.link.node) // another may hold the entry that this one lacks
 	}
 	expired := reply.Time > b.request.Expiry
 	if expired {
@@ -209,12 +211,10 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 			denial.Rule = RuleBusy
 		}
 		if current && meetsLoss(result) {
-			denial.Rule = RuleLostEntry
 			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(denial, false)})
 			continue
 		}
-		passed := overtaken(i, reply.Results)
-		if (result.Outcome == protocol.Unknown || expired) && !passed {
+		if result.Outcome == protocol.Unknown || expired {
 			if current && usedUp(result) {
 				w.leave(p)
 				repeats, holdup = append(repeats, p), denial
@@ -226,7 +226,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		if denial.Position = judged - 1; result.Outcome == protocol.Refused {
 			denial.Result = Refused
 		}
-		if denial = denial.unjudged(); current || passed || denial.Result == Refused { // a refusal covers the other attempt too
+		if denial = denial.unjudged(); current || denial.Result == Refused { // a refusal covers the other attempt too
 			seen, outcomes = max(seen, judged), w.finish(outcomes, outcome{write: p, err: p.failure(denial, true)})
 		}
 	}
@@ -258,8 +258,8 @@ func (w *writer) failed(b *batch, err error, unsent bool) {
 		w.client.network.distrust(b.link.node)
 	}
 	failure, answered := errors.AsType[*protocol.Failure](err)
-	if answered && (failure.Code == protocol.CodeUnavailable || failure.Code == protocol.CodeForbidden || failure.Code == protocol.CodeNoLeader && failure.Leader != "") {
-		w.client.network.avoid(b.link.node, failure.Code == protocol.CodeNoLeader)
+	if answered && (failure.Code == protocol.CodeUnavailable || failure.Code == protocol.CodeForbidden) {
+		w.client.network.avoid(b.link.node)
 	}
 	var outcomes []outcome
 	w.mu.Lock()

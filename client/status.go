@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"strings"
 	"time"
 
 	"tidewater.example/tidewater/governance"
@@ -185,13 +184,21 @@ func (c *Client) examine(ctx context.Context, peer governance.Peer) (NodeStatus,
 	e := c.network.endpointOf(peer)
 	node := NodeStatus{Account: Account{Name: peer.Name, Role: string(peer.Role)}, Owner: peer.Owner, Address: e.address}
 	account, err := c.account(ctx, e)
-	if node.Up = err == nil; node.Up {
+	var detail protocol.Detail
+	closed, hungUp := errors.AsType[hangUp](err)
+	if hungUp {
+		detail = closed.failure.Detail
+	}
+	switch node.Up = err == nil; {
+	case node.Up:
 		account.Name, account.Role = node.Name, node.Role
 		node.Account = *account
-	} else if keep, ok := protocol.ReadMendingRetiree(err.Error()); ok && peer.Role == governance.Retired {
-		node.Up, node.Keep, node.SafeToStop = true, keep, keep == ""
-	} else {
-		node.Trouble, node.Mending = err.Error(), strings.HasSuffix(err.Error(), protocol.Mending)
+	case peer.Role == governance.Retired && detail == protocol.DetailRetireeSafe:
+		node.Up, node.SafeToStop = true, true
+	case peer.Role == governance.Retired && detail == protocol.DetailRetireeNeeded:
+		node.Up, node.Keep = true, closed.failure.Reason
+	default:
+		node.Trouble, node.Mending = err.Error(), detail == protocol.DetailMending
 		_, spoke := errors.AsType[*protocol.Failure](err)
 		node.Unheard = spoke || ctx.Err() != nil || timedOut(err)
 	}

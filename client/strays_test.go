@@ -38,7 +38,7 @@ func TestAStrayCopySavesNothingBehindAWriteThatALaterCallHasRepeated(t *testing.
 			if first := nodes.judge(stray, nil, false).Results[0]; first.Outcome == protocol.Saved {
 				t.Error("the first write was saved after the second")
 			}
-			if protocol.IsFence(last.Expiry) || !protocol.ClientFences(last.Expiry) {
+			if last.Expiry%100 != 0 {
 				t.Errorf("a new write went with the expiry %v", last.Expiry)
 			}
 		})

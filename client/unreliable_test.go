@@ -2,8 +2,6 @@ package client_test
 
 import (
 	"bytes"
-	"fmt"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -28,7 +26,6 @@ type unreliable struct {
 	filler  *state.Request // uses up a step of a turn
 	made    map[string]madeEntry
 	judged  []judgedCopy
-	old     func() bool // if set, it tells whether the next reply is worded by a follower of 0.2.0
 }
 
 // madeEntry is how a body came into the ledger.
@@ -47,7 +44,7 @@ type judgedCopy struct {
 func newUnreliable(f *fakes, random *rand.Rand) *unreliable {
 	u := &unreliable{fakes: f, random: random, machine: state.NewInMemory(f.Genesis, state.NewMemoryStore()), made: map[string]madeEntry{}}
 	f.change(func() {
-		f.entries, f.tree, f.forwards, f.onWrite = nil, merkle.Tree{}, true, u.take
+		f.entries, f.tree, f.onWrite = nil, merkle.Tree{}, u.take
 		must(0, u.machine.Apply(must(u.machine.PrepareEntries([][]byte{f.Genesis.Entry()}, false))[0], &f.tree))
 		u.machine.Commit(f.append(f.Genesis.Entry()) + 1)
 		u.filler = u.machine.PrepareRequest(&entry.Request{Member: "nobody", Bodies: [][]byte{{0}}})
@@ -165,34 +162,16 @@ func (u *unreliable) judgeBadly(q *entry.Request, fate string, doubtful bool) *p
 			reply.Results[i] = protocol.Result{Outcome: protocol.Unknown, Rule: unread}
 		}
 	}
-	if u.old != nil && u.old() {
-		u.wordAsOldFollower(reply.Results)
-	}
 	u.judged = append(u.judged, judgedCopy{fate, q, reply.Results})
 	return reply
-}
-
-// wordAsOldFollower rewords results as a follower of 0.2.0 does. It takes a write that was cut short for a repeat
-// at a position that no ledger has, and never says that a repeat waits.
-func (u *unreliable) wordAsOldFollower(results []protocol.Result) {
-	for i, result := range results {
-		switch {
-		case result.Rule == protocol.RuleRepeatWaits:
-			results[i].Rule = "no-history"
-		case result.Rule != protocol.RuleCutShort && result.Reason != state.CutShort.Reason:
-		case i > 0 && u.random.IntN(4) == 0:
-			results[i] = protocol.Result{Outcome: protocol.Unknown, Rule: "reply-full"}
-		default:
-			reason := fmt.Sprintf("node n2 cannot yet read position %d, which may be this very write", int64(math.MaxInt64))
-			results[i] = protocol.Result{Outcome: protocol.Unknown, Rule: "no-history", Reason: reason}
-		}
-	}
 }
 
 // judge runs one copy at the leader, commits its entries, and returns the reply that an entry node would make.
 func (u *unreliable) judge(q *entry.Request, turn *state.Turn, doubtful bool) *protocol.WriteReply {
 	reply := &protocol.WriteReply{Size: u.tree.Size(), Time: u.now()}
-	unit, outcomes := u.machine.BuildFor(u, turn, u.machine.PrepareRequest(q), reply.Time)
+	request := u.machine.PrepareRequest(q)
+	request.Fences = true
+	unit, outcomes := u.machine.BuildFor(u, turn, request, reply.Time)
 	if unit != nil {
 		for _, e := range unit.Entries {
 			u.append(e)

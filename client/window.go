@@ -19,7 +19,7 @@ const (
 //
 // That word is a receipt or, while writes are queued here, credit: the node says that it has passed a write on to
 // the leader. Receipts alone cannot tell a queue from cold links or slow disks, which a narrower window does not
-// cure. A node of 0.1.0 gives no credit. It is guarded by writer.mu.
+// cure. It is guarded by writer.mu.
 type window struct {
 	size     int
 	shut     bool

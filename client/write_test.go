@@ -116,7 +116,7 @@ func TestNoLieIsReportedAsSaved(t *testing.T) {
 				}
 				_, err := c.Write(t.Context(), record(1))
 				wantError(t, err, client.Unknown, client.RuleBadAnswer, true)
-				if c.Position() != 0 || f.requestCount() < 2 || f.requestCount() > 5 {
+				if c.Position() != 0 || f.requestCount() < 2 || f.requestCount() > 3*5 { // at each of three nodes
 					t.Errorf("the session is at %d, after %d requests", c.Position(), f.requestCount())
 				}
 				f.change(func() { f.onWrite = nil })

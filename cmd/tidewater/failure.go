@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +29,7 @@ func savedBut(position uint64, what string, cause error) error {
 // withoutVerdict turns the nodes' refusal of a key into "not now". It is no verdict on what was asked under that key.
 func withoutVerdict(err error) error {
 	cause, ok := errors.AsType[*client.Error](err)
-	if ok && cause.Rule == client.RuleForbidden && cause.Result == client.Refused && strings.HasPrefix(cause.Reason, "node ") { // The SDK's own stands.
+	if ok && cause.Rule == client.RuleForbidden && cause.Result == client.Refused && cause.Node != "" { // The SDK's own stands.
 		cause.Result = client.NotNow
 	}
 	return err

@@ -96,7 +96,7 @@ func (s *session) mendingRefusal() *protocol.Failure {
 	if s.retired() {
 		return protocol.MendingRetiree(s.stillNeeded())
 	}
-	return protocol.Failf(protocol.CodeUnavailable, "%s", protocol.Mending)
+	return protocol.Mending()
 }
 
 // fetchUntilReplayable waits for the holes to be filled. If that takes long it fetches a snapshot meanwhile,

@@ -13,14 +13,15 @@ const RequestLifetime = 30 * time.Second
 // must not save the write behind them. So the request that goes on is a fence: it tells every future leader to look out for
 // the member's requests that expire no later than itself.
 //
-// The last digits of the expiry say so. It is signed, is kept in the entry, and passes unchanged through nodes of any release.
+// The last digits of the expiry say so. It is signed and is kept in the entry, so every future leader sees it. Another client's
+// expiry may end in those digits by chance, which costs only time.
 const (
 	expiryStep = 100 // milliseconds
 	plainMark  = 0
 	fenceMark  = 1
 )
 
-// PlainExpiry returns an expiry shortly before latest. It says that the client will fence the request if need be.
+// PlainExpiry returns an expiry shortly before latest that is no fence. Leaders of release 0.3.0 take its digits for Hello.Fences.
 func PlainExpiry(latest entry.Time) entry.Time {
 	latest -= fenceMark
 	return latest - latest%expiryStep + plainMark
@@ -31,6 +32,3 @@ func FenceExpiry(covered entry.Time) entry.Time { return covered - covered%expir
 
 // IsFence tells whether a request with this expiry is a fence.
 func IsFence(expiry entry.Time) bool { return expiry%expiryStep == fenceMark }
-
-// ClientFences tells whether a request with this expiry comes from a client that sets fences.
-func ClientFences(expiry entry.Time) bool { return expiry%expiryStep == plainMark || IsFence(expiry) }

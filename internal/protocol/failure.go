@@ -1,9 +1,7 @@
 package protocol
 
 import (
-	"cmp"
 	"fmt"
-	"strings"
 
 	"tidewater.example/tidewater/entry"
 )
@@ -36,11 +34,23 @@ func (c Code) String() string {
 // release does not know promises nothing.
 func (c Code) Harmless() bool { return c >= CodeInvalid && c < CodeUnknown }
 
+// Detail narrows a Code, for the failures on which a client acts in a way of their own. Most have none.
+type Detail string
+
+// The details.
+const (
+	DetailUnknownCall   Detail = "unknown-call"   // with CodeInvalid: the node's release lacks this kind of call
+	DetailAcceptedLoss  Detail = "accepted-loss"  // with CodeUnavailable: the members have accepted the loss of those entries
+	DetailMending       Detail = "mending"        // with CodeUnavailable: the node is mending its stores
+	DetailRetireeNeeded Detail = "retiree-needed" // the same, and it is retired but must be kept
+	DetailRetireeSafe   Detail = "retiree-safe"   // the same, and it is retired and safe to switch off
+)
+
 // Failure answers a call that has no reply.
 type Failure struct {
 	Code   Code
-	Reason string
-	Leader string // with CodeNoLeader: the leader, if the node knows one
+	Reason string // for people
+	Detail Detail
 }
 
 // Failf returns a Failure.
@@ -52,45 +62,39 @@ func (f *Failure) Error() string { return f.Reason }
 
 // Append appends the failure.
 func (f *Failure) Append(b []byte) []byte {
-	return entry.AppendBytes(appendText(append(b, byte(f.Code)), f.Reason), f.Leader)
+	return entry.AppendBytes(appendText(append(b, byte(f.Code)), f.Reason), string(f.Detail))
 }
 
 // ParseFailure parses the body of a KindFailure frame.
 func ParseFailure(b []byte) (*Failure, error) {
 	r := entry.NewReader(b)
-	f := &Failure{Code: Code(r.Byte()), Reason: r.Text(maxTextLength), Leader: r.Text(entry.MaxNameLength)}
+	f := &Failure{Code: Code(r.Byte()), Reason: r.Text(maxTextLength), Detail: Detail(r.Text(entry.MaxNameLength))}
 	return f, r.Finish("failure")
 }
 
-const acceptedLoss = "the members have accepted the loss of "
+// Clients of release 0.3.0 know no details, and tell the following failures by their words. So those words must stay.
+
+// UnknownCall is the answer to a call of a kind that this release lacks.
+func UnknownCall(kind Kind) *Failure {
+	return &Failure{CodeInvalid, fmt.Sprintf("calls of kind %d are unknown to this release", kind), DetailUnknownCall}
+}
 
 // AcceptedLoss is the answer to a call for entries that the node lacks, and whose loss the members have accepted.
 func AcceptedLoss(lost fmt.Stringer, end uint64) *Failure {
-	return Failf(CodeUnavailable, "%s%v, so go on from position %d", acceptedLoss, lost, end)
+	reason := fmt.Sprintf("the members have accepted the loss of %v, so go on from position %d", lost, end)
+	return &Failure{CodeUnavailable, reason, DetailAcceptedLoss}
 }
 
-// NamesAcceptedLoss tells whether a text has the reason of an AcceptedLoss.
-func NamesAcceptedLoss(text string) bool { return strings.Contains(text, acceptedLoss) }
+// Mending is all that a node tells a client while it mends its stores, since it may not know the members' keys.
+func Mending() *Failure {
+	return &Failure{CodeUnavailable, "it is mending its stores from its peers, and takes no other part until that is done", DetailMending}
+}
 
-// A node that is mending its stores may not know the members' keys, so it turns every client away. A retired one says
-// in these words whether it is still needed.
-const (
-	// Mending is the reason that any other gives.
-	Mending = "it is mending its stores from its peers, and takes no other part until that is done"
-
-	mendingRetiree = "it is retired and its stores are damaged; "
-	retireeSafe    = "it is safe to switch off"
-)
-
-// MendingRetiree is the refusal of a retired node that cannot start from its stores. keep is as in Status.
+// MendingRetiree is the same from a retired node. keep says why it is still needed, as in Status.
 func MendingRetiree(keep string) *Failure {
-	return Failf(CodeUnavailable, "%s%s", mendingRetiree, cmp.Or(keep, retireeSafe))
-}
-
-// ReadMendingRetiree returns what MendingRetiree was given, if a text ends with its reason.
-func ReadMendingRetiree(text string) (keep string, ok bool) {
-	if _, keep, ok = strings.Cut(text, mendingRetiree); keep == retireeSafe {
-		return "", true
+	const damaged = "it is retired and its stores are damaged; "
+	if keep == "" {
+		return &Failure{CodeUnavailable, damaged + "it is safe to switch off", DetailRetireeSafe}
 	}
-	return keep, ok
+	return &Failure{CodeUnavailable, damaged + keep, DetailRetireeNeeded}
 }

@@ -53,6 +53,7 @@ const (
 	KindEvents  // Events, EventsReply
 	KindCredit  // no bodies; is answered once the next write on this connection no longer waits at the node
 	KindList    // List, ListReply
+	KindHello   // JSON: Hello, no body
 )
 
 // What a node sends.

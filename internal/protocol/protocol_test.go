@@ -55,7 +55,7 @@ var formats = []struct {
 	{&EntriesReply{Next: 5, Entries: [][]byte{[]byte("e")}, Positions: []uint64{4}, Proof: hashes, Certificate: certificate}, reparse(ParseEntriesReply)},
 	{&Watch{outlook, time.Second}, reparse(ParseWatch)},
 	{&Pulse{outlook, 99}, reparse(ParsePulse)},
-	{&Failure{CodeNoLeader, "why", "n2"}, reparse(byValue(ParseFailure))},
+	{&Failure{CodeUnavailable, "why", DetailMending}, reparse(byValue(ParseFailure))},
 	{certificate, reparse(byValue(ParseCertificate))},
 	{&List{fresh, 'h', "bank1", 'b', []byte("k"), 10}, reparse(ParseList)},
 	{&ListReply{[]string{"bank5", "bank1"}, ScanReply{Size: 3, More: true, Rows: []Row{{[]byte("k"), []byte("v")}}}}, reparse(ParseListReply)},

@@ -19,11 +19,17 @@ const (
 	Unknown                  // this node cannot tell, or the reply is full; send it again
 )
 
-// RuleCutShort comes with Unknown, for a write that the leader was too busy to judge. No copy that the node passed on has saved it.
-const RuleCutShort = "cut-short"
-
-// RuleRepeatWaits comes with Unknown, for a write whose version or reference is used up by an entry that the node was too busy to read.
-const RuleRepeatWaits = "repeat-waits"
+// The rules that come with Unknown, apart from that of a denial which another copy of the request may have escaped.
+const (
+	// RuleCutShort is for a write that the leader has not judged. No copy that the node passed on has saved it.
+	RuleCutShort = "cut-short"
+	// RuleRepeatWaits is for a write whose version or reference is used up by an entry that the node was too busy to read.
+	RuleRepeatWaits = "repeat-waits"
+	// RuleNoHistory is the same for an entry that the node lacks.
+	RuleNoHistory = "no-history"
+	// RuleLostEntry is the same for an entry whose loss the members have accepted. A client that has not said Hello gets RuleNoHistory.
+	RuleLostEntry = "lost-entry"
+)
 
 // Result is the answer to one write.
 type Result struct {

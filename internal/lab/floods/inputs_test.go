@@ -86,6 +86,7 @@ var inputs = []input{
 	}},
 	{kind: protocol.KindDirectory, name: "whole lineage", body: empty},
 	{kind: protocol.KindStatus, name: "plain", body: empty},
+	{kind: protocol.KindHello, name: "plain", body: func(*flooder, *rand.Rand) protocol.Body { return protocol.JSON(protocol.Hello{Fences: true}) }},
 	{kind: protocol.KindAbridge, name: "plain", body: empty},
 	{kind: protocol.KindCredit, name: "with no write", waits: true, body: empty},
 }

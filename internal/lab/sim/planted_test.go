@@ -301,7 +301,7 @@ var nodeBugs = []plantedBug{
 // packageBugs are caught by the tests of the package that holds them.
 var packageBugs = []plantedBug{
 	{"not-now-despite-doubt", []edit{{"internal/node/server/answers.go", "} else if doubtful {", "} else if false {"}}},
-	{"conflict-unread", []edit{{"internal/node/server/repeats.go", `protocol.Unknown, Rule: "no-history"`, `protocol.Refused, Rule: "no-history"`}}},
+	{"conflict-unread", []edit{{"internal/node/server/repeats.go", `protocol.Unknown, Rule: protocol.RuleNoHistory`, `protocol.Refused, Rule: protocol.RuleNoHistory`}}},
 	{"unknown-as-busy", []edit{{"internal/node/server/answers.go", `protocol.CodeUnknown, "node %s passed`, `protocol.CodeBusy, "node %s passed`}}},
 	{"deposed-says-not-saved", []edit{inIntake("judge.go", "if r.size == r.Before {", "if true {")}},
 	{"excerpt-old-term", []edit{inIntake("debt.go", "		j.debts = nil\n", "		return nil\n"), inIntake("debt.go", "j.debts, j.debtsTerm = nil, at.Term", "j.debtsTerm = at.Term")}},

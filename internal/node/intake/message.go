@@ -7,6 +7,7 @@ package intake
 
 import (
 	"math"
+	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/merkle"
@@ -18,6 +19,7 @@ type Forward struct {
 	Line     string   // whose line it waits in
 	Writes   int      // in all its requests
 	Requests [][]byte // each an encoded entry.Request, whose signature nobody has checked yet
+	Fences   bool     // its client has said that it sets fences
 }
 
 // weightBytes is how many bytes count as much as a write, so that one figure bounds both.
@@ -75,8 +77,7 @@ const (
 	Unreached            // the batch's turn ended before it, so no rule has seen it
 )
 
-// nowhere is a position that no ledger has. Unreached travels as Earlier at this position. A desk of 0.2.0 then says
-// "unknown", which is true, and has its client send the write again.
+// nowhere is a position that no ledger has. Unreached travels as Earlier at this position, as nodes of release 0.3.0 expect.
 const nowhere = math.MaxInt64
 
 // Exception is a write that made no entry.
@@ -121,6 +122,17 @@ func (m *Message) Append(b []byte) []byte {
 			b = entry.AppendBytes(b, request)
 		}
 	}
+	b = m.appendVerdicts(b)
+	// This part comes last and may be missing, since nodes of release 0.3.0 neither send nor take it.
+	if slices.ContainsFunc(m.Forwards, func(f Forward) bool { return f.Fences }) {
+		for i := range m.Forwards {
+			b = entry.AppendBool(b, m.Forwards[i].Fences)
+		}
+	}
+	return b
+}
+
+func (m *Message) appendVerdicts(b []byte) []byte {
 	if b = entry.AppendUint(b, uint64(len(m.Verdicts))); len(m.Verdicts) == 0 {
 		return b
 	}
@@ -173,6 +185,11 @@ func Decode(b []byte) (*Message, error) {
 			if e.Why == Earlier && e.Position == nowhere {
 				e.Why, e.Position = Unreached, 0
 			}
+		}
+	}
+	if r.Len() > 0 {
+		for i := range m.Forwards {
+			m.Forwards[i].Fences = r.Bool()
 		}
 	}
 	return m, r.Finish("message about forwarded writes")

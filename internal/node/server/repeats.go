@@ -72,26 +72,26 @@ func (a *answerer) judgeEarlier(b *batch, member string, body []byte, e *intake.
 	if time.Now().Before(b.readUntil) {
 		if turn, err := a.lanes.repeats.take(b.session.ctx, b.Line, b.readUntil); err == nil {
 			defer turn.end()
-			return a.compareEarlier(member, body, e)
+			return a.compareEarlier(b.session, member, body, e)
 		}
 	}
 	return protocol.Result{Outcome: protocol.Unknown, Rule: protocol.RuleRepeatWaits, Reason: errBusy.Reason}
 }
 
 // compareEarlier tells a duplicate from a conflict. Only a duplicate needs a proof.
-func (a *answerer) compareEarlier(member string, body []byte, e *intake.Exception) protocol.Result {
+func (a *answerer) compareEarlier(c *session, member string, body []byte, e *intake.Exception) protocol.Result {
 	earlier, err := a.ledger.Entry(e.Position)
 	if err != nil {
-		return a.unread(e.Position, err)
+		return a.unread(c, e.Position, err)
 	}
 	header, earlierBody, err := entry.ParseHeader(earlier)
 	if err != nil {
-		return a.unread(e.Position, err)
+		return a.unread(c, e.Position, err)
 	}
 	if header.Member == member && bytes.Equal(earlierBody, body) {
 		path, err := merkle.ProveInclusion(a.ledger, e.Position, a.prover.Size)
 		if err != nil {
-			return a.unread(e.Position, err)
+			return a.unread(c, e.Position, err)
 		}
 		// The header is copied, or a reply would keep a whole bundle alive for each of its results.
 		return protocol.Result{Outcome: protocol.Duplicate, Position: e.Position, Header: bytes.Clone(earlier[:len(earlier)-len(body)]), Path: path}
@@ -108,10 +108,14 @@ func (a *answerer) compareEarlier(member string, body []byte, e *intake.Exceptio
 	return protocol.Result{Outcome: protocol.Refused, Rule: trade.RuleConflict, Reason: reason}
 }
 
-func (a *answerer) unread(position uint64, err error) protocol.Result {
-	reason := fmt.Sprintf("node %s cannot yet read position %d, which may be this very write: %v", a.Name, position, err)
+func (a *answerer) unread(c *session, position uint64, err error) protocol.Result {
+	result := protocol.Result{Outcome: protocol.Unknown, Rule: protocol.RuleNoHistory}
+	result.Reason = fmt.Sprintf("node %s cannot yet read position %d, which may be this very write: %v", a.Name, position, err)
 	if lost, found := a.lossAfter(position); found && lost.First <= position {
-		reason = fmt.Sprintf("position %d may be this very write, but %s", position, protocol.AcceptedLoss(lost, lost.End).Reason)
+		result.Reason = fmt.Sprintf("position %d may be this very write, but %s", position, protocol.AcceptedLoss(lost, lost.End).Reason)
+		if c.hello.Load() != nil {
+			result.Rule = protocol.RuleLostEntry
+		}
 	}
-	return protocol.Result{Outcome: protocol.Unknown, Rule: "no-history", Reason: reason}
+	return result
 }

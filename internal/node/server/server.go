@@ -106,6 +106,8 @@ type session struct {
 	watching atomic.Bool           // a Watch waits that counts against no limit
 	bulkLine bulkLine
 
+	hello atomic.Pointer[protocol.Hello] // nil until the client has said that
+
 	abridged atomic.Bool       // the client has asked for that
 	abridger protocol.Abridger // guarded by the connection's lock
 
@@ -200,6 +202,8 @@ func (c *session) dispatch(frame protocol.Frame) {
 		err = c.watch(frame)
 	case kind == protocol.KindDirectory:
 		err = c.directory(frame)
+	case kind == protocol.KindHello:
+		err = c.greet(frame)
 	case c.reader == "":
 		err = c.turnAwayStranger(frame)
 	case kind == protocol.KindWrite:
@@ -231,7 +235,7 @@ func (c *session) dispatch(frame protocol.Frame) {
 	case kind == protocol.KindStatus:
 		err = c.answer(frame.Call, c.status)
 	default:
-		err = protocol.Failf(protocol.CodeInvalid, "calls of kind %d are unknown to this release", kind)
+		err = protocol.UnknownCall(kind)
 	}
 	if err != nil {
 		c.fail(frame.Call, asFailure(err, protocol.CodeInvalid))

@@ -84,6 +84,7 @@ func (c *session) write(frame protocol.Frame) error {
 	if c.batch == nil {
 		b := &batch{session: c}
 		b.Line, b.Owner, b.calls, b.Requests = line, b, b.oneCall[:0], b.oneRequest[:0]
+		b.Fences = c.fences()
 		c.batch = b
 	}
 	b := c.batch

@@ -21,7 +21,8 @@ import (
 // them again without the writes that have had their answer.
 //
 // Rule 2 cannot tell a stray from a request that only holds a repeat, and costs that one a second commit. So it applies
-// only behind a fence (see protocol.IsFence). If the client sets no fences, it applies to all writes that share a subject.
+// only behind a fence (see protocol.IsFence). Unless the client has said that it sets fences, it also applies to all writes
+// that share a subject, which is the strict rule.
 
 var errOutOfOrder = rules.NotNow("busy", "the write could be saved out of order with another of its request")
 
@@ -53,16 +54,17 @@ type sequence struct {
 	versions map[uint64]uint64 // of documents, so that no row is read twice
 }
 
-func (m *Machine) beginSequence(s *signed) sequence {
+func (m *Machine) beginSequence(r *Request) sequence {
+	s := r.signed
 	q := sequence{m: m, s: s}
 	switch {
 	case len(s.writes) < 2:
-	case !protocol.ClientFences(s.expiry):
-		q.findLastBySubject()
 	case m.fences.cover(s):
 		for q.lastUsed = len(s.writes) - 1; q.lastUsed > 0 && !q.usedUp(q.lastUsed); {
 			q.lastUsed--
 		}
+	case !r.Fences:
+		q.findLastBySubject()
 	}
 	return q
 }

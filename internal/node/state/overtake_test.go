@@ -15,7 +15,9 @@ import (
 const cutShort = "not now busy"
 
 func (c *chain) submitUntil(expiry entry.Time, writes ...entry.Write) []Outcome {
-	return c.build(c.PrepareRequest(c.people.Request("shipper1", expiry, writes...)))
+	request := c.PrepareRequest(c.people.Request("shipper1", expiry, writes...))
+	request.Fences = true
+	return c.build(request)
 }
 
 func TestNoWriteIsSavedBehindANotNowOnAnotherKey(t *testing.T) {
@@ -75,20 +77,21 @@ func TestOnlyARequestBehindAFenceWaitsForItsRepeats(t *testing.T) {
 	}
 }
 
-// A client of 0.2.0 sets no fence, and its expiry is any millisecond.
-func TestAStrayCopyOfAnOldClientSavesNoWriteBehindALaterOne(t *testing.T) {
-	c, expiry := newChain(t, nil), startTime.Add(protocol.RequestLifetime)
-	known.Bug(t, "old-client-stray-copy", func() error {
-		for i := range 100 {
-			add := func(name string) entry.Write { return trade.AppendRecord("k", fmt.Sprint(name, i), nil, false) }
-			c.submitUntil(expiry-entry.Time(i), add("later"))
-			before := len(c.entries)
-			if c.submitUntil(expiry-entry.Time(i), add("earlier"), add("later")); len(c.entries) > before {
-				return fmt.Errorf("with the expiry %d the earlier write is saved last", expiry-entry.Time(i))
-			}
+// Its expiry is any millisecond, so it may end in the digits that the SDK uses.
+func TestAStrayCopyOfAClientThatSetsNoFencesSavesNoWriteBehindALaterOne(t *testing.T) {
+	c := newChain(t, nil)
+	for i := range 100 {
+		expiry := startTime.Add(protocol.RequestLifetime) + entry.Time(i)
+		submit := func(writes ...entry.Write) {
+			c.build(c.PrepareRequest(c.people.Request("shipper1", expiry, writes...)))
 		}
-		return nil
-	})
+		add := func(name string) entry.Write { return trade.AppendRecord("k", fmt.Sprint(name, i), nil, false) }
+		submit(add("later"))
+		before := len(c.entries)
+		if submit(add("earlier"), add("later")); len(c.entries) > before {
+			t.Fatalf("with the expiry %d the earlier write is saved last", expiry)
+		}
+	}
 }
 
 func TestAFenceHoldsAfterARestart(t *testing.T) {

@@ -14,6 +14,9 @@ import (
 // Request is a member's request, ready to be built into entries, once.
 type Request struct {
 	entry.Request
+	// Fences says that its client sets fences. Otherwise it gets the strict rule for stray copies.
+	Fences bool
+
 	signed *signed
 	denial *rules.Denial
 
@@ -154,7 +157,7 @@ func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time
 		if denial != nil {
 			return denial
 		}
-		order := m.beginSequence(s)
+		order := m.beginSequence(r)
 		for i := range r.outcomes {
 			outcome, before := &r.outcomes[i], m.tip.bytes
 			if *outcome = (Outcome{Denial: CutShort}); turn.isOver() || onlyRepeats && !order.usedUp(i) {

@@ -1,0 +1,28 @@
+package server
+
+import "tidewater.example/tidewater/internal/protocol"
+
+// maxHelloSize keeps the call quick, since it is answered on the goroutine that reads the connection.
+const maxHelloSize = 1 << 10
+
+// greet takes note of what a client says of itself.
+func (c *session) greet(frame protocol.Frame) error {
+	if len(frame.Body) > maxHelloSize {
+		return protocol.Failf(protocol.CodeInvalid, "a Hello has at most %d bytes, not %d", maxHelloSize, len(frame.Body))
+	}
+	hello, err := protocol.ParseJSON[protocol.Hello](frame.Body)
+	if err != nil {
+		return err
+	}
+	c.moveWrites() // it says nothing of those that came before it
+	c.hello.Store(hello)
+	c.reply(frame.Call, protocol.Raw(nil), nil)
+	return nil
+}
+
+// fences tells whether the leader is to hear that this client sets fences. Until version 4 is in force the
+// leader may run release 0.3.0, which cannot parse that.
+func (c *session) fences() bool {
+	hello := c.hello.Load()
+	return hello != nil && hello.Fences && c.roster.ApplyVersion >= 4
+}
