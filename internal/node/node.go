@@ -100,7 +100,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 	if err := n.accountForKey(ctx); err != nil {
 		return err
 	}
-	if n.counter, err = platform.OpenNodeCounter(n.FS, home.Genesis.ID(), home); err != nil {
+	if n.counter, err = platform.OpenNodeCounter(n.FS, home.Genesis, home); err != nil {
 		return err
 	}
 	defer n.counter.Close()

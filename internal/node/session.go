@@ -103,7 +103,6 @@ func (s *session) run(stop context.Context) error {
 
 // assemble counts the start, replays the ledger into the state, and builds the parts. It starts none.
 func (s *session) assemble() error {
-	s.noteLedger(s.data.Ledger)
 	start, err := s.counter.Begin()
 	if err != nil {
 		return fmt.Errorf("counting this start: %w", err)

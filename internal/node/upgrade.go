@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/node/datadir"
-	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/state"
@@ -22,7 +21,7 @@ const acceptancePoll = 500 * time.Millisecond
 // members have not accepted this release, a majority that did so could commit on neither. Release 0.2.0 needs
 // no such care: it reads all that this one writes, and shares its counter.
 func (n *node) checkWayBack() error {
-	if !n.counter.NeededByRelease() && !state.HasReleased(n.folder().ReleasedState()) {
+	if (n.counter.Claimed() || !n.counter.Begun()) && !state.HasReleased(n.folder().ReleasedState()) {
 		return nil
 	}
 	return n.register.Directory().CheckReport(n.platform.Report(n.home, 0))
@@ -50,9 +49,9 @@ func (n *node) awaitAcceptance(ctx context.Context) {
 	}
 }
 
-// openFolder opens the data folder, after the counter has noted what that would wipe out.
+// openFolder opens the data folder, once no earlier release can start with the counter.
 func (n *node) openFolder() (*datadir.Data, error) {
-	if err := n.counter.BeforeWriting(); err != nil {
+	if err := n.counter.Claim(); err != nil {
 		return nil, err
 	}
 	return datadir.Open(n.folder())
@@ -66,7 +65,7 @@ func (n *node) openStopped() (data *datadir.Data, err error) {
 	if n.platform, err = platform.Open(n.home.Settings.Platform); err != nil {
 		return nil, err
 	}
-	if n.counter, err = platform.OpenNodeCounter(n.FS, n.home.Genesis.ID(), n.home); err != nil {
+	if n.counter, err = platform.OpenNodeCounter(n.FS, n.home.Genesis, n.home); err != nil {
 		return nil, err
 	}
 	defer n.counter.Close()
@@ -74,11 +73,4 @@ func (n *node) openStopped() (data *datadir.Data, err error) {
 		return nil, fmt.Errorf("release 0.1.0 still needs the folder of node %s, which this one would migrate: %w", n.home.Settings.Name, err)
 	}
 	return n.openFolder()
-}
-
-// noteLedger shows the counter all that the node may have vouched for.
-func (n *node) noteLedger(l *ledger.Ledger) {
-	term, votedFor := l.Vote()
-	root, _ := l.RootAt(l.Size()) // without it the rest still tells most ledgers apart
-	n.counter.NoteLedger(l.Stamp(), term, votedFor, l.Size(), root)
 }

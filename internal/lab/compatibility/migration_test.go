@@ -37,15 +37,15 @@ func (n revived) folder(node string, fs vfs.FS) datadir.Config {
 	return datadir.Config{FS: fs, Dir: n.DataDir(node), Genesis: genesis, CacheBytes: 1 << 20}
 }
 
-// checkStartsOnItsOwnStores starts every node, and expects each to trust its disk and to keep its state.
+// checkStartsOnItsOwnStores starts every node, and expects each to count and to keep its state.
 func (n revived) checkStartsOnItsOwnStores() {
 	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
 	defer cancel()
 	check(n.t, n.Up(ctx))
 	check(n.t, n.AwaitConfirmed(ctx, n.Nodes()...))
 	for _, node := range n.Nodes() {
-		if log := string(must(os.ReadFile(n.LogPath(node)))); !strings.Contains(log, "disk_current=true") || strings.Contains(log, "set aside") {
-			n.t.Errorf("%s distrusts its disk, or has lost its state", node)
+		if log := string(must(os.ReadFile(n.LogPath(node)))); strings.Contains(log, "set aside") {
+			n.t.Errorf("%s has lost its state", node)
 		}
 	}
 	n.run("bill surrender shipper1/OLD-1 --as net/members/bank1")

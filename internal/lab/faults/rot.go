@@ -111,7 +111,7 @@ func (d *damage) strike() {
 func (d *damage) files() (paths []string, contents [][]byte) {
 	pattern := filepath.Join(d.DataDir(d.node), d.pattern)
 	if filepath.Base(pattern) == "NODE.counter" {
-		pattern = filepath.Join(filepath.Dir(pattern), d.node+".*.counter")
+		pattern = filepath.Join(filepath.Dir(pattern), d.node+".*.counter", "value.counter")
 	}
 	found, err := filepath.Glob(pattern)
 	d.must(err)

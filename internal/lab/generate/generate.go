@@ -166,7 +166,7 @@ func handOut(source *nodedir.Node, nodes []*nodedir.Node) error {
 }
 
 func stamp(node *nodedir.Node) error {
-	counter, err := platform.OpenNodeCounter(vfs.Default, node.Genesis.ID(), node)
+	counter, err := platform.OpenNodeCounter(vfs.Default, node.Genesis, node)
 	if err != nil {
 		return err
 	}

@@ -44,7 +44,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// A crash loses the counter's last advances.
 	{"lazy-counter", []edit{
-		{"internal/node/platform/counter.go", "c.last = stamp\n", "c.last = stamp\nif stamp.Sync%16 != 1 {\nreturn nil\n}\n"},
+		{"internal/node/platform/counter.go", "if !c.last.Before(stamp) {", "if !c.last.Before(stamp) || stamp.Sync%16 != 1 {"},
 	}},
 	// Every node starts confirmed.
 	{"wiped-votes", []edit{

@@ -17,7 +17,7 @@ func foundDisk(g *governance.Genesis, n *nodedir.Node) error {
 	if n.HasRun() {
 		return nil
 	}
-	counter, err := platform.OpenNodeCounter(vfs.Default, g.ID(), n)
+	counter, err := platform.OpenNodeCounter(vfs.Default, g, n)
 	if err != nil {
 		return err
 	}

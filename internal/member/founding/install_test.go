@@ -38,7 +38,7 @@ func TestAGenesisThatWasSavedInTheNodesFolderIsStillInstalled(t *testing.T) {
 
 	// Not even the loss of both its disk and its counter lets it be founded again.
 	counters, _ := filepath.Glob(filepath.Join(s.dir, "platform", "n1.*.counter"))
-	s.must(errors.Join(os.RemoveAll(home.DataDir), os.Remove(counters[0])))
+	s.must(errors.Join(os.RemoveAll(home.DataDir), os.RemoveAll(counters[0])))
 	_ = founding.InstallInNode(home.Genesis, n1)
 	if _, err := os.Stat(home.DataDir); err == nil {
 		t.Error("a second install stamped an empty disk")

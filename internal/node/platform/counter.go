@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/merkle"
 )
 
 // Stamp names one sync of one start of a node. Each counter numbers its starts from a random point, so a
@@ -27,17 +28,28 @@ func (s Stamp) Before(other Stamp) bool {
 // startBits is the room for starts below the random part of a start number.
 const startBits = 20
 
+// Reach is how far a node had got at a stamp. All that it has voted for or signed lies within the reach that its
+// counter keeps, so a node that has lost some of its log knows how much it lacks. Its vote in Term counts as spent.
+type Reach struct {
+	Term           uint64
+	LastTerm, Size uint64 // of its log
+	// The mark is the last checkpoint that the node may have signed. Its term is LastTerm. Release 0.3.0 kept none.
+	MarkSize uint64
+	MarkRoot merkle.Hash
+	Switched bool // the node has committed the vote for version 4 of the rules
+}
+
 // Owner is whom a counter counts for. Nodes of different ledgers may share a name and a platform.
 type Owner struct {
 	Ledger entry.ID
 	Node   string
 }
 
-func (o Owner) fileName() string { return fmt.Sprintf("%s.%x.counter", o.Node, o.Ledger[:]) }
+func (o Owner) folderName() string { return fmt.Sprintf("%s.%x.counter", o.Node, o.Ledger[:]) }
 
 // place goes into each record's checksum, so another node's counter is unreadable under this one's name.
 func (o Owner) place() uint64 {
-	hash := sha256.Sum256([]byte(o.fileName()))
+	hash := sha256.Sum256([]byte(o.folderName()))
 	return binary.LittleEndian.Uint64(hash[:])
 }
 
@@ -48,36 +60,31 @@ type Counter struct {
 	// Random is read when the counter begins. The default is crypto/rand.
 	Random io.Reader
 
-	fs        vfs.FS
-	dir, path string
-	place     uint64
-	released  *released    // nil if there is none, and after the first advance
-	release   func() error // ends what OpenNodeCounter has begun
+	fs      vfs.FS
+	dir     string // the platform's folder
+	home    string // the counter's folder in that
+	first   string // where release 0.1.0 kept the counter; empty if that release cannot have run the ledger
+	place   uint64
+	release func() error // ends what OpenNodeCounter has begun
 
 	saving sync.Mutex // keeps the watch on the file's name from a write
-	reading
-	reach        Reach // at the last advance; zero if it is not known
-	vote         vote
-	found        finding // what the file held when it was opened
-	kept         finding // what is saved with the reading; zero unless the old counter has been looked for
-	folder, file vfs.File
+	value
+	claimed      bool
+	folder, file vfs.File // nil until Claim
 	pages        disk.Overwriter
 	failed       error
 	page         [counterPageBytes]byte
 }
 
-// OpenCounter opens a counter in the platform's folder. A real node uses OpenNodeCounter.
+// OpenCounter reads a counter in the platform's folder, and changes nothing. A real node uses OpenNodeCounter.
 func OpenCounter(fs vfs.FS, dir string, owner Owner) (*Counter, error) {
-	c := &Counter{Random: rand.Reader, fs: fs, dir: dir, path: fs.PathJoin(dir, owner.fileName()), place: owner.place()}
-	err := disk.MakeDir(fs, dir)
-	if err == nil {
-		c.folder, err = fs.OpenDir(dir)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("opening the platform counter: %w", err)
-	}
-	if err := c.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("reading the platform counter: %w", err), c.folder.Close())
+	return openCounter(fs, dir, owner, "")
+}
+
+func openCounter(fs vfs.FS, dir string, owner Owner, first string) (*Counter, error) {
+	c := &Counter{Random: rand.Reader, fs: fs, dir: dir, home: fs.PathJoin(dir, owner.folderName()), first: first, place: owner.place()}
+	if err := c.peek(); err != nil {
+		return nil, fmt.Errorf("reading the platform counter: %w", err)
 	}
 	return c, nil
 }
@@ -94,69 +101,85 @@ func (c *Counter) drawFirstStart() error {
 	return nil
 }
 
+// change edits the counter's value, and saves it durably unless the edit fails.
+func (c *Counter) change(edit func() error) error {
+	if err := c.Claim(); err != nil {
+		return err
+	}
+	c.saving.Lock()
+	defer c.saving.Unlock()
+	if err := edit(); err != nil {
+		return err
+	}
+	return c.save()
+}
+
 // ErrHasRun is why a node's disk cannot be founded again.
 var ErrHasRun = errors.New("this node has run before")
 
 // Found begins the counter of a founding node, and returns the stamp for its first disk. It refuses a
 // counter that has been used, because a second founding would pass an emptied disk off as whole.
 func (c *Counter) Found() (Stamp, error) {
-	c.saving.Lock()
-	defer c.saving.Unlock()
 	switch {
-	case c.released != nil && c.released.used():
+	case c.inherited.Start > 1:
 		return Stamp{}, fmt.Errorf("%s shows that a node of this name has run under release 0.1.0. If it is this node, just start it. "+
-			"If it serves another ledger, upgrade it first, or give this node a platform folder of its own", c.released.path)
-	case c.writes == 1 && c.last.Sync == 1: // a founding that was cut short
+			"If it serves another ledger, give this node a platform folder of its own", c.first)
+	case c.founding: // which was cut short
 		return c.last, nil
-	case c.writes > 0:
+	case c.start > 0:
 		return Stamp{}, fmt.Errorf("the platform counter shows that %w: just start it, and it catches up from the others", ErrHasRun)
 	}
-	if err := c.drawFirstStart(); err != nil {
-		return Stamp{}, err
-	}
-	c.last.Sync = 1
-	return c.last, c.save()
+	err := c.change(func() error {
+		err := c.drawFirstStart()
+		c.last.Sync, c.founding = 1, true
+		return err
+	})
+	return c.last, err
 }
 
 // Begun tells whether the counter has been founded or has counted a start, under any release.
-func (c *Counter) Begun() bool { return c.writes > 0 || c.released != nil }
+func (c *Counter) Begun() bool { return c.start > 0 || c.inherited.Start > 0 }
 
 // Begin durably counts a start, and returns its number.
 func (c *Counter) Begin() (start uint64, err error) {
-	c.saving.Lock()
-	defer c.saving.Unlock()
-	if c.writes > 0 {
+	err = c.change(func() error {
+		if c.founding = false; c.start == 0 {
+			return c.drawFirstStart()
+		}
 		c.start++
-	} else if err := c.drawFirstStart(); err != nil {
-		return 0, err
-	}
-	return c.start, c.save()
+		return nil
+	})
+	return c.start, err
 }
-
-// Trusts tells whether a disk with this stamp holds all that its node ever vouched for: the stamp is
-// from an earlier start of this counter, and not behind it. Call it after Begin and before Advance.
-func (c *Counter) Trusts(stamp Stamp) bool {
-	return c.fits(stamp) && c.ownVouches(stamp) || c.releasedVouches(stamp)
-}
-
-func (c *Counter) fits(stamp Stamp) bool { return !stamp.Before(c.last) && stamp.Start < c.start }
 
 // Advance moves the counter to a stamp that is already on the node's disk. It is durable when Advance
 // returns. A stamp that is not ahead, such as the zero stamp, costs nothing. A failure is final.
 func (c *Counter) Advance(stamp Stamp, reach Reach) error {
-	c.saving.Lock()
-	defer c.saving.Unlock()
 	if !c.last.Before(stamp) {
+		c.saving.Lock()
+		defer c.saving.Unlock()
 		return c.failed
 	}
-	c.reach = reach
-	c.vote = vote{}
-	c.last = stamp
-	if err := c.save(); err != nil {
-		return err
-	}
-	return c.dropReleased()
+	return c.change(func() error {
+		c.last, c.reach = stamp, reach
+		c.votedIn, c.vouched, c.inherited = 0, vouching{}, inheritance{}
+		return nil
+	})
 }
+
+// NoteVote durably keeps a vote that no stamp covers. Call it after Begin, and before the vote leaves.
+//
+// The counter then still trusts the disk that the node last stamped, which knows nothing of this vote and may be put back.
+func (c *Counter) NoteVote(term uint64) error {
+	return c.change(func() error {
+		c.votedIn = max(term, c.votedIn)
+		return nil
+	})
+}
+
+// VotedIn returns the term of the vote that NoteVote has kept, or 0 once the counter has advanced. Whatever its
+// disk says, the node must take no part in an earlier term, and must not vote in that one.
+func (c *Counter) VotedIn() uint64 { return c.votedIn }
 
 // Disown ends the counter's trust in every disk so far. It is for a machine that has turned out to be a
 // copy: its disk and counter agree, but know nothing of what the original has signed since.
@@ -173,5 +196,8 @@ func (c *Counter) Close() (err error) {
 	if c.release != nil {
 		err = c.release()
 	}
-	return errors.Join(err, c.pages.Close(), c.file.Close(), c.folder.Close())
+	if c.file != nil {
+		err = errors.Join(err, c.pages.Close(), c.file.Close(), c.folder.Close())
+	}
+	return err
 }

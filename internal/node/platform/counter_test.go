@@ -9,13 +9,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
+	"tidewater.example/tidewater/merkle"
 )
 
 var (
-	owner       = Owner{Node: "n1"}
-	counterPath = "platform/" + owner.fileName()
+	genesis     = governancetest.NewWith(1, 3, 3, governancetest.AtVersion1).Genesis
+	owner       = Owner{Ledger: genesis.ID(), Node: "n1"}
+	counterPath = "platform/" + owner.folderName() + "/" + valueFile
 )
 
 func beginCounter(t testing.TB, fs vfs.FS) (c *Counter, start uint64, last Stamp) {
@@ -28,6 +31,13 @@ func beginCounter(t testing.TB, fs vfs.FS) (c *Counter, start uint64, last Stamp
 		t.Fatal(err)
 	}
 	return c, start, c.last
+}
+
+func check(t testing.TB, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func advance(t testing.TB, c *Counter, stamp Stamp) {
@@ -114,6 +124,41 @@ func TestCounterFailureIsFinal(t *testing.T) {
 	for _, err := range []error{first, c.Advance(Stamp{start, 1}, Reach{}), c.Advance(Stamp{start, 2}, Reach{})} {
 		if !errors.Is(err, syscall.EIO) {
 			t.Fatalf("got %v", err)
+		}
+	}
+}
+
+func TestAVoteWithoutAStampIsKeptUntilTheNextAdvance(t *testing.T) {
+	fs := vfs.NewMem()
+	c, start, _ := beginCounter(t, fs)
+	own := Stamp{start, 9}
+	advance(t, c, own)
+	c, _, _ = beginCounter(t, fs)
+	check(t, c.NoteVote(7))
+	for range 2 {
+		if c, start, _ = beginCounter(t, fs); c.VotedIn() != 7 || !c.Trusts(own) || c.Trusts(Stamp{own.Start, 8}) {
+			t.Fatalf("it has voted in term %d, and its last advance is %v", c.VotedIn(), c.last)
+		}
+	}
+	advance(t, c, Stamp{start, 1})
+	if c, _, _ = beginCounter(t, fs); c.VotedIn() != 0 || c.Trusts(own) || !c.Trusts(Stamp{start, 1}) {
+		t.Errorf("after an advance it has voted in term %d, and its last advance is %v", c.VotedIn(), c.last)
+	}
+}
+
+func TestTheMarkAndTheVoteOutlastStartsAndFlippedBits(t *testing.T) {
+	fs, reach := vfs.NewMem(), Reach{Term: 9, LastTerm: 8, Size: 72, MarkSize: 70, MarkRoot: merkle.Hash{1, 2}, Switched: true}
+	c, start, _ := beginCounter(t, fs)
+	check(t, c.Advance(Stamp{start, 1}, reach))
+	c, _, _ = beginCounter(t, fs)
+	check(t, c.NoteVote(10))
+	data, err := disk.ReadFile(fs, counterPath)
+	check(t, err)
+	for at := range data {
+		flipped := slices.Clone(data)
+		flipped[at] ^= 1
+		if read := decode(flipped, c.place); read != c.value || read.reach != reach || read.votedIn != 10 {
+			t.Fatalf("with byte %d flipped it reads %+v", at, read)
 		}
 	}
 }

@@ -1,70 +1,94 @@
 package platform
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/node/disk"
 )
 
-// The counter's file has two pages, which are written in turn, so a torn write leaves the value
-// before it. A page holds its record twice, so a flipped bit does not set the counter back. Notes may follow.
-const (
-	counterFormat      = 1
-	counterPageBytes   = 4096
-	counterRecordBytes = 1 + 4*8 + disk.ChecksumBytes
-)
+// valueFile is the one file in a counter's folder.
+const valueFile = "value.counter"
 
-// reading is a counter's value.
-type reading struct {
-	writes uint64 // 0 if the counter is missing or unreadable
-	start  uint64
-	last   Stamp // until the first advance, sync 0 of the first start
-}
+func (c *Counter) path() string { return c.fs.PathJoin(c.home, valueFile) }
 
-// newestReading finds the newest intact record in a counter's file.
-func newestReading(data []byte, place uint64) (newest reading) {
-	for _, offset := range []int{0, counterRecordBytes, counterPageBytes, counterPageBytes + counterRecordBytes} {
-		if offset+counterRecordBytes > len(data) {
-			break
-		}
-		record, ok := disk.Unseal(data[offset:offset+counterRecordBytes], place)
-		field := func(i int) uint64 { return binary.LittleEndian.Uint64(record[1+8*i:]) }
-		if ok && record[0] == counterFormat && field(0) > newest.writes {
-			newest = reading{writes: field(0), start: field(1), last: Stamp{Start: field(2), Sync: field(3)}}
-		}
+// find returns what has the counter's name, if anything, and where its value is.
+func (c *Counter) find() (named os.FileInfo, path string, err error) {
+	if named, err = c.stat(c.home); named != nil && named.IsDir() {
+		return named, c.path(), err
 	}
-	return newest
+	return named, c.earlierFile(named), err
 }
 
-// decode takes the counter's value from its file.
-func (c *Counter) decode(data []byte) {
-	c.reading = newestReading(data, c.place)
-	c.found = keptNote[finding](data, findingOffset, c.place, c.writes)
-	c.reach = keptNote[Reach](data, reachOffset, c.place, c.writes)
-	if c.vote = keptNote[vote](data, voteOffset, c.place, c.writes); c.vote.Term > 0 {
-		c.last = c.vote.Last
+// peek reads the counter as any release has left it, and changes nothing.
+func (c *Counter) peek() error {
+	_, path, err := c.find()
+	if err != nil {
+		return err
 	}
+	data, err := disk.ReadFile(c.fs, path)
+	if err == nil {
+		c.value = decode(data, c.place)
+	} else if !errors.Is(err, os.ErrNotExist) && !disk.Unreadable(err) {
+		return err
+	}
+	c.claimed = path == c.path()
+	_, err = c.inherit()
+	return err
 }
 
-// load opens and reads the counter's file.
+// Claimed tells whether this release has taken the counter over, now or at an earlier start.
+func (c *Counter) Claimed() bool { return c.claimed }
+
+// Claim durably takes the counter over, so that no earlier release can start with it. Every method that changes
+// the counter does this first.
+func (c *Counter) Claim() error {
+	c.saving.Lock()
+	defer c.saving.Unlock()
+	if c.file != nil || c.failed != nil {
+		return c.failed
+	}
+	err := c.load()
+	if err == nil {
+		err = c.takeOverFirst()
+	}
+	if err != nil {
+		c.failed = fmt.Errorf("opening the platform counter: %w", err)
+	}
+	c.claimed = c.claimed || err == nil
+	return c.failed
+}
+
+// load opens the counter's file, in a folder that it makes if need be, and reads what the disk holds of it.
 func (c *Counter) load() error {
-	file, data, err := openDurably(c.fs, c.dir, c.path)
+	named, path, err := c.find()
+	if err == nil && path != c.path() {
+		err = c.makeHome(named)
+	}
+	if err == nil {
+		err = disk.SyncDir(c.fs, c.dir)
+	}
+	if err != nil {
+		return err
+	}
+	file, data, err := openDurably(c.fs, c.home, c.path())
 	if disk.Unreadable(err) {
 		// A page that can still be read may be a step behind, and vouch for an old disk. So all of it counts as lost.
-		if err = c.fs.Rename(c.path, c.path+disk.SetAsideSuffix); err == nil {
-			file, data, err = openDurably(c.fs, c.dir, c.path)
+		if err = c.fs.Rename(c.path(), c.path()+disk.SetAsideSuffix); err == nil {
+			file, data, err = openDurably(c.fs, c.home, c.path())
 		}
 	}
 	if err != nil {
 		return err
 	}
-	c.file, c.pages = file, disk.NewOverwriter(c.fs)
-	c.decode(data)
+	if c.folder, err = c.fs.OpenDir(c.dir); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	c.file, c.pages, c.value = file, disk.NewOverwriter(c.fs), decode(data, c.place)
 	return nil
 }
 
@@ -85,31 +109,14 @@ func openDurably(fs vfs.FS, dir, path string) (vfs.File, []byte, error) {
 	return file, data, nil
 }
 
-// encode fills the page with the counter's value, and returns where in the file it goes.
-func (c *Counter) encode() (offset int64) {
-	record, last := append(c.page[:0], counterFormat), c.recorded()
-	for _, field := range [...]uint64{c.writes, c.start, last.Start, last.Sync} {
-		record = binary.LittleEndian.AppendUint64(record, field)
-	}
-	copy(c.page[counterRecordBytes:], disk.Seal(record, 0, c.place))
-	clear(c.page[findingOffset:])
-	putNote(c, findingOffset, c.kept)
-	putNote(c, voteOffset, c.vote)
-	putNote(c, reachOffset, c.reach)
-	return int64(c.writes%2) * counterPageBytes
-}
-
 func (c *Counter) save() error {
 	if c.failed != nil {
 		return c.failed
 	}
 	c.writes++
-	if c.released != nil {
-		c.kept = c.released.finding
-	}
-	offset := c.encode()
+	offset := c.encode(&c.page, c.place)
 	if err := c.pages.Overwrite(c.file, c.page[:], offset); err != nil {
-		c.failed = fmt.Errorf("advancing the platform counter in %s: %w", c.path, err)
+		c.failed = fmt.Errorf("advancing the platform counter in %s: %w", c.path(), err)
 	}
 	return c.keepName()
 }
@@ -119,16 +126,16 @@ func (c *Counter) save() error {
 //
 // If the whole folder is another, the next start may find either. Both have the counter then, and it moves no more.
 func (c *Counter) keepName() error {
-	if c.failed != nil {
+	if c.failed != nil || c.file == nil {
 		return c.failed
 	}
-	err := disk.StillAt(c.fs, c.path, c.file)
+	err := disk.StillAt(c.fs, c.path(), c.file)
 	if errors.Is(err, disk.ErrRemoved) {
 		err = c.putBack()
 	}
 	if err != nil {
 		// This is no damage that a node could mend by opening its stores again, so the cause is only quoted.
-		c.failed = fmt.Errorf("keeping the platform counter in %s: %s", c.path, err.Error())
+		c.failed = fmt.Errorf("keeping the platform counter in %s: %s", c.path(), err.Error())
 	}
 	return c.failed
 }
@@ -137,23 +144,32 @@ func (c *Counter) keepName() error {
 const strangerSuffix = ".replaced"
 
 func (c *Counter) putBack() error {
-	if stranger, err := disk.ReadFile(c.fs, c.path); err == nil && newestReading(stranger, c.place).last.Sync > 0 {
+	named, path, err := c.find()
+	if err != nil {
+		return err
+	}
+	if stranger, err := disk.ReadFile(c.fs, path); err == nil && decode(stranger, c.place).last.Sync > 0 {
 		if c.last.Sync == 0 { // That is the true one, then.
 			return errors.New("a counter that has been used has taken the place of this new one; start the node again")
 		}
-		if err := disk.ReplaceFile(c.fs, c.path+strangerSuffix, stranger); err != nil {
+		if err := disk.ReplaceFile(c.fs, c.home+strangerSuffix, stranger); err != nil {
+			return err
+		}
+	}
+	if path != c.path() {
+		if err := errors.Join(c.makeHome(named), disk.SyncDir(c.fs, c.dir)); err != nil {
 			return err
 		}
 	}
 	data := make([]byte, 2*counterPageBytes)
-	copy(data[c.encode():], c.page[:])
-	if err := disk.ReplaceFile(c.fs, c.path, data); err != nil {
+	copy(data[c.encode(&c.page, c.place):], c.page[:])
+	if err := disk.ReplaceFile(c.fs, c.path(), data); err != nil {
 		return err
 	}
 	if err := disk.StillAt(c.fs, c.dir, c.folder); err != nil {
 		return err
 	}
-	file, err := c.fs.OpenReadWrite(c.path, vfs.WriteCategoryUnspecified)
+	file, err := c.fs.OpenReadWrite(c.path(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -14,12 +14,13 @@ import (
 )
 
 func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
-	for _, harm := range []string{"removed", "replaced by an old copy", "removed while idle", "in a replaced folder"} {
+	for _, harm := range []string{"removed", "replaced by an old copy", "removed while idle", "removed with its folder", "replaced by a plain file", "in a replaced folder"} {
 		t.Run(harm, func(t *testing.T) {
 			home := &nodedir.Node{DataDir: t.TempDir(), Settings: nodedir.Settings{Name: owner.Node, Platform: t.TempDir() + "/platform"}}
 			dir := home.Settings.Platform
-			path := filepath.Join(dir, owner.fileName())
-			c, err := OpenNodeCounter(vfs.Default, owner.Ledger, home)
+			folder := filepath.Join(dir, owner.folderName())
+			path := filepath.Join(folder, valueFile)
+			c, err := OpenNodeCounter(vfs.Default, genesis, home)
 			check(t, err)
 			start, err := c.Begin()
 			check(t, err, c.Advance(Stamp{start, 1}, Reach{}))
@@ -30,7 +31,13 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 			case "replaced by an old copy":
 				check(t, disk.ReplaceFile(vfs.Default, path, old))
 			case "in a replaced folder":
-				check(t, os.Rename(dir, dir+".hidden"), os.Mkdir(dir, 0o700), os.WriteFile(path, old, 0o600))
+				check(t, os.Rename(dir, dir+".hidden"), os.MkdirAll(folder, 0o700), os.WriteFile(path, old, 0o600))
+			case "removed with its folder":
+				check(t, os.Rename(folder, folder+".gone"))
+			case "replaced by a plain file":
+				c.saving.Lock()
+				check(t, os.RemoveAll(folder), os.WriteFile(folder, old, 0o600))
+				c.saving.Unlock()
 			default:
 				check(t, os.Remove(path))
 			}
@@ -42,7 +49,7 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 				}
 			}
 			_ = c.Close()
-			if kept, err := os.ReadFile(path + strangerSuffix); harm == "replaced by an old copy" && !bytes.Equal(kept, old) {
+			if kept, err := os.ReadFile(folder + strangerSuffix); harm == "replaced by an old copy" && !bytes.Equal(kept, old) {
 				t.Errorf("the file that it replaced is not kept (%v)", err)
 			}
 
@@ -57,16 +64,14 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 }
 
 func FuzzCounterFile(f *testing.F) {
-	c := &Counter{reading: reading{writes: 2, start: 7}, kept: finding{Of: 1, Folder: 9}, vote: vote{3, Stamp{6, 1}}, reach: Reach{3, 2, 50}}
-	c.encode()
-	f.Add(c.page[:400])
+	var page [counterPageBytes]byte
+	(&value{writes: 2, start: 7, votedIn: 3, reach: Reach{Term: 3, LastTerm: 2, Size: 50}}).encode(&page, 0)
+	f.Add(page[:400])
+	f.Add(earlierPages(0, earlierRecord{1, 2, 7, Stamp{6, 1}}, voteNote{3, Stamp{5, 1}}, reachNote{3, 2, 50})[:400])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var read, back Counter
-		read.decode(data)
-		read.kept = read.found
-		again := make([]byte, 2*counterPageBytes)
-		copy(again[read.encode():], read.page[:])
-		if back.decode(again); read.writes > 0 && (back.reading != read.reading || back.found != read.found || back.vote != read.vote || back.reach != read.reach) {
+		var page [counterPageBytes]byte
+		read, again := decode(data, 0), make([]byte, 2*counterPageBytes)
+		if copy(again[read.encode(&page, 0):], page[:]); read.writes > 0 && decode(again, 0) != read {
 			t.Error("what was read is not written the same")
 		}
 	})
@@ -96,7 +101,7 @@ func TestANewCounterLeavesTheTrueOneThatComesBack(t *testing.T) {
 	home := &nodedir.Node{DataDir: t.TempDir(), Settings: nodedir.Settings{Name: owner.Node, Platform: t.TempDir() + "/platform"}}
 	dir := home.Settings.Platform
 	begin := func() (*Counter, uint64) {
-		c, err := OpenNodeCounter(vfs.Default, owner.Ledger, home)
+		c, err := OpenNodeCounter(vfs.Default, genesis, home)
 		check(t, err)
 		start, err := c.Begin()
 		check(t, err)

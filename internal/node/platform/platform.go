@@ -4,11 +4,9 @@
 package platform
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"tidewater.example/tidewater/governance"
@@ -38,33 +36,13 @@ func Open(dir string) (*Platform, error) {
 
 // OpenOrCreate first gives the folder a new key if it has none.
 func OpenOrCreate(dir string) (*Platform, error) {
-	if err := files.MakeDir(dir); err != nil {
-		return nil, err
+	if opened, err := Open(dir); !errors.Is(err, fs.ErrNotExist) {
+		return opened, err
 	}
-	if err := createKey(filepath.Join(dir, keyFile)); err != nil {
-		return nil, err
-	}
-	if err := files.SyncDir(dir); err != nil {
+	if err := files.CreateOnce(filepath.Join(dir, keyFile), sig.MarshalKey(sig.GenerateKey())); err != nil {
 		return nil, err
 	}
 	return Open(dir)
-}
-
-// createKey makes a key unless there is one. It links the whole file into place, so that neither a kill nor a
-// program that races with it finds an empty one.
-func createKey(path string) error {
-	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	draft := filepath.Join(filepath.Dir(path), ".new-"+rand.Text())
-	if err := sig.WriteKeyFile(draft, sig.GenerateKey()); err != nil {
-		return err
-	}
-	defer os.Remove(draft)
-	if err := os.Link(draft, path); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return nil
 }
 
 // Key returns what the members must accept.

@@ -31,7 +31,7 @@ func TestACounterThatCannotBeReadCountsAsLost(t *testing.T) {
 			return trusted, stamps
 		}
 		_, stamps := run()
-		fs.Lose("platform/"+owner.fileName(), page*counterPageBytes, page*counterPageBytes+1)
+		fs.Lose(counterPath, page*counterPageBytes, page*counterPageBytes+1)
 		trusted, stamps := run(stamps...)
 		if later, _ := run(stamps...); trusted != 0 || later != 1 {
 			t.Errorf("without page %d it trusts %d earlier stamps, and at the next start %d", page, trusted, later)
