@@ -20,5 +20,6 @@
 //
 // Each testdata/networks/VERSION.tar.gz is a whole network that the release ran until it was killed under load,
 // written by killed.sh beside it. In VERSION-joined.tar.gz, written by joined.sh, one node came from a snapshot.
+// In VERSION-damaged.tar.gz, written by damaged.sh, the history has holes, remnants and an accepted loss.
 // Their private keys serve these tests alone.
 package compatibility

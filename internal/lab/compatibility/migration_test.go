@@ -48,7 +48,8 @@ func (n revived) checkStartsOnItsOwnStores() {
 			n.t.Errorf("%s has lost its state", node)
 		}
 	}
-	n.run("bill surrender shipper1/OLD-1 --as net/members/bank1")
+	n.run("bill show shipper1/OLD-1 --as net/members/bank1")
+	n.run("record put started again --as net/members/bank1")
 }
 
 // A disk of the last release is trusted by its files' times, so a migration that is cut short must leave those alone.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -49,8 +50,8 @@ func revive(t *testing.T, archive, code string) revived {
 	for node, address := range addresses {
 		check(t, nodedir.EditSettings(n.NodeDir(node), func(s *nodedir.Settings) { s.Listen, s.Metrics, s.Dial = address, "", addresses }))
 	}
-	for _, name := range append(n.Members(), "auditor1") {
-		profile := must(client.LoadProfile(n.Profile(name)))
+	for _, path := range slices.Concat(must(filepath.Glob(n.dir+"/net/*/*/profile.json")), must(filepath.Glob(n.dir+"/*/profile.json"))) {
+		profile := must(client.LoadProfile(filepath.Dir(path)))
 		profile.Addresses = addresses
 		check(t, profile.Save())
 	}
@@ -112,6 +113,13 @@ func TestANetworkKilledUnder010IsRaisedToVersion2(t *testing.T) {
 
 func TestANetworkKilledUnder020StartsOnItsOwnStores(t *testing.T) {
 	revive(t, "testdata/networks/0.2.0.tar.gz", "0.3.0").checkStartsOnItsOwnStores()
+}
+
+func TestANetworkKilledUnder030StartsOnItsOwnStores(t *testing.T) {
+	t.Parallel()
+	n := revive(t, "testdata/networks/0.3.0.tar.gz", "")
+	n.checkStartsOnItsOwnStores()
+	n.checkOldReceipts(t.Context())
 }
 
 // checkOldReceipts finishes the stored network's bill, and finds each of its receipts on every node and in an export.
