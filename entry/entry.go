@@ -25,18 +25,19 @@ const Format = 1
 // Kind is an entry's first byte.
 type Kind byte
 
-// The kinds of entry. Members cause only writes; the leader appends the last three.
+// The kinds of entry. Members cause only writes; the leader appends the last four.
 const (
 	KindGenesis Kind = 1 + iota
 	KindWrite
 	KindRoot
 	KindTransition
 	KindHandover
+	KindElection
 )
 
 func (k Kind) String() string {
-	names := [...]string{"genesis", "write", "root", "transition", "handover"}
-	if k < KindGenesis || k > KindHandover {
+	names := [...]string{"genesis", "write", "root", "transition", "handover", "election"}
+	if k < KindGenesis || k > KindElection {
 		return fmt.Sprintf("unknown kind %d", byte(k))
 	}
 	return names[k-KindGenesis]

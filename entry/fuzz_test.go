@@ -20,6 +20,12 @@ func FuzzFormats(f *testing.F) {
 	f.Add(entry.Genesis([]byte("{}")))
 	f.Add(entry.Transition(set))
 	f.Add(entry.Handover(entry.Link{Set: set, Path: []merkle.Hash{{}}, Certificate: &entry.Certificate{Signers: []entry.Signer{{Node: "n1"}}}}))
+	root := entry.SignedRoot{Position: 3, Root: &entry.Root{Term: 1, Leader: "n1"}}
+	f.Add(entry.TwoStories{First: root, Second: root, Path: []merkle.Hash{{}}}.Append(nil))
+	election := entry.Election{Campaign: entry.Campaign{Term: 2, Candidate: "n1"}, Votes: []entry.Vote{{Node: "n1"}, {Node: "n2", Mark: entry.Mark{Term: 1, Size: 300}}}}
+	f.Add(election.Entry())
+	election.Certificate, election.Proof = &entry.Certificate{Signers: []entry.Signer{{Node: "n1"}}}, []merkle.Hash{{1}}
+	f.Add(election.Entry())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		same := func(what string, again []byte) {
 			if !bytes.Equal(again, data) {
@@ -47,6 +53,13 @@ func FuzzFormats(f *testing.F) {
 		}
 		if next, err := entry.ParseTransition(data); err == nil {
 			same("transition entry", entry.Transition(next))
+		}
+		if election, err := entry.ParseElection(data); err == nil {
+			same("election entry", election.Entry())
+		}
+		r := entry.NewReader(data)
+		if stories := r.TwoStories(); r.Finish("two stories") == nil {
+			same("two stories", stories.Append(nil))
 		}
 		if link, err := entry.ParseHandover(data); err == nil {
 			same("handover entry", entry.Handover(link))

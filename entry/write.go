@@ -137,7 +137,9 @@ func (s *Seal) WritesRoot(saved []merkle.Hash) merkle.Hash {
 // UnitLength returns how many entries, starting with first, are replicated, adopted and truncated
 // together. It is 0 for an entry in the middle of a request, and for a malformed write.
 func UnitLength(first []byte) int {
-	if KindOf(first) != KindWrite {
+	if kind := KindOf(first); kind == KindElection {
+		return 2 // with its term's first root entry
+	} else if kind != KindWrite {
 		return 1
 	}
 	r := open(first, KindWrite)

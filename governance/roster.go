@@ -26,8 +26,10 @@ var (
 	RosterKey      = []byte{rules.GovernancePrefix, 'r'}
 	LinkPrefix     = []byte{rules.GovernancePrefix, 'l'}
 	ProposalPrefix = []byte{rules.GovernancePrefix, 'p'}
-	provedPrefix   = []byte{rules.GovernancePrefix, 'c'}
-	pacePrefix     = []byte{rules.GovernancePrefix, 'q'}
+	// SwitchKey holds the position of the vote for proved elections, until the first election entry whose certificate covers it.
+	SwitchKey    = []byte{rules.GovernancePrefix, 's'}
+	provedPrefix = []byte{rules.GovernancePrefix, 'c'}
+	pacePrefix   = []byte{rules.GovernancePrefix, 'q'}
 )
 
 // LinkKey returns the key of the link that leads to a node set. Keys sort by set number.

@@ -74,6 +74,14 @@ func (e *Edge) Root() Hash {
 	return root
 }
 
+// Node implements Nodes, for the subtrees of the edge alone.
+func (e *Edge) Node(level int, index uint64) (Hash, error) {
+	if count := e.size >> level; count%2 == 1 && index == count-1 {
+		return e.hashes[bits.OnesCount64(count)-1], nil
+	}
+	return Hash{}, fmt.Errorf("node %d at level %d is not on the edge of a tree of size %d", index, level, e.size)
+}
+
 // Hashes returns a copy of the edge's hashes, the largest subtree first.
 func (e *Edge) Hashes() []Hash { return slices.Clone(e.hashes) }
 

@@ -124,6 +124,15 @@ func (c *Consortium) Node(name string) *Node {
 	return c.Nodes[slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Name == name })]
 }
 
+// NodeKey returns a node's signing key, or panics.
+func (c *Consortium) NodeKey(name string) *sig.PrivateKey { return c.Node(name).Key }
+
+// SignRoot signs a root entry as its leader, and returns its unit. That begins at position first, with the entries before.
+func (c *Consortium) SignRoot(first uint64, before [][]byte, root *entry.Root) [][]byte {
+	root.Signature = c.NodeKey(root.Leader).Sign(root.Message(c.Genesis.ID(), first+uint64(len(before))))
+	return append(before, root.Entry())
+}
+
 // Request signs writes as a member: with its governance key if the first is a governance op, and
 // otherwise with its writer key.
 func (c *Consortium) Request(member string, expiry entry.Time, writes ...entry.Write) *entry.Request {

@@ -39,8 +39,8 @@ func TestNetworkCarriesOnFromAGeneratedLedger(t *testing.T) {
 		t.Fatalf("the first whole run gives %+v, %v", first, err)
 	}
 	second, err := generate.Run(t.Context(), network, generate.Config{Bills: 10_500, Batch: 1})
-	if err != nil || second.Added != 502 {
-		t.Fatalf("500 more bills, between two root entries, give %+v, %v", second, err)
+	if err != nil || second.Added != 503 {
+		t.Fatalf("500 more bills, after an election entry and between two root entries, give %+v, %v", second, err)
 	}
 
 	if err := network.Up(t.Context()); err != nil {

@@ -191,9 +191,12 @@ func (w *writer) save(r *round) (count uint64, err error) {
 // commit appends a root entry, has a majority sign it, and syncs.
 func (w *writer) commit() error {
 	leader := w.voters[0].Name
-	root := w.State.NextRoot(w.term, leader, w.now(), w.Ledger)
-	root.Signature = w.nodeKeys[leader].Sign(root.Message(w.id, w.State.Size()))
-	units, err := w.State.PrepareEntries([][]byte{root.Entry()}, true)
+	before, root, err := w.State.StageRoot(w.term, leader, w.now(), w.Ledger, func(node string) *sig.PrivateKey { return w.nodeKeys[node] })
+	if err != nil {
+		return err
+	}
+	root.Signature = w.nodeKeys[leader].Sign(root.Message(w.id, w.State.Size()+uint64(len(before))))
+	units, err := w.State.PrepareEntries(append(before, root.Entry()), true)
 	if err == nil {
 		err = w.State.Apply(units[0], w.Ledger)
 	}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -113,8 +114,10 @@ func TestAnAuditFindsFaultsAfterAGap(t *testing.T) {
 			return append(header.Append(nil), l.Request("shipper1", now, issue("FORGED")).Bodies[0]...)
 		},
 		"Merkle root is not": func(l *ledger) []byte { return l.rootEntry(func(r *entry.Root) { r.Tree[0]++ }) },
-		"signed by a voter":  func(l *ledger) []byte { return l.rootEntry(func(r *entry.Root) { r.Leader = "n2" }) },
-		"term or time":       func(l *ledger) []byte { return l.rootEntry(func(r *entry.Root) { r.Time-- }) },
+		"signed by a voter": func(l *ledger) []byte {
+			return bytes.Replace(l.rootEntry(func(*entry.Root) {}), []byte("n1"), []byte("n2"), 1)
+		},
+		"term or time": func(l *ledger) []byte { return l.rootEntry(func(r *entry.Root) { r.Time-- }) },
 	} {
 		l, dir := found().grow("A", 900), t.TempDir()
 		l.record(forge(l))

@@ -63,11 +63,11 @@ func (l *ledger) record(entries ...[]byte) {
 	}
 }
 
-func (l *ledger) apply(e []byte) {
-	if err := l.machine.Apply(must(l.machine.PrepareEntries([][]byte{e}, true))[0], &l.tree); err != nil {
+func (l *ledger) apply(unit ...[]byte) {
+	if err := l.machine.Apply(must(l.machine.PrepareEntries(unit, true))[0], &l.tree); err != nil {
 		panic(err)
 	}
-	l.record(e)
+	l.record(unit...)
 }
 
 func (l *ledger) write(member string, writes ...entry.Write) {
@@ -81,8 +81,7 @@ func (l *ledger) write(member string, writes ...entry.Write) {
 func (l *ledger) rootEntry(edit func(*entry.Root)) []byte {
 	root := l.machine.NextRoot(1, "n1", now, &l.tree)
 	edit(root)
-	root.Signature = l.Node("n1").Key.Sign(root.Message(l.id(), l.size()))
-	return root.Entry()
+	return l.SignRoot(l.size(), nil, root)[0]
 }
 
 func (l *ledger) certify() {
@@ -91,7 +90,11 @@ func (l *ledger) certify() {
 }
 
 func (l *ledger) commit() {
-	l.apply(l.rootEntry(func(*entry.Root) {}))
+	before, root, err := l.machine.StageRoot(1, "n1", now, &l.tree, l.NodeKey)
+	if err != nil {
+		panic(err)
+	}
+	l.apply(l.SignRoot(l.size(), before, root)...)
 	if err := l.machine.Advance(); err != nil {
 		panic(err)
 	}

@@ -24,7 +24,7 @@ func TestAuditCountsWhatItChecked(t *testing.T) {
 	pinned := l.anchor()
 	l.replace("n4").grow("A", 3*batchEntries).export(t, dir)
 	report, err := l.audit(t, dir, pinned)
-	if err != nil || report.Size != l.size() || report.Root != l.tree.Root() || report.Transitions != 1 || report.Writes+report.RootEntries+3 != l.size() {
+	if err != nil || report.Size != l.size() || report.Root != l.tree.Root() || report.Transitions != 1 || report.Writes+report.RootEntries+4 != l.size() {
 		t.Fatalf("%+v, %v", report, err)
 	}
 	if _, err := l.audit(t, dir, found().grow("B", 100).anchor()); !errors.Is(err, receipt.ErrFork) {
@@ -141,11 +141,11 @@ func TestAuditCatchesWhatAMajorityCertified(t *testing.T) {
 		header := entry.Header{Time: now, Member: member, Sealed: true, Seal: entry.Seal{Entries: 1, Key: q.Key, Expiry: q.Expiry, Signature: q.Signature}}
 		return append(header.Append(nil), q.Bodies[0]...)
 	}
-	theft := trade.Transfer("shipper1/A2", 1, trade.Party{Member: "bank2"})
+	theft := trade.Transfer("shipper1/A3", 1, trade.Party{Member: "bank2"})
 	for reason, crime := range map[string]func(*ledger) []byte{
 		"not signed by":   func(l *ledger) []byte { return sealed(l, "bank1", "bank2", theft) },
 		"hold":            func(l *ledger) []byte { return sealed(l, "bank2", "bank2", theft) },
-		"has used":        func(l *ledger) []byte { return l.entries[2] },
+		"has used":        func(l *ledger) []byte { return l.entries[3] },
 		"state digest":    func(l *ledger) []byte { return l.rootEntry(func(r *entry.Root) { r.State[0] ^= 1 }) },
 		"Merkle root":     func(l *ledger) []byte { return l.rootEntry(func(r *entry.Root) { r.Tree[0] ^= 1 }) },
 		"runs backward":   func(l *ledger) []byte { return l.rootEntry(func(r *entry.Root) { r.Time-- }) },

@@ -26,7 +26,7 @@ func newGapped(t *testing.T, sources map[string]quirks) (gapped, source *host) {
 	fs := memory.CrashClone(vfs.CrashCloneCfg{})
 	log, err := disk.ReadFile(fs, "data/ledger/2.log")
 	must(t, err)
-	log[bytes.Index(log, []byte("key21"))] ^= 1
+	log[bytes.Index(log, []byte("key22"))] ^= 1
 	must(t, disk.ReplaceFile(fs, "data/ledger/2.log", log))
 	gapped = newHost(t, fs, people, newNetwork(t, source, sources))
 	if _, open := gapped.Ledger.Gap(); !open {

@@ -84,8 +84,8 @@ func (h *host) reopen() {
 	h.open(h.Peers)
 }
 
-func (h *host) apply(data []byte) {
-	units, err := h.State.PrepareEntries([][]byte{data}, true)
+func (h *host) apply(unit ...[]byte) {
+	units, err := h.State.PrepareEntries(unit, true)
 	must(h.t, err)
 	must(h.t, h.State.Apply(units[0], h.Ledger))
 	h.Ledger.Append(units[0].Entries, units[0].Leaves)
@@ -96,7 +96,7 @@ func (h *host) commit(bills, recordBytes int, snapshot bool) uint64 {
 	if h.Ledger.Size() == 0 {
 		h.apply(h.people.Genesis.Entry())
 	}
-	size, id := h.Ledger.Size(), h.people.Genesis.ID()
+	size := h.Ledger.Size()
 	writes := []entry.Write{trade.AppendRecord(fmt.Sprint("key", size), fmt.Sprint(size), make([]byte, recordBytes), false)}
 	for i := range uint64(bills) {
 		terms := trade.BillTerms{Commitment: trade.Commitment{1}, Holder: trade.Party{Member: "bank1"}}
@@ -104,10 +104,10 @@ func (h *host) commit(bills, recordBytes int, snapshot bool) uint64 {
 	}
 	unit, _ := h.State.Build(h.State.PrepareRequest(h.people.Request("shipper1", startTime+1000, writes...)), startTime)
 	h.Ledger.Append(unit.Entries, unit.Leaves)
-	root := h.State.NextRoot(1, "n1", startTime, h.Ledger)
+	before, root, err := h.State.StageRoot(1, "n1", startTime, h.Ledger, h.people.NodeKey)
+	must(h.t, err)
 	root.Snapshot = snapshot
-	root.Signature = h.people.Node("n1").Key.Sign(root.Message(id, h.Ledger.Size()))
-	h.apply(root.Entry())
+	h.apply(h.people.SignRoot(h.Ledger.Size(), before, root)...)
 	size = h.Ledger.Size()
 	h.Ledger.Commit(h.people.Certify(entry.Checkpoint{Size: size, Root: h.Ledger.Root()}, "n1", "n2", "n3"))
 	must(h.t, h.Ledger.Write(h.Ledger.Cut(platform.Stamp{Start: 1, Sync: size})))

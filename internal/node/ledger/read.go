@@ -79,7 +79,7 @@ func (l *Ledger) Read(from, end uint64, maxBytes int) ([][]byte, error) {
 		}
 		for _, data := range run {
 			over := bytes > maxBytes
-			if over && len(entries) > 0 && entry.UnitLength(data) > 0 {
+			if over && len(entries) > 0 && entry.UnitLength(data) > 0 && entry.KindOf(entries[len(entries)-1]) != entry.KindElection {
 				return entries, nil // the first unit alone was too large
 			}
 			if bytes += len(data); !over && bytes > maxBytes {

@@ -188,3 +188,16 @@ func TestPositionsPast32BitsAndOffsetsPast4GiB(t *testing.T) {
 		t.Fatalf("the last record is at %d (%v)", s.offset, err)
 	}
 }
+
+func TestReadKeepsAnElectionEntryWithItsRootEntry(t *testing.T) {
+	d := newDriver(t, 1, vfs.NewMem(), Tiny())
+	first, unit := d.Size(), [][]byte{new(entry.Election).Entry(), new(entry.Root).Entry()}
+	for range 2 {
+		d.Append(unit, []merkle.Hash{merkle.LeafHash(unit[0]), merkle.LeafHash(unit[1])})
+	}
+	for limit := range 2 * len(bytes.Join(unit, nil)) {
+		if got, err := d.Read(first, math.MaxUint64, limit); len(got) != 2 {
+			t.Fatalf("within %d bytes: %d entries (%v)", limit, len(got), err)
+		}
+	}
+}

@@ -60,6 +60,8 @@ func (l *log) Root() merkle.Hash {
 	return l.tree
 }
 
+func (l *log) Node(level int, index uint64) (merkle.Hash, error) { return l.ledger.Node(level, index) }
+
 func (l *log) RootAt(size uint64) (merkle.Hash, error) { return l.ledger.RootAt(size) }
 
 func (l *log) Holds(position uint64, leaves []merkle.Hash) bool {

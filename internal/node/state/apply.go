@@ -15,7 +15,10 @@ import (
 )
 
 // Tree is the Merkle tree over the entries applied so far.
-type Tree interface{ Root() merkle.Hash }
+type Tree interface {
+	Root() merkle.Hash
+	merkle.Nodes // only those of its edge are read
+}
 
 // Apply checks a prepared unit and applies it at the tip. On an error it leaves no trace. The error
 // wraps ErrStopped if this node is at fault, and is otherwise an *EntryError: the unit is invalid here.
@@ -79,6 +82,12 @@ func (m *Machine) applyUnit(u *Unit, tree Tree) (err error) {
 	if u.Kind == entry.KindWrite {
 		return m.applyWrites(u)
 	}
+	var before merkle.Hash // the tree that a root entry must name
+	if u.Kind == entry.KindRoot {
+		if before, err = m.applyElection(u, tree); err != nil {
+			return err
+		}
+	}
 	next := m.tip
 	next.size, next.sum, next.snapshot = m.tip.size+1, nil, false
 	switch u.Kind {
@@ -88,7 +97,9 @@ func (m *Machine) applyUnit(u *Unit, tree Tree) (err error) {
 		}
 		next.roster = governance.Found(keepingTxn{&m.txn}, m.genesis)
 	case entry.KindRoot:
-		err = m.checkRoot(u, tree)
+		if err := m.checkRoot(u, before); err != nil {
+			return &EntryError{len(u.Entries) - 1, err}
+		}
 		if next.time, next.snapshot = u.Time, u.Root.Snapshot; next.term != u.Root.Term {
 			next.term, next.leader = u.Root.Term, strings.Clone(u.Root.Leader)
 		}
@@ -117,18 +128,9 @@ func (m *Machine) NextRoot(term uint64, leader string, now entry.Time, tree Tree
 	}
 }
 
-// findVoter looks in both sets during a transition.
-func findVoter(roster *governance.Roster, name string) (entry.Voter, bool) {
-	voter, found := roster.Current.Voter(name)
-	if !found && roster.Next != nil {
-		return roster.Next.Voter(name)
-	}
-	return voter, found
-}
-
-func (m *Machine) checkRoot(u *Unit, tree Tree) error {
+func (m *Machine) checkRoot(u *Unit, tree merkle.Hash) error {
 	root, s := u.Root, u.signed
-	leader, isVoter := findVoter(m.tip.roster, root.Leader)
+	leader, isVoter := m.tip.roster.Voter(root.Leader)
 	if !s.trusted && (!s.checked || u.position != m.tip.size) {
 		s.check, s.checked = sig.Check{Message: root.Message(m.id, m.tip.size), Signature: root.Signature}, false
 		u.position = m.tip.size
@@ -142,7 +144,7 @@ func (m *Machine) checkRoot(u *Unit, tree Tree) error {
 		return fmt.Errorf("term %d has two leaders, %s and %s", root.Term, m.tip.leader, root.Leader)
 	case !s.verify(leader.Key):
 		return fmt.Errorf("the root entry is not signed by %s for this position", root.Leader)
-	case root.Tree != tree.Root():
+	case root.Tree != tree:
 		return errors.New("the root entry's Merkle root is not that of the entries before it")
 	case root.State != m.Digest():
 		return errors.New("the root entry's state digest is not that of the state before it")

@@ -191,22 +191,22 @@ func TestRootEntriesAreChecked(t *testing.T) {
 	c.people.NewNode("n9", "bank1")
 	c.save("shipper1", issue(1, "bank1"))
 	c.reject("term 0", c.rootEntry(func(r *entry.Root) { r.Term = 0 }))
-	check(t, c.follow(c.rootEntry(func(r *entry.Root) { r.Term = 5 })))
+	check(t, c.follow(c.rootUnit(5, "n1", func(*entry.Root) {})...))
 	c.reject("cannot follow term 5", c.rootEntry(func(r *entry.Root) { r.Term = 4 }))
 	c.reject("two leaders", c.rootEntry(func(r *entry.Root) { r.Leader = "n2" }))
-	c.reject("not a voter", c.rootEntry(func(r *entry.Root) { r.Term, r.Leader = 6, "n9" }))
+	c.reject("not a voter", c.rootUnit(6, "n9", func(*entry.Root) {})...)
 	c.reject("runs backward", c.rootEntry(func(r *entry.Root) { r.Time-- }))
 	c.reject("Merkle root", c.rootEntry(func(r *entry.Root) { r.Tree[0]++ }))
 	c.reject("state digest", c.rootEntry(func(r *entry.Root) { r.State[0]++ }))
 	c.reject("directory", c.rootEntry(func(r *entry.Root) { r.Directory[0]++ }))
-	c.reject("not signed", c.entries[2])
+	c.reject("not signed", c.entries[3])
 	// The signature was good at the position for which it was prepared.
-	replayed := must(c.PrepareEntriesAt(2, c.entries[2:], true))[0]
+	replayed := must(c.PrepareEntriesAt(3, c.entries[3:], true))[0]
 	if err := c.Apply(replayed, c.tree); err == nil || !strings.Contains(err.Error(), "not signed") {
 		t.Fatalf("a root entry at another position gives %v", err)
 	}
-	check(t, c.follow(c.rootEntry(func(r *entry.Root) { r.Term, r.Leader = 6, "n2" })))
-	if c.Rollback(3); c.Term() != 5 {
+	check(t, c.follow(c.rootUnit(6, "n2", func(*entry.Root) {})...))
+	if c.Rollback(4); c.Term() != 5 {
 		t.Fatalf("the term after a rollback is %d, want 5", c.Term())
 	}
 }
@@ -225,13 +225,9 @@ func TestHandoverNeedsProofOfItsTransition(t *testing.T) {
 	set, position := *c.Roster().Target, c.Size()
 	check(t, c.follow(entry.Transition(set)))
 	size := c.root(false)
-	var leaves leafNodes
-	for _, e := range c.entries {
-		leaves = append(leaves, merkle.LeafHash(e))
-	}
 	joint := entry.Checkpoint{Size: size, Root: c.tree.Root(), Joint: true}
 	handover := func(checkpoint entry.Checkpoint, at uint64, signers ...string) []byte {
-		path := must(merkle.ProveInclusion(leaves, at, size))
+		path := must(merkle.ProveInclusion(c.leaves(), at, size))
 		return entry.Handover(entry.Link{Position: position, Set: set, Path: path, Certificate: c.people.Certify(checkpoint, signers...)})
 	}
 	c.reject("certificate", handover(joint, position, "n1", "n2", "n4"))
@@ -241,7 +237,7 @@ func TestHandoverNeedsProofOfItsTransition(t *testing.T) {
 	good := handover(joint, position, "n1", "n2", "n3")
 	check(t, c.follow(good))
 	c.reject("under way", good)
-	c.reject("not a voter", c.rootEntry(func(r *entry.Root) { r.Term, r.Leader = 2, "n4" }))
+	c.reject("not a voter", c.rootUnit(2, "n4", func(*entry.Root) {})...)
 	if c.Rollback(position); c.Roster().Next != nil || !c.Roster().Current.Has("n4") {
 		t.Fatal("a rollback does not restore the node set")
 	}

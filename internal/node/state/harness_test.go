@@ -148,17 +148,24 @@ func (c *chain) save(member string, writes ...entry.Write) {
 	}
 }
 
-// rootEntry returns n1's next root entry, after edit has had its way with it.
+// rootUnit returns the unit of a leader's next root entry, after edit has had its way with that entry.
+func (c *chain) rootUnit(term uint64, leader string, edit func(*entry.Root)) [][]byte {
+	before, root, err := c.StageRoot(term, leader, c.now, c.tree, c.people.NodeKey)
+	check(c.t, err)
+	edit(root)
+	return c.people.SignRoot(c.Size(), before, root)
+}
+
+// rootEntry returns n1's next root entry, with no election entry before it.
 func (c *chain) rootEntry(edit func(*entry.Root)) []byte {
 	root := c.NextRoot(max(1, c.Term()), "n1", c.now, c.tree)
 	edit(root)
-	root.Signature = c.people.Node(root.Leader).Key.Sign(root.Message(c.people.Genesis.ID(), c.Size()))
-	return root.Entry()
+	return c.people.SignRoot(c.Size(), nil, root)[0]
 }
 
 func (c *chain) root(snapshot bool) uint64 {
 	c.t.Helper()
-	check(c.t, c.follow(c.rootEntry(func(r *entry.Root) { r.Snapshot = snapshot })))
+	check(c.t, c.follow(c.rootUnit(max(1, c.Term()), "n1", func(r *entry.Root) { r.Snapshot = snapshot })...))
 	return c.Size()
 }
 

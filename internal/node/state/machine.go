@@ -72,6 +72,8 @@ type point struct {
 	roster *governance.Roster
 	end    place // of the log of versions
 	bytes  int64 // of all changes since the machine was opened
+	// switchedAt is the row at governance.SwitchKey, or 0 if there is none.
+	switchedAt uint64
 
 	// Set after the genesis and root entries, the only places where the state can be committed.
 	sum      *lthash.Sum
@@ -105,6 +107,9 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 		}
 		if m.tip.roster, err = governance.DecodeRoster(row); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		if m.tip.switchedAt, err = loadSwitch(s); err != nil {
+			return nil, err
 		}
 	}
 	m.tipRoster.Store(m.tip.roster)

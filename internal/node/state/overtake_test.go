@@ -103,7 +103,7 @@ func TestAFenceHoldsAfterARestart(t *testing.T) {
 	check(t, c.Close())
 	c = c.resume(must(Open(configOn(files, c.people))))
 	defer c.Close()
-	if c.Size() != 3 {
+	if c.Size() != 4 {
 		t.Fatalf("the store has %d entries", c.Size())
 	}
 	c.expect(c.submitUntil(expiry, writes...), cutShort, "earlier 1")

@@ -14,13 +14,15 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-// Unit is a request's entries, or any other single entry, ready to be applied.
+// Unit is a request's entries, an election entry with the root entry after it, or any other single entry, ready to be applied.
 type Unit struct {
 	Entries [][]byte
 	Leaves  []merkle.Hash
 	Kind    entry.Kind
 	Time    entry.Time  // of writes and root entries; 0 for the rest
 	Root    *entry.Root // of a root entry
+	// Election is set if the unit begins with an election entry. Its Kind is that of the root entry.
+	Election *entry.Election
 
 	signed   *signed // nil once applied
 	position uint64  // for which a root entry's signature was checked
@@ -142,7 +144,7 @@ func splitUnits(first uint64, entries [][]byte) (units []*Unit, err error) {
 		}
 		end := i + length
 		if end > len(entries) {
-			return units, &EntryError{i, fmt.Errorf("the request has %d entries, but only %d follow", length, len(entries)-i)}
+			return units, &EntryError{i, fmt.Errorf("the unit has %d entries, but only %d follow", length, len(entries)-i)}
 		}
 		if len(spare) == 0 { // enough for the rest, if they are as long as this one
 			spare = make([]Unit, (len(entries)-i)/length)
@@ -150,8 +152,11 @@ func splitUnits(first uint64, entries [][]byte) (units []*Unit, err error) {
 		}
 		u := &spare[0]
 		u.Entries, u.Leaves, u.Kind = entries[i:end:end], leaves[i:end:end], entry.KindOf(entries[i])
+		if u.Kind == entry.KindElection {
+			u.Kind = entry.KindRoot
+		}
 		if first > 0 {
-			u.position = first + uint64(i)
+			u.position = first + uint64(end-1)
 		}
 		units, spare, i = append(units, u), spare[1:], end
 	}
@@ -167,10 +172,7 @@ func (m *Machine) parseUnit(u *Unit) *EntryError {
 	case entry.KindWrite:
 		return m.parseWrites(u)
 	case entry.KindRoot:
-		if u.Root, err = entry.ParseRoot(u.Entries[0]); err == nil {
-			u.Time = u.Root.Time
-			m.expectRootSignature(u)
-		}
+		return m.parseRoot(u)
 	case entry.KindGenesis:
 		_, err = entry.ParseGenesis(u.Entries[0])
 	case entry.KindTransition:
@@ -186,9 +188,25 @@ func (m *Machine) parseUnit(u *Unit) *EntryError {
 	return nil
 }
 
+func (m *Machine) parseRoot(u *Unit) *EntryError {
+	var err error
+	last := len(u.Entries) - 1
+	if last > 0 {
+		if u.Election, err = entry.ParseElection(u.Entries[0]); err != nil {
+			return &EntryError{0, err}
+		}
+	}
+	if u.Root, err = entry.ParseRoot(u.Entries[last]); err != nil {
+		return &EntryError{last, err}
+	}
+	u.Time = u.Root.Time
+	m.expectRootSignature(u)
+	return nil
+}
+
 func (m *Machine) expectRootSignature(u *Unit) {
 	if roster := m.tipRoster.Load(); roster != nil && u.position > 0 && !u.trusted {
-		leader, known := findVoter(roster, u.Root.Leader)
+		leader, known := roster.Voter(u.Root.Leader)
 		u.signed.check = sig.Check{Key: leader.Key, Message: u.Root.Message(m.id, u.position), Signature: u.Root.Signature}
 		u.signed.checked = known
 	}

@@ -40,7 +40,7 @@ func TestAUnitThatRewritesItsRowsOverAndOverIsAppliedInLittleMemory(t *testing.T
 	follower.gatherFrom = 10 << 10
 	check(t, follower.follow(leader.entries[1:21]...))
 	size, digest := follower.Size(), follower.Digest()
-	check(t, follower.follow(leader.entries[21:len(leader.entries)-1]...))
+	check(t, follower.follow(leader.entries[21:len(leader.entries)-2]...))
 	if got, all := follower.Backlog(), leader.Backlog(); got > all/5 {
 		t.Errorf("it keeps %d bytes of the %d that were written", got, all)
 	}

@@ -81,6 +81,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 		return err
 	}
 	if roster != m.tip.roster {
+		m.noteSwitch(roster)
 		var listed bool
 		// The roster forgets only revoked keys. Before version 3 of apply, such a key passed for a writer key in the
 		// rest of its request, and entries of that kind must still replay.

@@ -111,6 +111,9 @@ func (c *run) readEntry(position uint64, data []byte) error {
 		return c.readWrite(position, data)
 	case entry.KindRoot:
 		return c.readRoot(position, data)
+	case entry.KindElection:
+		_, err := entry.ParseElection(data)
+		return err
 	case entry.KindTransition:
 		return c.readTransition(position, data)
 	case entry.KindHandover:
