@@ -55,13 +55,29 @@ async function judge(): Promise<HTMLElement[]> {
 }
 
 function judgeReceipt(inputs: Inputs): HTMLElement[] {
+  const isProofUnused = inputs.proof && !inputs.anchor;
+  if (isProofUnused) inputs = { ...inputs, proof: undefined };
   try {
     const proved = verify(inputs);
-    return [validVerdict(proved), ...provedSections(proved)];
+    const lacksAnchor = () =>
+      verdict(
+        "undecided",
+        "The receipt is valid, but the consistency proof was not checked",
+        "Such a proof joins a receipt to an anchor. Add the anchor, or remove the proof.",
+      );
+    return [isProofUnused ? lacksAnchor() : validVerdict(proved), ...provedSections(proved)];
   } catch (error) {
     const isTrue = error instanceof Invalid && error.reason === "not-compared";
     return [rejection(error), ...(isTrue ? provedSections(verify({ ...inputs, document: undefined })) : [])];
   }
+}
+
+/** A fault in the genesis, the anchor or the proof says nothing against the receipt. */
+function headline({ reason, subject }: Invalid): [tone: "invalid" | "undecided", title: string] {
+  if (reason === "document") return ["invalid", "The document does not match"];
+  if (reason === "not-compared") return ["undecided", "The receipt is valid, but the document was not compared"];
+  if (reason === "needs-proof" || subject === "the consistency proof") return ["undecided", "Not proved"];
+  return subject === "the genesis" || subject === "the anchor" ? ["undecided", "No verdict"] : ["invalid", "Not valid"];
 }
 
 function rejection(error: unknown): HTMLElement {
@@ -70,13 +86,7 @@ function rejection(error: unknown): HTMLElement {
     return verdict("undecided", "No verdict", `The files could not be checked. Choose them again. (${String(error)})`);
   }
   const sentence = `${error.message.charAt(0).toUpperCase()}${error.message.slice(1)}.`;
-  const title = {
-    document: "The document does not match",
-    "not-compared": "The receipt is valid, but the document was not compared",
-    "needs-proof": "Not proved",
-  }[error.reason as string];
-  const isOpen = error.reason === "not-compared" || error.reason === "needs-proof";
-  const section = verdict(isOpen ? "undecided" : "invalid", title ?? "Not valid", sentence);
+  const section = verdict(...headline(error), sentence);
   section.append(element("small", "", `Rule: ${error.reason}`));
   return section;
 }

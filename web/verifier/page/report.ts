@@ -1,5 +1,6 @@
 // Puts a verdict into words.
 
+import { base64 } from "@scure/base";
 import type { Entry, Genesis, Proved } from "../src/index.js";
 import { element } from "./element.js";
 
@@ -53,6 +54,7 @@ function entryRows(entry: Entry): Row[] {
         ...(entry.certified ? [["at that time", `bill ${entry.document} ${entry.certified}`] satisfies Row] : []),
         ledgerTime(entry.time),
         ...entry.facts.map(({ name, value }): Row => [name, value]),
+        ...(entry.commitment ? [["commitment", base64.encode(entry.commitment)] satisfies Row] : []),
         entry.reference ? ["reference", entry.reference] : ["builds on", `version ${entry.version}`],
       ];
     case "root":
@@ -93,6 +95,10 @@ function limits({ entry, documentMatched, hasSalt, insideRequest, anchor, size }
   ];
   if (entry.kind === "write" && entry.commitment) {
     if (documentMatched) limits.push("That what the document says is true. The ledger never saw its contents.");
+    else if (entry.certified)
+      limits.push(
+        "Which file is the bill. Check it against the receipt of its issue, which must show the same commitment.",
+      );
     else if (hasSalt) limits.push("Which file was recorded. Add the document to check that.");
     else limits.push("Which file was recorded. This receipt has no salt; ask for the one that the writer got.");
   }

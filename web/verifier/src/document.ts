@@ -11,26 +11,29 @@ export const maxDocumentBytes = 64 << 20;
 const maxExponent = 400;
 
 /**
- * Checks that the file is the one to which an entry commits. The issue of a bill may instead commit to the
+ * Checks that the file is the one to which an entry commits. The issue or certification of a bill may instead commit to the
  * transport document inside a DCSA issuance request.
  */
 export function checkDocument(
   file: Uint8Array,
   salt?: Uint8Array,
   commitment?: Uint8Array,
-  issuesBill = false,
+  event?: string,
 ): "whole" | "inside" {
   const whole = checksum(file);
-  demand(
-    commitment?.some(Boolean),
-    "not-compared",
-    "this entry commits to no document; use the receipt of the document's issue",
-  );
-  demand(salt?.length === 32, "not-compared", "the receipt has no salt; ask for the receipt that the writer got");
+  const certifies = event === "bill certify";
+  const noDocument = certifies
+    ? "this entry certifies that there was no such bill"
+    : "this entry commits to no document; use the receipt of the document's issue";
+  const noSalt = certifies
+    ? "a certification has the document's commitment, and its salt is in the receipt of the bill's issue; check the document against that receipt, and see that both show the same commitment"
+    : "the receipt has no salt; ask for the receipt that the writer got";
+  demand(commitment?.some(Boolean), "not-compared", noDocument);
+  demand(salt?.length === 32, "not-compared", noSalt);
   const matches = (sum: Uint8Array) => equalBytes(sha256(concatBytes(salt, sum)), commitment!);
   if (matches(whole)) return "whole";
   const value = parseContainer(textOf(file));
-  const inside = issuesBill ? transportInside(value ?? {}) : undefined;
+  const inside = event === "bill issue" || certifies ? transportInside(value ?? {}) : undefined;
   const cause = value
     ? "its content, or the receipt's salt, has changed"
     : "its bytes, which include its line ends, or the receipt's salt, have changed";

@@ -21,6 +21,8 @@ export class Invalid extends Error {
   constructor(
     readonly reason: Reason,
     message: string,
+    /** The input at fault, such as "the receipt" or "the anchor", if it is one alone. */
+    readonly subject?: string,
   ) {
     super(message);
   }
@@ -36,6 +38,6 @@ export function within<T>(subject: string, check: () => T): T {
   try {
     return check();
   } catch (error) {
-    throw error instanceof Invalid ? new Invalid(error.reason, `${subject}: ${error.message}`) : error;
+    throw error instanceof Invalid ? new Invalid(error.reason, `${subject}: ${error.message}`, subject) : error;
   }
 }

@@ -124,7 +124,7 @@ const claim: Field = (reader, into) => {
   demand(state && heldBy, "malformed", "it names no state or no holder");
   const credit = textThat((text) => text === "" || isId(text), reader, 200);
   const lock = credit && `drawing ${textThat(isNumber, reader, 100)} of credit ${credit}`;
-  reader.bytes(32); // the bill's commitment, whose salt is in the receipt of its issue
+  commitment(reader, into); // the bill's, whose salt is in the receipt of its issue
   into.certified = `was ${state}, and held by ${heldBy}`;
   const facts = {
     "bill's version": `${version}`,

@@ -62,7 +62,7 @@ const anchorOrReceiptShape: Shape<Omit<ReturnType<typeof anchorShape>, "format">
 
 /** Returns what the receipt proves, or throws an {@link Invalid} that names the first rule to fail. */
 export function verify({ ledger, ...files }: Inputs): Proved {
-  demand(files.anchor || !files.proof, "malformed", "a consistency proof is of use only with an anchor");
+  if (files.proof && !files.anchor) throw new TypeError("a consistency proof is of use only with an anchor");
   const receipt = within("the receipt", () => read(files.receipt, receiptShape, "receipt"));
   const anchor =
     files.anchor && within("the anchor", () => read(files.anchor!, anchorOrReceiptShape, "anchor", "receipt"));
@@ -79,11 +79,10 @@ export function verify({ ledger, ...files }: Inputs): Proved {
   const entry = within("the entry", () => readEntry(receipt.entry));
   const anchored = anchor && compareWithAnchor(certificate, anchor.certificate, proof);
 
-  const commitment = entry.kind === "write" ? entry.commitment : undefined;
-  const issuesBill = entry.kind === "write" && entry.event === "bill issue";
+  const write = entry.kind === "write" ? entry : undefined;
   const matched =
     files.document &&
-    within("the document", () => checkDocument(files.document!, receipt.salt, commitment, issuesBill));
+    within("the document", () => checkDocument(files.document!, receipt.salt, write?.commitment, write?.event));
 
   return {
     position: receipt.position,

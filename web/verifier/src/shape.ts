@@ -20,15 +20,10 @@ function kindOf(value: unknown): string | undefined {
 /** Reads a file of the given shape, which is of one of the given kinds. No number is ever rounded. */
 export function read<T>(file: Uint8Array, shape: Shape<T>, ...kinds: string[]): T {
   demand(file.length <= maxFileBytes, "malformed", "the file is larger than 16 MiB");
-  let text: string, value: unknown;
-  try {
-    const encoding = encodingOf(file);
-    text = new TextDecoder(encoding, { fatal: encoding === "utf-8" }).decode(file);
-    value = JSON.parse(text);
-  } catch (error) {
-    throw new Invalid("malformed", `the file is not JSON in UTF-8 (${String(error)})`);
-  }
+  const text = textOf(file);
+  const value = valueOf(text);
   const kind = kindOf(value);
+  demand(kind || "format" in value, "malformed", foreign);
   const name = kind === "anchor" ? "an anchor" : `a ${kind === "consistency" ? "consistency proof" : kind}`;
   demand(!kind || kinds.includes(kind), "malformed", `this file is ${name}. Check that each file is in its own place`);
   let isRounded = false;
@@ -37,6 +32,31 @@ export function read<T>(file: Uint8Array, shape: Shape<T>, ...kinds: string[]): 
     isRounded ||= !Number.isSafeInteger(Number(spelling));
   });
   return shape(isRounded ? parseExactly(text) : value, "");
+}
+
+const ifDocument = "If it is a bill or a credit, give it as the document";
+const foreign = `this is some other file, and not one of Tidewater's. ${ifDocument}`;
+
+function textOf(file: Uint8Array): string {
+  const encoding = encodingOf(file);
+  try {
+    return new TextDecoder(encoding, { fatal: encoding === "utf-8" }).decode(file);
+  } catch {
+    throw new Invalid("malformed", `the file is not text. ${ifDocument}`);
+  }
+}
+
+function valueOf(text: string): object {
+  demand(text.trim() !== "", "malformed", "the file is empty. Ask its sender for it again");
+  demand(/^\s*\{/.test(text), "malformed", foreign);
+  try {
+    return JSON.parse(text);
+  } catch {
+    throw new Invalid(
+      "malformed",
+      "the file was cut short or changed, and is no longer JSON. Ask its sender for it again",
+    );
+  }
 }
 
 const outOfRange = (spelling: string) => `the number ${quote(spelling)} is not a whole number from 0 to 2^53 − 1`;

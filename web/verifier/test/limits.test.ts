@@ -17,6 +17,16 @@ const signers = madeUpLedger();
 const check = (receipt: string) => verify({ ledger: signers.ledger, receipt: Buffer.from(receipt) });
 const pledge = write(0x04, "shipper1/A");
 
+test("a certification is not said to commit to no document", () => {
+  const [active, holder, nobody] = [Uint8Array.of(1, 1, 0), [encodeText("bank1"), encodeText("")], encodeText("")];
+  const certify = write(0x0a, "shipper1/A", active, ...holder, nobody, nobody, new Uint8Array(32).fill(1));
+  const inputs = { ledger: signers.ledger, receipt: Buffer.from(forge(signers, certify)) };
+  assert.throws(
+    () => verify({ ...inputs, document: Buffer.from("a bill") }),
+    /salt is in the receipt of the bill's issue/,
+  );
+});
+
 test("positions are exact up to 2^53 − 1, and refused beyond", () => {
   for (const position of [2 ** 31, 2 ** 32 - 1, 2 ** 32 + 5, 3 ** 30, 2 ** 53 - 2]) {
     for (const size of [position + 1, 2 ** 53 - 1]) {

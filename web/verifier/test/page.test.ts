@@ -48,6 +48,33 @@ test("files can be dropped and removed, and the verdict follows them", async (t)
   );
 });
 
+test("a fault in another file than the receipt is no verdict on it", async (t) => {
+  const { receipt, anchor, proof } = vectors.vectors.find((vector) => vector.valid && vector.proof)!;
+  const [page, other] = [await openPage(t), vectorPath("cases/document.txt")];
+  const alone = await choose(page, { genesis, receipt: vectorPath(receipt), proof: vectorPath(proof!) });
+  assert.match(alone, /^The receipt is valid, but the consistency proof was not checked[^]*What is proved/);
+  assert.match(await choose(page, { anchor: other }), /^No verdict\n+The anchor: /);
+  assert.match(await choose(page, { anchor: vectorPath(anchor!) }), /^Valid receipt/);
+  assert.match(await choose(page, { proof: other }), /^Not proved\n+The consistency proof: /);
+  assert.match(await choose(page, { genesis: other }), /^No verdict\n+The genesis: /);
+});
+
+test("a file that is no receipt is described in plain words", async (t) => {
+  const [page, { receipt }] = [await openPage(t), copies(t)];
+  await choose(page, { genesis });
+  for (const [content, words] of [
+    [readFileSync(receipt).subarray(0, 300), "cut short"],
+    ["", "the file is empty"],
+    [Uint8Array.of(0x25, 0x50, 0xe2, 0xe3), "not text"],
+    ["BILL OF LADING", "give it as the document"],
+    [readFileSync("../../samples/bill.json"), "give it as the document"],
+  ] as const) {
+    writeFileSync(receipt, content);
+    const text = await choose(page, { receipt });
+    assert.ok(text.includes(words) && !text.includes("Error"), text);
+  }
+});
+
 test("a receipt with no salt gives no verdict on the document", async (t) => {
   const { receipt, document } = vectors.vectors.find(({ name }) => name === "document-no-salt")!;
   const text = await choose(await openPage(t), {
