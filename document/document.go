@@ -126,6 +126,8 @@ var (
 	ErrMismatch = errors.New("the file is not the document that the entry commits to")
 	// ErrNotCompared means that a receipt offers nothing to compare a file with. The file may be the true one.
 	ErrNotCompared = errors.New("the file was not compared")
+	// ErrSaltInIssue is the ErrNotCompared of a bill's certification, which can be compared under the salt of the bill's issue.
+	ErrSaltInIssue = fmt.Errorf("%w, since a certification has the document's commitment, and its salt is in the receipt of the bill's issue", ErrNotCompared)
 )
 
 // Verify checks that a write commits to this document, given the salt from the write's receipt.
@@ -137,14 +139,22 @@ func (d *Document) Verify(w entry.Write, salt []byte) error {
 // Match is Verify, and returns what the write commits to: the document itself, or its Transport.
 func (d *Document) Match(w entry.Write, salt []byte) (*Document, error) {
 	event, err := trade.ParseEvent(w)
+	certifies := err == nil && event.Op == trade.OpCertify
+	if certifies {
+		event.Commitment = event.Claim.Commitment
+	}
 	switch {
+	case certifies && event.Claim.Version == 0:
+		return nil, fmt.Errorf("%w, since the entry certifies that there was no such bill", ErrNotCompared)
+	case certifies && len(salt) != sha256.Size:
+		return nil, ErrSaltInIssue
 	case err != nil || event.Commitment == (trade.Commitment{}):
 		return nil, fmt.Errorf("%w, since the entry commits to no document: use the receipt of the document's issue", ErrNotCompared)
 	case len(salt) != sha256.Size:
 		return nil, fmt.Errorf("%w, since the receipt holds no salt: use the one that its writer got for the document, not one fetched by position", ErrNotCompared)
 	case d.commitment(salt) == event.Commitment:
 		return d, nil
-	case d.Transport != nil && event.Op == trade.OpIssueBill && d.Transport.commitment(salt) == event.Commitment:
+	case d.Transport != nil && (event.Op == trade.OpIssueBill || certifies) && d.Transport.commitment(salt) == event.Commitment:
 		return d.Transport, nil
 	case d.slip != nil:
 		return nil, fmt.Errorf("%w: %w", ErrMismatch, d.slip)

@@ -70,6 +70,11 @@ func readPinned(path string) (*receipt.Anchor, error) {
 
 // pin replaces an anchor by one that is proved to extend old. It reads the file again, since anything may have taken its place.
 func pin(path string, old, anchor *receipt.Anchor) error {
+	unlock, err := lockOutput(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	present, err := readPinned(path)
 	if err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"iter"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,7 +17,6 @@ import (
 
 	"tidewater.example/tidewater/bulk"
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -180,7 +178,7 @@ func (b *bulkIssue) makeReceiptFolder() error {
 		progress("No receipts are kept. Counterparties need them: run this again with --receipts FOLDER to get them.")
 		return nil
 	}
-	if err := files.MakeDir(b.receipts); err != nil {
+	if err := makeReceiptFolder(b.receipts); err != nil {
 		return err
 	}
 	folder, err := os.Stat(b.receipts)
@@ -196,7 +194,7 @@ func (b *bulkIssue) keepReceipt(done *client.Done) error {
 		return nil
 	}
 	_, number, _ := strings.Cut(done.Event.Document, "/")
-	path := filepath.Join(b.receipts, url.PathEscape(number)+".json")
+	path := filepath.Join(b.receipts, receiptName(number))
 	if !done.Void {
 		return keepReceipt(path, done.Receipt)
 	}

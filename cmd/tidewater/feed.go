@@ -28,7 +28,8 @@ With --json the output is {"events": [...], "next": N}, and with --follow too it
 
 --cursor moves on only past events that are known to be handled: those that --exec has taken with success,
 or that are stored in a file or shown on a terminal. Nothing tells what the reader of a pipe has handled,
-so that reader moves the cursor itself, with 'tidewater feed done'. A crash can repeat events, but loses none.`,
+so that reader moves the cursor itself, with 'tidewater feed done'. A crash can repeat events, but loses none.
+If the file is renamed or removed, as by a log rotation, the feed exits 3 and leaves the cursor: start it again.`,
 		Example: "  tidewater feed --as net/members/bank1 --follow --cursor bank1.cursor --exec ./post-events",
 		Args:    cobra.NoArgs,
 	}
@@ -99,7 +100,7 @@ func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, c
 	out, printed, asList := bufio.NewWriter(os.Stdout), 0, a.json && !follow
 	settle := feed.Settler(os.Stdout)
 	if reader.KeepCursor = settle == nil || asList; settle == nil && cursor != "" {
-		progress("The output is a pipe, so the cursor moves only when its reader runs: tidewater feed done POSITION --cursor %s", shellQuote(cursor))
+		progress("The output is a pipe or has no name, so the cursor moves only when its reader runs: tidewater feed done POSITION --cursor %s", shellQuote(cursor))
 	}
 	reader.Handle = func(_ context.Context, events []client.Event) error {
 		for _, event := range events {

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -28,7 +27,7 @@ func (a *app) historyCommand(kind trade.Kind) *cobra.Command {
 			return err
 		}
 		if *folder != "" {
-			if err := writeReceipts(*folder, page.Events); err != nil {
+			if err := writeReceipts(*folder, page.Events, joinThrough(ctx, c)); err != nil {
 				return err
 			}
 		}
@@ -43,12 +42,12 @@ func (a *app) historyCommand(kind trade.Kind) *cobra.Command {
 	})
 }
 
-func writeReceipts(folder string, events []client.Event) error {
-	if err := files.MakeDir(folder); err != nil {
+func writeReceipts(folder string, events []client.Event, join joiner) error {
+	if err := makeReceiptFolder(folder); err != nil {
 		return err
 	}
 	for _, e := range events {
-		if err := storeReceipt(filepath.Join(folder, fmt.Sprint(e.Position, ".json")), e.Receipt); err != nil {
+		if err := renewReceipt(filepath.Join(folder, fmt.Sprint(e.Position, ".json")), e.Receipt, join); err != nil {
 			return err
 		}
 	}

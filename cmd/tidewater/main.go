@@ -75,7 +75,7 @@ func (a *app) commands() []*cobra.Command {
 func markRuns(cmd *cobra.Command, ran *bool) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			if err := checkFlags(cmd); err != nil {
+			if err := checkFlags(cmd, args); err != nil {
 				return err
 			}
 			*ran = true
@@ -104,6 +104,7 @@ func run() int {
 	flags.StringVar(&a.input, "input", "", "write only if what is read from files has this `digest`")
 	flags.Lookup("input").Hidden = true // only the command that repeats a write needs it
 	root.AddCommand(a.commands()...)
+	readFlagsPlainly(root)
 	ran := false
 	markRuns(root, &ran)
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,7 @@ func (a *app) receiptCommand() *cobra.Command {
 		Long: `Get a receipt for any position, under the newest certificate, from a node or an export.
 
 The ledger doesn't hold a document's salt. To keep it, name the receipt that has it as --receipt:
-that file is renewed in place.`,
+that file is renewed in place, once the new certificate is proved to extend its own.`,
 		Example: "  tidewater receipt 41 --as net/auditors/auditor1 --receipt r.json",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -39,32 +40,45 @@ that file is renewed in place.`,
 		if err != nil {
 			return err
 		}
-		var r *receipt.Receipt
-		if *ledger == "" {
-			err = a.using(*node, func(c *client.Client) (err error) {
-				r, err = c.Receipt(cmd.Context(), position)
+		deliver := func(r *receipt.Receipt, join joiner) error {
+			proved, err := receipt.Verify(r, g.ID())
+			if err != nil {
 				return err
+			}
+			if *out == "" {
+				return a.printf(r, "%s", bytes.TrimSpace(r.Marshal()))
+			}
+			if err := renewReceipt(*out, r, join); err != nil {
+				return err
+			}
+			return a.printf(map[string]uint64{"position": position, "size": r.Certificate.Size}, "Position %d: %s\nThe receipt is in %s.", position, describeProved(proved), *out)
+		}
+		if *ledger == "" {
+			return a.using(*node, func(c *client.Client) error {
+				r, err := c.Receipt(cmd.Context(), position)
+				if err != nil {
+					return err
+				}
+				return deliver(r, joinThrough(cmd.Context(), c))
 			})
-		} else if export, openErr := audit.Open(*ledger, g.ID()); openErr != nil {
-			err = unopenedExport(openErr)
-		} else {
-			r, err = export.Receipt(position)
-			err = fromExport(err)
 		}
+		export, err := audit.Open(*ledger, g.ID())
 		if err != nil {
-			return err
+			return unopenedExport(err)
 		}
-		proved, err := receipt.Verify(r, g.ID())
+		r, err := export.Receipt(position)
 		if err != nil {
-			return err
+			return fromExport(err)
 		}
-		if *out == "" {
-			return a.printf(r, "%s", bytes.TrimSpace(r.Marshal()))
-		}
-		if err := storeReceipt(*out, r); err != nil {
-			return err
-		}
-		return a.printf(map[string]uint64{"position": position, "size": r.Certificate.Size}, "Position %d: %s\nThe receipt is in %s.", position, describeProved(proved), *out)
+		return deliver(r, func(older, _ *receipt.Anchor) error { return fromExport(export.Admits(older)) }) // The newer is the export's own.
 	}
 	return cmd
+}
+
+// joinThrough asks the nodes for the proofs.
+func joinThrough(ctx context.Context, c *client.Client) joiner {
+	return func(older, newer *receipt.Anchor) error {
+		_, err := audit.Join(ctx, c.Genesis().ID(), audit.Through(c), older, newer)
+		return err
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,73 +15,140 @@ import (
 	"tidewater.example/tidewater/receipt"
 )
 
-// This file writes receipts for every command. No node can give a receipt's salt back, so none is ever written over.
+// This file writes receipts for every command. No node can give back a receipt's salt, an entry that the ledger has lost,
+// or a certificate from the other side of a fork. So a receipt is replaced only by one that is proved to say as much.
 
 const receiptNotWritten = "its receipt could not be written"
 
-// readReplaced reads the receipt, anchor or proof that a command is about to replace, and returns nil if the file is
-// missing or empty. It refuses any other file, which may be a document, or a receipt that was spoilt on its way.
-func readReplaced[T any](path, kind string, parse func([]byte) (*T, error)) (*T, error) {
-	if path == "" {
-		return nil, nil
-	}
-	if folder, err := os.Stat(filepath.Dir(path)); err != nil || !folder.IsDir() {
-		return nil, wrongCall("%s cannot go in %s, which is not a folder", kind, filepath.Dir(path))
-	}
-	if err := files.CheckReplaceable(path); err != nil {
-		return nil, err
-	}
-	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
-		return nil, nil
-	}
-	old, err := audit.ReadFile(path, parse)
-	if err != nil && !isUnread(err) {
-		return nil, wrongCall("this would replace %s, which is not %s and would be lost: move it, or name another place (%w)", path, kind, err)
-	}
-	return old, err
-}
-
-// writeOutput replaces a file that is not meant for a receipt, unless it is the home of a salt.
-func writeOutput(path string, content []byte) error {
-	if old, err := audit.ReadFile(path, receipt.Parse); err == nil && len(old.Salt) > 0 {
-		if same, err := receipt.Parse(content); err != nil || !bytes.Equal(same.Salt, old.Salt) {
-			return wrongCall("%s is a receipt, and its salt would be lost: name another file", path)
-		}
-	}
-	return files.Replace(path, content, 0o644)
-}
-
 // checkReceiptPath finds, before anything is saved, the usual reasons why a receipt cannot be written.
 func checkReceiptPath(path, input string) error {
+	if path == "" {
+		return nil
+	}
 	existing, err := os.Stat(path)
 	if in, inErr := os.Stat(input); err == nil && inErr == nil && os.SameFile(existing, in) {
 		return wrongCall("the receipt would replace %s, which is the document", path)
 	}
-	_, err = readReplaced(path, "a receipt", receipt.Parse)
-	return err
+	if _, err = readReplaced(path, "a receipt", receipt.Parse); err != nil {
+		return err
+	}
+	return tryOutput(path)
 }
 
-// keepReceipt stores the receipt of a write that has just been saved, unless path is empty.
+// makeReceiptFolder makes a folder for receipts, and finds out before anything is saved whether it takes them.
+func makeReceiptFolder(dir string) error {
+	if err := files.MakeDir(dir); err != nil {
+		return err
+	}
+	return tryOutput(filepath.Join(dir, receiptName("NUMBER")))
+}
+
+// receiptName is the file for a bill's receipt. It has no character that Windows or its shares refuse.
+func receiptName(number string) string {
+	return strings.ReplaceAll(url.PathEscape(number), ":", "%3A") + ".json"
+}
+
+// keepReceipt stores the receipt of a write that has just been saved, unless path is empty. It puts another entry's receipt aside.
 func keepReceipt(path string, build func() *receipt.Receipt) error {
 	if path == "" {
 		return nil
 	}
 	r := build()
-	if err := displaceReceipt(path, r); err != nil {
+	if err := (receiptFile{path: path, displaceSalt: true}).store(r); err != nil {
 		return savedBut(r.Position, receiptNotWritten, err)
 	}
 	return nil
 }
 
-// displaceReceipt is storeReceipt, but puts another entry's salted receipt aside.
-func displaceReceipt(path string, r *receipt.Receipt) error {
-	return replaceReceipt(path, r, func(old *receipt.Receipt) error {
-		if err := storeReceipt(aside(path, old), old); err != nil {
-			return err
+var errOtherSalt = errors.New("holds the salt of another document")
+
+// storeReceipt is for a receipt that was only fetched. It refuses a path that holds another entry's salt.
+func storeReceipt(path string, r *receipt.Receipt) error { return receiptFile{path: path}.store(r) }
+
+// renewReceipt is storeReceipt, but gives the same entry's receipt the new certificate.
+func renewReceipt(path string, r *receipt.Receipt, join joiner) error {
+	return keepFork(filepath.Dir(path), receiptFile{path: path, join: join}.store(r))
+}
+
+// A joiner proves that the newer of two certified checkpoints extends the older.
+type joiner func(older, newer *receipt.Anchor) error
+
+// receiptFile is a path for a receipt, and what may become of the receipt that is there.
+type receiptFile struct {
+	path         string
+	displaceSalt bool   // another entry's receipt goes aside even if it has a salt
+	join         joiner // without it, the same entry's receipt keeps its certificate
+}
+
+func (f receiptFile) store(r *receipt.Receipt) error {
+	unlock, err := lockOutput(f.path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	old, err := readReplaced(f.path, "a receipt", receipt.Parse)
+	if old != nil && old.Position == r.Position && bytes.Equal(old.Entry, r.Entry) {
+		r, err = f.merge(old, r)
+	} else if old != nil {
+		err = f.displace(old, r)
+	}
+	if err != nil {
+		return err
+	}
+	return files.Replace(f.path, r.Marshal(), 0o600)
+}
+
+// merge returns the one receipt that stands for two of the same entry.
+func (f receiptFile) merge(old, r *receipt.Receipt) (*receipt.Receipt, error) {
+	merged, salt := *r, r.Salt
+	if len(salt) == 0 {
+		salt = old.Salt
+	}
+	var err error
+	switch {
+	case !isValidOn(old, r) || old.Certificate.Checkpoint == r.Certificate.Checkpoint:
+	case f.join == nil:
+		merged = *old
+	case old.Certificate.Size > r.Certificate.Size: // The source of the new receipt cannot speak for the old certificate.
+		if err = audit.Compatible(r.Lineage.ID(), old.Anchor(), r.Anchor()); err == nil {
+			err = f.putAside(old, "a later certificate")
 		}
-		progress("%s held the salt of another document. That receipt is kept as %s.", path, aside(path, old))
-		return nil
-	})
+	default:
+		if err = f.join(old.Anchor(), r.Anchor()); err != nil {
+			err = fmt.Errorf("%s stays as it is, since the new certificate is not proved to extend its own: %w", f.path, err)
+		}
+	}
+	merged.Salt = salt
+	return &merged, err
+}
+
+// displace makes room for the receipt of another entry, or says why it cannot.
+func (f receiptFile) displace(old, r *receipt.Receipt) error {
+	switch {
+	case old.Position == r.Position && isValidOn(old, r):
+		kept, err := storeAside(f.path, r)
+		return errors.Join(fmt.Errorf("%w: %s proves another entry at position %d, and stays as it is; the new receipt goes to %s",
+			receipt.ErrFork, f.path, r.Position, kept), err)
+	case len(old.Salt) == 0:
+		return f.putAside(old, "the proof of another entry")
+	case f.displaceSalt:
+		return f.putAside(old, "the salt of another document")
+	}
+	return wrongCall("%s %w, at position %d: name another file", f.path, errOtherSalt, old.Position)
+}
+
+// isValidOn tells whether a receipt is valid on the ledger of another.
+func isValidOn(r, sound *receipt.Receipt) bool {
+	_, err := receipt.Verify(r, sound.Lineage.ID())
+	return err == nil
+}
+
+func (f receiptFile) putAside(old *receipt.Receipt, what string) error {
+	kept, err := storeAside(f.path, old)
+	if err == nil {
+		progress("%s held %s. That receipt is kept as %s.", f.path, what, kept)
+	}
+	return err
 }
 
 // aside is where a receipt goes if its path is wanted for another.
@@ -88,41 +156,16 @@ func aside(path string, r *receipt.Receipt) string {
 	return fmt.Sprintf("%s.at-%d.json", strings.TrimSuffix(path, ".json"), r.Position)
 }
 
-var errOtherSalt = errors.New("holds the salt of another document")
-
-// storeReceipt stores or renews a receipt, and refuses a path that holds another entry's salt.
-func storeReceipt(path string, r *receipt.Receipt) error {
-	return replaceReceipt(path, r, func(old *receipt.Receipt) error {
-		return wrongCall("%s %w, at position %d: name another file", path, errOtherSalt, old.Position)
-	})
-}
-
-// contradicts tells whether an old receipt proves, with a sound one, that their ledger has forked.
-func contradicts(old, r *receipt.Receipt) bool {
-	if old.Position != r.Position || bytes.Equal(old.Entry, r.Entry) {
-		return false
+// storeAside stores a receipt beside a path whose lock is held, and replaces no other file.
+func storeAside(path string, r *receipt.Receipt) (string, error) {
+	name, content := aside(path, r), r.Marshal()
+	for number := 2; ; number++ {
+		held, err := files.ReadAtMost(name, receipt.MaxFileSize)
+		if errors.Is(err, fs.ErrNotExist) || err == nil && bytes.Equal(held, content) {
+			return name, files.Replace(name, content, 0o600)
+		} else if err != nil {
+			return name, err
+		}
+		name = fmt.Sprintf("%s-%d.json", strings.TrimSuffix(aside(path, r), ".json"), number)
 	}
-	_, err := receipt.Verify(old, r.Lineage.ID())
-	return err == nil
-}
-
-// replaceReceipt keeps the salt of the same entry's receipt, and any proof of a fork. It replaces another salt only once release has succeeded.
-func replaceReceipt(path string, r *receipt.Receipt, release func(old *receipt.Receipt) error) error {
-	old, err := readReplaced(path, "a receipt", receipt.Parse)
-	switch {
-	case old != nil && contradicts(old, r):
-		return errors.Join(fmt.Errorf("%w: %s proves another entry at position %d, and stays as it is; the new receipt goes to %s",
-			receipt.ErrFork, path, r.Position, aside(path, r)), storeReceipt(aside(path, r), r))
-	case old == nil || len(old.Salt) == 0:
-	case !bytes.Equal(old.Entry, r.Entry):
-		err = release(old)
-	case len(r.Salt) == 0:
-		salted := *r
-		salted.Salt = old.Salt
-		r = &salted
-	}
-	if err != nil {
-		return err
-	}
-	return files.Replace(path, r.Marshal(), 0o600)
 }

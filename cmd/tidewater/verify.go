@@ -22,6 +22,7 @@ type verification struct {
 	proof    *receipt.Consistency
 	export   *audit.Export
 	document *document.Document
+	salt     []byte // for the document, in place of the receipt's own
 }
 
 func (a *app) verifyCommand() *cobra.Command {
@@ -38,6 +39,7 @@ from 'tidewater receipt'.`,
 	}
 	genesis, flags := a.genesisFlag(cmd), cmd.Flags()
 	file := flags.String("file", "", "check that the entry commits to this `document`")
+	saltFrom := flags.String("salt-from", "", "for the receipt of 'bill certify': take the document's salt from this `file`, the receipt of its issue")
 	anchor := flags.String("anchor", "", "a checkpoint that you have pinned: an anchor or receipt `file`")
 	proof := flags.String("proof", "", "the `file` from 'tidewater consistency' that joins the receipt to the anchor")
 	ledger := flags.String("ledger", "", "check that the export in this `folder` holds the receipt, and the anchor")
@@ -49,6 +51,8 @@ from 'tidewater receipt'.`,
 			return wrongCall("%w", err)
 		case *proof != "" && *anchor == "":
 			return wrongCall("--proof needs --anchor")
+		case *saltFrom != "" && *file == "":
+			return wrongCall("--salt-from needs --file")
 		case info.IsDir() && *file+*proof != "":
 			return wrongCall("--file and --proof go with one receipt, not a folder")
 		}
@@ -66,6 +70,13 @@ from 'tidewater receipt'.`,
 		if *file != "" {
 			if v.document, err = document.ReadToCheck(*file); err != nil {
 				return unreadableIsWrongCall(err)
+			}
+		}
+		if issue, err := readIfNamed(*saltFrom, receipt.Parse); err != nil {
+			return wrongCall("--salt-from: %w", err)
+		} else if issue != nil {
+			if v.salt = issue.Salt; len(v.salt) == 0 {
+				return wrongCall("%s holds no salt: use the receipt that the bill's issuer got", *saltFrom)
 			}
 		}
 		if info.IsDir() {
@@ -150,7 +161,13 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 	proved, err := v.check(r)
 	var matched *document.Document
 	if err == nil && v.document != nil {
-		matched, err = v.document.Match(proved.Write, r.Salt)
+		salt := r.Salt
+		if v.salt != nil {
+			salt = v.salt
+		}
+		if matched, err = v.document.Match(proved.Write, salt); errors.Is(err, document.ErrSaltInIssue) {
+			err = fmt.Errorf("%w: name that with --salt-from", err)
+		}
 	}
 	switch {
 	case err == nil:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -104,9 +105,21 @@ func jsonFilesUnder(dir string, seen map[string]bool) (paths []string, err error
 				return nil, err
 			}
 			paths = append(paths, more...)
-		} else if strings.EqualFold(filepath.Ext(path), ".json") {
+		} else if strings.EqualFold(filepath.Ext(path), ".json") && !isAppleDouble(path) {
 			paths = append(paths, path)
 		}
 	}
 	return paths, nil
+}
+
+// isAppleDouble tells whether a file is the ._NAME in which macOS keeps another's attributes on a foreign volume.
+// The name is not enough, since a bill's number may begin so.
+func isAppleDouble(path string) bool {
+	if !strings.HasPrefix(filepath.Base(path), "._") {
+		return false
+	}
+	is, err := audit.ReadFile(path, func(content []byte) (*bool, error) {
+		return new(bytes.HasPrefix(content, []byte("\x00\x05\x16\x07"))), nil // RFC 1740
+	})
+	return err == nil && *is
 }

@@ -57,3 +57,20 @@ func TestReadJSONNamesTheLineOfASlip(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatReadsBackOtherwiseIsAnError(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tile")
+	if err := WriteChecked(path, []byte("entries")); err != nil {
+		t.Fatal(err)
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	for _, written := range []string{"entrie", "entries!", "Entries"} {
+		if err := readBack(f, []byte(written)); !errors.Is(err, syscall.EIO) {
+			t.Errorf("for %q it gave %v", written, err)
+		}
+	}
+}

@@ -23,7 +23,7 @@ func collectDisks(out chan<- prometheus.Metric, home *nodedir.Node) {
 		if unix.Statfs(dir, &volume) != nil {
 			return // the folder is not there yet
 		}
-		out <- prometheus.MustNewConstMetric(diskFreeBytes, prometheus.GaugeValue, float64(volume.Bavail)*float64(volume.Bsize), part)
+		out <- prometheus.MustNewConstMetric(diskFreeBytes, prometheus.GaugeValue, freeBytes(&volume), part)
 		if volume.Files > 0 { // some file systems have no such limit
 			out <- prometheus.MustNewConstMetric(diskFreeInodes, prometheus.GaugeValue, float64(volume.Ffree), part)
 		}

@@ -185,6 +185,9 @@ func TestTheMonitorProvesAForkOfRealNodes(t *testing.T) {
 	kept, err := audit.ReadFile(s.path("r.json"), receipt.Parse)
 	s.check(err)
 	s.run(0, "monitor $AS --out watch --once")
+	s.run(0, "receipt 0 $AS --receipt shared.json") // Both histories have this entry, but only the first has its certificate.
+	shared, err := os.ReadFile(s.path("shared.json"))
+	s.check(err)
 	s.check(network.Down())
 
 	copyOver(s.path("backup"), network.Dir)
@@ -196,6 +199,13 @@ func TestTheMonitorProvesAForkOfRealNodes(t *testing.T) {
 	s.run(1, fmt.Sprint("receipt ", kept.Position, " $AS --receipt r.json"), "has forked")
 	if now, err := os.ReadFile(s.path("r.json")); err != nil || string(now) != string(kept.Marshal()) {
 		t.Errorf("the renewal has replaced the receipt from before the fork: %v", err)
+	}
+	s.run(0, "export $AS --out second")
+	for _, source := range []string{"$AS", "$GENESIS --ledger second"} {
+		s.run(1, "receipt 0 --receipt shared.json "+source, "has forked", "Anyone can check this offline")
+		if now, err := os.ReadFile(s.path("shared.json")); err != nil || string(now) != string(shared) {
+			t.Errorf("the renewal with %s has replaced a certificate of the other history: %v", source, err)
+		}
 	}
 	s.check(network.Down())
 	s.run(1, regexp.MustCompile(`consistency \S+ \S+`).FindString(said)+" $GENESIS --json", `"fork":true`)

@@ -121,17 +121,13 @@ func (w *writer) write(name tile, content []byte) {
 // stagedSuffix marks a tile that may not be whole or right. What a crash leaves, the next run overwrites.
 const stagedSuffix = ".new"
 
-// stage syncs a tile's content beside its path.
+// stage syncs a tile's content beside its path, and reads it back: the partial or damaged tile that it replaces may
+// have the only other copy of some entries.
 func stage(path string, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := files.MakeSharedDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	f, err := os.Create(path + stagedSuffix)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(content)
-	return errors.Join(err, f.Sync(), f.Close())
+	return files.WriteChecked(path+stagedSuffix, content)
 }
 
 // flush makes all tiles of the present size durable.

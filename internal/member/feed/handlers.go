@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 
@@ -51,17 +50,4 @@ func wholeInput(events []client.Event) (*os.File, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
-}
-
-// Settler returns what makes all that was written to out safe from a crash. For a pipe or a socket it
-// returns nil: its reader may die with any amount read and not handled.
-func Settler(out *os.File) func() error {
-	switch info, err := out.Stat(); {
-	case err != nil:
-	case info.Mode().IsRegular():
-		return out.Sync
-	case info.Mode()&fs.ModeCharDevice != 0:
-		return func() error { return nil }
-	}
-	return nil
 }

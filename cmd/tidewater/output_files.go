@@ -1,0 +1,132 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/receipt"
+)
+
+// This file decides what a command may write over.
+
+// Another command holds an output's lock for a sync or two, or for one call to a node.
+const outputPatience, outputPoll = 30 * time.Second, 5 * time.Millisecond
+
+// lockOutput keeps other commands from a file, from before it is read until it has been replaced.
+func lockOutput(path string) (unlock func(), err error) {
+	for deadline := time.Now().Add(outputPatience); ; time.Sleep(outputPoll) {
+		if unlock, err = files.LockName(path); !errors.Is(err, files.ErrLocked) || time.Now().After(deadline) {
+			return unlock, err
+		}
+	}
+}
+
+// tryOutput finds out whether a file's folder takes new files and locks.
+func tryOutput(path string) error {
+	unlock, err := lockOutput(path)
+	if err == nil {
+		unlock()
+	}
+	return err
+}
+
+// readReplaced reads the receipt, anchor or proof that a command is about to replace, and returns nil if the file is
+// missing or empty. It refuses any other file, which may be a document, or a receipt that was spoilt on its way.
+func readReplaced[T any](path, kind string, parse func([]byte) (*T, error)) (*T, error) {
+	if path == "" {
+		return nil, nil
+	}
+	if folder, err := os.Stat(filepath.Dir(path)); err != nil || !folder.IsDir() {
+		return nil, wrongCall("%s cannot go in %s, which is not a folder", kind, filepath.Dir(path))
+	}
+	if err := files.CheckReplaceable(path); err != nil {
+		return nil, err
+	}
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
+		return nil, nil
+	}
+	old, err := audit.ReadFile(path, parse)
+	if err != nil && !isUnread(err) {
+		return nil, wrongCall("this would replace %s, which is not %s and would be lost: move it, or name another place (%w)", path, kind, err)
+	}
+	return old, err
+}
+
+// writeOutput replaces a file whose earlier content may have been anything, unless it is a key or evidence.
+func writeOutput(path string, content []byte) error {
+	unlock, err := lockOutput(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	switch old, err := files.ReadAtMost(path, receipt.MaxFileSize); {
+	case errors.Is(err, fs.ErrNotExist), err == nil && bytes.Equal(old, content):
+	case isUnread(err):
+		return err
+	default:
+		if what := irreplaceable(path, old); what != "" {
+			return wrongCall("%s is %s, and would be lost: name another file", path, what)
+		}
+	}
+	return files.Replace(path, content, 0o644)
+}
+
+// irreplaceable says what a file is, if no command may write over it. content is nil if the file is very large.
+func irreplaceable(path string, content []byte) string {
+	var settings struct {
+		SaltSecret []byte `json:"salt_secret"`
+	}
+	if _, err := receipt.Parse(content); err == nil {
+		return "a receipt"
+	} else if anchor, err := receipt.ParseAnchor(content); err == nil && anchor.Certificate != nil {
+		return "an anchor"
+	} else if _, err := governance.ParseGenesis(content); err == nil {
+		return "a ledger's genesis"
+	} else if block, _ := pem.Decode(content); block != nil && strings.HasSuffix(block.Type, "PRIVATE KEY") {
+		return "a key"
+	} else if json.Unmarshal(entry.FileText(content), &settings) == nil && settings.SaltSecret != nil {
+		return "a profile's settings, with its salt secret"
+	}
+	for _, name := range files.NamesOf(path) {
+		name, _ = filepath.Abs(name) // If that fails, there is no folder to look in.
+		for dir := filepath.Dir(name); dir != name; name, dir = dir, filepath.Dir(dir) {
+			if what := folderKind(dir); what != "" {
+				return "a part of " + what + " in " + dir
+			}
+		}
+	}
+	return ""
+}
+
+// folderKind says what a folder is, if all of its files are Tidewater's own.
+func folderKind(dir string) string {
+	has := func(names ...string) bool {
+		return !slices.ContainsFunc(names, func(name string) bool {
+			_, err := os.Stat(filepath.Join(dir, name))
+			return err != nil
+		})
+	}
+	switch {
+	case has("profile.json", "genesis.json"):
+		return "the profile"
+	case has("node.json", "tls.key"):
+		return "the node"
+	case has("platform.key"):
+		return "the platform"
+	case audit.HoldsExport(dir):
+		return "the export"
+	}
+	return ""
+}

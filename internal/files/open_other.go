@@ -1,0 +1,13 @@
+//go:build !linux
+
+package files
+
+import (
+	"errors"
+	"os"
+)
+
+// PresentName returns the path that an open file has now. Only Linux tells it.
+func PresentName(*os.File) (string, error) { return "", errors.ErrUnsupported }
+
+func dropCache(*os.File) {}
