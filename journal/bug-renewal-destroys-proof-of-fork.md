@@ -10,6 +10,6 @@
 
 **Test.** `TestTheMonitorProvesAForkOfRealNodes`.
 
-**What it leaves.** If the fork lies after the receipt's entry, a renewal still replaces the old certificate. The write stays proved, and anchors are what guards against that.
+**What it left.** If the fork lay after the receipt's entry, a renewal still replaced the old certificate. That has [since been closed](where-evidence-and-keys-are-let-go.md).
 
 **Cost.** None.

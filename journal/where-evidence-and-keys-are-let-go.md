@@ -4,11 +4,11 @@ The rule: nothing goes until its replacement is verified and on disk. This list 
 
 ## Exports
 
-All places are in `internal/member/audit`. An update locks its folder, and takes only one that is empty or an export's.
+All places are in `internal/member/audit`. An update locks its folder, or refuses it if it cannot, and takes only one that is empty or an export's.
 
 | place | what goes | why that is safe |
 |---|---|---|
-| `writer.write`, `stage` | a tile past the size that the run began at; a leftover `.new` file | No published checkpoint needs it. A tile is synced before it gets its name. |
+| `writer.write`, `stage` | a tile past the size that the run began at; a leftover `.new` file | No published checkpoint needs it. A tile is synced and read back past the cache before it gets its name. |
 | `writer.publish` | the anchor, the verifiers and the checkpoint | The new checkpoint is proved to extend the old, its entries lead to its root, and all tiles are synced. A node that is behind moves nothing. |
 | the same | partial tiles, and the note of an unfinished run | The full tile is synced and published. A shorter bundle stays if the full one has a gap. |
 | `mender.run` | a wrong tile | None is replaced until the whole tree has come out at the folder's own root. The folder's entries in a lost range are kept. A bundle whose entries are given up is first copied to `damaged-bundle-*`. |
@@ -18,21 +18,23 @@ All places are in `internal/member/audit`. An update locks its folder, and takes
 
 ## Receipts
 
-All go through `replaceReceipt` in `cmd/tidewater`, which refuses a file that is neither empty nor a receipt.
+All go through `receiptFile.store` in `cmd/tidewater`. It locks the name before it reads the file, and refuses a file that is neither empty nor a receipt.
 
 | what goes | why that is safe |
 |---|---|
-| the same entry's receipt | The new one is verified, and takes over the salt. |
-| another entry's, with a salt | It is first stored as `NAME.at-POSITION.json`, or the command refuses. |
+| the same entry's receipt, at a renewal | The new one is verified, takes over the salt, and its checkpoint is proved to extend the old one. If the old one is the later, it is first stored as `NAME.at-POSITION.json`. |
+| the same entry's, at the repeat of a write | Nothing goes. The file keeps its certificate, and gains the salt. |
+| the same entry's, if it does not verify | It proved nothing, and its salt is taken over. |
+| another entry's | It is first stored as `NAME.at-POSITION.json`, under a further number if that name is taken. Or the command refuses. |
 | a valid one of another entry at the same position | It stays, as proof of a fork. The new one goes beside it. |
-| another entry's, with no salt | The user named the file, or issued that number again. A node can give it again, but see below. |
 
 ## Anchors and proofs
 
 | place | what goes | why that is safe |
 |---|---|---|
-| `pin` | the anchor of `anchor` or `monitor` | The new one is proved to extend the one that was read at the start. A receipt, any other file and an export's anchor are refused then. So is a file that has [changed since](bug-anchor-replaced-unread.md). |
+| `pin` | the anchor of `anchor` or `monitor` | It holds the name's lock. The new one is proved to extend the one that was read at the start. A receipt, any other file and an export's anchor are refused then. So is a file that has [changed since](bug-anchor-replaced-unread.md). |
 | `consistency --out` | an earlier proof | Any other file is refused. A node can give it again. |
+| `writeOutput` | an earlier value, charter or signature | A receipt, an anchor, a genesis, a key and a profile's settings are known by their content, and refused. So is any file under the folder of a profile, a node, a platform or an export. |
 | `Fork.Save` | nothing | Each proof gets a new folder. |
 | `WriteGenesis` | nothing | Another ledger's genesis is refused. |
 
@@ -50,11 +52,22 @@ All go through `replaceReceipt` in `cmd/tidewater`, which refuses a file that is
 | `ensureKey` | an empty file | A key is synced before it is used. |
 | `Profile.saveSettings` | the settings, with the salt secret | It holds the profile's lock. A profile is never created over another, nor saved over one with newer keys. |
 
-## Where the rule is not met in full
+## The six gaps that the first reading found, and how each was closed
 
-- Receipts have no lock. Of two commands that write different receipts to one path at once, the later can replace the other's salt. The issuer's profile can derive that again.
-- A receipt with no salt is replaced by another entry's even if it is of another ledger, or its entry is in an accepted loss. No node can give it again then.
-- A renewal replaces a certificate that may be the only proof of [a fork after its entry](bug-renewal-destroys-proof-of-fork.md).
-- `writeOutput`, for `--out` of `record get` and of the founding steps, spares only a salted receipt. Like `cp`, it replaces a key, a profile's settings or an anchor if it is told to.
-- An export's new tiles are synced, but not read back before the partial ones go. The next `export` checks them all, and mends them from the nodes.
-- On a file system without locks, two exports into one folder are not kept apart.
+| gap | what was weighed | what was done |
+|---|---|---|
+| Of two commands that wrote to one receipt's path, the later could replace the other's salt. | A lock on the folder would make a bulk issue sync its receipts one at a time. A lock on the file needs the file to exist, so a reader of the folder would meet empty receipts. | `files.LockName` locks a hidden file beside the name, and removes it afterwards. |
+| A receipt with no salt was replaced by another entry's, though no node may be able to give it again. | Asking a node whether it still has the entry does not help: the loss can come later. | Every receipt is kept aside. A script that reuses one path now gathers files, which the changelog says. |
+| A renewal replaced a certificate that might be the only proof of a later fork. | Keeping every old certificate doubles a folder at each renewal. Fetching a proof for each repeat would add 100,000 calls to the rerun of a bulk issue. | A renewal asks for the consistency proof, and saves a fork's evidence. A repeat has no proof, so it leaves the old certificate. |
+| `--out` replaced a key, a profile or an anchor. | Refusing every file that exists would break `record get --out` in a loop. A record's value can be anything, so "only its own kind" cannot be tested either. | See `writeOutput` above. |
+| An export's new tiles were not read back before the partial ones went. | A read through the page cache proves nothing. | `files.WriteChecked` drops the file's pages first. That works on Linux only. |
+| Without locks, two exports into one folder were not kept apart. | A lock on a folder holds only on one machine of an NFS share, so it had been weaker than it looked. A marker file with no lock would outlive a crash, and need a guess about its age. | An export also locks a file that is open for writing, and refuses a folder where it cannot. No real NFS or SMB server was run. |
+
+## The feed's file
+
+A followed feed synced its events into a file that a log rotation had removed, and moved its cursor past them. A check of the link count is not enough:
+a rotation renames, compresses and only then removes, so events can be in a file that has a name and in no copy. The feed therefore also wants the name
+that Linux gives for its descriptor to be unchanged after each sync. If so, any rename comes later, and the compression sees the events.
+
+Opening the old name again would spare a restart, but the shell made that redirection, and the feed cannot know its mode or owner. So it stops, with the cursor unmoved.
+`copytruncate` loses events between its copy and its truncation whatever the writer does, and the manual says not to use it.
