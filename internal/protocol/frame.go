@@ -54,6 +54,7 @@ const (
 	KindCredit  // no bodies; is answered once the next write on this connection no longer waits at the node
 	KindList    // List, ListReply
 	KindHello   // JSON: Hello, no body
+	KindAt      // At, and the reply to the call inside it
 )
 
 // What a node sends.

@@ -21,7 +21,7 @@ const (
 
 // The rules that come with Unknown, apart from that of a denial which another copy of the request may have escaped.
 const (
-	// RuleCutShort is for a write that the leader has not judged. No copy that the node passed on has saved it.
+	// RuleCutShort is for a write that the leader has not judged, or whose refusal the node cannot check yet. No copy that the node passed on has saved it.
 	RuleCutShort = "cut-short"
 	// RuleRepeatWaits is for a write whose version or reference is used up by an entry that the node was too busy to read.
 	RuleRepeatWaits = "repeat-waits"
@@ -29,6 +29,8 @@ const (
 	RuleNoHistory = "no-history"
 	// RuleLostEntry is the same for an entry whose loss the members have accepted. A client that has not said Hello gets RuleNoHistory.
 	RuleLostEntry = "lost-entry"
+	// RuleDisputed is for a write that the leader has refused, though the node's own state gives no ground for that.
+	RuleDisputed = "disputed"
 )
 
 // Result is the answer to one write.

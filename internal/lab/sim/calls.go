@@ -97,7 +97,7 @@ func (w *world) sawAnswer(p *process, c *call) {
 			}
 			answer = toldSaved
 		default:
-			answer = checkException(p, c, committed, write.Version, &exceptions[0])
+			answer = checkException(p, c, committed, write.Version, w.review(p, c, committed, request, exceptions[0]))
 			exceptions = exceptions[1:]
 		}
 		if (answer == toldNotNow || answer == toldNotTaken) && !c.resent {
@@ -135,9 +135,30 @@ func (w *world) checkExcerpt(p *process, c *call) *record {
 	return w.top.prefix(certificate.Size)
 }
 
+// review checks a leader's final word on a write as the server does, and returns the exception to tell. A node may
+// dispute only what has been forged.
+func (w *world) review(p *process, c *call, committed *record, request *entry.Request, claim intake.Exception) *intake.Exception {
+	if !claim.Final() || claim.Why == intake.Earlier && claim.Position < committed.size && committed.prefix(claim.Position+1).body == string(request.Bodies[0]) {
+		return &claim
+	}
+	view := p.state.View()
+	defer view.Release()
+	e := c.Review(view.DryRun(), request, 0, claim)
+	if !w.forgedVerdicts && e.Why != intake.Unreached && (e.Why != claim.Why || e.Position != claim.Position) {
+		fail("denial-holds", "%s finds %+v, where an honest leader has said %+v", p.name, e, claim)
+	}
+	if e.Why == intake.Disputed {
+		w.count("refusals disputed")
+		e.Why = intake.Unreached
+	}
+	return &e
+}
+
 // checkException checks the reason for which a write to the contested record, at a version, made no entry.
 func checkException(p *process, c *call, committed *record, version uint64, e *intake.Exception) told {
 	switch e.Why {
+	case intake.Unreached:
+		return toldUnknown
 	case intake.Earlier:
 		if used := committed.prefix(e.Position + 1); committed.size <= e.Position || used.version != version+1 || used.parent.version != version {
 			fail("denial-holds", "%s says that position %d has used version %d, having committed %v", p.name, e.Position, version, committed)

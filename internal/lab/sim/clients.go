@@ -16,10 +16,11 @@ import (
 // clients write and read at any node, and vote. Some of their writes go straight to whichever node thinks that it
 // leads, so that its log grows however bad the links are.
 type clients struct {
-	references int
-	sent       []*entry.Request
-	lastCall   *call
-	decided    int // how many of the plan's targets have been put to a vote
+	references     int
+	sent           []*entry.Request
+	lastCall       *call
+	forgedVerdicts bool // a leader has made one up
+	decided        int  // how many of the plan's targets have been put to a vote
 }
 
 // read is a linearizable read, which must reflect the first floor entries: all that any node could have committed.

@@ -132,3 +132,24 @@ func TestWriteThatIsGivenUpMayStillBeSaved(t *testing.T) {
 		s.until("it is saved", func() bool { return s.top.version == 1 })
 	})
 }
+
+func TestNoRefusalThatALeaderMadeUpIsTold(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.expectTold(s.put(2, 0), toldSaved)
+		s.forgedVerdicts = true
+		for _, madeUp := range []intake.Exception{{Why: intake.Refused, Rule: "made-up"}, {Why: intake.Earlier, Position: 1}, {Why: intake.Invalid}} {
+			s.delayForward = func(from int, m *intake.Message, _ func()) bool {
+				for _, f := range m.Forwards {
+					status := &s.node(1).status
+					s.forward(0, from, &intake.Message{
+						At:       intake.Point{Term: status.Term, Size: status.Sealed, Root: status.SealedRoot},
+						Verdicts: []intake.Verdict{{ID: f.ID, Before: status.Sealed, Exceptions: []intake.Exception{madeUp}}},
+					})
+				}
+				return len(m.Forwards) > 0
+			}
+			s.expectTold(s.put(2, 1), toldUnknown)
+		}
+		s.delayForward = nil
+	})
+}

@@ -77,21 +77,28 @@ func (r *ruling) judge(core *replica.Replica, turn *state.Turn, request *state.R
 	}
 	_, outcomes := core.Judge(turn, request)
 	for i, outcome := range outcomes {
-		e := Exception{Write: place + i}
-		switch denial := outcome.Denial; {
-		case denial == state.CutShort:
-			e.Why = Unreached
-		case denial != nil && denial.Final:
-			e.Why, e.Rule, e.Reason = Refused, denial.Rule, denial.Reason
-		case denial != nil:
-			e.Why, e.Rule, e.Reason = NotNow, denial.Rule, denial.Reason
-		case outcome.Earlier:
-			e.Why, e.Position, e.Reason = Earlier, outcome.Position, outcome.Present
-		default:
-			continue
+		if e, denied := exceptionOf(place+i, outcome); denied {
+			r.Exceptions = append(r.Exceptions, e)
 		}
-		r.Exceptions = append(r.Exceptions, e)
 	}
+}
+
+// exceptionOf reports false for a write that has made an entry.
+func exceptionOf(write int, outcome state.Outcome) (Exception, bool) {
+	e := Exception{Write: write}
+	switch denial := outcome.Denial; {
+	case denial == state.CutShort:
+		e.Why = Unreached
+	case denial != nil && denial.Final:
+		e.Why, e.Rule, e.Reason = Refused, denial.Rule, denial.Reason
+	case denial != nil:
+		e.Why, e.Rule, e.Reason = NotNow, denial.Rule, denial.Reason
+	case outcome.Earlier:
+		e.Why, e.Position, e.Reason = Earlier, outcome.Position, outcome.Present
+	default:
+		return e, false
+	}
+	return e, true
 }
 
 // Ready returns the verdicts that may leave. Call it after each of the replica's own, with its status and

@@ -75,6 +75,7 @@ const (
 	Earlier              // the entry at Position has used its version or reference; only that entry tells if it is this very write
 	Invalid              // its whole request is wrongly signed
 	Unreached            // the batch's turn ended before it, so no rule has seen it
+	Disputed             // the leader has ended it for good, and the entry node finds no ground for that; only Review says so
 )
 
 // nowhere is a position that no ledger has. Unreached travels as Earlier at this position, as nodes of release 0.3.0 expect.

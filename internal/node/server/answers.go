@@ -30,7 +30,7 @@ func (s *Server) answerLater(finished []*intake.Batch, committed *pipeline.Commi
 		b := f.Owner.(*batch)
 		b.committed = committed
 		switch {
-		case b.readsOldEntries():
+		case b.needsReview():
 			s.answerRepeatLater(b)
 			continue
 		case first == nil:
@@ -54,6 +54,8 @@ type answerer struct {
 	ledger intake.Ledger
 	prover merkle.Prover // of that ledger
 	reply  protocol.WriteReply
+	own    *state.DryRun // of view, once the present batch has needed it
+	view   state.View
 }
 
 func (s *Server) answerWrites(ctx context.Context) {
@@ -105,6 +107,7 @@ func (a *answerer) answer(b *batch) {
 		b.fail(protocol.Failf(protocol.CodeUnknown, "node %s passed these writes to a leader, and cannot tell whether they will commit", a.Name))
 	default:
 		a.answerJudged(b)
+		a.endReview()
 	}
 }
 
@@ -121,7 +124,7 @@ func (a *answerer) answerJudged(b *batch) {
 			own++
 		}
 		if own > 0 && exceptions[0].Why == intake.Invalid {
-			b.session.fail(call.number, protocol.Failf(protocol.CodeInvalid, "%s", exceptions[0].Reason))
+			b.session.fail(call.number, a.reviewSignature(b, i, exceptions[0]))
 		} else if b.late && own == call.writes && !b.Doubtful { // so no copy of it has made an entry
 			b.session.fail(call.number, errBusy)
 		} else if err := a.build(b, i, position, place, exceptions[:own]); err != nil {
@@ -166,7 +169,7 @@ func (a *answerer) build(b *batch, index int, first uint64, place int, exception
 			result.Position = position
 			result.Header, _, err = a.split(position)
 			position++
-		case exceptions[0].Why != intake.Earlier:
+		case !exceptions[0].Final():
 			result = denial(&exceptions[0], b.Doubtful)
 		case room < 0:
 			result = protocol.Result{Outcome: protocol.Unknown, Rule: "reply-full", Reason: "the reply has no room for this result"}
@@ -174,7 +177,7 @@ func (a *answerer) build(b *batch, index int, first uint64, place int, exception
 			if request.Bodies == nil {
 				_ = request.Parse(b.Requests[index]) // it has parsed before
 			}
-			result = a.judgeEarlier(b, request.Member, request.Bodies[i], &exceptions[0])
+			result = a.judgeFinal(b, &request, i, exceptions[0])
 			room -= len(result.Header)
 		}
 		if err != nil {

@@ -8,11 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/hub"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/pipeline"
+	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/trade"
@@ -21,9 +22,11 @@ import (
 func TestOnlyARefusalCoversACopyThatHadNoVerdict(t *testing.T) {
 	empty := must(ledger.Open(vfs.NewMem(), "ledger", ledger.Options{}))
 	defer empty.Close()
-	a := &answerer{Server: serverOf(empty)}
-	a.ledger = a.Pipeline.Ledger
-	request := &entry.Request{Member: "bank1", Bodies: [][]byte{trade.AppendRecord("key", "ref", nil, false).Append(nil)}}
+	a, people := &answerer{Server: serverOf(empty)}, governancetest.New(1, 12, 3)
+	a.ledger, a.Pipeline.State = a.Pipeline.Ledger, state.NewInMemory(people.Genesis, state.NewMemoryStore())
+	must(0, a.Pipeline.State.Apply(must(a.Pipeline.State.PrepareEntries([][]byte{people.Genesis.Entry()}, true))[0], nil))
+	a.Pipeline.State.Commit(1)
+	request := people.Request("bank1", 1, trade.Transfer("shipper1/B", 0, trade.Party{Member: "bank2"})) // only an issue builds on version 0
 	for name, test := range map[string]struct {
 		why      intake.Why
 		doubtful bool

@@ -2,8 +2,8 @@ package server
 
 import "tidewater.example/tidewater/internal/protocol"
 
-func (c *session) list(call protocol.List) (protocol.Body, error) {
-	view, release, err := c.bulkView(call.Freshness)
+func (c *session) list(call protocol.List, exact exactSize) (protocol.Body, error) {
+	view, release, err := c.bulkView(call.Freshness, exact)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ type Metrics struct {
 	results     [protocol.Unknown + 1]prometheus.Counter
 	failures    *prometheus.CounterVec
 	reads       prometheus.Counter
+	disputed    prometheus.Counter
 	wait        prometheus.Histogram
 }
 
@@ -23,6 +24,7 @@ func NewMetrics(registry prometheus.Registerer) *Metrics {
 		connections: with.NewGauge(prometheus.GaugeOpts{Name: "tidewater_client_connections", Help: "Open client connections."}),
 		failures:    with.NewCounterVec(prometheus.CounterOpts{Name: "tidewater_failed_calls_total", Help: "Calls that failed whole, by code."}, []string{"code"}),
 		reads:       with.NewCounter(prometheus.CounterOpts{Name: "tidewater_reads_total", Help: "Calls for rows by key."}),
+		disputed:    with.NewCounter(prometheus.CounterOpts{Name: "tidewater_disputed_refusals_total", Help: "Refusals by a leader for which this node found no ground in its own state."}),
 		wait: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidewater_write_wait_seconds", Help: "From the arrival of a batch of requests at this node to their replies.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),

@@ -3,28 +3,21 @@ package server
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/trade"
 )
 
-// repeats holds the finished batches in which a write has met an earlier entry. A write of a few bytes can make the
+// repeats holds the finished batches in which a write is refused, or has met an earlier entry. A write of a few bytes can make the
 // node read and hash megabytes to answer it. So each line is answered by a goroutine of its own, which takes a turn
 // for each such write. The desk bounds what waits here.
 type repeats struct {
 	mu    sync.Mutex
 	lines map[string][]*batch // a line is listed while its goroutine runs
-}
-
-// readsOldEntries tells whether its answer may wait for the disk, which must not hold up other replies.
-func (b *batch) readsOldEntries() bool {
-	return slices.ContainsFunc(b.Verdict.Exceptions, func(e intake.Exception) bool { return e.Why == intake.Earlier })
 }
 
 // answerRepeatLater never waits.
@@ -67,44 +60,30 @@ func (s *Server) answerRepeats(line string) {
 	}
 }
 
-// judgeEarlier answers a write whose version or reference an entry has used, unless its line has had its share.
-func (a *answerer) judgeEarlier(b *batch, member string, body []byte, e *intake.Exception) protocol.Result {
-	if time.Now().Before(b.readUntil) {
-		if turn, err := a.lanes.repeats.take(b.session.ctx, b.Line, b.readUntil); err == nil {
-			defer turn.end()
-			return a.compareEarlier(b.session, member, body, e)
-		}
-	}
-	return protocol.Result{Outcome: protocol.Unknown, Rule: protocol.RuleRepeatWaits, Reason: errBusy.Reason}
-}
-
 // compareEarlier tells a duplicate from a conflict. Only a duplicate needs a proof.
-func (a *answerer) compareEarlier(c *session, member string, body []byte, e *intake.Exception) protocol.Result {
-	earlier, err := a.ledger.Entry(e.Position)
+func (a *answerer) compareEarlier(c *session, member string, body []byte, position uint64) protocol.Result {
+	earlier, err := a.ledger.Entry(position)
 	if err != nil {
-		return a.unread(c, e.Position, err)
+		return a.unread(c, position, err)
 	}
 	header, earlierBody, err := entry.ParseHeader(earlier)
 	if err != nil {
-		return a.unread(c, e.Position, err)
+		return a.unread(c, position, err)
 	}
 	if header.Member == member && bytes.Equal(earlierBody, body) {
-		path, err := merkle.ProveInclusion(a.ledger, e.Position, a.prover.Size)
+		path, err := merkle.ProveInclusion(a.ledger, position, a.prover.Size)
 		if err != nil {
-			return a.unread(c, e.Position, err)
+			return a.unread(c, position, err)
 		}
 		// The header is copied, or a reply would keep a whole bundle alive for each of its results.
-		return protocol.Result{Outcome: protocol.Duplicate, Position: e.Position, Header: bytes.Clone(earlier[:len(earlier)-len(body)]), Path: path}
+		return protocol.Result{Outcome: protocol.Duplicate, Position: position, Header: bytes.Clone(earlier[:len(earlier)-len(body)]), Path: path}
 	}
 	w, _ := entry.ParseWrite(body) // the rules have read it
 	used := fmt.Sprintf("version %d of %s", w.Version, w.Document)
 	if w.Ref != "" {
 		used = fmt.Sprintf("reference %q", w.Ref)
 	}
-	reason := fmt.Sprintf("another write, by %s at position %d, has used %s", header.Member, e.Position, used)
-	if e.Reason != "" {
-		reason += "; " + e.Reason
-	}
+	reason := fmt.Sprintf("another write, by %s at position %d, has used %s", header.Member, position, used)
 	return protocol.Result{Outcome: protocol.Refused, Rule: trade.RuleConflict, Reason: reason}
 }
 

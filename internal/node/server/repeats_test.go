@@ -90,9 +90,9 @@ func (a *slowArchive) connect() caller {
 }
 
 // repeat finishes a request whose writes have each met an entry in another old bundle.
-func (a *slowArchive) repeat(c caller, member string, writes int, doubtful bool) {
-	b, request := &batch{session: c.session, calls: []writeCall{{number: 1, writes: writes}}}, entry.Request{Member: member}
-	b.Line, b.Owner, b.Writes, b.Doubtful = member, b, writes, doubtful
+func (a *slowArchive) repeat(c caller, line string, writes int, doubtful bool) {
+	b, request := &batch{session: c.session, calls: []writeCall{{number: 1, writes: writes}}}, entry.Request{Member: "bank1"}
+	b.Line, b.Owner, b.Writes, b.Doubtful = line, b, writes, doubtful
 	for i := range writes {
 		request.Bodies = append(request.Bodies, repeated)
 		b.Verdict.Exceptions = append(b.Verdict.Exceptions, intake.Exception{Write: i, Why: intake.Earlier, Position: a.next})
@@ -132,7 +132,7 @@ func TestOneMembersRepeatsHoldUpNoOthers(t *testing.T) {
 		}
 		for i := range 20 {
 			code, results := flooder.answer()
-			if inTime := time.Duration(i)*bundleTime < turnWait; inTime && (code != 0 || results[0].Rule != trade.RuleConflict) || !inTime && code != protocol.CodeBusy {
+			if inTime := time.Duration(i)*bundleTime < turnWait; inTime && (code != 0 || results[0].Outcome != protocol.Duplicate) || !inTime && code != protocol.CodeBusy {
 				t.Errorf("request %d of the flood got %v, %+v", i, code, results)
 			}
 		}

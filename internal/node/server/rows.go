@@ -24,6 +24,7 @@ type getCall struct {
 	protocol.Get
 	frame      protocol.Frame
 	admittedBy *governance.Roster
+	exact      exactSize
 }
 
 // barrier returns once the committed state is fit for a linearizable read that has already arrived.
@@ -110,9 +111,16 @@ func (c *session) getSmall(call *getCall, began time.Time) (*protocol.GetReply, 
 
 // readRows needs a node that has caught up with the call's session.
 func (c *session) readRows(call *getCall, room int) (reply *protocol.GetReply, err error) {
-	view := c.Pipeline.State.View()
+	view, err := c.viewOf(call.exact)
+	if err != nil {
+		return nil, err
+	}
 	defer view.Release()
-	if err := c.recheck(call.admittedBy, view.Roster(), call.frame); err != nil {
+	roster := view.Roster()
+	if call.exact != 0 { // that state may be older than the key, or than its revocation
+		roster = c.newestRoster()
+	}
+	if err := c.recheck(call.admittedBy, roster, call.frame); err != nil {
 		return nil, err
 	}
 	reply = &protocol.GetReply{Size: view.Size(), Time: view.Time(), Values: make([][]byte, len(call.Keys))}
@@ -128,7 +136,8 @@ func (c *session) readRows(call *getCall, room int) (reply *protocol.GetReply, e
 }
 
 // bulkView returns a state that is fresh enough, and a bulk turn in which to read it.
-func (c *session) bulkView(freshness protocol.Freshness) (view state.View, release func(), err error) {
+func (c *session) bulkView(freshness protocol.Freshness, exact exactSize) (view state.View, release func(), err error) {
+	freshness = exact.over(freshness)
 	if freshness.Linearizable {
 		if err := c.barrier(); err != nil {
 			return view, nil, err
@@ -141,7 +150,10 @@ func (c *session) bulkView(freshness protocol.Freshness) (view state.View, relea
 	if err != nil {
 		return view, nil, err
 	}
-	view = c.Pipeline.State.View()
+	if view, err = c.viewOf(exact); err != nil {
+		turn.end()
+		return view, nil, err
+	}
 	return view, func() {
 		view.Release()
 		turn.end()
@@ -151,11 +163,11 @@ func (c *session) bulkView(freshness protocol.Freshness) (view state.View, relea
 // scanStep bounds the rows held at once, since each may be large.
 const scanStep = 128
 
-func (c *session) scan(call protocol.Scan) (protocol.Body, error) {
+func (c *session) scan(call protocol.Scan, exact exactSize) (protocol.Body, error) {
 	if len(call.Prefix) == 0 {
 		return nil, protocol.Failf(protocol.CodeInvalid, "a scan needs a prefix")
 	}
-	view, release, err := c.bulkView(call.Freshness)
+	view, release, err := c.bulkView(call.Freshness, exact)
 	if err != nil {
 		return nil, err
 	}

@@ -192,8 +192,8 @@ func (c *session) dispatch(frame protocol.Frame) {
 		c.moveWrites()
 		c.adopt(roster)
 	}
-	var err error
-	if c.left {
+	frame, exact, err := unwrap(frame)
+	if c.left && err == nil {
 		err = c.confine(frame)
 	}
 	switch kind := frame.Kind; {
@@ -216,14 +216,15 @@ func (c *session) dispatch(frame protocol.Frame) {
 		c.abridged.Store(true)
 		c.reply(frame.Call, protocol.Raw(nil), nil)
 	case kind == protocol.KindGet:
-		call := getCall{frame: frame, admittedBy: c.roster}
+		call := getCall{frame: frame, admittedBy: c.roster, exact: exact}
 		if call.Get, err = protocol.ParseGet(frame.Body); err == nil {
+			call.Freshness = exact.over(call.Freshness)
 			c.gets = append(c.gets, call)
 		}
 	case kind == protocol.KindScan:
-		err = parseAndAnswer(c, frame, protocol.ParseScan, c.scan)
+		err = parseAndAnswer(c, frame, protocol.ParseScan, func(call protocol.Scan) (protocol.Body, error) { return c.scan(call, exact) })
 	case kind == protocol.KindList:
-		err = parseAndAnswer(c, frame, protocol.ParseList, c.list)
+		err = parseAndAnswer(c, frame, protocol.ParseList, func(call protocol.List) (protocol.Body, error) { return c.list(call, exact) })
 	case kind == protocol.KindEntries:
 		err = parseAndAnswer(c, frame, protocol.ParseEntries, c.entries)
 	case kind == protocol.KindEvents:

@@ -11,8 +11,9 @@ import (
 // a list, whose old end the trailer drops once the store has it and no view needs it.
 type batch struct {
 	point
-	next  atomic.Pointer[batch]
-	views atomic.Int32
+	next     atomic.Pointer[batch]
+	previous *batch // nil at the old end; guarded by trailer.dropping once the batch is committed
+	views    atomic.Int32
 }
 
 // finishUnit records the tip as a place to which the machine can roll back.
@@ -64,7 +65,7 @@ func (m *Machine) Commit(size uint64) {
 		if p.sum == nil {
 			continue
 		}
-		b := &batch{point: *p}
+		b := &batch{point: *p, previous: last}
 		last.next.Store(b)
 		last = b
 	}

@@ -25,6 +25,7 @@ type trailer struct {
 	machine *Machine
 	// oldest <= stored <= durable <= committed. No view lies before oldest.
 	oldest, stored, durable atomic.Pointer[batch]
+	dropping                sync.RWMutex // held to move oldest, and to look for a batch by its size
 
 	saving    saving
 	pinWanted atomic.Bool
@@ -126,11 +127,14 @@ func (t *trailer) storeNext(goal *batch) error {
 	return nil
 }
 
-// release drops batches that the store has and that no view precedes. A batch that is behind
-// the store and has no view can never gain one.
+// release drops batches that the store has, that no view precedes and that are no longer recent. Only ViewAt can give
+// a view to a batch that is behind the store and has none.
 func (t *trailer) release() {
-	for b := t.oldest.Load(); b != t.stored.Load() && b.views.Load() == 0; {
+	t.dropping.Lock()
+	defer t.dropping.Unlock()
+	for b := t.oldest.Load(); b != t.stored.Load() && b.views.Load() == 0 && !t.machine.isRecent(b); {
 		b = b.next.Swap(nil) // or a released View that someone keeps would keep every later batch
+		b.previous = nil
 		t.oldest.Store(b)
 	}
 }

@@ -68,12 +68,14 @@ type logShape struct {
 	// keptChunks stay after the store has them. Rows that were fetched ahead are good for that long.
 	keptChunks  uint64
 	spareChunks int
+	// recentBytes of changes stay within reach of ViewAt.
+	recentBytes int64
 }
 
 var (
-	nodeShape = logShape{chunkBytes: 256 << 10, buckets: 1 << 19, keptChunks: 128, spareChunks: 64}
+	nodeShape = logShape{chunkBytes: 256 << 10, buckets: 1 << 19, keptChunks: 128, spareChunks: 64, recentBytes: 64 << 20}
 	// A simulation runs many machines, and should meet collisions and reuse early.
-	smallShape = logShape{chunkBytes: 2 << 10, buckets: 1 << 8, keptChunks: 2, spareChunks: 4}
+	smallShape = logShape{chunkBytes: 2 << 10, buckets: 1 << 8, keptChunks: 2, spareChunks: 4, recentBytes: 8 << 10}
 )
 
 // versionLog is the rows' newest changes, in order. It is the overlay in front of the store, the undo log,

@@ -1,0 +1,34 @@
+package intake
+
+import (
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/state"
+)
+
+// Final tells whether the exception may end a write for good. Nothing but the leader's word stands behind it, so
+// it is told only as Review returns it. Only an entry that is the very write proves itself.
+func (e *Exception) Final() bool { return e.Why == Refused || e.Why == Earlier || e.Why == Invalid }
+
+// Review checks a final exception of a finished batch against this node's own committed state, and returns the one to tell.
+// index is the write's place in its request.
+//
+// A refusal holds in every later state, so what this node finds takes the place of the leader's words, even if it is
+// another refusal. A node that trails, or cannot read a row, returns Unreached, so that the client sends the write again.
+func (b *Batch) Review(own *state.DryRun, request *entry.Request, index int, claim Exception) Exception {
+	var found state.Outcome
+	var err error
+	if claim.Why == Invalid {
+		if denial := own.BadSignature(request); denial != nil {
+			return Exception{Write: claim.Write, Why: Invalid, Reason: denial.Reason}
+		}
+	} else {
+		found, err = own.Judge(request, index)
+	}
+	if e, denied := exceptionOf(claim.Write, found); denied && e.Final() {
+		return e
+	}
+	if err != nil || own.Size() < b.at.Size {
+		return Exception{Write: claim.Write, Why: Unreached}
+	}
+	return Exception{Write: claim.Write, Why: Disputed}
+}
