@@ -1,4 +1,4 @@
-# A majority can hide a broken rule behind a false loss (open)
+# A majority can hide a broken rule behind a false loss
 
 **Found by** the work on [exports with gaps](gaps-in-an-export.md), by a model.
 
@@ -10,4 +10,6 @@ Calling every gap a fault would call an honest ledger invalid after a real loss.
 **What it would take.** A state from after the gap would let the audit check later rules, on the nodes' word for that state. It would still show nothing inside the gap.
 Only a copy does: an export that was made in time keeps what the nodes later call lost.
 
-**Test.** `TestAFalseLossHidesNoBrokenRule`, in `internal/member/audit`, is expected to fail.
+**Test.** `TestAFalseLossHidesNoBrokenRule`, in `internal/member/audit`, was expected to fail.
+
+That argument was wrong in one step, and [gaps-need-votes.md](gaps-need-votes.md) has the fix: the auditor has more than hashes, since a real loss is followed by the members' votes.

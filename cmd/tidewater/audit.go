@@ -31,7 +31,8 @@ breaks a rule. It builds the ledger's state on disk, in --scratch, and removes i
 With --resume it keeps that state, and the next audit checks only the entries that are new.
 
 After a gap of lost entries it checks hashes and signatures, and says what it could not check.
-It then exits with 3, unless --lost names the gap.`,
+A gap is a fault unless the export holds the members' votes for its loss. With those votes the
+command exits with 3, since later rules went unchecked. It exits with 0 if --lost names the gap.`,
 		Example: "  tidewater audit ledger/ --genesis net/genesis.json --anchor anchor.json",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -50,8 +51,7 @@ It then exits with 3, unless --lost names the gap.`,
 		if options.Anchor, err = readIfNamed(*anchor, receipt.ParseAnchor); err != nil {
 			return err
 		}
-		accepted, err := parseRanges(*lost)
-		if err != nil {
+		if options.Lost, err = parseRanges(*lost); err != nil {
 			return err
 		}
 		export, err := audit.Open(args[0], g.ID())
@@ -64,13 +64,17 @@ It then exits with 3, unless --lost names the gap.`,
 		if errors.Is(err, audit.ErrUnfinished) || isUnread(err) {
 			return exitError{exitNotNow, err}
 		} else if fault, ok := errors.AsType[*audit.Fault](err); ok {
+			if errors.Is(err, audit.ErrLossUnproved) {
+				err = fmt.Errorf("%w, so the nodes may be hiding a broken rule there. Those votes, or the keys that signed them, may be lost too: "+
+					"if the members themselves confirm the loss, add --lost %d-%d", err, fault.First, fault.Last)
+			}
 			return a.invalid(map[string]any{"valid": false, "position": fault.Position, "first": fault.First, "last": fault.Last, "error": err.Error()}, exitError{exitRefused, err})
 		} else if errors.Is(err, fs.ErrNotExist) {
 			return exitError{exitRefused, err}
 		} else if err != nil {
 			return err
 		}
-		unexcused := copies.Without(export.Gaps(), accepted)
+		unexcused := copies.Without(export.Gaps(), options.Lost)
 		err = a.print(auditResult{len(unexcused) == 0, report, options.Anchor != nil}, func(w io.Writer) {
 			if report.Remainder == nil {
 				fmt.Fprintf(w, "Valid: all %d entries of ledger %v follow its rules.\n", report.Size, g.ID())
@@ -92,8 +96,8 @@ It then exits with 3, unless --lost names the gap.`,
 			}
 		})
 		if err == nil && len(unexcused) > 0 {
-			return exitError{exitNotNow, fmt.Errorf("no verdict, since a gap could also hide a broken rule: if 'tidewater status' shows that the members "+
-				"have accepted the loss of entries %s, add --lost FIRST-LAST for each range", copies.Describe(unexcused))}
+			return exitError{exitNotNow, fmt.Errorf("no verdict on the rules from position %d on: the members have voted to accept the loss of entries %s. "+
+				"To accept it too, add --lost FIRST-LAST for each range", report.Remainder.From, copies.Describe(unexcused))}
 		}
 		return err
 	}
@@ -103,9 +107,13 @@ It then exits with 3, unless --lost names the gap.`,
 func writeRemainder(w io.Writer, r *audit.Remainder, id entry.ID) {
 	fmt.Fprintf(w, "Checked in part: nothing is wrong in what could be checked of ledger %v.\n", id)
 	for _, gap := range r.Gaps {
-		fmt.Fprintf(w, "The export lacks %v.\n", gap)
+		if gap.Within(r.Voted) {
+			fmt.Fprintf(w, "The export lacks %v. It holds the members' votes to accept that loss.\n", gap)
+		} else {
+			fmt.Fprintf(w, "The export lacks %v. Only --lost says that the members accepted all of that loss.\n", gap)
+		}
 	}
 	fmt.Fprintf(w, "The first %d entries follow the rules. The later ones that it holds are those certified, and their root entries and signatures are right.\n", r.From)
-	fmt.Fprintf(w, "Not checked from position %d on: the rules of trade, votes and tallies (also the vote that accepted the loss), state digests,\n"+
+	fmt.Fprintf(w, "Not checked from position %d on: the rules of trade, votes and tallies other than those for a loss, state digests,\n"+
 		"whether a key was still live, and the signatures on %d writes whose key is newer or whose request a gap cuts.\n", r.From, r.Unverified)
 }

@@ -94,7 +94,7 @@ func TestAnExportKeepsWhatTheNodesHaveLostAndAnAuditResumesAtAGap(t *testing.T) 
 	l.export(t, dir)
 	l.grow("B", 1500).lost = lose(100, 400, 800, 1100)
 	audit := func(export *Export) *Report {
-		return must(export.Audit(t.Context(), l.Genesis, Options{Resume: kept, CacheBytes: 8 << 20, Progress: quietly}))
+		return must(export.Audit(t.Context(), l.Genesis, Options{Resume: kept, CacheBytes: 8 << 20, Progress: quietly, Lost: l.lost}))
 	}
 	export := l.export(t, dir)
 	first, again := audit(export), audit(export)

@@ -2,35 +2,108 @@ package audit
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 )
+
+// auditUninformed is the audit of someone who has heard of no loss.
+func (l *ledger) auditUninformed(t *testing.T) (*Report, error) {
+	return l.export(t, t.TempDir()).Audit(t.Context(), l.Genesis, Options{Scratch: t.TempDir(), CacheBytes: 8 << 20, Progress: quietly})
+}
+
+func (l *ledger) pass(action governance.Action) *ledger {
+	for _, step := range l.Pass(l.machine.Roster(), action) {
+		l.write(step.Member, step.Write)
+	}
+	l.commit()
+	return l
+}
+
+// certifyUnchecked has the nodes certify a request that no rule has seen.
+func (l *ledger) certifyUnchecked(q *entry.Request) {
+	seal := entry.Seal{Entries: 1, Key: q.Key, Expiry: q.Expiry, Signature: q.Signature}
+	header := entry.Header{Time: now, Member: q.Member, Sealed: true, Seal: seal}
+	l.record(append(header.Append(nil), q.Bodies[0]...))
+	l.record(l.rootEntry(func(*entry.Root) {}))
+	l.certify()
+}
+
+func wantUnproved(t *testing.T, err error, first, last uint64) {
+	t.Helper()
+	if fault, ok := errors.AsType[*Fault](err); !ok || !errors.Is(err, ErrLossUnproved) || fault.First != first || fault.Last != last {
+		t.Fatalf("the audit gives %v, and not a fault at positions %d to %d", err, first, last)
+	}
+}
 
 // The nodes certify a write that its member never signed, and then say that the entries around it are lost.
 func TestAFalseLossHidesNoBrokenRule(t *testing.T) {
 	l := found().grow("A", 600)
-	header := entry.Header{Time: now, Member: "shipper1", Sealed: true, Seal: entry.Seal{Entries: 1, Key: 1, Expiry: now}}
-	l.record(append(header.Append(nil), l.Request("shipper1", now, issue("FORGED")).Bodies[0]...))
-	l.record(l.rootEntry(func(*entry.Root) {}))
-	l.certify()
-	audit := func() (*Report, error) {
-		dir := t.TempDir()
-		l.export(t, dir)
-		return l.audit(t, dir, nil)
-	}
-	if _, err := audit(); !errors.As(err, new(*Fault)) {
+	forged := l.Request("shipper1", now, issue("FORGED"))
+	forged.Signature[0]++
+	l.certifyUnchecked(forged)
+	if _, err := l.auditUninformed(t); !errors.As(err, new(*Fault)) {
 		t.Fatalf("the audit of the whole ledger gives %v", err)
 	}
 	l.lost = lose(590, 601)
-	known.Bug(t, "false-loss-hides-fault", func() error {
-		report, err := audit()
-		if errors.As(err, new(*Fault)) {
-			return nil
-		} else if err != nil || report.Remainder == nil {
-			t.Fatalf("the audit does not report the gap: %+v, %v", report, err)
+	_, err := l.auditUninformed(t)
+	wantUnproved(t, err, 590, 600)
+}
+
+func TestAGapIsExcusedOnlyAsFarAsTheMembersVoted(t *testing.T) {
+	for _, first := range []uint64{0, 100} {
+		l := found().grow("A", 600).replace("n4")
+		l.signers = []string{"n1", "n2"}
+		l.pass(governance.Action{Lost: lose(first, 300)}).lost = lose(first, 300)
+		if report, err := l.auditUninformed(t); err != nil || !slices.Equal(report.Remainder.Voted, l.lost) {
+			t.Fatalf("the audit gives %+v, %v", report, err)
 		}
-		return errors.New("the audit reports a gap, and finds no fault")
-	})
+		l.lost = lose(first, 320)
+		_, err := l.auditUninformed(t)
+		wantUnproved(t, err, 300, 319)
+	}
+}
+
+func TestVotesThatTheNodesMadeUpExcuseNoGap(t *testing.T) {
+	for name, spoil := range map[string]func(l *ledger, q *entry.Request){
+		"one is missing": nil,
+		"one has a writer's key": func(l *ledger, q *entry.Request) {
+			q.Key = governance.FirstWriterKey
+			q.Sign(l.id(), l.Member(q.Member).Writer)
+		},
+		"one has an unknown key": func(l *ledger, q *entry.Request) { q.Key = 77; q.Sign(l.id(), l.NewKey("made up")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := found().grow("A", 600)
+			steps := l.Pass(l.machine.Roster(), governance.Action{Lost: lose(100, 300)})
+			request := func(step governancetest.Step) *entry.Request { return l.Request(step.Member, now, step.Write) }
+			for _, step := range steps[:len(steps)-1] {
+				l.certifyUnchecked(request(step))
+			}
+			if deciding := request(steps[len(steps)-1]); spoil != nil {
+				spoil(l, deciding)
+				l.certifyUnchecked(deciding)
+			}
+			l.lost = lose(100, 300)
+			_, err := l.auditUninformed(t)
+			wantUnproved(t, err, 100, 299)
+		})
+	}
+}
+
+// Enough members join after the gap that the old ones cannot pass the vote alone.
+func TestMembersThatWereVotedInAfterAGapCountForItsLoss(t *testing.T) {
+	l := found().grow("A", 600)
+	var cards []governance.Card
+	for _, name := range []string{"a1", "a2", "a3", "a4", "a5", "a6"} {
+		cards = append(cards, l.NewMember(name, governance.Bank).Card)
+	}
+	l.pass(governance.Action{Members: governance.MemberChange{Admit: cards}})
+	l.pass(governance.Action{Lost: lose(100, 300)}).lost = lose(100, 300)
+	if _, err := l.auditUninformed(t); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -200,5 +200,5 @@ func (l *ledger) audit(t *testing.T, dir string, anchor *receipt.Anchor) (*Repor
 	if err != nil {
 		return nil, err
 	}
-	return export.Audit(t.Context(), l.Genesis, Options{Anchor: anchor, Scratch: t.TempDir(), CacheBytes: 8 << 20, Progress: quietly})
+	return export.Audit(t.Context(), l.Genesis, Options{Anchor: anchor, Scratch: t.TempDir(), CacheBytes: 8 << 20, Progress: quietly, Lost: l.lost})
 }

@@ -15,10 +15,12 @@ import (
 
 // Remainder is what an audit could check once a gap had put the ledger's state out of reach. Every entry
 // that the export holds is the certified one, and root entries are by a voter, in order, and over the right
-// tree. No rule, tally or state digest has been checked, nor that the members accepted the loss.
+// tree. Of the rules, only the votes that accepted the loss have been checked.
 type Remainder struct {
-	From uint64            `json:"from"` // all before this position was replayed
-	Gaps []governance.Span `json:"gaps"`
+	// Voted has the ranges whose loss the members are shown to have accepted.
+	Voted []governance.Span `json:"voted"`
+	From  uint64            `json:"from"` // all before this position was replayed
+	Gaps  []governance.Span `json:"gaps"`
 	// Unverified counts the writes whose signature could not be checked: a gap cuts their request, or its key was added after From.
 	Unverified uint64 `json:"unverified_writes"`
 }
@@ -49,16 +51,20 @@ func (r *replay) replayable() (uint64, error) {
 type remainder struct {
 	*replay
 	Remainder
-	roster *governance.Roster
+	roster *governance.Roster // as it was before the gap
+	votes  *recount
 	last   entry.Root
 }
 
-// checkRemainder goes on from where the replay has ended. It leaves the machine as it is.
-func (r *replay) checkRemainder(ctx context.Context, genesis *governance.Genesis) (*Remainder, error) {
+// checkRemainder goes on from where the replay has ended. It leaves the machine as it is. lost is as in Options.
+func (r *replay) checkRemainder(ctx context.Context, genesis *governance.Genesis, lost []governance.Span) (*Remainder, error) {
 	m := &remainder{replay: r, Remainder: Remainder{From: r.tree.Size(), Gaps: r.tiles.gaps.spans()}, roster: r.machine.Roster()}
 	if m.From == 0 {
 		m.roster = genesis.Roster()
 	}
+	before := r.machine.View()
+	defer before.Release()
+	m.votes = newRecount(genesis.ID(), m.roster, before)
 	m.last.Term, m.last.Time = r.machine.Term(), r.machine.Time()
 	for _, g := range r.tiles.gaps {
 		if err := m.check(ctx, g.First); err != nil {
@@ -68,9 +74,11 @@ func (r *replay) checkRemainder(ctx context.Context, genesis *governance.Genesis
 			r.tree.AppendSubtree(s.level, g.Hashes[i], func(int, uint64, merkle.Hash) {})
 		}
 	}
-	err := m.check(ctx, r.tiles.size)
-	r.report.Time = m.last.Time
-	return &m.Remainder, err
+	if err := m.check(ctx, r.tiles.size); err != nil {
+		return nil, err
+	}
+	r.report.Time, m.Voted = m.last.Time, m.votes.roster.Lost
+	return &m.Remainder, m.votes.judge(m.Gaps, lost)
 }
 
 // signedBatch is a batch whose requests have been checked.
@@ -98,6 +106,7 @@ func (m *remainder) check(ctx context.Context, end uint64) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		m.votes.take(b.first, b.entries)
 		m.Unverified += b.unverified
 		m.progress(m.tree.Size(), m.tiles.size)
 	}
@@ -120,7 +129,7 @@ func (m *remainder) verifyRequests(b batch, afterGap uint64) signedBatch {
 		case len(unit) != length:
 			result.err = faultAt(position, errors.New("the entry belongs to no whole request"))
 		default:
-			if known, err := m.verifyRequest(unit); err != nil {
+			if known, err := verifyRequest(m.Trust.ID(), m.roster, unit); err != nil {
 				result.err = faultAt(position, err)
 			} else if !known {
 				result.unverified += uint64(length)
@@ -132,7 +141,7 @@ func (m *remainder) verifyRequests(b batch, afterGap uint64) signedBatch {
 }
 
 // verifyRequest can rely on an old roster, since no member's name or key's number is used twice.
-func (m *remainder) verifyRequest(unit [][]byte) (known bool, err error) {
+func verifyRequest(ledger entry.ID, roster *governance.Roster, unit [][]byte) (known bool, err error) {
 	var first entry.Header
 	bodies := make([]merkle.Hash, len(unit))
 	for i, e := range unit {
@@ -147,8 +156,8 @@ func (m *remainder) verifyRequest(unit [][]byte) (known bool, err error) {
 		bodies[i] = merkle.LeafHash(body)
 	}
 	seal := first.Seal
-	key, known := m.roster.Key(first.Member, seal.Key)
-	if known && !sig.Verify(key.Public, entry.AppendRequestMessage(nil, m.Trust.ID(), first.Member, seal.Key, seal.Expiry, seal.WritesRoot(bodies)), seal.Signature) {
+	key, known := roster.Key(first.Member, seal.Key)
+	if known && !sig.Verify(key.Public, entry.AppendRequestMessage(nil, ledger, first.Member, seal.Key, seal.Expiry, seal.WritesRoot(bodies)), seal.Signature) {
 		return true, fmt.Errorf("the request is not signed by key %d of %s", seal.Key, first.Member)
 	}
 	return known, nil

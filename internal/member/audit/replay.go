@@ -39,6 +39,8 @@ type Options struct {
 	Resume     string          // a folder that keeps the state from one audit to the next, in place of Scratch
 	CacheBytes int64           // as in state.Config
 	Progress   Progress
+	// Lost has ranges whose loss the auditor knows the members to have accepted. Any other gap needs their votes in the export.
+	Lost []governance.Span
 }
 
 // Report is what an audit has checked.
@@ -91,7 +93,7 @@ func (e *Export) Audit(ctx context.Context, genesis *governance.Genesis, options
 	replayed := r.report // what a later audit may build on
 	if len(e.tiles.gaps) == 0 {
 		r.report.Lost = r.machine.Roster().Lost
-	} else if r.report.Remainder, err = r.checkRemainder(ctx, genesis); err != nil {
+	} else if r.report.Remainder, err = r.checkRemainder(ctx, genesis, options.Lost); err != nil {
 		return nil, err
 	}
 	if err := r.finish(options.Anchor); err != nil {

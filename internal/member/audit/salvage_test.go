@@ -99,7 +99,7 @@ func TestAnExportThatIsKilledAsItPublishesIsStillValid(t *testing.T) {
 	before := contents(dir)
 	opened := must(Open(dir, l.id()))
 	l.replace("n4").export(t, dir)
-	if _, err := opened.Audit(t.Context(), l.Genesis, Options{Scratch: t.TempDir(), Progress: quietly}); err != nil {
+	if _, err := opened.Audit(t.Context(), l.Genesis, Options{Scratch: t.TempDir(), Progress: quietly, Lost: opened.Gaps()}); err != nil {
 		t.Errorf("an audit that began before the export: %v", err)
 	}
 	put := func(name, content string) { must(0, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o644)) }
