@@ -151,7 +151,21 @@ func (s *story) forgedScenarios() []scenario {
 
 	early, anchor := s.receipt(s.issue, s.early), s.receipt(0, s.last).Anchor()
 	withLineage := func(r *receipt.Receipt) { r.Lineage.Links = s.links }
+	omitting := func(r *receipt.Receipt, omitted, links int) []byte {
+		return edited(r, func(r *receipt.Receipt) {
+			r.Lineage.Omitted, r.Lineage.Links = uint64(omitted), r.Lineage.Links[links:]
+		})
+	}
+	late, middle := s.receipt(s.late, s.latest), s.receipt(0, s.middle).Anchor()
 	return []scenario{
+		{name: "omitted-links-from-anchor", receipt: omitting(late, 1, 1), anchor: middle},
+		{name: "all-links-from-anchor", receipt: omitting(late, 2, 2), anchor: anchor},
+		{name: "omitted-links-without-anchor", reason: "needs-anchor", receipt: omitting(late, 1, 1)},
+		{name: "omitted-links-past-anchor", reason: "needs-anchor", receipt: omitting(late, 2, 2), anchor: middle},
+		{name: "omitted-links-miscounted", reason: "lineage", receipt: omitting(late, 1, 0), anchor: anchor},
+		{name: "omitted-links-hide-retirement", reason: "out-of-range", receipt: omitting(beyond, 1, 0), anchor: anchor},
+		{name: "omitted-links-hide-rival", reason: "signer", receipt: omitting(rivalReceipt, 1, 1), anchor: middle},
+		{name: "anchor-omits-links", reason: "needs-anchor", receipt: late.Marshal(), anchor: must(receipt.ParseAnchor(omitting(late, 1, 1)))},
 		{name: "retired-set-without-anchor", receipt: beyond.Marshal()},
 		{name: "retired-set-with-anchor", reason: "out-of-range", receipt: beyond.Marshal(), anchor: anchor},
 		{name: "retired-set-with-lineage", reason: "out-of-range", receipt: edited(oneBeyond, withLineage)},

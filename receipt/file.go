@@ -8,8 +8,17 @@ import (
 	"tidewater.example/tidewater/entry"
 )
 
-// MaxFileSize bounds a receipt, anchor or proof file. It holds some thousands of changes of node set.
-const MaxFileSize = 16 << 20
+const (
+	// MaxFileSize bounds the file of a receipt or a proof. It holds some thousands of changes of node set.
+	MaxFileSize = 16 << 20
+	// MaxAnchorSize bounds the file of an anchor, which always holds the whole lineage.
+	MaxAnchorSize = 256 << 20
+
+	// lineageRoom leaves space in a receipt for the largest entry, path and certificate.
+	lineageRoom = MaxFileSize - 256<<10
+	// keptLinks fit that room with the largest sets. An anchor serves for that many changes after it.
+	keptLinks = 256
+)
 
 // ErrMalformed means that a file does not have the form of a receipt, an anchor or a proof, or
 // that a receipt's entry does not have the form of its kind.
@@ -46,7 +55,21 @@ type consistencyFile struct {
 
 // MarshalJSON encodes the receipt as its file holds it, so that it can be cut out of a larger reply.
 func (r Receipt) MarshalJSON() ([]byte, error) {
+	r.Lineage = r.Lineage.ForReceipt()
 	return json.Marshal(receiptFile{receiptFormat, (*receiptFields)(&r)})
+}
+
+// ForReceipt returns the lineage as a receipt's file holds it: whole if that fits, and otherwise its last links.
+func (l Lineage) ForReceipt() Lineage {
+	if len(l.Links) <= keptLinks {
+		return l
+	}
+	if len(marshal([]Lineage{l})) <= lineageRoom { // indented as deeply as in a receipt
+		return l
+	}
+	cut := len(l.Links) - keptLinks
+	l.Omitted, l.Links = l.Omitted+uint64(cut), l.Links[cut:]
+	return l
 }
 
 // MarshalJSON encodes the anchor as its file holds it.
@@ -116,7 +139,7 @@ func formatOf(file []byte) string {
 		Format  string
 		Charter *struct{}
 	}
-	if len(file) <= MaxFileSize {
+	if len(file) <= MaxAnchorSize {
 		_ = json.Unmarshal(entry.FileText(file), &head) // decode says what is wrong
 	}
 	if head.Format == "" && head.Charter != nil {
@@ -127,8 +150,12 @@ func formatOf(file []byte) string {
 
 // decode looks at the format first, so that a file of another kind or release is named as such.
 func decode(file []byte, want string, into any) error {
-	if len(file) > MaxFileSize {
-		return fmt.Errorf("%w: it is larger than %d MiB", ErrMalformed, MaxFileSize>>20)
+	limit := MaxFileSize
+	if want == anchorFormat {
+		limit = MaxAnchorSize
+	}
+	if len(file) > limit {
+		return fmt.Errorf("%w: it is larger than %d MiB", ErrMalformed, limit>>20)
 	}
 	format := formatOf(file)
 	if format == genesisFormat {

@@ -32,7 +32,9 @@ type history struct {
 }
 
 func found(seed uint64) *history {
-	h := &history{Consortium: governancetest.New(seed, 6, 4)}
+	// The stored vectors have this charter, which no later version of the rules may change.
+	first := func(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = 0, 1 }
+	h := &history{Consortium: governancetest.NewWith(seed, 6, 4, first)}
 	for i := 5; i <= 9; i++ {
 		h.NewNode(fmt.Sprint("n", i), h.Members[i%6].Name)
 	}

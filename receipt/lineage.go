@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +14,8 @@ import (
 var (
 	ErrOtherLedger = errors.New("it belongs to another ledger")
 	ErrLineage     = errors.New("malformed lineage")
+	// ErrNeedsAnchor is no verdict. It means that a lineage omits links which the verifier does not have either.
+	ErrNeedsAnchor = errors.New("its lineage omits the first changes of node set")
 	// ErrFork means that two things which are each validly signed cannot both be true.
 	ErrFork = errors.New("the history has forked")
 )
@@ -21,11 +24,21 @@ var (
 type Lineage struct {
 	Genesis merkle.Hash   `json:"genesis"` // the leaf hash of the entry at position 0
 	First   entry.NodeSet `json:"first"`
-	Links   []entry.Link  `json:"links,omitempty"` // Links[i] leads to set i+1
+	// Omitted is how many of the first links are left out, for an anchor to supply.
+	Omitted uint64       `json:"omitted,omitempty"`
+	Links   []entry.Link `json:"links,omitempty"` // Links[i] leads to set Omitted+i+1
 }
 
 // ID returns the id of the ledger that the lineage claims to be of.
 func (l Lineage) ID() entry.ID { return entry.LedgerID(l.Genesis, l.First) }
+
+// CompletedBy returns the lineage with the links that it omits taken from another, if that has them. It checks nothing.
+func (l Lineage) CompletedBy(other Lineage) Lineage {
+	if l.Omitted > 0 && other.Omitted == 0 && l.Omitted <= uint64(len(other.Links)) {
+		l.Omitted, l.Links = 0, slices.Concat(other.Links[:l.Omitted], l.Links)
+	}
+	return l
+}
 
 func (l Lineage) checkID(id entry.ID) error {
 	if claimed := l.ID(); claimed != id {
@@ -57,31 +70,36 @@ func NewTrust(id entry.ID, l Lineage) (*Trust, error) {
 func (t *Trust) ID() entry.ID { return t.id }
 
 // Lineage returns the checked lineage.
-func (t *Trust) Lineage() Lineage { return t.lineage }
+func (t *Trust) Lineage() Lineage {
+	l := t.lineage
+	l.Links = slices.Clip(l.Links)
+	return l
+}
 
 // Sets returns the node sets, by number.
-func (t *Trust) Sets() []entry.NodeSet { return t.sets }
+func (t *Trust) Sets() []entry.NodeSet { return slices.Clip(t.sets) }
 
 // Merge returns the trust in the longer of t's lineage and l, which must agree as far as both go.
 func (t *Trust) Merge(l Lineage) (*Trust, error) {
 	if err := l.checkID(t.id); err != nil {
 		return nil, err
 	}
+	if l.Omitted >= uint64(len(t.sets)) {
+		return nil, fmt.Errorf("%w, so it needs an anchor from the time of set %d or later", ErrNeedsAnchor, l.Omitted)
+	}
 	for i, link := range l.Links {
-		if link.Set.Number != uint64(i+1) {
-			return nil, fmt.Errorf("%w: link %d leads to set %d", ErrLineage, i+1, link.Set.Number)
-		}
-		var err error
-		if t, err = t.Extend(l.Links[i : i+1]); err != nil {
-			return nil, err
+		if number := l.Omitted + uint64(i+1); link.Set.Number != number {
+			_, err := t.Extend(l.Links[:i]) // the first rule to fail gives the reason
+			return nil, cmp.Or(err, fmt.Errorf("%w: link %d leads to set %d", ErrLineage, number, link.Set.Number))
 		}
 	}
-	return t, nil
+	return t.Extend(l.Links)
 }
 
 // Extend returns the trust that further links give. They may begin with links that t has; if they
 // add nothing, the result is t.
 func (t *Trust) Extend(links []entry.Link) (*Trust, error) {
+	given := t
 	for _, link := range links {
 		number := link.Set.Number
 		if number == 0 || number > uint64(len(t.sets)) {
@@ -97,9 +115,11 @@ func (t *Trust) Extend(links []entry.Link) (*Trust, error) {
 			return nil, fmt.Errorf("the lineage's link to set %d: %w", number, err)
 		}
 		if known == nil {
-			longer := &Trust{id: t.id, lineage: t.lineage, sets: slices.Clip(append(t.sets, link.Set))}
-			longer.lineage.Links = slices.Clip(append(t.lineage.Links, link))
-			t = longer
+			if t == given { // others may hold it
+				t = &Trust{id: t.id, lineage: t.lineage, sets: slices.Clone(t.sets)}
+				t.lineage.Links = slices.Clone(t.lineage.Links)
+			}
+			t.sets, t.lineage.Links = append(t.sets, link.Set), append(t.lineage.Links, link)
 		} else if known.Position != link.Position || !known.Set.Equal(link.Set) {
 			// Any joint certificate proves a transition, so links may differ in all else.
 			return nil, fmt.Errorf("%w: set %d certified two different successors, at positions %d and %d", ErrFork, number-1, known.Position, link.Position)

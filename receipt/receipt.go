@@ -25,6 +25,9 @@
 //  4. The RFC 6962 path leads from the entry, at its position, to the checkpoint's root.
 //  5. The entry has the form of its kind, if that is known.
 //
+// After thousands of changes the lineage no longer fits. It then has "omitted": N in place of its
+// first N links, and the verifier takes those from an anchor.
+//
 // The salt is optional and proves nothing by itself. It opens a document's commitment in the entry.
 //
 // The keys of a majority of a retired set can sign a false history whose lineage hides their

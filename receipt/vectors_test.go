@@ -56,7 +56,8 @@ var reasons = map[string]error{
 	"malformed": receipt.ErrMalformed, "other-ledger": receipt.ErrOtherLedger, "lineage": receipt.ErrLineage,
 	"unknown-set": receipt.ErrUnknownSet, "out-of-range": receipt.ErrOutOfRange, "signer": receipt.ErrSigner,
 	"too-few-signers": receipt.ErrTooFewSigners, "signature": receipt.ErrSignature, "path": merkle.ErrProof,
-	"needs-proof": receipt.ErrNeedsProof, "fork": receipt.ErrFork, "document": errDocument, "not-compared": document.ErrNotCompared,
+	"needs-proof": receipt.ErrNeedsProof, "needs-anchor": receipt.ErrNeedsAnchor,
+	"fork": receipt.ErrFork, "document": errDocument, "not-compared": document.ErrNotCompared,
 }
 
 // inputs is the content of a case's files. Those that are not given are nil.

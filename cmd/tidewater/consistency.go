@@ -97,16 +97,24 @@ func parseCertified(file []byte) (*certified, error) {
 func (c *comparison) read(id entry.ID, paths []string) error {
 	var both [2]*certified
 	for i, path := range paths {
-		file, err := readNamed(path, parseCertified)
-		if err != nil {
+		var err error
+		if both[i], err = readNamed(path, parseCertified); err != nil {
 			return err
 		}
-		if both[i] = file; file.receipt != nil {
+	}
+	for i, path := range paths {
+		file := both[i]
+		file.Lineage = file.Lineage.CompletedBy(both[1-i].Lineage)
+		var err error
+		if file.receipt != nil {
+			file.receipt.Lineage = file.Lineage
 			_, err = receipt.Verify(file.receipt, id)
 		} else {
 			_, err = file.Verify(id)
 		}
-		if err != nil {
+		if errors.Is(err, receipt.ErrNeedsAnchor) {
+			return fmt.Errorf("no verdict on %s: %w", path, err)
+		} else if err != nil {
 			return fmt.Errorf("%s is not valid: %w", path, err)
 		}
 	}

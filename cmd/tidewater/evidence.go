@@ -49,7 +49,7 @@ func readIfNamed[T any](path string, parse func([]byte) (*T, error)) (*T, error)
 
 // readNamed reads the receipt, anchor or proof that the user has named, which may be a pipe.
 func readNamed[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
-	content, err := files.ReadAtMost(path, receipt.MaxFileSize)
+	content, err := files.ReadAtMost(path, audit.SizeLimit[T]())
 	if err != nil {
 		return nil, unreadableIsWrongCall(err)
 	}

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/receipt"
 )
 
 // Exit statuses, which outside scripts rely on.
@@ -132,7 +133,7 @@ func exitStatus(err error) int {
 		return chosen.status
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, audit.ErrNotHeld), errors.Is(err, audit.ErrUnproved):
 		return exitNotNow
-	case errors.Is(err, document.ErrNotCompared), client.ResultOf(err) == client.WrongCall:
+	case errors.Is(err, document.ErrNotCompared), errors.Is(err, receipt.ErrNeedsAnchor), client.ResultOf(err) == client.WrongCall:
 		return exitWrongCall
 	case client.ResultOf(err) == client.NotNow:
 		return exitNotNow

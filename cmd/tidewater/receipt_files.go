@@ -100,6 +100,7 @@ func (f receiptFile) store(r *receipt.Receipt) error {
 
 // merge returns the one receipt that stands for two of the same entry.
 func (f receiptFile) merge(old, r *receipt.Receipt) (*receipt.Receipt, error) {
+	old.Lineage = old.Lineage.CompletedBy(r.Lineage)
 	merged, salt := *r, r.Salt
 	if len(salt) == 0 {
 		salt = old.Salt
@@ -140,7 +141,7 @@ func (f receiptFile) displace(old, r *receipt.Receipt) error {
 // isValidOn tells whether a receipt is valid on the ledger of another.
 func isValidOn(r, sound *receipt.Receipt) bool {
 	_, err := receipt.Verify(r, sound.Lineage.ID())
-	return err == nil
+	return err == nil || errors.Is(err, receipt.ErrNeedsAnchor) // what cannot be judged is kept
 }
 
 func (f receiptFile) putAside(old *receipt.Receipt, what string) error {

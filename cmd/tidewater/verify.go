@@ -129,6 +129,8 @@ func newVerification(genesis *governance.Genesis, anchorPath, ledger string) (v 
 func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 	proved, err := v.trust.Verify(r)
 	switch {
+	case errors.Is(err, receipt.ErrNeedsAnchor):
+		err = fmt.Errorf("%w: add --ledger, or --anchor from 'tidewater anchor'", err)
 	case err != nil:
 	case v.export != nil:
 		// The export holds the anchor too, so the two are consistent.

@@ -8,9 +8,18 @@ import (
 	"tidewater.example/tidewater/receipt"
 )
 
+// SizeLimit returns how large the file of a T may be. Whatever is no receipt or proof may hold a whole lineage.
+func SizeLimit[T any]() int {
+	switch any((*T)(nil)).(type) {
+	case *receipt.Receipt, *receipt.Consistency:
+		return receipt.MaxFileSize
+	}
+	return receipt.MaxAnchorSize
+}
+
 // ReadFile reads a receipt, anchor or proof with the given parser.
 func ReadFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
-	file, err := readFile(path, receipt.MaxFileSize)
+	file, err := readFile(path, SizeLimit[T]())
 	if err != nil {
 		return nil, err
 	}

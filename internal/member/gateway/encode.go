@@ -69,7 +69,7 @@ func (e *encoder) shared(r *receipt.Receipt) []byte {
 		}
 	}
 	text := append([]byte(`],"certificate":`), mustEncode(json.Marshal(r.Certificate))...)
-	text = append(append(text, `,"lineage":`...), mustEncode(json.Marshal(r.Lineage))...)
+	text = append(append(text, `,"lineage":`...), mustEncode(json.Marshal(r.Lineage.ForReceipt()))...)
 	e.recent[e.turn.Add(1)%uint32(len(e.recent))].Store(&sharedText{r.Certificate, text})
 	return text
 }

@@ -76,7 +76,8 @@ function judgeReceipt(inputs: Inputs): HTMLElement[] {
 function headline({ reason, subject }: Invalid): [tone: "invalid" | "undecided", title: string] {
   if (reason === "document") return ["invalid", "The document does not match"];
   if (reason === "not-compared") return ["undecided", "The receipt is valid, but the document was not compared"];
-  if (reason === "needs-proof" || subject === "the consistency proof") return ["undecided", "Not proved"];
+  if (reason === "needs-proof" || reason === "needs-anchor" || subject === "the consistency proof")
+    return ["undecided", "Not proved"];
   return subject === "the genesis" || subject === "the anchor" ? ["undecided", "No verdict"] : ["invalid", "Not valid"];
 }
 

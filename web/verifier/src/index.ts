@@ -11,4 +11,4 @@ export { readGenesis, type Founder, type Genesis } from "./genesis.js";
 export { Invalid, type Reason } from "./invalid.js";
 export type { Fact } from "./payload.js";
 export { verify, type Inputs, type Proved } from "./receipt.js";
-export { maxFileBytes } from "./shape.js";
+export { maxAnchorBytes, maxFileBytes } from "./shape.js";

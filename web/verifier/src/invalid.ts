@@ -11,6 +11,7 @@ export type Reason =
   | "path"
   | "fork"
   | "needs-proof"
+  | "needs-anchor"
   | "not-compared"
   | "document";
 

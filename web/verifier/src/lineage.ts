@@ -2,13 +2,15 @@ import { concatBytes, equalBytes } from "@noble/curves/utils.js";
 import { certificateShape, checkSignatures, type Certificate } from "./certificate.js";
 import { demand, within } from "./invalid.js";
 import { checkSet, encodeSet, ledgerId, nodeSetShape, type NodeSet } from "./nodeset.js";
-import { bytes, integer, list, object } from "./shape.js";
+import { bytes, integer, list, object, optional } from "./shape.js";
 import { checkPath } from "./tree.js";
 
-/** The chain of node sets from the genesis. `links[n]` leads from set n to set n + 1. */
+/** The chain of node sets from the genesis. In a whole one, `links[n]` leads from set n to set n + 1. */
 export interface Lineage {
   genesis: Uint8Array;
   first: NodeSet;
+  /** How many of the first links are left out, for an anchor to supply. */
+  omitted?: number;
   links: { position: number; set: NodeSet; path: Uint8Array[]; certificate: Certificate }[];
 }
 
@@ -16,19 +18,24 @@ export interface Lineage {
 export const lineageShape = object<Lineage>({
   genesis: bytes(32),
   first: nodeSetShape,
+  omitted: optional(integer),
   links: list(object({ position: integer, set: nodeSetShape, path: list(bytes(32)), certificate: certificateShape })),
 });
 
 /**
  * Checks that the lineage starts at the trusted ledger id, that each set was certified by the one before,
- * and that it agrees with an anchor's lineage, which has been checked. Returns the longer of the two.
+ * and that it agrees with an anchor's lineage, which has been checked. Returns the longer of the two, whole.
  */
 export function checkLineage(ledger: string, lineage: Lineage, pinned?: Lineage): Lineage {
   const claimed = ledgerId(lineage.genesis, lineage.first);
   demand(claimed === ledger, "other-ledger", `it belongs to the ledger ${claimed}, and not to ${ledger}`);
   checkSet(lineage.first, 0);
 
-  let previous = { position: 0, set: lineage.first };
+  const omitted = lineage.omitted ?? 0;
+  const supplied = pinned?.links.slice(0, omitted) ?? [];
+  const need = `its lineage omits the first changes of node set, so it needs an anchor from the time of set ${omitted} or later`;
+  demand(supplied.length === omitted, "needs-anchor", need);
+  let previous = supplied.at(-1) ?? { position: 0, set: lineage.first };
   for (const link of lineage.links) {
     const { position, set, path, certificate } = link;
     within(`the change to node set ${previous.set.number + 1}`, () => {
@@ -44,7 +51,10 @@ export function checkLineage(ledger: string, lineage: Lineage, pinned?: Lineage)
     demand(agrees, "fork", `it and the anchor disagree about node set ${set.number}, which is proof of a fork`);
     previous = link;
   }
-  return pinned && pinned.links.length > lineage.links.length ? pinned : lineage;
+  const links = [...supplied, ...lineage.links];
+  return pinned && pinned.links.length > links.length
+    ? pinned
+    : { genesis: lineage.genesis, first: lineage.first, links };
 }
 
 /** Checks a certificate under a lineage that has been checked, and returns the one or two sets that signed. */

@@ -4,8 +4,11 @@ import { base64 } from "@scure/base";
 import { demand, Invalid } from "./invalid.js";
 import { checkTokens, encodingOf, parseExactly, quote } from "./json.js";
 
-/** The most that a genesis, receipt, anchor or proof may hold. */
+/** The most that a genesis, receipt or proof may hold. */
 export const maxFileBytes = 16 << 20;
+
+/** The most that an anchor may hold, with the whole lineage. */
+export const maxAnchorBytes = 256 << 20;
 
 /** Checks and converts a parsed value. `where` names the value in a rejection. */
 export type Shape<T> = (value: unknown, where: string) => T;
@@ -19,10 +22,13 @@ function kindOf(value: unknown): string | undefined {
 
 /** Reads a file of the given shape, which is of one of the given kinds. No number is ever rounded. */
 export function read<T>(file: Uint8Array, shape: Shape<T>, ...kinds: string[]): T {
-  demand(file.length <= maxFileBytes, "malformed", "the file is larger than 16 MiB");
+  const fits = (limit: number) =>
+    demand(file.length <= limit, "malformed", `the file is larger than ${limit >> 20} MiB`);
+  fits(kinds.includes("anchor") ? maxAnchorBytes : maxFileBytes);
   const text = textOf(file);
   const value = valueOf(text);
   const kind = kindOf(value);
+  if (kind !== "anchor") fits(maxFileBytes);
   demand(kind || "format" in value, "malformed", foreign);
   const name = kind === "anchor" ? "an anchor" : `a ${kind === "consistency" ? "consistency proof" : kind}`;
   demand(!kind || kinds.includes(kind), "malformed", `this file is ${name}. Check that each file is in its own place`);

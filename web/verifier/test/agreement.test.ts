@@ -99,7 +99,8 @@ compare("odd entries under good signatures", 4000, "valid malformed document not
   return { ledger: signers.ledger, receipt, document: random(5) > 0 ? undefined : pick(random, [document, salt]) };
 });
 
-const failures = "malformed other-ledger lineage unknown-set out-of-range signer too-few-signers path fork needs-proof";
+const failures =
+  "malformed other-ledger lineage unknown-set out-of-range signer too-few-signers path fork needs-proof needs-anchor";
 compare("odd histories under good signatures", 500, `valid ${failures}`, drawHistory);
 
 const fragments = ` \t " \\ , : [ ] { } 0 9 . - e E+ e-30 00 null true \\u \\ud83d \\ude00 \uFEFF \uFFFF 😀 "a":1,`;

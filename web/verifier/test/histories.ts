@@ -62,7 +62,9 @@ export function drawHistory(random: Random): Inputs {
       const size = mostly(1 + random(length), 0);
       const newest = mostly(changes.filter(({ position }) => position < size).length, 0, 1, 2);
       const joint = newest > 0 && random(3) === 0;
-      const lineage = { genesis, first, links: links.slice(0, pick(random, [newest, 2, mostly(2, 0)])) };
+      const omitted = random(6) === 0 ? 1 + random(2) : 0;
+      const kept = links.slice(mostly(omitted, 0, 1), pick(random, [newest, 2, mostly(2, 0)]));
+      const lineage = { genesis, first, omitted, links: kept };
       return { certificate: certify(size, joint ? newest - 1 : newest, joint), lineage };
     }
     return { entries, certified };
