@@ -98,7 +98,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// A follower cuts its log at every resend.
 	{"cut-on-resend", []edit{
-		inCore("follower.go", "if c.log.Holds(position, parts.Leaves) {", "if false {"),
+		inCore("take.go", " && !c.log.Holds(position, parts.Leaves) {", " {"),
 	}},
 	// One majority of both sets together.
 	{"union-tally", []edit{
@@ -112,7 +112,7 @@ var plantedBugs = []plantedBug{
 	// The handover does not wait for the joint certificate.
 	{"early-handover", []edit{
 		inCore("change.go", "c.certificate == nil || c.certificate.Size <= roster.ChangedAt", "c.certificate == nil"),
-		inCore("change.go", "c.log.Prove(roster.ChangedAt, c.certificate.Size)", "c.log.Prove(0, c.certificate.Size)"),
+		inCore("change.go", "(c.log, roster.ChangedAt, c.certificate.Size)", "(c.log, 0, c.certificate.Size)"),
 		{"internal/node/state/apply.go", "roster, c := m.tip.roster, link.Certificate", "roster, c := m.tip.roster, link.Certificate\nif c != nil {\nreturn governance.Handover(&m.txn, roster, m.tip.size, link)\n}"},
 	}},
 	// The leader takes writes, and does not wait for an heir to hold them, while it passes the lead.

@@ -485,12 +485,12 @@ func TestANodeOfTheLastReleaseIsSentNothingThatItCannotRead(t *testing.T) {
 	story(t, 5, func(s *stage) {
 		apart(s, 0)
 		last := s.node(2).release
-		last.Supports = 2
+		last.Supports = 3
 		for _, n := range []int{1, 3, 4, 5} {
 			s.node(n).Greeted("n2", last)
 		}
 		s.record(sentTo(2), func(l letter) bool {
-			s.expect(l.Traits == 0 && l.Kind <= consensus.KindAskEntries, "n2 is sent %+v", l.Message)
+			s.expect(l.Kind <= consensus.KindOust, "n2 is sent %+v", l.Message)
 			return false
 		})
 		s.narrowLines(30_000, 1)

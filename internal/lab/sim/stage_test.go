@@ -306,3 +306,13 @@ func (s *stage) load(gap time.Duration) (longestWait func() time.Duration) {
 
 // forge delivers a message that the script has made up.
 func (s *stage) forge(from, to int, m replica.Message) { s.deliver(0, letter{from - 1, to - 1, &m}) }
+
+// certificate has the given nodes sign a checkpoint, whatever they hold.
+func (s *stage) certificate(checkpoint entry.Checkpoint, signers set) *entry.Certificate {
+	certificate := &entry.Certificate{Checkpoint: checkpoint}
+	for _, name := range signers.names() {
+		signature := s.consortium.Node(name).Key.Sign(checkpoint.Text(s.consortium.Genesis.ID()))
+		certificate.Signers = append(certificate.Signers, entry.Signer{Node: name, Signature: signature})
+	}
+	return certificate
+}

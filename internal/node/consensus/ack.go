@@ -11,7 +11,7 @@ func (c *Core) acknowledge() {
 	c.endToil()
 	signed := c.signCheckpoints(f.leaderCommit)
 	// The leader's window follows this number, so holding it back is what slows the stream.
-	if stored := min(c.match(), c.disk.size); stored != f.stored && !c.log.Congested() {
+	if stored := max(min(c.match(), c.disk.size), f.aside.end()); stored != f.stored && !c.log.Congested() {
 		f.stored, f.ackOwed = stored, true
 	}
 	if !f.ackOwed && len(signed) == 0 {
@@ -24,7 +24,7 @@ func (c *Core) acknowledge() {
 	}
 	m := &Message{
 		Kind: KindAck, Round: f.round, Epoch: f.rejected, Direct: f.direct, Number: f.received, Refusal: f.refusal,
-		Size: c.match(), Stored: f.stored, Commit: c.commit, Clock: c.clock.reading.Wall,
+		Size: c.received(), Stored: f.stored, Commit: c.commit, Clock: c.clock.reading.Wall,
 		Confirmed: c.counts(), Retired: c.standing.erased, Whole: c.log.Whole(),
 		Reluctant: c.reluctant(), Traits: c.ownTraits(), Reach: c.offeredReach(), Span: c.offeredSpan(), Unreached: c.unreached(),
 	}

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/merkle"
 )
 
 // beginTransition appends the transition entry for a target that the members have voted for, once
@@ -132,7 +133,7 @@ func (c *Core) finishTransition() {
 		}
 		return
 	}
-	path, err := c.log.Prove(roster.ChangedAt, c.certificate.Size)
+	path, err := merkle.ProveInclusion(c.log, roster.ChangedAt, c.certificate.Size)
 	if err != nil {
 		l.waiting = fmt.Sprintf("the leader to repair its tree: %v", err)
 		return

@@ -51,6 +51,12 @@ func (k *clock) since(at time.Duration) time.Duration { return k.now - at }
 // offsetOf relates a wall clock to this node's monotonic one, so that one reading serves from then on.
 func (k *clock) offsetOf(wall entry.Time) entry.Time { return wall.Add(-k.reading.Elapsed) }
 
+// highestTerm is the last term that a node enters on another's word: the number of milliseconds since 1970. So terms rise
+// by at most 1,000 a second, and no dishonest node can use them up. No honest term comes near, whatever the clocks say.
+func (k *clock) highestTerm() uint64 {
+	return uint64(max(k.latestFair().Add(k.reading.Elapsed), k.ledgerTime(), 1<<32))
+}
+
 func (c *Core) jitter(limit time.Duration) time.Duration {
 	return time.Duration(c.random.Int64N(int64(limit) + 1))
 }

@@ -12,6 +12,7 @@ const (
 	maxEntries    = 1 << 20
 	maxSignatures = 4096
 	maxBallast    = 1 << 20
+	maxPath       = 128
 )
 
 // withTraits is set in a message's first byte if its traits follow its term.
@@ -47,6 +48,8 @@ func (m *Message) Append(b []byte) []byte {
 		b = entry.AppendUint(entry.AppendUint(b, m.AskedTerm), m.Size)
 	case KindTakeLead, KindAskEntries:
 		b = entry.AppendUint(b, m.Size)
+	case KindPrefix:
+		b = entry.AppendHashes(m.Certificate.Append(append(entry.AppendUint(b, m.Size), m.Tree[:]...)), m.Path)
 	case KindBallast:
 		b = entry.AppendBytes(entry.AppendUint(b, uint64(m.SentAt)), m.Ballast)
 	case KindWeighed:
@@ -119,6 +122,8 @@ func Decode(b []byte) (*Message, error) {
 		m.AskedTerm, m.Size = number(), number()
 	case KindTakeLead, KindAskEntries:
 		m.Size = number()
+	case KindPrefix:
+		m.Size, m.Tree, m.Certificate, m.Path = number(), r.Hash(), r.Certificate(), r.Hashes(maxPath)
 	case KindBallast:
 		m.SentAt, m.Ballast = time.Duration(number()), r.Bytes(maxBallast)
 	case KindWeighed:

@@ -55,6 +55,7 @@ func sampleMessages() []*Message {
 		{Kind: KindAck, Traits: Said | Fetching, Size: 2},
 		{Kind: KindAppend, Traits: Said | Stalled, Trial: 5, Entries: [][]byte{}},
 		{Kind: KindOust, Term: 1},
+		{Kind: KindPrefix, Size: 2, Tree: merkle.Hash{3}, Certificate: certificate, Path: []merkle.Hash{{4}, {5}}},
 		{Kind: KindPing, Traits: Said | Late},
 		{Kind: KindResign, Traits: Said | Beside},
 		{Kind: KindBallast, SentAt: 3, Ballast: []byte{0, 0}},

@@ -135,6 +135,9 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 func (c *Core) Step(now Now, from string, m *Message) {
 	c.clock.advance(now)
 	c.link(from).up = true
+	if m.Term > max(c.term, c.clock.highestTerm()) {
+		return
+	}
 	if m.Origin != "" {
 		from = m.Origin
 	}
@@ -185,6 +188,8 @@ func (c *Core) stepInTerm(from string, m *Message) {
 		c.send(from, &Message{Kind: KindWeighed, SentAt: m.SentAt})
 	case KindWeighed:
 		c.onWeighed(from, m)
+	case KindPrefix:
+		c.onPrefix(m)
 	case KindOust:
 		c.onOust()
 	case KindInvite:
@@ -216,6 +221,7 @@ func (c *Core) Ready(now Now) Effects {
 		c.endStillness()
 		c.takeHeld()
 		c.watchLag()
+		c.watchDispute()
 		c.acknowledge()
 		c.certify()
 		c.askSupplier()

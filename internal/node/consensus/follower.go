@@ -1,11 +1,7 @@
 package consensus
 
 import (
-	"errors"
-	"fmt"
 	"time"
-
-	"tidewater.example/tidewater/entry"
 )
 
 // following is what a node knows of the leader of its term, and what it owes that leader.
@@ -17,7 +13,11 @@ type following struct {
 	// matched is how much of the log has been seen to equal the leader's. A leader only appends, so it
 	// holds for the whole term. Anything past it may be left from an earlier term.
 	matched      uint64
-	leaderCommit uint64
+	leaderCommit uint64 // as it claims; only a certificate proves it
+	aside        *aside // nil unless entries wait there
+	tooMuchAside bool
+	hearsay      bool // matched rests on a relay's word, which the leader's next root entry will put to the test
+	dispute      dispute
 	leaderLacks  bool
 	leaderStalls bool
 	beside       bool // see Beside
@@ -63,6 +63,7 @@ func (c *Core) follow(leader string) *following {
 	if c.following == nil {
 		c.following = &following{leader: leader, ackOwed: true, toil: toil{periodAt: c.clock.reading.Elapsed}}
 		c.following.watch = watch{timeAt: c.clock.now + c.timing.Ping, periodAt: c.clock.now, appended: c.tail.appended}
+		c.following.dispute.agreedAt = c.clock.now
 		c.eventf("following %s in term %d", leader, c.term)
 		c.reads.askAgain()
 	}
@@ -94,8 +95,8 @@ func (c *Core) onAppend(from string, m *Message) {
 }
 
 func (c *Core) placeAppend(m *Message) {
-	if matched := c.following.matched; !c.keepEarly(m) {
-		if c.takeAppend(m); c.following.matched > matched {
+	if received := c.received(); !c.keepEarly(m) {
+		if c.takeAppend(m); c.received() > received {
 			c.closeGap()
 		}
 	}
@@ -122,8 +123,12 @@ func (c *Core) heardDirectly(m *Message) {
 
 func (c *Core) takeAppend(m *Message) {
 	f := c.following
-	if m.Size > 0 && (!c.holdsPrefix(m) || !c.takeEntries(m)) {
+	if f.aside != nil && f.aside.from < c.commit {
+		f.aside = nil // the tail that it would replace has committed
+	}
+	if m.Size > 0 && (!c.holdsPrefix(m) || !c.takeEntries(m)) || !c.settleAside(m) {
 		f.reject(m)
+		c.pursueInvalid(m)
 	} else if m.Origin == "" && len(m.Entries) > 0 {
 		f.direct = false
 	}
@@ -148,101 +153,5 @@ func (f *following) secondHand(m *Message) bool {
 // match is how much of the log is the leader's. Every leader holds all that was committed before it.
 func (c *Core) match() uint64 { return max(c.following.matched, c.commit) }
 
-// holdsPrefix tells whether the log begins with all that comes before the message's entries.
-func (c *Core) holdsPrefix(m *Message) bool {
-	if m.Size <= c.following.matched {
-		return true
-	}
-	if m.Size > c.log.Size() {
-		return false
-	}
-	tree, err := c.treeAt(m.Size)
-	if err != nil {
-		return m.Size <= c.commit // in a hole; the next append will be compared
-	}
-	if tree != m.Tree && !c.following.secondHand(m) && m.Size <= c.commit {
-		c.fatalf("the ledger has forked: the first %d entries of leader %s are not those that this node has committed. "+
-			"Keep every node's data folder as it is, and tell the members: this one may hold the only copy of saved writes", m.Size, c.following.leader)
-	}
-	return tree == m.Tree
-}
-
-// takeEntries appends what is new, and truncates only at a real conflict. It stops at the first
-// unit that it must refuse.
-func (c *Core) takeEntries(m *Message) bool {
-	f, position := c.following, m.Size
-	f.matched = max(f.matched, position)
-	for _, unit := range m.units {
-		end := position + uint64(len(unit.Parts().Entries))
-		if position >= c.match() {
-			if !c.takeUnit(m, position, unit) {
-				return false
-			}
-			f.matched = end
-		}
-		position = end
-	}
-	if m.malformed != nil {
-		c.refuse(m, position, RefusedInvalid, m.malformed)
-	}
-	return m.malformed == nil
-}
-
-func (c *Core) takeUnit(m *Message, position uint64, unit Unit) bool {
-	parts := unit.Parts()
-	if position < c.log.Size() {
-		if c.log.Holds(position, parts.Leaves) {
-			return true
-		}
-		if c.following.secondHand(m) {
-			return false
-		}
-		c.truncate(position)
-	}
-	// What a follower lets into its log, the next winner adopts. One bad entry there would halt the
-	// ledger for good, and one far-off date would expire every request.
-	if position >= c.following.leaderCommit {
-		inherited := c.log.Term() < c.term && (parts.Root == nil || parts.Root.Term < c.term)
-		if err := c.checkDate(parts.Time, inherited); err != nil {
-			c.pingAt = c.clock.now // the others' clocks may show that its own is at fault
-			c.refuse(m, position, RefusedDate, err)
-			return false
-		}
-	}
-	if parts.Root != nil && parts.Root.Term > c.term {
-		c.refuse(m, position, RefusedInvalid, fmt.Errorf("it belongs to term %d, which has not begun", parts.Root.Term))
-		return false
-	}
-	if err := c.log.Append(unit); err != nil {
-		c.refuse(m, position, RefusedInvalid, err)
-		return false
-	}
-	c.Appended(parts)
-	// Nothing can be signed before a root entry, so writes wait for its sync, unless they could fill the leader's window.
-	if parts.Kind != entry.KindWrite || c.tail.appended-c.disk.bytes > uint64(c.limits.leastWindow()) {
-		c.disk.dirty = true
-	}
-	if position >= c.following.leaderCommit || c.following.refusal == RefusedInvalid {
-		c.following.refusal = NotRefused
-	}
-	return true
-}
-
-func (c *Core) refuse(m *Message, position uint64, refusal Refusal, why error) {
-	f := c.following
-	if errors.Is(why, ErrOwnFault) {
-		c.fatalf("%w", why)
-		return
-	}
-	if f.secondHand(m) {
-		return
-	}
-	if position < f.leaderCommit {
-		c.fatalf("the other nodes have committed entry %d, which this node refuses: %w. "+
-			"Upgrade it if it runs an old release; otherwise move its data folder aside while the other voters commit, and keep that until the node is ready again", position, why)
-	}
-	if f.refusal != refusal {
-		f.refusal = refusal
-		c.eventf("refusing entry %d from leader %s: %v", position, f.leader, why)
-	}
-}
+// received is how much of the leader's log this node has, in its own or aside.
+func (c *Core) received() uint64 { return max(c.match(), c.following.aside.end()) }

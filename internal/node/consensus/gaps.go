@@ -27,7 +27,7 @@ func (c *Core) keepEarly(m *Message) bool {
 	g.relayed = g.relayed || m.Origin != ""
 	if c.awaitsStore(m) {
 		g.held = true
-	} else if !g.relayed && !g.held || m.Probe || m.Size <= c.log.Size() || f.matched == 0 {
+	} else if !g.relayed && !g.held || m.Probe || c.reaches(m) || f.matched == 0 {
 		return false
 	}
 	if len(g.appends) == maxEarlyAppends || g.bytes > (windowsWhileSharing+1)*max(c.limits.WindowBytes, c.limits.MessageBytes) {
@@ -42,6 +42,9 @@ func (c *Core) keepEarly(m *Message) bool {
 	return true
 }
 
+// reaches tells whether no entries are missing before an append.
+func (c *Core) reaches(m *Message) bool { return m.Size <= max(c.log.Size(), c.following.aside.end()) }
+
 // awaitsStore tells whether an append brings committed entries to a node whose store has too much to do. It waits only
 // if the whole log is certified, since the store can then catch up with no help.
 func (c *Core) awaitsStore(m *Message) bool {
@@ -54,7 +57,7 @@ func (c *Core) awaitsStore(m *Message) bool {
 // taken too, and so rejected.
 func (c *Core) closeGap() {
 	g := &c.following.gap
-	for g.held = false; len(g.appends) > 0 && (g.appends[0].Size <= c.log.Size() || !g.relayed); {
+	for g.held = false; len(g.appends) > 0 && (c.reaches(g.appends[0]) || !g.relayed); {
 		m := g.appends[0]
 		if g.held = c.awaitsStore(m); g.held {
 			return

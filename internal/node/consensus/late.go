@@ -48,7 +48,7 @@ func (c *Core) leaderIsLate() bool {
 
 // findsLeaderLate is what this node tells the others, who take it for a voter that could do without that leader.
 func (c *Core) findsLeaderLate() bool {
-	return c.leaderIsLate() && !c.following.watch.excused && c.link(c.following.leader).takesTraits() && c.counts() && c.idle() && !c.storageLags()
+	return c.leaderIsLate() && !c.following.watch.excused && c.counts() && c.idle() && !c.storageLags()
 }
 
 func (c *Core) heardLate(from string, ping *Message) {

@@ -178,7 +178,7 @@ func (c *Core) resignWithSite(abstain time.Duration) {
 		return p != nil && c.answers(p) && p.reach > 0 && (p.width.Lossy || p.match <= c.commit)
 	}
 	for name := range c.otherVoters() {
-		if !beyond(name) && c.link(name).takesTraits() && quorum(l.roster, beyond) {
+		if !beyond(name) && quorum(l.roster, beyond) {
 			c.send(name, &Message{Kind: KindResign, Traits: Said | Beside})
 		}
 	}
@@ -209,10 +209,11 @@ func (c *Core) resign(abstain time.Duration) {
 	c.election.standAt += abstain
 }
 
-func (c *Core) appendOwn(e []byte) {
-	unit, err := c.log.AppendOwn(e)
+// appendOwn appends a unit that this node has made, or has held before.
+func (c *Core) appendOwn(entries ...[]byte) {
+	unit, err := c.log.AppendOwn(entries...)
 	if err != nil {
-		c.fatalf("this leader's own %v entry fails its checks: %w", entry.KindOf(e), err)
+		c.fatalf("this node's own %v entry fails its checks: %w", entry.KindOf(entries[0]), err)
 		return
 	}
 	c.Appended(unit.Parts())

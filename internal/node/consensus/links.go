@@ -111,8 +111,9 @@ func (c *Core) sendPing(name string, nonce entry.Nonce) {
 	if !l.owesPong {
 		l.owesPong, l.owesSince = true, c.clock.now
 	}
+	traits := Late.when(c.findsLeaderLate()) | Disputes.when(c.following != nil && c.following.dispute.lasts)
 	c.send(name, &Message{
-		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | Late).when(l.takesTraits() && c.findsLeaderLate()),
+		Kind: KindPing, Near: c.nearToTell(name), Nonce: nonce, SentAt: c.clock.now, Traits: (Said | traits).when(traits != 0),
 		Clock: c.clock.reading.Wall, Size: c.medianToTell(), Starting: c.starting(),
 	})
 }
@@ -155,6 +156,9 @@ func (c *Core) onPing(from string, m *Message) {
 	}
 	c.heardClock(from, m.Clock)
 	c.heardLate(from, m)
+	if f := c.following; f != nil && m.Term == c.term {
+		f.dispute.heard(from, m.Traits.has(Disputes), c.clock.now+2*c.timing.Ping)
+	}
 	c.link(from).median, c.link(from).medianAt = entry.Time(m.Size), c.clock.now
 	c.compareClocks()
 	if m.Starting { // that spares a start the round trip of its own ping

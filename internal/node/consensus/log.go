@@ -26,10 +26,12 @@ type Log interface {
 	RootAt(size uint64) (merkle.Hash, error)
 	// Holds tells whether the uncommitted entries from position on begin with those of these leaves.
 	Holds(position uint64, leaves []merkle.Hash) bool
+	// StartsUnit tells whether an uncommitted entry is the first of its unit.
+	StartsUnit(position uint64) bool
 	// Recent returns whole units, at least one, unless they have left memory.
 	Recent(from, end uint64, maxBytes int) (entries [][]byte, ok bool)
-	// Prove returns the Merkle path from a committed entry to the root at size.
-	Prove(position, size uint64) ([]merkle.Hash, error)
+	// Nodes are those of the Merkle tree. Old ones may be missing.
+	merkle.Nodes
 	// Whole tells whether the history has no holes.
 	Whole() bool
 	// Congested tells whether so much waits for the state store that no more should be taken on.
@@ -42,8 +44,8 @@ type Log interface {
 	// Append checks a unit by every rule, and appends it or leaves no trace. The error wraps
 	// ErrOwnFault if the fault is this node's.
 	Append(unit Unit) error
-	// AppendOwn is Append for a single entry that this node has made.
-	AppendOwn(entry []byte) (Unit, error)
+	// AppendOwn is Append for a unit whose signatures need no check.
+	AppendOwn(entries ...[]byte) (Unit, error)
 	Truncate(size uint64)
 	Commit(certificate *entry.Certificate)
 	SetVote(term uint64, votedFor string)
@@ -118,12 +120,20 @@ func (c *Core) Appended(unit Parts) {
 	}
 }
 
-// truncate drops a tail that conflicts with the leader's log.
+// sealedSize is the end of the log's last root entry.
+func (c *Core) sealedSize() uint64 {
+	if n := len(c.tail.checkpoints); n > 0 {
+		return c.tail.checkpoints[n-1].Size
+	}
+	return c.commit
+}
+
+// truncate drops an uncommitted tail.
 func (c *Core) truncate(size uint64) {
 	if size < c.commit {
 		panic(fmt.Sprintf("truncate at %d is below commit %d", size, c.commit))
 	}
-	c.eventf("dropping uncommitted entries %d to %d, which the leader of term %d does not hold", size, c.log.Size()-1, c.term)
+	c.eventf("dropping uncommitted entries %d to %d in term %d", size, c.log.Size()-1, c.term)
 	c.log.Truncate(size)
 	c.tail.checkpoints = slices.Delete(c.tail.checkpoints, c.tail.through(size), len(c.tail.checkpoints))
 	c.tail.considered = min(c.tail.considered, size)

@@ -37,13 +37,14 @@ const (
 	KindBallast    // bytes that only try a link
 	KindWeighed    // they have come
 	KindOust       // my links have passed the trial, and the leader cannot be heard in time
+	KindPrefix     // this is how the certified ledger begins
 )
 
 func (k Kind) String() string {
 	names := [...]string{
 		"append", "ack", "ask-pre-vote", "pre-vote", "ask-vote", "vote", "outdated", "invite", "can-lead",
 		"take-lead", "resign", "ask-read", "read-index", "ask-snapshot", "ping", "pong", "signatures", "ask-entries",
-		"ballast", "weighed", "oust",
+		"ballast", "weighed", "oust", "prefix",
 	}
 	if k < KindAppend || int(k-KindAppend) >= len(names) {
 		return fmt.Sprintf("unknown kind %d", byte(k))
@@ -130,6 +131,8 @@ type Message struct {
 	Near []string // Ping: the voters that are much nearer to the sender than the receiver is
 
 	Ballast []byte
+
+	Path []merkle.Hash // Prefix: the consistency proof from Size and Tree to Certificate
 
 	// Arrived is the receiver's Now.Elapsed when the message left its link. Its owner sets that.
 	Arrived time.Duration

@@ -65,6 +65,7 @@ type progress struct {
 	took  time.Duration // from sending it an append until it has synced that, as a moving mean
 
 	beatDue, probeDue bool
+	provedAt          time.Duration // see provePrefix
 	mendedAt          time.Duration // when a heartbeat last made up for what may have been lost
 	route
 	supply supply
@@ -114,11 +115,14 @@ func (c *Core) trackFollowers() {
 }
 
 func (c *Core) onAck(from string, m *Message) {
-	if c.leading == nil || m.Size > c.log.Size() {
+	if c.leading == nil || c.leading.byName[from] == nil {
 		return
 	}
 	p := c.leading.byName[from]
-	if p == nil {
+	if m.Refusal == RefusedInvalid {
+		c.provePrefix(p, m.Commit)
+	}
+	if m.Size > c.log.Size() {
 		return
 	}
 	if p.refusal == NotRefused {
@@ -129,7 +133,7 @@ func (c *Core) onAck(from string, m *Message) {
 	}
 	p.heardAt, p.commit, p.reach, p.refusal = c.clock.now, m.Commit, m.Reach, m.Refusal
 	p.confirmed, p.whole, p.reluctant, p.gone = m.Confirmed, m.Whole, m.Reluctant, m.Retired
-	p.unreached, p.span, p.traits = m.Unreached, m.Span, traitsOf(m)
+	p.unreached, p.span, p.traits = m.Unreached, m.Span, m.Traits
 	c.heardClock(from, m.Clock)
 	if m.Confirmed {
 		p.countedAt, p.round = c.clock.now, max(p.round, m.Round)

@@ -105,7 +105,7 @@ func (r *replicator) sendBeat(p *progress) {
 		m.Trial = p.trialRate
 	}
 	traits := r.says | Decisive.when(m.Trial > 0 && p.decisive) | Beside.when(r.clock.now < p.besideUntil)
-	m.Traits = (Said | traits).when(p.link.takesTraits() && (traits != 0 || m.Trial > 0))
+	m.Traits = (Said | traits).when(traits != 0 || m.Trial > 0)
 	if p.sentRound, p.beatDue = m.Round, false; m.Certificate != nil {
 		p.certified, p.untoldAt = m.Certificate.Size, 0
 	}

@@ -37,7 +37,8 @@ type catchUp struct {
 // watchLag decides whether this node needs a snapshot.
 func (c *Core) watchLag() {
 	k, f := &c.catchUp, c.following
-	if f == nil || c.standing.key == nil || f.leaderCommit <= c.match() {
+	// A node that finds the leader's log invalid may hold the only true history, so it must not skip to that log's end.
+	if f == nil || c.standing.key == nil || f.leaderCommit <= c.match() || f.refusal == RefusedInvalid {
 		k.needed, k.lag = false, 0
 		return
 	}
@@ -48,7 +49,7 @@ func (c *Core) watchLag() {
 		k.lag, k.lagAt = lag, c.clock.now
 	}
 	// History without waypoints may hold more changes than fit in memory before the next certificate.
-	needed := f.leaderLacks || c.log.Overfull() || far && !k.byLog
+	needed := f.leaderLacks || f.tooMuchAside || c.log.Overfull() || far && !k.byLog
 	if needed && !k.needed {
 		k.movingAt = c.clock.now
 	}

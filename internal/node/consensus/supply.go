@@ -122,11 +122,11 @@ func (c *Core) askSupplier() {
 		return
 	}
 	a, wait := &f.asking, c.timing.ElectionTimeout/2 // for a question or an answer that may have been lost
-	if a.through > 0 && c.match() >= a.through {
+	if a.through > 0 && c.received() >= a.through {
 		wait = newsWait
 	}
-	if f.stored >= min(a.size, c.match()) && c.clock.due(a.at+wait) {
-		a.size, a.at, a.through = c.match(), c.clock.now, 0
+	if f.stored >= min(a.size, c.received()) && c.clock.due(a.at+wait) {
+		a.size, a.at, a.through = c.received(), c.clock.now, 0
 		c.send(a.supplier, &Message{Kind: KindAskEntries, Size: a.size})
 	}
 }

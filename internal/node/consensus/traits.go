@@ -2,12 +2,12 @@ package consensus
 
 import "time"
 
-// Traits is what a node says of itself, so that its peer need not guess. A node of release 0.2.0 says none, and is told none.
+// Traits is what a node says of itself, so that its peer need not guess.
 type Traits uint8
 
 // The traits of an ack.
 const (
-	Said     Traits = 1 << iota // so a trait that is missing is denied
+	Said     Traits = 1 << iota // every set of traits has this
 	SlowDisk                    // its storage lags just now
 	Idle                        // it spends most of its time waiting for entries
 	Fetching                    // it is fetching a snapshot
@@ -25,8 +25,11 @@ const (
 	Stalled  Traits = Farther // writes wait at the leader, and have long got nowhere
 )
 
-// Late is the one trait of a ping, beside Said: see findsLeaderLate.
-const Late Traits = Narrow
+// The traits of a ping, beside Said.
+const (
+	Late     Traits = Narrow // see findsLeaderLate
+	Disputes Traits = Failed // it has long refused its leader's entries
+)
 
 func (t Traits) has(trait Traits) bool { return t&trait != 0 }
 
@@ -37,26 +40,12 @@ func (t Traits) when(holds bool) Traits {
 	return 0
 }
 
-// takesTraits tells whether a peer's release can decode traits and the messages of a trial. Those came with version 3 of apply.
-func (l *link) takesTraits() bool { return l.release.Supports >= 3 }
-
 // ownTraits is for an ack.
 func (c *Core) ownTraits() Traits {
 	f := c.following
-	if !c.link(f.leader).takesTraits() {
-		return 0
-	}
 	return Said | SlowDisk.when(c.storageLags()) | Idle.when(c.idle()) | Fetching.when(c.fetchesSnapshot()) |
 		Failed.when(c.clock.now < c.election.failedUntil) | Narrow.when(c.clock.now < c.election.narrowUntil) |
 		Wider.when(c.clock.now < f.trial.passedUntil) | Farther.when(c.farther())
-}
-
-// traitsOf reads an ack. Release 0.2.0 has one word for every reason not to lead, and may mean a slow disk by it.
-func traitsOf(ack *Message) Traits {
-	if ack.Traits.has(Said) {
-		return ack.Traits
-	}
-	return SlowDisk.when(ack.Reluctant && ack.Whole)
 }
 
 // unhindered tells whether a follower's lateness can be put down to the leader. One that is reluctant may be so

@@ -67,7 +67,7 @@ func (c *Core) lateInLink(p *progress) bool {
 	// Otherwise its window is what holds them back, as it would under any leader.
 	f := p.oldestOwed()
 	queued := p.laneFull() || f != nil && c.clock.since(f.sentAt) > p.link.roundTrip+c.timing.Heartbeat
-	return late && queued && p.voter && p.reach > 0 && c.able(p) && p.traits.has(Idle) && p.link.takesTraits()
+	return late && queued && p.voter && p.reach > 0 && c.able(p) && p.traits.has(Idle)
 }
 
 // narrowEverywhere tells whether two nodes have lately left the lead for their lines. The trials then prove too little,
@@ -176,7 +176,7 @@ func (c *Core) beginTrial(rate uint64, decisive bool) {
 		piece: make([]byte, min(bytes/trialPieces, maxBallast)), sent: map[string]int{}, weighed: map[string]int{},
 	}
 	open := func(name string) bool {
-		return name == c.name || name != f.leader && c.link(name).up && c.link(name).takesTraits()
+		return name == c.name || name != f.leader && c.link(name).up
 	}
 	// The way to the leader's neighbours is the one that is full.
 	elsewhere := func(name string) bool { return open(name) && !slices.Contains(c.near[f.leader], name) }
@@ -235,9 +235,7 @@ func (c *Core) watchTrial() {
 		return
 	}
 	for name := range c.otherVoters() {
-		if c.link(name).takesTraits() {
-			c.send(name, &Message{Kind: KindOust})
-		}
+		c.send(name, &Message{Kind: KindOust})
 	}
 	c.onOust()
 }

@@ -13,6 +13,9 @@ func (c *Core) Greeted(name string, release governance.Release) {
 	l.release, l.greetedAt = release, c.clock.now
 }
 
+// knowsMarks tells whether a peer's release can decode the kinds of message from KindPrefix on. They came with version 4 of apply.
+func (l *link) knowsMarks() bool { return l.release.Supports >= 4 }
+
 func (c *Core) releaseOf(name string) governance.Release {
 	if name == c.name {
 		return c.config.Release

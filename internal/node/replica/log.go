@@ -73,6 +73,18 @@ func (l *log) Holds(position uint64, leaves []merkle.Hash) bool {
 	return true
 }
 
+func (l *log) StartsUnit(position uint64) bool { return startsUnit(l.ledger, position) }
+
+// startsUnit is false if it cannot read what would tell.
+func startsUnit(l *ledger.Ledger, position uint64) bool {
+	e, err := l.Entry(position)
+	if err != nil || entry.KindOf(e) != entry.KindRoot {
+		return err == nil && entry.UnitLength(e) > 0
+	}
+	e, err = l.Entry(position - 1)
+	return err == nil && entry.KindOf(e) != entry.KindElection
+}
+
 func (l *log) Recent(from, end uint64, maxBytes int) ([][]byte, bool) {
 	committed := max(from, min(end, l.ledger.Committed())) - from
 	if committed > manyEntries {
@@ -83,10 +95,6 @@ func (l *log) Recent(from, end uint64, maxBytes int) ([][]byte, bool) {
 		return nil, false
 	}
 	return entries, ok
-}
-
-func (l *log) Prove(position, size uint64) ([]merkle.Hash, error) {
-	return merkle.ProveInclusion(l.ledger, position, size)
 }
 
 func (l *log) NextRoot(term uint64, leader string, date entry.Time) *entry.Root {
@@ -113,8 +121,8 @@ func (l *log) Append(prepared consensus.Unit) error {
 	return nil
 }
 
-func (l *log) AppendOwn(e []byte) (consensus.Unit, error) {
-	units, err := l.state.PrepareEntries([][]byte{e}, false)
+func (l *log) AppendOwn(entries ...[]byte) (consensus.Unit, error) {
+	units, err := l.state.PrepareEntries(entries, false)
 	if err != nil {
 		return nil, err
 	}

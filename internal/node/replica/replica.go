@@ -204,13 +204,9 @@ func pastHole(l *ledger.Ledger, f Fetch) (uint64, merkle.Hash) {
 		return 0, merkle.Hash{}
 	}
 	position := holes[i].End
-	for ; position < f.End; position++ { // a hole may end within a request
-		e, err := l.Entry(position)
-		if err != nil {
+	for ; position < f.End && !startsUnit(l, position); position++ { // a hole may end within a unit
+		if _, err := l.Entry(position); err != nil {
 			return 0, merkle.Hash{}
-		}
-		if entry.UnitLength(e) > 0 {
-			break
 		}
 	}
 	root, err := l.RootAt(position)

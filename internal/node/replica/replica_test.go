@@ -86,7 +86,7 @@ func (a author) handOver() {
 	joint.Joint = true
 	must(a.AppendOwn(entry.Handover(entry.Link{
 		Position: roster.ChangedAt, Set: *roster.Next,
-		Path: must(a.Prove(roster.ChangedAt, joint.Size)), Certificate: a.people.Certify(joint, "n1", "n3"),
+		Path: must(merkle.ProveInclusion(a, roster.ChangedAt, joint.Size)), Certificate: a.people.Certify(joint, "n1", "n3"),
 	})))
 }
 
@@ -195,8 +195,8 @@ func TestSetsOfATailThatIsDroppedWaiveNothing(t *testing.T) {
 	former.send(follower, 1, nil)
 	m := a.message(1, a.people.Certify(joint, "n1", "n2", "n4"))
 	m.Term++
-	if follower.Step(Now{Wall: today}, "n1", m); follower.Status().Size != 1 {
-		t.Fatalf("the follower holds %d entries, want only the genesis", follower.Status().Size)
+	if follower.Step(Now{Wall: today}, "n1", m); follower.log.Root() != former.Root() || follower.Status().Commit != 1 {
+		t.Fatalf("the follower holds %d entries and has committed %d, want its old tail and only the genesis", follower.Status().Size, follower.Status().Commit)
 	}
 }
 

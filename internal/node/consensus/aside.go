@@ -1,0 +1,135 @@
+package consensus
+
+import (
+	"errors"
+	"math"
+
+	"tidewater.example/tidewater/entry"
+)
+
+// Some of a leader's entries may enter the log only together with later ones.
+//
+//   - Those that would replace a root entry. This node may have signed that, so it gives it up only for a log that ends in
+//     a later term, or that is certified past the point where the two part. It swaps them in one step. Otherwise a false
+//     leader could strip saved writes from every log, and two crashes could leave nobody who can be elected.
+//   - Those that are dated too late, but that the leader says are committed. A certificate must bear that out.
+//
+// They wait in memory, and are acknowledged as received, so that the stream goes on.
+
+// maxAsideBytes is four times the uncommitted log of a leader. A node that would need more fetches a snapshot.
+const maxAsideBytes = 64 << 20
+
+var errNotCertified = errors.New("the certificate that came with it is not for these entries")
+
+// aside is the entries that wait.
+type aside struct {
+	from             uint64 // the position of the first
+	afterTerm        uint64 // a root entry of a later term lets them in
+	needsCertificate bool   // only a certificate does
+	relayed          bool   // some came through another node
+
+	units   []Unit
+	entries uint64
+	bytes   int
+	newTerm uint64 // the end of the first root entry past afterTerm; 0 until there is one
+}
+
+// end is the size of the log that the entries would make, or 0 if none wait.
+func (a *aside) end() uint64 {
+	if a == nil {
+		return 0
+	}
+	return a.from + a.entries
+}
+
+func (a *aside) add(unit Unit) {
+	parts := unit.Parts()
+	a.units, a.entries, a.bytes = append(a.units, unit), a.entries+uint64(len(parts.Entries)), a.bytes+sizeOf(parts.Entries)
+	if a.newTerm == 0 && parts.Root != nil && parts.Root.Term > a.afterTerm {
+		a.newTerm = a.end()
+	}
+}
+
+// ripe splits the units into those that may now enter the log together, if any, and the rest. It returns the
+// certificate only if they rest on it.
+func (a *aside) ripe(offered *entry.Certificate) (ripe, rest []Unit, certificate *entry.Certificate) {
+	through := a.newTerm
+	if offered != nil && a.from < offered.Size && offered.Size <= a.end() {
+		through, certificate = offered.Size, offered
+	} else if a.needsCertificate {
+		through = 0
+	}
+	n := 0
+	for size := a.from; size < through; n++ {
+		size += uint64(len(a.units[n].Parts().Entries))
+	}
+	return a.units[:n], a.units[n:], certificate
+}
+
+func (c *Core) putAside(unit Unit, relayed bool) bool {
+	f := c.following
+	f.aside.add(unit)
+	if f.aside.relayed = f.aside.relayed || relayed; f.aside.bytes > maxAsideBytes {
+		f.aside, f.tooMuchAside = nil, true
+	}
+	return f.aside != nil
+}
+
+// settleAside lets the waiting entries into the log, if an append has brought what they wait for. It is false if they are refused.
+func (c *Core) settleAside(m *Message) bool {
+	f := c.following
+	for f.aside != nil {
+		a := f.aside
+		ripe, rest, certificate := a.ripe(m.Certificate)
+		if len(ripe) == 0 {
+			break
+		}
+		position, refusal, err := c.swapTail(a.from, ripe, certificate)
+		if refusal == RefusedDate && position < f.leaderCommit {
+			a.needsCertificate = true
+			break
+		}
+		if f.aside = nil; err != nil {
+			c.refuse(position, a.relayed || m.Origin != "", refusal, err)
+			return false
+		}
+		if f.matchTo(position, a.relayed); !c.takeUnits(position, rest, a.relayed) {
+			return false
+		}
+	}
+	return true
+}
+
+// swapTail replaces the log from a position on with units, and commits them if there is a certificate. If any of that
+// fails, it puts the old entries back. It returns the position that it got to.
+func (c *Core) swapTail(from uint64, units []Unit, certificate *entry.Certificate) (position uint64, refusal Refusal, err error) {
+	var old [][]byte
+	if from < c.log.Size() {
+		old, _ = c.log.Recent(from, c.log.Size(), math.MaxInt) // what is uncommitted is in memory
+		c.truncate(from)
+	}
+	for i := 0; i < len(units) && err == nil; i++ {
+		refusal, err = c.admit(units[i], certificate != nil)
+	}
+	position = c.log.Size()
+	if err == nil && certificate != nil {
+		if c.onCertificate(&Message{Certificate: certificate}); c.commit < position {
+			position, refusal, err = from, RefusedInvalid, errNotCertified
+		}
+	}
+	if err == nil {
+		return position, NotRefused, nil
+	}
+	if from < c.log.Size() {
+		c.truncate(from)
+	}
+	if len(old) > 0 {
+		c.eventf("putting its own entries back from position %d", from)
+	}
+	for len(old) > 0 {
+		n := entry.UnitLength(old[0])
+		c.appendOwn(old[:n]...)
+		old = old[n:]
+	}
+	return position, refusal, err
+}

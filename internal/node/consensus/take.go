@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/tidewater/entry"
+)
+
+// errOtherPrefix is why a follower refuses a leader that does not hold what it has committed.
+var errOtherPrefix = errors.New("the entries before it are not those that this node has committed")
+
+// holdsPrefix tells whether this node has all that comes before the message's entries.
+func (c *Core) holdsPrefix(m *Message) bool {
+	f := c.following
+	if m.Size <= max(f.matched, f.aside.end()) {
+		return true
+	}
+	if m.Size > c.log.Size() || f.aside != nil {
+		return false
+	}
+	tree, err := c.treeAt(m.Size)
+	if err != nil {
+		return m.Size <= c.commit // in a hole; the next append will be compared
+	}
+	if tree == m.Tree {
+		f.matchTo(m.Size, m.Origin != "")
+	} else if !f.secondHand(m) && m.Size <= c.commit {
+		c.refuse(m.Size, false, RefusedInvalid, errOtherPrefix)
+	}
+	return tree == m.Tree
+}
+
+// takeEntries takes what is new. It stops at the first unit that it must refuse.
+func (c *Core) takeEntries(m *Message) bool {
+	relayed := m.Origin != ""
+	if !c.takeUnits(m.Size, m.units, relayed) {
+		return false
+	}
+	if m.malformed != nil {
+		c.following.aside = nil
+		c.refuse(m.Size+entriesIn(m.units), relayed, RefusedInvalid, m.malformed)
+	}
+	return m.malformed == nil
+}
+
+func (c *Core) takeUnits(position uint64, units []Unit, relayed bool) bool {
+	for _, unit := range units {
+		if position >= c.received() && !c.takeUnit(position, unit, relayed) {
+			return false
+		}
+		position += uint64(len(unit.Parts().Entries))
+	}
+	return true
+}
+
+// takeUnit skips a unit that the log holds, and otherwise appends it or puts it aside.
+func (c *Core) takeUnit(position uint64, unit Unit, relayed bool) bool {
+	f, parts := c.following, unit.Parts()
+	if f.aside != nil {
+		return c.putAside(unit, relayed)
+	}
+	if position < c.log.Size() && !c.log.Holds(position, parts.Leaves) {
+		if f.direct = f.direct || relayed; relayed {
+			return false
+		}
+		if position > c.commit && !c.log.StartsUnit(position) {
+			f.matched = c.commit
+			c.refuse(position, false, RefusedInvalid, errors.New("it would replace a part of a unit"))
+			return false
+		}
+		if position < c.sealedSize() {
+			f.aside = &aside{from: position, afterTerm: c.log.Term()}
+			return c.putAside(unit, relayed)
+		}
+		c.truncate(position)
+	}
+	if position == c.log.Size() {
+		refusal, err := c.admit(unit, false)
+		if refusal == RefusedDate && position < f.leaderCommit {
+			f.aside = &aside{from: position, needsCertificate: true}
+			return c.putAside(unit, relayed)
+		} else if err != nil {
+			c.refuse(position, relayed, refusal, err)
+			return false
+		}
+	}
+	if f.matchTo(position+uint64(len(parts.Entries)), relayed); parts.Root != nil && parts.Root.Term == c.term {
+		f.hearsay = false
+	}
+	return true
+}
+
+func (f *following) matchTo(size uint64, relayed bool) {
+	f.matched, f.hearsay = size, f.hearsay || relayed
+}
+
+// admit checks a unit, and appends it. What a follower lets into its log, the next winner adopts. One bad entry
+// there would halt the ledger for good, and one far-off date would expire every request.
+func (c *Core) admit(unit Unit, anyDate bool) (Refusal, error) {
+	f, parts, position := c.following, unit.Parts(), c.log.Size()
+	if !anyDate {
+		inherited := c.log.Term() < c.term && (parts.Root == nil || parts.Root.Term < c.term)
+		if err := c.checkDate(parts.Time, inherited); err != nil {
+			c.pingAt = c.clock.now // the others' clocks may show that its own is at fault
+			return RefusedDate, err
+		}
+	}
+	if parts.Root != nil && parts.Root.Term > c.term {
+		return RefusedInvalid, fmt.Errorf("it belongs to term %d, which has not begun", parts.Root.Term)
+	}
+	if err := c.log.Append(unit); err != nil {
+		return RefusedInvalid, err
+	}
+	c.Appended(parts)
+	// Nothing can be signed before a root entry, so writes wait for its sync, unless they could fill the leader's window.
+	if parts.Kind != entry.KindWrite || c.tail.appended-c.disk.bytes > uint64(c.limits.leastWindow()) {
+		c.disk.dirty = true
+	}
+	if position >= f.leaderCommit || f.refusal == RefusedInvalid {
+		f.refusal, f.dispute.invalid = NotRefused, nil
+	}
+	return NotRefused, nil
+}
+
+// refuse blames the leader for an entry, unless a relay may be at fault.
+func (c *Core) refuse(position uint64, relayed bool, refusal Refusal, why error) {
+	f := c.following
+	switch {
+	case errors.Is(why, ErrOwnFault):
+		c.fatalf("%w", why)
+	case f.hearsay && refusal == RefusedInvalid: // a relay may have slipped in other entries than the leader's
+		f.matched, f.hearsay, f.direct = c.commit, false, true
+	case relayed:
+		f.direct = true
+	default:
+		if f.refusal != refusal {
+			f.refusal = refusal
+			c.eventf("refusing entry %d from leader %s: %v", position, f.leader, why)
+		}
+		if refusal == RefusedInvalid && !errors.Is(why, errOtherPrefix) {
+			f.dispute.invalid = newInvalidEntry(c.log, position, why)
+		}
+	}
+}
+
+func entriesIn(units []Unit) (count uint64) {
+	for _, unit := range units {
+		count += uint64(len(unit.Parts().Entries))
+	}
+	return count
+}
