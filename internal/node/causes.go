@@ -15,7 +15,6 @@ import (
 // 'tidewater status' all show what they add. They run several times a second, on any goroutine and perhaps
 // just after the session has ended, so none may wait for the replica or touch a disk.
 var checks = []func(*session, *protocol.Causes){
-	(*session).checkRelease,
 	(*session).checkStanding,
 	(*session).checkProgress,
 	(*session).checkForwarding,
@@ -27,10 +26,10 @@ var checks = []func(*session, *protocol.Causes){
 // causes returns all that is wrong with the node now.
 func (n *node) causes() (causes protocol.Causes) {
 	switch s, unaccepted := n.current.Load(), n.unaccepted.Load(); {
+	case unaccepted != nil:
+		causes.Add(protocol.CauseNotAdmitted, "%v", *unaccepted)
 	case n.retired():
 		causes.Add(protocol.CauseRetired, "it is retired")
-	case unaccepted != nil:
-		causes.Add(protocol.CauseNotAdmitted, "%v; it has changed nothing, so the release that it ran before can go on", *unaccepted)
 	case s == nil:
 		causes.Add(protocol.CauseOpening, "it is opening its stores, or mending them from its peers")
 	default:
@@ -44,7 +43,7 @@ func (n *node) causes() (causes protocol.Causes) {
 // checkStanding names the first thing that keeps the node from following a leader and counting.
 func (s *session) checkStanding(causes *protocol.Causes) {
 	directory, standing := s.register.Directory(), s.pipeline.Standing()
-	if standing.Leader == "" && !causes.Has(protocol.CauseOtherRelease) {
+	if standing.Leader == "" {
 		if err := directory.CheckReport(s.mesh.Report); err != nil {
 			causes.Add(protocol.CauseNotAdmitted, "%v", err)
 			return

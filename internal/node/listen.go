@@ -81,6 +81,10 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket, leaveLobby func
 		leaveLobby()
 	}
 	asked := conn.ConnectionState().NegotiatedProtocol
+	if s.whyClosed != nil {
+		s.serveClosed(ctx, conn, key)
+		return false
+	}
 	if s.pipeline == nil && asked != transport.BulkProtocol { // The node is mending its stores.
 		if asked == transport.ClientProtocol {
 			turnAway(conn, s.mendingRefusal())

@@ -124,12 +124,14 @@ func Run(ctx context.Context, dir string, options Options) error {
 	defer n.giveWayOnSignal()()
 
 	n.Log.Info("starting", "node", home.Settings.Name, "code", version.Code, "ledger", home.Genesis.ID(), "listen", home.Settings.Listen)
+	if err := n.awaitAcceptance(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	defer cancel()
 	keeping.Go(func() { n.keepProof(ctx) })
-	n.awaitAcceptance(ctx)
 	for ctx.Err() == nil {
 		var again reopen
 		if err := n.runSession(ctx); !errors.As(err, &again) || ctx.Err() != nil {

@@ -2,9 +2,7 @@ package node_test
 
 import (
 	"crypto/tls"
-	"strings"
 	"testing"
-	"time"
 
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
@@ -31,19 +29,8 @@ func amongOldNodes(t *testing.T) *localnet.Network {
 	return network
 }
 
-func TestAReleaseThatIsNotAcceptedDoesNotSayToGoOn(t *testing.T) {
-	network := amongOldNodes(t)
-	must(t, network.StartBinary("n1", localnettest.Release(t, "9.9.9")))
-	for strings.Count(network.LogTail("n1", 100), "its release cannot link") < 2 {
-		must(t, t.Context().Err(), network.Crashed("n1"))
-		time.Sleep(10 * time.Millisecond)
-	}
-	showsCause(t, network, "n1", "not-admitted")
-}
-
-func TestTheFirstNodeOfAnUpgradeSaysWhatItWaitsFor(t *testing.T) {
+func TestANodeAmongPeersThatAreTooOldNamesTheUpgradeStep(t *testing.T) {
 	network := amongOldNodes(t)
 	must(t, network.Start("n1"))
-	statusSays(t, network, 3, "it waits for a majority of the voters to run its release, which cannot link to that of n2, n3")
-	showsCause(t, network, "n1", "other-release")
+	statusSays(t, network, 3, "it has no link to n2, n3 (it refuses the handshake", "stop all such nodes, and start them on this release")
 }

@@ -38,6 +38,7 @@ type session struct {
 	server    *server.Server
 	transfers *join.Node
 	toucher   toucher
+	whyClosed func() string // set in place of the stores, while the node stands by
 }
 
 func (n *node) runSession(stop context.Context) error {

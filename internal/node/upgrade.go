@@ -4,47 +4,69 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
 	"time"
 
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/platform"
-	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/version"
 )
 
 // acceptancePoll is how often a node that waits for its release to be accepted asks the others.
 const acceptancePoll = 500 * time.Millisecond
 
-// checkWayBack returns why the node must leave its folders alone, or nil.
+// checkAccepted returns why the node must leave its data folder and its counter alone, or nil.
 //
-// Opening a folder of release 0.1.0 takes that release's state away, and the first stamp its counter. If the
-// members have not accepted this release, a majority that did so could commit on neither. Release 0.2.0 needs
-// no such care: it reads all that this one writes, and shares its counter.
-func (n *node) checkWayBack() error {
-	if (n.counter.Claimed() || !n.counter.Begun()) && !state.HasReleased(n.folder().ReleasedState()) {
+// No earlier release can use either once this one has opened them. If a majority did that before the members had
+// accepted this release, the network could commit on neither release, and so could never hold the vote.
+func (n *node) checkAccepted() error {
+	isThis := func(c governance.Code) bool { return c.Version == version.Code }
+	if n.counter.Claimed() || slices.ContainsFunc(n.register.Directory().Codes, isThis) {
 		return nil
 	}
-	return n.register.Directory().CheckReport(n.platform.Report(n.home, 0))
+	return fmt.Errorf("as far as it knows, the members have not accepted release %[1]s. It has changed nothing, so the release that it ran before can go on. "+
+		"While that runs, vote on 'tidewater propose code --add %[1]s --supports %[2]d'", version.Code, governance.MaxApplyVersion)
 }
 
-// awaitAcceptance returns once checkWayBack has no objection, or ctx ends. The vote may have passed
-// while this node was down, so it asks the others for the directory, which every release gives.
-func (n *node) awaitAcceptance(ctx context.Context) {
+// awaitAcceptance returns once checkAccepted has no objection, or ctx ends. The vote may have passed
+// while this node was down, so it asks the others for the directory.
+func (n *node) awaitAcceptance(ctx context.Context) error {
+	objection := n.checkAccepted()
+	if objection == nil {
+		return nil
+	}
+	n.unaccepted.Store(&objection)
 	defer n.unaccepted.Store(nil)
-	for mesh := n.newMesh(0); ctx.Err() == nil; {
-		err := n.checkWayBack()
-		if err == nil {
-			return
+	n.Log.Warn("waiting for this release to be accepted", "cause", objection)
+	mesh, stop, err := n.standBy(objection.Error)
+	if err != nil {
+		return err
+	}
+	defer stop()
+
+	ctx, cancel := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+	asking.Go(func() { keepAsking(ctx, mesh) })
+	for replaced := n.register.Replaced(); n.checkAccepted() != nil && ctx.Err() == nil; replaced = n.register.Replaced() {
+		select {
+		case <-replaced:
+		case <-ctx.Done():
 		}
-		if n.unaccepted.Swap(&err) == nil {
-			n.Log.Warn("leaving the folders of release 0.1.0 as they are; have this release accepted, or run that one again", "cause", err)
-		}
-		known := n.register.Directory()
-		if mesh.AskEveryone(ctx); n.register.Directory() == known {
-			select {
-			case <-time.After(acceptancePoll):
-			case <-ctx.Done():
-			}
+	}
+	return nil
+}
+
+func keepAsking(ctx context.Context, mesh *peer.Mesh) {
+	for ctx.Err() == nil {
+		mesh.AskEveryone(ctx)
+		select {
+		case <-time.After(acceptancePoll):
+		case <-ctx.Done():
 		}
 	}
 }
@@ -57,20 +79,17 @@ func (n *node) openFolder() (*datadir.Data, error) {
 	return datadir.Open(n.folder())
 }
 
-// openStopped opens the data folder for a command, with the same care for the way back as a start takes.
+// openStopped opens the data folder for a command, if the members have accepted this release.
 func (n *node) openStopped() (data *datadir.Data, err error) {
 	if n.register, err = peer.OpenRegister(n.home.Genesis, n.home.DirectoryPath(), slog.New(slog.DiscardHandler)); err != nil {
-		return nil, err
-	}
-	if n.platform, err = platform.Open(n.home.Settings.Platform); err != nil {
 		return nil, err
 	}
 	if n.counter, err = platform.OpenNodeCounter(n.FS, n.home.Genesis, n.home); err != nil {
 		return nil, err
 	}
 	defer n.counter.Close()
-	if err := n.checkWayBack(); err != nil {
-		return nil, fmt.Errorf("release 0.1.0 still needs the folder of node %s, which this one would migrate: %w", n.home.Settings.Name, err)
+	if err := n.checkAccepted(); err != nil {
+		return nil, fmt.Errorf("the folder of node %s stays closed: %w", n.home.Settings.Name, err)
 	}
 	return n.openFolder()
 }

@@ -31,7 +31,6 @@ const (
 	CauseOpening        CauseCode = "opening"
 	CauseRetired        CauseCode = "retired"
 	CauseNotAdmitted    CauseCode = "not-admitted"
-	CauseOtherRelease   CauseCode = "other-release"
 	CauseNoLeader       CauseCode = "no-leader"
 	CauseOldDisk        CauseCode = "old-disk"
 	CauseUnconfirmed    CauseCode = "unconfirmed"
@@ -52,7 +51,6 @@ var levels = map[CauseCode]Level{
 	CauseOpening:        Halted,
 	CauseRetired:        Halted,
 	CauseNotAdmitted:    Halted,
-	CauseOtherRelease:   Halted,
 	CauseNoLeader:       Halted,
 	CauseOldDisk:        Halted,
 	CauseUnconfirmed:    Halted,

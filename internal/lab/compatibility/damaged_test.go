@@ -2,11 +2,9 @@ package compatibility
 
 import (
 	"bytes"
-	"context"
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
@@ -18,10 +16,8 @@ func TestADamagedHistoryOf030IsMadeWhole(t *testing.T) {
 	t.Parallel()
 	const lost = 32
 	n := revive(t, "testdata/networks/0.3.0-damaged.tar.gz", "")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	check(t, n.Up(ctx))
-	must(n.Await(ctx, func(s *client.Status) bool {
+	n.startAll(n.binary)
+	must(n.Await(n.ctx, func(s *client.Status) bool {
 		return !slices.ContainsFunc(s.Nodes, func(node client.NodeStatus) bool {
 			return !node.Confirmed || !node.Whole || len(node.Accepted) != 1 || node.Accepted[0].End != lost
 		})
@@ -30,7 +26,7 @@ func TestADamagedHistoryOf030IsMadeWhole(t *testing.T) {
 	export, auditor := must(audit.Open(filepath.Join(n.dir, "export"), n.Genesis.ID())), localnettest.Client(t, n.Network, "auditor1")
 	for _, node := range n.Nodes() {
 		for next := uint64(lost); next < export.Anchor.Certificate.Size; {
-			span := must(auditor.Entries(ctx, client.Query{From: next, Node: node, NoKeys: true}))
+			span := must(auditor.Entries(n.ctx, client.Query{From: next, Node: node, NoKeys: true}))
 			last := span.Entries[len(span.Entries)-1]
 			if next += uint64(len(span.Entries)); last.Position != next-1 {
 				t.Fatalf("%s skips entries before %d", node, last.Position)

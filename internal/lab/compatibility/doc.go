@@ -22,4 +22,9 @@
 // written by killed.sh beside it. In VERSION-joined.tar.gz, written by joined.sh, one node came from a snapshot.
 // In VERSION-damaged.tar.gz, written by damaged.sh, the history has holes, remnants and an accepted loss.
 // Their private keys serve these tests alone.
+//
+// Some tests run the past releases themselves, which they build from the repository's history. To play every order of
+// an upgrade's steps, and not only a few:
+//
+//	go test ./internal/lab/compatibility -run EveryOrder -orders -timeout 60m
 package compatibility

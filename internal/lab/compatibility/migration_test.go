@@ -1,14 +1,12 @@
 package compatibility
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -17,20 +15,11 @@ import (
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/version"
 	"tidewater.example/tidewater/rules"
 )
 
-// reviveInPlace gives the unpacked files the times of disks that were in use until their counters last moved.
-func reviveInPlace(t *testing.T) revived {
-	n := revive(t, "testdata/networks/0.1.0-joined.tar.gz", "0.2.0")
-	for _, pattern := range []string{"nodes/*/data/ledger-id", "nodes/*/data/ledger/*.log", "platform/*.counter"} {
-		time.Sleep(20 * time.Millisecond) // A file system's clock is coarse.
-		for _, path := range must(filepath.Glob(filepath.Join(n.dir, "net", pattern))) {
-			check(t, os.Chtimes(path, time.Now(), time.Now()))
-		}
-	}
-	return n
-}
+const joined = "testdata/networks/0.1.0-joined.tar.gz"
 
 func (n revived) folder(node string, fs vfs.FS) datadir.Config {
 	genesis := must(governance.ReadGenesis(filepath.Join(n.dir, "net", "genesis.json")))
@@ -39,12 +28,9 @@ func (n revived) folder(node string, fs vfs.FS) datadir.Config {
 
 // checkStartsOnItsOwnStores starts every node, and expects each to count and to keep its state.
 func (n revived) checkStartsOnItsOwnStores() {
-	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
-	defer cancel()
-	check(n.t, n.Up(ctx))
-	check(n.t, n.AwaitConfirmed(ctx, n.Nodes()...))
+	n.startAll(n.binary)
 	for _, node := range n.Nodes() {
-		if log := string(must(os.ReadFile(n.LogPath(node)))); strings.Contains(log, "set aside") {
+		if strings.Contains(n.log(node), "set aside") {
 			n.t.Errorf("%s has lost its state", node)
 		}
 	}
@@ -52,9 +38,8 @@ func (n revived) checkStartsOnItsOwnStores() {
 	n.run("record put started again --as net/members/bank1")
 }
 
-// A disk of the last release is trusted by its files' times, so a migration that is cut short must leave those alone.
-func TestNodesThatAllDieWhileTheyMigrateStillTrustTheirDisks(t *testing.T) {
-	n, died := reviveInPlace(t), errors.New("died")
+func TestNodesThatAllDieWhileTheyMigrateResume(t *testing.T) {
+	n, died := revive(t, joined, "0.2.0"), errors.New("died")
 	for _, node := range n.Nodes() {
 		dying := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, "/rows") {
@@ -70,7 +55,7 @@ func TestNodesThatAllDieWhileTheyMigrateStillTrustTheirDisks(t *testing.T) {
 }
 
 func TestAnotherLedgersStateOf010IsRefusedAndStaysWhereThatReleaseLooksForIt(t *testing.T) {
-	theirs := filepath.Join(unpack(t, "testdata/networks/0.1.0-joined.tar.gz"), "net/nodes/n1/data/state")
+	theirs := filepath.Join(unpack(t, joined), "net/nodes/n1/data/state")
 	ours := datadir.Config{FS: vfs.Default, Dir: t.TempDir(), Genesis: governancetest.New(1, 12, 4).Genesis}
 	check(t, os.Symlink(theirs, filepath.Join(ours.Dir, "state")))
 	before := must(filepath.Glob(theirs + "/*"))
@@ -80,8 +65,8 @@ func TestAnotherLedgersStateOf010IsRefusedAndStaysWhereThatReleaseLooksForIt(t *
 	}
 }
 
-func TestANodeThatJoinedUnderTheLastReleaseHasTheOthersRows(t *testing.T) {
-	n := reviveInPlace(t)
+func TestANodeThatJoinedUnder010HasTheOthersRows(t *testing.T) {
+	n := revive(t, joined, "0.2.0")
 	rowsOf := func(node string) (size uint64, rows []state.Row) {
 		machine := must(state.Open(n.folder(node, vfs.Default).State()))
 		defer machine.Close()
@@ -97,4 +82,24 @@ func TestANodeThatJoinedUnderTheLastReleaseHasTheOthersRows(t *testing.T) {
 		t.Fatalf("at size %d it has %d rows, and a founder %d", size, len(got), len(want))
 	}
 	n.checkStartsOnItsOwnStores()
+}
+
+// Each stored network has accepted the release after its own, which this build passes for.
+func TestANetworkThatWasKilledUnderLoadStartsOnItsOwnStores(t *testing.T) {
+	for release, next := range map[string]string{"0.1.0": "0.2.0", "0.2.0": "0.3.0", "0.3.0": "0.4.0"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			if next == version.Code {
+				next = ""
+			}
+			n := revive(t, "testdata/networks/"+release+".tar.gz", next)
+			n.checkStartsOnItsOwnStores()
+			for _, node := range n.Nodes() {
+				if release != "0.1.0" && !strings.Contains(n.log(node), "disk_current=true") { // The stamps of 0.1.0 do not say whose they are.
+					t.Errorf("%s distrusts its disk", node)
+				}
+			}
+			n.checkOldReceipts()
+		})
+	}
 }

@@ -2,11 +2,11 @@ package compatibility
 
 import (
 	"bytes"
-	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
-	"os/exec"
+	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,134 +14,166 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/bench/load"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
-	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
 
-// revived is a stored network that runs again, on this build.
-type revived struct {
-	*localnet.Network
-	t           *testing.T
-	dir, binary string
-}
+const (
+	stored030 = "testdata/networks/0.3.0.tar.gz"
+	// next is a code version that no stored network has accepted.
+	next = "next"
+	// slowest is the most that a write may take while a majority is up.
+	slowest = 2 * time.Second
+)
 
-// revive gives the nodes free ports, since those in the stored ledger may be in use.
-func revive(t *testing.T, archive, code string) revived {
-	n := revived{t: t, dir: unpack(t, archive), binary: localnettest.Release(t, code)}
-	localnettest.TakeTurn(t)
-	n.Network = must(localnet.Open(filepath.Join(n.dir, "net"), localnet.Options{Binary: n.binary}))
-	t.Cleanup(func() {
-		check(t, n.Close())
-		for _, node := range n.Nodes() {
-			if t.Failed() {
-				t.Logf("the log of %s ends:\n%s", node, n.LogTail(node, 20))
-			}
+// The nodes go from the real 0.3.0 to this build one at a time, and the members then raise the rules. All the while the
+// load generator of 0.3.0 writes, and checks each answer against its model, and so do clients on this build's SDK.
+func TestANetworkOf030IsUpgradedUnderLoad(t *testing.T) {
+	old := earlier(t, "0.3.0")
+	n := revive(t, stored030, next)
+	n.startAll(old)
+	var traffic background
+	defer traffic.stop()
+	traffic.repeat(func(int) { n.benchOn(old) })
+	saved := make([][]*receipt.Receipt, 3)
+	for i, member := range []string{"bank1", "bank3", "insurer1"} { // The last owns no node.
+		c := localnettest.Client(t, n.Network, member)
+		traffic.repeat(func(round int) { saved[i] = append(saved[i], n.writeAndRead(c, fmt.Sprint(member, round))...) })
+	}
+
+	// Each stage lasts long enough for the load to meet it.
+	stage := func(name string) {
+		for _, binary := range []string{old, n.binary} {
+			n.tradeOn(binary, fmt.Sprint(name, "-", binary == old))
 		}
-	})
-	addresses := map[string]string{}
+		time.Sleep(time.Second)
+	}
+	stage("old")
+	n.accept(old)
 	for _, node := range n.Nodes() {
-		addresses[node] = must(n.FreeAddress())
-	}
-	for node, address := range addresses {
-		check(t, nodedir.EditSettings(n.NodeDir(node), func(s *nodedir.Settings) { s.Listen, s.Metrics, s.Dial = address, "", addresses }))
-	}
-	for _, path := range slices.Concat(must(filepath.Glob(n.dir+"/net/*/*/profile.json")), must(filepath.Glob(n.dir+"/*/profile.json"))) {
-		profile := must(client.LoadProfile(filepath.Dir(path)))
-		profile.Addresses = addresses
-		check(t, profile.Save())
-	}
-	return n
-}
-
-func (n revived) run(line string) {
-	n.t.Helper()
-	command := exec.CommandContext(n.t.Context(), n.binary, strings.Fields(line)...)
-	command.Dir = n.dir
-	if output, err := command.CombinedOutput(); err != nil {
-		n.t.Fatalf("%s: %v\n%s", line, err, output)
-	}
-}
-
-// writeUntilStopped returns once a write is saved. stop returns once one more is, and every one must be.
-func writeUntilStopped(ctx context.Context, t *testing.T, c *client.Client) (stop func()) {
-	write := func(i int) {
-		if _, err := c.Write(ctx, trade.AppendRecord("during", fmt.Sprint(i), []byte("value"), false)); err != nil {
-			t.Errorf("write %d: %v", i, err)
+		if n.restart(node, n.binary) == "" {
+			t.Fatalf("%s has ended", node)
 		}
+		check(t, n.AwaitConfirmed(n.ctx, n.Nodes()...))
+		stage(node)
+		check(t, n.Stop(must(n.Leader(n.ctx)))) // so that a node of each release leads beside those of the other
+		for _, other := range n.Nodes() {
+			check(t, n.StartBinary(other, map[bool]string{true: n.binary, false: old}[other <= node]))
+		}
+		check(t, n.AwaitConfirmed(n.ctx, n.Nodes()...))
+		stage(node + "-again")
 	}
-	write(0)
-	var stopped atomic.Bool
-	var writing sync.WaitGroup
-	writing.Go(func() {
-		for i := 2; !stopped.Load() && ctx.Err() == nil; i++ {
-			write(i)
+	n.raise()
+	stage("raised")
+	traffic.stop()
+	for _, receipts := range saved {
+		n.checkHeld(receipts)
+	}
+	n.checkOldReceipts()
+	n.runOn(old, "verify receipts --genesis net/genesis.json")
+}
+
+// background runs functions again and again, until stop.
+type background struct {
+	stopped atomic.Bool
+	running sync.WaitGroup
+}
+
+func (b *background) repeat(do func(round int)) {
+	b.running.Go(func() {
+		for round := 0; !b.stopped.Load(); round++ {
+			do(round)
 		}
 	})
-	t.Cleanup(writing.Wait)
-	return func() {
-		stopped.Store(true)
-		writing.Wait()
-		write(1)
+}
+
+func (b *background) stop() {
+	b.stopped.Store(true)
+	b.running.Wait()
+}
+
+// benchOn runs a program's load generator for a few seconds. Every write must be answered, rightly and in time.
+func (n revived) benchOn(binary string) {
+	var complaints bytes.Buffer
+	var result load.Result
+	command := n.command(binary, "bench --dir net --rate 500 --duration 4s --warmup 0 --connections 6 --live 100 --json")
+	command.Stderr = &complaints
+	output, err := command.Output()
+	if err == nil {
+		err = json.Unmarshal(output, &result)
+	}
+	if err != nil || result.Saved == 0 || result.Unknown > 0 || result.Wrong > 0 || result.Max > float64(slowest.Milliseconds()) {
+		n.t.Errorf("the load generator gives %v\n%s%s", err, output, &complaints)
+		time.Sleep(time.Second)
+	}
+	n.t.Logf("the old load generator has saved %d writes, the slowest in %.0f ms", result.Saved, result.Max)
+}
+
+// writeAndRead saves a record in time, and reads it back. It returns the receipt, unless it has failed the test.
+func (n revived) writeAndRead(c *client.Client, key string) []*receipt.Receipt {
+	defer time.Sleep(20 * time.Millisecond)
+	began := time.Now()
+	saved, err := c.Write(n.ctx, trade.AppendRecord(key, "during-"+key, []byte(key), false))
+	if took := time.Since(began); err != nil || took > slowest {
+		n.t.Errorf("writing %s gives %v, after %v", key, err, took)
+		return nil
+	}
+	if record, err := c.Record(n.ctx, client.Read{}, key); err != nil || string(record.Value) != key {
+		n.t.Errorf("reading %s gives %+v, %v", key, record, err)
+	}
+	return []*receipt.Receipt{saved.Receipt()}
+}
+
+// tradeOn takes a bill through its life with a program's commands, and reads it in each way.
+func (n revived) tradeOn(binary, number string) {
+	n.t.Helper()
+	for line := range strings.Lines(strings.NewReplacer("$N", number, "$M", "net/members").Replace(`
+		bill issue --number $N --file net/genesis.json --holder bank1 --endorsee bank1 --as $M/shipper1 --receipt receipts/$N.json
+		bill list --as $M/bank1
+		bill surrender shipper1/$N --as $M/bank1
+		bill accept shipper1/$N --as $M/shipper1
+		bill show shipper1/$N --as $M/bank1
+		bill history shipper1/$N --as $M/shipper1
+		roster --as $M/insurer1
+		status --as $M/insurer1`)[1:]) {
+		n.runOn(binary, line)
 	}
 }
 
-func TestANetworkKilledUnder010IsRaisedToVersion2(t *testing.T) {
-	n := revive(t, "testdata/networks/0.1.0.tar.gz", "0.2.0")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	check(t, n.Up(ctx))
-	check(t, n.AwaitConfirmed(ctx, n.Nodes()...))
-	auditor := localnettest.Client(t, n.Network, "auditor1")
-	if version := must(auditor.Roster(ctx, client.Read{})).ApplyVersion; version != 1 {
-		t.Fatalf("before any vote the ledger runs version %d", version)
-	}
-
-	stop := writeUntilStopped(ctx, t, localnettest.Client(t, n.Network, "insurer1"))
-	raise := governance.Action{Code: governance.CodeChange{Drop: []string{"0.1.0"}, ApplyVersion: 2}}
-	check(t, n.AwaitApplied(ctx, must(n.Pass(ctx, raise))))
-	stop()
-	if version := must(auditor.Roster(ctx, client.Read{})).ApplyVersion; version != 2 {
-		t.Fatalf("after the vote the ledger runs version %d", version)
-	}
-	n.checkOldReceipts(ctx)
-}
-
-func TestANetworkKilledUnder020StartsOnItsOwnStores(t *testing.T) {
-	revive(t, "testdata/networks/0.2.0.tar.gz", "0.3.0").checkStartsOnItsOwnStores()
-}
-
-func TestANetworkKilledUnder030StartsOnItsOwnStores(t *testing.T) {
+// A node whose counter is lost, or that has never run, has as much to lose by the fence as any other.
+func TestUntilItsReleaseIsAcceptedANodeChangesNothing(t *testing.T) {
 	t.Parallel()
-	n := revive(t, "testdata/networks/0.3.0.tar.gz", "")
-	n.checkStartsOnItsOwnStores()
-	n.checkOldReceipts(t.Context())
+	old := earlier(t, "0.3.0")
+	n := revive(t, stored030, next)
+	n.startAll(old)
+	n.run("export --as net/auditors/auditor1 --out export")
+	n.checkWaitsForTheVote("n1", old)
+	for _, lost := range []string{n.counter("n1"), n.DataDir("n1")} {
+		check(t, errors.Join(n.Stop("n1"), os.RemoveAll(lost)))
+		n.checkWaitsForTheVote("n1", old)
+	}
+
+	check(t, n.Stop("n1"))
+	before := n.stored("n1")
+	if output, err := n.command(n.binary, "node fill net/nodes/n1 --from export").CombinedOutput(); err == nil || !strings.Contains(string(output), "not accepted") {
+		t.Errorf("a fill gives %v: %s", err, output)
+	}
+	n.checkUntouched("n1", before)
+
+	// The node goes on by itself after the vote, even if it can call nobody.
+	nowhere := must(n.FreeAddress())
+	check(t, nodedir.EditSettings(n.NodeDir("n1"), func(s *nodedir.Settings) { s.Dial, s.Seeds = map[string]string{"n2": nowhere, "n3": nowhere}, nil }))
+	if n.restart("n1", n.binary) != waits {
+		t.Fatal("the node does not wait for the vote")
+	}
+	n.accept(old)
+	check(t, n.AwaitConfirmed(n.ctx, n.Nodes()...))
 }
 
-// checkOldReceipts finishes the stored network's bill, and finds each of its receipts on every node and in an export.
-func (n revived) checkOldReceipts(ctx context.Context) {
-	t, auditor := n.t, localnettest.Client(n.t, n.Network, "auditor1")
-	n.run("bill surrender shipper1/OLD-1 --as net/members/bank1")
-	n.run("bill accept shipper1/OLD-1 --as net/members/shipper1")
-
-	old := must(filepath.Glob(filepath.Join(n.dir, "receipts", "*")))
-	if len(old) < 10 {
-		t.Fatalf("there are only %d old receipts", len(old))
-	}
-	for _, path := range old {
-		r := must(audit.ReadFile(path, receipt.Parse))
-		for _, node := range n.Nodes() {
-			held := must(auditor.Entries(ctx, client.Query{From: r.Position, Limit: 1, Node: node})).Entries
-			if len(held) == 0 || !bytes.Equal(held[0].Bytes, r.Entry) {
-				t.Fatalf("%s does not hold the entry of %s", node, filepath.Base(path))
-			}
-		}
-	}
-	n.run("export --as net/auditors/auditor1 --out export")
-	n.run("audit export --genesis net/genesis.json")
-	n.run("verify receipts --genesis net/genesis.json --ledger export")
+// counter returns the path of a node's platform counter.
+func (n revived) counter(node string) string {
+	return filepath.Join(n.dir, "net", "platform", fmt.Sprintf("%s.%v.counter", node, n.Genesis.ID()))
 }

@@ -162,12 +162,12 @@ func (d *Data) open(c Config, noteVolumes func() error) (err error) {
 	// The state comes first, since it may take long to migrate. A disk of release 0.1.0 is trusted by the times
 	// of its ledger's files, which must still be untouched if the node is killed meanwhile.
 	var stateErr error
-	if d.State, stateErr = d.openState(c); errors.Is(stateErr, state.ErrOtherLedger) {
+	if d.State, stateErr = state.Open(c.State()); errors.Is(stateErr, state.ErrOtherLedger) {
 		return refusal(fmt.Errorf("%s holds the state of another ledger", c.State().Dir))
 	} else if stateErr != nil && !errors.Is(stateErr, state.ErrDamaged) {
 		return stateErr
 	}
-	if err := d.openLedger(c); err != nil {
+	if d.Ledger, err = ledger.Open(c.FS, c.LedgerDir(), c.Ledger); err != nil {
 		return err
 	}
 	err = stateErr

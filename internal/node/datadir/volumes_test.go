@@ -281,8 +281,8 @@ func TestAStateOf010IsFoundBesideTheNestedOneOfATrial(t *testing.T) {
 	config.FS = mounted{config.FS, config.Dir + "/state"}
 	openAndClose(t, config)
 	must(t, disk.MakeDir(config.FS, config.Dir+"/state/rows"))
-	if _, err := datadir.MigrateEarly(config); errors.Is(err, state.ErrNotReleased) {
-		t.Error(err)
+	if !state.HasReleased(config.ReleasedState()) {
+		t.Error("the state is not found")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -126,7 +127,9 @@ func (m *Mesh) dialLink(ctx context.Context, a *attempt) (*tls.Conn, greeting, e
 		return nil, greeting{}, err
 	}
 	conn, key, err := m.secure(ctx, raw, transport.PeerProtocol)
-	if err != nil {
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" { // as crypto/tls reports a peer's alert
+		return nil, greeting{}, fmt.Errorf("it refuses the handshake (%w); %s", alert.Err, upgradeStep)
+	} else if err != nil {
 		return nil, greeting{}, err
 	}
 	// A node may have taken a dead one's address. If it were greeted, it would move its frames to a link that is about to close.

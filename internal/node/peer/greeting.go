@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -10,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"strings"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -26,7 +24,11 @@ const (
 	maxTroubles     = 1000
 )
 
-var errOtherRelease = errors.New("its release cannot link to this one; this node takes part once a majority of the voters runs its own")
+// The oldest release that this one links to is 0.3.0. Earlier ones do not say in their greeting what they support, or
+// refuse the handshake.
+const upgradeStep = "a release older than 0.3.0 cannot link to this one, so stop all such nodes, and start them on this release as docs/upgrading.md says"
+
+var errTooOld = errors.New("its release is too old: " + upgradeStep)
 
 // greeting is the first frame, each way, of a connection between nodes. It holds nothing secret, so
 // it is sent before the other side is known: that is how a node learns that it has been admitted.
@@ -34,14 +36,14 @@ type greeting struct {
 	Ledger entry.ID          `json:"ledger"`
 	Report governance.Report `json:"report"`
 	// Supports is the highest version of apply that the sender can run.
-	Supports int `json:"supports,omitempty"`
+	Supports int `json:"supports"`
 	// Instance is random, and tells a node from a copy of it. Copies are instances that the sender has turned away.
 	Instance string   `json:"instance"`
 	Copies   []string `json:"copies,omitempty"`
 	// Proof shows the sender's admission to a node that lags. The genesis needs none, and a long one follows in pages.
 	Proof *protocol.DirectoryReply `json:"proof,omitempty"`
-	// Knows is missing from the greetings of releases that neither send pages nor take them.
-	Knows *knowledge `json:"knows,omitempty"`
+	// Knows tells both sides whether such pages follow.
+	Knows knowledge `json:"knows"`
 
 	bulk bool // it came on a connection for a snapshot or history, and not on a link
 }
@@ -52,8 +54,7 @@ func (m *Mesh) Release(of string) governance.Release {
 	if l == nil {
 		return governance.Release{}
 	}
-	const unsaid = 2 // of the releases that link to this one, only 0.2.0 does not say
-	return governance.Release{Code: l.report.Code, Platform: l.report.Platform, Supports: cmp.Or(l.supports, unsaid)}
+	return governance.Release{Code: l.report.Code, Platform: l.report.Platform, Supports: l.supports}
 }
 
 // Greet finds out which admitted node holds key, the TLS key at the other end of conn. It closes conn
@@ -73,6 +74,10 @@ func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (gr
 		ours.Proof = known.proof
 	}
 	theirs, err := exchange(ctx, conn, ours)
+	if err == nil && theirs.Supports == 0 {
+		err = errTooOld
+		m.logOnce(theirs.Report.Node, err)
+	}
 	if err == nil {
 		err = m.passPages(patientConn{ctx, conn}, key, ours, theirs, known.proof)
 	}
@@ -167,12 +172,8 @@ func checkReport(directory *governance.Directory, report governance.Report, bulk
 
 // logOnce logs why there is no link, unless that was also the last reason.
 func (m *Mesh) logOnce(name string, err error) {
-	var network *net.OpError
-	if errors.As(err, &network) {
+	if network, ok := errors.AsType[*net.OpError](err); ok {
 		err = network.Err // without the port numbers, which differ at each try
-	}
-	if strings.Contains(err.Error(), "no application protocol") { // crypto/tls has no type for a peer's alert
-		err = errOtherRelease
 	}
 	name = name[:min(len(name), entry.MaxNameLength)]
 	m.mu.Lock()

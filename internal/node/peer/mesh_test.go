@@ -182,3 +182,17 @@ func TestALaggingNodeAcceptsAPeerOnProofOfItsAdmission(t *testing.T) {
 		t.Fatalf("the admission was forgotten at a restart (%v)", err)
 	}
 }
+
+func TestAPeerThatIsOlderThan030IsRefused(t *testing.T) {
+	c := governancetest.New(1, 12, 3)
+	m, _ := meshOf(t, c, c.Node("n1"))
+	old, _ := meshOf(t, c, c.Node("n2"))
+	address, _ := listen(t, answer(old, func(_ context.Context, conn *tls.Conn, _ sig.PublicKey) {
+		_ = writeFrame(conn, map[string]any{"ledger": c.Genesis.ID(), "report": old.Report, "instance": "old"}) // all that 0.2.0 says
+		_, _ = readGreeting(conn)
+	}))
+	m.Dial = map[string]string{"n2": address}
+	if _, err := m.DialBulk(t.Context(), "n2"); err == nil || !strings.Contains(m.Trouble("n2"), upgradeStep) {
+		t.Errorf("the dial gives %v, and the trouble is %q", err, m.Trouble("n2"))
+	}
+}

@@ -12,8 +12,8 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-// The proof of the directory grows with every node that has come and gone. A short one travels in the greeting, where
-// every release looks for it. A long one follows the greetings page by page, and only to a node that lacks it.
+// The proof of the directory grows with every node that has come and gone. A short one travels in the greeting.
+// A long one follows the greetings page by page, and only to a node that lacks it.
 
 const (
 	// longestShortProof crosses a line of 1 Mbit/s within greetTimeout.
@@ -33,7 +33,7 @@ type knowledge struct {
 
 // owesPages tells whether pages follow a greeting. Both sides work that out from the two greetings alone.
 func owesPages(from, to greeting) bool {
-	return from.Ledger == to.Ledger && from.Proof == nil && from.Knows != nil && to.Knows != nil &&
+	return from.Ledger == to.Ledger && from.Proof == nil &&
 		from.Knows.Position > to.Knows.Position && from.Knows.Directory != to.Knows.Directory
 }
 

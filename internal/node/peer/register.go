@@ -80,8 +80,8 @@ func (r *Register) Retired(name string) bool {
 	return ok && node.Role == governance.Retired
 }
 
-func (r *Register) knowledge(of *listing) *knowledge {
-	k := &knowledge{Directory: of.hash, Links: len(r.trust.Load().Lineage().Links)}
+func (r *Register) knowledge(of *listing) knowledge {
+	k := knowledge{Directory: of.hash, Links: len(r.trust.Load().Lineage().Links)}
 	if of.proof != nil {
 		k.Position = of.proof.Root.Position
 	}

@@ -31,7 +31,7 @@ func (m *Mesh) seedsDue(ticks int) bool {
 // AskSeeds learns the directory from whoever is at the seeds' addresses. Run does that by itself.
 func (m *Mesh) AskSeeds(ctx context.Context) { m.askAt(ctx, m.Seeds) }
 
-// AskEveryone is AskSeeds for a mesh that does not run. It asks the listed nodes too, whatever their release.
+// AskEveryone is AskSeeds for a mesh that does not run. It asks the listed nodes too.
 func (m *Mesh) AskEveryone(ctx context.Context) {
 	addresses := slices.Clone(m.Seeds)
 	for _, node := range m.Register.Directory().Nodes {

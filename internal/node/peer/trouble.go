@@ -9,6 +9,3 @@ func (m *Mesh) Trouble(name string) string {
 	}
 	return m.trouble[name]
 }
-
-// RunsOtherRelease tells whether a node answered the last dial with a release that cannot link to this one.
-func (m *Mesh) RunsOtherRelease(name string) bool { return m.Trouble(name) == errOtherRelease.Error() }

@@ -22,8 +22,6 @@ type Config struct {
 	// CacheBytes is the memory for the store's filters, and for rows in what those leave. 0 means DefaultCacheBytes.
 	CacheBytes int64
 	Log        *slog.Logger // may be nil
-	// History returns the node's ledger and its committed size. Open calls it only to finish an early migration. It may be nil.
-	History func() (History, uint64, error)
 }
 
 // DefaultCacheBytes has room for the filters of over 720 million rows, and keeps a busy node under 2 GB.

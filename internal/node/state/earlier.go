@@ -20,8 +20,10 @@ const (
 	releasedPins   = "pins"
 	// releasedTrash is the rows while they are removed.
 	releasedTrash = "rows.old"
-	// outdatedFolder is this release's store, after the node has gone back to 0.1.0 and that has got further.
+	// outdatedFolder is the store of a later release, after the node went back to 0.1.0 and that got further.
 	outdatedFolder = "store.old"
+	// Releases 0.2.0 and 0.3.0 could prepare their store under these names. It is not used.
+	earlyFolder, earlyLock = "early", "early.lock"
 )
 
 // HasReleased tells whether the folder has a store of release 0.1.0, which Open would take away.
@@ -34,8 +36,7 @@ func HasReleased(c Config) bool {
 // long and need not hold up the start.
 //
 // It only reads the old store until the new one is synced, has the same digest and is in its place. So after a
-// crash it goes on with the ranges that are left. It changes nothing outside Config.Dir, since a disk of that
-// release is trusted by the times of the other files and folders.
+// crash it goes on with the ranges that are left.
 func migrate(c Config) (leftovers []string, err error) {
 	names, err := c.FS.List(c.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -46,13 +47,6 @@ func migrate(c Config) (leftovers []string, err error) {
 	has := map[string]bool{}
 	for _, name := range names {
 		has[name] = true
-	}
-	if has[earlyLock] {
-		lock, err := c.lockEarly()
-		if err != nil {
-			return nil, err
-		}
-		defer lock.Close()
 	}
 	if has[releasedFolder] && has[storeFolder] {
 		outdated, err := setAsideIfOutdated(c)
@@ -151,9 +145,6 @@ func importReleased(c Config) error {
 	}
 	if at.ledger != c.Genesis.ID() {
 		return errOtherLedger(at.ledger, c.Genesis.ID())
-	}
-	if adopted, err := adoptEarly(c, at); adopted || err != nil {
-		return err
 	}
 	ranges, bytes, err := old.ranges()
 	if err != nil {

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+
+	"tidewater.example/tidewater/internal/node/peer"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/sig"
+)
+
+// standBy answers at the node's port while its stores must stay closed, until stop is called. Clients are told why.
+// Peers are only greeted, which teaches the node the directory. The mesh that it returns does not run, and can ask them.
+func (n *node) standBy(why func() string) (mesh *peer.Mesh, stop func(), err error) {
+	listener, err := net.Listen("tcp", n.home.Settings.Listen)
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &session{node: n, mesh: n.newMesh(0), whyClosed: why}
+	ctx, cancel := context.WithCancel(context.Background())
+	var accepting sync.WaitGroup
+	accepting.Go(func() { s.accept(ctx, listener) })
+	return s.mesh, func() {
+		cancel()
+		accepting.Wait()
+		_ = listener.Close() // The port must be free on return, and accept only begins to close it.
+	}, nil
+}
+
+func (s *session) serveClosed(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
+	switch conn.ConnectionState().NegotiatedProtocol {
+	case transport.ClientProtocol:
+		turnAway(conn, protocol.Failf(protocol.CodeUnavailable, "node %s waits: %s", s.home.Settings.Name, s.whyClosed()))
+	case transport.PeerProtocol, transport.BulkProtocol:
+		_, _ = s.mesh.Greet(ctx, conn, key) // It logs why a peer is refused.
+	}
+}
