@@ -27,16 +27,7 @@ func MarshalFile(v any) []byte {
 // repeated or in another case, so that nothing in the file is dropped unseen, and a null that would be read as zero.
 func UnmarshalFile(text []byte, into any) error {
 	return unmarshalWithin(text, into, func(text []byte, into any) error {
-		err := jsonv2.Unmarshal(text, into, jsonv2.RejectUnknownMembers(true), jsonv2.WithUnmarshalers(noNullForZero))
-		var offset int64
-		if meaning, ok := errors.AsType[*jsonv2.SemanticError](err); ok {
-			offset = meaning.ByteOffset
-		} else if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-			offset = syntax.ByteOffset
-		} else {
-			return err
-		}
-		return fmt.Errorf("line %d: %w", 1+bytes.Count(text[:min(offset, int64(len(text)))], []byte("\n")), err)
+		return describeSlip(text, jsonv2.Unmarshal(text, into, jsonv2.RejectUnknownMembers(true), jsonv2.WithUnmarshalers(noNullForZero)))
 	})
 }
 

@@ -37,3 +37,40 @@ func TestNullIsNeverReadAsZero(t *testing.T) {
 		}
 	}
 }
+
+var slips = map[string]string{
+	``:                                      "the file is empty",
+	`[]`:                                    "the file must be an object",
+	`{"nodes": {"retire": "n1"}}`:           `"/nodes/retire" must be a list`,
+	`{"nodes": {"retire": [1]}}`:            "must be text",
+	`{"nodes": {"Retire": []}}`:             "not a known field",
+	`{"nodes": {}, "nodes": {}}`:            "given twice",
+	`{"nodes": {"retire": ["n1",]}}`:        `not valid JSON, at ",]}}"`,
+	`{"nodes": {"retire": ["n1"]}`:          "ends too soon",
+	`{"code": {"apply_version": "3"}}`:      "must be a whole number",
+	`{"code": {"apply_version": 3.5}}`:      "must be a whole number",
+	`{"code": {"apply_version": null}}`:     "null is not a value",
+	`{"platforms": {"accept": ["not a key"]}}`: "32 bytes in base64",
+}
+
+func TestASlipIsToldInPlainWords(t *testing.T) {
+	for text, words := range slips {
+		if err := governance.UnmarshalFile([]byte(text), new(governance.ActionFile)); err == nil || !strings.Contains(err.Error(), words) {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
+func FuzzNoSlipIsToldInGosWords(f *testing.F) {
+	for text := range slips {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		err := governance.UnmarshalFile([]byte(text), new(governance.ActionFile))
+		for _, words := range []string{"unmarshal", "jsontext", " Go "} {
+			if err != nil && strings.Contains(err.Error(), words) && !strings.Contains(text, strings.TrimSpace(words)) {
+				t.Fatal(err)
+			}
+		}
+	})
+}

@@ -48,7 +48,7 @@ func TestAMisspeltSettingIsNamed(t *testing.T) {
 	if err := os.WriteFile(path, []byte(strings.Replace(string(text), `"listen"`, `"treads": 4, "listen"`, 1)), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := nodedir.LoadIdentity(n.Dir); err == nil || !strings.Contains(err.Error(), `"treads"`) {
+	if _, err := nodedir.LoadIdentity(n.Dir); err == nil || !strings.Contains(err.Error(), `"/treads" is not a known field`) {
 		t.Fatal(err)
 	}
 }
