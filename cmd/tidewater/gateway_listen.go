@@ -29,5 +29,5 @@ func (f *gatewayFlags) openListener() (listener net.Listener, url string, err er
 	if config == nil {
 		return listener, "http://" + listener.Addr().String(), nil
 	}
-	return tls.NewListener(listener, config), "https://" + listener.Addr().String(), nil
+	return gateway.TLSListener(listener, config), "https://" + listener.Addr().String(), nil
 }

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -100,7 +101,7 @@ func New(config Config) *Gateway {
 // Serve answers on a listener until ctx ends. Then it takes no new request, and answers those in flight.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
-		Handler: g, MaxHeaderBytes: maxHeader, ErrorLog: slog.NewLogLogger(g.Log.Handler(), slog.LevelWarn),
+		Handler: g, MaxHeaderBytes: maxHeader, ErrorLog: log.New(&serverLog{log: g.Log}, "", 0),
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 	}
 	ctx, cancel := context.WithCancel(ctx)
