@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/sig"
+	"tidewater.example/tidewater/trade"
 )
 
 // Roster reads who takes part, and under which rules.
@@ -188,5 +189,8 @@ func (c *Client) RevokeWriterKey(ctx context.Context, number uint32) (*Saved, er
 
 // SetAddress records a new address for one of the member's nodes. Clients and peers follow by themselves.
 func (c *Client) SetAddress(ctx context.Context, ref, node, address string) (*Saved, error) {
+	if err := governance.CheckDialable(address); err != nil {
+		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
+	}
 	return c.Write(ctx, governance.SetAddress(ref, node, address))
 }

@@ -2,6 +2,7 @@ package governance
 
 import (
 	"crypto/sha256"
+	"net/netip"
 	"regexp"
 
 	"tidewater.example/tidewater/entry"
@@ -88,6 +89,20 @@ var (
 func CheckAddress(address string) error {
 	if !addressPattern.MatchString(address) {
 		return rules.Refuse("malformed", "%.80q is not an address: use HOST:PORT, with a port from 1 to 65535", address)
+	}
+	return nil
+}
+
+// CheckDialable is CheckAddress, and also refuses an address that names no one machine, such as 0.0.0.0. The ledger's
+// rules take those, so it is for the programs that get an address from a person.
+func CheckDialable(address string) error {
+	if err := CheckAddress(address); err != nil {
+		return err
+	}
+	if at, err := netip.ParseAddrPort(address); err == nil {
+		if ip := at.Addr().Unmap(); ip.IsUnspecified() || ip.IsMulticast() || ip == netip.AddrFrom4([4]byte{255, 255, 255, 255}) {
+			return rules.Refuse("malformed", "%s names no one machine, so others cannot dial it: give the name or IP address at which they reach the node", address)
+		}
 	}
 	return nil
 }

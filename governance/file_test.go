@@ -39,17 +39,17 @@ func TestNullIsNeverReadAsZero(t *testing.T) {
 }
 
 var slips = map[string]string{
-	``:                                      "the file is empty",
-	`[]`:                                    "the file must be an object",
-	`{"nodes": {"retire": "n1"}}`:           `"/nodes/retire" must be a list`,
-	`{"nodes": {"retire": [1]}}`:            "must be text",
-	`{"nodes": {"Retire": []}}`:             "not a known field",
-	`{"nodes": {}, "nodes": {}}`:            "given twice",
-	`{"nodes": {"retire": ["n1",]}}`:        `not valid JSON, at ",]}}"`,
-	`{"nodes": {"retire": ["n1"]}`:          "ends too soon",
-	`{"code": {"apply_version": "3"}}`:      "must be a whole number",
-	`{"code": {"apply_version": 3.5}}`:      "must be a whole number",
-	`{"code": {"apply_version": null}}`:     "null is not a value",
+	``:                                         "the file is empty",
+	`[]`:                                       "the file must be an object",
+	`{"nodes": {"retire": "n1"}}`:              `"/nodes/retire" must be a list`,
+	`{"nodes": {"retire": [1]}}`:               "must be text",
+	`{"nodes": {"Retire": []}}`:                "not a known field",
+	`{"nodes": {}, "nodes": {}}`:               "given twice",
+	`{"nodes": {"retire": ["n1",]}}`:           `not valid JSON, at ",]}}"`,
+	`{"nodes": {"retire": ["n1"]}`:             "ends too soon",
+	`{"code": {"apply_version": "3"}}`:         "must be a whole number",
+	`{"code": {"apply_version": 3.5}}`:         "must be a whole number",
+	`{"code": {"apply_version": null}}`:        "null is not a value",
 	`{"platforms": {"accept": ["not a key"]}}`: "32 bytes in base64",
 }
 

@@ -149,7 +149,7 @@ founding nodes may have gone. It is safe to repeat.`,
 			return wrongCall("say where to install it, with --as PROFILE or --node FOLDER")
 		}
 		for _, seed := range *seeds {
-			if err := governance.CheckAddress(seed); err != nil {
+			if err := governance.CheckDialable(seed); err != nil {
 				return wrongCall("--seed: %w", err)
 			}
 		}

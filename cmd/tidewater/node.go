@@ -78,7 +78,7 @@ func (a *app) nodeCreateCommand() *cobra.Command {
 	platform := flags.String("platform", "", "the test platform's `folder`, outside the node's and never restored with it; made if it is new")
 	require(cmd, "name", "owner", "address", "platform")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
-		if err := governance.CheckAddress(*address); err != nil {
+		if err := governance.CheckDialable(*address); err != nil {
 			return wrongCall("--address: %w", err)
 		}
 		if settings.Listen == "" {

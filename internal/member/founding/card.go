@@ -51,6 +51,11 @@ func ReadCard(path string) (card Card, err error) {
 	if len(slices.DeleteFunc(absent, func(is bool) bool { return is })) != 1 {
 		return card, fmt.Errorf("%s is not the card of one member, auditor or node", path)
 	}
+	if card.Node != nil {
+		if err := governance.CheckDialable(card.Node.Address); err != nil {
+			return card, fmt.Errorf("%s: %w", path, err)
+		}
+	}
 	return card, nil
 }
 
@@ -97,7 +102,7 @@ func createProfile(p *client.Profile, card Card, old *OldProfile) (Card, error) 
 // NewNode makes a node's folder, and its card with a report from the platform that s names. The
 // platform gets a key if it has none.
 func NewNode(dir string, s nodedir.Settings, address string) (Card, error) {
-	if err := errors.Join(governance.CheckAddress(address), s.Check()); err != nil {
+	if err := errors.Join(governance.CheckDialable(address), s.Check()); err != nil {
 		return Card{}, err
 	}
 	host, err := platform.OpenOrCreate(s.PlatformDir(dir))
