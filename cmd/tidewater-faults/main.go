@@ -74,6 +74,7 @@ func localCommand(command *cobra.Command, scenario string) *faults.Config {
 func runCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run DIR", Short: "Run a scenario on a new network in DIR"}
 	config := localCommand(command, "mixed")
+	command.Flags().StringVar(&config.Earlier, "earlier", "", "for the scenario upgrade, the tidewater-faults `binary` of the last release")
 	command.Flags().DurationVar(&config.RoundTrip, "round-trip", 0, "between any two nodes, before any fault")
 	command.Flags().DurationVar(&config.Regions, "regions", 0, "spread the nodes and clients over three regions, this round trip apart")
 	return command

@@ -38,6 +38,9 @@ func Run(ctx context.Context, config Config) (*check.Report, error) {
 	if scenario.packets && config.Map == nil {
 		return nil, fmt.Errorf("the scenario %s needs regions with real packets: use 'tidewater-faults regions'", config.Scenario)
 	}
+	if scenario.earlier && (config.Earlier == "" || config.Map != nil) {
+		return nil, fmt.Errorf("the scenario %s needs the last release: use 'tidewater-faults run --earlier BINARY'", config.Scenario)
+	}
 	if config.Outage < 0 || config.Outage > DefaultOutage {
 		return nil, fmt.Errorf("an outage lasts %v at most, since the clients give up soon after", DefaultOutage)
 	}

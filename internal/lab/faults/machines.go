@@ -45,6 +45,7 @@ type machines struct {
 	output map[string]*os.File // our end of it
 	wired  map[string]map[string]string
 	codes  map[string]string // the code version of each node that is not to run this build's
+	dated  map[string]bool   // the node runs Config.Earlier
 }
 
 func nodeName(number int) string { return fmt.Sprint("n", number) }
@@ -56,6 +57,9 @@ func newMachines(dir string, config Config) (m *machines, err error) {
 	}
 	options := localnet.Options{Nodes: config.Voters, Apply: scenarios[config.Scenario].apply, Command: func(name, dir string) *exec.Cmd {
 		command := exec.Command(config.NodeCommand[0], slices.Concat(config.NodeCommand[1:], []string{dir})...)
+		if m.dated[name] {
+			command = exec.Command(config.Earlier, "node", dir)
+		}
 		command.Stdin, command.Env = m.inputs[name], append(os.Environ(), "GORACE=halt_on_error=1", codeVariable+"="+m.codes[name])
 		if scenarios[config.Scenario].aged {
 			command.Env = append(command.Env, agedVariable+"=1")
@@ -67,7 +71,9 @@ func newMachines(dir string, config Config) (m *machines, err error) {
 	} else {
 		m.useProxies(config)
 	}
-	if err == nil {
+	if err == nil && scenarios[config.Scenario].earlier {
+		err = m.foundOnEarlier(dir, config, options)
+	} else if err == nil {
 		m.Network, err = localnet.Create(dir, options)
 	}
 	if err != nil && m.links != nil {

@@ -27,6 +27,8 @@ type scenario struct {
 	timed bool
 	// apply, unless 0, is the version with which the ledger begins.
 	apply int
+	// earlier says that Config.Earlier founds the network, and runs its nodes at first.
+	earlier bool
 }
 
 var scenarios = map[string]scenario{
@@ -61,6 +63,7 @@ var scenarios = map[string]scenario{
 	"timed-outage": {round: timedOutage, timed: true},
 	"peers-disk":   {round: peersDisk},
 	"rise":         {round: rise, apply: 1},
+	"upgrade":      {round: upgrade, earlier: true},
 	"go-back":      {round: goBack},
 	"failed-syncs": {round: failedSyncs},
 	"pass-lead":    {round: passLead},
