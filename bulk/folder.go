@@ -1,101 +1,92 @@
 package bulk
 
 import (
-	"cmp"
-	"fmt"
+	"errors"
+	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
-	"regexp"
+	"strings"
 
+	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
 )
 
-var (
-	// litter is what systems, editors and browsers leave in a folder by themselves. No node is asked about it, so a name that
-	// a release has taken for a bill belongs in notOneBill.
-	litter = regexp.MustCompile(`(?i)^(\.|~\$|~.*\.tmp$|#.*#$|(eh)?thumbs\.db|desktop\.ini$|icon\r$)|(~|\.(tmp|temp|bak|swp|lnk|part|crdownload|download)|zone\.identifier)$`)
-	// unfinished is an upload that has not ended, or has broken off. It is no bill, whatever number it holds.
-	unfinished = regexp.MustCompile(`(?i)\.(partial|filepart)$`)
-	// notOneBill is a name that people give to a list, an archive or a copy, or that a program makes from a document's whole name,
-	// as for an upload or a signature. Its bill could never be taken back.
-	notOneBill = regexp.MustCompile(`(?i)\.(xls[xmb]?|ods|csv|tsv|jsonl|zip|7z|rar|tar|t?gz|log|db|ini|partial|filepart)$|^copy of |( \(\d+\)|\(\d\d?\)|\([^()]*\bcopy\b[^()]*\)| copy( \d+)?|(conflicted copy|\.sync-conflict-).*|\.(pdf|json|xml|txt|docx?|tiff?|jpe?g|png)([._].*)?)\.[^.]*$`)
-)
-
-func (r *reader) openFolder() (iter.Seq[place], error) {
-	all, err := os.ReadDir(r.Path)
+// readFolder reads the DCSA transport documents of a folder. It refuses other JSON, and skips other files.
+func (r *reader) readFolder() ([]*Item, error) {
+	if r.NumberFromName {
+		return nil, ErrNeedsManifest
+	}
+	places, err := r.filesOfFolder("", func(item *Item, path string) error {
+		file, err := r.offered(item, path)
+		if file == nil {
+			return err
+		}
+		if file.DCSA {
+			return item.complete(file, r.Defaults, byDefault)
+		}
+		// An earlier release took any JSON that cites a number for that bill, so it may have a receipt.
+		terms := r.Defaults
+		terms.Number = file.Number
+		if item.Err = item.complete(file, terms, byDefault); item.mayBeSaved() {
+			item.object(notTransportDocument(file))
+			return item.Err
+		}
+		return notTransportDocument(file)
+	})
 	if err != nil {
 		return nil, err
 	}
-	var names, compared []string
-	for _, file := range all {
-		if name := file.Name(); !file.IsDir() {
-			if names = append(names, name); r.NumberFromName && !litter.MatchString(name) {
-				compared = append(compared, name)
-			}
-		}
-	}
-	objections := r.objectionsAmong(compared)
+	return r.readAll(places)
+}
+
+// filesOfFolder returns a place for each file. As in a shell, one that is hidden is skipped, and so is one that does not match a pattern.
+func (r *reader) filesOfFolder(pattern string, read func(item *Item, path string) error) (iter.Seq[place], error) {
+	entries, err := os.ReadDir(r.Path)
 	return func(yield func(place) bool) {
-		for _, name := range names {
+		for _, entry := range entries {
+			name := entry.Name()
 			path := filepath.Join(r.Path, name)
-			read := func(item *Item) error {
-				if item.Skipped = litter.MatchString(name); item.Skipped {
-					return nil
-				}
-				if item.objection = objections[name]; unfinished.MatchString(name) {
-					item.objection = fmt.Errorf("%q is named like an unfinished upload: finish that, or move it away", name)
-				}
-				err := r.readFile(item, path, r.Defaults)
-				if file := item.Bill.File; file != nil && file.Number == "" && r.NumberFromName && !r.numbersByName(name) {
-					item.objection = cmp.Or(item.objection, isDoubtful(name))
-				}
-				return err
+			p := place{name, func(item *Item) error { return read(item, path) }, func() []string { return r.numbersOfFile(path, pattern != "") }}
+			if strings.HasPrefix(name, ".") || pattern != "" && !matches(pattern, name) {
+				p.read = skip
 			}
-			numbers := func() []string { return r.numbersOfFile(path, r.numbersByName(name)) }
-			if unfinished.MatchString(name) {
-				numbers = nil
-			}
-			if !yield(place{name, read, numbers}) {
+			if !entry.IsDir() && !yield(p) {
 				return
 			}
 		}
-	}, nil
+	}, err
 }
 
-// numbersByName tells whether a file of the folder takes its name, if it has no number of its own.
-func (r *reader) numbersByName(name string) bool {
-	return r.NumberFromName && !litter.MatchString(name) && !notOneBill.MatchString(name)
+func skip(item *Item) error {
+	item.Skipped = true
+	return nil
 }
 
-func isDoubtful(name string) error {
-	return fmt.Errorf("%q is named like a list, an archive, a copy or a by-product of another file, not like a bill: move it away, or give its number in a JSON Lines file", name)
+// matches ignores case, since scanners write both A1.pdf and A2.PDF.
+func matches(pattern, name string) bool {
+	matched, _ := filepath.Match(strings.ToLower(pattern), strings.ToLower(name)) // the pattern has been checked
+	return matched
 }
 
-func (r *reader) readFile(item *Item, path string, terms Terms) error {
-	file, err := r.document(path, document.Read)
-	if err != nil {
-		return err
+// offered reads a file that may be a DCSA transport document. If it is not JSON at all, it skips the item and returns nil.
+func (r *reader) offered(item *Item, path string) (file *document.Document, err error) {
+	file, item.seen, err = r.document(path)
+	_, unread := errors.AsType[*fs.PathError](err)
+	if isOther := err == nil && !file.JSON || err != nil && !unread && !isNamedJSON(path) && len(r.numbersOfFile(path, false)) == 0; isOther {
+		item.seen = nil
+		return nil, skip(item)
 	}
-	if r.NumberFromName && file.Number == "" && terms.Number == "" {
-		terms.Number = stem(path)
-	}
-	return item.complete(file, terms)
+	return file, err
 }
 
-func (r *reader) document(path string, read func(string) (*document.Document, error)) (*document.Document, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	if !info.Mode().IsRegular() { // a pipe might never end
-		return nil, fmt.Errorf("%s is not a plain file", path)
-	}
-	defer r.files.take(info.Size())()
-	return read(path)
-}
+func isNamedJSON(path string) bool { return strings.EqualFold(filepath.Ext(path), ".json") }
 
-func (item *Item) complete(file *document.Document, terms Terms) (err error) {
-	item.Bill, err = terms.Bill(file)
+// notTransportDocument says why a file supplies no number.
+func notTransportDocument(file *document.Document) error {
+	_, err := client.NewBill{File: file}.Complete()
 	return err
 }
+
+// stem is a file's name less its extension.
+func stem(path string) string { return strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)) }

@@ -57,7 +57,5 @@ func (item *Item) issue(ctx context.Context, c *client.Client, keep func(*client
 	item.Done, item.Err = c.IssueBill(ctx, item.Bill, append(slices.Clip(options), client.AtVersion(item.Version))...)
 	if item.Err == nil {
 		item.Err = keep(item.Done)
-	} else if item.objection != nil && errors.Is(item.Err, client.ErrUnfit) {
-		item.Err = item.objection // which is no refusal if it is about another file that cannot be read
 	}
 }

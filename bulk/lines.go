@@ -6,18 +6,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
-	"os"
+	"io"
 	"path/filepath"
 	"strings"
 
 	"github.com/go-json-experiment/json"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/internal/canonical"
-	"tidewater.example/tidewater/trade"
 )
 
 const wantsLines = "a bulk issue takes JSON Lines: one whole object on each line"
@@ -37,23 +33,20 @@ func (l *lines) next() bool {
 	return false
 }
 
-func (r *reader) openLines() (iter.Seq[place], error) {
-	file, err := os.Open(r.Path)
-	if err != nil {
-		return nil, err
-	}
-	raw := bufio.NewReader(file)
-	mark, _ := raw.Peek(2) // a failure comes again at the first line
-	isUTF16 := string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
-	l := lines{Scanner: bufio.NewScanner(transform.NewReader(raw, unicode.BOMOverride(transform.Nop)))}
+// MaxUnreadable is how many lines of JSON in a row may fail before the rest are left unread. So many mean
+// that the file, or the call, is not what was meant.
+const MaxUnreadable = 1000
+
+func (r *reader) readLines(from io.Reader, isUTF16 bool) ([]*Item, error) {
+	l := lines{Scanner: bufio.NewScanner(from)}
 	l.Buffer(nil, document.MaxSize)
 	more := l.next()
-	// CSV, an array, or an object that is laid out over many lines, is one mistake and not one a line.
+	// An array, or an object that is laid out over many lines, is one mistake and not one a line.
 	if first := bytes.TrimSpace(l.Bytes()); more && (first[0] != '{' || len(first) == 1) {
-		return nil, errors.Join(fmt.Errorf("%s: line %d is %.40q, but %s", r.Path, l.number, first, wantsLines), file.Close())
+		return nil, fmt.Errorf("%s: line %d is %.40q, but %s", r.Path, l.number, first, wantsLines)
 	}
-	return func(yield func(place) bool) {
-		defer file.Close()
+	r.giveUpAfter = MaxUnreadable
+	return r.readAll(func(yield func(place) bool) {
 		for ; more; more = l.next() {
 			release, text := r.texts.take(int64(len(l.Bytes()))), bytes.Clone(l.Bytes())
 			read := func(item *Item) error {
@@ -73,12 +66,13 @@ func (r *reader) openLines() (iter.Seq[place], error) {
 			}
 			yield(place{name: fmt.Sprint("line ", l.number), read: func(*Item) error { return fmt.Errorf("nothing from here on could be read: %w", err) }})
 		}
-	}, nil
+	})
 }
 
 // line is what a line says about its bill.
 type line struct {
 	Terms
+	title    titleSource
 	version  uint64
 	file     string
 	document canonical.Span
@@ -103,7 +97,7 @@ func (r *reader) readLine(item *Item, text []byte) error {
 	case l.isDCSA && (l.file != "" || l.document.Value != nil && file.Transport == nil):
 		return errors.New(`the line is a DCSA document or request, and also has a "file" or "document": keep one, and give a bill's number as "number"`)
 	case l.isDCSA:
-		return item.complete(file, l.Terms)
+		return l.complete(item, file)
 	case l.file == "" && l.document.Value == nil:
 		return errors.New(`the line has no "transportDocumentReference", "document" or "file"`)
 	case l.unknown != "":
@@ -111,21 +105,27 @@ func (r *reader) readLine(item *Item, text []byte) error {
 	case l.file != "" && l.document.Value != nil:
 		return errors.New(`a line has either a "file" or a "document"`)
 	case l.file != "":
-		return r.readFile(item, r.beside(l.file), l.Terms)
+		if file, item.seen, err = r.document(r.beside(l.file)); err != nil {
+			return err
+		}
+		if r.NumberFromName && file.Number == "" {
+			l.Number = cmp.Or(l.Number, stem(l.file))
+		}
+		return l.complete(item, file)
 	}
 	if file, err = document.ParseJSON(l.document.Value); err != nil {
 		return fmt.Errorf(`"document": %w`, err)
 	}
-	return item.complete(file, l.Terms)
+	return l.complete(item, file)
 }
 
-// beside returns the path of a file that a line names.
-func (r *reader) beside(file string) string {
-	if filepath.IsAbs(file) {
-		return file
-	}
-	return filepath.Join(filepath.Dir(r.Path), file)
+// complete takes the number that any JSON cites. Unlike a file that lies in a folder, a line was written to be a bill.
+func (l line) complete(item *Item, file *document.Document) error {
+	l.Number = cmp.Or(l.Number, file.Number)
+	return item.complete(file, l.Terms, l.title)
 }
+
+func (r *reader) beside(file string) string { return relativeTo(filepath.Dir(r.Path), file) }
 
 // parseLine takes its keys in any case, since a "Holder" that was passed over would send the bill to the default.
 func parseLine(text []byte, defaults Terms) (l line, err error) {
@@ -150,7 +150,7 @@ func parseLine(text []byte, defaults Terms) (l line, err error) {
 	}
 	for _, key := range [...]string{"endorsee", "consignee", "straight", "blank"} {
 		if given[key].Value != nil {
-			l.Endorsee, l.Consignee, l.Straight, l.Blank = trade.Party{}, trade.Party{}, false, false
+			l.Terms, l.title = defaults.withoutTitle(), byItsLine
 		}
 	}
 	l.document = given["document"]

@@ -13,7 +13,7 @@ import (
 	"tidewater.example/tidewater/document"
 )
 
-// This file finds the numbers that a document at fault may have once it is mended, so that no later one takes them.
+// This file finds the numbers that a document at fault may have once it is mended, so that no other takes them.
 
 // numbersOfLine returns those in a line, and in the files that it names.
 func (r *reader) numbersOfLine(text []byte) []string {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"tidewater.example/tidewater/trade"
 )
 
 func readLines(t *testing.T, text string) ([]*Item, error) {
@@ -15,7 +13,7 @@ func readLines(t *testing.T, text string) ([]*Item, error) {
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	items, err := Source{Path: path, Defaults: Terms{Holder: trade.Party{Member: "bank1"}}}.Read()
+	items, err := Source{Path: path, Defaults: heldBlank}.Read()
 	if err != nil {
 		return nil, err
 	}
@@ -34,17 +32,18 @@ func TestAFileOfAnotherFormIsOneError(t *testing.T) {
 	}
 }
 
-func TestANumberBelongsToItsFirstLine(t *testing.T) {
+func TestLinesThatShareANumberAreAllRefused(t *testing.T) {
 	items, err := readLines(t, `{"transportDocumentReference": "A"}
 {"transportDocumentReference": "A"}
-{"transportDocumentReference": "a", "holder": "bank2"}
+{"transportDocumentReference": "F"}
+{"transportDocumentReference": "f", "holder": "bank2"}
 {"file": "missing.pdf", "number": "B"}
 {"transportDocumentReference": "B"}
 {"transportDocumentReference": "C", "holder": "Bank 2"}
 {"transportDocumentReference": "C"}
 {"transportDocumentReference": "D", "holder": "bank2", "HOLDER": "bank3"}
 {"transportDocumentReference": "E", "holder": null}`)
-	wants := []string{"", "", "line 1 has the number A", "no such file", "line 4 has", "Bank 2", "line 6 has", "twice", "holder must be named"}
+	wants := []string{"", "", "line 4 has the number F", "line 3 has the number F", "no such file", "line 5 has", "Bank 2", "line 7 has", "twice", "holder must be named"}
 	if err != nil || len(items) != len(wants) {
 		t.Fatalf("%d items, %v", len(items), err)
 	}

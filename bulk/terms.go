@@ -33,3 +33,30 @@ func (t Terms) Bill(file *document.Document) (client.NewBill, error) {
 	}
 	return bill, err
 }
+
+// titleSource is whether the title among some terms was given for one document, or for all.
+type titleSource bool
+
+const (
+	byDefault titleSource = false
+	byItsLine titleSource = true
+)
+
+// errBlankByDefault keeps one flag, meant for the documents that name nobody, from sending a whole voyage to bearer.
+var errBlankByDefault = errors.New("the document is straight, or names a consignee or an endorsee, so only its own line in a manifest or in JSON Lines can make it blank")
+
+func speaksAgainstBlank(file *document.Document) bool {
+	return file.NamesTitle() || file.Waybill || file.ToOrder != nil && !*file.ToOrder
+}
+
+// complete gives an item its bill.
+func (item *Item) complete(file *document.Document, terms Terms, title titleSource) error {
+	item.Bill, item.Err = terms.Bill(file)
+	if terms.Blank && title == byDefault && speaksAgainstBlank(file) {
+		item.object(errBlankByDefault)
+	}
+	return item.Err
+}
+
+// withoutTitle returns the defaults for a line that gives any part of the title, and so takes none of it from them.
+func (t Terms) withoutTitle() Terms { return Terms{Number: t.Number, Holder: t.Holder} }

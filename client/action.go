@@ -33,7 +33,7 @@ type Action struct {
 	Expected   *trade.Share // an event of a drawing is refused unless the drawing is for this share
 
 	memory versionMemory
-	Blank  bool // an issue to bearer, though its File names a party or the bill is straight
+	Blank  bool // an issue to bearer, as in NewBill
 }
 
 // Done is an action that has been saved.

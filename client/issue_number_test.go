@@ -11,7 +11,7 @@ import (
 
 func TestANumberMustAgreeWithTheDocumentInAnEnvelope(t *testing.T) {
 	complete := func(text, number string) error {
-		_, err := client.NewBill{File: file(text), Number: number, Holder: trade.Party{Member: "bank1"}}.Complete()
+		_, err := client.NewBill{File: file(text), Number: number, Blank: true, Holder: trade.Party{Member: "bank1"}}.Complete()
 		return err
 	}
 	for _, envelope := range []string{`{"data": %s}`, `{"credentialSubject": %s}`, `[%s]`, `{"data": {"transportDocument": %s}}`, `[%s, %[1]s]`} {

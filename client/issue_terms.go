@@ -6,21 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/trade"
 )
 
-// NewBill is a bill to issue. A DCSA transport document supplies its own number, says whether it is
-// straight, and may say who its parties are on the ledger. Terms that contradict it are refused.
+// NewBill is a bill to issue. A DCSA transport document supplies its own number, says whether it is straight, and may
+// say who its parties are on the ledger. Any other file needs a Number, and an Endorsee or Blank. Terms that contradict
+// the file are refused.
 type NewBill struct {
 	File     *document.Document
 	Number   string
 	Straight bool
 	Holder   trade.Party
 	Endorsee trade.Party // the consignee of a straight bill
-	// Blank issues it to bearer. A bill with no Endorsee needs this if it is straight, or if its document
-	// names a consignee or an endorsee.
+	// Blank issues it to bearer. Without it, only a DCSA transport document that plainly says so goes to bearer.
 	Blank bool
 }
 
@@ -37,8 +38,8 @@ var (
 	ErrNoTitle  = errors.New("name the member that has the title, or ask for a blank bill, which any holder can surrender")
 )
 
-// ErrUnfit is in an error of Complete that is about the file, or about the parties that it names or lacks. The bill is never
-// issued anew on those terms. But an earlier release, which read less of a file, may have issued it, and IssueBill then gives that receipt.
+// ErrUnfit is in an error of Complete if the terms are whole, but the file speaks against them. The bill is never issued
+// anew. But an earlier release, which read less of a file, may have issued it on those terms, and IssueBill then gives that receipt.
 var ErrUnfit = errors.New("the file cannot be issued as this bill")
 
 type unfitError struct{ error }
@@ -49,33 +50,23 @@ func (e unfitError) Unwrap() []error { return []error{e.error, ErrUnfit} }
 // It asks no node. IssueBill does this itself.
 func (b NewBill) Complete() (NewBill, error) {
 	file := cmp.Or(b.File, new(document.Document))
-	askedStraight := b.Straight
-	for _, step := range [...]func(*NewBill, *document.Document) error{(*NewBill).takeNumber, (*NewBill).takeKind} {
+	for _, step := range [...]func(*NewBill, *document.Document) error{(*NewBill).takeNumber, (*NewBill).takeKind, (*NewBill).takeHolder, (*NewBill).takeTitle} {
 		if err := step(&b, file); err != nil {
 			return b, cmp.Or(file.Unfit, err)
 		}
 	}
-	if b.Blank && !b.Endorsee.IsZero() {
-		return b, errors.New("a blank bill has no consignee or endorsee")
-	}
-	err := b.takeParties(file)
-	switch {
-	case errors.Is(err, ErrNoHolder):
-		return b, cmp.Or(file.Unfit, err)
-	case errors.Is(err, ErrNoTitle): // A release that issued it saw no title in the file, and so no kind.
-		b.Straight = askedStraight
-	}
-	if err = cmp.Or(file.Unfit, err); err != nil {
+	if err := cmp.Or(file.Unfit, b.contradictionIn(file)); err != nil {
 		return b, unfitError{err}
-	}
-	if i := slices.IndexFunc(file.References, func(r string) bool { return r != b.Number }); i >= 0 {
-		return b, unfitError{fmt.Errorf("the number is given as %.80q, but the file holds a document whose transportDocumentReference is %.80q", b.Number, file.References[i])}
 	}
 	return b, nil
 }
 
 func (b *NewBill) takeNumber(file *document.Document) error {
-	if b.Number == "" && file.Number == "" {
+	switch {
+	case b.Number != "" || file.DCSA:
+	case file.Number != "":
+		return fmt.Errorf("%w: it cites bill %.80q, but %s", ErrNoNumber, file.Number, lacksOf(file))
+	default:
 		return ErrNoNumber
 	}
 	number, err := trade.NormalizeNumber(cmp.Or(file.Number, b.Number))
@@ -86,18 +77,22 @@ func (b *NewBill) takeNumber(file *document.Document) error {
 	return err
 }
 
-func (b *NewBill) takeKind(file *document.Document) error {
-	names := func(role document.Role) bool {
-		return slices.ContainsFunc(file.Parties, func(p document.Party) bool { return p.Role == role })
+func lacksOf(file *document.Document) string {
+	const shown = 3
+	if more := len(file.Lacks) - shown; more > 0 {
+		return fmt.Sprintf("lacks %s and %d more of the fields that DCSA requires", strings.Join(file.Lacks[:shown], ", "), more)
 	}
+	return fmt.Sprintf("lacks %s, which DCSA requires", strings.Join(file.Lacks, ", "))
+}
+
+func (b *NewBill) takeKind(file *document.Document) error {
 	switch {
-	case file.Number == "" && (b.Straight || b.Blank || !b.Endorsee.IsZero()): // It may be no DCSA document, so the caller's word stands.
+	case file.Number == "": // It may be no DCSA message at all, so the caller's word stands.
 	case file.Waybill && b.Blank:
 		return errors.New("a sea waybill is no document of title, so it cannot be blank: name its consignee")
 	case file.Waybill:
 		b.Straight = true
 	case file.ToOrder == nil:
-		b.Straight = b.Straight || b.Endorsee.IsZero() && !b.Blank && names(document.Consignee) && !names(document.Endorsee)
 	case b.Straight && *file.ToOrder:
 		return fmt.Errorf("bill %s is to order by its isToOrder, so it is not straight, and has an endorsee where a straight one has a consignee", b.Number)
 	default:
@@ -106,43 +101,75 @@ func (b *NewBill) takeKind(file *document.Document) error {
 	return nil
 }
 
-func (b *NewBill) takeParties(file *document.Document) error {
-	title, other := document.Endorsee, document.Consignee
-	if b.Straight {
-		title, other = other, title
+func (b *NewBill) takeHolder(file *document.Document) error {
+	if b.Holder = cmp.Or(b.Holder, memberAs(document.Holder, file)); b.Holder.IsZero() {
+		return ErrNoHolder
 	}
-	// The party that has the title goes first, so that the order of the document's keys plays no part.
-	var named *document.Party
-	titled := false
-	for _, role := range [...]document.Role{document.Holder, title, other} {
-		for i, p := range file.Parties {
-			if p.Role != role {
-				continue
-			}
-			term := &b.Holder
-			if role != document.Holder {
-				term, named = &b.Endorsee, cmp.Or(named, &file.Parties[i])
-			}
-			switch {
-			case p.OnLedger.IsZero() || role != document.Holder && b.Blank || role == other && (titled || term.IsZero()):
-			case term.IsZero() || *term == p.OnLedger:
-				*term, titled = p.OnLedger, role == title
-			default:
-				return fmt.Errorf("the document names %v as its %s, but the bill would go to %v", p.OnLedger, p.Role, *term)
-			}
+	return nil
+}
+
+// takeTitle is the one place where a bill can go to bearer unasked: at its end, when nothing else can be meant.
+func (b *NewBill) takeTitle(file *document.Document) error {
+	switch {
+	case b.Blank && !b.Endorsee.IsZero():
+		return errors.New("a blank bill has no consignee or endorsee")
+	case b.Blank || !b.Endorsee.IsZero():
+		return nil
+	case !file.DCSA && file.Number != "":
+		return fmt.Errorf("the file does not give the title, since it is no whole transport document and %s: %w", lacksOf(file), ErrNoTitle)
+	case !file.DCSA:
+		return fmt.Errorf("the file does not give the title, since it is not a DCSA transport document: %w", ErrNoTitle)
+	}
+	title, other := b.roles()
+	member := memberAs(title, file)
+	for _, p := range file.Parties {
+		if p.Role == other || p.Role == title && member.IsZero() {
+			return fmt.Errorf("the document names its %s, %q, so it is not plain which member is the bill's %s: %w", p.Role, p.Name, title, ErrNoTitle)
 		}
 	}
 	switch {
-	case b.Holder.IsZero():
-		return ErrNoHolder
-	case b.Blank || !b.Endorsee.IsZero():
-		return nil
-	case named != nil:
-		return fmt.Errorf("the document names its %s, %q, but not which member is the bill's %s: %w", named.Role, named.Name, title, ErrNoTitle)
-	case b.Straight:
-		return fmt.Errorf("the bill is straight, but has no consignee: %w", ErrNoTitle)
 	case file.Doubt != "":
-		return fmt.Errorf("the document's field %s suggests that the bill is not to bearer: %w", file.Doubt, ErrNoTitle)
+		return fmt.Errorf("the document's field %.200q may say who has the title, and is not read: %w", file.Doubt, ErrNoTitle)
+	case b.Straight && member.IsZero():
+		return fmt.Errorf("the bill is straight, but has no consignee: %w", ErrNoTitle)
+	}
+	b.Endorsee = member
+	return nil
+}
+
+// roles returns the role that has the title to a bill of this kind, and the one that has it to a bill of the other kind.
+func (b *NewBill) roles() (title, other document.Role) {
+	if b.Straight {
+		return document.Consignee, document.Endorsee
+	}
+	return document.Endorsee, document.Consignee
+}
+
+// memberAs returns the member that a file gives a role, or nobody.
+func memberAs(role document.Role, file *document.Document) trade.Party {
+	for _, p := range file.Parties {
+		if p.Role == role && !p.OnLedger.IsZero() {
+			return p.OnLedger
+		}
+	}
+	return trade.Party{}
+}
+
+// contradictionIn returns what a file says against whole terms.
+func (b *NewBill) contradictionIn(file *document.Document) error {
+	title, other := b.roles()
+	for _, p := range file.Parties {
+		term := b.Endorsee
+		if p.Role == document.Holder {
+			term = b.Holder
+		}
+		overruled := term.IsZero() || p.Role == other && !memberAs(title, file).IsZero()
+		if !overruled && !p.OnLedger.IsZero() && p.OnLedger != term {
+			return fmt.Errorf("the document names %v as its %s, but the bill would go to %v", p.OnLedger, p.Role, term)
+		}
+	}
+	if i := slices.IndexFunc(file.References, func(r string) bool { return r != b.Number }); i >= 0 {
+		return fmt.Errorf("the number is given as %.80q, but the file holds a document whose transportDocumentReference is %.80q", b.Number, file.References[i])
 	}
 	return nil
 }
@@ -160,9 +187,6 @@ func (c *Client) completeIssue(a *Action) (string, error) {
 
 // mayRepeatIssue tells whether an issue may be saved already, and cannot be saved anew.
 func (c *Client) mayRepeatIssue(ctx context.Context, a *Action, id string) (bool, error) {
-	if a.File == nil { // No release can have read less of it.
-		return false, nil
-	}
 	bill, err := c.Bill(ctx, Read{}, id)
 	if hasRule(err, trade.RuleNotFound) {
 		return false, nil

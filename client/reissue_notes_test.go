@@ -50,9 +50,9 @@ func (r *rig) reissueAfter(number string, event func(id string, i uint64) entry.
 		}
 		return metered{conn, &read}, nil
 	}})
-	must(carrier.IssueBill(ctx, client.NewBill{File: file("amended"), Number: number, Holder: bill.Holder}))
+	must(carrier.IssueBill(ctx, client.NewBill{File: file("amended"), Number: number, Blank: true, Holder: bill.Holder}))
 	each := read.Load() / events
-	if _, err := carrier.IssueBill(ctx, client.NewBill{File: file(number), Number: number, Holder: bill.Holder}); client.ResultOf(err) != client.WrongCall {
+	if _, err := carrier.IssueBill(ctx, client.NewBill{File: file(number), Number: number, Blank: true, Holder: bill.Holder}); client.ResultOf(err) != client.WrongCall {
 		r.t.Errorf("the void document of %s is not known: %v", id, err)
 	}
 	return each

@@ -98,7 +98,7 @@ func (r *rig) pass(action governance.Action) {
 }
 
 func (r *rig) issue(carrier *client.Client, number, holder string) *client.Done {
-	return must(carrier.IssueBill(r.t.Context(), client.NewBill{File: file(number), Number: number, Holder: trade.Party{Member: holder}}))
+	return must(carrier.IssueBill(r.t.Context(), client.NewBill{File: file(number), Number: number, Blank: true, Holder: trade.Party{Member: holder}}))
 }
 
 func file(text string) *document.Document { return must(document.Parse([]byte(text))) }

@@ -53,7 +53,7 @@ func TestAVoidDocumentStaysVoidWhoeverWouldHoldIt(t *testing.T) {
 	r.issue(carrier, "A", "bank1")
 	must(r.open("bank1").Transfer(ctx, "shipper1/A", buyer))
 	r.void("shipper1/A", "bank2")
-	old := client.NewBill{File: file("A"), Number: "A", Holder: buyer}
+	old := client.NewBill{File: file("A"), Number: "A", Blank: true, Holder: buyer}
 	_, err := carrier.IssueBill(ctx, old)
 	wantError(t, err, client.WrongCall, client.RuleVoid, false)
 
@@ -74,7 +74,7 @@ func TestTheRepeatOfAReissueThatReadNoCurrentStateIsSavedOnce(t *testing.T) {
 		r.issue(carrier, number, "bank1")
 		r.void("shipper1/"+number, "bank1")
 		cutOff := r.openAs(r.profile("shipper1"), client.Options{Ephemeral: true, Dial: only(r.lagging)})
-		_, err := cutOff.IssueBill(briefly(t), client.NewBill{File: amended, Number: number, Holder: trade.Party{Member: "bank1"}})
+		_, err := cutOff.IssueBill(briefly(t), client.NewBill{File: amended, Number: number, Blank: true, Holder: trade.Party{Member: "bank1"}})
 		repeat := again(t, err)
 		first, err := carrier.Do(ctx, repeat)
 		if err != nil {

@@ -1,9 +1,11 @@
 package document
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -11,160 +13,103 @@ import (
 	"tidewater.example/tidewater/internal/canonical"
 )
 
-// fields are the members of a JSON object that say what it is, and whom it names.
-type fields struct {
-	number, toOrder, kind, status, parties canonical.Span // of a transport document
-	document, issueTo                      canonical.Span // of an issuance request
-	surrender                              canonical.Span // of a surrender request
-	data, subject                          canonical.Span // of a TradeTrust document
-	roles                                  []roleField
-}
+// ErrOtherMessage is in the Unfit of a DCSA message that may cite a bill, such as a booking, but is none.
+var ErrOtherMessage = errors.New("the file is no transport document")
 
-type roleField struct {
-	role Role
-	canonical.Span
-}
+const (
+	referenceField = "transportDocumentReference"
+	waybill        = "SWB"
+)
 
-func fieldsOf(object canonical.Span) (f fields) {
-	for name, value := range object.Members() {
-		switch name {
-		case "transportDocumentReference":
-			f.number = value
-		case "isToOrder":
-			f.toOrder = value
-		case "transportDocumentTypeCode":
-			f.kind = value
-		case "transportDocumentStatus":
-			f.status = value
-		case "documentParties":
-			f.parties = value
-		case "document":
-			f.document = value
-		case "issueTo":
-			f.issueTo = value
-		case "surrenderRequestCode":
-			f.surrender = value
-		case "data":
-			f.data = value
-		case "credentialSubject":
-			f.subject = value
-		default:
-			for _, role := range [...]Role{Holder, Consignee, Endorsee} {
-				if strings.EqualFold(name, string(role)) {
-					f.roles = append(f.roles, roleField{role, value})
-				}
-			}
+// object is the members of a JSON object whose names mean something here. Any other value has none.
+type object map[string]canonical.Span
+
+// objectOf also keeps one unknown member that is not empty, the first by name. One is enough for a doubt, and there may be millions.
+func objectOf(s canonical.Span) object {
+	o, unknown, hasUnknown := object{}, "", false
+	for name, value := range s.Members() {
+		if isKnown(name) {
+			o[name] = value
+		} else if (!hasUnknown || name < unknown) && !isEmpty(value) {
+			delete(o, unknown)
+			o[name], unknown, hasUnknown = value, name, true
 		}
 	}
-	return f
+	return o
 }
+
+func isKnown(name string) bool {
+	return isRequired(name) || optional[name] || bystanders[name] || otherMessages[name] != "" || acknowledgements[name] ||
+		requestFields[name] || ownFields[name] || roleOf(name) != "" || name == "data" || name == "credentialSubject"
+}
+
+// names are sorted, so that the order of a document's keys decides nothing.
+func (o object) names() []string { return slices.Sorted(maps.Keys(o)) }
 
 // describe reads a JSON document. It fails only where docs/formats.md gives a file no checksum. What else
 // is wrong goes in Unfit, since a receipt that was once given must verify for ever.
 func describe(form *canonical.Text, whole canonical.Span) (*Document, error) {
-	d, outer := &Document{Checksum: form.Sum(0), JSON: true}, fieldsOf(whole)
-	if outer.number.Value != nil {
-		return d, d.readDCSA(outer)
+	d, outer := &Document{Checksum: form.Sum(0), JSON: true}, objectOf(whole)
+	if outer[referenceField].Value != nil {
+		return d, d.readCited(whole, outer)
 	}
-	inner := fieldsOf(outer.document)
-	if inner.number.Value == nil {
-		data, subject := fieldsOf(outer.data), fieldsOf(outer.subject)
-		for _, f := range [...]fields{outer, inner, data, subject} {
-			d.readOther(f)
+	inside := outer["document"]
+	inner := objectOf(inside)
+	if inner[referenceField].Value == nil {
+		// TradeTrust puts a document in data or credentialSubject. What is read there gives no terms, but can refuse them.
+		for _, part := range [...]object{outer, inner, objectOf(outer["data"]), objectOf(outer["credentialSubject"])} {
+			d.addTitle(part)
+			d.readTerms(part)
 		}
-		if disagree(data, subject) {
-			d.Unfit = errors.New("the file's data and its credentialSubject give different terms, so it is not plain which is the bill")
-		}
-		d.References = referencesIn(whole.Value)
+		d.References, d.Unfit = referencesIn(whole.Value), cmp.Or(otherMessageIn(whole, outer), d.Unfit)
 		return d, nil
 	}
-	transport := &Document{Checksum: form.Sum(outer.document.Offset), JSON: true}
-	if err := transport.readDCSA(inner); err != nil {
+	transport := &Document{Checksum: form.Sum(inside.Offset), JSON: true}
+	if err := transport.readCited(inside, inner); err != nil {
 		return nil, err
 	}
 	request := *transport
 	request.Checksum, request.Transport = d.Checksum, transport
-	request.addParty(Holder, outer.issueTo)
-	request.addOwn(outer.roles)
+	request.addParty(Holder, outer["issueTo"])
+	request.addOwn(outer)
+	if request.DCSA && request.Doubt == "" {
+		request.Doubt = doubtInRequest(outer)
+	}
 	return &request, nil
 }
 
-// readOther reads a part of JSON that is no DCSA transport document.
-func (d *Document) readOther(f fields) {
-	d.addTitle(f.roles)
-	if kind := f.toOrder.Value.Kind(); kind == 'f' || kind == 't' && d.ToOrder == nil {
-		d.ToOrder = new(kind == 't')
+// readCited reads an object that has a bill's number, as a transport document does and many other messages do too.
+func (d *Document) readCited(whole canonical.Span, o object) error {
+	if reference := o[referenceField].Value; json.Unmarshal(reference, &d.Number) != nil {
+		return fmt.Errorf("transportDocumentReference is %.80s, but DCSA makes it a string", reference)
 	}
-	d.readTerms(f)
-}
-
-// disagree tells whether two parts both give terms, and not the same.
-func disagree(one, other fields) bool {
-	a, b := termsOf(one), termsOf(other)
-	return len(a) > 0 && len(b) > 0 && !maps.Equal(a, b)
-}
-
-func termsOf(f fields) map[any]bool {
-	var d Document
-	d.readOther(f)
-	terms := map[any]bool{}
-	for _, p := range d.Parties {
-		terms[p] = true
+	if toOrder := o["isToOrder"].Value; toOrder != nil && json.Unmarshal(toOrder, &d.ToOrder) != nil {
+		return fmt.Errorf("isToOrder is %.80s, but DCSA makes it true or false", toOrder)
 	}
-	if d.ToOrder != nil {
-		terms["to order"] = *d.ToOrder
+	d.readTerms(o)
+	d.addOwn(o)
+	d.Unfit, d.Lacks = cmp.Or(otherMessageIn(whole, o), d.Unfit), o.lacking()
+	if d.DCSA = len(d.Lacks) == 0; d.DCSA {
+		d.Doubt = doubtIn(o, d.NamesTitle())
 	}
-	if d.Waybill {
-		terms[waybill] = true
-	}
-	return terms
-}
-
-func (d *Document) readDCSA(f fields) error {
-	if json.Unmarshal(f.number.Value, &d.Number) != nil {
-		return fmt.Errorf("transportDocumentReference is %.80s, but DCSA makes it a string", f.number.Value)
-	}
-	if f.toOrder.Value != nil && json.Unmarshal(f.toOrder.Value, &d.ToOrder) != nil {
-		return fmt.Errorf("isToOrder is %.80s, but DCSA makes it true or false", f.toOrder.Value)
-	}
-	d.readTerms(f)
-	d.addOwn(f.roles)
 	return nil
 }
 
-// readTerms takes the parties, the type and the status from DCSA's fields, whether or not the number is among them.
-func (d *Document) readTerms(f fields) {
-	d.addTitle(rolesIn(f.parties))
-	d.Waybill = d.Waybill || codeOf(f.kind) == waybill
-	switch status := codeOf(f.status); {
-	case f.surrender.Value != nil:
-		d.Unfit = errors.New("the file is a DCSA surrender request, not a transport document")
-	case hasEnded(status):
+// readTerms takes the parties, the kind and the status from DCSA's fields.
+func (d *Document) readTerms(o object) {
+	if kind := o["isToOrder"].Value.Kind(); kind == 'f' || kind == 't' && d.ToOrder == nil {
+		d.ToOrder = new(kind == 't')
+	}
+	d.addTitle(objectOf(o["documentParties"]))
+	d.addListed(o["documentParties"])
+	d.Waybill = d.Waybill || codeOf(o["transportDocumentTypeCode"]) == waybill
+	switch status := codeOf(o["transportDocumentStatus"]); {
+	case status == "VOIDED" || strings.Contains(status, "SURRENDER"):
 		d.Unfit = fmt.Errorf("the document's transportDocumentStatus is %.80q, so it cannot be issued", status)
 	case d.Waybill && d.ToOrder != nil && *d.ToOrder:
 		d.Unfit = errors.New("the document is a sea waybill (SWB), which cannot be to order, yet its isToOrder is true")
 	}
 }
-
-const waybill = "SWB"
-
-func hasEnded(status string) bool { return status == "VOIDED" || strings.Contains(status, "SURRENDER") }
-
-// rolesIn reads documentParties. In older forms of DCSA's standard that is a list, whose items name their function.
-func rolesIn(parties canonical.Span) []roleField {
-	roles := fieldsOf(parties).roles
-	for item := range parties.Items() {
-		if role, ok := partyFunctions[codeOf(item.Member("partyFunction"))]; ok && len(roles) <= maxParties {
-			if party := item.Member("party"); !namesNobody(party) {
-				item = party
-			}
-			roles = append(roles, roleField{role, item})
-		}
-	}
-	return roles
-}
-
-var partyFunctions = map[string]Role{"CN": Consignee, "END": Endorsee}
 
 // textOf returns a string's text, and "" for any other value.
 func textOf(s canonical.Span) (text string) {

@@ -43,8 +43,12 @@ func (c Checksum) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, c
 type Document struct {
 	Checksum Checksum
 	JSON     bool // the checksum is of the canonical form, not of the bytes
-	// A DCSA transport document, alone or inside an issuance request, also gives these.
-	Number  string // as written, not yet normalized
+	// DCSA means that it has all that DCSA's schema requires of a transport document, or is an issuance request that holds
+	// such a document. No other file supplies a bill's number or title: what is read of it can only refuse a caller's terms.
+	DCSA bool
+	// Lacks, in JSON that has a Number, are the required fields that keep it from being a DCSA transport document.
+	Lacks   []string
+	Number  string // its transportDocumentReference as written, which a booking that cites the bill has too
 	ToOrder *bool
 	Waybill bool // it is a sea waybill, which is no document of title
 
@@ -54,7 +58,7 @@ type Document struct {
 
 	// Parties are those whom it names as the holder, consignee or endorsee.
 	Parties []Party
-	// Doubt, if it names no consignee or endorsee, is where it has a field that speaks against a blank bill all the same.
+	// Doubt is a field of a DCSA transport document that is not read, and may say something of its consignee or its order.
 	Doubt string
 	// Unfit, if not nil, is why it cannot be issued as a bill.
 	Unfit error

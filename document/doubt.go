@@ -2,77 +2,86 @@ package document
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"tidewater.example/tidewater/internal/canonical"
-	"tidewater.example/tidewater/trade"
 )
 
-var spelling = strings.NewReplacer("_", "", "-", "", " ", "")
+// This file finds where a transport document may say more of its title than isToOrder, its consignee and its endorsee do.
+// A needless doubt costs its caller a flag, and a missed one can give cargo away. So whatever is not known to be harmless is a doubt.
 
-// doubtIn names the first field, at any depth and in any spelling, that speaks against a blank bill. No list has
-// every envelope that a system puts around a document, and what such a field belongs to cannot be told. So it
-// gives no terms, and only makes the caller give them.
-func doubtIn(text []byte) string {
-	if at := search(text, doubts); at != "" {
-		return fmt.Sprintf("%.200q", at)
+// ownFields may stand beside DCSA's, where a line of a bulk issue is its own document. They have no part in the title.
+var ownFields = setOf("number version")
+
+// doubtIn returns the path of the first field of a transport document that is not read and may bear on its title, or "".
+// A carrier's standard terms speak of "the consignee" on every bill, so they count only if the document names none.
+func doubtIn(document object, namesTitle bool) string {
+	for _, name := range document.names() {
+		switch value := document[name]; {
+		case name == "documentParties":
+			if party := doubtAmong(objectOf(value)); party != "" {
+				return name + "." + party
+			}
+		case name == "isToOrder", name == "termsAndConditions" && namesTitle, roleOf(name) != "", ownFields[name], isEmpty(value):
+		case name == "transportDocumentTypeCode" && codeOf(value) != "BOL" && codeOf(value) != waybill,
+			!optional[name] && !isRequired(name), speaksOfTitle(value):
+			return name
+		}
 	}
 	return ""
 }
 
-// referencesIn returns the transportDocumentReference of whatever an envelope holds, and a second if there is one that differs.
-func referencesIn(text []byte) (found []string) {
-	search(text, fieldTests{"transportdocumentreference": func(s canonical.Span) bool {
-		reference := textOf(s)
-		if s.Value.Kind() == '0' {
-			reference = string(s.Value)
-		}
-		if normal, err := trade.NormalizeNumber(reference); err == nil {
-			reference = normal
-		}
-		if reference != "" && !slices.Contains(found, reference) {
-			found = append(found, reference)
-		}
-		return len(found) == 2
-	}})
-	return found
-}
-
-// fieldTests holds a test of a field's value by its name, in lower case and without separators.
-type fieldTests map[string]func(canonical.Span) bool
-
-// search returns the place of the first field, at any depth, that passes its test.
-func search(text []byte, tests fieldTests) jsontext.Pointer {
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true))
-	for {
-		token, err := decoder.ReadToken()
-		if err != nil {
-			return ""
-		}
-		if kind, length := decoder.StackIndex(decoder.StackDepth()); kind != '{' || length%2 == 0 {
+func doubtAmong(parties object) string {
+	for _, name := range parties.names() {
+		value := parties[name]
+		if role := roleOf(name); role == Consignee || role == Endorsee || isEmpty(value) {
 			continue
 		}
-		passes := tests[strings.ToLower(spelling.Replace(token.String()))]
-		if passes == nil {
-			continue
-		}
-		if value, err := decoder.ReadValue(); err == nil && passes(canonical.Span{Value: value}) {
-			return decoder.StackPointer()
+		if !bystanders[name] || speaksOfTitle(value) {
+			return name
 		}
 	}
+	for party := range parties["other"].Items() {
+		if !bystanderFunctions[codeOf(party.Member("partyFunction"))] {
+			return "other"
+		}
+	}
+	return ""
 }
 
-var doubts = fieldTests{
-	"consignee": namesSomebody, "consigneename": namesSomebody, "endorsee": namesSomebody, "endorseename": namesSomebody,
-	"surrenderrequestcode":      namesSomebody,
-	"istoorder":                 func(s canonical.Span) bool { return s.Value.Kind() != 't' && s.Value.Kind() != 'n' },
-	"partyfunction":             func(s canonical.Span) bool { return partyFunctions[codeOf(s)] != "" },
-	"transportdocumenttypecode": func(s canonical.Span) bool { return codeOf(s) == waybill },
-	"transportdocumentstatus":   func(s canonical.Span) bool { return hasEnded(codeOf(s)) },
+// requestFields are those of DCSA's IssuanceRequest. Its document is read by itself, and the rest name a holder or are encoded.
+var requestFields = setOf("document issueTo issuanceManifestSignedContent eBLVisualisationByCarrier transportDocumentReplacements")
+
+func doubtInRequest(request object) string {
+	for _, name := range request.names() {
+		if !requestFields[name] && !ownFields[name] && roleOf(name) == "" && !isEmpty(request[name]) {
+			return name
+		}
+	}
+	return ""
 }
 
-func namesSomebody(s canonical.Span) bool { return !namesNobody(s) }
+// isEmpty is namesNobody, except that false says something.
+func isEmpty(s canonical.Span) bool { return namesNobody(s) && s.Value.Kind() != 'f' }
+
+var (
+	titleWords = []string{"consignee", "consigned", "cnee", "endors", "indors", "bearer", "negotiab", "order", "ordre", "orden"}
+	// otherOrders removes the phrases in which "order" has another sense.
+	otherOrders = strings.NewReplacer("purchaseorder", "", "purchase order", "", "good order", "")
+)
+
+// speaksOfTitle tells whether any name or text in a value, at any depth, has one of the words in which a title is given.
+func speaksOfTitle(s canonical.Span) bool {
+	text := s.Value
+	if bytes.Contains(text, []byte(`\`)) { // A document's escapes are no part of it, and must not change the answer.
+		text = text.Clone()
+		_ = text.Format(jsontext.PreserveRawStrings(false)) // the document has been checked
+	}
+	lower := strings.ToLower(string(text))
+	return slices.ContainsFunc(titleWords, func(word string) bool {
+		return strings.Contains(lower, word) && strings.Contains(otherOrders.Replace(lower), word)
+	})
+}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -42,11 +41,7 @@ func ParseJSON(content []byte) (*Document, error) {
 	if fault != nil {
 		return nil, fmt.Errorf("line %d: %w", lineAt(text, fault.Offset), fault)
 	}
-	d, err := describe(form, canonical.Span{Value: text})
-	if err == nil && !slices.ContainsFunc(d.Parties, func(p Party) bool { return p.Role != Holder }) {
-		d.Doubt = doubtIn(text)
-	}
-	return d, err
+	return describe(form, canonical.Span{Value: text})
 }
 
 func checkSyntax(text []byte) error {

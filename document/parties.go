@@ -36,26 +36,58 @@ type Party struct {
 	OnLedger trade.Party
 }
 
-// addTitle adds the consignees and endorsees among some fields.
-func (d *Document) addTitle(fields []roleField) {
-	for _, f := range fields {
-		if f.role != Holder {
-			d.addParty(f.role, f.Span)
+// NamesTitle tells whether the document names a consignee or an endorsee, be it a member or not.
+func (d *Document) NamesTitle() bool {
+	return slices.ContainsFunc(d.Parties, func(p Party) bool { return p.Role != Holder })
+}
+
+// roleOf returns the role that a field's name gives, or "".
+func roleOf(name string) Role {
+	for _, role := range [...]Role{Holder, Consignee, Endorsee} {
+		if strings.EqualFold(name, string(role)) {
+			return role
+		}
+	}
+	return ""
+}
+
+// addTitle adds the consignees and endorsees among an object's fields.
+func (d *Document) addTitle(o object) {
+	for _, name := range o.names() {
+		if role := roleOf(name); role == Consignee || role == Endorsee {
+			d.addParty(role, o[name])
+		}
+	}
+}
+
+var partyFunctions = map[string]Role{"CN": Consignee, "END": Endorsee}
+
+// addListed adds those of a list whose items name their function, which documentParties was before DCSA's eBL 3.0.
+func (d *Document) addListed(parties canonical.Span) {
+	for item := range parties.Items() {
+		if role, ok := partyFunctions[codeOf(item.Member("partyFunction"))]; ok {
+			if party := item.Member("party"); !namesNobody(party) {
+				item = party
+			}
+			d.addParty(role, item)
 		}
 	}
 }
 
 // addOwn adds roles that stand beside DCSA's fields. DCSA has none there, so they were written for this ledger.
-func (d *Document) addOwn(fields []roleField) {
-	for _, f := range fields {
-		party, err := trade.ParseParty(textOf(f.Span))
-		switch {
+func (d *Document) addOwn(o object) {
+	for _, name := range o.names() {
+		role, field := roleOf(name), o[name]
+		if role == "" {
+			continue
+		}
+		switch party, err := trade.ParseParty(textOf(field)); {
 		case err == nil:
-			d.add(Party{f.role, party.String(), party})
-		case f.role == Holder && f.Value.Kind() != 'n' && string(f.Value) != `""`:
-			d.Unfit = fmt.Errorf("the document's holder, %.80s, is not MEMBER or MEMBER:CUSTOMER", f.Value)
+			d.add(Party{role, party.String(), party})
+		case role == Holder && field.Value.Kind() != 'n' && string(field.Value) != `""`:
+			d.Unfit = fmt.Errorf("the document's holder, %.80s, is not MEMBER or MEMBER:CUSTOMER", field.Value)
 		default:
-			d.addParty(f.role, f.Span)
+			d.addParty(role, field)
 		}
 	}
 }

@@ -1,15 +1,22 @@
 package document
 
-import "testing"
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
 
-// A document that has no number of its own still says whether it may go to bearer.
+// A document that has no number of its own gives no terms, but can refuse them.
 func TestTermsAreReadWithOrWithoutANumber(t *testing.T) {
 	for terms, holds := range map[string]func(*Document) bool{
 		`"isToOrder": false`:                                      func(d *Document) bool { return d.ToOrder != nil && !*d.ToOrder },
 		`"transportDocumentTypeCode": "SWB"`:                      func(d *Document) bool { return d.Waybill },
 		`"transportDocumentStatus": "VOIDED"`:                     func(d *Document) bool { return d.Unfit != nil },
 		`"transportDocumentTypeCode": "SWB", "isToOrder": true`:   func(d *Document) bool { return d.Unfit != nil },
-		`"surrenderRequestCode": "SREQ"`:                          func(d *Document) bool { return d.Unfit != nil },
 		`"documentParties": {"consignee": {"partyName": "Nord"}}`: func(d *Document) bool { return len(d.Parties) == 1 && d.Parties[0].Role == Consignee },
 		`"documentParties": {"consignee": 4711}`:                  func(d *Document) bool { return len(d.Parties) == 1 && d.Parties[0].Name == "4711" },
 		`"documentParties": [{"partyFunction": "OS"}, {"partyFunction": "END", "party": {"partyName": "Nord"}}]`: func(d *Document) bool {
@@ -19,52 +26,79 @@ func TestTermsAreReadWithOrWithoutANumber(t *testing.T) {
 		for _, text := range []string{
 			`{"transportDocumentReference": "A", ` + terms + `}`, `{` + terms + `}`, `{"data": {` + terms + `}}`, `{"issueTo": {}, "document": {` + terms + `}}`,
 		} {
-			if d, err := ParseJSON([]byte(text)); err != nil || !holds(d) {
+			if d, err := ParseJSON([]byte(text)); err != nil || d.DCSA || !holds(d) {
 				t.Errorf("%s gives %+v, %v", text, d, err)
 			}
 		}
 	}
-	for _, text := range []string{`{"isToOrder": false}`, `{"transportDocumentTypeCode": "SWB"}`, `{"isToOrder": true, "data": {"isToOrder": false}}`} {
-		if d, err := ParseJSON([]byte(text)); err != nil || d.Unfit != nil || d.Doubt == "" {
+}
+
+// changed returns the sample bill with some fields replaced, and with one taken out.
+func changed(t *testing.T, changes, without string) *Document {
+	sample, err := os.ReadFile("../samples/bill.json")
+	fields := map[string]json.RawMessage{}
+	err = errors.Join(err, json.Unmarshal(sample, &fields), json.Unmarshal([]byte("{"+changes+"}"), &fields))
+	delete(fields, without)
+	text, unwritten := json.Marshal(fields)
+	d, unread := ParseJSON(text)
+	if err := errors.Join(err, unwritten, unread); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func TestATransportDocumentHasEveryRequiredField(t *testing.T) {
+	if d := changed(t, "", "freightPaymentTermCode"); !d.DCSA || d.Doubt != "" {
+		t.Errorf("the sample gives %+v", d)
+	}
+	for _, field := range required {
+		for _, d := range []*Document{changed(t, "", field.name), changed(t, `"`+field.name+`": null`, "")} {
+			if d.DCSA || d.Number != "" && !slices.Equal(d.Lacks, []string{field.name}) {
+				t.Errorf("without %s: %+v", field.name, d)
+			}
+		}
+	}
+}
+
+func TestWhatIsNotReadOfATitleIsADoubt(t *testing.T) {
+	const named = `"documentParties": {"endorsee": {"partyName": "To order of Ebb"}}, `
+	for changes, doubt := range map[string]string{
+		`"displayedToOrderText": ["EBB BANK"]`:                            "displayedToOrderText",
+		`"empfaenger": "Nordlicht"`:                                       "empfaenger",
+		`"z": 1, "a": null, "b": 1, "c": 1`:                               "b",
+		`"negotiable": false`:                                             "negotiable",
+		`"transportDocumentTypeCode": "AWB"`:                              "transportDocumentTypeCode",
+		`"carrierClauses": ["CONSIGNED TO NORDLICHT"]`:                    "carrierClauses",
+		`"carrierClauses": ["Purchase order 7. To the ORDER of Ebb"]`:     "carrierClauses",
+		`"carrierClauses": ["To \u006frder of Ebb"]`:                      "carrierClauses",
+		`"termsAndConditions": "Non-negotiable"`:                          "termsAndConditions",
+		`"consignmentItems": [{"house": {"ConsigneeName": "Nordlicht"}}]`: "consignmentItems",
+		`"documentParties": {"onBehalfOfConsignee": {"partyName": "N"}}`:  "documentParties.onBehalfOfConsignee",
+		`"documentParties": {"receiver": {"partyName": "N"}}`:             "documentParties.receiver",
+		`"documentParties": {"other": [{"partyFunction": "CN"}]}`:         "documentParties.other",
+		named + `"displayedToOrderText": ["FLOOD BANK"]`:                  "displayedToOrderText",
+
+		named + `"termsAndConditions": "The consignee pays."`:                         "",
+		`"displayedToOrderText": [], "extension": null`:                               "",
+		`"carrierClauses": ["In apparent good order"]`:                                "",
+		`"documentParties": {"shipper": {"purchaseOrderReferences": ["7"]}}`:          "",
+		`"documentParties": {"consignee": null, "other": [{"partyFunction": "DDR"}]}`: "",
+	} {
+		if d := changed(t, changes, ""); !d.DCSA || d.Doubt != doubt {
+			t.Errorf("%s gives %+v", changes, d)
+		}
+	}
+}
+
+func TestDCSAsOtherMessagesAreUnfit(t *testing.T) {
+	messages := []string{`{"carrierBookingRequestReference": "R"}`, `{"transportDocumentStatus": "APPROVED"}`}
+	for field := range maps.Keys(otherMessages) {
+		message := strings.Replace(`{"FIELD": "x", "transportDocumentReference": "A"}`, "FIELD", field, 1)
+		messages = append(messages, message, "["+message+"]", `{"document": `+message+`}`, `{"`+field+`": "x", "y": 1}`)
+	}
+	for _, text := range messages {
+		if d, err := ParseJSON([]byte(text)); err != nil || d.DCSA || !errors.Is(d.Unfit, ErrOtherMessage) {
 			t.Errorf("%s gives %+v, %v", text, d, err)
-		}
-	}
-}
-
-func TestTermsInAnyEnvelopeAreADoubt(t *testing.T) {
-	for terms, doubtful := range map[string]bool{
-		`"consignee": 4711`: true, `"endorsee": true`: true, `"consignee": false`: false,
-		`"isToOrder": false`: true, `"IsToOrder": "N"`: true, `"is_to_order": 0`: true, `"transportDocumentTypeCode": "swb"`: true,
-		`"transportDocumentStatus": "VOIDED"`: true, `"documentParties": {"consignee": {"partyName": "Nord"}}`: true,
-		`"documentParties": [{"partyFunction": "CN"}]`: true, `"Consignee Name": "Nord"`: true,
-		`"isToOrder": true`: false, `"consignee": null`: false, `"endorsee": {}`: false, `"goods": ["consignee", "x"]`: false,
-		`"transportDocumentStatus": "ISSUED"`: false, `"partyFunction": "OS"`: false, `"note": "isToOrder", "b": false`: false,
-	} {
-		for _, text := range []string{
-			`[{` + terms + `}]`, `{"data": {"transportDocument": {` + terms + `}}}`, `{"transportDocumentReference": "A", "shippingInstruction": {` + terms + `}}`,
-		} {
-			if d, err := ParseJSON([]byte(text)); err != nil || d.Unfit != nil || (d.Doubt != "") != doubtful {
-				t.Errorf("%s gives %+v, %v", text, d, err)
-			}
-		}
-	}
-	if d, err := ParseJSON([]byte(`{"isToOrder": "Y"}`)); err != nil || d.Unfit != nil || d.Doubt != `"/isToOrder"` {
-		t.Errorf("an isToOrder in a carrier's own form gives %+v, %v", d, err)
-	}
-}
-
-func TestBothBodiesOfAnEnvelopeAreRead(t *testing.T) {
-	const straight = `{"isToOrder": false, "consignee": "Nord"}`
-	for other, ambiguous := range map[string]bool{
-		`{"id": 7}`: false, `{"consignee": "Nord", "isToOrder": false}`: false, `{"isToOrder": true}`: true, `{"isToOrder": false, "consignee": "Sud"}`: true,
-	} {
-		for _, text := range []string{
-			`{"data": ` + straight + `, "credentialSubject": ` + other + `}`, `{"credentialSubject": ` + other + `, "data": ` + straight + `}`,
-			`{"credentialSubject": ` + straight + `, "data": ` + other + `}`, `{"data": ` + other + `, "credentialSubject": ` + straight + `}`,
-		} {
-			if d, err := ParseJSON([]byte(text)); err != nil || (d.Unfit != nil) != ambiguous || d.ToOrder == nil || *d.ToOrder {
-				t.Errorf("%s gives %+v, %v", text, d, err)
-			}
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (a *app) billCommand() *cobra.Command {
 		return nil
 	}
 
-	cmd.AddCommand(a.billIssueCommand(), transfer.Command, a.endorseCommand(), release.Command, surrender.Command,
+	cmd.AddCommand(a.billIssueCommand(), a.billPlanCommand(), transfer.Command, a.endorseCommand(), release.Command, surrender.Command,
 		a.event(trade.OpPledge, "pledge ID", "Take a bill that your bank holds as security").Command,
 		a.event(trade.OpAcceptSurrender, "accept ID", "Accept the surrender of your bill, which makes it accomplished or void").Command,
 		a.event(trade.OpRejectSurrender, "reject ID", "Reject the surrender of your bill, which makes it active again").Command,

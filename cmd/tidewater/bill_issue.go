@@ -12,39 +12,36 @@ import (
 )
 
 func (a *app) billIssueCommand() *cobra.Command {
-	e := a.event(trade.OpIssueBill, "issue (--file FILE | --from FOLDER-OR-JSONL) --holder HOLDER", "Issue a bill, or many, as their carrier")
+	e := a.event(trade.OpIssueBill, "issue (--file FILE | --from MANIFEST-FOLDER-OR-JSONL) --holder HOLDER", "Issue a bill, or many, as their carrier")
 	e.Args = cobra.NoArgs
-	e.Long = `Issue a bill, or many, as their carrier. A DCSA transport document supplies its own number, and whether
-it is to order. If the bill is straight, or its document names a consignee or an endorsee, say which
-member that is, or ask for --blank. Running a saved command again gives the first receipts.
-With --file, a void bill's number is issued again; --version 0 takes only a new number, as --from does.
+	e.Long = `Issue a bill, or many, as their carrier. A whole DCSA transport document supplies its own number, and its title
+if it plainly says who has that. Any other file takes --number, and one of --consignee, --endorsee and --blank.
+Running a saved command again gives the first receipts. With --file, a void bill's number is issued again;
+--version 0 takes only a new number, as --from does.
 
 Keep the receipt. It holds the salt that ties the document to the ledger, and travels with the document.
 
---from takes every file of a folder, or every line of a JSON Lines file. A line is a DCSA transport
-document, or says where a document is. It may name its own parties, for which the flags are the defaults:
+--from takes a manifest that 'bill plan' wrote, a folder of DCSA transport documents, or a JSON Lines file. A line of that
+is a DCSA transport document, or says where a document is. It may name its own parties, for which the flags are the defaults:
 
   {"file": "a.pdf", "number": "A1", "holder": "bank1", "consignee": "bank2"}
-  {"document": {...}, "holder": "bank1", "endorsee": "bank1"}
+  {"document": {...}, "holder": "bank1", "blank": true}
 
 A bill cannot be taken back, so look first with --dry-run.`
 	var many bulkIssue
 	terms, flags := &many.Defaults, e.Flags()
 	e.fileFlag("the bill: JSON, a PDF or anything else")
 	flags.StringVar(&terms.Number, "number", "", "its number, unless it is a DCSA transport document")
-	e.partyFlag(&terms.Holder, "holder", "its first holder")
-	e.partyFlag(&terms.Endorsee, "endorsee", "to whose order it is")
-	e.partyFlag(&terms.Consignee, "consignee", "the consignee, which makes it straight")
+	titleFlags(e.Command, terms)
 	flags.BoolVar(&terms.Straight, "straight", false, "it is not to order")
-	flags.BoolVar(&terms.Blank, "blank", false, "to bearer, whomever the document names: any holder has the title")
 	flags.BoolVar(&many.dryRun, "dry-run", false, "show who would get each bill, and send nothing")
-	flags.StringVar(&many.Path, "from", "", "issue many: the `path` of a folder or a JSON Lines file")
+	flags.StringVar(&many.Path, "from", "", "issue many: the `path` of a manifest, a folder or a JSON Lines file")
 	flags.StringVar(&many.receipts, "receipts", "", "with --from, write each receipt to NUMBER.json in this `folder`")
-	flags.BoolVar(&many.NumberFromName, "number-from-name", false, "with --from, number a file that is not a DCSA document by its name, less the extension")
+	flags.BoolVar(&many.NumberFromName, "number-from-name", false, "with JSON Lines, number a line's file by its name, less the extension; for a folder, see 'bill plan'")
 	e.MarkFlagsOneRequired("file", "from")
 	for _, pair := range [][2]string{
 		{"from", "file"}, {"from", "number"}, {"from", "receipt"}, {"from", "version"}, {"from", "ref"},
-		{"file", "receipts"}, {"file", "number-from-name"}, {"blank", "endorsee"}, {"blank", "consignee"}, {"endorsee", "consignee"},
+		{"file", "receipts"}, {"file", "number-from-name"},
 	} {
 		e.MarkFlagsMutuallyExclusive(pair[:]...)
 	}
@@ -78,13 +75,27 @@ A bill cannot be taken back, so look first with --dry-run.`
 	return e.Command
 }
 
+// titleFlags adds the flags that say who gets a new bill.
+func titleFlags(cmd *cobra.Command, terms *bulk.Terms) {
+	flags := cmd.Flags()
+	flags.TextVar(&terms.Holder, "holder", trade.Party{}, "its first holder; a `party` is MEMBER or MEMBER:CUSTOMER")
+	flags.TextVar(&terms.Endorsee, "endorsee", trade.Party{}, "the `party` to whose order it is")
+	flags.TextVar(&terms.Consignee, "consignee", trade.Party{}, "the `party` to which it is consigned, which makes it straight")
+	flags.BoolVar(&terms.Blank, "blank", false, "to bearer: any holder has the title")
+	cmd.MarkFlagsMutuallyExclusive("endorsee", "consignee", "blank")
+}
+
+const planHint = `bill plan --from FOLDER --number-from-name '*.pdf' --out manifest.csv`
+
 // withFlagHint adds the flag that would give a bill's terms what they lack.
 func withFlagHint(err error) error {
 	for cause, hint := range map[error]string{
-		client.ErrNoNumber:         "--number, or for many files --number-from-name",
+		client.ErrNoNumber:         "--number, or for many files the manifest that 'bill plan' writes",
 		client.ErrNoHolder:         "--holder",
 		client.ErrNoTitle:          "--consignee, --endorsee or --blank",
 		bulk.ErrEndorseeOfStraight: "--consignee",
+		bulk.ErrNeedsManifest:      planHint + ", and give --from that file",
+		bulk.ErrNoDocuments:        planHint,
 	} {
 		if errors.Is(err, cause) {
 			return fmt.Errorf("%w (use %s)", err, hint)

@@ -9,7 +9,6 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -122,20 +121,21 @@ func (s *bulkSummary) write(w io.Writer) {
 		}
 	}
 	for _, name := range s.Skipped {
-		fmt.Fprintf(w, "%s\tskipped: hidden, or left by a system or an editor\n", name)
+		fmt.Fprintf(w, "%s\tskipped: hidden, or not JSON\n", name)
 	}
 	fmt.Fprintf(w, "%v.\n", s)
 }
 
 func (a *app) issueMany(cmd *cobra.Command, b *bulkIssue) error {
+	b.Progress = reportReading(cmd)
 	items, err := b.Read()
-	if err != nil {
+	if errors.Is(err, bulk.ErrNeedsManifest) {
+		return wrongCall("%w", withFlagHint(err))
+	} else if err != nil {
 		return unreadableIsWrongCall(err)
 	}
-	if items = a.tiedTo(items, &err); a.input != "" { // a repeat is compared whole before any of it is sent
-		if items = slices.Values(slices.Collect(items)); err != nil {
-			return err
-		}
+	if err := a.tieToBills(items); err != nil {
+		return err
 	}
 	if b.dryRun {
 		return a.reportBulk(cmd, b, items)
@@ -148,23 +148,31 @@ func (a *app) issueMany(cmd *cobra.Command, b *bulkIssue) error {
 	})
 }
 
-// tiedTo passes the items on, and at their end ties the repeat to the bills among them. A run that could not read
-// them all is not tied, since its repeat must take more than it has seen.
-func (a *app) tiedTo(items iter.Seq[*bulk.Item], err *error) iter.Seq[*bulk.Item] {
-	return func(yield func(*bulk.Item) bool) {
-		bills, whole := sha256.New(), true
-		for item := range items {
-			if whole = whole && !isUnreadItem(item); item.Err == nil && !item.Skipped {
-				fmt.Fprintf(bills, "%q %v %v %d\n", item.Bill.Number, termsOf(item.Bill), item.Bill.File.Checksum, item.Version)
-			}
-			if !yield(item) {
-				return
-			}
+// reportReading says each second how many documents have been read, and ends the reading if the command is interrupted.
+func reportReading(cmd *cobra.Command) bulk.Progress {
+	told := time.Now()
+	return func(read int) error {
+		if time.Since(told) > time.Second {
+			progress("%d documents read so far", read)
+			told = time.Now()
 		}
-		if whole || a.input != "" {
-			*err = a.tieTo(bills.Sum(nil))
+		return cmd.Context().Err()
+	}
+}
+
+// tieToBills ties the repeat to the bills among the items. A run that could not read them all is not tied, since its
+// repeat must take more than it has seen.
+func (a *app) tieToBills(items iter.Seq[*bulk.Item]) error {
+	bills, whole := sha256.New(), true
+	for item := range items {
+		if whole = whole && !isUnreadItem(item); item.Err == nil && !item.Skipped {
+			fmt.Fprintf(bills, "%q %v %v %d\n", item.Bill.Number, termsOf(item.Bill), item.Bill.File.Checksum, item.Version)
 		}
 	}
+	if !whole && a.input == "" {
+		return nil
+	}
+	return a.tieTo(bills.Sum(nil))
 }
 
 // isUnreadItem tells whether an item's file is there, and may well be sound.
@@ -220,7 +228,9 @@ func (a *app) reportBulk(cmd *cobra.Command, b *bulkIssue, items iter.Seq[*bulk.
 			told = time.Now()
 		}
 	}
-	if len(s.Results) == 0 {
+	if len(s.Skipped) > 0 && len(s.Results) == 0 {
+		return withFlagHint(fmt.Errorf("%s: %w", b.Path, bulk.ErrNoDocuments))
+	} else if len(s.Results) == 0 {
 		return fmt.Errorf("%s holds no documents", b.Path)
 	}
 	if s.Unsettled > 0 {

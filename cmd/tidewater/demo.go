@@ -114,7 +114,7 @@ func (d *demo) trade(ctx context.Context) error {
 		return err
 	}
 	if err := d.save("shipper1 issues "+demoBillID+" to bank1", func() (*client.Done, error) {
-		return d.clients["shipper1"].IssueBill(ctx, client.NewBill{File: file, Holder: trade.Party{Member: "bank1"}})
+		return d.clients["shipper1"].IssueBill(ctx, client.NewBill{File: file, Number: file.Number, Holder: trade.Party{Member: "bank1"}, Blank: true})
 	}); err != nil {
 		return err
 	}

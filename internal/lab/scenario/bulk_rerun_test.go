@@ -1,25 +1,26 @@
 package scenario
 
 import (
-	"errors"
+	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
 func TestBulkObjectsToNoIssueThatIsSaved(t *testing.T) {
+	t.Parallel()
 	d := newDesk(t)
 	for _, file := range []struct{ name, content, savedAs string }{
-		{"A.pdf.pdf", "a", "A.pdf"}, {"B.pdf.partial", "b", "B.pdf"}, {"C.pdf.pdf", "c", ""},
 		{"D.pdf", "d", "D"}, {"D2.pdf", "d", "D2"}, {"D3.pdf", "d", ""},
-		{"E.md5", "sum of e", ""}, {"E.pdf", "e", "E"}, {"F.md5", "sum of f", ""}, {"F.pdf", "f", ""},
+		{"e.pdf", "another e", ""}, {"E.pdf", "e", "E"}, {"f.pdf", "another f", ""}, {"F.pdf", "f", ""},
+		{"booking.json", `{"transportDocumentReference": "G", "bookingStatus": "CONFIRMED"}`, "G"},
+		{"cites.json", `{"transportDocumentReference": "H"}`, "H"}, {"unsaved.json", `{"transportDocumentReference": "I"}`, ""},
 	} {
 		if d.write("scan/"+file.name, file.content); file.savedAs != "" {
-			bill := client.NewBill{File: must(document.Parse([]byte(file.content))), Number: file.savedAs, Holder: party("bank1")}
-			must(d.client("shipper1").IssueBill(d.Context(), bill))
+			unread := &document.Document{Checksum: must(document.Parse([]byte(file.content))).Checksum}
+			must(d.client("shipper1").IssueBill(d.Context(), client.NewBill{File: unread, Number: file.savedAs, Holder: party("bank1"), Blank: true}))
 		}
 	}
 	d.write("lines.jsonl", `{"file": "scan/E.pdf", "number": "E", "holder": 7}
@@ -28,13 +29,15 @@ func TestBulkObjectsToNoIssueThatIsSaved(t *testing.T) {
 	d.write("void.jsonl", `{"file": "missing.pdf", "number": "E"}
 {"file": "scan/E.pdf", "number": "E", "version": 3}`)
 	d.script(`
-		shipper1 1 bill issue --from scan --number-from-name --holder bank1 --receipts out => 5 saved (5 of them before), 5 refused
-		shipper1 1 bill issue --from lines.jsonl --holder bank1 => 1 saved (1 of them before), 2 refused; comes first
+		shipper1 1 bill plan --from scan --number-from-name '*.pdf' --holder bank1 --blank --out scan.csv => 0 ready
+		shipper1 1 bill issue --from scan.csv --receipts out => 3 saved (3 of them before), 4 refused
+		shipper1 1 bill issue --from scan --holder bank1 --blank => 2 saved (2 of them before), 1 refused
+		shipper1 1 bill issue --from lines.jsonl --holder bank1 --blank => 1 saved (1 of them before), 2 refused; neither is issued
 		bank1    0 verify out/E.json --file scan/E.pdf
 		bank1    0 list => 5 listed
 		bank1    0 bill surrender shipper1/E --for amendment
 		shipper1 0 bill accept shipper1/E
-		shipper1 1 bill issue --from void.jsonl --holder bank1 => 0 saved; comes first`)
+		shipper1 1 bill issue --from void.jsonl --holder bank1 --blank => 0 saved; neither is issued`)
 }
 
 func TestAnIssueByCommitmentIsRefusedForItsTermsThoughItsNumberIsTaken(t *testing.T) {
@@ -47,17 +50,20 @@ func TestAnIssueByCommitmentIsRefusedForItsTermsThoughItsNumberIsTaken(t *testin
 
 func TestAnIssueThatLacksItsTitleStaysRefused(t *testing.T) {
 	d := newDesk(t)
-	file := must(document.Parse([]byte(`{"transportDocumentReference": "A", "isToOrder": true, "documentParties": {"endorsee": {"partyName": "Nordlicht"}}}`)))
-	issue := func(blank bool) (*client.Done, error) {
-		return d.client("shipper1").IssueBill(d.Context(), client.NewBill{File: file, Holder: party("bank1"), Blank: blank}, client.AtVersion(0))
-	}
-	_, err := issue(false)
-	d.equal("at first", client.ResultOf(err), client.Refused)
-	must(issue(true))
-	known.Bug(t, "refused-issue-turns-saved", func() error {
-		if _, err := issue(false); err == nil {
-			return errors.New("the refused issue got the receipt of the blank one")
+	for number, content := range map[string]string{
+		"A": strings.Replace(d.transportDocument("A"), `"shipper":`, `"endorsee":`, 1),
+		"B": strings.Replace(d.transportDocument("B"), "{", `{"carrierClauses": ["To the order of Ebb Bank"],`, 1),
+		"C": "%PDF",
+	} {
+		issue := func(blank bool) (*client.Done, error) {
+			bill := client.NewBill{File: must(document.Parse([]byte(content))), Number: number, Holder: party("bank1"), Blank: blank}
+			return d.client("shipper1").IssueBill(d.Context(), bill, client.AtVersion(0))
 		}
-		return nil
-	})
+		_, err := issue(false)
+		d.equal("at first", client.ResultOf(err), client.Refused)
+		must(issue(true))
+		_, err = issue(false)
+		d.equal("once the blank bill is saved", client.ResultOf(err), client.Refused)
+		d.equal("the repeat that names its terms", must(issue(true)).Duplicate, true)
+	}
 }

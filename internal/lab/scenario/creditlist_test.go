@@ -9,7 +9,7 @@ func TestTheListOfCreditsHasTheDrawingsThatAwait(t *testing.T) {
 	d := newDesk(t)
 	d.write("doc", "a document")
 	d.script(`
-		shipper1 0 bill issue --file doc --number A --holder bank2
+		shipper1 0 bill issue --file doc --number A --blank --holder bank2
 		bank1    0 credit issue --file doc --number LC --beneficiary shipper2 --nominated bank2 --expiry 2099-01-01
 		shipper2 0 credit present bank1/LC --percent 10 --drawing 1
 		shipper2 0 credit present bank1/LC --percent 10 --drawing 2

@@ -98,7 +98,7 @@ func (w wish) action() client.Action {
 	case trade.OpIssueCredit:
 		a.Document, a.Beneficiary, a.Cap = w.number(), party(w.to), trade.Whole
 	case trade.OpIssueBill:
-		a.Document, a.Holder = w.number(), party(w.to)
+		a.Document, a.Holder, a.Blank = w.number(), party(w.to), true
 	case trade.OpTransfer:
 		a.Holder = party(w.to)
 	case trade.OpAmend:
@@ -131,12 +131,15 @@ func (d *desk) commandDoor() door {
 		if w.op == trade.OpIssueBill && w.version == nil {
 			bulkFiles++
 			name := fmt.Sprint(bulkFiles, ".jsonl")
-			d.write(name, fmt.Sprintf(`{"file": %q, "number": %q, "holder": %q}`, w.file, w.number(), w.to))
+			d.write(name, fmt.Sprintf(`{"file": %q, "number": %q, "holder": %q, "blank": true}`, w.file, w.number(), w.to))
 			return d.runLine(w.member, "tidewater --json bill issue --from "+name, true)
 		}
 		line := fmt.Sprint("tidewater --json ", trade.KindOf(w.op), " ", trade.OpName(w.op))
 		if !w.isIssue() {
 			line += " " + w.id
+		}
+		if w.op == trade.OpIssueBill {
+			line += " --blank"
 		}
 		flags := w.fields()
 		if flags["file"], flags["bill"], flags["ref"] = w.file, w.bill, w.ref; w.version != nil {
@@ -245,6 +248,9 @@ func (d *desk) gatewayDoor() door {
 		}
 		if w.op == trade.OpSurrender {
 			body["for_amendment"] = true
+		}
+		if w.op == trade.OpIssueBill {
+			body["blank"] = true
 		}
 		keys++
 		return posts[w.member](fmt.Sprint("/v1/", trade.KindOf(w.op), "s/", trade.OpName(w.op)), cmp.Or(w.ref, fmt.Sprint("key-", keys)), body)

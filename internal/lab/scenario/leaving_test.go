@@ -34,10 +34,10 @@ func TestTheDocumentsOfMembersThatLeaveAllReachTheirEnd(t *testing.T) {
 	for _, bank := range []string{"bank4", "bank5"} {
 		d.script(strings.ReplaceAll(shorthand.Replace(`
 			shipper1 0 $BILL held-@ --holder @ --endorsee @
-			shipper1 0 $BILL pledged-@ --holder @
+			shipper1 0 $BILL pledged-@ --holder @ --blank
 			@        0 bill pledge shipper1/pledged-@
 			shipper1 0 $BILL order-@ --holder shipper2 --endorsee @
-			shipper1 0 $BILL sold-@ --holder shipper2
+			shipper1 0 $BILL sold-@ --holder shipper2 --blank
 			@        0 $CREDIT own --nominated bank2
 			shipper2 0 credit present @/own --drawing paid --percent 30
 			bank2    0 credit honour @/own
@@ -48,7 +48,7 @@ func TestTheDocumentsOfMembersThatLeaveAllReachTheirEnd(t *testing.T) {
 			shipper2 0 credit present bank3/confirmed-@ --percent 100`), "@", bank))
 	}
 	d.script(shorthand.Replace(`
-		shipper4 0 $BILL carried --holder bank2
+		shipper4 0 $BILL carried --holder bank2 --blank
 		bank2    0 bill surrender shipper4/carried --for amendment
 		bank1    3 bill release shipper1/pledged-bank5 --in-name-of bank5 => only the successor`))
 	d.remove("--remove bank5 --successor bank5=bank1")
@@ -93,7 +93,7 @@ func TestTheDocumentsOfMembersThatLeaveAllReachTheirEnd(t *testing.T) {
 	}
 	d.script(`
 		shipper3 0 bill accept shipper4/carried --in-name-of shipper4
-		shipper3 0 bill issue --file amended --number carried --holder bank2 --in-name-of shipper4 --version 3 --receipt r.json => issue bill shipper4/CARRIED
+		shipper3 0 bill issue --file amended --number carried --blank --holder bank2 --in-name-of shipper4 --version 3 --receipt r.json => issue bill shipper4/CARRIED
 		bank2    0 verify r.json --file amended => shipper3; in the name of shipper4
 		bank2    0 bill surrender shipper4/carried
 		shipper3 0 bill accept shipper4/carried --in-name-of shipper4`)
@@ -108,7 +108,7 @@ func TestTheDocumentsOfMembersThatLeaveAllReachTheirEnd(t *testing.T) {
 func TestACertificateProvesWhoHeldABill(t *testing.T) {
 	newDesk(t).script(shorthand.Replace(`
 		insurer1 0 bill certify shipper1/b --ref early --receipt absent.json
-		shipper1 0 $BILL b --holder bank1
+		shipper1 0 $BILL b --holder bank1 --blank
 		insurer1 0 bill certify shipper1/b --ref held --receipt held.json --json => "holder":"bank1"
 		bank1    0 bill transfer shipper1/b --to bank2 --version 1
 		insurer1 0 bill certify shipper1/b --ref early => Already saved; has not been issued
@@ -123,7 +123,7 @@ func TestACertificateProvesWhoHeldABill(t *testing.T) {
 func TestABillThatMovesIsNeverRefusedACertificate(t *testing.T) {
 	d, ctx := newDesk(t), t.Context()
 	bank, asker := d.client("bank1"), d.client("insurer1")
-	must(d.client("shipper1").IssueBill(ctx, client.NewBill{File: someFile, Number: "B", Holder: party("bank1")}))
+	must(d.client("shipper1").IssueBill(ctx, client.NewBill{File: someFile, Number: "B", Blank: true, Holder: party("bank1")}))
 	moved := make(chan struct{})
 	go func() {
 		defer close(moved)
@@ -142,7 +142,7 @@ func TestABillThatMovesIsNeverRefusedACertificate(t *testing.T) {
 func TestALateDrawingIsFlaggedWhereverItIsShown(t *testing.T) {
 	d := newDesk(t)
 	d.script(shorthand.Replace(`
-		shipper1 0 $BILL b --holder shipper2
+		shipper1 0 $BILL b --holder shipper2 --blank
 		bank1    0 $CREDIT l --nominated bank2
 		shipper2 0 credit present bank1/l --drawing timely --percent 10`))
 	must(d.client("bank1").Amend(t.Context(), "bank1/l", client.Terms{File: someFile, Expiry: entry.TimeOf(time.Now().Add(-time.Hour))}))

@@ -18,7 +18,7 @@ import (
 func (d *desk) writeVoyage(name string, bills int) {
 	var lines strings.Builder
 	for i := range bills {
-		fmt.Fprintf(&lines, `{"document": {"transportDocumentReference": "%s-%05d"}, "holder": "bank%d"}`+"\n", name, i, 1+i%2)
+		fmt.Fprintf(&lines, `{"document": {"transportDocumentReference": "%s-%05d"}, "holder": "bank%d", "blank": true}`+"\n", name, i, 1+i%2)
 	}
 	d.write(name, lines.String())
 }
@@ -33,11 +33,11 @@ func TestBulkIssueReportsEachDocument(t *testing.T) {
 		`{"transportDocumentReference": "../x", "isToOrder": false, "blank": true}`,
 		``,
 		`{"file": "scan/A1.pdf", "number": "b1", "holder": "bank2:c1", "consignee": "bank3"}`,
-		`{"document": {"other": 1}, "number": " B1"}`,
+		`{"document": {"other": 1}, "number": "B5"}`,
 		`{"file": "scan/A1.pdf", "number": "b2", "holdr": "bank2"}`,
 		`{"file": "missing.pdf", "number": "b3"}`,
 		`{"transportDocumentReference": "b4",`,
-		`{"transportDocumentReference": "../X", "isToOrder": false, "blank": true, "x": 1}`,
+		`{"transportDocumentReference": "B4", "blank": true}`,
 	}, "\r\n"))
 	for _, duplicates := range []int{0, 2} {
 		result := d.json("shipper1", "bill issue --from in/lines.jsonl --holder bank1 --receipts out", 1)
@@ -51,10 +51,12 @@ func TestBulkIssueReportsEachDocument(t *testing.T) {
 	d.equal("receipts", len(must(os.ReadDir(d.path("out")))), 2)
 	d.script(`
 		bank4    0 bill show --file in/scan/A1.pdf --proof out/B1.json => bank2:c1; consigned to bank3
-		shipper1 1 bill issue --from in/scan --holder bank1 => --number-from-name; 2 refused
+		shipper1 1 bill issue --from in/scan --holder bank1 --blank => no DCSA transport document; bill plan
+		shipper1 2 bill issue --from in/scan --holder bank1 --blank --number-from-name => bill plan
 		shipper1 1 bill issue --from in/bills.csv --holder bank1 => takes JSON Lines; line 1
 		shipper1 2 bill issue --from in/scan --holder bank1 --receipts in/scan => another folder
-		shipper1 0 bill issue --from in/scan --holder bank1 --number-from-name => shipper1/A1; shipper1/A-2; 2 saved
+		shipper1 0 bill plan --from in/scan --holder bank1 --blank --number-from-name '*.pdf' --out scan.csv => 2 ready
+		shipper1 0 bill issue --from scan.csv => shipper1/A1; shipper1/A-2; 2 saved
 		shipper1 0 bill issue --from samples/voyage.jsonl --holder bank1 => 3 saved`)
 }
 

@@ -22,7 +22,7 @@ func TestReceiptsNeverReplaceDocuments(t *testing.T) {
 	d := newDesk(t)
 	const bill = `{"transportDocumentReference": "A1"}`
 	d.write("in/A1.json", bill)
-	d.write("in/lines.jsonl", `{"file": "A1.json"}`)
+	d.write("in/lines.jsonl", `{"file": "A1.json", "blank": true}`)
 	result := d.json("shipper1", "bill issue --from in/lines.jsonl --holder bank1 --receipts in", 3)
 	d.equal("the document", d.read("in/A1.json"), bill)
 	d.equal("its result", result.Results[0]["result"], "saved")
@@ -43,14 +43,14 @@ func TestThePrintedCommandIssuesAVoidBillAgain(t *testing.T) {
 	d := newDesk(t)
 	d.write("new.pdf", "%PDF")
 	d.script(`
-		shipper1 0 bill issue --file samples/cover.txt --number A1 --holder bank1
+		shipper1 0 bill issue --file samples/cover.txt --number A1 --blank --holder bank1
 		bank1    0 bill surrender shipper1/A1 --for amendment
 		shipper1 0 bill accept shipper1/A1`)
 	leader := d.leader()
 	if err := d.Kill(slices.DeleteFunc(d.Nodes(), func(name string) bool { return name == leader })...); err != nil {
 		t.Fatal(err)
 	}
-	repeat := d.json("shipper1", "--timeout 1s bill issue --file new.pdf --number A1 --holder bank1", 3).Repeat
+	repeat := d.json("shipper1", "--timeout 1s bill issue --file new.pdf --number A1 --blank --holder bank1", 3).Repeat
 	if err := d.Up(t.Context()); err != nil {
 		t.Fatal(err)
 	}
@@ -76,7 +76,7 @@ func TestAFileThatCannotBeReadIsNoVerdict(t *testing.T) {
 		bank1    2 bill show --file missing.json --proof r.json => no such file
 		bank1    2 bill show --file samples/bill.json --proof missing.json => no such file
 		bank1    2 verify r.json --file samples/ => is a directory
-		shipper1 2 bill issue --file missing.json --holder bank1
+		shipper1 2 bill issue --file missing.json --blank --holder bank1
 		shipper1 2 bill issue --from missing.jsonl --holder bank1
 		bank1    2 record put k --value-file missing
 		bank1    2 propose file missing.json
@@ -92,8 +92,8 @@ func TestADocumentVerifiesUnderAnyName(t *testing.T) {
 	d.write("a.json", d.read("a.txt"))
 	d.write("b.json", `{"number": "A2",}`)
 	d.script(`
-		shipper1 1 bill issue --file a.json --number A1 --holder bank1 => line 1
-		shipper1 0 bill issue --file a.txt --number A1 --holder bank1 --receipt r.json
+		shipper1 1 bill issue --file a.json --number A1 --blank --holder bank1 => line 1
+		shipper1 0 bill issue --file a.txt --number A1 --blank --holder bank1 --receipt r.json
 		bank1    0 verify r.json --file a.json => matches
 		bank1    0 bill show --file a.json --proof r.json => live document
 		bank1    1 verify r.json --file b.json => not the document; line 1`)

@@ -15,7 +15,7 @@ func TestNoCommandLosesASalt(t *testing.T) {
 	for _, name := range []string{"a", "b", "amended"} {
 		d.write(name+".txt", "the bill "+name)
 	}
-	first := d.json("shipper1", "bill issue --file a.txt --number A --holder bank1 --receipt r.json", 0)
+	first := d.json("shipper1", "bill issue --file a.txt --number A --blank --holder bank1 --receipt r.json", 0)
 
 	spoilt := strings.Replace(d.read("r.json"), `"entry"`, "\"ent\nry\"", 1)
 	d.write("spoilt.json", spoilt)
@@ -23,7 +23,7 @@ func TestNoCommandLosesASalt(t *testing.T) {
 		bank1 2 receipt %d --receipt spoilt.json => would be lost
 		bank1 2 record put k v --receipt spoilt.json => would be lost
 		bank1 2 consistency r.json r.json --out spoilt.json => would be lost
-		shipper1 0 bill issue --file b.txt --number B --holder bank1 --receipt r.json => is kept as r.at-%[1]d.json
+		shipper1 0 bill issue --file b.txt --number B --blank --holder bank1 --receipt r.json => is kept as r.at-%[1]d.json
 		bank1 0 bill show --file a.txt --proof r.at-%[1]d.json
 		bank1 0 record put k v
 		bank1 2 record get k --out r.json => would be lost
@@ -32,12 +32,12 @@ func TestNoCommandLosesASalt(t *testing.T) {
 		t.Error("a receipt that does not parse was replaced")
 	}
 
-	d.write("voyage.jsonl", `{"file": "a.txt", "number": "V"}`)
+	d.write("voyage.jsonl", `{"file": "a.txt", "number": "V", "blank": true}`)
 	d.script(`
 		shipper1 0 bill issue --from voyage.jsonl --holder bank1 --receipts receipts
 		bank1 0 bill surrender shipper1/V --for amendment
 		shipper1 0 bill accept shipper1/V
-		shipper1 0 bill issue --file amended.txt --number V --holder bank1 --receipt receipts/V.json
+		shipper1 0 bill issue --file amended.txt --number V --blank --holder bank1 --receipt receipts/V.json
 		shipper1 0 bill issue --from voyage.jsonl --holder bank1 --receipts receipts => void since
 		bank1 0 bill show --file amended.txt --proof receipts/V.json`)
 	void := must(filepath.Glob(d.path("receipts/V.at-*.json")))
@@ -115,10 +115,10 @@ func TestAPrintedRepeatSavesTheBytesThatWereGivenOrNothing(t *testing.T) {
 		}
 	}
 
-	d.write("bills", `{"number": "B1", "document": {"goods": "the coffee"}}`)
+	d.write("bills", `{"number": "B1", "blank": true, "document": {"goods": "the coffee"}}`)
 	for file, repeat := range map[string]string{
 		"bills":       d.shell("shipper1", "tidewater bill issue --from bills --holder bank2 2>&1 >/dev/full | tail -n 1", 0),
-		"bill":        repeatOf("tidewater bill issue --file bill --number A1 --holder bank2 --as " + d.Profile("shipper1")),
+		"bill":        repeatOf("tidewater bill issue --file bill --number A1 --blank --holder bank2 --as " + d.Profile("shipper1")),
 		"action.json": d.shell("bank1", "tidewater propose file action.json 2>&1 >/dev/full | tail -n 1", 0),
 	} {
 		given := d.read(file)

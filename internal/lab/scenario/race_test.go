@@ -67,7 +67,7 @@ func TestOneOfHundredRacersWinsAcrossFailover(t *testing.T) {
 	carrier, racers := d.client("shipper1"), d.racingClients("bank2")
 	must(d.client("bank1").IssueCredit(ctx, "L", trade.CreditParties{Beneficiary: party("bank2")}, client.Terms{File: someFile, Expiry: trade.MaxExpiry}))
 	for round, moment := range []time.Duration{0, time.Millisecond, 3 * time.Millisecond, 10 * time.Millisecond} {
-		id := must(carrier.IssueBill(ctx, client.NewBill{File: someFile, Number: fmt.Sprint(round), Holder: party("bank2")})).Event.Document
+		id := must(carrier.IssueBill(ctx, client.NewBill{File: someFile, Number: fmt.Sprint(round), Blank: true, Holder: party("bank2")})).Event.Document
 		var winners sync.Map // by position, since every pledge is the same write, and each gets its receipt
 		d.killLeaderDuring(moment, 100, func(racer int) {
 			action := client.Action{HasVersion: true, Event: trade.Event{Op: trade.OpPledge, Document: id, Version: 1}}

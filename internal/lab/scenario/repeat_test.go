@@ -42,7 +42,7 @@ func TestTheSDKRefusesNoHonourThatIsOrWillBeSaved(t *testing.T) {
 func TestThePrintedCommandPicksNoNewVersion(t *testing.T) {
 	d := newDesk(t)
 	transfer := d.json("bank1", "bill transfer shipper1/B --to bank2", 3).Repeat
-	d.shell("shipper1", "tidewater bill issue --file samples/cover.txt --number B --holder bank1", 0)
+	d.shell("shipper1", "tidewater bill issue --file samples/cover.txt --number B --blank --holder bank1", 0)
 	present := d.json("bank1", "credit present bank3/L --bill shipper1/B --percent 5", 3).Repeat
 	d.shell("bank1", transfer, 0, `"duplicate":false`)
 	d.script(`
@@ -55,8 +55,8 @@ func TestThePrintedCommandPicksNoNewVersion(t *testing.T) {
 func TestRepeatsOfACallThatReadNothingAgreeOnAVersion(t *testing.T) {
 	d, ctx := newDesk(t), t.Context()
 	d.script(`
-		shipper1 0 bill issue --file samples/cover.txt --number A --holder bank1
-		shipper1 0 bill issue --file samples/cover.txt --number B --holder bank1`)
+		shipper1 0 bill issue --file samples/cover.txt --number A --blank --holder bank1
+		shipper1 0 bill issue --file samples/cover.txt --number B --blank --holder bank1`)
 	bank := d.client("bank1")
 	d.equal("stopping", d.Stop(d.Nodes()...), nil)
 	command := strings.Replace(d.json("bank1", "--timeout 300ms bill transfer shipper1/A --to bank2", 3).Repeat, "--timeout 300ms", "", 1)
@@ -79,9 +79,13 @@ func TestABulkRerunIssuesNothingThatItRefused(t *testing.T) {
 	d := newDesk(t)
 	d.write("a.pdf", "the true bill")
 	d.write("b.pdf", "another bill, misnumbered")
-	d.write("first.jsonl", `{"file": "a.pdf", "number": "A1", "holder": "bank1"}`+"\n"+`{"file": "b.pdf", "number": "A1", "holder": "bank2"}`)
-	d.write("second.jsonl", `{"file": "b.pdf", "number": "A1", "holder": "bank1"}`)
+	const first, second = `{"file": "a.pdf", "number": "A1", "holder": "bank1", "blank": true}`, `{"file": "b.pdf", "number": "A1", "holder": "bank1", "blank": true}`
+	d.write("true.jsonl", first)
+	d.write("first.jsonl", first+"\n"+second)
+	d.write("second.jsonl", second)
 	d.script(`
+		shipper1 1 bill issue --from first.jsonl => 0 saved; 2 refused
+		shipper1 0 bill issue --from true.jsonl
 		shipper1 1 bill issue --from first.jsonl => 1 saved; 1 refused
 		shipper1 1 bill issue --from second.jsonl
 		bank1    0 bill surrender shipper1/A1 --for amendment
@@ -100,7 +104,7 @@ func TestAVoidBillsOwnDocumentIsNotCalledIssued(t *testing.T) {
 		shipper1 0 $ISSUE --version 0 => Void, and not issued again
 		shipper1 0 $ISSUE --version 3 => Saved
 		shipper1 0 $ISSUE => Already saved
-		bank1    0 bill show shipper1/A1 --json => "state":"active"; "version":4`, "$ISSUE", "bill issue --file samples/cover.txt --number A1 --holder bank1"))
+		bank1    0 bill show shipper1/A1 --json => "state":"active"; "version":4`, "$ISSUE", "bill issue --file samples/cover.txt --number A1 --blank --holder bank1"))
 }
 
 func TestARefusedRequestIsNeverSaved(t *testing.T) {
@@ -114,14 +118,14 @@ func TestARefusedRequestIsNeverSaved(t *testing.T) {
 	}
 	file := func(text string) object { return object{"base64": []byte(text)} }
 	d.shell("bank1", "tidewater credit issue --file samples/credit.txt --number L --beneficiary shipper2 --expiry 2999-01-01 --tolerance 10", 0)
-	issue := is("saved", carrier("/v1/bills/issue", "", object{"file": file("the true bill"), "number": "B", "holder": "shipper3"}))
-	mistake := is("refused", carrier("/v1/bills/issue", "", object{"file": file("misnumbered"), "number": "B", "holder": "shipper3"}))
+	issue := is("saved", carrier("/v1/bills/issue", "", object{"blank": true, "file": file("the true bill"), "number": "B", "holder": "shipper3"}))
+	mistake := is("refused", carrier("/v1/bills/issue", "", object{"blank": true, "file": file("misnumbered"), "number": "B", "holder": "shipper3"}))
 	d.script(`
 		shipper3 0 bill surrender shipper1/B --for amendment
 		shipper1 0 bill accept shipper1/B`)
 	is("refused", mistake.again())
 	d.equal("the void bill's issue says so", strings.Contains(is("saved", issue.again()).text, "Void:true"), true)
-	is("saved", carrier("/v1/bills/issue", "", object{"file": file("amended"), "number": "B", "holder": "shipper3", "version": 3}))
+	is("saved", carrier("/v1/bills/issue", "", object{"blank": true, "file": file("amended"), "number": "B", "holder": "shipper3", "version": 3}))
 
 	present := object{"id": "bank1/L", "bills": []string{"shipper1/B"}, "percent": "50", "drawing": "D"}
 	open := is("not now", seller("/v1/credits/present", "open", present))

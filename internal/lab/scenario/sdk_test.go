@@ -29,7 +29,7 @@ func TestEveryEventThroughSDK(t *testing.T) {
 	saved("confirm credit bank1/C")(bank.Confirm(ctx, credit))
 	saved("propose to cancel credit bank1/C")(issuer.CancelCredit(ctx, credit))
 	saved("reject the pending amendment or cancellation of credit bank1/C")(bank.RejectAmendment(ctx, credit))
-	saved("issue bill shipper1/B to shipper1: to order, blank")(carrier.IssueBill(ctx, client.NewBill{File: file, Number: "b", Holder: party("shipper1")}))
+	saved("issue bill shipper1/B to shipper1: to order, blank")(carrier.IssueBill(ctx, client.NewBill{File: file, Number: "b", Blank: true, Holder: party("shipper1")}))
 	saved("transfer bill shipper1/B to shipper2")(carrier.Transfer(ctx, bill, party("shipper2")))
 	saved("endorse bill shipper1/B to bank1 by name")(seller.Endorse(ctx, bill, trade.Endorsement{Endorsee: party("bank1"), Named: true}))
 	saved("present drawing 1 of credit bank1/C for 50%, with bill shipper1/B")(seller.Present(ctx, credit, client.Presentation{Drawing: "1", Share: trade.Whole / 2, Bills: []string{bill}}))

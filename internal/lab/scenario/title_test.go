@@ -14,8 +14,8 @@ func TestABulkLineNamesItsOwnParties(t *testing.T) {
 	d := newDesk(t)
 	d.write("lines.jsonl", `{"transportDocumentReference": "A", "isToOrder": true, "holder": "bank2", "endorsee": "bank3"}
 {"transportDocumentReference": "B", "isToOrder": false, "Holder": "bank4:c", "consignee": "bank5"}
-{"document": {"transportDocumentReference": "C"}, "issueTo": {"partyName": "Ebb"}, "holder": "bank3"}
-{"transportDocumentReference": "D"}`)
+{"document": {"transportDocumentReference": "C"}, "issueTo": {"partyName": "Ebb"}, "holder": "bank3", "blank": true}
+{"transportDocumentReference": "D", "blank": true}`)
 	d.script(`
 		shipper1 0 bill issue --from lines.jsonl --holder bank1 --dry-run --receipts out => A to bank2: to the order of bank3; D to bank1; 4 would be sent
 		bank1    1 bill show shipper1/A
@@ -26,38 +26,35 @@ func TestABulkLineNamesItsOwnParties(t *testing.T) {
 		bank1    0 bill show shipper1/D --json => "holder":"bank1"`)
 	d.shell("bank1", "test ! -e out", 0)
 
-	d.write("one.json", `{"transportDocumentReference": "E", "holder": "bank2"}`)
+	d.write("one.json", strings.Replace(d.transportDocument("E"), "{", `{"holder": "bank2",`, 1))
 	d.script(`
 		shipper1 1 bill issue --file one.json --holder bank1 => names bank2 as its holder
 		shipper1 0 bill issue --file one.json --dry-run => E to bank2
 		shipper1 0 bill issue --file one.json => Saved; to bank2`)
 }
 
-func TestLitterInAFolderIsNotIssued(t *testing.T) {
-	d := newDesk(t)
-	for _, name := range []string{"A1.pdf", "A1 (1).pdf", "A1 - Copy.pdf", "Thumbs.db", "desktop.ini", "~$manifest.xlsx", "manifest.xlsx", "A2.pdf.crdownload", "A1.pdf~"} {
-		d.write("scan/"+name, "content of "+name)
-	}
-	d.shell("bank1", "mkfifo scan/A3.pdf", 0)
-	d.script(`
-		shipper1 1 bill issue --from scan --number-from-name --holder bank1 => 1 saved; 4 refused; Thumbs.db; skipped
-		bank1    0 list => shipper1/A1; 1 listed`)
+// transportDocument returns a whole one that is plainly to bearer.
+func (d *desk) transportDocument(number string) string {
+	return strings.Replace(d.read("samples/bill.json"), "TWL-2027-000117", number, 1)
 }
 
 func TestBearerMustBeAskedFor(t *testing.T) {
 	d := newDesk(t)
 	bill := d.read("samples/bill.json")
 	d.write("endorsed.json", strings.Replace(bill, `"shipper":`, `"endorsee":`, 1))
+	d.write("displayed.json", strings.Replace(bill, "{", `{"displayedToOrderText": ["TO ORDER OF SHIPPER"],`, 1))
 	d.write("waybill.json", strings.Replace(bill, `"BOL"`, `"SWB"`, 1))
 	d.write("voided.json", strings.Replace(bill, `"ISSUED"`, `"VOIDED"`, 1))
 	d.script(`
 		shipper1 2 bill issue --file samples/bill-straight.json --holder bank1 => Nordlicht; --consignee
 		shipper1 2 bill issue --file endorsed.json --holder bank1 => Quirino; --blank
-		shipper1 2 bill issue --file samples/cover.txt --number C --straight --holder bank1 => no consignee
+		shipper1 2 bill issue --file samples/cover.txt --number C --straight --holder bank1 => does not give the title
+		shipper1 2 bill issue --file samples/cover.txt --number C --holder bank1 => does not give the title; --blank
+		shipper1 2 bill issue --file displayed.json --holder bank1 => displayedToOrderText; --endorsee
 		shipper1 1 bill issue --file waybill.json --holder bank1 => sea waybill
 		shipper1 1 bill issue --file voided.json --holder bank1 --json => VOIDED; "result":"refused"
 		bank1    0 list => 0 listed`)
-	for _, name := range []string{"samples/bill-straight.json", "endorsed.json", "waybill.json", "voided.json"} {
+	for _, name := range []string{"samples/bill-straight.json", "endorsed.json", "displayed.json", "waybill.json", "voided.json"} {
 		_, err := d.client("shipper1").IssueBill(t.Context(), client.NewBill{File: must(document.Read(d.path(name))), Holder: party("bank1")})
 		d.equal(name, client.ResultOf(err), client.Refused)
 	}
@@ -85,9 +82,9 @@ func TestAnIssuanceRequestIssuesTheDocumentInside(t *testing.T) {
 		shipper1 0 bill issue --file samples/bill.json --holder bank1 => Already saved`)
 
 	// A bill that commits to its whole request still verifies, and its receipt can be had again.
-	d.write("old.json", request(`{"transportDocumentReference": "OLD"}`))
+	d.write("old.json", request(d.transportDocument("OLD")))
 	whole := &document.Document{Checksum: must(document.Read(d.path("old.json"))).Checksum}
-	done := must(d.client("shipper1").IssueBill(t.Context(), client.NewBill{File: whole, Number: "OLD", Holder: trade.Party{Member: "bank1"}}))
+	done := must(d.client("shipper1").IssueBill(t.Context(), client.NewBill{File: whole, Number: "OLD", Blank: true, Holder: trade.Party{Member: "bank1"}}))
 	d.write("old-receipt.json", string(done.Receipt().Marshal()))
 	d.script(`
 		bank1    0 verify old-receipt.json --file old.json => matches
@@ -102,17 +99,18 @@ func TestAnIssueThatAnEarlierReleaseSavedCanBeRepeatedThoughItsFileIsNowRefused(
 		d.write("bills/"+number+".json", fmt.Sprintf(`{"blNumber": %q, "masterBill": {"transportDocumentReference": "M77"}}`, number))
 	}
 	unchecked := &document.Document{Checksum: must(document.Parse([]byte(d.read("bills/H1.json")))).Checksum, JSON: true}
-	must(d.client("shipper1").IssueBill(d.Context(), client.NewBill{File: unchecked, Number: "H1", Holder: party("bank1")}))
+	must(d.client("shipper1").IssueBill(d.Context(), client.NewBill{File: unchecked, Number: "H1", Blank: true, Holder: party("bank1")}))
 	d.write("other.json", `{"masterBill": {"transportDocumentReference": "M77"}}`)
 	d.script(`
-		shipper1 0 bill issue --file bills/H1.json --number H1 --holder bank1 --json => "duplicate":true
-		shipper1 1 bill issue --from bills --number-from-name --holder bank1 --receipts out => 1 refused; M77
-		shipper1 1 bill issue --file other.json --number H1 --holder bank1 => M77
+		shipper1 0 bill issue --file bills/H1.json --number H1 --holder bank1 --blank --json => "duplicate":true
+		shipper1 1 bill plan --from bills --number-from-name '*.json' --holder bank1 --blank --out bills.csv => 0 ready; M77
+		shipper1 1 bill issue --from bills.csv --receipts out => 1 refused; M77
+		shipper1 1 bill issue --file other.json --number H1 --holder bank1 --blank => M77
 		bank1    1 bill show shipper1/H2
 		bank1    0 bill surrender shipper1/H1 --for amendment
 		shipper1 0 bill accept shipper1/H1
-		shipper1 1 bill issue --file bills/H1.json --number H1 --holder bank1 --version 3 => M77
-		shipper1 0 bill issue --file bills/H1.json --number H1 --holder bank1 --version 0 --json => "duplicate":true`)
+		shipper1 1 bill issue --file bills/H1.json --number H1 --holder bank1 --blank --version 3 => M77
+		shipper1 0 bill issue --file bills/H1.json --number H1 --holder bank1 --blank --version 0 --json => "duplicate":true`)
 	d.shell("bank1", "test -s out/H1.json", 0)
 }
 
@@ -125,19 +123,24 @@ func TestAnIssueWhosePartiesAnEarlierReleaseDidNotReadCanBeRepeated(t *testing.T
 		must(d.client("shipper1").IssueBill(d.Context(), bill))
 	}
 	issueUnread("coded.json", coded, client.NewBill{Number: "A", Endorsee: party("bank2")})
-	issueUnread("bills/B.json", `{"transportDocumentStatus": "VOIDED"}`, client.NewBill{Number: "B"})
-	issueUnread("bills/C.json", `{"consignee": 4711}`, client.NewBill{Number: "C"})
-	issueUnread("bills/D.json", `{"isToOrder": false}`, client.NewBill{Number: "D"})
+	issueUnread("bills/B.json", `{"transportDocumentStatus": "VOIDED"}`, client.NewBill{Number: "B", Blank: true})
+	issueUnread("bills/C.json", `{"consignee": 4711}`, client.NewBill{Number: "C", Blank: true})
+	issueUnread("bills/D.json", `{"isToOrder": false}`, client.NewBill{Number: "D", Blank: true})
 	d.write("bills/E.json", `{"consignee": 4712}`)
+	d.write("lines", `{"file": "bills/B.json"}
+{"file": "bills/C.json"}
+{"file": "bills/D.json"}
+{"file": "bills/E.json"}`)
 	d.script(`
 		shipper1 0 bill issue --file coded.json --number A --holder bank1 --endorsee bank2 --json => "duplicate":true
 		shipper1 1 bill issue --file coded.json --number A --holder bank1 --endorsee bank4 => names bank3
 		shipper1 1 bill issue --file coded.json --number E --holder bank1 --endorsee bank2 => names bank3
-		shipper1 0 bill issue --file bills/B.json --number B --holder bank1 --json => "duplicate":true
-		shipper1 1 bill issue --from bills --number-from-name --holder bank1 => 3 saved (3 of them before), 1 refused; --blank
+		shipper1 0 bill issue --file bills/B.json --number B --holder bank1 --blank --json => "duplicate":true
+		shipper1 1 bill issue --from lines --number-from-name --holder bank1 => 0 saved (0 of them before), 4 refused; --blank
+		shipper1 1 bill issue --from lines --number-from-name --holder bank1 --blank => 3 saved (3 of them before), 1 refused; its own line
 		bank1    1 bill show shipper1/E
 		bank1    0 bill surrender shipper1/C --for amendment
 		shipper1 0 bill accept shipper1/C`)
 	d.write("again.jsonl", `{"file": "bills/C.json", "number": "C", "version": 3}`)
-	d.script(`shipper1 1 bill issue --from again.jsonl --holder bank1 => not which member`)
+	d.script(`shipper1 1 bill issue --from again.jsonl --holder bank1 --blank => its own line`)
 }

@@ -105,16 +105,16 @@ func TestIssueIsRepeatableAndVoidIsReported(t *testing.T) {
 	d.shell("shipper1", "tidewater member key add second", 0)
 	d.script(strings.ReplaceAll(`
 		shipper1 0 bill issue --file samples/bill.json --holder bank1 --receipt first.json => Saved
-		shipper1 0 bill issue --file windows.json --holder bank1 --receipt again.json --as second => Already saved
-		shipper1 1 bill issue --file amended.json --holder bank1 => is active
-		shipper1 1 bill issue --file bill.pdf --number ' twl-2027-000117' --holder bank1 => is active
-		shipper1 1 bill issue --file bill.pdf --number 'TWL-2027-ООО117' --holder bank1 => U+041E
+		shipper1 0 bill issue --file windows.json --blank --holder bank1 --receipt again.json --as second => Already saved
+		shipper1 1 bill issue --file amended.json --blank --holder bank1 => is active
+		shipper1 1 bill issue --file bill.pdf --number ' twl-2027-000117' --blank --holder bank1 => is active
+		shipper1 1 bill issue --file bill.pdf --number 'TWL-2027-ООО117' --blank --holder bank1 => U+041E
 		shipper1 1 bill issue --file samples/bill.json --number OTHER --holder bank1 => transportDocumentReference
 		shipper1 1 bill issue --file samples/bill.json --holder bank1 --consignee bank2 => is to order
-		shipper1 1 bill issue --file twice.json --holder bank1 => line 6: duplicate key "isToOrder"
-		shipper1 2 bill issue --file bill.pdf --holder bank1 => --number
-		shipper1 2 bill issue --file bill.pdf --number P1 --holder bank1 --receipt bill.pdf => would replace
-		shipper1 0 bill issue --file bill.pdf --number P1 --holder bank1 --receipt pdf.json
+		shipper1 1 bill issue --file twice.json --blank --holder bank1 => line 6: duplicate key "isToOrder"
+		shipper1 2 bill issue --file bill.pdf --blank --holder bank1 => --number
+		shipper1 2 bill issue --file bill.pdf --number P1 --blank --holder bank1 --receipt bill.pdf => would replace
+		shipper1 0 bill issue --file bill.pdf --number P1 --blank --holder bank1 --receipt pdf.json
 		bank2    0 bill show --file bill.pdf --proof pdf.json => live
 		bank2    0 bill show --file windows.json --proof first.json => live; bank1
 		bank2    1 bill show --file amended.json --proof first.json => not the document
@@ -128,9 +128,9 @@ func TestIssueIsRepeatableAndVoidIsReported(t *testing.T) {
 		shipper1 0 bill accept $B
 		bank2    1 bill show --file samples/bill.json --proof first.json --json => "state":"void"
 		shipper1 2 bill issue --file samples/bill.json --holder bank1 => is now void
-		shipper1 1 bill issue --file amended.json --holder bank4 => only to the party that surrendered it
-		shipper1 0 bill issue --file amended.json --holder bank3 --receipt amended-receipt.json => Saved
-		shipper1 0 bill issue --file amended.json --holder bank3 --as second => Already saved
+		shipper1 1 bill issue --file amended.json --blank --holder bank4 => only to the party that surrendered it
+		shipper1 0 bill issue --file amended.json --blank --holder bank3 --receipt amended-receipt.json => Saved
+		shipper1 0 bill issue --file amended.json --blank --holder bank3 --as second => Already saved
 		bank2    1 bill show --file samples/bill.json --proof first.json => is void; Another document
 		bank2    0 bill show --file amended.json --proof amended-receipt.json => live; bank3
 		bank2    0 bill history $B => 7 of 7 events`, "$B", "shipper1/TWL-2027-000117"))
@@ -226,7 +226,7 @@ func TestPublishedEndorsementChains(t *testing.T) {
 			actors = append(actors, actor)
 			switch link.ActionCode {
 			case "ISSUE":
-				d.shell(actor, fmt.Sprint("tidewater bill issue --file ", path, " --number ", number, " --holder ", cast(link.Recipient), " --consignee ", consignee), 0)
+				d.shell(actor, fmt.Sprint("tidewater bill issue --file samples/cover.txt --number ", number, " --holder ", cast(link.Recipient), " --consignee ", consignee), 0)
 			case "TRANSFER":
 				d.shell(actor, "tidewater bill surrender "+id, 1, "consignee")
 				d.shell(actor, fmt.Sprint("tidewater bill transfer ", id, " --to ", cast(link.Recipient)), 0)

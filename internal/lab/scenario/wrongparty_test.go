@@ -18,14 +18,14 @@ func TestNoCommandGivesMoneyOrTitleToTheWrongParty(t *testing.T) {
 		bank2    0 bill transfer shipper1/owned --to bank1
 		bank1    0 bill surrender shipper1/owned --for amendment
 		shipper1 0 bill accept shipper1/owned
-		shipper1 1 bill issue --file amended --number owned --holder bank3
+		shipper1 1 bill issue --file amended --number owned --blank --holder bank3
 		shipper1 0 bill issue --file amended --number owned --holder bank1 --endorsee bank1`))
 	d.script(shorthand.Replace(`
 		bank1    1 credit issue --file samples/credit.txt --beneficiary shipper2 --expiry 2001-01-01 --number stale
 		bank1    0 $CREDIT l --nominated bank2
 		bank3    0 $CREDIT m
 		bank2    1 credit confirm bank1/l
-		shipper1 0 $BILL sold --holder shipper2
+		shipper1 0 $BILL sold --holder shipper2 --blank
 		shipper2 0 credit present bank1/l --drawing 1 --percent 10 --bill shipper1/sold
 		bank1    0 credit refuse bank1/l --drawing 1
 		bank2    1 credit honour bank1/l --drawing 1
@@ -48,9 +48,9 @@ func TestOneProposalCannotRelabelAReleaseAndRaiseTheRules(t *testing.T) {
 func TestASuccessorIssuesInBulkInItsLeaversName(t *testing.T) {
 	d := newDesk(t)
 	d.write("amended", "the amended bill")
-	d.write("lines", `{"file": "amended", "number": "B", "holder": "bank1", "version": 3}`)
+	d.write("lines", `{"file": "amended", "number": "B", "holder": "bank1", "blank": true, "version": 3}`)
 	d.script(shorthand.Replace(`
-		shipper4 0 $BILL b --holder bank1
+		shipper4 0 $BILL b --holder bank1 --blank
 		bank1    0 bill surrender shipper4/b --for amendment
 		shipper4 0 bill accept shipper4/b`))
 	d.remove("--remove shipper4 --successor shipper4=shipper1")

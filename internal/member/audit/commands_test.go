@@ -80,7 +80,7 @@ func TestAnAuditorFollowsALedgerThroughAChangeOfNodes(t *testing.T) {
 	s := newShell(t, network.Dir)
 	s.check(os.Mkdir(s.path("receipts"), 0o755))
 	s.write("bill.json", []byte(`{"transportDocumentReference":"TW-1","isToOrder":true,"weight":12}`))
-	s.run(0, "bill issue --as net/members/shipper1 --file bill.json --holder bank1 --receipt receipts/issue.json")
+	s.run(0, "bill issue --as net/members/shipper1 --file bill.json --number TW-1 --blank --holder bank1 --receipt receipts/issue.json")
 	s.run(0, "export $AS --out ledger")
 	s.run(0, "anchor $AS --out anchor.json")
 	var watched bytes.Buffer

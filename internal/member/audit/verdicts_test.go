@@ -20,7 +20,7 @@ func TestWhatAnExportCannotTellIsNoVerdict(t *testing.T) {
 	s.check(os.MkdirAll(s.path("receipts"), 0o700))
 	s.check(os.MkdirAll(s.path("elsewhere"), 0o700))
 	s.write("bill.txt", []byte("a bill"))
-	s.run(0, "bill issue --as net/members/shipper1 --file bill.txt --number A --holder bank1 --receipt receipts/old.json")
+	s.run(0, "bill issue --as net/members/shipper1 --file bill.txt --number A --blank --holder bank1 --receipt receipts/old.json")
 	s.run(0, "export $AS --out ledger")
 	s.run(0, "record put key value --as net/members/bank1 --receipt elsewhere/new.json")
 	for _, line := range []string{"verify elsewhere/new.json", "consistency receipts/old.json elsewhere/new.json", "receipt 1000"} {

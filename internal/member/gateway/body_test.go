@@ -38,7 +38,7 @@ func TestDocumentsOfUnknownLengthTakeOnlyTheirSize(t *testing.T) {
 			}
 			statuses <- status
 		}()
-		_, _ = fmt.Fprintf(sender, `{"holder":"bank1","number":"N%d","file":{"json":["%s"]}`, i, strings.Repeat("a", 300_000)) // the status tells of a failure
+		_, _ = fmt.Fprintf(sender, `{"holder":"bank1","blank":true,"number":"N%d","file":{"json":["%s"]}`, i, strings.Repeat("a", 300_000)) // the status tells of a failure
 		senders = append(senders, sender)
 	}
 	for _, sender := range senders {
@@ -56,7 +56,7 @@ func TestALargeBodyIsAsStrictAsASmallOne(t *testing.T) {
 	g := serveAlone(t)
 	large := `{"json":["` + strings.Repeat("a", maxBody) + `"]}`
 	issue := func(rest string) answer {
-		return g.send(t, "/v1/bills/issue", `{"holder":"bank1","number":"A",`+rest+`}`)
+		return g.send(t, "/v1/bills/issue", `{"blank":true,"holder":"bank1","number":"A",`+rest+`}`)
 	}
 	issue(`"holder":"bank2","file":`+large).is(t, 400, "refused", "malformed", "duplicate")
 	issue(`"file":{"json":{}},"file":`+large).is(t, 400, "refused", "malformed", "duplicate")
@@ -68,7 +68,7 @@ func TestALargeBodyIsAsStrictAsASmallOne(t *testing.T) {
 	receipt := mustEncode(json.Marshal(issue(`"file":` + large).body["receipt"]))
 	expect(t, g.ok(t, "/v1/bills/check", "\ufeff"+`{"receipt":`+string(receipt)+`,"file":`+large+`}`), object{"live": true})
 
-	keys := bytes.NewBufferString(`{"holder":"bank1","number":"KEYS","file":{"json":{"":0`)
+	keys := bytes.NewBufferString(`{"holder":"bank1","blank":true,"number":"KEYS","file":{"json":{"":0`)
 	for i := range 300_000 {
 		fmt.Fprintf(keys, `,"%d":0`, i)
 	}
@@ -90,6 +90,14 @@ func TestBearerMustBeAskedFor(t *testing.T) {
 	g.send(t, "/v1/bills/issue", body).is(t, 400, "refused", "malformed", "Nordlicht")
 	body["blank"] = true
 	g.ok(t, "/v1/bills/issue", body)
+
+	scan := object{"holder": "bank1", "number": "A1", "file": file("%PDF")}
+	g.send(t, "/v1/bills/issue", scan).is(t, 400, "refused", "malformed", "does not give the title")
+	cites := object{"holder": "bank1", "blank": true, "file": file(`{"transportDocumentReference": "A2", "isToOrder": true}`)}
+	g.send(t, "/v1/bills/issue", cites).is(t, 400, "refused", "malformed", "number must be given")
+	plain, err := os.ReadFile("../../../samples/bill.json")
+	check(t, err)
+	g.ok(t, "/v1/bills/issue", object{"holder": "bank1", "file": file(string(plain))})
 }
 
 func TestBehindAProxy(t *testing.T) {

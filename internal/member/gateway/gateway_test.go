@@ -222,7 +222,7 @@ func (w *world) proofsAndStatus(t *testing.T) {
 func (w *world) retries(t *testing.T) {
 	const bill = "shipper1/B-2"
 	bank := w.as("bank1")
-	w.as("shipper1").ok(t, "/v1/bills/issue", object{"file": file("bill 2"), "number": "B-2", "holder": "bank1"})
+	w.as("shipper1").ok(t, "/v1/bills/issue", object{"blank": true, "file": file("bill 2"), "number": "B-2", "holder": "bank1"})
 	first := bank.ok(t, "/v1/bills/transfer", at(bill, 1, object{"to": "bank2"}))
 	w.as("bank2").ok(t, "/v1/bills/transfer", at(bill, 2, object{"to": "bank1"}))
 	expect(t, w.twice(t, "bank1", "/v1/bills/transfer", at(bill, 1, object{"to": "bank2"})), object{"position": first["position"], "duplicate": true})
@@ -243,7 +243,7 @@ func (w *world) retries(t *testing.T) {
 func (w *world) documents(t *testing.T) {
 	carrier := w.as("shipper1")
 	issue := func(number, file string) answer {
-		return carrier.send(t, "/v1/bills/issue", `{"holder":"bank1",`+number+`"file":`+file+`}`)
+		return carrier.send(t, "/v1/bills/issue", `{"blank":true,"holder":"bank1",`+number+`"file":`+file+`}`)
 	}
 	dcsa, err := os.ReadFile("../../../samples/bill.json")
 	check(t, err)
@@ -256,7 +256,7 @@ func (w *world) documents(t *testing.T) {
 	pdf := strings.Repeat("%PDF\x00\xff\r\n", maxBody)
 	parsed, err = document.Parse([]byte(pdf))
 	check(t, err)
-	body := mustEncode(json.Marshal(object{"holder": "bank1", "number": "PDF", "file": file(pdf)}))
+	body := mustEncode(json.Marshal(object{"holder": "bank1", "blank": true, "number": "PDF", "file": file(pdf)}))
 	expect(t, carrier.ok(t, "/v1/bills/issue", string(body)), object{"checksum": parsed.Checksum})
 	expect(t, carrier.ok(t, "/v1/bills/issue", chunked(string(body))), object{"duplicate": true})
 
@@ -270,7 +270,7 @@ func (w *world) documents(t *testing.T) {
 
 func (w *world) oddNumbers(t *testing.T) {
 	for _, number := range []string{"..", "A/../B", "/", "100%25 &ID=#?+", "<IMG SRC=X>"} {
-		id := w.as("shipper1").ok(t, "/v1/bills/issue", object{"file": file("odd"), "number": number, "holder": "bank1"})["id"].(string)
+		id := w.as("shipper1").ok(t, "/v1/bills/issue", object{"blank": true, "file": file("odd"), "number": number, "holder": "bank1"})["id"].(string)
 		expect(t, w.as("bank1").ok(t, "/v1/bills/show?id="+url.QueryEscape(id), nil), object{"id": "shipper1/" + number})
 	}
 }

@@ -71,7 +71,7 @@ func TestMembersGoOnPastAnAcceptedLoss(t *testing.T) {
 		return path
 	}
 	c.write(63) // so that both issues and the changes of key fall in one bundle, after some that stay
-	c.run(0, "", as("shipper1", "bill", "issue", "--file", request("tea"), "--holder", "bank1")...)
+	c.run(0, "", as("shipper1", "bill", "issue", "--file", request("tea"), "--number", "R1", "--blank", "--holder", "bank1")...)
 	c.run(0, "", as("bank1", "credit", "issue", "--file", request("terms"), "--number", "C", "--beneficiary", "shipper2", "--expiry", "2099-01-01")...)
 	rotating, server := []string{"bank2", "bank3", "bank4"}, t.TempDir()
 	for i, member := range rotating {
@@ -81,7 +81,7 @@ func TestMembersGoOnPastAnAcceptedLoss(t *testing.T) {
 	lost := c.acceptLossOf("shipper1/R1")
 
 	// A repeat of a lost write is answered, and does not wait out its time.
-	c.run(3, `"rule":"lost-entry"`, as("shipper1", "bill", "issue", "--file", request("tea"), "--holder", "bank1", "--json")...)
+	c.run(3, `"rule":"lost-entry"`, as("shipper1", "bill", "issue", "--file", request("tea"), "--number", "R1", "--blank", "--holder", "bank1", "--json")...)
 	for _, member := range rotating {
 		c.run(0, "accepted: this profile got key 2, and key 1 is revoked", as(member, "member", "key", "rotate")...)
 		c.run(0, "got key 3, and key 2 is revoked", as(member, "member", "key", "rotate")...)
@@ -104,7 +104,7 @@ func TestMembersGoOnPastAnAcceptedLoss(t *testing.T) {
 
 	c.run(0, "", as("bank1", "bill", "surrender", "shipper1/R1", "--for", "amendment")...)
 	c.run(0, "", as("shipper1", "bill", "accept", "shipper1/R1")...)
-	issue := []string{"bill", "issue", "--file", request("coffee"), "--holder", "bank1"}
+	issue := []string{"bill", "issue", "--file", request("coffee"), "--number", "R1", "--blank", "--holder", "bank1"}
 	c.run(2, "name the version, which is 3", as("shipper1", issue...)...)
 	c.run(0, "", as("shipper1", append(issue, "--version", "3")...)...)
 	c.run(0, "", as("shipper1", issue...)...)

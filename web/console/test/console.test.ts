@@ -26,7 +26,7 @@ before(async () => {
   network.as("insurer1", "bill", "note", bill, "--file", sample("cover.txt"));
   network.as("shipper2", "bill", "endorse", bill, "--blank");
   network.as("shipper2", "credit", "present", credit, "--bill", bill, "--percent", "62.5", "--drawing", "D-1");
-  network.as("shipper1", "bill", "issue", "--file", sample("cover.txt"), "--number", markup, "--holder", "bank1:<b>x</b>");
+  network.as("shipper1", "bill", "issue", "--file", sample("cover.txt"), "--number", markup, "--blank", "--holder", "bank1:<b>x</b>");
   network.as("bank1", "record", "put", markup, `<script>alert(1)</script>`);
   proposal = network.as<{ proposal: string }>("bank2", "propose", "nodes", "--retire", "n5", "--note", markup).proposal;
   for (const member of ["bank2", "bank3", "bank4", "shipper1", "shipper2", "insurer1"]) network.as(member, "vote", proposal, "yes");

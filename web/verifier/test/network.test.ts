@@ -77,7 +77,7 @@ test("the events of a trade", () => {
 
   play(
     "shipper1",
-    "bill issue --file bill.json --holder bank5",
+    "bill issue --file bill.json --blank --holder bank5",
     /^bill issue; kind to order; holder bank5; endorsee \(blank\)$/,
   );
   play(
@@ -112,7 +112,7 @@ test("awkward documents get the same checksum, or the same refusal", async (t) =
   for (const [index, [name, content, expected]] of documents.entries()) {
     await t.test(name, () => {
       writeFileSync(path("awkward"), content);
-      const issue = `bill issue --file awkward --number A${index} --holder bank1 --receipt awkward.json`;
+      const issue = `bill issue --file awkward --number A${index} --blank --holder bank1 --receipt awkward.json`;
       // This one has a checksum, but is no bill: nothing tells whether it is to order.
       const note = "bill note shipper1/TWL-2027-000117 --file awkward --receipt awkward.json";
       const { status, stdout } = attempt("shipper1", name === "a kind with no DCSA number" ? note : issue);
@@ -164,7 +164,7 @@ test("receipts crafted under the nodes' own keys get the same verdict", async (t
 
 test("receipts for the entries before, of and after a change of nodes", async (t) => {
   const number = `<IMG SRC=X ONERROR=ALERT(1)>&AMP;"</DD>`;
-  run("shipper1", "bill issue --file cover.txt --holder bank1 --receipt before.json --number", number);
+  run("shipper1", "bill issue --file cover.txt --blank --holder bank1 --receipt before.json --number", number);
   run("bank1", "record put --receipt record.json", "A\u202e1-LB", `<script>alert(1)</script>${"x".repeat(3000)}`);
 
   run("bank1", "node add n4 --dir net --owner bank4");

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"path"
 	"strconv"
 	"sync"
 	"time"
@@ -127,7 +128,7 @@ func (c *caller) send(w *write) (uint64, error) {
 	line := "POST /v1/bills/transfer"
 	switch w.op {
 	case trade.OpIssueBill:
-		line, conn.body = "POST /v1/bills/issue", fmt.Appendf(conn.body, `{"holder":"%v","file":{"json":%s}}`, w.holder, w.content)
+		line, conn.body = "POST /v1/bills/issue", fmt.Appendf(conn.body, `{"number":"%s","holder":"%v","blank":true,"file":{"json":%s}}`, path.Base(w.id), w.holder, w.content)
 	case trade.OpPutRecord:
 		line, conn.body = "POST /v1/records/put", fmt.Appendf(conn.body, `{"id":"%s","value":"%s"}`, w.id, base64.StdEncoding.EncodeToString(w.content))
 	default:

@@ -92,7 +92,7 @@ func direct(ctx context.Context, c *client.Client, w *write) (version uint64, er
 		if a.File, err = document.ParseJSON(w.content); err != nil {
 			return 0, err
 		}
-		a.Document = ""
+		a.Document, a.Blank = a.File.Number, true
 	case trade.OpPutRecord:
 		a.Value = w.content
 	}

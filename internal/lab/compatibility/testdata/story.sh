@@ -51,7 +51,7 @@ tidewater credit present bank2/SOLD --as $M/shipper2 --percent 100
 tidewater credit honour bank2/SOLD --as $M/bank1
 tidewater credit dispute bank2/SOLD --as $M/bank2 --receipt $R/dispute.json
 tidewater credit reimburse bank2/SOLD --as $M/bank2 --receipt $R/reimburse.json
-tidewater bill issue --as $M/shipper1 --file samples/cover.txt --number LAST --holder bank2
+tidewater bill issue --as $M/shipper1 --file samples/cover.txt --number LAST --holder bank2 --blank
 tidewater bill surrender shipper1/LAST --as $M/bank2
 pass member --remove shipper1 --successor shipper1=shipper2
 tidewater bill accept shipper1/LAST --as $M/shipper2 --in-name-of shipper1 --receipt $R/successor.json

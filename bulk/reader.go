@@ -1,0 +1,97 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+
+	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/internal/ordered"
+)
+
+// reader reads the documents of one source, on all cores.
+type reader struct {
+	Source
+	texts, files budget // of the lines, and of the files, that are being read
+	giveUpAfter  int    // so many failures in a row, or 0 for never
+}
+
+func newReader(s Source) *reader { return &reader{Source: s, texts: newBudget(), files: newBudget()} }
+
+// place is where a document is, and how to read it.
+type place struct {
+	name    string
+	read    func(*Item) error
+	numbers func() []string // what can be told of its number if it is at fault; nil if nothing
+}
+
+// readAll reads every place, and then refuses what only the passing of time, or another document, shows to be at fault.
+func (r *reader) readAll(places iter.Seq[place]) ([]*Item, error) {
+	var items []*Item
+	failures := 0
+	for item := range ordered.Map(places, 4*runtime.GOMAXPROCS(0), readItem) {
+		items = append(items, item)
+		if err := r.Progress.tell(len(items)); err != nil {
+			return nil, err
+		}
+		if failures++; item.mayBeSaved() {
+			failures = 0
+		} else if failures == r.giveUpAfter {
+			item.Err = fmt.Errorf("%w; that is %d failures in a row, so nothing from here on was read", item.Err, failures)
+			break
+		}
+	}
+	holdBackChanging(items)
+	refuseRivals(items)
+	refuseCopies(items)
+	return items, nil
+}
+
+func (p Progress) tell(read int) error {
+	if p == nil {
+		return nil
+	}
+	return p(read)
+}
+
+func readItem(p place) *Item {
+	item := &Item{Place: p.name, settled: make(chan struct{})}
+	item.Err = p.read(item)
+	if item.Skipped || errors.Is(item.Err, document.ErrOtherMessage) { // A booking cites a number, and has no claim to it.
+		return item
+	}
+	item.numbers = []string{item.Bill.Number}
+	if item.Err != nil && p.numbers != nil {
+		item.numbers = append(item.numbers, p.numbers()...)
+	}
+	return item
+}
+
+// document reads a file, and says how it looked just before.
+func (r *reader) document(path string) (*document.Document, *sighting, error) {
+	seen, err := sight(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !seen.Mode().IsRegular() { // a pipe might never end
+		return nil, nil, fmt.Errorf("%s is not a plain file", path)
+	}
+	defer r.files.take(seen.Size())()
+	file, err := document.Read(path)
+	return file, seen, err
+}
+
+// budget bounds the bytes that are being parsed at once, however many cores there are.
+type budget struct{ room *semaphore.Weighted }
+
+func newBudget() budget { return budget{semaphore.NewWeighted(document.MaxSize)} }
+
+func (b budget) take(size int64) (release func()) {
+	size = min(size, document.MaxSize)
+	_ = b.room.Acquire(context.Background(), size) // only a context that ends can fail it
+	return func() { b.room.Release(size) }
+}
