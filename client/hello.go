@@ -1,10 +1,19 @@
 package client
 
-import "tidewater.example/tidewater/internal/protocol"
+import (
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// greetEvery keeps the client's clock fresh at the nodes, which hold their own clocks to the members'.
+const greetEvery = time.Minute
 
 // greet tells the node what it should know of this client. It is the link's first call.
 func (l *link) greet() {
-	_, _ = l.send(protocol.KindHello, protocol.JSON(protocol.Hello{Fences: true}), openCall{waiter: greeting{l}})
+	hello := protocol.Hello{Fences: true, Clock: entry.TimeOf(time.Now())}
+	_, _ = l.send(protocol.KindHello, protocol.JSON(hello), openCall{waiter: greeting{l}})
 }
 
 type greeting struct{ link *link }

@@ -136,8 +136,13 @@ func (n *node) dial() (*link, error) {
 func (n *node) watch(l *link) error {
 	var call protocol.Watch
 	var checked merkle.Hash
+	greeted := n.client.elapsed()
 	for roundTrip := l.roundTrip; ; {
 		asked := n.client.elapsed()
+		if asked-greeted > greetEvery {
+			greeted = asked
+			l.greet()
+		}
 		body, err := l.ask(n.life, protocol.KindWatch, &call, call.Wait > 0)
 		if err != nil {
 			return err

@@ -28,6 +28,10 @@ func (s *session) checkClock(causes *protocol.Causes) {
 		causes.Add(protocol.CauseClockJump, "its clock has jumped %v ahead, and it counts on from the time before. "+
 			"Set the clock right. If it is right now, it is believed after an hour, or at the node's next start", c.Jump.Round(time.Minute))
 	}
+	if c.PastMembers > 0 {
+		causes.Add(protocol.CauseClockJump, "its clock is %v ahead of the clocks of the members' systems, and it goes by theirs. "+
+			"Set whichever is wrong. If theirs are, credits expire late until then", c.PastMembers.Round(time.Minute))
+	}
 	if c.Leap > 0 {
 		causes.Add(protocol.CauseClockLeap, "most voters' clocks are %v past the last entry, so it takes no writes for %v. "+
 			"If the ledger has not been off for that long, set the clocks right before then", c.Leap.Round(time.Hour), c.LeapWait.Round(time.Second))

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/deathwatch"
+	"tidewater.example/tidewater/internal/node/memberclock"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/platform"
@@ -50,7 +51,9 @@ type node struct {
 	vitals   atomic.Pointer[vitals]
 	lagging  atomic.Pointer[session] // the session whose last trial read failed, if it did
 	erased   atomic.Bool
-	keptBy   atomic.Pointer[error] // why keepProof's last try failed, if it did
+	// memberClocks outlasts the sessions, so that a node which reopens its stores still checks its clock.
+	memberClocks memberclock.Table
+	keptBy       atomic.Pointer[error] // why keepProof's last try failed, if it did
 	// unaccepted is why the node waits before it opens its stores, while it does.
 	unaccepted atomic.Pointer[error]
 

@@ -121,7 +121,7 @@ func (s *session) assemble() error {
 		config.Key = s.home.SigningKey
 	}
 	_, _ = rand.Read(config.Nonce[:]) // it cannot fail
-	clock := pipeline.Clock{Began: time.Now(), Wall: s.Clock}
+	clock := pipeline.Clock{Began: time.Now(), Wall: s.Clock, Members: &s.memberClocks}
 	stored := s.data.State.Size()
 	core, err := replica.Open(config, replica.Now{Wall: s.believed.at(clock.Began)})
 	if err != nil {

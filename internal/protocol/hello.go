@@ -1,7 +1,11 @@
 package protocol
 
+import "tidewater.example/tidewater/entry"
+
 // Hello is what a client says of itself, in its first call on a connection. A node of release 0.3.0 calls it invalid.
 type Hello struct {
 	// Fences promises that the client sets fences, so that the leader may spare its requests the strict rule for stray copies.
 	Fences bool `json:"fences"`
+	// Clock is the time on the client's machine, or 0. A client that stays connected repeats the call every minute.
+	Clock entry.Time `json:"clock,omitempty"`
 }

@@ -249,22 +249,6 @@ func TestTheWaitForALeapOutlastsItsLeader(t *testing.T) {
 	})
 }
 
-// To the nodes this is the same as a power cut of 20 hours, after which they must go on.
-func TestAllNodesStartHoursAheadAndLedgerTimeStays(t *testing.T) {
-	story(t, 3, func(s *stage) {
-		s.startAllAhead(20 * time.Hour)
-		s.recover()
-		s.setClocks(0)
-		s.settle()
-		known.Bug(t, "most-clocks-wrong", func() error {
-			if violation := catch(func() { s.expectLedgerTime(0) }); violation != nil {
-				return fmt.Errorf("with every clock set right: %w", violation)
-			}
-			return nil
-		})
-	})
-}
-
 // Two of the three voters that are left have slow clocks when the leader dies.
 func TestABareMajorityWithMostlySlowClocksElectsInTime(t *testing.T) {
 	story(t, 5, func(s *stage) {

@@ -64,7 +64,11 @@ func (p *process) relink(now replica.Now, name string) {
 }
 
 func (w *world) clockOf(p *process) replica.Now {
-	return replica.Now{Elapsed: w.now - p.began, Wall: epoch.Add(w.now + p.skew)}
+	now := replica.Now{Elapsed: w.now - p.began, Wall: epoch.Add(w.now + p.skew)}
+	if w.membersTellTime {
+		now.Members = epoch.Add(w.now + w.membersSkew)
+	}
+	return now
 }
 
 // running returns a machine's process, unless it is down or paused.

@@ -55,6 +55,7 @@ func RunInRegions(seed uint64, trace io.Writer) Result { return run(seed, trace,
 func run(seed uint64, trace io.Writer, changes ...func(*world)) Result {
 	random := rand.New(rand.NewPCG(seed, 1))
 	w := newWorld(drawWeather(seed, random), random, trace)
+	w.membersTellTime = seed%2 == 1
 	for _, change := range changes {
 		change(w)
 	}
@@ -104,6 +105,8 @@ type world struct {
 	calm            bool // the faults have stopped
 	inRegions       bool
 	withholdHistory bool // no hole is filled in
+	membersTellTime bool // every node knows the members' clocks
+	membersSkew     time.Duration
 
 	trace       io.Writer
 	counts      map[string]int

@@ -12,6 +12,7 @@ import (
 type clock struct {
 	reading     Now // its wall clock is the steady one
 	wall        steadyWall
+	check       crossCheck
 	ledgerTime  func() entry.Time
 	now         time.Duration
 	longestStep time.Duration
@@ -34,7 +35,9 @@ func (k *clock) advance(reading Now) {
 			k.lateAt = k.now
 		}
 		k.reading = reading
-		k.reading.Wall = k.wall.read(k.offsetOf(reading.Wall), k.offsetOf(k.ledgerTime()), reading.Elapsed).Add(reading.Elapsed)
+		ledger := k.offsetOf(k.ledgerTime())
+		own := k.wall.read(k.offsetOf(reading.Wall), ledger, reading.Elapsed)
+		k.reading.Wall = k.check.read(own, ledger, k.offsetOf(reading.Members), reading.Members != 0).Add(reading.Elapsed)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 type Now struct {
 	Elapsed time.Duration // monotonic, from any origin; drives the timers
 	Wall    entry.Time    // only dates entries
+	Members entry.Time    // the median of the members' clocks, or 0 if too few have told theirs
 }
 
 // Config describes one start of one node.

@@ -170,13 +170,14 @@ func (c *Core) checkDate(date entry.Time, inherited bool) error {
 // ClockHealth is what an operator should know of the clocks. Each field is 0 if all is well.
 type ClockHealth struct {
 	Jump        time.Duration // of this node's clock, which it does not yet believe
+	PastMembers time.Duration // how far its clock is ahead of the members', which it goes by meanwhile
 	Leap        time.Duration // unless it follows a leader, the gap that ledger time has yet to cross
 	LeapWait    time.Duration // until it does
 	LedgerAhead time.Duration // of this node's clock
 }
 
 func (c *Core) clockHealth() ClockHealth {
-	h := ClockHealth{Jump: c.clock.wall.doubted()}
+	h := ClockHealth{Jump: c.clock.wall.doubted(), PastMembers: c.clock.check.held}
 	if wait := c.clock.leap.wait; wait > 0 && (c.leading != nil || c.leader() == "") { // a follower may just be behind
 		h.Leap, h.LeapWait = c.gap(), wait
 	}

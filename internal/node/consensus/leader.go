@@ -70,7 +70,7 @@ func (c *Core) Takes() error {
 	if c.leading == nil || c.leading.halted() {
 		return ErrNotLeader
 	}
-	if c.tail.appended-c.tail.committed > c.limits.UncommittedBytes || c.unsyncedFull() || c.log.Congested() || c.clock.leap.wait > 0 {
+	if c.tail.appended-c.tail.committed > c.limits.UncommittedBytes || c.unsyncedFull() || c.log.Congested() || c.clock.leap.wait > 0 || c.awaitsMembers() {
 		return ErrBusy
 	}
 	return nil

@@ -16,7 +16,7 @@ const showEntries = 8
 // those while the rest gathers, which takes about as long. See journal/round-traced.md.
 func (c *Core) seal() {
 	l := c.leading
-	wanted := c.log.Size() > l.sealed || l.rootAsked || c.snapshotDue() || between(c.log.Time(), c.ledgerTime()) > idleRootAfter
+	wanted := c.log.Size() > l.sealed || l.rootAsked || c.snapshotDue() || between(c.log.Time(), c.rootDate()) > idleRootAfter
 	for _, p := range l.followers {
 		wanted = wanted || p.nonceWaits
 	}
@@ -52,7 +52,7 @@ func (c *Core) rootInterval() time.Duration {
 
 func (c *Core) appendRoot() {
 	l, position := c.leading, c.log.Size()
-	root := c.log.NextRoot(c.term, c.name, c.ledgerTime())
+	root := c.log.NextRoot(c.term, c.name, c.rootDate())
 	if c.snapshotDue() {
 		root.Snapshot, l.snapshot, l.snapshotAt = true, false, c.clock.now+c.timing.ElectionTimeout
 		c.eventf("position %d is a snapshot point", position)

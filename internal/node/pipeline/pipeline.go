@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/memberclock"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/node/state"
@@ -41,15 +42,17 @@ type Front interface {
 	Relinked(name string)
 }
 
-// Clock gives the replica its two times.
+// Clock gives the replica its times.
 type Clock struct {
-	Began time.Time
-	Wall  func() time.Time
+	Began   time.Time
+	Wall    func() time.Time
+	Members *memberclock.Table // may be nil
 }
 
 // Now reads the clock.
 func (c Clock) Now() replica.Now {
-	return replica.Now{Elapsed: time.Since(c.Began), Wall: entry.TimeOf(c.Wall())}
+	elapsed := time.Since(c.Began)
+	return replica.Now{Elapsed: elapsed, Wall: entry.TimeOf(c.Wall()), Members: c.Members.Median(c.Began.Add(elapsed))}
 }
 
 // Pipeline is safe for concurrent use.

@@ -5,6 +5,9 @@ import "tidewater.example/tidewater/internal/protocol"
 // maxHelloSize keeps the call quick, since it is answered on the goroutine that reads the connection.
 const maxHelloSize = 1 << 10
 
+// latestClock is in the year 10,889. A later reading could overflow.
+const latestClock = 1 << 48
+
 // greet takes note of what a client says of itself.
 func (c *session) greet(frame protocol.Frame) error {
 	if len(frame.Body) > maxHelloSize {
@@ -16,6 +19,10 @@ func (c *session) greet(frame protocol.Frame) error {
 	}
 	c.moveWrites() // it says nothing of those that came before it
 	c.hello.Store(hello)
+	if member, found := c.roster.Member(c.reader); found && !member.Left && hello.Clock > 0 && hello.Clock < latestClock {
+		own, _ := c.roster.Current.Voter(c.Name)
+		c.Pipeline.Clock.Members.Note(member.Name, hello.Clock, own.Owner)
+	}
 	c.reply(frame.Call, protocol.Raw(nil), nil)
 	return nil
 }

@@ -27,10 +27,13 @@ type machine struct {
 	stop        func()
 }
 
-func (r *rig) runMachines() map[string]*machine {
+func (r *rig) runMachines() map[string]*machine { return r.runMachinesAhead(0) }
+
+func (r *rig) runMachinesAhead(skew time.Duration) map[string]*machine {
 	machines := map[string]*machine{}
 	for _, name := range r.Nodes() {
 		m := &machine{}
+		m.skew.Store(int64(skew))
 		ctx, cancel := context.WithCancel(r.t.Context())
 		fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			for strings.HasSuffix(op.Path, ".counter") && m.counterHeld.Load() && ctx.Err() == nil {
@@ -101,6 +104,22 @@ func TestLedgerTimeStaysWhenAllClocksJumpAYear(t *testing.T) {
 			r.awaitCause("n1", "clock-jump")
 		}
 	}
+}
+
+func TestLedgerTimeStaysWithTheMembersWhenAllNodesStartHoursAhead(t *testing.T) {
+	r := newRig(t, localnet.Options{})
+	machines, clients := r.runMachines(), []*client.Client{r.client("bank4"), r.client("bank5")}
+	r.save(clients[0], "key", "before")
+	for _, m := range machines {
+		m.stop()
+	}
+	r.runMachinesAhead(20 * time.Hour)
+	r.save(clients[0], "key", "after")
+	values, err := clients[1].Get(r.within(time.Minute), linearizable, []byte("any"))
+	if r.check(err); values.Time > entry.TimeOf(time.Now().Add(time.Second)) {
+		t.Fatalf("ledger time is %v", values.Time)
+	}
+	r.awaitCause("n1", "clock-jump")
 }
 
 func TestANodeThatReopensItsStoresStillDoubtsAJump(t *testing.T) {

@@ -1,0 +1,65 @@
+// Package memberclock keeps what the members' systems have lately told a node of the time. The voters' clocks may all
+// be wrong together, as after a power cut, and the members' are the only others that a node can see.
+package memberclock
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+)
+
+// keptFor is how long a reading counts. A client that stays connected sends another long before that.
+const keptFor = 10 * time.Minute
+
+// reading is a member's clock at a moment of the node's monotonic one.
+type reading struct {
+	taken time.Time
+	clock entry.Time
+}
+
+func (r reading) at(moment time.Time) entry.Time { return r.clock.Add(moment.Sub(r.taken)) }
+
+// Table has the last reading of each member. The zero value is empty, and it is safe for concurrent use.
+type Table struct {
+	mu       sync.Mutex
+	byMember map[string]reading
+	median   atomic.Pointer[reading] // nil while too few members have spoken
+}
+
+// Note takes a member's clock. A lone member counts only if it owns the node, since it could otherwise
+// hold every voter's clock back after an outage, and so make use of a credit that has expired.
+func (t *Table) Note(member string, clock entry.Time, owner string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	if t.byMember == nil {
+		t.byMember = map[string]reading{}
+	}
+	t.byMember[member] = reading{now, clock}
+	maps.DeleteFunc(t.byMember, func(_ string, r reading) bool { return now.Sub(r.taken) > keptFor })
+	if len(t.byMember) == 1 && member != owner {
+		t.median.Store(nil)
+		return
+	}
+	var clocks []entry.Time
+	for _, r := range t.byMember {
+		clocks = append(clocks, r.at(now))
+	}
+	slices.Sort(clocks)
+	t.median.Store(&reading{now, clocks[len(clocks)/2]}) // of two in the middle the later, so that no one member holds time back
+}
+
+// Median returns the members' time at a moment, or 0 if it is not known. The table may be nil.
+func (t *Table) Median(moment time.Time) entry.Time {
+	if t == nil {
+		return 0
+	}
+	if r := t.median.Load(); r != nil && moment.Sub(r.taken) <= keptFor {
+		return r.at(moment)
+	}
+	return 0
+}

@@ -1,0 +1,34 @@
+package memberclock
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
+)
+
+func TestNoOneMemberHoldsAnothersNodeBack(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		var table Table
+		right := func() entry.Time { return entry.TimeOf(time.Now()) }
+		slow := func() entry.Time { return right().Add(-time.Hour) }
+		want := func(when string, median entry.Time) {
+			t.Helper()
+			if got := table.Median(time.Now()); got != median {
+				t.Errorf("%s the median is %v, not %v", when, got, median)
+			}
+		}
+		table.Note("bank2", slow(), "bank1")
+		want("with one stranger", 0)
+		table.Note("bank3", right(), "bank1")
+		time.Sleep(time.Minute)
+		want("with one of two slow", right())
+		table.Note("bank4", slow(), "bank1")
+		want("with two of three slow", slow())
+		time.Sleep(keptFor + time.Second)
+		want("after a silence", 0)
+		table.Note("bank1", right(), "bank1")
+		want("with the owner alone", right())
+	})
+}
