@@ -68,6 +68,9 @@ func TestANetworkOf030IsUpgradedUnderLoad(t *testing.T) {
 	}
 	n.raise()
 	stage("raised")
+	leader := must(n.Leader(n.ctx))
+	check(t, errors.Join(n.Kill(leader), n.Start(leader), n.AwaitConfirmed(n.ctx, n.Nodes()...)))
+	stage("elected") // under the new rules
 	traffic.stop()
 	for _, receipts := range saved {
 		n.checkHeld(receipts)
@@ -137,6 +140,8 @@ func (n revived) tradeOn(binary, number string) {
 		bill accept shipper1/$N --as $M/shipper1
 		bill show shipper1/$N --as $M/bank1
 		bill history shipper1/$N --as $M/shipper1
+		feed --as $M/bank1
+		feed --all --as $M/insurer1
 		roster --as $M/insurer1
 		status --as $M/insurer1`)[1:]) {
 		n.runOn(binary, line)
