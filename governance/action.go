@@ -106,7 +106,7 @@ func (r *Roster) amend(a Action, version int) (*Roster, error) {
 	if err := cmp.Or(r.checkVersion(a), d.change(a)); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.checkConsent(a), d.checkContinuity(r), d.check()); err != nil {
+	if err := cmp.Or(r.checkConsent(a), d.checkContinuity(r), d.check(), r.checkProtection(a.Nodes, d)); err != nil {
 		return nil, err
 	}
 	// A drop lapses open proposals too, since their voters counted on the nodes that it shuts out.

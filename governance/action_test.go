@@ -98,7 +98,7 @@ func TestActionsThatCannotBeProposed(t *testing.T) {
 			here.wantDenied(err, c.rule, c.words)
 		})
 	}
-	w.propose(add(good)) // so each case above failed for its own fault alone
+	w.propose(unprotected(add(good))) // so each case above failed for its own fault alone
 }
 
 func TestLeavingCannotMakeACountUnanimous(t *testing.T) {

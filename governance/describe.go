@@ -95,6 +95,9 @@ func (a Action) Describe() []string {
 	for _, name := range a.Nodes.Retire {
 		say.add("retire node %s", name)
 	}
+	if a.Nodes.Unprotected {
+		say.add("give up the protection against a dishonest member, so that one member could fork the ledger")
+	}
 	for _, s := range a.Lost {
 		say.add("accept that the entries at %v are lost, so that nothing waits for them", s)
 	}

@@ -151,6 +151,7 @@ func (e *explorer) proposeAndVote(m *moment) {
 	first := m.roster.Electorate()[0].Name
 	for i, a := range e.actions {
 		if len(open) < 2 && m.made[i] == (merkle.Hash{}) {
+			a.Nodes.Unprotected = m.roster.ProvesElections() && !a.Nodes.IsZero()
 			w, hash := governance.Propose(e.ledger, first, "ref", governance.Motion{Action: a})
 			if next := e.write(m, first, w); next != nil {
 				next.made[i] = hash

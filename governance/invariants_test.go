@@ -176,6 +176,13 @@ func (e *explorer) judgeLeaversNodes(at *moment) {
 	if leaving == 0 || r.Next != nil {
 		return
 	}
+	if r.Weakness(*r.Target) == "" {
+		weaker := func(set entry.NodeSet) bool { return !governance.BearsDishonestMember(set) }
+		e.must(at, !slices.ContainsFunc(r.NextSets(func(string) bool { return true }), weaker), "a leader may choose a set in which it can fork the ledger")
+		if (len(r.Current.Voters)-leaving)%2 == 1 {
+			return // the other voters alone are such a set
+		}
+	}
 	needsNoJoiner := slices.ContainsFunc(r.NextSets(func(string) bool { return false }), func(set entry.NodeSet) bool {
 		return owned(r, set, left) == 0 && !slices.ContainsFunc(set.Voters, func(v entry.Voter) bool { return !r.Current.Has(v.Name) })
 	})

@@ -41,7 +41,7 @@ func TestAVoteMustLeaveAMajorityThatIsKnownToGoOn(t *testing.T) {
 }
 
 func TestLeaversNeverOwnMoreVotersThanTheSetCanLose(t *testing.T) {
-	w, none := newWorld(t, 12, 4), governance.Release{}
+	w, none := worldOf(t, governancetest.NewWith(1, 12, 4, governancetest.AtVersion2)), governance.Release{}
 	both := governance.Action{Members: remove("bank1", "bank2").Members, Nodes: retire("n1", "n2").Nodes}
 	n5 := w.NewNode("n5", "insurer1").Admission
 	both.Nodes.Add = []governance.Admission{n5}
@@ -63,5 +63,5 @@ func TestNoNodeIsAdmittedToARosterThatCouldNoLongerBeRead(t *testing.T) {
 	gone := governance.Peer{Name: "gone", Owner: "bank1", Role: governance.Retired, Address: strings.Repeat("x", governance.MaxRosterSize)} // stands for many
 	w.roster.Nodes = append(slices.Clone(w.roster.Nodes), gone)
 	w.wantDenied(w.judge(admit, none, ""), "would-halt", "the roster would have")
-	w.must(w.judge(retire("n1"), none, ""))
+	w.must(w.judge(unprotected(retire("n1")), none, ""))
 }

@@ -23,6 +23,8 @@ type NodeChange struct {
 	// in a change that has not begun.
 	Promote []string `json:"promote,omitempty"`
 	Retire  []string `json:"retire,omitempty"`
+	// Unprotected allows the change to leave a set that bears a dishonest member for one that does not.
+	Unprotected bool `json:"unprotected,omitempty"`
 }
 
 // Survives returns how many of a set's nodes may fail while it still commits.

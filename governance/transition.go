@@ -13,7 +13,8 @@ import (
 //
 // The target may wait for ever for a joiner, and the node of a member that has left must not wait with
 // it. So while such a node is a voter, the present set without it follows, and then that set with the
-// joiners that are ready. Either must be a set that the members could have voted for.
+// joiners that are ready. Either must be a set that the members could have voted for. From version 4 of apply
+// it must also bear a dishonest member if the target does, or the leader could choose a set in which it can fork the ledger.
 func (r *Roster) NextSets(ready func(joiner string) bool) []entry.NodeSet {
 	if r.Target == nil || r.Next != nil {
 		return nil
@@ -27,7 +28,9 @@ func (r *Roster) NextSets(ready func(joiner string) bool) []entry.NodeSet {
 	joined = append(joined, staying...)
 	sortVoters(joined)
 	for _, voters := range [][]entry.Voter{staying, joined} {
-		if set := (entry.NodeSet{Number: r.Target.Number, Voters: voters}); r.checkSet(set) == nil && !slices.ContainsFunc(sets, set.Equal) {
+		set := entry.NodeSet{Number: r.Target.Number, Voters: voters}
+		weaker := r.Weakness(*r.Target) == "" && !BearsDishonestMember(set)
+		if r.checkSet(set) == nil && !weaker && !slices.ContainsFunc(sets, set.Equal) {
 			sets = append(sets, set)
 		}
 	}

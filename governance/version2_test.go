@@ -69,7 +69,7 @@ func TestNothingIsDroppedWhileTheVotersChange(t *testing.T) {
 	w.wantRefused(drop, "would-halt", "while the voters change")
 	w.must(w.handover())
 
-	w.pass(retire("n6"))
+	w.pass(unprotected(retire("n6")))
 	other := w.propose(retire("n5"))
 	w.wantState(w.pass(governance.Action{Code: drop.Code, Nodes: promote("n6").Nodes}), "applied")
 	w.wantState(other, "lapsed")
@@ -77,7 +77,7 @@ func TestNothingIsDroppedWhileTheVotersChange(t *testing.T) {
 
 func TestALeaversNodeGoesAheadOfAStuckJoiner(t *testing.T) {
 	w := newWorld(t, 12, 3)
-	stuck := w.pass(add(w.NewNode("n4", "bank4").Admission))
+	stuck := w.pass(add(w.NewNode("n4", "bank1").Admission, w.NewNode("n6", "bank4").Admission)) // an odd set
 	expulsion := w.pass(expel("bank3", "n3", w.NewNode("n5", "bank5").Admission))
 	if sets := w.roster.NextSets(func(string) bool { return false }); len(sets) != 1 {
 		t.Fatalf("with no joiner ready, too few voters would be left for %v", sets)
@@ -98,7 +98,7 @@ func TestALeaversNodeGoesAheadOfAStuckJoiner(t *testing.T) {
 	w.wantState(stuck, "passed")
 	w.must(w.transition())
 	w.must(w.handover())
-	w.wantVoters("n1 n2 n4 n5")
+	w.wantVoters("n1 n2 n4 n5 n6")
 	w.wantState(stuck, "applied")
 }
 

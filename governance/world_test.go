@@ -200,3 +200,8 @@ func rekey(c *governancetest.Consortium, member string) governance.Action {
 func changeCode(change governance.CodeChange) governance.Action {
 	return governance.Action{Code: change}
 }
+
+func unprotected(action governance.Action) governance.Action {
+	action.Nodes.Unprotected = true
+	return action
+}

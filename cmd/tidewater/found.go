@@ -40,7 +40,7 @@ action. For different rules, or more platform keys, edit the file before anyone 
 	}
 	name := cmd.Flags().String("name", "tidewater", "the ledger's name")
 	out := cmd.Flags().String("out", "charter.json", "the `file` to write")
-	rule := addRuleFlags(cmd)
+	rule, checkProtection := addRuleFlags(cmd), addUnprotectedFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, paths []string) (err error) {
 		rules := governance.DefaultRules()
 		for kind := range rules {
@@ -58,6 +58,9 @@ action. For different rules, or more platform keys, edit the file before anyone 
 		if err != nil {
 			return err
 		}
+		if err := checkProtection(charter); err != nil {
+			return err
+		}
 		if err := writeOutput(*out, governance.MarshalFile(charter)); err != nil {
 			return err
 		}
@@ -66,10 +69,24 @@ action. For different rules, or more platform keys, edit the file before anyone 
 	return cmd
 }
 
+// addUnprotectedFlag returns a check that refuses a charter whose voters bear no dishonest member, unless the flag is given.
+// The drafter and every founder must each give it, so a drafter cannot decide for the others.
+func addUnprotectedFlag(cmd *cobra.Command) func(*governance.Charter) error {
+	unprotected := cmd.Flags().Bool("unprotected", false, "found the ledger even though one dishonest member could fork it")
+	return func(charter *governance.Charter) error {
+		if weakness := charter.Weakness(); weakness != "" && !*unprotected {
+			return fmt.Errorf("one dishonest member could fork this ledger, because %s; found it with an even number of voters and one for each owner "+
+				"(a member that is left over can run an observer), or accept the risk with --unprotected", weakness)
+		}
+		return nil
+	}
+}
+
 func (a *app) signCharterCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "sign CHARTER", Short: "Sign a charter with your governance key", Args: cobra.ExactArgs(1)}
 	out := cmd.Flags().String("out", "", "the `file` to write (default MEMBER.signature.json)")
 	dryRun := cmd.Flags().Bool("dry-run", false, "check and show the charter, and write no signature")
+	checkProtection := addUnprotectedFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		founder, err := a.loadProfile()
 		if err != nil {
@@ -85,6 +102,9 @@ func (a *app) signCharterCommand() *cobra.Command {
 		}
 		if *dryRun {
 			return a.printCharter(charter, "", "It is valid, and lists you with your own keys.")
+		}
+		if err := checkProtection(charter); err != nil {
+			return err
 		}
 		if *out == "" {
 			*out = founder.Name + ".signature.json"

@@ -134,8 +134,8 @@ func (b basis) rule(kind governance.Kind) governance.Rule {
 	return b.roster.Rules[kind]
 }
 
-// nodesOf returns the nodes that must retire if these members leave.
-func (b basis) nodesOf(members []string) (names []string) {
+// retiring returns the nodes that must retire if these members leave, and then the others that are named.
+func (b basis) retiring(members, others []string) (names []string) {
 	if b.earlier != nil {
 		return b.earlier.Nodes.Retire
 	}
@@ -146,5 +146,5 @@ func (b basis) nodesOf(members []string) (names []string) {
 			}
 		}
 	}
-	return names
+	return append(names, slices.DeleteFunc(others, func(name string) bool { return slices.Contains(names, name) })...)
 }

@@ -15,6 +15,8 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
+const unprotectedUsage = "give up the protection against a dishonest member, which takes an even number of voters and one for each owner"
+
 func proposeNodes() (*cobra.Command, drafter) {
 	cmd := &cobra.Command{
 		Use:     "nodes",
@@ -27,6 +29,7 @@ func proposeNodes() (*cobra.Command, drafter) {
 	observe := cmd.Flags().StringSlice("observer", nil, "new observers, which replicate and serve reads: `folders` or cards")
 	cmd.Flags().StringSliceVar(&change.Promote, "promote", nil, "`names` of observers to make voters, or of voters to keep after all")
 	cmd.Flags().StringSliceVar(&change.Retire, "retire", nil, "`names` of nodes to retire for good")
+	cmd.Flags().BoolVar(&change.Unprotected, "unprotected", false, unprotectedUsage)
 	return cmd, func(basis, []string) (governance.Action, error) {
 		node := func(card founding.Card) *governance.Admission { return card.Node }
 		err := errors.Join(readCards(&change.Add, *add, "a node", node), readCards(&change.Observe, *observe, "a node", node))
@@ -48,6 +51,8 @@ A successor acts in the leaver's name, and must itself vote yes. The leaver's ow
 	rekey := cmd.Flags().StringSlice("rekey", nil, "new `cards` of members whose governance key is lost or stolen")
 	cmd.Flags().StringSliceVar(&action.Members.Remove, "remove", nil, "`names` of members that leave")
 	successors := cmd.Flags().StringSlice("successor", nil, "`LEAVER=SUCCESSOR`: who takes over the business of a member that leaves, or has left")
+	retire := cmd.Flags().StringSlice("retire", nil, "`names` of other members' nodes to retire as well, to keep the number of voters even")
+	cmd.Flags().BoolVar(&action.Nodes.Unprotected, "unprotected", false, unprotectedUsage)
 	return cmd, func(from basis, _ []string) (governance.Action, error) {
 		for _, pair := range *successors {
 			leaver, successor, ok := strings.Cut(pair, "=")
@@ -56,7 +61,7 @@ A successor acts in the leaver's name, and must itself vote yes. The leaver's ow
 			}
 			action.Members.Succeed = append(action.Members.Succeed, governance.Succession{Leaver: leaver, Successor: successor})
 		}
-		action.Nodes.Retire = from.nodesOf(action.Members.Remove)
+		action.Nodes.Retire = from.retiring(action.Members.Remove, *retire)
 		member := func(card founding.Card) *governance.Card { return card.Member }
 		err := errors.Join(readCards(&action.Members.Admit, *add, "a member", member), readCards(&action.Members.Rekey, *rekey, "a member", member))
 		return action, err

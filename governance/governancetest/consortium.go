@@ -173,7 +173,9 @@ func (c *Consortium) Prove(r *governance.Roster, action governance.Action) (step
 }
 
 // Pass returns a proposal after its proofs, and then yes votes up to the one that decides it under roster r.
+// The proposal gives up the protection against a dishonest member if it must.
 func (c *Consortium) Pass(r *governance.Roster, action governance.Action) []Step {
+	action.Nodes.Unprotected = r.GivesUpProtection(action)
 	members, needs := r.Electorate(), r.Needs(action)
 	proposal, hash := c.Propose(members[0].Name, action)
 	steps := append(c.Prove(r, action), proposal)

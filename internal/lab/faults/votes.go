@@ -20,6 +20,7 @@ func (t *trial) canvass(action governance.Action) (proposal merkle.Hash, decide 
 	vote := func(founder int, yes bool) func() {
 		return func() { t.Write(t.load.Client(founders[founder].Name), governance.Vote(proposal, yes), record.Write{}) }
 	}
+	action.Nodes.Unprotected = t.roster().GivesUpProtection(action)
 	write, proposal := governance.Propose(t.network.Genesis.ID(), founders[0].Name, fmt.Sprint("faults/", int64(record.Now())), governance.Motion{Action: action})
 	t.Say("proposing: %v", action.Describe())
 	t.Write(t.load.Client(founders[0].Name), write, record.Write{})

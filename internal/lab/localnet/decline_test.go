@@ -24,6 +24,7 @@ func wantDeclined(t *testing.T, network *localnet.Network, action governance.Act
 	t.Helper()
 	c := localnettest.Client(t, network, "bank1")
 	roster := must(c.Roster(within(t), client.Read{}))(t)
+	action.Nodes.Unprotected = roster.GivesUpProtection(action)
 	id, _, err := c.Propose(within(t), "unguarded", governance.Motion{Action: action})
 	check(t, err)
 	voters := roster.Electorate()[:roster.Needs(action).Yes]

@@ -99,23 +99,23 @@ func TestVoteDoesNotRaiseApplyPastWhatTheNodesRun(t *testing.T) {
 }
 
 func TestAnExpelledMembersNodeLeavesWhileAnotherChangeIsStuck(t *testing.T) {
-	network := localnettest.Start(t, localnet.Options{Nodes: 4, Members: 5})
+	network := localnettest.Start(t, localnet.Options{Nodes: 5, Members: 6})
 	c := localnettest.Client(t, network, "bank1")
 	members := must(c.Roster(within(t), client.Read{}))(t).Members
-	expelled, joiner := members[3].Name, must(network.AddNode("n5", members[4].Name, ""))(t)
+	expelled, joiner := members[4].Name, must(network.AddNode("n6", members[5].Name, ""))(t)
 	stuck := must(network.Pass(within(t), nodes([]governance.Admission{joiner})))(t)
 
-	expel := nodes(nil, "n4")
+	expel := nodes(nil, "n5")
 	expel.Members.Remove = []string{expelled}
 	enact(t, network, expel)
-	wantVoters(t, c, "n1", "n2", "n3")
-	switchOff(t, network, "n4")
+	wantVoters(t, c, "n1", "n2", "n3", "n4")
+	switchOff(t, network, "n5")
 	p := must(c.Proposal(within(t), client.Read{}, stuck))(t)
-	if waiting := must(c.Progress(within(t), p))(t).Waiting; !slices.Contains(p.Voters, "n5") || !strings.Contains(waiting, "n5") {
+	if waiting := must(c.Progress(within(t), p))(t).Waiting; !slices.Contains(p.Voters, "n6") || !strings.Contains(waiting, "n6") {
 		t.Fatalf("the earlier change is %s, leads to %v, and waits for %q", p.Outcome(), p.Voters, waiting)
 	}
 
-	check(t, network.Start("n5"))
+	check(t, network.Start("n6"))
 	check(t, network.AwaitApplied(within(t), stuck))
-	wantVoters(t, c, "n1", "n2", "n3", "n5")
+	wantVoters(t, c, "n1", "n2", "n3", "n4", "n6")
 }

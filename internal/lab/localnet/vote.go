@@ -12,7 +12,7 @@ import (
 )
 
 // Canvass proposes an action and casts every yes vote that it needs but the deciding one. It returns the
-// proposal's id, and the member whose yes will pass it.
+// proposal's id, and the member whose yes will pass it. The proposal gives up the protection against a dishonest member if it must.
 func (n *Network) Canvass(ctx context.Context, action governance.Action) (id, decider string, err error) {
 	var roster *governance.Roster
 	if err := n.observe(ctx, func(c *client.Client) (err error) {
@@ -21,6 +21,7 @@ func (n *Network) Canvass(ctx context.Context, action governance.Action) (id, de
 	}); err != nil {
 		return "", "", err
 	}
+	action.Nodes.Unprotected = roster.GivesUpProtection(action)
 	members, needs := roster.Electorate(), roster.Needs(action)
 	// Whoever the action is about may be the reason for it, and have no usable key.
 	members = slices.DeleteFunc(members, func(m governance.Member) bool {

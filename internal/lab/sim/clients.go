@@ -141,6 +141,7 @@ func (w *world) vote(p *process, target set) bool {
 // pass proposes an action and votes it through, in one burst.
 func (w *world) pass(p *process, action governance.Action) bool {
 	roster := p.state.Roster()
+	action.Nodes.Unprotected = roster.GivesUpProtection(action)
 	members, needs := roster.Electorate(), roster.Threshold(action.Kinds()...)
 	proposal, hash := governance.Propose(w.consortium.Genesis.ID(), members[0].Name, w.newReference(), governance.Motion{Action: action})
 	steps := []governancetest.Step{{Member: members[0].Name, Write: proposal}}

@@ -106,10 +106,12 @@ func TestOrganisationsFoundAndJoinWithoutSharingSecrets(t *testing.T) {
 		org.send("nodes/"+name+"-1/card.json", exchange, name+"-1.json")
 	}
 	exchange.run(1, "it needs 3", "found charter anchor.json beacon.json cargo.json anchor-1.json")
-	fingerprint := exchange.field("fingerprint", "found charter anchor.json beacon.json cargo.json anchor-1.json beacon-1.json cargo-1.json")
+	exchange.run(1, "3 voters are an odd number", "found charter anchor.json beacon.json cargo.json anchor-1.json beacon-1.json cargo-1.json")
+	fingerprint := exchange.field("fingerprint", "found charter --unprotected anchor.json beacon.json cargo.json anchor-1.json beacon-1.json cargo-1.json")
 	for _, name := range founders {
 		exchange.send("charter.json", orgs[name], "charter.json")
-		orgs[name].run(0, fingerprint, "found sign charter.json --as me")
+		orgs[name].run(1, "accept the risk with --unprotected", "found sign charter.json --as me")
+		orgs[name].run(0, fingerprint, "found sign charter.json --unprotected --as me")
 		orgs[name].send(name+".signature.json", exchange, name+".sig")
 	}
 	exchange.send("charter.json", orgs["delta"], "charter.json")

@@ -20,9 +20,9 @@ func TestAGenesisThatWasSavedInTheNodesFolderIsStillInstalled(t *testing.T) {
 		s.ok("member create bank%s --name bank%s --class bank", i, i)
 		s.ok("node create n%s --name n%s --owner bank%s --address 127.0.0.1:%s --platform platform", i, i, i, i)
 	}
-	s.ok("found charter --out charter.json bank1/card.json bank2/card.json bank3/card.json n1/card.json n2/card.json n3/card.json")
+	s.ok("found charter --unprotected --out charter.json bank1/card.json bank2/card.json bank3/card.json n1/card.json n2/card.json n3/card.json")
 	for _, i := range []string{"1", "2", "3"} {
-		s.ok("found sign charter.json --as bank%s --out %s.json", i, i)
+		s.ok("found sign --unprotected charter.json --as bank%s --out %s.json", i, i)
 	}
 	s.ok("found genesis charter.json 1.json 2.json 3.json --out n1/genesis.json")
 	n1, n2 := filepath.Join(s.dir, "n1"), filepath.Join(s.dir, "n2")
@@ -68,7 +68,7 @@ func TestANodeThatLostItsGenesisIsGivenItAgain(t *testing.T) {
 }
 
 func TestNoCharterIsMadeOfCardsWhoseReleaseCannotRunIt(t *testing.T) {
-	for _, code := range []string{"0.1.0", "0.2.0"} {
+	for _, code := range []string{"0.1.0", "0.2.0", "0.3.0"} {
 		node := &governance.Admission{Report: governance.Report{Node: "n1", Code: code}}
 		if _, err := founding.Draft("old", governance.DefaultRules(), []founding.Card{{Node: node}}); err == nil || !strings.Contains(err.Error(), "cannot run") {
 			t.Errorf("a card of %s gives %v", code, err)
@@ -83,9 +83,9 @@ func TestAnInstallInAFolderThatHasRunAnotherLedgerSaysThatItFoundsNoDisk(t *test
 		s.ok("node create n%s --name n%s --owner bank%s --address 127.0.0.1:%s --platform platform", i, i, i, i)
 	}
 	for _, name := range []string{"rehearsal", "real"} {
-		s.ok("found charter --name %s --out %s.charter bank1/card.json bank2/card.json bank3/card.json n1/card.json n2/card.json n3/card.json", name, name)
+		s.ok("found charter --unprotected --name %s --out %s.charter bank1/card.json bank2/card.json bank3/card.json n1/card.json n2/card.json n3/card.json", name, name)
 		for _, i := range []string{"1", "2", "3"} {
-			s.ok("found sign %s.charter --as bank%s --out %s.%s", name, i, name, i)
+			s.ok("found sign --unprotected %s.charter --as bank%s --out %s.%s", name, i, name, i)
 		}
 		s.ok("found genesis %[1]s.charter %[1]s.1 %[1]s.2 %[1]s.3 --out %[1]s.json", name)
 	}

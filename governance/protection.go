@@ -1,0 +1,71 @@
+package governance
+
+import (
+	"fmt"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/rules"
+)
+
+// RuleUnprotected names the denial of a proposal that would give up the protection against a dishonest member, and does not say so.
+const RuleUnprotected = "gives-up-protection"
+
+// BearsDishonestMember tells whether any two majorities of a set share voters of two different members. Majorities of an
+// even set share two voters, and those of an odd set only one. So it takes an even set in which no member owns two.
+func BearsDishonestMember(set entry.NodeSet) bool { return weakness(set) == "" }
+
+// weakness says why a set bears no dishonest member, or returns "".
+func weakness(set entry.NodeSet) string {
+	if len(set.Voters)%2 == 1 {
+		return fmt.Sprintf("%d voters are an odd number", len(set.Voters))
+	}
+	for i, voter := range set.Voters {
+		if other, found := find(set.Voters[:i], func(v entry.Voter) bool { return v.Owner == voter.Owner }); found {
+			return fmt.Sprintf("%s owns both %s and %s", voter.Owner, other.Name, voter.Name)
+		}
+	}
+	return ""
+}
+
+// Weakness says why one dishonest member could fork the ledger under this roster's version of apply and these sets.
+// It returns "" if none could.
+func (r *Roster) Weakness(sets ...entry.NodeSet) string {
+	for _, set := range sets {
+		if reason := weakness(set); reason != "" {
+			return reason
+		}
+	}
+	if !r.ProvesElections() {
+		return fmt.Sprintf("elections are proved only from version %d of apply, and version %d is in force", ElectionsVersion, r.ApplyVersion)
+	}
+	return ""
+}
+
+// Weakness is Roster.Weakness for the first voters of a valid charter.
+func (c *Charter) Weakness() string {
+	r, err := c.roster()
+	if err != nil {
+		return err.Error()
+	}
+	return r.Weakness(r.Current)
+}
+
+// GivesUpProtection tells whether an action is valid only with NodeChange.Unprotected.
+func (r *Roster) GivesUpProtection(a Action) bool {
+	a.Nodes.Unprotected = false
+	_, err := r.Preview(a)
+	return err != nil && denial(err).Rule == RuleUnprotected
+}
+
+// checkProtection refuses a change of voters that gives up the protection without saying so. It is checked again at the
+// deciding vote, so two proposals that are each harmless cannot give it up between them.
+func (r *Roster) checkProtection(change NodeChange, after *Roster) error {
+	if change.Unprotected && !r.ProvesElections() {
+		return rules.NotNow("apply-version", "there is no protection to give up before version %d of apply, and version %d is in force", ElectionsVersion, r.ApplyVersion)
+	}
+	if reason := after.Weakness(after.Intended()); reason != "" && !change.Unprotected && r.Weakness(r.begun(), r.Intended()) == "" {
+		return rules.NotNow(RuleUnprotected, "afterwards one dishonest member could fork the ledger, because %s; keep an even number of voters with one for each owner, "+
+			"or give up the protection openly, with --unprotected (\"unprotected\": true under \"nodes\" in an action)", reason)
+	}
+	return nil
+}
