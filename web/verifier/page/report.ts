@@ -70,6 +70,8 @@ function entryRows(entry: Entry): Row[] {
       ];
     case "unknown":
       return [["event", "of a kind that this page does not know"]];
+    case "election":
+      return [["event", "the election of a leader"]];
     case "genesis":
       return [["event", "the founding of the ledger"]];
   }

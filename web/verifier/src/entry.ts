@@ -24,7 +24,7 @@ export interface Write extends Payload {
 /** What an entry says. One that a later release wrote may be `unknown`, and is no less committed. */
 export type Entry =
   | Write
-  | { kind: "genesis" | "unknown" }
+  | { kind: "genesis" | "election" | "unknown" }
   | { kind: "root"; time: number; term: number; leader: string }
   | { kind: "transition" | "handover"; set: number; nodes: string[] };
 
@@ -32,7 +32,8 @@ export type Entry =
 export function readEntry(bytes: Uint8Array): Entry {
   demand(bytes.length <= maxEntryBytes, "malformed", `it has more than ${maxEntryBytes} bytes`);
   const readKind = kinds[bytes[0] ?? 0];
-  if (!readKind) return { kind: "unknown" };
+  // An election entry is named but not read, so that verifiers which do not know the kind give the same verdict.
+  if (!readKind) return { kind: bytes[0] === 6 ? "election" : "unknown" };
   const reader = new Reader(bytes.subarray(1));
   demand(reader.byte() === 1, "malformed", "its format is not version 1; a later release may read it");
   const entry = readKind(reader);
