@@ -13,7 +13,7 @@ groups:
         annotations:
           summary: The node keeps restarting. Its log, or the kernel's, says why.
       - alert: TidewaterCannotCommit
-        expr: tidewater_trouble{cause=~"commit-stalled|disk-stalled|state-stalled|stuck|refusing|old-disk"} == 1
+        expr: tidewater_trouble{cause=~"commit-stalled|disk-stalled|state-stalled|stuck|refusing|old-disk|lost-counter|awaits-volume"} == 1
         for: 10s
         annotations:
           summary: The node cannot commit ({{ $labels.cause }}). Its /readyz says what to do.

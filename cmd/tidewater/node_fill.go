@@ -17,7 +17,7 @@ func (a *app) nodeFillCommand() *cobra.Command {
 		Use:   "fill FOLDER",
 		Short: "Fill the holes in a stopped node's history from an auditor's export",
 		Long: "Fill the holes in a stopped node's history from an export, checked against the node's own tree. Once the node " +
-			"runs again, the others fetch from it what they lack. The exit status is 3 if holes remain, or the log is missing.",
+			"runs again, the others fetch from it what they lack. The exit status is 3 if holes remain, the log is missing, or the folder is empty or old.",
 		Args: cobra.ExactArgs(1),
 	}
 	from := cmd.Flags().String("from", "", "the export's `folder`")
@@ -27,7 +27,7 @@ func (a *app) nodeFillCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if len(filled.Lacking) == 0 && !filled.LogLost {
+		if len(filled.Lacking) == 0 && !filled.LogLost && !filled.OldDisk {
 			return a.printf(filled, "Filled in %d entries. The node has no known hole: start it.", filled.Entries)
 		}
 		if err := a.printf(filled, "Filled in %d entries.", filled.Entries); err != nil {
@@ -37,6 +37,10 @@ func (a *app) nodeFillCommand() *cobra.Command {
 		if len(filled.Lacking) > 0 {
 			reason := cmp.Or(filled.Trouble, "the export ends too early; try a later one, or start the node so that its peers give the rest")
 			lacks = append(lacks, fmt.Sprintf("the node still lacks entries %s: %s", copies.Describe(filled.Lacking), reason))
+		}
+		if filled.OldDisk && !filled.LogLost {
+			lacks = append(lacks, fmt.Sprintf("the node's data folder is empty or an old copy, and holds only %d entries. An export fills holes, and cannot replace a folder: "+
+				"put back the one that the node last ran with, or else start it so that it catches up from the others", filled.Held))
 		}
 		if filled.LogLost {
 			lacks = append(lacks, "the node's log is missing or damaged, and an export cannot replace it: "+

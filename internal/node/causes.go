@@ -25,11 +25,13 @@ var checks = []func(*session, *protocol.Causes){
 
 // causes returns all that is wrong with the node now.
 func (n *node) causes() (causes protocol.Causes) {
-	switch s, unaccepted := n.current.Load(), n.unaccepted.Load(); {
+	switch s, unaccepted, awaited := n.current.Load(), n.unaccepted.Load(), n.awaited.Load(); {
 	case unaccepted != nil:
 		causes.Add(protocol.CauseNotAdmitted, "%v", *unaccepted)
 	case n.retired():
 		causes.Add(protocol.CauseRetired, "it is retired")
+	case awaited != nil:
+		causes.Add(protocol.CauseAwaitsVolume, "%v", *awaited)
 	case s == nil:
 		causes.Add(protocol.CauseOpening, "it is opening its stores, or mending them from its peers")
 	default:
@@ -56,16 +58,22 @@ func (s *session) checkStanding(causes *protocol.Causes) {
 		if standing.Leader != "" && s.lagging.Load() == s {
 			causes.Add(protocol.CauseBehind, "it is far behind leader %s, or that has no majority", standing.Leader)
 		}
+	case standing.Leader == "" && listed.Role == governance.Voter && s.lostCounter:
+		causes.Add(protocol.CauseLostCounter, "its platform counter in %s is missing or new, so it cannot tell whether its data folder is current, and counts only once a majority "+
+			"commits without it. If the other voters are too few for that, stop it and put the counter back. If the counter is gone and this is "+
+			"the data folder that it last ran with, run 'tidewater node vouch DIR --for disk'", s.home.Settings.Platform)
 	case standing.Leader == "" && listed.Role == governance.Voter && s.lastVitals().CutShort:
 		causes.Add(protocol.CauseOldDisk, "its data folder is damaged or a little old, so it counts only once a majority commits without it, or once all voters are up "+
 			"and a sound one has all that it has lost. Start the others, put back the folder that it last ran with if that exists, and empty no other. "+
 			"It has yet to hear from: %s", cmp.Or(strings.Join(s.lastVitals().Unheard, ", "), "nobody"))
 	case standing.Leader == "" && len(s.lastVitals().Unheard) > 0:
-		causes.Add(protocol.CauseUnconfirmed, "its data folder is from release 0.1.0, and has been moved, copied or run on another release since, so it may be old or another node's. "+
-			"It counts once a majority commits without it, or once it has compared its log with those of %s", strings.Join(s.lastVitals().Unheard, ", "))
+		causes.Add(protocol.CauseUnconfirmed, "its data folder is from release 0.1.0, which does not say whose a folder is. "+
+			"It counts once a majority commits without it, or once it has compared its log with those of %s. "+
+			"If one of those is gone for good and this is the folder that it last ran with, run 'tidewater node vouch DIR --for disk'", strings.Join(s.lastVitals().Unheard, ", "))
 	case standing.Leader == "" && listed.Role == governance.Voter && s.lastVitals().OldDisk:
 		causes.Add(protocol.CauseOldDisk, "its data folder is empty, damaged, an old copy or another node's, so it counts only once a majority commits without it. "+
-			"If the other voters are too few for that, put back the folder that it last ran with, and empty no other")
+			"If the other voters are too few for that, put back the folder that it last ran with, and empty no other. "+
+			"If that folder is gone and the platform counter has not been restored, run 'tidewater node vouch DIR --for counter'")
 	default:
 		causes.Add(protocol.CauseUnconfirmed, "it is not yet confirmed since its start")
 	}

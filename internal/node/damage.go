@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/join"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -25,27 +24,6 @@ const (
 	// a gap in the log, before the node stops asking.
 	gapPatience = 10 * time.Second
 )
-
-// openData opens the data folder, and waits for it if its volume is not mounted. It returns neither data
-// nor an error if stop ends first.
-func (n *node) openData(stop context.Context) (*datadir.Data, error) {
-	pause := time.Until(n.reopenAt)
-	for said := ""; ; pause = folderPoll {
-		select {
-		case <-stop.Done():
-			return nil, nil
-		case <-time.After(pause):
-		}
-		data, err := n.openFolder()
-		if !errors.Is(err, datadir.ErrNotMounted) && !errors.Is(err, disk.ErrRemoved) {
-			return data, err
-		}
-		if err.Error() != said {
-			said = err.Error()
-			n.Log.Warn("waiting for the data folder", "cause", err)
-		}
-	}
-}
 
 // watched runs work until stop ends, or the data folder is no longer the one that was opened. Either that
 // or damage makes it ask for another session, which starts from whatever is then on disk.

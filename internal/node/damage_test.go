@@ -338,7 +338,7 @@ func TestANodeWaitsForALinkedVolume(t *testing.T) {
 	w.must(w.Kill("n1"))
 	volume := filepath.Join(t.TempDir(), "volume")
 	w.must(errors.Join(os.Rename(w.DataDir("n1"), volume+".away"), os.Symlink(volume, w.DataDir("n1")), w.Start("n1")))
-	w.awaitLog("n1", "not mounted")
+	w.awaitLog("n1", "is a link to a folder that does not exist")
 	w.must(os.Rename(volume+".away", volume))
 	w.checkWhole()
 }

@@ -9,12 +9,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/join"
-	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/platform"
 )
 
 // exportFolder is where, in its own folder, a running node looks for an export when no peer can fill a hole.
@@ -39,30 +37,29 @@ type Filled struct {
 	Trouble string        `json:"trouble,omitempty"` // why the export could not give all that it should
 	// LogLost says that the log is missing or has lost its end. No export can show what the node had promised there.
 	LogLost bool `json:"log_lost,omitempty"`
+	// OldDisk says that the data folder has been wiped or restored, and ends before the export does.
+	OldDisk bool   `json:"old_disk,omitempty"`
+	Held    uint64 `json:"held"` // how many entries the node knows to be committed
 }
 
 // Fill reads the history of the stopped node whose folder is dir, and fills its holes and any gap in its log from an
 // auditor's export. It changes nothing that the node holds, and stores nothing that does not match the node's own tree.
 func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error) {
-	home, err := nodedir.Load(dir)
+	n, release, err := holdStopped(dir)
+	if errors.Is(err, errRunning) {
+		return filled, fmt.Errorf("%w. Or put the export at %s, where the node finds it by itself", err, filepath.Join(dir, exportFolder))
+	} else if err != nil {
+		return filled, err
+	}
+	defer func() { err = errors.Join(err, release()) }()
+	export, err := audit.Open(exportDir, n.home.Genesis.ID())
 	if err != nil {
 		return filled, err
 	}
-	export, err := audit.Open(exportDir, home.Genesis.ID())
-	if err != nil {
-		return filled, err
-	}
-	lock, err := vfs.Default.Lock(filepath.Join(dir, nodedir.LockFile))
-	if err != nil {
-		return filled, fmt.Errorf("node %s seems to be running: stop it first, or put the export at %s, where it finds it by itself: %w",
-			home.Settings.Name, filepath.Join(dir, exportFolder), err)
-	}
-	defer lock.Close()
-	n := &node{Options: Options{FS: vfs.Default}, home: home}
 	if _, err := os.Stat(n.folder().LedgerDir()); err != nil {
-		return filled, fmt.Errorf("node %s has no ledger to fill in; start it, and it joins from its peers: %w", home.Settings.Name, err)
+		return filled, fmt.Errorf("node %s has no ledger to fill in; start it, and it joins from its peers: %w", n.home.Settings.Name, err)
 	}
-	data, err := n.openStopped()
+	data, err := n.openFolder()
 	if err != nil {
 		return filled, err
 	}
@@ -75,11 +72,13 @@ func Fill(ctx context.Context, dir, exportDir string) (filled Filled, err error)
 		if err := data.Close(); err != nil {
 			return filled, err
 		}
-		if data, err = n.openStopped(); err != nil { // which may show a further gap
+		if data, err = n.openFolder(); err != nil { // which may show a further gap
 			return filled, err
 		}
 	}
-	filled.LogLost = data.Ledger.AwaitsLog()
+	stamp := data.Ledger.Stamp()
+	filled.LogLost, filled.Held = data.Ledger.AwaitsLog(), data.Ledger.Committed()
+	filled.OldDisk = (stamp == platform.Stamp{} || n.counter.Outdates(stamp)) && filled.Held < export.Size()
 	// The node may have ended before it met the damage, or before it had saved the hole.
 	history := &join.Node{Ledger: data.Ledger, Log: slog.Default()}
 	history.Survey(ctx, 0)

@@ -20,7 +20,10 @@ import (
 const settleTime = 2 * time.Second
 
 func (n *node) folder() datadir.Config {
-	return datadir.Config{FS: n.FS, Dir: n.home.DataDir, Genesis: n.home.Genesis, CacheBytes: n.home.Settings.CacheBytes, Log: n.Log}
+	return datadir.Config{
+		FS: n.FS, Dir: n.home.DataDir, Genesis: n.home.Genesis, CacheBytes: n.home.Settings.CacheBytes, Log: n.Log,
+		Node: n.home.Settings.Name, Counter: n.counter,
+	}
 }
 
 func (s *session) newTransfers() *join.Node {

@@ -56,6 +56,7 @@ type node struct {
 	keptBy       atomic.Pointer[error] // why keepProof's last try failed, if it did
 	// unaccepted is why the node waits before it opens its stores, while it does.
 	unaccepted atomic.Pointer[error]
+	awaited    atomic.Pointer[error] // the same, for a volume of the data folder
 
 	heapLimit   int64     // before the filters have taken of it; 0 if the environment sets it
 	believed    belief    // of the wall clock, as the last session left it

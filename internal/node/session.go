@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/node/join"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/pipeline"
+	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/node/server"
 	"tidewater.example/tidewater/internal/version"
@@ -38,7 +39,9 @@ type session struct {
 	server    *server.Server
 	transfers *join.Node
 	toucher   toucher
-	whyClosed func() string // set in place of the stores, while the node stands by
+	// lostCounter says that the disk has been in use, and that the platform counter knows of no disk.
+	lostCounter bool
+	whyClosed   func() string // set in place of the stores, while the node stands by
 }
 
 func (n *node) runSession(stop context.Context) error {
@@ -117,6 +120,7 @@ func (s *session) assemble() error {
 		Lost:     s.counter.Lost(s.data.Ledger.Stamp(), s.data.Ledger.Damaged()),
 		VotedIn:  s.counter.VotedIn(),
 	}
+	s.lostCounter = s.counter.Blank() && !config.Trusted && s.data.Ledger.Stamp() != platform.Stamp{}
 	if !s.retired() {
 		config.Key = s.home.SigningKey
 	}

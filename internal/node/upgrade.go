@@ -3,15 +3,12 @@ package node
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/peer"
-	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/version"
 )
 
@@ -69,27 +66,4 @@ func keepAsking(ctx context.Context, mesh *peer.Mesh) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// openFolder opens the data folder, once no earlier release can start with the counter.
-func (n *node) openFolder() (*datadir.Data, error) {
-	if err := n.counter.Claim(); err != nil {
-		return nil, err
-	}
-	return datadir.Open(n.folder())
-}
-
-// openStopped opens the data folder for a command, if the members have accepted this release.
-func (n *node) openStopped() (data *datadir.Data, err error) {
-	if n.register, err = peer.OpenRegister(n.home.Genesis, n.home.DirectoryPath(), slog.New(slog.DiscardHandler)); err != nil {
-		return nil, err
-	}
-	if n.counter, err = platform.OpenNodeCounter(n.FS, n.home.Genesis, n.home); err != nil {
-		return nil, err
-	}
-	defer n.counter.Close()
-	if err := n.checkAccepted(); err != nil {
-		return nil, fmt.Errorf("the folder of node %s stays closed: %w", n.home.Settings.Name, err)
-	}
-	return n.openFolder()
 }

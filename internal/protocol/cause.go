@@ -29,10 +29,12 @@ type CauseCode string
 // The kinds of cause.
 const (
 	CauseOpening        CauseCode = "opening"
+	CauseAwaitsVolume   CauseCode = "awaits-volume"
 	CauseRetired        CauseCode = "retired"
 	CauseNotAdmitted    CauseCode = "not-admitted"
 	CauseNoLeader       CauseCode = "no-leader"
 	CauseOldDisk        CauseCode = "old-disk"
+	CauseLostCounter    CauseCode = "lost-counter"
 	CauseUnconfirmed    CauseCode = "unconfirmed"
 	CauseBehind         CauseCode = "behind"
 	CauseRefusing       CauseCode = "refusing"
@@ -49,10 +51,12 @@ const (
 
 var levels = map[CauseCode]Level{
 	CauseOpening:        Halted,
+	CauseAwaitsVolume:   Halted,
 	CauseRetired:        Halted,
 	CauseNotAdmitted:    Halted,
 	CauseNoLeader:       Halted,
 	CauseOldDisk:        Halted,
+	CauseLostCounter:    Halted,
 	CauseUnconfirmed:    Halted,
 	CauseBehind:         Halted,
 	CauseRefusing:       Halted,

@@ -103,7 +103,7 @@ func draftOf(node *nodedir.Node) string { return node.DataDir + ".generated" }
 
 // withData opens a data folder, and brings its state up to the end of its ledger.
 func withData(node *nodedir.Node, dir string, use func(*datadir.Data) error) error {
-	data, err := datadir.Open(datadir.Config{FS: vfs.Default, Dir: dir, Genesis: node.Genesis, Log: slog.New(slog.DiscardHandler)})
+	data, err := datadir.Open(datadir.Config{FS: vfs.Default, Dir: dir, Genesis: node.Genesis, Node: node.Settings.Name, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return fmt.Errorf("%s: %w", node.Settings.Name, err)
 	}

@@ -21,7 +21,7 @@ func foundDisk(g *governance.Genesis, n *nodedir.Node) error {
 	if err != nil {
 		return err
 	}
-	if err = datadir.Found(vfs.Default, n.DataDir, g, counter); errors.Is(err, platform.ErrHasRun) && !n.New() {
+	if err = datadir.Found(datadir.Config{FS: vfs.Default, Dir: n.DataDir, Genesis: g, Node: n.Settings.Name}, counter); errors.Is(err, platform.ErrHasRun) && !n.New() {
 		err = nil // its folder has been put together anew
 	}
 	return errors.Join(err, counter.Close())

@@ -5,7 +5,7 @@
 //	aside/      states that were damaged or replaced, until a later one is verified and on disk
 //	incoming/   a snapshot's rows, while they are downloaded; they outlast a restart
 //	install     says that incoming/ is complete and verified, and where the ledger goes on from
-//	ledger-id   whose folder this is; each part that may be a volume has one too
+//	ledger-id   the label, which says whose folder this is; each part that may be a volume has one too
 //
 // The folder, ledger/, ledger/archive/ and state/ may each be a volume of its own.
 package datadir
@@ -35,6 +35,10 @@ type Config struct {
 	CacheBytes int64
 	Log        *slog.Logger
 	Ledger     ledger.Options // the zero value is right for a node
+
+	Node    string            // its name, for the labels
+	Counter *platform.Counter // if set, the ledger's volume is waited for while it is behind this counter
+	Vouched bool              // the operator says that the volumes are the right ones, so none is waited for
 }
 
 func (c Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
@@ -61,65 +65,62 @@ type Data struct {
 	// Folder is for changes to the folder while it is open. Its file system does not work in a part that has been replaced.
 	Folder Config
 
-	guard *guard
-	lock  *locks
+	guard   *guard
+	lock    *locks
+	volumes volumeList // zero until every part has its label
 }
 
 // Found gives a founding node its first disk: the genesis entry, under a stamp that its counter knows.
-func Found(fs vfs.FS, dir string, genesis *governance.Genesis, counter *platform.Counter) (err error) {
-	c := Config{FS: fs, Dir: dir, Genesis: genesis}
-	noteVolumes, err := c.checkVolumes()
+func Found(c Config, counter *platform.Counter) (err error) {
+	found, err := c.survey()
 	if err != nil {
 		return err
 	}
-	lock, err := c.claim(noteVolumes)
+	lock, _, err := c.claim(found)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	l, err := ledger.Open(fs, c.LedgerDir(), ledger.Options{Inline: true})
+	l, err := ledger.Open(c.FS, c.LedgerDir(), ledger.Options{Inline: true})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
 	if term, _ := l.Vote(); term > 0 || l.Size() > 1 || l.Damaged() {
-		return fmt.Errorf("%s has been used by a running node, so it cannot be founded again: %w, so just start it", dir, platform.ErrHasRun)
+		return fmt.Errorf("%s has been used by a running node, so it cannot be founded again: %w, so just start it", c.Dir, platform.ErrHasRun)
 	}
 	stamp, err := counter.Found()
 	if err != nil {
 		return err
 	}
 	if l.Size() == 0 {
-		l.Append([][]byte{genesis.Entry()}, []merkle.Hash{genesis.Hash()})
+		l.Append([][]byte{c.Genesis.Entry()}, []merkle.Hash{c.Genesis.Hash()})
 	}
 	return l.Write(l.Cut(stamp))
 }
 
 const lockFile = "lock"
 
-// claim creates and locks the folder, and checks that all its parts are this ledger's.
-func (c Config) claim(noteVolumes func() error) (*locks, error) {
+// claim creates and locks a folder that has passed its survey, labels its parts, and lists its volumes.
+func (c Config) claim(found survey) (_ *locks, list volumeList, err error) {
 	if err := disk.MakeDir(c.FS, c.Dir); err != nil {
-		return nil, fmt.Errorf("creating the data folder: %w", err)
-	}
-	if err := c.checkPlaces(); err != nil {
-		return nil, refusal(err)
+		return nil, list, fmt.Errorf("creating the data folder: %w", err)
 	}
 	file, err := c.FS.Lock(c.path(lockFile))
 	if err != nil {
-		return nil, fmt.Errorf("locking %s (is the node running already?): %w", c.Dir, err)
+		return nil, list, fmt.Errorf("locking %s (is the node running already?): %w", c.Dir, err)
 	}
 	lock := &locks{file: file}
 	if err = lock.lockParts(c); err == nil {
-		err = c.checkOwners()
+		err = c.checkUnmarkedOwners(found.labels)
 	}
 	if err == nil {
-		err = errors.Join(noteVolumes(), c.mark(c.Dir))
+		list, err = c.adopt(found)
 	}
 	if err != nil {
-		return nil, errors.Join(err, lock.Close())
+		return nil, list, errors.Join(err, lock.Close())
 	}
-	return lock, nil
+	return lock, list, nil
 }
 
 // Open opens a data folder. It finishes an install that a crash cut short, and sets aside a state that is
@@ -127,31 +128,33 @@ func (c Config) claim(noteVolumes func() error) (*locks, error) {
 func Open(c Config) (*Data, error) {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.Ledger.Log = c.Log
-	noteVolumes, err := c.checkVolumes()
+	found, err := c.survey()
 	if err != nil {
 		return nil, err
 	}
 	d := &Data{guard: &guard{FS: c.FS, folders: map[string]heldFolder{}}}
 	c.FS = d.guard
 	d.Folder = c
-	if err := d.open(c, noteVolumes); err != nil {
+	if err := d.open(c, found); err != nil {
 		return nil, errors.Join(cmp.Or(d.guard.check(), err), d.Close())
 	}
 	return d, nil
 }
 
-func (d *Data) open(c Config, noteVolumes func() error) (err error) {
+func (d *Data) open(c Config, found survey) (err error) {
 	if err := d.guard.hold(c.Dir); err != nil {
 		return fmt.Errorf("creating the data folder: %w", err)
 	}
-	if d.lock, err = c.claim(noteVolumes); err != nil {
+	if d.lock, d.volumes, err = c.claim(found); err != nil {
 		return err
 	}
-	if err := errors.Join(d.guard.hold(c.LedgerDir()), d.guard.hold(c.path("ledger/archive")), d.lock.lockParts(c)); err != nil {
+	if err := errors.Join(d.guard.hold(c.LedgerDir()), d.guard.hold(c.path(archivePart)), d.lock.lockParts(c)); err != nil {
 		return err
 	}
-	if err := c.nestState(); err != nil {
-		return err
+	if d.volumes.Volumes[statePart] != "" {
+		if err := d.guard.hold(c.path(statePart)); err != nil {
+			return err
+		}
 	}
 	if err := c.settle(); err != nil {
 		return err
@@ -159,8 +162,6 @@ func (d *Data) open(c Config, noteVolumes func() error) (err error) {
 	if err := c.finishInstall(); err != nil {
 		return fmt.Errorf("installing a snapshot: %w", err)
 	}
-	// The state comes first, since it may take long to migrate. A disk of release 0.1.0 is trusted by the times
-	// of its ledger's files, which must still be untouched if the node is killed meanwhile.
 	var stateErr error
 	if d.State, stateErr = state.Open(c.State()); errors.Is(stateErr, state.ErrOtherLedger) {
 		return refusal(fmt.Errorf("%s holds the state of another ledger", c.State().Dir))
@@ -182,7 +183,7 @@ func (d *Data) open(c Config, noteVolumes func() error) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.guard.hold(c.State().Dir), d.lock.lockParts(c), c.markParts())
+	return errors.Join(d.guard.hold(c.State().Dir), d.lock.lockParts(c))
 }
 
 // Check returns why the stores cannot go on, or nil. With disk.ErrRemoved, a folder or a file has been
@@ -237,10 +238,10 @@ func (d *Data) Close() (err error) {
 		err = d.State.Close()
 	}
 	if d.Ledger != nil {
-		err = errors.Join(err, d.guard.remake(d.Folder.LedgerDir()), d.guard.remake(d.Folder.path("ledger/archive")), d.Ledger.Close())
+		err = errors.Join(err, d.guard.remake(d.Folder.LedgerDir()), d.guard.remake(d.Folder.path(archivePart)), d.Ledger.Close())
 	}
 	if d.lock != nil {
-		err = errors.Join(err, d.lock.Close())
+		err = errors.Join(err, d.restoreLabels(), d.lock.Close())
 	}
 	return errors.Join(err, d.guard.close())
 }

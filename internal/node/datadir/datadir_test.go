@@ -21,7 +21,7 @@ func must(t *testing.T, err error) {
 }
 
 func setUp(t *testing.T) (datadir.Config, *platform.Counter) {
-	config := datadir.Config{FS: vfs.NewCrashableMem(), Dir: "node/data", Genesis: governancetest.New(1, 12, 4).Genesis}
+	config := datadir.Config{FS: vfs.NewCrashableMem(), Dir: "node/data", Node: "n1", Genesis: governancetest.New(1, 12, 4).Genesis}
 	counter, err := platform.OpenCounter(config.FS, "platform", platform.Owner{Node: "n1"})
 	must(t, err)
 	return config, counter
@@ -30,7 +30,7 @@ func setUp(t *testing.T) (datadir.Config, *platform.Counter) {
 func TestOnlyAFoundedFolderIsTrusted(t *testing.T) {
 	config, counter := setUp(t)
 	for range 2 { // An interrupted founding can be repeated.
-		must(t, datadir.Found(config.FS, config.Dir, config.Genesis, counter))
+		must(t, datadir.Found(config, counter))
 	}
 	_, err := counter.Begin()
 	must(t, err)
@@ -44,7 +44,7 @@ func TestOnlyAFoundedFolderIsTrusted(t *testing.T) {
 		must(t, data.Close())
 		must(t, config.FS.RemoveAll(config.Dir))
 	}
-	if err := datadir.Found(config.FS, config.Dir, config.Genesis, counter); err == nil {
+	if err := datadir.Found(config, counter); err == nil {
 		t.Fatal("a node that has run was founded again")
 	}
 }

@@ -11,7 +11,7 @@ import (
 func TestTheIndexOfALedgerFromBeforeVersion3HasAWitness(t *testing.T) {
 	config, counter := setUp(t)
 	config.Genesis = governancetest.NewWith(1, 12, 4, governancetest.AtVersion2).Genesis
-	must(t, datadir.Found(config.FS, config.Dir, config.Genesis, counter))
+	must(t, datadir.Found(config, counter))
 	data, err := datadir.Open(config)
 	must(t, err)
 	defer data.Close()

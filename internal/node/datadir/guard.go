@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,7 +81,7 @@ func (g *guard) remake(dir string) error {
 			return err
 		}
 	}
-	used := Config{FS: g.FS}.hasMark(dir) || ledger.HoldsLog(g.FS, dir) || ledger.HoldsArchive(g.FS, dir)
+	used := Config{FS: g.FS}.hasLabel(dir) || ledger.HoldsLog(g.FS, dir) || ledger.HoldsArchive(g.FS, dir)
 	if used || !os.SameFile(volumeOf(resolve(dir)), old.volume) {
 		return nil
 	}
@@ -88,6 +89,14 @@ func (g *guard) remake(dir string) error {
 		return err
 	}
 	return g.adopt(dir)
+}
+
+// holds tells whether a folder is still the one that was opened.
+func (g *guard) holds(dir string) bool {
+	g.mutex.RLock()
+	_, held := g.folders[dir]
+	g.mutex.RUnlock()
+	return held && g.check(dir) == nil
 }
 
 // check looks at the folders that hold any of some paths, or at all if none is given.
@@ -167,3 +176,29 @@ func (g *guard) Unwrap() vfs.FS { return g.FS }
 
 // NativeFiles lets the log write directly: the guard looks only at the opening of files.
 func (g *guard) NativeFiles() bool { return disk.NativeFiles(g.FS) }
+
+// resolve returns the absolute path of a folder without links, or "" if the disk has no such folder.
+func resolve(dir string) string {
+	path, err := filepath.Abs(dir)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		return ""
+	}
+	return path
+}
+
+// volumeOf returns the nearest mount point at or above a resolved path, which need not exist any more. It is nil if that is unknown.
+func volumeOf(path string) os.FileInfo {
+	for path != filepath.Dir(path) && !(Config{FS: vfs.Default}).isMountPoint(path) {
+		path = filepath.Dir(path)
+	}
+	if info, err := os.Stat(path); err == nil && filepath.IsAbs(path) {
+		return info
+	}
+	return nil
+}
+
+// within tells whether path is dir, or lies in it.
+func within(path, dir string) bool { return dir == "/" || strings.HasPrefix(path+"/", dir+"/") }

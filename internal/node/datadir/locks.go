@@ -6,14 +6,16 @@ import (
 	"io"
 	"os"
 	"slices"
-	"syscall"
+
+	"tidewater.example/tidewater/internal/files"
 )
 
 // locks keeps other processes out of a data folder. Its lock file is not enough, since links or mounts can give two data
 // folders one part. So each part's folder is locked too. That takes no file, and so changes nothing in a part that is refused.
 type locks struct {
-	file  io.Closer
-	parts []*os.File
+	file    io.Closer
+	parts   []*os.File
+	unlocks []func()
 }
 
 // lockParts locks the parts that are on the disk by now, and that it does not hold yet.
@@ -31,7 +33,9 @@ func (l *locks) lockParts(c Config) error {
 		}
 		l.parts = append(l.parts, folder)
 		// Any other error comes from a file system that cannot lock a folder, such as NFS.
-		if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		if unlock, err := files.Lock(folder); err == nil {
+			l.unlocks = append(l.unlocks, unlock)
+		} else if errors.Is(err, files.ErrLocked) {
 			return refusal(fmt.Errorf("%s is in use by another node, and no two may share a folder", folder.Name()))
 		}
 	}
@@ -48,8 +52,10 @@ func (l *locks) holds(folder *os.File) bool {
 
 // Close unlocks all.
 func (l *locks) Close() (err error) {
+	for _, unlock := range l.unlocks {
+		unlock()
+	}
 	for _, folder := range l.parts {
-		_ = syscall.Flock(int(folder.Fd()), syscall.LOCK_UN) // Closing is not enough while a fork shares the file.
 		err = errors.Join(err, folder.Close())
 	}
 	return errors.Join(err, l.file.Close())

@@ -27,7 +27,7 @@ func TestNoTwoNodesShareAPart(t *testing.T) {
 			if opening == nil {
 				_ = intruder.Close()
 			}
-			for _, err := range []error{opening, datadir.Found(second.FS, second.Dir, second.Genesis, counter)} {
+			for _, err := range []error{opening, datadir.Found(second, counter)} {
 				if err == nil || !strings.Contains(err.Error(), "in use by another node") {
 					t.Errorf("the second node got %v", err)
 				}

@@ -90,7 +90,9 @@ func TestAnotherLedgersVolumeIsRefusedAndLeftAsItIs(t *testing.T) {
 				must(t, os.Remove(filepath.Join(volume, c.lost)))
 			}
 			before := filesUnder(t, volume)
-			data, err := datadir.Open(ours)
+			vouched := ours
+			vouched.Vouched = true // Not even the operator's word lets it in.
+			data, err := datadir.Open(vouched)
 			if err == nil {
 				must(t, data.Close())
 			}
@@ -100,6 +102,7 @@ func TestAnotherLedgersVolumeIsRefusedAndLeftAsItIs(t *testing.T) {
 
 			must(t, errors.Join(os.Remove(place), os.Rename(place+".own", place)))
 			unmark(t, place)
+			must(t, os.Remove(ours.Dir+".volumes"))
 			data, err = datadir.Open(ours)
 			must(t, err)
 			if l := data.Ledger; l.Size() != uint64(c.ours) || !l.Whole() {
@@ -139,6 +142,9 @@ func TestVolumesThatHaveTradedPartsAreRefused(t *testing.T) {
 					if !marked {
 						unmark(t, volume)
 					}
+				}
+				if !marked {
+					must(t, os.WriteFile(c.Dir+".volumes", []byte("state"), 0o600))
 				}
 				traded := slices.Clone(volumes)
 				traded[i], traded[j] = traded[j], traded[i]

@@ -1,61 +1,57 @@
 package datadir
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
+	"path"
 	"slices"
-	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/platform"
 )
 
-// ErrNotMounted means that a part of the data folder is on a volume that is not there yet. Nothing has
-// been changed, and Open may be tried again.
-var ErrNotMounted = errors.New("its volume is not mounted")
+// A node that takes a late volume for an empty or old disk catches up in the bare folder, and leaves its true disk behind
+// its counter. So it lists which parts have volumes of their own, and waits until each of those has its current label.
 
-// parts are the folders that may be on volumes of their own, each after the one that holds it.
-var parts = []string{".", "ledger", "ledger/archive", "state"}
+// WaitError says why a node must wait for a part of its data folder. Nothing has been changed, and Open may be tried again.
+type WaitError struct {
+	Part   string // as a path from the node's folder
+	Reason string
+}
 
-// Parts returns the folders that may be on volumes of their own, as paths from the data folder.
-func Parts() []string { return slices.Clone(parts) }
+func (w *WaitError) Error() string { return w.Part + " " + w.Reason }
 
-// volumesPath names the file that lists the parts that are. It lies beside the data folder, where it
-// can be read while none of them is mounted.
-func (c Config) volumesPath() string { return c.path(".") + ".volumes" }
+func waitFor(part, reason string) *WaitError {
+	const advice = "; mount the right volume or, if this folder is the one to go on with, stop the node and run 'tidewater node vouch DIR --for volumes'"
+	return &WaitError{Part: path.Join("data", part), Reason: reason + advice}
+}
 
-// isVolume tells whether a folder and the one that holds it are on different mounts. Linux refuses to
+// volumeKind is the way in which a part has a volume of its own. It is empty if the part has none.
+type volumeKind string
+
+const (
+	mount volumeKind = "mount"
+	link  volumeKind = "link"
+)
+
+func (c Config) kindOf(part string) volumeKind {
+	if dir := c.path(part); isLink(dir) {
+		return link
+	} else if c.isMountPoint(dir) {
+		return mount
+	}
+	return ""
+}
+
+// isMountPoint tells whether a folder and the one that holds it are on different mounts. Linux refuses to
 // rename between two mounts, even of one file system, before it looks for the file.
-func (c Config) isVolume(dir string) bool {
+func (c Config) isMountPoint(dir string) bool {
 	const absent = ".no-such-file"
 	return errors.Is(c.FS.Rename(c.FS.PathJoin(c.FS.PathDir(dir), absent), c.FS.PathJoin(dir, absent)), syscall.EXDEV)
-}
-
-// resolve returns the absolute path of a folder without links, or "" if the disk has no such folder.
-func resolve(dir string) string {
-	path, err := filepath.Abs(dir)
-	if err == nil {
-		path, err = filepath.EvalSymlinks(path)
-	}
-	if err != nil {
-		return ""
-	}
-	return path
-}
-
-// volumeOf returns the nearest mount point at or above a resolved path, which need not exist any more. It is nil if that is unknown.
-func volumeOf(path string) os.FileInfo {
-	for path != filepath.Dir(path) && !(Config{FS: vfs.Default}).isVolume(path) {
-		path = filepath.Dir(path)
-	}
-	if info, err := os.Stat(path); err == nil && filepath.IsAbs(path) {
-		return info
-	}
-	return nil
 }
 
 func isLink(path string) bool {
@@ -63,80 +59,141 @@ func isLink(path string) bool {
 	return err == nil
 }
 
-func (c Config) notMounted(dir string) error {
-	return fmt.Errorf("%s: %w; mount it, or remove %s if the folder no longer has a volume of its own", dir, ErrNotMounted, c.volumesPath())
+// volumeList is what the last opening found. It is stored as a label is.
+type volumeList struct {
+	Volumes map[string]volumeKind `json:"volumes"` // by part
+	Opening uint64                `json:"opening"` // of the labels; 0 in an earlier release's list
+	// Counter is the platform counter's last advance at that time. Until the next, a ledger that is behind it has been accepted.
+	Counter platform.Stamp `json:"counter"`
+
+	devices []string // the parts that release 0.3.0 found on other devices
 }
 
-// checkVolumes returns ErrNotMounted if a part is a bare mount point, or a link that leads into one or nowhere.
-// Taking that for an empty disk would leave the real one behind its counter. Otherwise it returns a function that notes
-// which parts are volumes, for the next start. That must wait until they have passed, or a wrong one would be waited for.
-func (c Config) checkVolumes() (note func() error, err error) {
-	noted, err := disk.ReadFile(c.FS, c.volumesPath())
+// listPath names the list's file. It lies beside the data folder, where it can be read while no part is mounted.
+func (c Config) listPath() string { return c.path(".") + ".volumes" }
+
+// readList returns an empty list if the file is missing or damaged.
+func (c Config) readList() (list volumeList, err error) {
+	stored, err := disk.ReadFile(c.FS, c.listPath())
 	if err != nil && !errors.Is(err, os.ErrNotExist) && !disk.Unreadable(err) {
-		return nil, err
+		return list, err
 	}
-	var volumes string
+	content, intact := disk.Unseal(stored, 0)
+	if !intact || len(content) == 0 {
+		return earlierList(string(stored)), nil
+	}
+	if err := json.Unmarshal(content, &list); err != nil {
+		return list, fmt.Errorf("reading %s: %w", c.listPath(), err)
+	}
+	return list, nil
+}
+
+// survey is what a data folder looks like before it is opened.
+type survey struct {
+	list   volumeList
+	labels map[string]sighting // by part
+}
+
+// survey returns a WaitError if the node must wait for a part, and another error if a part must not be used. It writes nothing.
+func (c Config) survey() (s survey, err error) {
+	if s.list, err = c.readList(); err != nil {
+		return s, err
+	}
+	s.labels = map[string]sighting{}
 	for _, part := range parts {
-		dir := c.path(part)
-		if _, err := c.FS.Stat(dir); errors.Is(err, os.ErrNotExist) && isLink(dir) {
-			return nil, fmt.Errorf("%s is a link to a folder that does not exist, so it seems that %w; mount it, or create that folder", dir, ErrNotMounted)
-		} else if errors.Is(err, os.ErrNotExist) && wasMountPoint(part, strings.Fields(string(noted))) {
-			return nil, c.notMounted(dir) // Some mounters make the mount point too.
-		} else if errors.Is(err, os.ErrNotExist) {
+		if _, err := c.FS.Stat(c.path(part)); errors.Is(err, os.ErrNotExist) && isLink(c.path(part)) {
+			return s, &WaitError{Part: path.Join("data", part), Reason: "is a link to a folder that does not exist; mount its volume, or create that folder"}
+		}
+		if s.labels[part], err = c.checkLabel(part); err == nil && !s.labels[part].labelled() {
+			err = c.checkUnlabelledPlace(part)
+		}
+		if err != nil {
+			return s, err
+		}
+		if reason := c.whyWait(part, s); reason != "" && !c.Vouched {
+			return s, waitFor(part, reason)
+		}
+	}
+	if c.Vouched {
+		return s, nil
+	}
+	if c.archiveMayBeLate(s.labels) {
+		return s, waitFor(archivePart, "is empty and an earlier release has left no mark in it, so its volume may be late")
+	}
+	return s, c.checkAgainstCounter(s)
+}
+
+// onVolume tells whether a part has a volume of its own, or had one that may be late. A link cannot be late once the folder
+// that holds it is there, so one that is gone has been removed.
+func (c Config) onVolume(part string, list volumeList) bool {
+	return list.Volumes[part] == mount || c.kindOf(part) != ""
+}
+
+// whyWait judges a part by its label. A part with no volume of its own is never waited for: it heals like any wiped or old disk.
+func (c Config) whyWait(part string, s survey) string {
+	found, byEarlier := s.labels[part], s.list.Opening == 0
+	switch {
+	case !c.onVolume(part, s.list):
+	case s.list.Volumes[part] != "" && !found.present && (!byEarlier || !c.holds(c.path(part), part)):
+		return "had a volume of its own and now has no label, so that volume is late or has been emptied"
+	case slices.Contains(s.list.devices, part) && c.kindOf(part) == "":
+		return "was on a device of its own, which is not mounted"
+	case found.labelled() && found.Node != c.Node:
+		return "is labelled as a volume of node " + found.Node
+	case found.intact && found.Opening < s.list.Opening && part != statePart: // An old state only takes longer to replay.
+		return "is an old copy, perhaps in the place of a late volume"
+	}
+	return ""
+}
+
+// checkAgainstCounter finds a copy of the ledger's volume that the label does not give away, since it was made while the node
+// ran, or before there were labels.
+func (c Config) checkAgainstCounter(s survey) error {
+	if c.Counter == nil || c.Counter.Last() == s.list.Counter && s.list.Opening > 0 {
+		return nil
+	}
+	for _, part := range [...]string{ledgerPart, rootPart} {
+		if !c.onVolume(part, s.list) {
 			continue
 		}
-		words, err := c.surveyPart(part, strings.Fields(string(noted)))
-		if err != nil {
-			return nil, err
+		stamp, err := ledger.PeekStamp(c.FS, c.LedgerDir(), c.Ledger)
+		if err == nil && c.Counter.Outdates(stamp) {
+			return waitFor(part, "is behind the platform counter, so it is an old copy or another node's")
 		}
-		for _, word := range words {
-			volumes += word + "\n"
-		}
-	}
-	return func() error {
-		if volumes == string(noted) {
-			return nil
-		}
-		return disk.ReplaceFile(c.FS, c.volumesPath(), []byte(volumes))
-	}, nil
-}
-
-// The state is replaced by renaming folders, which cannot be done to a mount point or across mounts,
-// and would undo a link. So if state/ is either, those folders are all in state/volume/.
-const workFolder = "volume"
-
-// workPath returns the path of the state's folder, or of one that takes its place.
-func (c Config) workPath(name string) string {
-	inner := c.FS.PathJoin(c.path("state"), workFolder)
-	if _, err := c.FS.Stat(inner); err == nil {
-		return c.FS.PathJoin(inner, name)
-	}
-	return c.path(name)
-}
-
-// nestState moves a state that lies directly in a volume of its own to state/volume/state/. Every step
-// can be repeated.
-func (c Config) nestState() error {
-	outer := c.path("state")
-	if !c.isVolume(outer) && !isLink(outer) {
-		return nil
-	}
-	names, err := c.FS.List(outer)
-	if err != nil {
 		return err
 	}
-	if slices.Contains(names, workFolder) && len(slices.DeleteFunc(slices.Clone(names), isForeign)) == 0 {
-		return nil
+	return nil
+}
+
+// adopt labels the parts and then lists the volumes, so that no crash leaves the list ahead of a label.
+func (c Config) adopt(found survey) (list volumeList, err error) {
+	if err := disk.MakeDir(c.FS, c.path(archivePart)); err != nil {
+		return list, err
 	}
-	inner := c.FS.PathJoin(outer, workFolder, "state")
-	if err := disk.MakeDir(c.FS, inner); err != nil {
-		return err
+	if err := c.nestState(); err != nil {
+		return list, err
 	}
-	for _, name := range slices.DeleteFunc(names, isForeign) {
-		to := c.FS.PathJoin(inner, name)
-		if err := errors.Join(c.FS.RemoveAll(to), c.FS.Rename(c.FS.PathJoin(outer, name), to)); err != nil {
-			return err
+	list.Volumes, list.Opening = map[string]volumeKind{}, found.list.Opening
+	for _, part := range parts {
+		list.Opening = max(list.Opening, found.labels[part].Opening)
+		if kind := c.kindOf(part); kind != "" {
+			list.Volumes[part] = kind
 		}
 	}
-	return errors.Join(disk.SyncDir(c.FS, inner), disk.SyncDir(c.FS, outer))
+	listed := len(list.Volumes) > 0 || len(found.list.Volumes) > 0
+	if listed {
+		list.Opening++
+	}
+	for _, part := range slices.Backward(parts) { // A label in ledger/ so shows that the archive has had its own.
+		if err := c.writeLabel(part, list.Opening); err != nil {
+			return list, err
+		}
+	}
+	if !listed {
+		return list, nil
+	}
+	if c.Counter != nil {
+		list.Counter = c.Counter.Last()
+	}
+	return list, c.writeSealed(c.listPath(), list)
 }

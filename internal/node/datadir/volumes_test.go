@@ -2,9 +2,10 @@ package datadir_test
 
 import (
 	"errors"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
@@ -45,7 +45,7 @@ func openAndClose(t *testing.T, config datadir.Config) {
 	must(t, data.Close())
 }
 
-func TestEachPartWorksOnAVolumeAndIsWaitedFor(t *testing.T) {
+func TestEachPartWorksOnAVolume(t *testing.T) {
 	for _, part := range []string{"", "/ledger", "/ledger/archive", "/state"} {
 		config, _ := setUp(t)
 		bare := config
@@ -68,11 +68,7 @@ func TestEachPartWorksOnAVolumeAndIsWaitedFor(t *testing.T) {
 			t.Fatalf("with data%s mounted, the state holds %v", part, names)
 		}
 
-		if _, err := datadir.Open(bare); !errors.Is(err, datadir.ErrNotMounted) {
-			t.Fatalf("with data%s not mounted: %v", part, err)
-		}
-		must(t, config.FS.Remove(config.Dir+".volumes"))
-		openAndClose(t, bare)
+		openAndClose(t, bare) // It has been moved back to its parent's volume.
 	}
 }
 
@@ -128,16 +124,15 @@ func TestAVolumeBehindALinkIsWaitedFor(t *testing.T) {
 			must(t, errors.Join(os.Rename(volume, volume+".away"), os.MkdirAll(volume+below, 0o700)))
 			noted, err := os.ReadFile(config.Dir + ".volumes")
 			must(t, err)
-			byLastRelease := strings.Fields(string(noted))
-			byLastRelease = slices.DeleteFunc(byLastRelease, func(word string) bool { return strings.ContainsAny(word, "@=") })
-			for _, list := range []string{string(noted), strings.Join(byLastRelease, "\n")} {
+			name := filepath.Join(".", part)
+			for _, list := range []string{string(noted), name, name + "\n" + name + "@"} { // as this release, 0.2.0 and 0.3.0 write it
 				must(t, os.WriteFile(config.Dir+".volumes", []byte(list), 0o600))
-				if _, err := datadir.Open(bare); !errors.Is(err, datadir.ErrNotMounted) || len(disktest.Files(t, vfs.Default, volume)) > 0 {
-					t.Fatalf("with data%s linked to a bare mount point%s, and the list %q: %v", part, below, list, err)
+				expectWait(t, bare, name)
+				if files := disktest.Files(t, vfs.Default, volume); len(files) > 0 {
+					t.Fatalf("with data%s linked to a bare mount point%s, and the list %q, that got %v", part, below, list, files)
 				}
 			}
-			must(t, os.WriteFile(config.Dir+".volumes", noted, 0o600))
-			openAndClose(t, config) // a new and empty volume
+			vouch(t, config) // for a new and empty volume
 		}
 	}
 }
@@ -170,24 +165,170 @@ func onDisk(t *testing.T, part string) datadir.Config {
 	return config
 }
 
-// Only root can make a device or a bind mount, so the list is written as a start on the volume would leave it.
-func TestABareFolderThatIsBoundInAVolumesPlaceIsWaitedFor(t *testing.T) {
+// expectWait wants Open to wait for a part, and to change nothing.
+func expectWait(t *testing.T, config datadir.Config, part string) {
+	t.Helper()
+	before := filesUnder(t, filepath.Dir(config.Dir))
+	data, err := datadir.Open(config)
+	if err == nil {
+		must(t, data.Close())
+	}
+	if wait, ok := errors.AsType[*datadir.WaitError](err); !ok || wait.Part != filepath.Join("data", part) {
+		t.Fatalf("it does not wait for %s: %v", part, err)
+	}
+	if !maps.Equal(before, filesUnder(t, filepath.Dir(config.Dir))) {
+		t.Fatalf("while it waited for %s, it changed files", part)
+	}
+}
+
+// vouch wants the operator's word to end a wait for good.
+func vouch(t *testing.T, config datadir.Config) {
+	t.Helper()
+	config.Vouched = true
+	openAndClose(t, config)
+	config.Vouched = false
+	openAndClose(t, config)
+}
+
+// bound returns a data folder in which one part is a mount point. A bind mount stays one when its volume is late.
+func bound(t *testing.T, part string) datadir.Config {
+	config := onDisk(t, part)
+	config.FS = mounts{vfs.Default, []string{filepath.Join(config.Dir, part)}}
+	return config
+}
+
+// cover hides a part's folder under an empty one, or under a copy of another. It returns a function that undoes that.
+func cover(t *testing.T, config datadir.Config, part, copyOf string) (uncover func()) {
+	dir, hidden := filepath.Join(config.Dir, part), t.TempDir()+"/hidden"
+	must(t, errors.Join(os.Rename(dir, hidden), os.Mkdir(dir, 0o700)))
+	if copyOf != "" {
+		must(t, os.CopyFS(dir, os.DirFS(copyOf)))
+	}
+	return func() { must(t, errors.Join(os.RemoveAll(dir), os.Rename(hidden, dir))) }
+}
+
+func backUp(t *testing.T, config datadir.Config, part string) string {
+	backup := t.TempDir()
+	must(t, os.CopyFS(backup, os.DirFS(filepath.Join(config.Dir, part))))
+	return backup
+}
+
+func TestALateVolumeIsWaitedFor(t *testing.T) {
 	for _, part := range datadir.Parts() {
-		for _, word := range []string{"", "=", "@=%2F"} { // 0.2.0 wrote the list; it was another device; it was the root of a file system
-			if word == "@=%2F" && runtime.GOOS != "linux" {
-				continue
-			}
-			config := onDisk(t, part)
-			config.FS = mounts{vfs.Default, []string{filepath.Join(config.Dir, part)}}
-			list := part + "\n"
-			if word != "" {
-				list += part + "@#1\n" + part + word + "\n"
-			}
-			must(t, os.WriteFile(config.Dir+".volumes", []byte(list), 0o600))
-			if _, err := datadir.Open(config); !errors.Is(err, datadir.ErrNotMounted) || len(disktest.Files(t, vfs.Default, config.Dir)) > 0 {
-				t.Errorf("with %s%s in the list: %v", part, word, err)
-			}
+		config := bound(t, part)
+		unbound := config
+		unbound.FS = vfs.Default
+		openAndClose(t, config)
+		uncover := cover(t, config, part, "")
+		expectWait(t, config, part)
+		expectWait(t, unbound, part)
+		must(t, os.Remove(filepath.Join(config.Dir, part))) // Some mounters make the mount point too.
+		expectWait(t, unbound, part)
+		uncover()
+		openAndClose(t, config)
+
+		cover(t, config, part, "")
+		vouch(t, config)
+	}
+}
+
+func TestALateVolumeThatAnEarlierReleaseListedIsWaitedFor(t *testing.T) {
+	for _, part := range datadir.Parts() {
+		for _, list := range []string{"P", "P\nP@#1\nP=", "P\nP@#1\nP@=%2F"} { // by 0.2.0; another device; the root of a file system
+			config := bound(t, part)
+			must(t, os.WriteFile(config.Dir+".volumes", []byte(strings.ReplaceAll(list, "P", part)), 0o600))
+			expectWait(t, config, part)
+			must(t, os.Remove(filepath.Join(config.Dir, part)))
+			config.FS = vfs.Default
+			expectWait(t, config, part)
 		}
+	}
+}
+
+func TestAPartWithNoVolumeOfItsOwnIsNeverWaitedFor(t *testing.T) {
+	for _, part := range datadir.Parts()[:3] {
+		config := bound(t, "state")
+		if part == "." {
+			config.FS = vfs.Default
+		}
+		peer := onDisk(t, ".")
+		peer.Node = "n2"
+		openAndClose(t, peer)
+		openAndClose(t, config)
+		old := backUp(t, config, part)
+		for _, copyOf := range []string{"", old, filepath.Join(peer.Dir, part)} {
+			openAndClose(t, config)
+			cover(t, config, part, copyOf)
+			openAndClose(t, config)
+		}
+	}
+}
+
+func TestAWipedFolderHealsThoughItHeldLinksToVolumes(t *testing.T) {
+	config := folderOf(t, 1, 100)
+	must(t, os.RemoveAll(config.Dir))
+	openAndClose(t, config)
+}
+
+func TestAnotherNodesVolumeIsWaitedFor(t *testing.T) {
+	for _, part := range datadir.Parts() {
+		config, peer := bound(t, part), bound(t, part)
+		peer.Node = "n2"
+		openAndClose(t, config)
+		openAndClose(t, peer)
+		cover(t, config, part, filepath.Join(peer.Dir, part))
+		expectWait(t, config, part)
+		vouch(t, config)
+	}
+}
+
+func TestDamageToALabelOrToTheListStopsNothing(t *testing.T) {
+	config := bound(t, "ledger")
+	openAndClose(t, config)
+	for _, path := range []string{config.Dir + "/ledger/ledger-id", config.Dir + ".volumes"} {
+		for at := 0; ; at += 7 {
+			stored, err := os.ReadFile(path)
+			if must(t, err); at >= len(stored) {
+				break
+			}
+			stored[at] ^= 1 << (at % 8)
+			must(t, os.WriteFile(path, stored, 0o600))
+			openAndClose(t, config)
+		}
+	}
+	cover(t, config, "ledger", "")
+	expectWait(t, config, "ledger")
+}
+
+func TestAVolumeThatIsEmptiedWhileItIsOpenIsNotWaitedFor(t *testing.T) {
+	for _, part := range datadir.Parts() {
+		config := bound(t, part)
+		data, err := datadir.Open(config)
+		must(t, err)
+		paths, _ := filepath.Glob(filepath.Join(config.Dir, part, "*"))
+		for _, path := range paths {
+			must(t, os.RemoveAll(path))
+		}
+		_ = data.Close()
+		openAndClose(t, config)
+	}
+}
+
+func TestNoPowerCutDuringAnOpeningMakesTheNextWait(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, part := range []string{"", "/ledger", "/ledger/archive", "/state"} {
+		config, _ := setUp(t)
+		memory := config.FS.(*vfs.MemFS)
+		config.Ledger = ledger.Tiny()
+		must(t, disk.MakeDir(memory, config.Dir+part))
+		config.FS = mounted{disktest.BeforeChanges(memory, func() error {
+			after := config
+			after.FS = mounted{disktest.PowerLoss(t, memory, random), config.Dir + part}
+			openAndClose(t, after)
+			return nil
+		}), config.Dir + part}
+		openAndClose(t, config)
+		openAndClose(t, config)
 	}
 }
 
@@ -203,55 +344,22 @@ func grow(t *testing.T, config datadir.Config, size int) {
 	must(t, errors.Join(l.Write(l.Cut(platform.Stamp{})), l.Close()))
 }
 
-func TestAnEmptyArchiveThat020ListedIsWaitedForUnlessTheLedgerIsYoung(t *testing.T) {
-	for size, want := range map[int]error{2: nil, 40: datadir.ErrNotMounted} {
-		for _, linked := range []bool{false, true} {
-			config := onDisk(t, ".")
-			grow(t, config, size)
-			archive, volume := config.Dir+"/ledger/archive", config.Dir+"/ledger/archive"
-			must(t, errors.Join(os.RemoveAll(archive), os.WriteFile(config.Dir+".volumes", []byte("ledger/archive\n"), 0o600)))
-			if linked {
-				volume = filepath.Join(config.Dir, "../../volume")
-				must(t, errors.Join(os.MkdirAll(volume+"/n1", 0o700), os.Symlink(volume+"/n1", archive)))
-			}
-			must(t, os.MkdirAll(volume, 0o700))
-			config.FS = mounts{vfs.Default, []string{volume}}
-			data, err := datadir.Open(config)
-			if !errors.Is(err, want) {
-				t.Errorf("with %d entries, and linked being %t: %v", size, linked, err)
-			}
-			if err == nil {
-				must(t, data.Close())
-			}
-		}
-	}
-}
-
-// The folder is a mount point, as a bind mount makes it, but on the device of its parent.
-func TestAYoungLedgersLateArchiveIsWaitedForAtTheUpgrade(t *testing.T) {
-	config := onDisk(t, ".")
-	grow(t, config, 2)
-	bare := config.Dir + "/ledger/archive"
-	must(t, errors.Join(os.RemoveAll(bare), os.Mkdir(bare, 0o700), os.WriteFile(config.Dir+".volumes", []byte("ledger/archive\n"), 0o600)))
-	config.FS = mounts{vfs.Default, []string{bare}}
-	known.Bug(t, "young-archive-late-at-upgrade", func() error {
-		data, err := datadir.Open(config)
-		if errors.Is(err, datadir.ErrNotMounted) {
-			return nil
-		}
-		must(t, err)
-		must(t, data.Close())
-		return errors.New("the node will archive into the bare folder")
-	})
-}
-
-func TestAVolumeWhoseMountPointIsMissingTooIsWaitedFor(t *testing.T) {
-	for _, part := range datadir.Parts() {
-		for _, list := range []string{part, part + "\n" + part + "=\n" + part + "@#1"} {
-			config := onDisk(t, part)
-			must(t, errors.Join(os.Remove(filepath.Join(config.Dir, part)), os.WriteFile(config.Dir+".volumes", []byte(list), 0o600)))
-			if _, err := datadir.Open(config); !errors.Is(err, datadir.ErrNotMounted) {
-				t.Errorf("with %q in the list: %v", list, err)
+func TestAnEmptyArchiveOnAVolumeIsWaitedForAtTheUpgrade(t *testing.T) {
+	for _, size := range []int{2, 40} {
+		for _, list := range []string{"", "ledger/archive\n"} { // Release 0.1.0 kept none.
+			for _, linked := range []bool{false, true} {
+				config := onDisk(t, ".")
+				grow(t, config, size)
+				archive, volume := config.Dir+"/ledger/archive", config.Dir+"/ledger/archive"
+				must(t, errors.Join(os.RemoveAll(archive), os.WriteFile(config.Dir+".volumes", []byte(list), 0o600)))
+				if linked {
+					volume = filepath.Join(config.Dir, "../../volume")
+					must(t, errors.Join(os.MkdirAll(volume+"/n1", 0o700), os.Symlink(volume+"/n1", archive)))
+				}
+				must(t, os.MkdirAll(volume, 0o700))
+				config.FS = mounts{vfs.Default, []string{volume}}
+				expectWait(t, config, "ledger/archive")
+				vouch(t, config)
 			}
 		}
 	}
@@ -286,51 +394,85 @@ func TestAStateOf010IsFoundBesideTheNestedOneOfATrial(t *testing.T) {
 	}
 }
 
-func TestAnOldCopyInABareFolderThatIsBoundIsWaitedFor(t *testing.T) {
-	bare := onDisk(t, ".")
-	bare.FS = mounts{vfs.Default, []string{bare.Dir}}
-	openAndClose(t, bare) // The data was then copied to a volume, which is not mounted now.
-	must(t, os.WriteFile(bare.Dir+".volumes", []byte(".\n.=\n.@=%2F\n.@#1\n"), 0o600))
-	known.Bug(t, "old-copy-under-late-volume", func() error {
-		data, err := datadir.Open(bare)
-		if errors.Is(err, datadir.ErrNotMounted) {
-			return nil
+func TestAnOldCopyUnderALateVolumeIsWaitedFor(t *testing.T) {
+	for _, part := range datadir.Parts() {
+		config := bound(t, part)
+		openAndClose(t, config)
+		old := backUp(t, config, part) // The data was then copied to a volume, and the node ran on that.
+		openAndClose(t, config)
+		uncover := cover(t, config, part, old)
+		if part == "state" { // It can be computed again.
+			openAndClose(t, config)
+			uncover()
+			openAndClose(t, config)
+			continue
 		}
-		must(t, err)
-		must(t, data.Close())
-		return errors.New("the node goes on with the old copy")
-	})
+		expectWait(t, config, part)
+		uncover()
+		openAndClose(t, config)
+		cover(t, config, part, old)
+		vouch(t, config)
+	}
 }
 
-func TestDataThatWasMovedToABoundFolderIsNotWaitedFor(t *testing.T) {
+// markAs030 leaves a data folder as release 0.3.0 would have.
+func markAs030(t *testing.T, config datadir.Config, list string) {
+	id := config.Genesis.ID()
+	for path := range filesUnder(t, config.Dir) {
+		if filepath.Base(path) == "ledger-id" {
+			must(t, os.WriteFile(path, disk.Seal(id[:], 0, 0), 0o600))
+		}
+	}
+	must(t, os.WriteFile(config.Dir+".volumes", []byte(list), 0o600))
+}
+
+func TestACopyThatNoLabelGivesAwayIsWaitedForIfItIsBehindTheCounter(t *testing.T) {
+	for _, part := range []string{".", "ledger"} {
+		for _, c := range []struct {
+			syncsBehind       uint64
+			upgrade, logsLost bool
+			waits             bool
+		}{{100, false, false, true}, {100, true, false, true}, {0, true, false, false}, {3, false, false, false}, {100, false, true, false}} {
+			config := bound(t, part)
+			_, config.Counter = setUp(t)
+			start, err := config.Counter.Begin()
+			must(t, err)
+			data, err := datadir.Open(config)
+			must(t, err)
+			must(t, errors.Join(data.Ledger.Write(data.Ledger.Cut(platform.Stamp{Start: start, Sync: 1})), data.Close()))
+			must(t, config.Counter.Advance(platform.Stamp{Start: start, Sync: 1 + c.syncsBehind}, platform.Reach{}))
+			if c.upgrade {
+				markAs030(t, config, part+"\n"+part+"=\n")
+			}
+			if c.logsLost { // Damage heals by itself, on a volume too.
+				must(t, os.Remove(config.LedgerDir()+"/1.log"))
+			}
+			if c.waits {
+				expectWait(t, config, part)
+				vouch(t, config)
+			}
+			openAndClose(t, config)
+		}
+	}
+}
+
+func TestAnOldArchiveUnderADeviceThatIsLateAtTheUpgradeIsWaitedFor(t *testing.T) {
 	config := onDisk(t, ".")
-	config.FS = mounts{vfs.Default, []string{config.Dir}}
 	openAndClose(t, config)
-	must(t, os.WriteFile(config.Dir+".volumes", []byte(".\n.=\n.@=%2F\n"), 0o600))
+	markAs030(t, config, "ledger/archive\nledger/archive=\n")
+	expectWait(t, config, "ledger/archive")
+	config.FS = mounts{vfs.Default, []string{config.Dir + "/ledger/archive"}}
 	openAndClose(t, config)
 }
 
-func TestAnArchiveThat020LeftWithoutEntriesIsNotWaitedFor(t *testing.T) {
-	peer := onDisk(t, ".")
-	grow(t, peer, 40)
-	source, err := ledger.Open(peer.FS, peer.LedgerDir(), ledger.Options{Inline: true})
-	must(t, err)
-	snapshot, err := source.Base(40)
-	must(t, errors.Join(err, source.Close()))
-	for name, prepare := range map[string]func(dir string) error{
-		"the first base is damaged":  func(dir string) error { return os.WriteFile(dir+"/1.base", []byte("damaged"), 0o600) },
-		"the second base is missing": func(dir string) error { return os.Remove(dir + "/2.base") },
-		"it has taken a snapshot":    func(dir string) error { return ledger.Rebase(vfs.Default, dir, ledger.Options{}, snapshot) },
-	} {
-		config := peer
-		config.Dir = filepath.Join(t.TempDir(), "data")
-		grow(t, config, 2)
-		must(t, errors.Join(prepare(config.LedgerDir()), os.WriteFile(config.Dir+".volumes", []byte("ledger/archive\n"), 0o600)))
-		config.FS = mounts{vfs.Default, []string{config.Dir + "/ledger/archive"}}
-		data, err := datadir.Open(config)
-		if err != nil {
-			t.Fatalf("%s: %v", name, err)
+// Each of them reads the file as a ledger's id under a checksum, and stops if that is sound and not its own.
+func TestEarlierReleasesTakeEveryLabelForAnotherLedgers(t *testing.T) {
+	config := folderOf(t, 1, 100)
+	id := config.Genesis.ID()
+	for _, dir := range []string{".", "ledger", "ledger/archive", "state/volume"} {
+		sealed, err := os.ReadFile(filepath.Join(config.Dir, dir, "ledger-id"))
+		if found, intact := disk.Unseal(sealed, 0); err != nil || !intact || slices.Equal(found, id[:]) {
+			t.Errorf("%s has %q: %v", dir, sealed, err)
 		}
-		must(t, data.Close())
 	}
 }

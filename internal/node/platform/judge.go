@@ -38,6 +38,16 @@ func (c *Counter) justBefore(stamp Stamp) bool {
 	return stamp.Start == c.last.Start && stamp.Sync < c.last.Sync && c.last.Sync-stamp.Sync <= lastSyncs || earlierStart && c.last.Sync == 1
 }
 
+// Last returns the stamp of the last advance.
+func (c *Counter) Last() Stamp { return c.last }
+
+// Outdates tells whether a stamp is that of an old disk or of another node's, and not just of one that has lost its last
+// frames. The zero stamp is neither. This method may be called before Begin.
+func (c *Counter) Outdates(stamp Stamp) bool {
+	current := !stamp.Before(c.last) && stamp.Start>>startBits == c.start>>startBits && c.start > 0
+	return stamp != Stamp{} && !c.Blank() && !current && !c.justBefore(stamp) && !c.inherited.fits(stamp) && stamp != c.vouched.Disk
+}
+
 // Blank tells whether the counter knows of no disk: it is new, or has been lost since the node last counted.
 func (c *Counter) Blank() bool { return c.last.Sync == 0 && c.inherited == inheritance{} }
 

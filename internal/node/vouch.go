@@ -1,0 +1,71 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/tidewater/internal/node/datadir"
+	"tidewater.example/tidewater/internal/node/platform"
+)
+
+// Subject is what an operator vouches for. Each is a fact that the node cannot find out by itself.
+type Subject string
+
+// The subjects.
+const (
+	// ForVolumes says that no volume is late, so the node is to go on with the folders that it finds.
+	ForVolumes Subject = "volumes"
+	// ForDisk says that the data folder is the one that the node last ran with.
+	ForDisk Subject = "disk"
+	// ForCounter says that the platform counter is the one that the node last ran with.
+	ForCounter Subject = "counter"
+)
+
+// Vouch records an operator's word in the stopped node whose folder is dir. It refuses a word that the node
+// can tell is false, and one that the node does not need.
+func Vouch(dir string, subject Subject) (err error) {
+	n, release, err := holdStopped(dir)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, release()) }()
+	data, err := n.openFolder()
+	if _, waits := errors.AsType[*datadir.WaitError](err); waits && subject == ForVolumes {
+		folder := n.folder()
+		folder.Vouched = true
+		if data, err = datadir.Open(folder); err != nil {
+			return err
+		}
+		return data.Close()
+	} else if err != nil {
+		return err
+	}
+	stamp := data.Ledger.Stamp()
+	if err := data.Close(); err != nil {
+		return err
+	} else if subject == ForVolumes {
+		return fmt.Errorf("node %s waits for no volume: just start it", n.home.Settings.Name)
+	}
+	return n.vouchBeside(stamp, subject)
+}
+
+// vouchBeside takes the stamp of the node's disk.
+func (n *node) vouchBeside(stamp platform.Stamp, subject Subject) error {
+	name := n.home.Settings.Name
+	if _, err := n.counter.Begin(); err != nil {
+		return err
+	}
+	if n.counter.Trusts(stamp) {
+		return fmt.Errorf("node %s trusts its data folder already: just start it", name)
+	}
+	var err error
+	if subject == ForCounter {
+		err = n.counter.VouchForCounter()
+	} else {
+		err = n.counter.VouchForDisk(stamp)
+	}
+	if err != nil {
+		return fmt.Errorf("node %s does not take your word: %w. Put back the %s that it last ran with, or start it so that the others confirm it", name, err, subject)
+	}
+	return nil
+}
