@@ -24,6 +24,18 @@ type ListQuery struct {
 	Limit        int    // the default and the most is 1,000
 }
 
+// start checks the name of the list's member, and returns the key after which the page begins.
+func (q ListQuery) start(member string) ([]byte, error) {
+	after, err := base64.RawURLEncoding.DecodeString(q.After)
+	if err != nil || len(after) > protocol.MaxKeyLength {
+		err = fmt.Errorf("%.40q is not the cursor of a page", q.After)
+	}
+	if err := errors.Join(err, entry.CheckName(member)); err != nil {
+		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
+	}
+	return after, nil
+}
+
 // Item is a bill, credit or drawing on a list. One of its last three fields is set.
 type Item struct {
 	Kind    trade.Kind     `json:"kind"`
@@ -47,12 +59,9 @@ type ListPage struct {
 // List reads one page of a member's list. A successor's includes those of the members that it has succeeded.
 func (c *Client) List(ctx context.Context, read Read, query ListQuery) (*ListPage, error) {
 	member := cmp.Or(query.Member, c.profile.Name)
-	after, err := base64.RawURLEncoding.DecodeString(query.After)
-	if err != nil || len(after) > protocol.MaxKeyLength {
-		err = fmt.Errorf("%.40q is not the cursor of a page", query.After)
-	}
-	if err := errors.Join(err, entry.CheckName(member)); err != nil {
-		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
+	after, err := query.start(member)
+	if err != nil {
+		return nil, err
 	}
 	call := &protocol.List{
 		Freshness: c.freshness(read), List: query.List, Member: member, Kind: query.Kind, After: after, Limit: pageLimit(query.Limit, protocol.MaxRows),

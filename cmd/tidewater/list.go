@@ -21,6 +21,11 @@ func (a *app) listCommand(kind trade.Kind) *cobra.Command {
 		trade.KindCredit: "List the open credits to which you are a party, or the credits and drawings that await you",
 	}[kind]}
 	awaiting := cmd.Flags().Bool("awaiting", false, "list what waits for you to act")
+	issued := false
+	if kind != trade.KindCredit {
+		cmd.Flags().BoolVar(&issued, "issued", false, "list the bills that you have issued, in every state")
+		cmd.MarkFlagsMutuallyExclusive("awaiting", "issued")
+	}
 	cmd.Flags().StringVar(&query.Member, "member", "", "whose list (default: yours)")
 	cmd.Flags().IntVar(&query.Limit, "limit", 100, "the most items to show, up to 1000")
 	cmd.Flags().StringVar(&query.After, "after", "", "the `cursor` that the page before gave")
@@ -28,10 +33,13 @@ func (a *app) listCommand(kind trade.Kind) *cobra.Command {
 		if c.Profile().Auditor && query.Member == "" {
 			return wrongCall("an auditor holds nothing: say whose list with --member")
 		}
-		if *awaiting {
+		list := c.List
+		if issued {
+			list = c.Issued
+		} else if *awaiting {
 			query.List = trade.Awaiting
 		}
-		page, err := c.List(ctx, read, query)
+		page, err := list(ctx, read, query)
 		if err != nil {
 			return err
 		}

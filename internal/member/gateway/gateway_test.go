@@ -107,6 +107,7 @@ func (w *world) trade(t *testing.T) {
 	w.twice(t, "bank1", "/v1/bills/release", at(bill, 5, object{"to": "bank1:customer-7"}))
 	w.twice(t, "bank1", "/v1/bills/transfer", at(bill, 6, object{"to": "bank3"}))
 	expect(t, w.as("bank3").ok(t, "/v1/lists/held", nil)["items"].([]any)[0].(object), object{"id": bill})
+	expect(t, w.as("bank3").ok(t, "/v1/lists/issued?member=shipper1", nil)["items"].([]any)[0].(object), object{"kind": "bill"})
 	w.twice(t, "bank3", "/v1/bills/surrender", at(bill, 7, object{"for_amendment": true}))
 	w.twice(t, "shipper1", "/v1/bills/reject", at(bill, 8))
 	w.twice(t, "bank3", "/v1/bills/surrender", at(bill, 9))

@@ -17,6 +17,7 @@ func readRoutes() []*route {
 	return []*route{
 		list(trade.Held, "held", "listHeld", "Read a page of the bills that a member holds, and its open credits."),
 		list(trade.Awaiting, "awaiting", "listAwaiting", "Read a page of the bills, credits and drawings that wait for a member to act."),
+		get("/v1/lists/issued", "listIssued", "Read a page of the bills that a carrier has issued, in every state.", (*call).issued).on(pageLane),
 		get("/v1/proofs/receipt", "getReceipt", "Fetch and verify a receipt for any position. It has no salt.", (*call).receipt).on(receiptLane),
 		get("/v1/proofs/anchor", "getAnchor", "Fetch and verify the newest checkpoint.", func(c *call, _ *struct{}) (*receipt.Anchor, error) {
 			return audit.Through(c.Client).Newest(c.ctx)
@@ -107,6 +108,16 @@ func list(which trade.List, path, name, summary string) *route {
 		query := client.ListQuery{List: which, Member: in.Member, Kind: listedKinds[in.Kind], After: in.After, Limit: pageSize(in.Limit)}
 		return c.Client.List(c.ctx, in.read(), query)
 	}).on(pageLane)
+}
+
+type issuedQuery struct {
+	Member string `json:"member,omitempty" doc:"The default is the gateway's own."`
+	pageQuery
+	freshness
+}
+
+func (c *call) issued(in *issuedQuery) (*client.ListPage, error) {
+	return c.Client.Issued(c.ctx, in.read(), client.ListQuery{Member: in.Member, After: in.After, Limit: pageSize(in.Limit)})
 }
 
 type receiptQuery struct {

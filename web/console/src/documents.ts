@@ -1,6 +1,6 @@
-import type { Bill, Credit, CreditAtPosition, DrawingPage, Event, HistoryPage, RecordAtPosition } from "./api";
+import type { Bill, Credit, CreditAtPosition, DrawingPage, Event, HistoryPage, RecordAtPosition, Roster } from "./api";
 import { Failure, get } from "./api";
-import { address, badge, button, card, type Content, download, facts, form, h, link, notice, quiet, table } from "./dom";
+import { address, badge, button, card, type Content, download, explain, facts, fill, form, h, link, notice, quiet, table } from "./dom";
 import { live, pager, placeOf, type Visit } from "./live";
 import { creditBadge, drawingState, stateBadge } from "./standing";
 import { capital, count, moment, percent, plural, sentence } from "./words";
@@ -19,7 +19,7 @@ export function titleOf(bill: Bill): string {
 export function documentPage(visit: Visit): Content {
   const kind = (Object.keys(kinds) as Kind[]).find((known) => known === visit.query.get("kind")) ?? "bill";
   const id = visit.query.get("id");
-  return [h("h1", "", "Look up a document"), card("", search(kind, id ?? "")), id && shown(visit, kind, id)];
+  return [h("h1", "", "Look up a document"), card("", search(kind, id ?? "")), id && found(visit, kind, id)];
 }
 
 function search(kind: Kind, id: string): Content {
@@ -27,7 +27,32 @@ function search(kind: Kind, id: string): Content {
   choice.value = kind;
   const input = h("input", { value: id, required: "required", spellcheck: "false", placeholder: "shipper1/TWL-2027-000117" });
   const go = () => (location.hash = address("document", { kind: choice.value, id: input.value }));
-  return form("row", go, h("label", "", "Kind", choice), h("label", "grow", "Issuer/number, or a record's key", input), h("button", "primary", "Look up"));
+  return form("row", go, h("label", "", "Kind", choice), h("label", "grow", "Issuer/number, the number alone, or a record's key", input), h("button", "primary", "Look up"));
+}
+
+/** found shows a document by its id or, failing that, by its number alone. Several issuers may have used a number. */
+function found(visit: Visit, kind: Kind, text: string): Content {
+  if (kind === "record") return shown(visit, kind, text);
+  const place = h("div", "stack", quiet("Loading…"));
+  const choice = (ids: string[]) => card(`${count(ids.length)} issuers have used this number`, ids.map((id) => h("p", "", documentLink(kind, id))));
+  const none = () => notice("warn", "Not found.", `No member has issued a ${kinds[kind].toLowerCase()} with the number "${text}".`);
+  idsOf(kind, text).then(
+    (ids) => fill(place, ids.length > 1 ? choice(ids) : ids[0] ? shown(visit, kind, ids[0]) : none()),
+    // The live part tells what is wrong, and keeps trying.
+    (error: unknown) => fill(place, text.includes("/") ? shown(visit, kind, text) : explain(error)),
+  );
+  return place;
+}
+
+async function idsOf(kind: Kind, text: string): Promise<string[]> {
+  const issuers = ((await get<Roster>("governance/roster")).members ?? []).map(({ name }) => name);
+  if (issuers.some((name) => text.startsWith(`${name}/`))) return [text];
+  const ifThere = (id: string) =>
+    get(`${kind}s/show`, { id }).then(
+      () => [id],
+      (error: unknown) => (error instanceof Failure && error.problem.status === 404 ? [] : Promise.reject(error)),
+    );
+  return (await Promise.all(issuers.map((name) => ifThere(`${name}/${text}`)))).flat();
 }
 
 function shown(visit: Visit, kind: Kind, id: string): Content {
@@ -83,6 +108,8 @@ function pendingChange({ amendment }: Credit): Content {
   return notice("warn", amendment.cancels ? "Its cancellation is pending." : "An amendment is pending.", words.filter(Boolean).join(" "));
 }
 
+const part = (bank: string | undefined, hasActed: boolean, act: string) => (bank ? `${bank}, which has ${hasActed ? "" : "not "}${act} it` : "None");
+
 function creditCard(credit: CreditAtPosition): Content {
   return card(
     "",
@@ -91,8 +118,8 @@ function creditCard(credit: CreditAtPosition): Content {
     facts({
       Beneficiary: credit.beneficiary,
       "Nominated bank": credit.nominated ?? "None",
-      Advised: credit.advised ? `By ${credit.advising ?? credit.nominated}` : "No",
-      Confirmed: credit.confirmed ? `By ${credit.confirming ?? credit.nominated}` : "No",
+      "Advising bank": part(credit.advising ?? credit.nominated, credit.advised, "advised"),
+      "Confirming bank": part(credit.confirming ?? (credit.confirmed ? credit.nominated : undefined), credit.confirmed, "confirmed"),
       Expiry: [moment(credit.expiry), credit.expired && " (expired)"],
       Drawn: `${percent(credit.drawn)} of the original amount`,
       Cap: percent(credit.cap),

@@ -37,7 +37,7 @@ function footer(about: About): Content {
 
 function showConsole(about: About): void {
   const [nav, main] = [h("nav", ""), h("main", "stack")];
-  const who = h("div", "who row", h("strong", "", about.name), h("span", "", about.token === "govern" ? "may vote" : "viewing"), button("Sign out", "", signOut));
+  const who = h("div", "who row", h("strong", "", about.name), h("span", "", `${about.token} token`), button("Sign out", "", signOut));
   fill(document.body, header(nav, who), main, footer(about));
   let stay = new AbortController();
 

@@ -50,7 +50,9 @@ function summary(status: Status, nodes: NodeStatus[]): Content {
   const waiting = nodes.find((node) => node.name === status.leader)?.waiting;
   const figures = facts({
     Leader: status.leader || "None",
-    "Voters at work": `${working} of ${voters.length}`,
+    // With no majority none can sign, though some may run.
+    "Voters that answer": status.margin < 0 && `${voters.filter((node) => node.up).length} of ${voters.length}`,
+    "Voters at work": status.margin >= 0 && `${working} of ${voters.length}`,
     "Copies of the history": `${status.history.copies} of ${status.history.voters}`,
     Entries: nodes.some((node) => node.up) ? count(status.commit) : "–",
     Term: status.term ? count(status.term) : "–",

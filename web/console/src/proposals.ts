@@ -1,4 +1,4 @@
-import { type About, Failure, get, post, type Proposal, type ProposalPage, type Saved, type ShownProposal, type Vote } from "./api";
+import { type About, type Ballot, Failure, get, post, type Proposal, type ProposalPage, type Saved, type ShownProposal, type Vote } from "./api";
 import { address, badge, button, card, type Content, download, explain, fill, h, link, markFocus, notice, quiet, type Tone } from "./dom";
 import { live, pager, placeOf, type Visit } from "./live";
 import { capital, count, moment, plural, sentence } from "./words";
@@ -81,6 +81,16 @@ function tally(p: Proposal): Content {
   ];
 }
 
+function ownVote({ member, yes, position }: Ballot): Content {
+  const trouble = h("div", { role: "status" });
+  const fetchReceipt = () =>
+    get("proofs/receipt", { position }).then(
+      (receipt) => (fill(trouble), download(`receipt-${position}.json`, receipt)),
+      (error: unknown) => fill(trouble, explain(error)),
+    );
+  return h("div", "", h("p", "row", `${member} voted ${yes ? "yes" : "no"}.`, button("Download its receipt", "small", fetchReceipt)), trouble);
+}
+
 function proposalCard(p: Proposal | ShownProposal, about: About): Content {
   const title = h("h2", "", link(address("proposal", { id: p.proposal }), `Proposal ${p.proposal}`));
   const note = p.note && h("div", "", h("h3", "", "The proposer's own words"), h("blockquote", "", p.note));
@@ -91,7 +101,7 @@ function proposalCard(p: Proposal | ShownProposal, about: About): Content {
     "section",
     { class: "card stack", "data-key": p.proposal },
     h("div", "row spread", h("div", "", title, quiet(`By ${p.proposer}, at position ${count(p.position)}`)), badge(tones[p.state] ?? "plain", capital(p.state))),
-    h("div", "pair", h("div", "stack", substance(p), note), h("div", "stack", tally(p), own && h("p", "", `${about.name} voted ${own.yes ? "yes" : "no"}.`), mayVote && choices)),
+    h("div", "pair", h("div", "stack", substance(p), note), h("div", "stack", tally(p), own && ownVote(own), mayVote && choices)),
   );
 }
 

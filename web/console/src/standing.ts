@@ -28,27 +28,43 @@ export function drawingState(drawing: Drawing): Content {
   return [badges.map((one) => one && h("p", "", one)), issuerOwes(drawing) && quiet("The issuer has yet to answer"), marks && quiet(marks)];
 }
 
-/** awaited says what an item on a member's list of those awaiting it waits for, and in whose name. */
-export function awaited(item: Item, member: string): string[] {
+/**
+ * awaited says what an item on a member's list of those awaiting it waits for, and in whose name.
+ * For a drawing, under is its credit.
+ */
+export function awaited(item: Item, member: string, under?: Credit): string[] {
   const others = item.for ?? [];
   // A credit may wait for both the member and one that it has succeeded, each for a step of its own.
   const names = item.credit || others.length === 0 ? [member, ...others] : others;
-  const steps = names.flatMap((name) => stepsOf(item, name).map((step) => (name === member ? step : `${step}, in the name of ${name}`)));
+  const stepsOf = (name: string): string[] => {
+    if (item.credit) return creditSteps(item.credit, !!item.expired, name);
+    if (!item.drawing) return ["Accept or reject its surrender"];
+    return under ? [drawingStep(item.drawing, under, name, member)] : [];
+  };
+  const steps = names.flatMap((name) => stepsOf(name).map((step) => (name === member ? step : `${step}, in the name of ${name}`)));
   return steps.length === 0 && item.expired ? ["Nothing, unless it is extended"] : steps;
 }
 
-function stepsOf({ credit, drawing, expired }: Item, name: string): string[] {
-  if (credit) return creditSteps(credit, !!expired, name);
-  if (!drawing) return ["Accept or reject its surrender"];
-  if (drawing.state === "honoured") return ["Settle it"];
-  const mayOnlyWithdraw = drawing.state === "refused" && drawing.presenter === name && !(issuerOwes(drawing) && issuerOf(drawing) === name);
-  return [mayOnlyWithdraw ? "Withdraw it, or wait for a bank to honour it" : "Honour or refuse it"];
+/** drawingStep follows trade/honourrules.go, so as not to offer an honour that it forbids. member acts in the name of bank. */
+function drawingStep(drawing: Drawing, credit: Credit, bank: string, member: string): string {
+  if (drawing.state === "honoured") return "Settle it";
+  const isBound = bank === issuerOf(drawing) || (bank === confirmerOf(credit) && !drawing.late);
+  const owesAnswer = drawing.state === "presented" || (isBound && !!drawing.refused_by?.length && !drawing.refused_by.includes(bank));
+  if (!owesAnswer) return "Withdraw it, or wait for a bank to honour it";
+  if ([bank, member].includes(drawing.presenter) && drawing.presenter !== memberOf(credit.beneficiary)) {
+    return "A bank cannot honour its own presentation. Wait for another bank, or withdraw it";
+  }
+  if (!isBound && bank !== member) return "A bank that has left honours only what it issued or confirmed. Leave it to the issuer, or refuse it";
+  return credit.drawn + drawing.share > credit.cap ? "An honour would pass the cap. Wait for an amendment, or refuse it" : "Honour or refuse it";
 }
+
+const memberOf = (party?: string) => party?.split(":")[0];
+const confirmerOf = ({ confirmed, confirming, nominated }: Credit) => (confirmed ? (confirming ?? nominated) : undefined);
 
 function creditSteps(credit: Credit, expired: boolean, name: string): string[] {
   const { amendment, nominated, confirmed, confirming } = credit;
-  const asBeneficiary = credit.beneficiary?.split(":")[0] === name && !amendment?.beneficiary_accepted;
-  const asConfirmer = confirmed && (confirming ?? nominated) === name && !amendment?.confirmer_accepted;
+  const asBeneficiary = memberOf(credit.beneficiary) === name && !amendment?.beneficiary_accepted;
+  const asConfirmer = confirmerOf(credit) === name && !amendment?.confirmer_accepted;
   return [
     !expired && !credit.advised && (credit.advising ?? nominated) === name && "Advise it",
     !expired && !confirmed && confirming === name && "Confirm it, if you will",

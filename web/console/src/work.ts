@@ -1,4 +1,4 @@
-import { get, type Item, type ListPage } from "./api";
+import { type Credit, get, type Item, type ListPage } from "./api";
 import { documentLink, titleOf } from "./documents";
 import { card, type Column, type Content, h, quiet, table } from "./dom";
 import { live, pager, placeOf, type Visit } from "./live";
@@ -11,27 +11,38 @@ export function workPage(visit: Visit): Content {
     h("h1", "", "Our documents"),
     list(visit, "awaiting", `Awaiting ${name}`, "Nothing is waiting."),
     list(visit, "held", `Bills that ${name} holds, and its open credits`, "There are none."),
+    list(visit, "issued", `Bills that ${name} has issued`),
   ];
 }
 
-function list(visit: Visit, which: string, title: string, empty: string): Content {
+/** list shows one of the member's lists. With no words for an empty one, that is left out. */
+function list(visit: Visit, which: string, title: string, empty?: string): Content {
   async function load() {
-    const { items, next } = await get<ListPage>(`lists/${which}`, { limit: 25, after: placeOf(visit, which) });
-    return { items: items ?? [], next };
+    const page = await get<ListPage>(`lists/${which}`, { limit: 25, after: placeOf(visit, which) });
+    const items = page.items ?? [];
+    const drawnOn = [...new Set(items.flatMap(({ drawing }) => (drawing ? [drawing.credit] : [])))];
+    // The position moves with every write to the ledger, and would redraw the page for nothing.
+    const credits = await Promise.all(drawnOn.map(async (id) => ({ ...(await get<Credit>("credits/show", { id })), position: 0 })));
+    return { items, credits, next: page.next };
   }
-  const columns = columnsOf(which === "awaiting" ? visit.about.name : undefined);
-  return card(title, live(visit, 3, load, ({ items, next }) => [items.length > 0 ? table(items, columns) : quiet(empty), pager(visit, which, next)]));
+  const awaiting = which === "awaiting" ? visit.about.name : undefined;
+  const rows = ({ items, credits, next }: Awaited<ReturnType<typeof load>>) => [
+    items.length > 0 ? table(items, columnsOf(credits, awaiting)) : quiet(empty),
+    pager(visit, which, next),
+  ];
+  return empty ? card(title, live(visit, 3, load, rows)) : live(visit, 3, load, (data) => data.items.length > 0 && card(title, rows(data)));
 }
 
-/** columnsOf returns the columns of a list of what is held, or else of what awaits a member. */
-function columnsOf(awaiting?: string): Column<Item>[] {
+/** columnsOf returns the columns of a list of documents, or else of what awaits a member. */
+function columnsOf(credits: Credit[], awaiting?: string): Column<Item>[] {
+  const steps = (item: Item, member: string) => awaited(item, member, credits.find(({ id }) => id === item.drawing?.credit));
   const duties = (item: Item) =>
-    awaiting ? awaited(item, awaiting).map((step) => h("p", "", h("strong", "", step))) : item.for && quiet(`In the name of ${item.for.join(" and ")}`);
+    awaiting ? steps(item, awaiting).map((step) => h("p", "", h("strong", "", step))) : item.for && quiet(`In the name of ${item.for.join(" and ")}`);
   return [
     ["Kind", (item) => capital(item.kind), "optional"],
     ["Document", (item) => documentLink(item.bill ? "bill" : "credit", item.id)],
     ["State", ({ bill, credit, drawing, expired }) => [bill && stateBadge(bill.state), credit && creditBadge(credit.state, expired), drawing && drawingState(drawing)]],
-    [awaiting ? "Particulars, and what is awaited" : "Particulars", (item) => [particulars(item), duties(item)]],
+    [awaiting ? "Particulars, and what is awaited" : "Particulars", (item) => [particulars(item), duties(item)], "half"],
   ];
 }
 

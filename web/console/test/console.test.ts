@@ -144,6 +144,7 @@ test("only the govern token of a governing gateway can vote", async () => {
   network.run("verify", await save(page, "Download the receipt"), "--genesis", network.path("genesis.json"));
   await page.getByRole("button", { name: "Close" }).click();
   await sees(page, "7 of the 7 yes votes needed");
+  assert.equal(network.run<{ member: string }>("verify", await save(page, "Download its receipt"), "--genesis", network.path("genesis.json")).member, "bank1");
   await follow(page, `Proposal ${proposal}`);
   await sees(page, "Safe to switch off");
   await picture(page, "proposal-applied");
@@ -164,6 +165,12 @@ test("a change of nodes that waits does not hide the margin", async (t) => {
   await follow(page, "Proposals");
   for (const text of ["Passed, and under way", /It waits for n4 to start.*n4 does not answer/]) await sees(page, text);
   assert.equal(await page.getByText("Decided").count(), 0);
+
+  await follow(page, "Network");
+  small.signal(small.leader(), "SIGKILL");
+  await sees(page, "This gateway can save no writes.");
+  await page.locator("dl > div").filter({ hasText: /^Voters that answer1 of 3$/ }).waitFor();
+  await picture(page, "no-majority");
 });
 
 test("a tab that comes back dims what it shows until it has an answer", async () => {

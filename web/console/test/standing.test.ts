@@ -25,14 +25,16 @@ function issue(number: string, expiry = "2099-04-30"): string {
 const propose = (member: string, ...args: string[]) => network.as<{ proposal: string }>(member, "propose", ...args).proposal;
 const vote = (id: string, ...members: string[]) => members.forEach((member) => network.as(member, "vote", id, "yes"));
 const row = (page: Page, text: string) => page.getByRole("row").filter({ hasText: text }).first();
+// A credit is in two lists, either of which may load first.
+const awaitedRow = (page: Page, text: string) => page.locator("section").filter({ hasText: /^Awaiting/ }).getByRole("row").filter({ hasText: text });
 const lookUp = (id: string) => signIn(issuer, undefined, `#document?kind=credit&id=${id}`);
 const voting = (id: string) => signIn(issuer, issuer.token("govern"), `#proposal?id=${id}`);
 
 test("a credit that expires on a quiet ledger is not shown as open", async () => {
   const id = issue("BRIEF", new Date(Date.now() + 8000).toISOString());
   const page = await signIn(await network.gateway("bank2"), undefined, "#work");
-  await row(page, id).getByText("Expired", { exact: true }).waitFor();
-  assert.match(await row(page, id).innerText(), /expiry \d.* UTC[^]*Nothing, unless it is extended/);
+  await awaitedRow(page, id).getByText("Expired", { exact: true }).waitFor();
+  assert.match(await awaitedRow(page, id).innerText(), /expiry \d.* UTC[^]*Nothing, unless it is extended/);
   await page.getByText("Open", { exact: true }).waitFor({ state: "detached" });
   await follow(page, id);
   await sees(page, "Timeline: 1 event");
@@ -61,11 +63,58 @@ test("a drawing shows who has refused, disputed or reimbursed it, and what is aw
   assert.match(await row(seller, "Drawing D-3").innerText(), /Withdraw it, or wait/);
 });
 
+test("a bank is not told to honour what the ledger forbids", async () => {
+  const id = issue("BARRED");
+  const act = (member: string, event: string, drawing: string, ...flags: string[]) => network.as(member, "credit", event, id, "--drawing", drawing, ...flags);
+  act("bank2", "present", "OWN", "--percent", "30");
+  for (const drawing of ["PAID", "OVER"]) act("shipper2", "present", drawing, "--percent", "60");
+  act("bank1", "honour", "PAID");
+  const nominated = await signIn(await network.gateway("bank2"), undefined, "#work");
+  assert.match(await row(nominated, "Drawing OWN").innerText(), /cannot honour its own presentation/);
+  await picture(nominated, "barred");
+  assert.throws(() => act("bank2", "honour", "OWN"), /own presentation/);
+  const page = await signIn(issuer, undefined, "#work");
+  assert.match(await row(page, "Drawing OVER").innerText(), /would pass the cap/);
+  assert.throws(() => act("bank1", "honour", "OVER"), /would pass the cap/);
+  assert.match(await row(page, "Drawing OWN").innerText(), /Honour or refuse it/);
+  act("bank1", "honour", "OWN");
+});
+
+test("a credit names its banks before they act", async () => {
+  network.as("bank1", "credit", "issue", "--file", sample("credit.txt"), "--number", "ASKED", "--beneficiary", "shipper2", "--advising", "bank3", "--confirming", "bank4", "--expiry", "2099-04-30");
+  network.as("bank3", "credit", "advise", "bank1/ASKED");
+  const page = await lookUp("ASKED");
+  for (const text of ["bank3, which has advised it", "bank4, which has not confirmed it"]) await sees(page, text);
+});
+
+test("a carrier sees what it has issued, and anyone finds a bill by its number alone", async () => {
+  for (const [carrier, number] of [["shipper3", "HBL/7"], ["shipper4", "HBL/7"], ["shipper3", "ONLY"]] as const) {
+    network.as(carrier, "bill", "issue", "--file", sample("cover.txt"), "--number", number, "--holder", "bank3", "--blank");
+  }
+  const page = await signIn(await network.gateway("shipper3"), undefined, "#work");
+  await sees(page, "Bills that shipper3 has issued");
+  assert.deepEqual(await page.locator("main a").allTextContents(), ["shipper3/HBL/7", "shipper3/ONLY"]);
+  await picture(page, "issued");
+  const first = network.as<{ items: { id: string }[]; next: string }>("shipper3", "bill", "list", "--issued", "--limit", "1");
+  const second = network.as<typeof first>("shipper3", "bill", "list", "--issued", "--after", first.next);
+  assert.deepEqual([...first.items, ...second.items].map(({ id }) => id), ["shipper3/HBL/7", "shipper3/ONLY"]);
+
+  await follow(page, "Look up");
+  for (const [number, shown] of [["ONLY", "Issue bill shipper3/ONLY"], ["NONE", "No member has issued"], ["HBL/7", "2 issuers have used this number"]] as const) {
+    await page.getByLabel("Issuer/number").fill(number);
+    await page.keyboard.press("Enter");
+    await sees(page, shown);
+  }
+  await picture(page, "one-number");
+  await follow(page, "shipper4/HBL/7");
+  await sees(page, "Issue bill shipper4/HBL/7");
+});
+
 test("a cancellation is not called an amendment", async () => {
   const id = issue("DROPPED");
   network.as("bank1", "credit", "cancel", id);
   const seller = await signIn(await network.gateway("shipper2"), undefined, "#work");
-  assert.match(await row(seller, id).innerText(), /Accept or reject its cancellation/);
+  assert.match(await awaitedRow(seller, id).innerText(), /Accept or reject its cancellation/);
   network.as("shipper2", "credit", "accept", id, "--version", "2");
   await sees(await lookUp(id), "Accept the pending amendment or cancellation");
 });
@@ -86,6 +135,7 @@ test("another member's vote leaves the focus where it is, and a refused vote is 
 
 test("a tally names the consent that it lacks, and a successor sees in whose name it is awaited", async () => {
   network.as("bank1", "credit", "issue", "--file", sample("credit.txt"), "--number", "LEFT", "--beneficiary", "shipper2", "--advising", "bank5", "--expiry", "2099-04-30");
+  const leaver = await network.gateway("bank5", "--governance");
   const id = propose("bank2", "member", "--remove", "bank5", "--successor", "bank5=bank1");
   vote(id, "bank2", "bank3", "bank4", "shipper1", "shipper2", "shipper3", "insurer1", "insurer2");
   const page = await voting(id);
@@ -93,7 +143,12 @@ test("a tally names the consent that it lacks, and a successor sees in whose nam
   assert.doesNotMatch(await page.locator("main").innerText(), /8 of the 7/);
   vote(id, "bank1");
   await follow(page, "Our documents");
-  assert.match(await row(page, "bank1/LEFT").innerText(), /Advise it, in the name of bank5/);
+  assert.match(await awaitedRow(page, "bank1/LEFT").innerText(), /Advise it, in the name of bank5/);
+  const left = await signIn(leaver, leaver.token("govern"), "#proposals");
+  await sees(left, "govern token");
+  await left.getByText("Loading…").waitFor({ state: "detached" });
+  assert.doesNotMatch(await left.locator("body").innerText(), /may vote|Vote yes/);
+  await picture(left, "left");
 });
 
 test("a tally does not claim a class that has not voted", async () => {
