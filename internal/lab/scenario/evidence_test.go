@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -127,4 +128,21 @@ func TestWhatIsTypedOrLeftLyingIsNotMisread(t *testing.T) {
 	}
 	d.write("receipts/._B.json", "a receipt that was spoilt")
 	d.script("bank1 1 verify receipts => 1 of 2")
+}
+
+func TestOtherPeoplesFoldersAreTriedFirstAndLeftToThem(t *testing.T) {
+	if runtime.GOOS != "linux" || os.Geteuid() != 0 {
+		t.Skip("it needs root on Linux")
+	}
+	t.Parallel()
+	d := newDesk(t)
+	d.script(`
+		bank1 2 record put unsaved v --receipt /proc/self/r.json
+		bank1 1 record get unsaved
+		bank1 0 member key add service`)
+	d.shell("bank1", `set -e; cp service/genesis.json .; chown -R 65534:65534 service
+		tidewater list --as service
+		tidewater found install genesis.json --seed `+d.Address("n1")+` --as service
+		test -d service/session`, 0)
+	d.equal("what root has kept", d.shell("bank1", "find service ! -user 65534 ! -path 'service/session/*'", 0), "") // Those are empty, and only renamed.
 }
