@@ -81,7 +81,8 @@ func TestRelease030StartsOnNothingThatThisOneHasUsed(t *testing.T) {
 	u := beginUpgrade(t, 0)
 	u.vote()
 	check(t, u.Stop("n1"))
-	data := u.DataDir("n1")
+	data, counter := u.DataDir("n1"), u.counter("n1")
+	oldCounter := must(os.ReadFile(counter))
 	u.move(u.binary, "n1")
 	check(t, u.AwaitConfirmed(u.ctx, u.Nodes()...))
 	u.mustWrite()
@@ -91,6 +92,8 @@ func TestRelease030StartsOnNothingThatThisOneHasUsed(t *testing.T) {
 	}{
 		{"an old copy of the data folder", data, func() error { return os.CopyFS(data, os.DirFS(u.copyDir())) }},
 		{"no data folder", data, func() error { return nil }},
+		{"an old copy of the counter", counter, func() error { return os.WriteFile(counter, oldCounter, 0o600) }},
+		{"no counter", counter, func() error { return nil }},
 	} {
 		t.Log("with", c.name)
 		check(t, errors.Join(u.Stop("n1"), os.Rename(c.path, c.path+".kept"), c.replace()))
