@@ -98,6 +98,9 @@ func (m *machines) useProxies(config Config) {
 func (m *machines) close() error {
 	defer m.links.Close()
 	err := m.Close()
+	if m.proxies != nil {
+		err = errors.Join(err, m.proxies.Err())
+	}
 	for _, file := range m.output {
 		err = errors.Join(err, file.Close())
 	}

@@ -4,6 +4,7 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -35,6 +36,7 @@ type Network struct {
 	changed   chan struct{} // closed and replaced when a condition is lifted
 	open      map[net.Conn]direction
 	random    *rand.Rand
+	failure   error // the first of the proxy's own
 }
 
 // New returns a network with no links.
@@ -48,6 +50,22 @@ func New(seed uint64) *Network {
 
 // Close closes every port and connection.
 func (n *Network) Close() { n.cancel() }
+
+// Err tells whether the network has done harm that nobody imposed, by failing to take or pass on a connection.
+// What happened on it then says nothing about the nodes.
+func (n *Network) Err() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.failure
+}
+
+func (n *Network) fail(way direction, err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.failure == nil && n.ctx.Err() == nil {
+		n.failure = fmt.Errorf("the run is void, since the proxy from %s to %s failed with %d connections open: %w", way.from, way.to, len(n.open), err)
+	}
+}
 
 // Place says where a node really listens.
 func (n *Network) Place(name, address string) {
@@ -63,16 +81,19 @@ func (n *Network) Link(from, to string) (string, error) {
 		return "", err
 	}
 	context.AfterFunc(n.ctx, func() { listener.Close() })
-	go func() {
-		for {
-			near, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go n.join(near, direction{from, to})
-		}
-	}()
+	go n.serve(listener, direction{from, to})
 	return listener.Addr().String(), nil
+}
+
+func (n *Network) serve(listener net.Listener, way direction) {
+	for n.ctx.Err() == nil {
+		if near, err := listener.Accept(); err != nil {
+			n.fail(way, err)
+			time.Sleep(retransmission) // so that the links come back, and the run can end
+		} else {
+			go n.join(near, way)
+		}
+	}
 }
 
 // Impose puts a condition on what from sends to to, on top of any others, until lift is called.
@@ -120,67 +141,17 @@ func (n *Network) fate(way direction) (cut bool, delay time.Duration, changed <-
 	return cut, delay, n.changed
 }
 
-// pass waits until a direction is not cut, and returns the delay of a packet sent then.
-func (n *Network) pass(way direction) time.Duration {
+// pass waits until a direction is not cut, and returns the delay of a packet sent then. It gives up once ctx ends.
+func (n *Network) pass(ctx context.Context, way direction) (delay time.Duration, passed bool) {
 	for {
 		cut, delay, changed := n.fate(way)
 		if !cut {
-			return delay
+			return delay, true
 		}
 		select {
 		case <-changed:
-		case <-n.ctx.Done():
-			return 0
+		case <-ctx.Done():
+			return 0, false
 		}
 	}
-}
-
-func (n *Network) join(near net.Conn, way direction) {
-	defer near.Close()
-	n.pass(way)
-	n.mutex.Lock()
-	address := n.addresses[way.to]
-	n.open[near] = way
-	n.mutex.Unlock()
-	defer func() {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		delete(n.open, near)
-	}()
-	far, err := new(net.Dialer).DialContext(n.ctx, "tcp", address)
-	if err != nil {
-		return
-	}
-	defer context.AfterFunc(n.ctx, func() { near.Close(); far.Close() })()
-	var both sync.WaitGroup
-	both.Go(func() { n.carry(near, far, way) })
-	n.carry(far, near, direction{way.to, way.from})
-	both.Wait()
-}
-
-// carry copies one direction, in order, and closes the receiver's end when the sender's has ended.
-func (n *Network) carry(source, sink net.Conn, way direction) {
-	type packet struct {
-		data []byte
-		due  time.Time
-	}
-	inFlight := make(chan packet, 256)
-	go func() {
-		defer close(inFlight)
-		buffer := make([]byte, 64<<10)
-		for {
-			size, err := source.Read(buffer)
-			delay := n.pass(way)
-			inFlight <- packet{append([]byte(nil), buffer[:size]...), time.Now().Add(delay)}
-			if err != nil {
-				return
-			}
-		}
-	}()
-	for p := range inFlight {
-		time.Sleep(time.Until(p.due))
-		// A failed write shows as a failed read in the other direction, which ends this one too.
-		_, _ = sink.Write(p.data)
-	}
-	sink.Close()
 }
