@@ -1,6 +1,6 @@
 // Puts a verdict into words.
 
-import { base64 } from "@scure/base";
+import { hex } from "@scure/base";
 import type { Entry, Genesis, Proved } from "../src/index.js";
 import { element } from "./element.js";
 
@@ -54,7 +54,7 @@ function entryRows(entry: Entry): Row[] {
         ...(entry.certified ? [["at that time", `bill ${entry.document} ${entry.certified}`] satisfies Row] : []),
         ledgerTime(entry.time),
         ...entry.facts.map(({ name, value }): Row => [name, value]),
-        ...(entry.commitment ? [["commitment", base64.encode(entry.commitment)] satisfies Row] : []),
+        ...(entry.commitment ? [["commitment", hex.encode(entry.commitment)] satisfies Row] : []),
         entry.reference ? ["reference", entry.reference] : ["builds on", `version ${entry.version}`],
       ];
     case "root":
