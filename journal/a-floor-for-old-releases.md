@@ -63,6 +63,18 @@ have erased its key on retirement. Both now begin after the wait, and the test c
   Every restart checks both rules, where the old test checked only that the end was sound.
 - **The fault scenario `go-back`** only relabels one build, so it cannot see two releases disagree. The scenario `upgrade` runs the real last release.
 
+## A halt that the orders found
+
+One of the first 80 runs, "vote, restore, kill, back, start", never committed again. The fence moves the counter's file into a folder, and then
+gives that folder the file's name. The kill fell between the two renames, which are a sync apart. 0.3.0 found no counter, and began a new one. The
+importer had foreseen only an empty file there, so it took the new counter for the true one, and the node distrusted its own sound disk. Another
+node was on an old copy, so no majority was left.
+
+I had seen that window when I read the code, and had judged it too narrow to matter. On a busy disk it is several milliseconds of a start of 100.
+
+An exchange of the two names in one step would close it, but the file system interface that the crash tests use has none. So the moved file
+now counts, unless the node has signed or voted under the new counter. In that case the others have confirmed the node, or it has a vote to keep.
+
 ## Lines
 
 | | deleted | added |

@@ -108,6 +108,19 @@ func TestRelease030StartsOnNothingThatThisOneHasUsed(t *testing.T) {
 	u.finish()
 }
 
+// The kills above seldom fall between the two renames of the fence, so this test makes what such a kill leaves.
+func TestAStartOf030InTheMiddleOfTheFenceCostsTheNodeNothing(t *testing.T) {
+	t.Parallel()
+	u := beginUpgrade(t, 0)
+	u.vote()
+	counter := u.counter("n1")
+	check(t, errors.Join(u.Down(), os.Mkdir(counter+".moving", 0o700), os.Rename(counter, counter+".moving/value.counter")))
+	u.move(u.old, "n1")
+	u.move(u.binary, "n2", "n1")
+	check(t, u.write(30*time.Second))
+	u.finish()
+}
+
 func beginUpgrade(t *testing.T, seed uint64) *upgrade {
 	u := &upgrade{old: earlier(t, "0.3.0"), runs: map[string]string{}, fenced: map[string]bool{}, random: rand.New(rand.NewPCG(seed, 0))}
 	u.revived = revive(t, stored030, next)

@@ -62,20 +62,37 @@ func decodeEarlier(data []byte, place uint64) (v value) {
 func (c *Counter) draft() string { return c.home + ".moving" }
 
 // earlierFile returns where the file of release 0.2.0 or 0.3.0 is, given what has the counter's name, if anything.
-// An empty file there has been made by such a release, after a crash in the middle of the move.
-func (c *Counter) earlierFile(named os.FileInfo) string {
-	if named != nil && named.Size() > 0 {
-		return c.home
+//
+// A crash in the middle of the move leaves the name free, and such a release then begins a new counter there. The file that
+// was moved still knows all that the node has promised, unless the node has signed or voted under the new one.
+func (c *Counter) earlierFile(named os.FileInfo) (string, error) {
+	moved := c.fs.PathJoin(c.draft(), valueFile)
+	if named == nil || named.Size() == 0 {
+		return moved, nil
 	}
-	return c.fs.PathJoin(c.draft(), valueFile)
+	if info, err := c.stat(moved); info == nil {
+		return c.home, err
+	}
+	data, err := disk.ReadFile(c.fs, c.home)
+	if err != nil && !disk.Unreadable(err) {
+		return "", err
+	}
+	if v := decodeEarlier(data, c.place); v.writes > 0 && v.last.Sync == 0 && v.votedIn == 0 {
+		return moved, nil
+	}
+	return c.home, nil
 }
 
 // makeHome gives the counter its folder. The file is moved and never copied, so a crash leaves no stale value behind.
 func (c *Counter) makeHome(named os.FileInfo) error {
+	file, err := c.earlierFile(named)
+	if err != nil {
+		return err
+	}
 	if err := disk.MakeDir(c.fs, c.draft()); err != nil {
 		return err
 	}
-	if c.earlierFile(named) == c.home {
+	if file == c.home {
 		if err := c.fs.Rename(c.home, c.fs.PathJoin(c.draft(), valueFile)); err != nil {
 			return err
 		}

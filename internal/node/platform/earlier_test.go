@@ -95,6 +95,29 @@ func TestTheCounterOfTheLastReleaseIsTakenOverWhateverPowerCutComesBetween(t *te
 	}
 }
 
+// A crash in the middle of the move leaves the name free, and the last release then begins a counter of its own there.
+func TestACounterThatWasBegunInTheMiddleOfTheMoveCountsOnlyIfTheNodeHasSignedOrVoted(t *testing.T) {
+	own, again := Stamp{7, 50}, uint64(5<<startBits+1)
+	for name, c := range map[string]struct {
+		pages   []byte
+		trusted bool
+	}{
+		"started": {earlierPages(owner.place(), earlierRecord{1, 2, again + 1, Stamp{Start: again}}, voteNote{}, reachNote{}), true},
+		"voted":   {earlierPages(owner.place(), earlierRecord{1, 2, again, Stamp{Start: again}}, voteNote{5, Stamp{Start: again}}, reachNote{}), false},
+		"signed":  {earlierPages(owner.place(), earlierRecord{1, 2, again, Stamp{again, 1}}, voteNote{}, reachNote{}), false},
+		"damaged": {bytes.Repeat([]byte{7}, 100), false},
+	} {
+		fs := platformWith(t, map[string][]byte{homePath: c.pages})
+		check(t, disk.MakeDir(fs, homePath+".moving"))
+		check(t, disk.ReplaceFile(fs, homePath+".moving/"+valueFile, earlierPages(owner.place(), earlierRecord{1, 9, 7, own}, voteNote{}, reachNote{})))
+		for range 2 {
+			if counter, _ := beginUpgraded(t, fs); counter.Trusts(own) != c.trusted {
+				t.Errorf("after a counter that has %s, this one is %+v", name, counter.value)
+			}
+		}
+	}
+}
+
 func TestNoDiskOfTheFirstReleaseIsTrusted(t *testing.T) {
 	for _, path := range []string{firstPath, firstPath + ".before-vote"} {
 		memory, random := platformWith(t, map[string][]byte{path: firstPages(5, Stamp{3, 50})}), rand.New(rand.NewPCG(1, 1))

@@ -18,10 +18,11 @@ func (c *Counter) path() string { return c.fs.PathJoin(c.home, valueFile) }
 
 // find returns what has the counter's name, if anything, and where its value is.
 func (c *Counter) find() (named os.FileInfo, path string, err error) {
-	if named, err = c.stat(c.home); named != nil && named.IsDir() {
+	if named, err = c.stat(c.home); err != nil || named != nil && named.IsDir() {
 		return named, c.path(), err
 	}
-	return named, c.earlierFile(named), err
+	path, err = c.earlierFile(named)
+	return named, path, err
 }
 
 // peek reads the counter as any release has left it, and changes nothing.
