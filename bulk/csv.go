@@ -97,7 +97,7 @@ func newRecordReader(text []byte, separator rune) *csv.Reader {
 type header struct {
 	line      int
 	separator rune
-	columns   []int // for each cell; -1 under an empty name
+	columns   []int // for each cell; unnamed under an empty name
 }
 
 func findHeader(text []byte) (h header, body []byte, err error) {
@@ -118,14 +118,21 @@ func findHeader(text []byte) (h header, body []byte, err error) {
 	return h, nil, errNoHeader
 }
 
-// columnsOf refuses an unknown name, since a "consigne" that was passed over would leave its bills to the defaults.
+const unnamed = -1
+
+// columnsOf reads a column of the user's own as a note, but only beside all the parties' columns. Otherwise it may be
+// one of those misspelt, and a "consigne" that was passed over would leave its bills to the defaults.
 func columnsOf(names []string) (columns []int, err error) {
+	hasParties := !slices.ContainsFunc(columnNames[holderColumn:noteColumn], func(name string) bool { return !slices.Contains(names, name) })
 	for _, name := range names {
 		column := slices.Index(columnNames[:], name)
 		switch {
 		case name == "":
-		case column < 0:
+			column = unnamed
+		case column < 0 && !hasParties:
 			return nil, fmt.Errorf("the header has the unknown column %.80q: the columns are %s", name, strings.Join(columnNames[:], ", "))
+		case column < 0 || column == noteColumn:
+			column = noteColumn
 		case slices.Contains(columns, column):
 			return nil, fmt.Errorf("the header has the column %q twice", name)
 		}
@@ -141,20 +148,28 @@ func (h header) arrange(cells []string) (line tableLine, isEmpty bool) {
 			continue
 		}
 		isEmpty = false
-		if i >= len(h.columns) || h.columns[i] < 0 {
+		if i >= len(h.columns) || h.columns[i] == unnamed {
 			line.fault = fmt.Errorf("%.80q stands under no column: a cell that holds a %q needs quotation marks", cell, h.separator)
 			continue
 		}
-		switch column := h.columns[i]; {
-		case column != noteColumn && !utf8.ValidString(cell):
+		column := h.columns[i]
+		if column != noteColumn && !utf8.ValidString(cell) {
 			line.fault = fmt.Errorf("the %s %.80q is not UTF-8: save the manifest as CSV UTF-8", columnNames[column], cell)
-		case column == numberColumn && scientific.MatchString(cell):
-			line.fault = fmt.Errorf("the number %.80q looks as if a spreadsheet had rounded it: write it whole, with an apostrophe before it", cell)
-		default:
-			line.row[column] = strings.TrimPrefix(cell, textMark)
 		}
+		line.row[column] = cell
+	}
+	if number := line.row[numberColumn]; isRecalculated(number, stem(strings.TrimPrefix(line.row[fileColumn], textMark))) {
+		line.fault = fmt.Errorf("the number %.80q looks as if a spreadsheet had changed it: write it whole, with an apostrophe before it", number)
+	}
+	for column, cell := range line.row {
+		line.row[column] = strings.TrimPrefix(cell, textMark)
 	}
 	return line, isEmpty
+}
+
+// isRecalculated tells whether a number has been rounded, or has lost the zeros with which its file's name begins.
+func isRecalculated(number, name string) bool {
+	return scientific.MatchString(number) || number != "" && number != name && number == strings.TrimLeft(name, "0")
 }
 
 // textMark begins a cell that a spreadsheet would otherwise take for a formula, a number or a date. It is no part of the text.

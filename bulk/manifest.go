@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/trade"
@@ -81,7 +84,7 @@ func (r *reader) readListed(item *Item, line tableLine, path string) error {
 	if err := cmp.Or(line.fault, err, badChecksum, badVersion); err != nil {
 		return err
 	}
-	file, _, err := r.document(path)
+	file, _, err := r.document(inItsSpelling(path))
 	if err != nil {
 		return err
 	}
@@ -89,6 +92,19 @@ func (r *reader) readListed(item *Item, line tableLine, path string) error {
 		return fmt.Errorf("%s has changed since it was listed, and its checksum is now %v: if it is whole and right, plan it again", name, file.Checksum)
 	}
 	return item.complete(file, terms, title)
+}
+
+// inItsSpelling finds a file whose name writes "é" in the other of Unicode's two ways, as it may after a stay on macOS.
+// The checksum shows whether it is the one.
+func inItsSpelling(path string) string {
+	if composed, decomposed := norm.NFC.String(path), norm.NFD.String(path); composed != decomposed {
+		for _, spelling := range [...]string{path, composed, decomposed} {
+			if _, err := os.Stat(spelling); err == nil {
+				return spelling
+			}
+		}
+	}
+	return path
 }
 
 func parseChecksum(text string) (document.Checksum, error) {

@@ -120,6 +120,7 @@ func TestAManifestIsTheSameHoweverItIsSaved(t *testing.T) {
 		"Unicode text": func(text string) string { return utf16Of(replacing(",", "\t", "\n", "\r\n")(text)) },
 		"a title":      func(text string) string { return "\ufeffVoyage \"2702N\",,\n,,\n" + text + ",,,\n\n" },
 		"padded":       replacing(",", " , "), "quoted": replacing("a.pdf", `"a.pdf"`), "capitals": replacing("number", "Number", "yes", "TRUE"),
+		"decomposed": replacing("é", "e\u0301"), "a column of one's own": replacing("note", "note,vessel", "yes,", "yes,,Morning Ebb"),
 		"short lines": replacing(",,,\n", "\n"), "empty columns": replacing("\n", ",,\n"), "no last line end": strings.TrimSpace,
 	} {
 		if got := outcomes(t, twoBills, save); got != "007 bank1 false  0|B1 bank1:c1 true bank2 0" {
@@ -145,6 +146,7 @@ func TestASlipInAManifestIsNamed(t *testing.T) {
 		"line 2: é.pdf has changed":                   replacing("a.pdf", "é.pdf"),
 		"line 2: the checksum":                        replacing(".pdf,", ".pdf,0"),
 		"line 2: line 3 has the number B1":            replacing("'007", "b1"),
+		`line 2: the number "7" looks`:                replacing("'007,a.pdf", "7,007.pdf"),
 		"true bank2 3":                                replacing("note", "version", "bank2,,,", "bank2,,,3"),
 	} {
 		if got := outcomes(t, twoBills, slip); !strings.Contains(got, want) {

@@ -90,7 +90,7 @@ const planHint = `bill plan --from FOLDER --number-from-name '*.pdf' --out manif
 // withFlagHint adds the flag that would give a bill's terms what they lack.
 func withFlagHint(err error) error {
 	for cause, hint := range map[error]string{
-		client.ErrNoNumber:         "--number, or for many files the manifest that 'bill plan' writes",
+		client.ErrNoNumber:         "--number, or for many files a manifest with their numbers, which 'bill plan' writes",
 		client.ErrNoHolder:         "--holder",
 		client.ErrNoTitle:          "--consignee, --endorsee or --blank",
 		bulk.ErrEndorseeOfStraight: "--consignee",

@@ -121,7 +121,7 @@ func (w wish) action() client.Action {
 	return a
 }
 
-// commandDoor sends an issue that names no version as a bulk file, whose rerun is its repeat.
+// commandDoor sends an issue that names no version as a manifest, whose rerun is its repeat.
 func (d *desk) commandDoor() door {
 	bulkFiles := 0
 	return func(w wish) reply {
@@ -130,8 +130,8 @@ func (d *desk) commandDoor() door {
 		}
 		if w.op == trade.OpIssueBill && w.version == nil {
 			bulkFiles++
-			name := fmt.Sprint(bulkFiles, ".jsonl")
-			d.write(name, fmt.Sprintf(`{"file": %q, "number": %q, "holder": %q, "blank": true}`, w.file, w.number(), w.to))
+			name := fmt.Sprint(bulkFiles, ".csv")
+			d.write(name, fmt.Sprintf("file,checksum,number,holder,blank\n%s,%v,%s,%s,yes\n", w.file, must(document.Parse([]byte(w.file))).Checksum, w.number(), w.to))
 			return d.runLine(w.member, "tidewater --json bill issue --from "+name, true)
 		}
 		line := fmt.Sprint("tidewater --json ", trade.KindOf(w.op), " ", trade.OpName(w.op))
