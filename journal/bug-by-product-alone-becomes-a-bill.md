@@ -1,4 +1,4 @@
-# A checksum file becomes the bill while its document is not there yet (open)
+# A checksum file becomes the bill while its document is not there yet
 
 **Found by** an independent test of [the fix for by-products](bug-bulk-by-product-takes-the-bill.md), by a model.
 
@@ -8,4 +8,6 @@
 
 **What was tried.** Lists of endings, and then the rule on rivals. Counting uploads as rivals was not tried. It would still leave a checksum that arrives first.
 
-**Test.** `TestAChecksumIsNoBillWhileItsDocumentIsUploaded` is expected to fail.
+**Fix.** Numbers come from names only in a [manifest](plainly-given.md), and only for files that match a pattern such as `*.pdf`.
+
+**Test.** `TestAChecksumIsNoBillWhileItsDocumentIsUploaded`.
