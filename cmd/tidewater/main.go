@@ -64,7 +64,7 @@ func (a *app) commands() []*cobra.Command {
 		a.proposeCommand(), a.voteCommand(), a.proposalCommand(), a.rosterCommand(), a.memberCommand(), a.foundCommand(),
 
 		// Auditing.
-		a.verifyCommand(), a.receiptCommand(), a.anchorCommand(), a.consistencyCommand(), a.exportCommand(), a.auditCommand(), a.monitorCommand(),
+		a.verifyCommand(), a.receiptCommand(), a.anchorCommand(), a.consistencyCommand(), a.exportCommand(), a.auditCommand(), a.monitorCommand(), a.blameCommand(),
 
 		// Measuring and serving.
 		a.gatewayCommand(), a.benchCommand(), a.generateCommand(), a.versionCommand(),

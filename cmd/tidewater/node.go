@@ -23,7 +23,7 @@ import (
 
 func (a *app) nodeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "node", Short: "Make, run and move nodes"}
-	cmd.AddCommand(asDaemon(a.nodeRunCommand()), a.nodeAddCommand(), a.nodeCreateCommand(), a.nodeSignCommand(), a.nodeMoveCommand(), a.nodeFillCommand(), a.nodeVouchCommand())
+	cmd.AddCommand(asDaemon(a.nodeRunCommand()), a.nodeAddCommand(), a.nodeCreateCommand(), a.nodeSignCommand(), a.nodeMoveCommand(), a.nodeShunCommand(), a.nodeFillCommand(), a.nodeVouchCommand())
 	return cmd
 }
 

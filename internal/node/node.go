@@ -45,6 +45,7 @@ type node struct {
 	platform *platform.Platform
 	counter  *platform.Counter
 	register *peer.Register
+	shunned  peer.Shunned
 	metrics  *metrics
 	watch    *deathwatch.Watch
 	current  atomic.Pointer[session] // nil while the stores are closed
@@ -92,6 +93,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 	n.Log, flushLog = daemon.QueueLog(options.Log)
 	defer flushLog()
 	n.tuneRuntime()
+	n.shun(home.Settings.Shun)
 	if limit := daemon.FileLimit(); limit < ownFiles {
 		n.Log.Warn("the limit on open files is too low for a large ledger; raise it", "limit", limit, "to_at_least", ownFiles)
 	}
@@ -136,6 +138,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 	defer keeping.Wait()
 	defer cancel()
 	keeping.Go(func() { n.keepProof(ctx) })
+	keeping.Go(func() { n.followShuns(ctx) })
 	for ctx.Err() == nil {
 		var again reopen
 		if err := n.runSession(ctx); !errors.As(err, &again) || ctx.Err() != nil {

@@ -147,7 +147,7 @@ func (s *session) assemble() error {
 func (n *node) newMesh(start uint64) *peer.Mesh {
 	return peer.NewMesh(peer.Config{
 		Key: n.home.TLSKey, Report: n.platform.Report(n.home, start), Register: n.register,
-		Dial: n.home.Settings.Dial, Seeds: n.home.Settings.Seeds, Log: n.Log, Watch: n.watch,
+		Dial: n.home.Settings.Dial, Seeds: n.home.Settings.Seeds, Shunned: &n.shunned, Log: n.Log, Watch: n.watch,
 	})
 }
 

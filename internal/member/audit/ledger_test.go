@@ -37,6 +37,8 @@ type ledger struct {
 	links   []entry.Link
 	newest  *entry.Certificate
 	signers []string
+	term    uint64
+	leader  string
 
 	lost   []governance.Span
 	served atomic.Int64
@@ -45,7 +47,7 @@ type ledger struct {
 
 // found returns the same ledger each time.
 func found() *ledger {
-	l := &ledger{Consortium: governancetest.New(1, 6, 3), signers: []string{"n1", "n2"}}
+	l := &ledger{Consortium: governancetest.New(1, 6, 3), signers: []string{"n1", "n2"}, term: 1, leader: "n1"}
 	l.machine = state.NewInMemory(l.Genesis, state.NewMemoryStore())
 	l.apply(l.Genesis.Entry())
 	l.commit()
@@ -90,7 +92,7 @@ func (l *ledger) certify() {
 }
 
 func (l *ledger) commit() {
-	before, root, err := l.machine.StageRoot(1, "n1", now, &l.tree, l.NodeKey)
+	before, root, err := l.machine.StageRoot(l.term, l.leader, now, &l.tree, l.NodeKey)
 	if err != nil {
 		panic(err)
 	}

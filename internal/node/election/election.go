@@ -36,7 +36,7 @@ func (l Log) Covers(mark entry.Mark) bool {
 	if outranks(l.Term, l.Certificate, mark) {
 		return true
 	}
-	if mark.Size > l.Size {
+	if mark.Size > l.Size || mark.Term > l.Term {
 		return false
 	}
 	root, err := merkle.Root(l.Nodes, mark.Size)
@@ -104,6 +104,10 @@ func Check(id entry.ID, e *entry.Election, term uint64, roster *governance.Roste
 	for _, vote := range e.Votes {
 		if err := CheckVote(id, e.Campaign, vote, roster); err != nil {
 			return err
+		}
+		// Such a mark is false even if its root is right, and would hide from an auditor that its voter forgot a signature.
+		if vote.Mark.Term > term && !outranks(term, e.Certificate, vote.Mark) {
+			return fmt.Errorf("a log that ends in term %d cannot hold the mark of %s, which is of term %d", term, vote.Node, vote.Mark.Term)
 		}
 		count.add(vote.Node)
 	}

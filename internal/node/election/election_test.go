@@ -66,6 +66,7 @@ func TestTheWinnerAndItsFollowersAgreeOnWhichMarksALogCovers(t *testing.T) {
 		"a rival as long as the certificate": {entry.Mark{Term: 7, Size: 10, Root: other}, true},
 		"a rival past the certificate":       {entry.Mark{Term: 5, Size: 11, Root: other}, false},
 		"a rival of a later term":            {entry.Mark{Term: 6, Size: 11, Root: other}, false},
+		"held, under a later term":           {entry.Mark{Term: 6, Size: 13, Root: c.held(13).Root}, false},
 		"longer":                             {entry.Mark{Term: 5, Size: 21, Root: other}, false},
 	} {
 		votes := []entry.Vote{c.vote("n1", c.held(20)), c.vote("n2", test.mark), c.vote("n3", c.held(13))}

@@ -48,6 +48,8 @@ type Settings struct {
 	Platform string `json:"platform"`          // the platform's folder; in the file it may be relative to the node's
 	// Dial overrides the ledger's address of a peer, by name, for a proxy or NAT.
 	Dial map[string]string `json:"dial,omitempty"`
+	// Shun names the nodes to which this one keeps no link. It is the one setting that a running node reads again.
+	Shun []string `json:"shun,omitempty"`
 	// Seeds are more addresses at which to ask for the directory, for when the founding nodes have gone.
 	Seeds      []string `json:"seeds,omitempty"`
 	CacheBytes int64    `json:"cache_bytes,omitempty"` // of the state store; 0 means the default
@@ -106,7 +108,7 @@ func Load(dir string) (*Node, error) {
 
 // LoadIdentity is Load without the genesis.
 func LoadIdentity(dir string) (*Node, error) {
-	s, err := readSettings(dir)
+	s, err := ReadSettings(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +130,7 @@ func LoadIdentity(dir string) (*Node, error) {
 
 // EditSettings changes node.json, which a node reads when it starts.
 func EditSettings(dir string, edit func(*Settings)) error {
-	s, err := readSettings(dir)
+	s, err := ReadSettings(dir)
 	if err != nil {
 		return err
 	}
@@ -144,7 +146,8 @@ func (n *Node) DirectoryPath() string { return n.path("directory.json") }
 
 func (n *Node) path(name string) string { return filepath.Join(n.Dir, name) }
 
-func readSettings(dir string) (s Settings, err error) {
+// ReadSettings reads node.json.
+func ReadSettings(dir string) (s Settings, err error) {
 	path := filepath.Join(dir, settingsFile)
 	if err := files.ReadJSON(path, &s); errors.Is(err, fs.ErrNotExist) {
 		return s, fmt.Errorf("%s is not a node's folder: %w", dir, err)

@@ -79,7 +79,7 @@ func (m *Mesh) startDials(ctx context.Context, running *sync.WaitGroup) {
 	// Nodes that start together must not all call on the same one first.
 	for _, i := range rand.Perm(len(nodes)) {
 		node := nodes[i]
-		if node.Name == m.Report.Node || node.Role == governance.Retired {
+		if node.Name == m.Report.Node || node.Role == governance.Retired || m.Shunned.has(node.Name) {
 			continue
 		}
 		if r := m.remote(node.Name); (len(r.links) == 0 || r.links[len(r.links)-1].misjudged()) && r.dials.due() {

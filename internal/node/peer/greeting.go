@@ -65,6 +65,10 @@ func (m *Mesh) Greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (go
 }
 
 func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (greeting, error) {
+	if m.Shunned.has(m.holderOf(key)) { // before any greeting, or the other side would take this for a link
+		_ = conn.NetConn().Close()
+		return greeting{}, errShunned
+	}
 	known := m.Register.known.Load()
 	ours := greeting{
 		Ledger: m.Register.id, Report: m.Report, Supports: governance.MaxApplyVersion, Instance: m.instance, Copies: m.copies(),

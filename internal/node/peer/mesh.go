@@ -50,6 +50,7 @@ type Config struct {
 	Register *Register
 	Dial     map[string]string // addresses to use in place of the directory's, by node
 	Seeds    []string          // where to ask for the directory when voters are out of reach
+	Shunned  *Shunned
 	Log      *slog.Logger
 	Watch    *deathwatch.Watch // holds the links that this node dials; it may be nil
 }
@@ -183,7 +184,7 @@ func (m *Mesh) watchLinks(ping bool) {
 		for _, l := range r.links {
 			carrier := r.links[len(r.links)-1]
 			replaced := l != carrier && l.misjudged() && time.Since(carrier.began) > crossingTime
-			if l.silent() || l.stalled() || replaced || directory != l.admittedBy && directory.CheckReport(l.report) != nil {
+			if l.silent() || l.stalled() || replaced || m.Shunned.has(l.report.Node) || directory != l.admittedBy && directory.CheckReport(l.report) != nil {
 				l.close()
 				continue
 			}
