@@ -62,6 +62,9 @@ func (s *session) checkStanding(causes *protocol.Causes) {
 		causes.Add(protocol.CauseLostCounter, "its platform counter in %s is missing or new, so it cannot tell whether its data folder is current, and counts only once a majority "+
 			"commits without it. If the other voters are too few for that, stop it and put the counter back. If the counter is gone and this is "+
 			"the data folder that it last ran with, run 'tidewater node vouch DIR --for disk'", s.home.Settings.Platform)
+	case standing.Leader == "" && listed.Role == governance.Voter && s.lastVitals().ByMark:
+		causes.Add(protocol.CauseOldDisk, "its data folder has lost entries that it may have signed, so it votes only for a node that has them, and counts once it has them again. "+
+			"Start the other voters, put back the folder that it last ran with if that exists, and empty no other")
 	case standing.Leader == "" && listed.Role == governance.Voter && s.lastVitals().CutShort:
 		causes.Add(protocol.CauseOldDisk, "its data folder is damaged or a little old, so it counts only once a majority commits without it, or once all voters are up "+
 			"and a sound one has all that it has lost. Start the others, put back the folder that it last ran with if that exists, and empty no other. "+

@@ -119,6 +119,7 @@ func (s *session) assemble() error {
 		Unproven: s.counter.MayOwn(s.data.Ledger.Stamp()),
 		Lost:     s.counter.Lost(s.data.Ledger.Stamp(), s.data.Ledger.Damaged()),
 		VotedIn:  s.counter.VotedIn(),
+		Vouched:  s.counter.Vouched(),
 	}
 	s.lostCounter = s.counter.Blank() && !config.Trusted && s.data.Ledger.Stamp() != platform.Stamp{}
 	if !s.retired() {

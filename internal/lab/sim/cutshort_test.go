@@ -260,3 +260,12 @@ func TestDisksThatAreCutShortAndTakeSnapshots(t *testing.T) {
 		return run(seed, trace, []func(*world){cutAllShort, putWholeDisksBack}[seed%2], snapshotsBesideComparisons)
 	}, "snapshots beside a comparison", "votes before the stamp")
 }
+
+func TestADamagedDiskVotesByItsMarkWithoutTheOtherVoters(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		saved := s.save(1)
+		last := s.cutShort()
+		s.restart(2, 3)
+		s.recover(saved, last)
+	})
+}

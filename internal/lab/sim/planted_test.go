@@ -65,11 +65,11 @@ var plantedBugs = []plantedBug{
 	// An unconfirmed node campaigns, without its own vote.
 	{"unconfirmed-stands", []edit{
 		inCore("election.go", "return c.counts() && !c.election.stopping", "return c.standing.key != nil && !c.election.stopping"),
-		inCore("election.go", "c.election.votes = map[string]bool{c.name: true}", "c.election.votes = map[string]bool{c.name: c.counts()}"),
+		inCore("election.go", "c.election.ballots.add(c.voteFor(bid))", "if c.counts() {\nc.election.ballots.add(c.voteFor(bid))\n}"),
 	}},
 	// A vote names only the term and the candidate.
 	{"stale-vote", []edit{
-		inCore("election.go", "votes == nil || m.Nonce != c.config.Nonce", "votes == nil"),
+		inCore("election.go", "b == nil || m.Nonce != c.config.Nonce", "b == nil"),
 	}},
 	// A node votes as often as it is asked.
 	{"vote-twice", []edit{

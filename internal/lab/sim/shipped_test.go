@@ -41,7 +41,7 @@ func TestBug02RootOfAnEarlierTermIsNotCommittedBySpreading(t *testing.T) {
 			if !carries(entry.KindRoot)(l) {
 				return false
 			}
-			root, err := entry.ParseRoot(l.Entries[0])
+			root, err := entry.ParseRoot(l.Entries[len(l.Entries)-1])
 			return err == nil && root.Term == l.Term
 		})
 		s.elect(1)
@@ -125,11 +125,11 @@ func TestBug05ResendOfMatchingEntriesCutsNothing(t *testing.T) {
 	})
 }
 
-// divergentTail leaves n1 with two writes and a root entry of its own, where the others have
-// committed a root entry, a write and a root entry. So both logs end with a checkpoint of one size.
+// divergentTail leaves n1 with three writes and a root entry of its own, where the others have
+// committed an election entry with its root entry, a write and a root entry. So both logs end with a checkpoint of one size.
 func divergentTail(s *stage) (lost *entry.Request) {
 	s.isolate(1)
-	lost = s.newRequest(2)
+	lost = s.newRequest(3)
 	_, err := s.propose(s.node(1), lost)
 	must(err)
 	s.elect(2)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -34,6 +35,7 @@ var plans = [][]set{
 type weather struct {
 	plan     []set
 	machines int
+	version3 bool          // the ledger begins with that version of the rules
 	length   time.Duration // of the faults
 	limits   replica.Limits
 
@@ -87,17 +89,31 @@ func drawWeather(seed uint64, r *rand.Rand) weather {
 	return w
 }
 
-// consortium returns the keys for so many founders. Runs share them, and only read them.
-func consortium(founders int) *governancetest.Consortium { return consortia()[founders] }
+// founding is what sets one consortium apart from another.
+type founding struct {
+	founders int
+	version3 bool // its ledger begins before proved elections
+}
 
-var consortia = sync.OnceValue(func() map[int]*governancetest.Consortium {
-	all := map[int]*governancetest.Consortium{}
-	for _, founders := range []int{3, 5, 7, 13} {
-		c := governancetest.New(1, max(members, founders), founders)
-		for id := founders; id < members; id++ {
-			c.NewNode(nameOf(id), c.Members[id].Name)
-		}
-		all[founders] = c
+var consortia sync.Map
+
+// consortium returns the keys and the genesis. Runs share them, and only read them.
+func (f founding) consortium() *governancetest.Consortium {
+	if c, ok := consortia.Load(f); ok {
+		return c.(*governancetest.Consortium)
 	}
-	return all
-})
+	owners := members
+	if f.founders > members {
+		owners = maxMachines
+	}
+	c := governancetest.NewWith(1, owners, f.founders, func(charter *governance.Charter) {
+		if f.version3 {
+			charter.ApplyVersion = 3
+		}
+	})
+	for id := f.founders; id < owners; id++ {
+		c.NewNode(nameOf(id), c.Members[id].Name)
+	}
+	consortia.Store(f, c)
+	return c
+}

@@ -116,7 +116,7 @@ type world struct {
 
 func newWorld(weather weather, random *rand.Rand, trace io.Writer) *world {
 	return &world{
-		weather: weather, random: random, trace: trace, consortium: consortium(weather.plan[0].size()),
+		weather: weather, random: random, trace: trace, consortium: founding{weather.plan[0].size(), weather.version3}.consortium(),
 		all: 1<<weather.machines - 1, counts: map[string]int{}, fingerprint: crc64.New(crc64.MakeTable(crc64.ISO)),
 	}
 }

@@ -135,6 +135,7 @@ func (c *Core) certifies(m *Message, p *checkpoint) bool {
 func (c *Core) commitTo(p *checkpoint, certificate *entry.Certificate) {
 	c.log.Commit(certificate)
 	c.commit, c.commitTerm, c.certificate, c.effects.Committed = p.Size, p.root.Term, certificate, true
+	c.committedRoster = p.roster
 	c.refusingSince, c.committedAt, c.clock.lastAgreed = 0, c.clock.now, c.clock.latestFair()
 	c.disk.committed(p.Size, c.clock.now, c.timing.Heartbeat)
 

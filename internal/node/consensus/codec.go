@@ -12,7 +12,6 @@ const (
 	maxEntries    = 1 << 20
 	maxSignatures = 4096
 	maxBallast    = 1 << 20
-	maxPath       = 128
 )
 
 // withTraits is set in a message's first byte if its traits follow its term.
@@ -48,6 +47,13 @@ func (m *Message) Append(b []byte) []byte {
 		b = entry.AppendUint(entry.AppendUint(b, m.AskedTerm), m.Size)
 	case KindTakeLead, KindAskEntries:
 		b = entry.AppendUint(b, m.Size)
+	case KindAskDisown:
+		b = entry.AppendUint(m.Stories.Append(b), uint64(len(m.Marks)))
+		for _, mark := range m.Marks {
+			b = mark.Append(b)
+		}
+	case KindDisown:
+		b = m.Mark.Append(b)
 	case KindPrefix:
 		b = entry.AppendHashes(m.Certificate.Append(append(entry.AppendUint(b, m.Size), m.Tree[:]...)), m.Path)
 	case KindBallast:
@@ -62,7 +68,40 @@ func (m *Message) Append(b []byte) []byte {
 		b = appendBools(appendUints(b, m.Size, m.LastTerm, uint64(m.SentAt), uint64(max(m.Clock, 0))), m.Starting)
 		b = appendNames(appendBools(append(b, m.Nonce[:]...), m.Sound), m.Near)
 	}
+	return m.appendProved(b)
+}
+
+// appendProved appends what a message of an election has besides, if it is Proved.
+func (m *Message) appendProved(b []byte) []byte {
+	switch {
+	case !m.Traits.has(Proved):
+	case m.Kind == KindAskVote:
+		b = append(b, m.Tree[:]...)
+	case m.Kind == KindVote:
+		b = append(m.Mark.Append(b), m.Signature[:]...)
+	case m.Kind == KindPreVote:
+		if b = entry.AppendBool(m.Mark.Append(b), m.MarkEntry != nil); m.MarkEntry != nil {
+			b = entry.AppendBytes(b, m.MarkEntry.Entry())
+		}
+	}
 	return b
+}
+
+func (m *Message) readProved(r *entry.Reader) {
+	switch {
+	case !m.Traits.has(Proved):
+	case m.Kind == KindAskVote:
+		m.Tree = r.Hash()
+	case m.Kind == KindVote:
+		m.Mark, m.Signature = r.Mark(), r.Signature()
+	case m.Kind == KindPreVote:
+		if m.Mark = r.Mark(); r.Bool() {
+			var err error
+			if m.MarkEntry, err = entry.ParseRoot(r.Bytes(entry.MaxSize)); err != nil {
+				r.Failf("%w", err)
+			}
+		}
+	}
 }
 
 func appendUints(b []byte, numbers ...uint64) []byte {
@@ -122,8 +161,15 @@ func Decode(b []byte) (*Message, error) {
 		m.AskedTerm, m.Size = number(), number()
 	case KindTakeLead, KindAskEntries:
 		m.Size = number()
+	case KindAskDisown:
+		m.Stories = new(r.TwoStories())
+		for range r.Count(maxAskedMarks) {
+			m.Marks = append(m.Marks, r.Mark())
+		}
+	case KindDisown:
+		m.Mark = r.Mark()
 	case KindPrefix:
-		m.Size, m.Tree, m.Certificate, m.Path = number(), r.Hash(), r.Certificate(), r.Hashes(maxPath)
+		m.Size, m.Tree, m.Certificate, m.Path = number(), r.Hash(), r.Certificate(), r.Hashes(2*entry.MaxPathLength)
 	case KindBallast:
 		m.SentAt, m.Ballast = time.Duration(number()), r.Bytes(maxBallast)
 	case KindWeighed:
@@ -140,6 +186,7 @@ func Decode(b []byte) (*Message, error) {
 	default:
 		r.Failf("%v", m.Kind)
 	}
+	m.readProved(&r)
 	if err := r.Finish("peer message"); err != nil {
 		return nil, err
 	}

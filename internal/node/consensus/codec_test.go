@@ -17,6 +17,7 @@ func sampleMessages() []*Message {
 		Signers:    []entry.Signer{{Node: "n1", Signature: sig.Signature{9}}},
 	}
 	signatures := []Signed{{9, certificate.Signers[0]}, {10, entry.Signer{Node: "n2"}}}
+	mark, root := entry.Mark{Term: 1, Size: 2, Root: merkle.Hash{3}}, &entry.Root{Term: 1, Leader: "n1"}
 	return []*Message{
 		{Kind: KindSignatures, Term: 2, Signatures: signatures},
 		{Kind: KindPing, Near: []string{"n2", "n3"}},
@@ -55,6 +56,15 @@ func sampleMessages() []*Message {
 		{Kind: KindAck, Traits: Said | Fetching, Size: 2},
 		{Kind: KindAppend, Traits: Said | Stalled, Trial: 5, Entries: [][]byte{}},
 		{Kind: KindOust, Term: 1},
+		{Kind: KindAskPreVote, Traits: Said | Proved},
+		{Kind: KindPreVote, Traits: Said | Proved, Mark: mark},
+		{Kind: KindPreVote, Traits: Said | Proved, Mark: mark, MarkEntry: root},
+		{Kind: KindAskVote, Traits: Said | Proved, Tree: merkle.Hash{1}},
+		{Kind: KindVote, Traits: Said | Proved, Mark: mark, Signature: sig.Signature{2}},
+		{Kind: KindDisown, Term: 2, Mark: mark},
+		{Kind: KindAskDisown, Marks: []entry.Mark{mark, mark}, Stories: &entry.TwoStories{
+			First: entry.SignedRoot{Position: 1, Root: root}, Second: entry.SignedRoot{Position: 2, Root: root}, Path: []merkle.Hash{{1}},
+		}},
 		{Kind: KindPrefix, Size: 2, Tree: merkle.Hash{3}, Certificate: certificate, Path: []merkle.Hash{{4}, {5}}},
 		{Kind: KindPing, Traits: Said | Late},
 		{Kind: KindResign, Traits: Said | Beside},

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater.example/tidewater/entry"
@@ -20,8 +21,8 @@ import (
 // their logs are no measure. Its counter knows how far it had got, and it takes no log for the best that falls short of that.
 // The counter alone would do, but it may have been restored with the disk.
 
-// Reach is a node's term, and the end of its log.
-type Reach struct{ Term, LastTerm, Size uint64 }
+// Where nothing suggests that, the node goes by its counter alone, and asks nobody. It votes by the mark that the counter
+// has kept, and counts once its log covers that.
 
 // compares tells whether the node may be confirmed by a comparison.
 func (c *Core) compares() bool { return c.config.Unproven || c.config.Lost != Reach{} }
@@ -41,7 +42,7 @@ func (c *Core) soundDisk() bool { return c.standing.confirmed || c.config.Truste
 // heardLog takes a voter's accounts of its log since this start, up to the first from a sound disk.
 func (c *Core) heardLog(from string, m *Message) {
 	k := &c.standing.comparison
-	if !c.compares() || m.Nonce != c.config.Nonce || k.sound[from] {
+	if !c.compares() || c.config.ByMark || m.Nonce != c.config.Nonce || k.sound[from] {
 		return
 	}
 	if m.Term < k.fence {
@@ -60,7 +61,7 @@ func (c *Core) heardLog(from string, m *Message) {
 
 // unheard returns the voters that a comparison still waits for.
 func (c *Core) unheard() (names []string) {
-	if !c.compares() || c.standing.confirmed {
+	if !c.compares() || c.standing.confirmed || c.config.ByMark {
 		return nil
 	}
 	k := &c.standing.comparison
@@ -83,7 +84,13 @@ func (c *Core) confirmByComparison() {
 	if !c.compares() || c.standing.confirmed || len(c.unheard()) > 0 {
 		return
 	}
-	if k.fence == 0 {
+	by := "comparing its log with every other voter's"
+	if lost := c.config.Lost; c.config.ByMark {
+		if !k.complete && !c.clock.due(c.standing.ownDiskAt) {
+			return
+		}
+		by, k.best = "the mark in its platform counter", campaign{lastTerm: lost.LastTerm, size: cmp.Or(lost.MarkSize, lost.Size)}
+	} else if k.fence == 0 {
 		// A new term would depose a leader, who may well confirm this node without that.
 		if c.leader() == "" && c.clock.due(c.standing.ownDiskAt) {
 			k.fence, k.sound, k.best = max(k.term, c.term)+1, nil, campaign{lastTerm: c.config.Lost.LastTerm, size: c.config.Lost.Size}
@@ -97,8 +104,8 @@ func (c *Core) confirmByComparison() {
 		}
 		c.spendVote()
 	}
-	if c.ownCampaign().compareLog(k.best) >= 0 {
-		c.confirm("comparing its log with every other voter's")
+	if c.ownCampaign().compareLog(k.best) >= 0 && c.regained() {
+		c.confirm(by)
 	}
 }
 
@@ -113,5 +120,5 @@ func (c *Core) mayElect(other campaign) bool {
 func (c *Core) awaitsElector(p *progress) bool {
 	l := c.leading
 	sameStart := p.link.greetedAt <= l.beganAt
-	return l.electors[p.name] && sameStart && c.up(p) && !p.confirmed && c.clock.since(l.beganAt) < 10*c.timing.ElectionTimeout
+	return l.electors.has(p.name) && sameStart && c.up(p) && !p.confirmed && c.clock.since(l.beganAt) < 10*c.timing.ElectionTimeout
 }

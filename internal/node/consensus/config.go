@@ -28,6 +28,8 @@ type Config struct {
 	Unproven bool
 	// Lost is how far the node had got, if its disk has lost its last frames.
 	Lost Reach
+	// ByMark says that Lost alone may be gone by, since nothing suggests that the platform counter has been restored.
+	ByMark bool
 	// VotedIn is the term of a vote that the platform counter knows of, and this disk may not.
 	VotedIn uint64
 	// FromSnapshot says that this start follows the installing of a snapshot.

@@ -36,15 +36,17 @@ type Core struct {
 	leading   *leadership
 	following *following
 
-	commit      uint64             // the size of the committed log
-	certificate *entry.Certificate // the newest; nil or short of commit only at genesis or after a snapshot
-	commitTerm  uint64             // of the root entry that ends there; 0 until this start has committed one
-	committedAt time.Duration      // when commit last moved
-	tail        tail
-	tallying    tallying
-	near        map[string][]string // by far voter, those that it last said were near it
+	commit          uint64             // the size of the committed log
+	certificate     *entry.Certificate // the newest; nil or short of commit only at genesis or after a snapshot
+	commitTerm      uint64             // of the root entry that ends there; 0 until this start has committed one
+	committedAt     time.Duration      // when commit last moved
+	committedRoster *governance.Roster
+	tail            tail
+	tallying        tallying
+	near            map[string][]string // by far voter, those that it last said were near it
 
-	election  election
+	election  electing
+	disowning disowning
 	standing  standing
 	disk      disk
 	reading   reading
@@ -108,7 +110,7 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 		timing: config.Timing.withDefaults(), limits: config.Limits.withDefaults(),
 		random: rand.New(rand.NewPCG(config.Seed, 0)),
 		term:   found.Term, votedFor: found.VotedFor,
-		commit: found.Commit, certificate: found.Certificate,
+		commit: found.Commit, certificate: found.Certificate, committedRoster: found.Roster,
 		links: map[string]*link{}, near: map[string][]string{},
 	}
 	c.clock = clock{reading: now, longestStep: 2 * c.timing.Heartbeat, ledgerTime: log.Time}
@@ -155,6 +157,10 @@ func (c *Core) Step(now Now, from string, m *Message) {
 		c.onReadIndex(m)
 	case KindAskSnapshot:
 		c.onAskSnapshot()
+	case KindAskDisown:
+		c.onAskDisown(from, m)
+	case KindDisown:
+		c.onDisown(from, m)
 	case KindPing:
 		c.near[from] = m.Near
 		c.onPing(from, m)
@@ -228,6 +234,7 @@ func (c *Core) Ready(now Now) Effects {
 		c.supplyNeighbours()
 		c.watchLateness()
 		c.watchTrial()
+		c.askDisownings()
 		c.watchLeader()
 	}
 	if c.doubts() {

@@ -9,6 +9,7 @@ const maxPendingSyncs = 32
 type disk struct {
 	size    uint64 // this much of the log is synced
 	stamped uint64 // this much is also covered by a stamp of this start, so it may be signed
+	term    uint64 // as of that stamp
 	bytes   uint64 // tail.appended as of the last sync
 
 	pending []pendingSync
@@ -25,12 +26,12 @@ type disk struct {
 }
 
 type pendingSync struct {
-	sequence, size, bytes uint64
-	stamped               bool
-	retired               bool // it stores the proof that this node is retired
-	held                  []Envelope
-	startedAt             time.Duration
-	overtakenAt           time.Duration // when commit passed it; 0 if it has not
+	sequence, term, size, bytes uint64
+	stamped                     bool
+	retired                     bool // it stores the proof that this node is retired
+	held                        []Envelope
+	startedAt                   time.Duration
+	overtakenAt                 time.Duration // when commit passed it; 0 if it has not
 }
 
 // sendAfterSync queues a message that may leave only once the present term and vote are durable.
@@ -50,7 +51,7 @@ func (c *Core) flush() {
 	// whole at its next start.
 	stamped := c.standing.confirmed
 	d.pending = append(d.pending, pendingSync{
-		sequence: c.log.Flush(stamped, len(d.held) > 0), size: c.log.Size(), bytes: c.tail.appended,
+		sequence: c.log.Flush(stamped, len(d.held) > 0, c.ownReach()), term: c.term, size: c.log.Size(), bytes: c.tail.appended,
 		stamped: stamped, retired: c.standing.key == nil, held: d.held, startedAt: c.clock.now,
 	})
 	d.dirty, d.certificateWaits, d.held = false, false, nil
@@ -66,7 +67,7 @@ func (c *Core) Synced(now Now, sequence uint64) {
 		d.pending = d.pending[1:]
 		d.size, d.bytes, d.syncedAt = done.size, done.bytes, c.clock.now
 		if done.stamped {
-			d.stamped = done.size
+			d.stamped, d.term = done.size, done.term
 		}
 		if done.stamped && !c.standing.stamped {
 			c.firstStampSynced()

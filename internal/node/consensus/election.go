@@ -1,9 +1,13 @@
 package consensus
 
-import "time"
+import (
+	"time"
 
-// election is a node's part in choosing a leader.
-type election struct {
+	"tidewater.example/tidewater/entry"
+)
+
+// electing is a node's part in choosing a leader.
+type electing struct {
 	impairedUntil time.Duration // after it has given up the lead for its bad links
 	failedUntil   time.Duration // and for its storage
 	narrowUntil   time.Duration // and for its narrow line
@@ -19,7 +23,7 @@ type election struct {
 	backedAt      time.Duration
 	remoteness    uint64 // as it has told those that it asked for them: it must rank itself as they do
 	preVotes      map[string]bool
-	votes         map[string]bool // nil unless this start stood in this term
+	ballots       *ballots // nil unless this start stood in this term
 
 	inheritedTerm uint64 // the last in which it stood as an heir
 
@@ -33,7 +37,7 @@ func (c *Core) enterTerm(term uint64) {
 	c.log.SetVote(c.term, c.votedFor)
 	c.role, c.leading, c.following = Follower, nil, nil
 	e := &c.election
-	e.votes, e.loyalUntil, e.invited, e.rivals, e.backed = nil, 0, false, nil, ""
+	e.ballots, e.loyalUntil, e.invited, e.rivals, e.backed = nil, 0, false, nil, ""
 }
 
 func (c *Core) onHigherTerm(from string, m *Message) {
@@ -103,7 +107,7 @@ func (c *Core) allowForPause() {
 // heardLeader ends any campaign.
 func (c *Core) heardLeader(name string) {
 	e := &c.election
-	e.lastLeader, e.heardAt, e.votes, e.rivals, e.backed = name, c.clock.now, nil, nil, ""
+	e.lastLeader, e.heardAt, e.ballots, e.rivals, e.backed = name, c.clock.now, nil, nil, ""
 	c.expectLeader(e.heardAt)
 }
 
@@ -182,12 +186,17 @@ func (c *Core) askRest(invited bool) {
 	}
 	c.election.askedAt = c.clock.now
 	for name := range c.otherVoters() {
-		if !c.election.preVotes[name] {
+		if !c.election.preVotes[name] && c.mayAsk(name) {
 			ask := c.ownCampaign().ask(KindAskPreVote)
-			ask.Invited = invited
+			ask.Invited, ask.Traits = invited, (Said | Proved).when(c.log.Roster().ProvesElections())
 			c.send(name, ask)
 		}
 	}
+}
+
+// mayAsk leaves out a voter whose release cannot sign the vote that this node's log needs.
+func (c *Core) mayAsk(name string) bool {
+	return !c.log.Roster().ProvesElections() || !c.link(name).lacksMarks()
 }
 
 // supports goes by term and log alone. This node's log may not yet list the candidate as a voter, or
@@ -211,9 +220,14 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 		// An heir that needs this disk would do no better than the leader. Its log is yet to catch up.
 		refused, judged = c.slowWithin(c.timing.SlowSync) || c.leading == nil && c.shuns(from), c.ownCampaign()
 	}
-	granted := !refused && c.supports(m.Term, judged) && !c.disk.holdsMessages()
+	granted := !refused && !c.disowning.accuses(from) && c.supports(m.Term, judged) && !c.disk.holdsMessages()
 	if granted {
-		c.send(from, &Message{Kind: KindPreVote, AskedTerm: m.Term, Size: c.sharedWith(m)})
+		answer := &Message{Kind: KindPreVote, AskedTerm: m.Term, Size: c.sharedWith(m)}
+		if m.Traits.has(Proved) {
+			answer.Traits = Said | Proved
+			answer.Mark, answer.MarkEntry = c.mark()
+		}
+		c.send(from, answer)
 		c.holdLogStill()
 	}
 	if !loyal && m.Term > c.term && (granted || c.role == PreCandidate) { // else a campaign would be spent on learning that
@@ -233,6 +247,10 @@ func (c *Core) onPreVote(from string, m *Message) {
 		c.link(from).sharedLog = max(c.link(from).sharedLog, m.Size)
 	}
 	if c.role != PreCandidate && !e.invited || m.AskedTerm != c.term {
+		return
+	}
+	if !e.invited && !c.covers(m.Mark) { // an heir's log is yet to catch up
+		c.meetUncovered(m)
 		return
 	}
 	already := c.electable()
@@ -256,26 +274,37 @@ func (c *Core) stand() {
 	c.enterTerm(c.term + 1)
 	c.role, c.votedFor = Candidate, c.name
 	c.log.SetVote(c.term, c.votedFor)
-	c.election.votes = map[string]bool{c.name: true}
+	bid := entry.Campaign{Term: c.term, Candidate: c.name, Size: c.log.Size(), Root: c.log.Root()}
+	c.election.ballots = newBallots(c.config.Ledger, bid, c.log.Roster())
+	c.election.ballots.add(c.voteFor(bid))
 	c.eventf("standing for election in term %d with %d entries", c.term, c.log.Size())
 	// No vote can come back before the request has left, so none is counted before its own is synced.
 	for name := range c.otherVoters() {
 		c.link(name).clockKnown = false
 		ask := c.ownCampaign().ask(KindAskVote)
-		ask.Nonce = c.config.Nonce
-		c.sendAfterSync(name, ask)
+		if ask.Nonce = c.config.Nonce; c.log.Roster().ProvesElections() {
+			ask.Traits, ask.Tree = Said|Proved, bid.Root
+		}
+		if c.mayAsk(name) {
+			c.sendAfterSync(name, ask)
+		}
 	}
 }
 
 func (c *Core) onAskVote(from string, m *Message) {
 	asker := campaignOf(from, m)
 	c.meetCandidate(asker)
-	if !c.supports(m.Term, asker) || c.votedFor != "" && c.votedFor != from {
+	if !c.supports(m.Term, asker) || c.disowning.accuses(from) || c.votedFor != "" && c.votedFor != from {
 		return
 	}
 	c.role, c.votedFor = Follower, from
 	c.log.SetVote(c.term, c.votedFor)
-	c.sendAfterSync(from, &Message{Kind: KindVote, Nonce: m.Nonce, Size: c.sharedWith(m), Clock: c.clock.reading.Wall})
+	answer := &Message{Kind: KindVote, Nonce: m.Nonce, Size: c.sharedWith(m), Clock: c.clock.reading.Wall}
+	if m.Traits.has(Proved) {
+		vote := c.voteFor(entry.Campaign{Term: c.term, Candidate: from, Size: m.Size, Root: m.Tree})
+		answer.Traits, answer.Mark, answer.Signature = Said|Proved, vote.Mark, vote.Signature
+	}
+	c.sendAfterSync(from, answer)
 }
 
 // sharedWith returns how much of a candidate's log this node is sure to hold. Two logs that end in one term differ only in length.
@@ -305,14 +334,21 @@ func (c *Core) resultTime(trip time.Duration) time.Duration { return c.timing.El
 
 // onVote counts a vote even if the candidate has since gone back to pre-votes.
 func (c *Core) onVote(from string, m *Message) {
-	votes := c.election.votes
-	if votes == nil || m.Nonce != c.config.Nonce {
+	b := c.election.ballots
+	if b == nil || m.Nonce != c.config.Nonce || !c.covers(m.Mark) {
 		return
 	}
-	votes[from] = true
+	if err := b.check(entry.Vote{Node: from, Mark: m.Mark, Signature: m.Signature}); err != nil {
+		c.eventf("ignoring a vote: %v", err)
+		return
+	}
 	c.heardClock(from, m.Clock)
-	c.link(from).sharedLog = m.Size
-	if quorum(c.log.Roster(), func(name string) bool { return votes[name] }) {
-		c.becomeLeader()
+	if c.link(from).sharedLog = m.Size; !b.won() {
+		return
+	}
+	if proof, err := b.prove(c.provableLog()); err != nil {
+		c.eventf("cannot prove its election in term %d: %v", c.term, err)
+	} else {
+		c.becomeLeader(proof)
 	}
 }

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"time"
+
+	"tidewater.example/tidewater/entry"
 )
 
 // following is what a node knows of the leader of its term, and what it owes that leader.
@@ -18,6 +20,7 @@ type following struct {
 	tooMuchAside bool
 	hearsay      bool // matched rests on a relay's word, which the leader's next root entry will put to the test
 	dispute      dispute
+	electedOn    *entry.Certificate // from an election entry that has just been appended
 	leaderLacks  bool
 	leaderStalls bool
 	beside       bool // see Beside
@@ -131,6 +134,11 @@ func (c *Core) takeAppend(m *Message) {
 		c.pursueInvalid(m)
 	} else if m.Origin == "" && len(m.Entries) > 0 {
 		f.direct = false
+	}
+	// Whoever signs after an election entry must have committed what its certificate covers: see state.Machine.AwaitsElection.
+	if f.electedOn != nil {
+		c.onCertificate(&Message{Certificate: f.electedOn})
+		f.electedOn = nil
 	}
 	if m.Certificate != nil {
 		c.onCertificate(m)

@@ -7,6 +7,7 @@ type Health struct {
 	Size, Commit uint64
 	OldDisk      bool          // only the others can confirm this start
 	CutShort     bool          // but it has only lost its last frames, so a voter that has them will do
+	ByMark       bool          // and it votes for such a voter without waiting for the rest
 	Refusing     bool          // the leader's latest entry
 	Congested    bool          // the state store is too far behind for the node to take more
 	SyncWait     time.Duration // of the oldest sync under way or, if that is less, of a slow one that has just ended
@@ -27,7 +28,7 @@ func (c *Core) Health(patience time.Duration) Health {
 		Size: c.log.Size(), Commit: c.commit, OldDisk: !c.config.Trusted && !c.config.Unproven, CutShort: c.config.Lost != Reach{},
 		Congested: c.log.Congested() && !c.log.Overfull(),
 		ReadWait:  max(c.batchWait(), c.loadWait()), LeaderStalls: c.following != nil && !c.following.lost && c.following.leaderStalls,
-		Refusing: c.following != nil && c.following.refusal != NotRefused, Unheard: c.unheard(), Clock: c.clockHealth(),
+		Refusing: c.following != nil && c.following.refusal != NotRefused, Unheard: c.unheard(), ByMark: c.config.ByMark, Clock: c.clockHealth(),
 	}
 	if c.disk.slowAt > 0 && c.clock.since(c.disk.slowAt) < patience {
 		h.SyncWait = c.disk.syncTook

@@ -36,7 +36,7 @@ type leadership struct {
 	commits     []commitMark // at the latest heartbeats, the oldest first
 	asks        []ask
 
-	electors   map[string]bool
+	electors   *ballots
 	passing    *passing
 	restUntil  map[passCause]time.Duration // after an attempt to pass the lead has failed
 	placement  placement
@@ -47,9 +47,10 @@ type leadership struct {
 	grace      grace
 }
 
-func (c *Core) becomeLeader() {
-	electors := c.election.votes
-	c.role, c.election.votes, c.standing.hadLeader = Leader, nil, true
+// becomeLeader takes the election entry with which the term must begin, or nil if the log needs none.
+func (c *Core) becomeLeader(proof *entry.Election) {
+	electors := c.election.ballots
+	c.role, c.election.ballots, c.standing.hadLeader = Leader, nil, true
 	c.leading = &leadership{replicator: c.newReplicator(), began: c.log.Size(), electors: electors, restUntil: map[passCause]time.Duration{}}
 	c.leading.placement.relievedAt = c.clock.now
 	c.eventf("leading term %d, from position %d", c.term, c.log.Size())
@@ -59,7 +60,7 @@ func (c *Core) becomeLeader() {
 		last.failedAt = c.clock.now // what cost it the lead would make it a poor relay
 	}
 	c.compareClocks()
-	c.appendRoot() // adopts the unsigned tail
+	c.appendRoot(proof) // adopts the unsigned tail
 }
 
 // established tells whether the leader has a certificate of its own term.

@@ -21,6 +21,8 @@ type Log interface {
 	Time() entry.Time
 	Root() merkle.Hash
 	Roster() *governance.Roster
+	// AwaitsElection tells whether proved elections have been voted for, and no election has put them to work yet.
+	AwaitsElection() bool
 
 	// RootAt returns the Merkle root of a recent prefix.
 	RootAt(size uint64) (merkle.Hash, error)
@@ -39,8 +41,8 @@ type Log interface {
 	// Overfull tells whether it is congested mostly by uncommitted changes, which the store cannot take.
 	Overfull() bool
 
-	// NextRoot returns the root entry that belongs at the tip, still unsigned.
-	NextRoot(term uint64, leader string, date entry.Time) *entry.Root
+	// NextRoot returns the root entry that belongs at the tip, still unsigned. It follows the election entry, if one is given.
+	NextRoot(term uint64, leader string, date entry.Time, after *entry.Election) (*entry.Root, error)
 	// Append checks a unit by every rule, and appends it or leaves no trace. The error wraps
 	// ErrOwnFault if the fault is this node's.
 	Append(unit Unit) error
@@ -51,8 +53,8 @@ type Log interface {
 	SetVote(term uint64, votedFor string)
 	// Flush starts a sync of all changes so far. If stamped, the sync also stamps the disk, and is
 	// not done until the platform counter has advanced. If a vote waits for it, it is not done until
-	// the counter knows of that, by a stamp or without. Sequence numbers rise.
-	Flush(stamped, votes bool) (sequence uint64)
+	// the counter knows of that, by a stamp or without. The counter keeps reach with the stamp. Sequence numbers rise.
+	Flush(stamped, votes bool, reach Reach) (sequence uint64)
 }
 
 // RootEnd is a log that ends with a root entry.

@@ -38,13 +38,15 @@ const (
 	KindWeighed    // they have come
 	KindOust       // my links have passed the trial, and the leader cannot be heard in time
 	KindPrefix     // this is how the certified ledger begins
+	KindAskDisown  // a leader has told two stories; which of my checkpoints does your log lack?
+	KindDisown     // this one, and I will never sign it
 )
 
 func (k Kind) String() string {
 	names := [...]string{
 		"append", "ack", "ask-pre-vote", "pre-vote", "ask-vote", "vote", "outdated", "invite", "can-lead",
 		"take-lead", "resign", "ask-read", "read-index", "ask-snapshot", "ping", "pong", "signatures", "ask-entries",
-		"ballast", "weighed", "oust", "prefix",
+		"ballast", "weighed", "oust", "prefix", "ask-disown", "disown",
 	}
 	if k < KindAppend || int(k-KindAppend) >= len(names) {
 		return fmt.Sprintf("unknown kind %d", byte(k))
@@ -75,7 +77,7 @@ type Signed struct {
 type Message struct {
 	Kind   Kind
 	Term   uint64
-	Traits Traits // Ack, Ping, Resign, and an Append that is a heartbeat
+	Traits Traits // Ack, Ping, Resign, an Append that is a heartbeat, and the messages of an election
 
 	// Size is the size of a log. Append: the leader's before Entries, or 0 to say nothing of it. Ack:
 	// the part that is known to be the leader's. AskPreVote, AskVote: the candidate's. Vote: the part
@@ -96,7 +98,7 @@ type Message struct {
 	Origin string   // the leader, if the sender is its relay
 
 	// Append. One with no Size is a heartbeat, and only that has Lacking, Vouched, Supplier and Trial.
-	Tree        merkle.Hash        // the Merkle root at Size
+	Tree        merkle.Hash        // the Merkle root at Size; also in Prefix, and in an AskVote that is Proved
 	Entries     [][]byte           // whole units
 	Certificate *entry.Certificate // also in an ack, if the leader's is older
 	Probe       bool               // nothing before Size is still on its way by a relay
@@ -131,6 +133,12 @@ type Message struct {
 	Near []string // Ping: the voters that are much nearer to the sender than the receiver is
 
 	Ballast []byte
+
+	Mark      entry.Mark        // PreVote, Vote: the voter's, if they are Proved. Disown: the lowest checkpoint that it disowns
+	MarkEntry *entry.Root       // PreVote: the root entry at Mark, unless that is committed
+	Signature sig.Signature     // Vote
+	Stories   *entry.TwoStories // AskDisown
+	Marks     []entry.Mark      // AskDisown: the sender's last checkpoints, the lowest first
 
 	Path []merkle.Hash // Prefix: the consistency proof from Size and Tree to Certificate
 

@@ -54,6 +54,7 @@ var (
 	toGiveWay = passCause{asked: true, anyHeir: true, failing: leadOn, rest: 10}
 	toUnstick = passCause{stuck: true, anyHeir: true, failing: leadOn, rest: 2}
 	toEscape  = passCause{anyHeir: true, failing: leadOn, rest: 10}
+	toProve   = passCause{anyHeir: true, failing: leadOn, rest: 2}
 	toRecover = passCause{anyHeir: true, failing: stepDown, abstain: 2}
 	toStop    = passCause{drains: true, anyHeir: true, failing: stepDown}
 	toLeave   = passCause{anyHeir: true, failing: keepTrying} // only an heir can write the handover
@@ -66,7 +67,7 @@ func (c *Core) PassLead(now Now) {
 	if c.election.stopping {
 		return
 	}
-	c.election.stopping, c.election.votes = true, nil
+	c.election.stopping, c.election.ballots = true, nil
 	c.oweAck()
 	if c.leading != nil {
 		c.beginPassing(toStop, anyone, "it is stopping")

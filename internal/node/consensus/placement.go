@@ -43,6 +43,9 @@ func (c *Core) reconsiderLead() {
 	if c.mayPass(toEscape) && c.established() && !c.inCrowd() && c.behindSlowLinks() {
 		c.beginPassing(toEscape, c.couldEscapeTo, "its links have turned slow")
 	}
+	if c.mayPass(toProve) && c.log.AwaitsElection() && c.committedRoster.ProvesElections() && len(c.heirs(true)) > 0 {
+		c.beginPassing(toProve, anyone, "the members have voted for proved elections, which protect the ledger from the next one on")
+	}
 	if c.mayPass(toGiveWay) && c.established() && c.stillAsked() {
 		c.passAsAsked()
 	}

@@ -181,7 +181,7 @@ func (c *Core) checkPace(p *progress) {
 		}
 	}
 	lags := p.reachedAt == 0 || c.clock.since(p.reachedAt) > slack+c.timing.Heartbeat
-	starved := p.next < c.commit && !p.spare && c.clock.since(p.sentAt) > slack || p.fetching || p.failedLoads > 0
+	starved := p.next < c.commit && !p.spare && c.clock.since(p.sentAt) > slack || p.fetching && !p.spare || p.failedLoads > 0
 	if !c.up(p) || lags || starved || len(p.window) > 0 && c.clock.since(p.window[0].sentAt) > slack {
 		p.behindAt = c.clock.now
 	}

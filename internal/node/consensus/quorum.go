@@ -38,15 +38,8 @@ func lastSet(roster *governance.Roster) *entry.NodeSet {
 	return &roster.Current
 }
 
-func findVoter(roster *governance.Roster, name string) (entry.Voter, bool) {
-	if voter, ok := roster.Current.Voter(name); ok || roster.Next == nil {
-		return voter, ok
-	}
-	return roster.Next.Voter(name)
-}
-
 func isVoter(roster *governance.Roster, name string) bool {
-	_, ok := findVoter(roster, name)
+	_, ok := roster.Voter(name)
 	return ok
 }
 

@@ -23,7 +23,7 @@ func (c *Core) seal() {
 	switch interval := c.rootInterval(); {
 	case !wanted:
 	case c.commit == l.sealed || c.clock.due(l.sealedAt+interval):
-		c.appendRoot()
+		c.appendRoot(nil)
 	case l.shown <= l.sealed && c.log.Size() >= l.sealed+showEntries && c.clock.since(l.sealedAt) >= interval*3/5 && len(l.regions) == 0:
 		l.shown = c.log.Size()
 	}
@@ -50,9 +50,18 @@ func (c *Core) rootInterval() time.Duration {
 	return max(interval, 2*least, c.affordableInterval())
 }
 
-func (c *Core) appendRoot() {
-	l, position := c.leading, c.log.Size()
-	root := c.log.NextRoot(c.term, c.name, c.rootDate())
+// appendRoot appends a root entry, together with the election entry before it if there is one.
+func (c *Core) appendRoot(proof *entry.Election) {
+	var unit [][]byte
+	if proof != nil {
+		unit = append(unit, proof.Entry())
+	}
+	l, position := c.leading, c.log.Size()+uint64(len(unit))
+	root, err := c.log.NextRoot(c.term, c.name, c.rootDate(), proof)
+	if err != nil {
+		c.fatalf("making a root entry: %w", err)
+		return
+	}
 	if c.snapshotDue() {
 		root.Snapshot, l.snapshot, l.snapshotAt = true, false, c.clock.now+c.timing.ElectionTimeout
 		c.eventf("position %d is a snapshot point", position)
@@ -64,7 +73,7 @@ func (c *Core) appendRoot() {
 		}
 	}
 	root.Signature = c.standing.key.Sign(root.Message(c.config.Ledger, position))
-	c.appendOwn(root.Entry())
+	c.appendOwn(append(unit, root.Entry())...)
 	l.sealed, l.sealedAt, l.sealedBytes = c.log.Size(), c.clock.now, c.tail.appended
 	l.rootAsked = false
 	l.sealedRoot, _ = c.treeAt(l.sealed) // the tail has it

@@ -112,7 +112,9 @@ func (c *Core) admit(unit Unit, anyDate bool) (Refusal, error) {
 	if err := c.log.Append(unit); err != nil {
 		return RefusedInvalid, err
 	}
-	c.Appended(parts)
+	if c.Appended(parts); parts.Election != nil {
+		f.electedOn = parts.Election.Certificate
+	}
 	// Nothing can be signed before a root entry, so writes wait for its sync, unless they could fill the leader's window.
 	if parts.Kind != entry.KindWrite || c.tail.appended-c.disk.bytes > uint64(c.limits.leastWindow()) {
 		c.disk.dirty = true

@@ -31,6 +31,9 @@ const (
 	Disputes Traits = Failed // it has long refused its leader's entries
 )
 
+// Proved is the one trait of a vote, a pre-vote or a request for one, beside Said. The candidate's log needs an election entry.
+const Proved Traits = Wider
+
 func (t Traits) has(trait Traits) bool { return t&trait != 0 }
 
 func (t Traits) when(holds bool) Traits {

@@ -18,11 +18,12 @@ type Unit interface {
 
 // Parts is all that the core knows of a unit.
 type Parts struct {
-	Entries [][]byte
-	Leaves  []merkle.Hash
-	Kind    entry.Kind
-	Time    entry.Time  // of writes and root entries; 0 for the rest
-	Root    *entry.Root // of a root entry
+	Entries  [][]byte
+	Leaves   []merkle.Hash
+	Kind     entry.Kind
+	Time     entry.Time      // of writes and root entries; 0 for the rest
+	Root     *entry.Root     // of a root entry
+	Election *entry.Election // before that, if it begins a term
 }
 
 // Preparer does the work on a received message that needs no order. Any goroutine may call it.

@@ -13,8 +13,11 @@ func (c *Core) Greeted(name string, release governance.Release) {
 	l.release, l.greetedAt = release, c.clock.now
 }
 
-// knowsMarks tells whether a peer's release can decode the kinds of message from KindPrefix on. They came with version 4 of apply.
-func (l *link) knowsMarks() bool { return l.release.Supports >= 4 }
+// lacksMarks tells whether a peer has said that its release is from before proved elections. It cannot decode the kinds of
+// message from KindPrefix on, or one that is Proved.
+func (l *link) lacksMarks() bool {
+	return l.release.Supports > 0 && l.release.Supports < governance.ElectionsVersion
+}
 
 func (c *Core) releaseOf(name string) governance.Release {
 	if name == c.name {

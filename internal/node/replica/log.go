@@ -41,13 +41,14 @@ type log struct {
 type unit struct{ *state.Unit }
 
 func (u unit) Parts() consensus.Parts {
-	return consensus.Parts{Entries: u.Entries, Leaves: u.Leaves, Kind: u.Kind, Time: u.Time, Root: u.Root}
+	return consensus.Parts{Entries: u.Entries, Leaves: u.Leaves, Kind: u.Kind, Time: u.Time, Root: u.Root, Election: u.Election}
 }
 
 func (l *log) Size() uint64               { return l.ledger.Size() }
 func (l *log) Term() uint64               { return l.state.Term() }
 func (l *log) Time() entry.Time           { return l.state.Time() }
 func (l *log) Roster() *governance.Roster { return l.state.Roster() }
+func (l *log) AwaitsElection() bool       { return l.state.AwaitsElection() }
 func (l *log) Whole() bool                { return l.ledger.Whole() }
 func (l *log) Congested() bool            { return l.state.Backlog() > l.maxBacklog }
 
@@ -97,8 +98,11 @@ func (l *log) Recent(from, end uint64, maxBytes int) ([][]byte, bool) {
 	return entries, ok
 }
 
-func (l *log) NextRoot(term uint64, leader string, date entry.Time) *entry.Root {
-	return l.state.NextRoot(term, leader, date, l)
+func (l *log) NextRoot(term uint64, leader string, date entry.Time, after *entry.Election) (*entry.Root, error) {
+	if after != nil {
+		return l.state.NextElectedRoot(after, date, l)
+	}
+	return l.state.NextRoot(term, leader, date, l), nil
 }
 
 func (l *log) Prepare(position uint64, entries [][]byte) ([]consensus.Unit, error) {
@@ -142,16 +146,14 @@ func (l *log) Commit(certificate *entry.Certificate) {
 
 func (l *log) SetVote(term uint64, votedFor string) { l.ledger.SetVote(term, votedFor) }
 
-func (l *log) Flush(stamped, votes bool) uint64 {
+func (l *log) Flush(stamped, votes bool, reach consensus.Reach) uint64 {
 	var stamp platform.Stamp
 	if stamped {
 		l.stamp.Sync++
 		stamp = l.stamp
 	}
-	term, _ := l.ledger.Vote()
 	l.cut = l.ledger.Cut(stamp)
-	l.cut.Reach = platform.Reach{Term: term, LastTerm: l.Term(), Size: l.Size()}
-	l.cut.Votes = votes
+	l.cut.Reach, l.cut.Votes = platform.Reach(reach), votes
 	l.unsynced = append(l.unsynced, l.cut)
 	return l.cut.Sequence
 }

@@ -65,6 +65,8 @@ type Config struct {
 	Unproven bool
 	// Lost is the counter's reach, if the ledger has lost its last frames.
 	Lost platform.Reach
+	// Vouched says that the operator has declared that the counter is not restored.
+	Vouched bool
 	// VotedIn is the term of the vote that the platform counter has noted, or 0.
 	VotedIn uint64
 	// FromSnapshot says that this start follows the installing of a snapshot.
@@ -102,7 +104,7 @@ func Open(config Config, now Now) (*Replica, error) {
 	core := consensus.New(consensus.Config{
 		Name: config.Name, Key: config.Key, Ledger: id, Nonce: config.Nonce, Seed: config.Seed,
 		Trusted: config.Trusted && !config.Ledger.Damaged(), Unproven: config.Unproven && !config.Trusted && !config.Ledger.Damaged(),
-		Lost:    consensus.Reach{Term: config.Lost.Term, LastTerm: config.Lost.LastTerm, Size: config.Lost.Size},
+		Lost: consensus.Reach(config.Lost), ByMark: config.Lost != platform.Reach{} && (config.Vouched || config.Lost.Switched && config.Ledger.Damaged()),
 		VotedIn: config.VotedIn, FromSnapshot: config.FromSnapshot, Release: config.Release, Timing: config.Timing, Limits: config.Limits,
 	}, l, found, now)
 	return &Replica{Core: core, id: id, log: l}, nil

@@ -61,9 +61,9 @@ func (a author) write(reference string, signed bool) {
 
 // seal appends a root entry, and returns a certificate for it by the named nodes.
 func (a author) seal(signers ...string) *entry.Certificate {
-	root := a.NextRoot(1, "n1", today)
-	root.Signature = a.people.Node("n1").Key.Sign(root.Message(a.people.Genesis.ID(), a.Size()))
-	must(a.AppendOwn(root.Entry()))
+	before, root, err := a.state.StageRoot(1, "n1", today, a, a.people.NodeKey)
+	root.Signature = a.people.Node("n1").Key.Sign(must(root, err).Message(a.people.Genesis.ID(), a.Size()+uint64(len(before))))
+	must(a.AppendOwn(append(before, root.Entry())...))
 	return a.people.Certify(entry.Checkpoint{Size: a.Size(), Root: a.Root(), Set: a.Roster().Current.Number}, signers...)
 }
 
@@ -102,7 +102,7 @@ func (a author) send(to *Replica, from uint64, certificate *entry.Certificate) {
 	to.Step(Now{Wall: today}, "n1", a.message(from, certificate))
 }
 
-// Each log is the genesis, a good write, a root entry, a write with no signature at position 3, and a root entry.
+// Each log is the genesis, a good write, an election entry and its root entry, a write with no signature at position 4, and a root entry.
 func TestNoCertificateMakesAFollowerTakeAnUnsignedWrite(t *testing.T) {
 	build := func(t *testing.T, reference string) (a author, early, whole *entry.Certificate) {
 		a = newAuthor(t, ledger.Tiny())
@@ -116,21 +116,21 @@ func TestNoCertificateMakesAFollowerTakeAnUnsignedWrite(t *testing.T) {
 	beyond, laterSet := whole.Checkpoint, whole.Checkpoint
 	beyond.Size++
 	laterSet.Set++
-	unsealed := entry.Checkpoint{Size: 4, Root: must(a.RootAt(4))}
+	unsealed := entry.Checkpoint{Size: 5, Root: must(a.RootAt(5))}
 	misdirected := &entry.Certificate{Checkpoint: whole.Checkpoint, Signers: another.Signers}
 	for name, test := range map[string]struct {
 		certificate  *entry.Certificate
 		size, commit uint64
 	}{
-		"a majority's":          {whole, 3, 1},
-		"none":                  {nil, 3, 1},
-		"one that ends before":  {early, 3, 3},
-		"one that ends beyond":  {a.people.Certify(beyond, "n1", "n2"), 3, 1},
-		"one at no root entry":  {a.people.Certify(unsealed, "n1", "n2"), 3, 1},
-		"another log's":         {another, 3, 1},
-		"another log's signers": {misdirected, 3, 1},
-		"a minority's":          {a.people.Certify(whole.Checkpoint, "n1"), 3, 1},
-		"another set's":         {a.people.Certify(laterSet, "n1", "n2"), 3, 1},
+		"a majority's":          {whole, 4, 1},
+		"none":                  {nil, 4, 1},
+		"one that ends before":  {early, 4, 4},
+		"one that ends beyond":  {a.people.Certify(beyond, "n1", "n2"), 4, 1},
+		"one at no root entry":  {a.people.Certify(unsealed, "n1", "n2"), 4, 1},
+		"another log's":         {another, 4, 1},
+		"another log's signers": {misdirected, 4, 1},
+		"a minority's":          {a.people.Certify(whole.Checkpoint, "n1"), 4, 1},
+		"another set's":         {a.people.Certify(laterSet, "n1", "n2"), 4, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			follower := newReplica(t, a.people, "n3", ledger.Tiny())
@@ -204,7 +204,7 @@ func TestACertificateWaivesNoOtherRule(t *testing.T) {
 	a := newAuthor(t, ledger.Tiny())
 	a.write("once", true)
 	repeat := must(a.ledger.Entry(1))
-	root := a.NextRoot(1, "n1", today).Entry()
+	root := a.state.NextRoot(1, "n1", today, a).Entry()
 	a.ledger.Append([][]byte{repeat, root}, []merkle.Hash{merkle.LeafHash(repeat), merkle.LeafHash(root)})
 	certificate := a.people.Certify(entry.Checkpoint{Size: 4, Root: a.Root(), Set: a.Roster().Current.Number}, "n1", "n2")
 	follower := newReplica(t, a.people, "n3", ledger.Tiny())

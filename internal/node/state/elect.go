@@ -64,8 +64,7 @@ func (m *Machine) StageRoot(term uint64, leader string, now entry.Time, tree Tre
 func (m *Machine) applyElection(u *Unit, tree Tree) (merkle.Hash, error) {
 	e, roster := u.Election, m.tip.roster
 	if e == nil {
-		const leadersProveElections = false // Leaders do not make election entries yet.
-		if leadersProveElections && roster.ProvesElections() && u.Root.Term > m.tip.term {
+		if roster.ProvesElections() && u.Root.Term > m.tip.term {
 			return merkle.Hash{}, fmt.Errorf("term %d does not begin with an election entry", u.Root.Term)
 		}
 		return tree.Root(), nil
