@@ -197,6 +197,8 @@ func (c *Client) examine(ctx context.Context, peer governance.Peer) (NodeStatus,
 		node.Up, node.SafeToStop = true, true
 	case peer.Role == governance.Retired && detail == protocol.DetailRetireeNeeded:
 		node.Up, node.Keep = true, closed.failure.Reason
+	case detail == protocol.DetailStandingBy:
+		node.Trouble, node.Unheard = closed.failure.Reason, true
 	default:
 		node.Trouble, node.Mending = err.Error(), detail == protocol.DetailMending
 		_, spoke := errors.AsType[*protocol.Failure](err)

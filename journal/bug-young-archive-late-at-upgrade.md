@@ -1,4 +1,4 @@
-# A young ledger's late archive volume is not waited for at the upgrade (open)
+# A young ledger's late archive volume is not waited for at the upgrade
 
 **Found by** an independent test of the operator's tools on real processes, by a model.
 
@@ -14,3 +14,5 @@ The same showed once from 0.1.0, which has no list of volumes, behind a link.
 
 **Test.** `TestAYoungLedgersLateArchiveIsWaitedForAtTheUpgrade` is expected to fail, as `young-archive-late-at-upgrade`. It stands against the young case of `TestAnEmptyArchiveThat020ListedIsWaitedForUnlessTheLedgerIsYoung`: without root,
 the two folders look the same, so a fix must give that one a device of its own.
+
+**Fixed in 0.4.0** by [labels](labels.md): the node waits, and its operator can vouch for the empty archive.

@@ -1,4 +1,4 @@
-# A young joiner that loses its log counts as an empty disk (open)
+# A young joiner that loses its log counts as an empty disk
 
 **Found by** an independent test of [the fix for a retired voter](bug-cut-short-waits-for-retiree.md), by a model.
 
@@ -6,6 +6,10 @@
 
 **Cause.** By the code, a joiner's first base names no frame, so a missing log shows no damage. The node is then an empty disk, and [a majority of those cannot go on](bug-r19.md).
 
-**What was tried.** Nothing. The fix would change which disks may vote, and such changes have forked the ledger before.
+**Fix.** A new ledger makes its log at its first opening, so a base with no log means that the log is gone. Unless the counter trusts the base's stamp, such a disk now counts as
+[cut short](bug-r20.md), as a founder's does. It hears every voter, and votes only for a log that reaches as far as its counter. We first meant to save a base after the first frame. That would not have been
+enough, since a base names a frame only while some entry is uncommitted.
 
-**Test.** The script `young-voter-without-log` is expected to fail.
+**What stays.** If such a node stores new entries and dies before it counts, its disk is an old one, and needs the others or `node vouch --for counter`.
+
+**Test.** `TestYoungVotersThatLoseTheirLogsResumeBesideALogThatHasAll` has real processes. Before the fix nobody led.

@@ -117,7 +117,7 @@ func (s *session) assemble() error {
 		Release:  governance.Release{Code: version.Code, Platform: s.platform.Key(), Supports: governance.MaxApplyVersion},
 		Trusted:  !s.data.Ledger.Damaged() && s.counter.Trusts(s.data.Ledger.Stamp()),
 		Unproven: s.counter.MayOwn(s.data.Ledger.Stamp()),
-		Lost:     s.counter.Lost(s.data.Ledger.Stamp(), s.data.Ledger.Damaged()),
+		Lost:     s.counter.Lost(s.data.Ledger.Stamp(), s.data.Ledger.Damaged() || s.data.Ledger.AwaitsLog()),
 		VotedIn:  s.counter.VotedIn(),
 		Vouched:  s.counter.Vouched(),
 	}

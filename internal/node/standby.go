@@ -33,7 +33,8 @@ func (n *node) standBy(why func() string) (mesh *peer.Mesh, stop func(), err err
 func (s *session) serveClosed(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
 	switch conn.ConnectionState().NegotiatedProtocol {
 	case transport.ClientProtocol:
-		turnAway(conn, protocol.Failf(protocol.CodeUnavailable, "node %s waits: %s", s.home.Settings.Name, s.whyClosed()))
+		reason := "node " + s.home.Settings.Name + " waits: " + s.whyClosed()
+		turnAway(conn, &protocol.Failure{Code: protocol.CodeUnavailable, Reason: reason, Detail: protocol.DetailStandingBy})
 	case transport.PeerProtocol, transport.BulkProtocol:
 		_, _ = s.mesh.Greet(ctx, conn, key) // It logs why a peer is refused.
 	}

@@ -44,6 +44,7 @@ const (
 	DetailMending       Detail = "mending"        // with CodeUnavailable: the node is mending its stores
 	DetailRetireeNeeded Detail = "retiree-needed" // the same, and it is retired but must be kept
 	DetailRetireeSafe   Detail = "retiree-safe"   // the same, and it is retired and safe to switch off
+	DetailStandingBy    Detail = "standing-by"    // with CodeUnavailable: the node leaves its stores closed, for the reason given
 )
 
 // Failure answers a call that has no reply.

@@ -22,12 +22,12 @@ func (c *Counter) MayOwn(stamp Stamp) bool {
 const lastSyncs = 32
 
 // Lost returns the reach of the last advance if a disk has lost its last frames, and otherwise the zero one. Such a disk
-// is damaged, or has a stamp just before that advance.
+// has a log that is damaged or missing, or a stamp just before that advance.
 //
 // An empty disk or an older one has been replaced or restored, and so may the counter have been. It gets the reach only
 // if the operator has vouched for the counter.
 func (c *Counter) Lost(stamp Stamp, damaged bool) Reach {
-	if c.last.Start > c.doubtedUntil && (damaged || c.justBefore(stamp) || c.vouched.Counter && !c.Trusts(stamp)) {
+	if c.last.Start > c.doubtedUntil && !c.Trusts(stamp) && (damaged || c.justBefore(stamp) || c.vouched.Counter) {
 		return c.reach
 	}
 	return Reach{}

@@ -93,31 +93,66 @@ func TestLostCountersAreNamedAndTheirDisksCanBeVouchedFor(t *testing.T) {
 	r.expectSaved("key", "saved")
 }
 
+// killFollowersFirst stops all nodes, so that the leader's disk has all that the followers have signed. It returns the followers.
+func (r *rig) killFollowersFirst() []string {
+	leader := r.leader()
+	r.check(r.Kill(r.others(leader)...), r.Stop(leader))
+	return r.others(leader)
+}
+
 func TestAWipedMajorityResumesOnItsCountersOnlyBesideALogThatHasAll(t *testing.T) {
 	r := startRig(t)
-	c, export, old := r.client("bank1"), filepath.Join(t.TempDir(), "export"), filepath.Join(t.TempDir(), "old")
-	r.check(r.Stop("n2"))
-	r.replaceFolder(old, r.DataDir("n2"))
+	r.check(r.Down())
+	for _, name := range r.Nodes() {
+		r.replaceFolder(r.DataDir(name)+".old", r.DataDir(name))
+	}
 	r.check(r.Up(r.within(time.Minute)))
-	for i := range 40 { // so that the copy has lost more than its last frames
+	c, export := r.client("bank1"), filepath.Join(t.TempDir(), "export")
+	for i := range 40 {
 		r.save(c, "early", fmt.Sprint(i))
 	}
 	r.save(c, "key", "saved")
 	r.command(0, "", "export", "--as", r.Profile("bank1"), "--out", export)
-	r.check(r.Stop("n2", "n3")) // n1 so has all that they have signed.
-	r.check(r.Stop("n1"), os.RemoveAll(r.DataDir("n3")))
-	r.replaceFolder(r.DataDir("n2"), old)
-	r.check(r.Start())
-	r.awaitCause("n3", "old-disk")
+	followers := r.killFollowersFirst()
+	restored, wiped := followers[0], followers[1]
+	r.replaceFolder(r.DataDir(restored), r.DataDir(restored)+".old")
+	r.check(os.RemoveAll(r.DataDir(wiped)), r.Start())
+	r.awaitCause(wiped, "old-disk")
 	r.check(r.Down())
-	r.command(3, "holds only", "node", "fill", r.NodeDir("n3"), "--from", export)
+	r.command(3, "holds only", "node", "fill", r.NodeDir(wiped), "--from", export)
 
-	r.vouch(1, "not the data folder that the node last ran with", "n2", "disk")
-	r.vouch(1, "empty or damaged", "n3", "disk")
-	r.vouch(0, "Start it", "n2", "counter")
-	r.vouch(0, "Start it", "n3", "counter")
-	r.check(r.Start("n2", "n3"))
-	r.expectNoWrite("neither n2 nor n3 holds what they have signed")
+	r.vouch(1, "not the data folder that the node last ran with", restored, "disk")
+	r.vouch(1, "empty or damaged", wiped, "disk")
+	r.vouch(0, "Start it", restored, "counter")
+	r.vouch(0, "Start it", wiped, "counter")
+	r.expectResumeOnlyWithTheThird(followers)
+}
+
+func (r *rig) expectResumeOnlyWithTheThird(two []string) {
+	r.t.Helper()
+	r.check(r.Start(two...))
+	r.expectNoWrite("neither of the two running nodes holds what they have signed")
 	r.check(r.Up(r.within(time.Minute)))
 	r.expectSaved("key", "saved")
+}
+
+// A disk that began empty, as a joiner's does, has a base that names no frame of its log until the first clean stop.
+func TestYoungVotersThatLoseTheirLogsResumeBesideALogThatHasAll(t *testing.T) {
+	r := startRig(t)
+	for _, name := range r.Nodes() {
+		r.check(r.Kill(name), os.RemoveAll(r.DataDir(name)), r.Up(r.within(time.Minute)))
+	}
+	c := r.client("bank1")
+	for i := range 40 {
+		r.save(c, "early", fmt.Sprint(i))
+	}
+	r.save(c, "key", "saved")
+	followers := r.killFollowersFirst()
+	for _, name := range followers {
+		logs, err := filepath.Glob(filepath.Join(r.DataDir(name), "ledger", "*.log"))
+		for _, log := range logs {
+			r.check(err, os.Remove(log))
+		}
+	}
+	r.expectResumeOnlyWithTheThird(followers)
 }
