@@ -1,0 +1,87 @@
+package pack
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"math/bits"
+
+	"tidewater.example/tidewater/merkle"
+)
+
+// Reader reads a pack. It keeps nothing, so it is as safe for concurrent use as its File. Each method
+// reads once, and takes a position that is in the pack.
+type Reader struct {
+	Layout
+	Name Name
+	File io.ReaderAt
+	Size int64
+}
+
+// Page returns the page that describes a position.
+func (r Reader) Page(position uint64) (*Page, error) {
+	if (r.Name.First|r.Name.End)&(1<<r.BundleHeight-1) != 0 {
+		return nil, ErrDamaged
+	}
+	for offset, before := r.Size, r.Name.End; ; {
+		first, end := r.pageAround(r.Name, before-1)
+		length := r.pageBytes(first, end, r.Name.End)
+		if offset -= length; offset < 0 {
+			return nil, ErrDamaged
+		} else if before = first; position < first {
+			continue
+		}
+		b := make([]byte, length)
+		if err := Fill(r.File, b, offset); err != nil {
+			return nil, err
+		}
+		return r.parsePage(b, first, end, r.Name.End)
+	}
+}
+
+// Bundle returns the bundle of a position, given its page. It checks the checksums, and that the bundle was
+// stored under the page's root for it. A reader that does not trust the writer compares RootOf its entries too.
+func (r Reader) Bundle(p *Page, position uint64) (*Bundle, error) {
+	described := p.row(position)
+	b := make([]byte, described.lengths.record())
+	if err := Fill(r.File, b, described.offset); err != nil {
+		return nil, err
+	}
+	found, tag, err := r.parseRecord(b, position>>r.BundleHeight)
+	if err != nil {
+		return nil, err
+	} else if !bytes.HasPrefix(described.root[:], tag) {
+		return nil, ErrDamaged
+	}
+	found.Root = described.root
+	return found, nil
+}
+
+// Entry returns one entry, given its page, with the hashes that prove it in the tree at the pack's end. It reads
+// little more than 512 KiB at most.
+func (r Reader) Entry(p *Page, position uint64) ([]byte, Hashes, error) {
+	described, number, i := p.row(position), position>>r.BundleHeight, 0
+	if described.lengths[1] > 0 {
+		i = int(position >> (r.BundleHeight - bits.TrailingZeros(quarters)) % quarters)
+	}
+	offset := described.offset + HeaderBytes
+	for _, length := range described.lengths[:i] {
+		offset += int64(length)
+	}
+	b := make([]byte, described.lengths[i])
+	if err := Fill(r.File, b, offset); err != nil {
+		return nil, nil, err
+	}
+	found, _, err := r.parsePart(b, number, i)
+	if err != nil {
+		return nil, nil, err
+	}
+	tree := found.hashes(number<<r.BundleHeight, i)
+	maps.Copy(tree, p.Hashes)
+	data := found.entries[position%uint64(len(found.entries))]
+	path, err := merkle.ProveInclusion(tree, position, r.Name.End)
+	if err != nil || merkle.CheckInclusion(merkle.LeafHash(data), position, r.Name.End, path, p.Root) != nil {
+		return nil, nil, ErrDamaged
+	}
+	return data, tree, nil
+}
