@@ -17,6 +17,8 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/internal/node/pack/packtest"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -148,6 +150,9 @@ func (w *ward) archive() {
 	for range 12 {
 		w.write(500, 400)
 	}
+	for _, name := range w.Nodes() {
+		w.await(name+" to have a pack", func() bool { return packtest.Reach(w.DataDir(name), 0) > 0 })
+	}
 }
 
 func TestNoReceiptIsGivenOnADeletedFolder(t *testing.T) {
@@ -172,7 +177,7 @@ func TestNoReceiptIsGivenOnADeletedFolder(t *testing.T) {
 func TestWhatIsRemovedUnderARunningNodeComesBack(t *testing.T) {
 	w := newWard(t)
 	w.archive()
-	for i, pattern := range []string{"", "ledger", "state", "ledger/archive", "state/store", "ledger/archive/*.entries"} {
+	for i, pattern := range []string{"", "ledger", "state", "ledger/archive", "state/store", packtest.Pattern} {
 		name := w.Nodes()[i%3]
 		w.remove(name, pattern)
 		w.write(100, 0)
@@ -210,31 +215,19 @@ func TestTheNewestArchiveFilesAreFetchedAfterACrash(t *testing.T) {
 func TestEveryIndexAndArchiveDamagedInAnotherPlace(t *testing.T) {
 	w := newWard(t)
 	w.archive()
-	for _, name := range w.Nodes() { // A follower may not have archived the blocks that are to be hit.
-		for w.size(name, "ledger/archive/*.index") < 4*1024 {
-			w.write(500, 400)
-		}
+	for _, name := range w.Nodes() { // A follower may not have archived the bundles that are to be hit.
+		w.await(name+" to archive", func() bool { return packtest.Reach(w.DataDir(name), 0) >= 9*32 })
 	}
 	w.must(w.Kill(w.Nodes()...))
 	for i, name := range w.Nodes() {
-		w.edit(name, "ledger/archive/*.entries", func(data []byte) {
-			offset := 0
-			for range 2 + 3*i { // A record's length is at byte 9 of its header.
-				offset += int(data[offset+9]) | int(data[offset+10])<<8
-			}
-			clear(data[offset:][:17])
+		hit := packtest.Records(w.DataDir(name))[2+3*i]
+		w.edit(name, "ledger/archive/"+filepath.Base(hit.Path), func(data []byte) {
+			clear(data[packtest.IndexOffset(data):])
+			clear(data[hit.Offset:][:pack.HeaderBytes])
 		})
-		w.edit(name, "ledger/archive/*.index", func(data []byte) { clear(data[1024*(1+i):][:1024]) })
 	}
 	w.must(w.Start(w.Nodes()...))
 	w.checkWhole()
-}
-
-// size returns the size of a node's first file of a kind.
-func (w *ward) size(name, pattern string) int64 {
-	info, err := os.Stat(w.files(name, pattern)[0])
-	w.must(err)
-	return info.Size()
 }
 
 // flipWrite damages the frame of a node's log that holds a write.

@@ -18,7 +18,7 @@ func TestANodeMendsWhatItsDiskCannotRead(t *testing.T) {
 	w := newWard(t)
 	w.archive()
 	w.must(w.Stop("n3"))
-	for _, pattern := range []string{"state/store/*.table", "state/store/manifest", "ledger/1.base", "ledger/*.base", "ledger/*.log", "ledger/archive/*", "ledger-id"} {
+	for _, pattern := range []string{"state/store/*.table", "state/store/manifest", "ledger/1.base", "ledger/*.base", "ledger/*.log", "ledger/archive/*.pack", "ledger-id"} {
 		t.Log("losing the first page of", pattern)
 		fs := &disktest.BadPages{FS: vfs.Default}
 		for _, path := range w.files("n3", pattern) {
@@ -34,9 +34,10 @@ func TestANodeMendsWhatItsDiskCannotRead(t *testing.T) {
 				t.Errorf("n3 stopped: %v", err)
 			}
 		})
-		if pattern != "ledger/archive/*" { // Fetched records go elsewhere in their file.
-			w.await("the pages to be written again", func() bool { return fs.Lost() == 0 || t.Failed() })
+		if pattern == "ledger/archive/*.pack" { // It takes a reader to find that.
+			w.checkWhole()
 		}
+		w.await("the pages to be written again", func() bool { return fs.Lost() == 0 || t.Failed() })
 		w.checkWhole()
 		stop()
 		running.Wait()

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/faults/record"
 	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/pack/packtest"
 )
 
 // These scenarios destroy copies of the history as fast as the product says that it is safe to. They check
@@ -68,13 +69,13 @@ func newNodes(l *local, _ int) {
 	}
 }
 
-// decay removes an archive file from each of a minority, and makes a page unreadable on every other voter.
+// decay removes a pack, or cuts off its index, on each of a minority, and makes a page unreadable on every other voter.
 func decay(l *local, _ int) {
 	l.grow()
 	order := l.lineUp(l.draw.IntN(2) == 0)
 	var steps []func()
 	for _, name := range order[:l.minority()] {
-		pattern, kill, spot := []string{archiveFiles, "ledger/archive/*.index"}[l.draw.IntN(2)], l.draw.IntN(2) == 0, l.draw.Float64()
+		pattern, kill, spot := []string{archiveFiles, packIndexes}[l.draw.IntN(2)], l.draw.IntN(2) == 0, l.draw.Float64()
 		steps = append(steps, func() { l.removeFile(name, pattern, kill, spot) })
 	}
 	together(steps...)
@@ -95,14 +96,21 @@ func (l *local) removeFile(name, pattern string, kill bool, spot float64) {
 	if kill {
 		l.must(l.Kill(name))
 	}
-	path, _ := l.pickFile(name, pattern, spot)
-	if path != "" {
-		l.must(os.Remove(path))
+	path, size := l.pickFile(name, pattern, spot)
+	lost := packtest.Names(l.DataDir(name))[path]
+	data, err := os.ReadFile(path)
+	if err == nil && pattern == packIndexes {
+		err = os.Truncate(path, packtest.IndexOffset(data))
+	} else if err == nil {
+		err = os.Remove(path)
+	}
+	if !errors.Is(err, os.ErrNotExist) { // A running node may have merged it.
+		l.must(err)
 	}
 	l.revive(name)
-	restored := func() bool {
-		_, err := os.Stat(path)
-		return (path == "" || err == nil) && !l.unready(name)
+	restored := func() bool { // Other packs may take its place.
+		info, err := os.Stat(path)
+		return (err != nil || info.Size() == size) && packtest.Reach(l.DataDir(name), lost.First) >= lost.End && !l.unready(name)
 	}
 	if !await(20*time.Millisecond, restored) {
 		l.Incident("%s has not got %s back", name, path)

@@ -13,13 +13,18 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/faults/record"
+	"tidewater.example/tidewater/internal/node/pack/packtest"
 )
 
-const archiveFiles = "ledger/archive/*.entries"
+const (
+	archiveFiles = packtest.Pattern
+	// packIndexes matches the same files, and stands for their indexes.
+	packIndexes = "ledger/./archive/*.pack"
+)
 
 // storedFiles are the kinds of file in docs/storage.md, under a node's data folder.
 var storedFiles = []string{
-	"ledger/*.log", "state/store/*.table", "ledger/archive/*.index", "ledger/*.base", archiveFiles,
+	"ledger/*.log", "state/store/*.table", packIndexes, "ledger/*.base", archiveFiles,
 	"state/store/manifest", "ledger-id", "state/feeds", "../../../platform/NODE.counter",
 }
 
@@ -138,6 +143,9 @@ func (d *damage) flip() (flip record.Flip, flipped bool) {
 		first, length := 0, len(bytes.TrimRight(content, "\x00"))
 		if d.target != nil {
 			first, length = bytes.Index(content, d.target.Bytes), len(d.target.Bytes)
+		} else if d.pattern == packIndexes {
+			first = int(packtest.IndexOffset(content))
+			length -= first
 		}
 		if first >= 0 && length > 0 {
 			candidates = append(candidates, record.Flip{Node: d.node, File: paths[i], Offset: int64(first) + int64(d.spot*float64(length))})
@@ -148,23 +156,11 @@ func (d *damage) flip() (flip record.Flip, flipped bool) {
 	}
 	flip = candidates[int(d.spot*1000)%len(candidates)]
 	flip.At = record.Now()
-	err := flipBit(flip.File, flip.Offset, d.bit)
+	err := packtest.Flip(flip.File, flip.Offset, d.bit)
 	if !errors.Is(err, os.ErrNotExist) {
 		d.must(err)
 	}
 	return flip, err == nil
-}
-
-func flipBit(path string, offset int64, bit int) error {
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	var one [1]byte
-	if _, err = file.ReadAt(one[:], offset); err == nil {
-		_, err = file.WriteAt([]byte{one[0] ^ 1<<bit}, offset)
-	}
-	return errors.Join(err, file.Close())
 }
 
 func (d *damage) awaitRepair() (trouble error) {

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/lab/faults/record"
+	"tidewater.example/tidewater/internal/node/pack/packtest"
 )
 
 // sharedDamage has every voter lose the same entry, so that no state can be replayed from the start. Then all are
@@ -47,7 +48,7 @@ func sharedDamage(l *local, round int) {
 	for i, damaged := range [][]string{nil, order[1:]} {
 		l.endAll(order, (round+i)%2 == 0)
 		for _, name := range damaged {
-			if err := flipBit(filepath.Join(l.DataDir(name), "state/store/manifest"), 20, d.bit); !errors.Is(err, os.ErrNotExist) {
+			if err := packtest.Flip(filepath.Join(l.DataDir(name), "state/store/manifest"), 20, d.bit); !errors.Is(err, os.ErrNotExist) {
 				l.must(err)
 			}
 		}
@@ -60,7 +61,10 @@ func sharedDamage(l *local, round int) {
 		}
 	}
 	last := flips[len(flips)-1]
-	l.must(errors.Join(l.Stop(last.Node), flipBit(last.File, last.Offset, d.bit)))
+	l.must(l.Stop(last.Node))
+	if err := packtest.Flip(last.File, last.Offset, d.bit); !errors.Is(err, os.ErrNotExist) { // A pack goes once others have its entries.
+		l.must(err)
+	}
 	l.revive(last.Node)
 }
 

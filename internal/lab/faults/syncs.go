@@ -14,7 +14,7 @@ import (
 func refusalsIn(nodeDir string) string { return filepath.Join(nodeDir, "failed-syncs") }
 
 // refusedFiles are the endings of the files whose syncs fail, round by round. The empty one is every file.
-var refusedFiles = []string{".base", "", ".entries", ".counter", ".log", "2.base", ".index"}
+var refusedFiles = []string{".base", "", ".draft", ".counter", ".log", "2.base", "1.base"}
 
 var lossInLog = regexp.MustCompile(`(?m)^.*(panic|damage|mending the stores|disk_current=false).*$`)
 

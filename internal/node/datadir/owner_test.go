@@ -76,7 +76,7 @@ func TestAnotherLedgersVolumeIsRefusedAndLeftAsItIs(t *testing.T) {
 		lost         string // of their files
 	}{
 		{"ledger/archive", 100, 150, ""}, {"ledger/archive", 100, 20, ""}, {"ledger/archive", 0, 100, ""},
-		{"ledger/archive", 100, 150, fmt.Sprintf("%020d.entries", 0)},
+		{"ledger/archive", 100, 150, "000000000000000-*.pack"},
 		{"ledger", 100, 100, ""}, {"ledger", 100, 3, ""}, {"ledger", 100, 1, ""}, {"state", 100, 100, ""},
 	} {
 		for _, marked := range []bool{true, false} {
@@ -87,7 +87,8 @@ func TestAnotherLedgersVolumeIsRefusedAndLeftAsItIs(t *testing.T) {
 				unmark(t, volume)
 			}
 			if c.lost != "" {
-				must(t, os.Remove(filepath.Join(volume, c.lost)))
+				lost, err := filepath.Glob(filepath.Join(volume, c.lost))
+				must(t, errors.Join(err, os.Remove(lost[0])))
 			}
 			before := filesUnder(t, volume)
 			vouched := ours

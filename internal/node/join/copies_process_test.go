@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/faults/proxy"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/pack/packtest"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -121,17 +122,11 @@ func (c *cluster) pass(action governance.Action) {
 	c.must(c.AwaitApplied(c.context(), id))
 }
 
-// spoil changes one byte of the oldest file of each node, in place.
+// spoil changes one byte of each node's history, in place.
 func (c *cluster) spoil(offset int64, names ...string) {
 	c.t.Helper()
 	for _, name := range names {
-		file, err := os.OpenFile(filepath.Join(c.DataDir(name), firstEntries), os.O_RDWR, 0)
-		c.must(err)
-		b := []byte{0}
-		_, readErr := file.ReadAt(b, offset)
-		b[0] ^= 1
-		_, writeErr := file.WriteAt(b, offset)
-		c.must(errors.Join(readErr, writeErr, file.Close()))
+		c.must(packtest.Spoil(c.DataDir(name), offset))
 	}
 }
 
@@ -253,15 +248,14 @@ func TestARemovedFileIsOneHoleAndComesBackAtOnce(t *testing.T) {
 	c := stoppedCluster(t)
 	c.must(c.Up(c.context()))
 	c.checkAllHold() // That opens the file.
-	path := filepath.Join(c.DataDir("n1"), firstEntries)
 	for times, restart := range []bool{false, true} {
 		if restart {
 			c.must(c.Stop("n1"))
 		}
-		c.must(errors.Join(os.Remove(path), c.Up(c.context())))
+		c.must(errors.Join(os.Remove(packtest.Records(c.DataDir("n1"))[0].Path), c.Up(c.context())))
 		c.awaitLog("n1", "the history is whole", times+1)
-		if info, err := os.Stat(path); err != nil || info.Size() < 3000*20 {
-			t.Fatalf("n1 calls its history whole, and its file is %v (%v)", info, err)
+		if reach := packtest.Reach(c.DataDir("n1"), 0); reach < 2950 {
+			t.Fatalf("n1 calls its history whole, and its packs end at %d", reach)
 		}
 		c.checkHolds("n1")
 	}

@@ -9,9 +9,13 @@ import (
 	"tidewater.example/tidewater/merkle"
 )
 
-// exportPiece is how many entries are taken from an export at once. One of its files holds as many, so a
-// damaged file costs nothing beside it.
-const exportPiece = 256
+const (
+	// exportPiece is how many entries are read from an export at once. One of its files holds as many, so a
+	// damaged file costs nothing beside it.
+	exportPiece = 256
+	// exportBytes is how much of an export makes one pack, since each costs two syncs.
+	exportBytes = 2 << 20
+)
 
 // Export is an auditor's copy of the ledger. It is trusted no more than a peer.
 type Export interface {
@@ -45,6 +49,9 @@ func (n *Node) FillFrom(ctx context.Context, export Export) (filled uint64, fail
 	if err := n.learnHashes(export); err != nil {
 		return 0, err
 	}
+	for _, chunk := range chunks(n.Ledger.Missing()) { // The node's own files may have waited for those hashes.
+		_ = n.reclaim(ctx, chunk) // If that fails, the export may have the same.
+	}
 	size, err := n.commonSize(export)
 	if err != nil {
 		return 0, err
@@ -52,8 +59,10 @@ func (n *Node) FillFrom(ctx context.Context, export Export) (filled uint64, fail
 	held := holding{Holding: copies.Holding{Commit: size, Holes: export.Gaps()}}
 	for _, hole := range held.gives(asCounted(n.Ledger.Missing()), n.Ledger.BundleEntries()) {
 		for hole.First < hole.End {
-			piece := ledger.Span{First: hole.First, End: min(hole.End, hole.First-hole.First%exportPiece+exportPiece)}
-			bytes, err := n.fillPiece(export, piece, size)
+			piece, bytes, err := n.fillPieces(export, ledger.Span(hole), size, exportBytes)
+			if err != nil { // The damage may lie past the first piece.
+				piece, bytes, err = n.fillPieces(export, ledger.Span(hole), size, 0)
+			}
 			if err == nil {
 				filled += piece.End - piece.First
 			} else if failed == nil {
@@ -100,21 +109,27 @@ func (n *Node) commonSize(export Export) (uint64, error) {
 	return size, err
 }
 
-func (n *Node) fillPiece(export Export, piece ledger.Span, size uint64) (bytes int, err error) {
-	edge, err := merkle.EdgeAt(export, piece.First)
+// fillPieces fills the first piece of a hole, and more until they have maxBytes. It returns the span that it tried.
+func (n *Node) fillPieces(export Export, hole ledger.Span, size uint64, maxBytes int) (tried ledger.Span, bytes int, err error) {
+	s := &ledger.Stretch{First: hole.First}
+	for tried = (ledger.Span{First: hole.First, End: hole.First}); tried.End < hole.End && bytes <= maxBytes; {
+		tried.End = min(hole.End, tried.End-tried.End%exportPiece+exportPiece)
+		entries, err := export.Entries(s.End(), tried.End)
+		if err != nil {
+			return tried, bytes, err
+		}
+		for _, data := range entries {
+			s.Entries, bytes = append(s.Entries, data), bytes+len(data)
+		}
+	}
+	edge, err := merkle.EdgeAt(export, tried.First)
 	if err != nil {
-		return 0, err
+		return tried, bytes, err
 	}
-	proof, err := merkle.ProveConsistency(export, piece.End, size)
+	s.Edge = edge.Hashes()
+	proof, err := merkle.ProveConsistency(export, tried.End, size)
 	if err != nil {
-		return 0, err
+		return tried, bytes, err
 	}
-	entries, err := export.Entries(piece.First, piece.End)
-	if err != nil {
-		return 0, err
-	}
-	for _, data := range entries {
-		bytes += len(data)
-	}
-	return bytes, n.Ledger.Fill(&ledger.Stretch{First: piece.First, Edge: edge.Hashes(), Entries: entries}, size, proof)
+	return tried, bytes, n.Ledger.Fill(s, size, proof)
 }

@@ -20,7 +20,7 @@ func readSubtree(r *entry.Reader) ledger.Subtree {
 	return ledger.Subtree{Level: int(r.Below(entry.MaxPathLength)), Index: r.Uint()}
 }
 
-// hashes is what a source knows of the subtrees that it was asked for.
+// hashes is what a source knows or supposes of the subtrees that it was asked for. The asker proves them.
 type hashes map[ledger.Subtree]merkle.Hash
 
 func (h hashes) append(b []byte) []byte {
@@ -46,7 +46,7 @@ func (n *Node) hashes(subtrees []ledger.Subtree) hashes {
 		if s.Index >= n.Ledger.Committed()>>s.Level {
 			continue
 		}
-		if hash, err := n.Ledger.Node(s.Level, s.Index); err == nil {
+		if hash, ok := n.Ledger.Supposed(s); ok {
 			known[s] = hash
 		}
 	}

@@ -1,9 +1,9 @@
 package join
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -11,15 +11,32 @@ import (
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/disk/disktest"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
 )
 
-// loseSegment removes both files of the segment that begins at a position.
-func (h *host) loseSegment(first uint64) {
-	must(h.t, h.data.Close())
-	for _, kind := range []string{"entries", "index"} {
-		must(h.t, h.folder.FS.Remove(fmt.Sprintf("data/ledger/archive/%020d.%s", first, kind)))
+// packsOf returns the paths of the packs of the segment that begins at a position.
+func (h *host) packsOf(first uint64) (paths []string) {
+	for _, path := range disktest.Files(h.t, h.folder.FS, "data/ledger/archive") {
+		if name, is := pack.ParseName(h.folder.FS.PathBase(path)); is && name.First>>7 == first>>7 {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// loseSegment removes the packs of the segment that begins at a position, and the hashes that the node keeps beside
+// its packs. An export, a snapshot or an earlier release may have left it without those.
+func (h *host) loseSegment(firsts ...uint64) {
+	must(h.t, errors.Join(h.Ledger.Inspect(), h.data.Close()))
+	h.open(h.Peers) // Its next base has no hash of a segment that is in one pack.
+	must(h.t, errors.Join(h.Ledger.Inspect(), h.data.Close(), h.folder.FS.Remove("data/ledger/roots")))
+	for _, first := range firsts {
+		for _, path := range h.packsOf(first) {
+			must(h.t, h.folder.FS.Remove(path))
+		}
 	}
 	h.open(h.Peers)
 }
@@ -32,25 +49,62 @@ func (h *host) keep() {
 	h.t.Cleanup(func() { cancel(); keeping.Wait() })
 }
 
-// Each holds the entries that the other lacks, and cannot prove them without a hash that only the other has.
+// Each holds the entries that the other lacks, and one cannot prove them without a hash that only the other has.
 func TestTwoNodesThatLostNeighbouringSegmentsMendEachOther(t *testing.T) {
 	intact, _ := newSource(t, 1)
 	a, _ := newSource(t, 1)
 	b, _ := newSource(t, 1)
 	a.loseSegment(0)
 	b.loseSegment(128)
-	if lacking := a.Ledger.Lacking(); !slices.Equal(lacking, []ledger.Span{{First: 0, End: 256}}) {
-		t.Fatalf("a node with neither file of its first segment says that it lacks %v", lacking)
+	if lacking := b.Ledger.Lacking(); !slices.Equal(lacking, []ledger.Span{{First: 0, End: 256}}) {
+		t.Fatalf("a node with no hash of its second segment says that it lacks %v", lacking)
 	}
 	a.Peers, b.Peers = newNetwork(t, b, map[string]quirks{"b": {}}), newNetwork(t, a, map[string]quirks{"a": {}})
 	b.keep()
 	a.keepUntil(intact, func() bool { return a.Ledger.Whole() && b.Ledger.Whole() })
 }
 
+// None of them can prove what it has left, and none has all of the subtree that the first has lost.
+func TestNodesThatLostAnIndexAndDifferentBundlesMendEachOther(t *testing.T) {
+	intact, _ := newSource(t, 1)
+	var hosts []*host
+	for _, lost := range [][]uint64{{2, 3}, {2, 20}, {3, 9}} {
+		h, _ := newSource(t, 1)
+		must(t, errors.Join(h.Ledger.Inspect(), h.data.Close()))
+		h.open(h.Peers)
+		must(t, errors.Join(h.Ledger.Inspect(), h.data.Close()))
+		path := h.packsOf(0)[0]
+		data, err := disk.ReadFile(h.folder.FS, path)
+		var left []byte
+		must(t, errors.Join(err, pack.Scan(bytes.NewReader(data), int64(len(data)), func(header pack.Header, _ int64, record []byte) error {
+			if !slices.Contains(lost, header.Number) {
+				left = append(left, record...)
+			}
+			return nil
+		})))
+		must(t, disk.ReplaceFile(h.folder.FS, path, left))
+		h.open(h.Peers)
+		hosts = append(hosts, h)
+	}
+	for round := 0; round < 20 && slices.ContainsFunc(hosts, func(h *host) bool { return !h.Ledger.Whole() }); round++ {
+		for i, h := range hosts {
+			h.takeStock()
+			h.Peers = newNetwork(t, hosts[(i+1+round%2)%3], map[string]quirks{"other": {}})
+			_ = h.fillPass(t.Context(), 1) // What it has brought is checked.
+		}
+	}
+	for i, h := range hosts {
+		if !h.Ledger.Whole() {
+			t.Fatalf("node %d lacks %v", i, h.Ledger.Missing())
+		}
+		h.keepUntil(intact, h.Ledger.Whole)
+	}
+}
+
 func TestABundleThatIsLostHidesNoneThatIsPutBack(t *testing.T) {
 	h, _ := newSource(t, 1)
-	fs, path := h.folder.FS, fmt.Sprintf("data/ledger/archive/%020d.entries", 0)
 	must(t, h.data.Close())
+	fs, path := h.folder.FS, h.packsOf(0)[0]
 	records, err := disk.ReadFile(fs, path)
 	must(t, errors.Join(err, fs.Remove(path)))
 	h.open(h.Peers)
@@ -58,7 +112,7 @@ func TestABundleThatIsLostHidesNoneThatIsPutBack(t *testing.T) {
 	records[0]++
 	must(t, disk.ReplaceFile(fs, path, records))
 	h.open(h.Peers)
-	h.reclaim(t.Context(), ledger.Span{End: chunkEntries})
+	must(t, h.reclaim(t.Context(), ledger.Span{End: chunkEntries}))
 	if holes := h.Ledger.Missing(); !slices.Equal(holes, []ledger.Span{{End: h.Ledger.BundleEntries()}}) {
 		t.Fatalf("with one damaged bundle, the holes are %v", holes)
 	}
@@ -67,10 +121,11 @@ func TestABundleThatIsLostHidesNoneThatIsPutBack(t *testing.T) {
 func TestOnlyHashesThatLeadToTheNodesOwnTreeAreLearned(t *testing.T) {
 	intact, _ := newSource(t, 1)
 	h, _ := newSource(t, 1)
-	h.loseSegment(0)
-	h.loseSegment(128)
-	h.loseSegment(256)
+	h.loseSegment(128, 384)
 	right := intact.hashes(h.Ledger.Unhashed())
+	if len(right) == 0 {
+		t.Fatal("it wants no hash")
+	}
 	for s := range right {
 		wrong := intact.hashes(h.Ledger.Unhashed())
 		wrong[s] = merkle.Hash{1}
@@ -80,7 +135,8 @@ func TestOnlyHashesThatLeadToTheNodesOwnTreeAreLearned(t *testing.T) {
 		}
 	}
 	_, err := h.Ledger.LearnHashes(right)
-	if must(t, err); !slices.Equal(h.Ledger.Lacking(), h.Ledger.Missing()) {
+	must(t, errors.Join(err, h.reclaim(t.Context(), ledger.Span{End: chunkEntries})))
+	if !slices.Equal(h.Ledger.Lacking(), []ledger.Span{{First: 128, End: 256}, {First: 384, End: h.Ledger.Archived()}}) {
 		t.Fatalf("with the right hashes it lacks %v, beside its holes %v", h.Ledger.Lacking(), h.Ledger.Missing())
 	}
 }
@@ -112,8 +168,7 @@ func TestOnlyWhatMatchesTheNodesTreeIsTakenFromAnExport(t *testing.T) {
 	intact, _ := newSource(t, 1)
 	foreign, _ := newSource(t, 2)
 	h, _ := newSource(t, 1)
-	h.loseSegment(128)
-	h.loseSegment(256)
+	h.loseEntries(128, 256)
 	if filled, err := h.FillFrom(t.Context(), forged{Ledger: foreign.Ledger}); filled != 0 || err == nil {
 		t.Fatalf("another history gave %d entries (%v)", filled, err)
 	}

@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,6 @@ func (n *Node) fill(ctx context.Context) {
 			return
 		}
 	}
-	_ = n.Ledger.UseRemnants() // One that stays only takes up room.
 	n.Log.Info("the history is whole", "took", time.Since(began).Round(time.Millisecond))
 }
 
@@ -93,11 +93,10 @@ func (n *Node) fill(ctx context.Context) {
 func (n *Node) fillPass(ctx context.Context, stalled int) (failed error) {
 	pick := n.historySources(stalled)
 	if stalled > 0 {
-		failed = n.Ledger.FindStrays()
 		for _, chunk := range chunks(n.Ledger.Missing()) {
-			n.reclaim(ctx, chunk)
+			failed = cmp.Or(failed, n.reclaim(ctx, chunk))
 		}
-		failed = errors.Join(failed, n.Ledger.UseRemnants(), n.fillFromExport(ctx), n.fetchHashes(ctx, pick()))
+		failed = errors.Join(failed, n.fillFromExport(ctx), n.fetchHashes(ctx, pick()))
 	}
 	jobs := chunks(n.Ledger.Missing())
 	return errors.Join(failed, n.shareAmong(ctx, pick, streamsEach(len(pick())), len(jobs),
@@ -135,16 +134,12 @@ func (n *Node) missingOf(chunk ledger.Span) (missing []copies.Span) {
 
 // reclaim takes back what the node's own disk has of a chunk's holes, as after a crash, the loss of the base, or
 // the return of a file.
-func (n *Node) reclaim(ctx context.Context, chunk ledger.Span) {
-	for _, span := range n.Ledger.Leftovers(chunk) {
-		for span.First < span.End {
-			end, err := n.Ledger.Check(span, historyBytes)
-			if err != nil || !n.yield(ctx, historyBytes/maxSources) {
-				break
-			}
-			span.First = end
-		}
+func (n *Node) reclaim(ctx context.Context, chunk ledger.Span) error {
+	bytes, err := n.Ledger.Reclaim(chunk)
+	if bytes > 0 {
+		n.yield(ctx, bytes/maxSources)
 	}
+	return err
 }
 
 // fillChunk gets from one source what it holds of the holes within a chunk.
@@ -153,7 +148,7 @@ func (n *Node) fillChunk(ctx context.Context, l *link, chunk ledger.Span) error 
 	if err != nil {
 		return err
 	}
-	for n.reclaim(ctx, chunk); ; {
+	for _ = n.reclaim(ctx, chunk); ; { // If that fails, the source has the same.
 		spans, err := n.offeredBy(l, chunk)
 		if len(spans) == 0 {
 			return err

@@ -56,8 +56,7 @@ func TestScrubFindsDamageThatNoReaderHasMet(t *testing.T) {
 	damaged, _ := newSource(t, 1)
 	peers := newNetwork(t, source, map[string]quirks{"a": {}})
 	must(t, damaged.data.Close())
-	flip(t, damaged.folder.FS, "data/ledger", "0000.entries")
-	flip(t, damaged.folder.FS, "data/ledger", ".index")
+	flip(t, damaged.folder.FS, "data/ledger", damaged.packsOf(0)[0])
 	damaged.open(peers)
 	damaged.keepUntil(source, func() bool { return peers.requests("a").Load() > 0 && damaged.Ledger.Whole() })
 }

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/node/pack/packtest"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -27,9 +28,7 @@ func (c *cluster) acceptLossOf(text string) governance.Span {
 	c.checkAllHold()
 	c.must(c.Down())
 	for _, name := range c.Nodes() {
-		data, err := os.ReadFile(filepath.Join(c.DataDir(name), firstEntries))
-		c.must(err)
-		c.spoil(int64(bytes.Index(data, []byte(text))), name)
+		c.spoil(int64(bytes.Index(packtest.Joined(c.DataDir(name)), []byte(text))), name)
 	}
 	c.must(c.Up(c.context()))
 	lost := c.awaitLoss()

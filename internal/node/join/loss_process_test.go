@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/node/pack/packtest"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -57,7 +58,7 @@ func TestARangeThatEveryNodeHasLostComesBackFromAnExport(t *testing.T) {
 			export := c.export()
 			c.must(c.Down())
 			for _, name := range c.Nodes() {
-				c.must(os.RemoveAll(filepath.Dir(filepath.Join(c.DataDir(name), firstEntries))))
+				c.must(os.RemoveAll(filepath.Join(c.DataDir(name), "ledger", "archive")))
 			}
 			c.must(c.Up(c.context()))
 			c.write(1)
@@ -137,12 +138,13 @@ func TestAnAcceptedLossBlocksNothing(t *testing.T) {
 	c.checkAllHold()
 	export := c.export()
 	c.must(c.Down())
-	info, err := os.Stat(filepath.Join(c.DataDir("n1"), firstEntries))
-	c.must(err)
-	for _, name := range c.Nodes() { // The records of the three may lie a little apart.
-		for offset := info.Size() / 2; offset < info.Size()*5/8; offset += 200 {
-			c.spoil(offset, name)
-		}
+	var offsets []int64
+	size := int64(len(packtest.Joined(c.DataDir("n1"))))
+	for offset := size / 2; offset < size*5/8; offset += 200 { // The records of the three may lie a little apart.
+		offsets = append(offsets, offset)
+	}
+	for _, name := range c.Nodes() {
+		c.must(packtest.Spoil(c.DataDir(name), offsets...))
 	}
 	c.must(c.Up(c.context()))
 	var lost []governance.Span

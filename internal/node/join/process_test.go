@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/pack/packtest"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
@@ -164,8 +165,6 @@ func (c *cluster) checkAllHold() {
 	}
 }
 
-const firstEntries = "ledger/archive/00000000000000000000.entries"
-
 // stoppedCluster returns three stopped nodes, each with the same history in its archive.
 func stoppedCluster(t *testing.T) *cluster {
 	c := startCluster(t, 3)
@@ -215,9 +214,10 @@ func TestFlippedBitInEachKindOfFileIsRepaired(t *testing.T) {
 	c := startCluster(t, 3)
 	c.write(3000)
 	c.write(1) // Its sync takes along the certificate of the others, which lets them into the archive.
+	const inIndex = "copied into a new pack"
 	for _, kind := range []struct{ pattern, logged string }{
-		{"ledger/archive/*.entries", "the history is whole"},
-		{"ledger/archive/*.index", "rebuilt a damaged part"},
+		{packtest.Pattern, "the history is whole"},
+		{packtest.Pattern, inIndex},
 		{"ledger/1.base", "opened"},
 		{"ledger/*.base", "log is damaged"},
 		{"ledger/*.log", "opened"},
@@ -235,7 +235,11 @@ func TestFlippedBitInEachKindOfFileIsRepaired(t *testing.T) {
 		for _, path := range paths {
 			data, err := os.ReadFile(path)
 			c.must(err)
-			data[min(len(data)/2, 100)] ^= 4
+			if kind.logged == inIndex {
+				data[len(data)-100] ^= 4
+			} else {
+				data[min(len(data)/2, 100)] ^= 4
+			}
 			c.must(os.WriteFile(path, data, 0o600))
 		}
 		c.must(c.Start(name))
@@ -249,13 +253,11 @@ func TestFlippedBitInEachKindOfFileIsRepaired(t *testing.T) {
 func TestEveryNodeDamagedInAnotherPlace(t *testing.T) {
 	c := stoppedCluster(t)
 	for i, name := range c.Nodes() {
-		path := filepath.Join(c.DataDir(name), firstEntries)
-		data, err := os.ReadFile(path)
-		c.must(err)
+		var offsets []int64
 		for _, sixteenth := range []int{1, 5, 9, 13} {
-			data[len(data)*(sixteenth+i)/16] ^= 1
+			offsets = append(offsets, int64(len(packtest.Joined(c.DataDir(name)))*(sixteenth+i)/16))
 		}
-		c.must(errors.Join(os.WriteFile(path, data, 0o600), os.RemoveAll(filepath.Join(c.DataDir(name), "state"))))
+		c.must(errors.Join(packtest.Spoil(c.DataDir(name), offsets...), os.RemoveAll(filepath.Join(c.DataDir(name), "state"))))
 	}
 	c.must(c.Up(c.context()))
 	c.write(1)
@@ -265,14 +267,7 @@ func TestEveryNodeDamagedInAnotherPlace(t *testing.T) {
 // The hole is in every node, so it lasts until the test brings one copy back.
 func TestHoleGivesNotNowAndNeverAWrongAnswer(t *testing.T) {
 	c := stoppedCluster(t)
-	var data []byte
-	var err error
-	for _, name := range c.Nodes() {
-		data, err = os.ReadFile(filepath.Join(c.DataDir(name), firstEntries))
-		c.must(err)
-		data[100] ^= 1
-		c.must(os.WriteFile(filepath.Join(c.DataDir(name), firstEntries), data, 0o600))
-	}
+	c.spoil(100, c.Nodes()...)
 	c.must(c.Up(c.context()))
 	c.write(1)
 	oldest := slices.Index(c.saved, slices.Min(c.saved))
@@ -288,11 +283,7 @@ func TestHoleGivesNotNowAndNeverAWrongAnswer(t *testing.T) {
 		t.Logf("%s: %v", what, err)
 	}
 
-	last := c.Nodes()[len(c.Nodes())-1]
-	restored, err := os.OpenFile(filepath.Join(c.DataDir(last), firstEntries), os.O_WRONLY, 0)
-	c.must(err)
-	_, err = restored.WriteAt([]byte{data[100] ^ 1}, 100)
-	c.must(errors.Join(err, restored.Close()))
+	c.spoil(100, c.Nodes()[len(c.Nodes())-1]) // The bit flips back.
 	c.checkAllHold()
 	if saved, err := c.writer.Write(c.context(), c.writes[oldest]); err != nil || saved.Position != c.saved[oldest] {
 		t.Fatalf("resending the oldest write gives %+v (%v)", saved, err)

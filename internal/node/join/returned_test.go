@@ -1,7 +1,6 @@
 package join
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -27,7 +26,9 @@ func afterLoss(t *testing.T, name string, lacks bool) *host {
 	h, _ := newSource(t, 1)
 	if lacks {
 		must(t, h.data.Close())
-		must(t, h.folder.FS.Remove(fmt.Sprintf("data/ledger/archive/%020d.entries", acceptedLoss.First)))
+		for _, path := range h.packsOf(acceptedLoss.First) {
+			must(t, h.folder.FS.Remove(path))
+		}
 		h.open(h.Peers)
 	}
 	h.Name, h.Peers = name, roll{&network{}}

@@ -1,7 +1,7 @@
 package join
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 	"testing"
 
@@ -9,7 +9,9 @@ import (
 
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/pack/packtest"
 )
 
 // ofLength returns a node after some commits. A shorter one is a prefix of a longer.
@@ -22,14 +24,19 @@ func ofLength(t *testing.T, name string, commits int) *host {
 	return h
 }
 
-// loseEntries removes the entries of the segments that begin at some positions, and leaves their index.
+// loseEntries zeroes the records of the segments that begin at some positions, and leaves their index.
 func (h *host) loseEntries(firsts ...uint64) {
 	name := h.Name
 	must(h.t, h.data.Close())
 	for _, first := range firsts {
-		must(h.t, h.folder.FS.Remove(fmt.Sprintf("data/ledger/archive/%020d.entries", first)))
+		for _, path := range h.packsOf(first) {
+			data, err := disk.ReadFile(h.folder.FS, path)
+			clear(data[:packtest.IndexOffset(data)])
+			must(h.t, errors.Join(err, disk.ReplaceFile(h.folder.FS, path, data)))
+		}
 	}
 	h.open(h.Peers)
+	h.Survey(h.t.Context(), 0)
 	h.Name = name
 }
 

@@ -13,17 +13,10 @@ func (l *Ledger) SetReturned(spans []Span) { l.archive.holes.returned.spans.Stor
 
 // Whole tells whether the ledger has no known hole, apart from accepted losses that have not returned. It does
 // not touch the disk.
-func (l *Ledger) Whole() bool { return l.wholeWith(Span{}) }
-
-// wholeWith tells whether the ledger would be whole if it had a span.
-func (l *Ledger) wholeWith(span Span) bool {
+func (l *Ledger) Whole() bool {
 	holes := &l.archive.holes
-	excused := func(s Span) bool {
-		loss, ok := holes.accepted.at(s.First)
-		return s.First >= s.End || ok && loss.End >= s.End && len(holes.returned.within(s)) == 0
-	}
 	for _, hole := range l.Missing() {
-		if !excused(Span{hole.First, min(hole.End, span.First)}) || !excused(Span{max(hole.First, span.End), hole.End}) {
+		if loss, _ := holes.accepted.at(hole.First); !loss.contains(hole) || len(holes.returned.within(hole)) > 0 {
 			return false
 		}
 	}

@@ -9,174 +9,145 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
 )
 
 const (
-	// A proof asks for several nodes inside one bundle, so the last few bundles read are kept.
+	// A proof asks for several nodes inside one bundle and one page, so the last few of each are kept.
 	cachedBundles = 61
-	// Nodes this far above a bundle are shared by many proofs, and lie in many files.
-	cachedAbove = 10
-	cachedNodes = 1<<15 - 19 // a prime, since names of one level are a power of two apart
+	cachedPages   = 61
 )
 
-// archive holds committed entries, and the tree over them. What it stores is true for ever, so readers
-// need no lock against the writer: a checksum tells whether something is there.
+// errDamaged means that stored bytes are absent, unreadable or fail their checksum.
+var errDamaged = pack.ErrDamaged
+
+// archive holds committed entries, and the tree over them. It is the union of the packs in a folder that fit
+// that tree, and whatever none of them holds is a hole.
+//
+// Two rules make it safe to copy files into the folder at any moment. Nothing is written to a file that has a
+// pack's name. And a file is removed only when other packs, read back from the disk, hold all that it may hold.
 type archive struct {
-	layout
-	files *files
-	log   *slog.Logger
-	size  atomic.Uint64 // every bundle before it is stored, or in a hole
-	holes holes
-	// logged is the commit at Open. Records past it have outlasted a damaged log or base, and may be the last copy.
-	logged uint64
+	pack.Layout
+	segmentHeight int
+	readAhead     int
+	fs            vfs.FS
+	dir           string
+	log           *slog.Logger
+	fail          func(error) error // makes a failure to write final
 
-	suspects suspects
-	newHoles atomic.Bool // there are holes that the base does not list
-	strays   sync.Map    // slots by bundle number; it changes under Ledger.upkeep
+	size     atomic.Uint64 // every bundle before it is in a pack, or in a hole
+	holes    holes
+	newHoles atomic.Bool // the base does not list all holes, or lacks hashes that cover them
+	outline  outline
+	catalog  catalog
+	handles  handles
 
-	bundles [cachedBundles]atomic.Pointer[record]
-	nodes   func() *[cachedNodes]atomic.Pointer[cachedNode]
+	naming    sync.Mutex    // held while a file gets or loses its name
+	draftName func() uint64 // under naming
 
-	rebuilding sync.Mutex
-	rebuilt    atomic.Pointer[rebuiltSlots]
-
-	// Under Ledger.upkeep.
-	ends           map[fileKey]int64 // where the next record goes
-	records, index []byte
-	lastMended     fileKey // the index whose mending was last logged
-}
-
-type cachedNode struct {
-	name uint64
-	hash merkle.Hash
+	bundles   [cachedBundles]atomic.Pointer[pack.Bundle]
+	pages     [cachedPages]atomic.Pointer[cachedPage] // by page
+	lastPages [cachedPages]atomic.Pointer[cachedPage] // by segment
 }
 
 func newArchive(fs vfs.FS, dir string, options Options) *archive {
 	return &archive{
-		layout: layout{bundleHeight: options.BundleHeight, segmentHeight: options.SegmentHeight},
-		files:  &files{fs: fs, dir: dir, open: map[fileKey]*openFile{}},
-		log:    options.Log,
-		nodes:  sync.OnceValue(func() *[cachedNodes]atomic.Pointer[cachedNode] { return new([cachedNodes]atomic.Pointer[cachedNode]) }),
-		ends:   map[fileKey]int64{},
+		Layout:        pack.Layout{BundleHeight: options.BundleHeight, PageHeight: options.PageHeight},
+		segmentHeight: options.SegmentHeight, readAhead: min(archivePieceBytes, options.LogBytes), fs: fs, dir: dir, log: options.Log,
+		outline: outline{height: options.SegmentHeight, high: pack.Hashes{}, low: map[uint64]pack.Hashes{}},
+		catalog: catalog{named: map[string]*file{}, bySegment: map[uint64][]*file{}, untidy: map[uint64]bool{}, drafting: map[string]bool{}},
+		handles: handles{fs: fs, open: map[*file]*handle{}},
 	}
 }
 
-// read returns a stored bundle. If it is damaged it becomes a hole.
-func (a *archive) read(number uint64) (*record, error) { return a.readWith(number, a.load) }
+func (a *archive) bundleEntries() uint64 { return 1 << a.BundleHeight }
 
-func (a *archive) load(number uint64) (*record, error) {
-	s, err := a.slot(number)
-	if err != nil {
-		return nil, err
-	}
-	return a.loadAt(s, number)
+// bundleAround returns the bundle of a position.
+func (a *archive) bundleAround(position uint64) Span {
+	first := position >> a.BundleHeight << a.BundleHeight
+	return Span{first, first + a.bundleEntries()}
 }
 
-func (a *archive) readWith(number uint64, load func(number uint64) (*record, error)) (*record, error) {
-	span := a.span(number)
-	if a.holes.has(span.First) {
-		return nil, ErrMissing
-	}
-	stored, err := load(number)
-	if errors.Is(err, errDamaged) {
-		a.lose(span)
-		a.suspects.add(span.First >> a.segmentHeight)
-		return nil, ErrMissing
-	}
-	return stored, err
+// segment returns the positions of a full pack, by its number. No file reaches into two segments.
+func (a *archive) segment(number uint64) Span {
+	return Span{number << a.segmentHeight, (number + 1) << a.segmentHeight}
 }
 
-func (a *archive) lose(span Span) {
-	a.holes.set(span, true)
-	a.newHoles.Store(true)
-	a.log.Warn("part of the history is damaged on this node's disk, and will be fetched from its peers", "first", span.First, "end", span.End)
-}
+func (a *archive) segmentOf(position uint64) uint64 { return position >> a.segmentHeight }
 
-// leftover returns a bundle of a hole, if its file still has it.
-func (a *archive) leftover(number uint64) (*record, error) {
-	s, err := a.leftoverSlot(number)
-	if err != nil {
-		return nil, err
-	}
-	return a.loadAt(s, number)
-}
+// segments returns how many segments the archive reaches into.
+func (a *archive) segments() uint64 { return a.segmentOf(a.size.Load() + 1<<a.segmentHeight - 1) }
 
-func (a *archive) loadAt(s slot, number uint64) (*record, error) {
-	b := make([]byte, s.length)
-	if err := a.files.read(a.entriesFile(number), b, s.offset); err != nil {
-		return nil, err
-	}
-	return a.parseRecord(b, number)
-}
-
-// slot finds a bundle's record, without the index if need be.
-func (a *archive) slot(number uint64) (slot, error) {
-	s, err := a.storedSlot(number)
-	if errors.Is(err, errDamaged) {
-		return a.rebuiltSlot(number)
-	}
-	return s, err
-}
-
-func (a *archive) storedSlot(number uint64) (slot, error) {
-	var b [slotBytes]byte
-	if err := a.files.read(a.indexFile(number), b[:], a.slotOffset(number)); err != nil {
-		return slot{}, err
-	}
-	return parseSlot(b[:], number)
+// read returns the bundle of a position.
+func (a *archive) read(position uint64) (*pack.Bundle, error) {
+	return (&reader{archive: a}).bundle(position)
 }
 
 // cached is read for callers that may ask again at once.
-func (a *archive) cached(number uint64) (*record, error) {
-	place := &a.bundles[number%cachedBundles]
-	if stored := place.Load(); stored != nil && stored.number == number && !a.holes.has(a.span(number).First) {
+func (a *archive) cached(position uint64) (*pack.Bundle, error) {
+	place := &a.bundles[position>>a.BundleHeight%cachedBundles]
+	if stored := place.Load(); stored != nil && stored.First == a.bundleAround(position).First && !a.holes.has(position) {
 		return stored, nil
 	}
-	stored, err := a.read(number)
+	stored, err := a.read(position)
 	if err == nil {
 		place.Store(stored)
 	}
 	return stored, err
 }
 
-// waypoint returns the certificate kept with a bundle, or nil.
-func (a *archive) waypoint(number uint64) *entry.Certificate {
-	if s, err := a.slot(number); err != nil || !s.waypoint {
+// waypoint returns the certificate kept with the bundle of a position, or nil.
+func (a *archive) waypoint(position uint64) *entry.Certificate {
+	r := &reader{archive: a}
+	if f := r.holder(position); f == nil || !f.form.mayHaveWaypoint(r, f, position) {
 		return nil
 	}
-	stored, err := a.read(number)
+	stored, err := r.bundle(position)
 	if err != nil {
 		return nil
 	}
-	return stored.waypoint
+	return stored.Waypoint
 }
 
-// Node returns an archived node. If the index has lost it, it is computed from what lies below.
+// Node returns an archived node: from the outline, from a file that fits the tree, or from what lies below it.
 func (a *archive) Node(level int, index uint64) (merkle.Hash, error) {
-	if level < a.bundleHeight {
-		return a.nodeInBundle(level, index)
+	s := Subtree{Level: level, Index: index}
+	if level < a.BundleHeight {
+		stored, err := a.cached(s.First())
+		if err != nil {
+			return merkle.Hash{}, err
+		}
+		return pack.RootOf(stored.Entries[s.First()-stored.First:][:1<<level]), nil
 	}
-	if level < a.bundleHeight+cachedAbove {
-		return a.findNode(level, index)
+	if hash, ok := a.outline.get(s); ok {
+		return hash, nil
+	} else if s.End() > a.size.Load() {
+		return hash, ErrMissing
 	}
-	name := nodeName(level, index)
-	place := &a.nodes()[name%cachedNodes]
-	if node := place.Load(); node != nil && node.name == name {
-		return node.hash, nil
+	for _, f := range a.catalog.list(a.segmentOf(s.First())) {
+		if !f.served.Load() || !f.span.contains(spanOf(s)) {
+			continue
+		}
+		if hash, err := f.form.node(&reader{archive: a}, f, s); !errors.Is(err, errDamaged) {
+			return hash, err
+		} else if level == a.BundleHeight {
+			a.spoil(f, spanOf(s))
+		}
 	}
-	hash, err := a.findNode(level, index)
-	if err == nil {
-		place.Store(&cachedNode{name: name, hash: hash})
+	if level == a.BundleHeight {
+		return merkle.Hash{}, ErrMissing
 	}
-	return hash, err
-}
-
-func (a *archive) nodeInBundle(level int, index uint64) (merkle.Hash, error) {
-	first := index << level
-	stored, err := a.cached(first >> a.bundleHeight)
+	right, err := a.Node(level-1, 2*index+1) // first, since it fails at once if the node is due to be filled in
 	if err != nil {
 		return merkle.Hash{}, err
 	}
-	return merkle.RootOf(leafHashes(stored.entries[first&(1<<a.bundleHeight-1):][:1<<level])), nil
+	left, err := a.Node(level-1, 2*index)
+	return merkle.NodeHash(left, right), err
+}
+
+// hash is Node for callers that can do without it.
+func (a *archive) hash(s Subtree) (merkle.Hash, bool) {
+	hash, err := a.Node(s.Level, s.Index)
+	return hash, err == nil
 }

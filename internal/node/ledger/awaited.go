@@ -51,6 +51,7 @@ func (l *Ledger) returnToAwaited() error {
 	var holes spanSet
 	holes.spans.Store(&present.holes)
 	old.holes = holes.within(Span{End: old.stretch.First})
+	old.format, old.hashes = present.format, present.hashes
 	if err := l.bases.save(old); err != nil {
 		return err
 	}

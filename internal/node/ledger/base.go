@@ -9,11 +9,13 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/pack"
 )
 
 // base is a committed point from which a restart replays the log. All before its stretch is durable
 // in the archive, or in a hole.
 type base struct {
+	format      byte
 	generation  uint64 // counts saves
 	replayFrom  uint64 // the first frame that is still needed
 	synced      uint64 // the last frame that was synced when the base was saved
@@ -21,6 +23,7 @@ type base struct {
 	certificate *entry.Certificate
 	stretch     *Stretch
 	holes       []Span
+	hashes      pack.Hashes // of the outline
 }
 
 // tip is that of a log with no frame past the base.
@@ -28,15 +31,22 @@ func (b *base) tip() tip {
 	return tip{sequence: b.replayFrom - 1, size: b.stretch.End(), marks: b.marks, certificate: b.certificate}
 }
 
-const baseHeaderBytes = 1 + 4 // format, length
+const (
+	baseHeaderBytes = 1 + 4 // format, length
+	// baseFormat adds the hashes, and says that the archive is made of packs. Earlier releases refuse it.
+	baseFormat = 2
+)
 
 func (b *base) encode() []byte {
-	data := append(make([]byte, 0, 8192), format, 0, 0, 0, 0)
+	data := append(make([]byte, 0, 8192), b.format, 0, 0, 0, 0)
 	data = entry.AppendUint(entry.AppendUint(entry.AppendUint(data, b.generation), b.replayFrom), b.synced)
 	data = b.stretch.Append(appendOptional(b.marks.append(data), b.certificate))
 	data = entry.AppendUint(data, uint64(len(b.holes)))
 	for _, hole := range b.holes {
 		data = entry.AppendUint(entry.AppendUint(data, hole.First), hole.End)
+	}
+	if b.format == baseFormat {
+		data = appendSubtrees(data, b.hashes)
 	}
 	littleEndian.PutUint32(data[1:], uint32(len(data)+disk.ChecksumBytes))
 	return disk.Seal(data, 0, 0)
@@ -51,16 +61,19 @@ func parseBase(data []byte) (*base, error) {
 	if !ok || len(data) < baseHeaderBytes {
 		return nil, nil
 	}
-	if data[0] != format {
+	if data[0] != baseFormat && data[0] != oldFormat {
 		return nil, fmt.Errorf("it has format %d, which is unknown to this release: run a newer one", data[0])
 	}
 	r := entry.NewReader(data[baseHeaderBytes:])
 	b := &base{
-		generation: r.Uint(), replayFrom: r.Uint(), synced: r.Uint(),
+		format: data[0], generation: r.Uint(), replayFrom: r.Uint(), synced: r.Uint(),
 		marks: readMarks(&r), certificate: readOptional(&r), stretch: ReadStretch(&r),
 	}
 	for range r.Count(math.MaxInt32) {
 		b.holes = append(b.holes, Span{First: r.Uint(), End: r.Uint()})
+	}
+	if b.format == baseFormat {
+		b.hashes = readSubtrees(&r)
 	}
 	return b, r.Finish("base")
 }

@@ -7,7 +7,7 @@ import (
 	"tidewater.example/tidewater/entry"
 )
 
-// format is the version tag of everything that this package stores. Version 1 means CRC-32C and SHA-256.
+// format is the version tag of the log and of the roots. Version 1 means CRC-32C and SHA-256.
 const format = 1
 
 // littleEndian is the byte order of numbers with a fixed width.

@@ -8,12 +8,12 @@ import (
 	"math"
 	"path"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/merkle"
 )
@@ -90,8 +90,12 @@ func TestDamageToAnyFile(t *testing.T) {
 		case l.Stamp() != d.synced.stamp:
 			outcome = "behind its counter"
 		case !l.Whole():
-			outcome = "repaired"
-			fill(t, l, d.Ledger)
+			if _, err = l.Reclaim(everything); err != nil {
+				return err
+			} else if outcome = "mended alone"; !l.Whole() {
+				outcome = "repaired"
+				fill(t, l, d.Ledger)
+			}
 		}
 		outcomes[path.Ext(file)+" "+outcome]++
 		if outcome == "damaged" || outcome == "behind its counter" {
@@ -102,8 +106,8 @@ func TestDamageToAnyFile(t *testing.T) {
 		return nil
 	})
 	want := []string{
-		".base unharmed", ".entries repaired", ".index unharmed",
-		".log behind its counter", ".log damaged", ".log unharmed",
+		" unharmed", ".base unharmed", ".log behind its counter", ".log damaged", ".log unharmed",
+		".pack mended alone", ".pack repaired",
 	}
 	if got := slices.Sorted(maps.Keys(outcomes)); !slices.Equal(got, want) {
 		t.Fatalf("the outcomes were %v", outcomes)
@@ -148,49 +152,52 @@ func TestLossOfBothBasesIsDamage(t *testing.T) {
 }
 
 func TestBug30LostIndexIsRebuiltWithoutPeers(t *testing.T) {
-	memory := vfs.NewCrashableMem()
-	d := newDriver(t, 1, memory, Tiny())
-	d.grow(300)
-	must(t, d.Close())
-	before := contents(t, memory)
-	for file := range before {
-		if strings.HasSuffix(file, ".index") {
-			must(t, memory.Remove(file))
+	for name, harm := range map[string]func(data []byte, index int) []byte{
+		"zeroed":   func(data []byte, index int) []byte { clear(data[index:]); return data },
+		"cut off":  func(data []byte, index int) []byte { return data[:index] },
+		"one page": func(data []byte, index int) []byte { data[index+40]++; return data },
+	} {
+		d := newDriver(t, 1, vfs.NewMem(), Tiny())
+		d.grow(300)
+		must(t, errors.Join(d.moveBase(), d.Inspect(), d.Close(), d.fs.Remove(folder+"/"+rootsName)))
+		before := d.backup()
+		for path, data := range d.backup() {
+			index := 0
+			for h, ok := pack.ParseHeader(data); ok; h, ok = pack.ParseHeader(data[index:]) {
+				index += int(h.Length)
+			}
+			d.put(map[string][]byte{path: harm(data, index)})
 		}
-	}
-	d.open()
-	must(t, differs(d.Ledger, d.synced))
-	scrub(t, d.Ledger)
-	for file, data := range contents(t, memory) {
-		if strings.Contains(file, "archive") && !bytes.Equal(data, before[file]) {
-			t.Errorf("%s is not as it was", file)
+		d.open()
+		must(t, serves(d.Ledger, d.synced, true))
+		d.mendAlone()
+		if must(t, differs(d.Ledger, d.synced)); !maps.EqualFunc(before, d.backup(), bytes.Equal) {
+			t.Errorf("%s: the packs are not as they were", name)
 		}
-		delete(before, file)
-	}
-	if len(before) > 0 || !d.Whole() {
-		t.Fatalf("%d files were not rebuilt; the holes are %v", len(before), d.Missing())
 	}
 }
 
 // A bit can also flip in memory, before the checksum is taken.
-func TestBug31WrongHashUnderAGoodChecksumIsMended(t *testing.T) {
-	for _, node := range []struct {
-		level int
-		index uint64
-	}{{2, 0}, {2, 5}, {3, 2}, {4, 0}, {5, 1}, {6, 0}} {
-		d, peer := newDriver(t, 1, vfs.NewMem(), Tiny()), newDriver(t, 1, vfs.NewMem(), Tiny())
+func TestBug31WrongHashUnderAGoodChecksumIsNotKept(t *testing.T) {
+	for _, wrongEntry := range []bool{false, true} {
+		d := newDriver(t, 1, vfs.NewMem(), Tiny())
 		d.grow(150)
-		peer.grow(150)
 		d.reopen()
-		hash, err := d.Node(node.level, node.index)
-		must(t, err)
-		hash[3] ^= 4
-		number, offset := d.archive.nodePlace(node.level, node.index)
-		must(t, d.archive.files.write(d.archive.indexFile(number), appendNode(nil, node.level, node.index, hash), offset))
-		if serves(d.Ledger, d.now, false) == nil {
-			t.Fatalf("%v: the wrong hash does not show", node)
+		peer, flipped := d.twin(), false
+		must(t, errors.Join(d.fs.Remove(d.packAt(40).path), d.Inspect()))
+		_, err := d.archive.store(Span{32, 64}, peer, func(position uint64) (*pack.Bundle, error) {
+			b, err := peer.archive.read(position)
+			if position == 40 && !flipped && wrongEntry {
+				b.Entries[1][3], flipped = b.Entries[1][3]^4, true
+			} else if position == 40 && !flipped {
+				b.Root[20], flipped = b.Root[20]^4, true
+			}
+			return b, err
+		}, nil)
+		if must(t, err); (serves(d.Ledger, d.now, false) != nil) != wrongEntry {
+			t.Fatalf("a wrong entry is %t, and it serves: %v", wrongEntry, serves(d.Ledger, d.now, false))
 		}
-		scrub(t, d.Ledger)
+		d.mendAlone()
 		fill(t, d.Ledger, peer.Ledger)
 		must(t, serves(d.Ledger, d.now, false))
 	}
@@ -241,7 +248,7 @@ func TestHistoryIsReclaimedAfterTheLossOfBothBases(t *testing.T) {
 	must(t, err)
 	proof, err := merkle.ProveConsistency(source, gap.End(), d.Size())
 	must(t, errors.Join(err, d.Fill(gap, d.Size(), proof)))
-	if scrub(t, d.Ledger); !d.Damaged() || !d.Whole() {
+	if d.mendAlone(); !d.Damaged() || !d.Whole() {
 		t.Fatalf("damaged is %t, and the holes are %v", d.Damaged(), d.Missing())
 	}
 	d.grow(200)

@@ -106,7 +106,7 @@ func TestFailedSyncsAndRestartsLoseNothing(t *testing.T) {
 			for range d.random.IntN(60) {
 				must(t, d.step())
 			}
-			fs.Refuse = ofKind([]string{"", ".base", "1.base", "2.base", ".log", ".entries", ".index"}[d.random.IntN(7)])
+			fs.Refuse = ofKind([]string{"", ".base", "1.base", "2.base", ".log", draftSuffix, rootsName + ".new"}[d.random.IntN(7)])
 			for range d.random.IntN(60) {
 				if d.step() != nil {
 					break
@@ -155,21 +155,22 @@ func joined(t *testing.T) (d, peer *driver, fs *disktest.PageCache) {
 
 func TestHistoryWhoseSyncFailedIsWrittenAgainBeforeItCounts(t *testing.T) {
 	d, peer, fs := joined(t)
-	fs.Refuse = ofKind(".entries")
+	fs.Refuse = ofKind(draftSuffix)
 	if d.fillPiece(peer, d.Missing()[0]) == nil {
 		t.Fatal("history was stored on a disk that refuses it")
 	}
-	for range 4 { // Each start gets as far as the next file.
+	for range 4 {
 		_ = d.Close()
 		d.open()
-		_, _ = d.Check(Span{0, math.MaxUint64}, math.MaxInt)
+		if _, _ = d.Reclaim(everything); d.Whole() {
+			t.Fatal("history counts on a disk that refuses it")
+		}
 	}
 	_ = d.Close()
 	fs.Refuse = nil
 	d.open()
-	if scrub(t, d.Ledger); !d.Whole() {
-		t.Fatalf("the holes are %v", d.Missing())
-	}
+	fill(t, d.Ledger, peer.Ledger)
+	d.mendAlone()
 	d.cutPower(fs)
 	must(t, serves(d.Ledger, peer.now, false))
 }

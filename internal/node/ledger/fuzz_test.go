@@ -28,6 +28,8 @@ func FuzzFiles(f *testing.F) {
 		l, err := Open(fs, folder, Tiny())
 		must(t, err)
 		scrub(t, l)
+		_, err = l.Reclaim(everything)
+		must(t, err)
 		must(t, serves(l, d.synced, true))
 	})
 }
@@ -54,14 +56,17 @@ func FuzzParsers(f *testing.F) {
 		if parsed, err := parseFrame(1000, data); err == nil && !bytes.HasPrefix(data, parsed.appendPayload(nil)) {
 			t.Fatal("a frame has two encodings")
 		}
-		header := littleEndian.AppendUint32([]byte{format}, uint32(baseHeaderBytes+len(data)+disk.ChecksumBytes))
-		sealed := disk.Seal(append(header, data...), 0, 0)
-		if b, err := parseBase(sealed); err == nil && !bytes.Equal(b.encode(), sealed) {
-			t.Fatal("a base has two encodings")
+		for _, version := range []byte{oldFormat, baseFormat} {
+			header := littleEndian.AppendUint32([]byte{version}, uint32(baseHeaderBytes+len(data)+disk.ChecksumBytes))
+			sealed := disk.Seal(append(header, data...), 0, 0)
+			if b, err := parseBase(sealed); err == nil && !bytes.Equal(b.encode(), sealed) {
+				t.Fatal("a base has two encodings")
+			}
 		}
-		sealed = disk.Seal(append(record{}.append(nil)[:recordHeaderBytes], data...), recordHeaderBytes, 0)
-		if parsed, err := d.archive.parseRecord(sealed, 0); err == nil && len(parsed.entries) != 4 {
+		header := disk.Seal(littleEndian.AppendUint32(littleEndian.AppendUint64([]byte{oldFormat}, 0), 100), 0, 0)
+		if parsed, err := d.archive.parseOldRecord(disk.Seal(append(header, data...), len(header), 0), 0); err == nil && len(parsed.Entries) != 4 {
 			t.Fatal("a bundle has the wrong length")
 		}
+		d.archive.parseName(string(data))
 	})
 }

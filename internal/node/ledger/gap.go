@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -72,17 +73,25 @@ func (l *Ledger) Patch(entries [][]byte) error {
 	return l.patch(entries[l.gap.kept-span.First:])
 }
 
-// PatchFromArchive is Patch with the archive's own records. Those past the base do not count, but have often reached
-// the disk. It is for the ordered goroutine.
+// PatchFromArchive is Patch with the records in the archive's own files. Those past the base do not count, but have
+// often reached the disk. It is for the ordered goroutine.
 func (l *Ledger) PatchFromArchive() error {
 	span, _ := l.Gap()
+	r := &reader{archive: l.archive}
 	var entries [][]byte
 	for position := span.First; position < span.End; position += l.BundleEntries() {
-		stored, err := l.archive.load(position >> l.options.BundleHeight)
-		if err != nil {
-			return err
+		var stored *pack.Bundle
+		for _, f := range r.catalog.list(r.segmentOf(position)) {
+			if stored != nil || !f.span.has(position) {
+				continue
+			} else if found, err := r.scanned(f); err == nil {
+				stored, _ = r.foundBundle(f, found, position)
+			}
 		}
-		entries = append(entries, stored.entries[:min(l.BundleEntries(), span.End-position)]...)
+		if stored == nil {
+			return ErrMissing
+		}
+		entries = append(entries, stored.Entries[:min(l.BundleEntries(), span.End-position)]...)
 	}
 	return l.Patch(entries)
 }

@@ -144,7 +144,7 @@ func TestAGapThatIsGivenUpCostsTheStamp(t *testing.T) {
 func TestAnUnreadablePageIsDamage(t *testing.T) {
 	d, memory := crashedWithTail(t)
 	peer, _ := crashedWithTail(t)
-	for path, data := range contents(t, memory) {
+	for path, data := range contents(t, memory.CrashClone(vfs.CrashCloneCfg{})) {
 		for offset := int64(0); offset < int64(len(data)); offset += disk.PageBytes {
 			fs := &disktest.BadPages{FS: memory.CrashClone(vfs.CrashCloneCfg{})}
 			fs.Lose(path, offset, offset+1)
@@ -155,8 +155,8 @@ func TestAnUnreadablePageIsDamage(t *testing.T) {
 			if filepath.Ext(path) != logSuffix {
 				must(t, differs(l, d.synced))
 			}
-			must(t, errors.Join(l.Write(l.Cut(platform.Stamp{Start: 2, Sync: 1})), l.Close()))
-			if filepath.Ext(path) != ".entries" && fs.Lost() > 0 { // Fetched records go elsewhere.
+			must(t, errors.Join(l.Write(l.Cut(platform.Stamp{Start: 2, Sync: 1})), l.moveBase(), l.Inspect(), l.Close()))
+			if fs.Lost() > 0 {
 				t.Errorf("%s still cannot be read at %d", path, offset)
 			}
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -9,6 +10,39 @@ import (
 
 // Span is the positions from First up to, but without, End.
 type Span struct{ First, End uint64 }
+
+func (s Span) has(position uint64) bool { return s.First <= position && position < s.End }
+func (s Span) contains(inner Span) bool { return s.First <= inner.First && inner.End <= s.End }
+
+// clip returns the part of a span within another. If there is none, its End is not above its First.
+func (s Span) clip(to Span) Span { return Span{max(s.First, to.First), min(s.End, to.End)} }
+
+// cut cuts a span at the multiples of 2^height.
+func (s Span) cut(height int) (pieces []Span) {
+	for s.First < s.End {
+		end := min(s.End, (s.First>>height+1)<<height)
+		pieces, s.First = append(pieces, Span{s.First, end}), end
+	}
+	return pieces
+}
+
+// without returns what is left of some spans after others are taken out. Both are ascending, and do not overlap.
+func without(spans, others []Span) (left []Span) {
+	for _, s := range spans {
+		for _, other := range others {
+			if other.First < s.End && s.First < other.End {
+				if s.First < other.First {
+					left = append(left, Span{s.First, other.First})
+				}
+				s.First = other.End
+			}
+		}
+		if s.First < s.End {
+			left = append(left, s)
+		}
+	}
+	return left
+}
 
 // holes is the set of archived positions that the node lacks. Holes begin and end at bundle boundaries.
 type holes struct {
@@ -47,7 +81,7 @@ func (h *spanSet) has(position uint64) bool {
 // within returns the part of the set that lies in a span.
 func (h *spanSet) within(span Span) (parts []Span) {
 	for _, s := range h.list() {
-		if s = (Span{max(s.First, span.First), min(s.End, span.End)}); s.First < s.End {
+		if s = s.clip(span); s.First < s.End {
 			parts = append(parts, s)
 		}
 	}
@@ -56,29 +90,27 @@ func (h *spanSet) within(span Span) (parts []Span) {
 
 // set adds a span, or takes it out.
 func (h *spanSet) set(span Span, add bool) {
+	if add {
+		h.replace(span, []Span{span})
+	} else {
+		h.replace(span, nil)
+	}
+}
+
+// replace makes the set hold just some ascending parts of a span. Readers see it before or after.
+func (h *spanSet) replace(span Span, parts []Span) {
 	if span.First >= span.End {
 		return
 	}
 	h.change.Lock()
 	defer h.change.Unlock()
-	var before, after []Span
-	for _, s := range h.list() {
-		if s.First < span.First {
-			before = append(before, Span{s.First, min(s.End, span.First)})
-		}
-		if s.End > span.End {
-			after = append(after, Span{max(s.First, span.End), s.End})
+	var spans []Span
+	for _, s := range slices.Concat(h.within(Span{End: span.First}), parts, h.within(Span{span.End, math.MaxUint64})) {
+		if last := len(spans) - 1; last >= 0 && spans[last].End == s.First {
+			spans[last].End = s.End
+		} else {
+			spans = append(spans, s)
 		}
 	}
-	if add {
-		if last := len(before) - 1; last >= 0 && before[last].End == span.First {
-			span.First, before = before[last].First, before[:last]
-		}
-		if len(after) > 0 && after[0].First == span.End {
-			span.End, after = after[0].End, after[1:]
-		}
-		before = append(before, span)
-	}
-	spans := slices.Concat(before, after)
 	h.spans.Store(&spans)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -15,11 +14,15 @@ import (
 
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
 )
 
-func archivePath(first uint64, index bool) string {
-	return folder + "/archive/" + fileKey{first, index}.name()
+// overwrite durably zeroes some bytes of a file.
+func (d *driver) overwrite(f *file, offset int64, length int) {
+	opened, err := d.fs.OpenReadWrite(f.path, vfs.WriteCategoryUnspecified)
+	must(d.t, err)
+	must(d.t, errors.Join(disk.Overwrite(opened, make([]byte, length), offset), opened.Close()))
 }
 
 // twins returns two ledgers with the same entries. The first is in a real folder, whose pages can be lost.
@@ -34,10 +37,7 @@ func twins(t *testing.T, size uint64) (d, peer *driver, fs *disktest.BadPages) {
 
 func TestALostFileIsOneHole(t *testing.T) {
 	for name, harm := range map[string]func(fs *disktest.BadPages, path string) error{
-		"removed": func(_ *disktest.BadPages, path string) error { return os.Remove(path) },
-		"removed with its index": func(_ *disktest.BadPages, path string) error {
-			return errors.Join(os.Remove(path), os.Remove(path[:len(path)-len("entries")]+"index"))
-		},
+		"removed":   func(_ *disktest.BadPages, path string) error { return os.Remove(path) },
 		"emptied":   func(_ *disktest.BadPages, path string) error { return os.Truncate(path, 0) },
 		"cut short": func(_ *disktest.BadPages, path string) error { return os.Truncate(path, 10) },
 		"replaced":  func(fs *disktest.BadPages, path string) error { return disk.ReplaceFile(fs, path, make([]byte, 9000)) },
@@ -50,12 +50,14 @@ func TestALostFileIsOneHole(t *testing.T) {
 		},
 	} {
 		for _, running := range []bool{false, true} {
-			for _, first := range []uint64{0, 64, 128} { // the last is the file that is being written
+			for _, first := range []uint64{0, 64, 128} { // the last is in no full pack
 				d, peer, fs := twins(t, 150)
-				if d.reopen(); !running {
+				d.reopen()
+				lost := d.packAt(first)
+				if !running {
 					must(t, d.Close())
 				}
-				must(t, harm(fs, archivePath(first, false)))
+				must(t, harm(fs, lost.path))
 				if running {
 					if name == "unreadable" { // Its size is right, so it takes a reader or the scrub.
 						_, _ = d.Entry(first)
@@ -64,7 +66,7 @@ func TestALostFileIsOneHole(t *testing.T) {
 				} else {
 					d.open()
 				}
-				if want := []Span{{first, min(first+32, d.Archived())}}; !slices.Equal(d.Missing(), want) {
+				if want := []Span{lost.span}; !slices.Equal(d.Missing(), want) {
 					t.Fatalf("%s, running %t: the holes are %v, want %v", name, running, d.Missing(), want)
 				}
 				d.grow(200)
@@ -74,8 +76,8 @@ func TestALostFileIsOneHole(t *testing.T) {
 				if err := differs(d.Ledger, d.synced); err != nil || !d.Whole() {
 					t.Fatalf("%s, running %t, file %d: %v, with holes %v", name, running, first, err, d.Missing())
 				}
-				if aside, _ := filepath.Glob(folder + "/archive/*" + disk.SetAsideSuffix); len(aside) > 0 {
-					t.Fatalf("%v is left", aside)
+				if d.checkMigrated(); fs.Lost() > 0 {
+					t.Fatal("the unreadable file is left")
 				}
 				must(t, d.Close())
 			}
@@ -87,45 +89,37 @@ func TestARunningLedgerInspectsItself(t *testing.T) {
 	d, _, _ := twins(t, 100)
 	d.options.Inline = false
 	d.reopen()
-	must(t, errors.Join(os.Remove(archivePath(32, false)), os.Remove(archivePath(0, true))))
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		if _, err := os.Stat(archivePath(0, true)); err == nil && slices.Equal(d.Missing(), []Span{{32, 64}}) {
-			break
-		} else if time.Now().After(deadline) {
-			t.Fatalf("the holes are %v, and the index: %v", d.Missing(), err)
+	old := d.backup()
+	await := func(what string, done func() bool) {
+		for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("%s has not happened: the holes are %v, and the files %v", what, d.Missing(), d.archiveFiles())
+			}
 		}
 	}
+	must(t, os.Remove(d.packAt(32).path))
+	await("the hole", func() bool { return slices.Equal(d.Missing(), []Span{{32, 64}}) })
+	d.put(old)
+	d.grow(140)
+	await("the merge", func() bool {
+		_, err := d.Reclaim(everything)
+		must(t, err)
+		return d.Whole() && d.packAt(96) != nil && d.packAt(96).span == Span{96, 128} && d.Archived() == d.lastBundle(d.Size())
+	})
 	must(t, d.Close())
 }
 
-func TestAWriteDoesNotHideThatAFileWasCutShort(t *testing.T) {
-	d, _, _ := twins(t, 75)
-	d.reopen()
-	d.grow(84)
-	must(t, errors.Join(d.moveBase(), os.Truncate(archivePath(64, false), 10)))
-	lost := Span{64, d.Archived()}
-	d.grow(91)
-	must(t, errors.Join(d.moveBase(), d.Inspect()))
-	if !slices.Equal(d.Missing(), []Span{lost}) {
-		t.Fatalf("the holes are %v, want %v", d.Missing(), lost)
-	}
-}
-
-func TestAHalfFilledFileIsNotWholeAfterACrash(t *testing.T) {
+func TestAHalfFilledHoleIsNotWholeAfterACrash(t *testing.T) {
 	memory := vfs.NewCrashableMem()
-	d, peer := newDriver(t, 1, memory, Tiny()), newDriver(t, 1, vfs.NewMem(), Tiny())
+	d := newDriver(t, 1, memory, Tiny())
 	d.grow(100)
-	peer.grow(100)
-	must(t, errors.Join(d.Close(), memory.Remove(archivePath(32, false))))
+	must(t, errors.Join(d.Close(), memory.Remove(d.packAt(32).path)))
 	d.open()
-	s, err := peer.Extract(Span{48, 64}, math.MaxInt)
-	must(t, err)
-	proof, err := merkle.ProveConsistency(peer, s.End(), d.Size())
-	must(t, errors.Join(err, d.Fill(s, d.Size(), proof), d.archive.files.sync()))
+	must(t, d.fillPiece(d.twin(), Span{48, 64}))
 	l, err := Open(memory.CrashClone(vfs.CrashCloneCfg{}), folder, Tiny())
 	must(t, err)
-	if !l.archive.holes.has(32) {
-		t.Fatalf("the holes are %v", l.Missing())
+	if _, err := l.Reclaim(everything); err != nil || !slices.Equal(l.Missing(), []Span{{32, 48}}) {
+		t.Fatalf("the holes are %v (%v)", l.Missing(), err)
 	}
 }
 
@@ -140,8 +134,7 @@ func TestTroubleWithTheProcessIsNoHole(t *testing.T) {
 		})), Tiny())
 		d.grow(100)
 		d.reopen()
-		must(t, d.archive.files.close())
-		clear(d.archive.files.open)
+		must(t, d.archive.handles.close())
 		failing = true
 		if _, err := d.Entry(0); !errors.Is(err, cause) || !d.Whole() {
 			t.Fatalf("%v gave %v, and the holes %v", cause, err, d.Missing())
@@ -155,12 +148,12 @@ func TestRecordsAreFoundPastADamagedHeader(t *testing.T) {
 	d := newDriver(t, 1, vfs.NewMem(), Tiny())
 	d.grow(100)
 	d.reopen()
-	header, err := d.archive.storedSlot(1)
-	must(t, err)
-	must(t, d.archive.files.write(fileKey{}, make([]byte, recordHeaderBytes), header.offset))
-	must(t, d.archive.files.write(fileKey{index: true}, make([]byte, d.archive.slotOffset(7)-d.archive.slotOffset(4)), d.archive.slotOffset(4)))
+	f := d.packAt(0)
+	first, _ := pack.ParseHeader(d.backup()[f.path])
+	d.overwrite(f, int64(first.Length), pack.HeaderBytes)
+	d.overwrite(f, f.size-100, 100)
 	d.reopen()
-	if scrub(t, d.Ledger); !slices.Equal(d.Missing(), []Span{{4, 8}}) {
+	if d.mendAlone(); !slices.Equal(d.Missing(), []Span{{4, 8}}) {
 		t.Fatalf("the holes are %v", d.Missing())
 	}
 }
@@ -173,7 +166,7 @@ func TestFillKeepsWhatMayBeReclaimed(t *testing.T) {
 	must(t, err)
 	proof, err := merkle.ProveConsistency(peer, s.End(), d.Size())
 	must(t, errors.Join(err, d.Fill(s, d.Size(), proof)))
-	if scrub(t, d.Ledger); !d.Whole() {
+	if d.mendAlone(); !d.Whole() {
 		t.Fatalf("the holes are %v", d.Missing())
 	}
 }

@@ -3,7 +3,7 @@
 // An entry passes through three places. The window holds the newest entries in memory. The log makes
 // them durable, with the election vote, the stamp and the newest certificate, in one write and one
 // sync on files that are used again and again. Once they are committed, a background task copies them
-// to the archive and moves the base, the point from which a restart replays the log. So only the log
+// to a pack of the archive and moves the base, the point from which a restart replays the log. So only the log
 // is ever truncated, and only the archive can have holes. docs/storage.md gives the formats.
 //
 // Three kinds of goroutine use a Ledger, and each method says which it is for: the one ordered
@@ -60,9 +60,12 @@ type Ledger struct {
 	cutCertificate *entry.Certificate
 
 	upkeep       sync.Mutex // held while the archive or the base is written, and guards the next three
-	sinceBase    int        // bytes filled in since the base was saved
-	spoiledFills int        // in a row that the disk has not given back
+	drafts       []*draft   // the packs that follow the archive's end, one for each segment
+	draftsSeen   int        // by how many inspections
 	checkedFrame uint64     // where the check of the log goes on
+
+	tidying, reclaiming sync.Mutex
+	sinceBase           atomic.Int64 // bytes filled in since the base was saved
 
 	secured    atomic.Uint64         // the archive's size when the base was saved; the window holds all that follows
 	wreck      atomic.Pointer[wreck] // it changes under the upkeep lock
@@ -257,7 +260,11 @@ func (l *Ledger) Write(batches ...*Batch) error {
 	case err != nil:
 		return l.fail(err)
 	case needs == upkeepOverdue || needs == upkeepDue && l.options.Inline:
-		return l.keepUp()
+		if err := l.keepUp(); err != nil || !l.options.Inline {
+			return err
+		}
+		_ = l.tidy() // Only a failure to write concerns the caller.
+		return l.failed()
 	case needs == upkeepDue:
 		l.due.Raise()
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,8 +27,6 @@ func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 			return nil, err
 		}
 		return Open(fs, dir, options)
-	} else if err == nil {
-		err = l.inspectAll()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the ledger in %s: %w", dir, err), l.closeFiles())
@@ -38,29 +37,32 @@ func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 				_ = l.keepUp() // The next Write reports the failure.
 			}
 		})
-		l.background.Go(l.keepInspecting)
+		l.background.Go(func() { l.repeat(l.Inspect, "the ledger's files could not be checked") })
+		l.background.Go(func() { l.repeat(l.tidy, "the archive's packs could not be merged") })
 	}
 	return l, nil
 }
 
 func newLedger(fs vfs.FS, dir string, options Options) *Ledger {
-	return &Ledger{
+	l := &Ledger{
 		options: options, bases: &baseFiles{}, due: wake.New(), closing: make(chan struct{}),
-		inspector: inspector{sizes: map[uint64][2]int64{}},
-		log:       &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
+		log: &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
 	}
+	l.archive.fail, l.archive.draftName = l.fail, rand.Uint64
+	return l
 }
 
-func (l *Ledger) keepInspecting() {
+// repeat does a task after each inspectPeriod, until the ledger is closed.
+func (l *Ledger) repeat(task func() error, complaint string) {
 	for failing := false; ; {
 		select {
 		case <-l.closing:
 			return
 		case <-time.After(inspectPeriod):
 		}
-		err := l.Inspect()
-		if err != nil && !failing && l.failed() == nil {
-			l.options.Log.Warn("the ledger's files could not be checked", "cause", err)
+		err := task()
+		if err != nil && !failing && l.failed() == nil && !errors.Is(err, errClosing) {
+			l.options.Log.Warn(complaint, "cause", err)
 		}
 		failing = err != nil
 	}
@@ -74,7 +76,7 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 		return err
 	}
 	// This syncs dir, and so the names of the files in it.
-	if err := disk.MakeDir(fs, l.archive.files.dir); err != nil {
+	if err := disk.MakeDir(fs, l.archive.dir); err != nil {
 		return err
 	}
 	if err := l.returnToAwaited(); err != nil {
@@ -82,13 +84,20 @@ func (l *Ledger) load(fs vfs.FS, dir string) error {
 	}
 	b, baseless := l.bases.last, l.bases.last == nil
 	if baseless {
-		b = &base{replayFrom: 1, stretch: &Stretch{}}
+		b = &base{format: baseFormat, replayFrom: 1, stretch: &Stretch{}}
 	}
 	found, intact, matches, err := l.loadLog(b, baseless)
 	if err != nil {
 		return err
 	}
-	l.bases.last, l.archive.logged = b, l.Committed()
+	l.bases.last = b
+	if l.options.Inline { // so that runs repeat
+		l.archive.draftName = rand.New(rand.NewPCG(b.generation, l.Size())).Uint64
+	}
+	// Whatever follows may save a base, and with it the holes.
+	if err := l.archive.load(b, dir); err != nil {
+		return err
+	}
 	if intact && matches {
 		l.begin(l.log.tip.marks)
 		if baseless {
@@ -162,6 +171,8 @@ func (l *Ledger) replay(b *base) (matches bool, err error) {
 	l.archive.size.Store(w.first)
 	l.secured.Store(w.first)
 	l.archive.holes.spans.Store(&b.holes)
+	l.archive.outline.add(b.hashes)
+	l.archive.outline.add(outlineOf(w, Span{w.first, w.first}))
 	for _, data := range b.stretch.Entries {
 		l.windowCost += cost(data)
 	}
@@ -260,7 +271,7 @@ func (l *Ledger) saveWindow() error {
 		return nil
 	}
 	for segment := l.window.Load().first >> l.options.SegmentHeight; segment < l.archive.segments(); segment++ {
-		if _, err := l.inspect(segment); err != nil {
+		if err := l.archive.inspect(segment); err != nil {
 			return err
 		}
 	}
@@ -268,5 +279,6 @@ func (l *Ledger) saveWindow() error {
 }
 
 func (l *Ledger) closeFiles() error {
-	return errors.Join(l.log.close(), l.bases.close(), l.archive.files.close())
+	l.leaveDrafts()
+	return errors.Join(l.log.close(), l.bases.close(), l.archive.handles.close())
 }

@@ -3,6 +3,8 @@ package ledger
 import (
 	"cmp"
 	"log/slog"
+
+	"tidewater.example/tidewater/internal/node/pack"
 )
 
 // Options tune a ledger. The zero value is right for a node.
@@ -19,20 +21,23 @@ type Options struct {
 	// A certificate is kept as a waypoint once this many entries, by their Weight, or bytes follow the last one. A message
 	// to a lagging node should reach the next, or that node cannot commit what it holds.
 	WaypointEntries, WaypointBytes int
+	// SmallPacks is how many packs under an eighth of LogBytes a segment may have before neighbours are merged.
+	SmallPacks int
 
 	// The rest is part of the stored format, and must be the same at every Open and on every node.
 
 	// BlockBytes is the size of a log block.
 	BlockBytes int
-	// A bundle holds 2^BundleHeight entries, and a segment 2^SegmentHeight.
-	BundleHeight, SegmentHeight int
+	// A bundle holds 2^BundleHeight entries, a page of a pack's index describes 2^PageHeight, and a segment,
+	// which is the range of a full pack, has 2^SegmentHeight.
+	BundleHeight, PageHeight, SegmentHeight int
 }
 
 // Tiny returns options under which a few dozen entries reach every path of the code.
 func Tiny() Options {
 	return Options{
-		Inline: true, LogBytes: 4096, RecentBytes: 2048, WaypointEntries: 8,
-		BlockBytes: 256, BundleHeight: 2, SegmentHeight: 5,
+		Inline: true, LogBytes: 4096, RecentBytes: 2048, WaypointEntries: 8, SmallPacks: 3,
+		BlockBytes: 256, BundleHeight: 2, PageHeight: 4, SegmentHeight: 5,
 	}
 }
 
@@ -43,7 +48,9 @@ func (o Options) withDefaults() Options {
 	o.WaypointEntries = cmp.Or(o.WaypointEntries, 1024)
 	o.WaypointBytes = cmp.Or(o.WaypointBytes, 192<<10)
 	o.BlockBytes = cmp.Or(o.BlockBytes, 4096)
-	o.BundleHeight = cmp.Or(o.BundleHeight, 5)
+	o.BundleHeight = cmp.Or(o.BundleHeight, pack.Standard.BundleHeight)
+	o.PageHeight = cmp.Or(o.PageHeight, pack.Standard.PageHeight)
+	o.SmallPacks = cmp.Or(o.SmallPacks, 64)
 	o.SegmentHeight = cmp.Or(o.SegmentHeight, 18)
 	return o
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"math"
 	"os"
 	"strings"
 	"testing"
@@ -24,78 +23,13 @@ func moveAway(t *testing.T, patterns ...string) (putBack func()) {
 	}
 }
 
-// mendAlone does what a node does about its holes when no peer can help.
-func (d *driver) mendAlone() {
-	for range 2 {
-		must(d.t, errors.Join(d.Inspect(), d.FindStrays(), d.UseRemnants()))
-		scrub(d.t, d.Ledger)
-	}
-	must(d.t, d.UseRemnants())
-}
-
-func TestAnArchiveFileThatIsPutBackCostsNoLaterEntry(t *testing.T) {
-	for _, moved := range [][]string{{"archive/*.entries"}, {"archive/*.entries", "archive/*.index"}} {
-		for _, size := range []uint64{0, 58, 150} { // no new entry, some in the same file, and some in later files
-			for _, running := range []bool{false, true} {
-				d, _, _ := twins(t, 38)
-				d.reopen()
-				d.grow(48)
-				must(t, d.closeFiles())
-				putBack := moveAway(t, moved...)
-				d.open()
-				must(t, d.Inspect())
-				d.grow(size)
-				if d.reopen(); running {
-					d.grow(d.Size() + 1)
-					putBack()
-					d.mendAlone()
-					d.reopen()
-				} else {
-					must(t, d.Close())
-					putBack()
-					d.open()
-				}
-				d.mendAlone()
-				if err := differs(d.Ledger, d.synced); err != nil || !d.Whole() {
-					t.Fatalf("%v, size %d, running %t: the holes are %v: %v", moved, size, running, d.Missing(), err)
-				}
-				eachFile(t, "*"+missedSuffix, os.Remove)
-				must(t, d.UseRemnants())
-				eachFile(t, "*", func(path string) error {
-					if strings.HasSuffix(path, remnantSuffix) {
-						t.Errorf("%s outlasts the holes and the note", path)
-					}
-					return nil
-				})
-				must(t, d.Close())
-			}
-		}
-	}
-}
-
-// The new file can be overwritten in place, so that the hole closes before the next one is noticed.
-func TestARemnantStaysUntilTheArchiveGivesItsEntriesBack(t *testing.T) {
-	d, _, _ := twins(t, 38)
-	must(t, d.Close())
-	old, err := os.ReadFile(archivePath(32, false))
-	must(t, errors.Join(err, os.Remove(archivePath(32, false))))
-	d.open()
-	d.grow(58)
-	d.reopen()
-	must(t, os.WriteFile(archivePath(32, false), old, 0o600))
-	_, err = d.Check(d.Missing()[0], math.MaxInt)
-	must(t, errors.Join(err, d.UseRemnants()))
-	d.mendAlone()
-	must(t, errors.Join(differs(d.Ledger, d.synced), d.Close()))
-}
-
 func TestAHoleDoesNotGiveUpAMissingLog(t *testing.T) {
 	for _, filled := range []bool{false, true} {
 		d, peer, _ := twins(t, 70)
 		d.reopen()
 		d.withTail()
 		must(t, d.closeFiles())
-		putBack := moveAway(t, "*.log", "archive/*.entries")
+		putBack := moveAway(t, "*.log", "archive/*.pack")
 		l, err := Open(vfs.Default, folder, Tiny())
 		must(t, err)
 		if must(t, l.Inspect()); filled {

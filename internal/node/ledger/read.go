@@ -42,11 +42,11 @@ func (l *Ledger) Entry(position uint64) ([]byte, error) {
 	if position >= w.first {
 		return w.entry(position), nil
 	}
-	stored, err := l.archive.cached(position >> w.height)
+	stored, err := l.archive.cached(position)
 	if err != nil {
 		return nil, err
 	}
-	return stored.entries[position&(1<<w.height-1)], nil
+	return stored.Entries[position&(1<<w.height-1)], nil
 }
 
 // Recent is Read from memory alone, which holds all that is uncommitted or unsynced and a few seconds
@@ -102,11 +102,11 @@ func (l *Ledger) run(w *window, position, end uint64) ([][]byte, error) {
 		b, _ := w.locate(position)
 		return b.entries[slot:stop], nil
 	}
-	stored, err := l.archive.read(position >> w.height)
+	stored, err := l.archive.read(position)
 	if err != nil {
 		return nil, err
 	}
-	return stored.entries[slot:stop], nil
+	return stored.Entries[slot:stop], nil
 }
 
 // wholeUnits drops a last unit that is cut short.
@@ -137,7 +137,7 @@ func (l *Ledger) Waypoint(after uint64) *entry.Certificate {
 		} else if hole, ok := l.archive.holes.at(position); ok {
 			number = min(hole.End, w.first)>>w.height - 1
 		} else {
-			c = l.archive.waypoint(number)
+			c = l.archive.waypoint(position)
 		}
 		if c != nil && c.Size > after {
 			return c

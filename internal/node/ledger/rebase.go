@@ -9,7 +9,8 @@ import (
 
 // Rebase makes a closed ledger go on from the end of a stretch that Base made on another node, and
 // that the caller has verified to be committed. What lies between the archive and the stretch becomes
-// a hole, and what the log held of it a remnant. The term, the vote and the stamp stay. A ledger that holds
+// a hole. The node may have signed entries of it, and be one of the few that hold them, so the whole bundles of
+// those are kept as drafts until they can be checked. The term, the vote and the stamp stay. A ledger that holds
 // that point already keeps all its entries, since it may have vouched for later ones. A crash leaves the old
 // ledger or the new.
 func Rebase(fs vfs.FS, dir string, options Options, s *Stretch) error {
@@ -45,11 +46,10 @@ func (l *Ledger) rebase(s *Stretch) error {
 	case s.End() <= l.Committed():
 		return errors.Join(fmt.Errorf("the snapshot at %d is not part of this node's committed history", s.End()), err)
 	}
-	edge := newWindow(l.options.BundleHeight, s.First, s.Edge)
-	if err := errors.Join(l.archiveBefore(l.Committed()), l.archive.storeEdge(edge)); err != nil {
+	if err := l.archiveBefore(l.Committed()); err != nil {
 		return err
 	}
-	if err := l.keepUnarchived(); err != nil {
+	if err := l.archive.keepUnproved(l.window.Load(), Span{l.Archived(), l.archive.bundleAround(l.Size()).First}); err != nil {
 		return err
 	}
 	l.archive.holes.set(Span{l.Archived(), s.First}, true)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/pack"
 )
 
 // onlyLogged commits entries and does no upkeep, so they are in the log alone.
@@ -24,11 +25,11 @@ func (d *driver) onlyLogged() {
 	d.batches, d.synced = nil, d.now.clone()
 }
 
-// freshlyArchived adds entries that are in the archive, and in the log too. It returns the first bundle of them.
+// freshlyArchived adds entries that are in a draft, and in the log too. It returns the first bundle of them.
 func (d *driver) freshlyArchived() Span {
 	first := d.Archived()
 	d.onlyLogged()
-	must(d.t, errors.Join(d.archiveBefore(d.Size()), d.archive.files.sync()))
+	must(d.t, d.draftBefore(d.Size()))
 	return Span{first, first + d.BundleEntries()}
 }
 
@@ -42,9 +43,9 @@ func TestTheLogIsNotReleasedForADamagedArchive(t *testing.T) {
 			for _, stopped := range []bool{true, false} {
 				d, _, _ := twins(t, 0)
 				d.freshlyArchived()
-				must(t, harm(archivePath(0, false)))
+				must(t, harm(d.drafts[0].path()))
 				if noticed {
-					scrub(t, d.Ledger)
+					d.mendAlone()
 				}
 				if !stopped {
 					d.grow(100)
@@ -62,7 +63,8 @@ func TestTheLogIsNotReleasedForADamagedArchive(t *testing.T) {
 func TestAHoleIsFilledFromMemory(t *testing.T) {
 	d, _, _ := twins(t, 0)
 	bundle := d.freshlyArchived()
-	must(t, os.WriteFile(archivePath(0, false), make([]byte, 100), 0o600))
+	must(t, d.moveBase())
+	must(t, os.WriteFile(d.packAt(0).path, make([]byte, 100), 0o600))
 	if scrub(t, d.Ledger); d.Whole() {
 		t.Fatal("the damage is not noticed")
 	}
@@ -78,7 +80,7 @@ func TestAHoleIsFilledFromMemory(t *testing.T) {
 func TestTheLogIsKeptIfTheArchiveDoesNotReadBack(t *testing.T) {
 	d, fs := onCache(t, 1)
 	d.onlyLogged()
-	fs.Garble = ofKind(".entries")
+	fs.Garble = ofKind(draftSuffix)
 	if d.Close() == nil {
 		t.Error("a disk that stores zeros is not reported")
 	}
@@ -90,7 +92,7 @@ func TestTheLogIsKeptIfTheArchiveDoesNotReadBack(t *testing.T) {
 
 func TestAHoleStaysUntilItsEntriesReadBack(t *testing.T) {
 	d, peer, fs := joined(t)
-	fs.Garble = ofKind(".entries")
+	fs.Garble = ofKind(draftSuffix)
 	for hole := d.Missing()[0]; d.Failure() == nil; {
 		if err := d.fillPiece(peer, hole); err == nil || d.Whole() {
 			t.Fatalf("a disk that stores zeros is whole: %v", err)
@@ -103,15 +105,18 @@ func TestTheScrubReadsPastTheCache(t *testing.T) {
 		d, fs := onCache(t, 1)
 		d.grow(100)
 		d.reopen()
-		before, err := disk.ReadFile(fs, archivePath(32, index))
+		path := d.packAt(32).path
+		before, err := disk.ReadFile(fs, path)
 		must(t, err)
-		fs.Rot(archivePath(32, index), 30)
-		if scrub(t, d.Ledger); d.Whole() != index {
-			t.Fatalf("in the index: %t; the holes are %v", index, d.Missing())
+		if fs.Rot(path, map[bool]int64{false: 30, true: int64(len(before) - 30)}[index]); serves(d.Ledger, d.synced, false) != nil {
+			t.Fatal("the cache does not hide the damage")
 		}
-		scrub(t, d.Ledger) // The cache still has a sound copy.
+		if scrub(t, d.Ledger); d.Whole() {
+			t.Fatalf("in the index: %t; the damage is not noticed", index)
+		}
+		d.mendAlone() // The cache still has a sound copy.
 		d.cutPower(fs)
-		if after, _ := disk.ReadFile(fs, archivePath(32, index)); !slices.Equal(before, after) {
+		if after, _ := disk.ReadFile(fs, path); !slices.Equal(before, after) {
 			t.Fatalf("in the index: %t; the disk is not mended", index)
 		}
 		must(t, differs(d.Ledger, d.synced))
@@ -123,7 +128,7 @@ func TestAHoleOutlastsACrash(t *testing.T) {
 	d := newDriver(t, 1, memory, Tiny())
 	d.grow(100)
 	d.reopen()
-	must(t, errors.Join(d.archive.files.write(fileKey{}, make([]byte, 10), 0), d.archive.files.sync()))
+	d.overwrite(d.packAt(0), 0, 10)
 	scrub(t, d.Ledger)
 	must(t, d.Inspect())
 	l, err := Open(memory.CrashClone(vfs.CrashCloneCfg{}), folder, Tiny())
@@ -146,18 +151,18 @@ func TestCatchingUpOverwritesNoRecordThatTheLogLacks(t *testing.T) {
 	base, err := peer.Base(peer.Size())
 	must(t, errors.Join(err, again.Close(), Rebase(d.fs, folder, Tiny(), base)))
 	again.open()
-	scrub(t, again.Ledger)
+	again.mendAlone()
 	must(t, serves(again.Ledger, peer.now, false))
 }
 
-func TestASnapshotReplacesNoLogWhoseRemnantDoesNotReadBack(t *testing.T) {
+func TestASnapshotReplacesNoLogWhoseTailDoesNotReadBack(t *testing.T) {
 	d, fs := onCache(t, 1)
 	peer := newDriver(t, 2, vfs.NewMem(), Tiny())
 	peer.grow(100)
 	d.add(10)
 	base, err := peer.Base(peer.Size())
 	must(t, errors.Join(err, d.write(), d.Close()))
-	fs.Garble = ofKind(".remnant.new")
+	fs.Garble = ofKind(draftSuffix)
 	if Rebase(fs, folder, Tiny(), base) == nil {
 		t.Error("a disk that stores zeros is not reported")
 	}
@@ -189,7 +194,7 @@ func TestALossDoesNotSpreadToLaterEntries(t *testing.T) {
 func TestAFileThatMayNotBeOpenedIsNoDamage(t *testing.T) {
 	denied := false
 	d := newDriver(t, 1, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if denied && op.Kind == errorfs.OpOpen && ofKind(".entries")(op.Path) {
+		if denied && op.Kind == errorfs.OpOpen && ofKind(pack.Suffix)(op.Path) {
 			return &os.PathError{Op: "open", Path: op.Path, Err: syscall.EACCES}
 		}
 		return nil

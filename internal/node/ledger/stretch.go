@@ -7,6 +7,7 @@ import (
 	"math/bits"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -89,7 +90,7 @@ func (l *Ledger) Extract(span Span, maxBytes int) (*Stretch, error) {
 }
 
 // extract uses read for the bundles before stored, and for those that the window lacks.
-func (l *Ledger) extract(span Span, maxBytes int, stored uint64, read func(number uint64) (*record, error)) (*Stretch, error) {
+func (l *Ledger) extract(span Span, maxBytes int, stored uint64, read bundles) (*Stretch, error) {
 	if span.End > l.Committed() {
 		return nil, ErrBeyond
 	}
@@ -103,21 +104,21 @@ func (l *Ledger) extract(span Span, maxBytes int, stored uint64, read func(numbe
 	}
 	s := &Stretch{First: span.First, Edge: edge.Hashes()}
 	for bytes := 0; s.End() < span.End && bytes < maxBytes; {
-		r := &record{}
+		r := &pack.Bundle{}
 		if s.End() >= max(w.first, stored) {
 			b, _ := w.locate(s.End())
-			r.entries, r.waypoint = b.entries, b.waypoint.Load()
-		} else if r, err = read(s.End() >> w.height); err != nil {
+			r.Entries, r.Waypoint = b.entries, b.waypoint.Load()
+		} else if r, err = read(s.End()); err != nil {
 			if len(s.Entries) > 0 {
 				break
 			}
 			return nil, err
 		}
-		for _, data := range r.entries[:min(1<<w.height, span.End-s.End())] {
+		for _, data := range r.Entries[:min(1<<w.height, span.End-s.End())] {
 			s.Entries, bytes = append(s.Entries, data), bytes+len(data)
 		}
-		if r.waypoint != nil && r.waypoint.Size <= span.End {
-			s.Waypoints = append(s.Waypoints, r.waypoint)
+		if r.Waypoint != nil && r.Waypoint.Size <= span.End {
+			s.Waypoints = append(s.Waypoints, r.Waypoint)
 		}
 	}
 	return s, nil

@@ -1,10 +1,11 @@
 package ledger
 
-import "errors"
+import (
+	"cmp"
+	"errors"
+)
 
-const archivePieceBytes = 256 << 10
-
-// keepUp copies committed entries to the archive, moves the base when that frees a log file, and has
+// keepUp copies committed entries to the next pack, moves the base when that frees a log file, and has
 // a spare log file ready.
 func (l *Ledger) keepUp() error {
 	l.upkeep.Lock()
@@ -16,7 +17,7 @@ func (l *Ledger) keepUp() error {
 	if _, size, _, frees := l.log.survey(l.bases.last.stretch.End()); frees {
 		err = l.moveBase()
 	} else {
-		err = l.archiveBefore(size)
+		err = l.draftBefore(size)
 	}
 	if err == nil {
 		err = l.log.provide()
@@ -30,16 +31,67 @@ func (l *Ledger) lastBundle(size uint64) uint64 {
 	return (max(size, 1) - 1) >> l.options.BundleHeight << l.options.BundleHeight
 }
 
-// archiveBefore archives the bundles before the last one of a size that is committed and synced.
-func (l *Ledger) archiveBefore(size uint64) error {
-	first, end := l.archive.size.Load(), l.lastBundle(size)
-	if first >= end {
-		return nil
+// draftBefore writes the bundles before the last one of a size that is committed and synced. They count only once
+// their drafts are published.
+func (l *Ledger) draftBefore(size uint64) (err error) {
+	a, w, first := l.archive, l.window.Load(), l.Archived()
+	var d *draft
+	if len(l.drafts) > 0 {
+		d = l.drafts[len(l.drafts)-1]
+		first = d.End()
 	}
-	if err := l.archive.store(first, l.window.Load().between(first, end), archivePieceBytes); err != nil {
+	for _, piece := range (Span{first, l.lastBundle(size)}).cut(a.segmentHeight) {
+		if d == nil || d.End() == d.span.End {
+			if d, err = a.newDraft(Span{piece.First, a.segment(a.segmentOf(piece.First)).End}, w); err != nil {
+				return err
+			}
+			l.drafts = append(l.drafts, d)
+		}
+		if err := cmp.Or(d.extend(piece.End, w.bundle), d.Flush()); err != nil {
+			l.leaveDrafts()
+			return err
+		}
+	}
+	return nil
+}
+
+// archiveBefore is draftBefore, and returns once all that has been drafted is in packs. The log is a second copy of
+// that until the next base, and the window keeps it as long. So a draft that does not read back is written again.
+func (l *Ledger) archiveBefore(size uint64) error {
+	defer l.leaveDrafts()
+	if err := l.draftBefore(size); err != nil {
 		return err
 	}
-	l.archive.size.Store(end)
+	w := l.window.Load()
+	for _, d := range l.drafts {
+		_, err := d.publish(w)
+		if errors.Is(err, errUnread) {
+			d.discard()
+			err = l.archive.storeWindow(w, Span{d.span.First, d.End()})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) leaveDrafts() {
+	for _, d := range l.drafts {
+		d.leave()
+	}
+	l.drafts, l.draftsSeen = nil, 0
+}
+
+// refill stores again what the window holds of the holes.
+func (l *Ledger) refill() error {
+	a, w := l.archive, l.window.Load()
+	for _, hole := range a.holes.within(Span{w.first, l.Archived()}) {
+		if err := a.storeWindow(w, hole); err != nil {
+			return err
+		}
+		a.log.Info("the damaged history has been stored again from memory", "first", hole.First, "end", hole.End)
+	}
 	return nil
 }
 
@@ -73,22 +125,21 @@ func (l *Ledger) saveTip() error {
 
 // saveBase saves a base with the present holes, and lets go of the log before it.
 func (l *Ledger) saveBase(b *base) error {
-	if err := errors.Join(l.refill(), l.keepEdge()); err != nil {
+	a := l.archive
+	if err := l.refill(); err != nil {
 		return err
 	}
-	if err := l.secureArchive(); err != nil {
+	a.newHoles.Store(false)
+	b.format, b.holes = baseFormat, l.Missing()
+	b.hashes = a.forBase(b.holes)
+	if err := a.saveRoots(l.log.fs.PathJoin(l.log.dir, rootsName)); err != nil {
 		return err
 	}
-	if err := l.keepBesideStandIns(); err != nil {
-		return err
-	}
-	l.archive.newHoles.Store(false)
-	b.holes = l.Missing()
 	if err := l.bases.save(b); err != nil {
 		return err
 	}
 	l.log.release(b.replayFrom)
 	l.secured.Store(l.Archived())
-	l.sinceBase = 0
+	l.sinceBase.Store(0)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -89,9 +90,11 @@ func (w *window) from(first uint64) *window {
 	return later
 }
 
-// between returns the bundles from one boundary to another.
-func (w *window) between(first, end uint64) []*bundle {
-	return w.bundles[(first-w.first)>>w.height : (end-w.first)>>w.height]
+// bundle returns the whole bundle that begins at a position.
+func (w *window) bundle(position uint64) (*pack.Bundle, error) {
+	b, _ := w.locate(position)
+	root, err := w.Node(w.height, position>>w.height)
+	return &pack.Bundle{First: position, Root: root, Waypoint: b.waypoint.Load(), Entries: b.entries}, err
 }
 
 // cost estimates the memory that an entry takes in a window.

@@ -209,7 +209,7 @@ func FuzzPack(f *testing.F) {
 		part := littleEndian.AppendUint32(nil, uint32(4+len(data)+disk.ChecksumBytes))
 		_, _, _ = tiny.parsePart(disk.Seal(append(part, data...), 0, 0), 0, 0)
 		r := s.Reader
-		file := append(s.data[:len(s.data)-len(page):len(s.data)-len(page)], disk.Seal(slices.Clone(data), 0, 8)...)
+		file := append(s.data[:len(s.data)-len(page):len(s.data)-len(page)], disk.Seal(slices.Clone(data), 0, ^uint64(8))...)
 		r.File, r.Size = bytes.NewReader(file), int64(len(file))
 		if p, err := r.Page(8); err == nil {
 			_, _ = r.Bundle(p, 12)

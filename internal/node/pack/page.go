@@ -75,12 +75,12 @@ func (y Layout) appendPage(b []byte, first, packEnd uint64, rows []row, tree Has
 		}
 	}
 	appendCover(first+uint64(len(rows))<<y.BundleHeight, packEnd)
-	return disk.Seal(b, start, first)
+	return disk.Seal(b, start, ^first) // No record has that place.
 }
 
 // parsePage takes as many bytes as pageBytes gives.
 func (y Layout) parsePage(sealed []byte, first, end, packEnd uint64) (*Page, error) {
-	b, ok := disk.Unseal(sealed, first)
+	b, ok := disk.Unseal(sealed, ^first)
 	if !ok {
 		return nil, ErrDamaged
 	} else if b[0] != Version {

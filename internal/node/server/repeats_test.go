@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"net"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,9 +14,11 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/hub"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/protocol"
@@ -51,9 +52,12 @@ var repeated = trade.AppendRecord("key", "ref", make([]byte, 200), false).Append
 // withSlowArchive runs a test on a made-up clock. Every entry is bank1's copy of repeated.
 func withSlowArchive(t *testing.T, test func(*testing.T, *slowArchive)) {
 	bubble.Run(t, func(t *testing.T) {
-		a := &slowArchive{t: t}
-		stored := must(ledger.Open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && a.Server != nil && !strings.Contains(op.Path, "index") {
+		a, memory := &slowArchive{t: t}, vfs.NewMem()
+		stored := must(ledger.Open(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpFileReadAt || a.Server == nil {
+				return nil
+			}
+			if _, isBundle := pack.ParseHeader(must(disk.ReadFile(memory, op.Path))[op.Offset:]); isBundle {
 				a.reads.Add(1)
 				time.Sleep(bundleTime)
 			}

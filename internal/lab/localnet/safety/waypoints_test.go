@@ -38,7 +38,7 @@ func TestAMendingNodeKeepsTheCertificatesOfLaterSets(t *testing.T) {
 	}
 	r.check(r.Stop("n1"))
 	dir := filepath.Join(r.DataDir("n1"), "ledger")
-	lost, err := filepath.Glob(filepath.Join(dir, "archive", "*.entries"))
+	lost, err := filepath.Glob(filepath.Join(dir, "archive", "*.pack"))
 	r.check(err, os.Remove(lost[0]), os.RemoveAll(filepath.Join(r.DataDir("n1"), "state")), os.Remove(filepath.Join(r.NodeDir("n1"), "directory.json")))
 	r.check(r.Up(r.within(time.Minute)), r.Stop("n1"))
 

@@ -31,10 +31,11 @@ func TestASnapshotCostsNoEntryThatTheNodeHadSigned(t *testing.T) {
 	signer.join(peer, snapshot)
 
 	signer.keep()
-	eventually(t, "the history, with no remnant left", func() bool {
-		names, err := signer.folder.FS.List(signer.folder.LedgerDir())
+	eventually(t, "the history, with no draft left", func() bool {
+		must(t, signer.Ledger.Inspect())
+		names, err := signer.folder.FS.List(signer.folder.LedgerDir() + "/archive")
 		must(t, err)
-		return signer.Ledger.Whole() && !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".remnant") })
+		return signer.Ledger.Whole() && !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".draft") })
 	})
 	for position := range signed {
 		ours, err := signer.Ledger.Entry(position)

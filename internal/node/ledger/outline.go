@@ -1,0 +1,215 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"sync"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/merkle"
+)
+
+// outline is the hashes of the archive's tree that the node trusts without reading a pack. It begins with the base's
+// edge. A pack that fits those adds the edge at its own first position, which the pack before it must fit, and so on.
+//
+// The proofs of a pack's entries need the hashes of the packs to its right. So those are stored apart from the
+// packs too, or the loss of one file would spread: the small subtrees in the base, and the segments in rootsName.
+type outline struct {
+	height int // of a segment
+
+	mutex sync.RWMutex
+	high  pack.Hashes            // whole segments, and above
+	low   map[uint64]pack.Hashes // by segment, while that has no full pack
+
+	saved int // the length of high when it was stored; under Ledger.upkeep
+}
+
+// rootsName is the file beside the base that holds the hashes of whole segments.
+const rootsName = "roots"
+
+func (o *outline) get(s Subtree) (hash merkle.Hash, ok bool) {
+	o.mutex.RLock()
+	defer o.mutex.RUnlock()
+	if s.Level >= o.height {
+		hash, ok = o.high[s]
+	} else {
+		hash, ok = o.low[s.First()>>o.height][s]
+	}
+	return hash, ok
+}
+
+// add takes hashes that are known to be true.
+func (o *outline) add(hashes pack.Hashes) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for s, hash := range hashes {
+		switch segment := s.First() >> o.height; {
+		case s.Level >= o.height:
+			o.high[s] = hash
+		case o.low[segment] == nil:
+			o.low[segment] = pack.Hashes{s: hash}
+		default:
+			o.low[segment][s] = hash
+		}
+	}
+}
+
+// dropWithin forgets the hashes inside a segment, but not that of the segment itself.
+func (o *outline) dropWithin(segment uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	delete(o.low, segment)
+}
+
+// outlineOf returns what nodes has of the edges at a span's two ends, and of the subtrees that cover it.
+func outlineOf(nodes merkle.Nodes, span Span) pack.Hashes {
+	hashes := pack.Hashes{}
+	for _, part := range []Span{{End: span.First}, span, {End: span.End}} {
+		collect(hashes, nodes, part)
+	}
+	return hashes
+}
+
+// collect adds what nodes has of the subtrees that cover a span.
+func collect(hashes pack.Hashes, nodes merkle.Nodes, span Span) {
+	for s := range pack.Cover(span.First, span.End) {
+		if hash, err := nodes.Node(s.Level, s.Index); err == nil {
+			hashes[s] = hash
+		}
+	}
+}
+
+// learn adds to the outline those of some unproved hashes that lead to one which the archive knows.
+func (a *archive) learn(claimed pack.Hashes) {
+	supposed, size := pack.Hashes{}, a.size.Load()
+	var levels [64][]Subtree
+	suppose := func(s Subtree, hash merkle.Hash) {
+		if _, has := supposed[s]; has || s.Level < a.BundleHeight || s.Index >= size>>s.Level {
+			return
+		} else if _, known := a.hash(s); !known {
+			supposed[s], levels[s.Level] = hash, append(levels[s.Level], s)
+		}
+	}
+	// join returns the supposed hashes of a subtree's sibling and parent.
+	join := func(s Subtree) (beside, above merkle.Hash, ok bool) {
+		if beside, ok = supposed[sibling(s)]; !ok {
+			beside, ok = a.hash(sibling(s))
+		}
+		if s.Index%2 == 0 {
+			return beside, merkle.NodeHash(supposed[s], beside), ok
+		}
+		return beside, merkle.NodeHash(beside, supposed[s]), ok
+	}
+	for _, s := range inOrder(claimed) {
+		suppose(s, claimed[s])
+	}
+	for level := range levels {
+		for _, s := range levels[level] {
+			if _, above, ok := join(s); ok {
+				suppose(parent(s), above)
+			}
+		}
+	}
+	for _, level := range slices.Backward(levels[:]) {
+		for _, s := range level {
+			beside, above, ok := join(s)
+			if known, is := a.hash(parent(s)); ok && is && known == above {
+				a.outline.add(pack.Hashes{s: supposed[s], sibling(s): beside})
+			}
+		}
+	}
+}
+
+// forBase returns the hashes that a base keeps: those around each hole, and those of what is in no full pack.
+func (a *archive) forBase(holes []Span) pack.Hashes {
+	hashes := pack.Hashes{}
+	for _, hole := range holes {
+		maps.Copy(hashes, outlineOf(a, hole))
+	}
+	for _, segment := range a.catalog.untidySegments() {
+		for _, f := range a.catalog.list(segment) {
+			for _, span := range f.held() {
+				if span != a.segment(segment) {
+					collect(hashes, a, span)
+				}
+			}
+		}
+	}
+	a.outline.add(hashes) // Some may have come from a damaged file, which is not to be read for each base.
+	return hashes
+}
+
+// saveRoots durably stores the hashes of whole segments, if there are new ones.
+func (a *archive) saveRoots(path string) error {
+	o, roots := &a.outline, pack.Hashes{}
+	o.mutex.RLock()
+	count := len(o.high)
+	if count != o.saved {
+		maps.Copy(roots, o.high)
+	}
+	o.mutex.RUnlock()
+	if count == o.saved {
+		return nil
+	}
+	lowest := maps.Clone(roots)
+	maps.DeleteFunc(lowest, func(s Subtree, _ merkle.Hash) bool {
+		_, left := roots[Subtree{Level: s.Level - 1, Index: 2 * s.Index}]
+		_, right := roots[Subtree{Level: s.Level - 1, Index: 2*s.Index + 1}]
+		return left && right
+	})
+	err := disk.ReplaceFile(a.fs, path, disk.Seal(appendSubtrees([]byte{format}, lowest), 0, 0))
+	if err == nil {
+		o.saved = count
+	}
+	return err
+}
+
+// loadRoots learns what saveRoots stored. If that is lost, the packs have the same hashes.
+func (a *archive) loadRoots(path string) error {
+	sealed, err := disk.ReadFile(a.fs, path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !disk.Unreadable(err) {
+		return err
+	}
+	data, _ := disk.Unseal(sealed, 0)
+	r := entry.NewReader(data)
+	if version, roots := r.Byte(), readSubtrees(&r); version == format && r.Finish(rootsName) == nil {
+		a.learn(roots)
+		a.outline.saved = len(a.outline.high)
+	}
+	return nil
+}
+
+func inOrder(hashes pack.Hashes) []Subtree {
+	return slices.SortedFunc(maps.Keys(hashes), compareSubtrees)
+}
+
+func compareSubtrees(x, y Subtree) int {
+	return cmp.Or(cmp.Compare(x.Level, y.Level), cmp.Compare(x.Index, y.Index))
+}
+
+func appendSubtrees(b []byte, hashes pack.Hashes) []byte {
+	b = entry.AppendUint(b, uint64(len(hashes)))
+	for _, s := range inOrder(hashes) {
+		hash := hashes[s]
+		b = append(entry.AppendUint(entry.AppendUint(b, uint64(s.Level)), s.Index), hash[:]...)
+	}
+	return b
+}
+
+func readSubtrees(r *entry.Reader) pack.Hashes {
+	hashes, last := pack.Hashes{}, Subtree{Level: -1}
+	for range r.Count(math.MaxInt32) {
+		s := Subtree{Level: int(r.Below(63)), Index: r.Uint()}
+		if hashes[s] = r.Hash(); compareSubtrees(last, s) >= 0 {
+			r.Failf("the hashes are out of order")
+		}
+		last = s
+	}
+	return hashes
+}

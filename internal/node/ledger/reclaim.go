@@ -1,0 +1,206 @@
+package ledger
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/merkle"
+)
+
+// findings is what a scan has found in a file. None of it is proved.
+type findings struct {
+	records map[uint64]foundRecord // by first position
+	spans   []Span                 // of those records
+	hashes  pack.Hashes            // of the subtrees that they make up, and whatever else the file says of the tree
+	parse   func(record []byte, number uint64) (*pack.Bundle, error)
+}
+
+type foundRecord struct {
+	offset int64
+	length int
+	root   merkle.Hash
+}
+
+func scanRecords(r *reader, f *file, parse func([]byte, uint64) (*pack.Bundle, error)) (*findings, error) {
+	found := &findings{records: map[uint64]foundRecord{}, hashes: pack.Hashes{}, parse: parse}
+	var spans spanSet
+	err := pack.Scan(r.bytesOf(f, nil), f.size, func(h pack.Header, offset int64, record []byte) error {
+		b, err := parse(record, h.Number)
+		if err != nil {
+			return err
+		} else if !f.span.has(b.First) {
+			return errDamaged
+		}
+		found.records[b.First] = foundRecord{offset, len(record), b.Root}
+		found.hashes[Subtree{Level: r.BundleHeight, Index: h.Number}] = b.Root
+		spans.set(r.bundleAround(b.First), true)
+		return nil
+	})
+	found.spans = spans.list()
+	for _, s := range inOrder(found.hashes) {
+		found.hashes.Join(s, found.hashes[s])
+	}
+	return found, err
+}
+
+// scanned returns all that a file holds. It reads the file once, unless that changes.
+func (r *reader) scanned(f *file) (found *findings, err error) {
+	if found = f.found.Load(); found == nil {
+		if found, err = f.form.scan(r, f); err == nil {
+			f.found.Store(found)
+		}
+	}
+	return found, err
+}
+
+// scansAround returns what scans have found so far in the files whose range has a subtree.
+func (a *archive) scansAround(s Subtree) (scans []*findings) {
+	for _, f := range a.catalog.list(a.segmentOf(s.First())) {
+		if found := f.found.Load(); found != nil && !f.foreign.Load() && f.span.contains(spanOf(s)) {
+			scans = append(scans, found)
+		}
+	}
+	return scans
+}
+
+// foundBundle reads a record that a scan has found.
+func (r *reader) foundBundle(f *file, found *findings, position uint64) (*pack.Bundle, error) {
+	place, has := found.records[position]
+	if !has {
+		return nil, ErrMissing
+	}
+	record := make([]byte, place.length)
+	var b *pack.Bundle
+	err := pack.Fill(r.bytesOf(f, nil), record, place.offset)
+	if err == nil {
+		b, err = found.parse(record, position>>r.BundleHeight)
+	}
+	if errors.Is(err, errDamaged) || err == nil && b.Root != place.root {
+		f.found.Store(nil)
+		return nil, ErrMissing
+	}
+	return b, err
+}
+
+// Reclaim closes the holes within a span for which the node's own folder has the entries after all: in a pack that
+// was put back or copied in, in one whose index is damaged, or in a file that is no pack. It takes only what it can
+// check against the tree, so the holes to the right should come first. It returns how many bytes it has read.
+// Any goroutine may call it.
+func (l *Ledger) Reclaim(span Span) (bytes int, failed error) {
+	a := l.archive
+	if len(a.holes.within(span)) == 0 {
+		return 0, nil
+	}
+	l.reclaiming.Lock()
+	defer l.reclaiming.Unlock()
+	count := func(n int) error { bytes += n; return l.failed() }
+	for _, segment := range a.catalog.untidySegments() {
+		part := span.clip(a.segment(segment))
+		if holes := a.holes.within(part); len(holes) > 0 {
+			before := bytes
+			failed = errors.Join(failed, a.reclaim(segment, part, count))
+			for _, closed := range without(holes, a.holes.within(part)) {
+				failed, before = errors.Join(failed, l.noteFilled(closed, bytes-before)), bytes
+			}
+		}
+	}
+	return bytes, failed
+}
+
+func (a *archive) reclaim(segment uint64, span Span, pace func(int) error) error {
+	files := a.catalog.list(segment)
+	failed := a.admitAll(files)
+	for _, f := range files {
+		if f.served.Load() {
+			failed = errors.Join(failed, a.recheck(f, span.clip(f.span), pace))
+		}
+	}
+	for _, f := range files {
+		if len(a.holes.within(span.clip(f.span))) == 0 {
+			continue
+		} else if _, helps := f.form.clues(a, f); helps {
+			failed = errors.Join(failed, a.salvage(&reader{archive: a, pace: pace}, f, span), a.admitAll(files))
+		}
+	}
+	return failed
+}
+
+// recheck closes the holes in a span for which the disk gives the entries of a file that fits the tree.
+func (a *archive) recheck(f *file, span Span, pace func(int) error) error {
+	for _, hole := range a.holes.within(span) {
+		r := a.sweep()
+		r.pace = pace
+		sound, err := r.sound(f, hole)
+		if err == nil && len(sound) > 0 {
+			err = a.sync(f)
+		}
+		if err != nil {
+			return err
+		}
+		a.change(a.segmentOf(hole.First), func() { f.bad.replace(hole, without([]Span{hole}, sound)) })
+	}
+	return nil
+}
+
+// salvage copies into new packs what a file has of the holes in a span, as far as that matches the tree.
+func (a *archive) salvage(r *reader, f *file, span Span) error {
+	found, err := r.scanned(f)
+	if err != nil {
+		return err
+	}
+	wanted := func() []Span { return without(found.spans, without(found.spans, a.holes.within(span))) }
+	if len(wanted()) == 0 {
+		return nil
+	}
+	if a.learn(found.hashes); !slices.Equal(a.proved(found, wanted()), wanted()) {
+		a.learnFromAll(nil)
+	}
+	for _, run := range a.proved(found, wanted()) {
+		source := func(position uint64) (*pack.Bundle, error) { return r.foundBundle(f, found, position) }
+		if _, err := a.store(run, a, source, nil); err != nil && !errors.Is(err, ErrMissing) {
+			return err
+		} else if err == nil {
+			a.log.Info("history has been copied into a new pack from a file that could not be used as it is", "path", f.path, "first", run.First, "end", run.End)
+		}
+	}
+	return nil
+}
+
+// proved returns the parts of some spans in which the records that were found are the tree's.
+func (a *archive) proved(found *findings, spans []Span) []Span {
+	var proved spanSet
+	for _, span := range spans {
+		for at := span.First; at < span.End; at += a.bundleEntries() {
+			if root, known := a.hash(Subtree{Level: a.BundleHeight, Index: at >> a.BundleHeight}); known && root == found.records[at].root {
+				proved.set(a.bundleAround(at), true)
+			}
+		}
+	}
+	return proved.list()
+}
+
+// unproved calls visit for each file that may have entries of a hole, with where those lie and its hashes.
+func (a *archive) unproved(visit func(spans []Span, hashes pack.Hashes)) {
+	for _, segment := range a.catalog.untidySegments() {
+		for _, f := range a.catalog.list(segment) {
+			if len(a.holes.within(f.span)) == 0 || f.foreign.Load() {
+				continue
+			}
+			if found := f.found.Load(); found != nil {
+				visit(found.spans, found.hashes)
+			} else if hashes, scan := f.form.clues(a, f); !scan {
+				visit([]Span{f.span}, hashes)
+			}
+		}
+	}
+}
+
+// learnFromAll is learn for the hashes of all files together, and some more. One file's may be checkable only beside another's.
+func (a *archive) learnFromAll(more pack.Hashes) {
+	all := pack.Hashes{}
+	a.unproved(func(_ []Span, hashes pack.Hashes) { maps.Copy(all, hashes) })
+	maps.Copy(all, more)
+	a.learn(all)
+}

@@ -1,0 +1,212 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/node/disk"
+)
+
+// Tidying merges the packs of each whole segment into a full one, and removes the files that others have made needless.
+const (
+	// tidyPause follows each archivePieceBytes that tidying reads. A merge reads all twice, so it goes at about 15 MB
+	// a second, which is four times what the peak load archives.
+	tidyPause = 8 * time.Millisecond
+	// With more short packs than hurryPacks, as in a join, the pause is hurriedPause. Past backlogPacks, Fill waits.
+	hurryPacks   = 256
+	hurriedPause = time.Millisecond
+	backlogPacks = 4096
+)
+
+var errClosing = errors.New("the ledger is being closed")
+
+// tidy does all the tidying that is due.
+func (l *Ledger) tidy() error {
+	for {
+		if changed, err := l.tidyOnce(); !changed {
+			return err
+		}
+	}
+}
+
+// tidyOnce tidies the newest segment that needs it, and tells whether there was one.
+func (l *Ledger) tidyOnce() (changed bool, failed error) {
+	l.tidying.Lock()
+	defer l.tidying.Unlock()
+	pace := l.newPace()
+	for _, segment := range l.archive.catalog.untidySegments() {
+		if err := cmp.Or(l.failed(), pace(0)); err != nil {
+			return false, err
+		}
+		changed, err := l.archive.tidy(segment, l.options, pace)
+		if changed && err == nil {
+			return true, nil
+		} else if !errors.Is(err, ErrMissing) { // That is a hole by now.
+			failed = cmp.Or(failed, err)
+		}
+	}
+	return false, cmp.Or(l.failed(), failed)
+}
+
+func (l *Ledger) newPace() func(bytes int) error {
+	unpaid := 0
+	return func(bytes int) error {
+		for unpaid += bytes; unpaid >= archivePieceBytes && !l.options.Inline; unpaid -= archivePieceBytes {
+			pause := tidyPause
+			if _, short := l.archive.catalog.counts(); short > hurryPacks {
+				pause = hurriedPause
+			}
+			time.Sleep(pause)
+		}
+		select {
+		case <-l.closing:
+			return errClosing
+		default:
+			return nil
+		}
+	}
+}
+
+func (a *archive) tidy(segment uint64, options Options, pace func(int) error) (changed bool, failed error) {
+	for _, f := range slices.Backward(a.catalog.list(segment)) {
+		removed, err := a.retire(f, pace)
+		changed, failed = changed || removed, cmp.Or(failed, err)
+	}
+	span, due := a.nextMerge(segment, options)
+	if !due {
+		return changed, failed
+	}
+	merged, err := a.store(span, a, (&reader{archive: a, pace: pace}).bundle, pace)
+	if err != nil {
+		return changed, err
+	}
+	for _, f := range a.catalog.list(segment) {
+		if f != merged && f.isPack() && f.served.Load() && span.contains(f.span) {
+			if err := pace(archivePieceBytes); err != nil {
+				return true, err
+			} else if _, err := a.remove(f, merged); err != nil {
+				return true, err
+			}
+		}
+	}
+	return true, nil
+}
+
+// inPacks returns what the packs that overlap a file hold, leaving some out.
+func (a *archive) inPacks(beside *file, skip func(*file) bool) []Span {
+	var held spanSet
+	for _, f := range a.catalog.list(a.segmentOf(beside.span.First)) {
+		if f.span.First < beside.span.End && beside.span.First < f.span.End && f.isPack() && !skip(f) {
+			for _, span := range f.held() {
+				held.set(span, true)
+			}
+		}
+	}
+	return held.list()
+}
+
+// nextMerge returns a span of a segment that should become one pack.
+func (a *archive) nextMerge(segment uint64, options Options) (Span, bool) {
+	files := a.catalog.list(segment)
+	wanted := func(span Span) bool {
+		return span.End <= a.size.Load() && len(a.holes.within(span)) == 0 &&
+			!slices.ContainsFunc(files, func(f *file) bool { return f.isSoundPack() && f.span.contains(span) })
+	}
+	if whole := a.segment(segment); wanted(whole) {
+		return whole, true
+	}
+	var small []Span
+	for _, f := range files {
+		switch {
+		case !f.served.Load():
+		case !f.isPack():
+			if left := without(f.held(), a.inPacks(f, func(*file) bool { return false })); len(left) > 0 {
+				return left[0], true
+			}
+		case !f.isSoundPack() && wanted(f.span): // Another pack has what it has lost.
+			return f.span, true
+		case f.isSoundPack() && f.size < int64(options.LogBytes/8):
+			small = append(small, f.span)
+		}
+	}
+	if len(small) <= options.SmallPacks {
+		return Span{}, false
+	}
+	var runs spanSet
+	for _, span := range small {
+		runs.set(span, true)
+	}
+	if i := slices.IndexFunc(runs.list(), wanted); i >= 0 {
+		return runs.list()[i], true
+	}
+	return Span{}, false
+}
+
+// retire removes a file if other packs hold all that it may hold, and the disk gives that back.
+func (a *archive) retire(f *file, pace func(int) error) (removed bool, err error) {
+	r := a.sweep()
+	// A sound pack gives way to no shorter ones, or merging would never end.
+	r.pace, r.skip = pace, func(other *file) bool {
+		return other == f || !other.isPack() || f.isSoundPack() && other.span.End-other.span.First < f.span.End-f.span.First
+	}
+	covered := func(spans []Span) bool { return len(without(spans, a.inPacks(f, r.skip))) == 0 }
+	needed := []Span{f.span}
+	switch {
+	case f.isDraft(): // Its name says only how far it might have got.
+		needed = nil
+	case !f.isPack():
+		needed[0].End = min(f.span.End, a.size.Load())
+	}
+	if f.foreign.Load() || a.isNeededIndex(f) || !covered(needed) {
+		return false, nil
+	}
+	if !f.isPack() || !f.served.Load() {
+		found, err := (&reader{archive: a, pace: pace}).scanned(f)
+		if err != nil || !covered(found.spans) {
+			return false, err
+		}
+		if needed = found.spans; !f.isDraft() && !slices.Equal(a.proved(found, needed), needed) {
+			a.disown(f)
+			return false, nil
+		}
+	}
+	var keepers []*file
+	for _, span := range needed {
+		for at := span.First; at < span.End; at += a.bundleEntries() {
+			if keeper := r.holder(at); keeper != nil && !slices.Contains(keepers, keeper) {
+				if err := a.sync(keeper); err != nil {
+					return false, err
+				}
+				keepers = append(keepers, keeper)
+			}
+			if _, err := r.bundle(at); err != nil {
+				return false, err
+			} else if !slices.Contains(keepers, r.holder(at)) { // The first has turned out to be damaged.
+				return false, ErrMissing
+			}
+		}
+	}
+	return a.remove(f, keepers...)
+}
+
+// remove removes a file, unless it or one of those that keep its entries has been removed or changed meanwhile.
+func (a *archive) remove(f *file, keepers ...*file) (removed bool, err error) {
+	a.naming.Lock()
+	defer a.naming.Unlock()
+	for _, each := range append(keepers, f) {
+		info, err := a.fs.Stat(each.path)
+		if listed, _ := a.catalog.find(each.name); listed != each || err != nil || info.Size() != each.size || a.handles.replaced(each) {
+			return false, nil
+		}
+	}
+	if err := a.fs.Remove(f.path); disk.Unreadable(err) { // It only takes up room.
+		return false, nil
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return false, a.fail(err)
+	}
+	a.forget(f)
+	return true, nil
+}
