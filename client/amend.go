@@ -73,13 +73,13 @@ func (c *Client) termsAt(ctx context.Context, credit *Credit, version uint64) (t
 	if err != nil {
 		return terms, err
 	}
-	issue, err := c.eventAt(ctx, trade.KindCredit, credit.ID, marks[0])
+	issue, err := c.eventAt(ctx, trade.KindCredit, credit.ID, marks[0], false)
 	if err != nil {
 		return terms, err
 	}
 	source, dropped := issue.Details, version == credit.Version && credit.Amendment.Pending
 	for i := min(int(version), len(marks)) - 1; i > 0 && !terms.amended; i-- { //nolint:gosec // the credit has reached this version
-		event, err := c.eventAt(ctx, trade.KindCredit, credit.ID, marks[i])
+		event, err := c.eventAt(ctx, trade.KindCredit, credit.ID, marks[i], false)
 		if err != nil {
 			return terms, err
 		}

@@ -18,48 +18,61 @@ type question struct {
 	node  string        // the only node to ask; empty for any
 	fresh bool          // best put to the entry node; otherwise to the nearest follower
 	wait  time.Duration // how long the node may rightly take
-	avoid string        // a node to ask last
-	asked *string       // if set, gets the name of the node that answered
+	avoid []string      // nodes to ask last
+	seat  *seat         // if it is one of two that a crossCheck asks
 
 	deadline time.Duration // by Client.elapsed; 0 if the context has one
 }
 
-// ask puts a question until accept takes an answer, or time runs out.
-func (c *Client) ask(ctx context.Context, q question, accept func(body []byte) error) error {
-	if ctx.Value(forWrite{}) == nil {
-		return c.askAround(ctx, q, accept)
+// ask puts a question until accept takes an answer, or time runs out. It is for answers that prove themselves.
+func (c *Client) ask(ctx context.Context, q question, accept func(from *link, body []byte) error) error {
+	q.node = nodeFor(ctx, q.node)
+	return failureFor(ctx, c.askAround(ctx, q, accept))
+}
+
+// nodeFor returns the node that a question is put to, given the one that its caller names.
+func nodeFor(ctx context.Context, named string) string {
+	if named != "" && ctx.Value(forWrite{}) != nil {
+		return ""
 	}
-	q.node = ""
-	err := c.askAround(ctx, q, accept)
-	if failure, ok := errors.AsType[*Error](err); ok {
+	return named
+}
+
+// failureFor returns the error of a question as its caller is to see it.
+func failureFor(ctx context.Context, err error) error {
+	if failure, ok := errors.AsType[*Error](err); ok && ctx.Value(forWrite{}) != nil {
 		return failure.unjudged()
 	}
 	return err
 }
 
-func (c *Client) askAround(ctx context.Context, q question, accept func(body []byte) error) error {
+// begin starts the question's time, unless that is running.
+func (q *question) begin(ctx context.Context, c *Client) {
+	if _, bounded := ctx.Deadline(); !bounded && q.deadline == 0 {
+		q.deadline = c.elapsed() + c.options.Timeout + q.wait
+	}
+}
+
+func (c *Client) askAround(ctx context.Context, q question, accept func(from *link, body []byte) error) error {
 	var (
 		tried = make([]*node, 0, 1)
 		last  *Error
 		lost  *Error // what a node has said of an accepted loss in this round
+		said  objections
 		rest  <-chan time.Time
 		pause = firstPause
 	)
-	if _, bounded := ctx.Deadline(); !bounded {
-		q.deadline = c.elapsed() + c.options.Timeout + q.wait
-	}
-	for {
+	for q.begin(ctx, c); ; {
 		changed := *c.network.changed.Load()
-		if l := c.network.choose(&q, tried); l != nil {
+		if l := q.seat.choose(&c.network, &q, tried); l != nil {
 			l, body, err := c.attempt(ctx, &q, l, tried)
 			if err == nil {
-				err = l.withLineage(ctx, func() error { return accept(body) })
+				err = l.withLineage(ctx, func() error { return accept(l, body) })
 			}
 			switch {
 			case err == nil:
-				if l.node.noteServed(); q.asked != nil {
-					*q.asked = l.node.name
-				}
+				l.node.noteServed()
+				q.seat.hold(l.node)
 				return nil
 			case errors.Is(err, errOverdue):
 				return c.giveUp(ctx, &q, last)
@@ -71,9 +84,16 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(body []b
 			}
 			if tried, last = append(tried, l.node), explain(l.node.name, err); last.Rule == RuleBadAnswer {
 				c.network.distrust(l.node)
-			} else if isLost(last) {
+			}
+			if !last.final() && !isLost(last) && last.Rule != "invalid" {
+				continue
+			}
+			switch said = said.note(l.node, last); {
+			case !said.stand(&q, last):
+				last = unconfirmed(l.node, "has turned the call down ("+last.Reason+")")
+			case isLost(last):
 				lost = last
-			} else if last.Rule == "invalid" || last.final() && l.node == c.network.leader.Load() {
+			case last.Rule == "invalid" || said.include(c.network.leader.Load(), last):
 				return last
 			}
 			continue
@@ -159,7 +179,7 @@ func (c *Client) attempt(ctx context.Context, q *question, l *link, tried []*nod
 		case overdue: // on a narrow link the answer, or one ahead of it, may still be arriving
 			trickled, q.deadline = l.trickled.Load(), c.elapsed()+c.options.Timeout
 		case q.node != "":
-		case q.fresh && c.network.cutOff(l.node):
+		case q.fresh && c.network.cutOff(l.node, q):
 			err = errCutOff
 		case c.network.deserted(l.node, q, tried):
 			err = errShunned
@@ -178,11 +198,11 @@ func (e *Error) final() bool { return e.Result == Refused || e.Rule == protocol.
 
 // choose returns a link to the best node that has not been tried, or nil.
 func (w *network) choose(q *question, tried []*node) *link {
-	leader, first := w.leader.Load(), w.entry.Load()
+	leader, first := w.leader.Load(), w.reader.Load()
 	if q.kind == protocol.KindDirectory && leader != nil {
 		first = leader // nothing in that call makes a follower catch up first
 	}
-	if q.fresh && q.node == "" && first != nil && len(tried) == 0 && !first.outrun() {
+	if q.fresh && q.node == "" && first != nil && len(tried) == 0 && len(q.avoid) == 0 && !first.outrun() && q.seat.admits(first) {
 		if l := first.pick(); l != nil {
 			return l
 		}
@@ -206,18 +226,21 @@ func (w *network) best(q *question, tried []*node) (best *node) {
 	leader := w.leader.Load()
 	var bestCost time.Duration
 	for _, n := range w.nodes {
-		if !n.usable() || slices.Contains(tried, n) {
+		if !n.usable() || slices.Contains(tried, n) || !q.seat.admits(n) {
 			continue
 		}
 		cost := n.roundTrip
-		if !n.led() || n.stuck {
+		if !n.led() || n.stuck || q.seat != nil && n.behind > 0 && w.lost(n) {
 			cost += time.Hour
 		}
-		if n.shunned() {
+		if disputed := q.seat != nil && len(q.avoid) > 0; n.mute || n.outrun() && !disputed { // it may be the only third node
 			cost += 2 * time.Hour
 		}
-		if n.name == q.avoid {
+		if slices.Contains(q.avoid, n.name) {
 			cost += time.Minute
+		}
+		if !n.trusted {
+			cost += checkedCost
 		}
 		if (n == leader) != (q.fresh || len(tried) > 0) {
 			cost += 20 * time.Millisecond // worth going this much further to spare the leader, or to reach it
@@ -229,14 +252,22 @@ func (w *network) best(q *question, tried []*node) (best *node) {
 	return best
 }
 
-// cutOff tells whether n cannot confirm a read, and the entry node can. If reads pass that one over, choose might only return n again.
-func (w *network) cutOff(n *node) bool {
-	if entry := w.entry.Load(); entry == nil || entry == n || entry.outrun() {
+// cutOff tells whether n cannot confirm a read, and the node that choose would take next can.
+func (w *network) cutOff(n *node, q *question) bool {
+	reader := w.reader.Load()
+	if reader == nil || reader == n {
 		return false
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.lost(n)
+	if !w.lost(n) {
+		return false
+	}
+	if q.seat == nil {
+		return !reader.outrun()
+	}
+	next := w.best(q, nil)
+	return next != nil && next.led() && !w.lost(next)
 }
 
 // triedAll tells whether the first dial of every node has ended. Until then one that is not up may only be far away.

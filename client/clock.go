@@ -18,21 +18,26 @@ func (c *Client) settledTime(read Read, began time.Duration, last entry.Time) en
 }
 
 // presentTime returns the time by which a write sent now would be judged, given that of a state's last
-// entry. The time of an idle ledger stands still, so it goes by the leader's clock, or else another node's.
+// entry. The time of an idle ledger stands still, so it goes by the leader's clock, or else another node's. A
+// node that is not trusted can hold that time back, but cannot put it past the clocks of all other members' nodes.
 func (w *network) presentTime(last entry.Time) entry.Time {
-	if n := cmp.Or(w.leader.Load(), w.entry.Load()); n != nil {
-		return max(last, n.time())
+	first := cmp.Or(w.leader.Load(), w.entry.Load())
+	if first != nil && first.trusted {
+		return max(last, first.time())
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var clocks []entry.Time
 	for _, n := range w.nodes {
-		if n.up {
+		if n.up && (first == nil || n.trusted || n.owner != first.owner) {
 			clocks = append(clocks, n.time())
 		}
 	}
-	if len(clocks) == 0 {
+	switch {
+	case len(clocks) == 0:
 		return last
+	case first == nil:
+		return max(last, slices.Min(clocks))
 	}
-	return max(last, slices.Min(clocks))
+	return max(last, min(first.time(), slices.Max(clocks)))
 }

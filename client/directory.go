@@ -24,7 +24,7 @@ func (c *Client) Directory(ctx context.Context) (*governance.Directory, error) {
 	seen := c.session.minSize()
 	for more := true; more; {
 		call := c.network.directoryCall()
-		err := c.ask(ctx, question{kind: protocol.KindDirectory, body: call, node: c.options.Node, fresh: true}, func(body []byte) (err error) {
+		err := c.ask(ctx, question{kind: protocol.KindDirectory, body: call, node: c.options.Node, fresh: true}, func(_ *link, body []byte) (err error) {
 			if more, err = c.network.learn(call, body); more || err != nil {
 				return err
 			}
@@ -193,11 +193,11 @@ func (w *network) list(directory *governance.Directory, position uint64) {
 }
 
 func (w *network) endpointOf(peer governance.Peer) endpoint {
-	return endpoint{name: peer.Name, address: cmp.Or(w.client.profile.Addresses[peer.Name], peer.Address), key: peer.TLSKey}
+	return endpoint{name: peer.Name, owner: peer.Owner, address: cmp.Or(w.client.profile.Addresses[peer.Name], peer.Address), key: peer.TLSKey}
 }
 
 func (w *network) newNode(life context.Context, e endpoint) *node {
-	n := &node{endpoint: e, client: w.client, wake: wake.New(), lot: rand.Int64()}
+	n := &node{endpoint: e, trusted: w.client.profile.trusts(e), client: w.client, wake: wake.New(), lot: rand.Int64()}
 	n.life, n.end = context.WithCancel(life)
 	return n
 }

@@ -147,6 +147,7 @@ func (w *network) route(leader *node) {
 			lost = append(lost, n)
 		}
 	}
+	w.reader.Store(w.pickReader(entry))
 	if w.entry.Swap(entry) != entry || entry != nil && (len(lost) > 0 || entry.outlook != w.routed) {
 		if entry != nil {
 			w.routed = entry.outlook

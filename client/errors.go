@@ -41,15 +41,16 @@ func (r Result) String() string {
 
 // The rules of failures that are no rule's answer. Packages trade and governance name the others.
 const (
-	RuleBusy      = "busy"                   // the leader, or this client, has too much waiting
-	RuleNoLeader  = "no-leader"              // none is in reach
-	RuleNoAnswer  = "no-answer"              // the node that was asked gave none
-	RuleBadAnswer = "bad-answer"             // the last answer did not verify
-	RuleNoNode    = "no-node"                // the directory lists no node of that name
-	RuleForbidden = "forbidden"              // the node that was asked does not know this client's key, or knows it as revoked
-	RuleWouldHalt = governance.RuleWouldHalt // the proposal voted for would shut out a majority of the nodes
-	RuleClosed    = "closed"                 // the client was closed
-	RuleLostEntry = protocol.RuleLostEntry   // the entry that has used the write's version or reference is in an accepted loss
+	RuleBusy        = "busy"                   // the leader, or this client, has too much waiting
+	RuleNoLeader    = "no-leader"              // none is in reach
+	RuleNoAnswer    = "no-answer"              // the node that was asked gave none
+	RuleBadAnswer   = "bad-answer"             // the last answer did not verify
+	RuleUnconfirmed = "unconfirmed"            // a node that the profile does not trust has answered, and no other member's node has agreed
+	RuleNoNode      = "no-node"                // the directory lists no node of that name
+	RuleForbidden   = "forbidden"              // the node that was asked does not know this client's key, or knows it as revoked
+	RuleWouldHalt   = governance.RuleWouldHalt // the proposal voted for would shut out a majority of the nodes
+	RuleClosed      = "closed"                 // the client was closed
+	RuleLostEntry   = protocol.RuleLostEntry   // the entry that has used the write's version or reference is in an accepted loss
 
 	RuleVoid         = "void"          // an issue names no version, and its very document has been voided
 	RuleWhichDrawing = "which-drawing" // an event names no drawing, and there are several

@@ -1,5 +1,7 @@
 package client
 
+import "tidewater.example/tidewater/entry"
+
 // OpenCalls returns how many calls the client still holds, on all its links.
 func (c *Client) OpenCalls() (count int) {
 	c.network.mu.Lock()
@@ -13,3 +15,9 @@ func (c *Client) OpenCalls() (count int) {
 	}
 	return count
 }
+
+// IsLost tells whether an error is that of an accepted loss.
+var IsLost = isLost
+
+// PresentTime returns the time by which the client calls a credit expired, or a proposal lapsed.
+func (c *Client) PresentTime() entry.Time { return c.network.presentTime(0) }

@@ -31,6 +31,9 @@ type fakes struct {
 	near      map[string]time.Duration // the round trips of nodes that are nearer
 	stall     time.Duration            // of each handshake
 	skew      time.Duration            // of ledger time from the client's clock
+	ahead     map[string]time.Duration // of the time that a node tells, from the truth
+	member    string                   // whose clients it opens
+	trusted   []string                 // by its clients: all, unless a test is of checked reads
 	wrap      func(net.Conn) net.Conn  // the client's end of each connection, if set
 
 	mu        sync.Mutex
@@ -73,7 +76,7 @@ type fakeCall struct {
 
 func newFakes(t *testing.T) *fakes {
 	f := &fakes{
-		Consortium: governancetest.New(1, 12, 3), t: t, term: 1, leader: "n1",
+		Consortium: governancetest.New(1, 12, 3), t: t, term: 1, leader: "n1", member: "bank1", trusted: []string{"n1", "n2", "n3", "n4", "n5", "n6"},
 		dead: map[string]bool{}, paused: map[string]bool{}, saved: map[string]uint64{},
 	}
 	f.directory, f.set = f.Genesis.Roster().Directory(), f.Genesis.FirstSet()
@@ -83,7 +86,7 @@ func newFakes(t *testing.T) *fakes {
 }
 
 func (f *fakes) profile(dir string) *client.Profile {
-	return &client.Profile{Dir: dir, Name: "bank1", WriterKey: f.Member("bank1").Writer, WriterKeyNumber: governance.FirstWriterKey}
+	return &client.Profile{Dir: dir, Name: f.member, WriterKey: f.Member(f.member).Writer, WriterKeyNumber: governance.FirstWriterKey, Trust: f.trusted}
 }
 
 func (f *fakes) open(dir string, options client.Options) *client.Client {
@@ -236,7 +239,7 @@ func (f *fakes) handle(call *fakeCall) {
 func (c *fakeCall) pulse() {
 	if i := slices.Index(c.watches, c); i >= 0 {
 		c.watches = slices.Delete(c.watches, i, i+1)
-		c.reply(&protocol.Pulse{Outlook: c.fakes.outlook(c.node), Time: c.fakes.now()})
+		c.reply(&protocol.Pulse{Outlook: c.fakes.outlook(c.node), Time: c.fakes.now().Add(c.fakes.ahead[c.node])})
 	}
 }
 
@@ -271,7 +274,8 @@ func (c *fakeCall) answer(reply *protocol.WriteReply, certificate *entry.Certifi
 }
 
 func (c *fakeCall) deny(outcome protocol.Outcome, rule string) {
-	c.reply(&protocol.WriteReply{Size: c.fakes.tree.Size(), Time: c.fakes.now(), Results: []protocol.Result{{Outcome: outcome, Rule: rule, Reason: rule}}})
+	f := c.fakes
+	c.answer(&protocol.WriteReply{Size: f.tree.Size(), Time: f.now(), Results: []protocol.Result{{Outcome: outcome, Rule: rule, Reason: rule}}}, f.certify(f.set))
 }
 
 func (f *fakes) append(e []byte) uint64 {

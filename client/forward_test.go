@@ -20,7 +20,8 @@ func TestMemberThatReachesOnlyItsOwnNodeWritesVotesAndReadsAcrossFailovers(t *te
 	network := localnettest.Start(t, localnet.Options{Nodes: 3})
 	first := must(network.Leader(t.Context()))
 	own := slices.DeleteFunc(network.Nodes(), func(name string) bool { return name == first })[1]
-	c := must(client.Open(network.Profile("bank1"), client.Options{Dial: func(ctx context.Context, node, address string) (net.Conn, error) {
+	peer, _ := network.Genesis.Roster().Directory().Node(own)
+	c := must(client.Open(network.Profile(peer.Owner), client.Options{Dial: func(ctx context.Context, node, address string) (net.Conn, error) {
 		if node != own {
 			return nil, errors.New("the firewall forbids it")
 		}

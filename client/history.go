@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -17,31 +16,24 @@ import (
 
 // Receipt fetches and verifies a receipt for any committed position.
 func (c *Client) Receipt(ctx context.Context, position uint64) (*receipt.Receipt, error) {
-	proved, _, err := c.receiptAt(ctx, protocol.Receipt{Position: position})
+	proved, _, err := c.receiptAt(ctx, protocol.Receipt{Position: position}, false)
 	return proved, err
 }
 
-// receiptAt also returns the key that signed a write, if the call asks for it.
-func (c *Client) receiptAt(ctx context.Context, call protocol.Receipt) (proved *receipt.Receipt, key uint32, err error) {
-	position := call.Position
-	call.MinSize = min(c.session.minSize(), position+1)
-	err = c.ask(ctx, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: c.options.Node}, func(body []byte) error {
-		reply, err := protocol.ParseJSON[protocol.Inclusion](body)
-		if err != nil {
-			return err
-		}
-		if reply.Position != position {
-			return fmt.Errorf("it is for position %d, not %d", reply.Position, position)
-		}
-		if err := c.verifier.checkInclusion(reply); err != nil {
-			return err
-		}
-		c.Observe(position)
-		proved = &receipt.Receipt{Position: position, Entry: reply.Entry, Path: reply.Path, Certificate: reply.Certificate, Lineage: c.Lineage()}
-		key = reply.Key
-		return nil
-	})
-	return proved, key, err
+// receiptAt also returns the key that signed a write, if the call asks for it. Unless checkKey is set, that is one node's word.
+func (c *Client) receiptAt(ctx context.Context, call protocol.Receipt, checkKey bool) (proved *receipt.Receipt, key uint32, err error) {
+	call.MinSize = min(c.session.minSize(), call.Position+1)
+	m, q := receiptMatter{c.verifier, call.Position}, question{kind: protocol.KindReceipt, body: protocol.JSON(call), node: nodeFor(ctx, c.options.Node)}
+	first, err := hear(ctx, c, q, m)
+	reply, err := first.answer, failureFor(ctx, err)
+	if err == nil && checkKey && holdsNoKey(reply.Entry) {
+		reply, err = agreed(ctx, c, q, m, first)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	c.Observe(call.Position)
+	return &receipt.Receipt{Position: call.Position, Entry: reply.Entry, Path: reply.Path, Certificate: reply.Certificate, Lineage: c.Lineage()}, reply.Key, nil
 }
 
 // Checkpoint returns a node's newest certificate, verified, and not behind the session. If neither the call nor
@@ -64,14 +56,8 @@ func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize 
 	call := protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: c.session.minSize()}
 	q := question{kind: protocol.KindConsistency, body: protocol.JSON(call), node: cmp.Or(node, c.options.Node), fresh: true}
 	var reply *protocol.ConsistencyReply
-	err := c.ask(ctx, q, func(body []byte) (err error) {
-		if reply, err = protocol.ParseJSON[protocol.ConsistencyReply](body); err != nil {
-			return err
-		}
-		if reply.Certificate == nil {
-			return errors.New("the certificate is missing")
-		}
-		if err := c.verifier.check(c.verifier.intern(reply.Certificate)); err != nil {
+	err := c.ask(ctx, q, func(_ *link, body []byte) (err error) {
+		if reply, err = c.verifier.checkConsistency(body); err != nil {
 			return err
 		}
 		return c.session.advance(call.MinSize, reply.Certificate.Size)
@@ -96,20 +82,20 @@ type Query struct {
 	NoKeys bool
 }
 
-// UnknownKey is the Key of a write whose request began in a range whose loss the members have accepted.
+// UnknownKey is the Key of a write whose request began in a range whose loss the members have accepted. In an
+// unfiltered feed it also stands for a key that no second node could confirm.
 const UnknownKey = protocol.UnknownKey
 
 // Entry is a committed entry.
 type Entry struct {
 	Position uint64
 	Bytes    []byte
-	// Key is the number of the member's key that signed a write. Only the first entry of a request
-	// holds it, so for the others it is the node's word.
+	// Key is the number of the member's key that signed a write.
 	Key uint32
 }
 
 // Span holds the entries that a Query selects, up to Next. Without a Member they have been verified
-// against the certificate. With one they are the node's word.
+// against the certificate. With one a trusted node has given them, or nodes of two members.
 type Span struct {
 	Entries     []Entry
 	Next        uint64 // the From of the next query
@@ -145,37 +131,25 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 			return nil, errorf(Refused, "invalid", "%v", err)
 		}
 	}
-	call := &protocol.Events{MaxBytes: pageLimit(query.Bytes, protocol.MaxEntriesBytes)}
-	call.Entries = protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
-	seen := c.session.minSize()
-	if query.From < seen {
-		call.Wait = max(call.Wait, time.Second)
+	page := pageMatter{client: c, noKeys: query.NoKeys, minSize: c.session.minSize()}
+	page.call.MaxBytes = pageLimit(query.Bytes, protocol.MaxEntriesBytes)
+	page.call.Entries = protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
+	if query.From < page.minSize {
+		page.call.Wait = max(query.Wait, time.Second)
 	}
-	span := new(Span)
-	q := question{kind: protocol.KindEvents, body: call, node: cmp.Or(query.Node, c.options.Node), wait: call.Wait, avoid: avoid, asked: &span.Node}
-	parse := protocol.ParseEventsReply
-	if query.NoKeys {
-		q.kind, q.body, parse = protocol.KindEntries, &call.Entries, parseWithNoKeys
+	q := page.question(nodeFor(ctx, cmp.Or(query.Node, c.options.Node)))
+	q.wait, q.avoid = page.call.Wait, []string{avoid}
+	first, err := hear(ctx, c, q, &page)
+	span, err := first.answer, failureFor(ctx, err)
+	if err == nil && query.Member != "" && span.Next > query.From {
+		span, err = page.confirm(ctx, q.node, first)
+	} else if err == nil && !query.NoKeys && !first.from.node.trusted {
+		page.proveKeys(ctx, first)
 	}
-	err := c.ask(ctx, q, func(body []byte) error {
-		reply, err := parse(body)
-		if err != nil {
-			return err
-		}
-		if reply.Next == call.From && call.From < seen {
-			return protocol.Failf(protocol.CodeUnavailable, "it has not reached position %d, which this session has seen", call.From)
-		}
-		// A node whose roster lacks a succession would pass over the leaver's events, and the reader's cursor with it.
-		if call.Member != "" && reply.Next > call.From && reply.Certificate.Size < seen {
-			return protocol.Failf(protocol.CodeUnavailable, "it has %d entries, and this session has seen %d", reply.Certificate.Size, seen)
-		}
-		span.Next, span.Certificate = reply.Next, reply.Certificate
-		span.Entries, err = c.checkSpan(&call.Entries, &reply)
-		return err
-	})
 	if err != nil {
 		return nil, err
 	}
+	span.Node = first.from.node.name
 	if query.Member != "" {
 		c.session.observe(span.Certificate.Size) // no later page is selected by an older roster
 	} else if span.Next > query.From {

@@ -132,7 +132,7 @@ func (s *story) reads() map[string]read {
 func (s *story) freshProfile() *client.Profile {
 	profile := s.profile("bank4")
 	profile.Dir = s.t.TempDir()
-	return profile
+	return trusting(profile, s.lagging)
 }
 
 // The follower is cut off for good, and is all that its clients reach. So no read can pass by meeting another node.

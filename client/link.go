@@ -76,11 +76,12 @@ type link struct {
 	roundTrip     time.Duration // an upper bound, from the handshake
 	load          int           // the wireBytes of its flights; guarded by writer.mu
 	learning      sync.Mutex
-	buffered      bool         // it is a socket, whose writes do not wait for the reader
-	unflushed     atomic.Bool  // conn waits for a call of Flush
-	greeted       atomic.Bool  // the node has taken the Hello, so its release is later than 0.3.0; settled before any other answer
-	abridged      atomic.Bool  // whether that has been asked for
-	queued, taken atomic.Int64 // bytes of all calls, and those that an answer shows the node to have read
+	proving       chan struct{} // full while the node is asked for a certificate; see proveSize
+	buffered      bool          // it is a socket, whose writes do not wait for the reader
+	unflushed     atomic.Bool   // conn waits for a call of Flush
+	greeted       atomic.Bool   // the node has taken the Hello, so its release is later than 0.3.0; settled before any other answer
+	abridged      atomic.Bool   // whether that has been asked for
+	queued, taken atomic.Int64  // bytes of all calls, and those that an answer shows the node to have read
 
 	mu       sync.Mutex
 	calls    map[uint64]openCall

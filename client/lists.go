@@ -69,17 +69,11 @@ func (c *Client) List(ctx context.Context, read Read, query ListQuery) (*ListPag
 	if query.WithDrawings && query.Kind == trade.KindCredit { // those two are all that come after the bills
 		call.Kind, call.After = 0, []byte(max(string(after), string([]byte{byte(trade.KindCredit)})))
 	}
-	reply := new(protocol.ListReply)
-	err = c.ask(ctx, c.readQuestion(protocol.KindList, call, read), func(body []byte) (err error) {
-		if *reply, err = protocol.ParseListReply(body); err != nil {
-			return err
-		}
-		return c.session.advance(call.MinSize, reply.Size)
-	})
+	reply, err := c.readRows(ctx, read, &rowsMatter{kind: protocol.KindList, call: call, minSize: call.MinSize})
 	if err != nil {
 		return nil, err
 	}
-	return pageOf(call, reply, c.network.presentTime(reply.Time))
+	return pageOf(call, &reply.ListReply, c.network.presentTime(reply.Time))
 }
 
 func pageOf(call *protocol.List, reply *protocol.ListReply, now entry.Time) (*ListPage, error) {

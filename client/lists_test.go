@@ -21,12 +21,18 @@ import (
 
 // through returns a client of a member whose every call passes a function first, which may change its bytes.
 func (r *rig) through(member string, see func(frame []byte)) *client.Client {
+	return r.relayed(member, func(string) (call, reply func([]byte) []byte) {
+		return func(frame []byte) []byte { see(frame); return frame }, func(frame []byte) []byte { return frame }
+	})
+}
+
+// relayed returns a client whose frames pass through two functions for each connection, under the node's own key.
+func (r *rig) relayed(member string, editors func(node string) (call, reply func([]byte) []byte)) *client.Client {
 	profile := r.profile(member)
-	relay := func(from, to *transport.Conn, see func([]byte)) {
+	relay := func(from, to *transport.Conn, edit func([]byte) []byte) {
 		defer to.Close()
 		for frame, err := from.ReadFrame(); err == nil; frame, err = from.ReadFrame() {
-			see(frame)
-			to.Send(protocol.Raw(frame).Append)
+			to.Send(protocol.Raw(edit(frame)).Append)
 		}
 	}
 	return r.openAs(profile, client.Options{Ephemeral: true, Dial: func(ctx context.Context, node, address string) (net.Conn, error) {
@@ -37,8 +43,9 @@ func (r *rig) through(member string, see func(frame []byte)) *client.Client {
 		near, far := net.Pipe()
 		caller := transport.NewConn(tls.Server(far, transport.ServerConfig(must(nodedir.Load(r.NodeDir(node))).TLSKey)), protocol.MaxCallSize)
 		called := transport.NewConn(secured, protocol.MaxReplySize)
-		go relay(caller, called, see)
-		go relay(called, caller, func([]byte) {})
+		call, reply := editors(node)
+		go relay(caller, called, call)
+		go relay(called, caller, reply)
 		return near, nil
 	}})
 }

@@ -20,7 +20,7 @@ func (c *Client) survivingEvents(ctx context.Context, bill *Bill) (events []Even
 	if err != nil {
 		return nil, false, err
 	}
-	all, err := c.events(ctx, trade.KindBill, bill.ID, marks)
+	all, err := c.events(ctx, trade.KindBill, bill.ID, marks, false)
 	if !isLost(err) {
 		return all, true, err
 	}

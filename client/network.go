@@ -19,6 +19,7 @@ type network struct {
 	client  *Client
 	leader  atomic.Pointer[node]          // nil unless it is in reach itself
 	entry   atomic.Pointer[node]          // nil while no node that the client would use knows a leader
+	reader  atomic.Pointer[node]          // gets linearizable reads first; nil while entry is
 	changed atomic.Pointer[chan struct{}] // closed and replaced when a node comes or goes, or its outlook or fitness changes
 
 	mu                sync.Mutex
@@ -126,14 +127,16 @@ func (w *network) distrust(n *node) {
 	w.update()
 }
 
-func (n *node) usable() bool { return n.up && n.distrusted == 0 && len(n.openLinks()) > 0 }
+func (n *node) usable() bool {
+	return n.up && n.distrusted == 0 && !n.doubted && len(n.openLinks()) > 0
+}
 
 // update picks the leader and the entry node, and wakes those who wait for a change. Only a node's own
 // claim makes it the leader: it shows that the node is reachable and ready, where another's word may be early or stale.
 func (w *network) update() {
 	var leader *node
 	for _, n := range w.nodes {
-		if n.usable() && n.outlook.Leader == n.name && (leader == nil || n.outlook.Term > leader.outlook.Term) {
+		if n.doubted = w.contradicted(n); n.usable() && n.outlook.Leader == n.name && (leader == nil || n.outlook.Term > leader.outlook.Term) {
 			leader = n
 		}
 	}

@@ -32,18 +32,19 @@ const (
 
 // endpoint is where a node is, and how to know it. A seed has only an address.
 type endpoint struct {
-	name, address string
-	key           sig.PublicKey
+	name, owner, address string
+	key                  sig.PublicKey
 }
 
 // node is the client's standing contact with one node. It keeps a Watch open there, so the client
 // learns of a new leader when the node does, and is already connected to whichever node next takes its writes.
 type node struct {
 	endpoint
-	client *Client
-	life   context.Context
-	end    context.CancelFunc
-	wake   wake.Signal // cuts short the wait to dial again
+	trusted bool // the profile takes its word alone
+	client  *Client
+	life    context.Context
+	end     context.CancelFunc
+	wake    wake.Signal // cuts short the wait to dial again
 
 	links   atomic.Pointer[[]*link] // those that are open; replaced under network.mu
 	distant atomic.Bool
@@ -68,7 +69,8 @@ type node struct {
 	lot        int64 // the lowest of equally near nodes is used; drawn at random, so that clients spread
 	trouble    error // why it is not up; nil until the first attempt ends
 	distrusted time.Duration
-	strikes    int // links closed for silence lately
+	doubted    bool // see contradicted
+	strikes    int  // links closed for silence lately
 	lastStrike time.Duration
 	fitness
 }
@@ -106,7 +108,7 @@ func (n *node) dial() (*link, error) {
 	if h.err != nil {
 		return nil, h.err
 	}
-	l := &link{node: n, uplink: &uplink{Conn: h.conn}, calls: map[uint64]openCall{}}
+	l := &link{node: n, uplink: &uplink{Conn: h.conn}, calls: map[uint64]openCall{}, proving: make(chan struct{}, 1)}
 	_, l.buffered = h.conn.NetConn().(syscall.Conn)
 	l.conn = transport.NewFlushedConn(l.uplink, protocol.MaxReplySize, func() { l.unflushed.Store(true) })
 	l.roundTrip = min(h.took/2, longestRoundTrip) // TCP and TLS take one each

@@ -38,6 +38,9 @@ type Profile struct {
 	Seeds []string `json:"seeds,omitempty"`
 	// Addresses overrides the ledger's address of a node, by name, for a proxy or NAT.
 	Addresses map[string]string `json:"addresses,omitempty"`
+	// Trust names the nodes, besides the member's own, whose word is taken alone. Any other node's rows, feeds and
+	// refusals need a second member's node to agree.
+	Trust []string `json:"trust,omitempty"`
 
 	WriterKey     *sig.PrivateKey `json:"-"` // also the TLS credential; an auditor's only key
 	GovernanceKey *sig.PrivateKey `json:"-"` // nil where its file is kept elsewhere
@@ -108,8 +111,10 @@ func loadSettings(dir string) (*Profile, error) {
 	if err := files.ReadJSON(p.path(settingsFile), p); err != nil {
 		return nil, fmt.Errorf("%s is not a member's or auditor's profile: %w", dir, err)
 	}
-	if err := entry.CheckName(p.Name); err != nil {
-		return nil, fmt.Errorf("%s: %w", p.path(settingsFile), err)
+	for _, name := range append([]string{p.Name}, p.Trust...) {
+		if err := entry.CheckName(name); err != nil {
+			return nil, fmt.Errorf("%s: %w", p.path(settingsFile), err)
+		}
 	}
 	return p, nil
 }

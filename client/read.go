@@ -1,23 +1,23 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
 // Read says how to read. The zero value is linearizable: the answer reflects every write that was saved
-// before the read began.
+// before the read began. Its answer comes from a node that the profile trusts, or nodes of two members agree on it.
 type Read struct {
-	Stale       bool   // any node's state will do, as long as it is not behind the session
+	Stale       bool   // any one node's word will do, as long as it is not behind the session
 	Node        string // the node to ask; the default is Options.Node, or else any
 	MinPosition uint64 // the answer must not be older than this either, for callers that carry their own sessions
+
+	checked bool // it is stale, and needs a second node all the same: it completes a read that was not stale
 }
 
-// Values are rows of the state at exactly one position. They are a node's word; only receipts are proof.
+// Values are rows of the state at exactly one position. They convince no third party; only receipts do.
 type Values struct {
 	Position uint64
 	Time     entry.Time
@@ -44,22 +44,11 @@ func (c *Client) Get(ctx context.Context, read Read, keys ...[]byte) (*Values, e
 	if err := checkKeys(keys...); err != nil {
 		return nil, err
 	}
-	var values *Values
-	err := c.ask(ctx, c.readQuestion(protocol.KindGet, call, read), func(body []byte) error {
-		reply, err := protocol.ParseGetReply(body)
-		if err != nil {
-			return err
-		}
-		if len(reply.Values) != len(keys) {
-			return fmt.Errorf("it has %d values for %d keys", len(reply.Values), len(keys))
-		}
-		if err := c.session.advance(call.MinSize, reply.Size); err != nil {
-			return err
-		}
-		values = &Values{Position: reply.Size - 1, Time: reply.Time, Values: reply.Values}
-		return nil
-	})
-	return values, err
+	reply, err := c.readRows(ctx, read, &rowsMatter{kind: protocol.KindGet, call: call, minSize: call.MinSize, keys: len(keys)})
+	if err != nil {
+		return nil, err
+	}
+	return &Values{Position: reply.Size - 1, Time: reply.Time, Values: reply.values}, nil
 }
 
 // Scan reads the rows whose keys begin with prefix and come after the key after, which may be nil.
@@ -69,19 +58,11 @@ func (c *Client) Scan(ctx context.Context, read Read, prefix, after []byte, limi
 	if err := checkKeys(prefix, after); err != nil {
 		return nil, err
 	}
-	var page *Page
-	err := c.ask(ctx, c.readQuestion(protocol.KindScan, call, read), func(body []byte) error {
-		reply, err := protocol.ParseScanReply(body)
-		if err != nil {
-			return err
-		}
-		if err := c.session.advance(call.MinSize, reply.Size); err != nil {
-			return err
-		}
-		page = &Page{Position: reply.Size - 1, Time: reply.Time, Rows: reply.Rows, More: reply.More}
-		return nil
-	})
-	return page, err
+	reply, err := c.readRows(ctx, read, &rowsMatter{kind: protocol.KindScan, call: call, minSize: call.MinSize})
+	if err != nil {
+		return nil, err
+	}
+	return &Page{Position: reply.Size - 1, Time: reply.Time, Rows: reply.Rows, More: reply.More}, nil
 }
 
 func checkKeys(keys ...[]byte) error {
@@ -104,6 +85,6 @@ func (c *Client) freshness(read Read) protocol.Freshness {
 	return protocol.Freshness{Linearizable: !read.Stale, MinSize: max(c.session.minSize(), read.MinPosition+1, read.MinPosition)}
 }
 
-func (c *Client) readQuestion(kind protocol.Kind, body protocol.Body, read Read) question {
-	return question{kind: kind, body: body, node: cmp.Or(read.Node, c.options.Node), fresh: !read.Stale}
-}
+// settled returns how to read rows that never change, and that the session covers, for an answer that was read as r says.
+// That needs no leader.
+func (r Read) settled() Read { return Read{Stale: true, Node: r.Node, checked: !r.Stale} }

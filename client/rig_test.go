@@ -85,6 +85,13 @@ func (r *rig) openAs(profile *client.Profile, options client.Options) *client.Cl
 	return c
 }
 
+// trusting returns a copy of a profile that takes one node's word, as that of a client which reaches no other would.
+func trusting(profile *client.Profile, node string) *client.Profile {
+	changed := *profile
+	changed.Trust = []string{node}
+	return &changed
+}
+
 func (r *rig) dial(node string, key *sig.PrivateKey) *transport.Conn {
 	secured, _, err := transport.Dial(r.t.Context(), r.Address(node), transport.ClientProtocol, key)
 	r.check(err)

@@ -43,7 +43,7 @@ func TestASeedLeadsAProfileWhoseNodesHaveAllGone(t *testing.T) {
 		t.Fatalf("with no seed: %v", err)
 	}
 	seeded := r.profile("insurer1")
-	seeded.Seeds = []string{moved}
+	seeded.Seeds, seeded.Trust = []string{moved}, []string{node.Name}
 	must(r.openAs(seeded, onlyMoved).Roster(t.Context(), client.Read{}))
 }
 

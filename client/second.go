@@ -82,7 +82,7 @@ func (s *seconds) take(from *second) bool {
 	}
 	// After an election both answer at about the same time, and then it is chance that this one came first.
 	if now := s.first.client.elapsed(); now-from.sent < from.sent-s.began {
-		s.first.shunnedUntil.Store(int64(now + shunFor))
+		s.first.shun()
 	}
 	return true
 }
@@ -96,7 +96,10 @@ func (s *seconds) forget() {
 	}
 }
 
-// outrun tells whether another node has lately answered a read that n had long left unanswered.
+// shun has reads pass n over for a while.
+func (n *node) shun() { n.shunnedUntil.Store(int64(n.client.elapsed() + shunFor)) }
+
+// outrun tells whether other nodes have lately answered a read that n had long left unanswered, or had answered otherwise.
 func (n *node) outrun() bool {
 	until := time.Duration(n.shunnedUntil.Load())
 	return until != 0 && n.client.elapsed() < until

@@ -5,8 +5,9 @@ import (
 	"sync/atomic"
 )
 
-// session is the largest certified size that an answer has shown. It is in the profile before that answer is
-// given, since the caller may show it to another program at once, or end without closing its client.
+// session is the largest size that an answer has shown. A certificate, a trusted node or two members' nodes vouch for it. It is
+// in the profile before that answer is given, since the caller may show it to another program at once, or
+// end without closing its client.
 type session struct {
 	off    bool
 	seen   atomic.Uint64
@@ -26,7 +27,7 @@ func (s *session) open(profile *Profile, options Options) error {
 	s.folder = &sessionFolder{path: profile.path("session")}
 	stored, err := s.folder.visit(0)
 	s.folder.largest.Store(stored)
-	s.raise(stored)
+	raise(&s.seen, stored)
 	return err
 }
 
@@ -42,22 +43,26 @@ func (s *session) minSize() uint64 {
 // advance moves the session to an answer's size, and refuses an answer that would take it backward.
 func (s *session) advance(minSize, size uint64) error {
 	if size < minSize {
-		return fmt.Errorf("it is from size %d, and the session has seen %d", size, minSize)
+		return errBehindSession(minSize, size)
 	}
 	s.observe(size)
 	return nil
 }
 
+func errBehindSession(minSize, size uint64) error {
+	return fmt.Errorf("it is from size %d, and the session has seen %d", size, minSize)
+}
+
 func (s *session) observe(size uint64) {
 	if !s.off {
 		s.store(size)
-		s.raise(size)
+		raise(&s.seen, size)
 	}
 }
 
-func (s *session) raise(size uint64) {
+func raise(largest *atomic.Uint64, size uint64) {
 	for {
-		if seen := s.seen.Load(); size <= seen || s.seen.CompareAndSwap(seen, size) {
+		if seen := largest.Load(); size <= seen || largest.CompareAndSwap(seen, size) {
 			return
 		}
 	}

@@ -86,7 +86,7 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 	)
 	for i := range reply.Results {
 		result, body := &reply.Results[i], b.writes[i].body
-		if result.Outcome > protocol.Duplicate {
+		if result.Outcome == protocol.Unknown {
 			continue
 		}
 		if certificate == nil {
@@ -94,6 +94,12 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 		}
 		if err := c.verifier.check(certificate); err != nil {
 			return nil, err
+		}
+		if result.Outcome > protocol.Duplicate { // its size will enter the session
+			if reply.Size > certificate.Size {
+				return nil, fmt.Errorf("it denies a write at size %d, with a certificate for %d", reply.Size, certificate.Size)
+			}
+			continue
 		}
 		header, rest, err := entry.ParseHeader(result.Header)
 		if err != nil || len(rest) > 0 || header.Member != c.profile.Name {
@@ -188,6 +194,7 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		b.link.node.setTime(reply.Time)
 	}
 	var again, repeats []*pending
+	var doubted []doubtedRefusal
 	var holdup *Error
 	var seen, certified uint64
 	judged := max(reply.Size, 1) // the size that the next write met
@@ -226,7 +233,12 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 		if denial.Position = judged - 1; result.Outcome == protocol.Refused {
 			denial.Result = Refused
 		}
-		if denial = denial.unjudged(); current || denial.Result == Refused { // a refusal covers the other attempt too
+		switch denial = denial.unjudged(); {
+		case denial.Result != NotNow && !b.link.node.trusted:
+			if current {
+				doubted = append(doubted, doubtedRefusal{p, *result, judged - 1})
+			}
+		case current || denial.Result == Refused: // a refusal covers the other attempt too
 			seen, outcomes = max(seen, judged), w.finish(outcomes, outcome{write: p, err: p.failure(denial, true)})
 		}
 	}
@@ -244,6 +256,9 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 	w.rouse()
 	crowded := len(w.flights) > 0
 	w.mu.Unlock()
+	if len(doubted) > 0 {
+		w.client.background.Go(func() { b.confirm(doubted) })
+	}
 	if crowded {
 		w.client.session.store(certified) // which covers the replies that follow, so that they need not wait for the profile
 	}
@@ -258,7 +273,7 @@ func (w *writer) failed(b *batch, err error, unsent bool) {
 		w.client.network.distrust(b.link.node)
 	}
 	failure, answered := errors.AsType[*protocol.Failure](err)
-	if answered && (failure.Code == protocol.CodeUnavailable || failure.Code == protocol.CodeForbidden) {
+	if answered && (failure.Code == protocol.CodeUnavailable || failure.Code == protocol.CodeForbidden || cause.Result == WrongCall && !b.link.node.trusted) {
 		w.client.network.avoid(b.link.node)
 	}
 	var outcomes []outcome
@@ -273,7 +288,7 @@ func (w *writer) failed(b *batch, err error, unsent bool) {
 	}
 	switch {
 	case !w.land(b):
-	case cause.Result == WrongCall, cause.Rule == RuleForbidden && b.forbiddenTooLong():
+	case cause.Result == WrongCall && b.calledInvalid(), cause.Rule == RuleForbidden && b.forbiddenTooLong():
 		for _, p := range b.writes {
 			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(cause, false)})
 		}

@@ -20,7 +20,8 @@ import (
 // verifier holds the lineage, and remembers recent certificates so that each is checked once, however
 // many connections bring it.
 type verifier struct {
-	trust atomic.Pointer[receipt.Trust]
+	trust   atomic.Pointer[receipt.Trust]
+	largest atomic.Uint64 // the size of the longest certificate that it has checked
 
 	mu     sync.Mutex
 	recent [251]*certified                       // by size, modulo a prime so that batches of any regular length spread
@@ -92,6 +93,7 @@ func (v *verifier) check(c *certified) error {
 	}
 	err := trust.CheckCertificateWith(sig.VerifyAll, c.Certificate)
 	if err == nil {
+		raise(&v.largest, c.Size)
 		c.goodUnder.Store(trust)
 	}
 	return err
@@ -115,6 +117,18 @@ func (v *verifier) checkInclusion(i *protocol.Inclusion) error {
 		return err
 	}
 	return merkle.CheckInclusion(merkle.LeafHash(i.Entry), i.Position, i.Certificate.Size, i.Path, i.Certificate.Root)
+}
+
+// checkConsistency parses the reply to a Consistency call, and checks its certificate.
+func (v *verifier) checkConsistency(body []byte) (*protocol.ConsistencyReply, error) {
+	reply, err := protocol.ParseJSON[protocol.ConsistencyReply](body)
+	if err != nil {
+		return nil, err
+	}
+	if reply.Certificate == nil {
+		return nil, errors.New("the certificate is missing")
+	}
+	return reply, v.check(v.intern(reply.Certificate))
 }
 
 // withLineage runs a check, and again after asking the node for its lineage if the check met a node

@@ -69,6 +69,7 @@ type pending struct {
 	until      entry.Time // the latest expiry of any copy
 
 	forbiddenUntil time.Duration // by Client.elapsed; 0 until a leader has turned the client's key away
+	invalidAt      *node         // the last that has called its request invalid
 }
 
 // Write saves one write, and returns once it has verified the receipt. Concurrent writes share

@@ -2,16 +2,14 @@
 
 **Found by** the project's own review before 0.2.0, which only documented them.
 
-## A lying node blocks a session (open)
+## A lying node blocks a session (fixed)
 
 **How it shows.** One node answers a read with a size far past the ledger's end. The session takes that size and stores it in the profile. Every later read that uses the session is "not now", at sound nodes too, until
 `session/` is deleted and the program is started again. Writes are still saved. That breaks the promise that a client moves off a lying node.
 
 **Cause.** `session.advance` believes a read's size, which comes with no certificate: [a read is one node's word](bug-r35.md).
 
-**Tried.** Nothing. A fix could demand a certificate of at least that size before the session takes it.
-
-**Test.** `TestOneNodeCannotBlockASession` is expected to fail, as `liar-blocks-session`. Its nodes are fakes, since no real one lies.
+**Fix.** The session now takes a size only from a certificate, a trusted node or two members' nodes: see [checked reads](checked-reads.md). `TestOneNodeCannotBlockASession` is a plain test.
 
 ## A retired node without `directory.json` would not start (fixed)
 

@@ -41,7 +41,7 @@ func TestShortForm(t *testing.T) {
 		{scenario: "newborn"}, {scenario: "stranded"}, {scenario: "starve"}, {scenario: "rot"}, {scenario: "each", office: true},
 		{scenario: "new-disks"}, {scenario: "new-nodes"}, {scenario: "decay"}, {scenario: "shared-damage"},
 		{scenario: "ahead", duration: 5 * time.Second, regions: 80 * time.Millisecond},
-		{scenario: "go-betweens", regions: 80 * time.Millisecond}, {scenario: "own-node"}, {scenario: "flood"}, {scenario: "peers-disk"},
+		{scenario: "go-betweens", regions: 80 * time.Millisecond}, {scenario: "own-node"}, {scenario: "two-nodes"}, {scenario: "flood"}, {scenario: "peers-disk"},
 		{scenario: "pass-lead"}, {scenario: "clock-jump"}, {scenario: "impatient", regions: 80 * time.Millisecond}, {scenario: "go-back"}, {scenario: "rise", office: true},
 		{scenario: "failed-syncs", duration: 15 * time.Second},
 		{scenario: "reroute", rate: 400}, {scenario: "long-outage"}, {scenario: "lossy", packets: true}, {scenario: "narrow", packets: true},

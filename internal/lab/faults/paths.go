@@ -77,11 +77,17 @@ func goBetweens(l *local, round int) {
 
 // ownNode lets each region's clients reach one follower and no other node. They must still write, read and
 // vote while the leader fails, and so must a client that starts meanwhile.
-func ownNode(l *local, round int) {
+func ownNode(l *local, round int) { fewNodes(l, round, 1) }
+
+// twoNodes is ownNode for profiles that trust neither node, so that each read and refusal needs both.
+func twoNodes(l *local, round int) { fewNodes(l, round, 2) }
+
+func fewNodes(l *local, round, reached int) {
 	followers := l.lineUp(true)[1:]
 	for region := 1; region <= l.regions; region++ {
-		own := followers[max(0, slices.IndexFunc(followers, func(name string) bool { return l.regionOf(name) == region }))]
-		others := slices.DeleteFunc(slices.Clone(l.voters), func(name string) bool { return name == own })
+		first := max(0, slices.IndexFunc(followers, func(name string) bool { return l.regionOf(name) == region }))
+		own := slices.Concat(followers, followers)[first : first+reached]
+		others := slices.DeleteFunc(slices.Clone(l.voters), func(name string) bool { return slices.Contains(own, name) })
 		defer l.strandFrom([]string{clientsIn(region)}, others)()
 	}
 	l.tryNewClient(fmt.Sprint("own-node/", round, "/before"))

@@ -19,6 +19,8 @@ type scenario struct {
 	birth func(l *local)
 	// linked clients reach the nodes through links that can fail.
 	linked bool
+	// trusting profiles list every voter. Their clients are left with one node, which for most is not their member's own.
+	trusting bool
 	// aged nodes take snapshots early, and have disks whose pages can go bad.
 	aged bool
 	// packets says that proxies will not do.
@@ -47,12 +49,13 @@ var scenarios = map[string]scenario{
 	"new-disks": {round: newDisks, aged: true},
 	"new-nodes": {round: newNodes, aged: true},
 	"decay":     {round: decay, aged: true},
-	"stranded":  {round: stranded, linked: true},
+	"stranded":  {round: stranded, linked: true, trusting: true},
 
 	"shared-damage": {round: sharedDamage, aged: true},
 
 	"go-betweens":  {round: goBetweens, linked: true},
-	"own-node":     {round: ownNode, linked: true},
+	"own-node":     {round: ownNode, linked: true, trusting: true},
+	"two-nodes":    {round: twoNodes, linked: true},
 	"lossy":        {round: lossy, packets: true},
 	"narrow":       {round: narrow, packets: true},
 	"policed":      {round: policed, packets: true},

@@ -75,6 +75,9 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 	}
 	defer func() { err = errors.Join(err, recorder.Close()) }()
 	t := &trial{Witness: load.NewWitness(recorder, network.Profile, config.Progress), config: config, network: network}
+	if scenarios[config.Scenario].trusting {
+		t.Trust = network.Nodes()
+	}
 	t.Place = func(string) (uint8, load.Dialer) { return 0, config.dial }
 	if t.observer, err = t.Open(network.Genesis.Charter.Members[0].Name, 1); err != nil {
 		return err

@@ -47,6 +47,8 @@ type Witness struct {
 	Place Placer
 	// Timeout is that of the clients that are opened from then on. Zero is the SDK's default.
 	Timeout time.Duration
+	// Trust, if set, goes into the profile of each client.
+	Trust []string
 
 	seen    sync.Map // of certificateKey
 	regions sync.Map // of each client
@@ -83,6 +85,11 @@ func (w *Witness) Open(member string, batch int) (*client.Client, error) {
 	var region uint8
 	if w.Place != nil {
 		region, options.Dial = w.Place(member)
+	}
+	if w.Trust != nil {
+		if err := client.EditSettings(w.profile(member), func(p *client.Profile) error { p.Trust = w.Trust; return nil }); err != nil {
+			return nil, err
+		}
 	}
 	c, err := client.Open(w.profile(member), options)
 	if err == nil {

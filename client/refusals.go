@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// A refusal ends a write for good, so one from a node that the profile does not trust needs a second member's node to
+// agree. The client sends the refused writes through that node too. If the refusal is true, that can save nothing. If
+// it is made up, the write is saved as its caller wished. Nodes of every release can do this.
+
+// refusalPatience bounds one attempt to confirm refusals. It is enough for an election.
+const refusalPatience = 2 * time.Second
+
+// A doubtedRefusal is one node's refusal of a write, until another member's node has been asked.
+type doubtedRefusal struct {
+	write    *pending
+	result   protocol.Result
+	position uint64 // as in Error
+}
+
+// refusalsMatter is a request of so many writes, which some node has refused.
+type refusalsMatter int
+
+func (m refusalsMatter) read(body []byte) (*protocol.WriteReply, error) {
+	reply, err := protocol.ParseWriteReply(body)
+	if err == nil && len(reply.Results) != int(m) {
+		err = fmt.Errorf("it has %d results for %d writes", len(reply.Results), m)
+	}
+	return &reply, err
+}
+
+// agree returns the results that two nodes share, and "unknown" for the rest. They must share one, and neither may
+// allow a write that the other refuses.
+func (m refusalsMatter) agree(_ context.Context, a, b word[*protocol.WriteReply]) (*protocol.WriteReply, error) {
+	shared, err := &protocol.WriteReply{Size: min(a.answer.Size, b.answer.Size), Results: make([]protocol.Result, m)}, errIncomparable
+	for i, one := range a.answer.Results {
+		switch other := b.answer.Results[i]; {
+		case one.Outcome == protocol.Unknown || other.Outcome == protocol.Unknown:
+			shared.Results[i].Outcome = protocol.Unknown
+		case (one.Outcome == protocol.Refused) != (other.Outcome == protocol.Refused):
+			return nil, errDiffer
+		case one.Outcome == protocol.Refused && one.Rule != other.Rule: // its version may have been used in between
+			shared.Results[i].Outcome = protocol.Unknown
+		default:
+			shared.Results[i], err = protocol.Result{Outcome: one.Outcome, Rule: one.Rule, Reason: sharedReason(&one, &other)}, nil
+		}
+	}
+	return shared, err
+}
+
+// sharedReason returns the clauses with which two reasons both begin. A reason ends with the document's present state,
+// which may have changed between the two, or may be made up.
+func sharedReason(a, b *protocol.Result) string {
+	if a.Reason == b.Reason {
+		return a.Reason
+	}
+	for end := len(a.Reason); end > 0; {
+		end = max(strings.LastIndex(a.Reason[:end], ": "), strings.LastIndex(a.Reason[:end], "; "))
+		if end > 0 && strings.HasPrefix(b.Reason, a.Reason[:end+1]) {
+			return a.Reason[:end]
+		}
+	}
+	return fmt.Sprintf("the rule %q forbids it", a.Rule)
+}
+
+// askAgain sends a flight's refused writes through other members' nodes. It returns what has been agreed, or nil.
+func (b *batch) askAgain(doubted []doubtedRefusal) *protocol.WriteReply {
+	c := b.writer.client
+	if !c.network.mayConfirm(b.link.node) {
+		return nil
+	}
+	writes, first := make([]*pending, len(doubted)), &protocol.WriteReply{Size: doubted[0].position + 1}
+	for i, d := range doubted {
+		writes[i], first.Results = d.write, append(first.Results, d.result)
+	}
+	request := &entry.Request{Expiry: b.request.Expiry}
+	b.writer.sign(request, writes, nil)
+	ctx, cancel := context.WithTimeout(c.life, refusalPatience)
+	defer cancel()
+	q := question{kind: protocol.KindWrite, body: request, fresh: true}
+	shared, err := agreed(ctx, c, q, refusalsMatter(len(writes)), word[*protocol.WriteReply]{b.link, first})
+	if err != nil {
+		return nil
+	}
+	if slices.ContainsFunc(shared.Results, func(r protocol.Result) bool { return r.Outcome != protocol.Refused && r.Outcome != protocol.Unknown }) {
+		c.network.avoid(b.link.node)
+	}
+	return shared
+}
+
+// agreedRefusal returns the error that ends the write at an index of what has been agreed, or nil if it is still open.
+func (d *doubtedRefusal) agreedRefusal(shared *protocol.WriteReply, index int) *Error {
+	if shared == nil || shared.Results[index].Outcome != protocol.Refused {
+		return nil
+	}
+	r := &shared.Results[index]
+	e := &Error{Result: Refused, Rule: strings.Clone(r.Rule), Reason: strings.Clone(r.Reason), Position: d.position}
+	if r.Rule != d.result.Rule { // other nodes have judged it later
+		e.Position = max(e.Position, max(shared.Size, 1)-1)
+	}
+	if e = e.unjudged(); e.Result == NotNow {
+		return nil
+	}
+	return e
+}
+
+// confirm finishes the refused writes of a flight, or sends them again. Its other writes have had their results.
+func (b *batch) confirm(doubted []doubtedRefusal) {
+	w, refuser, shared := b.writer, b.link.node, b.askAgain(doubted)
+	alone := shared == nil && !w.client.network.mayConfirm(refuser)
+	var outcomes []outcome
+	var again []*pending
+	var seen uint64
+	w.mu.Lock()
+	for i, d := range doubted {
+		switch p, refusal := d.write, d.agreedRefusal(shared, i); {
+		case refusal != nil:
+			seen, outcomes = max(seen, refusal.Position+1), w.finish(outcomes, outcome{write: p, err: p.failure(refusal, true)})
+		case w.stopped:
+			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(errClosed(), false)})
+		case alone:
+			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(unconfirmed(refuser, "has refused the write ("+d.result.Reason+")"), false)})
+		default:
+			again, p.unanswered = append(again, p), p.unanswered+1 // a copy that went to another node may have been saved
+		}
+	}
+	if len(again) > 0 {
+		w.requeue(b, again, nil)
+		w.backOff(b, unconfirmed(refuser, "has refused the write"), false)
+		w.rouse()
+	}
+	w.mu.Unlock()
+	w.client.session.observe(seen)
+	deliver(outcomes)
+}
+
+// calledInvalid notes that a node calls a flight's request invalid, and tells whether that stands. It needs writer.mu.
+func (b *batch) calledInvalid() bool {
+	n, first := b.link.node, b.writes[0]
+	earlier := first.invalidAt
+	first.invalidAt = n
+	return n.trusted || earlier != nil && earlier.owner != n.owner
+}

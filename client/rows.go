@@ -1,0 +1,108 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"reflect"
+
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// rowsReply is the reply to a Get, a Scan or a List.
+type rowsReply struct {
+	protocol.ListReply
+	values [][]byte // of a Get
+	body   []byte
+}
+
+// rowsMatter is a Get, a Scan or a List. Two nodes agree if they give the same bytes at the same size, so the position
+// and the time of the answer are vouched for too.
+type rowsMatter struct {
+	kind    protocol.Kind
+	call    protocol.Body
+	minSize uint64
+	keys    int // of a Get
+}
+
+// readRows answers a call for rows, and moves the session to the answer.
+func (c *Client) readRows(ctx context.Context, read Read, m *rowsMatter) (reply rowsReply, err error) {
+	q := question{kind: m.kind, body: m.call, node: nodeFor(ctx, cmp.Or(read.Node, c.options.Node)), fresh: !read.Stale}
+	q.begin(ctx, c)
+	switch {
+	case read.Stale && !read.checked:
+		err = c.ask(ctx, q, func(from *link, body []byte) (err error) {
+			if reply, err = m.read(body); err != nil {
+				return err
+			}
+			return from.proveSize(ctx, reply.Size)
+		})
+	case c.network.goesToTrusted(&q):
+		first, failure := hear(ctx, c, q, m)
+		if err = failureFor(ctx, failure); err == nil {
+			reply, err = agreed(ctx, c, q, m, first)
+		}
+	default:
+		reply, err = agreed[rowsReply](ctx, c, q, m)
+	}
+	if err == nil {
+		c.session.observe(reply.Size)
+	}
+	return reply, err
+}
+
+func (m *rowsMatter) read(body []byte) (reply rowsReply, err error) {
+	switch reply.body = body; m.kind {
+	case protocol.KindScan:
+		reply.ScanReply, err = protocol.ParseScanReply(body)
+	case protocol.KindList:
+		reply.ListReply, err = protocol.ParseListReply(body)
+	default:
+		var got protocol.GetReply
+		if got, err = protocol.ParseGetReply(body); err == nil && len(got.Values) != m.keys {
+			err = fmt.Errorf("it has %d values for %d keys", len(got.Values), m.keys)
+		}
+		reply.Size, reply.Time, reply.values = got.Size, got.Time, got.Values
+	}
+	if err == nil && reply.Size < m.minSize {
+		err = errBehindSession(m.minSize, reply.Size)
+	}
+	return reply, err
+}
+
+// agree has the node with the smaller size answer again at exactly the larger. The other way round, a liar could
+// pass off an old state.
+func (m *rowsMatter) agree(ctx context.Context, behind, ahead word[rowsReply]) (rowsReply, error) {
+	if behind.answer.Size > ahead.answer.Size {
+		behind, ahead = ahead, behind
+	}
+	body := behind.answer.body
+	if size := ahead.answer.Size; behind.answer.Size < size {
+		if !behind.from.greeted.Load() {
+			return agreeAcrossSizes(behind, ahead)
+		}
+		var err error
+		at := &protocol.At{Size: size, Kind: m.kind, Call: m.call.Append(nil)}
+		if body, err = behind.from.ask(ctx, protocol.KindAt, at, false); err != nil {
+			return rowsReply{}, fmt.Errorf("node %s cannot answer as of position %d: %w", behind.from.node.name, size-1, err)
+		}
+	}
+	if !bytes.Equal(body, ahead.answer.body) {
+		return rowsReply{}, errDiffer
+	}
+	return ahead.answer, nil
+}
+
+// agreeAcrossSizes is for nodes of release 0.3.0, which answer only from their newest state. If both are that old, equal
+// rows must do, and the smaller size cannot put the session past the ledger's end. A newer node can vouch for the size
+// of the old one's next answer, so a liar gains nothing by passing for old.
+func agreeAcrossSizes(behind, ahead word[rowsReply]) (rowsReply, error) {
+	a, b := behind.answer, ahead.answer
+	b.Size, b.Time, b.body = a.Size, a.Time, a.body
+	if ahead.from.greeted.Load() || !reflect.DeepEqual(a, b) {
+		return rowsReply{}, errIncomparable
+	}
+	a.Time = min(a.Time, ahead.answer.Time)
+	return a, nil
+}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"slices"
+	"time"
+)
+
+// checkedCost is how much further a question goes to reach a trusted node, whose word needs no second.
+const checkedCost = 30 * time.Millisecond
+
+// trusts tells whether the profile takes a node's word alone.
+func (p *Profile) trusts(e endpoint) bool {
+	return e.owner == p.Name || slices.Contains(p.Trust, e.name)
+}
+
+// unconfirmed is the error of an answer that only one node has given, which the profile does not trust. deed says what it has done.
+func unconfirmed(n *node, deed string) *Error {
+	return errorf(NotNow, RuleUnconfirmed, "node %s, which belongs to %s, %s, but no other member's node has confirmed that; "+
+		`let this machine reach a second member's node or, to take the word of %[1]s alone, add "trust": [%[1]q] to %[4]s`,
+		n.name, n.owner, deed, n.client.profile.path(settingsFile))
+}
+
+// pickReader returns the node that reads go to first: a trusted one that is as near as the entry node, or else the entry
+// node. It needs w.mu.
+func (w *network) pickReader(entry *node) *node {
+	if entry == nil || entry.trusted {
+		return entry
+	}
+	reader := entry
+	for _, n := range w.nodes {
+		fit := n.trusted && n.led() && n.avoidUntil == 0 && nearAs(n, entry.roundTrip) && !w.lost(n)
+		if fit && (reader == entry || n.lot < reader.lot) {
+			reader = n
+		}
+	}
+	return reader
+}
+
+// goesToTrusted tells whether a question is likely to be answered by a trusted node, so that asking two would be in vain.
+func (w *network) goesToTrusted(q *question) bool {
+	if q.node != "" {
+		n := w.named(q.node)
+		return n == nil || n.trusted // if the client has yet to hear of it, its word tells
+	}
+	if n := w.reader.Load(); n != nil && !n.outrun() {
+		return n.trusted
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	n := w.best(q, nil)
+	return n != nil && n.trusted
+}
+
+func (w *network) named(name string) *node {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.nodes[name]
+}
+
+// contradicted tells whether n names a leader that only its own member's nodes have heard of, while the others follow another.
+// Clients go by the highest term, so one node could otherwise draw all their writes to itself. A true leader has won
+// the votes of other members' nodes, and those have entered its term. It needs w.mu.
+func (w *network) contradicted(n *node) bool {
+	if n.trusted || !n.up || !n.led() {
+		return false
+	}
+	var term uint64 // the highest of other members' nodes
+	for _, other := range w.nodes {
+		if other.up && other.owner != n.owner {
+			term = max(term, other.outlook.Term)
+		}
+	}
+	dissents := func(other *node) bool {
+		return other.up && other.owner != n.owner && other.led() && other.outlook.Term == term &&
+			(term < n.outlook.Term || term == n.outlook.Term && other.outlook.Leader != n.outlook.Leader)
+	}
+	var first *node
+	for _, other := range w.nodes {
+		if !dissents(other) {
+			continue
+		}
+		if other.trusted || first != nil && first.owner != other.owner {
+			return true
+		}
+		first = other
+	}
+	return false
+}
+
+// mayConfirm tells whether a node of another member than n's is in reach, or has yet to be tried.
+func (w *network) mayConfirm(n *node) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, other := range w.nodes {
+		if other.owner != n.owner && (other.up || other.trouble == nil) {
+			return true
+		}
+	}
+	return false
+}
+
+// objections are the failures that would end a question: "invalid", "forbidden", "not found" and an accepted loss.
+// They are a node's word like any other, and one liar must not end a read with them.
+type objections []objection
+
+type objection struct {
+	*Error
+	from *node
+}
+
+// note returns the objections with one more, unless its node has made it already.
+func (o objections) note(from *node, e *Error) objections {
+	if o.include(from, e) {
+		return o
+	}
+	return append(o, objection{e, from})
+}
+
+func (o objection) same(e *Error) bool { return o.Rule == e.Rule && o.detail == e.detail }
+
+// stand tells whether a trusted node has made an objection, or nodes of two members, or the one node that the question is for.
+func (o objections) stand(q *question, e *Error) bool {
+	var first *node
+	for _, known := range o {
+		switch {
+		case !known.same(e):
+		case known.from.trusted || q.node != "" || first != nil && first.owner != known.from.owner:
+			return true
+		case first == nil:
+			first = known.from
+		}
+	}
+	return false
+}
+
+// include tells whether a node has made an objection.
+func (o objections) include(n *node, e *Error) bool {
+	return slices.ContainsFunc(o, func(known objection) bool { return known.from == n && known.same(e) })
+}
