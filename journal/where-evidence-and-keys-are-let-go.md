@@ -56,12 +56,16 @@ All go through `receiptFile.store` in `cmd/tidewater`. It locks the name before 
 
 | gap | what was weighed | what was done |
 |---|---|---|
-| Of two commands that wrote to one receipt's path, the later could replace the other's salt. | A lock on the folder would make a bulk issue sync its receipts one at a time. A lock on the file needs the file to exist, so a reader of the folder would meet empty receipts. | `files.LockName` locks a hidden file beside the name, and removes it afterwards. |
+| Of two commands that wrote to one receipt's path, the later could replace the other's salt. | A lock on the folder would make a bulk issue sync its receipts one at a time. A lock on the file needs the file to exist, so a reader of the folder would meet empty receipts. | `files.LockName` locks the next draft, under a name that all programs agree on. |
 | A receipt with no salt was replaced by another entry's, though no node may be able to give it again. | Asking a node whether it still has the entry does not help: the loss can come later. | Every receipt is kept aside. A script that reuses one path now gathers files, which the changelog says. |
 | A renewal replaced a certificate that might be the only proof of a later fork. | Keeping every old certificate doubles a folder at each renewal. Fetching a proof for each repeat would add 100,000 calls to the rerun of a bulk issue. | A renewal asks for the consistency proof, and saves a fork's evidence. A repeat has no proof, so it leaves the old certificate. |
 | `--out` replaced a key, a profile or an anchor. | Refusing every file that exists would break `record get --out` in a loop. A record's value can be anything, so "only its own kind" cannot be tested either. | See `writeOutput` above. |
 | An export's new tiles were not read back before the partial ones went. | A read through the page cache proves nothing. | `files.WriteChecked` drops the file's pages first. That works on Linux only. |
 | Without locks, two exports into one folder were not kept apart. | A lock on a folder holds only on one machine of an NFS share, so it had been weaker than it looked. A marker file with no lock would outlive a crash, and need a guess about its age. | An export also locks a file that is open for writing, and refuses a folder where it cannot. No real NFS or SMB server was run. |
+
+**What the lock and the reading back cost.** The lock was first a file of its own, made and removed for each receipt. Three runs of a bulk issue of 3,000 bills then took 1.6 to 2 times
+as long as 0.3.0's, which looked clear. It was mostly noise: in nine shuffled runs on the same busy machine, each build took from 0.9 s to over 4 s. The median system time did differ. It was 1.09 s for 0.3.0,
+1.43 s with a file for the lock, and 1.12 s with the lock on the draft. An export of about 260,000 entries took 0.7 to 1.7 s before, and 1.4 to 2.1 s with the reading back, in three runs each.
 
 ## The feed's file
 

@@ -70,11 +70,11 @@ func readPinned(path string) (*receipt.Anchor, error) {
 
 // pin replaces an anchor by one that is proved to extend old. It reads the file again, since anything may have taken its place.
 func pin(path string, old, anchor *receipt.Anchor) error {
-	unlock, err := lockOutput(path)
+	name, err := lockOutput(path, 0o644)
 	if err != nil {
 		return err
 	}
-	defer unlock()
+	defer name.Unlock()
 	present, err := readPinned(path)
 	if err != nil {
 		return err
@@ -85,7 +85,7 @@ func pin(path string, old, anchor *receipt.Anchor) error {
 	if present != nil && !is(old) && !is(anchor) {
 		return exitError{exitNotNow, fmt.Errorf("another program has changed %s, so it stays as it is: run this again, to go on from that anchor", path)}
 	}
-	return files.Replace(path, anchor.Marshal(), 0o644)
+	return name.Replace(anchor.Marshal())
 }
 
 // checkNotOfExport keeps an export's anchor from being moved past its entries, where it would prove none of them.

@@ -25,19 +25,19 @@ import (
 const outputPatience, outputPoll = 30 * time.Second, 5 * time.Millisecond
 
 // lockOutput keeps other commands from a file, from before it is read until it has been replaced.
-func lockOutput(path string) (unlock func(), err error) {
+func lockOutput(path string, mode os.FileMode) (*files.Name, error) {
 	for deadline := time.Now().Add(outputPatience); ; time.Sleep(outputPoll) {
-		if unlock, err = files.LockName(path); !errors.Is(err, files.ErrLocked) || time.Now().After(deadline) {
-			return unlock, err
+		if name, err := files.LockName(path, mode); !errors.Is(err, files.ErrLocked) || time.Now().After(deadline) {
+			return name, err
 		}
 	}
 }
 
 // tryOutput finds out whether a file's folder takes new files and locks.
 func tryOutput(path string) error {
-	unlock, err := lockOutput(path)
+	name, err := lockOutput(path, 0o600)
 	if err == nil {
-		unlock()
+		name.Unlock()
 	}
 	return err
 }
@@ -66,11 +66,11 @@ func readReplaced[T any](path, kind string, parse func([]byte) (*T, error)) (*T,
 
 // writeOutput replaces a file whose earlier content may have been anything, unless it is a key or evidence.
 func writeOutput(path string, content []byte) error {
-	unlock, err := lockOutput(path)
+	name, err := lockOutput(path, 0o644)
 	if err != nil {
 		return err
 	}
-	defer unlock()
+	defer name.Unlock()
 	switch old, err := files.ReadAtMost(path, receipt.MaxFileSize); {
 	case errors.Is(err, fs.ErrNotExist), err == nil && bytes.Equal(old, content):
 	case isUnread(err):
@@ -80,7 +80,7 @@ func writeOutput(path string, content []byte) error {
 			return wrongCall("%s is %s, and would be lost: name another file", path, what)
 		}
 	}
-	return files.Replace(path, content, 0o644)
+	return name.Replace(content)
 }
 
 // irreplaceable says what a file is, if no command may write over it. content is nil if the file is very large.

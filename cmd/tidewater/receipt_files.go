@@ -81,11 +81,11 @@ type receiptFile struct {
 }
 
 func (f receiptFile) store(r *receipt.Receipt) error {
-	unlock, err := lockOutput(f.path)
+	name, err := lockOutput(f.path, 0o600)
 	if err != nil {
 		return err
 	}
-	defer unlock()
+	defer name.Unlock()
 	old, err := readReplaced(f.path, "a receipt", receipt.Parse)
 	if old != nil && old.Position == r.Position && bytes.Equal(old.Entry, r.Entry) {
 		r, err = f.merge(old, r)
@@ -95,7 +95,7 @@ func (f receiptFile) store(r *receipt.Receipt) error {
 	if err != nil {
 		return err
 	}
-	return files.Replace(f.path, r.Marshal(), 0o600)
+	return name.Replace(r.Marshal())
 }
 
 // merge returns the one receipt that stands for two of the same entry.

@@ -2,6 +2,7 @@ package files
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -15,7 +16,10 @@ func TestALockKeepsOthersOutUntilItIsReleased(t *testing.T) {
 	long := filepath.Join(dir, strings.Repeat("x", 255))
 	for name, lock := range map[string]func() (func(), error){
 		"folder": func() (func(), error) { return LockDir(dir) },
-		"name":   func() (func(), error) { return LockName(long) },
+		"name": func() (func(), error) {
+			name, err := LockName(long, 0o600)
+			return name.Unlock, err
+		},
 	} {
 		for range 2 {
 			unlock, err := lock()
@@ -41,17 +45,17 @@ func TestChangesUnderTheLockOfANameAllCount(t *testing.T) {
 		t.Fatal(err)
 	}
 	increment := func(path string) error {
-		unlock, err := LockName(path)
+		name, err := LockName(path, 0o600)
 		for errors.Is(err, ErrLocked) {
-			unlock, err = LockName(path)
+			name, err = LockName(path, 0o600)
 		}
 		if err != nil {
 			return err
 		}
-		defer unlock()
+		defer name.Unlock()
 		text, err := os.ReadFile(path)
 		count, _ := strconv.Atoi(string(text))
-		return errors.Join(err, Replace(path, []byte(strconv.Itoa(count+1)), 0o600))
+		return errors.Join(err, name.Replace([]byte(strconv.Itoa(count+1))))
 	}
 	var all sync.WaitGroup
 	for i := range programs {
@@ -66,5 +70,28 @@ func TestChangesUnderTheLockOfANameAllCount(t *testing.T) {
 	all.Wait()
 	if text, _ := os.ReadFile(names[0]); string(text) != strconv.Itoa(programs*changes) {
 		t.Errorf("%s of %d changes count", text, programs*changes)
+	}
+}
+
+func TestTheDraftOfAKilledProgramIsNotUsedAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "receipt")
+	killed, err := LockName(path, 0o644)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = killed.draft.WriteString("the start of a long receipt")
+	outsider, err := os.Open(killed.draft.Name())
+	if killed.release(); err != nil {
+		t.Fatal(err)
+	}
+	defer outsider.Close()
+	name, err := LockName(path, 0o600)
+	if err == nil {
+		err = name.Replace([]byte("salt"))
+	}
+	stored, _ := os.ReadFile(path)
+	seen, _ := io.ReadAll(outsider)
+	if all, _ := os.ReadDir(filepath.Dir(path)); err != nil || string(stored) != "salt" || strings.Contains(string(seen), "salt") || len(all) != 1 {
+		t.Errorf("got %v; %v hold %q, and the old draft %q", err, all, stored, seen)
 	}
 }

@@ -58,16 +58,21 @@ func publish(path string, content []byte, mode os.FileMode, name func(draft, pat
 		return fmt.Errorf("writing %s: %w", path, errors.Unwrap(err)) // without the draft's random name
 	}
 	defer os.Remove(draft.Name())
-	_ = draft.Chmod(mode) // This only undoes the umask, and some shares have no modes.
 	leaveToOwner(draft.Name())
-	_, err = draft.Write(content)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+	if err := errors.Join(fill(draft, content, mode), draft.Close()); err != nil {
 		return err
 	}
 	if err := name(draft.Name(), path); err != nil {
 		return err
 	}
 	return SyncDir(dir)
+}
+
+// fill gives a draft, which was made with the mode, its content.
+func fill(draft *os.File, content []byte, mode os.FileMode) error {
+	_ = draft.Chmod(mode) // This only undoes the umask, and some shares have no modes.
+	_, err := draft.Write(content)
+	return errors.Join(err, draft.Sync())
 }
 
 const draftPrefix = ".new-"

@@ -167,9 +167,9 @@ func lock(dir string) (unlock func(), err error) {
 	}
 	unlockDir, err := files.LockDir(dir)
 	if err == nil {
-		var unlockName func()
-		if unlockName, err = files.LockName(filepath.Join(dir, unfinishedFile)); err == nil {
-			return func() { unlockName(); unlockDir() }, nil
+		var name *files.Name
+		if name, err = files.LockName(filepath.Join(dir, unfinishedFile), 0o666); err == nil {
+			return func() { name.Unlock(); unlockDir() }, nil
 		}
 		unlockDir()
 	}
