@@ -32,6 +32,11 @@ type Proposal struct {
 	Voters   []string `json:"voters,omitempty"`
 	Survives int      `json:"survives,omitempty"`
 
+	// BearsDishonestMember says that no one member could fork the ledger under the voters that all votes so far lead to, and
+	// this proposal too if it is open. Otherwise Weakness says why one could. Status tells whether that is in force yet.
+	BearsDishonestMember bool   `json:"bears_dishonest_member"`
+	Weakness             string `json:"weakness,omitempty"`
+
 	roster   *governance.Roster
 	after    *governance.Roster // if it passed now; nil if it has an obstacle
 	obstacle error
@@ -47,6 +52,7 @@ func explainProposal(stored *governance.Proposal, roster *governance.Roster) *Pr
 		}
 	}
 	set := roster.Intended()
+	p.judgeProtection(roster)
 	switch p.State {
 	case governance.Open:
 		var yes []governance.Member
@@ -64,6 +70,7 @@ func explainProposal(stored *governance.Proposal, roster *governance.Roster) *Pr
 			return p
 		}
 		p.after, p.Consequences, set = after, roster.Consequences(after), after.Intended()
+		p.judgeProtection(after)
 	case governance.Passed:
 		if slices.Contains(roster.NextProposals, p.ID) {
 			set = *roster.Next

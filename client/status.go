@@ -59,6 +59,9 @@ type Status struct {
 	// Margin is how many more voters may fail while writes go on. It is -1 if they cannot commit now.
 	Margin  int    `json:"margin"`
 	History Copies `json:"history"` // among the voters
+	// BearsDishonestMember says that no one member can fork the ledger or undo a saved write. Otherwise Weakness says why one can.
+	BearsDishonestMember bool   `json:"bears_dishonest_member"`
+	Weakness             string `json:"weakness,omitempty"`
 }
 
 // Status asks every node of the directory at once, retired ones too. Nodes that are down are part of
@@ -79,6 +82,7 @@ func (c *Client) status(ctx context.Context, patient bool) (*Status, error) {
 		})
 		if current || surveys == maxSurveys || ctx.Err() != nil {
 			status.countSigners()
+			status.judgeProtection()
 			return status, nil
 		}
 	}

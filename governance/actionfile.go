@@ -12,6 +12,7 @@ type ActionFile struct {
 	// What a dry run prints beside the action. It is worked out anew.
 	Effects []string        `json:"effects"`
 	Needs   json.RawMessage `json:"needs"`
+	Bears   bool            `json:"bears_dishonest_member"`
 }
 
 // Chosen returns the file's action.

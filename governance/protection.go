@@ -69,3 +69,11 @@ func (r *Roster) checkProtection(change NodeChange, after *Roster) error {
 	}
 	return nil
 }
+
+// DescribeProtection says in a sentence what a result of Weakness means.
+func DescribeProtection(weakness string) string {
+	if weakness == "" {
+		return "The voters bear a dishonest member: no one member can fork the ledger."
+	}
+	return "The voters do not bear a dishonest member: " + weakness + "."
+}

@@ -116,7 +116,7 @@ func (r blameResult) write(w io.Writer) {
 			fmt.Fprintf(w, "  It is cleared only if %s.\n", c.Unless)
 		}
 	}
-	fmt.Fprintln(w, "A node does that if it lies, if its machine was restored or cloned, or if it has lost its platform counter.")
+	fmt.Fprintln(w, "A node does that if it lies, or if its machine was restored or cloned. An honest one can if it lost its disk or fetched a snapshot after the fork began.")
 	if r.Caveat != "" {
 		fmt.Fprintln(w, r.Caveat)
 	}

@@ -119,9 +119,11 @@ func (a *app) signCharterCommand() *cobra.Command {
 
 func (a *app) printCharter(charter *governance.Charter, written, next string) error {
 	fingerprint := fmt.Sprintf("%x", sha256.Sum256(charter.Message()))
-	return a.print(map[string]any{"file": written, "fingerprint": fingerprint, "effects": charter.Describe()}, func(w io.Writer) {
+	weakness := charter.Weakness()
+	return a.print(map[string]any{"file": written, "fingerprint": fingerprint, "effects": charter.Describe(), "bears_dishonest_member": weakness == ""}, func(w io.Writer) {
 		fmt.Fprintf(w, "The charter of %s, with fingerprint %s, will:\n", charter.Name, fingerprint)
 		writeItems(w, charter.Describe())
+		fmt.Fprintln(w, governance.DescribeProtection(weakness))
 		if written != "" {
 			next = fmt.Sprintf("Wrote %s. %s", written, next)
 		}

@@ -100,7 +100,7 @@ func (v proposalView) write(w io.Writer) {
 		fmt.Fprintln(w, "If it passes:")
 		writeItems(w, v.Consequences)
 	}
-	fmt.Fprintln(w)
+	fmt.Fprintf(w, "%s%s\n\n", onlyIf(v.State == governance.Open && v.Obstacle == "", "Afterwards: "), governance.DescribeProtection(v.Weakness))
 	v.writeStanding(w)
 }
 

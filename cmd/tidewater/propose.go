@@ -72,7 +72,9 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 			return err
 		}
 		effects, needs := action.Describe(), roster.Needs(action)
+		weakness := roster.Weakness(roster.Intended())
 		if after, err := roster.PreviewProposal(action, read.Position+1, proved...); err == nil {
+			weakness = after.Weakness(after.Intended())
 			holdings, _ := c.Holdings(ctx, action) // voters are shown them too, so a proposal need not wait for them
 			effects = slices.Concat(effects, roster.Consequences(after), holdings)
 		} else if *dryRun || !cmd.Flags().Changed("ref") {
@@ -80,8 +82,9 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 			return fmt.Errorf("nothing was proposed, because it could not pass: %w", err)
 		}
 		if *dryRun {
-			return a.print(map[string]any{"action": action, "effects": effects, "needs": needs}, func(w io.Writer) {
+			return a.print(map[string]any{"action": action, "effects": effects, "needs": needs, "bears_dishonest_member": weakness == ""}, func(w io.Writer) {
 				writeItems(w, effects)
+				fmt.Fprintln(w, "Afterwards:", governance.DescribeProtection(weakness))
 				fmt.Fprintf(w, "It would need %v. Nothing was proposed.\n", needs)
 			})
 		}
@@ -89,9 +92,10 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 		if _, err := write.keep(saved, err); err != nil {
 			return err
 		}
-		return a.print(map[string]any{"proposal": id, "position": saved.Position, "effects": effects, "needs": needs}, func(w io.Writer) {
+		return a.print(map[string]any{"proposal": id, "position": saved.Position, "effects": effects, "needs": needs, "bears_dishonest_member": weakness == ""}, func(w io.Writer) {
 			fmt.Fprintf(w, "Proposal %s is saved at position %d:\n", id, saved.Position)
 			writeItems(w, effects)
+			fmt.Fprintln(w, "Afterwards:", governance.DescribeProtection(weakness))
 			fmt.Fprintf(w, "It needs %v. Each member, you too, votes with:\n\n  tidewater vote %s yes\n", needs, id)
 		})
 	})

@@ -40,6 +40,7 @@ func writeStatus(w io.Writer, status *client.Status) {
 	if status.Leader != "" {
 		fmt.Fprintf(w, "%s leads, in term %d. %d entries are committed.\n%s\n", status.Leader, status.Term, status.Commit, marginText(status.Margin))
 	}
+	fmt.Fprintln(w, governance.DescribeProtection(status.Weakness))
 	fmt.Fprint(w, status.History)
 	if uncounted := status.Uncounted(); len(uncounted) > 0 && len(status.History.Lost) > 0 {
 		fmt.Fprintf(w, " Keep the data of %s: too damaged to be counted, it may still hold them.", strings.Join(uncounted, ", "))

@@ -36,6 +36,10 @@ func (s *session) status() *protocol.Status {
 	status.Size, status.Commit, status.Waiting = core.Size, core.Commit, core.Waiting
 	status.Time, status.Join = s.pipeline.Time(), s.transfers.Progress()
 	s.addHistory(status)
+	view := s.data.State.View()
+	status.Weakness = view.Weakness()
+	status.BearsDishonestMember = status.Weakness == ""
+	view.Release()
 	status.Usage.PeerBytes = s.mesh.SentBytes()
 	for _, p := range peers {
 		status.Peers = append(status.Peers, protocol.PeerStatus{

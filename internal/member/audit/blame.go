@@ -13,7 +13,8 @@ import (
 )
 
 // Charge names a node that has signed two things of which an honest node signs at most one. A node whose machine was
-// restored or cloned, or that has lost its platform counter, can do so without anyone meaning to.
+// restored or cloned can do so without anyone meaning to. So can one that has lost its disk or counter, or taken a snapshot,
+// after the ledger had forked, and has thereby been moved to the other history.
 type Charge struct {
 	Node  string `json:"node"`
 	Owner string `json:"owner"`

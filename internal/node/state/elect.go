@@ -16,9 +16,6 @@ import (
 // do from the first election entry whose certificate covers that vote, since all who sign from then on have committed it.
 func (m *Machine) AwaitsElection() bool { return m.tip.switchedAt > 0 }
 
-// AwaitsElection is Machine.AwaitsElection at the view's size.
-func (v View) AwaitsElection() bool { return v.at.switchedAt > 0 }
-
 // NextElectedRoot is NextRoot for the root entry that follows an election entry, with which it is one unit. The leader
 // signs it for the position after the election entry's. tree is that of the entries before both.
 func (m *Machine) NextElectedRoot(e *entry.Election, now entry.Time, tree merkle.Nodes) (*entry.Root, error) {
@@ -132,4 +129,19 @@ func loadSwitch(s store) (position uint64, err error) {
 	row, err := s.get(governance.SwitchKey)
 	r := entry.NewReader(row)
 	return r.Uint(), err
+}
+
+// Weakness says why one dishonest member could fork the ledger from the view's size on, or returns "". A set that has been
+// voted for counts already, since the leader may move to it at any moment.
+func (v View) Weakness() string {
+	roster := v.Roster()
+	sets := []entry.NodeSet{roster.Current, roster.Intended()}
+	if roster.Next != nil {
+		sets = append(sets, *roster.Next)
+	}
+	reason := roster.Weakness(sets...)
+	if reason == "" && v.at.switchedAt > 0 {
+		return "no leader has been elected since the vote for proved elections committed"
+	}
+	return reason
 }

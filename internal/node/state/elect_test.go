@@ -114,7 +114,7 @@ func TestProtectionBeginsAtTheFirstElectionWhoseCertificateCoversTheVote(t *test
 	}
 	view := c.View()
 	defer view.Release()
-	if c.Rollback(size); !view.AwaitsElection() || !c.AwaitsElection() {
+	if c.Rollback(size); view.Weakness() == "" || !c.AwaitsElection() {
 		t.Fatal("an uncommitted election has ended the wait for good")
 	}
 }

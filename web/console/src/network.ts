@@ -54,11 +54,13 @@ function summary(status: Status, nodes: NodeStatus[]): Content {
     "Voters that answer": status.margin < 0 && `${voters.filter((node) => node.up).length} of ${voters.length}`,
     "Voters at work": status.margin >= 0 && `${working} of ${voters.length}`,
     "Copies of the history": `${status.history.copies} of ${status.history.voters}`,
+    "Bears a dishonest member": status.bears_dishonest_member ? "Yes" : "No",
     Entries: nodes.some((node) => node.up) ? count(status.commit) : "–",
     Term: status.term ? count(status.term) : "–",
   });
+  const weakness = status.leader && status.weakness && notice("info", "One dishonest member could fork the ledger.", sentence(status.weakness));
   const change = waiting && notice("info", "A change of nodes is under way.", sentence(`it waits for ${waiting}`));
-  return [verdict(status, voters.length - working), historyWarning(status), change, h("section", "card figures", figures)];
+  return [verdict(status, voters.length - working), historyWarning(status), weakness, change, h("section", "card figures", figures)];
 }
 
 function charts({ now, seconds }: Activity): Content {

@@ -45,12 +45,21 @@ function whyNoVote(about: About): Content {
 const lines = (title: string, texts: string[] | null | undefined) =>
   !!texts?.length && h("div", "", h("h3", "", title), h("ul", "", texts.map((text) => h("li", "", sentence(text)))));
 
+function protection(p: Proposal): Content {
+  if (p.action.nodes?.unprotected && p.state === "open" && p.weakness) {
+    return notice("bad", "It gives up the protection against a dishonest member.", sentence(`one member could then fork the ledger, because ${p.weakness}`));
+  }
+  const voters = p.state === "open" && !p.obstacle ? "If it passes, the voters" : "The voters";
+  return quiet(p.weakness ? `${voters} do not bear a dishonest member: ${p.weakness}.` : `${voters} bear a dishonest member.`);
+}
+
 /** substance is what a member must have read before it votes. */
 function substance(p: Proposal | ShownProposal): Content {
   const progress = "progress" in p ? p.progress : {};
   return [
     lines("What it does", p.does),
     lines("If it passes", p.consequences),
+    protection(p),
     p.obstacle && notice("bad", "It could not take effect now.", sentence(p.obstacle)),
     progress.halts && notice("bad", "Passing it now would stop the ledger."),
     progress.objection && notice("warn", "No yes vote is cast now.", sentence(progress.objection)),

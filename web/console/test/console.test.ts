@@ -109,6 +109,7 @@ test("it charts live writes, and shows a lost leader and a lost gateway", async 
   const gateway = await network.gateway("bank1");
   const page = await signIn(gateway);
   await sees(page, "Operating normally.");
+  await sees(page, "One dishonest member could fork the ledger.");
   const leader = network.leader();
   assert.match((await page.getByRole("row").filter({ hasText: "Leader" }).textContent()) ?? "", new RegExp(`^${leader}`));
   for (let version = 0, end = Date.now() + 3500; Date.now() < end; version++) {
