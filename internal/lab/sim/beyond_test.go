@@ -71,11 +71,7 @@ func TestWritesResumeAfterAMajorityHasLostItsDisksAndCounters(t *testing.T) {
 // votesForAnything has a node answer each candidate with a vote that claims that it has signed nothing.
 func (s *stage) votesForAnything(n int) {
 	s.block(sentTo(n), kind(consensus.KindAskVote), func(l letter) bool {
-		campaign := entry.Campaign{Term: l.Term, Candidate: nameOf(l.from), Size: l.Size, Root: l.Tree}
-		s.forge(n, l.from+1, consensus.Message{
-			Kind: consensus.KindVote, Term: l.Term, Nonce: l.Nonce, Traits: l.Traits, Clock: epoch.Add(s.now),
-			Signature: s.consortium.Node(nameOf(n - 1)).Key.Sign(campaign.Message(s.consortium.Genesis.ID(), entry.Mark{})),
-		})
+		s.forge(n, l.from+1, s.blindVote(l))
 		return true
 	})
 }

@@ -42,7 +42,7 @@ func (w *world) newPut(version uint64) *entry.Request {
 // callAnywhere has a client write at some node. It builds on a version that is current, past or still to come.
 func (w *world) callAnywhere() {
 	p := w.running(w.pick(w.all))
-	if p == nil || !p.status.Confirmed || p.status.Retired {
+	if p == nil || w.faulty.has(p.id) || !p.status.Confirmed || p.status.Retired {
 		return
 	}
 	if last := w.lastCall; last != nil && w.chance(0.15) {

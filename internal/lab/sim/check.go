@@ -5,6 +5,7 @@ import (
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/sig"
 )
 
 // checker sees everything, and no node sees it.
@@ -18,6 +19,9 @@ type checker struct {
 	saved       map[string]uint64 // the position of each certified write
 	neverSaved  map[string]string // by a write's body, why it must not be
 	fresh       *record           // the last transition or handover to be made
+	elections   []*record         // every election entry that a node has taken
+	// faulty is the one machine, if any, that lies, is restored or is cloned. It is taken to have signed everything.
+	faulty set
 	// stops, if not nil, collects the nodes that stop themselves, which is otherwise a violation.
 	stops map[int]error
 }
@@ -34,6 +38,10 @@ type ballot struct {
 }
 
 func (w *world) onFatal(p *process, err error) {
+	if w.faulty.has(p.id) {
+		w.crash(p.machine, true)
+		return
+	}
 	if w.stops == nil {
 		fail("no-stop", "%s stops: %v", p.name, err)
 	}
@@ -47,6 +55,9 @@ func (w *world) observe(p *process, wasCut bool) {
 	p.status = p.Status()
 	if changed, _ := p.ledger.Changed(); changed || wasCut {
 		p.tip = w.recordOf(p.ledger, p.status.Size)
+	}
+	if w.faulty.has(p.id) {
+		return
 	}
 	if p.status.Leads && (!was.Leads || was.Term != p.status.Term) {
 		w.sawLeader(p, old)
@@ -70,6 +81,14 @@ func (w *world) observe(p *process, wasCut bool) {
 }
 
 func (w *world) sawEntry(r *record) {
+	if r.kind == entry.KindElection {
+		w.sawElection(r)
+	}
+	for id := range (w.faulty & r.voters()).ids() {
+		if r.kind == entry.KindRoot {
+			w.sawSignature(id, r.term, r)
+		}
+	}
 	if r.kind != entry.KindTransition && r.kind != entry.KindHandover {
 		return
 	}
@@ -79,6 +98,26 @@ func (w *world) sawEntry(r *record) {
 	w.fresh = r
 	w.count(r.kind.String() + "s")
 	w.logf("%v: sets %v %v", r, r.current, r.next)
+}
+
+// sawElection holds an election entry to all that a winner is held to, whoever has made it.
+func (w *world) sawElection(r *record) {
+	w.count("election entries")
+	for _, other := range w.elections {
+		if a, b := other.campaign, r.campaign; a.Term == b.Term && a.Candidate != b.Candidate {
+			fail("one-leader", "%s and %s have both proved that they won term %d", a.Candidate, b.Candidate, a.Term)
+		}
+	}
+	w.elections = append(w.elections, r)
+	for _, c := range w.certified {
+		checkElected(r, c)
+	}
+}
+
+func checkElected(election, certified *record) {
+	if election.campaign.Term > certified.signedIn && !election.holds(certified) {
+		fail("leader-complete", "%+v is proved without %v, signed by %v", election.campaign, certified, certified.signers)
+	}
 }
 
 func (w *world) sawLeader(p *process, tip *record) {
@@ -105,8 +144,11 @@ func (w *world) checkComplete(term uint64, certified *record) {
 
 // checkMessage sees each message as it leaves.
 func (w *world) checkMessage(p *process, to int, m *replica.Message) {
+	if w.faulty.has(p.id) {
+		return
+	}
 	if m.Origin != "" {
-		if leader, ok := w.winners[m.Term]; !ok || nameOf(leader.id) != m.Origin {
+		if leader, ok := w.winners[m.Term]; (!ok || nameOf(leader.id) != m.Origin) && !w.faulty.has(idOf(m.Origin)) {
 			fail("relay-unchanged", "%s passed on a message from %s under term %d", p.name, m.Origin, m.Term)
 		}
 		if end := m.Size + uint64(len(m.Entries)); m.Kind == consensus.KindAppend && m.Number == 0 && end > p.status.Commit {
@@ -122,6 +164,9 @@ func (w *world) checkMessage(p *process, to int, m *replica.Message) {
 		if !r.signers.has(p.id) && !p.synced.holds(r) {
 			fail("synced-first", "%s signed %v with only %v on its disk", p.name, r, p.synced)
 		}
+		if !r.signers.has(p.id) && s.Signature != (sig.Signature{}) {
+			r.signatures = append(r.signatures, s.Signer)
+		}
 		w.sawSignature(p.id, p.status.Term, r)
 	}
 	if end := m.Size + uint64(len(m.Entries)); len(m.Entries) > 0 && end > p.status.Commit {
@@ -134,10 +179,16 @@ func (w *world) checkMessage(p *process, to int, m *replica.Message) {
 	if (m.Confirmed || m.Kind == consensus.KindVote && !p.compares || m.Kind == consensus.KindAskVote) && !p.stamped {
 		fail("stamped-first", "%s sent a %v that counts before it had stamped its disk", p.name, m.Kind)
 	}
+	if m.Kind == consensus.KindAskDisown {
+		w.count("two stories proved")
+	}
+	if m.Kind == consensus.KindDisown {
+		w.count("checkpoints disowned")
+	}
 	if m.Kind == consensus.KindAskVote {
 		w.ballots[ballot{p.id, m.Term}] = win{p.id, p.synced}
 	}
-	if m.Kind == consensus.KindVote {
+	if m.Kind == consensus.KindVote && !w.faulty.has(to) {
 		w.sawVote(p, to, m.Term)
 		w.moment(voted, p.id, to)
 	}
@@ -191,6 +242,9 @@ func (w *world) sawSignature(id int, term uint64, r *record) {
 	}
 	for term := range w.winners {
 		w.checkComplete(term, r)
+	}
+	for _, election := range w.elections {
+		checkElected(election, r)
 	}
 	w.moment(certified, id)
 }
@@ -248,7 +302,8 @@ func (w *world) sawTruncation(p *process, old *record) {
 		}
 	}
 	for _, c := range w.certified {
-		if c.size > kept.size && c.signedIn <= p.status.Term && common(c, old).size > kept.size {
+		// A false leader can have a node swap its copy for an older term's, so then only the signers' copies count.
+		if c.size > kept.size && (w.faulty == 0 || c.signers.has(p.id) && p.status.Confirmed) && c.signedIn <= p.status.Term && common(c, old).size > kept.size {
 			fail("no-truncation", "%s cut entries under %v", p.name, c)
 		}
 	}
@@ -278,7 +333,7 @@ func (w *world) checkReads(p *process, through uint64) {
 		view := p.state.View()
 		size := view.Size()
 		view.Release()
-		if floor := p.reads[0].floor; size < floor || !p.status.Confirmed {
+		if floor := p.reads[0].floor; size < floor && w.faulty == 0 || !p.status.Confirmed {
 			fail("fresh-read", "%s answered at size %d, confirmed %v; a client held %d", p.name, size, p.status.Confirmed, floor)
 		}
 		p.reads = p.reads[1:]

@@ -14,16 +14,19 @@ type record struct {
 	parent        *record
 	size, term    uint64
 	kind          entry.Kind
+	data          []byte
 	current, next set // the sets in force; next is empty outside a transition
 	retired       set
 	write         string // the member and reference of a write, or its version
 	body          string // of a write
 	version       uint64 // of the contested record
 	writtenAt     entry.Time
+	campaign      entry.Campaign // of an election entry
 
-	signers   set    // all who ever let out a signature over it
-	signedIn  uint64 // the highest term in which one did
-	certified bool   // those signatures would make a certificate
+	signatures []entry.Signer
+	signers    set    // all who ever let out a signature over it
+	signedIn   uint64 // the highest term in which one did
+	certified  bool   // those signatures would make a certificate
 }
 
 func (r *record) String() string { return fmt.Sprintf("%v@%d/t%d", r.kind, r.size-1, r.term) }
@@ -53,7 +56,7 @@ func common(a, b *record) *record {
 }
 
 func (w *world) beginHistory() {
-	genesis := &record{size: 1, kind: entry.KindGenesis, current: w.weather.plan[0], certified: true}
+	genesis := &record{size: 1, kind: entry.KindGenesis, data: w.consortium.Genesis.Entry(), current: w.weather.plan[0], certified: true}
 	w.records = map[merkle.Hash]*record{w.consortium.Genesis.Hash(): genesis}
 	w.top, w.held, w.winners, w.saved = genesis, genesis, map[uint64]win{}, map[string]uint64{}
 	w.ballots = map[ballot]win{}
@@ -71,7 +74,7 @@ func (w *world) recordOf(l *ledger.Ledger, size uint64) *record {
 	data, err := l.Entry(size - 1)
 	must(err)
 	r := &record{
-		parent: parent, size: size, term: parent.term, kind: entry.KindOf(data),
+		parent: parent, size: size, term: parent.term, kind: entry.KindOf(data), data: data,
 		current: parent.current, next: parent.next, retired: parent.retired, writtenAt: parent.writtenAt, version: parent.version,
 	}
 	switch r.kind {
@@ -88,6 +91,10 @@ func (w *world) recordOf(l *ledger.Ledger, size uint64) *record {
 		root, err := entry.ParseRoot(data)
 		must(err)
 		r.term = root.Term
+	case entry.KindElection:
+		election, err := entry.ParseElection(data)
+		must(err)
+		r.campaign = election.Campaign
 	case entry.KindTransition:
 		next, err := entry.ParseTransition(data)
 		must(err)

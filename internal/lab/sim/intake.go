@@ -50,7 +50,7 @@ func (w *world) runFront(p *process, readsThrough uint64) {
 func (w *world) forward(from, to int, m *intake.Message) {
 	frame, era := m.Append(nil), w.eraOf(from, to)
 	arrive := func() {
-		if p := w.machines[to].process; p != nil && era == w.eraOf(from, to) {
+		if p := w.reached(from, to); p != nil && era == w.eraOf(from, to) {
 			w.input(p, func(now replica.Now) { w.takeForwarded(p, now, nameOf(from), frame) })
 		}
 	}

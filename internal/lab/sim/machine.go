@@ -103,7 +103,7 @@ func (w *world) start(m *machine) {
 	config := replica.Config{
 		Name: m.name, Genesis: w.consortium.Genesis, Ledger: p.ledger, State: p.state, Seed: w.random.Uint64(),
 		Start: start, Trusted: p.counter.Trusts(p.ledger.Stamp()), Timing: w.weather.timing, Limits: w.weather.limits,
-		Lost:    p.counter.Lost(p.ledger.Stamp(), p.ledger.Damaged()),
+		Lost:    p.counter.Lost(p.ledger.Stamp(), p.ledger.Damaged() || p.ledger.AwaitsLog()),
 		VotedIn: p.counter.VotedIn(), Vouched: p.counter.Vouched(),
 	}
 	p.release = governance.Release{Code: governancetest.Code, Platform: w.consortium.Platform.Public(), Supports: governance.MaxApplyVersion}

@@ -21,6 +21,9 @@ type network struct {
 	oldVotes []letter         // to be delivered again just when they would do most harm
 	// intercept sees every message first. It may change it, and returns false to take it off the wire.
 	intercept func(l letter) bool
+	// twin is a clone of one machine. Those on its side of a split reach it in the original's place.
+	twin     *machine
+	twinSide set
 	// width says what a link takes. Without it, all take everything.
 	width func(from, to int) replica.Width
 	// line is the bytes of entries that a link carries in a second, or 0 for any, and freeAt when it has sent all so far.
@@ -41,6 +44,9 @@ type letter struct {
 }
 
 func (w *world) send(p *process, e replica.Envelope) {
+	if t := w.twin; t != nil && t.id == p.id && (p.machine == t) != w.twinSide.has(idOf(e.To)) {
+		return
+	}
 	w.checkMessage(p, idOf(e.To), e.Message)
 	w.post(p.id, idOf(e.To), e.Message)
 }
@@ -87,7 +93,7 @@ func (w *world) deliver(delay time.Duration, l letter) {
 	frame, era := l.Append(nil), w.eraOf(l.from, l.to)
 	w.fingerprint.Write(binary.AppendUvarint(frame[:min(len(frame), 48):min(len(frame), 48)], uint64(w.now+delay)))
 	w.after(delay, func() {
-		p := w.machines[l.to].process
+		p := w.reached(l.from, l.to)
 		if p == nil || era != w.eraOf(l.from, l.to) {
 			return
 		}
@@ -104,12 +110,20 @@ func (w *world) deliver(delay time.Duration, l letter) {
 	})
 }
 
+// reached returns the process that gets what one machine sends to another, or nil.
+func (w *world) reached(from, to int) *process {
+	if w.twin != nil && w.twin.id == to && w.twinSide.has(from) {
+		return w.twin.process
+	}
+	return w.machines[to].process
+}
+
 func (w *world) eraOf(a, b int) int { return w.era[a] + w.era[b] }
 
 // connect tells both ends of each link that a new process can make.
 func (w *world) connect(p *process) {
 	for _, m := range w.machines {
-		if other := m.process; other != nil && other != p {
+		if other := m.process; other != nil && other.id != p.id {
 			w.linkUp(p, other)
 		}
 	}

@@ -167,6 +167,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// A verdict is released at its root entry's size, whatever the root.
 	{"verdict-by-size", []edit{
+		inIntake("desk.go", "return status.Certificate.Root == at.Root", "return true"),
 		inIntake("desk.go", "return err == nil && root == at.Root", "return err == nil || root == at.Root"),
 	}},
 	// A verdict may name an earlier root entry, with no round.
@@ -275,6 +276,52 @@ var plantedBugs = []plantedBug{
 	}},
 }
 
+// trustBugs each drop a rule that only a faulty voter puts to the test.
+var trustBugs = []plantedBug{
+	// A log covers every mark of its last term that is no longer.
+	{"marks-by-size", []edit{
+		{"internal/node/election/election.go", "return err == nil && root == mark.Root", "return err == nil || root == mark.Root"},
+		{"internal/node/election/election.go", "if !outranks(term, e.Certificate, vote.Mark) {", "if false {"},
+	}},
+	// A follower cuts its log at the first entry that differs, and its mark goes with it.
+	{"truncation-lowers-mark", []edit{inCore("take.go", "if position < c.sealedSize() {", "if false {")}},
+	// The old tail is gone even if an entry of the new one is invalid.
+	{"swap-drops-tail", []edit{inCore("aside.go", "for len(old) > 0 {", "for false {")}},
+	// A follower swaps one story of a term for another.
+	{"swap-within-term", []edit{inCore("aside.go", "root != nil && root.Term > a.mark.Term", "root != nil && root.Term >= a.mark.Term")}},
+	// A vote signs the term and the candidate alone.
+	{"vote-names-no-log", []edit{
+		{"entry/election.go", "mark Mark) []byte {\n", "mark Mark) []byte {\nc.Size, c.Root = 0, merkle.Hash{}\n"},
+	}},
+	// A term may begin without an election entry.
+	{"election-unproved", []edit{
+		{"internal/node/state/elect.go", "roster.ProvesElections() && u.Root.Term > m.tip.term", "roster == nil"},
+	}},
+	// A voter disowns a checkpoint, and may still sign it.
+	{"disowner-stays-in-term", []edit{
+		inCore("disown.go", "if c.term == told.Term {", "if false {"),
+		inCore("disown.go", "lacks && mark.Term < c.disk.term", "lacks"),
+	}},
+	// Half of a set suffices to disown a checkpoint.
+	{"half-disowns", []edit{
+		inCore("disown.go", "		return majority(&set, func(name string) bool {\n", "extra := true\nreturn majority(&set, func(name string) (yes bool) {\ndefer func() { yes, extra = yes || extra, extra && yes }()\n"),
+	}},
+	// No checkpoint is ever disowned.
+	{"no-disowning", []edit{inCore("disown.go", "	d.lowest[from] = m.Mark\n", "")}},
+	// A voter keeps writes that a false leader has put after its last root entry.
+	{"keeps-false-tail", []edit{inCore("disown.go", "c.dropTail(sealed)", "_ = sealed")}},
+	// A log that has been lost counts again once it is as long as its mark.
+	{"regained-by-size", []edit{inCore("compare.go", " && c.regained()", "")}},
+	// And once it ends in a later term, even on a branch from before proved elections.
+	{"regained-before-switch", []edit{inCore("mark.go", "(!lost.Switched || c.committedRoster.ProvesElections())", "true")}},
+	// The leader's word lets a late date pass.
+	{"claimed-commit", []edit{inCore("take.go", "c.admit(unit, false)", "c.admit(unit, position < f.leaderCommit)")}},
+	// A commit in a verdict's own term releases it.
+	{"verdict-by-term", []edit{
+		inIntake("desk.go", "if status.Certificate.Size == at.Size {", "if status.CommitTerm == at.Term {\nreturn true\n}\nif status.Certificate.Size == at.Size {"),
+	}},
+}
+
 // nodeBugs lie outside the simulator, so the tests on real nodes must catch them.
 var nodeBugs = []plantedBug{
 	{"scan-no-barrier", []edit{
@@ -294,7 +341,7 @@ var nodeBugs = []plantedBug{
 		{"internal/node/pipeline/disk.go", "d.uncounted.push(batches...)", "d.uncounted.push(batches...)\nlast := batches[len(batches)-1].Sequence\nd.do(func(now replica.Now) { d.Replica.Synced(now, last) })"},
 	}},
 	{"settled-by-later-term", []edit{
-		{"internal/node/intake/desk.go", "if status.CommitTerm == at.Term {", "if status.CommitTerm >= at.Term {"},
+		{"internal/node/intake/desk.go", "if status.Certificate.Size == at.Size {", "if status.CommitTerm >= at.Term {\nreturn true\n}\nif status.Certificate.Size == at.Size {"},
 	}},
 }
 
@@ -347,6 +394,10 @@ func overlay(t *testing.T, edits []edit) string {
 // it runs the scripts and -seeds seeds against each.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	expectCaught(t, plantedBugs, "-skip", "Planted", ".", "-failures=1", fmt.Sprint("-seeds=", *seeds))
+}
+
+func TestPlantedTrustBugsAreCaught(t *testing.T) {
+	expectCaught(t, trustBugs, "-run", "FaultyVoter|Liar|Claimed", ".", "-failures=1", fmt.Sprint("-seeds=", *seeds))
 }
 
 // An edit here must follow its code when that is rebuilt. The tests that catch it need not.

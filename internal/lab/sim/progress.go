@@ -30,7 +30,7 @@ func (w *world) promised() []set {
 
 // pickCore picks a bare majority of each promised set, with intact disks, among the given machines.
 func (w *world) pickCore(among set) (core set, ok bool) {
-	among &= w.where(func(m *machine) bool { return !m.hurt })
+	among &= w.where(func(m *machine) bool { return !m.hurt }) &^ w.faulty
 	for _, s := range w.promised() {
 		if !s.majorityIn(among) {
 			return 0, false

@@ -56,6 +56,11 @@ func run(seed uint64, trace io.Writer, changes ...func(*world)) Result {
 	random := rand.New(rand.NewPCG(seed, 1))
 	w := newWorld(drawWeather(seed, random), random, trace)
 	w.membersTellTime = seed%2 == 1
+	return w.play((*world).demandProgress, changes...)
+}
+
+// play runs the faults, and then demands what must follow them.
+func (w *world) play(demand func(*world), changes ...func(*world)) Result {
 	for _, change := range changes {
 		change(w)
 	}
@@ -64,7 +69,7 @@ func run(seed uint64, trace io.Writer, changes ...func(*world)) Result {
 		w.startClients()
 		w.startFaults()
 		w.runFor(w.weather.length)
-		w.demandProgress()
+		demand(w)
 	})
 	return w.result(violation)
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"math"
 
@@ -10,7 +11,7 @@ import (
 // Some of a leader's entries may enter the log only together with later ones.
 //
 //   - Those that would replace a root entry. This node may have signed that, so it gives it up only for a log that ends in
-//     a later term, or that is certified past the point where the two part. It swaps them in one step. Otherwise a false
+//     a later term, or that is certified at least as far in the same term. It swaps them in one step. Otherwise a false
 //     leader could strip saved writes from every log, and two crashes could leave nobody who can be elected.
 //   - Those that are dated too late, but that the leader says are committed. A certificate must bear that out.
 //
@@ -23,15 +24,16 @@ var errNotCertified = errors.New("the certificate that came with it is not for t
 
 // aside is the entries that wait.
 type aside struct {
-	from             uint64 // the position of the first
-	afterTerm        uint64 // a root entry of a later term lets them in
-	needsCertificate bool   // only a certificate does
-	relayed          bool   // some came through another node
+	from             uint64     // the position of the first
+	mark             entry.Mark // the one that they would replace, if any
+	needsCertificate bool       // a later term does not let them in
+	relayed          bool       // some came through another node
 
 	units   []Unit
 	entries uint64
 	bytes   int
-	newTerm uint64 // the end of the first root entry past afterTerm; 0 until there is one
+	// The ends of the first root entry of a later term than the mark, and of the first that is not below it; 0 until there is one.
+	newTerm, level uint64
 }
 
 // end is the size of the log that the entries would make, or 0 if none wait.
@@ -45,8 +47,10 @@ func (a *aside) end() uint64 {
 func (a *aside) add(unit Unit) {
 	parts := unit.Parts()
 	a.units, a.entries, a.bytes = append(a.units, unit), a.entries+uint64(len(parts.Entries)), a.bytes+sizeOf(parts.Entries)
-	if a.newTerm == 0 && parts.Root != nil && parts.Root.Term > a.afterTerm {
-		a.newTerm = a.end()
+	if root := parts.Root; root != nil && root.Term > a.mark.Term {
+		a.newTerm, a.level = cmp.Or(a.newTerm, a.end()), cmp.Or(a.level, a.end())
+	} else if root != nil && root.Term == a.mark.Term && a.end() >= a.mark.Size {
+		a.level = cmp.Or(a.level, a.end())
 	}
 }
 
@@ -54,7 +58,7 @@ func (a *aside) add(unit Unit) {
 // certificate only if they rest on it.
 func (a *aside) ripe(offered *entry.Certificate) (ripe, rest []Unit, certificate *entry.Certificate) {
 	through := a.newTerm
-	if offered != nil && a.from < offered.Size && offered.Size <= a.end() {
+	if offered != nil && 0 < a.level && a.level <= offered.Size && offered.Size <= a.end() {
 		through, certificate = offered.Size, offered
 	} else if a.needsCertificate {
 		through = 0

@@ -66,33 +66,33 @@ type invalidEntry struct {
 	tree     *merkle.Edge
 }
 
-// newInvalidEntry returns nil if the log before the entry is not this node's own.
-func newInvalidEntry(log Log, position uint64, why error) *invalidEntry {
-	if position > log.Size() {
-		return nil
-	}
-	tree, err := merkle.EdgeAt(log, position)
+// newInvalidEntry is for entries with those leaves, which the log has refused at its tip.
+func newInvalidEntry(log Log, leaves []merkle.Hash, why error) *invalidEntry {
+	tree, err := merkle.EdgeAt(log, log.Size())
 	if err != nil {
 		return nil
 	}
-	return &invalidEntry{position, why, tree}
+	for _, leaf := range leaves {
+		tree.Append(leaf)
+	}
+	return &invalidEntry{log.Size(), why, tree}
 }
 
 // liesUnder takes the entries of an append, and tells whether its certificate is for a log that holds the invalid one.
-// The first append must be the one that was refused.
 func (e *invalidEntry) liesUnder(m *Message) bool {
-	for m.Size <= e.tree.Size() && e.tree.Size() < m.end() {
-		e.tree.Append(merkle.LeafHash(m.Entries[e.tree.Size()-m.Size]))
-		if c := m.Certificate; c != nil && c.Size == e.tree.Size() && c.Root == e.tree.Root() {
+	for c := m.Certificate; ; e.tree.Append(merkle.LeafHash(m.Entries[e.tree.Size()-m.Size])) {
+		if c != nil && c.Size > e.position && c.Size == e.tree.Size() && c.Root == e.tree.Root() {
 			return true
 		}
+		if e.tree.Size() < m.Size || e.tree.Size() >= m.end() {
+			return false
+		}
 	}
-	return false
 }
 
-// pursueInvalid is for an append that has been rejected.
-func (c *Core) pursueInvalid(m *Message) {
-	if e := c.following.dispute.invalid; e != nil && e.liesUnder(m) && c.signedByQuorum(m.Certificate) {
+// pursueInvalid is for an append that is rejected. e may be nil.
+func (c *Core) pursueInvalid(e *invalidEntry, m *Message) {
+	if e != nil && e.liesUnder(m) && c.signedByQuorum(m.Certificate) {
 		c.fatalf("the other nodes have committed entry %d, which this node refuses: %w. "+
 			"Upgrade it if it runs an old release; otherwise move its data folder aside while the other voters commit, and keep that until the node is ready again", e.position, e.why)
 	}

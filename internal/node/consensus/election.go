@@ -224,8 +224,7 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	if granted {
 		answer := &Message{Kind: KindPreVote, AskedTerm: m.Term, Size: c.sharedWith(m)}
 		if m.Traits.has(Proved) {
-			answer.Traits = Said | Proved
-			answer.Mark, answer.MarkEntry = c.mark()
+			answer.Traits, answer.Mark, answer.MarkEntry = Said|Proved, c.mark(), c.entryAt(c.mark())
 		}
 		c.send(from, answer)
 		c.holdLogStill()

@@ -76,8 +76,11 @@ func (c *Core) follow(leader string) *following {
 }
 
 func (c *Core) onAppend(from string, m *Message) {
+	if f := c.following; f != nil && f.lost && f.leader != from && m.Origin == "" {
+		c.following, c.election.invited = nil, false // the first to claim this term may not have won it
+	}
 	if c.leading != nil || c.following != nil && c.following.leader != from {
-		c.eventf("ignoring %s, which claims term %d though another node won it", from, c.term)
+		c.eventf("ignoring %s, which claims term %d though another node leads it", from, c.term)
 		return
 	}
 	// Entries can come after the news that their leader has died or resigned. Only a heartbeat undoes that.
@@ -131,7 +134,7 @@ func (c *Core) takeAppend(m *Message) {
 	}
 	if m.Size > 0 && (!c.holdsPrefix(m) || !c.takeEntries(m)) || !c.settleAside(m) {
 		f.reject(m)
-		c.pursueInvalid(m)
+		c.pursueInvalid(f.dispute.invalid, m)
 	} else if m.Origin == "" && len(m.Entries) > 0 {
 		f.direct = false
 	}

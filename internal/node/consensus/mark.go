@@ -30,16 +30,25 @@ func (c *Core) ownReach() Reach {
 	return Reach{c.term, c.log.Term(), c.log.Size(), size, root, c.committedRoster.ProvesElections()}
 }
 
-// mark returns the mark that this node votes by, and its root entry if that is in the log and uncommitted.
-func (c *Core) mark() (entry.Mark, *entry.Root) {
+// mark returns the mark that this node votes by.
+func (c *Core) mark() entry.Mark {
 	if lost := c.config.Lost; !c.standing.confirmed && lost.MarkSize > 0 {
-		return lost.mark(), nil
+		return lost.mark()
 	}
-	mark := c.ownReach().mark()
-	if p := c.tail.at(mark.Size); p != nil {
-		return mark, p.root
+	return c.ownReach().mark()
+}
+
+// entryAt returns the root entry with which a mark ends, or nil if that is not at hand.
+func (c *Core) entryAt(mark entry.Mark) *entry.Root {
+	if tree, err := c.treeAt(mark.Size); err != nil || tree != mark.Root {
+		return nil
 	}
-	return mark, nil
+	if entries, ok := c.log.Recent(mark.Size-1, mark.Size, entry.MaxSize); ok && len(entries) == 1 {
+		if root, err := entry.ParseRoot(entries[0]); err == nil {
+			return root
+		}
+	}
+	return nil
 }
 
 // regained tells whether a log that has been lost covers the counter's mark again. A later term proves nothing
@@ -62,6 +71,6 @@ func (c *Core) covers(mark entry.Mark) bool { return c.provableLog().Covers(mark
 
 // voteFor signs a vote with this node's mark.
 func (c *Core) voteFor(bid entry.Campaign) entry.Vote {
-	mark, _ := c.mark()
+	mark := c.mark()
 	return entry.Vote{Node: c.name, Mark: mark, Signature: c.standing.key.Sign(bid.Message(c.config.Ledger, mark))}
 }

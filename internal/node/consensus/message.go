@@ -135,7 +135,7 @@ type Message struct {
 	Ballast []byte
 
 	Mark      entry.Mark        // PreVote, Vote: the voter's, if they are Proved. Disown: the lowest checkpoint that it disowns
-	MarkEntry *entry.Root       // PreVote: the root entry at Mark, unless that is committed
+	MarkEntry *entry.Root       // PreVote: the root entry at Mark, if it has that
 	Signature sig.Signature     // Vote
 	Stories   *entry.TwoStories // AskDisown
 	Marks     []entry.Mark      // AskDisown: the sender's last checkpoints, the lowest first

@@ -7,9 +7,6 @@ import (
 	"tidewater.example/tidewater/entry"
 )
 
-// errOtherPrefix is why a follower refuses a leader that does not hold what it has committed.
-var errOtherPrefix = errors.New("the entries before it are not those that this node has committed")
-
 // holdsPrefix tells whether this node has all that comes before the message's entries.
 func (c *Core) holdsPrefix(m *Message) bool {
 	f := c.following
@@ -26,7 +23,7 @@ func (c *Core) holdsPrefix(m *Message) bool {
 	if tree == m.Tree {
 		f.matchTo(m.Size, m.Origin != "")
 	} else if !f.secondHand(m) && m.Size <= c.commit {
-		c.refuse(m.Size, false, RefusedInvalid, errOtherPrefix)
+		c.refuse(m.Size, false, RefusedInvalid, errors.New("the entries before it are not those that this node has committed"))
 	}
 	return tree == m.Tree
 }
@@ -38,8 +35,13 @@ func (c *Core) takeEntries(m *Message) bool {
 		return false
 	}
 	if m.malformed != nil {
+		position := m.Size + entriesIn(m.units)
+		// A sound unit looks malformed if a message begins or ends within it, so only this message's certificate can count.
+		if position == c.log.Size() && c.following.aside == nil {
+			c.pursueInvalid(newInvalidEntry(c.log, nil, m.malformed), m)
+		}
 		c.following.aside = nil
-		c.refuse(m.Size+entriesIn(m.units), relayed, RefusedInvalid, m.malformed)
+		c.refuse(position, relayed, RefusedInvalid, m.malformed)
 	}
 	return m.malformed == nil
 }
@@ -70,7 +72,7 @@ func (c *Core) takeUnit(position uint64, unit Unit, relayed bool) bool {
 			return false
 		}
 		if position < c.sealedSize() {
-			f.aside = &aside{from: position, afterTerm: c.log.Term()}
+			f.aside = &aside{from: position, mark: c.ownReach().mark()}
 			return c.putAside(unit, relayed)
 		}
 		c.truncate(position)
@@ -110,6 +112,7 @@ func (c *Core) admit(unit Unit, anyDate bool) (Refusal, error) {
 		return RefusedInvalid, fmt.Errorf("it belongs to term %d, which has not begun", parts.Root.Term)
 	}
 	if err := c.log.Append(unit); err != nil {
+		f.dispute.invalid = newInvalidEntry(c.log, parts.Leaves, err)
 		return RefusedInvalid, err
 	}
 	if c.Appended(parts); parts.Election != nil {
@@ -139,9 +142,6 @@ func (c *Core) refuse(position uint64, relayed bool, refusal Refusal, why error)
 		if f.refusal != refusal {
 			f.refusal = refusal
 			c.eventf("refusing entry %d from leader %s: %v", position, f.leader, why)
-		}
-		if refusal == RefusedInvalid && !errors.Is(why, errOtherPrefix) {
-			f.dispute.invalid = newInvalidEntry(c.log, position, why)
 		}
 	}
 }

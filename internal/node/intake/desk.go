@@ -278,11 +278,11 @@ func (d *Desk) releaseBy(e *Excerpt, own *entry.Certificate) {
 	}
 }
 
-// holds tells whether the committed log, which is long enough, has a root entry. Within one term the leader
-// only appends, so a commit in the entry's own term needs no look at the tree.
+// holds tells whether the committed log, which is long enough, has a root entry. Its term would not show that: a leader
+// that is dishonest or cloned may have had another entry of that term certified.
 func (d *Desk) holds(at Point, status *replica.Status) bool {
-	if status.CommitTerm == at.Term {
-		return true
+	if status.Certificate.Size == at.Size {
+		return status.Certificate.Root == at.Root
 	}
 	root, err := d.rootAt(at.Size)
 	return err == nil && root == at.Root

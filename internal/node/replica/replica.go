@@ -104,7 +104,7 @@ func Open(config Config, now Now) (*Replica, error) {
 	core := consensus.New(consensus.Config{
 		Name: config.Name, Key: config.Key, Ledger: id, Nonce: config.Nonce, Seed: config.Seed,
 		Trusted: config.Trusted && !config.Ledger.Damaged(), Unproven: config.Unproven && !config.Trusted && !config.Ledger.Damaged(),
-		Lost: consensus.Reach(config.Lost), ByMark: config.Lost != platform.Reach{} && (config.Vouched || config.Lost.Switched && config.Ledger.Damaged()),
+		Lost: consensus.Reach(config.Lost), ByMark: config.Lost != platform.Reach{} && (config.Vouched || config.Lost.Switched && (config.Ledger.Damaged() || config.Ledger.AwaitsLog())),
 		VotedIn: config.VotedIn, FromSnapshot: config.FromSnapshot, Release: config.Release, Timing: config.Timing, Limits: config.Limits,
 	}, l, found, now)
 	return &Replica{Core: core, id: id, log: l}, nil
