@@ -68,7 +68,7 @@ func (s *session) checkStanding(causes *protocol.Causes) {
 	case standing.Leader == "" && listed.Role == governance.Voter && s.lastVitals().CutShort:
 		causes.Add(protocol.CauseOldDisk, "its data folder is damaged or a little old, so it counts only once a majority commits without it, or once all voters are up "+
 			"and a sound one has all that it has lost. Start the others, put back the folder that it last ran with if that exists, and empty no other. "+
-			"It has yet to hear from: %s", cmp.Or(strings.Join(s.lastVitals().Unheard, ", "), "nobody"))
+			"If a voter is gone for good and the platform counter has not been restored, run 'tidewater node vouch DIR --for counter'. It has yet to hear from: %s", cmp.Or(strings.Join(s.lastVitals().Unheard, ", "), "nobody"))
 	case standing.Leader == "" && len(s.lastVitals().Unheard) > 0:
 		causes.Add(protocol.CauseUnconfirmed, "its data folder is from release 0.1.0, which does not say whose a folder is. "+
 			"It counts once a majority commits without it, or once it has compared its log with those of %s. "+
