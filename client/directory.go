@@ -197,7 +197,11 @@ func (w *network) endpointOf(peer governance.Peer) endpoint {
 }
 
 func (w *network) newNode(life context.Context, e endpoint) *node {
-	n := &node{endpoint: e, trusted: w.client.profile.trusts(e), client: w.client, wake: wake.New(), lot: rand.Int64()}
+	const lots = 1 << 40
+	n := &node{endpoint: e, trusted: w.client.profile.trusts(e), client: w.client, wake: wake.New(), lot: rand.Int64N(lots)}
+	if n.trusted { // it wins against any other, since its refusals need no second node
+		n.lot -= lots
+	}
 	n.life, n.end = context.WithCancel(life)
 	return n
 }

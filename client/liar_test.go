@@ -509,3 +509,13 @@ func TestANodeThatClaimsToLeadCapturesNoCall(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesEnterAtTheMembersOwnNodeIfItIsAsNearAsAnotherFollower(t *testing.T) {
+	for range 10 {
+		doubting(t, "n2", func(f *busyRows) { f.member, f.near["n3"] = f.Node("n3").Owner, trip }, func(t *testing.T, f *busyRows, c *client.Client) {
+			if save(t, c, record(1)); f.entered[0] != "n3" {
+				t.Errorf("the write entered at %s", f.entered[0])
+			}
+		})
+	}
+}

@@ -68,6 +68,10 @@ the second column instead of the third.
 Against seven nodes of 0.3.0, in one run each, the new SDK made 7,500 checked reads a second beside the writes. It read the 500 changing rows 88 times a second, and the slowest took 0.3 s. Those nodes cannot answer at a given size,
 so such a page is asked for until two of them happen to give the same. Between distant nodes that was not measured.
 
+On 8 real voters beside 2,000 writes/s, the leader, three nodes, or the reader's own node were killed or paused, twice each. No read failed. The slowest checked read took 0.43 s, and the slowest at an own node 0.44 s.
+Four longer runs of the fault suite kept every promise: `mixed` with the back office, on loopback and over 80 ms, `two-nodes`, and `go-betweens`. They had 8,400 refusals.
+A refusal at an untrusted entry node takes two commits, which shows between regions.
+
 ## What went wrong
 
 - A read was put to two nodes whenever the entry node was being passed over, even if all were trusted. An old test that counts calls caught it.
