@@ -61,6 +61,13 @@ var inputs = []input{
 		}
 		return &protocol.List{Freshness: protocol.Freshness{Linearizable: true}, List: trade.Held, Member: holder, Limit: protocol.MaxRows}
 	}},
+	{kind: protocol.KindAt, name: "a size behind every recent state", fails: protocol.CodeUnavailable, body: func(*flooder, *rand.Rand) protocol.Body {
+		return &protocol.At{Size: 2, Kind: protocol.KindGet, Call: get(false, 0, 0, nil).Append(nil)} // it splits the first election entry from its root entry
+	}},
+	{kind: protocol.KindAt, name: "longest keys at a far size", fails: protocol.CodeUnavailable, body: func(*flooder, *rand.Rand) protocol.Body {
+		keys := get(false, 0, protocol.MaxKeys, func() string { return strings.Repeat("k", protocol.MaxKeyLength-1) })
+		return &protocol.At{Size: never, Kind: protocol.KindGet, Call: keys.Append(nil)}
+	}},
 	{kind: protocol.KindEntries, name: "old pages", body: func(f *flooder, random *rand.Rand) protocol.Body {
 		return &protocol.Entries{From: f.old(random), Limit: protocol.MaxEntries}
 	}},
