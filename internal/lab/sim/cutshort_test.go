@@ -35,7 +35,7 @@ func (s *stage) cutShort() (last *entry.Request) {
 }
 
 func TestWritesResumeAfterAMajoritysLastFramesAreDamaged(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		saved := s.save(1)
 		last := s.cutShort()
 		s.restart(1, 2, 3)
@@ -44,7 +44,7 @@ func TestWritesResumeAfterAMajoritysLastFramesAreDamaged(t *testing.T) {
 }
 
 func TestNobodyLeadsIfOnlyTheDamagedFramesHeldAWrite(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.save(1)
 		s.settle()
 		s.isolate(3)
@@ -57,7 +57,7 @@ func TestNobodyLeadsIfOnlyTheDamagedFramesHeldAWrite(t *testing.T) {
 
 // A machine that is copied while it runs has a disk just behind its counter, and neither knows of later writes.
 func TestADiskThatIsCutShortWaitsForEveryVoter(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		m := s.machine(2)
 		disk := m.disk.clone()
 		s.save(1)
@@ -105,7 +105,7 @@ func TestDisksThatAreCutShort(t *testing.T) {
 }
 
 func TestWritesResumeOnCopiesThatAreAFewSyncsOld(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.save(1)
 		disks := []image{s.machine(1).disk.clone(), s.machine(2).disk.clone()}
 		saved := s.save(1)
@@ -195,7 +195,7 @@ func TestWholeDisksThatArePutBack(t *testing.T) {
 
 // A new term would begin their catching up anew, and the count of failed loads that sends them for a snapshot.
 func TestALeaderWaitsForTheVotersThatElectedItFromDisksThatAreCutShort(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.save(1)
 		last := s.cutShort()
 		slow := s.block(hasEntries)

@@ -10,6 +10,13 @@ import (
 
 func atVersion3(w *weather) { w.version3 = true }
 
+// storyAtBothVersions is for a rule of version 3 whose absence marks would hide.
+func storyAtBothVersions(t *testing.T, founders int, script func(s *stage)) {
+	t.Helper()
+	t.Run("version 3", func(t *testing.T) { story(t, founders, script, atVersion3) })
+	t.Run("newest version", func(t *testing.T) { story(t, founders, script) })
+}
+
 // switchAtRandom founds the ledger before proved elections. From a random moment on, the members vote for those at each
 // leader whose log lacks that vote, so it is often dropped with an uncommitted tail.
 func switchAtRandom(w *world) {
@@ -29,8 +36,9 @@ func switchAtRandom(w *world) {
 
 func TestTheSwitchToProvedElections(t *testing.T) {
 	playSeeds(t, func(seed uint64, trace io.Writer) Result {
-		return run(seed, trace, [][]func(*world){{switchAtRandom}, {switchAtRandom, (*world).spread}, {switchAtRandom, harsher}}[seed/10%3]...)
-	}, "votes for proved elections", "progress demanded")
+		besides := []func(*world){func(*world) {}, (*world).spread, harsher, cutAllShort, putWholeDisksBack, upgradeMovedDisks}
+		return run(seed, trace, switchAtRandom, besides[seed/10%uint64(len(besides))])
+	}, "votes for proved elections", "votes before the stamp", "progress demanded")
 }
 
 func TestTheLeaderPassesTheLeadOnceProvedElectionsAreVotedIn(t *testing.T) {
