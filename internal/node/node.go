@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/node/memberclock"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/peer"
+	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/version"
@@ -33,6 +34,8 @@ type Options struct {
 	FS    vfs.FS
 	Clock func() time.Time
 	Log   *slog.Logger
+	// Links, if set, stands between the node and its links to the others.
+	Links func(pipeline.Mesh) pipeline.Mesh
 	// Limits lets a test reach with a small ledger what takes a large one, such as the need for a snapshot.
 	Limits replica.Limits
 }
@@ -74,6 +77,9 @@ func Run(ctx context.Context, dir string, options Options) error {
 	}
 	if options.Clock == nil {
 		options.Clock = time.Now
+	}
+	if options.Links == nil {
+		options.Links = func(mesh pipeline.Mesh) pipeline.Mesh { return mesh }
 	}
 	if options.Log == nil {
 		options.Log = slog.Default()

@@ -32,6 +32,7 @@ func TestShortForm(t *testing.T) {
 		scenario string
 		duration time.Duration // 0 is one round
 		rate     int           // 0 is 40
+		voters   int           // 0 is 5
 		office   bool
 		regions  time.Duration
 		packets  bool
@@ -43,6 +44,7 @@ func TestShortForm(t *testing.T) {
 		{scenario: "ahead", duration: 5 * time.Second, regions: 80 * time.Millisecond},
 		{scenario: "go-betweens", regions: 80 * time.Millisecond}, {scenario: "own-node"}, {scenario: "two-nodes"}, {scenario: "flood"}, {scenario: "peers-disk"},
 		{scenario: "pass-lead"}, {scenario: "clock-jump"}, {scenario: "impatient", regions: 80 * time.Millisecond}, {scenario: "go-back"}, {scenario: "rise", office: true},
+		{scenario: "dishonest", duration: 8 * time.Second, voters: 4},
 		{scenario: "failed-syncs", duration: 15 * time.Second},
 		{scenario: "reroute", rate: 400}, {scenario: "long-outage"}, {scenario: "lossy", packets: true}, {scenario: "narrow", packets: true},
 	} {
@@ -50,7 +52,7 @@ func TestShortForm(t *testing.T) {
 			localnettest.TakeTurn(t)
 			config := Config{
 				Config: load.Config{Seed: 1, Rate: cmp.Or(short.rate, 40), Batch: 1, Sessions: 2, Regions: short.regions}, Dir: t.TempDir(), Progress: t.Output(),
-				Scenario: short.scenario, Duration: max(time.Millisecond, short.duration, *duration), Voters: 5, NodeCommand: []string{self, "node"},
+				Scenario: short.scenario, Duration: max(time.Millisecond, short.duration, *duration), Voters: cmp.Or(short.voters, 5), NodeCommand: []string{self, "node"},
 				Outage: outlast,
 			}
 			if short.packets {

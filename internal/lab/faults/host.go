@@ -27,6 +27,7 @@ type hardware struct {
 	PowerLoss uint64 // if not 0, the seed that picks what is lost
 	BadFile   string // if set, the page of this file at BadOffset fails to read until it is written again
 	BadOffset int64
+	Plot      *plot // if set, the node's operator turns dishonest until the process ends
 }
 
 // agedVariable, if set in a node's environment, lets a short run meet what comes with age: a node that lacks
@@ -51,13 +52,14 @@ func RunNode(dir string) int {
 		panic(fmt.Sprint("the test hardware failed: ", err))
 	}
 	pages := &disktest.BadPages{FS: drive}
+	operator := &liar{dir: dir}
 	go func() {
-		if err := obey(os.Stdin, drive, pages, skew); err != nil {
+		if err := obey(os.Stdin, drive, pages, skew, operator); err != nil {
 			panic(fmt.Sprint("the test hardware failed: ", err))
 		}
 	}()
 	clock := func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
-	options := node.Options{FS: drive, Clock: clock, Log: log}
+	options := node.Options{FS: drive, Clock: clock, Log: log, Links: operator.wrap}
 	if os.Getenv(agedVariable) != "" {
 		options.FS, options.Limits.SnapshotGap = pages, 100
 	}
@@ -68,7 +70,7 @@ func RunNode(dir string) int {
 	return 0
 }
 
-func obey(input io.Reader, drive *disk.Disk, pages *disktest.BadPages, skew *atomic.Int64) error {
+func obey(input io.Reader, drive *disk.Disk, pages *disktest.BadPages, skew *atomic.Int64, operator *liar) error {
 	for decoder := json.NewDecoder(input); ; {
 		var state hardware
 		if err := decoder.Decode(&state); err != nil {
@@ -79,6 +81,11 @@ func obey(input io.Reader, drive *disk.Disk, pages *disktest.BadPages, skew *ato
 				return err
 			}
 			return syscall.Kill(os.Getpid(), syscall.SIGKILL)
+		}
+		if state.Plot != nil {
+			if err := operator.begin(state.Plot); err != nil {
+				return err
+			}
 		}
 		if state.BadFile != "" {
 			pages.Lose(state.BadFile, state.BadOffset, state.BadOffset+1)

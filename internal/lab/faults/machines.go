@@ -40,6 +40,8 @@ type machines struct {
 	dial    load.Dialer // the driver's, which no fault touches
 	names   []string    // of every node that there is or may be
 
+	nodeCommand []string
+
 	mutex  sync.Mutex
 	inputs map[string]*os.File // the standard input of each node's newest process
 	output map[string]*os.File // our end of it
@@ -52,6 +54,7 @@ func nodeName(number int) string { return fmt.Sprint("n", number) }
 
 func newMachines(dir string, config Config) (m *machines, err error) {
 	m = &machines{inputs: map[string]*os.File{}, output: map[string]*os.File{}, wired: map[string]map[string]string{}, codes: map[string]string{}}
+	m.nodeCommand = config.NodeCommand
 	for i := range config.Voters + spareNodes {
 		m.names = append(m.names, nodeName(i+1))
 	}

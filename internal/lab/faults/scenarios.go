@@ -51,6 +51,10 @@ var scenarios = map[string]scenario{
 	"decay":     {round: decay, aged: true},
 	"stranded":  {round: stranded, linked: true, trusting: true},
 
+	"restored":  {round: restored},
+	"cloned":    {round: cloned},
+	"dishonest": {round: dishonest},
+
 	"shared-damage": {round: sharedDamage, aged: true},
 
 	"go-betweens":  {round: goBetweens, linked: true},

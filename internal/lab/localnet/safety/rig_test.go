@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -26,7 +27,7 @@ const quiet = 2 * time.Second
 
 var linearizable client.Read
 
-// rig is a network of three nodes, whose links to each other can fail.
+// rig is a network of three nodes unless a test asks for more, whose links to each other can fail.
 type rig struct {
 	*localnet.Network
 	t     *testing.T
@@ -35,7 +36,7 @@ type rig struct {
 
 // newRig starts no node.
 func newRig(t *testing.T, options localnet.Options) *rig {
-	options.Nodes = 3
+	options.Nodes = cmp.Or(options.Nodes, 3)
 	r := &rig{Network: localnettest.Create(t, options), t: t, links: proxy.New(1)}
 	t.Cleanup(r.links.Close)
 	for _, name := range r.Nodes() {
