@@ -29,13 +29,14 @@ var errUnread = errors.New("a new file does not read back as it was written")
 // is whole, synced and read back.
 type draft struct {
 	*pack.Writer
-	archive *archive
-	span    Span // the most that it will hold
-	name    string
-	file    vfs.File
-	size    int64
-	sum     uint32
-	pace    func(bytes int) error // may be nil
+	archive  *archive
+	span     Span // the most that it will hold
+	name     string
+	file     vfs.File
+	size     int64
+	sizeSeen int64 // by the last inspection
+	sum      uint32
+	pace     func(bytes int) error // may be nil
 }
 
 // spanName names a file that is no pack, after the positions that it may hold.

@@ -15,8 +15,10 @@ const (
 	segmentsPerInspection = 256
 	// namesPerInspection bounds the cost of listing the folder, which a larger archive does less often.
 	namesPerInspection = 2048
-	// A draft is published after so many inspections, even if the log has room for more.
+	// A draft is published after so many inspections, even if the log has room for more. One does not count if the
+	// draft has grown by a busyShare of a log file, since that file will soon be freed.
 	draftInspections = 4
+	busyShare        = 16
 )
 
 // inspector is what one inspection leaves to the next.
@@ -82,7 +84,11 @@ func (l *Ledger) settle() error {
 	l.upkeep.Lock()
 	defer l.upkeep.Unlock()
 	if len(l.drafts) > 0 {
-		l.draftsSeen++
+		d := l.drafts[len(l.drafts)-1]
+		if d.size-d.sizeSeen < int64(l.options.LogBytes/busyShare) {
+			l.draftsSeen++
+		}
+		d.sizeSeen = d.size
 	}
 	if err := l.failed(); err != nil || !l.archive.newHoles.Load() && l.draftsSeen < draftInspections {
 		return err

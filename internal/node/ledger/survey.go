@@ -119,13 +119,11 @@ func (a *archive) notice(name string) (*file, error) {
 }
 
 // admitAll goes from the newest file to the oldest, since each is proved by what lies to its right.
-func (a *archive) admitAll(files []*file) error {
+func (a *archive) admitAll(files []*file) (failed error) {
 	for _, f := range slices.SortedStableFunc(slices.Values(files), func(x, y *file) int { return cmp.Compare(y.span.End, x.span.End) }) {
-		if err := a.admit(f); err != nil {
-			return err
-		}
+		failed = cmp.Or(failed, a.admit(f)) // One that may not be opened must not hide the others.
 	}
-	return nil
+	return failed
 }
 
 // admit lets readers use a file if it fits the tree. It closes no hole: for that Reclaim must read the entries.
