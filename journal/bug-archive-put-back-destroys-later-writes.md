@@ -27,3 +27,5 @@ On every node at once that is a [loss on a majority's disks](bug-r19.md). On few
 Entries that are newer than that may still lie in frames that the base has let go of, until the node writes over them. It does not search those. That would need a second way to read the log, would help only by luck, and was not built.
 
 `TestAnOldCopyOfAnArchiveFileCostsNoLaterEntry` is expected to fail. It also asserts that the entries are in none of the node's files, that the node names exactly those as lacking, and that it gives all others rightly, with proofs.
+
+What stayed open here was closed by [packs](packs.md).

@@ -27,3 +27,5 @@ By `cp` it passed 2 of 2, though four of the six files were written over. The co
 the copy has put there meanwhile. A second look at the file's size would only narrow that race. If every node spoils the same bundle, it is
 lost until the copy is made again with the node stopped (`write-during-copy-of-archive-file`, in `TestAWriteInTheMiddleOfACopyCostsNoEntry`).
 A cure needs a stand-in with a name of its own, which changes the format.
+
+What stayed open here was closed by [packs](packs.md).

@@ -14,3 +14,5 @@ Removing the note instead needs a record of where its remnants begin, and was no
 **The same kind.** If it was 0.2.0 that missed the file, there is no note, and putting the file back destroys what 0.2.0 stored in its place.
 
 **Test.** `TestAFileCanBePutBackAfterATimeOnAnOlderRelease` and `TestAFileThatAnOlderReleaseMissedCanBePutBack` are expected to fail, as `stand-in-of-older-release`.
+
+What stayed open here was closed by [packs](packs.md).
