@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/localnet"
 )
 
@@ -30,8 +31,8 @@ nodes of one that exists. It returns once writes commit, and the nodes run until
 	cmd.Flags().IntVar(&options.Nodes, "nodes", localnet.DefaultNodes, "voters in a new network")
 	cmd.Flags().IntVar(&options.Members, "members", localnet.DefaultMembers, "members of a new network")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		open := localnet.Open
-		if !localnet.Exists(*dir) {
+		open, isNew := localnet.Open, !localnet.Exists(*dir)
+		if isNew {
 			if err := localnet.CheckSize(options.Members, options.Nodes); err != nil {
 				return wrongCall("%w", err)
 			}
@@ -41,6 +42,9 @@ nodes of one that exists. It returns once writes commit, and the nodes run until
 		network, err := open(*dir, options)
 		if err != nil {
 			return err
+		}
+		if weakness := network.Genesis.Charter.Weakness(); isNew && weakness != "" {
+			progress("%s With --nodes 12, each of 12 members has one voter.", governance.DescribeProtection(weakness))
 		}
 		if founded := len(network.Genesis.FirstSet().Voters); cmd.Flags().Changed("nodes") && options.Nodes != founded {
 			progress("%s was founded with %d nodes, and only a vote changes them: see 'tidewater node add --help'.", *dir, founded)
