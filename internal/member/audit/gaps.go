@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,9 +47,8 @@ func (s subtree) span() governance.Span {
 
 // subtrees divides a range into the fewest complete subtrees.
 func subtrees(s governance.Span) (parts []subtree) {
-	for at := s.First; at < s.End; {
-		level := min(bits.TrailingZeros64(at), bits.Len64(s.End-at)-1)
-		parts, at = append(parts, subtree{level, at >> level}), at+1<<level
+	for level, index := range merkle.Subtrees(s.First, s.End) {
+		parts = append(parts, subtree{level, index})
 	}
 	return parts
 }

@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"math/bits"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/disk"
@@ -97,12 +96,10 @@ func (s Subtree) End() uint64 { return (s.Index + 1) << s.Level }
 // From 0, that is the tree's edge at end.
 func Cover(first, end uint64) iter.Seq[Subtree] {
 	return func(yield func(Subtree) bool) {
-		for at := first; at < end; {
-			level := min(bits.TrailingZeros64(at), bits.Len64(end-at)-1)
-			if !yield(Subtree{level, at >> level}) {
+		for level, index := range merkle.Subtrees(first, end) {
+			if !yield(Subtree{level, index}) {
 				return
 			}
-			at += 1 << level
 		}
 	}
 }
