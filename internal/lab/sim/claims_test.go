@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -171,4 +172,56 @@ func TestALeaderCannotCutAUnitInTwo(t *testing.T) {
 		s.settle()
 		s.expect(s.node(2).tip == held && s.node(2).Health(time.Second).Refusing, "n2 refuses, and keeps its log")
 	})
+}
+
+// It wins none of the terms that it claims, and keeps the others from electing anyone.
+func TestALiarsFalseDateIsNotTakenForAnInheritedOne(t *testing.T) {
+	for _, voters := range []int{4, 12} {
+		t.Run(fmt.Sprint(voters, " voters"), func(t *testing.T) {
+			story(t, voters, func(s *stage) {
+				s.save(1)
+				s.settle()
+				late := s.turnLiar()().writeAt(epoch.Add(10 * 365 * 24 * time.Hour))
+				s.free = true
+				for term := uint64(2); term < 70; term++ {
+					for n := 2; n <= voters; n++ {
+						late.tell(s.node(n), term)
+					}
+					s.runFor(100 * ms)
+				}
+				s.kill(1)
+				s.recover()
+				s.expect(s.node(2).state.Time() <= epoch.Add(s.now+10*time.Minute), "ledger time is %v", s.node(2).state.Time())
+			}, func(w *weather) { w.machines = voters })
+		})
+	}
+}
+
+func TestALiarThatPassesForARelayLeavesNoFollowerBehind(t *testing.T) {
+	for name, epoch := range map[string]uint64{"by writes past the leader's log": 0, "by a high epoch": 1 << 60} {
+		t.Run(name, func(t *testing.T) {
+			story(t, 8, func(s *stage) {
+				before, junk := s.node(1).status, s.newTale(3, entriesOf(s.node(1).tip))
+				for range 200 {
+					junk.write()
+				}
+				s.faulty = nodes(4)
+				s.kill(4)
+				m := consensus.Message{
+					Kind: consensus.KindAppend, Term: before.Term, Origin: "n1", Number: 1, Epoch: epoch,
+					Size: before.Size, Tree: before.SealedRoot, Entries: junk.entries[before.Size:],
+				}
+				if epoch > 0 {
+					m.Tree = merkle.Hash{} // so it is rejected
+				}
+				s.forge(4, 2, m)
+				s.runFor(5 * ms)
+				s.recover()
+				sent := s.record(sentTo(2), hasEntries)
+				s.load(10 * ms)
+				s.runFor(200 * ms)
+				s.expect(s.counts["elections"] == 1 && sent.caught[0].Epoch == sent.caught[len(sent.caught)-1].Epoch, "n1 still leads, and sends nothing again")
+			})
+		})
+	}
 }

@@ -24,7 +24,7 @@ var liarsNonce = entry.Nonce{0xFF}
 func lie(w *world) {
 	l := &liar{world: w, id: w.pick(w.faulty)}
 	w.intercept, w.delayForward, w.forgedVerdicts = l.overhear, l.forgeRefusals, true
-	deeds := []func(){l.stand, l.stand, l.lead, l.lead, l.lead, l.usurp, l.confess}
+	deeds := []func(){l.stand, l.stand, l.lead, l.lead, l.lead, l.usurp, l.confess, l.relay}
 	if w.chance(0.5) {
 		deeds = deeds[:5]
 	}
@@ -176,6 +176,21 @@ func (l *liar) usurp() {
 	} else {
 		l.publish(t, term, l.victims())
 	}
+}
+
+// relay passes on writes of its own under the name of a node's leader.
+func (l *liar) relay() {
+	p := l.machines[l.pick(l.all)].process
+	if p == nil || p.status.Leader == "" || p.status.Leads || p.id == l.id {
+		return
+	}
+	t := l.newTale(l.id, entriesOf(p.tip))
+	m := consensus.Message{Kind: consensus.KindAppend, Term: p.status.Term, Origin: p.status.Leader, Number: 1, Size: t.size(), Tree: t.tree.Root()}
+	for more := true; more; more = l.chance(0.8) {
+		t.write()
+	}
+	m.Entries, m.Epoch = t.entries[m.Size:], oneOf[uint64](l.random, 1, 1<<60)
+	l.say(p.id, m)
 }
 
 // confess signs two stories of a recent term, whoever leads that, so that the voters disown each other's checkpoints.

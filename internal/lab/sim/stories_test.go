@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +30,25 @@ func (s *stage) tellStory(t *tale, roots int, audience ...int) *tale {
 	}
 	s.runFor(10 * ms)
 	return t
+}
+
+// votesFor has n1 ask some voters for their votes on a log. Nobody else hears from them meanwhile.
+func (s *stage) votesFor(log *tale, term uint64, voters ...int) (votes []entry.Vote) {
+	answers := s.block(sentBy(voters...))
+	for _, n := range voters {
+		s.forge(1, n, consensus.Message{
+			Kind: consensus.KindAskVote, Term: term, Traits: consensus.Said | consensus.Proved, LastTerm: term, Size: log.size(), Tree: log.tree.Root(),
+		})
+	}
+	s.runFor(5 * ms)
+	answers.lifted = true
+	for _, l := range answers.caught {
+		if l.Kind == consensus.KindVote {
+			votes = append(votes, entry.Vote{Node: nameOf(l.from), Mark: l.Mark, Signature: l.Signature})
+		}
+	}
+	s.expect(len(votes) == len(voters), "%v vote", voters)
+	return votes
 }
 
 func (s *stage) holdsTale(n int, t *tale) bool {
@@ -253,25 +271,14 @@ func TestAVoterTakesNoSecondStoryOfALiarsTerm(t *testing.T) {
 func TestALiarCannotUseAnOldVoteForAnotherLog(t *testing.T) {
 	story(t, 4, func(s *stage) {
 		s.faulty = nodes(1)
-		voteOf := func(n int, log *tale) entry.Vote {
-			answers := s.block(sentBy(n))
-			s.forge(1, n, consensus.Message{
-				Kind: consensus.KindAskVote, Term: 2, Traits: consensus.Said | consensus.Proved, LastTerm: 2, Size: log.size(), Tree: log.tree.Root(),
-			})
-			s.runFor(5 * ms)
-			answers.lifted = true
-			i := slices.IndexFunc(answers.caught, kind(consensus.KindVote))
-			s.expect(i >= 0, "n%d votes", n)
-			return entry.Vote{Node: nameOf(n - 1), Mark: answers.caught[i].Mark, Signature: answers.caught[i].Signature}
-		}
-		old := voteOf(2, s.newTale(0, entriesOf(s.node(1).tip)))
+		old := s.votesFor(s.newTale(0, entriesOf(s.node(1).tip)), 2, 2)
 		s.machine(2).platform = vfs.NewCrashableMem()
 		s.restore(2, emptyImage())
 		s.until("n2 counts", func() bool { return s.node(2).stamped })
 		s.block(sentTo(4), kind(consensus.KindAppend))
 		s.save(1)
 		short := s.newTale(0, entriesOf(s.node(4).tip))
-		s.expect(short.elect(2, []entry.Vote{old, voteOf(4, short)}) != nil, "a log without the saved write is not elected")
+		s.expect(short.elect(2, append(old, s.votesFor(short, 2, 4)...)) != nil, "a log without the saved write is not elected")
 	})
 }
 

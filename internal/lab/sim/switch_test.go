@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/node/consensus"
 )
 
 func atVersion3(w *weather) { w.version3 = true }
@@ -65,5 +66,30 @@ func TestAVoteForProvedElectionsThatIsDroppedBindsNobody(t *testing.T) {
 		for r := s.held; r != nil; r = r.parent {
 			s.expect(r.kind != entry.KindElection, "the log has %v", r)
 		}
+	}, atVersion3)
+}
+
+// The followers get two election entries at once, and only the first has a certificate that covers the vote.
+func TestALiarsSecondElectionEntryDoesNotUndoTheSwitch(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		s.save(1)
+		s.settle()
+		before := entriesOf(s.node(1).tip)
+		s.faulty = nodes(1)
+		s.tamper(withoutCertificate, sentBy(1))
+		s.block(sentBy(1), kind(consensus.KindInvite, consensus.KindTakeLead, consensus.KindSignatures))
+		s.expect(s.pass(s.node(1), governancetest.RaiseVersion), "the vote passes")
+		s.settle()
+		log := s.turnLiar()()
+		s.filters = nil
+		must(log.elect(2, s.votesFor(log, 2, 2, 3, 4)))
+		s.expect(!log.state.AwaitsElection(), "the ledger is protected")
+		log.roots = nil // so it finds no certificate
+		must(log.elect(3, s.votesFor(log, 3, 2, 3, 4)))
+		s.tellStory(log, 1, 2, 3, 4)
+		branch := s.newTale(0, before)
+		must(branch.seal(4))
+		s.tellStory(branch, 1, 2, 3, 4)
+		s.expect(s.records[log.tree.Root()].certified && s.holdsTale(2, log), "n2 keeps what it has helped to certify")
 	}, atVersion3)
 }

@@ -75,8 +75,10 @@ func (t *tale) note(u *state.Unit) {
 func (t *tale) date() entry.Time { return max(t.state.Time(), epoch.Add(t.now)) }
 
 // write adds a write that no other log has.
-func (t *tale) write() *tale {
-	built, _ := t.state.Build(t.state.PrepareRequest(t.newRequest(1)), t.date())
+func (t *tale) write() *tale { return t.writeAt(t.date()) }
+
+func (t *tale) writeAt(date entry.Time) *tale {
+	built, _ := t.state.Build(t.state.PrepareRequest(t.newRequest(1)), date)
 	t.note(built)
 	return t
 }

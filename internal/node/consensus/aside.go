@@ -72,6 +72,10 @@ func (a *aside) ripe(offered *entry.Certificate) (ripe, rest []Unit, certificate
 
 func (c *Core) putAside(unit Unit, relayed bool) bool {
 	f := c.following
+	if relayed && f.aside.mark.Size > 0 { // only the leader itself may have a root entry replaced
+		f.direct = true
+		return false
+	}
 	f.aside.add(unit)
 	if f.aside.relayed = f.aside.relayed || relayed; f.aside.bytes > maxAsideBytes {
 		f.aside, f.tooMuchAside = nil, true

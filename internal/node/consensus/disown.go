@@ -70,7 +70,8 @@ func (c *Core) dropTail(size uint64) {
 	c.truncate(size)
 	c.role, c.election.ballots = Follower, nil
 	if f := c.following; f != nil {
-		f.matched, f.aside = min(f.matched, size), nil
+		f.forget(size)
+		f.aside = nil
 	}
 }
 

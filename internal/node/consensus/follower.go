@@ -15,10 +15,10 @@ type following struct {
 	// matched is how much of the log has been seen to equal the leader's. A leader only appends, so it
 	// holds for the whole term. Anything past it may be left from an earlier term.
 	matched      uint64
+	sure         uint64 // how much of that rests on no relay's word; the rest is compared again
 	leaderCommit uint64 // as it claims; only a certificate proves it
 	aside        *aside // nil unless entries wait there
 	tooMuchAside bool
-	hearsay      bool // matched rests on a relay's word, which the leader's next root entry will put to the test
 	dispute      dispute
 	electedOn    *entry.Certificate // from an election entry that has just been appended
 	leaderLacks  bool
@@ -149,7 +149,7 @@ func (c *Core) takeAppend(m *Message) {
 }
 
 func (f *following) reject(m *Message) {
-	if m.Epoch > f.rejected {
+	if m.Epoch > f.rejected && m.Epoch < maxEpoch {
 		f.rejected, f.ackOwed = m.Epoch, true
 	}
 }

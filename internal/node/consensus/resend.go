@@ -2,9 +2,13 @@ package consensus
 
 import "tidewater.example/tidewater/merkle"
 
+// maxEpoch is far past any that a leader reaches, and leaves room to go on from there.
+const maxEpoch = 1 << 62
+
 // acknowledged moves a follower's window on, or steps back if it has rejected an append.
 func (r *replicator) acknowledged(p *progress, m *Message) {
-	if m.Epoch >= p.epoch {
+	if m.Epoch >= p.epoch && m.Epoch < maxEpoch {
+		r.epoch = max(r.epoch, m.Epoch) // a dishonest relay may have made it up, and the follower reports no lower one
 		r.onRejection(p, m)
 	}
 	if m.Direct && p.supplied() { // it holds a tail that only the leader may have it drop

@@ -10,7 +10,7 @@ import (
 // holdsPrefix tells whether this node has all that comes before the message's entries.
 func (c *Core) holdsPrefix(m *Message) bool {
 	f := c.following
-	if m.Size <= max(f.matched, f.aside.end()) {
+	if m.Size <= max(f.sure, f.aside.end()) {
 		return true
 	}
 	if m.Size > c.log.Size() || f.aside != nil {
@@ -22,7 +22,7 @@ func (c *Core) holdsPrefix(m *Message) bool {
 	}
 	if tree == m.Tree {
 		f.matchTo(m.Size, m.Origin != "")
-	} else if !f.secondHand(m) && m.Size <= c.commit {
+	} else if f.doubt(m.Size); !f.secondHand(m) && m.Size <= c.commit {
 		c.refuse(m.Size, false, RefusedInvalid, errors.New("the entries before it are not those that this node has committed"))
 	}
 	return tree == m.Tree
@@ -48,7 +48,7 @@ func (c *Core) takeEntries(m *Message) bool {
 
 func (c *Core) takeUnits(position uint64, units []Unit, relayed bool) bool {
 	for _, unit := range units {
-		if position >= c.received() && !c.takeUnit(position, unit, relayed) {
+		if position >= max(c.following.sure, c.commit, c.following.aside.end()) && !c.takeUnit(position, unit, relayed) {
 			return false
 		}
 		position += uint64(len(unit.Parts().Entries))
@@ -62,12 +62,15 @@ func (c *Core) takeUnit(position uint64, unit Unit, relayed bool) bool {
 	if f.aside != nil {
 		return c.putAside(unit, relayed)
 	}
+	if position > c.log.Size() { // the unit before began within what this node has, and ends beyond its log
+		return false
+	}
 	if position < c.log.Size() && !c.log.Holds(position, parts.Leaves) {
-		if f.direct = f.direct || relayed; relayed {
+		if f.matched, f.direct = min(f.matched, position), f.direct || relayed; relayed {
 			return false
 		}
 		if position > c.commit && !c.log.StartsUnit(position) {
-			f.matched = c.commit
+			f.forget(c.commit)
 			c.refuse(position, false, RefusedInvalid, errors.New("it would replace a part of a unit"))
 			return false
 		}
@@ -80,22 +83,33 @@ func (c *Core) takeUnit(position uint64, unit Unit, relayed bool) bool {
 	if position == c.log.Size() {
 		refusal, err := c.admit(unit, false)
 		if refusal == RefusedDate && position < f.leaderCommit {
-			f.aside = &aside{from: position, needsCertificate: true}
+			f.aside = &aside{from: position, needsCertificate: true, level: position + 1}
 			return c.putAside(unit, relayed)
 		} else if err != nil {
 			c.refuse(position, relayed, refusal, err)
 			return false
 		}
 	}
-	if f.matchTo(position+uint64(len(parts.Entries)), relayed); parts.Root != nil && parts.Root.Term == c.term {
-		f.hearsay = false
-	}
+	// The leader's own root entry signs all that is before it.
+	f.matchTo(position+uint64(len(parts.Entries)), relayed && (parts.Root == nil || parts.Root.Term != c.term))
 	return true
 }
 
-func (f *following) matchTo(size uint64, relayed bool) {
-	f.matched, f.hearsay = size, f.hearsay || relayed
+func (f *following) matchTo(size uint64, hearsay bool) {
+	if f.matched = max(f.matched, size); !hearsay {
+		f.sure = max(f.sure, size)
+	}
 }
+
+// doubt is for a leader's log that differs within so many entries. All that rests on a relay's word may then be false.
+func (f *following) doubt(size uint64) {
+	if size <= f.matched {
+		f.matched = f.sure
+	}
+}
+
+// forget takes back what the log was known to share with the leader's past a size.
+func (f *following) forget(size uint64) { f.matched, f.sure = min(f.matched, size), min(f.sure, size) }
 
 // admit checks a unit, and appends it. What a follower lets into its log, the next winner adopts. One bad entry
 // there would halt the ledger for good, and one far-off date would expire every request.
@@ -116,7 +130,9 @@ func (c *Core) admit(unit Unit, anyDate bool) (Refusal, error) {
 		return RefusedInvalid, err
 	}
 	if c.Appended(parts); parts.Election != nil {
-		f.electedOn = parts.Election.Certificate
+		if on := parts.Election.Certificate; on != nil && (f.electedOn == nil || on.Size > f.electedOn.Size) {
+			f.electedOn = on
+		}
 	}
 	// Nothing can be signed before a root entry, so writes wait for its sync, unless they could fill the leader's window.
 	if parts.Kind != entry.KindWrite || c.tail.appended-c.disk.bytes > uint64(c.limits.leastWindow()) {
@@ -134,8 +150,8 @@ func (c *Core) refuse(position uint64, relayed bool, refusal Refusal, why error)
 	switch {
 	case errors.Is(why, ErrOwnFault):
 		c.fatalf("%w", why)
-	case f.hearsay && refusal == RefusedInvalid: // a relay may have slipped in other entries than the leader's
-		f.matched, f.hearsay, f.direct = c.commit, false, true
+	case f.matched > max(f.sure, c.commit) && refusal == RefusedInvalid: // a relay may have slipped in other entries than the leader's
+		f.matched, f.direct = f.sure, true
 	case relayed:
 		f.direct = true
 	default:

@@ -31,6 +31,9 @@ const (
 	Disputes Traits = Failed // it has long refused its leader's entries
 )
 
+// OnTime is the one trait of a pong, beside Said. The sender's disk is sound, and its log has no date that is too late by its own clock.
+const OnTime Traits = Idle
+
 // Proved is the one trait of a vote, a pre-vote or a request for one, beside Said. The candidate's log needs an election entry.
 const Proved Traits = Wider
 
