@@ -75,7 +75,7 @@ I had seen that window when I read the code, and had judged it too narrow to mat
 An exchange of the two names in one step would close it, but the file system interface that the crash tests use has none. So the moved file
 now counts, unless the node has signed or voted under the new counter. In that case the others have confirmed the node, or it has a vote to keep.
 
-After the fix all 80 orders passed.
+After the fix all 80 orders passed, and again once the archive was made of packs.
 
 ## Measured
 
@@ -85,7 +85,7 @@ These are single runs on 4 shared cores of a busy machine, with the real 0.3.0, 
 |---|---|
 | 4 nodes and 2.3 million entries. For 60 s the old `bench` offers 2,000 writes/s and the new one 1,000, while each node is restarted on 0.4.0 and converts its archive, and `apply` rises to 4. | The slowest write took 64 ms, and none was unknown or wrong. Each node was ready about 2 s after it was told to stop. The audit passed. The old `audit` stops at the rise, and says to upgrade it. |
 | 1.3 million entries, under 1,000 writes/s. A wiped node of each release fetches a snapshot and the history from nodes of the other, and a new node of 0.3.0 replaces an upgraded one. | Each was whole within about 4 s. The slowest write took 70 ms. |
-| The fault scenario `upgrade`, with 4 to 6 voters and seeds 2 to 5. | Every promise held. With majorities up, the worst wait was 0.83 s. |
+| The fault scenario `upgrade`, with 4 to 7 voters and seeds 2 to 9. | Every promise held. With majorities up, the worst wait was 0.87 s. |
 
 ## One place
 
@@ -97,7 +97,7 @@ exporting those for one caller would have widened four interfaces for good.
 
 | | deleted | added |
 |---|---|---|
-| the node and its commands | 428 | 134 |
-| tests and labs | 711 | 992 |
+| the node and its commands | 449 | 170 |
+| tests and labs | 712 | 1,037 |
 
 That leaves out the counter, the data folder, consensus and the SDK, whose code for old releases went with their own changes.
