@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"time"
+
+	"tidewater.example/tidewater/document"
 )
 
 // ErrChanging means that a file was written to while it was being watched. It comes inside an *fs.PathError.
@@ -26,20 +28,42 @@ func sight(path string) (*sighting, error) {
 	return &sighting{info, path, time.Now()}, err
 }
 
-// holdBackChanging looks at each file again, once stillFor has passed since it was read. All the files share that wait.
+// stayed looks at the file again, once stillFor has passed since the sighting, and fails if it has changed.
+func (before *sighting) stayed() error {
+	time.Sleep(stillFor - time.Since(before.at))
+	now, err := sight(before.path)
+	if err == nil && (now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime())) {
+		return &fs.PathError{Op: "read", Path: before.path, Err: ErrChanging}
+	}
+	return err
+}
+
+// holdBackChanging looks at each file again. All the files share one wait.
 func holdBackChanging(items []*Item) {
 	for _, item := range items {
-		before := item.seen
-		if before == nil {
+		if item.seen == nil {
 			continue
 		}
-		time.Sleep(stillFor - time.Since(before.at))
-		now, err := sight(before.path)
-		if err == nil && (now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime())) {
-			err = &fs.PathError{Op: "read", Path: before.path, Err: ErrChanging}
-		}
-		if item.seen = nil; err != nil {
+		if err := item.seen.stayed(); err != nil {
 			item.Err, item.Skipped, item.checksum = err, false, noChecksum
 		}
+		item.seen = nil
 	}
+}
+
+// ReadWhole is document.Read for the file of one bill. Half of a PDF looks like any other file, so it watches the file
+// for a second, and fails with ErrChanging. JSON and a pipe show where they end, and take no wait.
+func ReadWhole(path string) (*document.Document, error) {
+	seen, err := sight(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := document.Read(path)
+	if err != nil || file.JSON || !seen.Mode().IsRegular() {
+		return file, err
+	}
+	if err := seen.stayed(); err != nil {
+		return nil, err
+	}
+	return file, nil
 }

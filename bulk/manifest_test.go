@@ -200,3 +200,15 @@ func TestAFileThatChangesAfterItIsReadIsNotTaken(t *testing.T) {
 		t.Errorf("the manifest's line: %v", item.Err)
 	}
 }
+
+func TestALineThatSaysNoToBlankDoesNotGoToBearer(t *testing.T) {
+	manifest := filepath.Join(t.TempDir(), "manifest.csv")
+	must(Plan{Folder: folderOf(t, map[string]string{"A.json": whole("A")}), Defaults: held}.Write(manifest))
+	text := string(must(os.ReadFile(manifest)))
+	for cells, want := range map[string]error{",no,": errNotBlank, ",FALSE,": errNotBlank, "bank2,no,": nil, ",,": nil} {
+		write(t, manifest, strings.Replace(text, ",yes,", cells, 1))
+		if item := slices.Collect(must(Source{Path: manifest}.Read()))[0]; !errors.Is(item.Err, want) {
+			t.Errorf("%s gives %+v", cells, item)
+		}
+	}
+}

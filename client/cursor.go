@@ -33,7 +33,8 @@ func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
 	number, feed, named := strings.Cut(string(cursor), "@")
 	last, err := strconv.ParseUint(number, 10, 63)
 	if err != nil {
-		return query, errorf(Refused, "invalid", "%.80q is not a position or a cursor", cursor)
+		// Only its start is shown, since it may come from the wrong file, such as a key's.
+		return query, errorf(Refused, "invalid", "what begins with %.20q is not a position or a cursor", cursor)
 	}
 	query.From = last + 1
 	_, own, _ := strings.Cut(string(c.CursorAt(query)), "@")

@@ -25,6 +25,8 @@ func doubtIn(document object, namesTitle bool) string {
 			if party := doubtAmong(objectOf(value)); party != "" {
 				return name + "." + party
 			}
+		case name == "transportDocumentStatus" && !issuableStatuses[codeOf(value)]:
+			return name
 		case name == "isToOrder", name == "termsAndConditions" && namesTitle, roleOf(name) != "", ownFields[name], isEmpty(value):
 		case name == "transportDocumentTypeCode" && codeOf(value) != "BOL" && codeOf(value) != waybill,
 			!optional[name] && !isRequired(name), speaksOfTitle(value):
@@ -40,7 +42,7 @@ func doubtAmong(parties object) string {
 		if role := roleOf(name); role == Consignee || role == Endorsee || isEmpty(value) {
 			continue
 		}
-		if !bystanders[name] || speaksOfTitle(value) {
+		if !bystanders[name] || name == "other" && value.Value.Kind() != '[' || speaksOfTitle(value) {
 			return name
 		}
 	}

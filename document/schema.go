@@ -34,6 +34,9 @@ var optional = setOf(`transportDocumentSubReference shippingInstructionsReferenc
 	contractQuotationReference extendedContractQuotationReference outOfGaugeQuotationReference declaredValue declaredValueCurrency
 	carrierClauses numberOfRiderPages charges placeOfIssue exportLicense importLicense references customsReferences feedbacks`)
 
+// issuableStatuses are those that a transport document has up to its issue. A carrier's own, such as CANCELLED, is a doubt.
+var issuableStatuses = setOf("DRAFT APPROVED ISSUED")
+
 // bystanders are the members of documentParties, and the functions of its other parties, that have no part in the title.
 var (
 	bystanders         = setOf("shipper onBehalfOfShipper issuingParty carriersAgentAtDestination notifyParties other")

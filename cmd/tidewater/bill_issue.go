@@ -13,7 +13,7 @@ import (
 
 func (a *app) billIssueCommand() *cobra.Command {
 	e := a.event(trade.OpIssueBill, "issue (--file FILE | --from MANIFEST-FOLDER-OR-JSONL) --holder HOLDER", "Issue a bill, or many, as their carrier")
-	e.Args = cobra.NoArgs
+	e.Args, e.read = cobra.NoArgs, bulk.ReadWhole
 	e.Long = `Issue a bill, or many, as their carrier. A whole DCSA transport document supplies its own number, and its title
 if it plainly says who has that. Any other file takes --number, and one of --consignee, --endorsee and --blank.
 Running a saved command again gives the first receipts. With --file, a void bill's number is issued again;

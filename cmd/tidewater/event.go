@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/tidewater/bulk"
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
@@ -24,6 +25,7 @@ type event struct {
 	receipt  string
 	attempt  string
 	inNameOf string
+	read     func(path string) (*document.Document, error)
 	// complete, if set, finishes the action from flags that need more than parsing.
 	complete func(args []string) error
 }
@@ -44,7 +46,7 @@ type eventResult struct {
 
 // event returns the command for an op, whose first argument is the document's id unless it issues one.
 func (a *app) event(op entry.Op, use, short string) *event {
-	e := &event{app: a, Command: &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}}
+	e := &event{app: a, read: document.Read, Command: &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}}
 	e.action.Op = op
 	flags := e.Flags()
 	flags.Uint64Var(&e.action.Version, "version", 0, "save it only if the document is at this version")
@@ -97,7 +99,9 @@ func (e *event) prepare(args []string) (err error) {
 		return err
 	}
 	if e.file != "" {
-		if e.action.File, err = document.Read(e.file); err != nil {
+		if e.action.File, err = e.read(e.file); errors.Is(err, bulk.ErrChanging) {
+			return exitError{exitNotNow, err}
+		} else if err != nil {
 			return unreadableIsWrongCall(err)
 		}
 		if err := e.app.tieTo(e.action.File.Checksum[:]); err != nil {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -91,6 +93,30 @@ func TestAFeedStopsOnceItsFileIsRotated(t *testing.T) {
 			t.Fatalf("the feed ended with %v, and said %q", err, d.read("said"))
 		}
 		d.shell("bank1", "tidewater feed --cursor cursor >events; cat events", 0, fmt.Sprint("after-", i))
+	}
+}
+
+// TestAFeedWhoseFileIsCopiedAndTruncated does what logrotate's copytruncate does, with an event between the two steps.
+func TestAFeedWhoseFileIsCopiedAndTruncated(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	const feed = "tidewater feed --cursor cursor >>events; "
+	d.shell("bank1", "set -e; "+feed+"cp events events.1; tidewater record put between v; "+feed+"grep between events", 0)
+	known.Bug(t, "feed-file-truncated", func() error {
+		if kept := d.shell("bank1", ": >events; "+feed+"cat events.1 events", 0); !strings.Contains(kept, "between") {
+			return errors.New("the cursor is past an event that is in no file")
+		}
+		return nil
+	})
+}
+
+func TestAKeyThatIsGivenAsACursorIsNotShown(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.shell("bank1", "cp "+d.Profile("bank1")+"/writer-1.key .", 0)
+	said := d.shell("bank1", "tidewater feed --cursor writer-1.key 2>&1", 2, "cannot use the cursor")
+	if strings.Contains(said, strings.Split(d.read("writer-1.key"), "\n")[1][:30]) {
+		t.Errorf("the feed said %s", said)
 	}
 }
 

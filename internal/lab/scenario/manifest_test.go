@@ -57,6 +57,7 @@ func TestHalfOfAnUploadBecomesNoBill(t *testing.T) {
 	d.script(`
 		shipper1 1 bill issue --from stalled.csv => has changed
 		shipper1 1 ` + plan + `early.csv => still changing
+		shipper1 3 bill issue --file inbox/A1.pdf --number A1 --holder bank1 --blank => still changing
 		shipper1 3 bill issue --from lines => still changing`)
 	upload.Close()
 	<-ended
