@@ -225,3 +225,19 @@ func TestALiarThatPassesForARelayLeavesNoFollowerBehind(t *testing.T) {
 		})
 	}
 }
+
+// The follower then keeps appends that come too soon, though the leader uses no relay and takes it to reject those.
+func TestALiarThatPassesForARelayHidesNoLossFromTheLeader(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		s.faulty = nodes(4)
+		s.kill(4)
+		before := s.node(1).status
+		s.forge(4, 2, consensus.Message{Kind: consensus.KindAppend, Term: before.Term, Origin: "n1", Number: 1, Size: before.Size, Tree: before.SealedRoot})
+		longestWait := s.load(10 * ms)
+		lost := s.block(sentTo(2), hasEntries)
+		s.runFor(15 * ms)
+		lost.lifted = true
+		s.runFor(time.Second)
+		s.expect(len(lost.caught) > 0 && longestWait() < 300*ms, "a write waited %v", longestWait())
+	})
+}

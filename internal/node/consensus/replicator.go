@@ -99,6 +99,13 @@ func (r *replicator) beat(says Traits) {
 			continue // all that is probably still on its way
 		}
 		p.certified, p.mendedAt = p.commit, r.clock.now
-		p.probeDue = p.probeDue || p.said < p.next && (r.clock.since(p.sentAt) >= r.timing.Heartbeat/2 || p.relayed)
+		p.probeDue = p.probeDue || p.said < p.next && (r.clock.since(p.sentAt) >= r.timing.Heartbeat/2 || p.relayed || r.stuck(p))
 	}
+}
+
+// stuck tells whether a follower has long taken nothing of what it is sent. Any node that passes for a relay can have it keep
+// the appends after a loss, which it would otherwise reject.
+func (r *replicator) stuck(p *progress) bool {
+	f := p.oldestOwed()
+	return f != nil && r.clock.since(max(f.sentAt, p.matchedAt)) > 2*r.timing.Heartbeat+p.link.roundTrip
 }
