@@ -140,7 +140,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// A read waits for its size, even under a later leader.
 	{"read-size-only", []edit{
-		inCore("reads.go", " || r.grants[n].term < c.commitTerm", ""),
+		inCore("reads.go", " || g.term < c.commitTerm", ""),
 	}},
 	// A follower does not send its certificate to the leader.
 	{"keep-certificate", []edit{

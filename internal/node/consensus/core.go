@@ -154,7 +154,9 @@ func (c *Core) Step(now Now, from string, m *Message) {
 	case KindAskRead:
 		c.onAskRead(from, m)
 	case KindReadIndex:
-		c.onReadIndex(m)
+		if from == c.election.lastLeader && m.Term <= c.term { // every voter knows the nonce, from pings
+			c.onReadIndex(m)
+		}
 	case KindAskSnapshot:
 		c.onAskSnapshot()
 	case KindAskDisown:

@@ -48,6 +48,9 @@ func (c *Core) compareClocks() {
 		// that it knows, so that it refuses no date which a leader could fairly have chosen.
 		if offsets := c.knownOffsets(&set); len(offsets) > 0 {
 			early, late = min(early, offsets[max(0, len(offsets)-set.Majority())]), min(late, offsets[len(offsets)/2])
+			if len(offsets) < min(3, set.Majority()) {
+				late = min(late, k.lateMedian) // the later of two clocks is one voter's word
+			}
 		}
 	}
 	if late == math.MaxInt64 {

@@ -137,12 +137,15 @@ func (c *Core) onReadIndex(m *Message) {
 	r.grants = append(r.grants[:min(len(r.grants), maxGrants-1)], grant{m.Ticket, m.Term, m.Size})
 }
 
+// releaseReads goes by the newest grant that is met, which serves for all earlier tickets too. So a false leader's
+// grant, which may never be met, holds up no later one.
 func (c *Core) releaseReads() uint64 {
-	r, n := &c.reads, 0
-	for c.standing.confirmed && n < len(r.grants) && (r.grants[n].size <= c.commit || r.grants[n].term < c.commitTerm) {
-		r.released = r.grants[n].ticket
-		n++
+	r := &c.reads
+	for i, g := range slices.Backward(r.grants) {
+		if c.standing.confirmed && (g.size <= c.commit || g.term < c.commitTerm) {
+			r.released, r.grants = g.ticket, slices.Delete(r.grants, 0, i+1)
+			break
+		}
 	}
-	r.grants = slices.Delete(r.grants, 0, n)
 	return r.released
 }
