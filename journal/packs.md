@@ -46,6 +46,7 @@ they are renamed, served through their own index, and merged like any short pack
 - **A half-copied pack was taken for one of a newer release.** In 1 of 300 random walks, the place where its last page should be was exactly a part of a record, whose checksum covered the same number. Pages and records now use different numbers.
 - **An export filled one pack for each 256 entries,** with two syncs each. It now fills 2 MiB at a time.
 - **The timer that publishes a quiet ledger's draft also fired at the peak,** just before each log file was freed, and doubled the packs and the saves of the base. It now counts only quiet moments.
+- **Every node merges at the same position,** so the first pace of 15 MB a second put a burst on all of them at once. A merge now takes about 6 s of the 10 that a segment lasts at the peak.
 - I guessed 10 MB a second for the migration. It is 5, since each byte is read four times: to copy it, to read the pack back, and both again before the old file goes.
 
 ## What was measured
@@ -59,7 +60,7 @@ Three nodes and the client took 25,000 writes a second for 25 s, in alternating 
 | CPU seconds for a million writes, all nodes | 91.5, 94.0, 92.3 | 92.1, 93.8, 92.1 | 90.2, 94.1, 93.5 |
 | p99, ms | 97, 76, 77 | 87, 139, 85 | 100, 84, 185 |
 
-The CPU is the same. These runs cannot show whether the p99 is, and it needs a quiet machine. The ledger alone, in `BenchmarkWrite` with seven writers of 24,000 entries a second each,
+A profile puts a merge at 0.6 µs for each entry of 200 bytes, or about 1% of a follower's work. That is a real cost, though below the noise here. These runs cannot show whether the p99 is the same, which needs a quiet machine. The ledger alone, in `BenchmarkWrite` with seven writers of 24,000 entries a second each,
 had a p99 of 4.2, 3.4 and 2.1 ms for 0.3.0, and 2.3, 2.7 and 2.7 ms with packs. The proof of a random old position takes 17 µs, where it took 11.
 
 A network of 0.3.0 with 2 million entries was upgraded node by node under 3,000 writes a second. The longest write took 55 ms, the 140 MB of each node were converted in 30 s, and the audit passed.

@@ -13,8 +13,9 @@ import (
 // reader reads the archive's files. It is for one goroutine, and one pass.
 type reader struct {
 	*archive
-	skip func(*file) bool      // files that it does not use; may be nil
-	pace func(bytes int) error // told of each read, which its error ends; may be nil
+	skip    func(*file) bool      // files that it does not use; may be nil
+	pace    func(bytes int) error // told of each read, which its error ends; may be nil
+	scratch *[]byte               // if set, a bundle serves only until the next is read
 
 	// These are set if it reads as the disk holds the files, past every cache.
 	records, index *disk.Readback

@@ -12,9 +12,12 @@ import (
 
 // Tidying merges the packs of each whole segment into a full one, and removes the files that others have made needless.
 const (
-	// tidyPause follows each archivePieceBytes that tidying reads. A merge reads all twice, so it goes at about 15 MB
-	// a second, which is four times what the peak load archives.
-	tidyPause = 8 * time.Millisecond
+	// tidyPause follows each archivePieceBytes that tidying reads. A merge reads all twice, so it goes at about 6 MB a
+	// second, and the peak load archives 4. All nodes merge at the same position, so a burst would hit a majority at once.
+	tidyPause = 20 * time.Millisecond
+	// With more segments to tidy than calmSegments, as in a migration, the pause is briskPause.
+	calmSegments = 3
+	briskPause   = 8 * time.Millisecond
 	// With more short packs than hurryPacks, as in a join, the pause is hurriedPause. Past backlogPacks, Fill waits.
 	hurryPacks   = 256
 	hurriedPause = time.Millisecond
@@ -36,8 +39,9 @@ func (l *Ledger) tidy() error {
 func (l *Ledger) tidyOnce() (changed bool, failed error) {
 	l.tidying.Lock()
 	defer l.tidying.Unlock()
-	pace := l.newPace()
-	for _, segment := range l.archive.catalog.untidySegments() {
+	segments := l.archive.catalog.untidySegments()
+	pace := l.newPace(len(segments))
+	for _, segment := range segments {
 		if err := cmp.Or(l.failed(), pace(0)); err != nil {
 			return false, err
 		}
@@ -51,13 +55,15 @@ func (l *Ledger) tidyOnce() (changed bool, failed error) {
 	return false, cmp.Or(l.failed(), failed)
 }
 
-func (l *Ledger) newPace() func(bytes int) error {
+func (l *Ledger) newPace(segments int) func(bytes int) error {
 	unpaid := 0
 	return func(bytes int) error {
 		for unpaid += bytes; unpaid >= archivePieceBytes && !l.options.Inline; unpaid -= archivePieceBytes {
 			pause := tidyPause
 			if _, short := l.archive.catalog.counts(); short > hurryPacks {
 				pause = hurriedPause
+			} else if segments > calmSegments {
+				pause = briskPause
 			}
 			time.Sleep(pause)
 		}
@@ -79,7 +85,7 @@ func (a *archive) tidy(segment uint64, options Options, pace func(int) error) (c
 	if !due {
 		return changed, failed
 	}
-	merged, err := a.store(span, a, (&reader{archive: a, pace: pace}).bundle, pace)
+	merged, err := a.store(span, a, (&reader{archive: a, pace: pace, scratch: new([]byte)}).bundle, pace)
 	if err != nil {
 		return changed, err
 	}

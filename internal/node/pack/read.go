@@ -2,20 +2,24 @@ package pack
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"maps"
 	"math/bits"
+	"slices"
 
 	"tidewater.example/tidewater/merkle"
 )
 
-// Reader reads a pack. It keeps nothing, so it is as safe for concurrent use as its File. Each method
+// Reader reads a pack. Without Scratch it keeps nothing, so it is as safe for concurrent use as its File. Each method
 // reads once, and takes a position that is in the pack.
 type Reader struct {
 	Layout
 	Name Name
 	File io.ReaderAt
 	Size int64
+	// Scratch, if set, is memory for Bundle to use again. Each bundle then serves only until the next is read.
+	Scratch *[]byte
 }
 
 // Page returns the page that describes a position.
@@ -43,7 +47,9 @@ func (r Reader) Page(position uint64) (*Page, error) {
 // stored under the page's root for it. A reader that does not trust the writer compares RootOf its entries too.
 func (r Reader) Bundle(p *Page, position uint64) (*Bundle, error) {
 	described := p.row(position)
-	b := make([]byte, described.lengths.record())
+	room, length := cmp.Or(r.Scratch, new([]byte)), int(described.lengths.record())
+	*room = slices.Grow((*room)[:0], length)
+	b := (*room)[:length]
 	if err := Fill(r.File, b, described.offset); err != nil {
 		return nil, err
 	}
