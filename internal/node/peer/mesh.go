@@ -81,6 +81,7 @@ type Mesh struct {
 	mu       sync.Mutex
 	remotes  map[string]*remote
 	twins    map[string]twin
+	witness  governance.Peer   // the first node to take this process for a copy
 	trouble  map[string]string // the last problem logged for each node or address
 }
 

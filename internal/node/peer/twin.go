@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/governance"
 )
 
 // A copy of a node has its keys, and so passes for it. Were both heard, the node could vote and sign twice.
@@ -76,13 +78,7 @@ func (m *Mesh) copies() (instances []string) {
 func (m *Mesh) checkCopies(theirs greeting) error {
 	name := theirs.Report.Node
 	if slices.Contains(theirs.Copies, m.instance) {
-		err := fmt.Errorf("%w: %s finds node %s running at its address already. Run only one of the two. "+
-			"To move the node, stop the other first", ErrCopy, name, m.Report.Node)
-		select {
-		case m.copied <- err:
-		default:
-		}
-		return err
+		return m.takenForCopy(name)
 	}
 	if !m.turnedAway(theirs) {
 		return nil
@@ -93,7 +89,28 @@ func (m *Mesh) checkCopies(theirs greeting) error {
 	return errors.New("a copy of it has called, and is turned away")
 }
 
-// AwaitCopied returns ErrCopy once a peer has shown this process to be a copy, or nil when ctx ends.
+// takenForCopy returns why there is no link to a node that has turned this process away. The process is to stop only
+// once the nodes of two members have done so. On one's word, a dishonest operator could stop every node.
+func (m *Mesh) takenForCopy(name string) error {
+	witness, _ := m.Register.Directory().Node(name)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.witness.Name == "" && witness.Role != governance.Retired {
+		m.witness = witness
+	}
+	if witness.Role == governance.Retired || witness.Owner == m.witness.Owner {
+		return errors.New("it takes this process for a copy, and no other member's node has said so")
+	}
+	err := fmt.Errorf("%w: %s and %s find node %s running at its address already. Run only one of the two. "+
+		"To move the node, stop the other first", ErrCopy, m.witness.Name, name, m.Report.Node)
+	select {
+	case m.copied <- err:
+	default:
+	}
+	return err
+}
+
+// AwaitCopied returns ErrCopy once its peers have shown this process to be a copy, or nil when ctx ends.
 func (m *Mesh) AwaitCopied(ctx context.Context) error {
 	select {
 	case err := <-m.copied:
