@@ -28,6 +28,28 @@ func readFile(t *testing.T, name string) string {
 	return string(content)
 }
 
+// filesUnder gives the files below a folder of the checkout whose paths have an ending, and leaves out hidden folders
+// and npm's packages.
+func filesUnder(t *testing.T, folder, ending string) []string {
+	t.Helper()
+	var files []string
+	err := fs.WalkDir(os.DirFS(checkout), folder, func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && name != folder && (entry.Name()[0] == '.' || entry.Name() == "node_modules"):
+			return fs.SkipDir
+		case !entry.IsDir() && strings.HasSuffix(name, ending):
+			files = append(files, name)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return files
+}
+
 func allPages(t *testing.T) []string {
 	t.Helper()
 	pages, err := fs.Glob(os.DirFS(checkout), "docs/*.md")

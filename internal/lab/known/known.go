@@ -1,4 +1,5 @@
-// Package known holds the tests of open bugs, which are expected to fail. The README's known issues name each one.
+// Package known holds the tests of open bugs, which are expected to fail. Each has a line in the README's known
+// issues if it can lose data or give a wrong answer, and otherwise in docs/known-issues.md.
 //
 // A bug that Go can show quickly has a test that calls Bug, beside the code that has the bug. One that takes
 // Python, root or minutes has a script in testdata/NAME/run, and scripts/known-issues runs those.
@@ -13,6 +14,6 @@ func Bug(t testing.TB, name string, show func() error) {
 	if err := show(); err != nil {
 		t.Logf("known issue %s failed as expected: %v", name, err)
 	} else {
-		t.Errorf("known issue %s no longer shows: make this a plain test, and take its line out of the README", name)
+		t.Errorf("known issue %s no longer shows: make this a plain test, and take its line out of docs/known-issues.md or the README", name)
 	}
 }
