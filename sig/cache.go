@@ -32,7 +32,7 @@ var shared = &cache{limit: maxTables, wideLimit: maxWideTables}
 const WideBytes = 110 << 20
 
 // AllowWide lets the busiest keys have wide tables, which save a third of a check. It is off until then because of
-// their memory. Call it in a program that checks thousands of signatures a second; see journal/cost-of-a-write.md.
+// their memory. Call it in a program that checks thousands of signatures a second; see journal/decisions/cost-of-a-write.md.
 func AllowWide() { shared.wideAllowed.Store(true) }
 
 // cache holds the tables of the keys in use. Reading takes no lock, and no check waits for a table:

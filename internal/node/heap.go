@@ -12,7 +12,7 @@ const (
 	heapBytes = 352 << 20
 )
 
-// heap keeps Go's heap at a fixed size. See journal/round-traced.md.
+// heap keeps Go's heap at a fixed size. See journal/decisions/round-traced.md.
 type heap struct {
 	size    uint64
 	percent int

@@ -17,7 +17,7 @@ const (
 	// ownFiles are the descriptors that callers cannot have, so that the gateway can always dial the nodes.
 	ownFiles = 1024
 	// mostThreads serve over twice the peak. Further ones would spend their time waking each other to look for
-	// work: see journal/client-cost.md.
+	// work: see journal/decisions/client-cost.md.
 	mostThreads = 12
 )
 

@@ -13,7 +13,7 @@ const showEntries = 8
 // a steady pace. Waiting for the one in flight would cost a long link a second round trip.
 //
 // Where all voters are near, they are shown the first three fifths of a round before its root entry. They check
-// those while the rest gathers, which takes about as long. See journal/round-traced.md.
+// those while the rest gathers, which takes about as long. See journal/decisions/round-traced.md.
 func (c *Core) seal() {
 	l := c.leading
 	wanted := c.log.Size() > l.sealed || l.rootAsked || c.snapshotDue() || between(c.log.Time(), c.rootDate()) > idleRootAfter

@@ -7,7 +7,7 @@ import (
 
 // Where all nodes are near, commit needs only the quickest few. The other voters are spares: they get entries once those
 // are committed, many rounds' worth in a message. So a spare signs nothing and seldom
-// syncs, which leaves the network and any shared disk to the others. See journal/round.md.
+// syncs, which leaves the network and any shared disk to the others. See journal/decisions/round.md.
 
 const (
 	// newsWait is how long a near follower at which nobody waits may go without news of a commit.

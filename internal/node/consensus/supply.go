@@ -16,7 +16,7 @@ import (
 //	leader ◀──────── ack ────────── n8 ◀──── appends ──── n5
 //
 // A supplier gives only what it has committed. The leader of its term holds all of that, so its appends say nothing
-// that the leader's own would not, and they are taken as relayed ones are. See journal/neighbours.md.
+// that the leader's own would not, and they are taken as relayed ones are. See journal/decisions/neighbours.md.
 
 // supplyRest is for how many election timeouts the leader feeds a follower itself, once a supplier has failed it.
 // That doubles with each failure. On slow links neither feed gets anywhere in its first second, and they would take turns for ever.

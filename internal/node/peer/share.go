@@ -1,7 +1,7 @@
 package peer
 
 // Each long link finds its own rate limit, but links share paths. At each tick the mesh corrects for that.
-// See journal/between-regions.md.
+// See journal/decisions/between-regions.md.
 
 // A link is quiet beside one that sends muchBusier times as much.
 const muchBusier = 4

@@ -62,7 +62,7 @@ type Config struct {
 	tuning *tuning // nil but in tests
 }
 
-// tuning is the sizes that tests make small. journal/store-of-runs.md has the numbers behind them.
+// tuning is the sizes that tests make small. journal/decisions/store-of-runs.md has the numbers behind them.
 type tuning struct {
 	flushEntries uint64 // what a crash costs in replay
 	flushBytes   int

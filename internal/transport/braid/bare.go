@@ -8,7 +8,7 @@ import (
 // Dealing packets over strands costs a system call, a wake-up and an acknowledgement for each, and parity on top. A path
 // that loses nothing needs none of it. There all that the lanes hold leaves at once, as bare blocks with no parity, in
 // one write to the first strand whose window has room. The first loss then holds the link up for a round trip, and ends
-// that. See journal/between-regions.md.
+// that. See journal/decisions/between-regions.md.
 
 const (
 	// A path is clean once it has carried firstProof packets with none lost. One that loses a packet in 1,000 passes

@@ -7,7 +7,7 @@ import (
 
 // An overflow cuts the limit far below the path's width, and small steps take seconds to bring it back. But a full packet
 // needs 12 ms to pass a pipe of 1 Mbit/s, where a small one needs next to none. So one that is about as quick as the quickest
-// shows a path that is wide and empty, at no cost, and the limit jumps. See journal/between-regions.md.
+// shows a path that is wide and empty, at no cost, and the limit jumps. See journal/decisions/between-regions.md.
 
 const (
 	// A full piece that takes under wideTime longer than the quickest packet has met nothing narrower than 5 Mbit/s.

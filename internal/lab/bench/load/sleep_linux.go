@@ -10,7 +10,7 @@ import (
 // long as the waits that are being measured.
 //
 // The slack is set anew each time, for whichever thread runs the goroutine. Tying that to one thread would
-// make every wait for a lock cost two switches of threads: see journal/client-cost.md.
+// make every wait for a lock cost two switches of threads: see journal/decisions/client-cost.md.
 func sleep(d time.Duration) {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0) // if refused, sleeps run up to 50 µs late, and Result.LateP99 shows it
 	span := unix.NsecToTimespec(d.Nanoseconds())

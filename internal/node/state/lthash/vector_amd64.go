@@ -13,7 +13,7 @@ import (
 //
 // It is off by default because Go may still change package archsimd. Turn it on for nodes whose processor
 // is what limits them, and for all once Go has settled that package. It saves about 0.9 µs
-// of the 2.3 that hashing costs a write; journal/cost-of-a-write.md has the figures.
+// of the 2.3 that hashing costs a write; journal/decisions/cost-of-a-write.md has the figures.
 
 var hasVectors = archsimd.X86.AVX2() && archsimd.X86.VAES()
 

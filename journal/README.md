@@ -1,0 +1,175 @@
+# The journal
+
+The journal records why Tidewater is built as it is. Each decision has the problem, the options that were tried with their numbers, and the
+wrong guesses. A page describes the code of its time, and this index says where a later decision has replaced it. For today's product, read
+[the manual](../README.md#documentation), and begin with the [architecture](../docs/architecture.md).
+
+| folder | holds |
+|---|---|
+| `decisions/` | One design decision in each file. They are listed below, by subsystem. |
+| `bugs/SUBSYSTEM/` | One bug in each file, with its cause and its fix. They have [an index of their own](bugs/README.md). |
+| `checks/` | [Reviews, and checks of the promises](#checks), with every run. |
+| `measurements/` | [The runs behind the manual's figures](#measurements). |
+
+A new page needs a line here or in the index of bugs.
+
+## Consensus
+
+| page | what it decided |
+|---|---|
+| [The consensus core](decisions/consensus.md) | We wrote our own Raft, because a follower's acknowledgement is its signature, and that changes the commit rule, the log and the change of voters. |
+| [Marks and proved elections](decisions/marks.md) | A voter never gives up the last checkpoint that it may have signed, and each leader proves that its log covers a majority's, so one liar cannot fork an even set. |
+| [The election entry](decisions/election-entries.md) | That proof is an entry of a new kind, in one unit with the term's first root entry, and a change that gives up the protection must say so. |
+| [Elections on long links](decisions/elections.md) | Candidates are ranked, and the worse ones hold back, so that a bare majority does not split its vote. The next page replaced some of these rules. |
+| [The worst wait when a leader fails](decisions/failover.md) | Followers give up a silent leader after about 300 ms and a killed one at once, and candidates rank by how near they are to the lost leader. |
+| [Previews](decisions/previews.md) | A distant client gathered signatures from the voters beside it, to get its receipt in one round trip. **Replaced** by certificates at every node. |
+| [Certificates at every node](decisions/certificates-everywhere.md) | Each node assembles certificates itself, from its neighbours' signatures and those that the leader passes on. |
+| [Relays](decisions/relays.md) | The leader sends one copy of its entries to each far region, where a voter passes it on, and each follower keeps its own stream. |
+| [A joiner is fed by a neighbour](decisions/neighbours.md) | The leader names a voter in a joiner's region, and the joiner asks that voter for committed entries. |
+| [What a recovering node costs](decisions/recovering-nodes.md) | After an outage the leader first feeds only the majority that commit needs. Its skipping of certified signatures [was undone](bugs/consensus/majority-commits-unsigned-write.md). |
+| [Clocks that jump](decisions/ledger-time.md) | A node checks its wall clock against the monotonic one, and a leader waits before ledger time crosses a gap of over a day. |
+| [The members' clocks](decisions/members-clocks.md) | Each voter holds its clock to those of the members that it hears, so wrong clocks on most voters do not carry ledger time ahead. |
+
+## Links
+
+| page | what it decided |
+|---|---|
+| [Linking up when the processor is short](decisions/peer-links.md) | TLS handshakes take turns for the processor, and there is no back-off and no limit on open dials. |
+| [Links that stand loss and distance](decisions/lossy-links.md) | A long link spreads its frames with parity over many TCP connections under one rate limit, and does not use UDP. |
+| [Links that are too narrow](decisions/narrow-links.md) | The leader takes only the writes that its links to the best majority can carry, and gives up the lead if its own line is bad. |
+| [The wait between regions](decisions/between-regions.md) | A link sends no parity while its path loses nothing, and links do not use BBR. |
+
+## Load and speed
+
+| page | what it decided |
+|---|---|
+| [Entry nodes](decisions/entry-nodes.md) | Any node takes writes, forwards them to the leader within a fixed window, and builds the receipts from its own tree. |
+| [Admission](decisions/admission.md) | The leader holds a member back by how many of its writes are taken and not yet applied, and not by how long commits take. |
+| [Draining a backlog](decisions/backlog.md) | Five attempts on the 2 s bound after an outage enlarged the sockets' buffers, took work off the leader's ordered goroutine, and served the oldest writes first. Entry nodes and credit have since moved the backlog to the client. |
+| [Draining a backlog between regions](decisions/drain.md) | A far follower's window opens as its link warms, and a far node answers from excerpts while it trails. The 2 s bound is still missed at the peak. |
+| [5,000 connections](decisions/connections.md) | A few epoll readers of our own serve all clients under `crypto/tls`, in place of a goroutine for each connection. |
+| [Memory under a cap](decisions/memory-under-a-cap.md) | A node counts what all connections hold together, and closes those of the party that holds most. |
+| [Checking signatures](decisions/signatures.md) | Each key gets a table of multiples, so a check is fast and still gives exactly the standard library's answer. The cost of a write later changed its arithmetic. |
+| [Where a write's wait goes](decisions/latency.md) | A node runs on a few threads and a small heap, since waking threads and collecting garbage caused most of the tail. The next two pages go further. |
+| [One commit round](decisions/round.md) | The log and the counter are written directly, and near followers that commit does not need get entries later, as spares. |
+| [One write, traced](decisions/round-traced.md) | A write passes between fewer goroutines, about two root entries are in flight, and the heap has a fixed size. |
+| [The cost of a write](decisions/cost-of-a-write.md) | Signatures use CIRCL's arithmetic and wider tables, the digest reuses one AES stream, and the rules of bills run ahead on other cores. |
+
+## Storage
+
+| page | what it decided |
+|---|---|
+| [The ledger on disk](decisions/ledger-on-disk.md) | Entries are synced to a small log that is reused, and copied to an archive once committed. Packs **replaced** the archive's files. |
+| [Packs](decisions/packs.md) | The archive is made of files that never change and are named by their range and hash, so putting a copy back can destroy nothing. |
+| [Damage and disks](decisions/damage-and-disks.md) | A node patches a gap in its log before consensus starts, and checks after each sync that the log still has its name. Packs **replaced** its probes of the archive, and labels its way of telling a late volume. |
+| [Joining and repair](decisions/joining.md) | History moves in stretches that each carry a proof, so joining, repair and the scrub are one piece of code. |
+| [Copies of the history](decisions/copies-of-the-history.md) | Each node says what it lacks, anyone can count the copies, and a node is not ready until it holds the history. |
+| [The state digest](decisions/state-digest.md) | The digest of all rows is LtHash16 at its published size, with each row's hash expanded by AES. |
+| [The overlay](decisions/state-overlay.md) | Writes are applied in memory, ahead of the store, with a chain of changes for each row. The batch path **replaced** those chains. |
+| [The batch path](decisions/batch-path.md) | Uncommitted rows live in one log of versions, in memory that is reused, so a write makes almost no garbage. |
+| [The state store](decisions/state-store.md) | The state was in Pebble, behind a cache that also knew which rows do not exist. **Replaced** by the store of sorted runs. |
+| [A store of sorted runs](decisions/store-of-runs.md) | We wrote our own store of files that never change, since Pebble could not hold the peak on a large ledger. |
+| [The new store behind the state](decisions/store-behind-the-state.md) | A plain cache shares one budget with the store's filters, and the migration from Pebble is an import that is checked by the digest. |
+| [The slowest requests on a large ledger](decisions/large-ledger.md) | The row cache grows without stalling writes, and a restart puts off its background work. What concerns Pebble went with it. |
+
+## Disks
+
+| page | what it decided |
+|---|---|
+| [Whose disk, and which process](decisions/whose-disk.md) | Each counter numbers its starts from a random point, so a peer's disk never passes for a node's own, and a node's address decides between it and a running copy. The next page **replaced** its use of file times. |
+| [A counter that old releases cannot open](decisions/a-counter-that-old-releases-cannot-open.md) | The counter's file becomes a folder of the same name, so an earlier release stops before it can vote or sign. |
+| [Labels](decisions/labels.md) | Each part of a data folder names its ledger, node and part, and a node waits for a missing or old volume until it appears or the operator vouches. |
+| [Health that tells the truth](decisions/health.md) | A node judges its health by how long its real syncs and commits have waited, and one list of causes feeds every report. |
+
+## Upgrades
+
+| page | what it decided |
+|---|---|
+| [A floor for old releases](decisions/a-floor-for-old-releases.md) | Stored data of every release opens for ever, but 0.4.0 runs only beside 0.3.0, and no node goes back. |
+
+## Client
+
+| page | what it decided |
+|---|---|
+| [The client protocol](decisions/client-protocol.md) | Clients speak our own frames over TLS, and not gRPC or HTTP/2. Other languages use the gateway. |
+| [How a client finds the leader](decisions/client-failover.md) | A client keeps a standing call at every node to hear of a new leader, and times its connections, not its calls. Since entry nodes it need not write to the leader. |
+| [The client's side of the write path](decisions/client.md) | A client keeps its backlog to itself, lets new writes pass it, and leaves a stuck node only for one that has answered a read. |
+| [Credit](decisions/credit.md) | An entry node gives its client credit as it forwards writes, which replaced the client's guesses at a window. |
+| [What a write costs its client](decisions/client-cost.md) | The calling goroutine signs and writes to the socket itself, since waking a thread costs as much as a signature. |
+| [Repeating a write](decisions/repeating-a-write.md) | A command pins whatever it has filled in from the state, so its repeat is the same write and is saved once. |
+| [Typed results](decisions/typed-results.md) | A failure's kind is a field and never its text, and a client says in a Hello call that it sets fences. |
+| [Checked reads](decisions/checked-reads.md) | A client trusts its own member's nodes, and takes an unproved answer from any other only if a second member's node agrees. |
+
+## Trade
+
+| page | what it decided |
+|---|---|
+| [The rules of trade](decisions/trade-rules.md) | A document's row holds the positions of its events, so most writes touch one row, and a denial is final only if no later state could lift it. |
+| [Version 2 of the trade rules](decisions/trade-version-2.md) | One code serves both versions and asks which is in force at each difference, and a leaver's documents pass to a successor. |
+| [Who gets a bill](decisions/title-and-limits.md) | A document names a member by a DCSA identifying code, and never by a firm's name. The next page **replaced** its default of bearer and its rules for folders. |
+| [Only what the carrier plainly gave](decisions/plainly-given.md) | Only a whole DCSA transport document gives its own number and title, and any other file needs flags or a manifest. |
+
+## Governance
+
+| page | what it decided |
+|---|---|
+| [One roster, one check](decisions/governance.md) | Every vote is made on a copy of the roster, and one check of the result refuses whatever would hand control to one member. |
+| [Version 2 of the rules of governance](decisions/governance-version-2.md) | No platform key or release is dropped while a change of voters is pending, and the guard judges the roster that a vote leads to. |
+
+## Audit
+
+| page | what it decided |
+|---|---|
+| [Receipts and anchors](decisions/receipts.md) | One range proof serves all the writes of a request, and a certificate with any bad signature is refused whole. |
+| [Long lineages](decisions/long-lineages.md) | A receipt holds its whole lineage while that fits, and after that only the last 256 links, with an anchor for the rest. |
+| [A second verifier](decisions/second-verifier.md) | The TypeScript verifier was written from the manual alone, and tests hold it to the same verdicts as the Go one. |
+| [Naming the entry that was tampered with](decisions/audit.md) | An audit checks the export's hashes from the certified root downward before it replays, so it can name the exact position. |
+| [An export with a gap](decisions/gaps-in-an-export.md) | An export keeps the hashes that span a lost range, and past it the audit checks only what needs no state. The next page adds to that. |
+| [A gap needs the members' votes](decisions/gaps-need-votes.md) | The audit recounts the votes that accepted a loss, so the nodes cannot hide a broken rule behind a false one. |
+
+## Back office
+
+| page | what it decided |
+|---|---|
+| [The gateway](decisions/gateway.md) | A gateway keeps no state, so every write must name its version or reference, and can be retried through any other. |
+| [The feed's cursor](decisions/feed.md) | A cursor names its ledger, and moves only on evidence that the events were handled. |
+| [Locks and replacements](decisions/files-of-other-people.md) | One package locks and replaces the files of members and auditors, and works on shares that have no modes or cannot sync a folder. |
+
+## Lab
+
+| page | what it decided |
+|---|---|
+| [The simulator](decisions/simulator.md) | The simulator runs the production replica, ledger, rules and signatures from one seed, and not a model of them. |
+| [The local network](decisions/local-network.md) | `up`, the demo and the tests on real processes share one library, which founds a ledger by the steps that real members take. |
+| [Real packets on one machine](decisions/regions.md) | Regions are network namespaces joined by a router in the driver, since TCP proxies hid distance and loss. |
+| [The load generator](decisions/bench.md) | The benchmark offers only valid writes in an open loop, so any denial is a wrong answer, and its own lateness counts in each wait. |
+| [A manual that is run](decisions/tested-manual.md) | A test runs the manual's own shell blocks, and checks that its commands, flags and links exist. |
+
+## Checks
+
+| page | what it holds |
+|---|---|
+| [Checking the promises from outside](checks/faults.md) | How the fault suite judges a run, and its runs from the first to the new write path. |
+| [The last check of 0.2.0](checks/final-check.md) | Every run of a check of all promises before the last work on speed. |
+| [The check after the speed work](checks/check-after-speed.md) | Every run of the same check on the code that became 0.2.0. |
+| [The check of 0.2.0, in sum](checks/check-of-0.2.0.md) | What that check found, in one page. |
+| [The last check of 0.3.0](checks/check-of-0.3.0.md) | Every run of the check of that release. |
+| [A review with fresh eyes](checks/review.md) | A reading of the code for losses, wrong answers, crashes and stalls. |
+| [Fault tests that had become easier](checks/loosened-tests.md) | A review of eight changes to tests between 0.1.0 and 0.2.0, and what was restored. |
+| [Changes to the fault tests since 0.2.0](checks/fault-tests-reviewed.md) | A verdict on whether each later change left its test as strict. |
+| [Where the manual disagreed with itself](checks/manual-disagreements.md) | Seventeen pairs of claims, and which of each stands. |
+| [Where a log or an archive is let go](checks/what-the-ledger-lets-go.md) | Each place that deletes or overwrites entries, and why that is safe. Its part on the archive is from before packs. |
+| [Where a state is let go](checks/where-a-state-is-let-go.md) | The same for the state. |
+| [Where evidence and keys are let go](checks/where-evidence-and-keys-are-let-go.md) | The same for exports, receipts, anchors and keys. |
+
+## Measurements
+
+[docs/performance.md](../docs/performance.md) has the current figures. Most decisions above also hold the runs that led to them.
+
+| page | what it holds |
+|---|---|
+| [Three regions on separate machines](measurements/regions-measured.md) | The setting of the runs between regions, and every run. |
+| [Failures between three regions](measurements/failures-measured.md) | The worst waits there when the leader, a region or all nodes fail. |
+| [An old ledger on real nodes](measurements/an-old-ledger.md) | The first long run on 100 million entries, in which three nodes shared a disk and missed the peak. |
+| [An old ledger, with a disk for each node](measurements/a-disk-each.md) | The second, which held the peak for thirty minutes. |
+| [Earlier figures](measurements/earlier-figures.md) | The figures of 0.1.0 and the builds around it, and further runs of 0.3.0. |

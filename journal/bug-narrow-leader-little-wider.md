@@ -1,17 +1,0 @@
-# A leader stays behind a narrow line if the others are only a little wider
-
-**Open.** `TestLeaderLeavesANarrowLineForOnesThatAreALittleWider` is an expected failure.
-
-**Found by.** A story in the simulator, written by a model that was testing [the trial](bug-record-narrow-leader.md).
-
-**How it shows.** The leader's line carries 40 KB/s and the others' 150. The lead stays, and a write waits 4.18 s.
-
-**Cause.** A trial demands four times the leader's rate, and 512 KiB. The margin is for all that a leader sends beside entries.
-
-| attempt | result |
-|---|---|
-| Twice the rate, and at least 64 KiB. | The story passes. Where all lines are narrow, 144 pieces of ballast leave, and `TestLinesThatAreAllNarrowCauseNoElection` allows 72. Two runs of `narrow` at 500/s had no election, but both broke the bound, and there was no control. |
-| As much ballast as the load that is offered. | The story passes, and the same test fails in the same way. |
-| A change of design: no trial. A leader that has done well resigns once its entries are late at an idle quorum for 500 ms. | The story passes. Four tests that forbid an election fail, for lines that are all narrow or routes that are all longer. |
-
-The first is the nearest. It needs fewer and larger pieces, and many runs on real packets, since at low rates rounds take most of a link and ballast has none. It would narrow the gap, and not close it.

@@ -1,5 +1,0 @@
-# A retired node was called safe while it held the only copy of an accepted loss
-
-**Found by** an independent test of the operator's tools, by a model. `Node.count` went by the voters' read-back alone, which passes over accepted losses.
-
-The fix, the tests and the cost are in [bug-leads-returned-range-lost-again](bug-leads-returned-range-lost-again.md).

@@ -1,3 +1,0 @@
-# A lagging voter and one with a hole made no majority
-
-It has the cause, the fix and the test of [the snapshot that needed a commit](bug-disk-lost-state-after-accepted-loss.md).

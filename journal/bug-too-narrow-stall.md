@@ -1,21 +1,0 @@
-# Nothing was saved on a far too narrow pipe (partly fixed)
-
-**Found by** the fault suite's `narrow`, and traced by a model.
-
-**How it showed.** On pipes of 1.6 Mbit/s at 2,000 writes/s, no write was saved for 2.3 to 3.4 s, in both of two runs. Earlier runs also began to pass the lead.
-
-| cause | fix | test |
-|---|---|---|
-| Clients that had left their region offered the pipe three times its width. | See [bug-full-link.md](bug-full-link.md). | |
-| With no timely pong the reach was 0, which passed for a near majority. The leader took 7,000 writes on links of 0.3 Mbit/s. | It goes by its links while one is crowded. | `TestLeaderGoesByItsLinksWhilePingsGoUnanswered` |
-| Answers that waited for lost packets passed for slow links. This is why the fix above had once been undone. | It does not pass the lead for that while a link is crowded. | `TestLeaderDoesNotTakeACrowdedPathForSlowLinks` |
-
-No later run had such a gap, or an election on that pipe. They are listed in [bug-full-link.md](bug-full-link.md#every-run).
-
-**Cost.** A leader whose links really turn slow stays while one of its paths overflows, unless its followers replace it.
-
-**Still open.** What the leader took just before the pipe narrowed waits 2 to 5 s to commit, and meanwhile only a few writes a second are answered. TCP sends every dropped packet again, on about a hundred strands,
-and clients' pings and the suite's echoes take half of the pipe. The script `too-narrow-stall` now also looks for that wait. Three changes made it no shorter: fewer packets in flight after a queue,
-150 ms of entries in the links in place of 400, and the change of design that keeps clients and their pings off the path. A report could say which pieces of a block are missing, so that only those are sent again. That changes the format, and was not tried.
-
-The sender can tell that by itself, and [attempts 7 to 9](bug-full-link.md#a-second-trace) tried it, and the cancelling of TCP's debt. Neither helped. That trace also has the sum for the wait, and one more cause that is fixed.

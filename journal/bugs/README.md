@@ -1,0 +1,427 @@
+# Bugs
+
+Each file says how a bug showed, what caused it, and what was tried. It describes the code of its time, so a later
+[decision](../README.md) may have removed the very mechanism that it mends. A title ends with a note in brackets unless the bug was simply fixed.
+The bugs that are open today are the [known issues](../../docs/known-issues.md).
+
+## Consensus
+
+Elections, replication, changes of the voters and ledger time.
+
+- [A candidate changed its rank unseen, and split the vote](consensus/candidate-changes-its-rank.md)
+- [A leader that cut-short voters had elected resigned before they could catch up](consensus/election-storm-never-sends-for-snapshot.md)
+- [An open proposal was called lapsed](consensus/entry-clock-lapses-proposal.md)
+- [A follower gave its own clock for ledger time](consensus/entry-clock-sets-expiry.md)
+- [A follower that heard too few clocks hid an expiry](consensus/few-clocks-hide-expiry.md)
+- [A leader stayed if every other voter had been asked to give way](consensus/give-way-finds-all-asked.md)
+- [A leader that was asked to give way tried only once](consensus/give-way-tried-once.md)
+- [The voter that commit needed was fed at a trickle](consensus/hung-disk-starves-needed-voter.md)
+- [A leader whose own folder hung blocked a change of nodes](consensus/hung-node-folder-blocks-change.md)
+- [A leader whose reads hung kept the lead](consensus/hung-reads-leader.md)
+- [A far joiner never caught up, and a change of nodes waited for good](consensus/joiner-between-two-feeds.md)
+- [A lagging voter and one with a hole made no majority](consensus/lagging-voter-beside-a-hole.md)
+- [One late answer to a ping halted writes while the lead was passed](consensus/late-answer-halts-passing.md)
+- [The lead went to and fro while a needed voter caught up](consensus/lead-to-and-fro.md)
+- [Each new leader began the wait for a leap anew](consensus/leap-wait-begins-anew.md)
+- [The lead went round a site whose line lost its entries](consensus/lossy-site-keeps-lead.md)
+- [One operator that lies can undo saved writes, or fork the ledger (open in an odd set of voters)](consensus/lying-voter.md)
+- [A lying majority could make a follower commit a write that its member never signed](consensus/majority-commits-unsigned-write.md)
+- [Most voters' wrong clocks carry ledger time off](consensus/most-clocks-wrong.md)
+- [A leader left a narrow line late on long links](consensus/narrow-leader-leaves-late.md)
+- [A leader stays behind a narrow line if the others are only a little wider (open)](consensus/narrow-leader-little-wider.md)
+- [A leader whose own line was narrow kept the lead](consensus/narrow-leader.md)
+- [The lead went round a site whose line was narrow](consensus/narrow-site-keeps-lead.md)
+- [A leader gave up the lead for a line that was no worse than the others'](consensus/needless-elections-for-lines.md)
+- [A new leader resigned for links that were only cold](consensus/new-leader-resigns-for-cold-links.md)
+- [A leader with a hung disk had no heir among voters that had given way](consensus/no-heir-after-give-way.md)
+- [A node that reopened its stores believed a jump of its clock at once](consensus/reopen-believes-clock-jump.md)
+- [Voters that start with slow clocks and an old log delay writes by 5 s (open)](consensus/slow-clocks-and-old-log.md)
+- [Slow clocks delay writes at a change of leader](consensus/slow-clocks-at-change-of-leader.md)
+- [Slow clocks on most of the voters that were left delayed a change of leader](consensus/slow-clocks-delay-writes.md)
+- [A change of nodes does not wait for a voter whose link has just grown long (open)](consensus/transition-leaves-voter-behind.md)
+- [A transition began while a joiner was far behind](consensus/transition-with-lagging-joiner.md)
+- [A node that had once installed a snapshot never caught up again](consensus/trickle-for-ever.md)
+- [Two minorities of clocks carried ledger time off](consensus/two-minorities-move-time.md)
+
+## Links
+
+Connections between nodes, and lines that are long, narrow or lossy.
+
+- [A sound strand was dropped on a link that only the other side had found long](links/early-strand-dropped.md)
+- [Writes are late on a full link (partly fixed)](links/full-link.md)
+- [Jitter held a joiner to 0.5 MB a second](links/jitter-throttles-join.md)
+- [No link opened once enough nodes had come and gone](links/long-directory-opens-no-link.md)
+- [A longer route that also lost packets was throttled (partly fixed)](links/longer-lossy-route.md)
+- [A longer route all but stopped the ledger](links/longer-route.md)
+- [Needless resends counted as loss](links/needless-resends.md)
+- [A joiner does not give way to a constant queue (open)](links/no-way-for-a-standing-queue.md)
+- [One download on the line from the leader's region made another region's writes fail](links/one-download-stops-a-regions-writes.md)
+- [One stalled connection behind a proxy stopped all commits](links/one-strand-behind-proxy.md)
+- [A policer costs elections (open)](links/policer-costs-election.md)
+- [Slow or lossy links at a minority made writes late (partly fixed)](links/slow-links.md)
+- [A slow relay was kept](links/slow-relay-kept.md)
+- [Four small faults of links](links/small-stalls-of-links.md)
+- [Writes stayed stopped after a path was sound again](links/strands-stay-stuck.md)
+- [Nothing was saved on a far too narrow pipe (partly fixed)](links/too-narrow-stall.md)
+
+## Load
+
+Admission, forwarding, backlogs, and the limits on what one party can cost a node.
+
+- [A backlog grows for as long as an overload lasts (open)](load/backlog-grows-under-overload.md)
+- [Each write that the leader declined cost its request a round trip](load/declined-writes-take-round-trips.md)
+- [Denied votes stalled one leader after another](load/denied-votes-stall.md)
+- [Every idle connection kept its last request in memory](load/idle-connections-keep-requests.md)
+- [Presenting bills from the time of version 1 held up the others' writes](load/old-bills-stall-leader.md)
+- [One party could hold every connection, and its waiting calls cost the node at each commit](load/one-party-holds-connections-and-waits.md)
+- [One valid request stopped all commits for 23 s, and took every node to 1.8 GB](load/one-request-swamps-nodes.md)
+- [New writes were late behind an outage's backlog (partly fixed)](load/outage-backlog.md)
+- [Outsiders could keep members and peers from connecting](load/outsiders-crowd-out-new-keys.md)
+- [Outsiders can fill a node's link, or keep it busy with handshakes (open)](load/outsiders-flood.md)
+- [Valid writes were "not now" for a state that had not come about](load/passed-over-for-a-state-to-come.md)
+- [An auditor's receipts caused elections](load/receipt-fetches-stall-ledger.md)
+- [One request of refused votes stalled every leader that it met](load/refused-votes-stall-ledger.md)
+- [One member's conflicts held up everybody's repeats](load/repeats-share-one-queue.md)
+- [A member's allowances did not come back while ledger time stood still](load/time-stands-still-locks-member.md)
+- [A costly request with many "not now" takes twice as long (open)](load/trial-doubles-costly-request.md)
+- [A write was told "not now" ahead of the one on which it builds](load/trial-saves-declined-write.md)
+- [A costly request lost all that its trial had found](load/trial-uses-up-turn.md)
+- [Padding paid for a flood's work, so one member or leaver still took the whole leader](load/unreached-writes-pay-for-flood.md)
+- [Open watches had no bound across connections](load/watches-exhaust-memory.md)
+- [Floods from outside, and what only the machine guards (open)](load/what-only-the-machine-guards.md)
+
+## Storage
+
+The log, the archive, the state, snapshots, and history that is lost.
+
+- [An archive file that was put back over a whole one destroyed later entries](storage/archive-put-back-destroys-later-writes.md)
+- [Archive files that were away for one start stayed lost when they were put back](storage/archive-put-back-stays-lost.md)
+- [An archive file that was put back was not used if its index was gone](storage/archive-put-back-without-index.md)
+- [An export that held every lost entry could not restore them](storage/backup-useless-after-more-writes.md)
+- [One bad page on each node made all nodes delete their rows](storage/bad-page-destroys-all-rows.md)
+- [A base that was put back while the node ran was displaced by an empty one](storage/base-put-back-displaced.md)
+- [Archive files with the wrong owner were taken for damage](storage/chown-cures-no-archive.md)
+- [Entries that every log still held were called lost, and then dropped](storage/clean-stop-drops-logged-entries.md)
+- [A new disk stopped for good in history that came from an export](storage/congested-without-waypoints.md)
+- [A retired node with damaged stores was reported as off](storage/damaged-retiree-mends-for-ever.md)
+- [The digest wrote into the standard library's private fields](storage/digest-private-fields.md)
+- [An empty log file passed for the log that had come back](storage/empty-log-undoes-every-snapshot.md)
+- [A gap that every log shared could not be filled, though the entries were at hand](storage/export-cannot-fill-log-gap.md)
+- [After a failed sync, a restart trusted the page cache](storage/failed-base-sync-then-power-cut.md)
+- [A far retiree was called "off", and the guard let its only copy be given up](storage/far-retiree-called-off.md)
+- [A killed node forgot its holes](storage/fill-forgets-holes.md)
+- [`node fill` reported success for a node whose log was missing](storage/fill-silent-on-missing-log.md)
+- [The entries beside an export's gap were not filled in](storage/fill-skips-entries-beside-gap.md)
+- [The node that was mended first left the others without its rows](storage/first-mended-node-serves-nobody.md)
+- [Four worries about holes, and a new set's links](storage/four-worries.md)
+- [After large records were blanked, every start needed gigabytes](storage/large-rows-exhaust-memory.md)
+- [An archive file that was put back under a busy node was written over](storage/live-put-back-is-overwritten.md)
+- [Damage to the log and the bases was found only at a start](storage/log-damage-found-only-at-start.md)
+- [A log that was put back while the node ran was displaced by an empty file](storage/log-put-back-displaced.md)
+- [A log that was put back after the node had caught up made it panic at every start](storage/log-put-back-late.md)
+- [One start without its log made a disk untrusted for good](storage/log-put-back-stays-halted.md)
+- [A failed write of the log named a descriptor](storage/log-write-names-descriptor.md)
+- [A loss of history spread to later writes](storage/loss-spreads-to-later-writes.md)
+- [A node that had lost several index files did not rebuild them](storage/lost-index-never-rebuilt.md)
+- [A snapshot needed a commit, and the commit needed the nodes that waited for the snapshot](storage/lost-state-after-accepted-loss.md)
+- [A node that was mending its stores showed as down](storage/mending-node-shown-as-down.md)
+- [After a time on 0.2.0, the note of a missed file vouched for remnants that were not there](storage/note-outlives-its-remnants.md)
+- [A kill after a loss of history destroyed the ledger](storage/power-cut-after-lost-history.md)
+- [Two places let go of history before its replacement was sure](storage/records-past-a-lost-base.md)
+- [A deleted folder that was made again at once, or lay behind a link, cost all that memory held](storage/recreated-folder-drops-log.md)
+- [Removing `archive/` under all nodes cost the only state](storage/removed-archive-folder-drops-state.md)
+- [A node exited when the store's folder was removed under it](storage/removed-store-ends-node.md)
+- [A retired node whose ledger ended inside a hole gave none of its history](storage/retiree-inside-loss-blocks-ledger.md)
+- [A retired node was called safe on the word of the voters' page caches](storage/retiree-safe-by-page-cache.md)
+- [A retired node was called safe while it held the only copy of an accepted loss](storage/retiree-safe-with-only-copy.md)
+- [A range that came back after its loss was accepted was lost again](storage/returned-range-lost-again.md)
+- [A rotated log lost saved writes](storage/rotated-log-loses-writes.md)
+- [Past a lost range, states that are damaged in the same rows do not come back (open)](storage/same-rows-damaged-past-a-loss.md)
+- [The scrub and the read-back read the page cache](storage/scrub-reads-the-cache.md)
+- [A node exited instead of rebuilding its state, if its disk was slow too](storage/slow-close-ends-rebuild.md)
+- [A snapshot that was installed with no leader made a missing log useless](storage/snapshot-gives-up-missing-log.md)
+- [A retired or cut-off node counted as a copy of entries that it never had](storage/stale-node-counted-as-copy.md)
+- [An empty stand-in displaced the true log or base](storage/stand-in-displaces-true-file.md)
+- [A start copied a whole archive file into `ledger/`, and filled that volume](storage/start-fills-ledger-volume.md)
+- [A vote spoiled a log that had only been moved](storage/vote-spoils-moved-log.md)
+
+## Disks
+
+Data folders, volumes, the platform counter, and whether a node may trust its disk.
+
+- [A late volume behind a bind mount was taken for an empty disk](disks/bound-volume-not-awaited.md)
+- [A clone of a voter beyond a split of the network can fork the ledger (open in an odd set of voters)](disks/clone-beyond-a-split.md)
+- [A comparison of logs missed a signature that was still on its way](disks/comparison-misses-late-signature.md)
+- [A start after a failed sync could set the counter back](disks/counter-failed-sync.md)
+- [The counter went on in a file that had lost its name](disks/counter-file-name.md)
+- [A running node overwrote its true counter when the platform folder came back](disks/counter-put-back-destroyed.md)
+- [A majority that had lost the frames of a change of voters waited for the retiree](disks/cut-short-waits-for-retiree.md)
+- [After a start in a sandbox, `node fill` said that a mounted volume was not mounted](disks/fill-refused-after-sandboxed-start.md)
+- [Nothing warned that a volume under the data folder was filling](disks/filling-volume-no-alert.md)
+- [Another ledger's archive was served, and overwritten](disks/foreign-archive-served.md)
+- [A node did not start after the runbook's move from a full disk](disks/full-disk-move-needs-room.md)
+- [The cure for a full disk could stop the ledger for good](disks/full-disk-move-while-unit-restarts.md)
+- [An idle ledger called hung disks well](disks/idle-ledger-hides-hung-disk.md)
+- [`found install` exited 0 and founded no disk](disks/install-skips-founding.md)
+- [Damage to the last frames of a majority's logs stopped writes](disks/last-frames-of-a-majority-damaged.md)
+- [A late volume was not waited for if its mount point was missing too](disks/late-volume-without-mount-point.md)
+- [A late volume behind a link was taken for an empty disk](disks/linked-volume-not-awaited.md)
+- [A node that had lost its genesis could not be given it again](disks/lost-genesis-cannot-be-installed.md)
+- [Writes stop for good once a majority's disks are lost or restored (partly fixed)](disks/majority-of-disks-lost.md)
+- [A node signed for a copy of its disk that was only in the page cache](disks/moved-disk-not-synced.md)
+- [A volume that had been refused was waited for](disks/refused-volume-is-awaited.md)
+- [A machine that is restored with its counter can lose saved writes (open in an odd set of voters)](disks/restored-with-counter.md)
+- [`found install` exited 0 and founded no disk in a folder that had run another ledger](disks/second-founding-skips-disk.md)
+- [A node took every file on its state's volume for its state, and later deleted it](disks/state-volume-deletes-other-files.md)
+- [Two nodes could run on one `ledger/`](disks/two-nodes-share-a-part.md)
+- [A disk in doubt voted, and the node's own disk then forgot that vote](disks/unproven-vote-forgotten.md)
+- [Two of a node's own volumes could trade places unnoticed](disks/volumes-trade-parts.md)
+- [A young joiner that loses its log counts as an empty disk](disks/young-voter-without-log.md)
+
+## Upgrades
+
+Earlier releases, their data, and the way from one release to the next.
+
+- [The changelog left out changes that break a program](upgrades/changelog-omits-breaks.md)
+- [An upgrade took the stale store of `node migrate`, and deleted the current state](upgrades/early-store-replaces-current-state.md)
+- [A young ledger's archive volume was called "not mounted" after the upgrade from 0.2.0](upgrades/empty-archive-volume-stalls-upgrade.md)
+- [`export` said "refused" against nodes of 0.1.0](upgrades/export-against-old-nodes.md)
+- [Another ledger's unmarked state was moved before it was refused](upgrades/foreign-state-is-moved.md)
+- [A first start that ended early made the folder look moved](upgrades/killed-first-start-stalls-upgrade.md)
+- [At the first start on 0.3.0, a late archive volume behind a bind mount was taken for an empty disk](upgrades/late-archive-volume-at-upgrade.md)
+- [After a trial, `node migrate` found no state of 0.1.0 on a volume](upgrades/migrate-misses-state-on-volume.md)
+- [One start of a release before it was accepted stopped the ledger for good](upgrades/no-way-back.md)
+- [One stray copy in a hundred from a client of 0.2.0 is saved late](upgrades/old-client-stray-copy.md)
+- [Through a follower of 0.2.0, a later write passed an earlier one on its key](upgrades/old-follower-loses-key-order.md)
+- [A peer's volume of 0.1.0 can pass at the upgrade](upgrades/peers-volume-of-0.1.0.md)
+- [A node that had tried a release and gone back distrusted its own disk](upgrades/second-upgrade-distrusts-disk.md)
+- [The store of a trial won over the newer one of 0.1.0](upgrades/stale-store.md)
+- [A successor got no list from nodes of 0.2.0 while anyone wrote](upgrades/successor-list-fails-on-old-nodes.md)
+- [After a return to 0.1.0, an old copy passed for current](upgrades/trial-copy-loses-writes.md)
+- [The old copy of a trial passed for current if the counters' file times were out of order](upgrades/trial-copy-passes-by-file-times.md)
+- [`/readyz` said to go on with a release that was not accepted](upgrades/unaccepted-release-says-go-on.md)
+- [The upgrade from 0.1.0 pauses writes (now by design)](upgrades/upgrade-from-0.1.0-pauses-writes.md)
+- [One start of 0.2.0 erased a noted vote, and the hidden counter vouched again](upgrades/vote-forgotten-after-back-and-up.md)
+- [A vote from a disk in doubt was forgotten by going back to 0.2.0](upgrades/vote-forgotten-on-going-back.md)
+- [While a node of 0.2.0 leads, members can get round a stricter rule (gone with that release)](upgrades/weaker-rule-under-leader-of-0.2.0.md)
+- [A young ledger's late archive volume is not waited for at the upgrade](upgrades/young-archive-late-at-upgrade.md)
+
+## Client
+
+The SDK's results, repeats, order, sessions and choice of a node.
+
+- [An auditor's write was "not now" for ever](client/auditor-write-not-now.md)
+- [A checkpoint did not move the session](client/checkpoint-session.md)
+- [A client kept the writes that a node never answered](client/client-keeps-unanswered-writes.md)
+- [A client waited up to 16 s with near nodes that were stuck](client/client-stays-with-stuck-near-nodes.md)
+- [After a lost reply and a repeat that was cut short, a write passed a later one](client/cut-repeat-loses-order.md)
+- [A denial named a position before what it cited](client/denial-position.md)
+- [Four ways to get stuck](client/four-ways-to-get-stuck.md)
+- [Every call hung while the profile's disk stalled](client/frozen-profile-hangs-calls.md)
+- [A full client turned away a caller that would have waited](client/full-client.md)
+- [After a lost reply, a write was saved behind a later one whose call had given up](client/given-up-write-lets-earlier-pass.md)
+- [A crowd of handshakes met the nodes as an outage ended](client/impatient-in-regions.md)
+- [The repeat of a change of key was another write](client/key-change-repeat-is-not-the-same.md)
+- [A first copy that arrived late let an earlier write on a key be saved after a later one](client/late-copy-loses-order.md)
+- [After a lost reply, a write was saved behind a later one on its key](client/lost-reply-reorders-request.md)
+- [A new profile could reach no node once the founding nodes had moved](client/new-profile-finds-no-node.md)
+- [Writes that were "not now" held up the rest of their request](client/not-now-holds-up-request.md)
+- [Writes ended as "not now" in a long outage](client/not-now-in-long-outage.md)
+- ["Not now" that could never lift](client/not-now-never-lifts.md)
+- [With 1% loss, a client left the sound majority for a stuck near node](client/one-percent-loss-bars-sound-nodes.md)
+- [After a lost reply, a request's first write could be saved after its second](client/order-across-keys.md)
+- [To keep the order after a lost reply, the client ended valid writes](client/order-guesses-end-valid-writes.md)
+- [A client waits while its only node has no link to the leader (open)](client/own-node-cut-from-leader.md)
+- [A paused program took its pause for a hung disk](client/paused-program-drops-session.md)
+- [A read is one node's word](client/read-is-one-nodes-word.md)
+- [Linearizable reads spun for up to 5 s after a near node had paused](client/reads-spin-between-bar-and-shun.md)
+- [A client's reads stayed with a follower that answered none](client/reads-stay-on-hung-follower.md)
+- [The refusal of a recalled copy was ignored](client/refusal-of-recalled-copy-ignored.md)
+- [A valid write was given up because an old repeat followed it](client/repeat-overtakes-new-write.md)
+- [The printed repeat saved another value](client/repeat-saves-other-value.md)
+- [A saved write that was sent again was called "not saved"](client/saved-repeat-called-not-saved.md)
+- [A program was answered from before what another had just shown it](client/session-not-in-profile.md)
+- [A session that two programs shared went backward](client/shared-session-goes-back.md)
+- [After an outage a client stays with a near node whose line is narrow (open)](client/slow-near-node-after-outage.md)
+- [Later writes passed earlier ones on one key](client/submit-passes-same-key.md)
+- [Behind a deep buffer, the client took its upload for a silent node](client/upload-behind-deep-buffer.md)
+- [The client took its own upload for a silent node](client/upload-taken-for-silence.md)
+- [One flapping follower held a bill's issue for 9 s](client/waits-on-flapping-follower.md)
+
+## Trade
+
+Bills, credits, documents and bulk issue.
+
+- [One malformed file got ten sound ones refused](trade/bad-file-refuses-its-neighbours.md)
+- [A bill that was paid for under version 1 could be paid for again](trade/bill-paid-for-twice.md)
+- [A bulk issue committed to other text than its UTF-16 file held](trade/bulk-alters-utf16-document.md)
+- [In bulk, a checksum or a signature became the bill](trade/bulk-by-product-takes-the-bill.md)
+- [Copies of a file were issued as further bills](trade/bulk-issues-copies.md)
+- [Bulk issue made a bill of the copy of a file that it had refused](trade/bulk-issues-copy-of-refused-file.md)
+- [A bulk issue made a bill of a half-uploaded file](trade/bulk-issues-half-uploaded-file.md)
+- [Bulk issued a broken upload that held a number of its own](trade/bulk-issues-partial-upload.md)
+- [Bulk issue made a second bill of a JSON file that had been saved anew](trade/bulk-issues-resaved-copy.md)
+- [A later document took the number of one that could not be parsed](trade/bulk-later-takes-number.md)
+- [A bulk line's "file" was ignored beside "transportDocumentReference"](trade/bulk-line-ignores-file.md)
+- [A line whose number was a JSON number lost it to a later line](trade/bulk-numeric-number-goes-to-later-line.md)
+- [A bulk issue ran out of open files for its receipts](trade/bulk-receipts-run-out-of-files.md)
+- [The printed repeat of a bulk issue took other bills](trade/bulk-repeat-not-tied.md)
+- [A bulk rerun called live bills "refused"](trade/bulk-rerun-refuses-saved-bills.md)
+- [A bulk rerun refused bills that 0.2.0 had saved](trade/bulk-rerun-refuses-saved.md)
+- [A bulk rerun put a void issue's receipt over the live one](trade/bulk-rerun-replaces-live-receipt.md)
+- [A checksum file becomes the bill while its document is not there yet](trade/by-product-alone-becomes-a-bill.md)
+- [Certifying bills of carriers that do not exist grew every node's memory for good](trade/certify-grows-memory.md)
+- [An issue that 0.2.0 had saved could not be repeated](trade/client-saved-issue-refused-after-upgrade.md)
+- [A document with a consignee and an endorsee was saved, and then refused](trade/consignee-and-endorsee.md)
+- [A document in an envelope became the opposite kind of bill](trade/envelope-gets-wrong-kind.md)
+- [The order of an envelope's keys decided a bill's terms](trade/envelope-key-order-decides.md)
+- [A document in an envelope was issued under a number that contradicts it](trade/envelope-number-contradicts.md)
+- [The SDK panicked on an issue by commitment that it should have refused](trade/issue-panics-without-file.md)
+- [A bill with very many notes could not be issued again](trade/long-bill-cannot-be-reissued.md)
+- [An accepted loss kept a void bill from being issued again](trade/loss-blocks-reissue.md)
+- [A bulk rerun stopped at issues that lie in an accepted loss](trade/lost-issue-stops-bulk.md)
+- [`bill show --file` exited 1 for the live document if the receipt had no salt](trade/no-salt-called-not-live.md)
+- [A document that named its consignee by a number went to bearer unasked](trade/numeric-consignee-goes-to-bearer.md)
+- [A refusal turned into a wrong call](trade/only-drawing.md)
+- [A refused issue turns into "saved" once the bill has been issued with --blank](trade/refused-issue-turns-saved.md)
+- ["Refused" was not always final](trade/refused-not-final.md)
+- [The repeat of a reissue was refused for ever](trade/reissue-repeat-refused.md)
+- [The repeat of an issue that 0.2.0 had saved was refused](trade/saved-issue-refused-after-upgrade.md)
+- [More issues that 0.2.0 had saved were refused on a repeat](trade/saved-issue-still-refused.md)
+- [A straight bill went to bearer if its number came from a flag](trade/straight-bill-goes-to-bearer.md)
+- [A successor made a void document live again unasked](trade/successor-revives-void-document.md)
+- [A straight bill in an envelope still went to bearer](trade/terms-still-missed.md)
+- [What a tester found once bearer was no default](trade/titles-and-files-after-the-change.md)
+- [A void document became live again unasked](trade/void-document-live-unasked.md)
+- [A waybill to order inside an envelope was issued](trade/waybill-to-order-in-envelope.md)
+
+## Governance
+
+Founding, votes, the guard on votes, and members' keys.
+
+- [Cards of 0.2.0 founded a ledger that no release could run](governance/cards-of-020-found-dead-ledger.md)
+- [The guard passed the loss of entries that a running, damaged retiree held](governance/damaged-retiree-passes-loss-guard.md)
+- [The leader passed a vote that halted the ledger beside a cut link](governance/drop-beside-cut-link.md)
+- [A retiree erased its key without its proof, and would not start](governance/full-disk-retiree-never-starts.md)
+- [The guard counted on a voter that it had not heard](governance/guard-passes-halt-beside-far-node.md)
+- [Two guarded votes halted the ledger together](governance/guarded-votes-halt.md)
+- [A profile that had lost its writer key could not be mended](governance/key-add-in-profile-that-lost-its-key.md)
+- [`key add` called a saved write refused, once its key was revoked](governance/key-add-refused-though-saved.md)
+- [A change of key was taken for the repeat of another](governance/key-change-taken-for-a-repeat.md)
+- [A killed `key adopt` left a second copy of the governance key](governance/killed-adopt-leaves-governance-key.md)
+- [A `member create` or `node create` that was killed left a folder that it would not use again](governance/killed-create-blocks-folder.md)
+- [A member could make `vote` fail for everyone on the proposal that removes it](governance/list-blocks-removal.md)
+- [`propose loss --dry-run` accepted positions that do not exist](governance/loss-dry-run.md)
+- [A valid proposal with 120 cards or more could never be made](governance/many-cards-never-proposed.md)
+- [Members that left together could halt the ledger](governance/members-leave-together.md)
+- [A member could keep distant members from voting it out, by moving its stopped node](governance/moves-starve-the-guard.md)
+- [A node that lagged refused a new key for good](governance/new-key-refused.md)
+- [Only the command could accept a loss beside a node that was gone](governance/no-anyway-in-sdk-or-gateway.md)
+- [Cards of an earlier release founded a ledger that could not run](governance/old-cards-found-dead-ledger.md)
+- [A paused `key rotate` left a live key behind, or put a revoked one back](governance/paused-rotate-leaves-live-key.md)
+- [A proposal that had just passed was listed as lapsed](governance/proposal-listed-as-lapsed.md)
+- [Before version 3, a change of members could be proposed that no votes would pass](governance/proposal-that-cannot-pass.md)
+- [`propose file` refused a card that the ledger had proved](governance/propose-file-refuses-proved-card.md)
+- [`propose --ref` read every proposal](governance/propose-ref-reads-all-proposals.md)
+- [A retiree that could not erase its key stopped](governance/read-only-key-ends-retiree.md)
+- [A retiree went back to "keep it running" once its platform key was dropped](governance/retiree-on-dropped-platform.md)
+- [A key that was shut out read on](governance/revoked-key-reads-on.md)
+- [A governance key that was just revoked could trade](governance/revoked-key-trades.md)
+- [A rise of `apply` stopped each leader](governance/rise-of-apply-stops-leaders.md)
+- [A rotation whose new key had been revoked could never finish](governance/rotate-gives-revoked-key.md)
+- [A `key rotate` before `key adopt` left a profile that could never rotate](governance/rotate-stuck-after-rekey.md)
+- [A rotation that was cut short could not finish if its write was in an accepted loss](governance/rotate-stuck-at-loss.md)
+- [A member with 16 keys could rotate none](governance/rotate-with-16-keys.md)
+- [A proposer could give a newcomer a writer key of its own](governance/unshown-writer-key.md)
+- [`up` started a node that was retired while it was down](governance/up-restarts-dead-retiree.md)
+- [A vote past the guard halted the ledger](governance/vote-past-the-guard.md)
+- [The weakest rule was the real limit on every other](governance/weakest-rule-limits-all.md)
+- [A writer key could hold off its member's votes, and its own revocation](governance/writer-key-blocks-its-revocation.md)
+
+## Audit
+
+Receipts, the verifiers, exports and the monitor.
+
+- [A running monitor wrote over a file that had taken its anchor's place](audit/anchor-replaced-unread.md)
+- [An export whose anchor was cut short was called invalid](audit/damaged-export-called-invalid.md)
+- [The monitor moved an export's anchor while its tiles were away](audit/export-anchor-moved-while-tiles-away.md)
+- [An export that had lost gaps.json was never mended](audit/export-cannot-mend-gaps-file.md)
+- [A flipped hash beside a lost range stopped an export for good](audit/export-cannot-mend-hashes-of-lost-range.md)
+- [An export gave up lost entries of which it held the only copy](audit/export-disowns-only-copy.md)
+- [An export ignored lost entries in a bundle of another size, and could delete them](audit/export-ignores-restored-bundle.md)
+- [An export refused a new volume, or its own leftover](audit/export-refuses-new-volume.md)
+- [`export` saved no proof of a fork that was shorter than its folder](audit/export-saves-no-proof-of-shorter-fork.md)
+- [An export could not go on once the entries beside its gap were lost too](audit/export-stuck-after-wider-loss.md)
+- [No export could be made beside a retiree whose ledger ends inside an accepted loss](audit/export-stuck-beside-retiree.md)
+- [The monitor moved an export's anchor, if that was a link](audit/export-with-linked-anchor-is-moved.md)
+- [A majority can hide a broken rule behind a false loss](audit/false-loss-hides-broken-rule.md)
+- [An export that was killed as it published was called invalid](audit/killed-export-called-invalid.md)
+- [An anchor behind a link that led nowhere was replaced, and a fork was missed](audit/late-linked-anchor-misses-fork.md)
+- [A symbolic link let an export's anchor be moved](audit/linked-anchor-moves-export.md)
+- [One stale node inside a loss stopped the monitor from checking any other](audit/monitor-blinded-by-stale-node.md)
+- [The monitor checked no node that was slow to reach](audit/monitor-far-nodes.md)
+- [The monitor ignored HTTPS_PROXY](audit/monitor-ignores-proxy.md)
+- [A running monitor missed the fork in which a retired set signs on](audit/monitor-misses-fork-of-retired-set.md)
+- [A monitor moved the anchor of an export, which the audit then called invalid](audit/monitor-moves-anchor-of-export.md)
+- [A monitor whose anchor lay in a lost range watched nothing](audit/monitor-own-anchor-in-loss.md)
+- [The monitor quit as a wrong call if no node answered at its start](audit/monitor-quits-if-nodes-are-down.md)
+- [True receipts were called invalid when the export could not tell](audit/old-export-calls-receipt-invalid.md)
+- [Receipts just after a gap were called invalid](audit/receipt-beside-gap-called-invalid.md)
+- [`--out` wrote over a salted receipt](audit/record-out-destroys-salt.md)
+- [Renewing a receipt across a fork wrote over it](audit/renewal-destroys-proof-of-fork.md)
+- [Renewing a spoilt receipt destroyed its salt](audit/renewal-destroys-salt.md)
+- [The keys of a retired majority forge receipts that verify from the genesis (open)](audit/retired-keys-forge.md)
+- [`--salt-from` needed the keys whose loss it is for](audit/salt-from-needs-lost-key.md)
+- [The verifier page had no name for the proof of a card](audit/verifier-lacks-op-85.md)
+- [`verify FOLDER` skipped a linked folder in silence](audit/verify-skips-linked-folder.md)
+
+## Back office
+
+Feeds, lists, the gateway, the console and the commands.
+
+- [Feeds left out events of a member's own bills](back-office/certify-missing-from-holders-feed.md)
+- [The verifier page and the console said things that were not so](back-office/console-screens.md)
+- [The list of credits left out drawings](back-office/credit-list-omits-drawings.md)
+- [Before version 3, feeds left out events of a member's own bills](back-office/feed-before-version-3.md)
+- [A feed's handler got a torn line](back-office/feed-exec-torn-line.md)
+- [A feed glued an event to a torn line](back-office/feed-file-torn-line.md)
+- [Feeds kept what was guessed during a loss after the range had come back](back-office/feed-index-outlasts-loss.md)
+- [After a lost transfer or endorsement, a feed omitted events from before version 3](back-office/feed-omits-after-lost-move.md)
+- [A followed feed stopped in silence at an accepted loss](back-office/followed-feed-hangs-at-loss.md)
+- [The gateway dropped the events just before a loss](back-office/gateway-feed-skips-before-loss.md)
+- [The gateway took an empty text for a field left out](back-office/gateway-honours-empty-amount.md)
+- [The gateway took null for a guard that was left out](back-office/gateway-null-skips-check.md)
+- [The gateway's unit gave a stop less time than the gateway promises](back-office/gateway-unit-cuts-stop-short.md)
+- [A console tab that came back showed old data as current](back-office/hidden-tab-looks-current.md)
+- [The guard's objection came as 503](back-office/history-held-status.md)
+- [A feed's cursor passed events in a JSON list that had no end](back-office/killed-feed-list-passes-cursor.md)
+- [A failed read passed for "not late"](back-office/late-drawing-answered-as-timely.md)
+- [A leaver could not read the history of its own bill](back-office/leaver-history.md)
+- [A list was not the state at its position](back-office/list-position.md)
+- [A list of large drawings was refused](back-office/list-too-large.md)
+- [One member's long-lived bills stopped the others' feeds](back-office/long-bills-stall-others-feeds.md)
+- [One bill with many notes stopped everybody's feeds and receipts](back-office/many-notes-stall-all-feeds.md)
+- [The gateway's limit on JSON values counted only commas](back-office/million-values-not-counted.md)
+- [`--out /dev/stdout` replaced the file that the output was appended to](back-office/out-replaces-appended-file.md)
+- [Each page of proposals held every proposal in memory](back-office/proposal-list-bloats-gateway.md)
+- [Under a revoked key, commands exited 1 as if they had a verdict](back-office/revoked-key-gives-verdict.md)
+- [Old feeds over many moved bills cost three times as much at every reading](back-office/short-pages-replay-again.md)
+- [A gateway that was told to stop cut off an upload](back-office/sigterm-cuts-upload.md)
+- [A successor's feed left out the leaver's events](back-office/successor-feed.md)
+- [Wrong answers of the commands and pages, and the kind of each](back-office/wrong-answers-of-commands-and-pages.md)
+- [Reads with too high a position held up the gateway's other callers](back-office/wrong-position-delays-others.md)
+
+## Lab
+
+The tests themselves.
+
+- [A far region's benchmark "did not end in time" (unexplained)](lab/far-benchmark-ends-late.md)
+- [Three fixes were tested only by seeds that could drift](lab/fixes-rested-on-seeds.md)
+- [`FuzzApply` failed once as its time ran out](lab/fuzz-fails-as-its-time-ends.md)
+- [The test of a leader's hung reads once met no read](lab/hung-reads-test-met-no-read.md)
+- [A paused node was gone, with nothing in its log (not seen again)](lab/paused-node-gone.md)
+- [The lab's proxy ran out of descriptors during a long cut](lab/proxy-ran-out-of-descriptors.md)
+- [The race detector crashes in tests that use a fake clock](lab/race-detector-crashes-in-bubbles.md)
+- [The race tests of `store` took 225 s, and once 691 s](lab/store-race-tests-slow.md)
+- [The fault suite could not judge back offices across a rise of apply](lab/suite-cannot-judge-rise-of-apply.md)
+- [Two tests rested on chance](lab/tests-that-rested-on-chance.md)

@@ -1,0 +1,9 @@
+# A change of nodes does not wait for a voter whose link has just grown long (open)
+
+**Found by** [a review of the fault tests](../../checks/fault-tests-reviewed.md), by a model. 6ed923d had lengthened a story's setup from 3 s to 11 s, which hid it.
+
+**How it shows.** In the simulator a voter's link grows long, and 3 s later too narrow. A transition then begins while that voter trails, so its clients get no excerpts and wait until it has caught up. It has not been shown on real processes.
+
+**Cause.** A link's round trip is the least of the last 10 s, and the leader asks for the width of long links only. No fix was tried.
+
+**Test.** `TestTransitionWaitsForAVoterWhoseLinkHasJustGrownLongAndNarrow` is expected to fail.
