@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -174,27 +173,67 @@ func TestALeaderCannotCutAUnitInTwo(t *testing.T) {
 	})
 }
 
-// It wins none of the terms that it claims, and keeps the others from electing anyone.
+// It wins none of the terms that it claims, and keeps the others from electing anyone. It may also keep n2, whose clock is
+// a second off, from speaking against the date.
 func TestALiarsFalseDateIsNotTakenForAnInheritedOne(t *testing.T) {
-	for _, voters := range []int{4, 12} {
-		t.Run(fmt.Sprint(voters, " voters"), func(t *testing.T) {
-			story(t, voters, func(s *stage) {
+	for name, test := range map[string]struct {
+		voters int
+		skew   time.Duration
+		toN2   func(s *stage, late, other *tale, term uint64)
+	}{
+		"four voters":   {4, 0, func(s *stage, late, _ *tale, term uint64) { late.tell(s.node(2), term) }},
+		"twelve voters": {12, 0, func(s *stage, late, _ *tale, term uint64) { late.tell(s.node(2), term) }},
+		"the log of n2 is ahead of its clock": {4, -time.Second, func(s *stage, _, other *tale, term uint64) {
+			other.writeAt(epoch.Add(s.now+10*time.Minute-50*ms)).tell(s.node(2), term)
+		}},
+		"n2 is in a term that the others ignore": {4, time.Second, func(s *stage, _, _ *tale, _ uint64) {
+			s.forge(1, 2, consensus.Message{Kind: consensus.KindOutdated, Term: uint64(epoch.Add(s.now + 990*ms))})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, test.voters, func(s *stage) {
+				s.machine(2).skew = test.skew
 				s.save(1)
-				s.settle()
-				late := s.turnLiar()().writeAt(epoch.Add(10 * 365 * 24 * time.Hour))
+				s.runFor(3 * time.Second)
+				log := s.turnLiar()
+				late, other := log().writeAt(epoch.Add(10*365*24*time.Hour)), log()
+				for range 80 { // so that a log with these would win
+					late.write()
+				}
 				s.free = true
 				for term := uint64(2); term < 70; term++ {
-					for n := 2; n <= voters; n++ {
+					test.toN2(s, late, other, term)
+					for n := 3; n <= test.voters; n++ {
 						late.tell(s.node(n), term)
 					}
 					s.runFor(100 * ms)
 				}
 				s.kill(1)
 				s.recover()
-				s.expect(s.node(2).state.Time() <= epoch.Add(s.now+10*time.Minute), "ledger time is %v", s.node(2).state.Time())
-			}, func(w *weather) { w.machines = voters })
+				s.expect(s.node(3).state.Time() <= epoch.Add(s.now+11*time.Minute), "ledger time is %v", s.node(3).state.Time())
+			}, func(w *weather) { w.machines = test.voters })
 		})
 	}
+}
+
+// Three clocks of four were wrong when the write was saved, and the voter that refused it is needed.
+func TestASavedEntryWithALateDateIsTakenInAnEvenSet(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		s.isolate(4)
+		for n := 1; n <= 3; n++ {
+			s.machine(n).skew = time.Hour
+		}
+		s.runFor(3 * time.Second)
+		s.tamper(withoutSignatures)
+		s.tamper(withoutCertificate)
+		late := s.write(1)
+		s.settle()
+		s.kill(1, 2, 3)
+		s.machine(2).skew, s.machine(3).skew = 0, 0
+		s.restart(2, 3)
+		s.recover(late)
+		s.expect(s.node(4).state.Time() > epoch.Add(s.now+50*time.Minute), "n4 has taken the late date")
+	}, longWrong)
 }
 
 func TestALiarThatPassesForARelayLeavesNoFollowerBehind(t *testing.T) {

@@ -315,7 +315,7 @@ var trustBugs = []plantedBug{
 	// And once it ends in a later term, even on a branch from before proved elections.
 	{"regained-before-switch", []edit{inCore("mark.go", "(!lost.Switched || c.committedRoster.ProvesElections())", "true")}},
 	// The leader's word lets a late date pass.
-	{"claimed-commit", []edit{inCore("take.go", "c.admit(unit, false)", "c.admit(unit, position < f.leaderCommit)")}},
+	{"claimed-commit", []edit{inCore("take.go", "c.admit(unit, relayed, false)", "c.admit(unit, relayed, position < f.leaderCommit)")}},
 	// A commit in a verdict's own term releases it.
 	{"verdict-by-term", []edit{
 		inIntake("desk.go", "if status.Certificate.Size == at.Size {", "if status.CommitTerm == at.Term {\nreturn true\n}\nif status.Certificate.Size == at.Size {"),

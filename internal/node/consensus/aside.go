@@ -117,7 +117,7 @@ func (c *Core) swapTail(from uint64, units []Unit, certificate *entry.Certificat
 		c.truncate(from)
 	}
 	for i := 0; i < len(units) && err == nil; i++ {
-		refusal, err = c.admit(units[i], certificate != nil)
+		refusal, err = c.admit(units[i], false, certificate != nil)
 	}
 	position = c.log.Size()
 	if err == nil && certificate != nil {

@@ -71,10 +71,12 @@ func (m *Message) Append(b []byte) []byte {
 	return m.appendProved(b)
 }
 
-// appendProved appends what a message of an election has besides, if it is Proved.
+// appendProved appends what a message has besides, if it is Proved.
 func (m *Message) appendProved(b []byte) []byte {
 	switch {
 	case !m.Traits.has(Proved):
+	case m.Kind == KindPong:
+		b = entry.AppendTime(b, m.LogTime)
 	case m.Kind == KindAskVote:
 		b = append(b, m.Tree[:]...)
 	case m.Kind == KindVote:
@@ -90,6 +92,8 @@ func (m *Message) appendProved(b []byte) []byte {
 func (m *Message) readProved(r *entry.Reader) {
 	switch {
 	case !m.Traits.has(Proved):
+	case m.Kind == KindPong:
+		m.LogTime = r.Time()
 	case m.Kind == KindAskVote:
 		m.Tree = r.Hash()
 	case m.Kind == KindVote:

@@ -61,6 +61,7 @@ func sampleMessages() []*Message {
 		{Kind: KindPreVote, Traits: Said | Proved, Mark: mark, MarkEntry: root},
 		{Kind: KindAskVote, Traits: Said | Proved, Tree: merkle.Hash{1}},
 		{Kind: KindVote, Traits: Said | Proved, Mark: mark, Signature: sig.Signature{2}},
+		{Kind: KindPong, Traits: Said | Proved, LogTime: 5},
 		{Kind: KindDisown, Term: 2, Mark: mark},
 		{Kind: KindAskDisown, Marks: []entry.Mark{mark, mark}, Stories: &entry.TwoStories{
 			First: entry.SignedRoot{Position: 1, Root: root}, Second: entry.SignedRoot{Position: 2, Root: root}, Path: []merkle.Hash{{1}},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 )
 
 // Ledger time cannot be turned back, and credits expire by it. So it goes only where most voters' clocks
@@ -150,7 +151,7 @@ func (k *clock) latestFair() entry.Time { return max(k.offsetOf(k.reading.Wall),
 //
 // An entry that the leader has inherited from an earlier term may be committed, so it can never drop that. It was
 // dated by that term's clocks, which may be gone, so those count too. If it is too late even by them, voters that lack
-// it are given time to elect one of their own. If they have not, and are too few to, the ledger cannot go on without it.
+// it are given time to elect one of their own. If they have not, the ledger cannot go on without it.
 func (c *Core) checkDate(date entry.Time, inherited bool) error {
 	k := &c.clock
 	offset := k.latestFair()
@@ -163,21 +164,24 @@ func (c *Core) checkDate(date entry.Time, inherited bool) error {
 	if c.refusingSince == 0 {
 		c.refusingSince = k.now
 	}
-	if inherited && k.since(c.refusingSince) > 10*c.timing.ElectionTimeout && !c.couldDoWithout(date) {
+	if inherited && k.since(c.refusingSince) > 10*c.timing.ElectionTimeout && c.secondHolder(date) {
 		c.eventf("taking an entry that is dated %v, since nothing has committed without it", date)
 		return nil
 	}
 	return fmt.Errorf("it is dated %v, but this node's clock says %v", date, k.reading.Wall)
 }
 
-// couldDoWithout tells whether a quorum is in touch that has no entry of so late a date. The wait alone would not show that
-// it is needed, since a dishonest node can keep them from electing anyone.
-func (c *Core) couldDoWithout(date entry.Time) bool {
-	return quorum(c.log.Roster(), func(name string) bool {
-		l := c.link(name)
-		return name == c.name && c.soundDisk() || name != c.name && name != c.following.leader && c.knowsClock(name) && l.onTime &&
-			date > l.clockOffset.Add(c.clock.reading.Elapsed+c.timing.MaxAhead)
-	})
+// secondHolder tells whether a voter other than the leader says that its log has reached a date, or needs not say so. The
+// wait alone proves nothing, since a dishonest node can keep the others from electing anyone. In a set that bears such a
+// node, every majority has two holders of a saved entry.
+func (c *Core) secondHolder(date entry.Time) bool {
+	roster := c.log.Roster()
+	for name := range c.otherVoters() {
+		if name != c.following.leader && c.link(name).logTime >= date {
+			return true
+		}
+	}
+	return !roster.ProvesElections() || !slices.ContainsFunc(setsOf(roster), governance.BearsDishonestMember)
 }
 
 // ClockHealth is what an operator should know of the clocks. Each field is 0 if all is well.

@@ -28,7 +28,7 @@ type link struct {
 	owesSince     time.Duration // when the oldest unanswered ping left
 
 	startingUntil time.Duration // until then, its word that it is starting holds
-	onTime        bool          // by its last pong
+	logTime       entry.Time    // by its last pong; 0 if that did not say
 	campaigned    bool          // on this connection
 	lateUntil     time.Duration // until then, its word holds that its leader's messages come late
 
@@ -125,7 +125,7 @@ func (c *Core) onPong(from string, m *Message) {
 	if sample < c.timing.ElectionTimeout+l.roundTrip {
 		l.owesPong = false
 	}
-	l.onTime = m.Traits.has(OnTime)
+	l.logTime = m.LogTime
 	c.heardLog(from, m)
 	c.heardClock(from, m.Clock)
 	c.noteDelay(from, sample)
@@ -149,10 +149,10 @@ func (c *Core) onPong(from string, m *Message) {
 }
 
 func (c *Core) onPing(from string, m *Message) {
-	onTime := c.soundDisk() && between(c.clock.reading.Wall, c.log.Time()) <= c.timing.MaxAhead
 	c.send(from, &Message{
-		Kind: KindPong, Traits: (Said | OnTime).when(onTime), Nonce: m.Nonce, SentAt: m.SentAt, Clock: c.clock.reading.Wall, Starting: c.starting(),
+		Kind: KindPong, Nonce: m.Nonce, SentAt: m.SentAt, Clock: c.clock.reading.Wall, Starting: c.starting(),
 		LastTerm: c.log.Term(), Size: c.log.Size(), Sound: c.soundDisk(),
+		Traits: (Said | Proved).when(!c.link(from).lacksMarks() && c.log.Roster().ProvesElections()), LogTime: c.log.Time(),
 	})
 	if m.SentAt < c.timing.ElectionTimeout {
 		c.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault

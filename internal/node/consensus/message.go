@@ -136,6 +136,7 @@ type Message struct {
 
 	Mark      entry.Mark        // PreVote, Vote: the voter's, if they are Proved. Disown: the lowest checkpoint that it disowns
 	MarkEntry *entry.Root       // PreVote: the root entry at Mark, if it has that
+	LogTime   entry.Time        // Pong, if it is Proved: the date of the sender's last entry
 	Signature sig.Signature     // Vote
 	Stories   *entry.TwoStories // AskDisown
 	Marks     []entry.Mark      // AskDisown: the sender's last checkpoints, the lowest first

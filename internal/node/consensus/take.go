@@ -81,7 +81,7 @@ func (c *Core) takeUnit(position uint64, unit Unit, relayed bool) bool {
 		c.truncate(position)
 	}
 	if position == c.log.Size() {
-		refusal, err := c.admit(unit, false)
+		refusal, err := c.admit(unit, relayed, false)
 		if refusal == RefusedDate && position < f.leaderCommit {
 			f.aside = &aside{from: position, needsCertificate: true, level: position + 1}
 			return c.putAside(unit, relayed)
@@ -113,10 +113,10 @@ func (f *following) forget(size uint64) { f.matched, f.sure = min(f.matched, siz
 
 // admit checks a unit, and appends it. What a follower lets into its log, the next winner adopts. One bad entry
 // there would halt the ledger for good, and one far-off date would expire every request.
-func (c *Core) admit(unit Unit, anyDate bool) (Refusal, error) {
+func (c *Core) admit(unit Unit, relayed, anyDate bool) (Refusal, error) {
 	f, parts, position := c.following, unit.Parts(), c.log.Size()
 	if !anyDate {
-		inherited := c.log.Term() < c.term && (parts.Root == nil || parts.Root.Term < c.term)
+		inherited := !relayed && c.log.Term() < c.term && (parts.Root == nil || parts.Root.Term < c.term)
 		if err := c.checkDate(parts.Time, inherited); err != nil {
 			c.pingAt = c.clock.now // the others' clocks may show that its own is at fault
 			return RefusedDate, err

@@ -31,10 +31,8 @@ const (
 	Disputes Traits = Failed // it has long refused its leader's entries
 )
 
-// OnTime is the one trait of a pong, beside Said. The sender's disk is sound, and its log has no date that is too late by its own clock.
-const OnTime Traits = Idle
-
-// Proved is the one trait of a vote, a pre-vote or a request for one, beside Said. The candidate's log needs an election entry.
+// Proved is the one trait of a vote, a pre-vote, a request for one, or a pong, beside Said. The candidate's log needs an election
+// entry, or for a pong the sender's, and the message has further fields.
 const Proved Traits = Wider
 
 func (t Traits) has(trait Traits) bool { return t&trait != 0 }
