@@ -23,7 +23,7 @@ The counter still needs one bit for the switch. A node that has lost its log cou
 
 A mark is now raised without a signature, which the model of the plan did not allow. I added that step to the model. Its random runs (20,000 for each case, sets of up to 12, with lost
 counters and changes of sets) broke nothing. Exhaustive searches of 4 voters passed with one lost counter (3 entries, 2 terms), with one restore (2 and 2), and with disowning (3 and 2; 42 million states).
-The search across a change of sets outgrew 6 GB and was stopped, and the one of 4 entries and 3 terms was not repeated.
+With the swap as it now is, the check of blame passes too (3 voters, 47 million states), and the random runs were repeated. The search across a change of sets outgrew 6 GB and was stopped, and the one of 4 entries and 3 terms was not repeated.
 
 **A wrong guess.** I first let a node swap its tail for any log with a certificate past the point where the two part, since the old tail can then never be certified. That is safe in an even set. But the model's
 check of blame failed: in an odd set that has forked, the liar can lower an honest voter's mark in this way, and then show its vote as proof against it. A swap now never lowers the mark. A snapshot of
@@ -72,7 +72,25 @@ would fix that, but it changes who wins under crashes, and the elections' timing
 | 1 of 10,000 | A node that had followed a false leader ignored the true one for the whole term. | It follows the next claimant once it has given the first up. |
 | 2 of 10,000 | The two stops above. | |
 
-None of them was a fork.
+None of them was a fork. With those fixed, 100,000 new seeds passed. In them the liar won 36,202 elections and told 432,337 stories, 305,610 machines were restored and 86,392 cloned,
+and 14,911 handovers were made. Once the faulty voter was stopped, the first write took 68 ms in the median, 0.8 s at the 99th percentile, and 2.6 s at worst. That run came before the fixes of the next section.
+
+Fourteen weaker rules are planted as bugs, and a script catches each. Of the ten that were also tried against 1,500 random seeds alone, eight were caught, most by the tenth seed. The two that
+only scripts catch are a vote that names no log, and a voter that disowns and stays in its term.
+
+Under crashes alone, 5,000 new seeds each of the plain, regional, harsher, short-disk and switching runs kept the 2 s, with 1.5 s at worst. The worst waits when a leader fails between regions are
+those of the table in protocol.md. One seed of the runs with unproven disks (200892) fails, as it does in 0.3.0: a node that stood, and whose requests were all lost, votes for another in that term from a peer's disk.
+Its own campaign had ended with its start, so no harm follows, but the checker counts two votes.
+
+## What a review found that the simulator did not
+
+The liar does only what I thought of. Someone who read the code against the rules found more, and showed each with a script.
+
+| what | fix |
+|---|---|
+| A fork at the switch. Of two election entries in one append, a follower committed only by the second's certificate, which a liar can leave out. | It keeps the larger. |
+| Ledger time moved ten years. A late date counted as inherited from an earlier term, and was taken after 5 s without a commit, which a liar can bring about by claiming terms. | My first fix took it only if no quorum in touch lacked it. That rests on silence, and the liar silenced one voter in two ways. Now a second voter must say that it has the date. |
+| A node that passed for a relay could strand a follower for a term, with writes past the leader's log, a made-up epoch, or by making it keep appends after a loss. | What rests on a relay's word is compared again, the leader goes on from any epoch, and it probes a follower that takes nothing. |
 
 ## What stays
 
