@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -22,9 +23,14 @@ const (
 	hurryPacks   = 256
 	hurriedPause = time.Millisecond
 	backlogPacks = 4096
+	// spareLogFiles is the room, in log files, that a merge leaves free at the least.
+	spareLogFiles = 4
 )
 
-var errClosing = errors.New("the ledger is being closed")
+var (
+	errClosing = errors.New("the ledger is being closed")
+	errNoRoom  = errors.New("the disk is nearly full, so the merge waits; make room before the node has to stop")
+)
 
 // tidy does all the tidying that is due.
 func (l *Ledger) tidy() error {
@@ -84,6 +90,8 @@ func (a *archive) tidy(segment uint64, options Options, pace func(int) error) (c
 	span, due := a.nextMerge(segment, options)
 	if !due {
 		return changed, failed
+	} else if err := a.checkRoom(span, options); err != nil {
+		return changed, cmp.Or(failed, err)
 	}
 	merged, err := a.store(span, a, (&reader{archive: a, pace: pace, scratch: new([]byte)}).bundle, pace)
 	if err != nil {
@@ -99,6 +107,21 @@ func (a *archive) tidy(segment uint64, options Options, pace func(int) error) (c
 		}
 	}
 	return true, nil
+}
+
+// checkRoom puts off a merge that could fill the disk. That would stop the node, and every other node with as little
+// room, since all merge at the same position. As much again may be written while the merge runs.
+func (a *archive) checkRoom(span Span, options Options) error {
+	needed := uint64(spareLogFiles * options.LogBytes)
+	for _, f := range a.catalog.list(a.segmentOf(span.First)) {
+		if part := span.clip(f.span); f.served.Load() && part.First < part.End {
+			needed += 2 * uint64(f.size)
+		}
+	}
+	if usage, err := a.fs.GetDiskUsage(a.dir); err == nil && usage.AvailBytes < needed {
+		return fmt.Errorf("%w: %s has %d MiB free, and the merge wants %d", errNoRoom, a.dir, usage.AvailBytes>>20, needed>>20)
+	}
+	return nil
 }
 
 // inPacks returns what the packs that overlap a file hold, leaving some out.
