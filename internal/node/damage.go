@@ -35,6 +35,7 @@ func (s *session) watched(stop context.Context, work func(stop context.Context) 
 	for {
 		select {
 		case <-time.After(folderPoll):
+			_ = s.data.KeepArchiveLabel() // The next poll tries again.
 			if s.data.Check() != nil {
 				cancel()
 			}

@@ -335,3 +335,17 @@ func TestANodeWaitsForALinkedVolume(t *testing.T) {
 	w.must(os.Rename(volume+".away", volume))
 	w.checkWhole()
 }
+
+// A copy of a whole archive folder brings its label along, which must not stop the next start.
+func TestALabelThatIsCopiedInWithPacksIsReplaced(t *testing.T) {
+	w := newWard(t)
+	label := func(name string) string { return filepath.Join(w.DataDir(name), "ledger", "archive", "ledger-id") }
+	own, err := os.ReadFile(label("n1"))
+	w.must(err)
+	peers, err := os.ReadFile(label("n2"))
+	w.must(errors.Join(err, os.WriteFile(label("n1"), peers, 0o600)))
+	w.await("n1's own label", func() bool {
+		found, _ := os.ReadFile(label("n1"))
+		return slices.Equal(found, own)
+	})
+}

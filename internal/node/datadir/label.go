@@ -118,9 +118,13 @@ func refusal(err error) error {
 	return fmt.Errorf("%w; nothing in it has been changed, so see that the right volumes are mounted, and start the node again", err)
 }
 
+func (c Config) labelOf(part string, opening uint64) label {
+	return label{Ledger: c.Genesis.ID(), Node: c.Node, Part: part, Opening: opening}
+}
+
 // writeLabel gives a part its label, unless it has that already or its folder does not exist.
 func (c Config) writeLabel(part string, opening uint64) error {
-	dir, want := c.labelDir(part, part), label{Ledger: c.Genesis.ID(), Node: c.Node, Part: part, Opening: opening}
+	dir, want := c.labelDir(part, part), c.labelOf(part, opening)
 	if _, err := c.FS.Stat(dir); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
@@ -155,4 +159,16 @@ func (d *Data) restoreLabels() (failed error) {
 		}
 	}
 	return failed
+}
+
+// KeepArchiveLabel labels the archive again if another label has been copied in along with the packs of a backup or a
+// peer. The next start would otherwise wait for that archive, or refuse it. The label hides nothing, since every file
+// there is checked against the tree. It must not run beside Close.
+func (d *Data) KeepArchiveLabel() error {
+	c := d.Folder
+	dir, own := c.path(archivePart), c.labelOf(archivePart, d.volumes.Opening)
+	if found, err := c.readLabel(dir); err != nil || !found.present || found.label == own || !d.guard.holds(dir) {
+		return err
+	}
+	return c.writeLabel(archivePart, own.Opening)
 }
