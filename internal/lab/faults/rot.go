@@ -168,7 +168,7 @@ func (d *damage) awaitRepair() (trouble error) {
 	return trouble
 }
 
-// unrepaired asks for the target through a member's feed, because the SDK passes that on unchecked.
+// unrepaired asks for the target through a member's feed, because the SDK passes that on unchecked from a node that it trusts.
 // So whatever the node serves gets into the record.
 func (d *damage) unrepaired() error {
 	if d.target != nil {

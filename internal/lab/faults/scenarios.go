@@ -21,6 +21,8 @@ type scenario struct {
 	linked bool
 	// trusting profiles list every voter. Their clients are left with one node, which for most is not their member's own.
 	trusting bool
+	// checked clients all have a second node confirm what another member's node says, since a node may lie, or that is the test.
+	checked bool
 	// aged nodes take snapshots early, and have disks whose pages can go bad.
 	aged bool
 	// packets says that proxies will not do.
@@ -51,15 +53,15 @@ var scenarios = map[string]scenario{
 	"decay":     {round: decay, aged: true},
 	"stranded":  {round: stranded, linked: true, trusting: true},
 
-	"restored":  {round: restored},
-	"cloned":    {round: cloned},
-	"dishonest": {round: dishonest},
+	"restored":  {round: restored, checked: true},
+	"cloned":    {round: cloned, checked: true},
+	"dishonest": {round: dishonest, checked: true},
 
 	"shared-damage": {round: sharedDamage, aged: true},
 
 	"go-betweens":  {round: goBetweens, linked: true},
 	"own-node":     {round: ownNode, linked: true, trusting: true},
-	"two-nodes":    {round: twoNodes, linked: true},
+	"two-nodes":    {round: twoNodes, linked: true, checked: true},
 	"lossy":        {round: lossy, packets: true},
 	"narrow":       {round: narrow, packets: true},
 	"policed":      {round: policed, packets: true},

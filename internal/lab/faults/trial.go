@@ -78,8 +78,14 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 	if scenarios[config.Scenario].trusting {
 		t.Trust = network.Nodes()
 	}
+	if !scenarios[config.Scenario].checked {
+		t.Believed = network.Nodes()
+		for i := range len(t.Believed) + spareNodes {
+			t.Believed = append(t.Believed, nodeName(i+1))
+		}
+	}
 	t.Place = func(string) (uint8, load.Dialer) { return 0, config.dial }
-	if t.observer, err = t.Open(network.Genesis.Charter.Members[0].Name, 1); err != nil {
+	if t.observer, err = t.OpenTrusting(network.Genesis.Charter.Members[0].Name, 1); err != nil {
 		return err
 	}
 	defer t.observer.Close()

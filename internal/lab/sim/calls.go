@@ -97,7 +97,12 @@ func (w *world) sawAnswer(p *process, c *call) {
 			}
 			answer = toldSaved
 		default:
-			answer = checkException(p, c, committed, write.Version, w.review(p, c, committed, request, exceptions[0]))
+			if !w.forgedVerdicts { // A node that trails tells nothing of the leader's claim, which must hold all the same.
+				checkException(p, c, committed, write.Version, &exceptions[0])
+			}
+			if reviewed := w.review(p, c, committed, request, exceptions[0]); reviewed.Why != intake.Unreached {
+				answer = checkException(p, c, committed, write.Version, reviewed)
+			}
 			exceptions = exceptions[1:]
 		}
 		if (answer == toldNotNow || answer == toldNotTaken) && !c.resent {
@@ -157,8 +162,6 @@ func (w *world) review(p *process, c *call, committed *record, request *entry.Re
 // checkException checks the reason for which a write to the contested record, at a version, made no entry.
 func checkException(p *process, c *call, committed *record, version uint64, e *intake.Exception) told {
 	switch e.Why {
-	case intake.Unreached:
-		return toldUnknown
 	case intake.Earlier:
 		if used := committed.prefix(e.Position + 1); committed.size <= e.Position || used.version != version+1 || used.parent.version != version {
 			fail("denial-holds", "%s says that position %d has used version %d, having committed %v", p.name, e.Position, version, committed)

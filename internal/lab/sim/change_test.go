@@ -13,7 +13,7 @@ import (
 
 // CCF #5973.
 func TestBug14RetireesGoSilentAndTheLeaderDiesBeforeItsSuccessorsLearn(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		write := s.save(1)
 		s.tamper(func(l letter) {
 			if l.Certificate != nil && l.Certificate.Set == 1 {
@@ -29,7 +29,7 @@ func TestBug14RetireesGoSilentAndTheLeaderDiesBeforeItsSuccessorsLearn(t *testin
 
 // CCF #3167.
 func TestBug15LaggingNodeVotesForACandidateThatItDoesNotKnow(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.isolate(3)
 		s.decide(1, 3, 4, 5)
 		s.awaitSet(3, 4, 5)
@@ -42,7 +42,7 @@ func TestBug15LaggingNodeVotesForACandidateThatItDoesNotKnow(t *testing.T) {
 
 // CCF #7334.
 func TestBug16NodeRemovedWhileCutOffDisruptsNobody(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.free = true
 		s.isolate(5)
 		s.decide(1, 1, 2, 3, 4)
@@ -65,7 +65,7 @@ func strandTransition(s *stage, joiner int, target ...int) {
 
 // CCF #3087.
 func TestBug16NodeWhoseAdditionWasRolledBackDisruptsNobody(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		strandTransition(s, 4, 1, 2, 3, 4)
 		s.elect(2)
 		s.save(2)
@@ -80,7 +80,7 @@ func TestBug16NodeWhoseAdditionWasRolledBackDisruptsNobody(t *testing.T) {
 
 // Ongaro, 2015.
 func TestBug17SuccessiveLeadersCannotBeginDifferentChanges(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		strandTransition(s, 4, 1, 2, 3, 4)
 		blind := s.tamper(withoutSignatures)
 		s.elect(2)
@@ -103,7 +103,7 @@ func TestBug18RemovedLeaderAnswersItsClientsAndTheChangeCompletes(t *testing.T) 
 	const others = 5 * ms // something is always in flight
 	for toHeir, late := range map[time.Duration]time.Duration{4 * others: 0, others: 0, others / 5: 2 * others} {
 		t.Run(toHeir.String(), func(t *testing.T) {
-			story(t, 5, func(s *stage) {
+			storyAtBothVersions(t, 5, func(s *stage) {
 				s.distance[0] = [maxMachines]time.Duration{0, toHeir, others, others, others}
 				s.load(2 * ms)
 				s.decide(1, 2, 3, 4)
@@ -124,7 +124,7 @@ func TestBug18RemovedLeaderAnswersItsClientsAndTheChangeCompletes(t *testing.T) 
 
 // Fabric #3992.
 func TestBug19NodeRemovedWhileOfflineCannotBeAddedAgain(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.kill(5)
 		s.decide(1, 1, 2, 3, 4)
 		s.until("the transition begins", func() bool { return s.node(1).tip.next != 0 })
@@ -143,7 +143,7 @@ func TestBug19NodeRemovedWhileOfflineCannotBeAddedAgain(t *testing.T) {
 
 // Fabric #3562.
 func TestBug20DeadNodeOfThreeCanBeReplaced(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.kill(3)
 		s.decide(1, 1, 2, 4)
 		s.awaitSet(1, 2, 4)
@@ -154,7 +154,7 @@ func TestBug20DeadNodeOfThreeCanBeReplaced(t *testing.T) {
 
 // CCF #778.
 func TestBug21ReplacementJoinsAtARetiredNodesAddress(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.decide(1, 1, 2, 3, 4)
 		s.awaitSet(1, 2, 3, 4)
 		action, c := s.consortium.ChangeNodes([]string{"n6"}, nil), s.consortium
@@ -168,7 +168,7 @@ func TestBug21ReplacementJoinsAtARetiredNodesAddress(t *testing.T) {
 
 // Fabric #4875.
 func TestBug22NoCredentialOfANodeExpires(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		for _, m := range s.machines {
 			m.skew = 50 * 365 * 24 * time.Hour
 		}
@@ -217,7 +217,7 @@ func TestThreeOfSevenRetireWhileTheLeaderFails(t *testing.T) {
 		for _, step := range steps {
 			for _, fault := range faults {
 				t.Run(fmt.Sprintf("n%d leads/%s/%s", leader, step.name, fault.name), func(t *testing.T) {
-					story(t, 7, func(s *stage) {
+					storyAtBothVersions(t, 7, func(s *stage) {
 						if leader != 1 {
 							s.elect(leader)
 						}
@@ -242,7 +242,7 @@ func TestThreeOfSevenRetireWhileTheLeaderFails(t *testing.T) {
 }
 
 func TestAllNodesAreReplacedWithoutAPause(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.free = true
 		first, longestWait := s.save(1), s.load(10*ms)
 		for _, target := range [][]int{{4, 5, 6}, {7, 8, 9}} {
@@ -255,7 +255,7 @@ func TestAllNodesAreReplacedWithoutAPause(t *testing.T) {
 }
 
 func TestLeavingLeaderPassesOverAnHeirThatCannotWin(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.free = true
 		s.block(sentBy(4), sentTo(2, 3, 5, 6)) // n4 is first in line, and reaches only the leader
 		longestWait := s.load(10 * ms)
@@ -266,7 +266,7 @@ func TestLeavingLeaderPassesOverAnHeirThatCannotWin(t *testing.T) {
 }
 
 func TestTransitionWaitsForEveryJoiner(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.kill(5)
 		s.decide(1, 1, 2, 3, 4, 5)
 		s.runFor(time.Second)
@@ -283,7 +283,7 @@ func TestTransitionWaitsForEveryJoiner(t *testing.T) {
 }
 
 func TestTransitionWaitsForAMajorityWithTheWholeHistory(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		holes := s.tamper(func(l letter) { l.Whole = false }, sentBy(4, 5))
 		s.decide(1, 1, 4, 5)
 		s.runFor(time.Second)
@@ -294,7 +294,7 @@ func TestTransitionWaitsForAMajorityWithTheWholeHistory(t *testing.T) {
 }
 
 func TestOutsidersNeitherSignNorElect(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.decide(1, 1, 2, 3)
 		s.awaitSet(1, 2, 3)
 		s.isolate(1)
@@ -323,7 +323,7 @@ func TestOutsidersNeitherSignNorElect(t *testing.T) {
 }
 
 func TestObserverFollowsAndServesReadsButNeverVotes(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		action := s.consortium.ChangeNodes([]string{"n4"}, nil)
 		action.Nodes.Observe, action.Nodes.Add = action.Nodes.Add, nil
 		s.expect(s.pass(s.node(1), action), "the vote passes")

@@ -16,7 +16,7 @@ func TestLeaderDiesAtEveryPointOfAWrite(t *testing.T) {
 	const messages = 3 * 4 // to each follower: the entries, the root entry, the certificate
 	for sent := range messages + 1 {
 		t.Run(fmt.Sprint(sent), func(t *testing.T) {
-			story(t, 5, func(s *stage) {
+			storyAtBothVersions(t, 5, func(s *stage) {
 				s.free = true
 				left := sent
 				s.block(sentBy(1), func(l letter) bool {
@@ -41,7 +41,7 @@ func TestLeaderDiesAtEveryPointOfAWrite(t *testing.T) {
 }
 
 func TestWinnerAdoptsTheUnsignedTail(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.block(sentBy(1), carries(entry.KindRoot))
 		s.block(sentBy(1), sentTo(3, 4, 5), hasEntries)
 		write := s.write(1)
@@ -53,7 +53,7 @@ func TestWinnerAdoptsTheUnsignedTail(t *testing.T) {
 }
 
 func TestBadSignatureIsLeftOutOfTheCertificate(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.tamper(func(l letter) {
 			for i := range l.Signatures {
 				l.Signatures[i].Signature[0] ^= 1
@@ -70,7 +70,7 @@ func TestBadSignatureIsLeftOutOfTheCertificate(t *testing.T) {
 }
 
 func TestFollowerRefusesACertificateWithTooFewSigners(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.tamper(func(l letter) {
 			if c := l.Certificate; c != nil {
 				l.Certificate = &entry.Certificate{Checkpoint: c.Checkpoint, Signers: c.Signers[:1]}
@@ -84,7 +84,7 @@ func TestFollowerRefusesACertificateWithTooFewSigners(t *testing.T) {
 }
 
 func TestLeaderThatAMajorityRefusesStops(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.stops = map[int]error{}
 		s.tamper(func(l letter) { // as if its apply had let a forged write through
 			l.Entries = append([][]byte{append([]byte{}, l.Entries[0]...)}, l.Entries[1:]...)
@@ -100,7 +100,7 @@ func TestLeaderThatAMajorityRefusesStops(t *testing.T) {
 }
 
 func TestLedgerTimeIsTheMedianAndNeverRunsBackward(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		for n, skew := range []time.Duration{24 * time.Hour, 3 * time.Minute, 2 * time.Minute, time.Minute, -24 * time.Hour} {
 			s.machines[n].skew = skew
 		}
@@ -143,7 +143,7 @@ func TestVoterWithASlowClockStillHelpsCommit(t *testing.T) {
 }
 
 func TestEntryDatedFarAheadNeverCounts(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.free = true
 		s.tamper(func(l letter) { l.Clock = l.Clock.Add(1000 * time.Hour) }, sentTo(1))
 		s.settle()
@@ -155,7 +155,7 @@ func TestEntryDatedFarAheadNeverCounts(t *testing.T) {
 }
 
 func TestUncommittedLogIsBounded(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		blind := s.tamper(withoutSignatures)
 		var err error
 		for i := 0; err == nil && i < 100; i++ {

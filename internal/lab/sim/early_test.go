@@ -20,7 +20,7 @@ func wrongSignatures(term, after uint64, name string) replica.Message {
 }
 
 func TestSignaturesThatComeBeforeTheirEntriesAreCheckedToo(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.save(1)
 		s.runFor(100 * ms)
 		s.isolate(1, 2)
@@ -39,7 +39,7 @@ func TestSignaturesThatComeBeforeTheirEntriesAreCheckedToo(t *testing.T) {
 // n1 takes a signature and loses the lead in one burst of messages, so it has no turn to pass that on. Then it loses the
 // entries too, and leads again.
 func TestSignatureThatALeaderHadYetToPassOnEndsWithItsTerm(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		place(s, []int{0, 0, 1, 1, 1}, func(int, int) time.Duration { return 20 * ms })
 		s.runFor(11 * time.Second) // until the links are known to be long
 		s.block(sentBy(1, 2), sentTo(3, 4, 5))

@@ -29,7 +29,7 @@ func sevenMachines(w *weather) { w.machines = 7 }
 
 // The deaf still hear each other, so they hold the best logs.
 func TestDeafVotersDelayNoElection(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		threeRegions(s, 180*ms)
 		s.load(10 * ms)
 		s.runFor(time.Second)
@@ -40,7 +40,7 @@ func TestDeafVotersDelayNoElection(t *testing.T) {
 }
 
 func TestVotersThatReachNoQuorumDelayNoElection(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		threeRegions(s, 180*ms)
 		s.isolate(1)
 		s.sever(nodes(2), nodes(3, 6, 7))
@@ -51,7 +51,7 @@ func TestVotersThatReachNoQuorumDelayNoElection(t *testing.T) {
 
 // After a long outage the order of campaigns is gone, and one node's return makes them all electable at once.
 func TestOutageEndsWithoutASplitVote(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		threeRegions(s, 180*ms)
 		s.kill(1, 4, 5)
 		withheld := s.block(sentBy(7), kind(consensus.KindAskPreVote, consensus.KindPreVote)) // as if it were unconfirmed
@@ -62,7 +62,7 @@ func TestOutageEndsWithoutASplitVote(t *testing.T) {
 }
 
 func TestStartDoesNotWaitForVotersThatHaveLongHadNoLeader(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		s.free = true
 		s.kill(1, 2, 3, 4)
 		s.runFor(time.Second)
@@ -73,7 +73,7 @@ func TestStartDoesNotWaitForVotersThatHaveLongHadNoLeader(t *testing.T) {
 
 // The others may be about to elect a leader, who can confirm the start whatever has happened to its disk and its counter.
 func TestStartWaitsForVotersThatHaveJustLostTheirLeader(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		s.runFor(time.Second)
 		s.restart(1)
 		s.runFor(400 * ms)
@@ -82,7 +82,7 @@ func TestStartWaitsForVotersThatHaveJustLostTheirLeader(t *testing.T) {
 }
 
 func TestLeaderThatResignedStandsOnceItHearsAQuorum(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.free = true
 		s.kill(3)
 		s.isolate(1)
@@ -94,7 +94,7 @@ func TestLeaderThatResignedStandsOnceItHearsAQuorum(t *testing.T) {
 }
 
 func TestCampaignStandsInForALostResignation(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.free = true
 		s.block(kind(consensus.KindResign))
 		unheard := s.block(sentTo(1))
@@ -106,7 +106,7 @@ func TestCampaignStandsInForALostResignation(t *testing.T) {
 
 // Only n3 can win, and it has missed a term.
 func TestCampaignGoesOnInTheTermThatItLearnsOf(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		place(s, []int{0, 1, 2}, func(int, int) time.Duration { return 90 * ms })
 		s.runFor(10 * time.Second)
 		s.block(sentTo(2), hasEntries)
@@ -124,7 +124,7 @@ func TestCampaignGoesOnInTheTermThatItLearnsOf(t *testing.T) {
 
 // Each has the other's pre-vote before it knows how far away that one is.
 func TestStartsOnUnmeasuredLinksSplitNoVote(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.kill(1, 2, 3)
 		place(s, []int{0, 1, 2}, func(int, int) time.Duration { return 90 * ms })
 		s.settle()
@@ -136,7 +136,7 @@ func TestStartsOnUnmeasuredLinksSplitNoVote(t *testing.T) {
 
 // The better campaign starts late, and waits for n7, which never answers. The worse must wait for longer still.
 func TestWorseCampaignOutwaitsTheBetter(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		threeRegions(s, 180*ms)
 		s.block(sentBy(7), kind(consensus.KindPreVote))
 		late := s.block(sentBy(2), kind(consensus.KindAskPreVote))
@@ -149,7 +149,7 @@ func TestWorseCampaignOutwaitsTheBetter(t *testing.T) {
 }
 
 func TestLeavingLeaderFirstServesTheWritesThatWaitedForItsElection(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		place(s, []int{0, 1, 2, 0, 1, 2}, func(int, int) time.Duration { return 90 * ms })
 		s.block(kind(consensus.KindTakeLead))
 		s.decide(1, 4, 5, 6)
@@ -165,7 +165,7 @@ func TestLeavingLeaderFirstServesTheWritesThatWaitedForItsElection(t *testing.T)
 
 // If it took writes again, the heir would end its term with too short a log to win the next.
 func TestLeaderWaitsForAnHeirThatItInvitedLate(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		threeRegions(s, 180*ms)
 		s.load(10 * ms)
 		s.runFor(time.Second)
@@ -180,7 +180,7 @@ func TestLeaderWaitsForAnHeirThatItInvitedLate(t *testing.T) {
 }
 
 func TestCampaignAsksOverANewLinkAtOnce(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.kill(1)
 		asks := s.block(sentBy(2), sentTo(3), kind(consensus.KindAskPreVote))
 		s.until("n2 asks", func() bool { return len(asks.caught) == 1 })
@@ -192,7 +192,7 @@ func TestCampaignAsksOverANewLinkAtOnce(t *testing.T) {
 
 // n2 comes first in the order. The others would wait for it while it stores its vote.
 func TestVoterWithASlowDiskCampaignsLast(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.free = true
 		s.machine(2).syncDelay = time.Second
 		s.save(1)

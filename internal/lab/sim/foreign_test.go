@@ -29,7 +29,7 @@ func (s *stage) giveN2TheDiskOfN3() (saved *entry.Request) {
 func TestAPeersDiskCountsAsAnOldOne(t *testing.T) {
 	for name, unproven := range map[string]bool{"its stamp names its owner": false, "its stamp names no owner": true} {
 		t.Run(name, func(t *testing.T) {
-			story(t, 3, func(s *stage) {
+			storyAtBothVersions(t, 3, func(s *stage) {
 				saved := s.giveN2TheDiskOfN3()
 				s.machine(2).unproven = unproven
 				s.restart(2, 3)
@@ -43,7 +43,7 @@ func TestAPeersDiskCountsAsAnOldOne(t *testing.T) {
 }
 
 func TestDisksOfUnprovenOwnersResumeOnTheBestLog(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		saved := s.giveN2TheDiskOfN3()
 		for _, m := range s.machines {
 			m.unproven = true
@@ -54,7 +54,7 @@ func TestDisksOfUnprovenOwnersResumeOnTheBestLog(t *testing.T) {
 }
 
 func TestAnEmptyDiskVouchesForNoOther(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.giveN2TheDiskOfN3()
 		s.machine(1).disk, s.machine(2).unproven = emptyImage(), true
 		s.restart(1, 2, 3)
@@ -64,7 +64,7 @@ func TestAnEmptyDiskVouchesForNoOther(t *testing.T) {
 }
 
 func TestFourUnprovenDisksOfFiveResumeBesideAnEmptyOne(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		saved := s.save(1)
 		s.kill(1, 2, 3, 4, 5)
 		for n := 2; n <= 5; n++ {
@@ -77,7 +77,7 @@ func TestFourUnprovenDisksOfFiveResumeBesideAnEmptyOne(t *testing.T) {
 }
 
 func TestAnUnprovenDiskElectsNoLogWorseThanTheBestThatItHasSeen(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		saved := s.giveN2TheDiskOfN3()
 		s.machine(2).unproven = true
 		s.free = false
@@ -110,7 +110,7 @@ func TestUnprovenDisks(t *testing.T) {
 
 // The leader's last entry and its signature are still on their way when it comes back with a peer's disk.
 func TestAnUnprovenDiskIsNotConfirmedWhileItsSignatureIsOnItsWay(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		late := s.block(sentBy(1), kind(consensus.KindAppend, consensus.KindSignatures))
 		s.write(1)
 		s.runFor(20 * ms)
@@ -128,7 +128,7 @@ func TestAnUnprovenDiskIsNotConfirmedWhileItsSignatureIsOnItsWay(t *testing.T) {
 
 // n2's own disk knows nothing of the vote that it gave from a peer's.
 func TestAVoteFromAnUnprovenDiskBindsTheDiskThatComesBack(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		peers := s.machine(3).disk.clone()
 		saved := s.save(1)
 		s.settle()
@@ -158,7 +158,7 @@ func TestAVoteFromAnUnprovenDiskBindsTheDiskThatComesBack(t *testing.T) {
 
 // The same, but the disk is that of a peer which still lags when it stands.
 func TestAVoteFromALaggardsDiskBindsTheDiskThatComesBack(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.isolate(3)
 		saved := s.save(1)
 		s.kill(1, 2, 3)

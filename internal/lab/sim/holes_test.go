@@ -16,7 +16,7 @@ func TestALeaderPassesTheLeadWhenItsHoleBlocksCommit(t *testing.T) { holeBlocksC
 func TestALeaderWithAHolePassesTheLeadToVotersThatGaveWay(t *testing.T) { holeBlocksCommit(t, true) }
 
 func holeBlocksCommit(t *testing.T, reluctant bool) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		if reluctant {
 			s.tamper(func(l letter) { l.Reluctant = true }, kind(consensus.KindAck))
 		}
@@ -48,7 +48,7 @@ func holeBlocksCommit(t *testing.T, reluctant bool) {
 
 // Every guard against a fork has failed: n1 and n2 were restored together with their counters.
 func TestANodeThatHoldsAnotherHistoryDoesNotPassForAFollower(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.stops = map[int]error{}
 		past, backups := s.checker, []machine{*s.machine(1), *s.machine(2)}
 		for i := range backups {

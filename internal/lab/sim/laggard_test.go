@@ -9,7 +9,7 @@ import (
 // In these stories commit needs a follower that missed some of it, since another has failed.
 
 func TestNewLeaderTakesNoVoterForFarBehindBeforeItsFirstAck(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.longHistory()
 		missed := s.block(sentTo(2), hasEntries)
 		for range 5 {
@@ -27,7 +27,7 @@ func TestNewLeaderTakesNoVoterForFarBehindBeforeItsFirstAck(t *testing.T) {
 
 // Each read comes back through the leader's queue of inputs, which takes 50 ms under a backlog.
 func TestOneReadFillsALaggardsWindow(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		missed := s.block(sentTo(2), hasEntries)
 		for range 40 {
 			s.offer(s.node(1), s.newRequest(50))
@@ -47,7 +47,7 @@ func TestOneReadFillsALaggardsWindow(t *testing.T) {
 
 func TestOneReadIsNoLargerThanALaggardsWindow(t *testing.T) {
 	const window = 40 << 10
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		missed := s.block(sentTo(2), hasEntries)
 		for range 100 {
 			s.offer(s.node(1), s.newRequest(50))

@@ -37,7 +37,7 @@ func TestVoterThatLacksATransitionRanksCandidatesAsTheyDo(t *testing.T) {
 		{"a joiner stands", nodes(2, 3, 4), 3, 1, 4, 2},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			story(t, 3, func(s *stage) {
+			storyAtBothVersions(t, 3, func(s *stage) {
 				place(s, []int{0, 1, 2, 3, 4}, func(int, int) time.Duration { return 90 * ms })
 				if c.leader != 1 {
 					s.elect(c.leader)

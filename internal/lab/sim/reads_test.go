@@ -8,7 +8,7 @@ import (
 
 // etcd #7331.
 func TestBug23NewLeaderAnswersNoReadBeforeItsFirstCommit(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.tamper(withoutCertificate, sentBy(1))
 		s.save(1)
 		s.settle()
@@ -23,7 +23,7 @@ func TestBug23NewLeaderAnswersNoReadBeforeItsFirstCommit(t *testing.T) {
 
 // etcd #20418.
 func TestBug24DelayedRepliesConfirmNoLaterRead(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		acks := s.block(sentTo(1), kind(consensus.KindAck))
 		s.settle()
 		s.isolate(1)
@@ -38,7 +38,7 @@ func TestBug24DelayedRepliesConfirmNoLaterRead(t *testing.T) {
 }
 
 func TestBug24DelayedAnswerServesNoReadOfALaterStart(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		answer := s.block(kind(consensus.KindReadIndex))
 		s.read(s.node(3))
 		s.settle()
@@ -54,7 +54,7 @@ func TestBug24DelayedAnswerServesNoReadOfALaterStart(t *testing.T) {
 
 // CCF #3952.
 func TestBug25SessionCannotCrossARollback(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		position := func() uint64 {
 			view := s.node(1).state.View()
 			defer view.Release()
@@ -69,7 +69,7 @@ func TestBug25SessionCannotCrossARollback(t *testing.T) {
 }
 
 func TestReadsShareRounds(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		asks := s.record(kind(consensus.KindAskRead))
 		for range 1000 {
 			s.read(s.node(2))
@@ -89,7 +89,7 @@ func (s *stage) aheadOfTheLeader() (unheard *filter) {
 }
 
 func TestReadWaitsForWhatAFollowerHasCommitted(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		unheard := s.aheadOfTheLeader()
 		s.expect(!s.answers(1) && !s.answers(4), "the leader's region has not committed that write")
 		s.expect(s.answers(2), "n2 has")
@@ -99,7 +99,7 @@ func TestReadWaitsForWhatAFollowerHasCommitted(t *testing.T) {
 }
 
 func TestReadIndexThatIsDroppedHoldsUpNoRead(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		threeRegions(s, 80*ms)
 		s.block(sentBy(1), sentTo(2, 3, 5, 6), hasEntries)
 		s.offer(s.node(1), s.newRequest(20))
@@ -115,7 +115,7 @@ func TestReadIndexThatIsDroppedHoldsUpNoRead(t *testing.T) {
 }
 
 func TestReadsBehindAStalledCommitDoNotPileUp(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		unheard := s.aheadOfTheLeader()
 		for range 6000 {
 			s.read(s.node(4))
@@ -131,7 +131,7 @@ func TestReadsBehindAStalledCommitDoNotPileUp(t *testing.T) {
 
 // An unconfirmed node may have forgotten a later term, so its answer to a round proves nothing.
 func TestWipedNodeConfirmsNoReadOfADeposedLeader(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.isolate(1)
 		s.pause(s.machine(1), 3000*ms)
 		s.elect(2)

@@ -490,7 +490,8 @@ func TestANodeOfTheLastReleaseIsSentNothingThatItCannotRead(t *testing.T) {
 			s.node(n).Greeted("n2", last)
 		}
 		s.record(sentTo(2), func(l letter) bool {
-			s.expect(l.Kind <= consensus.KindOust, "n2 is sent %+v", l.Message)
+			proves := l.Kind >= consensus.KindAskPreVote && l.Kind <= consensus.KindVote && l.Traits != 0
+			s.expect(l.Kind <= consensus.KindOust && !proves, "n2 is sent %+v", l.Message)
 			return false
 		})
 		s.narrowLines(30_000, 1)
@@ -500,7 +501,7 @@ func TestANodeOfTheLastReleaseIsSentNothingThatItCannotRead(t *testing.T) {
 			s.elect(2)
 		}
 		s.save(2)
-	})
+	}, atVersion3)
 }
 
 // One answer to a ping is seconds late, just before the lead is passed. The word to stand is then lost.

@@ -11,7 +11,7 @@ import (
 )
 
 func TestSpoiledNodesCountForNothingUntilTheyHaveCaughtUp(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		s.free = true
 		old := s.machine(4).disk.clone()
 		s.isolate(5, 6, 7)
@@ -30,7 +30,7 @@ func TestSpoiledNodesCountForNothingUntilTheyHaveCaughtUp(t *testing.T) {
 }
 
 func TestAllLosePowerAndResumeByThemselves(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		s.free = true
 		write := s.save(1)
 		s.write(1)
@@ -58,7 +58,7 @@ func forgetful(s *stage) *entry.Request {
 }
 
 func TestHalfCaughtUpNodeDoesNotPassForWhole(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		write := forgetful(s)
 		limit := s.node(2).tip.size + 2
 		s.block(sentTo(2), hasEntries, func(l letter) bool { return l.Size >= limit })
@@ -73,7 +73,7 @@ func TestHalfCaughtUpNodeDoesNotPassForWhole(t *testing.T) {
 }
 
 func TestOnlyItsOwnNonceConfirmsAStart(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		old := s.machine(2).disk.clone()
 		s.isolate(3)
 		early := s.record(sentTo(2), kind(consensus.KindAppend))
@@ -91,7 +91,7 @@ func TestOnlyItsOwnNonceConfirmsAStart(t *testing.T) {
 }
 
 func TestCounterSurvivesThePowerLossBeforeARestore(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		write := forgetful(s)
 		s.isolate(1)
 		s.expect(!s.wins(3), "the counter shows that n2's disk is old")
@@ -100,7 +100,7 @@ func TestCounterSurvivesThePowerLossBeforeARestore(t *testing.T) {
 }
 
 func TestDiskOfAnEarlierStartIsOldWhateverItsSyncCount(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		// This copy is a sync ahead of the counter, which a crash kept from advancing.
 		before := s.machine(2).disk.clone()
 		s.isolate(3)
@@ -119,7 +119,7 @@ func TestDiskOfAnEarlierStartIsOldWhateverItsSyncCount(t *testing.T) {
 }
 
 func TestMissingCounterLeavesOnlyTheOthers(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.isolate(2)
 		s.kill(2)
 		s.machine(2).platform = vfs.NewCrashableMem()
@@ -131,7 +131,7 @@ func TestMissingCounterLeavesOnlyTheOthers(t *testing.T) {
 }
 
 func TestNodeWaitsForTheOthersWhileTheyCanConfirmIt(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		slow := s.block(sentTo(2), hasEntries)
 		s.restart(2)
 		s.runFor(2 * time.Second)
@@ -143,7 +143,7 @@ func TestNodeWaitsForTheOthersWhileTheyCanConfirmIt(t *testing.T) {
 }
 
 func TestUnconfirmedNodesKeepNoLeaderInPlace(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.free = true
 		s.restore(2, emptyImage())
 		s.block(sentTo(2), hasEntries) // n2 stays unconfirmed
@@ -154,7 +154,7 @@ func TestUnconfirmedNodesKeepNoLeaderInPlace(t *testing.T) {
 }
 
 func TestVoteCountsOnlyForTheStartThatAskedForIt(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.kill(1)
 		votes := s.block(kind(consensus.KindVote))
 		s.stand(2)
@@ -168,7 +168,7 @@ func TestVoteCountsOnlyForTheStartThatAskedForIt(t *testing.T) {
 }
 
 func TestLeaderThatLostEveryoneLeadsAgainAsSoonAsTheyAreBack(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.free = true
 		s.runFor(2 * time.Second)
 		s.crash(s.machine(4), false)
@@ -183,7 +183,7 @@ func TestLeaderThatLostEveryoneLeadsAgainAsSoonAsTheyAreBack(t *testing.T) {
 }
 
 func TestNodeFarBehindCommitsAsItCatchesUp(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.kill(3)
 		for range 60 {
 			s.save(1)
@@ -200,7 +200,7 @@ func TestNodeFarBehindCommitsAsItCatchesUp(t *testing.T) {
 }
 
 func TestMinorityThatRestartsWaitsForTheOthers(t *testing.T) {
-	story(t, 7, func(s *stage) {
+	storyAtBothVersions(t, 7, func(s *stage) {
 		s.block(sentTo(5, 6, 7), kind(consensus.KindAppend))
 		s.restart(5, 6, 7)
 		s.runFor(400 * ms)
@@ -209,7 +209,7 @@ func TestMinorityThatRestartsWaitsForTheOthers(t *testing.T) {
 }
 
 func TestLeaderWithoutTheWholeHistoryPassesTheLead(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.kill(3)
 		for range 20 {
 			s.save(1)
@@ -233,7 +233,7 @@ func TestLeaderWithoutTheWholeHistoryPassesTheLead(t *testing.T) {
 }
 
 func TestLeaderWithAHoleFeedsAFollowerThatHoldsItUncommitted(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.kill(3)
 		uninformed := s.tamper(withoutCertificate, sentTo(2))
 		for range 20 {
@@ -257,7 +257,7 @@ func TestLeaderWithAHoleFeedsAFollowerThatHoldsItUncommitted(t *testing.T) {
 }
 
 func TestJoinerFarBehindStartsFromASnapshot(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		first := s.save(1)
 		for range 30 {
 			s.save(1)

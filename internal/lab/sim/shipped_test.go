@@ -13,7 +13,7 @@ import (
 
 // CCF #4018.
 func TestBug01NewNodesCannotElectWithoutTheOldMajority(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.decide(1, 4, 5, 6, 7, 8)
 		s.until("the transition begins", func() bool { return s.node(1).tip.next != 0 })
 		s.tamper(withoutSignatures)
@@ -26,7 +26,7 @@ func TestBug01NewNodesCannotElectWithoutTheOldMajority(t *testing.T) {
 
 // CCF #3971, and figure 8 of the Raft paper.
 func TestBug02RootOfAnEarlierTermIsNotCommittedBySpreading(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.isolate(1, 2)
 		write := s.write(1)
 		s.settle()
@@ -60,7 +60,7 @@ func TestBug02RootOfAnEarlierTermIsNotCommittedBySpreading(t *testing.T) {
 
 // CCF #5674.
 func TestBug03DeposedWinnerKeepsWhatItSigned(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.tamper(withoutCertificate)
 		s.isolate(3)
 		write := s.save(1)
@@ -75,7 +75,7 @@ func TestBug03DeposedWinnerKeepsWhatItSigned(t *testing.T) {
 }
 
 func TestLongBacklogResumesBeforeWhatWasLost(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.write(1) // It leaves for n3 before the leader hears of the death.
 		s.kill(3)
 		for range 600 {
@@ -90,7 +90,7 @@ func TestLongBacklogResumesBeforeWhatWasLost(t *testing.T) {
 
 // CCF #5324.
 func TestBug04DelayedRejectionMovesNothing(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.isolate(3)
 		s.save(1)
 		acks := s.record(sentBy(3), kind(consensus.KindAck), func(l letter) bool { return l.Epoch > 0 })
@@ -110,7 +110,7 @@ func TestBug04DelayedRejectionMovesNothing(t *testing.T) {
 
 // CCF #5991.
 func TestBug05ResendOfMatchingEntriesCutsNothing(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.tamper(withoutCertificate)
 		first := s.record(sentTo(2), hasEntries)
 		s.save(1)
@@ -129,7 +129,9 @@ func TestBug05ResendOfMatchingEntriesCutsNothing(t *testing.T) {
 // committed an election entry with its root entry, a write and a root entry. So both logs end with a checkpoint of one size.
 func divergentTail(s *stage) (lost *entry.Request) {
 	s.isolate(1)
-	lost = s.newRequest(3)
+	if lost = s.newRequest(3); s.weather.version3 { // There is no election entry.
+		lost = s.newRequest(2)
+	}
 	_, err := s.propose(s.node(1), lost)
 	must(err)
 	s.elect(2)
@@ -141,7 +143,7 @@ func divergentTail(s *stage) (lost *entry.Request) {
 
 // CCF #6001.
 func TestBug06DivergentTailIsNotAcknowledged(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		divergentTail(s)
 		s.block(sentTo(1), hasEntries)
 		acks := s.record(sentBy(1), kind(consensus.KindAck))
@@ -157,7 +159,7 @@ func TestBug06DivergentTailIsNotAcknowledged(t *testing.T) {
 
 // CCF #8172.
 func TestBug07CertificateCommitsOnlyTheTreeThatItNames(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		lost := divergentTail(s)
 		leader := s.node(2).status
 		s.forge(2, 1, replica.Message{Kind: consensus.KindAppend, Term: leader.Term, Commit: leader.Commit, Certificate: leader.Certificate})
@@ -169,7 +171,7 @@ func TestBug07CertificateCommitsOnlyTheTreeThatItNames(t *testing.T) {
 
 // CCF #8094.
 func TestBug08NoSecondVoteInATerm(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.kill(1)
 		votes := s.block(kind(consensus.KindVote))
 		rival := s.block(sentBy(3), kind(consensus.KindAskVote))
@@ -188,7 +190,7 @@ func TestBug08NoSecondVoteInATerm(t *testing.T) {
 
 // CCF #7618.
 func TestBug09FollowerReturnsUnderTheSameLeaderWithUnsignedEntries(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.free = true
 		roots := s.block(sentTo(3), carries(entry.KindRoot))
 		write, term := s.save(1), s.node(1).status.Term
@@ -205,7 +207,7 @@ func TestBug09FollowerReturnsUnderTheSameLeaderWithUnsignedEntries(t *testing.T)
 
 // CCF #1641.
 func TestBug10CommitThatNoFollowerHeardOfSurvives(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.tamper(withoutCertificate)
 		s.isolate(4, 5)
 		write := s.save(1)
@@ -217,7 +219,7 @@ func TestBug10CommitThatNoFollowerHeardOfSurvives(t *testing.T) {
 
 // CCF #519.
 func TestBug11DiscardedTailLeavesTheDiskTheTreeAndTheState(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		lost := divergentTail(s)
 		s.recover()
 		s.settle()
@@ -230,7 +232,7 @@ func TestBug11DiscardedTailLeavesTheDiskTheTreeAndTheState(t *testing.T) {
 
 // CCF #3723.
 func TestBug12RepairAcrossTermsEndsThoughHeartbeatsOutpaceIt(t *testing.T) {
-	story(t, 5, func(s *stage) {
+	storyAtBothVersions(t, 5, func(s *stage) {
 		s.isolate(1)
 		s.write(1)
 		for _, n := range []int{2, 3, 4, 2, 3} {
@@ -247,7 +249,7 @@ func TestBug12RepairAcrossTermsEndsThoughHeartbeatsOutpaceIt(t *testing.T) {
 
 // etcd #14370.
 func TestBug13NoReceiptBeforeAMajorityHasSynced(t *testing.T) {
-	story(t, 3, func(s *stage) {
+	storyAtBothVersions(t, 3, func(s *stage) {
 		s.machine(1).syncDelay, s.machine(2).syncDelay = time.Hour, time.Hour
 		write := s.write(1)
 		s.runFor(400 * ms)

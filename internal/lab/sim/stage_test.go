@@ -32,17 +32,26 @@ type filter struct {
 // story runs a script on n1 and up, with n1 leading and every founder in step. There are ten machines.
 func story(t *testing.T, founders int, script func(s *stage), changes ...func(*weather)) {
 	t.Helper()
-	storyFromGenesis(t, founders, func(s *stage) {
+	storyFromGenesis(t, founders, ledByN1(script), changes...)
+}
+
+func ledByN1(script func(s *stage)) func(s *stage) {
+	return func(s *stage) {
 		s.elect(1)
 		s.settle()
 		script(s)
-	}, changes...)
+	}
 }
 
 // storyFromGenesis runs a script on founders that have held no election yet.
 func storyFromGenesis(t *testing.T, founders int, script func(s *stage), changes ...func(*weather)) {
 	t.Helper()
 	t.Parallel()
+	perform(t, founders, script, changes...)
+}
+
+func perform(t *testing.T, founders int, script func(s *stage), changes ...func(*weather)) {
+	t.Helper()
 	var out io.Writer
 	if *trace {
 		out = os.Stdout

@@ -11,17 +11,31 @@ import (
 
 func atVersion3(w *weather) { w.version3 = true }
 
-// storyAtBothVersions is for a rule of version 3 whose absence marks would hide.
-func storyAtBothVersions(t *testing.T, founders int, script func(s *stage)) {
+// storyAtBothVersions is for a rule of safety. A network runs version 3 until its members vote, and marks can hide that a rule of it is broken.
+func storyAtBothVersions(t *testing.T, founders int, script func(s *stage), changes ...func(*weather)) {
 	t.Helper()
-	t.Run("version 3", func(t *testing.T) { story(t, founders, script, atVersion3) })
-	t.Run("newest version", func(t *testing.T) { story(t, founders, script) })
+	t.Parallel()
+	t.Run("version 3", func(t *testing.T) { perform(t, founders, ledByN1(script), append(changes, atVersion3)...) })
+	t.Run("newest version", func(t *testing.T) { perform(t, founders, ledByN1(script), changes...) })
+}
+
+func stayAtVersion3(w *world) { w.consortium = founding{w.weather.plan[0].size(), true}.consortium() }
+
+func TestSeedsAtVersion3(t *testing.T) {
+	for name, change := range map[string]func(*world){
+		"plain": func(*world) {}, "in regions": (*world).spread, "harsher": harsher,
+		"cut short": cutAllShort, "put back": putWholeDisksBack, "moved disks": upgradeMovedDisks,
+	} {
+		t.Run(name, func(t *testing.T) {
+			playSeeds(t, func(seed uint64, trace io.Writer) Result { return run(seed, trace, stayAtVersion3, change) }, "elections")
+		})
+	}
 }
 
 // switchAtRandom founds the ledger before proved elections. From a random moment on, the members vote for those at each
 // leader whose log lacks that vote, so it is often dropped with an uncommitted tail.
 func switchAtRandom(w *world) {
-	w.consortium = founding{w.weather.plan[0].size(), true}.consortium()
+	stayAtVersion3(w)
 	w.after(w.upTo(w.weather.length*5/4), func() {
 		w.repeat(w.weather.voteGap/4, func() bool {
 			for _, p := range w.leaders() {

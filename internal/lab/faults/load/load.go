@@ -30,15 +30,20 @@ type Load struct {
 	all     []*client.Client
 }
 
-// New opens two clients for each founder, and one for each session.
+// New opens two clients for each founder, and one for each session. A founder's second client has its answers checked as
+// its profile says, and so has one session more than the config asks for. The others take each node's word.
 func New(config Config, witness *Witness, genesis *governance.Genesis) (*Load, error) {
 	l := &Load{
 		Config: config, Witness: witness, members: genesis.Charter.Members,
 		prefix: fmt.Sprintf("F%X", time.Now().Unix()), clients: map[string][]*client.Client{},
 	}
-	for i := range 2*len(l.members) + config.Sessions {
-		member := l.members[i%len(l.members)].Name
-		c, err := witness.Open(member, config.Batch)
+	trusting := 2*len(l.members) + config.Sessions
+	for i := range trusting + min(1, config.Sessions) {
+		member, open := l.members[i%len(l.members)].Name, witness.OpenTrusting
+		if i/len(l.members) == 1 || i == trusting {
+			open = witness.Open
+		}
+		c, err := open(member, config.Batch)
 		if err != nil {
 			l.Close()
 			return nil, err

@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,6 +50,8 @@ type Witness struct {
 	Timeout time.Duration
 	// Trust, if set, goes into the profile of each client.
 	Trust []string
+	// Believed names the nodes whose word a client from OpenTrusting takes alone.
+	Believed []string
 
 	seen    sync.Map // of certificateKey
 	regions sync.Map // of each client
@@ -81,6 +84,16 @@ func (w *Witness) Incident(format string, args ...any) {
 
 // Open returns a new client of a member, with a session of its own.
 func (w *Witness) Open(member string, batch int) (*client.Client, error) {
+	return w.open(member, batch, nil)
+}
+
+// OpenTrusting is Open for a client that asks no second node. A second node would cover for the first one's wrong answer,
+// which would then never reach the record, although that node's own member would have believed it.
+func (w *Witness) OpenTrusting(member string, batch int) (*client.Client, error) {
+	return w.open(member, batch, w.Believed)
+}
+
+func (w *Witness) open(member string, batch int, trust []string) (*client.Client, error) {
 	options := client.Options{MaxBatch: batch, Timeout: w.Timeout, Ephemeral: true, ShareWith: w.first.Load()}
 	var region uint8
 	if w.Place != nil {
@@ -91,7 +104,16 @@ func (w *Witness) Open(member string, batch int) (*client.Client, error) {
 			return nil, err
 		}
 	}
-	c, err := client.Open(w.profile(member), options)
+	profile, err := client.LoadProfile(w.profile(member))
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := governance.ReadGenesis(filepath.Join(profile.Dir, client.GenesisFile))
+	if err != nil {
+		return nil, err
+	}
+	profile.Trust = append(profile.Trust, trust...)
+	c, err := client.New(profile, genesis, options)
 	if err == nil {
 		w.first.CompareAndSwap(nil, c)
 		w.regions.Store(c, region)

@@ -44,7 +44,7 @@ func New(config Config, witness *load.Witness, network *localnet.Network) (*Offi
 	}
 	for _, member := range network.Genesis.Charter.Members {
 		// One write to a request, so that a denial names exactly the state that it judged.
-		c, err := witness.Open(member.Name, 1)
+		c, err := witness.OpenTrusting(member.Name, 1)
 		if err != nil {
 			o.Close()
 			return nil, err

@@ -83,12 +83,14 @@ func (r *rig) leader() string {
 }
 
 // client returns a client with a new session, which reaches only the given nodes, or all if none is given. It trusts
-// the given ones, so that no second node covers for a wrong answer of theirs.
+// those, so that no second node covers for a wrong answer of theirs.
 func (r *rig) client(member string, nodes ...string) *client.Client {
 	r.t.Helper()
 	profile, err := client.LoadProfile(r.Profile(member))
 	r.check(err)
-	profile.Trust = nodes
+	if profile.Trust = nodes; len(nodes) == 0 {
+		profile.Trust = r.Nodes()
+	}
 	c, err := client.New(profile, r.Genesis, client.Options{Ephemeral: true, Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
 		if len(nodes) > 0 && !slices.ContainsFunc(nodes, func(name string) bool { return r.Address(name) == address }) {
 			return nil, errors.New("the test keeps this client from that node")
