@@ -39,7 +39,7 @@ func TestOnlyARefusalCoversACopyThatHadNoVerdict(t *testing.T) {
 		"used by an entry not stored": {intake.Earlier, false, protocol.Unknown},
 	} {
 		b := &batch{session: &session{ctx: t.Context()}, calls: []writeCall{{writes: 1}}, committed: &pipeline.Committed{Size: 9}, readUntil: time.Now().Add(time.Hour)}
-		b.Requests, b.Doubtful = [][]byte{request.Append(nil)}, test.doubtful
+		b.Requests, b.Doubtful, b.Verdict.Before = [][]byte{request.Append(nil)}, test.doubtful, 1
 		if err := a.build(b, 0, 9, 0, []intake.Exception{{Why: test.why, Position: 5}}); err != nil || a.reply.Results[0].Outcome != test.want {
 			t.Errorf("%s gives %+v, %v; want the outcome %v", name, a.reply.Results, err, test.want)
 		}

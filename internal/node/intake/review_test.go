@@ -1,0 +1,41 @@
+package intake
+
+import (
+	"testing"
+
+	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/trade"
+)
+
+func TestNoRuleOfALaterStateIsToldUnderTheVerdictsPosition(t *testing.T) {
+	people := governancetest.New(1, 12, 3)
+	own := state.NewInMemory(people.Genesis, state.NewMemoryStore())
+	units, err := own.PrepareEntries([][]byte{people.Genesis.Entry()}, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := own.Apply(units[0], nil); err != nil {
+		t.Fatal(err)
+	}
+	own.Commit(1)
+	view := own.View()
+	defer view.Release()
+	request := people.Request("bank1", 1, trade.Transfer("shipper1/B", 0, trade.Party{Member: "bank2"})) // only an issue builds on version 0
+	review := func(before uint64, claim Exception) Exception {
+		b := &Batch{Verdict: Verdict{Before: before}}
+		return b.Review(view.DryRun(), request, 0, claim)
+	}
+
+	other := Exception{Why: Refused, Rule: "not-holder"}
+	found := review(1, other)
+	if found.Why != Refused || found.Rule == other.Rule {
+		t.Fatalf("in the state that the leader judged, the node tells %+v and not its own rule", found)
+	}
+	if e := review(0, found); e != found {
+		t.Errorf("a rule that holds in both states gives %+v", e)
+	}
+	if e := review(0, other); e.Why != Unreached {
+		t.Errorf("a rule that only the later state has shown gives %+v", e)
+	}
+}

@@ -1,0 +1,16 @@
+# A reviewed refusal named a position before what it cited
+
+Found in an independent test, by a model. No release had it.
+
+**How it showed.** A conflict at position 6226 cited entry 6234. Under faults, 1 to 5 in 1,000 denials named a rule that did not hold at their position.
+The write was already refused there, by another rule, so no outcome was wrong.
+
+**Cause.** An entry node reviews a refusal against its own state, which is later than the one that the leader judged. It told the rule that it found there,
+in a reply that names the leader's position.
+
+**Fix.** A node that finds another rule in a later state says that the write was cut short, and the SDK sends it again. The reply has one position
+for all its writes, and a "not now" beside the refusal needs the leader's, so the position could not be moved instead.
+
+**Test.** `TestNoRuleOfALaterStateIsToldUnderTheVerdictsPosition`.
+
+**Cost.** Those few refusals take a second round trip. A leader that names a false rule for a write that is truly refused can now keep it "not now" on a busy ledger, as it can any write.
