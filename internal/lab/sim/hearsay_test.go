@@ -74,3 +74,20 @@ func TestAFalseLeadersAnswerHoldsUpNoLaterRead(t *testing.T) {
 		s.expect(s.answers(2), "n2 answers a later read")
 	})
 }
+
+// The operator of n1 also runs n5, which is no voter, and claims the lead with that.
+func TestALiarWithTwoNodesIsNoSecondHolderOfAFalseDate(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		s.save(1)
+		s.settle()
+		tenYears := epoch.Add(10 * 365 * 24 * time.Hour)
+		late := s.turnLiar()().writeAt(tenYears)
+		late.name = "n5"
+		for term := uint64(2); term < 70; term++ {
+			s.forge(1, 2, consensus.Message{Kind: consensus.KindPong, Traits: consensus.Said | consensus.Proved, LogTime: tenYears})
+			late.tell(s.node(2), term)
+			s.runFor(100 * ms)
+		}
+		s.expect(!s.holdsTale(2, late), "n2 refuses the write")
+	})
+}

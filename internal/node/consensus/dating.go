@@ -171,13 +171,14 @@ func (c *Core) checkDate(date entry.Time, inherited bool) error {
 	return fmt.Errorf("it is dated %v, but this node's clock says %v", date, k.reading.Wall)
 }
 
-// secondHolder tells whether a voter other than the leader says that its log has reached a date, or needs not say so. The
+// secondHolder tells whether a voter of another member than the leader's says that its log has reached a date, or needs not say so. The
 // wait alone proves nothing, since a dishonest node can keep the others from electing anyone. In a set that bears such a
 // node, every majority has two holders of a saved entry.
 func (c *Core) secondHolder(date entry.Time) bool {
 	roster := c.log.Roster()
+	leader, listed := roster.Directory().Node(c.following.leader)
 	for name := range c.otherVoters() {
-		if name != c.following.leader && c.link(name).logTime >= date {
+		if holder, _ := roster.Directory().Node(name); listed && holder.Owner != leader.Owner && c.link(name).logTime >= date {
 			return true
 		}
 	}

@@ -131,9 +131,15 @@ func (d *Desk) Hear(now time.Duration, m *Message) {
 		if b == nil {
 			continue // a copy that has been given up
 		}
+		if m.Verdicts[i].Fate == Judged && m.At.Term > d.term { // no later term might ever show it to be false
+			b.line.pausedUntil = now + retryAfter
+			d.giveUpCopy(now, b)
+			continue
+		}
 		d.land(b)
 		if b.Verdict, b.at = m.Verdicts[i], m.At; b.Verdict.Fate == Judged {
 			d.judged.push(b)
+			d.judged.sortLast()
 			d.owedAt = 0
 		} else {
 			b.line.pausedUntil, b.crowded = now+retryAfter, b.Verdict.Fate == Busy

@@ -263,3 +263,23 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestAFalseVerdictHoldsUpNoOther(t *testing.T) {
+	for name, term := range map[string]uint64{"of this term": 1, "of a term far ahead": 1 << 40} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			misled, other := s.offer("bank1", 1), s.offer("bank2", 1)
+			s.expect(2)
+			s.answer(misled.ID, Judged, Point{Term: term, Size: 1 << 40})
+			s.answer(other.ID, Judged, Point{1, 5, merkle.Hash{5}})
+			s.commit(1, 6)
+			s.expect(0, Judged)
+			s.now += retryAfter
+			s.follow("n2", 2)
+			s.commit(2, 7)
+			if s.expect(1); !misled.Doubtful {
+				t.Error("the misled batch is sent again, and leaves no doubt")
+			}
+		})
+	}
+}

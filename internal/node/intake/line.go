@@ -84,6 +84,13 @@ func (f *fifo) pop() *Batch {
 	return b
 }
 
+// sortLast moves the last batch before those whose root entries come later. A false verdict may name one that never comes.
+func (f *fifo) sortLast() {
+	for i := len(f.places) - 1; i > f.head && f.places[i].batch.at.before(f.places[i-1].batch.at); i-- {
+		f.places[i-1], f.places[i] = f.places[i], f.places[i-1]
+	}
+}
+
 // pushFront puts a batch before all others.
 func (f *fifo) pushFront(b *Batch) {
 	if f.head == 0 {

@@ -44,6 +44,8 @@ type Point struct {
 	Root       merkle.Hash
 }
 
+func (p Point) before(q Point) bool { return p.Term < q.Term || p.Term == q.Term && p.Size < q.Size }
+
 // Fate is what became of a copy of a batch, or of all its copies.
 type Fate byte
 
