@@ -40,7 +40,7 @@ func (s *stage) follow(leader string, term uint64) {
 
 func (s *stage) commit(term, size uint64) {
 	s.status.CommitTerm, s.status.Commit = term, size
-	s.status.Certificate = &entry.Certificate{Checkpoint: entry.Checkpoint{Size: size}}
+	s.status.Certificate = &entry.Certificate{Checkpoint: entry.Checkpoint{Size: size, Root: merkle.Hash{byte(size)}}}
 }
 
 func newBatch(line string, writes int) *Batch {

@@ -139,7 +139,7 @@ func TestAnExcerptFinishesOnlyTheJudgedCopiesThatItNames(t *testing.T) {
 	s := newStage(t)
 	passed, named, unjudged := s.offer("bank1", 1), s.offer("bank1", 1), s.offer("bank1", 1)
 	s.expect(3)
-	at := Point{Term: 1, Size: 9}
+	at := Point{1, 9, merkle.Hash{9}}
 	s.answer(passed.ID, Judged, at)
 	s.answer(named.ID, Judged, at)
 	hear := func(set uint64) {
