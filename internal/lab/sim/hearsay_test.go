@@ -91,3 +91,15 @@ func TestALiarWithTwoNodesIsNoSecondHolderOfAFalseDate(t *testing.T) {
 		s.expect(!s.holdsTale(2, late), "n2 refuses the write")
 	})
 }
+
+// Clients sign their expiries by that time.
+func TestALeadersWordMovesTheTimeThatANodeTellsOnlySoFar(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		s.save(1)
+		s.turnLiar()
+		s.forge(1, 2, consensus.Message{Kind: consensus.KindPing, Clock: epoch, Size: uint64(epoch.Add(365 * 24 * time.Hour))})
+		s.runFor(ms)
+		told := s.node(2).Time(s.clockOf(s.node(2)))
+		s.expect(told <= epoch.Add(s.now+70*time.Minute), "n2 tells the time as %v", told)
+	})
+}

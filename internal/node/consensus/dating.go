@@ -118,11 +118,12 @@ func (c *Core) watchLeap() {
 
 // Time returns the date that this node would give the next write if it led. Clients sign expiries and judge
 // deadlines by it, so it too follows no minority's clock. A follower may know too few clocks, and so also goes by
-// its leader's word.
+// its leader's word, as far as its own clocks or an idle log bear that out.
 func (c *Core) Time(now Now) entry.Time {
 	c.clock.advance(now)
 	if l := c.links[c.leader()]; l != nil && c.leading == nil && l.median != 0 && c.knowsClock(c.leader()) {
-		return max(c.ledgerTime(), l.median.Add(c.clock.since(l.medianAt)))
+		credible := max(c.clock.latestFair().Add(c.clock.reading.Elapsed), c.log.Time().Add(idleRootAfter)).Add(c.timing.MaxAhead)
+		return max(c.ledgerTime(), min(l.median.Add(c.clock.since(l.medianAt)), credible))
 	}
 	return c.ledgerTime()
 }
