@@ -72,6 +72,10 @@ func newNodes(l *local, _ int) {
 // decay removes a pack, or cuts off its index, on each of a minority, and makes a page unreadable on every other voter.
 func decay(l *local, _ int) {
 	l.grow()
+	unpacked := func(name string) bool { return packtest.Reach(l.DataDir(name), 0) < 256 }
+	if !await(20*time.Millisecond, func() bool { return !slices.ContainsFunc(l.voters, unpacked) }) { // A first pack takes seconds.
+		l.Incident("some voter has no pack to damage")
+	}
 	order := l.lineUp(l.draw.IntN(2) == 0)
 	var steps []func()
 	for _, name := range order[:l.minority()] {
