@@ -96,4 +96,5 @@ The liar does only what I thought of. Someone who read the code against the rule
 
 - A dishonest voter can stall commits for as long as it likes, by claiming terms. Nothing proves that, so operators must cut it off.
 - A false leader can answer a linearizable read, so any one voter can make it stale.
-- A candidate that has just come from a snapshot has no certificate, and cannot prove old marks. It leaves those votes out. Some other voter of any majority signed past that snapshot, and can stand.
+- A candidate that has just come from a snapshot has no certificate, and cannot prove old marks. I first reasoned that another voter could then always stand. That is wrong once the candidate has taken one more root
+  entry, and the review showed a halt under crashes alone. Pre-votes now carry the voter's certificate, and the candidate borrows one. If every such certificate ends within its hole, the election waits until that is filled.

@@ -72,3 +72,32 @@ func TestANodeThatHoldsAnotherHistoryDoesNotPassForAFollower(t *testing.T) {
 		s.expect(s.stops[2] != nil && strings.Contains(s.stops[2].Error(), "forked"), "n3 stops, and says why: %v", s.stops)
 	})
 }
+
+// n2 has the best log, and no certificate with which to cover the old mark of n4. Its hole keeps it from proving that mark.
+func TestACandidateThatHasJustComeFromASnapshotBorrowsACertificate(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.withholdHistory = true
+		s.isolate(2)
+		for range 20 {
+			s.save(1)
+		}
+		s.settle()
+		s.isolate(2, 4)
+		for range 40 {
+			s.save(1)
+		}
+		s.input(s.node(1), s.node(1).AskSnapshot)
+		s.runFor(time.Second)
+		base, err := s.node(1).ledger.Base(s.machine(1).disk.store.Snapshots()[0])
+		must(err)
+		s.install(s.machine(2), s.machine(1), base)
+		s.block(sentBy(1), sentTo(3, 4), kind(consensus.KindAppend))
+		s.block(sentBy(2, 5), kind(consensus.KindAck), func(l letter) bool { return len(l.Signatures) > 0 })
+		s.isolate(4)
+		s.write(1)
+		s.runFor(200 * ms)
+		s.expect(s.node(2).status.Size > s.node(3).status.Size && s.node(2).status.Commit == base.End(), "n2 is ahead, and has committed only its snapshot")
+		s.kill(1, 5)
+		s.recover()
+	}, func(w *weather) { w.machines = 5 })
+}

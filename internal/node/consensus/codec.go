@@ -82,7 +82,7 @@ func (m *Message) appendProved(b []byte) []byte {
 	case m.Kind == KindVote:
 		b = append(m.Mark.Append(b), m.Signature[:]...)
 	case m.Kind == KindPreVote:
-		if b = entry.AppendBool(m.Mark.Append(b), m.MarkEntry != nil); m.MarkEntry != nil {
+		if b = entry.AppendBool(appendCertificate(m.Mark.Append(b), m.Certificate), m.MarkEntry != nil); m.MarkEntry != nil {
 			b = entry.AppendBytes(b, m.MarkEntry.Entry())
 		}
 	}
@@ -99,7 +99,7 @@ func (m *Message) readProved(r *entry.Reader) {
 	case m.Kind == KindVote:
 		m.Mark, m.Signature = r.Mark(), r.Signature()
 	case m.Kind == KindPreVote:
-		if m.Mark = r.Mark(); r.Bool() {
+		if m.Mark, m.Certificate = r.Mark(), readCertificate(r); r.Bool() {
 			var err error
 			if m.MarkEntry, err = entry.ParseRoot(r.Bytes(entry.MaxSize)); err != nil {
 				r.Failf("%w", err)

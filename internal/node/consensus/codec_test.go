@@ -58,7 +58,7 @@ func sampleMessages() []*Message {
 		{Kind: KindOust, Term: 1},
 		{Kind: KindAskPreVote, Traits: Said | Proved},
 		{Kind: KindPreVote, Traits: Said | Proved, Mark: mark},
-		{Kind: KindPreVote, Traits: Said | Proved, Mark: mark, MarkEntry: root},
+		{Kind: KindPreVote, Traits: Said | Proved, Mark: mark, MarkEntry: root, Certificate: certificate},
 		{Kind: KindAskVote, Traits: Said | Proved, Tree: merkle.Hash{1}},
 		{Kind: KindVote, Traits: Said | Proved, Mark: mark, Signature: sig.Signature{2}},
 		{Kind: KindPong, Traits: Said | Proved, LogTime: 5},

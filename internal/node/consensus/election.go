@@ -25,6 +25,8 @@ type electing struct {
 	preVotes      map[string]bool
 	ballots       *ballots // nil unless this start stood in this term
 
+	borrowed *entry.Certificate // see borrowCertificate
+
 	inheritedTerm uint64 // the last in which it stood as an heir
 
 	invited bool          // the pre-votes are for taking over from the leader
@@ -225,6 +227,7 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 		answer := &Message{Kind: KindPreVote, AskedTerm: m.Term, Size: c.sharedWith(m)}
 		if m.Traits.has(Proved) {
 			answer.Traits, answer.Mark, answer.MarkEntry = Said|Proved, c.mark(), c.entryAt(c.mark())
+			answer.Certificate = c.certificate
 		}
 		c.send(from, answer)
 		c.holdLogStill()
@@ -248,6 +251,7 @@ func (c *Core) onPreVote(from string, m *Message) {
 	if c.role != PreCandidate && !e.invited || m.AskedTerm != c.term {
 		return
 	}
+	c.borrowCertificate(m.Certificate)
 	if !e.invited && !c.covers(m.Mark) { // an heir's log is yet to catch up
 		c.meetUncovered(m)
 		return

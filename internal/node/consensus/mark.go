@@ -4,6 +4,8 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/election"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sig"
 )
 
 // A voter's mark is the last checkpoint that it may have signed. Here that is simply its log's last root entry. A log
@@ -60,11 +62,29 @@ func (c *Core) regained() bool {
 
 // provableLog is the log as an election entry can show it. A certificate from before a snapshot is of no use.
 func (c *Core) provableLog() election.Log {
-	log := election.Log{Term: c.log.Term(), Size: c.log.Size(), Nodes: c.log}
+	log := election.Log{Term: c.log.Term(), Size: c.log.Size(), Nodes: c.log, Certificate: c.election.borrowed}
 	if c.certificate != nil && c.certificate.Size == c.commit {
 		log.Certificate = c.certificate
 	}
 	return log
+}
+
+// borrowCertificate takes a voter's, for a candidate that has had none since its snapshot. That could not otherwise cover an old mark.
+func (c *Core) borrowCertificate(offered *entry.Certificate) {
+	own := c.provableLog().Certificate
+	if offered == nil || offered.Size > c.log.Size() || own != nil && (own == c.certificate || own.Size >= offered.Size) {
+		return
+	}
+	if c.onCertificate(&Message{Certificate: offered}); offered.Size > c.commit {
+		return
+	}
+	tree, err := c.treeAt(offered.Size)
+	if err == nil && tree == offered.Root {
+		_, err = merkle.ProveConsistency(c.log, offered.Size, c.log.Size())
+		if err == nil && receipt.CheckSignaturesWith(sig.VerifyAll, c.config.Ledger, offered, setsOf(c.committedRoster)...) == nil {
+			c.election.borrowed = offered
+		}
+	}
 }
 
 func (c *Core) covers(mark entry.Mark) bool { return c.provableLog().Covers(mark) }

@@ -100,7 +100,7 @@ type Message struct {
 	// Append. One with no Size is a heartbeat, and only that has Lacking, Vouched, Supplier and Trial.
 	Tree        merkle.Hash        // the Merkle root at Size; also in Prefix, and in an AskVote that is Proved
 	Entries     [][]byte           // whole units
-	Certificate *entry.Certificate // also in an ack, if the leader's is older
+	Certificate *entry.Certificate // also in an ack, if the leader's is older, and in a pre-vote that is Proved
 	Probe       bool               // nothing before Size is still on its way by a relay
 	Lacking     bool               // the leader cannot read the entries that the follower needs
 	Vouched     bool               // the follower's nonce has committed, so it need only catch up
