@@ -155,6 +155,7 @@ A new page needs a line here or in the index of bugs.
 | [The check of 0.2.0, in sum](checks/check-of-0.2.0.md) | What that check found, in one page. |
 | [The last check of 0.3.0](checks/check-of-0.3.0.md) | Every run of the check of that release. |
 | [A review with fresh eyes](checks/review.md) | A reading of the code for losses, wrong answers, crashes and stalls. |
+| [Marks and proved elections, reviewed](checks/elections-reviewed.md) | The code against its model, attempts to fork real networks, and twelve faults that were found. |
 | [Fault tests that had become easier](checks/loosened-tests.md) | A review of eight changes to tests between 0.1.0 and 0.2.0, and what was restored. |
 | [Changes to the fault tests since 0.2.0](checks/fault-tests-reviewed.md) | A verdict on whether each later change left its test as strict. |
 | [Where the manual disagreed with itself](checks/manual-disagreements.md) | Seventeen pairs of claims, and which of each stands. |
