@@ -78,6 +78,12 @@ func hasRule(err error, rule string) bool {
 	return ok && e.Rule == rule
 }
 
+// endedBy is hasRule for a rule that shows a fact, such as that a key is revoked. It takes a refusal, which is checked, or
+// the client's own finding. "Not now" and "unknown" are one node's word, under whatever rule that node names.
+func endedBy(err error, rule string) bool {
+	return hasRule(err, rule) && (ResultOf(err) == Refused || ResultOf(err) == WrongCall)
+}
+
 // An Option says what an action builds on.
 type Option func(*Action)
 
@@ -126,7 +132,7 @@ func (c *Client) do(ctx context.Context, a *Action) (*Done, error) {
 		if repeats, unknown := c.mayRepeatIssue(ctx, a, id); unknown != nil {
 			return nil, unread(a, unknown)
 		} else if repeats {
-			if done, err := c.doNormalized(ctx, a, id); !hasRule(err, trade.RuleConflict) {
+			if done, err := c.doNormalized(ctx, a, id); !endedBy(err, trade.RuleConflict) {
 				return done, err
 			}
 		}

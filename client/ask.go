@@ -183,7 +183,7 @@ func (c *Client) attempt(ctx context.Context, q *question, l *link, tried []*nod
 			err = errCutOff
 		case c.network.deserted(l.node, q, tried):
 			err = errShunned
-		case l.trickled.Load() != heard: // a copy would only share the line
+		case l.trickled.Load() != heard && copies.bearsTrickle():
 			heard, copies.next = l.trickled.Load(), max(copies.next, c.elapsed()+readPatience)
 		default:
 			copies.add(q, tried)

@@ -26,7 +26,7 @@ func (c *Client) certify(ctx context.Context, a *Action, e *trade.Event) (saved 
 		if e.Claim, err = c.claimToCertify(ctx, e); err != nil {
 			return nil, err
 		}
-		if saved, err = c.send(ctx, a, e); !hasRule(err, trade.RuleConflict) {
+		if saved, err = c.send(ctx, a, e); !endedBy(err, trade.RuleConflict) {
 			return saved, err
 		}
 	}

@@ -142,7 +142,7 @@ func (c *Client) Genesis() *governance.Genesis { return c.genesis }
 // Lineage returns the node sets as far as the client has verified them.
 func (c *Client) Lineage() receipt.Lineage { return c.verifier.trust.Load().Lineage() }
 
-// elapsed is the client's only clock. It is monotonic; the time of day plays no part.
+// elapsed is the clock of all the client's waits. It is monotonic; the time of day plays no part.
 func (c *Client) elapsed() time.Duration { return time.Since(c.opened) }
 
 // keepTime enforces timeouts. Counting ticks rather than reading a clock means that a client which

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -40,4 +41,34 @@ func (w *network) presentTime(last entry.Time) entry.Time {
 		return max(last, slices.Min(clocks))
 	}
 	return max(last, min(first.time(), slices.Max(clocks)))
+}
+
+// mostAhead is how far an untrusted node's clock may be ahead of this machine's and of all other members' nodes, and still
+// date a request. It leaves room for honest clocks that differ.
+const mostAhead = 10 * time.Minute
+
+// boundClock limits the time by which requests for an entry node are dated. Whoever has seen a signed request can have it
+// saved until it expires, so the node must not choose that date. If no other member's node is in reach there is no limit,
+// since it may be this machine's clock that is wrong. It needs w.mu.
+func (w *network) boundClock(n *node) {
+	if n == nil {
+		return
+	}
+	latest, alone := int64(entry.TimeOf(time.Now()))-w.client.elapsed().Milliseconds(), true
+	for _, other := range w.nodes {
+		if other.owner != n.owner && other.up {
+			latest = max(latest, min(other.clock.Load(), math.MaxInt64/2))
+		}
+		alone = alone && !other.mayConfirm(n)
+	}
+	if n.trusted || alone {
+		n.ceiling.Store(math.MaxInt64)
+	} else {
+		n.ceiling.Store(latest + mostAhead.Milliseconds())
+	}
+}
+
+// requestTime returns the ledger time from which the lifetime of a request for this entry node runs.
+func (n *node) requestTime() entry.Time {
+	return entry.Time(min(n.clock.Load(), n.ceiling.Load())).Add(n.client.elapsed())
 }

@@ -137,6 +137,7 @@ func (w *network) route(leader *node) {
 	if entry != nil && !entry.distant.Load() && entry != w.entry.Load() {
 		w.standby = nil
 	}
+	w.boundClock(entry)
 	if path := w.pathFrom(entry); entry != nil && path != w.path {
 		w.path = path
 		w.client.writer.setPath(path)

@@ -62,6 +62,7 @@ type fakes struct {
 
 type fakeConn struct {
 	*transport.Conn
+	raw     net.Conn // under Conn
 	node    string
 	lost    bool // a black hole
 	watches []*fakeCall
@@ -169,7 +170,7 @@ func (f *fakes) dial(ctx context.Context, _, address string) (net.Conn, error) {
 }
 
 func (f *fakes) serve(node string, secured *tls.Conn) {
-	c := &fakeConn{Conn: transport.NewConn(secured, protocol.MaxCallSize), node: node}
+	c := &fakeConn{Conn: transport.NewConn(secured, protocol.MaxCallSize), raw: secured, node: node}
 	defer c.Close()
 	f.change(func() { f.conns, f.serving = append(f.conns, c), f.serving+1 })
 	defer f.change(func() { f.serving-- })

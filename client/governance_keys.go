@@ -114,7 +114,7 @@ func (c *Client) repeatAddProfile(ctx context.Context, made *Profile) (change Ke
 		return change, errorf(WrongCall, ruleProfile, "%s holds a profile already", made.Dir)
 	}
 	_, change.Saved, err = c.ensureAdded(ctx, key)
-	change.New, change.Revoked = made.WriterKeyNumber, hasRule(err, ruleKeyRevoked)
+	change.New, change.Revoked = made.WriterKeyNumber, endedBy(err, ruleKeyRevoked)
 	if err != nil && !change.Revoked {
 		return KeyChanged{}, err
 	}
@@ -188,7 +188,7 @@ func (c *Client) replaceKey(ctx context.Context, p *Profile, old uint32) (change
 	case old == p.WriterKeyNumber:
 		change, err = c.takeNewKey(ctx, p, old)
 	default: // it was cut short after that
-		if change, err = c.repeatAddition(ctx, p.WriterKeyNumber); hasRule(err, ruleKeyRevoked) {
+		if change, err = c.repeatAddition(ctx, p.WriterKeyNumber); endedBy(err, ruleKeyRevoked) {
 			change, err = c.takeNewKey(ctx, p, old)
 		}
 	}
@@ -231,7 +231,7 @@ func (c *Client) ensureRevoked(ctx context.Context, number uint32) error {
 			return unread
 		}
 	}
-	if hasRule(err, ruleKeyRevoked) {
+	if endedBy(err, ruleKeyRevoked) {
 		return nil
 	}
 	return err
@@ -247,7 +247,7 @@ func (c *Client) repeatRotation(ctx context.Context, p *Profile, old uint32) (Ke
 		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%v", err)
 	}
 	change, err := c.repeatAddition(ctx, number)
-	if change.Old = old; hasRule(err, ruleKeyRevoked) { // since then
+	if change.Old = old; endedBy(err, ruleKeyRevoked) { // since then
 		err = nil
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = errorf(WrongCall, ruleProfile, "key %d was replaced by key %d, without whose file the receipt cannot be found: %v", old, number, err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -55,17 +56,43 @@ func (c *Client) Checkpoint(ctx context.Context, node string) (*entry.Certificat
 func (c *Client) Consistency(ctx context.Context, node string, oldSize, newSize uint64) ([]merkle.Hash, *entry.Certificate, error) {
 	call := protocol.Consistency{OldSize: oldSize, NewSize: newSize, MinSize: c.session.minSize()}
 	q := question{kind: protocol.KindConsistency, body: protocol.JSON(call), node: cmp.Or(node, c.options.Node), fresh: true}
-	var reply *protocol.ConsistencyReply
-	err := c.ask(ctx, q, func(_ *link, body []byte) (err error) {
-		if reply, err = c.verifier.checkConsistency(body); err != nil {
-			return err
-		}
-		return c.session.advance(call.MinSize, reply.Certificate.Size)
-	})
+	q.node = nodeFor(ctx, q.node)
+	m := proofMatter{c, call.MinSize}
+	first, err := hear(ctx, c, q, m)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, failureFor(ctx, err)
+	}
+	reply := first.answer
+	// A false proof fools nobody, but a node that always gave one would keep its caller from ever getting a true one.
+	if q.node == "" && newSize != 0 && c.network.mayConfirm(first.from.node) {
+		ctx, cancel := context.WithTimeout(ctx, secondPatience)
+		defer cancel()
+		if both, err := agreed(ctx, c, q, m, first); err == nil {
+			reply = both
+		}
 	}
 	return reply.Proof, reply.Certificate, nil
+}
+
+// proofMatter is a consistency proof. Between two given sizes there is only one.
+type proofMatter struct {
+	client  *Client
+	minSize uint64
+}
+
+func (m proofMatter) read(body []byte) (*protocol.ConsistencyReply, error) {
+	reply, err := m.client.verifier.checkConsistency(body)
+	if err != nil {
+		return nil, err
+	}
+	return reply, m.client.session.advance(m.minSize, reply.Certificate.Size)
+}
+
+func (proofMatter) agree(_ context.Context, a, b word[*protocol.ConsistencyReply]) (*protocol.ConsistencyReply, error) {
+	if !slices.Equal(a.answer.Proof, b.answer.Proof) {
+		return nil, errDiffer
+	}
+	return a.answer, nil
 }
 
 // Query selects committed entries.

@@ -12,8 +12,9 @@ import (
 // Only the first entry of a request holds the number of the key that signed it. For the others, that number is the
 // one part of a proved entry that rests on a node's word.
 
-// keyPatience is how long a feed waits for a second node to confirm a key. Its entries are proved, so it goes on without.
-const keyPatience = time.Second
+// secondPatience is how long a call waits for a second node if it can go on without: a feed for a key, since its entries
+// are proved, and Consistency for a proof, which its caller checks.
+const secondPatience = time.Second
 
 // receiptMatter is the proof of one entry, and the key that signed it.
 type receiptMatter struct {
@@ -75,7 +76,7 @@ func (m *pageMatter) confirmKey(ctx context.Context, from *link, e *Entry) uint3
 	if !m.client.network.mayConfirm(from.node) {
 		return UnknownKey
 	}
-	ctx, cancel := context.WithTimeout(ctx, keyPatience)
+	ctx, cancel := context.WithTimeout(ctx, secondPatience)
 	defer cancel()
 	q := question{kind: protocol.KindReceipt, body: protocol.JSON(protocol.Receipt{Position: e.Position, MinSize: e.Position + 1, Key: true})}
 	both, err := agreed(ctx, m.client, q, receiptMatter{m.client.verifier, e.Position}, word[*protocol.Inclusion]{from, &protocol.Inclusion{Key: e.Key}})

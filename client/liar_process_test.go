@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -147,5 +148,31 @@ func TestOneNodeCannotFalsifyTheKeyThatSignedAWrite(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The leader's "not now" passes through an honest node unchecked, under whatever rule the leader names.
+func TestANotNowCannotPassForAKeysRevocation(t *testing.T) {
+	r := startRig(t)
+	profile, ledger := r.profile("insurer1"), r.open("auditor1").Genesis().ID()
+	wanted, denied := governance.RevokeKey(1), governance.RevokeKey(99)
+	c := r.relayed("insurer1", func(string) (call, reply func([]byte) []byte) {
+		call = func(frame []byte) []byte {
+			parsed := must(protocol.ParseFrame(frame))
+			request, err := entry.ParseRequest(parsed.Body)
+			if parsed.Kind != protocol.KindWrite || err != nil || !bytes.Equal(request.Bodies[0], wanted.Append(nil)) {
+				return frame
+			}
+			request.Bodies[0] = denied.Append(nil)
+			request.Sign(ledger, profile.GovernanceKey)
+			return request.Append(protocol.Begin(nil, parsed.Kind, parsed.Call))
+		}
+		return call, func(frame []byte) []byte {
+			return bytes.ReplaceAll(frame, []byte("unknown-key"), []byte("key-revoked"))
+		}
+	})
+	_, err := c.RotateWriterKey(t.Context())
+	if failure, _ := errors.AsType[*client.Error](err); failure == nil || failure.Result != client.NotNow || failure.Rule != "key-revoked" {
+		t.Errorf("the old key is live, and the rotation ends with %v", err)
 	}
 }

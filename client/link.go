@@ -75,7 +75,8 @@ type link struct {
 	uplink        *uplink       // under conn
 	roundTrip     time.Duration // an upper bound, from the handshake
 	load          int           // the wireBytes of its flights; guarded by writer.mu
-	learning      sync.Mutex
+	learning      chan struct{} // full while the node is asked for its lineage; see withLineage
+	unlearnt      atomic.Int64  // how often that has failed
 	proving       chan struct{} // full while the node is asked for a certificate; see proveSize
 	buffered      bool          // it is a socket, whose writes do not wait for the reader
 	unflushed     atomic.Bool   // conn waits for a call of Flush

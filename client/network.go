@@ -188,6 +188,7 @@ func (w *network) checkLinks() {
 		}
 	}
 	w.checkRace(now)
+	w.boundClock(w.entry.Load())
 	// What has silenced the entry node, such as a firewall's restart, may have hit those that would replace it.
 	for _, n := range w.nodes {
 		if links := n.openLinks(); doubted && len(links) > 0 {

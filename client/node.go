@@ -57,6 +57,7 @@ type node struct {
 	answers atomic.Int64 // to writes, since its last race
 	owed    atomic.Int64 // flights that it has yet to answer
 	clock   atomic.Int64 // its ledger time less the client's elapsed milliseconds
+	ceiling atomic.Int64 // the most of that by which a request is dated; see boundClock
 
 	seconded     atomic.Int32 // its questions that have been put to another node too
 	shunnedUntil atomic.Int64 // see outrun
@@ -108,7 +109,7 @@ func (n *node) dial() (*link, error) {
 	if h.err != nil {
 		return nil, h.err
 	}
-	l := &link{node: n, uplink: &uplink{Conn: h.conn}, calls: map[uint64]openCall{}, proving: make(chan struct{}, 1)}
+	l := &link{node: n, uplink: &uplink{Conn: h.conn}, calls: map[uint64]openCall{}, learning: make(chan struct{}, 1), proving: make(chan struct{}, 1)}
 	_, l.buffered = h.conn.NetConn().(syscall.Conn)
 	l.conn = transport.NewFlushedConn(l.uplink, protocol.MaxReplySize, func() { l.unflushed.Store(true) })
 	l.roundTrip = min(h.took/2, longestRoundTrip) // TCP and TLS take one each

@@ -68,7 +68,7 @@ func (c *Client) present(ctx context.Context, a *Action, e *trade.Event, isNew b
 	}
 	a.Bills = given
 	switch probeErr := c.probePresentation(ctx, *e, given); {
-	case hasRule(probeErr, trade.RuleConflict):
+	case endedBy(probeErr, trade.RuleConflict):
 		return attempt() // another copy of the call may have used the reference meanwhile, at other versions
 	case !judgedNotNow(probeErr):
 		return nil, probeErr

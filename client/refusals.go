@@ -13,7 +13,8 @@ import (
 
 // A refusal ends a write for good, so one from a node that the profile does not trust needs a second member's node to
 // agree. The client sends the refused writes through that node too. If the refusal is true, that can save nothing. If
-// it is made up, the write is saved as its caller wished. Nodes of every release can do this.
+// it is made up, the write is saved as its caller wished. Nodes of every release can do this. A node's word that the write meets an
+// accepted loss ends it too, and is checked in the same way.
 
 // refusalPatience bounds one attempt to confirm refusals. It is enough for an election.
 const refusalPatience = 2 * time.Second
@@ -42,6 +43,8 @@ func (m refusalsMatter) agree(_ context.Context, a, b word[*protocol.WriteReply]
 	shared, err := &protocol.WriteReply{Size: min(a.answer.Size, b.answer.Size), Results: make([]protocol.Result, m)}, errIncomparable
 	for i, one := range a.answer.Results {
 		switch other := b.answer.Results[i]; {
+		case meetsLoss(&one) && meetsLoss(&other):
+			shared.Results[i], err = one, nil
 		case one.Outcome == protocol.Unknown || other.Outcome == protocol.Unknown:
 			shared.Results[i].Outcome = protocol.Unknown
 		case (one.Outcome == protocol.Refused) != (other.Outcome == protocol.Refused):
@@ -97,10 +100,15 @@ func (b *batch) askAgain(doubted []doubtedRefusal) *protocol.WriteReply {
 
 // agreedRefusal returns the error that ends the write at an index of what has been agreed, or nil if it is still open.
 func (d *doubtedRefusal) agreedRefusal(shared *protocol.WriteReply, index int) *Error {
-	if shared == nil || shared.Results[index].Outcome != protocol.Refused {
+	if shared == nil {
 		return nil
 	}
 	r := &shared.Results[index]
+	if meetsLoss(r) {
+		return errorf(NotNow, RuleLostEntry, "%s", r.Reason)
+	} else if r.Outcome != protocol.Refused {
+		return nil
+	}
 	e := &Error{Result: Refused, Rule: strings.Clone(r.Rule), Reason: strings.Clone(r.Reason), Position: d.position}
 	if r.Rule != d.result.Rule { // other nodes have judged it later
 		e.Position = max(e.Position, max(shared.Size, 1)-1)
@@ -121,6 +129,8 @@ func (b *batch) confirm(doubted []doubtedRefusal) {
 	w.mu.Lock()
 	for i, d := range doubted {
 		switch p, refusal := d.write, d.agreedRefusal(shared, i); {
+		case refusal != nil && refusal.Result == NotNow: // whether the lost entry is this write cannot be told
+			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(refusal, false)})
 		case refusal != nil:
 			seen, outcomes = max(seen, refusal.Position+1), w.finish(outcomes, outcome{write: p, err: p.failure(refusal, true)})
 		case w.stopped:

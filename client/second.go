@@ -17,6 +17,8 @@ const (
 	// mostSeconded is how many of a node's questions may be with others too, since it may be late only because all are busy.
 	mostSeconded = 16
 	shunFor      = 5 * time.Second
+	// tricklePatience is how long an answer may keep arriving from an untrusted node, and hold every copy back.
+	tricklePatience = 2 * readPatience
 )
 
 // seconds are the copies of a question that one node is late with.
@@ -43,6 +45,12 @@ func (s *second) answered(a answer) {
 
 // mostCopies are open at once. With the first that is a majority of seven.
 const mostCopies = 3
+
+// bearsTrickle tells whether an answer that is still arriving is a reason to send no further copy. On a narrow line a copy would
+// only share that line. But a node can also make its answer last for ever, so one that is not trusted gets one rival.
+func (s *seconds) bearsTrickle() bool {
+	return s.first.trusted || len(s.open) > 0 || s.first.client.elapsed() < s.began+tricklePatience
+}
 
 // add sends one more copy, if that is due.
 func (s *seconds) add(q *question, tried []*node) {

@@ -83,6 +83,7 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 		scratch = make([]byte, 0, 512)
 		leaves  []merkle.Hash // of the writes that share the reply's proof
 		first   uint64
+		made    bool // this request has made those entries
 	)
 	for i := range reply.Results {
 		result, body := &reply.Results[i], b.writes[i].body
@@ -119,8 +120,9 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 			if err := checker.Inclusion(leaf, s.Position, certificate.Size, s.path, certificate.Root); err != nil {
 				return nil, err
 			}
+			s.Duplicate = s.Duplicate || !b.made(&header)
 		case leaves == nil:
-			first, leaves = s.Position, append(make([]merkle.Hash, 0, len(saved)-i), leaf)
+			first, leaves, made = s.Position, append(make([]merkle.Hash, 0, len(saved)-i), leaf), b.made(&header)
 		case s.Position == first+uint64(len(leaves)):
 			leaves = append(leaves, leaf)
 		default:
@@ -133,10 +135,16 @@ func (b *batch) verify(reply *protocol.WriteReply, certificate *certified) ([]Sa
 	span, err := checker.Range(first, leaves, certificate.Size, reply.Proof, certificate.Root)
 	for i := range saved {
 		if !saved[i].Duplicate {
-			saved[i].span = span
+			saved[i].span, saved[i].Duplicate = span, !made
 		}
 	}
 	return saved, err
+}
+
+// made tells whether this flight's request has made the entries that begin with a header. A proof does not show that, and a
+// node could otherwise pass off the old receipt of a bill that is void by now as that of a new issue.
+func (b *batch) made(first *entry.Header) bool {
+	return b.link.node.trusted || first.Sealed && first.Seal.Expiry == b.request.Expiry
 }
 
 // outcome is a result that is owed to a caller. Callbacks run outside the writer's lock.
@@ -218,7 +226,11 @@ func (w *writer) settle(b *batch, reply *protocol.WriteReply, saved []Saved) {
 			denial.Rule = RuleBusy
 		}
 		if current && meetsLoss(result) {
-			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(denial, false)})
+			if b.link.node.trusted {
+				outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(denial, false)})
+			} else {
+				doubted = append(doubted, doubtedRefusal{p, *result, 0})
+			}
 			continue
 		}
 		if result.Outcome == protocol.Unknown || expired {

@@ -36,7 +36,7 @@ func (w *writer) signAhead() (signed bool) {
 	if b == nil {
 		return false
 	}
-	request, writes := &entry.Request{Expiry: b.expiry(w.lastEntry.time())}, slices.Clone(b.writes)
+	request, writes := &entry.Request{Expiry: b.expiry(w.lastEntry.requestTime())}, slices.Clone(b.writes)
 	w.mu.Unlock()
 	w.sign(request, writes, nil)
 	w.mu.Lock()

@@ -92,11 +92,16 @@ func (w *network) mayConfirm(n *node) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, other := range w.nodes {
-		if other.owner != n.owner && (other.up || other.trouble == nil) {
+		if other.mayConfirm(n) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayConfirm needs network.mu.
+func (n *node) mayConfirm(first *node) bool {
+	return n.owner != first.owner && (n.up || n.trouble == nil)
 }
 
 // objections are the failures that would end a question: "invalid", "forbidden", "not found" and an accepted loss.

@@ -195,7 +195,7 @@ func (w *writer) takeOff() *batch {
 		if len(b.writes) == 0 {
 			continue
 		}
-		if now := w.entry.time(); b.request == nil || b.request.Expiry < now.Add(requestLifetime/2) {
+		if now := w.entry.requestTime(); b.request == nil || b.request.Expiry < now.Add(requestLifetime/2) {
 			b.request, b.ownRequest.Expiry = &b.ownRequest, b.expiry(now)
 		}
 		for _, p := range b.writes {

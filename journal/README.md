@@ -154,6 +154,7 @@ A new page needs a line here or in the index of bugs.
 | [The check after the speed work](checks/check-after-speed.md) | Every run of the same check on the code that became 0.2.0. |
 | [The check of 0.2.0, in sum](checks/check-of-0.2.0.md) | What that check found, in one page. |
 | [The last check of 0.3.0](checks/check-of-0.3.0.md) | Every run of the check of that release. |
+| [Checked reads, tried with a lying node](checks/checked-reads-tested.md) | What a patched node and a forging leader could still make a member believe, and how long honest reads wait between regions. |
 | [A review with fresh eyes](checks/review.md) | A reading of the code for losses, wrong answers, crashes and stalls. |
 | [Marks and proved elections, reviewed](checks/elections-reviewed.md) | The code against its model, attempts to fork real networks, and twelve faults that were found. |
 | [Fault tests that had become easier](checks/loosened-tests.md) | A review of eight changes to tests between 0.1.0 and 0.2.0, and what was restored. |

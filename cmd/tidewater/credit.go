@@ -179,7 +179,6 @@ func (a *app) creditShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		read.Stale = true // the session has reached the credit's position
 		page, err := c.Drawings(ctx, read, credit.ID, *after, *limit)
 		if err != nil {
 			return err
