@@ -50,14 +50,14 @@ must rest on what an honest member says, and never on its silence.
 
 ## What I ran
 
-All runs were on loopback, on 4 cores of a shared machine whose load average was 36 to 64. So they say little about time.
+All runs were on loopback, on 4 cores of a shared machine whose load average was 25 to 64. So they say little about time.
 
 | run | result |
 |---|---|
 | Seven rounds with 4 voters, and seven with 12, under 8 writers. A bare majority saves writes, and all of it is killed. One of its machines goes back to an image, counter and all. A second is sound, or loses its log, its disk, its last syncs, its counter, or both disk and counter; where it can be, it is truthfully vouched for. Those two then meet only the voters that missed the writes. | Writes went on only when the second had its log. They resumed within 0.5 s once all were up. All 2,096 and 2,298 saved writes were at every node. |
 | The scenarios `dishonest`, `restored` and `cloned`, with 12 voters, 500 writes a second, 50 s and seed 4101. | Every promise held, through 13 lies, 5 restores and 4 clones. |
-| A patched build that changes fields of its verdicts or its messages at random, 4 voters, 144 writers. | The first two runs failed, and the second showed why: the blocked writes above. After the fix, nine rounds stopped no honest node, and all 33,915 saved writes stood. The others served again within 2.9 s of the liar's end. |
-| The same idea in the simulator, which is now `TestAForger`. | Before the fixes, 4 of 6,000 seeds showed a fault, and 5 a rule of the checker that blames an honest supplier for a forged origin, which the forger now avoids. Afterwards 1 of 8,000 failed, on the time told to clients, and passes with that fix. |
+| A patched build that changes fields of its verdicts or its messages at random, 4 voters, 144 writers. | The first two runs failed, and the second showed why: the blocked writes above. After the fix, nine rounds stopped no honest node, and all 33,915 saved writes stood. Six rounds with 12 voters did the same for 27,793. A write and a read at each other node in turn took up to 3.1 s after the liar's end, and about 3 s in 5 of the 15 rounds. I did not find out why. |
+| The same idea in the simulator, which is now `TestAForger`. | Before the fixes, 4 of 6,000 seeds showed a fault, and 5 a rule of the checker that blames an honest supplier for a forged origin, which the forger now avoids. Afterwards 1 of 8,000 failed, on the time told to clients, and passes with that fix, as did 4,000 new ones. |
 
 The random forger found three of the faults, and never the blocked reads, which need a right nonce and ticket. Reading found most.
 
