@@ -14,7 +14,8 @@ func (e *Exception) Final() bool { return e.Why == Refused || e.Why == Earlier |
 //
 // A refusal holds in every later state, so what this node finds takes the place of the leader's words. Its rule can
 // change with the state, though, and the reply names the position that the leader judged. So a node that finds another
-// rule in a later state returns Unreached, and the client sends the write again. So does one that trails, or cannot read a row.
+// rule in another state returns Unreached, and the client sends the write again. So does one that finds no refusal because
+// it trails, or cannot read a row.
 func (b *Batch) Review(own *state.DryRun, request *entry.Request, index int, claim Exception) Exception {
 	var found state.Outcome
 	var err error
@@ -26,7 +27,7 @@ func (b *Batch) Review(own *state.DryRun, request *entry.Request, index int, cla
 		found, err = own.Judge(request, index)
 	}
 	if e, denied := exceptionOf(claim.Write, found); denied && e.Final() {
-		if (e.Why != claim.Why || e.Rule != claim.Rule) && own.Size() > b.Verdict.Before {
+		if (e.Why != claim.Why || e.Rule != claim.Rule) && own.Size() != b.Verdict.Before {
 			return Exception{Write: claim.Write, Why: Unreached}
 		}
 		return e

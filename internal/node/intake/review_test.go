@@ -8,7 +8,7 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-func TestNoRuleOfALaterStateIsToldUnderTheVerdictsPosition(t *testing.T) {
+func TestNoRuleOfAnotherStateIsToldUnderTheVerdictsPosition(t *testing.T) {
 	people := governancetest.New(1, 12, 3)
 	own := state.NewInMemory(people.Genesis, state.NewMemoryStore())
 	units, err := own.PrepareEntries([][]byte{people.Genesis.Entry()}, true)
@@ -37,5 +37,8 @@ func TestNoRuleOfALaterStateIsToldUnderTheVerdictsPosition(t *testing.T) {
 	}
 	if e := review(0, other); e.Why != Unreached {
 		t.Errorf("a rule that only the later state has shown gives %+v", e)
+	}
+	if e := review(2, other); e.Why != Unreached {
+		t.Errorf("a rule that only the state of a node that trails has shown gives %+v", e)
 	}
 }

@@ -8,9 +8,11 @@ The write was already refused there, by another rule, so no outcome was wrong.
 **Cause.** An entry node reviews a refusal against its own state, which is later than the one that the leader judged. It told the rule that it found there,
 in a reply that names the leader's position.
 
-**Fix.** A node that finds another rule in a later state says that the write was cut short, and the SDK sends it again. The reply has one position
+**Fix.** A node that finds another rule in another state says that the write was cut short, and the SDK sends it again. The reply has one position
 for all its writes, and a "not now" beside the refusal needs the leader's, so the position could not be moved instead.
 
-**Test.** `TestNoRuleOfALaterStateIsToldUnderTheVerdictsPosition`.
+The first fix covered only later states. A later run had one refusal from a node that trailed, with a rule that no longer held at the position.
+
+**Test.** `TestNoRuleOfAnotherStateIsToldUnderTheVerdictsPosition`.
 
 **Cost.** Those few refusals take a second round trip. A leader that names a false rule for a write that is truly refused can now keep it "not now" on a busy ledger, as it can any write.
