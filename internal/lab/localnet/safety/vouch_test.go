@@ -5,11 +5,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 )
 
@@ -148,11 +151,46 @@ func TestYoungVotersThatLoseTheirLogsResumeBesideALogThatHasAll(t *testing.T) {
 	}
 	r.save(c, "key", "saved")
 	followers := r.killFollowersFirst()
-	for _, name := range followers {
+	r.removeLogs(followers)
+	r.expectResumeOnlyWithTheThird(followers)
+}
+
+func (r *rig) removeLogs(nodes []string) {
+	r.t.Helper()
+	for _, name := range nodes {
 		logs, err := filepath.Glob(filepath.Join(r.DataDir(name), "ledger", "*.log"))
+		if len(logs) == 0 {
+			r.t.Fatalf("%s has no log (%v)", name, err)
+		}
 		for _, log := range logs {
-			r.check(err, os.Remove(log))
+			r.check(os.Remove(log))
 		}
 	}
-	r.expectResumeOnlyWithTheThird(followers)
+}
+
+func TestJoinersThatLoseTheirLogsResumeBesideALogThatHasAll(t *testing.T) {
+	r := &rig{Network: localnettest.Start(t, localnet.Options{Nodes: 3}), t: t}
+	joiners, change := []string{"n4", "n5", "n6"}, governance.NodeChange{Retire: r.Nodes()}
+	for i, name := range joiners {
+		admission, err := r.AddNode(name, fmt.Sprint("bank", i+1), "")
+		r.check(err, r.Start(name))
+		change.Add = append(change.Add, admission)
+	}
+	proposal, err := r.Pass(r.within(time.Minute), governance.Action{Nodes: change})
+	r.check(err, r.AwaitApplied(r.within(time.Minute), proposal), r.AwaitConfirmed(r.within(time.Minute), joiners...))
+	c := r.client("bank1") // Its profile names only the founders, so it must meet the joiners while those run.
+	r.save(c, "first", "saved")
+	r.check(r.Kill(change.Retire...))
+	r.save(c, "key", "saved")
+
+	leader, err := c.AwaitLeader(r.within(time.Minute))
+	r.check(err)
+	followers := slices.DeleteFunc(slices.Clone(joiners), func(name string) bool { return name == leader })
+	r.check(r.Kill(followers...), r.Kill(leader))
+	r.removeLogs(followers)
+	r.check(r.Start(joiners...))
+	r.save(c, "later", "saved")
+	if record, err := c.Record(r.within(time.Minute), linearizable, "key"); err != nil || string(record.Value) != "saved" {
+		t.Fatalf("the saved record reads as %+v (%v)", record, err)
+	}
 }

@@ -1,0 +1,88 @@
+# Are the fault tests of 0.4.0 as strict as those of 0.3.0?
+
+The reviewer is a model that wrote none of the changes. It read every change to an existing file of `internal/lab/faults`, `sim` and `localnet/safety` since 37537ab, and its authors' lists of
+other changed tests. Where reading left a doubt, it planted a bug or counted the faults that a run really struck. Runs had two cores of a machine whose load average was 20 to 70 on 32.
+
+No limit, rate, duration or seed of an existing test was changed. The tests that became weaker did so because the product changed under them. The repairs below are the reviewer's own, and nobody else has checked them yet.
+
+## Weaker, and restored
+
+| test | what had happened | how it was shown | now |
+|---|---|---|---|
+| Every fault scenario's reads, refusals and feeds | The SDK now has a second node confirm another member's node. So one node's wrong answer was corrected before it reached the record, though that node's own member would believe it. `rot` relied on an unchecked feed. | A planted bug let `n4` skip its read barrier. `each`, with 5 voters, 2 sessions and 15 s, passed at seeds 1 and 2. After the repair both broke `fresh-reads` 17 times. | The sessions, the observer, the offices' SDK clients and each founder's first writer take every node's word. One more session and the second writers use checked reads. |
+| `safety`, for a client that reaches all nodes | The same. | By reading. | It trusts them all. Three planted bugs of the read barrier were run, and are caught. |
+| `decay` | A first pack takes up to 3 s, and the first round came before that. The short form has only that round. | At seeds 1 to 3 it spoiled no page, and only one of two victims lost a file. 0.3.0 struck both kinds. | It waits for the packs, and fails if none comes. Six seeds each struck 3 pages and 2 files. |
+| The simulator | Its ledgers now begin at version 4 of `apply`. Only five stories and the test of the switch still played version 3, which every network runs until its members vote. | With version 3 forced, 322 tests passed. Of the 16 that failed, 12 need version 4, and 4 count on an election entry's size. So no bug was hidden. | Eleven files of stories about safety play both versions, and `TestSeedsAtVersion3` plays 150 seeds in each of six weathers. The stories about speed, links and clocks play only version 4. |
+| The simulator's `denial-holds` | If the answering node trailed, the leader's refusal went unchecked. | By reading. | The leader's claim is checked as before, and then what the node tells. |
+| `TestANodeOfTheLastReleaseIsSentNothingThatItCannotRead` | It ran at version 4, which 0.3.0 never sees, and did not look for the new fields of an election. | By reading. | It runs at version 3, and refuses those. |
+| `young-voter-without-log` | Wiped voters stood in for its joiners. | By reading. | `TestJoinersThatLoseTheirLogsResumeBesideALogThatHasAll` has real ones. |
+
+## As strict
+
+| change | why |
+|---|---|
+| The proxy drops a dial that was given up during a cut. | Such a dial holds only a TLS hello. Data that a dead sender left at a cut is still delivered late. A failure of the proxy voids a run, and does not pass it. |
+| `own-node` and `stranded` trust every node. | That is what a client of 0.3.0 did. `two-nodes` adds the checked case. |
+| `rot` flips bits in packs, their indexes and the counter's new file. | The same kinds of data are hit. A flip keeps the file's time, which is harder. |
+| `decay` wants the range back, and not the file's name. | A mended pack has another name. Every run still ends by reading each entry from each node. |
+| `failed-syncs` refuses `.draft` and `1.base`. | There is no index file. In one run, 20 stops came from a refused sync in the archive. |
+| `shared-damage` lets its last flip miss. | In one run all five voters still logged the loss, and four lost their states. |
+| Votes set `Unprotected` where the change needs it; `rise` begins at the genesis's version; the checker parses election entries. | No draw or step differs. The checker does not recount an election's votes; `audit` does, under `--office`. |
+| The simulator excuses a faulty voter, and drops `fresh-read` beside one. | Only new runs have such a voter. |
+| Half of the simulator's seeds know the members' clocks. | Both cases exist in the field, and the checks are the same. |
+| `divergentTail` has three writes; Bug02 finds its root entry last in the unit. | The set-up still asserts two logs of one size. Version 3 has its two writes again. |
+| Planted bugs have new patterns. | Each drops the same rule. They were read, and the simulator's were not run again. |
+| `TestSetsOfATailThatIsDroppedWaiveNothing` wants the old tail. | The new rule keeps that tail, and the commit must still be the genesis. |
+| The restored machine and the clone | They stay known issues for odd sets, with the same steps. The clone's links are now cut after the write, while the voter behind is stopped in both forms. |
+| `lying-voter` forges a signed vote. | A false size no longer makes a voter lie. It still shows at three voters. |
+| `TestEveryOrderOfAnUpgrade` begins at 0.3.0. | It has the same 80 orders and more checks. CI plays 4, where it played 9 over three releases. |
+| `TestNoLieIsReportedAsSaved` allows 15 requests, not 5. | Three fake nodes now take writes and lie, where one did. The result that it demands is the same. |
+
+## Narrower on purpose
+
+- `most-clocks-wrong` is plain only while members' clocks are known. Without them the voters cannot tell the case from an outage.
+- A majority that has lost its disks resumes only after an operator has vouched for a counter. The known issue now loses the counters too.
+- No disk of 0.1.0 is trusted, and a young empty archive on a volume is waited for. The tests of the opposite are gone.
+- Tests of running beside 0.1.0 or 0.2.0, and of going back to them, went with those features. The upgrade from them has no load, since it has a pause.
+- No test has a pack of over 4 GiB. A retired node whose ledger ends inside a pack that all voters lost cannot be checked.
+- A bulk issue takes a whole DCSA document under any visible name, and a plan lists an edited copy that has a plain name.
+
+## Scripts that can no longer set their case up
+
+Each bug's page under [bugs](../bugs/README.md) tells of its script. The scripts are not in this repository. The tests for the first eight rows were read beside their scripts; the others were matched by their bug's page or their author's list.
+
+| script | what stops it | the test that replaces it |
+|---|---|---|
+| sdk-session-not-in-profile | a title | `TestEveryReadBesideAFollowerThatLags`, `TestAWriteIsInTheProfilesSessionBeforeItsCallerHearsOfIt` |
+| record-successor-feed | a title | `TestEveryReadBesideAFollowerThatLags` |
+| sdk-void-document-live-unasked | a title | `TestAVoidDocumentStaysVoidWhoeverWouldHoldIt` |
+| sdk-reissue-repeat-refused | a title | `TestThePrintedCommandIssuesAVoidBillAgain` |
+| sdk-list-position | a title | `TestAListIsExactlyTheStateAtItsPosition`, which forces the race that the script waited for |
+| sdk-waits-on-flapping-follower | a title | `TestAStaleReadDoesNotWaitForAFollowerThatFlaps`, with fake nodes, and 0.6 s in place of 2 s |
+| rules-revoked-key-trades | a title | `TestAKeyThatTheRosterForgetsIsRevoked`, at every version |
+| rules-unshown-writer-key | a title | `TestAProposerCannotPutItsOwnKeyOnACard` |
+| growing-file-becomes-bill | a manifest | `TestHalfOfAnUploadBecomesNoBill`, `TestAFileThatChangesAfterItIsReadIsNotTaken` |
+| sdk-bulk-issues-copies | a manifest | `TestNoCopyOrByProductIsPlannedAsABill`, `TestAManifestRefusesBothOfTwoFilesWithOneNumberOrOneContent` |
+| sdk-bulk-later-takes-number | a manifest | `TestADocumentThatCannotBeReadKeepsItsNumber` |
+| sdk-bulk-line-ignores-file | a title | `TestALineThatIsADocumentAndNamesAnotherIsRefused` |
+| sdk-bulk-rerun-replaces-live-receipt | a title | `TestNoCommandLosesASalt` |
+| sdk-consignee-and-endorsee | a title | `TestTermsOfAnIssue` |
+| gate-sigterm-cuts-upload | a title | `TestGateway`, in "stop during an upload" |
+| receipts-on-a-share | a title | `TestAFolderThatCannotBeSyncedIsNoError`, `TestWhatIsTypedOrLeftLyingIsNotMisread`. **A share with no file modes has no test,** since that takes FUSE. |
+| ops-install-skips-founding | `--unprotected` | `TestAGenesisThatWasSavedInTheNodesFolderIsStillInstalled` |
+| ops-killed-first-start-stalls-upgrade | no going back | `TestNodesThatAllDieWhileTheyMigrateResume`, `TestEveryOrderOfAnUpgrade` |
+| ops-second-upgrade-distrusts-disk, ops-trial-copy-loses-writes | no going back | `TestBesideACounterOfTheFirstReleaseEveryEarlierStampIsInDoubt`, `TestEveryOrderOfAnUpgrade` |
+| audit-export-cannot-mend-gaps-file, -cannot-mend-hashes-of-lost-range, -disowns-only-copy, -stuck-after-wider-loss | packs | `TestNoDamageButToAnEntryCostsAnExportItsOnlyCopy`, `TestAnExportGivesUpOnlyTheLostEntryThatIsDamaged` |
+| audit-receipt-beside-gap-called-invalid | packs | `TestAReceiptBesideAGapIsValid` |
+| core-congested-without-waypoints | packs | `TestAFollowerThatNoCertificateReachesAsksForASnapshot` |
+| disk-lost-index-never-rebuilt | packs | `TestBug30LostIndexIsRebuiltWithoutPeers`, `TestEveryIndexAndArchiveDamagedInAnotherPlace`. **Neither has the script's 2 million entries.** |
+| disk-lost-state-after-accepted-loss | packs | `TestOneSoundStateRestoresTheOthersWithNoCommit` |
+| disk-power-cut-after-lost-history | packs; it failed to set up on 0.3.0 too | `TestAKillAfterAnAcceptedLossCostsNoRow`, and the scenario `shared-damage` |
+| disk-scrub-reads-the-cache, leads-retiree-safe-by-page-cache | packs | `TestTheScrubReadsPastTheCache`, `TestAHoleStaysUntilItsEntriesReadBack`, with a simulated cache |
+| leads-bad-page-destroys-all-rows | packs | `TestStatesDamagedInDifferentPagesMendEachOther` |
+| leads-clean-stop-drops-logged-entries | packs | `TestTheLogIsNotReleasedForADamagedArchive` |
+| leads-returned-range-lost-again, ops-retiree-safe-with-only-copy | packs | `TestARetiredNodeIsNeededWhileItAloneHoldsAnAcceptedLoss`, `TestNoNodeIsReadyWhileARangeIsOnItsWayBack` |
+| ops-fill-forgets-holes | packs | `TestAHoleOutlastsACrash`, `TestFillFindsDamageThatTheNodeHadNotMet` |
+| ops-fill-skips-entries-beside-gap | packs | `TestTheEntriesBesideAnExportsGapAreFilledIn` |
+
+Twelve more scripts that change nodes, run old releases or rotate a feed were run unchanged, and all hold.
