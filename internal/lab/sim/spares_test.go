@@ -89,10 +89,23 @@ func TestFollowersWithSlowDisksBecomeTheSpares(t *testing.T) {
 
 func TestFollowerWithClientsIsNoSpare(t *testing.T) {
 	storyWithSpares(t, func(s *stage) {
-		s.put(7, 1)
+		s.put(7, 0)
 		s.runFor(100 * ms)
 		s.expectSpares(6)
 		s.runFor(time.Second)
+		s.expectSpares(6, 7)
+	})
+}
+
+func TestRefusalsLeaveASpareOne(t *testing.T) {
+	storyWithSpares(t, func(s *stage) {
+		s.put(1, 0)
+		s.runFor(20 * ms)
+		for range 3 {
+			conflict := s.put(7, 0)
+			s.runFor(10 * ms)
+			s.expectTold(conflict, toldEarlier)
+		}
 		s.expectSpares(6, 7)
 	})
 }

@@ -81,13 +81,17 @@ func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
 	}
 }
 
-// Awaits tells the leader that a client of the named node waits for all that the log holds now to commit.
-func (c *Core) Awaits(name string) {
+// Awaits tells the leader that a client of the named node waits for all that the log holds now to commit. saves says
+// whether any of that is its own. A client that only waits for a denial leaves a spare one, since the SDK checks each
+// refusal at a second node, and a few refusals a second would leave no spares.
+func (c *Core) Awaits(name string, saves bool) {
 	if c.leading == nil {
 		return
 	}
-	if p := c.leading.byName[name]; p != nil {
+	if p := c.leading.byName[name]; p != nil && saves {
 		c.leading.await(p, c.log.Size(), true)
+	} else if p != nil {
+		p.awaited = max(p.awaited, c.log.Size())
 	}
 }
 

@@ -62,7 +62,7 @@ func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, f
 	if r.size == status.Sealed {
 		r.ticket = core.Read(now)
 	}
-	core.Awaits(from)
+	core.Awaits(from, r.size > r.Before)
 	j.waiting = append(j.waiting, r)
 	return r.size
 }
