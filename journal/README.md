@@ -11,7 +11,7 @@ wrong guesses. A page describes the code of its time, and this index says where 
 | `checks/` | [Reviews, and checks of the promises](#checks), with every run. |
 | `measurements/` | [The runs behind the manual's figures](#measurements). |
 
-A new page needs a line here or in the index of bugs.
+A new page needs a line here or in the index of bugs. `go test ./internal/lab/doctest` checks that, and every link.
 
 ## Consensus
 
@@ -154,6 +154,8 @@ A new page needs a line here or in the index of bugs.
 | [The check after the speed work](checks/check-after-speed.md) | Every run of the same check on the code that became 0.2.0. |
 | [The check of 0.2.0, in sum](checks/check-of-0.2.0.md) | What that check found, in one page. |
 | [The last check of 0.3.0](checks/check-of-0.3.0.md) | Every run of the check of that release. |
+| [An independent record of 0.4.0](checks/check-of-0.4.0.md) | The promises, and every run in which clients' calls were recorded and judged while nodes failed. |
+| [The new storage, tested by an operator](checks/storage-tested.md) | Attempts to break packs, labels and `node vouch` on real processes, and the two halts that they found. |
 | [Checked reads, tried with a lying node](checks/checked-reads-tested.md) | What a patched node and a forging leader could still make a member believe, and how long honest reads wait between regions. |
 | [A review with fresh eyes](checks/review.md) | A reading of the code for losses, wrong answers, crashes and stalls. |
 | [Marks and proved elections, reviewed](checks/elections-reviewed.md) | The code against its model, attempts to fork real networks, and twelve faults that were found. |

@@ -125,6 +125,7 @@ The log, the archive, the state, snapshots, and history that is lost.
 - [A node that had lost several index files did not rebuild them](storage/lost-index-never-rebuilt.md)
 - [A snapshot needed a commit, and the commit needed the nodes that waited for the snapshot](storage/lost-state-after-accepted-loss.md)
 - [A node that was mending its stores showed as down](storage/mending-node-shown-as-down.md)
+- [A merge that lacked room stopped every node](storage/merge-fills-the-disk.md)
 - [After a time on 0.2.0, the note of a missed file vouched for remnants that were not there](storage/note-outlives-its-remnants.md)
 - [A kill after a loss of history destroyed the ledger](storage/power-cut-after-lost-history.md)
 - [Two places let go of history before its replacement was sure](storage/records-past-a-lost-base.md)
@@ -163,6 +164,7 @@ Data folders, volumes, the platform counter, and whether a node may trust its di
 - [The cure for a full disk could stop the ledger for good](disks/full-disk-move-while-unit-restarts.md)
 - [An idle ledger called hung disks well](disks/idle-ledger-hides-hung-disk.md)
 - [`found install` exited 0 and founded no disk](disks/install-skips-founding.md)
+- [A label that was copied in with the packs stopped the next start](disks/label-copied-with-packs.md)
 - [Damage to the last frames of a majority's logs stopped writes](disks/last-frames-of-a-majority-damaged.md)
 - [A late volume was not waited for if its mount point was missing too](disks/late-volume-without-mount-point.md)
 - [A late volume behind a link was taken for an empty disk](disks/linked-volume-not-awaited.md)
@@ -239,6 +241,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [The refusal of a recalled copy was ignored](client/refusal-of-recalled-copy-ignored.md)
 - [A valid write was given up because an old repeat followed it](client/repeat-overtakes-new-write.md)
 - [The printed repeat saved another value](client/repeat-saves-other-value.md)
+- [A reviewed refusal named a position before what it cited](client/reviewed-refusal-names-early-position.md)
 - [A saved write that was sent again was called "not saved"](client/saved-repeat-called-not-saved.md)
 - [A program was answered from before what another had just shown it](client/session-not-in-profile.md)
 - [A session that two programs shared went backward](client/shared-session-goes-back.md)

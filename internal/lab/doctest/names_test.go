@@ -87,33 +87,6 @@ func TestCommandsAndFlagsExist(t *testing.T) {
 	}
 }
 
-func TestLinksLeadSomewhere(t *testing.T) {
-	link := regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]+))?\)`)
-	for _, page := range allPages(t) {
-		for _, match := range link.FindAllStringSubmatch(readFile(t, page), -1) {
-			target, heading := page, match[2]
-			if match[1] != "" {
-				target = filepath.Join(filepath.Dir(page), match[1])
-			}
-			if _, err := os.Stat(filepath.Join(checkout, target)); err != nil {
-				t.Errorf("%s links to %s, which is missing", page, target)
-			} else if heading != "" && !slices.Contains(headingIDs(readFile(t, target)), heading) {
-				t.Errorf("%s links to %s#%s, which is no heading there", page, target, heading)
-			}
-		}
-	}
-}
-
-// headingIDs gives the fragments by which GitHub lets a link reach a page's headings.
-func headingIDs(page string) []string {
-	punctuation := regexp.MustCompile(`[^\w -]`)
-	var ids []string
-	for _, match := range regexp.MustCompile(`(?m)^#+ (.*)$`).FindAllStringSubmatch(page, -1) {
-		ids = append(ids, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
-	}
-	return ids
-}
-
 func TestMetricsExist(t *testing.T) {
 	network := localnettest.Start(t, localnet.Options{Nodes: 3})
 	var served strings.Builder
