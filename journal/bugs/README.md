@@ -422,6 +422,7 @@ The tests themselves.
 - [Three fixes were tested only by seeds that could drift](lab/fixes-rested-on-seeds.md)
 - [`FuzzApply` failed once as its time ran out](lab/fuzz-fails-as-its-time-ends.md)
 - [The test of a leader's hung reads once met no read](lab/hung-reads-test-met-no-read.md)
+- [The test of unread key updates hung for a quarter of an hour](lab/key-update-test-hangs.md)
 - [A paused node was gone, with nothing in its log (not seen again)](lab/paused-node-gone.md)
 - [The lab's proxy ran out of descriptors during a long cut](lab/proxy-ran-out-of-descriptors.md)
 - [The race detector crashes in tests that use a fake clock](lab/race-detector-crashes-in-bubbles.md)

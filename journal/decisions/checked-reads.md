@@ -72,6 +72,20 @@ On 8 real voters beside 2,000 writes/s, the leader, three nodes, or the reader's
 Four longer runs of the fault suite kept every promise: `mixed` with the back office, on loopback and over 80 ms, `two-nodes`, and `go-betweens`. They had 8,400 refusals.
 A refusal at an untrusted entry node takes two commits, which shows between regions.
 
+## Refusals woke the spares
+
+With everything of this release in place, the peak cost 6% more CPU than under 0.3.0, and its p99 was a quarter higher. The setting is 12 voters on one machine of 32 threads at 25,000 writes/s, in three alternating runs of 60 s.
+
+| | CPU of all nodes, µs a write | p99, ms | beside 0.3.0's |
+|---|---|---|---|
+| at first | 591, 600, 596 | 16.5, 20.3, 19.5 | 565, 561, 557 µs; 15.7, 15.5, 16.1 ms |
+| with the merges of packs spread out, on a busier host | 589, 599, 595 | 39.6, 19.8, 20.2 | 594, 572, 555 µs; 23.7, 17.3, 14.7 ms |
+| with a refused write that leaves a spare one | 560, 546, 537 | 15.7, 14.5, 14.4 | 559, 533, 545 µs; 15.9, 13.1, 14.4 ms |
+
+We first blamed the merges of packs, and then the new rules of consensus. A profile put the merges at about 1% of the CPU, and the simulator showed no more work in the core. The clue was that a spare
+sent its peers four times as many bytes. That began with the commit that checks refusals: about 150 KB in 15 s before it, and 570 to 1,250 KB after. One write in 1,000 of the benchmark is refused, the SDK sends each of those through
+a second node, and a node at which any write waits was no spare for the next second. So 25 refusals a second kept all four spares signing and syncing. Now only a write that is saved has that effect.
+
 ## What went wrong
 
 - A read was put to two nodes whenever the entry node was being passed over, even if all were trusted. An old test that counts calls caught it.

@@ -79,6 +79,14 @@ func TestUnreadAnswersToKeyUpdatesAreBounded(t *testing.T) {
 	e := newEcho(t)
 	s, _ := e.connectSender()
 	_ = s.conn.(*net.TCPConn).SetReadBuffer(256 << 10)
+	// One large echo closes the client's window first. Thousands of tiny answers would overrun its buffer while the
+	// window is open, and Linux 6.18 then drops their acknowledgements too, so that neither side can send.
+	const piece = 128
+	_ = s.data(binary.BigEndian.AppendUint32(nil, maxFrame)...)
+	for range maxFrame / piece {
+		_ = s.data(make([]byte, piece)...)
+	}
+	await(e.taken.Load)
 	_ = s.data(binary.BigEndian.AppendUint32(nil, maxFrame)...)
 	for i := 0; s.updateKey(0) == nil && s.data(0) == nil; i++ {
 		if i == maxFrame/2 {
