@@ -30,6 +30,18 @@ func TestAWriteAtTheStartWaitsForOtherMembersToConnect(t *testing.T) {
 	})
 }
 
+// Such a write is "not now" until the ledger's own time has passed its deadline.
+func TestAWriteThatIsTooLateMakesTheLeapToo(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.startAllAhead(10 * time.Minute)
+		s.runFor(3 * time.Second)
+		leader := s.node(s.leader())
+		leader.AskRoot()
+		s.runFor(time.Second)
+		s.expect(leader.state.Time() > epoch.Add(10*time.Minute), "ledger time has crossed the gap")
+	})
+}
+
 func TestAJumpThatLastsMovesNoLedgerTimePastTheMembers(t *testing.T) {
 	story(t, 3, func(s *stage) {
 		s.membersTellTime = true

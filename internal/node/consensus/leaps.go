@@ -38,9 +38,10 @@ func (c *Core) wouldLeap() bool {
 func (c *Core) awaitsMembers() bool { return c.clock.now < hearMembersFor && c.wouldLeap() }
 
 // rootDate is the date for the leader's next root entry. That makes no leap in the node's first hour, so
-// that clocks can be set while no member is connected. A write that needs the leap makes it.
+// that clocks can be set while no member is connected. A write makes the leap, also one that a rule
+// turns down for a date that has passed, and that has asked for this root entry.
 func (c *Core) rootDate() entry.Time {
-	if c.clock.now < c.timing.JumpWait && c.wouldLeap() {
+	if c.clock.now < c.timing.JumpWait && !c.leading.rootAsked && c.wouldLeap() {
 		return c.log.Time()
 	}
 	return c.ledgerTime()
