@@ -86,3 +86,19 @@ Each bug's page under [bugs](../bugs/README.md) tells of its script. The scripts
 | ops-fill-skips-entries-beside-gap | packs | `TestTheEntriesBesideAnExportsGapAreFilledIn` |
 
 Twelve more scripts that change nodes, run old releases or rotate a feed were run unchanged, and all hold.
+
+## A second reading
+
+Another model, which wrote none of them, read the changes that this review made, and the last ones by others. It ran none of them.
+
+| change | verdict |
+|---|---|
+| The checks that no second node masks, the simulator under both versions, `decay`, and the real joiners | stricter |
+| The roots in the desk's test certificates, and the planted bug `read-size-only` | as strict |
+| `TestFollowerWithClientsIsNoSpare` makes a write that is saved | As strict for saved writes. That a refusal wakes a spare was dropped on purpose, and a new test checks the opposite. |
+| `TestUnreadAnswersToKeyUpdatesAreBounded` closes the client's window first | As strict. Its author saw it fail with the bound removed. |
+
+It also read the last fixes to the product, and found three faults. One is [fixed](../decisions/members-clocks.md). The other two were found by reading only, and have no test yet:
+
+- An entry node that reviews a refusal ignores the earlier writes of the same batch. "Refused" is still true, but it can name an older rule than the conflict that the leader found.
+- A client whose clock is over 10 minutes slow, and that reaches one untrusted node while its other dials hang, signs expired requests until those dials end after 3 s.

@@ -22,6 +22,8 @@ that from a power cut of 20 hours. The only other clocks in reach are those of t
   Nothing is judged by its date, and the next write moves time on.
 - **The first write.** We thought that this made a wait needless, since an election takes longer than a client's redial. On real nodes it did not: in one run of three, the first member's write
   came 0.4 s after the start, before the second member had connected. So a write that would leap also waits out the leader's first second. That takes up to 1 s from the 2 s, after an outage of over 5 minutes.
+- **A write that is too late.** A reviewer found that "nothing is judged by a root entry's date" was false. A refusal for a lapsed deadline is final only once the ledger's own time has passed it, and such a write asks for a root entry to
+  get there. That root entry now makes the leap.
 
 ## Limits
 
