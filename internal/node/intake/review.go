@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"slices"
+
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/state"
 )
@@ -27,7 +29,7 @@ func (b *Batch) Review(own *state.DryRun, request *entry.Request, index int, cla
 		found, err = own.Judge(request, index)
 	}
 	if e, denied := exceptionOf(claim.Write, found); denied && e.Final() {
-		if (e.Why != claim.Why || e.Rule != claim.Rule) && own.Size() != b.Verdict.Before {
+		if (e.Why != claim.Why || e.Rule != claim.Rule) && own.Size() != b.Verdict.met(claim.Write) {
 			return Exception{Write: claim.Write, Why: Unreached}
 		}
 		return e
@@ -36,4 +38,10 @@ func (b *Batch) Review(own *state.DryRun, request *entry.Request, index int, cla
 		return Exception{Write: claim.Write, Why: Unreached}
 	}
 	return Exception{Write: claim.Write, Why: Disputed}
+}
+
+// met returns the size of the log that a write of the batch met, with the entries of the writes before it.
+func (v *Verdict) met(write int) uint64 {
+	denied, _ := slices.BinarySearchFunc(v.Exceptions, write, func(e Exception, write int) int { return e.Write - write })
+	return v.Before + uint64(write-denied)
 }

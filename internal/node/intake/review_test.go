@@ -41,4 +41,17 @@ func TestNoRuleOfAnotherStateIsToldUnderTheVerdictsPosition(t *testing.T) {
 	if e := review(2, other); e.Why != Unreached {
 		t.Errorf("a rule that only the state of a node that trails has shown gives %+v", e)
 	}
+
+	// The leader judged a write after the entries of the writes before it in its batch.
+	conflict := Exception{Write: 1, Why: Earlier, Position: 1}
+	second := func(exceptions ...Exception) Exception {
+		b := &Batch{Verdict: Verdict{Before: 1, Exceptions: exceptions}}
+		return b.Review(view.DryRun(), request, 0, conflict)
+	}
+	if e := second(conflict); e.Why != Unreached {
+		t.Errorf("a conflict with an earlier write of the batch is replaced by %+v, from the state before that write", e)
+	}
+	if e := second(Exception{Why: NotNow}, conflict); e.Rule != found.Rule {
+		t.Errorf("behind a write that made no entry, the node tells %+v and not its own rule", e)
+	}
 }

@@ -13,6 +13,10 @@ for all its writes, and a "not now" beside the refusal needs the leader's, so th
 
 The first fix covered only later states. A later run had one refusal from a node that trailed, with a rule that no longer held at the position.
 
+The second fix compared the node's size with the size that the batch had met. A reader of the code saw that this leaves out the batch's own earlier writes.
+A node that stood exactly before the batch, and answered from an excerpt, replaced a true conflict with one of those writes by the rule of its older state.
+The node now compares its size with the size that this very write met.
+
 **Test.** `TestNoRuleOfAnotherStateIsToldUnderTheVerdictsPosition`.
 
 **Cost.** Those few refusals take a second round trip. A leader that names a false rule for a write that is truly refused can now keep it "not now" on a busy ledger, as it can any write.
