@@ -67,6 +67,7 @@ and exits 1 on a wrong one. What it writes stays in the ledger for good.`,
 	flags.DurationVar(&config.Duration, "duration", 10*time.Second, "how long to measure")
 	flags.DurationVar(&config.Warmup, "warmup", time.Second, "how long to run first, unmeasured; 0 starts from idle")
 	flags.IntVar(&config.Batch, "batch", 1, "writes per signature")
+	flags.BoolVar(&config.Shared, "shared", false, "let a member's calls share signatures, as the SDK does by default")
 	flags.IntVar(&config.Connections, "connections", 64, "connections to the entry nodes, over all members; each has at least one")
 	flags.Uint64Var(&config.Seed, "seed", 0, "fixes the choices and the schedule, but not the document numbers (default random)")
 	flags.BoolVar(&config.Reads, "reads", false, "send linearizable reads instead of writes")
@@ -78,7 +79,7 @@ and exits 1 on a wrong one. What it writes stays in the ledger for good.`,
 	flags.DurationVar(&config.Departures, "departures", 0, "issue 2,000 to 10,000 bills at once this often, on top, reported apart")
 	flags.BoolVar(&timeline, "timeline", false, "report each second too")
 	flags.StringVar(&gatewayURL, "gateway", "", "compare the SDK with the gateway at this `URL`, which is that of the one --member, a shipper")
-	for _, other := range []string{"dir", "batch", "connections", "reads", "node", "bills", "live", "large", "flood", "departures", "timeline"} {
+	for _, other := range []string{"dir", "batch", "shared", "connections", "reads", "node", "bills", "live", "large", "flood", "departures", "timeline"} {
 		cmd.MarkFlagsMutuallyExclusive("gateway", other)
 	}
 	return cmd

@@ -23,8 +23,9 @@ func describeBench(w io.Writer, report *bench.Report, reads bool) {
 	if reads {
 		item, done = "read", "answered"
 	}
-	fmt.Fprintf(w, "Offered %.0f %ss/s for %g s after a warm-up of %g s; batch %d, %d connections, %d live bills, seed %d.\n\n",
-		report.Offered, item, report.Seconds, report.Warmup, report.Batch, report.Connections, report.LiveBills, report.Seed)
+	fmt.Fprintf(w, "Offered %.0f %ss/s for %g s after a warm-up of %g s; batch %d%s, %d connections, %d live bills, seed %d.\n\n",
+		report.Offered, item, report.Seconds, report.Warmup, report.Batch, onlyIf(report.Shared, " with shared signatures"),
+		report.Connections, report.LiveBills, report.Seed)
 	writeResults(w, done, []string{item + "s", "flood", "departures"}, report.Result, report.Flood, report.Departures)
 	fmt.Fprintf(w, "\nThe waits include the generator's own lateness, p99 %.2f ms.", report.LateP99)
 	if report.Refused > 0 {

@@ -27,6 +27,7 @@ type Config struct {
 	Duration    time.Duration
 	Timeout     time.Duration // for each write or read
 	Batch       int           // writes per signature
+	Shared      bool          // the clients have the SDK's default MaxBatch, so Batch is only the writes per call
 	Connections int           // to one node, over all members
 	Seed        uint64
 
@@ -49,6 +50,7 @@ type Config struct {
 type Report struct {
 	*load.Result
 	Batch       int    `json:"batch"`
+	Shared      bool   `json:"shared"`
 	Connections int    `json:"connections"`
 	Seed        uint64 `json:"seed"`
 	LiveBills   uint64 `json:"live_bills"`
@@ -136,7 +138,7 @@ func (s *session) newGenerator(index uint64) *workload.Generator {
 }
 
 func (s *session) run(plan load.Plan) *Report {
-	report := &Report{Batch: s.Batch, Connections: max(s.Connections, len(s.clients)), Seed: s.Seed, LiveBills: s.Live}
+	report := &Report{Batch: s.Batch, Shared: s.Shared, Connections: max(s.Connections, len(s.clients)), Seed: s.Seed, LiveBills: s.Live}
 	before := s.usage()
 	if s.Started != nil {
 		s.Started()

@@ -25,6 +25,7 @@ func TestEveryKindOfLoadIsAnsweredRightly(t *testing.T) {
 	}{
 		{"single", func(*bench.Config) {}},
 		{"batched, over earlier bills", func(c *bench.Config) { c.Batch, c.Bills = 10, 8000 }},
+		{"shared", func(c *bench.Config) { c.Shared = true }},
 		{"reads", func(c *bench.Config) { c.Reads = true }},
 		{"side loads", func(c *bench.Config) { c.LargeShare, c.Flood, c.Departures = 0.01, 1000, 500*time.Millisecond }},
 	} {

@@ -37,9 +37,13 @@ func (s *session) connect() error {
 			return fmt.Errorf("besides the member that floods, %w", err)
 		}
 	}
+	batch := s.Batch
+	if s.Shared {
+		batch = 0 // the SDK's default
+	}
 	for i, name := range s.cast.Names {
 		count := len(s.cast.Names)
-		main, err := s.open(folders[name], (s.Connections+count-1-i)/count, s.Batch)
+		main, err := s.open(folders[name], (s.Connections+count-1-i)/count, batch)
 		if err != nil {
 			return err
 		}
