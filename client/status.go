@@ -82,7 +82,7 @@ func (c *Client) status(ctx context.Context, patient bool) (*Status, error) {
 		})
 		if current || surveys == maxSurveys || ctx.Err() != nil {
 			status.countSigners()
-			status.judgeProtection()
+			status.judgeProtection(c.verifier.trust.Load().Lineage())
 			return status, nil
 		}
 	}
