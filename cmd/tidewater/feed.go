@@ -29,7 +29,8 @@ With --json the output is {"events": [...], "next": N}, and with --follow too it
 --cursor moves on only past events that are known to be handled: those that --exec has taken with success,
 or that are stored in a file or shown on a terminal. Nothing tells what the reader of a pipe has handled,
 so that reader moves the cursor itself, with 'tidewater feed done'. A crash can repeat events, but loses none.
-If the file is renamed or removed, as by a log rotation, the feed exits 3 and leaves the cursor: start it again.`,
+If the file is renamed or removed, as by a log rotation, the feed exits 3 and leaves the cursor: start it again.
+If it is emptied, as by logrotate's copytruncate, all the events that it held come again.`,
 		Example: "  tidewater feed --as net/members/bank1 --follow --cursor bank1.cursor --exec ./post-events",
 		Args:    cobra.NoArgs,
 	}
@@ -98,20 +99,27 @@ func readFeed(ctx context.Context, reader *feed.Reader, follow bool) error {
 // printFeed prints events as they come. Its JSON is whole even if it fails on the way.
 func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, cursor string) error {
 	out, printed, asList := bufio.NewWriter(os.Stdout), 0, a.json && !follow
-	settle := feed.Settler(os.Stdout)
-	if reader.KeepCursor = settle == nil || asList; settle == nil && cursor != "" {
+	var output *feed.Output // nil unless what is printed moves a cursor
+	if cursor != "" && feed.CanSettle(os.Stdout) {
+		var err error
+		if output, err = reader.Output(os.Stdout, func(emptied error) { progress("Note: %v.", emptied) }); err != nil {
+			return exitError{exitNotNow, err}
+		}
+		out.Reset(output)
+	} else if cursor != "" {
 		progress("The output is a pipe or has no name, so the cursor moves only when its reader runs: tidewater feed done POSITION --cursor %s", shellQuote(cursor))
 	}
+	reader.KeepCursor = output == nil || asList
 	reader.Handle = func(_ context.Context, events []client.Event) error {
 		for _, event := range events {
 			fmt.Fprint(out, onlyIf(asList && printed > 0, ","))
 			writeEvent(out, event, a.json)
 			printed++
 		}
-		if err := out.Flush(); err != nil || reader.KeepCursor || cursor == "" {
+		if err := out.Flush(); err != nil || reader.KeepCursor {
 			return err
 		}
-		return settle()
+		return output.Settle()
 	}
 	a.printed = true
 	fmt.Fprint(out, onlyIf(endsInMidLine(os.Stdout), "\n"), onlyIf(asList, `{"events":[`))
@@ -122,8 +130,8 @@ func (a *app) printFeed(ctx context.Context, reader *feed.Reader, follow bool, c
 		progress("%d listed. To go on from here, use --from %d", printed, reader.Next())
 	}
 	endErr := out.Flush()
-	if endErr == nil && asList && settle != nil && cursor != "" { // no reader can parse the list before it has its end
-		if endErr = settle(); endErr == nil {
+	if endErr == nil && asList && output != nil { // no reader can parse the list before it has its end
+		if endErr = output.Settle(); endErr == nil {
 			endErr = reader.StoreCursor()
 		}
 	}

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -74,8 +72,9 @@ func TestEveryReceiptThatWasWrittenToAPathIsKept(t *testing.T) {
 func TestAFeedStopsOnceItsFileIsRotated(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t)
-	for i, rotate := range []func(path string) error{os.Remove, func(path string) error { return os.Rename(path, path+".1") }} {
-		d.write("events", "")
+	rename, empty := func(path string) error { return os.Rename(path, path+".1") }, func(path string) error { return os.Truncate(path, 0) }
+	for i, rotate := range []func(path string) error{os.Remove, rename, empty} {
+		d.shell("bank1", "rm -f events; touch events", 0)
 		feed := d.command("bank1", "exec tidewater feed --follow --cursor cursor >>events 2>said")
 		if err := feed.Start(); err != nil {
 			t.Fatal(err)
@@ -89,7 +88,7 @@ func TestAFeedStopsOnceItsFileIsRotated(t *testing.T) {
 		}
 		d.script(fmt.Sprintf("bank1 0 record put after-%d v", i))
 		stuck := time.AfterFunc(30*time.Second, func() { _ = feed.Process.Kill() })
-		if err := feed.Wait(); !stuck.Stop() || feed.ProcessState.ExitCode() != 3 || !strings.Contains(d.read("said"), "rotation") {
+		if err := feed.Wait(); !stuck.Stop() || feed.ProcessState.ExitCode() != 3 || !strings.Contains(d.read("said"), []string{"rotation", "rotation", "copytruncate"}[i]) {
 			t.Fatalf("the feed ended with %v, and said %q", err, d.read("said"))
 		}
 		d.shell("bank1", "tidewater feed --cursor cursor >events; cat events", 0, fmt.Sprint("after-", i))
@@ -102,12 +101,13 @@ func TestAFeedWhoseFileIsCopiedAndTruncated(t *testing.T) {
 	d := newDesk(t)
 	const feed = "tidewater feed --cursor cursor >>events; "
 	d.shell("bank1", "set -e; "+feed+"cp events events.1; tidewater record put between v; "+feed+"grep between events", 0)
-	known.Bug(t, "feed-file-truncated", func() error {
-		if kept := d.shell("bank1", ": >events; "+feed+"cat events.1 events", 0); !strings.Contains(kept, "between") {
-			return errors.New("the cursor is past an event that is in no file")
+	d.shell("bank1", ": >events; "+feed+"cat events.1 events", 0, "between")
+	d.shell("bank1", "seq 1000 >events; "+feed+"cat events", 0, "between") // another program has written there since
+	for _, harmless := range []string{feed + "tail -n +1002 events", "rm events; " + feed + "cat events", "tidewater feed --cursor cursor >events; cat events"} {
+		if again := d.shell("bank1", "tidewater record put more v; "+harmless, 0, "more"); strings.Contains(again, "between") {
+			t.Errorf("%s repeats events: %s", harmless, again)
 		}
-		return nil
-	})
+	}
 }
 
 func TestAKeyThatIsGivenAsACursorIsNotShown(t *testing.T) {

@@ -29,3 +29,17 @@ The second stays open as `feed-file-truncated`. A feed that is running could see
 and again at each later rotation, so the files would grow without bound. A feed that runs from a timer cannot even see it. The events stay on the ledger.
 
 In one more run the rotation removed the file before the feed had first looked at it. The feed took it for a file with no name, said so, and left its cursor, so nothing was lost. But it wrote on into that file until it was stopped.
+
+## The emptied file, fixed
+
+The judgement above, that a feed on a timer cannot see the truncation, was wrong. It could not because nothing recorded what it had written.
+The feed now keeps the identity of its file, the first bytes that it wrote there and their position, beside the cursor. That is one write for each file, and none for each event.
+
+| option | why not, or why |
+|---|---|
+| Stop until the user names the last position in the copy. | It breaks every script that reads the file and then empties it, though such a script loses nothing. |
+| Repeat only what the file held apart from earlier repeats. | The files would stay bounded, but a feed on a timer can write those repeats between the next copy and its truncation. |
+| Note the position in an extended attribute of the file. | Shares and some file systems have none, and the loss would then be silent again. |
+| Repeat all that the file held, and say why. | Chosen. Readers must skip repeats already. The files do grow until the user rotates by renaming, which costs time and no event. |
+
+The inode alone would not do as an identity, because ext4 gives a removed file's inode to the next new file. So the time of birth is part of it.
