@@ -39,6 +39,9 @@ var inputs = []input{
 		request.Signature[0]++
 		return request
 	}},
+	{kind: protocol.KindOldWrite, name: "conflicts with small entries", body: func(f *flooder, random *rand.Rand) protocol.Body {
+		return f.request(entry.MaxWrites, func(int) entry.Write { return create(smallKey(random.IntN(f.records)), []byte("x")) })
+	}},
 	{kind: protocol.KindGet, name: "most keys", body: func(f *flooder, random *rand.Rand) protocol.Body {
 		return get(true, 0, protocol.MaxKeys, func() string { return smallKey(random.IntN(2 * f.records)) })
 	}},

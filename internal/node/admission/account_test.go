@@ -10,7 +10,7 @@ func (l *leader) work(span time.Duration, costs map[string]time.Duration) (got m
 	got = map[string]time.Duration{}
 	for end := l.clock + span; l.clock < end; l.clock += 100 * time.Microsecond {
 		for member := range costs {
-			for line := l.lines[member]; line == nil || line.waitingWeight < 100; line = l.lines[member] {
+			for line := l.lines[Line{Member: member}]; line == nil || line.waitingWeight < 100; line = l.lines[Line{Member: member}] {
 				l.Offer(member, 1, member)
 			}
 		}

@@ -77,11 +77,27 @@ func (f *fifo[T]) pop() *Ticket[T] {
 	return t
 }
 
+// Line names the place where a batch waits.
+type Line struct {
+	Member string
+	Old    bool // it is for writes out of a client's backlog
+}
+
 type line[T any] struct {
+	old                  bool
+	class                *class[T]
+	account              *account // its member's
 	waiting              fifo[T]
 	waitingWeight, taken int
+	servedAt             time.Duration // or when it began to wait, if that is later
 	unapplied            atomic.Int64
-	account              account
+}
+
+// class is what the pipeline holds of new writes, or of old ones.
+type class[T any] struct {
+	taken     fifo[T]
+	weight    int // of taken
+	unapplied atomic.Int64
 }
 
 // Queue is safe for concurrent use. Applied and Moved take no lock: their caller runs the replica, and
@@ -94,44 +110,50 @@ type Queue[T any] struct {
 	term, commit atomic.Uint64
 	reach        atomic.Int64
 	// room is the weight that the links take beyond what has been applied. All lines' unapplied counts against it.
-	room, unapplied atomic.Int64
+	room atomic.Int64
 
-	mu          sync.Mutex
-	lines       map[string]*line[T]
-	active      []*line[T] // those with a batch waiting
-	taken       fifo[T]
-	takenWeight int
-	narrow      bool // the links have no room
-	closed      bool
+	mu         sync.Mutex
+	lines      map[Line]*line[T]
+	active     []*line[T] // those with a batch waiting
+	fresh, old class[T]
+	narrow     bool // the links have no room
+	closed     bool
 }
 
 // NewQueue returns an empty queue that reads the time from now.
 func NewQueue[T any](now func() time.Duration) *Queue[T] {
-	q := &Queue[T]{now: now, changed: wake.New(), lines: map[string]*line[T]{}}
+	q := &Queue[T]{now: now, changed: wake.New(), lines: map[Line]*line[T]{}}
 	q.room.Store(maxTaken)
 	return q
 }
 
 // Offer puts a batch in a line, or reports false if that is too long.
-func (q *Queue[T]) Offer(name string, weight int, batch T) bool {
+func (q *Queue[T]) Offer(name Line, weight int, batch T) bool {
 	t := &Ticket[T]{Batch: batch, weight: weight, since: q.now()}
 	defer q.changed.Raise()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if t.line = q.lines[name]; t.line == nil {
-		t.line = new(line[T])
-		q.lines[strings.Clone(name)] = t.line // it may lie in a large frame
-	}
-	l := t.line
+	l := q.lineOf(name)
+	t.line = l
 	if l.waitingWeight > maxWaiting {
 		return false
 	}
 	if l.waiting.first == nil {
-		q.active = append(q.active, l)
+		q.active, l.servedAt = append(q.active, l), t.since
 	}
 	l.waiting.push(t)
 	l.waitingWeight += weight
 	return true
+}
+
+func (q *Queue[T]) lineOf(name Line) *line[T] {
+	if l := q.lines[name]; l != nil {
+		return l
+	}
+	member, shared := strings.Clone(name.Member), new(account) // the name may lie in a large frame
+	q.lines[Line{member, false}] = &line[T]{class: &q.fresh, account: shared}
+	q.lines[Line{member, true}] = &line[T]{class: &q.old, account: shared, old: true}
+	return q.lines[name]
 }
 
 // Take waits for a batch that may enter the pipeline, and returns it with as many more as are ready, up to
@@ -151,7 +173,9 @@ func (q *Queue[T]) take(weight int) (tickets []*Ticket[T], closed bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.held.Store(len(q.active) > 0) // before it looks, so that no change goes unnoticed
-	q.dropCommitted()
+	term, commit := q.term.Load(), q.commit.Load()
+	q.fresh.dropCommitted(term, commit)
+	q.old.dropCommitted(term, commit)
 	for weight > 0 && !q.closed {
 		l := q.next(now)
 		if l == nil {
@@ -168,45 +192,56 @@ func (q *Queue[T]) take(weight int) (tickets []*Ticket[T], closed bool) {
 }
 
 // dropCommitted forgets the batches that have committed, or were applied in a term that is over.
-func (q *Queue[T]) dropCommitted() {
-	term, commit := q.term.Load(), q.commit.Load()
-	for t := q.taken.first; t != nil; t = q.taken.first {
+func (c *class[T]) dropCommitted(term, commit uint64) {
+	for t := c.taken.first; t != nil; t = c.taken.first {
 		if end := t.end.Load(); end == 0 || end > commit+1 && t.term == term {
 			return
 		}
-		q.taken.pop()
-		t.line.taken, q.takenWeight = t.line.taken-t.weight, q.takenWeight-t.weight
+		c.taken.pop()
+		t.line.taken, c.weight = t.line.taken-t.weight, c.weight-t.weight
 	}
 }
 
-// next picks the line with the least in the pipeline, among those that may go.
+// next picks the line with the least in the pipeline, among those that may go. Old writes come last.
 func (q *Queue[T]) next(now time.Duration) (best *line[T]) {
 	shared := 0.0
-	if q.taken.first != nil {
-		shared = drainPerSecond*time.Duration(q.reach.Load()).Seconds() + peakPerSecond*(now-q.taken.first.since).Seconds()
+	if first := q.fresh.taken.first; first != nil {
+		shared = drainPerSecond*time.Duration(q.reach.Load()).Seconds() + peakPerSecond*(now-first.since).Seconds()
 	}
-	q.narrow = q.unapplied.Load() >= q.room.Load()
+	q.narrow = q.unapplied() >= q.room.Load()
+	roomForOld := q.hasRoomForOld(now)
 	for _, l := range q.active {
-		if q.overdue(l.waiting.first, now) {
-			return l
+		room := roomForOld
+		if !l.old {
+			room = l.taken < q.shareOf(l) || float64(q.fresh.weight) < shared
 		}
-		room := !q.narrow && q.takenWeight < maxTaken && (l.taken < q.shareOf(l) || float64(q.takenWeight) < shared)
-		if room && l.unapplied.Load() < maxUnapplied && l.account.debt(now) <= holdDebt && (best == nil || l.taken < best.taken) {
+		room = room && !q.narrow && l.class.weight < maxTaken && l.unapplied.Load() < maxUnapplied && l.account.debt(now) <= holdDebt
+		if (room || q.overdue(l.waiting.first, now)) && (best == nil || q.rank(l, now) < q.rank(best, now)) {
 			best = l
 		}
 	}
 	return best
 }
 
+// rank orders the lines that may go, the lowest first.
+func (q *Queue[T]) rank(l *line[T], now time.Duration) (rank int) {
+	if !q.overdue(l.waiting.first, now) {
+		rank = 1 + l.taken
+	}
+	return rank + l.handicap(now)
+}
+
+func (q *Queue[T]) unapplied() int64 { return q.fresh.unapplied.Load() + q.old.unapplied.Load() }
+
 func (q *Queue[T]) shareOf(l *line[T]) int {
-	if others := q.takenWeight - l.taken; others > 0 {
+	if others := q.fresh.weight - l.taken; others > 0 {
 		return min(max(floodShare, 2*others), maxShare)
 	}
 	return ownShare
 }
 
 func (q *Queue[T]) overdue(t *Ticket[T], now time.Duration) bool {
-	return now-t.since > maxWaitingTime || now-t.since > maxNarrowTime && q.narrow
+	return now-t.since > maxWaitingTime || now-t.since > maxNarrowTime && q.narrow && !t.line.old
 }
 
 func (q *Queue[T]) takeFrom(l *line[T], now time.Duration) *Ticket[T] {
@@ -216,10 +251,10 @@ func (q *Queue[T]) takeFrom(l *line[T], now time.Duration) *Ticket[T] {
 		q.active = slices.DeleteFunc(q.active, func(other *line[T]) bool { return other == l })
 	}
 	l.unapplied.Add(int64(t.weight))
-	q.unapplied.Add(int64(t.weight))
+	l.class.unapplied.Add(int64(t.weight))
 	if t.Overdue, t.since = overdue, now; !t.Overdue {
-		l.taken, q.takenWeight = l.taken+t.weight, q.takenWeight+t.weight
-		q.taken.push(t)
+		l.taken, l.class.weight, l.servedAt = l.taken+t.weight, l.class.weight+t.weight, now
+		l.class.taken.push(t)
 	}
 	return t
 }
@@ -232,7 +267,7 @@ func (q *Queue[T]) Applied(t *Ticket[T], size uint64) {
 	if size > 0 && q.room.Load() < maxTaken { // many more may be applied before Allow says so
 		q.room.Add(-int64(t.weight))
 	}
-	q.unapplied.Add(-int64(t.weight))
+	t.line.class.unapplied.Add(-int64(t.weight))
 	if left := t.line.unapplied.Add(-int64(t.weight)); size == 0 || left < maxUnapplied && left+int64(t.weight) >= maxUnapplied {
 		q.changed.Raise()
 	}
@@ -251,7 +286,7 @@ func (q *Queue[T]) Moved(term, commit uint64, reach time.Duration) {
 // Allow gives the bytes of entries that the links to a majority take just now. Call it after each step of the replica.
 func (q *Queue[T]) Allow(bytes int) {
 	room := int64(min(bytes/bytesPerWeight, maxTaken))
-	if q.room.Store(room); room < maxTaken && q.unapplied.Load() < room && q.held.Load() {
+	if q.room.Store(room); room < maxTaken && q.unapplied() < room && q.held.Load() {
 		q.changed.Raise()
 	}
 }

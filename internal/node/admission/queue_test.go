@@ -20,6 +20,10 @@ func newLeader() *leader {
 	return l
 }
 
+func (l *leader) Offer(member string, weight int, batch string) bool {
+	return l.Queue.Offer(Line{Member: member}, weight, batch)
+}
+
 func (l *leader) flood(member string) {
 	for l.Offer(member, 64, member) {
 	}
@@ -118,7 +122,7 @@ func TestNoTakerSleepsThroughRoom(t *testing.T) {
 	q.Moved(1, 0, 0)
 	const batches = 1000
 	for i := range batches {
-		q.Offer("bank1", 64, i)
+		q.Offer(Line{Member: "bank1"}, 64, i)
 	}
 	taken := make(chan *Ticket[int], batches)
 	var takers sync.WaitGroup

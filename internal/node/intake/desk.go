@@ -23,7 +23,7 @@ const (
 	maxSendBytes = 256 << 10
 )
 
-// Batch is requests that one client has sent together. Its owner sets Line, Writes, Requests and Owner.
+// Batch is requests that one client has sent together. Its owner sets Line, Old, Writes, Requests and Owner.
 type Batch struct {
 	Forward
 	Owner Owner
@@ -56,14 +56,14 @@ type Desk struct {
 	rootAt func(size uint64) (merkle.Hash, error)
 	lastID uint64
 
-	lines   []*line // in the order of their first batch, so that a seed replays exactly
-	byName  map[string]*line
-	next    int // the line that sends first
-	held    int
-	waiting int // batches, in all lines
-	sweepAt time.Duration
-	flying  map[uint64]*Batch
-	judged  fifo // by the order of their root entries
+	lines         []*line // in the order of their first batch, so that a seed replays exactly
+	byName        map[lineName]*line
+	next, nextOld int // the lines that have sent last
+	held          int
+	waiting       int // batches, in all lines
+	sweepAt       time.Duration
+	flying        map[uint64]*Batch
+	judged        fifo // by the order of their root entries
 	// excerpts are those that have come since the last Ready.
 	excerpts []*Excerpt
 
@@ -71,6 +71,7 @@ type Desk struct {
 	term     uint64
 	leader   string
 	chosenAt time.Duration // when that changed, or last had been lost
+	trip     time.Duration // to that node and back
 	ledAt    time.Duration // when the node last knew a leader
 
 	// Since when it has had writes for the leader and no verdict, if it has, and how far commit has moved meanwhile.
@@ -95,17 +96,22 @@ type Effects struct {
 // NewDesk returns a Desk for one start of a node, whose ledger has the given roots. Its ids go on from
 // firstID, which must be random, since verdicts for an earlier start may still be on their way.
 func NewDesk(firstID uint64, rootAt func(size uint64) (merkle.Hash, error)) *Desk {
-	return &Desk{rootAt: rootAt, lastID: firstID, byName: map[string]*line{}, flying: map[uint64]*Batch{}}
+	return &Desk{rootAt: rootAt, lastID: firstID, byName: map[lineName]*line{}, flying: map[uint64]*Batch{}}
 }
 
 // Offer takes a batch, or reports false if its line has too much waiting.
 func (d *Desk) Offer(now time.Duration, b *Batch) bool {
-	l := d.byName[b.Line]
+	name := lineName{b.Line, b.Old}
+	l := d.byName[name]
 	if l == nil {
-		l = new(line)
-		d.lines, d.byName[b.Line] = append(d.lines, l), l
+		l = &line{old: b.Old}
+		d.lines, d.byName[name] = append(d.lines, l), l
 	}
-	if l.held >= few && l.held > maxHeld-d.held {
+	free := maxHeld - d.held
+	if l.old {
+		free /= 4
+	}
+	if l.held >= few && l.held > free {
 		return false
 	}
 	if !l.waiting.empty() && (l.waitingWeight > maxWaiting || now-max(l.waiting.first().batch.since, d.chosenAt) > maxWaitingTime) {
@@ -141,6 +147,7 @@ func (d *Desk) Hear(now time.Duration, m *Message) {
 			d.judged.push(b)
 			d.judged.sortLast()
 			d.owedAt = 0
+			b.line.judged(b.weight, now-b.since, d.trip)
 		} else {
 			b.line.pausedUntil, b.crowded = now+retryAfter, b.Verdict.Fate == Busy
 			d.requeue(now, b)
@@ -163,7 +170,7 @@ func (d *Desk) recall(now time.Duration) {
 				d.giveUpCopy(now, p.batch)
 			}
 		}
-		l.pausedUntil = 0
+		l.pausedUntil, l.grown = 0, 0
 	}
 	d.chosenAt = now
 }
@@ -221,7 +228,9 @@ func (d *Desk) Ready(now time.Duration, status *replica.Status, room int) Effect
 		}
 	}
 	if status.Chosen != "" {
-		d.forward(now, status.ChosenTrip, room)
+		d.trip = status.ChosenTrip
+		sent := d.forward(now, false, room, 0)
+		d.forward(now, true, room, sent)
 	}
 	if d.waiting > 0 {
 		d.sweepAt = now
@@ -322,16 +331,20 @@ func (d *Desk) finish(b *Batch, fate Fate) {
 	d.effects.Finished = append(d.effects.Finished, b)
 }
 
-// forward sends a batch of each line in turn, so that on a narrow link none crowds out another.
-func (d *Desk) forward(now, trip time.Duration, room int) {
-	e, sent := &d.effects, 0
+// forward sends a batch of each new line in turn, or of each old one, so that on a narrow link none crowds out another.
+// It adds their bytes to sent.
+func (d *Desk) forward(now time.Duration, old bool, room, sent int) int {
+	e, next := &d.effects, &d.next
+	if old {
+		next = &d.nextOld
+	}
 	for idle := 0; d.waiting > 0 && idle < len(d.lines) && sent < room; {
 		if e.More = sent >= maxSendBytes || len(e.Send) == maxItems; e.More {
-			return
+			break
 		}
-		d.next = (d.next + 1) % len(d.lines)
-		l := d.lines[d.next]
-		if idle++; !l.mayFly(now, trip) {
+		*next = (*next + 1) % len(d.lines)
+		l := d.lines[*next]
+		if idle++; l.old != old || !l.mayFly(now, d.trip) {
 			continue
 		}
 		b := d.dequeue(l)
@@ -345,4 +358,5 @@ func (d *Desk) forward(now, trip time.Duration, room int) {
 		l.flying.push(b)
 		e.Send, e.Left, sent = append(e.Send, b.Forward), append(e.Left, b), sent+b.bytes()
 	}
+	return sent
 }

@@ -17,18 +17,30 @@ const (
 	// member's writes. More would only lengthen it, so the rest wait here, and then with the client.
 	lateVerdict = 50 * time.Millisecond
 
+	// Old writes are meant to wait at the leader. Their window begins at leastWindow, grows while their verdicts
+	// are less late than this, and shrinks while they are later.
+	lateOldVerdict = 250 * time.Millisecond
+
 	// Past any of these, a member's new batch is turned away.
 	maxWaiting     = 16 << 10
 	maxWaitingTime = 300 * time.Millisecond
 	// maxHeld is for all lines together. Each may hold as much as is still free, so a few cannot take it all.
+	// A line of old writes may hold a quarter of that.
 	maxHeld = 192 << 10
 )
 
 // MaxBatches is more than a Desk ever holds.
 const MaxBatches = 256 << 10
 
-// line is one member's batches at a Desk.
+type lineName struct {
+	member string
+	old    bool
+}
+
+// line is one member's new batches at a Desk, or its old ones.
 type line struct {
+	old                         bool
+	grown                       int  // by how much the window for old writes is over leastWindow
 	waiting, flying             fifo // flying also has those that have landed behind one that has not
 	waitingWeight, flyingWeight int
 	held                        int // from Offer to Done
@@ -43,8 +55,22 @@ func (l *line) mayFly(now, trip time.Duration) bool {
 	if l.flyingWeight < few {
 		return true
 	}
-	window := leastWindow + int(windowPerSecond*trip.Seconds())
-	return l.flyingWeight < window && now-l.flying.first().batch.since < trip+lateVerdict
+	if l.old {
+		return l.flyingWeight < leastWindow+l.grown
+	}
+	return l.flyingWeight < leastWindow+filling(trip) && now-l.flying.first().batch.since < trip+lateVerdict
+}
+
+// filling returns the weight that fills a round trip.
+func filling(trip time.Duration) int { return int(windowPerSecond * trip.Seconds()) }
+
+// judged fits the window for old writes to the time that a batch's verdict has taken.
+func (l *line) judged(weight int, took, trip time.Duration) {
+	if took < trip+lateOldVerdict {
+		l.grown = min(l.grown+2*weight, filling(trip))
+	} else {
+		l.grown = max(min(l.grown, l.flyingWeight-leastWindow)-weight/2, 0)
+	}
 }
 
 // dropLanded keeps the oldest batch in flight at the front.

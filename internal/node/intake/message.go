@@ -8,6 +8,7 @@ package intake
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/merkle"
@@ -17,10 +18,14 @@ import (
 type Forward struct {
 	ID       uint64   // no other copy from its node has it
 	Line     string   // whose line it waits in
+	Old      bool     // its writes come out of a client's backlog, and wait apart from that line's new ones
 	Writes   int      // in all its requests
 	Requests [][]byte // each an encoded entry.Request, whose signature nobody has checked yet
 	Fences   bool     // its client has said that it sets fences
 }
+
+// oldSuffix ends the name of the line under which old writes travel. To a leader of release 0.3.0 that is just another line.
+const oldSuffix = " old"
 
 // weightBytes is how many bytes count as much as a write, so that one figure bounds both.
 const weightBytes = 512
@@ -119,7 +124,11 @@ func (m *Message) Append(b []byte) []byte {
 	b = entry.AppendUint(b, uint64(len(m.Forwards)))
 	for i := range m.Forwards {
 		f := &m.Forwards[i]
-		b = entry.AppendBytes(entry.AppendUint(b, f.ID), f.Line)
+		line := f.Line
+		if f.Old {
+			line += oldSuffix
+		}
+		b = entry.AppendBytes(entry.AppendUint(b, f.ID), line)
 		b = entry.AppendUint(entry.AppendUint(b, uint64(f.Writes)), uint64(len(f.Requests)))
 		for _, request := range f.Requests {
 			b = entry.AppendBytes(b, request)
@@ -169,6 +178,7 @@ func Decode(b []byte) (*Message, error) {
 	for i := range m.Forwards {
 		f := &m.Forwards[i]
 		f.ID, f.Line, f.Writes = r.Uint(), r.Text(maxLineLength), int(r.Below(MaxBatchWrites+1))
+		f.Line, f.Old = strings.CutSuffix(f.Line, oldSuffix)
 		f.Requests = listOf[[]byte](&r, f.Writes)
 		for j := range f.Requests {
 			f.Requests[j] = r.Bytes(maxRequestSize)

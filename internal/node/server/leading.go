@@ -31,7 +31,7 @@ type ticket = admission.Ticket[forwarded]
 // enqueue puts batches in their members' lines, and returns the verdicts of those that find no room.
 func (s *Server) enqueue(from string, forwards []intake.Forward) (busy []intake.Verdict) {
 	for i := range forwards {
-		if f := &forwards[i]; !s.queue.Offer(f.Line, f.Weight(), forwarded{Forward: *f, from: from}) {
+		if f := &forwards[i]; !s.queue.Offer(admission.Line{Member: f.Line, Old: f.Old}, f.Weight(), forwarded{Forward: *f, from: from}) {
 			busy = append(busy, intake.Verdict{ID: f.ID, Fate: intake.Busy})
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/admission"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/trade"
@@ -17,7 +18,7 @@ import (
 // for each such write. The desk bounds what waits here.
 type repeats struct {
 	mu    sync.Mutex
-	lines map[string][]*batch // a line is listed while its goroutine runs
+	lines map[admission.Line][]*batch // a line is listed while its goroutine runs
 }
 
 // answerRepeatLater never waits.
@@ -25,14 +26,15 @@ func (s *Server) answerRepeatLater(b *batch) {
 	b.readUntil = time.Now().Add(turnWait)
 	s.repeats.mu.Lock()
 	defer s.repeats.mu.Unlock()
-	waiting, running := s.repeats.lines[b.Line]
-	if s.repeats.lines[b.Line] = append(waiting, b); !running {
-		s.workers.Go(func() { s.answerRepeats(b.Line) })
+	line := admission.Line{Member: b.Line, Old: b.Old}
+	waiting, running := s.repeats.lines[line]
+	if s.repeats.lines[line] = append(waiting, b); !running {
+		s.workers.Go(func() { s.answerRepeats(line) })
 	}
 }
 
 // next returns a line's oldest batch. If there is none, the line's goroutine must end.
-func (r *repeats) next(line string) *batch {
+func (r *repeats) next(line admission.Line) *batch {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	waiting := r.lines[line]
@@ -45,7 +47,7 @@ func (r *repeats) next(line string) *batch {
 	return b
 }
 
-func (s *Server) answerRepeats(line string) {
+func (s *Server) answerRepeats(line admission.Line) {
 	a := &answerer{Server: s}
 	for b := s.repeats.next(line); b != nil; b = s.repeats.next(line) {
 		// A batch that begins in time gets a time of its own. Otherwise each of a long line would be cut off as it began.

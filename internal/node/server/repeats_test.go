@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/node/admission"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/hub"
 	"tidewater.example/tidewater/internal/node/intake"
@@ -31,7 +32,7 @@ import (
 func serverOf(stored *ledger.Ledger) *Server {
 	s := &Server{
 		Config: Config{Pipeline: &pipeline.Pipeline{Config: pipeline.Config{Ledger: stored}}, Metrics: NewMetrics(prometheus.NewRegistry())},
-		lanes:  newLanes(1), repeats: repeats{lines: map[string][]*batch{}},
+		lanes:  newLanes(1), repeats: repeats{lines: map[admission.Line][]*batch{}},
 	}
 	s.desk.start(s.Pipeline)
 	return s

@@ -67,7 +67,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	}
 	s := &Server{
 		Config: config, hub: connections,
-		finished: make(chan *batch, intake.MaxBatches), repeats: repeats{lines: map[string][]*batch{}},
+		finished: make(chan *batch, intake.MaxBatches), repeats: repeats{lines: map[admission.Line][]*batch{}},
 		orders:  make(chan intake.Order, maxOrders),
 		lanes:   newLanes(threads),
 		seats:   seats{limit: config.MaxConnections, byKey: map[sig.PublicKey]*list.List{}},
@@ -206,7 +206,7 @@ func (c *session) dispatch(frame protocol.Frame) {
 		err = c.greet(frame)
 	case c.reader == "":
 		err = c.turnAwayStranger(frame)
-	case kind == protocol.KindWrite:
+	case kind == protocol.KindWrite, kind == protocol.KindOldWrite:
 		if err = c.write(frame); err != nil {
 			c.awaitCredit(0)
 		}

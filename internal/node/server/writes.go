@@ -78,13 +78,14 @@ func (c *session) write(frame protocol.Frame) error {
 		return protocol.Failf(protocol.CodeUnavailable, "node %s takes no writes, since it has just started or has retired", c.Name)
 	}
 	line := c.lineFor(&request)
-	if c.batch != nil && c.batch.Line != line {
+	old := frame.Kind == protocol.KindOldWrite && line == c.reader // governance never yields
+	if c.batch != nil && (c.batch.Line != line || c.batch.Old != old) {
 		c.moveWrites()
 	}
 	if c.batch == nil {
 		b := &batch{session: c}
 		b.Line, b.Owner, b.calls, b.Requests = line, b, b.oneCall[:0], b.oneRequest[:0]
-		b.Fences = c.fences()
+		b.Old, b.Fences = old, c.fences()
 		c.batch = b
 	}
 	b := c.batch

@@ -1,0 +1,36 @@
+package admission
+
+import "time"
+
+// Old writes are those that a client sends out of its backlog. A member has a second line for them, which is served only
+// while no line of new writes can be. Nothing overtakes within the pipeline, so old writes may fill only a short stretch of it.
+const (
+	// maxOldUnapplied is for all members together. It is enough to prepare two full requests while a third is applied.
+	maxOldUnapplied = 3072
+	// None is taken while one has been uncommitted for this much longer than the round trip to a majority. It is a little
+	// more than a link queues, so that a narrow link stays full.
+	maxOldDelay = 250 * time.Millisecond
+	// maxOldTaken is how many may be uncommitted, beyond those that fill the round trip to a majority.
+	maxOldTaken = 16 << 10
+	// A line of old writes that has had no turn for this long goes before a flood of new ones, which
+	// could otherwise take all of a narrow link, so that no other member's backlog would ever drain.
+	starvedAfter = 500 * time.Millisecond
+)
+
+// hasRoomForOld tells whether the pipeline takes more old writes.
+func (q *Queue[T]) hasRoomForOld(now time.Duration) bool {
+	reach, first := time.Duration(q.reach.Load()), q.old.taken.first
+	return first == nil || now-first.since < reach+maxOldDelay && q.old.unapplied.Load() < maxOldUnapplied &&
+		float64(q.old.weight) < maxOldTaken+drainPerSecond*reach.Seconds()
+}
+
+// handicap is how much more than a line of old writes a line of new ones may have in the pipeline, and still go first.
+func (l *line[T]) handicap(now time.Duration) int {
+	switch {
+	case !l.old:
+		return 0
+	case now-l.servedAt >= starvedAfter:
+		return floodShare
+	}
+	return 2 * maxTaken
+}
