@@ -60,7 +60,7 @@ type damage struct {
 	pattern string
 	spot    float64 // how far into the entry or the files
 	bit     int
-	target  *client.Entry // if set, the bit is in this write
+	target  *client.Entry // if set, the bit is in this write's record
 	author  string
 }
 
@@ -131,7 +131,10 @@ func (d *damage) files() (paths []string, contents [][]byte) {
 // archived tells whether the victim's archive has a sound copy of the target.
 func (d *damage) archived() bool {
 	_, contents := d.files()
-	return slices.ContainsFunc(contents, func(content []byte) bool { return bytes.Contains(content, d.target.Bytes) })
+	return slices.ContainsFunc(contents, func(content []byte) bool {
+		_, length := packtest.RecordOf(content, d.target.Position)
+		return length > 0
+	})
 }
 
 // flip does the harm, unless the node has no such file yet, or has not archived the target.
@@ -142,7 +145,7 @@ func (d *damage) flip() (flip record.Flip, flipped bool) {
 		// Files that are made ahead of need end in zeros, which nothing reads.
 		first, length := 0, len(bytes.TrimRight(content, "\x00"))
 		if d.target != nil {
-			first, length = bytes.Index(content, d.target.Bytes), len(d.target.Bytes)
+			first, length = packtest.RecordOf(content, d.target.Position)
 		} else if d.pattern == packIndexes {
 			first = int(packtest.IndexOffset(content))
 			length -= first

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -25,8 +26,11 @@ import (
 // writeBulk makes the history long in bytes, and leaves the state small.
 func (c *cluster) writeBulk(count int) {
 	c.t.Helper()
+	noise := rand.NewChaCha8([32]byte{}) // which no pack compresses
 	for i := range count {
-		c.writes = append(c.writes, trade.PutRecord("bulk", uint64(i), make([]byte, trade.MaxValueSize), false))
+		value := make([]byte, trade.MaxValueSize)
+		_, _ = noise.Read(value)
+		c.writes = append(c.writes, trade.PutRecord("bulk", uint64(i), value, false))
 		saved, err := c.writer.Write(c.context(), c.writes[len(c.writes)-1])
 		c.must(err)
 		c.saved = append(c.saved, saved.Position)

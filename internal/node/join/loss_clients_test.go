@@ -28,7 +28,7 @@ func (c *cluster) acceptLossOf(text string) governance.Span {
 	c.checkAllHold()
 	c.must(c.Down())
 	for _, name := range c.Nodes() {
-		c.spoil(int64(bytes.Index(packtest.Joined(c.DataDir(name)), []byte(text))), name)
+		c.spoil(packtest.Find(c.DataDir(name), text), name)
 	}
 	c.must(c.Up(c.context()))
 	lost := c.awaitLoss()

@@ -236,10 +236,14 @@ func TestTwoDamagedCopiesMakeASoundOne(t *testing.T) {
 	d.grow(150)
 	other := d.twin()
 	must(t, d.Close())
-	for mark, from := range map[string]*driver{"<entry 35>": d, "<entry 50>": other} {
+	for records, from := range map[int]*driver{1: d, 5: other} {
 		f := from.packAt(40)
-		data := from.backup()[f.path]
-		data[bytes.Index(data, []byte(mark))]++
+		data, end := from.backup()[f.path], 0
+		for range records {
+			h, _ := pack.ParseHeader(data[end:])
+			end += int(h.Length)
+		}
+		data[end-10]++
 		d.put(map[string][]byte{f.path: data[:len(data)-1]})
 	}
 	d.open()

@@ -271,7 +271,7 @@ func (o *oldForm) scan(r *reader, f *file) (*findings, error) {
 	return found, nil
 }
 
-func (a *archive) parseOldRecord(b []byte, number uint64) (*pack.Bundle, error) {
+func (a *archive) parseOldRecord(b []byte, number uint64, _ merkle.Nodes) (*pack.Bundle, error) {
 	h, intact := pack.ParseHeader(b)
 	if !intact || h.Version != oldFormat || h.Number != number {
 		return nil, errDamaged
@@ -304,7 +304,7 @@ func (o *oldForm) bundle(r *reader, f *file, position uint64) (*pack.Bundle, err
 	if err := pack.Fill(r.bytesOf(f, r.records), record, int64(littleEndian.Uint64(slot))); err != nil {
 		return nil, err
 	}
-	b, err := r.parseOldRecord(record, number)
+	b, err := r.parseOldRecord(record, number, nil)
 	if err == nil && b.Root != root {
 		return nil, errDamaged
 	}

@@ -64,7 +64,7 @@ func FuzzParsers(f *testing.F) {
 			}
 		}
 		header := disk.Seal(littleEndian.AppendUint32(littleEndian.AppendUint64([]byte{oldFormat}, 0), 100), 0, 0)
-		if parsed, err := d.archive.parseOldRecord(disk.Seal(append(header, data...), len(header), 0), 0); err == nil && len(parsed.Entries) != 4 {
+		if parsed, err := d.archive.parseOldRecord(disk.Seal(append(header, data...), len(header), 0), 0, nil); err == nil && len(parsed.Entries) != 4 {
 			t.Fatal("a bundle has the wrong length")
 		}
 		d.archive.parseName(string(data))

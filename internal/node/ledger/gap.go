@@ -78,6 +78,10 @@ func (l *Ledger) Patch(entries [][]byte) error {
 func (l *Ledger) PatchFromArchive() error {
 	span, _ := l.Gap()
 	r := &reader{archive: l.archive}
+	edge, err := merkle.EdgeAt(l, span.First)
+	if err != nil {
+		return err
+	}
 	var entries [][]byte
 	for position := span.First; position < span.End; position += l.BundleEntries() {
 		var stored *pack.Bundle
@@ -85,13 +89,14 @@ func (l *Ledger) PatchFromArchive() error {
 			if stored != nil || !f.span.has(position) {
 				continue
 			} else if found, err := r.scanned(f); err == nil {
-				stored, _ = r.foundBundle(f, found, position)
+				stored, _ = r.foundBundle(f, found, position, edge)
 			}
 		}
 		if stored == nil {
 			return ErrMissing
 		}
 		entries = append(entries, stored.Entries[:min(l.BundleEntries(), span.End-position)]...)
+		edge.AppendSubtree(r.BundleHeight, stored.Root, func(int, uint64, merkle.Hash) {})
 	}
 	return l.Patch(entries)
 }

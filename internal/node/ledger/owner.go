@@ -108,8 +108,8 @@ func (a *archive) firstEntries() ([][]byte, error) {
 		} else if record = make([]byte, h.Length); pack.Fill(r.bytesOf(f, nil), record, 0) != nil {
 			continue
 		}
-		for _, parse := range []func([]byte, uint64) (*pack.Bundle, error){a.ParseRecord, a.parseOldRecord} {
-			if b, err := parse(record, 0); err == nil {
+		for _, parse := range []recordParser{a.ParseRecord, a.parseOldRecord} {
+			if b, err := parse(record, 0, pack.Hashes{}); err == nil {
 				return b.Entries, nil
 			}
 		}

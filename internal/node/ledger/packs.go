@@ -44,7 +44,7 @@ func (p *packForm) open(r *reader, f *file, forIndex bool) pack.Reader {
 	if forIndex {
 		stored = r.index
 	}
-	return pack.Reader{Layout: r.Layout, Name: p.name, File: r.bytesOf(f, stored), Size: f.size, Scratch: r.scratch}
+	return pack.Reader{Layout: r.Layout, Name: p.name, File: r.bytesOf(f, stored), Size: f.size, Copying: r.copying}
 }
 
 func (p *packForm) page(r *reader, f *file, position uint64) (*pack.Page, error) {

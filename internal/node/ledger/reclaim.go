@@ -14,8 +14,11 @@ type findings struct {
 	records map[uint64]foundRecord // by first position
 	spans   []Span                 // of those records
 	hashes  pack.Hashes            // of the subtrees that they make up, and whatever else the file says of the tree
-	parse   func(record []byte, number uint64) (*pack.Bundle, error)
+	parse   recordParser
 }
+
+// recordParser is as pack.Layout.ParseRecord.
+type recordParser func(record []byte, number uint64, before merkle.Nodes) (*pack.Bundle, error)
 
 type foundRecord struct {
 	offset int64
@@ -23,11 +26,11 @@ type foundRecord struct {
 	root   merkle.Hash
 }
 
-func scanRecords(r *reader, f *file, parse func([]byte, uint64) (*pack.Bundle, error)) (*findings, error) {
+func scanRecords(r *reader, f *file, parse recordParser) (*findings, error) {
 	found := &findings{records: map[uint64]foundRecord{}, hashes: pack.Hashes{}, parse: parse}
 	var spans spanSet
 	err := pack.Scan(r.bytesOf(f, nil), f.size, func(h pack.Header, offset int64, record []byte) error {
-		b, err := parse(record, h.Number)
+		b, err := parse(record, h.Number, nil)
 		if err != nil {
 			return err
 		} else if !f.span.has(b.First) {
@@ -65,8 +68,8 @@ func (a *archive) scansAround(s Subtree) (scans []*findings) {
 	return scans
 }
 
-// foundBundle reads a record that a scan has found.
-func (r *reader) foundBundle(f *file, found *findings, position uint64) (*pack.Bundle, error) {
+// foundBundle reads a record that a scan has found, given the tree's edge before it.
+func (r *reader) foundBundle(f *file, found *findings, position uint64, before merkle.Nodes) (*pack.Bundle, error) {
 	place, has := found.records[position]
 	if !has {
 		return nil, ErrMissing
@@ -75,7 +78,7 @@ func (r *reader) foundBundle(f *file, found *findings, position uint64) (*pack.B
 	var b *pack.Bundle
 	err := pack.Fill(r.bytesOf(f, nil), record, place.offset)
 	if err == nil {
-		b, err = found.parse(record, position>>r.BundleHeight)
+		b, err = found.parse(record, position>>r.BundleHeight, before)
 	}
 	if errors.Is(err, errDamaged) || err == nil && b.Root != place.root {
 		f.found.Store(nil)
@@ -158,7 +161,7 @@ func (a *archive) salvage(r *reader, f *file, span Span) error {
 		a.learnFromAll(nil)
 	}
 	for _, run := range a.proved(found, wanted()) {
-		source := func(position uint64) (*pack.Bundle, error) { return r.foundBundle(f, found, position) }
+		source := func(position uint64) (*pack.Bundle, error) { return r.foundBundle(f, found, position, a) }
 		if _, err := a.store(run, a, source, nil); err != nil && !errors.Is(err, ErrMissing) {
 			return err
 		} else if err == nil {

@@ -93,7 +93,7 @@ func (a *archive) tidy(segment uint64, options Options, pace func(int) error) (c
 	} else if err := a.checkRoom(span, options); err != nil {
 		return changed, cmp.Or(failed, err)
 	}
-	merged, err := a.store(span, a, (&reader{archive: a, pace: pace, scratch: new([]byte)}).bundle, pace)
+	merged, err := a.store(span, a, (&reader{archive: a, pace: pace, copying: new([]byte)}).bundle, pace)
 	if err != nil {
 		return changed, err
 	}

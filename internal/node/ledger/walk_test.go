@@ -232,8 +232,8 @@ func (w *walk) count() map[uint64]bool {
 		for at := 0; !known && at < len(f.data); at++ {
 			if h, ok := pack.ParseHeader(f.data[at:]); ok && at+int(h.Length) <= len(f.data) {
 				record := f.data[at:][:h.Length]
-				_, asNew := w.archive.ParseRecord(record, h.Number)
-				if _, asOld := w.archive.parseOldRecord(record, h.Number); asNew == nil || asOld == nil {
+				_, asNew := w.archive.ParseRecord(record, h.Number, nil)
+				if _, asOld := w.archive.parseOldRecord(record, h.Number, nil); asNew == nil || asOld == nil {
 					found = append(found, h.Number<<w.archive.BundleHeight)
 				}
 			}

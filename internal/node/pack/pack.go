@@ -69,6 +69,9 @@ type Bundle struct {
 	Root     merkle.Hash        // of its entries
 	Waypoint *entry.Certificate // one whose last entry is here, or nil
 	Entries  [][]byte
+
+	record  []byte // in place of the entries, on the way from one pack to another
+	lengths partLengths
 }
 
 // RootOf returns the Merkle root of some entries.

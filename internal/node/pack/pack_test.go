@@ -33,10 +33,18 @@ type sample struct {
 }
 
 func newSample(t testing.TB, layout Layout, first, end uint64, size func(position uint64) int) *sample {
-	s, random := &sample{}, rand.NewChaCha8([32]byte{byte(first), byte(end)})
-	for position := range end {
+	random := rand.NewChaCha8([32]byte{byte(first), byte(end)})
+	return sampleOf(t, layout, first, end, func(position uint64, _ *merkle.Tree) []byte {
 		data := make([]byte, size(position))
 		_, _ = random.Read(data)
+		return data
+	})
+}
+
+func sampleOf(t testing.TB, layout Layout, first, end uint64, next func(position uint64, tree *merkle.Tree) []byte) *sample {
+	s := &sample{}
+	for position := range end {
+		data := next(position, &s.tree)
 		s.entries = append(s.entries, data)
 		s.tree.Append(merkle.LeafHash(data))
 	}
@@ -153,7 +161,7 @@ func TestEachPageCanBeAuditedAlone(t *testing.T) {
 // scanned returns the first positions of the bundles that Scan finds in some bytes.
 func (s *sample) scanned(t testing.TB, data []byte) (found []uint64) {
 	err := Scan(bytes.NewReader(data), int64(len(data)), func(h Header, _ int64, record []byte) error {
-		b, err := s.ParseRecord(record, h.Number)
+		b, err := s.ParseRecord(record, h.Number, nil)
 		if err == nil {
 			found = append(found, b.First)
 		}
@@ -207,7 +215,9 @@ func FuzzPack(f *testing.F) {
 		ParseName(name)
 		s.scanned(t, data)
 		part := littleEndian.AppendUint32(nil, uint32(4+len(data)+disk.ChecksumBytes))
-		_, _, _ = tiny.parsePart(disk.Seal(append(part, data...), 0, 0), 0, 0)
+		if p, _, err := parsePart(disk.Seal(append(part, data...), 0, 0), 0, 0); err == nil {
+			_, _ = tiny.decode(p, 0, Hashes{})
+		}
 		r := s.Reader
 		file := append(s.data[:len(s.data)-len(page):len(s.data)-len(page)], disk.Seal(slices.Clone(data), 0, ^uint64(8))...)
 		r.File, r.Size = bytes.NewReader(file), int64(len(file))

@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"bytes"
 	"cmp"
 	"io"
 	"maps"
@@ -11,15 +10,16 @@ import (
 	"tidewater.example/tidewater/merkle"
 )
 
-// Reader reads a pack. Without Scratch it keeps nothing, so it is as safe for concurrent use as its File. Each method
+// Reader reads a pack. Without Copying it keeps nothing, so it is as safe for concurrent use as its File. Each method
 // reads once, and takes a position that is in the pack.
 type Reader struct {
 	Layout
 	Name Name
 	File io.ReaderAt
 	Size int64
-	// Scratch, if set, is memory for Bundle to use again. Each bundle then serves only until the next is read.
-	Scratch *[]byte
+	// Copying, if set, is memory for Bundle to use again. Each bundle then stays as it is stored, with no Entries, and
+	// serves only to be added to a Writer before the next is read.
+	Copying *[]byte
 }
 
 // Page returns the page that describes a position.
@@ -47,20 +47,22 @@ func (r Reader) Page(position uint64) (*Page, error) {
 // stored under the page's root for it. A reader that does not trust the writer compares RootOf its entries too.
 func (r Reader) Bundle(p *Page, position uint64) (*Bundle, error) {
 	described := p.row(position)
-	room, length := cmp.Or(r.Scratch, new([]byte)), int(described.lengths.record())
+	room, length := cmp.Or(r.Copying, new([]byte)), int(described.lengths.record())
 	*room = slices.Grow((*room)[:0], length)
 	b := (*room)[:length]
 	if err := Fill(r.File, b, described.offset); err != nil {
 		return nil, err
 	}
-	found, tag, err := r.parseRecord(b, position>>r.BundleHeight)
+	parts, err := parseParts(b, position>>r.BundleHeight)
 	if err != nil {
 		return nil, err
-	} else if !bytes.HasPrefix(described.root[:], tag) {
+	} else if parts[0].root != described.root {
 		return nil, ErrDamaged
+	} else if r.Copying != nil {
+		first := position >> r.BundleHeight << r.BundleHeight
+		return &Bundle{First: first, Root: described.root, Waypoint: parts[0].waypoint, record: b, lengths: described.lengths}, nil
 	}
-	found.Root = described.root
-	return found, nil
+	return r.bundleOf(parts, position>>r.BundleHeight, p.Hashes)
 }
 
 // Entry returns one entry, given its page, with the hashes that prove it in the tree at the pack's end. It reads
@@ -78,13 +80,17 @@ func (r Reader) Entry(p *Page, position uint64) ([]byte, Hashes, error) {
 	if err := Fill(r.File, b, offset); err != nil {
 		return nil, nil, err
 	}
-	found, _, err := r.parsePart(b, number, i)
+	found, _, err := parsePart(b, number, i)
 	if err != nil {
 		return nil, nil, err
 	}
-	tree := found.hashes(number<<r.BundleHeight, i)
+	entries, err := r.decode(found, number, p.Hashes)
+	if err != nil {
+		return nil, nil, err
+	}
+	tree := found.hashes(number<<r.BundleHeight, i, entries)
 	maps.Copy(tree, p.Hashes)
-	data := found.entries[position%uint64(len(found.entries))]
+	data := entries[position%uint64(len(entries))]
 	path, err := merkle.ProveInclusion(tree, position, r.Name.End)
 	if err != nil || merkle.CheckInclusion(merkle.LeafHash(data), position, r.Name.End, path, p.Root) != nil {
 		return nil, nil, ErrDamaged

@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"bytes"
 	"fmt"
 	"math/bits"
 
@@ -19,11 +18,11 @@ const (
 	quarters       = 4
 	heavyBytes     = 512 << 10
 	maxRecordBytes = 4 << 20 // a bundle of the largest entries takes half of this
-	tagBytes       = 8       // of the bundle's root, which tie a part to its row in the index
 	partHeadBytes  = 4 + 1   // length of the part, codec
 
-	// codecPlain stores a part's contents as they are. Other numbers are for compression.
-	codecPlain = 0
+	// The codec says how a part stores its entries.
+	codecPlain   = 0
+	codecCompact = 1
 )
 
 // partLengths has the bytes of each part of a record, and zeros after the last.
@@ -33,15 +32,15 @@ func (p partLengths) record() int64 {
 	return HeaderBytes + int64(p[0]) + int64(p[1]) + int64(p[2]) + int64(p[3])
 }
 
-func (y Layout) appendRecord(b []byte, from *Bundle) (_ []byte, lengths partLengths) {
-	start, number, size := len(b), from.First>>y.BundleHeight, 0
+func (w *Writer) appendRecord(b []byte, from *Bundle) (_ []byte, lengths partLengths) {
+	start, number, size := len(b), from.First>>w.layout.BundleHeight, 0
 	for _, data := range from.Entries {
 		size += len(data)
 	}
-	each := len(from.Entries)
+	each, before := len(from.Entries), merkle.Nodes(w.tree)
 	var roots []merkle.Hash
 	if size > heavyBytes {
-		each /= quarters
+		each, before = each/quarters, nil
 		for i := range quarters {
 			roots = append(roots, RootOf(from.Entries[i*each:][:each]))
 		}
@@ -49,12 +48,17 @@ func (y Layout) appendRecord(b []byte, from *Bundle) (_ []byte, lengths partLeng
 	b = append(b, make([]byte, HeaderBytes)...)
 	for i := range len(from.Entries) / each {
 		begun := len(b)
-		b = entry.AppendHashes(append(append(b, 0, 0, 0, 0, codecPlain), from.Root[:tagBytes]...), roots)
+		b = entry.AppendHashes(append(append(b, 0, 0, 0, 0, codecCompact), from.Root[:]...), roots)
 		if b = entry.AppendBool(b, i == 0 && from.Waypoint != nil); i == 0 && from.Waypoint != nil {
 			b = from.Waypoint.Append(b)
 		}
-		for _, data := range from.Entries[i*each:][:each] {
-			b = entry.AppendBytes(b, data)
+		entries := from.Entries[i*each:][:each]
+		var compact bool
+		if b, compact = w.splitter.append(b, entries, from.First, before); !compact {
+			b[begun+partHeadBytes-1] = codecPlain
+			for _, data := range entries {
+				b = entry.AppendBytes(b, data)
+			}
 		}
 		lengths[i] = uint32(len(b) - begun + disk.ChecksumBytes)
 		littleEndian.PutUint32(b[begun:], lengths[i])
@@ -83,14 +87,15 @@ func ParseHeader(b []byte) (h Header, ok bool) {
 
 // part is a bundle, or a quarter of one.
 type part struct {
-	tag      []byte
+	root     merkle.Hash   // of the bundle
 	roots    []merkle.Hash // of the quarters, or none
 	waypoint *entry.Certificate
-	entries  [][]byte
+	codec    byte
+	encoded  []byte // its entries
 }
 
 // parsePart reads the i-th part of a bundle from the start of b, and returns what follows it.
-func (y Layout) parsePart(b []byte, number uint64, i int) (p part, rest []byte, err error) {
+func parsePart(b []byte, number uint64, i int) (p part, rest []byte, err error) {
 	if len(b) < partHeadBytes {
 		return p, nil, ErrDamaged
 	}
@@ -98,66 +103,94 @@ func (y Layout) parsePart(b []byte, number uint64, i int) (p part, rest []byte, 
 	body, ok := disk.Unseal(b[:length], number*quarters+uint64(i))
 	if !ok || len(body) < partHeadBytes {
 		return p, nil, ErrDamaged
-	} else if codec := body[partHeadBytes-1]; codec != codecPlain {
-		return p, nil, fmt.Errorf("a bundle has codec %d, so %w", codec, ErrUnknown)
+	} else if p.codec = body[partHeadBytes-1]; p.codec > codecCompact {
+		return p, nil, fmt.Errorf("a bundle has codec %d, so %w", p.codec, ErrUnknown)
 	}
 	r := entry.NewReader(body[partHeadBytes:])
-	if p.tag, p.roots = r.Take(tagBytes), r.Hashes(quarters); r.Bool() {
+	if p.root, p.roots = r.Hash(), r.Hashes(quarters); r.Bool() {
 		p.waypoint = r.Certificate()
 	}
-	p.entries = make([][]byte, 1<<y.BundleHeight/max(1, len(p.roots)))
-	for i := range p.entries {
-		p.entries[i] = r.Bytes(entry.MaxSize)
-	}
-	if r.Finish("bundle") != nil || len(p.roots)%quarters != 0 {
+	if p.encoded = r.Rest(); r.Err() != nil || len(p.roots)%quarters != 0 {
 		return p, nil, ErrDamaged
 	}
 	return p, b[length:], nil
 }
 
-// parseRecord returns a bundle without its root, and the tag by which the caller checks that.
-func (y Layout) parseRecord(b []byte, number uint64) (_ *Bundle, tag []byte, err error) {
-	h, ok := ParseHeader(b)
-	if !ok || h.Number != number || int(h.Length) != len(b) {
-		return nil, nil, ErrDamaged
-	} else if h.Version != Version {
-		return nil, nil, fmt.Errorf("a record has version %d, so %w", h.Version, ErrUnknown)
+// decode returns the entries of a part of a bundle, given the tree's edge before the bundle. If that is nil,
+// there may be none.
+func (y Layout) decode(p part, number uint64, before merkle.Nodes) ([][]byte, error) {
+	count := 1 << y.BundleHeight / max(1, len(p.roots))
+	if p.codec == codecCompact {
+		return parseCompact(p.encoded, count, number<<y.BundleHeight, before)
 	}
-	p, rest, err := y.parsePart(b[HeaderBytes:], number, 0)
-	found := &Bundle{First: number << y.BundleHeight, Waypoint: p.waypoint, Entries: p.entries}
-	for i := 1; i < len(p.roots) && err == nil; i++ {
-		var next part
-		if next, rest, err = y.parsePart(rest, number, i); err == nil && !bytes.Equal(next.tag, p.tag) {
-			err = ErrDamaged
-		}
-		found.Entries = append(found.Entries, next.entries...)
+	r, entries := entry.NewReader(p.encoded), make([][]byte, count)
+	for i := range entries {
+		entries[i] = r.Bytes(entry.MaxSize)
 	}
-	if err == nil && (len(rest) > 0 || len(found.Entries) != 1<<y.BundleHeight) {
-		err = ErrDamaged
+	if r.Finish("bundle") != nil {
+		return nil, ErrDamaged
 	}
-	return found, p.tag, err
+	return entries, nil
 }
 
-// ParseRecord reads a record that Scan has found, and computes its root.
-func (y Layout) ParseRecord(b []byte, number uint64) (*Bundle, error) {
-	found, tag, err := y.parseRecord(b, number)
+// parseParts checks a record's checksums, and returns its parts.
+func parseParts(b []byte, number uint64) (parts []part, err error) {
+	h, ok := ParseHeader(b)
+	if !ok || h.Number != number || int(h.Length) != len(b) {
+		return nil, ErrDamaged
+	} else if h.Version != Version {
+		return nil, fmt.Errorf("a record has version %d, so %w", h.Version, ErrUnknown)
+	}
+	for b = b[HeaderBytes:]; len(parts) == 0 || len(parts) < len(parts[0].roots); {
+		var p part
+		if p, b, err = parsePart(b, number, len(parts)); err != nil {
+			return nil, err
+		} else if parts = append(parts, p); p.root != parts[0].root || len(p.roots) != len(parts[0].roots) {
+			return nil, ErrDamaged
+		}
+	}
+	if len(b) > 0 {
+		return nil, ErrDamaged
+	}
+	return parts, nil
+}
+
+// bundleOf returns the bundle in some parts, with the root that they claim.
+func (y Layout) bundleOf(parts []part, number uint64, before merkle.Nodes) (*Bundle, error) {
+	entries, err := y.decode(parts[0], number, before)
+	for i := 1; i < len(parts) && err == nil; i++ {
+		var more [][]byte
+		more, err = y.decode(parts[i], number, before)
+		entries = append(entries, more...)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if found.Root = RootOf(found.Entries); !bytes.HasPrefix(found.Root[:], tag) {
-		return nil, ErrDamaged
-	}
-	return found, nil
+	return &Bundle{First: number << y.BundleHeight, Root: parts[0].root, Waypoint: parts[0].waypoint, Entries: entries}, nil
 }
 
-// hashes returns the hashes within a bundle that the proofs of its i-th part need.
-func (p part) hashes(bundle uint64, i int) Hashes {
-	h, height := Hashes{}, bits.TrailingZeros(uint(len(p.entries)))
+// ParseRecord reads a record that Scan has found, given the tree's edge before it, and checks that its entries have
+// its root. The edge may be nil. A bundle that needs it then has no entries, and only claims its root.
+func (y Layout) ParseRecord(b []byte, number uint64, before merkle.Nodes) (*Bundle, error) {
+	parts, err := parseParts(b, number)
+	if err != nil {
+		return nil, err
+	}
+	found, err := y.bundleOf(parts, number, before)
+	if err == nil && found.Entries != nil && (len(found.Entries) != 1<<y.BundleHeight || RootOf(found.Entries) != found.Root) {
+		return nil, ErrDamaged
+	}
+	return found, err
+}
+
+// hashes returns the hashes within a bundle that the proofs of its i-th part need, given that part's entries.
+func (p part) hashes(bundle uint64, i int, entries [][]byte) Hashes {
+	h, height := Hashes{}, bits.TrailingZeros(uint(len(entries)))
 	for k, root := range p.roots {
 		h.Join(Subtree{height, bundle>>height + uint64(k)}, root)
 	}
-	for k, data := range p.entries {
-		h.Join(Subtree{0, bundle + uint64(i*len(p.entries)+k)}, merkle.LeafHash(data))
+	for k, data := range entries {
+		h.Join(Subtree{0, bundle + uint64(i*len(entries)+k)}, merkle.LeafHash(data))
 	}
 	return h
 }

@@ -19,6 +19,8 @@ type Writer struct {
 	pending []byte
 	flushed int64
 	sum     hash.Hash
+
+	splitter splitter
 }
 
 // NewWriter begins a pack at a bundle's first position. It takes the tree's edge there from nodes.
@@ -38,11 +40,15 @@ func (w *Writer) End() uint64 { return w.name.End }
 // Add adds the next bundle, and returns how many bytes wait for Flush.
 func (w *Writer) Add(b *Bundle) (pending int) {
 	height := w.layout.BundleHeight
-	if b.First != w.name.End || len(b.Entries) != 1<<height {
+	if b.First != w.name.End || b.record == nil && len(b.Entries) != 1<<height {
 		panic(fmt.Sprintf("a pack that ends at %d is given %d entries from %d", w.name.End, len(b.Entries), b.First))
 	}
 	described := row{root: b.Root, waypoint: b.Waypoint != nil, offset: w.flushed + int64(len(w.pending))}
-	w.pending, described.lengths = w.layout.appendRecord(w.pending, b)
+	if b.record != nil {
+		w.pending, described.lengths = append(w.pending, b.record...), b.lengths
+	} else {
+		w.pending, described.lengths = w.appendRecord(w.pending, b)
+	}
 	w.rows = append(w.rows, described)
 	w.tree.Join(Subtree{height, b.First >> height}, b.Root)
 	w.name.End += 1 << height

@@ -84,6 +84,38 @@ func Joined(dataDir string) (all []byte) {
 	return all
 }
 
+// Find returns the offset, for Spoil, of the first record with some text in an entry, or -1. The packs must begin at 0.
+func Find(dataDir, text string) (offset int64) {
+	tree := pack.Hashes{}
+	for _, r := range Records(dataDir) {
+		number := r.First >> pack.Standard.BundleHeight
+		b, err := pack.Standard.ParseRecord(r.Bytes, number, tree)
+		if err != nil {
+			break
+		} else if slices.ContainsFunc(b.Entries, func(data []byte) bool { return bytes.Contains(data, []byte(text)) }) {
+			return offset + int64(len(r.Bytes)/2)
+		}
+		tree.Join(pack.Subtree{Level: pack.Standard.BundleHeight, Index: number}, b.Root)
+		offset += int64(len(r.Bytes))
+	}
+	return -1
+}
+
+// RecordOf returns where a pack has a sound record of a position, given its bytes. The length is 0 if it has none.
+func RecordOf(data []byte, position uint64) (offset, length int) {
+	_ = pack.Scan(bytes.NewReader(data), int64(len(data)), func(h pack.Header, at int64, record []byte) error {
+		if h.Number != position>>pack.Standard.BundleHeight {
+			return nil
+		}
+		_, err := pack.Standard.ParseRecord(record, h.Number, nil)
+		if err == nil {
+			offset, length = int(at), len(record)
+		}
+		return err
+	})
+	return offset, length
+}
+
 // IndexOffset returns where the index of a pack begins, given its bytes.
 func IndexOffset(data []byte) (end int64) {
 	_ = pack.Scan(bytes.NewReader(data), int64(len(data)), func(_ pack.Header, offset int64, record []byte) error {
