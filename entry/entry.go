@@ -25,7 +25,7 @@ const Format = 1
 // Kind is an entry's first byte.
 type Kind byte
 
-// The kinds of entry. Members cause only writes; the leader appends the last four.
+// The kinds of entry. Members sign the genesis, writes and recovery orders; the leader appends the rest.
 const (
 	KindGenesis Kind = 1 + iota
 	KindWrite
@@ -33,11 +33,12 @@ const (
 	KindTransition
 	KindHandover
 	KindElection
+	KindOrder
 )
 
 func (k Kind) String() string {
-	names := [...]string{"genesis", "write", "root", "transition", "handover", "election"}
-	if k < KindGenesis || k > KindElection {
+	names := [...]string{"genesis", "write", "root", "transition", "handover", "election", "recovery order"}
+	if k < KindGenesis || k > KindOrder {
 		return fmt.Sprintf("unknown kind %d", byte(k))
 	}
 	return names[k-KindGenesis]

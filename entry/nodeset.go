@@ -83,12 +83,18 @@ func ParseTransition(entry []byte) (NodeSet, error) {
 	return next, r.Finish("transition entry")
 }
 
-// Link is one step of the lineage: the proof that the transition to Set is committed.
+// Link is one step of the lineage: the proof that the transition to Set is committed, or the name of the recovery order
+// that put Set in charge.
 type Link struct {
-	Position    uint64        `json:"position"` // of the entry Transition(Set)
+	Position    uint64        `json:"position"` // of the entry Transition(Set), or of the order
 	Set         NodeSet       `json:"set"`
-	Path        []merkle.Hash `json:"path"`        // from that entry to the certificate's root
-	Certificate *Certificate  `json:"certificate"` // signed by Set and the set before it
+	Path        []merkle.Hash `json:"path"`                 // from the transition to the certificate's root
+	Certificate *Certificate  `json:"certificate,omitzero"` // signed by Set and the set before it
+
+	// Fingerprint names the order, in place of a path and a certificate. It proves nothing.
+	Fingerprint *merkle.Hash `json:"order,omitzero"`
+	// Order is that order, if this program's user has installed it. No file or message can set it.
+	Order *Order `json:"-"`
 }
 
 // Handover returns the entry from which the link's set alone counts. It holds the whole link, so

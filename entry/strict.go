@@ -184,7 +184,7 @@ func fieldsOf(t reflect.Type) (fields []field) {
 		return known.([]field)
 	}
 	for _, f := range reflect.VisibleFields(t) {
-		if name, omission, _ := strings.Cut(f.Tag.Get("json"), ","); name != "" {
+		if name, omission, _ := strings.Cut(f.Tag.Get("json"), ","); name != "" && name != "-" {
 			fields = append(fields, field{name, f.Index, omission != "" || isList(f.Type)})
 		}
 	}

@@ -42,12 +42,8 @@ func (c NodeChange) joining() []string {
 
 func (r *Roster) changeNodes(change NodeChange) error {
 	for _, a := range slices.Concat(change.Add, change.Observe) {
-		if err := r.admitNode(a); err != nil {
+		if err := r.admitSignedNode(a); err != nil {
 			return err
-		}
-		owner := r.member(a.Report.Owner)
-		if !sig.Verify(owner.GovernanceKey().Public, a.message(r.Ledger), a.Signature) {
-			return rules.NotNow("owner-signature", "node %s is not signed for this ledger by the governance key of its owner, %s", a.Report.Node, owner.Name)
 		}
 	}
 	joining := change.joining()
@@ -83,6 +79,18 @@ func (r *Roster) changeNodes(change NodeChange) error {
 		r.Target = nil
 	}
 	r.assignRoles()
+	return nil
+}
+
+// admitSignedNode is admitNode for any node but a founder, which needs its owner's signature.
+func (r *Roster) admitSignedNode(a Admission) error {
+	if err := r.admitNode(a); err != nil {
+		return err
+	}
+	owner := r.member(a.Report.Owner)
+	if !sig.Verify(owner.GovernanceKey().Public, a.message(r.Ledger), a.Signature) {
+		return rules.NotNow("owner-signature", "node %s is not signed for this ledger by the governance key of its owner, %s", a.Report.Node, owner.Name)
+	}
 	return nil
 }
 

@@ -3,7 +3,7 @@
 // follower and every auditor reach the same result from the same entries.
 //
 // Its rows, all canonical JSON, are the Roster, one Proposal for each ever made, a mark for each card that
-// has been proved, and one entry.Link for each finished change of nodes. docs/governance.md is the manual.
+// has been proved, and one entry.Link for each finished change of nodes and each recovery. docs/governance.md is the manual.
 package governance
 
 import (

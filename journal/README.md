@@ -26,6 +26,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Certificates at every node](decisions/certificates-everywhere.md) | Each node assembles certificates itself, from its neighbours' signatures and those that the leader passes on. |
 | [Relays](decisions/relays.md) | The leader sends one copy of its entries to each far region, where a voter passes it on, and each follower keeps its own stream. |
 | [A joiner is fed by a neighbour](decisions/neighbours.md) | The leader names a voter in a joiner's region, and the joiner asks that voter for committed entries. |
+| [Recovery orders](decisions/recovery-orders.md) | After a lost majority the members sign a second genesis for new nodes. Nobody believes one for its signatures alone. |
 | [What a recovering node costs](decisions/recovering-nodes.md) | After an outage the leader first feeds only the majority that commit needs. Its skipping of certified signatures [was undone](bugs/consensus/majority-commits-unsigned-write.md). |
 | [Clocks that jump](decisions/ledger-time.md) | A node checks its wall clock against the monotonic one, and a leader waits before ledger time crosses a gap of over a day. |
 | [The members' clocks](decisions/members-clocks.md) | Each voter holds its clock to those of the members that it hears, so wrong clocks on most voters do not carry ledger time ahead. |

@@ -70,8 +70,13 @@ func VerifyAnchored(r *Receipt, id entry.ID, anchor *Anchor, proof *Consistency)
 	if err != nil {
 		return nil, fmt.Errorf("the anchor: %w", err)
 	}
-	proved, err := trust.Verify(r)
-	if err == nil {
+	return trust.VerifyAnchored(r, anchor, proof)
+}
+
+// VerifyAnchored is the function of that name for a trust that Anchor.Verify or WithAnchor has given.
+func (t *Trust) VerifyAnchored(r *Receipt, anchor *Anchor, proof *Consistency) (*Proved, error) {
+	proved, err := t.Verify(r)
+	if err == nil && !proved.KeptByOrder {
 		err = anchor.Admits(proved.Checkpoint, proof)
 	}
 	if err != nil {

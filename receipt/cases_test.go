@@ -16,6 +16,8 @@ type scenario struct {
 	anchor       *receipt.Anchor
 	proof        *receipt.Consistency
 	document     string
+	order        *receipt.Order
+	fingerprint  string // if not the order's own
 }
 
 func edited(r *receipt.Receipt, edit func(*receipt.Receipt)) []byte {

@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,6 +37,9 @@ func (t *Trust) CheckCertificateWith(check Checker, c *entry.Certificate) error 
 	if newest > 0 && c.Size <= links[newest-1].Position {
 		return fmt.Errorf("%w: set %d began at position %d, but signed size %d", ErrOutOfRange, newest, links[newest-1].Position, c.Size)
 	}
+	if o := t.orderAfter(newest); o != nil && !o.Base.Holds(c.Size, c.Root) {
+		return cmp.Or(CheckSignaturesWith(check, t.id, c, sets...), error(&Void{Order: o, Checkpoint: c.Checkpoint, Signers: signersOf(c, sets)}))
+	}
 	if newest < uint64(len(links)) && c.Size > links[newest].Position {
 		return fmt.Errorf("%w: set %d was replaced at position %d, but signed size %d", ErrOutOfRange, newest, links[newest].Position, c.Size)
 	}
@@ -63,11 +67,15 @@ func setCount(c *entry.Certificate) uint64 {
 
 // signers returns the voters behind a certificate that has been checked.
 func (t *Trust) signers(c *entry.Certificate) []entry.Voter {
+	return signersOf(c, t.sets[c.Set:c.Set+setCount(c)])
+}
+
+func signersOf(c *entry.Certificate, sets []entry.NodeSet) []entry.Voter {
 	voters := make([]entry.Voter, len(c.Signers))
 	for i, signer := range c.Signers {
-		voter, ok := t.sets[c.Set].Voter(signer.Node)
+		voter, ok := sets[0].Voter(signer.Node)
 		if !ok {
-			voter, _ = t.sets[c.Set+1].Voter(signer.Node)
+			voter, _ = sets[len(sets)-1].Voter(signer.Node)
 		}
 		voters[i] = voter
 	}

@@ -28,6 +28,7 @@ const (
 	receiptFormat     = "tidewater receipt v1"
 	anchorFormat      = "tidewater anchor v1"
 	consistencyFormat = "tidewater consistency v1"
+	orderFormat       = "tidewater recovery order v1"
 	genesisFormat     = "a genesis" // which names no format
 )
 
@@ -151,7 +152,7 @@ func formatOf(file []byte) string {
 // decode looks at the format first, so that a file of another kind or release is named as such.
 func decode(file []byte, want string, into any) error {
 	limit := MaxFileSize
-	if want == anchorFormat {
+	if want == anchorFormat || want == orderFormat {
 		limit = MaxAnchorSize
 	}
 	if len(file) > limit {

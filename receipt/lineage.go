@@ -32,10 +32,17 @@ type Lineage struct {
 // ID returns the id of the ledger that the lineage claims to be of.
 func (l Lineage) ID() entry.ID { return entry.LedgerID(l.Genesis, l.First) }
 
-// CompletedBy returns the lineage with the links that it omits taken from another, if that has them. It checks nothing.
+// CompletedBy returns the lineage with the links that it omits, and the installed recovery orders that it names, taken
+// from another if that has them. It checks nothing.
 func (l Lineage) CompletedBy(other Lineage) Lineage {
 	if l.Omitted > 0 && other.Omitted == 0 && l.Omitted <= uint64(len(other.Links)) {
 		l.Omitted, l.Links = 0, slices.Concat(other.Links[:l.Omitted], l.Links)
+	}
+	for _, installed := range other.Links {
+		if i := installed.Set.Number - 1 - l.Omitted; installed.Order != nil && i < uint64(len(l.Links)) && sameOrder(installed, l.Links[i]) {
+			l.Links = slices.Clone(l.Links)
+			l.Links[i] = installed
+		}
 	}
 	return l
 }
@@ -109,6 +116,8 @@ func (t *Trust) Extend(links []entry.Link) (*Trust, error) {
 		if number < uint64(len(t.sets)) {
 			if known = &t.lineage.Links[number-1]; identical(*known, link) {
 				continue
+			} else if known.Order != nil && link.Order == nil {
+				return nil, fmt.Errorf("%w: its lineage passes over the recovery order at position %d", ErrVoid, known.Position)
 			}
 		}
 		if err := t.checkLink(link); err != nil {
@@ -120,6 +129,8 @@ func (t *Trust) Extend(links []entry.Link) (*Trust, error) {
 				t.lineage.Links = slices.Clone(t.lineage.Links)
 			}
 			t.sets, t.lineage.Links = append(t.sets, link.Set), append(t.lineage.Links, link)
+		} else if link.Order != nil {
+			return nil, fmt.Errorf("%w: set %d has two successors, and that at position %d is by a recovery order", ErrFork, number-1, link.Position)
 		} else if known.Position != link.Position || !known.Set.Equal(link.Set) {
 			// Any joint certificate proves a transition, so links may differ in all else.
 			return nil, fmt.Errorf("%w: set %d certified two different successors, at positions %d and %d", ErrFork, number-1, known.Position, link.Position)
@@ -129,6 +140,9 @@ func (t *Trust) Extend(links []entry.Link) (*Trust, error) {
 }
 
 func identical(checked, other entry.Link) bool {
+	if checked.Fingerprint != nil || other.Fingerprint != nil {
+		return sameOrder(checked, other)
+	}
 	return checked.Position == other.Position && checked.Set.Equal(other.Set) && slices.Equal(checked.Path, other.Path) &&
 		other.Certificate != nil && checked.Certificate.Checkpoint == other.Certificate.Checkpoint &&
 		slices.Equal(checked.Certificate.Signers, other.Certificate.Signers)
@@ -139,6 +153,9 @@ func (t *Trust) checkLink(link entry.Link) error {
 	from, c := link.Set.Number-1, link.Certificate
 	if err := checkSet(link.Set, from+1); err != nil {
 		return err
+	}
+	if link.Fingerprint != nil {
+		return t.checkOrder(link)
 	}
 	if c == nil || !c.Joint || c.Set != from {
 		return fmt.Errorf("%w: it needs a certificate of sets %d and %d", ErrLineage, from, from+1)

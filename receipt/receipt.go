@@ -1,5 +1,5 @@
 // Package receipt verifies, offline, that an entry is in a ledger. It holds no server code, and
-// trusts only what the caller passes in: the ledger's id and, if it has one, an anchor.
+// trusts only what the caller passes in: the ledger's id and, if it has them, an anchor and a recovery order.
 // docs/formats.md gives every byte, and testdata holds test vectors.
 //
 // A receipt is a JSON file:
@@ -27,6 +27,9 @@
 //
 // After thousands of changes the lineage no longer fits. It then has "omitted": N in place of its
 // first N links, and the verifier takes those from an anchor.
+//
+// After a recovery from a lost majority, one link names a recovery order in place of a path and a certificate. It holds
+// only for a verifier that has been given that Order. For such a verifier, a receipt that the order's base lacks is void.
 //
 // The salt is optional and proves nothing by itself. It opens a document's commitment in the entry.
 //
@@ -64,6 +67,8 @@ type Proved struct {
 	Root       *entry.Root // if Kind is entry.KindRoot
 	Checkpoint entry.Checkpoint
 	Signers    []entry.Voter
+	// KeptByOrder says that a recovery has kept the entry, and not the checkpoint. So no later checkpoint extends that.
+	KeptByOrder bool
 }
 
 // Verify checks a receipt against a ledger's id alone.
@@ -72,17 +77,25 @@ func Verify(r *Receipt, id entry.ID) (*Proved, error) {
 	if err != nil {
 		return nil, err
 	}
-	return trust.prove(r)
+	return trust.Verify(r)
 }
 
 // Verify checks a receipt against both its own lineage and t's, which may be the longer. It does
 // not check again the links that t holds.
 func (t *Trust) Verify(r *Receipt) (*Proved, error) {
-	merged, err := t.Merge(r.Lineage)
+	own, endedBy, err := t.branch(r.Anchor())
 	if err != nil {
 		return nil, err
 	}
-	return merged.prove(r)
+	proved, err := own.prove(r)
+	if err != nil || endedBy == nil || endedBy.Base.Holds(r.Certificate.Size, r.Certificate.Root) {
+		return proved, err
+	}
+	if !leadsToEdge(r, endedBy.Base) {
+		return nil, &Void{Order: endedBy, Checkpoint: proved.Checkpoint, Signers: proved.Signers, Entry: proved}
+	}
+	proved.KeptByOrder = true
+	return proved, nil
 }
 
 func (t *Trust) prove(r *Receipt) (*Proved, error) {

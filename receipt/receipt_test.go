@@ -21,7 +21,9 @@ import (
 func flipEach(v reflect.Value, path string, try func(path string)) {
 	switch v.Kind() {
 	case reflect.Pointer:
-		flipEach(v.Elem(), path, try)
+		if !v.IsNil() {
+			flipEach(v.Elem(), path, try)
+		}
 	case reflect.Struct:
 		for field, value := range v.Fields() {
 			flipEach(value, path+"."+field.Name, try)

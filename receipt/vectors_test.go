@@ -1,6 +1,7 @@
 package receipt_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -28,14 +29,16 @@ type index struct {
 }
 
 type vector struct {
-	Name     string `json:"name"`
-	Receipt  string `json:"receipt"`
-	Anchor   string `json:"anchor,omitempty"`
-	Proof    string `json:"proof,omitempty"`
-	Document string `json:"document,omitempty"`
-	Valid    bool   `json:"valid"`
-	Reason   string `json:"reason,omitempty"`
-	Proved   facts  `json:"proved,omitzero"`
+	Name        string `json:"name"`
+	Receipt     string `json:"receipt"`
+	Anchor      string `json:"anchor,omitempty"`
+	Proof       string `json:"proof,omitempty"`
+	Document    string `json:"document,omitempty"`
+	Order       string `json:"order,omitempty"`
+	Fingerprint string `json:"fingerprint,omitempty"`
+	Valid       bool   `json:"valid"`
+	Reason      string `json:"reason,omitempty"`
+	Proved      facts  `json:"proved,omitzero"`
 }
 
 type facts struct {
@@ -57,6 +60,7 @@ var reasons = map[string]error{
 	"unknown-set": receipt.ErrUnknownSet, "out-of-range": receipt.ErrOutOfRange, "signer": receipt.ErrSigner,
 	"too-few-signers": receipt.ErrTooFewSigners, "signature": receipt.ErrSignature, "path": merkle.ErrProof,
 	"needs-proof": receipt.ErrNeedsProof, "needs-anchor": receipt.ErrNeedsAnchor,
+	"needs-order": receipt.ErrNeedsOrder, "fingerprint": receipt.ErrFingerprint, "void": receipt.ErrVoid,
 	"fork": receipt.ErrFork, "document": errDocument, "not-compared": document.ErrNotCompared,
 }
 
@@ -66,6 +70,9 @@ type inputs struct {
 	Anchor   []byte `json:"anchor"`
 	Proof    []byte `json:"proof"`
 	Document []byte `json:"document"`
+
+	Order       []byte `json:"order"`
+	Fingerprint string `json:"fingerprint"`
 }
 
 func (v vector) run(id entry.ID) (facts, error) {
@@ -75,7 +82,7 @@ func (v vector) run(id entry.ID) (facts, error) {
 		}
 		return must(os.ReadFile(filepath.Join("testdata", name)))
 	}
-	p, err := inputs{read(v.Receipt), read(v.Anchor), read(v.Proof), read(v.Document)}.verify(id)
+	p, err := inputs{read(v.Receipt), read(v.Anchor), read(v.Proof), read(v.Document), read(v.Order), v.Fingerprint}.verify(id)
 	if err != nil {
 		return facts{}, err
 	}
@@ -93,11 +100,14 @@ func (in inputs) verify(id entry.ID) (*receipt.Proved, error) {
 	r, receiptErr := receipt.Parse(in.Receipt)
 	anchor, anchorErr := parseIfGiven(in.Anchor, receipt.ParseAnchor)
 	proof, proofErr := parseIfGiven(in.Proof, receipt.ParseConsistency)
-	if err := errors.Join(receiptErr, anchorErr, proofErr); err != nil {
+	order, orderErr := parseIfGiven(in.Order, receipt.ParseOrder)
+	if err := errors.Join(receiptErr, anchorErr, proofErr, orderErr); err != nil {
 		return nil, err
 	}
 	p, err := receipt.Verify(r, id)
-	if anchor != nil {
+	if order != nil {
+		p, err = verifyUnder(order, in.Fingerprint, id, r, anchor, proof)
+	} else if anchor != nil {
 		p, err = receipt.VerifyAnchored(r, id, anchor, proof)
 	}
 	if err != nil || in.Document == nil {
@@ -141,7 +151,7 @@ func writeVectors(t *testing.T) {
 		return names[string(content)]
 	}
 	all := index{Genesis: write("genesis.json", s.Genesis.Marshal()), Ledger: s.Genesis.ID()}
-	for _, c := range slices.Concat(s.validScenarios(), s.documentScenarios(), s.damagedScenarios(), s.forgedScenarios()) {
+	for _, c := range slices.Concat(s.validScenarios(), s.documentScenarios(), s.damagedScenarios(), s.forgedScenarios(), s.recoveryScenarios()) {
 		stem := "cases/" + c.name
 		v := vector{Name: c.name, Receipt: write(stem+".json", c.receipt), Valid: c.reason == "", Reason: c.reason}
 		if c.anchor != nil {
@@ -152,6 +162,9 @@ func writeVectors(t *testing.T) {
 		}
 		if c.document != "" {
 			v.Document = write(stem+".txt", []byte(c.document))
+		}
+		if c.order != nil {
+			v.Order, v.Fingerprint = write(stem+".order.json", c.order.Marshal()), cmp.Or(c.fingerprint, fingerprintOf(c.order))
 		}
 		v.Proved, _ = v.run(all.Ledger)
 		all.Vectors = append(all.Vectors, v)

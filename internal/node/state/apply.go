@@ -105,6 +105,8 @@ func (m *Machine) applyUnit(u *Unit, tree Tree) (err error) {
 		}
 	case entry.KindTransition:
 		next.roster, err = m.applyTransition(u.Entries[0])
+	case entry.KindOrder:
+		err = m.applyOrder(u.Entries[0], tree, &next)
 	default:
 		next.roster, err = m.applyHandover(u.Entries[0])
 	}
@@ -112,7 +114,7 @@ func (m *Machine) applyUnit(u *Unit, tree Tree) (err error) {
 		return err
 	}
 	next.bytes += m.txn.accept()
-	if u.Kind == entry.KindGenesis || u.Kind == entry.KindRoot {
+	if u.Kind == entry.KindGenesis || u.Kind == entry.KindRoot || u.Kind == entry.KindOrder {
 		next.sum = new(*m.digest.settle())
 		next.bytes += lthash.Size
 	}

@@ -49,8 +49,8 @@ func (m *Machine) Rollback(size uint64) {
 	m.tipRoster.Store(m.tip.roster)
 }
 
-// Commit shows the first size entries to views. They must end with a root entry, or be the genesis
-// alone. A size that is committed already is ignored.
+// Commit shows the first size entries to views. They must end with a root entry or a recovery order, or be
+// the genesis alone. A size that is committed already is ignored.
 func (m *Machine) Commit(size uint64) {
 	last := m.committed.Load()
 	if size <= last.size {

@@ -75,7 +75,7 @@ type point struct {
 	// switchedAt is the row at governance.SwitchKey, or 0 if there is none.
 	switchedAt uint64
 
-	// Set after the genesis and root entries, the only places where the state can be committed.
+	// Set after the genesis, root entries and recovery orders, the only places where the state can be committed.
 	sum      *lthash.Sum
 	snapshot bool
 }

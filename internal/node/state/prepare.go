@@ -179,6 +179,8 @@ func (m *Machine) parseUnit(u *Unit) *EntryError {
 		_, err = entry.ParseTransition(u.Entries[0])
 	case entry.KindHandover:
 		_, err = entry.ParseHandover(u.Entries[0])
+	case entry.KindOrder:
+		_, err = entry.ParseOrder(u.Entries[0])
 	default:
 		err = fmt.Errorf("the entry is of %v", u.Kind)
 	}

@@ -13,7 +13,19 @@ const slots = [
   new Slot("document", "Document (optional)", "The bill, credit or other file that came with it.", refresh),
   new Slot("anchor", "Anchor (optional)", "A checkpoint that you have pinned, or a receipt that you trust.", refresh),
   new Slot("proof", "Consistency proof (optional)", "Needed if the receipt is older than the anchor.", refresh),
+  new Slot("order", "Recovery order (optional)", "Needed if the members have recovered the ledger.", refresh),
 ];
+
+const fingerprint = Object.assign(element("input", ""), { id: "fingerprint", type: "text", spellcheck: false });
+const hint = element("small", "", "Get it from a member that you trust, and not from the receipt's sender.");
+const fingerprintCard = element(
+  "section",
+  "typed",
+  element("label", "", element("strong", "", "The order's fingerprint"), hint, fingerprint),
+);
+document.getElementById("files")!.append(fingerprintCard);
+fingerprint.addEventListener("input", refresh);
+document.getElementById("files")!.addEventListener("submit", (event) => event.preventDefault());
 
 let latestRun = 0;
 
@@ -40,7 +52,10 @@ async function watch(run: number): Promise<void> {
 }
 
 async function judge(): Promise<HTMLElement[]> {
-  const [genesisFile, receipt, document, anchor, proof] = await Promise.all(slots.map((slot) => slot.read()));
+  const [genesisFile, receipt, document, anchor, proof, orderFile] = await Promise.all(
+    slots.map((slot) => slot.read()),
+  );
+  const order = orderFile && { file: orderFile, fingerprint: fingerprint.value };
   if (!genesisFile) {
     return [verdict("waiting", `Add the genesis${receipt ? "" : " and a receipt"}`, "Nothing has been checked yet.")];
   }
@@ -51,7 +66,7 @@ async function judge(): Promise<HTMLElement[]> {
       ledgerSection(genesis),
     ];
   }
-  return [...judgeReceipt({ ledger: genesis.ledger, receipt, document, anchor, proof }), ledgerSection(genesis)];
+  return [...judgeReceipt({ ledger: genesis.ledger, receipt, document, anchor, proof, order }), ledgerSection(genesis)];
 }
 
 function judgeReceipt(inputs: Inputs): HTMLElement[] {
@@ -72,13 +87,15 @@ function judgeReceipt(inputs: Inputs): HTMLElement[] {
   }
 }
 
-/** A fault in the genesis, the anchor or the proof says nothing against the receipt. */
+/** A fault in the genesis, the anchor, the order or the proof says nothing against the receipt. */
 function headline({ reason, subject }: Invalid): [tone: "invalid" | "undecided", title: string] {
   if (reason === "document") return ["invalid", "The document does not match"];
   if (reason === "not-compared") return ["undecided", "The receipt is valid, but the document was not compared"];
-  if (reason === "needs-proof" || reason === "needs-anchor" || subject === "the consistency proof")
-    return ["undecided", "Not proved"];
-  return subject === "the genesis" || subject === "the anchor" ? ["undecided", "No verdict"] : ["invalid", "Not valid"];
+  if (reason === "void" && subject === "the receipt") return ["invalid", "Void"];
+  if (reason.startsWith("needs-") || subject === "the consistency proof") return ["undecided", "Not proved"];
+  return ["the genesis", "the anchor", "the recovery order"].includes(subject ?? "")
+    ? ["undecided", "No verdict"]
+    : ["invalid", "Not valid"];
 }
 
 function rejection(error: unknown): HTMLElement {

@@ -72,6 +72,8 @@ function entryRows(entry: Entry): Row[] {
       return [["event", "of a kind that this page does not know"]];
     case "election":
       return [["event", "the election of a leader"]];
+    case "recovery order":
+      return [["event", "the members' order to recover from a lost majority"]];
     case "genesis":
       return [["event", "the founding of the ledger"]];
   }
@@ -82,10 +84,11 @@ function ledgerTime(milliseconds: number): Row {
   return ["ledger time", stamp?.replace("T", " ").replace("Z", " UTC") ?? `${milliseconds} ms after 1970`];
 }
 
-function evidenceRows({ documentMatched, insideRequest, anchor }: Proved): Row[] {
+function evidenceRows({ documentMatched, insideRequest, anchor, keptByOrder }: Proved): Row[] {
   const rows: Row[] = [];
   const matched = insideRequest ? "the transport document inside your file" : "your file";
   if (documentMatched) rows.push(["document", `${matched} is the one that this entry recorded`]);
+  if (keptByOrder) rows.push(["recovery order", "has kept this entry, though not the checkpoint below"]);
   if (anchor?.joined) rows.push(["anchor", `on one history with your anchor of ${anchor.size} entries`]);
   else if (anchor) rows.push(["anchor", "signed by your anchor's node set, or by a later one"]);
   return rows;

@@ -24,7 +24,7 @@ export interface Write extends Payload {
 /** What an entry says. One that a later release wrote may be `unknown`, and is no less committed. */
 export type Entry =
   | Write
-  | { kind: "genesis" | "election" | "unknown" }
+  | { kind: "genesis" | "election" | "recovery order" | "unknown" }
   | { kind: "root"; time: number; term: number; leader: string }
   | { kind: "transition" | "handover"; set: number; nodes: string[] };
 
@@ -32,8 +32,8 @@ export type Entry =
 export function readEntry(bytes: Uint8Array): Entry {
   demand(bytes.length <= maxEntryBytes, "malformed", `it has more than ${maxEntryBytes} bytes`);
   const readKind = kinds[bytes[0] ?? 0];
-  // An election entry is named but not read, so that verifiers which do not know the kind give the same verdict.
-  if (!readKind) return { kind: bytes[0] === 6 ? "election" : "unknown" };
+  // An election entry or a recovery order is named but not read, so that verifiers which do not know the kind give the same verdict.
+  if (!readKind) return { kind: bytes[0] === 6 ? "election" : bytes[0] === 7 ? "recovery order" : "unknown" };
   const reader = new Reader(bytes.subarray(1));
   demand(reader.byte() === 1, "malformed", "its format is not version 1; a later release may read it");
   const entry = readKind(reader);

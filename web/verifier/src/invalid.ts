@@ -12,6 +12,9 @@ export type Reason =
   | "fork"
   | "needs-proof"
   | "needs-anchor"
+  | "needs-order"
+  | "fingerprint"
+  | "void"
   | "not-compared"
   | "document";
 

@@ -4,11 +4,13 @@ import { certificateShape, signersOf, type Signer } from "./certificate.js";
 import { checkDocument } from "./document.js";
 import { readEntry, type Entry } from "./entry.js";
 import { demand, within } from "./invalid.js";
-import { checkCertificate, checkLineage, lineageShape } from "./lineage.js";
+import { checkCertificate, lineageShape } from "./lineage.js";
+import { checkOrder, orderShape } from "./order.js";
 import { bytes, integer, list, object, oneOf, optional, read, type Shape } from "./shape.js";
 import { checkConsistency, checkPath, type Tree } from "./tree.js";
+import { branch, holds, leadsToEdge, voidMessage } from "./void.js";
 
-/** What to verify. All but the ledger id are the bytes of files. */
+/** What to verify. All but the ledger id and the fingerprint are the bytes of files. */
 export interface Inputs {
   /** The trusted ledger id in hex, as {@link readGenesis} gives it. */
   ledger: string;
@@ -19,6 +21,8 @@ export interface Inputs {
   anchor?: Uint8Array;
   /** A consistency proof between the receipt and the anchor. */
   proof?: Uint8Array;
+  /** The newest recovery order. It is believed only for its fingerprint, in hex, which must come from the members. */
+  order?: { file: Uint8Array; fingerprint: string };
 }
 
 /** What a valid receipt proves: that the entry is committed at the position. It says nothing of later events. */
@@ -41,6 +45,8 @@ export interface Proved {
    * Otherwise the receipt is the newer, and is known only to be signed by the anchor's set or a later one.
    */
   anchor?: { size: number; joined: boolean };
+  /** A recovery has kept the entry, and not its checkpoint. The order proves that, so the anchor plays no part. */
+  keptByOrder: boolean;
 }
 
 const receiptFormat = "tidewater receipt v1";
@@ -68,16 +74,33 @@ export function verify({ ledger, ...files }: Inputs): Proved {
     files.anchor && within("the anchor", () => read(files.anchor!, anchorOrReceiptShape, "anchor", "receipt"));
   const proof = files.proof && within("the consistency proof", () => read(files.proof!, proofShape, "consistency"));
 
-  if (anchor)
-    within("the anchor", () => checkCertificate(ledger, checkLineage(ledger, anchor.lineage), anchor.certificate));
+  const { order } = files;
+  let pinned =
+    order &&
+    within("the recovery order", () =>
+      checkOrder(ledger, read(order.file, orderShape, "recovery order"), order.fingerprint),
+    );
+  if (anchor) {
+    within("the anchor", () => {
+      const { own, endedBy } = branch(ledger, anchor, pinned);
+      const sets = checkCertificate(ledger, own, anchor.certificate);
+      if (endedBy) demand(holds(endedBy, anchor.certificate), "void", voidMessage(endedBy, anchor.certificate, sets));
+      else pinned = own;
+    });
+  }
   const { certificate } = receipt;
+  const { own, endedBy } = within("the receipt", () => branch(ledger, receipt, pinned));
   const sets = within("the receipt", () => {
-    const sets = checkCertificate(ledger, checkLineage(ledger, receipt.lineage, anchor?.lineage), certificate);
+    const sets = checkCertificate(ledger, own, certificate);
     checkPath(receipt.entry, receipt.position, receipt.path, certificate);
     return sets;
   });
   const entry = within("the entry", () => readEntry(receipt.entry));
-  const anchored = anchor && compareWithAnchor(certificate, anchor.certificate, proof);
+  const keptByOrder = endedBy !== undefined && !holds(endedBy, certificate);
+  if (keptByOrder) {
+    within("the receipt", () => demand(leadsToEdge(receipt, endedBy), "void", voidMessage(endedBy, certificate, sets)));
+  }
+  const anchored = anchor && !keptByOrder ? compareWithAnchor(certificate, anchor.certificate, proof) : undefined;
 
   const write = entry.kind === "write" ? entry : undefined;
   const matched =
@@ -94,6 +117,7 @@ export function verify({ ledger, ...files }: Inputs): Proved {
     documentMatched: files.document !== undefined,
     insideRequest: matched === "inside",
     anchor: anchored,
+    keptByOrder,
   };
 }
 

@@ -17,18 +17,22 @@ export type Shape<T> = (value: unknown, where: string) => T;
 function kindOf(value: unknown): string | undefined {
   const { format, charter } = (value ?? {}) as { format?: unknown; charter?: unknown };
   if (format === undefined) return charter ? "genesis" : undefined;
-  return typeof format === "string" ? /^tidewater (receipt|anchor|consistency) v1$/.exec(format)?.[1] : undefined;
+  return typeof format === "string"
+    ? /^tidewater (receipt|anchor|consistency|recovery order) v1$/.exec(format)?.[1]
+    : undefined;
 }
+
+const holdsWholeLineage = (kind?: string) => kind === "anchor" || kind === "recovery order";
 
 /** Reads a file of the given shape, which is of one of the given kinds. No number is ever rounded. */
 export function read<T>(file: Uint8Array, shape: Shape<T>, ...kinds: string[]): T {
   const fits = (limit: number) =>
     demand(file.length <= limit, "malformed", `the file is larger than ${limit >> 20} MiB`);
-  fits(kinds.includes("anchor") ? maxAnchorBytes : maxFileBytes);
+  fits(kinds.some(holdsWholeLineage) ? maxAnchorBytes : maxFileBytes);
   const text = textOf(file);
   const value = valueOf(text);
   const kind = kindOf(value);
-  if (kind !== "anchor") fits(maxFileBytes);
+  if (!holdsWholeLineage(kind)) fits(maxFileBytes);
   demand(kind || "format" in value, "malformed", foreign);
   const name = kind === "anchor" ? "an anchor" : `a ${kind === "consistency" ? "consistency proof" : kind}`;
   demand(!kind || kinds.includes(kind), "malformed", `this file is ${name}. Check that each file is in its own place`);

@@ -11,6 +11,8 @@ export interface Vector {
   anchor?: string;
   proof?: string;
   document?: string;
+  order?: string;
+  fingerprint?: string;
   valid: boolean;
   reason?: Reason;
   proved?: Record<string, unknown>;

@@ -14,7 +14,8 @@ test("every vector", async (t) => {
       const [anchor, proof, document] = [vector.anchor, vector.proof, vector.document].map((name) =>
         name ? vectorFile(name) : undefined,
       );
-      const check = () => verify({ ledger, receipt: vectorFile(vector.receipt), anchor, proof, document });
+      const order = vector.order ? { file: vectorFile(vector.order), fingerprint: vector.fingerprint! } : undefined;
+      const check = () => verify({ ledger, receipt: vectorFile(vector.receipt), anchor, proof, document, order });
       if (vector.valid) assert.deepEqual(summary(check()), vector.proved);
       else assert.equal(outcome(check), vector.reason);
     });

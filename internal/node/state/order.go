@@ -1,0 +1,69 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
+)
+
+// applyOrder applies a recovery order, and notes its effects in the next tip. That an order passes does not show that it is
+// the members' will today, since the keys of any past roster can sign one on a base of their time. The caller must know that.
+func (m *Machine) applyOrder(e []byte, tree Tree, next *point) error {
+	o, err := entry.ParseOrder(e)
+	if err != nil {
+		return err
+	}
+	recovery, err := governance.DecodeRecovery(o.Details)
+	if err == nil {
+		err = m.checkOrder(o, recovery, tree)
+	}
+	if err == nil {
+		next.roster, err = governance.Recover(keepingTxn{&m.txn}, m.tip.roster, o, recovery)
+	}
+	if err != nil {
+		return fmt.Errorf("the recovery order: %w", err)
+	}
+	if m.AwaitsElection() { // Every new voter begins with the order committed, so proved elections protect it at once.
+		m.txn.Delete(governance.SwitchKey)
+	}
+	next.time, next.switchedAt = o.Time, 0
+	return nil
+}
+
+func (m *Machine) checkOrder(o *entry.Order, recovery *governance.Recovery, tree Tree) error {
+	edge, err := merkle.EdgeAt(tree, m.tip.size)
+	switch {
+	case err != nil:
+		return m.failure.set(fmt.Errorf("reading the edge of the tree: %w", err))
+	case o.Base.Size != m.tip.size || !slices.Equal(o.Base.Edge, edge.Hashes()):
+		return errors.New("its base is not the log before it")
+	case o.Time < m.tip.time:
+		return fmt.Errorf("ledger time runs backward, from %v to %v", m.tip.time, o.Time)
+	}
+	if err := m.checkCertified(o.Base.Checkpoints[0], recovery.Certificate); err != nil {
+		return fmt.Errorf("the first checkpoint of its base: %w", err)
+	}
+	return receipt.CheckConsents(m.id, o, m.tip.roster.SetsEndedBy(recovery, o.SignedBy)...)
+}
+
+// checkCertified checks that a checkpoint was committed. One that ends with the genesis or an order needs no certificate.
+func (m *Machine) checkCertified(checkpoint merkle.Prefix, c *entry.Certificate) error {
+	if c != nil && checkpoint == (merkle.Prefix{Size: c.Size, Root: c.Root}) {
+		return m.checkEarlierCertificate(c)
+	}
+	if c == nil && checkpoint.Size == 1 {
+		return nil
+	}
+	for set := m.tip.roster.Current.Number; c == nil && set > 0; set-- {
+		link, err := governance.DecodeLink(keepingTxn{&m.txn}.Get(governance.LinkKey(set)))
+		if err == nil && link.Fingerprint != nil && link.Position+1 == checkpoint.Size {
+			return nil
+		}
+	}
+	return errors.New("it has no certificate")
+}

@@ -1,0 +1,52 @@
+# Recovery orders
+
+**Problem.** Once a majority of the voters had lost their platform counters, or had lost disks that alone held signed entries, writes stopped for good.
+Two counter files of three were enough. The manual's only advice was a new ledger, which carries no bill over. The test `majority-of-disks-lost` showed it.
+
+**Decision.** The members sign an *order*, which names a *base* (the best log that survives) and a set of new nodes. The order is the entry after the base.
+To the new nodes it is what the genesis was to the first ones: they are installed with it, and it is committed without a certificate. So consensus has no new rule.
+
+## Why it opens no new way to fork or to fool
+
+This was written before the code. An order lets a set take over without the signatures of the set before it, which is exactly what a forger wants.
+
+| who tries | what | why it fails |
+|---|---|---|
+| a timeout, an operator, a minority | starts a recovery | No code makes an order by itself. `apply` wants the governance keys of members that meet the rule of every kind of proposal, and that own a majority of each set that is in force or voted for. Those members could replace every node by a vote anyway. |
+| leavers, or thieves of replaced keys | sign an order on an old base, where their keys still counted | `apply` cannot tell, since that base is a true prefix. So **no order is believed for its signatures**. Nodes, profiles and verifiers take one only by hand, with a fingerprint that they got as they got the ledger's id. A link that names any other order gives no verdict, and a follower refuses its entry. |
+| anybody | sends a receipt with an order of its own | The same. The file alone gives no trust. |
+| the member that gathers the signatures | passes off a plan that too few have signed, under the fingerprint that all have seen | The fingerprint covers the members' keys and the number needed, and every verifier counts. It also covers the lineage, so no earlier order can be slipped into the file. |
+| that member | makes two orders of one plan, with different signatures | Both name the same nodes, and a node is installed once. Only one can get a majority. |
+| one member | has two plans signed | Both groups of signers own a majority of the old set. If that set bears a dishonest member, they share an honest one. A profile remembers what it has signed, and signs another plan only if that has the same new nodes, or ends the first plan's nodes as it ends the old ones. |
+| the planner | picks a stale base, to undo a write | Each signer compares the base with its own session, lineage, disks and receipts, and refuses unless it accepts the loss in so many words. |
+| the planner, who led last | adds entries to the base | They must pass `apply`, so they are signed writes that a leader could have appended. None is dated past the order, whose time each signer compares with its clock. |
+| the planner | lies about the base's checkpoints, so that a void receipt would verify | Each operator replays the base before its node is installed, and so does `audit`. No honest node runs under such an order. |
+| signers whose old nodes live on | let the old set commit | The signers own a majority, so this takes a false declaration, and two of them if no voter beyond a bare majority is left out. It fools only those who lack the order. For the others such a receipt is void, and names the nodes that signed it. |
+| a new voter | feeds the others the old set's later entries | The order is committed, and no log is truncated below its commit. |
+
+What stays: a verifier that has not heard of the order takes a void receipt for valid, as one without an anchor takes a retired set's. Nothing offline can change that.
+
+## Which receipts are void
+
+The first idea was "those whose certificate is longer than the base". It is wrong both ways.
+
+- A write in the base may have got its receipt under a later certificate, which no surviving log reaches. That receipt should stand.
+- A survivor's uncertified tail may be that of a deposed leader, while the lost majority committed other entries at the same positions. Their receipts are no longer than the base, and must be void.
+
+Dropping the uncertified tail would cure the second, but a follower stores a certificate only with its next sync, so the tail nearly always holds saved writes.
+So the order holds the base's *edge*, the roots of its largest complete subtrees. The path of any receipt whose tree contains such a subtree passes through that subtree's root,
+which decides the matter with no trust in the old set. For shorter certificates the order lists the base's last certified checkpoint and each one after it.
+
+A first version also let a receipt pass if only its position was below the certified size. Such a receipt has no checkpoint to join to an anchor, so it skipped that check,
+and the old set's keys could have forged an old entry even for a verifier with an anchor. The rule is gone. The price is that a true entry's receipt is void if its
+certificate lies on a branch that rivals the base's tail. `receipt POSITION` gives a new one, and a plan drops a tail that a pooled certificate contradicts.
+
+## Options that were dropped
+
+| option | why not |
+|---|---|
+| The order as an uncommitted tail, which the new set's first certificate commits | A false leader could make a follower truncate it, and the old set would be in force there again. |
+| Surviving nodes keep their keys | Their signatures from before the order could still complete an old certificate, and their marks lie past the base. New keys need no argument. |
+| End the base before an uncertified vote or transition | It would void a revocation of a key that a survivor holds. Such entries carry the members' signatures, and the signers must own a majority of every set that they name, so nothing is gained. An order simply takes the place of an unfinished transition in the lineage. |
+| Orders that spread by themselves | See the leavers above. |
+| A verifier that checks the signatures against the genesis | Keys are replaced over ten years, and founders leave. |

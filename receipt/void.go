@@ -1,0 +1,109 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/merkle"
+)
+
+// ErrVoid means that something belongs to the history that a recovery order has given up.
+var ErrVoid = errors.New("it is void")
+
+// Void is a true certificate that a recovery's base lacks. It wraps ErrVoid. If it was signed after the order, then
+// some member's declaration in the order was false.
+type Void struct {
+	Order      *entry.Order
+	Checkpoint entry.Checkpoint
+	Signers    []entry.Voter
+	Entry      *Proved // what the receipt would have proved; nil for a bare certificate
+}
+
+func (v *Void) Unwrap() error { return ErrVoid }
+
+func (v *Void) Error() string {
+	text := fmt.Sprintf("%v: the members recovered the ledger at %v from its first %d entries, which lack it. Its checkpoint of size %d was signed by %s",
+		ErrVoid, v.Order.Time, v.Order.Base.Size, v.Checkpoint.Size, describeVoters(v.Signers))
+	if perjured := v.Perjured(); len(perjured) > 0 {
+		text += fmt.Sprintf(". It is dated %v, after the plan of that recovery, whose signers declare that these would sign no more: %s", v.Entry.Time, describeVoters(perjured))
+	}
+	return text
+}
+
+// Perjured returns the signers whose owners have signed the order, if the entry is dated after it.
+func (v *Void) Perjured() []entry.Voter {
+	if v.Entry == nil || v.Entry.Time <= v.Order.Time {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(v.Signers), func(voter entry.Voter) bool { return !v.Order.SignedBy(voter.Owner) })
+}
+
+func describeVoters(voters []entry.Voter) string {
+	names := make([]string, len(voters))
+	for i, v := range voters {
+		names[i] = fmt.Sprintf("%s (%s)", v.Name, v.Owner)
+	}
+	return strings.Join(names, ", ")
+}
+
+// branch returns the trust under which an anchor's certificate was made, and the order that has ended its sets, if one has.
+// That trust stops short of the order, and may have transitions which the order has passed over.
+func (t *Trust) branch(a *Anchor) (own *Trust, endedBy *entry.Order, err error) {
+	for _, link := range a.Lineage.Links {
+		if o := t.orderAfter(link.Set.Number - 1); o != nil && link.Fingerprint == nil {
+			own, err = t.before(o).Merge(a.Lineage)
+			return own, o, err
+		}
+	}
+	if own, err = t.Merge(a.Lineage); err != nil || a.Certificate == nil {
+		return own, nil, err
+	}
+	if o := own.orderAfter(a.Certificate.Set + setCount(a.Certificate) - 1); o != nil {
+		return own.before(o), o, nil
+	}
+	return own, nil, nil
+}
+
+// before returns the trust as it was without one of its orders, and without all that follows.
+func (t *Trust) before(o *entry.Order) *Trust {
+	earlier := *t
+	earlier.sets, earlier.lineage.Links = t.sets[:o.Set.Number], t.lineage.Links[:o.Set.Number-1]
+	return &earlier
+}
+
+// WithAnchor checks that an anchor fits t's lineage, and that no recovery has given up its checkpoint. It returns the
+// trust that the two give together.
+func (t *Trust) WithAnchor(a *Anchor) (*Trust, error) {
+	own, endedBy, err := t.branch(a)
+	if err == nil {
+		err = own.CheckCertificate(a.Certificate)
+	}
+	switch c := a.Certificate; {
+	case err != nil:
+		return nil, err
+	case endedBy == nil:
+		return own, nil
+	case !endedBy.Base.Holds(c.Size, c.Root):
+		return nil, &Void{Order: endedBy, Checkpoint: c.Checkpoint, Signers: own.signers(c)}
+	}
+	return t, nil
+}
+
+// leadsToEdge tells whether a receipt's good path shows that a base holds its entry, whatever its certificate is worth.
+// If the receipt's tree has the whole subtree of the base's edge in which the entry lies, the path begins with the one to that subtree's root.
+func leadsToEdge(r *Receipt, base entry.Base) bool {
+	first := uint64(0)
+	for _, root := range base.Edge {
+		height := bits.Len64(base.Size-first) - 1
+		end := first + 1<<height
+		if r.Position < end {
+			return end <= r.Certificate.Size && merkle.CheckInclusion(merkle.LeafHash(r.Entry), r.Position-first, end-first, r.Path[:height], root) == nil
+		}
+		first = end
+	}
+	return false
+}
