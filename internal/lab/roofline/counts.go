@@ -29,7 +29,7 @@ const (
 	rowBytes     = 90       // counted: key and value, as hashed
 	indexBytes   = 1.4 * 35 // assumed: changes to the lists of held and awaited documents
 	restingBytes = 70       // assumed: a row of an old state, where short references are the most
-	ltHashBytes  = 2048
+	ltHashBytes  = 1024
 	rulesCycles  = 1500 // the product's rules on a bill in the cache; no format says how few would do
 	sortCycles   = 300  // assumed: sorting and indexing one row for a file of the store
 

@@ -15,16 +15,17 @@ import (
 
 	"filippo.io/edwards25519/field"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"lukechampine.com/blake3"
 )
 
 // cpu holds the costs of computing, on one undisturbed core.
 type cpu struct {
-	cycle, multiply          float64
-	fieldMultiply, pointAdd  float64
-	sign                     float64
-	sha256Block, sha256Call  float64 // a call costs this on top of its blocks
-	sha512Block              float64
-	gcmByte, ctrByte, ltHash float64
+	cycle, multiply            float64
+	fieldMultiply, pointAdd    float64
+	sign                       float64
+	sha256Block, sha256Call    float64 // a call costs this on top of its blocks
+	sha512Block                float64
+	gcmByte, blakeByte, ltHash float64
 	// How much longer than in a tight loop work takes a thread that has just woken: for a lone write, and for a round.
 	loneSlowdown, roundSlowdown float64
 	coreYield                   float64 // what a core does when all are busy, as a share of what it does alone
@@ -35,7 +36,7 @@ func measureCPU() cpu {
 	buffer := make([]byte, long, long+aes.BlockSize)
 	block, _ := aes.NewCipher(buffer[:16]) // these fail only on other sizes
 	gcm, _ := cipher.NewGCM(block)
-	ctr, nonce := cipher.NewCTR(block, buffer[:16]), make([]byte, gcm.NonceSize())
+	output, nonce := blake3.New(ltHashBytes, nil).XOF(), make([]byte, gcm.NonceSize())
 	key := ed25519.NewKeyFromSeed(buffer[:ed25519.SeedSize])
 
 	c := cpu{
@@ -47,7 +48,7 @@ func measureCPU() cpu {
 		sha256Block:   each(func() { sha256.Sum256(buffer) }) / (long / 64),
 		sha512Block:   each(func() { sha512.Sum512(buffer) }) / (long / 128),
 		gcmByte:       each(func() { gcm.Seal(buffer[:0], nonce, buffer, nil) }) / long,
-		ctrByte:       each(func() { ctr.XORKeyStream(buffer, buffer) }) / long,
+		blakeByte:     each(func() { _, _ = output.Read(buffer[:ltHashBytes]) }) / ltHashBytes,
 		ltHash:        fastest(expandRows),
 		coreYield:     coreYield(),
 	}
@@ -139,18 +140,15 @@ func pointAdds(n int) uint64 {
 	return uint64(x.IsNegative())
 }
 
-// expandRows does LtHash's work after a row's SHA-256: a new AES key, its stream, and adding the 16-bit lanes.
+// expandRows does the digest's work for a row of one block: BLAKE3's output, and adding the 64-bit lanes.
 func expandRows(n int) {
-	const laneTops = 0x8000_8000_8000_8000
-	var seed [32]byte
-	var zeros, stream [ltHashBytes]byte
+	var lanes [ltHashBytes]byte
 	var sum [ltHashBytes / 8]uint64
+	hash := blake3.New(ltHashBytes, nil)
 	for range n {
-		block, _ := aes.NewCipher(seed[:16])
-		cipher.NewCTR(block, seed[16:]).XORKeyStream(stream[:], zeros[:])
-		for i, a := range &sum {
-			b := binary.LittleEndian.Uint64(stream[8*i:])
-			sum[i] = (a&^laneTops + b&^laneTops) ^ (a^b)&laneTops
+		hash.Sum(lanes[:0])
+		for i := range sum {
+			sum[i] += binary.LittleEndian.Uint64(lanes[8*i:])
 		}
 	}
 	sink += sum[0]

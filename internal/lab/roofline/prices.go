@@ -18,7 +18,7 @@ type prices struct {
 	machine
 	product, add, signing float64 // a field multiplication, a table's point, a signature
 	fetch                 float64 // that point's two lines
-	hashCall, expand      float64 // beginning a SHA-256; LtHash after it
+	hashCall, expand      float64 // beginning a SHA-256; expanding a row's hash for the digest
 	rules, sort           float64
 	sync                  syncCost
 
@@ -30,7 +30,7 @@ type prices struct {
 
 func boundPrices(m machine) prices {
 	p := prices{
-		machine: m, product: wordProducts * m.multiply, expand: ltHashBytes * m.ctrByte,
+		machine: m, product: wordProducts * m.multiply, expand: ltHashBytes * m.blakeByte,
 		sync: m.cheapest(), ideal: true, hop: m.polling, message: m.busyMessage,
 	}
 	p.add = addProducts * p.product

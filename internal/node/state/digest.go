@@ -3,8 +3,6 @@ package state
 import (
 	"slices"
 	"sync"
-
-	"tidewater.example/tidewater/internal/node/state/lthash"
 )
 
 // hashShare is how many writes are worth handing to another core: about 100 microseconds of work,
@@ -12,20 +10,24 @@ import (
 const hashShare = 64
 
 // stretch is a part of the log.
-type stretch struct{ from, end place }
+type stretch struct {
+	from, end place
+	since     uint64 // the position of the switch to version 4, as of its end or later
+}
 
 // digester keeps the sum of all rows. Hashing costs more than the rules do, so it runs beside the
 // ordered goroutine, which needs it only at a root entry. There it takes back the shares that no
 // helper has begun, so it never waits for a goroutine to get a core.
 type digester struct {
 	log     *versionLog
+	tip     *point
 	handed  place // all before it is in the sum, or on its way
 	offered int   // writes since then
 
 	mutex   sync.Mutex
 	waiting []stretch
 	running sync.WaitGroup // shares that have left waiting, and are not yet in the sum
-	sum     lthash.Sum
+	sum     rowSum
 }
 
 // offer counts a write, and starts hashing the log's new versions if there are enough of them.
@@ -39,7 +41,8 @@ func (d *digester) offer() {
 func (d *digester) hand() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.waiting, d.handed, d.offered = append(d.waiting, stretch{d.handed, d.log.end}), d.log.end, 0
+	d.sum.since = d.tip.since
+	d.waiting, d.handed, d.offered = append(d.waiting, stretch{d.handed, d.log.end, d.sum.since}), d.log.end, 0
 }
 
 // work hashes shares until none is waiting.
@@ -53,8 +56,7 @@ func (d *digester) work() {
 		d.mutex.Unlock()
 		difference := d.differenceOf(share)
 		d.mutex.Lock()
-		d.sum.Add(&difference.Sum)
-		differences.Put(difference)
+		d.sum.add(&difference)
 		d.running.Done()
 	}
 }
@@ -66,7 +68,7 @@ func (d *digester) finish() {
 }
 
 // settle returns the sum after the whole log.
-func (d *digester) settle() *lthash.Sum {
+func (d *digester) settle() *rowSum {
 	if d.handed < d.log.end {
 		d.hand()
 	}
@@ -74,33 +76,28 @@ func (d *digester) settle() *lthash.Sum {
 	return &d.sum
 }
 
-// rewind takes the versions from a place on out of the sum.
+// rewind takes the versions from a place on out of the sum. The tip must be back at that place already.
 func (d *digester) rewind(end place) {
 	if end < d.handed {
 		d.finish()
-		d.sum.Subtract(&d.differenceOf(stretch{end, d.handed}).Sum)
-		d.handed = end
+		d.sum.subtract(new(d.differenceOf(stretch{end, d.handed, d.sum.since})))
+		d.handed, d.sum.since = end, d.tip.since
 	}
 }
 
-// difference is what a stretch does to the sum.
-type difference struct {
-	lthash.Sum
-	changes netChanges
-}
+var scratchChanges = sync.Pool{New: func() any { return new(netChanges) }}
 
-var differences = sync.Pool{New: func() any { return new(difference) }}
-
-func (d *digester) differenceOf(s stretch) *difference {
-	hasher, result := lthash.NewHasher(), differences.Get().(*difference)
-	for _, row := range result.changes.gather(d.log, s.from, s.end) {
+// differenceOf returns what a stretch does to the sum.
+func (d *digester) differenceOf(s stretch) rowSum {
+	hasher, changes := newRowHasher(s.since), scratchChanges.Get().(*netChanges)
+	defer scratchChanges.Put(changes)
+	for _, row := range changes.gather(d.log, s.from, s.end) {
 		if row.value != nil {
-			hasher.Add(row.key, row.value)
+			hasher.add(row.key, row.value)
 		}
 		if row.previous != nil {
-			hasher.Remove(row.key, row.previous)
+			hasher.remove(row.key, row.previous)
 		}
 	}
-	result.Sum = hasher.Finish()
-	return result
+	return hasher.finish()
 }

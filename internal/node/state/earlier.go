@@ -150,7 +150,7 @@ func importReleased(c Config) error {
 	if err != nil {
 		return err
 	}
-	im, err := newImport(c, at, at.sum.Digest(), ranges)
+	im, err := newImport(c, at, at.sum.digest(), ranges)
 	if err != nil {
 		return err
 	}

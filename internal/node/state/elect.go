@@ -121,7 +121,7 @@ func (m *Machine) enterElection(e *entry.Election) {
 func (m *Machine) noteSwitch(after *governance.Roster) {
 	if after.ProvesElections() && !m.tip.roster.ProvesElections() {
 		m.txn.Put(governance.SwitchKey, entry.AppendUint(nil, m.tip.size))
-		m.tip.switchedAt = m.tip.size
+		m.tip.switchedAt, m.tip.since = m.tip.size, m.tip.size
 	}
 }
 

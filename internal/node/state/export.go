@@ -3,10 +3,10 @@ package state
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/node/state/lthash"
 	rowstore "tidewater.example/tidewater/internal/node/store"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
@@ -27,15 +27,21 @@ var stateSpans = []KeyRange{
 // Snapshot is the state rows as they were pinned at a root entry. It is safe for concurrent use.
 type Snapshot struct {
 	stored *rowstore.View
+	since  uint64 // the position of the switch to version 4
 	scan   func(span KeyRange, visit func(key, value []byte) bool) error
 	close  func()
 }
 
-func snapshotOf(stored *rowstore.View, release func()) *Snapshot {
+func snapshotOf(stored *rowstore.View, release func()) (*Snapshot, error) {
+	at, err := decodeProgress(stored.Progress().Record)
+	if err != nil {
+		release()
+		return nil, fmt.Errorf("%w: %w", ErrNoSnapshot, err)
+	}
 	scan := func(span KeyRange, visit func(key, value []byte) bool) error {
 		return stored.Scan(span.Start, span.End, visit)
 	}
-	return &Snapshot{stored: stored, scan: scan, close: release}
+	return &Snapshot{stored: stored, since: at.sum.since, scan: scan, close: release}, nil
 }
 
 // Pin has the store pinned at the last durable root entry, as if that were a snapshot point. It does not wait.
@@ -64,7 +70,7 @@ func (m *Machine) OpenSnapshot(size uint64) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return snapshotOf(found.view, func() { s.pins.release(found) }), nil
+	return snapshotOf(found.view, func() { s.pins.release(found) })
 }
 
 // Close must be called once, after all other calls have returned.
@@ -109,11 +115,18 @@ func (s *Snapshot) visit(r KeyRange, visit func(key, value []byte) bool) error {
 	return nil
 }
 
+// switchKey is no row's. Under it a stream first gives the position of its ledger's switch to version 4, if there was
+// one, since the receiver cannot hash a row without that. The digest covers it.
+var switchKey = append([]byte{progressPrefix}, "switch"...)
+
 // Export writes the rows of a range in order: each is its key and its value, after their lengths
 // as varints. An empty key ends the stream. At damage it writes the rows before that, and no end.
 func (s *Snapshot) Export(w io.Writer, r KeyRange) error {
 	const chunkBytes = 256 << 10
 	chunk := make([]byte, 0, chunkBytes+1024)
+	if s.since != 0 && s.since != notSwitched {
+		chunk = entry.AppendBytes(entry.AppendBytes(chunk, switchKey), entry.AppendUint(nil, s.since))
+	}
 	var writeErr error
 	err := s.visit(r, func(key, value []byte) bool {
 		if chunk = entry.AppendBytes(entry.AppendBytes(chunk, key), value); len(chunk) >= chunkBytes {
@@ -133,11 +146,11 @@ func (s *Snapshot) Export(w io.Writer, r KeyRange) error {
 
 // Digest hashes the rows of a range. It shows which source has sent bad rows.
 func (s *Snapshot) Digest(r KeyRange) (merkle.Hash, error) {
-	hasher := lthash.NewHasher()
+	hasher := newRowHasher(s.since)
 	err := s.visit(r, func(key, value []byte) bool {
-		hasher.Add(key, value)
+		hasher.add(key, value)
 		return true
 	})
-	sum := hasher.Finish()
-	return sum.Digest(), err
+	sum := hasher.finish()
+	return sum.digest(), err
 }

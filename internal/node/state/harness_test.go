@@ -15,7 +15,6 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
-	"tidewater.example/tidewater/internal/node/state/lthash"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
@@ -218,11 +217,12 @@ type twin struct {
 	rows   governancetest.Rows
 	roster *governance.Roster
 	size   uint64
+	since  uint64
 }
 
 func newTwin(genesis *governance.Genesis) twin {
 	rows := governancetest.Rows{}
-	return twin{rows, governance.Found(rows, genesis), 1}
+	return twin{rows, governance.Found(rows, genesis), 1, switchAtGenesis(genesis)}
 }
 
 // after returns the state after some more entries, all valid.
@@ -242,12 +242,12 @@ func (s twin) after(entries [][]byte) twin {
 }
 
 func (s twin) digest() merkle.Hash {
-	h := lthash.NewHasher()
+	h := newRowHasher(s.since)
 	for key, value := range s.rows {
-		h.Add([]byte(key), value)
+		h.add([]byte(key), value)
 	}
-	sum := h.Finish()
-	return sum.Digest()
+	sum := h.finish()
+	return sum.digest()
 }
 
 func (s twin) scan(prefix, after string, limit int) (rows []Row) {

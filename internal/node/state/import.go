@@ -6,12 +6,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/disk"
-	"tidewater.example/tidewater/internal/node/state/lthash"
 	rowstore "tidewater.example/tidewater/internal/node/store"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/trade"
@@ -44,7 +44,7 @@ type Import struct {
 type importPart struct {
 	span     KeyRange
 	received bool
-	sum      lthash.Sum
+	sum      rowSum
 	pieces   []listPiece
 }
 
@@ -74,7 +74,7 @@ func checkRanges(ranges []KeyRange) error {
 }
 
 func newImport(config Config, at progress, digest merkle.Hash, ranges []KeyRange) (*Import, error) {
-	at.sum = lthash.Sum{}
+	at.sum = rowSum{}
 	im := &Import{config: config, at: at, digest: digest, parts: make([]importPart, len(ranges))}
 	plan := append(at.encode(), digest[:]...)
 	for i, r := range ranges {
@@ -121,7 +121,7 @@ func (im *Import) notesPath(i int) string {
 
 // note returns what a later run needs to know of a part.
 func (p *importPart) note() []byte {
-	b := bytes.Clone(p.sum[:])
+	b := p.sum.appendLanes(entry.AppendUint(nil, p.sum.since))
 	for _, piece := range p.pieces {
 		b = entry.AppendUint(entry.AppendUint(entry.AppendBytes(b, piece.list), piece.offset), piece.length)
 	}
@@ -130,7 +130,7 @@ func (p *importPart) note() []byte {
 
 func (p *importPart) readNote(number int, note []byte) {
 	r := entry.NewReader(note)
-	copy(p.sum[:], r.Take(lthash.Size))
+	p.sum = readLanes(&r, r.Uint())
 	for r.Len() > 0 && r.Err() == nil {
 		p.pieces = append(p.pieces, listPiece{string(r.Bytes(maxKeyBytes)), number, r.Uint(), r.Below(2 * notesBytes)})
 	}
@@ -147,7 +147,7 @@ func (im *Import) Close() {
 
 // Received tells whether range i is complete, and returns the digest of its rows.
 func (im *Import) Received(i int) (digest merkle.Hash, received bool) {
-	return im.parts[i].sum.Digest(), im.parts[i].received
+	return im.parts[i].sum.digest(), im.parts[i].received
 }
 
 // Receive reads one Export of range i, in place of any earlier one, and returns the digest of its
@@ -167,7 +167,9 @@ func (im *Import) ReceivePieces(i int, next func(rest KeyRange) (*bufio.Reader, 
 				return err
 			}
 			err = readRows(r, func(key, value []byte) error {
-				rest.Start = append(append(rest.Start[:0], key...), 0)
+				if !bytes.Equal(key, switchKey) {
+					rest.Start = append(append(rest.Start[:0], key...), 0)
+				}
 				return add(key, value)
 			})
 			if !errors.Is(err, errEndsEarly) {
@@ -191,8 +193,14 @@ func (im *Import) take(i int, rows func(add func(key, value []byte) error) error
 		return digest, err
 	}
 	defer notes.file.Close()
-	hasher := lthash.NewHasher()
+	hasher, begun := newRowHasher(switchAtGenesis(im.config.Genesis)), false
 	err = rows(func(key, value []byte) error {
+		if bytes.Equal(key, switchKey) {
+			if r := entry.NewReader(value); !begun { // A later piece's may not change how a part's rows are hashed.
+				hasher.since = r.Uint()
+			}
+			return nil
+		}
 		if !p.span.contains(key) || !isStateKey(key) || len(value) == 0 {
 			return fmt.Errorf("%w: key %.60q has no value, or does not belong in its range", ErrBadSnapshot, key)
 		}
@@ -202,10 +210,11 @@ func (im *Import) take(i int, rows func(add func(key, value []byte) error) error
 		} else if err != nil {
 			return err
 		}
-		hasher.Add(key, value)
+		hasher.add(key, value)
+		begun = true
 		return notes.add(key, value)
 	})
-	if p.sum = hasher.Finish(); err != nil {
+	if p.sum = hasher.finish(); err != nil {
 		return digest, err
 	}
 	if err := errors.Join(notes.spill(), notes.file.Sync(), disk.SyncDir(im.config.FS, im.config.path(importFolder))); err != nil {
@@ -214,20 +223,21 @@ func (im *Import) take(i int, rows func(add func(key, value []byte) error) error
 	p.pieces = notes.pieces
 	err = part.Commit(p.note())
 	p.received = err == nil
-	return p.sum.Digest(), err
+	return p.sum.digest(), err
 }
 
 // Finish checks all rows against the root entry. If they match, it leaves a closed and synced store
 // in the folder. After ErrMismatch, ranges may be received again. After ErrDamaged the folder must be removed.
 func (im *Import) Finish() error {
 	at := im.at
+	at.sum.since = im.parts[0].sum.since
 	for i := range im.parts {
 		if !im.parts[i].received {
 			return fmt.Errorf("range %d of the snapshot has not been received", i)
 		}
-		at.sum.Add(&im.parts[i].sum)
+		at.sum.add(&im.parts[i].sum)
 	}
-	if at.sum.Digest() != im.digest {
+	if at.sum.digest() != im.digest || slices.ContainsFunc(im.parts, func(p importPart) bool { return p.sum.since != at.sum.since }) {
 		return ErrMismatch
 	}
 	err := im.writeIndex()

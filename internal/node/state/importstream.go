@@ -21,9 +21,12 @@ var errEndsEarly = errors.New("the snapshot ends early")
 // readRows reads what Snapshot.Export wrote. The bytes are only lent.
 func readRows(r *bufio.Reader, visit func(key, value []byte) error) (err error) {
 	var key, value []byte
-	for {
+	for first := true; ; first = false {
 		if key, err = readField(r, key, maxKeyBytes); err != nil || len(key) == 0 {
 			return err
+		}
+		if !first && bytes.Equal(key, switchKey) {
+			return fmt.Errorf("%w: the position of the switch to version 4 does not come first", ErrBadSnapshot)
 		}
 		if value, err = readField(r, value, maxValueBytes); err != nil {
 			return err

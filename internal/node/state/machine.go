@@ -20,7 +20,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/node/state/lthash"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -74,9 +73,11 @@ type point struct {
 	bytes  int64 // of all changes since the machine was opened
 	// switchedAt is the row at governance.SwitchKey, or 0 if there is none.
 	switchedAt uint64
+	// since is the position of the switch to version 4, or notSwitched. Unlike that row it stays for good.
+	since uint64
 
 	// Set after the genesis, root entries and recovery orders, the only places where the state can be committed.
-	sum      *lthash.Sum
+	sum      *rowSum
 	snapshot bool
 }
 
@@ -95,7 +96,10 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 		shape = smallShape
 	}
 	m := &Machine{genesis: genesis, id: genesis.ID(), store: s, log: newVersionLog(shape), inline: inline, failure: f, gatherFrom: gatherBytes, paces: paces{}}
-	m.tip = point{size: at.size, time: at.time, term: at.term, leader: at.leader, end: m.log.end, sum: &at.sum}
+	if at.size == 0 {
+		at.sum.since = switchAtGenesis(genesis)
+	}
+	m.tip = point{size: at.size, time: at.time, term: at.term, leader: at.leader, end: m.log.end, since: at.sum.since, sum: &at.sum}
 	m.fences = fencesFrom(at.time)
 	if at.size > 0 {
 		if at.ledger != m.id {
@@ -114,7 +118,7 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 	}
 	m.tipRoster.Store(m.tip.roster)
 	m.txn = txn{log: m.log, store: s, room: make([]byte, 0, roomBytes)}
-	m.digest.log, m.digest.handed, m.digest.sum = m.log, m.log.end, at.sum
+	m.digest = digester{log: m.log, tip: &m.tip, handed: m.log.end, sum: at.sum}
 	first := &batch{point: m.tip}
 	m.committed.Store(first)
 	m.trailer.start(m, first)
@@ -134,7 +138,7 @@ func (m *Machine) Term() uint64 { return m.tip.term }
 func (m *Machine) Roster() *governance.Roster { return m.tipRoster.Load() }
 
 // Digest returns the digest of all rows at the tip.
-func (m *Machine) Digest() merkle.Hash { return m.digest.settle().Digest() }
+func (m *Machine) Digest() merkle.Hash { return m.digest.settle().digest() }
 
 // Backlog returns the bytes of changes that are not yet in the store.
 func (m *Machine) Backlog() int64 { return m.tip.bytes - m.trailer.stored.Load().bytes }

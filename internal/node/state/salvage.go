@@ -82,13 +82,14 @@ func (s *Salvage) OpenSnapshot(size uint64) (*Snapshot, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoSnapshot, err)
 	}
-	snapshot := snapshotOf(stored, stored.Close)
-	if size == s.size {
-		return snapshot, nil
+	snapshot, err := snapshotOf(stored, stored.Close)
+	if err != nil || size == s.size {
+		return snapshot, err
 	}
 	if s.machine != nil {
 		for b := s.machine.trailer.stored.Load(); b != nil; b = b.next.Load() {
 			if b.size == size {
+				snapshot.since = b.since
 				snapshot.scan = View{s.machine, b}.visit // No batch is dropped while the store stands still.
 				return snapshot, nil
 			}

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/node/state/lthash"
 	rowstore "tidewater.example/tidewater/internal/node/store"
 )
 
@@ -60,7 +59,10 @@ func prefixEnd(prefix []byte) []byte {
 const (
 	// progressPrefix begins no state key. Release 0.1.0 kept its progress under it.
 	progressPrefix = 0
-	progressFormat = 1
+	// A store has the first format of progress until its ledger runs version 4 of apply. The second adds the
+	// position of that switch, which says what sums follow.
+	progressFormat         = 1
+	switchedProgressFormat = 2
 )
 
 // progress says which state the store holds.
@@ -70,13 +72,17 @@ type progress struct {
 	time   entry.Time
 	term   uint64
 	leader string
-	sum    lthash.Sum
+	sum    rowSum
 }
 
 func (p *progress) encode() []byte {
-	b := append(append(make([]byte, 0, lthash.Size+128), progressFormat), p.ledger[:]...)
+	b := append([]byte{progressFormat}, p.ledger[:]...)
 	b = entry.AppendUint(entry.AppendTime(entry.AppendUint(b, p.size), p.time), p.term)
-	return append(entry.AppendBytes(b, p.leader), p.sum[:]...)
+	if b = entry.AppendBytes(b, p.leader); p.sum.since != notSwitched {
+		b[0] = switchedProgressFormat
+		b = entry.AppendUint(b, p.sum.since)
+	}
+	return p.sum.appendLanes(b)
 }
 
 func (p *progress) stored() rowstore.Progress {
@@ -96,11 +102,15 @@ func decodeProgress(row []byte) (progress, error) {
 		return progress{}, nil
 	}
 	r := entry.NewReader(row)
-	if format := r.Byte(); format != progressFormat {
+	format, since := r.Byte(), uint64(notSwitched)
+	if format != progressFormat && format != switchedProgressFormat {
 		r.Failf("format version %d is unknown to this release", format)
 	}
 	p := progress{ledger: entry.ID(r.Hash()), size: r.Uint(), time: r.Time(), term: r.Uint()}
 	p.leader = strings.Clone(r.Text(entry.MaxNameLength))
-	copy(p.sum[:], r.Take(lthash.Size))
+	if format == switchedProgressFormat {
+		since = r.Uint()
+	}
+	p.sum = readLanes(&r, since)
 	return p, r.Finish("progress row")
 }

@@ -1,11 +1,13 @@
-// Package lthash is an incremental hash of a set of rows: LtHash16 of Lewi, Kim, Maykov and Weis.
+// Package lthash has two incremental hashes of a set of rows, both of the kind that Bellare and Micciancio call LtHash.
+// Each expands varint(len(key)) | key | value into little-endian lanes. A set's sum adds its rows lane by lane, and
+// drops the carries, so rows go in and out in any order.
 //
-// A row is hashed as SHA-256(varint(len(key)) | key | value). The halves of that hash are the key
-// and the first counter of an AES-128-CTR key stream, whose first 2,048 bytes are read as 1,024
-// little-endian 16-bit lanes. A set's sum adds its rows' lanes modulo 2^16, so rows go in and out
-// in any order. Its digest is the SHA-256 of the sum.
+//   - Sum is LtHash16 of Lewi, Kim, Maykov and Weis, with 1,024 lanes of 16 bits. The halves of the row's SHA-256 are
+//     the key and the first counter of an AES-128-CTR key stream, whose first 2,048 bytes are the lanes.
+//   - Sum64 has 128 lanes of 64 bits, which are the first 1,024 bytes of the row's BLAKE3. It costs a quarter as much.
 //
-// 65,536 copies of a row sum to zero. Whoever checks rows against a digest must refuse repeated keys.
+// Both resist collisions only between sets: 65,536 copies of a row give the Sum of no rows. Whoever checks rows against
+// a sum must refuse repeated keys. docs/state.md says how strong they are.
 package lthash
 
 import (
@@ -79,17 +81,11 @@ func (h *Hasher) Add(key, value []byte) { h.addRow(key, value, false) }
 // Remove takes a row out.
 func (h *Hasher) Remove(key, value []byte) { h.addRow(key, value, true) }
 
+// addRow adds a row's lanes. To remove them it adds each lane's complement, and Finish the 1 that
+// makes that its negative.
 func (h *Hasher) addRow(key, value []byte, remove bool) {
 	h.row = append(append(binary.AppendUvarint(h.row[:0], uint64(len(key))), key...), value...)
 	h.seed = sha256.Sum256(h.row)
-	if !addByVectors(&h.sum, &h.seed, remove) {
-		h.expand(remove)
-	}
-}
-
-// expand adds the seed's lanes. To remove them it adds each lane's complement, and Finish the 1 that
-// makes that its negative.
-func (h *Hasher) expand(remove bool) {
 	mask := &zeros
 	if remove {
 		h.removed, mask = h.removed+1, &ones

@@ -1,7 +1,6 @@
 package lthash
 
 import (
-	"bytes"
 	"crypto/aes"
 	"crypto/sha256"
 	"encoding/binary"
@@ -82,23 +81,6 @@ func TestDigestIsStable(t *testing.T) {
 	sum := sumOf([][2][]byte{{[]byte("key"), []byte("value")}})
 	if got, want := fmt.Sprintf("%x", sum.Digest()), "46c560f325932086b62f68ffad9087b2c9fdc2ff7287f7d9ee9324ddd0e04920"; got != want {
 		t.Fatalf("the digest is %s, want %s", got, want)
-	}
-}
-
-// Run it with GOEXPERIMENT=simd too.
-func TestVectorsAgreeWhereverTheCounterCarries(t *testing.T) {
-	for ones := range 17 {
-		for last := range 256 {
-			h, remove := NewHasher(), last%2 == 0
-			h.seed = sha256.Sum256([]byte{byte(ones), byte(last)})
-			copy(h.seed[32-ones:], bytes.Repeat([]byte{0xff}, ones))
-			h.seed[31] = byte(last)
-			var got Sum
-			done := addByVectors(&got, &h.seed, remove)
-			if h.expand(remove); done && got != h.Finish() {
-				t.Fatalf("the sums for seed %x differ", h.seed)
-			}
-		}
 	}
 }
 
