@@ -55,6 +55,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [One commit round](decisions/round.md) | The log and the counter are written directly, and near followers that commit does not need get entries later, as spares. |
 | [One write, traced](decisions/round-traced.md) | A write passes between fewer goroutines, about two root entries are in flight, and the heap has a fixed size. |
 | [The cost of a write](decisions/cost-of-a-write.md) | Signatures use CIRCL's arithmetic and wider tables, the digest reuses one AES stream, and the rules of bills run ahead on other cores. |
+| [Sketches](decisions/sketches.md) | All rules of trade run ahead on any core, with blanks for the position, and the ordered goroutine only checks and places the result. |
 
 ## Storage
 

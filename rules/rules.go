@@ -23,20 +23,18 @@ const (
 	IndexPrefix = 'x'
 )
 
-// Txn is the state as one write sees it. If the rule returns an error, its changes are undone.
-type Txn interface {
+// Rows is the state that a write meets.
+type Rows interface {
 	// Get returns a row's value, which must not be changed, or nil if there is no such row.
 	Get(key []byte) []byte
+}
+
+// Txn is the state as one write sees it. If the rule returns an error, its changes are undone.
+type Txn interface {
+	Rows
 	// Put sets a row to a value that is not empty. It keeps the value, but not the key.
 	Put(key, value []byte)
 	Delete(key []byte)
-}
-
-// Lender is a Txn that spares the rules their allocations. All that it lends, rows too, is good only until
-// the write is done.
-type Lender interface {
-	// Room returns an empty slice of this capacity, for a key or a value.
-	Room(size int) []byte
 }
 
 // Context is who writes, where and when.

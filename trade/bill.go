@@ -83,7 +83,7 @@ func (b *Bill) decode(id string, value []byte) error {
 	return r.Finish("bill row")
 }
 
-// appendFields appends all of the row but its history.
+// appendFields appends all of the row before IssuedAt.
 func (b *Bill) appendFields(row []byte) []byte {
 	row = append(row, byte(b.State), packFlags(b.Straight, b.Named, b.Pledged, len(b.Paid) > 0))
 	row = appendLock(b.Endorsee.append(b.Holder.append(row)), b.Credit, b.Drawing)
@@ -93,7 +93,7 @@ func (b *Bill) appendFields(row []byte) []byte {
 			row = p.Beneficiary.append(entry.AppendBytes(row, p.Credit))
 		}
 	}
-	return entry.AppendUint(append(row, b.Commitment[:]...), b.IssuedAt)
+	return append(row, b.Commitment[:]...)
 }
 
 // appendLock appends the drawing that locks a bill, or an empty credit if none does.

@@ -8,7 +8,7 @@ import (
 func (s *step) loadBill(id string, b *Bill) []byte {
 	key := s.key(KindBill, id)
 	b.ID = id
-	if value := s.tx.Get(key); value != nil {
+	if value := s.rows.Get(key); value != nil {
 		mustDecode(key, b.decode(id, value))
 	}
 	return key
@@ -16,7 +16,14 @@ func (s *step) loadBill(id string, b *Bill) []byte {
 
 func (s *step) saveBill(key []byte, b *Bill, versioned bool) {
 	var scratch [224]byte
-	s.save(key, b.appendFields(scratch[:0]), nil, &b.History, versioned)
+	fields := b.appendFields(scratch[:0])
+	row := s.beginRow(key, len(fields), &b.History)
+	if row.Append(fields); s.write.Op == OpIssueBill {
+		row.AppendPosition()
+	} else {
+		row.AppendUint(b.IssuedAt)
+	}
+	s.endRow(row, &b.History, versioned)
 }
 
 func (s *step) applyToBill() error {
@@ -32,8 +39,7 @@ func (s *step) applyToBill() error {
 	return err
 }
 
-// judgeBill changes a bill as the write says, or returns why not. A Draft runs it early, so it may not use
-// s.tx or s.Time, nor s.Position but for Bill.IssuedAt.
+// judgeBill changes a bill as the write says, or returns why not.
 func (s *step) judgeBill(b *Bill) error {
 	if err := s.admit(); err != nil {
 		return err
@@ -81,7 +87,7 @@ func (s *step) issueBill(b *Bill) error {
 	}
 	*b = Bill{
 		ID: b.ID, State: Active, Holder: e.Holder, Endorsee: e.Endorsee, Straight: e.Straight, Commitment: e.Commitment,
-		IssuedAt: s.Position, Paid: b.Paid, History: b.History,
+		Paid: b.Paid, History: b.History,
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package trade
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/rules"
@@ -44,21 +43,29 @@ func EachBystander(position uint64, w entry.Write, get func(key []byte) ([]byte,
 
 // noteBystander takes a member that has a part in a bill before the write changes it.
 func (s *step) noteBystander(member string) {
-	if member == "" || member == s.Member || s.roster.ApplyVersion < 3 || slices.Contains(s.bystanders, member) {
+	if member == "" || member == s.Member || s.roster.ApplyVersion < 3 {
 		return
 	}
 	named := false
-	if s.event.eachMentioned(func(name string) { named = named || name == member }); !named {
-		s.bystanders = append(s.bystanders, member)
+	s.event.eachMentioned(func(name string) { named = named || name == member })
+	for r := entry.NewReader(s.bystanders); !named && r.Len() > 0; {
+		named = r.Text(entry.MaxNameLength) == member
 	}
+	if named {
+		return
+	}
+	if s.bystanders == nil {
+		s.bystanders = s.sketcher.Room(1 + entry.MaxNameLength)
+	}
+	s.bystanders = entry.AppendBytes(s.bystanders, member)
 }
 
+var bystandersPrefix = []byte{rules.BystandersPrefix}
+
 func (s *step) saveBystanders() {
-	var row []byte
-	for _, member := range s.bystanders {
-		row = entry.AppendBytes(row, member)
-	}
-	if row != nil {
-		s.tx.Put(bystandersKey(s.Position), row)
+	if s.bystanders != nil {
+		row := s.sketcher.Put(bystandersPrefix, len(s.bystanders))
+		row.New, row.AtPosition = true, true
+		row.Append(s.bystanders)
 	}
 }

@@ -9,7 +9,7 @@ import (
 func (s *step) applyToCredit() error {
 	c := Credit{ID: s.write.Document}
 	key := s.key(KindCredit, c.ID)
-	if value := s.tx.Get(key); value != nil {
+	if value := s.rows.Get(key); value != nil {
 		mustDecode(key, c.decode(c.ID, value))
 	}
 	if s.usedVersion(&c.History) {
@@ -25,7 +25,10 @@ func (s *step) applyToCredit() error {
 		return err
 	}
 	var scratch [224]byte
-	s.save(key, c.appendFields(scratch[:0]), nil, &c.History, s.write.Ref == "")
+	fields := c.appendFields(scratch[:0])
+	row := s.beginRow(key, len(fields), &c.History)
+	row.Append(fields)
+	s.endRow(row, &c.History, s.write.Ref == "")
 	return nil
 }
 
@@ -39,8 +42,8 @@ func (s *step) changeCredit(c *Credit) error {
 	case e.Op == OpIssueCredit:
 		c.State, c.CreditParties, c.CreditTerms = Open, e.CreditParties, terms
 		denial := worse(s.checkNamed(false, e.Beneficiary.Member), s.checkNamed(true, e.Nominated, e.Advising, e.Confirming))
-		if !s.version1() && e.Expiry < s.Time {
-			denial = worse(denial, rules.Refuse(RulePastExpiry, "the credit's expiry, %v, has passed: the ledger time is %v", e.Expiry, s.Time))
+		if !s.version1() && s.sketcher.IsAfter(e.Expiry) {
+			denial = worse(denial, rules.Refuse(RulePastExpiry, "the credit's expiry, %v, has passed: the ledger time is %v", e.Expiry, s.sketcher.Now()))
 		}
 		return denial
 	case e.Op == OpNoteCredit:
@@ -63,10 +66,10 @@ func (s *step) changeCredit(c *Credit) error {
 	case OpAcceptAmendment, OpRejectAmendment:
 		return s.answer(c, e.Op == OpAcceptAmendment)
 	case OpClose:
-		if s.Time <= c.Expiry {
-			return c.notNow(RuleNotExpired, "a credit is closed only once it has expired, and the ledger time is "+s.Time.String())
+		if !s.sketcher.IsAfter(c.Expiry) {
+			return c.notNow(RuleNotExpired, "a credit is closed only once it has expired, and the ledger time is "+s.sketcher.Now().String())
 		}
-		if !s.version1() && s.Time <= c.Amendment.Terms.Expiry {
+		if !s.version1() && !s.sketcher.IsAfter(c.Amendment.Terms.Expiry) {
 			return c.notNow(RuleNotExpired, "a credit stays open while its pending amendment could extend it, to "+c.Amendment.Terms.Expiry.String())
 		}
 		return c.end(Closed)

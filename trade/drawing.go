@@ -65,13 +65,18 @@ func DecodeDrawing(credit, number string, value []byte) (Drawing, error) {
 	return d, r.Finish("drawing row")
 }
 
-func (d *Drawing) append(row []byte) []byte {
+// appendFields appends all of the row before PresentedAt.
+func (d *Drawing) appendFields(row []byte) []byte {
 	row = append(row, byte(d.State), packFlags(d.Late, d.Waived, d.version2))
 	for _, member := range [...]string{d.Presenter, d.Payer, d.nominated, d.confirmer} {
 		row = entry.AppendBytes(row, member)
 	}
 	row = appendBills(entry.AppendUint(row, uint64(d.Share)), d.Bills)
-	row = entry.AppendUint(d.Commitment.appendOptional(row), d.PresentedAt)
+	return d.Commitment.appendOptional(row)
+}
+
+// appendAnswers appends all of the row after PresentedAt.
+func (d *Drawing) appendAnswers(row []byte) []byte {
 	if d.version2 {
 		row = appendBanks(appendBanks(appendBanks(row, d.RefusedBy), d.ReimbursedBy), d.DisputedBy)
 	}

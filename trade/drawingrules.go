@@ -1,6 +1,7 @@
 package trade
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -12,8 +13,8 @@ import (
 func (s *step) applyToDrawing(c *Credit) error {
 	e := &s.event
 	d := Drawing{Credit: c.ID, Number: e.Drawing}
-	key := appendDrawingKey(s.room(2+len(c.ID)+len(e.Drawing)), c.ID, e.Drawing)
-	if value := s.tx.Get(key); value != nil {
+	key := appendDrawingKey(s.sketcher.Room(2+len(c.ID)+len(e.Drawing)), c.ID, e.Drawing)
+	if value := s.rows.Get(key); value != nil {
 		var err error
 		d, err = DecodeDrawing(c.ID, e.Drawing, value)
 		mustDecode(key, err)
@@ -24,9 +25,20 @@ func (s *step) applyToDrawing(c *Credit) error {
 	if err := worse(s.checkRole(c), s.changeDrawing(c, &d)); err != nil {
 		return err
 	}
-	const usualRow = 224
-	s.tx.Put(key, d.append(s.room(usualRow)))
+	s.saveDrawing(key, &d)
 	return nil
+}
+
+func (s *step) saveDrawing(key []byte, d *Drawing) {
+	var scratch [2][224]byte
+	fields, answers := d.appendFields(scratch[0][:0]), d.appendAnswers(scratch[1][:0])
+	row := s.sketcher.Put(key, len(fields)+binary.MaxVarintLen64+len(answers))
+	if row.Append(fields); s.write.Op == OpPresent {
+		row.AppendPosition()
+	} else {
+		row.AppendUint(d.PresentedAt)
+	}
+	row.Append(answers)
 }
 
 // refresh makes a drawing one of version 2, and tells it of a confirmation since its last event.

@@ -119,11 +119,11 @@ func (e Event) Write() entry.Write {
 // ParseEvent decodes a write, and checks all that can be checked without the state.
 func ParseEvent(w entry.Write) (Event, error) {
 	var e Event
-	err := e.parse(w)
+	err := e.parse(&w)
 	return e, err
 }
 
-func (e *Event) parse(w entry.Write) error {
+func (e *Event) parse(w *entry.Write) error {
 	if err := checkAddress(w); err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (e *Event) parse(w entry.Write) error {
 }
 
 // checkAddress checks all of a write but its payload.
-func checkAddress(w entry.Write) error {
+func checkAddress(w *entry.Write) error {
 	switch op := &ops[w.Op]; {
 	case op.kind == 0:
 		return fmt.Errorf("op %d is not an event of a bill, credit or record", w.Op)

@@ -78,7 +78,7 @@ func (x *explorer) look(s state) (v *view, raised uint8) {
 			b := &v.bills[i]
 			mustDecode(rowKeys[i], b.decode(id, []byte(row)))
 			b.IssuedAt = 0
-			fields, h = b.appendFields(nil), &b.History
+			fields, h = append(b.appendFields(nil), 0), &b.History
 		case i < drawingRow:
 			c := &v.credits[i-creditRow]
 			mustDecode(rowKeys[i], c.decode(id, []byte(row)))
@@ -96,7 +96,7 @@ func (x *explorer) look(s state) (v *view, raised uint8) {
 					d.Payer = ""
 				}
 			}
-			v.rows[i] = string(d.append(nil))
+			v.rows[i] = string(d.appendAnswers(entry.AppendUint(d.appendFields(nil), d.PresentedAt)))
 			continue
 		}
 		raised |= uint8(h.Version-1) << i

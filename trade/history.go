@@ -76,22 +76,33 @@ func readHistory(r *entry.Reader) History {
 	return History{Version: r.Uint(), Events: r.Uint(), ChangedAt: r.Uint(), recent: r.Rest()}
 }
 
-// save stores a document's row, which is its fields, then any value, then its history with this write added.
-func (s *step) save(key, fields, value []byte, h *History, versioned bool) {
-	recent, previous := h.recent, h.ChangedAt
-	if h.Events > 0 && h.Events%PageEvents == 0 {
-		s.tx.Put(PageKey(key, h.Pages()), append(entry.AppendUint(nil, h.recentVersion()), recent...))
+// beginRow starts the change of a document's row, which is fields of about this size and then its history.
+func (s *step) beginRow(key []byte, size int, h *History) *rules.Change {
+	return s.sketcher.Put(key, size+len(h.recent)+2*binary.MaxVarintLen64)
+}
+
+// endRow appends the history, with this write added.
+func (s *step) endRow(row *rules.Change, h *History, versioned bool) {
+	key, recent, previous := row.Key, h.recent, h.ChangedAt
+	fullPage := h.Events > 0 && h.Events%PageEvents == 0
+	if fullPage {
 		recent, previous = nil, 0
 	}
 	var used uint64
 	if versioned {
 		used = 1
 	}
-	var scratch [(PageEvents + 4) * binary.MaxVarintLen64]byte
-	b := entry.AppendUint(entry.AppendUint(entry.AppendUint(scratch[:0], h.Version+used), h.Events+1), s.Position)
-	b = entry.AppendUint(append(b, recent...), (s.Position-previous)<<1|used)
-	row := s.room(len(fields) + len(value) + len(b))
-	s.tx.Put(key, append(append(append(row, fields...), value...), b...))
+	row.AppendUint(h.Version + used)
+	row.AppendUint(h.Events + 1)
+	row.AppendPosition()
+	row.Append(recent)
+	row.AppendBlank(2, used-2*previous)
+	if fullPage {
+		page := s.sketcher.Put(appendPageKey(s.sketcher.Room(len(key)+pageKeyExtra), key, h.Pages()), binary.MaxVarintLen64+len(h.recent))
+		page.New = true
+		page.AppendUint(h.recentVersion())
+		page.Append(h.recent)
+	}
 }
 
 // positionOf returns the position of the event that built on a version below h.Version. It reads a
@@ -101,7 +112,7 @@ func (s *step) positionOf(key []byte, h *History, version uint64) uint64 {
 	if version < h.recentVersion() {
 		page := func(number int) []Mark {
 			pageKey := PageKey(key, uint64(number))
-			marks, err := DecodePage(s.tx.Get(pageKey))
+			marks, err := DecodePage(s.rows.Get(pageKey))
 			mustDecode(pageKey, err)
 			return marks
 		}

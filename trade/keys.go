@@ -13,7 +13,9 @@ func Key(kind Kind, id string) []byte { return appendKey(make([]byte, 0, 1+len(i
 
 func appendKey(b []byte, kind Kind, id string) []byte { return append(append(b, byte(kind)), id...) }
 
-func (s *step) key(kind Kind, id string) []byte { return appendKey(s.room(1+len(id)), kind, id) }
+func (s *step) key(kind Kind, id string) []byte {
+	return appendKey(s.sketcher.Room(1+len(id)), kind, id)
+}
 
 // BillKey returns the key of a bill's row.
 func BillKey(id string) []byte { return Key(KindBill, id) }
@@ -36,7 +38,12 @@ func appendDrawingKey(b []byte, credit, number string) []byte {
 
 // PageKey returns the key of a page, counted from 0, of the document whose row has the given key.
 func PageKey(key []byte, page uint64) []byte {
-	b := make([]byte, 0, len(key)+10)
+	return appendPageKey(make([]byte, 0, len(key)+pageKeyExtra), key, page)
+}
+
+const pageKeyExtra = 10
+
+func appendPageKey(b, key []byte, page uint64) []byte {
 	b = append(append(append(b, rules.HistoryPrefix), key...), 0)
 	return binary.BigEndian.AppendUint64(b, page)
 }

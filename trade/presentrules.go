@@ -21,7 +21,7 @@ func (s *step) present(c *Credit, d *Drawing) error {
 	if denial != nil {
 		return denial
 	}
-	d.State, d.Presenter, d.PresentedAt, d.Late = Presented, s.Member, s.Position, s.Time > c.Expiry
+	d.State, d.Presenter, d.Late = Presented, s.Member, s.sketcher.IsAfter(c.Expiry)
 	d.Share, d.Bills, d.Commitment = e.Share, e.Bills, e.Commitment
 	d.nominated, d.confirmer = c.Nominated, c.Confirmer()
 	c.OpenDrawings++

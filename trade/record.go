@@ -35,7 +35,7 @@ func (r *Record) Summary() string {
 func (s *step) applyToRecord() error {
 	var r Record
 	key := s.key(KindRecord, s.write.Document)
-	if value := s.tx.Get(key); value != nil {
+	if value := s.rows.Get(key); value != nil {
 		var err error
 		r, err = DecodeRecord(s.write.Document, value)
 		mustDecode(key, err)
@@ -60,7 +60,10 @@ func (s *step) applyToRecord() error {
 	}
 	var scratch [48]byte
 	head := entry.AppendUint(entry.AppendBool(entry.AppendBytes(scratch[:0], r.Creator), r.Shared), uint64(len(e.Value)))
+	row := s.beginRow(key, len(head)+len(e.Value), &r.History)
+	row.Append(head)
+	row.Append(e.Value)
 	// A write by reference uses up a version too. Otherwise a compare-and-set would overlook it.
-	s.save(key, head, e.Value, &r.History, true)
+	s.endRow(row, &r.History, true)
 	return nil
 }

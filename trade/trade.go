@@ -56,9 +56,21 @@ const (
 )
 
 // Apply runs one write against the state. It returns nil, a *rules.Denial or a rules.Earlier. The
-// caller has already looked up the write's reference, if it names one, and undoes a write that fails.
+// caller has already looked up the write's reference, if it names one.
 func Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Write) error {
-	s := step{tx: tx, Context: c, roster: roster, write: w, signer: c.Member}
+	var sketcher rules.Sketcher
+	sketcher.Begin(c.Time)
+	sketch := sketcher.End(Judge(&sketcher, tx, c.Member, roster, &w))
+	for _, change := range sketch.Changes {
+		tx.Put(change.FillKey(nil, c.Position), change.FillValue(nil, c.Position))
+	}
+	return sketch.Err
+}
+
+// Judge is Apply for a write that has no position yet. It adds the write's changes to the sketch under way.
+func Judge(sketcher *rules.Sketcher, rows rules.Rows, member string, roster *governance.Roster, w *entry.Write) error {
+	var s step // a literal would be built and then copied
+	s.sketcher, s.rows, s.Member, s.signer, s.roster, s.write = sketcher, rows, member, member, roster, w
 	err := s.apply()
 	if err == nil {
 		s.saveBystanders()
@@ -80,23 +92,16 @@ func (s *step) apply() error {
 
 // step is one write on its way through the rules.
 type step struct {
-	rules.Context // once the write is admitted, Member is the one in whose name it acts
-	signer        string
-	tx            rules.Txn
-	roster        *governance.Roster
-	write         entry.Write
-	event         Event // set by admit
+	Member   string // once the write is admitted, the one in whose name it acts
+	signer   string
+	rows     rules.Rows // as they were before the write, so no rule reads a row after it has changed it
+	sketcher *rules.Sketcher
+	roster   *governance.Roster
+	write    *entry.Write
+	event    Event // set by admit
 	// untilSuccession denies a write in another's name. The other rules still judge it, since they may refuse it for good.
 	untilSuccession error
-	bystanders      []string
-}
-
-// room returns an empty slice for a key or a row.
-func (s *step) room(size int) []byte {
-	if lender, ok := s.tx.(rules.Lender); ok {
-		return lender.Room(size)
-	}
-	return make([]byte, 0, size)
+	bystanders      []byte // their row
 }
 
 func (s *step) version1() bool { return s.roster.ApplyVersion < 2 }

@@ -35,9 +35,9 @@ func Version1CouldHarm(roster *governance.Roster, w entry.Write) bool {
 // version 1. The rules must go on allowing such a write, so that old entries replay, but a leader need not append
 // one. It is no refusal, since a leader of an earlier release would. It changes no row, and its answer counts
 // only for a write that Apply allows.
-func CheckVersion1Faults(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Write, paidUnder PaidUnder, writeAt WriteAt) error {
-	s := step{tx: tx, Context: c, roster: roster, write: w}
-	if !Version1CouldHarm(roster, w) || s.event.parse(w) != nil {
+func CheckVersion1Faults(rows rules.Rows, c rules.Context, roster *governance.Roster, w entry.Write, paidUnder PaidUnder, writeAt WriteAt) error {
+	s := step{rows: rows, sketcher: new(rules.Sketcher), Member: c.Member, roster: roster, write: &w}
+	if !Version1CouldHarm(roster, w) || s.event.parse(&w) != nil {
 		return nil
 	}
 	if KindOf(w.Op) == KindCredit {
@@ -75,12 +75,12 @@ func (s *step) checkRefusedBefore(writeAt WriteAt) error {
 	}
 	c := s.loadCredit(e.Document)
 	binds := func(bank string) bool { return bank == Issuer(c.ID) || bank == c.Confirmer() }
-	d, err := DecodeDrawing(c.ID, e.Drawing, s.tx.Get(DrawingKey(c.ID, e.Drawing)))
+	d, err := DecodeDrawing(c.ID, e.Drawing, s.rows.Get(DrawingKey(c.ID, e.Drawing)))
 	if err != nil || d.version2 || d.State != Refused || binds(cmp.Or(e.For, s.Member)) {
 		return nil //nolint:nilerr // the rules answer for a drawing that is not there
 	}
 	refuser, read := "", 0
-	get := func(key []byte) ([]byte, error) { return s.tx.Get(key), nil }
+	get := func(key []byte) ([]byte, error) { return s.rows.Get(key), nil }
 	err = c.visitEvents(CreditKey(c.ID), d.PresentedAt+1, math.MaxUint64, false, get, func(position uint64) error {
 		member, w, err := writeAt(position)
 		if event, _ := ParseEvent(w); err == nil && w.Op == OpRefuse && event.Drawing == d.Number {
@@ -123,7 +123,7 @@ func (s *step) checkPaidBefore(paidUnder PaidUnder) error {
 
 func (s *step) loadCredit(id string) Credit {
 	c, key := Credit{ID: id}, s.key(KindCredit, id)
-	if value := s.tx.Get(key); value != nil {
+	if value := s.rows.Get(key); value != nil {
 		mustDecode(key, c.decode(id, value))
 	}
 	return c

@@ -76,20 +76,25 @@ func (w *world) Get(key []byte) []byte {
 func (w *world) Put(key, value []byte) { w.changes[string(key)] = value }
 func (w *world) Delete([]byte)         { panic("these rules never delete a row") }
 
-// try runs a write, and keeps nothing. It holds a draft of the write to the same result.
+// try runs a write, and keeps nothing. A sketch of it at another time must be the same, or know that it is not.
 func (w *world) try(member string, write entry.Write) error {
-	c := rules.Context{Position: w.position, Time: w.time, Member: member}
-	var draft trade.Draft
-	draft.Prepare(nil, member, w.roster, write, w.rows[string(trade.BillKey(write.Document))])
+	var sketcher rules.Sketcher
 	w.changes = map[string][]byte{}
-	draftErr := draft.Apply(w, c, w.roster, write)
-	drafted := w.changes
-	w.changes, w.reads = map[string][]byte{}, nil
-	err := trade.Apply(w, c, w.roster, write)
-	if !reflect.DeepEqual(draftErr, err) || !reflect.DeepEqual(drafted, w.changes) {
-		panic(fmt.Sprintf("the draft of %s gives %v and %x, not %v and %x", trade.Describe(write), draftErr, drafted, err, w.changes))
+	sketchAt := func(now entry.Time) rules.Sketch {
+		sketcher.Begin(now)
+		return sketcher.End(trade.Judge(&sketcher, w, member, w.roster, &write))
 	}
-	return err
+	guess := [...]entry.Time{0, w.time - 1, w.time + 1, trade.MaxExpiry}[(w.position+uint64(len(write.Payload)))%4]
+	if got, want := sketchAt(guess), sketchAt(w.time); got.HoldsAt(w.time) && (!reflect.DeepEqual(got.Err, want.Err) || !reflect.DeepEqual(got.Changes, want.Changes)) {
+		panic(fmt.Sprintf("the sketch of %s at %v is %v, and at %v it is %v", trade.Describe(write), guess, got, w.time, want))
+	}
+	for _, change := range sketchAt(w.time).Changes {
+		if key := change.FillKey(nil, w.position); change.New && w.rows[string(key)] != nil {
+			panic(fmt.Sprintf("%s takes row %q for new", trade.Describe(write), key))
+		}
+	}
+	w.reads = nil
+	return trade.Apply(w, rules.Context{Position: w.position, Time: w.time, Member: member}, w.roster, write)
 }
 
 func (w *world) apply(member string, write entry.Write) error {

@@ -29,7 +29,7 @@ func openOnDisk(b *testing.B) *chain {
 	return c
 }
 
-func newDrain(b *testing.B, writes, perRound, perSignature int) *drain {
+func newDrain(b *testing.B, writes, perRound, perSignature, ahead int) *drain {
 	d, c := &drain{perRound: perRound}, openOnDisk(b)
 	defer c.Close()
 	check(b, c.follow(c.people.Genesis.Entry()))
@@ -69,21 +69,26 @@ func newDrain(b *testing.B, writes, perRound, perSignature int) *drain {
 	for issued := uint64(0); issued < *benchBills; {
 		round(entry.MaxWrites, entry.MaxWrites, func() workload.Step { traffic.Adopt(issued); issued++; return cast.Stock(issued - 1) }, func(*workload.Step, Outcome) {})
 	}
+	// A client builds on a write only once it has the receipt, so never on one that still waits at the leader.
+	var receipts []func()
 	for d.stock, c.entries = c.entries, nil; d.writes < writes; d.writes += perRound {
 		d.requests = append(d.requests, round(perRound, perSignature, traffic.Next, func(step *workload.Step, o Outcome) {
 			result := workload.Saved
 			if !o.IsNew() {
 				result = workload.Conflict
 			}
-			check(b, traffic.Done(step, result, o.Position))
+			receipts = append(receipts, func() { check(b, traffic.Done(step, result, o.Position)) })
 		}))
+		for ; len(receipts) > ahead*perRound; receipts = receipts[1:] {
+			receipts[0]()
+		}
 		d.entries, c.entries = append(d.entries, c.entries), nil
 	}
 	return d
 }
 
 // run prepares up to ahead rounds at once, on other goroutines, and gives each in turn to the ordered one.
-func (d *drain) run(b *testing.B, ahead int, prepare func(c *chain, round int) (ordered func())) {
+func (d *drain) run(b *testing.B, ahead int, prepare func(c *chain, round int) (ordered func() (root *Unit))) {
 	c := openOnDisk(b)
 	defer c.Close()
 	for _, u := range must(c.PrepareEntries(d.stock, false)) {
@@ -96,17 +101,26 @@ func (d *drain) run(b *testing.B, ahead int, prepare func(c *chain, round int) (
 	runtime.GC()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	start, cpu, ordered := time.Now(), cpuTime(), time.Duration(0)
-	results := make([]chan func(), len(d.requests))
+	start, cpu, inOrder := time.Now(), cpuTime(), c.judgedInOrder
+	results := make([]chan func() *Unit, len(d.requests))
+	preparing, ordering, sealing := make([]time.Duration, len(results)), make([]time.Duration, len(results)), make([]time.Duration, len(results))
 	for round := range len(results) + ahead {
 		if round < len(results) {
-			results[round] = make(chan func(), 1)
-			go func() { results[round] <- prepare(c, round) }()
+			results[round] = make(chan func() *Unit, 1)
+			go func() {
+				began := time.Now()
+				step := prepare(c, round)
+				preparing[round] = time.Since(began)
+				results[round] <- step
+			}()
 		}
 		if round >= ahead {
 			step, began := <-results[round-ahead], time.Now()
-			step()
-			ordered += time.Since(began)
+			root := step()
+			ordering[round-ahead] = time.Since(began)
+			must(0, c.Apply(root, c.tree)) // so the tree and the digest are those of the recorded run
+			c.grow(root)
+			sealing[round-ahead] = time.Since(began) - ordering[round-ahead]
 			must(0, c.Advance())
 		}
 	}
@@ -115,8 +129,12 @@ func (d *drain) run(b *testing.B, ahead int, prepare func(c *chain, round int) (
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(writes/elapsed.Seconds(), "writes/s")
 	b.ReportMetric(float64(cpuTime()-cpu)/writes, "cpu-ns/write")
-	b.ReportMetric(float64(ordered)/writes, "ordered-ns/write")
+	for name, rounds := range map[string][]time.Duration{"ahead": preparing, "ordered": ordering, "root": sealing} {
+		slices.Sort(rounds)
+		b.ReportMetric(float64(rounds[len(rounds)/2])/float64(d.perRound), name+"-ns/write")
+	}
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/writes, "B/write")
+	b.ReportMetric(float64(c.judgedInOrder-inOrder)/writes, "in-order/write")
 	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/writes, "allocs/write")
 }
 
@@ -126,35 +144,38 @@ func (c *chain) grow(u *Unit) {
 	}
 }
 
-func (d *drain) lead(c *chain, round int) func() {
+func (d *drain) lead(c *chain, round int) func() *Unit {
 	batch := NewBatch()
 	batch.Parse(d.requests[round], d.perRound)
 	requests, entries := c.PrepareBatch(batch), d.entries[round]
 	root := must(c.PrepareEntries(entries[len(entries)-1:], false))[0]
-	return func() {
+	return func() *Unit {
+		began, leader := time.Now(), Leader(alone(root.Time))
+		turn := BeginTurn(func() time.Duration { return min(time.Since(began), time.Millisecond) }) // as dear as a node's, but it never ends
 		for _, r := range requests {
-			if u, _ := c.Build(r, root.Time); u != nil {
+			if u, _ := c.BuildFor(leader, &turn, r, root.Time); u != nil {
 				c.grow(u)
 			}
 		}
 		batch.Release()
-		must(0, c.Apply(root, c.tree)) // so the tree and the digest are those of the recorded run
-		c.grow(root)
+		return root
 	}
 }
 
-func (d *drain) follow(c *chain, round int) func() {
+func (d *drain) follow(c *chain, round int) func() *Unit {
 	units := must(c.PrepareEntries(d.entries[round], true))
-	return func() {
-		for _, u := range units {
+	return func() *Unit {
+		for _, u := range units[:len(units)-1] {
 			must(0, c.Apply(u, c.tree))
 			c.grow(u)
 		}
+		return units[len(units)-1]
 	}
 }
 
 // BenchmarkDrain takes the registry's traffic through a leader's state and a follower's, with their
-// signatures and their store. Use -benchtime 1x.
+// signatures and their store. It gives the median round's time for the work ahead, for the writes in order with their
+// entries and tree, and for the root entry. Use -benchtime 1x.
 func BenchmarkDrain(b *testing.B) {
 	nodeShape = benchShape
 	for _, load := range []struct {
@@ -163,11 +184,11 @@ func BenchmarkDrain(b *testing.B) {
 	}{
 		{"lone", *benchWrites / 50, 1, 1, 0},
 		{"steady", *benchWrites / 4, 30, 1, 0},
-		{"singles", *benchWrites, 512, 1, 16},
-		{"batches", *benchWrites, 1024, 64, 8},
+		{"singles", *benchWrites, 256, 1, 8},
+		{"batches", *benchWrites, 512, 64, 3},
 	} {
 		b.Run(load.name, func(b *testing.B) {
-			d := newDrain(b, load.writes, load.perRound, load.perSignature)
+			d := newDrain(b, load.writes, load.perRound, load.perSignature, load.ahead)
 			b.Run("leader", func(b *testing.B) { d.run(b, load.ahead, d.lead) })
 			b.Run("follower", func(b *testing.B) { d.run(b, load.ahead, d.follow) })
 		})

@@ -11,15 +11,16 @@ import (
 // of 64 KB, and thousands of them wait at once. Rows that do not fit are read when their turn comes.
 const fetchBytesPerRow = 512
 
-// fetchedRows is what the store had of the rows that a batch will read. With the log from since on, it
+// fetchedRows is the rows that a batch will read, as the log or else the store had them. With the log from since on, it
 // gives each of them as it is at the tip, however many entries have been applied or undone meanwhile.
 type fetchedRows struct {
-	log   *versionLog
-	since place // the store was at or past this
-	rows  []fetchedRow
-	slots []int32 // a hash table of indexes into rows, plus one
-	bytes []byte
-	room  int // how many more bytes of values it may take
+	log     *versionLog
+	since   place  // the store was at or past this
+	rewinds uint64 // that the log had had
+	rows    []fetchedRow
+	slots   []int32 // a hash table of indexes into rows, plus one
+	bytes   []byte
+	room    int // how many more bytes of values it may take
 
 	// What the store is asked for.
 	keys    [][]byte
@@ -32,10 +33,12 @@ type fetchedRows struct {
 // fetchedRow gives its key and value as parts of fetchedRows.bytes.
 type fetchedRow struct {
 	hash                   uint64
+	head                   place // of its bucket, when it was fetched
+	version                place // that it was taken from, or 0 for the store
 	key, value             int
 	keyLength, valueLength int32
-	size                   int32 // in the store, also if it is not loaded
-	loaded                 bool
+	size                   int32 // also if it is not loaded
+	loaded                 bool  // never if an earlier write of the batch has asked for the row
 }
 
 func (f *fetchedRows) want(key []byte) {
@@ -62,18 +65,28 @@ func (f *fetchedRows) slot(hash uint64, key []byte) *int32 {
 	}
 }
 
+// find returns what the store had of a row.
 func (f *fetchedRows) find(hash uint64, key []byte) (value []byte, loaded bool) {
 	if f == nil {
 		return nil, false
 	}
 	if index := *f.slot(hash, key); index != 0 {
 		row := &f.rows[index-1]
-		return f.valueOf(row), row.loaded
+		return f.valueOf(row), row.loaded && row.version == 0
 	}
 	return nil, false
 }
 
-// fetch reads the wanted rows together, except those that the log is ahead of the store on. It ignores
+// isCurrent tells whether a row that was loaded is the same at the tip.
+func (f *fetchedRows) isCurrent(row *fetchedRow) bool {
+	head := place(f.log.head(row.hash).Load())
+	if f.rewinds != f.log.rewinds {
+		return row.version == 0 && f.log.search(head, row.hash, f.keyOf(row), f.since) == 0
+	}
+	return f.log.search(head, row.hash, f.keyOf(row), max(f.since, row.head+1)) == 0
+}
+
+// fetch reads the wanted rows together. It ignores
 // a failure: apply finds the row unloaded, reads it again and stops the node.
 func (m *Machine) fetch(f *fetchedRows) {
 	size := 2 << bits.Len(uint(len(f.rows)))
@@ -85,13 +98,16 @@ func (m *Machine) fetch(f *fetchedRows) {
 	f.since, f.inUse, f.room = stored.end, false, fetchBytesPerRow*len(f.rows)
 	f.touch()
 	m.log.rewinding.RLock()
+	f.rewinds = m.log.rewinds
 	for i := range f.rows {
 		row := &f.rows[i]
 		key := f.keyOf(row)
 		if slot := f.slot(row.hash, key); *slot == 0 {
-			*slot, row.loaded = int32(i+1), false
-			if m.log.newest(row.hash, key, f.since) == 0 {
+			*slot, row.loaded, row.head = int32(i+1), false, place(m.log.head(row.hash).Load())
+			if row.version = m.log.search(row.head, row.hash, key, f.since); row.version == 0 {
 				f.keys, f.indexes = append(f.keys, key), append(f.indexes, int32(i))
+			} else {
+				f.keep(row, m.log.at(row.version).value())
 			}
 		}
 	}
@@ -102,8 +118,9 @@ func (m *Machine) fetch(f *fetchedRows) {
 	}
 }
 
-func (f *fetchedRows) found(i int, value []byte) {
-	row := &f.rows[f.indexes[i]]
+func (f *fetchedRows) found(i int, value []byte) { f.keep(&f.rows[f.indexes[i]], value) }
+
+func (f *fetchedRows) keep(row *fetchedRow, value []byte) {
 	if row.size = int32(len(value)); len(value) > f.room {
 		return
 	}
@@ -129,6 +146,7 @@ func (m *Machine) use(w *workspace) {
 	}
 	if f.since < m.log.floor() {
 		m.fetch(f)
+		w.roster = nil // the sketches rest on the rows as they were
 	}
 	if !f.inUse {
 		f.inUse = true
@@ -149,13 +167,10 @@ func (w *workspace) touch() (sum uint64) {
 	}
 	for i := range w.writes {
 		if write := &w.writes[i]; write.Document != "" {
-			sum += uint64(write.Document[0]) + uint64(len(write.Payload)) + uint64(write.rows)
+			sum += uint64(write.Document[0]) + uint64(len(write.Payload)) + uint64(write.rows) + uint64(len(write.sketch.Changes))
 		}
 	}
-	for i := 0; i < len(w.drafts); i += cacheLine {
-		sum += uint64(w.drafts[i])
-	}
-	return sum + w.rows.touch()
+	return sum + w.sketcher.Touch() + w.rows.touch()
 }
 
 // touch brings the rows and their buckets into this core's cache. In loops this short the processor waits

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/rules"
 )
 
 var (
@@ -42,11 +43,13 @@ type Machine struct {
 	inline  bool // no goroutines: all work is done by its caller
 	failure *failure
 
-	tip        point
-	points     []point // the end of each uncommitted unit
-	txn        txn
-	digest     digester
-	gatherFrom int64 // gatherBytes, but for tests
+	tip           point
+	points        []point // the end of each uncommitted unit
+	txn           txn
+	sketcher      rules.Sketcher // for the writes that are judged in order
+	judgedInOrder int
+	digest        digester
+	gatherFrom    int64 // gatherBytes, but for tests
 
 	// As leader.
 	paces       paces

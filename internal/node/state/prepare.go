@@ -236,7 +236,7 @@ func (m *Machine) parseWrites(u *Unit) *EntryError {
 			s.hashes[i] = merkle.LeafHash(body)
 		}
 	}
-	if !u.trusted {
+	if s.date = u.Time; !u.trusted {
 		m.expectSignature(s, seal.WritesRoot(s.hashes), seal.Signature)
 	}
 	return nil

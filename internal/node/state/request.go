@@ -70,7 +70,7 @@ func (b *Batch) Parse(requests [][]byte, writes int) bool {
 // Release ends the batch. Its requests, their units and their outcomes must not be used again, but the
 // bytes of the entries and the denials stay good.
 func (b *Batch) Release() {
-	if cap(b.rows.bytes) > maxPooledBytes {
+	if b.isHuge() {
 		return
 	}
 	for i := range b.requests {
@@ -109,6 +109,7 @@ func (m *Machine) PrepareBatch(b *Batch) []*Request {
 	for i := range b.requests {
 		writes += len(b.requests[i].Bodies)
 	}
+	date := m.committed.Load().time
 	b.begin(m.log, len(b.requests), writes)
 	b.prepared, b.outcomes = b.prepared[:0], slices.Grow(b.outcomes[:0], writes)
 	b.entries, b.leaves = slices.Grow(b.entries[:0], writes), slices.Grow(b.leaves[:0], writes)
@@ -118,7 +119,7 @@ func (m *Machine) PrepareBatch(b *Batch) []*Request {
 		s := b.add(count)
 		r.signed, r.outcomes, b.prepared = s, carve(&b.outcomes, count), append(b.prepared, r)
 		r.built.Entries, r.built.Leaves = carve(&b.entries, count)[:0], carve(&b.leaves, count)[:0]
-		s.member, s.key, s.expiry = r.Member, r.Key, r.Expiry
+		s.member, s.key, s.expiry, s.date = r.Member, r.Key, r.Expiry, date
 		for j, body := range r.Bodies {
 			s.writes[j].Write, s.writes[j].malformed = entry.ParseWrite(body)
 			s.hashes[j] = merkle.LeafHash(body)

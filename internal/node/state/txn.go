@@ -58,8 +58,21 @@ func (t *txn) set(key, value []byte) {
 	row.value, row.changed = value, true
 }
 
-// Room implements rules.Lender.
-func (t *txn) Room(size int) []byte {
+// fill makes a sketch's changes, for a write at a position.
+func (t *txn) fill(changes []rules.Change, position uint64) {
+	for i := range changes {
+		c := &changes[i]
+		key := c.FillKey(t.lend(c.MaxSize()), position)
+		if value := c.FillValue(key[len(key):], position); c.New {
+			t.rows = append(t.rows, touchedRow{hash: t.log.hash(key), key: key, value: value, changed: true})
+		} else {
+			t.Put(key, value)
+		}
+	}
+}
+
+// lend returns an empty slice of this capacity, for a key or a value.
+func (t *txn) lend(size int) []byte {
 	start := len(t.room)
 	if start+size > cap(t.room) {
 		return make([]byte, 0, size)
@@ -84,7 +97,7 @@ func (t *txn) touch(key []byte) *touchedRow {
 		}
 	}
 	value, older := t.read(hash, key)
-	t.rows = append(t.rows, touchedRow{hash: hash, key: append(t.Room(len(key)), key...), previous: value, value: value, older: older})
+	t.rows = append(t.rows, touchedRow{hash: hash, key: append(t.lend(len(key)), key...), previous: value, value: value, older: older})
 	return &t.rows[len(t.rows)-1]
 }
 
@@ -117,10 +130,8 @@ func (t *txn) accept() (total int64) {
 		if row := &t.rows[i]; row.changed && t.gathered != nil {
 			t.gathered.add(row)
 		} else if row.changed {
-			size := versionHead + len(row.key) + len(row.value) + len(row.previous)
-			t.log.reserve(size)
-			t.log.add(row)
-			total += int64(size)
+			v := t.log.begin(len(row.key) + len(row.value) + len(row.previous))
+			total += t.log.finish(append(append(v, row.key...), row.value...), len(row.key), row.hash, row.previous, row.older)
 		}
 	}
 	t.discard()

@@ -89,13 +89,17 @@ var (
 // hold. To read past the commit they must also hold rewinding.
 type versionLog struct {
 	logShape
-	seed      maphash.Seed
-	heads     []atomic.Uint64 // places
-	chunks    atomic.Pointer[chunkList]
+	seed    maphash.Seed
+	heads   []atomic.Uint64 // places
+	chunks  atomic.Pointer[chunkList]
+	rewinds uint64 // how many there have been; after one, a place may hold another version
+
+	_         [cacheLine]byte // each reader writes to the lock, and only reads what is above
 	rewinding sync.RWMutex
 
-	_     [64]byte // readers share the cache lines above
+	_     [cacheLine]byte
 	end   place
+	last  []byte // the last chunk, from end on
 	spare [][]byte
 }
 
@@ -107,7 +111,8 @@ type chunkList struct {
 
 func newVersionLog(shape logShape) *versionLog {
 	l := &versionLog{logShape: shape, seed: maphash.MakeSeed(), heads: make([]atomic.Uint64, shape.buckets), end: startOf(1)}
-	l.chunks.Store(&chunkList{first: 1, chunks: [][]byte{make([]byte, shape.chunkBytes)}})
+	l.last = make([]byte, shape.chunkBytes)
+	l.chunks.Store(&chunkList{first: 1, chunks: [][]byte{l.last}})
 	return l
 }
 
@@ -159,33 +164,42 @@ func (l *versionLog) valueAt(key []byte, from, end place) (value []byte, found b
 	return bytes.Clone(value), found
 }
 
-// add appends a version, for which there must be room.
-func (l *versionLog) add(row *touchedRow) {
-	head := l.head(row.hash)
-	next := place(head.Load())
-	if next == row.older && next != 0 {
-		next = l.at(next).next()
+// begin returns the head of the next version, with room for this many bytes after it.
+func (l *versionLog) begin(size int) version {
+	size += 2 * versionHead // its own, and the mark at the chunk's end
+	if size > len(l.last) {
+		l.addChunk(size)
 	}
-	b := l.at(l.end)[:0]
-	b = littleEndian.AppendUint64(littleEndian.AppendUint64(littleEndian.AppendUint64(b, uint64(next)), uint64(row.older)), row.hash)
-	b = littleEndian.AppendUint32(littleEndian.AppendUint32(b, uint32(len(row.key))), uint32(len(row.value)))
-	b = littleEndian.AppendUint32(b, uint32(len(row.previous)))
-	b = append(append(append(b, row.key...), row.value...), row.previous...)
-	head.Store(uint64(l.end))
-	l.end += place(len(b))
+	return l.last[:versionHead]
 }
 
-// reserve makes room for versions of this many bytes.
-func (l *versionLog) reserve(size int) {
-	size += versionHead // for the mark at the chunk's end
-	last := l.at(l.end)
-	if size <= len(last) {
-		return
+// finish adds the version that begin has returned, once its key and its value have been appended. older is the
+// place of previous, or 0. It returns the version's size.
+func (l *versionLog) finish(v version, keyLength int, hash uint64, previous []byte, older place) int64 {
+	head := l.head(hash)
+	next := place(head.Load())
+	if next == older && next != 0 {
+		next = l.at(next).next()
 	}
+	h := (*[versionHead]byte)(v)
+	littleEndian.PutUint64(h[0:], uint64(next))
+	littleEndian.PutUint64(h[8:], uint64(older))
+	littleEndian.PutUint64(h[16:], hash)
+	littleEndian.PutUint32(h[24:], uint32(keyLength))
+	littleEndian.PutUint32(h[28:], uint32(len(v)-versionHead-keyLength))
+	littleEndian.PutUint32(h[32:], uint32(len(previous)))
+	size := len(append(v, previous...))
+	head.Store(uint64(l.end))
+	l.end, l.last = l.end+place(size), l.last[size:]
+	return int64(size)
+}
+
+// addChunk ends the last chunk, and begins one of at least this size.
+func (l *versionLog) addChunk(size int) {
 	if size >= 1<<offsetBits {
 		panic(fmt.Sprintf("a change of %d bytes to one row", size))
 	}
-	clear(last[:versionHead])
+	clear(l.last[:versionHead])
 	var chunk []byte
 	if spare := len(l.spare) - 1; spare >= 0 && size <= l.chunkBytes {
 		chunk, l.spare[spare] = l.spare[spare], nil
@@ -195,7 +209,7 @@ func (l *versionLog) reserve(size int) {
 	}
 	list := l.chunks.Load()
 	l.chunks.Store(&chunkList{list.first, append(list.chunks, chunk)}) // an older list never looks past its own length
-	l.end = startOf(l.end.chunk() + 1)
+	l.end, l.last = startOf(l.end.chunk()+1), chunk
 }
 
 // trim lets go of the chunks that are long in the store, and lie before all that anyone holds.
@@ -248,5 +262,6 @@ func (l *versionLog) rewind(end place) {
 	count := end.chunk() - list.first + 1
 	l.chunks.Store(&chunkList{list.first, list.chunks[:count]})
 	l.recycle(list.chunks[count:])
-	l.end = end
+	l.end, l.last = end, l.at(end)
+	l.rewinds++
 }

@@ -14,15 +14,17 @@ import (
 
 // workspace holds all that preparing finds out about some requests or units, in a few arrays.
 type workspace struct {
-	signed  []signed
-	writes  []write
-	hashes  []merkle.Hash // of the writes' bodies
-	checks  []sig.Check
-	rows    fetchedRows
-	want    func(key []byte) // rows.want
-	drafts  []byte
-	scratch [256]byte
-	applied int // of its units
+	signed   []signed
+	writes   []write
+	hashes   []merkle.Hash // of the writes' bodies
+	checks   []sig.Check
+	rows     fetchedRows
+	want     func(key []byte) // rows.want
+	sketcher rules.Sketcher
+	roster   *governance.Roster // that the sketches rest on
+	own      ownRows            // of the write that is being sketched
+	scratch  [256]byte
+	applied  int // of its units
 }
 
 // signed is writes under one signature, or a root entry's signature alone.
@@ -31,6 +33,7 @@ type signed struct {
 	member  string
 	key     uint32
 	expiry  entry.Time
+	date    entry.Time // of its entries, or a guess at that
 	writes  []write
 	hashes  []merkle.Hash
 	rows    int       // of all its writes
@@ -42,14 +45,17 @@ type signed struct {
 
 type write struct {
 	entry.Write
-	draft      trade.Draft
-	malformed  error
-	rows       int  // how many are read ahead for it
-	unrecalled bool // the Recaller's turn ended before it had read the past of the write's bills
+	sketch         rules.Sketch
+	malformed      error
+	firstRow, rows int32 // those that are read ahead for it, in fetchedRows.rows
+	sketched       bool
+	unrecalled     bool // the Recaller's turn ended before it had read the past of the write's bills
 }
 
 // maxPooledBytes keeps the rare workspace that has held huge rows from being used again.
 const maxPooledBytes = 4 << 20
+
+func (w *workspace) isHuge() bool { return max(cap(w.rows.bytes), w.sketcher.Size()) > maxPooledBytes }
 
 // workspaces is for units. One comes back when the last of its units has been applied. If some never are,
 // the collector takes it.
@@ -67,7 +73,8 @@ func (w *workspace) begin(log *versionLog, signatures, writes int) {
 func (w *workspace) empty() {
 	clear(w.signed)
 	clear(w.writes)
-	w.signed, w.writes, w.hashes, w.drafts, w.applied = w.signed[:0], w.writes[:0], w.hashes[:0], w.drafts[:0], 0
+	w.signed, w.writes, w.hashes, w.applied = w.signed[:0], w.writes[:0], w.hashes[:0], 0
+	w.sketcher.Reset()
 	w.rows.log, w.rows.rows, w.rows.bytes = nil, w.rows.rows[:0], w.rows.bytes[:0]
 }
 
@@ -88,7 +95,7 @@ func (w *workspace) add(writes int) *signed {
 // release ends the use of a unit's part of its workspace.
 func (s *signed) release() {
 	w := s.space
-	if w.applied++; w.applied == len(w.signed) && cap(w.rows.bytes) <= maxPooledBytes {
+	if w.applied++; w.applied == len(w.signed) && !w.isHuge() {
 		w.empty()
 		workspaces.Put(w)
 	}
@@ -132,22 +139,7 @@ func (m *Machine) checkAndFetch(w *workspace, rowsEach int) {
 		}
 	}
 	m.fetch(&w.rows)
-	w.draft(m.tipRoster.Load())
-}
-
-// draft runs as much of the rules as it can on the rows that were fetched, which spares the ordered goroutine.
-func (w *workspace) draft(roster *governance.Roster) {
-	rows := w.rows.rows
-	for i := range w.signed {
-		s := &w.signed[i]
-		for j := range s.writes {
-			write := &s.writes[j]
-			if write.rows > 0 && rows[0].loaded && roster != nil { // a document's own row is its write's first
-				w.drafts = write.draft.Prepare(w.drafts, s.member, roster, write.Write, w.rows.valueOf(&rows[0]))
-			}
-			rows = rows[write.rows:]
-		}
-	}
+	w.sketchAll(m.tipRoster.Load())
 }
 
 func (w *workspace) wantRows(s *signed, limit int) {
@@ -162,7 +154,7 @@ func (w *workspace) wantRows(s *signed, limit int) {
 		if write.Ref != "" {
 			w.want(rules.AppendReferenceKey(w.scratch[:0], s.member, write.Ref))
 		}
-		write.rows = len(w.rows.rows) - first
-		s.rows += write.rows
+		write.firstRow, write.rows = int32(first), int32(len(w.rows.rows)-first)
+		s.rows += int(write.rows)
 	}
 }

@@ -69,6 +69,16 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 	if denial != nil && w.Ref != "" {
 		return m.earlierOr(denial, s.member, w.Ref)
 	}
+	if denial == nil && m.sketchHolds(s, w, now) {
+		err := w.sketch.Err
+		if err == nil && decline != nil {
+			err = decline(m.tip.roster)
+		}
+		if err == nil {
+			m.advance(now, m.placeSketch(s, w))
+		}
+		return err
+	}
 	roster, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: now, Member: s.member}, w)
 	if denial != nil && !errors.As(err, new(rules.Earlier)) {
 		err = denial
@@ -89,12 +99,18 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 			key.Revoked = decline != nil || roster.ApplyVersion >= 3
 		}
 	}
-	m.tip.size, m.tip.time, m.tip.roster, m.tip.sum, m.tip.snapshot = m.tip.size+1, now, roster, nil, false
-	m.tip.bytes += m.txn.accept()
+	m.tip.roster = roster
+	m.advance(now, m.txn.accept())
+	return nil
+}
+
+// advance moves the tip past a write whose changes take this many bytes of the log.
+func (m *Machine) advance(now entry.Time, changed int64) {
+	m.tip.size, m.tip.time, m.tip.sum, m.tip.snapshot = m.tip.size+1, now, nil, false
+	m.tip.bytes += changed
 	if !m.inline {
 		m.digest.offer()
 	}
-	return nil
 }
 
 // earlierOr returns rules.Earlier if a reference has been used.
@@ -107,7 +123,7 @@ func (m *Machine) earlierOr(otherwise error, member, ref string) error {
 }
 
 func (m *Machine) referenceKey(member, ref string) []byte {
-	return rules.AppendReferenceKey(m.txn.Room(2+len(member)+len(ref)), member, ref)
+	return rules.AppendReferenceKey(m.txn.lend(2+len(member)+len(ref)), member, ref)
 }
 
 func earlierAt(referenceRow []byte) error {
@@ -115,17 +131,14 @@ func earlierAt(referenceRow []byte) error {
 	return rules.Earlier{Position: position}
 }
 
+// runRules judges a write in order, against the rows at the tip, and leaves its changes in the txn.
 func (m *Machine) runRules(c rules.Context, w *write) (*governance.Roster, error) {
 	t := &m.txn
-	if w.Ref != "" {
-		key := m.referenceKey(c.Member, w.Ref)
-		if row := t.Get(key); row != nil {
-			return nil, earlierAt(row)
-		}
-		t.Put(key, binary.AppendUvarint(t.Room(binary.MaxVarintLen64), c.Position))
-	}
-	if w.Op < entry.FirstGovernanceOp {
-		return m.tip.roster, w.draft.Apply(t, c, m.tip.roster, w.Write)
+	m.judgedInOrder++
+	m.sketcher.Reset()
+	sketch := sketchWrite(&m.sketcher, t, c.Member, c.Time, m.tip.roster, &w.Write)
+	if t.fill(sketch.Changes, c.Position); sketch.Err != nil || w.Op < entry.FirstGovernanceOp {
+		return m.tip.roster, sketch.Err
 	}
 	if w.Ref == "" {
 		return nil, rules.Refuse("malformed", "a governance write must name a reference")

@@ -1,0 +1,129 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/rules"
+	"tidewater.example/tidewater/trade"
+)
+
+// The rules of trade run ahead, on the core that has fetched a write's rows, and leave a sketch. The ordered goroutine
+// only checks that the sketch still holds, and fills in the position. Where it does not, as after a race for one row,
+// the same rules run again in order. So the result is that of one goroutine. See journal/decisions/sketches.md.
+
+// sketchWrite runs the rule of a write's reference, and the rules of trade. Those of governance only ever run in order.
+func sketchWrite(sketcher *rules.Sketcher, rows rules.Rows, member string, now entry.Time, roster *governance.Roster, w *entry.Write) rules.Sketch {
+	sketcher.Begin(now)
+	if w.Ref != "" {
+		key := rules.AppendReferenceKey(sketcher.Room(2+len(member)+len(w.Ref)), member, w.Ref)
+		if row := rows.Get(key); row != nil {
+			return sketcher.End(earlierAt(row))
+		}
+		sketcher.Put(key, 0).AppendPosition()
+	}
+	if w.Op >= entry.FirstGovernanceOp {
+		return sketcher.End(nil)
+	}
+	return sketcher.End(trade.Judge(sketcher, rows, member, roster, w))
+}
+
+// sketchAll sketches each write of trade whose rows have all been loaded. That leaves out a write which names a row
+// of an earlier one in the workspace, and whose sketch would hardly ever hold.
+func (w *workspace) sketchAll(roster *governance.Roster) {
+	if w.roster = roster; roster == nil {
+		return
+	}
+	for i := range w.signed {
+		s := &w.signed[i]
+		for j := range s.writes {
+			write := &s.writes[j]
+			if w.own = w.rowsOf(write); write.Op < entry.FirstGovernanceOp && w.own.areLoaded() {
+				w.sketchAhead(s, write)
+			}
+		}
+	}
+}
+
+// sketchAhead gives up at a panic. The rows were not all fetched at one moment, so together they may break an invariant
+// of the rules, and a rule may ask for a row that was not fetched. A real fault comes up again in order.
+func (w *workspace) sketchAhead(s *signed, write *write) {
+	defer func() {
+		if !write.sketched {
+			_ = recover()
+		}
+	}()
+	write.sketch = sketchWrite(&w.sketcher, &w.own, s.member, s.date, w.roster, &write.Write)
+	write.sketched = true
+}
+
+// ownRows is the rows that were fetched for one write.
+type ownRows struct {
+	all  *fetchedRows
+	rows []fetchedRow
+	last int // the rules ask for rows nearly in the order in which they were fetched
+}
+
+var errNotFetched = errors.New("a rule asks for a row that was not fetched for its write")
+
+func (w *workspace) rowsOf(write *write) ownRows {
+	return ownRows{all: &w.rows, rows: w.rows.rows[write.firstRow:][:write.rows]}
+}
+
+func (o *ownRows) areLoaded() bool {
+	for i := range o.rows {
+		if !o.rows[i].loaded {
+			return false
+		}
+	}
+	return len(o.rows) > 0
+}
+
+func (o *ownRows) find(key []byte) *fetchedRow {
+	for range o.rows {
+		if row := &o.rows[o.last]; bytes.Equal(o.all.keyOf(row), key) {
+			return row
+		}
+		if o.last++; o.last == len(o.rows) {
+			o.last = 0
+		}
+	}
+	panic(errNotFetched)
+}
+
+// Get implements rules.Rows.
+func (o *ownRows) Get(key []byte) []byte { return o.all.valueOf(o.find(key)) }
+
+// sketchHolds tells whether a write has a sketch, and the rules would make the same one at the tip.
+func (m *Machine) sketchHolds(s *signed, w *write, now entry.Time) bool {
+	if !w.sketched || m.txn.fetched == nil || m.txn.gathered != nil || s.space.roster != m.tip.roster || !w.sketch.HoldsAt(now) {
+		return false
+	}
+	own := s.space.rowsOf(w)
+	for i := range own.rows {
+		if !own.all.isCurrent(&own.rows[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// placeSketch adds the changes of a sketch that holds to the log, for the next position. It returns how many bytes they take there.
+func (m *Machine) placeSketch(s *signed, w *write) (total int64) {
+	own, position := s.space.rowsOf(w), m.tip.size
+	for i := range w.sketch.Changes {
+		c, row := &w.sketch.Changes[i], &fetchedRow{}
+		if !c.New {
+			row = own.find(c.Key)
+		}
+		previous := own.all.valueOf(row)
+		v := c.FillKey(m.log.begin(c.MaxSize()+len(previous)), position)
+		if c.New {
+			row.hash = m.log.hash(v[versionHead:])
+		}
+		total += m.log.finish(c.FillValue(v, position), len(v)-versionHead, row.hash, previous, row.version)
+	}
+	return total
+}

@@ -1,0 +1,155 @@
+package rules
+
+import (
+	"encoding/binary"
+	"math"
+
+	"tidewater.example/tidewater/entry"
+)
+
+// Sketch is what the rules make of one write, before the write has a place in the ledger. The rules of trade
+// never see a position, and ask of the time only through their Sketcher. So any core can run them ahead, and
+// the sketch stands wherever the roster and the rows that they read are the same, and HoldsAt the time.
+type Sketch struct {
+	Err     error    // a *Denial or an Earlier, or nil if the rules allow the write
+	Changes []Change // each to another row
+
+	first, last entry.Time
+}
+
+// HoldsAt tells whether the rules would have made the same sketch at a ledger time.
+func (s *Sketch) HoldsAt(now entry.Time) bool { return s.first <= now && now <= s.last }
+
+// Change is a row's new value, with blanks for what depends on the write's position.
+type Change struct {
+	Key []byte
+	// New says that the row cannot exist yet, so nobody need look for it.
+	New bool
+	// AtPosition says that the position follows Key, as 8 bytes, big-endian.
+	AtPosition bool
+
+	count  uint8
+	value  []byte
+	blanks [3]blank
+}
+
+// blank stands for the varint of times × position + plus, at an offset of the value.
+type blank struct {
+	offset, times uint32
+	plus          uint64
+}
+
+// Append adds bytes to the value.
+func (c *Change) Append(b []byte) { c.value = append(c.value, b...) }
+
+// AppendUint adds a varint to the value.
+func (c *Change) AppendUint(n uint64) { c.value = entry.AppendUint(c.value, n) }
+
+// AppendPosition adds a blank for the varint of the position.
+func (c *Change) AppendPosition() { c.AppendBlank(1, 0) }
+
+// AppendBlank adds a blank for the varint of times × position + plus, modulo 2⁶⁴. A value has at most three.
+func (c *Change) AppendBlank(times uint32, plus uint64) {
+	c.blanks[c.count] = blank{uint32(len(c.value)), times, plus}
+	c.count++
+}
+
+// MaxSize returns the most bytes that the key and the value take together, at any position.
+func (c *Change) MaxSize() int {
+	return len(c.Key) + 8 + len(c.value) + len(c.blanks)*binary.MaxVarintLen64
+}
+
+// FillKey appends the row's key for a write at a position.
+func (c *Change) FillKey(b []byte, position uint64) []byte {
+	if b = append(b, c.Key...); c.AtPosition {
+		return binary.BigEndian.AppendUint64(b, position)
+	}
+	return b
+}
+
+// FillValue appends the row's value for a write at a position.
+func (c *Change) FillValue(b []byte, position uint64) []byte {
+	done := uint32(0)
+	for _, blank := range c.blanks[:c.count] {
+		b = entry.AppendUint(append(b, c.value[done:blank.offset]...), uint64(blank.times)*position+blank.plus)
+		done = blank.offset
+	}
+	return append(b, c.value[done:]...)
+}
+
+// Sketcher makes one sketch after another, in memory that is used again. The zero value is ready for use.
+type Sketcher struct {
+	changes []Change
+	room    []byte
+
+	// Of the sketch under way.
+	start            int // in changes
+	now, first, last entry.Time
+}
+
+// Reset ends the use of all sketches so far.
+func (s *Sketcher) Reset() { s.changes, s.room = s.changes[:0], s.room[:0] }
+
+// Size returns about how many bytes the sketcher keeps.
+func (s *Sketcher) Size() int { return cap(s.room) }
+
+// Touch reads all sketches so far in short loops, which brings them into this core's cache sooner than using them would.
+func (s *Sketcher) Touch() (sum uint64) {
+	const cacheLine = 64
+	for i := range s.changes {
+		sum += uint64(s.changes[i].count) + s.changes[i].blanks[1].plus
+	}
+	for i := 0; i < len(s.room); i += cacheLine {
+		sum += uint64(s.room[i])
+	}
+	return sum
+}
+
+// Begin starts a sketch. now need only be a guess at the write's ledger time.
+func (s *Sketcher) Begin(now entry.Time) {
+	s.start, s.now, s.first, s.last = len(s.changes), now, math.MinInt64, math.MaxInt64
+}
+
+// End finishes the sketch with the rules' answer.
+func (s *Sketcher) End(err error) Sketch {
+	if err != nil {
+		s.changes = s.changes[:s.start]
+	}
+	return Sketch{Err: err, Changes: s.changes[s.start:], first: s.first, last: s.last}
+}
+
+// IsAfter tells whether the write's ledger time is after a moment. The sketch then holds only on that side of it.
+func (s *Sketcher) IsAfter(moment entry.Time) bool {
+	if s.now > moment {
+		s.first = max(s.first, moment+1)
+		return true
+	}
+	s.last = min(s.last, moment)
+	return false
+}
+
+// Now returns the write's ledger time. The sketch then holds at no other.
+func (s *Sketcher) Now() entry.Time {
+	s.first, s.last = s.now, s.now
+	return s.now
+}
+
+// Room returns an empty slice of this capacity, which is good until Reset.
+func (s *Sketcher) Room(size int) []byte {
+	if len(s.room)+size > cap(s.room) { // earlier sketches keep the old array
+		const least = 512
+		s.room = make([]byte, 0, max(least, size, 2*cap(s.room)))
+	}
+	start := len(s.room)
+	s.room = s.room[:start+size]
+	return s.room[start : start : start+size]
+}
+
+// Put adds a change to a row that the sketch has not changed yet, with room for a value of about this size. The caller
+// must append the value, which may not be empty, before the next Put. It must not change key.
+func (s *Sketcher) Put(key []byte, size int) *Change {
+	s.changes = append(s.changes, Change{})
+	c := &s.changes[len(s.changes)-1]
+	c.Key, c.value = key, s.Room(size)
+	return c
+}
