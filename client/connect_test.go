@@ -36,7 +36,7 @@ func TestHandshakesDoNotPileUpAtAPausedNode(t *testing.T) {
 		go func() { _, _ = io.Copy(io.Discard, far) }() // as its system does
 		return near, nil
 	})
-	if dials != 1 {
+	if dials != 2 { // the second is for the case that the first was lost on the way back
 		t.Errorf("it finds %d handshakes of one client when it wakes", dials)
 	}
 }

@@ -91,7 +91,9 @@ func (f *fakes) profile(dir string) *client.Profile {
 }
 
 func (f *fakes) open(dir string, options client.Options) *client.Client {
-	options.Dial = f.dial
+	if options.Dial == nil {
+		options.Dial = f.dial
+	}
 	c, err := client.New(f.profile(dir), f.Genesis, options)
 	if err != nil {
 		f.t.Fatal(err)

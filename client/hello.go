@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -18,4 +19,7 @@ func (l *link) greet() {
 
 type greeting struct{ link *link }
 
-func (g greeting) answered(a answer) { g.link.greeted.Store(a.err == nil) }
+func (g greeting) answered(a answer) {
+	g.link.greeted.Store(a.err == nil)
+	g.link.answered.Store(!errors.Is(a.err, errLinkLost))
+}

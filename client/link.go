@@ -81,23 +81,25 @@ type link struct {
 	buffered      bool          // it is a socket, whose writes do not wait for the reader
 	unflushed     atomic.Bool   // conn waits for a call of Flush
 	greeted       atomic.Bool   // the node has taken the Hello, so its release is later than 0.3.0; settled before any other answer
+	answered      atomic.Bool   // the node has replied to the Hello in some way
 	abridged      atomic.Bool   // whether that has been asked for
 	queued, taken atomic.Int64  // bytes of all calls, and those that an answer shows the node to have read
 
-	mu       sync.Mutex
-	calls    map[uint64]openCall
-	lastCall uint64
-	reminded int           // open calls with a remindedBox
-	oldCalls uint64        // lastCall at the last tick
-	swept    uint64        // lastCall at the last sweep
-	urgent   int           // open calls that are not patient
-	silence  time.Duration // since the last frame or, if later, since the oldest urgent call
-	pinged   time.Duration // the silence at which a ping left; 0 if none has
-	ahead    int64         // bytes that have yet to leave before that ping does
-	lost     error
-	idle     time.Duration // since the last call began
-	pieces   uint64        // of frames, as of the last tick
-	trickled atomic.Uint64 // ticks in which a frame kept arriving, and no answer ended
+	mu        sync.Mutex
+	calls     map[uint64]openCall
+	lastCall  uint64
+	reminded  int           // open calls with a remindedBox
+	oldCalls  uint64        // lastCall at the last tick
+	swept     uint64        // lastCall at the last sweep
+	urgent    int           // open calls that are not patient
+	silence   time.Duration // since the last frame or, if later, since the oldest urgent call
+	pinged    time.Duration // the silence at which a ping left; 0 if none has
+	ahead     int64         // bytes that have yet to leave before that ping does
+	uploading bool          // they have begun to, and take more than a tick
+	lost      error
+	idle      time.Duration // since the last call began
+	pieces    uint64        // of frames, as of the last tick
+	trickled  atomic.Uint64 // ticks in which a frame kept arriving, and no answer ended
 }
 
 // send starts a call and returns its number. If it returns an error, nothing was sent.
@@ -218,6 +220,21 @@ func (l *link) unanswered() time.Duration {
 	return l.silence - l.pinged
 }
 
+// stillFor is unanswered, but zero for a link whose ping waits behind an upload that has moved.
+func (l *link) stillFor() time.Duration {
+	if l.lively() {
+		return 0
+	}
+	return l.unanswered()
+}
+
+// lively tells whether the link is open, and has made progress in either direction since its last ping.
+func (l *link) lively() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return (l.pinged == 0 || l.uploading) && l.lost == nil
+}
+
 // remind wakes the questions that have been open since the last tick, or all, so that they can think again.
 func (l *link) remind(all bool) {
 	l.mu.Lock()
@@ -259,7 +276,9 @@ func (l *link) read() {
 	calls, lost := l.calls, l.lost
 	l.calls, l.urgent = nil, 0
 	l.mu.Unlock()
-	l.node.remove(l)
+	if l.node.remove(l) && !errors.Is(lost, errIdle) {
+		l.node.challengeAll()
+	}
 	for _, call := range calls {
 		call.waiter.answered(answer{err: lost})
 	}
@@ -332,11 +351,13 @@ func (l *link) check(sent upload) (pinged, closed bool) {
 	l.mu.Lock()
 	// Only what is ahead of the ping counts, since the system of a paused node goes on taking what comes later.
 	if l.pinged == 0 {
-		l.ahead = sent.waiting
+		l.ahead, l.uploading = sent.waiting, false
 	} else if l.ahead > 0 && sent.moved > 0 {
 		l.ahead, l.pinged = l.ahead-sent.moved, max(l.pinged, l.silence-roundTrip)
+		l.uploading = l.uploading || l.ahead > 0
 	}
 	if len(l.calls) == 0 || l.lost != nil {
+		l.pieces = l.conn.Pieces() // or those of the last answer would pass for an answer to the next ping
 		l.mu.Unlock()
 		return false, false
 	}
@@ -361,7 +382,7 @@ func (l *link) check(sent upload) (pinged, closed bool) {
 	if ping {
 		l.ping()
 	} else if dead {
-		l.close(fmt.Errorf("the node was silent for %v", silence))
+		l.close(errSilent(silence))
 	}
 	return ping, dead
 }

@@ -173,7 +173,7 @@ func (w *network) checkLinks() {
 				doubted = true
 			}
 		}
-		if struck && now-n.lastStrike > closeAfter {
+		if struck = n.checkDoubt(struck) || struck; struck && now-n.lastStrike > closeAfter {
 			n.strikes, n.lastStrike = min(n.strikes+1, maxStrikes), now
 		}
 		if n.distrusted != 0 && now > n.distrusted {

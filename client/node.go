@@ -73,6 +73,8 @@ type node struct {
 	doubted    bool // see contradicted
 	strikes    int  // links closed for silence lately
 	lastStrike time.Duration
+	inDoubt    bool // see checkDoubt
+	spare      *spare
 	fitness
 }
 
@@ -80,8 +82,9 @@ func (n *node) run() {
 	pause := firstRedial
 	for n.life.Err() == nil {
 		began := n.client.elapsed()
-		l, err := n.dial()
+		l, err := n.firstLink()
 		if err == nil {
+			n.enlist(l)
 			err = n.watch(l)
 			l.close(err)
 		}
@@ -99,20 +102,42 @@ func (n *node) run() {
 	}
 }
 
-// dial opens a link. Whoever answers under another key may be the node's successor, so it is asked
-// for the directory, which proves itself, and for nothing else.
-func (n *node) dial() (*link, error) {
-	c := n.client
-	ctx, cancel := context.WithTimeout(n.life, dialTimeout)
-	defer cancel()
-	h := n.connect(ctx)
-	if h.err != nil {
-		return nil, h.err
+// firstLink returns the link on which the node is to be watched: the spare, or else a new one.
+func (n *node) firstLink() (*link, error) {
+	n.client.network.mu.Lock()
+	s := n.spare
+	n.spare = nil
+	n.client.network.mu.Unlock()
+	if s == nil {
+		return n.openAgain(n.life)
 	}
+	<-s.done
+	return s.link, s.err
+}
+
+// openAgain is open for the standing contact, whose dials get company only while writes may be waiting for them.
+func (n *node) openAgain(ctx context.Context) (*link, error) {
+	return n.open(ctx, func() bool { return n.client.network.wanted(n) })
+}
+
+// open returns a new link, which takes no calls until it is enlisted. Whoever answers under another key may be the
+// node's successor, so it is asked for the directory, which proves itself, and for nothing else.
+func (n *node) open(ctx context.Context, wanted func() bool) (*link, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	h, err := n.connect(ctx, transport.ClientProtocol, wanted)
+	if err != nil {
+		return nil, err
+	}
+	return n.linkOver(ctx, h)
+}
+
+func (n *node) linkOver(ctx context.Context, h handshake) (*link, error) {
+	c := n.client
 	l := &link{node: n, uplink: &uplink{Conn: h.conn}, calls: map[uint64]openCall{}, learning: make(chan struct{}, 1), proving: make(chan struct{}, 1)}
 	_, l.buffered = h.conn.NetConn().(syscall.Conn)
 	l.conn = transport.NewFlushedConn(l.uplink, protocol.MaxReplySize, func() { l.unflushed.Store(true) })
-	l.roundTrip = min(h.took/2, longestRoundTrip) // TCP and TLS take one each
+	l.roundTrip = min(h.trip, longestRoundTrip)
 	release := context.AfterFunc(n.life, func() { l.close(errors.New("the client has left this node")) })
 	c.background.Go(func() {
 		l.read()
@@ -124,6 +149,10 @@ func (n *node) dial() (*link, error) {
 		return nil, err
 	}
 	l.greet()
+	return l, nil
+}
+
+func (n *node) enlist(l *link) {
 	n.change(func(links []*link) []*link {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -132,7 +161,6 @@ func (n *node) dial() (*link, error) {
 		}
 		return append(links, l)
 	})
-	return l, nil
 }
 
 // watch follows the node's outlook until the link fails.
@@ -208,8 +236,11 @@ func (n *node) change(edit func([]*link) []*link) {
 	}
 }
 
-func (n *node) remove(l *link) {
+// remove tells whether the link was enlisted.
+func (n *node) remove(l *link) (was bool) {
 	n.change(func(links []*link) []*link {
+		was = slices.Contains(links, l)
 		return slices.DeleteFunc(links, func(other *link) bool { return other == l })
 	})
+	return was
 }

@@ -64,7 +64,10 @@ func (n *node) addLink() bool {
 		return false
 	}
 	defer n.client.background.Done()
-	_, err := n.dial()
+	l, err := n.openAgain(n.life)
+	if err == nil {
+		n.enlist(l)
+	}
 	return err == nil
 }
 

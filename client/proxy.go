@@ -11,10 +11,15 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+
+	"tidewater.example/tidewater/internal/transport/hedge"
 )
 
 // maxProxyAnswer bounds the status line and headers with which a proxy answers.
 const maxProxyAnswer = 64 << 10
+
+// dialer remembers the nodes' addresses for all clients of the process.
+var dialer hedge.Dialer
 
 // Dial is the default of Options.Dial. It connects to a node, through the proxy that HTTPS_PROXY and NO_PROXY name
 // for it, if any. The proxy only carries bytes: the node's key is checked from end to end, as ever.
@@ -24,7 +29,7 @@ func Dial(ctx context.Context, _, address string) (net.Conn, error) {
 	case err != nil:
 		return nil, err
 	case proxy == nil:
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return dialer.Dial(ctx, address)
 	}
 	conn, err := dialProxy(ctx, proxy)
 	if err == nil {
@@ -40,9 +45,14 @@ func Dial(ctx context.Context, _, address string) (net.Conn, error) {
 func dialProxy(ctx context.Context, proxy *url.URL) (net.Conn, error) {
 	switch proxy.Scheme {
 	case "http":
-		return new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
+		// Nothing checks who answers there, so an address that the proxy had earlier will not do.
+		return new(hedge.Dialer).Dial(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
 	case "https":
-		return new(tls.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "443")))
+		conn, err := dialer.Dial(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "443")))
+		if err != nil {
+			return nil, err
+		}
+		return tls.Client(conn, &tls.Config{ServerName: proxy.Hostname()}), nil // its first write makes the handshake
 	}
 	return nil, fmt.Errorf("its scheme is %s, not http or https; NO_PROXY exempts the nodes", proxy.Scheme)
 }

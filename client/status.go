@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 	"errors"
-	"net"
 	"slices"
 	"time"
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/transport/hedge"
 )
 
 // statusLimit is how long Status waits for a node. It may be far away, and a new connection takes four round trips.
@@ -206,45 +206,47 @@ func (c *Client) examine(ctx context.Context, peer governance.Peer) (NodeStatus,
 	default:
 		node.Trouble, node.Mending = err.Error(), detail == protocol.DetailMending
 		_, spoke := errors.AsType[*protocol.Failure](err)
-		node.Unheard = spoke || ctx.Err() != nil || timedOut(err)
+		node.Unheard = spoke || ctx.Err() != nil || hedge.TimedOut(err)
 	}
 	return node, err
 }
 
-func timedOut(err error) bool {
-	failure, ok := errors.AsType[net.Error](err)
-	return ok && failure.Timeout()
-}
-
-// account asks over the standing link if there is one. Otherwise it dials, so that the answer tells of
-// the node now, not of the client's last attempt.
+// account asks over the standing link if there is one. If there is none, or it is silent, it dials, so that the answer
+// tells of the node now, not of the client's last attempt.
 func (c *Client) account(ctx context.Context, e endpoint) (*Account, error) {
 	w := &c.network
 	if !w.enter() {
 		return nil, errClosed()
 	}
 	defer c.background.Done()
+	ways := []func(context.Context) (*Account, error){func(ctx context.Context) (*Account, error) { return w.dialForAccount(ctx, e) }}
+	pause := pingAfter + doubtAfter
 	w.mu.Lock()
-	var l *link
 	if n := w.nodes[e.name]; n != nil && n.usable() {
-		l = n.openLinks()[0]
+		ways, pause = slices.Insert(ways, 0, n.openLinks()[0].account), pause+n.roundTrip
 	}
 	w.mu.Unlock()
-	if l == nil {
-		n := w.newNode(ctx, e)
-		defer n.end()
-		defer context.AfterFunc(c.life, n.end)()
-		var err error
-		if l, err = n.dial(); err != nil {
-			return nil, err
-		}
-		// The client may be new, and its directory old.
-		if body, err := l.ask(ctx, protocol.KindWatch, &protocol.Watch{}, false); err == nil {
-			if pulse, err := protocol.ParsePulse(body); err == nil && pulse.Directory != w.directoryHash() {
-				_ = w.refresh(ctx, l) // a node that has no directory to show still has a status
-			}
+	return hedge.Race[*Account]{Pause: pause, Attempt: func(ctx context.Context, way int) (*Account, error) { return ways[way](ctx) }}.Among(ctx, len(ways))
+}
+
+func (w *network) dialForAccount(ctx context.Context, e endpoint) (*Account, error) {
+	n := w.newNode(ctx, e)
+	defer n.end()
+	defer context.AfterFunc(w.client.life, n.end)()
+	l, err := n.open(n.life, nil)
+	if err != nil {
+		return nil, err
+	}
+	// The client may be new, and its directory old.
+	if body, err := l.ask(ctx, protocol.KindWatch, &protocol.Watch{}, false); err == nil {
+		if pulse, err := protocol.ParsePulse(body); err == nil && pulse.Directory != w.directoryHash() {
+			_ = w.refresh(ctx, l) // a node that has no directory to show still has a status
 		}
 	}
+	return l.account(ctx)
+}
+
+func (l *link) account(ctx context.Context) (*Account, error) {
 	body, err := l.ask(ctx, protocol.KindStatus, protocol.Raw(nil), false)
 	if err != nil {
 		return nil, err

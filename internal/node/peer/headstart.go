@@ -45,7 +45,7 @@ func (m *Mesh) startAhead(ctx context.Context, running *sync.WaitGroup, name str
 	defer m.mu.Unlock()
 	r := m.remote(name)
 	h := &r.headStart
-	if trip < longTrip || name < m.Report.Node || len(r.links) > 0 || time.Since(h.began) < headStartPause {
+	if trip < longTrip || name < m.Report.Node || !r.outOfTouch() || time.Since(h.began) < headStartPause {
 		return
 	}
 	// Each of these ends at its event, or when the time is up.

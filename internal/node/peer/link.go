@@ -58,12 +58,14 @@ type link struct {
 	woven     chan struct{} // closed at the first strand
 	weaving   sync.Once
 
-	silence atomic.Int32 // ticks since the last frame came, or -1 while it is being handled
+	frames  atomic.Uint64 // that have come on conn
+	silence atomic.Int32  // ticks since the last frame came, or -1 while it is being handled
 
 	// The rest is guarded by the mesh's lock.
 	heard        uint64 // pieces of frames and bytes of the braid, at the last tick
 	braidBytes   uint64
 	braidSilence int
+	doubt        doubt
 	lanes        [braid.Lanes]standstill
 	press        pressure
 	joined       bool                  // one of its ends was no voter at first
@@ -238,6 +240,7 @@ func (l *link) read(handler Handler, deliverBraid func(Lane)) error {
 			return err
 		}
 		l.silence.Store(0)
+		l.frames.Add(1)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/deathwatch"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/transport/hedge"
 	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/sig"
 )
@@ -71,6 +72,7 @@ type Mesh struct {
 	instance  string
 	copied    chan error
 	turns     turns
+	dialer    hedge.Dialer
 	answering *tls.Config
 	sentBytes atomic.Uint64
 	strands   atomic.Int32 // of all links, open or being dialled
@@ -184,12 +186,14 @@ func (m *Mesh) watchLinks(ping bool) {
 	for _, r := range m.remotes {
 		for _, l := range r.links {
 			carrier := r.links[len(r.links)-1]
-			replaced := l != carrier && l.misjudged() && time.Since(carrier.began) > crossingTime
+			outlived := l.misjudged() || carrier.began.Sub(l.began) > crossingTime
+			replaced := l != carrier && outlived && time.Since(carrier.began) > crossingTime
 			if l.silent() || l.stalled() || replaced || m.Shunned.has(l.report.Node) || directory != l.admittedBy && directory.CheckReport(l.report) != nil {
 				l.close()
 				continue
 			}
 			l.admittedBy = directory
+			l.weighDoubt()
 			if l == carrier && l.full() {
 				r.fullTicks++
 			}
