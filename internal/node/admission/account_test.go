@@ -15,7 +15,7 @@ func (l *leader) work(span time.Duration, costs map[string]time.Duration) (got m
 			}
 		}
 		l.Moved(1, l.size, 0)
-		tickets, _ := l.take(1000)
+		tickets := l.take(1000)
 		for _, t := range tickets {
 			if t.Overdue || l.Overdrawn(t) {
 				turnedAway++
@@ -43,7 +43,7 @@ func TestBatchesThatWereTakenTogetherStopAtTheLimit(t *testing.T) {
 	for range maxUnapplied {
 		l.Offer("costly", 1, "costly")
 	}
-	tickets, _ := l.take(maxUnapplied)
+	tickets := l.take(maxUnapplied)
 	began := l.clock
 	for _, ticket := range tickets {
 		if !l.Overdrawn(ticket) {
@@ -79,7 +79,7 @@ func TestOnlySavedWeightPaysForWork(t *testing.T) {
 		const earlier = 20 * ms // which no later batch pays for
 		l := newLeader()
 		l.Offer("member", 3000, "member")
-		tickets, _ := l.take(1)
+		tickets := l.take(1)
 		l.Charge(tickets[0], earlier)
 		l.Settle(tickets[0], test.work, test.saved)
 		if got := tickets[0].line.account.debt(l.clock) - earlier; got != test.debt {

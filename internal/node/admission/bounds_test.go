@@ -1,30 +1,9 @@
 package admission
 
 import (
-	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"tidewater.example/tidewater/internal/lab/bubble"
 )
-
-func TestCloseEndsEveryTake(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
-		l := newLeader()
-		var takers sync.WaitGroup
-		for range 4 {
-			takers.Go(func() {
-				if tickets := l.Take(1); tickets != nil {
-					t.Errorf("it takes %d batches", len(tickets))
-				}
-			})
-		}
-		synctest.Wait()
-		l.Close()
-		takers.Wait()
-	})
-}
 
 func TestThePipelineHoldsOnlySoMuchHoweverFarTheMajorityIs(t *testing.T) {
 	l := newLeader()

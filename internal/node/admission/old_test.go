@@ -29,7 +29,7 @@ func TestANewWriteWaitsLittleBehindEverybodysBacklog(t *testing.T) {
 			continue
 		}
 		l.Offer("bank1", 1, "new")
-		tickets, _ := l.take(1)
+		tickets := l.take(1)
 		if ahead := time.Duration(l.size-commit) * time.Millisecond / perMillisecond; len(tickets) == 0 || tickets[0].Batch != "new" || ahead > time.Second {
 			t.Fatalf("at %v a new write is not taken first, or has %v of work ahead of it", l.clock, ahead)
 		}
@@ -45,7 +45,7 @@ func TestANewWriteWaitsLittleBehindEverybodysBacklog(t *testing.T) {
 func TestOldWritesStopWhileOneIsLate(t *testing.T) {
 	l := newLeader()
 	l.backlogs()
-	tickets, _ := l.take(1)
+	tickets := l.take(1)
 	l.Applied(tickets[0], 1000)
 	if l.clock += maxOldDelay; l.drain()["old"] > 0 {
 		t.Error("more are taken behind one that is late")
@@ -71,7 +71,7 @@ func TestAFloodOfNewWritesStarvesNoBacklog(t *testing.T) {
 func TestAMembersTwoLinesShareOneAccount(t *testing.T) {
 	l := newLeader()
 	l.Offer("bank1", 1, "new")
-	tickets, _ := l.take(1)
+	tickets := l.take(1)
 	l.Charge(tickets[0], maxDebt)
 	if l.Queue.Offer(Line{"bank1", true}, 1, "old"); l.drain()["old"] > 0 {
 		t.Error("a member in debt gets more time by calling its writes old")

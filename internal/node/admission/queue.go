@@ -11,8 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"tidewater.example/tidewater/internal/wake"
 )
 
 // Amounts are weights: about the number of writes, and more for large ones.
@@ -104,7 +102,7 @@ type class[T any] struct {
 // would lose its thread to the very workers that wait for it.
 type Queue[T any] struct {
 	now     func() time.Duration
-	changed wake.Signal // a Take may find something
+	changed func()
 
 	held         atomic.Bool // some line has a batch that may not be taken yet
 	term, commit atomic.Uint64
@@ -117,20 +115,19 @@ type Queue[T any] struct {
 	active     []*line[T] // those with a batch waiting
 	fresh, old class[T]
 	narrow     bool // the links have no room
-	closed     bool
 }
 
-// NewQueue returns an empty queue that reads the time from now.
-func NewQueue[T any](now func() time.Duration) *Queue[T] {
-	q := &Queue[T]{now: now, changed: wake.New(), lines: map[Line]*line[T]{}}
+// NewQueue returns an empty queue that reads the time from now. It has no goroutine, and never waits. It calls changed,
+// which must not wait either, when a Take may find a batch that an earlier one has left.
+func NewQueue[T any](now func() time.Duration, changed func()) *Queue[T] {
+	q := &Queue[T]{now: now, changed: changed, lines: map[Line]*line[T]{}}
 	q.room.Store(maxTaken)
 	return q
 }
 
-// Offer puts a batch in a line, or reports false if that is too long.
+// Offer puts a batch in a line, or reports false if that is too long. A Take must follow.
 func (q *Queue[T]) Offer(name Line, weight int, batch T) bool {
 	t := &Ticket[T]{Batch: batch, weight: weight, since: q.now()}
-	defer q.changed.Raise()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.lineOf(name)
@@ -156,19 +153,8 @@ func (q *Queue[T]) lineOf(name Line) *line[T] {
 	return q.lines[name]
 }
 
-// Take waits for a batch that may enter the pipeline, and returns it with as many more as are ready, up to
-// about the given weight. It returns none once the queue is closed. Each ticket must be given to Applied.
-func (q *Queue[T]) Take(weight int) []*Ticket[T] {
-	for {
-		if tickets, closed := q.take(weight); closed || len(tickets) > 0 {
-			return tickets
-		}
-		<-q.changed
-	}
-}
-
-// take also wakes the next taker, if it leaves anything for that one to find.
-func (q *Queue[T]) take(weight int) (tickets []*Ticket[T], closed bool) {
+// Take appends the batches that may enter the pipeline now, up to about the given weight. Each ticket must be given to Applied.
+func (q *Queue[T]) Take(tickets []*Ticket[T], weight int) []*Ticket[T] {
 	now := q.now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -176,19 +162,15 @@ func (q *Queue[T]) take(weight int) (tickets []*Ticket[T], closed bool) {
 	term, commit := q.term.Load(), q.commit.Load()
 	q.fresh.dropCommitted(term, commit)
 	q.old.dropCommitted(term, commit)
-	for weight > 0 && !q.closed {
-		l := q.next(now)
-		if l == nil {
-			q.held.Store(len(q.active) > 0)
-			return tickets, false
-		}
+	l := q.next(now)
+	for ; l != nil && weight > 0; l = q.next(now) {
 		t := q.takeFrom(l, now)
 		tickets, weight = append(tickets, t), weight-t.weight
 	}
-	if q.held.Store(len(q.active) > 0); len(q.active) > 0 || q.closed {
-		q.changed.Raise()
+	if q.held.Store(len(q.active) > 0); l != nil {
+		q.changed()
 	}
-	return tickets, q.closed
+	return tickets
 }
 
 // dropCommitted forgets the batches that have committed, or were applied in a term that is over.
@@ -269,7 +251,7 @@ func (q *Queue[T]) Applied(t *Ticket[T], size uint64) {
 	}
 	t.line.class.unapplied.Add(-int64(t.weight))
 	if left := t.line.unapplied.Add(-int64(t.weight)); size == 0 || left < maxUnapplied && left+int64(t.weight) >= maxUnapplied {
-		q.changed.Raise()
+		q.changed()
 	}
 }
 
@@ -279,7 +261,7 @@ func (q *Queue[T]) Moved(term, commit uint64, reach time.Duration) {
 	q.term.Store(term)
 	q.commit.Store(commit)
 	if q.reach.Store(int64(reach)); q.held.Load() {
-		q.changed.Raise()
+		q.changed()
 	}
 }
 
@@ -287,14 +269,6 @@ func (q *Queue[T]) Moved(term, commit uint64, reach time.Duration) {
 func (q *Queue[T]) Allow(bytes int) {
 	room := int64(min(bytes/bytesPerWeight, maxTaken))
 	if q.room.Store(room); room < maxTaken && q.unapplied() < room && q.held.Load() {
-		q.changed.Raise()
+		q.changed()
 	}
-}
-
-// Close ends every Take.
-func (q *Queue[T]) Close() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.closed = true
-	q.changed.Raise()
 }

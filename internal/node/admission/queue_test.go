@@ -1,9 +1,10 @@
 package admission
 
 import (
-	"sync"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // leader takes from a queue on a clock of its own, and applies at once.
@@ -15,7 +16,7 @@ type leader struct {
 
 func newLeader() *leader {
 	l := new(leader)
-	l.Queue = NewQueue[string](func() time.Duration { return l.clock })
+	l.Queue = NewQueue[string](func() time.Duration { return l.clock }, func() {})
 	l.Moved(1, 0, 0)
 	return l
 }
@@ -23,6 +24,8 @@ func newLeader() *leader {
 func (l *leader) Offer(member string, weight int, batch string) bool {
 	return l.Queue.Offer(Line{Member: member}, weight, batch)
 }
+
+func (l *leader) take(weight int) []*Ticket[string] { return l.Take(nil, weight) }
 
 func (l *leader) flood(member string) {
 	for l.Offer(member, 64, member) {
@@ -32,7 +35,7 @@ func (l *leader) flood(member string) {
 // drain takes all that it may, and returns the weight of that for each member.
 func (l *leader) drain() map[string]int {
 	taken := map[string]int{}
-	for tickets, _ := l.take(1); len(tickets) > 0; tickets, _ = l.take(1) {
+	for tickets := l.take(1); len(tickets) > 0; tickets = l.take(1) {
 		t := tickets[0]
 		if t.Overdue {
 			taken["overdue"] += t.weight
@@ -71,7 +74,7 @@ func TestTheMemberWithTheLeastTakenGoesFirst(t *testing.T) {
 	l.flood("flooder")
 	l.take(128)
 	l.Offer("quiet", 1, "quiet")
-	if tickets, _ := l.take(1); tickets[0].Batch != "quiet" {
+	if tickets := l.take(1); tickets[0].Batch != "quiet" {
 		t.Fatalf("it takes from %s", tickets[0].Batch)
 	}
 }
@@ -80,7 +83,7 @@ func TestAMemberWaitsWhileMuchOfItsOwnIsUnapplied(t *testing.T) {
 	l := newLeader()
 	l.flood("flooder")
 	l.take(128)
-	if tickets, _ := l.take(1 << 20); len(tickets) != (maxUnapplied-128)/64 {
+	if tickets := l.take(1 << 20); len(tickets) != (maxUnapplied-128)/64 {
 		t.Fatalf("it takes %d more batches before any is applied", len(tickets))
 	}
 }
@@ -118,21 +121,22 @@ func TestTheEndOfATermEmptiesThePipeline(t *testing.T) {
 
 // Applied and Moved take no lock, and must wake a taker all the same.
 func TestNoTakerSleepsThroughRoom(t *testing.T) {
-	q := NewQueue[int](func() time.Duration { return 0 })
-	q.Moved(1, 0, 0)
 	const batches = 1000
+	var q *Queue[int]
+	var takers wake.Crew
+	defer takers.Close()
+	taken := make(chan *Ticket[int], batches)
+	take := takers.Task(func() {
+		for tickets := q.Take(nil, 1); tickets != nil; tickets = q.Take(nil, 1) {
+			taken <- tickets[0]
+		}
+	})
+	q = NewQueue[int](func() time.Duration { return 0 }, take)
+	q.Moved(1, 0, 0)
 	for i := range batches {
 		q.Offer(Line{Member: "bank1"}, 64, i)
 	}
-	taken := make(chan *Ticket[int], batches)
-	var takers sync.WaitGroup
-	for range 4 {
-		takers.Go(func() {
-			for tickets := q.Take(1); tickets != nil; tickets = q.Take(1) {
-				taken <- tickets[0]
-			}
-		})
-	}
+	take()
 	for size := uint64(1); size <= batches; size++ {
 		select {
 		case ticket := <-taken:
@@ -144,6 +148,4 @@ func TestNoTakerSleepsThroughRoom(t *testing.T) {
 			q.Moved(1, size, 0)
 		}
 	}
-	q.Close()
-	takers.Wait()
 }

@@ -12,7 +12,7 @@ func TestAppliedBatchesUseUpTheRoom(t *testing.T) {
 	for range 100 {
 		l.Offer("member", 1, "member")
 	}
-	for tickets, _ := l.take(1); len(tickets) > 0; tickets, _ = l.take(1) {
+	for tickets := l.take(1); len(tickets) > 0; tickets = l.take(1) {
 		applied++
 		l.Applied(tickets[0], uint64(applied))
 	}

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/tidewater/internal/transport"
-	"tidewater.example/tidewater/internal/transport/poll"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -26,24 +25,24 @@ const (
 
 // Hub is safe for concurrent use.
 type Hub struct {
-	ctx     context.Context
+	reader  *reader
 	unsent  chan *Conn // each at most once
 	workers sync.WaitGroup
 
 	conns    sync.Map     // of *Conn to its party
 	grown    atomic.Int64 // bytes since the last sweep
 	sweepDue wake.Signal
-
-	mu      sync.Mutex
-	readers map[string]*reader // by party
 }
 
-// Start returns a hub that works until ctx ends, and can keep so many threads busy.
-func Start(ctx context.Context, threads int) (*Hub, error) {
-	h := &Hub{ctx: ctx, unsent: make(chan *Conn, MaxConnections), readers: map[string]*reader{}, sweepDue: wake.New()}
-	if _, err := h.readerOf(""); err != nil { // A system that cannot run a reader should fail here.
+// Start returns a hub that works until ctx ends, and can keep so many threads busy. It reads on the crew's goroutines.
+// work is what Soon asks for. It may wait, and several calls of it may run at once.
+func Start(ctx context.Context, threads int, crew *wake.Crew, work func()) (*Hub, error) {
+	r, err := newReader(ctx, crew, work)
+	if err != nil {
 		return nil, err
 	}
+	h := &Hub{reader: r, unsent: make(chan *Conn, MaxConnections), sweepDue: wake.New()}
+	h.workers.Go(r.run)
 	for range max(1, threads/2) {
 		h.workers.Go(func() { h.write(ctx) })
 	}
@@ -51,30 +50,12 @@ func Start(ctx context.Context, threads int) (*Hub, error) {
 	return h, nil
 }
 
-// readerOf returns a party's reader, and starts it if need be. A turn of tiny frames takes milliseconds,
-// and a connection waits for a turn of every other on its reader. So parties never share one.
-func (h *Hub) readerOf(party string) (*reader, error) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if r := h.readers[party]; r != nil || h.ctx.Err() != nil {
-		return r, h.ctx.Err()
-	}
-	r, err := newReader(h.ctx)
-	if err != nil {
-		return nil, err
-	}
-	h.readers[party] = r
-	h.workers.Go(r.run)
-	return r, nil
-}
+// Soon says that writes have arrived, by a connection of the hub or in any other way, and sees to it that work is called. The goroutine
+// that has read them does that, once it has read the other connections too. If they come often, it happens once for each beat.
+func (h *Hub) Soon() { h.reader.soon() }
 
-// Wait returns once the hub's context has ended, and it calls nothing any more.
-func (h *Hub) Wait() {
-	<-h.ctx.Done()
-	h.mu.Lock() // so that no reader is just starting
-	defer h.mu.Unlock()
-	h.workers.Wait()
-}
+// Wait returns once the hub's context has ended, and nothing of it runs but on the crew.
+func (h *Hub) Wait() { h.workers.Wait() }
 
 // write gives the connections with unsent frames a chunk each in turn.
 func (h *Hub) write(ctx context.Context) {
@@ -91,16 +72,21 @@ func (h *Hub) write(ctx context.Context) {
 // Conn is a connection of a Hub. Its ReadFrame gives ErrNoInput rather than wait.
 type Conn struct {
 	*transport.Conn
-	hub    *Hub
 	socket *Socket
 	read   func() error
+	begin  func()
 }
 
-// Take returns the connection, which runs over socket, as one of the hub's.
-func (h *Hub) Take(secured *tls.Conn, socket *Socket, maxFrame int) *Conn {
-	socket.raw, _ = socket.SyscallConn() // it fails only for a nil connection
-	socket.outlet = poll.NewOutlet(socket.TCPConn, socket.raw, socket.end)
-	c := &Conn{hub: h, socket: socket}
+// Take returns the connection, which runs over socket, as one of the hub's. If it fails, it closes the socket.
+//
+// party is who holds the other end, and its input does not queue behind another's. Each costs some memory for
+// the life of the Hub, so strangers must share one name.
+func (h *Hub) Take(secured *tls.Conn, socket *Socket, party string, maxFrame int) (c *Conn, err error) {
+	c = &Conn{socket: socket}
+	if socket.outlet, c.begin, err = h.reader.take(c, party); err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
 	c.Conn = transport.NewOutletConn(secured, socket.outlet, maxFrame, func() {
 		select {
 		case h.unsent <- c:
@@ -109,29 +95,26 @@ func (h *Hub) Take(secured *tls.Conn, socket *Socket, maxFrame int) *Conn {
 		}
 	})
 	c.OnGrowth(h.noteGrowth)
-	context.AfterFunc(socket.life, func() { _ = c.Close() })
-	return c
+	h.conns.Store(c, party)
+	context.AfterFunc(socket.life, func() {
+		_ = c.Close()
+		h.conns.Delete(c)
+	})
+	return c, nil
 }
 
 // Listen has read called whenever there is input, one call at a time, until the connection closes.
 // read must not wait. It must read until ErrNoInput and return that; any other result closes the connection.
-//
-// party is who holds the other end, and its input never waits behind another's. Each costs a goroutine for
-// the life of the Hub, so strangers must share one name.
-func (c *Conn) Listen(party string, read func() error) {
-	r, err := c.hub.readerOf(party)
-	if err != nil {
-		_ = c.Close() // Out of descriptors, or stopping. The client dials again.
-		return
-	}
+func (c *Conn) Listen(read func() error) {
 	c.read = read
-	c.hub.conns.Store(c, party)
-	context.AfterFunc(c.socket.life, func() { c.hub.conns.Delete(c) })
 	c.deliver(nil) // the handshake may have read ahead
-	r.listen(c)
+	c.begin()
 }
 
 func (c *Conn) deliver(input []byte) {
+	if c.socket.life.Err() != nil {
+		return
+	}
 	c.socket.feed.Give(input)
 	if err := c.read(); !errors.Is(err, ErrNoInput) {
 		_ = c.Close()

@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/tidewater/internal/node/hub"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -21,31 +22,36 @@ const maxFrame = 1 << 20
 
 // echo is a hub with a single writer, which sends every frame back.
 type echo struct {
-	t        *testing.T
-	hub      *hub.Hub
-	listener net.Listener
-	key      *sig.PrivateKey
-	config   *tls.Config
-	taken    atomic.Int64 // bytes of all frames
+	t            *testing.T
+	hub          *hub.Hub
+	listener     net.Listener
+	key          *sig.PrivateKey
+	config       *tls.Config
+	taken        atomic.Int64 // bytes of all frames
+	owed, worked atomic.Int64 // the hub's work moves the one to the other
 
 	// These apply to the connections made from now on.
-	party   string
-	onFrame func() // runs on the reader
+	party       string
+	smallBuffer bool
+	onFrame     func() // runs on the reader
 }
 
 func newEcho(t *testing.T) *echo {
-	h, err := hub.Start(t.Context(), 1)
+	key, crew := sig.GenerateKey(), new(wake.Crew)
+	e := &echo{t: t, key: key, config: transport.ServerConfig(key), onFrame: func() {}}
+	h, err := hub.Start(t.Context(), 1, crew, func() { e.worked.Add(e.owed.Swap(0)) })
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(crew.Close)
 	t.Cleanup(h.Wait)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
-	key := sig.GenerateKey()
-	return &echo{t: t, hub: h, listener: listener, key: key, config: transport.ServerConfig(key), onFrame: func() {}}
+	e.hub, e.listener = h, listener
+	return e
 }
 
 // connect returns a new client, and the hub's end of its connection. early runs before the hub takes that.
@@ -65,14 +71,21 @@ func (e *echo) connect(early func(*tls.Conn)) (*tls.Conn, *hub.Socket) {
 		e.t.Fatal(err)
 	}
 	socket := hub.NewSocket(e.t.Context(), raw.(*net.TCPConn))
+	if e.smallBuffer {
+		_ = socket.SetWriteBuffer(4096)
+	}
 	secured := tls.Server(socket, e.config)
 	_, err = transport.Handshake(e.t.Context(), secured)
 	if dialling.Wait(); err != nil || e.t.Failed() {
 		e.t.Fatal(err)
 	}
 	e.t.Cleanup(func() { _ = client.NetConn().Close() })
-	conn, onFrame := e.hub.Take(secured, socket, maxFrame), e.onFrame
-	conn.Listen(e.party, func() error {
+	conn, err := e.hub.Take(secured, socket, e.party, maxFrame)
+	if err != nil {
+		e.t.Fatal(err)
+	}
+	onFrame := e.onFrame
+	conn.Listen(func() error {
 		for {
 			frame, err := conn.ReadFrame()
 			if err != nil {
@@ -156,7 +169,11 @@ func TestAClientThatReadsNothingIsPausedAndDelaysNobody(t *testing.T) {
 
 // The reader that is held up here stands for one with a long round of connections full of tiny frames.
 func TestAPartyThatKeepsItsReaderBusyDelaysNoOther(t *testing.T) {
-	e, busy := newEcho(t), make(chan struct{})
+	newEcho(t).expectServiceBesideABusyParty()
+}
+
+func (e *echo) expectServiceBesideABusyParty() {
+	t, busy := e.t, make(chan struct{})
 	e.party, e.onFrame = "flooder", func() {
 		close(busy)
 		<-t.Context().Done()
@@ -175,8 +192,8 @@ func TestAPartyThatKeepsItsReaderBusyDelaysNoOther(t *testing.T) {
 // TLS answers a bad record with an alert, on the goroutine that reads.
 func TestABadRecordBehindUnreadRepliesDelaysNobody(t *testing.T) {
 	e := newEcho(t)
+	e.smallBuffer = true
 	client, socket := e.connect(nil)
-	_ = socket.SetWriteBuffer(4096)
 	conn := transport.NewConn(client, maxFrame)
 	for range hub.MaxUnreadBytes/maxFrame - 1 {
 		send(conn, make([]byte, maxFrame))

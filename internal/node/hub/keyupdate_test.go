@@ -29,8 +29,8 @@ type sender struct {
 func (e *echo) connectSender() (*sender, *tls.Conn) {
 	var keyLog bytes.Buffer
 	e.config.KeyLogWriter = &keyLog
-	client, socket := e.connect(nil)
-	_ = socket.SetWriteBuffer(4096)
+	e.smallBuffer = true
+	client, _ := e.connect(nil)
 	secret, _ := hex.DecodeString(regexp.MustCompile(`CLIENT_TRAFFIC_SECRET_0 \w+ (\w+)`).FindStringSubmatch(keyLog.String())[1])
 	if client.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
 		e.t.Skip("this processor prefers another cipher")

@@ -3,7 +3,6 @@ package hub
 import (
 	"context"
 	"net"
-	"syscall"
 
 	"tidewater.example/tidewater/internal/transport/poll"
 )
@@ -20,7 +19,6 @@ type Socket struct {
 	end  context.CancelFunc
 
 	// Set when a Hub takes it.
-	raw    syscall.RawConn
 	feed   poll.Feed
 	outlet *poll.Outlet
 }
@@ -43,14 +41,14 @@ func (s *Socket) Close() error {
 }
 
 func (s *Socket) Read(b []byte) (int, error) {
-	if s.raw == nil {
+	if s.outlet == nil {
 		return s.TCPConn.Read(b)
 	}
 	return s.feed.Read(b)
 }
 
 func (s *Socket) Write(b []byte) (int, error) {
-	if s.raw == nil {
+	if s.outlet == nil {
 		return s.TCPConn.Write(b)
 	}
 	return s.outlet.Write(b)

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -35,30 +34,77 @@ func (s *Server) enqueue(from string, forwards []intake.Forward) (busy []intake.
 			busy = append(busy, intake.Verdict{ID: f.ID, Fate: intake.Busy})
 		}
 	}
+	if len(busy) < len(forwards) {
+		s.arrived()
+	}
 	return busy
 }
 
-// judgeWrites checks signatures and fetches rows, on many goroutines at once, and then has the batches judged in order.
-func (s *Server) judgeWrites(ctx context.Context, worker int) {
-	for tickets := s.takeWrites(); tickets != nil; tickets = s.takeWrites() {
-		batch := state.NewBatch()
-		s.preparing.begin(worker)
-		tickets = s.prepare(batch, tickets)
-		if s.preparing.end(worker); len(tickets) == 0 {
-			batch.Release()
-			continue
+// hearing is batches that are prepared together, and then judged in one input. Its memory is used again.
+type hearing struct {
+	tickets []*ticket
+	batch   *state.Batch
+	input   func(replica.Now)
+}
+
+func (s *Server) startJudging(threads int) {
+	s.preparing.start(threads)
+	another := s.crew.Task(s.judgeWrites)
+	s.queue = admission.NewQueue[forwarded](s.now, func() {
+		if s.preparing.hasPlace() {
+			another()
 		}
-		// Nodes forward to a candidate as soon as they have given it a pre-vote, which saves them the way there.
-		for standing := s.Pipeline.Standing(); standing.Campaigns && ctx.Err() == nil; standing = s.Pipeline.Standing() {
-			select {
-			case <-standing.Outdated:
-			case <-ctx.Done():
-			}
+	})
+	s.hearings.New = func() any {
+		h := new(hearing)
+		h.input = func(now replica.Now) {
+			s.hear(now, h.tickets)
+			s.endHearing(h)
 		}
-		s.Pipeline.Do(func(now replica.Now) {
-			s.hear(now, tickets)
-			batch.Release()
+		return h
+	}
+}
+
+func (s *Server) endHearing(h *hearing) {
+	h.batch.Release()
+	clear(h.tickets)
+	s.hearings.Put(h)
+}
+
+// judgeWrites checks signatures and fetches rows, and then has the batches judged in order, until the queue gives no more.
+// Many goroutines run it at once.
+func (s *Server) judgeWrites() {
+	for {
+		h := s.hearings.Get().(*hearing)
+		place, found := s.preparing.enter(func() bool {
+			h.tickets = s.takeWrites(h.tickets[:0])
+			return len(h.tickets) > 0
 		})
+		if !found {
+			s.hearings.Put(h)
+			return
+		}
+		h.batch = state.NewBatch()
+		h.tickets = s.prepare(h.batch, h.tickets)
+		if s.preparing.end(place); len(h.tickets) > 0 {
+			s.awaitElection()
+			s.Pipeline.Do(h.input)
+		} else {
+			s.endHearing(h)
+		}
+		s.preparing.leave(place)
+	}
+}
+
+// awaitElection waits while this node campaigns. Nodes forward to a candidate as soon as they have given it a
+// pre-vote, which saves them the way there.
+func (s *Server) awaitElection() {
+	for standing := s.Pipeline.Standing(); standing.Campaigns; standing = s.Pipeline.Standing() {
+		select {
+		case <-standing.Outdated:
+		case <-s.stopped:
+			return
+		}
 	}
 }
 
@@ -77,11 +123,11 @@ func (s *Server) hear(now replica.Now, tickets []*ticket) {
 	}
 }
 
-func (s *Server) takeWrites() []*ticket {
+func (s *Server) takeWrites(room []*ticket) []*ticket {
 	if s.Pipeline.State.IsCold() {
-		return s.queue.Take(coldWritesTogether)
+		return s.queue.Take(room, coldWritesTogether)
 	}
-	return s.queue.Take(writesTogether)
+	return s.queue.Take(room, writesTogether)
 }
 
 // prepare does all the work that needs no order. It returns the batches that it has not turned away.

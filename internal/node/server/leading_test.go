@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,7 +62,7 @@ func (l *testLeader) start(name string) {
 	stored := must(ledger.Open(vfs.NewMem(), "ledger", ledger.Options{Inline: true}))
 	l.t.Cleanup(func() { _ = stored.Close() })
 	s := serverOf(stored)
-	s.Name, s.queue = name, admission.NewQueue[forwarded](s.now)
+	s.Name, s.queue, s.arrived = name, admission.NewQueue[forwarded](s.now, func() {}), func() {}
 	s.Pipeline.State, s.Pipeline.Clock = state.NewInMemory(l.people.Genesis, state.NewMemoryStore()), l.clock
 	s.Pipeline.Replica = must(replica.Open(replica.Config{
 		Name: name, Key: l.people.Node(name).Key, Genesis: l.people.Genesis, Ledger: stored, State: s.Pipeline.State,
@@ -108,12 +107,11 @@ func (l *testLeader) tick() (verdicts []intake.Envelope) {
 func (l *testLeader) ask(member string, writes ...entry.Write) (intake.Verdict, time.Duration) {
 	request, began := l.people.Request(member, l.Pipeline.Replica.Date()+1000, writes...), l.now()
 	l.enqueue(l.Name, []intake.Forward{{Line: member, Writes: len(writes), Requests: [][]byte{request.Append(nil)}}})
-	taken := make(chan []*ticket, 1)
-	go func() { taken <- l.takeWrites() }()
-	for synctest.Wait(); len(taken) == 0; synctest.Wait() {
+	tickets := l.takeWrites(nil)
+	for ; tickets == nil; tickets = l.takeWrites(nil) {
 		l.tick()
 	}
-	tickets, wait := <-taken, l.now()-began
+	wait := l.now() - began
 	tickets[0].Batch.prepared = []*state.Request{l.Pipeline.State.PrepareRequest(request)}
 	l.hear(l.clock.Now(), tickets)
 	var out []intake.Envelope

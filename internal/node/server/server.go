@@ -48,6 +48,7 @@ type Server struct {
 	judge     intake.Judge  // only the ordered goroutine uses this
 	tickAt    time.Duration // and this
 	preparing preparing
+	hearings  sync.Pool
 	hub       *hub.Hub
 	outlook   atomic.Pointer[outlook]
 	seats     seats
@@ -56,34 +57,35 @@ type Server struct {
 	orders    chan intake.Order
 	reads     openReads
 	workers   sync.WaitGroup
+	crew      wake.Crew // reads, judges and answers
+	arrived   func()    // sees to it that judgeWrites is called
+	stopped   <-chan struct{}
 }
 
 // Start returns a server that runs until ctx ends. The pipeline must not run yet.
 func Start(ctx context.Context, config Config) (*Server, error) {
 	threads := runtime.GOMAXPROCS(0)
-	connections, err := hub.Start(ctx, threads)
-	if err != nil {
-		return nil, err
-	}
 	s := &Server{
-		Config: config, hub: connections,
+		Config: config, stopped: ctx.Done(),
 		finished: make(chan *batch, intake.MaxBatches), repeats: repeats{lines: map[admission.Line][]*batch{}},
 		orders:  make(chan intake.Order, maxOrders),
 		lanes:   newLanes(threads),
 		seats:   seats{limit: config.MaxConnections, byKey: map[sig.PublicKey]*list.List{}},
 		commits: commits{newest: config.Pipeline.Committed, added: wake.New()},
 	}
-	s.queue = admission.NewQueue[forwarded](s.now)
+	s.startJudging(threads)
+	var err error
+	if s.hub, err = hub.Start(ctx, threads, &s.crew, s.judgeWrites); err != nil {
+		return nil, err
+	}
+	s.arrived = s.hub.Soon
 	s.desk.start(s.Pipeline)
 	s.Pipeline.Front = s
-	context.AfterFunc(ctx, s.queue.Close)
 	s.announce(s.outlookOf(s.Pipeline.Standing()))
 	s.workers.Go(func() { s.followOutlook(ctx) })
 	s.workers.Go(func() { s.commits.follow(ctx) })
 	s.workers.Go(func() { s.fillOrders(ctx) })
-	s.preparing.workers = make([]atomic.Uint64, threads)
-	for worker := range threads {
-		s.workers.Go(func() { s.judgeWrites(ctx, worker) })
+	for range threads {
 		s.workers.Go(func() { s.answerWrites(ctx) })
 	}
 	return s, nil
@@ -92,6 +94,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 // Wait returns once nothing of the server runs. Its context must have ended.
 func (s *Server) Wait() {
 	s.hub.Wait()
+	s.crew.Close()
 	s.workers.Wait()
 }
 
@@ -139,9 +142,12 @@ func (s *Server) Serve(conn *tls.Conn, socket *hub.Socket, key sig.PublicKey) *p
 		leave()
 		s.Metrics.connections.Dec()
 	})
-	c := &session{Server: s, ctx: ctx, conn: s.hub.Take(conn, socket, protocol.MaxCallSize), key: key}
+	c := &session{Server: s, ctx: ctx, key: key}
 	c.adopt(roster)
-	c.conn.Listen(c.party.Load().name, c.read)
+	var err error
+	if c.conn, err = s.hub.Take(conn, socket, c.party.Load().name, protocol.MaxCallSize); err == nil { // else the client dials again
+		c.conn.Listen(c.read)
+	}
 	return nil
 }
 

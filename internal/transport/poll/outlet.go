@@ -2,6 +2,7 @@ package poll
 
 import (
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -15,19 +16,23 @@ var errOverflow = errors.New("the other side asks for key updates and reads noth
 
 // An Outlet lies under TLS, and writes to a socket without ever waiting.
 type Outlet struct {
-	conn net.Conn
-	raw  syscall.RawConn
+	conn io.Writer
+	try  func([]byte) (int, error)
 	end  func()
 
 	mu       sync.Mutex
-	attempt  attempt
 	overflow [][]byte // what the kernel had no room for; while there is any, a goroutine waits to write it
 	drained  func()   // to call when there is none
 }
 
 // NewOutlet takes over the writes to conn, whose socket is raw. It calls end, which must not wait, if they cannot go on.
 func NewOutlet(conn net.Conn, raw syscall.RawConn, end func()) *Outlet {
-	return &Outlet{conn: conn, raw: raw, end: end}
+	return NewOutletOf(conn, (&attempt{socket: raw}).write, end)
+}
+
+// NewOutletOf is NewOutlet for a socket to which conn writes all that it is given, and try as much as it can without waiting.
+func NewOutletOf(conn io.Writer, try func([]byte) (int, error), end func()) *Outlet {
+	return &Outlet{conn: conn, try: try, end: end}
 }
 
 func (o *Outlet) Write(b []byte) (int, error) {
@@ -40,7 +45,7 @@ func (o *Outlet) Write(b []byte) (int, error) {
 	written := 0
 	if len(o.overflow) == 0 {
 		var err error
-		if written, err = o.attempt.write(o.raw, b); err != nil || written == len(b) {
+		if written, err = o.try(b); err != nil || written == len(b) {
 			return written, err
 		}
 		go o.drain()
@@ -94,6 +99,7 @@ func (o *Outlet) Held() (bytes int) {
 
 // attempt makes writes that do not wait, without allocating.
 type attempt struct {
+	socket syscall.RawConn
 	buffer []byte
 	n      int
 	err    error
@@ -101,7 +107,7 @@ type attempt struct {
 }
 
 // write writes what it can, which may be nothing.
-func (a *attempt) write(socket syscall.RawConn, b []byte) (int, error) {
+func (a *attempt) write(b []byte) (int, error) {
 	if a.run == nil {
 		a.run = func(fd uintptr) bool {
 			a.n, a.err = writeTo(syscall.Write, fd, a.buffer)
@@ -109,7 +115,7 @@ func (a *attempt) write(socket syscall.RawConn, b []byte) (int, error) {
 		}
 	}
 	a.buffer = b
-	err := socket.Write(a.run)
+	err := a.socket.Write(a.run)
 	switch a.buffer = nil; {
 	case err != nil:
 		return 0, err

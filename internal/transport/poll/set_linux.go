@@ -37,6 +37,15 @@ type member struct {
 
 // NewSet returns a set that works until ctx ends. It must be Run.
 func NewSet(ctx context.Context) (*Set, error) {
+	set, err := NewEpoll(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &Set{set: set, members: map[int32]member{}}, nil
+}
+
+// NewEpoll returns an empty epoll set, for which a goroutine can wait through Go's poller until ctx ends.
+func NewEpoll(ctx context.Context) (syscall.RawConn, error) {
 	fd, err := syscall.EpollCreate1(syscall.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("making an epoll set: %w", err)
@@ -44,10 +53,10 @@ func NewSet(ctx context.Context) (*Set, error) {
 	err = syscall.SetNonblock(fd, true)
 	file := os.NewFile(uintptr(fd), "epoll")
 	context.AfterFunc(ctx, func() { _ = file.Close() })
-	// NewFile keeps quiet if Go's poller turns the set down. Run would then end at its first wait.
+	// NewFile keeps quiet if Go's poller turns the set down. The first wait would then fail.
 	unpolled := file.SetDeadline(time.Time{})
 	set, rawErr := file.SyscallConn()
-	return &Set{set: set, members: map[int32]member{}}, errors.Join(err, unpolled, rawErr)
+	return set, errors.Join(err, unpolled, rawErr)
 }
 
 // Add has take called with a socket's input, which is valid only during the call, or with nil once it has ended.
