@@ -90,20 +90,8 @@ type Sketcher struct {
 // Reset ends the use of all sketches so far.
 func (s *Sketcher) Reset() { s.changes, s.room = s.changes[:0], s.room[:0] }
 
-// Size returns about how many bytes the sketcher keeps.
-func (s *Sketcher) Size() int { return cap(s.room) }
-
-// Touch reads all sketches so far in short loops, which brings them into this core's cache sooner than using them would.
-func (s *Sketcher) Touch() (sum uint64) {
-	const cacheLine = 64
-	for i := range s.changes {
-		sum += uint64(s.changes[i].count) + s.changes[i].blanks[1].plus
-	}
-	for i := 0; i < len(s.room); i += cacheLine {
-		sum += uint64(s.room[i])
-	}
-	return sum
-}
+// Memory returns the arrays that the latest sketches lie in. They must not be changed.
+func (s *Sketcher) Memory() (changes []Change, room []byte) { return s.changes, s.room }
 
 // Begin starts a sketch. now need only be a guess at the write's ledger time.
 func (s *Sketcher) Begin(now entry.Time) {

@@ -105,6 +105,7 @@ func (w *world) propose(p *process, requests ...*entry.Request) (outcomes []stat
 				continue
 			}
 			_, outcomes = p.Judge(nil, p.state.PrepareRequest(request))
+			outcomes = slices.Clone(outcomes)
 		}
 	})
 	return outcomes, err

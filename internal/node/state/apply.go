@@ -28,7 +28,6 @@ func (m *Machine) Apply(u *Unit, tree Tree) error {
 			return err
 		}
 	}
-	u.signed.trusted = u.trusted
 	err := m.atomically(u.signed, func() error { return m.applyUnit(u, tree) })
 	if err == nil {
 		if u.Kind == entry.KindWrite {

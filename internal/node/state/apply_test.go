@@ -60,7 +60,7 @@ func (c *chain) reject(reason string, entries ...[]byte) {
 
 // forge makes the entries that a leader which checks nothing would make of a request.
 func (c *chain) forge(r *entry.Request, now entry.Time) [][]byte {
-	return c.makeEntries(c.PrepareRequest(r), now).Entries
+	return slices.Clone(c.makeEntries(c.PrepareRequest(r), make([]Outcome, len(r.Bodies)), now).Entries)
 }
 
 func (c *chain) newKey(label string) []governance.NewKey {

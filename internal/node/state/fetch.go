@@ -26,8 +26,6 @@ type fetchedRows struct {
 	keys    [][]byte
 	indexes []int32
 	onFound func(int, []byte) // found
-
-	inUse bool // the ordered goroutine has begun on it
 }
 
 // fetchedRow gives its key and value as parts of fetchedRows.bytes.
@@ -95,8 +93,8 @@ func (m *Machine) fetch(f *fetchedRows) {
 		return
 	}
 	stored := hold(&m.trailer.stored)
-	f.since, f.inUse, f.room = stored.end, false, fetchBytesPerRow*len(f.rows)
-	f.touch()
+	f.since, f.room = stored.end, fetchBytesPerRow*len(f.rows)
+	f.touchBuckets()
 	m.log.rewinding.RLock()
 	f.rewinds = m.log.rewinds
 	for i := range f.rows {
@@ -140,6 +138,10 @@ func fetchWork(rows []fetchedRow) (work time.Duration) {
 // use makes a batch's rows those that the rules see. If the batch has waited so long that the log no longer
 // reaches back to them, they are read again.
 func (m *Machine) use(w *workspace) {
+	if m.touched != w.serial {
+		m.touched = w.serial
+		w.touch()
+	}
 	f := &w.rows
 	if f.log != m.log || len(f.rows) == 0 {
 		return
@@ -148,44 +150,5 @@ func (m *Machine) use(w *workspace) {
 		m.fetch(f)
 		w.roster = nil // the sketches rest on the rows as they were
 	}
-	if !f.inUse {
-		f.inUse = true
-		w.touch()
-	}
 	m.txn.fetched = f
-}
-
-const cacheLine = 64
-
-// touch brings what another core has prepared into this one's cache.
-//
-//go:noinline
-func (w *workspace) touch() (sum uint64) {
-	for i := range w.signed {
-		s := &w.signed[i]
-		sum += uint64(s.key) + uint64(s.check.Key[0]) + uint64(len(s.check.Message))
-	}
-	for i := range w.writes {
-		if write := &w.writes[i]; write.Document != "" {
-			sum += uint64(write.Document[0]) + uint64(len(write.Payload)) + uint64(write.rows) + uint64(len(write.sketch.Changes))
-		}
-	}
-	return sum + w.sketcher.Touch() + w.rows.touch()
-}
-
-// touch brings the rows and their buckets into this core's cache. In loops this short the processor waits
-// for all the misses together, where the rules would meet them one by one.
-//
-//go:noinline
-func (f *fetchedRows) touch() (sum uint64) {
-	for i := 0; i < len(f.bytes); i += cacheLine {
-		sum += uint64(f.bytes[i])
-	}
-	for i := 0; i < len(f.slots); i += cacheLine / 4 {
-		sum += uint64(f.slots[i])
-	}
-	for i := range f.rows {
-		sum += f.log.head(f.rows[i].hash).Load()
-	}
-	return sum
 }

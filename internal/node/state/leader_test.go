@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,7 +58,7 @@ func (l *testLeader) judge(member string, writes ...entry.Write) []Outcome {
 	if u != nil {
 		l.record(u)
 	}
-	return outcomes
+	return slices.Clone(outcomes)
 }
 
 // want takes the rule that must deny the last write, or "" if it must be saved.

@@ -23,12 +23,12 @@ func (m *Machine) lookAhead(leader Leader, turn *Turn, r *Request, now entry.Tim
 			return denial
 		}
 		for i := range foreseen {
-			if r.outcomes[i].Denial != CutShort || !foreseen[i].isOpen() || turn.isOver() {
+			if m.outcomes[i].Denial != CutShort || !foreseen[i].isOpen() || turn.isOver() {
 				continue
 			}
 			present := m.buildWrite(leader, turn, r, &key, &s.writes[i], now, true)
 			if turn.step(0); present.isOpen() && present.Denial.Rule == foreseen[i].Denial.Rule {
-				r.outcomes[i] = present
+				m.outcomes[i] = present
 			}
 		}
 		return nil
@@ -39,20 +39,20 @@ func (m *Machine) lookAhead(leader Leader, turn *Turn, r *Request, now entry.Tim
 // outcomes that it came to. It leaves half of the turn's rest, in which those can be told.
 func (m *Machine) tryRest(leader Leader, turn *Turn, r *Request, now entry.Time) []Outcome {
 	s, halfway := r.signed, turn.halfway()
-	defer func(outcomes []Outcome, all paces) { r.outcomes, m.paces = outcomes, all }(r.outcomes, m.paces)
-	r.outcomes, m.paces = slices.Clone(r.outcomes), paces{s.member: m.paces[s.member]}
+	defer func(outcomes []Outcome, all paces) { m.outcomes, m.paces = outcomes, all }(m.outcomes, m.paces)
+	m.outcomes, m.paces = slices.Clone(m.outcomes), paces{s.member: m.paces[s.member]}
 	_ = m.atomically(s, func() error {
 		key, denial := m.authenticate(s)
 		if denial != nil {
 			return denial
 		}
 		for i := 0; i < len(s.writes) && !turn.isPast(halfway) && !s.writes[i].unrecalled; i++ {
-			if before := m.tip.bytes; r.outcomes[i].Denial == CutShort {
-				r.outcomes[i] = m.buildWrite(leader, turn, r, &key, &s.writes[i], now, false)
+			if before := m.tip.bytes; m.outcomes[i].Denial == CutShort {
+				m.outcomes[i] = m.buildWrite(leader, turn, r, &key, &s.writes[i], now, false)
 				turn.step(m.tip.bytes - before)
 			}
 		}
 		return errOnlyTried
 	})
-	return r.outcomes
+	return m.outcomes
 }

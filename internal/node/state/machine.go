@@ -48,10 +48,13 @@ type Machine struct {
 	txn           txn
 	sketcher      rules.Sketcher // for the writes that are judged in order
 	judgedInOrder int
+	touched       uint64 // the serial of the last workspace that was used
 	digest        digester
 	gatherFrom    int64 // gatherBytes, but for tests
 
 	// As leader.
+	built       Unit // what BuildFor returns
+	outcomes    []Outcome
 	paces       paces
 	fences      fences // kept by followers too, since any may come to lead
 	header      []byte // scratch

@@ -104,11 +104,11 @@ func (c *Recaller) recall(view View, turn *Turn, r *Request, w entry.Write) bool
 func (m *Machine) checkVersion1Faults(entries Entries, turn *Turn, r *Request, w *write) error {
 	defer m.txn.discard()
 	writeAt := func(position uint64) (entry.Write, error) {
-		for i := range r.outcomes { // the request's own entries are not in the ledger yet
+		for i := range m.outcomes { // the request's own entries are not in the ledger yet
 			if &r.signed.writes[i] == w {
 				break
 			}
-			if r.outcomes[i].IsNew() && r.outcomes[i].Position == position {
+			if m.outcomes[i].IsNew() && m.outcomes[i].Position == position {
 				return r.signed.writes[i].Write, nil
 			}
 		}

@@ -95,7 +95,7 @@ func countEntries(units []*Unit) (count int) {
 // prepareUnits prepares units up to the first that is invalid.
 func (m *Machine) prepareUnits(units []*Unit, checkSignatures bool) *EntryError {
 	w, index := workspaces.Get().(*workspace), 0
-	w.begin(m.log, len(units), countEntries(units))
+	m.begin(w, len(units), countEntries(units))
 	defer m.checkAndFetch(w, math.MaxInt)
 	for _, u := range units {
 		writes := 0
@@ -103,6 +103,7 @@ func (m *Machine) prepareUnits(units []*Unit, checkSignatures bool) *EntryError 
 			writes = len(u.Entries)
 		}
 		u.signed, u.trusted = w.add(writes), !checkSignatures
+		u.signed.trusted = u.trusted
 		if err := m.parseUnit(u); err != nil {
 			return &EntryError{index + err.Index, err.Err}
 		}
@@ -239,5 +240,6 @@ func (m *Machine) parseWrites(u *Unit) *EntryError {
 	if s.date = u.Time; !u.trusted {
 		m.expectSignature(s, seal.WritesRoot(s.hashes), seal.Signature)
 	}
+	s.findKey()
 	return nil
 }

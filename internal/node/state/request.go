@@ -22,10 +22,6 @@ type Request struct {
 
 	recalled  map[string]recalled // by bill
 	fetchWork time.Duration
-
-	// Room for what Build returns, so that the ordered goroutine need not allocate it.
-	built    Unit
-	outcomes []Outcome
 }
 
 // Denial returns the refusal of a request whose signature is wrong, which holds in any state, or nil.
@@ -38,51 +34,42 @@ func (r *Request) FetchWork() time.Duration { return r.fetchWork }
 // goroutine at a time.
 type Batch struct {
 	workspace
-	requests []Request
 	prepared []*Request
-	outcomes []Outcome
-	entries  [][]byte
-	leaves   []merkle.Hash
 }
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
 
 // NewBatch returns an empty batch.
-func NewBatch() *Batch { return batches.Get().(*Batch) }
+func NewBatch() *Batch {
+	b := batches.Get().(*Batch)
+	b.requests, b.bodies = emptied(b.requests, 0), emptied(b.bodies, 0)
+	return b
+}
 
 // Parse adds requests as they travel, whose bytes must not change until the batch is released. It adds all,
 // or none if one is malformed or they do not hold this many writes.
 func (b *Batch) Parse(requests [][]byte, writes int) bool {
-	b.requests = slices.Grow(b.requests, len(requests))
-	added := b.requests[len(b.requests):][:len(requests)]
-	for i := range added {
-		if added[i].Parse(requests[i]) != nil {
-			return false
+	requestsBefore, bodiesBefore := len(b.requests), len(b.bodies)
+	b.requests, b.bodies = slices.Grow(b.requests, len(requests)), slices.Grow(b.bodies, max(0, writes))
+	for _, raw := range requests {
+		r := &carve(&b.requests, 1)[0]
+		if r.Bodies = b.bodies[len(b.bodies):]; r.Parse(raw) != nil || len(r.Bodies) > writes {
+			writes = -1
+			break
 		}
-		writes -= len(added[i].Bodies)
+		r.Bodies, writes = carve(&b.bodies, len(r.Bodies)), writes-len(r.Bodies)
 	}
-	if writes == 0 {
-		b.requests = b.requests[:len(b.requests)+len(requests)]
+	if writes != 0 {
+		b.requests, b.bodies = slices.Delete(b.requests, requestsBefore, len(b.requests)), b.bodies[:bodiesBefore]
 	}
 	return writes == 0
 }
 
-// Release ends the batch. Its requests, their units and their outcomes must not be used again, but the
-// bytes of the entries and the denials stay good.
+// Release ends the batch. Its requests must not be used again, but the bytes of the entries and the denials stay good.
 func (b *Batch) Release() {
-	if b.isHuge() {
-		return
+	if !b.isHuge() {
+		batches.Put(b)
 	}
-	for i := range b.requests {
-		r := &b.requests[i]
-		clear(r.Bodies)
-		*r = Request{Request: entry.Request{Bodies: r.Bodies[:0]}}
-	}
-	clear(b.outcomes)
-	clear(b.entries)
-	b.empty()
-	b.requests = b.requests[:0]
-	batches.Put(b)
 }
 
 // PrepareRequest does all the work on a request that needs no order. Any goroutine may call it.
@@ -92,7 +79,8 @@ func (m *Machine) PrepareRequest(r *entry.Request) *Request {
 
 // PrepareRequests is PrepareRequest for several, in a batch of their own.
 func (m *Machine) PrepareRequests(requests []*entry.Request) []*Request {
-	b := &Batch{requests: make([]Request, len(requests))}
+	b := new(Batch)
+	b.requests = make([]Request, len(requests))
 	for i, r := range requests {
 		b.requests[i].Request = *r
 	}
@@ -110,21 +98,19 @@ func (m *Machine) PrepareBatch(b *Batch) []*Request {
 		writes += len(b.requests[i].Bodies)
 	}
 	date := m.committed.Load().time
-	b.begin(m.log, len(b.requests), writes)
-	b.prepared, b.outcomes = b.prepared[:0], slices.Grow(b.outcomes[:0], writes)
-	b.entries, b.leaves = slices.Grow(b.entries[:0], writes), slices.Grow(b.leaves[:0], writes)
+	m.begin(&b.workspace, len(b.requests), writes)
+	b.prepared = b.prepared[:0]
 	for i := range b.requests {
 		r := &b.requests[i]
-		count := len(r.Bodies)
-		s := b.add(count)
-		r.signed, r.outcomes, b.prepared = s, carve(&b.outcomes, count), append(b.prepared, r)
-		r.built.Entries, r.built.Leaves = carve(&b.entries, count)[:0], carve(&b.leaves, count)[:0]
+		s := b.add(len(r.Bodies))
+		r.signed, b.prepared = s, append(b.prepared, r)
 		s.member, s.key, s.expiry, s.date = r.Member, r.Key, r.Expiry, date
 		for j, body := range r.Bodies {
 			s.writes[j].Write, s.writes[j].malformed = entry.ParseWrite(body)
 			s.hashes[j] = merkle.LeafHash(body)
 		}
 		m.expectSignature(s, merkle.RootOf(s.hashes), r.Signature)
+		s.findKey()
 	}
 	m.checkAndFetch(&b.workspace, maxRowsAhead)
 	rows := b.rows.rows
@@ -140,27 +126,37 @@ func (m *Machine) PrepareBatch(b *Batch) []*Request {
 	return b.prepared
 }
 
-// Build is BuildFor where there is no network.
+// Build is BuildFor where there is no network. Its results are the caller's to keep.
 func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
-	return m.BuildFor(alone(now), nil, r, now)
+	u, outcomes := m.BuildFor(alone(now), nil, r, now)
+	if u != nil {
+		u = &Unit{Entries: slices.Clone(u.Entries), Leaves: slices.Clone(u.Leaves), Kind: u.Kind, Time: u.Time}
+	}
+	return u, slices.Clone(outcomes)
 }
 
 // BuildFor runs a request's writes at the tip, for the leader, and makes entries of those that the
 // rules allow. It returns their unit, already applied, or nil if there are none. Ledger time never
 // runs backward, so a now before the tip's time counts as that. Writes that come after the end of the turn are CutShort.
+// The results serve until the next call, but the bytes of the entries and the denials stay good.
 func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time) (*Unit, []Outcome) {
 	s := r.signed
 	now = max(now, m.tip.time)
 	saved, onlyRepeats, metNotNow := 0, false, false
-	defer turn.step(0)
+	m.outcomes = slices.Grow(m.outcomes[:0], len(s.writes))[:len(s.writes)]
+	defer func() {
+		if len(s.writes) > 1 || saved == 0 { // to make one entry takes hardly longer than to read the clock
+			turn.step(0)
+		}
+	}()
 	err := m.atomically(s, func() error {
 		key, denial := m.authenticate(s)
 		if denial != nil {
 			return denial
 		}
 		order := m.beginSequence(r)
-		for i := range r.outcomes {
-			outcome, before := &r.outcomes[i], m.tip.bytes
+		for i := range m.outcomes {
+			outcome, before := &m.outcomes[i], m.tip.bytes
 			if *outcome = (Outcome{Denial: CutShort}); turn.isOver() || onlyRepeats && !order.usedUp(i) {
 				continue
 			}
@@ -182,38 +178,40 @@ func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time
 		return nil
 	})
 	if err != nil {
-		for i := range r.outcomes {
-			r.outcomes[i] = outcomeOf(err)
+		for i := range m.outcomes {
+			m.outcomes[i] = outcomeOf(err)
 		}
-		return nil, r.outcomes
+		return nil, m.outcomes
 	}
 	var unit *Unit
 	if saved > 0 {
 		m.fences.note(s)
 		m.finishUnit()
-		unit = m.makeEntries(r, now)
+		unit = m.makeEntries(r, m.outcomes, now)
 	}
 	if onlyRepeats && metNotNow {
 		m.lookAhead(leader, turn, r, now)
 	}
-	return unit, r.outcomes
+	return unit, m.outcomes
 }
 
 // makeEntries makes the unit of a request's saved writes.
-func (m *Machine) makeEntries(r *Request, now entry.Time) *Unit {
+func (m *Machine) makeEntries(r *Request, outcomes []Outcome, now entry.Time) *Unit {
 	var omitted []entry.Omitted
-	for i := range r.outcomes {
-		if !r.outcomes[i].IsNew() {
+	for i := range outcomes {
+		if !outcomes[i].IsNew() {
 			omitted = append(omitted, entry.Omitted{Index: i, Hash: r.signed.hashes[i]})
 		}
 	}
-	u, header := &r.built, r.Header(now, omitted)
-	u.Kind, u.Time = entry.KindWrite, now
+	u, header := &m.built, r.Header(now, omitted)
+	u.Entries, u.Leaves, u.Kind, u.Time = u.Entries[:0], u.Leaves[:0], entry.KindWrite, now
 	for i, body := range r.Bodies {
-		if !r.outcomes[i].IsNew() {
+		if !outcomes[i].IsNew() {
 			continue
 		}
-		m.header, header.Sealed = header.Append(m.header[:0]), false
+		if len(u.Entries) < 2 { // all but the first have the same
+			m.header, header.Sealed = header.Append(m.header[:0]), false
+		}
 		size := len(m.header) + len(body)
 		if size > entry.MaxSize {
 			panic(fmt.Sprintf("a request within the limits made an entry of %d bytes", size))

@@ -32,8 +32,8 @@ func sketchWrite(sketcher *rules.Sketcher, rows rules.Rows, member string, now e
 
 // sketchAll sketches each write of trade whose rows have all been loaded. That leaves out a write which names a row
 // of an earlier one in the workspace, and whose sketch would hardly ever hold.
-func (w *workspace) sketchAll(roster *governance.Roster) {
-	if w.roster = roster; roster == nil {
+func (w *workspace) sketchAll() {
+	if w.roster == nil {
 		return
 	}
 	for i := range w.signed {

@@ -107,7 +107,7 @@ func (k *market) request() *entry.Request {
 // unsketched returns a request for which the rules will run in order, on rows that are read in order.
 func (c *chain) unsketched(request *entry.Request) *Request {
 	r := c.PrepareRequest(request)
-	r.signed.space.rows.log = nil
+	r.signed.space.roster, r.signed.space.rows.rows = nil, nil
 	return r
 }
 
@@ -200,7 +200,7 @@ func TestRowsOfDifferentMomentsDoNotStopTheNode(t *testing.T) {
 	own := w.rowsOf(honour)
 	w.rows.keep(own.find(trade.BillKey("shipper1/B1")), unlocked)
 	honour.sketched = false
-	if w.sketchAll(c.Roster()); honour.sketched {
+	if w.sketchAll(); honour.sketched {
 		t.Fatal("the rules have taken a drawing whose bill is not locked")
 	}
 	if o := c.build(r)[0]; !o.IsNew() {

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -12,35 +13,49 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// workspace holds all that preparing finds out about some requests or units, in a few arrays.
+// workspace holds all that preparing finds out about some requests or units, in a few arrays. The ordered goroutine
+// reads the first group of them, and as a rule writes to none, since that would take each line from the other core again.
 type workspace struct {
+	serial   uint64             // differs with each use
+	roster   *governance.Roster // that the keys and the sketches rest on
+	requests []Request          // only at the leader
+	bodies   [][]byte           // of the requests
 	signed   []signed
 	writes   []write
-	hashes   []merkle.Hash // of the writes' bodies
-	checks   []sig.Check
 	rows     fetchedRows
-	want     func(key []byte) // rows.want
 	sketcher rules.Sketcher
-	roster   *governance.Roster // that the sketches rest on
-	own      ownRows            // of the write that is being sketched
-	scratch  [256]byte
-	applied  int // of its units
+
+	signatures []signature
+	hashes     []merkle.Hash // of the writes' bodies
+	checks     []sig.Check
+	want       func(key []byte) // rows.want
+	own        ownRows          // of the write that is being sketched
+	scratch    [256]byte
+	applied    int // of its units
 }
 
 // signed is writes under one signature, or a root entry's signature alone.
 type signed struct {
-	space   *workspace
-	member  string
-	key     uint32
-	expiry  entry.Time
-	date    entry.Time // of its entries, or a guess at that
-	writes  []write
-	hashes  []merkle.Hash
-	rows    int       // of all its writes
-	trusted bool      // the signature needs no check
-	checked bool      // check.OK is the answer for check.Key
-	check   sig.Check // Message and Signature are set unless trusted
-	message [136]byte // room for that of any request
+	*signature
+	space  *workspace
+	member string
+	expiry entry.Time
+	date   entry.Time // of its entries, or a guess at that
+	writes []write
+	key    uint32
+	// byWriter says that in the workspace's roster the key is a writer key in force, and that the signature is its own or trusted.
+	byWriter bool
+}
+
+// signature is the part of signed that the ordered goroutine seldom needs.
+type signature struct {
+	hashes    []merkle.Hash
+	rows      int       // of all its writes
+	trusted   bool      // it needs no check
+	writerKey bool      // the key that it names is one, and in force
+	checked   bool      // check.OK is the answer for check.Key
+	check     sig.Check // Message and Signature are set unless trusted
+	message   [136]byte // room for that of any request
 }
 
 type write struct {
@@ -55,27 +70,32 @@ type write struct {
 // maxPooledBytes keeps the rare workspace that has held huge rows from being used again.
 const maxPooledBytes = 4 << 20
 
-func (w *workspace) isHuge() bool { return max(cap(w.rows.bytes), w.sketcher.Size()) > maxPooledBytes }
+func (w *workspace) isHuge() bool {
+	_, room := w.sketcher.Memory()
+	return max(cap(w.rows.bytes), cap(room)) > maxPooledBytes
+}
 
 // workspaces is for units. One comes back when the last of its units has been applied. If some never are,
 // the collector takes it.
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-// begin gives an empty workspace room for this many signatures and writes.
-func (w *workspace) begin(log *versionLog, signatures, writes int) {
-	w.signed, w.writes, w.hashes = slices.Grow(w.signed, signatures), slices.Grow(w.writes, writes), slices.Grow(w.hashes, writes)
-	if w.rows.log = log; w.want == nil {
+var workspaceSerial atomic.Uint64
+
+// begin empties a workspace, but for its requests, and gives it room for this many signatures and writes.
+func (m *Machine) begin(w *workspace, signatures, writes int) {
+	w.serial, w.roster, w.applied = workspaceSerial.Add(1), m.tipRoster.Load(), 0
+	w.signed, w.signatures = emptied(w.signed, signatures), emptied(w.signatures, signatures)
+	w.writes, w.hashes = emptied(w.writes, writes), slices.Grow(w.hashes[:0], writes)
+	w.sketcher.Reset()
+	if w.rows.log, w.rows.rows, w.rows.bytes = m.log, w.rows.rows[:0], w.rows.bytes[:0]; w.want == nil {
 		w.want, w.rows.onFound = w.rows.want, w.rows.found
 	}
 }
 
-// empty leaves nothing that would keep a request's bytes alive.
-func (w *workspace) empty() {
-	clear(w.signed)
-	clear(w.writes)
-	w.signed, w.writes, w.hashes, w.applied = w.signed[:0], w.writes[:0], w.hashes[:0], 0
-	w.sketcher.Reset()
-	w.rows.log, w.rows.rows, w.rows.bytes = nil, w.rows.rows[:0], w.rows.bytes[:0]
+// emptied returns an array with room for count elements, which are zero.
+func emptied[T any](array []T, count int) []T {
+	clear(array)
+	return slices.Grow(array[:0], count)
 }
 
 // carve takes the next count elements of an array that has room for them.
@@ -88,7 +108,8 @@ func carve[T any](array *[]T, count int) []T {
 // add returns room for a signature and its writes.
 func (w *workspace) add(writes int) *signed {
 	s := &carve(&w.signed, 1)[0]
-	s.space, s.writes, s.hashes = w, carve(&w.writes, writes), carve(&w.hashes, writes)
+	s.space, s.signature, s.writes = w, &carve(&w.signatures, 1)[0], carve(&w.writes, writes)
+	s.hashes = carve(&w.hashes, writes)
 	return s
 }
 
@@ -96,7 +117,6 @@ func (w *workspace) add(writes int) *signed {
 func (s *signed) release() {
 	w := s.space
 	if w.applied++; w.applied == len(w.signed) && !w.isHuge() {
-		w.empty()
 		workspaces.Put(w)
 	}
 }
@@ -112,9 +132,13 @@ func (s *signed) verify(key sig.PublicKey) bool {
 func (m *Machine) expectSignature(s *signed, writes merkle.Hash, signature sig.Signature) {
 	s.check.Message = entry.AppendRequestMessage(s.message[:0], m.id, s.member, s.key, s.expiry, writes)
 	s.check.Signature = signature
-	if roster := m.tipRoster.Load(); roster != nil {
+}
+
+// findKey looks up the key that the writes name, ahead of their turn.
+func (s *signed) findKey() {
+	if roster := s.space.roster; roster != nil {
 		key, known := roster.Key(s.member, s.key)
-		s.check.Key, s.checked = key.Public, known
+		s.check.Key, s.checked, s.writerKey = key.Public, known && !s.trusted, known && !key.Revoked && !key.Governance
 	}
 }
 
@@ -134,12 +158,13 @@ func (m *Machine) checkAndFetch(w *workspace, rowsEach int) {
 		if s.checked {
 			s.check.OK, checks = checks[0].OK, checks[1:]
 		}
+		s.byWriter = s.writerKey && (s.trusted || s.check.OK)
 		if !s.checked || s.check.OK {
 			w.wantRows(s, rowsEach)
 		}
 	}
 	m.fetch(&w.rows)
-	w.sketchAll(m.tipRoster.Load())
+	w.sketchAll()
 }
 
 func (w *workspace) wantRows(s *signed, limit int) {

@@ -29,8 +29,11 @@ func badSignature(s *signed) *rules.Denial {
 	return rules.Refuse("bad-signature", "the request is not signed by key %d of %s for this ledger", s.key, s.member)
 }
 
-// authenticate returns the key that signed a request.
+// authenticate returns the key that signed a request, or at least what authorize reads of it.
 func (m *Machine) authenticate(s *signed) (governance.Key, *rules.Denial) {
+	if s.byWriter && s.space.roster == m.tip.roster {
+		return governance.Key{}, nil
+	}
 	key, known := m.tip.roster.Key(s.member, s.key)
 	if !known {
 		return key, rules.NotNow("unknown-key", "the ledger knows no key %d of a member %s", s.key, s.member)
