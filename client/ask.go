@@ -11,6 +11,12 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 )
 
+// Between rounds of attempts the client pauses, for twice as long each time.
+const (
+	firstPause   = 4 * time.Millisecond
+	longestPause = 250 * time.Millisecond
+)
+
 // question is a call that changes nothing, and so may be put to one node after another.
 type question struct {
 	kind  protocol.Kind

@@ -208,7 +208,7 @@ func (f *fakes) handle(call *fakeCall) {
 		} else {
 			time.AfterFunc(watch.Wait, func() { f.change(call.pulse) })
 		}
-	case protocol.KindWrite:
+	case protocol.KindWrite, protocol.KindOldWrite:
 		request := must(entry.ParseRequest(call.Body))
 		f.requests, f.entered = append(f.requests, request), append(f.entered, call.node)
 		if f.onWrite != nil {

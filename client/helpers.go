@@ -16,7 +16,7 @@ const (
 )
 
 type reply struct {
-	batch  *batch
+	flight *flight
 	answer answer
 }
 
@@ -47,7 +47,7 @@ func (h *helpers) run() {
 	var share [helpersShare]reply
 	for count := h.take(share[:]); count > 0; count = h.take(share[:]) {
 		for _, r := range share[:count] {
-			r.batch.receive(r.answer)
+			r.flight.receive(r.answer)
 		}
 	}
 }

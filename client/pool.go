@@ -104,7 +104,7 @@ func (n *node) pickToWrite(now time.Duration) *link {
 func (w *writer) prepare(n *node) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	n.widenFor(w.pending, w.client.elapsed())
+	n.widenFor(w.box.Pending(), w.client.elapsed())
 }
 
 // widenFor dials until there are links for so many bytes in flight. It needs writer.mu.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/outbox"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
@@ -21,7 +21,7 @@ const refusalPatience = 2 * time.Second
 
 // A doubtedRefusal is one node's refusal of a write, until another member's node has been asked.
 type doubtedRefusal struct {
-	write    *pending
+	write    *outbox.Write
 	result   protocol.Result
 	position uint64 // as in Error
 }
@@ -73,27 +73,22 @@ func sharedReason(a, b *protocol.Result) string {
 	return fmt.Sprintf("the rule %q forbids it", a.Rule)
 }
 
-// askAgain sends a flight's refused writes through other members' nodes. It returns what has been agreed, or nil.
-func (b *batch) askAgain(doubted []doubtedRefusal) *protocol.WriteReply {
-	c := b.writer.client
-	if !c.network.mayConfirm(b.link.node) {
-		return nil
+// askAgain sends a flight of refused writes through other members' nodes. It returns what has been agreed, or nil.
+func (f *flight) askAgain() *protocol.WriteReply {
+	c, first := f.writer.client, &protocol.WriteReply{Size: f.refusals[0].position + 1}
+	for _, d := range f.refusals {
+		first.Results = append(first.Results, d.result)
 	}
-	writes, first := make([]*pending, len(doubted)), &protocol.WriteReply{Size: doubted[0].position + 1}
-	for i, d := range doubted {
-		writes[i], first.Results = d.write, append(first.Results, d.result)
-	}
-	request := &entry.Request{Expiry: b.request.Expiry}
-	b.writer.sign(request, writes, nil)
+	f.sign()
 	ctx, cancel := context.WithTimeout(c.life, refusalPatience)
 	defer cancel()
-	q := question{kind: protocol.KindWrite, body: request, fresh: true}
-	shared, err := agreed(ctx, c, q, refusalsMatter(len(writes)), word[*protocol.WriteReply]{b.link, first})
+	q := question{kind: protocol.KindWrite, body: &f.request, fresh: true}
+	shared, err := agreed(ctx, c, q, refusalsMatter(len(f.Writes)), word[*protocol.WriteReply]{f.link, first})
 	if err != nil {
 		return nil
 	}
 	if slices.ContainsFunc(shared.Results, func(r protocol.Result) bool { return r.Outcome != protocol.Refused && r.Outcome != protocol.Unknown }) {
-		c.network.avoid(b.link.node)
+		c.network.avoid(f.link.node)
 	}
 	return shared
 }
@@ -120,41 +115,34 @@ func (d *doubtedRefusal) agreedRefusal(shared *protocol.WriteReply, index int) *
 }
 
 // confirm finishes the refused writes of a flight, or sends them again. Its other writes have had their results.
-func (b *batch) confirm(doubted []doubtedRefusal) {
-	w, refuser, shared := b.writer, b.link.node, b.askAgain(doubted)
-	alone := shared == nil && !w.client.network.mayConfirm(refuser)
-	var outcomes []outcome
-	var again []*pending
-	var seen uint64
-	w.mu.Lock()
-	for i, d := range doubted {
-		switch p, refusal := d.write, d.agreedRefusal(shared, i); {
-		case refusal != nil && refusal.Result == NotNow: // whether the lost entry is this write cannot be told
-			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(refusal, false)})
-		case refusal != nil:
-			seen, outcomes = max(seen, refusal.Position+1), w.finish(outcomes, outcome{write: p, err: p.failure(refusal, true)})
-		case w.stopped:
-			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(errClosed(), false)})
-		case alone:
-			outcomes = w.finish(outcomes, outcome{write: p, err: p.failure(unconfirmed(refuser, "has refused the write ("+d.result.Reason+")"), false)})
-		default:
-			again, p.unanswered = append(again, p), p.unanswered+1 // a copy that went to another node may have been saved
+func (f *flight) confirm(doubted *outbox.Flight) {
+	second := &flight{Flight: doubted, writer: f.writer, link: f.link}
+	for _, d := range f.refusals { // but for those that had been given up
+		if next := len(second.refusals); next < len(doubted.Writes) && d.write == doubted.Writes[next] {
+			second.refusals = append(second.refusals, d)
 		}
 	}
-	if len(again) > 0 {
-		w.requeue(b, again, nil)
-		w.backOff(b, unconfirmed(refuser, "has refused the write"), false)
-		w.rouse()
+	refuser, network := f.link.node, &f.writer.client.network
+	var shared *protocol.WriteReply
+	if network.mayConfirm(refuser) {
+		shared = second.askAgain()
 	}
-	w.mu.Unlock()
-	w.client.session.observe(seen)
-	deliver(outcomes)
-}
-
-// calledInvalid notes that a node calls a flight's request invalid, and tells whether that stands. It needs writer.mu.
-func (b *batch) calledInvalid() bool {
-	n, first := b.link.node, b.writes[0]
-	earlier := first.invalidAt
-	first.invalidAt = n
-	return n.trusted || earlier != nil && earlier.owner != n.owner
+	alone := shared == nil && !network.mayConfirm(refuser)
+	var r ruling
+	for i, d := range second.refusals {
+		var fate outbox.Fate
+		found := finding{cause: d.agreedRefusal(shared, i)}
+		switch {
+		case found.cause != nil && found.cause.Result == Refused:
+			fate.Step, found.judged, found.seen = outbox.Final, true, found.cause.Position+1
+		case found.cause != nil: // a wrong call, or a lost entry that may be this write
+			fate = outbox.Fate{Step: outbox.Denied, Harmless: true}
+		case alone:
+			fate, found.cause = outbox.Fate{Step: outbox.Denied, Harmless: true}, unconfirmed(refuser, "has refused the write ("+d.result.Reason+")")
+		default: // a copy that went to another node may have been saved
+			fate.Step, found.cause, r.setback = outbox.Again, unconfirmed(refuser, "has refused the write"), outbox.Pause
+		}
+		r.fates, r.findings = append(r.fates, fate), append(r.findings, found)
+	}
+	second.carryOut(r)
 }

@@ -23,8 +23,8 @@ func (c *Client) forgetFinished() {
 	for _, l := range links {
 		old := l.oldFlights()
 		c.writer.mu.Lock()
-		maps.DeleteFunc(old, func(_ uint64, flights []*batch) bool {
-			return slices.ContainsFunc(flights, func(b *batch) bool { return b.place != 0 || !b.dead() })
+		maps.DeleteFunc(old, func(_ uint64, flights []*flight) bool {
+			return slices.ContainsFunc(flights, func(f *flight) bool { return !f.Landed() || !f.Dead() })
 		})
 		c.writer.mu.Unlock()
 		for number := range old {
@@ -34,17 +34,17 @@ func (c *Client) forgetFinished() {
 }
 
 // oldFlights returns the flights of each call that was open at the last sweep already.
-func (l *link) oldFlights() map[uint64][]*batch {
+func (l *link) oldFlights() map[uint64][]*flight {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	old := map[uint64][]*batch{}
+	old := map[uint64][]*flight{}
 	for number, call := range l.calls {
 		if number > l.swept {
 			continue
 		}
 		switch waiter := call.waiter.(type) {
-		case *batch:
-			old[number] = []*batch{waiter}
+		case *flight:
+			old[number] = []*flight{waiter}
 		case credit:
 			old[number] = waiter
 		}

@@ -28,6 +28,8 @@ type verifier struct {
 	parsed [251]atomic.Pointer[certificateFrame] // by hash
 }
 
+var hashSeed = maphash.MakeSeed()
+
 type certificateFrame struct {
 	body []byte
 	*certified

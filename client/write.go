@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 	"slices"
-	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/outbox"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
@@ -37,39 +37,10 @@ func (s *Saved) Receipt() *receipt.Receipt {
 
 // submission is one call of Submit.
 type submission struct {
-	ctx      context.Context
-	began    time.Duration // by Client.elapsed
-	timed    bool          // the client's Timeout applies, since the context has no deadline
-	done     func(index int, saved *Saved, err error)
-	attended bool // its caller waits, and sees for itself when the context ends
-	writes   []pending
-
-	// Room for the usual case.
-	oneWrite   [1]pending
-	firstBatch batch
-
-	// Guarded by writer.mu.
-	unfinished   int
-	older, newer *submission // in patience
-	unwatch      func() bool
-}
-
-// pending is a write that awaits its result.
-type pending struct {
-	*submission
-	index     int
-	body      []byte
-	governing bool
-	places    []place // guarded by writer.mu once it is admitted
-	ownPlaces [2]place
-	// Guarded by writer.mu.
-	finished   bool       // someone has taken on calling done
-	outOfLine  bool       // it holds no later write back any more
-	unanswered int        // copies that were sent, and of which no node has said that they made no entry
-	until      entry.Time // the latest expiry of any copy
-
-	forbiddenUntil time.Duration // by Client.elapsed; 0 until a leader has turned the client's key away
-	invalidAt      *node         // the last that has called its request invalid
+	outbox.Call
+	ctx     context.Context
+	done    func(index int, saved *Saved, err error)
+	unwatch func() bool // guarded by writer.mu
 }
 
 // Write saves one write, and returns once it has verified the receipt. Concurrent writes share
@@ -78,7 +49,7 @@ func (c *Client) Write(ctx context.Context, write entry.Write) (*Saved, error) {
 	var saved *Saved
 	var failure error
 	finished := make(chan struct{})
-	s := &submission{ctx: ctx, attended: true, done: func(_ int, s *Saved, err error) {
+	s := &submission{Call: outbox.Call{Attended: true}, ctx: ctx, done: func(_ int, s *Saved, err error) {
 		saved, failure = s, err
 		close(finished)
 	}}
@@ -86,7 +57,7 @@ func (c *Client) Write(ctx context.Context, write entry.Write) (*Saved, error) {
 	select {
 	case <-finished:
 	case <-ctx.Done():
-		c.writer.abandon(s)
+		c.writer.abandon(&s.Call)
 		<-finished
 	}
 	return saved, failure
@@ -103,63 +74,47 @@ func (c *Client) Submit(ctx context.Context, writes []entry.Write, done func(ind
 
 func (c *Client) submit(s *submission, writes []entry.Write) {
 	_, bounded := s.ctx.Deadline()
-	s.began, s.timed = c.elapsed(), !bounded
+	s.Owner, s.Timed = s, !bounded
+	s.Grow(len(writes))
 	size := 0
 	for i := range writes {
 		size += 16 + len(writes[i].Document) + len(writes[i].Ref) + len(writes[i].Payload)
 	}
-	bodies, all := make([]byte, 0, size), slices.Grow(s.oneWrite[:0], len(writes))[:len(writes)]
+	bodies := make([]byte, 0, size)
 	for i := range writes {
 		start := len(bodies)
 		bodies = writes[i].Append(bodies)
-		p := &all[i]
-		*p = pending{submission: s, index: i, body: slices.Clip(bodies[start:]), governing: writes[i].Op >= entry.FirstGovernanceOp}
-		if err := c.checkWrite(p); err != nil {
-			p.finished = true
+		if err := c.checkWrite(s.ctx, writes[i].Op >= entry.FirstGovernanceOp, len(bodies)-start); err != nil {
 			s.done(i, nil, err)
 		} else {
-			p.findPlaces(&writes[i])
+			s.Add(i, &writes[i], slices.Clip(bodies[start:]))
 		}
 	}
-	s.writes = all
+	if len(s.Writes) == 0 {
+		return
+	}
 	if err := c.writer.accept(s); err != nil {
-		for i := range all {
-			if !all[i].finished {
-				all[i].finished = true
-				s.done(i, nil, err)
-			}
+		for i := range s.Writes {
+			s.done(s.Writes[i].Index, nil, err)
 		}
 	}
 }
 
 // checkWrite keeps a write that would spoil its whole request away from the others.
-func (c *Client) checkWrite(p *pending) *Error {
+func (c *Client) checkWrite(ctx context.Context, governing bool, size int) *Error {
 	switch {
 	case c.profile.Auditor:
 		return errorf(Refused, RuleForbidden, "%s is an auditor, which can only read", c.profile.Name)
-	case p.governing && c.profile.GovernanceKey == nil:
+	case governing && c.profile.GovernanceKey == nil:
 		return errorf(WrongCall, "no-key", "this needs the governance key of %s, which was not loaded from %s", c.profile.Name, c.profile.GovernanceKeyPath())
-	case !p.governing && c.profile.WriterKey == nil:
+	case !governing && c.profile.WriterKey == nil:
 		return errorf(WrongCall, "no-key", "this needs a writer key of %s", c.profile.Name)
-	case len(p.body) > entry.MaxBodySize:
-		return errorf(Refused, "invalid", "the write has %d bytes; the limit is %d", len(p.body), entry.MaxBodySize)
-	case p.ctx.Err() != nil:
-		return gaveUp(p.ctx, errorf(NotNow, RuleNoAnswer, "the write was never sent"))
+	case size > entry.MaxBodySize:
+		return errorf(Refused, "invalid", "the write has %d bytes; the limit is %d", size, entry.MaxBodySize)
+	case ctx.Err() != nil:
+		return gaveUp(ctx, errorf(NotNow, RuleNoAnswer, "the write was never sent"))
 	}
 	return nil
 }
 
-// failure returns the error to report for p. It is the one place that weighs an answer against the
-// copies that have none. It needs writer.mu.
-func (p *pending) failure(cause *Error, judged bool) *Error {
-	// A rule's refusal comes after the lookup of duplicates and holds for ever, so it covers every copy.
-	if p.unanswered == 0 || judged && cause.Result == Refused {
-		return cause
-	}
-	e := *cause
-	e.MayBeSaved, e.Until = true, p.until
-	if !judged || e.Result == WrongCall {
-		e.Result = Unknown
-	}
-	return &e
-}
+func errFull() *Error { return errorf(NotNow, RuleBusy, "this client has too many writes waiting") }

@@ -300,9 +300,9 @@ func TestEachSubmissionEndsOnItsOwnTimeAmidABacklog(t *testing.T) {
 	})
 }
 
-func TestWritesAreSignedWhileTheyWaitForALeader(t *testing.T) {
-	// An expiry runs from the submission. Signed at the end of the outage, a request would have 20 s at least.
-	for outage, want := range map[time.Duration]time.Duration{5 * time.Second: 25 * time.Second, 12 * time.Second: 18 * time.Second, 20 * time.Second: 20 * time.Second} {
+func TestWritesThatHaveWaitedForALeaderShareASignature(t *testing.T) {
+	// An expiry runs from the submission, but leaves a request 20 s at least.
+	for outage, want := range map[time.Duration]time.Duration{5 * time.Second: 25 * time.Second, 20 * time.Second: 20 * time.Second} {
 		scenario(t, client.Options{MaxBatch: 1, Timeout: time.Minute}, func(t *testing.T, f *fakes, c *client.Client) {
 			f.elect("")
 			synctest.Wait()
@@ -313,7 +313,7 @@ func TestWritesAreSignedWhileTheyWaitForALeader(t *testing.T) {
 			time.AfterFunc(time.Second, cancel)
 			time.AfterFunc(outage, func() { f.elect("n2") })
 			saveAll(t, c, records(100))
-			if f.requestCount() != 100 {
+			if f.requestCount() != 1 {
 				t.Fatalf("%d requests were sent", f.requestCount())
 			}
 			for _, request := range f.requests {

@@ -1,323 +1,231 @@
 package client
 
 import (
+	"context"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/internal/outbox"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
-	// With crowd requests in flight, a batch that is not full waits for company. That spreads about so many
-	// evenly over a write's wait, unless they would be over longestLinger apart.
-	crowd         = 16
-	longestLinger = time.Millisecond
-
-	// calmGap is a few times what signing and sending a request takes.
+	// A caller signs its own request while fewer than crowd are under way, or if no caller has within calmGap, which is a
+	// few times what signing and sending takes.
+	crowd   = 16
 	calmGap = 150 * time.Microsecond
 
-	// forbiddenPatience is how long a write is sent again to leaders that do not know the client's key.
-	forbiddenPatience = 2 * time.Second
-
-	firstPause   = 4 * time.Millisecond
-	longestPause = 250 * time.Millisecond
-	maxSigners   = 8
-	// A signer takes up to this many requests of a long queue at a time, which share a lock and a packet.
+	maxSigners = 8
+	// A signer takes requests of about this many writes at a time, which share a lock and a packet.
 	longestRun = 16
 )
 
-// writer queues writes, and has them signed and sent to the entry node until each has a result.
+// writer gives the outbox its clock, goroutines and links. The outbox decides what leaves and when.
 type writer struct {
-	client  *Client
-	helpers helpers
-	// resumedAt is when the client last found a leader after an outage that left it a backlog, or 0.
-	resumedAt atomic.Int64
+	client    *Client
+	helpers   helpers
+	work      wake.Signal  // a signer may find something to send
+	resumedAt atomic.Int64 // the outbox's ResumedAt
 
-	mu        sync.Mutex
-	work      sync.Cond // a signer may find something to send
-	alarm     *time.Timer
-	alarmAt   time.Duration
-	stopped   bool
-	draining  bool // an outage has ended, and some of its backlog is left
-	signers   int
-	idle      int
-	entry     *node
-	lastEntry *node // whose word on the ledger's time serves while there is none
-	queue     queue
-	order     order
-	strays    strays
-	patience  patience
-	overflow  overflow
-	window    window
-	flights   []*batch // in no order
-	orders    uint64
-	pending   int // the cost of all unfinished writes
-	flying    int // the cost of the flights that have had no credit
-	lastSent  time.Duration
-	lastCall  time.Duration
-	callGap   time.Duration // the recent mean between calls
-	lastWait  time.Duration // of the last flight that was answered
+	mu         sync.Mutex
+	box        *outbox.Outbox
+	entry      *node
+	path       time.Duration
+	alarm      *time.Timer // wakes a signer
+	alarmAt    time.Duration
+	stopped    bool
+	signers    int
+	idle       int
+	callerSent time.Duration  // when a caller last signed a request itself
+	cancelled  []*outbox.Call // since the last tick
 
-	// All failures of one round count as one.
-	round       uint64
-	pause       time.Duration
-	pausedUntil time.Duration
-	holdup      *Error // the cause of the pause
-	lie         *Error // the last answer that did not verify, which explains a wait until lieUntil
-	lieUntil    time.Duration
+	// These explain a wait to a caller who gives up.
+	holdup   *Error // the last setback, until a flight succeeds
+	lie      *Error // the last answer that did not verify, until lieUntil
+	lieUntil time.Duration
 }
 
 func (w *writer) start(c *Client) {
-	w.client, w.work.L = c, &w.mu
-	w.order.last, w.order.held = map[uint64]*place{}, map[*batch]struct{}{}
-	w.helpers.start = c.background.Go
-	w.alarm = time.AfterFunc(time.Hour, func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.alarmAt = 0
-		w.rouse()
+	w.client, w.work, w.alarm, w.helpers.start = c, wake.New(), time.NewTimer(time.Hour), c.background.Go
+	w.box = outbox.New(outbox.Config{
+		MaxBatch: c.options.MaxBatch, Timeout: c.options.Timeout, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+		Landed: func(landed *outbox.Flight) {
+			f := landed.Owner.(*flight)
+			f.link.load -= f.wireBytes()
+			f.link.node.owed.Add(-1)
+		},
 	})
 }
 
-// accept takes all of the writes that are not finished, or none. If nothing else waits, the caller signs and sends
-// its own request, which is quicker and cheaper than waking a signer. But calls that come thick and fast may be
-// one goroutine's, which would then be all that signs.
+// accept takes all of a submission's writes, or none. If a request is due, the caller signs and sends it, which is quicker
+// and cheaper than waking a signer. But calls that come thick and fast may be one goroutine's, which would then be all that signs.
 func (w *writer) accept(s *submission) (refusal *Error) {
-	var own *batch
-	var pressed bool
+	var room [2]*outbox.Flight
+	own := room[:0]
 	w.mu.Lock()
-	switch {
+	switch now := w.client.elapsed(); {
 	case w.stopped:
 		refusal = errClosed()
-	case !w.makeRoom(s):
+	case !w.box.Submit(now, &s.Call):
 		refusal = errFull()
 	default:
-		w.callGap, w.lastCall = w.callGap+(min(s.began-w.lastCall, 4*calmGap)-w.callGap)/16, s.began
-		if w.enqueue(s); w.queue.batches == 1 && (w.callGap > calmGap || len(w.flights) < crowd) {
-			own, pressed = w.takeOff(), w.pressed()
+		if w.watch(s); w.box.Flying() < crowd || now-w.callerSent > calmGap {
+			if own = w.takeOff(now, own, 1); len(own) > 0 {
+				w.callerSent = now
+			}
 		}
 		w.rouse()
 	}
 	w.mu.Unlock()
-	if own != nil {
-		w.send(pressed, own)
-	}
+	send(own)
 	return refusal
 }
 
-// ready tells whether the head of the queue may leave, and sets the alarm if only time is lacking.
-func (w *writer) ready() bool {
-	if w.queue.first() == nil || w.entry == nil || w.stopped || w.window.holds(w.flying) {
-		return false
+// watch sees to it that a submission ends with its context. It needs w.mu.
+func (w *writer) watch(s *submission) {
+	if s.ctx.Done() != nil && !s.Attended {
+		s.unwatch = context.AfterFunc(s.ctx, func() {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.cancelled = append(w.cancelled, &s.Call)
+		})
 	}
-	at := w.pausedUntil
-	if len(w.flights) >= crowd && w.queue.writes < w.client.options.MaxBatch && !w.queue.first().full {
-		at = max(at, w.lastSent+min(longestLinger, max(w.window.path, w.window.unloaded, time.Millisecond)/crowd))
-	}
-	if at == 0 {
-		return true
+}
+
+// rouse sees to it that a signer is awake when the next request is due. It needs w.mu.
+func (w *writer) rouse() {
+	due := w.box.Due()
+	if due == outbox.Never || w.stopped {
+		return
 	}
 	now := w.client.elapsed()
-	if now >= at {
-		w.pausedUntil = 0
-		return true
-	}
-	if w.alarmAt == 0 || at < w.alarmAt {
-		w.alarmAt = at
-		w.alarm.Reset(at - now)
-	}
-	return false
-}
-
-// rouse sees to it that a signer takes the head of the queue, if that may leave.
-func (w *writer) rouse() {
-	if w.ready() {
-		w.addSigner()
-	}
-}
-
-func (w *writer) addSigner() {
-	switch {
-	case w.idle > 0:
-		w.idle--
-		w.work.Signal()
-	case w.signers < min(maxSigners, runtime.GOMAXPROCS(0)):
-		w.signers++
+	if w.idle == 0 && (w.signers == 0 || due <= now && w.signers < min(maxSigners, runtime.GOMAXPROCS(0))) {
+		w.signers, w.idle = w.signers+1, 1
 		w.client.background.Go(w.runSigner)
+	}
+	if due <= now {
+		w.work.Raise()
+	} else if due != w.alarmAt {
+		w.alarmAt = due
+		w.alarm.Reset(due - now)
 	}
 }
 
 func (w *writer) runSigner() {
-	run := make([]*batch, 0, longestRun)
-	w.mu.Lock()
-	for !w.stopped {
-		run = run[:0]
-		writes, unsigned := 0, false
-		for most := min(longestRun, 1+w.queue.batches/2); writes < most; {
-			b := w.takeOff()
-			if b == nil {
+	run := make([]*outbox.Flight, 0, longestRun+1)
+	for {
+		select {
+		case <-w.work:
+		case <-w.alarm.C:
+		case <-w.client.life.Done():
+			return
+		}
+		w.mu.Lock()
+		for w.idle--; ; w.mu.Lock() {
+			if run = w.takeOff(w.client.elapsed(), run[:0], longestRun); len(run) == 0 {
 				break
 			}
-			run, writes, unsigned = append(run, b), writes+len(b.writes), unsigned || b.request.Bodies == nil
+			w.rouse()
+			w.mu.Unlock()
+			send(run)
+			clear(run)
 		}
-		if len(run) == 0 {
-			if !w.signAhead() {
-				w.idle++
-				w.work.Wait()
-			}
-			continue
-		}
-		if unsigned { // else there is too little work to share, and signers would only queue for locks
+		w.idle++
+		if w.box.Due() > w.client.elapsed() { // else no link is free, and a new one will rouse it
 			w.rouse()
 		}
-		pressed := w.pressed()
 		w.mu.Unlock()
-		w.send(pressed, run...)
-		clear(run)
-		w.mu.Lock()
 	}
-	w.mu.Unlock()
 }
 
-// takeOff moves the head of the queue into flight. From here on its writes count as sent.
-func (w *writer) takeOff() *batch {
-	for w.ready() {
-		elapsed := w.client.elapsed()
-		l := w.entry.pickToWrite(elapsed)
+// takeOff appends the flights that are due, until they hold so many writes, and gives each a link. It needs w.mu.
+func (w *writer) takeOff(now time.Duration, run []*outbox.Flight, writes int) []*outbox.Flight {
+	for writes > 0 && !w.stopped && w.box.Due() <= now {
+		l := w.entry.pickToWrite(now)
 		if l == nil {
-			return nil // the network is about to say that this node has gone, or that it has another link
+			break // the network is about to say that this node has gone, or that it has another link
 		}
-		b := w.gather()
-		if len(b.writes) == 0 {
-			continue
-		}
-		if now := w.entry.requestTime(); b.request == nil || b.request.Expiry < now.Add(requestLifetime/2) {
-			b.request, b.ownRequest.Expiry = &b.ownRequest, b.expiry(now)
-		}
-		for _, p := range b.writes {
-			p.unanswered, p.until = p.unanswered+1, max(p.until, b.request.Expiry)
-		}
-		w.flights, w.flying, w.lastSent = append(w.flights, b), w.flying+b.cost(), elapsed
-		b.link, b.round, b.left, b.flying, b.place = l, w.round, elapsed, w.flying, len(w.flights)
-		if r := &w.queue.backlog.ration; b.old {
-			r.flying += b.cost()
-			b.rationed = r.flying
-		}
-		l.load += b.wireBytes()
-		l.node.owed.Add(1)
-		return b
-	}
-	return nil
-}
-
-// pressed tells whether the window may soon hold writes back. Until then, credit is not worth its packets.
-func (w *writer) pressed() bool { return w.draining || 4*w.flying >= 3*w.window.size }
-
-// send signs flights, unless an earlier signature still serves, and sends them together.
-func (w *writer) send(forCredit bool, flights ...*batch) {
-	for _, b := range flights {
-		if b.request.Bodies == nil {
-			w.sign(b.request, b.writes, b.oneBody[:0])
+		first := len(run)
+		run = w.box.TakeOff(now, outbox.Node{Time: w.entry.requestTime()}, run)
+		for _, next := range run[first:] {
+			f := &flight{Flight: next, writer: w, link: l}
+			next.Owner, writes = f, writes-len(f.Writes)
+			f.link.load += f.wireBytes()
+			f.link.node.owed.Add(1)
 		}
 	}
-	first := 0 // on this link
-	for i, b := range flights {
-		b.link.askOnce(protocol.KindAbridge, &b.link.abridged)
-		if forCredit && (i+1 == len(flights) || flights[i+1].link != b.link) {
-			askCredit(flights[first : i+1])
-			first = i + 1
-		}
-		if _, err := b.link.queue(protocol.KindWrite, b.request, openCall{waiter: b}); err != nil {
-			w.failed(b, err, true)
-		}
-	}
-	for _, b := range slices.Backward(flights) {
-		b.link.push(true)
-	}
-}
-
-// land ends a flight, and reports false if it had ended already. The last flight takes its place.
-func (w *writer) land(b *batch) bool {
-	if b.place == 0 {
-		return false
-	}
-	b.link.load -= b.wireBytes()
-	if b.link.node.owed.Add(-1); b.old {
-		w.queue.backlog.ration.flying -= b.cost()
-	}
-	last := len(w.flights) - 1
-	moved := w.flights[last]
-	w.flights[b.place-1], moved.place = moved, b.place
-	w.flights[last], b.place = nil, 0
-	if w.flights = w.flights[:last]; !b.credited {
-		w.flying -= b.cost()
-	}
-	return true
-}
-
-// requeue queues another attempt at some writes of a flight. request is the flight's, if it covers
-// exactly these and no signer can still be at work on it.
-func (w *writer) requeue(b *batch, writes []*pending, request *entry.Request) {
-	again := &batch{writer: w, order: b.order, began: b.began, writes: slices.Clone(writes), full: true, request: request}
-	for _, p := range writes {
-		again.bytes += len(p.body)
-	}
-	w.queue.pushAgain(again)
+	return run
 }
 
 // tick runs once a tick.
 func (w *writer) tick() {
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	now := w.client.elapsed()
-	// A write that was new as an outage ended, or came later, must not fall behind all of that outage's backlog.
-	if w.draining = w.draining && !w.queue.backlog.empty(); !w.draining || w.entry == nil {
-		w.queue.age(now)
-		w.queue.yieldFrom = 0
-	} else if w.queue.yieldFrom != 0 {
-		w.queue.yieldFrom = max(w.queue.yieldFrom, now-min(yieldFor, yieldWithin-w.lastWait))
+	overdue, crowdedOut := w.box.Tick(w.client.elapsed())
+	overdue, w.cancelled = append(w.cancelled, overdue...), nil
+	outcomes := w.end(crowdedOut, func(*submission) *Error { return errFull() })
+	w.mu.Unlock()
+	deliver(outcomes)
+	if len(overdue) > 0 {
+		w.abandon(overdue...)
 	}
-	w.hurryAhead(now)
-	w.queue.backlog.ration.tick()
-	// To wake a signer for each write that comes in an outage would cost more than signing ahead saves.
-	if w.ready() || w.maySignAhead() {
-		w.addSigner()
+}
+
+// abandon gives up on the writes that have no result yet.
+func (w *writer) abandon(calls ...*outbox.Call) {
+	obstacle := w.client.network.obstacle("")
+	w.mu.Lock()
+	if w.client.elapsed() < w.lieUntil {
+		obstacle = w.lie
+	} else if w.holdup != nil && w.entry != nil {
+		obstacle = w.holdup
 	}
+	outcomes := w.end(calls, func(s *submission) *Error { return gaveUp(s.ctx, obstacle) })
+	w.mu.Unlock()
+	deliver(outcomes)
+}
+
+func (w *writer) stop() {
+	w.mu.Lock()
+	w.stopped = true
+	w.alarm.Stop()
+	outcomes := w.end(w.box.Calls(), func(*submission) *Error { return errClosed() })
+	w.mu.Unlock()
+	deliver(outcomes)
+}
+
+// end takes calls out of the outbox, and returns the outcomes of their writes that had none. It needs w.mu.
+func (w *writer) end(calls []*outbox.Call, why func(*submission) *Error) (outcomes []outcome) {
+	for _, call := range calls {
+		cause := why(call.Owner.(*submission))
+		w.box.Abandon(call, func(write *outbox.Write) {
+			outcomes = append(outcomes, ended(write, nil, weigh(write, cause, false)))
+		})
+	}
+	w.rouse()
+	return outcomes
 }
 
 func (w *writer) setPath(path time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.window.path = path
+	w.path = path
+	w.box.SetPath(path)
 }
 
-// redirect names the entry node, or nil. Writes in flight to the lost nodes are sent again at once, without
-// waiting for an answer that may never come.
+// redirect names the entry node, or nil. Writes in flight to the lost nodes are sent again.
 func (w *writer) redirect(entry *node, lost []*node) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	ended := w.entry == nil
 	if w.entry = entry; entry == nil {
+		w.box.Unroute()
 		return
 	}
-	w.round++
-	w.lastEntry = entry
-	w.hurryAhead(w.client.elapsed())
-	if w.window.reset(&w.queue); ended && !w.queue.backlog.empty() {
-		now := w.client.elapsed()
-		w.resumedAt.Store(int64(now))
-		w.draining = true
-		w.queue.resume(now)
-	}
-	w.pause, w.pausedUntil, w.holdup = 0, 0, nil
-	for _, b := range slices.Backward(w.flights) {
-		if slices.Contains(lost, b.link.node) && w.land(b) {
-			w.requeue(b, b.writes, nil)
-		}
-	}
+	w.box.Route(w.client.elapsed(), func(f *outbox.Flight) bool { return slices.Contains(lost, f.Owner.(*flight).link.node) })
+	w.resumedAt.Store(int64(w.box.ResumedAt()))
+	w.holdup = nil
 	w.rouse()
 }

@@ -355,7 +355,7 @@ var packageBugs = []plantedBug{
 	{"direct-unsynced", []edit{{"internal/node/disk/direct_linux.go", "|unix.O_DSYNC", ""}}},
 	{"denial-outlives-batch", []edit{{"internal/node/state/request.go", "*r = Request{", "*r = Request{denial: r.denial, "}}},
 	{"cache-keeps-deleted", []edit{{"internal/node/state/disk.go", "s.cache.Put(row.key, row.value)", "if row.value != nil {\ns.cache.Put(row.key, row.value)\n}"}}},
-	{"abandoned-stays-signed", []edit{{"client/batch.go", "b.bytes, b.request = b.bytes-len(p.body), nil", "b.bytes -= len(p.body)"}}},
+	{"abandoned-is-sent", []edit{{"internal/outbox/takeoff.go", "if b.dropFinished(); len(b.Writes) == 0 {", "if b.Dead() {"}}},
 }
 
 // overlay writes the edited files to a folder, and returns the file that tells go about them.

@@ -1,4 +1,4 @@
-package client
+package outbox
 
 import (
 	"hash/maphash"
@@ -9,7 +9,7 @@ import (
 )
 
 // strays remembers the writes that have ended while a copy of them may still be saved. A write that was behind one of them in
-// such a copy goes again only in a fence, which keeps that copy from saving anything behind it. It is guarded by writer.mu.
+// such a copy goes again only in a fence, which keeps that copy from saving anything behind it.
 type strays struct {
 	until   entry.Time            // the latest expiry of any such copy
 	byBody  map[uint64]entry.Time // the same for each write, since a later call may repeat it
@@ -17,19 +17,19 @@ type strays struct {
 }
 
 // mayLive tells whether a copy may yet be saved. It allows for a next leader whose clock is behind.
-func mayLive(expiry, now entry.Time) bool { return now <= expiry.Add(requestLifetime) }
+func mayLive(expiry, now entry.Time) bool { return now <= expiry.Add(protocol.RequestLifetime) }
 
-// note takes a write that has ended with MayBeSaved.
-func (s *strays) note(p *pending) {
+// note takes a write that has ended while a copy has had no answer.
+func (s *strays) note(w *Write) {
 	if s.byBody == nil {
 		s.byBody = map[uint64]entry.Time{}
 	}
-	hash := maphash.Bytes(hashSeed, p.body)
-	s.until, s.byBody[hash] = max(s.until, p.until), max(s.byBody[hash], p.until)
+	hash := maphash.Bytes(hashSeed, w.Body)
+	s.until, s.byBody[hash] = max(s.until, w.until), max(s.byBody[hash], w.until)
 }
 
 // expiry returns that of a request of these writes, which is about the wanted one unless it must cover a later.
-func (s *strays) expiry(writes []*pending, wanted, now entry.Time) entry.Time {
+func (s *strays) expiry(writes []*Write, wanted, now entry.Time) entry.Time {
 	plain := protocol.PlainExpiry(wanted)
 	if !mayLive(s.until, now) {
 		s.byBody, s.sweepAt = nil, 0
@@ -40,9 +40,9 @@ func (s *strays) expiry(writes []*pending, wanted, now entry.Time) entry.Time {
 		s.sweepAt = 2 * len(s.byBody)
 	}
 	var covered entry.Time
-	for _, p := range writes {
-		if covered = max(covered, s.byBody[maphash.Bytes(hashSeed, p.body)]); p.unanswered > 0 {
-			covered = max(covered, p.until)
+	for _, w := range writes {
+		if covered = max(covered, s.byBody[maphash.Bytes(hashSeed, w.Body)]); w.unanswered > 0 {
+			covered = max(covered, w.until)
 		}
 	}
 	if covered == 0 {

@@ -1,4 +1,4 @@
-package client
+package outbox
 
 import "time"
 
@@ -14,12 +14,12 @@ const (
 	longestPath  = 400 * time.Millisecond
 )
 
-// window is how much cost the client keeps in flight without a word from its node. So a backlog stays with the
+// window is how much cost a lane keeps in flight without a word from its node. So a backlog stays with the
 // client, where new writes can pass it and a change of node does not send it twice.
 //
 // That word is a receipt or, while writes are queued here, credit: the node says that it has passed a write on to
 // the leader. Receipts alone cannot tell a queue from cold links or slow disks, which a narrower window does not
-// cure. It is guarded by writer.mu.
+// cure.
 type window struct {
 	size     int
 	shut     bool
@@ -31,19 +31,6 @@ type window struct {
 // spanning returns a window that is wide enough for the peak, if a word takes so long.
 func spanning(path time.Duration) int {
 	return max(firstWindow, int(peakCost*min(path, longestPath).Seconds()))
-}
-
-// reset starts anew, at another node or under another leader. After an outage every client fills its window
-// at once, and new writes would wait behind all of that. So each then starts with about what it has lately submitted.
-func (w *window) reset(q *queue) {
-	if w.size = spanning(w.path); q.backlog.empty() {
-		return
-	}
-	cost := 0
-	for i := 0; i < len(q.fresh) && cost < firstWindow; i++ {
-		cost += q.fresh[i].cost()
-	}
-	w.size = min(max(cost, minWindow), firstWindow)
 }
 
 // holds tells whether nothing more may leave. A window that has filled stays shut until a run of requests fits,

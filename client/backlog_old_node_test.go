@@ -6,15 +6,17 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 )
 
 // Twelve backlogs share a network that saves 12,000 writes a second. This is one of them, whose member writes at 40% of
-// its share. Its node gives credit until it has 2,048 writes at the leader.
+// its share. Its node runs release 0.3.0, so it keeps old and new writes in one line, and gives credit until it has 2,048 at the leader.
 func TestABacklogOnASlowNetworkKeepsNoNewWriteWaiting(t *testing.T) {
 	const share, every, afterwards = 1000, 250 * time.Millisecond, 10 * time.Second
 	for _, outage := range []time.Duration{10 * time.Second, 30 * time.Second} {
-		scenario(t, client.Options{Timeout: time.Hour, MaxBatch: 20}, func(t *testing.T, f *fakes, c *client.Client) {
+		bubble.Run(t, func(t *testing.T) {
+			f := newFakes(t)
 			f.elect("")
 			f.giveCredit()
 			f.drainAt(share, func(entry.Write) {})
@@ -24,9 +26,13 @@ func TestABacklogOnASlowNetworkKeepsNoNewWriteWaiting(t *testing.T) {
 						room := time.Until(*f.queueEnd) - 2048*time.Second/share
 						time.AfterFunc(room, func() { f.change(func() { call.reply(protocol.Raw(nil)) }) })
 					}
-					return call.Kind == protocol.KindCredit
+					if call.Kind >= protocol.KindHello {
+						call.fail(protocol.CodeInvalid)
+					}
+					return call.Kind == protocol.KindCredit || call.Kind >= protocol.KindHello
 				}
 			})
+			c := f.open("", client.Options{Timeout: time.Hour, MaxBatch: 20})
 			back, hundreds := time.Now().Add(outage), int((outage+afterwards)/every)
 			time.AfterFunc(outage, func() { f.elect("n2") })
 			if longest := offer(t, c, every, hundreds, int(outage/every)); longest > 2*time.Second {

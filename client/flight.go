@@ -1,0 +1,85 @@
+package client
+
+import (
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/outbox"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// flight is a flight of the outbox as a signed request on a link.
+type flight struct {
+	*outbox.Flight
+	writer   *writer
+	link     *link
+	request  entry.Request
+	refusals []doubtedRefusal // in its reply
+	oneBody  [1][]byte        // room for a write that is signed alone
+}
+
+// wireBytes guesses the bytes of its request or of the reply, whichever is larger.
+func (f *flight) wireBytes() int { return 600 + f.Bytes() }
+
+func (f *flight) sign() {
+	c := f.writer.client
+	key, number := c.profile.WriterKey, c.profile.WriterKeyNumber
+	if f.Writes[0].Governing {
+		key, number = c.profile.GovernanceKey, c.profile.GovernanceKeyNumber
+	}
+	f.request = entry.Request{Member: c.profile.Name, Key: number, Expiry: f.Expiry, Bodies: slices.Grow(f.oneBody[:0], len(f.Writes))}
+	for _, w := range f.Writes {
+		f.request.Bodies = append(f.request.Bodies, w.Body)
+	}
+	f.request.Sign(c.verifier.trust.Load().ID(), key)
+}
+
+// send signs flights, and sends them together.
+func send(run []*outbox.Flight) {
+	var owed credit
+	for i, next := range run {
+		f, kind := next.Owner.(*flight), protocol.KindWrite
+		f.sign()
+		f.link.askOnce(protocol.KindAbridge, &f.link.abridged)
+		if f.Old && f.link.node.greeted() {
+			kind = protocol.KindOldWrite
+		}
+		// At a node of release 0.3.0 new writes queue behind old ones. There the backlog's window goes by receipts, and not by credit.
+		if f.Pressed && (!f.Old || kind == protocol.KindOldWrite) {
+			owed = append(owed, f)
+		}
+		if owed != nil && (i+1 == len(run) || run[i+1].Old != f.Old || run[i+1].Owner.(*flight).link != f.link) {
+			_, _ = f.link.queue(protocol.KindCredit, protocol.Raw(nil), openCall{waiter: owed})
+			owed = nil
+		}
+		if _, err := f.link.queue(kind, &f.request, openCall{waiter: f}); err != nil {
+			f.failed(err, true)
+		}
+	}
+	for _, f := range slices.Backward(run) {
+		f.Owner.(*flight).link.push(true)
+	}
+}
+
+// greeted tells whether the node's release is later than 0.3.0. Its newer links may have yet to hear that.
+func (n *node) greeted() bool {
+	links := n.openLinks()
+	return len(links) > 0 && links[0].greeted.Load()
+}
+
+// credit is a call that a node answers once it has passed some flights on. It comes before the last of them.
+type credit []*flight
+
+func (c credit) answered(a answer) {
+	w := c[0].writer
+	if a.err != nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.client.elapsed()
+	for _, f := range c {
+		w.box.Credited(now, f.Flight, f.link.roundTrip)
+	}
+	w.rouse()
+}

@@ -1,0 +1,162 @@
+package outbox
+
+import (
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/trade"
+)
+
+// A write must not pass an earlier one on the same subject, which is a row or a reference. Within a request the leader
+// keeps the order, in every copy: it saves no write while an earlier one is open. But a node checks requests side by side,
+// and any request may be lost. So a write leaves in one of three ways:
+//
+//   - after the earlier write has a result;
+//   - behind it in the same request;
+//   - in a request that follows that of the earlier write, which the leader judges only once it has settled that one.
+//
+// A batch that can do none of these is held. A batch follows only once, since each "not now" in a chain of requests
+// would otherwise cost all the later ones a round trip.
+
+// order has, for each subject, the line of the unfinished writes that touch it.
+//
+// It also ranks the batches, so that each waits only for batches of lower rank, and so none waits for itself. Those that
+// have flown rank by their first flight, and all the others after them, by their submission.
+type order struct {
+	last          map[uint64]*place
+	flown, unsent uint64   // ranks that have been given out
+	stirred       []*batch // held ones, ahead of which something has moved
+	visits        uint64
+	found         []*batch // room for the result of ahead
+}
+
+func (o *order) rankFlown() uint64  { o.flown++; return o.flown }
+func (o *order) rankUnsent() uint64 { o.unsent++; return 1<<62 + o.unsent }
+
+// place is a write's in the line of one subject.
+type place struct {
+	subject       uint64 // a hash, so a rare collision only keeps an order that did not matter
+	before, after *place
+	write         *Write
+}
+
+var (
+	hashSeed = maphash.MakeSeed()
+	keyRoom  = sync.Pool{New: func() any { return new([2 * entry.MaxDocumentLength]byte) }}
+)
+
+// findPlaces gives a write a place for each row and reference that it touches.
+func (w *Write) findPlaces(write *entry.Write) {
+	if w.places = w.ownPlaces[:0]; w.Governing {
+		w.places = append(w.places, place{}) // proposals and votes keep their order among themselves
+		return
+	}
+	room := keyRoom.Get().(*[2 * entry.MaxDocumentLength]byte)
+	defer keyRoom.Put(room)
+	trade.Keys(room[:0], *write, func(key []byte) { w.places = append(w.places, place{subject: maphash.Bytes(hashSeed, key)}) })
+	if write.Ref != "" {
+		w.places = append(w.places, place{subject: maphash.String(hashSeed, write.Ref)})
+	}
+}
+
+// enter puts a write at the end of its lines.
+func (o *order) enter(w *Write) {
+	for i := range w.places {
+		at := &w.places[i]
+		if at.write, at.before = w, o.last[at.subject]; at.before != nil {
+			at.before.after = at
+		}
+		o.last[at.subject] = at
+	}
+}
+
+// leave takes a write that this client will save no more out of its lines.
+func (o *order) leave(w *Write) {
+	o.stir(w.batch)
+	for i := range w.places {
+		at := &w.places[i]
+		before, after := at.before, at.after
+		if at.before, at.after = nil, nil; before != nil {
+			before.after = after
+		}
+		switch {
+		case after != nil:
+			after.before = before
+			o.stir(after.write.batch)
+		case before != nil:
+			o.last[at.subject] = before
+		default:
+			delete(o.last, at.subject)
+		}
+	}
+	w.places = nil
+}
+
+func (o *order) stir(b *batch) {
+	if b.held && !b.stirred {
+		b.stirred, o.stirred = true, append(o.stirred, b)
+	}
+}
+
+// ahead returns the other batches that have the write just before one of b's. The result is valid until the next call.
+func (o *order) ahead(b *batch) []*batch {
+	clear(o.found)
+	if o.found, o.visits = o.found[:0], o.visits+1; b.unordered {
+		return nil
+	}
+	b.visit = o.visits
+	for _, w := range b.Writes {
+		for i := range w.places {
+			if before := w.places[i].before; before != nil && before.write.batch.visit != o.visits {
+				before.write.batch.visit, o.found = o.visits, append(o.found, before.write.batch)
+			}
+		}
+	}
+	return o.found
+}
+
+// hold sets a batch aside until those ahead of it have results. Writes that are held one behind another share a request,
+// whatever MaxBatch says, since a busy key would otherwise get one write in each round trip.
+func hold(b *batch, ahead []*batch) {
+	nearest := ahead[0] // to join any other would put b ahead of a batch that it waits for
+	for _, other := range ahead {
+		if other.rank > nearest.rank {
+			nearest = other
+		}
+	}
+	if nearest.held && nearest.hasRoomFor(b, entry.MaxWrites) {
+		nearest.absorb(b)
+	} else {
+		b.held = true
+	}
+}
+
+// release queues the held batches that wait for nothing any more.
+func (o *Outbox) release() {
+	for _, b := range o.order.stirred {
+		if b.stirred = false; len(o.order.ahead(b)) == 0 {
+			b.held = false
+			o.enqueue(b)
+		}
+	}
+	clear(o.order.stirred)
+	o.order.stirred = o.order.stirred[:0]
+}
+
+// hurry makes all that a new batch waits for new as well. It passes over what has only lately been new, so a long line
+// is walked about once a second.
+func (o *Outbox) hurry(now time.Duration, waiting *batch) {
+	for open := []*batch{waiting}; len(open) > 0; open = open[1:] {
+		for _, b := range o.order.ahead(open[0]) {
+			if now-b.newSince < newFor/2 {
+				continue
+			}
+			if b.newSince, open = now, append(open, b); b.lane == &o.old {
+				o.old.remove(b)
+				o.enqueue(b)
+			}
+		}
+	}
+}

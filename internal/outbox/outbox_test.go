@@ -1,0 +1,164 @@
+package outbox
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/trade"
+)
+
+// rig is an outbox with a clock that the test moves.
+type rig struct {
+	*Outbox
+	now    time.Duration
+	node   Node
+	writes int // so far; each has its number as its Index
+	landed int
+}
+
+func newRig(maxBatch int) *rig {
+	r := &rig{now: time.Hour, node: Node{Time: 1 << 40}}
+	r.Outbox = New(Config{MaxBatch: maxBatch, Random: rand.New(rand.NewPCG(1, 1)), Landed: func(*Flight) { r.landed++ }})
+	r.SetPath(160 * time.Millisecond)
+	r.Route(r.now, nil)
+	return r
+}
+
+// submit makes one call, with a write on each key.
+func (r *rig) submit(keys ...int) *Call {
+	c := new(Call)
+	c.Grow(len(keys))
+	for _, key := range keys {
+		write := trade.PutRecord(fmt.Sprint(key), uint64(r.writes), nil, false)
+		c.Add(r.writes, &write, write.Body())
+		r.writes++
+	}
+	r.Submit(r.now, c)
+	return c
+}
+
+func (r *rig) takeOff() (flights []*Flight) {
+	for r.Due() <= r.now {
+		flights = r.TakeOff(r.now, r.node, flights)
+	}
+	return flights
+}
+
+func (r *rig) settle(step Step, setback Setback, flights ...*Flight) {
+	for _, f := range flights {
+		r.Settle(r.now, f, slices.Repeat([]Fate{{Step: step}}, len(f.Writes)), setback)
+	}
+}
+
+// outage leaves a backlog of one write on each key below count.
+func (r *rig) outage(count int) {
+	r.Unroute()
+	for key := range count {
+		r.submit(key)
+	}
+	r.now += time.Minute
+	r.Tick(r.now)
+	r.Route(r.now, nil)
+}
+
+func TestALoneCallerNeverWaitsForCompany(t *testing.T) {
+	r := newRig(200)
+	for key := range 100 {
+		r.submit(key)
+		flights := r.takeOff()
+		if len(flights) != 1 {
+			t.Fatalf("write %d did not leave at once", key)
+		}
+		r.now += 100 * time.Microsecond << (key % 10)
+		r.settle(Final, NoSetback, flights...)
+	}
+}
+
+func TestCallersWhoWaitForTheirResultsLeaveOnceAllAreBack(t *testing.T) {
+	r := newRig(200)
+	var flights []*Flight
+	for key := range 16 {
+		r.submit(key)
+		r.now += longestGap
+		flights = append(flights, r.takeOff()...)
+	}
+	for range 100 {
+		r.now += 100 * time.Microsecond
+		r.settle(Final, NoSetback, flights[0])
+		r.submit(r.writes)
+		if flights = append(flights[1:], r.takeOff()...); len(flights) != 16 {
+			t.Fatal("a write waits for company that cannot come")
+		}
+	}
+}
+
+func TestUnderLoadWritesShareRequestsAndWaitLittleForThat(t *testing.T) {
+	const every, count = 100 * time.Microsecond, 50_000
+	for _, wait := range []time.Duration{2 * time.Millisecond, 6 * time.Millisecond, 160 * time.Millisecond} {
+		r, gap := newRig(200), min(wait/requestsPerWait, longestGap)
+		var flights []*Flight
+		for key := range count {
+			for r.now += time.Duration(r.config.Random.ExpFloat64() * float64(every)); len(flights) > 0 && r.now-flights[0].Left >= wait; flights = flights[1:] {
+				r.settle(Final, NoSetback, flights[0])
+			}
+			if r.submit(key); r.Due()-r.now > gap*11/10 {
+				t.Fatalf("where a write takes %v, one is to wait %v for company", wait, r.Due()-r.now)
+			}
+			flights = append(flights, r.takeOff()...)
+		}
+		if most := int(count * every / gap * 3 / 2); r.landed > most {
+			t.Errorf("where a write takes %v, there were %d requests, and %d would do", wait, r.landed, most)
+		}
+	}
+}
+
+func TestANewWriteLeavesAtOnceWhateverHoldsTheBacklog(t *testing.T) {
+	r := newRig(1)
+	r.outage(50_000)
+	old := r.takeOff()
+	if len(old) == 0 || len(old) > 10 || !old[0].Old || len(old[0].Writes) != lateBatch {
+		t.Fatalf("the backlog opened with %d flights", len(old))
+	}
+	r.settle(Again, Busy, old[0])
+	r.submit(-1)
+	if flights := r.takeOff(); len(flights) != 1 || flights[0].Old || flights[0].Writes[0].Index != 50_000 {
+		t.Errorf("beside a backlog that was told to pause, a new write gave %d flights", len(flights))
+	}
+}
+
+func TestANewWriteTakesAlongOnlyTheOldOnesOnItsKey(t *testing.T) {
+	for _, follows := range []bool{false, true} {
+		r := newRig(200)
+		r.node.Follows = follows
+		r.outage(50_000)
+		r.takeOff()
+		r.submit(40_000)
+		flights := r.takeOff()
+		if len(flights) != 1 || flights[0].Old || len(flights[0].Writes) != 2 || flights[0].Writes[0].Index != 40_000 {
+			t.Errorf("a new write on an old one's key gave %d flights", len(flights))
+		}
+	}
+}
+
+func TestWritesThatAreGivenUpInAnOutageLeaveNothingBehind(t *testing.T) {
+	r := newRig(200)
+	r.Unroute()
+	for key := range 10_000 {
+		r.Abandon(r.submit(key%7), func(*Write) {})
+	}
+	if queued := len(r.fresh.queue); queued > 4 || r.Pending() != 0 || len(r.order.last) != 0 {
+		t.Errorf("%d batches are queued, at a cost of %d, in %d lines", queued, r.Pending(), len(r.order.last))
+	}
+}
+
+func BenchmarkAWriteThroughTheOutbox(b *testing.B) {
+	r := newRig(200)
+	for key := 0; b.Loop(); key++ {
+		if r.submit(key); key%8 == 0 {
+			r.settle(Final, NoSetback, r.takeOff()...)
+		}
+	}
+}

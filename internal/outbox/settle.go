@@ -1,0 +1,135 @@
+package outbox
+
+import "time"
+
+// Fate is what the answer to a flight means for one of its writes.
+type Fate struct {
+	Step     Step
+	Harmless bool // this copy has made no entry, and never will
+}
+
+// Step is what happens to a write next.
+type Step byte
+
+// The steps. Only Final counts in the answer to a flight that has been given up, since another attempt is under way then.
+const (
+	Nothing Step = iota
+	Final        // it is saved or refused, which covers every copy
+	Denied       // it ends, though another copy may yet be saved
+	Doubted      // it would end, but another node must confirm that
+	Again        // it is sent again
+	// UsedUp means that an entry has taken its version or reference. It is sent again to learn whether that entry is its
+	// own. No other can be, so it holds no later write back.
+	UsedUp
+)
+
+// Setback is what the answer to a flight means for the writes that have yet to leave.
+type Setback byte
+
+// The setbacks.
+const (
+	NoSetback Setback = iota
+	Pause             // its lane pauses
+	Busy              // and halves its window
+)
+
+// Settle takes the end of a flight's call, with a fate for each write. It leaves Final or Denied in the fates of the
+// writes that have ended just now, whose callers the owner must tell, and Nothing in the others.
+//
+// If some writes are doubted, it returns a flight of those. The owner sends that through another node, and settles it in turn.
+func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setback) (doubted *Flight) {
+	current := o.land(f) || f.checking
+	var again, repeats, doubts []*Write
+	for i, w := range f.Writes {
+		step, ended := fates[i].Step, false
+		if fates[i].Harmless {
+			w.unanswered--
+		}
+		switch {
+		case step == Final || step == Denied && current:
+			ended = o.finish(w, step == Final)
+		case !current || w.finished:
+		case step == Doubted:
+			doubts = append(doubts, w)
+		case step == UsedUp:
+			o.order.leave(w)
+			repeats = append(repeats, w)
+		default:
+			again = append(again, w)
+		}
+		if !ended {
+			fates[i].Step = Nothing
+		}
+	}
+	o.requeue(f, repeats) // apart, or the leader would hold the others back for them
+	o.requeue(f, again)
+	o.release()
+	switch {
+	case !current || f.round != f.from.round: // its wait tells of a failure or an election, not of a queue
+	case setback == Busy || setback == Pause && !f.follows: // one that follows may only share the fate of another
+		o.backOff(now, f, setback)
+	case len(again)+len(repeats) == 0 && !f.checking:
+		o.succeed(now, f)
+	}
+	return doubt(f, doubts)
+}
+
+// requeue queues another attempt at some writes of a flight.
+func (o *Outbox) requeue(f *Flight, writes []*Write) {
+	if len(writes) > 0 {
+		o.enqueue(f.part(new(batch), writes))
+	}
+}
+
+// part fills an empty batch with some writes of a flight.
+func (f *Flight) part(b *batch, writes []*Write) *batch {
+	b.rank, b.began, b.newSince, b.resent, b.unordered = f.rank, f.began, f.newSince, true, f.unordered
+	b.add(writes...)
+	return b
+}
+
+func doubt(f *Flight, writes []*Write) *Flight {
+	if len(writes) == 0 {
+		return nil
+	}
+	doubted := &Flight{Expiry: f.Expiry, from: f.from, round: f.round, checking: true}
+	f.part(&doubted.batch, writes).unordered = true
+	for _, w := range writes {
+		w.unanswered++
+	}
+	return doubted
+}
+
+func (o *Outbox) succeed(now time.Duration, f *Flight) {
+	l, wait := f.from, now-f.Left
+	// A flight that left as an outage ended has waited for cold links between the nodes, which a narrower window does not cure.
+	if o.resumedAt > 0 && f.Left < o.resumedAt+l.window.path {
+		wait = min(wait, l.window.path)
+	}
+	if l.pause = 0; !f.credited {
+		l.window.answered(f.cost(), f.flying, wait, now)
+	}
+	if !f.Old {
+		o.pace.answered(wait)
+	}
+}
+
+func (o *Outbox) backOff(now time.Duration, f *Flight, setback Setback) {
+	l := f.from
+	if l.round++; setback == Busy {
+		l.window.busy(l.flying+f.cost(), now)
+	}
+	l.pause = min(max(2*l.pause, firstPause), longestPause)
+	l.pausedUntil = now + l.pause/2 + time.Duration(o.config.Random.Int64N(int64(l.pause/2)))
+}
+
+// Credited says that a node, which is a round trip away, has passed a flight on to the leader. It then leaves its window.
+func (o *Outbox) Credited(now time.Duration, f *Flight, roundTrip time.Duration) {
+	if f.Landed() || f.credited {
+		return
+	}
+	l := f.from
+	if f.credited, l.flying = true, l.flying-f.cost(); f.round == l.round {
+		l.window.credited(f.cost(), f.flying, now-f.Left, roundTrip, now)
+	}
+}

@@ -1,0 +1,211 @@
+package outbox
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// Never is when nothing is due.
+const Never = time.Duration(math.MaxInt64)
+
+// Writes that have waited for lateAfter share requests of lateBatch, even if MaxBatch is less. They have piled up
+// because the network was down or is full, and a signature for each would take several times as long to drain.
+const (
+	lateAfter = time.Second
+	lateBatch = 200
+)
+
+// gatheredBytes is as far as batches are joined. A signature is nothing beside that, and on a narrow line a new write
+// may have to wait for a whole request.
+const gatheredBytes = 64 << 10
+
+const maxAfter = 16
+
+// Flight is one attempt to have some writes saved, as one request. Its exported fields are set at takeoff, and the
+// Outbox does not change them.
+type Flight struct {
+	batch
+	Expiry  entry.Time
+	Old     bool      // it comes from the backlog
+	After   []*Flight // that it follows; the owner may clear this
+	Pressed bool      // credit for it would let other writes leave sooner
+	Left    time.Duration
+	Owner   any
+
+	from     *lane
+	follows  bool
+	credited bool   // it no longer counts in its lane's flying
+	route    uint64 // of the outbox when it left
+	round    uint64 // of its lane then
+	flying   int    // in its lane then
+	place    int    // in Outbox.flights, counted from 1; 0 once it has landed
+	checking bool   // it is in no window: see Doubted
+}
+
+// Bytes returns the size of the writes' bodies.
+func (f *Flight) Bytes() int { return f.bytes }
+
+// Landed tells whether the flight no longer counts as under way.
+func (f *Flight) Landed() bool { return f.place == 0 }
+
+// Node is what a takeoff needs to know of the node that takes the writes.
+type Node struct {
+	Time    entry.Time // of the ledger, now
+	Follows bool       // it lets a request follow others
+}
+
+// Due returns when TakeOff should next be called, which may be in the past, or Never. Any other method may change that.
+func (o *Outbox) Due() time.Duration { return min(o.due(&o.fresh), o.due(&o.old)) }
+
+func (o *Outbox) due(l *lane) time.Duration {
+	switch {
+	case !o.routed || !l.open():
+		return Never
+	case l == &o.old && l.flying > 0 && o.fresh.writes > 0 && !o.fresh.open(): // new writes have left no room
+		return Never
+	case l == &o.old:
+		return l.pausedUntil
+	}
+	return max(l.pausedUntil, o.pace.due(l.writes, o.config.MaxBatch, l.first().began))
+}
+
+// TakeOff appends the next flights, which are two at most. From here on their writes count as sent, and each must be
+// given to Settle when its call ends. There may be none though some were due, if all have to wait for earlier writes.
+func (o *Outbox) TakeOff(now time.Duration, node Node, flights []*Flight) []*Flight {
+	l := &o.fresh
+	if o.due(l) > now {
+		if l = &o.old; o.due(l) > now {
+			return flights
+		}
+	}
+	g := gathering{Outbox: o, now: now, lane: l, mayFollow: node.Follows}
+	for b := l.first(); b != nil && g.take(b); {
+		b = l.first()
+	}
+	for _, f := range [...]*Flight{g.free, g.following} {
+		if f != nil {
+			o.launch(now, node.Time, f)
+			flights = append(flights, f)
+		}
+	}
+	return flights
+}
+
+// gathering fills the flights of one takeoff from the head of a lane. The writes that follow other requests travel
+// apart, since the leader cuts them short if one of those fails.
+type gathering struct {
+	*Outbox
+	now             time.Duration
+	lane            *lane
+	mayFollow       bool
+	free, following *Flight // or nil
+}
+
+// take moves the lane's first batch into a flight, or holds it, unless there is no room. It tells whether to go on.
+func (g *gathering) take(b *batch) bool {
+	g.lane.remove(b)
+	if b.dropFinished(); len(b.Writes) == 0 {
+		return true
+	}
+	ahead, into := g.order.ahead(b), &g.free
+	if len(ahead) > 1 || len(ahead) == 1 && (g.free == nil || ahead[0] != &g.free.batch) {
+		if into = &g.following; !g.canFollow(b, ahead) {
+			g.putOff(b)
+			return true
+		}
+	}
+	if *into == nil {
+		*into = &Flight{from: g.lane, route: g.route}
+		(*into).flight = *into
+	} else if !g.fits(*into, b, ahead) {
+		g.lane.push(b, false)
+		return false
+	}
+	f := *into
+	f.After = f.appendUnfollowed(f.After, ahead)
+	f.absorb(b)
+	return !f.resent && len(f.Writes) < g.most(f)
+}
+
+// canFollow tells whether all that b waits for is under way, and should reach the leader before b does.
+func (g *gathering) canFollow(b *batch, ahead []*batch) bool {
+	return g.mayFollow && !b.resent && len(ahead) <= maxAfter && !slices.ContainsFunc(ahead, func(other *batch) bool {
+		return other.flight == nil || other.unordered || other.flight.from != g.lane || other.flight.route != g.route
+	})
+}
+
+// putOff holds a batch. If it is new and waits for old ones that have yet to leave, it goes back in line behind those instead.
+func (g *gathering) putOff(b *batch) {
+	if waiting := g.fresh.writes; g.lane == &g.fresh {
+		if g.hurry(g.now, b); g.fresh.writes > waiting {
+			g.fresh.push(b, false)
+			return
+		}
+	}
+	hold(b, g.order.ahead(b))
+}
+
+func (g *gathering) most(f *Flight) int {
+	if g.now-f.began > lateAfter {
+		return max(g.config.MaxBatch, lateBatch)
+	}
+	return g.config.MaxBatch
+}
+
+// fits tells whether a flight that has writes can take a batch too. One that is sent again travels as it is, since the
+// leader might hold the others back for its repeats.
+func (g *gathering) fits(f *Flight, b *batch, ahead []*batch) bool {
+	var room [maxAfter]*Flight
+	return !b.resent && f.bytes+b.bytes <= gatheredBytes && f.hasRoomFor(b, g.most(f)) &&
+		len(f.After)+len(f.appendUnfollowed(room[:0], ahead)) <= maxAfter
+}
+
+// appendUnfollowed appends the flights of some batches, but for f itself and those that it follows already.
+func (f *Flight) appendUnfollowed(flights []*Flight, batches []*batch) []*Flight {
+	for _, b := range batches {
+		if b.flight != f && !slices.Contains(f.After, b.flight) {
+			flights = append(flights, b.flight)
+		}
+	}
+	return flights
+}
+
+func (o *Outbox) launch(now time.Duration, ledgerTime entry.Time, f *Flight) {
+	if !f.resent {
+		f.rank = o.order.rankFlown()
+	}
+	// The expiry runs from when the writes were submitted. The oldest are still left two thirds of a lifetime.
+	wanted := ledgerTime.Add(protocol.RequestLifetime - min(now-f.began, protocol.RequestLifetime/3))
+	f.Expiry = o.strays.expiry(f.Writes, wanted, ledgerTime)
+	for _, w := range f.Writes {
+		w.unanswered, w.until = w.unanswered+1, max(w.until, f.Expiry)
+	}
+	l := f.from
+	o.flights, o.pace.flying, l.flying = append(o.flights, f), o.pace.flying+len(f.Writes), l.flying+f.cost()
+	f.Old, f.Pressed, f.Left = l == &o.old, l.pressed(), now
+	f.follows, f.round, f.flying, f.place = len(f.After) > 0, l.round, l.flying, len(o.flights)
+	if !f.Old {
+		o.pace.left(now)
+	}
+}
+
+// land ends a flight, and reports false if it had ended already. The last flight takes its place.
+func (o *Outbox) land(f *Flight) bool {
+	if f.Landed() {
+		return false
+	}
+	last := len(o.flights) - 1
+	moved := o.flights[last]
+	o.flights[f.place-1], moved.place = moved, f.place
+	o.flights[last], o.flights = nil, o.flights[:last]
+	f.place, f.flight, o.pace.flying = 0, nil, o.pace.flying-len(f.Writes)
+	if !f.credited {
+		f.from.flying -= f.cost()
+	}
+	o.config.Landed(f)
+	return true
+}

@@ -1,0 +1,47 @@
+# The outbox
+
+**The problem.** The SDK's write path was twelve files of methods on one struct, with its lock, its timers and its links mixed into every decision. Only a whole client against fake nodes could test it.
+It shared few signatures: at 25,000 writes/s a request held under two writes. And a backlog met six mechanisms in a row: a window, credit, a ration, turns between old and new, a time for which new writes yielded, and signing ahead.
+
+## The design
+
+`internal/outbox` holds a write from its submission to its result. It has no goroutine, clock, key or link. The client tells it what has happened, signs the flights that it returns, and turns each reply into one fate for each write.
+Its own model test plays 300 seeds of lost, reordered and refused flights in half a second.
+
+| before | now | why |
+|---|---|---|
+| One window, with a ration and turns for the backlog | Two lanes of one type, each with its window and its pause | The nodes now keep old writes apart, so the client need not guess what room is left. Without credit, the same window does what the ration did, which serves nodes of 0.3.0. |
+| New writes yielded to a short outage's backlog for 0.8 s | Removed | Its gain was never measured, and it made new writes wait behind a backlog on purpose. |
+| Requests were signed during an outage, and kept for a resend | Writes that have waited 1 s share a signature by 200, and every flight is signed as it leaves | A backlog of 250,000 is then 1,250 signatures. A kept request had also been the source of a bug, in which a write that was given up stayed signed. |
+| A batch counted the places that held it, from its submission on | A batch is looked at only when its turn comes, and when something ahead of it ends | A write can now join the request of the one that it waits for. A batch that is sent again is held like any other. |
+
+Sharing late writes overrides a `MaxBatch` below 200. The fault suite sets that to 1, so its drains now carry far fewer signatures than they did, and say less about a drain of single writes. Its steady load is as before.
+
+## How often to send
+
+Twelve voters on a quiet machine of 32 threads, at 25,000 writes/s with `bench --shared`. Each line is three runs of 4 s, in shuffled order, and the old SDK had six. The nodes were the same. CPU is in µs a write.
+
+| requests in one wait; longest gap | nodes' CPU | the generator's CPU | p50, ms | p99, ms | bytes of ledger |
+|---|---|---|---|---|---|
+| the old SDK: 16; 1 ms | 507–547 | 94–100 | 5.3–5.8, and 8.7, 9.1 on a busy host | 11.8–14.3, and 20.6, 26.3 | 112–124 |
+| 8; 1 ms | 452, 492, 485 | 81–84 | 5.7, 6.0, 5.6 | 12.4, 13.4, 14.1 | 102 |
+| 4; 2 ms | 475, 467, 433 | 74–78 | 6.1, 6.0, 5.6 | 13.6, 12.9, 11.5 | 92 |
+| **2; 4 ms** | 445, 428, 425 | 63–67 | 6.9, 5.6, 6.9 | 13.3, 9.9, 12.7 | 86 |
+| 1; 6 ms | 428, 419, 416 | 56–59 | 7.7, 7.4, 7.2 | 14.9, 16.5, 13.6 | 82 |
+
+So pacing alone takes 18% off the nodes' CPU and a third off the client's. **It does not move the p99, and adds about 1 ms to the p50.** We kept two requests, with a longest gap of 3 ms, which matters only between regions.
+
+We did not time requests to the leader's rounds. Rounds overlap, and a client hears of one only as it commits, which says nothing of when the next one closes. To send only when a reply comes has a fault of its own:
+requests that share a round are answered together, so they would bunch into one for each wait, which is the last line above. That is reasoning, and was not measured.
+
+### Callers who wait
+
+A gap is pure loss for a fixed number of callers who each wait for their result, since no company can come. The outbox sees them by the count of unfinished writes, which comes back to the same peak again and again, and then sends at once.
+Under open load that peak is seldom met. Seven voters on 14 cores, two runs each, in writes a second:
+
+| callers | 0.3.0 | a gap for all | with that rule |
+|---|---|---|---|
+| 1 | 365, 510 | 444, 415 | 504, 435 |
+| 8 | 2,545, 3,011 | 2,301, 2,278 | 3,205, 2,855 |
+| 32 | 8,635, 9,034 | 9,027, 7,680 | 10,605, 10,770 |
+| 256 | 57,100, 60,500 | 65,700, 59,500 | 65,300, 62,000 |
