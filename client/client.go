@@ -19,6 +19,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/sig"
 )
@@ -52,6 +53,8 @@ type Options struct {
 	// ShareWith is another client of the same ledger in this process. A certificate that one of them
 	// has checked is not checked again by the other.
 	ShareWith *Client
+	// Recovered is called when the open client has taken up a recovery order that was installed in its profile.
+	Recovered func(Recovery)
 	// Dial replaces the TCP dialer, which follows HTTPS_PROXY and NO_PROXY. node is empty for a seed address.
 	Dial func(ctx context.Context, node, address string) (net.Conn, error)
 }
@@ -110,13 +113,20 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	if c.credential == nil {
 		return nil, fmt.Errorf("the profile of %s lacks the key to connect with", profile.Name)
 	}
-	if err := errors.Join(c.openVerifier(), c.session.open(profile, options)); err != nil {
+	trust, err := installed.Trust(profile.Dir, genesis)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(c.openVerifier(trust), c.session.open(profile, trust, options)); err != nil {
 		return nil, err
 	}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.writer.start(c)
 	c.network.start(c)
 	c.background.Go(c.keepTime)
+	if profile.Dir != "" {
+		go c.followOrders(trust)
+	}
 	return c, nil
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -14,7 +15,8 @@ import (
 const RuleCursor = "cursor"
 
 // Cursor is a reader's place in a feed, as text to store: the last position that it has handled, an "@",
-// the start of the ledger's id and, for a member's feed, a "." and the member.
+// the start of the ledger's id and, for a member's feed, a "." and the member. After a recovery from a lost
+// majority, a "~" and the start of the order's fingerprint follow.
 type Cursor string
 
 // CursorAt returns the cursor of a reader that has handled all that query selects before its From.
@@ -24,13 +26,17 @@ func (c *Client) CursorAt(query Query) Cursor {
 	if query.Member != "" {
 		cursor += "." + query.Member
 	}
+	if era := *c.Pin(query).pin.Load(); era != "" {
+		cursor += "~" + era
+	}
 	return Cursor(cursor)
 }
 
 // Resume returns query with its From just after a cursor. It refuses one of another ledger or feed.
 // A bare position is taken as the last one handled, and names neither.
 func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
-	number, feed, named := strings.Cut(string(cursor), "@")
+	place, era, _ := strings.Cut(string(cursor), "~")
+	number, feed, named := strings.Cut(place, "@")
 	last, err := strconv.ParseUint(number, 10, 63)
 	if err != nil {
 		// Only its start is shown, since it may come from the wrong file, such as a key's.
@@ -38,8 +44,12 @@ func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
 	}
 	query.From = last + 1
 	_, own, _ := strings.Cut(string(c.CursorAt(query)), "@")
-	if !named || feed == own {
-		return query, nil
+	own, _, _ = strings.Cut(own, "~")
+	if query.pin = nil; !named {
+		return c.Pin(query), nil
+	} else if feed == own {
+		query.pin = newPin(era)
+		return query, c.checkEra(query)
 	}
 	what := "ledger"
 	if ledger, _, _ := strings.Cut(own, "."); strings.HasPrefix(feed, ledger) {
@@ -50,6 +60,11 @@ func (c *Client) Resume(query Query, cursor Cursor) (Query, error) {
 
 // CheckStart refuses a query that begins past the ledger's end. No reader of this ledger can have got there.
 func (c *Client) CheckStart(ctx context.Context, query Query) error {
+	err := c.checkEnd(ctx, query) // first, since a recovery may be taken up while it waits
+	return cmp.Or(c.checkEra(query), err)
+}
+
+func (c *Client) checkEnd(ctx context.Context, query Query) error {
 	// A stale read settles most cases, and needs no majority.
 	last := c.Position()
 	for _, stale := range []bool{true, false} {

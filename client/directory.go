@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
@@ -155,18 +156,19 @@ func (w *network) writeCache(p *Profile) error {
 	return files.Replace(p.path(cacheFile), protocol.JSON(&whole), 0o644)
 }
 
-// loadCache returns the profile's directory or, if it has no valid one, that of the genesis.
+// loadCache returns the profile's directory or, if it has no valid one, that of the genesis or the recovery order.
 func (w *network) loadCache() (*governance.Directory, uint64) {
+	trust := w.client.verifier.trust.Load()
 	if profile := w.client.profile; profile.Dir != "" {
 		body, _ := os.ReadFile(profile.path(cacheFile)) // a missing file does not parse
 		if reply, err := w.extend(body); err == nil {
-			if directory, err := w.verify(reply); err == nil {
+			if directory, err := w.verify(reply); err == nil && reply.Root.Position > installed.Position(trust) {
 				w.proof = reply
 				return directory, reply.Root.Position
 			}
 		}
 	}
-	return w.client.genesis.Roster().Directory(), 0
+	return installed.Directory(trust, w.client.genesis), installed.Position(trust)
 }
 
 // list keeps contact with exactly the nodes of a directory that have not retired. It needs w.mu.

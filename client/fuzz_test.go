@@ -2,10 +2,12 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 )
@@ -23,7 +25,8 @@ func FuzzProofs(f *testing.F) {
 
 	believes := func(t testing.TB, body []byte) (believed bool) {
 		c := &Client{genesis: genesis}
-		if err := c.openVerifier(); err != nil {
+		trust, err := installed.Founding(genesis)
+		if err := errors.Join(err, c.openVerifier(trust)); err != nil {
 			t.Fatal(err)
 		}
 		w := &network{client: c}

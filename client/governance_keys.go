@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/sig"
 )
@@ -87,7 +88,7 @@ func (c *Client) addProfile(ctx context.Context, dir string) (change KeyChanged,
 	}
 	// The addresses in the genesis may all be dead by now.
 	c.network.caching.Lock()
-	err = c.network.writeCache(&p)
+	err = errors.Join(inherit(c.profile.Dir, p.Dir, installed.File), c.network.writeCache(&p))
 	if c.network.caching.Unlock(); err != nil {
 		return change, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -107,6 +108,8 @@ type Query struct {
 	MarkLate bool
 	// NoKeys leaves Entry.Key 0, and ignores Bytes.
 	NoKeys bool
+
+	pin *atomic.Pointer[string] // see Pin
 }
 
 // UnknownKey is the Key of a write whose request began in a range whose loss the members have accepted. In an
@@ -158,6 +161,9 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 			return nil, errorf(Refused, "invalid", "%v", err)
 		}
 	}
+	if err := c.checkEra(query); err != nil {
+		return nil, err
+	}
 	page := pageMatter{client: c, noKeys: query.NoKeys, minSize: c.session.minSize()}
 	page.call.MaxBytes = pageLimit(query.Bytes, protocol.MaxEntriesBytes)
 	page.call.Entries = protocol.Entries{From: query.From, Limit: pageLimit(query.Limit, protocol.MaxEntries), Member: query.Member, Wait: query.Wait}
@@ -173,7 +179,7 @@ func (c *Client) entries(ctx context.Context, query Query, avoid string) (*Span,
 	} else if err == nil && !query.NoKeys && !first.from.node.trusted {
 		page.proveKeys(ctx, first)
 	}
-	if err != nil {
+	if err := cmp.Or(c.checkEra(query), err); err != nil {
 		return nil, err
 	}
 	span.Node = first.from.node.name

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/installed"
 )
 
 // ReadSaltSecret returns the salt secret in a member's profile. It needs none of the keys, which may be lost.
@@ -24,14 +25,22 @@ func ReadSaltSecret(dir, member string) ([]byte, error) {
 	return p.SaltSecret, nil
 }
 
-// CopyDirectory tells one profile what another has learnt of the nodes, if anything. Without that a profile
+// CopyDirectory tells one profile what another has learnt of the nodes, and gives it any recovery order. Without that a profile
 // knows only the addresses in the genesis, which may all be dead. Its clients verify the copy.
 func CopyDirectory(from, to string) error {
-	body, err := os.ReadFile(filepath.Join(from, cacheFile))
+	return errors.Join(inherit(from, to, installed.File), inherit(from, to, cacheFile))
+}
+
+// inherit copies a file from one profile to another, if the first has it.
+func inherit(from, to, name string) error {
+	if from == "" {
+		return nil
+	}
+	body, err := os.ReadFile(filepath.Join(from, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return files.Replace(filepath.Join(to, cacheFile), body, 0o644)
+	return files.Replace(filepath.Join(to, name), body, 0o644)
 }

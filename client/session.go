@@ -3,6 +3,8 @@ package client
 import (
 	"fmt"
 	"sync/atomic"
+
+	"tidewater.example/tidewater/receipt"
 )
 
 // session is the largest size that an answer has shown. A certificate, a trusted node or two members' nodes vouch for it. It is
@@ -11,7 +13,7 @@ import (
 type session struct {
 	off    bool
 	seen   atomic.Uint64
-	folder *sessionFolder // nil if nothing is stored
+	folder atomic.Pointer[sessionFolder] // nil if nothing is stored
 }
 
 // Position returns the highest position that this session has seen. No read answers from an earlier one.
@@ -20,24 +22,37 @@ func (c *Client) Position() uint64 { return max(c.session.seen.Load(), 1) - 1 }
 // Observe carries on another session, such as a colleague's, which has seen position.
 func (c *Client) Observe(position uint64) { c.session.observe(position + 1) }
 
-func (s *session) open(profile *Profile, options Options) error {
+func (s *session) open(profile *Profile, trust *receipt.Trust, options Options) error {
 	if s.off = options.NoSession; options.Ephemeral || s.off {
 		return nil
 	}
-	s.folder = &sessionFolder{path: profile.path("session")}
-	stored, err := s.folder.visit(0)
-	s.folder.largest.Store(stored)
+	return s.use(newSessionFolder(profile, trust))
+}
+
+func (s *session) use(folder *sessionFolder) error {
+	stored, err := folder.visit(0)
+	folder.largest.Store(stored)
+	s.folder.Store(folder)
 	raise(&s.seen, stored)
 	return err
 }
 
+// restart takes the session back to at most the base of a trust's recovery order, and returns what it had seen.
+func (s *session) restart(profile *Profile, trust *receipt.Trust) (seen uint64) {
+	seen = s.minSize()
+	if s.seen.Store(min(seen, trust.Order().Base.Size)); s.folder.Load() != nil {
+		_ = s.use(newSessionFolder(profile, trust)) // close reports a profile that cannot be written
+	}
+	return seen
+}
+
 // minSize returns the least size that may answer a call which begins now.
 func (s *session) minSize() uint64 {
-	if s.folder == nil {
+	if s.folder.Load() == nil {
 		return s.seen.Load()
 	}
-	_ = s.folder.await(0) // another program may have shown all that is stored
-	return max(s.seen.Load(), s.folder.largest.Load())
+	_ = s.folder.Load().await(0) // another program may have shown all that is stored
+	return max(s.seen.Load(), s.folder.Load().largest.Load())
 }
 
 // advance moves the session to an answer's size, and refuses an answer that would take it backward.
@@ -71,15 +86,15 @@ func raise(largest *atomic.Uint64, size uint64) {
 // store sees to it that the profile has at least this certified size. A profile that cannot be written
 // must not cost a saved write its receipt, so only close reports that.
 func (s *session) store(size uint64) {
-	if s.folder != nil && size > s.folder.largest.Load() {
-		_ = s.folder.await(size)
+	if s.folder.Load() != nil && size > s.folder.Load().largest.Load() {
+		_ = s.folder.Load().await(size)
 	}
 }
 
 // close reports whether the profile lacks some of the session, after a last attempt.
 func (s *session) close() error {
-	if seen := s.seen.Load(); s.folder != nil && seen > s.folder.largest.Load() {
-		return s.folder.await(seen)
+	if seen := s.seen.Load(); s.folder.Load() != nil && seen > s.folder.Load().largest.Load() {
+		return s.folder.Load().await(seen)
 	}
 	return nil
 }

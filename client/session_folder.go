@@ -8,11 +8,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/receipt"
 )
 
 // profilePatience is how long the profile's disk may hold up a call. After that it counts as one that cannot be written.
@@ -32,6 +34,11 @@ type sessionFolder struct {
 	mu      sync.Mutex
 	present *visit // nil if no goroutine is at work
 	next    *visit // for callers that have come since that one began
+}
+
+// newSessionFolder returns a profile's folder for the time since a trust's recovery order, which gave out its sizes anew.
+func newSessionFolder(p *Profile, trust *receipt.Trust) *sessionFolder {
+	return &sessionFolder{path: p.path(strings.TrimSuffix("session-"+era(trust), "-"))}
 }
 
 type visit struct {

@@ -27,21 +27,21 @@ func TestAPausedProgramStillReadsTheProfilesSession(t *testing.T) {
 
 func readAfterAPause(t *testing.T, dir string) {
 	s := sessionIn(t, dir)
-	pipe := s.folder.name(7) // opening it waits for a reader
-	if err := errors.Join(os.Mkdir(s.folder.path, 0o700), syscall.Mkfifo(pipe, 0o600)); err != nil {
+	pipe := s.folder.Load().name(7) // opening it waits for a reader
+	if err := errors.Join(os.Mkdir(s.folder.Load().path, 0o700), syscall.Mkfifo(pipe, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	go s.observe(7)
 	for visiting := false; !visiting; time.Sleep(time.Millisecond) {
-		s.folder.mu.Lock()
-		visiting = s.folder.present != nil
-		s.folder.mu.Unlock()
+		s.folder.Load().mu.Lock()
+		visiting = s.folder.Load().present != nil
+		s.folder.Load().mu.Unlock()
 	}
 	pause := strconv.Itoa(int(profilePatience/time.Second) + 1)
 	if err := exec.CommandContext(t.Context(), "sh", "-c", "kill -STOP $PPID; sleep "+pause+"; kill -CONT $PPID").Run(); err != nil {
 		t.Fatal(err)
 	}
-	if err := os.WriteFile(s.folder.name(9), nil, 0o600); err != nil { // as another program would
+	if err := os.WriteFile(s.folder.Load().name(9), nil, 0o600); err != nil { // as another program would
 		t.Fatal(err)
 	}
 	time.AfterFunc(patienceStep, func() { _, _ = os.ReadFile(pipe) })

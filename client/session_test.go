@@ -10,7 +10,7 @@ import (
 
 func sessionIn(t *testing.T, dir string) *session {
 	s := new(session)
-	if err := s.open(&Profile{Dir: dir}, Options{}); err != nil {
+	if err := s.open(&Profile{Dir: dir}, nil, Options{}); err != nil {
 		t.Fatal(err)
 	}
 	return s
@@ -36,8 +36,8 @@ func TestEveryReadOfAProgramSeesWhatAnotherHasShown(t *testing.T) {
 func TestAProfileThatHangsHoldsUpNoCallForLong(t *testing.T) {
 	t.Parallel()
 	s := sessionIn(t, t.TempDir())
-	pipe := s.folder.name(7) // opening it waits for a reader
-	if err := errors.Join(os.Mkdir(s.folder.path, 0o700), syscall.Mkfifo(pipe, 0o600)); err != nil {
+	pipe := s.folder.Load().name(7) // opening it waits for a reader
+	if err := errors.Join(os.Mkdir(s.folder.Load().path, 0o700), syscall.Mkfifo(pipe, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	s.observe(7)
@@ -52,7 +52,7 @@ func TestAProfileThatHangsHoldsUpNoCallForLong(t *testing.T) {
 	for s.close() != nil { // until the visit that hung has ended
 		continue
 	}
-	if _, err := os.Stat(s.folder.name(8)); err != nil {
+	if _, err := os.Stat(s.folder.Load().name(8)); err != nil {
 		t.Error(err)
 	}
 }

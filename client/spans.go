@@ -11,7 +11,7 @@ import (
 // also through stretches of the ledger in which the query selects nothing. A member's feed needs a majority to begin.
 func (c *Client) Spans(ctx context.Context, query Query) iter.Seq2[*Span, error] {
 	return func(yield func(*Span, error) bool) {
-		query, avoid := query, ""
+		query, avoid := c.Pin(query), ""
 		query.Wait = cmp.Or(query.Wait, time.Second)
 		for begun := false; ; {
 			var span *Span

@@ -42,18 +42,25 @@ type certified struct {
 	goodUnder atomic.Pointer[receipt.Trust] // a longer lineage may put it out of range
 }
 
-func (c *Client) openVerifier() error {
-	id := c.genesis.ID()
+func (c *Client) openVerifier(trust *receipt.Trust) error {
 	if other := c.options.ShareWith; other != nil {
-		if c.verifier = other.verifier; c.verifier.trust.Load().ID() != id {
+		if c.verifier = other.verifier; c.verifier.trust.Load().ID() != trust.ID() {
 			return errors.New("the client to share with is of another ledger")
 		}
+		c.verifier.restart(trust)
 		return nil
 	}
-	trust, err := receipt.NewTrust(id, receipt.Lineage{Genesis: c.genesis.Hash(), First: c.genesis.FirstSet()})
 	c.verifier = new(verifier)
 	c.verifier.trust.Store(trust)
-	return err
+	return nil
+}
+
+// restart goes on from a trust's recovery order, unless it has none or a client that shares the verifier has done so.
+func (v *verifier) restart(trust *receipt.Trust) {
+	if trust.Order() != nil && trust.Fingerprint() != v.trust.Load().Fingerprint() {
+		v.trust.Store(trust)
+		v.largest.Store(0)
+	}
 }
 
 // intern returns the one record of a certificate. Signers are compared too, so that a node's bad copy

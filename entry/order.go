@@ -91,6 +91,14 @@ func (o *Order) SignedBy(member string) bool {
 	return slices.ContainsFunc(o.Consents, func(c Consent) bool { return c.Member == member })
 }
 
+// Signers returns the names of those members.
+func (o *Order) Signers() (members []string) {
+	for _, c := range o.Consents {
+		members = append(members, c.Member)
+	}
+	return members
+}
+
 // Entry returns the order entry.
 func (o *Order) Entry() []byte {
 	b := AppendUint(o.append(begin(nil, KindOrder)), uint64(len(o.Consents)))

@@ -18,8 +18,8 @@ const RecoveryVersion = 4
 type Recovery struct {
 	Nodes []Admission `json:"nodes"`           // the new voters; the order accepts their platform keys
 	Codes []Code      `json:"codes,omitempty"` // the releases that they run, where the base does not accept those
-	// Ended has node sets that the base does not name and that may have come into force all the same, by
-	// a vote that is lost or by an earlier plan. The signers answer for these as for the sets of the base.
+	// Ended has the node sets that may have come into force after the base's own: by a vote in the base, by a vote that
+	// is lost, or by an earlier plan. The signers answer for these as for the base's.
 	Ended []entry.NodeSet `json:"ended,omitempty"`
 	// Certificate is that of the base's first checkpoint, unless that is the genesis or an earlier order.
 	Certificate *entry.Certificate `json:"certificate,omitempty"`
@@ -44,6 +44,11 @@ func (r *Roster) PlanRecovery(base entry.Base, links []entry.Link, at entry.Time
 }
 
 func (r *Roster) planRecovery(base entry.Base, links []entry.Link, at entry.Time, recovery *Recovery) (*entry.Plan, *Roster, error) {
+	for _, set := range r.VotedSets() { // so that each signer is shown all the nodes that it answers for
+		if !slices.ContainsFunc(recovery.Ended, set.Equal) {
+			return nil, nil, fmt.Errorf("it does not list node set %d, for which the members have voted", set.Number)
+		}
+	}
 	d := r.draft()
 	d.ApplyVersion, d.Epoch = max(r.ApplyVersion, RecoveryVersion), r.Epoch+1 // Void votes may have closed any open proposal.
 	d.Codes = slices.DeleteFunc(d.Codes, func(c Code) bool { return c.Apply < d.ApplyVersion })
@@ -108,18 +113,24 @@ func (r *Recovery) Directory(before *Directory) *Directory {
 	return d
 }
 
-// SetsEndedBy returns every node set that could commit on the old history: those in force under this roster, those
+// VotedSets returns the sets for which the members have voted, and that have yet to take over.
+func (r *Roster) VotedSets() (sets []entry.NodeSet) {
+	for _, set := range []*entry.NodeSet{r.Next, r.Target} {
+		if set != nil {
+			sets = append(sets, *set)
+		}
+	}
+	return sets
+}
+
+// SetsEndedBy returns every node set that could commit on the old history: this roster's own, those
 // that a leader could move to without another vote, and those that the recovery lists. The members that have signed must own
 // a majority of each. Then none can commit again, unless one of those members has declared falsely.
 func (r *Roster) SetsEndedBy(recovery *Recovery, signed func(member string) bool) []entry.NodeSet {
-	sets := []entry.NodeSet{r.Current}
-	if r.Next != nil {
-		sets = append(sets, *r.Next)
-	}
 	handedOver := *r
 	handedOver.Current, handedOver.Next = r.begun(), nil
 	ofAnother := func(joiner string) bool { return !signed(r.node(joiner).Owner) } // the worst choice that a leader has
-	return slices.Concat(sets, handedOver.NextSets(ofAnother), recovery.Ended)
+	return slices.Concat([]entry.NodeSet{r.Current}, handedOver.NextSets(ofAnother), recovery.Ended)
 }
 
 // Recover applies an order entry. The caller has checked its base, its certificate, and its signatures against SetsEndedBy.

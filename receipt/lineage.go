@@ -59,6 +59,7 @@ type Trust struct {
 	id      entry.ID
 	lineage Lineage
 	sets    []entry.NodeSet // by number
+	orders  []*entry.Order
 }
 
 // NewTrust checks a lineage against a ledger's id.
@@ -125,10 +126,13 @@ func (t *Trust) Extend(links []entry.Link) (*Trust, error) {
 		}
 		if known == nil {
 			if t == given { // others may hold it
-				t = &Trust{id: t.id, lineage: t.lineage, sets: slices.Clone(t.sets)}
+				t = &Trust{id: t.id, lineage: t.lineage, sets: slices.Clone(t.sets), orders: t.Orders()}
 				t.lineage.Links = slices.Clone(t.lineage.Links)
 			}
 			t.sets, t.lineage.Links = append(t.sets, link.Set), append(t.lineage.Links, link)
+			if link.Fingerprint != nil {
+				t.orders = append(t.orders, link.Order)
+			}
 		} else if link.Order != nil {
 			return nil, fmt.Errorf("%w: set %d has two successors, and that at position %d is by a recovery order", ErrFork, number-1, link.Position)
 		} else if known.Position != link.Position || !known.Set.Equal(link.Set) {

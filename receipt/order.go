@@ -74,16 +74,11 @@ func (o *Order) Installed(id entry.ID) (*Trust, error) {
 }
 
 // Orders returns the recovery orders that the trust rests on, the oldest first. A nil trust has none.
-func (t *Trust) Orders() (orders []*entry.Order) {
+func (t *Trust) Orders() []*entry.Order {
 	if t == nil {
 		return nil
 	}
-	for _, link := range t.lineage.Links {
-		if link.Order != nil {
-			orders = append(orders, link.Order)
-		}
-	}
-	return orders
+	return slices.Clip(t.orders)
 }
 
 // Order returns the newest of those, or nil.
@@ -100,6 +95,24 @@ func (t *Trust) Fingerprint() string {
 		return hex.EncodeToString(t.lineage.Links[o.Set.Number-1].Fingerprint[:])
 	}
 	return ""
+}
+
+// CheckUnit holds a unit of entries at a position to the trust's orders: each must be at its place, and there may be no other.
+// apply cannot do that. To it, an order that a past roster has signed on an old base is as good as the true one, and so are
+// the entries that a recovery has given up.
+func (t *Trust) CheckUnit(position uint64, unit [][]byte) error {
+	for _, o := range t.Orders() {
+		if at := o.Base.Size; position <= at && at < position+uint64(len(unit)) {
+			if given, err := entry.ParseOrder(unit[0]); err != nil || given.Fingerprint(t.id) != o.Fingerprint(t.id) {
+				return fmt.Errorf("%w, since position %d belongs to the recovery order that is installed here", ErrVoid, at)
+			}
+			return nil
+		}
+	}
+	if entry.KindOf(unit[0]) == entry.KindOrder {
+		return ErrNeedsOrder
+	}
+	return nil
 }
 
 // orderAfter returns the order that ended a set, or nil.

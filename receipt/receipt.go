@@ -91,7 +91,7 @@ func (t *Trust) Verify(r *Receipt) (*Proved, error) {
 	if err != nil || endedBy == nil || endedBy.Base.Holds(r.Certificate.Size, r.Certificate.Root) {
 		return proved, err
 	}
-	if !leadsToEdge(r, endedBy.Base) {
+	if !LeadsToEdge(r, endedBy.Base) {
 		return nil, &Void{Order: endedBy, Checkpoint: proved.Checkpoint, Signers: proved.Signers, Entry: proved}
 	}
 	proved.KeptByOrder = true

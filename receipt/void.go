@@ -72,6 +72,7 @@ func (t *Trust) branch(a *Anchor) (own *Trust, endedBy *entry.Order, err error) 
 func (t *Trust) before(o *entry.Order) *Trust {
 	earlier := *t
 	earlier.sets, earlier.lineage.Links = t.sets[:o.Set.Number], t.lineage.Links[:o.Set.Number-1]
+	earlier.orders = t.orders[:slices.Index(t.orders, o)]
 	return &earlier
 }
 
@@ -93,15 +94,15 @@ func (t *Trust) WithAnchor(a *Anchor) (*Trust, error) {
 	return t, nil
 }
 
-// leadsToEdge tells whether a receipt's good path shows that a base holds its entry, whatever its certificate is worth.
+// LeadsToEdge tells whether a receipt's good path shows that a base holds its entry, whatever its certificate is worth.
 // If the receipt's tree has the whole subtree of the base's edge in which the entry lies, the path begins with the one to that subtree's root.
-func leadsToEdge(r *Receipt, base entry.Base) bool {
+func LeadsToEdge(r *Receipt, base entry.Base) bool {
 	first := uint64(0)
 	for _, root := range base.Edge {
 		height := bits.Len64(base.Size-first) - 1
 		end := first + 1<<height
 		if r.Position < end {
-			return end <= r.Certificate.Size && merkle.CheckInclusion(merkle.LeafHash(r.Entry), r.Position-first, end-first, r.Path[:height], root) == nil
+			return end <= r.Certificate.Size && height <= len(r.Path) && merkle.CheckInclusion(merkle.LeafHash(r.Entry), r.Position-first, end-first, r.Path[:height], root) == nil
 		}
 		first = end
 	}

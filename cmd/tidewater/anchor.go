@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
 )
@@ -33,8 +34,8 @@ If the file holds an anchor already, the new one must be proved to extend it.`,
 		return a.using(*node, func(c *client.Client) error {
 			id, source := c.Genesis().ID(), audit.Through(c)
 			if old != nil {
-				if _, err := old.Verify(id); err != nil {
-					return fmt.Errorf("%s: %w", *out, err)
+				if err := checkPinned(c, *out, old); err != nil {
+					return err
 				}
 				c.Observe(old.Certificate.Size - 1)
 			}
@@ -53,6 +54,21 @@ If the file holds an anchor already, the new one must be proved to extend it.`,
 		})
 	}
 	return cmd
+}
+
+// checkPinned verifies an anchor from a file, under the recovery orders that a client has.
+func checkPinned(c *client.Client, path string, pinned *receipt.Anchor) error {
+	trust, err := installed.Trust(c.Profile().Dir, c.Genesis())
+	if err != nil {
+		return err
+	}
+	pinned.Lineage = pinned.Lineage.CompletedBy(trust.Lineage())
+	if _, err = trust.WithAnchor(pinned); errors.Is(err, receipt.ErrVoid) {
+		return fmt.Errorf("move %s aside as evidence, and pin a new anchor: %w", path, err)
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 // readPinned reads an anchor that is about to be replaced, and returns nil if there is none yet.

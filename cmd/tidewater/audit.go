@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -54,13 +55,16 @@ command exits with 3, since later rules went unchecked. It exits with 0 if --los
 		if options.Lost, err = parseRanges(*lost); err != nil {
 			return err
 		}
-		export, err := audit.Open(args[0], g.ID())
+		export, err := audit.OpenUnder(args[0], g.trust)
 		if errors.Is(err, audit.ErrNoAnchor) {
 			return unopenedExport(err)
 		} else if err != nil {
 			return err
 		}
-		report, err := export.Audit(cmd.Context(), g, options)
+		if _, err := g.trust.WithAnchor(export.Anchor); err != nil {
+			return fmt.Errorf("the export's checkpoint: %w", err)
+		}
+		report, err := export.Audit(cmd.Context(), g.Genesis, options)
 		if errors.Is(err, audit.ErrUnfinished) || isUnread(err) {
 			return exitError{exitNotNow, err}
 		} else if fault, ok := errors.AsType[*audit.Fault](err); ok {
@@ -85,6 +89,10 @@ command exits with 3, since later rules went unchecked. It exits with 0 if --los
 				report.Root, report.Time, report.Writes, report.Requests, report.RootEntries, report.Transitions)
 			if report.ResumedAt > 0 {
 				fmt.Fprintf(w, "  resumed\tat %d; earlier audits checked the entries before that\n", report.ResumedAt)
+			}
+			for _, r := range report.Recoveries {
+				fmt.Fprintf(w, "  recovery\tat position %d and %v, by the order with fingerprint %s\n  \tsigned by %d of %d members, where %d were needed: %s\n  \tnew voters: %s\n",
+					r.Position, r.Time, r.Fingerprint, len(r.Signers), r.Members, r.Needs, strings.Join(r.Signers, ", "), strings.Join(r.Voters, ", "))
 			}
 			for _, lost := range report.Lost {
 				fmt.Fprintf(w, "The members have accepted the loss of %v. This export holds them: give it to a node with 'tidewater node fill'.\n", lost)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
@@ -62,18 +61,19 @@ without the exports. The exit status is 3 if it can name nobody.`,
 	return cmd
 }
 
-func blame(g *governance.Genesis, paths, ledgers []string) (result blameResult, err error) {
+func blame(g *trusted, paths, ledgers []string) (result blameResult, err error) {
 	given, exports := make([]*receipt.Receipt, len(paths)), make([]*audit.Export, len(ledgers))
 	for i, path := range paths {
 		if given[i], err = readNamed(path, receipt.Parse); err != nil {
 			return result, err
 		}
+		g.complete(&given[i].Lineage)
 		if _, err := receipt.Verify(given[i], g.ID()); err != nil {
 			return result, fmt.Errorf("%s is not valid: %w", path, err)
 		}
 	}
 	for i, dir := range ledgers {
-		if exports[i], err = audit.Open(dir, g.ID()); err != nil {
+		if exports[i], err = audit.OpenUnder(dir, g.trust); err != nil {
 			return result, unopenedExport(err)
 		}
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 
@@ -57,7 +58,7 @@ func (a *app) usingWith(options client.Options, work func(c *client.Client) erro
 	if err != nil {
 		return err
 	}
-	options.Timeout = a.timeout
+	options.Timeout, options.Recovered = a.timeout, func(r client.Recovery) { progress("tidewater: %s", describeRecovery(r)) }
 	c, err := client.Open(dir, options)
 	if missing, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(err, fs.ErrNotExist) && filepath.Base(missing.Path) == client.GenesisFile {
 		return wrongCall("%s has no genesis yet: run 'tidewater found install genesis.json --as %[1]s'", dir)
@@ -73,6 +74,11 @@ func (a *app) usingWith(options client.Options, work func(c *client.Client) erro
 		return exitError{exitNotNow, err}
 	}
 	return err
+}
+
+func describeRecovery(r client.Recovery) string {
+	return fmt.Sprintf("the profile goes on from the recovery order at position %d.", r.Position) +
+		onlyIf(r.PastBase, " Its session had seen later entries, which are void: check your last receipts with 'tidewater verify', and make the void writes again.")
 }
 
 func (a *app) loadProfile() (*client.Profile, error) {

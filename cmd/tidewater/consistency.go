@@ -18,6 +18,7 @@ import (
 // comparison is two checkpoints, and where a proof that joins them may come from.
 type comparison struct {
 	id                entry.ID
+	trust             *receipt.Trust
 	older, newer      *certified
 	proofPath, ledger string
 	node, out         string
@@ -63,7 +64,7 @@ files of a fork that 'tidewater monitor' has saved, which need no proof.`,
 		if _, err := readReplaced(c.out, "a proof", receipt.ParseConsistency); err != nil {
 			return err
 		}
-		if err := c.read(g.ID(), args); err != nil {
+		if err := c.read(g, args); err != nil {
 			return err
 		}
 		result := comparisonResult{Old: c.older.Certificate.Size, New: c.newer.Certificate.Size}
@@ -94,7 +95,7 @@ func parseCertified(file []byte) (*certified, error) {
 }
 
 // read verifies two files, the whole of them if they are receipts.
-func (c *comparison) read(id entry.ID, paths []string) error {
+func (c *comparison) read(g *trusted, paths []string) error {
 	var both [2]*certified
 	for i, path := range paths {
 		var err error
@@ -105,12 +106,13 @@ func (c *comparison) read(id entry.ID, paths []string) error {
 	for i, path := range paths {
 		file := both[i]
 		file.Lineage = file.Lineage.CompletedBy(both[1-i].Lineage)
+		g.complete(&file.Lineage)
 		var err error
 		if file.receipt != nil {
 			file.receipt.Lineage = file.Lineage
-			_, err = receipt.Verify(file.receipt, id)
+			_, err = g.trust.Verify(file.receipt)
 		} else {
-			_, err = file.Verify(id)
+			_, err = g.trust.WithAnchor(file.Anchor)
 		}
 		if errors.Is(err, receipt.ErrNeedsAnchor) {
 			return fmt.Errorf("no verdict on %s: %w", path, err)
@@ -118,7 +120,7 @@ func (c *comparison) read(id entry.ID, paths []string) error {
 			return fmt.Errorf("%s is not valid: %w", path, err)
 		}
 	}
-	if c.id, c.older, c.newer = id, both[0], both[1]; c.older.Certificate.Size > c.newer.Certificate.Size {
+	if c.id, c.trust, c.older, c.newer = g.ID(), g.trust, both[0], both[1]; c.older.Certificate.Size > c.newer.Certificate.Size {
 		c.older, c.newer = c.newer, c.older
 	}
 	return nil
@@ -141,7 +143,7 @@ func (a *app) compare(ctx context.Context, c *comparison) (proof *receipt.Consis
 	case c.proofPath != "":
 		proof, err = readNamed(c.proofPath, receipt.ParseConsistency)
 	case c.ledger != "":
-		export, openErr := audit.Open(c.ledger, c.id)
+		export, openErr := audit.OpenUnder(c.ledger, c.trust)
 		if openErr != nil {
 			return nil, unopenedExport(openErr)
 		}

@@ -13,22 +13,60 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
 )
 
 // This file reads the genesis, receipts, anchors and proofs for every command.
 
-// genesisFlag adds --genesis, and returns what reads it. A profile's own copy is the default.
-func (a *app) genesisFlag(cmd *cobra.Command) func() (*governance.Genesis, error) {
+// trusted is all that a command believes without a proof.
+type trusted struct {
+	*governance.Genesis
+	trust *receipt.Trust // by the genesis, and by the recovery order if there is one
+}
+
+// complete gives a lineage from a file the recovery orders that it names.
+func (t *trusted) complete(l *receipt.Lineage) { *l = l.CompletedBy(t.trust.Lineage()) }
+
+// genesisFlag adds --genesis, --order and --fingerprint, and returns what reads them. A profile's own copies are the default.
+func (a *app) genesisFlag(cmd *cobra.Command) func() (*trusted, error) {
 	path := cmd.Flags().String("genesis", "", "the ledger's genesis `file`, from a source that you trust (default: the copy in --as)")
-	return func() (*governance.Genesis, error) {
+	order := cmd.Flags().String("order", "", "the `file` of the newest recovery order, if the ledger has been recovered (default: the one installed in --as)")
+	fingerprint := cmd.Flags().String("fingerprint", "", "that order's fingerprint in `hex`, from a member that you trust")
+	cmd.MarkFlagsRequiredTogether("order", "fingerprint")
+	return func() (*trusted, error) {
 		if *path == "" && a.as == "" {
 			return nil, wrongCall("say which ledger you trust with --genesis FILE")
 		}
 		genesis, err := governance.ReadGenesis(cmp.Or(*path, filepath.Join(a.as, client.GenesisFile)))
-		return genesis, unreadableIsWrongCall(err)
+		if err != nil {
+			return nil, unreadableIsWrongCall(err)
+		}
+		t := &trusted{Genesis: genesis}
+		if *order != "" {
+			_, t.trust, err = readOrder(*order, genesis, *fingerprint)
+		} else if t.trust, err = installed.Trust(a.as, genesis); *path != "" && errors.Is(err, receipt.ErrOtherLedger) {
+			t.trust, err = installed.Founding(genesis)
+		}
+		if err != nil {
+			return nil, wrongCall("%w", err) // It is no verdict on the evidence.
+		}
+		return t, nil
 	}
+}
+
+// readOrder reads the recovery order that the user has named by its file and its fingerprint.
+func readOrder(path string, genesis *governance.Genesis, fingerprint string) (*receipt.Order, *receipt.Trust, error) {
+	order, err := readNamed(path, receipt.ParseOrder)
+	if err != nil {
+		return nil, nil, err
+	}
+	trust, err := order.Verify(genesis.ID(), fingerprint)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return order, trust, nil
 }
 
 // unreadableIsWrongCall keeps a mistyped path from looking like a forgery or a refusal to a script.
@@ -62,7 +100,7 @@ func readNamed[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
 
 // fromExport keeps a fault of an export from passing for one of the evidence that it was asked about.
 func fromExport(err error) error {
-	if err == nil || exitStatus(err) == exitWrongCall && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, receipt.ErrFork) {
+	if err == nil || exitStatus(err) == exitWrongCall && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, receipt.ErrFork) || errors.Is(err, receipt.ErrVoid) {
 		return err
 	}
 	return exitError{exitNotNow, err}

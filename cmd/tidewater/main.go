@@ -61,7 +61,7 @@ func (a *app) commands() []*cobra.Command {
 		a.billCommand(), a.creditCommand(), a.recordCommand(), a.listCommand(0), a.feedCommand(),
 
 		// Governance.
-		a.proposeCommand(), a.voteCommand(), a.proposalCommand(), a.rosterCommand(), a.memberCommand(), a.foundCommand(),
+		a.proposeCommand(), a.voteCommand(), a.proposalCommand(), a.rosterCommand(), a.memberCommand(), a.foundCommand(), a.recoverCommand(),
 
 		// Auditing.
 		a.verifyCommand(), a.receiptCommand(), a.anchorCommand(), a.consistencyCommand(), a.exportCommand(), a.auditCommand(), a.monitorCommand(), a.blameCommand(),
@@ -133,7 +133,7 @@ func exitStatus(err error) int {
 		return chosen.status
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, audit.ErrNotHeld), errors.Is(err, audit.ErrUnproved):
 		return exitNotNow
-	case errors.Is(err, document.ErrNotCompared), errors.Is(err, receipt.ErrNeedsAnchor), client.ResultOf(err) == client.WrongCall:
+	case errors.Is(err, document.ErrNotCompared), errors.Is(err, receipt.ErrNeedsAnchor), errors.Is(err, receipt.ErrNeedsOrder), client.ResultOf(err) == client.WrongCall:
 		return exitWrongCall
 	case client.ResultOf(err) == client.NotNow:
 		return exitNotNow

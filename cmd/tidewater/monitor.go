@@ -59,6 +59,11 @@ to one history, and then moves that anchor forward. It runs until it is interrup
 		}
 		err = a.using("", func(c *client.Client) error {
 			m.ID, m.Timeout = c.Genesis().ID(), a.timeout
+			if m.Head != nil {
+				if err := checkPinned(c, m.anchorPath(), m.Head); err != nil {
+					return err
+				}
+			}
 			return m.follow(cmd.Context(), audit.NewWatchList(c, *names), *interval, *once)
 		})
 		if _, m.last.Fork = errors.AsType[*audit.Fork](err); err != nil {
@@ -79,11 +84,6 @@ func (m *monitoring) anchorPath() string { return filepath.Join(m.dir, audit.Anc
 
 func (m *monitoring) follow(ctx context.Context, list *audit.WatchList, interval time.Duration, once bool) error {
 	defer list.Close()
-	if m.Head != nil {
-		if _, err := m.Head.Verify(m.ID); err != nil {
-			return fmt.Errorf("%s: %w", m.anchorPath(), err)
-		}
-	}
 	for {
 		nodes, err := list.Nodes(ctx, m.Timeout)
 		if err != nil {

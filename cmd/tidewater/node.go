@@ -122,7 +122,7 @@ func (a *app) nodeSignCommand() *cobra.Command {
 				return err
 			}
 			path := founding.CardPath(args[0])
-			return a.printf(map[string]string{"card": path}, "Signed node %s, at %s. Any member can now run:\n\n  tidewater propose nodes --add %s",
+			return a.printf(map[string]string{"card": path}, "Signed node %s, at %s. Any member can now run:\n\n  tidewater propose nodes --add %s\n\nFor a recovery, send the card to the member that plans it instead.",
 				card.Node.Report.Node, card.Node.Address, path)
 		},
 	}

@@ -92,6 +92,8 @@ func irreplaceable(path string, content []byte) string {
 		return "a receipt"
 	} else if anchor, err := receipt.ParseAnchor(content); err == nil && anchor.Certificate != nil {
 		return "an anchor"
+	} else if _, err := receipt.ParseOrder(content); err == nil {
+		return "a recovery order"
 	} else if _, err := governance.ParseGenesis(content); err == nil {
 		return "a ledger's genesis"
 	} else if block, _ := pem.Decode(content); block != nil && strings.HasSuffix(block.Type, "PRIVATE KEY") {

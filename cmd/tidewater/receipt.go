@@ -41,7 +41,7 @@ that file is renewed in place, once the new certificate is proved to extend its 
 			return err
 		}
 		deliver := func(r *receipt.Receipt, join joiner) error {
-			proved, err := receipt.Verify(r, g.ID())
+			proved, err := g.trust.Verify(r)
 			if err != nil {
 				return err
 			}
@@ -62,7 +62,7 @@ that file is renewed in place, once the new certificate is proved to extend its 
 				return deliver(r, joinThrough(cmd.Context(), c))
 			})
 		}
-		export, err := audit.Open(*ledger, g.ID())
+		export, err := audit.OpenUnder(*ledger, g.trust)
 		if err != nil {
 			return unopenedExport(err)
 		}

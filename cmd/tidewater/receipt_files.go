@@ -107,6 +107,8 @@ func (f receiptFile) merge(old, r *receipt.Receipt) (*receipt.Receipt, error) {
 	}
 	var err error
 	switch {
+	case isVoidBeside(old, r):
+		err = f.putAside(old, "a certificate that a recovery has given up")
 	case !isValidOn(old, r) || old.Certificate.Checkpoint == r.Certificate.Checkpoint:
 	case f.join == nil:
 		merged = *old
@@ -126,7 +128,7 @@ func (f receiptFile) merge(old, r *receipt.Receipt) (*receipt.Receipt, error) {
 // displace makes room for the receipt of another entry, or says why it cannot.
 func (f receiptFile) displace(old, r *receipt.Receipt) error {
 	switch {
-	case old.Position == r.Position && isValidOn(old, r):
+	case old.Position == r.Position && isValidOn(old, r) && !isVoidBeside(old, r):
 		kept, err := storeAside(f.path, r)
 		return errors.Join(fmt.Errorf("%w: %s proves another entry at position %d, and stays as it is; the new receipt goes to %s",
 			receipt.ErrFork, f.path, r.Position, kept), err)
@@ -140,8 +142,15 @@ func (f receiptFile) displace(old, r *receipt.Receipt) error {
 
 // isValidOn tells whether a receipt is valid on the ledger of another.
 func isValidOn(r, sound *receipt.Receipt) bool {
-	_, err := receipt.Verify(r, sound.Lineage.ID())
-	return err == nil || errors.Is(err, receipt.ErrNeedsAnchor) // what cannot be judged is kept
+	whole := *r
+	whole.Lineage = r.Lineage.CompletedBy(sound.Lineage)
+	_, err := receipt.Verify(&whole, sound.Lineage.ID())
+	return err == nil || errors.Is(err, receipt.ErrNeedsAnchor) || errors.Is(err, receipt.ErrNeedsOrder) // what cannot be judged is kept
+}
+
+// isVoidBeside tells whether the recovery order on which another receipt rests has given up a receipt's certificate.
+func isVoidBeside(r, sound *receipt.Receipt) bool {
+	return errors.Is(audit.Compatible(sound.Lineage.ID(), r.Anchor(), sound.Anchor()), receipt.ErrVoid)
 }
 
 func (f receiptFile) putAside(old *receipt.Receipt, what string) error {

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/document"
-	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
 )
@@ -98,23 +97,21 @@ from 'tidewater receipt'.`,
 	return cmd
 }
 
-func newVerification(genesis *governance.Genesis, anchorPath, ledger string) (v *verification, err error) {
-	v = new(verification)
-	if v.trust, err = receipt.NewTrust(genesis.ID(), receipt.Lineage{Genesis: genesis.Hash(), First: genesis.FirstSet()}); err != nil {
-		return nil, err
-	}
+func newVerification(genesis *trusted, anchorPath, ledger string) (v *verification, err error) {
+	v = &verification{trust: genesis.trust}
 	if v.anchor, err = readIfNamed(anchorPath, receipt.ParseAnchor); err != nil {
 		return nil, err
 	}
 	if v.anchor != nil {
-		if v.trust, err = v.anchor.Verify(genesis.ID()); err != nil {
+		genesis.complete(&v.anchor.Lineage)
+		if v.trust, err = v.trust.WithAnchor(v.anchor); err != nil {
 			return nil, fmt.Errorf("the anchor: %w", err)
 		}
 	}
 	if ledger == "" {
 		return v, nil
 	}
-	if v.export, err = audit.Open(ledger, genesis.ID()); err != nil {
+	if v.export, err = audit.OpenUnder(ledger, genesis.trust); err != nil {
 		return nil, unopenedExport(err)
 	}
 	if v.anchor != nil {
@@ -122,7 +119,7 @@ func newVerification(genesis *governance.Genesis, anchorPath, ledger string) (v 
 			return nil, fmt.Errorf("the anchor: %w", fromExport(err))
 		}
 	}
-	v.trust, err = v.trust.Merge(v.export.Anchor.Lineage)
+	v.trust, err = v.trust.WithAnchor(v.export.Anchor)
 	return v, err
 }
 
@@ -131,7 +128,9 @@ func (v *verification) check(r *receipt.Receipt) (*receipt.Proved, error) {
 	switch {
 	case errors.Is(err, receipt.ErrNeedsAnchor):
 		err = fmt.Errorf("%w: add --ledger, or --anchor from 'tidewater anchor'", err)
-	case err != nil:
+	case errors.Is(err, receipt.ErrNeedsOrder):
+		err = fmt.Errorf("%w; then add --order and --fingerprint, or --as with a profile in which the order is installed", err)
+	case err != nil, proved.KeptByOrder:
 	case v.export != nil:
 		// The export holds the anchor too, so the two are consistent.
 		if err = v.export.Holds(proved.Checkpoint); err == nil {
@@ -175,7 +174,7 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 	case err == nil:
 		return verdict{File: path, Valid: true, provedFacts: v.facts(proved, matched)}
 	case exitStatus(err) == exitRefused:
-		return verdict{File: path, Error: fmt.Sprintf("%s is not valid: %v", path, err)}
+		return verdict{File: path, Void: errors.Is(err, receipt.ErrVoid), Error: fmt.Sprintf("%s is not valid: %v", path, err)}
 	case errors.Is(err, document.ErrNotCompared):
 		err = fmt.Errorf("%s is a true receipt, but %w", path, err)
 	default:

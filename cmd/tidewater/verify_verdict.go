@@ -17,6 +17,7 @@ import (
 type verdict struct {
 	File  string `json:"file"`
 	Valid bool   `json:"valid"`
+	Void  bool   `json:"void,omitempty"` // it is signed, but a recovery has given its entry up
 	Error string `json:"error,omitempty"`
 	*provedFacts
 
@@ -49,7 +50,7 @@ type provedFacts struct {
 func (v *verification) facts(p *receipt.Proved, matched *document.Document) *provedFacts {
 	f := &provedFacts{
 		Ledger: p.Ledger, Position: p.Position, Kind: p.Kind.String(), Event: describeProved(p), Member: p.Member, Key: p.Key, Document: p.Write.Document,
-		Time: p.Time, Size: p.Checkpoint.Size, Root: p.Checkpoint.Root, Signers: p.Signers, Anchored: v.anchor != nil, InExport: v.export != nil,
+		Time: p.Time, Size: p.Checkpoint.Size, Root: p.Checkpoint.Root, Signers: p.Signers, Anchored: v.anchor != nil, InExport: v.export != nil && !p.KeptByOrder,
 	}
 	if event, err := trade.ParseEvent(p.Write); err == nil {
 		if f.For = event.For; event.Op == trade.OpCertify {
@@ -62,7 +63,9 @@ func (v *verification) facts(p *receipt.Proved, matched *document.Document) *pro
 	if f.Anchored {
 		pinned := v.anchor.Certificate.Size
 		f.anchorRelation = fmt.Sprintf("consistent with the checkpoint of size %d", pinned)
-		if f.Size > pinned && v.export == nil && v.proof == nil {
+		if p.KeptByOrder {
+			f.anchorRelation = "not needed, since the recovery order proves that its base holds this entry"
+		} else if f.Size > pinned && v.export == nil && v.proof == nil {
 			f.anchorRelation = fmt.Sprintf("newer than the checkpoint of size %d, and signed by its nodes or their successors", pinned)
 		}
 	}

@@ -30,7 +30,7 @@ func (s *session) newTransfers() *join.Node {
 	return &join.Node{
 		Name: s.home.Settings.Name, Ledger: s.data.Ledger, State: s.data.State, Folder: s.data.Folder, Lineage: s.lineage,
 		AskSnapshot: s.pipeline.AskSnapshot, Following: func() bool { return s.pipeline.Standing().Confirmed },
-		OpenExport: s.openExport, Peers: bulkPeers{s}, Log: s.Log,
+		OpenExport: s.openExport, Installed: s.register.Installed(), Peers: bulkPeers{s}, Log: s.Log,
 	}
 }
 

@@ -48,7 +48,7 @@ func (s *session) mend(stop context.Context) error {
 	s.mesh = s.newMesh(start)
 	s.transfers = &join.Node{
 		Name: s.home.Settings.Name, Ledger: s.data.Ledger, State: s.data.State, Folder: s.data.Folder, Lineage: s.provedLineage,
-		OpenExport: s.openExport, Peers: listedPeers{bulkPeers{s}}, Log: s.Log,
+		OpenExport: s.openExport, Installed: s.register.Installed(), Peers: listedPeers{bulkPeers{s}}, Log: s.Log,
 	}
 	if !s.data.Replayable() {
 		if s.transfers.OldState = s.data.Salvage(); s.transfers.OldState != nil {

@@ -113,7 +113,7 @@ func (s *session) assemble() error {
 	}
 	config := replica.Config{
 		Name: s.home.Settings.Name, Genesis: s.home.Genesis, Ledger: s.data.Ledger, State: s.data.State,
-		Seed: mathrand.Uint64(), Start: start, Limits: s.Limits, FromSnapshot: s.installed,
+		Seed: mathrand.Uint64(), Start: start, Limits: s.Limits, FromSnapshot: s.installed, Installed: s.register.Installed(),
 		Release:  governance.Release{Code: version.Code, Platform: s.platform.Key(), Supports: governance.MaxApplyVersion},
 		Trusted:  !s.data.Ledger.Damaged() && s.counter.Trusts(s.data.Ledger.Stamp()),
 		Unproven: s.counter.MayOwn(s.data.Ledger.Stamp()),

@@ -51,7 +51,7 @@ func (n *Network) AddAuditor(name string) (governance.Auditor, error) {
 // Advertise makes every node a seed of every profile. A client follows changes by itself, but a
 // profile that lies unused while all the nodes it knows are switched off has nobody left to ask.
 func (n *Network) Advertise() error {
-	profiles, seeds := n.profiles(), n.addresses()
+	profiles, seeds := n.Profiles(), n.addresses()
 	return inParallel(len(profiles), func(i int) error {
 		p, err := client.LoadProfile(profiles[i])
 		if err != nil {

@@ -95,7 +95,7 @@ func (n *Network) found(members []names.Member, nodes int) error {
 	if n.Genesis, err = founding.Assemble(charter, signatures); err != nil {
 		return err
 	}
-	profiles := n.profiles()
+	profiles := n.Profiles()
 	if err := errors.Join(
 		inParallel(len(profiles), func(i int) error { return founding.InstallInProfile(n.Genesis, profiles[i]) }),
 		inParallel(nodes, func(i int) error { return founding.InstallInNode(n.Genesis, n.NodeDir(names.Node(i))) }),

@@ -3,6 +3,7 @@
 //
 //	genesis.json    members/bank1/    auditors/auditor1/    platform/
 //	nodes/n1/       a node's folder, with its pid and log
+//	recovery-1/     the plan, the base and the order of the first recovery
 package localnet
 
 import (
@@ -18,10 +19,12 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/lab/localnet/names"
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/peer"
+	"tidewater.example/tidewater/receipt"
 )
 
 // The size of a network, unless Options say otherwise.
@@ -102,6 +105,11 @@ func (n *Network) Profile(name string) string {
 	return n.path("members", name)
 }
 
+// Trust returns what the network's members believe without a proof: the genesis, and the order of the last recovery.
+func (n *Network) Trust() (*receipt.Trust, error) {
+	return installed.Trust(append(n.Profiles(), "")[0], n.Genesis)
+}
+
 // NodeDir returns a node's folder.
 func (n *Network) NodeDir(name string) string { return n.path("nodes", name) }
 
@@ -146,7 +154,7 @@ func (n *Network) inService() []string {
 		}
 	}
 	return slices.DeleteFunc(n.Nodes(), func(name string) bool {
-		return nodes[name] != nil && slices.ContainsFunc(directories, nodes[name].RetiredIn)
+		return nodes[name] != nil && (nodes[name].Ended() || slices.ContainsFunc(directories, nodes[name].RetiredIn))
 	})
 }
 
@@ -172,7 +180,8 @@ func (n *Network) addresses() (addresses []string) {
 	return addresses
 }
 
-func (n *Network) profiles() (dirs []string) {
+// Profiles returns the folders of all members and auditors.
+func (n *Network) Profiles() (dirs []string) {
 	for _, kind := range []string{"members", "auditors"} {
 		for _, name := range n.list(kind) {
 			dirs = append(dirs, n.path(kind, name))

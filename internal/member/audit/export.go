@@ -46,11 +46,19 @@ func HoldsExport(dir string) bool {
 }
 
 // Open opens an export of a ledger. Tiles are checked as they are used.
-func Open(dir string, id entry.ID) (*Export, error) {
+func Open(dir string, id entry.ID) (*Export, error) { return open(dir, id, receipt.Lineage{}) }
+
+// OpenUnder is Open for a caller whose trust may rest on recovery orders.
+func OpenUnder(dir string, trust *receipt.Trust) (*Export, error) {
+	return open(dir, trust.ID(), trust.Lineage())
+}
+
+func open(dir string, id entry.ID, known receipt.Lineage) (*Export, error) {
 	anchor, err := ReadFile(filepath.Join(dir, AnchorFile), receipt.ParseAnchor)
 	if err != nil {
 		return nil, fmt.Errorf("%s holds %w: %w", dir, ErrNoAnchor, err)
 	}
+	anchor.Lineage = anchor.Lineage.CompletedBy(known)
 	trust, err := anchor.Verify(id)
 	if err != nil {
 		return nil, fmt.Errorf("the export in %s: %w", dir, err)

@@ -11,6 +11,9 @@ import (
 // inLineage holds the lineage, on which the certificate rests, to the changes that were voted for.
 func (r *replay) inLineage(position uint64, set entry.NodeSet) error {
 	links := r.Anchor.Lineage.Links
+	if i := set.Number - 1; i < uint64(len(links)) && links[i].Order != nil && position < links[i].Position {
+		return nil // The order took its place. Had it been finished, apply would refuse that order's number.
+	}
 	if set.Number == 0 || set.Number > uint64(len(links)) || links[set.Number-1].Position != position || !links[set.Number-1].Set.Equal(set) {
 		return fmt.Errorf("the transition to set %d is not in the lineage of the export's certificate", set.Number)
 	}
@@ -37,7 +40,11 @@ func (r *replay) finish(anchor *receipt.Anchor) error {
 		return fmt.Errorf("the entries are intact, but the hash tiles are not: %w", r.damage)
 	}
 	for _, link := range append(r.handover, r.Anchor.Lineage.Links...) {
-		if size := link.Certificate.Size; size <= c.Size && !r.tiles.gaps.has(size-1) {
+		if link.Order != nil {
+			if err := r.recountOrder(link); err != nil {
+				return faultAt(link.Position, err)
+			}
+		} else if size := link.Certificate.Size; size <= c.Size && !r.tiles.gaps.has(size-1) {
 			if err := r.Holds(link.Certificate.Checkpoint); err != nil {
 				return fmt.Errorf("the link to set %d: %w", link.Set.Number, err)
 			}

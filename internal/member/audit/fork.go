@@ -43,28 +43,38 @@ func (f *Fork) Save(dir string) (first, second string, err error) {
 }
 
 // Compatible checks two anchors, and all that can be compared without a Merkle proof: their lineages,
-// their sets' ranges, and their roots if they have one size. A conflict is a *Fork.
+// their sets' ranges, and their roots if they have one size. A conflict is a *Fork, unless a recovery order has given one of
+// the two up. The error then wraps receipt.ErrVoid.
 func Compatible(id entry.ID, a, b *receipt.Anchor) error {
-	trust, err := a.Verify(id)
+	trust, err := completed(a, b).Verify(id)
 	if err != nil {
 		return err
 	}
-	if _, err := b.Verify(id); err != nil {
+	other, err := completed(b, a).Verify(id)
+	if err != nil {
 		return err
 	}
-	if trust, err = trust.Merge(b.Lineage); err == nil {
-		err = errors.Join(trust.CheckCertificate(a.Certificate), trust.CheckCertificate(b.Certificate))
+	if len(other.Orders()) > len(trust.Orders()) {
+		trust = other
+	}
+	if trust, err = trust.WithAnchor(b); err == nil {
+		_, err = trust.WithAnchor(a)
 	}
 	if err == nil && a.Certificate.Size == b.Certificate.Size {
 		err = receipt.CheckConsistent(a.Certificate.Checkpoint, b.Certificate.Checkpoint, nil)
 	}
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, receipt.ErrVoid) {
+		return err
 	}
 	if !errors.Is(err, receipt.ErrFork) {
 		err = fmt.Errorf("%w: %w", receipt.ErrFork, err)
 	}
 	return &Fork{First: a, Second: b, Err: err}
+}
+
+// completed returns an anchor with what its lineage needs from another's.
+func completed(a, by *receipt.Anchor) *receipt.Anchor {
+	return &receipt.Anchor{Certificate: a.Certificate, Lineage: a.Lineage.CompletedBy(by.Lineage)}
 }
 
 // Extends checks that a receipt's history begins with an anchor's. The receipt must be for the

@@ -22,7 +22,7 @@ func (e *Export) checkNote() error {
 	if err == nil {
 		return nil
 	}
-	if now, openErr := Open(e.tiles.dir, e.Trust.ID()); openErr == nil && now.Size() > e.Size() {
+	if now, openErr := OpenUnder(e.tiles.dir, e.Trust); openErr == nil && now.Size() > e.Size() {
 		return now.checkNote()
 	}
 	if _, markErr := os.Stat(filepath.Join(e.tiles.dir, unfinishedFile)); markErr == nil && errors.Is(err, fs.ErrNotExist) {

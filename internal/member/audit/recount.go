@@ -41,10 +41,21 @@ func (r *recount) take(first uint64, entries [][]byte) {
 			if set, err := entry.ParseTransition(e); err == nil {
 				r.settle(governance.Transition(&r.rows, r.roster, position, set))
 			}
+		case entry.KindOrder:
+			r.takeOrder(e)
 		case entry.KindHandover:
 			if link, err := entry.ParseHandover(e); err == nil {
 				r.settle(governance.Handover(&r.rows, r.roster, position, link))
 			}
+		}
+	}
+}
+
+// takeOrder leaves the signatures to the audit, which holds each order to the one that its user has installed.
+func (r *recount) takeOrder(e []byte) {
+	if o, err := entry.ParseOrder(e); err == nil {
+		if recovery, err := governance.DecodeRecovery(o.Details); err == nil {
+			r.settle(governance.Recover(&r.rows, r.roster, o, recovery))
 		}
 	}
 }

@@ -52,6 +52,7 @@ type Report struct {
 	Requests    uint64      `json:"requests"`
 	RootEntries uint64      `json:"root_entries"`
 	Transitions uint64      `json:"transitions"`
+	Recoveries  []Recovery  `json:"recoveries,omitempty"`
 	// ResumedAt is how many of the entries were checked by earlier audits, and not again.
 	ResumedAt uint64 `json:"resumed_at,omitempty"`
 	// Lost has the ranges whose loss by the nodes the members have accepted. This export holds them.
@@ -263,6 +264,8 @@ func (r *replay) count(e []byte) error {
 		r.report.RootEntries++
 	case entry.KindTransition:
 		r.report.Transitions++
+	case entry.KindOrder:
+		return r.installed(e)
 	case entry.KindHandover:
 		link, err := entry.ParseHandover(e)
 		r.handover = append(r.handover, link)

@@ -69,7 +69,9 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 			older = target
 			target, trust = old.Anchor, old.Trust // publishing again finishes a run that crashed at its very end
 		}
-		if err != nil {
+		if errors.Is(err, receipt.ErrVoid) {
+			return nil, 0, fmt.Errorf("keep %s as evidence, and export into a new folder, since it ends past the base of a recovery: %w", dir, err)
+		} else if err != nil {
 			return nil, 0, err
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -127,7 +129,7 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 	if err := w.publish(target, trust); err != nil {
 		return nil, 0, err
 	}
-	if export, err = Open(dir, id); err != nil {
+	if export, err = OpenUnder(dir, trust); err != nil {
 		return nil, 0, err
 	}
 	export.GivenUp = givenUp
@@ -136,7 +138,7 @@ func update(ctx context.Context, dir string, id entry.ID, node Node, progress Pr
 
 // openToMend is Open, and also takes a folder whose anchor is missing or damaged, if its checkpoint file is sound.
 func openToMend(dir string, trust *receipt.Trust) (*Export, error) {
-	export, err := Open(dir, trust.ID())
+	export, err := OpenUnder(dir, trust)
 	if err != nil {
 		if anchor, noteErr := anchorFromNote(dir, trust); noteErr == nil {
 			return openAt(dir, anchor, trust), nil

@@ -26,7 +26,7 @@ type Reader struct {
 // yet. With no path it keeps no cursor.
 func Open(ctx context.Context, c *client.Client, query client.Query, path string) (*Reader, error) {
 	query.MarkLate = true
-	r := &Reader{client: c, query: query, path: path}
+	r := &Reader{client: c, query: c.Pin(query), path: path}
 	if path != "" {
 		cursor, err := load(path)
 		if err == nil {

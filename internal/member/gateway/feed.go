@@ -39,7 +39,7 @@ func (c *call) query(in *feedQuery) (client.Query, error) {
 	if in.Cursor != "" {
 		return c.Client.Resume(query, client.Cursor(in.Cursor))
 	}
-	return query, nil
+	return c.Client.Pin(query), nil
 }
 
 type feedPageQuery struct {

@@ -51,6 +51,8 @@ type Node struct {
 	// Lineage returns the node's newest certificate, which may be nil, and the lineage up to the sets
 	// that it names.
 	Lineage func() (receipt.Lineage, *entry.Certificate, error)
+	// Installed is the trust that the node has by its recovery order. It may be nil.
+	Installed *receipt.Trust
 	// AskSnapshot asks the leader for a snapshot point. It is nil at a node that cannot.
 	AskSnapshot func()
 	// Following tells whether the node is confirmed. It is nil at a node that does not follow the ledger.
@@ -74,10 +76,15 @@ type Node struct {
 // trust returns what the node itself knows of the node sets.
 func (n *Node) trust() (*receipt.Trust, error) {
 	lineage, _, err := n.Lineage()
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case n.Installed.Order() == nil:
+		return receipt.NewTrust(lineage.ID(), lineage)
+	case len(lineage.Links) <= len(n.Installed.Lineage().Links): // It may end in a transition that the order overtook.
+		return n.Installed, nil
 	}
-	return receipt.NewTrust(lineage.ID(), lineage)
+	return n.Installed.Merge(lineage)
 }
 
 // retryPause is the wait after a pass over the sources that brought nothing.

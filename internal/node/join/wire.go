@@ -2,6 +2,7 @@ package join
 
 import (
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
@@ -102,7 +103,7 @@ type offer struct {
 func (o *offer) append(b []byte) []byte {
 	b = entry.AppendUint(o.base.Append(b), uint64(len(o.links)))
 	for _, link := range o.links {
-		b = entry.AppendBytes(b, entry.Handover(link))
+		b = entry.AppendBytes(b, encodeLink(link))
 	}
 	b = entry.AppendUint(entry.AppendHashes(o.certificate.Append(b), o.proof), uint64(len(o.ranges)))
 	for _, keys := range o.ranges {
@@ -111,10 +112,25 @@ func (o *offer) append(b []byte) []byte {
 	return b
 }
 
+// encodeLink gives a transition's link as its handover entry, and a recovery order's as that kind's byte and its row.
+func encodeLink(link entry.Link) []byte {
+	if link.Fingerprint != nil {
+		return append([]byte{byte(entry.KindOrder)}, entry.MarshalCanonical(link)...)
+	}
+	return entry.Handover(link)
+}
+
+func parseLink(b []byte) (entry.Link, error) {
+	if entry.KindOf(b) == entry.KindOrder {
+		return governance.DecodeLink(b[1:])
+	}
+	return entry.ParseHandover(b)
+}
+
 func readOffer(r *entry.Reader) *offer {
 	o := &offer{base: ledger.ReadStretch(r)}
 	for i := r.Count(maxLinks); i > 0 && r.Err() == nil; i-- {
-		link, err := entry.ParseHandover(r.Bytes(entry.MaxSize))
+		link, err := parseLink(r.Bytes(entry.MaxSize))
 		if err != nil {
 			r.Failf("%w", err)
 		}

@@ -38,11 +38,7 @@ func (l *Ledger) rebase(s *Stretch) error {
 	own, err := l.RootAt(s.End())
 	switch {
 	case err == nil && own == root, errors.Is(err, ErrMissing): // Holes are in committed history.
-		l.committed.Store(max(l.Committed(), s.End()))
-		if l.bases.last.stretch, err = l.Base(l.Committed()); err != nil {
-			return err
-		}
-		return l.moveBase()
+		return l.commitUncertified(s.End())
 	case s.End() <= l.Committed():
 		return errors.Join(fmt.Errorf("the snapshot at %d is not part of this node's committed history", s.End()), err)
 	}

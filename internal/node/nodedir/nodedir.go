@@ -7,6 +7,8 @@
 //	card.json     its report and address, for the members who admit it
 //	new           until the genesis is installed
 //	genesis.json
+//	installed-order.json
+//	ended         once a recovery has taken it out of service
 //	directory.json
 //	data/
 package nodedir
@@ -95,6 +97,9 @@ func Load(dir string) (*Node, error) {
 	n, err := LoadIdentity(dir)
 	if err != nil {
 		return nil, err
+	}
+	if n.Ended() {
+		return nil, n.errEnded()
 	}
 	n.Genesis, err = governance.ReadGenesis(n.path(GenesisFile))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -19,8 +21,9 @@ import (
 // peer. It can be far ahead of the ledger, which is how a node that lags, or has lost its disk, still
 // knows who may feed it. It is safe for concurrent use.
 type Register struct {
-	id   entry.ID
-	path string
+	id        entry.ID
+	path      string
+	installed *receipt.Trust
 
 	learning sync.Mutex
 	trust    atomic.Pointer[receipt.Trust] // it is ahead of known while pages arrive
@@ -44,14 +47,15 @@ func newListing(directory *governance.Directory, proof *protocol.DirectoryReply)
 }
 
 // OpenRegister starts from the proof in the file at path or, if that holds no valid one, from the genesis.
+// A recovery order that is installed beside that file outranks all that came before it.
 func OpenRegister(genesis *governance.Genesis, path string, log *slog.Logger) (*Register, error) {
-	trust, err := receipt.NewTrust(genesis.ID(), receipt.Lineage{Genesis: genesis.Hash(), First: genesis.FirstSet()})
+	trust, err := installed.Trust(filepath.Dir(path), genesis)
 	if err != nil {
 		return nil, err
 	}
-	r := &Register{id: genesis.ID(), path: path}
+	r := &Register{id: genesis.ID(), path: path, installed: trust}
 	r.trust.Store(trust)
-	r.known.Store(newListing(genesis.Roster().Directory(), nil))
+	r.known.Store(newListing(installed.Directory(trust, genesis), nil))
 	if text, err := os.ReadFile(path); err == nil {
 		proof, err := protocol.ParseJSON[protocol.DirectoryReply](text)
 		if err == nil {
@@ -65,10 +69,13 @@ func OpenRegister(genesis *governance.Genesis, path string, log *slog.Logger) (*
 	return r, nil
 }
 
+// Installed returns what the node believes without a proof: its genesis, and any recovery order.
+func (r *Register) Installed() *receipt.Trust { return r.installed }
+
 // Directory returns the admitted nodes.
 func (r *Register) Directory() *governance.Directory { return r.known.Load().directory }
 
-// Proof returns the proof of that directory, or nil if it is the genesis's.
+// Proof returns the proof of that directory, or nil if it is that of the genesis or of a recovery order.
 func (r *Register) Proof() *protocol.DirectoryReply { return r.known.Load().proof }
 
 // Replaced returns a channel that is closed when a newer directory is learned.
@@ -123,7 +130,7 @@ func (r *Register) Learn(proof *protocol.DirectoryReply) error {
 	r.learning.Lock()
 	defer r.learning.Unlock()
 	old := r.known.Load()
-	if old.proof != nil && proof.Root.Position <= old.proof.Root.Position {
+	if proof.Root.Position < installed.Position(r.installed) || old.proof != nil && proof.Root.Position <= old.proof.Root.Position {
 		return nil
 	}
 	trust, err := r.trust.Load().Extend(proof.Links)

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
 )
 
 // maxBacklogBytes bounds the changes that wait in memory for the state store.
@@ -27,6 +28,7 @@ type log struct {
 	state  *state.Machine
 
 	maxBacklog int64
+	installed  *receipt.Trust
 
 	stamp    platform.Stamp  // the last that this start has used
 	cut      *ledger.Batch   // by the Ready under way
@@ -116,6 +118,9 @@ func (l *log) Prepare(position uint64, entries [][]byte) ([]consensus.Unit, erro
 
 func (l *log) Append(prepared consensus.Unit) error {
 	u := prepared.(unit).Unit
+	if err := l.installed.CheckUnit(l.Size(), u.Entries); err != nil {
+		return err
+	}
 	if err := l.state.Apply(u, l); errors.Is(err, state.ErrStopped) {
 		return fmt.Errorf("%w: %w", consensus.ErrOwnFault, err)
 	} else if err != nil {

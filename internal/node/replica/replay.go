@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/state"
@@ -29,11 +30,10 @@ func (l *log) replayed(unit *state.Unit, tree *merkle.Edge, found *consensus.Rec
 	case size == 1: // the genesis needs no certificate, and any start can make it again
 		found.Roster = l.state.Roster()
 		l.state.Commit(size)
-	case unit.Root == nil:
-	case size <= found.Commit:
+	case size <= found.Commit && (unit.Root != nil || unit.Kind == entry.KindOrder):
 		found.Roster = l.state.Roster()
 		return l.state.Advance()
-	default:
+	case unit.Root != nil:
 		found.Tail = append(found.Tail, consensus.RootEnd{Size: size, Tree: tree.Root(), Root: unit.Root, Roster: l.state.Roster()})
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -57,10 +58,12 @@ type Config struct {
 	Genesis *governance.Genesis
 	Ledger  *ledger.Ledger
 	State   *state.Machine
-	Nonce   entry.Nonce
-	Seed    uint64
-	Start   uint64
-	Trusted bool // the platform counter trusts the ledger's stamp
+	// Installed has the recovery orders that the operator has installed. It may be nil.
+	Installed *receipt.Trust
+	Nonce     entry.Nonce
+	Seed      uint64
+	Start     uint64
+	Trusted   bool // the platform counter trusts the ledger's stamp
 	// Unproven says that the stamp may be this node's own, or another's.
 	Unproven bool
 	// Lost is the counter's reach, if the ledger has lost its last frames.
@@ -94,7 +97,7 @@ type Effects struct {
 
 // Open brings the state up to the ledger's tip, and starts the node unconfirmed.
 func Open(config Config, now Now) (*Replica, error) {
-	l := &log{ledger: config.Ledger, state: config.State, maxBacklog: maxBacklogBytes}
+	l := &log{ledger: config.Ledger, state: config.State, maxBacklog: maxBacklogBytes, installed: config.Installed}
 	l.stamp.Start = config.Start
 	found, err := l.replay(config.Genesis)
 	if err != nil {

@@ -1,0 +1,263 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/installed"
+	"tidewater.example/tidewater/internal/member/founding"
+	"tidewater.example/tidewater/internal/member/recovery"
+	"tidewater.example/tidewater/internal/member/recovery/pool"
+	"tidewater.example/tidewater/receipt"
+)
+
+func (a *app) planRecoveryCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "plan SOURCE...",
+		Short: "Plan a recovery order on the best log that the members have pooled, offline",
+		Long: `Plan a recovery order on the best log that the members have pooled, offline.
+
+A source is a stopped node's folder or its data folder, an export, a folder of packs, a receipt or an anchor,
+a folder of those, or a profile's network.json. None is changed. The command replays the whole history,
+lists all that the chosen base lacks, and writes plan.json and base into a new folder.`,
+		Example: "  tidewater recover plan pool/n2 pool/export pool/receipts --voter n8.json --voter n9.json --voter n10.json --genesis genesis.json",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	genesis, flags := a.genesisFlag(cmd), cmd.Flags()
+	cards := flags.StringArray("voter", nil, "the signed `card` of a new voter, or its folder; give one for each")
+	replaces := flags.StringArray("replaces", nil, "the `file` of an earlier plan that some members have signed; may be repeated")
+	out := flags.String("out", "recovery", "a new `folder` for the plan and the base, with room for the ledger's state meanwhile")
+	require(cmd, "voter")
+	cmd.RunE = func(cmd *cobra.Command, sources []string) error {
+		g, err := genesis()
+		if err != nil {
+			return err
+		}
+		var voters []governance.Admission
+		if err := readCards(&voters, *cards, "a node", func(c founding.Card) *governance.Admission { return c.Node }); err != nil {
+			return err
+		}
+		draft := recovery.Draft{
+			Genesis: g.Genesis, Trust: g.trust, Now: entry.TimeOf(time.Now()), Progress: reportProgress("entries"),
+			Nodes: func(*governance.Roster) ([]governance.Admission, error) { return voters, nil },
+		}
+		for _, path := range *replaces {
+			earlier, err := readNamed(path, recovery.ParsePlan)
+			if draft.Earlier = append(draft.Earlier, earlier); err != nil {
+				return err
+			} else if earlier.Ledger() != g.ID() {
+				return fmt.Errorf("%s: %w", path, receipt.ErrOtherLedger)
+			}
+		}
+		if draft.Pool, err = pool.Open(g.Genesis, g.trust, sources...); err != nil {
+			return err
+		}
+		defer draft.Pool.Close()
+		plan, err := draft.Save(cmd.Context(), *out)
+		if err != nil {
+			return err
+		}
+		summary := summarizeRecovery(plan, nil)
+		summary.File = filepath.Join(*out, recovery.PlanFile)
+		return a.print(summary, func(w io.Writer) {
+			summary.write(w)
+			fmt.Fprintf(w, "Send %s to every member, for 'tidewater recover sign', and %s to the operator of each new node.\n", summary.File, filepath.Join(*out, recovery.BaseFile))
+		})
+	}
+	return cmd
+}
+
+// overrulingFlags names the flag that overrules each doubt.
+var overrulingFlags = map[recovery.Doubt]string{recovery.DoubtLoss: "accept-loss", recovery.DoubtTime: "accept-time", recovery.DoubtUnprotected: "unprotected"}
+
+func (a *app) signRecoveryCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sign PLAN",
+		Short: "Read a recovery plan, end your old nodes, and sign it with your governance key, offline",
+		Long: `Read a recovery plan, end your old nodes, and sign it with your governance key, offline.
+
+It first compares the base with your profile, your old nodes' disks, and whatever --check names. Your
+signature declares that none of your old nodes will ever sign again, so it erases the signing key of each
+--node. That cannot be undone: read the plan with --dry-run first.`,
+		Example: "  tidewater recover sign plan.json --as bank1 --node n1 --check receipts/ --dry-run",
+		Args:    cobra.ExactArgs(1),
+	}
+	var signer recovery.Signer
+	flags := cmd.Flags()
+	flags.StringArrayVar(&signer.Nodes, "node", nil, "the `folder` of one of your old nodes; may be repeated")
+	flags.StringSliceVar(&signer.Destroyed, "destroyed", nil, "`names` of your old voters of whose signing key no copy is left")
+	flags.StringArrayVar(&signer.Evidence, "check", nil, "compare the base with this `path` too: receipts, an export or a disk; may be repeated")
+	flags.Bool(overrulingFlags[recovery.DoubtLoss], false, "sign even though the base lacks entries")
+	flags.Bool(overrulingFlags[recovery.DoubtTime], false, "sign even though ledger time would be ahead of your clock")
+	flags.Bool(overrulingFlags[recovery.DoubtUnprotected], false, "sign even though the new voters give up the protection against a dishonest member")
+	out := flags.String("out", "", "the `file` to write (default MEMBER.recovery-signature.json)")
+	dryRun := flags.Bool("dry-run", false, "check and show the plan, and change nothing")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		plan, objections, err := a.reviewPlan(args[0], &signer)
+		if err != nil {
+			return err
+		}
+		summary := summarizeRecovery(plan, objections)
+		if *dryRun {
+			return a.print(summary, summary.write)
+		}
+		for _, objection := range objections {
+			if overruled, _ := flags.GetBool(overrulingFlags[objection.Doubt]); !overruled {
+				return fmt.Errorf("nothing was signed or changed, because %s.\nSee all of the plan with --dry-run. Ask the planner for a better one, or sign with --%s",
+					objection.Reason, overrulingFlags[objection.Doubt])
+			}
+		}
+		if summary.File = cmp.Or(*out, signer.Profile.Name+".recovery-signature.json"); tryOutput(summary.File) != nil {
+			return wrongCall("nothing was signed or changed: %w", tryOutput(summary.File))
+		}
+		signature, err := signer.Sign(plan)
+		if err != nil {
+			return err
+		}
+		if err := writeOutput(summary.File, governance.MarshalFile(signature)); err != nil {
+			return fmt.Errorf("your old nodes are ended, but the signature was not written, so run this again with another --out: %w", err)
+		}
+		return a.print(summary, func(w io.Writer) {
+			summary.write(w)
+			fmt.Fprintf(w, "Wrote %s. Send it on only if the other members see the same fingerprint.\n", summary.File)
+		})
+	}
+	return cmd
+}
+
+func (a *app) reviewPlan(path string, signer *recovery.Signer) (*recovery.Plan, []recovery.Objection, error) {
+	dir, err := a.profile()
+	if err != nil {
+		return nil, nil, err
+	}
+	if signer.Profile, err = client.LoadGoverningProfile(dir); err != nil {
+		return nil, nil, err
+	}
+	if signer.Genesis, err = governance.ReadGenesis(filepath.Join(dir, client.GenesisFile)); err != nil {
+		return nil, nil, err
+	}
+	plan, err := readNamed(path, recovery.ParsePlan)
+	if err != nil {
+		return nil, nil, err
+	}
+	signer.Now = entry.TimeOf(time.Now())
+	objections, err := signer.Review(plan)
+	return plan, objections, err
+}
+
+func (a *app) orderRecoveryCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "order PLAN SIGNATURE...", Short: "Join a plan and enough members' signatures into the recovery order", Args: cobra.MinimumNArgs(2)}
+	out := cmd.Flags().String("out", "order.json", "the `file` to write")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		plan, err := readNamed(args[0], recovery.ParsePlan)
+		signatures := make([]*recovery.Signature, len(args)-1)
+		for i, path := range args[1:] {
+			signatures[i] = new(recovery.Signature)
+			err = errors.Join(err, files.ReadJSON(path, signatures[i]))
+		}
+		if err != nil {
+			return err
+		}
+		order, err := recovery.Assemble(plan, signatures)
+		if err != nil {
+			return err
+		}
+		if err := writeOutput(*out, order.Marshal()); err != nil {
+			return err
+		}
+		return a.printf(map[string]any{"file": *out, "fingerprint": plan.Fingerprint(), "position": plan.Base.Size},
+			"Wrote %s, the order for position %d.\nIts fingerprint is %s\nSend this very file to every member and auditor, for 'tidewater recover install'.", *out, plan.Base.Size, plan.Fingerprint())
+	}
+	return cmd
+}
+
+func (a *app) installRecoveryCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "install ORDER",
+		Short: "Give the recovery order to a profile (--as) and to new nodes (--node)",
+		Long: `Give the recovery order to a profile and to new nodes. It is safe to repeat.
+
+An order is believed only for its fingerprint. That is the one of the plan that --as has signed, or else you
+give it with --fingerprint. For a voter that the order names, the command replays the base from the genesis
+on, recounts the order, and fills the node's data folder. A node that joins later needs only the order.`,
+		Args: cobra.ExactArgs(1),
+	}
+	in, flags := recovery.Installation{Progress: reportProgress("entries")}, cmd.Flags()
+	flags.StringArrayVar(&in.Nodes, "node", nil, "the `folder` of a new node; may be repeated")
+	flags.StringVar(&in.Base, "base", "", "the `file` of the base, from 'tidewater recover plan'")
+	flags.StringVar(&in.Scratch, "scratch", "", "a `folder` with room for the ledger's state (default: the system's temporary folder)")
+	genesis := flags.String("genesis", "", "the ledger's genesis `file` (default: the copy in --as)")
+	fingerprint := flags.String("fingerprint", "", "the order's fingerprint in `hex`, from a member that you trust")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if a.as == "" && (len(in.Nodes) == 0 || *genesis == "") {
+			return wrongCall("say where to install it: with --as PROFILE, or with --node FOLDER and --genesis FILE")
+		}
+		if in.Genesis, err = governance.ReadGenesis(cmp.Or(*genesis, filepath.Join(a.as, client.GenesisFile))); err != nil {
+			return err
+		}
+		if *fingerprint == "" {
+			if *fingerprint, err = a.signedFingerprint(); err != nil {
+				return err
+			}
+		}
+		if in.Order, in.Trust, err = readOrder(args[0], in.Genesis, *fingerprint); errors.Is(err, receipt.ErrFingerprint) && !flags.Changed("fingerprint") {
+			return fmt.Errorf("%s is not the order of the plan that %s last signed. If the members confirm it, give its fingerprint with --fingerprint", args[0], a.as)
+		} else if err != nil {
+			return err
+		}
+		return a.installRecovery(cmd.Context(), &in)
+	}
+	return cmd
+}
+
+// signedFingerprint returns that of the last plan which the profile has signed.
+func (a *app) signedFingerprint() (string, error) {
+	if a.as != "" {
+		if signed, err := recovery.LastSigned(a.as); err != nil {
+			return "", err
+		} else if signed != nil {
+			return signed.Fingerprint(), nil
+		}
+	}
+	return "", wrongCall("anybody can make an order, so name the true one with --fingerprint. Get that from a member that you trust, as you got the ledger's id")
+}
+
+func (a *app) installRecovery(ctx context.Context, in *recovery.Installation) error {
+	told := client.Recovery{Position: installed.Position(in.Trust)}
+	if a.as != "" {
+		in.Profiles = []string{a.as}
+		if before, err := installed.Trust(a.as, in.Genesis); err == nil && before.Fingerprint() != in.Trust.Fingerprint() { // Run reports an error.
+			seen, _ := client.StoredSession(&client.Profile{Dir: a.as}, before)
+			told.PastBase = seen > told.Position
+		}
+	}
+	roles, err := in.Run(ctx)
+	if err != nil {
+		return err
+	}
+	return a.print(map[string]any{"fingerprint": in.Trust.Fingerprint(), "position": told.Position, "nodes": roles, "session_past_base": told.PastBase}, func(w io.Writer) {
+		if a.as != "" {
+			fmt.Fprintf(w, "Installed in %s: %s\n", a.as, describeRecovery(told))
+		}
+		for _, name := range slices.Sorted(maps.Keys(roles)) {
+			if roles[name] == recovery.RoleVoter {
+				fmt.Fprintf(w, "Installed in node %s, a new voter. Start it with 'tidewater node run'.\n", name)
+			} else {
+				fmt.Fprintf(w, "Installed in node %s. The order does not name it, so it joins once the members have voted for it.\n", name)
+			}
+		}
+	})
+}

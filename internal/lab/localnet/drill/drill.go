@@ -1,0 +1,177 @@
+// Package drill plays a recovery from a lost majority on a local network, with its members' keys.
+package drill
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/installed"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/names"
+	"tidewater.example/tidewater/internal/member/recovery"
+	"tidewater.example/tidewater/internal/member/recovery/pool"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/receipt"
+)
+
+// Recovered is what came of Recover.
+type Recovered struct {
+	Plan       *recovery.Plan
+	Order      string // its file
+	Trust      *receipt.Trust
+	Objections []recovery.Objection // that the members have overruled
+}
+
+// Recover plays every step of a recovery on a stopped network, as separate organisations would take them. It pools
+// the nodes' folders, the profiles and any further sources. Each voter's owner gets a new node, and every member that has its
+// governance key signs, whatever the base lacks. It starts nothing.
+func Recover(ctx context.Context, local *localnet.Network, sources ...string) (*Recovered, error) {
+	n := network{local}
+	if running := slices.DeleteFunc(n.Nodes(), func(name string) bool { return !n.Running(name) }); len(running) > 0 {
+		return nil, fmt.Errorf("a recovery needs every node stopped, and these are running: %s. Run 'tidewater down --dir %s' first", strings.Join(running, ", "), n.Dir)
+	}
+	dir := n.newFolder()
+	plan, err := n.planRecovery(ctx, dir, sources)
+	if err != nil {
+		return nil, err
+	}
+	done := &Recovered{Plan: plan, Order: filepath.Join(dir, "order.json")}
+	signatures, err := n.signRecovery(done)
+	if err != nil {
+		return nil, err
+	}
+	order, err := recovery.Assemble(plan, signatures)
+	if err != nil {
+		return nil, err
+	}
+	if done.Trust, err = order.Verify(n.Genesis.ID(), plan.Fingerprint()); err != nil {
+		return nil, err
+	}
+	in := recovery.Installation{Genesis: n.Genesis, Order: order, Trust: done.Trust, Profiles: n.Profiles(), Base: filepath.Join(dir, recovery.BaseFile), Scratch: dir}
+	for _, voter := range plan.Set.Voters {
+		in.Nodes = append(in.Nodes, n.NodeDir(voter.Name))
+	}
+	if err := files.Replace(done.Order, order.Marshal(), 0o644); err != nil {
+		return nil, err
+	}
+	_, err = in.Run(ctx)
+	return done, err
+}
+
+type network struct{ *localnet.Network }
+
+func (n network) newFolder() string {
+	for number := 1; ; number++ {
+		dir := filepath.Join(n.Dir, fmt.Sprint("recovery-", number))
+		if _, err := os.Lstat(dir); err != nil {
+			return dir
+		}
+	}
+}
+
+func (n network) planRecovery(ctx context.Context, dir string, sources []string) (*recovery.Plan, error) {
+	trust, err := n.Trust()
+	if err != nil {
+		return nil, err
+	}
+	draft := recovery.Draft{Genesis: n.Genesis, Trust: trust, Now: entry.TimeOf(time.Now())}
+	for _, node := range n.survivors() {
+		if its, err := installed.Trust(node.Dir, n.Genesis); err == nil && its.Fingerprint() == trust.Fingerprint() {
+			sources = append(sources, node.Dir)
+		}
+	}
+	for _, profile := range n.Profiles() { // A recovery may have been cut short.
+		if earlier, _ := recovery.LastSigned(profile); earlier != nil && earlier.Fingerprint() != trust.Fingerprint() {
+			draft.Earlier = append(draft.Earlier, earlier)
+		}
+	}
+	if draft.Pool, err = pool.Open(n.Genesis, trust, append(sources, n.Profiles()...)...); err != nil {
+		return nil, err
+	}
+	defer draft.Pool.Close()
+	before := n.Nodes()
+	draft.Nodes = n.replaceVoters
+	plan, err := draft.Save(ctx, dir)
+	for _, name := range n.Nodes() {
+		if err != nil && !slices.Contains(before, name) {
+			_ = os.RemoveAll(n.NodeDir(name))
+		}
+	}
+	return plan, err
+}
+
+// survivors returns the nodes whose folders still say who they are.
+func (n network) survivors() (nodes []*nodedir.Node) {
+	for _, name := range n.Nodes() {
+		if node, err := nodedir.LoadIdentity(n.NodeDir(name)); err == nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// replaceVoters makes a new node for each voter that the members last voted for.
+func (n network) replaceVoters(roster *governance.Roster) (nodes []governance.Admission, err error) {
+	taken, last := n.Nodes(), 0
+	for _, node := range roster.Nodes {
+		taken = append(taken, node.Name)
+	}
+	for _, name := range taken {
+		number, _ := strconv.Atoi(strings.TrimPrefix(name, "n"))
+		last = max(last, number)
+	}
+	old := slices.SortedFunc(slices.Values(roster.Intended().Voters), func(a, b entry.Voter) int { return names.Compare(a.Name, b.Name) })
+	for i, voter := range old {
+		node, err := n.AddNode(names.Node(last+i), voter.Owner, "")
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}
+
+// signRecovery has every member review the plan before any signs, since signing erases keys.
+func (n network) signRecovery(done *Recovered) (signatures []*recovery.Signature, err error) {
+	var signers []*recovery.Signer
+	for _, elector := range done.Plan.Electors {
+		profile, err := client.LoadGoverningProfile(n.Profile(elector.Name))
+		if err != nil || profile.GovernanceKey == nil || profile.GovernanceKey.Public() != elector.Key {
+			continue
+		}
+		s := &recovery.Signer{Profile: profile, Genesis: n.Genesis, Destroyed: done.Plan.OldNodes(elector.Name), Now: entry.TimeOf(time.Now())}
+		for _, node := range n.survivors() {
+			if name := node.Settings.Name; node.Settings.Owner == elector.Name && !done.Plan.Set.Has(name) && !node.Ended() {
+				s.Nodes, s.Destroyed = append(s.Nodes, node.Dir), slices.DeleteFunc(s.Destroyed, func(other string) bool { return other == name })
+			}
+		}
+		objections, err := s.Review(done.Plan)
+		if err != nil {
+			return nil, err
+		}
+		for _, objection := range objections {
+			if !slices.Contains(done.Objections, objection) {
+				done.Objections = append(done.Objections, objection)
+			}
+		}
+		signers = append(signers, s)
+	}
+	for _, s := range signers {
+		signature, err := s.Sign(done.Plan)
+		if err != nil {
+			return nil, err
+		}
+		signatures = append(signatures, signature)
+	}
+	return signatures, nil
+}

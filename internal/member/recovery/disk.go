@@ -1,0 +1,98 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sig"
+)
+
+// adoptBytes is how much of a base a new ledger takes between two syncs.
+const adoptBytes = 4 << 20
+
+// CheckBase replays the file of a base on an empty state, and then the newest order of a trust. So it checks every signature
+// and rule from the genesis on, the order's signatures by the members of that time, and all that the order says of its base.
+func CheckBase(ctx context.Context, machine *state.Machine, trust *receipt.Trust, base io.Reader, progress Progress) error {
+	o, r := trust.Order(), newReplay(machine, trust, func(*state.Unit, *entry.Certificate) error { return nil })
+	for _, c := range o.Base.Checkpoints {
+		r.wanted[c.Size] = true
+	}
+	if err := readBase(ctx, base, func(entries [][]byte, _ []*entry.Certificate) error {
+		defer func() { orSilent(progress)(r.next(), o.Base.Size) }()
+		return r.take(entries)
+	}); err != nil {
+		return err
+	}
+	if r.next() != o.Base.Size || !slices.Equal(r.tree.Hashes(), o.Base.Edge) {
+		return fmt.Errorf("it is not the base of this order: it has %d entries, and the order follows %d with another root. Get the base again from the member that made the plan", r.next(), o.Base.Size)
+	}
+	if i := slices.IndexFunc(o.Base.Checkpoints, func(c merkle.Prefix) bool { return !r.held[c] }); i >= 0 {
+		return fmt.Errorf("the order is false, and must not be used: it lists a checkpoint of size %d that its base lacks", o.Base.Checkpoints[i].Size)
+	}
+	return r.take([][]byte{o.Entry()})
+}
+
+// FoundDisk gives a new voter's ledger a base that has passed CheckBase, and the order. It commits both, and stamps the disk so
+// that the node can take part before any other has confirmed it. It finishes what an earlier call has left half done.
+func FoundDisk(ctx context.Context, l *ledger.Ledger, counter *platform.Counter, trust *receipt.Trust, base io.Reader) error {
+	o, f := trust.Order(), &filler{ledger: l, trust: trust}
+	if err := readBase(ctx, base, f.take); err != nil {
+		return err
+	}
+	if err := f.take([][]byte{o.Entry()}, nil); err != nil {
+		return err
+	}
+	edge, err := merkle.NewEdge(o.Base.Size, o.Base.Edge)
+	if err != nil {
+		return err
+	}
+	if edge.Append(merkle.LeafHash(o.Entry())); l.Root() != edge.Root() {
+		return errors.New("its data folder holds other entries than those of this order: empty that folder, and install the order again")
+	}
+	start, err := counter.Begin()
+	if err := cmp.Or(err, l.Adopt()); err != nil {
+		return err
+	}
+	return l.Write(l.Cut(platform.Stamp{Start: start, Sync: 1}))
+}
+
+// filler appends to a ledger those entries of a base that it lacks.
+type filler struct {
+	ledger   *ledger.Ledger
+	trust    *receipt.Trust
+	position uint64
+	waiting  []*entry.Certificate // for entries that have yet to come
+	bytes    int                  // since the last sync
+}
+
+func (f *filler) take(entries [][]byte, certificates []*entry.Certificate) error {
+	f.waiting = append(f.waiting, certificates...)
+	for _, e := range entries {
+		if f.position++; f.position > f.ledger.Size() {
+			f.ledger.Append([][]byte{e}, []merkle.Hash{merkle.LeafHash(e)})
+			f.bytes += len(e)
+		}
+		for ; len(f.waiting) > 0 && f.waiting[0].Size <= f.position; f.waiting = f.waiting[1:] { // They become waypoints, by which a follower commits as it catches up.
+			if c := f.waiting[0]; c.Size == f.ledger.Size() && c.Root == f.ledger.Root() && f.trust.CheckCertificateWith(sig.VerifyAll, c) == nil {
+				f.ledger.Commit(c)
+			}
+		}
+		if f.bytes >= adoptBytes && entry.KindOf(e) == entry.KindRoot {
+			if err := f.ledger.Adopt(); err != nil {
+				return err
+			}
+			f.bytes = 0
+		}
+	}
+	return nil
+}

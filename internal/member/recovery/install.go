@@ -1,0 +1,164 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/installed"
+	"tidewater.example/tidewater/internal/member/founding"
+	"tidewater.example/tidewater/internal/node/datadir"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/receipt"
+)
+
+// Installation puts a verified order into the folders of one organisation.
+type Installation struct {
+	Genesis *governance.Genesis
+	Order   *receipt.Order
+	Trust   *receipt.Trust // that Order.Verify has given
+
+	Profiles, Nodes []string // folders
+	Base            string   // the file of the base, which only the order's new voters need
+	Scratch         string   // where to keep the ledger's state while the base is checked; the default is the system's temporary folder
+	Progress        Progress // may be nil
+}
+
+// Role is what an order makes of a node.
+type Role string
+
+// The roles.
+const (
+	RoleVoter  Role = "voter"  // the order names it, and it has been given the base
+	RoleJoiner Role = "joiner" // it gets the ledger from the others
+)
+
+// Run checks everything, and only then installs the order. It may be repeated, and returns each node's role by its name.
+func (in *Installation) Run(ctx context.Context) (map[string]Role, error) {
+	roles, founders := map[string]Role{}, []*nodedir.Node{}
+	for _, dir := range in.Profiles {
+		if _, err := client.LoadGoverningProfile(dir); err != nil {
+			return nil, err
+		}
+		if _, err := in.has(dir); err != nil {
+			return nil, err
+		}
+	}
+	for _, dir := range in.Nodes {
+		n, err := nodedir.LoadIdentity(dir)
+		if err != nil {
+			return nil, err
+		}
+		lock, err := holdStopped(n)
+		if err != nil {
+			return nil, err
+		}
+		defer lock.Close()
+		role, due, err := in.examine(n)
+		if roles[n.Settings.Name] = role; err != nil {
+			return nil, err
+		} else if due {
+			founders = append(founders, n)
+		}
+	}
+	if err := in.found(ctx, founders); err != nil {
+		return nil, err
+	}
+	for _, dir := range slices.Concat(in.Profiles, in.Nodes) {
+		if err := founding.WriteGenesis(in.Genesis, filepath.Join(dir, nodedir.GenesisFile)); err != nil {
+			return nil, err
+		}
+		if err := installed.Store(dir, in.Order); err != nil {
+			return nil, err
+		}
+	}
+	return roles, nil
+}
+
+// has tells whether a folder has the order already, and refuses one that may not get it.
+func (in *Installation) has(dir string) (bool, error) {
+	if own, err := governance.ReadGenesis(filepath.Join(dir, nodedir.GenesisFile)); err == nil && own.ID() != in.Genesis.ID() {
+		return false, fmt.Errorf("%s: %w", dir, receipt.ErrOtherLedger)
+	}
+	return installed.Has(dir, in.Genesis, in.Trust)
+}
+
+// examine tells what a node is to the order, and whether its disk is due to be founded. That is done only once, since a
+// wiped disk founded anew would pass for whole.
+func (in *Installation) examine(n *nodedir.Node) (role Role, due bool, err error) {
+	name := n.Settings.Name
+	has, err := in.has(n.Dir)
+	voter, named := in.Trust.Order().Set.Voter(name)
+	switch {
+	case err != nil:
+		return "", false, err
+	case named && voter.Key != n.Settings.Key:
+		return "", false, fmt.Errorf("the order has a node %s with other keys than those in %s", name, n.Dir)
+	case named && !has && in.Base == "":
+		return "", false, fmt.Errorf("node %s is a new voter, and needs the base: name that file with --base", name)
+	case named && !n.Ended():
+		return RoleVoter, !has, nil
+	case n.Ended() || slices.ContainsFunc(in.Trust.Sets(), func(set entry.NodeSet) bool { return set.Has(name) }):
+		return "", false, fmt.Errorf("node %s is an old node, which must never run again: delete its signing.key if that is still there, and install the order in a new node", name)
+	}
+	return RoleJoiner, false, nil
+}
+
+func (in *Installation) found(ctx context.Context, founders []*nodedir.Node) error {
+	if len(founders) == 0 {
+		return nil
+	}
+	base, err := os.Open(in.Base)
+	if err != nil {
+		return err
+	}
+	defer base.Close()
+	if err := withScratchState(in.Genesis, in.Scratch, func(machine *state.Machine) error {
+		return CheckBase(ctx, machine, in.Trust, base, in.Progress)
+	}); err != nil {
+		return fmt.Errorf("%s: %w", in.Base, err)
+	}
+	for _, n := range founders {
+		if _, err := base.Seek(0, io.SeekStart); err != nil {
+			return err
+		}
+		if err := in.foundNode(ctx, n, base); err != nil {
+			return fmt.Errorf("node %s: %w", n.Settings.Name, err)
+		}
+	}
+	return nil
+}
+
+func (in *Installation) foundNode(ctx context.Context, n *nodedir.Node, base io.Reader) (err error) {
+	if _, err := platform.Open(n.Settings.Platform); err != nil { // Its volume may be late.
+		return err
+	}
+	counter, err := platform.OpenNodeCounter(vfs.Default, in.Genesis, n)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, counter.Close()) }()
+	if !counter.Blank() { // It has run under this order, and has lost only its copy of the file.
+		return nil
+	}
+	if err := counter.Claim(); err != nil {
+		return err
+	}
+	data, err := datadir.Open(datadir.Config{FS: vfs.Default, Dir: n.DataDir, Genesis: in.Genesis, Node: n.Settings.Name, Ledger: ledger.Options{Inline: true}})
+	if err != nil {
+		return err
+	}
+	return errors.Join(FoundDisk(ctx, data.Ledger, counter, in.Trust, base), data.Close())
+}

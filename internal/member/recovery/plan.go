@@ -1,0 +1,207 @@
+// Package recovery is the steps by which members recover a ledger whose majority is lost. As in package founding, each step
+// reads the secrets of at most one member, and only public files pass between them:
+//
+//  1. Each stops its old nodes, makes a new one, and sends out its card and whatever it has of the ledger.
+//  2. Anyone pools those, and plans the order on the best log (Draft).
+//  3. Each compares the plan with what it knows, ends its old nodes, and signs (Review, Sign).
+//  4. Anyone gathers the signatures into the order (Assemble).
+//  5. Each installs the order in its profiles and its new node (Installation).
+//
+// journal/decisions/recovery-orders.md says why none of this lets one member, or a past roster, fork the ledger.
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/member/recovery/pool"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/version"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
+)
+
+// ErrHole means that the pool lacks entries that some log in it has committed.
+var ErrHole = errors.New("nothing in the pool has the entry")
+
+// Progress is told now and then how many of a total of entries are done.
+type Progress = func(done, total uint64)
+
+// Draft is what a plan is made from.
+type Draft struct {
+	Genesis *governance.Genesis
+	Trust   *receipt.Trust // by the genesis, and by the order of the last recovery
+	Pool    *pool.Pool
+	// Nodes gives the new voters, once the roster at the base is known.
+	Nodes   func(*governance.Roster) ([]governance.Admission, error)
+	Earlier []*Plan // plans that some members have signed, and that this one replaces
+	Now     entry.Time
+	// Progress may be nil.
+	Progress Progress
+}
+
+// The files that Save makes.
+const (
+	PlanFile = "plan.json"
+	BaseFile = "base"
+)
+
+// Save makes a folder with the plan and the base, or leaves nothing. It keeps the ledger's state there meanwhile.
+func (d *Draft) Save(ctx context.Context, dir string) (plan *Plan, err error) {
+	if err := os.Mkdir(dir, 0o755); err != nil {
+		return nil, fmt.Errorf("a plan needs a new folder: %w", err)
+	}
+	defer func() {
+		if err != nil {
+			_ = os.RemoveAll(dir)
+		}
+	}()
+	base, err := os.Create(filepath.Join(dir, BaseFile))
+	if err != nil {
+		return nil, err
+	}
+	err = withScratchState(d.Genesis, dir, func(machine *state.Machine) (err error) {
+		plan, err = d.Plan(ctx, machine, base)
+		return err
+	})
+	if err := errors.Join(err, base.Sync(), base.Close()); err != nil {
+		return nil, err
+	}
+	return plan, files.Replace(filepath.Join(dir, PlanFile), plan.Marshal(), 0o644)
+}
+
+// Plan replays the best log on an empty state, writes it as the file of the base, and returns the plan.
+func (d *Draft) Plan(ctx context.Context, machine *state.Machine, base io.Writer) (*Plan, error) {
+	if len(d.Pool.Logs) == 0 {
+		return nil, errors.New("the pool holds no entries: add a node's folder that still has its data, an export, or a folder of packs")
+	}
+	file, lineage := newBaseWriter(base), receipt.Order{Lineage: receipt.Lineage{Genesis: d.Genesis.Hash(), First: d.Genesis.FirstSet()}}
+	c := newChooser(newReplay(machine, d.Trust, func(unit *state.Unit, certificate *entry.Certificate) error {
+		return cmp.Or(extend(&lineage, d.Genesis.ID(), unit), file.add(unit, certificate))
+	}), d.Pool, orSilent(d.Progress))
+	if err := c.take([][]byte{d.Genesis.Entry()}); err != nil {
+		return nil, err
+	}
+	if err := c.takeCommitted(ctx); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(c.takeBestTail(d.Now), file.Flush()); err != nil {
+		return nil, err
+	}
+	plan, err := d.planOnBase(c.replay, lineage)
+	if err != nil {
+		return nil, err
+	}
+	return plan, plan.compare(d.Pool, c.held)
+}
+
+func orSilent(progress Progress) Progress {
+	if progress == nil {
+		return func(uint64, uint64) {}
+	}
+	return progress
+}
+
+// extend adds a unit's link to a lineage, if it has one.
+func extend(o *receipt.Order, id entry.ID, unit *state.Unit) error {
+	switch unit.Kind {
+	case entry.KindHandover:
+		link, err := entry.ParseHandover(unit.Entries[0])
+		o.Lineage.Links = append(o.Lineage.Links, link)
+		return err
+	case entry.KindOrder:
+		earlier, err := entry.ParseOrder(unit.Entries[0])
+		o.Lineage.Links, o.Entries = append(o.Lineage.Links, earlier.Link(id)), append(o.Entries, unit.Entries[0])
+		return err
+	}
+	return nil
+}
+
+func (d *Draft) planOnBase(r *replay, before receipt.Order) (*Plan, error) {
+	roster := r.machine.Roster()
+	nodes, err := d.Nodes(roster)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{
+		before: before, Recovery: &governance.Recovery{Nodes: nodes, Certificate: r.certificate},
+		Threshold: roster.Threshold(governance.Kinds...), Classes: map[string]governance.Class{},
+	}
+	for _, m := range roster.Electorate() {
+		p.Classes[m.Name] = m.Class
+	}
+	own := governance.Code{Version: version.Code, Apply: governance.MaxApplyVersion}
+	if !slices.Contains(roster.Codes, own) && slices.ContainsFunc(nodes, func(a governance.Admission) bool { return a.Report.Code == own.Version }) {
+		p.Recovery.Codes = []governance.Code{own}
+	}
+	p.Recovery.Ended = roster.VotedSets()
+	for _, set := range d.setsHeardOf() {
+		if !p.accountsFor(set) {
+			p.Recovery.Ended = append(p.Recovery.Ended, set)
+		}
+	}
+	base := entry.Base{Size: r.tree.Size(), Edge: r.tree.Hashes(), Checkpoints: r.checkpoints}
+	terms, err := roster.PlanRecovery(base, before.Lineage.Links, max(d.Now, r.machine.Time()), p.Recovery)
+	if err != nil {
+		return nil, fmt.Errorf("the new nodes: %w", err)
+	}
+	p.Plan = *terms
+	return p, p.fit()
+}
+
+// setsHeardOf returns the node sets that the pool's proofs and the earlier plans name.
+func (d *Draft) setsHeardOf() []entry.NodeSet {
+	sets := d.Trust.Sets()
+	for _, earlier := range d.Earlier {
+		sets = append(sets, earlier.bindings()...)
+	}
+	return append(sets, setsIn(d.Pool)...)
+}
+
+func setsIn(p *pool.Pool) (sets []entry.NodeSet) {
+	for _, proof := range p.Proofs {
+		for _, link := range proof.Lineage.Links {
+			if !slices.ContainsFunc(sets, link.Set.Equal) {
+				sets = append(sets, link.Set)
+			}
+		}
+	}
+	return sets
+}
+
+// fit makes sure that the order is one entry even if every member signs. A receipt whose own checkpoint is left out may then pass for void.
+func (p *Plan) fit() error {
+	for {
+		o := entry.Order{Plan: p.Plan}
+		for _, e := range p.Electors {
+			o.Consents = append(o.Consents, entry.Consent{Member: e.Name})
+		}
+		if size := len(o.Entry()); size <= entry.MaxSize {
+			return nil
+		} else if len(p.Base.Checkpoints) == 1 {
+			return fmt.Errorf("the order would have %d bytes, and the limit is %d: recover with fewer nodes, and add the rest by vote", size, entry.MaxSize)
+		}
+		p.Base.Checkpoints = slices.Delete(p.Base.Checkpoints, 1, 2)
+	}
+}
+
+// compare notes what the base lacks of the pool from which it was made. held has the prefixes that it is known to have.
+func (p *Plan) compare(from *pool.Pool, held map[merkle.Prefix]bool) error {
+	for _, proof := range from.Proofs {
+		if c := proof.Certificate; c.Size <= p.Base.Certified() && !held[merkle.Prefix{Size: c.Size, Root: c.Root}] {
+			return fmt.Errorf("%w: %s is certified, and the pool's longest log has other entries up to size %d. "+
+				"The members must choose one history, and pool only that; 'tidewater blame' names who is at fault", receipt.ErrFork, proof.Name, c.Size)
+		}
+	}
+	p.Losses = p.lossesIn(from, func(last merkle.Prefix) bool { return held[last] })
+	return nil
+}

@@ -1,0 +1,99 @@
+package recovery
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/receipt"
+)
+
+const planFormat = "tidewater recovery plan v1"
+
+// Plan is an order that nobody has signed yet, with what its reader needs to judge it.
+type Plan struct {
+	entry.Plan
+	Recovery *governance.Recovery // its Details
+	before   receipt.Order        // the base's lineage, and the orders in that
+
+	// The rest is the planner's word, and is not signed. apply works the first two out for itself.
+	Classes   map[string]governance.Class // of the electors
+	Threshold governance.Threshold
+	Losses    []Loss // of the pool
+}
+
+type planFile struct {
+	Format    string                      `json:"format"`
+	Entry     []byte                      `json:"entry"` // the order with no signature
+	Before    receipt.Order               `json:"before"`
+	Classes   map[string]governance.Class `json:"classes"`
+	Threshold governance.Threshold        `json:"threshold"`
+	Losses    []Loss                      `json:"losses"`
+}
+
+// Marshal returns the plan's file.
+func (p *Plan) Marshal() []byte {
+	return governance.MarshalFile(planFile{planFormat, (&entry.Order{Plan: p.Plan}).Entry(), p.before, p.Classes, p.Threshold, p.Losses})
+}
+
+// ParsePlan reads a plan's file.
+func ParsePlan(text []byte) (*Plan, error) {
+	var file planFile
+	err := entry.UnmarshalStrict(entry.FileText(text), &file)
+	if file.Format != planFormat && (file.Format != "" || err == nil) {
+		return nil, fmt.Errorf("it is a %.40q, and not a recovery plan", file.Format)
+	} else if err != nil {
+		return nil, fmt.Errorf("it is no recovery plan, or a damaged one: %w", err)
+	}
+	o, err := entry.ParseOrder(file.Entry)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Plan: o.Plan, before: file.Before, Classes: file.Classes, Threshold: file.Threshold, Losses: file.Losses}
+	if p.Recovery, err = governance.DecodeRecovery(o.Details); err != nil {
+		return nil, err
+	}
+	if p.Lineage != entry.HashLinks(p.before.Lineage.Links) {
+		return nil, errors.New("the plan has been altered: it shows other node sets than those that it would have you sign for")
+	}
+	return p, nil
+}
+
+// Ledger returns the id of the ledger that the plan is for.
+func (p *Plan) Ledger() entry.ID { return p.before.Lineage.ID() }
+
+// Fingerprint returns, in hex, what names the plan and its order.
+func (p *Plan) Fingerprint() string {
+	fingerprint := p.Plan.Fingerprint(p.Ledger())
+	return hex.EncodeToString(fingerprint[:])
+}
+
+func (p *Plan) lineageSets() []entry.NodeSet {
+	sets := []entry.NodeSet{p.before.Lineage.First}
+	for _, link := range p.before.Lineage.Links {
+		sets = append(sets, link.Set)
+	}
+	return sets
+}
+
+// Ends returns the node sets that the plan ends, the base's own first. The signers must own a majority of each.
+func (p *Plan) Ends() []entry.NodeSet {
+	sets := p.lineageSets()
+	return append(sets[len(sets)-1:], p.Recovery.Ended...)
+}
+
+// accountsFor tells whether a set cannot commit beside the plan's own: because the base has had it in force, because the
+// signers answer for it by name, or because it is the plan's own. It goes only by what is signed.
+func (p *Plan) accountsFor(set entry.NodeSet) bool {
+	own := len(set.Voters) == len(p.Recovery.Nodes) && !slices.ContainsFunc(p.Recovery.Nodes, func(a governance.Admission) bool {
+		voter, _ := set.Voter(a.Report.Node)
+		return voter.Key != a.Report.Key
+	})
+	return own || slices.ContainsFunc(slices.Concat(p.lineageSets(), p.Recovery.Ended), set.Equal)
+}
+
+// bindings returns the sets that a plan which replaces this one must account for.
+func (p *Plan) bindings() []entry.NodeSet { return append(slices.Clone(p.Recovery.Ended), p.Set) }

@@ -1,0 +1,199 @@
+// Package pool reads what survives of a ledger: nodes' disks, exports, folders of packs, and receipts. It changes none of
+// them. It verifies receipts and anchors, and leaves the entries to a replay.
+package pool
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
+)
+
+// Pool is everything that the members have gathered.
+type Pool struct {
+	Logs   []*Log
+	Proofs []Proof
+
+	genesis *governance.Genesis
+	trust   *receipt.Trust
+	closers []func() error
+}
+
+// Log is a copy of some of the ledger. Nothing that it says is checked.
+type Log struct {
+	Name string
+	// Committed is the size up to which it claims to be committed. It may lack entries below that.
+	Committed uint64
+	// Last is its last checkpoint, which may be past Committed.
+	Last merkle.Prefix
+	reader
+}
+
+type reader interface {
+	// Read returns some entries from a position on, and any certificates that it keeps for checkpoints among them. The
+	// entries may end within a unit. There are none if it lacks that position.
+	Read(from uint64) ([][]byte, []*entry.Certificate, error)
+}
+
+// Proof is a verified certificate from a file.
+type Proof struct {
+	Name string
+	*receipt.Anchor
+	// These are nil unless the file is a receipt.
+	Receipt *receipt.Receipt
+	Proved  *receipt.Proved
+}
+
+// Open reads files and folders of any of the kinds. trust has the orders of earlier recoveries.
+func Open(genesis *governance.Genesis, trust *receipt.Trust, paths ...string) (*Pool, error) {
+	p := &Pool{genesis: genesis, trust: trust}
+	for _, path := range paths {
+		if err := p.add(path); err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), p.Close())
+		}
+	}
+	return p, nil
+}
+
+// Close lets go of the sources, and removes the working copies.
+func (p *Pool) Close() (err error) {
+	for _, closer := range slices.Backward(p.closers) {
+		err = errors.Join(err, closer())
+	}
+	p.closers = nil
+	return err
+}
+
+func (p *Pool) add(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return err
+	case !info.IsDir():
+		return p.addFile(path)
+	case has(path, "node.json"):
+		return p.addNode(path)
+	case has(path, "profile.json"):
+		return p.addIfPresent(filepath.Join(path, "network.json"))
+	case audit.HoldsExport(path):
+		return p.addExport(path)
+	}
+	if found, err := p.addStored(path); found || err != nil {
+		return err
+	}
+	return p.addReceipts(path)
+}
+
+func has(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name))
+	return err == nil
+}
+
+// addNode takes a node's folder, whose data may be gone.
+func (p *Pool) addNode(dir string) error {
+	if err := p.addIfPresent(filepath.Join(dir, "directory.json")); err != nil {
+		return err
+	}
+	_, err := p.addStored(filepath.Join(dir, "data"))
+	return err
+}
+
+// addStored takes a data folder, the ledger's folder in that, or a folder of packs.
+func (p *Pool) addStored(dir string) (found bool, err error) {
+	for _, inner := range []string{filepath.Join(dir, "ledger"), dir} {
+		if ledger.HoldsLog(vfs.Default, inner) {
+			if found, err = true, p.addDisk(dir, inner); err != nil {
+				return found, err
+			}
+		}
+		for _, packs := range []string{filepath.Join(inner, "archive"), inner} { // They may reach further than a damaged log admits.
+			if ledger.HoldsArchive(vfs.Default, packs) {
+				return true, p.addPackFolder(packs, found)
+			}
+		}
+	}
+	return found, nil
+}
+
+func (p *Pool) addReceipts(dir string) error {
+	found := false
+	err := filepath.WalkDir(dir+string(filepath.Separator), func(path string, file fs.DirEntry, err error) error {
+		if err != nil || file.IsDir() || !strings.EqualFold(filepath.Ext(path), ".json") {
+			return err
+		}
+		found = true
+		return p.addIfPresent(path)
+	})
+	if err == nil && !found {
+		return errors.New("it is no node's folder, data folder, export, folder of packs or profile, and has no receipt (*.json) in it")
+	}
+	return err
+}
+
+func (p *Pool) addIfPresent(path string) error {
+	if err := p.addFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", filepath.Base(path), err)
+	}
+	return nil
+}
+
+// addFile takes a receipt, an anchor, or the proof of the directory that a node or a profile keeps.
+func (p *Pool) addFile(path string) error {
+	proof, err := audit.ReadFile(path, p.parseProof)
+	if err != nil {
+		return err
+	}
+	proof.Name = path
+	if proof.Receipt != nil {
+		proof.Proved, err = p.trust.Verify(proof.Receipt)
+	}
+	if err == nil {
+		_, err = p.trust.WithAnchor(proof.Anchor)
+	}
+	if err == nil {
+		p.Proofs = append(p.Proofs, *proof)
+	} else if errors.Is(err, receipt.ErrVoid) {
+		return nil // An earlier recovery has dealt with it.
+	}
+	return err
+}
+
+func (p *Pool) parseProof(file []byte) (*Proof, error) {
+	r, err := receipt.Parse(file)
+	var directory protocol.DirectoryReply
+	if err != nil && json.Unmarshal(file, &directory) == nil && directory.Root.Certificate != nil {
+		root, lineage := directory.Root, p.trust.Lineage()
+		lineage.Links = directory.Links
+		r = &receipt.Receipt{Position: root.Position, Entry: root.Entry, Path: root.Path, Certificate: root.Certificate, Lineage: lineage}
+	} else if err != nil {
+		anchor, err := receipt.ParseAnchor(file)
+		return &Proof{Anchor: anchor}, err
+	}
+	return &Proof{Anchor: r.Anchor(), Receipt: r}, nil
+}
+
+// lastCheckpoint looks back from a size for the last root entry above floor. It returns floor if it finds none.
+func lastCheckpoint(r reader, floor, size uint64) uint64 {
+	for ; size > floor; size-- {
+		if entries, _, _ := r.Read(size - 1); len(entries) == 0 {
+			return floor
+		} else if entry.KindOf(entries[0]) == entry.KindRoot {
+			break
+		}
+	}
+	return size
+}

@@ -1,0 +1,144 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sig"
+)
+
+// replay checks entries from the genesis on, by the nodes' own rules, and the certificates that it is offered for them.
+type replay struct {
+	machine *state.Machine
+	trust   *receipt.Trust // has the only orders that may be among the entries
+	tree    merkle.Edge
+	partial [][]byte // the start of a unit that has yet to arrive whole
+
+	offered map[uint64][]*entry.Certificate // by size
+	wanted  map[uint64]bool                 // sizes whose roots somebody will ask about
+	held    map[merkle.Prefix]bool          // of those sizes
+
+	// certificate is the last that has held, or nil if the genesis or an order came later. checkpoints begins there.
+	certificate *entry.Certificate
+	checkpoints []merkle.Prefix
+
+	// applied is told of each unit, and of a certificate that ends with it.
+	applied func(unit *state.Unit, certificate *entry.Certificate) error
+}
+
+func newReplay(machine *state.Machine, trust *receipt.Trust, applied func(*state.Unit, *entry.Certificate) error) *replay {
+	return &replay{
+		machine: machine, trust: trust, applied: applied,
+		offered: map[uint64][]*entry.Certificate{}, wanted: map[uint64]bool{}, held: map[merkle.Prefix]bool{},
+	}
+}
+
+// withScratchState runs work on an empty state in a temporary folder under dir, or under the system's if that is empty.
+func withScratchState(genesis *governance.Genesis, dir string, work func(*state.Machine) error) error {
+	scratch, err := os.MkdirTemp(dir, "tidewater-recovery-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	machine, err := state.Open(state.Config{Dir: scratch, Genesis: genesis})
+	if err != nil {
+		return err
+	}
+	defer machine.Close()
+	return work(machine)
+}
+
+// offer takes unchecked certificates, before the entries that they cover.
+func (r *replay) offer(certificates ...*entry.Certificate) {
+	for _, c := range certificates {
+		if c.Size > r.tree.Size() {
+			r.offered[c.Size] = append(r.offered[c.Size], c)
+		}
+	}
+}
+
+// next returns the position of the entry that take wants next.
+func (r *replay) next() uint64 { return r.tree.Size() + uint64(len(r.partial)) }
+
+// take applies the next entries, as far as they make whole units.
+func (r *replay) take(entries [][]byte) error {
+	entries, whole := append(r.partial, entries...), 0
+	for whole < len(entries) && whole+entry.UnitLength(entries[whole]) <= len(entries) {
+		whole += max(1, entry.UnitLength(entries[whole]))
+	}
+	r.partial = slices.Clone(entries[whole:])
+	units, malformed := r.machine.PrepareEntriesAt(r.tree.Size(), entries[:whole], true)
+	for _, unit := range units {
+		if err := r.check(unit, &r.tree); err != nil {
+			return r.invalid(err)
+		}
+		if err := r.accept(unit); err != nil {
+			return err
+		}
+	}
+	if malformed != nil {
+		return r.invalid(malformed)
+	}
+	return nil
+}
+
+func (r *replay) invalid(cause error) error {
+	if errors.Is(cause, state.ErrStopped) {
+		return cause
+	}
+	return fmt.Errorf("the entry at position %d is not valid: %w", r.tree.Size(), cause)
+}
+
+// check applies a unit to the state alone.
+func (r *replay) check(unit *state.Unit, tree *merkle.Edge) error {
+	if err := r.trust.CheckUnit(tree.Size(), unit.Entries); err != nil {
+		return err
+	}
+	return r.machine.Apply(unit, tree)
+}
+
+func (r *replay) accept(unit *state.Unit) error {
+	for _, leaf := range unit.Leaves {
+		if r.tree.Append(leaf); r.wanted[r.tree.Size()] {
+			r.held[prefixOf(&r.tree)] = true
+		}
+	}
+	if unit.Kind != entry.KindRoot && unit.Kind != entry.KindGenesis && unit.Kind != entry.KindOrder {
+		return r.applied(unit, nil)
+	}
+	certificate := r.certify(&r.tree)
+	if delete(r.offered, r.tree.Size()); certificate != nil || unit.Kind != entry.KindRoot {
+		r.certificate, r.checkpoints = certificate, nil
+	}
+	if r.checkpoints = append(r.checkpoints, prefixOf(&r.tree)); len(r.checkpoints) > entry.MaxBaseCheckpoints {
+		r.checkpoints = slices.Delete(r.checkpoints, 1, 2)
+	}
+	return cmp.Or(r.machine.Advance(), r.applied(unit, certificate))
+}
+
+// certify returns an offered certificate that holds for the state's tip, whose tree is given, or nil.
+func (r *replay) certify(tree *merkle.Edge) *entry.Certificate {
+	roster := r.machine.Roster()
+	sets := []entry.NodeSet{roster.Current}
+	if roster.Next != nil {
+		sets = append(sets, *roster.Next)
+	}
+	for _, c := range r.offered[tree.Size()] {
+		if c.Root == tree.Root() && receipt.CheckSignaturesWith(sig.VerifyAll, r.trust.ID(), c, sets...) == nil {
+			return c
+		}
+	}
+	return nil
+}
+
+func prefixOf(tree *merkle.Edge) merkle.Prefix {
+	return merkle.Prefix{Size: tree.Size(), Root: tree.Root()}
+}

@@ -1,0 +1,217 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/installed"
+	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/member/founding"
+	"tidewater.example/tidewater/internal/member/recovery/pool"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
+)
+
+// signedFile is where a profile keeps the last plan that it has signed.
+const signedFile = "signed-plan.json"
+
+// Doubt is a kind of objection to a plan that a member may overrule.
+type Doubt string
+
+// The doubts.
+const (
+	DoubtLoss        Doubt = "loss"        // the base lacks something that the member or the pool has
+	DoubtTime        Doubt = "time"        // ledger time would go on from well past the member's clock
+	DoubtUnprotected Doubt = "unprotected" // the old voters bore a dishonest member, and the new ones do not
+)
+
+// Objection is a reason not to sign.
+type Objection struct {
+	Doubt  Doubt  `json:"doubt"`
+	Reason string `json:"reason"`
+}
+
+// Signer is a member on its own machine.
+type Signer struct {
+	Profile   *client.Profile
+	Genesis   *governance.Genesis
+	Nodes     []string // the folders of its old nodes
+	Destroyed []string // the names of its old nodes whose keys it declares destroyed
+	Evidence  []string // its receipts, exports and the like
+	Now       entry.Time
+}
+
+// Review compares a plan with all that the member knows, and changes nothing. An error is a reason that cannot be overruled.
+func (s *Signer) Review(p *Plan) (objections []Objection, err error) {
+	if p.Ledger() != s.Genesis.ID() {
+		return nil, fmt.Errorf("the plan: %w", receipt.ErrOtherLedger)
+	}
+	trust, err := installed.Trust(s.Profile.Dir, s.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	own, err := pool.Open(s.Genesis, trust, slices.Concat([]string{s.Profile.Dir}, s.Nodes, s.Evidence)...)
+	if err != nil {
+		return nil, err
+	}
+	defer own.Close()
+	seen, err := client.StoredSession(s.Profile, trust)
+	if err := cmp.Or(err, s.checkEarlierPlan(p), s.checkSets(p, append(trust.Sets(), setsIn(own)...))); err != nil {
+		return nil, err
+	}
+	object := func(doubt Doubt, format string, args ...any) {
+		if o := (Objection{doubt, fmt.Sprintf(format, args...)}); !slices.Contains(objections, o) {
+			objections = append(objections, o)
+		}
+	}
+	for _, loss := range slices.Concat(p.Losses, p.lossesIn(own, func(last merkle.Prefix) bool { return p.Base.Holds(last.Size, last.Root) })) {
+		object(DoubtLoss, "%v", loss)
+	}
+	if seen > p.Base.Size {
+		object(DoubtLoss, "the session in %s has seen %d entries, and the base has only %d", s.Profile.Dir, seen, p.Base.Size)
+	}
+	if p.Time > s.Now.Add(clockSlack) {
+		object(DoubtTime, "ledger time would go on from %v, and this machine's clock says %v; credits would expire early", p.Time, s.Now)
+	}
+	if governance.BearsDishonestMember(p.Ends()[0]) && !governance.BearsDishonestMember(p.Set) {
+		object(DoubtUnprotected, "one dishonest member could fork the ledger afterwards, since the new voters are an odd number or one member owns two")
+	}
+	return objections, nil
+}
+
+// checkSets refuses a plan that passes over a node set which the member knows of. That set could still be at work.
+func (s *Signer) checkSets(p *Plan, known []entry.NodeSet) error {
+	for _, set := range known {
+		if !p.accountsFor(set) {
+			return fmt.Errorf("the plan is stale: you know of node set %d (%s), and it does not. Give the planner your receipts and the file network.json in %s, for a new plan",
+				set.Number, strings.Join(governance.Names(set), ", "), s.Profile.Dir)
+		}
+	}
+	return nil
+}
+
+// LastSigned returns the last plan that a profile has signed, or nil.
+func LastSigned(profile string) (*Plan, error) {
+	p, err := audit.ReadFile(filepath.Join(profile, signedFile), ParsePlan)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return p, err
+}
+
+// checkEarlierPlan refuses a rival of the last plan that the member has signed. Two orders with different nodes would be two ledgers.
+func (s *Signer) checkEarlierPlan(p *Plan) error {
+	earlier, err := LastSigned(s.Profile.Dir)
+	if earlier == nil || slices.ContainsFunc(p.lineageSets(), earlier.Set.Equal) {
+		return err
+	}
+	if slices.ContainsFunc(earlier.bindings(), func(set entry.NodeSet) bool { return !p.accountsFor(set) }) {
+		return fmt.Errorf("%s has signed a rival plan, with fingerprint %s and other new nodes. Destroy your node of that one, and give the planner %s, "+
+			"for 'tidewater recover plan --replaces'", s.Profile.Name, earlier.Fingerprint(), filepath.Join(s.Profile.Dir, signedFile))
+	}
+	return nil
+}
+
+// OldNodes returns the names of a member's voters that a plan ends.
+func (p *Plan) OldNodes(member string) (nodes []string) {
+	for _, set := range p.Ends() {
+		for _, voter := range set.Voters {
+			if voter.Owner == member && !slices.Contains(nodes, voter.Name) {
+				nodes = append(nodes, voter.Name)
+			}
+		}
+	}
+	return nodes
+}
+
+// Sign ends the member's old nodes for good, and then signs. The caller has dealt with the result of Review. It may be repeated.
+func (s *Signer) Sign(p *Plan) (*Signature, error) {
+	if err := founding.CheckGovernanceKey(s.Profile); err != nil {
+		return nil, err
+	}
+	name, key := s.Profile.Name, s.Profile.GovernanceKey
+	if !slices.Contains(p.Electors, entry.Elector{Name: name, Key: key.Public()}) {
+		return nil, fmt.Errorf("%s has no vote at the plan's base, or has another governance key there than the one in %s", name, s.Profile.Dir)
+	}
+	var old []*nodedir.Node
+	declared := slices.Clone(s.Destroyed)
+	for _, dir := range s.Nodes {
+		n, err := nodedir.LoadIdentity(dir)
+		if err == nil {
+			err = s.checkOld(p, n)
+		}
+		if err != nil {
+			return nil, err
+		}
+		lock, err := holdStopped(n)
+		if err != nil {
+			return nil, err
+		}
+		defer lock.Close()
+		old, declared = append(old, n), append(declared, n.Settings.Name)
+	}
+	if err := s.checkDeclared(p, declared); err != nil {
+		return nil, err
+	}
+	if err := files.Replace(filepath.Join(s.Profile.Dir, signedFile), p.Marshal(), 0o644); err != nil {
+		return nil, err
+	}
+	for _, n := range old {
+		if err := n.End(); err != nil {
+			return nil, fmt.Errorf("ending node %s: %w", n.Settings.Name, err)
+		}
+	}
+	return &Signature{Fingerprint: p.Fingerprint(), Consent: entry.Consent{Member: name, Signature: key.Sign(p.Message(p.Ledger()))}}, nil
+}
+
+// checkOld keeps a slip from erasing the key of any node but an old one of this member and this ledger.
+func (s *Signer) checkOld(p *Plan, n *nodedir.Node) error {
+	genesis, err := governance.ReadGenesis(filepath.Join(n.Dir, nodedir.GenesisFile))
+	switch {
+	case err == nil && genesis.ID() != p.Ledger():
+		return fmt.Errorf("%s: %w", n.Dir, receipt.ErrOtherLedger)
+	case n.Settings.Owner != s.Profile.Name:
+		return fmt.Errorf("node %s belongs to %s, and not to %s", n.Settings.Name, n.Settings.Owner, s.Profile.Name)
+	case p.Set.Has(n.Settings.Name):
+		return fmt.Errorf("%s is a new node of this plan; --node names the old nodes, whose keys are to be erased", n.Settings.Name)
+	}
+	return nil
+}
+
+func (s *Signer) checkDeclared(p *Plan, declared []string) error {
+	old := p.OldNodes(s.Profile.Name)
+	for _, name := range s.Destroyed {
+		if !slices.Contains(old, name) {
+			return fmt.Errorf("the plan ends no voter %.40q of %s", name, s.Profile.Name)
+		}
+	}
+	for _, name := range old {
+		if !slices.Contains(declared, name) {
+			return fmt.Errorf("your signature declares that node %s will never sign again. Name its folder with --node, so that its key is erased. "+
+				"If every copy of its signing.key is destroyed already, say --destroyed %[1]s", name)
+		}
+	}
+	return nil
+}
+
+// holdStopped keeps a node from starting until the result is closed.
+func holdStopped(n *nodedir.Node) (io.Closer, error) {
+	lock, err := vfs.Default.Lock(filepath.Join(n.Dir, nodedir.LockFile))
+	if err != nil {
+		return nil, fmt.Errorf("node %s seems to be running: stop it first (%w)", n.Settings.Name, err)
+	}
+	return lock, nil
+}
