@@ -170,13 +170,22 @@ func (c *Conn) Send(build func(buffer []byte) []byte) bool {
 // Promptly runs send, and has the frames that it sends leave in one write. If they are at most so many bytes the
 // caller makes that write, which takes less time than waking a thread would. It never waits for the network either.
 func (c *Conn) Promptly(bytes int, send func()) {
-	c.mu.Lock()
-	idle := !c.flushing
-	c.flushing = true
-	c.mu.Unlock()
-	if send(); !idle {
-		return
+	corked := c.Cork()
+	if send(); corked {
+		c.Uncork(bytes)
 	}
+}
+
+// Cork is the first half of Promptly. If it reports true, no frame leaves until the caller has called Uncork.
+func (c *Conn) Cork() (corked bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	corked, c.flushing = !c.flushing, true
+	return corked
+}
+
+// Uncork is the second half of Promptly.
+func (c *Conn) Uncork(bytes int) {
 	c.mu.Lock()
 	unsent := c.unsent
 	c.flushing = unsent > 0

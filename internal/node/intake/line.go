@@ -29,9 +29,6 @@ const (
 	maxHeld = 192 << 10
 )
 
-// MaxBatches is more than a Desk ever holds.
-const MaxBatches = 256 << 10
-
 type lineName struct {
 	member string
 	old    bool

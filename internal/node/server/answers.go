@@ -1,50 +1,18 @@
 package server
 
 import (
-	"context"
-
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/intake"
-	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 )
-
-// answersTogether is about how many writes a worker answers at a time. Neighbours share most of their proofs.
-const answersTogether = 12
 
 var errBusy = protocol.Failf(protocol.CodeBusy, "too much of this member's backlog is waiting; try again shortly")
 
 func (b *batch) fail(failure *protocol.Failure) {
 	for _, call := range b.calls {
 		b.session.fail(call.number, failure)
-	}
-}
-
-// answerLater hands finished batches to the workers. Their channel has room for all that a desk holds.
-func (s *Server) answerLater(finished []*intake.Batch, committed *pipeline.Committed) {
-	var first, last *batch
-	writes := 0
-	for _, f := range finished {
-		b := f.Owner.(*batch)
-		b.committed = committed
-		switch {
-		case b.needsReview():
-			s.answerRepeatLater(b)
-			continue
-		case first == nil:
-			first, last = b, b
-		default:
-			last.next, last = b, b
-		}
-		if writes += b.Writes; writes >= answersTogether {
-			s.finished <- first
-			first, writes = nil, 0
-		}
-	}
-	if first != nil {
-		s.finished <- first
 	}
 }
 
@@ -56,45 +24,6 @@ type answerer struct {
 	reply  protocol.WriteReply
 	own    *state.DryRun // of view, once the present batch has needed it
 	view   state.View
-}
-
-func (s *Server) answerWrites(ctx context.Context) {
-	a := &answerer{Server: s}
-	for {
-		select {
-		case first := <-s.finished:
-			a.answerChain(first, len(s.finished) == 0)
-			s.desk.Lock()
-			for b := first; b != nil; b = b.next {
-				s.desk.Done(&b.Batch)
-			}
-			s.desk.Unlock()
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// answerChain answers one connection's batches after another's. Unless other chains wait, it writes each
-// connection's replies itself. If they do, the hub's writers put more in each write.
-func (a *answerer) answerChain(first *batch, unhurried bool) {
-	own := 0
-	if unhurried {
-		own = batchBytes
-	}
-	for ; first != nil; first = first.next {
-		if first.answered {
-			continue
-		}
-		first.session.conn.Promptly(own, func() {
-			for b := first; b != nil; b = b.next {
-				if b.session == first.session {
-					a.answer(b)
-					b.answered = true
-				}
-			}
-		})
-	}
 }
 
 func (a *answerer) answer(b *batch) {

@@ -42,7 +42,7 @@ type Config struct {
 type Server struct {
 	Config
 	desk      desk
-	finished  chan *batch // each the first of a chain
+	answering answering
 	repeats   repeats
 	queue     *admission.Queue[forwarded]
 	judge     intake.Judge  // only the ordered goroutine uses this
@@ -67,13 +67,14 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	threads := runtime.GOMAXPROCS(0)
 	s := &Server{
 		Config: config, stopped: ctx.Done(),
-		finished: make(chan *batch, intake.MaxBatches), repeats: repeats{lines: map[admission.Line][]*batch{}},
+		repeats: repeats{lines: map[admission.Line][]*batch{}},
 		orders:  make(chan intake.Order, maxOrders),
 		lanes:   newLanes(threads),
 		seats:   seats{limit: config.MaxConnections, byKey: map[sig.PublicKey]*list.List{}},
 		commits: commits{newest: config.Pipeline.Committed, added: wake.New()},
 	}
 	s.startJudging(threads)
+	s.startAnswering(threads)
 	var err error
 	if s.hub, err = hub.Start(ctx, threads, &s.crew, s.judgeWrites); err != nil {
 		return nil, err
@@ -85,9 +86,6 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	s.workers.Go(func() { s.followOutlook(ctx) })
 	s.workers.Go(func() { s.commits.follow(ctx) })
 	s.workers.Go(func() { s.fillOrders(ctx) })
-	for range threads {
-		s.workers.Go(func() { s.answerWrites(ctx) })
-	}
 	return s, nil
 }
 

@@ -36,9 +36,9 @@ type batch struct {
 	arrived   time.Duration
 	committed *pipeline.Committed // as of which its verdict holds
 	next      *batch              // that is answered with it
-	answered  bool
-	readUntil time.Time // after which no earlier entry is read for it
-	late      bool      // that had passed before its answer began
+	corks     bool                // its answerer has corked the connection
+	readUntil time.Time           // after which no earlier entry is read for it
+	late      bool                // that had passed before its answer began
 
 	// Room for the usual case.
 	oneCall    [1]writeCall
