@@ -27,6 +27,8 @@ const maxSurveys = 4
 type (
 	// Account is what a node says of itself. Nothing in it is proved.
 	Account = protocol.Status
+	// BucketAccount is what a node says of its bucket.
+	BucketAccount = protocol.BucketStatus
 	// PeerAccount is what a node says of another.
 	PeerAccount = protocol.PeerStatus
 	// JoinAccount is how far a joining node has got.

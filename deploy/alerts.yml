@@ -78,6 +78,11 @@ groups:
         for: 5m
         annotations:
           summary: No majority of the voters holds some of the history. Wipe and retire no node; 'tidewater status' names the holders.
+      - alert: TidewaterHistoryNotDropped
+        expr: tidewater_bucket_disk_bytes > 1.1 * (tidewater_bucket_keep_bytes > 0) + 1e9
+        for: 1h
+        annotations:
+          summary: The node has more history on its disk than keep_bytes. Its bucket fails or is shared, or too few voters hold that history.
       - alert: TidewaterDiskFilling
         # Parts that share a disk raise one alert. The platform's folder does not grow, and needs little room.
         expr: >-

@@ -54,11 +54,30 @@ func writeStatus(w io.Writer, status *client.Status) {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Owner, n.Role, n.Address, code, commit, nodeState(n, status.Leader))
 	}
+	writeBuckets(w, status.Nodes)
 	for _, n := range status.Nodes {
 		writeCauses(w, n)
 	}
 	if i := slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == status.Leader }); i >= 0 && status.Nodes[i].Waiting != "" {
 		fmt.Fprintf(w, "\nA change of nodes waits for: %s\n", status.Nodes[i].Waiting)
+	}
+}
+
+func writeBuckets(w io.Writer, nodes []client.NodeStatus) {
+	heading := "\nNODE\tBUCKET\tPACKS\tONLY THERE\tTO UPLOAD\tIN THE BUCKET\tON DISK\tKEEPS\n"
+	megabytes := func(bytes int64) string { return fmt.Sprintf("%.1f MB", float64(bytes)/1e6) }
+	for _, n := range nodes {
+		b, state, keeps := n.Bucket, "up", "all"
+		if b == nil {
+			continue
+		} else if !b.Up {
+			state = "down"
+		}
+		if b.KeepBytes > 0 {
+			keeps = megabytes(b.KeepBytes)
+		}
+		fmt.Fprintf(w, "%s%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n", heading, n.Name, state, b.Packs, b.Remote, b.Waiting, megabytes(b.Bytes), megabytes(b.DiskBytes), keeps)
+		heading = ""
 	}
 }
 

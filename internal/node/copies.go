@@ -15,12 +15,14 @@ func (s *session) checkHistory(causes *protocol.Causes) {
 	} else if reason := s.transfers.Unsettled(); reason != "" {
 		causes.Add(protocol.CauseHistoryPartial, "%s, so remove no node's data", reason)
 	}
+	s.transfers.Bucket.Check(causes)
 }
 
 // addHistory says what the node holds and, if it is retired, whether the others can do without that.
 func (s *session) addHistory(status *protocol.Status) {
 	status.Holes, status.Accepted = s.transfers.Holes(), s.transfers.Accepted()
 	status.Whole, status.Checkable = len(s.transfers.Wanted()) == 0, s.transfers.Checkable()
+	status.Bucket = s.transfers.Bucket.Status()
 	if !s.register.Retired(status.Name) {
 		return
 	}

@@ -22,16 +22,16 @@ const settleTime = 2 * time.Second
 func (n *node) folder() datadir.Config {
 	return datadir.Config{
 		FS: n.FS, Dir: n.home.DataDir, Genesis: n.home.Genesis, CacheBytes: n.home.Settings.CacheBytes, Log: n.Log,
-		Node: n.home.Settings.Name, Counter: n.counter,
+		Node: n.home.Settings.Name, Counter: n.counter, Ledger: n.Ledger,
 	}
 }
 
 func (s *session) newTransfers() *join.Node {
-	return &join.Node{
+	return s.withBucket(&join.Node{
 		Name: s.home.Settings.Name, Ledger: s.data.Ledger, State: s.data.State, Folder: s.data.Folder, Lineage: s.lineage,
 		AskSnapshot: s.pipeline.AskSnapshot, Following: func() bool { return s.pipeline.Standing().Confirmed },
 		OpenExport: s.openExport, Installed: s.register.Installed(), Peers: bulkPeers{s}, Log: s.Log,
-	}
+	})
 }
 
 func (s *session) lineage() (receipt.Lineage, *entry.Certificate, error) {

@@ -46,10 +46,10 @@ func (s *session) mend(stop context.Context) error {
 	s.Log.Warn("mending the stores from peers; the node takes no other part until that is done",
 		"state", s.data.State.Size(), "commit", s.data.Ledger.Committed(), "holes", len(s.data.Ledger.Missing()))
 	s.mesh = s.newMesh(start)
-	s.transfers = &join.Node{
+	s.transfers = s.withBucket(&join.Node{
 		Name: s.home.Settings.Name, Ledger: s.data.Ledger, State: s.data.State, Folder: s.data.Folder, Lineage: s.provedLineage,
 		OpenExport: s.openExport, Installed: s.register.Installed(), Peers: listedPeers{bulkPeers{s}}, Log: s.Log,
-	}
+	})
 	if !s.data.Replayable() {
 		if s.transfers.OldState = s.data.Salvage(); s.transfers.OldState != nil {
 			defer s.transfers.OldState.Close()

@@ -80,6 +80,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("peer_up", "On the leader: 1 if the peer could sign now.", count(p.Signs()), labels)
 		gauge("peer_lag_entries", "On the leader: committed entries that the peer lacks.", status.Commit-min(status.Commit, p.Match), labels)
 	}
+	collectBucket(gauge, counter, status.Bucket, c.bucket.Usage())
 	collectDisks(out, c.home)
 }
 

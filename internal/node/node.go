@@ -18,8 +18,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/deathwatch"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/memberclock"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/peer"
@@ -38,6 +40,8 @@ type Options struct {
 	Links func(pipeline.Mesh) pipeline.Mesh
 	// Limits lets a test reach with a small ledger what takes a large one, such as the need for a snapshot.
 	Limits replica.Limits
+	// Ledger lets a test fill packs with few entries.
+	Ledger ledger.Options
 }
 
 // node is what lasts as long as the process.
@@ -50,6 +54,7 @@ type node struct {
 	register *peer.Register
 	shunned  peer.Shunned
 	metrics  *metrics
+	bucket   *bucket.Bucket // nil if the member has none
 	watch    *deathwatch.Watch
 	current  atomic.Pointer[session] // nil while the stores are closed
 	vitals   atomic.Pointer[vitals]
@@ -126,6 +131,9 @@ func Run(ctx context.Context, dir string, options Options) error {
 		unwatched(err)
 	}
 	defer n.watch.Stop()
+	if err := n.openBucket(); err != nil {
+		return err
+	}
 	n.metrics = newMetrics(n)
 	stopHTTP, err := n.serveHTTP()
 	if err != nil {

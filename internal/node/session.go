@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/join"
+	"tidewater.example/tidewater/internal/node/offload"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/node/platform"
@@ -38,6 +39,7 @@ type session struct {
 	mesh      *peer.Mesh
 	server    *server.Server
 	transfers *join.Node
+	store     *offload.Store // nil if the member has no bucket
 	toucher   toucher
 	// lostCounter says that the disk has been in use, and that the platform counter knows of no disk.
 	lostCounter bool
@@ -50,6 +52,7 @@ func (n *node) runSession(stop context.Context) error {
 		return err
 	}
 	s := &session{node: n, data: data}
+	s.useBucket()
 	err = s.watched(stop, s.run)
 	return cmp.Or(err, data.Close())
 }

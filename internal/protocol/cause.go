@@ -45,6 +45,8 @@ const (
 	CauseHistoryPartial CauseCode = "history-partial"
 	CauseUnanswered     CauseCode = "unanswered"
 	CauseTwin           CauseCode = "twin"
+	CauseBucketFailing  CauseCode = "bucket-failing"
+	CauseBucketShared   CauseCode = "bucket-shared"
 	CauseClockJump      CauseCode = "clock-jump"
 	CauseClockLeap      CauseCode = "clock-leap"
 )
@@ -68,6 +70,8 @@ var levels = map[CauseCode]Level{
 	CauseHistoryPartial: Unready,
 	CauseUnanswered:     Warning,
 	CauseTwin:           Warning,
+	CauseBucketFailing:  Warning,
+	CauseBucketShared:   Warning,
 	CauseClockJump:      Warning,
 }
 

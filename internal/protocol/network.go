@@ -92,6 +92,7 @@ type Status struct {
 	Platform   sig.PublicKey `json:"platform,omitzero"` // the key that signs its reports
 	Peers      []PeerStatus  `json:"peers,omitempty"`
 	Usage      Usage         `json:"usage"`
+	Bucket     *BucketStatus `json:"bucket,omitempty"`
 
 	// Supports is the highest version of apply that its release can run.
 	Supports int    `json:"supports,omitempty"`
@@ -103,6 +104,17 @@ type Status struct {
 	// BearsDishonestMember says that, by its committed state, no one member can fork the ledger. Otherwise Weakness says why one can.
 	BearsDishonestMember bool   `json:"bears_dishonest_member,omitempty"`
 	Weakness             string `json:"weakness,omitempty"`
+}
+
+// BucketStatus is what a node has in its member's bucket.
+type BucketStatus struct {
+	Up        bool  `json:"up"`
+	Packs     int   `json:"packs"`      // full packs in the bucket
+	Bytes     int64 `json:"bytes"`      // of those
+	Remote    int   `json:"remote"`     // how many of them the node has dropped from its disk
+	Waiting   int   `json:"waiting"`    // full packs that the bucket lacks
+	DiskBytes int64 `json:"disk_bytes"` // of history
+	KeepBytes int64 `json:"keep_bytes,omitempty"`
 }
 
 // JoinStatus is how far a node has got with a snapshot, or with the history behind it.

@@ -1,4 +1,4 @@
-// Package wake tells a goroutine that there is work, without ever waiting for it.
+// Package wake tells a goroutine that there is work, without ever waiting for it, and ends its sleep when its context does.
 package wake
 
 // Signal is received from by the goroutine that does the work. Several raises before it looks count as one.

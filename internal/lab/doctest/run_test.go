@@ -22,6 +22,7 @@ var runnablePages = []string{
 	"README.md",
 	"docs/auditing.md",
 	"docs/back-office.md",
+	"docs/bucket.md",
 	"docs/documents.md",
 	"docs/founding.md",
 	"docs/gateway.md",

@@ -40,7 +40,7 @@ func TestShortForm(t *testing.T) {
 		{scenario: "tail"}, {scenario: "retire"}, {scenario: "amnesia"}, {scenario: "blackout"},
 		{scenario: "mixed", duration: 20 * time.Second},
 		{scenario: "newborn"}, {scenario: "stranded"}, {scenario: "starve"}, {scenario: "rot"}, {scenario: "each", office: true},
-		{scenario: "new-disks"}, {scenario: "new-nodes"}, {scenario: "decay"}, {scenario: "shared-damage"},
+		{scenario: "new-disks"}, {scenario: "new-nodes"}, {scenario: "decay"}, {scenario: "shared-damage"}, {scenario: "bad-buckets"},
 		{scenario: "ahead", duration: 5 * time.Second, regions: 80 * time.Millisecond},
 		{scenario: "go-betweens", regions: 80 * time.Millisecond}, {scenario: "own-node"}, {scenario: "two-nodes"}, {scenario: "flood"}, {scenario: "peers-disk"},
 		{scenario: "pass-lead"}, {scenario: "clock-jump"}, {scenario: "impatient", regions: 80 * time.Millisecond}, {scenario: "go-back"}, {scenario: "rise", office: true},

@@ -34,6 +34,9 @@ type hardware struct {
 // a few hundred entries takes a snapshot, and pages of its disk can go bad.
 const agedVariable = "TIDEWATER_FAULTS_AGED"
 
+// smallPacksVariable, if set in a node's environment, gives its segments the height smallPackHeight.
+const smallPacksVariable = "TIDEWATER_FAULTS_SMALL_PACKS"
+
 // codeVariable, if set in a node's environment, is the code version that it reports, as another release would.
 const codeVariable = "TIDEWATER_FAULTS_CODE"
 
@@ -62,6 +65,9 @@ func RunNode(dir string) int {
 	options := node.Options{FS: drive, Clock: clock, Log: log, Links: operator.wrap}
 	if os.Getenv(agedVariable) != "" {
 		options.FS, options.Limits.SnapshotGap = pages, 100
+	}
+	if os.Getenv(smallPacksVariable) != "" {
+		options.Ledger.SegmentHeight, options.Ledger.RecentBytes = smallPackHeight, 8<<10
 	}
 	if err := node.Run(ctx, dir, options); err != nil {
 		log.Error("stopping", "reason", err)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/faults/badbucket"
 	"tidewater.example/tidewater/internal/lab/faults/load"
 	"tidewater.example/tidewater/internal/lab/faults/proxy"
 	"tidewater.example/tidewater/internal/lab/localnet"
@@ -42,12 +43,13 @@ type machines struct {
 
 	nodeCommand []string
 
-	mutex  sync.Mutex
-	inputs map[string]*os.File // the standard input of each node's newest process
-	output map[string]*os.File // our end of it
-	wired  map[string]map[string]string
-	codes  map[string]string // the code version of each node that is not to run this build's
-	dated  map[string]bool   // the node runs Config.Earlier
+	mutex   sync.Mutex
+	inputs  map[string]*os.File // the standard input of each node's newest process
+	output  map[string]*os.File // our end of it
+	wired   map[string]map[string]string
+	codes   map[string]string            // the code version of each node that is not to run this build's
+	buckets map[string]*badbucket.Bucket // nil in a run with none
+	dated   map[string]bool              // the node runs Config.Earlier
 }
 
 func nodeName(number int) string { return fmt.Sprint("n", number) }
@@ -67,8 +69,14 @@ func newMachines(dir string, config Config) (m *machines, err error) {
 		if scenarios[config.Scenario].aged {
 			command.Env = append(command.Env, agedVariable+"=1")
 		}
+		if m.buckets != nil {
+			command.Env = append(append(command.Env, smallPacksVariable+"=1"), badbucket.Credentials...)
+		}
 		return command
 	}}
+	if scenarios[config.Scenario].buckets {
+		m.buckets = map[string]*badbucket.Bucket{}
+	}
 	if config.Map != nil {
 		err = m.layOut(config, &options)
 	} else {
@@ -103,6 +111,9 @@ func (m *machines) close() error {
 	err := m.Close()
 	if m.proxies != nil {
 		err = errors.Join(err, m.proxies.Err())
+	}
+	for _, b := range m.buckets {
+		b.Close()
 	}
 	for _, file := range m.output {
 		err = errors.Join(err, file.Close())
@@ -147,7 +158,7 @@ func (m *machines) wire(name string) error {
 	}
 	return nodedir.EditSettings(m.NodeDir(name), func(s *nodedir.Settings) {
 		// An operator would keep the seeds current, since a wiped node knows only the founding nodes.
-		s.Dial, s.Seeds = m.wired[name], nil
+		s.Dial, s.Seeds, s.Bucket = m.wired[name], nil, m.bucketOf(name)
 		for _, peer := range m.Nodes() {
 			if peer != name && !m.Retired(peer) {
 				s.Seeds = append(s.Seeds, m.Address(peer))

@@ -25,6 +25,8 @@ type scenario struct {
 	checked bool
 	// aged nodes take snapshots early, and have disks whose pages can go bad.
 	aged bool
+	// buckets gives each node small packs, and a bucket of its own that can fail.
+	buckets bool
 	// packets says that proxies will not do.
 	packets bool
 	// timed clients give a write up after the SDK's default timeout.
@@ -58,6 +60,7 @@ var scenarios = map[string]scenario{
 	"dishonest": {round: dishonest, checked: true},
 
 	"shared-damage": {round: sharedDamage, aged: true},
+	"bad-buckets":   {round: badBuckets, buckets: true},
 
 	"go-betweens":  {round: goBetweens, linked: true},
 	"own-node":     {round: ownNode, linked: true, trusting: true},

@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/trade"
 )
@@ -57,7 +58,7 @@ type Config struct {
 func (x *Index) Run(ctx context.Context) {
 	defer x.close()
 	x.load(ctx)
-	for sleep(ctx, lookEvery) {
+	for wake.Sleep(ctx, lookEvery) {
 		x.catchUp(ctx)
 	}
 }
@@ -150,7 +151,7 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 		}
 		if worked := time.Since(resumed); worked >= workSlice {
 			if x.StateSize() != size {
-				sleep(ctx, restFactor*worked)
+				wake.Sleep(ctx, restFactor*worked)
 			}
 			if resumed, size = time.Now(), x.StateSize(); ctx.Err() != nil {
 				return nil, ctx.Err()
@@ -196,14 +197,4 @@ func (x *Index) readRows(witness *trade.Witness, first uint64, entries [][]byte)
 		}
 		return page[0], nil
 	}, err
-}
-
-// sleep waits, and tells whether ctx is still alive.
-func sleep(ctx context.Context, wait time.Duration) bool {
-	select {
-	case <-time.After(wait):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

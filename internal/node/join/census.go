@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
@@ -21,11 +22,13 @@ const (
 
 // census is what came of asking the other nodes what they hold.
 type census struct {
+	began         time.Time
 	count         copies.Count
-	others        map[string]holding // of those that answered
-	heardMajority bool               // of the voters, in this census or an earlier one
-	relieved      bool               // this node is retired, and the voters can do without it
-	waiting       string             // what that waits for
+	holdings      map[string]copies.Holding // the same as others
+	others        map[string]holding        // of those that answered
+	heardMajority bool                      // of the voters, in this census or an earlier one
+	relieved      bool                      // this node is retired, and the voters can do without it
+	waiting       string                    // what that waits for
 }
 
 // Copies returns the copies of the history as the node last counted them. Until it has asked the others,
@@ -55,17 +58,18 @@ func (n *Node) StillNeeded() string {
 // tells the directory to a node that is mending, and so keeps no links.
 func (n *Node) takeCensuses(ctx context.Context) {
 	askedAt, share := time.Now(), rand.Float64() // Nodes that start together must not all ask at once.
-	for sleep(ctx, retryPause) {
+	for wake.Sleep(ctx, retryPause) {
 		serving := n.named(governance.Voter, governance.Joiner, governance.Observer)
 		pause := censusPausePerNode
-		if n.isRetired(n.Name) || n.mustAsk() {
+		if n.isRetired(n.Name) || n.mustAsk() || n.Bucket != nil && !n.heardMajority() {
 			pause = hastyPausePerNode
 		}
 		if time.Since(askedAt).Seconds() < share*float64(len(serving))*pause.Seconds() {
 			continue
 		}
+		began := time.Now()
 		c := n.count(n.holding(), askEach(ctx, n, serving, request{kind: askHolding}, readHolding))
-		if ctx.Err() != nil {
+		if c.began = began; ctx.Err() != nil {
 			return
 		}
 		last := n.census.Swap(c)
@@ -78,6 +82,11 @@ func (n *Node) takeCensuses(ctx context.Context) {
 	}
 }
 
+func (n *Node) heardMajority() bool {
+	c := n.census.Load()
+	return c != nil && c.heardMajority
+}
+
 func (n *Node) count(own holding, others map[string]holding) *census {
 	holdings, voters := []copies.Holding{own.Holding}, n.named(governance.Voter)
 	for _, listed := range n.Peers.Listed() {
@@ -86,10 +95,12 @@ func (n *Node) count(own holding, others map[string]holding) *census {
 			holdings = append(holdings, h.Holding)
 		}
 	}
-	c := &census{count: copies.Take(holdings, voters, n.Accepted()), others: others}
+	c := &census{count: copies.Take(holdings, voters, n.Accepted()), others: others, holdings: map[string]copies.Holding{}}
+	for _, h := range holdings[1:] {
+		c.holdings[h.Node] = h
+	}
 	heard := slices.DeleteFunc(slices.Clone(holdings), func(h copies.Holding) bool { return !slices.Contains(voters, h.Node) })
-	last := n.census.Load()
-	c.heardMajority = 2*len(heard) > len(voters) || last != nil && last.heardMajority
+	c.heardMajority = 2*len(heard) > len(voters) || n.heardMajority()
 	if !n.isRetired(n.Name) {
 		return c
 	}

@@ -49,7 +49,7 @@ func (n *Node) FillFrom(ctx context.Context, export Export) (filled uint64, fail
 	if err := n.learnHashes(export); err != nil {
 		return 0, err
 	}
-	for _, chunk := range chunks(n.Ledger.Missing()) { // The node's own files may have waited for those hashes.
+	for _, chunk := range n.chunks() { // The node's own files may have waited for those hashes.
 		_ = n.reclaim(ctx, chunk) // If that fails, the export may have the same.
 	}
 	size, err := n.commonSize(export)

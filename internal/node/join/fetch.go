@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -188,7 +189,7 @@ func (d *download) receiveAll(ctx context.Context) error {
 		if len(pick()) == 0 {
 			d.pardon()
 		}
-		if !sleep(ctx, retryPause) {
+		if !wake.Sleep(ctx, retryPause) {
 			return context.Cause(ctx)
 		} else if refused == maxRefusedPasses {
 			return errors.Join(errGivenUp, result.err)

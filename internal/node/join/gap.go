@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // ErrNoSource means that no peer gives the entries of a gap, though the others commit without this node.
@@ -67,7 +68,7 @@ func (n *Node) PatchLog(ctx context.Context, patience time.Duration) error {
 				"first", gap.First, "end", gap.End, "last", last)
 			complainedAt = time.Now()
 		}
-		if !sleep(ctx, min(time.Duration(stalled+1)*retryPause, maxFillPause)) {
+		if !wake.Sleep(ctx, min(time.Duration(stalled+1)*retryPause, maxFillPause)) {
 			return ctx.Err()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // holding is a node's account of its history. Nothing in it is proved: it says whom to ask, and what to count.
@@ -65,7 +66,7 @@ func (n *Node) holding() holding {
 func (n *Node) holdingOf(span ledger.Span) holding {
 	h := n.holding()
 	if span.First > 0 {
-		h.Holes = copies.Abridge(copies.Union([]copies.Span{{End: span.First}}, n.lacks()))
+		h.Holes = copies.Abridge(copies.Union([]copies.Span{{End: span.First}}, n.withholds()))
 	}
 	return h
 }
@@ -86,7 +87,7 @@ func (n *Node) takeStock() []copies.Span {
 
 // watchStock keeps Holes and Wanted current until ctx ends.
 func (n *Node) watchStock(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, retryPause) {
+	for ; ctx.Err() == nil; wake.Sleep(ctx, retryPause) {
 		n.takeStock()
 		n.tellReturned()
 	}
@@ -106,7 +107,12 @@ func (n *Node) lacks() []copies.Span {
 
 // Holes returns the committed entries that the node cannot give with a proof, abridged for others. Like
 // Accepted and Wanted it does not touch the disk, and may be called once the stores are closed.
-func (n *Node) Holes() []copies.Span { return copies.Abridge(n.lacks()) }
+func (n *Node) Holes() []copies.Span { return copies.Abridge(n.withholds()) }
+
+// withholds returns what the node lacks, and what it has only in a bucket that does not answer.
+func (n *Node) withholds() []copies.Span {
+	return copies.Union(n.lacks(), asCounted(n.Bucket.Unreachable()))
+}
 
 // Accepted returns the entries whose loss the members have accepted.
 func (n *Node) Accepted() []copies.Span { return asCounted(n.Ledger.Accepted()) }

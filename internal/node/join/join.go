@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/offload"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/receipt"
 )
@@ -61,6 +62,8 @@ type Node struct {
 	OpenExport func() (Export, error)
 	Peers      Peers
 	Log        *slog.Logger
+	// Bucket is nil unless UseBucket has been called.
+	Bucket *offload.Keeper
 
 	pacer     pacer
 	distances distances
@@ -89,14 +92,3 @@ func (n *Node) trust() (*receipt.Trust, error) {
 
 // retryPause is the wait after a pass over the sources that brought nothing.
 const retryPause = 100 * time.Millisecond
-
-// sleep waits, and tells whether ctx is still alive.
-func sleep(ctx context.Context, wait time.Duration) bool {
-	if wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}

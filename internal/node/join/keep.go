@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -38,7 +39,10 @@ func (n *Node) Keep(ctx context.Context) {
 	watching.Go(func() { n.watchStock(ctx) })
 	watching.Go(func() { n.readBackOnRequest(ctx) })
 	watching.Go(func() { n.takeCensuses(ctx) })
-	for lookedAt := time.Now(); ctx.Err() == nil; sleep(ctx, retryPause) {
+	if n.Bucket != nil {
+		watching.Go(func() { n.Bucket.Run(ctx) })
+	}
+	for lookedAt := time.Now(); ctx.Err() == nil; wake.Sleep(ctx, retryPause) {
 		if n.wantedEntries() > 0 {
 			n.fill(ctx)
 		} else if len(n.Ledger.Missing()) > 0 && time.Since(lookedAt) >= lookForLostEvery {
@@ -48,12 +52,13 @@ func (n *Node) Keep(ctx context.Context) {
 	}
 }
 
-// chunks cuts spans at the multiples of chunkEntries. The newest comes first: recent history is asked for
+// chunks cuts the holes at the multiples of chunkEntries, and between segments. The newest comes first: recent history is asked for
 // most, and older leftovers cannot be checked without it.
-func chunks(spans []ledger.Span) (cut []ledger.Span) {
-	for _, span := range spans {
+func (n *Node) chunks() (cut []ledger.Span) {
+	length := min(chunkEntries, n.Ledger.SegmentEntries())
+	for _, span := range n.Ledger.Missing() {
 		for span.First < span.End {
-			end := min(span.End, span.First/chunkEntries*chunkEntries+chunkEntries)
+			end := min(span.End, span.First/length*length+length)
 			cut, span.First = append(cut, ledger.Span{First: span.First, End: end}), end
 		}
 	}
@@ -81,7 +86,7 @@ func (n *Node) fill(ctx context.Context) {
 				"entries", copies.Describe(n.Wanted()), "last", err)
 			complainedAt = time.Now()
 		}
-		if !sleep(ctx, min(time.Duration(stalled)*retryPause, maxFillPause)) {
+		if !wake.Sleep(ctx, min(time.Duration(stalled)*retryPause, maxFillPause)) {
 			return
 		}
 	}
@@ -93,14 +98,20 @@ func (n *Node) fill(ctx context.Context) {
 func (n *Node) fillPass(ctx context.Context, stalled int) (failed error) {
 	pick := n.historySources(stalled)
 	if stalled > 0 {
-		for _, chunk := range chunks(n.Ledger.Missing()) {
+		for _, chunk := range n.chunks() {
 			failed = cmp.Or(failed, n.reclaim(ctx, chunk))
 		}
 		failed = errors.Join(failed, n.fillFromExport(ctx), n.fetchHashes(ctx, pick()))
 	}
-	jobs := chunks(n.Ledger.Missing())
+	jobs := slices.DeleteFunc(n.chunks(), func(chunk ledger.Span) bool { return !n.Bucket.Wants(chunk) })
+	if len(jobs) == 0 {
+		return failed
+	}
 	return errors.Join(failed, n.shareAmong(ctx, pick, streamsEach(len(pick())), len(jobs),
 		func(l *link, job int) (bool, error) {
+			if !n.Bucket.Wants(jobs[job]) {
+				return false, nil
+			}
 			spans, err := n.offeredBy(l, jobs[job])
 			return len(spans) > 0, err
 		},

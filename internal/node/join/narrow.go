@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/transport/plateau"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // TCP speeds up until the narrowest link's queue overflows, and commits then wait in that queue too. So on a
@@ -78,7 +79,7 @@ func (g *giveWay) await(ctx context.Context, bytes int) (int, error) {
 	bytes = min(bytes, max(leastPiece, int(g.rate*pieceTime.Seconds())))
 	wait := max(-pieceTime, g.free.Sub(now)) // A sleep that was too long is made up for.
 	g.free, g.sent = now.Add(wait+time.Duration(float64(bytes)/g.rate*float64(time.Second))), g.sent+bytes
-	if !sleep(ctx, wait) {
+	if !wake.Sleep(ctx, wait) {
 		return 0, ctx.Err()
 	}
 	return bytes, nil

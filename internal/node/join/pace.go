@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // Bulk work yields to commit traffic. A node that commits busyEntries a second or more does busyBytes
@@ -86,14 +88,14 @@ func (p *pacer) idle() bool {
 
 // yield waits until it is the turn of some bytes, and tells whether ctx is still alive.
 func (n *Node) yield(ctx context.Context, bytes int) bool {
-	return n.outwaitDrain(ctx) && sleep(ctx, n.pacer.delay(time.Now(), n.Ledger.Committed(), bytes))
+	return n.outwaitDrain(ctx) && wake.Sleep(ctx, n.pacer.delay(time.Now(), n.Ledger.Committed(), bytes))
 }
 
 // outwaitDrain waits while a backlog drains, and tells whether ctx is still alive.
 func (n *Node) outwaitDrain(ctx context.Context) bool {
 	// One stall may follow another, and the other side of a link does not wait for ever.
 	for began := time.Now(); time.Since(began) < longestDrain && n.pacer.draining(time.Now(), n.Ledger.Committed()); {
-		if !sleep(ctx, drainPoll) {
+		if !wake.Sleep(ctx, drainPoll) {
 			break
 		}
 	}
@@ -102,7 +104,7 @@ func (n *Node) outwaitDrain(ctx context.Context) bool {
 
 // watchLoad samples the load until ctx ends, so that a stall is seen and the first request finds the load known.
 func (n *Node) watchLoad(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, retryPause) {
+	for ; ctx.Err() == nil; wake.Sleep(ctx, retryPause) {
 		n.pacer.delay(time.Now(), n.Ledger.Committed(), 0)
 	}
 }

@@ -36,7 +36,11 @@ func TestMain(m *testing.M) {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	if err := node.Run(ctx, dir, node.Options{Limits: replica.Limits{SnapshotGap: 500, MessageBytes: 4 << 10}}); err != nil {
+	options := node.Options{Limits: replica.Limits{SnapshotGap: 500, MessageBytes: 4 << 10}}
+	if os.Getenv(smallPacksVariable) != "" {
+		options.Ledger.SegmentHeight = smallPackHeight
+	}
+	if err := node.Run(ctx, dir, options); err != nil {
 		slog.Error(err.Error())
 		os.Exit(1)
 	}

@@ -7,6 +7,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // readBack is how far a node has read its history from the disk and checked it against the tree, for a
@@ -35,7 +36,7 @@ func (r *readBack) since(retired int) uint64 {
 
 func (n *Node) readBackOnRequest(ctx context.Context) {
 	var position uint64
-	for retired := 0; sleep(ctx, retryPause); {
+	for retired := 0; wake.Sleep(ctx, retryPause); {
 		if !n.readBack.asked.Swap(false) {
 			continue
 		}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // cutShort returns a joiner whose power failed when it had three ranges of a snapshot.
@@ -23,7 +25,7 @@ func cutShort(t *testing.T, source *host, peers Peers) *host {
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
 		// The source is asked for the missing two again only after the pass that brought the three has ended.
-		for served.Load() < 30 && sleep(ctx, time.Millisecond) {
+		for served.Load() < 30 && wake.Sleep(ctx, time.Millisecond) {
 			continue
 		}
 		cancel()

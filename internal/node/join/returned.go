@@ -37,10 +37,7 @@ func (n *Node) tellReturned() {
 }
 
 // mustAsk tells whether there are accepted losses, and the node has yet to hear what a majority holds.
-func (n *Node) mustAsk() bool {
-	c := n.census.Load()
-	return len(n.Ledger.Accepted()) > 0 && (c == nil || !c.heardMajority)
-}
+func (n *Node) mustAsk() bool { return len(n.Ledger.Accepted()) > 0 && !n.heardMajority() }
 
 // Unsettled says why a node that wants nothing is still not ready, or returns "". The others learn that a range
 // has returned only at their next census, and are ready until then. So the node that brought it speaks up for it.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
@@ -22,10 +23,10 @@ const (
 // scrub goes round the archive. It begins at random, so that a node that often restarts covers it all too.
 func (n *Node) scrub(ctx context.Context) {
 	position := rand.Uint64N(n.Ledger.Archived()/chunkEntries+1) * chunkEntries
-	for sleep(ctx, scrubPause) && n.outwaitDrain(ctx) {
+	for wake.Sleep(ctx, scrubPause) && n.outwaitDrain(ctx) {
 		if position = n.check(position); position >= n.Ledger.Archived() {
 			position = 0
-			sleep(ctx, scrubRest)
+			wake.Sleep(ctx, scrubRest)
 		}
 	}
 }
@@ -37,9 +38,10 @@ func (n *Node) Survey(ctx context.Context, from uint64) {
 	}
 }
 
-// check checks a piece of the archive, and returns where to go on.
+// check checks a piece of the archive on the disk, and returns where to go on. The bucket has a slower scrub of its own.
 func (n *Node) check(position uint64) uint64 {
-	for _, hole := range n.Ledger.Missing() {
+	onDisk := n.Ledger.OnDisk()
+	for _, hole := range onDisk.Missing() {
 		if hole.First <= position && position < hole.End {
 			position = hole.End
 		}
@@ -47,7 +49,7 @@ func (n *Node) check(position uint64) uint64 {
 	if position >= n.Ledger.Archived() {
 		return position
 	}
-	end, err := n.Ledger.Check(ledger.Span{First: position, End: math.MaxUint64}, scrubBytes)
+	end, err := onDisk.Check(ledger.Span{First: position, End: math.MaxUint64}, scrubBytes)
 	if err != nil && !errors.Is(err, ledger.ErrMissing) {
 		n.Log.Warn("part of the history could not be checked", "first", position, "cause", err)
 	}
@@ -56,7 +58,7 @@ func (n *Node) check(position uint64) uint64 {
 
 // scrubState ends at damage, which stops the state machine. Its owner hears of it from there.
 func (n *Node) scrubState(ctx context.Context) {
-	for sleep(ctx, scrubRest) {
+	for wake.Sleep(ctx, scrubRest) {
 		if n.State.Scrub(ctx, stateScrubBytes) != nil {
 			return
 		}

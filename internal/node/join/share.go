@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
@@ -129,7 +130,7 @@ func (n *Node) shareAmong(
 	employ(pick, streams, left.Load, func(name string) {
 		for dialling.Err() == nil && work(name) {
 			for sources.spares(name) && dialling.Err() == nil {
-				sleep(dialling, retryPause)
+				wake.Sleep(dialling, retryPause)
 			}
 		}
 	})

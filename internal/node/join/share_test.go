@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // comings is a Peers whose followers depend on the time, and whose connections carry nothing.
@@ -76,7 +77,7 @@ func TestAPassThatGetsNowhereEnds(t *testing.T) {
 		var tries atomic.Int32
 		result := n.share(ctx, n.sources(0, nobodyBanned), 1, 10, func(l *link, _ int) error {
 			tries.Add(1)
-			sleep(ctx, failsAfter[l.name])
+			wake.Sleep(ctx, failsAfter[l.name])
 			return net.ErrClosed
 		})
 		if tries.Load() != 2 || !errors.Is(result.err, net.ErrClosed) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // A snapshot point must commit, and commit may need the very node that waits for it. So where commit stands still,
@@ -47,7 +48,7 @@ func standsStill(before, now map[string]listing) (still bool) {
 // sound ends the search before long. From the second time on it sends all that the sources have, damaged or not.
 func (f *fetch) watchStandstill(ctx context.Context, found chan<- []candidate) {
 	var before map[string]listing
-	for asked := false; ctx.Err() == nil; sleep(ctx, stillAfter) {
+	for asked := false; ctx.Err() == nil; wake.Sleep(ctx, stillAfter) {
 		now := askEach(ctx, f.Node, f.everyone(), request{kind: askList}, readListing)
 		still := standsStill(before, now)
 		if before = now; !still {

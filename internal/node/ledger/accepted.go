@@ -15,7 +15,7 @@ func (l *Ledger) SetReturned(spans []Span) { l.archive.holes.returned.spans.Stor
 // not touch the disk.
 func (l *Ledger) Whole() bool {
 	holes := &l.archive.holes
-	for _, hole := range l.Missing() {
+	for _, hole := range holes.list() {
 		if loss, _ := holes.accepted.at(hole.First); !loss.contains(hole) || len(holes.returned.within(hole)) > 0 {
 			return false
 		}

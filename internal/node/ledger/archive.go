@@ -23,10 +23,10 @@ const (
 var errDamaged = pack.ErrDamaged
 
 // archive holds committed entries, and the tree over them. It is the union of the packs in a folder that fit
-// that tree, and whatever none of them holds is a hole.
+// that tree, and of the remote packs. Whatever none of them holds is a hole. Its own readers use only the folder.
 //
 // Two rules make it safe to copy files into the folder at any moment. Nothing is written to a file that has a
-// pack's name. And a file is removed only when other packs, read back from the disk, hold all that it may hold.
+// pack's name. And a file is removed only when other packs, read back, hold all that it may hold.
 type archive struct {
 	pack.Layout
 	segmentHeight int
@@ -42,6 +42,7 @@ type archive struct {
 	outline  outline
 	catalog  catalog
 	handles  handles
+	remotes  remotes
 
 	naming    sync.Mutex    // held while a file gets or loses its name
 	draftName func() uint64 // under naming
@@ -57,6 +58,7 @@ func newArchive(fs vfs.FS, dir string, options Options) *archive {
 		segmentHeight: options.SegmentHeight, readAhead: min(archivePieceBytes, options.LogBytes), fs: fs, dir: dir, log: options.Log,
 		outline: outline{height: options.SegmentHeight, high: pack.Hashes{}, low: map[uint64]pack.Hashes{}},
 		catalog: catalog{named: map[string]*file{}, bySegment: map[uint64][]*file{}, untidy: map[uint64]bool{}, drafting: map[string]bool{}},
+		remotes: remotes{path: fs.PathJoin(fs.PathDir(dir), remoteName), packs: map[uint64]*remotePack{}},
 		handles: handles{fs: fs, open: map[*file]*handle{}},
 	}
 }
@@ -85,16 +87,23 @@ func (a *archive) read(position uint64) (*pack.Bundle, error) {
 }
 
 // cached is read for callers that may ask again at once.
-func (a *archive) cached(position uint64) (*pack.Bundle, error) {
-	place := &a.bundles[position>>a.BundleHeight%cachedBundles]
-	if stored := place.Load(); stored != nil && stored.First == a.bundleAround(position).First && !a.holes.has(position) {
+func (a *archive) cached(position uint64, read bundles) (*pack.Bundle, error) {
+	if stored := a.inCache(position); stored != nil {
 		return stored, nil
 	}
-	stored, err := a.read(position)
+	stored, err := read(position)
 	if err == nil {
-		place.Store(stored)
+		a.bundles[position>>a.BundleHeight%cachedBundles].Store(stored)
 	}
 	return stored, err
+}
+
+func (a *archive) inCache(position uint64) *pack.Bundle {
+	stored := a.bundles[position>>a.BundleHeight%cachedBundles].Load()
+	if stored == nil || stored.First != a.bundleAround(position).First || a.holes.has(position) {
+		return nil
+	}
+	return stored
 }
 
 // waypoint returns the certificate kept with the bundle of a position, or nil.
@@ -114,11 +123,7 @@ func (a *archive) waypoint(position uint64) *entry.Certificate {
 func (a *archive) Node(level int, index uint64) (merkle.Hash, error) {
 	s := Subtree{Level: level, Index: index}
 	if level < a.BundleHeight {
-		stored, err := a.cached(s.First())
-		if err != nil {
-			return merkle.Hash{}, err
-		}
-		return pack.RootOf(stored.Entries[s.First()-stored.First:][:1<<level]), nil
+		return nodeWithin(func(position uint64) (*pack.Bundle, error) { return a.cached(position, a.read) }, s)
 	}
 	if hash, ok := a.outline.get(s); ok {
 		return hash, nil
@@ -144,6 +149,15 @@ func (a *archive) Node(level int, index uint64) (merkle.Hash, error) {
 	}
 	left, err := a.Node(level-1, 2*index)
 	return merkle.NodeHash(left, right), err
+}
+
+// nodeWithin returns the hash of a part of a bundle.
+func nodeWithin(read bundles, s Subtree) (merkle.Hash, error) {
+	stored, err := read(s.First())
+	if err != nil {
+		return merkle.Hash{}, err
+	}
+	return pack.RootOf(stored.Entries[s.First()-stored.First:][:1<<s.Level]), nil
 }
 
 // hash is Node for callers that can do without it.

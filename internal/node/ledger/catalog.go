@@ -110,9 +110,11 @@ func (c *catalog) setDrafting(name string, drafting bool) {
 func (a *archive) change(segment uint64, do func()) {
 	c := &a.catalog
 	c.mutex.Lock()
+	whole := a.segment(segment)
+	wasRemote := a.remotes.spans.has(whole.First)
 	do()
-	files, whole := c.bySegment[segment], a.segment(segment)
-	tidy := len(files) == 1 && files[0].isSoundPack() && files[0].span == whole
+	files, remote := c.bySegment[segment], a.remotes.spans.has(whole.First)
+	tidy := len(files) == 1 && files[0].isSoundPack() && files[0].span == whole || len(files) == 0 && remote
 	if delete(c.untidy, segment); tidy {
 		a.outline.dropWithin(segment)
 	} else if len(files) > 0 {
@@ -120,7 +122,7 @@ func (a *archive) change(segment uint64, do func()) {
 	}
 	var lost []Span
 	if whole.End = min(whole.End, a.size.Load()); c.counting && whole.First < whole.End {
-		lacking := []Span{whole}
+		lacking := without([]Span{whole}, a.remotes.spans.within(whole))
 		for _, f := range files {
 			lacking = without(lacking, f.held())
 		}
@@ -129,8 +131,9 @@ func (a *archive) change(segment uint64, do func()) {
 	}
 	c.mutex.Unlock()
 	for _, span := range lost {
-		a.newHoles.Store(true)
-		a.log.Warn("part of the history is damaged on this node's disk, and will be fetched from its peers", "first", span.First, "end", span.End)
+		if a.newHoles.Store(true); !wasRemote {
+			a.log.Warn("part of the history is damaged on this node's disk, and will be fetched from its peers", "first", span.First, "end", span.End)
+		}
 	}
 }
 

@@ -44,6 +44,16 @@ func without(spans, others []Span) (left []Span) {
 	return left
 }
 
+// union returns the positions in either of two ascending lists.
+func union(spans, others []Span) []Span {
+	var all spanSet
+	all.spans.Store(&spans)
+	for _, other := range others {
+		all.set(other, true)
+	}
+	return all.list()
+}
+
 // holes is the set of archived positions that the node lacks. Holes begin and end at bundle boundaries.
 type holes struct {
 	spanSet

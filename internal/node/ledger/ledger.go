@@ -34,6 +34,12 @@ var ErrBeyond = errors.New("that is past the end of this node's ledger")
 
 // Ledger is one node's copy of the ledger.
 type Ledger struct {
+	*shared
+	onDisk bool // it reads no remote pack
+}
+
+// shared is all that a ledger has in common with the one that OnDisk returns.
+type shared struct {
 	options Options
 	log     *log
 	archive *archive

@@ -44,10 +44,10 @@ func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 }
 
 func newLedger(fs vfs.FS, dir string, options Options) *Ledger {
-	l := &Ledger{
+	l := &Ledger{shared: &shared{
 		options: options, bases: &baseFiles{}, due: wake.New(), closing: make(chan struct{}),
 		log: &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
-	}
+	}}
 	l.archive.fail, l.archive.draftName = l.fail, rand.Uint64
 	return l
 }

@@ -1,7 +1,12 @@
 package ledger
 
 import (
+	"errors"
+	"maps"
+	"time"
+
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -27,7 +32,96 @@ func (l *Ledger) Node(level int, index uint64) (merkle.Hash, error) {
 	if hash, err := l.window.Load().Node(level, index); err == nil {
 		return hash, nil
 	}
-	return l.archive.Node(level, index)
+	return l.archivedNode(level, index)
+}
+
+func (l *Ledger) archivedNode(level int, index uint64) (merkle.Hash, error) {
+	hash, err := l.archive.Node(level, index)
+	if !errors.Is(err, ErrMissing) || level >= l.options.SegmentHeight {
+		return hash, err
+	}
+	switch r := l.remoteReader(index<<level, 0); {
+	case r == nil:
+		return hash, err
+	case level < l.options.BundleHeight:
+		return nodeWithin(l.cached, Subtree{Level: level, Index: index})
+	default:
+		hash, err = r.Node(level, index)
+		return hash, r.away(err)
+	}
+}
+
+// stored returns the bundle of an archived position, from the disk or else from the bucket.
+func (l *Ledger) stored(position uint64, ahead int) (*pack.Bundle, error) {
+	b, err := l.archive.read(position)
+	if !errors.Is(err, ErrMissing) {
+		return b, err
+	} else if r := l.remoteReader(position, ahead); r != nil {
+		b, err = r.bundle(position)
+		err = r.away(err)
+	}
+	return b, err
+}
+
+// following is stored for callers that go on to the next bundles.
+func (l *Ledger) following(position uint64) (*pack.Bundle, error) {
+	return l.stored(position, remoteAheadBytes)
+}
+
+// cached is stored for callers that may ask again at once.
+func (l *Ledger) cached(position uint64) (*pack.Bundle, error) {
+	return l.archive.cached(position, func(position uint64) (*pack.Bundle, error) { return l.stored(position, 0) })
+}
+
+// Prefetch tells whether a position can be read with no wait for the bucket. Given some patience, it begins to read a
+// remote one into memory, and waits that long.
+func (l *Ledger) Prefetch(position uint64, patience time.Duration) bool {
+	if position >= l.window.Load().first || l.archive.remoteAt(position) == nil || l.archive.inCache(position) != nil {
+		return true
+	} else if patience <= 0 {
+		return false
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_, _ = l.cached(position) // The reader meets the same failure.
+	}()
+	select {
+	case <-done:
+		return true
+	case <-time.After(patience):
+		return false
+	}
+}
+
+// Prove returns an entry with its path in the tree of a size. It reads the bucket twice at most.
+func (l *Ledger) Prove(position, size uint64) (data []byte, path []merkle.Hash, err error) {
+	nodes := merkle.Nodes(l)
+	if r := l.remoteReader(position, 0); r != nil && position < l.window.Load().first {
+		var within pack.Hashes
+		data, within, err = r.entry(position)
+		maps.DeleteFunc(within, func(s Subtree, _ merkle.Hash) bool { return s.Level >= l.options.SegmentHeight })
+		nodes, err = overlay{within, l}, r.away(err)
+	} else {
+		data, err = l.Entry(position)
+	}
+	if err == nil {
+		path, err = merkle.ProveInclusion(nodes, position, size)
+	}
+	return data, path, err
+}
+
+// overlay is a tree of which some hashes are at hand.
+type overlay struct {
+	near pack.Hashes
+	rest merkle.Nodes
+}
+
+func (o overlay) Node(level int, index uint64) (merkle.Hash, error) {
+	if hash, ok := o.near[Subtree{Level: level, Index: index}]; ok {
+		return hash, nil
+	}
+	return o.rest.Node(level, index)
 }
 
 // RootAt returns the Merkle root of the first size entries.
@@ -42,7 +136,7 @@ func (l *Ledger) Entry(position uint64) ([]byte, error) {
 	if position >= w.first {
 		return w.entry(position), nil
 	}
-	stored, err := l.archive.cached(position)
+	stored, err := l.cached(position)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +196,7 @@ func (l *Ledger) run(w *window, position, end uint64) ([][]byte, error) {
 		b, _ := w.locate(position)
 		return b.entries[slot:stop], nil
 	}
-	stored, err := l.archive.read(position)
+	stored, err := l.following(position)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +216,7 @@ func wholeUnits(entries [][]byte) [][]byte {
 }
 
 // Waypoint returns the first kept certificate whose size is above after, or nil. The newest counts as
-// kept. With waypoints a lagging node commits as it goes, in bounded memory.
+// kept, and those in remote packs do not. With waypoints a lagging node commits as it goes, in bounded memory.
 func (l *Ledger) Waypoint(after uint64) *entry.Certificate {
 	newest := l.certificate.Load()
 	if newest == nil || newest.Size <= after {
@@ -136,6 +230,8 @@ func (l *Ledger) Waypoint(after uint64) *entry.Certificate {
 			c = b.waypoint.Load()
 		} else if hole, ok := l.archive.holes.at(position); ok {
 			number = min(hole.End, w.first)>>w.height - 1
+		} else if remote, ok := l.archive.remotes.spans.at(position); ok {
+			number = min(remote.End, w.first)>>w.height - 1
 		} else {
 			c = l.archive.waypoint(position)
 		}
@@ -147,4 +243,10 @@ func (l *Ledger) Waypoint(after uint64) *entry.Certificate {
 }
 
 // Missing returns the holes in ascending order. The result must not be changed.
-func (l *Ledger) Missing() []Span { return l.archive.holes.list() }
+func (l *Ledger) Missing() []Span {
+	holes := l.archive.holes.list()
+	if !l.onDisk {
+		return holes
+	}
+	return union(holes, l.Remote())
+}

@@ -86,7 +86,7 @@ func (l *Ledger) Base(size uint64) (*Stretch, error) {
 // Extract returns a committed span that begins at a bundle boundary. It stops early, at such a
 // boundary, at a hole or once it has maxBytes. Any goroutine may call it.
 func (l *Ledger) Extract(span Span, maxBytes int) (*Stretch, error) {
-	return l.extract(span, maxBytes, 0, l.archive.read)
+	return l.extract(span, maxBytes, 0, l.following)
 }
 
 // extract uses read for the bundles before stored, and for those that the window lacks.

@@ -24,6 +24,9 @@ func (a *archive) load(b *base, ledgerDir string) error {
 	if err == nil {
 		err = a.admitAll(added)
 	}
+	if err == nil {
+		err = a.loadRemotes(added)
+	}
 	a.catalog.counting = true
 	for segment := uint64(0); segment < a.segments() && err == nil; segment++ {
 		a.change(segment, func() {})

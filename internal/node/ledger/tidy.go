@@ -88,7 +88,7 @@ func (a *archive) tidy(segment uint64, options Options, pace func(int) error) (c
 		changed, failed = changed || removed, cmp.Or(failed, err)
 	}
 	span, due := a.nextMerge(segment, options)
-	if !due {
+	if !due || a.remotes.spans.has(span.First) {
 		return changed, failed
 	} else if err := a.checkRoom(span, options); err != nil {
 		return changed, cmp.Or(failed, err)

@@ -130,9 +130,12 @@ func (l *Ledger) saveBase(b *base) error {
 		return err
 	}
 	a.newHoles.Store(false)
-	b.format, b.holes = baseFormat, l.Missing()
+	b.format, b.holes = baseFormat, a.holes.list()
 	b.hashes = a.forBase(b.holes)
 	if err := a.saveRoots(l.log.fs.PathJoin(l.log.dir, rootsName)); err != nil {
+		return err
+	}
+	if err := a.saveRemotes(); err != nil {
 		return err
 	}
 	if err := l.bases.save(b); err != nil {

@@ -23,6 +23,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/sig"
 )
@@ -56,6 +57,24 @@ type Settings struct {
 	Seeds      []string `json:"seeds,omitempty"`
 	CacheBytes int64    `json:"cache_bytes,omitempty"` // of the state store; 0 means the default
 	Threads    int      `json:"threads,omitempty"`     // GOMAXPROCS; 0 means every core
+	// Bucket is where the member keeps old history. Without it all history is on the disk alone.
+	Bucket *Bucket `json:"bucket,omitempty"`
+}
+
+// Bucket is the part of the settings that concerns the member's bucket.
+type Bucket struct {
+	bucket.Settings
+	// KeepBytes is how much history stays on the disk. At 0 all of it does, and the bucket is a second copy.
+	KeepBytes int64 `json:"keep_bytes,omitempty"`
+}
+
+func (b *Bucket) check() error {
+	if b == nil {
+		return nil
+	} else if b.KeepBytes < 0 {
+		return errors.New("a bucket's keep_bytes cannot be negative")
+	}
+	return b.Check()
 }
 
 // Node is a loaded folder.
@@ -186,5 +205,5 @@ func (s Settings) Check() error {
 			return fmt.Errorf("a node listens on HOST:PORT or :PORT: %w", err)
 		}
 	}
-	return errors.Join(entry.CheckName(s.Name), entry.CheckName(s.Owner))
+	return errors.Join(entry.CheckName(s.Name), entry.CheckName(s.Owner), s.Bucket.check())
 }

@@ -63,6 +63,12 @@ func ParseName(name string) (n Name, ok bool) {
 	return n, err == nil && n.First < n.End && n.End < 1<<63 && n.String() == name
 }
 
+// Object is a pack as a listing of a folder or bucket shows it, which is all that it takes to read the pack.
+type Object struct {
+	Name Name
+	Size int64
+}
+
 // Bundle is an aligned run of entries.
 type Bundle struct {
 	First    uint64

@@ -11,11 +11,7 @@ import (
 
 // Prove returns a committed entry with its path to c's certificate.
 func (p *Pipeline) Prove(c *Committed, position uint64) (protocol.Inclusion, error) {
-	stored, err := p.Ledger.Entry(position)
-	if err != nil {
-		return protocol.Inclusion{}, err
-	}
-	path, err := merkle.ProveInclusion(p.Ledger, position, c.Size)
+	stored, path, err := p.Ledger.Prove(position, c.Size)
 	return protocol.Inclusion{Position: position, Entry: stored, Path: path, Certificate: c.Certificate}, err
 }
 

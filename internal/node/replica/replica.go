@@ -103,6 +103,7 @@ func Open(config Config, now Now) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("replaying the ledger into the state: %w", err)
 	}
+	l.ledger = l.ledger.OnDisk() // From here on a commit may wait for it.
 	id := config.Genesis.ID()
 	core := consensus.New(consensus.Config{
 		Name: config.Name, Key: config.Key, Ledger: id, Nonce: config.Nonce, Seed: config.Seed,
@@ -161,8 +162,9 @@ func (r *Replica) Ready(now Now) Effects {
 	return effects
 }
 
-// Load reads what a Fetch asks for. Any goroutine may call it.
+// Load reads what a Fetch asks for. A follower that needs a remote pack takes a snapshot. Any goroutine may call it.
 func Load(l *ledger.Ledger, f Fetch) Loaded {
+	l = l.OnDisk()
 	first := loadMessage(l, f)
 	for last := &first; last.Err == nil; last = last.Next {
 		var wanted bool

@@ -55,13 +55,21 @@ func (a *answerer) disputes() string {
 
 // judgeFinal answers a write that the leader has ended for good, unless its line has had its share.
 func (a *answerer) judgeFinal(b *batch, request *entry.Request, index int, claim intake.Exception) protocol.Result {
-	if time.Now().Before(b.readUntil) {
+	if time.Now().Before(b.readUntil) && a.hasEarlier(b, claim) {
 		if turn, err := a.lanes.repeats.take(b.session.ctx, b.Line, b.readUntil); err == nil {
 			defer turn.end()
 			return a.checkFinal(b, request, index, claim)
 		}
 	}
 	return protocol.Result{Outcome: protocol.Unknown, Rule: protocol.RuleRepeatWaits, Reason: errBusy.Reason}
+}
+
+// bucketWait is how long a batch waits for earlier entries that are in a bucket. Its other writes wait as long.
+const bucketWait = 200 * time.Millisecond
+
+// hasEarlier tells whether the entry that a write has met is at hand. If it comes too late, it serves the write's next copy.
+func (a *answerer) hasEarlier(b *batch, claim intake.Exception) bool {
+	return claim.Why != intake.Earlier || a.Pipeline.Ledger.Prefetch(claim.Position, time.Until(b.readUntil)-turnWait+bucketWait)
 }
 
 func (a *answerer) checkFinal(b *batch, request *entry.Request, index int, claim intake.Exception) (result protocol.Result) {

@@ -64,8 +64,8 @@ type desk struct {
 }
 
 func (d *desk) start(p *pipeline.Pipeline) {
-	d.Desk = intake.NewDesk(rand.Uint64N(1<<48), p.Ledger.RootAt)
-	d.recaller.Machine, d.recaller.Entries = p.State, p.Ledger
+	d.Desk = intake.NewDesk(rand.Uint64N(1<<48), p.Ledger.OnDisk().RootAt)
+	d.recaller.Machine, d.recaller.Entries = p.State, p.Ledger.OnDisk()
 }
 
 // write adds a call to the connection's batch.

@@ -68,3 +68,11 @@ func (m *Machine) Witness(view View, entries Entries) *trade.Witness {
 		WriteAt: func(position uint64) (string, entry.Write, error) { return readWrite(entries, position) },
 	}
 }
+
+// RecalledBefore returns the position before which a leader may read old entries while it judges a write. Any goroutine may call it.
+func (m *Machine) RecalledBefore(view View) uint64 {
+	if !m.beganUnderVersion1() {
+		return 0
+	}
+	return m.endOfVersion(view, 1)
+}

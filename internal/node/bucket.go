@@ -1,0 +1,54 @@
+package node
+
+import (
+	"cmp"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/node/join"
+	"tidewater.example/tidewater/internal/node/offload"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// openBucket readies the member's bucket, if the settings name one. A start never waits for it.
+func (n *node) openBucket() (err error) {
+	if settings := n.home.Settings.Bucket; settings != nil {
+		n.bucket, err = bucket.Open(settings.Settings, n.home.Genesis.ID())
+	}
+	return err
+}
+
+// useBucket tells the ledger where its remote packs are.
+func (s *session) useBucket() {
+	if s.bucket == nil {
+		s.data.Ledger.UseBucket(nil)
+		return
+	}
+	s.store = &offload.Store{Bucket: s.bucket}
+	s.data.Ledger.UseBucket(s.store)
+}
+
+func (s *session) withBucket(transfers *join.Node) *join.Node {
+	if s.store != nil {
+		transfers.UseBucket(s.store, s.home.Settings.Bucket.KeepBytes)
+	}
+	return transfers
+}
+
+// collectBucket reports zeros for a node with no bucket.
+func collectBucket(
+	gauge func(name, help string, value uint64, labels prometheus.Labels), counter func(name, help string, value uint64), status *protocol.BucketStatus, usage bucket.Usage,
+) {
+	status = cmp.Or(status, &protocol.BucketStatus{})
+	gauge("bucket_packs", "Full packs in the node's bucket.", uint64(status.Packs), nil)
+	gauge("bucket_bytes", "The size of those packs.", uint64(status.Bytes), nil)
+	gauge("bucket_remote_packs", "Packs that the node has only in its bucket.", uint64(status.Remote), nil)
+	gauge("bucket_waiting_packs", "Full packs that the bucket lacks.", uint64(status.Waiting), nil)
+	gauge("bucket_disk_bytes", "History on the disk of a node that has a bucket.", uint64(status.DiskBytes), nil)
+	gauge("bucket_keep_bytes", "The setting keep_bytes, for comparison with tidewater_bucket_disk_bytes.", uint64(status.KeepBytes), nil)
+	counter("bucket_reads_total", "Reads of the bucket's objects.", usage.Reads)
+	counter("bucket_read_bytes_total", "Bytes that those reads have moved.", usage.ReadBytes)
+	counter("bucket_written_bytes_total", "Bytes that the node has uploaded.", usage.WrittenBytes)
+	counter("bucket_failures_total", "Reads, listings and uploads that have failed.", usage.Failures)
+}

@@ -1,0 +1,46 @@
+package join
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/offload"
+)
+
+// staleCensus is the age past which a census is no ground for dropping a pack, as after a pause of the process.
+const staleCensus = 2 * time.Minute
+
+// UseBucket has Keep move old history to a bucket, and fill holes from there. It comes before all other calls.
+func (n *Node) UseBucket(store *offload.Store, keepBytes int64) {
+	n.Bucket = offload.New(offload.Config{
+		Name: n.Name, Ledger: n.Ledger, Store: store, KeepBytes: keepBytes, Log: n.Log,
+		Listed: n.Peers.Listed, Census: n.recentHoldings, Spare: n.spare,
+		Signed: func(c *entry.Certificate) bool {
+			trust, err := n.trust()
+			return err == nil && trust.CheckCertificate(c) == nil
+		},
+		Yield: func(ctx context.Context, bytes int) { n.yield(ctx, bytes) },
+	})
+}
+
+func (n *Node) recentHoldings() map[string]copies.Holding {
+	if c := n.census.Load(); c != nil && time.Since(c.began) < staleCensus {
+		return c.holdings
+	}
+	return nil
+}
+
+// spare returns the positions that the node never reads on the way to a commit. A restart replays from where the state is
+// on disk, a handover proves its transition, and a leader may read the entries of the first version of the rules.
+func (n *Node) spare() ledger.Span {
+	view := n.State.View()
+	defer view.Release()
+	span := ledger.Span{First: n.State.RecalledBefore(view), End: max(n.State.Saved(), 1) - 1}
+	if roster := view.Roster(); roster != nil && roster.Next != nil {
+		span.End = min(span.End, roster.ChangedAt)
+	}
+	return span
+}

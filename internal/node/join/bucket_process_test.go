@@ -1,0 +1,133 @@
+package join_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/bucket/buckettest"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/pack/packtest"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// smallPacksVariable, if set in a node's environment, makes its segments so short that a test's writes fill fullPacks of them.
+const (
+	smallPacksVariable = "TIDEWATER_TEST_SMALL_PACKS"
+	smallPackHeight    = 9
+	fullPacks          = 8
+)
+
+// startWithBuckets returns nodes n1, n2 and so on that have just been given those buckets, and keep nothing that they may drop.
+func startWithBuckets(t *testing.T, buckets ...bucket.Settings) *cluster {
+	t.Setenv(smallPacksVariable, "1")
+	c := startCluster(t, len(buckets))
+	c.write(1)
+	c.write(fullPacks<<smallPackHeight + 40)
+	c.write(1)
+	c.checkAllHold()
+	c.must(c.Down())
+	for i, name := range c.Nodes() {
+		c.setBucket(name, &nodedir.Bucket{Settings: buckets[i], KeepBytes: 1})
+	}
+	c.must(c.Up(c.context()))
+	return c
+}
+
+func (c *cluster) setBucket(name string, b *nodedir.Bucket) {
+	c.must(nodedir.EditSettings(c.NodeDir(name), func(s *nodedir.Settings) { s.Bucket = b }))
+}
+
+func (c *cluster) awaitEach(done func(client.NodeStatus) bool, names ...string) *client.Status {
+	c.t.Helper()
+	return c.awaitStatus(func(status *client.Status) bool {
+		return !slices.ContainsFunc(names, func(name string) bool {
+			return !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == name && n.Bucket != nil && done(n) })
+		})
+	})
+}
+
+func (c *cluster) awaitDropped(names ...string) {
+	c.t.Helper()
+	c.awaitEach(func(n client.NodeStatus) bool {
+		return n.Whole && n.Bucket.Up && n.Bucket.Packs == fullPacks && n.Bucket.Remote == fullPacks && packtest.Reach(c.DataDir(n.Name), 0) == 0
+	}, names...)
+}
+
+func TestOldHistoryLivesInRealBuckets(t *testing.T) {
+	server := buckettest.Real(t)
+	buckets := []bucket.Settings{server.NewBucket(), server.NewBucket(), server.NewBucket()}
+	c := startWithBuckets(t, buckets...)
+	c.awaitDropped("n1", "n2", "n3")
+	c.checkAllHold()
+	c.run(0, "", "receipt", "700", "--as", c.Profile("bank1"))
+	c.run(0, "", "audit", c.export(), "--genesis", c.GenesisPath())
+	c.run(0, "ONLY THERE", "status", "--as", c.Profile("bank1"))
+
+	t.Log("a node starts and commits without its bucket, and fills a new one from the others")
+	c.must(c.Kill("n2", "n3"))
+	server.Delete(buckets[1])
+	c.must(c.Start("n2"))
+	c.write(1)
+	c.must(c.Start("n3"))
+	c.awaitStatus(func(status *client.Status) bool { return status.History.Copies == 2 && status.Margin == 1 })
+	if _, body := c.get("n2", "/readyz"); !strings.Contains(body, "does not exist") {
+		t.Errorf("without its bucket it says %q", body)
+	}
+	server.Make(buckets[1])
+	c.awaitLog("n2", "the bucket has lost", fullPacks)
+	c.awaitDropped("n2")
+	c.checkHolds("n2")
+
+	t.Log("a member's next node takes over its bucket, and uploads nothing")
+	admission, err := c.AddNode("n4", "bank1", "")
+	c.must(err)
+	c.setBucket("n4", &nodedir.Bucket{Settings: buckets[0], KeepBytes: 1})
+	c.must(c.Start("n4"))
+	c.must(c.Advertise())
+	c.pass(governance.Action{Nodes: governance.NodeChange{Add: []governance.Admission{admission}, Retire: []string{"n1"}}})
+	c.awaitDropped("n4")
+	c.awaitSafe("n1")
+	c.must(c.Stop("n1"))
+	c.checkHolds("n4")
+	if _, body := c.get("n4", "/metrics"); !strings.Contains(body, "tidewater_bucket_written_bytes_total 6\n") { // its owner's name
+		t.Error("the new node has uploaded packs")
+	}
+
+	t.Log("with every state and all other buckets lost, the nodes replay from the last bucket")
+	left := []string{"n2", "n3", "n4"}
+	c.must(c.Down())
+	for _, name := range left {
+		c.must(os.RemoveAll(filepath.Join(c.DataDir(name), "state")))
+	}
+	for _, b := range buckets[1:] {
+		server.Delete(b)
+		server.Make(b)
+	}
+	c.must(c.Start(left...))
+	c.write(1)
+	c.awaitDropped(left...)
+	c.checkHolds("n3")
+
+	t.Log("a node that is to keep all again takes it back")
+	c.must(c.Stop("n3"))
+	c.setBucket("n3", &nodedir.Bucket{Settings: buckets[2]})
+	c.must(c.Start("n3"))
+	c.eventually("the packs", func() bool { return packtest.Reach(c.DataDir("n3"), 0) >= fullPacks<<smallPackHeight })
+}
+
+func TestASharedBucketIsTheCopyOfOneNode(t *testing.T) {
+	server := buckettest.Real(t)
+	shared := server.NewBucket()
+	c := startWithBuckets(t, shared, shared, server.NewBucket(), server.NewBucket())
+	c.awaitDropped("n1", "n3", "n4")
+	c.awaitEach(func(n client.NodeStatus) bool { return n.Causes.Has(protocol.CauseBucketShared) }, "n1", "n2")
+	c.awaitEach(func(n client.NodeStatus) bool {
+		return n.Whole && n.Bucket.Remote == 0 && packtest.Reach(c.DataDir("n2"), 0) >= fullPacks<<smallPackHeight
+	}, "n2")
+}

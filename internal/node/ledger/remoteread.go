@@ -1,0 +1,252 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/merkle"
+)
+
+const (
+	// A request to a bucket costs as much as many bytes do. So a reader of consecutive bundles asks for this much at
+	// once, and one of a whole pack for more.
+	remoteAheadBytes = 256 << 10
+	remoteSweepBytes = 2 << 20
+	// remoteCached is how many pages, and how many pieces of records, stay in memory.
+	remoteCached = 32
+)
+
+// ErrRemoteDamaged means that the bucket has answered, and its pack is gone, damaged or of another history.
+var ErrRemoteDamaged = errors.New("the bucket's pack is gone, or does not match this node's tree")
+
+var errNoBucket = errors.New("the bucket is not open")
+
+// awayError says why a remote pack cannot be read. To callers that is like a hole: another node may answer.
+type awayError struct{ cause error }
+
+func (awayError) Is(target error) bool { return target == ErrMissing }
+func (e awayError) Error() string {
+	return fmt.Sprintf("this node keeps that part of the history in a bucket, and cannot read it now: %v", e.cause)
+}
+
+// ring keeps the last few things that were added.
+type ring[T any] struct {
+	mutex sync.Mutex
+	items [remoteCached]T
+	next  int
+}
+
+func (r *ring[T]) add(item T) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.items[r.next], r.next = item, (r.next+1)%remoteCached
+}
+
+// find returns the newest that suits.
+func (r *ring[T]) find(suits func(T) bool) (item T, ok bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for age := 1; age <= remoteCached && !ok; age++ {
+		item = r.items[(r.next+remoteCached-age)%remoteCached]
+		ok = suits(item)
+	}
+	return item, ok
+}
+
+func (r *ring[T]) clear() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	clear(r.items[:])
+}
+
+type remoteCache struct {
+	pages  ring[remotePage]  // which match the tree
+	pieces ring[remotePiece] // which have yet to be checked
+}
+
+type remotePage struct {
+	*pack.Page
+	of *remotePack
+}
+
+type remotePiece struct {
+	of     *remotePack
+	offset int64
+	data   []byte
+}
+
+// remoteReader reads one pack in the bucket, and checks all that it returns against the tree.
+type remoteReader struct {
+	*archive
+	pack  *remotePack
+	cache *remoteCache
+	ahead int                   // how much it reads at least, when it needs a record
+	pace  func(bytes int) error // if set, the reader makes one pass, and keeps only what it read last
+}
+
+// remoteReader returns a reader of the remote pack of a position, or nil if there is none that this caller may wait for.
+func (l *Ledger) remoteReader(position uint64, ahead int) *remoteReader {
+	if p := l.archive.remoteAt(position); p != nil && !l.onDisk {
+		return &remoteReader{archive: l.archive, pack: p, cache: &l.archive.remotes.cache, ahead: ahead}
+	}
+	return nil
+}
+
+// sweepRemote returns a reader of consecutive bundles as the bucket holds them now.
+func (a *archive) sweepRemote(p *remotePack, ahead int, pace func(int) error) *remoteReader {
+	return &remoteReader{archive: a, pack: p, cache: &remoteCache{}, ahead: ahead, pace: pace}
+}
+
+func (r *remoteReader) open(ahead int) pack.Reader {
+	return pack.Reader{Layout: r.Layout, Name: r.pack.Name, Size: r.pack.Size, File: remoteBytes{r, ahead}}
+}
+
+type remoteBytes struct {
+	*remoteReader
+	ahead int
+}
+
+func (r remoteBytes) ReadAt(b []byte, offset int64) (int, error) {
+	end := offset + int64(len(b))
+	if r.remotes.bucket == nil {
+		return 0, errNoBucket
+	} else if len(b) == 0 || end > r.pack.Size {
+		return 0, errDamaged
+	}
+	piece, kept := r.cache.pieces.find(func(p remotePiece) bool {
+		return p.of == r.pack && p.offset <= offset && end <= p.offset+int64(len(p.data))
+	})
+	if !kept {
+		piece = remotePiece{r.pack, offset, b}
+		if r.ahead > len(b) {
+			piece.data = make([]byte, min(int64(r.ahead), r.pack.Size-offset))
+		}
+		if err := r.fetch(piece); err != nil {
+			return 0, err
+		} else if r.ahead > len(b) {
+			if r.pace != nil {
+				r.cache.pieces.clear()
+			}
+			r.cache.pieces.add(piece)
+		}
+	}
+	return copy(b, piece.data[offset-piece.offset:]), nil
+}
+
+func (r *remoteReader) fetch(piece remotePiece) error {
+	if r.pace != nil {
+		if err := r.pace(len(piece.data)); err != nil {
+			return err
+		}
+	}
+	return r.remotes.bucket.ReadPack(r.pack.Name, piece.data, piece.offset)
+}
+
+func (r *remoteReader) subtree() Subtree {
+	return Subtree{Level: r.segmentHeight, Index: r.segmentOf(r.pack.Name.First)}
+}
+
+// page returns the page of a position. All its hashes within the segment lead to the segment's, and so are true.
+func (r *remoteReader) page(position uint64) (*pack.Page, error) {
+	if kept, ok := r.cache.pages.find(func(p remotePage) bool { return p.of == r.pack && p.First <= position && position < p.End }); ok {
+		return kept.Page, nil
+	}
+	page, err := r.open(0).Page(position)
+	if err != nil {
+		return nil, err
+	} else if page.Hashes[r.subtree()] != r.pack.root {
+		return nil, errDamaged
+	}
+	r.cache.pages.add(remotePage{page, r.pack})
+	return page, nil
+}
+
+func (r *remoteReader) bundle(position uint64) (*pack.Bundle, error) {
+	page, err := r.page(position)
+	if err != nil {
+		return nil, err
+	}
+	b, err := r.open(r.ahead).Bundle(page, position)
+	if err != nil {
+		return nil, err
+	} else if pack.RootOf(b.Entries) != b.Root || b.Waypoint != nil && !marksTree(b, page.Hashes) {
+		return nil, errDamaged
+	}
+	return b, nil
+}
+
+// marksTree tells whether a bundle's waypoint is of the tree that ends in that bundle, given the edge before it.
+func marksTree(b *pack.Bundle, before merkle.Nodes) bool {
+	edge, err := merkle.EdgeAt(before, b.First)
+	if err != nil || b.Waypoint.Size <= b.First || b.Waypoint.Size-b.First > uint64(len(b.Entries)) {
+		return false
+	}
+	for _, data := range b.Entries[:b.Waypoint.Size-b.First] {
+		edge.Append(merkle.LeafHash(data))
+	}
+	return edge.Root() == b.Waypoint.Root
+}
+
+// Node returns a hash of a bundle or more: from the pack if it lies within that, and otherwise from the archive.
+func (r *remoteReader) Node(level int, index uint64) (merkle.Hash, error) {
+	s := Subtree{Level: level, Index: index}
+	if !spanOf(r.subtree()).contains(spanOf(s)) {
+		return r.archive.Node(level, index)
+	}
+	kept, ok := r.cache.pages.find(func(p remotePage) bool { return p.of == r.pack && p.Hashes[s] != merkle.Hash{} })
+	if ok {
+		return kept.Hashes[s], nil
+	}
+	page, err := r.page(s.End() - 1)
+	if err != nil {
+		return merkle.Hash{}, err
+	}
+	return page.Hashes.Node(level, index)
+}
+
+// entry returns an entry, and the hashes that join it to its segment's. It takes two reads at most.
+func (r *remoteReader) entry(position uint64) ([]byte, pack.Hashes, error) {
+	page, err := r.page(position)
+	if err != nil {
+		return nil, nil, err
+	}
+	return r.open(0).Entry(page, position)
+}
+
+// check is Ledger.Check within a remote pack.
+func (r *remoteReader) check(span Span, maxBytes int) (end uint64, err error) {
+	fresh := r.sweepRemote(r.pack, remoteAheadBytes, func(int) error { return nil })
+	for end = span.First; end < min(span.End, r.pack.Name.End) && maxBytes > 0; end += r.bundleEntries() {
+		b, err := fresh.bundle(end)
+		if err != nil {
+			return span.First, r.away(err)
+		}
+		for _, data := range b.Entries {
+			maxBytes -= len(data)
+		}
+	}
+	return end, nil
+}
+
+// away turns a reader's failure into "not now", and has the whole pack checked again.
+func (r *remoteReader) away(err error) error {
+	if err == nil {
+		return nil
+	} else if isLoss(err) { // The bytes may have been spoiled on their way.
+		r.cache.pieces.clear()
+		r.cache.pages.clear()
+		err = ErrRemoteDamaged
+	}
+	if r.remotes.bucket != nil && !errors.Is(err, ErrBucketDown) && !r.pack.doubted.Swap(true) {
+		r.remotes.changed.Store(true) // A replay that has failed must not be tried again at once.
+	}
+	return awayError{err}
+}
+
+// ErrBucketDown is for a Bucket to wrap when it does not even try a read, which then casts no doubt on the pack.
+var ErrBucketDown = errors.New("the node waits for it to answer again")
+
+func isLoss(err error) bool { return errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) }

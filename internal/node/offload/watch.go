@@ -1,0 +1,123 @@
+package offload
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+const (
+	// usersFolder has an object for each node that has used the bucket.
+	usersFolder = "nodes"
+
+	probePause      = 5 * time.Second
+	hastyProbePause = 500 * time.Millisecond // while the bucket is down
+	// Each request lists 1,000 packs and costs money, so a listing follows the last one after this long for each pack.
+	listPausePerPack = 10 * time.Millisecond
+	// scrubBytes is read from the bucket each second. That covers a year's history in three weeks.
+	scrubBytes = 256 << 10
+)
+
+// probe is what came of one look at the bucket.
+type probe struct {
+	err   error
+	users []string // by the last look that succeeded
+}
+
+// watch finds out whether the bucket answers, who uses it and what it has, until ctx ends.
+func (k *Keeper) watch(ctx context.Context) {
+	var nextListing time.Time
+	for ctx.Err() == nil {
+		last := k.probed.Load()
+		users, err := k.listUsers(ctx)
+		if began := time.Now(); err == nil && (began.After(nextListing) || last.err != nil) {
+			var listed []pack.Object
+			if listed, err = k.Store.ListPacks(ctx); err == nil {
+				nextListing = time.Now().Add(time.Duration(len(listed)) * listPausePerPack)
+				k.inventory.replace(slices.DeleteFunc(listed, k.isShort), began)
+			}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		k.noteProbe(last, probe{err, users})
+		for probedAt := time.Now(); wake.Sleep(ctx, hastyProbePause) && k.Store.down.Load() == nil && time.Since(probedAt) < probePause; {
+			if _, listed := k.self(); listed && !slices.Contains(users, k.Name) {
+				break
+			}
+		}
+	}
+}
+
+func (k *Keeper) isShort(o pack.Object) bool {
+	return o.Name.End-o.Name.First != k.Ledger.SegmentEntries()
+}
+
+func (k *Keeper) noteProbe(last *probe, p probe) {
+	switch {
+	case p.err != nil:
+		if k.Store.down.Store(&p.err); last.err == nil || errors.Is(last.err, errUnasked) {
+			k.Log.Warn("the bucket does not work; the node drops no pack until it does", "cause", p.err)
+		}
+		p.users = last.users
+	case last.err != nil:
+		k.Log.Info("the bucket works", "bucket", k.Store.Address())
+		fallthrough
+	default:
+		k.Store.down.Store(nil)
+	}
+	k.probed.Store(&p)
+}
+
+// listUsers returns the nodes that use the bucket. A node that the ledger lists adds itself first, and then looks, so
+// of two that begin together at least one sees the other. It reads its own object, since a bucket may allow only listing.
+func (k *Keeper) listUsers(ctx context.Context) (users []string, err error) {
+	self, listed := k.self()
+	key, text := usersFolder+"/"+k.Name, self.Owner+"\n"
+	for added := false; ; added = true {
+		objects, err := k.Store.List(ctx, usersFolder)
+		users = users[:0]
+		for _, o := range objects {
+			users = append(users, o.Name)
+		}
+		switch {
+		case err != nil || !listed:
+			return users, err
+		case slices.Contains(users, k.Name):
+			return users, k.Store.Read(ctx, key, make([]byte, 1), 0)
+		case added:
+			return nil, errors.New("the bucket does not list an object that it has just taken")
+		}
+		if err := k.Store.Write(ctx, key, strings.NewReader(text), int64(len(text))); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// scrub checks random pieces of the bucket's packs against the tree, until ctx ends.
+func (k *Keeper) scrub(ctx context.Context) {
+	pace := func(bytes int) error {
+		wake.Sleep(ctx, time.Duration(bytes)*time.Second/scrubBytes)
+		return ctx.Err()
+	}
+	// A small ledger is not read over and over.
+	for wake.Sleep(ctx, max(time.Second, time.Minute/time.Duration(k.Ledger.Segments()+1))) {
+		length := k.Ledger.SegmentEntries()
+		piece := min(length, 1<<pack.Standard.PageHeight)
+		first := rand.Uint64N(k.Ledger.Archived()+1) / piece * piece
+		if sound, _ := k.inventory.of(first / length * length); len(sound) > 0 {
+			o := anyOf(sound)
+			err := k.Ledger.CheckRemote(o, ledger.Span{First: first, End: first + piece}, pace)
+			if err != nil && !errors.Is(err, ledger.ErrMissing) && !errors.Is(err, ledger.ErrBucketDown) {
+				k.inventory.note(o, true) // It is then read again whole, or uploaded again.
+			}
+		}
+	}
+}
