@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 
 	"tidewater.example/tidewater/entry"
@@ -63,10 +64,23 @@ func (w *world) beginHistory() {
 	w.neverSaved = map[string]string{}
 }
 
+// edgeOf hashes by itself the entries that a leader's tree has yet to reach, so that looking changes nothing.
+func edgeOf(l *ledger.Ledger, size uint64) *merkle.Edge {
+	edge, err := merkle.EdgeAt(l, size)
+	if !errors.Is(err, ledger.ErrBeyond) || size <= l.Committed() {
+		must(err)
+		return edge
+	}
+	last, err := l.Entry(size - 1)
+	must(err)
+	edge = edgeOf(l, size-1)
+	edge.Append(merkle.LeafHash(last))
+	return edge
+}
+
 // recordOf returns the record for a prefix of a ledger, and makes any that are new.
 func (w *world) recordOf(l *ledger.Ledger, size uint64) *record {
-	tree, err := l.RootAt(size)
-	must(err)
+	tree := edgeOf(l, size).Root()
 	if r := w.records[tree]; r != nil {
 		return r
 	}

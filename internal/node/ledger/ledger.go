@@ -52,6 +52,7 @@ type shared struct {
 	size        atomic.Uint64
 	committed   atomic.Uint64
 	certificate atomic.Pointer[entry.Certificate]
+	hashing     hashing
 
 	// The ordered goroutine alone uses these.
 	term           uint64
@@ -123,9 +124,19 @@ func Count(counter *platform.Counter, written ...*Batch) error {
 
 // Append adds whole units, given their leaf hashes. It is for the ordered goroutine.
 func (l *Ledger) Append(entries [][]byte, leaves []merkle.Hash) {
+	l.Hash()
+	l.add(entries, leaves)
+}
+
+// add leaves the tree alone if leaves is nil.
+func (l *Ledger) add(entries [][]byte, leaves []merkle.Hash) {
 	w, size := l.window.Load(), l.size.Load()
 	for i, data := range entries {
-		w = w.put(size+uint64(i), data, leaves[i])
+		if leaves == nil {
+			w = w.putUnhashed(size+uint64(i), data)
+		} else {
+			w = w.put(size+uint64(i), data, leaves[i])
+		}
 		l.windowCost += cost(data)
 	}
 	if w != l.window.Load() { // Readers share this cache line, so it is written only when needed.
@@ -157,6 +168,7 @@ func (l *Ledger) trimmed(w *window) *window {
 // Truncate drops a conflicting tail, from a unit boundary on. Receipts cite only committed entries,
 // so none can cover it. It is for the ordered goroutine.
 func (l *Ledger) Truncate(size uint64) {
+	l.Hash()
 	w, old := l.window.Load(), l.size.Load()
 	if size < l.committed.Load() || size > old {
 		panic(fmt.Sprintf("truncate at %d, with commit %d and size %d", size, l.committed.Load(), old))
@@ -172,6 +184,7 @@ func (l *Ledger) Truncate(size uint64) {
 
 // Root returns the Merkle root of all entries. It is for the ordered goroutine.
 func (l *Ledger) Root() merkle.Hash {
+	l.Hash()
 	root, err := merkle.Root(l.window.Load(), l.size.Load())
 	if err != nil {
 		panic(fmt.Sprintf("the window lacks the tree's edge: %v", err))
@@ -189,6 +202,7 @@ func (l *Ledger) Commit(c *entry.Certificate) {
 	if newest := l.certificate.Load(); c.Size < committed || newest != nil && c.Size <= newest.Size {
 		return
 	}
+	l.HashThrough(c.Size)
 	w := l.window.Load()
 	for position := committed; position < c.Size; position++ {
 		e := w.entry(position)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"time"
@@ -26,7 +27,7 @@ func (l *Ledger) Certificate() *entry.Certificate { return l.certificate.Load() 
 // Node returns the hash of a complete subtree. For the proof of a recent position it takes no lock
 // and allocates nothing.
 func (l *Ledger) Node(level int, index uint64) (merkle.Hash, error) {
-	if index >= l.size.Load()>>level {
+	if size, unhashed := l.size.Load(), l.hashing.from.Load(); index >= cmp.Or(unhashed, size)>>level {
 		return merkle.Hash{}, ErrBeyond
 	}
 	if hash, err := l.window.Load().Node(level, index); err == nil {

@@ -62,6 +62,13 @@ func (w *window) Node(level int, index uint64) (merkle.Hash, error) {
 
 // put sets the entry that follows the last one. It returns a new window if that needs a new bundle.
 func (w *window) put(position uint64, data []byte, leaf merkle.Hash) *window {
+	w = w.putUnhashed(position, data)
+	w.setLeaf(position, leaf)
+	w.complete(position, 0, allLevels)
+	return w
+}
+
+func (w *window) putUnhashed(position uint64, data []byte) *window {
 	if (position-w.first)>>w.height == uint64(len(w.bundles)) {
 		above := bits.TrailingZeros64(position>>w.height + 1)
 		grown := *w
@@ -73,13 +80,24 @@ func (w *window) put(position uint64, data []byte, leaf merkle.Hash) *window {
 	}
 	b, slot := w.locate(position)
 	b.entries[slot] = data
+	return w
+}
+
+func (w *window) setLeaf(position uint64, leaf merkle.Hash) {
+	b, slot := w.locate(position)
+	b.nodes[nodesBefore(slot)] = leaf
+}
+
+const allLevels = 64
+
+// complete makes the nodes that end at a position, above a level at which it has its node, and up to the level top.
+func (w *window) complete(position uint64, level, top int) {
+	b, slot := w.locate(position)
 	completed := b.nodes[nodesBefore(slot):]
-	completed[0] = leaf
-	for level := 0; position>>level&1 == 1; level++ {
+	for ; level < top && position>>level&1 == 1; level++ {
 		left, _ := w.Node(level, position>>level-1) // a left sibling is in the window or on its edge
 		completed[level+1] = merkle.NodeHash(left, completed[level])
 	}
-	return w
 }
 
 // from returns the window without what precedes first, a bundle boundary.

@@ -63,13 +63,16 @@ func (l *log) Root() merkle.Hash {
 	return l.tree
 }
 
-func (l *log) Node(level int, index uint64) (merkle.Hash, error) { return l.ledger.Node(level, index) }
+func (l *log) Node(level int, index uint64) (merkle.Hash, error) {
+	l.ledger.HashThrough((index + 1) << level)
+	return l.ledger.Node(level, index)
+}
 
-func (l *log) RootAt(size uint64) (merkle.Hash, error) { return l.ledger.RootAt(size) }
+func (l *log) RootAt(size uint64) (merkle.Hash, error) { return merkle.Root(l, size) }
 
 func (l *log) Holds(position uint64, leaves []merkle.Hash) bool {
 	for i, leaf := range leaves {
-		if held, err := l.ledger.Node(0, position+uint64(i)); err != nil || held != leaf {
+		if held, err := l.Node(0, position+uint64(i)); err != nil || held != leaf {
 			return false
 		}
 	}

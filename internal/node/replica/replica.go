@@ -133,7 +133,7 @@ func (r *Replica) Step(now Now, from string, m *Message) {
 func (r *Replica) Judge(turn *state.Turn, request *state.Request) (*state.Unit, []state.Outcome) {
 	built, outcomes := r.log.state.BuildFor(leader{r}, turn, request, r.Date())
 	if built != nil {
-		r.log.ledger.Append(built.Entries, built.Leaves)
+		r.log.ledger.AppendUnhashed(built.Entries)
 		r.Appended(unit{built}.Parts())
 	}
 	return built, outcomes
@@ -154,6 +154,7 @@ func (r *Replica) Synced(now Now, sequence uint64) {
 // Ready runs the timers, and returns the work that is due. Call it after every burst of inputs, and
 // at Effects.Wake.
 func (r *Replica) Ready(now Now) Effects {
+	r.log.ledger.Hash()
 	effects := Effects{Effects: r.Core.Ready(now)}
 	effects.Sync, r.log.cut = r.log.cut, nil
 	if effects.Committed {

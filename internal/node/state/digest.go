@@ -1,8 +1,9 @@
 package state
 
 import (
-	"slices"
 	"sync"
+
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // hashShare is how many writes are worth handing to another core: about 100 microseconds of work,
@@ -16,70 +17,55 @@ type stretch struct {
 }
 
 // digester keeps the sum of all rows. Hashing costs more than the rules do, so it runs beside the
-// ordered goroutine, which needs it only at a root entry. There it takes back the shares that no
-// helper has begun, so it never waits for a goroutine to get a core.
+// ordered goroutine, which needs it only at a root entry.
 type digester struct {
 	log     *versionLog
 	tip     *point
 	handed  place // all before it is in the sum, or on its way
 	offered int   // writes since then
 
-	mutex   sync.Mutex
-	waiting []stretch
-	running sync.WaitGroup // shares that have left waiting, and are not yet in the sum
-	sum     rowSum
+	shares wake.Shares[stretch]
+	mutex  sync.Mutex
+	sum    rowSum
 }
 
 // offer counts a write, and starts hashing the log's new versions if there are enough of them.
 func (d *digester) offer() {
 	if d.offered++; d.offered >= hashShare {
-		d.hand()
-		go d.work()
+		d.shares.Hand(d.next())
 	}
 }
 
-func (d *digester) hand() {
+// next returns the stretch that has not been handed over yet.
+func (d *digester) next() stretch {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.sum.since = d.tip.since
-	d.waiting, d.handed, d.offered = append(d.waiting, stretch{d.handed, d.log.end, d.sum.since}), d.log.end, 0
+	s := stretch{d.handed, d.log.end, d.tip.since}
+	d.sum.since, d.handed, d.offered = s.since, s.end, 0
+	return s
 }
 
-// work hashes shares until none is waiting.
-func (d *digester) work() {
+// add hashes a stretch into the sum. Any goroutine may call it.
+func (d *digester) add(s stretch) {
+	difference := d.differenceOf(s)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for len(d.waiting) > 0 {
-		share := d.waiting[0]
-		d.waiting = slices.Delete(d.waiting, 0, 1)
-		d.running.Add(1)
-		d.mutex.Unlock()
-		difference := d.differenceOf(share)
-		d.mutex.Lock()
-		d.sum.add(&difference)
-		d.running.Done()
-	}
-}
-
-// finish returns when all that was handed over is in the sum.
-func (d *digester) finish() {
-	d.work()
-	d.running.Wait()
+	d.sum.add(&difference)
 }
 
 // settle returns the sum after the whole log.
 func (d *digester) settle() *rowSum {
 	if d.handed < d.log.end {
-		d.hand()
+		d.add(d.next())
 	}
-	d.finish()
+	d.shares.Finish()
 	return &d.sum
 }
 
 // rewind takes the versions from a place on out of the sum. The tip must be back at that place already.
 func (d *digester) rewind(end place) {
 	if end < d.handed {
-		d.finish()
+		d.shares.Finish()
 		d.sum.subtract(new(d.differenceOf(stretch{end, d.handed, d.sum.since})))
 		d.handed, d.sum.since = end, d.tip.since
 	}

@@ -141,6 +141,7 @@ func (m *Machine) use(w *workspace) {
 	if m.touched != w.serial {
 		m.touched = w.serial
 		w.touch()
+		m.log.touchRoom(w)
 	}
 	f := &w.rows
 	if f.log != m.log || len(f.rows) == 0 {

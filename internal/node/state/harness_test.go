@@ -92,8 +92,8 @@ func (c *chain) cut(size uint64) {
 
 func (c *chain) record(u *Unit) {
 	c.entries = append(c.entries, u.Entries...)
-	for _, leaf := range u.Leaves {
-		c.tree.Append(leaf)
+	for _, e := range u.Entries {
+		c.tree.Append(merkle.LeafHash(e))
 	}
 }
 

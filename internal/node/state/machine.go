@@ -125,6 +125,7 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 	m.tipRoster.Store(m.tip.roster)
 	m.txn = txn{log: m.log, store: s, room: make([]byte, 0, roomBytes)}
 	m.digest = digester{log: m.log, tip: &m.tip, handed: m.log.end, sum: at.sum}
+	m.digest.shares.Do = m.digest.add
 	first := &batch{point: m.tip}
 	m.committed.Store(first)
 	m.trailer.start(m, first)

@@ -126,17 +126,20 @@ func (m *Machine) PrepareBatch(b *Batch) []*Request {
 	return b.prepared
 }
 
-// Build is BuildFor where there is no network. Its results are the caller's to keep.
+// Build is BuildFor where there is no network. Its results are the caller's to keep, and the unit has its leaves.
 func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
 	u, outcomes := m.BuildFor(alone(now), nil, r, now)
 	if u != nil {
-		u = &Unit{Entries: slices.Clone(u.Entries), Leaves: slices.Clone(u.Leaves), Kind: u.Kind, Time: u.Time}
+		u = &Unit{Entries: slices.Clone(u.Entries), Leaves: make([]merkle.Hash, len(u.Entries)), Kind: u.Kind, Time: u.Time}
+		for i, e := range u.Entries {
+			u.Leaves[i] = merkle.LeafHash(e)
+		}
 	}
 	return u, slices.Clone(outcomes)
 }
 
 // BuildFor runs a request's writes at the tip, for the leader, and makes entries of those that the
-// rules allow. It returns their unit, already applied, or nil if there are none. Ledger time never
+// rules allow. It returns their unit, applied but without leaves, or nil if there are none. Ledger time never
 // runs backward, so a now before the tip's time counts as that. Writes that come after the end of the turn are CutShort.
 // The results serve until the next call, but the bytes of the entries and the denials stay good.
 func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time) (*Unit, []Outcome) {
@@ -204,7 +207,7 @@ func (m *Machine) makeEntries(r *Request, outcomes []Outcome, now entry.Time) *U
 		}
 	}
 	u, header := &m.built, r.Header(now, omitted)
-	u.Entries, u.Leaves, u.Kind, u.Time = u.Entries[:0], u.Leaves[:0], entry.KindWrite, now
+	u.Entries, u.Kind, u.Time = u.Entries[:0], entry.KindWrite, now
 	for i, body := range r.Bodies {
 		if !outcomes[i].IsNew() {
 			continue
@@ -216,8 +219,7 @@ func (m *Machine) makeEntries(r *Request, outcomes []Outcome, now entry.Time) *U
 		if size > entry.MaxSize {
 			panic(fmt.Sprintf("a request within the limits made an entry of %d bytes", size))
 		}
-		e := append(append(m.roomForEntry(size), m.header...), body...)
-		u.Entries, u.Leaves = append(u.Entries, e), append(u.Leaves, merkle.LeafHash(e))
+		u.Entries = append(u.Entries, append(append(m.roomForEntry(size), m.header...), body...))
 	}
 	return u
 }

@@ -26,6 +26,15 @@ func (w *workspace) touch() (sum uint64) {
 	return sum + w.rows.touchBuckets()
 }
 
+// touchRoom fetches the lines that a workspace's versions will go into. Otherwise the store that publishes each
+// version would wait for them.
+//
+//go:noinline
+func (l *versionLog) touchRoom(w *workspace) uint64 {
+	changes, room := w.sketcher.Memory()
+	return touchArray(l.last[:min(len(l.last), versionHead*len(changes)+len(room)+len(w.rows.bytes))])
+}
+
 //go:noinline
 func (f *fetchedRows) touchBuckets() (sum uint64) {
 	for i := range f.rows {

@@ -1,0 +1,51 @@
+package wake
+
+import (
+	"slices"
+	"sync"
+)
+
+// Shares is work that one goroutine offers to other cores, and needs done later. It then takes back the shares that no
+// helper has begun, so it never waits for a goroutine to get a core. Hand and Finish belong to that goroutine.
+type Shares[T any] struct {
+	// Do does one share. Several calls may run at once.
+	Do func(T)
+
+	mutex   sync.Mutex
+	waiting []T
+	helpers int            // that have been started, and have not yet come for their first share
+	running sync.WaitGroup // shares that have left waiting, and are not done
+}
+
+// Hand offers a share.
+func (s *Shares[T]) Hand(share T) {
+	s.mutex.Lock()
+	s.waiting = append(s.waiting, share)
+	lacking := s.helpers < len(s.waiting)
+	if lacking {
+		s.helpers++
+	}
+	s.mutex.Unlock()
+	if lacking {
+		go s.work(1)
+	}
+}
+
+// Finish returns when all shares are done.
+func (s *Shares[T]) Finish() {
+	s.work(0)
+	s.running.Wait()
+}
+
+func (s *Shares[T]) work(arriving int) {
+	s.mutex.Lock()
+	for s.helpers -= arriving; len(s.waiting) > 0; s.mutex.Lock() {
+		share := s.waiting[0]
+		s.waiting = slices.Delete(s.waiting, 0, 1)
+		s.running.Add(1)
+		s.mutex.Unlock()
+		s.Do(share)
+		s.running.Done()
+	}
+	s.mutex.Unlock()
+}
