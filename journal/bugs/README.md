@@ -83,7 +83,7 @@ Admission, forwarding, backlogs, and the limits on what one party can cost a nod
 - [One request of refused votes stalled every leader that it met](load/refused-votes-stall-ledger.md)
 - [One member's conflicts held up everybody's repeats](load/repeats-share-one-queue.md)
 - [A member's allowances did not come back while ledger time stood still](load/time-stands-still-locks-member.md)
-- [A costly request with many "not now" takes twice as long (open)](load/trial-doubles-costly-request.md)
+- [A costly request with many "not now" took twice as long](load/trial-doubles-costly-request.md)
 - [A write was told "not now" ahead of the one on which it builds](load/trial-saves-declined-write.md)
 - [A costly request lost all that its trial had found](load/trial-uses-up-turn.md)
 - [Padding paid for a flood's work, so one member or leaver still took the whole leader](load/unreached-writes-pay-for-flood.md)

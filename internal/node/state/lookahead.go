@@ -10,6 +10,9 @@ import (
 // A request stops at a valid write that follows a "not now". Were nothing more said of it, each further "not now" would
 // cost it another round trip. So the leader tries the rest out, and tells those too. The client's next request is then saved whole.
 
+// triedPerChanged is how many bytes that a trial changes cost as much as one that is saved. No follower sees them, and no store.
+const triedPerChanged = 8
+
 var errOnlyTried = errors.New("the writes were only tried")
 
 // lookAhead answers those of a request's writes that were cut short, and would be "not now" in their turn. One that no rule denies
@@ -49,7 +52,7 @@ func (m *Machine) tryRest(leader Leader, turn *Turn, r *Request, now entry.Time)
 		for i := 0; i < len(s.writes) && !turn.isPast(halfway) && !s.writes[i].unrecalled; i++ {
 			if before := m.tip.bytes; m.outcomes[i].Denial == CutShort {
 				m.outcomes[i] = m.buildWrite(leader, turn, r, &key, &s.writes[i], now, false)
-				turn.step(m.tip.bytes - before)
+				turn.step((m.tip.bytes - before) / triedPerChanged)
 			}
 		}
 		return errOnlyTried

@@ -7,7 +7,6 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -49,8 +48,20 @@ func TestATrialUsesUpNoAllowance(t *testing.T) {
 	l.want("", "bank1", moves...)
 }
 
+func TestDenialsCostACostlyRequestOneRoundTrip(t *testing.T) {
+	if trips := tripsOfCostlyPairs(t, 100); trips > 3 { // two turns for the rows, and one for the denials
+		t.Errorf("it took %d round trips", trips)
+	}
+}
+
 func TestATrialThatIsTooLongForItsTurnTellsWhatItHasFound(t *testing.T) {
-	const pairs = 100
+	if trips := tripsOfCostlyPairs(t, 350); trips > 7 { // five for the rows, and two for the denials
+		t.Errorf("it took %d round trips", trips)
+	}
+}
+
+// tripsOfCostlyPairs sends pairs of a "not now" and a write over a large record, until each write has a result.
+func tripsOfCostlyPairs(t *testing.T, pairs int) int {
 	l := &testLeader{chain: newChain(t, nil)}
 	var writes []entry.Write
 	for i := range pairs {
@@ -70,10 +81,5 @@ func TestATrialThatIsTooLongForItsTurnTellsWhatItHasFound(t *testing.T) {
 		}
 		writes = rest
 	}
-	known.Bug(t, "costly-request-with-denials", func() error {
-		if trips > 3 { // two turns for the rows, and one for the denials
-			return fmt.Errorf("it took %d round trips", trips)
-		}
-		return nil
-	})
+	return trips
 }

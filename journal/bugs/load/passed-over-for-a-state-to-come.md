@@ -11,3 +11,9 @@
 **Test.** `TestNoRuleIsNamedForAStateThatHasNotComeAbout` had demanded the wrong answer for four pairs, and now forbids it for 25. The fault test is unchanged.
 
 **Cost.** Each write that is denied only once an earlier one of its request is saved costs a round trip, so 25 of them over 100 ms break the 2 s bound. That is the expected failure `dependent-denials-take-round-trips`, in the same test.
+
+**Why that is still open.** Three designs without those round trips have each given a wrong result. One is the special case above. Another [saved the later writes, and left the order to the client](../client/order-guesses-end-valid-writes.md).
+The third [held back only writes on the same key](../client/order-across-keys.md). The leader cannot pass a "not now" until the client has given that write up, since a later copy could save it out of order.
+
+**A lead.** The leader could name the denials that it only foresees. The client would send the request again with those writes marked as never to be saved, and the leader could then judge them in their turn and go on.
+That takes two round trips for any number of pairs. It changes the frames, the SDK and the leader, and needs a rule for a marked write that proves valid after a lost reply. It was not built.
