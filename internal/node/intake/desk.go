@@ -38,6 +38,7 @@ type Batch struct {
 
 	line    *line
 	weight  int
+	ahead   int // the weight that waited in its line when it was offered
 	offered time.Duration
 	since   time.Duration // when it began to wait or to fly
 	flying  bool
@@ -114,10 +115,10 @@ func (d *Desk) Offer(now time.Duration, b *Batch) bool {
 	if l.held >= few && l.held > free {
 		return false
 	}
-	if !l.waiting.empty() && (l.waitingWeight > maxWaiting || now-max(l.waiting.first().batch.since, d.chosenAt) > maxWaitingTime) {
+	if l.expectedWait(now, d.chosenAt) > maxWaitingTime {
 		return false
 	}
-	b.line, b.weight, b.offered, b.since, b.Verdict.Fate = l, b.Weight(), now, now, Busy
+	b.line, b.weight, b.ahead, b.offered, b.since, b.Verdict.Fate = l, b.Weight(), l.waitingWeight, now, now, Busy
 	l.held, d.held, l.waitingWeight = l.held+b.weight, d.held+b.weight, l.waitingWeight+b.weight
 	l.waiting.push(b)
 	d.waiting++

@@ -283,3 +283,29 @@ func TestAFalseVerdictHoldsUpNoOther(t *testing.T) {
 		})
 	}
 }
+
+func TestAtThriceTheTopRateNoBatchWaitsLong(t *testing.T) {
+	for _, times := range []int{2, 3} {
+		s := newStage(t)
+		var flying []uint64
+		var longest time.Duration
+		for range 2000 { // the leader judges 10,000 writes a second
+			s.now += 5 * time.Millisecond
+			for range times {
+				s.Offer(s.now, newBatch("bank1", 50))
+			}
+			e := s.Ready(s.now, &s.status, s.room)
+			for _, b := range e.Left {
+				flying, longest = append(flying, b.ID), max(longest, s.now-b.offered)
+			}
+			for _, b := range e.Finished {
+				s.Done(b)
+			}
+			s.answer(flying[0], Judged, Point{1, 2, merkle.Hash{2}})
+			flying = flying[1:]
+		}
+		if longest > 2*maxWaitingTime {
+			t.Errorf("at %d times the top rate, a batch has waited %v to leave", times, longest)
+		}
+	}
+}

@@ -21,8 +21,7 @@ const (
 	// are less late than this, and shrinks while they are later.
 	lateOldVerdict = 250 * time.Millisecond
 
-	// Past any of these, a member's new batch is turned away.
-	maxWaiting     = 16 << 10
+	// A batch is turned away at once if it would have to wait longer than this to leave.
 	maxWaitingTime = 300 * time.Millisecond
 	// maxHeld is for all lines together. Each may hold as much as is still free, so a few cannot take it all.
 	// A line of old writes may hold a quarter of that.
@@ -42,6 +41,17 @@ type line struct {
 	waitingWeight, flyingWeight int
 	held                        int // from Offer to Done
 	pausedUntil                 time.Duration
+}
+
+// expectedWait returns how long a batch that came now would wait to leave. The first in line has waited for those that were
+// ahead of it, so a longer line takes as much longer. A short line is too little to judge the pace by, and so is any time before since.
+func (l *line) expectedWait(now, since time.Duration) time.Duration {
+	if l.waiting.empty() {
+		return 0
+	}
+	first := l.waiting.first().batch
+	ahead := max(first.ahead, leastWindow)
+	return (now - max(first.since, since)) * time.Duration(max(l.waitingWeight, ahead)) / time.Duration(ahead)
 }
 
 // mayFly tells whether the line's first waiting batch may leave for a leader that is so far away.
