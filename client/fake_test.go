@@ -37,6 +37,7 @@ type fakes struct {
 	wrap      func(net.Conn) net.Conn  // the client's end of each connection, if set
 
 	mu        sync.Mutex
+	follows   bool // they take After, whose rule onWrite must then keep
 	term      uint64
 	leader    string
 	astray    map[string]bool             // they know no leader
@@ -73,6 +74,7 @@ type fakeCall struct {
 	*fakeConn
 	fakes *fakes
 	known protocol.Outlook
+	after protocol.RequestIDs
 }
 
 func newFakes(t *testing.T) *fakes {
@@ -208,6 +210,14 @@ func (f *fakes) handle(call *fakeCall) {
 		} else {
 			time.AfterFunc(watch.Wait, func() { f.change(call.pulse) })
 		}
+	case protocol.KindAfter:
+		if !f.follows {
+			call.send(protocol.UnknownCall(call.Kind).Append(protocol.Begin(nil, protocol.KindFailure, call.Call)))
+			return
+		}
+		after := must(protocol.ParseAfter(call.Body))
+		call.Body, call.after = after.Request, after.Earlier
+		fallthrough
 	case protocol.KindWrite, protocol.KindOldWrite:
 		request := must(entry.ParseRequest(call.Body))
 		f.requests, f.entered = append(f.requests, request), append(f.entered, call.node)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"sync"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/outbox"
@@ -14,6 +15,8 @@ type flight struct {
 	writer   *writer
 	link     *link
 	request  entry.Request
+	id       protocol.RequestID
+	unsent   sync.WaitGroup   // until the request is signed, and queued on its link
 	refusals []doubtedRefusal // in its reply
 	oneBody  [1][]byte        // room for a write that is signed alone
 }
@@ -48,17 +51,36 @@ func send(run []*outbox.Flight) {
 		if f.Pressed && (!f.Old || kind == protocol.KindOldWrite) {
 			owed = append(owed, f)
 		}
+		kind, body := f.call(kind)
 		if owed != nil && (i+1 == len(run) || run[i+1].Old != f.Old || run[i+1].Owner.(*flight).link != f.link) {
 			_, _ = f.link.queue(protocol.KindCredit, protocol.Raw(nil), openCall{waiter: owed})
 			owed = nil
 		}
-		if _, err := f.link.queue(kind, &f.request, openCall{waiter: f}); err != nil {
+		_, err := f.link.queue(kind, body, openCall{waiter: f})
+		if f.unsent.Done(); err != nil {
 			f.failed(err, true)
 		}
 	}
 	for _, f := range slices.Backward(run) {
 		f.Owner.(*flight).link.push(true)
 	}
+}
+
+// call returns the call that carries a flight's request. If that follows others, it first waits until their signers have sent them.
+func (f *flight) call(kind protocol.Kind) (protocol.Kind, protocol.Body) {
+	if len(f.After) == 0 {
+		f.id = protocol.IDOf(&f.request.Signature, nil)
+		return kind, &f.request
+	}
+	after := &protocol.After{Kind: kind, Request: f.request.Append(make([]byte, 0, f.wireBytes()+len(f.Writes)))}
+	for _, other := range f.After {
+		earlier := other.Owner.(*flight)
+		earlier.unsent.Wait()
+		after.Earlier = append(after.Earlier, earlier.id)
+	}
+	f.id = protocol.IDOf(&f.request.Signature, after.Earlier)
+	f.After = nil // or a busy key would keep all its flights in memory
+	return protocol.KindAfter, after
 }
 
 // greeted tells whether the node's release is later than 0.3.0. Its newer links may have yet to hear that.

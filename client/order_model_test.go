@@ -19,7 +19,7 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-var orderSeeds = flag.Int("order-seeds", 16, "how many seeds the model of order and results runs")
+var orderSeeds = flag.Int("order-seeds", 32, "how many seeds the model of order and results runs")
 
 // The real client writes to the real state machine through nodes that lose, delay, double and cut its requests. Then every
 // result is held against the ledger. A seed fixes the writes and the draws of faults, but not the client's own lots.
@@ -30,6 +30,7 @@ func TestOrderAndResultsHoldThroughEveryFault(t *testing.T) {
 			options := client.Options{Timeout: time.Hour, MaxBatch: []int{client.DefaultBatch, client.DefaultBatch, 3, 1}[seed%4]}
 			bubble.Run(t, func(t *testing.T) {
 				nodes := newUnreliable(newFakes(t), rand.New(rand.NewPCG(seed, 1)))
+				nodes.follows = seed/16%2 == 1
 				callers := &callers{t: t, client: nodes.openShipper(options), maxBatch: options.MaxBatch, random: rand.New(rand.NewPCG(seed, 2))}
 				var rounds [][]*modelCall
 				for round := range 40 {

@@ -14,6 +14,9 @@ import (
 // forbiddenPatience is how long a write is sent again to leaders that do not know the client's key.
 const forbiddenPatience = 2 * time.Second
 
+// followRest is how long no request follows another, once a node has said that the network cannot do that yet.
+const followRest = 10 * time.Second
+
 // outcome is a result that is owed to a caller. Callbacks run outside the writer's lock.
 type outcome struct {
 	write *outbox.Write
@@ -217,6 +220,8 @@ func (f *flight) noteFailure(cause *Error) (final bool) {
 	switch rebuff := first.Rebuff; {
 	case cause.Rule == RuleBadAnswer:
 		w.lie, w.lieUntil = cause, now+2*distrustFor
+	case cause.detail == protocol.DetailUnknownCall:
+		w.followsAt = now + followRest
 	case f.Landed():
 	case cause.Result == WrongCall:
 		final = n.trusted || rebuff.InvalidBy != "" && rebuff.InvalidBy != n.owner

@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/client"
@@ -26,6 +27,7 @@ type unreliable struct {
 	filler  *state.Request // uses up a step of a turn
 	made    map[string]madeEntry
 	judged  []judgedCopy
+	settled map[protocol.RequestID]uint64 // the last term in which a copy left no write open
 }
 
 // madeEntry is how a body came into the ledger.
@@ -44,6 +46,7 @@ type judgedCopy struct {
 func newUnreliable(f *fakes, random *rand.Rand) *unreliable {
 	u := &unreliable{fakes: f, random: random, machine: state.NewInMemory(f.Genesis, state.NewMemoryStore()), made: map[string]madeEntry{}}
 	f.change(func() {
+		u.settled = map[protocol.RequestID]uint64{}
 		f.entries, f.tree, f.onWrite = nil, merkle.Tree{}, u.take
 		must(0, u.machine.Apply(must(u.machine.PrepareEntries([][]byte{f.Genesis.Entry()}, false))[0], &f.tree))
 		u.machine.Commit(f.append(f.Genesis.Entry()) + 1)
@@ -108,7 +111,7 @@ func (u *unreliable) take(call *fakeCall, q *entry.Request) {
 		lose = func() { _ = call.Close() }
 	}
 	answer := func(doubtful bool) {
-		reply, certificate := u.judgeBadly(q, "answered", doubtful), u.certify(u.set)
+		reply, certificate := u.judgeBadly(q, call.after, "answered", doubtful), u.certify(u.set)
 		u.later(func() { call.answer(reply, certificate) })
 	}
 	u.later(func() {
@@ -118,17 +121,17 @@ func (u *unreliable) take(call *fakeCall, q *entry.Request) {
 		case 1:
 			lose()
 		case 2, 3, 4:
-			u.judgeBadly(q, "reply lost", false)
+			u.judgeBadly(q, call.after, "reply lost", false)
 			u.later(lose)
 		case 5:
 			lose()
-			u.later(func() { u.later(func() { u.judgeBadly(q, "stray", false) }) })
+			u.later(func() { u.later(func() { u.judgeBadly(q, call.after, "stray", false) }) })
 		case 6: // the node gets no verdict, and forwards it again
-			u.judgeBadly(q, "verdict lost", false)
+			u.judgeBadly(q, call.after, "verdict lost", false)
 			u.later(func() { answer(true) })
 		case 7:
 			answer(true)
-			u.later(func() { u.judgeBadly(q, "stray", false) })
+			u.later(func() { u.judgeBadly(q, call.after, "stray", false) })
 		default:
 			answer(false)
 		}
@@ -150,12 +153,19 @@ func (u *unreliable) turn(writes int) *state.Turn {
 }
 
 // judgeBadly is judge by a leader whose turn may end early, and an entry node that may fail to read earlier entries.
-func (u *unreliable) judgeBadly(q *entry.Request, fate string, doubtful bool) *protocol.WriteReply {
+func (u *unreliable) judgeBadly(q *entry.Request, after protocol.RequestIDs, fate string, doubtful bool) *protocol.WriteReply {
 	var turn *state.Turn
 	if u.random.IntN(4) == 0 {
 		turn = u.turn(u.random.IntN(5))
 	}
+	if slices.ContainsFunc(after, func(id protocol.RequestID) bool { return u.settled[id] != u.term }) {
+		cut := slices.Repeat([]protocol.Result{u.result(nil, state.Outcome{Denial: state.CutShort}, doubtful)}, len(q.Bodies))
+		return &protocol.WriteReply{Size: u.tree.Size(), Time: u.now(), Results: cut}
+	}
 	reply := u.judge(q, turn, doubtful)
+	if !slices.ContainsFunc(reply.Results, func(r protocol.Result) bool { return r.Outcome > protocol.Refused || r.Rule == "expired" }) {
+		u.settled[protocol.IDOf(&q.Signature, after)] = u.term
+	}
 	unread := []string{"", "", "", "", "", protocol.RuleRepeatWaits, "no-history", "reply-full"}[u.random.IntN(8)]
 	for i, result := range reply.Results {
 		if (result.Outcome == protocol.Duplicate || result.Rule == trade.RuleConflict) && unread != "" && u.random.IntN(2) == 0 {

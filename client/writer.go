@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"runtime"
@@ -35,7 +36,8 @@ type writer struct {
 	box        *outbox.Outbox
 	entry      *node
 	path       time.Duration
-	alarm      *time.Timer // wakes a signer
+	followsAt  time.Duration // no request follows another before this, since a node has lacked that call
+	alarm      *time.Timer   // wakes a signer
 	alarmAt    time.Duration
 	stopped    bool
 	signers    int
@@ -150,9 +152,13 @@ func (w *writer) takeOff(now time.Duration, run []*outbox.Flight, writes int) []
 			break // the network is about to say that this node has gone, or that it has another link
 		}
 		first := len(run)
-		run = w.box.TakeOff(now, outbox.Node{Time: w.entry.requestTime()}, run)
+		run = w.box.TakeOff(now, outbox.Node{Time: w.entry.requestTime(), Follows: now >= w.followsAt && w.entry.greeted()}, run)
 		for _, next := range run[first:] {
 			f := &flight{Flight: next, writer: w, link: l}
+			if len(f.After) > 0 { // one connection keeps its calls in order
+				f.link = slices.MaxFunc(f.After, func(a, b *outbox.Flight) int { return cmp.Compare(a.Left, b.Left) }).Owner.(*flight).link
+			}
+			f.unsent.Add(1)
 			next.Owner, writes = f, writes-len(f.Writes)
 			f.link.load += f.wireBytes()
 			f.link.node.owed.Add(1)

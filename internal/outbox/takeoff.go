@@ -23,8 +23,6 @@ const (
 // may have to wait for a whole request.
 const gatheredBytes = 64 << 10
 
-const maxAfter = 16
-
 // Flight is one attempt to have some writes saved, as one request. Its exported fields are set at takeoff, and the
 // Outbox does not change them.
 type Flight struct {
@@ -133,7 +131,7 @@ func (g *gathering) take(b *batch) bool {
 
 // canFollow tells whether all that b waits for is under way, and should reach the leader before b does.
 func (g *gathering) canFollow(b *batch, ahead []*batch) bool {
-	return g.mayFollow && !b.resent && len(ahead) <= maxAfter && !slices.ContainsFunc(ahead, func(other *batch) bool {
+	return g.mayFollow && !b.resent && len(ahead) <= protocol.MaxAfter && !slices.ContainsFunc(ahead, func(other *batch) bool {
 		return other.flight == nil || other.unordered || other.flight.from != g.lane || other.flight.route != g.route
 	})
 }
@@ -159,9 +157,9 @@ func (g *gathering) most(f *Flight) int {
 // fits tells whether a flight that has writes can take a batch too. One that is sent again travels as it is, since the
 // leader might hold the others back for its repeats.
 func (g *gathering) fits(f *Flight, b *batch, ahead []*batch) bool {
-	var room [maxAfter]*Flight
+	var room [protocol.MaxAfter]*Flight
 	return !b.resent && f.bytes+b.bytes <= gatheredBytes && f.hasRoomFor(b, g.most(f)) &&
-		len(f.After)+len(f.appendUnfollowed(room[:0], ahead)) <= maxAfter
+		len(f.After)+len(f.appendUnfollowed(room[:0], ahead)) <= protocol.MaxAfter
 }
 
 // appendUnfollowed appends the flights of some batches, but for f itself and those that it follows already.

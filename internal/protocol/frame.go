@@ -56,6 +56,7 @@ const (
 	KindHello    // JSON: Hello, no body
 	KindAt       // At, and the reply to the call inside it
 	KindOldWrite // as KindWrite, for writes out of a backlog, which get only the room that new ones leave
+	KindAfter    // After, WriteReply
 )
 
 // What a node sends.

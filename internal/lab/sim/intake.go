@@ -93,7 +93,7 @@ func (w *world) judgeForwarded(p *process, now replica.Now, from string, forward
 			must(request.Parse(encoded))
 			prepared = append(prepared, p.state.PrepareRequest(request))
 		}
-		if p.judge.Hear(now, p.Replica, nil, from, f.ID, prepared) > 0 {
+		if p.judge.Hear(now, p.Replica, nil, from, &f, prepared) > 0 {
 			w.moment(proposed, p.id, idOf(from))
 		}
 	}

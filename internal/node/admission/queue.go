@@ -47,13 +47,19 @@ type Ticket[T any] struct {
 	// Overdue is set by Take if the batch has waited too long, and must be turned away.
 	Overdue bool
 
-	line   *line[T]
-	weight int
-	since  time.Duration // when it was offered, and then when it was taken
-	next   *Ticket[T]
-	term   uint64
-	end    atomic.Uint64 // one more than the size of the log that it waits for; 0 until it is applied
+	line    *line[T]
+	weight  int
+	since   time.Duration // when it was offered, and then when it was taken
+	next    *Ticket[T]
+	term    uint64
+	end     atomic.Uint64 // one more than the size of the log that it waits for; 0 until it is applied
+	earlier []*Ticket[T]  // its line's underway when it was taken
 }
+
+func (t *Ticket[T]) unapplied() bool { return t.end.Load() == 0 }
+
+// IsFirst tells whether every batch that was taken from its line before this one has been applied or turned away.
+func (t *Ticket[T]) IsFirst() bool { return !slices.ContainsFunc(t.earlier, (*Ticket[T]).unapplied) }
 
 // fifo is a list of tickets, oldest first.
 type fifo[T any] struct{ first, last *Ticket[T] }
@@ -86,6 +92,7 @@ type line[T any] struct {
 	class                *class[T]
 	account              *account // its member's
 	waiting              fifo[T]
+	underway             []*Ticket[T] // those taken, from the oldest unapplied one on; tickets share the array, so it is only appended to
 	waitingWeight, taken int
 	servedAt             time.Duration // or when it began to wait, if that is later
 	unapplied            atomic.Int64
@@ -232,6 +239,13 @@ func (q *Queue[T]) takeFrom(l *line[T], now time.Duration) *Ticket[T] {
 	if l.waitingWeight -= t.weight; l.waiting.first == nil {
 		q.active = slices.DeleteFunc(q.active, func(other *line[T]) bool { return other == l })
 	}
+	for len(l.underway) > 0 && !l.underway[0].unapplied() {
+		l.underway = l.underway[1:]
+	}
+	if len(l.underway) == cap(l.underway) {
+		l.underway = slices.Grow(l.underway, 64)
+	}
+	t.earlier, l.underway = l.underway, append(l.underway, t)
 	l.unapplied.Add(int64(t.weight))
 	l.class.unapplied.Add(int64(t.weight))
 	if t.Overdue, t.since = overdue, now; !t.Overdue {
@@ -244,7 +258,7 @@ func (q *Queue[T]) takeFrom(l *line[T], now time.Duration) *Ticket[T] {
 // Applied says that a batch has left the log at a size, or has been turned away if that is 0.
 func (q *Queue[T]) Applied(t *Ticket[T], size uint64) {
 	var none T
-	t.Batch, t.term = none, q.term.Load() // the ticket outlives the batch's bytes
+	t.Batch, t.earlier, t.term = none, nil, q.term.Load() // the ticket outlives the batch's bytes
 	t.end.Store(size + 1)
 	if size > 0 && q.room.Load() < maxTaken { // many more may be applied before Allow says so
 		q.room.Add(-int64(t.weight))

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -245,7 +246,7 @@ func TestADeskTellsWhenOnlyItsWritesGoUnanswered(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	sample := &Message{
-		Forwards: []Forward{{ID: 1, Line: "bank1", Old: true, Writes: 2, Requests: [][]byte{{1}, {2, 3}}, Fences: true}},
+		Forwards: []Forward{{ID: 1, Line: "bank1", Old: true, Writes: 2, Requests: [][]byte{{1}, {2, 3}}, Fences: true, After: []protocol.RequestIDs{nil, {{4}, {5}}}}},
 		Verdicts: []Verdict{{ID: 2, Before: 3, Time: 4, Exceptions: []Exception{{1, Earlier, 5, "rule", "reason"}, {Write: 2, Why: Unreached}}}},
 		At:       Point{6, 7, merkle.Hash{8}},
 		Excerpt: &Excerpt{

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/protocol"
 )
 
 // Judge is the leader's side. It belongs to the goroutine that runs the replica.
@@ -17,6 +18,7 @@ import (
 type Judge struct {
 	waiting []ruling // by ascending size
 	out     []Envelope
+	settled settled
 
 	debts     []debt // in the order of their first verdict, so that a seed replays exactly
 	debtsTerm uint64
@@ -42,8 +44,8 @@ type ruling struct {
 
 // Hear runs a batch from a node against the log's tip, as far as its turn reaches. It returns the size of the
 // log that the batch has left, or 0 if it was turned away.
-func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, from string, id uint64, requests []*state.Request) (size uint64) {
-	r := ruling{Verdict: Verdict{ID: id, Time: core.Time(now)}, from: from}
+func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, from string, f *Forward, requests []*state.Request) (size uint64) {
+	r := ruling{Verdict: Verdict{ID: f.ID, Time: core.Time(now)}, from: from}
 	if err := core.Takes(); err != nil {
 		if r.Fate = NoLeader; errors.Is(err, replica.ErrBusy) {
 			r.Fate = Busy
@@ -54,8 +56,17 @@ func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, f
 	status := core.Status()
 	r.term, r.Before, r.size = status.Term, status.Size, status.Size
 	place := 0
-	for _, request := range requests {
-		r.judge(core, turn, request, place)
+	for i, request := range requests {
+		before := len(r.Exceptions)
+		var earlier protocol.RequestIDs
+		if i < len(f.After) {
+			earlier = f.After[i]
+		}
+		if !j.settled.hasAll(r.term, earlier) {
+			r.exceptAll(request, Exception{Write: place, Why: Unreached})
+		} else if r.judge(core, turn, request, place); !leavesOpen(len(request.Bodies), r.Exceptions[before:]) {
+			j.settled.add(r.term, protocol.IDOf(&request.Signature, earlier))
+		}
 		place += len(request.Bodies)
 	}
 	r.size += uint64(place - len(r.Exceptions))
@@ -70,9 +81,7 @@ func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, f
 // judge runs one request, whose first write has the given place in the batch.
 func (r *ruling) judge(core *replica.Replica, turn *state.Turn, request *state.Request, place int) {
 	if denial := request.Denial(); denial != nil {
-		for i := range request.Bodies {
-			r.Exceptions = append(r.Exceptions, Exception{Write: place + i, Why: Invalid, Reason: denial.Reason})
-		}
+		r.exceptAll(request, Exception{Write: place, Why: Invalid, Reason: denial.Reason})
 		return
 	}
 	_, outcomes := core.Judge(turn, request)
@@ -80,6 +89,14 @@ func (r *ruling) judge(core *replica.Replica, turn *state.Turn, request *state.R
 		if e, denied := exceptionOf(place+i, outcome); denied {
 			r.Exceptions = append(r.Exceptions, e)
 		}
+	}
+}
+
+// exceptAll gives every write of a request the exception of its first.
+func (r *ruling) exceptAll(request *state.Request, e Exception) {
+	for range request.Bodies {
+		r.Exceptions = append(r.Exceptions, e)
+		e.Write++
 	}
 }
 

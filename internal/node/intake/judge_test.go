@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/protocol"
 )
 
 // "No leader" promises that nothing of a copy is in any log, and the next leader may adopt what this one has appended.
@@ -38,5 +39,26 @@ func TestALeaderVouchesForNoVerdictOfAnEarlierTerm(t *testing.T) {
 	certificate := &entry.Certificate{Checkpoint: entry.Checkpoint{Size: 20}}
 	if orders := j.Orders(0, nil, &replica.Status{Term: 5, Leads: true, Certificate: certificate}); len(orders)+len(j.debts) > 0 {
 		t.Errorf("in term 5 it orders %+v, and keeps %+v", orders, j.debts)
+	}
+}
+
+// The entries that a request made in an earlier term may have been dropped since.
+func TestARequestIsSettledOnlyInItsTermAndForAWhile(t *testing.T) {
+	var s settled
+	first := protocol.RequestIDs{{15: 1}}
+	if s.add(1, first[0]); !s.hasAll(1, first) || s.hasAll(3, first) {
+		t.Error("it goes by no term")
+	}
+	if s.add(3, protocol.RequestID{}); s.hasAll(3, first) {
+		t.Error("it has carried a request into a later term")
+	}
+	s.add(3, first[0])
+	for i := range 2 * settledKept {
+		if s.add(3, protocol.RequestID{byte(i), byte(i >> 8), 1}); i < settledKept && !s.hasAll(3, first) {
+			t.Fatalf("it has forgotten a request after %d others", i)
+		}
+	}
+	if s.hasAll(3, first) {
+		t.Error("it forgets nothing")
 	}
 }

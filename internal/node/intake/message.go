@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -22,6 +23,8 @@ type Forward struct {
 	Writes   int      // in all its requests
 	Requests [][]byte // each an encoded entry.Request, whose signature nobody has checked yet
 	Fences   bool     // its client has said that it sets fences
+	// After has, for each request, the earlier ones that it follows. It may be shorter than Requests.
+	After []protocol.RequestIDs
 }
 
 // oldSuffix ends the name of the line under which old writes travel. To a leader of release 0.3.0 that is just another line.
@@ -136,9 +139,13 @@ func (m *Message) Append(b []byte) []byte {
 	}
 	b = m.appendVerdicts(b)
 	// This part comes last and may be missing, since nodes of release 0.3.0 neither send nor take it.
-	if slices.ContainsFunc(m.Forwards, func(f Forward) bool { return f.Fences }) {
+	if slices.ContainsFunc(m.Forwards, func(f Forward) bool { return f.Fences || f.After != nil }) {
 		for i := range m.Forwards {
-			b = entry.AppendBool(b, m.Forwards[i].Fences)
+			f := &m.Forwards[i]
+			b = entry.AppendUint(entry.AppendBool(b, f.Fences), uint64(len(f.After)))
+			for _, ids := range f.After {
+				b = ids.Append(b)
+			}
 		}
 	}
 	return b
@@ -202,7 +209,11 @@ func Decode(b []byte) (*Message, error) {
 	}
 	if r.Len() > 0 {
 		for i := range m.Forwards {
-			m.Forwards[i].Fences = r.Bool()
+			f := &m.Forwards[i]
+			f.Fences, f.After = r.Bool(), listOf[protocol.RequestIDs](&r, len(f.Requests))
+			for j := range f.After {
+				f.After[j] = protocol.ReadRequestIDs(&r)
+			}
 		}
 	}
 	return m, r.Finish("message about forwarded writes")

@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/node/admission"
@@ -57,10 +58,7 @@ func (s *Server) startJudging(threads int) {
 	})
 	s.hearings.New = func() any {
 		h := new(hearing)
-		h.input = func(now replica.Now) {
-			s.hear(now, h.tickets)
-			s.endHearing(h)
-		}
+		h.input = func(now replica.Now) { s.hearInOrder(now, h) }
 		return h
 	}
 }
@@ -86,7 +84,7 @@ func (s *Server) judgeWrites() {
 		}
 		h.batch = state.NewBatch()
 		h.tickets = s.prepare(h.batch, h.tickets)
-		if s.preparing.end(place); len(h.tickets) > 0 {
+		if s.preparing.end(place); len(h.tickets) > 0 || s.adjourned.any.Load() {
 			s.awaitElection()
 			s.Pipeline.Do(h.input)
 		} else {
@@ -108,19 +106,50 @@ func (s *Server) awaitElection() {
 	}
 }
 
-// hear gives each batch its turn on the ordered goroutine, and charges its line for it. No heartbeat leaves
-// meanwhile, so after one turn's time the rest go back to their desks, which send them again.
-func (s *Server) hear(now replica.Now, tickets []*ticket) {
-	for i, t := range tickets {
-		if s.queue.Overdrawn(t) || i > 0 && s.now()-now.Elapsed > state.MaxTurnWork {
-			s.turnAway(t, intake.Busy)
-			continue
+// adjourned is the hearings that have batches left. A batch that follows other requests waits for the earlier batches of its
+// line, which other workers are still preparing. Otherwise it would be cut short whenever its worker was the quicker.
+type adjourned struct {
+	hearings []*hearing  // only the ordered goroutine uses this
+	any      atomic.Bool // a worker that has turned all its batches away must still have these looked at
+}
+
+// hearInOrder runs on the ordered goroutine. It hears the batches of a hearing, and then those that have waited for them. No heartbeat
+// leaves meanwhile, so after one turn's time the rest go back to their desks, which send them again.
+func (s *Server) hearInOrder(now replica.Now, h *hearing) {
+	a, done := &s.adjourned, 0
+	decide := func(t *ticket) (decided bool) {
+		if t.Batch.After != nil {
+			if a.any.Store(true); !t.IsFirst() {
+				return false
+			}
 		}
-		b, turn := &t.Batch, state.BeginTurn(s.now)
-		size := s.judge.Hear(now, s.Pipeline.Replica, &turn, b.from, b.ID, b.prepared)
-		s.queue.Settle(t, turn.Work()+b.fetchWork, intake.WeightOf(turn.Saved()))
-		s.queue.Applied(t, size)
+		if done++; s.queue.Overdrawn(t) || done > 1 && s.now()-now.Elapsed > state.MaxTurnWork {
+			s.turnAway(t, intake.Busy)
+		} else {
+			s.hear(now, t)
+		}
+		return true
 	}
+	a.hearings = slices.Insert(a.hearings, 0, h)
+	for before := -1; done > before; {
+		before = done
+		a.hearings = slices.DeleteFunc(a.hearings, func(h *hearing) bool {
+			if h.tickets = slices.DeleteFunc(h.tickets, decide); len(h.tickets) > 0 {
+				return false
+			}
+			s.endHearing(h)
+			return true
+		})
+	}
+	a.any.Store(len(a.hearings) > 0)
+}
+
+// hear gives a batch its turn, and charges its line for it.
+func (s *Server) hear(now replica.Now, t *ticket) {
+	b, turn := &t.Batch, state.BeginTurn(s.now)
+	size := s.judge.Hear(now, s.Pipeline.Replica, &turn, b.from, &b.Forward, b.prepared)
+	s.queue.Settle(t, turn.Work()+b.fetchWork, intake.WeightOf(turn.Saved()))
+	s.queue.Applied(t, size)
 }
 
 func (s *Server) takeWrites(room []*ticket) []*ticket {

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -113,7 +114,7 @@ func (l *testLeader) ask(member string, writes ...entry.Write) (intake.Verdict, 
 	}
 	wait := l.now() - began
 	tickets[0].Batch.prepared = []*state.Request{l.Pipeline.State.PrepareRequest(request)}
-	l.hear(l.clock.Now(), tickets)
+	l.hearInOrder(l.clock.Now(), &hearing{tickets: tickets, batch: state.NewBatch()})
 	var out []intake.Envelope
 	for len(out) == 0 || l.Pipeline.Replica.Status().Commit < l.Pipeline.Ledger.Size() {
 		out = append(out, l.tick()...)
@@ -181,6 +182,27 @@ func TestADebtOnlyDelaysWhileLedgerTimeStandsStill(t *testing.T) {
 		next, wait := l.ask("bank1", small("next"))
 		if next.Fate != intake.Judged || len(next.Exceptions) > 0 || wait > 0 || next.Time != costly.Time {
 			t.Errorf("%d ms of ledger time later, a write waited %v and got %+v", next.Time-costly.Time, wait, next)
+		}
+	})
+}
+
+func TestRequestsThatFollowOthersWaitForSlowerWorkers(t *testing.T) {
+	withLeader(t, func(t *testing.T, l *testLeader) {
+		var hearings []*hearing
+		var after protocol.RequestIDs
+		for i := range 3 {
+			request := l.people.Request("bank1", l.Pipeline.Replica.Date()+1000, small(fmt.Sprint("link", i)))
+			l.enqueue(l.Name, []intake.Forward{{Line: "bank1", Writes: 1, Requests: [][]byte{request.Append(nil)}, After: []protocol.RequestIDs{after}}})
+			h := &hearing{tickets: l.takeWrites(nil), batch: state.NewBatch()}
+			h.tickets[0].Batch.prepared = []*state.Request{l.Pipeline.State.PrepareRequest(request)}
+			hearings, after = append(hearings, h), protocol.RequestIDs{protocol.IDOf(&request.Signature, after)}
+		}
+		before := l.Pipeline.Ledger.Size()
+		for _, h := range slices.Backward(hearings) {
+			l.hearInOrder(l.clock.Now(), h)
+		}
+		if made := l.Pipeline.Ledger.Size() - before; made != 3 || len(l.adjourned.hearings) > 0 {
+			t.Errorf("three requests made %d entries, and %d are still waiting", made, len(l.adjourned.hearings))
 		}
 	})
 }

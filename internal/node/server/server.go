@@ -47,6 +47,7 @@ type Server struct {
 	queue     *admission.Queue[forwarded]
 	judge     intake.Judge  // only the ordered goroutine uses this
 	tickAt    time.Duration // and this
+	adjourned adjourned
 	preparing preparing
 	hearings  sync.Pool
 	hub       *hub.Hub
@@ -210,7 +211,7 @@ func (c *session) dispatch(frame protocol.Frame) {
 		err = c.greet(frame)
 	case c.reader == "":
 		err = c.turnAwayStranger(frame)
-	case kind == protocol.KindWrite, kind == protocol.KindOldWrite:
+	case kind == protocol.KindWrite, kind == protocol.KindOldWrite, kind == protocol.KindAfter:
 		if err = c.write(frame); err != nil {
 			c.awaitCredit(0)
 		}

@@ -70,6 +70,10 @@ func (d *desk) start(p *pipeline.Pipeline) {
 
 // write adds a call to the connection's batch.
 func (c *session) write(frame protocol.Frame) error {
+	frame, earlier, err := c.unwrapAfter(frame)
+	if err != nil {
+		return err
+	}
 	var request entry.Request // It points into the frame, so the session must not keep it.
 	if err := request.Parse(frame.Body); err != nil {
 		return err
@@ -92,11 +96,26 @@ func (c *session) write(frame protocol.Frame) error {
 	if c.credit != 0 {
 		b.credits, c.credit = append(b.credits, c.credit), 0
 	}
+	if earlier != nil {
+		b.After = append(append(b.After, make([]protocol.RequestIDs, len(b.Requests)-len(b.After))...), earlier)
+	}
 	b.calls, b.Requests = append(b.calls, writeCall{frame.Call, len(request.Bodies)}), append(b.Requests, frame.Body)
 	if b.Writes, b.bytes = b.Writes+len(request.Bodies), b.bytes+len(frame.Body); b.Writes >= batchWrites || b.bytes >= batchBytes {
 		c.moveWrites()
 	}
 	return nil
+}
+
+// unwrapAfter returns the write inside an After call with the requests that it follows, and any other write as it is.
+func (c *session) unwrapAfter(frame protocol.Frame) (protocol.Frame, protocol.RequestIDs, error) {
+	if frame.Kind != protocol.KindAfter {
+		return frame, nil, nil
+	}
+	if c.roster.ApplyVersion < 4 { // the leader may run release 0.3.0
+		return frame, nil, protocol.UnknownCall(frame.Kind)
+	}
+	after, err := protocol.ParseAfter(frame.Body)
+	return protocol.Frame{Kind: after.Kind, Call: frame.Call, Body: after.Request}, after.Earlier, err
 }
 
 // awaitCredit notes a Credit call, which belongs to the next write. An earlier one that has found none is over.
