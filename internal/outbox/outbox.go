@@ -53,7 +53,7 @@ type Outbox struct {
 
 // New returns an empty Outbox, from which nothing leaves until Route is called.
 func New(config Config) *Outbox {
-	return &Outbox{config: config, order: order{last: map[uint64]*place{}}}
+	return &Outbox{config: config, old: lane{window: window{gentle: true}}, order: order{last: map[uint64]*place{}}}
 }
 
 // Submit takes all the writes of a call, or none if the outbox is full.

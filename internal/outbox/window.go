@@ -23,6 +23,7 @@ const (
 type window struct {
 	size     int
 	shut     bool
+	gentle   bool          // it at most doubles in a round trip, since all clients open theirs at once
 	path     time.Duration // what the distances between the nodes suggest that a write takes
 	unloaded time.Duration // what it has lately taken with little in flight, which shows slow disks too
 	calmAt   time.Duration // from when a node's last "busy" no longer counts
@@ -70,6 +71,8 @@ func (w *window) scale(cost, flying, most int, wait, explained, now time.Duratio
 		gain = 2 // only "busy" makes it this narrow, and gentle growth would keep a backlog waiting long after a stall
 	case now < w.calmAt:
 		gain = min(gain, 1.0/8)
+	case w.gentle:
+		gain = min(gain, 1)
 	}
 	switch change := int(gain * float64(cost)); {
 	case change < 0:
