@@ -7,6 +7,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -73,7 +74,9 @@ func accept(mesh *peer.Mesh, listener net.Listener) {
 
 func stamped(size int) func([]byte) []byte {
 	return func(b []byte) []byte {
-		return append(binary.BigEndian.AppendUint64(b, uint64(time.Now().UnixNano())), make([]byte, size-8)...)
+		filling := make([]byte, size-8)
+		_, _ = rand.Read(filling) // or the link would compress it
+		return append(binary.BigEndian.AppendUint64(b, uint64(time.Now().UnixNano())), filling...)
 	}
 }
 

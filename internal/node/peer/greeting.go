@@ -44,6 +44,8 @@ type greeting struct {
 	Proof *protocol.DirectoryReply `json:"proof,omitempty"`
 	// Knows tells both sides whether such pages follow.
 	Knows knowledge `json:"knows"`
+	// Compresses says that the sender compresses a long link, if the other side says so too.
+	Compresses bool `json:"compresses,omitempty"`
 
 	bulk bool // it came on a connection for a snapshot or history, and not on a link
 }
@@ -72,7 +74,7 @@ func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (gr
 	known := m.Register.known.Load()
 	ours := greeting{
 		Ledger: m.Register.id, Report: m.Report, Supports: governance.MaxApplyVersion, Instance: m.instance, Copies: m.copies(),
-		Knows: m.Register.knowledge(known),
+		Knows: m.Register.knowledge(known), Compresses: true,
 	}
 	if known.short {
 		ours.Proof = known.proof

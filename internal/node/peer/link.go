@@ -79,6 +79,9 @@ func newLink(ctx context.Context, conn net.Conn, theirs greeting) *link {
 	l := &link{report: theirs.Report, supports: theirs.Supports, instance: theirs.Instance, began: time.Now(), woven: make(chan struct{})}
 	l.ctx, l.close = context.WithCancel(ctx)
 	l.conn, l.braid = frames(conn, l.close), braid.New(l.ctx)
+	if theirs.Compresses {
+		l.braid.Compress()
+	}
 	if trip := braid.KernelRoundTrip(conn); trip >= longTrip { // no proxy hides the distance, so pings need not find it
 		l.distance.samples = slices.Repeat([]time.Duration{trip}, firstSamples)
 	} else {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -44,8 +45,13 @@ type counter struct {
 	held    sync.Mutex // stops the Replicate lane
 }
 
+// numbered returns a frame that compression cannot shrink.
 func numbered(n uint32) []byte {
-	return append(binary.BigEndian.AppendUint32(nil, n), bytes.Repeat([]byte{byte(n)}, int(n*n%5000))...)
+	var seed [32]byte
+	binary.BigEndian.PutUint32(seed[:], n)
+	filling := make([]byte, n*n%5000)
+	_, _ = rand.NewChaCha8(seed).Read(filling)
+	return append(seed[:4], filling...)
 }
 
 func (c *counter) Receive(_ string, lane Lane, frame []byte) error {

@@ -46,6 +46,8 @@ type Braid struct {
 	began time.Time
 	work  wake.Signal // for the sender
 
+	compresses bool
+
 	changing sync.Mutex
 	strands  atomic.Pointer[[]*strand]
 	queues   [Lanes]queue

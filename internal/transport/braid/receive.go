@@ -110,10 +110,14 @@ func (b *Braid) report() report {
 // Deliver hands one lane's frames to handle, in order, until the braid closes. An error closes it.
 // The frames are the handler's to keep. While it is slow, only its own lane waits.
 func (b *Braid) Deliver(lane, maxFrame int, handle func(frame []byte) error) {
-	stream := &laneReader{braid: b, box: &b.in.inboxes[lane]}
+	var stream io.Reader = &laneReader{braid: b, box: &b.in.inboxes[lane]}
+	if b.segmented(lane) {
+		stream = &segmentReader{in: stream}
+	}
 	var length [frameLengthSize]byte
 	for b.ctx.Err() == nil {
 		if _, err := io.ReadFull(stream, length[:]); err != nil {
+			b.fail(err)
 			return
 		}
 		size := int64(binary.BigEndian.Uint32(length[:]))
@@ -123,6 +127,7 @@ func (b *Braid) Deliver(lane, maxFrame int, handle func(frame []byte) error) {
 		}
 		frame := make([]byte, size)
 		if _, err := io.ReadFull(stream, frame); err != nil {
+			b.fail(err)
 			return
 		}
 		if err := handle(frame); err != nil {

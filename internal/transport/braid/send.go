@@ -38,7 +38,9 @@ type sender struct {
 	braid      *Braid
 	pacer      pacer
 	cutters    [Lanes]cutter
-	taken      [Lanes][]byte // the buffers that the cutters are cutting
+	taken      [Lanes][]byte // the buffers that have been taken from the queues
+	plain      [Lanes][]byte // what is left of those, in a lane that is cut from segments
+	segments   [Lanes][]byte // the buffers for those
 	shapes     [Lanes]shape
 	turn       int    // among strands
 	reportTurn int    // the same, for reports
@@ -124,13 +126,30 @@ func (s *sender) inTurn() (lanes [Lanes]int) {
 // refill gives a lane's cutter the frames that have been queued, and notes whether the lane is stuck.
 func (s *sender) refill(now time.Duration, lane int) {
 	c, q := &s.cutters[lane], &s.braid.queues[lane]
-	if len(c.uncut) < bareBytes && q.unsent.Load() > int64(len(c.uncut)) {
+	switch {
+	case len(c.uncut) >= bareBytes || q.unsent.Load() <= int64(len(c.uncut)):
+	case s.braid.segmented(lane):
+		s.addSegment(lane)
+	default:
 		s.taken[lane] = q.take(c.uncut, s.taken[lane])
 		c.uncut = s.taken[lane]
 	}
 	if stuck := c.owedSince() < now-s.pacer.stuckAfter(now); stuck != q.stuck.Load() {
 		q.stuck.Store(stuck)
 	}
+}
+
+// addSegment makes only one, so that the first lane never waits long for the processor.
+func (s *sender) addSegment(lane int) {
+	c, q := &s.cutters[lane], &s.braid.queues[lane]
+	if len(s.plain[lane]) == 0 {
+		s.taken[lane] = q.take(nil, s.taken[lane])
+		s.plain[lane] = s.taken[lane]
+	}
+	size := min(len(s.plain[lane]), maxSegmentBytes)
+	s.segments[lane] = appendSegment(append(s.segments[lane][:0], c.uncut...), s.plain[lane][:size])
+	q.unsent.Add(int64(len(s.segments[lane]) - len(c.uncut) - size))
+	c.uncut, s.plain[lane] = s.segments[lane], s.plain[lane][size:]
 }
 
 func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
