@@ -34,6 +34,16 @@ func EachBystander(position uint64, w entry.Write, get func(key []byte) ([]byte,
 	if err != nil {
 		return err
 	}
+	return EachBystanderIn(row, visit)
+}
+
+// BystandersRange returns the keys between which the bystanders of some positions lie. Both ranges leave out their end.
+func BystandersRange(first, end uint64) (startKey, endKey []byte) {
+	return bystandersKey(first), bystandersKey(end)
+}
+
+// EachBystanderIn visits the members that a row of bystanders names.
+func EachBystanderIn(row []byte, visit func(member string)) error {
 	r := entry.NewReader(row)
 	for r.Len() > 0 && r.Err() == nil {
 		eachNamed(visit, r.Name())

@@ -13,8 +13,8 @@ func eachMentioned(w entry.Write, visit func(member string)) {
 	if kind := KindOf(w.Op); kind != KindBill && kind != KindCredit {
 		return
 	}
-	e, err := ParseEvent(w)
-	if err != nil {
+	var e Event
+	if e.parse(&w) != nil {
 		e = Event{Document: w.Document}
 	}
 	e.eachMentioned(visit)

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"tidewater.example/tidewater/internal/node/feedindex"
+	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -34,6 +35,11 @@ func (d *Data) Feeds() *feedindex.Index {
 			view := d.State.View()
 			defer view.Release()
 			return view.GetAll(keys)
+		},
+		Visit: func(start, end []byte, visit func(key, value []byte) bool) error {
+			view := d.State.View()
+			defer view.Release()
+			return view.Visit(state.KeyRange{Start: start, End: end}, visit)
 		},
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"time"
-	"unique"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,6 +44,8 @@ type Config struct {
 	// StateSize returns the committed size of the state, and GetAll reads rows of a state that is at least as new.
 	StateSize func() uint64
 	GetAll    func(keys [][]byte) ([][]byte, error)
+	// Visit shows the rows of such a state from one key up to another, in order, until visit returns false.
+	Visit func(start, end []byte, visit func(key, value []byte) bool) error
 	// Members returns the names of all who are or were members, in such a state.
 	Members func() []string
 	// Witness returns a new one for such a state. If it is nil, the ledger began under version 3 of apply.
@@ -96,27 +97,18 @@ func (x *Index) catchUp(ctx context.Context) {
 	}
 }
 
-// draft is a member's list while it is built.
-type draft struct {
-	member string
-	gaps   []byte
-	next   uint64 // the position after its last
+// write is an entry that a member has written.
+type write struct {
+	position uint64
+	member   string
+	entry.Write
 }
 
-func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, err error) {
-	position, byMember := first, map[string]*draft{}
-	for _, member := range append(x.Members(), strangers) {
-		d := &draft{member: unique.Make(member).Value(), next: first}
-		byMember[d.member], drafts = d, append(drafts, d)
-	}
-	visit := func(member string) {
-		d := byMember[member]
-		if d == nil {
-			d = byMember[strangers]
-		}
-		if position >= d.next {
-			d.gaps, d.next = entry.AppendUint(d.gaps, position-d.next), position+1
-		}
+// build lists the members that EachConcerned and EachWitnessed would visit for each entry of a segment.
+func (x *Index) build(ctx context.Context, first, end uint64) ([]draft, error) {
+	marks := newMarks(x.Members(), first, end)
+	if err := x.markBystanders(marks, first, end); err != nil {
+		return nil, err
 	}
 	var witness *trade.Witness
 	if x.Witness != nil {
@@ -127,27 +119,30 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 	if afterLoss {
 		witness.Lost = nil
 	}
-	for resumed, size := time.Now(), x.StateSize(); position < end; {
-		stop := min(end, position+readEntries)
-		entries, err := x.Ledger.Read(position, stop, math.MaxInt)
+	var writes []write
+	visit := marks.visit
+	for position, resumed, size := first, time.Now(), x.StateSize(); position < end; {
+		var err error
+		if writes, position, err = x.readWrites(writes[:0], position, min(end, position+readEntries)); err != nil {
+			return nil, err
+		}
+		get, err := x.readRows(witness, writes)
 		if err != nil {
 			return nil, err
 		}
-		entries = entries[:min(uint64(len(entries)), stop-position)] // the ledger reads whole units
-		get, err := x.readRows(witness, position, entries)
-		if err != nil {
-			return nil, err
-		}
-		for _, stored := range entries {
-			err := cmp.Or(EachConcerned(position, stored, get, visit), EachWitnessed(witness, position, stored, get, visit))
+		for i := range writes {
+			w := &writes[i]
+			marks.position = w.position
+			visit(w.member)
+			err := trade.EachConcerned(w.Write, get, visit)
+			if err == nil && witness != nil && w.position < witness.End {
+				err = witness.EachBystander(w.position, w.Write, get, visit)
+			}
 			if afterLoss && errors.Is(err, ledger.ErrMissing) {
-				for member := range byMember {
-					visit(member)
-				}
+				marks.visitAll()
 			} else if err != nil {
 				return nil, err
 			}
-			position++
 		}
 		if worked := time.Since(resumed); worked >= workSlice {
 			if x.StateSize() != size {
@@ -158,30 +153,50 @@ func (x *Index) build(ctx context.Context, first, end uint64) (drafts []*draft, 
 			}
 		}
 	}
-	if len(byMember[strangers].gaps) == 0 {
-		drafts = slices.DeleteFunc(drafts, func(d *draft) bool { return len(d.gaps) == 0 })
-	}
-	return drafts, nil
+	return marks.drafts(), nil
 }
 
-// readRows returns a reader of rows that has read ahead those that some entries need. In old history each of those
+// markBystanders reads the rows of bystanders with one scan, since they lie in the order of their positions.
+func (x *Index) markBystanders(marks *marks, first, end uint64) error {
+	var malformed error
+	startKey, endKey := trade.BystandersRange(first, end)
+	err := x.Visit(startKey, endKey, func(key, row []byte) bool {
+		marks.position = trade.RecordedPosition(key, row)
+		malformed = trade.EachBystanderIn(row, marks.visit)
+		return malformed == nil
+	})
+	return cmp.Or(err, malformed)
+}
+
+// readWrites appends the writes from a position on, and returns where they stop, which is at end or before it.
+func (x *Index) readWrites(writes []write, from, end uint64) ([]write, uint64, error) {
+	entries, err := x.Ledger.Read(from, end, math.MaxInt)
+	for ; err == nil && len(entries) > 0 && from < end; entries, from = entries[1:], from+1 { // the ledger reads whole units
+		w, isWrite := write{position: from}, false
+		if w.member, w.Write, isWrite, err = parse(entries[0]); isWrite {
+			writes = append(writes, w)
+		}
+	}
+	return writes, from, err
+}
+
+// readRows returns a reader of rows that has read ahead those that some writes need. In old history each of those
 // comes from the disk, and one after another they would take longer than the ledger takes to grow.
-func (x *Index) readRows(witness *trade.Witness, first uint64, entries [][]byte) (get func(key []byte) ([]byte, error), err error) {
+func (x *Index) readRows(witness *trade.Witness, writes []write) (get func(key []byte) ([]byte, error), err error) {
 	var keys, values [][]byte
 	places := map[string]int{}
 	want := func(key []byte) {
-		if _, known := places[string(key)]; !known && key != nil {
+		if _, known := places[string(key)]; !known {
 			places[string(key)], keys = len(keys), append(keys, key)
 		}
 	}
-	for i, stored := range entries {
-		if _, w, isWrite, _ := parse(stored); isWrite { // EachConcerned reports an error
-			if want(trade.BystandersKey(first+uint64(i), w)); trade.KindOf(w.Op) == trade.KindCredit {
-				want(trade.CreditKey(w.Document))
-			}
-			for _, id := range witness.Bills(first+uint64(i), w) {
-				want(trade.BillKey(id))
-			}
+	for i := range writes {
+		w := &writes[i]
+		if trade.KindOf(w.Op) == trade.KindCredit {
+			want(trade.CreditKey(w.Document))
+		}
+		for _, id := range witness.Bills(w.position, w.Write) {
+			want(trade.BillKey(id))
 		}
 	}
 	if len(keys) > 0 {

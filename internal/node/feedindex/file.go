@@ -143,7 +143,7 @@ func (x *Index) loadNext() bool {
 }
 
 // save appends a segment to the file, and then lets feeds use it.
-func (x *Index) save(number uint64, drafts []*draft) (err error) {
+func (x *Index) save(number uint64, drafts []draft) (err error) {
 	r := &record{number: number, lists: make([]list, len(drafts))}
 	if r.root, err = x.Ledger.Node(x.SegmentHeight, number); err != nil {
 		return err

@@ -7,6 +7,7 @@
 package feedindex
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,13 +67,8 @@ func EachConcerned(position uint64, stored []byte, get func(key []byte) ([]byte,
 	if !isWrite {
 		return err
 	}
-	if visit(member); w.Op >= entry.FirstGovernanceOp {
-		return nil
-	}
-	if err := trade.EachConcerned(w, get, visit); err != nil {
-		return err
-	}
-	return trade.EachBystander(position, w, get, visit)
+	visit(member)
+	return cmp.Or(trade.EachConcerned(w, get, visit), trade.EachBystander(position, w, get, visit))
 }
 
 // EachWitnessed adds to EachConcerned, for an entry from before version 3 of apply, the members that only its bills' pasts show.

@@ -3,6 +3,7 @@ package feedindex
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -69,6 +70,14 @@ func (h *history) index(t *testing.T, fs vfs.FS) *Index {
 				values = append(values, h.rows[string(key)])
 			}
 			return values, nil
+		},
+		Visit: func(start, end []byte, visit func(key, value []byte) bool) error {
+			for _, key := range slices.Sorted(maps.Keys(h.rows)) {
+				if key >= string(start) && key < string(end) && !visit([]byte(key), h.rows[key]) {
+					break
+				}
+			}
+			return nil
 		},
 		Members: func() []string { return h.members }, Witness: h.witness,
 	})

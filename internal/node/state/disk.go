@@ -13,7 +13,6 @@ import (
 
 	"tidewater.example/tidewater/internal/node/state/rowcache"
 	rowstore "tidewater.example/tidewater/internal/node/store"
-	"tidewater.example/tidewater/trade"
 )
 
 // diskStore keeps the rows and their index rows in package store, behind a cache of those written or read of late.
@@ -30,8 +29,8 @@ type diskStore struct {
 	coldUntil atomic.Int64 // a time since then
 
 	// Scratch for write.
-	batch    rowstore.Batch
-	indexKey []byte
+	batch rowstore.Batch
+	index indexer
 }
 
 // Open opens the store in a folder, or creates an empty one. It first migrates a store of release 0.1.0.
@@ -149,21 +148,13 @@ func (s *diskStore) add(row rowChange) {
 	} else {
 		s.batch.Set(row.key, row.value)
 	}
-	var scratch [2][8]trade.Listing
-	before := trade.AppendListings(scratch[0][:0], row.key, row.previous)
-	after := trade.AppendListings(scratch[1][:0], row.key, row.value)
-	for _, listing := range before {
-		if !slices.Contains(after, listing) {
-			s.indexKey = listing.AppendKey(s.indexKey[:0], row.key)
-			s.batch.Delete(s.indexKey)
+	s.index.change(row.key, row.previous, row.value, func(indexKey []byte, listed bool) {
+		if listed {
+			s.batch.Set(indexKey, nil)
+		} else {
+			s.batch.Delete(indexKey)
 		}
-	}
-	for _, listing := range after {
-		if !slices.Contains(before, listing) {
-			s.indexKey = listing.AppendKey(s.indexKey[:0], row.key)
-			s.batch.Set(s.indexKey, nil)
-		}
-	}
+	})
 }
 
 func (s *diskStore) save() error { return s.fail(s.rows.Flush()) }

@@ -90,7 +90,7 @@ func (s *Salvage) OpenSnapshot(size uint64) (*Snapshot, error) {
 		for b := s.machine.trailer.stored.Load(); b != nil; b = b.next.Load() {
 			if b.size == size {
 				snapshot.since = b.since
-				snapshot.scan = View{s.machine, b}.visit // No batch is dropped while the store stands still.
+				snapshot.scan = View{s.machine, b}.Visit // No batch is dropped while the store stands still.
 				return snapshot, nil
 			}
 		}

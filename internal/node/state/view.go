@@ -9,7 +9,6 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/rules"
-	"tidewater.example/tidewater/trade"
 )
 
 // Row is a key and its value. Neither may be changed.
@@ -99,7 +98,7 @@ func (v View) Scan(prefix, after []byte, limit int) ([]Row, error) {
 		return nil, nil
 	}
 	var rows []Row
-	err := v.visit(span, func(key, value []byte) bool {
+	err := v.Visit(span, func(key, value []byte) bool {
 		rows = append(rows, Row{bytes.Clone(key), append([]byte{}, value...)})
 		return len(rows) < limit
 	})
@@ -109,9 +108,9 @@ func (v View) Scan(prefix, after []byte, limit int) ([]Row, error) {
 	return rows, nil
 }
 
-// visit shows the rows of a span in order, until visit returns false. The span holds only index rows, or none. The bytes
+// Visit shows the rows of a span in order, until visit returns false. The span holds only index rows, or none. The bytes
 // are only lent.
-func (v View) visit(span KeyRange, visit func(key, value []byte) bool) error {
+func (v View) Visit(span KeyRange, visit func(key, value []byte) bool) error {
 	oldest := hold(&v.machine.trailer.stored) // the store is at or past this from now on
 	defer oldest.views.Add(-1)
 	if v.at.size < oldest.size {
@@ -154,6 +153,7 @@ func (v View) corrections(oldest *batch, stored uint64, span KeyRange) map[strin
 	}
 	rows := map[string][]byte{}
 	var value []byte
+	var index indexer
 	set := func(key []byte) {
 		if span.contains(key) {
 			rows[string(key)] = value
@@ -165,10 +165,12 @@ func (v View) corrections(oldest *batch, stored uint64, span KeyRange) map[strin
 			set(key)
 			return
 		}
-		value = nil
-		trade.Index(key, from, set)
-		value = []byte{}
-		trade.Index(key, to, set)
+		index.change(key, from, to, func(indexKey []byte, listed bool) {
+			if value = nil; listed {
+				value = []byte{}
+			}
+			set(indexKey)
+		})
 	}
 	if b.end < v.at.end {
 		for _, c := range v.machine.log.between(b.end, v.at.end) {
