@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +28,9 @@ type diskStore struct {
 	coldUntil atomic.Int64 // a time since then
 
 	// Scratch for write.
-	batch rowstore.Batch
-	index indexer
+	batch  rowstore.Batch
+	index  indexer
+	cached []rowcache.Change
 }
 
 // Open opens the store in a folder, or creates an empty one. It first migrates a store of release 0.1.0.
@@ -116,45 +116,39 @@ func (s *diskStore) fail(err error) error {
 	return s.failure.set(err)
 }
 
-// cacheShareRows is more than a write has at the peak rate.
-const cacheShareRows = 8192
-
 func (s *diskStore) write(rows []rowChange, at *progress) error {
 	defer s.batch.Reset()
-	for _, row := range rows {
-		s.add(row)
+	s.cached = s.cached[:0]
+	for i := range rows {
+		s.add(&rows[i])
 	}
 	if err := s.rows.Write(&s.batch, at.stored()); err != nil {
 		return s.fail(err)
 	}
 	s.fitCache()
-	// The trailer is one goroutine, and this is a third of its work, so under a great load it needs help.
-	shares := 1 + len(rows)/cacheShareRows
-	forEach(shares, func(share int) {
-		for some := range slices.Chunk(rows[share*len(rows)/shares:(share+1)*len(rows)/shares], rowcache.TouchRows) {
-			s.cache.Touch(len(some), func(i int) []byte { return some[i].key })
-			for _, row := range some {
-				s.cache.Put(row.key, row.value)
-			}
-		}
-	})
+	s.cache.Put(s.cached...)
 	return nil
 }
 
-// add puts a row's change in the batch, with what that does to the index rows.
-func (s *diskStore) add(row rowChange) {
+// add puts a row's change in the batch, with what that does to the index rows, and notes what the cache must learn.
+func (s *diskStore) add(row *rowChange) {
 	if row.value == nil {
 		s.batch.Delete(row.key)
 	} else {
 		s.batch.Set(row.key, row.value)
 	}
-	s.index.change(row.key, row.previous, row.value, func(indexKey []byte, listed bool) {
+	lists := s.index.change(row.key, row.previous, row.value, func(indexKey []byte, listed bool) {
 		if listed {
 			s.batch.Set(indexKey, nil)
 		} else {
 			s.batch.Delete(indexKey)
 		}
 	})
+	if lists > 0 || !isSpent(row.key, row.value) {
+		s.cached = append(s.cached, rowcache.Change{Key: row.key, Value: row.value})
+	} else if row.previous != nil { // No write will want it again, so it is cached only if someone reads it.
+		s.cached = append(s.cached, rowcache.Change{Key: row.key})
+	}
 }
 
 func (s *diskStore) save() error { return s.fail(s.rows.Flush()) }

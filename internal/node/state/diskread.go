@@ -11,7 +11,7 @@ import (
 type misses struct {
 	keys   [][]byte
 	places []int
-	value  []byte // scratch for a hit
+	value  rowcache.Buffer // scratch for a hit
 }
 
 var missPool = sync.Pool{New: func() any { return new(misses) }}
@@ -24,17 +24,13 @@ func (s *diskStore) load(keys [][]byte, found func(int, []byte)) error {
 		missed.keys, missed.places = missed.keys[:0], missed.places[:0]
 		missPool.Put(missed)
 	}()
-	for i, key := range keys {
-		if some := keys[i:min(len(keys), i+rowcache.TouchRows)]; i%rowcache.TouchRows == 0 && len(some) > 1 {
-			s.cache.Touch(len(some), func(i int) []byte { return some[i] })
-		}
-		if value, _ := s.cache.Get(missed.value[:0], key); value != nil {
-			missed.value = value
+	s.cache.Load(keys, &missed.value, func(i int, value []byte) {
+		if value != nil {
 			found(i, value)
 		} else {
-			missed.keys, missed.places = append(missed.keys, key), append(missed.places, i)
+			missed.keys, missed.places = append(missed.keys, keys[i]), append(missed.places, i)
 		}
-	}
+	})
 	if len(missed.keys) == 0 {
 		return nil
 	}
@@ -61,7 +57,7 @@ func (m *Machine) IsCold() bool {
 }
 
 func (s *diskStore) get(key []byte) ([]byte, error) {
-	value, ticket := s.cache.Get(nil, key)
+	value, ticket := s.cache.Get(key)
 	if value != nil {
 		return value, nil
 	}

@@ -18,7 +18,7 @@ func BenchmarkGrow(b *testing.B) {
 		for i := range uint64(5_000_000) {
 			binary.LittleEndian.PutUint64(key, i)
 			began := time.Now()
-			c.Put(key, value)
+			c.Put(Change{key, value})
 			slowest = max(slowest, time.Since(began))
 		}
 		c.Close()

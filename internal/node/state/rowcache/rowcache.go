@@ -6,6 +6,7 @@ package rowcache
 import (
 	"hash/maphash"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -38,13 +39,13 @@ type shard struct {
 // hash picks a shard with its top half, and a page and a tag with the rest.
 type hash uint64
 
-func (h hash) tag() uint16 { return uint16(h>>8) &^ spentBit }
+func (h hash) tag() uint16 { return max(uint16(h>>8)&^spentBit, deadTag+1) }
 
 // Ticket lets a reader fill in the row that it has missed, unless it may have changed since.
 type Ticket uint64
 
 // New returns a cache that will grow to about size bytes. When it is full it lets go first of the
-// rows that isSpent picks, and then of those that were written longest ago.
+// rows that were read and that isSpent picks, and then of those that were written longest ago.
 func New(size int64, isSpent func(key, value []byte) bool) (*Cache, error) {
 	c := &Cache{seed: maphash.MakeSeed(), isSpent: isSpent, shards: make([]shard, max(1, size/(maxShardPages*pageBytes)))}
 	count := len(c.shards) * maxShardPages
@@ -52,7 +53,7 @@ func New(size int64, isSpent func(key, value []byte) bool) (*Cache, error) {
 	if c.memory, err = reserve(count * pageBytes); err != nil {
 		return nil, err
 	}
-	// Not at Close, since Touch takes no lock. Whoever uses a page keeps the shards alive.
+	// Not at Close, since touch takes no lock. Whoever uses a page keeps the shards alive.
 	runtime.AddCleanup(&c.shards[0], free, c.memory)
 	c.pages = unsafe.Slice((*page)(unsafe.Pointer(&c.memory[0])), count)
 	for i := range c.shards {
@@ -110,46 +111,44 @@ func (c *Cache) pageOf(s *shard, h hash) *page {
 
 func (c *Cache) page(shard, number int) *page { return &c.pages[shard*maxShardPages+number] }
 
-// TouchRows is how many rows Touch takes.
-const TouchRows = 16
+// touchRows is how many rows touch takes.
+const touchRows = 32
 
 const lineBytes = 64
 
-// Touch starts to bring the rows of some keys from memory, so that the waits for them overlap. It
+// touch starts to bring the rows with some hashes from memory, so that the waits for them overlap. It
 // takes no lock, and ignores what it reads.
 //
 //go:norace
-func (c *Cache) Touch(count int, key func(i int) []byte) {
-	var pages [TouchRows]*page
-	var tags [TouchRows]uint16
-	for i := range count {
-		h := c.hashOf(key(i))
-		pages[i], tags[i] = c.pageOf(&c.shards[c.shardOf(h)], h), h.tag()
+func (c *Cache) touch(hashes []hash) {
+	var pages [touchRows]*page
+	for i, h := range hashes {
+		pages[i] = c.pageOf(&c.shards[c.shardOf(h)], h)
 	}
 	var sum uint16
-	for _, p := range pages[:count] {
-		sum += p.marks[0].tag + p.marks[16].tag + p.marks[32].tag
+	for _, p := range pages[:len(hashes)] {
+		sum += p.marks[0].tag + p.marks[16].tag
 	}
-	var offsets [TouchRows]int
-	for i, p := range pages[:count] {
-		for j := range min(int(p.marks[0].tag), maxRecords) {
-			if p.marks[j+1].tag&^spentBit == tags[i] {
-				offsets[i] = min(int(p.marks[j].end), dataBytes-2*lineBytes)
-				break
-			}
+	var offsets [touchRows]int
+	for i, h := range hashes {
+		p, tag, j := pages[i], h.tag(), 0
+		for count := min(int(p.marks[0].tag), maxRecords); j < count && p.marks[j+1].tag&^spentBit != tag; {
+			j++
 		}
+		offsets[i] = min(int(p.marks[j].end), dataBytes-2*lineBytes) // where the row is, or would go
 	}
-	for i, p := range pages[:count] {
-		sum += uint16(p.data[offsets[i]] + p.data[offsets[i]+lineBytes])
+	for i, p := range pages[:len(hashes)] {
+		sum += uint16(p.data[offsets[i]] + p.data[offsets[i]+lineBytes] + p.data[offsets[i]+2*lineBytes-1])
 	}
 	runtime.KeepAlive(sum)
 	runtime.KeepAlive(c)
 }
 
-// Get appends a row's value to buffer. If the cache lacks the row it returns nil; the caller then reads the
+// Get returns a copy of a row's value. If the cache lacks the row it returns nil; the caller then reads the
 // store, and may pass what it finds to Fill.
-func (c *Cache) Get(buffer, key []byte) ([]byte, Ticket) {
-	h := c.hashOf(key)
+func (c *Cache) Get(key []byte) ([]byte, Ticket) { return c.get(nil, c.hashOf(key), key) }
+
+func (c *Cache) get(buffer []byte, h hash, key []byte) ([]byte, Ticket) {
 	s, p := c.lock(h)
 	defer s.mutex.Unlock()
 	if p != nil {
@@ -161,18 +160,55 @@ func (c *Cache) Get(buffer, key []byte) ([]byte, Ticket) {
 	return nil, s.writes
 }
 
-// Put records a change that the store has already taken. Nil deletes the row.
-func (c *Cache) Put(key, value []byte) {
-	h := c.hashOf(key)
+// Buffer has room for any value that a cache holds.
+type Buffer [maxRecordBytes]byte
+
+// Load calls found for each key in turn, with its value in the buffer, or with nil if the cache lacks the row.
+func (c *Cache) Load(keys [][]byte, buffer *Buffer, found func(i int, value []byte)) {
+	var hashes [touchRows]hash
+	for first := 0; first < len(keys); first += touchRows {
+		some := keys[first:min(len(keys), first+touchRows)]
+		for i, key := range some {
+			hashes[i] = c.hashOf(key)
+		}
+		c.touch(hashes[:len(some)])
+		for i, key := range some {
+			value, _ := c.get(buffer[:0], hashes[i], key)
+			found(first+i, value)
+		}
+	}
+}
+
+// Change is a row's new value. With nil the cache forgets the row.
+type Change struct{ Key, Value []byte }
+
+// Put records changes that the store has already taken.
+func (c *Cache) Put(changes ...Change) {
+	var hashes [touchRows]hash
+	for some := range slices.Chunk(changes, touchRows) {
+		for i := range some {
+			hashes[i] = c.hashOf(some[i].Key)
+		}
+		c.touch(hashes[:len(some)])
+		for i := range some {
+			c.put(hashes[i], some[i].Key, some[i].Value)
+		}
+	}
+}
+
+func (c *Cache) put(h hash, key, value []byte) {
 	s, p := c.lock(h)
 	defer s.mutex.Unlock()
 	if s.writes++; p == nil {
 		return
 	}
 	if i := p.find(h, key); i >= 0 {
-		p.remove(i)
+		if p.overwrite(i, value) {
+			return
+		}
+		p.kill(i)
 	}
-	c.insert(s, h, key, value)
+	c.insert(s, h, key, value, false)
 }
 
 // Fill adds a row that was read from the store after Get gave the ticket.
@@ -181,24 +217,27 @@ func (c *Cache) Fill(key, value []byte, ticket Ticket) {
 	s, p := c.lock(h)
 	defer s.mutex.Unlock()
 	if p != nil && value != nil && s.writes == ticket && p.find(h, key) < 0 {
-		c.insert(s, h, key, value)
+		c.insert(s, h, key, value, c.isSpent(key, value))
 	}
 }
 
 // insert adds a row that is not in its page, unless it is too large.
-func (c *Cache) insert(s *shard, h hash, key, value []byte) {
-	p, size := c.pageOf(s, h), 1+len(key)+len(value)
+func (c *Cache) insert(s *shard, h hash, key, value []byte, spent bool) {
+	p, size := c.pageOf(s, h), recordBytes(key, value)
 	if len(value) == 0 || size > maxRecordBytes || len(key) > maxKeyBytes {
 		return
 	}
-	for !p.hasRoom(size) && s.pages.Load() < s.limit {
-		c.double(s, c.shardOf(h))
-		p = c.pageOf(s, h)
+	if !p.hasRoom(size) {
+		// Moving a page's records costs as much as several rows do, so it should leave room for several.
+		const spareBytes = dataBytes / 8
+		for p.compact(); !p.hasRoom(size+spareBytes) && s.pages.Load() < s.limit; p = c.pageOf(s, h) {
+			c.double(s, c.shardOf(h))
+		}
+		if !p.hasRoom(size) {
+			p.evict(size + spareBytes)
+		}
 	}
-	for !p.hasRoom(size) {
-		p.remove(max(p.oldestSpent(), 0))
-	}
-	p.add(h, key, value, c.isSpent(key, value))
+	p.add(h, key, value, spent)
 }
 
 // double splits each page of a shard.
@@ -207,12 +246,13 @@ func (c *Cache) double(s *shard, number int) {
 	s.pages.Add(int64(half))
 	for i := range half {
 		low, high := c.page(number, i), c.page(number, half+i)
-		old := *low
-		low.marks[0].tag, high.marks[0].tag = 0, 0
-		for j := range old.count() {
-			key, value := old.record(j)
-			h := c.hashOf(key)
-			c.pageOf(s, h).add(h, key, value, old.isSpent(j))
+		high.marks[0].tag = 0
+		for j := range low.count() {
+			if key, _ := low.record(j); !low.isDead(j) && c.pageOf(s, c.hashOf(key)) == high {
+				copy(high.push(low.marks[j+1].tag, len(low.bytes(j))), low.bytes(j))
+				low.kill(j)
+			}
 		}
+		low.compact()
 	}
 }

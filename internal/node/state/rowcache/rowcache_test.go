@@ -38,20 +38,21 @@ func TestNeverAnswersWrongly(t *testing.T) {
 			store[string(anyKey())] = anyValue()
 		}
 		var fills []func()
+		var buffer Buffer
 		hits := 0
 		for step := range int64(300_000) {
 			c.Shrink(2<<20 - 6*step)
 			switch key := anyKey(); random.IntN(8) {
 			case 0:
 				store[string(key)] = [...][]byte{nil, anyValue(), anyValue(), anyValue()}[random.IntN(4)]
-				c.Put(key, store[string(key)])
+				c.Put(Change{key, store[string(key)]})
 			case 1:
 				if len(fills) > 0 {
 					fills[len(fills)-1]()
 					fills = fills[:len(fills)-1]
 				}
 			default:
-				switch got, ticket := c.Get(nil, key); {
+				switch got, ticket := c.Get(key); {
 				case got == nil:
 					want := store[string(key)]
 					fills = append(fills, func() { c.Fill(key, want, ticket) })
@@ -59,6 +60,11 @@ func TestNeverAnswersWrongly(t *testing.T) {
 					t.Fatalf("with %d keys, row %q is %q, want %q", keys, key, got, store[string(key)])
 				default:
 					hits++
+					c.Load([][]byte{key}, &buffer, func(_ int, value []byte) {
+						if !bytes.Equal(value, got) {
+							t.Fatalf("row %q is loaded as %q, want %q", key, value, got)
+						}
+					})
 				}
 			}
 		}
@@ -73,7 +79,7 @@ func TestAShrunkCacheStaysWithinItsSize(t *testing.T) {
 	for _, size := range []int64{8 << 20, 5 << 20, 1 << 20} {
 		c.Shrink(size)
 		for i := range 100_000 {
-			c.Put(fmt.Append(nil, i), bytes.Repeat([]byte("1"), 100))
+			c.Put(Change{fmt.Append(nil, i), bytes.Repeat([]byte("1"), 100)})
 		}
 		var used int64
 		for i := range c.shards {
@@ -90,13 +96,15 @@ func TestSpentRowsGoFirst(t *testing.T) {
 	c := newCache(t, 0)
 	for i := range live + spent {
 		if number := i / (1 + spent/live); i%(1+spent/live) == 0 {
-			c.Put(fmt.Append(nil, "live", number), bytes.Repeat([]byte("1"), 100))
+			c.Put(Change{fmt.Append(nil, "live", number), bytes.Repeat([]byte("1"), 100)})
 		} else {
-			c.Put(fmt.Append(nil, "spent", i), bytes.Repeat([]byte("0"), 100))
+			key := fmt.Append(nil, "spent", i)
+			_, ticket := c.Get(key)
+			c.Fill(key, bytes.Repeat([]byte("0"), 100), ticket)
 		}
 	}
 	for number := range live {
-		if value, _ := c.Get(nil, fmt.Append(nil, "live", number)); value == nil {
+		if value, _ := c.Get(fmt.Append(nil, "live", number)); value == nil {
 			t.Fatalf("the cache has let go of live row %d", number)
 		}
 	}
@@ -107,11 +115,10 @@ func TestClosedCacheKnowsNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.Put([]byte("key"), []byte("value"))
+	c.Put(Change{[]byte("key"), []byte("value")})
 	c.Close()
-	c.Touch(1, func(int) []byte { return []byte("key") })
-	c.Put([]byte("key"), []byte("value"))
-	if value, _ := c.Get(nil, []byte("key")); value != nil {
+	c.Put(Change{[]byte("key"), []byte("value")})
+	if value, _ := c.Get([]byte("key")); value != nil {
 		t.Fatal("a closed cache answers")
 	}
 }
