@@ -26,47 +26,21 @@ func (l changeLog) row(offset uint32) row {
 
 // next returns the offset of the change after one.
 func (l changeLog) next(offset uint32) uint32 {
-	r := l.row(offset)
-	return offset + uint32(changeHead+len(r.key)+len(r.value))
+	head := l[offset:][:changeHead]
+	return offset + changeHead + uint32(binary.LittleEndian.Uint16(head)) + binary.LittleEndian.Uint32(head[2:])>>1
 }
 
-// sort orders changes whose keys share their first depth bytes, and keeps the order of those to one key. Keys
-// have long parts in common, which a radix sort passes once, and a comparison every time.
-func (l changeLog) sort(list, scratch []uint32, depth int) {
-	if len(list) <= 12 {
-		slices.SortStableFunc(list, func(a, b uint32) int { return bytes.Compare(l.key(a)[depth:], l.key(b)[depth:]) })
-		return
-	}
-	shared := l.key(list[0])[depth:]
-	for i := 1; i < len(list) && len(shared) > 0; i++ {
-		shared = shared[:commonPrefix(shared, l.key(list[i])[depth:])]
-	}
-	depth += len(shared)
-	var sizes, ends [1 + 256]uint32 // of the keys that end at depth, and of those with each byte there
-	least, most := len(sizes), 0
-	for _, offset := range list {
-		bucket := l.bucket(offset, depth)
-		sizes[bucket], least, most = sizes[bucket]+1, min(least, bucket), max(most, bucket)
-	}
-	for bucket := least; bucket < most; bucket++ {
-		ends[bucket+1] = ends[bucket] + sizes[bucket]
-	}
-	for _, offset := range scratch[:copy(scratch, list)] {
-		end := &ends[l.bucket(offset, depth)]
-		list[*end], *end = offset, *end+1
-	}
-	for bucket := max(least, 1); bucket <= most; bucket++ {
-		if sizes[bucket] > 1 {
-			l.sort(list[ends[bucket]-sizes[bucket]:ends[bucket]], scratch, depth+1)
-		}
-	}
-}
+// touchedChanges is how many changes are fetched from memory together.
+const touchedChanges = 64
 
-func (l changeLog) bucket(offset uint32, depth int) int {
-	if key := l.key(offset); depth < len(key) {
-		return 1 + int(key[depth])
+// touch reads some changes. In a loop this short the processor waits for many misses together.
+//
+//go:noinline
+func (l changeLog) touch(items []sortItem) (sum byte) {
+	for i := range items {
+		sum += l[items[i].offset] + l[min(int(items[i].offset)+64, len(l)-1)]
 	}
-	return 0
+	return sum
 }
 
 // maxBatchBytes keeps a memtable's offsets within 32 bits.
@@ -75,8 +49,8 @@ const maxBatchBytes = 2 << 30
 // Batch is changes in any order, of which the last to a key counts. It copies them. Its zero value is ready.
 type Batch struct {
 	log     changeLog
-	offsets []uint32
-	scratch []uint32
+	items   []sortItem
+	scratch []sortItem
 	err     error // for Write to return
 }
 
@@ -91,13 +65,13 @@ func (b *Batch) add(key, value []byte, deleted uint32) {
 		b.err = err
 		return
 	}
-	b.offsets = append(b.offsets, uint32(len(b.log)))
+	b.items = append(b.items, sortItem{offset: uint32(len(b.log)), length: uint32(len(key))})
 	b.log = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(b.log, uint16(len(key))), uint32(len(value))<<1|deleted)
 	b.log = append(append(b.log, key...), value...)
 }
 
 // Reset empties the batch, and keeps its memory.
-func (b *Batch) Reset() { *b = Batch{log: b.log[:0], offsets: b.offsets[:0], scratch: b.scratch} }
+func (b *Batch) Reset() { *b = Batch{log: b.log[:0], items: b.items[:0], scratch: b.scratch} }
 
 // changes is the rows that are not yet in a run. A value of it never changes: adding makes a new one, which shares
 // most of its memory. So a view is a copy of a few slices.
@@ -116,15 +90,18 @@ const longestMerge = 1 << 15
 // with returns the changes and a batch after them. It may be called once on a value. The batch goes into the
 // log in the order of its keys, so that whatever walks a list later reads a few streams, and not all over.
 func (c changes) with(b *Batch) changes {
-	if len(b.offsets) == 0 {
+	if len(b.items) == 0 {
 		return c
 	}
-	b.scratch = slices.Grow(b.scratch[:0], len(b.offsets))
-	b.log.sort(b.offsets, b.scratch[:len(b.offsets)], 0)
-	list := make([]uint32, 0, len(b.offsets))
+	b.scratch = slices.Grow(b.scratch[:0], len(b.items))
+	b.log.sort(b.items, b.scratch[:len(b.items)], 0)
+	list := make([]uint32, 0, len(b.items))
 	c.log = slices.Grow(c.log, len(b.log))
-	for _, offset := range b.offsets {
-		added := uint32(len(c.log))
+	for i, item := range b.items {
+		if i%touchedChanges == 0 {
+			b.log.touch(b.items[i:min(i+touchedChanges, len(b.items))])
+		}
+		offset, added := item.offset, uint32(len(c.log))
 		c.log = append(c.log, b.log[offset:b.log.next(offset)]...)
 		if last := len(list) - 1; last >= 0 && bytes.Equal(c.log.key(list[last]), c.log.key(added)) {
 			list = list[:last]

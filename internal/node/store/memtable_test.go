@@ -9,7 +9,7 @@ import (
 
 func TestSortsAsAStableComparisonDoes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, count := range []int{1, 12, 13, 100, 20_000} {
+	for _, count := range []int{1, fewItems, fewItems + 1, 100, 20_000} {
 		var b Batch
 		for range count {
 			var key []byte
@@ -18,9 +18,9 @@ func TestSortsAsAStableComparisonDoes(t *testing.T) {
 			}
 			b.Set(key, nil)
 		}
-		want := slices.Clone(b.offsets)
-		slices.SortStableFunc(want, func(x, y uint32) int { return bytes.Compare(b.log.key(x), b.log.key(y)) })
-		if b.log.sort(b.offsets, make([]uint32, count), 0); !slices.Equal(b.offsets, want) {
+		want := slices.Clone(b.items)
+		slices.SortStableFunc(want, func(x, y sortItem) int { return bytes.Compare(b.log.key(x.offset), b.log.key(y.offset)) })
+		if b.log.sort(b.items, make([]sortItem, count), 0); !slices.EqualFunc(b.items, want, func(x, y sortItem) bool { return x.offset == y.offset }) {
 			t.Errorf("%d changes are out of order", count)
 		}
 	}

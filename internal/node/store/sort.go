@@ -1,0 +1,103 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// Keys have long parts in common, which a radix sort passes once, and a comparison every time. This one carries eight
+// bytes of each key along, so that it seldom has to fetch the key itself.
+
+// sortItem is a change while its batch is sorted.
+type sortItem struct {
+	word   uint64 // eight bytes of the key, big-endian, with zeros past its end
+	offset uint32
+	length uint32 // of the key
+}
+
+// fewItems are sorted by insertion.
+const fewItems = 24
+
+// sort orders changes whose keys share their first depth bytes, and keeps the order of those to one key.
+func (l changeLog) sort(items, scratch []sortItem, depth int) {
+	longest := uint32(0)
+	for i := range items {
+		item := &items[i]
+		item.word, longest = l.word(item, depth), max(longest, item.length)
+	}
+	if int(longest) <= depth { // The keys differ at most in how many zeros end them.
+		slices.SortStableFunc(items, func(a, b sortItem) int { return int(a.length) - int(b.length) })
+		return
+	}
+	l.sortByWords(items, scratch, depth)
+}
+
+func (l changeLog) word(item *sortItem, depth int) uint64 {
+	start, left := int(item.offset)+changeHead+depth, int(item.length)-depth
+	if left >= 8 {
+		return binary.BigEndian.Uint64(l[start:])
+	}
+	var word uint64
+	for i := range left {
+		word |= uint64(l[start+i]) << (56 - 8*i)
+	}
+	return word
+}
+
+// sortByWords is sort for items that hold their words at depth. It parts them by the first eight bits in which any differ.
+func (l changeLog) sortByWords(items, scratch []sortItem, depth int) {
+	var differing uint64
+	for i := range items {
+		differing |= items[i].word ^ items[0].word
+	}
+	if differing == 0 {
+		l.sort(items, scratch, depth+8)
+		return
+	}
+	if len(items) <= fewItems {
+		l.sortFew(items)
+		return
+	}
+	shift := uint(max(bits.Len64(differing), 8)-8) % 64
+	var ends [256]uint32
+	var used [4]uint64 // a bit for each bucket
+	for i := range items {
+		bucket := byte(items[i].word >> shift)
+		if ends[bucket]++; ends[bucket] == 1 {
+			used[bucket/64] |= 1 << (bucket % 64)
+		}
+	}
+	buckets, start := make([]byte, 0, len(ends)), uint32(0)
+	for i, set := range used {
+		for ; set != 0; set &= set - 1 {
+			bucket := byte(64*i + bits.TrailingZeros64(set))
+			buckets, ends[bucket], start = append(buckets, bucket), start, start+ends[bucket]
+		}
+	}
+	for _, item := range scratch[:copy(scratch, items)] {
+		end := &ends[byte(item.word>>shift)]
+		items[*end], *end = item, *end+1
+	}
+	start = 0
+	for _, bucket := range buckets {
+		if ends[bucket]-start > 1 {
+			l.sortByWords(items[start:ends[bucket]], scratch, depth)
+		}
+		start = ends[bucket]
+	}
+}
+
+func (l changeLog) sortFew(items []sortItem) {
+	for i := 1; i < len(items); i++ {
+		item, j := items[i], i
+		for ; j > 0 && item.word <= items[j-1].word; j-- {
+			if item.word == items[j-1].word && bytes.Compare(l.key(item.offset), l.key(items[j-1].offset)) >= 0 {
+				break
+			}
+			items[j] = items[j-1]
+		}
+		items[j] = item
+	}
+}
