@@ -65,7 +65,8 @@ func (w *writer) add(r row) {
 	}
 	w.info.last = append(w.info.last[:shared], r.key[shared:]...)
 	w.info.hasIndex = w.info.hasIndex || w.folder.isIndex(r.key)
-	if w.tier != bottomTier {
+	// A filter is asked about an index row only to learn whether a deletion has a row to hide.
+	if w.tier != bottomTier && (!r.deleted || !w.folder.isIndex(r.key)) {
 		w.hashes = append(w.hashes, w.folder.secret.hash(r.key))
 	}
 }
