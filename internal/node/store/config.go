@@ -66,7 +66,8 @@ type Config struct {
 type tuning struct {
 	flushEntries uint64 // what a crash costs in replay
 	flushBytes   int
-	tableKeys    int // enough for a filter of 9.1 bits a key, which takes 13 MB to build
+	flushGap     time.Duration // between flushes in a rush
+	tableKeys    int           // enough for a filter of 9.1 bits a key, which takes 13 MB to build
 	tablePages   int
 	youngFanIn   int // runs of a tier that are merged at once
 	archiveFanIn int
@@ -78,7 +79,7 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	flushEntries: 1 << 15, flushBytes: 16 << 20, tableKeys: 1 << 19, tablePages: 1 << 14, youngFanIn: 8, archiveFanIn: 4,
-	mergeRate: 16 << 20, mergeDelay: time.Second, cachedBytes: 1 << 30,
+	flushGap: 750 * time.Millisecond, mergeRate: 16 << 20, mergeDelay: time.Second, cachedBytes: 1 << 30,
 }
 
 func (c Config) withDefaults() Config {

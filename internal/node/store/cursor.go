@@ -14,6 +14,7 @@ type cursor struct {
 
 	log     changeLog
 	offsets []uint32
+	offset  uint32 // of the row
 
 	tables []*table
 	page   int    // of the first table: the next that is not in list
@@ -29,7 +30,7 @@ const directBytes = 64 << 10
 
 func (c *cursor) next() bool {
 	if len(c.offsets) > 0 {
-		c.row, c.offsets = c.log.row(c.offsets[0]), c.offsets[1:]
+		c.row, c.offset, c.offsets = c.log.row(c.offsets[0]), c.offsets[0], c.offsets[1:]
 		return true
 	}
 	for len(c.list) == 0 {
@@ -187,9 +188,10 @@ func (w *walker) walk(visit func(row) (more bool)) error {
 	return w.err
 }
 
-// hides tells whether an older cursor has a row with the key that is being visited.
+// hides tells whether the row that is being visited has met an older one with its key.
 func (w *walker) hides() bool {
-	return len(w.active) > 1 && bytes.Equal(w.active[0].row.key, w.active[1].row.key)
+	c := w.active[0]
+	return c.log != nil && c.log[c.offset+replacedByte] != 0 || len(w.active) > 1 && bytes.Equal(c.row.key, w.active[1].row.key)
 }
 
 func (w *walker) close() {

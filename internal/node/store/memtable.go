@@ -9,10 +9,14 @@ import (
 )
 
 // changeLog is changes, one after the other. Each is two bytes of its key's length, four of twice its value's length
-// plus one if deleted, the key and the value.
+// plus one if deleted, a byte that is set once it has replaced another change, the key and the value. Only the writer and
+// the flush use that byte.
 type changeLog []byte
 
-const changeHead = 6
+const (
+	replacedByte = 6
+	changeHead   = 7
+)
 
 func (l changeLog) key(offset uint32) []byte {
 	b := l[offset:]
@@ -67,7 +71,7 @@ func (b *Batch) add(key, value []byte, deleted uint32) {
 	}
 	b.items = append(b.items, sortItem{offset: uint32(len(b.log)), length: uint32(len(key))})
 	b.log = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(b.log, uint16(len(key))), uint32(len(value))<<1|deleted)
-	b.log = append(append(b.log, key...), value...)
+	b.log = append(append(append(b.log, 0), key...), value...)
 }
 
 // Reset empties the batch, and keeps its memory.
@@ -80,8 +84,6 @@ type changes struct {
 	// sorted is lists of offsets, oldest first, each in the order of its keys and with one change for each.
 	// Lists of similar length are merged as they come, which is the sorting that a flush needs anyway.
 	sorted [][]uint32
-	// undoing is the offsets of the deletions that have replaced a change in the lists.
-	undoing []uint32
 }
 
 // longestMerge bounds the time that one Write spends on sorting.
@@ -119,9 +121,7 @@ func (c changes) with(b *Batch) changes {
 
 // replaces notes that the change at an offset has replaced another.
 func (c *changes) replaces(offset uint32) {
-	if c.log.row(offset).deleted {
-		c.undoing = append(c.undoing, offset)
-	}
+	c.log[offset+replacedByte] = 1
 }
 
 func (c *changes) merge(older, newer []uint32) []uint32 {
@@ -162,7 +162,7 @@ func (m *memtable) successor() *memtable {
 	for slots < 2*m.keys {
 		slots *= 2
 	}
-	return &memtable{changes: changes{log: make(changeLog, 0, min(cap(m.log), 2*len(m.log), 32<<20))}, at: m.at, slots: make([]uint64, slots), scratch: m.scratch}
+	return &memtable{changes: changes{log: make(changeLog, 0, min(3*len(m.log)/2, 48<<20))}, at: m.at, slots: make([]uint64, slots), scratch: m.scratch}
 }
 
 // slot returns the key's slot, or the empty one where it belongs.

@@ -23,7 +23,7 @@ func (s *Store) fanIn(tier int) int {
 // mergeInputs returns the runs of a tier's merge that is under way or due, newest first.
 func (v *version) mergeInputs(tier int) []*run {
 	runs, fanIn := v.settled(tier), v.store.fanIn(tier)
-	switch begun := slices.IndexFunc(runs, func(r *run) bool { return len(r.from) > 0 }); {
+	switch begun := slices.IndexFunc(runs, (*run).isBeingMerged); {
 	case begun >= 0:
 		runs = runs[begun:]
 	case tier == oldestTier:
@@ -50,6 +50,8 @@ func (s *Store) keepMerging(tier int) {
 
 // mergeStep reports whether the tier had any work. If it fails, so does the store.
 func (s *Store) mergeStep(tier int) (bool, error) {
+	s.merging[tier].Lock()
+	defer s.merging[tier].Unlock()
 	v, err := s.hold()
 	if err != nil {
 		return false, err
@@ -152,11 +154,7 @@ func (m *merge) copyRows() error {
 // every deletion since the last merge into the base. Until that merge it is asked only about a deletion that has met
 // the row it deletes: any other is nearly always still on its way there.
 func (s *Store) mayHold(runs []*run, key []byte) bool {
-	return s.mayHoldHashed(runs, key, s.secret.hash(key))
-}
-
-func (s *Store) mayHoldHashed(runs []*run, key []byte, hash uint64) bool {
-	index := s.isIndex(key)
+	index, hash := s.isIndex(key), s.secret.hash(key)
 	for _, r := range slices.Backward(runs) { // the older, the larger
 		if index && r.tier > baseTier {
 			continue

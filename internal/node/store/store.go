@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Store is safe for concurrent use, but only one goroutine at a time may call Write, Flush, Pin or Close.
@@ -21,11 +22,13 @@ type Store struct {
 	stop       context.CancelFunc
 	background sync.WaitGroup
 
-	flushAt, stallAt uint64 // sizes; only the writer uses them
-	dirty            bool   // the active memtable has had a Write
+	flushAt, stallAt uint64    // sizes; only the writer uses them
+	rotated          time.Time // when the last flush began
+	dirty            bool      // the active memtable has had a Write
 
-	editing sync.Mutex // held while the manifest is replaced
-	pinning sync.Mutex // held while a pin is written or removed
+	editing sync.Mutex             // held while the manifest is replaced
+	merging [bottomTier]sync.Mutex // each is held during a step of its tier's merge
+	pinning sync.Mutex             // held while a pin is written or removed
 
 	mutex   sync.RWMutex
 	changed sync.Cond

@@ -22,6 +22,8 @@ type run struct {
 	tables []*table
 }
 
+func (r *run) isBeingMerged() bool { return len(r.from) > 0 }
+
 // search returns the index of the first table that does not end before a key.
 func (r *run) search(key []byte) int {
 	low, high := 0, len(r.tables)

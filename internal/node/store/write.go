@@ -5,11 +5,16 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
-// Writes wait for the disk once a memtable is this many times as large as a flush should be, or a young tier has this
+// Writes wait for the disk once a memtable has this many times the bytes that a flush should, or a young tier has this
 // many times the runs that start a merge.
 const stallFactor = 4
+
+// In a rush, when the usual number of entries comes in less than tuning.flushGap, a flush takes up to this many times
+// that number. A replay is faster than the writes were, so it stays short.
+const rushFactor = 8
 
 // Write applies a batch and its progress at once, and copies both. Readers see them when it returns, but nothing need
 // be on disk. It waits only if the disk has fallen far behind.
@@ -34,7 +39,7 @@ func (s *Store) Write(b *Batch, at Progress) error {
 	for _, change := range latest {
 		m.index(change)
 	}
-	due := (at.Size >= s.flushAt || len(m.log) >= s.tuning.flushBytes) && s.hasRoom()
+	due := (at.Size >= s.flushAt || len(m.log) >= s.tuning.flushBytes) && time.Since(s.rotated) >= s.tuning.flushGap && s.hasRoom()
 	s.mutex.Unlock()
 
 	if !due && at.Size < s.stallAt && len(m.log) < stallFactor*s.tuning.flushBytes {
@@ -59,7 +64,7 @@ func (s *Store) hasRoom() bool {
 // moment, so that no majority could avoid the busy ones.
 func (s *Store) scheduleFlush() {
 	size, usual := s.active.at.Size, s.tuning.flushEntries
-	s.flushAt, s.stallAt = size+usual, size+stallFactor*usual
+	s.flushAt, s.stallAt = size+usual, size+rushFactor*usual
 	if !s.tuning.byHand {
 		s.flushAt += rand.Uint64N(usual/2+1) - usual/4
 	}
@@ -71,6 +76,7 @@ func (s *Store) rotate() error {
 	s.mutex.Lock()
 	s.active, s.frozen, s.dirty = empty, full, false
 	s.mutex.Unlock()
+	s.rotated = time.Now()
 	s.scheduleFlush()
 	if s.tuning.byHand {
 		return s.flush(full)
@@ -98,19 +104,16 @@ func (s *Store) flush(m *memtable) error {
 		return err
 	}
 	defer older.release()
-	var list []uint32
-	all := m.changes
-	for _, before := range slices.Backward(all.sorted) {
-		list = all.merge(before, list)
-	}
-	w, needless := writer{folder: s.folder}, s.needless(all, older.runs)
-	for i := 0; i < len(list) && w.err == nil; i++ {
-		if r := all.log.row(list[i]); r.deleted && needless[list[i]] {
-			continue
-		} else if w.add(r); w.full() {
-			_ = w.cut()
+	w, rows := writer{folder: s.folder}, walker{}
+	rows.addChanges(m.changes)
+	_ = rows.walk(func(r row) bool { // Memory has no errors, and finish reports the writer's.
+		if !r.deleted || !rows.hides() || s.mayHold(older.runs, r.key) {
+			if w.add(r); w.full() {
+				_ = w.cut()
+			}
 		}
-	}
+		return w.err == nil
+	})
 	tables, err := s.finish(&w, false)
 	if err != nil {
 		return s.fail(fmt.Errorf("writing rows to %s: %w", s.Dir, err))
@@ -118,30 +121,27 @@ func (s *Store) flush(m *memtable) error {
 	e := edit{flushed: m}
 	if len(tables) > 0 {
 		e.added = []*run{{tables: tables}}
+		if m.at.Size >= older.at.Size+rushFactor*s.tuning.flushEntries/2 && s.merging[0].TryLock() {
+			defer s.merging[0].Unlock()
+			s.mutex.RLock()
+			e.skipFirstTier(s.current.settled(0))
+			s.mutex.RUnlock()
+		}
 	}
 	return s.commit(e)
 }
 
-// needless returns the offsets of deletions that hide nothing in some runs. It looks only at those that have
-// replaced a change, as mayHold says. It asks one run about all of them before the next, so that its filter stays in the cache.
-func (s *Store) needless(c changes, runs []*run) map[uint32]bool {
-	type deletion struct {
-		key    []byte
-		hash   uint64
-		offset uint32
+// skipFirstTier makes the run of a flush, and all runs in tier 0, runs of tier 1. A flush in a rush is about as large as
+// those, so merging it in tier 0 would only write its rows once more. No merge of tier 0 may be at work.
+func (e *edit) skipFirstTier(first []*run) {
+	if slices.ContainsFunc(first, (*run).isBeingMerged) {
+		return
 	}
-	deletions := make([]deletion, len(c.undoing))
-	for i, offset := range c.undoing {
-		deletions[i] = deletion{c.log.key(offset), s.secret.hash(c.log.key(offset)), offset}
+	e.replaced = map[*run]*run{}
+	for _, r := range first {
+		e.replaced[r] = &run{runState{tier: 1}, r.tables}
 	}
-	for i := range slices.Backward(runs) {
-		deletions = slices.DeleteFunc(deletions, func(d deletion) bool { return s.mayHoldHashed(runs[i:i+1], d.key, d.hash) })
-	}
-	offsets := make(map[uint32]bool, len(deletions))
-	for _, d := range deletions {
-		offsets[d.offset] = true
-	}
-	return offsets
+	e.added[0].tier = 1
 }
 
 // finish syncs and opens a writer's tables, or removes them.

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestAFlushInARushWaitsForMoreEntriesButNotForEver(t *testing.T) {
+	config := testConfig(vfs.NewMem())
+	config.tuning.flushGap = time.Hour
+	s, rows, random := open(t, config), model{}, rand.New(rand.NewPCG(1, 0))
+	flushes := map[uint64]bool{}
+	for size := uint64(1); size <= 100; size++ {
+		must(t, s.Write(rows.change(random), progressAt(size)))
+		if flushes[s.Flushed()] = true; size-s.Flushed() >= rushFactor*config.tuning.flushEntries {
+			t.Fatalf("at size %d only %d is on disk", size, s.Flushed())
+		}
+	}
+	if first := s.current.settled(0); len(flushes) > 8 || len(first) > 0 {
+		t.Errorf("there were %d flushes, and tier 0 has %d runs", len(flushes), len(first))
+	}
+	must(t, s.Close())
+}
+
+// Large flushes meet tier 0 empty, with some runs, and in the middle of a merge.
+func TestRunsKeepTheirOrderWhenFlushesSkipATier(t *testing.T) {
+	t.Parallel()
+	for _, byHand := range []bool{true, false} {
+		config := testConfig(vfs.NewMem())
+		config.tuning.byHand, config.tuning.tableKeys = byHand, 6
+		s, rows, random := open(t, config), model{}, rand.New(rand.NewPCG(1, 0))
+		for size := uint64(1); size <= 1200; size += 1 + 20*(random.Uint64N(6)/5) {
+			if must(t, s.Write(rows.change(random), progressAt(size))); byHand {
+				must(t, work(s, random))
+			}
+			if random.IntN(16) == 0 {
+				must(t, s.Close())
+				s = open(t, config)
+			}
+			rows.compare(t, s)
+		}
+		must(t, s.Close())
+	}
+}
