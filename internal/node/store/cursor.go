@@ -8,9 +8,10 @@ import (
 
 // cursor walks one run, or one sorted list of changes.
 type cursor struct {
-	row row
-	age int // a smaller one hides a larger
-	err error
+	row  row
+	age  int // a smaller one hides a larger
+	err  error
+	lead lead // over the cursor before it in a walker
 
 	log     changeLog
 	offsets []uint32
@@ -153,19 +154,45 @@ func (w *walker) add(c *cursor, start []byte) {
 	for c.next() {
 		if bytes.Compare(c.row.key, start) >= 0 {
 			w.active = slices.Insert(w.active, 0, c)
-			w.sink()
+			w.sink(nil)
 			return
 		}
 	}
 	w.err = c.err
 }
 
-// sink moves the first cursor to its place among the others. With a dozen runs, of which the largest is mostly first,
-// that takes fewer comparisons than a heap.
-func (w *walker) sink() {
-	for i, a := 1, w.active; i < len(a) && a[i].before(a[i-1]); i++ {
-		a[i], a[i-1] = a[i-1], a[i]
+// lead says where a key first differs from one that is no greater: the number of that word of eight bytes, and the word.
+// Two keys with different leads over one key can be ordered by those alone. That is offset-value coding.
+type lead struct {
+	number int
+	word   uint64
+}
+
+func leadOf(key, over []byte) lead {
+	number := commonPrefix(key, over) / 8
+	return lead{number, firstWord(key[8*number:])}
+}
+
+func (l lead) before(other lead) bool {
+	return l.number > other.number || l.number == other.number && l.word < other.word
+}
+
+// sink moves the first cursor to its place among the others. The second one's lead must be over the key last.
+// With a dozen runs, of which the largest is mostly first, that takes fewer comparisons than a heap.
+func (w *walker) sink(last []byte) {
+	a, c, i := w.active, w.active[0], 1
+	for c.lead = leadOf(c.row.key, last); i < len(a) && !c.lead.before(a[i].lead); i++ {
+		// If the leads differ, the greater key has the same lead over the smaller one.
+		if other := a[i]; c.lead == other.lead {
+			if c.before(other) {
+				other.lead = leadOf(other.row.key, c.row.key)
+				break
+			}
+			c.lead = leadOf(c.row.key, other.row.key)
+		}
+		a[i-1] = a[i]
 	}
+	a[i-1] = c
 }
 
 // walk visits the newest row of each key, deleted ones too. It stops at the first error, since the rows of a run that
@@ -180,7 +207,7 @@ func (w *walker) walk(visit func(row) (more bool)) error {
 			}
 		}
 		if c.next() {
-			w.sink()
+			w.sink(last)
 		} else {
 			w.active, w.err = w.active[1:], c.err
 		}

@@ -12,7 +12,7 @@ import (
 
 // sortItem is a change while its batch is sorted.
 type sortItem struct {
-	word   uint64 // eight bytes of the key, big-endian, with zeros past its end
+	word   uint64 // of the key, at the depth that the sort has reached
 	offset uint32
 	length uint32 // of the key
 }
@@ -25,7 +25,8 @@ func (l changeLog) sort(items, scratch []sortItem, depth int) {
 	longest := uint32(0)
 	for i := range items {
 		item := &items[i]
-		item.word, longest = l.word(item, depth), max(longest, item.length)
+		key := l[item.offset+changeHead:][:item.length]
+		item.word, longest = firstWord(key[min(depth, len(key)):]), max(longest, item.length)
 	}
 	if int(longest) <= depth { // The keys differ at most in how many zeros end them.
 		slices.SortStableFunc(items, func(a, b sortItem) int { return int(a.length) - int(b.length) })
@@ -34,14 +35,13 @@ func (l changeLog) sort(items, scratch []sortItem, depth int) {
 	l.sortByWords(items, scratch, depth)
 }
 
-func (l changeLog) word(item *sortItem, depth int) uint64 {
-	start, left := int(item.offset)+changeHead+depth, int(item.length)-depth
-	if left >= 8 {
-		return binary.BigEndian.Uint64(l[start:])
+// firstWord returns the first eight bytes, big-endian, with zeros for any that are lacking.
+func firstWord(b []byte) (word uint64) {
+	if len(b) >= 8 {
+		return binary.BigEndian.Uint64(b)
 	}
-	var word uint64
-	for i := range left {
-		word |= uint64(l[start+i]) << (56 - 8*i)
+	for i, c := range b {
+		word |= uint64(c) << (56 - 8*i)
 	}
 	return word
 }
