@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"lukechampine.com/blake3"
+	"lukechampine.com/blake3/guts"
 )
 
 // Size64 is the size of a Sum64 in bytes.
@@ -50,8 +51,8 @@ func (s *Sum64) AddBytes(lanes *[Size64]byte) {
 type Hasher64 struct {
 	expanded       [Size64]byte
 	added, removed Sum64
-	hash           *blake3.Hasher
-	length         [binary.MaxVarintLen64]byte
+	row            [guts.ChunkSize]byte
+	hash           *blake3.Hasher // for longer rows
 }
 
 var hashers64 = sync.Pool{New: func() any { return &Hasher64{hash: blake3.New(Size64, nil)} }}
@@ -66,11 +67,18 @@ func (h *Hasher64) Add(key, value []byte) { h.added.AddBytes(h.expand(key, value
 func (h *Hasher64) Remove(key, value []byte) { h.removed.AddBytes(h.expand(key, value)) }
 
 func (h *Hasher64) expand(key, value []byte) *[Size64]byte {
-	h.hash.Reset()
-	for _, part := range [...][]byte{binary.AppendUvarint(h.length[:0], uint64(len(key))), key, value} {
-		_, _ = h.hash.Write(part) // It never fails.
+	row := append(binary.AppendUvarint(h.row[:0], uint64(len(key))), key...)
+	if len(row)+len(value) > len(h.row) {
+		h.hash.Reset()
+		_, _ = h.hash.Write(row) // It never fails.
+		_, _ = h.hash.Write(value)
+		h.hash.Sum(h.expanded[:0])
+		return &h.expanded
 	}
-	h.hash.Sum(h.expanded[:0])
+	// Nearly every row is one chunk of BLAKE3, and the library's own hasher would spend an eighth of its time on copies.
+	root := guts.CompressSlice(append(row, value...), &guts.IV, 0, 0)
+	root.Flags |= guts.FlagRoot
+	guts.CompressBlocks(&h.expanded, root)
 	return &h.expanded
 }
 

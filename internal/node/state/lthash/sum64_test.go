@@ -13,8 +13,8 @@ import (
 func TestSum64AgreesWithNaiveTwin(t *testing.T) {
 	var want Sum64
 	h := NewHasher64()
-	for i := range 200 {
-		key, value := fmt.Appendf(nil, "%*d", i, i), make([]byte, i*i)
+	for i := range 1200 {
+		key, value := fmt.Appendf(nil, "%*d", i/1100*i, i), make([]byte, i+i/1100*i%200*100)
 		stream := blake3.New(32, nil)
 		_, _ = stream.Write(slices.Concat(binary.AppendUvarint(nil, uint64(len(key))), key, value))
 		var lanes Sum64
