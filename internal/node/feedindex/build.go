@@ -120,14 +120,14 @@ func (x *Index) build(ctx context.Context, first, end uint64) ([]draft, error) {
 		witness.Lost = nil
 	}
 	var writes []write
-	visit := marks.visit
+	rows := &rows{getAll: x.GetAll, known: map[string][]byte{}}
+	get, visit := rows.get, marks.visit
 	for position, resumed, size := first, time.Now(), x.StateSize(); position < end; {
 		var err error
 		if writes, position, err = x.readWrites(writes[:0], position, min(end, position+readEntries)); err != nil {
 			return nil, err
 		}
-		get, err := x.readRows(witness, writes)
-		if err != nil {
+		if err := rows.readAhead(witness, writes); err != nil {
 			return nil, err
 		}
 		for i := range writes {
@@ -178,38 +178,4 @@ func (x *Index) readWrites(writes []write, from, end uint64) ([]write, uint64, e
 		}
 	}
 	return writes, from, err
-}
-
-// readRows returns a reader of rows that has read ahead those that some writes need. In old history each of those
-// comes from the disk, and one after another they would take longer than the ledger takes to grow.
-func (x *Index) readRows(witness *trade.Witness, writes []write) (get func(key []byte) ([]byte, error), err error) {
-	var keys, values [][]byte
-	places := map[string]int{}
-	want := func(key []byte) {
-		if _, known := places[string(key)]; !known {
-			places[string(key)], keys = len(keys), append(keys, key)
-		}
-	}
-	for i := range writes {
-		w := &writes[i]
-		if trade.KindOf(w.Op) == trade.KindCredit {
-			want(trade.CreditKey(w.Document))
-		}
-		for _, id := range witness.Bills(w.position, w.Write) {
-			want(trade.BillKey(id))
-		}
-	}
-	if len(keys) > 0 {
-		values, err = x.GetAll(keys)
-	}
-	return func(key []byte) ([]byte, error) {
-		if i, known := places[string(key)]; known {
-			return values[i], nil
-		}
-		page, err := x.GetAll([][]byte{key}) // of a bill's long history
-		if err != nil {
-			return nil, err
-		}
-		return page[0], nil
-	}, err
 }
