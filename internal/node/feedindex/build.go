@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,7 +20,8 @@ import (
 )
 
 const (
-	// lookEvery is the pause between two looks for segments to index.
+	// lookEvery is the mean pause between two looks for segments to index. It varies, so that the nodes do not all
+	// index at the same moment, when no majority could avoid the busy ones.
 	lookEvery = 3 * time.Second
 	// After working for workSlice the task rests for restFactor times as long, so that it holds up no commit. If
 	// nothing was committed meanwhile it works on: a node that has joined or migrated has the whole ledger to index.
@@ -59,7 +61,7 @@ type Config struct {
 func (x *Index) Run(ctx context.Context) {
 	defer x.close()
 	x.load(ctx)
-	for wake.Sleep(ctx, lookEvery) {
+	for wake.Sleep(ctx, lookEvery/2+rand.N(lookEvery)) {
 		x.catchUp(ctx)
 	}
 }

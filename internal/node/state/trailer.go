@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +12,8 @@ import (
 )
 
 const (
-	// The trailer writes to the store when this much is waiting, and at each tick.
+	// The trailer writes to the store when this much is waiting, and at each tick. Ticks vary by half, so that nodes that
+	// have started together are not all busy at the same moments.
 	storeWriteBytes = 4 << 20
 	trailerTick     = 100 * time.Millisecond
 
@@ -73,6 +75,7 @@ func (t *trailer) run() {
 		select {
 		case <-t.due:
 		case <-ticker.C:
+			ticker.Reset(trailerTick/2 + rand.N(trailerTick))
 		case <-t.stop:
 			t.catchUp()
 			if err := t.machine.store.close(); err != nil {
