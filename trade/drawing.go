@@ -55,14 +55,23 @@ type Drawing struct {
 // DecodeDrawing decodes a drawing's row. The result shares memory with value.
 func DecodeDrawing(credit, number string, value []byte) (Drawing, error) {
 	r := entry.NewReader(value)
-	d := Drawing{Credit: credit, Number: number, State: DrawingState(r.Below(uint64(Withdrawn) + 1))}
-	unpackFlags(&r, &d.Late, &d.Waived, &d.version2)
-	d.Presenter, d.Payer, d.nominated, d.confirmer = r.Name(), readMember(&r), readMember(&r), readMember(&r)
-	d.Share, d.Bills, d.Commitment, d.PresentedAt = readShare(&r), readBills(&r), readOptionalCommitment(&r), r.Uint()
-	if d.version2 {
-		d.RefusedBy, d.ReimbursedBy, d.DisputedBy = readBanks(&r), readBanks(&r), readBanks(&r)
-	}
+	d := Drawing{Credit: credit, Number: number}
+	d.readHead(&r)
+	d.readRest(&r)
 	return d, r.Finish("drawing row")
+}
+
+func (d *Drawing) readHead(r *entry.Reader) {
+	d.State = DrawingState(r.Below(uint64(Withdrawn) + 1))
+	unpackFlags(r, &d.Late, &d.Waived, &d.version2)
+	d.Presenter, d.Payer, d.nominated, d.confirmer = r.Name(), readMember(r), readMember(r), readMember(r)
+}
+
+func (d *Drawing) readRest(r *entry.Reader) {
+	d.Share, d.Bills, d.Commitment, d.PresentedAt = readShare(r), readBills(r), readOptionalCommitment(r), r.Uint()
+	if d.version2 {
+		d.RefusedBy, d.ReimbursedBy, d.DisputedBy = readBanks(r), readBanks(r), readBanks(r)
+	}
 }
 
 // appendFields appends all of the row before PresentedAt.

@@ -66,7 +66,7 @@ func AppendListings(listings []Listing, key, value []byte) []Listing {
 	case KindBill:
 		// Nearly every write comes through here twice, so this reads only the start of the row.
 		r := entry.NewReader(value)
-		state, _, holder := BillState(r.Byte()), r.Byte(), readMember(&r)
+		state, _, holder := BillState(r.Byte()), r.Byte(), r.Text(entry.MaxNameLength)
 		if state == Accomplished || state == Void {
 			break
 		}
@@ -82,8 +82,12 @@ func AppendListings(listings []Listing, key, value []byte) []Listing {
 		awaited := c.awaited()
 		add(Awaiting, awaited[:]...)
 	case KindDrawing:
-		if d, err := DecodeDrawing("", "", value); err == nil {
-			awaited := d.awaited(issuer())
+		var d Drawing
+		r := entry.NewReader(value)
+		if d.readHead(&r); d.State == Refused { // Only then does it matter who has refused.
+			d.readRest(&r)
+		}
+		if awaited := d.awaited(issuer()); r.Err() == nil {
 			add(Awaiting, awaited[:]...)
 		}
 	}

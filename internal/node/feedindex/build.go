@@ -174,7 +174,8 @@ func (x *Index) markBystanders(marks *marks, first, end uint64) error {
 func (x *Index) readWrites(writes []write, from, end uint64) ([]write, uint64, error) {
 	entries, err := x.Ledger.Read(from, end, math.MaxInt)
 	for ; err == nil && len(entries) > 0 && from < end; entries, from = entries[1:], from+1 { // the ledger reads whole units
-		w, isWrite := write{position: from}, false
+		var isWrite bool
+		w := write{position: from}
 		if w.member, w.Write, isWrite, err = parse(entries[0]); isWrite {
 			writes = append(writes, w)
 		}
