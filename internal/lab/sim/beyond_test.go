@@ -58,14 +58,17 @@ func TestWritesResumeAfterAMajorityHasLostItsDisks(t *testing.T) {
 
 func TestWritesResumeAfterAMajorityHasLostItsDisksAndCounters(t *testing.T) {
 	story(t, 3, func(s *stage) {
-		s.save(1)
+		saved := s.save(1)
 		s.settle()
 		s.kill(1, 2, 3)
 		for _, m := range s.machines[:2] {
 			m.disk, m.platform = emptyImage(), vfs.NewCrashableMem()
 		}
-		known.Bug(t, "majority-of-disks-lost", s.resumes)
-	})
+		s.expect(s.resumes() != nil, "no write commits until the members sign a recovery order")
+		s.expect(s.orderRecovery(s.all, 3), "the members recover")
+		s.expect(s.writesWithin(promisedWait), "writes go on")
+		s.expect(copiesIn(s.held, saved) == 1, "the saved write stands")
+	}, func(w *weather) { w.machines = 3 })
 }
 
 // votesForAnything has a node answer each candidate with a vote that claims that it has signed nothing.

@@ -113,6 +113,10 @@ func (w *world) recordOf(l *ledger.Ledger, size uint64) *record {
 		next, err := entry.ParseTransition(data)
 		must(err)
 		r.next, w.transitions = setOfVoters(next), append(w.transitions, r)
+	case entry.KindOrder:
+		order, err := entry.ParseOrder(data)
+		must(err)
+		r.current, r.next, r.retired = setOfVoters(order.Set), 0, r.retired|parent.voters()
 	case entry.KindHandover:
 		r.current, r.next, r.retired = parent.next, 0, r.retired|parent.current&^parent.next
 	}

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/node/replica"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
 )
 
 const (
@@ -32,9 +33,11 @@ type machine struct {
 	disk     image
 	platform *vfs.MemFS // holds the counter, and is never restored
 	erased   bool
-	unproven bool          // its disk's stamp names no owner
-	skew     time.Duration // of its wall clock
-	process  *process      // nil while it is down
+	ended    bool           // by a recovery, so it never starts again
+	order    *receipt.Trust // the recovery order that it was installed with, or nil
+	unproven bool           // its disk's stamp names no owner
+	skew     time.Duration  // of its wall clock
+	process  *process       // nil while it is down
 
 	// For the adversary and the checker only.
 	decay
@@ -85,7 +88,7 @@ func (w *world) openCounter(m *machine) *platform.Counter {
 
 // start boots a machine, unless it is up.
 func (w *world) start(m *machine) {
-	if m.process != nil || m.rotten && !w.mendLog(m) {
+	if m.process != nil || m.ended || m.rotten && !w.mendLog(m) {
 		return
 	}
 	m.starts++
@@ -107,7 +110,7 @@ func (w *world) start(m *machine) {
 		VotedIn: p.counter.VotedIn(), Vouched: p.counter.Vouched(),
 	}
 	p.release = governance.Release{Code: governancetest.Code, Platform: w.consortium.Platform.Public(), Supports: governance.MaxApplyVersion}
-	config.Release = p.release
+	config.Release, config.Installed = p.release, m.order
 	config.FromSnapshot, m.installed = m.installed, false
 	if m.unproven {
 		config.Trusted, config.Unproven, config.Lost = false, true, platform.Reach{}

@@ -31,6 +31,9 @@ func (m *Machine) applyOrder(e []byte, tree Tree, next *point) error {
 	if m.AwaitsElection() { // Every new voter begins with the order committed, so proved elections protect it at once.
 		m.txn.Delete(governance.SwitchKey)
 	}
+	if !m.tip.roster.ProvesElections() { // The order is the switch to version 4, and the digest goes by the tip.
+		m.tip.since, next.since = m.tip.size, m.tip.size
+	}
 	next.time, next.switchedAt = o.Time, 0
 	return nil
 }
