@@ -58,6 +58,9 @@ func writeStatus(w io.Writer, status *client.Status) {
 	for _, n := range status.Nodes {
 		writeCauses(w, n)
 	}
+	if halt := describeHalt(status); halt != "" {
+		fmt.Fprintf(w, "\n%s\n", halt)
+	}
 	if i := slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == status.Leader }); i >= 0 && status.Nodes[i].Waiting != "" {
 		fmt.Fprintf(w, "\nA change of nodes waits for: %s\n", status.Nodes[i].Waiting)
 	}

@@ -58,6 +58,10 @@ func (s *session) checkStanding(causes *protocol.Causes) {
 		if standing.Leader != "" && s.lagging.Load() == s {
 			causes.Add(protocol.CauseBehind, "it is far behind leader %s, or that has no majority", standing.Leader)
 		}
+	case standing.Leader == "" && listed.Role == governance.Voter && s.lostCounter && s.emptyDisk:
+		causes.Add(protocol.CauseLostCounter, "its data folder is empty or damaged, and its platform counter in %s is missing or new. Nothing shows what it has signed, "+
+			"so it counts only once a majority commits without it. If the other voters are too few for that, stop it and put back the folder or the counter. "+
+			"If both are gone, the members must sign a recovery order", s.home.Settings.Platform)
 	case standing.Leader == "" && listed.Role == governance.Voter && s.lostCounter:
 		causes.Add(protocol.CauseLostCounter, "its platform counter in %s is missing or new, so it cannot tell whether its data folder is current, and counts only once a majority "+
 			"commits without it. If the other voters are too few for that, stop it and put the counter back. If the counter is gone and this is "+

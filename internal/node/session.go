@@ -41,9 +41,9 @@ type session struct {
 	transfers *join.Node
 	store     *offload.Store // nil if the member has no bucket
 	toucher   toucher
-	// lostCounter says that the disk has been in use, and that the platform counter knows of no disk.
-	lostCounter bool
-	whyClosed   func() string // set in place of the stores, while the node stands by
+	// lostCounter says that the platform counter knows of no disk, and emptyDisk that the disk has never been in use.
+	lostCounter, emptyDisk bool
+	whyClosed              func() string // set in place of the stores, while the node stands by
 }
 
 func (n *node) runSession(stop context.Context) error {
@@ -124,7 +124,7 @@ func (s *session) assemble() error {
 		VotedIn:  s.counter.VotedIn(),
 		Vouched:  s.counter.Vouched(),
 	}
-	s.lostCounter = s.counter.Blank() && !config.Trusted && s.data.Ledger.Stamp() != platform.Stamp{}
+	s.lostCounter, s.emptyDisk = s.counter.Blank() && !config.Trusted, s.data.Ledger.Stamp() == platform.Stamp{}
 	if !s.retired() {
 		config.Key = s.home.SigningKey
 	}

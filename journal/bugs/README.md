@@ -169,7 +169,7 @@ Data folders, volumes, the platform counter, and whether a node may trust its di
 - [A late volume was not waited for if its mount point was missing too](disks/late-volume-without-mount-point.md)
 - [A late volume behind a link was taken for an empty disk](disks/linked-volume-not-awaited.md)
 - [A node that had lost its genesis could not be given it again](disks/lost-genesis-cannot-be-installed.md)
-- [Writes stop for good once a majority's disks are lost or restored (partly fixed)](disks/majority-of-disks-lost.md)
+- [Writes stop for good once a majority's disks are lost or restored](disks/majority-of-disks-lost.md)
 - [A node signed for a copy of its disk that was only in the page cache](disks/moved-disk-not-synced.md)
 - [A volume that had been refused was waited for](disks/refused-volume-is-awaited.md)
 - [A machine that is restored with its counter can lose saved writes (open in an odd set of voters)](disks/restored-with-counter.md)

@@ -19,6 +19,7 @@ import (
 // runnablePages are those that a reader can follow on one machine in seconds. The other pages' blocks are
 // benchmarks and long test runs, of which only the flags are checked.
 var runnablePages = []string{
+	"docs/recovery.md",
 	"README.md",
 	"docs/auditing.md",
 	"docs/back-office.md",

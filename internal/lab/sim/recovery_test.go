@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/installed"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -158,4 +159,23 @@ func TestSeedsWithARecovery(t *testing.T) {
 			w.loseMajority()
 		}))
 	}, "recoveries that lose certified entries", "recoveries during a transition", "recoveries on an uncertified tail", "progress demanded")
+}
+
+func TestKnownIssueARecoveryNeedsTheWholeHistory(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.withholdHistory = true
+		s.kill(3)
+		for range 20 {
+			s.save(1)
+		}
+		s.restore(3, emptyImage())
+		s.block(sentTo(3), hasEntries, func(letter) bool { return s.counts["snapshots installed"] == 0 })
+		s.until("n3 counts again, from a snapshot", func() bool { return s.node(3).stamped && !s.node(3).ledger.Whole() })
+		known.Bug(t, "recovery-needs-whole-history", func() error {
+			if !s.orderRecovery(nodes(3), 3) {
+				return errors.New("n3 has the whole state, and no order can be planned on it")
+			}
+			return nil
+		})
+	}, func(w *weather) { w.machines, w.limits.SnapshotGap = 3, 12 })
 }

@@ -14,4 +14,4 @@ Every verifier would have to learn that kind of link in a lineage. It was not bu
 **Test.** `TestWritesResumeAfterAMajorityHasLostItsDisks`, in the simulator, is expected to fail for both kinds of disk.
 
 **Partly fixed in 0.4.0.** A majority that still has its counters resumes once its operators [vouch](../../decisions/labels.md) for them, if some voter has all that those have signed.
-The test above is now a plain one. A majority that has lost its counters too is the known issue `majority-of-disks-lost`.
+The test above is now a plain one. A majority that has lost its counters too needs a [recovery order](../../decisions/recovery-orders.md).

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// describeHalt sums up why too few voters count, and says what to do next. It is empty if there is a leader, or if enough count.
+func describeHalt(status *client.Status) string {
+	var voters, sound int
+	var down, noCounter, noData []string
+	for _, n := range status.Nodes {
+		if n.Role != string(governance.Voter) {
+			continue
+		}
+		switch voters++; {
+		case !n.Up:
+			down = append(down, n.Name)
+		case n.Causes.Has(protocol.CauseLostCounter):
+			noCounter = append(noCounter, n.Name)
+		case n.Causes.Has(protocol.CauseOldDisk):
+			noData = append(noData, n.Name)
+		default:
+			sound++
+		}
+	}
+	lacking := slices.Concat(down, noCounter, noData)
+	if status.Leader != "" || sound > voters/2 && !breaksASet(status, lacking) {
+		return ""
+	}
+	list := func(label string, names []string) string {
+		return onlyIf(len(names) > 0, fmt.Sprintf(" %s: %s.", label, strings.Join(names, ", ")))
+	}
+	return fmt.Sprintf("Only %d of the %d voters can count, which is too few.", sound, voters) +
+		list("Out of reach", down) + list("Without their platform counters", noCounter) + list("Without their last data", noData) +
+		onlyIf(len(down) == voters, "\nIf the members have recovered the ledger, ask one for the order and its fingerprint, and run 'tidewater recover install'.") +
+		"\nStart the voters that are down, put back what is missing, and follow each node's advice. That loses nothing." +
+		"\nIf a majority cannot be brought back so, the members must sign a recovery order: keep every disk, and see 'tidewater recover --help'."
+}
+
+// breaksASet tells whether some voters are half or more of a set in force. During a change of nodes there are two.
+func breaksASet(status *client.Status, lacking []string) bool {
+	return slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool {
+		return slices.ContainsFunc(n.Sets, func(set []string) bool {
+			return len(slices.DeleteFunc(slices.Clone(set), func(name string) bool { return slices.Contains(lacking, name) })) <= len(set)/2
+		})
+	})
+}

@@ -1,0 +1,156 @@
+package disaster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/trade"
+)
+
+func TestAMajorityIsDestroyed(t *testing.T) {
+	for _, voters := range []int{7, 12} {
+		t.Run(fmt.Sprintf("%d of %d", voters/2+1, voters), func(t *testing.T) {
+			r := newRig(t, voters)
+			leader, err := r.Leader(r.ctx)
+			r.must(err)
+			others := slices.DeleteFunc(r.Nodes(), func(name string) bool { return name == leader })
+			r.destroy(append(others[:voters/2:voters/2], leader)...)
+			done, survivors := r.recover()
+			r.judge(done, survivors...)
+		})
+	}
+}
+
+func TestOnlyPacksAreLeft(t *testing.T) {
+	r, packs := newRig(t, 4), filepath.Join(t.TempDir(), "packs")
+	r.must(r.Stop("n4")) // which puts its last entries into a pack
+	r.must(os.Rename(filepath.Join(r.DataDir("n4"), "ledger", "archive"), packs))
+	r.destroy(r.Nodes()...)
+	files, err := os.ReadDir(packs)
+	r.must(err)
+	var end uint64
+	for _, file := range files {
+		name, _ := pack.ParseName(file.Name())
+		end = max(end, name.End)
+	}
+	done, _ := r.recover(packs)
+	r.judge(done)
+	for _, e := range r.saved() {
+		if e.Certificate.Size <= end && e.Certificate.Set == 0 && e.Position >= done.Plan.Base.Size {
+			t.Fatalf("the packs reach size %d, and the base lacks position %d", end, e.Position)
+		}
+	}
+}
+
+// The export is older than what the clients have seen, so their sessions and their places in the feed lie past the base.
+func TestOnlyAnExportIsLeft(t *testing.T) {
+	r, told := newRig(t, 4), make(chan client.Recovery, 1)
+	reader, err := client.Open(r.Profile("bank2"), client.Options{Recovered: func(news client.Recovery) { told <- news }})
+	r.must(err)
+	defer reader.Close()
+	dir, export := r.export(asItIs)
+	within, past := reader.CursorAt(client.Query{From: export.Size()}), reader.CursorAt(client.Query{From: export.Size() + 1})
+	ended := make(chan error, 1)
+	var followed atomic.Uint64
+	go func() {
+		for e, err := range reader.Feed(r.ctx, client.Query{}) {
+			if followed.Store(max(followed.Load(), e.Position)); err != nil {
+				ended <- err
+			}
+		}
+	}()
+	r.awaitWrites(100)
+	r.await("the feed is past the export", func() bool { return followed.Load() > export.Size() })
+	r.destroy(r.Nodes()...)
+
+	done, _ := r.recover(dir)
+	if news := <-told; news != (client.Recovery{Position: export.Size(), PastBase: true}) {
+		t.Errorf("the open client tells of %+v", news)
+	}
+	_, refusal := reader.Resume(client.Query{}, past)
+	for _, err := range []error{<-ended, refusal} {
+		if e, ok := errors.AsType[*client.Error](err); !ok || e.Rule != client.RulePastBase {
+			t.Errorf("a reader past the base gets %v", err)
+		}
+	}
+	query, err := reader.Resume(client.Query{}, within)
+	r.must(err)
+	if span, err := reader.Entries(r.ctx, query); err != nil || entry.KindOf(span.Entries[0].Bytes) != entry.KindOrder {
+		t.Errorf("a cursor within the base does not go on with the order: %v", err)
+	}
+	if _, err := reader.Resume(client.Query{}, reader.CursorAt(client.Query{From: export.Size() + 5})); err != nil {
+		t.Errorf("a cursor from after the recovery: %v", err)
+	}
+	if void := r.judge(done, export); void == 0 {
+		t.Error("no receipt is void")
+	}
+}
+
+// amidTransition shows the ledger as it was when both sets had just signed.
+type amidTransition struct{ audit.Node }
+
+func (n amidTransition) Newest(ctx context.Context) (*receipt.Anchor, error) {
+	for {
+		if anchor, err := n.Node.Newest(ctx); err != nil {
+			return nil, err
+		} else if links := anchor.Lineage.Links; len(links) > 0 {
+			return &receipt.Anchor{Certificate: links[0].Certificate, Lineage: anchor.Lineage}, nil
+		}
+	}
+}
+
+// A transition lasts milliseconds, so no kill can be aimed at one. Here the one surviving copy ends inside it, while the clients
+// have gone on with the next set. The simulator has disks that do so.
+func TestTheVotersAreLostDuringATransition(t *testing.T) {
+	r := newRig(t, 4)
+	joiner, err := r.AddNode("n5", "bank5", "")
+	r.must(errors.Join(err, r.Start("n5")))
+	_, err = r.Pass(r.ctx, governance.Action{Nodes: governance.NodeChange{Add: []governance.Admission{joiner}, Retire: []string{"n4"}}})
+	r.must(err)
+	dir, export := r.export(func(node audit.Node) audit.Node { return amidTransition{node} })
+	r.awaitWrites(100)
+	r.destroy(r.Nodes()...)
+	done, _ := r.recover(dir)
+	if ends := done.Plan.Ends(); len(ends) != 2 || !ends[1].Has("n5") || r.judge(done, export) == 0 {
+		t.Errorf("the order ends %v, and no receipt of the next set may stand", ends)
+	}
+}
+
+// The members sign though they have kept images of their nodes. Those come back, and commit beside the new nodes.
+func TestAFalseDeclarationFoolsNobodyWhoHasTheOrder(t *testing.T) {
+	r, images := newRig(t, 4), filepath.Join(t.TempDir(), "images")
+	r.must(r.Kill(r.Nodes()...))
+	r.must(exec.Command("cp", "-a", r.Dir, images).Run())
+	old, err := localnet.Open(images, localnet.Options{Binary: localnettest.Binary(t)})
+	r.must(err)
+	defer old.Close()
+	done, survivors := r.recover()
+	r.must(r.Start("n1"))
+	r.await("the ended n1 refuses to start", func() bool { return r.Crashed("n1") != nil })
+
+	r.must(old.Up(r.ctx))
+	saved, err := localnettest.Client(t, old, "bank2").Write(r.ctx, trade.AppendRecord("fooled", "fooled", nil, false))
+	r.must(err)
+	if void, ok := errors.AsType[*receipt.Void](verifyFile(done.Trust, saved.Receipt())); !ok || len(void.Perjured()) < 3 {
+		t.Errorf("the old set's receipt gives %v", void)
+	}
+	// A new node that has lost its disk still knows the old ones' addresses, as its seeds.
+	r.must(errors.Join(r.Kill("n5"), os.RemoveAll(r.DataDir("n5")), r.Start("n5"), r.AwaitConfirmed(r.ctx, "n5")))
+	r.awaitWrites(100)
+	r.judge(done, survivors...)
+}

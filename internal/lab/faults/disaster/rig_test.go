@@ -1,0 +1,189 @@
+package disaster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/installed"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/drill"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/trade"
+)
+
+// patience bounds each wait. None of these tests is timed.
+const patience = 2 * time.Minute
+
+// rig is a network under load. Its clients stay open through the disaster and the recovery, and keep every receipt.
+type rig struct {
+	*localnet.Network
+	t    *testing.T
+	ctx  context.Context
+	stop func() // the load
+
+	mu       sync.Mutex
+	receipts []*receipt.Receipt
+}
+
+func newRig(t *testing.T, voters int) *rig {
+	t.Parallel()
+	r := &rig{Network: localnettest.Start(t, localnet.Options{Nodes: voters}), t: t}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	var writers sync.WaitGroup
+	var stopped atomic.Bool
+	r.ctx, r.stop = ctx, func() { stopped.Store(true); writers.Wait() }
+	for _, member := range []string{"bank1", "shipper1", "insurer1"} {
+		c := localnettest.Client(t, r.Network, member)
+		for writer := range 8 {
+			writers.Go(func() {
+				for i := 0; !stopped.Load(); i++ {
+					r.write(c, fmt.Sprintf("%d-%d", writer, i))
+				}
+			})
+		}
+	}
+	t.Cleanup(func() { stopped.Store(true); cancel(); r.stop() })
+	r.awaitWrites(1500) // so that the packs have a waypoint
+	return r
+}
+
+func (r *rig) write(c *client.Client, ref string) {
+	saved, err := c.Write(r.ctx, trade.AppendRecord(c.Profile().Name+ref, ref, []byte(ref), false))
+	if err != nil {
+		if r.ctx.Err() == nil {
+			r.t.Errorf("write %s: %v", ref, err)
+		}
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.receipts = append(r.receipts, saved.Receipt())
+}
+
+func (r *rig) saved() []*receipt.Receipt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clip(r.receipts)
+}
+
+func (r *rig) must(err error) {
+	if r.t.Helper(); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) await(what string, done func() bool) {
+	for r.t.Helper(); !done(); time.Sleep(10 * time.Millisecond) {
+		if r.ctx.Err() != nil {
+			r.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (r *rig) awaitWrites(more int) {
+	want := len(r.saved()) + more
+	r.await("writes go on", func() bool { return len(r.saved()) >= want })
+}
+
+// destroy kills nodes, and removes their folders and their platform counters.
+func (r *rig) destroy(nodes ...string) {
+	r.must(r.Kill(nodes...))
+	for _, name := range nodes {
+		counters, _ := filepath.Glob(filepath.Join(r.Dir, "platform", name+".*"))
+		for _, path := range append(counters, r.NodeDir(name)) {
+			r.must(os.RemoveAll(path))
+		}
+	}
+}
+
+// export copies the ledger as a node shows it, and returns the folder.
+func (r *rig) export(wrap func(audit.Node) audit.Node) (string, *audit.Export) {
+	dir := filepath.Join(r.t.TempDir(), "export")
+	export, _, err := audit.Update(r.ctx, dir, r.Genesis.ID(), wrap(audit.Through(localnettest.Client(r.t, r.Network, "auditor1"))), func(uint64, uint64) {})
+	r.must(err)
+	return dir, export
+}
+
+func asItIs(node audit.Node) audit.Node { return node }
+
+// survivorsLogs opens a copy of the ledger of each node that is left.
+func (r *rig) survivorsLogs() (logs []merkle.Nodes) {
+	for _, name := range r.Nodes() {
+		if dir := filepath.Join(r.t.TempDir(), name); os.CopyFS(dir, os.DirFS(filepath.Join(r.DataDir(name), "ledger"))) == nil {
+			l, err := ledger.Open(vfs.Default, dir, ledger.Options{Inline: true})
+			r.must(err)
+			r.t.Cleanup(func() { _ = l.Close() })
+			logs = append(logs, l)
+		}
+	}
+	return logs
+}
+
+// recover kills the nodes that are left, has the members recover, and waits for writes at the clients that were open all along.
+func (r *rig) recover(sources ...string) (done *drill.Recovered, survivors []merkle.Nodes) {
+	r.must(r.Kill(r.Nodes()...))
+	survivors = r.survivorsLogs()
+	done, err := drill.Recover(r.ctx, r.Network, sources...)
+	r.must(err)
+	r.must(r.Up(r.ctx))
+	r.awaitWrites(300)
+	return done, survivors
+}
+
+// judge ends the load, audits the ledger, and holds every receipt to it and to the copies that had survived. It returns how many are void.
+func (r *rig) judge(done *drill.Recovered, copies ...merkle.Nodes) (void int) {
+	r.stop()
+	_, export := r.export(asItIs)
+	report, err := export.Audit(r.ctx, r.Genesis, audit.Options{Scratch: r.t.TempDir(), Progress: func(uint64, uint64) {}})
+	r.must(err)
+	if len(report.Recoveries) != 1 || report.Recoveries[0].Fingerprint != done.Plan.Fingerprint() {
+		r.t.Errorf("the audit shows the recoveries %+v", report.Recoveries)
+	}
+	receipts, at := r.saved(), 0
+	for verdict := range audit.InParallel(receipts, func(e *receipt.Receipt) error { return verifyFile(done.Trust, e) }) {
+		e := receipts[at]
+		at++
+		leaf, _ := export.Node(0, e.Position)
+		stands := leaf == merkle.LeafHash(e.Entry)
+		survived := slices.ContainsFunc(copies, func(log merkle.Nodes) bool {
+			root, err := merkle.Root(log, e.Certificate.Size)
+			return err == nil && root == e.Certificate.Root
+		})
+		if stands != (verdict == nil) || !stands && (survived || !errors.Is(verdict, receipt.ErrVoid)) {
+			r.t.Fatalf("position %d: in the ledger %v, in a surviving copy %v, and the verdict is %v", e.Position, stands, survived, verdict)
+		} else if !stands {
+			void++
+		}
+	}
+	founding, err := installed.Founding(r.Genesis)
+	r.must(err)
+	if err := verifyFile(founding, receipts[len(receipts)-1]); !errors.Is(err, receipt.ErrNeedsOrder) {
+		r.t.Errorf("without the order, a later receipt gives %v", err)
+	}
+	r.t.Logf("%d receipts, of which %d are void; the base has %d entries, of which %d are certified", len(receipts), void, done.Plan.Base.Size, done.Plan.Base.Certified())
+	return void
+}
+
+// verifyFile verifies a receipt as somebody would who got its file.
+func verifyFile(trust *receipt.Trust, e *receipt.Receipt) error {
+	parsed, err := receipt.Parse(e.Marshal())
+	if err == nil {
+		_, err = trust.Verify(parsed)
+	}
+	return err
+}
