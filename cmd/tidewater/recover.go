@@ -23,7 +23,7 @@ func (a *app) recoverCommand() *cobra.Command {
 
   1. each member:  stop your nodes; tidewater node create, tidewater node sign; send out the card and what you have of the ledger
   2. anyone:       tidewater recover plan SOURCE... --voter CARD...
-  3. each member:  tidewater recover sign plan.json --as PROFILE --node OLD-FOLDER
+  3. each member:  tidewater recover sign plan.json --base base --as PROFILE --node OLD-FOLDER
   4. anyone:       tidewater recover order plan.json SIGNATURE...
   5. each member:  tidewater recover install order.json --as PROFILE --node NEW-FOLDER --base base; tidewater node run NEW-FOLDER
 

@@ -92,7 +92,7 @@ func (a *app) signRecoveryCommand() *cobra.Command {
 It first compares the base with your profile, your old nodes' disks, and whatever --check names. Your
 signature declares that none of your old nodes will ever sign again, so it erases the signing key of each
 --node. That cannot be undone: read the plan with --dry-run first.`,
-		Example: "  tidewater recover sign plan.json --as bank1 --node n1 --check receipts/ --dry-run",
+		Example: "  tidewater recover sign plan.json --base base --as bank1 --node n1 --check receipts/ --dry-run",
 		Args:    cobra.ExactArgs(1),
 	}
 	var signer recovery.Signer
@@ -100,13 +100,14 @@ signature declares that none of your old nodes will ever sign again, so it erase
 	flags.StringArrayVar(&signer.Nodes, "node", nil, "the `folder` of one of your old nodes; may be repeated")
 	flags.StringSliceVar(&signer.Destroyed, "destroyed", nil, "`names` of your old voters of whose signing key no copy is left")
 	flags.StringArrayVar(&signer.Evidence, "check", nil, "compare the base with this `path` too: receipts, an export or a disk; may be repeated")
+	flags.StringVar(&signer.Base, "base", "", "the `file` of the base, without which a base on a fork of your history goes unnoticed")
 	flags.Bool(overrulingFlags[recovery.DoubtLoss], false, "sign even though the base lacks entries")
 	flags.Bool(overrulingFlags[recovery.DoubtTime], false, "sign even though ledger time would be ahead of your clock")
 	flags.Bool(overrulingFlags[recovery.DoubtUnprotected], false, "sign even though the new voters give up the protection against a dishonest member")
 	out := flags.String("out", "", "the `file` to write (default MEMBER.recovery-signature.json)")
 	dryRun := flags.Bool("dry-run", false, "check and show the plan, and change nothing")
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		plan, objections, err := a.reviewPlan(args[0], &signer)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		plan, objections, err := a.reviewPlan(cmd.Context(), args[0], &signer)
 		if err != nil {
 			return err
 		}
@@ -138,7 +139,7 @@ signature declares that none of your old nodes will ever sign again, so it erase
 	return cmd
 }
 
-func (a *app) reviewPlan(path string, signer *recovery.Signer) (*recovery.Plan, []recovery.Objection, error) {
+func (a *app) reviewPlan(ctx context.Context, path string, signer *recovery.Signer) (*recovery.Plan, []recovery.Objection, error) {
 	dir, err := a.profile()
 	if err != nil {
 		return nil, nil, err
@@ -154,7 +155,7 @@ func (a *app) reviewPlan(path string, signer *recovery.Signer) (*recovery.Plan, 
 		return nil, nil, err
 	}
 	signer.Now = entry.TimeOf(time.Now())
-	objections, err := signer.Review(plan)
+	objections, err := signer.Review(ctx, plan)
 	return plan, objections, err
 }
 

@@ -33,12 +33,10 @@ type chooser struct {
 func newChooser(r *replay, p *pool.Pool, progress Progress) *chooser {
 	c := &chooser{replay: r, logs: slices.Clone(p.Logs), certified: map[uint64]merkle.Hash{}, progress: progress}
 	slices.SortStableFunc(c.logs, func(a, b *pool.Log) int { return cmp.Compare(b.Committed, a.Committed) })
-	for _, log := range c.logs {
-		r.wanted[log.Last.Size] = true
-	}
+	r.tree.watchPool(p)
 	for _, proof := range p.Proofs {
 		r.offer(proof.Certificate)
-		r.wanted[proof.Certificate.Size], c.certified[proof.Certificate.Size] = true, proof.Certificate.Root
+		c.certified[proof.Certificate.Size] = proof.Certificate.Root
 		if e := proof.Receipt; e != nil {
 			c.certified[e.Position+1] = merkle.RootThrough(merkle.LeafHash(e.Entry), e.Position, e.Certificate.Size, e.Path)
 		}

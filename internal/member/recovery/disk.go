@@ -25,7 +25,7 @@ const adoptBytes = 4 << 20
 func CheckBase(ctx context.Context, machine *state.Machine, trust *receipt.Trust, base io.Reader, progress Progress) error {
 	o, r := trust.Order(), newReplay(machine, trust, func(*state.Unit, *entry.Certificate) error { return nil })
 	for _, c := range o.Base.Checkpoints {
-		r.wanted[c.Size] = true
+		r.tree.watch(c.Size)
 	}
 	if err := readBase(ctx, base, func(entries [][]byte, _ []*entry.Certificate) error {
 		defer func() { orSilent(progress)(r.next(), o.Base.Size) }()
@@ -33,10 +33,12 @@ func CheckBase(ctx context.Context, machine *state.Machine, trust *receipt.Trust
 	}); err != nil {
 		return err
 	}
-	if r.next() != o.Base.Size || !slices.Equal(r.tree.Hashes(), o.Base.Edge) {
-		return fmt.Errorf("it is not the base of this order: it has %d entries, and the order follows %d with another root. Get the base again from the member that made the plan", r.next(), o.Base.Size)
+	if len(r.partial) > 0 {
+		return errBaseDamaged
+	} else if err := r.tree.is(o.Base); err != nil {
+		return err
 	}
-	if i := slices.IndexFunc(o.Base.Checkpoints, func(c merkle.Prefix) bool { return !r.held[c] }); i >= 0 {
+	if i := slices.IndexFunc(o.Base.Checkpoints, func(c merkle.Prefix) bool { return !r.tree.holds(c) }); i >= 0 {
 		return fmt.Errorf("the order is false, and must not be used: it lists a checkpoint of size %d that its base lacks", o.Base.Checkpoints[i].Size)
 	}
 	return r.take([][]byte{o.Entry()})

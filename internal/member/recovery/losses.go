@@ -1,9 +1,12 @@
 package recovery
 
 import (
+	"context"
 	"fmt"
+	"os"
 	"strings"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
@@ -31,7 +34,7 @@ func (l Loss) String() string {
 	return fmt.Sprintf("%s has a log of %d entries, and the base lacks its last ones", l.Source, l.Size)
 }
 
-// lossesIn returns what the plan's base lacks of a pool. holds judges a log's last checkpoint.
+// lossesIn returns what the plan's base lacks of a pool. holds tells whether the base has a checkpoint.
 func (p *Plan) lossesIn(from *pool.Pool, holds func(merkle.Prefix) bool) (losses []Loss) {
 	for _, log := range from.Logs {
 		if !holds(log.Last) {
@@ -44,9 +47,36 @@ func (p *Plan) lossesIn(from *pool.Pool, holds func(merkle.Prefix) bool) (losses
 		if e := proof.Proved; e != nil && e.Member != "" && !receipt.LeadsToEdge(proof.Receipt, p.Base) {
 			loss.Position, loss.Member, loss.Document = e.Position, e.Member, strings.ToValidUTF8(e.Write.Document, "?")
 		}
-		if !p.Base.Holds(c.Size, c.Root) {
+		if !holds(merkle.Prefix{Size: c.Size, Root: c.Root}) {
 			losses = append(losses, loss)
 		}
 	}
 	return losses
+}
+
+// holdsByPlan judges a checkpoint by the plan alone, which shows no root below the base's last certificate.
+func (p *Plan) holdsByPlan(c merkle.Prefix) bool { return p.Base.Holds(c.Size, c.Root) }
+
+// holdsByFile hashes the file of the plan's base, and returns an exact judge of a pool's checkpoints. So it also finds a base
+// that lies on a fork, or that the keys of a retired set have forged.
+func (p *Plan) holdsByFile(ctx context.Context, path string, of *pool.Pool) (func(merkle.Prefix) bool, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	tree := newWatchedTree()
+	tree.watchPool(of)
+	if err := readBase(ctx, file, func(entries [][]byte, _ []*entry.Certificate) error {
+		for _, e := range entries {
+			tree.add(merkle.LeafHash(e))
+		}
+		return nil
+	}); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := tree.is(p.Base); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return tree.holds, nil
 }

@@ -101,7 +101,7 @@ func (d *Draft) Plan(ctx context.Context, machine *state.Machine, base io.Writer
 	if err != nil {
 		return nil, err
 	}
-	return plan, plan.compare(d.Pool, c.held)
+	return plan, plan.compare(d.Pool, c.tree.holds)
 }
 
 func orSilent(progress Progress) Progress {
@@ -194,14 +194,14 @@ func (p *Plan) fit() error {
 	}
 }
 
-// compare notes what the base lacks of the pool from which it was made. held has the prefixes that it is known to have.
-func (p *Plan) compare(from *pool.Pool, held map[merkle.Prefix]bool) error {
+// compare notes what the base lacks of the pool from which it was made.
+func (p *Plan) compare(from *pool.Pool, holds func(merkle.Prefix) bool) error {
 	for _, proof := range from.Proofs {
-		if c := proof.Certificate; c.Size <= p.Base.Certified() && !held[merkle.Prefix{Size: c.Size, Root: c.Root}] {
+		if c := proof.Certificate; c.Size <= p.Base.Certified() && !holds(merkle.Prefix{Size: c.Size, Root: c.Root}) {
 			return fmt.Errorf("%w: %s is certified, and the pool's longest log has other entries up to size %d. "+
 				"The members must choose one history, and pool only that; 'tidewater blame' names who is at fault", receipt.ErrFork, proof.Name, c.Size)
 		}
 	}
-	p.Losses = p.lossesIn(from, func(last merkle.Prefix) bool { return held[last] })
+	p.Losses = p.lossesIn(from, holds)
 	return nil
 }

@@ -3,6 +3,8 @@ package recovery_test
 import (
 	"bytes"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -94,11 +96,11 @@ func TestAStaleBaseIsExposed(t *testing.T) {
 	}
 	plan, _ = stale.plan(stale.draft(newVoters, kept))
 	signer := stale.signer()
-	if objections := must(signer.Review(plan)); len(objections) > 0 {
+	if objections := must(signer.Review(t.Context(), plan)); len(objections) > 0 {
 		t.Fatal(objections)
 	}
 	signer.Evidence, signer.Now = []string{lost}, now.Add(-time.Hour)
-	if objections := must(signer.Review(plan)); len(objections) != 2 || objections[0].Doubt != recovery.DoubtLoss || objections[1].Doubt != recovery.DoubtTime {
+	if objections := must(signer.Review(t.Context(), plan)); len(objections) != 2 || objections[0].Doubt != recovery.DoubtLoss || objections[1].Doubt != recovery.DoubtTime {
 		t.Fatal(objections)
 	}
 }
@@ -125,13 +127,26 @@ func TestAPoolWithAForkIsRefused(t *testing.T) {
 	check(t, err, "the history has forked")
 }
 
+func TestASignerFindsThatTheBaseLiesOnAFork(t *testing.T) {
+	forged, own := newScene(t), newScene(t)
+	forged.save("one")
+	forged.ledger.Commit(forged.seal())
+	plan, base := forged.plan(forged.draft(newVoters))
+	signer := own.signer()
+	signer.Evidence, signer.Base = []string{own.save("two")}, filepath.Join(t.TempDir(), "base")
+	check(t, os.WriteFile(signer.Base, base, 0o600), "")
+	if objections := must(signer.Review(t.Context(), plan)); len(objections) != 1 || objections[0].Doubt != recovery.DoubtLoss {
+		t.Fatal(objections)
+	}
+}
+
 func TestARivalOrderIsNeitherSignedNorInstalled(t *testing.T) {
 	s := newScene(t)
 	signer, draft := s.signer(), s.draft(otherVoters)
 	first, _ := s.plan(s.draft(newVoters))
 	rival, _ := s.plan(draft)
 	must(signer.Sign(first))
-	_, err := signer.Review(rival)
+	_, err := signer.Review(t.Context(), rival)
 	check(t, err, "has signed a rival plan")
 
 	install := func(p *recovery.Plan) error {
@@ -145,7 +160,7 @@ func TestARivalOrderIsNeitherSignedNorInstalled(t *testing.T) {
 
 	draft.Earlier = []*recovery.Plan{first}
 	successor, _ := s.plan(draft)
-	must(signer.Review(successor))
+	must(signer.Review(t.Context(), successor))
 	_, err = signer.Sign(successor)
 	check(t, err, "declares that node n5 will never sign again")
 	check(t, install(successor), "")
@@ -162,7 +177,7 @@ func FuzzPlan(f *testing.F) {
 		copy(base[max(at, 0)%len(base):], patch)
 		_ = s.install(plan, base, owners)
 		if changed, err := recovery.ParsePlan(file); err == nil {
-			_, _ = s.signer().Review(changed)
+			_, _ = s.signer().Review(t.Context(), changed)
 			_, _ = recovery.Assemble(changed, s.signatures(changed, owners))
 		} else if len(patch) == 0 {
 			t.Fatal(err)

@@ -19,12 +19,10 @@ import (
 type replay struct {
 	machine *state.Machine
 	trust   *receipt.Trust // has the only orders that may be among the entries
-	tree    merkle.Edge
+	tree    *watchedTree
 	partial [][]byte // the start of a unit that has yet to arrive whole
 
 	offered map[uint64][]*entry.Certificate // by size
-	wanted  map[uint64]bool                 // sizes whose roots somebody will ask about
-	held    map[merkle.Prefix]bool          // of those sizes
 
 	// certificate is the last that has held, or nil if the genesis or an order came later. checkpoints begins there.
 	certificate *entry.Certificate
@@ -37,7 +35,7 @@ type replay struct {
 func newReplay(machine *state.Machine, trust *receipt.Trust, applied func(*state.Unit, *entry.Certificate) error) *replay {
 	return &replay{
 		machine: machine, trust: trust, applied: applied,
-		offered: map[uint64][]*entry.Certificate{}, wanted: map[uint64]bool{}, held: map[merkle.Prefix]bool{},
+		offered: map[uint64][]*entry.Certificate{}, tree: newWatchedTree(),
 	}
 }
 
@@ -77,7 +75,7 @@ func (r *replay) take(entries [][]byte) error {
 	r.partial = slices.Clone(entries[whole:])
 	units, malformed := r.machine.PrepareEntriesAt(r.tree.Size(), entries[:whole], true)
 	for _, unit := range units {
-		if err := r.check(unit, &r.tree); err != nil {
+		if err := r.check(unit, &r.tree.Edge); err != nil {
 			return r.invalid(err)
 		}
 		if err := r.accept(unit); err != nil {
@@ -106,19 +104,15 @@ func (r *replay) check(unit *state.Unit, tree *merkle.Edge) error {
 }
 
 func (r *replay) accept(unit *state.Unit) error {
-	for _, leaf := range unit.Leaves {
-		if r.tree.Append(leaf); r.wanted[r.tree.Size()] {
-			r.held[prefixOf(&r.tree)] = true
-		}
-	}
+	r.tree.add(unit.Leaves...)
 	if unit.Kind != entry.KindRoot && unit.Kind != entry.KindGenesis && unit.Kind != entry.KindOrder {
 		return r.applied(unit, nil)
 	}
-	certificate := r.certify(&r.tree)
+	certificate := r.certify(&r.tree.Edge)
 	if delete(r.offered, r.tree.Size()); certificate != nil || unit.Kind != entry.KindRoot {
 		r.certificate, r.checkpoints = certificate, nil
 	}
-	if r.checkpoints = append(r.checkpoints, prefixOf(&r.tree)); len(r.checkpoints) > entry.MaxBaseCheckpoints {
+	if r.checkpoints = append(r.checkpoints, prefixOf(&r.tree.Edge)); len(r.checkpoints) > entry.MaxBaseCheckpoints {
 		r.checkpoints = slices.Delete(r.checkpoints, 1, 2)
 	}
 	return cmp.Or(r.machine.Advance(), r.applied(unit, certificate))

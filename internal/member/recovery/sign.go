@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +22,6 @@ import (
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/nodedir"
-	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -51,11 +51,12 @@ type Signer struct {
 	Nodes     []string // the folders of its old nodes
 	Destroyed []string // the names of its old nodes whose keys it declares destroyed
 	Evidence  []string // its receipts, exports and the like
+	Base      string   // the file of the base, if the member has it
 	Now       entry.Time
 }
 
 // Review compares a plan with all that the member knows, and changes nothing. An error is a reason that cannot be overruled.
-func (s *Signer) Review(p *Plan) (objections []Objection, err error) {
+func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, err error) {
 	if p.Ledger() != s.Genesis.ID() {
 		return nil, fmt.Errorf("the plan: %w", receipt.ErrOtherLedger)
 	}
@@ -72,12 +73,18 @@ func (s *Signer) Review(p *Plan) (objections []Objection, err error) {
 	if err := cmp.Or(err, s.checkEarlierPlan(p), s.checkSets(p, append(trust.Sets(), setsIn(own)...))); err != nil {
 		return nil, err
 	}
+	holds := p.holdsByPlan
+	if s.Base != "" {
+		if holds, err = p.holdsByFile(ctx, s.Base, own); err != nil {
+			return nil, err
+		}
+	}
 	object := func(doubt Doubt, format string, args ...any) {
 		if o := (Objection{doubt, fmt.Sprintf(format, args...)}); !slices.Contains(objections, o) {
 			objections = append(objections, o)
 		}
 	}
-	for _, loss := range slices.Concat(p.Losses, p.lossesIn(own, func(last merkle.Prefix) bool { return p.Base.Holds(last.Size, last.Root) })) {
+	for _, loss := range slices.Concat(p.Losses, p.lossesIn(own, holds)) {
 		object(DoubtLoss, "%v", loss)
 	}
 	if seen > p.Base.Size {

@@ -46,7 +46,7 @@ func Recover(ctx context.Context, local *localnet.Network, sources ...string) (*
 		return nil, err
 	}
 	done := &Recovered{Plan: plan, Order: filepath.Join(dir, "order.json")}
-	signatures, err := n.signRecovery(done)
+	signatures, err := n.signRecovery(ctx, done)
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +142,7 @@ func (n network) replaceVoters(roster *governance.Roster) (nodes []governance.Ad
 }
 
 // signRecovery has every member review the plan before any signs, since signing erases keys.
-func (n network) signRecovery(done *Recovered) (signatures []*recovery.Signature, err error) {
+func (n network) signRecovery(ctx context.Context, done *Recovered) (signatures []*recovery.Signature, err error) {
 	var signers []*recovery.Signer
 	for _, elector := range done.Plan.Electors {
 		profile, err := client.LoadGoverningProfile(n.Profile(elector.Name))
@@ -155,7 +155,7 @@ func (n network) signRecovery(done *Recovered) (signatures []*recovery.Signature
 				s.Nodes, s.Destroyed = append(s.Nodes, node.Dir), slices.DeleteFunc(s.Destroyed, func(other string) bool { return other == name })
 			}
 		}
-		objections, err := s.Review(done.Plan)
+		objections, err := s.Review(ctx, done.Plan)
 		if err != nil {
 			return nil, err
 		}

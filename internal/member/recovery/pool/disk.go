@@ -70,7 +70,7 @@ func mirror(from, to string) error {
 
 // AddLedger takes an open ledger, which nothing else may use meanwhile.
 func (p *Pool) AddLedger(name string, l *ledger.Ledger) (err error) {
-	log := &Log{Name: name, Committed: l.Committed(), reader: disk{l}}
+	log := &Log{Name: name, Committed: l.Committed(), reader: &disk{ledger: l}}
 	if log.Last.Size = lastCheckpoint(log, log.Committed, l.Size()); log.Last.Size > 0 {
 		log.Last.Root, err = l.RootAt(log.Last.Size)
 		p.Logs = append(p.Logs, log)
@@ -78,9 +78,21 @@ func (p *Pool) AddLedger(name string, l *ledger.Ledger) (err error) {
 	return err
 }
 
-type disk struct{ ledger *ledger.Ledger }
+type disk struct {
+	ledger *ledger.Ledger
+	// waypoint is the first after a position. To find it may take a search of the whole ledger, so it is kept.
+	waypoint *entry.Certificate
+	after    uint64
+}
 
-func (d disk) Read(from uint64) (entries [][]byte, certificates []*entry.Certificate, err error) {
+func (d *disk) waypointAfter(position uint64) *entry.Certificate {
+	if d.waypoint == nil || position < d.after || position >= d.waypoint.Size {
+		d.waypoint, d.after = d.ledger.Waypoint(position), position
+	}
+	return d.waypoint
+}
+
+func (d *disk) Read(from uint64) (entries [][]byte, certificates []*entry.Certificate, err error) {
 	end := from
 	for ; end < min(from+readEntries, d.ledger.Size()); end++ {
 		e, err := d.ledger.Entry(end)
@@ -91,7 +103,7 @@ func (d disk) Read(from uint64) (entries [][]byte, certificates []*entry.Certifi
 		}
 		entries = append(entries, e)
 	}
-	for c := d.ledger.Waypoint(from); c != nil && c.Size <= end; c = d.ledger.Waypoint(c.Size) {
+	for c := d.waypointAfter(from); c != nil && c.Size <= end; c = d.waypointAfter(c.Size) {
 		certificates = append(certificates, c)
 	}
 	return entries, certificates, nil
