@@ -34,7 +34,7 @@ type Options struct {
 	// distant node get more, as their rate needs them.
 	Connections int
 	// MaxBatch is the most writes under one signature; 1 signs each alone. The default is DefaultBatch.
-	// Writes that have to wait for an earlier one on their document or key, or have waited over a second, share a signature all the same.
+	// Writes that have to wait for an earlier one on their document or key share a signature all the same.
 	MaxBatch int
 	// Node names the node that answers reads which name none. It has no say in where writes go.
 	Node string

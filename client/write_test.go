@@ -303,7 +303,7 @@ func TestEachSubmissionEndsOnItsOwnTimeAmidABacklog(t *testing.T) {
 func TestWritesThatHaveWaitedForALeaderShareASignature(t *testing.T) {
 	// An expiry runs from the submission, but leaves a request 20 s at least.
 	for outage, want := range map[time.Duration]time.Duration{5 * time.Second: 25 * time.Second, 20 * time.Second: 20 * time.Second} {
-		scenario(t, client.Options{MaxBatch: 1, Timeout: time.Minute}, func(t *testing.T, f *fakes, c *client.Client) {
+		scenario(t, client.Options{Timeout: time.Minute}, func(t *testing.T, f *fakes, c *client.Client) {
 			f.elect("")
 			synctest.Wait()
 			ctx, cancel := context.WithCancel(t.Context())
@@ -312,8 +312,11 @@ func TestWritesThatHaveWaitedForALeaderShareASignature(t *testing.T) {
 			})
 			time.AfterFunc(time.Second, cancel)
 			time.AfterFunc(outage, func() { f.elect("n2") })
-			saveAll(t, c, records(100))
-			if f.requestCount() != 1 {
+			var all sync.WaitGroup
+			for i := range 100 {
+				all.Go(func() { save(t, c, record(i)) })
+			}
+			if all.Wait(); f.requestCount() != 1 {
 				t.Fatalf("%d requests were sent", f.requestCount())
 			}
 			for _, request := range f.requests {

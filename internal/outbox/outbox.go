@@ -24,7 +24,7 @@ const newFor = 2 * time.Second
 
 // Config is what an Outbox needs of its owner.
 type Config struct {
-	MaxBatch int           // the most writes under one signature, unless they are late or have been held
+	MaxBatch int           // the most writes under one signature, unless they have been held
 	Timeout  time.Duration // for the calls that are Timed
 	Random   *rand.Rand    // spreads the pauses of different clients
 	Landed   func(*Flight) // is called once for each flight from TakeOff, when it no longer counts as under way

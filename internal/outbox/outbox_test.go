@@ -116,10 +116,10 @@ func TestUnderLoadWritesShareRequestsAndWaitLittleForThat(t *testing.T) {
 }
 
 func TestANewWriteLeavesAtOnceWhateverHoldsTheBacklog(t *testing.T) {
-	r := newRig(1)
+	r := newRig(200)
 	r.outage(50_000)
 	old := r.takeOff()
-	if len(old) == 0 || len(old) > 10 || !old[0].Old || len(old[0].Writes) != lateBatch {
+	if len(old) == 0 || len(old) > 10 || !old[0].Old || len(old[0].Writes) != 200 {
 		t.Fatalf("the backlog opened with %d flights", len(old))
 	}
 	r.settle(Again, Busy, old[0])

@@ -12,12 +12,8 @@ import (
 // Never is when nothing is due.
 const Never = time.Duration(math.MaxInt64)
 
-// Writes that have waited for lateAfter share requests of lateBatch, even if MaxBatch is less. They have piled up
-// because the network was down or is full, and a signature for each would take several times as long to drain.
-const (
-	lateAfter = time.Second
-	lateBatch = 200
-)
+// lateAfter is how long a write must have waited to count as part of a pile, which an outage or a full network has left.
+const lateAfter = 500 * time.Millisecond
 
 // gatheredBytes is as far as batches are joined. A signature is nothing beside that, and on a narrow line a new write
 // may have to wait for a whole request.
@@ -126,11 +122,14 @@ func (g *gathering) take(b *batch) bool {
 	f := *into
 	f.After = f.appendUnfollowed(f.After, ahead)
 	f.absorb(b)
-	return !f.resent && len(f.Writes) < g.most(f)
+	return !f.resent && len(f.Writes) < g.config.MaxBatch
 }
 
 // canFollow tells whether all that b waits for is under way, and should reach the leader before b does.
 func (g *gathering) canFollow(b *batch, ahead []*batch) bool {
+	if g.config.MaxBatch < enoughWrites && g.now-b.began > lateAfter {
+		return false // a pile on one key drains sooner if it is held, and so shares a signature
+	}
 	return g.mayFollow && !b.resent && len(ahead) <= protocol.MaxAfter && !slices.ContainsFunc(ahead, func(other *batch) bool {
 		return other.flight == nil || other.unordered || other.flight.from != g.lane || other.flight.route != g.route
 	})
@@ -147,18 +146,11 @@ func (g *gathering) putOff(b *batch) {
 	hold(b, g.order.ahead(b))
 }
 
-func (g *gathering) most(f *Flight) int {
-	if g.now-f.began > lateAfter {
-		return max(g.config.MaxBatch, lateBatch)
-	}
-	return g.config.MaxBatch
-}
-
 // fits tells whether a flight that has writes can take a batch too. One that is sent again travels as it is, since the
 // leader might hold the others back for its repeats.
 func (g *gathering) fits(f *Flight, b *batch, ahead []*batch) bool {
 	var room [protocol.MaxAfter]*Flight
-	return !b.resent && f.bytes+b.bytes <= gatheredBytes && f.hasRoomFor(b, g.most(f)) &&
+	return !b.resent && f.bytes+b.bytes <= gatheredBytes && f.hasRoomFor(b, g.config.MaxBatch) &&
 		len(f.After)+len(f.appendUnfollowed(room[:0], ahead)) <= protocol.MaxAfter
 }
 

@@ -12,10 +12,11 @@ Its own model test plays 300 seeds of lost, reordered and refused flights in hal
 |---|---|---|
 | One window, with a ration and turns for the backlog | Two lanes of one type, each with its window and its pause | The nodes now keep old writes apart, so the client need not guess what room is left. Without credit, the same window does what the ration did, which serves nodes of 0.3.0. |
 | New writes yielded to a short outage's backlog for 0.8 s | Removed | Its gain was never measured, and it made new writes wait behind a backlog on purpose. |
-| Requests were signed during an outage, and kept for a resend | Writes that have waited 1 s share a signature by 200, and every flight is signed as it leaves | A backlog of 250,000 is then 1,250 signatures. A kept request had also been the source of a bug, in which a write that was given up stayed signed. |
+| Requests were signed during an outage, and kept for a resend | Every flight is signed as it leaves | By default a backlog of 250,000 is 1,250 signatures, so only a `MaxBatch` near 1 had gained. A kept request had also been the source of a bug, in which a write that was given up stayed signed. |
 | A batch counted the places that held it, from its submission on | A batch is looked at only when its turn comes, and when something ahead of it ends | A write can now join the request of the one that it waits for. A batch that is sent again is held like any other. |
 
-Sharing late writes overrides a `MaxBatch` below 200. The fault suite sets that to 1, so its drains now carry far fewer signatures than they did, and say less about a drain of single writes. Its steady load is as before.
+A first version let writes that had waited 1 s share a signature by 200, whatever `MaxBatch` said. We took that out. The option is documented, and the fault suite and the benchmark set it to 1, so it would have
+made their loads easier and gained a user of the defaults nothing.
 
 ## How often to send
 
