@@ -59,7 +59,7 @@ func (w *network) boundClock(n *node) {
 		if other.owner != n.owner && other.up {
 			latest = max(latest, min(other.clock.Load(), math.MaxInt64/2))
 		}
-		alone = alone && !other.mayConfirm(n)
+		alone = alone && (!other.mayConfirm(n) || !other.up && w.client.elapsed() > dialPatience)
 	}
 	if n.trusted || alone {
 		n.ceiling.Store(math.MaxInt64)

@@ -89,10 +89,10 @@ func (w *network) setUp(n *node, outlook protocol.Outlook, roundTrip time.Durati
 	w.update()
 }
 
-func (w *network) setDown(n *node, cause error) {
+func (w *network) setDown(n *node, dialled time.Duration, cause error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	n.up, n.linked, n.trouble = false, false, cause
+	n.up, n.linked, n.trouble, n.dialledAt = false, false, cause, dialled
 	w.update()
 }
 

@@ -67,8 +67,9 @@ type node struct {
 	up         bool // it has answered a Watch on a link that is still open
 	outlook    protocol.Outlook
 	roundTrip  time.Duration
-	lot        int64 // the lowest of equally near nodes is used; drawn at random, so that clients spread
-	trouble    error // why it is not up; nil until the first attempt ends
+	lot        int64         // the lowest of equally near nodes is used; drawn at random, so that clients spread
+	trouble    error         // why it is not up; nil until the first attempt ends
+	dialledAt  time.Duration // when the attempt began that has ended in trouble
 	distrusted time.Duration
 	doubted    bool // see contradicted
 	strikes    int  // links closed for silence lately
@@ -88,7 +89,7 @@ func (n *node) run() {
 			err = n.watch(l)
 			l.close(err)
 		}
-		n.client.network.setDown(n, err)
+		n.client.network.setDown(n, began, err)
 		switch led := !n.client.network.wanted(n); {
 		case led && n.name == "":
 			pause = 30 * longestRedial

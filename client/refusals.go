@@ -124,10 +124,12 @@ func (f *flight) confirm(doubted *outbox.Flight) {
 	}
 	refuser, network := f.link.node, &f.writer.client.network
 	var shared *protocol.WriteReply
-	if network.mayConfirm(refuser) {
+	isAlone := func() bool { return !network.mayConfirm(refuser) && network.reachesOnly(refuser) }
+	alone := isAlone()
+	if !alone {
 		shared = second.askAgain()
+		alone = shared == nil && isAlone()
 	}
-	alone := shared == nil && !network.mayConfirm(refuser)
 	var r ruling
 	for i, d := range second.refusals {
 		var fate outbox.Fate

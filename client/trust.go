@@ -99,6 +99,40 @@ func (w *network) mayConfirm(n *node) bool {
 	return false
 }
 
+// dialPatience is how long a node whose dial hangs still counts as one that may be in reach. It is enough for any distance.
+const dialPatience = time.Second
+
+// reachesOnly tells whether n is in reach, and no other member's node is. The last dials may have failed only because those
+// nodes were restarting, so it has them dialled again, and waits for that.
+func (w *network) reachesOnly(n *node) bool {
+	began, impatient := w.client.elapsed(), time.After(dialPatience)
+	for {
+		changed, only, awaited := *w.changed.Load(), true, false
+		w.mu.Lock()
+		for _, other := range w.nodes {
+			if other.owner == n.owner {
+				continue
+			}
+			if only = only && !other.up; !other.up && other.dialledAt < began {
+				awaited = true
+				other.wake.Raise()
+			}
+		}
+		only = only && n.up
+		w.mu.Unlock()
+		if !only || !awaited {
+			return only
+		}
+		select {
+		case <-changed:
+		case <-impatient:
+			return true
+		case <-w.client.life.Done():
+			return true
+		}
+	}
+}
+
 // mayConfirm needs network.mu.
 func (n *node) mayConfirm(first *node) bool {
 	return n.owner != first.owner && (n.up || n.trouble == nil)

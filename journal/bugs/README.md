@@ -246,6 +246,8 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A program was answered from before what another had just shown it](client/session-not-in-profile.md)
 - [A session that two programs shared went backward](client/shared-session-goes-back.md)
 - [After an outage a client stays with a near node whose line is narrow (open)](client/slow-near-node-after-outage.md)
+- [A refusal ended as "unconfirmed" just after nodes had restarted](client/refusal-unconfirmed-after-restarts.md)
+- [A client with a slow clock waited 3 s for its first write](client/slow-clock-and-hanging-dials.md)
 - [Later writes passed earlier ones on one key](client/submit-passes-same-key.md)
 - [Behind a deep buffer, the client took its upload for a silent node](client/upload-behind-deep-buffer.md)
 - [The client took its own upload for a silent node](client/upload-taken-for-silence.md)
