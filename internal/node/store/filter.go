@@ -15,24 +15,30 @@ type secret [2]uint64
 
 func (s secret) hash(key []byte) uint64 { return siphash.Hash(s[0], s[1], key) }
 
-// filter is a binary fuse filter. A narrow one admits one absent key in 256, and a wide one, at twice the size, one in
-// 65,536. The zero filter admits every key.
+// filter is of one of three kinds. Young runs have Bloom filters. Older ones have narrow binary fuse filters, which take half
+// the memory and admit one absent key in 256. Wide ones are only read: earlier releases gave them to young runs.
+// The zero filter admits every key.
 type filter struct {
+	bloom  bloom
 	narrow xorfilter.BinaryFuse[uint8]
 	wide   xorfilter.BinaryFuse[uint16]
 }
 
 func (f *filter) admits(hash uint64) bool {
-	if f.narrow.Fingerprints != nil {
+	if f.bloom != nil {
+		return f.bloom.admits(hash)
+	} else if f.narrow.Fingerprints != nil {
 		return f.narrow.Contains(hash)
 	}
 	return f.wide.Fingerprints == nil || f.wide.Contains(hash)
 }
 
-// appendSlots appends the three places that admits will read, so that a caller can fetch many ahead. It repeats the
+// appendSlots appends the places that admits will read, so that a caller can fetch many ahead. It repeats the
 // library's arithmetic, which the format fixes. A mistake here would cost only time.
 func (f *filter) appendSlots(slots []*byte, hash uint64) []*byte {
-	if f.narrow.Fingerprints != nil {
+	if f.bloom != nil {
+		return append(slots, &f.bloom.line(hash)[0])
+	} else if f.narrow.Fingerprints != nil {
 		return appendFuseSlots(slots, &f.narrow, hash)
 	} else if f.wide.Fingerprints != nil {
 		return appendFuseSlots(slots, &f.wide, hash)
@@ -66,21 +72,24 @@ const filterHead = 16
 
 var filterBuilders = sync.Pool{New: func() any { return new(xorfilter.BinaryFuseBuilder) }}
 
-// appendFilter appends the filter of some hashes, which it may reorder.
-func appendFilter[T uint8 | uint16](b []byte, hashes []uint64) ([]byte, error) {
+// appendFuse appends the narrow filter of some hashes, which it may reorder.
+func appendFuse(b []byte, hashes []uint64) ([]byte, error) {
 	builder := filterBuilders.Get().(*xorfilter.BinaryFuseBuilder)
 	defer filterBuilders.Put(builder)
-	f, err := xorfilter.BuildBinaryFuse[T](builder, hashes)
+	f, err := xorfilter.BuildBinaryFuse[uint8](builder, hashes)
 	if err != nil {
 		return nil, err
 	}
 	b = binary.LittleEndian.AppendUint64(b, f.Seed)
 	b = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(b, f.SegmentLength), f.SegmentCount)
-	return binary.Append(b, binary.LittleEndian, f.Fingerprints)
+	return append(b, f.Fingerprints...), nil
 }
 
 // parseFilter returns a filter that uses the bytes in place, as a little-endian processor can.
 func parseFilter(b []byte) (f filter, ok bool) {
+	if f.bloom, ok = parseBloom(b); ok {
+		return f, true
+	}
 	if f.narrow, ok = parseFuse[uint8](b); !ok {
 		f.wide, ok = parseFuse[uint16](b)
 	}

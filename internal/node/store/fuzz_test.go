@@ -71,14 +71,13 @@ func FuzzFences(f *testing.F) {
 }
 
 func FuzzFilter(f *testing.F) {
-	b, err := appendFilter[uint16](nil, []uint64{1, 2, 3})
-	must(f, err)
-	f.Add(b, uint64(2))
+	f.Add(wideFuse(f, []uint64{1, 2, 3}), uint64(2))
+	f.Add(appendBloom(nil, []uint64{1, 2, 3}), uint64(2))
 	f.Fuzz(func(t *testing.T, b []byte, hash uint64) {
 		if parsed, ok := parseFilter(b); ok {
 			parsed.admits(hash) // must stay within its bytes
 			touch(parsed.appendSlots(nil, hash))
-			if size := len(parsed.narrow.Fingerprints) + 2*len(parsed.wide.Fingerprints); filterHead+size != len(b) {
+			if size := len(parsed.narrow.Fingerprints) + 2*len(parsed.wide.Fingerprints); parsed.bloom == nil && filterHead+size != len(b) {
 				t.Fatalf("%d bytes gave %d of fingerprints", len(b), size)
 			}
 		}

@@ -128,13 +128,10 @@ func (w *writer) appendSummary() (err error) {
 	if len(w.hashes) > 0 {
 		b = padded(b, 8)
 		start = len(b)
-		// Young runs are many and small, so wide filters save many reads there for little memory.
+		// Young runs are many, small and short-lived, so time counts for more than memory there.
 		if w.tier < baseTier {
-			b, err = appendFilter[uint16](b, w.hashes)
-		} else {
-			b, err = appendFilter[uint8](b, w.hashes)
-		}
-		if err != nil {
+			b = appendBloom(b, w.hashes)
+		} else if b, err = appendFuse(b, w.hashes); err != nil {
 			return err
 		}
 		b = disk.Seal(b, start, w.info.place(w.info.pages+1))
