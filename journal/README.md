@@ -66,6 +66,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The ledger on disk](decisions/ledger-on-disk.md) | Entries are synced to a small log that is reused, and copied to an archive once committed. Packs **replaced** the archive's files. |
 | [Packs](decisions/packs.md) | The archive is made of files that never change and are named by their range and hash, so putting a copy back can destroy nothing. |
 | [A bucket for old history](decisions/bucket.md) | Dropping a pack moves a node's copy to its own bucket. A bucket is the copy of one node only, so counting nodes still counts copies. |
+| [An audit from packs](decisions/audit-from-packs.md) | Packs prove themselves and their lineage, a snapshot in the bucket lets an audit begin at a date, and what bounds its speed. |
 | [Fewer bytes](decisions/fewer-bytes.md) | Snappy on all but the signatures, hashes and times, and no stored hash that a reader can compute: 219 bytes for a lone write and 48 in a batch. |
 | [Damage and disks](decisions/damage-and-disks.md) | A node patches a gap in its log before consensus starts, and checks after each sync that the log still has its name. Packs **replaced** its probes of the archive, and labels its way of telling a late volume. |
 | [Joining and repair](decisions/joining.md) | History moves in stretches that each carry a proof, so joining, repair and the scrub are one piece of code. |

@@ -23,9 +23,10 @@ type auditResult struct {
 
 func (a *app) auditCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "audit FOLDER",
-		Short: "Replay an export offline, and check every signature, rule, tally, root and digest",
-		Long: `Replay an export offline, and check every signature, rule, tally, root and digest.
+		Use:   "audit FOLDER|URL",
+		Short: "Replay an export or packs, and check every signature, rule, tally, root and digest",
+		Long: `Replay a ledger with no node, and check every signature, rule, tally, root and digest.
+It reads an export, a folder of packs, or the packs in the bucket at https://HOST/BUCKET.
 
 It names the position of the first entry that was changed, dropped, added or reordered, or that
 breaks a rule. It builds the ledger's state on disk, in --scratch, and removes it afterwards.
@@ -37,13 +38,17 @@ command exits with 3, since later rules went unchecked. It exits with 0 if --los
 		Example: "  tidewater audit ledger/ --genesis net/genesis.json --anchor anchor.json",
 		Args:    cobra.ExactArgs(1),
 	}
-	options := audit.Options{Progress: reportProgress("entries")}
+	options := audit.Options{Progress: reportProgress("entries"), SnapshotProgress: reportProgress("bytes of the snapshot")}
 	genesis := a.genesisFlag(cmd)
 	anchor := cmd.Flags().String("anchor", "", "a checkpoint that you have pinned, which the export must hold: an anchor or receipt `file`")
 	cmd.Flags().StringVar(&options.Scratch, "scratch", "", "a `folder` with room for the ledger's state (default: the system's temporary folder)")
 	cmd.Flags().StringVar(&options.Resume, "resume", "", "a `folder` of your own that keeps the ledger's state, so that the next audit goes on from there")
 	lost := cmd.Flags().StringSlice("lost", nil, "a `range` FIRST-LAST whose loss you know the members to have accepted, so that the export may lack it")
+	since := cmd.Flags().String("since", "", "for packs: begin at the last snapshot before this `day` or RFC 3339 time, and not at the genesis")
+	until := cmd.Flags().String("until", "", "for packs: end at a certificate soon after this `day` or time")
+	role := cmd.Flags().Bool("role", false, "for a bucket: use the role of this machine, task or pod, if the AWS_ variables and files give no credentials")
 	cmd.MarkFlagsMutuallyExclusive("scratch", "resume")
+	cmd.MarkFlagsMutuallyExclusive("since", "resume")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		g, err := genesis()
 		if err != nil {
@@ -55,38 +60,37 @@ command exits with 3, since later rules went unchecked. It exits with 0 if --los
 		if options.Lost, err = parseRanges(*lost); err != nil {
 			return err
 		}
-		export, err := audit.OpenUnder(args[0], g.trust)
-		if errors.Is(err, audit.ErrNoAnchor) {
-			return unopenedExport(err)
-		} else if err != nil {
+		if options.Since, options.Until, err = parsePeriod(*since, *until); err != nil {
 			return err
+		}
+		export, err := openAudited(cmd.Context(), args[0], *role, g, options)
+		if err != nil {
+			return a.auditFailure(err)
 		}
 		if _, err := g.trust.WithAnchor(export.Anchor); err != nil {
 			return fmt.Errorf("the export's checkpoint: %w", err)
 		}
 		report, err := export.Audit(cmd.Context(), g.Genesis, options)
-		if errors.Is(err, audit.ErrUnfinished) || isUnread(err) {
-			return exitError{exitNotNow, err}
-		} else if fault, ok := errors.AsType[*audit.Fault](err); ok {
-			if errors.Is(err, audit.ErrLossUnproved) {
-				err = fmt.Errorf("%w, so the nodes may be hiding a broken rule there. Those votes, or the keys that signed them, may be lost too: "+
-					"if the members themselves confirm the loss, add --lost %d-%d", err, fault.First, fault.Last)
-			}
-			return a.invalid(map[string]any{"valid": false, "position": fault.Position, "first": fault.First, "last": fault.Last, "error": err.Error()}, exitError{exitRefused, err})
-		} else if errors.Is(err, fs.ErrNotExist) {
-			return exitError{exitRefused, err}
-		} else if err != nil {
-			return err
+		if err != nil {
+			return a.auditFailure(err)
 		}
 		unexcused := copies.Without(export.Gaps(), options.Lost)
 		err = a.print(auditResult{len(unexcused) == 0, report, options.Anchor != nil}, func(w io.Writer) {
-			if report.Remainder == nil {
+			if report.Since != nil && report.Since.Snapshot > 0 {
+				fmt.Fprintf(w, "Valid: entries %d to %d of ledger %v follow its rules. The earlier ones were not replayed: the audit began with the state that the nodes certified there.\n",
+					report.Since.Snapshot, report.Size-1, g.ID())
+			} else if export.IsPacks() {
+				fmt.Fprintf(w, "Valid: the first %d entries of ledger %v follow its rules.\n", report.Size, g.ID())
+			} else if report.Remainder == nil {
 				fmt.Fprintf(w, "Valid: all %d entries of ledger %v follow its rules.\n", report.Size, g.ID())
 			} else {
 				writeRemainder(w, report.Remainder, g.ID())
 			}
 			fmt.Fprintf(w, "  root\t%v\n  up to\t%v\n  writes\t%d, under %d signatures\n  root entries\t%d\n  changes of node set\t%d\n",
 				report.Root, report.Time, report.Writes, report.Requests, report.RootEntries, report.Transitions)
+			if report.Since != nil {
+				fmt.Fprintf(w, "  since\t%v, which is position %d\n", options.Since, report.Since.Position)
+			}
 			if report.ResumedAt > 0 {
 				fmt.Fprintf(w, "  resumed\tat %d; earlier audits checked the entries before that\n", report.ResumedAt)
 			}
@@ -110,6 +114,24 @@ command exits with 3, since later rules went unchecked. It exits with 0 if --los
 		return err
 	}
 	return cmd
+}
+
+// auditFailure tells an invalid ledger from an audit that has no verdict.
+func (a *app) auditFailure(err error) error {
+	if _, judged := errors.AsType[exitError](err); judged {
+		return err
+	} else if errors.Is(err, audit.ErrUnfinished) || isUnread(err) {
+		return exitError{exitNotNow, err}
+	} else if fault, ok := errors.AsType[*audit.Fault](err); ok {
+		if errors.Is(err, audit.ErrLossUnproved) {
+			err = fmt.Errorf("%w, so the nodes may be hiding a broken rule there. Those votes, or the keys that signed them, may be lost too: "+
+				"if the members themselves confirm the loss, add --lost %d-%d", err, fault.First, fault.Last)
+		}
+		return a.invalid(map[string]any{"valid": false, "position": fault.Position, "first": fault.First, "last": fault.Last, "error": err.Error()}, exitError{exitRefused, err})
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return exitError{exitRefused, err}
+	}
+	return err
 }
 
 func writeRemainder(w io.Writer, r *audit.Remainder, id entry.ID) {

@@ -12,8 +12,8 @@ const packsFolder = "packs"
 func PackKey(name pack.Name) string { return packsFolder + "/" + name.String() }
 
 // ListPacks returns the objects that have the names of packs.
-func (b *Bucket) ListPacks(ctx context.Context) (packs []pack.Object, err error) {
-	objects, err := b.List(ctx, packsFolder)
+func ListPacks(ctx context.Context, from Source) (packs []pack.Object, err error) {
+	objects, err := from.List(ctx, packsFolder)
 	for _, o := range objects {
 		if name, ok := pack.ParseName(o.Name); ok {
 			packs = append(packs, pack.Object{Name: name, Size: o.Size})

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -30,8 +31,8 @@ func (s *session) useBucket() {
 }
 
 func (s *session) withBucket(transfers *join.Node) *join.Node {
-	if s.store != nil {
-		transfers.UseBucket(s.store, s.home.Settings.Bucket.KeepBytes)
+	if settings := s.home.Settings.Bucket; s.store != nil {
+		transfers.UseBucket(s.store, settings.KeepBytes, time.Duration(settings.SnapshotDays)*24*time.Hour)
 	}
 	return transfers
 }

@@ -22,13 +22,14 @@ const (
 	unfinishedFile = "unfinished.json"
 )
 
-// Export is a copy of a ledger in a folder, whose checkpoint has been verified.
+// Export is a copy of a ledger in a folder or in packs, whose checkpoint has been verified.
 type Export struct {
 	Anchor *receipt.Anchor
 	Trust  *receipt.Trust
 	// GivenUp is set by Update. It has the lost entries that the folder had no gap for, and that it could not prove.
 	GivenUp []governance.Span
 	tiles   *tiles
+	packs   *packs // if set, they take the place of the tiles' files
 }
 
 // ErrNotHeld means that an export ends too early or has a gap, which says nothing against what was asked of it.
@@ -78,7 +79,7 @@ func (e *Export) Holds(c entry.Checkpoint) error {
 	if err := e.reaches(c.Size); err != nil {
 		return err
 	}
-	root, err := merkle.Root(e.tiles, c.Size)
+	root, err := merkle.Root(e, c.Size)
 	if err == nil && root != c.Root {
 		err = fmt.Errorf("%w: the export has another root at size %d than the one certified", receipt.ErrFork, c.Size)
 	}
@@ -104,7 +105,7 @@ func (e *Export) Consistency(old, size uint64) (*receipt.Consistency, error) {
 	if err := e.reaches(size); err != nil {
 		return nil, err
 	}
-	path, err := merkle.ProveConsistency(e.tiles, old, size)
+	path, err := merkle.ProveConsistency(e, old, size)
 	return &receipt.Consistency{Old: old, New: size, Path: path}, err
 }
 
@@ -113,15 +114,12 @@ func (e *Export) Receipt(position uint64) (*receipt.Receipt, error) {
 	if position >= e.tiles.size {
 		return nil, fmt.Errorf("%w: it ends at position %d, so export again", ErrNotHeld, e.tiles.size-1)
 	}
-	if err := e.tiles.gaps.lacks(position, position+1); err != nil {
-		return nil, err
-	}
-	entries, err := e.tiles.bundle(position / tileWidth)
+	entries, err := e.Entries(position, position+1)
 	if err != nil {
 		return nil, err
 	}
-	r := &receipt.Receipt{Position: position, Entry: entries[position%tileWidth], Certificate: e.Anchor.Certificate, Lineage: e.Anchor.Lineage}
-	if r.Path, err = merkle.ProveInclusion(e.tiles, position, e.tiles.size); err != nil {
+	r := &receipt.Receipt{Position: position, Entry: entries[0], Certificate: e.Anchor.Certificate, Lineage: e.Anchor.Lineage}
+	if r.Path, err = merkle.ProveInclusion(e, position, e.tiles.size); err != nil {
 		return nil, err
 	}
 	if _, err := e.Trust.Verify(r); err != nil {

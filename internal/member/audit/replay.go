@@ -41,6 +41,16 @@ type Options struct {
 	Progress   Progress
 	// Lost has ranges whose loss the auditor knows the members to have accepted. Any other gap needs their votes in the export.
 	Lost []governance.Span
+	// Since and Until, unless 0, are the period that an audit of packs must cover. Since rules out Resume.
+	Since, Until     entry.Time
+	SnapshotProgress Progress // in bytes
+}
+
+// Since says where an audit of a period began.
+type Since struct {
+	Position uint64 `json:"position"` // of the period's first entry
+	// Snapshot is how many entries were not replayed. The state after them is the one whose digest the nodes certified.
+	Snapshot uint64 `json:"snapshot"`
 }
 
 // Report is what an audit has checked.
@@ -55,6 +65,7 @@ type Report struct {
 	Recoveries  []Recovery  `json:"recoveries,omitempty"`
 	// ResumedAt is how many of the entries were checked by earlier audits, and not again.
 	ResumedAt uint64 `json:"resumed_at,omitempty"`
+	Since     *Since `json:"since,omitempty"`
 	// Lost has the ranges whose loss by the nodes the members have accepted. This export holds them.
 	Lost []governance.Span `json:"lost,omitempty"`
 	// Remainder is set if the export has gaps, so that the audit is not complete.
@@ -66,6 +77,9 @@ type Report struct {
 func (e *Export) Audit(ctx context.Context, genesis *governance.Genesis, options Options) (*Report, error) {
 	if err := e.checkFiles(options.Anchor); err != nil {
 		return nil, err
+	}
+	if options.Until != 0 {
+		return e.auditUntil(ctx, genesis, options)
 	}
 	r := &replay{Export: e, progress: options.Progress, folder: options.Resume}
 	if r.folder == "" {
@@ -82,7 +96,7 @@ func (e *Export) Audit(ctx context.Context, genesis *governance.Genesis, options
 	}
 	defer release.Close()
 	defer r.close()
-	if err := r.open(state.Config{Genesis: genesis, CacheBytes: options.CacheBytes}); err != nil {
+	if err := r.open(ctx, state.Config{Genesis: genesis, CacheBytes: options.CacheBytes}, options); err != nil {
 		return nil, err
 	}
 	if err := r.run(ctx); errors.Is(err, state.ErrStopped) {
@@ -111,13 +125,20 @@ func noVerdict(err error) error { return fmt.Errorf("%w: %w", ErrUnfinished, err
 
 // checkFiles checks what needs no replay: the files that other tools read, and the anchor's lineage.
 func (e *Export) checkFiles(anchor *receipt.Anchor) error {
-	if err := e.checkNote(); err != nil || anchor == nil {
-		return err
+	if e.packs == nil {
+		if err := e.checkNote(); err != nil {
+			return err
+		}
+	}
+	if anchor == nil {
+		return nil
 	}
 	if err := Compatible(e.Trust.ID(), anchor, e.Anchor); err != nil {
 		return fmt.Errorf("the anchor: %w", err)
 	}
-	if size := anchor.Certificate.Size; size > e.Size() {
+	if size := anchor.Certificate.Size; size > e.Size() && e.packs != nil {
+		return noVerdict(fmt.Errorf("the packs have %d certified entries, and do not reach the anchor's %d: give an older anchor, or wait for the next full pack", e.Size(), size))
+	} else if size > e.Size() {
 		return fmt.Errorf("the export has %d entries, and does not reach the anchor's %d: it is cut short, or older than the anchor", e.Size(), size)
 	}
 	return nil
@@ -172,7 +193,9 @@ func (r *replay) run(ctx context.Context) error {
 
 // bundles yields the entries from first up to end, each compared with its certified hash.
 func (r *replay) bundles(first, end uint64) iter.Seq[batch] {
-	if first >= end { // its bundle may lie in a gap
+	if r.packs != nil {
+		return r.packs.stream(first, end)
+	} else if first >= end { // its bundle may lie in a gap
 		first, end = 0, 0
 	}
 	return ordered.Map(steps(first/tileWidth*tileWidth, end, tileWidth), bundlesAhead, func(start uint64) batch {
@@ -277,7 +300,7 @@ func (r *replay) count(e []byte) error {
 // locate widens a fault in the next unit to all of that, and back to the last root entry, unless the
 // hash tiles have vouched for those entries.
 func (r *replay) locate(err error, unitLength int) error {
-	if fault, ok := errors.AsType[*Fault](err); ok {
+	if fault, ok := errors.AsType[*Fault](err); ok && r.packs == nil {
 		last := max(fault.Position, r.tree.Size()+uint64(unitLength)-1)
 		for index := range steps(r.rooted/tileWidth, min(last, r.tiles.size-1)/tileWidth+1, 1) {
 			if _, damaged := r.tiles.hashes(0, index); damaged != nil {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -48,9 +49,16 @@ func lockFolder(dir string) (io.Closer, error) {
 
 func (r *replay) path(name string) string { return filepath.Join(r.folder, name) }
 
-// open takes up the state of earlier audits, or begins an empty one if there is none that is sound.
-func (r *replay) open(config state.Config) error {
-	config.Dir = r.path(stateFolder)
+// open takes up the state of a snapshot or of earlier audits, or begins an empty one if there is none that is sound.
+func (r *replay) open(ctx context.Context, config state.Config, options Options) (err error) {
+	if config.Dir = r.path(stateFolder); options.Since != 0 {
+		if err := r.importSnapshot(ctx, config, options); err != nil {
+			return err
+		} else if r.machine, err = state.Open(config); err != nil {
+			return noVerdict(err)
+		}
+		return r.beginAt(r.machine.Size())
+	}
 	earlier, err := ReadFile(r.path(auditedFile), receipt.ParseAnchor)
 	if err == nil {
 		if err := r.Admits(earlier); err != nil {
@@ -89,11 +97,16 @@ func (r *replay) resume(size uint64) error {
 			return b.err
 		}
 	}
-	tree, err := merkle.EdgeAt(r.tiles, size)
+	r.report.ResumedAt = size
+	return r.beginAt(size)
+}
+
+func (r *replay) beginAt(size uint64) error {
+	tree, err := merkle.EdgeAt(r.Export, size)
 	if err != nil {
-		return fmt.Errorf("the export's hash tiles are damaged: %w", err)
+		return fmt.Errorf("the export's hashes are damaged: %w", err)
 	}
-	r.tree, r.rooted, r.report.ResumedAt = *tree, size, size
+	r.tree, r.rooted = *tree, size
 	return nil
 }
 

@@ -13,6 +13,9 @@ func (e *Export) Size() uint64 { return e.tiles.size }
 
 // Node implements merkle.Nodes.
 func (e *Export) Node(level int, index uint64) (merkle.Hash, error) {
+	if e.packs != nil {
+		return e.packs.checked().Node(level, index)
+	}
 	return e.tiles.Node(level, index)
 }
 
@@ -20,6 +23,8 @@ func (e *Export) Node(level int, index uint64) (merkle.Hash, error) {
 func (e *Export) Entries(first, end uint64) (entries [][]byte, err error) {
 	if err := cmp.Or(e.reaches(end), e.tiles.gaps.lacks(first, end)); err != nil {
 		return nil, err
+	} else if e.packs != nil {
+		return e.packs.checked().Entries(first, end)
 	}
 	for position := first; position < end; position = first + uint64(len(entries)) {
 		bundle, err := e.tiles.bundle(position / tileWidth)

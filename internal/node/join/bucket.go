@@ -13,8 +13,14 @@ import (
 // staleCensus is the age past which a census is no ground for dropping a pack, as after a pause of the process.
 const staleCensus = 2 * time.Minute
 
+type bucketSettings struct {
+	store         *offload.Store // nil if there is no bucket
+	snapshotEvery time.Duration  // 0 for no snapshots at intervals
+}
+
 // UseBucket has Keep move old history to a bucket, and fill holes from there. It comes before all other calls.
-func (n *Node) UseBucket(store *offload.Store, keepBytes int64) {
+func (n *Node) UseBucket(store *offload.Store, keepBytes int64, snapshotEvery time.Duration) {
+	n.bucket = bucketSettings{store, snapshotEvery}
 	n.Bucket = offload.New(offload.Config{
 		Name: n.Name, Ledger: n.Ledger, Store: store, KeepBytes: keepBytes, Log: n.Log,
 		Listed: n.Peers.Listed, Census: n.recentHoldings, Spare: n.spare,

@@ -1,16 +1,21 @@
 package join_test
 
 import (
+	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/bucket/buckettest"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/pack/packtest"
 	"tidewater.example/tidewater/internal/protocol"
@@ -67,6 +72,7 @@ func TestOldHistoryLivesInRealBuckets(t *testing.T) {
 	c.checkAllHold()
 	c.run(0, "", "receipt", "700", "--as", c.Profile("bank1"))
 	c.run(0, "", "audit", c.export(), "--genesis", c.GenesisPath())
+	c.run(0, "Valid: the first", "audit", buckets[0].URL, "--genesis", c.GenesisPath())
 	c.run(0, "ONLY THERE", "status", "--as", c.Profile("bank1"))
 
 	t.Log("a node starts and commits without its bucket, and fills a new one from the others")
@@ -130,4 +136,40 @@ func TestASharedBucketIsTheCopyOfOneNode(t *testing.T) {
 	c.awaitEach(func(n client.NodeStatus) bool {
 		return n.Whole && n.Bucket.Remote == 0 && packtest.Reach(c.DataDir("n2"), 0) >= fullPacks<<smallPackHeight
 	}, "n2")
+}
+
+// The first entries are lost on every node before any bucket has them. Then every state is lost too.
+func TestStatesLostPastALossMendFromASnapshotInABucket(t *testing.T) {
+	settings := buckettest.Real(t).NewBucket()
+	t.Setenv(smallPacksVariable, "1")
+	c := startCluster(t, 3)
+	c.write(1)
+	c.acceptLossOf("value0")
+	c.must(c.Stop("n2"))
+	c.setBucket("n2", &nodedir.Bucket{Settings: settings})
+	c.must(c.Start("n2"))
+	c.awaitLog("n2", "a snapshot has been stored", 1)
+
+	since := time.Now().Format(time.RFC3339Nano)
+	c.write(1500)
+	until, last := time.Now().Format(time.RFC3339Nano), slices.Max(c.saved)
+	time.Sleep(2 * time.Millisecond)
+	for range 8 {
+		c.write(600)
+	}
+	c.must(c.Down())
+	for _, name := range c.Nodes() {
+		c.must(os.RemoveAll(filepath.Join(c.DataDir(name), "state")))
+	}
+	c.must(c.Start(c.Nodes()...))
+	c.checkRecords()
+
+	t.Log("an audit begins at the same snapshot")
+	c.awaitEach(func(n client.NodeStatus) bool { return n.Bucket.Packs > 0 && n.Bucket.Waiting == 1 }, "n2")
+	c.run(3, "no pack has position 0", "audit", settings.URL, "--genesis", c.GenesisPath())
+	output, err := exec.CommandContext(c.context(), localnettest.Binary(t), "audit", settings.URL, "--genesis", c.GenesisPath(), "--since", since, "--until", until, "--json").Output()
+	var report audit.Report
+	if err != nil || json.Unmarshal(output, &report) != nil || report.Since.Position != slices.Min(c.saved[len(c.saved)-6301:]) || report.Size <= last || report.Size > last+2500 {
+		t.Errorf("with the period's last write at %d, it says %s (%v)", last, output, err)
+	}
 }

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/bucket/snapshot"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/wake"
@@ -33,6 +35,8 @@ type fetch struct {
 	folder    datadir.Config
 	givenUp   map[uint64]int // how often the snapshot of each size was
 	soundOnly bool           // it takes no snapshot that is known to be damaged, or that it has given up
+	// storedRests has, for each snapshot in the bucket that has failed, when it may be tried again.
+	storedRests map[snapshot.Name]time.Time
 
 	banned sync.Map // names of sources that have sent something wrong
 }
@@ -53,15 +57,19 @@ func (n *Node) FetchIfSound(ctx context.Context, folder datadir.Config) error {
 
 func (n *Node) fetch(ctx context.Context, folder datadir.Config, soundOnly bool) error {
 	defer n.snapshot.end()
-	f := &fetch{Node: n, folder: folder, givenUp: map[uint64]int{}, soundOnly: soundOnly}
+	f := &fetch{Node: n, folder: folder, givenUp: map[uint64]int{}, soundOnly: soundOnly, storedRests: map[snapshot.Name]time.Time{}}
 	for {
 		n.snapshot.begin(PhaseWaiting, 0, nil)
 		o, root := f.earlierOffer()
 		if o == nil {
 			o, root = f.findOffer(ctx)
 		}
-		if o == nil {
+		if o == nil && f.fromBucket(ctx) {
+			return nil
+		} else if o == nil && ctx.Err() != nil {
 			return ctx.Err()
+		} else if o == nil {
+			continue
 		}
 		err := f.download(ctx, o, root)
 		if err == nil {
@@ -81,6 +89,9 @@ func (n *Node) fetch(ctx context.Context, folder datadir.Config, soundOnly bool)
 			f.givenUp[o.base.End()]++
 		}
 		n.Log.Warn("starting the snapshot over", "size", o.base.End(), "cause", err)
+		if f.fromBucket(ctx) {
+			return nil
+		}
 	}
 }
 

@@ -65,6 +65,7 @@ type Node struct {
 	// Bucket is nil unless UseBucket has been called.
 	Bucket *offload.Keeper
 
+	bucket    bucketSettings
 	pacer     pacer
 	distances distances
 	serving   atomic.Int32

@@ -41,6 +41,7 @@ func (n *Node) Keep(ctx context.Context) {
 	watching.Go(func() { n.takeCensuses(ctx) })
 	if n.Bucket != nil {
 		watching.Go(func() { n.Bucket.Run(ctx) })
+		watching.Go(func() { n.storeSnapshots(ctx) })
 	}
 	for lookedAt := time.Now(); ctx.Err() == nil; wake.Sleep(ctx, retryPause) {
 		if n.wantedEntries() > 0 {

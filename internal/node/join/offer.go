@@ -20,7 +20,7 @@ const (
 )
 
 // findOffer waits for a verified offer of a snapshot that is ahead of this node, and asks for one to be
-// made if there is none. It returns nil once ctx ends.
+// made if there is none. It returns nil once ctx ends, or once it has waited a while and the bucket has one.
 func (f *fetch) findOffer(ctx context.Context) (found *offer, root *entry.Root) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
@@ -42,7 +42,9 @@ func (f *fetch) findOffer(ctx context.Context) (found *offer, root *entry.Root) 
 				watching.Go(func() { f.watchStandstill(ctx, candidates) })
 			} else {
 				f.Log.Info("no peer has offered a snapshot yet", "last", result.err)
-				f.pardon()
+				if f.pardon(); len(f.usableSnapshots(ctx)) > 0 {
+					return nil, nil
+				}
 			}
 			askedAt = time.Now()
 			f.share(ctx, f.sources(stalled, f.isBanned), 1, 1, func(l *link, _ int) error {

@@ -63,8 +63,8 @@ func (r *ring[T]) clear() {
 }
 
 type remoteCache struct {
-	pages  ring[remotePage]  // which match the tree
-	pieces ring[remotePiece] // which have yet to be checked
+	pages         ring[remotePage]  // which match the tree
+	pieces, index ring[remotePiece] // of records and of pages, which have yet to be checked
 }
 
 type remotePage struct {
@@ -100,13 +100,22 @@ func (a *archive) sweepRemote(p *remotePack, ahead int, pace func(int) error) *r
 	return &remoteReader{archive: a, pack: p, cache: &remoteCache{}, ahead: ahead, pace: pace}
 }
 
-func (r *remoteReader) open(ahead int) pack.Reader {
-	return pack.Reader{Layout: r.Layout, Name: r.pack.Name, Size: r.pack.Size, File: remoteBytes{r, ahead}}
+func (r *remoteReader) open(pieces *ring[remotePiece], ahead int) pack.Reader {
+	return pack.Reader{Layout: r.Layout, Name: r.pack.Name, Size: r.pack.Size, File: remoteBytes{r, pieces, ahead}}
+}
+
+// uncheckedPage reads a page. A reader of the whole pack gets all the later pages with it.
+func (r *remoteReader) uncheckedPage(position uint64) (*pack.Page, error) {
+	if r.ahead == remoteSweepBytes {
+		return r.open(&r.cache.index, r.ahead).Page(position)
+	}
+	return r.open(&r.cache.index, 0).Page(position)
 }
 
 type remoteBytes struct {
 	*remoteReader
-	ahead int
+	pieces *ring[remotePiece]
+	ahead  int
 }
 
 func (r remoteBytes) ReadAt(b []byte, offset int64) (int, error) {
@@ -116,7 +125,7 @@ func (r remoteBytes) ReadAt(b []byte, offset int64) (int, error) {
 	} else if len(b) == 0 || end > r.pack.Size {
 		return 0, errDamaged
 	}
-	piece, kept := r.cache.pieces.find(func(p remotePiece) bool {
+	piece, kept := r.pieces.find(func(p remotePiece) bool {
 		return p.of == r.pack && p.offset <= offset && end <= p.offset+int64(len(p.data))
 	})
 	if !kept {
@@ -128,9 +137,9 @@ func (r remoteBytes) ReadAt(b []byte, offset int64) (int, error) {
 			return 0, err
 		} else if r.ahead > len(b) {
 			if r.pace != nil {
-				r.cache.pieces.clear()
+				r.pieces.clear()
 			}
-			r.cache.pieces.add(piece)
+			r.pieces.add(piece)
 		}
 	}
 	return copy(b, piece.data[offset-piece.offset:]), nil
@@ -154,7 +163,7 @@ func (r *remoteReader) page(position uint64) (*pack.Page, error) {
 	if kept, ok := r.cache.pages.find(func(p remotePage) bool { return p.of == r.pack && p.First <= position && position < p.End }); ok {
 		return kept.Page, nil
 	}
-	page, err := r.open(0).Page(position)
+	page, err := r.uncheckedPage(position)
 	if err != nil {
 		return nil, err
 	} else if page.Hashes[r.subtree()] != r.pack.root {
@@ -169,7 +178,7 @@ func (r *remoteReader) bundle(position uint64) (*pack.Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	b, err := r.open(r.ahead).Bundle(page, position)
+	b, err := r.open(&r.cache.pieces, r.ahead).Bundle(page, position)
 	if err != nil {
 		return nil, err
 	} else if pack.RootOf(b.Entries) != b.Root || b.Waypoint != nil && !marksTree(b, page.Hashes) {
@@ -213,7 +222,7 @@ func (r *remoteReader) entry(position uint64) ([]byte, pack.Hashes, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return r.open(0).Entry(page, position)
+	return r.open(&r.cache.pieces, 0).Entry(page, position)
 }
 
 // check is Ledger.Check within a remote pack.

@@ -86,7 +86,7 @@ func (a *archive) openRemote(o pack.Object, ahead int, pace func(int) error) (*r
 		return nil, err
 	}
 	for _, part := range span.cut(a.PageHeight) {
-		page, err := r.open(0).Page(part.First)
+		page, err := r.uncheckedPage(part.First)
 		if errors.Is(err, fs.ErrNotExist) {
 			break
 		} else if err != nil && !errors.Is(err, errDamaged) {

@@ -66,6 +66,9 @@ type Bucket struct {
 	bucket.Settings
 	// KeepBytes is how much history stays on the disk. At 0 all of it does, and the bucket is a second copy.
 	KeepBytes int64 `json:"keep_bytes,omitempty"`
+	// SnapshotDays has a snapshot stored in the bucket every so many days, so that an audit can begin there. It is off because
+	// each takes as much room as the state. Turn it on in the bucket that auditors read. See journal/decisions/audit-from-packs.md.
+	SnapshotDays int `json:"snapshot_days,omitempty"`
 }
 
 func (b *Bucket) check() error {
@@ -73,6 +76,8 @@ func (b *Bucket) check() error {
 		return nil
 	} else if b.KeepBytes < 0 {
 		return errors.New("a bucket's keep_bytes cannot be negative")
+	} else if b.SnapshotDays < 0 || b.SnapshotDays > 3660 {
+		return errors.New("a bucket's snapshot_days is from 1 to 3660, or is left out")
 	}
 	return b.Check()
 }

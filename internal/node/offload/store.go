@@ -2,10 +2,7 @@ package offload
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"sync/atomic"
 
 	"tidewater.example/tidewater/internal/bucket"
@@ -26,7 +23,7 @@ func (s *Store) ReadPack(name pack.Name, b []byte, offset int64) error {
 		return fmt.Errorf("%w; %w", *cause, ledger.ErrBucketDown)
 	}
 	err := s.Read(context.Background(), bucket.PackKey(name), b, offset)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
+	if err != nil && !bucket.Lacks(err) {
 		s.down.Store(&err)
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/wake"
@@ -39,7 +40,7 @@ func (k *Keeper) watch(ctx context.Context) {
 		users, err := k.listUsers(ctx)
 		if began := time.Now(); err == nil && (began.After(nextListing) || last.err != nil) {
 			var listed []pack.Object
-			if listed, err = k.Store.ListPacks(ctx); err == nil {
+			if listed, err = bucket.ListPacks(ctx, k.Store); err == nil {
 				nextListing = time.Now().Add(time.Duration(len(listed)) * listPausePerPack)
 				k.inventory.replace(slices.DeleteFunc(listed, k.isShort), began)
 			}

@@ -41,6 +41,12 @@ func (p *Page) row(position uint64) row { return p.rows[(position-p.First)>>p.he
 // HasWaypoint tells whether the bundle of a position in the page has a waypoint.
 func (p *Page) HasWaypoint(position uint64) bool { return p.row(position).waypoint }
 
+// Extent returns where the records lie that hold the page's positions from first up to end.
+func (p *Page) Extent(first, end uint64) (offset, length int64) {
+	offset, last := p.row(first).offset, p.row(end-1)
+	return offset, last.offset + last.lengths.record() - offset
+}
+
 // pageAround returns the positions that a pack's page describes, given one of them.
 func (y Layout) pageAround(n Name, position uint64) (first, end uint64) {
 	start := position >> y.PageHeight << y.PageHeight

@@ -1,0 +1,106 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/bucket/snapshot"
+	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/internal/node/state"
+)
+
+// An audit of packs may cover a period. It then begins at a snapshot that lies beside them, and ends at a waypoint.
+
+// positionAt returns the first position that is dated at or after a time, or the size. Ledger time never goes back.
+func (e *Export) positionAt(time entry.Time) (uint64, error) {
+	return search(e.packs.first, e.Size(), func(position uint64) (bool, error) {
+		for ; ; position++ { // The last entry is a root entry, which has a time.
+			entries, err := e.Entries(position, position+1)
+			if err != nil {
+				return false, err
+			} else if header, _, err := entry.ParseHeader(entries[0]); err == nil {
+				return header.Time >= time, nil
+			} else if root, err := entry.ParseRoot(entries[0]); err == nil {
+				return root.Time >= time, nil
+			}
+		}
+	})
+}
+
+// auditUntil holds all the packs to the anchor, which may be later than the period, and then audits fewer.
+func (e *Export) auditUntil(ctx context.Context, genesis *governance.Genesis, options Options) (*Report, error) {
+	if options.Anchor != nil {
+		if err := e.Holds(options.Anchor.Certificate.Checkpoint); err != nil {
+			return nil, fmt.Errorf("the anchor: %w", err)
+		}
+	}
+	fewer, err := e.until(options.Until)
+	if err != nil {
+		return nil, err
+	}
+	options.Anchor, options.Until = nil, 0
+	return fewer.Audit(ctx, genesis, options)
+}
+
+// until returns the part of the packs that ends at a waypoint soon after a time.
+func (e *Export) until(time entry.Time) (*Export, error) {
+	least, err := e.positionAt(time + 1)
+	for end := least; err == nil && end < e.Size(); end += 1 << pack.Standard.PageHeight / 4 {
+		var c *entry.Certificate
+		if c, _, err = e.packs.checked().waypointBefore(end); c == nil || c.Size < least {
+			continue
+		} else if err := errors.Join(e.Trust.CheckCertificate(c), e.Holds(c.Checkpoint)); err != nil {
+			return nil, faultAt(c.Size-1, fmt.Errorf("the certificate that is kept here: %w", err))
+		}
+		return e.packs.exportAt(c, e.Trust), nil
+	}
+	return e, err
+}
+
+// importSnapshot builds the state from the last sound snapshot before a time. If there is no snapshot, it builds none.
+func (r *replay) importSnapshot(ctx context.Context, into state.Config, options Options) (failed error) {
+	position, err := r.positionAt(options.Since)
+	if err != nil {
+		return err
+	} else if position == r.Size() {
+		return noVerdict(fmt.Errorf("the packs have no certified entry from %v on", options.Since))
+	}
+	r.report.Since = &Since{Position: position}
+	stored, err := snapshot.List(ctx, r.packs.source)
+	if err != nil {
+		return noVerdict(err)
+	}
+	for _, s := range slices.DeleteFunc(stored, func(s snapshot.Stored) bool { return s.Size > position }) {
+		err := r.download(ctx, s, into, options.SnapshotProgress)
+		if err == nil {
+			r.report.Since.Snapshot = s.Size
+			return nil
+		}
+		failed = errors.Join(failed, noVerdict(fmt.Errorf("the snapshot %v cannot be used: %s", s, err.Error())))
+	}
+	return failed
+}
+
+func (r *replay) download(ctx context.Context, s snapshot.Stored, into state.Config, progress Progress) error {
+	entries, err := r.Entries(s.Size-1, s.Size)
+	if err != nil {
+		return err
+	}
+	root, err := entry.ParseRoot(entries[0])
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	var done uint64
+	return s.Download(ctx, r.packs.source, root, into, func(bytes, total uint64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		done += bytes
+		progress(done, total)
+	})
+}

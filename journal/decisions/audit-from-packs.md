@@ -1,0 +1,20 @@
+# An audit from packs
+
+## The problem
+
+A year has 2 to 4 billion entries. An export of those is 15 to 30 million small files, and must be made through a node before the audit can begin. Members' buckets hold the same entries already.
+
+## The design
+
+**Packs stand in for an export's tiles, and the replay is the same code.** A second replay would have had to repeat every check of lineage, recovery and anchors.
+
+**Packs have no anchor file, so the audit makes one.** The certificate is the last waypoint. The lineage could have been collected during the replay, but then nothing would be certified until the end, and an audit
+that resumes must never have taken an entry of a fork. Demanding an anchor from the user would fail just when only a bucket is left. Each waypoint names its node set, so a search by halves finds each handover entry in about 30 steps.
+
+**Each page is proved before its entries are used.** A page gives the root at its pack's end, and one consistency proof for each pack leads from there to the certificate. That reads a few pages of later packs. Going from the newest pack to the oldest, as a node does at its start, would
+have read all 77,000 packs before an audit of one day.
+
+**A snapshot in the bucket carries no proof.** Its reader has the root entry from the history already. So it is only rows and a list of ranges, and the same objects serve an auditor and a node whose state is lost past a loss.
+
+**Snapshots at intervals are off by default.** A state grows by 80 GB a year, so one snapshot each quarter would be 16 TB in ten years, beside 4.4 TB of history. One bucket with snapshots is enough for all auditors.
+The snapshot after an accepted loss is always stored, since it may be the last copy of the rows. The plan stored it when a loss is proposed. Any one member can propose, and could so have made every other upload its state at will.
