@@ -39,7 +39,7 @@ Each was shown by a script of the simulator or on real processes before it was r
 | set the time that a follower tells its clients | It believed its leader's ping without bound. | It believes 70 minutes past its log at most. |
 | (no liar) elect nobody, with three sound voters of five up | The best log came from a snapshot, and had no certificate to cover a laggard's old mark. | Pre-votes carry a certificate. |
 | stop writes for good, after a vote for many new voters | It can append the transition at once. The new nodes count only after a commit, and a commit then needs them. | Open: `early-transition-halts`. Observers that are promoted avoid it. |
-| fill a follower's memory | A follower takes any number of writes without a root entry. One took 60 MB in the simulator, where a leader may have 16 MiB. | Open: `unbounded-tail`. |
+| fill a follower's memory | A follower takes any number of writes without a root entry. One took 60 MB in the simulator, where a leader may have 16 MiB. | It refuses them past twice that. The count is taken again after a truncation or a start, or either would give the liar new room. |
 | fork after a change from 3 voters to 4 | A voter that has missed the change is still a majority with the liar. | A limit, which [threats](../../docs/threats.md#what-one-member-can-do) states. |
 
 **The date took three fixes.** The first took the date only if no quorum without it was in touch. A liar can make that so: it keeps a voter with a fast clock in a term that the others ignore,
@@ -47,6 +47,9 @@ or a slow one's log just past its clock. One second of skew sufficed. The second
 must rest on what an honest member says, and never on its silence.
 
 **Why the early transition stays open.** A follower cannot see whether the joiners are confirmed, and a joiner cannot tell a first start from a wiped disk. Both cures change what the model has checked.
+A later look found half a cure: found a joiner's disk at its installation, as a founder's is, and let it count once it is asked for a pre-vote. But a liar can append the deciding vote and the
+transition together. No committed directory then lists the joiners, so they get no link. Followers would also have to refuse a transition until they hold a certificate for its vote.
+Meanwhile a [recovery order](../decisions/recovery-orders.md) ends the halt, with nothing lost.
 
 ## What I ran
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"tidewater.example/tidewater/entry"
@@ -35,6 +34,18 @@ func TestALiarThatBeginsATransitionEarly(t *testing.T) {
 			})
 		})
 	})
+	t.Run("and the members recover", func(t *testing.T) {
+		story(t, 4, func(s *stage) {
+			s.kill(5, 6, 7)
+			s.decide(1, 3, 4, 5, 6, 7)
+			s.settle()
+			log := s.turnLiar()()
+			must(log.add(entry.Transition(*log.state.Roster().Target)))
+			s.tellStory(log, 1, 2, 3, 4)
+			s.free = true
+			s.expect(s.orderRecovery(nodes(2, 3, 4), 3) && s.writesWithin(promisedWait), "writes go on")
+		}, func(w *weather) { w.machines = 7 })
+	})
 	t.Run("to observers", func(t *testing.T) {
 		story(t, 4, func(s *stage) {
 			action := s.consortium.ChangeNodes(nodes(5, 6, 7, 8).names(), nil)
@@ -46,20 +57,25 @@ func TestALiarThatBeginsATransitionEarly(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAFalseLeaderGrowsAFollowersTailWithoutBound(t *testing.T) {
+func TestAFalseLeaderCannotGrowAFollowersTailWithoutBound(t *testing.T) {
 	const limit = 1000
 	story(t, 4, func(s *stage) {
 		log := s.turnLiar()()
 		for range 200 {
 			log.write()
 		}
-		log.tell(s.node(2), 2)
-		s.runFor(5 * ms)
-		known.Bug(t, "unbounded-tail", func() error {
-			if s.holdsTale(2, log) {
-				return fmt.Errorf("n2 holds 200 unsigned writes, where a leader may have %d bytes", limit)
+		for range 3 { // A restart gives it no more room.
+			log.tell(s.node(2), 2)
+			s.runFor(5 * ms)
+			bytes := 0
+			for r := s.node(2).tip; r.kind == entry.KindWrite; r = r.parent {
+				bytes += len(r.data)
 			}
-			return nil
-		})
+			s.expect(limit < bytes && bytes < 3*limit, "n2 holds few unsigned writes, and has %d bytes", bytes)
+			s.restart(2)
+		}
+		s.kill(1)
+		s.free = true
+		s.expect(s.writesWithin(promisedWait), "writes go on without the liar")
 	}, func(w *weather) { w.limits.UncommittedBytes = limit })
 }

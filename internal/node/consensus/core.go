@@ -122,6 +122,7 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 	for _, end := range found.Tail {
 		c.tail.add(end, c.clock.now)
 	}
+	c.countUnrooted()
 	if term := max(log.Term(), config.Lost.Term); term > c.term { // a snapshot can be newer than the vote
 		c.enterTerm(term)
 	}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -82,6 +83,7 @@ type tail struct {
 	considered  uint64        // checkpoints through this size have been signed, or never will be
 	// Running totals of bytes, whose difference bounds the uncommitted log.
 	appended, committed uint64
+	unrooted            uint64 // bytes past the last root entry
 }
 
 func (end RootEnd) checkpoint() *checkpoint {
@@ -115,8 +117,10 @@ func (t *tail) at(size uint64) *checkpoint {
 
 // Appended takes note of the unit that now ends the log.
 func (c *Core) Appended(unit Parts) {
-	c.tail.appended += uint64(sizeOf(unit.Entries))
+	bytes := uint64(sizeOf(unit.Entries))
+	c.tail.appended, c.tail.unrooted = c.tail.appended+bytes, c.tail.unrooted+bytes
 	if unit.Root != nil {
+		c.tail.unrooted = 0
 		c.tail.add(RootEnd{Size: c.log.Size(), Tree: c.log.Root(), Root: unit.Root, Roster: c.log.Roster()}, c.clock.now)
 		c.takeEarly(c.tail.checkpoints[len(c.tail.checkpoints)-1])
 	}
@@ -140,6 +144,12 @@ func (c *Core) truncate(size uint64) {
 	c.tail.checkpoints = slices.Delete(c.tail.checkpoints, c.tail.through(size), len(c.tail.checkpoints))
 	c.tail.considered = min(c.tail.considered, size)
 	c.disk.truncated(size)
+	c.countUnrooted()
+}
+
+func (c *Core) countUnrooted() {
+	entries, _ := c.log.Recent(c.sealedSize(), c.log.Size(), math.MaxInt) // what is uncommitted is in memory
+	c.tail.unrooted = uint64(sizeOf(entries))
 }
 
 // treeAt is Log.RootAt, without the hashing where the size is that of a checkpoint.

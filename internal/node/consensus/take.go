@@ -125,6 +125,9 @@ func (c *Core) admit(unit Unit, relayed, anyDate bool) (Refusal, error) {
 	if parts.Root != nil && parts.Root.Term > c.term {
 		return RefusedInvalid, fmt.Errorf("it belongs to term %d, which has not begun", parts.Root.Term)
 	}
+	if most := 2 * c.limits.UncommittedBytes; parts.Root == nil && c.tail.unrooted > most { // It takes no election to send writes alone.
+		return RefusedInvalid, fmt.Errorf("no root entry has come in %d bytes of entries, which is twice what a leader may leave uncommitted", most)
+	}
 	if err := c.log.Append(unit); err != nil {
 		f.dispute.invalid = newInvalidEntry(c.log, parts.Leaves, err)
 		return RefusedInvalid, err
