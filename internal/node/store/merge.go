@@ -155,13 +155,15 @@ func (m *merge) copyRows() error {
 // the row it deletes: any other is nearly always still on its way there.
 func (s *Store) mayHold(runs []*run, key []byte) bool {
 	index, hash := s.isIndex(key), s.secret.hash(key)
-	for _, r := range slices.Backward(runs) { // the older, the larger
+	filters, slots := make([]*filter, 0, 32), make([]*byte, 0, 32)
+	for _, r := range runs {
 		if index && r.tier > baseTier {
-			continue
+			break
 		}
-		if t := r.tableOf(key); t != nil && t.filter.admits(hash) {
-			return true
+		if t := r.tableOf(key); t != nil {
+			filters, slots = append(filters, &t.filter), t.filter.appendSlots(slots, hash)
 		}
 	}
-	return false
+	touch(slots)
+	return slices.ContainsFunc(filters, func(f *filter) bool { return f.admits(hash) })
 }
