@@ -94,6 +94,14 @@ func (r *Roster) Member(name string) (Member, bool) {
 	return Member{}, false
 }
 
+// SetOf returns the set with only one member, or rules.Others if the name is no member's.
+func (r *Roster) SetOf(name string) rules.MemberSet {
+	if place, known := r.index[name]; known {
+		return rules.MemberAt(place)
+	}
+	return rules.Others
+}
+
 // Key finds one of a member's keys by its number.
 func (r *Roster) Key(member string, number uint32) (Key, bool) {
 	if m := r.member(member); m != nil {

@@ -11,8 +11,9 @@ import (
 // never see a position, and ask of the time only through their Sketcher. So any core can run them ahead, and
 // the sketch stands wherever the roster and the rows that they read are the same, and HoldsAt the time.
 type Sketch struct {
-	Err     error    // a *Denial or an Earlier, or nil if the rules allow the write
-	Changes []Change // each to another row
+	Err       error     // a *Denial or an Earlier, or nil if the rules allow the write
+	Changes   []Change  // each to another row
+	Concerned MemberSet // those in whose feeds the write belongs
 
 	first, last entry.Time
 }
@@ -85,6 +86,7 @@ type Sketcher struct {
 	// Of the sketch under way.
 	start            int // in changes
 	now, first, last entry.Time
+	concerned        MemberSet
 }
 
 // Reset ends the use of all sketches so far.
@@ -95,7 +97,7 @@ func (s *Sketcher) Memory() (changes []Change, room []byte) { return s.changes, 
 
 // Begin starts a sketch. now need only be a guess at the write's ledger time.
 func (s *Sketcher) Begin(now entry.Time) {
-	s.start, s.now, s.first, s.last = len(s.changes), now, math.MinInt64, math.MaxInt64
+	s.start, s.now, s.first, s.last, s.concerned = len(s.changes), now, math.MinInt64, math.MaxInt64, 0
 }
 
 // End finishes the sketch with the rules' answer.
@@ -103,8 +105,11 @@ func (s *Sketcher) End(err error) Sketch {
 	if err != nil {
 		s.changes = s.changes[:s.start]
 	}
-	return Sketch{Err: err, Changes: s.changes[s.start:], first: s.first, last: s.last}
+	return Sketch{Err: err, Changes: s.changes[s.start:], Concerned: s.concerned, first: s.first, last: s.last}
 }
+
+// Concern adds to the members in whose feeds the write belongs.
+func (s *Sketcher) Concern(members MemberSet) { s.concerned |= members }
 
 // IsAfter tells whether the write's ledger time is after a moment. The sketch then holds only on that side of it.
 func (s *Sketcher) IsAfter(moment entry.Time) bool {

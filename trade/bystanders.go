@@ -64,7 +64,7 @@ func (s *step) noteBystander(member string) {
 	if named {
 		return
 	}
-	if s.bystanders == nil {
+	if s.concern(member); s.bystanders == nil {
 		s.bystanders = s.sketcher.Room(1 + entry.MaxNameLength)
 	}
 	s.bystanders = entry.AppendBytes(s.bystanders, member)

@@ -24,6 +24,7 @@ func (s *step) applyToCredit() error {
 	if err := s.changeCredit(&c); err != nil {
 		return err
 	}
+	c.eachParty(s.concern)
 	var scratch [224]byte
 	fields := c.appendFields(scratch[:0])
 	row := s.beginRow(key, len(fields), &c.History)

@@ -1,6 +1,9 @@
 package trade
 
-import "tidewater.example/tidewater/entry"
+import (
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/rules"
+)
 
 // Mentions reports whether a write names a member: as the issuer of a document that it touches, or in
 // its payload. The write's author is in the entry's header, and is for the caller to check.
@@ -64,4 +67,15 @@ func EachConcerned(w entry.Write, get func(key []byte) ([]byte, error), visit fu
 		c.eachParty(visit)
 	}
 	return err
+}
+
+// concern notes in the sketch a member that EachConcerned or EachBystander would visit.
+func (s *step) concern(member string) { s.sketcher.Concern(s.roster.SetOf(member)) }
+
+func (s *step) concernMentioned() {
+	if s.roster.ApplyVersion < 3 { // Only a Witness can tell the bystanders.
+		s.sketcher.Concern(rules.Others)
+	} else if KindOf(s.write.Op) != KindRecord {
+		s.event.eachMentioned(s.concern)
+	}
 }

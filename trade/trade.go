@@ -74,6 +74,7 @@ func Judge(sketcher *rules.Sketcher, rows rules.Rows, member string, roster *gov
 	err := s.apply()
 	if err == nil {
 		s.saveBystanders()
+		s.concernMentioned()
 	}
 	return worse(s.untilSuccession, err)
 }

@@ -93,8 +93,30 @@ func (w *world) try(member string, write entry.Write) error {
 			panic(fmt.Sprintf("%s takes row %q for new", trade.Describe(write), key))
 		}
 	}
+	concerned := sketchAt(w.time).Concerned
 	w.reads = nil
-	return trade.Apply(w, rules.Context{Position: w.position, Time: w.time, Member: member}, w.roster, write)
+	err := trade.Apply(w, rules.Context{Position: w.position, Time: w.time, Member: member}, w.roster, write)
+	if err == nil {
+		w.checkConcerned(write, concerned)
+	}
+	return err
+}
+
+// checkConcerned compares the members that the rules have noted for a write with those that a feed would find.
+func (w *world) checkConcerned(write entry.Write, noted rules.MemberSet) {
+	reader := *w // whose reads do not count
+	var want rules.MemberSet
+	if w.roster.ApplyVersion < 3 {
+		want, noted = rules.Others, noted&rules.Others
+	} else {
+		get := func(key []byte) ([]byte, error) { return reader.Get(key), nil }
+		visit := func(member string) { want |= w.roster.SetOf(member) }
+		must(0, trade.EachConcerned(write, get, visit))
+		must(0, trade.EachBystander(w.position, write, get, visit))
+	}
+	if noted != want {
+		panic(fmt.Sprintf("%s concerns the members %b, and its sketch says %b", trade.Describe(write), want, noted))
+	}
 }
 
 func (w *world) apply(member string, write entry.Write) error {

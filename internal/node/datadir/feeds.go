@@ -10,7 +10,7 @@ import (
 func (d *Data) Feeds() *feedindex.Index {
 	c := d.Folder
 	return feedindex.New(feedindex.Config{
-		FS: c.FS, Path: c.FS.PathJoin(c.State().Dir, feedsFile), Ledger: d.Ledger, Log: c.Log,
+		FS: c.FS, Path: c.FS.PathJoin(c.State().Dir, feedsFile), Ledger: d.Ledger, Concerned: d.State.Concerned, Log: c.Log,
 		StateSize: func() uint64 {
 			view := d.State.View()
 			defer view.Release()

@@ -16,13 +16,14 @@ import (
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
 
 const (
 	// lookEvery is the mean pause between two looks for segments to index. It varies, so that the nodes do not all
 	// index at the same moment, when no majority could avoid the busy ones.
-	lookEvery = 3 * time.Second
+	lookEvery = 2 * time.Second
 	// After working for workSlice the task rests for restFactor times as long, so that it holds up no commit. If
 	// nothing was committed meanwhile it works on: a node that has joined or migrated has the whole ledger to index.
 	workSlice  = 500 * time.Microsecond
@@ -48,7 +49,9 @@ type Config struct {
 	GetAll    func(keys [][]byte) ([][]byte, error)
 	// Visit shows the rows of such a state from one key up to another, in order, until visit returns false.
 	Visit func(start, end []byte, visit func(key, value []byte) bool) error
-	// Members returns the names of all who are or were members, in such a state.
+	// Concerned is that of state.Machine, which spares the index from reading recent entries. It may be nil.
+	Concerned func(first uint64, into []rules.MemberSet) bool
+	// Members returns the names of all who are or were members, in the order of the roster of such a state.
 	Members func() []string
 	// Witness returns a new one for such a state. If it is nil, the ledger began under version 3 of apply.
 	Witness func() *trade.Witness
@@ -109,6 +112,9 @@ type write struct {
 // build lists the members that EachConcerned and EachWitnessed would visit for each entry of a segment.
 func (x *Index) build(ctx context.Context, first, end uint64) ([]draft, error) {
 	marks := newMarks(x.Members(), first, end)
+	if x.markRecent(marks, first, end) {
+		return marks.drafts(), nil
+	}
 	if err := x.markBystanders(marks, first, end); err != nil {
 		return nil, err
 	}
@@ -156,6 +162,24 @@ func (x *Index) build(ctx context.Context, first, end uint64) ([]draft, error) {
 		}
 	}
 	return marks.drafts(), nil
+}
+
+// markRecent marks what the rules have noted of a segment, and tells whether that is all.
+func (x *Index) markRecent(marks *marks, first, end uint64) bool {
+	sets := make([]rules.MemberSet, min(end-first, readEntries))
+	for marks.position = first; marks.position < end; {
+		if x.Concerned == nil || !x.Concerned(marks.position, sets) {
+			return false
+		}
+		for _, members := range sets {
+			if members&rules.Others != 0 {
+				return false
+			}
+			marks.visitSet(members)
+			marks.position++
+		}
+	}
+	return true
 }
 
 // markBystanders reads the rows of bystanders with one scan, since they lie in the order of their positions.

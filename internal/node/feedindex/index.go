@@ -1,8 +1,10 @@
 // Package feedindex tells which entries of the ledger concern a member, so that its feed can pass over the rest.
 //
 // The ledger is cut into segments. A background task lists each member's positions in every segment that is
-// complete, committed and whole, and appends the lists to a file. Memory holds only where they lie. The file only
-// saves time: what is missing from it, or fails its checksum, is indexed again, and meanwhile a feed reads every
+// complete, committed and whole, and appends the lists to a file. Memory holds only where they lie. For a segment that
+// this node has just applied, the rules have noted the members. Any other is read from the ledger.
+//
+// The file only saves time: what is missing from it, or fails its checksum, is indexed again, and meanwhile a feed reads every
 // entry there.
 package feedindex
 

@@ -22,13 +22,14 @@ import (
 
 // history is a ledger in memory, in which member "rare" gets one bill in about 100.
 type history struct {
-	entries [][]byte
-	rare    []uint64
-	holes   []ledger.Span
-	reads   int
-	rows    map[string][]byte
-	members []string
-	witness func() *trade.Witness
+	entries   [][]byte
+	rare      []uint64
+	holes     []ledger.Span
+	reads     int
+	rows      map[string][]byte
+	members   []string
+	witness   func() *trade.Witness
+	concerned func(first uint64, into []rules.MemberSet) bool
 }
 
 func newHistory(seed uint64) *history {
@@ -79,7 +80,7 @@ func (h *history) index(t *testing.T, fs vfs.FS) *Index {
 			}
 			return nil
 		},
-		Members: func() []string { return h.members }, Witness: h.witness,
+		Members: func() []string { return h.members }, Witness: h.witness, Concerned: h.concerned,
 	})
 	h.reads = 0
 	t.Cleanup(x.close)
@@ -127,6 +128,24 @@ func TestAFeedReadsOnlyTheEntriesOfItsMember(t *testing.T) {
 	}
 	if first, end := x.Feed([]string{"shipper1"}).Next(5); first != 5 || end != 1024 {
 		t.Errorf("the author is offered %d to %d", first, end)
+	}
+}
+
+func TestOnlySegmentsWithoutFullNotesAreRead(t *testing.T) {
+	h := newHistory(1)
+	want := h.offered(t, h.index(t, vfs.NewMem()))
+	h.concerned = func(first uint64, into []rules.MemberSet) bool {
+		for i := range into {
+			if into[i] = rules.MemberAt(0); first+uint64(i) == h.rare[50] {
+				into[i] |= rules.Others
+			} else if slices.Contains(h.rare, first+uint64(i)) {
+				into[i] |= rules.MemberAt(2)
+			}
+		}
+		return first > 0
+	}
+	if got := h.offered(t, h.index(t, vfs.NewMem())); got != want || h.reads != 2*1024/readEntries {
+		t.Errorf("%d entries are offered, not %d, and it took %d reads", got, want, h.reads)
 	}
 }
 

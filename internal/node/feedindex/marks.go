@@ -6,35 +6,48 @@ import (
 	"unique"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/rules"
 )
 
 // marks has a bit for each member and each entry of a segment, while that segment is indexed.
 type marks struct {
-	members  []string // the last is strangers
-	bits     map[string][]uint64
+	members  []string       // the last is strangers
+	places   map[string]int // in members
+	bits     [][]uint64     // by place
 	first    uint64
-	position uint64 // of the entry that visit marks
+	position uint64 // of the entry that a visit marks
 }
 
 func newMarks(members []string, first, end uint64) *marks {
-	m := &marks{members: append(members, strangers), bits: map[string][]uint64{}, first: first}
-	for _, member := range m.members {
-		m.bits[member] = make([]uint64, (end-first+63)/64)
+	m := &marks{members: append(members, strangers), places: map[string]int{}, first: first}
+	for place, member := range m.members {
+		m.places[member], m.bits = place, append(m.bits, make([]uint64, (end-first+63)/64))
 	}
 	return m
 }
 
+func (m *marks) mark(place int) {
+	at := m.position - m.first
+	m.bits[place][at/64] |= 1 << (at % 64)
+}
+
 func (m *marks) visit(member string) {
-	words, at := m.bits[member], m.position-m.first
-	if words == nil {
-		words = m.bits[strangers]
+	place, known := m.places[member]
+	if !known {
+		place = m.places[strangers]
 	}
-	words[at/64] |= 1 << (at % 64)
+	m.mark(place)
+}
+
+func (m *marks) visitSet(members rules.MemberSet) {
+	for ; members != 0; members &= members - 1 {
+		m.mark(bits.TrailingZeros64(uint64(members)))
+	}
 }
 
 func (m *marks) visitAll() {
-	for _, member := range m.members {
-		m.visit(member)
+	for place := range m.members {
+		m.mark(place)
 	}
 }
 
@@ -50,7 +63,7 @@ func (m *marks) drafts() []draft {
 	for i, member := range m.members {
 		d, next := &drafts[i], 0
 		d.member = unique.Make(member).Value()
-		for j, word := range m.bits[member] {
+		for j, word := range m.bits[i] {
 			for ; word != 0; word &= word - 1 {
 				at := 64*j + bits.TrailingZeros64(word)
 				d.gaps, next = entry.AppendUint(d.gaps, uint64(at-next)), at+1

@@ -44,6 +44,7 @@ func (m *Machine) Rollback(size uint64) {
 	if len(m.points) > 0 {
 		m.tip = m.points[len(m.points)-1]
 	}
+	m.concerns.cut(size)
 	m.digest.rewind(m.tip.end)
 	m.log.rewind(m.tip.end)
 	m.tipRoster.Store(m.tip.roster)
@@ -70,6 +71,7 @@ func (m *Machine) Commit(size uint64) {
 		last = b
 	}
 	m.points = slices.Delete(m.points, 0, through)
+	m.concerns.commit(size)
 	m.committed.Store(last)
 }
 

@@ -50,7 +50,9 @@ type Machine struct {
 	judgedInOrder int
 	touched       uint64 // the serial of the last workspace that was used
 	digest        digester
-	gatherFrom    int64 // gatherBytes, but for tests
+	gatherFrom    int64           // gatherBytes, but for tests
+	concerned     rules.MemberSet // by the last write that was judged in order
+	concerns      concerns
 
 	// As leader.
 	built       Unit // what BuildFor returns
@@ -126,6 +128,10 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 	m.txn = txn{log: m.log, store: s, room: make([]byte, 0, roomBytes)}
 	m.digest = digester{log: m.log, tip: &m.tip, handed: m.log.end, sum: at.sum}
 	m.digest.shares.Do = m.digest.add
+	m.concerns = concerns{start: at.size, end: at.size, kept: keptConcerns}
+	if !inline {
+		m.concerns.ring = make([]rules.MemberSet, 0, keptConcerns) // so that no commit waits for a copy
+	}
 	first := &batch{point: m.tip}
 	m.committed.Store(first)
 	m.trailer.start(m, first)

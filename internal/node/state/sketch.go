@@ -17,6 +17,7 @@ import (
 // sketchWrite runs the rule of a write's reference, and the rules of trade. Those of governance only ever run in order.
 func sketchWrite(sketcher *rules.Sketcher, rows rules.Rows, member string, now entry.Time, roster *governance.Roster, w *entry.Write) rules.Sketch {
 	sketcher.Begin(now)
+	sketcher.Concern(roster.SetOf(member))
 	if w.Ref != "" {
 		key := rules.AppendReferenceKey(sketcher.Room(2+len(member)+len(w.Ref)), member, w.Ref)
 		if row := rows.Get(key); row != nil {

@@ -120,7 +120,12 @@ func TestSketchesGiveTheResultOfOneGoroutine(t *testing.T) {
 				return governancetest.NewWith(1, 12, 4, func(c *governance.Charter) { c.ApplyVersion = version })
 			}
 			c, serial := newChainOf(t, vfs.NewMem(), people()), newChainOf(t, nil, people())
+			serial.concerns.kept = 100
 			raceSketches(c, &market{Rand: random, c: serial})
+			if version >= 3 {
+				c.checkConcerned()
+				serial.checkConcerned()
+			}
 			if !slices.EqualFunc(c.entries, serial.entries, bytes.Equal) {
 				t.Fatal("the entries, or the digests in them, differ")
 			}

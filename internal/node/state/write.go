@@ -78,7 +78,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 			err = decline(m.tip.roster)
 		}
 		if err == nil {
-			m.advance(now, m.placeSketch(s, w))
+			m.advance(now, m.placeSketch(s, w), w.sketch.Concerned)
 		}
 		return err
 	}
@@ -103,12 +103,13 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 		}
 	}
 	m.tip.roster = roster
-	m.advance(now, m.txn.accept())
+	m.advance(now, m.txn.accept(), m.concerned)
 	return nil
 }
 
 // advance moves the tip past a write whose changes take this many bytes of the log.
-func (m *Machine) advance(now entry.Time, changed int64) {
+func (m *Machine) advance(now entry.Time, changed int64, concerned rules.MemberSet) {
+	m.concerns.note(m.tip.size, concerned)
 	m.tip.size, m.tip.time, m.tip.sum, m.tip.snapshot = m.tip.size+1, now, nil, false
 	m.tip.bytes += changed
 	if !m.inline {
@@ -140,6 +141,7 @@ func (m *Machine) runRules(c rules.Context, w *write) (*governance.Roster, error
 	m.judgedInOrder++
 	m.sketcher.Reset()
 	sketch := sketchWrite(&m.sketcher, t, c.Member, c.Time, m.tip.roster, &w.Write)
+	m.concerned = sketch.Concerned
 	if t.fill(sketch.Changes, c.Position); sketch.Err != nil || w.Op < entry.FirstGovernanceOp {
 		return m.tip.roster, sketch.Err
 	}
