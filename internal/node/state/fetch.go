@@ -138,11 +138,6 @@ func fetchWork(rows []fetchedRow) (work time.Duration) {
 // use makes a batch's rows those that the rules see. If the batch has waited so long that the log no longer
 // reaches back to them, they are read again.
 func (m *Machine) use(w *workspace) {
-	if m.touched != w.serial {
-		m.touched = w.serial
-		w.touch()
-		m.log.touchRoom(w)
-	}
 	f := &w.rows
 	if f.log != m.log || len(f.rows) == 0 {
 		return
@@ -150,6 +145,12 @@ func (m *Machine) use(w *workspace) {
 	if f.since < m.log.floor() {
 		m.fetch(f)
 		w.roster = nil // the sketches rest on the rows as they were
+	}
+	if m.touched != w.serial {
+		m.touched = w.serial
+		w.touch()
+		f.claimBuckets()
+		m.log.touchRoom(w)
 	}
 	m.txn.fetched = f
 }

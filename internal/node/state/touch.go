@@ -23,7 +23,15 @@ func (w *workspace) touch() (sum uint64) {
 			sum += uint64(member[0])
 		}
 	}
-	return sum + w.rows.touchBuckets()
+	return sum
+}
+
+// claimBuckets takes the rows' buckets from the core that has fetched the rows. Reading would only share them, and each
+// atomic store would then wait for that core in turn. Plain stores wait together.
+func (f *fetchedRows) claimBuckets() {
+	for i := range f.rows {
+		f.log.lineOf(f.rows[i].hash).claim = 0
+	}
 }
 
 // touchRoom fetches the lines that a workspace's versions will go into. Otherwise the store that publishes each

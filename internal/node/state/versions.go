@@ -64,7 +64,7 @@ func rowIn(b []byte, length int) []byte {
 // logShape sizes a log.
 type logShape struct {
 	chunkBytes int
-	buckets    int // a power of two
+	indexLines int // a power of two
 	// keptChunks stay after the store has them. Rows that were fetched ahead are good for that long.
 	keptChunks  uint64
 	spareChunks int
@@ -73,9 +73,9 @@ type logShape struct {
 }
 
 var (
-	nodeShape = logShape{chunkBytes: 256 << 10, buckets: 1 << 19, keptChunks: 128, spareChunks: 64, recentBytes: 64 << 20}
+	nodeShape = logShape{chunkBytes: 256 << 10, indexLines: 1 << 16, keptChunks: 128, spareChunks: 64, recentBytes: 64 << 20}
 	// A simulation runs many machines, and should meet collisions and reuse early.
-	smallShape = logShape{chunkBytes: 2 << 10, buckets: 1 << 8, keptChunks: 2, spareChunks: 4, recentBytes: 8 << 10}
+	smallShape = logShape{chunkBytes: 2 << 10, indexLines: 1 << 5, keptChunks: 2, spareChunks: 4, recentBytes: 8 << 10}
 )
 
 // versionLog is the rows' newest changes, in order. It is the overlay in front of the store, the undo log,
@@ -90,7 +90,7 @@ var (
 type versionLog struct {
 	logShape
 	seed    maphash.Seed
-	heads   []atomic.Uint64 // places
+	index   []indexLine
 	chunks  atomic.Pointer[chunkList]
 	rewinds uint64 // how many there have been; after one, a place may hold another version
 
@@ -103,6 +103,12 @@ type versionLog struct {
 	spare [][]byte
 }
 
+// indexLine is one cache line of buckets.
+type indexLine struct {
+	heads [7]atomic.Uint64 // places
+	claim uint64           // is only ever written, see claimBuckets
+}
+
 // chunkList never changes.
 type chunkList struct {
 	first  uint64
@@ -110,7 +116,7 @@ type chunkList struct {
 }
 
 func newVersionLog(shape logShape) *versionLog {
-	l := &versionLog{logShape: shape, seed: maphash.MakeSeed(), heads: make([]atomic.Uint64, shape.buckets), end: startOf(1)}
+	l := &versionLog{logShape: shape, seed: maphash.MakeSeed(), index: make([]indexLine, shape.indexLines), end: startOf(1)}
 	l.last = make([]byte, shape.chunkBytes)
 	l.chunks.Store(&chunkList{first: 1, chunks: [][]byte{l.last}})
 	return l
@@ -118,7 +124,12 @@ func newVersionLog(shape logShape) *versionLog {
 
 func (l *versionLog) hash(key []byte) uint64 { return maphash.Bytes(l.seed, key) }
 
-func (l *versionLog) head(hash uint64) *atomic.Uint64 { return &l.heads[hash&uint64(len(l.heads)-1)] }
+func (l *versionLog) lineOf(hash uint64) *indexLine { return &l.index[hash&uint64(len(l.index)-1)] }
+
+func (l *versionLog) head(hash uint64) *atomic.Uint64 {
+	line := l.lineOf(hash)
+	return &line.heads[hash>>48*uint64(len(line.heads))>>16]
+}
 
 func (l *versionLog) at(p place) version {
 	list := l.chunks.Load()
