@@ -201,3 +201,27 @@ func BenchmarkDrain(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkAhead is the work ahead on one core, but for signatures and the store: parsing, the leaf and the rules.
+func BenchmarkAhead(b *testing.B) {
+	nodeShape = benchShape
+	d, c := newDrain(b, *benchWrites/4, 64, 64, 0), newChain(b, nil)
+	check(b, c.follow(d.stock[1:]...))
+	check(b, c.Advance())
+	var rounds []time.Duration
+	for _, entries := range d.entries {
+		for _, u := range must(c.PrepareEntries(entries, false)) { // so that the rows are in the cache
+			u.signed.release()
+		}
+		began := time.Now()
+		units := must(c.PrepareEntries(entries, false))
+		rounds = append(rounds, time.Since(began))
+		for _, u := range units {
+			check(b, c.Apply(u, c.tree))
+			c.grow(u)
+		}
+		check(b, c.Advance())
+	}
+	slices.Sort(rounds)
+	b.ReportMetric(float64(rounds[len(rounds)/4])/float64(d.perRound), "ns/write")
+}
