@@ -1,37 +1,70 @@
 package intake
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// settledKept is how many requests a leader remembers at least. To forget one only costs its follower a round trip.
-const settledKept = 32 << 10
+const (
+	// settledKept is how many requests a leader remembers. To forget one only costs its follower a round trip.
+	settledKept = 64 << 10
+	// settledBuckets is so few that they stay in the processor's cache. With a map, each request cost the ordered goroutine 0.3 µs.
+	settledBuckets = 8 << 10
+	// longestSearch is reached only if someone has chosen ids that share a bucket.
+	longestSearch = 64
+)
 
 // settled is the recent requests of which a leader has left no write open. A request that follows one of them comes later
 // in the same log, so it cannot commit without that one. That holds only within a term.
 type settled struct {
-	term          uint64
-	recent, older map[protocol.RequestID]struct{}
+	term uint64
+	// Requests are numbered from 1. Those of the term come after before, up to last.
+	before, last uint64
+	ring         []settledRequest // by number
+	newest       []uint64         // in each bucket
+}
+
+type settledRequest struct {
+	id   protocol.RequestID
+	next uint64 // the one before it in its bucket
+}
+
+func (s *settled) bucket(id protocol.RequestID) *uint64 {
+	if s.newest == nil {
+		s.newest = make([]uint64, settledBuckets)
+	}
+	return &s.newest[binary.LittleEndian.Uint16(id[:])%settledBuckets]
 }
 
 func (s *settled) add(term uint64, id protocol.RequestID) {
 	if s.term != term {
-		*s = settled{term, map[protocol.RequestID]struct{}{}, map[protocol.RequestID]struct{}{}}
-	} else if len(s.recent) == settledKept {
-		clear(s.older)
-		s.recent, s.older = s.older, s.recent
+		s.term, s.before = term, s.last
 	}
-	s.recent[id] = struct{}{}
+	if len(s.ring) < settledKept {
+		s.ring = append(s.ring, settledRequest{})
+	}
+	bucket := s.bucket(id)
+	s.ring[s.last%settledKept] = settledRequest{id, *bucket}
+	s.last++
+	*bucket = s.last
+}
+
+func (s *settled) has(id protocol.RequestID) bool {
+	number := *s.bucket(id)
+	for steps := 0; steps < longestSearch && number > s.before && s.last-number < settledKept; steps++ {
+		request := &s.ring[(number-1)%settledKept]
+		if request.id == id {
+			return true
+		}
+		number = request.next
+	}
+	return false
 }
 
 func (s *settled) hasAll(term uint64, ids protocol.RequestIDs) bool {
-	return !slices.ContainsFunc(ids, func(id protocol.RequestID) bool {
-		_, recent := s.recent[id]
-		_, older := s.older[id]
-		return s.term != term || !recent && !older
-	})
+	return !slices.ContainsFunc(ids, func(id protocol.RequestID) bool { return s.term != term || !s.has(id) })
 }
 
 // leavesOpen tells whether a request of so many writes, with these exceptions, has one that its client may still have saved.

@@ -61,6 +61,7 @@ type shared struct {
 	lastWaypoint   uint64
 	waypointBytes  int    // committed since lastWaypoint
 	extraWeight    uint64 // of those entries, beyond one each
+	lightFrom      uint64 // each entry from here on has the weight 1
 	cuts           uint64
 	uncut          uint64 // the first position that the next batch must hold
 	changed        bool
@@ -139,6 +140,9 @@ func (l *Ledger) add(entries [][]byte, leaves []merkle.Hash) {
 		}
 		l.windowCost += cost(data)
 	}
+	if Weight(entries...) > len(entries) { // by the time that they commit, their bytes have left the cache
+		l.lightFrom = size + uint64(len(entries))
+	}
 	if w != l.window.Load() { // Readers share this cache line, so it is written only when needed.
 		l.window.Store(l.trimmed(w))
 	}
@@ -206,7 +210,9 @@ func (l *Ledger) Commit(c *entry.Certificate) {
 	w := l.window.Load()
 	for position := committed; position < c.Size; position++ {
 		e := w.entry(position)
-		l.waypointBytes, l.extraWeight = l.waypointBytes+len(e), l.extraWeight+uint64(Weight(e)-1)
+		if l.waypointBytes += len(e); position < l.lightFrom {
+			l.extraWeight += uint64(Weight(e) - 1)
+		}
 	}
 	if c.Size-l.lastWaypoint+l.extraWeight >= uint64(l.options.WaypointEntries) || l.waypointBytes >= l.options.WaypointBytes {
 		b, _ := w.locate(c.Size - 1)
