@@ -46,6 +46,9 @@ type Options struct {
 	// NoSession takes answers that are older than earlier ones. It is for a monitor, to which a node that
 	// has gone back is evidence, and no reason to ask another.
 	NoSession bool
+	// NoDetours keeps the client to the nodes that it can dial itself. Otherwise, while none of those can serve it, they
+	// carry its connections to the others. It is for a program that watches or tests particular nodes.
+	NoDetours bool
 	// Governing connects under the governance key, for when the writer key is revoked or lost.
 	Governing bool
 	// WithoutGovernanceKey keeps Open from reading that key's file, for a program that only writes.

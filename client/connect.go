@@ -23,9 +23,10 @@ const (
 )
 
 type handshake struct {
-	conn *tls.Conn
-	key  sig.PublicKey
-	trip time.Duration // an upper bound on the round trip
+	conn  *tls.Conn
+	key   sig.PublicKey
+	trip  time.Duration // an upper bound on the round trip
+	guide *node         // nil unless it has come by a detour
 }
 
 func (h handshake) close() { _ = h.conn.NetConn().Close() }

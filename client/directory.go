@@ -200,7 +200,7 @@ func (w *network) endpointOf(peer governance.Peer) endpoint {
 
 func (w *network) newNode(life context.Context, e endpoint) *node {
 	const lots = 1 << 40
-	n := &node{endpoint: e, trusted: w.client.profile.trusts(e), client: w.client, wake: wake.New(), lot: rand.Int64N(lots)}
+	n := &node{endpoint: e, trusted: w.client.profile.trusts(e), client: w.client, wake: wake.New(), endDial: func() {}, lot: rand.Int64N(lots)}
 	if n.trusted { // it wins against any other, since its refusals need no second node
 		n.lot -= lots
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,13 +12,14 @@ import (
 // a ping unanswered for a round trip, the client pings the others, and dials a spare beside them. If any answers, the spare is
 // dropped. If the spare is answered first, it replaces them all.
 
-// doubtAfter, and a round trip, is how long a ping may be unanswered before that happens. It doubles with each strike.
+// doubtAfter, and a round trip, is how long a ping may be unanswered before that happens. For the spare it doubles with each strike.
 const doubtAfter = 2 * tick
 
 var errOutrun = errors.New("it was silent, while a new connection was answered")
 
 // A spare is a link that is opened beside a node's present ones, or beside its dial. The node's own goroutine takes it over.
 type spare struct {
+	detour bool // the node is down, and is dialled directly meanwhile
 	cancel context.CancelFunc
 	done   chan struct{} // closed once link or err is set
 	link   *link
@@ -25,12 +27,12 @@ type spare struct {
 }
 
 // openSpare needs network.mu.
-func (n *node) openSpare(open func(context.Context) (*link, error)) {
+func (n *node) openSpare(detour bool, open func(context.Context) (*link, error)) {
 	if n.client.network.stopped {
 		return
 	}
 	ctx, cancel := context.WithCancel(n.life)
-	s := &spare{cancel: cancel, done: make(chan struct{})}
+	s := &spare{detour: detour, cancel: cancel, done: make(chan struct{})}
 	n.spare = s
 	n.client.background.Go(func() {
 		defer cancel()
@@ -40,6 +42,9 @@ func (n *node) openSpare(open func(context.Context) (*link, error)) {
 		defer n.client.network.mu.Unlock()
 		if s.link, s.err = l, err; err == nil && ctx.Err() != nil {
 			l.close(errIdle)
+		} else if err == nil && detour {
+			n.endDial()
+			n.wake.Raise()
 		}
 	})
 }
@@ -55,28 +60,41 @@ func (n *node) dropSpare() {
 // checkDoubt runs once a tick, and tells whether it has closed the node's links. struck says that one has just been
 // closed for its silence. It needs network.mu.
 func (n *node) checkDoubt(struck bool) (closed bool) {
-	links, patience := n.openLinks(), (doubtAfter+n.roundTrip)<<n.strikes
-	overdue := func(l *link) bool { return n.up && l.stillFor() >= patience }
-	was := n.inDoubt
-	if n.inDoubt = slices.ContainsFunc(links, overdue); n.inDoubt && !was {
-		n.challengeAll()
-		if n.spare == nil {
-			n.openSpare(n.openAgain)
-		}
+	links, was := n.openLinks(), n.inDoubt
+	if n.inDoubt = slices.ContainsFunc(links, func(l *link) bool { return l.overdue(0) }); n.inDoubt && !was {
+		n.challengePath()
 	}
-	if n.spare != nil && slices.ContainsFunc(links, (*link).lively) {
+	switch lively := slices.ContainsFunc(links, (*link).lively); {
+	case lively && n.spare != nil:
 		n.dropSpare()
+	case !lively && n.spare == nil && slices.ContainsFunc(links, func(l *link) bool { return l.overdue(n.strikes) }):
+		n.openSpare(false, n.openEitherWay)
 	}
 	outrun := n.spare != nil && n.spare.link != nil && n.spare.link.answered.Load()
 	for _, l := range links {
 		switch {
 		case outrun:
 			l.close(errOutrun)
-		case struck && overdue(l): // or the calls that are sent again would meet the next dead link
+		case struck && l.overdue(n.strikes): // or the calls that are sent again would meet the next dead link
+			l.close(errSilent(l.unanswered()))
+		case l.guide != nil && l.guide.gone() && l.overdue(0):
 			l.close(errSilent(l.unanswered()))
 		}
 	}
 	return outrun && len(links) > 0
+}
+
+// overdue needs network.mu.
+func (l *link) overdue(strikes int) bool { return l.stillFor() >= (doubtAfter+l.bestTrip())<<strikes }
+
+// challengePath challenges every link that goes to the same machine first. It needs network.mu.
+func (n *node) challengePath() {
+	first := cmp.Or(n.guide.Load(), n)
+	for _, other := range n.client.network.nodes {
+		if cmp.Or(other.guide.Load(), other) == first {
+			other.challengeAll()
+		}
+	}
 }
 
 func (n *node) challengeAll() {

@@ -1,10 +1,7 @@
 package client_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"testing"
 	"time"
@@ -20,12 +17,7 @@ func behindAFirewall(t *testing.T, roundTrip time.Duration, test func(*testing.T
 	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.roundTrip = roundTrip
-		c := f.open("", client.Options{MaxBatch: 1, Dial: func(ctx context.Context, node, address string) (net.Conn, error) {
-			if node != "n2" {
-				return nil, errors.New("the firewall forbids it")
-			}
-			return f.dial(ctx, node, address)
-		}})
+		c := f.open("", client.Options{MaxBatch: 1, Dial: f.dialOnly("n2")})
 		var burst []entry.Write
 		for i := range 10 {
 			burst = append(burst, trade.AppendRecord(fmt.Sprint("large", i), fmt.Sprint("large", i), make([]byte, 60000), false))
@@ -85,8 +77,7 @@ func TestDeadConnectionsAreNotTriedInTurn(t *testing.T) {
 			t.Run(fmt.Sprint(name, " at ", roundTrip), func(t *testing.T) {
 				behindAFirewall(t, roundTrip, func(t *testing.T, f *fakes, c *client.Client) {
 					f.change(func() { fault(f) })
-					worst := worstWait(t, c)
-					if t.Log(worst); worst > limit {
+					if worst := worstWait(t, c); worst > limit {
 						t.Errorf("a write waited %v", worst)
 					}
 				})

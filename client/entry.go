@@ -115,8 +115,10 @@ func (w *network) pickEntry(leader *node) *node {
 	demerit := func(n *node) int {
 		switch {
 		case !nearAs(n, nearest):
-			return 3
+			return 4
 		case !n.led() || w.lags(n):
+			return 3
+		case n.detoured():
 			return 2
 		case n == w.standby:
 			return -1

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/transport/detour"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
 )
@@ -35,6 +37,9 @@ type fakes struct {
 	member    string                   // whose clients it opens
 	trusted   []string                 // by its clients: all, unless a test is of checked reads
 	wrap      func(net.Conn) net.Conn  // the client's end of each connection, if set
+
+	guide   *detour.Guide // of all nodes
+	detours atomic.Int64  // that have been asked for
 
 	mu        sync.Mutex
 	follows   bool // they take After, whose rule onWrite must then keep
@@ -80,7 +85,7 @@ type fakeCall struct {
 func newFakes(t *testing.T) *fakes {
 	f := &fakes{
 		Consortium: governancetest.New(1, 12, 3), t: t, term: 1, leader: "n1", member: "bank1", trusted: []string{"n1", "n2", "n3", "n4", "n5", "n6"},
-		dead: map[string]bool{}, paused: map[string]bool{}, saved: map[string]uint64{},
+		dead: map[string]bool{}, paused: map[string]bool{}, saved: map[string]uint64{}, guide: &detour.Guide{Limit: detour.MaxOpen},
 	}
 	f.directory, f.set = f.Genesis.Roster().Directory(), f.Genesis.FirstSet()
 	f.append(f.Genesis.Entry())
@@ -173,7 +178,25 @@ func (f *fakes) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	return near, nil
 }
 
+func (f *fakes) dialOnly(reached string) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, node, address string) (net.Conn, error) {
+		if node != reached {
+			return nil, errors.New("the firewall forbids it")
+		}
+		return f.dial(ctx, node, address)
+	}
+}
+
 func (f *fakes) serve(node string, secured *tls.Conn) {
+	if secured.Handshake() == nil && secured.ConnectionState().NegotiatedProtocol == transport.DetourProtocol {
+		defer secured.NetConn().Close()
+		f.guide.Serve(context.Background(), secured, "", func(ctx context.Context, target string) (net.Conn, error) {
+			f.detours.Add(1)
+			peer, _ := f.Genesis.Roster().Directory().Node(target)
+			return f.dial(ctx, target, peer.Address)
+		})
+		return
+	}
 	c := &fakeConn{Conn: transport.NewConn(secured, protocol.MaxCallSize), raw: secured, node: node}
 	defer c.Close()
 	f.change(func() { f.conns, f.serving = append(f.conns, c), f.serving+1 })

@@ -21,7 +21,7 @@ func TestMemberThatReachesOnlyItsOwnNodeWritesVotesAndReadsAcrossFailovers(t *te
 	first := must(network.Leader(t.Context()))
 	own := slices.DeleteFunc(network.Nodes(), func(name string) bool { return name == first })[1]
 	peer, _ := network.Genesis.Roster().Directory().Node(own)
-	c := must(client.Open(network.Profile(peer.Owner), client.Options{Dial: func(ctx context.Context, node, address string) (net.Conn, error) {
+	c := must(client.Open(network.Profile(peer.Owner), client.Options{NoDetours: true, Dial: func(ctx context.Context, node, address string) (net.Conn, error) {
 		if node != own {
 			return nil, errors.New("the firewall forbids it")
 		}

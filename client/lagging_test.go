@@ -138,7 +138,7 @@ func (s *story) freshProfile() *client.Profile {
 // The follower is cut off for good, and is all that its clients reach. So no read can pass by meeting another node.
 func TestEveryReadBesideAFollowerThatLags(t *testing.T) {
 	s := tellStory(t)
-	lagging, leading := client.Options{Node: s.lagging, Dial: only(s.lagging)}, client.Options{Node: s.leader}
+	lagging, leading := client.Options{Node: s.lagging, Dial: only(s.lagging), NoDetours: true}, client.Options{Node: s.leader}
 	old := must(s.openAs(s.freshProfile(), lagging).Record(t.Context(), client.Read{Stale: true}, "key"))
 	if string(old.Value) != "old" {
 		t.Fatalf("the follower does not lag: %+v", old)

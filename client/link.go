@@ -71,6 +71,7 @@ type openCall struct {
 // link is one connection, over which calls are multiplexed.
 type link struct {
 	node          *node
+	guide         *node // nil unless it is a detour
 	conn          *transport.Conn
 	uplink        *uplink       // under conn
 	roundTrip     time.Duration // an upper bound, from the handshake
@@ -220,6 +221,13 @@ func (l *link) unanswered() time.Duration {
 	return l.silence - l.pinged
 }
 
+// owesAnswer tells whether a call is open that the node should answer soon.
+func (l *link) owesAnswer() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.urgent > 0
+}
+
 // stillFor is unanswered, but zero for a link whose ping waits behind an upload that has moved.
 func (l *link) stillFor() time.Duration {
 	if l.lively() {
@@ -342,12 +350,17 @@ func (l *link) close(cause error) {
 	_ = l.conn.Close()
 }
 
+// bestTrip needs network.mu.
+func (l *link) bestTrip() time.Duration {
+	if l.node.up {
+		return min(l.roundTrip, l.node.roundTrip) // the handshake may have sat out a partition
+	}
+	return l.roundTrip
+}
+
 // check runs once a tick. It pings a link that has been silent too long, and then closes it. It needs network.mu.
 func (l *link) check(sent upload) (pinged, closed bool) {
-	roundTrip, strikes := l.roundTrip, l.node.strikes
-	if l.node.up {
-		roundTrip = min(roundTrip, l.node.roundTrip) // the handshake may have sat out a partition
-	}
+	roundTrip, strikes := l.bestTrip(), l.node.strikes
 	l.mu.Lock()
 	// Only what is ahead of the ping counts, since the system of a paused node goes on taking what comes later.
 	if l.pinged == 0 {

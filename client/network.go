@@ -33,6 +33,7 @@ type network struct {
 	settling, settled uint64           // terms; see awaitsLeader
 	standby           *node            // distant, and has been dialled in time to take over
 	race              race
+	detours           detours
 
 	following chan struct{} // full while a directory that a node has named is being fetched
 
@@ -188,6 +189,7 @@ func (w *network) checkLinks() {
 		}
 	}
 	w.checkRace(now)
+	w.checkDetours(now)
 	w.boundClock(w.entry.Load())
 	// What has silenced the entry node, such as a firewall's restart, may have hit those that would replace it.
 	for _, n := range w.nodes {

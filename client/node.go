@@ -47,6 +47,7 @@ type node struct {
 	wake    wake.Signal // cuts short the wait to dial again
 
 	links   atomic.Pointer[[]*link] // those that are open; replaced under network.mu
+	guide   atomic.Pointer[node]    // nil unless it is reached by a detour
 	distant atomic.Bool
 	spread  spread
 	filling atomic.Bool
@@ -64,18 +65,21 @@ type node struct {
 	receivedAt   atomic.Int64 // see receiving
 
 	// Guarded by network.mu.
-	up         bool // it has answered a Watch on a link that is still open
-	outlook    protocol.Outlook
-	roundTrip  time.Duration
-	lot        int64         // the lowest of equally near nodes is used; drawn at random, so that clients spread
-	trouble    error         // why it is not up; nil until the first attempt ends
-	dialledAt  time.Duration // when the attempt began that has ended in trouble
-	distrusted time.Duration
-	doubted    bool // see contradicted
-	strikes    int  // links closed for silence lately
-	lastStrike time.Duration
-	inDoubt    bool // see checkDoubt
-	spare      *spare
+	up           bool // it has answered a Watch on a link that is still open
+	outlook      protocol.Outlook
+	roundTrip    time.Duration
+	lot          int64         // the lowest of equally near nodes is used; drawn at random, so that clients spread
+	trouble      error         // why it is not up; nil until the first attempt ends
+	dialledAt    time.Duration // when the attempt began that has ended in trouble
+	distrusted   time.Duration
+	doubted      bool // see contradicted
+	strikes      int  // links closed for silence lately
+	lastStrike   time.Duration
+	inDoubt      bool // see checkDoubt
+	spare        *spare
+	endDial      context.CancelFunc // of its own goroutine, once a detour has made that needless
+	triedDetour  time.Duration
+	detourFailed bool // since it was last up
 	fitness
 }
 
@@ -85,11 +89,13 @@ func (n *node) run() {
 		began := n.client.elapsed()
 		l, err := n.firstLink()
 		if err == nil {
+			n.guide.Store(l.guide)
 			n.enlist(l)
 			err = n.watch(l)
 			l.close(err)
 		}
 		n.client.network.setDown(n, began, err)
+		n.guide.Store(nil)
 		switch led := !n.client.network.wanted(n); {
 		case led && n.name == "":
 			pause = 30 * longestRedial
@@ -105,28 +111,40 @@ func (n *node) run() {
 
 // firstLink returns the link on which the node is to be watched: the spare, or else a new one.
 func (n *node) firstLink() (*link, error) {
+	ctx, cancel := context.WithCancel(n.life)
+	defer cancel()
 	n.client.network.mu.Lock()
 	s := n.spare
-	n.spare = nil
+	if n.endDial = cancel; s != nil && s.detour && s.link == nil {
+		s = nil
+	} else {
+		n.spare = nil
+	}
 	n.client.network.mu.Unlock()
 	if s == nil {
-		return n.openAgain(n.life)
+		return n.openAgain(ctx)
 	}
+	defer context.AfterFunc(ctx, s.cancel)()
 	<-s.done
 	return s.link, s.err
 }
 
 // openAgain is open for the standing contact, whose dials get company only while writes may be waiting for them.
 func (n *node) openAgain(ctx context.Context) (*link, error) {
-	return n.open(ctx, func() bool { return n.client.network.wanted(n) })
+	return n.open(ctx, n.guide.Load(), func() bool { return n.client.network.wanted(n) })
 }
 
 // open returns a new link, which takes no calls until it is enlisted. Whoever answers under another key may be the
 // node's successor, so it is asked for the directory, which proves itself, and for nothing else.
-func (n *node) open(ctx context.Context, wanted func() bool) (*link, error) {
+func (n *node) open(ctx context.Context, guide *node, wanted func() bool) (_ *link, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	h, err := n.connect(ctx, transport.ClientProtocol, wanted)
+	var h handshake
+	if guide == nil {
+		h, err = n.connect(ctx, transport.ClientProtocol, wanted)
+	} else {
+		h, err = n.connectBy(ctx, guide)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +153,7 @@ func (n *node) open(ctx context.Context, wanted func() bool) (*link, error) {
 
 func (n *node) linkOver(ctx context.Context, h handshake) (*link, error) {
 	c := n.client
-	l := &link{node: n, uplink: &uplink{Conn: h.conn}, calls: map[uint64]openCall{}, learning: make(chan struct{}, 1), proving: make(chan struct{}, 1)}
+	l := &link{node: n, guide: h.guide, uplink: &uplink{Conn: h.conn}, calls: map[uint64]openCall{}, learning: make(chan struct{}, 1), proving: make(chan struct{}, 1)}
 	_, l.buffered = h.conn.NetConn().(syscall.Conn)
 	l.conn = transport.NewFlushedConn(l.uplink, protocol.MaxReplySize, func() { l.unflushed.Store(true) })
 	l.roundTrip = min(h.trip, longestRoundTrip)
@@ -145,12 +163,16 @@ func (n *node) linkOver(ctx context.Context, h handshake) (*link, error) {
 		release()
 	})
 	if h.key != n.key {
-		err := errors.Join(fmt.Errorf("%s answers under a key that is not this node's", n.address), c.network.refresh(ctx, l))
+		err := errors.Join(errOtherKey(n), c.network.refresh(ctx, l))
 		l.close(err)
 		return nil, err
 	}
 	l.greet()
 	return l, nil
+}
+
+func errOtherKey(n *node) error {
+	return fmt.Errorf("%s answers under a key that is not this node's", n.address)
 }
 
 func (n *node) enlist(l *link) {

@@ -21,7 +21,7 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
-// rig is three real nodes, of which one can be left behind while clients still reach it.
+// rig is a few real nodes, of which one can be left behind while clients still reach it.
 type rig struct {
 	*localnet.Network
 	t               *testing.T
@@ -29,8 +29,10 @@ type rig struct {
 	leader, lagging string // at the start
 }
 
-func startRig(t *testing.T) *rig {
-	r := &rig{Network: localnettest.Create(t, localnet.Options{Nodes: 3}), t: t, links: proxy.New(1)}
+func startRig(t *testing.T) *rig { return startRigOf(t, 3) }
+
+func startRigOf(t *testing.T, nodes int) *rig {
+	r := &rig{Network: localnettest.Create(t, localnet.Options{Nodes: nodes}), t: t, links: proxy.New(1)}
 	t.Cleanup(r.links.Close)
 	for _, name := range r.Nodes() {
 		r.links.Place(name, r.Address(name))

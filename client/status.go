@@ -235,7 +235,7 @@ func (w *network) dialForAccount(ctx context.Context, e endpoint) (*Account, err
 	n := w.newNode(ctx, e)
 	defer n.end()
 	defer context.AfterFunc(w.client.life, n.end)()
-	l, err := n.open(n.life, nil)
+	l, err := n.open(n.life, nil, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -135,7 +135,7 @@ func (w *network) reachesOnly(n *node) bool {
 
 // mayConfirm needs network.mu.
 func (n *node) mayConfirm(first *node) bool {
-	return n.owner != first.owner && (n.up || n.trouble == nil)
+	return n.owner != first.owner && (n.up || n.trouble == nil || n.mayDetour())
 }
 
 // objections are the failures that would end a question: "invalid", "forbidden", "not found" and an accepted loss.

@@ -73,7 +73,7 @@ func TestTheRepeatOfAReissueThatReadNoCurrentStateIsSavedOnce(t *testing.T) {
 	} {
 		r.issue(carrier, number, "bank1")
 		r.void("shipper1/"+number, "bank1")
-		cutOff := r.openAs(trusting(r.profile("shipper1"), r.lagging), client.Options{Ephemeral: true, Dial: only(r.lagging)})
+		cutOff := r.openAs(trusting(r.profile("shipper1"), r.lagging), client.Options{Ephemeral: true, Dial: only(r.lagging), NoDetours: true})
 		_, err := cutOff.IssueBill(briefly(t), client.NewBill{File: amended, Number: number, Blank: true, Holder: trade.Party{Member: "bank1"}})
 		repeat := again(t, err)
 		first, err := carrier.Do(ctx, repeat)

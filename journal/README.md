@@ -100,6 +100,8 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | page | what it decided |
 |---|---|
 | [The client protocol](decisions/client-protocol.md) | Clients speak our own frames over TLS, and not gRPC or HTTP/2. Other languages use the gateway. |
+| [Dead paths](decisions/dead-paths.md) | A silent connection, dial or lookup gets a rival at once, and the first to answer is taken. |
+| [Detours](decisions/detours.md) | A node that cannot serve a client carries its TLS connection to a node that can. |
 | [How a client finds the leader](decisions/client-failover.md) | A client keeps a standing call at every node to hear of a new leader, and times its connections, not its calls. Since entry nodes it need not write to the leader. |
 | [The client's side of the write path](decisions/client.md) | A client keeps its backlog to itself, lets new writes pass it, and leaves a stuck node only for one that has answered a read. |
 | [Credit](decisions/credit.md) | An entry node gives its client credit as it forwards writes, which replaced the client's guesses at a window. |

@@ -81,6 +81,10 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket, leaveLobby func
 		leaveLobby()
 	}
 	asked := conn.ConnectionState().NegotiatedProtocol
+	if asked == transport.DetourProtocol { // which needs none of the node's stores
+		s.guide(socket.Context(), conn, key, leaveLobby)
+		return false
+	}
 	if s.whyClosed != nil {
 		s.serveClosed(ctx, conn, key)
 		return false
@@ -92,6 +96,11 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket, leaveLobby func
 		return false
 	}
 	switch asked {
+	case transport.GuidedProtocol:
+		if conn, key, kept = s.meetGuided(ctx, conn, key, socket); !kept {
+			break
+		}
+		fallthrough
 	case transport.ClientProtocol:
 		refusal := s.server.Serve(conn, socket, key)
 		if refusal == nil {

@@ -54,6 +54,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("has_leader", "1 if the node knows a leader.", count(status.Leader != ""), nil)
 	gauge("leads", "1 on the leader.", count(status.Leader == status.Name), nil)
 	gauge("confirmed", "1 once the node may vote, sign and answer reads.", count(status.Confirmed), nil)
+	gauge("detours", "Connections of clients that this node carries to other nodes.", uint64(c.detours.Open()), nil)
 	gauge("history_whole", "1 if the node holds every entry undamaged.", count(status.Whole), nil)
 	if s != nil && !status.Causes.Has(protocol.CauseStuck) { // zeros would pass for an election, and for a loss of entries
 		gauge("term", "The node's term. It rises with each election.", status.Term, nil)

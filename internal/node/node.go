@@ -28,6 +28,7 @@ import (
 	"tidewater.example/tidewater/internal/node/pipeline"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/transport/detour"
 	"tidewater.example/tidewater/internal/version"
 )
 
@@ -53,6 +54,7 @@ type node struct {
 	counter  *platform.Counter
 	register *peer.Register
 	shunned  peer.Shunned
+	detours  detour.Guide
 	metrics  *metrics
 	bucket   *bucket.Bucket // nil if the member has none
 	watch    *deathwatch.Watch
@@ -134,6 +136,7 @@ func Run(ctx context.Context, dir string, options Options) error {
 	if err := n.openBucket(); err != nil {
 		return err
 	}
+	n.detours.Limit = min(detour.MaxOpen, daemon.FileLimit()/16)
 	n.metrics = newMetrics(n)
 	stopHTTP, err := n.serveHTTP()
 	if err != nil {

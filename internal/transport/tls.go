@@ -24,6 +24,8 @@ const (
 	PeerProtocol   = "tidewater-peer/3"
 	StrandProtocol = "tidewater-strand/1" // one more connection of a long link
 	BulkProtocol   = "tidewater-bulk/1"
+	DetourProtocol = "tidewater-detour/1" // from a client to its guide
+	GuidedProtocol = "tidewater-guided/1" // from that guide to the node which the client wants
 )
 
 func config(key *sig.PrivateKey, protocols ...string) *tls.Config {
@@ -50,7 +52,7 @@ func config(key *sig.PrivateKey, protocols ...string) *tls.Config {
 
 // ServerConfig returns a node's TLS settings.
 func ServerConfig(key *sig.PrivateKey) *tls.Config {
-	return config(key, ClientProtocol, PeerProtocol, StrandProtocol, BulkProtocol)
+	return config(key, ClientProtocol, PeerProtocol, StrandProtocol, BulkProtocol, DetourProtocol, GuidedProtocol)
 }
 
 // Dial connects, and returns the server's key, which the caller must check.

@@ -233,7 +233,7 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [With 1% loss, a client left the sound majority for a stuck near node](client/one-percent-loss-bars-sound-nodes.md)
 - [After a lost reply, a request's first write could be saved after its second](client/order-across-keys.md)
 - [To keep the order after a lost reply, the client ended valid writes](client/order-guesses-end-valid-writes.md)
-- [A client waits while its only node has no link to the leader (open)](client/own-node-cut-from-leader.md)
+- [A client waits while its only node has no link to the leader](client/own-node-cut-from-leader.md)
 - [A paused program took its pause for a hung disk](client/paused-program-drops-session.md)
 - [A read is one node's word](client/read-is-one-nodes-word.md)
 - [Linearizable reads spun for up to 5 s after a near node had paused](client/reads-spin-between-bar-and-shun.md)

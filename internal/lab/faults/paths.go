@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -82,14 +83,52 @@ func ownNode(l *local, round int) { fewNodes(l, round, 1) }
 // twoNodes is ownNode for profiles that trust neither node, so that each read and refusal needs both.
 func twoNodes(l *local, round int) { fewNodes(l, round, 2) }
 
-func fewNodes(l *local, round, reached int) {
+// confine lets each region's clients reach so many followers, and no other node.
+func (l *local) confine(reached int) (kept []string, lift func()) {
+	var lifts []func()
 	followers := l.lineUp(true)[1:]
 	for region := 1; region <= l.regions; region++ {
 		first := max(0, slices.IndexFunc(followers, func(name string) bool { return l.regionOf(name) == region }))
 		own := slices.Concat(followers, followers)[first : first+reached]
 		others := slices.DeleteFunc(slices.Clone(l.voters), func(name string) bool { return slices.Contains(own, name) })
-		defer l.strandFrom([]string{clientsIn(region)}, others)()
+		kept, lifts = append(kept, own...), append(lifts, l.strandFrom([]string{clientsIn(region)}, others))
 	}
+	return kept, func() {
+		for _, lift := range slices.Backward(lifts) {
+			lift()
+		}
+	}
+}
+
+// detours cuts the one node that each region's clients reach off from the leader, in both directions or in one. In every
+// fourth round that node is restarted too, and cannot be confirmed. The clients must be served all the same.
+func detours(l *local, round int) {
+	own, lift := l.confine(1)
+	defer lift()
+	ways := [][2]proxy.Condition{{cut, cut}, {cut, clean}, {clean, cut}, {cut, cut}}[round%4]
+	defer l.impose("partial-partition", own, []string{l.leader}, ways[0], ways[1])()
+	if round%4 == 3 {
+		l.aim(kindNamed("kill"), 0, own)()
+	}
+	together(after(outlast, func() {}), func() { l.tryNewClient(fmt.Sprint("detours/", round)) })
+}
+
+// forgetful plays a firewall that restarts between all the machines. New connections work at once, so no wait is excused.
+func forgetful(l *local, _ int) {
+	proxies, ok := l.links.(*proxy.Network)
+	if !ok {
+		l.must(errors.New("the scenario forgetful needs proxies, and cannot run over real packets"))
+		return
+	}
+	time.Sleep(outlast) // for long links to settle on their strands
+	defer l.begin(record.Fault{Kind: "forget", Nodes: l.voters})()
+	proxies.Forget()
+	time.Sleep(outlast)
+}
+
+func fewNodes(l *local, round, reached int) {
+	_, lift := l.confine(reached)
+	defer lift()
 	l.tryNewClient(fmt.Sprint("own-node/", round, "/before"))
 	hit := l.aim(kindNamed([]string{"kill", "pause", "isolate", "power-loss"}[round%4]), outlast, []string{l.leader})
 	together(after(between(l.draw, 0, time.Second), hit), l.changeRules)

@@ -19,6 +19,8 @@ type scenario struct {
 	birth func(l *local)
 	// linked clients reach the nodes through links that can fail.
 	linked bool
+	// detours lets linked clients take those. Otherwise a detour would cover for a node that fails to forward.
+	detours bool
 	// trusting profiles list every voter. Their clients are left with one node, which for most is not their member's own.
 	trusting bool
 	// checked clients all have a second node confirm what another member's node says, since a node may lie, or that is the test.
@@ -65,6 +67,8 @@ var scenarios = map[string]scenario{
 	"go-betweens":  {round: goBetweens, linked: true},
 	"own-node":     {round: ownNode, linked: true, trusting: true},
 	"two-nodes":    {round: twoNodes, linked: true, checked: true},
+	"detours":      {round: detours, linked: true, detours: true},
+	"forgetful":    {round: forgetful, linked: true, detours: true},
 	"lossy":        {round: lossy, packets: true},
 	"narrow":       {round: narrow, packets: true},
 	"policed":      {round: policed, packets: true},

@@ -75,6 +75,7 @@ func conduct(ctx context.Context, config Config, network *localnet.Network, play
 	}
 	defer func() { err = errors.Join(err, recorder.Close()) }()
 	t := &trial{Witness: load.NewWitness(recorder, network.Profile, config.Progress), config: config, network: network}
+	t.NoDetours = scenarios[config.Scenario].linked && !scenarios[config.Scenario].detours
 	if scenarios[config.Scenario].trusting {
 		t.Trust = network.Nodes()
 	}

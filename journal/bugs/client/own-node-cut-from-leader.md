@@ -1,4 +1,4 @@
-# A client waits while its only node has no link to the leader (open)
+# A client waits while its only node has no link to the leader
 
 **Found by** an earlier test, in which a write waited 4.9 s. It was a line of the README with no test.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A node forwards writes, and asks for the position of a read, only over its own link to the leader. Without that link it also gets no entries, so it could prove nothing. It tells its clients that it knows no leader.
 
-**Open.** `TestAClientsOnlyNodeIsCutOffFromTheLeaderAlone` is the expected failure `own-node-cut-from-leader`. These were weighed:
+**Fixed** by the second design below: see [detours](../../decisions/detours.md). `TestAClientsOnlyNodeIsCutOffFromTheLeaderAlone` is a plain test. These were weighed while the bug was open:
 
 | design | against it |
 |---|---|

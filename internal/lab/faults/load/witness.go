@@ -48,6 +48,8 @@ type Witness struct {
 	Place Placer
 	// Timeout is that of the clients that are opened from then on. Zero is the SDK's default.
 	Timeout time.Duration
+	// NoDetours is that of each client.
+	NoDetours bool
 	// Trust, if set, goes into the profile of each client.
 	Trust []string
 	// Believed names the nodes whose word a client from OpenTrusting takes alone.
@@ -94,7 +96,7 @@ func (w *Witness) OpenTrusting(member string, batch int) (*client.Client, error)
 }
 
 func (w *Witness) open(member string, batch int, trust []string) (*client.Client, error) {
-	options := client.Options{MaxBatch: batch, Timeout: w.Timeout, Ephemeral: true, ShareWith: w.first.Load()}
+	options := client.Options{MaxBatch: batch, Timeout: w.Timeout, Ephemeral: true, NoDetours: w.NoDetours, ShareWith: w.first.Load()}
 	var region uint8
 	if w.Place != nil {
 		region, options.Dial = w.Place(member)

@@ -21,10 +21,11 @@ type end struct {
 	input io.Reader       // all that the process sends
 	there context.Context // ends when the process has closed its side
 	leave context.CancelFunc
+	table int64 // Network.table when it was opened
 }
 
 func (n *Network) newEnd(conn net.Conn, held []byte) *end {
-	e := &end{Conn: conn, input: io.MultiReader(bytes.NewReader(held), conn)}
+	e := &end{Conn: conn, input: io.MultiReader(bytes.NewReader(held), conn), table: n.table.Load()}
 	e.there, e.leave = context.WithCancel(n.ctx)
 	context.AfterFunc(e.there, func() { conn.Close() })
 	return e
@@ -112,7 +113,11 @@ func (n *Network) carry(source, sink *end, way direction) {
 	for p := range inFlight {
 		time.Sleep(time.Until(p.due))
 		// A failed write shows as a failed read in the other direction, which ends this one too.
-		_, _ = sink.Write(p.data)
+		if sink.table == n.table.Load() {
+			_, _ = sink.Write(p.data)
+		}
 	}
-	sink.Close()
+	if sink.table == n.table.Load() {
+		sink.Close()
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,6 +36,7 @@ type Network struct {
 	imposed   map[direction]map[*Condition]bool
 	changed   chan struct{} // closed and replaced when a condition is lifted
 	open      map[net.Conn]direction
+	table     atomic.Int64 // how often Forget has been called
 	random    *rand.Rand
 	failure   error // the first of the proxy's own
 }
@@ -124,6 +126,9 @@ func (n *Network) Reset(name string) {
 		}
 	}
 }
+
+// Forget has every open connection pass nothing more, not even the news that it has closed. New ones work.
+func (n *Network) Forget() { n.table.Add(1) }
 
 // fate decides what happens to a packet sent now.
 func (n *Network) fate(way direction) (cut bool, delay time.Duration, changed <-chan struct{}) {

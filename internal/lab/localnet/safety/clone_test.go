@@ -77,7 +77,7 @@ func (r *rig) cloneN2(image, behind string) (address string, c *client.Client) {
 	r.t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
 	r.check(r.Start(behind))
 
-	c, err = client.Open(r.Profile("bank3"), client.Options{Ephemeral: true, Dial: func(ctx context.Context, node, _ string) (net.Conn, error) {
+	c, err = client.Open(r.Profile("bank3"), client.Options{Ephemeral: true, NoDetours: true, Dial: func(ctx context.Context, node, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", side[node])
 	}})
 	r.check(err)

@@ -91,7 +91,7 @@ func (r *rig) client(member string, nodes ...string) *client.Client {
 	if profile.Trust = nodes; len(nodes) == 0 {
 		profile.Trust = r.Nodes()
 	}
-	c, err := client.New(profile, r.Genesis, client.Options{Ephemeral: true, Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+	c, err := client.New(profile, r.Genesis, client.Options{Ephemeral: true, NoDetours: true, Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
 		if len(nodes) > 0 && !slices.ContainsFunc(nodes, func(name string) bool { return r.Address(name) == address }) {
 			return nil, errors.New("the test keeps this client from that node")
 		}

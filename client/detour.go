@@ -1,0 +1,169 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/transport/detour"
+	"tidewater.example/tidewater/internal/transport/hedge"
+)
+
+// A client is stranded while no node that it reaches directly can serve its writes, as when its own is catching up or is
+// cut off from the leader. So is one that reaches a single member's nodes, and does not trust them. It then has a node in
+// reach carry its connections to those that it cannot dial. TLS runs from end to end, so those are nodes like any others,
+// and are chosen, trusted and checked by the same rules.
+
+const (
+	// strandedAfter lets a quick election pass without detours.
+	strandedAfter = 250 * time.Millisecond
+	// Detours that have failed within detourMemory are tried again one at a time, and this far apart. Each
+	// costs its guide a handshake, and in an outage all clients would keep asking for the nodes that are down.
+	detourRest   = 250 * time.Millisecond
+	detourMemory = 10 * time.Second
+	// detoursKept is how long detours outlast the need for them. A node that has just caught up may fall behind again.
+	detoursKept   = 10 * time.Second
+	mostGuides    = 2 // that are asked for one detour
+	mostWitnesses = 2 // which can outvote the one node in reach
+)
+
+// detours is guarded by network.mu.
+type detours struct {
+	stranded, served time.Duration // for how long the client has been; one of them is 0
+	restUntil        time.Duration
+}
+
+func (n *node) detoured() bool { return n.guide.Load() != nil }
+
+// gone tells whether the client has no direct way to the node. It has one to a node that hangs up on it. It needs network.mu.
+func (n *node) gone() bool {
+	_, hungUp := errors.AsType[hangUp](n.trouble)
+	return n.detoured() || !n.up && !hungUp
+}
+
+// checkDetours runs once a tick. It needs w.mu.
+func (w *network) checkDetours(now time.Duration) {
+	var guides, targets, direct, detoured []*node // the last two could serve a call now
+	for _, n := range w.nodes {
+		if n.spare != nil && n.spare.detour && n.spare.err != nil {
+			n.dropSpare()
+			n.detourFailed = true
+		}
+		if n.up && now-n.triedDetour > longestRedial {
+			n.triedDetour, n.detourFailed = 0, false
+		}
+		if !n.gone() && !n.inDoubt {
+			guides = append(guides, n)
+		} else if n.spare == nil && (n.inDoubt || !n.up && len(n.openLinks()) == 0) {
+			targets = append(targets, n)
+		}
+		if serves := w.serves(n); serves && n.detoured() {
+			detoured = append(detoured, n)
+		} else if serves {
+			direct = append(direct, n)
+		}
+	}
+	d := &w.detours
+	kept, served := witnesses(direct, detoured)
+	if served {
+		if d.stranded, d.served = 0, d.served+tick; d.served >= detoursKept {
+			w.closeDetours(kept)
+		}
+	} else if d.stranded, d.served = d.stranded+tick, 0; d.stranded >= strandedAfter && len(guides) > 0 && !w.client.options.NoDetours {
+		d.open(targets, guides, now)
+	}
+}
+
+// serves needs w.mu.
+func (w *network) serves(n *node) bool {
+	return n.usable() && !n.inDoubt && n.led() && !w.lags(n) && n.avoidUntil == 0 && n.suspect == 0
+}
+
+// witnesses returns the detours that checked reads need beside the direct nodes, and tells whether the client then has all that it needs.
+func witnesses(direct, detoured []*node) (kept []*node, enough bool) {
+	if len(direct) == 0 {
+		return nil, false
+	}
+	confirms := func(n *node) bool { return n.trusted || n.owner != direct[0].owner }
+	if slices.ContainsFunc(direct, confirms) {
+		return nil, true
+	}
+	kept = slices.DeleteFunc(detoured, func(n *node) bool { return !confirms(n) })
+	slices.SortFunc(kept, func(a, b *node) int { return cmp.Or(cmp.Compare(a.roundTrip, b.roundTrip), cmp.Compare(a.lot, b.lot)) })
+	return kept[:min(len(kept), mostWitnesses)], len(kept) > 0
+}
+
+// mayDetour needs network.mu.
+func (n *node) mayDetour() bool { return !n.client.options.NoDetours && !n.detourFailed }
+
+func (d *detours) open(targets, guides []*node, now time.Duration) {
+	slices.SortFunc(targets, func(a, b *node) int { return cmp.Compare(a.triedDetour, b.triedDetour) })
+	for _, n := range targets {
+		if n.triedDetour != 0 && now-n.triedDetour < detourMemory && now < d.restUntil {
+			return
+		}
+		n.triedDetour, d.restUntil = now, now+detourRest
+		rand.Shuffle(len(guides), func(i, j int) { guides[i], guides[j] = guides[j], guides[i] })
+		asked := slices.Clone(guides[:min(len(guides), mostGuides)])
+		n.openSpare(true, func(ctx context.Context) (*link, error) { return n.openByAny(ctx, hedgeAfter, asked...) })
+	}
+}
+
+// openEitherWay opens a spare. If a detour is silent, that may be for its guide, so the node is dialled directly too.
+func (n *node) openEitherWay(ctx context.Context) (*link, error) {
+	if guide := n.guide.Load(); guide != nil {
+		return n.openByAny(ctx, tick, nil, guide)
+	}
+	return n.openAgain(ctx)
+}
+
+// openByAny takes a nil guide for the direct way.
+func (n *node) openByAny(ctx context.Context, pause time.Duration, guides ...*node) (*link, error) {
+	return hedge.Race[*link]{
+		Attempt: func(ctx context.Context, number int) (*link, error) { return n.open(ctx, guides[number], nil) },
+		Pause:   pause, Discard: func(l *link) { l.close(errIdle) },
+	}.Among(ctx, len(guides))
+}
+
+// closeDetours needs w.mu.
+func (w *network) closeDetours(kept []*node) {
+	for _, n := range w.nodes {
+		for _, l := range n.openLinks() {
+			if l.guide != nil && n != w.entry.Load() && !slices.Contains(kept, n) && !l.owesAnswer() {
+				l.close(errIdle)
+			}
+		}
+	}
+}
+
+// connectBy is connect by way of a guide.
+func (n *node) connectBy(ctx context.Context, guide *node) (handshake, error) {
+	h, err := n.askGuide(ctx, guide)
+	if err != nil {
+		return h, fmt.Errorf("by way of node %s: %w", guide.name, err)
+	}
+	return h, nil
+}
+
+func (n *node) askGuide(ctx context.Context, guide *node) (h handshake, err error) {
+	outer, err := guide.connect(ctx, transport.DetourProtocol, nil)
+	if err != nil {
+		return h, err
+	} else if outer.key != guide.key {
+		outer.close()
+		return h, errOtherKey(guide)
+	}
+	raw, err := detour.Ask(ctx, outer.conn, []byte(n.name))
+	if err != nil {
+		return h, err
+	}
+	began := n.client.elapsed()
+	h.conn, h.key, err = transport.Secure(ctx, raw, transport.ClientProtocol, n.client.credential)
+	h.trip, h.guide = n.client.elapsed()-began, guide
+	return h, err
+}
