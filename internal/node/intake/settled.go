@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// settledKept is how many requests a leader remembers. To forget one only costs its follower a round trip.
-	settledKept = 64 << 10
+	// settledKept is after how many others a leader still remembers a request. To forget one only costs its follower a round trip.
+	settledKept = settledRing - 1
+	settledRing = 64 << 10
 	// settledBuckets is so few that they stay in the processor's cache. With a map, each request cost the ordered goroutine 0.3 µs.
 	settledBuckets = 8 << 10
 	// longestSearch is reached only if someone has chosen ids that share a bucket.
@@ -42,19 +43,19 @@ func (s *settled) add(term uint64, id protocol.RequestID) {
 	if s.term != term {
 		s.term, s.before = term, s.last
 	}
-	if len(s.ring) < settledKept {
+	if len(s.ring) < settledRing {
 		s.ring = append(s.ring, settledRequest{})
 	}
 	bucket := s.bucket(id)
-	s.ring[s.last%settledKept] = settledRequest{id, *bucket}
+	s.ring[s.last%settledRing] = settledRequest{id, *bucket}
 	s.last++
 	*bucket = s.last
 }
 
 func (s *settled) has(id protocol.RequestID) bool {
 	number := *s.bucket(id)
-	for steps := 0; steps < longestSearch && number > s.before && s.last-number < settledKept; steps++ {
-		request := &s.ring[(number-1)%settledKept]
+	for steps := 0; steps < longestSearch && number > s.before && s.last-number < settledRing; steps++ {
+		request := &s.ring[(number-1)%settledRing]
 		if request.id == id {
 			return true
 		}
