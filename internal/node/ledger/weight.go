@@ -16,7 +16,7 @@ const (
 // replace one row of up to 64 KB, and count as one. An event of a drawing may rewrite a hundred bills.
 func Weight(entries ...[]byte) (weight int) {
 	for _, e := range entries {
-		if weight++; len(e) <= lightEntryBytes+bytesPerWeight {
+		if weight++; len(e) <= lightEntryBytes+bytesPerWeight || entry.KindOf(e) != entry.KindWrite {
 			continue
 		}
 		if _, body, err := entry.ParseHeader(e); err == nil && len(body) > lightEntryBytes && trade.NamesBills(entry.Op(body[0])) {
