@@ -76,6 +76,7 @@ type Client struct {
 	verifier   *verifier
 	network    network
 	writer     writer
+	gets       gets
 	boxes      sync.Pool // of remindedBox
 	session    session
 	life       context.Context

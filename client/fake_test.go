@@ -260,7 +260,7 @@ func (f *fakes) handle(call *fakeCall) {
 	case protocol.KindAbridge:
 		call.fail(protocol.CodeInvalid)
 	case protocol.KindGet:
-		call.reply(&protocol.GetReply{Size: size, Values: [][]byte{[]byte(call.node)}})
+		call.reply(&protocol.GetReply{Size: size, Values: slices.Repeat([][]byte{[]byte(call.node)}, len(must(protocol.ParseGet(call.Body)).Keys))})
 	case protocol.KindEvents:
 		call.reply(f.page(call))
 	case protocol.KindReceipt:

@@ -37,18 +37,18 @@ type Page struct {
 
 // Get reads up to 1,000 rows from one state.
 func (c *Client) Get(ctx context.Context, read Read, keys ...[]byte) (*Values, error) {
-	call := &protocol.Get{Freshness: c.freshness(read), Keys: keys}
 	if len(keys) > protocol.MaxKeys {
 		return nil, errorf(Refused, "invalid", "a read of %d keys is past the limit of %d", len(keys), protocol.MaxKeys)
 	}
 	if err := checkKeys(keys...); err != nil {
 		return nil, err
 	}
-	reply, err := c.readRows(ctx, read, &rowsMatter{kind: protocol.KindGet, call: call, minSize: call.MinSize, keys: len(keys)})
-	if err != nil {
-		return nil, err
+	q := c.rowsQuestion(ctx, read)
+	// A position that the session has not seen may not exist, and must hold up no other caller.
+	if read.Stale || read.MinPosition > c.Position() || len(keys) == 0 || len(keys) > sharedKeys/2 {
+		return c.get(ctx, read, q, keys)
 	}
-	return &Values{Position: reply.Size - 1, Time: reply.Time, Values: reply.values}, nil
+	return c.gets.get(ctx, c, q, keys)
 }
 
 // Scan reads the rows whose keys begin with prefix and come after the key after, which may be nil.

@@ -27,9 +27,19 @@ type rowsMatter struct {
 }
 
 // readRows answers a call for rows, and moves the session to the answer.
-func (c *Client) readRows(ctx context.Context, read Read, m *rowsMatter) (reply rowsReply, err error) {
-	q := question{kind: m.kind, body: m.call, node: nodeFor(ctx, cmp.Or(read.Node, c.options.Node)), fresh: !read.Stale}
+func (c *Client) readRows(ctx context.Context, read Read, m *rowsMatter) (rowsReply, error) {
+	return c.askForRows(ctx, read, c.rowsQuestion(ctx, read), m)
+}
+
+// rowsQuestion returns whom to ask for rows, and until when.
+func (c *Client) rowsQuestion(ctx context.Context, read Read) question {
+	q := question{node: nodeFor(ctx, cmp.Or(read.Node, c.options.Node)), fresh: !read.Stale}
 	q.begin(ctx, c)
+	return q
+}
+
+func (c *Client) askForRows(ctx context.Context, read Read, q question, m *rowsMatter) (reply rowsReply, err error) {
+	q.kind, q.body = m.kind, m.call
 	switch {
 	case read.Stale && !read.checked:
 		err = c.ask(ctx, q, func(from *link, body []byte) (err error) {
