@@ -225,3 +225,27 @@ func BenchmarkAhead(b *testing.B) {
 	slices.Sort(rounds)
 	b.ReportMetric(float64(rounds[len(rounds)/4])/float64(d.perRound), "ns/write")
 }
+
+// BenchmarkHotKey is the worst case for sketches: all writes go to one bill, so the rules run in order.
+func BenchmarkHotKey(b *testing.B) {
+	nodeShape = benchShape
+	c, version := openOnDisk(b), uint64(1)
+	defer c.Close()
+	check(b, c.follow(c.people.Genesis.Entry()))
+	c.save("shipper1", issue(1, "bank1"))
+	writes, rounds := make([]entry.Write, 60), make([]time.Duration, 2000)
+	for round := range rounds {
+		for i := range writes {
+			writes[i], version = transfer(1, version, "bank1"), version+1
+		}
+		r, began := c.PrepareRequest(c.people.Request("bank1", never, writes...)), time.Now()
+		r.Fences = true
+		u, _ := c.Build(r, c.now)
+		rounds[round] = time.Since(began)
+		c.grow(u)
+		c.root(false)
+		check(b, c.Advance())
+	}
+	slices.Sort(rounds)
+	b.ReportMetric(float64(rounds[len(rounds)/4])/float64(len(writes)), "ordered-ns/write")
+}

@@ -27,7 +27,8 @@ type Request struct {
 // Denial returns the refusal of a request whose signature is wrong, which holds in any state, or nil.
 func (r *Request) Denial() *rules.Denial { return r.denial }
 
-// FetchWork returns about how long it took to read the request's rows ahead. They are read together with others'.
+// FetchWork returns about how long it took to read the request's rows ahead, and to word its denials. That is done
+// together with others'.
 func (r *Request) FetchWork() time.Duration { return r.fetchWork }
 
 // Batch is requests that are prepared together, in memory that is used again and again. It belongs to one
@@ -115,7 +116,7 @@ func (m *Machine) PrepareBatch(b *Batch) []*Request {
 	m.checkAndFetch(&b.workspace, maxRowsAhead)
 	rows := b.rows.rows
 	for _, r := range b.prepared {
-		r.fetchWork, rows = fetchWork(rows[:r.signed.rows]), rows[r.signed.rows:]
+		r.fetchWork, rows = fetchWork(rows[:r.signed.rows])+r.signed.deniedWork(), rows[r.signed.rows:]
 		// A key that is not committed may be rolled back, and its number given to another.
 		if s, roster := r.signed, m.committed.Load().roster; s.checked && !s.check.OK && roster != nil {
 			if key, _ := roster.Key(s.member, s.key); key.Public == s.check.Key {

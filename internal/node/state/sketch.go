@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -58,6 +59,17 @@ func (w *workspace) sketchAhead(s *signed, write *write) {
 	}()
 	write.sketch = sketchWrite(&w.sketcher, &w.own, s.member, s.date, w.roster, &write.Write)
 	write.sketched = true
+}
+
+// deniedWork returns about how long it took to word the denials and conflicts in the sketches. A turn no longer
+// measures that, and a flood of such writes must still be charged for it.
+func (s *signed) deniedWork() (work time.Duration) {
+	for i := range s.writes {
+		if s.writes[i].sketch.Err != nil {
+			work += 2 * time.Microsecond
+		}
+	}
+	return work
 }
 
 // ownRows is the rows that were fetched for one write.

@@ -212,3 +212,13 @@ func TestRowsOfDifferentMomentsDoNotStopTheNode(t *testing.T) {
 		t.Fatalf("the honour gave %+v", o)
 	}
 }
+
+func TestADenialThatIsWordedAheadIsChargedFor(t *testing.T) {
+	c := newChain(t, nil)
+	c.save("shipper1", issue(1, "bank1"))
+	byHolder := c.PrepareRequest(c.people.Request("bank1", never, transfer(1, 1, "bank3")))
+	byStranger := c.PrepareRequest(c.people.Request("bank2", never, transfer(1, 1, "bank3")))
+	if byStranger.FetchWork() <= byHolder.FetchWork() {
+		t.Fatalf("a denied write counts as %v, and an allowed one as %v", byStranger.FetchWork(), byHolder.FetchWork())
+	}
+}
