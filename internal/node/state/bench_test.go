@@ -57,7 +57,7 @@ func (l benchLedger) config(dir string) Config {
 
 // openCopy opens a copy of the cold bills.
 func (l benchLedger) openCopy() *Machine {
-	dir, isLock := l.b.TempDir(), func(path string) bool { return filepath.Base(path) == "LOCK" }
+	dir, isLock := l.b.TempDir(), func(path string) bool { return filepath.Base(path) == "lock" }
 	must(vfs.Clone(vfs.Default, vfs.Default, filepath.Join(l.dir, "cold"), dir, vfs.CloneTryLink, vfs.CloneSkip(isLock)))
 	return must(Open(l.config(dir)))
 }
