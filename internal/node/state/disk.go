@@ -132,22 +132,20 @@ func (s *diskStore) write(rows []rowChange, at *progress) error {
 
 // add puts a row's change in the batch, with what that does to the index rows, and notes what the cache must learn.
 func (s *diskStore) add(row *rowChange) {
-	if row.value == nil {
-		s.batch.Delete(row.key)
-	} else {
-		s.batch.Set(row.key, row.value)
-	}
-	lists := s.index.change(row.key, row.previous, row.value, func(indexKey []byte, listed bool) {
-		if listed {
-			s.batch.Set(indexKey, nil)
-		} else {
-			s.batch.Delete(indexKey)
-		}
-	})
+	s.put(row.key, row.value)
+	lists := s.index.change(row.key, row.previous, row.value, s.put)
 	if lists > 0 || !isSpent(row.key, row.value) {
 		s.cached = append(s.cached, rowcache.Change{Key: row.key, Value: row.value})
 	} else if row.previous != nil { // No write will want it again, so it is cached only if someone reads it.
 		s.cached = append(s.cached, rowcache.Change{Key: row.key})
+	}
+}
+
+func (s *diskStore) put(key, value []byte) {
+	if value == nil {
+		s.batch.Delete(key)
+	} else {
+		s.batch.Set(key, value)
 	}
 }
 

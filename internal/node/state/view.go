@@ -2,7 +2,7 @@ package state
 
 import (
 	"bytes"
-	"maps"
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -116,74 +116,60 @@ func (v View) Visit(span KeyRange, visit func(key, value []byte) bool) error {
 	if v.at.size < oldest.size {
 		oldest = v.at
 	}
-	var corrections map[string][]byte
-	var keys []string
-	// visitCorrected visits the corrected rows up to and including a key, or all of them for nil.
-	visitCorrected := func(through []byte) bool {
-		for ; len(keys) > 0 && (through == nil || keys[0] <= string(through)); keys = keys[1:] {
-			if value := corrections[keys[0]]; value != nil && !visit([]byte(keys[0]), value) {
-				return false
-			}
-		}
-		return true
-	}
+	var corrections []correction
 	more := true
+	// visitCorrected visits the corrected rows up to and including a key, or all of them for nil. It tells whether
+	// that key was among them.
+	visitCorrected := func(through []byte) (corrected bool) {
+		for ; more && len(corrections) > 0 && (through == nil || bytes.Compare(corrections[0].Key, through) <= 0); corrections = corrections[1:] {
+			c := &corrections[0]
+			more, corrected = c.Value == nil || visit(c.Key, c.Value), bytes.Equal(c.Key, through)
+		}
+		return corrected
+	}
 	err := v.machine.store.scan(span, func(stored uint64) {
 		corrections = v.corrections(oldest, stored, span)
-		keys = slices.Sorted(maps.Keys(corrections))
 	}, func(key, value []byte) bool {
-		more = visitCorrected(key)
-		if _, corrected := corrections[string(key)]; more && !corrected {
+		if !visitCorrected(key) && more {
 			more = visit(key, value)
 		}
 		return more
 	})
-	if err == nil && more {
+	if err == nil {
 		visitCorrected(nil)
 	}
 	return err
 }
 
-// corrections returns the rows in span that differ between the store, at size stored, and the view.
-// Nil stands for a row that the view lacks.
-func (v View) corrections(oldest *batch, stored uint64, span KeyRange) map[string][]byte {
+// correction is a row that differs between the store and a view. Its value is nil if the view lacks it.
+type correction struct {
+	Row
+	distance int // of its version from the view; the nearest of a key's counts
+}
+
+// corrections returns, in order, those in span for the store at size stored.
+func (v View) corrections(oldest *batch, stored uint64, span KeyRange) (rows []correction) {
 	b := oldest
 	for b.size < stored {
 		b = b.next.Load()
 	}
-	rows := map[string][]byte{}
-	var value []byte
 	var index indexer
-	set := func(key []byte) {
-		if span.contains(key) {
-			rows[string(key)] = value
+	distance := 0
+	for _, c := range v.machine.log.between(min(b.end, v.at.end), max(b.end, v.at.end)) {
+		key, from, to, step := c.key(), c.previous(), c.value(), -1
+		if v.at.end < b.end { // The store is ahead, so the change is undone.
+			from, to, step = to, from, 1
+		}
+		if distance += step; span.Start[0] == rules.IndexPrefix {
+			index.change(key, from, to, func(indexKey, value []byte) {
+				if span.contains(indexKey) {
+					rows = append(rows, correction{Row{bytes.Clone(indexKey), value}, distance})
+				}
+			})
+		} else if span.contains(key) {
+			rows = append(rows, correction{Row{key, to}, distance})
 		}
 	}
-	replace := func(key, from, to []byte) {
-		if span.Start[0] != rules.IndexPrefix {
-			value = to
-			set(key)
-			return
-		}
-		index.change(key, from, to, func(indexKey []byte, listed bool) {
-			if value = nil; listed {
-				value = []byte{}
-			}
-			set(indexKey)
-		})
-	}
-	if b.end < v.at.end {
-		for _, c := range v.machine.log.between(b.end, v.at.end) {
-			replace(c.key(), c.previous(), c.value())
-		}
-		return rows
-	}
-	var later []version
-	for _, c := range v.machine.log.between(v.at.end, b.end) {
-		later = append(later, c)
-	}
-	for _, c := range slices.Backward(later) {
-		replace(c.key(), c.value(), c.previous())
-	}
-	return rows
+	slices.SortFunc(rows, func(a, b correction) int { return cmp.Or(bytes.Compare(a.Key, b.Key), a.distance-b.distance) })
+	return slices.CompactFunc(rows, func(a, b correction) bool { return bytes.Equal(a.Key, b.Key) })
 }
