@@ -98,7 +98,9 @@ func (c changes) with(b *Batch) changes {
 	b.scratch = slices.Grow(b.scratch[:0], len(b.items))
 	b.log.sort(b.items, b.scratch[:len(b.items)], 0)
 	list := make([]uint32, 0, len(b.items))
-	c.log = slices.Grow(c.log, len(b.log))
+	if len(c.log)+len(b.log) > cap(c.log) {
+		c.log = slices.Grow(c.log, max(len(b.log), len(c.log)/2)) // Go would add only a quarter.
+	}
 	for i, item := range b.items {
 		if i%touchedChanges == 0 {
 			b.log.touch(b.items[i:min(i+touchedChanges, len(b.items))])
@@ -162,7 +164,7 @@ func (m *memtable) successor() *memtable {
 	for slots < 2*m.keys {
 		slots *= 2
 	}
-	return &memtable{changes: changes{log: make(changeLog, 0, min(3*len(m.log)/2, 48<<20))}, at: m.at, slots: make([]uint64, slots), scratch: m.scratch}
+	return &memtable{changes: changes{log: make(changeLog, 0, min(4*len(m.log)/3, 64<<20))}, at: m.at, slots: make([]uint64, slots), scratch: m.scratch}
 }
 
 // slot returns the key's slot, or the empty one where it belongs.
