@@ -69,6 +69,9 @@ func (w *network) checkDetours(now time.Duration) {
 		}
 	}
 	d := &w.detours
+	if entry := w.entry.Load(); entry != nil && entry.suspect != 0 { // its writes have waited for that long already
+		d.stranded = strandedAfter
+	}
 	kept, served := witnesses(direct, detoured)
 	if served {
 		if d.stranded, d.served = 0, d.served+tick; d.served >= detoursKept {
