@@ -31,6 +31,7 @@ Sending the inner handshake right behind the request would save a round trip. It
 | case | before | after |
 |---|---|---|
 | The own node was off for 60 s at 25,000 writes/s. A write begins when its port opens. | 5.8 s | 0.3 s |
+| The same, with ten writes a second throughout the snapshot and the reopening of the stores | not measured | worst wait 0.25 s |
 | The own node is cut off from the leader, on one machine | as long as the cut | about 0.6 s: 300 ms for the node to notice, and 250 ms for the client |
 
 ## What the fault suite found
@@ -49,3 +50,17 @@ Each of these was again a dead path that was tried before a live one. The last l
 
 With five voters the scenario cuts three off, and they elect one of their own. The clients' one node then served again, so they took no detour, but it was not trusted, and their reads ended as `unconfirmed`.
 That was the documented limit of checked reads. A detour lifts it too, so a client that lacks a second member's node now counts as stranded.
+
+## What is still late
+
+With 12 voters in regions 160 ms apart, at 300 writes/s on 14 cores of their own, that scenario still breaks the bound for a few writes in each run of 28 s. This is the known issue `detour-after-new-reach`.
+Three waits add up in the traces. The client takes 0.5 s to find its old connections dead. Its one remaining node still names the leader, and takes 0.3 s to prove stalled. Then the detours
+must open and pass a probe, and a refusal needs a second commit through another node.
+
+| attempt | writes over 2 s | worst wait |
+|---|---|---|
+| as above | 23 | 2.3 s |
+| The wait of 250 ms does not begin anew when a node briefly seems to serve. It changed nothing, since a dead idle connection had counted as serving all along, and it was undone. | 25 | 2.9 s |
+| A stalled entry node needs no further wait of 250 ms (kept). | 12 | 2.4 s |
+
+Keeping two detours open at all times would hide the third wait, but not when the reach has only just changed. Not tried: a follower that the leader does not hear could say sooner that it has no leader.

@@ -257,6 +257,7 @@ func (m *Mesh) add(l *link) {
 		}
 	}
 	l.strandless = r.strandless
+	relieves := len(r.links) > 0 && r.outOfTouch()
 	carries := len(r.links) == 0 || !m.yields(l, r.links[len(r.links)-1])
 	if carries {
 		r.links = append(r.links, l)
@@ -270,6 +271,8 @@ func (m *Mesh) add(l *link) {
 	m.mu.Unlock()
 	if first {
 		m.Log.Info("link up", "peer", name)
+	} else if relieves {
+		m.Log.Info("link replaced, since it had fallen silent", "peer", name)
 	}
 	if carries {
 		m.handler.LinkUp(name)
