@@ -9,8 +9,8 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-// endorsement is a voter's signature in a tally. Most are never needed, so each is
-// checked only when it is about to go into a certificate.
+// endorsement is a voter's signature in a tally. Many are never needed, so each is
+// checked only when it is likely to go into a certificate.
 type endorsement struct {
 	entry.Signer
 	checked bool
@@ -75,6 +75,14 @@ func (c *Core) certify() {
 			}
 		}
 	}
+	c.checkAhead()
+}
+
+// checkAhead checks the signatures that the next commit has so far, so that it will wait only for the check of its last.
+func (c *Core) checkAhead() {
+	if len(c.tail.checkpoints) > 0 {
+		c.checkEndorsements(c.tail.checkpoints[0], func(string) bool { return true })
+	}
 }
 
 // assemble makes a certificate from no more signatures than it needs. If one of them is bad, it
@@ -84,30 +92,47 @@ func (c *Core) assemble(p *checkpoint) *entry.Certificate {
 	chosen := func(name string) bool {
 		return slices.ContainsFunc(certificate.Signers, func(s entry.Signer) bool { return s.Node == name })
 	}
-	text := p.Text(c.config.Ledger)
-	var checks []sig.Check
-	var names []string
 	for _, set := range setsOf(p.roster) {
 		for _, e := range p.tally {
-			voter, ok := set.Voter(e.Node)
-			if !ok || chosen(e.Node) || majority(&set, chosen) {
-				continue
-			}
-			certificate.Signers = append(certificate.Signers, e.Signer)
-			if !e.checked {
-				checks = append(checks, sig.Check{Key: voter.Key, Message: text, Signature: e.Signature})
-				names = append(names, e.Node)
+			if set.Has(e.Node) && !chosen(e.Node) && !majority(&set, chosen) {
+				certificate.Signers = append(certificate.Signers, e.Signer)
 			}
 		}
 	}
-	sig.VerifyAll(checks)
-	if bad := slices.IndexFunc(checks, func(check sig.Check) bool { return !check.OK }); bad >= 0 {
-		c.eventf("ignoring a bad signature from %s on the checkpoint of size %d", names[bad], p.Size)
-		p.tally = slices.DeleteFunc(p.tally, func(e endorsement) bool { return e.Node == names[bad] })
+	if !c.checkEndorsements(p, chosen) {
 		return nil
 	}
 	slices.SortFunc(certificate.Signers, func(a, b entry.Signer) int { return strings.Compare(a.Node, b.Node) })
 	return certificate
+}
+
+// checkEndorsements tells whether the signatures of the chosen voters all hold. It removes the bad ones from the tally.
+func (c *Core) checkEndorsements(p *checkpoint, chosen func(name string) bool) bool {
+	var checks []sig.Check
+	var places []int
+	var text []byte
+	for i, e := range p.tally {
+		if e.checked || !chosen(e.Node) {
+			continue
+		}
+		if text == nil {
+			text = p.Text(c.config.Ledger)
+		}
+		voter, _ := p.roster.Voter(e.Node) // only voters are tallied
+		checks, places = append(checks, sig.Check{Key: voter.Key, Message: text, Signature: e.Signature}), append(places, i)
+	}
+	if len(checks) == 0 {
+		return true
+	}
+	sig.VerifyAll(checks)
+	tallied := len(p.tally)
+	for i, place := range slices.Backward(places) {
+		if p.tally[place].checked = checks[i].OK; !checks[i].OK {
+			c.eventf("ignoring a bad signature from %s on the checkpoint of size %d", p.tally[place].Node, p.Size)
+			p.tally = slices.Delete(p.tally, place, place+1)
+		}
+	}
+	return len(p.tally) == tallied
 }
 
 // onCertificate commits on another node's certificate. It makes no difference who assembled it.
