@@ -58,7 +58,7 @@ func (c *Core) newReplicator() replicator {
 func (c *Core) head() head {
 	h := head{voterEnd: max(c.leading.sealed, c.leading.shown), commit: c.commit, certificate: c.certificate}
 	if c.leading.passing == nil {
-		h.linger, h.patience = newsWait, stallRounds*c.rootInterval()+c.reach
+		h.linger, h.patience = newsWait, c.rootInterval()+stallRounds*c.timing.RootInterval+c.reach
 	}
 	return h
 }

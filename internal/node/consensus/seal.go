@@ -38,7 +38,10 @@ func (c *Core) AskRoot() { c.leading.rootAsked = true }
 // where writes are few, a round would take more of the links than its writes do.
 func (c *Core) rootInterval() time.Duration {
 	least := c.timing.RootInterval
-	usual := 1.25 + float64(c.reach/(2*least)) // near voters then seldom have a third, which would only queue for the disk
+	usual := 1.25 + float64(c.reach/(2*least))
+	if c.reach < 2*least && c.log.Size()-c.leading.sealed >= showEntries {
+		usual = 0.5 // under load, a round that followed sooner would only queue behind the two syncs of the last
+	}
 	interval := max(least, time.Duration(float64(least)*float64(len(c.tail.checkpoints))/usual))
 	if c.reach < leastFarTrip {
 		return max(interval, c.affordableInterval())
