@@ -77,6 +77,9 @@ func drawWeather(seed uint64, r *rand.Rand) weather {
 	if seed/uint64(len(plans))%2 == 0 {
 		w.timing.JumpWait = time.Nanosecond // so that wrong clocks count from the moment that they are set
 	}
+	if seed/uint64(len(plans))%3 == 0 {
+		w.limits.SurgeRate = 2000 // so that surges come and go with a few writes
+	}
 	for _, m := range []moment{voted, elected, confirmed, transition, handover} {
 		w.aim[m] = oneOf(r, 0, 0, 0.15, 0.6)
 	}

@@ -51,6 +51,14 @@ func (k *clock) due(at time.Duration) bool {
 
 func (k *clock) since(at time.Duration) time.Duration { return k.now - at }
 
+// waited is how long a message has queued within this node. That time is no part of its way.
+func (k *clock) waited(m *Message) time.Duration {
+	if m.Arrived == 0 {
+		return 0
+	}
+	return max(0, k.reading.Elapsed-m.Arrived)
+}
+
 // offsetOf relates a wall clock to this node's monotonic one, so that one reading serves from then on.
 func (k *clock) offsetOf(wall entry.Time) entry.Time { return wall.Add(-k.reading.Elapsed) }
 

@@ -93,6 +93,8 @@ type Limits struct {
 	// SnapshotGap is how many entries a node must lack to prefer a snapshot: about a million. They
 	// must also be an eighth of the ledger.
 	SnapshotGap uint64
+	// SurgeRate is the growth of the log, in bytes a second, from which a node is in a surge: 5 MiB. The peak load is about half of that.
+	SurgeRate int
 }
 
 func (l Limits) withDefaults() Limits {
@@ -101,5 +103,6 @@ func (l Limits) withDefaults() Limits {
 		WindowBytes:      cmp.Or(l.WindowBytes, 8<<20),
 		UncommittedBytes: cmp.Or(l.UncommittedBytes, 16<<20),
 		SnapshotGap:      cmp.Or(l.SnapshotGap, 1<<20),
+		SurgeRate:        cmp.Or(l.SurgeRate, 5<<20),
 	}
 }

@@ -58,6 +58,8 @@ type Core struct {
 	reach     time.Duration // see measureReach
 	span      time.Duration // the round trip to the farthest voter; 0 while one has never answered
 
+	surge surge
+
 	refusingSince time.Duration // when it first refused a date since its last commit; 0 if it has not
 
 	catchUp      catchUp
@@ -219,6 +221,7 @@ func (c *Core) stepInTerm(from string, m *Message) {
 func (c *Core) Ready(now Now) Effects {
 	c.clock.advance(now)
 	c.clock.wake = c.clock.now + c.timing.Heartbeat
+	c.surge.note(c.clock.now, c.tail.appended, c.timing, c.limits)
 	c.noteLeader()
 	c.confirmByOwnDisk()
 	c.confirmByComparison()

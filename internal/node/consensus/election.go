@@ -345,7 +345,7 @@ func (c *Core) onVote(from string, m *Message) {
 		c.eventf("ignoring a vote: %v", err)
 		return
 	}
-	c.heardClock(from, m.Clock)
+	c.heardClock(from, m)
 	if c.link(from).sharedLog = m.Size; !b.won() {
 		return
 	}

@@ -111,7 +111,7 @@ func (c *Core) heartbeat() {
 	if !c.checkQuorum() {
 		return
 	}
-	l.findRegions(c.near)
+	l.findRegions(c.near, c.inSurge())
 	l.beat(Stalled.when(c.stalled()) | Excused.when(c.excused()))
 	c.noteCommit()
 	for _, p := range l.followers {

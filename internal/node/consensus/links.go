@@ -79,9 +79,9 @@ func (c *Core) LinkDown(now Now, name string) {
 	c.loseLeader(name, "the connection closed")
 }
 
-func (c *Core) heardClock(name string, wall entry.Time) {
+func (c *Core) heardClock(name string, m *Message) {
 	l := c.link(name)
-	l.clockKnown, l.clockOffset, l.clockAt = true, c.clock.offsetOf(wall), c.clock.now
+	l.clockKnown, l.clockOffset, l.clockAt = true, c.clock.offsetOf(m.Clock.Add(c.clock.waited(m))), c.clock.now
 }
 
 // ping measures the links to the present and future voters, and reads their clocks. The leader measures every link.
@@ -127,17 +127,21 @@ func (c *Core) onPong(from string, m *Message) {
 	}
 	l.logTime = m.LogTime
 	c.heardLog(from, m)
-	c.heardClock(from, m.Clock)
+	c.heardClock(from, m)
 	c.noteDelay(from, sample)
 	c.compareClocks()
 	// An answer that sat out a partition or a pause says nothing of the distance, and would stretch
 	// every timer that allows for it.
-	if sample < 0 || sample > c.timing.ElectionTimeout || m.Nonce == (entry.Nonce{}) {
+	if sample -= c.clock.waited(m); sample < 0 || sample > c.timing.ElectionTimeout || m.Nonce == (entry.Nonce{}) {
 		return
 	}
 	// The clock leaves out most of this node's own pause, so an answer that came during one seems too quick.
-	if m.SentAt < c.clock.pausedAt {
+	// The peer may have moved SentAt past the pause.
+	if c.clock.pausedAt > 0 && m.SentAt < c.clock.pausedAt+c.timing.ElectionTimeout {
 		sample = max(sample, l.roundTrip)
+	}
+	if c.inSurge() && l.sampled > 0 {
+		sample = min(sample, l.roundTrip)
 	}
 	l.samples[l.sampled%len(l.samples)] = max(sample, time.Microsecond)
 	if l.sampled++; l.sampled == 1 {
@@ -149,15 +153,19 @@ func (c *Core) onPong(from string, m *Message) {
 }
 
 func (c *Core) onPing(from string, m *Message) {
+	sentAt := m.SentAt
+	if m.Nonce != (entry.Nonce{}) { // it measures the distance, to which this node's queue does not belong
+		sentAt += c.clock.waited(m)
+	}
 	c.send(from, &Message{
-		Kind: KindPong, Nonce: m.Nonce, SentAt: m.SentAt, Clock: c.clock.reading.Wall, Starting: c.starting(),
+		Kind: KindPong, Nonce: m.Nonce, SentAt: sentAt, Clock: c.clock.reading.Wall, Starting: c.starting(),
 		LastTerm: c.log.Term(), Size: c.log.Size(), Sound: c.soundDisk(),
 		Traits: (Said | Proved).when(!c.link(from).lacksMarks() && c.log.Roster().ProvesElections()), LogTime: c.log.Time(),
 	})
 	if m.SentAt < c.timing.ElectionTimeout {
 		c.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault
 	}
-	c.heardClock(from, m.Clock)
+	c.heardClock(from, m)
 	c.heardLate(from, m)
 	if f := c.following; f != nil && m.Term == c.term {
 		f.dispute.heard(from, m.Traits.has(Disputes), c.clock.now+2*c.timing.Ping)

@@ -111,7 +111,7 @@ func (c *Core) trackFollowers() {
 		p.voter, p.retired = voter, node.Role == governance.Retired
 		l.followers, l.byName[p.name] = append(l.followers, p), p
 	}
-	l.findRegions(c.near)
+	l.findRegions(c.near, c.inSurge())
 }
 
 func (c *Core) onAck(from string, m *Message) {
@@ -134,7 +134,7 @@ func (c *Core) onAck(from string, m *Message) {
 	p.heardAt, p.commit, p.reach, p.refusal = c.clock.now, m.Commit, m.Reach, m.Refusal
 	p.confirmed, p.whole, p.reluctant, p.gone = m.Confirmed, m.Whole, m.Reluctant, m.Retired
 	p.unreached, p.span, p.traits = m.Unreached, m.Span, m.Traits
-	c.heardClock(from, m.Clock)
+	c.heardClock(from, m)
 	if m.Confirmed {
 		p.countedAt, p.round = c.clock.now, max(p.round, m.Round)
 	}

@@ -53,7 +53,7 @@ func (c *Core) muchNearer(name, than string) bool {
 }
 
 // findRegions groups the far voters. Two share a region only if each says that the other is near.
-func (r *replicator) findRegions(near map[string][]string) {
+func (r *replicator) findRegions(near map[string][]string, surging bool) {
 	r.regions = nil
 	for _, p := range r.followers {
 		if p.region = nil; !p.voter || p.link.roundTrip < leastFarTrip {
@@ -73,12 +73,12 @@ func (r *replicator) findRegions(near map[string][]string) {
 			p.region = group
 		}
 	}
-	r.findHome()
+	r.findHome(surging)
 }
 
 // findHome lets the leader's neighbours share a relay too, since in a backlog its uplink is what limits all regions.
 // The extra hop costs nothing if every commit waits for a far voter anyway.
-func (r *replicator) findHome() {
+func (r *replicator) findHome(surging bool) {
 	var home region
 	far := 0
 	for _, p := range r.followers {
@@ -92,5 +92,7 @@ func (r *replicator) findHome() {
 		for _, p := range home {
 			p.region = home
 		}
+	} else if surging {
+		r.spreadLoad(home)
 	}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// newsWait is how long a near follower at which nobody waits may go without news of a commit.
 	newsWait = 8 * time.Millisecond
-	// stallRounds is for how many root intervals commit may stand still before the spares are fed too.
+	// stallRounds is by how many of the shortest root intervals a commit may be overdue before the spares are fed too.
 	stallRounds = 3
 	// stallMemory is how many times as long as it has stood still they are fed afterwards. A busy disk
 	// causes a short stall many times a second, and that must not cost the spares for good.
@@ -43,7 +43,7 @@ func (c *Core) chooseSpares() {
 		}
 	}
 	prompt := l.roster.Current.Majority() // the leader signs too
-	if len(fit) <= prompt || l.roster.Next != nil {
+	if len(fit) <= prompt || l.roster.Next != nil || c.inSurge() {
 		return
 	}
 	slices.Sort(took)

@@ -8,8 +8,12 @@ import (
 	"tidewater.example/tidewater/internal/node/replica"
 )
 
-// A message with more entries than this is applied on another goroutine, while the next is prepared.
-const fewEntries = 96
+const (
+	// A message with more entries than fewEntries is applied on another goroutine, while the next is prepared.
+	fewEntries = 96
+	// One with more than manyEntries is not even checked by its link's goroutine, so heartbeats and pings overtake it.
+	manyEntries = 512
+)
 
 // Mesh is the links to the other nodes, as in package peer.
 type Mesh interface {
@@ -47,7 +51,7 @@ func (p *Pipeline) Receive(from string, lane peer.Lane, frame []byte) error {
 	}
 	message.Arrived = time.Since(p.Clock.Began)
 	p.send(message.PassOn(from))
-	if prepared := p.prepareEarly(message); prepared != nil || message.InStream() && (len(message.Onward) > 0 || p.passed.busy()) {
+	if prepared := p.prepareEarly(message); prepared != nil || message.InStream() && (len(message.Onward) > 0 || len(message.Entries) > manyEntries || p.passed.busy()) {
 		p.passed.add(p.stopped, func() {
 			if prepared != nil {
 				<-prepared

@@ -5,8 +5,8 @@ import "sync/atomic"
 // maxPassedOn is seconds of messages. The leader's window bounds their bytes.
 const maxPassedOn = 8192
 
-// passedOn holds the appends that a relay has passed on and has yet to check. They wait here, and not in the
-// link, so that a relay that is slow keeps no other node of its region waiting.
+// passedOn holds the appends that this node has yet to check, if they are large or it has passed them on. They wait here,
+// and not in the link, so that a busy node hears its leader in time and keeps no other node of its region waiting.
 type passedOn struct {
 	queue   chan func()
 	waiting atomic.Int64 // in the queue, or running
