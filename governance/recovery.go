@@ -135,13 +135,9 @@ func (r *Roster) SetsEndedBy(recovery *Recovery, signed func(member string) bool
 
 // Recover applies an order entry. The caller has checked its base, its certificate, and its signatures against SetsEndedBy.
 func Recover(tx rules.Txn, r *Roster, o *entry.Order, recovery *Recovery) (*Roster, error) {
-	var links []entry.Link
-	for set := range r.Current.Number {
-		link, err := DecodeLink(tx.Get(LinkKey(set + 1)))
-		if err != nil {
-			return nil, err
-		}
-		links = append(links, link)
+	links, err := r.Links(func(key []byte) ([]byte, error) { return tx.Get(key), nil })
+	if err != nil {
+		return nil, err
 	}
 	plan, d, err := r.planRecovery(o.Base, links, o.Time, recovery)
 	if err != nil {

@@ -41,6 +41,22 @@ func DecodeLink(row []byte) (link entry.Link, err error) {
 	return link, err
 }
 
+// Links reads the lineage up to the roster's current set from a state's rows.
+func (r *Roster) Links(get func(key []byte) ([]byte, error)) (links []entry.Link, err error) {
+	for set := range r.Current.Number {
+		row, err := get(LinkKey(set + 1))
+		if err != nil {
+			return nil, err
+		}
+		link, err := DecodeLink(row)
+		if err != nil {
+			return nil, fmt.Errorf("the link to node set %d: %w", set+1, err)
+		}
+		links = append(links, link)
+	}
+	return links, nil
+}
+
 // Roster is who takes part, and under which rules, at one position. It never changes once built:
 // a change gives a new Roster, so any goroutine may keep one.
 type Roster struct {

@@ -63,7 +63,8 @@ type recoverySummary struct {
 	File        string                 `json:"file,omitempty"` // what the command has written
 	Ledger      entry.ID               `json:"ledger"`
 	Fingerprint string                 `json:"fingerprint"`
-	Base        uint64                 `json:"base"` // its size, which is the order's position
+	Base        uint64                 `json:"base"`           // its size, which is the order's position
+	From        uint64                 `json:"from,omitempty"` // where the base starts, if not at the genesis
 	Certified   uint64                 `json:"certified"`
 	Time        entry.Time             `json:"time"`
 	Voters      []governance.Admission `json:"voters"`
@@ -76,7 +77,11 @@ type recoverySummary struct {
 }
 
 func summarizeRecovery(p *recovery.Plan, objections []recovery.Objection) *recoverySummary {
+	if p.From > 0 && objections == nil { // A signer's objections have it already.
+		objections = []recovery.Objection{{Doubt: recovery.DoubtLoss, Reason: p.DescribeStart()}}
+	}
 	return &recoverySummary{
+		From:   p.From,
 		Ledger: p.Ledger(), Fingerprint: p.Fingerprint(), Base: p.Base.Size, Certified: p.Base.Certified(), Time: p.Time,
 		Voters: p.Recovery.Nodes, Codes: p.Recovery.Codes, Ends: p.Ends(), Needs: p.Threshold, Bears: governance.BearsDishonestMember(p.Set),
 		Losses: append([]recovery.Loss{}, p.Losses...), Objections: objections,

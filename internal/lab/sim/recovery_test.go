@@ -15,7 +15,6 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/installed"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -45,14 +44,16 @@ func (w *world) orderRecovery(survivors set, voters int) bool {
 	must(err)
 	trust, err := order.Verify(id, plan.Fingerprint())
 	must(err)
-	must(recovery.CheckBase(context.Background(), state.NewInMemory(genesis, state.NewMemoryStore()), trust, bytes.NewReader(base.Bytes()), nil))
+	must(recovery.CheckBase(context.Background(), state.Config{Genesis: genesis}, trust, bytes.NewReader(base.Bytes()), nil))
 
 	var ordered *record
 	for id := range fresh.ids() {
 		m := &machine{id: id, name: nameOf(id), disk: emptyImage(), platform: vfs.NewCrashableMem(), order: trust}
 		l, err := ledger.Open(m.disk.fs, ledgerDir, ledger.Tiny())
 		must(err)
-		must(recovery.FoundDisk(context.Background(), l, w.openCounter(m), trust, bytes.NewReader(base.Bytes())))
+		file, err := recovery.OpenBase(bytes.NewReader(base.Bytes()))
+		must(err)
+		must(recovery.FoundDisk(context.Background(), l, w.openCounter(m), trust, file))
 		ordered, w.machines = w.recordOf(l, l.Size()), append(w.machines, m)
 		m.disk = m.disk.clone() // The power may fail at once.
 	}
@@ -81,7 +82,7 @@ func (w *world) planRecovery(survivors, fresh set, base io.Writer) (plan *recove
 	draft.Nodes = func(*governance.Roster) ([]governance.Admission, error) {
 		return w.consortium.ChangeNodes(fresh.names(), nil).Nodes.Add, nil
 	}
-	plan, err = draft.Plan(context.Background(), state.NewInMemory(genesis, state.NewMemoryStore()), base)
+	plan, err = draft.Plan(context.Background(), base)
 	if len(draft.Pool.Logs) > 0 && !errors.Is(err, recovery.ErrHole) {
 		must(err)
 	}
@@ -159,23 +160,4 @@ func TestSeedsWithARecovery(t *testing.T) {
 			w.loseMajority()
 		}))
 	}, "recoveries that lose certified entries", "recoveries during a transition", "recoveries on an uncertified tail", "progress demanded")
-}
-
-func TestKnownIssueARecoveryNeedsTheWholeHistory(t *testing.T) {
-	story(t, 3, func(s *stage) {
-		s.withholdHistory = true
-		s.kill(3)
-		for range 20 {
-			s.save(1)
-		}
-		s.restore(3, emptyImage())
-		s.block(sentTo(3), hasEntries, func(letter) bool { return s.counts["snapshots installed"] == 0 })
-		s.until("n3 counts again, from a snapshot", func() bool { return s.node(3).stamped && !s.node(3).ledger.Whole() })
-		known.Bug(t, "recovery-needs-whole-history", func() error {
-			if !s.orderRecovery(nodes(3), 3) {
-				return errors.New("n3 has the whole state, and no order can be planned on it")
-			}
-			return nil
-		})
-	}, func(w *weather) { w.machines, w.limits.SnapshotGap = 3, 12 })
 }

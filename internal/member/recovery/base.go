@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -32,7 +34,7 @@ type chooser struct {
 
 func newChooser(r *replay, p *pool.Pool, progress Progress) *chooser {
 	c := &chooser{replay: r, logs: slices.Clone(p.Logs), certified: map[uint64]merkle.Hash{}, progress: progress}
-	slices.SortStableFunc(c.logs, func(a, b *pool.Log) int { return cmp.Compare(b.Committed, a.Committed) })
+	slices.SortStableFunc(c.logs, pool.LongestFirst)
 	r.tree.watchPool(p)
 	for _, proof := range p.Proofs {
 		r.offer(proof.Certificate)
@@ -42,6 +44,19 @@ func newChooser(r *replay, p *pool.Pool, progress Progress) *chooser {
 		}
 	}
 	return c
+}
+
+// begin takes the genesis or, if the state has been imported, the stretch that ends there.
+func (c *chooser) begin(genesis *governance.Genesis, start *ledger.Stretch) error {
+	if start == nil {
+		return c.take([][]byte{genesis.Entry()})
+	}
+	for _, log := range c.logs {
+		_, _ = c.read(log, start.End()-1, start.End()) // for a certificate that ends there
+	}
+	err := c.tree.begin(start)
+	c.noteCheckpoint(false)
+	return err
 }
 
 // takeCommitted replays all that any log claims to be committed. Each stretch comes from the first log that has it.
@@ -72,8 +87,8 @@ func (c *chooser) gather(end uint64) (log *pool.Log, entries [][]byte, err error
 			err = errors.Join(err, fmt.Errorf("%s: %w", log.Name, trouble))
 		}
 	}
-	return nil, nil, errors.Join(fmt.Errorf("%w at position %d, though %s has committed %d entries. A recovery replays the whole history, "+
-		"so add a disk, an export or packs that have it", ErrHole, from, c.logs[0].Name, end), err)
+	return nil, nil, errors.Join(fmt.Errorf("%w at position %d, though %s has committed %d entries: "+
+		"add an export, packs or a bucket that has it, or a data folder whose state is past it", ErrHole, from, c.logs[0].Name, end), err)
 }
 
 // read returns a log's entries from one position up to end, or as many as it has there.

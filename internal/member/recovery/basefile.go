@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -9,16 +10,23 @@ import (
 	"io"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/node/state"
 )
 
 // The file of a base is baseHeader and then records. Each is a kind, a length in two big-endian bytes, and that many
 // bytes. A certificate comes before the last unit that it covers. The file needs no checksum, since the order names its root.
+//
+// A base that does not begin at the genesis has a start: the tree's edge, the entries from there to a root entry, and the
+// state at that entry. The state's rows follow their empty record, as a snapshot exports them.
 const baseHeader = "tidewater base v1\n"
 
 const (
 	recordEntry byte = 1 + iota
 	recordCertificate
+	recordEdge
+	recordState
 )
 
 // batchBytes is how much of a base is read at a time.
@@ -33,30 +41,78 @@ func newBaseWriter(w io.Writer) baseWriter {
 	return b
 }
 
-func (b baseWriter) add(unit *state.Unit, certificate *entry.Certificate) (err error) {
-	record := func(kind byte, content []byte) {
+func (b baseWriter) record(kind byte, contents ...[]byte) (err error) {
+	for _, content := range contents {
 		_, _ = b.Write(binary.BigEndian.AppendUint16([]byte{kind}, uint16(len(content))))
 		_, err = b.Write(content) // A failure stays.
-	}
-	if certificate != nil {
-		record(recordCertificate, certificate.Append(nil))
-	}
-	for _, e := range unit.Entries {
-		record(recordEntry, e)
 	}
 	return err
 }
 
+func (b baseWriter) start(s *ledger.Stretch, rows *state.Snapshot) error {
+	_ = b.record(recordEdge, entry.AppendHashes(entry.AppendUint(nil, s.First), s.Edge))
+	_ = b.record(recordEntry, s.Entries...)
+	return cmp.Or(b.record(recordState, nil), rows.Export(b, state.KeyRange{}))
+}
+
+func (b baseWriter) add(unit *state.Unit, certificate *entry.Certificate) error {
+	if certificate != nil {
+		_ = b.record(recordCertificate, certificate.Append(nil))
+	}
+	return b.record(recordEntry, unit.Entries...)
+}
+
 var errBaseDamaged = errors.New("the base is cut short or damaged: get that file again from the member that made the plan")
 
-// readBase calls take with each batch of a base's file.
-func readBase(ctx context.Context, file io.Reader, take func([][]byte, []*entry.Certificate) error) error {
-	in, header := bufio.NewReaderSize(file, batchBytes), make([]byte, len(baseHeader))
-	if _, err := io.ReadFull(in, header); string(header) != baseHeader {
-		return cmp.Or(unlessEnd(err), errors.New("this is not the base that 'tidewater recover plan' writes"))
+// Base reads the file of a base, once.
+type Base struct {
+	in *bufio.Reader
+	// start is nil if the base begins at the genesis. Otherwise the state comes next in the file.
+	start *ledger.Stretch
+}
+
+// OpenBase reads the beginning of a base's file.
+func OpenBase(file io.Reader) (*Base, error) {
+	b, header := &Base{in: bufio.NewReaderSize(file, batchBytes)}, make([]byte, len(baseHeader))
+	if _, err := io.ReadFull(b.in, header); string(header) != baseHeader {
+		return nil, cmp.Or(unlessEnd(err), errors.New("this is not the base that 'tidewater recover plan' writes"))
 	}
+	if next, _ := b.in.Peek(1); !bytes.Equal(next, []byte{recordEdge}) { // Reading on reports a failure.
+		return b, nil
+	}
+	_, content, err := b.record()
+	r := entry.NewReader(content)
+	b.start = &ledger.Stretch{First: r.Below(entry.MaxExactNumber), Edge: r.Hashes(entry.MaxPathLength)}
+	for err == nil && r.Finish("edge") == nil && len(b.start.Entries) <= 1<<pack.Standard.BundleHeight {
+		var kind byte
+		if kind, content, err = b.record(); kind == recordState && len(b.start.Entries) > 0 {
+			return b, nil
+		} else if kind != recordEntry {
+			break
+		}
+		b.start.Entries = append(b.start.Entries, content)
+	}
+	return nil, cmp.Or(unlessEnd(err), errBaseDamaged)
+}
+
+// record returns io.EOF only between records.
+func (b *Base) record() (kind byte, content []byte, err error) {
+	var head [3]byte
+	if _, err = io.ReadFull(b.in, head[:]); errors.Is(err, io.EOF) {
+		return 0, nil, err
+	} else if content = make([]byte, binary.BigEndian.Uint16(head[1:])); err == nil {
+		_, err = io.ReadFull(b.in, content)
+	}
+	if err != nil {
+		return 0, nil, cmp.Or(unlessEnd(err), errBaseDamaged)
+	}
+	return head[0], content, nil
+}
+
+// each calls take with each batch of what follows the start and its state.
+func (b *Base) each(ctx context.Context, take func([][]byte, []*entry.Certificate) error) error {
 	for ctx.Err() == nil {
-		entries, certificates, err := readBatch(in)
+		entries, certificates, err := b.batch()
 		if err != nil || len(entries) == 0 {
 			return err
 		}
@@ -67,24 +123,20 @@ func readBase(ctx context.Context, file io.Reader, take func([][]byte, []*entry.
 	return ctx.Err()
 }
 
-func readBatch(in *bufio.Reader) (entries [][]byte, certificates []*entry.Certificate, err error) {
-	var head [3]byte
-	for size := 0; size < batchBytes; {
-		if _, err := io.ReadFull(in, head[:]); errors.Is(err, io.EOF) {
+func (b *Base) batch() (entries [][]byte, certificates []*entry.Certificate, err error) {
+	for size := 0; size < batchBytes; size++ {
+		kind, content, err := b.record()
+		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, nil, cmp.Or(unlessEnd(err), errBaseDamaged)
+			return nil, nil, err
 		}
-		content := make([]byte, binary.BigEndian.Uint16(head[1:]))
-		if _, err := io.ReadFull(in, content); err != nil {
-			return nil, nil, cmp.Or(unlessEnd(err), errBaseDamaged)
-		}
-		if size += len(head) + len(content); head[0] == recordEntry {
+		if size += len(content); kind == recordEntry {
 			entries = append(entries, content)
 			continue
 		}
 		r := entry.NewReader(content)
-		if certificates = append(certificates, r.Certificate()); head[0] != recordCertificate || r.Finish("certificate") != nil {
+		if certificates = append(certificates, r.Certificate()); kind != recordCertificate || r.Finish("certificate") != nil {
 			return nil, nil, errBaseDamaged
 		}
 	}

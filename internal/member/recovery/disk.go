@@ -21,13 +21,28 @@ import (
 const adoptBytes = 4 << 20
 
 // CheckBase replays the file of a base on an empty state, and then the newest order of a trust. So it checks every signature
-// and rule from the genesis on, the order's signatures by the members of that time, and all that the order says of its base.
-func CheckBase(ctx context.Context, machine *state.Machine, trust *receipt.Trust, base io.Reader, progress Progress) error {
-	o, r := trust.Order(), newReplay(machine, trust, func(*state.Unit, *entry.Certificate) error { return nil })
+// and rule in the base, the order's signatures by the members of that time, and all that the order says of its base.
+func CheckBase(ctx context.Context, scratch state.Config, trust *receipt.Trust, file io.Reader, progress Progress) error {
+	base, err := OpenBase(file)
+	if err == nil && base.start != nil {
+		err = importState(scratch, base.start, base.in)
+	}
+	if err != nil {
+		return err
+	}
+	r, err := openReplay(scratch, trust, func(*state.Unit, *entry.Certificate) error { return nil })
+	if err != nil {
+		return err
+	}
+	defer r.machine.Close()
+	o := trust.Order()
 	for _, c := range o.Base.Checkpoints {
 		r.tree.watch(c.Size)
 	}
-	if err := readBase(ctx, base, func(entries [][]byte, _ []*entry.Certificate) error {
+	if err := r.tree.begin(base.start); err != nil {
+		return err
+	}
+	if err := base.each(ctx, func(entries [][]byte, _ []*entry.Certificate) error {
 		defer func() { orSilent(progress)(r.next(), o.Base.Size) }()
 		return r.take(entries)
 	}); err != nil {
@@ -46,9 +61,12 @@ func CheckBase(ctx context.Context, machine *state.Machine, trust *receipt.Trust
 
 // FoundDisk gives a new voter's ledger a base that has passed CheckBase, and the order. It commits both, and stamps the disk so
 // that the node can take part before any other has confirmed it. It finishes what an earlier call has left half done.
-func FoundDisk(ctx context.Context, l *ledger.Ledger, counter *platform.Counter, trust *receipt.Trust, base io.Reader) error {
+func FoundDisk(ctx context.Context, l *ledger.Ledger, counter *platform.Counter, trust *receipt.Trust, base *Base) error {
 	o, f := trust.Order(), &filler{ledger: l, trust: trust}
-	if err := readBase(ctx, base, f.take); err != nil {
+	if base.start != nil { // The caller has installed that.
+		f.position = base.start.End()
+	}
+	if err := base.each(ctx, f.take); err != nil {
 		return err
 	}
 	if err := f.take([][]byte{o.Entry()}, nil); err != nil {

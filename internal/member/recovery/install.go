@@ -125,8 +125,8 @@ func (in *Installation) found(ctx context.Context, founders []*nodedir.Node) err
 		return err
 	}
 	defer base.Close()
-	if err := withScratchState(in.Genesis, in.Scratch, func(machine *state.Machine) error {
-		return CheckBase(ctx, machine, in.Trust, base, in.Progress)
+	if err := withScratchState(in.Genesis, in.Scratch, func(scratch state.Config) error {
+		return CheckBase(ctx, scratch, in.Trust, base, in.Progress)
 	}); err != nil {
 		return fmt.Errorf("%s: %w", in.Base, err)
 	}
@@ -141,7 +141,7 @@ func (in *Installation) found(ctx context.Context, founders []*nodedir.Node) err
 	return nil
 }
 
-func (in *Installation) foundNode(ctx context.Context, n *nodedir.Node, base io.Reader) (err error) {
+func (in *Installation) foundNode(ctx context.Context, n *nodedir.Node, file io.Reader) (err error) {
 	if _, err := platform.Open(n.Settings.Platform); err != nil { // Its volume may be late.
 		return err
 	}
@@ -156,9 +156,29 @@ func (in *Installation) foundNode(ctx context.Context, n *nodedir.Node, base io.
 	if err := counter.Claim(); err != nil {
 		return err
 	}
-	data, err := datadir.Open(datadir.Config{FS: vfs.Default, Dir: n.DataDir, Genesis: in.Genesis, Node: n.Settings.Name, Ledger: ledger.Options{Inline: true}})
+	folder := datadir.Config{FS: vfs.Default, Dir: n.DataDir, Genesis: in.Genesis, Node: n.Settings.Name, Ledger: ledger.Options{Inline: true}}
+	base, err := OpenBase(file)
+	if err == nil && base.start != nil {
+		err = installStart(folder, base)
+	}
+	if err != nil {
+		return err
+	}
+	data, err := datadir.Open(folder)
 	if err != nil {
 		return err
 	}
 	return errors.Join(FoundDisk(ctx, data.Ledger, counter, in.Trust, base), data.Close())
+}
+
+// installStart gives a data folder a base's start as its snapshot. The next opening of the folder puts that in place.
+func installStart(folder datadir.Config, base *Base) error {
+	data, err := datadir.Open(folder)
+	if err != nil {
+		return err
+	}
+	if err = importState(data.Folder.Incoming(), base.start, base.in); err == nil {
+		err = datadir.Install(data.Folder, base.start)
+	}
+	return errors.Join(err, data.Close())
 }

@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -67,16 +69,27 @@ func (p *Plan) holdsByFile(ctx context.Context, path string, of *pool.Pool) (fun
 	defer file.Close()
 	tree := newWatchedTree()
 	tree.watchPool(of)
-	if err := readBase(ctx, file, func(entries [][]byte, _ []*entry.Certificate) error {
-		for _, e := range entries {
-			tree.add(merkle.LeafHash(e))
-		}
-		return nil
-	}); err != nil {
+	if err := hashBase(ctx, file, tree); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if err := tree.is(p.Base); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if tree.first != p.From {
+		return nil, fmt.Errorf("%s lacks the first %d entries, and the plan does not say so", path, tree.first)
 	}
-	return tree.holds, nil
+	return tree.mayHold, nil
+}
+
+func hashBase(ctx context.Context, file io.Reader, tree *watchedTree) error {
+	base, err := OpenBase(file)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(tree.begin(base.start), base.skipState()); err != nil {
+		return err
+	}
+	return base.each(ctx, func(entries [][]byte, _ []*entry.Certificate) error {
+		tree.addEntries(entries)
+		return nil
+	})
 }

@@ -24,6 +24,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/version"
 	"tidewater.example/tidewater/merkle"
@@ -65,30 +66,58 @@ func (d *Draft) Save(ctx context.Context, dir string) (plan *Plan, err error) {
 			_ = os.RemoveAll(dir)
 		}
 	}()
-	base, err := os.Create(filepath.Join(dir, BaseFile))
-	if err != nil {
-		return nil, err
+	plan, err = d.saveBase(ctx, dir, nil)
+	if hole := err; errors.Is(hole, ErrHole) {
+		for from := range d.Pool.States() {
+			if plan, err = d.saveBase(ctx, dir, from); err == nil {
+				break
+			}
+			err = fmt.Errorf("%w. Nor can the base start at the state in %s: %w", hole, from.Name, err)
+		}
 	}
-	err = withScratchState(d.Genesis, dir, func(machine *state.Machine) (err error) {
-		plan, err = d.Plan(ctx, machine, base)
-		return err
-	})
-	if err := errors.Join(err, base.Sync(), base.Close()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return plan, files.Replace(filepath.Join(dir, PlanFile), plan.Marshal(), 0o644)
 }
 
-// Plan replays the best log on an empty state, writes it as the file of the base, and returns the plan.
-func (d *Draft) Plan(ctx context.Context, machine *state.Machine, base io.Writer) (*Plan, error) {
-	if len(d.Pool.Logs) == 0 {
-		return nil, errors.New("the pool holds no entries: add a node's folder that still has its data, an export, or a folder of packs")
+func (d *Draft) saveBase(ctx context.Context, dir string, from *pool.State) (plan *Plan, err error) {
+	base, err := os.Create(filepath.Join(dir, BaseFile))
+	if err != nil {
+		return nil, err
 	}
-	file, lineage := newBaseWriter(base), receipt.Order{Lineage: receipt.Lineage{Genesis: d.Genesis.Hash(), First: d.Genesis.FirstSet()}}
-	c := newChooser(newReplay(machine, d.Trust, func(unit *state.Unit, certificate *entry.Certificate) error {
-		return cmp.Or(extend(&lineage, d.Genesis.ID(), unit), file.add(unit, certificate))
-	}), d.Pool, orSilent(d.Progress))
-	if err := c.take([][]byte{d.Genesis.Entry()}); err != nil {
+	err = withScratchState(d.Genesis, dir, func(scratch state.Config) (err error) {
+		plan, err = d.plan(ctx, scratch, from, base)
+		return err
+	})
+	return plan, errors.Join(err, base.Sync(), base.Close())
+}
+
+// Plan is Save for a small ledger whose whole history is in the pool. It keeps the state in memory.
+func (d *Draft) Plan(ctx context.Context, base io.Writer) (*Plan, error) {
+	return d.plan(ctx, state.Config{Genesis: d.Genesis}, nil, base)
+}
+
+// plan replays the best log from a pooled state or, if that is nil, from the genesis. It writes that log as the file of the base.
+func (d *Draft) plan(ctx context.Context, scratch state.Config, from *pool.State, base io.Writer) (*Plan, error) {
+	if len(d.Pool.Logs) == 0 {
+		return nil, errors.New("the pool holds no entries: add a node's folder that still has its data, an export, a bucket, or a folder of packs")
+	}
+	file := newBaseWriter(base)
+	var start *ledger.Stretch
+	if from != nil {
+		start = from.Start
+		if err := cmp.Or(copyState(scratch, from), file.start(start, from.Rows)); err != nil {
+			return nil, err
+		}
+	}
+	r, err := openReplay(scratch, d.Trust, file.add)
+	if err != nil {
+		return nil, err
+	}
+	defer r.machine.Close()
+	c := newChooser(r, d.Pool, orSilent(d.Progress))
+	if err := c.begin(d.Genesis, start); err != nil {
 		return nil, err
 	}
 	if err := c.takeCommitted(ctx); err != nil {
@@ -96,12 +125,14 @@ func (d *Draft) Plan(ctx context.Context, machine *state.Machine, base io.Writer
 	}
 	if err := cmp.Or(c.takeBestTail(d.Now), file.Flush()); err != nil {
 		return nil, err
+	} else if !r.anchored {
+		return nil, errors.New("no certificate in the pool covers that state: add a later receipt")
 	}
-	plan, err := d.planOnBase(c.replay, lineage)
+	plan, err := d.planOnBase(r)
 	if err != nil {
 		return nil, err
 	}
-	return plan, plan.compare(d.Pool, c.tree.holds)
+	return plan, plan.compare(d.Pool, r.tree.mayHold)
 }
 
 func orSilent(progress Progress) Progress {
@@ -111,29 +142,33 @@ func orSilent(progress Progress) Progress {
 	return progress
 }
 
-// extend adds a unit's link to a lineage, if it has one.
-func extend(o *receipt.Order, id entry.ID, unit *state.Unit) error {
-	switch unit.Kind {
-	case entry.KindHandover:
-		link, err := entry.ParseHandover(unit.Entries[0])
-		o.Lineage.Links = append(o.Lineage.Links, link)
-		return err
-	case entry.KindOrder:
-		earlier, err := entry.ParseOrder(unit.Entries[0])
-		o.Lineage.Links, o.Entries = append(o.Lineage.Links, earlier.Link(id)), append(o.Entries, unit.Entries[0])
-		return err
+// lineageOf returns a state's lineage, and the orders in that.
+func (d *Draft) lineageOf(machine *state.Machine) (o receipt.Order, err error) {
+	view := machine.View()
+	defer view.Release()
+	o.Lineage = receipt.Lineage{Genesis: d.Genesis.Hash(), First: d.Genesis.FirstSet()}
+	if o.Lineage.Links, err = view.Roster().Links(view.Get); err != nil {
+		return o, err
 	}
-	return nil
+	trust, err := receipt.NewTrust(d.Genesis.ID(), o.Lineage.CompletedBy(d.Trust.Lineage()))
+	for _, earlier := range trust.Orders() {
+		o.Entries = append(o.Entries, earlier.Entry())
+	}
+	return o, err
 }
 
-func (d *Draft) planOnBase(r *replay, before receipt.Order) (*Plan, error) {
+func (d *Draft) planOnBase(r *replay) (*Plan, error) {
+	before, err := d.lineageOf(r.machine)
+	if err != nil {
+		return nil, err
+	}
 	roster := r.machine.Roster()
 	nodes, err := d.Nodes(roster)
 	if err != nil {
 		return nil, err
 	}
 	p := &Plan{
-		before: before, Recovery: &governance.Recovery{Nodes: nodes, Certificate: r.certificate},
+		From: r.tree.first, before: before, Recovery: &governance.Recovery{Nodes: nodes, Certificate: r.certificate},
 		Threshold: roster.Threshold(governance.Kinds...), Classes: map[string]governance.Class{},
 	}
 	for _, m := range roster.Electorate() {

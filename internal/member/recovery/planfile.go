@@ -23,6 +23,7 @@ type Plan struct {
 	Classes   map[string]governance.Class // of the electors
 	Threshold governance.Threshold
 	Losses    []Loss // of the pool
+	From      uint64 // the size at which the file of the base starts from a state; 0 if it has the whole history
 }
 
 type planFile struct {
@@ -32,11 +33,12 @@ type planFile struct {
 	Classes   map[string]governance.Class `json:"classes"`
 	Threshold governance.Threshold        `json:"threshold"`
 	Losses    []Loss                      `json:"losses"`
+	From      uint64                      `json:"from,omitempty"`
 }
 
 // Marshal returns the plan's file.
 func (p *Plan) Marshal() []byte {
-	return governance.MarshalFile(planFile{planFormat, (&entry.Order{Plan: p.Plan}).Entry(), p.before, p.Classes, p.Threshold, p.Losses})
+	return governance.MarshalFile(planFile{planFormat, (&entry.Order{Plan: p.Plan}).Entry(), p.before, p.Classes, p.Threshold, p.Losses, p.From})
 }
 
 // ParsePlan reads a plan's file.
@@ -52,7 +54,7 @@ func ParsePlan(text []byte) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{Plan: o.Plan, before: file.Before, Classes: file.Classes, Threshold: file.Threshold, Losses: file.Losses}
+	p := &Plan{Plan: o.Plan, before: file.Before, Classes: file.Classes, Threshold: file.Threshold, Losses: file.Losses, From: file.From}
 	if p.Recovery, err = governance.DecodeRecovery(o.Details); err != nil {
 		return nil, err
 	}

@@ -123,7 +123,7 @@ func TestAPoolWithAForkIsRefused(t *testing.T) {
 	s, other := newScene(t), newScene(t)
 	s.save("one")
 	s.ledger.Commit(s.seal())
-	_, err := s.draft(newVoters, other.save("two")).Plan(t.Context(), s.emptyState(), io.Discard)
+	_, err := s.draft(newVoters, other.save("two")).Plan(t.Context(), io.Discard)
 	check(t, err, "the history has forked")
 }
 

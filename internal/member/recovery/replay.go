@@ -27,31 +27,31 @@ type replay struct {
 	// certificate is the last that has held, or nil if the genesis or an order came later. checkpoints begins there.
 	certificate *entry.Certificate
 	checkpoints []merkle.Prefix
+	anchored    bool // the first of those is known to be committed
 
 	// applied is told of each unit, and of a certificate that ends with it.
 	applied func(unit *state.Unit, certificate *entry.Certificate) error
 }
 
-func newReplay(machine *state.Machine, trust *receipt.Trust, applied func(*state.Unit, *entry.Certificate) error) *replay {
-	return &replay{
-		machine: machine, trust: trust, applied: applied,
-		offered: map[uint64][]*entry.Certificate{}, tree: newWatchedTree(),
+// openReplay opens the state in a folder or, if none is named, an empty one in memory. The caller closes its machine.
+func openReplay(config state.Config, trust *receipt.Trust, applied func(*state.Unit, *entry.Certificate) error) (r *replay, err error) {
+	r = &replay{trust: trust, applied: applied, offered: map[uint64][]*entry.Certificate{}, tree: newWatchedTree()}
+	if config.Dir == "" {
+		r.machine = state.NewInMemory(config.Genesis, state.NewMemoryStore())
+	} else {
+		r.machine, err = state.Open(config)
 	}
+	return r, err
 }
 
-// withScratchState runs work on an empty state in a temporary folder under dir, or under the system's if that is empty.
-func withScratchState(genesis *governance.Genesis, dir string, work func(*state.Machine) error) error {
+// withScratchState gives work a temporary folder for a state, under dir or, if that is empty, under the system's.
+func withScratchState(genesis *governance.Genesis, dir string, work func(state.Config) error) error {
 	scratch, err := os.MkdirTemp(dir, "tidewater-recovery-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	machine, err := state.Open(state.Config{Dir: scratch, Genesis: genesis})
-	if err != nil {
-		return err
-	}
-	defer machine.Close()
-	return work(machine)
+	return work(state.Config{Dir: scratch, Genesis: genesis})
 }
 
 // offer takes unchecked certificates, before the entries that they cover.
@@ -108,14 +108,20 @@ func (r *replay) accept(unit *state.Unit) error {
 	if unit.Kind != entry.KindRoot && unit.Kind != entry.KindGenesis && unit.Kind != entry.KindOrder {
 		return r.applied(unit, nil)
 	}
+	certificate := r.noteCheckpoint(unit.Kind != entry.KindRoot)
+	return cmp.Or(r.machine.Advance(), r.applied(unit, certificate))
+}
+
+// noteCheckpoint lists the tip, and returns its certificate if one was offered. The genesis and an order need none.
+func (r *replay) noteCheckpoint(needsNone bool) *entry.Certificate {
 	certificate := r.certify(&r.tree.Edge)
-	if delete(r.offered, r.tree.Size()); certificate != nil || unit.Kind != entry.KindRoot {
-		r.certificate, r.checkpoints = certificate, nil
+	if delete(r.offered, r.tree.Size()); certificate != nil || needsNone {
+		r.certificate, r.checkpoints, r.anchored = certificate, nil, true
 	}
 	if r.checkpoints = append(r.checkpoints, prefixOf(&r.tree.Edge)); len(r.checkpoints) > entry.MaxBaseCheckpoints {
 		r.checkpoints = slices.Delete(r.checkpoints, 1, 2)
 	}
-	return cmp.Or(r.machine.Advance(), r.applied(unit, certificate))
+	return certificate
 }
 
 // certify returns an offered certificate that holds for the state's tip, whose tree is given, or nil.

@@ -117,7 +117,7 @@ func (s *scene) draft(voters []string, files ...string) *recovery.Draft {
 // plan returns a draft's plan as its readers get it, and the base.
 func (s *scene) plan(d *recovery.Draft) (*recovery.Plan, []byte) {
 	var base bytes.Buffer
-	return must(recovery.ParsePlan(must(d.Plan(s.t.Context(), s.emptyState(), &base)).Marshal())), base.Bytes()
+	return must(recovery.ParsePlan(must(d.Plan(s.t.Context(), &base)).Marshal())), base.Bytes()
 }
 
 func (s *scene) signatures(p *recovery.Plan, members []int) (all []*recovery.Signature) {
@@ -134,7 +134,7 @@ func (s *scene) install(p *recovery.Plan, base []byte, members []int) error {
 	if err != nil {
 		return err
 	}
-	return recovery.CheckBase(s.t.Context(), s.emptyState(), must(order.Verify(s.Genesis.ID(), p.Fingerprint())), bytes.NewReader(base), nil)
+	return recovery.CheckBase(s.t.Context(), state.Config{Genesis: s.Genesis}, must(order.Verify(s.Genesis.ID(), p.Fingerprint())), bytes.NewReader(base), nil)
 }
 
 // signer is bank1, whose node n1 is gone.

@@ -87,6 +87,9 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	for _, loss := range slices.Concat(p.Losses, p.lossesIn(own, holds)) {
 		object(DoubtLoss, "%v", loss)
 	}
+	if p.From > 0 {
+		object(DoubtLoss, "%s", p.DescribeStart())
+	}
 	if seen > p.Base.Size {
 		object(DoubtLoss, "the session in %s has seen %d entries, and the base has only %d", s.Profile.Dir, seen, p.Base.Size)
 	}

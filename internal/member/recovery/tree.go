@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -13,6 +14,7 @@ import (
 type watchedTree struct {
 	merkle.Edge
 	roots map[uint64]*merkle.Hash // nil until the tree has had that size
+	first uint64                  // the size at which it began; it knows no root below that
 }
 
 func newWatchedTree() *watchedTree { return &watchedTree{roots: map[uint64]*merkle.Hash{}} }
@@ -28,6 +30,29 @@ func (t *watchedTree) watchPool(p *pool.Pool) {
 	}
 }
 
+// begin moves an empty tree to the end of a stretch, unless that is nil.
+func (t *watchedTree) begin(start *ledger.Stretch) error {
+	if start == nil {
+		return nil
+	}
+	edge, err := merkle.NewEdge(start.First, start.Edge)
+	if err != nil {
+		return err
+	}
+	t.Edge, t.first = *edge, start.End()
+	t.addEntries(start.Entries)
+	return nil
+}
+
+func (t *watchedTree) addEntries(entries [][]byte) {
+	for _, e := range entries {
+		t.add(merkle.LeafHash(e))
+	}
+}
+
+// mayHold is holds, and also true of a size from before the tree began.
+func (t *watchedTree) mayHold(p merkle.Prefix) bool { return p.Size < t.first || t.holds(p) }
+
 func (t *watchedTree) add(leaves ...merkle.Hash) {
 	for _, leaf := range leaves {
 		t.Append(leaf)
@@ -39,7 +64,7 @@ func (t *watchedTree) add(leaves ...merkle.Hash) {
 
 // holds tells whether the tree has had a root at a watched size.
 func (t *watchedTree) holds(p merkle.Prefix) bool {
-	return t.roots[p.Size] != nil && *t.roots[p.Size] == p.Root
+	return p.Size >= t.first && t.roots[p.Size] != nil && *t.roots[p.Size] == p.Root
 }
 
 // is checks that the tree is that of a base.

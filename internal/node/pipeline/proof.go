@@ -1,10 +1,7 @@
 package pipeline
 
 import (
-	"fmt"
-
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 )
@@ -19,20 +16,9 @@ func (p *Pipeline) Prove(c *Committed, position uint64) (protocol.Inclusion, err
 func (p *Pipeline) Links(c *Committed) ([]entry.Link, error) {
 	view := p.State.View() // it may be newer than c, but a link never changes
 	defer view.Release()
-	var links []entry.Link
-	for set := range c.Roster.Current.Number {
-		row, err := view.Get(governance.LinkKey(set + 1))
-		if err != nil {
-			return nil, err
-		}
-		link, err := governance.DecodeLink(row)
-		if err != nil {
-			return nil, fmt.Errorf("the link to node set %d: %w", set+1, err)
-		}
-		links = append(links, link)
-	}
-	if c.Roster.Next == nil {
-		return links, nil
+	links, err := c.Roster.Links(view.Get)
+	if err != nil || c.Roster.Next == nil {
+		return links, err
 	}
 	// Until the handover stores the last link, any joint certificate makes one.
 	path, err := merkle.ProveInclusion(p.Ledger, c.Roster.ChangedAt, c.Size)

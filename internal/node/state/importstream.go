@@ -54,3 +54,6 @@ func readField(r *bufio.Reader, buffer []byte, limit uint64) ([]byte, error) {
 	}
 	return buffer, nil
 }
+
+// SkipRows reads one Export, and drops it.
+func SkipRows(r *bufio.Reader) error { return readRows(r, func(_, _ []byte) error { return nil }) }

@@ -154,3 +154,26 @@ func TestAFalseDeclarationFoolsNobodyWhoHasTheOrder(t *testing.T) {
 	r.awaitWrites(100)
 	r.judge(done, survivors...)
 }
+
+// The one disk that is left has lost its packs, so the base starts at its state. An export gives the history back afterwards.
+func TestTheSurvivorLacksTheOldHistory(t *testing.T) {
+	r := newRig(t, 4)
+	r.must(errors.Join(r.Stop("n4"), r.Start("n4"), r.AwaitConfirmed(r.ctx, "n4"))) // so that it has several packs
+	r.awaitWrites(300)
+	dir, _ := r.export(asItIs)
+	r.must(r.Stop("n4"))
+	r.destroy("n1", "n2", "n3")
+	packs, _ := filepath.Glob(filepath.Join(r.DataDir("n4"), "ledger", "archive", "*"+pack.Suffix))
+	r.must(os.Remove(packs[0]))
+
+	done, survivors := r.recover()
+	if done.Plan.From == 0 {
+		t.Fatal("the base begins at the genesis")
+	}
+	r.must(os.Symlink(dir, filepath.Join(r.NodeDir("n5"), "export")))
+	_, err := r.Await(r.ctx, func(s *client.Status) bool {
+		return !slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Up && !n.Whole })
+	})
+	r.must(err)
+	r.judge(done, survivors...)
+}

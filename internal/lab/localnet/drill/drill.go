@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
@@ -21,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -64,8 +67,26 @@ func Recover(ctx context.Context, local *localnet.Network, sources ...string) (*
 	if err := files.Replace(done.Order, order.Marshal(), 0o644); err != nil {
 		return nil, err
 	}
-	_, err = in.Run(ctx)
-	return done, err
+	if _, err := in.Run(ctx); err != nil || plan.From == 0 {
+		return done, err
+	}
+	return done, n.handOnPacks(plan.Set.Voters[0].Name)
+}
+
+// handOnPacks gives a new node every pack that the old ones have. The other new nodes fill their history in from it.
+func (n network) handOnPacks(heir string) error {
+	archive := func(node string) string { return filepath.Join(n.DataDir(node), "ledger", "archive") }
+	for _, node := range n.Nodes() {
+		all, _ := os.ReadDir(archive(node)) // Its data may be gone.
+		for _, file := range all {
+			if _, isPack := pack.ParseName(file.Name()); isPack && node != heir {
+				if err := vfs.Copy(vfs.Default, filepath.Join(archive(node), file.Name()), filepath.Join(archive(heir), file.Name())); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 type network struct{ *localnet.Network }

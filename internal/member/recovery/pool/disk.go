@@ -43,7 +43,7 @@ func (p *Pool) addDisk(name, dir string) error {
 		return err
 	}
 	p.closers = append(p.closers, l.Close)
-	return p.AddLedger(name, l)
+	return p.addLedger(name, l, filepath.Join(dir, "..", "state"))
 }
 
 // mirror links to a folder's packs, which are never written to, and copies its other files.
@@ -69,8 +69,10 @@ func mirror(from, to string) error {
 }
 
 // AddLedger takes an open ledger, which nothing else may use meanwhile.
-func (p *Pool) AddLedger(name string, l *ledger.Ledger) (err error) {
-	log := &Log{Name: name, Committed: l.Committed(), reader: &disk{ledger: l}}
+func (p *Pool) AddLedger(name string, l *ledger.Ledger) error { return p.addLedger(name, l, "") }
+
+func (p *Pool) addLedger(name string, l *ledger.Ledger, stateDir string) (err error) {
+	log := &Log{Name: name, Committed: l.Committed(), reader: &disk{ledger: l}, stateDir: stateDir}
 	if log.Last.Size = lastCheckpoint(log, log.Committed, l.Size()); log.Last.Size > 0 {
 		log.Last.Root, err = l.RootAt(log.Last.Size)
 		p.Logs = append(p.Logs, log)

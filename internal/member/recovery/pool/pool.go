@@ -41,6 +41,7 @@ type Log struct {
 	// Last is its last checkpoint, which may be past Committed.
 	Last merkle.Prefix
 	reader
+	stateDir string // of a disk
 }
 
 type reader interface {
