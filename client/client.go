@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/entry"
@@ -56,6 +57,8 @@ type Options struct {
 	// ShareWith is another client of the same ledger in this process. A certificate that one of them
 	// has checked is not checked again by the other.
 	ShareWith *Client
+	// Order is what receipt.Order.Verify has given. A profile that has no folder needs it once the ledger has been recovered.
+	Order *receipt.Trust
 	// Recovered is called when the open client has taken up a recovery order that was installed in its profile.
 	Recovered func(Recovery)
 	// Dial replaces the TCP dialer, which follows HTTPS_PROXY and NO_PROXY. node is empty for a seed address.
@@ -71,6 +74,7 @@ type Client struct {
 	genesis    *governance.Genesis
 	options    Options
 	credential *sig.PrivateKey
+	order      atomic.Pointer[receipt.Trust]
 	opened     time.Time
 
 	verifier   *verifier
@@ -121,6 +125,12 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	if err != nil {
 		return nil, err
 	}
+	if profile.Dir == "" && options.Order != nil {
+		if trust = options.Order; trust.ID() != genesis.ID() {
+			return nil, errors.New("the recovery order is of another ledger")
+		}
+	}
+	c.order.Store(trust)
 	if err := errors.Join(c.openVerifier(trust), c.session.open(profile, trust, options)); err != nil {
 		return nil, err
 	}
@@ -129,7 +139,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	c.network.start(c)
 	c.background.Go(c.keepTime)
 	if profile.Dir != "" {
-		go c.followOrders(trust)
+		go c.followOrders()
 	}
 	return c, nil
 }

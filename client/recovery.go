@@ -25,9 +25,12 @@ func StoredSession(p *Profile, trust *receipt.Trust) (uint64, error) {
 	return newSessionFolder(p, trust).visit(0)
 }
 
+// Order returns what the client believes without a proof: the genesis, and the recovery order if one is installed.
+func (c *Client) Order() *receipt.Trust { return c.order.Load() }
+
 // followOrders takes up each recovery order that is installed in the profile while the client is open. It is no part
 // of the client's background, since a disk that hangs must not hold up Close.
-func (c *Client) followOrders(current *receipt.Trust) {
+func (c *Client) followOrders() {
 	var last os.FileInfo
 	for c.sleep(orderPoll, nil) {
 		file, err := os.Stat(c.profile.path(installed.File))
@@ -38,9 +41,8 @@ func (c *Client) followOrders(current *receipt.Trust) {
 		if err != nil {
 			continue
 		}
-		if last = file; trust.Fingerprint() != current.Fingerprint() && c.network.enter() {
+		if last = file; trust.Fingerprint() != c.Order().Fingerprint() && c.network.enter() {
 			c.takeUp(trust)
-			current = trust
 			c.background.Done()
 		}
 	}
@@ -49,6 +51,7 @@ func (c *Client) followOrders(current *receipt.Trust) {
 // takeUp leaves every node first, so that no answer of the old ones can enter the new session.
 func (c *Client) takeUp(trust *receipt.Trust) {
 	position := installed.Position(trust)
+	c.order.Store(trust)
 	c.verifier.restart(trust)
 	c.network.relist(new(governance.Directory), position)
 	c.sleep(tick, nil)

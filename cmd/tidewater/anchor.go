@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/files"
-	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
 )
@@ -58,12 +57,9 @@ If the file holds an anchor already, the new one must be proved to extend it.`,
 
 // checkPinned verifies an anchor from a file, under the recovery orders that a client has.
 func checkPinned(c *client.Client, path string, pinned *receipt.Anchor) error {
-	trust, err := installed.Trust(c.Profile().Dir, c.Genesis())
-	if err != nil {
-		return err
-	}
+	trust := c.Order()
 	pinned.Lineage = pinned.Lineage.CompletedBy(trust.Lineage())
-	if _, err = trust.WithAnchor(pinned); errors.Is(err, receipt.ErrVoid) {
+	if _, err := trust.WithAnchor(pinned); errors.Is(err, receipt.ErrVoid) {
 		return fmt.Errorf("move %s aside as evidence, and pin a new anchor: %w", path, err)
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

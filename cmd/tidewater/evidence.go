@@ -116,7 +116,7 @@ func unopenedExport(err error) error {
 
 // orFork returns the fork that is behind a client's failure, if the nodes show one, and otherwise the failure.
 func (a *app) orFork(ctx context.Context, c *client.Client, err error, pinned *receipt.Anchor, export *audit.Export) error {
-	if _, proved := errors.AsType[*audit.Fork](err); err == nil || proved || pinned == nil || ctx.Err() != nil {
+	if _, proved := errors.AsType[*audit.Fork](err); err == nil || proved || errors.Is(err, receipt.ErrVoid) || pinned == nil || ctx.Err() != nil {
 		return err
 	}
 	return cmp.Or(audit.SeekFork(ctx, c, a.timeout, pinned, export), err)

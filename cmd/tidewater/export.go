@@ -31,7 +31,7 @@ after an interruption. It refuses a history that does not extend the one in the 
 			}
 			export, fetched, err := update(cmd.Context(), *out, c.Genesis().ID(), audit.Through(c), reportProgress("entries"))
 			if err != nil {
-				if old, openErr := audit.Open(*out, c.Genesis().ID()); openErr == nil {
+				if old, openErr := audit.OpenUnder(*out, c.Order()); openErr == nil {
 					err = a.orFork(cmd.Context(), c, err, old.Anchor, old)
 				}
 				return keepFork(*out, err)

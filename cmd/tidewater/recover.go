@@ -33,7 +33,7 @@ Every old node is ended for good. 'tidewater up' then starts the new ones.`,
 		Args:    cobra.NoArgs,
 	}
 	dir := cmd.Flags().String("dir", "", "the `folder` of a local network")
-	sources := cmd.Flags().StringArray("from", nil, "pool this `path` too: an export, a folder of packs, a disk or receipts; may be repeated")
+	sources := cmd.Flags().StringArray("from", nil, "pool this `path` too: an export, a bucket's URL, a folder of packs, a disk or receipts; may be repeated")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *dir == "" { // It has no default, since the drill cannot be undone.
 			return wrongCall("name a step, or a local network with --dir (see 'tidewater recover --help')")

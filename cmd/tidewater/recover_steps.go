@@ -30,9 +30,9 @@ func (a *app) planRecoveryCommand() *cobra.Command {
 		Short: "Plan a recovery order on the best log that the members have pooled, offline",
 		Long: `Plan a recovery order on the best log that the members have pooled, offline.
 
-A source is a stopped node's folder or its data folder, an export, a folder of packs, a receipt or an anchor,
-a folder of those, or a profile's network.json. None is changed. The command replays the whole history,
-lists all that the chosen base lacks, and writes plan.json and base into a new folder.`,
+A source is a stopped node's folder or its data folder, an export, a bucket's URL, a folder of packs, a receipt
+or an anchor, a folder of those, or a profile's network.json. None is changed. The command replays
+the history, lists all that the chosen base lacks, and writes plan.json and base into a new folder.`,
 		Example: "  tidewater recover plan pool/n2 pool/export pool/receipts --voter n8.json --voter n9.json --voter n10.json --genesis genesis.json",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -62,7 +62,7 @@ lists all that the chosen base lacks, and writes plan.json and base into a new f
 				return fmt.Errorf("%s: %w", path, receipt.ErrOtherLedger)
 			}
 		}
-		if draft.Pool, err = pool.Open(g.Genesis, g.trust, sources...); err != nil {
+		if draft.Pool, err = pool.Open(cmd.Context(), g.Genesis, g.trust, sources...); err != nil {
 			return err
 		}
 		defer draft.Pool.Close()
@@ -74,7 +74,7 @@ lists all that the chosen base lacks, and writes plan.json and base into a new f
 		summary.File = filepath.Join(*out, recovery.PlanFile)
 		return a.print(summary, func(w io.Writer) {
 			summary.write(w)
-			fmt.Fprintf(w, "Send %s to every member, for 'tidewater recover sign', and %s to the operator of each new node.\n", summary.File, filepath.Join(*out, recovery.BaseFile))
+			fmt.Fprintf(w, "Send %s and %s to every member, for 'tidewater recover sign'.\n", summary.File, filepath.Join(*out, recovery.BaseFile))
 		})
 	}
 	return cmd

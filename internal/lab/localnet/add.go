@@ -2,10 +2,14 @@ package localnet
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/installed"
 	"tidewater.example/tidewater/internal/member/founding"
 )
 
@@ -27,7 +31,7 @@ func (n *Network) AddNode(name, owner, address string) (governance.Admission, er
 	if err != nil {
 		return governance.Admission{}, err
 	}
-	return *card.Node, founding.InstallInNode(n.Genesis, n.NodeDir(name), seeds...)
+	return *card.Node, errors.Join(founding.InstallInNode(n.Genesis, n.NodeDir(name), seeds...), n.giveOrder(n.NodeDir(name)))
 }
 
 // AddMember makes the profile of a member that a vote can then admit.
@@ -36,7 +40,7 @@ func (n *Network) AddMember(name string, class governance.Class) (governance.Car
 	if err != nil {
 		return governance.Card{}, err
 	}
-	return *card.Member, founding.InstallInProfile(n.Genesis, n.Profile(name), n.addresses()...)
+	return *card.Member, errors.Join(founding.InstallInProfile(n.Genesis, n.Profile(name), n.addresses()...), n.giveOrder(n.Profile(name)))
 }
 
 // AddAuditor makes the profile of an auditor that a vote can then admit.
@@ -45,7 +49,17 @@ func (n *Network) AddAuditor(name string) (governance.Auditor, error) {
 	if err != nil {
 		return governance.Auditor{}, err
 	}
-	return *card.Auditor, founding.InstallInProfile(n.Genesis, n.Profile(name), n.addresses()...)
+	return *card.Auditor, errors.Join(founding.InstallInProfile(n.Genesis, n.Profile(name), n.addresses()...), n.giveOrder(n.Profile(name)))
+}
+
+// giveOrder gives a new folder the order of the network's last recovery, if there has been one.
+func (n *Network) giveOrder(dir string) error {
+	for _, profile := range n.Profiles() {
+		if order, err := os.ReadFile(filepath.Join(profile, installed.File)); err == nil {
+			return files.Replace(filepath.Join(dir, installed.File), order, 0o644)
+		}
+	}
+	return nil
 }
 
 // Advertise makes every node a seed of every profile. A client follows changes by itself, but a

@@ -1,9 +1,13 @@
 package audit
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"tidewater.example/tidewater/receipt"
 )
@@ -47,4 +51,56 @@ func readFile(path string, limit int) ([]byte, error) {
 	content := make([]byte, info.Size())
 	_, err = io.ReadFull(f, content)
 	return content, err
+}
+
+// JSONFilesUnder returns the paths of what may be receipts in a folder, and in those below it.
+func JSONFilesUnder(dir string) ([]string, error) { return jsonFilesUnder(dir, map[string]bool{}) }
+
+// jsonFilesUnder follows links, and goes into each folder once. A link that leads nowhere is an error, since it may
+// stand for a folder of receipts.
+func jsonFilesUnder(dir string, seen map[string]bool) (paths []string, err error) {
+	place, err := filepath.Abs(dir)
+	if err == nil {
+		place, err = filepath.EvalSymlinks(place)
+	}
+	if err != nil || seen[place] {
+		return nil, err
+	}
+	seen[place] = true
+	all, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range all {
+		path, isDir := filepath.Join(dir, file.Name()), file.IsDir()
+		if file.Type() == fs.ModeSymlink {
+			target, err := os.Stat(path)
+			if err != nil {
+				return nil, err
+			}
+			isDir = target.IsDir()
+		}
+		if isDir {
+			more, err := jsonFilesUnder(path, seen)
+			if err != nil {
+				return nil, err
+			}
+			paths = append(paths, more...)
+		} else if strings.EqualFold(filepath.Ext(path), ".json") && !isAppleDouble(path) {
+			paths = append(paths, path)
+		}
+	}
+	return paths, nil
+}
+
+// isAppleDouble tells whether a file is the ._NAME in which macOS keeps another's attributes on a foreign volume.
+// The name is not enough, since a bill's number may begin so.
+func isAppleDouble(path string) bool {
+	if !strings.HasPrefix(filepath.Base(path), "._") {
+		return false
+	}
+	is, err := ReadFile(path, func(content []byte) (*bool, error) {
+		return new(bytes.HasPrefix(content, []byte("\x00\x05\x16\x07"))), nil // RFC 1740
+	})
+	return err == nil && *is
 }

@@ -107,7 +107,7 @@ func (l *WatchList) connect(peer governance.Peer) (*watched, error) {
 		}
 		return conn, err
 	}
-	c, err := client.New(&profile, genesis, client.Options{Node: peer.Name, Dial: dial, NoSession: true, NoDetours: true})
+	c, err := client.New(&profile, genesis, client.Options{Node: peer.Name, Dial: dial, NoSession: true, NoDetours: true, Order: l.guide.Order()})
 	if err == nil {
 		w.Node, l.clients = Through(c), append(l.clients, c)
 	}

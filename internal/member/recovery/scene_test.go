@@ -106,7 +106,7 @@ var (
 
 // draft pools the disk and some files.
 func (s *scene) draft(voters []string, files ...string) *recovery.Draft {
-	d := &recovery.Draft{Genesis: s.Genesis, Trust: s.founding(), Pool: must(pool.Open(s.Genesis, s.founding(), files...)), Now: now}
+	d := &recovery.Draft{Genesis: s.Genesis, Trust: s.founding(), Pool: must(pool.Open(s.t.Context(), s.Genesis, s.founding(), files...)), Now: now}
 	d.Nodes = func(*governance.Roster) ([]governance.Admission, error) {
 		return s.ChangeNodes(voters, nil).Nodes.Add, nil
 	}

@@ -64,7 +64,7 @@ func (s *Signer) Review(ctx context.Context, p *Plan) (objections []Objection, e
 	if err != nil {
 		return nil, err
 	}
-	own, err := pool.Open(s.Genesis, trust, slices.Concat([]string{s.Profile.Dir}, s.Nodes, s.Evidence)...)
+	own, err := pool.Open(ctx, s.Genesis, trust, slices.Concat([]string{s.Profile.Dir}, s.Nodes, s.Evidence)...)
 	if err != nil {
 		return nil, err
 	}

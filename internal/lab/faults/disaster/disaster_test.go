@@ -1,6 +1,7 @@
 package disaster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/bucket/buckettest"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/audit"
@@ -23,8 +26,10 @@ import (
 )
 
 func TestAMajorityIsDestroyed(t *testing.T) {
+	t.Parallel()
 	for _, voters := range []int{7, 12} {
 		t.Run(fmt.Sprintf("%d of %d", voters/2+1, voters), func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, voters)
 			leader, err := r.Leader(r.ctx)
 			r.must(err)
@@ -37,18 +42,40 @@ func TestAMajorityIsDestroyed(t *testing.T) {
 }
 
 func TestOnlyPacksAreLeft(t *testing.T) {
+	t.Parallel()
+	onlyPacksAreLeft(t, func(_ *rig, packs string) string { return packs })
+}
+
+// A node uploads only full packs, which this ledger is too short for. So the test uploads a node's packs itself.
+func TestOnlyABucketIsLeft(t *testing.T) {
+	settings := buckettest.Real(t).NewBucket()
+	onlyPacksAreLeft(t, func(r *rig, packs string) string {
+		b, err := bucket.Open(settings, r.Genesis.ID())
+		r.must(err)
+		for _, file := range r.packsIn(packs) {
+			data, err := os.ReadFile(filepath.Join(packs, file.Name.String()))
+			r.must(errors.Join(err, b.Write(r.ctx, bucket.PackKey(file.Name), bytes.NewReader(data), file.Size)))
+		}
+		return settings.URL
+	})
+}
+
+func (r *rig) packsIn(dir string) []pack.Object {
+	files, err := bucket.ListPacks(r.ctx, bucket.OpenFolder(dir, r.Genesis.ID()))
+	r.must(err)
+	return files
+}
+
+func onlyPacksAreLeft(t *testing.T, store func(r *rig, packs string) (source string)) {
 	r, packs := newRig(t, 4), filepath.Join(t.TempDir(), "packs")
 	r.must(r.Stop("n4")) // which puts its last entries into a pack
 	r.must(os.Rename(filepath.Join(r.DataDir("n4"), "ledger", "archive"), packs))
 	r.destroy(r.Nodes()...)
-	files, err := os.ReadDir(packs)
-	r.must(err)
 	var end uint64
-	for _, file := range files {
-		name, _ := pack.ParseName(file.Name())
-		end = max(end, name.End)
+	for _, file := range r.packsIn(packs) {
+		end = max(end, file.Name.End)
 	}
-	done, _ := r.recover(packs)
+	done, _ := r.recover(store(r, packs))
 	r.judge(done)
 	for _, e := range r.saved() {
 		if e.Certificate.Size <= end && e.Certificate.Set == 0 && e.Position >= done.Plan.Base.Size {
@@ -59,6 +86,7 @@ func TestOnlyPacksAreLeft(t *testing.T) {
 
 // The export is older than what the clients have seen, so their sessions and their places in the feed lie past the base.
 func TestOnlyAnExportIsLeft(t *testing.T) {
+	t.Parallel()
 	r, told := newRig(t, 4), make(chan client.Recovery, 1)
 	reader, err := client.Open(r.Profile("bank2"), client.Options{Recovered: func(news client.Recovery) { told <- news }})
 	r.must(err)
@@ -117,6 +145,7 @@ func (n amidTransition) Newest(ctx context.Context) (*receipt.Anchor, error) {
 // A transition lasts milliseconds, so no kill can be aimed at one. Here the one surviving copy ends inside it, while the clients
 // have gone on with the next set. The simulator has disks that do so.
 func TestTheVotersAreLostDuringATransition(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 4)
 	joiner, err := r.AddNode("n5", "bank5", "")
 	r.must(errors.Join(err, r.Start("n5")))
@@ -133,6 +162,7 @@ func TestTheVotersAreLostDuringATransition(t *testing.T) {
 
 // The members sign though they have kept images of their nodes. Those come back, and commit beside the new nodes.
 func TestAFalseDeclarationFoolsNobodyWhoHasTheOrder(t *testing.T) {
+	t.Parallel()
 	r, images := newRig(t, 4), filepath.Join(t.TempDir(), "images")
 	r.must(r.Kill(r.Nodes()...))
 	r.must(exec.Command("cp", "-a", r.Dir, images).Run())
@@ -151,12 +181,17 @@ func TestAFalseDeclarationFoolsNobodyWhoHasTheOrder(t *testing.T) {
 	}
 	// A new node that has lost its disk still knows the old ones' addresses, as its seeds.
 	r.must(errors.Join(r.Kill("n5"), os.RemoveAll(r.DataDir("n5")), r.Start("n5"), r.AwaitConfirmed(r.ctx, "n5")))
+	joiner, err := r.AddNode("n9", "bank5", "")
+	r.must(errors.Join(err, r.Start("n9")))
+	_, err = r.Pass(r.ctx, governance.Action{Nodes: governance.NodeChange{Add: []governance.Admission{joiner}, Retire: []string{"n8"}}})
+	r.must(errors.Join(err, r.AwaitConfirmed(r.ctx, "n9")))
 	r.awaitWrites(100)
 	r.judge(done, survivors...)
 }
 
 // The one disk that is left has lost its packs, so the base starts at its state. An export gives the history back afterwards.
 func TestTheSurvivorLacksTheOldHistory(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 4)
 	r.must(errors.Join(r.Stop("n4"), r.Start("n4"), r.AwaitConfirmed(r.ctx, "n4"))) // so that it has several packs
 	r.awaitWrites(300)

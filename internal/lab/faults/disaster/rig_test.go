@@ -41,7 +41,6 @@ type rig struct {
 }
 
 func newRig(t *testing.T, voters int) *rig {
-	t.Parallel()
 	r := &rig{Network: localnettest.Start(t, localnet.Options{Nodes: voters}), t: t}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	var writers sync.WaitGroup

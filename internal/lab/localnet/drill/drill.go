@@ -116,7 +116,7 @@ func (n network) planRecovery(ctx context.Context, dir string, sources []string)
 			draft.Earlier = append(draft.Earlier, earlier)
 		}
 	}
-	if draft.Pool, err = pool.Open(n.Genesis, trust, append(sources, n.Profiles()...)...); err != nil {
+	if draft.Pool, err = pool.Open(ctx, n.Genesis, trust, append(sources, n.Profiles()...)...); err != nil {
 		return nil, err
 	}
 	defer draft.Pool.Close()

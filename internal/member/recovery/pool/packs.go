@@ -2,48 +2,32 @@ package pool
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
 )
 
-// packFile is one pack, wherever it is kept.
-type packFile struct {
-	pack.Name
-	size int64
-	file io.ReaderAt
-}
-
-// addPackFolder takes a folder of packs. Beside a disk they count only if they reach past it.
-func (p *Pool) addPackFolder(dir string, besideDisk bool) error {
-	all, err := os.ReadDir(dir)
+// addPacks takes a bucket or a folder of packs. Beside a disk they count only if they reach past it.
+func (p *Pool) addPacks(ctx context.Context, name string, source bucket.Source, besideDisk bool) error {
+	files, err := bucket.ListPacks(ctx, source)
 	if err != nil {
 		return err
 	}
-	var files []packFile
-	for _, file := range all {
-		path := filepath.Join(dir, file.Name())
-		if name, isPack := pack.ParseName(file.Name()); isPack {
-			info, err := os.Stat(path)
-			if err != nil {
-				return err
-			}
-			files = append(files, packFile{name, info.Size(), fileAt(path)})
-		}
-	}
-	log := packLog(dir, files)
+	slices.SortFunc(files, func(a, b pack.Object) int { return cmp.Compare(b.Name.End, a.Name.End) })
+	log := packLog(name, &packs{files: files, chunks: chunks{read: func(name pack.Name, data []byte, offset int64) error {
+		return bucket.Insist(ctx, source, bucket.PackKey(name), data, offset)
+	}}})
 	switch last := len(p.Logs) - 1; {
 	case log == nil && !besideDisk:
 		return errors.New("it holds no pack that can be read as far as a root entry")
-	case log == nil, besideDisk && last >= 0 && strings.HasPrefix(dir, p.Logs[last].Name) && log.Committed <= p.Logs[last].Committed:
+	case log == nil, besideDisk && last >= 0 && strings.HasPrefix(name, p.Logs[last].Name) && log.Committed <= p.Logs[last].Committed:
 	default:
 		p.Logs = append(p.Logs, log)
 	}
@@ -51,11 +35,9 @@ func (p *Pool) addPackFolder(dir string, besideDisk bool) error {
 }
 
 // packLog returns the log that ends at the last root entry in some packs, or nil.
-func packLog(name string, files []packFile) *Log {
-	slices.SortFunc(files, func(a, b packFile) int { return cmp.Compare(b.End, a.End) })
-	r := &packs{files: files}
-	for _, f := range files {
-		if size := lastCheckpoint(r, 0, f.End); size > 0 {
+func packLog(name string, r *packs) *Log {
+	for _, f := range r.files {
+		if size := lastCheckpoint(r, 0, f.Name.End); size > 0 {
 			if root, err := r.rootAt(size); err == nil {
 				return &Log{Name: name, Committed: size, Last: merkle.Prefix{Size: size, Root: root}, reader: r}
 			}
@@ -64,21 +46,10 @@ func packLog(name string, files []packFile) *Log {
 	return nil
 }
 
-// fileAt opens its path for each read, since an archive can have more packs than a process may have open files.
-type fileAt string
-
-func (path fileAt) ReadAt(b []byte, offset int64) (int, error) {
-	f, err := os.Open(string(path))
-	if err != nil {
-		return 0, err
-	}
-	defer f.Close()
-	return f.ReadAt(b, offset)
-}
-
 // packs reads from whichever pack has a position undamaged.
 type packs struct {
-	files []packFile
+	files  []pack.Object
+	chunks chunks
 	// Of the last read, since the next one mostly follows it.
 	reader pack.Reader
 	page   *pack.Page
@@ -102,10 +73,10 @@ func (p *packs) bundle(position uint64) (bundle *pack.Bundle, err error) {
 		}
 	}
 	for _, f := range p.files {
-		if position < f.First || position >= f.End {
+		if position < f.Name.First || position >= f.Name.End {
 			continue
 		}
-		p.reader = pack.Reader{Layout: pack.Standard, Name: f.Name, File: f.file, Size: f.size}
+		p.reader = pack.Reader{Layout: pack.Standard, Name: f.Name, File: chunkedFile{&p.chunks, f}, Size: f.Size}
 		if p.page, err = p.reader.Page(position); err == nil {
 			if bundle, err = p.reader.Bundle(p.page, position); err == nil {
 				return bundle, nil

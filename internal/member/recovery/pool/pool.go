@@ -1,8 +1,9 @@
-// Package pool reads what survives of a ledger: nodes' disks, exports, folders of packs, and receipts. It changes none of
+// Package pool reads what survives of a ledger: nodes' disks, buckets, exports, folders of packs, and receipts. It changes none of
 // them. It verifies receipts and anchors, and leaves the entries to a replay.
 package pool
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/protocol"
@@ -59,11 +61,11 @@ type Proof struct {
 	Proved  *receipt.Proved
 }
 
-// Open reads files and folders of any of the kinds. trust has the orders of earlier recoveries.
-func Open(genesis *governance.Genesis, trust *receipt.Trust, paths ...string) (*Pool, error) {
+// Open reads files and folders of any of the kinds, and the URLs of buckets. trust has the orders of earlier recoveries.
+func Open(ctx context.Context, genesis *governance.Genesis, trust *receipt.Trust, paths ...string) (*Pool, error) {
 	p := &Pool{genesis: genesis, trust: trust}
 	for _, path := range paths {
-		if err := p.add(path); err != nil {
+		if err := p.add(ctx, path); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", path, err), p.Close())
 		}
 	}
@@ -79,7 +81,14 @@ func (p *Pool) Close() (err error) {
 	return err
 }
 
-func (p *Pool) add(path string) error {
+func (p *Pool) add(ctx context.Context, path string) error {
+	if strings.Contains(path, "://") {
+		b, err := bucket.Open(bucket.Settings{URL: path, Region: os.Getenv("AWS_REGION")}, p.genesis.ID())
+		if err != nil {
+			return err
+		}
+		return p.addPacks(ctx, path, b, false)
+	}
 	info, err := os.Stat(path)
 	switch {
 	case err != nil:
@@ -87,14 +96,18 @@ func (p *Pool) add(path string) error {
 	case !info.IsDir():
 		return p.addFile(path)
 	case has(path, "node.json"):
-		return p.addNode(path)
+		return p.addNode(ctx, path)
 	case has(path, "profile.json"):
 		return p.addIfPresent(filepath.Join(path, "network.json"))
 	case audit.HoldsExport(path):
 		return p.addExport(path)
 	}
-	if found, err := p.addStored(path); found || err != nil {
+	if found, err := p.addStored(ctx, path); found || err != nil {
 		return err
+	}
+	copied := bucket.OpenFolder(path, p.genesis.ID())
+	if packs, _ := bucket.ListPacks(ctx, copied); len(packs) > 0 { // The search for receipts reports a failure.
+		return p.addPacks(ctx, path, copied, false)
 	}
 	return p.addReceipts(path)
 }
@@ -105,16 +118,16 @@ func has(dir, name string) bool {
 }
 
 // addNode takes a node's folder, whose data may be gone.
-func (p *Pool) addNode(dir string) error {
+func (p *Pool) addNode(ctx context.Context, dir string) error {
 	if err := p.addIfPresent(filepath.Join(dir, "directory.json")); err != nil {
 		return err
 	}
-	_, err := p.addStored(filepath.Join(dir, "data"))
+	_, err := p.addStored(ctx, filepath.Join(dir, "data"))
 	return err
 }
 
 // addStored takes a data folder, the ledger's folder in that, or a folder of packs.
-func (p *Pool) addStored(dir string) (found bool, err error) {
+func (p *Pool) addStored(ctx context.Context, dir string) (found bool, err error) {
 	for _, inner := range []string{filepath.Join(dir, "ledger"), dir} {
 		if ledger.HoldsLog(vfs.Default, inner) {
 			if found, err = true, p.addDisk(dir, inner); err != nil {
@@ -123,7 +136,7 @@ func (p *Pool) addStored(dir string) (found bool, err error) {
 		}
 		for _, packs := range []string{filepath.Join(inner, "archive"), inner} { // They may reach further than a damaged log admits.
 			if ledger.HoldsArchive(vfs.Default, packs) {
-				return true, p.addPackFolder(packs, found)
+				return true, p.addPacks(ctx, packs, bucket.OpenFolder(packs, p.genesis.ID()), found)
 			}
 		}
 	}
@@ -131,16 +144,20 @@ func (p *Pool) addStored(dir string) (found bool, err error) {
 }
 
 func (p *Pool) addReceipts(dir string) error {
-	found := false
-	err := filepath.WalkDir(dir+string(filepath.Separator), func(path string, file fs.DirEntry, err error) error {
-		if err != nil || file.IsDir() || !strings.EqualFold(filepath.Ext(path), ".json") {
-			return err
+	if err := filepath.WalkDir(dir+string(filepath.Separator), func(path string, file fs.DirEntry, err error) error {
+		if err == nil && !file.Type().IsRegular() && (ledger.HoldsLog(vfs.Default, path) || ledger.HoldsArchive(vfs.Default, path) || audit.HoldsExport(path)) {
+			return fmt.Errorf("it would be read as a folder of receipts, and the entries in %s would be missed: name each disk, export and folder of packs by itself", path)
 		}
-		found = true
-		return p.addIfPresent(path)
-	})
-	if err == nil && !found {
+		return err
+	}); err != nil {
+		return err
+	}
+	paths, err := audit.JSONFilesUnder(dir)
+	if err == nil && len(paths) == 0 {
 		return errors.New("it is no node's folder, data folder, export, folder of packs or profile, and has no receipt (*.json) in it")
+	}
+	for i := 0; err == nil && i < len(paths); i++ {
+		err = p.addIfPresent(paths[i])
 	}
 	return err
 }
