@@ -71,6 +71,14 @@ func writeOutput(path string, content []byte) error {
 		return err
 	}
 	defer name.Unlock()
+	if err := checkOutput(path, content); err != nil {
+		return err
+	}
+	return name.Replace(content)
+}
+
+// checkOutput refuses to put other content in the place of a key or of evidence.
+func checkOutput(path string, content []byte) error {
 	switch old, err := files.ReadAtMost(path, receipt.MaxFileSize); {
 	case errors.Is(err, fs.ErrNotExist), err == nil && bytes.Equal(old, content):
 	case isUnread(err):
@@ -80,7 +88,7 @@ func writeOutput(path string, content []byte) error {
 			return wrongCall("%s is %s, and would be lost: name another file", path, what)
 		}
 	}
-	return name.Replace(content)
+	return nil
 }
 
 // irreplaceable says what a file is, if no command may write over it. content is nil if the file is very large.

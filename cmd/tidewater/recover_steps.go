@@ -121,8 +121,9 @@ signature declares that none of your old nodes will ever sign again, so it erase
 					objection.Reason, overrulingFlags[objection.Doubt])
 			}
 		}
-		if summary.File = cmp.Or(*out, signer.Profile.Name+".recovery-signature.json"); tryOutput(summary.File) != nil {
-			return wrongCall("nothing was signed or changed: %w", tryOutput(summary.File))
+		summary.File = cmp.Or(*out, signer.Profile.Name+".recovery-signature.json")
+		if err := cmp.Or(checkOutput(summary.File, nil), tryOutput(summary.File)); err != nil {
+			return wrongCall("nothing was signed or changed: %w", err)
 		}
 		signature, err := signer.Sign(plan)
 		if err != nil {

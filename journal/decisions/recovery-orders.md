@@ -19,9 +19,10 @@ This was written before the code. An order lets a set take over without the sign
 | that member | makes two orders of one plan, with different signatures | Both name the same nodes, and a node is installed once. Only one can get a majority. |
 | one member | has two plans signed | Both groups of signers own a majority of the old set. If that set bears a dishonest member, they share an honest one. A profile remembers what it has signed, and signs another plan only if that has the same new nodes, or ends the first plan's nodes as it ends the old ones. |
 | the planner | picks a stale base, to undo a write | Each signer compares the base with its own session, lineage, disks and receipts, and refuses unless it accepts the loss in so many words. |
+| the planner, with a fork or a retired set's keys | offers a longer base on another history | The plan shows no root below its last certificate, and at first a review missed this. A signer now hashes the base's file, and compares the roots of its own evidence. |
 | the planner, who led last | adds entries to the base | They must pass `apply`, so they are signed writes that a leader could have appended. None is dated past the order, whose time each signer compares with its clock. |
 | the planner | lies about the base's checkpoints, so that a void receipt would verify | Each operator replays the base before its node is installed, and so does `audit`. No honest node runs under such an order. |
-| signers whose old nodes live on | let the old set commit | The signers own a majority, so this takes a false declaration, and two of them if no voter beyond a bare majority is left out. It fools only those who lack the order. For the others such a receipt is void, and names the nodes that signed it. |
+| signers whose old nodes live on | let the old set commit | The signers own a majority, so this takes a false declaration. It fools only those who lack the order. For the others such a receipt is void, and names the nodes that signed it. |
 | a new voter | feeds the others the old set's later entries | The order is committed, and no log is truncated below its commit. |
 
 What stays: a verifier that has not heard of the order takes a void receipt for valid, as one without an anchor takes a retired set's. Nothing offline can change that.
@@ -50,3 +51,26 @@ certificate lies on a branch that rivals the base's tail. `receipt POSITION` giv
 | End the base before an uncertified vote or transition | It would void a revocation of a key that a survivor holds. Such entries carry the members' signatures, and the signers must own a majority of every set that they name, so nothing is gained. An order simply takes the place of an unfinished transition in the lineage. |
 | Orders that spread by themselves | See the leavers above. |
 | A verifier that checks the signatures against the genesis | Keys are replaced over ten years, and founders leave. |
+| Open a pooled disk in place | A ledger writes as it opens. The pool opens a stand-in, with copies of the log and links to the packs. A 0.3.0 disk's files and modes were the same afterwards. |
+| Move a cursor past the base back by itself | Its reader has acted on void events. It is refused instead, and told the cursor with which to go on. |
+| Pass the installed orders to every function that verifies | A link that a `Trust` has checked carries its order in a field that no file or message can set. So the SDK's receipts and anchors still verify from the ledger's id, and only code that reads a file had to change. |
+
+## A base that starts at a state
+
+The first version always replayed from the genesis. In the simulator, 78 of 600 seeds then ended with a pool that lacked entries, since a survivor had come from a snapshot or had an empty disk.
+Nodes that keep their old history in buckets would make that common. So if the pool has a hole, the base starts at a survivor's state, checked against a certified root entry as a joiner's is.
+That trusts the old set for the state, and a signer cannot compare older roots. So it is only the fallback, and each signer must accept it.
+Such a base carries no older entries. Tying stretches between holes to the tree is what buckets, packs and `node fill` do already.
+
+## What was measured
+
+These are single runs on shared cores.
+
+| | |
+|---|---|
+| 4 of 7 and 7 of 12 destroyed under load | Each base had 26 entries past its last certificate, and none of about 2,000 receipts was void. |
+| 8,600 random seeds of the simulator | None failed. Of the 573 recoveries in the first 600, 115 fell inside a transition, 226 had a tail that no quorum had signed, and 48 lost certified entries. |
+| the drill for 3 nodes, from an export of 3 million entries | 27 s and 1.2 GB. The first start took 10 s, of which 5 s are a vain wait for a snapshot. |
+| the same ledger, from a state | 18 s and 0.3 GB. The first start took 0.3 s. |
+
+**Left undone.** An installation throws away the state that its check has built, and the node builds it again. The simulator has no state on disk, so only the fault suite starts a base at one.

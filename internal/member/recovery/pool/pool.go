@@ -171,9 +171,13 @@ func (p *Pool) addIfPresent(path string) error {
 
 // addFile takes a receipt, an anchor, or the proof of the directory that a node or a profile keeps.
 func (p *Pool) addFile(path string) error {
-	proof, err := audit.ReadFile(path, p.parseProof)
+	file, err := audit.ReadFile(path, func(file []byte) (*[]byte, error) { return &file, nil })
 	if err != nil {
 		return err
+	}
+	proof, err := p.parseProof(*file)
+	if err != nil {
+		return fmt.Errorf("it is no sound receipt or anchor: %w", err)
 	}
 	proof.Name = path
 	if proof.Receipt != nil {
@@ -193,13 +197,15 @@ func (p *Pool) addFile(path string) error {
 func (p *Pool) parseProof(file []byte) (*Proof, error) {
 	r, err := receipt.Parse(file)
 	var directory protocol.DirectoryReply
-	if err != nil && json.Unmarshal(file, &directory) == nil && directory.Root.Certificate != nil {
+	if err != nil && json.Unmarshal(entry.FileText(file), &directory) == nil && directory.Root.Certificate != nil {
 		root, lineage := directory.Root, p.trust.Lineage()
 		lineage.Links = directory.Links
 		r = &receipt.Receipt{Position: root.Position, Entry: root.Entry, Path: root.Path, Certificate: root.Certificate, Lineage: lineage}
 	} else if err != nil {
-		anchor, err := receipt.ParseAnchor(file)
-		return &Proof{Anchor: anchor}, err
+		if anchor, notAnchor := receipt.ParseAnchor(file); notAnchor == nil {
+			return &Proof{Anchor: anchor}, nil
+		}
+		return nil, err
 	}
 	return &Proof{Anchor: r.Anchor(), Receipt: r}, nil
 }
