@@ -3,3 +3,6 @@
 package node
 
 func slackenTimers() {}
+
+// PrepareProcess does nothing on this system.
+func PrepareProcess() {}
