@@ -47,6 +47,7 @@ func withCreditor(t *testing.T, test func(*creditor)) {
 		s := serverOf(empty)
 		c := &creditor{t: t, session: &session{Server: s, ctx: t.Context(), conn: &hub.Conn{Conn: node}}, room: 1 << 20, credits: make(chan uint64, 16)}
 		s.Name, s.Pipeline.Mesh, s.Pipeline.Clock.Began = "n2", c, time.Now()
+		s.arrived = func() { s.workDesk(func(time.Duration) {}) }
 		s.desk.status = replica.Status{Term: 1, Leader: "n1", Chosen: "n1", ChosenTerm: 1}
 		go func() {
 			for data, err := client.ReadFrame(); err == nil; data, err = client.ReadFrame() {

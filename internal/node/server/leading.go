@@ -28,15 +28,12 @@ type forwarded struct {
 
 type ticket = admission.Ticket[forwarded]
 
-// enqueue puts batches in their members' lines, and returns the verdicts of those that find no room.
+// enqueue puts batches in their members' lines, and returns the verdicts of those that find no room. judgeWrites must follow.
 func (s *Server) enqueue(from string, forwards []intake.Forward) (busy []intake.Verdict) {
 	for i := range forwards {
 		if f := &forwards[i]; !s.queue.Offer(admission.Line{Member: f.Line, Old: f.Old}, f.Weight(), forwarded{Forward: *f, from: from}) {
 			busy = append(busy, intake.Verdict{ID: f.ID, Fate: intake.Busy})
 		}
-	}
-	if len(busy) < len(forwards) {
-		s.arrived()
 	}
 	return busy
 }

@@ -59,7 +59,7 @@ type Server struct {
 	reads     openReads
 	workers   sync.WaitGroup
 	crew      wake.Crew // reads, judges and answers
-	arrived   func()    // sees to it that judgeWrites is called
+	arrived   func()    // sees to it that moveOn is called
 	stopped   <-chan struct{}
 }
 
@@ -77,7 +77,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	s.startJudging(threads)
 	s.startAnswering(threads)
 	var err error
-	if s.hub, err = hub.Start(ctx, threads, &s.crew, s.judgeWrites); err != nil {
+	if s.hub, err = hub.Start(ctx, threads, &s.crew, s.moveOn); err != nil {
 		return nil, err
 	}
 	s.arrived = s.hub.Soon

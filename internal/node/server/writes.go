@@ -68,20 +68,30 @@ func (d *desk) start(p *pipeline.Pipeline) {
 	d.recaller.Machine, d.recaller.Entries = p.State, p.Ledger.OnDisk()
 }
 
+var spareRequests = sync.Pool{New: func() any { return new(entry.Request) }}
+
+// spare keeps a parsed request's memory for another, without what points into its frame.
+func spare(request *entry.Request) {
+	clear(request.Bodies)
+	*request = entry.Request{Bodies: request.Bodies[:0]}
+	spareRequests.Put(request)
+}
+
 // write adds a call to the connection's batch.
 func (c *session) write(frame protocol.Frame) error {
 	frame, earlier, err := c.unwrapAfter(frame)
 	if err != nil {
 		return err
 	}
-	var request entry.Request // It points into the frame, so the session must not keep it.
+	request := spareRequests.Get().(*entry.Request)
+	defer spare(request)
 	if err := request.Parse(frame.Body); err != nil {
 		return err
 	}
 	if standing := c.Pipeline.Standing(); !standing.Serves {
 		return protocol.Failf(protocol.CodeUnavailable, "node %s takes no writes, since it has just started or has retired", c.Name)
 	}
-	line := c.lineFor(&request)
+	line := c.lineFor(request)
 	old := frame.Kind == protocol.KindOldWrite && line == c.reader // governance never yields
 	if c.batch != nil && (c.batch.Line != line || c.batch.Old != old) {
 		c.moveWrites()
@@ -145,19 +155,32 @@ func (c *session) moveWrites() {
 	if c.batch = nil; b == nil {
 		return
 	}
-	taken := false
-	c.atDesk(func(now time.Duration) {
-		b.arrived = now
-		taken = c.desk.Offer(now, &b.Batch)
-	})
-	if !taken {
+	c.desk.Lock()
+	b.arrived = c.now()
+	taken := c.desk.Offer(b.arrived, &b.Batch)
+	if c.desk.Unlock(); taken {
+		c.arrived()
+	} else {
 		b.fail(errBusy)
 		b.returnCredit()
 	}
 }
 
-// atDesk tells the desk something, and does the work that it then owes. Nothing in it waits.
+// moveOn takes all the writes that have arrived as far as they can go. On a follower they leave in one message.
+func (s *Server) moveOn() {
+	s.workDesk(func(time.Duration) {})
+	s.judgeWrites()
+}
+
+// atDesk tells the desk something, and sees to the work that it then owes. Nothing in it waits.
 func (s *Server) atDesk(tell func(now time.Duration)) {
+	if s.workDesk(tell) {
+		s.arrived()
+	}
+}
+
+// workDesk is atDesk for a caller that sees to judgeWrites, which is due if it reports true.
+func (s *Server) workDesk(tell func(now time.Duration)) (enqueued bool) {
 	d := &s.desk
 	d.Lock()
 	defer d.Unlock()
@@ -177,10 +200,14 @@ func (s *Server) atDesk(tell func(now time.Duration)) {
 		}
 		if effects.To != s.Name {
 			s.Pipeline.Mesh.Send(effects.To, peer.Forward, (&intake.Message{Forwards: effects.Send}).Append)
-		} else if busy := s.enqueue(s.Name, effects.Send); len(busy) > 0 {
+			continue
+		}
+		enqueued = true
+		if busy := s.enqueue(s.Name, effects.Send); len(busy) > 0 {
 			d.Hear(now, &intake.Message{Verdicts: busy})
 		}
 	}
+	return enqueued
 }
 
 // Unanswered tells for how long the leader has taken none of the writes that this node has for it, while
@@ -201,6 +228,9 @@ func (s *Server) Forwarded(from string, frame []byte) error {
 	}
 	if busy := s.enqueue(from, m.Forwards); len(busy) > 0 {
 		s.sendVerdicts(from, &intake.Message{Verdicts: busy})
+	}
+	if len(m.Forwards) > 0 {
+		s.arrived()
 	}
 	if len(m.Verdicts) > 0 || m.Excerpt != nil {
 		s.sendVerdicts(s.Name, m)
