@@ -76,5 +76,5 @@ func (n *node) tuneRuntime() {
 		n.heapLimit = heapLimit
 	}
 	runtime.MemProfileRate = heapSampleBytes
-	slackenTimers()
+	_ = slackenTimers() // see PrepareProcess
 }

@@ -2,7 +2,7 @@
 
 package node
 
-func slackenTimers() {}
+func slackenTimers() error { return nil }
 
 // PrepareProcess does nothing on this system.
 func PrepareProcess() {}
