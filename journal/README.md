@@ -107,8 +107,9 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [The client's side of the write path](decisions/client.md) | A client keeps its backlog to itself, lets new writes pass it, and leaves a stuck node only for one that has answered a read. |
 | [Credit](decisions/credit.md) | An entry node gives its client credit as it forwards writes, which replaced the client's guesses at a window. |
 | [What a write costs its client](decisions/client-cost.md) | The calling goroutine signs and writes to the socket itself, since waking a thread costs as much as a signature. |
-| [The outbox](decisions/outbox.md) | The SDK's write path is a pure package. It sends two requests in each wait, and gives old writes a lane of their own. |
+| [The outbox](decisions/outbox.md) | The SDK's write path is a pure package. It sends three requests in each wait, and gives old writes a lane of their own. |
 | [Reads that share a call](decisions/shared-gets.md) | Concurrent Gets of one client travel as one, which won back what the second node of a checked read had cost. |
+| [Requests that follow others](decisions/following.md) | The leader keeps a client's requests on one key in order, so a write no longer waits for the result of the one before. That wait had been the p99 between regions. |
 | [Repeating a write](decisions/repeating-a-write.md) | A command pins whatever it has filled in from the state, so its repeat is the same write and is saved once. |
 | [Typed results](decisions/typed-results.md) | A failure's kind is a field and never its text, and a client says in a Hello call that it sets fences. |
 | [Checked reads](decisions/checked-reads.md) | A client trusts its own member's nodes, and takes an unproved answer from any other only if a second member's node agrees. |

@@ -3,16 +3,16 @@ package outbox
 import "time"
 
 // A request costs the network far more than one more write in it does, since every node checks its signature. So under
-// load a client sends only about two requests in the time that a write takes, and the writes that come in between share one.
+// load a client sends only about three requests in the time that a write takes, and the writes that come in between share one.
 // The gap follows that time, so it shrinks on a quick network, and grows where the nodes are busy and gain most by it.
 const (
-	requestsPerWait = 2
+	requestsPerWait = 3
 	shortestGap     = 250 * time.Microsecond
-	longestGap      = 3 * time.Millisecond
+	longestGap      = 1500 * time.Microsecond
 	// With fewer writes than company under way, no other is likely to come within a gap, and a write leaves at once.
 	company = 4
 	// So many writes have little to gain from sharing with more.
-	enoughWrites = 32
+	enoughWrites = 16
 	// peakMemory is how long the largest number of unfinished writes is remembered.
 	peakMemory = time.Second
 )

@@ -30,7 +30,18 @@ Twelve voters on a quiet machine of 32 threads, at 25,000 writes/s with `bench -
 | **2; 4 ms** | 445, 428, 425 | 63–67 | 6.9, 5.6, 6.9 | 13.3, 9.9, 12.7 | 86 |
 | 1; 6 ms | 428, 419, 416 | 56–59 | 7.7, 7.4, 7.2 | 14.9, 16.5, 13.6 | 82 |
 
-So pacing alone takes 18% off the nodes' CPU and a third off the client's. **It does not move the p99, and adds about 1 ms to the p50.** We kept two requests, with a longest gap of 3 ms, which matters only between regions.
+So pacing alone takes 18% off the nodes' CPU and a third off the client's. **It does not move the p99, and adds about 1 ms to the p50.** We first kept two requests, with a longest gap of 3 ms.
+
+A trace of the rounds then showed that a write took 1.8 ms to reach the leader, where it had taken 0.3. So we measured again, on lighter nodes and with [requests that follow others](following.md). These are medians of six runs, with the range of the p99.
+
+| requests in one wait; longest gap; writes that leave at once | nodes' CPU | the generator's CPU | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 8; 0.5 ms; 8 | 426 | 78 | 5.9 | 11.2 (10.9–14.6) |
+| 4; 1 ms; 8 | 414 | 73 | 6.1 | 11.2 (9.8–17.4) |
+| **3; 1.5 ms; 12** | 389 | 65 | 6.0 | 11.4 (10.2–14.7) |
+| 2; 3 ms; 32 | 374 | 60 | 6.6 | 11.7 (9.5–14.6) |
+
+The third is kept, with 16 writes in place of 12, so that a burst makes fewer requests. It has most of the saving, and costs no wait that shows.
 
 We did not time requests to the leader's rounds. Rounds overlap, and a client hears of one only as it commits, which says nothing of when the next one closes. To send only when a reply comes has a fault of its own:
 requests that share a round are answered together, so they would bunch into one for each wait, which is the last line above. That is reasoning, and was not measured.
