@@ -121,7 +121,11 @@ func TestANewWriteTakesTheOldOnesOnItsKeyAlong(t *testing.T) {
 
 func TestCloseEndsWritesThatWaitForEarlierOnes(t *testing.T) {
 	scenario(t, client.Options{}, func(t *testing.T, f *fakes, c *client.Client) {
-		f.onWrite = func(*fakeCall, *entry.Request) {}
+		// Two writes on one key show the client that these nodes let no request follow another.
+		f.change(func() { f.roundTrip = time.Millisecond })
+		c.Submit(t.Context(), []entry.Write{numbered("other", -1)}, func(int, *client.Saved, error) {})
+		save(t, c, numbered("other", -2))
+		f.change(func() { f.onWrite = func(*fakeCall, *entry.Request) {} })
 		var ended, unsent atomic.Int32
 		for i := range 2500 {
 			c.Submit(context.Background(), []entry.Write{numbered("key", i)}, func(_ int, _ *client.Saved, err error) {
