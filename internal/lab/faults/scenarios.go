@@ -46,6 +46,7 @@ var scenarios = map[string]scenario{
 	"tail":      {round: unsignedTail},
 	"retire":    {round: retireWhileLeaderFails},
 	"join":      {round: join},
+	"failover":  {round: failover, packets: true},
 	"amnesia":   {round: amnesia},
 	"blackout":  {round: blackout},
 	"newborn":   {round: calm, birth: newborn},
