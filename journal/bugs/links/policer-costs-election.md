@@ -22,3 +22,6 @@ TCP's resends and the other links keep the policer dropping, whatever one link d
 None was kept. The first cures the policer, but trades that for the bound on a bad line. A trial that is 300 ms quicker would let the rule go.
 
 **Test.** `TestAPolicerIsNotTakenForABadLine` is the expected failure `policer-costs-election`.
+
+**With seven voters at 2,000 writes/s,** three more runs on a very crowded machine each cost an election too. In the logs that we read, the first leader was not moved by the rule for a bad line,
+but by the trial of another voter's line, presumably because the policer lets its burst through. So removing that rule would not be enough.
