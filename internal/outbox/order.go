@@ -136,13 +136,35 @@ func hold(b *batch, ahead []*batch) {
 // release queues the held batches that wait for nothing any more.
 func (o *Outbox) release() {
 	for _, b := range o.order.stirred {
-		if b.stirred = false; len(o.order.ahead(b)) == 0 {
+		if b.stirred = false; b.held && len(o.order.ahead(b)) == 0 {
 			b.held = false
+			o.order.takeAlong(b)
 			o.enqueue(b)
 		}
 	}
 	clear(o.order.stirred)
 	o.order.stirred = o.order.stirred[:0]
+}
+
+// takeAlong joins to b the held batches that wait for nothing else. The requests of a chain that was cut short come back in
+// any order and are held apart, and each would otherwise take a round trip of its own.
+func (o *order) takeAlong(b *batch) {
+	var passed *batch // the last that could not join
+	for i := 0; i < len(b.Writes); i++ {
+		for _, at := range b.Writes[i].places {
+			if at.after == nil {
+				continue
+			}
+			switch next := at.after.write.batch; {
+			case !next.held || next == passed:
+			case b.hasRoomFor(next, entry.MaxWrites) && len(o.ahead(next)) == 1:
+				next.held, passed = false, nil
+				b.absorb(next)
+			default:
+				passed = next
+			}
+		}
+	}
 }
 
 // hurry makes all that a new batch waits for new as well. It passes over what has only lately been new, so a long line

@@ -143,6 +143,25 @@ func TestANewWriteTakesAlongOnlyTheOldOnesOnItsKey(t *testing.T) {
 	}
 }
 
+func TestAChainThatIsCutShortGoesAgainInOneRequestHoweverItsAnswersCome(t *testing.T) {
+	r := newRig(1)
+	r.node.Follows = true
+	for range 50 {
+		r.submit(0)
+	}
+	chain := r.takeOff()
+	for _, f := range slices.Backward(chain[1:]) {
+		r.settle(Again, Pause, f)
+		if len(r.takeOff()) > 0 {
+			t.Fatal("a write has followed twice")
+		}
+	}
+	r.settle(Final, NoSetback, chain[0])
+	if again := r.takeOff(); len(chain) != 50 || len(again) != 1 || len(again[0].Writes) != 49 {
+		t.Errorf("of a chain of %d, %d writes went again", len(chain), len(again[0].Writes))
+	}
+}
+
 func TestWritesThatAreGivenUpInAnOutageLeaveNothingBehind(t *testing.T) {
 	r := newRig(200)
 	r.Unroute()
