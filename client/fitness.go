@@ -13,6 +13,7 @@ const (
 	longestWarmUp = 1300 * time.Millisecond
 	// avoidFor is the least time for which a node that could not serve writes gets no new ones.
 	avoidFor = 2 * time.Second
+	stayFor  = 10 * time.Second // see staysWith
 )
 
 // fitness is what speaks against a node as the entry node. It is guarded by network.mu.
@@ -71,7 +72,7 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 	// The leader is never left for a stall, since the others would only forward to it.
 	if n.prompt.Swap(false) || idle || n == w.leader.Load() {
 		n.stalled, n.suspect = 0, 0
-	} else if n.stalled += tick; n.stalled > stallAfter+n.roundTrip && !n.stuck && !w.warmsUp(n, now) {
+	} else if n.stalled += tick; n.stalled > stallAfter+n.roundTrip && !n.stuck && !w.warmsUp(n, now) && !w.staysWith(n, now) {
 		changed = w.investigate(n, now) || changed
 	}
 	return changed
@@ -108,6 +109,12 @@ func (w *network) warmsUp(n *node, now time.Duration) bool {
 	return since > 0 && now-since < patience
 }
 
+// staysWith tells whether a client with a backlog has lately left one slow node already, and this one is answering. Then it is
+// the links or the leader that are full, and each further move would only send the backlog over them once more.
+func (w *network) staysWith(n *node, now time.Duration) bool {
+	return w.client.writer.behind.Load() && now < w.staysUntil && n.silent <= longestWarmUp
+}
+
 // investigate tells a node that is stuck from a ledger that is, as in an election: then no other node can
 // confirm a read either. And it tells one that lags from one that drains a backlog, whose answers are late too:
 // that one confirms a read as soon as the others. It reports whether it has found n stuck.
@@ -136,7 +143,7 @@ func (w *network) investigate(n *node, now time.Duration) bool {
 			other.avoidUntil = cmp.Or(other.avoidUntil, n.suspect)
 		}
 	}
-	n.avoidUntil = now + avoidFor
+	n.avoidUntil, w.staysUntil = now+avoidFor, now+stayFor
 	return true
 }
 

@@ -32,6 +32,7 @@ type network struct {
 	path              time.Duration    // likewise
 	settling, settled uint64           // terms; see awaitsLeader
 	standby           *node            // distant, and has been dialled in time to take over
+	staysUntil        time.Duration    // see staysWith
 	race              race
 	detours           detours
 

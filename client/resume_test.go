@@ -56,3 +56,57 @@ func TestBacklogDrainsThroughANearNodeThatWarmsUp(t *testing.T) {
 		})
 	})
 }
+
+func TestAfterAnOutageAClientLeavesANearNodeThatHasNoRoomForNewWrites(t *testing.T) {
+	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
+		f.elect("")
+		time.Sleep(time.Second)
+		c.Submit(t.Context(), records(100), func(int, *client.Saved, error) {})
+		time.Sleep(3 * time.Second)
+		f.change(func() {
+			f.onWrite = func(call *fakeCall, q *entry.Request) {
+				if call.node != "n2" {
+					call.answer(f.save(q))
+				} else if call.Kind == protocol.KindWrite {
+					time.AfterFunc(600*time.Millisecond, func() { f.change(func() { call.fail(protocol.CodeBusy) }) })
+				}
+			}
+		})
+		f.elect("n1")
+		if _, wait := save(t, c, record(-1)); wait > 1500*time.Millisecond {
+			t.Errorf("a new write waited %v", wait)
+		}
+	})
+}
+
+// The client cannot reach the leader, and both followers are behind the same full link.
+func TestAClientWithABacklogDoesNotGoFromOneSlowNodeToTheNext(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := newFakes(t)
+		f.roundTrip, f.dead["n1"] = time.Millisecond, true
+		f.onWrite = func(call *fakeCall, q *entry.Request) {
+			wait := 800 * time.Millisecond
+			if len(f.requests)%2 == 0 {
+				wait = 4 * time.Second
+			}
+			time.AfterFunc(wait, func() { f.change(func() { call.answer(f.save(q)) }) })
+		}
+		f.onCall = func(call *fakeCall) bool { // the node that has the writes is the one that lags
+			late := call.Kind == protocol.KindGet && call.node == f.entered[len(f.entered)-1]
+			if late {
+				time.AfterFunc(time.Second, func() { f.change(func() { call.reply(&protocol.GetReply{}) }) })
+			}
+			return late
+		}
+		c := f.open("", client.Options{Timeout: time.Minute})
+		var all sync.WaitGroup
+		const count = 200
+		for i := range count {
+			all.Go(func() { save(t, c, record(i)) })
+			time.Sleep(50 * time.Millisecond)
+		}
+		if all.Wait(); f.requestCount() > count*19/10 {
+			t.Errorf("%d writes took %d requests", count, f.requestCount())
+		}
+	})
+}

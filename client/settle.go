@@ -201,7 +201,9 @@ func (f *flight) failed(err error, unsent bool) {
 	if f.noteFailure(cause) {
 		fate.Step, setback = outbox.Denied, outbox.NoSetback
 	} else if answered && failure.Code == protocol.CodeBusy {
-		setback = outbox.Busy
+		if setback = outbox.Busy; !f.Old {
+			w.resumedAt.Store(0) // its line is full, and not merely cold
+		}
 	}
 	count := len(f.Writes)
 	f.carryOut(ruling{fates: slices.Repeat([]outbox.Fate{fate}, count), findings: slices.Repeat([]finding{{cause: cause}}, count), setback: setback})

@@ -30,7 +30,8 @@ type writer struct {
 	client    *Client
 	helpers   helpers
 	work      wake.Signal  // a signer may find something to send
-	resumedAt atomic.Int64 // the outbox's ResumedAt
+	resumedAt atomic.Int64 // the outbox's ResumedAt, or 0 once the entry node has had no room for a new write
+	behind    atomic.Bool  // the outbox's Behind, as of the last tick
 
 	mu         sync.Mutex
 	box        *outbox.Outbox
@@ -171,6 +172,7 @@ func (w *writer) takeOff(now time.Duration, run []*outbox.Flight, writes int) []
 func (w *writer) tick() {
 	w.mu.Lock()
 	overdue, crowdedOut := w.box.Tick(w.client.elapsed())
+	w.behind.Store(w.box.Behind(w.client.elapsed()))
 	overdue, w.cancelled = append(w.cancelled, overdue...), nil
 	outcomes := w.end(crowdedOut, func(*submission) *Error { return errFull() })
 	w.mu.Unlock()
@@ -230,7 +232,7 @@ func (w *writer) redirect(entry *node, lost []*node) {
 		w.box.Unroute()
 		return
 	}
-	w.box.Route(w.client.elapsed(), func(f *outbox.Flight) bool { return slices.Contains(lost, f.Owner.(*flight).link.node) })
+	w.box.Route(w.client.elapsed(), entry.distant.Load(), func(f *outbox.Flight) bool { return slices.Contains(lost, f.Owner.(*flight).link.node) })
 	w.resumedAt.Store(int64(w.box.ResumedAt()))
 	w.holdup = nil
 	w.rouse()

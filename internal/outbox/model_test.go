@@ -35,7 +35,7 @@ func TestEveryWriteEndsOnceAndInOrderWhateverBecomesOfItsFlights(t *testing.T) {
 			m.upset()
 			m.step()
 		}
-		m.Route(m.now, func(*Flight) bool { return false })
+		m.Route(m.now, false, func(*Flight) bool { return false })
 		for i := 0; i < 100_000 && m.Pending()+m.Flying() > 0; i++ {
 			m.step()
 		}
@@ -66,7 +66,7 @@ func (m *model) upset() {
 	case n < 57:
 		m.now += time.Duration(m.random.IntN(3000)) * time.Millisecond
 	case n < 59 || n < 70 && !m.routed:
-		m.Route(m.now, func(*Flight) bool { return m.random.IntN(2) == 0 })
+		m.Route(m.now, false, func(*Flight) bool { return m.random.IntN(2) == 0 })
 	}
 }
 

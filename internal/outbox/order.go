@@ -146,8 +146,8 @@ func (o *Outbox) release() {
 	o.order.stirred = o.order.stirred[:0]
 }
 
-// takeAlong joins to b the held batches that wait for nothing else. The requests of a chain that was cut short come back in
-// any order and are held apart, and each would otherwise take a round trip of its own.
+// takeAlong joins to b the batches that wait for nothing else, and are held or to be sent again. The requests of a chain that was
+// cut short come back in any order, and each would otherwise take a round trip of its own.
 func (o *order) takeAlong(b *batch) {
 	var passed *batch // the last that could not join
 	for i := 0; i < len(b.Writes); i++ {
@@ -156,9 +156,11 @@ func (o *order) takeAlong(b *batch) {
 				continue
 			}
 			switch next := at.after.write.batch; {
-			case !next.held || next == passed:
+			case !next.held && (next.lane == nil || !next.resent) || next == passed:
 			case b.hasRoomFor(next, entry.MaxWrites) && len(o.ahead(next)) == 1:
-				next.held, passed = false, nil
+				if next.held, passed = false, nil; next.lane != nil {
+					next.lane.remove(next)
+				}
 				b.absorb(next)
 			default:
 				passed = next

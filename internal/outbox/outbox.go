@@ -95,15 +95,18 @@ func (o *Outbox) enqueue(b *batch) {
 
 // Route says that a node takes writes: another one than before, or the same under another leader. The flights that are
 // lost are sent again at once, without waiting for an answer that may never come.
-func (o *Outbox) Route(now time.Duration, lost func(*Flight) bool) {
+func (o *Outbox) Route(now time.Duration, distant bool, lost func(*Flight) bool) {
 	if !o.routed && o.old.writes > 0 {
 		o.resumedAt = now
 	}
 	o.routed = true
 	o.route++
 	o.fresh.reset(spanning(o.fresh.window.path))
-	// Every client opens with a second's worth of its load. A network that bears its load saves all of that in less.
-	o.old.reset(min(max(o.fresh.cost/int(newFor/time.Second), minWindow), firstWindow))
+	if distant { // each doubling would take a long round trip
+		o.old.reset(firstWindow)
+	} else { // Every client opens with a second's worth of its load. A network that bears its load saves all of that in less.
+		o.old.reset(min(max(o.fresh.cost/int(newFor/time.Second), minWindow), firstWindow))
+	}
 	for _, f := range slices.Backward(o.flights) {
 		if lost(f) {
 			o.land(f)
@@ -123,6 +126,12 @@ func (o *Outbox) Pending() int { return o.pending }
 
 // Flying returns the number of flights that are under way.
 func (o *Outbox) Flying() int { return len(o.flights) }
+
+// Behind tells whether some write has waited for so long that it is old.
+func (o *Outbox) Behind(now time.Duration) bool {
+	isOld := func(c *Call) bool { return c != nil && now-c.began > newFor }
+	return isOld(o.timed.oldest) || isOld(o.untimed.oldest)
+}
 
 // ResumedAt returns when the last outage that left a backlog ended, or 0.
 func (o *Outbox) ResumedAt() time.Duration { return o.resumedAt }

@@ -23,7 +23,7 @@ func newRig(maxBatch int) *rig {
 	r := &rig{now: time.Hour, node: Node{Time: 1 << 40}}
 	r.Outbox = New(Config{MaxBatch: maxBatch, Random: rand.New(rand.NewPCG(1, 1)), Landed: func(*Flight) { r.landed++ }})
 	r.SetPath(160 * time.Millisecond)
-	r.Route(r.now, nil)
+	r.Route(r.now, false, nil)
 	return r
 }
 
@@ -61,7 +61,7 @@ func (r *rig) outage(count int) {
 	}
 	r.now += time.Minute
 	r.Tick(r.now)
-	r.Route(r.now, nil)
+	r.Route(r.now, false, nil)
 }
 
 func TestALoneCallerNeverWaitsForCompany(t *testing.T) {

@@ -65,6 +65,10 @@ func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setb
 	o.requeue(f, again)
 	o.release()
 	switch {
+	case f.follows && f.route != o.route && len(again) > 0: // a new leader cuts a whole chain short, and the rest of it is about to come back
+		if f.from.pausedUntil <= now {
+			f.from.pausedUntil = now + firstPause/2
+		}
 	case !current || f.round != f.from.round: // its wait tells of a failure or an election, not of a queue
 	case setback == Busy || setback == Pause && !f.follows: // one that follows may only share the fate of another
 		o.backOff(now, f, setback)

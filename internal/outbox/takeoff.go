@@ -101,7 +101,9 @@ type gathering struct {
 
 // take moves the lane's first batch into a flight, or holds it, unless there is no room. It tells whether to go on.
 func (g *gathering) take(b *batch) bool {
-	g.lane.remove(b)
+	if g.lane.remove(b); b.resent && !b.unordered {
+		g.order.takeAlong(b)
+	}
 	if b.dropFinished(); len(b.Writes) == 0 {
 		return true
 	}
