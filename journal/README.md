@@ -73,6 +73,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Joining and repair](decisions/joining.md) | History moves in stretches that each carry a proof, so joining, repair and the scrub are one piece of code. |
 | [Copies of the history](decisions/copies-of-the-history.md) | Each node says what it lacks, anyone can count the copies, and a node is not ready until it holds the history. |
 | [The state digest](decisions/state-digest.md) | The digest of all rows is LtHash16 at its published size, with each row's hash expanded by AES. From version 4 of `apply` it holds only older rows. |
+| [The cost of a row](decisions/cost-of-a-row.md) | The rules note a write's members for the feeds, cached rows change in place, and young runs are cheaper to write. A row costs half as much. |
 | [A cheaper digest](decisions/a-cheaper-digest.md) | Version 4 adds up 1,024 bytes of BLAKE3 for each row. It stays exact at every root entry, and the switch hashes no row again. |
 | [The overlay](decisions/state-overlay.md) | Writes are applied in memory, ahead of the store, with a chain of changes for each row. The batch path **replaced** those chains. |
 | [The batch path](decisions/batch-path.md) | Uncommitted rows live in one log of versions, in memory that is reused, so a write makes almost no garbage. |

@@ -4,7 +4,7 @@
 
 With 12 voters and 80,000 writes/s in batches of 64, a follower spent 12.3 µs on a write, and 2.6 of them in [the digest](state-digest.md). Most of the
 collector's 0.6 µs was for its garbage too. A write puts about 2.1 rows in or takes them out, and each needed a SHA-256, a new AES key, 1 KB of garbage
-and 2 KB of key stream. All figures here are from a shared Zen 5 machine.
+and 2 KB of key stream. Figures are from a shared Zen 5 machine, unless a line says otherwise.
 
 There are two ways down: make a row cheaper, or hash fewer rows.
 
@@ -20,8 +20,8 @@ One row of 100 bytes, in one run on a busy core:
 | SHAKE128 | 128 of 64 bits | 2,725 | 0 |
 | BLAKE3 | 1,024 of 16 bits, which are the published parameters | 609 | 0 |
 | BLAKE3 | 512 of 16 bits | 412 | 0 |
-| BLAKE3, through the library's low-level package | 128 of 64 bits | 304 | 0 |
-| **BLAKE3, through its ordinary interface** | 128 of 64 bits | **327** | 0 |
+| **BLAKE3, through the library's low-level package** | 128 of 64 bits | **304** | 0 |
+| BLAKE3, through its ordinary interface, which rows of over 1 KB use | 128 of 64 bits | 327 | 0 |
 
 - A shorter AES stream gains almost nothing, since the cost is the key and its garbage. BLAKE3 needs neither a key nor a separate hash.
 - 1,024 bytes are one pass of the library's widest routine. A sum of 512 bytes would cost nearly the same, and Wagner's attack on it would take 2^127, with no margin.
@@ -40,6 +40,29 @@ It treats coefficients as continuous, so we gave it a bound of 1.5 as well as 1:
 
 Those figures hold for sets. If a row could count many times, lattice reduction would be far cheaper. That is why an import refuses repeated keys, as it always has.
 
+**In a real follower the gain is smaller than in that table.** We had expected 0.7 µs a write. The digest went from 2.6 to 1.15, and to about 0.95 with the low-level package.
+On a machine without AVX-512 it went from 3.1 to 1.7 (three alternating runs), of which 0.8 is BLAKE3's output. The collector's share fell by half or more on both.
+Importing a snapshot of 8 million bills went from 139 and 194 MB/s to 388 and 546, in two alternating pairs that also had [the store's changes](cost-of-a-row.md).
+
+## Fewer rows: a digest that trails
+
+If the sum is brought up to date only once a second, a row that changes many times in that second is hashed once. We built that into `BenchmarkFollower`, with the new function: a hash table
+nets the log of versions over each interval, and the result is checked against the exact sum. Rows hashed and time for each write, over 3 million writes:
+
+| interval | 200,000 live bills | 8 million |
+|---|---|---|
+| each root entry, 256 writes | 2.15 rows, 1.01 µs | 1.91 rows, 0.90 µs |
+| 25,000 writes, a second at the peak | 2.02 rows, 1.02 µs | 1.90 rows, 0.88 µs |
+| 250,000 writes, a second of a drain | 1.46 rows, 1.03 µs | 1.86 rows, 0.98 µs |
+
+It saves nothing. A busy credit is netted within one root entry already, and a bill seldom changes twice in a second. Where rows are saved, the others have left the processor's cache
+by the time that they are hashed. Trailing would still take the last share of hashing, a few tens of microseconds, off each commit.
+
+Its price is that a root entry would no longer vouch for its own state. A joiner would need a second root entry, the store could be pinned only where a later entry vouches for it, and a repair
+with no leader would have to go back to such a place. So the digest stays exact. We also did not leave any kind of row out of it, since a joiner has no other way to check references or histories.
+
+The first run of this prototype netted almost nothing. It followed each version's link to the older one, and the log leaves that link out once the store has the row.
+
 ## The switch
 
 | way | why not |
@@ -57,3 +80,6 @@ Nothing outside package `state` had to change.
 
 **A wrong guess.** We first took the position from the row that the vote leaves for proved elections. The unit tests passed. The simulator's seeds of the switch failed at once,
 because the first proved election deletes that row. The position is now a field of the store's progress.
+
+On four real nodes, a ledger of 3 million entries made by 0.3.0 took the vote under 20,000 writes/s. One node was then killed and emptied, and joined from a snapshot
+with rows in both sums. The worst wait of the whole run was 51 ms, and an audit of all 3.8 million entries passed.

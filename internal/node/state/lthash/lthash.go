@@ -4,7 +4,7 @@
 //
 //   - Sum is LtHash16 of Lewi, Kim, Maykov and Weis, with 1,024 lanes of 16 bits. The halves of the row's SHA-256 are
 //     the key and the first counter of an AES-128-CTR key stream, whose first 2,048 bytes are the lanes.
-//   - Sum64 has 128 lanes of 64 bits, which are the first 1,024 bytes of the row's BLAKE3. It costs a quarter as much.
+//   - Sum64 has 128 lanes of 64 bits, which are the first 1,024 bytes of the row's BLAKE3. It costs half as much or less, and makes no garbage.
 //
 // Both resist collisions only between sets: 65,536 copies of a row give the Sum of no rows. Whoever checks rows against
 // a sum must refuse repeated keys. docs/state.md says how strong they are.
