@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,11 +25,21 @@ import (
 func (c *cluster) acceptLossOf(text string) governance.Span {
 	c.t.Helper()
 	c.write(600)
-	c.write(1)
-	c.checkAllHold()
-	c.must(c.Down())
+	// A stop packs only what a synced certificate covers, and a node with a slow disk commits before it has synced.
+	c.eventually("every node to pack "+text, func() bool {
+		c.must(c.Up(c.context()))
+		c.write(1)
+		c.checkAllHold()
+		c.must(c.Down())
+		return !slices.ContainsFunc(c.Nodes(), func(name string) bool {
+			_, err := packtest.Find(c.DataDir(name), text)
+			return err != nil
+		})
+	})
 	for _, name := range c.Nodes() {
-		c.spoil(packtest.Find(c.DataDir(name), text), name)
+		offset, err := packtest.Find(c.DataDir(name), text)
+		c.must(err)
+		c.spoil(offset, name)
 	}
 	c.must(c.Up(c.context()))
 	lost := c.awaitLoss()

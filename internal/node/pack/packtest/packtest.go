@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,21 +85,21 @@ func Joined(dataDir string) (all []byte) {
 	return all
 }
 
-// Find returns the offset, for Spoil, of the first record with some text in an entry, or -1. The packs must begin at 0.
-func Find(dataDir, text string) (offset int64) {
+// Find returns the offset, for Spoil, of the first record with some text in an entry. The packs must begin at 0.
+func Find(dataDir, text string) (offset int64, err error) {
 	tree := pack.Hashes{}
 	for _, r := range Records(dataDir) {
 		number := r.First >> pack.Standard.BundleHeight
 		b, err := pack.Standard.ParseRecord(r.Bytes, number, tree)
 		if err != nil {
-			break
+			return 0, fmt.Errorf("%s, at position %d: %w", r.Path, r.First, err)
 		} else if slices.ContainsFunc(b.Entries, func(data []byte) bool { return bytes.Contains(data, []byte(text)) }) {
-			return offset + int64(len(r.Bytes)/2)
+			return offset + int64(len(r.Bytes)/2), nil
 		}
 		tree.Join(pack.Subtree{Level: pack.Standard.BundleHeight, Index: number}, b.Root)
 		offset += int64(len(r.Bytes))
 	}
-	return -1
+	return 0, fmt.Errorf("no entry has %q in %v", text, slices.Collect(maps.Keys(Names(dataDir))))
 }
 
 // RecordOf returns where a pack has a sound record of a position, given its bytes. The length is 0 if it has none.
