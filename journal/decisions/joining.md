@@ -101,6 +101,28 @@ kept only what was left of its first six, which may include other joiners and re
 nine hours in place of an hour and a half. A pass now makes up its number each second. Ending passes early would have been simpler, but each would then
 wait for its slowest source. With that change the same round took 21 s in place of 36, in one run.
 
+## All followers as sources
+
+Six sources were all the followers of seven voters, but are about half of twelve. A joiner now asks up to 16. One of twelve voters was wiped and started again under 25,000 writes a second, on a ledger of 5 to 6 million entries, with all
+nodes on one quiet machine of 32 cores. The runs alternated.
+
+| | six sources | all followers |
+|---|---|---|
+| a snapshot of 315 to 365 MB, s | 5.8, 5.5, 5.3 | 3.3, 3.2, 3.0 |
+| from the start until confirmed, s | 7.6, 7.4, 7.0 | 5.1, 4.3, 4.3 |
+| the history, s | not done when the load ended | 5.5, 5.7, 6.0 |
+| p99 of the median second before the join, ms | 44, 12, 12 | 25, 13, 14 |
+| and from the join on | 21, 16, 15 | 21, 14, 14 |
+| and of the worst second from the join on | 28, 108, 52 | 38, 28, 22 |
+
+The first run of each began while the generated copies were probably still going to the disk, so its figures before the join say little. I had feared that loading every follower would leave no quick majority, and it did not show. The median second is within half again of its
+value before, and the worst is not.
+
+With no load, three sources gave a snapshot of 696 MB in 1.1 s, on a busy machine. Hashing and storing the rows bound that, at about 130 MB a second for each core. It is more than 80% of any link up to 6 Gbit/s. Under the peak load a join
+is deliberately far from that, since each source gives 12 MiB a second.
+
+A wiped node whose bucket had the history checked 690 MB of it in about 4 s, and kept none on its disk but the newest 43 MB.
+
 ## A leader with a hole, and followers that knew too little
 
 Two of 100,000 new simulator seeds (1067958 and 1099520) made no progress at all. A node won just after it had installed a snapshot.

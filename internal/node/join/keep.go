@@ -149,7 +149,7 @@ func (n *Node) missingOf(chunk ledger.Span) (missing []copies.Span) {
 func (n *Node) reclaim(ctx context.Context, chunk ledger.Span) error {
 	bytes, err := n.Ledger.Reclaim(chunk)
 	if bytes > 0 {
-		n.yield(ctx, bytes/maxSources)
+		n.yield(ctx, bytes/4) // Reading its own disk costs less than sending does.
 	}
 	return err
 }

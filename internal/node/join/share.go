@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	maxSources = 6
+	// Each source paces itself, so a join under load is as fast as its sources are many.
+	maxSources = state.MaxPartsAtOnce
 	// After this many passes in a row that brought nothing, the leader is asked too.
 	leaderAfterPasses = 3
 	// A source that refuses this many jobs in a row loses its place.
@@ -45,7 +46,8 @@ func (n *Node) sources(stalled int, banned func(name string) bool) (pick func() 
 // Hashing what arrives is what limits a join, and a stream also waits for its source and for the disk.
 func streamsEach(sources int) int {
 	sources = max(1, sources)
-	return max(streamsPerSource, (min(2*runtime.GOMAXPROCS(0), state.MaxPartsAtOnce)+sources-1)/sources)
+	wanted := max(streamsPerSource, (2*runtime.GOMAXPROCS(0)+sources-1)/sources)
+	return max(1, min(wanted, state.MaxPartsAtOnce/sources))
 }
 
 func shuffled(names []string) []string {

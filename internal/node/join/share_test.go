@@ -29,8 +29,11 @@ func nobodyBanned(string) bool { return false }
 
 // Each job takes a second of a source's pace, so the length of the pass shows how many sources it used.
 func TestALongPassKeepsItsNumberOfSources(t *testing.T) {
-	const jobs = 600
-	all := []string{"a", "b", "c", "d", "e", "f", "g", "h"}
+	const jobs = 100 * maxSources
+	var all []string
+	for i := range maxSources + 2 {
+		all = append(all, string(rune('a'+i)))
+	}
 	for name, isUp := range map[string]func(source string, second int) bool{
 		"one link was up first": func(source string, second int) bool { return source == "a" || second > 0 },
 		"they restart in turn":  func(source string, second int) bool { return second/5 != int(source[0]-'a')+1 },
