@@ -18,3 +18,17 @@ have read all 77,000 packs before an audit of one day.
 
 **Snapshots at intervals are off by default.** A state grows by 80 GB a year, so one snapshot each quarter would be 16 TB in ten years, beside 4.4 TB of history. One bucket with snapshots is enough for all auditors.
 The snapshot after an accepted loss is always stored, since it may be the last copy of the rows. The plan stored it when a loss is proposed. Any one member can propose, and could so have made every other upload its state at will.
+
+## Speed
+
+The target was a million entries a second on 16 cores, in 2 GB. The ledgers came from `generate`, with 64 writes to a signature, and half of the writes issue a bill.
+
+| | entries a second, start included | CPU for an entry | most memory |
+|---|---|---|---|
+| 12 million entries from SeaweedFS, 14 cores of a busy machine, one run | 880,000 | 6.9 µs | 1.7 GB |
+| 5 million from a folder, 16 cores of a quiet machine, six runs | 650,000 to 830,000; 800,000 at the median | 8 µs | |
+
+So it is missed by a fifth, and only six cores are busy. Reading, decoding and proving the packs take 8% of the CPU, and the ordered goroutine waited for prepared entries for 0.6 s of 13.5. It waited 2.4 s for the one goroutine that writes rows to the store, and
+worked for the rest. Both are the node's own serial sections, so the audit gains whatever they do. The way past them is to audit several periods at once, each from its own snapshot, which `--since` and `--until` allow by hand.
+
+A ledger of lone writes has a signature for each entry, and checking those bounds it instead. That was not measured.

@@ -51,3 +51,7 @@ With a silent bucket that would have been 3 s. A batch now waits 200 ms for the 
 ## What went wrong
 
 In the first run of `bad-buckets`, four uploads hung on a silent bucket and kept all four workers for 30 s after it was back. A failed probe now ends the running jobs.
+
+## Measured
+
+Four voters with 12 million entries each had a bucket on one SeaweedFS, with `keep_bytes` at 50 MB. Within 32 s of their start each had uploaded 45 packs of 691 MB, and had 43 MB left on its disk. A receipt for an old position took two reads, of 7.9 KB together.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/pack"
@@ -86,7 +87,9 @@ func (k *Keeper) listUsers(ctx context.Context) (users []string, err error) {
 		objects, err := k.Store.List(ctx, usersFolder)
 		users = users[:0]
 		for _, o := range objects {
-			users = append(users, o.Name)
+			if entry.CheckName(o.Name) == nil { // Some tools add an object for the folder itself.
+				users = append(users, o.Name)
+			}
 		}
 		switch {
 		case err != nil || !listed:

@@ -1,0 +1,182 @@
+package offload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/lab/faults/badbucket"
+	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/merkle"
+)
+
+const fullPacks = 10
+
+// rig is the keeper of node a1, whose ledger has fullPacks, with a bucket that can fail. The other two voters hold nothing at first.
+type rig struct {
+	*Keeper
+	t          *testing.T
+	bucket     *badbucket.Bucket
+	othersHold atomic.Uint64
+	spareEnd   atomic.Uint64
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newRig(t *testing.T, condition badbucket.Condition) *rig {
+	for _, variable := range badbucket.Credentials {
+		name, value, _ := strings.Cut(variable, "=")
+		t.Setenv(name, value)
+	}
+	fs := vfs.NewMem()
+	l, err := ledger.Open(fs, "ledger", ledger.Tiny())
+	for must(t, err); l.Size() < fullPacks*l.SegmentEntries()+10; {
+		data := fmt.Append(nil, "entry ", l.Size())
+		l.Append([][]byte{data}, []merkle.Hash{merkle.LeafHash(data)})
+	}
+	l.Commit(&entry.Certificate{Checkpoint: entry.Checkpoint{Size: l.Size(), Root: l.Root()}})
+	must(t, errors.Join(l.Write(l.Cut(platform.Stamp{})), l.Close()))
+	l, err = ledger.Open(fs, "ledger", ledger.Tiny())
+	must(t, err)
+	must(t, l.Inspect())
+
+	r := &rig{t: t, bucket: badbucket.New(1)}
+	r.bucket.Impose(condition)
+	r.spareEnd.Store(math.MaxUint64)
+	client, err := bucket.Open(r.bucket.Settings(), entry.ID{})
+	must(t, err)
+	r.Keeper = New(Config{
+		Name: "a1", Ledger: l, Store: &Store{Bucket: client}, KeepBytes: 1, Log: slog.New(slog.DiscardHandler),
+		Listed: func() []governance.Peer { return nodes("a1 b1 c1") },
+		Census: func() map[string]copies.Holding {
+			return map[string]copies.Holding{"b1": {Commit: r.othersHold.Load()}, "c1": {Commit: r.othersHold.Load()}}
+		},
+		Spare:  func() ledger.Span { return ledger.Span{End: r.spareEnd.Load()} },
+		Signed: func(*entry.Certificate) bool { return true }, Yield: func(context.Context, int) {},
+	})
+	l.UseBucket(r.Store)
+	var running sync.WaitGroup
+	running.Go(func() { r.Run(t.Context()) })
+	t.Cleanup(func() { running.Wait(); r.bucket.Close() })
+	return r
+}
+
+func (r *rig) await(what string, done func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.t.Fatalf("still waiting for %s: %+v", what, r.Status())
+		}
+	}
+}
+
+// settleAt waits for so many remote packs, and checks that a few more plans add none.
+func (r *rig) settleAt(remote int) {
+	r.t.Helper()
+	r.await("the remote packs", func() bool { return r.Status().Remote >= remote })
+	for range 3 {
+		last := r.planned.Load()
+		r.await("a plan", func() bool { return r.planned.Load() != last })
+	}
+	if got := r.Status().Remote; got != remote {
+		r.t.Fatalf("%d packs have been dropped, and not %d", got, remote)
+	}
+}
+
+func TestOnlyWhatIsPlentifulAndSpareIsDropped(t *testing.T) {
+	r := newRig(t, badbucket.Condition{})
+	r.await("the uploads", func() bool { return r.Status().Packs == fullPacks })
+	r.settleAt(0)
+	r.othersHold.Store(3*32 + 5)
+	r.settleAt(3)
+	r.spareEnd.Store(7*32 - 1)
+	r.othersHold.Store(math.MaxUint64)
+	r.settleAt(6)
+}
+
+func TestANodeTakesItsPacksBackFromABucketThatIsAnothersCopy(t *testing.T) {
+	r := newRig(t, badbucket.Condition{})
+	r.othersHold.Store(math.MaxUint64)
+	r.settleAt(fullPacks)
+	addUser := func(name string) {
+		must(t, r.Store.Write(t.Context(), usersFolder+"/"+name, strings.NewReader("x"), 1))
+		for range 2 { // The first may have begun before.
+			last := r.probed.Load()
+			r.Store.down.Store(&errUnasked) // which hastens the probe
+			r.await("a probe", func() bool { return r.probed.Load() != last })
+		}
+	}
+	if addUser(".DS_Store"); !r.relies() {
+		t.Error("a stray object passes for a node")
+	}
+	addUser("a0")
+	r.await("the packs", func() bool { return r.Status().Remote == 0 && r.Ledger.Whole() })
+}
+
+func TestNothingIsDroppedThatTheBucketDoesNotGiveBack(t *testing.T) {
+	for _, condition := range []badbucket.Condition{{Forget: 1}, {Corrupt: 1}} {
+		r := newRig(t, condition)
+		r.othersHold.Store(math.MaxUint64)
+		r.await("a warning", func() bool {
+			var causes protocol.Causes
+			r.Check(&causes)
+			return causes.Has(protocol.CauseBucketFailing)
+		})
+		if r.Status().Remote > 0 {
+			t.Fatalf("under %+v it has dropped a pack", condition)
+		}
+		r.bucket.Impose(badbucket.Condition{})
+		r.await("the drops", func() bool { return r.Status().Remote == fullPacks })
+	}
+}
+
+func TestAPackThatRottedSinceItsUploadIsUploadedAgainBeforeItIsDropped(t *testing.T) {
+	r := newRig(t, badbucket.Condition{})
+	r.await("the uploads", func() bool { return r.Status().Packs == fullPacks })
+	r.bucket.Flip(r.bucket.Packs()[0], 0)
+	r.othersHold.Store(math.MaxUint64)
+	r.settleAt(fullPacks)
+	if data, err := r.Ledger.Entry(0); err != nil || string(data) != "entry 0" {
+		t.Errorf("the first entry is %q (%v)", data, err)
+	}
+}
+
+func TestPlentifulHistoryIsFetchedNoFasterThanItIsDropped(t *testing.T) {
+	r := newRig(t, badbucket.Condition{})
+	r.othersHold.Store(32)
+	r.settleAt(1)
+	r.bucket.Lose(r.bucket.Packs()[0])
+	if _, err := r.Ledger.Entry(0); !errors.Is(err, ledger.ErrMissing) {
+		t.Fatalf("a lost pack gives %v", err)
+	}
+	lost := ledger.Span{End: 32}
+	r.await("the hole", func() bool { return r.planned.Load().resting[0] && !r.Ledger.Whole() })
+	if r.Wants(lost) {
+		t.Error("it wants more while nine packs wait to be dropped")
+	}
+	if r.othersHold.Store(0); !r.Wants(lost) {
+		t.Error("it does not want history that is scarce")
+	}
+	r.othersHold.Store(math.MaxUint64)
+	r.await("room for more", func() bool { return r.Wants(lost) })
+}
