@@ -22,8 +22,8 @@ import (
 const (
 	// strandedAfter lets a quick election pass without detours.
 	strandedAfter = 250 * time.Millisecond
-	// Detours that have failed within detourMemory are tried again one at a time, and this far apart. Each
-	// costs its guide a handshake, and in an outage all clients would keep asking for the nodes that are down.
+	// A detour costs three handshakes, just when the nodes may be busy with an election. So only two open at once, and
+	// any more follow this far apart. So do those that have failed within detourMemory.
 	detourRest   = 250 * time.Millisecond
 	detourMemory = 10 * time.Second
 	// detoursKept is how long detours outlast the need for them. A node that has just caught up may fall behind again.
@@ -49,10 +49,13 @@ func (n *node) gone() bool {
 // checkDetours runs once a tick. It needs w.mu.
 func (w *network) checkDetours(now time.Duration) {
 	var guides, targets, direct, detoured []*node // the last two could serve a call now
+	opening := 0
 	for _, n := range w.nodes {
 		if n.spare != nil && n.spare.detour && n.spare.err != nil {
 			n.dropSpare()
 			n.detourFailed = true
+		} else if n.spare != nil && n.spare.detour || n.detoured() && !n.up {
+			opening++
 		}
 		if n.up && now-n.triedDetour > longestRedial {
 			n.triedDetour, n.detourFailed = 0, false
@@ -72,13 +75,14 @@ func (w *network) checkDetours(now time.Duration) {
 	if entry := w.entry.Load(); entry != nil && entry.suspect != 0 { // its writes have waited for that long already
 		d.stranded = strandedAfter
 	}
+	_, suffice := witnesses(detoured, nil)
 	kept, served := witnesses(direct, detoured)
 	if served {
 		if d.stranded, d.served = 0, d.served+tick; d.served >= detoursKept {
 			w.closeDetours(kept)
 		}
-	} else if d.stranded, d.served = d.stranded+tick, 0; d.stranded >= strandedAfter && len(guides) > 0 && !w.client.options.NoDetours {
-		d.open(targets, guides, now)
+	} else if d.stranded, d.served = d.stranded+tick, 0; d.stranded >= strandedAfter && !suffice && len(guides) > 0 && !w.client.options.NoDetours {
+		d.open(targets, guides, opening, now)
 	}
 }
 
@@ -104,12 +108,29 @@ func witnesses(direct, detoured []*node) (kept []*node, enough bool) {
 // mayDetour needs network.mu.
 func (n *node) mayDetour() bool { return !n.client.options.NoDetours && !n.detourFailed }
 
-func (d *detours) open(targets, guides []*node, now time.Duration) {
-	slices.SortFunc(targets, func(a, b *node) int { return cmp.Compare(a.triedDetour, b.triedDetour) })
+// open asks for more detours, given how many are opening. The nearest nodes go first, but a node that was leading goes last,
+// since it is the likeliest to be out of the guide's reach.
+func (d *detours) open(targets, guides []*node, opening int, now time.Duration) {
+	distance := func(n *node) time.Duration {
+		if n.outlook.Leader == n.name {
+			return time.Hour
+		}
+		return n.roundTrip
+	}
+	slices.SortFunc(targets, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.triedDetour, b.triedDetour), cmp.Compare(distance(a), distance(b)))
+	})
 	for _, n := range targets {
-		if n.triedDetour != 0 && now-n.triedDetour < detourMemory && now < d.restUntil {
+		due, fresh := d.restUntil, n.triedDetour == 0 || now-n.triedDetour >= detourMemory
+		if !fresh {
+			due += time.Duration(opening) * detourRest // they may be slow only because so many clients ask
+		} else if opening < mostWitnesses {
+			due = now
+		}
+		if now < due {
 			return
 		}
+		opening++
 		n.triedDetour, d.restUntil = now, now+detourRest
 		rand.Shuffle(len(guides), func(i, j int) { guides[i], guides[j] = guides[j], guides[i] })
 		asked := slices.Clone(guides[:min(len(guides), mostGuides)])

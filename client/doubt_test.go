@@ -17,7 +17,7 @@ func behindAFirewall(t *testing.T, roundTrip time.Duration, test func(*testing.T
 	bubble.Run(t, func(t *testing.T) {
 		f := newFakes(t)
 		f.roundTrip = roundTrip
-		c := f.open("", client.Options{MaxBatch: 1, Dial: f.dialOnly("n2")})
+		c := f.open("", client.Options{MaxBatch: 1, NoDetours: true, Dial: f.dialOnly("n2")})
 		var burst []entry.Write
 		for i := range 10 {
 			burst = append(burst, trade.AppendRecord(fmt.Sprint("large", i), fmt.Sprint("large", i), make([]byte, 60000), false))

@@ -64,3 +64,12 @@ must open and pass a probe, and a refusal needs a second commit through another 
 | A stalled entry node needs no further wait of 250 ms (kept). | 12 | 2.4 s |
 
 Keeping two detours open at all times would hide the third wait, but not when the reach has only just changed. Not tried: a follower that the leader does not hear could say sooner that it has no leader.
+
+## A storm of handshakes
+
+At first a stranded client asked for a detour to every node at once, and the guide gave each dial company every 300 ms. The runs above are of that form. With 7 voters under the race detector, at a load average of 114,
+the handshakes starved the links, timed out together and were asked for again. Writes waited 25 to 30 s, and 6 of 18 runs broke the bound.
+
+Now two open at once, the client stops once it has enough, and the guide waits 1.5 s before it dials again. Of eight runs at load averages of 52 to 159, four held, one waited 5.1 s, and three gave no verdict within the 40 s that they had.
+So it is not shown that the storm is gone on a machine as starved as that. One run with 7 voters in regions 80 ms apart, at a load average of 82, then had three late writes, of up to 2.6 s.
+Other work was saturating the disk during that run, and during the four of the eight that did not hold. On 14 cores of their own, four runs under the race detector waited 0.72 to 0.84 s.

@@ -11,6 +11,9 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
+// detourPause is long, since many clients may ask for a busy node at once, and each races other detours by itself.
+const detourPause = 5 * redialAfter
+
 // DialDetour returns a connection on which another node awaits the TLS handshake of the client that holds a key.
 //
 // Any member can set its node's address to one inside this node's own network. So whoever answers must prove to be
@@ -20,7 +23,7 @@ func (m *Mesh) DialDetour(ctx context.Context, name string, client sig.PublicKey
 	if !m.IsPeer(target.TLSKey) {
 		return nil, fmt.Errorf("%.40q is not one of this node's peers", name)
 	}
-	won, err := m.reach(ctx, route{address: func() string { return m.address(name) }, protocol: transport.GuidedProtocol})
+	won, err := m.reach(ctx, route{address: func() string { return m.address(name) }, protocol: transport.GuidedProtocol, pause: detourPause})
 	if err == nil && won.key == target.TLSKey {
 		return detour.Ask(ctx, won.conn, client[:])
 	} else if err == nil {

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -26,6 +27,7 @@ const (
 type route struct {
 	address  func() string // asked for each attempt, since a node may move while it is silent
 	protocol string
+	pause    time.Duration // in place of redialAfter
 	// These are set for a link alone.
 	connected func(trip time.Duration)
 	silent    func(error) // an attempt has timed out
@@ -64,7 +66,7 @@ func (m *Mesh) reach(ctx context.Context, to route) (secured, error) {
 			}
 			return s, err
 		},
-		Pause: redialAfter, Wanted: func() bool { return queued.Load() == 0 }, Discard: secured.close,
+		Pause: cmp.Or(to.pause, redialAfter), Wanted: func() bool { return queued.Load() == 0 }, Discard: secured.close,
 	}.Repeat(ctx)
 }
 
