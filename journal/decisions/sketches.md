@@ -1,10 +1,77 @@
 # Sketches: the rules run ahead, and a thin sequencer places them
 
+This replaces the drafts of [the cost of a write](cost-of-a-write.md). Entries, rows and digests are unchanged under every version of `apply`.
+
 ## The problem
 
-One goroutine judged every write in order, and so capped the whole network.
+One goroutine on the leader judged every write, made its entry and hashed it into the tree. On Zen 3 that goroutine took 5.2 µs for a single write and 2.6 in a batch, which capped a leader near
+190,000 and 380,000 writes/s on any number of cores. The targets were 1.5 and 0.8 µs. With twelve voters on one machine the limit is the total CPU, so a design that adds work to gain parallelism loses.
 
-## What we chose
+## The designs
 
-The rules of trade no longer see a position. They leave a *sketch*: the answer, and the rows' new values with blanks for the position.
-Any core makes it. In order, a node only checks that the sketch still holds and fills in the blanks.
+| design | verdict |
+|---|---|
+| Lanes by key, each with its own versions and store | Not built. A prototype with no leader and no writes across lanes had gained 1.6 times with four lanes, and nothing in CPU. A row holds its write's position, which depends on the refusals in all other lanes, so every lane would need a second pass and a barrier for each batch. A presentation names up to 102 documents, and a reference is a row too. |
+| Run ahead at a guessed position | Not built. A leader prepares many batches at once and orders them as they finish, so the guess would nearly always be wrong. |
+| Keep the drafts, and add one for each kind of document | Not built. A draft was a second copy of a rule's ending, and in order it still looked its row up in three tables. |
+| **Run ahead with blanks for the position, and validate in order** | Chosen. The rules run once, on the core that has just fetched the rows, and no goroutine is added. |
+
+## How it works
+
+A position enters a row only as a varint: itself, or twice its distance from the last event. So the rules of trade are no longer given one. They leave a *sketch* (`rules.Sketch`), which is their answer and the new
+rows with up to three blanks each. They may only ask whether the time is after some moment, and each answer narrows the span of time in which the sketch holds. A rule cannot depend on anything else by mistake, because it has nothing else.
+
+In order, a node checks three things: the roster is the same, the time is within that span, and no row that was read has a later version. The last is one comparison of the bucket's head with the one
+that was seen at the fetch. It then writes the filled-in versions straight into the log of versions. If a check fails, the same function makes a new sketch from the rows at the tip. Governance always runs in order.
+
+- **Refusals and conflicts are sketched too,** so their wording has left the ordered goroutine. A turn no longer measures that work, so each is charged 2 µs.
+- **A write that names a row of an earlier write in its batch is not sketched.** So a hot key costs no second run. With the registry's traffic, 1 to 2% of writes are judged in order at the top rate, and 0.1% in rounds of 30.
+- **Rows are now fetched from the log as well as from the store.** A draft was impossible for any row that had changed in the last 100 ms. After a rollback a place in the log may hold another version, so such a row then counts as stale.
+- **Those rows are not all of one moment.** A drawing can be seen as live beside a bill that is free already, and the rules panic at that. So a panic ahead only drops the sketch. A real fault comes up again in order.
+- **Pages of history and bystanders' rows cannot exist yet,** and are no longer looked up. Those were the only reads of the store in order.
+
+## What each change gained
+
+`BenchmarkDrain` gives the median round's time in order for each write, in µs, without the root entry. It ran on 14 cores of a shared Zen 5, and each row compares one change with the build just before it.
+Separate runs there differ by a fifth, so the last two rows come from switching the change on and off in alternate rounds of one run.
+
+| change | leader, singles | leader, batches | follower, singles | follower, batches | runs |
+|---|---|---|---|---|---|
+| sketches in place of drafts (6ebd0d9) | 2.37 → 1.89 | 1.75 → 1.18 | 1.22 → 1.01 | 1.20 → 0.55 | 1 |
+| the sequencer only reads what was prepared (b13dbe9) | 1.82 → 1.27 | 1.21 → 1.12 | 1.04 → 0.85 | 0.68 → 0.67 | 2 |
+| leaves and tree leave the sequencer (38ff392), if helpers take them all; with the next row | 1.11 → 0.69 | 1.00 → 0.68 | | | 2 |
+| the log's next lines are fetched together | | 0 to 0.06 less | | the same | 2 |
+| buckets are claimed together | | 0.74 → 0.61 | | 0.58 → 0.54 | 2 |
+
+A lone write's time in order went from 1.8 to 1.3 µs on the leader, and from 1.1 to 0.5 on a follower. With every write on one bill (`BenchmarkHotKey`) it is 0.65 to 0.70 µs, as before.
+
+**We guessed that the rules were the cost. Half of it was cache misses.** With the rules gone, a real leader still took 2.9 µs to judge a single write, spread over every line that read something which another core had written.
+Now one pass reads all of a batch's arrays, so that the misses overlap. The signature's 300 bytes lie apart, the key is looked up ahead, outcomes go to the machine's own memory, and a batch is cleared by its next user.
+
+**Reading a bucket ahead was not enough.** The core that had fetched the row still shared the line, and Go's atomic store is an exchange, which waits for it alone. Each line of the index now has seven buckets and a spare word.
+A plain store to that word takes the line, many such stores overlap, and nobody reads the word, so there is no race.
+
+**A leader's leaves cannot be hashed ahead,** since an entry begins with its time. To date a batch when it is prepared fails just when it matters: under load a root entry with a later date passes every batch that waits.
+Coarser ledger time would cure that, and we would not change the meaning of a date for 0.15 µs. So the tree trails the entries until the end of the step, and runs of 128 entries go to helpers. A small step hands nothing over.
+On a 32-thread machine with three voters and a busy host, the leader's whole serial time went from 1.7–2.2 to 1.5–2.1 µs in batches, and from 3.9–4.4 to 3.5–3.8 for singles, in three runs each. The nodes' CPU was the same
+in batches, and 5% higher for singles, in runs whose host was busier. Where all cores are busy, helpers get only a fifth of that work, and the sequencer takes the rest back.
+
+Two costs on real leaders were not in the benchmark. A map of the last 32,000 settled requests took 0.30 µs for each, and is now a ring with 64 KB of buckets. Commit parsed each long entry again to weigh it, for 0.09 to 0.19 µs,
+and that is now done as it is appended. That change first cost 0.2 µs at the peak rate, since it parsed root entries as writes and built three error messages for each.
+
+## Not kept
+
+| attempt | result |
+|---|---|
+| A reader that moves an offset and not a slice, a table for names, and a varint loop of our own | `BenchmarkAhead` gave 641–669 ns against 654–697. With warm caches the leaf, parsing and rules take 0.67 µs together, and in a real node about twice that. The profile is flat, and no function of ours has 0.1 µs. |
+| SHA-256 with our own padding, reading the state through `AppendBinary` | 123 against 155 ns for a node, or about 0.13 µs for a write. It would make the verifier rest on how the standard library lays out a saved hash. Several hashes at once would gain more, and need assembly. |
+| No reading of the clock after a small sketch | It would save 0.05 µs, but `TestNoRequestOutlastsItsTurn` fails: a turn would no longer measure every write. |
+| Shares of 256 writes for the digest, not 64 | Followers of one network: 0.13 µs less CPU, and 0.14 more in order. |
+| One read of a round's entries for all followers | 0.12 against 0.18 µs with twelve voters. Followers differ in their limits, so most reads were not shared. |
+| A follower's subtrees hashed ahead | Not built. It would move 0.2 µs and save none, and no follower is bound by its ordered goroutine. |
+
+## How it is checked
+
+`TestSketchesGiveTheResultOfOneGoroutine` runs a machine whose sketches wait through other writes, repeats, a vote, expiring credits, rollbacks and the store's progress. Its twin reads every row and runs every rule in order.
+Outcomes, digests and entries must be equal, under each version. We removed the checks of the roster, of the time, of rollbacks and of a second fetch, one at a time, and the test failed each time.
+The twins share the rules, so `TestReleasedVersionsOfTheRulesAreFrozen` holds those to the digests of 37537ab. An export of 452,000 entries that 37537ab had made also passed this build's audit, in the same time as its own.
