@@ -72,6 +72,8 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	if s != nil {
 		collectLinks(out, s.mesh)
+		ordered := prometheus.NewDesc("tidewater_ordered_seconds_total", "Time spent on the work that only one core at a time can do.", nil, nil)
+		out <- prometheus.MustNewConstMetric(ordered, prometheus.CounterValue, s.pipeline.OrderedTime().Seconds())
 	}
 	for _, p := range status.Peers {
 		if status.Leader != status.Name || c.register.Retired(p.Name) {

@@ -80,7 +80,10 @@ func edgeOf(l *ledger.Ledger, size uint64) *merkle.Edge {
 
 // recordOf returns the record for a prefix of a ledger, and makes any that are new.
 func (w *world) recordOf(l *ledger.Ledger, size uint64) *record {
-	tree := edgeOf(l, size).Root()
+	tree, err := l.RootAt(size)
+	if err != nil {
+		tree = edgeOf(l, size).Root()
+	}
 	if r := w.records[tree]; r != nil {
 		return r
 	}

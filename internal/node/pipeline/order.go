@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/node/replica"
@@ -32,6 +33,8 @@ type turn struct {
 	closed  bool
 
 	passed chan struct{} // gives the turn to the pipeline's own goroutine
+
+	held atomic.Int64 // nanoseconds
 
 	// These belong to the holder.
 	spare  []input
@@ -116,7 +119,14 @@ func (p *Pipeline) order() {
 }
 
 // burst runs the queued inputs, and carries out what they lead to. The caller holds the turn.
-func (p *Pipeline) burst() { runInSteps(p.turn.takeQueue(), p.Clock.Now, p.finishStep) }
+func (p *Pipeline) burst() {
+	began := time.Since(p.Clock.Began)
+	runInSteps(p.turn.takeQueue(), p.Clock.Now, p.finishStep)
+	p.turn.held.Add(int64(time.Since(p.Clock.Began) - began))
+}
+
+// OrderedTime returns how long the ordered goroutine has been at work, in all.
+func (p *Pipeline) OrderedTime() time.Duration { return time.Duration(p.turn.held.Load()) }
 
 func runInSteps(inputs []input, clock func() replica.Now, finishStep func(replica.Now)) {
 	began := clock()
