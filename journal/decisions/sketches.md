@@ -70,6 +70,25 @@ and that is now done as it is appended. That change first cost 0.2 µs at the pe
 | One read of a round's entries for all followers | 0.12 against 0.18 µs with twelve voters. Followers differ in their limits, so most reads were not shared. |
 | A follower's subtrees hashed ahead | Not built. It would move 0.2 µs and save none, and no follower is bound by its ordered goroutine. |
 
+## Where that leaves a leader
+
+Seven voters and their clients ran on 32 Zen 3 threads at about their top rate, for 5 s, three times in turn. The figures are the ordered goroutine's CPU in a profile of the leader, in µs for each write that the run saved.
+The new build is 6d9cccc, which also has the new digest and a cheaper store. The parts are means, and the totals are ranges.
+
+| | batches of 64: 37537ab | now | singles: 37537ab | now |
+|---|---|---|---|---|
+| judging and appending, which once included the tree | 2.21 | 0.97 | 3.13 | 1.89 |
+| leaves and tree that no helper took | | 0.34 | | 0.48 |
+| the digest that no helper took | 0.39 | 0.17 | 0.91 | 0.18 |
+| rounds: signing, certificates, sending | 0.47 | 0.35 | 1.15 | 1.30 |
+| **all** | **2.9–3.3** | **1.7–1.9** | **4.9–5.5** | **3.7–4.0** |
+| thousand writes/s | 205–231 | 290–339 | 109 | 116–123 |
+
+**So the targets of 0.8 and 1.5 µs are missed, and so is half of the old time.** The ratios are 0.60 and 0.74. The goroutine is now 43 to 61% busy when that machine is full, so the total CPU is the limit there. Rounds follow each other as fast as
+they can, so their part should shrink when the goroutine does become the limit, but we have no run that shows it. What remains of judging is mostly the cache lines of a write, about 25 for a single one, that cross from one core to another.
+
+By the sampled heap profiles of three voters with single writes, a follower now allocates 0.9 KB in 0.5 objects for a write, and a leader 1.9 KB in 5, against 4.0 KB in 7 and 4.6 KB in 11. Most of that gain is the new digest's, and not of this work. The rules allocate only for lists of bills, banks and payments, and for denials.
+
 ## How it is checked
 
 `TestSketchesGiveTheResultOfOneGoroutine` runs a machine whose sketches wait through other writes, repeats, a vote, expiring credits, rollbacks and the store's progress. Its twin reads every row and runs every rule in order.
