@@ -149,8 +149,8 @@ func (o *Outbox) release() {
 // takeAlong joins to b the batches that wait for nothing else, and are held or to be sent again. The requests of a chain that was
 // cut short come back in any order, and each would otherwise take a round trip of its own.
 func (o *order) takeAlong(b *batch) {
-	var passed *batch // the last that could not join
-	for i := 0; i < len(b.Writes); i++ {
+	var passed *batch                    // the last that could not join
+	for i := 0; i < len(b.Writes); i++ { //nolint:intrange // b grows meanwhile
 		for _, at := range b.Writes[i].places {
 			if at.after == nil {
 				continue
