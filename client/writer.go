@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A caller signs its own request while fewer than crowd are under way, or if no caller has within calmGap, which is a
+	// A caller signs its own request while fewer than crowd are under way, or if calls come over calmGap apart, which is a
 	// few times what signing and sending takes.
 	crowd   = 16
 	calmGap = 150 * time.Microsecond
@@ -33,18 +33,19 @@ type writer struct {
 	resumedAt atomic.Int64 // the outbox's ResumedAt, or 0 once the entry node has had no room for a new write
 	behind    atomic.Bool  // the outbox's Behind, as of the last tick
 
-	mu         sync.Mutex
-	box        *outbox.Outbox
-	entry      *node
-	path       time.Duration
-	followsAt  time.Duration // no request follows another before this, since a node has lacked that call
-	alarm      *time.Timer   // wakes a signer
-	alarmAt    time.Duration
-	stopped    bool
-	signers    int
-	idle       int
-	callerSent time.Duration  // when a caller last signed a request itself
-	cancelled  []*outbox.Call // since the last tick
+	mu        sync.Mutex
+	box       *outbox.Outbox
+	entry     *node
+	path      time.Duration
+	followsAt time.Duration // no request follows another before this, since a node has lacked that call
+	alarm     *time.Timer   // wakes a signer
+	alarmAt   time.Duration
+	stopped   bool
+	signers   int
+	idle      int
+	lastCall  time.Duration
+	callGap   time.Duration  // the recent mean between calls
+	cancelled []*outbox.Call // since the last tick
 
 	// These explain a wait to a caller who gives up.
 	holdup   *Error // the last setback, until a flight succeeds
@@ -64,7 +65,7 @@ func (w *writer) start(c *Client) {
 	})
 }
 
-// accept takes all of a submission's writes, or none. If a request is due, the caller signs and sends it, which is quicker
+// accept takes all of a submission's writes, or none. If just one request is due, the caller signs and sends it, which is quicker
 // and cheaper than waking a signer. But calls that come thick and fast may be one goroutine's, which would then be all that signs.
 func (w *writer) accept(s *submission) (refusal *Error) {
 	var room [2]*outbox.Flight
@@ -76,10 +77,10 @@ func (w *writer) accept(s *submission) (refusal *Error) {
 	case !w.box.Submit(now, &s.Call):
 		refusal = errFull()
 	default:
-		if w.watch(s); w.box.Flying() < crowd || now-w.callerSent > calmGap {
-			if own = w.takeOff(now, own, 1); len(own) > 0 {
-				w.callerSent = now
-			}
+		w.watch(s)
+		w.callGap, w.lastCall = w.callGap+(min(now-w.lastCall, 4*calmGap)-w.callGap)/16, now
+		if w.box.Queued() <= w.client.options.MaxBatch && (w.box.Flying() < crowd || w.callGap > calmGap) {
+			own = w.takeOff(now, own, 1)
 		}
 		w.rouse()
 	}

@@ -87,7 +87,7 @@ func (o *Outbox) Submit(now time.Duration, c *Call) (taken bool) {
 
 func (o *Outbox) enqueue(b *batch) {
 	if b.newSince >= o.oldBefore {
-		o.fresh.push(b, false)
+		o.fresh.push(b, b.began < o.oldBefore) // old writes that one new write has taken along hold up no other
 	} else { // A write that has only just missed its turn must not fall behind the whole of an outage's backlog.
 		o.old.push(b, !o.routed)
 	}
@@ -123,6 +123,9 @@ func (o *Outbox) SetPath(path time.Duration) { o.fresh.window.path, o.old.window
 
 // Pending returns the cost of all unfinished writes, which is their bytes and a fixed amount for each.
 func (o *Outbox) Pending() int { return o.pending }
+
+// Queued returns the number of writes that wait for their turn.
+func (o *Outbox) Queued() int { return o.fresh.writes + o.old.writes }
 
 // Flying returns the number of flights that are under way.
 func (o *Outbox) Flying() int { return len(o.flights) }

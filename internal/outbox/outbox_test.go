@@ -162,6 +162,38 @@ func TestAChainThatIsCutShortGoesAgainInOneRequestHoweverItsAnswersCome(t *testi
 	}
 }
 
+// Otherwise each new write would be cut short in its turn, for as long as the key stays busy.
+func TestNoWriteFollowsAChainThatIsKnownToHaveFailed(t *testing.T) {
+	r := newRig(1)
+	r.node.Follows = true
+	for range 5 {
+		r.submit(0)
+	}
+	r.settle(Again, NoSetback, r.takeOff()[0])
+	r.submit(0)
+	if flights := r.takeOff(); len(flights) != 1 || flights[0].Writes[0].Index != 0 {
+		t.Errorf("%d flights have left, where only the chain's first write could", len(flights))
+	}
+}
+
+func TestANewWritePassesTheOldOnesThatAnotherHasTakenAlong(t *testing.T) {
+	r := newRig(200)
+	r.node.Follows = true
+	r.Unroute()
+	for range 50_000 {
+		r.submit(0)
+	}
+	r.outage(0)
+	r.submit(0)
+	flights := r.takeOff()
+	other := r.submit(1)
+	r.settle(Final, NoSetback, flights...)
+	r.now += longestGap
+	if flights = r.takeOff(); len(flights) == 0 || flights[0].Writes[0] != &other.Writes[0] {
+		t.Error("a write waits for the backlog of another key")
+	}
+}
+
 func TestWritesThatAreGivenUpInAnOutageLeaveNothingBehind(t *testing.T) {
 	r := newRig(200)
 	r.Unroute()

@@ -63,6 +63,10 @@ func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setb
 	}
 	o.requeue(f, repeats) // apart, or the leader would hold the others back for them
 	o.requeue(f, again)
+	if len(again) > 0 {
+		f.doomFollowers()
+	}
+	f.followers = nil
 	o.release()
 	switch {
 	case f.follows && f.route != o.route && len(again) > 0: // a new leader cuts a whole chain short, and the rest of it is about to come back
@@ -76,6 +80,15 @@ func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setb
 		o.succeed(now, f)
 	}
 	return doubt(f, doubts)
+}
+
+func (f *Flight) doomFollowers() {
+	for _, next := range f.followers {
+		if !next.doomed {
+			next.doomed = true
+			next.doomFollowers()
+		}
+	}
 }
 
 // requeue queues another attempt at some writes of a flight.

@@ -30,14 +30,16 @@ type Flight struct {
 	Left    time.Duration
 	Owner   any
 
-	from     *lane
-	follows  bool
-	credited bool   // it no longer counts in its lane's flying
-	route    uint64 // of the outbox when it left
-	round    uint64 // of its lane then
-	flying   int    // in its lane then
-	place    int    // in Outbox.flights, counted from 1; 0 once it has landed
-	checking bool   // it is in no window: see Doubted
+	from      *lane
+	follows   bool
+	followers []*Flight
+	doomed    bool   // the leader will cut it short, since one that it follows has failed
+	credited  bool   // it no longer counts in its lane's flying
+	route     uint64 // of the outbox when it left
+	round     uint64 // of its lane then
+	flying    int    // in its lane then
+	place     int    // in Outbox.flights, counted from 1; 0 once it has landed
+	checking  bool   // it is in no window: see Doubted
 }
 
 // Bytes returns the size of the writes' bodies.
@@ -133,7 +135,7 @@ func (g *gathering) canFollow(b *batch, ahead []*batch) bool {
 		return false // a pile on one key drains sooner if it is held, and so shares a signature
 	}
 	return g.mayFollow && !b.resent && len(ahead) <= protocol.MaxAfter && !slices.ContainsFunc(ahead, func(other *batch) bool {
-		return other.flight == nil || other.unordered || other.flight.from != g.lane || other.flight.route != g.route
+		return other.flight == nil || other.flight.doomed || other.unordered || other.flight.from != g.lane || other.flight.route != g.route
 	})
 }
 
@@ -141,7 +143,7 @@ func (g *gathering) canFollow(b *batch, ahead []*batch) bool {
 func (g *gathering) putOff(b *batch) {
 	if waiting := g.fresh.writes; g.lane == &g.fresh {
 		if g.hurry(g.now, b); g.fresh.writes > waiting {
-			g.fresh.push(b, false)
+			g.fresh.push(b, true)
 			return
 		}
 	}
@@ -175,6 +177,9 @@ func (o *Outbox) launch(now time.Duration, ledgerTime entry.Time, f *Flight) {
 	f.Expiry = o.strays.expiry(f.Writes, wanted, ledgerTime)
 	for _, w := range f.Writes {
 		w.unanswered, w.until = w.unanswered+1, max(w.until, f.Expiry)
+	}
+	for _, earlier := range f.After {
+		earlier.followers = append(earlier.followers, f)
 	}
 	l := f.from
 	o.flights, o.pace.flying, l.flying = append(o.flights, f), o.pace.flying+len(f.Writes), l.flying+f.cost()
