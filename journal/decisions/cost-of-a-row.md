@@ -71,6 +71,18 @@ Reads took the same time with either kind. The gain is all in building them.
 | a scan of 100 bills under the same load | 0.29 to 0.33 ms | **0.33 to 0.34 ms** |
 | a node's memory at 90,000 to 150,000 writes/s on a fresh ledger | 530 to 540 MB | 510 to 560 MB |
 
+Three real nodes with 10 million cold bills, on the quiet machine, in three alternating runs of 94a6d5c and 55c56cf with 64 writes to a signature:
+
+| | before | after |
+|---|---|---|
+| 25,000/s for 8 s: p99, ms | 18.0, 14.7, 14.4 | 13.8, 17.2, 13.0 |
+| 60,000/s for 5 s: p99, ms | 36, 450, 61 | 116, 29, 49 |
+| the same: the nodes' CPU for a write, µs | 90, 89, 93 | 80, 67, 58 |
+| a node's most memory, MB | 618 to 628 | 623 to 646 |
+| replay after a kill at the end, s | 0.09, 0.16, 0.26 | 0.36, 0.25, 0.09 |
+
+A cold entry replays in 6 to 9 µs. So a node that is killed in a rush at the top rate, and has lost its page cache too, could need 2 s for 260,000 entries. We did not run that case.
+
 The trailer's ticks and the indexing of feeds now come at random moments, since traces showed all nodes busy with them at once in the slowest commits. That was not measured alone.
 
 ## What is left

@@ -13,7 +13,7 @@ import (
 const stallFactor = 4
 
 // In a rush, when the usual number of entries comes in less than tuning.flushGap, a flush takes up to this many times
-// that number. A replay is faster than the writes were, so it stays short.
+// that number. A replay takes about as long as the writes did, so it stays short.
 const rushFactor = 8
 
 // Write applies a batch and its progress at once, and copies both. Readers see them when it returns, but nothing need
