@@ -27,8 +27,9 @@ type sparing struct {
 	feedUntil time.Duration // the spares are fed like the others until then
 }
 
-// chooseSpares runs at each heartbeat. It keeps one more follower prompt than commit needs, so that one failure
-// costs nothing. They are the first in the order of campaigns, since a spare's log would lose an election.
+// chooseSpares runs at each heartbeat. Beyond the followers that commit needs, it keeps one prompt for each four voters, so that
+// neither a failure nor the housekeeping of a few holds a commit up. They are the first in the order of campaigns,
+// since a spare's log would lose an election.
 func (c *Core) chooseSpares() {
 	l := c.leading
 	l.spareNone()
@@ -42,7 +43,8 @@ func (c *Core) chooseSpares() {
 			fit, took = append(fit, p), append(took, l.syncTime(p))
 		}
 	}
-	prompt := l.roster.Current.Majority() // the leader signs too
+	set := &l.roster.Current
+	prompt := set.Majority() - 1 + max(1, len(set.Voters)/4) // the leader signs too
 	if len(fit) <= prompt || l.roster.Next != nil || c.inSurge() {
 		return
 	}
