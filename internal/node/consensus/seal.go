@@ -32,25 +32,21 @@ func (c *Core) seal() {
 // AskRoot has the leader append a root entry soon, also if no write waits for one.
 func (c *Core) AskRoot() { c.leading.rootAsked = true }
 
-// rootInterval grows when more root entries are in flight than the distance explains. Each costs every node a sync
-// and some signatures, and the leader a pause for the state digest. Then that saves little of the wait, and takes
-// time that the backlog needs. Beside a long round trip, half as many cost nothing that shows, and
-// where writes are few, a round would take more of the links than its writes do.
+// rootInterval is the time between root entries while one is in flight. Each costs every voter two syncs and a signature.
+// So the interval is as long as it can be without showing in the wait. See journal/decisions/twelve-voters.md.
 func (c *Core) rootInterval() time.Duration {
-	least := c.timing.RootInterval
+	least, gathered := c.timing.RootInterval, c.log.Size()-c.leading.sealed
+	// It grows when more are in flight than the distance explains, since the backlog needs that time.
 	usual := 1.25 + float64(c.reach/(2*least))
-	if c.reach < 2*least && c.log.Size()-c.leading.sealed >= showEntries {
-		usual = 0.5 // under load, a round that followed sooner would only queue behind the two syncs of the last
-	}
-	interval := max(least, time.Duration(float64(least)*float64(len(c.tail.checkpoints))/usual))
-	if c.reach < leastFarTrip {
-		return max(interval, c.affordableInterval())
-	}
+	interval := max(least, time.Duration(float64(least)*float64(len(c.tail.checkpoints))/usual), c.affordableInterval())
 	const fewEntries = 24
-	if c.log.Size()-c.leading.sealed < fewEntries {
-		interval = max(interval, min(8*least, c.reach/10))
+	switch far := c.reach >= leastFarTrip; {
+	case far && gathered < fewEntries: // a round would take more of the links than its writes do
+		return max(interval, 2*least, min(8*least, c.reach/10))
+	case far || gathered >= showEntries: // one that followed sooner would queue behind the syncs of the last
+		return max(interval, 2*least, min(4*least, c.reach/20))
 	}
-	return max(interval, 2*least, c.affordableInterval())
+	return interval
 }
 
 // appendRoot appends a root entry, together with the election entry before it if there is one.
