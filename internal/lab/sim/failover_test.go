@@ -220,3 +220,33 @@ func TestPoorLinksAndShortStallsCauseNoElection(t *testing.T) {
 		})
 	}
 }
+
+// The leader goes silent. Four more voters do so or die, at any time from well before that until its successor is elected.
+func TestFailoverToABareMajority(t *testing.T) {
+	playSome(t, 15, func(seed uint64, trace io.Writer) Result {
+		s := newFarRegions(12, seed, trace)
+		return s.result(catch(func() {
+			s.begin()
+			leader := s.leader()
+			left := s.all &^ nodes(leader)
+			fail := func(id int, dies bool) {
+				if dies {
+					s.kill(id + 1)
+				} else {
+					s.pause(s.machines[id], time.Minute)
+				}
+			}
+			for range 4 {
+				id, dies := s.pick(left), s.chance(0.3)
+				left &^= setOf(id)
+				s.after(s.upTo(1500*ms), func() { fail(id, dies) })
+			}
+			s.takeWrites(left)
+			s.runFor(time.Second)
+			fail(leader-1, false)
+			s.runFor(3 * time.Second)
+			s.recovery = s.worst
+			s.expect(s.worst <= 1600*ms, "a write waited %v", s.worst)
+		}))
+	})
+}
