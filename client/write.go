@@ -90,13 +90,8 @@ func (c *Client) submit(s *submission, writes []entry.Write) {
 			s.Add(i, &writes[i], slices.Clip(bodies[start:]))
 		}
 	}
-	if len(s.Writes) == 0 {
-		return
-	}
-	if err := c.writer.accept(s); err != nil {
-		for i := range s.Writes {
-			s.done(s.Writes[i].Index, nil, err)
-		}
+	if len(s.Writes) > 0 {
+		c.writer.accept(s)
 	}
 }
 

@@ -29,9 +29,10 @@ const (
 type writer struct {
 	client    *Client
 	helpers   helpers
+	lobby     lobby
 	work      wake.Signal  // a signer may find something to send
 	resumedAt atomic.Int64 // the outbox's ResumedAt, or 0 once the entry node has had no room for a new write
-	behind    atomic.Bool  // the outbox's Behind, as of the last tick
+	behind    atomic.Bool  // signers are draining a backlog, as of the last tick
 
 	mu        sync.Mutex
 	box       *outbox.Outbox
@@ -65,28 +66,51 @@ func (w *writer) start(c *Client) {
 	})
 }
 
-// accept takes all of a submission's writes, or none. If just one request is due, the caller signs and sends it, which is quicker
-// and cheaper than waking a signer. But calls that come thick and fast may be one goroutine's, which would then be all that signs.
-func (w *writer) accept(s *submission) (refusal *Error) {
+// accept hands a submission to the outbox. If just one request is due, the caller signs and sends it, which is quicker and
+// cheaper than waking a signer. But calls that come thick and fast may be one goroutine's, which would then be all that signs.
+func (w *writer) accept(s *submission) {
+	// While a backlog drains, signers and read loops queue for the lock. A caller must not wait in that queue for each write.
+	if w.behind.Load() && !s.Attended && w.lobby.enter(s) {
+		w.work.Raise()
+		return
+	}
 	var room [2]*outbox.Flight
 	own := room[:0]
 	w.mu.Lock()
-	switch now := w.client.elapsed(); {
-	case w.stopped:
-		refusal = errClosed()
-	case !w.box.Submit(now, &s.Call):
-		refusal = errFull()
-	default:
-		w.watch(s)
-		w.callGap, w.lastCall = w.callGap+(min(now-w.lastCall, 4*calmGap)-w.callGap)/16, now
-		if w.box.Queued() <= w.client.options.MaxBatch && (w.box.Flying() < crowd || w.callGap > calmGap) {
-			own = w.takeOff(now, own, 1)
-		}
-		w.rouse()
+	now := w.client.elapsed()
+	refused := w.admit(now, s, w.admitWaiting(now))
+	w.callGap, w.lastCall = w.callGap+(min(now-w.lastCall, 4*calmGap)-w.callGap)/16, now
+	if w.box.Queued() <= w.client.options.MaxBatch && (w.box.Flying() < crowd || w.callGap > calmGap) {
+		own = w.takeOff(now, own, 1)
 	}
+	w.rouse()
 	w.mu.Unlock()
 	send(own)
-	return refusal
+	deliver(refused)
+}
+
+// admit gives the outbox all of a submission's writes, or else appends their refusals. It needs w.mu.
+func (w *writer) admit(now time.Duration, s *submission, refused []outcome) []outcome {
+	why := errClosed
+	if !w.stopped {
+		if why = errFull; w.box.Submit(now, &s.Call) {
+			w.watch(s)
+			return refused
+		}
+	}
+	refusal := why()
+	for i := range s.Writes {
+		refused = append(refused, outcome{write: &s.Writes[i], err: refusal})
+	}
+	return refused
+}
+
+// admitWaiting empties the lobby, and returns the refusals. It needs w.mu.
+func (w *writer) admitWaiting(now time.Duration) (refused []outcome) {
+	for _, s := range w.lobby.leave(w.stopped) {
+		refused = w.admit(now, s, refused)
+	}
+	return refused
 }
 
 // watch sees to it that a submission ends with its context. It needs w.mu.
@@ -130,13 +154,16 @@ func (w *writer) runSigner() {
 		}
 		w.mu.Lock()
 		for w.idle--; ; w.mu.Lock() {
-			if run = w.takeOff(w.client.elapsed(), run[:0], longestRun); len(run) == 0 {
+			now := w.client.elapsed()
+			refused := w.admitWaiting(now)
+			if run = w.takeOff(now, run[:0], longestRun); len(run)+len(refused) == 0 {
 				break
 			}
 			w.rouse()
 			w.mu.Unlock()
 			send(run)
 			clear(run)
+			deliver(refused)
 		}
 		w.idle++
 		if w.box.Due() > w.client.elapsed() { // else no link is free, and a new one will rouse it
@@ -172,8 +199,9 @@ func (w *writer) takeOff(now time.Duration, run []*outbox.Flight, writes int) []
 // tick runs once a tick.
 func (w *writer) tick() {
 	w.mu.Lock()
-	overdue, crowdedOut := w.box.Tick(w.client.elapsed())
-	w.behind.Store(w.box.Behind(w.client.elapsed()))
+	now := w.client.elapsed()
+	overdue, crowdedOut := w.box.Tick(now)
+	w.behind.Store(w.entry != nil && w.signers > 0 && w.box.Behind(now))
 	overdue, w.cancelled = append(w.cancelled, overdue...), nil
 	outcomes := w.end(crowdedOut, func(*submission) *Error { return errFull() })
 	w.mu.Unlock()
@@ -201,7 +229,7 @@ func (w *writer) stop() {
 	w.mu.Lock()
 	w.stopped = true
 	w.alarm.Stop()
-	outcomes := w.end(w.box.Calls(), func(*submission) *Error { return errClosed() })
+	outcomes := append(w.end(w.box.Calls(), func(*submission) *Error { return errClosed() }), w.admitWaiting(0)...)
 	w.mu.Unlock()
 	deliver(outcomes)
 }
