@@ -23,6 +23,13 @@ that needs a timer, and a member could keep batches in the pipeline with ids tha
 That copy was long settled, so the write behind the repeat passed three that lay between them. The id of a follower now covers what it follows. 512 seeds passed after that. A refusal for an expired request or a revoked key
 is final for that request only, so it settles nothing.
 
+**Two faults of the way back.** Both showed only between regions, and each now has a test in the outbox.
+
+- The requests of a chain that was cut short come back in any order. They were held apart, and each then took a round trip of its own, so a change of leader cost up to 3.0 s. They now join the head of their chain. The same scenario then gave 1.56 s.
+- New writes went on following requests that were already bound to fail, so one failure doubled the waits on that key for good. A failure now marks all the flights behind it.
+
+A change of leader still costs a busy key one more round trip than other writes, since the new leader has settled nothing.
+
 ## The gain, by itself
 
 `tidewater-faults regions --rate 5000 --duration 9s`, with 7 voters on 14 cores, in one run each. A fifth of that load is on 64 busy keys, so it gains more than the benchmark's would.

@@ -57,3 +57,44 @@ Under open load that peak is seldom met. Seven voters on 14 cores, two runs each
 | 8 | 2,545, 3,011 | 2,301, 2,278 | 3,205, 2,855 |
 | 32 | 8,635, 9,034 | 9,027, 7,680 | 10,605, 10,770 |
 | 256 | 57,100, 60,500 | 65,700, 59,500 | 65,300, 62,000 |
+
+## What a write still costs its client
+
+With 7 voters and default sharing, the generator used 52 µs a write in a profile. Writing to sockets was 8, signing 6, verifying 5 (2 of them certificates), reading 4, settling 3 and the scheduler 6. The generator's own sleeps and model were about 10.
+No part is over a sixth, and most go by the request, so fewer requests was the only large step. It allocates about 1.7 KB a write, and its collections took 4 to 7 ms, every 3 s.
+
+We did not steer clients away from the leader. With 12 voters at the peak, writing through the members' own nodes took the leader from 1.60 cores to 1.47, and all nodes from 316 µs a write to 359.
+
+## Backlogs
+
+These are the worst waits with a majority up, in single runs of the fault suite, which shared 14 cores with all its nodes. The machine's load average was 25 to 80, and over 100 where a star stands.
+
+| outage | voters, rate, `--batch` | s |
+|---|---|---|
+| 11 s, regions 80 ms apart; all writes | 7, 5,000, 1 | 1.36 |
+| the same for 60 s, on crowded cores and a saturated disk | 7, 5,000, 1 | 6.03\* |
+| 10 s, one site; all writes | 6, 25,000, 200 | 1.77 |
+| the same | 12, 25,000, 200 | **2.97** |
+| 10 s, three regions; all writes | 6, 10,000, 200 | 2.40, 3.27\*, and **2.13** once chains went again as one |
+| a region is cut off for 8 s | 13, 1,000, 1 | 1.46 while late writes shared signatures; 2.26\* on 8 cores without that |
+| 60 s, three regions at 100 Mbit/s; new writes; on crowded cores and a saturated disk | 6, 10,000, 200 | 33\* |
+
+The last ran before the three changes below. They came from `run --scenario long-outage --seed 420012 --rate 20000 --outage 15s --voters 12`, in which those cores drain about 55,000 single writes a second.
+
+| build | new writes wait, s | the backlog is gone, s |
+|---|---|---|
+| before the outbox and the nodes' lines for old writes | 4.68 | 9.8 |
+| with them | 4.4 to 5.1 | |
+| old writes that one new write takes along go behind other new ones, and callers sign no backlog | 5.31, 5.32 | 7.1 |
+| and a caller leaves its submission in a lobby during a drain | **4.33**, and 3.5 on keys with no backlog | 8.6 |
+
+We took the 5.3 s for a fault of the lanes. A trace showed the new lane empty: the suite's one generating goroutine was 5 s late, since it queued for the writer's lock behind eight signers. With the lobby, new writes took about 1 s until the smaller members had drained.
+The generator then fell behind again. We think that is because it signs for those members itself, but did not confirm it. Signing was also 35% of the suite's time in that drain, which signing ahead used to spare a `MaxBatch` of 1.
+
+Strict priority for new writes might starve a producer that keeps seconds of work unanswered. One that kept 120,000 writes open, against three nodes on one core, lost none. Its worst wait was 5.6 s, against 3.8 s with the old SDK.
+
+### On a full link
+
+`regions --scenario narrow --seed 420015 --voters 7 --rate 2000` still breaks the bound. New writes had a median of about 1 s, and a tail of 14.6 s. A trace showed the busiest client moving to another node every second or two, and sending its
+3,000 old writes over the full link each time. A wider first window for old writes made that 17.2 s, and was dropped. A client with a backlog now moves once, and then stays for 10 s with any node that answers.
+The whole scenario then gave 9.1 s, and two of its three backlogs were gone in under 3.6 s. These were single runs on crowded cores, and earlier builds have given 9 to 14 s, so the gain is not established.

@@ -1,4 +1,4 @@
-# After an outage a client stays with a near node whose line is narrow (open)
+# After an outage a client stays with a near node whose line is narrow
 
 **Found by** an independent test of the core, by a model.
 
@@ -19,4 +19,14 @@
 The trace without `warmsUp` shows where the time goes. The client finds the leader after 0.3 s. The near node answers the first few writes in good time, which ends the first suspicion, so it is left 1.15 s later.
 The backlog then needs 0.5 s more, for connections to a far node. To leave sooner, the client would have to tell a narrow line from a cold one within half a second.
 
-**Test.** The script `slow-near-node-after-outage` is expected to fail.
+**What helped.** A node now says "busy" for a new write only if new writes alone do not fit, so that answer ends the patience. The client also opens a wider window for old writes at a distant node.
+
+| build | the script's worst wait, s |
+|---|---|
+| with the outbox | 2.64, 2.56 |
+| a much wider window alone | 2.30 |
+| "busy" ends the patience, alone | 1.98, 2.03 |
+| both; that window harmed a full link, so a quarter of it was kept | 1.60 |
+| as kept | 1.78, 1.75, 1.77 |
+
+**Test.** `TestAfterAnOutageAClientLeavesANearNodeThatHasNoRoomForNewWrites` plays the case on fake nodes with exact time. It replaces the script, which a4abc28 still has.
