@@ -51,6 +51,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Draining a backlog between regions](decisions/drain.md) | A far follower's window opens as its link warms, and a far node answers from excerpts while it trails. The 2 s bound is still missed at the peak. |
 | [5,000 connections](decisions/connections.md) | A few epoll readers of our own serve all clients under `crypto/tls`, in place of a goroutine for each connection. |
 | [Reading on a beat](decisions/beat.md) | Under load, packets wake nobody. One goroutine reads all sockets every 400 µs, and judges what it has read. |
+| [Old writes and overload](decisions/old-writes.md) | A client marks its backlog as old, and nodes give that only the room that new writes leave. Each of the seven limits on a write has a promise that needs it. |
 | [Memory under a cap](decisions/memory-under-a-cap.md) | A node counts what all connections hold together, and closes those of the party that holds most. |
 | [Checking signatures](decisions/signatures.md) | Each key gets a table of multiples, so a check is fast and still gives exactly the standard library's answer. The cost of a write later changed its arithmetic. |
 | [Where a write's wait goes](decisions/latency.md) | A node runs on a few threads and a small heap, since waking threads and collecting garbage caused most of the tail. The next two pages go further. |

@@ -58,3 +58,5 @@ Honest load did not notice. In three runs each at 25,000 writes/s, the median p9
 ## What it cost
 
 A call can no longer be run on its connection's goroutine, since that serves others too. So a lone write always changes goroutine once more on its way in.
+
+The readers have since been replaced by [a pool that reads on a beat](beat.md). One goroutine at a time still serves a party.
