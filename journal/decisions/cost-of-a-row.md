@@ -68,7 +68,7 @@ Reads took the same time with either kind. The gain is all in building them.
 |---|---|---|
 | the state alone on 8 million cold bills, CPU for a write, with other work on `apply` | 14.4 µs | 9.6 to 10.2 µs |
 | a member's list of 100 rows under 25,000 writes/s, median of each of three runs | 1.1 to 1.4 ms | 0.55 to 0.63 ms |
-| a scan of 100 bills under the same load | 0.29 to 0.33 ms | **0.33 to 0.34 ms** |
+| a scan of 100 bills under the same load, two runs; it was a tenth slower until it reused its memory | 0.34 and 0.30 ms | 0.30 and 0.27 ms |
 | a node's memory at 90,000 to 150,000 writes/s on a fresh ledger | 530 to 540 MB | 510 to 560 MB |
 
 Three real nodes with 10 million cold bills, on the quiet machine, in three alternating runs of 94a6d5c and 55c56cf with 64 writes to a signature:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"tidewater.example/tidewater/entry"
@@ -117,6 +118,8 @@ func (v View) Visit(span KeyRange, visit func(key, value []byte) bool) error {
 		oldest = v.at
 	}
 	var corrections []correction
+	memory := scratchCorrections.Get().(*[]correction)
+	defer scratchCorrections.Put(memory)
 	more := true
 	// visitCorrected visits the corrected rows up to and including a key, or all of them for nil. It tells whether
 	// that key was among them.
@@ -128,7 +131,8 @@ func (v View) Visit(span KeyRange, visit func(key, value []byte) bool) error {
 		return corrected
 	}
 	err := v.machine.store.scan(span, func(stored uint64) {
-		corrections = v.corrections(oldest, stored, span)
+		corrections = v.corrections((*memory)[:0], oldest, stored, span)
+		*memory = corrections
 	}, func(key, value []byte) bool {
 		if !visitCorrected(key) && more {
 			more = visit(key, value)
@@ -147,8 +151,10 @@ type correction struct {
 	distance int // of its version from the view; the nearest of a key's counts
 }
 
-// corrections returns, in order, those in span for the store at size stored.
-func (v View) corrections(oldest *batch, stored uint64, span KeyRange) (rows []correction) {
+var scratchCorrections = sync.Pool{New: func() any { return new([]correction) }}
+
+// corrections fills an empty slice with those in span for the store at size stored, in order.
+func (v View) corrections(rows []correction, oldest *batch, stored uint64, span KeyRange) []correction {
 	b := oldest
 	for b.size < stored {
 		b = b.next.Load()
