@@ -10,6 +10,8 @@ import (
 type Shares[T any] struct {
 	// Do does one share. Several calls may run at once.
 	Do func(T)
+	// Worth is how many shares are worth waking a core for. Until so many wait, only Help and Finish take any.
+	Worth int
 
 	mutex   sync.Mutex
 	waiting []T
@@ -21,7 +23,7 @@ type Shares[T any] struct {
 func (s *Shares[T]) Hand(share T) {
 	s.mutex.Lock()
 	s.waiting = append(s.waiting, share)
-	lacking := s.helpers < len(s.waiting)
+	lacking := (s.helpers+1)*max(1, s.Worth) <= len(s.waiting)
 	if lacking {
 		s.helpers++
 	}
@@ -30,6 +32,9 @@ func (s *Shares[T]) Hand(share T) {
 		go s.work(1)
 	}
 }
+
+// Help does the shares that wait. Any goroutine that is awake anyway may call it.
+func (s *Shares[T]) Help() { s.work(0) }
 
 // Finish returns when all shares are done.
 func (s *Shares[T]) Finish() {

@@ -52,9 +52,13 @@ Now one pass reads all of a batch's arrays, so that the misses overlap. The sign
 A plain store to that word takes the line, many such stores overlap, and nobody reads the word, so there is no race.
 
 **A leader's leaves cannot be hashed ahead,** since an entry begins with its time. To date a batch when it is prepared fails just when it matters: under load a root entry with a later date passes every batch that waits.
-Coarser ledger time would cure that, and we would not change the meaning of a date for 0.15 µs. So the tree trails the entries until the end of the step, and runs of 128 entries go to helpers. A small step hands nothing over.
+Coarser ledger time would cure that, and we would not change the meaning of a date for 0.15 µs. So the tree trails the entries until the end of the step, and whole bundles go to helpers. A small step hands nothing over.
 On a 32-thread machine with three voters and a busy host, the leader's whole serial time went from 1.7–2.2 to 1.5–2.1 µs in batches, and from 3.9–4.4 to 3.5–3.8 for singles, in three runs each. The nodes' CPU was the same
 in batches, and 5% higher for singles, in runs whose host was busier. Where all cores are busy, helpers get only a fifth of that work, and the sequencer takes the rest back.
+
+**Helpers came too late even on idle cores,** since a wake-up takes about as long as a step. So a worker that has just queued its batch now takes the waiting shares of the tree and the digest, which are of 32 writes.
+By `tidewater_ordered_seconds_total`, with seven voters on 32 Zen 3 threads, that took batches from 2.54 and 2.32 µs to 2.40 and 2.19, and singles from 5.95 and 5.14 to 5.07 and 4.83. A third pair went the other way (3.3 to 4.4, and 5.9 to 6.5), while the
+new build waited six times as long for its host. With twelve voters at 25,000/s it was 18.7–20.0 against 18.1–18.5. The CPU was the same. These times are by the clock, so they include waits, and the gain is near the noise.
 
 Two costs on real leaders were not in the benchmark. A map of the last 32,000 settled requests took 0.30 µs for each, and is now a ring with 64 KB of buckets. Commit parsed each long entry again to weigh it, for 0.09 to 0.19 µs,
 and that is now done as it is appended. That change first cost 0.2 µs at the peak rate, since it parsed root entries as writes and built three error messages for each.
@@ -73,7 +77,7 @@ and that is now done as it is appended. That change first cost 0.2 µs at the pe
 ## Where that leaves a leader
 
 Seven voters and their clients ran on 32 Zen 3 threads at about their top rate, for 5 s, three times in turn. The figures are the ordered goroutine's CPU in a profile of the leader, in µs for each write that the run saved.
-The new build is 6d9cccc, which also has the new digest and a cheaper store. The parts are means, and the totals are ranges.
+The new build is 6d9cccc, which also has the new digest and a cheaper store, and lacks the workers' help. The parts are means, and the totals are ranges.
 
 | | batches of 64: 37537ab | now | singles: 37537ab | now |
 |---|---|---|---|---|

@@ -7,8 +7,12 @@ import (
 	"tidewater.example/tidewater/merkle"
 )
 
-// hashShare is how many entries are worth handing to another core: about 50 microseconds of work.
-const hashShare = 128
+// hashShare is the fewest entries that are left for another core at a time. A core is woken only for sharesPerWake
+// of them, which is about 50 microseconds of work.
+const (
+	hashShare     = 32
+	sharesPerWake = 4
+)
 
 // hashing lets the tree trail the entries. A leader's entry begins with its time, which is known only in order, so its
 // hash cannot be made ahead. But whole bundles can be hashed on other cores, while the next entries are made.
@@ -41,7 +45,7 @@ func (l *Ledger) AppendUnhashed(entries [][]byte) {
 	if size := l.size.Load(); h.from.Load() == 0 {
 		h.from.Store(size)
 		h.handed.First = (size + inBundle) &^ inBundle
-		h.handed.End, h.shares.Do = h.handed.First, unhashed.hash
+		h.handed.End, h.shares.Do, h.shares.Worth = h.handed.First, unhashed.hash, sharesPerWake
 	}
 	l.add(entries, nil)
 	if end := l.size.Load() &^ inBundle; end >= h.handed.End+hashShare && !l.options.Inline {
@@ -49,6 +53,9 @@ func (l *Ledger) AppendUnhashed(entries [][]byte) {
 		h.handed.End = end
 	}
 }
+
+// Help hashes entries that the ordered goroutine has left for other cores. Any goroutine may call it.
+func (l *Ledger) Help() { l.hashing.shares.Help() }
 
 // HashThrough is Hash, unless the tree covers the first size entries already.
 func (l *Ledger) HashThrough(size uint64) {

@@ -100,7 +100,12 @@ func (p *Pipeline) do(in input) {
 }
 
 // Do is for the Front's inputs, which may use the replica. It may run one at once, on the caller's goroutine.
-func (p *Pipeline) Do(in func(now replica.Now)) { p.do(in) }
+// The caller then hashes what the ordered goroutine has left for others, since it is awake and a helper may not be.
+func (p *Pipeline) Do(in func(now replica.Now)) {
+	p.do(in)
+	p.State.Help()
+	p.Ledger.Help()
+}
 
 // post is do for an input that takes long, from a caller that has more work of its own.
 func (p *Pipeline) post(in input) {

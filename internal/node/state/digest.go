@@ -6,9 +6,12 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// hashShare is how many writes are worth handing to another core: about 100 microseconds of work,
-// where waking that core may cost 30.
-const hashShare = 64
+// hashShare is how many writes are left for another core at a time. That is about 30 microseconds of work, and
+// waking a core may cost as much, so one is woken only for sharesPerWake of them.
+const (
+	hashShare     = 32
+	sharesPerWake = 2
+)
 
 // stretch is a part of the log.
 type stretch struct {

@@ -127,7 +127,7 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 	m.tipRoster.Store(m.tip.roster)
 	m.txn = txn{log: m.log, store: s, room: make([]byte, 0, roomBytes)}
 	m.digest = digester{log: m.log, tip: &m.tip, handed: m.log.end, sum: at.sum}
-	m.digest.shares.Do = m.digest.add
+	m.digest.shares.Do, m.digest.shares.Worth = m.digest.add, sharesPerWake
 	m.concerns = concerns{start: at.size, end: at.size, kept: keptConcerns}
 	if !inline {
 		m.concerns.ring = make([]rules.MemberSet, 0, keptConcerns) // so that no commit waits for a copy
@@ -152,6 +152,9 @@ func (m *Machine) Roster() *governance.Roster { return m.tipRoster.Load() }
 
 // Digest returns the digest of all rows at the tip.
 func (m *Machine) Digest() merkle.Hash { return m.digest.settle().digest() }
+
+// Help hashes changes that the ordered goroutine has left for other cores. Any goroutine may call it.
+func (m *Machine) Help() { m.digest.shares.Help() }
 
 // Backlog returns the bytes of changes that are not yet in the store.
 func (m *Machine) Backlog() int64 { return m.tip.bytes - m.trailer.stored.Load().bytes }
