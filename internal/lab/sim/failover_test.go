@@ -250,3 +250,23 @@ func TestFailoverToABareMajority(t *testing.T) {
 		}))
 	})
 }
+
+// A window that doubled in each round trip would keep the first commit waiting for three.
+func TestAFarLaggardThatCommitNeedsGetsAFullWindow(t *testing.T) {
+	const trip = 180 * ms
+	story(t, 3, func(s *stage) {
+		place(s, []int{0, 1, 2}, func(int, int) time.Duration { return trip / 2 })
+		s.runFor(3 * time.Second)
+		s.block(sentBy(1), sentTo(3), func(l letter) bool { return l.InStream() })
+		for range 50 {
+			s.offer(s.node(1), s.newRequest(100))
+			s.runFor(10 * ms)
+		}
+		s.until("n2 commits all", func() bool { return s.node(2).status.Commit == s.node(1).status.Size })
+		s.free = true
+		s.kill(1)
+		s.until("n2 leads", func() bool { return s.leader() == 2 })
+		size := s.node(2).status.Size
+		s.expect(s.runUntil(trip+50*ms, func() bool { return s.node(2).status.Commit >= size }), "a commit in one round trip")
+	}, func(w *weather) { w.limits.WindowBytes = 256 << 10 })
+}

@@ -118,6 +118,7 @@ func (c *Core) heartbeat() {
 		c.chooseSupplier(p)
 		c.checkPace(p)
 	}
+	c.hurryLaggards()
 	c.chooseSpares()
 	c.compareClocks()
 	c.beginTransition()
