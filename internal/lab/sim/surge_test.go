@@ -53,6 +53,19 @@ func TestQueuesInTheLinksOfASurgeAreNoDistance(t *testing.T) {
 	}, surgesEasily)
 }
 
+func TestSyncsThatTrailALittleInASurgeMoveNoLead(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 0)
+		s.load(20 * ms)
+		s.runFor(time.Second)
+		s.machine(1).syncDelay = 300 * ms
+		s.runFor(3 * time.Second)
+		s.expectN1LeadsAndIsNear()
+		s.machine(1).syncDelay = time.Minute
+		s.until("a disk that hangs still costs the lead", func() bool { return s.leader() > 1 })
+	}, surgesEasily)
+}
+
 func storyOfASurge(t *testing.T, script func(s *stage)) {
 	t.Helper()
 	story(t, 7, func(s *stage) {

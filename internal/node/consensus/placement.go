@@ -53,7 +53,8 @@ func (c *Core) reconsiderLead() {
 		return
 	}
 	heirs := slices.DeleteFunc(c.heirs(false), func(p *progress) bool { return !c.keepsPace(p) })
-	if len(heirs) > 0 && max(c.disk.trails(now), c.congestedFor()) > c.timing.SlowSync {
+	// In a surge the leader has the most work, so its storage is the first to lag, whichever node it is.
+	if len(heirs) > 0 && !c.inSurge() && max(c.disk.trails(now), c.congestedFor()) > c.timing.SlowSync {
 		c.beginPassing(toImprove, anyone, "its storage lags behind the others'")
 		return
 	}
