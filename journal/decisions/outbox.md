@@ -93,6 +93,18 @@ The generator then fell behind again. We think that is because it signs for thos
 
 Strict priority for new writes might starve a producer that keeps seconds of work unanswered. One that kept 120,000 writes open, against three nodes on one core, lost none. Its worst wait was 5.6 s, against 3.8 s with the old SDK.
 
+### With the SDK's defaults
+
+Twelve voters on one machine of 32 threads were all killed for 10 s under `bench --shared --timeout 30s`, at 25,000 writes/s. Times count from the start of their processes, a little before the ports open.
+A star marks a run on a busy host, and all three of 0.3.0 were, so the two rows do not compare fairly. The second row has every change of this release so far, and not only the SDK's.
+
+| s | the backlog is gone | the worst wait of a write that came afterwards |
+|---|---|---|
+| 0.3.0 | 7.48\*, 3.84\*, 5.14\* | 3.03\*, 2.06\*, 2.93\* |
+| 79a2e64 | 4.46\*, **2.31**, **2.55** | 3.15\*, 1.57, 1.63 |
+
+So the target of 2 s for every write is still missed on one machine.
+
 ### On a full link
 
 `regions --scenario narrow --seed 420015 --voters 7 --rate 2000` still breaks the bound. New writes had a median of about 1 s, and a tail of 14.6 s. A trace showed the busiest client moving to another node every second or two, and sending its
