@@ -47,6 +47,7 @@ Elections, replication, changes of the voters and ledger time.
 
 Connections between nodes, and lines that are long, narrow or lossy.
 
+- [Compression let the narrowest link pass its trial](links/compressed-ballast.md)
 - [A sound strand was dropped on a link that only the other side had found long](links/early-strand-dropped.md)
 - [Writes are late on a full link (partly fixed)](links/full-link.md)
 - [Jitter held a joiner to 0.5 MB a second](links/jitter-throttles-join.md)

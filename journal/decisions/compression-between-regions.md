@@ -38,3 +38,4 @@ The last row is not kept. The pipe was full without it, and it would let one mem
 By arithmetic the leader can leave part of a narrow link unused where its majority is over about 100 ms away.
 
 Tests and the link's probe filled their frames with one byte, which would have shrunk to nothing and made them easy. They now send random bytes.
+We overlooked the ballast with which a voter tries its links, and [that cost elections](../bugs/links/compressed-ballast.md).

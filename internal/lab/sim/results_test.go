@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
@@ -300,6 +302,10 @@ func TestLinesThatAreAllNarrowCauseNoElection(t *testing.T) {
 			trials[l.SentAt] = true
 		}
 		s.expect(len(trials) <= 3, "%d trials", len(trials))
+		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+		must(err)
+		piece := ballast.caught[0].Ballast
+		s.expect(len(encoder.EncodeAll(piece, nil)) >= len(piece), "a link that compresses carries all of the ballast")
 	})
 }
 

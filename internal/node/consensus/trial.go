@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -173,7 +174,7 @@ func (c *Core) beginTrial(rate uint64, decisive bool) {
 	bytes := int(float64(min(rate, mostTrialRate)) * trialFactor * c.failAfter().Seconds())
 	f.trial = trial{
 		beganAt: c.clock.reading.Elapsed, decisive: decisive, rate: rate, appended: c.tail.appended,
-		piece: make([]byte, min(bytes/trialPieces, maxBallast)), sent: map[string]int{}, weighed: map[string]int{},
+		piece: ballast(min(bytes/trialPieces, maxBallast)), sent: map[string]int{}, weighed: map[string]int{},
 	}
 	open := func(name string) bool {
 		return name == c.name || name != f.leader && c.link(name).up
@@ -186,6 +187,14 @@ func (c *Core) beginTrial(rate uint64, decisive bool) {
 			c.sendBallast(name, firstPieces)
 		}
 	}
+}
+
+// ballast returns bytes that a link cannot compress, or the narrowest would pass its trial. One piece can be sent again
+// and again, since it is longer than what a link compresses at a time.
+func ballast(size int) []byte {
+	piece := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(piece) // it cannot fail
+	return piece
 }
 
 func (c *Core) sendBallast(to string, pieces int) {
