@@ -116,6 +116,7 @@ func (c *Client) askAround(ctx context.Context, q question, accept func(from *li
 		case rest == nil:
 			rest, pause = time.After(min(pause, q.timeLeft(c))), min(2*pause, longestPause)
 		}
+		c.network.retake.want(c.elapsed())
 		select {
 		case <-changed:
 		case <-rest:

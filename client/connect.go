@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/transport"
@@ -12,15 +13,24 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-const (
-	// hedgeAfter is the longest that a handshake may hang, while something waits for it, before another starts beside it.
-	// TCP itself would wait a second or more to repeat a lost packet.
-	hedgeAfter = 500 * time.Millisecond
-	// mostTakenIn is how many handshakes the other side may have taken in and left unanswered. The first may have been
-	// lost beyond a proxy. After the second the node is more likely paused or busy, and would have to work through all of
-	// them, for every client, just when it is needed.
-	mostTakenIn = 2
-)
+// hedgeAfter is the longest that a handshake may hang, while something waits for it, before another starts beside it.
+// TCP itself would wait a second or more to repeat a lost packet.
+const hedgeAfter = 500 * time.Millisecond
+
+// retake lets a client repeat a handshake that the other side has taken in and left unanswered. That may have been lost
+// beyond a proxy. But the node is more likely paused or busy, and would have to work through every client's repeats just
+// when it is needed. So a client repeats one only while a call waits, and at one node at a time.
+type retake struct {
+	wantedUntil atomic.Int64
+	underway    atomic.Bool
+}
+
+// want notes that a call is waiting.
+func (r *retake) want(now time.Duration) { r.wantedUntil.Store(int64(now + hedgeAfter)) }
+
+func (r *retake) begin(now time.Duration) bool {
+	return int64(now) < r.wantedUntil.Load() && r.underway.CompareAndSwap(false, true)
+}
 
 type handshake struct {
 	conn  *tls.Conn
@@ -43,6 +53,17 @@ func (n *node) connect(ctx context.Context, protocol string, wanted func() bool)
 		}
 		return count
 	}
+	retaking := false
+	defer func() {
+		if retaking {
+			c.network.retake.underway.Store(false)
+		}
+	}()
+	helps := func() bool {
+		taken := takenIn()
+		retaking = retaking || taken == 1 && c.network.retake.begin(c.elapsed())
+		return taken == 0 || taken == 1 && retaking
+	}
 	return hedge.Race[handshake]{
 		Attempt: func(ctx context.Context, _ int) (h handshake, err error) {
 			began := c.elapsed()
@@ -55,7 +76,7 @@ func (n *node) connect(ctx context.Context, protocol string, wanted func() bool)
 			return h, err
 		},
 		Pause:   n.hedgePause(),
-		Wanted:  func() bool { return takenIn() < mostTakenIn && (wanted == nil || wanted()) },
+		Wanted:  func() bool { return (wanted == nil || wanted()) && helps() },
 		Discard: handshake.close,
 	}.Repeat(ctx)
 }

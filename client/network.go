@@ -36,6 +36,7 @@ type network struct {
 	race              race
 	detours           detours
 
+	retake    retake
 	following chan struct{} // full while a directory that a node has named is being fetched
 
 	caching sync.Mutex               // orders writes to the profile's copy of the directory

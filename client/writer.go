@@ -202,6 +202,9 @@ func (w *writer) tick() {
 	now := w.client.elapsed()
 	overdue, crowdedOut := w.box.Tick(now)
 	w.behind.Store(w.entry != nil && w.signers > 0 && w.box.Behind(now))
+	if w.box.Pending() > 0 {
+		w.client.network.retake.want(now)
+	}
 	overdue, w.cancelled = append(w.cancelled, overdue...), nil
 	outcomes := w.end(crowdedOut, func(*submission) *Error { return errFull() })
 	w.mu.Unlock()

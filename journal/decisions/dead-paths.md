@@ -41,8 +41,9 @@ Doubt costs a ping and a handshake, and destroys nothing. A connection is replac
 - **A link that has never been heard is not doubted.** The first form replaced such a link for ever, and consensus never heard that it was down.
 - **Ending the oldest attempts would starve a slow path,** on which only an old one can finish. So the first, and one in eight, run to their own end.
 
-A client used to give no company to a handshake that the other side had taken in, so that a paused node would not wake to a crowd. It now gives one companion, since
-behind a proxy a lost handshake looks the same. A paused node so finds two handshakes of each waiting client for every 3 s, where it found one.
+A client used to give no company to a handshake that the other side had taken in, so that a paused node would not wake to a crowd. But behind a proxy a lost handshake looks the same.
+We first gave each such handshake one companion, which doubled that crowd and loosened its test. Now a client gives one only while a call waits, and at one node at a time, since any node can serve it.
+Twelve paused nodes so find 13 handshakes of a waiting client for every 3 s, where they found 12. If that companion goes to a node which really is paused, the lost handshakes still cost their 3 s.
 
 ## Not done
 

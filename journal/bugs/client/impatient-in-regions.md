@@ -11,7 +11,7 @@ The leader, elected 0.3 s after the majority's return, resigned 0.7 s later sinc
 **Fix.** A handshake gets company only while it has not connected, or while the system still holds bytes of it that the other side has not acknowledged.
 
 **Tests.** `TestHandshakesDoNotPileUpAtAPausedNode`; `TestADialThatGetsNoAnswerIsRepeated` holds what stays. `TestShortForm/impatient` has its regions under the race detector again.
-No test has a packet lost in the middle of a handshake.
+A handshake that is lost after it was taken in has since got [one companion](../../decisions/dead-paths.md).
 
 | `run --scenario impatient --regions 80ms --voters 5 --rate 40 --sessions 2 --duration 1ms`, built with `-race`, on 6 cores | worst wait, s |
 |---|---|
