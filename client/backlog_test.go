@@ -66,8 +66,14 @@ func newWritesPassABacklogThatStaysWithTheClient(t *testing.T, prepare func(*fak
 				t.Errorf("a new write waited %v", wait)
 			}
 		}
-		c.Submit(t.Context(), records(old + 30_000)[old+10:], func(int, *client.Saved, error) {})
+		// A flood of new writes gets most of the room, but does not stop the backlog.
+		var flooded atomic.Int64
+		before := left.Load()
+		c.Submit(t.Context(), records(old + 30_000)[old+10:], func(int, *client.Saved, error) { flooded.Add(1) })
 		time.Sleep(time.Second)
+		if fresh, drained := flooded.Load(), before-left.Load(); fresh < rate*60/100 || drained < rate*15/100 || fresh+drained < rate*90/100 {
+			t.Errorf("%d writes of a flood and %d of the backlog were saved in a second", fresh, drained)
+		}
 		time.Sleep(90_000 * time.Second / rate)
 		f.change(func() {
 			if left.Load() > 0 || *queued > 500*time.Millisecond {
@@ -309,13 +315,13 @@ func TestAWriteThatMissesItsTurnStaysAheadOfTheBacklog(t *testing.T) {
 
 func TestLaterWritesDoNotWaitForAShortOutagesBacklog(t *testing.T) {
 	const outage, every, load = 8 * time.Second, 100 * time.Millisecond, 1000
-	for _, pace := range []int{10, 3} {
+	for pace, limit := range map[int]time.Duration{10: 400 * time.Millisecond, 3: time.Second} {
 		scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
 			f.elect("")
 			f.giveCredit()
 			f.drainAt(pace*load, func(entry.Write) {})
 			time.AfterFunc(outage, func() { f.elect("n2") })
-			if longest := offer(t, c, every, 110, int(outage/every)); longest > 2*time.Second {
+			if longest := offer(t, c, every, 110, int(outage/every)); longest > limit {
 				t.Errorf("at %d times the load, a later write waited %v", pace, longest)
 			}
 		})

@@ -94,7 +94,7 @@ func TestANodeThatLagsRefusesNoNewKey(t *testing.T) {
 	profile.Dir, profile.WriterKey = "", sig.GenerateKey()
 	_, _, err := r.open("bank1").AddWriterKey(ctx, profile.WriterKey)
 	r.check(err)
-	c := r.openAs(trusting(profile, r.lagging), client.Options{Dial: only(r.lagging)})
+	c := r.openAs(trusting(profile, r.lagging), client.Options{Dial: only(r.lagging), NoDetours: true})
 	if _, err := c.Get(briefly(t), client.Read{Stale: true, Node: r.lagging}); client.ResultOf(err) != client.NotNow {
 		t.Errorf("a read: %v", err)
 	}

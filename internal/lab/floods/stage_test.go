@@ -56,7 +56,9 @@ func newStage(t *testing.T, records int) *stage {
 	for writer := range writers {
 		writing.Go(func() {
 			for i := writer; i < records; i += writers {
-				must(owner.Write(ctx, create(largeKey(i), make([]byte, trade.MaxValueSize))))
+				value := make([]byte, trade.MaxValueSize)
+				_, _ = rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}).Read(value) // or a pack would compress it
+				must(owner.Write(ctx, create(largeKey(i), value)))
 				must(owner.Write(ctx, create(smallKey(i), nil)))
 				if holder := []string{member, leaver}[i%2]; i < 2*protocol.MaxRows {
 					terms := trade.BillTerms{Commitment: trade.Commitment{1}, Holder: trade.Party{Member: holder}}

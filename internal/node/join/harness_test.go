@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -96,8 +97,9 @@ func (h *host) commit(bills, recordBytes int, snapshot bool) uint64 {
 	if h.Ledger.Size() == 0 {
 		h.apply(h.people.Genesis.Entry())
 	}
-	size := h.Ledger.Size()
-	writes := []entry.Write{trade.AppendRecord(fmt.Sprint("key", size), fmt.Sprint(size), make([]byte, recordBytes), false)}
+	size, value := h.Ledger.Size(), make([]byte, recordBytes)
+	_, _ = rand.NewChaCha8([32]byte{byte(size), byte(size >> 8)}).Read(value) // or a pack would compress it
+	writes := []entry.Write{trade.AppendRecord(fmt.Sprint("key", size), fmt.Sprint(size), value, false)}
 	for i := range uint64(bills) {
 		terms := trade.BillTerms{Commitment: trade.Commitment{1}, Holder: trade.Party{Member: "bank1"}}
 		writes = append(writes, trade.IssueBill(fmt.Sprint("shipper1/B", size+i), 0, terms))
