@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -71,7 +72,14 @@ func newWritesPassABacklogThatStaysWithTheClient(t *testing.T, prepare func(*fak
 		before := left.Load()
 		c.Submit(t.Context(), records(old + 30_000)[old+10:], func(int, *client.Saved, error) { flooded.Add(1) })
 		time.Sleep(time.Second)
-		if fresh, drained := flooded.Load(), before-left.Load(); fresh < rate*60/100 || drained < rate*15/100 || fresh+drained < rate*90/100 {
+		fresh, drained := flooded.Load(), before-left.Load()
+		known.Bug(t, "backlog-gets-under-half", func() error {
+			if drained < rate*45/100 {
+				return fmt.Errorf("beside a flood, %d of the backlog were saved in a second", drained)
+			}
+			return nil
+		})
+		if fresh < rate*60/100 || drained < rate*15/100 || fresh+drained < rate*90/100 {
 			t.Errorf("%d writes of a flood and %d of the backlog were saved in a second", fresh, drained)
 		}
 		time.Sleep(90_000 * time.Second / rate)
@@ -318,12 +326,24 @@ func TestLaterWritesDoNotWaitForAShortOutagesBacklog(t *testing.T) {
 	for pace, limit := range map[int]time.Duration{10: 400 * time.Millisecond, 3: time.Second} {
 		scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
 			f.elect("")
+			back, passed := time.Now().Add(outage), time.Duration(0)
+			later := record(int(outage.Seconds())*load + 100).Document
 			f.giveCredit()
-			f.drainAt(pace*load, func(entry.Write) {})
+			f.drainAt(pace*load, func(w entry.Write) {
+				if w.Document == later {
+					passed = time.Since(back)
+				}
+			})
 			time.AfterFunc(outage, func() { f.elect("n2") })
 			if longest := offer(t, c, every, 110, int(outage/every)); longest > limit {
 				t.Errorf("at %d times the load, a later write waited %v", pace, longest)
 			}
+			known.Bug(t, "short-backlog-shares-room", func() error {
+				if f.change(func() {}); passed < 300*time.Millisecond {
+					return fmt.Errorf("at %d times the load, a later write left after %v", pace, passed)
+				}
+				return nil
+			})
 		})
 	}
 }
