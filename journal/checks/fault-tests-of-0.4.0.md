@@ -98,7 +98,58 @@ Another model, which wrote none of them, read the changes that this review made,
 | `TestFollowerWithClientsIsNoSpare` makes a write that is saved | As strict for saved writes. That a refusal wakes a spare was dropped on purpose, and a new test checks the opposite. |
 | `TestUnreadAnswersToKeyUpdatesAreBounded` closes the client's window first | As strict. Its author saw it fail with the bound removed. |
 
-It also read the last fixes to the product, and found three faults. One is [fixed](../decisions/members-clocks.md). The other two were found by reading only, and have no test yet:
+It also read the last fixes to the product, and found three faults. One is [fixed](../decisions/members-clocks.md). The other two were found by reading only, and have since been fixed, each with a test:
 
 - An entry node that reviews a refusal ignores the earlier writes of the same batch. "Refused" is still true, but it can name an older rule than the conflict that the leader found.
 - A client whose clock is over 10 minutes slow, and that reaches one untrusted node while its other dials hang, signs expired requests until those dials end after 3 s.
+
+## The changes since fd7ffc0
+
+A third model, which wrote none of them, read every change to an existing test, to `internal/lab` and to `.ci` since fd7ffc0. It also searched the unchanged tests for three things that the product's
+changes could have made easy: filler that now compresses, confined clients that can now take a detour, and loads that now share more signatures. Its runs had 16 cores of a machine whose load average was 75 to 115 on 32.
+**Nobody else has checked its repairs.**
+
+No rate, duration, seed or bound of the fault suite was changed. The search found [one bug in the product](../bugs/links/compressed-ballast.md).
+
+### Looser
+
+| test | what had happened | now |
+|---|---|---|
+| `TestHandshakesDoNotPileUpAtAPausedNode` | It allowed two handshakes, where it had allowed one. No test showed what the second gained. | It has its old limit, and [the client was changed](../decisions/dead-paths.md). That test's client is idle, so two new ones have a call waiting: it adds one handshake among all nodes, and a lost handshake costs it under a second. |
+| `TestNewWritesPassABacklogThatStaysWithTheClient` | It no longer demanded 45% of the room for a backlog beside its own client's flood, and nothing replaced that. The backlog gets 22 to 32%. | **Not restored,** since old writes now get only the room that new ones leave. The old check is the known issue `backlog-gets-under-half`. A plain check wants 60% for the flood, 15% for the backlog, and 90% together. |
+| `TestAShortOutagesBacklogGoesFirstButNotForLong` | It no longer demanded that a later write yield for 300 ms. That write leaves after 100 or 217 ms. | **Not restored,** for the same reason. The old check is the known issue `short-backlog-shares-room`. The bound on later writes fell from 2 s to 0.4 and 1 s. |
+| The script `slow-near-node-after-outage` | It was deleted once it passed. Its replacement has fake nodes that say "busy", and no narrow line. | The script is back with the same steps, outside CI. Its author had 1.75 to 1.78 s. The review's one run **failed, with 2.01 s**, at a load average of 76. |
+| `TestANodeThatLagsRefusesNoNewKey`, unchanged | Its client was to reach only the node that lags, and could now take a detour. | It takes none. |
+| `TestBug29SnapshotLargerThanAnyBufferOverAConflictingEntry`, and the large records of `floods`, unchanged | Their values were zeros, which a pack now compresses. | They are random. |
+
+### As strict
+
+| change | why |
+|---|---|
+| The scenarios with linked clients, `safety`, and three tests of the SDK set `NoDetours`. | Their clients are confined as before. |
+| `narrow` and `policed`, unchanged, on links that compress | Their writes have random numbers and commitments, and a signature each, so they shrink only as real ones do. In two runs of `narrow` at 1,000 writes/s, the 10 s on a far too narrow pipe still left about 10,000 waiting. `policed` was not run. |
+| The suite's loads, with the outbox | They set `MaxBatch` to 1, which the outbox keeps to. Writes that are held on one key share a signature, as they did. |
+| `rot`, `shared-damage`, `acceptLossOf` and `TestTwoDamagedCopiesMakeASoundOne` aim at a record, and not at an entry's bytes. | One checksum covers both, so the same bundle is lost. `rot` still has the node serve the entry. |
+| `acceptLossOf` and the tests of hung reads take more steps to set up. | The steps come before the fault, and the assertions are the same. |
+| `writeBulk`, the tests of long links and the link's probe use random bytes. | Their sizes are the same. |
+| `majority-of-disks-lost` is a plain test. | It demands less than the known issue did: the members must sign an order. Without one, going on could undo saved writes, and the test now forbids that. |
+| `unbounded-tail`, `own-node-cut-from-leader`, `feed-file-truncated` and `costly-request-with-denials` are plain tests. | They have the same set-up, and the same limit or a tighter one. |
+| The simulator's checker hashes a leader's uncommitted entries itself, and a third of the seeds have surges. | A committed root must still come from the node. No draw was added. |
+| Three planted bugs have new patterns. | Each drops the same rule in the new code. They were read, and not run again. |
+| `TestABacklogOnASlowNetworkKeepsNoNewWriteWaiting` has a node that refuses Hello. | Its fake keeps one line, as only 0.3.0 now does. The bounds are the same. No test has this load against a fake with two lines. |
+| `TestWritesAreSignedWhileTheyWaitForALeader`, `TestFlightsLandOnceInAnyOrder`, `TestCloseEndsEveryTake`, the test of drafts, and the digest's vector test | Each went with its mechanism. The checks of expiries, and of a write that is given up, are kept. |
+| `TestALongPassKeepsItsNumberOfSources`, the hub's tests, `TestNoTakerSleepsThroughRoom`, `TestCloseEndsWritesThatWaitForEarlierOnes`, `TestSpentRowsGoFirst` | They follow a new interface or constant, with the same assertions. |
+| CI runs two packages in halves. | One pattern is given to `-run` and to `-skip`, so no test is left out. |
+
+### Benchmarks
+
+`bench` makes and times writes as that of 0.3.0 does once it is given `--shared`. The workload's files are the same, and a wait still ends after the receipt is verified. These figures do not compare directly:
+
+- With `--shared` the new SDK puts more writes under a signature, so the gain is not the nodes' alone.
+- `--reads` now makes checked reads, of which up to 48 share a call. `--gateway` sends two more fields.
+- The values of `--flood` are zeros, which links and packs now compress.
+- The roofline counts the new digest. `BenchmarkDrain` has rounds of half the size, and counts the leader's tree and the root entry apart from the ordered time.
+
+### Logic that is written twice
+
+A search for repeated runs of six lines found 100 pairs with a new side. They are imports, lists of constants, the verifier's built page, one benchmark, and two calls of one function with their checks. None was worth merging.

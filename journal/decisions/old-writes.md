@@ -17,7 +17,7 @@ Old writes therefore have a fixed limit, and stop while one of them is 250 ms la
 
 **On real processes,** twelve voters on 14 threads lost power for 15 s at 20,000 single writes/s, and then drained 50,000 to 60,000 a second. From arrival at a node to the reply, a write that was not marked as old took about 350 ms in the drain,
 and up to 1.1 s in its first two seconds. Stopping old writes at 80 ms of lateness made that 230 ms, in one run; we kept 250 ms, which keeps a narrow link full.
-All three runs still broke the bound, with 4.4 to 5.1 s for new writes. The SDK of that hour sent under half of its new writes as new, and [its own page](outbox.md) takes that up.
+All three runs still broke the bound, with 4.4 to 5.1 s for new writes. The SDK of that build sent under half of its new writes as new, and [its own page](outbox.md) takes that up.
 
 ## Twice the top rate
 
@@ -30,8 +30,8 @@ All three runs still broke the bound, with 4.4 to 5.1 s for new writes. The SDK 
 | 64, marked as old | 461,000/s | **87%, which fails** | 1,003 | 4 and 29 ms | 61 ms |
 
 The leader stayed in each. The top rate is measured with 2,048 writes unanswered for each member, and figures over 100% show that it is a little low. In the first two rows the SDK's own member is one of those that overload the network.
-We do not know why the last row fell short. Four times the limit on old writes gave no more in another load (353,000/s against 372,000), so we suspect the neighbours.
-After the change to waiting below, and others' work on the state, two more runs of that row saved 103% and 102%.
+We do not know why the last row fell short. Four times the limit on old writes gave no more in another load (353,000/s against 372,000), so we suspect other load on the machine.
+After the change to waiting below, and with a cheaper state, two more runs of that row saved 103% and 102%.
 
 ## The limits
 

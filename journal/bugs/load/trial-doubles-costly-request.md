@@ -9,6 +9,6 @@
 **Fix.** A turn is charged 8 ns for each changed byte, for what every node's digest and store will do with it. A trial was charged the same, though it is undone and no follower or store sees it.
 It now pays 1 ns a byte, or the time that it really takes if that is more. So a trial reaches about 310 such writes, and still ends after 20 ms.
 
-**Test.** `TestDenialsCostACostlyRequestOneRoundTrip` is the former expected failure, with the same limit. The tester's run on real nodes was not repeated.
+**Test.** `TestDenialsCostACostlyRequestOneRoundTrip` is the former expected failure, with the same limit. The run on real nodes that found it was not repeated.
 
 **Cost.** A trial can change 20 MB of rows in the leader's memory before it is undone, where it could change 2.5.
