@@ -18,6 +18,7 @@ Old writes therefore have a fixed limit, and stop while one of them is 250 ms la
 **On real processes,** twelve voters on 14 threads lost power for 15 s at 20,000 single writes/s, and then drained 50,000 to 60,000 a second. From arrival at a node to the reply, a write that was not marked as old took about 350 ms in the drain,
 and up to 1.1 s in its first two seconds. Stopping old writes at 80 ms of lateness made that 230 ms, in one run; we kept 250 ms, which keeps a narrow link full.
 All three runs still broke the bound, with 4.4 to 5.1 s for new writes. The SDK of that build sent under half of its new writes as new, and [its own page](outbox.md) takes that up.
+After its first fixes the worst was 3.6 s, and 3.1 s with the stop at 80 ms, though more writes were late then. So that load still breaks the bound on 14 threads.
 
 ## Twice the top rate
 
@@ -32,6 +33,20 @@ All three runs still broke the bound, with 4.4 to 5.1 s for new writes. The SDK 
 The leader stayed in each. The top rate is measured with 2,048 writes unanswered for each member, and figures over 100% show that it is a little low. In the first two rows the SDK's own member is one of those that overload the network.
 We do not know why the last row fell short. Four times the limit on old writes gave no more in another load (353,000/s against 372,000), so we suspect other load on the machine.
 After the change to waiting below, and with a cheaper state, two more runs of that row saved 103% and 102%.
+
+The same test with twelve voters, on 32 threads of their own, ran three times for each size. The host was busy during several runs, and the last column says for how long the threads together waited for it.
+
+| writes in a request | top rate | saved at twice that | memory, MB | "busy", p50 | receipts, p99 | waited for the host |
+|---|---|---|---|---|---|---|
+| 1 | 85,000/s | 111% | 780 | 11 ms | 1.9 s | 50 s |
+| 1 | 58,000/s | 91% | 726 | 19 ms | 2.8 s | 260 s |
+| 1 | 118,000/s | 91% | 770 | 10 ms | 1.9 s | 22 s |
+| 64 | 310,000/s | **46%, which fails** | 761 | 12 ms | 2.0 s | 120 s |
+| 64 | 306,000/s | 97% | 832 | 5 ms | 1.0 s | 51 s |
+| 64 | 314,000/s | 107% | 914 | 4 ms | 0.7 s | 14 s |
+
+The leader stayed in all six. We take the failure to be the host's, but did not show that it grew busy only after the top rate had been measured.
+**A single write that is accepted in such an overload waits close to 2 s.** Twelve busy members may together have about 96,000 uncommitted, which is a second's work here. A lead is to stop new writes too while the log is far later than the distance and the disks explain.
 
 ## The limits
 
