@@ -3,6 +3,7 @@ package node_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -119,8 +120,12 @@ var costliest = []costly{
 	}, []entry.Op{trade.OpClose}, trade.RuleNotExpired},
 
 	{"large records", flooder, func(*stage) func(int) []entry.Write {
+		noise := rand.NewChaCha8([32]byte{}) // or a pack would compress them
+		values := make([]byte, 64*trade.MaxValueSize)
+		_, _ = noise.Read(values)
 		return func(i int) []entry.Write {
-			return []entry.Write{trade.AppendRecord(fmt.Sprint(i%1000), fmt.Sprint(i), make([]byte, trade.MaxValueSize), false)}
+			value := values[i%64*trade.MaxValueSize:][:trade.MaxValueSize]
+			return []entry.Write{trade.AppendRecord(fmt.Sprint(i%1000), fmt.Sprint(i), value, false)}
 		}
 	}, []entry.Op{trade.OpPutRecord}, ""},
 

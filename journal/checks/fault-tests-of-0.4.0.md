@@ -120,7 +120,7 @@ No rate, duration, seed or bound of the fault suite was changed. The search foun
 | `TestAShortOutagesBacklogGoesFirstButNotForLong` | It no longer demanded that a later write yield for 300 ms. That write leaves after 100 or 217 ms. | **Not restored,** for the same reason. The old check is the known issue `short-backlog-shares-room`. The bound on later writes fell from 2 s to 0.4 and 1 s. |
 | The script `slow-near-node-after-outage` | It was deleted once it passed. Its replacement has fake nodes that say "busy", and no narrow line. | The script is back with the same steps, outside CI. Its author had 1.75 to 1.78 s. The review's one run **failed, with 2.01 s**, at a load average of 76. |
 | `TestANodeThatLagsRefusesNoNewKey`, unchanged | Its client was to reach only the node that lags, and could now take a detour. | It takes none. |
-| `TestBug29SnapshotLargerThanAnyBufferOverAConflictingEntry`, and the large records of `floods`, unchanged | Their values were zeros, which a pack now compresses. | They are random. |
+| `TestBug29SnapshotLargerThanAnyBufferOverAConflictingEntry`, and the large records of both tests of floods, unchanged | Their values were zeros, which a pack now compresses. | They are random. |
 
 ### As strict
 
@@ -135,7 +135,7 @@ No rate, duration, seed or bound of the fault suite was changed. The search foun
 | `majority-of-disks-lost` is a plain test. | It demands less than the known issue did: the members must sign an order. Without one, going on could undo saved writes, and the test now forbids that. |
 | `unbounded-tail`, `own-node-cut-from-leader`, `feed-file-truncated` and `costly-request-with-denials` are plain tests. | They have the same set-up, and the same limit or a tighter one. |
 | The simulator's checker hashes a leader's uncommitted entries itself, and a third of the seeds have surges. | A committed root must still come from the node. No draw was added. |
-| Three planted bugs have new patterns. | Each drops the same rule in the new code. They were read, and not run again. |
+| Three planted bugs have new patterns. | Each drops the same rule in the new code. They were run, and each is caught. |
 | `TestABacklogOnASlowNetworkKeepsNoNewWriteWaiting` has a node that refuses Hello. | Its fake keeps one line, as only 0.3.0 now does. The bounds are the same. No test has this load against a fake with two lines. |
 | `TestWritesAreSignedWhileTheyWaitForALeader`, `TestFlightsLandOnceInAnyOrder`, `TestCloseEndsEveryTake`, the test of drafts, and the digest's vector test | Each went with its mechanism. The checks of expiries, and of a write that is given up, are kept. |
 | `TestALongPassKeepsItsNumberOfSources`, the hub's tests, `TestNoTakerSleepsThroughRoom`, `TestCloseEndsWritesThatWaitForEarlierOnes`, `TestSpentRowsGoFirst` | They follow a new interface or constant, with the same assertions. |
