@@ -45,6 +45,9 @@ Separate runs there differ by a fifth, so the last two rows come from switching 
 
 A lone write's time in order went from 1.8 to 1.3 µs on the leader, and from 1.1 to 0.5 on a follower. With every write on one bill (`BenchmarkHotKey`) it is 0.65 to 0.70 µs, as before.
 
+**Sketches move work, and save none that we could measure.** With twelve voters on 32 Zen 3 threads, at 130,000 writes/s in batches, the nodes took 164–168 µs a write against 162–194 just before that change, in three runs each.
+A lone write's median wait was 2.7–3.1 ms against 2.9–3.2.
+
 **We guessed that the rules were the cost. Half of it was cache misses.** With the rules gone, a real leader still took 2.9 µs to judge a single write, spread over every line that read something which another core had written.
 Now one pass reads all of a batch's arrays, so that the misses overlap. The signature's 300 bytes lie apart, the key is looked up ahead, outcomes go to the machine's own memory, and a batch is cleared by its next user.
 
