@@ -46,7 +46,8 @@ func (t *trailer) saveIfDue() error {
 	if saved != s.size || saved == stored.size || s.at.IsZero() {
 		s.size, s.at, s.bytes = saved, time.Now(), stored.bytes
 	}
-	if saved < stored.size && (saved < s.through.Load() || time.Since(s.at) >= saveEvery || stored.bytes-s.bytes >= saveBytes) {
+	lastChance := time.Since(s.at)+2*trailerTick >= saveEvery // the next tick may come too late
+	if saved < stored.size && (saved < s.through.Load() || lastChance || stored.bytes-s.bytes >= saveBytes) {
 		return t.machine.store.save()
 	}
 	return nil
