@@ -126,7 +126,8 @@ func (c *cluster) checkFeedsBeside(lost []governance.Span) {
 	}
 	feed := []string{"feed", "--as", c.Profile("bank1"), "--timeout", "3s", "--from"}
 	c.run(3, fmt.Sprint("go on from position ", lost[0].End), append(feed, "0")...)
-	c.run(0, "key2999", "feed", "--as", c.Profile("bank1"), "--from", fmt.Sprint(after))
+	// Only this key was written after all others had their receipts. The requests before it may be saved in any order.
+	c.run(0, "key3000", "feed", "--as", c.Profile("bank1"), "--from", fmt.Sprint(after))
 }
 
 // These nodes have the usual limits, so they take a snapshot only because the log cannot serve.
