@@ -18,6 +18,16 @@ The same wait also passed for a slow way back when clocks were compared, so it i
 
 `TestALeadersOwnQueueIsNoDistance` and `TestQueuesInTheLinksOfASurgeAreNoDistance` each moved the lead before the change.
 
+## Storage
+
+A leader passed the lead when its syncs or its store trailed the others' by 250 ms. In a surge the leader has the most work, so its heir would trail as well. Only the rule for 1 s applies then.
+We reasoned this, and saw such a move only on a starved host at the peak rate, where it still happens.
+
+## On real processes
+
+Twelve voters on 18 crowded cores were offered 250,000 writes/s, and saved 38,500 a second for 90 s. On a starved 32-core machine they were offered 440,000 in batches, and saved 69,000.
+Each kept its leader. In the first the generator itself fell far behind, and we did not run the old code beside them, so they show little. On separate machines, 250,000 single and 600,000 batched writes a second were offered for 12 s each, and the lead stayed.
+
 ## Options that we did not take
 
 - **Ignore every sample while a node's inputs wait.** On a crowded machine some input waits in every second, so a route that had really grown longer would never be believed.
@@ -32,4 +42,4 @@ A leader of 12 encodes, encrypts and sends each entry 11 times. At 250,000 write
 and sends each group one copy, by the rules of [relays between regions](relays.md). Nodes of 0.3.0 already pass on whatever names others.
 
 With two groups, a relay that hangs would stop commit until the leader gave it up, after 125 ms. With three, the other two groups and the leader are a majority.
-There are no spares in a surge, since a group shares one stream. Near saturation they had [gained only 3%](round.md).
+There are no spares in a surge, since a group shares one stream. Near saturation they had [gained only 3%](round.md). We have not measured what the relays gain by themselves.

@@ -70,6 +70,8 @@ The earlier trace had looked at the leader only, and so found "no one cause".
 Of the 6.2 ms at the median, 1.9 are two gatherings in series, the SDK's and the round's, and both are there to save CPU. If clients sent in step with the rounds, about half of that would go.
 The syncs are 1.5 ms, half of it the shared disk. Most of the other 2.8 ms is some fifteen wake-ups of a thread. In the tail no stage has more than a quarter of the excess, and the two syncs together have two fifths.
 
+The next thing to try is a slower merge of packs, with a pause of 60 ms in place of 20 while only one segment waits. Our one pair of runs fell on a starved host, and says nothing.
+
 ## Between regions
 
 The same trace ran on `tidewater-faults regions`, with 12 voters and 25,000 writes/s. The medians were 90.5, 92.1 and 172.9 ms, where a bare echo took 81, 81 and 161.
@@ -80,3 +82,6 @@ The same trace ran on `tidewater-faults regions`, with 12 voters and 25,000 writ
 | Rounds 1 ms apart | +0.8, +1.0, +0.9 | +46 | no |
 | The leader's neighbours send their signatures to all eight far voters | +0.3, −0.2, +0.5 | +55 | no |
 | No relay among the leader's neighbours | +0.3, −0.2, −0.2 | +24 | no |
+
+With a signature for each write, and before these changes, the p99 was 115, 120 and 284 ms. In the first two regions 16 ms of that came before the write had reached a node, in the one process that runs all clients and carries all packets.
+In the third, most of the slowest writes were in one stall of a link early in the run. So the goal of 25 ms over the round trip is missed.
