@@ -23,6 +23,14 @@ The SDK then sent it again one piece in each round trip. That was a fault of thi
 
 A write that follows another still comes back to its client once after a change of leader. That costs a round trip, so the farthest region cannot meet 0.5 s: its floor is 0.40 s, and the round trip 0.18.
 
+## Two elections in a row
+
+In a run at 3,000 writes/s, the leader was paused between a deciding vote and its transition, and writes waited 2.6 s. A voter that was to retire won the election, began the transition,
+and passed the lead on 0.64 s after winning. Writes on busy keys were then on their second or third attempt, and sat out the next election too.
+
+Campaigns ranked a leaving voter last only once the transition was in its log. Now the vote is enough. And a leaving leader that wins all the same waits eight round trips before it passes the lead, not four.
+Only the simulator's existing tests have checked these two changes. The earlier run of the table's last row had a wait of 4.9 s outside its failures, at a load average of 115, which we did not trace.
+
 ## A bare majority
 
 `TestFailoverToABareMajority` fails five of twelve voters around an election. Its worst of 120 seeds was 1.47 s in all, so dead relays alone do not explain 1.4 s after the election.

@@ -127,8 +127,8 @@ func (c *Core) finishTransition() {
 			}
 			return
 		}
-		// Writes that have waited for this leader's election go first, or they would sit out two.
-		if (l.passing == nil || l.passing.cause.failing == leadOn) && c.clock.due(l.beganAt+4*c.reach) {
+		// Writes that have waited for this leader's election go first, or they would sit out two. Those on a busy key need several round trips.
+		if (l.passing == nil || l.passing.cause.failing == leadOn) && c.clock.due(l.beganAt+8*c.reach) {
 			c.beginPassing(toLeave, anyone, "it is not in the new node set")
 		}
 		return

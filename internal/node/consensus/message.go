@@ -122,7 +122,7 @@ type Message struct {
 
 	LastTerm   uint64        // AskPreVote, AskVote, Pong: the term of the sender's last entry
 	Invited    bool          // AskPreVote: the leader has asked the sender to take over
-	Leaving    bool          // AskPreVote, AskVote: the candidate's log ends in a transition to a set without it
+	Leaving    bool          // AskPreVote, AskVote: by the candidate's log, a set without it is coming
 	Remoteness uint64        // AskPreVote, AskVote: how far the candidate was from its last leader
 	AskedTerm  uint64        // PreVote
 	Ticket     uint64        // AskRead, ReadIndex

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"iter"
 
 	"tidewater.example/tidewater/entry"
@@ -47,8 +48,10 @@ func isOrWillBeVoter(roster *governance.Roster, name string) bool {
 	return isVoter(roster, name) || roster.Target != nil && roster.Target.Has(name)
 }
 
+// isLeaving tells whether the set that is coming lacks a node, even if the transition to it has yet to begin.
 func isLeaving(roster *governance.Roster, name string) bool {
-	return roster.Current.Has(name) && !lastSet(roster).Has(name)
+	coming := cmp.Or(roster.Next, roster.Target)
+	return coming != nil && !coming.Has(name)
 }
 
 // voters yields each voter once, with those that are leaving last.
