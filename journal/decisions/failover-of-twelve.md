@@ -10,8 +10,10 @@ One run of the fault suite had taken 2.29 s, with exactly seven voters left. Its
 | the simulator, 40 seeds | 0.34 | 0.63 | 0.94 |
 | the same while 2 or 4 voters retire | 0.62 | 0.94 | 1.03 |
 | real processes at 10,000 writes/s on 14 cores, three runs, before the fixes | 0.78 to 0.94 | 1.08 to 1.33 | 1.93 to 3.01 |
-| after them, at 5,000 writes/s, one run with a load average near 90 | 0.85 | 1.23 | 1.44 |
+| after the SDK's fix, at 5,000 writes/s, one run with a load average near 90 | 0.85 | 1.23 | 1.44 |
 | the same as two voters retire | 0.95 to 1.17 | 1.67 | 1.42 |
+| the final code at 5,000 writes/s, one run with a load average near 55 | 0.60 | 1.12 | 1.49 |
+| the final code at 3,000 writes/s as two voters retire, one run near 45 | 0.58 and 0.85 | 1.29 | 1.31 |
 
 The real runs are `tidewater-faults regions --voters 12 --scenario failover`. For the trace, each node logged its streams every 25 ms, and each slow write logged its attempts.
 
@@ -29,7 +31,8 @@ In a run at 3,000 writes/s, the leader was paused between a deciding vote and it
 and passed the lead on 0.64 s after winning. Writes on busy keys were then on their second or third attempt, and sat out the next election too.
 
 Campaigns ranked a leaving voter last only once the transition was in its log. Now the vote is enough. And a leaving leader that wins all the same waits eight round trips before it passes the lead, not four.
-Only the simulator's existing tests have checked these two changes. The earlier run of the table's last row had a wait of 4.9 s outside its failures, at a load average of 115, which we did not trace.
+Neither change has a test of its own. The same run then had a worst wait of 1.31 s, but on a less crowded machine, so that is no measure of their gain.
+The first run with retirements had a wait of 4.9 s outside its failures, at a load average of 115, which we did not trace.
 
 ## A bare majority
 
