@@ -59,6 +59,8 @@ func (w *network) checkDetours(now time.Duration) {
 		}
 		if n.up && now-n.triedDetour > longestRedial {
 			n.triedDetour, n.detourFailed = 0, false
+		} else if w.detours.served > 0 { // nothing tries it again now, so that failure would grow stale
+			n.detourFailed = false
 		}
 		if !n.gone() && !n.inDoubt {
 			guides = append(guides, n)

@@ -44,3 +44,17 @@ func TestASlowClockAndHangingDialsCostAWriteUnderTwoSeconds(t *testing.T) {
 		}
 	})
 }
+
+func TestARefusalOutlastsTheOnlyDetourThatHadOpened(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := strangers(t)
+		f.dead["n2"] = true
+		f.onWrite = func(call *fakeCall, _ *entry.Request) { call.deny(protocol.Refused, "rule") }
+		c := f.open("", client.Options{Dial: f.dialOnly("n1")})
+		time.Sleep(3 * time.Second)
+		f.change(func() { f.dead["n2"], f.dead["n3"] = false, true })
+		time.Sleep(400 * time.Millisecond) // a new detour to n3 has failed, and n2 has yet to be tried again
+		_, err := c.Write(t.Context(), record(1))
+		wantError(t, err, client.Refused, "rule", false)
+	})
+}

@@ -9,3 +9,6 @@
 **Cost.** Behind a firewall that drops packets, such a refusal now takes 1 s to end.
 
 **Test.** `TestARefusalIsConfirmedByNodesThatHaveOnlyJustRestarted` failed with `unconfirmed` before.
+
+**The same with detours.** A later record showed two more such calls, at a client that reached one node. Its detours to the others had failed in an outage, and once one had opened it tried none of the rest again.
+When that one ended, the old failures made the client count itself alone. It now forgets them whenever it has all the nodes that it needs. `TestARefusalOutlastsTheOnlyDetourThatHadOpened` failed before.
