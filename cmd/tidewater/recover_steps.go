@@ -9,6 +9,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -173,7 +174,7 @@ func (a *app) orderRecoveryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		order, err := recovery.Assemble(plan, signatures)
+		order, err := recovery.AssembleOnce(filepath.Dir(args[0]), plan, signatures)
 		if err != nil {
 			return err
 		}
@@ -250,7 +251,11 @@ func (a *app) installRecovery(ctx context.Context, in *recovery.Installation) er
 	if err != nil {
 		return err
 	}
-	return a.print(map[string]any{"fingerprint": in.Trust.Fingerprint(), "position": told.Position, "nodes": roles, "session_past_base": told.PastBase}, func(w io.Writer) {
+	signers := in.Trust.Order().Signers()
+	return a.print(map[string]any{"fingerprint": in.Trust.Fingerprint(), "position": told.Position, "nodes": roles, "session_past_base": told.PastBase, "signers": signers}, func(w io.Writer) {
+		if len(roles) > 0 {
+			fmt.Fprintf(w, "The order is signed by %s. Every new node needs the order with just these signers.\n", strings.Join(signers, ", "))
+		}
 		if a.as != "" {
 			fmt.Fprintf(w, "Installed in %s: %s\n", a.as, describeRecovery(told))
 		}

@@ -329,6 +329,9 @@ Founding, votes, the guard on votes, and members' keys.
 - [Before version 3, a change of members could be proposed that no votes would pass](governance/proposal-that-cannot-pass.md)
 - [`propose file` refused a card that the ledger had proved](governance/propose-file-refuses-proved-card.md)
 - [`propose --ref` read every proposal](governance/propose-ref-reads-all-proposals.md)
+- [A recovery from a state lost entries that only a log had](governance/recovery-from-state-loses-log.md)
+- [A disk and its own bucket did not add up to the whole history](governance/recovery-gap-after-bucket.md)
+- [A late signature made a second order, which halted the new nodes (still possible if two members each make an order)](governance/recovery-orders-of-one-plan.md)
 - [A retiree that could not erase its key stopped](governance/read-only-key-ends-retiree.md)
 - [A retiree went back to "keep it running" once its platform key was dropped](governance/retiree-on-dropped-platform.md)
 - [A key that was shut out read on](governance/revoked-key-reads-on.md)

@@ -1,12 +1,17 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -14,6 +19,26 @@ import (
 type Signature struct {
 	Fingerprint string `json:"fingerprint"`
 	entry.Consent
+}
+
+// AssembleOnce is Assemble, and keeps the order in a folder. If that has an order of the plan already, it returns that one.
+// Orders with different signers have one fingerprint, but are different entries, so their nodes could not work together.
+func AssembleOnce(dir string, p *Plan, signatures []*Signature) (*receipt.Order, error) {
+	order, err := Assemble(p, signatures)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, fmt.Sprintf("order-%.16s.made", p.Fingerprint()))
+	made, err := audit.ReadFile(path, receipt.ParseOrder)
+	if errors.Is(err, fs.ErrNotExist) {
+		return order, files.Replace(path, order.Marshal(), 0o644)
+	} else if err == nil {
+		_, err = made.Verify(p.Ledger(), p.Fingerprint())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("an order of this plan was made before, and its copy is damaged. Use the one that you have sent out or, if you have sent none, delete %s: %w", path, err)
+	}
+	return made, nil
 }
 
 // Assemble joins a plan and enough of its signatures into the order.

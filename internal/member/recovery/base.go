@@ -80,7 +80,7 @@ func (c *chooser) takeCommitted(ctx context.Context) error {
 func (c *chooser) gather(end uint64) (log *pool.Log, entries [][]byte, err error) {
 	from := c.next()
 	for _, log := range c.logs {
-		entries, trouble := c.read(log, from, min(end, log.Committed, from+gatherEntries))
+		entries, trouble := c.read(log, from, min(end, log.Settled(), from+gatherEntries))
 		if len(entries) > 0 {
 			return log, entries, nil
 		} else if trouble != nil {

@@ -66,6 +66,12 @@ func FoundDisk(ctx context.Context, l *ledger.Ledger, counter *platform.Counter,
 	if base.start != nil { // The caller has installed that.
 		f.position = base.start.End()
 	}
+	if err := base.eachEarlier(func(s *ledger.Stretch, proof []merkle.Hash) error {
+		s.Waypoints = slices.DeleteFunc(s.Waypoints, func(c *entry.Certificate) bool { return trust.CheckCertificateWith(sig.VerifyAll, c) != nil })
+		return cmp.Or(ctx.Err(), l.Fill(s, base.start.End(), proof))
+	}); err != nil {
+		return err
+	}
 	if err := base.each(ctx, f.take); err != nil {
 		return err
 	}

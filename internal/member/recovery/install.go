@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -108,12 +109,26 @@ func (in *Installation) examine(n *nodedir.Node) (role Role, due bool, err error
 		return "", false, fmt.Errorf("the order has a node %s with other keys than those in %s", name, n.Dir)
 	case named && !has && in.Base == "":
 		return "", false, fmt.Errorf("node %s is a new voter, and needs the base: name that file with --base", name)
+	case named && has && !n.Ended():
+		return RoleVoter, false, in.checkSameSigners(n)
 	case named && !n.Ended():
-		return RoleVoter, !has, nil
+		return RoleVoter, true, nil
 	case n.Ended() || slices.ContainsFunc(in.Trust.Sets(), func(set entry.NodeSet) bool { return set.Has(name) }):
 		return "", false, fmt.Errorf("node %s is an old node, which must never run again: delete its signing.key if that is still there, and install the order in a new node", name)
 	}
 	return RoleJoiner, false, nil
+}
+
+// checkSameSigners refuses to pass off one order of a plan for another that is in a voter's ledger already.
+func (in *Installation) checkSameSigners(n *nodedir.Node) error {
+	present, err := installed.Trust(n.Dir, in.Genesis)
+	folder := datadir.Config{FS: vfs.Default, Dir: n.DataDir}
+	if err != nil || slices.Equal(present.Order().Consents, in.Trust.Order().Consents) || !ledger.HoldsLog(vfs.Default, folder.LedgerDir()) {
+		return err
+	}
+	return fmt.Errorf("node %s was installed with another order of this plan, signed by %s, and all nodes need the same one. If a majority of the new nodes "+
+		"has this one, move %s aside and install again. If no order has a majority, the members must recover again",
+		n.Settings.Name, strings.Join(present.Order().Signers(), ", "), n.DataDir)
 }
 
 func (in *Installation) found(ctx context.Context, founders []*nodedir.Node) error {

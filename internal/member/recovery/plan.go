@@ -107,7 +107,7 @@ func (d *Draft) plan(ctx context.Context, scratch state.Config, from *pool.State
 	var start *ledger.Stretch
 	if from != nil {
 		start = from.Start
-		if err := cmp.Or(copyState(scratch, from), file.start(start, from.Rows)); err != nil {
+		if err := cmp.Or(copyState(scratch, from), file.start(from)); err != nil {
 			return nil, err
 		}
 	}

@@ -167,6 +167,16 @@ func TestARivalOrderIsNeitherSignedNorInstalled(t *testing.T) {
 	check(t, install(first), "another recovery order is installed")
 }
 
+func TestALateSignatureMakesNoSecondOrder(t *testing.T) {
+	s, dir := newScene(t), t.TempDir()
+	plan, _ := s.plan(s.draft(newVoters))
+	first := must(recovery.AssembleOnce(dir, plan, s.signatures(plan, owners)))
+	second := must(recovery.AssembleOnce(dir, plan, s.signatures(plan, []int{0, 1, 2, 3, 4})))
+	if string(first.Marshal()) != string(second.Marshal()) {
+		t.Error("the plan has two orders")
+	}
+}
+
 func FuzzPlan(f *testing.F) {
 	f.Add(0, []byte{})
 	f.Fuzz(func(t *testing.T, at int, patch []byte) {

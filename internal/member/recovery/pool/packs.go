@@ -39,7 +39,7 @@ func packLog(name string, r *packs) *Log {
 	for _, f := range r.files {
 		if size := lastCheckpoint(r, 0, f.Name.End); size > 0 {
 			if root, err := r.rootAt(size); err == nil {
-				return &Log{Name: name, Committed: size, Last: merkle.Prefix{Size: size, Root: root}, reader: r}
+				return &Log{Name: name, Committed: size, packed: r.files[0].Name.End, Last: merkle.Prefix{Size: size, Root: root}, reader: r}
 			}
 		}
 	}

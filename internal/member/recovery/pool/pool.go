@@ -44,7 +44,11 @@ type Log struct {
 	Last merkle.Prefix
 	reader
 	stateDir string // of a disk
+	packed   uint64 // the end of a bucket's or a folder's packs
 }
+
+// Settled returns where its committed entries end. That is past Committed if its last pack does not end with a root entry.
+func (l *Log) Settled() uint64 { return max(l.Committed, l.packed) }
 
 type reader interface {
 	// Read returns some entries from a position on, and any certificates that it keeps for checkpoints among them. The

@@ -1,0 +1,78 @@
+package disaster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/localnet"
+	"tidewater.example/tidewater/internal/lab/localnet/drill"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/node/pack"
+)
+
+// offload moves a stopped node's oldest pack into a folder that stands for its bucket, and returns the pack's new path.
+func (r *rig) offload(node string) string {
+	packs, _ := filepath.Glob(filepath.Join(r.DataDir(node), "ledger", "archive", "*"+pack.Suffix))
+	moved := filepath.Join(r.t.TempDir(), filepath.Base(packs[0]))
+	r.must(os.Rename(packs[0], moved))
+	return moved
+}
+
+// A pack seldom ends with a root entry, and the disk begins only where the pack ends.
+func TestADiskAndItsDroppedPacksAreTheWholeHistory(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	r.must(errors.Join(r.Stop("n4"), r.Start("n4"), r.AwaitConfirmed(r.ctx, "n4")))
+	r.awaitWrites(300)
+	r.must(r.Stop("n4"))
+	r.destroy("n1", "n2", "n3")
+	done, survivors := r.recover(filepath.Dir(r.offload("n4")))
+	if done.Plan.From != 0 {
+		t.Fatal(done.Plan.DescribeStart())
+	}
+	r.judge(done, survivors...)
+}
+
+// A node may save its state seconds before it packs its log. So after a crash, some entries from before that state are in no pack.
+func TestABaseThatStartsAtAStateKeepsWhatOnlyTheLogHad(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	r := &rig{Network: localnettest.Start(t, localnet.Options{Nodes: 4}), t: t, ctx: ctx, stop: func() {}}
+	c := localnettest.Client(t, r.Network, "bank1")
+	write := func(count int) {
+		for range count {
+			r.write(c, fmt.Sprint(len(r.saved())))
+		}
+	}
+	write(40)
+	r.must(errors.Join(r.AwaitConfirmed(ctx, "n4"), r.Stop("n4"), r.Start("n4"), r.AwaitConfirmed(ctx, "n4")))
+	write(40)
+	r.destroy("n1", "n2", "n3")
+	// A stop saves the state at once. The ledger's folder is then put back as the crash had left it.
+	folder, crashed := filepath.Join(r.DataDir("n4"), "ledger"), filepath.Join(t.TempDir(), "ledger")
+	r.must(errors.Join(r.Kill("n4"), os.CopyFS(crashed, os.DirFS(folder)), r.Start("n4")))
+	_, err := r.Await(ctx, func(s *client.Status) bool {
+		return slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Up })
+	})
+	r.must(errors.Join(err, r.Stop("n4"), os.RemoveAll(folder), os.Rename(crashed, folder)))
+	oldest := r.offload("n4")
+
+	done, err := drill.Recover(ctx, r.Network)
+	if r.must(err); done.Plan.From == 0 {
+		t.Fatal("the base begins at the genesis")
+	}
+	r.must(errors.Join(os.Rename(oldest, filepath.Join(r.DataDir("n5"), "ledger", "archive", filepath.Base(oldest))), r.Up(ctx)))
+	write(1)
+	_, err = r.Await(ctx, func(s *client.Status) bool {
+		return !slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Up && !n.Whole })
+	})
+	r.must(err)
+	r.judge(done)
+}
