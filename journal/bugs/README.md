@@ -332,6 +332,7 @@ Founding, votes, the guard on votes, and members' keys.
 - [A recovery from a state lost entries that only a log had](governance/recovery-from-state-loses-log.md)
 - [A disk and its own bucket did not add up to the whole history](governance/recovery-gap-after-bucket.md)
 - [A late signature made a second order, which halted the new nodes (still possible if two members each make an order)](governance/recovery-orders-of-one-plan.md)
+- [Void packs in a bucket blocked its audit and the next recovery](governance/recovery-void-packs.md)
 - [A retiree that could not erase its key stopped](governance/read-only-key-ends-retiree.md)
 - [A retiree went back to "keep it running" once its platform key was dropped](governance/retiree-on-dropped-platform.md)
 - [A key that was shut out read on](governance/revoked-key-reads-on.md)

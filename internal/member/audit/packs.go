@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/ordered"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/receipt"
 )
 
 const (
@@ -52,8 +53,8 @@ type indexed struct {
 	of pack.Object
 }
 
-func listPacks(ctx context.Context, source bucket.Source) (*packs, error) {
-	objects, err := bucket.ListPacks(ctx, source)
+func listPacks(ctx context.Context, source bucket.Source, trust *receipt.Trust) (*packs, error) {
+	objects, err := StandingPacks(ctx, source, trust)
 	if err != nil {
 		return nil, noVerdict(err)
 	} else if len(objects) == 0 {

@@ -19,7 +19,7 @@ var ErrNoPacks = errors.New("it has no packs of this ledger")
 // OpenPacks opens the packs in a bucket or folder as an export that ends with their last waypoint. It serves for Audit
 // alone, and only until ctx ends. The lineage that trust lacks comes from the packs' own handover entries.
 func OpenPacks(ctx context.Context, source bucket.Source, trust *receipt.Trust) (*Export, error) {
-	p, err := listPacks(ctx, source)
+	p, err := listPacks(ctx, source, trust)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -9,7 +10,9 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/recovery"
+	"tidewater.example/tidewater/receipt"
 )
 
 func TestAnOrderNeedsTheRulesAndTheOwnersOfAMajority(t *testing.T) {
@@ -175,6 +178,20 @@ func TestALateSignatureMakesNoSecondOrder(t *testing.T) {
 	if string(first.Marshal()) != string(second.Marshal()) {
 		t.Error("the plan has two orders")
 	}
+}
+
+func TestAFingerprintNamesOneEntry(t *testing.T) {
+	s := newScene(t)
+	plan, _ := s.plan(s.draft(newVoters))
+	known.Bug(t, "two-orders-of-one-plan", func() error {
+		made := func(members ...int) *receipt.Trust {
+			return must(must(recovery.AssembleOnce(t.TempDir(), plan, s.signatures(plan, members))).Installed(s.Genesis.ID()))
+		}
+		if a, b := made(owners...), made(0, 1, 2, 3, 4); a.Fingerprint() == b.Fingerprint() && string(a.Order().Entry()) != string(b.Order().Entry()) {
+			return errors.New("two members have made different orders with one fingerprint")
+		}
+		return nil
+	})
 }
 
 func FuzzPlan(f *testing.F) {

@@ -9,10 +9,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/drill"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/pack"
 )
 
@@ -24,13 +28,25 @@ func (r *rig) offload(node string) string {
 	return moved
 }
 
+// pack stops a node once it has committed all that is saved so far. That puts those entries into a pack.
+func (r *rig) pack(node string) {
+	saved := r.saved()
+	_, err := r.Await(r.ctx, func(s *client.Status) bool {
+		return slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool {
+			return n.Name == node && n.Up && n.Commit > saved[len(saved)-1].Position
+		})
+	})
+	r.must(errors.Join(err, r.Stop(node)))
+}
+
 // A pack seldom ends with a root entry, and the disk begins only where the pack ends.
 func TestADiskAndItsDroppedPacksAreTheWholeHistory(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 4)
-	r.must(errors.Join(r.Stop("n4"), r.Start("n4"), r.AwaitConfirmed(r.ctx, "n4")))
+	r.pack("n4")
+	r.must(errors.Join(r.Start("n4"), r.AwaitConfirmed(r.ctx, "n4")))
 	r.awaitWrites(300)
-	r.must(r.Stop("n4"))
+	r.pack("n4")
 	r.destroy("n1", "n2", "n3")
 	done, survivors := r.recover(filepath.Dir(r.offload("n4")))
 	if done.Plan.From != 0 {
@@ -52,7 +68,8 @@ func TestABaseThatStartsAtAStateKeepsWhatOnlyTheLogHad(t *testing.T) {
 		}
 	}
 	write(40)
-	r.must(errors.Join(r.AwaitConfirmed(ctx, "n4"), r.Stop("n4"), r.Start("n4"), r.AwaitConfirmed(ctx, "n4")))
+	r.pack("n4")
+	r.must(errors.Join(r.Start("n4"), r.AwaitConfirmed(ctx, "n4")))
 	write(40)
 	r.destroy("n1", "n2", "n3")
 	// A stop saves the state at once. The ledger's folder is then put back as the crash had left it.
@@ -75,4 +92,41 @@ func TestABaseThatStartsAtAStateKeepsWhatOnlyTheLogHad(t *testing.T) {
 	})
 	r.must(err)
 	r.judge(done)
+}
+
+// Nothing is deleted from a bucket. So one that the new nodes take over may keep packs of the entries that became void.
+func TestVoidPacksArePassedOver(t *testing.T) {
+	t.Parallel()
+	r, mixed := newRig(t, 4), t.TempDir()
+	upload := func(node string) {
+		r.pack(node)
+		archive := filepath.Join(r.DataDir(node), "ledger", "archive")
+		for _, file := range r.packsIn(archive) {
+			r.must(vfs.Copy(vfs.Default, filepath.Join(archive, file.Name.String()), filepath.Join(mixed, file.Name.String())))
+		}
+	}
+	export, _ := r.export(asItIs)
+	for range 2 { // The second pack begins past the base.
+		r.must(r.Up(r.ctx))
+		r.awaitWrites(2500)
+		upload("n4")
+	}
+	r.destroy(r.Nodes()...)
+	first, _ := r.recover(export)
+	r.awaitWrites(1500)
+	r.stop()
+	upload("n5")
+
+	packs, err := audit.OpenPacks(r.ctx, bucket.OpenFolder(mixed, r.Genesis.ID()), first.Trust)
+	if err == nil {
+		_, err = packs.Audit(r.ctx, r.Genesis, audit.Options{Scratch: t.TempDir(), Progress: func(uint64, uint64) {}})
+	}
+	if err != nil {
+		t.Errorf("the audit: %v", err)
+	}
+	r.destroy(r.Nodes()...)
+	second, err := drill.Recover(r.ctx, r.Network, mixed)
+	if r.must(err); second.Plan.Base.Size <= first.Plan.Base.Size {
+		t.Error("the second base lacks the first order")
+	}
 }

@@ -10,13 +10,14 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/bucket"
+	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/merkle"
 )
 
 // addPacks takes a bucket or a folder of packs. Beside a disk they count only if they reach past it.
 func (p *Pool) addPacks(ctx context.Context, name string, source bucket.Source, besideDisk bool) error {
-	files, err := bucket.ListPacks(ctx, source)
+	files, err := audit.StandingPacks(ctx, source, p.trust)
 	if err != nil {
 		return err
 	}
