@@ -38,7 +38,6 @@ The last row is not kept. The pipe was full without it, and it would let one mem
 By arithmetic the leader can leave part of a narrow link unused where its majority is over about 100 ms away.
 
 Tests and the link's probe filled their frames with one byte, which would have shrunk to nothing and made them easy. They now send random bytes.
-We overlooked the ballast with which a voter tries its links, and [that cost elections](../bugs/links/compressed-ballast.md).
 
 **What we missed.** The product sent such filling too. The trial of a voter's line sent zeros as its ballast, so after this change every line passed, and leaders resigned on narrow links for nothing.
-A review of the changed tests found it. We had searched the tests for compressible payloads, and not the source.
+A review of the changed tests [found it](../bugs/links/compressed-ballast.md). We had searched the tests for compressible payloads, and not the source.
