@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -109,6 +110,28 @@ func TestADetourTakesOnlyAMemberAndOnlyToANode(t *testing.T) {
 	refused("another server at a node's address", member, third, "out of its reach")
 	r.links.Place(third, r.Address(r.lagging))
 	refused("another node at a node's address", member, third, "out of its reach")
+}
+
+// Otherwise whoever has stolen a key could keep its member's whole share of a guide for good.
+func TestADetourEndsWhenItsKeyIsRevoked(t *testing.T) {
+	r, ctx := startRig(t), patiently(t)
+	member, key := r.open("bank1"), sig.GenerateKey()
+	number, _, err := member.AddWriterKey(ctx, key)
+	r.check(err)
+	for _, node := range []string{r.leader, r.lagging} { // so that both know the key
+		must(member.Get(ctx, client.Read{Node: node}))
+	}
+	outer, _, err := transport.Dial(ctx, r.Address(r.lagging), transport.DetourProtocol, key)
+	r.check(err)
+	conn, _, err := transport.Secure(ctx, must(detour.Ask(ctx, outer, []byte(r.leader))), transport.ClientProtocol, key)
+	r.check(err)
+	defer conn.Close()
+
+	must(member.RevokeWriterKey(ctx, number))
+	r.check(conn.SetDeadline(time.Now().Add(20 * time.Second)))
+	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the detour is still open")
+	}
 }
 
 func TestDetoursAreTakenOnlyWhileTheyAreNeeded(t *testing.T) {

@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"time"
 
 	"tidewater.example/tidewater/internal/node/hub"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/transport/detour"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -52,4 +54,15 @@ func (s *session) meetGuided(ctx context.Context, outer *tls.Conn, guide sig.Pub
 	}
 	conn, shown, err := s.mesh.Answer(ctx, socket)
 	return conn, key, err == nil && shown == key && conn.ConnectionState().NegotiatedProtocol == transport.ClientProtocol
+}
+
+// endWithKey closes a guided connection once its key is no member's or auditor's. That frees its place at the guide, which
+// may not have heard of the change.
+func (s *session) endWithKey(socket *hub.Socket, key sig.PublicKey) {
+	for wake.Sleep(socket.Context(), time.Second) {
+		if _, known := s.pipeline.Committed().Roster.Reader(key); !known {
+			_ = socket.Close()
+			return
+		}
+	}
 }

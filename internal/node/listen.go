@@ -104,7 +104,9 @@ func (s *session) serve(ctx context.Context, socket *hub.Socket, leaveLobby func
 	case transport.ClientProtocol:
 		refusal := s.server.Serve(conn, socket, key)
 		if refusal == nil {
-			leaveLobby()
+			if leaveLobby(); asked == transport.GuidedProtocol {
+				s.endWithKey(socket, key)
+			}
 			return true
 		}
 		turnAway(conn, refusal)
