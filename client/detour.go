@@ -26,6 +26,8 @@ const (
 	// any more follow this far apart. So do those that have failed within detourMemory.
 	detourRest   = 250 * time.Millisecond
 	detourMemory = 10 * time.Second
+	// longestBusy limits the wait for a guide that was late only once, as after a pause.
+	longestBusy = time.Second
 	// detoursKept is how long detours outlast the need for them. A node that has just caught up may fall behind again.
 	detoursKept   = 10 * time.Second
 	mostGuides    = 2 // that are asked for one detour
@@ -36,6 +38,32 @@ const (
 type detours struct {
 	stranded, served time.Duration // for how long the client has been; one of them is 0
 	restUntil        time.Duration
+}
+
+// guiding tells a guide that is short of processor time from a target that is dead. Only the second is a reason to ask
+// for more detours than are needed. It is guarded by network.mu.
+type guiding struct {
+	knocks    int           // handshakes that it has yet to finish
+	busyUntil time.Duration // when a detour's other two handshakes should be over, if they are as late as the first
+}
+
+func (g guiding) busy(now time.Duration) bool { return g.knocks > 0 || now < g.busyUntil }
+
+// knock makes the handshake with a guide.
+func (n *node) knock(ctx context.Context) (handshake, error) {
+	w, began := &n.client.network, n.client.elapsed()
+	w.mu.Lock()
+	n.guiding.knocks++
+	w.mu.Unlock()
+	h, err := n.connect(ctx, transport.DetourProtocol, nil)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if n.guiding.knocks--; err == nil {
+		now := n.client.elapsed()
+		late := now - began - 2*n.roundTrip
+		n.guiding.busyUntil = now + min(4*late, longestBusy)
+	}
+	return h, err
 }
 
 func (n *node) detoured() bool { return n.guide.Load() != nil }
@@ -129,7 +157,10 @@ func (d *detours) open(targets, guides []*node, opening int, now time.Duration) 
 		} else if opening < mostWitnesses {
 			due = now
 		}
-		if now < due {
+		if opening >= mostWitnesses {
+			guides = slices.DeleteFunc(guides, func(guide *node) bool { return guide.guiding.busy(now) })
+		}
+		if now < due || len(guides) == 0 {
 			return
 		}
 		opening++
@@ -177,7 +208,7 @@ func (n *node) connectBy(ctx context.Context, guide *node) (handshake, error) {
 }
 
 func (n *node) askGuide(ctx context.Context, guide *node) (h handshake, err error) {
-	outer, err := guide.connect(ctx, transport.DetourProtocol, nil)
+	outer, err := guide.knock(ctx)
 	if err != nil {
 		return h, err
 	} else if outer.key != guide.key {

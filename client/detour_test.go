@@ -182,3 +182,27 @@ func TestAnOutageCostsAGuideFourHandshakesASecond(t *testing.T) {
 		}
 	})
 }
+
+func TestMoreDetoursAreOpenedForDeadTargetsButNotForASlowGuide(t *testing.T) {
+	for name, test := range map[string]struct {
+		stall  time.Duration
+		paused map[string]bool
+		most   int64
+	}{
+		"slow guide":   {stall: 400 * time.Millisecond, most: 2},
+		"dead targets": {paused: map[string]bool{"n3": true, "n4": true, "n5": true, "n6": true}, most: 6},
+	} {
+		bubble.Run(t, func(t *testing.T) {
+			f := newFakesOf(t, 7)
+			f.roundTrip = time.Millisecond
+			c := f.open("", client.Options{Dial: f.dialOnly("n2")})
+			save(t, c, record(0))
+			f.change(func() { f.astray, f.stall, f.paused = map[string]bool{"n2": true}, test.stall, test.paused })
+			time.Sleep(2 * f.roundTrip)
+			_, wait := save(t, c, record(1))
+			if time.Sleep(time.Second); wait > 1200*time.Millisecond || f.detours.Load() > test.most {
+				t.Errorf("%s: a write waited %v, and cost %d detours", name, wait, f.detours.Load())
+			}
+		})
+	}
+}

@@ -82,9 +82,11 @@ type fakeCall struct {
 	after protocol.RequestIDs
 }
 
-func newFakes(t *testing.T) *fakes {
+func newFakes(t *testing.T) *fakes { return newFakesOf(t, 3) }
+
+func newFakesOf(t *testing.T, nodes int) *fakes {
 	f := &fakes{
-		Consortium: governancetest.New(1, 12, 3), t: t, term: 1, leader: "n1", member: "bank1", trusted: []string{"n1", "n2", "n3", "n4", "n5", "n6"},
+		Consortium: governancetest.New(1, 12, nodes), t: t, term: 1, leader: "n1", member: "bank1", trusted: []string{"n1", "n2", "n3", "n4", "n5", "n6"},
 		dead: map[string]bool{}, paused: map[string]bool{}, saved: map[string]uint64{}, guide: &detour.Guide{Limit: detour.MaxOpen},
 	}
 	f.directory, f.set = f.Genesis.Roster().Directory(), f.Genesis.FirstSet()

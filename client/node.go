@@ -80,6 +80,7 @@ type node struct {
 	endDial      context.CancelFunc // of its own goroutine, once a detour has made that needless
 	triedDetour  time.Duration
 	detourFailed bool // since it was last up, or the client last had all that it needs
+	guiding      guiding
 	fitness
 }
 
