@@ -175,6 +175,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [An independent record of 0.4.0](checks/check-of-0.4.0.md) | The promises, and every run in which clients' calls were recorded and judged while nodes failed. |
 | [The new storage, tested by an operator](checks/storage-tested.md) | Attempts to break packs, labels and `node vouch` on real processes, and the two halts that they found. |
 | [Checked reads, tried with a lying node](checks/checked-reads-tested.md) | What a patched node and a forging leader could still make a member believe, and how long honest reads wait between regions. |
+| [Detours and dead paths, tested from outside](checks/detours-tested.md) | When handshakes feed on slowness, and whether a detour keeps to its limits. |
 | [A review with fresh eyes](checks/review.md) | A reading of the code for losses, wrong answers, crashes and stalls. |
 | [Marks and proved elections, reviewed](checks/elections-reviewed.md) | The code against its model, attempts to fork real networks, and twelve faults that were found. |
 | [A drill of recovery and of buckets](checks/recovery-and-buckets-drilled.md) | Both runbooks followed on real processes, with mistakes and faults, and four bugs that were found. |

@@ -238,6 +238,8 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [A paused program took its pause for a hung disk](client/paused-program-drops-session.md)
 - [A read is one node's word](client/read-is-one-nodes-word.md)
 - [Linearizable reads spun for up to 5 s after a near node had paused](client/reads-spin-between-bar-and-shun.md)
+- [A revoked key kept its detours, and its member got none](client/revoked-key-keeps-detours.md)
+- [Clients asked a slow guide for ever more detours](client/slow-guide-gets-more-detours.md)
 - [A client's reads stayed with a follower that answered none](client/reads-stay-on-hung-follower.md)
 - [The refusal of a recalled copy was ignored](client/refusal-of-recalled-copy-ignored.md)
 - [A valid write was given up because an old repeat followed it](client/repeat-overtakes-new-write.md)
