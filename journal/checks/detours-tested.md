@@ -1,6 +1,6 @@
 # Detours and dead paths, tested from outside
 
-A tester who wrote none of [detours](../decisions/detours.md) or the [races of dials](../decisions/dead-paths.md) asked whether slowness feeds itself, and whether a detour keeps to its limits.
+A model that wrote none of [detours](../decisions/detours.md) or the [races of dials](../decisions/dead-paths.md) asked whether slowness feeds itself, and whether a detour keeps to its limits.
 Two bugs were found and fixed: [a slow guide was asked for ever more detours](../bugs/client/slow-guide-gets-more-detours.md), and [a revoked key kept its detours](../bugs/client/revoked-key-keeps-detours.md).
 No run gave a wrong answer or lost a write. All cores were shared with other work. Traced builds counted each handshake.
 

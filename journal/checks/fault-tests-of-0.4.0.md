@@ -106,7 +106,7 @@ It also read the last fixes to the product, and found three faults. One is [fixe
 ## The changes since fd7ffc0
 
 A third model, which wrote none of them, read every change to an existing test, to `internal/lab` and to `.ci` since fd7ffc0. It also searched the unchanged tests for three things that the product's
-changes could have made easy: filler that now compresses, confined clients that can now take a detour, and loads that now share more signatures. Its runs had 16 cores of a machine whose load average was 75 to 115 on 32.
+changes could have made easy: filler that now compresses, confined clients that can now take a detour, and loads that now share more signatures. Its runs had 16 cores of a machine whose load average was 45 to 115 on 32.
 **Nobody else has checked its repairs.**
 
 No rate, duration, seed or bound of the fault suite was changed. The search found [one bug in the product](../bugs/links/compressed-ballast.md).
@@ -127,10 +127,11 @@ No rate, duration, seed or bound of the fault suite was changed. The search foun
 | change | why |
 |---|---|
 | The scenarios with linked clients, `safety`, and three tests of the SDK set `NoDetours`. | Their clients are confined as before. |
-| `narrow` and `policed`, unchanged, on links that compress | Their writes have random numbers and commitments, and a signature each, so they shrink only as real ones do. In two runs of `narrow` at 1,000 writes/s, the 10 s on a far too narrow pipe still left about 10,000 waiting. `policed` was not run. |
+| `narrow` and `policed`, unchanged, on links that compress | Their writes have random numbers and commitments, and a signature each, so they shrink only as real ones do. In two runs of `narrow` and one of `policed`, at 1,000 writes/s, the 10 s on a far too narrow pipe still left about 10,000 waiting. All three broke the bound, and the policer still cost elections and 6 s without a saved write. |
 | The suite's loads, with the outbox | They set `MaxBatch` to 1, which the outbox keeps to. Writes that are held on one key share a signature, as they did. |
 | `rot`, `shared-damage`, `acceptLossOf` and `TestTwoDamagedCopiesMakeASoundOne` aim at a record, and not at an entry's bytes. | One checksum covers both, so the same bundle is lost. `rot` still has the node serve the entry. |
 | `acceptLossOf` and the tests of hung reads take more steps to set up. | The steps come before the fault, and the assertions are the same. |
+| `checkFeedsBeside` looks for `key3000`, and not `key2999`. | The old form counted on an order between requests on different keys, which nothing promises. The new key is the last write, so the feed must reach at least as far. |
 | `writeBulk`, the tests of long links and the link's probe use random bytes. | Their sizes are the same. |
 | `majority-of-disks-lost` is a plain test. | It demands less than the known issue did: the members must sign an order. Without one, going on could undo saved writes, and the test now forbids that. |
 | `unbounded-tail`, `own-node-cut-from-leader`, `feed-file-truncated` and `costly-request-with-denials` are plain tests. | They have the same set-up, and the same limit or a tighter one. |
@@ -152,4 +153,4 @@ No rate, duration, seed or bound of the fault suite was changed. The search foun
 
 ### Logic that is written twice
 
-A search for repeated runs of six lines found 100 pairs with a new side. They are imports, lists of constants, the verifier's built page, one benchmark, and two calls of one function with their checks. None was worth merging.
+A search for repeated runs of six lines found 108 pairs with a new side. They are imports, lists of constants, the verifier's built page, one benchmark, and two calls of one function with their checks. None was worth merging.

@@ -46,7 +46,7 @@ The same test with twelve voters, on 32 threads of their own, ran three times fo
 | 64 | 314,000/s | 107% | 914 | 4 ms | 0.7 s | 14 s |
 
 The leader stayed in all six. We take the failure to be the host's, but did not show that it grew busy only after the top rate had been measured.
-**A single write that is accepted in such an overload waits close to 2 s.** Twelve busy members may together have about 96,000 uncommitted, which is a second's work here. A lead is to stop new writes too while the log is far later than the distance and the disks explain.
+**A single write that is accepted in such an overload waits close to 2 s.** Twelve busy members may together have about 96,000 uncommitted, which is a second's work here. The next thing to try is to stop new writes too while the log is far later than the distance and the disks explain.
 
 ## The limits
 
