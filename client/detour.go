@@ -87,8 +87,6 @@ func (w *network) checkDetours(now time.Duration) {
 		}
 		if n.up && now-n.triedDetour > longestRedial {
 			n.triedDetour, n.detourFailed = 0, false
-		} else if w.detours.served > 0 { // nothing tries it again now, so that failure would grow stale
-			n.detourFailed = false
 		}
 		if !n.gone() && !n.inDoubt {
 			guides = append(guides, n)
@@ -107,6 +105,11 @@ func (w *network) checkDetours(now time.Duration) {
 	}
 	_, suffice := witnesses(detoured, nil)
 	kept, served := witnesses(direct, detoured)
+	if served || len(guides) == 0 { // no detour is tried again now, so the failures would grow stale
+		for _, n := range w.nodes {
+			n.detourFailed = false
+		}
+	}
 	if served {
 		if d.stranded, d.served = 0, d.served+tick; d.served >= detoursKept {
 			w.closeDetours(kept)

@@ -79,7 +79,7 @@ type node struct {
 	spare        *spare
 	endDial      context.CancelFunc // of its own goroutine, once a detour has made that needless
 	triedDetour  time.Duration
-	detourFailed bool // since it was last up, or the client last had all that it needs
+	detourFailed bool // since it was last up, and while the client has kept asking for detours
 	guiding      guiding
 	fitness
 }

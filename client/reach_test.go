@@ -58,3 +58,18 @@ func TestARefusalOutlastsTheOnlyDetourThatHadOpened(t *testing.T) {
 		wantError(t, err, client.Refused, "rule", false)
 	})
 }
+
+func TestARefusalIsConfirmedThroughAGuideThatHasOnlyJustRestarted(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := strangers(t)
+		f.dead["n2"], f.dead["n3"] = true, true
+		f.onWrite = func(call *fakeCall, _ *entry.Request) { call.deny(protocol.Refused, "rule") }
+		c := f.open("", client.Options{Dial: f.dialOnly("n1")})
+		time.Sleep(3 * time.Second)
+		f.change(func() { f.dead["n1"] = true })
+		time.Sleep(time.Second)
+		f.change(func() { clear(f.dead) })
+		_, err := c.Write(t.Context(), record(1))
+		wantError(t, err, client.Refused, "rule", false)
+	})
+}

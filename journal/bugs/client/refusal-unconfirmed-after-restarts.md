@@ -11,4 +11,5 @@
 **Test.** `TestARefusalIsConfirmedByNodesThatHaveOnlyJustRestarted` failed with `unconfirmed` before.
 
 **The same with detours.** A later record showed two more such calls, at a client that reached one node. Its detours to the others had failed in an outage, and once one had opened it tried none of the rest again.
-When that one ended, the old failures made the client count itself alone. It now forgets them whenever it has all the nodes that it needs. `TestARefusalOutlastsTheOnlyDetourThatHadOpened` failed before.
+When that one ended, the old failures made the client count itself alone. So they did just after its guide had restarted. It now forgets them whenever it has all the nodes that it needs, or has no guide.
+`TestARefusalOutlastsTheOnlyDetourThatHadOpened` and `TestARefusalIsConfirmedThroughAGuideThatHasOnlyJustRestarted` failed before.
