@@ -4,7 +4,7 @@ This repeats [the first record](check-of-0.4.0.md) after the work on speed: the 
 A model that wrote none of that made it, with the same driver, promises and faults.
 
 **No saved write was lost, no history forked, no write passed an earlier one, and no read or outcome was wrong.** That is of 23 runs with 6,240,254 calls, 4,982,944 receipts, 407 elections and 36 changes of voters.
-Every ledger passed its audit, and the race detector reported nothing in the runs that had it. **The 2 s bound broke in 12 runs, and this record cannot say that it holds:** the cores were badly crowded.
+Every ledger passed its audit, and the race detector reported nothing in the runs that had it. **The 2 s bound broke in 13 runs, and this record cannot say that it holds:** the cores were badly crowded.
 
 ## What was added
 
