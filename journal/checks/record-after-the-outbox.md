@@ -3,14 +3,14 @@
 This repeats [the first record](check-of-0.4.0.md) after the work on speed: the outbox, requests that follow others, sketches, the new digest, the row cache, detours, relays in a surge and compressed links.
 A model that wrote none of that made it, with the same driver, promises and faults.
 
-**No saved write was lost, no history forked, no write passed an earlier one, and no read or outcome was wrong.** That is of 23 runs with 6,240,254 calls, 4,982,944 receipts, 407 elections and 36 changes of voters.
+**No saved write was lost, no history forked, no write passed an earlier one, and no read or outcome was wrong.** That is of 24 runs with 6,402,138 calls, 5,114,211 receipts, 427 elections and 39 changes of voters.
 Every ledger passed its audit, and the race detector reported nothing in the runs that had it. **The 2 s bound broke in 13 runs, and this record cannot say that it holds:** the cores were badly crowded.
 
 ## What was added
 
 | promise | the load | the record fails when |
 |---|---|---|
-| A write never passes an earlier one of its client on the same document, key or reference. | Up to 300 writes are submitted without waiting: on keys that all clients share, as chains of versions, as presentations of several bills, and among repeats, conflicts and "not now". Some calls give up early. | The ledger has them in another order, a write is denied though all before it were saved, or a later write takes an earlier one's version or reference. 3,983,826 pairs were compared. |
+| A write never passes an earlier one of its client on the same document, key or reference. | Up to 300 writes are submitted without waiting: on keys that all clients share, as chains of versions, as presentations of several bills, and among repeats, conflicts and "not now". Some calls give up early. | The ledger has them in another order, a write is denied though all before it were saved, or a later write takes an earlier one's version or reference. 4,102,330 pairs were compared. |
 | Gets that share a call are linearizable. | Forty callers of one client read busy keys at once. | Any check of reads fails. |
 | Rules that run ahead give the result of one goroutine. | Votes admit and remove a thirteenth member while bills are issued to it. | A replay, one write at a time, gives another verdict, row or feed. |
 | Lists are whole. | Up to 200,000 bills move from member to member. | A node's rows or index rows differ from the replay's. |
@@ -21,7 +21,7 @@ The record of run 4 was spoiled in 28 ways, and the right check failed each time
 ## Every run
 
 Two or three faults ran at once, for 40 to 100 s. Nodes, clients and proxies shared 16 or 18 cores with builds and other tests, and often with a second run. The load average is that of all 32, at the start and the end.
-The waits are the worst with the majorities up. Runs 19 to 23 repeat the check on the last code. The commit of run 23 is the second fix below, before any rebase.
+The waits are the worst with the majorities up. Runs 19 to 24 repeat the check at the end. Only the last two have both fixes below, and the commit of run 23 is the second before it was amended.
 
 | run | aimed at | voters | commit | load average | calls | elections | changes | write, s | read, s | findings |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -48,6 +48,7 @@ The waits are the worst with the majorities up. Runs 19 to 23 repeat the check o
 | 21 | Relays in a surge, members | 10 | 4a38211 | 48, 74 | 103,354 | 14 | 0 | 1.25 | 1.27 | none |
 | 22 | Regions, detours | 4 | e267784 | 74, 54 | 121,038 | 20 | 6 | 1.42 | 1.32 | none |
 | 23 | Regions, detours | 4 | 0c7871e | 40, 34 | 83,344 | 14 | 3 | 3.80 | 3.33 | 2 |
+| 24 | Gateways | 4 | 2eb9060 | 23, 30 | 161,884 | 20 | 3 | 1.01 | 1.03 | none |
 
 ## Findings
 
