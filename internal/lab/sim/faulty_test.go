@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"math/bits"
 	"math/rand/v2"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/lab/known"
 )
 
 // In these runs one voter of an even set lies, is restored with its counter, or is cloned, on top of all other faults.
@@ -144,4 +147,14 @@ func runWithAFaultyVoter(seed uint64, trace io.Writer) Result {
 func TestOneFaultyVoterOfAnEvenSet(t *testing.T) {
 	playSeeds(t, runWithAFaultyVoter, "elections that the liar won", "stories told", "two stories proved", "checkpoints disowned",
 		"machines restored", "machines cloned", "handovers", "progress demanded")
+}
+
+// In this seed n1 refuses entry 31 of the true leader as belonging to no request, and is still stuck there 20 s later.
+func TestEveryFollowerCatchesUpOnceAFalseLeaderHasGone(t *testing.T) {
+	known.Bug(t, "follower-stuck-after-false-leader", func() error {
+		if violation := runWithAFaultyVoter(7075770, nil).Violation; violation != nil {
+			return fmt.Errorf("%+v", *violation)
+		}
+		return nil
+	})
 }
