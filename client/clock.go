@@ -43,28 +43,45 @@ func (w *network) presentTime(last entry.Time) entry.Time {
 	return max(last, min(first.time(), slices.Max(clocks)))
 }
 
-// mostAhead is how far an untrusted node's clock may be ahead of this machine's and of all other members' nodes, and still
+// mostAhead is how far an untrusted node's clock may be ahead of every other time that the client knows, and still
 // date a request. It leaves room for honest clocks that differ.
 const mostAhead = 10 * time.Minute
 
 // boundClock limits the time by which requests for an entry node are dated. Whoever has seen a signed request can have it
-// saved until it expires, so the node must not choose that date. If no other member's node is in reach there is no limit,
-// since it may be this machine's clock that is wrong. It needs w.mu.
+// saved until it expires, so the node must not choose that date, even if no other is in reach. It needs w.mu.
 func (w *network) boundClock(n *node) {
 	if n == nil {
 		return
 	}
-	latest, alone := int64(entry.TimeOf(time.Now()))-w.client.elapsed().Milliseconds(), true
+	if n.trusted {
+		n.ceiling.Store(math.MaxInt64)
+		return
+	}
+	latest := max(int64(entry.TimeOf(time.Now()))-w.client.elapsed().Milliseconds(), w.certifiedClock)
 	for _, other := range w.nodes {
 		if other.owner != n.owner && other.up {
-			latest = max(latest, min(other.clock.Load(), math.MaxInt64/2))
+			latest = max(latest, other.clock.Load())
 		}
-		alone = alone && (!other.mayConfirm(n) || !other.up && w.client.elapsed() > dialPatience)
 	}
-	if n.trusted || alone {
-		n.ceiling.Store(math.MaxInt64)
-	} else {
-		n.ceiling.Store(latest + mostAhead.Milliseconds())
+	n.ceiling.Store(min(latest, math.MaxInt64/2) + mostAhead.Milliseconds())
+}
+
+// noteCertified takes in the time of a root entry that a majority has signed.
+func (w *network) noteCertified(t entry.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.certifiedClock = max(w.certifiedClock, int64(t)-w.client.elapsed().Milliseconds())
+	w.boundClock(w.entry.Load())
+}
+
+// askForProofOfTime is for a node that has called a request expired. If its clock is past the limit, this machine's may be the
+// wrong one. The node can prove that by its newest root entry, which comes with the directory.
+func (w *network) askForProofOfTime(l *link) {
+	if n := l.node; n.clock.Load() > n.ceiling.Load() && n.provingTime.CompareAndSwap(false, true) {
+		w.client.background.Go(func() {
+			defer n.provingTime.Store(false)
+			_ = w.refresh(n.life, l) // the next request that expires asks again
+		})
 	}
 }
 

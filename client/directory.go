@@ -113,6 +113,9 @@ func (w *network) learn(call protocol.DirectoryCall, body []byte) (more bool, er
 	if err != nil {
 		return false, err
 	}
+	if root, err := entry.ParseRoot(reply.Root.Entry); err == nil {
+		w.noteCertified(root.Time)
+	}
 	position := reply.Root.Position
 	w.caching.Lock()
 	defer w.caching.Unlock()

@@ -323,7 +323,7 @@ func (f *fakes) append(e []byte) uint64 {
 }
 
 func (f *fakes) appendRoot() {
-	f.append((&entry.Root{Term: f.term, Leader: "n1", Directory: f.directory.Hash()}).Entry())
+	f.append((&entry.Root{Term: f.term, Leader: "n1", Time: f.now(), Directory: f.directory.Hash()}).Entry())
 }
 
 func (f *fakes) certify(sets ...entry.NodeSet) *entry.Certificate {

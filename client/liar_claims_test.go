@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 )
@@ -46,6 +47,21 @@ func TestOneNodesClockCannotMakeARequestLast(t *testing.T) {
 				if q.Expiry > f.now().Add(11*time.Minute) {
 					t.Errorf("at %v, a request expires at %v", f.now(), q.Expiry)
 				}
+			}
+		})
+	})
+}
+
+func TestANodeThatHidesAllOthersCannotMakeARequestLast(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := strangers(t)
+		f.ahead, f.paused["n2"], f.dead["n3"] = map[string]time.Duration{"n1": 10000 * time.Hour}, true, true
+		c := f.open("", client.Options{})
+		time.Sleep(time.Minute)
+		save(t, c, record(1))
+		f.change(func() {
+			if expiry := f.requests[0].Expiry; expiry > f.now().Add(11*time.Minute) {
+				t.Errorf("at %v, a request expires at %v", f.now(), expiry)
 			}
 		})
 	})

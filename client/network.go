@@ -27,6 +27,7 @@ type network struct {
 	directory         *governance.Directory
 	hash              merkle.Hash
 	listedAt          uint64 // the position of the root entry that vouched for the directory
+	certifiedClock    int64  // like node.clock, by the root entries that have vouched for directories
 	stopped           bool
 	routed            protocol.Outlook // the entry node's, when the writer last heard of it
 	path              time.Duration    // likewise

@@ -60,6 +60,8 @@ type node struct {
 	clock   atomic.Int64 // its ledger time less the client's elapsed milliseconds
 	ceiling atomic.Int64 // the most of that by which a request is dated; see boundClock
 
+	provingTime atomic.Bool
+
 	seconded     atomic.Int32 // its questions that have been put to another node too
 	shunnedUntil atomic.Int64 // see outrun
 	receivedAt   atomic.Int64 // see receiving

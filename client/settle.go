@@ -121,6 +121,7 @@ func (f *flight) settle(reply *protocol.WriteReply, saved []Saved) {
 	n, expired := f.link.node, reply.Time > f.Expiry
 	if expired {
 		n.setTime(reply.Time)
+		n.client.network.askForProofOfTime(f.link)
 	}
 	fates := slices.Grow(make([]outbox.Fate, 0, inlineWrites), len(saved))[:len(saved)]
 	findings := slices.Grow(make([]finding, 0, inlineWrites), len(saved))[:len(saved)]

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
@@ -117,6 +118,25 @@ func (s *story) recoveryScenarios() []scenario {
 
 // A survivor's log and the committed one part at a random checkpoint. A receipt is valid only if the base has its entry.
 // Such a receipt is always valid, unless both logs go on past the parting.
+// An offline verifier cannot know of an order that nobody has given it.
+func TestAVoidReceiptWithoutTheOrder(t *testing.T) {
+	committed := found(1).fork(1)
+	shared := committed.commit(0, false, "n1", "n2", "n3")
+	base, id := committed.fork(committed.tree.Size()), committed.Genesis.ID()
+	order := base.recover(base.nextSet("n6", "n7", "n8"), owners, shared)
+	committed.note("lost")
+	lost := committed.receipt(shared.Size, committed.commit(0, false, "n1", "n2", "n3"))
+	if _, err := must(order.Verify(id, fingerprintOf(order))).Verify(lost); !errors.Is(err, receipt.ErrVoid) {
+		t.Fatalf("with the order, the verdict is %v", err)
+	}
+	known.Bug(t, "void-receipt-without-order", func() error {
+		if _, err := receipt.Verify(lost, id); err == nil {
+			return errors.New("a void receipt verifies from the genesis")
+		}
+		return nil
+	})
+}
+
 func TestAReceiptIsVoidIfTheBaseLacksIt(t *testing.T) {
 	genesis := found(1)
 	for seed := range uint64(25) {

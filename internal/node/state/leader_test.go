@@ -119,6 +119,19 @@ func TestALateVoteAsksForTheRootEntryThatMakesItsRefusalFinal(t *testing.T) {
 	}
 }
 
+func TestARequestThatHasJustExpiredAsksForOneRootEntry(t *testing.T) {
+	l := &testLeader{chain: newChain(t, nil)}
+	late := l.people.Request("shipper1", l.now.Add(time.Second), note(1, "a"))
+	l.now = l.now.Add(time.Hour)
+	for _, due := range []bool{true, false} {
+		l.rootAsked, l.turn = false, BeginTurn(l.clock)
+		if l.BuildFor(l, &l.turn, l.PrepareRequest(late), l.now); l.rootAsked != due {
+			t.Fatalf("a root entry was due: %v; it was asked for: %v", due, l.rootAsked)
+		}
+		l.root(false)
+	}
+}
+
 func TestAKeyThatTheRosterForgetsIsRevoked(t *testing.T) {
 	for version := 1; version <= governance.MaxApplyVersion; version++ {
 		people := governancetest.NewWith(1, 12, 4, func(c *governance.Charter) { c.ApplyVersion = version })

@@ -44,6 +44,8 @@ func (m *Machine) authenticate(s *signed) (governance.Key, *rules.Denial) {
 	return key, nil
 }
 
+const ruleExpired = "expired"
+
 // authorize returns why a key may not sign a write at this time, or nil.
 func (m *Machine) authorize(s *signed, key governance.Key, w *write, now entry.Time) *rules.Denial {
 	switch {
@@ -51,7 +53,7 @@ func (m *Machine) authorize(s *signed, key governance.Key, w *write, now entry.T
 		return rules.Refuse("revoked-key", "key %d of %s has been revoked", s.key, s.member)
 	case now > s.expiry:
 		// It is final only once the ledger itself has passed the expiry: the next leader's clock may be behind this one's.
-		denial := rules.Refuse("expired", "the request expired at %v, and the ledger time is %v", s.expiry, now)
+		denial := rules.Refuse(ruleExpired, "the request expired at %v, and the ledger time is %v", s.expiry, now)
 		denial.Final = m.tip.time > s.expiry
 		return denial
 	case w.Op >= entry.FirstGovernanceOp && !key.Governance:
@@ -198,6 +200,8 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 		if denial.Final = m.refusedAtTip(s, w); !denial.Final {
 			leader.AskRoot() // or on an idle ledger every repeat would be "not now" too
 		}
+	} else if denial.Rule == ruleExpired && !denial.Final {
+		leader.AskRoot() // which proves the time to a client whose own clock is slow
 	}
 	return outcome
 }
