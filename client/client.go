@@ -11,6 +11,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"net"
@@ -54,6 +55,9 @@ type Options struct {
 	Governing bool
 	// WithoutGovernanceKey keeps Open from reading that key's file, for a program that only writes.
 	WithoutGovernanceKey bool
+	// WriterKey and GovernanceKey sign in place of the profile's keys, whose files are then not read. Each must be an Ed25519
+	// key that is safe for concurrent use, and that gives up by itself if its device hangs. The writer key signs for TLS too.
+	WriterKey, GovernanceKey crypto.Signer
 	// ShareWith is another client of the same ledger in this process. A certificate that one of them
 	// has checked is not checked again by the other.
 	ShareWith *Client
@@ -73,7 +77,7 @@ type Client struct {
 	profile    *Profile
 	genesis    *governance.Genesis
 	options    Options
-	credential *sig.PrivateKey
+	credential sig.Signer
 	order      atomic.Pointer[receipt.Trust]
 	opened     time.Time
 
@@ -89,7 +93,8 @@ type Client struct {
 	closing    sync.Once
 }
 
-// Open loads the profile in dir and starts to connect. It does not wait for the network.
+// Open loads the profile in dir and starts to connect. It does not wait for the network. If the key that it
+// connects with cannot sign, the error is NotNow, with RuleCannotSign.
 func Open(dir string, options Options) (*Client, error) {
 	profile, err := loadProfile(dir, options)
 	if err != nil {
@@ -114,12 +119,19 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	if options.Dial == nil {
 		options.Dial = Dial
 	}
+	profile, err := profile.withSigners(options)
+	if err != nil {
+		return nil, err
+	}
 	c := &Client{profile: profile, genesis: genesis, options: options, credential: profile.WriterKey, opened: time.Now()}
 	if options.Governing {
 		c.credential = profile.GovernanceKey
 	}
 	if c.credential == nil {
 		return nil, fmt.Errorf("the profile of %s lacks the key to connect with", profile.Name)
+	}
+	if err := tryKey(c.credential); err != nil {
+		return nil, err
 	}
 	trust, err := installed.Trust(profile.Dir, genesis)
 	if err != nil {

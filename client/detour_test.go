@@ -72,12 +72,12 @@ func TestOneUntrustedNodeCarriesItsClientToASecond(t *testing.T) {
 func TestADetourTakesOnlyAMemberAndOnlyToANode(t *testing.T) {
 	r, ctx := startRig(t), patiently(t)
 	member, third := r.profile("bank1").WriterKey, r.others(r.leader)[1]
-	ask := func(protocol string, key *sig.PrivateKey, request []byte) (net.Conn, error) {
+	ask := func(protocol string, key sig.Signer, request []byte) (net.Conn, error) {
 		conn, _, err := transport.Dial(ctx, r.Address(r.leader), protocol, key)
 		r.check(err)
 		return detour.Ask(ctx, conn, request)
 	}
-	refused := func(what string, key *sig.PrivateKey, target, want string) {
+	refused := func(what string, key sig.Signer, target, want string) {
 		if _, err := ask(transport.DetourProtocol, key, []byte(target)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", what, err)
 		}

@@ -50,6 +50,7 @@ const (
 	RuleForbidden   = "forbidden"              // the node that was asked does not know this client's key, or knows it as revoked
 	RuleWouldHalt   = governance.RuleWouldHalt // the proposal voted for would shut out a majority of the nodes
 	RuleClosed      = "closed"                 // the client was closed
+	RuleCannotSign  = "cannot-sign"            // the HSM or other signer that holds the key is away, locked or silent
 	RuleLostEntry   = protocol.RuleLostEntry   // the entry that has used the write's version or reference is in an accepted loss
 
 	RuleVoid         = "void"          // an issue names no version, and its very document has been voided

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -12,37 +13,29 @@ import (
 // flight is a flight of the outbox as a signed request on a link.
 type flight struct {
 	*outbox.Flight
-	writer   *writer
-	link     *link
-	request  entry.Request
-	id       protocol.RequestID
-	unsent   sync.WaitGroup   // until the request is signed, and queued on its link
-	refusals []doubtedRefusal // in its reply
-	oneBody  [1][]byte        // room for a write that is signed alone
+	writer     *writer
+	link       *link
+	request    entry.Request
+	id         protocol.RequestID
+	unsent     sync.WaitGroup   // until the request is signed, and queued on its link
+	unsignable error            // why it was not, if so; set before unsent is done
+	refusals   []doubtedRefusal // in its reply
+	oneBody    [1][]byte        // room for a write that is signed alone
 }
 
 // wireBytes guesses the bytes of its request or of the reply, whichever is larger.
 func (f *flight) wireBytes() int { return 600 + f.Bytes() }
-
-func (f *flight) sign() {
-	c := f.writer.client
-	key, number := c.profile.WriterKey, c.profile.WriterKeyNumber
-	if f.Writes[0].Governing {
-		key, number = c.profile.GovernanceKey, c.profile.GovernanceKeyNumber
-	}
-	f.request = entry.Request{Member: c.profile.Name, Key: number, Expiry: f.Expiry, Bodies: slices.Grow(f.oneBody[:0], len(f.Writes))}
-	for _, w := range f.Writes {
-		f.request.Bodies = append(f.request.Bodies, w.Body)
-	}
-	f.request.Sign(c.verifier.trust.Load().ID(), key)
-}
 
 // send signs flights, and sends them together.
 func send(run []*outbox.Flight) {
 	var owed credit
 	for i, next := range run {
 		f, kind := next.Owner.(*flight), protocol.KindWrite
-		f.sign()
+		if f.unsignable = cmp.Or(f.sign(), f.awaitEarlier()); f.unsignable != nil {
+			f.unsent.Done()
+			f.unsigned(f.unsignable)
+			continue
+		}
 		f.link.askOnce(protocol.KindAbridge, &f.link.abridged)
 		if f.Old && f.link.node.greeted() {
 			kind = protocol.KindOldWrite
@@ -66,7 +59,18 @@ func send(run []*outbox.Flight) {
 	}
 }
 
-// call returns the call that carries a flight's request. If that follows others, it first waits until their signers have sent them.
+// awaitEarlier waits until the flights that f follows have been sent by their signers, and fails if one could not be signed.
+func (f *flight) awaitEarlier() error {
+	for _, other := range f.After {
+		earlier := other.Owner.(*flight)
+		if earlier.unsent.Wait(); earlier.unsignable != nil {
+			return earlier.unsignable
+		}
+	}
+	return nil
+}
+
+// call returns the call that carries a flight's request.
 func (f *flight) call(kind protocol.Kind) (protocol.Kind, protocol.Body) {
 	if len(f.After) == 0 {
 		f.id = protocol.IDOf(&f.request.Signature, nil)
@@ -74,9 +78,7 @@ func (f *flight) call(kind protocol.Kind) (protocol.Kind, protocol.Body) {
 	}
 	after := &protocol.After{Kind: kind, Request: f.request.Append(make([]byte, 0, f.wireBytes()+len(f.Writes)))}
 	for _, other := range f.After {
-		earlier := other.Owner.(*flight)
-		earlier.unsent.Wait()
-		after.Earlier = append(after.Earlier, earlier.id)
+		after.Earlier = append(after.Earlier, other.Owner.(*flight).id)
 	}
 	f.id = protocol.IDOf(&f.request.Signature, after.Earlier)
 	f.After = nil // or a busy key would keep all its flights in memory

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -52,7 +53,7 @@ func TestRealNodesSaveARequestOnlyBehindThoseThatItFollows(t *testing.T) {
 			for _, w := range writes {
 				q.Bodies = append(q.Bodies, w.Body())
 			}
-			q.Sign(r.Genesis.ID(), profile.WriterKey)
+			q.Sign(r.Genesis.ID(), profile.WriterKey.(*sig.PrivateKey))
 			return q
 		}
 		ask := func(kind protocol.Kind, body protocol.Body) (frame protocol.Frame) {

@@ -152,14 +152,18 @@ func (c *Client) Withdraw(ctx context.Context, id string) (*Saved, error) {
 
 // AddWriterKey gives the member another writer key, and returns its number. Store the key first: it is
 // safe to call again with the same one. If that key has been revoked since, the first receipt comes with a WrongCall.
-func (c *Client) AddWriterKey(ctx context.Context, key *sig.PrivateKey) (number uint32, saved *Saved, err error) {
+func (c *Client) AddWriterKey(ctx context.Context, key sig.Signer) (number uint32, saved *Saved, err error) {
 	number, saved, err = c.ensureAdded(ctx, key)
 	return number, saved, checkReceipt(saved, err)
 }
 
 // ensureAdded is AddWriterKey, but succeeds with no receipt if the write is in an accepted loss and the roster lists the key.
-func (c *Client) ensureAdded(ctx context.Context, key *sig.PrivateKey) (number uint32, saved *Saved, err error) {
-	if saved, err = c.Write(ctx, c.addition(key)); err != nil && !hasRule(err, RuleLostEntry) {
+func (c *Client) ensureAdded(ctx context.Context, key sig.Signer) (number uint32, saved *Saved, err error) {
+	proved, err := governance.ProveKey(c.genesis.ID(), c.profile.Name, key)
+	if err != nil {
+		return 0, nil, errCannotSign(err)
+	}
+	if saved, err = c.Write(ctx, governance.AddKey(proved)); err != nil && !hasRule(err, RuleLostEntry) {
 		return 0, nil, err
 	}
 	member, err := c.ownMember(ctx)

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/installed"
@@ -104,12 +102,12 @@ func (c *Client) repeatAddProfile(ctx context.Context, made *Profile) (change Ke
 	} else if !plain {
 		return change, errorf(WrongCall, ruleProfile, "%s holds a profile already, with a governance key or a rotated one: name a new folder", made.Dir)
 	}
-	key, err := sig.ReadKeyFile(made.WriterKeyPath())
+	key, err := readKey(made.WriterKeyPath())
 	if err != nil {
 		return change, errorf(WrongCall, ruleProfile, "%s holds a profile whose key cannot be read (%v): name a new folder, and revoke key %d of %s if it is lost",
 			made.Dir, err, made.WriterKeyNumber, made.Name)
 	}
-	if added, err := c.hasSaved(ctx, c.addition(key)); err != nil {
+	if added, err := c.hasAdded(ctx, key.Public()); err != nil {
 		return change, err
 	} else if !added {
 		return change, errorf(WrongCall, ruleProfile, "%s holds a profile already", made.Dir)
@@ -260,11 +258,11 @@ func (c *Client) repeatRotation(ctx context.Context, p *Profile, old uint32) (Ke
 func (c *Client) repeatAddition(ctx context.Context, number uint32) (change KeyChanged, err error) {
 	p := *c.profile
 	p.WriterKeyNumber, change.New = number, number
-	key, err := sig.ReadKeyFile(p.WriterKeyPath())
+	key, err := readKey(p.WriterKeyPath())
 	if err != nil {
 		return change, err
 	}
-	if added, err := c.hasSaved(ctx, c.addition(key)); err != nil {
+	if added, err := c.hasAdded(ctx, key.Public()); err != nil {
 		return change, err
 	} else if !added {
 		return change, errorf(WrongCall, ruleProfile, "key %d of %s did not come by a rotation", number, p.Dir)
@@ -273,12 +271,9 @@ func (c *Client) repeatAddition(ctx context.Context, number uint32) (change KeyC
 	return change, err
 }
 
-func (c *Client) addition(key *sig.PrivateKey) entry.Write {
-	return governance.AddKey(governance.ProveKey(c.genesis.ID(), c.profile.Name, key))
-}
-
-// hasSaved tells whether the member has used a write's reference.
-func (c *Client) hasSaved(ctx context.Context, w entry.Write) (bool, error) {
+// hasAdded tells whether the member has used the reference of the write that adds a key.
+func (c *Client) hasAdded(ctx context.Context, key sig.PublicKey) (bool, error) {
+	w := governance.AddKey(governance.NewKey{Public: key})
 	rows, err := c.Get(context.WithValue(ctx, forWrite{}, true), Read{}, rules.AppendReferenceKey(nil, c.profile.Name, w.Ref))
 	return err == nil && rows.Values[0] != nil, err
 }
@@ -317,21 +312,4 @@ func (p *Profile) dropPending(numbered string) error {
 		}
 	}
 	return os.Remove(p.path(pendingKeyFile))
-}
-
-// ensureKey returns the key that a file holds, after storing this one there if it holds none. An empty file
-// is what a crash leaves of a key that was never used.
-func ensureKey(path string, key *sig.PrivateKey) (*sig.PrivateKey, error) {
-	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
-		if err := os.Remove(path); err != nil {
-			return nil, err
-		}
-	}
-	if stored, err := sig.ReadKeyFile(path); !errors.Is(err, fs.ErrNotExist) {
-		return stored, err
-	}
-	if err := files.WriteKey(path, key); err != nil {
-		return nil, err
-	}
-	return key, files.SyncDir(filepath.Dir(path))
 }

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/bubble"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
@@ -22,7 +23,7 @@ func TestAProposalMayHaveMoreCardsThanAMemberHasChangesInAMinute(t *testing.T) {
 	var motion governance.Motion
 	for i := range governance.MaxChangesPerMinute + 30 {
 		key := func(use string) *sig.PrivateKey { return sig.NewPrivateKey(sha256.Sum256(fmt.Append(nil, use, i))) }
-		card := governance.NewCard(fmt.Sprint("newcomer", i), governance.Bank, key("governance"), key("writer"))
+		card := governancetest.NewCard(fmt.Sprint("newcomer", i), governance.Bank, key("governance"), key("writer"))
 		motion.Action.Members.Admit = append(motion.Action.Members.Admit, card)
 	}
 	if _, _, err := localnettest.Client(t, network, "bank1").Propose(t.Context(), "many", motion); err != nil {

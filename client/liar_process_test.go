@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -164,7 +165,7 @@ func TestANotNowCannotPassForAKeysRevocation(t *testing.T) {
 				return frame
 			}
 			request.Bodies[0] = denied.Append(nil)
-			request.Sign(ledger, profile.GovernanceKey)
+			request.Sign(ledger, profile.GovernanceKey.(*sig.PrivateKey))
 			return request.Append(protocol.Begin(nil, parsed.Kind, parsed.Call))
 		}
 		return call, func(frame []byte) []byte {

@@ -113,10 +113,11 @@ func takesWrites(leader *NodeStatus) bool {
 		!leader.Causes.Has(protocol.CauseCommitStalled, protocol.CauseStateStalled, protocol.CauseBehind)
 }
 
-// CanWrite tells whether the client reaches a leader that is committing, or a node that keeps up with one. It writes nothing.
+// CanWrite tells whether the client reaches a leader that is committing, or a node that keeps up with one, and whether its key
+// can sign. It writes nothing.
 func (c *Client) CanWrite(ctx context.Context) bool {
 	name, err := c.AwaitLeader(ctx)
-	if err != nil {
+	if err != nil || tryKey(c.credential) != nil {
 		return false
 	}
 	if c.network.leader.Load() == nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/sig"
 )
 
 // network is what the client knows of the nodes: who they are, which are up, and which leads.
@@ -225,7 +227,9 @@ func (w *network) obstacle(name string) *Error {
 	for _, other := range slices.Sorted(maps.Keys(w.nodes)) {
 		if n := w.nodes[other]; !n.up && (name == "" || name == other) {
 			down = append(down, other)
-			if example == nil {
+			if errors.Is(n.trouble, sig.ErrCannotSign) {
+				return errCannotSign(n.trouble)
+			} else if example == nil {
 				example = n.trouble
 			}
 		}

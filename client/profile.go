@@ -42,8 +42,8 @@ type Profile struct {
 	// refusals need a second member's node to agree.
 	Trust []string `json:"trust,omitempty"`
 
-	WriterKey     *sig.PrivateKey `json:"-"` // also the TLS credential; an auditor's only key
-	GovernanceKey *sig.PrivateKey `json:"-"` // nil where its file is kept elsewhere
+	WriterKey     sig.Signer `json:"-"` // also the TLS credential; an auditor's only key
+	GovernanceKey sig.Signer `json:"-"` // nil where its file is kept elsewhere
 }
 
 // CreateProfile makes the folder p.Dir, with a new salt secret unless p has one. It never overwrites a
@@ -124,13 +124,15 @@ func loadProfile(dir string, options Options) (*Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.WriterKey, err = sig.ReadKeyFile(p.WriterKeyPath()); err != nil && (!options.Governing || !errors.Is(err, fs.ErrNotExist)) {
-		return nil, err
+	if options.WriterKey == nil {
+		if p.WriterKey, err = readKey(p.WriterKeyPath()); err != nil && (!options.Governing || !errors.Is(err, fs.ErrNotExist)) {
+			return nil, err
+		}
 	}
-	if options.WithoutGovernanceKey {
+	if options.WithoutGovernanceKey || options.GovernanceKey != nil {
 		return p, nil
 	}
-	if p.GovernanceKey, err = sig.ReadKeyFile(p.GovernanceKeyPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if p.GovernanceKey, err = readKey(p.GovernanceKeyPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	return p, nil
@@ -181,14 +183,3 @@ func (p *Profile) GovernanceKeyPath() string {
 }
 
 func (p *Profile) path(name string) string { return filepath.Join(p.Dir, name) }
-
-func keepKey(path string, key *sig.PrivateKey) error {
-	if key == nil {
-		return nil
-	}
-	stored, err := ensureKey(path, key)
-	if err == nil && stored.Public() != key.Public() {
-		return fmt.Errorf("%s holds another key", path)
-	}
-	return err
-}

@@ -53,10 +53,10 @@ func (p *Profile) removeUnadopted() error {
 // removeCopy removes a file if another, which is no link to it, holds the same key.
 func removeCopy(spare, kept string) error {
 	var infos [2]fs.FileInfo
-	var keys [2]*sig.PrivateKey
+	var keys [2]sig.Signer
 	for i, path := range [...]string{spare, kept} {
 		infos[i], _ = os.Stat(path)
-		keys[i], _ = sig.ReadKeyFile(path) // what cannot be read is not known to be a copy
+		keys[i], _ = readKey(path) // what cannot be read is not known to be a copy
 	}
 	if keys[0] == nil || keys[1] == nil || keys[0].Public() != keys[1].Public() || os.SameFile(infos[0], infos[1]) {
 		return nil

@@ -46,7 +46,7 @@ func TestRealNodesRefuseBadRequestsAndSaveNothingWithoutAMajority(t *testing.T) 
 	network := localnettest.Start(t, localnet.Options{Nodes: 3})
 	c, leader := localnettest.Client(t, network, "bank1"), must(network.Leader(t.Context()))
 	profile, ledger := c.Profile(), network.Genesis.ID()
-	dial := func(key *sig.PrivateKey) *transport.Conn {
+	dial := func(key sig.Signer) *transport.Conn {
 		secured, _, err := transport.Dial(t.Context(), network.Address(leader), transport.ClientProtocol, key)
 		if err != nil {
 			t.Fatal(err)
@@ -59,7 +59,7 @@ func TestRealNodesRefuseBadRequestsAndSaveNothingWithoutAMajority(t *testing.T) 
 	frame := func(before, after func(*entry.Request)) []byte {
 		q := &entry.Request{Member: profile.Name, Key: profile.WriterKeyNumber, Expiry: entry.TimeOf(time.Now().Add(time.Minute)), Bodies: [][]byte{record(-1).Body()}}
 		before(q)
-		q.Sign(ledger, profile.WriterKey)
+		q.Sign(ledger, profile.WriterKey.(*sig.PrivateKey))
 		after(q)
 		return q.Append(protocol.Begin(nil, protocol.KindWrite, 1))
 	}
@@ -90,7 +90,7 @@ func TestRealNodesRefuseBadRequestsAndSaveNothingWithoutAMajority(t *testing.T) 
 		{frame(func(q *entry.Request) { q.Member = "bank2" }, same), "not signed by"},
 		{frame(same, func(q *entry.Request) { q.Signature[3]++ }), "not signed by"},
 		{frame(same, func(q *entry.Request) { q.Expiry++ }), "not signed by"},
-		{frame(same, func(q *entry.Request) { q.Sign(entry.ID{1}, profile.WriterKey) }), "not signed by"},
+		{frame(same, func(q *entry.Request) { q.Sign(entry.ID{1}, profile.WriterKey.(*sig.PrivateKey)) }), "not signed by"},
 		{frame(func(q *entry.Request) { q.Bodies = [][]byte{record(-2).Body(), {1, 200}, record(-3).Body()} }, same), "saved , denied malformed, saved "},
 		{append(frame(same, same), make([]byte, protocol.MaxCallSize)...), "invalid: frame too large"},
 	} {

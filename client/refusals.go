@@ -79,7 +79,9 @@ func (f *flight) askAgain() *protocol.WriteReply {
 	for _, d := range f.refusals {
 		first.Results = append(first.Results, d.result)
 	}
-	f.sign()
+	if f.sign() != nil {
+		return nil // the writes go again, and then meet that failure themselves
+	}
 	ctx, cancel := context.WithTimeout(c.life, refusalPatience)
 	defer cancel()
 	q := question{kind: protocol.KindWrite, body: &f.request, fresh: true}

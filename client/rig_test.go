@@ -94,7 +94,7 @@ func trusting(profile *client.Profile, node string) *client.Profile {
 	return &changed
 }
 
-func (r *rig) dial(node string, key *sig.PrivateKey) *transport.Conn {
+func (r *rig) dial(node string, key sig.Signer) *transport.Conn {
 	secured, _, err := transport.Dial(r.t.Context(), r.Address(node), transport.ClientProtocol, key)
 	r.check(err)
 	conn := transport.NewConn(secured, protocol.MaxReplySize)

@@ -28,7 +28,7 @@ func TestACallThatWaitsIsJudgedByTheRosterThatAnswersIt(t *testing.T) {
 	// The replies to the first calls fill the connection, so the rest wait until those are read.
 	const rounds = 12
 	conns := map[string]*transport.Conn{}
-	for who, key := range map[string]*sig.PrivateKey{
+	for who, key := range map[string]sig.Signer{
 		"a revoked key": key, "a removed auditor": r.profile("auditor1").WriterKey, "a leaver": r.profile("insurer3").WriterKey,
 	} {
 		conn := r.dial(r.leader, key)

@@ -30,6 +30,7 @@ type writer struct {
 	client    *Client
 	helpers   helpers
 	lobby     lobby
+	outside   bool         // see outsideSigners
 	work      wake.Signal  // a signer may find something to send
 	resumedAt atomic.Int64 // the outbox's ResumedAt, or 0 once the entry node has had no room for a new write
 	behind    atomic.Bool  // signers are draining a backlog, as of the last tick
@@ -56,6 +57,7 @@ type writer struct {
 
 func (w *writer) start(c *Client) {
 	w.client, w.work, w.alarm, w.helpers.start = c, wake.New(), time.NewTimer(time.Hour), c.background.Go
+	w.outside = c.profile.signsOutside()
 	w.box = outbox.New(outbox.Config{
 		MaxBatch: c.options.MaxBatch, Timeout: c.options.Timeout, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
 		Landed: func(landed *outbox.Flight) {
@@ -80,7 +82,7 @@ func (w *writer) accept(s *submission) {
 	now := w.client.elapsed()
 	refused := w.admit(now, s, w.admitWaiting(now))
 	w.callGap, w.lastCall = w.callGap+(min(now-w.lastCall, 4*calmGap)-w.callGap)/16, now
-	if w.box.Queued() <= w.client.options.MaxBatch && (w.box.Flying() < crowd || w.callGap > calmGap) {
+	if !w.outside && w.box.Queued() <= w.client.options.MaxBatch && (w.box.Flying() < crowd || w.callGap > calmGap) {
 		own = w.takeOff(now, own, 1)
 	}
 	w.rouse()
@@ -131,7 +133,7 @@ func (w *writer) rouse() {
 		return
 	}
 	now := w.client.elapsed()
-	if w.idle == 0 && (w.signers == 0 || due <= now && w.signers < min(maxSigners, runtime.GOMAXPROCS(0))) {
+	if w.idle == 0 && (w.signers == 0 || due <= now && w.signers < w.mostSigners()) {
 		w.signers, w.idle = w.signers+1, 1
 		w.client.background.Go(w.runSigner)
 	}
@@ -143,8 +145,18 @@ func (w *writer) rouse() {
 	}
 }
 
+func (w *writer) mostSigners() int {
+	if w.outside {
+		return outsideSigners
+	}
+	return min(maxSigners, runtime.GOMAXPROCS(0))
+}
+
 func (w *writer) runSigner() {
-	run := make([]*outbox.Flight, 0, longestRun+1)
+	run, writes := make([]*outbox.Flight, 0, longestRun+1), longestRun
+	if w.outside {
+		writes = 1
+	}
 	for {
 		select {
 		case <-w.work:
@@ -156,7 +168,7 @@ func (w *writer) runSigner() {
 		for w.idle--; ; w.mu.Lock() {
 			now := w.client.elapsed()
 			refused := w.admitWaiting(now)
-			if run = w.takeOff(now, run[:0], longestRun); len(run)+len(refused) == 0 {
+			if run = w.takeOff(now, run[:0], writes); len(run)+len(refused) == 0 {
 				break
 			}
 			w.rouse()

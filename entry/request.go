@@ -44,13 +44,24 @@ func (q *Request) BodyHashes() []merkle.Hash {
 
 // Sign sets the signature.
 func (q *Request) Sign(id ID, key *sig.PrivateKey) {
+	q.Signature = key.Sign(q.AppendMessage(make([]byte, 0, 144), id))
+}
+
+// SignWith is Sign for a key that may fail.
+func (q *Request) SignWith(id ID, key sig.Signer) (err error) {
+	q.Signature, err = key.TrySign(q.AppendMessage(nil, id))
+	return err
+}
+
+// AppendMessage appends what the signature covers.
+func (q *Request) AppendMessage(b []byte, id ID) []byte {
 	var writes merkle.Hash
 	if len(q.Bodies) == 1 {
 		writes = merkle.LeafHash(q.Bodies[0])
 	} else {
 		writes = merkle.RootOf(q.BodyHashes())
 	}
-	q.Signature = key.Sign(AppendRequestMessage(make([]byte, 0, 144), id, q.Member, q.Key, q.Expiry, writes))
+	return AppendRequestMessage(b, id, q.Member, q.Key, q.Expiry, writes)
 }
 
 // Append appends the request as it travels to a node.

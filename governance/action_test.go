@@ -21,7 +21,7 @@ func TestActionsThatCannotBeProposed(t *testing.T) {
 	altered := func(edit func(*governance.Report)) governance.Action {
 		a := good
 		edit(&a.Report)
-		return add(a.Sign(w.Genesis.ID(), owner))
+		return add(must(a.Sign(w.Genesis.ID(), owner)))
 	}
 	attested := func(edit func(*governance.Report)) governance.Action {
 		return altered(func(r *governance.Report) { edit(r); *r = r.Sign(w.Platform) })
@@ -51,9 +51,9 @@ func TestActionsThatCannotBeProposed(t *testing.T) {
 		{"report with another owner", altered(func(r *governance.Report) { r.Owner = "bank2" }), "bad-report", "forged"},
 		{"unaccepted platform", altered(func(r *governance.Report) { *r = r.Sign(stranger) }), "platform-not-accepted", "have not accepted"},
 		{"unaccepted code", attested(func(r *governance.Report) { r.Code = "9.9" }), "code-not-accepted", `"9.9"`},
-		{"not signed by the owner", add(good.Sign(w.Genesis.ID(), w.Member("bank2").Governance)), "owner-signature", "owner, bank1"},
-		{"signed with a writer key", add(good.Sign(w.Genesis.ID(), w.Member("bank1").Writer)), "owner-signature", "governance key"},
-		{"signed for another ledger", add(good.Sign(governancetest.New(2, 3, 3).Genesis.ID(), owner)), "owner-signature", "this ledger"},
+		{"not signed by the owner", add(must(good.Sign(w.Genesis.ID(), w.Member("bank2").Governance))), "owner-signature", "owner, bank1"},
+		{"signed with a writer key", add(must(good.Sign(w.Genesis.ID(), w.Member("bank1").Writer))), "owner-signature", "governance key"},
+		{"signed for another ledger", add(must(good.Sign(governancetest.New(2, 3, 3).Genesis.ID(), owner))), "owner-signature", "this ledger"},
 		{"address changed after signing", add(moved), "owner-signature", "not signed"},
 		{"owner is no member", attested(func(r *governance.Report) { r.Owner = "bank6" }), "unknown-member", "not a member"},
 		{"one key for both uses", attested(func(r *governance.Report) { r.TLSKey = r.Key }), "bad-key", "signing key for TLS"},
@@ -183,7 +183,7 @@ func TestAMemberChangesItsOwnKeysAndAddresses(t *testing.T) {
 	change := func(add *sig.PrivateKey, provedFor string, revoke ...uint32) error {
 		c := governance.KeyChange{Revoke: revoke}
 		if add != nil {
-			c.Add = append(c.Add, governance.ProveKey(w.Genesis.ID(), provedFor, add))
+			c.Add = append(c.Add, governancetest.ProveKey(w.Genesis.ID(), provedFor, add))
 		}
 		return w.write("bank1", governance.ChangeKeys("ref", c))
 	}
@@ -216,12 +216,12 @@ func TestAMemberChangesItsOwnKeysAndAddresses(t *testing.T) {
 func TestAVoteTakesBackStolenKeysAndEndsAnAudit(t *testing.T) {
 	w := newWorld(t, 12, 7)
 	thiefs, governor, writer := w.NewKey("thief"), w.NewKey("new governance"), w.NewKey("new writer")
-	w.must(w.write("bank1", governance.ChangeKeys("ref", governance.KeyChange{Add: []governance.NewKey{governance.ProveKey(w.Genesis.ID(), "bank1", thiefs)}})))
+	w.must(w.write("bank1", governance.ChangeKeys("ref", governance.KeyChange{Add: []governance.NewKey{governancetest.ProveKey(w.Genesis.ID(), "bank1", thiefs)}})))
 	stolen := w.propose(retire("n7"))
 	w.vote(stolen, true, "bank1")
 	w.wantReader(w.Auditor, "auditor1")
 	w.pass(governance.Action{
-		Members:  governance.MemberChange{Rekey: []governance.Card{governance.NewCard("bank1", governance.Bank, governor, writer)}},
+		Members:  governance.MemberChange{Rekey: []governance.Card{governancetest.NewCard("bank1", governance.Bank, governor, writer)}},
 		Auditors: governance.AuditorChange{Remove: []string{"auditor1"}},
 	})
 	w.wantState(stolen, "lapsed")
@@ -230,4 +230,11 @@ func TestAVoteTakesBackStolenKeysAndEndsAnAudit(t *testing.T) {
 	}
 	w.wantReader(governor, "bank1")
 	w.wantReader(writer, "bank1")
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

@@ -31,10 +31,12 @@ type CardProof struct {
 }
 
 // NewCard returns a card with its proof.
-func NewCard(name string, class Class, governanceKey, writerKey *sig.PrivateKey) Card {
-	c := Card{Name: name, Class: class, GovernanceKey: governanceKey.Public(), WriterKey: writerKey.Public()}
-	c.Proof = CardProof{Governance: governanceKey.Sign(c.message()), Writer: writerKey.Sign(c.message())}
-	return c
+func NewCard(name string, class Class, governanceKey, writerKey sig.Signer) (c Card, err error) {
+	c = Card{Name: name, Class: class, GovernanceKey: governanceKey.Public(), WriterKey: writerKey.Public()}
+	if c.Proof.Governance, err = governanceKey.TrySign(c.message()); err == nil {
+		c.Proof.Writer, err = writerKey.TrySign(c.message())
+	}
+	return c, err
 }
 
 // message names no ledger, since a card may be older than the ledger.

@@ -35,9 +35,9 @@ func TestAProposerCannotPutItsOwnKeyOnACard(t *testing.T) {
 	w := newWorld(t, 12, 3)
 	newcomer, own := w.NewMember("bank6", governance.Bank), w.NewKey("the proposer's")
 	w.must(w.write("bank1", governance.ProveCard("true", newcomer.Card)))
-	altered := governance.NewCard("bank6", governance.Bank, newcomer.Governance, own)
+	altered := governancetest.NewCard("bank6", governance.Bank, newcomer.Governance, own)
 	altered.Proof.Governance = newcomer.Proof.Governance
-	unheld := governance.NewCard("bank6", governance.Bank, newcomer.Governance, own)
+	unheld := governancetest.NewCard("bank6", governance.Bank, newcomer.Governance, own)
 	unheld.Proof.Writer = newcomer.Proof.Writer
 
 	for _, card := range []governance.Card{altered, unheld, altered.WithoutProof()} {

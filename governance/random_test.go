@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
 )
@@ -117,7 +118,7 @@ func (w *world) checkInvariants(before *governance.Roster) {
 func FuzzApply(f *testing.F) {
 	start, random := newWorld(f, 6, 5), rand.New(rand.NewPCG(1, 0))
 	open := start.propose(retire("n5"))
-	key := governance.ProveKey(start.Genesis.ID(), "bank1", start.NewKey("new"))
+	key := governancetest.ProveKey(start.Genesis.ID(), "bank1", start.NewKey("new"))
 	writes := []entry.Write{
 		governance.Vote(open, true), governance.Withdraw(open), governance.SetAddress("ref", "n1", "a.example:1"),
 		governance.ChangeKeys("ref", governance.KeyChange{Add: []governance.NewKey{key}, Revoke: []uint32{1}}),

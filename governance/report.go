@@ -58,9 +58,9 @@ type Admission struct {
 }
 
 // Sign returns the admission as signed by the node's owner, for one ledger.
-func (a Admission) Sign(ledger entry.ID, owner *sig.PrivateKey) Admission {
-	a.Signature = owner.Sign(a.message(ledger))
-	return a
+func (a Admission) Sign(ledger entry.ID, owner sig.Signer) (_ Admission, err error) {
+	a.Signature, err = owner.TrySign(a.message(ledger))
+	return a, err
 }
 
 func (a Admission) message(ledger entry.ID) []byte {

@@ -193,7 +193,7 @@ func succeed(a governance.Action, leaver, successor string) governance.Action {
 }
 
 func rekey(c *governancetest.Consortium, member string) governance.Action {
-	card := governance.NewCard(member, c.Member(member).Class, c.NewKey("new governance "+member), c.NewKey("new writer "+member))
+	card := governancetest.NewCard(member, c.Member(member).Class, c.NewKey("new governance "+member), c.NewKey("new writer "+member))
 	return governance.Action{Members: governance.MemberChange{Rekey: []governance.Card{card}}}
 }
 

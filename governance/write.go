@@ -49,8 +49,9 @@ type NewKey struct {
 }
 
 // ProveKey prepares a writer key for a KeyChange.
-func ProveKey(ledger entry.ID, member string, key *sig.PrivateKey) NewKey {
-	return NewKey{Public: key.Public(), Proof: key.Sign(keyMessage(ledger, member))}
+func ProveKey(ledger entry.ID, member string, key sig.Signer) (NewKey, error) {
+	proof, err := key.TrySign(keyMessage(ledger, member))
+	return NewKey{Public: key.Public(), Proof: proof}, err
 }
 
 func keyMessage(ledger entry.ID, member string) []byte {

@@ -63,7 +63,9 @@ func (a *app) usingWith(options client.Options, work func(c *client.Client) erro
 	if missing, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(err, fs.ErrNotExist) && filepath.Base(missing.Path) == client.GenesisFile {
 		return wrongCall("%s has no genesis yet: run 'tidewater found install genesis.json --as %[1]s'", dir)
 	}
-	if err != nil {
+	if client.ResultOf(err) == client.NotNow {
+		return err
+	} else if err != nil {
 		return wrongCall("%w", err)
 	}
 	err = work(c)

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/sig"
 )
 
 // Exit statuses, which outside scripts rely on.
@@ -135,7 +136,7 @@ func exitStatus(err error) int {
 		return exitNotNow
 	case errors.Is(err, document.ErrNotCompared), errors.Is(err, receipt.ErrNeedsAnchor), errors.Is(err, receipt.ErrNeedsOrder), client.ResultOf(err) == client.WrongCall:
 		return exitWrongCall
-	case client.ResultOf(err) == client.NotNow:
+	case client.ResultOf(err) == client.NotNow, errors.Is(err, sig.ErrCannotSign):
 		return exitNotNow
 	}
 	return statusOfSurroundings(err)

@@ -97,7 +97,7 @@ func (c *Consortium) NewKey(label string) *sig.PrivateKey {
 // NewMember makes the keys of a member to be.
 func (c *Consortium) NewMember(name string, class governance.Class) *Member {
 	m := &Member{Governance: c.NewKey("governance " + name), Writer: c.NewKey("writer " + name)}
-	m.Card = governance.NewCard(name, class, m.Governance, m.Writer)
+	m.Card = NewCard(name, class, m.Governance, m.Writer)
 	c.Members = append(c.Members, m)
 	return m
 }
@@ -108,7 +108,7 @@ func (c *Consortium) NewNode(name, owner string) *Node {
 	report := governance.Report{Node: name, Owner: owner, Key: n.Key.Public(), TLSKey: n.TLSKey.Public(), Code: Code}
 	n.Admission = governance.Admission{Report: report.Sign(c.Platform), Address: name + ".invalid:7400"}
 	if c.Genesis != nil {
-		n.Admission = n.Admission.Sign(c.Genesis.ID(), c.Member(owner).Governance)
+		n.Admission, _ = n.Admission.Sign(c.Genesis.ID(), c.Member(owner).Governance) // a key in memory cannot fail
 	}
 	c.Nodes = append(c.Nodes, n)
 	return n
@@ -214,3 +214,15 @@ func (r Rows) Put(key, value []byte) { r[string(key)] = value }
 
 // Delete removes a row.
 func (r Rows) Delete(key []byte) { delete(r, string(key)) }
+
+// NewCard is governance.NewCard for keys in memory, which cannot fail.
+func NewCard(name string, class governance.Class, governanceKey, writerKey *sig.PrivateKey) governance.Card {
+	card, _ := governance.NewCard(name, class, governanceKey, writerKey)
+	return card
+}
+
+// ProveKey is governance.ProveKey for a key in memory.
+func ProveKey(ledger entry.ID, member string, key *sig.PrivateKey) governance.NewKey {
+	proved, _ := governance.ProveKey(ledger, member, key)
+	return proved
+}

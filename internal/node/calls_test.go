@@ -74,7 +74,7 @@ func (c *caller) ping() (protocol.Outlook, int) {
 
 func TestWhatCallsMayCostANode(t *testing.T) {
 	network := localnettest.Start(t, localnet.Options{Nodes: 3})
-	address, key := network.Address("n1"), localnettest.Client(t, network, "bank1").Profile().WriterKey
+	address, key := network.Address("n1"), localnettest.Client(t, network, "bank1").Profile().WriterKey.(*sig.PrivateKey)
 	far := &protocol.Entries{From: 1 << 40, Limit: 1, Wait: protocol.MaxWait}
 
 	t.Run("a get waits for no other's session", func(t *testing.T) {

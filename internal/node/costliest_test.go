@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
@@ -165,7 +166,7 @@ var costliest = []costly{
 	{"changes of keys that fail at the last", flooder, func(s *stage) func(int) []entry.Write {
 		var keys []governance.NewKey
 		for i := range governance.MaxWriterKeys - 2 {
-			keys = append(keys, governance.ProveKey(s.ledger, flooder, newKey(i)))
+			keys = append(keys, governancetest.ProveKey(s.ledger, flooder, newKey(i)))
 		}
 		return always(governance.ChangeKeys("keys", governance.KeyChange{Add: append(keys, keys[0])}))
 	}, []entry.Op{governance.OpChangeKeys}, "key-taken"},
@@ -175,7 +176,7 @@ var costliest = []costly{
 	}, []entry.Op{governance.OpSetAddress}, ""},
 
 	{"proofs of cards", flooder, func(*stage) func(int) []entry.Write {
-		card := governance.NewCard("newcomer", governance.Bank, newKey(0), newKey(1))
+		card := governancetest.NewCard("newcomer", governance.Bank, newKey(0), newKey(1))
 		return func(i int) []entry.Write { return []entry.Write{governance.ProveCard(fmt.Sprint(i), card)} }
 	}, []entry.Op{governance.OpProveCard}, ""},
 }

@@ -50,7 +50,7 @@ func TestCallersThatNeverSayWhoTheyAreKeepNobodyOut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			// These two are the oldest, but the node knows who they are.
-			seated, err := secure(transport.ClientProtocol, member.Profile().WriterKey)
+			seated, err := secure(transport.ClientProtocol, member.Profile().WriterKey.(*sig.PrivateKey))
 			must(t, err)
 			calls := transport.NewConn(seated, protocol.MaxCallSize)
 			defer calls.Close()
@@ -66,7 +66,7 @@ func TestCallersThatNeverSayWhoTheyAreKeepNobodyOut(t *testing.T) {
 					t.Cleanup(func() { _ = conn.Close() })
 				}
 			}
-			conn, err := secure(transport.ClientProtocol, member.Profile().WriterKey)
+			conn, err := secure(transport.ClientProtocol, member.Profile().WriterKey.(*sig.PrivateKey))
 			if err != nil {
 				t.Fatalf("a member is kept out: %v", err)
 			}

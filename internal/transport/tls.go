@@ -7,6 +7,7 @@ package transport
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -28,18 +29,18 @@ const (
 	GuidedProtocol = "tidewater-guided/1" // from that guide to the node which the client wants
 )
 
-func config(key *sig.PrivateKey, protocols ...string) *tls.Config {
+func config(key sig.Signer, protocols ...string) (*tls.Config, error) {
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "no expiry"
 	}
-	der, err := x509.CreateCertificate(nil, template, template, key.Std().Public(), key.Std())
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Crypto().Public(), key.Crypto())
 	if err != nil {
-		panic(fmt.Sprintf("making a certificate for a valid key: %v", err))
+		return nil, fmt.Errorf("%w: %w", sig.ErrCannotSign, err)
 	}
 	return &tls.Config{
-		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key.Std()}},
+		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key.Crypto()}},
 		MinVersion:   tls.VersionTLS13,
 		NextProtos:   protocols,
 		ClientAuth:   tls.RequireAnyClientCert,
@@ -47,16 +48,20 @@ func config(key *sig.PrivateKey, protocols ...string) *tls.Config {
 		InsecureSkipVerify:          true,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}
+	}, nil
 }
 
 // ServerConfig returns a node's TLS settings.
 func ServerConfig(key *sig.PrivateKey) *tls.Config {
-	return config(key, ClientProtocol, PeerProtocol, StrandProtocol, BulkProtocol, DetourProtocol, GuidedProtocol)
+	settings, err := config(key, ClientProtocol, PeerProtocol, StrandProtocol, BulkProtocol, DetourProtocol, GuidedProtocol)
+	if err != nil {
+		panic(fmt.Sprintf("making a certificate for a key in memory: %v", err))
+	}
+	return settings
 }
 
 // Dial connects, and returns the server's key, which the caller must check.
-func Dial(ctx context.Context, address, protocol string, key *sig.PrivateKey) (*tls.Conn, sig.PublicKey, error) {
+func Dial(ctx context.Context, address, protocol string, key sig.Signer) (*tls.Conn, sig.PublicKey, error) {
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, sig.PublicKey{}, err
@@ -65,8 +70,13 @@ func Dial(ctx context.Context, address, protocol string, key *sig.PrivateKey) (*
 }
 
 // Secure is Dial over a connection that the caller has made. It closes raw on failure.
-func Secure(ctx context.Context, raw net.Conn, protocol string, key *sig.PrivateKey) (*tls.Conn, sig.PublicKey, error) {
-	conn := tls.Client(raw, config(key, protocol))
+func Secure(ctx context.Context, raw net.Conn, protocol string, key sig.Signer) (*tls.Conn, sig.PublicKey, error) {
+	settings, err := config(key, protocol)
+	if err != nil {
+		_ = raw.Close()
+		return nil, sig.PublicKey{}, err
+	}
+	conn := tls.Client(raw, settings)
 	theirs, err := Handshake(ctx, conn)
 	return conn, theirs, err
 }

@@ -90,7 +90,7 @@ type flooder struct {
 func (s *stage) flooder(t *testing.T, name string) *flooder {
 	f := &flooder{stage: s, name: name, key: sig.GenerateKey()}
 	if name != stranger {
-		f.key = must(client.LoadProfile(s.Profile(name))).WriterKey
+		f.key = must(client.LoadProfile(s.Profile(name))).WriterKey.(*sig.PrivateKey)
 	}
 	conn := must(f.dial(t.Context(), "n1"))
 	defer conn.Close()

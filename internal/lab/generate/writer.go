@@ -151,7 +151,7 @@ func (w *writer) prepare(stock bool, count uint64, step func(i uint64) workload.
 				for j := range steps {
 					request.Bodies[j] = steps[j].Write.Body()
 				}
-				request.Sign(w.id, member.WriterKey)
+				_ = request.SignWith(w.id, member.WriterKey) // a request with no signature is refused, which ends the run
 				requests, r.steps = append(requests, request), append(r.steps, steps)
 			}
 		}

@@ -30,7 +30,7 @@ func TestAFloodOfTinyCallsHoldsUpNoOtherMembersWrites(t *testing.T) {
 			network := localnettest.Start(t, localnet.Options{Nodes: 3})
 			key, honest := sig.GenerateKey(), localnettest.Client(t, network, "bank1")
 			if party == "a member" {
-				key = localnettest.Client(t, network, "bank2").Profile().WriterKey
+				key = localnettest.Client(t, network, "bank2").Profile().WriterKey.(*sig.PrivateKey)
 			}
 			must(honest.Write(within(t), trade.PutRecord("before", 0, nil, false)))(t)
 			leader := must(network.Leader(within(t)))(t)

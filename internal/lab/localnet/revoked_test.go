@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/sig"
@@ -18,7 +19,7 @@ func TestSavedWriteIsNotCalledRefusedOnceItsKeyIsRevoked(t *testing.T) {
 	issue := trade.IssueBill("shipper1/1", 0, trade.BillTerms{Holder: trade.Party{Member: "shipper1"}})
 	transfer := client.Action{Event: trade.Event{Op: trade.OpTransfer, Document: "shipper1/1", Holder: trade.Party{Member: "bank1"}}}
 	rotate := governance.ChangeKeys("rotate", governance.KeyChange{
-		Add:    []governance.NewKey{governance.ProveKey(network.Genesis.ID(), "shipper1", sig.GenerateKey())},
+		Add:    []governance.NewKey{governancetest.ProveKey(network.Genesis.ID(), "shipper1", sig.GenerateKey())},
 		Revoke: []uint32{governance.FirstWriterKey},
 	})
 	if _, err := c.Write(within(t), issue); err != nil {

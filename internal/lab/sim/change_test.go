@@ -160,7 +160,7 @@ func TestBug21ReplacementJoinsAtARetiredNodesAddress(t *testing.T) {
 		action, c := s.consortium.ChangeNodes([]string{"n6"}, nil), s.consortium
 		admission := &action.Nodes.Add[0]
 		admission.Address = c.Node("n5").Admission.Address
-		*admission = admission.Sign(c.Genesis.ID(), c.Member(c.Node("n6").Owner).Governance)
+		*admission, _ = admission.Sign(c.Genesis.ID(), c.Member(c.Node("n6").Owner).Governance)
 		s.expect(s.pass(s.node(1), action), "the vote passes")
 		s.awaitSet(1, 2, 3, 4, 6)
 	})

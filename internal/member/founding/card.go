@@ -75,7 +75,11 @@ func NewMember(dir, name string, class governance.Class, old *OldProfile) (Card,
 		GovernanceKey: sig.GenerateKey(), GovernanceKeyNumber: governance.FirstGovernanceKey,
 		WriterKey: sig.GenerateKey(), WriterKeyNumber: governance.FirstWriterKey,
 	}
-	return createProfile(p, Card{Member: new(governance.NewCard(name, class, p.GovernanceKey, p.WriterKey))}, old)
+	card, err := governance.NewCard(name, class, p.GovernanceKey, p.WriterKey)
+	if err != nil {
+		return Card{}, err
+	}
+	return createProfile(p, Card{Member: &card}, old)
 }
 
 // NewAuditor makes an auditor's profile, and its card.
@@ -132,7 +136,9 @@ func SignNode(cardPath string, owner *client.Profile, ledger entry.ID) (Card, er
 	if err := CheckGovernanceKey(owner); err != nil {
 		return card, err
 	}
-	*card.Node = card.Node.Sign(ledger, owner.GovernanceKey)
+	if *card.Node, err = card.Node.Sign(ledger, owner.GovernanceKey); err != nil {
+		return card, err
+	}
 	return card, files.WriteJSON(CardPath(cardPath), card)
 }
 

@@ -11,9 +11,11 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/sig"
 )
 
 const (
@@ -55,7 +57,7 @@ func (s shell) wantCardOfItsKeys() {
 	p, err := client.LoadProfile(dir)
 	s.must(err)
 	if card.Auditor != nil && card.Auditor.Key != p.WriterKey.Public() ||
-		card.Member != nil && *card.Member != governance.NewCard(p.Name, governance.Bank, p.GovernanceKey, p.WriterKey) {
+		card.Member != nil && *card.Member != governancetest.NewCard(p.Name, governance.Bank, p.GovernanceKey.(*sig.PrivateKey), p.WriterKey.(*sig.PrivateKey)) {
 		s.t.Fatal("the card is not that of the profile")
 	}
 }

@@ -73,7 +73,8 @@ func Sign(c *governance.Charter, founder *client.Profile) (Signature, error) {
 	}) {
 		return Signature{}, fmt.Errorf("the charter does not list %s with the keys in %s", founder.Name, founder.Dir)
 	}
-	return Signature{founder.Name, founder.GovernanceKey.Sign(c.Message())}, nil
+	signature, err := founder.GovernanceKey.TrySign(c.Message())
+	return Signature{founder.Name, signature}, err
 }
 
 // Assemble makes the genesis from a charter and every founder's signature, in any order.

@@ -99,7 +99,7 @@ func TestAdoptingKeysAfterAnEarlyRotationOrAKill(t *testing.T) {
 	unadopted := s.open("new").Profile()
 	s.ok("member key adopt --as new")
 	for _, next := range []string{"adopt", "rotate"} { // after a kill that left the first copy
-		s.must(sig.WriteKeyFile(unadopted.GovernanceKeyPath(), unadopted.GovernanceKey))
+		s.must(sig.WriteKeyFile(unadopted.GovernanceKeyPath(), unadopted.GovernanceKey.(*sig.PrivateKey)))
 		s.ok("member key %s --as new", next)
 		s.wantAbsent("new/governance-0.key")
 	}

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/version"
@@ -189,7 +190,7 @@ func (w *world) governance(t *testing.T) {
 	drop["anyway"] = true
 	w.as("bank1").ok(t, "/v1/governance/vote", drop)
 
-	added := governance.ProveKey(w.Genesis.ID(), "bank1", sig.GenerateKey())
+	added := governancetest.ProveKey(w.Genesis.ID(), "bank1", sig.GenerateKey())
 	w.twice(t, "bank1", "/v1/governance/keys", object{"add": []any{added}}, keyHeader, "key")
 	node := w.Genesis.Roster().Nodes[0]
 	address := strings.Replace(node.Address, "127.0.0.1", "localhost", 1)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/receipt"
@@ -71,7 +72,7 @@ func TestADamagedBaseIsRefused(t *testing.T) {
 func TestReplacedKeysFoolNobody(t *testing.T) {
 	s := newScene(t)
 	stale, staleBase := s.plan(s.draft(otherVoters))
-	card := governance.NewCard("shipper2", governance.Shipper, s.NewKey("a"), s.NewKey("b"))
+	card := governancetest.NewCard("shipper2", governance.Shipper, s.NewKey("a"), s.NewKey("b"))
 	for _, step := range s.Pass(s.machine.Roster(), governance.Action{Members: governance.MemberChange{Rekey: []governance.Card{card}, Remove: []string{"insurer1"}}}) {
 		s.write(step.Member, step.Write)
 	}

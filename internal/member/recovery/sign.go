@@ -176,6 +176,11 @@ func (s *Signer) Sign(p *Plan) (*Signature, error) {
 	if err := s.checkDeclared(p, declared); err != nil {
 		return nil, err
 	}
+	// A key that cannot sign must show before any node is ended. The signature is given out only afterwards.
+	signature, err := key.TrySign(p.Message(p.Ledger()))
+	if err != nil {
+		return nil, err
+	}
 	if err := files.Replace(filepath.Join(s.Profile.Dir, signedFile), p.Marshal(), 0o644); err != nil {
 		return nil, err
 	}
@@ -184,7 +189,7 @@ func (s *Signer) Sign(p *Plan) (*Signature, error) {
 			return nil, fmt.Errorf("ending node %s: %w", n.Settings.Name, err)
 		}
 	}
-	return &Signature{Fingerprint: p.Fingerprint(), Consent: entry.Consent{Member: name, Signature: key.Sign(p.Message(p.Ledger()))}}, nil
+	return &Signature{Fingerprint: p.Fingerprint(), Consent: entry.Consent{Member: name, Signature: signature}}, nil
 }
 
 // checkOld keeps a slip from erasing the key of any node but an old one of this member and this ledger.

@@ -137,7 +137,7 @@ func (c *cluster) cutRotation(member string, steps int) {
 	p := *governing.Profile()
 	p.WriterKey = sig.GenerateKey()
 	c.must(os.WriteFile(filepath.Join(p.Dir, "writer-retiring.json"), []byte("1"), 0o600))
-	c.must(sig.WriteKeyFile(filepath.Join(p.Dir, "writer-pending.key"), p.WriterKey))
+	c.must(sig.WriteKeyFile(filepath.Join(p.Dir, "writer-pending.key"), p.WriterKey.(*sig.PrivateKey)))
 	p.WriterKeyNumber, _, err = governing.AddWriterKey(c.context(), p.WriterKey)
 	if c.must(err); steps > 1 {
 		c.must(p.Save())

@@ -64,7 +64,7 @@ func (c *chain) forge(r *entry.Request, now entry.Time) [][]byte {
 }
 
 func (c *chain) newKey(label string) []governance.NewKey {
-	return []governance.NewKey{governance.ProveKey(c.people.Genesis.ID(), "shipper1", c.people.NewKey(label))}
+	return []governance.NewKey{governancetest.ProveKey(c.people.Genesis.ID(), "shipper1", c.people.NewKey(label))}
 }
 
 func (c *chain) pass(action governance.Action) {

@@ -139,10 +139,10 @@ func TestAKeyThatTheRosterForgetsIsRevoked(t *testing.T) {
 		const thief = "shipper2" // whose vote decides
 		l.save("shipper1", issue(1, thief))
 		for i := range uint32(47) { // so that the new keys push its governance key off the list
-			key := governance.ProveKey(people.Genesis.ID(), thief, people.NewKey(fmt.Sprint(i)))
+			key := governancetest.ProveKey(people.Genesis.ID(), thief, people.NewKey(fmt.Sprint(i)))
 			l.save(thief, governance.ChangeKeys(fmt.Sprint(i), governance.KeyChange{Add: []governance.NewKey{key}, Revoke: []uint32{i + 1}}))
 		}
-		card := governance.NewCard(thief, governance.Shipper, people.NewKey("new governance"), people.NewKey("new writer"))
+		card := governancetest.NewCard(thief, governance.Shipper, people.NewKey("new governance"), people.NewKey("new writer"))
 		writes := []entry.Write{
 			l.canvass(governance.Action{Members: governance.MemberChange{Rekey: []governance.Card{card}}}).Write,
 			trade.Transfer("shipper1/B1", 1, trade.Party{Member: "bank1"}),

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -154,7 +155,7 @@ func (r *rig) replaceFolder(to, from string) {
 // sendOnce sends one write to one node, which the SDK would give up on. It yields the rule that the reply
 // names, or "" if the node gives no verdict.
 func (r *rig) sendOnce(member, node string, write entry.Write) <-chan string {
-	key := r.client(member).Profile().WriterKey
+	key := r.client(member).Profile().WriterKey.(*sig.PrivateKey)
 	request := &entry.Request{
 		Member: member, Key: governance.FirstWriterKey, Expiry: entry.TimeOf(time.Now().Add(time.Minute)), Bodies: [][]byte{write.Append(nil)},
 	}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"crypto"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/outbox"
+	"tidewater.example/tidewater/sig"
+)
+
+// A key outside the process, such as in an HSM, signs slowly and may fail or hang. So no caller waits for it itself, and it gets
+// only a few requests at a time. The writes that come meanwhile stay in the outbox, and share the next signature: the
+// slower the key, the larger the requests. journal/decisions/keys-in-an-hsm.md has the figures.
+const (
+	outsideSigners = 2
+	// slowSignature is when the key, and not the node, becomes the reason that is given for a wait.
+	slowSignature = 200 * time.Millisecond
+)
+
+// signsOutside tells whether any key of the profile is outside the process.
+func (p *Profile) signsOutside() bool { return isOutside(p.WriterKey) || isOutside(p.GovernanceKey) }
+
+func isOutside(key sig.Signer) bool { return key != nil && !sig.InMemory(key) }
+
+// withSigners returns the profile with the keys that the options give in place of its own.
+func (p *Profile) withSigners(options Options) (_ *Profile, err error) {
+	if options.WriterKey == nil && options.GovernanceKey == nil {
+		return p, nil
+	}
+	changed := *p
+	for key, given := range map[*sig.Signer]crypto.Signer{&changed.WriterKey: options.WriterKey, &changed.GovernanceKey: options.GovernanceKey} {
+		if given == nil {
+			continue
+		}
+		if *key, err = sig.NewSigner(given); err != nil {
+			return nil, err
+		}
+	}
+	return &changed, nil
+}
+
+// tryKey fails unless a key can sign now. What it signs means nothing to a ledger.
+func tryKey(key sig.Signer) error {
+	if isOutside(key) {
+		if _, err := key.TrySign([]byte("tidewater test of a key v1\n")); err != nil {
+			return errCannotSign(err)
+		}
+	}
+	return nil
+}
+
+func errCannotSign(cause error) *Error {
+	e := errorf(NotNow, RuleCannotSign, "%v", cause)
+	e.objection = cause
+	return e
+}
+
+// sign makes the flight's request.
+func (f *flight) sign() (err error) {
+	c := f.writer.client
+	key, number := c.profile.WriterKey, c.profile.WriterKeyNumber
+	if f.Writes[0].Governing {
+		key, number = c.profile.GovernanceKey, c.profile.GovernanceKeyNumber
+	}
+	f.request = entry.Request{Member: c.profile.Name, Key: number, Expiry: f.Expiry, Bodies: slices.Grow(f.oneBody[:0], len(f.Writes))}
+	for _, w := range f.Writes {
+		f.request.Bodies = append(f.request.Bodies, w.Body)
+	}
+	ledger := c.verifier.trust.Load().ID()
+	if private, ok := key.(*sig.PrivateKey); ok {
+		f.request.Sign(ledger, private)
+		return nil
+	}
+	defer time.AfterFunc(slowSignature, f.writer.blameKey).Stop()
+	return f.request.SignWith(ledger, key)
+}
+
+func (w *writer) blameKey() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.holdup = errorf(NotNow, RuleCannotSign, "the HSM or other signer that holds the key has not answered")
+}
+
+// unsigned ends the writes of a flight that has no signature. They do not wait for the key to come back, since that
+// usually takes a person, and their callers may have another gateway.
+func (f *flight) unsigned(cause error) {
+	fate, found := outbox.Fate{Step: outbox.Denied, Harmless: true}, finding{cause: errCannotSign(cause)}
+	f.carryOut(ruling{fates: slices.Repeat([]outbox.Fate{fate}, len(f.Writes)), findings: slices.Repeat([]finding{found}, len(f.Writes))})
+}
