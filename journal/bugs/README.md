@@ -13,6 +13,7 @@ Elections, replication, changes of the voters and ledger time.
 - [An open proposal was called lapsed](consensus/entry-clock-lapses-proposal.md)
 - [A follower gave its own clock for ledger time](consensus/entry-clock-sets-expiry.md)
 - [A follower that heard too few clocks hid an expiry](consensus/few-clocks-hide-expiry.md)
+- [A follower stayed behind after a false leader](consensus/follower-stuck-after-false-leader.md)
 - [A leader stayed if every other voter had been asked to give way](consensus/give-way-finds-all-asked.md)
 - [A leader that was asked to give way tried only once](consensus/give-way-tried-once.md)
 - [The voter that commit needed was fed at a trickle](consensus/hung-disk-starves-needed-voter.md)

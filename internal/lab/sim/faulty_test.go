@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"io"
 	"math/bits"
 	"math/rand/v2"
@@ -10,7 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/tidewater/internal/lab/known"
+	"tidewater.example/tidewater/internal/node/consensus"
+	"tidewater.example/tidewater/merkle"
 )
 
 // In these runs one voter of an even set lies, is restored with its counter, or is cloned, on top of all other faults.
@@ -149,12 +149,33 @@ func TestOneFaultyVoterOfAnEvenSet(t *testing.T) {
 		"machines restored", "machines cloned", "handovers", "progress demanded")
 }
 
-// In this seed n1 refuses entry 31 of the true leader as belonging to no request, and is still stuck there 20 s later.
+// In this seed a liar leaves n11 a log that ends within one of the true leader's units. n1 shares its stream.
 func TestEveryFollowerCatchesUpOnceAFalseLeaderHasGone(t *testing.T) {
-	known.Bug(t, "follower-stuck-after-false-leader", func() error {
-		if violation := runWithAFaultyVoter(7075770, nil).Violation; violation != nil {
-			return fmt.Errorf("%+v", *violation)
-		}
-		return nil
+	if violation := runWithAFaultyVoter(7075770, nil).Violation; violation != nil {
+		t.Fatal(violation)
+	}
+}
+
+// A follower that acknowledged such a point would be sent the second half of a request for ever.
+func TestAnAppendThatBeginsWithinAUnitStrandsNoFollower(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		unsigned := s.tamper(withoutSignatures)
+		within := s.node(1).tip.size + 1
+		request := s.newRequest(3)
+		s.offer(s.node(1), request)
+		s.settle()
+		s.kill(1)
+		unfed := s.block(sentTo(3), func(l letter) bool { return l.InStream() })
+		s.elect(2)
+		log := entriesOf(s.node(2).tip)
+		tree, err := merkle.Root(s.node(2).ledger, within)
+		must(err)
+		s.forge(2, 3, consensus.Message{
+			Kind: consensus.KindAppend, Term: s.node(2).status.Term, Epoch: 1,
+			Size: within, Tree: tree, Entries: log[within:],
+		})
+		s.runFor(10 * ms)
+		unsigned.lifted, unfed.lifted = true, true
+		s.expect(s.runUntil(time.Second/2, func() bool { return s.committedAt(3, request) }), "n3 commits")
 	})
 }

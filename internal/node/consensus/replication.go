@@ -172,7 +172,8 @@ func (r *replicator) sendRecent(p *progress, end uint64) bool {
 func (r *replicator) sendEntries(p *progress, loaded Loaded) {
 	m := &Message{Size: p.next, Tree: loaded.Before, Entries: loaded.Entries, Certificate: loaded.Waypoint}
 	sent := flight{end: m.end(), bytes: sizeOf(m.Entries), sentAt: r.clock.now, tree: loaded.After}
-	party := partyOf(p, func(q *progress) bool { return m.Size <= q.next && q.next < sent.end && r.shares(q) })
+	whole := entry.UnitLength(m.Entries[0]) > 0 // a follower may have claimed to stand within a unit, and the others would refuse that
+	party := partyOf(p, func(q *progress) bool { return whole && m.Size <= q.next && q.next < sent.end && r.shares(q) })
 	for _, q := range party {
 		q.next, q.nextTree, q.failedLoads, q.sentAt = sent.end, sent.tree, 0, sent.sentAt
 		q.window, q.windowBytes, q.spent = append(q.window, sent), q.windowBytes+sent.bytes, q.spent+sent.bytes

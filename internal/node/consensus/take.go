@@ -21,7 +21,10 @@ func (c *Core) holdsPrefix(m *Message) bool {
 		return m.Size <= c.commit // in a hole; the next append will be compared
 	}
 	if tree == m.Tree {
-		f.matchTo(m.Size, m.Origin != "")
+		// The leader goes on from what this node acknowledges, and no append can begin within a unit.
+		if m.Size <= c.commit || m.Size == c.log.Size() || c.log.StartsUnit(m.Size) {
+			f.matchTo(m.Size, m.Origin != "")
+		}
 	} else if f.doubt(m.Size); !f.secondHand(m) && m.Size <= c.commit {
 		c.refuse(m.Size, false, RefusedInvalid, errors.New("the entries before it are not those that this node has committed"))
 	}
