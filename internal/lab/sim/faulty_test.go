@@ -158,7 +158,7 @@ func TestEveryFollowerCatchesUpOnceAFalseLeaderHasGone(t *testing.T) {
 
 // A follower that acknowledged such a point would be sent the second half of a request for ever.
 func TestAnAppendThatBeginsWithinAUnitStrandsNoFollower(t *testing.T) {
-	story(t, 4, func(s *stage) {
+	story(t, 6, func(s *stage) {
 		unsigned := s.tamper(withoutSignatures)
 		within := s.node(1).tip.size + 1
 		request := s.newRequest(3)
