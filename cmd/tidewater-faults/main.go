@@ -48,6 +48,7 @@ func loadFlags(command *cobra.Command) *faults.Config {
 	flags.IntVar(&config.Batch, "batch", 1, "the most writes under one signature")
 	flags.IntVar(&config.Sessions, "sessions", 8, "clients that read, and do one thing at a time")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long to go on")
+	flags.BoolVar(&config.Timed, "timed", false, "give writes up after the SDK's default timeout, and not after 90 s")
 	flags.StringVar(&config.Office, "office", "", "also check credits, feeds, and the gateway, export and audit of this tidewater `binary`")
 	return config
 }
@@ -57,7 +58,7 @@ func localCommand(command *cobra.Command, scenario string) *faults.Config {
 	config := loadFlags(command)
 	command.Flags().StringVar(&config.Scenario, "scenario", scenario, "one of "+strings.Join(faults.Scenarios(), ", "))
 	command.Flags().IntVar(&config.Voters, "voters", 7, "the size of the first node set")
-	command.Flags().DurationVar(&config.Outage, "outage", faults.DefaultOutage, "how long the scenarios long-outage and timed-outage keep the power off")
+	command.Flags().DurationVar(&config.Outage, "outage", faults.DefaultOutage, "how long the scenarios outage, long-outage and timed-outage keep the power off")
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		self, err := os.Executable()
@@ -104,7 +105,6 @@ func foundCommand() *cobra.Command {
 func watchCommand() *cobra.Command {
 	command := &cobra.Command{Use: "watch NETWORK DIR", Short: "Load a network that runs elsewhere, and keep the evidence in DIR", Args: cobra.ExactArgs(2)}
 	config := loadFlags(command)
-	command.Flags().BoolVar(&config.Timed, "timed", false, "give writes up after the SDK's default timeout, and not after 90 s")
 	texts := command.Flags().StringArray("change", nil, "vote on the nodes, such as 30s,+n8,-n2")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		var changes []faults.Change

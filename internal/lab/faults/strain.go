@@ -141,18 +141,18 @@ func flood(l *local, round int) {
 	}
 }
 
-// DefaultOutage is how long the scenarios long-outage and timed-outage keep the power off.
+// DefaultOutage is how long the scenarios outage, long-outage and timed-outage keep the power off.
 const DefaultOutage = time.Minute
 
 // longOutage cuts every voter's power, while the clients go on submitting and give nothing up. The writes that
 // pile up must all be saved, and those submitted after the majority is back within the bound.
 func longOutage(l *local, round int) {
 	defer l.begin(record.Fault{Kind: "long-outage", Backlog: true})()
-	timedOutage(l, round)
+	outage(l, round)
 }
 
-// timedOutage is the outage alone, for clients that give writes up. It excuses no wait.
-func timedOutage(l *local, _ int) {
+// outage is longOutage with no wait excused.
+func outage(l *local, _ int) {
 	length := cmp.Or(l.config.Outage, DefaultOutage)
 	l.strike("power-loss", length, l.voters...)
 	time.Sleep(min(length, strainFor)) // new writes must meet the backlog

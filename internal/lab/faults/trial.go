@@ -41,7 +41,7 @@ type Config struct {
 	Scenario    string
 	Voters      int
 	RoundTrip   time.Duration // between any two nodes, before any fault
-	Outage      time.Duration // of long-outage and timed-outage, if not DefaultOutage
+	Outage      time.Duration // of outage, long-outage and timed-outage, if not DefaultOutage
 	NodeCommand []string      // with a node's folder added, it must call RunNode
 	Earlier     string        // for the scenario upgrade: the tidewater-faults binary of the last release
 	// Map, if set, puts the nodes and clients in regions that are joined by real packets, in place of proxies.

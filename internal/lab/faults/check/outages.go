@@ -17,14 +17,20 @@ type Outage struct {
 	// WorstWait is the longest wait with the majorities up, from then until the next outage at most. It is
 	// of those writes, and of all that were sent before the last of them was answered.
 	WorstWait time.Duration `json:"worst_wait_ns"`
+	// FirstSaved and Drained run from Back, to the first receipt of a write that was waiting and to the last answer.
+	FirstSaved time.Duration `json:"first_saved_ns"`
+	Drained    time.Duration `json:"drained_ns"`
+	// WorstNew is WorstWait for the writes that were sent after Back.
+	WorstNew time.Duration `json:"worst_new_ns"`
 }
 
 func (o Outage) String() string {
 	if o.Back == 0 {
 		return fmt.Sprintf("from %v to the end", o.From)
 	}
-	return fmt.Sprintf("from %v for %v: majorities back at %v with %d writes waiting, worst wait from then %v",
-		o.From, o.Back.Sub(o.From).Round(time.Millisecond), o.Back, o.Waiting, o.WorstWait.Round(time.Millisecond))
+	const ms = time.Millisecond
+	return fmt.Sprintf("from %v for %v: majorities back at %v with %d writes waiting, worst wait from then %v (first saved after %v, last answered after %v; new writes up to %v)",
+		o.From, o.Back.Sub(o.From).Round(ms), o.Back, o.Waiting, o.WorstWait.Round(ms), o.FirstSaved.Round(ms), o.Drained.Round(ms), o.WorstNew.Round(ms))
 }
 
 // listOutages reports the gaps between the able spans of the whole run.
@@ -52,11 +58,18 @@ func (c *run) outageBefore(spans []span, from record.Instant) Outage {
 	for i := range c.record.Writes {
 		if w := &c.record.Writes[i]; w.Call <= o.Back && o.Back < w.Return {
 			o.Waiting, drained = o.Waiting+1, max(drained, w.Return)
+			if after := w.Return.Sub(o.Back); w.Result == record.Saved && (o.FirstSaved == 0 || after < o.FirstSaved) {
+				o.FirstSaved = after
+			}
 		}
 	}
+	o.Drained = drained.Sub(o.Back)
 	for i := range c.record.Writes {
 		if w := &c.record.Writes[i]; w.Call < drained && o.Back < w.Return {
-			o.WorstWait = max(o.WorstWait, longestOverlap(spans, span{w.Call, w.Return}).length())
+			wait := longestOverlap(spans, span{w.Call, w.Return}).length()
+			if o.WorstWait = max(o.WorstWait, wait); w.Call > o.Back {
+				o.WorstNew = max(o.WorstNew, wait)
+			}
 		}
 	}
 	return o

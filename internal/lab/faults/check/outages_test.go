@@ -36,7 +36,12 @@ func TestEachOutageIsReportedWithItsBacklogAndWorstWait(t *testing.T) {
 	down(10_400, 20_000, "n4", "n5", "n6", "n7")
 
 	report := s.judge(t)
-	want := []Outage{{at(1000), at(5000), 2, 900 * time.Millisecond}, {at(9000), at(10_000), 1, 400 * time.Millisecond}, {From: at(10_400)}}
+	const ms = time.Millisecond
+	want := []Outage{
+		{From: at(1000), Back: at(5000), Waiting: 2, WorstWait: 900 * ms, Drained: 700 * ms, WorstNew: 900 * ms},
+		{From: at(9000), Back: at(10_000), Waiting: 1, WorstWait: 400 * ms, Drained: 2000 * ms},
+		{From: at(10_400)},
+	}
 	if !slices.Equal(report.Outages, want) || strings.Count(report.String(), "\noutage ") != len(want) {
 		t.Errorf("want %v, got\n%v", want, report)
 	}
