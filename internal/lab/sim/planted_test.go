@@ -118,7 +118,7 @@ var plantedBugs = []plantedBug{
 	// The leader takes writes, and does not wait for an heir to hold them, while it passes the lead.
 	{"eager-pass", []edit{
 		inCore("leader.go", "c.leading == nil || c.leading.halted()", "c.leading == nil"),
-		inCore("pass.go", " && (c.commit == size || !pass.cause.drains)", ""),
+		inCore("pass.go", " && (c.commit == size || !pass.Drains)", ""),
 		inCore("pass.go", " && c.match() >= e.takeAt", ""),
 	}},
 	// A leaving node erases its key once the transition commits.

@@ -107,6 +107,13 @@ func couldLead(unreached []string, old, next *entry.NodeSet) bool {
 	return majority(old, reached) && majority(next, reached)
 }
 
+// transitionCertified tells whether the log ends in a transition that both sets have signed.
+func (c *Core) transitionCertified() bool {
+	roster := c.log.Roster()
+	unsigned := c.certificate == nil || c.certificate.Size <= roster.ChangedAt
+	return roster.Next != nil && !unsigned
+}
+
 // finishTransition acts once both sets have certified the transition entry. From then on no leader
 // can be elected without it, so the old set can never again commit alone.
 func (c *Core) finishTransition() {
@@ -114,23 +121,12 @@ func (c *Core) finishTransition() {
 	if roster.Next == nil {
 		return
 	}
-	if c.certificate == nil || c.certificate.Size <= roster.ChangedAt {
+	if !c.transitionCertified() {
 		l.waiting = "majorities of both sets to sign the transition"
 		return
 	}
 	if !roster.Next.Has(c.name) {
 		l.waiting = "a node of the new set to take the lead"
-		// While nobody could take over, both sets go on committing under this leader.
-		if len(c.heirs(true)) == 0 {
-			if l.passing != nil && l.passing.cause == toLeave && c.clock.due(l.passing.standsBy) {
-				c.endPassing()
-			}
-			return
-		}
-		// Writes that have waited for this leader's election go first, or they would sit out two. Those on a busy key need several round trips.
-		if (l.passing == nil || l.passing.cause.failing == leadOn) && c.clock.due(l.beganAt+8*c.reach) {
-			c.beginPassing(toLeave, anyone, "it is not in the new node set")
-		}
 		return
 	}
 	path, err := merkle.ProveInclusion(c.log, roster.ChangedAt, c.certificate.Size)

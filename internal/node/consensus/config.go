@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/placement"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -80,6 +81,10 @@ func (t Timing) withDefaults() Timing {
 		MaxAhead:        cmp.Or(t.MaxAhead, 10*time.Minute),
 		JumpWait:        cmp.Or(t.JumpWait, time.Hour),
 	}
+}
+
+func (t *Timing) ofPlacement() placement.Timing {
+	return placement.Timing{Heartbeat: t.Heartbeat, ElectionTimeout: t.ElectionTimeout, SlowSync: t.SlowSync, Ping: t.Ping, Tenure: t.Tenure}
 }
 
 // Limits bounds messages and queues. A zero field takes its default.

@@ -48,7 +48,7 @@ func (c *Core) owesAtMost(name string, slack time.Duration) bool {
 }
 
 // suddenDelay is how much longer than usual a message must take to show that its link has turned slow.
-func (c *Core) suddenDelay() time.Duration { return c.timing.ElectionTimeout * 2 / 5 }
+func (c *Core) suddenDelay() time.Duration { return c.timing.ofPlacement().SuddenDelay() }
 
 // shakyTime is for how long a link's failure is held against a node. The others can elect one of their
 // own meanwhile, and there is time left for an election should they fail.

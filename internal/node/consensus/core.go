@@ -17,6 +17,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/placement"
 )
 
 // Core is one start of one node. It is not safe for concurrent use.
@@ -46,6 +47,7 @@ type Core struct {
 	near            map[string][]string // by far voter, those that it last said were near it
 
 	election  electing
+	record    placement.Record
 	disowning disowning
 	standing  standing
 	disk      disk
@@ -239,7 +241,6 @@ func (c *Core) Ready(now Now) Effects {
 		c.askSupplier()
 		c.supplyNeighbours()
 		c.watchLateness()
-		c.watchTrial()
 		c.askDisownings()
 		c.watchLeader()
 	}

@@ -93,9 +93,6 @@ func (c *Core) TryDisk(now Now) {
 	}
 }
 
-// slowMemory is for how many times Timing.SlowSync a slow sync is held against a node.
-const slowMemory = 40
-
 func (d *disk) truncated(size uint64) {
 	d.size, d.stamped = min(d.size, size), min(d.stamped, size)
 	for i := range d.pending {
@@ -146,7 +143,7 @@ func (d *disk) waits(now time.Duration) time.Duration {
 // unfit tells whether this node would make a poor leader: its storage has lagged of late, or it lacks
 // old entries, without which it cannot answer a resend.
 func (c *Core) unfit() bool {
-	return c.slowWithin(slowMemory*c.timing.SlowSync) || c.storageLags() || c.clock.now < c.election.failedUntil || !c.log.Whole()
+	return c.slowWithin(c.timing.ofPlacement().SlowMemory()) || c.storageLags() || c.record.Failed(c.clock.now) || !c.log.Whole()
 }
 
 // slowWithin tells whether a sync is overdue, or one has been within the given time.

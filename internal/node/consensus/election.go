@@ -4,26 +4,23 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/placement"
 )
 
 // electing is a node's part in choosing a leader.
 type electing struct {
-	impairedUntil time.Duration // after it has given up the lead for its bad links
-	failedUntil   time.Duration // and for its storage
-	narrowUntil   time.Duration // and for its narrow line
-	heardAt       time.Duration // when the leader was last heard
-	lastLeader    string
-	standAt       time.Duration // when to give the leader up or, without one, to campaign
-	loyalUntil    time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
-	rivals        []*rival
-	stopping      bool          // the node is about to stop, and stands no more
-	retreatsUntil time.Duration // its operator has asked it to give way, or its line has proved narrow
-	askedAt       time.Duration // when it last asked for pre-votes
-	backed        string        // whom it last gave a pre-vote in this term, other than an heir
-	backedAt      time.Duration
-	remoteness    uint64 // as it has told those that it asked for them: it must rank itself as they do
-	preVotes      map[string]bool
-	ballots       *ballots // nil unless this start stood in this term
+	heardAt    time.Duration // when the leader was last heard
+	lastLeader string
+	standAt    time.Duration // when to give the leader up or, without one, to campaign
+	loyalUntil time.Duration // until then it refuses pre-votes, so that one bad link deposes nobody
+	rivals     []*rival
+	stopping   bool          // the node is about to stop, and stands no more
+	askedAt    time.Duration // when it last asked for pre-votes
+	backed     string        // whom it last gave a pre-vote in this term, other than an heir
+	backedAt   time.Duration
+	remoteness uint64 // as it has told those that it asked for them: it must rank itself as they do
+	preVotes   map[string]bool
+	ballots    *ballots // nil unless this start stood in this term
 
 	borrowed *entry.Certificate // see borrowCertificate
 
@@ -149,7 +146,7 @@ func (c *Core) standInTurn(lost string) {
 		if name == c.name {
 			break
 		}
-		if l := c.link(name); name != lost && l.up && (lost == "" || l.roundTrip <= 2*c.link(lost).roundTrip+clearGain) {
+		if l := c.link(name); name != lost && l.up && (lost == "" || l.roundTrip <= 2*c.link(lost).roundTrip+placement.ClearGain) {
 			wait += c.timing.Stagger
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/placement"
 )
 
 // following is what a node knows of the leader of its term, and what it owes that leader.
@@ -65,7 +66,7 @@ func (c *Core) oweAck() {
 func (c *Core) follow(leader string) *following {
 	if c.following == nil {
 		c.following = &following{leader: leader, ackOwed: true, toil: toil{periodAt: c.clock.reading.Elapsed}}
-		c.following.watch = watch{timeAt: c.clock.now + c.timing.Ping, periodAt: c.clock.now, appended: c.tail.appended}
+		c.following.watch = watch{timeAt: c.clock.now + c.timing.Ping, Watch: placement.NewWatch(c.clock.now, c.tail.appended)}
 		c.following.dispute.agreedAt = c.clock.now
 		c.eventf("following %s in term %d", leader, c.term)
 		c.reads.askAgain()
@@ -115,7 +116,7 @@ func (c *Core) heardDirectly(m *Message) {
 		f.leaderLacks, f.leaderStalls, f.beside = m.Lacking, m.Traits.has(Stalled), m.Traits.has(Beside)
 		f.watch.excused = m.Traits.has(Excused)
 		f.heardSupplier(m.Supplier)
-		if decisive := m.Traits.has(Decisive); !decisive || !c.pastOnset() {
+		if decisive := m.Traits.has(Decisive); !decisive || !f.watch.PastOnset(c.clock.now, c.timing.ofPlacement()) {
 			c.beginTrial(m.Trial, decisive)
 		}
 	}

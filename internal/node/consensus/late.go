@@ -4,22 +4,16 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/node/placement"
 )
 
-// When a leader's links turn slow or fill up, all that it says waits in them, its request for a trial too. So its
-// followers time it themselves, and tell each other in their pings. Once those that find it late are a quorum, the
-// first of them makes the trial unasked. See trial.go for what follows from that.
+// Followers time their leader, and tell each other in their pings when its messages come late. placement.Judge says what follows.
 
 // watch is a follower's record of how its leader does.
 type watch struct {
-	excused  bool          // see Excused
-	timeAt   time.Duration // when to ping it next; a new leader is excused, and the election has just measured the way
-	periodAt time.Duration
-	appended uint64 // the count of bytes at periodAt
-	// In bytes a second: what came in the last period, and the most that has lately come, fading.
-	rate, load uint64
-	// The first and last moment of the latest spell in which a quorum found the leader late; 0 if none has.
-	lateSince, lateAt time.Duration
+	placement.Watch
+	excused bool          // see Excused
+	timeAt  time.Duration // when to ping it next; a new leader is excused, and the election has just measured the way
 }
 
 // timeLeader pings the leader between the pings to all, while there are writes.
@@ -65,57 +59,25 @@ func (c *Core) saysLate(name string) bool {
 	return c.clock.now < c.link(name).lateUntil
 }
 
-// watchLateness begins a trial at the onset of the trouble, since only then does one decide by itself.
+// watchLateness does what placement decides about a leader whose answers are late.
 func (c *Core) watchLateness() {
-	f, roster := c.following, c.log.Roster()
+	f := c.following
 	if f == nil {
 		return
 	}
-	w := &f.watch
-	if period := c.clock.since(w.periodAt); period >= paceSlack*c.timing.Heartbeat {
-		w.rate = uint64(float64(c.tail.appended-min(w.appended, c.tail.appended)) / period.Seconds())
-		w.periodAt, w.appended, w.load = c.clock.now, c.tail.appended, max(w.rate, w.load*7/8)
-	}
-	if f.lost || !c.findsLeaderLate() || !quorum(roster, c.saysLate) {
+	if f.watch.Measure(c.clock.now, c.tail.appended, c.timing.ofPlacement()); f.lost || !c.answersLate(f.leader) {
 		return
 	}
-	onset := w.lateAt == 0 || c.clock.since(w.lateAt) > recoveryTime
-	if w.lateAt = c.clock.now; !onset {
-		return
-	}
-	// Links that have stopped carry little. The ballast must then still be more than the load.
-	rate := max(w.rate, w.load/(trialFactor-1))
-	if w.lateSince = c.clock.now; rate == 0 || rate > mostTrialRate {
-		return
-	}
-	for name := range voters(roster) {
-		if name == c.name {
-			break
-		}
-		if c.saysLate(name) {
-			return
-		}
-	}
-	if f.trial.rate == 0 || c.clock.reading.Elapsed-f.trial.beganAt > recoveryTime {
+	var verdict placement.Verdict
+	switch verdict, f.watch.Watch = placement.Judge(c.sight(), f.watch.Watch); {
+	case verdict.Try > 0:
 		c.eventf("most voters hear leader %s late: trying this node's own links", f.leader)
-		c.beginTrial(max(rate, leastTrialRate), true)
+		c.beginTrial(verdict.Try, true)
 		f.trial.unasked = true
+	case verdict.Oust:
+		for name := range c.otherVoters() {
+			c.send(name, &Message{Kind: KindOust})
+		}
+		c.onOust()
 	}
-}
-
-// pastOnset tells whether a request for a decisive trial has waited too long in the leader's links. The followers have made
-// that trial by now, and a path that has widened since would pass another.
-func (c *Core) pastOnset() bool {
-	w := &c.following.watch
-	return w.lateAt > 0 && c.clock.since(w.lateAt) < c.failAfter() && c.clock.since(w.lateSince) > c.timing.ElectionTimeout
-}
-
-// excused tells whether this leader would itself take no first trial for proof just now.
-func (c *Core) excused() bool { return c.blamesNoLine() || !c.atOnset() }
-
-// atOnset tells whether writes have been held back for under a second, if at all. A new leader has a backlog and cold links,
-// and any voter's would look wider.
-func (c *Core) atOnset() bool {
-	n := &c.leading.lateness
-	return n.didWell && (c.clock.since(n.heldAt) > c.failAfter() || c.clock.since(n.heldSince) < c.failAfter())
 }

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/placement"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -38,11 +39,11 @@ type leadership struct {
 
 	electors   *ballots
 	passing    *passing
-	restUntil  map[passCause]time.Duration // after an attempt to pass the lead has failed
-	placement  placement
-	lateness   lateness
+	memory     placement.Memory
+	excused    bool          // see Excused
+	asked      bool          // by its operator to give way, which it tries until it has
+	relievedAt time.Duration // when the state store was last seen to keep up
 	gauge      gauge
-	soundBeats int    // heartbeats at which its links to a quorum were not lossy
 	waiting    string // what a change of nodes waits for
 	grace      grace
 }
@@ -51,8 +52,7 @@ type leadership struct {
 func (c *Core) becomeLeader(proof *entry.Election) {
 	electors := c.election.ballots
 	c.role, c.election.ballots, c.standing.hadLeader = Leader, nil, true
-	c.leading = &leadership{replicator: c.newReplicator(), began: c.log.Size(), electors: electors, restUntil: map[passCause]time.Duration{}}
-	c.leading.placement.relievedAt = c.clock.now
+	c.leading = &leadership{replicator: c.newReplicator(), began: c.log.Size(), electors: electors, relievedAt: c.clock.now}
 	c.eventf("leading term %d, from position %d", c.term, c.log.Size())
 	c.reads.askAgain()
 	c.trackFollowers()
@@ -108,11 +108,11 @@ func (c *Core) lead() {
 func (c *Core) heartbeat() {
 	l := c.leading
 	l.heartbeatAt = c.clock.now + c.timing.Heartbeat
-	if !c.checkQuorum() {
-		return
+	if !c.log.Congested() {
+		l.relievedAt = c.clock.now
 	}
+	c.stopIfInvalid()
 	l.findRegions(c.near, c.inSurge())
-	l.beat(Stalled.when(c.stalled()) | Excused.when(c.excused()))
 	c.noteCommit()
 	for _, p := range l.followers {
 		c.chooseSupplier(p)
@@ -122,73 +122,20 @@ func (c *Core) heartbeat() {
 	c.chooseSpares()
 	c.compareClocks()
 	c.beginTransition()
-	c.reconsiderLead()
+	if c.reconsiderLead(); c.leading != nil {
+		l.beat(Stalled.when(c.stalled()) | Excused.when(l.excused))
+	}
 }
 
-// checkQuorum ends a leadership that cannot commit in time, so that clients and followers look elsewhere.
-// A node that is still in touch with a quorum then abstains, since they would only elect it again.
-func (c *Core) checkQuorum() bool {
-	l, roster := c.leading, c.log.Roster()
-	refusal := func(name string) Refusal {
-		p := l.byName[name]
-		// A node with a slow clock refuses a date only until it has asked the others for theirs.
-		if p == nil || p.match < c.commit || p.refusal == RefusedDate && c.clock.since(p.acceptedAt) < c.timing.ElectionTimeout+2*c.reach {
-			return NotRefused
-		}
-		return p.refusal
-	}
-	for _, set := range setsOf(roster) {
-		if majority(&set, func(name string) bool { return refusal(name) == RefusedInvalid }) {
+// stopIfInvalid stops a leader whose entries most voters cannot apply.
+func (c *Core) stopIfInvalid() {
+	for _, set := range setsOf(c.leading.roster) {
+		if majority(&set, func(name string) bool { return c.firmRefusal(c.leading.byName[name]) == RefusedInvalid }) {
 			c.fatalf("a majority of the voters refuses this leader's entries after position %d; their logs say why. "+
 				"Its state or its release differs from theirs: move its data folder aside while the other voters commit, and keep that until the node is ready again", c.commit)
 		}
 	}
-	answers := func(name string) bool {
-		return name == c.name || c.answers(l.byName[name]) || c.awaitsElector(l.byName[name])
-	}
-	switch {
-	case !quorum(roster, answers):
-		c.eventf("no longer leading: no majority answers")
-		c.resign(0)
-	case !quorum(roster, func(name string) bool { return answers(name) && refusal(name) == NotRefused }):
-		c.eventf("no longer leading: too many voters refuse its entries; their logs say why")
-		c.resign(4 * c.timing.ElectionTimeout)
-	case c.entriesStuck():
-		c.eventf("no longer leading: its heartbeats reach the other voters, but its entries do not")
-		c.resignWithSite(c.timing.ElectionTimeout)
-	case c.linksTurnedBad():
-		c.eventf("no longer leading: its links lose too many packets")
-		c.leaveForLinks()
-	case c.lineIsNarrow():
-		c.leaveNarrowLine()
-	}
-	return c.leading != nil
 }
-
-// leaveForLinks resigns, since no heir could get the whole log in time, and sends this node's clients elsewhere.
-func (c *Core) leaveForLinks() {
-	c.election.impairedUntil = c.clock.now + 6*c.timing.ElectionTimeout
-	c.resignWithSite(c.linksAbstention())
-}
-
-// resignWithSite first tells the voters that have had this leader's entries to stay out of the election, if the others are a
-// quorum. They hold the longest logs, and would win and lead behind the same line.
-func (c *Core) resignWithSite(abstain time.Duration) {
-	l := c.leading
-	beyond := func(name string) bool {
-		p := l.byName[name]
-		return p != nil && c.answers(p) && p.reach > 0 && (p.width.Lossy || p.match <= c.commit)
-	}
-	for name := range c.otherVoters() {
-		if !beyond(name) && quorum(l.roster, beyond) {
-			c.send(name, &Message{Kind: KindResign, Traits: Said | Beside})
-		}
-	}
-	c.resign(abstain)
-}
-
-// linksAbstention is for how long a node behind bad links leaves the election to others.
-func (c *Core) linksAbstention() time.Duration { return 4 * c.timing.ElectionTimeout }
 
 // answers tells whether a follower is connected, and has lately been heard from while it counted. Those
 // who still hear this leader elect no other until it has resigned, so it waits no longer than they would:
@@ -198,17 +145,6 @@ func (c *Core) answers(p *progress) bool {
 	// A link that turns slow leaves two gaps, one for each way. The follower's pings show that during the second.
 	patience := c.timing.ElectionTimeout + min(p.link.longerBack(), c.timing.Silence)
 	return p.link.up && c.clock.since(max(p.countedAt, firstDue)) < patience
-}
-
-// resign gives up the lead, and stays out of the next election for the given time.
-func (c *Core) resign(abstain time.Duration) {
-	for name := range c.otherVoters() {
-		c.send(name, &Message{Kind: KindResign})
-	}
-	c.role, c.leading = Follower, nil
-	c.election.loyalUntil = 0
-	c.standInTurn("")
-	c.election.standAt += abstain
 }
 
 // appendOwn appends a unit that this node has made, or has held before.

@@ -1,9 +1,9 @@
 package consensus
 
 import (
-	"cmp"
-	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/node/placement"
 )
 
 // A leader hands its role on in two steps, so that writes wait for little more than one vote:
@@ -14,11 +14,10 @@ import (
 
 // passing is a leader's attempt to hand its role to an heir.
 type passing struct {
-	cause  passCause
-	suits  func(*progress) bool // whom to invite
-	first  *progress            // and whom before the others, or nil
-	size   uint64               // of the log when the attempt began
-	halted bool                 // it takes no more writes
+	*placement.Pass
+	placement.Terms
+	size   uint64 // of the log when the attempt began
+	halted bool   // it takes no more writes
 
 	tries    int
 	heir     *progress // the last that was invited
@@ -29,82 +28,25 @@ type passing struct {
 	standsBy time.Duration // until then, an heir that was told to stand may still do so
 }
 
-// passCause is why the lead is passed, in the terms that shape the attempt.
-type passCause struct {
-	stuck   bool // the log cannot commit, and the attempt ends if it does
-	drains  bool // the log commits first, since this node will not be there to give its clients their receipts
-	anyHeir bool // one that is reluctant will do, after the others
-	asked   bool // by the operator
-	failing fallback
-	rest    int // in election timeouts, before the next attempt for the same cause
-	abstain int // and before it stands again, if it steps down
-}
-
-// fallback is what a leader does when no heir takes over.
-type fallback int
-
-const (
-	leadOn fallback = iota
-	stepDown
-	keepTrying
-)
-
-var (
-	toImprove = passCause{failing: leadOn, rest: 10}
-	toGiveWay = passCause{asked: true, anyHeir: true, failing: leadOn, rest: 10}
-	toUnstick = passCause{stuck: true, anyHeir: true, failing: leadOn, rest: 2}
-	toEscape  = passCause{anyHeir: true, failing: leadOn, rest: 10}
-	toProve   = passCause{anyHeir: true, failing: leadOn, rest: 2}
-	toRecover = passCause{anyHeir: true, failing: stepDown, abstain: 2}
-	toStop    = passCause{drains: true, anyHeir: true, failing: stepDown}
-	toLeave   = passCause{anyHeir: true, failing: keepTrying} // only an heir can write the handover
-)
-
-// PassLead prepares a planned stop. A leader lets its log commit, and then hands the lead on or
-// resigns; Status shows when it has. The node does not stand again.
-func (c *Core) PassLead(now Now) {
-	c.clock.advance(now)
-	if c.election.stopping {
-		return
-	}
-	c.election.stopping, c.election.ballots = true, nil
-	c.oweAck()
-	if c.leading != nil {
-		c.beginPassing(toStop, anyone, "it is stopping")
-	}
-}
-
-func anyone(*progress) bool { return true }
-
-func (c *Core) beginPassing(cause passCause, suits func(*progress) bool, why string) {
-	c.eventf("passing the lead on: %s", why)
-	l, trip := c.leading, c.reach
-	for _, p := range c.heirs(cause.anyHeir) {
-		if p.link.slowBackSince > 0 {
-			trip = max(trip, c.presentTrip(p.link))
-		}
-	}
+func (c *Core) beginPassing(pass *placement.Pass) {
+	c.eventf("passing the lead on: %s", pass.Why)
+	c.blame(pass.Blame)
+	l, terms := c.leading, pass.Cause.Terms()
 	l.passing = &passing{
-		cause: cause, suits: suits, size: c.log.Size(), halted: cause.drains || l.halted(),
-		anyAt: c.clock.now + 2*c.timing.Heartbeat + 2*trip, giveUpAt: c.clock.now + c.timing.ElectionTimeout/2 + 5*trip,
+		Pass: pass, Terms: terms, size: c.log.Size(), halted: terms.Drains || l.halted(),
+		anyAt: c.clock.now + 2*c.timing.Heartbeat + 2*pass.Trip, giveUpAt: c.clock.now + c.timing.ElectionTimeout/2 + 5*pass.Trip,
 	}
 }
 
 // halted tells whether the leader has stopped taking writes for the sake of an heir.
 func (l *leadership) halted() bool { return l.passing != nil && l.passing.halted }
 
-func (c *Core) mayPass(cause passCause) bool {
-	return c.leading.passing == nil && c.clock.now >= c.leading.restUntil[cause]
-}
-
 func (c *Core) endPassing() {
-	l := c.leading
-	cause := l.passing.cause
+	l, pass := c.leading, c.leading.passing
 	c.eventf("no node took the lead")
-	l.passing, l.placement.nearest = nil, ""
-	l.restUntil[cause] = c.clock.now + time.Duration(cause.rest)*c.timing.ElectionTimeout
-	if cause.failing == stepDown {
-		c.resign(time.Duration(cause.abstain) * c.timing.ElectionTimeout)
+	l.passing, l.memory = nil, l.memory.Failed(pass.Cause, c.clock.now, c.timing.ofPlacement())
+	if pass.Failing == placement.StepDown {
+		c.resign(time.Duration(pass.Abstain) * c.timing.ElectionTimeout)
 	}
 }
 
@@ -114,17 +56,17 @@ func (c *Core) passLead() {
 		return
 	}
 	// The heir has died or been cut off. The search for the next may take seconds, and writes need not wait for it.
-	if pass.halted && !pass.able && !pass.cause.drains && c.clock.due(pass.standsBy) {
+	if pass.halted && !pass.able && !pass.Drains && c.clock.due(pass.standsBy) {
 		pass.halted = false
 	}
 	switch {
-	case pass.cause.failing != keepTrying && c.clock.due(pass.giveUpAt), pass.cause.stuck && c.commit >= pass.size:
+	case pass.Failing != placement.KeepTrying && c.clock.due(pass.giveUpAt), pass.Stuck && c.commit >= pass.size:
 		// New writes would leave an heir that is about to end this term with too short a log to win the next.
-		if pass.cause.failing == stepDown || c.clock.due(pass.standsBy) {
+		if pass.Failing == placement.StepDown || c.clock.due(pass.standsBy) {
 			c.endPassing()
 		}
 	case pass.able:
-		if size := c.log.Size(); l.sealed == size && (c.commit == size || !pass.cause.drains) {
+		if size := c.log.Size(); l.sealed == size && (c.commit == size || !pass.Drains) {
 			trip := c.presentTrip(pass.heir.link)
 			pass.able, pass.retryAt, pass.standsBy = false, c.clock.now+c.timing.Heartbeat+trip, c.clock.now+c.catchUpTime()+trip
 			c.send(pass.heir.name, &Message{Kind: KindTakeLead, Size: size})
@@ -140,15 +82,8 @@ func (c *Core) catchUpTime() time.Duration { return paceSlack * c.timing.Heartbe
 
 func (c *Core) inviteHeir() {
 	pass := c.leading.passing
-	needed := pass.cause.anyHeir && (c.clock.now >= pass.anyAt || !slices.ContainsFunc(c.heirs(false), pass.suits))
-	heirs := slices.DeleteFunc(c.heirs(needed), func(p *progress) bool {
-		return !pass.suits(p) || p.stored < pass.size && (pass.cause.stuck || !c.keepsPace(p))
-	})
-	if i := slices.Index(heirs, pass.first); i > 0 {
-		heirs = slices.Insert(slices.Delete(heirs, i, i+1), 0, pass.first)
-	}
-	if len(heirs) > 0 {
-		pass.heir = heirs[pass.tries%len(heirs)]
+	if heirs := pass.Heirs(c.facts(), pass.size, c.clock.now >= pass.anyAt); len(heirs) > 0 {
+		pass.heir = c.leading.byName[heirs[pass.tries%len(heirs)]]
 		pass.tries++
 		pass.retryAt = c.clock.now + c.timing.Heartbeat + c.presentTrip(pass.heir.link) + pass.heir.reach
 		c.send(pass.heir.name, &Message{Kind: KindInvite})
@@ -164,40 +99,6 @@ func (c *Core) onCanLead(from string) {
 	if pass != nil && p != nil && !pass.able && (p == pass.heir || c.clock.due(pass.standsBy)) {
 		pass.heir, pass.able, pass.halted = p, true, true
 	}
-}
-
-// heirs returns the voters that could lead, the nearest to a majority first. Those that would
-// rather not come last, and only if an heir is needed.
-func (c *Core) heirs(needed bool) []*progress {
-	var fit, reluctant, slow []*progress
-	roster := c.log.Roster()
-	staying := lastSet(roster)
-	for _, p := range c.leading.followers {
-		switch {
-		case !staying.Has(p.name) || !p.confirmed || !c.up(p) || p.refusal != NotRefused:
-		case roster.Next != nil && !couldLead(p.unreached, &roster.Current, roster.Next):
-		case p.traits.has(SlowDisk | Failed):
-			slow = append(slow, p)
-		case p.reluctant:
-			reluctant = append(reluctant, p)
-		default:
-			fit = append(fit, p)
-		}
-	}
-	rank := func(p *progress) time.Duration {
-		if p.reach == 0 || c.shaky(p.name) {
-			return (c.timing.ElectionTimeout + cmp.Or(p.reach, c.timing.ElectionTimeout)) / clearGain
-		}
-		return p.reach / clearGain
-	}
-	// Of two that are as near to a majority, the one that is nearer to this node stands sooner.
-	slices.SortStableFunc(fit, func(a, b *progress) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.link.roundTrip/clearGain, b.link.roundTrip/clearGain))
-	})
-	if needed {
-		return slices.Concat(fit, reluctant, slow)
-	}
-	return fit
 }
 
 // onInvite begins with pre-votes, like any campaign. An heir that cannot reach a majority would

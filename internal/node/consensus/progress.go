@@ -55,11 +55,11 @@ type progress struct {
 	usedUntil   time.Duration // it has clients, and so is no spare, until then
 	untoldAt    time.Duration // since when it has not been sent the newest certificate; 0 if it has
 
-	delivered, deliveredThen int    // the bytes that it has acknowledged in all, and at lateness.measuredAt
-	trialRate                uint64 // for which its heartbeats ask, until triesUntil
-	triesUntil               time.Duration
-	decisive                 bool          // one pass of that trial is enough
-	besideUntil              time.Duration // its heartbeats say Beside until then
+	delivered   int    // the bytes that it has acknowledged in all
+	trialRate   uint64 // for which its heartbeats ask, until triesUntil
+	triesUntil  time.Duration
+	decisive    bool          // one pass of that trial is enough
+	besideUntil time.Duration // its heartbeats say Beside until then
 
 	spare bool          // see chooseSpares
 	took  time.Duration // from sending it an append until it has synced that, as a moving mean

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/node/placement"
 )
 
 // On long links campaigns overlap despite the stagger, and each split vote costs several round trips.
@@ -12,7 +14,7 @@ import (
 type campaign struct {
 	name           string
 	lastTerm, size uint64 // of its log
-	remoteness     uint64 // from its last leader, in steps of clearGain
+	remoteness     uint64 // from its last leader, in steps of placement.ClearGain
 	leaving        bool   // by that log
 }
 
@@ -34,7 +36,7 @@ func (c *Core) remoteness() uint64 {
 	if l == nil || c.clock.since(c.election.heardAt) > 3*c.timing.ElectionTimeout {
 		return 0
 	}
-	return uint64(l.roundTrip / clearGain)
+	return uint64(l.roundTrip / placement.ClearGain)
 }
 
 // campaignOf reads a request for a vote or a pre-vote.

@@ -53,7 +53,7 @@ func (c *Core) Status() Status {
 		Role: c.role, Term: c.term, Leader: c.leader(), Confirmed: c.standing.confirmed, Retired: c.standing.erased,
 		Size: c.log.Size(), Commit: c.commit, Certificate: c.certificate, CommitTerm: c.commitTerm, Reach: c.reach, Room: c.room(),
 		Campaigns: c.role == Candidate || c.role == PreCandidate,
-		Impaired:  c.leading == nil && (c.clock.now < c.election.impairedUntil || c.storageHangs()),
+		Impaired:  c.leading == nil && (c.record.Impaired(c.clock.now) || c.storageHangs()),
 	}
 	s.Chosen, s.ChosenTerm = c.chosen()
 	if l := c.links[s.Chosen]; l != nil {

@@ -94,7 +94,7 @@ func (c *Core) suppliersFor(p *progress) (able []*progress) {
 // neighboursOf has none for a follower that is near the leader, unless those share a relay to spare its uplink.
 func (c *Core) neighboursOf(p *progress) (neighbours []*progress) {
 	if !c.far(p.name) {
-		return slices.DeleteFunc(slices.Clone(p.region), only(p))
+		return slices.DeleteFunc(slices.Clone(p.region), func(q *progress) bool { return q == p })
 	}
 	for _, name := range c.near[p.name] {
 		if q := c.leading.byName[name]; q != nil {

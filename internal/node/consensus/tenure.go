@@ -1,53 +1,87 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/node/placement"
 )
 
-// Among voters that are about equally near a majority, elections go by name. So that no member leads for ever,
-// a leader passes the lead to the next such voter when its tenure is over, or when its operator asks.
+// A leader is judged by its results. The goroutine that sends its heartbeats does that at each of them, and needs no disk
+// for it. So a leader either judges itself, or falls silent and is judged by its followers.
 
 // ErrNoHeir says that no other voter is up and fit to lead.
 var ErrNoHeir = errors.New("no other voter is fit to lead")
 
-// retreatTime is for how long a node that was asked to give way says that it would rather not lead. Otherwise
-// the lead would come straight back, if that node is clearly the nearest to a majority.
-const retreatTime = time.Hour
+// reconsiderLead does what placement decides. The node may no longer lead afterwards.
+func (c *Core) reconsiderLead() {
+	l, facts := c.leading, c.facts()
+	var d placement.Decision
+	d, l.memory = placement.Decide(facts, l.memory)
+	l.excused = l.memory.Excused(facts)
+	switch {
+	case d.Resign != nil:
+		c.resignFor(d.Resign)
+	case d.Pass != nil:
+		c.beginPassing(d.Pass)
+	case d.CallOff && c.clock.due(l.passing.standsBy):
+		c.endPassing()
+	case d.Trial != nil:
+		c.askForTrial(d.Trial)
+	}
+}
 
-// GiveWay passes the lead to the next voter that is as near to a majority or, if that cannot take it, to the nearest that can.
-// One that has itself been asked comes last, but will do: the latest request counts most.
+// GiveWay passes the lead at the operator's request. For an hour the node would then rather not lead.
 func (c *Core) GiveWay(now Now) error {
 	c.clock.advance(now)
 	switch {
 	case c.leading == nil:
 		return ErrNotLeader
-	case !slices.ContainsFunc(c.heirs(true), couldRelieve):
+	case !c.facts().CanGiveWay():
 		return ErrNoHeir
 	}
-	c.election.retreatsUntil, c.leading.placement.asked = c.clock.now+retreatTime, true
-	if c.leading.passing == nil {
-		c.passAsAsked()
-	}
+	c.leading.asked, c.leading.memory = true, c.leading.memory.Asked()
+	c.blame(placement.ItsOperator)
+	c.reconsiderLead()
 	return nil
 }
 
-// stillAsked tells whether an earlier request has yet to be met, and could be now.
-func (c *Core) stillAsked() bool {
-	return c.leading.placement.asked && c.clock.now < c.election.retreatsUntil &&
-		slices.ContainsFunc(c.heirs(true), func(p *progress) bool { return couldRelieve(p) && c.keepsPace(p) })
+// PassLead prepares a planned stop. A leader lets its log commit, and then hands the lead on or
+// resigns; Status shows when it has. The node does not stand again.
+func (c *Core) PassLead(now Now) {
+	c.clock.advance(now)
+	if c.election.stopping {
+		return
+	}
+	c.election.stopping, c.election.ballots = true, nil
+	c.oweAck()
+	if c.leading != nil {
+		c.reconsiderLead()
+	}
 }
 
-func (c *Core) passAsAsked() {
-	c.beginPassing(toGiveWay, couldRelieve, "its operator asks for that")
-	c.leading.passing.first = c.nextInTurn(c.heirs(false), 0)
+func (c *Core) blame(what placement.Blame) {
+	c.record.Note(what, c.clock.now, c.timing.ofPlacement())
 }
 
-// couldRelieve tells whether a voter is willing to lead, or names no fault of its own that speaks against it.
-func couldRelieve(p *progress) bool {
-	return !p.reluctant || p.reach > 0 && p.whole && !p.traits.has(SlowDisk|Failed|Narrow)
+func (c *Core) resignFor(r *placement.Resignation) {
+	c.eventf("no longer leading: %s", r.Why)
+	for _, name := range r.Site {
+		c.send(name, &Message{Kind: KindResign, Traits: Said | Beside})
+	}
+	c.blame(r.Blame)
+	c.resign(r.Abstain)
+}
+
+// resign gives up the lead, and stays out of the next election for the given time.
+func (c *Core) resign(abstain time.Duration) {
+	for name := range c.otherVoters() {
+		c.send(name, &Message{Kind: KindResign})
+	}
+	c.role, c.leading = Follower, nil
+	c.election.loyalUntil = 0
+	c.standInTurn("")
+	c.election.standAt += abstain
 }
 
 // offeredReach is none from a node that is stopping, since it will not stand.
@@ -58,31 +92,14 @@ func (c *Core) offeredReach() time.Duration {
 	return c.reach
 }
 
+func (c *Core) offeredSpan() time.Duration {
+	if c.record.HidesSpan(c.clock.now, c.timing.ofPlacement()) {
+		return 0
+	}
+	return c.span
+}
+
 // reluctant tells whether a leader should invite this node only if it has no other heir.
 func (c *Core) reluctant() bool {
-	return c.election.stopping || c.unfit() || c.clock.now < c.election.retreatsUntil
-}
-
-// endTenure is for a leader with no other reason to pass the lead.
-func (c *Core) endTenure(heirs []*progress) {
-	l := c.leading
-	if c.clock.since(l.beganAt) < c.timing.Tenure || l.roster.Next != nil {
-		return
-	}
-	if next := c.nextInTurn(heirs, l.placement.turnsOffered); next != nil {
-		l.placement.turnsOffered++
-		c.beginPassing(toImprove, only(next), "it is the turn of "+next.name)
-	}
-}
-
-// nextInTurn returns the heir that follows this node by name, among those that are as near to a majority, after
-// skipping some.
-func (c *Core) nextInTurn(heirs []*progress, skipped int) *progress {
-	equals := slices.DeleteFunc(slices.Clone(heirs), func(p *progress) bool { return !c.asNear(p) })
-	if len(equals) == 0 {
-		return nil
-	}
-	slices.SortFunc(equals, func(a, b *progress) int { return cmp.Compare(a.name, b.name) })
-	after := max(0, slices.IndexFunc(equals, func(p *progress) bool { return p.name > c.name }))
-	return equals[(after+skipped)%len(equals)]
+	return c.election.stopping || c.unfit() || c.record.Retreats(c.clock.now)
 }

@@ -48,14 +48,8 @@ func (t Traits) when(holds bool) Traits {
 func (c *Core) ownTraits() Traits {
 	f := c.following
 	return Said | SlowDisk.when(c.storageLags()) | Idle.when(c.idle()) | Fetching.when(c.fetchesSnapshot()) |
-		Failed.when(c.clock.now < c.election.failedUntil) | Narrow.when(c.clock.now < c.election.narrowUntil) |
+		Failed.when(c.record.Failed(c.clock.now)) | Narrow.when(c.record.Narrow(c.clock.now)) |
 		Wider.when(c.clock.now < f.trial.passedUntil) | Farther.when(c.farther())
-}
-
-// unhindered tells whether a follower's lateness can be put down to the leader. One that is reluctant may be so
-// because its machine is crowded, unless it says that it is idle.
-func (p *progress) unhindered() bool {
-	return !p.traits.has(SlowDisk) && (!p.reluctant || p.traits.has(Idle))
 }
 
 // toil measures how much of its time a follower spends on entries, from their arrival to the end of the step that takes them.

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/node/placement"
 )
 
 // Entries that the links to a majority cannot carry would only wait in a queue, where nobody can be told "busy" any
@@ -107,13 +109,9 @@ func (p *progress) laneFull() bool {
 	return p.width.Rate > 0 && len(p.window) > 0 && p.spent >= p.width.Room
 }
 
-// patienceWith lengthens the wait for a follower behind a path that overflows. That passes once every link on it has
-// slowed down, and a new leader or relay would only add to it.
+// patienceWith lengthens the wait for a follower behind a path that overflows.
 func patienceWith(p *progress, usual time.Duration) time.Duration {
-	if p.width.Crowded {
-		return 4 * usual
-	}
-	return usual
+	return placement.Patience(usual, p.width.Crowded)
 }
 
 // ofMajority returns the most that the links to some quorum all have.
@@ -153,21 +151,6 @@ func (c *Core) affordableInterval() time.Duration {
 	}
 	bytes := roundBytes + voterBytes*len(l.followers)
 	return min(longest, share*time.Duration(bytes)*time.Second/time.Duration(l.gauge.rate))
-}
-
-// linksTurnedBad tells whether every quorum needs a link that has begun to lose so much that entries are stuck on it.
-// Another leader may well have sound links. One whose links were bad from the start stays, since all may be.
-func (c *Core) linksTurnedBad() bool {
-	l := c.leading
-	sound := quorum(l.roster, func(name string) bool {
-		p := l.byName[name]
-		return p == nil || p.link.up && !p.width.Lossy
-	})
-	if sound {
-		l.soundBeats++
-	}
-	const provenBeats = 40
-	return !sound && l.soundBeats >= provenBeats && c.room() == 0
 }
 
 // choked tells whether entries are queueing on their way to a region. It would have no use for signatures over newer ones.
