@@ -26,3 +26,13 @@ func failover(l *local, round int) {
 	_, decide := l.canvass(l.changeOfNodes(0, neighbours[:min(2, len(neighbours), l.minority())]))
 	together(decide, after(between(l.draw, 150*time.Millisecond, 300*time.Millisecond), hit))
 }
+
+// bareMajority has some followers miss 5 s of writes, paused or cut off in turn. As they come back, the leader and
+// so many others go silent that every commit needs them all.
+func bareMajority(l *local, round int) {
+	order := l.lineUp(true)
+	failing, rest := order[:l.minority()], order[l.minority():]
+	hit := l.aim(kindNamed("pause"), 2*outlast, failing)
+	l.strike([]string{"pause", "isolate"}[round%2], 5*time.Second, rest[:len(rest)/2]...)
+	hit()
+}

@@ -62,6 +62,7 @@ var scenarios = map[string]scenario{
 	"cloned":    {round: cloned, checked: true},
 	"dishonest": {round: dishonest, checked: true},
 
+	"bare-majority": {round: bareMajority, packets: true},
 	"shared-damage": {round: sharedDamage, aged: true},
 	"bad-buckets":   {round: badBuckets, buckets: true},
 
