@@ -29,17 +29,17 @@ Elections, replication, changes of the voters and ledger time.
 - [A lying majority could make a follower commit a write that its member never signed](consensus/majority-commits-unsigned-write.md)
 - [Most voters' wrong clocks carry ledger time off](consensus/most-clocks-wrong.md)
 - [A leader left a narrow line late on long links](consensus/narrow-leader-leaves-late.md)
-- [A leader stays behind a narrow line if the others are only a little wider (open)](consensus/narrow-leader-little-wider.md)
+- [A leader stays behind a narrow line if the others are only a little wider](consensus/narrow-leader-little-wider.md)
 - [A leader whose own line was narrow kept the lead](consensus/narrow-leader.md)
 - [The lead went round a site whose line was narrow](consensus/narrow-site-keeps-lead.md)
 - [A leader gave up the lead for a line that was no worse than the others'](consensus/needless-elections-for-lines.md)
 - [A new leader resigned for links that were only cold](consensus/new-leader-resigns-for-cold-links.md)
 - [A leader with a hung disk had no heir among voters that had given way](consensus/no-heir-after-give-way.md)
 - [A node that reopened its stores believed a jump of its clock at once](consensus/reopen-believes-clock-jump.md)
-- [Voters that start with slow clocks and an old log delay writes by 5 s (open)](consensus/slow-clocks-and-old-log.md)
+- [Voters that start with slow clocks and an old log delay writes by 5 s](consensus/slow-clocks-and-old-log.md)
 - [Slow clocks delay writes at a change of leader](consensus/slow-clocks-at-change-of-leader.md)
 - [Slow clocks on most of the voters that were left delayed a change of leader](consensus/slow-clocks-delay-writes.md)
-- [A change of nodes does not wait for a voter whose link has just grown long (open)](consensus/transition-leaves-voter-behind.md)
+- [A change of nodes does not wait for a voter whose link has just grown long](consensus/transition-leaves-voter-behind.md)
 - [A transition began while a joiner was far behind](consensus/transition-with-lagging-joiner.md)
 - [A node that had once installed a snapshot never caught up again](consensus/trickle-for-ever.md)
 - [Two minorities of clocks carried ledger time off](consensus/two-minorities-move-time.md)

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -110,12 +108,7 @@ func TestTransitionWaitsForAVoterWhoseLinkHasJustGrownLongAndNarrow(t *testing.T
 	story(t, 7, func(s *stage) {
 		transitions := s.voteBesideATrailingVoter(3 * time.Second)
 		s.runFor(9 * time.Second)
-		known.Bug(t, "transition-leaves-voter-behind", func() error {
-			if len(transitions.caught) > 0 {
-				return errors.New("the transition has begun")
-			}
-			return nil
-		})
+		s.expect(len(transitions.caught) == 0, "the transition has begun")
 	})
 }
 

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 )
 
@@ -294,14 +292,7 @@ func TestVotersThatStartWithSlowClocksAndAnOldLogTakeAnInheritedTailInTime(t *te
 		s.kill(1, 2)
 		s.free, s.machine(4).skew, s.machine(5).skew = true, -time.Hour, -time.Hour
 		s.restart(4, 5)
-		began := s.now
-		s.expect(s.writesWithin(4*promisedWait), "a write commits in the end")
-		known.Bug(t, "slow-clocks-and-old-log", func() error {
-			if wait := s.now - began; wait > promisedWait {
-				return fmt.Errorf("the first write commits after %v", wait)
-			}
-			return nil
-		})
+		s.expect(s.writesWithin(promisedWait), "a write commits")
 	}, longWrong)
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -551,18 +550,14 @@ func TestCandidateKeepsTheRankThatItHasToldItsRivals(t *testing.T) {
 	})
 }
 
-// The others' lines would carry the load, but do not pass the trial.
+// The others' lines carry the load, but are not four times as wide.
 func TestLeaderLeavesANarrowLineForOnesThatAreALittleWider(t *testing.T) {
 	story(t, 5, func(s *stage) {
 		apart(s, 20*ms)
 		s.narrowLines(150_000, 2, 3, 4, 5)
 		s.narrowLines(40_000, 1)
-		known.Bug(t, "narrow-leader-little-wider", func() error {
-			if worst := s.heavyLoad(10 * time.Second); worst > promisedWait {
-				return fmt.Errorf("a write waited %v", worst)
-			}
-			return nil
-		})
+		worst := s.heavyLoad(10 * time.Second)
+		s.expect(worst <= promisedWait, "a write waited %v", worst)
 	})
 }
 

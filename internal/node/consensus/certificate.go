@@ -31,7 +31,7 @@ func (c *Core) signCheckpoints(above uint64) (signed []*checkpoint) {
 	for _, p := range t.checkpoints[t.through(t.considered):t.through(through)] {
 		if p.Size > above && p.root.Term == c.term && isVoter(p.roster, c.name) {
 			signature := c.standing.key.Sign(p.Text(c.config.Ledger))
-			p.own = &signature
+			p.own, c.standing.hasSigned = &signature, true
 			signed = append(signed, p)
 			c.endorse(p, endorsement{Signer: entry.Signer{Node: c.name, Signature: signature}, checked: true})
 		}
@@ -161,7 +161,8 @@ func (c *Core) commitTo(p *checkpoint, certificate *entry.Certificate) {
 	c.log.Commit(certificate)
 	c.commit, c.commitTerm, c.certificate, c.effects.Committed = p.Size, p.root.Term, certificate, true
 	c.committedRoster = p.roster
-	c.refusingSince, c.committedAt, c.clock.lastAgreed = 0, c.clock.now, c.clock.latestFair()
+	c.refusingSince, c.committedAt = 0, c.clock.now
+	c.clock.committed(p.root.Time, c.standing.hasSigned)
 	c.disk.committed(p.Size, c.clock.now, c.timing.Heartbeat)
 
 	t := &c.tail

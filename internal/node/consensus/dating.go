@@ -147,6 +147,14 @@ func (c *Core) ledgerTime() entry.Time {
 // latestFair is the offset of this node's own clock or of the voters' median, whichever is later.
 func (k *clock) latestFair() entry.Time { return max(k.offsetOf(k.reading.Wall), k.lateMedian) }
 
+// committed notes the clocks by which a commit was judged. A start goes by the date of its log, and that holds too for the
+// certified entries on which it first catches up. It must not hold once the node signs, or each election could move ledger time on.
+func (k *clock) committed(date entry.Time, hasSigned bool) {
+	if k.lastAgreed = k.latestFair(); !hasSigned {
+		k.lastAgreed = max(k.lastAgreed, k.offsetOf(date))
+	}
+}
+
 // checkDate refuses a date that is too late to accept on the leader's word. A date that the log has
 // reached already is not. Nor is one that most clocks agree with, when this node's own is slow.
 //

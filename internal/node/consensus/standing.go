@@ -13,7 +13,8 @@ type standing struct {
 	confirmed bool
 	stamped   bool            // a sync since then has stamped the disk, so the next start can trust it
 	hadLeader bool            // since this start
-	ledAt     time.Duration   // when it last had one
+	hasSigned bool            // a checkpoint, since this start
+	ledAt     time.Duration   // when it last had a leader
 	ownDiskAt time.Duration   // when to stop waiting for the others
 	key       *sig.PrivateKey // nil once the node knows that it is retired
 	erased    bool            // the owner has been told to erase the key

@@ -68,7 +68,9 @@ func (c *Core) awaitTrailers(next *entry.NodeSet) string {
 		l.grace = grace{next.Number, c.clock.now + longestGrace}
 	}
 	for _, p := range l.followers {
-		if p.width.heldDown() && c.up(p) && !c.keepsPace(p) && next.Has(p.name) && c.clock.now < l.grace.until {
+		// A link that has just grown long passes for a short one for some seconds, and its width is not asked for.
+		unknown := p.link.roundTrip < leastFarTrip && p.link.latestTrip >= leastFarTrip
+		if (p.width.heldDown() || unknown) && c.up(p) && !c.keepsPace(p) && next.Has(p.name) && c.clock.now < l.grace.until {
 			return p.name + " to catch up behind a narrow link"
 		}
 	}

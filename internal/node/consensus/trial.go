@@ -14,12 +14,12 @@ import (
 //	leader ◀─── Wider ───── voter ◀─ weighed ───
 
 // The ballast goes in pieces. Each that arrives lets two more leave, so a narrow link is left with no long queue.
-const trialPieces, firstPieces = 16, 4
+const trialPieces, firstPieces = 8, 2
 
 // trial is a follower's attempt to get ballast to a quorum in time.
 type trial struct {
 	beganAt        time.Duration // by Now.Elapsed, since links carry on through a pause; it also names the trial
-	piece          []byte        // nil once it is over
+	ballast        []byte        // nil once it is over
 	sent, weighed  map[string]int
 	passedUntil    time.Duration
 	decisive       bool
@@ -51,7 +51,7 @@ func (c *Core) beginTrial(rate uint64, decisive bool) {
 	bytes := int(float64(min(rate, placement.MostTrialRate)) * placement.TrialFactor * c.failAfter().Seconds())
 	f.trial = trial{
 		beganAt: c.clock.reading.Elapsed, decisive: decisive, rate: rate, appended: c.tail.appended,
-		piece: ballast(min(bytes/trialPieces, maxBallast)), sent: map[string]int{}, weighed: map[string]int{},
+		ballast: ballast(min(bytes, trialPieces*maxBallast)), sent: map[string]int{}, weighed: map[string]int{},
 	}
 	open := func(name string) bool {
 		return name == c.name || name != f.leader && c.link(name).up
@@ -66,19 +66,19 @@ func (c *Core) beginTrial(rate uint64, decisive bool) {
 	}
 }
 
-// ballast returns bytes that a link cannot compress, or the narrowest would pass its trial. One piece can be sent again
-// and again, since it is longer than what a link compresses at a time.
+// ballast returns bytes that a link cannot compress, or the narrowest would pass its trial.
 func ballast(size int) []byte {
-	piece := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(piece) // it cannot fail
-	return piece
+	bytes := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(bytes) // it cannot fail
+	return bytes
 }
 
 func (c *Core) sendBallast(to string, pieces int) {
 	t := &c.following.trial
+	size := len(t.ballast) / trialPieces
 	for ; pieces > 0 && t.sent[to] < trialPieces; pieces-- {
+		c.send(to, &Message{Kind: KindBallast, SentAt: t.beganAt, Ballast: t.ballast[t.sent[to]*size:][:size]})
 		t.sent[to]++
-		c.send(to, &Message{Kind: KindBallast, SentAt: t.beganAt, Ballast: t.piece})
 	}
 }
 
@@ -87,14 +87,14 @@ func (c *Core) onWeighed(from string, m *Message) {
 		return
 	}
 	t := &c.following.trial
-	if t.piece == nil || m.SentAt != t.beganAt {
+	if t.ballast == nil || m.SentAt != t.beganAt {
 		return
 	}
 	switch t.weighed[from]++; {
 	case c.clock.reading.Elapsed-t.beganAt > c.failAfter():
-		t.piece = nil
+		t.ballast = nil
 	case quorum(c.log.Roster(), func(name string) bool { return name == c.name || t.weighed[name] >= trialPieces }):
-		if t.piece = nil; c.farther() { // the leader's links slow down for a moment on a longer route, as this node's would
+		if t.ballast = nil; c.farther() { // the leader's links slow down for a moment on a longer route, as this node's would
 			return
 		}
 		t.passedUntil = c.clock.now + c.failAfter()

@@ -13,11 +13,11 @@ import (
 
 const (
 	// TrialFactor is how many times the rate of the leader's links a voter's must carry.
-	TrialFactor = 4
+	TrialFactor = 2
 	// MostTrialRate is in bytes a second. Links that carry more than the peak load are not narrow.
 	MostTrialRate = 4 << 20
 	// Below leastTrialRate a trial proves little.
-	leastTrialRate = 128 << 10
+	leastTrialRate = 64 << 10
 	// recoveryTime is how long links get to find that their path has widened.
 	recoveryTime = 3 * time.Second
 	// fewPackets is the bytes that fill no link.

@@ -1,6 +1,4 @@
-# A leader stays behind a narrow line if the others are only a little wider (open)
-
-**Open.** `TestLeaderLeavesANarrowLineForOnesThatAreALittleWider` is an expected failure.
+# A leader stays behind a narrow line if the others are only a little wider
 
 **Found by.** A story in the simulator, written by a model that was testing [the trial](narrow-leader.md).
 
@@ -14,4 +12,9 @@
 | As much ballast as the load that is offered. | The story passes, and the same test fails in the same way. |
 | A change of design: no trial. A leader that has done well resigns once its entries are late at an idle quorum for 500 ms. | The story passes. Four tests that forbid an election fail, for lines that are all narrow or routes that are all longer. |
 
-The first is the nearest. It needs fewer and larger pieces, and many runs on real packets, since at low rates rounds take most of a link and ballast has none. It would narrow the gap, and not close it.
+**Fix.** A fourth attempt took the first one up again, with 8 pieces in place of 16, of which 2 leave at first. Three trials then send at most 72 pieces, and a trial still takes three round trips.
+It demands twice the leader's rate, and at least 128 KiB. Each piece now has its own random bytes, since a link could compress repeats of one so small.
+
+**Test.** `TestLeaderLeavesANarrowLineForOnesThatAreALittleWider`. The tests that forbid an election pass unchanged.
+
+**What remains.** A line that is less than twice as wide does not draw the lead. That margin is on purpose: a leader sends more than entries, so an equal line would pass a trial without it.

@@ -1,4 +1,4 @@
-# Voters that start with slow clocks and an old log delay writes by 5 s (open)
+# Voters that start with slow clocks and an old log delay writes by 5 s
 
 **Known from** [the fix for slow clocks](slow-clocks-delay-writes.md), and shown in the simulator by a model.
 
@@ -6,7 +6,12 @@
 
 **Cause.** The new leader has inherited entries that are dated over 10 minutes past all that the two know: their clocks, the median of those that they hear, and their logs. They refuse them until nothing has committed for 5 s.
 
-**Why it stays.** They would see just the same if their own clocks were right, and the tail had been dated ahead by wrong ones. The 5 s let voters that lack such a tail return, and elect one of their own. To take it sooner would move ledger time ahead for good,
-and expire credits, whenever they take a little longer. A wait is the lesser harm, so no change was tried.
+**Wrong guess.** We first left it open, because the two would see just the same if their own clocks were right and the tail had been dated ahead. That overlooked what they are sent before the tail:
+entries that a majority has certified, and that are dated moments before it.
 
-**Test.** `TestVotersThatStartWithSlowClocksAndAnOldLogTakeAnInheritedTailInTime` expects `slow-clocks-and-old-log` to fail. It does demand a commit within 8 s.
+**Fix.** A start already let the date of its log stand in for better clocks. That now holds also for the certified entries on which it catches up, until it first signs. The node is then where it would be had it started with that log.
+A leader cannot restart its followers, so it cannot use this to walk ledger time ahead.
+
+**Test.** `TestVotersThatStartWithSlowClocksAndAnOldLogTakeAnInheritedTailInTime` demands a commit within 2 s.
+
+**What remains.** The wait of 5 s still applies if the tail is over 10 minutes past the last certified entry too, as for the first write after a quiet spell. Nothing then tells a true date from a false one, and most of the running voters' clocks are wrong.
