@@ -23,6 +23,9 @@ import (
 //   - The state gives the Claim of a certificate, if it is the zero one.
 //   - An empty Drawing is a new number for a presentation, and otherwise the one drawing that fits.
 //
+// If the member demands a second key's approval of the event, the client files it, and the error's rule is
+// RuleAwaitingApproval. Once it is approved, the same action gives the receipt.
+//
 // An action that names its version or reference can be sent again at any time: if it was saved or refused,
 // that answer stands. One that names neither is a new write each time, and ActionError.Again repeats it.
 type Action struct {
@@ -162,6 +165,8 @@ func (c *Client) doNormalized(ctx context.Context, a *Action, id string) (_ *Don
 		}
 	case trade.OpCertify:
 		done.Saved, err = c.certify(ctx, a, e)
+	case trade.OpApprove, trade.OpCancelInstruction, trade.OpFileInstruction:
+		err = c.actOnInstruction(ctx, a, done)
 	default:
 		guessed := actsOnDrawing(e.Op) && !isNew && e.Drawing == ""
 		if err = notYet(c.fill(ctx, a, done, isNew)); err == nil {
@@ -181,7 +186,7 @@ func (c *Client) send(ctx context.Context, a *Action, e *trade.Event) (*Saved, e
 	if _, err := trade.ParseEvent(write); err != nil {
 		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
 	}
-	return c.Write(ctx, write)
+	return c.writeEvent(ctx, e, write)
 }
 
 // fill completes an event from the state. One that is not new may have been saved already.

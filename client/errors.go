@@ -53,6 +53,10 @@ const (
 	RuleCannotSign  = "cannot-sign"            // the HSM or other signer that holds the key is away, locked or silent
 	RuleLostEntry   = protocol.RuleLostEntry   // the entry that has used the write's version or reference is in an accepted loss
 
+	RuleAwaitingApproval     = "awaiting-approval"     // the write is filed as Error.Instruction, which a second key has yet to approve
+	RuleInstructionCancelled = "instruction-cancelled" // that instruction has been cancelled
+	RuleWrongDocument        = "wrong-document"        // an approval gives another document than the one that was filed
+
 	RuleVoid         = "void"          // an issue names no version, and its very document has been voided
 	RuleWhichDrawing = "which-drawing" // an event names no drawing, and there are several
 	RuleWrongAmount  = "wrong-amount"  // the drawing is for another share than the one expected
@@ -70,7 +74,8 @@ type Error struct {
 	MayBeSaved bool
 	Until      entry.Time // with MayBeSaved, the ledger time after which no such copy can be saved
 
-	Node string // the node whose answer this is, if it is no rule's answer and not the client's own
+	Instruction string // the id under which the write is filed, if it needs a second key's approval
+	Node        string // the node whose answer this is, if it is no rule's answer and not the client's own
 
 	detail    protocol.Detail // of that node's failure
 	ended     error           // the context's error, if that ended the call

@@ -194,6 +194,9 @@ func (c *Client) replaceKey(ctx context.Context, p *Profile, old uint32) (change
 	if change.Old = old; err != nil {
 		return change, err
 	}
+	if err := c.passLimits(ctx, old, change.New); err != nil {
+		return change, err
+	}
 	if err := c.ensureRevoked(ctx, old); err != nil {
 		return change, err
 	}

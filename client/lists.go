@@ -36,16 +36,17 @@ func (q ListQuery) start(member string) ([]byte, error) {
 	return after, nil
 }
 
-// Item is a bill, credit or drawing on a list. One of its last three fields is set.
+// Item is a bill, credit, drawing or instruction on a list. One of its last four fields is set.
 type Item struct {
-	Kind    trade.Kind     `json:"kind"`
-	ID      string         `json:"id"` // of a drawing, its credit's
-	Summary string         `json:"summary"`
-	Expired bool           `json:"expired,omitempty"` // of a credit, as in Credit
-	For     []string       `json:"for,omitempty"`     // the members, since succeeded, from whose lists it comes
-	Bill    *trade.Bill    `json:"bill,omitempty"`
-	Credit  *trade.Credit  `json:"credit,omitempty"`
-	Drawing *trade.Drawing `json:"drawing,omitempty"`
+	Kind        trade.Kind     `json:"kind"`
+	ID          string         `json:"id"` // of a drawing, its credit's
+	Summary     string         `json:"summary"`
+	Expired     bool           `json:"expired,omitempty"` // of a credit, as in Credit
+	For         []string       `json:"for,omitempty"`     // the members, since succeeded, from whose lists it comes
+	Bill        *trade.Bill    `json:"bill,omitempty"`
+	Credit      *trade.Credit  `json:"credit,omitempty"`
+	Drawing     *trade.Drawing `json:"drawing,omitempty"`
+	Instruction *Instruction   `json:"instruction,omitempty"`
 }
 
 // ListPage is a run of a list exactly as it is at Position, in order of kind and id. Paging meets, once,
@@ -86,6 +87,9 @@ func pageOf(call *protocol.List, reply *protocol.ListReply, now entry.Time) (*Li
 		if item.Expired = item.Credit != nil && now > item.Credit.Expiry; item.Expired {
 			item.Summary += "; it has expired"
 		}
+		if item.Instruction != nil {
+			item.Instruction.Position = page.Position
+		}
 		listings := trade.AppendListings(nil, row.Key, row.Value)
 		for _, name := range reply.Names {
 			if name != call.Member && slices.Contains(listings, trade.Listing{List: call.List, Member: name}) {
@@ -109,6 +113,12 @@ func decodeItem(key, value []byte) (Item, error) {
 	case trade.KindCredit:
 		credit, err := trade.DecodeCredit(id, value)
 		return Item{Kind: kind, ID: id, Summary: credit.Summary(), Credit: &credit}, err
+	case trade.KindInstruction:
+		in, err := decodeInstruction(id, value)
+		if err != nil {
+			return Item{}, err
+		}
+		return Item{Kind: kind, ID: id, Summary: in.Summary(), Instruction: in}, nil
 	}
 	drawing, err := trade.DecodeDrawing(id, number, value)
 	return Item{Kind: kind, ID: id, Summary: drawing.Summary(), Drawing: &drawing}, err

@@ -35,6 +35,8 @@ func Apply(tx rules.Txn, c rules.Context, r *Roster, w entry.Write) (*Roster, er
 		err = withdraw(tx, c, r, w.Document, *payload)
 	case *KeyChange:
 		after, err = changeKeys(tx, c, r, w.Document, *payload)
+	case *ControlChange:
+		after, err = changeControls(tx, c, r, w.Document, *payload)
 	case *Card:
 		err = proveCard(tx, c, r, w.Document, *payload)
 	case *move:
@@ -47,7 +49,9 @@ func Apply(tx rules.Txn, c rules.Context, r *Roster, w entry.Write) (*Roster, er
 }
 
 // isPaced leaves out the proofs of cards, of which one proposal may need more than a minute's changes.
-func isPaced(op entry.Op) bool { return op == OpPropose || op == OpChangeKeys || op == OpSetAddress }
+func isPaced(op entry.Op) bool {
+	return op == OpPropose || op == OpChangeKeys || op == OpSetAddress || op == OpChangeControls
+}
 
 // LeavesPaceToLeader tells whether it is for the leader to hold an op to MaxChangesPerMinute. Before version 3
 // apply does that by ledger time, so a member's changes do not come back while that stands still.

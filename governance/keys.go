@@ -22,6 +22,7 @@ type Key struct {
 	Public     sig.PublicKey `json:"public"`
 	Governance bool          `json:"governance,omitempty"`
 	Revoked    bool          `json:"revoked,omitempty"`
+	Limits     *Limits       `json:"limits,omitempty"`
 }
 
 // changeKeys is open to a member that has left, which may still have to revoke a stolen key.
@@ -71,7 +72,9 @@ func (r *Roster) giveKey(m *Member, key Key) error {
 	if err := r.claimKey(key.Public, "the new key of "+m.Name); err != nil {
 		return err
 	}
-	key.Number = m.NextKey
+	if key.Number = m.NextKey; m.Controls != nil && !key.Governance {
+		key.Limits = new(Limits)
+	}
 	m.Keys, m.NextKey = append(m.Keys, key), m.NextKey+1
 	for len(m.Keys) > 1+MaxWriterKeys+maxRevokedKeys {
 		oldest := slices.IndexFunc(m.Keys, func(k Key) bool { return k.Revoked })

@@ -37,7 +37,8 @@ type Member struct {
 	Keys    []Key  `json:"keys"`
 	NextKey uint32 `json:"next_key"`
 	// Successor is the member whose keys act in the name of this one, which has left. Its own are revoked.
-	Successor string `json:"successor,omitempty"`
+	Successor string    `json:"successor,omitempty"`
+	Controls  *Controls `json:"controls,omitempty"`
 }
 
 // Find looks up one of the member's keys by its public half.

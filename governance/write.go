@@ -14,12 +14,13 @@ import (
 
 // The governance ops. Each names a reference, and has a payload of canonical JSON.
 const (
-	OpPropose    = entry.FirstGovernanceOp + iota // the document is the proposal's id
-	OpVote                                        // likewise
-	OpWithdraw                                    // likewise
-	OpChangeKeys                                  // no document
-	OpSetAddress                                  // the document is the node's name
-	OpProveCard                                   // no document
+	OpPropose        = entry.FirstGovernanceOp + iota // the document is the proposal's id
+	OpVote                                            // likewise
+	OpWithdraw                                        // likewise
+	OpChangeKeys                                      // no document
+	OpSetAddress                                      // the document is the node's name
+	OpProveCard                                       // no document
+	OpChangeControls                                  // no document
 )
 
 type ballot struct {
@@ -126,6 +127,8 @@ func parsePayload(w entry.Write) (payload any, err error) {
 		payload = new(move)
 	case OpProveCard:
 		payload = new(Card)
+	case OpChangeControls:
+		payload = new(ControlChange)
 	default:
 		// A later version of apply may know it.
 		return nil, rules.NotNow("unknown-op", "op %#x is not a governance op in the version of apply that is in force", byte(w.Op))

@@ -10,14 +10,15 @@ import (
 
 // The first byte of a row's key says whose row it is.
 const (
-	BillPrefix       = 'b'
-	CreditPrefix     = 'c'
-	DrawingPrefix    = 'd'
-	GovernancePrefix = 'g'
-	HistoryPrefix    = 'h'
-	RecordPrefix     = 'k'
-	BystandersPrefix = 'n'
-	ReferencePrefix  = 'r'
+	BillPrefix        = 'b'
+	CreditPrefix      = 'c'
+	DrawingPrefix     = 'd'
+	GovernancePrefix  = 'g'
+	HistoryPrefix     = 'h'
+	InstructionPrefix = 'i'
+	RecordPrefix      = 'k'
+	BystandersPrefix  = 'n'
+	ReferencePrefix   = 'r'
 	// IndexPrefix marks rows that a node derives from the others. They stay out of the state digest
 	// and of snapshots, and no rule reads them.
 	IndexPrefix = 'x'
@@ -43,6 +44,7 @@ type Context struct {
 	Position uint64
 	Time     entry.Time
 	Member   string
+	Key      uint32 // the number of the key that signed
 }
 
 // Denial is a rule's reason for not saving a write.

@@ -13,10 +13,14 @@ func Describe(w entry.Write) string {
 	if err != nil {
 		return fmt.Sprintf("invalid write (%v)", err)
 	}
+	text := e.describe()
 	if e.For != "" {
-		return "in the name of " + e.For + ", " + e.describe()
+		text = "in the name of " + e.For + ", " + text
 	}
-	return e.describe()
+	if e.Approval != nil {
+		text += fmt.Sprintf(" (filed by key %d, approved by key %d)", e.Approval.FiledBy, e.Approval.ApprovedBy)
+	}
+	return text
 }
 
 func (e *Event) describe() string {
@@ -61,6 +65,8 @@ func (e *Event) describe() string {
 		return op.name + " the pending amendment or cancellation of " + subject
 	case OpPresent:
 		return fmt.Sprintf("present %s for %v%s", subject, e.Share, describeBills(e.Bills))
+	case OpFileInstruction:
+		return fmt.Sprintf("file %s, which does nothing until a second key approves it: %s", subject, describeFiled(e.Filed))
 	case OpPutRecord:
 		return fmt.Sprintf("put record %q (%d bytes)", e.Document, len(e.Value))
 	}

@@ -26,6 +26,8 @@ type Event struct {
 	// For is the member, one that has left, in whose name its successor writes. Any event of a bill or
 	// credit may have it. A record may not.
 	For string `json:"for,omitempty"`
+	// Approval is set if a second key has approved the event, which may be any but one of an instruction.
+	Approval *Approval `json:"approval,omitempty"`
 
 	Commitment   Commitment `json:"commitment,omitzero"`
 	Straight     bool       `json:"straight,omitempty"`
@@ -43,6 +45,8 @@ type Event struct {
 	Share   Share         `json:"share,omitempty"`
 	Bills   []BillVersion `json:"bills,omitempty"`
 
+	Filed []byte `json:"-"` // the body of an instruction's write
+
 	Shared bool   `json:"shared,omitempty"`
 	Value  []byte `json:"value_base64,omitempty"`
 }
@@ -56,6 +60,7 @@ type BillVersion struct {
 // Touches reports whether the event belongs in a document's history.
 func (e Event) Touches(kind Kind, id string) bool {
 	return KindOf(e.Op) == kind && e.Document == id && e.Op != OpCertify ||
+		kind == KindInstruction && e.Approval != nil && id == InstructionID(Issuer(id), e.FiledBody()) ||
 		kind == KindBill && slices.ContainsFunc(e.Bills, func(b BillVersion) bool { return b.ID == id })
 }
 
@@ -106,8 +111,14 @@ func (e Event) Write() entry.Write {
 	if f&hasClaim != 0 {
 		b = e.Claim.append(b)
 	}
+	if f&hasFiled != 0 {
+		b = entry.AppendBytes(b, e.Filed)
+	}
 	if e.For != "" { // in a record it lands where a reader rejects it, so it is never dropped unseen
 		b = entry.AppendBytes(append(b, forMark), e.For)
+	}
+	if e.Approval != nil {
+		b = e.Approval.append(b)
 	}
 	var value []byte
 	if f&hasValue != 0 {
@@ -177,11 +188,19 @@ func (e *Event) parse(w *entry.Write) error {
 	if f&hasClaim != 0 {
 		e.Claim = readClaim(&r)
 	}
-	if r.Len() > 0 && w.Payload[len(w.Payload)-r.Len()] == forMark {
-		r.Byte()
+	if f&hasFiled != 0 {
+		e.Filed = readFiled(&r, w.Document)
+	}
+	if KindOf(w.Op) == KindInstruction {
+		return r.Finish(ops[w.Op].name)
+	}
+	if skipMark(&r, w.Payload, forMark) {
 		if e.For = r.Name(); f&hasValue != 0 {
 			r.Failf("a record cannot be written in another member's name")
 		}
+	}
+	if skipMark(&r, w.Payload, approvalMark) {
+		e.Approval = readApproval(&r)
 	}
 	if f&hasValue != 0 {
 		if e.Shared, e.Value = r.Bool(), r.Rest(); len(e.Value) > MaxValueSize {
@@ -191,11 +210,16 @@ func (e *Event) parse(w *entry.Write) error {
 	return r.Finish(ops[w.Op].name)
 }
 
+// skipMark reads the next byte of a payload, if it is the given mark.
+func skipMark(r *entry.Reader, payload []byte, mark byte) bool {
+	return r.Len() > 0 && payload[len(payload)-r.Len()] == mark && r.Byte() == mark
+}
+
 // checkAddress checks all of a write but its payload.
 func checkAddress(w *entry.Write) error {
 	switch op := &ops[w.Op]; {
-	case op.kind == 0:
-		return fmt.Errorf("op %d is not an event of a bill, credit or record", w.Op)
+	case op.kind == 0, w.Op == OpApprove:
+		return fmt.Errorf("op %d is not an event of a bill, credit, record or instruction", w.Op)
 	case w.Ref != "" && op.traits&onRef == 0:
 		return fmt.Errorf("%s %s names the version that it builds on, not a reference", op.kind, op.name)
 	case w.Ref == "" && op.traits&onVersion == 0:

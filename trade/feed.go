@@ -75,7 +75,7 @@ func (s *step) concern(member string) { s.sketcher.Concern(s.roster.SetOf(member
 func (s *step) concernMentioned() {
 	if s.roster.ApplyVersion < 3 { // Only a Witness can tell the bystanders.
 		s.sketcher.Concern(rules.Others)
-	} else if KindOf(s.write.Op) != KindRecord {
+	} else if kind := KindOf(s.write.Op); kind == KindBill || kind == KindCredit {
 		s.event.eachMentioned(s.concern)
 	}
 }

@@ -131,7 +131,7 @@ func (s *step) earlier(key []byte, h *History, present string) error {
 	return rules.Earlier{Position: s.positionOf(key, h, s.write.Version), Present: present}
 }
 
-// DecodeHistory returns the history in the row of a bill, credit or record.
+// DecodeHistory returns the history in the row of a bill, credit, record or instruction.
 func DecodeHistory(kind Kind, value []byte) (History, error) {
 	switch kind {
 	case KindBill:
@@ -140,6 +140,9 @@ func DecodeHistory(kind Kind, value []byte) (History, error) {
 	case KindCredit:
 		c, err := DecodeCredit("", value)
 		return c.History, err
+	case KindInstruction:
+		in, err := DecodeInstruction("", value)
+		return in.History, err
 	}
 	r, err := DecodeRecord("", value)
 	return r.History, err

@@ -9,7 +9,7 @@ import (
 	"tidewater.example/tidewater/rules"
 )
 
-// List is one of the two lists that nodes keep for each member.
+// List is one of the lists that nodes keep for each member.
 type List byte
 
 const (
@@ -17,6 +17,8 @@ const (
 	Held List = 'h'
 	// Awaiting lists the bills, credits and drawings that wait for a member to act.
 	Awaiting List = 'a'
+	// Unapproved lists a member's instructions that wait for a second key.
+	Unapproved List = 'u'
 )
 
 // ListPrefix returns what the index keys of a member's list start with. The rest of each is the key
@@ -81,6 +83,10 @@ func AppendListings(listings []Listing, key, value []byte) []Listing {
 		add(Held, issuer(), c.Beneficiary.Member, c.Nominated, c.Advising, c.Confirming)
 		awaited := c.awaited()
 		add(Awaiting, awaited[:]...)
+	case KindInstruction:
+		if InstructionState(value[0]) == InstructionWaiting {
+			add(Unapproved, issuer())
+		}
 	case KindDrawing:
 		var d Drawing
 		r := entry.NewReader(value)

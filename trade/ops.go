@@ -12,10 +12,11 @@ type Kind byte
 
 // The kinds of document. A drawing has a row of its own, but its events belong to its credit.
 const (
-	KindBill    Kind = rules.BillPrefix
-	KindCredit  Kind = rules.CreditPrefix
-	KindDrawing Kind = rules.DrawingPrefix
-	KindRecord  Kind = rules.RecordPrefix
+	KindBill        Kind = rules.BillPrefix
+	KindCredit      Kind = rules.CreditPrefix
+	KindDrawing     Kind = rules.DrawingPrefix
+	KindRecord      Kind = rules.RecordPrefix
+	KindInstruction Kind = rules.InstructionPrefix
 )
 
 func (k Kind) String() string {
@@ -28,6 +29,8 @@ func (k Kind) String() string {
 		return "drawing"
 	case KindRecord:
 		return "record"
+	case KindInstruction:
+		return "instruction"
 	}
 	return fmt.Sprintf("unknown kind %d", byte(k))
 }
@@ -72,6 +75,14 @@ const (
 // OpPutRecord is the only event of a record.
 const OpPutRecord entry.Op = 0x40
 
+// The events of an instruction.
+const (
+	OpFileInstruction entry.Op = 0x50 + iota
+	OpCancelInstruction
+	// OpApprove names an action of a client, and is in no entry. What is saved is the instruction's own write, with an Approval.
+	OpApprove
+)
+
 // fields says what a payload holds. They are stored in the order of these bits.
 type fields uint32
 
@@ -91,6 +102,7 @@ const (
 	hasShare
 	hasBills
 	hasClaim
+	hasFiled
 	hasValue
 )
 
@@ -104,7 +116,8 @@ const (
 	afterLeaving                     // open to a member that has left
 	finishes                         // open to it from version 2, where the event's own rule finds that it finishes something
 	sinceVersion2                    // unknown to version 1
-	byIssuer                         // only for the member in the document's id
+	sinceVersion4
+	byIssuer // only for the member in the document's id
 	byCarrier
 	byBank
 )
@@ -144,6 +157,10 @@ var ops = [256]struct {
 	OpDispute:         {KindCredit, "dispute", mayHaveCommitment | hasDrawing, onRef | afterLeaving | sinceVersion2 | byBank},
 
 	OpPutRecord: {KindRecord, "put", hasValue, onVersion | onRef | creates},
+
+	OpFileInstruction:   {KindInstruction, "file", hasFiled, onVersion | creates | afterLeaving | sinceVersion4 | byIssuer},
+	OpCancelInstruction: {KindInstruction, "cancel", 0, onVersion | afterLeaving | sinceVersion4 | byIssuer},
+	OpApprove:           {KindInstruction, "approve", 0, onVersion},
 }
 
 // KindOf returns the kind of document that an op acts on, or 0 if the op is not of this package.

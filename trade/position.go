@@ -6,7 +6,7 @@ import (
 	"tidewater.example/tidewater/rules"
 )
 
-// RecordedPosition returns the position of an entry that a row records: the latest event of a bill, credit or record,
+// RecordedPosition returns the position of an entry that a row records: the latest event of a bill, credit, record or instruction,
 // the presentation of a drawing, the last event on a page of a history, or the event whose bystanders it names. The state
 // digest depends on it. It is 0 for a row of another package, and for a malformed one.
 func RecordedPosition(key, value []byte) uint64 {
@@ -14,7 +14,7 @@ func RecordedPosition(key, value []byte) uint64 {
 		return 0
 	}
 	switch key[0] {
-	case rules.BillPrefix, rules.CreditPrefix, rules.RecordPrefix:
+	case rules.BillPrefix, rules.CreditPrefix, rules.RecordPrefix, rules.InstructionPrefix:
 		if history, err := DecodeHistory(Kind(key[0]), value); err == nil {
 			return history.ChangedAt
 		}

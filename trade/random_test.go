@@ -26,9 +26,11 @@ var (
 	version1Ops = opsExcept(trade.OpCertify, trade.OpReimburse, trade.OpDispute)
 )
 
+// opsExcept returns the ops of versions 1 to 3, whose frozen digests depend on this list.
 func opsExcept(omitted ...entry.Op) (ops []entry.Op) {
 	for op := range entry.FirstGovernanceOp {
-		if trade.KindOf(op) != 0 && !slices.Contains(omitted, op) {
+		released := op <= trade.OpCertify || trade.OpIssueCredit <= op && op <= trade.OpPutRecord
+		if released && trade.KindOf(op) != 0 && !slices.Contains(omitted, op) {
 			ops = append(ops, op)
 		}
 	}

@@ -53,6 +53,12 @@ const (
 	RuleNotSuccessor     = "not-successor"
 	RuleVersion1Fault    = "version-1-fault"
 	RuleApplyVersion     = "apply-version"
+	RuleNotPermitted     = "not-permitted"
+	RuleNeedsApproval    = "needs-approval"
+	RuleSameKey          = "same-key"
+	RuleFilerRevoked     = "filer-revoked"
+	// RuleOtherApproval is a node's answer, in place of RuleConflict, to a write that is saved but for its approval.
+	RuleOtherApproval = "other-approval"
 )
 
 // Apply runs one write against the state. It returns nil, a *rules.Denial or a rules.Earlier. The
@@ -60,7 +66,7 @@ const (
 func Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Write) error {
 	var sketcher rules.Sketcher
 	sketcher.Begin(c.Time)
-	sketch := sketcher.End(Judge(&sketcher, tx, c.Member, roster, &w))
+	sketch := sketcher.End(Judge(&sketcher, tx, c.Member, c.Key, roster, &w))
 	for _, change := range sketch.Changes {
 		tx.Put(change.FillKey(nil, c.Position), change.FillValue(nil, c.Position))
 	}
@@ -68,10 +74,13 @@ func Apply(tx rules.Txn, c rules.Context, roster *governance.Roster, w entry.Wri
 }
 
 // Judge is Apply for a write that has no position yet. It adds the write's changes to the sketch under way.
-func Judge(sketcher *rules.Sketcher, rows rules.Rows, member string, roster *governance.Roster, w *entry.Write) error {
+func Judge(sketcher *rules.Sketcher, rows rules.Rows, member string, key uint32, roster *governance.Roster, w *entry.Write) error {
 	var s step // a literal would be built and then copied
-	s.sketcher, s.rows, s.Member, s.signer, s.roster, s.write = sketcher, rows, member, member, roster, w
+	s.sketcher, s.rows, s.Member, s.signer, s.signingKey, s.roster, s.write = sketcher, rows, member, member, key, roster, w
 	err := s.apply()
+	if s.controlled {
+		err = s.checkControls(err)
+	}
 	if err == nil {
 		s.saveBystanders()
 		s.concernMentioned()
@@ -87,6 +96,8 @@ func (s *step) apply() error {
 		return s.applyToCredit()
 	case KindRecord:
 		return s.applyToRecord()
+	case KindInstruction:
+		return s.applyToInstruction()
 	}
 	return rules.NotNow(RuleUnknownOp, "op %d is unknown to the version of apply that is in force", s.write.Op)
 }
@@ -103,6 +114,10 @@ type step struct {
 	// untilSuccession denies a write in another's name. The other rules still judge it, since they may refuse it for good.
 	untilSuccession error
 	bystanders      []byte // their row
+
+	signingKey uint32
+	controlled bool                 // admit has found that the signer has controls, or the write an approval
+	controls   *governance.Controls // the signer's, also in another's name
 }
 
 func (s *step) version1() bool { return s.roster.ApplyVersion < 2 }
@@ -119,16 +134,20 @@ func (s *step) admit() error {
 	if s.version1() && (op.traits&sinceVersion2 != 0 || e.For != "") {
 		return rules.NotNow(RuleApplyVersion, "this write needs version 2 of apply, which the members have yet to put in force by vote")
 	}
+	if s.roster.ApplyVersion < 4 && (op.traits&sinceVersion4 != 0 || e.Approval != nil) {
+		return rules.NotNow(RuleApplyVersion, "this write needs version 4 of apply, which the members have yet to put in force by vote")
+	}
+	author, known := s.roster.Member(s.signer)
+	s.controls, s.controlled = author.Controls, author.Controls != nil || e.Approval != nil
 	if e.For != "" {
 		if s.untilSuccession = s.checkSuccessor(); isFinal(s.untilSuccession) {
 			return s.untilSuccession
 		}
-		if _, known := s.roster.Member(e.For); !known {
+		if author, known = s.roster.Member(e.For); !known {
 			return s.untilSuccession
 		}
 		s.Member = e.For
 	}
-	author, known := s.roster.Member(s.Member)
 	author.Left = author.Left || e.For != ""
 	switch {
 	case !known:

@@ -22,6 +22,7 @@ type world struct {
 	roster   *governance.Roster
 	position uint64
 	time     entry.Time
+	key      uint32 // that signs
 	saved    map[uint64]attempt
 
 	changes map[string][]byte
@@ -82,7 +83,7 @@ func (w *world) try(member string, write entry.Write) error {
 	w.changes = map[string][]byte{}
 	sketchAt := func(now entry.Time) rules.Sketch {
 		sketcher.Begin(now)
-		return sketcher.End(trade.Judge(&sketcher, w, member, w.roster, &write))
+		return sketcher.End(trade.Judge(&sketcher, w, member, w.key, w.roster, &write))
 	}
 	guess := [...]entry.Time{0, w.time - 1, w.time + 1, trade.MaxExpiry}[(w.position+uint64(len(write.Payload)))%4]
 	if got, want := sketchAt(guess), sketchAt(w.time); got.HoldsAt(w.time) && (!reflect.DeepEqual(got.Err, want.Err) || !reflect.DeepEqual(got.Changes, want.Changes)) {
@@ -95,7 +96,7 @@ func (w *world) try(member string, write entry.Write) error {
 	}
 	concerned := sketchAt(w.time).Concerned
 	w.reads = nil
-	err := trade.Apply(w, rules.Context{Position: w.position, Time: w.time, Member: member}, w.roster, write)
+	err := trade.Apply(w, rules.Context{Position: w.position, Time: w.time, Member: member, Key: w.key}, w.roster, write)
 	if err == nil {
 		w.checkConcerned(write, concerned)
 	}

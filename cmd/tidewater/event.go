@@ -42,6 +42,7 @@ type eventResult struct {
 	Checksum  *document.Checksum `json:"checksum,omitempty"`
 	Duplicate bool               `json:"duplicate"`
 	Void      bool               `json:"void,omitempty"` // the repeat of an issue whose bill has been voided since
+	Approval  *trade.Approval    `json:"approval,omitempty"`
 }
 
 // event returns the command for an op, whose first argument is the document's id unless it issues one.
@@ -53,7 +54,7 @@ func (a *app) event(op entry.Op, use, short string) *event {
 	flags.StringVar(&e.action.Ref, "ref", "", "a reference of yours under which the write is saved at most once (default: a new one)")
 	flags.Lookup("version").Hidden, flags.Lookup("ref").Hidden = !trade.NamesVersion(op), !trade.NamesRef(op)
 	e.MarkFlagsMutuallyExclusive("version", "ref")
-	if trade.KindOf(op) != trade.KindRecord {
+	if kind := trade.KindOf(op); kind == trade.KindBill || kind == trade.KindCredit {
 		flags.StringVar(&e.inNameOf, "in-name-of", "", "act for this `member`, which has left, and whose successor you are")
 	}
 	flags.StringVar(&e.attempt, "attempt", "", "commands that give one `name` build on the version that the first of them read")
@@ -123,6 +124,9 @@ func (a *app) save(ctx context.Context, c *client.Client, e *event) error {
 		return a.failedWrite(e.Command, err, pinned(failed.Again)...)
 	}
 	if err := a.deliver(e, done); err != nil {
+		if e.action.Op == trade.OpApprove { // An instruction is approved only once, so the same command finds the receipt.
+			return a.failedWrite(e.Command, err)
+		}
 		return a.failedWrite(e.Command, err, pinned(client.Action{Event: done.Event, HasVersion: done.Event.Ref == ""})...)
 	}
 	return nil
@@ -164,7 +168,7 @@ func resultOf(done *client.Done) eventResult {
 	if result.Late, result.Claim = done.Late, done.Event.Claim; result.Ref == "" {
 		result.Version = done.Event.Version + 1
 	}
-	if done.File != nil {
+	if result.Approval = done.Event.Approval; done.File != nil {
 		result.Checksum = &done.File.Checksum
 	}
 	return result

@@ -15,6 +15,8 @@ type failure struct {
 	Result string `json:"result"`
 	Rule   string `json:"rule,omitempty"`
 	Repeat string `json:"repeat,omitempty"`
+
+	Instruction string `json:"instruction,omitempty"` // under which the write waits for a second key
 }
 
 const resultSaved = "saved"
@@ -40,7 +42,7 @@ func failureOf(err error) failure {
 	if _, saved := errors.AsType[afterSaving](err); saved {
 		f.Result = resultSaved
 	} else if cause, ok := errors.AsType[*client.Error](withoutVerdict(err)); ok {
-		f.Result, f.Rule = cause.Result.String(), cause.Rule
+		f.Result, f.Rule, f.Instruction = cause.Result.String(), cause.Rule, cause.Instruction
 	} else if exitStatus(err) == exitNotNow {
 		f.Result = client.Unknown.String()
 	}
@@ -54,7 +56,9 @@ func (a *app) failedWrite(cmd *cobra.Command, err error, picked ...string) error
 	if f.Result == client.WrongCall.String() {
 		err = exitError{exitWrongCall, err}
 	} else if f.Result != client.Refused.String() {
-		f.Repeat = a.commandLine(cmd, picked...)
+		if f.Repeat = a.commandLine(cmd, picked...); f.Rule == client.RuleAwaitingApproval {
+			err = fmt.Errorf("%w\nTo approve it, run with another key's profile:\n  tidewater instruction approve %s", err, f.Instruction)
+		}
 		err = toRepeat(err, f.Repeat)
 	}
 	if a.json && !a.printed {

@@ -21,10 +21,12 @@ import (
 // tokenFolder is where in a profile the gateway keeps its tokens by default.
 const tokenFolder = "gateway"
 
+const tokensUsage = "the `folder` of the tokens (default: gateway/ in the profile)"
+
 type gatewayFlags struct {
-	listen, tokens, certificate, key string
-	hosts                            []string
-	governance, openAPI, behindProxy bool
+	listen, tokens, writeLog, certificate, key string
+	hosts                                      []string
+	governance, openAPI, behindProxy           bool
 }
 
 func (a *app) gatewayCommand() *cobra.Command {
@@ -36,7 +38,8 @@ func (a *app) gatewayCommand() *cobra.Command {
 
 It signs, batches, fails over and verifies receipts. It keeps no state, so you can run two.
 A request needs a token from the --tokens folder: read.token, write.token or govern.token.
-The gateway makes those that are missing. /openapi.json describes the API.`,
+The gateway makes those that are missing. 'gateway token' makes tokens with names and limits.
+/openapi.json describes the API.`,
 		Example: `  tidewater gateway --as net/members/bank1
   curl -H "Authorization: Bearer $(cat net/members/bank1/gateway/read.token)" localhost:8080/v1/status`,
 		Args: cobra.NoArgs,
@@ -50,7 +53,8 @@ The gateway makes those that are missing. /openapi.json describes the API.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:8080", "the `address` to listen on; any but loopback needs --tls-cert or --behind-proxy")
-	flags.StringVar(&f.tokens, "tokens", "", "the `folder` of the tokens (default: gateway/ in the profile)")
+	flags.StringVar(&f.tokens, "tokens", "", tokensUsage)
+	flags.StringVar(&f.writeLog, "write-log", "", "once there are named tokens, record who asks for each write in this `file` (default: writes.log beside the tokens)")
 	flags.BoolVar(&f.governance, "governance", false, "load the governance key, so that govern.token can propose and vote")
 	flags.StringSliceVar(&f.hosts, "host", nil, "a DNS `name` by which callers reach the gateway, besides localhost")
 	flags.StringVar(&f.certificate, "tls-cert", "", "serve HTTPS with this certificate `file`, in PEM")
@@ -58,6 +62,7 @@ The gateway makes those that are missing. /openapi.json describes the API.`,
 	flags.BoolVar(&f.behindProxy, "behind-proxy", false, "serve plain HTTP on any address, since only a proxy that ends TLS can reach it")
 	flags.BoolVar(&f.openAPI, "openapi", false, "print the OpenAPI document, and exit")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	cmd.AddCommand(a.tokenCommand())
 	return asDaemon(cmd)
 }
 
@@ -89,5 +94,6 @@ func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags
 	defer flushLog()
 	return gateway.New(gateway.Config{
 		Client: c, Tokens: tokens, Hosts: f.hosts, Patience: a.timeout + time.Second, Log: log,
+		Named: gateway.NamedTokensIn(folder), SignerOptions: client.Options{Timeout: a.timeout}, WriteLog: cmp.Or(f.writeLog, filepath.Join(folder, "writes.log")),
 	}).Serve(cmd.Context(), listener)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func (a *app) historyCommand(kind trade.Kind) *cobra.Command {
-	cmd := &cobra.Command{Use: "history ID", Short: fmt.Sprintf("List a %v's events, each proved by a receipt", kind), Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "history ID", Short: fmt.Sprintf("List the %v's events, each proved by a receipt", kind), Args: cobra.ExactArgs(1)}
 	if kind == trade.KindRecord {
 		cmd.Use = "history KEY"
 	}

@@ -26,6 +26,19 @@ func (a *app) listCommand(kind trade.Kind) *cobra.Command {
 		cmd.Flags().BoolVar(&issued, "issued", false, "list the bills that you have issued, in every state")
 		cmd.MarkFlagsMutuallyExclusive("awaiting", "issued")
 	}
+	return a.listing(cmd, &query, func(ctx context.Context, c *client.Client, read client.Read) (*client.ListPage, error) {
+		if issued {
+			return c.Issued(ctx, read, query)
+		}
+		if *awaiting {
+			query.List = trade.Awaiting
+		}
+		return c.List(ctx, read, query)
+	})
+}
+
+// listing gives a command the flags that fill in a query for one page, and has it print what list reads.
+func (a *app) listing(cmd *cobra.Command, query *client.ListQuery, list func(context.Context, *client.Client, client.Read) (*client.ListPage, error)) *cobra.Command {
 	cmd.Flags().StringVar(&query.Member, "member", "", "whose list (default: yours)")
 	cmd.Flags().IntVar(&query.Limit, "limit", 100, "the most items to show, up to 1000")
 	cmd.Flags().StringVar(&query.After, "after", "", "the `cursor` that the page before gave")
@@ -33,13 +46,7 @@ func (a *app) listCommand(kind trade.Kind) *cobra.Command {
 		if c.Profile().Auditor && query.Member == "" {
 			return wrongCall("an auditor holds nothing: say whose list with --member")
 		}
-		list := c.List
-		if issued {
-			list = c.Issued
-		} else if *awaiting {
-			query.List = trade.Awaiting
-		}
-		page, err := list(ctx, read, query)
+		page, err := list(ctx, c, read)
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 
 func (a *app) memberCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "member", Short: "Make the profile of a member or an auditor, and look after its keys"}
-	cmd.AddCommand(a.memberAddCommand(), a.memberCreateCommand(), a.keyCommand())
+	cmd.AddCommand(a.memberAddCommand(), a.memberCreateCommand(), a.keyCommand(), a.controlsCommand())
 	return cmd
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -14,8 +13,8 @@ import (
 )
 
 func (a *app) keyCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "key", Short: "Add, rotate and revoke your writer keys; no vote is needed"}
-	cmd.AddCommand(a.keyListCommand(), a.keyAddCommand(), a.keyRotateCommand(), a.keyRevokeCommand(), a.keyAdoptCommand())
+	cmd := &cobra.Command{Use: "key", Short: "Add, limit, rotate and revoke your writer keys; no vote is needed"}
+	cmd.AddCommand(a.keyListCommand(), a.keyAddCommand(), a.keyRotateCommand(), a.keyRevokeCommand(), a.keyLimitCommand(), a.keyAdoptCommand())
 	return cmd
 }
 
@@ -74,7 +73,9 @@ func (a *app) keyAddCommand() *cobra.Command {
 		if change.Revoked {
 			return a.printKeyChange(change, fmt.Sprintf("%s got key %d, which has been revoked since. For a live key, name a new folder.", args[0], change.New))
 		}
-		return a.printKeyChange(change, fmt.Sprintf("%s writes with key %d.", args[0], change.New))
+		member, _ := ownMember(ctx, c) // only for a hint
+		hint := onlyIf(member.Controls != nil, fmt.Sprintf(" Say what it may write with 'tidewater member key limit %d'.", change.New))
+		return a.printKeyChange(change, fmt.Sprintf("%s writes with key %d.%s", args[0], change.New, hint))
 	})
 	return cmd
 }
@@ -130,11 +131,11 @@ func (a *app) keyRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke NUMBER", Short: "Revoke a writer key; what it has saved stands", Args: cobra.ExactArgs(1)}
 	write := a.governanceWrite(cmd, false)
 	cmd.RunE = write.run(func(ctx context.Context, c *client.Client, args []string) error {
-		number, err := strconv.ParseUint(args[0], 10, 32)
+		number, err := parseKeyNumber(args[0])
 		if err != nil {
-			return wrongCall("%q is not a key's number: see 'tidewater member key list'", args[0])
+			return err
 		}
-		saved, err := write.keep(c.RevokeWriterKey(ctx, uint32(number)))
+		saved, err := write.keep(c.RevokeWriterKey(ctx, number))
 		if err != nil {
 			return err
 		}

@@ -44,6 +44,8 @@ type provedFacts struct {
 	For   string       `json:"for,omitempty"`       // the member that has left, in whose name Member wrote
 	Claim *trade.Claim `json:"certified,omitempty"` // what the bill was at that position
 
+	Approval *trade.Approval `json:"approval,omitempty"` // the two keys that signed
+
 	anchorRelation string
 }
 
@@ -55,6 +57,9 @@ func (v *verification) facts(p *receipt.Proved, matched *document.Document) *pro
 	if event, err := trade.ParseEvent(p.Write); err == nil {
 		if f.For = event.For; event.Op == trade.OpCertify {
 			f.Claim = &event.Claim
+		}
+		if f.Approval = event.Approval; f.Approval != nil {
+			f.Key = &f.Approval.ApprovedBy
 		}
 	}
 	if matched != nil {

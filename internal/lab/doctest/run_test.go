@@ -24,6 +24,7 @@ var runnablePages = []string{
 	"docs/auditing.md",
 	"docs/back-office.md",
 	"docs/bucket.md",
+	"docs/controls.md",
 	"docs/documents.md",
 	"docs/founding.md",
 	"docs/gateway.md",

@@ -11,30 +11,14 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/trade"
 )
 
 var someFile = must(document.Parse([]byte("a document")))
 
-// killLeaderDuring freezes the leader, starts the racers so that their writes are in flight to it, lets it
-// run for a moment, and kills it. So it dies holding writes that it may or may not have passed on.
 func (d *desk) killLeaderDuring(moment time.Duration, racers int, race func(racer int)) {
-	leader := d.leader()
-	err := d.Pause(leader)
-	var running sync.WaitGroup
-	for racer := range racers {
-		running.Go(func() { race(racer) })
-	}
-	time.Sleep(30 * time.Millisecond)
-	if moment > 0 {
-		err = errors.Join(err, d.Resume(leader))
-		time.Sleep(moment)
-	}
-	err = errors.Join(err, d.Kill(leader))
-	running.Wait()
-	if err = errors.Join(err, d.Up(d.Context())); err != nil {
-		d.Fatal(err)
-	}
+	localnettest.KillLeaderDuring(d.T, d.Network, d.leader(), moment, racers, race)
 }
 
 // racingClients returns separate sessions of a member, which read from different nodes and sign each write alone.

@@ -22,15 +22,19 @@ const (
 // call is one request on its way through the gateway.
 type call struct {
 	*Gateway
-	w     http.ResponseWriter
-	r     *http.Request
-	ctx   context.Context
-	began time.Time
+	Client *client.Client // the gateway's, or the one that signs for the caller's token
+	w      http.ResponseWriter
+	r      *http.Request
+	ctx    context.Context
+	began  time.Time
 
 	route    *route
 	scope    scope  // of the caller's token
 	position uint64 // the caller's session
 	answered bool   // the route has written the response itself
+
+	named *NamedToken // the caller's token, if it has a name
+	line  *logLine    // of the log of writes, if the call belongs there
 
 	held  [5]hold // of the calls, a lane, the two sizes of body, and the answers
 	holds int
@@ -45,9 +49,8 @@ func (c *call) run() (answer any, err error) {
 	if err := c.checkOrigin(c.r); err != nil {
 		return nil, err
 	}
-	if c.scope = c.Tokens.scopeOf(c.r); c.scope == 0 {
-		c.w.Header().Set("WWW-Authenticate", "Bearer")
-		return nil, refuse(http.StatusUnauthorized, "token", "send one of the gateway's tokens as 'Authorization: Bearer TOKEN'")
+	if err := c.identify(); err != nil {
+		return nil, err
 	}
 	if c.route = c.routes[c.r.URL.Path]; c.route == nil {
 		return nil, refuse(http.StatusNotFound, "no-endpoint", "there is no endpoint %.80q; /openapi.json lists them", c.r.URL.Path)
@@ -56,7 +59,8 @@ func (c *call) run() (answer any, err error) {
 		c.w.Header().Set("Allow", c.route.method)
 		return nil, refuse(http.StatusMethodNotAllowed, "method", "%s takes only %s", c.route.path, c.route.method)
 	}
-	if err := c.Tokens.permit(c.scope, c.route.scope); err != nil {
+	c.beginLog()
+	if err := c.permitRoute(); err != nil {
 		return nil, err
 	}
 	if err := c.take(c.calls, 1, "requests"); err != nil {
@@ -69,6 +73,11 @@ func (c *call) run() (answer any, err error) {
 	}
 	if err := c.joinSession(); err != nil {
 		return nil, err
+	}
+	if c.route.scope == governScope { // An event is logged once it has been read.
+		if err := c.logSending(); err != nil {
+			return nil, err
+		}
 	}
 	return c.route.serve(c)
 }
@@ -171,7 +180,9 @@ func (c *call) finish(answer any, err error) {
 			c.w.Header().Set("Retry-After", "1")
 		}
 	}
-	c.meter.count(c.route, result, c.began)
+	if c.meter.count(c.route, result, c.began); c.line != nil {
+		c.logAnswer(answer)
+	}
 	if c.answered {
 		return
 	}

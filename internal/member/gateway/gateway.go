@@ -54,6 +54,11 @@ const (
 type Config struct {
 	Client *client.Client
 	Tokens Tokens
+	// Named may be nil. Once it has had a token, every request for a write is recorded in the file WriteLog.
+	Named    *NamedTokens
+	WriteLog string
+	// SignerOptions are for the clients of the named tokens that have profiles of their own.
+	SignerOptions client.Options
 	// Hosts are the names by which callers may reach it, besides localhost and IP addresses.
 	Hosts []string
 	// Patience is how long a large page waits for its turn to be gathered.
@@ -64,10 +69,12 @@ type Config struct {
 // Gateway is an http.Handler for the API and the console.
 type Gateway struct {
 	Config
-	routes  map[string]*route
-	pages   map[string]http.Handler // what needs no token, since it shows nothing of the ledger
-	meter   *meter
-	encoder encoder
+	routes   map[string]*route
+	pages    map[string]http.Handler // what needs no token, since it shows nothing of the ledger
+	meter    *meter
+	encoder  encoder
+	signers  signers
+	writeLog writeLog
 
 	calls, bodies, fileBodies, gathering, probes *semaphore.Weighted
 	lanes                                        map[lane]*semaphore.Weighted
@@ -77,7 +84,7 @@ type Gateway struct {
 }
 
 func allRoutes() []*route {
-	return slices.Concat(billRoutes(), creditRoutes(), recordRoutes(), readRoutes(), feedRoutes(), governanceRoutes(), statusRoutes())
+	return slices.Concat(billRoutes(), creditRoutes(), recordRoutes(), instructionRoutes(), readRoutes(), feedRoutes(), governanceRoutes(), statusRoutes())
 }
 
 // New returns a gateway. The caller closes the client once Serve has returned.
@@ -121,6 +128,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	if stopped.Wait(); cutShort != nil {
 		g.Log.Warn("stopped abruptly", "cause", cutShort)
 	}
+	if unclosed := errors.Join(g.signers.close(), g.writeLog.close()); unclosed != nil {
+		g.Log.Warn("not all was stored at the stop", "cause", unclosed)
+	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
@@ -130,7 +140,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 // ServeHTTP takes a request through the guards, the limits and its route.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	setDefences(w.Header())
-	c := &call{Gateway: g, w: w, r: r, ctx: r.Context(), began: time.Now()}
+	c := &call{Gateway: g, Client: g.Client, w: w, r: r, ctx: r.Context(), began: time.Now()}
 	if err := g.checkHost(r); err != nil && !isProbe(r) {
 		c.finish(nil, err)
 	} else if page := g.pages[r.URL.Path]; page != nil && (r.Method == http.MethodGet || r.Method == http.MethodHead) {

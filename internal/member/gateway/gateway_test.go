@@ -30,6 +30,7 @@ func TestGateway(t *testing.T) {
 		w.otherEvents(t)
 		w.governance(t)
 		w.proofsAndStatus(t)
+		w.dualControl(t)
 		for _, r := range allRoutes() {
 			if _, ok := succeeded.Load(r.path); !ok && r.media == "" {
 				t.Errorf("%s was never used", r.path)

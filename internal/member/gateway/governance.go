@@ -16,6 +16,7 @@ func governanceRoutes() []*route {
 		post(governScope, "/v1/governance/vote", "vote", "Cast your member's vote. The same vote again counts once.", (*call).vote),
 		post(governScope, "/v1/governance/withdraw", "withdrawProposal", "End an open proposal that your member made.", (*call).withdraw),
 		post(governScope, "/v1/governance/keys", "changeKeys", "Add and revoke your member's writer keys.", (*call).changeKeys).keyed(keyRequired),
+		post(governScope, "/v1/governance/controls", "changeControls", "Limit your member's writer keys, or say which events need a second key.", (*call).changeControls).keyed(keyRequired),
 		post(governScope, "/v1/governance/address", "setAddress", "Record a new address for one of your member's nodes.", (*call).setAddress).keyed(keyRequired),
 	}
 }
@@ -99,6 +100,15 @@ func (c *call) changeKeys(in *governance.KeyChange) (*Saved, error) {
 		return nil, err
 	}
 	saved, err := c.Client.Write(c.ctx, governance.ChangeKeys(ref, *in))
+	return governed("", saved, err)
+}
+
+func (c *call) changeControls(in *governance.ControlChange) (*Saved, error) {
+	ref, err := c.reference()
+	if err != nil {
+		return nil, err
+	}
+	saved, err := c.Client.ChangeControls(c.ctx, ref, *in)
 	return governed("", saved, err)
 }
 

@@ -20,6 +20,8 @@ type Problem struct {
 	Position   uint64     `json:"position,omitempty" doc:"For a rule's answer, the last position of the state that it judged."`
 	MayBeSaved bool       `json:"may_be_saved,omitempty" doc:"A copy that this request sent to the ledger has had no answer."`
 	Until      entry.Time `json:"until,omitempty" doc:"The ledger time after which no such copy can be saved."`
+
+	Instruction string `json:"instruction,omitempty" doc:"With awaiting-approval and instruction-cancelled: the id under which the write is filed for a second key."`
 }
 
 func (p *Problem) Error() string { return p.Detail }
@@ -55,7 +57,7 @@ func (c *call) problemOf(err error) *Problem {
 		result = client.Refused
 	}
 	p := newProblem(statusOf(e, c.route.scope == readScope), result, e.Rule, e.Reason)
-	p.Position, p.MayBeSaved, p.Until = e.Position, e.MayBeSaved, e.Until
+	p.Position, p.MayBeSaved, p.Until, p.Instruction = e.Position, e.MayBeSaved, e.Until, e.Instruction
 	return p
 }
 

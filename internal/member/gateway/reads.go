@@ -37,7 +37,7 @@ type freshness struct {
 func (f *freshness) read() client.Read { return client.Read{Stale: f.Stale, Node: f.Node} }
 
 type documentQuery struct {
-	ID string `json:"id" doc:"ISSUER/NUMBER of a bill or credit, a record's key, or a proposal's id."`
+	ID string `json:"id" doc:"ISSUER/NUMBER of a bill or credit, a record's key, or the id of a proposal or an instruction."`
 	freshness
 }
 
@@ -55,7 +55,7 @@ type historyQuery struct {
 }
 
 func history(kind trade.Kind, name string) *route {
-	summary := "Read a page of a " + kind.String() + "'s events, oldest first, each with a verified receipt."
+	summary := "Read a page of the " + kind.String() + "'s events, oldest first, each with a verified receipt."
 	return get("/v1/"+kind.String()+"s/history", name, summary, func(c *call, in *historyQuery) (*client.HistoryPage, error) {
 		return c.history(kind, in)
 	}).on(pageLane)
@@ -74,7 +74,7 @@ func (c *call) awaitTurn() error {
 // history bounds the memory of pages. A hundred large records are megabytes, so few such pages are
 // gathered at once, and a page is cut short before it waits for a slow caller.
 func (c *call) history(kind trade.Kind, in *historyQuery) (*client.HistoryPage, error) {
-	if kind == trade.KindRecord {
+	if kind == trade.KindRecord || kind == trade.KindInstruction {
 		if err := c.awaitTurn(); err != nil {
 			return nil, err
 		}
@@ -110,14 +110,18 @@ func list(which trade.List, path, name, summary string) *route {
 	}).on(pageLane)
 }
 
-type issuedQuery struct {
+type memberPageQuery struct {
 	Member string `json:"member,omitempty" doc:"The default is the gateway's own."`
 	pageQuery
 	freshness
 }
 
-func (c *call) issued(in *issuedQuery) (*client.ListPage, error) {
-	return c.Client.Issued(c.ctx, in.read(), client.ListQuery{Member: in.Member, After: in.After, Limit: pageSize(in.Limit)})
+func (q *memberPageQuery) list() client.ListQuery {
+	return client.ListQuery{Member: q.Member, After: q.After, Limit: pageSize(q.Limit)}
+}
+
+func (c *call) issued(in *memberPageQuery) (*client.ListPage, error) {
+	return c.Client.Issued(c.ctx, in.read(), in.list())
 }
 
 type receiptQuery struct {

@@ -54,11 +54,12 @@ func (enum[T]) Schema(huma.Registry) *huma.Schema {
 }
 
 var schemaNames = map[reflect.Type]string{
-	reflect.TypeFor[client.Bill]():       "BillAtPosition",
-	reflect.TypeFor[client.Credit]():     "CreditAtPosition",
-	reflect.TypeFor[trade.Event]():       "EventDetails",
-	reflect.TypeFor[client.Record]():     "RecordAtPosition",
-	reflect.TypeFor[governance.Action](): "ProposedAction",
+	reflect.TypeFor[client.Bill]():        "BillAtPosition",
+	reflect.TypeFor[client.Credit]():      "CreditAtPosition",
+	reflect.TypeFor[trade.Event]():        "EventDetails",
+	reflect.TypeFor[client.Record]():      "RecordAtPosition",
+	reflect.TypeFor[client.Instruction](): "InstructionAtPosition",
+	reflect.TypeFor[governance.Action]():  "ProposedAction",
 }
 
 func newRegistry() huma.Registry {
@@ -78,6 +79,7 @@ func newRegistry() huma.Registry {
 	alias[trade.BillState, enum[trade.BillState]](registry)
 	alias[trade.CreditState, enum[trade.CreditState]](registry)
 	alias[trade.DrawingState, enum[trade.DrawingState]](registry)
+	alias[trade.InstructionState, enum[trade.InstructionState]](registry)
 	alias[jsontext.Value, json.RawMessage](registry)
 	alias[trade.Kind, string](registry)
 	alias[document.Checksum, string](registry)

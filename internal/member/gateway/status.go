@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/version"
 )
 
@@ -41,14 +42,23 @@ type About struct {
 	Token      string   `json:"token" enum:"read,write,govern" doc:"The kind of token that this request showed."`
 	Governance bool     `json:"governance" doc:"It has loaded the governance key."`
 	Version    string   `json:"version"`
+
+	Caller string             `json:"caller" doc:"The name of the token that this request showed."`
+	Limits *governance.Limits `json:"limits,omitempty" doc:"What a named token may write and approve. The roster has the limits of its key, which apply too."`
+	Key    uint32             `json:"key" doc:"The number of the key that signs this token's events."`
 }
 
 func (c *call) about(*struct{}) (*About, error) {
-	profile, genesis := c.Client.Profile(), c.Client.Genesis()
-	return &About{
+	signer, err := c.signer()
+	profile, genesis := signer.Profile(), signer.Genesis()
+	about := &About{
 		Name: profile.Name, Auditor: profile.Auditor, Ledger: genesis.ID(), LedgerName: genesis.Charter.Name,
-		Token: c.scope.String(), Governance: c.Tokens.Govern != "", Version: version.Code,
-	}, nil
+		Token: c.scope.String(), Governance: c.Tokens.Govern != "", Version: version.Code, Caller: c.caller(), Key: profile.WriterKeyNumber,
+	}
+	if c.named != nil {
+		about.Limits = &c.named.Limits
+	}
+	return about, err
 }
 
 // ready tells a load balancer whether linearizable reads work now and, for a member, writes too. It needs no

@@ -64,12 +64,8 @@ func loadToken(dir string, s scope) (string, error) {
 	return token, err
 }
 
-// scopeOf returns the scope of a request's token, or 0.
-func (t *Tokens) scopeOf(r *http.Request) scope {
-	scheme, shown, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if shown == "" || !strings.EqualFold(scheme, "Bearer") {
-		return 0
-	}
+// scopeOf returns the scope of a token that is not empty, or 0.
+func (t *Tokens) scopeOf(shown string) scope {
 	for i, token := range [...]string{t.Read, t.Write, t.Govern} {
 		if subtle.ConstantTimeCompare([]byte(shown), []byte(token)) == 1 {
 			return readScope + scope(i)
@@ -80,10 +76,10 @@ func (t *Tokens) scopeOf(r *http.Request) scope {
 
 func (t *Tokens) permit(has, needs scope) error {
 	switch {
-	case needs == readScope || needs == has:
-		return nil
 	case needs == governScope && t.Govern == "":
 		return refuse(http.StatusForbidden, "no-key", "this gateway has not loaded the governance key; one that is started with --governance has")
+	case needs == readScope || needs == has:
+		return nil
 	}
 	return refuse(http.StatusForbidden, "scope", "this needs the %v token, and the request has the %v token", needs, has)
 }

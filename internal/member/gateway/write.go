@@ -87,6 +87,7 @@ type Saved struct {
 	Drawing   string             `json:"drawing,omitempty"`
 	Late      bool               `json:"late,omitempty" doc:"The drawing was presented after its credit's expiry."`
 	Claim     trade.Claim        `json:"claim,omitzero" doc:"What was certified. Without it, that the bill has not been issued."`
+	Approval  *trade.Approval    `json:"approval,omitempty" doc:"The two keys that signed, if the write was filed for approval."`
 	Checksum  *document.Checksum `json:"checksum,omitempty" doc:"The file's."`
 	Receipt   *receipt.Receipt   `json:"receipt" doc:"Keep it. With a file it holds the salt, which no node has."`
 }
@@ -132,12 +133,21 @@ func event[In any, Body filler[In]](op entry.Op, name, summary string) *route {
 }
 
 func (c *call) save(a *client.Action) (*Saved, error) {
+	if c.line != nil {
+		c.line.ID, c.line.Version, c.line.Ref = a.Document[:min(len(a.Document), entry.MaxDocumentLength)], a.Version, a.Ref
+	}
+	if err := c.permitAction(a); err != nil {
+		return nil, err
+	}
+	if err := c.logSending(); err != nil {
+		return nil, err
+	}
 	done, err := c.Client.Do(c.ctx, *a)
 	if err != nil {
 		return nil, err
 	}
 	saved := savedOf(done.Saved, done.Event.Document, done.Receipt())
-	saved.Late, saved.Claim = done.Late, done.Event.Claim
+	saved.Late, saved.Claim, saved.Approval = done.Late, done.Event.Claim, done.Event.Approval
 	if saved.Drawing, saved.Void = done.Event.Drawing, done.Void; done.Event.Ref == "" {
 		saved.Version = done.Event.Version + 1
 	}

@@ -81,6 +81,10 @@ func (a *answerer) compareEarlier(c *session, member string, body []byte, positi
 		return protocol.Result{Outcome: protocol.Duplicate, Position: position, Header: bytes.Clone(earlier[:len(earlier)-len(body)]), Path: path}
 	}
 	w, _ := entry.ParseWrite(body) // the rules have read it
+	if saved, _ := entry.ParseWrite(earlierBody); header.Member == member && trade.SameButForApproval(saved, w) {
+		reason := fmt.Sprintf("this write is saved at position %d, but for its approval", position)
+		return protocol.Result{Outcome: protocol.NotNow, Rule: trade.RuleOtherApproval, Reason: reason}
+	}
 	used := fmt.Sprintf("version %d of %s", w.Version, w.Document)
 	if w.Ref != "" {
 		used = fmt.Sprintf("reference %q", w.Ref)

@@ -84,7 +84,7 @@ func (m *Machine) applyWrite(s *signed, key *governance.Key, w *write, now entry
 		}
 		return err
 	}
-	roster, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: now, Member: s.member}, w)
+	roster, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: now, Member: s.member, Key: s.key}, w)
 	if denial != nil && !errors.As(err, new(rules.Earlier)) {
 		err = denial
 	}
@@ -142,7 +142,7 @@ func (m *Machine) runRules(c rules.Context, w *write) (*governance.Roster, error
 	t := &m.txn
 	m.judgedInOrder++
 	m.sketcher.Reset()
-	sketch := sketchWrite(&m.sketcher, t, c.Member, c.Time, m.tip.roster, &w.Write)
+	sketch := sketchWrite(&m.sketcher, t, c.Member, c.Key, c.Time, m.tip.roster, &w.Write)
 	m.concerned = sketch.Concerned
 	if t.fill(sketch.Changes, c.Position); sketch.Err != nil || w.Op < entry.FirstGovernanceOp {
 		return m.tip.roster, sketch.Err
@@ -210,7 +210,7 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 // has run out only by this leader's clock may be open by the next one's.
 func (m *Machine) refusedAtTip(s *signed, w *write) bool {
 	defer m.txn.discard()
-	_, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: m.tip.time, Member: s.member}, w)
+	_, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: m.tip.time, Member: s.member, Key: s.key}, w)
 	denial, denied := errors.AsType[*rules.Denial](err)
 	return denied && denial.Final
 }

@@ -51,6 +51,7 @@ function entryRows(entry: Entry): Row[] {
         ...(entry.document ? [["of", entry.document] satisfies Row] : []),
         ["written by", entry.member],
         ...(entry.inNameOf ? [["in the name of", `${entry.inNameOf}, whose successor it is`] satisfies Row] : []),
+        ...(entry.approval ? [approvalRow(entry.approval)] : []),
         ...(entry.certified ? [["at that time", `bill ${entry.document} ${entry.certified}`] satisfies Row] : []),
         ledgerTime(entry.time),
         ...entry.facts.map(({ name, value }): Row => [name, value]),
@@ -77,6 +78,10 @@ function entryRows(entry: Entry): Row[] {
     case "genesis":
       return [["event", "the founding of the ledger"]];
   }
+}
+
+function approvalRow({ filedBy, approvedBy }: { filedBy: number; approvedBy: number }): Row {
+  return ["dual control", `filed by key ${filedBy}, and approved by key ${approvedBy}`];
 }
 
 function ledgerTime(milliseconds: number): Row {

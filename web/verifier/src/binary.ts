@@ -50,6 +50,11 @@ export class Reader {
     return this.bytes(1)[0]!;
   }
 
+  /** Reads the next byte if it is the given mark, and reports whether it was. */
+  skips(mark: number): boolean {
+    return this.#left[0] === mark && this.byte() === mark;
+  }
+
   bool(): boolean {
     const byte = this.byte();
     demand(byte <= 1, "malformed", "a flag is neither 0 nor 1");

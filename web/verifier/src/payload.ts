@@ -19,6 +19,8 @@ export interface Payload {
   commitment?: Uint8Array;
   /** The member, one that has left, in whose name its successor wrote. */
   inNameOf?: string;
+  /** The two keys of the member that signed, if a second approved the write. */
+  approval?: { filedBy: number; approvedBy: number };
   /** What a certify event proves of its bill at that moment, such as "was active, and held by bank1". */
   certified?: string;
 }
@@ -137,6 +139,18 @@ const claim: Field = (reader, into) => {
   for (const [name, value] of Object.entries(facts)) if (value) into.facts.push({ name, value });
 };
 
+/** The write that an instruction holds. It commits to nothing yet, so its own commitment is left out. */
+const filed: Field = (reader, into) => {
+  const body = new Reader(reader.sized(65_000));
+  const [op, document, reference] = [body.byte(), body.sized(200), body.text(128)];
+  if (reference === "") body.uint();
+  demand(op < firstInstructionOp, "malformed", "it holds no event of a bill, credit or record");
+  const { event, facts, approval } = readPayload(op, document, reference, body.rest());
+  demand(!approval, "malformed", "it holds an approval");
+  into.facts.push({ name: "waits for approval", value: `${event} of ${decodeText(document)}, which this does not do` });
+  into.facts.push(...facts.map(({ name, value }) => ({ name: `proposed ${name}`, value })));
+};
+
 const banks = [member("nominated bank"), member("advising bank"), member("confirming bank")];
 
 const ops: Record<number, [event: string, ...fields: Field[]]> = {
@@ -167,17 +181,20 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x2e: ["credit reimburse", drawing],
   0x2f: ["credit dispute", optionalCommitment, drawing],
   0x40: ["record put", choice("shared", "", "yes"), value],
+  0x50: ["instruction file", filed],
+  0x51: ["instruction cancel"],
   0x80: ["propose", content],
   0x81: ["vote", content],
   0x82: ["withdraw a proposal", content],
   0x83: ["change writer keys", content],
   0x84: ["set a node's address", content],
   0x85: ["prove a card", content],
+  0x86: ["change the limits and approvals of writer keys", content],
 };
 
-const [recordPut, firstGovernanceOp] = [0x40, 0x80];
+const [recordPut, firstInstructionOp, firstGovernanceOp] = [0x40, 0x50, 0x80];
 const opsByReference = [0x09, 0x0a, 0x27, 0x28, 0x29, 0x2a, 0x2b, 0x2d, 0x2e, 0x2f];
-const inNameOfMark = 2;
+const [inNameOfMark, approvalMark] = [2, 3];
 
 /** Reports whether a known op may act on that document, under that reference or, if it is empty, a version. */
 function isAddressed(op: number, document: Uint8Array, reference: string): boolean {
@@ -187,11 +204,10 @@ function isAddressed(op: number, document: Uint8Array, reference: string): boole
   return isId(decodeText(document)) && opsByReference.includes(op) === (reference !== "");
 }
 
-function readInNameOf(reader: Reader): string {
-  demand(reader.byte() === inNameOfMark, "malformed", "it has bytes left over");
-  const name = reader.name();
-  reader.end();
-  return name;
+function readApproval(reader: Reader, into: Payload): void {
+  if (!reader.skips(approvalMark)) return;
+  into.approval = { filedBy: reader.integer(2 ** 32 - 2), approvedBy: reader.integer(2 ** 32 - 2) };
+  reader.uint(); // the instruction's version
 }
 
 /** Reads the payload of a write. One that it cannot read is shown by its op alone: the receipt is still valid. */
@@ -204,9 +220,13 @@ export function readPayload(op: number, document: Uint8Array, reference: string,
   const reader = new Reader(bytes);
   const payload: Payload = { event, facts: [] };
   try {
+    if (op === recordPut) readApproval(reader, payload); // its value takes all the rest
     for (const field of fields) field(reader, payload);
-    const ending = reader.rest();
-    if (ending.length > 0) payload.inNameOf = readInNameOf(new Reader(ending));
+    if (op < recordPut) {
+      if (reader.skips(inNameOfMark)) payload.inNameOf = reader.name();
+      readApproval(reader, payload);
+    }
+    reader.end();
     return payload;
   } catch (error) {
     if (error instanceof Invalid) return unread;

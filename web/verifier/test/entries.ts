@@ -59,6 +59,9 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
       ? concatBytes(uint(3), Uint8Array.of(mostly(1, 0, 5, 6), mostly(random(8), 8)), party(), party(), lock(), hash())
       : zeros(1);
   const inNameOf = () => (random(4) > 0 ? zeros(0) : concatBytes(Uint8Array.of(mostly(2, 1, 3)), name("bank2")));
+  const approval = () =>
+    random(4) > 0 ? zeros(0) : concatBytes(Uint8Array.of(mostly(3, 4)), keyNumber(), keyNumber(), uint(1));
+  const keyNumber = () => uint(2, 2n ** 32n - 1n);
 
   const payloads: Record<number, (() => Uint8Array)[]> = {
     0x01: [hash, flag, party, party],
@@ -80,7 +83,7 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
     0x2d: [hash],
     0x2e: [drawing],
     0x2f: [optionalHash, drawing],
-    0x40: [flag, value],
+    0x40: [approval, flag, value],
     0x81: [value],
   };
 
@@ -95,7 +98,15 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
       ? zeros(1)
       : text("r", 128, "revoke-key/7", "revoke-key/7\n", ...reserved);
     const address = [Uint8Array.of(op), id(), reference, ...(reference.length === 1 ? [uint(1)] : [])];
-    return [uint(9), name(), ...seal, ...address, ...(payloads[op] ?? []).map((field) => field()), inNameOf()];
+    return [
+      uint(9),
+      name(),
+      ...seal,
+      ...address,
+      ...(payloads[op] ?? []).map((field) => field()),
+      inNameOf(),
+      approval(),
+    ];
   }
   function handover(): Uint8Array[] {
     const signers = list(128, () => concatBytes(name("n1"), zeros(64)));

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/trade"
+)
+
+// ChangeControls limits the member's writer keys, or says which events need the approval of a second key. It needs the governance key.
+func (c *Client) ChangeControls(ctx context.Context, ref string, change governance.ControlChange) (*Saved, error) {
+	if err := trade.CheckEvents(change.Lists()...); err != nil {
+		return nil, errorf(WrongCall, trade.RuleMalformed, "%v", err)
+	}
+	return c.Write(ctx, governance.ChangeControls(ref, change))
+}
+
+// passLimits gives a rotation's new key the limits of the old one. The same write leaves the old key none, or
+// for a moment one profile would have two keys, of which one could approve the other's writes.
+func (c *Client) passLimits(ctx context.Context, from, to uint32) error {
+	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})
+	if err != nil {
+		return err
+	}
+	old, known := roster.Key(c.profile.Name, from)
+	fresh, _ := roster.Key(c.profile.Name, to)
+	if has := fresh.Limits.Spelled(); !known || len(has.Writes)+len(has.Approves) > 0 {
+		return nil // the member has no controls, or an earlier try has done this
+	}
+	change := governance.ControlChange{Keys: []governance.KeyLimits{{Key: to, Limits: old.Limits.Spelled()}}}
+	if !old.Revoked {
+		change.Keys = append(change.Keys, governance.KeyLimits{Key: from})
+	}
+	_, err = c.Write(ctx, governance.ChangeControls(rand.Text(), change))
+	return err
+}

@@ -1,0 +1,166 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/trade"
+)
+
+// Instruction is a write that one of a member's keys has filed for a second key to approve, as of one position.
+type Instruction struct {
+	Position uint64 `json:"position"`
+	trade.Instruction
+	Name        string      `json:"event"` // such as bill.transfer
+	Description string      `json:"description"`
+	Details     trade.Event `json:"details"`
+	BuildsOn    uint64      `json:"builds_on,omitempty"` // the version of its document, unless the write names a reference
+}
+
+func decodeInstruction(id string, row []byte) (*Instruction, error) {
+	filed, err := trade.DecodeInstruction(id, row)
+	if err != nil {
+		return nil, err
+	}
+	if trade.InstructionID(trade.Issuer(id), filed.Body) != id { // so no node can show one write, and have another signed
+		return nil, errors.New("the instruction's write does not match its id")
+	}
+	e, err := filed.Event()
+	return &Instruction{Instruction: filed, Name: trade.EventName(e.Op), Description: trade.Describe(e.Write()), Details: e, BuildsOn: e.Version}, err
+}
+
+// Instruction reads an instruction. If there is none, the error's rule is trade.RuleNotFound.
+func (c *Client) Instruction(ctx context.Context, read Read, id string) (*Instruction, error) {
+	in, at, err := getDocument(ctx, c, read, trade.KindInstruction, id, decodeInstruction)
+	if err != nil {
+		return nil, err
+	}
+	in.Position = at.Position
+	return in, nil
+}
+
+// Instructions reads one page of a member's instructions that are waiting. It ignores the query's List and Kind.
+func (c *Client) Instructions(ctx context.Context, read Read, query ListQuery) (*ListPage, error) {
+	query.List, query.Kind = trade.Unapproved, trade.KindInstruction
+	page, err := c.List(ctx, read, query)
+	if err == nil { // nobody can approve those of a member that has a successor
+		page.Items = slices.DeleteFunc(page.Items, func(item Item) bool { return len(item.For) > 0 })
+	}
+	return page, err
+}
+
+// Approve saves the write of an instruction that another key has filed. If that has been approved already, it returns
+// the first receipt. AtVersion names the version of the instruction.
+func (c *Client) Approve(ctx context.Context, id string, options ...Option) (*Done, error) {
+	return c.doEvent(ctx, trade.OpApprove, id, options)
+}
+
+// CancelInstruction ends an instruction that is waiting. A repeat of its write does not file it again.
+func (c *Client) CancelInstruction(ctx context.Context, id string, options ...Option) (*Done, error) {
+	return c.doEvent(ctx, trade.OpCancelInstruction, id, options)
+}
+
+// RenewInstruction files an instruction again under this key, after it was cancelled or its key was revoked.
+func (c *Client) RenewInstruction(ctx context.Context, id string, options ...Option) (*Done, error) {
+	return c.doEvent(ctx, trade.OpFileInstruction, id, options)
+}
+
+// actOnInstruction approves, cancels or renews the instruction that done's event names.
+func (c *Client) actOnInstruction(ctx context.Context, a *Action, done *Done) error {
+	e := &done.Event
+	if owner := trade.Issuer(e.Document); owner != c.profile.Name {
+		return errorf(Refused, trade.RuleNotIssuer, "only the keys of %s may act on instruction %s", owner, e.Document)
+	}
+	in, err := c.Instruction(ctx, Read{}, e.Document)
+	if err != nil {
+		return notYet(unread(a, err))
+	}
+	base := in.History
+	if in.State == trade.InstructionApproved && e.Op == trade.OpApprove {
+		base.Version-- // so that a repeat finds the first receipt
+	}
+	if err := buildOn(a, e, &base, in.Position); err != nil {
+		return err
+	}
+	switch e.Op {
+	case trade.OpApprove:
+		return c.approve(ctx, in, done)
+	case trade.OpFileInstruction:
+		e.Filed = in.Body
+	}
+	done.Saved, err = c.Write(ctx, e.Write())
+	return err
+}
+
+// approve replaces done's event, which names a version of the instruction, with the approved write, and saves that.
+// Once a write is saved, the nodes give its receipt for any approval of it. So this repeats two of their refusals, which must stand.
+func (c *Client) approve(ctx context.Context, in *Instruction, done *Done) (err error) {
+	e, approval := &done.Event, &trade.Approval{FiledBy: in.FiledBy, ApprovedBy: c.profile.WriterKeyNumber, Version: done.Event.Version}
+	if approval.FiledBy == approval.ApprovedBy {
+		return errorf(Refused, trade.RuleSameKey, "this key has filed it, so another key must approve it: %s", in.Summary())
+	}
+	*e = in.Details
+	if e.Approval = approval; done.File != nil {
+		if err := done.matchFile(c.profile.SaltSecret); err != nil {
+			return err
+		}
+	}
+	if done.Saved, err = c.writeEvent(ctx, e, e.Write()); err != nil {
+		return err
+	}
+	if e.Approval == nil || e.Approval.Version != approval.Version {
+		return errorf(Refused, trade.RuleConflict, "the write is saved at position %d, but not by an approval of version %d of instruction %s", done.Position, approval.Version, in.ID)
+	}
+	return c.findIfLate(ctx, done)
+}
+
+// matchFile requires that the event commits to the file, or to the transport document inside it, and finds the salt.
+func (d *Done) matchFile(secret []byte) error {
+	for _, file := range []*document.Document{d.File, cmp.Or(d.File.Transport, d.File)} {
+		if commitment, salt := file.Commit(secret, d.Event.Document); commitment == d.Event.Commitment {
+			d.File, d.salt = file, salt
+			return nil
+		}
+	}
+	return errorf(Refused, RuleWrongDocument, "the write that was filed does not commit to this document, so it is not approved")
+}
+
+// writeEvent is Write under a member's controls. It files a write that needs approval, and finds the receipt of one that
+// has had it. It then notes the approval in e.
+func (c *Client) writeEvent(ctx context.Context, e *trade.Event, write entry.Write) (*Saved, error) {
+	saved, err := c.Write(ctx, write)
+	if err == nil || !hasRule(err, trade.RuleNeedsApproval) && !hasRule(err, trade.RuleOtherApproval) {
+		return saved, err
+	}
+	e.Approval = nil
+	filing, needed := trade.FileInstruction(c.profile.Name, 0, e.Write()), hasRule(err, trade.RuleNeedsApproval)
+	if needed {
+		if _, err := c.Write(ctx, filing); err != nil {
+			return nil, err
+		}
+	}
+	in, err := c.Instruction(ctx, Read{}, filing.Document)
+	switch {
+	case err != nil:
+		return nil, errorf(Unknown, RuleNoAnswer, "the write is that of instruction %s, which could not be read: %v", filing.Document, err)
+	case in.State == trade.InstructionApproved:
+		e.Approval = &trade.Approval{FiledBy: in.FiledBy, ApprovedBy: in.EndedBy, Version: in.Version - 1}
+	case needed:
+		return nil, in.notApproved()
+	}
+	return c.Write(ctx, e.Write())
+}
+
+// notApproved is the answer to a write whose instruction is waiting or cancelled.
+func (in *Instruction) notApproved() *Error {
+	e := errorf(NotNow, RuleAwaitingApproval, "the write is filed as instruction %s, and is saved once a second key approves that", in.ID)
+	if in.State == trade.InstructionCancelled {
+		e = errorf(NotNow, RuleInstructionCancelled, "the write was filed as instruction %s, which key %d has cancelled; it is saved only if that is renewed and approved", in.ID, in.EndedBy)
+	}
+	e.Position, e.Instruction = in.Position, in.ID
+	return e
+}

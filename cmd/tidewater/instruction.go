@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/trade"
+)
+
+func (a *app) instructionCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "instruction",
+		Short: "List, approve and cancel the writes that wait for a second key",
+		Long:  "An instruction is a write that one of your keys has filed, because 'tidewater member controls' demands a second key's approval of it.",
+	}
+	approve := a.event(trade.OpApprove, "approve ID", "Save the write that another key has filed")
+	approve.fileFlag("approve only if the write commits to this document")
+	cmd.AddCommand(a.instructionListCommand(), a.instructionShowCommand(), approve.Command, a.historyCommand(trade.KindInstruction),
+		a.event(trade.OpCancelInstruction, "cancel ID", "End an instruction, so that nobody can approve it").Command,
+		a.event(trade.OpFileInstruction, "renew ID", "File an instruction again, after it was cancelled or its key was revoked").Command)
+	return cmd
+}
+
+func (a *app) instructionListCommand() *cobra.Command {
+	var query client.ListQuery
+	cmd := &cobra.Command{Use: "list", Short: "List the writes that wait for approval", Args: cobra.NoArgs}
+	return a.listing(cmd, &query, func(ctx context.Context, c *client.Client, read client.Read) (*client.ListPage, error) {
+		return c.Instructions(ctx, read, query)
+	})
+}
+
+func (a *app) instructionShowCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show ID", Short: "Show an instruction, and what its write would do", Args: cobra.ExactArgs(1)}
+	return a.reading(cmd, func(ctx context.Context, c *client.Client, read client.Read, args []string) error {
+		in, err := c.Instruction(ctx, read, args[0])
+		if err != nil {
+			return err
+		}
+		return a.print(in, func(w io.Writer) {
+			fmt.Fprintf(w, "Instruction\t%s\nWrite\t%s\n", in.ID, in.Description)
+			if in.Details.Ref == "" {
+				fmt.Fprintf(w, "Builds on\tversion %d of %s\n", in.BuildsOn, in.Details.Document)
+			}
+			fmt.Fprintf(w, "Filed\tby key %d, at %v\n", in.FiledBy, in.FiledAt)
+			fmt.Fprintf(w, "State\t%v%s\n", in.State, onlyIf(in.State != trade.InstructionWaiting, fmt.Sprint(" by key ", in.EndedBy)))
+			writeVersion(w, &in.History, in.Position)
+		})
+	})
+}

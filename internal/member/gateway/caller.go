@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/trade"
+)
+
+// identify finds the caller's token.
+func (c *call) identify() error {
+	scheme, shown, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
+	if shown != "" && strings.EqualFold(scheme, "Bearer") {
+		if c.scope = c.Tokens.scopeOf(shown); c.scope != 0 {
+			return nil
+		}
+		if c.named = c.Named.find(shown, c.began); c.named != nil {
+			c.scope = c.named.scope()
+			return nil
+		}
+	}
+	c.w.Header().Set("WWW-Authenticate", "Bearer")
+	return refuse(http.StatusUnauthorized, "token", "send one of the gateway's tokens as 'Authorization: Bearer TOKEN'")
+}
+
+func (t *NamedToken) scope() scope {
+	switch {
+	case t.Governs:
+		return governScope
+	case len(t.Writes)+len(t.Approves) > 0:
+		return writeScope
+	}
+	return readScope
+}
+
+// caller returns the name under which the log shows the caller. No named token's has a dot.
+func (c *call) caller() string {
+	if c.named != nil {
+		return c.named.Name
+	}
+	return c.scope.String() + ".token"
+}
+
+// permitRoute holds the caller's token to the route's scope, and gives the call the client that signs for that token.
+func (c *call) permitRoute() (err error) {
+	if err := c.Tokens.permit(c.scope, c.route.scope); err != nil {
+		return err
+	}
+	if c.route.scope == writeScope {
+		c.Client, err = c.signer()
+	}
+	return err
+}
+
+// signer returns the client whose key signs the caller's events. With an error, it is the gateway's own.
+func (c *call) signer() (*client.Client, error) {
+	own := c.Config.Client
+	if c.named == nil || c.named.Profile == "" {
+		return own, nil
+	}
+	other, err := c.signers.open(c.named.Profile, own, c.SignerOptions)
+	if err != nil {
+		return own, notNow("no-key", "the gateway cannot sign for the token of %s: %v", c.named.Name, err)
+	}
+	return other, nil
+}
+
+// permitAction holds an action to the limits of a named token, by the code with which the ledger holds a key to its own.
+func (c *call) permitAction(a *client.Action) error {
+	if c.named == nil {
+		return nil
+	}
+	limits := &c.named.Limits
+	if trade.KindOf(a.Op) != trade.KindInstruction {
+		return c.outOfLimits(a.CheckWriter(limits))
+	}
+	in, err := c.Client.Instruction(c.ctx, client.Read{}, a.Document)
+	if err != nil {
+		return err
+	}
+	unwritable := in.Details.CheckWriter(limits)
+	if a.Op == trade.OpFileInstruction || a.Op == trade.OpCancelInstruction && unwritable == nil {
+		return c.outOfLimits(unwritable)
+	}
+	roster, err := c.Client.Roster(c.ctx, client.Read{})
+	if err != nil {
+		return err
+	}
+	member, _ := roster.Member(c.Client.Profile().Name)
+	return c.outOfLimits(in.Details.CheckApprover(limits, member.Controls))
+}
+
+func (c *call) outOfLimits(why error) error {
+	if why == nil {
+		return nil
+	}
+	return refuse(http.StatusForbidden, "scope", "the token of %s %v", c.named.Name, why)
+}
+
+// signers holds the clients of the profiles that named tokens sign with. Each is opened at its first use.
+type signers struct {
+	mu        sync.Mutex
+	byProfile map[string]*client.Client
+}
+
+func (s *signers) open(profile string, own *client.Client, options client.Options) (*client.Client, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if known := s.byProfile[profile]; known != nil {
+		return known, nil
+	}
+	options.WithoutGovernanceKey = true
+	other, err := client.Open(profile, options)
+	if err != nil {
+		return nil, err
+	}
+	if other.Profile().Name != own.Profile().Name || other.Genesis().ID() != own.Genesis().ID() {
+		return nil, errors.Join(fmt.Errorf("%s is not a profile of %s on this ledger", profile, own.Profile().Name), other.Close())
+	}
+	if s.byProfile == nil {
+		s.byProfile = map[string]*client.Client{}
+	}
+	s.byProfile[profile] = other
+	return other, nil
+}
+
+func (s *signers) close() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, other := range s.byProfile {
+		err = errors.Join(err, other.Close())
+	}
+	return err
+}

@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
+)
+
+// dualControl has bank5's clerk file a transfer, and its checker approve that, through one gateway.
+func (w *world) dualControl(t *testing.T) {
+	dir := t.TempDir()
+	second, err := w.as("bank5").Client.AddProfile(t.Context(), filepath.Join(dir, "checker"))
+	check(t, err)
+	named, logPath := NamedTokensIn(dir), filepath.Join(dir, "writes.log")
+	g := serve(t, w.Network, "bank5", client.Options{}, func(c *Config) { c.Named, c.WriteLog = named, logPath })
+	token := func(name, profile string, limits governance.Limits) []string {
+		secret, err := named.Add(NamedToken{Name: name, Limits: limits, Profile: profile})
+		check(t, err)
+		return []string{"Authorization", "Bearer " + secret, keyHeader, name}
+	}
+	transfers := governance.Events{"bill.transfer"}
+	alice := token("alice", "", governance.Limits{Writes: transfers, Approves: transfers})
+	bob := token("bob", filepath.Join(dir, "checker"), governance.Limits{Approves: transfers})
+	carol := token("carol", filepath.Join(dir, "checker"), governance.Limits{Writes: governance.Events{"bill.endorse"}})
+	stray := token("stray", w.Profile("bank1"), governance.Limits{Writes: transfers})
+	expect(t, g.ok(t, "/v1/status/about", nil, bob...), object{"caller": "bob", "key": second.New, "limits": object{"approves": transfers}})
+
+	demand := object{"controls": object{"needs_approval": transfers}}
+	g.send(t, "/v1/governance/controls", demand, alice...).is(t, 403, "refused", "scope", "govern")
+	g.send(t, "/v1/governance/controls", object{"controls": object{"needs_approval": []string{"transfer"}}}, keyHeader, "c").is(t, 400, "refused", "malformed", "bill.transfer")
+	g.ok(t, "/v1/governance/controls", demand, keyHeader, "controls")
+	id := w.as("shipper1").ok(t, "/v1/bills/issue", object{"file": file("controlled"), "number": "CONTROLLED", "holder": "bank5", "blank": true})["id"].(string)
+	transfer := at(id, 1, object{"to": "bank2"})
+	g.send(t, "/v1/bills/transfer", transfer, bob...).is(t, 403, "refused", "scope", "bob may not write bill.transfer")
+	g.send(t, "/v1/bills/endorse", at(id, 1, object{"blank": true, "holder": "bank2"}), carol...).is(t, 403, "refused", "scope", "bill.transfer")
+	g.send(t, "/v1/bills/transfer", transfer, stray...).is(t, 503, "not now", "no-key", "not a profile of bank5")
+	filed := g.send(t, "/v1/bills/transfer", transfer, alice...)
+	filed.is(t, 424, "not now", "awaiting-approval", "second key")
+	instruction := filed.body["instruction"].(string)
+	expect(t, w.as("bank5").send(t, "/v1/bills/transfer", transfer).body, object{"rule": "awaiting-approval", "instruction": instruction})
+
+	listed := w.as("bank5").ok(t, "/v1/instructions/list", nil)["items"].([]any)
+	expect(t, listed[0].(object)["instruction"].(object), object{"id": instruction, "event": "bill.transfer", "state": "waiting", "filed_by": 1, "version": 1})
+	g.send(t, "/v1/instructions/approve", at(instruction, 1), alice...).is(t, 422, "refused", "same-key", "another key")
+	for _, verb := range []string{"approve", "cancel", "renew"} {
+		g.send(t, "/v1/instructions/"+verb, at(instruction, 1), carol...).is(t, 403, "refused", "scope", "carol may not")
+	}
+	g.ok(t, "/v1/instructions/cancel", at(instruction, 1), bob...)
+	g.send(t, "/v1/bills/transfer", transfer, alice...).is(t, 424, "not now", "instruction-cancelled", "renewed")
+	g.ok(t, "/v1/instructions/renew", at(instruction, 2), alice...)
+	saved := g.ok(t, "/v1/instructions/approve", at(instruction, 3), bob...)
+	first := object{"position": w.verify(t, saved["receipt"]).Position, "id": id, "version": 2, "approval": object{"filed_by": 1, "approved_by": second.New, "version": 3}}
+	expect(t, saved, first)
+	expect(t, g.ok(t, "/v1/instructions/approve", at(instruction, 3), bob...), first)
+	expect(t, g.ok(t, "/v1/bills/transfer", transfer, alice...), first)
+	g.send(t, "/v1/instructions/approve", at(instruction, 1), bob...).is(t, 409, "refused", "conflict", "version 1")
+	expect(t, g.ok(t, "/v1/instructions/show?id="+instruction, nil), object{"state": "approved", "ended_by": second.New})
+	expect(t, g.ok(t, "/v1/instructions/history?id="+instruction, nil), object{"total": 4})
+	expect(t, g.ok(t, "/v1/instructions/list", nil), object{"items": []any{}})
+
+	lines := loggedLines(t, logPath)
+	for _, want := range []string{
+		"alice 0 changeControls refused scope 0", "govern.token 0 changeControls sending  0", "bob 2 transferBill refused scope 0", "alice 1 transferBill sending  0",
+		"alice 1 transferBill not now awaiting-approval 0", fmt.Sprint("bob 2 approveInstruction saved  ", first["position"]),
+	} {
+		if !slices.Contains(lines, want) {
+			t.Errorf("the log lacks %q:\n%s", want, strings.Join(lines, "\n"))
+		}
+	}
+	unlogged := serve(t, w.Network, "bank5", client.Options{}, func(c *Config) { c.Named, c.WriteLog = NamedTokensIn(dir), dir })
+	unlogged.send(t, "/v1/records/put", at("unlogged", 0, object{"value": []byte("v")})).is(t, 503, "not now", "write-log", "nothing was sent")
+	unlogged.send(t, "/v1/records/show?id=unlogged", nil).is(t, 404, "refused", "not-found", "")
+}
+
+func loggedLines(t *testing.T, path string) (lines []string) {
+	text, err := os.ReadFile(path)
+	check(t, err)
+	for line := range strings.Lines(string(text)) {
+		var l logLine
+		check(t, json.Unmarshal([]byte(line), &l))
+		lines = append(lines, fmt.Sprintf("%s %d %s %s %s %d", l.Token, l.Key, l.Operation, l.Result, l.Rule, l.Position))
+	}
+	return lines
+}
+
+func TestNamedTokensComeAndGoWhileInUse(t *testing.T) {
+	dir, now := t.TempDir(), time.Now()
+	running, command := NamedTokensIn(dir), NamedTokensIn(dir)
+	if running.areInUse(now) {
+		t.Error("an empty folder counts as in use")
+	}
+	secret, err := command.Add(NamedToken{Name: "alice"})
+	check(t, err)
+	if !running.areInUse(now.Add(tokenRecheck)) || running.find(secret, now) == nil {
+		t.Error("a new token is not seen")
+	}
+	for _, wrong := range []string{"alice", "alice.", secret + "x", "bob" + strings.TrimPrefix(secret, "alice"), "../named/" + secret} {
+		if running.find(wrong, now) != nil {
+			t.Errorf("%q passes for a token", wrong)
+		}
+	}
+	for _, name := range []string{"alice", "../alice", ""} {
+		if _, err := command.Add(NamedToken{Name: name}); err == nil {
+			t.Errorf("a token was made for %q", name)
+		}
+	}
+	if check(t, command.Remove("alice")); running.find(secret, now.Add(tokenRecheck)) != nil {
+		t.Error("a token outlives its file")
+	}
+}

@@ -1,0 +1,106 @@
+package trade
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/rules"
+)
+
+// EventName returns what a governance.Events calls an op, such as "bill.transfer".
+func EventName(op entry.Op) string { return KindOf(op).String() + "." + OpName(op) }
+
+// CheckEvents refuses an item that covers no event. The ledger takes one, but a misspelt demand for approval would guard nothing.
+func CheckEvents(lists ...governance.Events) error {
+	var names []string
+	for op := range entry.FirstGovernanceOp {
+		if kind := KindOf(op); kind != 0 && kind != KindInstruction {
+			names = append(names, EventName(op))
+		}
+	}
+	for _, item := range slices.Concat(lists...) {
+		if !slices.ContainsFunc(names, governance.Events{item}.Has) {
+			return fmt.Errorf("%.40q is no event: use all, bill, credit, record, or one of %s", item, strings.Join(names, ", "))
+		}
+	}
+	return nil
+}
+
+// acts returns the names of all that an event does. One that also moves the bill is a transfer too.
+func (e *Event) acts() []string {
+	names := []string{EventName(e.Op)}
+	if (e.Op == OpEndorse || e.Op == OpRelease) && !e.Holder.IsZero() {
+		names = append(names, EventName(OpTransfer))
+	}
+	return names
+}
+
+// guardedAs returns the names under which an event may need approval. A demand for transfers covers every way in
+// which a holder can part with a bill, or one key could take the way that the member had forgotten.
+func (e *Event) guardedAs() []string {
+	if e.Op == OpPresent && len(e.Bills) > 0 {
+		return append(e.acts(), EventName(OpTransfer))
+	}
+	return e.acts()
+}
+
+// demanded returns the names under which a member's controls demand approval of an event.
+func (e *Event) demanded(controls *governance.Controls) []string {
+	return slices.DeleteFunc(e.guardedAs(), func(name string) bool { return controls == nil || !controls.NeedsApproval.Has(name) })
+}
+
+// CheckWriter says why limits do not let their holder write the event, or file it for approval.
+func (e *Event) CheckWriter(limits *governance.Limits) error {
+	for _, name := range e.acts() {
+		if !limits.MayWrite(name) {
+			return fmt.Errorf("may not write %s (it may write: %v)", name, limits.Writes)
+		}
+	}
+	return nil
+}
+
+// CheckApprover says why limits do not let their holder approve the event, under its member's controls.
+func (e *Event) CheckApprover(limits *governance.Limits, controls *governance.Controls) error {
+	needed := e.demanded(controls)
+	if len(needed) == 0 && !slices.ContainsFunc(e.guardedAs(), limits.MayApprove) {
+		needed = e.acts()
+	}
+	for _, name := range needed {
+		if !limits.MayApprove(name) {
+			return fmt.Errorf("may not approve %s (it may approve: %v)", name, limits.Approves)
+		}
+	}
+	return nil
+}
+
+// checkControls holds an admitted write to the controls of the member that signs it, given the other rules' answer.
+// Their denial comes before a call for approval, so that nobody is asked to approve what cannot be saved.
+func (s *step) checkControls(others error) error {
+	e := &s.event
+	switch {
+	case KindOf(e.Op) == KindInstruction:
+		return others
+	case e.Approval != nil:
+		return worse(s.useApproval(), others)
+	}
+	if err := e.CheckWriter(s.limitsOf(s.signingKey)); err != nil {
+		return worse(s.notPermitted(s.signingKey, err), others)
+	}
+	if demanded := e.demanded(s.controls); others == nil && len(demanded) > 0 {
+		return rules.NotNow(RuleNeedsApproval, "%s demands that a second key approves %s", s.signer, strings.Join(demanded, " and "))
+	}
+	return others
+}
+
+func (s *step) limitsOf(number uint32) *governance.Limits {
+	key, _ := s.roster.Key(s.signer, number)
+	return key.Limits
+}
+
+// notPermitted is never final, since the same write may come under another key, or the limits may change.
+func (s *step) notPermitted(key uint32, why error) error {
+	return rules.NotNow(RuleNotPermitted, "key %d of %s %v, and only the governance key can change that", key, s.signer, why)
+}

@@ -1,0 +1,116 @@
+package trade
+
+import (
+	"bytes"
+	"fmt"
+
+	"tidewater.example/tidewater/rules"
+)
+
+// loadInstruction returns an instruction, which is at version 0 if there is none, and its key.
+func (s *step) loadInstruction(id string) (in Instruction, key []byte) {
+	in.ID, key = id, s.key(KindInstruction, id)
+	if value := s.rows.Get(key); value != nil {
+		var err error
+		in, err = DecodeInstruction(id, value)
+		mustDecode(key, err)
+	}
+	return in, key
+}
+
+func (s *step) saveInstruction(key []byte, in *Instruction) {
+	fields := in.appendFields(nil)
+	row := s.beginRow(key, len(fields), &in.History)
+	row.Append(fields)
+	s.endRow(row, &in.History, true)
+}
+
+func (s *step) applyToInstruction() error {
+	in, key := s.loadInstruction(s.write.Document)
+	if s.usedVersion(&in.History) {
+		return s.earlier(key, &in.History, in.Summary())
+	}
+	if err := s.admit(); err != nil {
+		return err
+	}
+	if err := s.checkVersion(&in.History); err != nil {
+		return err
+	}
+	var err error
+	if s.event.Op == OpFileInstruction {
+		err = s.fileInstruction(&in)
+	} else {
+		err = s.cancelInstruction(&in)
+	}
+	if err == nil {
+		s.saveInstruction(key, &in)
+	}
+	return err
+}
+
+// fileInstruction also takes one that is cancelled, or that waits under another key, which may have been revoked.
+func (s *step) fileInstruction(in *Instruction) error {
+	switch {
+	case in.Version > 0 && !bytes.Equal(in.Body, s.event.Filed):
+		return in.refuse(RuleExists, "another write has this id")
+	case in.State == InstructionApproved:
+		return in.refuse(RuleWrongState, "an instruction is approved only once")
+	}
+	filed, _ := parseFiled(s.event.Filed) // admit has checked it
+	if err := filed.CheckWriter(s.limitsOf(s.signingKey)); err != nil {
+		return s.notPermitted(s.signingKey, err)
+	}
+	*in = Instruction{ID: in.ID, State: InstructionWaiting, FiledBy: s.signingKey, FiledAt: s.sketcher.Now(), Body: s.event.Filed, History: in.History}
+	return nil
+}
+
+// cancelInstruction is open to the key that filed it, and to any that could file or approve it.
+func (s *step) cancelInstruction(in *Instruction) error {
+	if in.State != InstructionWaiting {
+		return in.refuse(RuleWrongState, "only an instruction that is waiting can be cancelled")
+	}
+	filed, _ := in.Event() // it was checked when it was filed
+	limits := s.limitsOf(s.signingKey)
+	if err := filed.CheckApprover(limits, s.controls); err != nil && s.signingKey != in.FiledBy && filed.CheckWriter(limits) != nil {
+		return s.notPermitted(s.signingKey, err)
+	}
+	in.State, in.EndedBy = InstructionCancelled, s.signingKey
+	return nil
+}
+
+// useApproval requires that all of a write's approval is true, and ends its instruction. Both keys must be fit at this
+// moment, so revoking or limiting a key also stops what it has filed.
+func (s *step) useApproval() error {
+	e, approval, body := &s.event, s.event.Approval, s.event.FiledBody()
+	in, key := s.loadInstruction(InstructionID(s.signer, body))
+	filer, known := s.roster.Key(s.signer, approval.FiledBy)
+	switch {
+	case approval.FiledBy == approval.ApprovedBy:
+		return rules.Refuse(RuleSameKey, "key %d of %s has filed this write, so another key must approve it", approval.FiledBy, s.signer)
+	case in.Version == 0:
+		return rules.NotNow(RuleNotFound, "no key of %s has filed this write", s.signer)
+	case approval.Version > in.Version:
+		return rules.NotNow(RuleFutureVersion, "the approval builds on version %d: %s", approval.Version, in.Summary())
+	case approval.Version < in.Version:
+		return in.refuse(RuleConflict, fmt.Sprintf("the approval builds on version %d, which has been used", approval.Version))
+	case in.State != InstructionWaiting || in.FiledBy != approval.FiledBy || !bytes.Equal(in.Body, body):
+		return in.refuse(RuleWrongState, "only an instruction that is waiting can be approved, and only as it was filed")
+	case !known || filer.Revoked:
+		return in.refuse(RuleFilerRevoked, "the key that filed it has been revoked, so a live key must renew it")
+	case approval.ApprovedBy != s.signingKey:
+		return rules.NotNow(RuleNotPermitted, "the approval names key %d of %s, but key %d has signed it", approval.ApprovedBy, s.signer, s.signingKey)
+	}
+	if err := e.CheckWriter(filer.Limits); err != nil {
+		return s.notPermitted(filer.Number, err)
+	}
+	if err := e.CheckApprover(s.limitsOf(s.signingKey), s.controls); err != nil {
+		return s.notPermitted(s.signingKey, err)
+	}
+	in.State, in.EndedBy = InstructionApproved, s.signingKey
+	s.saveInstruction(key, &in)
+	return nil
+}
+
+func (in *Instruction) refuse(rule, reason string) *rules.Denial {
+	return rules.Refuse(rule, "%s: %s", reason, in.Summary())
+}
