@@ -34,6 +34,8 @@ type plantedBug struct {
 
 // plantedBugs each drop one rule. They are compiled through an overlay, so the product has no hooks.
 var plantedBugs = []plantedBug{
+	// A new leader takes a request for settled, though its log lacks that.
+	{"carried-unchecked", []edit{inIntake("judge.go", " && core.Holds(f.SettledAt.Size, f.SettledAt.Root)", "")}},
 	// An unconfirmed node's syncs advance the counter.
 	{"launder", []edit{
 		inCore("disk.go", "c.log.Flush(stamped,", "c.log.Flush(true,"),

@@ -163,6 +163,15 @@ func (c *Core) treeAt(size uint64) (merkle.Hash, error) {
 	return c.log.RootAt(size)
 }
 
+// Holds tells whether the log begins with the entries that have that size and root.
+func (c *Core) Holds(size uint64, root merkle.Hash) bool {
+	if size > c.log.Size() {
+		return false
+	}
+	tree, err := c.treeAt(size)
+	return err == nil && tree == root
+}
+
 func sizeOf(entries [][]byte) (bytes int) {
 	for _, e := range entries {
 		bytes += len(e)

@@ -42,7 +42,7 @@ func (c *Core) mark() entry.Mark {
 
 // entryAt returns the root entry with which a mark ends, or nil if that is not at hand.
 func (c *Core) entryAt(mark entry.Mark) *entry.Root {
-	if tree, err := c.treeAt(mark.Size); err != nil || tree != mark.Root {
+	if !c.Holds(mark.Size, mark.Root) {
 		return nil
 	}
 	if entries, ok := c.log.Recent(mark.Size-1, mark.Size, entry.MaxSize); ok && len(entries) == 1 {

@@ -37,6 +37,7 @@ type Batch struct {
 	Excerpt *Excerpt
 
 	line    *line
+	number  uint64 // rises with each that is offered
 	weight  int
 	ahead   int // the weight that waited in its line when it was offered
 	offered time.Duration
@@ -56,6 +57,7 @@ type Owner interface {
 type Desk struct {
 	rootAt func(size uint64) (merkle.Hash, error)
 	lastID uint64
+	offers uint64
 
 	lines         []*line // in the order of their first batch, so that a seed replays exactly
 	byName        map[lineName]*line
@@ -65,6 +67,7 @@ type Desk struct {
 	sweepAt       time.Duration
 	flying        map[uint64]*Batch
 	judged        fifo // by the order of their root entries
+	carry         carry
 	// excerpts are those that have come since the last Ready.
 	excerpts []*Excerpt
 
@@ -120,6 +123,7 @@ func (d *Desk) Offer(now time.Duration, b *Batch) bool {
 	}
 	b.line, b.weight, b.ahead, b.offered, b.since, b.Verdict.Fate = l, b.Weight(), l.waitingWeight, now, now, Busy
 	l.held, d.held, l.waitingWeight = l.held+b.weight, d.held+b.weight, l.waitingWeight+b.weight
+	b.number, d.offers = d.offers, d.offers+1
 	l.waiting.push(b)
 	d.waiting++
 	return true
@@ -147,6 +151,7 @@ func (d *Desk) Hear(now time.Duration, m *Message) {
 		if b.Verdict, b.at = m.Verdicts[i], m.At; b.Verdict.Fate == Judged {
 			d.judged.push(b)
 			d.judged.sortLast()
+			d.carry.note(now, b)
 			d.owedAt = 0
 			b.line.judged(b.weight, now-b.since, d.trip)
 		} else {
@@ -190,7 +195,7 @@ func (d *Desk) land(b *Batch) {
 
 func (d *Desk) requeue(now time.Duration, b *Batch) {
 	b.since, b.line.waitingWeight = now, b.line.waitingWeight+b.weight
-	b.line.waiting.pushFront(b)
+	b.line.waiting.putBack(b)
 	d.waiting++
 }
 
@@ -357,6 +362,7 @@ func (d *Desk) forward(now time.Duration, old bool, room, sent int) int {
 		b.ID, b.since, b.flying, l.flyingWeight = d.lastID, now, true, l.flyingWeight+b.weight
 		d.flying[b.ID] = b
 		l.flying.push(b)
+		d.carry.mark(now, d.term, &b.Forward)
 		e.Send, e.Left, sent = append(e.Send, b.Forward), append(e.Left, b), sent+b.bytes()
 	}
 	return sent

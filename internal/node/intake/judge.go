@@ -55,17 +55,16 @@ func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, f
 	}
 	status := core.Status()
 	r.term, r.Before, r.size = status.Term, status.Size, status.Size
-	place := 0
+	place, carried := 0, f.Settled != nil && core.Holds(f.SettledAt.Size, f.SettledAt.Root)
 	for i, request := range requests {
-		before := len(r.Exceptions)
-		var earlier protocol.RequestIDs
-		if i < len(f.After) {
-			earlier = f.After[i]
+		before, awaited := len(r.Exceptions), f.earlier(i)
+		if carried {
+			awaited = f.unsettled(i)
 		}
-		if !j.settled.hasAll(r.term, earlier) {
+		if !j.settled.hasAll(r.term, awaited) {
 			r.exceptAll(request, Exception{Write: place, Why: Unreached})
 		} else if r.judge(core, turn, request, place); !leavesOpen(len(request.Bodies), r.Exceptions[before:]) {
-			j.settled.add(r.term, protocol.IDOf(&request.Signature, earlier))
+			j.settled.add(r.term, protocol.IDOf(&request.Signature, f.earlier(i)))
 		}
 		place += len(request.Bodies)
 	}

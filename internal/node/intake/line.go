@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -98,10 +99,18 @@ func (p place) landed() bool { return !p.batch.flying || p.batch.ID != p.id }
 type fifo struct {
 	places []place
 	head   int
+	mixed  bool // some have been put back since the list was last in order
 }
 
-func (f *fifo) empty() bool  { return f.head == len(f.places) }
-func (f *fifo) first() place { return f.places[f.head] }
+func (f *fifo) empty() bool { return f.head == len(f.places) }
+
+func (f *fifo) first() place {
+	if f.mixed {
+		f.mixed = false
+		slices.SortFunc(f.places[f.head:], func(a, b place) int { return cmp.Compare(a.batch.number, b.batch.number) })
+	}
+	return f.places[f.head]
+}
 
 func (f *fifo) push(b *Batch) {
 	if f.head > 0 && len(f.places) == cap(f.places) && f.head >= len(f.places)/2 {
@@ -111,7 +120,7 @@ func (f *fifo) push(b *Batch) {
 }
 
 func (f *fifo) pop() *Batch {
-	b := f.places[f.head].batch
+	b := f.first().batch
 	f.places[f.head] = place{}
 	f.head++
 	return b
@@ -124,12 +133,12 @@ func (f *fifo) sortLast() {
 	}
 }
 
-// pushFront puts a batch before all others.
-func (f *fifo) pushFront(b *Batch) {
+// putBack returns a batch to its place in the order of offers, since a request that overtook one that it follows would be cut short.
+func (f *fifo) putBack(b *Batch) {
 	if f.head == 0 {
 		f.head = len(f.places) + 1 // so that a run of these moves the rest seldom
 		f.places = slices.Insert(f.places, 0, make([]place, f.head)...)
 	}
-	f.head--
+	f.head, f.mixed = f.head-1, true
 	f.places[f.head] = place{b, b.ID}
 }

@@ -25,6 +25,9 @@ type Forward struct {
 	Fences   bool     // its client has said that it sets fences
 	// After has, for each request, the earlier ones that it follows. It may be shorter than Requests.
 	After []protocol.RequestIDs
+	// Settled is nil, or has a bit for each id of After. It is set if an earlier leader has settled that request in the log up to SettledAt.
+	Settled   []uint16
+	SettledAt Point
 }
 
 // oldSuffix ends the name of the line under which old writes travel. To a leader of release 0.3.0 that is just another line.
@@ -53,6 +56,12 @@ type Point struct {
 }
 
 func (p Point) before(q Point) bool { return p.Term < q.Term || p.Term == q.Term && p.Size < q.Size }
+
+func (p Point) append(b []byte) []byte {
+	return append(entry.AppendUint(entry.AppendUint(b, p.Term), p.Size), p.Root[:]...)
+}
+
+func readPoint(r *entry.Reader) Point { return Point{Term: r.Uint(), Size: r.Uint(), Root: r.Hash()} }
 
 // Fate is what became of a copy of a batch, or of all its copies.
 type Fate byte
@@ -146,6 +155,15 @@ func (m *Message) Append(b []byte) []byte {
 			for _, ids := range f.After {
 				b = ids.Append(b)
 			}
+			if len(f.After) > 0 {
+				b = entry.AppendBool(b, f.Settled != nil)
+			}
+			if f.Settled != nil {
+				b = f.SettledAt.append(b)
+			}
+			for _, bits := range f.Settled {
+				b = entry.AppendUint(b, uint64(bits))
+			}
 		}
 	}
 	return b
@@ -155,7 +173,7 @@ func (m *Message) appendVerdicts(b []byte) []byte {
 	if b = entry.AppendUint(b, uint64(len(m.Verdicts))); len(m.Verdicts) == 0 {
 		return b
 	}
-	b = append(entry.AppendUint(entry.AppendUint(b, m.At.Term), m.At.Size), m.At.Root[:]...)
+	b = m.At.append(b)
 	for i := range m.Verdicts {
 		v := &m.Verdicts[i]
 		b = entry.AppendUint(append(entry.AppendUint(b, v.ID), byte(v.Fate)), v.Before)
@@ -192,7 +210,7 @@ func Decode(b []byte) (*Message, error) {
 		}
 	}
 	if m.Verdicts = listOf[Verdict](&r, maxItems); len(m.Verdicts) > 0 {
-		m.At = Point{Term: r.Uint(), Size: r.Uint(), Root: r.Hash()}
+		m.At = readPoint(&r)
 	}
 	for i := range m.Verdicts {
 		v := &m.Verdicts[i]
@@ -213,6 +231,12 @@ func Decode(b []byte) (*Message, error) {
 			f.Fences, f.After = r.Bool(), listOf[protocol.RequestIDs](&r, len(f.Requests))
 			for j := range f.After {
 				f.After[j] = protocol.ReadRequestIDs(&r)
+			}
+			if len(f.After) > 0 && r.Bool() {
+				f.SettledAt, f.Settled = readPoint(&r), make([]uint16, len(f.After))
+			}
+			for j := range f.Settled {
+				f.Settled[j] = uint16(r.Below(1 << protocol.MaxAfter))
 			}
 		}
 	}

@@ -1,0 +1,91 @@
+package intake
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// The requests on a busy key follow each other in an endless chain. A new leader has settled none of them, so it would cut
+// the whole chain short, and each client would learn that only a commit later. So the entry node tells it which requests the
+// last leader had settled, and as of which root entry. In a log that holds that entry they are settled still.
+
+// carry is what a Desk remembers of its verdicts for the next leader.
+type carry struct {
+	latest, before settledBy     // under the last two leaders that have judged its batches
+	beforeUntil    time.Duration // by then the clients have had all results of the earlier one
+	request        entry.Request // room for parsing
+}
+
+// settledBy is the requests that one leader has settled in the log up to a root entry.
+type settledBy struct {
+	settled
+	at Point
+}
+
+// note takes a batch that has just been judged.
+func (c *carry) note(now time.Duration, b *Batch) {
+	if b.at.Term > c.latest.at.Term {
+		c.latest, c.before, c.beforeUntil = c.before, c.latest, now+patience
+	}
+	if b.at.before(c.latest.at) {
+		return // a leader's verdicts come in order
+	}
+	c.latest.at = b.at
+	end, exceptions := 0, b.Verdict.Exceptions
+	for i, encoded := range b.Requests {
+		if c.request.Parse(encoded) != nil {
+			return
+		}
+		own := 0
+		for end += len(c.request.Bodies); own < len(exceptions) && exceptions[own].Write < end; {
+			own++
+		}
+		if !leavesOpen(len(c.request.Bodies), exceptions[:own]) {
+			c.latest.add(b.at.Term, protocol.IDOf(&c.request.Signature, b.earlier(i)))
+		}
+		exceptions = exceptions[own:]
+	}
+}
+
+// mark fills in Settled and SettledAt, for a copy that goes to the leader of a term.
+func (c *carry) mark(now time.Duration, term uint64, f *Forward) {
+	f.Settled, f.SettledAt = nil, Point{}
+	last := &c.latest
+	if last.at.Term >= term && now < c.beforeUntil {
+		last = &c.before
+	}
+	if last.at.Term >= term {
+		return
+	}
+	for i, ids := range f.After {
+		for bit := range ids {
+			if !last.hasAll(last.at.Term, ids[bit:bit+1]) {
+				continue
+			}
+			if f.Settled == nil {
+				f.Settled, f.SettledAt = make([]uint16, len(f.After)), last.at
+			}
+			f.Settled[i] |= 1 << bit
+		}
+	}
+}
+
+// earlier returns the requests that one of the batch follows.
+func (f *Forward) earlier(request int) protocol.RequestIDs {
+	if request < len(f.After) {
+		return f.After[request]
+	}
+	return nil
+}
+
+// unsettled is earlier, less those that are settled in a log that holds SettledAt.
+func (f *Forward) unsettled(request int) (ids protocol.RequestIDs) {
+	for bit, id := range f.earlier(request) {
+		if f.Settled[request]&(1<<bit) == 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
