@@ -24,12 +24,14 @@ node uses, and gives every node a copy. The bills are those that 'bench --bills'
 		Example: "  tidewater down --dir net\n  tidewater generate --dir net --bills 5000000\n  tidewater up --dir net",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			const most = 1 << 40
+			const most, mostBytesEach = 1 << 40, 8192
 			switch {
 			case !localnet.Exists(dir):
 				return wrongCall("--dir must name a network that 'tidewater up' has made")
 			case config.Bills == 0 && config.Events == 0 || config.Bills > most || config.Events > most:
 				return wrongCall("give --bills, --events or both, each at most %d", uint64(most))
+			case config.Bytes > (config.Bills+config.Events)*mostBytesEach:
+				return wrongCall("--bytes is at most %d for each of --bills and --events, so that a pack stays near 2 GiB", mostBytesEach)
 			case config.Batch < 1 || config.Batch > entry.MaxWrites:
 				return wrongCall("--batch is 1 to %d", entry.MaxWrites)
 			}
@@ -58,6 +60,8 @@ node uses, and gives every node a copy. The bills are those that 'bench --bills'
 	flags.StringVar(&dir, "dir", "", "the network's `folder`")
 	flags.Uint64Var(&config.Bills, "bills", 0, "issue bills until the ledger has this many for 'bench --bills'")
 	flags.Uint64Var(&config.Events, "events", 0, "add this many writes of the whole traffic mix among them, on other bills")
+	flags.Uint64Var(&config.Bytes, "bytes", 0, "add this many random bytes among them, as records of 64,000 bytes")
+	flags.BoolVar(&config.Upload, "upload", false, "send full packs straight to the bucket in each node's settings, and keep none on disk")
 	flags.IntVar(&config.Batch, "batch", 64, "writes per signature")
 	flags.Uint64Var(&config.Seed, "seed", 1, "fixes the choices of --events")
 	flags.StringVar(&config.Node, "node", "", "give the ledger to this node only; with one --time, each machine makes the same")

@@ -16,6 +16,9 @@ import (
 func (n *node) openBucket() (err error) {
 	if settings := n.home.Settings.Bucket; settings != nil {
 		n.bucket, err = bucket.Open(settings.Settings, n.home.Genesis.ID())
+		if settings.SharedForTests {
+			n.Log.Warn("shared_for_tests is set, so one bucket may hold the only copy of old history; remove it from node.json unless this ledger is a test")
+		}
 	}
 	return err
 }
@@ -26,7 +29,7 @@ func (s *session) useBucket() {
 		s.data.Ledger.UseBucket(nil)
 		return
 	}
-	s.store = &offload.Store{Bucket: s.bucket}
+	s.store = &offload.Store{Bucket: s.bucket, SharedForTests: s.home.Settings.Bucket.SharedForTests}
 	s.data.Ledger.UseBucket(s.store)
 }
 

@@ -1,12 +1,13 @@
 // Package generate fills a stopped local network with a large, valid ledger, far faster than the
 // network could commit it. It holds every key, so it acts as members, leader and voters at once, and
-// the entries pass through the same apply and the same storage as any others.
+// the entries pass through the same apply as any others, and end in the same packs.
 //
 // It works on a copy of the most up-to-date node's data, and hands that to every node at the end.
 // If it is interrupted before then, the network is as it was.
 package generate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/replica"
@@ -34,6 +36,10 @@ type Config struct {
 	Bills uint64
 	// Events is how many writes of the registry's whole mix to add among them, on other bills.
 	Events uint64
+	// Bytes is how much random data to add among those, as the largest records. Each is rewritten often, so the state stays small.
+	Bytes uint64
+	// Upload sends each full pack straight to the bucket that a node's settings name, so that no disk need hold the history.
+	Upload bool
 	Batch  int // writes per signature
 	Seed   uint64
 	// Node, if set, is the only node that gets the ledger. Runs with the same Time, on copies of one network, make
@@ -79,24 +85,62 @@ func Run(ctx context.Context, network *localnet.Network, config Config) (*Result
 	if err := copyFolder(source.DataDir, draftOf(source)); err != nil {
 		return nil, err
 	}
-	result := new(Result)
-	err = withData(source, draftOf(source), func(data *datadir.Data) error {
-		w, err := newWriter(network, nodes, data, term+1, config)
-		if err != nil {
-			return err
+	var u *uploader
+	if config.Upload {
+		if u, err = newUploader(ctx, takers); err != nil {
+			return nil, err
 		}
-		before := data.Ledger.Size()
-		err = w.run(ctx)
-		result.Size, result.Added = data.Ledger.Size(), data.Ledger.Size()-before
-		return err
-	})
+	}
+	result, err := extend(ctx, source, u, func(data *datadir.Data) (*writer, error) { return newWriter(network, nodes, data, term+1, config) })
 	if err != nil {
 		return nil, err
 	}
 	for _, node := range takers {
 		result.Nodes = append(result.Nodes, node.Settings.Name)
 	}
-	return result, handOut(source, takers)
+	return result, handOut(source, takers, u)
+}
+
+// extend adds the entries to a node's draft. The uploader may be nil.
+func extend(ctx context.Context, node *nodedir.Node, u *uploader, newWriter func(*datadir.Data) (*writer, error)) (*Result, error) {
+	var w *writer
+	var before uint64
+	err := withData(node, draftOf(node), func(data *datadir.Data) (err error) {
+		before = data.Ledger.Size()
+		if w, err = newWriter(data); err != nil {
+			return err
+		} else if err := w.beginTerm(); err != nil {
+			return err
+		} else if u == nil {
+			return w.run(ctx)
+		}
+		if w.history, err = u, u.follow(data); err == nil {
+			err = w.run(ctx)
+		}
+		return cmp.Or(u.finish(), err)
+	})
+	if err == nil && u != nil {
+		err = skipUploaded(node, w, u)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Result{Size: w.history.Size(), Added: w.history.Size() - before}, nil
+}
+
+// skipUploaded has the draft's ledger go on from where its state is, as a joiner's does from a snapshot. The full packs stay holes.
+func skipUploaded(node *nodedir.Node, w *writer, u *uploader) error {
+	_, base := u.split()
+	if err := ledger.Rebase(vfs.Default, w.Folder.LedgerDir(), w.Folder.Ledger, base); err != nil {
+		return err
+	}
+	return withData(node, draftOf(node), func(data *datadir.Data) error {
+		if err := u.fill(data.Ledger); err != nil {
+			return err
+		}
+		w.Data, w.history = data, onDisk{data.Ledger}
+		return w.commit() // A base has no certificate.
+	})
 }
 
 func draftOf(node *nodedir.Node) string { return node.DataDir + ".generated" }
@@ -137,7 +181,7 @@ func newest(nodes []*nodedir.Node) (best *nodedir.Node, term uint64, err error) 
 }
 
 // handOut gives every node a copy of the source's draft, under a stamp that its own counter accepts.
-func handOut(source *nodedir.Node, nodes []*nodedir.Node) error {
+func handOut(source *nodedir.Node, nodes []*nodedir.Node, u *uploader) error {
 	var copies errgroup.Group
 	for _, node := range nodes {
 		if node != source {
@@ -148,7 +192,7 @@ func handOut(source *nodedir.Node, nodes []*nodedir.Node) error {
 		return err
 	}
 	for _, node := range nodes {
-		if err := stamp(node); err != nil {
+		if err := stamp(node, u); err != nil {
 			return err
 		}
 	}
@@ -165,7 +209,7 @@ func handOut(source *nodedir.Node, nodes []*nodedir.Node) error {
 	return nil
 }
 
-func stamp(node *nodedir.Node) error {
+func stamp(node *nodedir.Node, u *uploader) error {
 	counter, err := platform.OpenNodeCounter(vfs.Default, node.Genesis, node)
 	if err != nil {
 		return err
@@ -175,6 +219,11 @@ func stamp(node *nodedir.Node) error {
 		return err
 	}
 	return withData(node, draftOf(node), func(data *datadir.Data) error {
+		if u != nil {
+			if err := u.rely(node, data.Ledger); err != nil {
+				return err
+			}
+		}
 		return data.Ledger.Write(data.Ledger.Cut(platform.Stamp{Start: start, Sync: 1}))
 	})
 }

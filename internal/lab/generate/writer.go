@@ -1,9 +1,12 @@
 package generate
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
@@ -13,22 +16,42 @@ import (
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/workload"
 	"tidewater.example/tidewater/internal/node/datadir"
+	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/platform"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
 
 const (
-	roundWrites = 4096 // between root entries
-	roundsAhead = 8    // being signed and prepared
+	roundWrites    = 4096 // between root entries
+	roundRecords   = 64
+	roundsAhead    = 16   // being signed and prepared
+	recordVersions = 4096 // how often each large record is written
 )
+
+// history is where the entries go.
+type history interface {
+	state.Tree
+	Size() uint64
+	Append(entries [][]byte, leaves []merkle.Hash)
+	certify(*entry.Certificate) error
+}
+
+type onDisk struct{ *ledger.Ledger }
+
+func (h onDisk) certify(c *entry.Certificate) error {
+	h.Commit(c)
+	return h.Write(h.Cut(platform.Stamp{}))
+}
 
 // writer plays every part in making entries.
 type writer struct {
 	Config
 	*datadir.Data
+	history  history
 	id       entry.ID
 	term     uint64
 	voters   []entry.Voter
@@ -41,7 +64,7 @@ type writer struct {
 type round struct {
 	requests []*state.Request
 	steps    [][]workload.Step // of each request
-	stock    bool
+	modelled bool              // the traffic waits for its results
 	ready    chan struct{}
 }
 
@@ -54,7 +77,7 @@ func newWriter(network *localnet.Network, nodes []*nodedir.Node, data *datadir.D
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{Config: config, Data: data, id: network.Genesis.ID(), term: term, voters: roster.Current.Voters, nodeKeys: map[string]*sig.PrivateKey{}}
+	w := &writer{Config: config, Data: data, history: onDisk{data.Ledger}, id: network.Genesis.ID(), term: term, voters: roster.Current.Voters, nodeKeys: map[string]*sig.PrivateKey{}}
 	w.traffic = workload.New(workload.Config{Cast: cast, Seed: config.Seed, Salt: ^data.Ledger.Size()})
 	for _, node := range nodes {
 		w.nodeKeys[node.Settings.Name] = node.SigningKey
@@ -92,12 +115,58 @@ func (w *writer) stockInLedger() (count uint64, err error) {
 	})), err
 }
 
-func (w *writer) run(ctx context.Context) error {
+func (w *writer) beginTerm() error {
 	w.Ledger.SetVote(w.term, w.voters[0].Name)
-	if err := w.commit(); err != nil { // a term begins with a root entry
-		return err
+	return w.commit()
+}
+
+// stream is one sort of writes, of which some have been prepared.
+type stream struct {
+	prepared, total, perRound uint64
+	prepare                   func(first, count uint64) *round
+}
+
+func (s *stream) share() float64 { return float64(s.prepared) / float64(s.total) }
+
+// streams returns the writes that the configuration asks for.
+func (w *writer) streams() ([]*stream, error) {
+	stock, err := w.stockInLedger()
+	bills := func(first, count uint64) *round {
+		return w.prepare(false, count, func(i uint64) workload.Step { return w.traffic.Cast.Stock(stock + first + i) })
 	}
-	first, err := w.stockInLedger()
+	events := func(_, count uint64) *round {
+		steps := make([]workload.Step, count)
+		for i := range steps {
+			steps[i] = w.traffic.Next()
+		}
+		return w.prepare(true, count, func(i uint64) workload.Step { return steps[i] })
+	}
+	records := func(first, count uint64) *round {
+		return w.prepare(false, count, func(i uint64) workload.Step { return w.record(first + i) })
+	}
+	return []*stream{
+		{total: w.Bills - stock, perRound: roundWrites, prepare: bills},
+		{total: w.Events, perRound: roundWrites, prepare: events},
+		{total: (w.Bytes + trade.MaxValueSize - 1) / trade.MaxValueSize, perRound: roundRecords, prepare: records},
+	}, err
+}
+
+// record returns a write of random bytes, by its number.
+func (w *writer) record(number uint64) workload.Step {
+	random, value := rand.NewPCG(w.Seed^w.traffic.Salt, number), make([]byte, trade.MaxValueSize)
+	for word := range slices.Chunk(value, 8) {
+		binary.LittleEndian.PutUint64(word, random.Uint64())
+	}
+	key := number / recordVersions
+	return workload.Step{
+		Member: int(key % uint64(len(w.members))),
+		Write:  trade.PutRecord(fmt.Sprintf("bulk/%x/%d", w.traffic.Salt, key), number%recordVersions, value, false),
+	}
+}
+
+// run mixes the streams evenly.
+func (w *writer) run(ctx context.Context) error {
+	streams, err := w.streams()
 	if err != nil {
 		return err
 	}
@@ -107,36 +176,32 @@ func (w *writer) run(ctx context.Context) error {
 			<-r.ready
 		}
 	}()
-	var bills, events, done uint64
-	for allBills := w.Bills - first; done < allBills+w.Events && ctx.Err() == nil; {
-		switch {
-		case len(queue) == roundsAhead || bills+events == allBills+w.Events:
-			r := queue[0]
-			queue = queue[1:]
-			count, err := w.save(r)
-			if done += count; err != nil {
-				return err
-			}
-			if w.Progress != nil {
-				w.Progress(done, allBills+w.Events)
-			}
-		case bills < allBills && float64(bills)*float64(w.Events) <= float64(events)*float64(allBills):
-			from, count := first+bills, min(roundWrites, allBills-bills)
-			queue, bills = append(queue, w.prepare(true, count, func(i uint64) workload.Step { return w.traffic.Cast.Stock(from + i) })), bills+count
-		default:
-			steps := make([]workload.Step, min(roundWrites, w.Events-events))
-			for i := range steps {
-				steps[i] = w.traffic.Next()
-			}
-			queue, events = append(queue, w.prepare(false, uint64(len(steps)), func(i uint64) workload.Step { return steps[i] })), events+uint64(len(steps))
+	var done, total uint64
+	for _, s := range streams {
+		total += s.total
+	}
+	for done < total && ctx.Err() == nil {
+		streams = slices.DeleteFunc(streams, func(s *stream) bool { return s.prepared == s.total })
+		if len(queue) < roundsAhead && len(streams) > 0 {
+			s := slices.MinFunc(streams, func(a, b *stream) int { return cmp.Compare(a.share(), b.share()) })
+			count := min(s.perRound, s.total-s.prepared)
+			queue, s.prepared = append(queue, s.prepare(s.prepared, count)), s.prepared+count
+			continue
+		}
+		count, err := w.save(queue[0])
+		if queue, done = queue[1:], done+count; err != nil {
+			return err
+		}
+		if w.Progress != nil {
+			w.Progress(done, total)
 		}
 	}
 	return ctx.Err()
 }
 
 // prepare signs a round's writes and prepares them, in the background.
-func (w *writer) prepare(stock bool, count uint64, step func(i uint64) workload.Step) *round {
-	r, expiry := &round{stock: stock, ready: make(chan struct{})}, max(w.State.Time(), w.now()).Add(time.Hour)
+func (w *writer) prepare(modelled bool, count uint64, step func(i uint64) workload.Step) *round {
+	r, expiry := &round{modelled: modelled, ready: make(chan struct{})}, max(w.State.Time(), w.now()).Add(time.Hour)
 	go func() {
 		defer close(r.ready)
 		byMember := make([][]workload.Step, len(w.members))
@@ -167,7 +232,7 @@ func (w *writer) save(r *round) (count uint64, err error) {
 	for i, request := range r.requests {
 		unit, outcomes := w.State.Build(request, now)
 		if unit != nil {
-			w.Ledger.Append(unit.Entries, unit.Leaves)
+			w.history.Append(unit.Entries, unit.Leaves)
 		}
 		for j, outcome := range outcomes {
 			step, result := &r.steps[i][j], workload.Saved
@@ -176,7 +241,7 @@ func (w *writer) save(r *round) (count uint64, err error) {
 			}
 			if outcome.Denial != nil {
 				err = outcome.Denial
-			} else if !r.stock { // a stock bill may be there already, and the traffic leaves it alone
+			} else if r.modelled { // a stock bill may be there already, and the traffic leaves it alone
 				err = w.traffic.Done(step, result, outcome.Position)
 			}
 			if err != nil {
@@ -188,28 +253,27 @@ func (w *writer) save(r *round) (count uint64, err error) {
 	return count, w.commit()
 }
 
-// commit appends a root entry, has a majority sign it, and syncs.
+// commit appends a root entry, has a majority sign it, and stores that.
 func (w *writer) commit() error {
 	leader := w.voters[0].Name
-	before, root, err := w.State.StageRoot(w.term, leader, w.now(), w.Ledger, func(node string) *sig.PrivateKey { return w.nodeKeys[node] })
+	before, root, err := w.State.StageRoot(w.term, leader, w.now(), w.history, func(node string) *sig.PrivateKey { return w.nodeKeys[node] })
 	if err != nil {
 		return err
 	}
 	root.Signature = w.nodeKeys[leader].Sign(root.Message(w.id, w.State.Size()+uint64(len(before))))
 	units, err := w.State.PrepareEntries(append(before, root.Entry()), true)
 	if err == nil {
-		err = w.State.Apply(units[0], w.Ledger)
+		err = w.State.Apply(units[0], w.history)
 	}
 	if err != nil {
 		return err
 	}
-	w.Ledger.Append(units[0].Entries, units[0].Leaves)
-	c := &entry.Certificate{Checkpoint: entry.Checkpoint{Size: w.Ledger.Size(), Root: w.Ledger.Root(), Set: w.State.Roster().Current.Number}}
+	w.history.Append(units[0].Entries, units[0].Leaves)
+	c := &entry.Certificate{Checkpoint: entry.Checkpoint{Size: w.history.Size(), Root: w.history.Root(), Set: w.State.Roster().Current.Number}}
 	for _, voter := range w.voters[:w.State.Roster().Current.Majority()] {
 		c.Signers = append(c.Signers, entry.Signer{Node: voter.Name, Signature: w.nodeKeys[voter.Name].Sign(c.Text(w.id))})
 	}
-	w.Ledger.Commit(c)
-	if err := w.Ledger.Write(w.Ledger.Cut(platform.Stamp{})); err != nil {
+	if err := w.history.certify(c); err != nil {
 		return err
 	}
 	return w.State.Advance()

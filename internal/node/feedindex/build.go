@@ -62,10 +62,10 @@ type Config struct {
 
 // Run keeps the index up to date until ctx ends.
 func (x *Index) Run(ctx context.Context) {
-	defer x.close()
+	defer x.Close()
 	x.load(ctx)
 	for wake.Sleep(ctx, lookEvery/2+rand.N(lookEvery)) {
-		x.catchUp(ctx)
+		x.CatchUp(ctx)
 	}
 }
 
@@ -79,7 +79,8 @@ func (x *Index) load(ctx context.Context) {
 	}
 }
 
-func (x *Index) catchUp(ctx context.Context) {
+// CatchUp indexes the segments that are due. It is for a caller that does not Run the index, and will Close it.
+func (x *Index) CatchUp(ctx context.Context) {
 	holes := x.Ledger.Missing()
 	for number := range x.StateSize() >> x.SegmentHeight {
 		first, end := number<<x.SegmentHeight, (number+1)<<x.SegmentHeight

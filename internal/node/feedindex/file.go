@@ -115,7 +115,8 @@ func (x *Index) open() (err error) {
 	return err
 }
 
-func (x *Index) close() {
+// Close ends the use of an index that has not been Run.
+func (x *Index) Close() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.closed = true; x.file != nil {

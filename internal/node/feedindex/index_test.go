@@ -83,9 +83,9 @@ func (h *history) index(t *testing.T, fs vfs.FS) *Index {
 		Members: func() []string { return h.members }, Witness: h.witness, Concerned: h.concerned,
 	})
 	h.reads = 0
-	t.Cleanup(x.close)
+	t.Cleanup(x.Close)
 	x.load(t.Context())
-	x.catchUp(t.Context())
+	x.CatchUp(t.Context())
 	return x
 }
 
@@ -180,7 +180,7 @@ func TestTheFileServesOnlyItsOwnHistoryAndOnlyWhereItIsIntact(t *testing.T) {
 		for from := uint64(0); from < 10_000; {
 			_, from = everyone.Next(from)
 		}
-		x.catchUp(t.Context())
+		x.CatchUp(t.Context())
 		if got := h.offered(t, x); got != want || h.reads == 0 {
 			t.Fatalf("with byte %d damaged %d entries are offered, not %d, after %d reads", at, got, want, h.reads)
 		}

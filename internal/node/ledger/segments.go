@@ -158,6 +158,21 @@ func (l *Ledger) Rely(o pack.Object, may func() bool, pace func(int) error) erro
 	if !may() || span.End > l.secured.Load() { // A start would not take up a pack past its base.
 		return nil
 	}
+	return l.makeRemote(p)
+}
+
+// RelyUnread is Rely with no check but that of one page. It is for the generator of ledgers for tests, which has just
+// made the pack. No node may call it.
+func (l *Ledger) RelyUnread(o pack.Object) error {
+	r, err := l.archive.openRemote(o, 0, nil)
+	if err != nil {
+		return err
+	}
+	return l.makeRemote(r.pack)
+}
+
+func (l *Ledger) makeRemote(p *remotePack) error {
+	a, span := l.archive, Span{p.Name.First, p.Name.End}
 	segment, hadHoles := a.segmentOf(span.First), len(a.holes.within(span)) > 0
 	a.setRemote(segment, p)
 	a.remotes.changed.Store(true)
@@ -173,7 +188,7 @@ func (l *Ledger) Rely(o pack.Object, may func() bool, pace func(int) error) erro
 		}
 	}
 	if hadHoles { // The next base saves the list too.
-		return l.noteFilled(span, int(o.Size))
+		return l.noteFilled(span, int(p.Size))
 	}
 	return a.saveRemotes()
 }

@@ -69,6 +69,10 @@ type Bucket struct {
 	// SnapshotDays has a snapshot stored in the bucket every so many days, so that an audit can begin there. It is off because
 	// each takes as much room as the state. Turn it on in the bucket that auditors read. See journal/decisions/audit-from-packs.md.
 	SnapshotDays int `json:"snapshot_days,omitempty"`
+	// SharedForTests counts the bucket as this node's own copy though others use it too, so that a test of 12 voters stores its
+	// history once and not 12 times. It is off because that one bucket's operator could then delete history, and every count of
+	// copies is too high. Turn it on only for a ledger that you will throw away. See journal/measurements/a-ledger-of-400-gb.md.
+	SharedForTests bool `json:"shared_for_tests,omitempty"`
 }
 
 func (b *Bucket) check() error {

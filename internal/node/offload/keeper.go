@@ -151,7 +151,7 @@ func (k *Keeper) self() (governance.Peer, bool) {
 
 func (k *Keeper) rivals() []string {
 	self, listed := k.self()
-	if !listed || self.Role == governance.Retired {
+	if !listed || self.Role == governance.Retired || k.Store.SharedForTests {
 		return nil
 	}
 	return rivals(self, k.probed.Load().users, k.Listed())

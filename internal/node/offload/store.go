@@ -14,6 +14,8 @@ import (
 // Otherwise callers that wait for a silent bucket would take up the turns of those that need only the disk.
 type Store struct {
 	*bucket.Bucket
+	SharedForTests bool // as in nodedir.Bucket
+
 	down atomic.Pointer[error]
 }
 
