@@ -24,11 +24,11 @@ func (c *Client) committedFile(ctx context.Context, a *Action, id string) (*docu
 		return nil, notYet(err)
 	}
 	whole, _ := a.File.Commit(c.profile.SaltSecret, id)
-	var events []Event
+	var issues []Event
 	if bill.Version > firstVoidVersion { // another document may have replaced it
-		events, _, err = c.survivingEvents(ctx, bill)
+		issues, _, err = c.survivingIssues(ctx, bill)
 	}
-	if bill.Commitment == whole || slices.ContainsFunc(events, func(e Event) bool { return e.Write.Op == trade.OpIssueBill && e.Details.Commitment == whole }) {
+	if bill.Commitment == whole || slices.ContainsFunc(issues, func(e Event) bool { return e.Details.Commitment == whole }) {
 		return a.File, err
 	}
 	return a.File.Transport, err

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
@@ -14,20 +15,23 @@ func isLost(err error) bool {
 	return ok && e.detail == protocol.DetailAcceptedLoss
 }
 
-// survivingEvents returns a bill's events, but for its notes and those whose loss the members have accepted.
-func (c *Client) survivingEvents(ctx context.Context, bill *Bill) (events []Event, whole bool, err error) {
+// survivingIssues returns a bill's issues, and whether that is sure to be all. The members may have accepted the loss of one.
+func (c *Client) survivingIssues(ctx context.Context, bill *Bill) (issues []Event, whole bool, err error) {
+	latest, err := c.eventAt(ctx, trade.KindBill, bill.ID, trade.Mark{Position: bill.IssuedAt}, false)
+	if err == nil && latest.Write.Op == trade.OpIssueBill && latest.Write.Version == 0 {
+		return []Event{latest}, true, nil
+	} else if err != nil && !isLost(err) {
+		return nil, false, err
+	}
+	// No issue points to the one before it, so any earlier change may be one.
 	marks, err := c.changes(ctx, trade.BillKey(bill.ID), &bill.History)
 	if err != nil {
 		return nil, false, err
 	}
-	all, err := c.events(ctx, trade.KindBill, bill.ID, marks, false)
-	if !isLost(err) {
-		return all, true, err
+	marks = slices.DeleteFunc(marks, func(m trade.Mark) bool { return m.Position > bill.IssuedAt })
+	events, err := c.events(ctx, trade.KindBill, bill.ID, marks, false)
+	if err != nil && !isLost(err) {
+		return nil, false, err
 	}
-	for _, e := range all {
-		if e.Receipt != nil {
-			events = append(events, e)
-		}
-	}
-	return events, false, nil
+	return slices.DeleteFunc(events, func(e Event) bool { return e.Receipt == nil || e.Write.Op != trade.OpIssueBill }), err == nil, nil
 }

@@ -62,14 +62,14 @@ func (c *Client) versionToIssue(ctx context.Context, issue *trade.Event) (versio
 	if err != nil {
 		return 0, nil, err
 	}
-	events, whole, err := c.survivingEvents(ctx, bill)
+	issues, whole, err := c.survivingIssues(ctx, bill)
 	if err != nil {
 		return 0, nil, err
 	}
-	for _, event := range slices.Backward(events) {
+	for _, event := range slices.Backward(issues) {
 		// The parties are not compared, since a bill is issued again to whoever surrendered it.
 		switch {
-		case event.Write.Op != trade.OpIssueBill || event.Details.Commitment != issue.Commitment:
+		case event.Details.Commitment != issue.Commitment:
 		case bill.State == trade.Void:
 			return noVersion, errorf(WrongCall, RuleVoid, "this document was issued at position %d, and bill %s is now void: name version %d to issue it again, or version %d to get the old receipt",
 				event.Position, bill.ID, bill.Version, event.Write.Version), nil
@@ -87,15 +87,15 @@ func (c *Client) versionToIssue(ctx context.Context, issue *trade.Event) (versio
 	if bill.State != trade.Void {
 		return 0, nil, nil
 	}
-	if i := slices.IndexFunc(events, c.mayHaveAnotherSalt); i >= 0 {
+	if i := slices.IndexFunc(issues, c.mayHaveAnotherSalt); i >= 0 {
 		return noVersion, errorf(WrongCall, RuleVoid, "bill %s is void, and was issued at position %d under keys of %s whose salt secret this profile may lack, so this file may be "+
-			"the void document: name version %d if it is to be the live one", bill.ID, events[i].Position, events[i].Member, bill.Version), nil
+			"the void document: name version %d if it is to be the live one", bill.ID, issues[i].Position, issues[i].Member, bill.Version), nil
 	}
 	return bill.Version, nil, nil
 }
 
-// mayHaveAnotherSalt tells whether an event is an issue whose commitment this profile may be unable to reproduce: that of a
+// mayHaveAnotherSalt tells whether this profile may be unable to reproduce the commitment of an issue: that of a
 // member that it has succeeded, or one from before a vote replaced its keys.
-func (c *Client) mayHaveAnotherSalt(event Event) bool {
-	return event.Write.Op == trade.OpIssueBill && (event.Member != c.profile.Name || event.Key < c.profile.GovernanceKeyNumber)
+func (c *Client) mayHaveAnotherSalt(issue Event) bool {
+	return issue.Member != c.profile.Name || issue.Key < c.profile.GovernanceKeyNumber
 }

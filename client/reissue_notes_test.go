@@ -25,8 +25,8 @@ func (m metered) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// reissueAfter adds events to a new bill and has it voided. It returns how many bytes its new issue reads for each of them.
-func (r *rig) reissueAfter(number string, event func(id string, i uint64) entry.Write) int64 {
+// reissueAfter adds events to a new bill and has it voided. It returns how many bytes its second issue reads for each of them, and the call after that.
+func (r *rig) reissueAfter(number string, event func(id string, i uint64) entry.Write) (second, next int64) {
 	const events = 300
 	ctx, carrier, holder := patiently(r.t), r.open("shipper1"), r.open("bank1")
 	id := r.issue(carrier, number, "bank1").Event.Document
@@ -51,26 +51,29 @@ func (r *rig) reissueAfter(number string, event func(id string, i uint64) entry.
 		return metered{conn, &read}, nil
 	}})
 	must(carrier.IssueBill(ctx, client.NewBill{File: file("amended"), Number: number, Blank: true, Holder: bill.Holder}))
-	each := read.Load() / events
+	second = read.Swap(0) / events
 	if _, err := carrier.IssueBill(ctx, client.NewBill{File: file(number), Number: number, Blank: true, Holder: bill.Holder}); client.ResultOf(err) != client.WrongCall {
 		r.t.Errorf("the void document of %s is not known: %v", id, err)
 	}
-	return each
+	return second, read.Load() / events
 }
 
 func TestANewIssueFetchesNoneOfItsBillsNotes(t *testing.T) {
 	const leastReceipt = 400
 	r := startRig(t)
 	note := func(id string, i uint64) entry.Write { return trade.NoteBill(id, fmt.Sprint(i), trade.Commitment{1}) }
-	if bytes := r.reissueAfter("NOTED", note); bytes >= leastReceipt {
-		t.Errorf("it reads %d bytes for each note", bytes)
+	if second, next := r.reissueAfter("NOTED", note); max(second, next) >= leastReceipt {
+		t.Errorf("it reads %d and %d bytes for each note", second, next)
 	}
-	bytes := r.reissueAfter("MOVED", func(id string, i uint64) entry.Write {
+	second, next := r.reissueAfter("MOVED", func(id string, i uint64) entry.Write {
 		return trade.Transfer(id, i+1, trade.Party{Member: "bank1", Customer: fmt.Sprint(i % 2)})
 	})
+	if second >= leastReceipt {
+		t.Errorf("the second issue reads %d bytes for each move", second)
+	}
 	known.Bug(t, "new-issue-reads-every-move", func() error {
-		if bytes >= leastReceipt {
-			return fmt.Errorf("it reads %d bytes for each move", bytes)
+		if next >= leastReceipt {
+			return fmt.Errorf("it reads %d bytes for each move", next)
 		}
 		return nil
 	})

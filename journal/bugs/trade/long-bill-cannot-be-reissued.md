@@ -12,5 +12,9 @@
 
 **Cost.** None.
 
-**What stays open.** It still fetches every move, and a bill's holders can make as many of those (`new-issue-reads-every-move`, in the same test). The row shows only the latest issue, and no issue points to the one before.
+**A second fix.** The row names the latest issue, and that entry shows whether it was the first. If it was, the SDK fetches nothing else, so a bill's second issue costs one receipt however often the bill has moved.
+Otherwise it fetches only the moves before the latest issue. A lost move after that no longer makes an issue ask for its version.
+We also weighed a list of earlier issues in the bill's row, under version 4. Clients of 0.3.0 refuse a row with a new flag, and old bills would lack the list anyway.
+
+**What stays open.** A third issue still fetches every move before the second, and a bill's holders can make as many of those (`new-issue-reads-every-move`, in the same test). The row shows only the latest issue, and no issue points to the one before.
 Since each new issue follows a surrender and its acceptance, every third move would do, but that only moves the limit. It was not built.
