@@ -18,6 +18,7 @@ type Feed struct {
 
 	loaded *record  // the segment of the last stretch, or nil if that is not indexed
 	wanted []uint64 // a bit for each of its entries, or empty if none is set
+	vague  []uint64 // the same for those that are listed for strangers, and so may be listed for members whom they do not concern
 }
 
 // Feed begins a walk.
@@ -44,11 +45,17 @@ func (f *Feed) Next(from uint64) (first, end uint64) {
 
 // MayConcern tells whether an entry of the last stretch can be one of the members'.
 func (f *Feed) MayConcern(position uint64) bool {
-	if f.loaded == nil {
-		return true
-	}
+	return f.loaded == nil || f.has(f.wanted, position)
+}
+
+// Concerns tells whether an entry of the last stretch is known to be one of the members'.
+func (f *Feed) Concerns(position uint64) bool {
+	return f.loaded != nil && f.has(f.wanted, position) && !f.has(f.vague, position)
+}
+
+func (f *Feed) has(set []uint64, position uint64) bool {
 	at := position - f.loaded.number<<f.index.SegmentHeight
-	return f.wanted[at/64]&(1<<(at%64)) != 0
+	return len(set) > 0 && set[at/64]&(1<<(at%64)) != 0
 }
 
 func (f *Feed) nextWanted(from uint64) (at uint64, found bool) {
@@ -67,12 +74,14 @@ func (f *Feed) load(number uint64) bool {
 		f.loaded = r
 		return r != nil
 	}
-	f.loaded, f.wanted = nil, f.wanted[:0]
+	f.loaded, f.wanted, f.vague = nil, f.wanted[:0], f.vague[:0]
 	for _, l := range r.lists {
-		if wanted := slices.Contains(f.members, l.member) || l.member == strangers && r.lacksAny(f.members); !wanted {
+		vague := l.member == strangers
+		wanted := slices.Contains(f.members, l.member) || vague && r.lacksAny(f.members)
+		if !wanted && !vague {
 			continue
 		}
-		if gaps, intact := f.index.readList(r, l); !intact || !f.include(gaps) {
+		if gaps, intact := f.index.readList(r, l); !intact || wanted && !f.include(&f.wanted, gaps) || vague && !f.include(&f.vague, gaps) {
 			f.index.set(number, nil)
 			return false
 		}
@@ -81,18 +90,18 @@ func (f *Feed) load(number uint64) bool {
 	return true
 }
 
-// include adds a list to the wanted entries, and tells whether it is well formed.
-func (f *Feed) include(gaps []byte) bool {
+// include adds a list to a set of entries, and tells whether it is well formed.
+func (f *Feed) include(set *[]uint64, gaps []byte) bool {
 	size := uint64(1) << f.index.SegmentHeight
-	if len(f.wanted) == 0 {
-		f.wanted = append(f.wanted, make([]uint64, (size+63)/64)...)
+	if len(*set) == 0 {
+		*set = append(*set, make([]uint64, (size+63)/64)...)
 	}
 	r := entry.NewReader(gaps)
 	for next := uint64(0); r.Len() > 0 && r.Err() == nil; next++ {
 		if next += r.Below(size); next >= size {
 			return false
 		}
-		f.wanted[next/64] |= 1 << (next % 64)
+		(*set)[next/64] |= 1 << (next % 64)
 	}
 	return r.Err() == nil
 }

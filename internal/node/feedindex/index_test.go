@@ -234,7 +234,7 @@ func FuzzList(f *testing.F) {
 	f.Add([]byte{0, 3, 0x80, 1})
 	f.Fuzz(func(t *testing.T, gaps []byte) {
 		feed := New(Config{SegmentHeight: 10}).Feed(nil)
-		if !feed.include(gaps) {
+		if !feed.include(&feed.wanted, gaps) {
 			return
 		}
 		var again []byte
@@ -282,7 +282,9 @@ func TestTheIndexListsABystanderFromBeforeVersion3(t *testing.T) {
 	var listed []uint64
 	feed := h.index(t, vfs.NewMem()).Feed([]string{"bank2"})
 	for first, end := feed.Next(0); first < 5000; first, end = feed.Next(end) {
-		listed = append(listed, first)
+		if feed.Concerns(first) { // so no feed need replay the bill
+			listed = append(listed, first)
+		}
 	}
 	if !slices.Equal(listed, h.rare) {
 		t.Errorf("the endorsee's entries are listed as %v, not %v", listed, h.rare)
@@ -309,6 +311,10 @@ func TestTheIndexListsABystanderFromBeforeVersion3(t *testing.T) {
 		}
 		if !slices.Equal(listed, h.rare) {
 			t.Errorf("once it is back, the endorsee's entries are listed as %v, not %v", listed, h.rare)
+		}
+		feed = h.index(t, fs).Feed([]string{"nobody"})
+		if first, _ := feed.Next(0); first >= 5000 || feed.Concerns(first) {
+			t.Errorf("position %d, which was listed for everybody, passes for another member's", first)
 		}
 	})
 }

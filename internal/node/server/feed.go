@@ -125,16 +125,23 @@ func (p *page) consider(stored []byte) (err error) {
 		}
 	}
 	if p.keyKnown = position + 1; p.call.Member != "" {
-		if !p.feed.MayConcern(position) {
-			return nil
-		}
-		if selected, err := concerns(p.view, p.witness, p.names, position, stored); !selected {
+		if selected, err := p.selects(position, stored); !selected {
 			return err
 		}
 		reply.Positions = append(reply.Positions, position)
 	}
 	reply.Entries, reply.Keys, p.room = append(reply.Entries, stored), append(reply.Keys, p.key), p.room-len(stored)
 	return nil
+}
+
+// selects takes the index's word for an entry from before version 3, which spares the replay of its bills' pasts.
+func (p *page) selects(position uint64, stored []byte) (bool, error) {
+	if !p.feed.MayConcern(position) {
+		return false, nil
+	} else if p.witness != nil && position < p.witness.End && p.feed.Concerns(position) {
+		return true, nil
+	}
+	return concerns(p.view, p.witness, p.names, position, stored)
 }
 
 // lossAfter returns the first range that ends after a position, that this node lacks, and whose loss is accepted.
