@@ -39,7 +39,8 @@ type remotePack struct {
 
 // remotes lists the remote packs.
 type remotes struct {
-	bucket Bucket // nil if there is none; it is set before anything is read
+	bucket Bucket      // nil if there is none; it is set before anything is read
+	used   atomic.Bool // there is one; the merges, which begin before that is known, ask this
 	path   string
 	cache  remoteCache
 	spans  spanSet
@@ -137,6 +138,7 @@ func (l *Ledger) UseBucket(b Bucket) {
 	r, address := &l.archive.remotes, ""
 	if r.bucket = b; b != nil {
 		address = b.Address()
+		r.used.Store(true)
 	}
 	if address != r.address && len(r.packs) > 0 {
 		l.options.Log.Warn("the history's old packs are in a bucket that the settings no longer name, so the node gets them again", "bucket", r.address)

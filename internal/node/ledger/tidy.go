@@ -19,7 +19,8 @@ const (
 	// With more segments to tidy than calmSegments, as in a migration, the pause is briskPause.
 	calmSegments = 3
 	briskPause   = 8 * time.Millisecond
-	// With more short packs than hurryPacks, as in a join, the pause is hurriedPause. Past backlogPacks, Fill waits.
+	// With more short packs than hurryPacks, as in a join, and while a bucket is filled, the pause is hurriedPause.
+	// Past backlogPacks, Fill waits.
 	hurryPacks   = 256
 	hurriedPause = time.Millisecond
 	backlogPacks = 4096
@@ -66,7 +67,7 @@ func (l *Ledger) newPace(segments int) func(bytes int) error {
 	return func(bytes int) error {
 		for unpaid += bytes; unpaid >= archivePieceBytes && !l.options.Inline; unpaid -= archivePieceBytes {
 			pause := tidyPause
-			if _, short := l.archive.catalog.counts(); short > hurryPacks {
+			if _, short := l.archive.catalog.counts(); short > hurryPacks || l.fillsBucket() {
 				pause = hurriedPause
 			} else if segments > calmSegments {
 				pause = briskPause
@@ -81,6 +82,9 @@ func (l *Ledger) newPace(segments int) func(bytes int) error {
 		}
 	}
 }
+
+// fillsBucket tells whether old history passes through the disk. So few segments may wait there that the merges set the pace.
+func (l *Ledger) fillsBucket() bool { return l.archive.remotes.used.Load() && !l.Whole() }
 
 func (a *archive) tidy(segment uint64, options Options, pace func(int) error) (changed bool, failed error) {
 	for _, f := range slices.Backward(a.catalog.list(segment)) {
