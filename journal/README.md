@@ -200,4 +200,5 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Failures between three regions](measurements/failures-measured.md) | The worst waits there when the leader, a region or all nodes fail. |
 | [An old ledger on real nodes](measurements/an-old-ledger.md) | The first long run on 100 million entries, in which three nodes shared a disk and missed the peak. |
 | [An old ledger, with a disk for each node](measurements/a-disk-each.md) | The second, which held the peak for thirty minutes. |
+| [A node joins a ledger of 400 GB](measurements/a-ledger-of-400-gb.md) | Twelve voters at the peak, with the history in a bucket that spans machines. |
 | [Earlier figures](measurements/earlier-figures.md) | The figures of 0.1.0 and the builds around it, and further runs of 0.3.0. |

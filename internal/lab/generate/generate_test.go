@@ -3,6 +3,7 @@ package generate_test
 import (
 	"context"
 	"errors"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -10,11 +11,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/bucket/buckettest"
 	"tidewater.example/tidewater/internal/lab/bench"
 	"tidewater.example/tidewater/internal/lab/generate"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/nodedir"
+	"tidewater.example/tidewater/internal/node/pack/packtest"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -83,5 +87,36 @@ func TestNodesThatAreGeneratedApartHoldOneLedger(t *testing.T) {
 	}
 	if roots[0] != roots[1] {
 		t.Fatal("their entries differ")
+	}
+}
+
+func TestALedgerIsGeneratedIntoASharedBucket(t *testing.T) {
+	shared := &nodedir.Bucket{Settings: buckettest.Real(t).NewBucket(), KeepBytes: 1, SharedForTests: true}
+	network := localnettest.Start(t, localnet.Options{Nodes: 3})
+	if err := network.Down(); err != nil {
+		t.Fatal(err)
+	}
+	config := generate.Config{Bills: 265_000, Bytes: 10 << 20, Batch: 64, Upload: true}
+	if _, err := generate.Run(t.Context(), network, config); err == nil {
+		t.Fatal("it uploaded for nodes that have no bucket")
+	}
+	for _, name := range network.Nodes() {
+		if err := nodedir.EditSettings(network.NodeDir(name), func(s *nodedir.Settings) { s.Bucket = shared }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := generate.Run(t.Context(), network, config); err != nil {
+		t.Fatal(err)
+	} else if err := network.Up(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	// Without the setting, the bucket would count as the copy of n1 alone, and n3 would fetch the pack.
+	for _, args := range [][]string{{"audit", shared.URL}, {"receipt", "1000", "--node", "n3"}, {"receipt", "264000", "--node", "n3"}} {
+		if output, err := exec.CommandContext(t.Context(), localnettest.Binary(t), append(args, "--as", network.Profile("bank1"))...).CombinedOutput(); err != nil {
+			t.Errorf("%v gives %v: %s", args, err, output)
+		}
+	}
+	if reach := packtest.Reach(network.DataDir("n3"), 0); reach != 0 {
+		t.Errorf("the disk has the first %d entries", reach)
 	}
 }

@@ -145,10 +145,7 @@ func TestStatesLostPastALossMendFromASnapshotInABucket(t *testing.T) {
 	c := startCluster(t, 3)
 	c.write(1)
 	c.acceptLossOf("value0")
-	c.must(c.Stop("n2"))
-	c.setBucket("n2", &nodedir.Bucket{Settings: settings})
-	c.must(c.Start("n2"))
-	c.awaitLog("n2", "a snapshot has been stored", 1)
+	c.storeSnapshot("n2", settings)
 
 	since := time.Now().Format(time.RFC3339Nano)
 	c.write(1500)
@@ -172,4 +169,36 @@ func TestStatesLostPastALossMendFromASnapshotInABucket(t *testing.T) {
 	if err != nil || json.Unmarshal(output, &report) != nil || report.Since.Position != slices.Min(c.saved[len(c.saved)-6301:]) || report.Size <= last || report.Size > last+2500 {
 		t.Errorf("with the period's last write at %d, it says %s (%v)", last, output, err)
 	}
+}
+
+func TestStatesDamagedInTheSameRowsPastALossMendFromABucket(t *testing.T) {
+	settings := buckettest.Real(t).NewBucket()
+	c := startCluster(t, 3)
+	c.write(1)
+	c.acceptLossOf("value0")
+	c.storeSnapshot("n2", settings)
+	c.write(200)
+	c.must(c.Down())
+	for _, name := range c.Nodes() {
+		tables, err := filepath.Glob(filepath.Join(c.DataDir(name), "state", "store", "*.table"))
+		c.must(err)
+		for _, path := range tables { // Each table's first page has its lowest keys.
+			table, err := os.ReadFile(path)
+			c.must(err)
+			table[100] ^= 1
+			c.must(os.WriteFile(path, table, 0o600))
+		}
+	}
+	c.must(c.Start(c.Nodes()...))
+	c.awaitLog("n2", "fetching a snapshot from the bucket", 1)
+	c.write(1)
+	c.checkRecords()
+}
+
+// storeSnapshot gives a node a bucket after a loss has been accepted, and waits for its snapshot.
+func (c *cluster) storeSnapshot(name string, settings bucket.Settings) {
+	c.must(c.Stop(name))
+	c.setBucket(name, &nodedir.Bucket{Settings: settings})
+	c.must(c.Start(name))
+	c.awaitLog(name, "a snapshot has been stored", 1)
 }

@@ -19,6 +19,9 @@ Three real nodes with about 20,000 records were stopped, and one bit was flipped
 **Cause.** Those rows are nowhere any more, and the digest cannot give them back. A node serves only a state that matches the digest, so the sound rows are out of reach too, and writes stop.
 It takes damage on every node twice over, which is past the promise for a minority.
 
-**Tried.** Nothing. To go on without the rows would take a vote that accepts their loss, which is a new feature, and no node is up to count it. The nodes keep the damaged states, and an export that has the range lets them replay.
+**With a bucket it mends.** A node that has one stores a snapshot there once a loss is accepted. When no peer can give a sound state, it takes that snapshot, and the others take theirs from it.
+`TestStatesDamagedInTheSameRowsPastALossMendFromABucket` shows that on three real nodes, of which one has a bucket.
+
+**With none it stays open.** To go on without the rows would take a vote that accepts their loss, which is a new feature, and no node is up to count it. The nodes keep the damaged states, and an export that has the range lets them replay.
 
 **Test.** `TestStatesDamagedInTheSameRowsAreKept` is expected to fail, as `same-rows-damaged-past-a-loss`.
