@@ -37,8 +37,9 @@ type Options struct {
 	FS    vfs.FS
 	Clock func() time.Time
 	Log   *slog.Logger
-	// Links, if set, stands between the node and its links to the others.
-	Links func(pipeline.Mesh) pipeline.Mesh
+	// Links and Listener, if set, stand between the node and the others: one for what it sends, and one for what it gets.
+	Links    func(pipeline.Mesh) pipeline.Mesh
+	Listener func(peer.Handler) peer.Handler
 	// Limits lets a test reach with a small ledger what takes a large one, such as the need for a snapshot.
 	Limits replica.Limits
 	// Ledger lets a test fill packs with few entries.
@@ -87,6 +88,9 @@ func Run(ctx context.Context, dir string, options Options) error {
 	}
 	if options.Links == nil {
 		options.Links = func(mesh pipeline.Mesh) pipeline.Mesh { return mesh }
+	}
+	if options.Listener == nil {
+		options.Listener = func(handler peer.Handler) peer.Handler { return handler }
 	}
 	if options.Log == nil {
 		options.Log = slog.Default()

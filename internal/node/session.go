@@ -143,7 +143,7 @@ func (s *session) assemble() error {
 		Replica: core, Ledger: s.data.Ledger, State: s.data.State, Counter: s.counter, Clock: clock, Mesh: s.Links(s.mesh), Log: s.Log,
 		ObserveSync: func(took time.Duration) { s.metrics.sync.Observe(took.Seconds()) },
 	})
-	s.mesh.Handle(s.pipeline)
+	s.mesh.Handle(s.Listener(s.pipeline))
 	s.transfers = s.newTransfers()
 	return nil
 }

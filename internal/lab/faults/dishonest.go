@@ -20,6 +20,9 @@ type plot struct {
 	Deceived []string
 	// Usurps has the leader then replace the entry for everyone, as the leader of a later term that it has not won.
 	Usurps bool
+	// Obliges replaces all that: the node, which need not lead, votes for anyone, and signs anything as a voter of Set.
+	Obliges bool
+	Set     uint64
 }
 
 const (
@@ -72,7 +75,7 @@ func (l *liar) begin(p *plot) (err error) {
 // Send passes a frame on, unless the plot has other plans for it.
 func (l *liar) Send(to string, lane peer.Lane, build func([]byte) []byte) {
 	l.mutex.Lock()
-	plotting, mesh := l.plot != nil, l.Mesh
+	plotting, mesh := l.plot != nil && !l.plot.Obliges, l.Mesh
 	l.mutex.Unlock()
 	if !plotting {
 		mesh.Send(to, lane, build)

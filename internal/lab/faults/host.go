@@ -62,7 +62,7 @@ func RunNode(dir string) int {
 		}
 	}()
 	clock := func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
-	options := node.Options{FS: drive, Clock: clock, Log: log, Links: operator.wrap}
+	options := node.Options{FS: drive, Clock: clock, Log: log, Links: operator.wrap, Listener: operator.listen}
 	if os.Getenv(agedVariable) != "" {
 		options.FS, options.Limits.SnapshotGap = pages, 100
 	}

@@ -60,6 +60,7 @@ var scenarios = map[string]scenario{
 
 	"restored":  {round: restored, checked: true},
 	"cloned":    {round: cloned, checked: true},
+	"turncoat":  {round: turncoat, checked: true},
 	"dishonest": {round: dishonest, checked: true},
 
 	"bare-majority": {round: bareMajority, packets: true},
