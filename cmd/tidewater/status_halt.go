@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -10,7 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// describeHalt sums up why too few voters count, and says what to do next. It is empty if there is a leader, or if enough count.
+// describeHalt sums up why too few voters count, and says what to do next. It is empty if there is a leader, or no known cause.
 func describeHalt(status *client.Status) string {
 	var voters, sound int
 	var down, noCounter, noData []string
@@ -30,8 +31,10 @@ func describeHalt(status *client.Status) string {
 		}
 	}
 	lacking := slices.Concat(down, noCounter, noData)
-	if status.Leader != "" || sound > voters/2 && !breaksASet(status, lacking) {
+	if status.Leader != "" {
 		return ""
+	} else if sound > voters/2 && !breaksASet(status, lacking) {
+		return describeRivalOrders(status)
 	}
 	list := func(label string, names []string) string {
 		return onlyIf(len(names) > 0, fmt.Sprintf(" %s: %s.", label, strings.Join(names, ", ")))
@@ -41,6 +44,24 @@ func describeHalt(status *client.Status) string {
 		onlyIf(len(down) == voters, "\nIf the members have recovered the ledger, ask one for the order and its fingerprint, and run 'tidewater recover install'.") +
 		"\nStart the voters that are down, put back what is missing, and follow each node's advice. That loses nothing." +
 		"\nIf a majority cannot be brought back so, the members must sign a recovery order: keep every disk, and see 'tidewater recover --help'."
+}
+
+// describeRivalOrders is empty unless the voters were installed with different orders of one plan.
+func describeRivalOrders(status *client.Status) string {
+	holders := map[string][]string{}
+	for _, n := range status.Nodes {
+		if signers := strings.Join(n.OrderSigners, ", "); signers != "" && n.Role == string(governance.Voter) {
+			holders[signers] = append(holders[signers], n.Name)
+		}
+	}
+	if len(holders) < 2 {
+		return ""
+	}
+	text := "The voters have different recovery orders, so they cannot work together."
+	for _, signers := range slices.Sorted(maps.Keys(holders)) {
+		text += fmt.Sprintf("\n%s: signed by %q.", strings.Join(holders[signers], ", "), signers)
+	}
+	return text + "\nUnless a majority has the same one, the members must recover again: see 'tidewater recover --help'."
 }
 
 // breaksASet tells whether some voters are half or more of a set in force. During a change of nodes there are two.

@@ -47,6 +47,9 @@ func (s *session) checkStanding(causes *protocol.Causes) {
 	directory, standing := s.register.Directory(), s.pipeline.Standing()
 	if standing.Leader == "" {
 		if err := directory.CheckReport(s.mesh.Report); err != nil {
+			if _, listed := directory.Node(s.home.Settings.Name); !listed {
+				err = fmt.Errorf("%w. If the members have voted it in after a recovery, it needs their order: stop it, and run 'tidewater recover install'", err)
+			}
 			causes.Add(protocol.CauseNotAdmitted, "%v", err)
 			return
 		}

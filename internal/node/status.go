@@ -20,6 +20,9 @@ func (n *node) closedStatus() *protocol.Status {
 	if listed, ok := n.register.Directory().Node(status.Name); ok {
 		status.Role = string(listed.Role)
 	}
+	if order := n.register.Installed().Order(); order != nil {
+		status.OrderSigners = order.Signers()
+	}
 	status.Supports, status.Causes = governance.MaxApplyVersion, n.causes()
 	return status
 }

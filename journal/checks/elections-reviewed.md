@@ -64,4 +64,7 @@ All runs were on loopback, on 4 cores of a shared machine whose load average was
 
 The random forger found three of the faults, and never the blocked reads, which need a right nonce and ticket. Reading found most.
 
-**Not tried.** Two faulty members. A real node that lies in its votes; only the simulator's does. False answers on bulk connections. The switch to version 4 on real processes beside a liar.
+**A real node that lies in its votes** came later, as the scenario `turncoat`, and not from this reviewer. With 5 voters it forked the ledger in its first round, as the model says it must.
+With 4 voters (two rounds at 40 writes/s) and with 12 (four rounds at 500, of which the liar led in two) every promise held.
+
+**Not tried.** Two faulty members. False answers on bulk connections. The switch to version 4 on real processes beside a liar.

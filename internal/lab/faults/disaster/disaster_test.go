@@ -9,14 +9,17 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/bucket/buckettest"
+	"tidewater.example/tidewater/internal/lab/faults/proxy"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/audit"
@@ -142,8 +145,43 @@ func (n amidTransition) Newest(ctx context.Context) (*receipt.Anchor, error) {
 	}
 }
 
-// A transition lasts milliseconds, so no kill can be aimed at one. Here the one surviving copy ends inside it, while the clients
-// have gone on with the next set. The simulator has disks that do so.
+// Long links make the transition last 200 ms, so that a kill can be aimed at it.
+func TestAMajorityIsDestroyedDuringATransition(t *testing.T) {
+	t.Parallel()
+	r, links := newProxiedRig(t, 6)
+	id, decider, err := r.Canvass(r.ctx, governance.Action{Nodes: governance.NodeChange{Retire: []string{"n5", "n6"}}})
+	r.must(err)
+	watcher := localnettest.Client(t, r.Network, "auditor1")
+	for _, from := range r.Nodes() {
+		for _, to := range r.Nodes() {
+			links.Impose(from, to, proxy.Condition{Delay: 100 * time.Millisecond})
+		}
+	}
+	voting, giveUp := context.WithCancel(r.ctx)
+	var voter sync.WaitGroup
+	voter.Go(func() { _ = r.Vote(voting, decider, id) }) // its receipt may never come
+	r.await("n1 is in the transition", func() bool {
+		status, err := watcher.NodeStatus(r.ctx, "n1")
+		if err == nil && status.Sets == nil && slices.ContainsFunc(watcher.KnownDirectory().Nodes, func(p governance.Peer) bool { return p.Role == governance.Retired }) {
+			t.Skip("the machine stalled, and the transition passed unseen")
+		}
+		return err == nil && status.Sets != nil
+	})
+	time.Sleep(50 * time.Millisecond) // for its disk
+	r.must(r.Kill(r.Nodes()...))
+	giveUp()
+	voter.Wait()
+	r.destroy("n2", "n3", "n4", "n5")
+	done, survivors := r.recover()
+	r.judge(done, survivors...)
+	if ends := done.Plan.Ends(); len(ends) != 2 {
+		t.Skip("the machine stalled, and the kill came after the transition")
+	} else if !ends[0].Has("n6") || ends[1].Has("n6") {
+		t.Errorf("the order ends %v", ends)
+	}
+}
+
+// The one surviving copy ends inside the transition, while the clients have gone on with the next set.
 func TestTheVotersAreLostDuringATransition(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 4)

@@ -16,11 +16,13 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/installed"
+	"tidewater.example/tidewater/internal/lab/faults/proxy"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/drill"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/ledger"
+	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
@@ -41,7 +43,29 @@ type rig struct {
 }
 
 func newRig(t *testing.T, voters int) *rig {
-	r := &rig{Network: localnettest.Start(t, localnet.Options{Nodes: voters}), t: t}
+	return loadRig(t, localnettest.Start(t, localnet.Options{Nodes: voters}))
+}
+
+// newProxiedRig has a proxy on each link between the founding voters.
+func newProxiedRig(t *testing.T, voters int) (*rig, *proxy.Network) {
+	r, links := &rig{Network: localnettest.Create(t, localnet.Options{Nodes: voters}), t: t}, proxy.New(1)
+	t.Cleanup(links.Close)
+	for _, name := range r.Nodes() {
+		links.Place(name, r.Address(name))
+		dial := map[string]string{}
+		for _, other := range r.Nodes() {
+			address, err := links.Link(name, other)
+			r.must(err)
+			dial[other] = address
+		}
+		r.must(nodedir.EditSettings(r.NodeDir(name), func(s *nodedir.Settings) { s.Dial = dial }))
+	}
+	r.must(r.Up(t.Context()))
+	return loadRig(t, r.Network), links
+}
+
+func loadRig(t *testing.T, network *localnet.Network) *rig {
+	r := &rig{Network: network, t: t}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	var writers sync.WaitGroup
 	var stopped atomic.Bool
