@@ -15,7 +15,8 @@ type batch struct {
 	rank      uint64        // see order
 	began     time.Duration // when its first write was submitted
 	newSince  time.Duration // the same, or else when a new write last had to wait for it
-	resent    bool          // it has flown before
+	lastFlown uint64        // the number of the last flight that has carried its writes, or 0
+	followed  int           // how many of those have followed others
 	unordered bool          // it waits for no other batch, since a node has refused its writes
 	lane      *lane         // in which it waits, or nil
 	held      bool
@@ -25,6 +26,8 @@ type batch struct {
 
 	oneWrite [1]*Write // room for the usual case
 }
+
+func (b *batch) resent() bool { return b.lastFlown > 0 }
 
 func (b *batch) cost() int { return b.bytes + writeCost*len(b.Writes) }
 
@@ -51,7 +54,7 @@ func (b *batch) absorb(next *batch) {
 		b.Writes, b.rank, b.began = b.oneWrite[:0], next.rank, next.began
 	}
 	b.began, b.newSince = min(b.began, next.began), max(b.newSince, next.newSince)
-	b.resent, b.unordered = b.resent || next.resent, next.unordered
+	b.lastFlown, b.followed, b.unordered = max(b.lastFlown, next.lastFlown), max(b.followed, next.followed), next.unordered
 	b.add(next.Writes...)
 }
 

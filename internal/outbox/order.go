@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,8 +18,7 @@ import (
 //   - behind it in the same request;
 //   - in a request that follows that of the earlier write, which the leader judges only once it has settled that one.
 //
-// A batch that can do none of these is held. A batch follows only once, since each "not now" in a chain of requests
-// would otherwise cost all the later ones a round trip.
+// A batch that can do none of these is held. If a chain of requests is cut short, the rest follow its head again as that leaves.
 
 // order has, for each subject, the line of the unfinished writes that touch it.
 //
@@ -100,6 +100,17 @@ func (o *order) stir(b *batch) {
 	}
 }
 
+// stirBehind stirs the batches that wait for b.
+func (o *order) stirBehind(b *batch) {
+	for _, w := range b.Writes {
+		for i := range w.places {
+			if after := w.places[i].after; after != nil {
+				o.stir(after.write.batch)
+			}
+		}
+	}
+}
+
 // ahead returns the other batches that have the write just before one of b's. The result is valid until the next call.
 func (o *order) ahead(b *batch) []*batch {
 	clear(o.found)
@@ -133,12 +144,12 @@ func hold(b *batch, ahead []*batch) {
 	}
 }
 
-// release queues the held batches that wait for nothing any more.
+// release queues the held batches that wait for nothing any more, or only for flights that they may follow.
 func (o *Outbox) release() {
 	for _, b := range o.order.stirred {
-		if b.stirred = false; b.held && len(o.order.ahead(b)) == 0 {
+		if b.stirred = false; b.held && !slices.ContainsFunc(o.order.ahead(b), func(other *batch) bool { return !b.mayFollow(other) }) {
 			b.held = false
-			o.order.takeAlong(b)
+			o.order.takeAlong(b, nil)
 			o.enqueue(b)
 		}
 	}
@@ -146,9 +157,9 @@ func (o *Outbox) release() {
 	o.order.stirred = o.order.stirred[:0]
 }
 
-// takeAlong joins to b the batches that wait for nothing else, and are held or to be sent again. The requests of a chain that was
-// cut short come back in any order, and each would otherwise take a round trip of its own.
-func (o *order) takeAlong(b *batch) {
+// takeAlong joins to b the batches that wait for nothing else, and are held, to be sent again, or in a given lane. So a pile on one key
+// leaves in few requests, and so does a chain that was cut short, in whatever order its requests have come back.
+func (o *order) takeAlong(b *batch, from *lane) {
 	var passed *batch                    // the last that could not join
 	for i := 0; i < len(b.Writes); i++ { //nolint:intrange // b grows meanwhile
 		for _, at := range b.Writes[i].places {
@@ -156,7 +167,7 @@ func (o *order) takeAlong(b *batch) {
 				continue
 			}
 			switch next := at.after.write.batch; {
-			case !next.held && (next.lane == nil || !next.resent) || next == passed:
+			case !next.held && (next.lane == nil || !next.resent() && next.lane != from) || next == passed:
 			case b.hasRoomFor(next, entry.MaxWrites) && len(o.ahead(next)) == 1:
 				if next.held, passed = false, nil; next.lane != nil {
 					next.lane.remove(next)

@@ -19,8 +19,12 @@ import (
 	"time"
 )
 
-// newFor is how long a write counts as new. It goes by age, since a client learns late that an outage has ended.
-const newFor = 2 * time.Second
+const (
+	// newFor is how long a write counts as new.
+	newFor = 2 * time.Second
+	// newInOutage takes its place while no node takes writes. A client learns up to that late that an outage has ended.
+	newInOutage = time.Second
+)
 
 // Config is what an Outbox needs of its owner.
 type Config struct {
@@ -104,13 +108,15 @@ func (o *Outbox) Route(now time.Duration, distant bool, lost func(*Flight) bool)
 	o.fresh.reset(spanning(o.fresh.window.path))
 	if distant { // each doubling would take a long round trip
 		o.old.reset(firstWindow)
-	} else { // Every client opens with a second's worth of its load. A network that bears its load saves all of that in less.
-		o.old.reset(min(max(o.fresh.cost/int(newFor/time.Second), minWindow), firstWindow))
+	} else { // Every client opens with its load of newFor. A network that bears its load saves all of that in less.
+		o.old.reset(min(max(o.fresh.cost*int(newFor/newInOutage), minWindow), firstWindow))
 	}
 	for _, f := range slices.Backward(o.flights) {
 		if lost(f) {
 			o.land(f)
 			o.requeue(f, f.Writes)
+		} else { // it takes no room at the next node
+			f.leaveWindow()
 		}
 	}
 }
@@ -143,8 +149,10 @@ func (o *Outbox) ResumedAt() time.Duration { return o.resumedAt }
 // room. The owner must Abandon both.
 func (o *Outbox) Tick(now time.Duration) (overdue, crowdedOut []*Call) {
 	// What was new as an outage ended has yet to have its turn.
-	if !o.routed || now-o.resumedAt > newFor {
-		o.oldBefore = now - newFor
+	if !o.routed {
+		o.oldBefore = now - newInOutage
+	} else if now-o.resumedAt > newFor {
+		o.oldBefore = max(o.oldBefore, now-newFor)
 	}
 	for b := o.fresh.first(); b != nil && b.newSince < o.oldBefore; b = o.fresh.first() {
 		o.fresh.remove(b)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -159,6 +160,37 @@ func TestAChainThatIsCutShortGoesAgainInOneRequestHoweverItsAnswersCome(t *testi
 	r.settle(Final, NoSetback, chain[0])
 	if again := r.takeOff(); len(chain) != 50 || len(again) != 1 || len(again[0].Writes) != 49 {
 		t.Errorf("of a chain of %d, %d writes went again", len(chain), len(again[0].Writes))
+	}
+}
+
+func TestAPileOnOneKeyTakesOneRoundTripAndOneMoreForAFailure(t *testing.T) {
+	const pile = 3000
+	for _, maxBatch := range []int{1, 200} {
+		r := newRig(maxBatch)
+		r.node.Follows = true
+		for range pile {
+			r.submit(0)
+		}
+		r.now += time.Second
+		for failures := range mostFollowed + 1 {
+			chain, want := r.takeOff(), pile/entry.MaxWrites
+			if failures == mostFollowed {
+				want = 1
+			}
+			if len(chain) != want || len(chain[0].Writes) != entry.MaxWrites {
+				t.Fatalf("with a MaxBatch of %d, %d flights left after %d failures", maxBatch, len(chain), failures)
+			}
+			r.settle(Again, NoSetback, chain...)
+		}
+	}
+}
+
+func TestFlightsAtTheLastNodeTakeNoRoomAtTheNext(t *testing.T) {
+	r := newRig(200)
+	r.outage(50_000)
+	r.takeOff()
+	if r.Route(r.now, false, func(*Flight) bool { return false }); len(r.takeOff()) == 0 {
+		t.Error("the backlog waits for a node that the client has left")
 	}
 }
 

@@ -100,7 +100,8 @@ func (o *Outbox) requeue(f *Flight, writes []*Write) {
 
 // part fills an empty batch with some writes of a flight.
 func (f *Flight) part(b *batch, writes []*Write) *batch {
-	b.rank, b.began, b.newSince, b.resent, b.unordered = f.rank, f.began, f.newSince, true, f.unordered
+	b.rank, b.began, b.newSince, b.unordered = f.rank, f.began, f.newSince, f.unordered
+	b.lastFlown, b.followed = f.lastFlown, f.followed
 	b.add(writes...)
 	return b
 }
@@ -142,11 +143,7 @@ func (o *Outbox) backOff(now time.Duration, f *Flight, setback Setback) {
 
 // Credited says that a node, which is a round trip away, has passed a flight on to the leader. It then leaves its window.
 func (o *Outbox) Credited(now time.Duration, f *Flight, roundTrip time.Duration) {
-	if f.Landed() || f.credited {
-		return
-	}
-	l := f.from
-	if f.credited, l.flying = true, l.flying-f.cost(); f.round == l.round {
+	if l := f.from; !f.Landed() && f.leaveWindow() && f.round == l.round {
 		l.window.credited(f.cost(), f.flying, now-f.Left, roundTrip, now)
 	}
 }

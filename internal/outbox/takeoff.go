@@ -15,6 +15,9 @@ const Never = time.Duration(math.MaxInt64)
 // lateAfter is how long a write must have waited to count as part of a pile, which an outage or a full network has left.
 const lateAfter = 500 * time.Millisecond
 
+// mostFollowed is how often a write may follow others. Each "not now" in a chain of requests costs all the later ones a flight.
+const mostFollowed = 3
+
 // gatheredBytes is as far as batches are joined. A signature is nothing beside that, and on a narrow line a new write
 // may have to wait for a whole request.
 const gatheredBytes = 64 << 10
@@ -88,6 +91,7 @@ func (o *Outbox) TakeOff(now time.Duration, node Node, flights []*Flight) []*Fli
 			flights = append(flights, f)
 		}
 	}
+	o.release()
 	return flights
 }
 
@@ -103,8 +107,8 @@ type gathering struct {
 
 // take moves the lane's first batch into a flight, or holds it, unless there is no room. It tells whether to go on.
 func (g *gathering) take(b *batch) bool {
-	if g.lane.remove(b); b.resent && !b.unordered {
-		g.order.takeAlong(b)
+	if g.lane.remove(b); !b.unordered && (b.resent() || g.now-b.began > lateAfter) {
+		g.order.takeAlong(b, g.lane)
 	}
 	if b.dropFinished(); len(b.Writes) == 0 {
 		return true
@@ -126,17 +130,19 @@ func (g *gathering) take(b *batch) bool {
 	f := *into
 	f.After = f.appendUnfollowed(f.After, ahead)
 	f.absorb(b)
-	return !f.resent && len(f.Writes) < g.config.MaxBatch
+	return !f.resent() && len(f.Writes) < g.config.MaxBatch
 }
 
 // canFollow tells whether all that b waits for is under way, and should reach the leader before b does.
 func (g *gathering) canFollow(b *batch, ahead []*batch) bool {
-	if g.config.MaxBatch < enoughWrites && g.now-b.began > lateAfter {
-		return false // a pile on one key drains sooner if it is held, and so shares a signature
-	}
-	return g.mayFollow && !b.resent && len(ahead) <= protocol.MaxAfter && !slices.ContainsFunc(ahead, func(other *batch) bool {
-		return other.flight == nil || other.flight.doomed || other.unordered || other.flight.from != g.lane || other.flight.route != g.route
+	return g.mayFollow && b.followed < mostFollowed && len(ahead) <= protocol.MaxAfter && !slices.ContainsFunc(ahead, func(other *batch) bool {
+		return !b.mayFollow(other) || other.flight.from != g.lane || other.flight.route != g.route
 	})
+}
+
+// mayFollow tells whether another batch is under way, and may yet be settled. To follow a flight that b has failed behind would be in vain.
+func (b *batch) mayFollow(other *batch) bool {
+	return other.flight != nil && !other.flight.doomed && !other.unordered && other.lastFlown > b.lastFlown
 }
 
 // putOff holds a batch. If it is new and waits for old ones that have yet to leave, it goes back in line behind those instead.
@@ -154,7 +160,7 @@ func (g *gathering) putOff(b *batch) {
 // leader might hold the others back for its repeats.
 func (g *gathering) fits(f *Flight, b *batch, ahead []*batch) bool {
 	var room [protocol.MaxAfter]*Flight
-	return !b.resent && f.bytes+b.bytes <= gatheredBytes && f.hasRoomFor(b, g.config.MaxBatch) &&
+	return !b.resent() && f.bytes+b.bytes <= gatheredBytes && f.hasRoomFor(b, g.config.MaxBatch) &&
 		len(f.After)+len(f.appendUnfollowed(room[:0], ahead)) <= protocol.MaxAfter
 }
 
@@ -169,9 +175,12 @@ func (f *Flight) appendUnfollowed(flights []*Flight, batches []*batch) []*Flight
 }
 
 func (o *Outbox) launch(now time.Duration, ledgerTime entry.Time, f *Flight) {
-	if !f.resent {
-		f.rank = o.order.rankFlown()
+	number := o.order.rankFlown()
+	if !f.resent() {
+		f.rank = number
 	}
+	f.lastFlown, f.followed = number, f.followed+min(len(f.After), 1)
+	o.order.stirBehind(&f.batch)
 	// The expiry runs from when the writes were submitted. The oldest are still left two thirds of a lifetime.
 	wanted := ledgerTime.Add(protocol.RequestLifetime - min(now-f.began, protocol.RequestLifetime/3))
 	f.Expiry = o.strays.expiry(f.Writes, wanted, ledgerTime)
@@ -204,5 +213,14 @@ func (o *Outbox) land(f *Flight) bool {
 		f.from.flying -= f.cost()
 	}
 	o.config.Landed(f)
+	return true
+}
+
+// leaveWindow reports false if a flight that is under way has left it already.
+func (f *Flight) leaveWindow() bool {
+	if f.credited {
+		return false
+	}
+	f.credited, f.from.flying = true, f.from.flying-f.cost()
 	return true
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"hash/maphash"
+	"maps"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
@@ -21,50 +23,101 @@ import (
 // them again without the writes that have had their answer.
 //
 // Rule 2 cannot tell a stray from a request that only holds a repeat, and costs that one a second commit. So it applies
-// only behind a fence (see protocol.IsFence). Unless the client has said that it sets fences, it also applies to all writes
-// that share a subject, which is the strict rule.
+// only if a fence has saved the later write (see protocol.IsFence). Unless the client has said that it sets fences, it also applies
+// to all writes that share a subject, which is the strict rule.
 
 var errOutOfOrder = rules.NotNow("busy", "the write could be saved out of order with another of its request")
 
-// fences knows up to which expiry a member's requests may be strays. A fence that is rolled back stays, which costs only time.
+// fences knows which writes have been in a fence, and so up to which expiry a request that holds one may be a stray. A fence
+// that is rolled back stays, which costs only time.
 type fences struct {
 	unseen   entry.Time // covers the fences that were saved before the machine was opened
-	byMember map[string]entry.Time
+	byMember map[string]*fenced
+}
+
+// fenced is what one member's fences have held.
+type fenced struct {
+	latest    entry.Time            // of their expiries
+	forgotten entry.Time            // covers the writes for which byWrite has had no room
+	byWrite   map[uint64]entry.Time // see claimOf
+}
+
+// maxFenced bounds what is kept for one member, at about 1 MB.
+const maxFenced = 48 << 10
+
+var claimSeed = maphash.MakeSeed()
+
+// claimOf hashes what a write uses up.
+func claimOf(w *write) uint64 {
+	return maphash.Comparable(claimSeed, struct {
+		document, ref string
+		version       uint64
+	}{w.Document, w.Ref, w.Version})
 }
 
 func fencesFrom(opened entry.Time) fences {
-	return fences{unseen: opened.Add(protocol.RequestLifetime), byMember: map[string]entry.Time{}}
+	return fences{unseen: opened.Add(protocol.RequestLifetime), byMember: map[string]*fenced{}}
 }
 
 // note takes a request that has made entries.
 func (f *fences) note(s *signed) {
-	if protocol.IsFence(s.expiry) && s.expiry > f.byMember[s.member] {
-		f.byMember[strings.Clone(s.member)] = s.expiry
+	if !protocol.IsFence(s.expiry) {
+		return
+	}
+	own := f.byMember[s.member]
+	if own == nil {
+		own = &fenced{byWrite: map[uint64]entry.Time{}}
+		f.byMember[strings.Clone(s.member)] = own
+	}
+	if len(own.byWrite) >= maxFenced {
+		if own.forget(s.date); len(own.byWrite) >= maxFenced/2 {
+			own.forget(own.latest)
+		}
+	}
+	own.latest = max(own.latest, s.expiry)
+	for i := range s.writes {
+		claim := claimOf(&s.writes[i])
+		own.byWrite[claim] = max(own.byWrite[claim], s.expiry)
 	}
 }
 
-func (f *fences) cover(s *signed) bool { return s.expiry <= max(f.unseen, f.byMember[s.member]) }
+// forget drops the writes of the fences up to an expiry.
+func (f *fenced) forget(until entry.Time) {
+	f.forgotten = max(f.forgotten, until)
+	maps.DeleteFunc(f.byWrite, func(_ uint64, expiry entry.Time) bool { return expiry <= until })
+}
+
+// lastPassed returns the last of a request's writes that a fence may have saved ahead of it, or 0.
+func (q *sequence) lastPassed() int {
+	s, own := q.s, q.m.fences.byMember[q.s.member]
+	all := s.expiry <= q.m.fences.unseen || own != nil && s.expiry <= own.forgotten
+	if !all && (own == nil || s.expiry > own.latest) {
+		return 0
+	}
+	for i := len(s.writes) - 1; i > 0; i-- {
+		if (all || s.expiry <= own.byWrite[claimOf(&s.writes[i])]) && q.usedUp(i) {
+			return i
+		}
+	}
+	return 0
+}
 
 // sequence is what rule 2 knows of one request's writes.
 type sequence struct {
 	m        *Machine
 	s        *signed
-	lastUsed int               // behind a fence, the last write that is used up
-	last     map[uint64]int    // by subject, the same, unless it is the request's first on it; for a client that sets no fences
+	lastUsed int               // see lastPassed
+	last     map[uint64]int    // by subject, the last write that is used up, unless it is the request's first on it; for a client that sets no fences
 	versions map[uint64]uint64 // of documents, so that no row is read twice
 }
 
 func (m *Machine) beginSequence(r *Request) sequence {
 	s := r.signed
 	q := sequence{m: m, s: s}
-	switch {
-	case len(s.writes) < 2:
-	case m.fences.cover(s):
-		for q.lastUsed = len(s.writes) - 1; q.lastUsed > 0 && !q.usedUp(q.lastUsed); {
-			q.lastUsed--
+	if len(s.writes) > 1 {
+		if q.lastUsed = q.lastPassed(); !r.Fences {
+			q.findLastBySubject()
 		}
-	case !r.Fences:
-		q.findLastBySubject()
 	}
 	return q
 }

@@ -77,6 +77,25 @@ func TestOnlyARequestBehindAFenceWaitsForItsRepeats(t *testing.T) {
 	}
 }
 
+func TestAFenceHoldsUpOnlyTheRepeatsOfItsOwnWrites(t *testing.T) {
+	c, expiry := newChain(t, nil), protocol.PlainExpiry(startTime+100_000)
+	add := func(number int) entry.Write { return trade.AppendRecord("k", fmt.Sprint(number), nil, false) }
+	c.expect(c.submitUntil(expiry, add(0)), "saved 1")
+	c.expect(c.submitUntil(protocol.FenceExpiry(expiry), add(1)), "saved 2")
+	c.expect(c.submitUntil(expiry, add(2), add(0)), "saved 3", "earlier 1")
+	// A member whose fences hold too many writes to remember is as safe, and only slower.
+	many := make([]entry.Write, entry.MaxWrites)
+	for first := 10; first < maxFenced+2*len(many); first += len(many) {
+		for i := range many {
+			many[i] = add(first + i)
+		}
+		c.submitUntil(protocol.FenceExpiry(expiry), many...)
+	}
+	if c.expect(c.submitUntil(expiry, add(3), add(1)), cutShort, "earlier 2"); len(c.fences.byMember["shipper1"].byWrite) > maxFenced {
+		t.Error("the fences take memory without bound")
+	}
+}
+
 // Its expiry is any millisecond, so it may end in the digits that the SDK uses.
 func TestAStrayCopyOfAClientThatSetsNoFencesSavesNoWriteBehindALaterOne(t *testing.T) {
 	c := newChain(t, nil)
