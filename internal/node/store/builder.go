@@ -218,7 +218,7 @@ func (p *Part) add(key, value []byte) error {
 	if !b.isIndex(key) && b.IsFinal(key, value) {
 		w = &p.final
 	}
-	if w.add(row{key: key, value: value}); w.full() {
+	if w.add(&row{key: key, value: value}); w.full() {
 		return w.cut()
 	}
 	return w.err

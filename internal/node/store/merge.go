@@ -134,7 +134,7 @@ func (m *merge) copyRows() error {
 		rows.addRun(r, anyTable)
 	}
 	older := m.runs[slices.Index(m.runs, m.inputs[len(m.inputs)-1])+1:]
-	return rows.walk(func(r row) bool {
+	return rows.walk(func(r *row) bool {
 		switch {
 		case m.kept.full() || m.archived.full():
 			m.next = bytes.Clone(r.key)

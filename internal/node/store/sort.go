@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -39,6 +40,9 @@ func (l changeLog) sort(items, scratch []sortItem, depth int) {
 func firstWord(b []byte) (word uint64) {
 	if len(b) >= 8 {
 		return binary.BigEndian.Uint64(b)
+	}
+	if cap(b) >= 8 {
+		return binary.BigEndian.Uint64(b[:8]) &^ (math.MaxUint64 >> (8 * len(b)))
 	}
 	for i, c := range b {
 		word |= uint64(c) << (56 - 8*i)

@@ -46,7 +46,7 @@ func (v *View) Scan(start, end []byte, visit func(key, value []byte) bool) error
 	for _, r := range v.version.runs {
 		w.addRun(r, wanted)
 	}
-	return w.walk(func(r row) bool { return r.deleted || visit(r.key, r.value) })
+	return w.walk(func(r *row) bool { return r.deleted || visit(r.key, r.value) })
 }
 
 // Ranges cuts all keys into at most limit ranges, of about so many bytes each if that allows. Index rows weigh nothing,

@@ -106,7 +106,7 @@ func (s *Store) flush(m *memtable) error {
 	defer older.release()
 	w, rows := writer{folder: s.folder}, walker{}
 	rows.addChanges(m.changes)
-	_ = rows.walk(func(r row) bool { // Memory has no errors, and finish reports the writer's.
+	_ = rows.walk(func(r *row) bool { // Memory has no errors, and finish reports the writer's.
 		if !r.deleted || !rows.hides() || s.mayHold(older.runs, r.key) {
 			if w.add(r); w.full() {
 				_ = w.cut()

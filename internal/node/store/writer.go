@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,7 +44,7 @@ func (w *writer) full() bool {
 	return w.file != nil && (len(w.hashes) >= w.folder.tuning.tableKeys || w.info.pages >= w.folder.tuning.tablePages)
 }
 
-func (w *writer) add(r row) {
+func (w *writer) add(r *row) {
 	if w.file == nil && w.err == nil {
 		w.scratch = scratches.Get().(*scratch)
 		w.info, w.block, w.written, w.started = tableInfo{id: random(), first: bytes.Clone(r.key)}, -1, 0, 0
@@ -56,14 +57,15 @@ func (w *writer) add(r row) {
 	}
 	shared := commonPrefix(r.key, w.info.last)
 	if w.block >= 0 && len(w.buffer)-w.block+largestItemHead+len(r.key)-shared+len(r.value) <= pageBytes {
-		w.buffer = appendItem(w.buffer, r, shared)
+		w.buffer = w.buffer[:len(appendItem(w.buffer, *r, shared))] // It has room, and a new pointer would trouble the collector.
 	} else {
 		w.endBlock()
 		w.block = len(w.buffer)
-		w.buffer = appendItem(append(w.buffer, make([]byte, blockHead)...), r, 0)
+		w.buffer = appendItem(append(slices.Grow(w.buffer, pageBytes), make([]byte, blockHead)...), *r, 0)
 		w.fences.add(r.key[:shared+1], w.info.pages, roundUp(len(w.buffer)-w.block, pageBytes)/pageBytes)
 	}
-	w.info.last = append(w.info.last[:shared], r.key[shared:]...)
+	w.info.last = w.info.last[:shared]
+	w.info.last = append(w.info.last, r.key[shared:]...)
 	w.info.hasIndex = w.info.hasIndex || w.folder.isIndex(r.key)
 	// A filter is asked about an index row only to learn whether a deletion has a row to hide.
 	if w.tier != bottomTier && (!r.deleted || !w.folder.isIndex(r.key)) {
