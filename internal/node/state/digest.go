@@ -80,7 +80,7 @@ var scratchChanges = sync.Pool{New: func() any { return new(netChanges) }}
 func (d *digester) differenceOf(s stretch) rowSum {
 	hasher, changes := newRowHasher(s.since), scratchChanges.Get().(*netChanges)
 	defer scratchChanges.Put(changes)
-	for _, row := range changes.gather(d.log, s.from, s.end) {
+	for row := range changes.inPieces(d.log, s.from, s.end) {
 		if row.value != nil {
 			hasher.add(row.key, row.value)
 		}

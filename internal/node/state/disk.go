@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,9 +29,10 @@ type diskStore struct {
 	coldUntil atomic.Int64 // a time since then
 
 	// Scratch for write.
-	batch  rowstore.Batch
-	index  indexer
-	cached []rowcache.Change
+	batch    rowstore.Batch
+	index    indexer
+	postings []rowstore.Posting
+	news     []cacheNews // for each change in the batch
 }
 
 // Open opens the store in a folder, or creates an empty one. It first migrates a store of release 0.1.0.
@@ -116,36 +118,61 @@ func (s *diskStore) fail(err error) error {
 	return s.failure.set(err)
 }
 
-func (s *diskStore) write(rows []rowChange, at *progress) error {
+// cacheNews is what the cache must learn of a change.
+type cacheNews byte
+
+const (
+	cacheIgnores cacheNews = iota
+	cacheKeeps
+	cacheForgets
+)
+
+func (s *diskStore) write(rows iter.Seq[rowChange], at *progress) error {
 	defer s.batch.Reset()
-	s.cached = s.cached[:0]
-	for i := range rows {
-		s.add(&rows[i])
+	s.news = s.news[:0]
+	for row := range rows {
+		s.news = append(s.news, s.add(&row))
 	}
 	if err := s.rows.Write(&s.batch, at.stored()); err != nil {
 		return s.fail(err)
 	}
 	s.fitCache()
-	s.cache.Put(s.cached...)
+	s.tellCache()
 	return nil
 }
 
-// add puts a row's change in the batch, with what that does to the index rows, and notes what the cache must learn.
-func (s *diskStore) add(row *rowChange) {
-	s.put(row.key, row.value)
-	lists := s.index.change(row.key, row.previous, row.value, s.put)
-	if lists > 0 || !isSpent(row.key, row.value) {
-		s.cached = append(s.cached, rowcache.Change{Key: row.key, Value: row.value})
-	} else if row.previous != nil { // No write will want it again, so it is cached only if someone reads it.
-		s.cached = append(s.cached, rowcache.Change{Key: row.key})
+// add puts a row's change in the batch, with what that does to the lists.
+func (s *diskStore) add(row *rowChange) cacheNews {
+	s.postings = s.postings[:0]
+	lists := s.index.change(row.key, row.previous, row.value, func(list []byte, joins bool) {
+		s.postings = append(s.postings, s.batch.Posting(list, joins))
+	})
+	if row.value == nil {
+		s.batch.Delete(row.key, s.postings...)
+	} else {
+		s.batch.Set(row.key, row.value, s.postings...)
 	}
+	if lists > 0 || !isSpent(row.key, row.value) {
+		return cacheKeeps
+	} else if row.previous != nil { // No write will want it again, so it is cached only if someone reads it.
+		return cacheForgets
+	}
+	return cacheIgnores
 }
 
-func (s *diskStore) put(key, value []byte) {
-	if value == nil {
-		s.batch.Delete(key)
-	} else {
-		s.batch.Set(key, value)
+// tellCache takes the rows from the batch, where they lie closer together than in the log of versions.
+func (s *diskStore) tellCache() {
+	some, news := make([]rowcache.Change, 0, 64), s.news
+	for key, value := range s.batch.Rows {
+		if news[0] == cacheKeeps {
+			some = append(some, rowcache.Change{Key: key, Value: value})
+		} else if news[0] == cacheForgets {
+			some = append(some, rowcache.Change{Key: key})
+		}
+		if news = news[1:]; len(some) == cap(some) || len(news) == 0 {
+			s.cache.Put(some...)
+			some = some[:0]
+		}
 	}
 }
 

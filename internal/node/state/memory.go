@@ -1,6 +1,7 @@
 package state
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -94,13 +95,13 @@ func (s *MemoryStore) scan(span KeyRange, begin func(uint64), visit func(key, va
 	return nil
 }
 
-func (s *MemoryStore) write(rows []rowChange, at *progress) error {
+func (s *MemoryStore) write(rows iter.Seq[rowChange], at *progress) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.rows == nil {
 		s.rows = map[string][]byte{}
 	}
-	for _, row := range rows {
+	for row := range rows {
 		if row.value == nil {
 			delete(s.rows, string(row.key))
 		} else {

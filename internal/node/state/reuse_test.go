@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,7 +34,7 @@ func TestTheCacheForgetsADeletedRow(t *testing.T) {
 	defer m.Close()
 	key, value := rules.AppendReferenceKey(nil, "bank1", "ref"), []byte{1}
 	for _, change := range []rowChange{{key: key, value: value}, {key: key, previous: value}} {
-		check(t, m.store.write([]rowChange{change}, &progress{ledger: m.id}))
+		check(t, m.store.write(slices.Values([]rowChange{change}), &progress{ledger: m.id}))
 		if got := must(m.store.get(key)); !bytes.Equal(got, change.value) {
 			t.Fatalf("the row reads as %v, not %v", got, change.value)
 		}

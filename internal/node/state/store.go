@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"strings"
 
 	"tidewater.example/tidewater/entry"
@@ -21,8 +22,8 @@ type store interface {
 	// until visit returns false. The bytes are only lent.
 	scan(span KeyRange, begin func(size uint64), visit func(key, value []byte) bool) error
 	// write changes the rows, their index rows and the progress at once. A crash may lose the last
-	// few writes, but never a part of one. The bytes are only lent.
-	write(rows []rowChange, at *progress) error
+	// few writes, but never a part of one. A row may come more than once. The bytes are only lent.
+	write(rows iter.Seq[rowChange], at *progress) error
 	// save returns once all writes so far are on disk, and saved returns the size that is.
 	save() error
 	saved() uint64

@@ -1,6 +1,9 @@
 package state
 
-import "unsafe"
+import (
+	"runtime"
+	"unsafe"
+)
 
 // One core prepares a workspace and another uses it, so nearly each of its cache lines is a miss there. In loops as
 // short as these the processor waits for many misses together, where the code that follows would meet them one by one.
@@ -49,6 +52,17 @@ func (f *fetchedRows) touchBuckets() (sum uint64) {
 		sum += f.log.head(f.rows[i].hash).Load()
 	}
 	return sum
+}
+
+// touch fetches the next few versions from a place on, short of end, and returns how far it has come.
+//
+//go:noinline
+func (l *versionLog) touch(from, end place) place {
+	const ahead = 4 << 10
+	versions := l.at(from)
+	versions = versions[:min(place(len(versions)), ahead, end-from)]
+	runtime.KeepAlive(touchArray(versions))
+	return from + place(len(versions))
 }
 
 func touchArray[T any](array []T) (sum uint64) {

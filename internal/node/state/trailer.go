@@ -120,7 +120,7 @@ func (t *trailer) storeNext(goal *batch) error {
 		last = last.next.Load()
 	}
 	at := progress{ledger: t.machine.id, size: last.size, time: last.time, term: last.term, leader: last.leader, sum: *last.sum}
-	if err := t.machine.store.write(t.changes.gather(t.machine.log, first.end, last.end), &at); err != nil {
+	if err := t.machine.store.write(t.changes.inPieces(t.machine.log, first.end, last.end), &at); err != nil {
 		return err
 	}
 	t.stored.Store(last)

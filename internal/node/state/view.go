@@ -160,6 +160,7 @@ func (v View) corrections(rows []correction, oldest *batch, stored uint64, span 
 		b = b.next.Load()
 	}
 	var index indexer
+	var indexKey []byte
 	distance := 0
 	for _, c := range v.machine.log.between(min(b.end, v.at.end), max(b.end, v.at.end)) {
 		key, from, to, step := c.key(), c.previous(), c.value(), -1
@@ -167,9 +168,12 @@ func (v View) corrections(rows []correction, oldest *batch, stored uint64, span 
 			from, to, step = to, from, 1
 		}
 		if distance += step; span.Start[0] == rules.IndexPrefix {
-			index.change(key, from, to, func(indexKey, value []byte) {
-				if span.contains(indexKey) {
-					rows = append(rows, correction{Row{bytes.Clone(indexKey), value}, distance})
+			index.change(key, from, to, func(list []byte, joins bool) {
+				if indexKey = append(append(indexKey[:0], list...), key...); span.contains(indexKey) {
+					rows = append(rows, correction{Row{Key: bytes.Clone(indexKey)}, distance})
+					if joins {
+						rows[len(rows)-1].Value = []byte{}
+					}
 				}
 			})
 		} else if span.contains(key) {

@@ -9,6 +9,8 @@ type cursor struct {
 	log     changeLog
 	offsets []uint32
 	offset  uint32 // of the row
+	name    string // of the list whose index rows it gives in place of the changes, or empty
+	number  int    // of that list
 
 	tables []*table
 	page   int    // of the first table: the next that is not in list
@@ -24,8 +26,7 @@ const directBytes = 64 << 10
 
 func (c *cursor) next() bool {
 	if len(c.offsets) > 0 {
-		r := c.log.row(c.offsets[0])
-		c.row, c.shared, c.offset, c.offsets = r, commonPrefix(r.key, c.row.key), c.offsets[0], c.offsets[1:]
+		c.nextChange()
 		return true
 	}
 	beginsBlock := len(c.list) == 0
@@ -53,6 +54,29 @@ func (c *cursor) next() bool {
 	c.row.value, c.row.deleted = c.list[i.value:i.end()], i.deleted()
 	c.list = c.list[i.end():]
 	return true
+}
+
+func (c *cursor) nextChange() {
+	if len(c.offsets)%touchedChanges == 0 {
+		c.log.touch(c.offsets[:touchedChanges])
+	}
+	c.offset, c.offsets = c.offsets[0], c.offsets[1:]
+	keyEnd, value, end, deleted := c.log.parts(c.offset)
+	key := c.log[c.offset+changeHead : keyEnd]
+	if c.name == "" {
+		c.shared, c.row = commonPrefix(key, c.row.key), row{key, c.log[value:end], deleted}
+		return
+	}
+	if c.row.key == nil {
+		c.row = row{key: []byte(c.name), value: []byte{}}
+	}
+	c.shared = len(c.name) + commonPrefix(key, c.row.key[len(c.name):])
+	c.row.key = append(c.row.key[:len(c.name)], key...)
+	postings := c.log.postings(c.offset)
+	for firstPosting(postings).list() != c.number {
+		postings = postings[postingBytes:]
+	}
+	c.row.deleted = firstPosting(postings).leaves()
 }
 
 func (c *cursor) nextBlock() error {

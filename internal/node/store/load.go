@@ -37,7 +37,9 @@ type loader struct {
 	keys    [][]byte
 	found   func(int, []byte)
 	version *version
+	held    [2]*memtable // if there are answers
 
+	hashes                    []uint64
 	answers                   []answer
 	unknown, seeking, reading []lookup
 	admitted                  []bool
@@ -77,6 +79,9 @@ func (s *Store) Get(key []byte) (value []byte, err error) {
 }
 
 func (l *loader) recycle() {
+	l.held[0].release()
+	l.held[1].release()
+	clear(l.held[:])
 	clear(l.answers)
 	l.keys, l.found, l.version, l.answers, l.unknown = nil, nil, nil, l.answers[:0], l.unknown[:0]
 	loaders.Put(l)
@@ -96,8 +101,15 @@ func (l *loader) askMemtables(s *Store) error {
 		return ErrClosed
 	}
 	l.version = s.current.hold()
+	l.hashes = l.hashes[:0]
+	for _, key := range l.keys {
+		l.hashes = append(l.hashes, uint64(memtableHash(key))<<32)
+	}
+	if s.active.touch(l.hashes); s.frozen != nil {
+		s.frozen.touch(l.hashes)
+	}
 	for i, key := range l.keys {
-		hash := memtableHash(key)
+		hash := uint32(l.hashes[i] >> 32)
 		r, known := s.active.get(key, hash)
 		if !known && s.frozen != nil {
 			r, known = s.frozen.get(key, hash)
@@ -107,6 +119,11 @@ func (l *loader) askMemtables(s *Store) error {
 		} else {
 			l.unknown = append(l.unknown, lookup{index: i})
 		}
+	}
+	if len(l.answers) > 0 {
+		l.held = [2]*memtable{s.active, s.frozen}
+		s.active.hold()
+		s.frozen.hold()
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestSortsAsAStableComparisonDoes(t *testing.T) {
@@ -24,4 +26,25 @@ func TestSortsAsAStableComparisonDoes(t *testing.T) {
 			t.Errorf("%d changes are out of order", count)
 		}
 	}
+}
+
+func TestKeysWithOneHashAreToldApart(t *testing.T) {
+	seen := map[uint32][]byte{}
+	var first, second []byte
+	for i := 0; first == nil; i++ {
+		second = scatteredKey(i)
+		first, seen[memtableHash(second)] = seen[memtableHash(second)], second
+	}
+	s := open(t, testConfig(vfs.NewMem()))
+	defer s.Close()
+	var b Batch
+	for i, key := range [][]byte{first, second, first, second, second} {
+		b.Set(key, []byte{byte(i)})
+	}
+	must(t, s.Write(&b, progressAt(1)))
+	must(t, s.Load([][]byte{first, second}, func(i int, value []byte) {
+		if !bytes.Equal(value, []byte{byte(2 + 2*i)}) {
+			t.Errorf("key %d has the value %v", i, value)
+		}
+	}))
 }

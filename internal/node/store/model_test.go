@@ -72,16 +72,32 @@ func randomValue(random *rand.Rand) string {
 	return strings.Repeat(fmt.Sprintf("%08x", random.Uint32()), size/8+1)[:size]
 }
 
+// testLists lie among the index rows that keyOf gives.
+var testLists = []string{"x\x00\x01", "xmember1/", "xmember2/4", "xn"}
+
 // change returns a random batch, and applies it to the model.
 func (m model) change(random *rand.Rand) *Batch {
 	var b Batch
+	key := "b"
 	for range random.IntN(12) {
-		if key := randomKey(random); random.IntN(4) == 0 {
-			b.Delete([]byte(key))
+		if other := randomKey(random); other[0] != 'x' {
+			key = other
+		}
+		var postings []Posting
+		for _, i := range random.Perm(len(testLists))[:max(0, random.IntN(7)-4)] {
+			_, listed := m[testLists[i]+key]
+			if postings = append(postings, b.Posting([]byte(testLists[i]), !listed)); listed {
+				delete(m, testLists[i]+key)
+			} else {
+				m[testLists[i]+key] = ""
+			}
+		}
+		if random.IntN(4) == 0 {
+			b.Delete([]byte(key), postings...)
 			delete(m, key)
 		} else {
 			m[key] = randomValue(random)
-			b.Set([]byte(key), []byte(m[key]))
+			b.Set([]byte(key), []byte(m[key]), postings...)
 		}
 	}
 	return &b

@@ -25,6 +25,9 @@ type Store struct {
 	flushAt, stallAt uint64    // sizes; only the writer uses them
 	rotated          time.Time // when the last flush began
 	dirty            bool      // the active memtable has had a Write
+	retired          *memtable // the one before the active one, or nil
+
+	lists listWriter // only the flush uses it
 
 	editing sync.Mutex             // held while the manifest is replaced
 	merging [bottomTier]sync.Mutex // each is held during a step of its tier's merge

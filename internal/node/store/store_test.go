@@ -98,7 +98,7 @@ func TestRowsUpToTheLimitsAreKeptAndLargerOnesRefused(t *testing.T) {
 	s := open(t, config)
 	key, value := bytes.Repeat([]byte("k"), MaxKeyBytes+1), bytes.Repeat([]byte("v"), MaxValueBytes+1)
 	var b Batch
-	for _, bad := range []row{{key: key}, {key: nil}, {key: key[:1], value: value}} {
+	for _, bad := range []row{{key: key}, {key: nil}, {key: []byte("x")}, {key: key[:1], value: value}} {
 		b.Set([]byte("b"), nil)
 		if b.Set(bad.key, bad.value); s.Write(&b, progressAt(1)) == nil {
 			t.Errorf("a key of %d bytes and a value of %d were taken", len(bad.key), len(bad.value))
@@ -171,15 +171,15 @@ func TestADeletedRowLeavesNothingBehind(t *testing.T) {
 	before := s.Stats().Runs
 	var lacking [][]byte // keys that the base's filters are right about
 	for i := range 20 {
-		key := fmt.Append(nil, string("bx"[i%2]), 100+i)
-		if table := s.current.runs[0].tableOf(key); !table.filter.admits(s.secret.hash(key)) {
+		key, listed := fmt.Append(nil, "b", 100+i), fmt.Append(nil, "x1b", 100+i)
+		if base := s.current.runs[0]; !base.tableOf(key).filter.admits(s.secret.hash(key)) && !base.tableOf(listed).filter.admits(s.secret.hash(listed)) {
 			lacking = append(lacking, key)
 		}
 	}
 	for size := uint64(1); size <= 2; size++ {
 		var b Batch
 		for _, key := range lacking {
-			if b.Set(key, nil); size == 2 {
+			if b.Set(key, nil, b.Posting([]byte("x1"), size == 1)); size == 2 {
 				b.Delete(key)
 			}
 		}

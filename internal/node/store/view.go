@@ -9,6 +9,7 @@ import (
 type View struct {
 	at             Progress
 	active, frozen changes
+	held           [2]*memtable
 	version        *version
 }
 
@@ -19,29 +20,31 @@ func (s *Store) View() (*View, error) {
 	if s.current == nil {
 		return nil, ErrClosed
 	}
-	v := &View{at: s.active.at, active: s.active.changes, version: s.current.hold()}
-	if s.frozen != nil {
-		v.frozen = s.frozen.changes
-	}
-	return v, nil
+	return &View{at: s.active.at, active: s.active.hold(), frozen: s.frozen.hold(), held: [2]*memtable{s.active, s.frozen}, version: s.current.hold()}, nil
 }
 
 // Progress returns that of the view's Write.
 func (v *View) Progress() Progress { return v.at }
 
 // Close must be called once, after all other calls have returned.
-func (v *View) Close() { v.version.release() }
+func (v *View) Close() {
+	v.held[0].release()
+	v.held[1].release()
+	v.version.release()
+}
 
 // Scan visits the rows from start up to end in order, until visit returns false. An empty end means no limit.
 // The bytes are only lent.
 func (v *View) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	w := walker{span: Range{Start: start, End: end}, direct: v.version.direct()}
 	defer w.close()
-	w.addChanges(v.active)
-	w.addChanges(v.frozen)
-	wanted := anyTable
-	if len(start) > 0 && len(end) > 0 && v.version.store.isIndex(start) && v.version.store.isIndex(end) {
-		wanted = func(t *table) bool { return t.hasIndex }
+	w.addLists(v.active)
+	w.addLists(v.frozen)
+	wanted := func(t *table) bool { return t.hasIndex }
+	if len(start) == 0 || len(end) == 0 || !v.version.store.isIndex(start) || !v.version.store.isIndex(end) {
+		wanted = anyTable
+		w.addChanges(v.active)
+		w.addChanges(v.frozen)
 	}
 	for _, r := range v.version.runs {
 		w.addRun(r, wanted)

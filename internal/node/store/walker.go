@@ -46,12 +46,35 @@ func leadOf(key []byte, shared int) lead {
 	return lead(MaxKeyBytes-words)<<(8*leadBytes) | lead(firstWord(key[words*leadBytes:])>>(64-8*leadBytes))
 }
 
+// addChanges adds a cursor for each layer that has rows in the span. It leaves the index rows out.
 func (w *walker) addChanges(c changes) {
-	for _, list := range slices.Backward(c.sorted) {
-		first := sort.Search(len(list), func(i int) bool { return bytes.Compare(c.log.key(list[i]), w.span.Start) >= 0 })
-		if first < len(list) && !w.past(c.log.key(list[first])) {
-			w.add(&cursor{log: c.log, offsets: list[first:]}, nil)
+	for _, y := range slices.Backward(c.layers) {
+		w.addSorted(cursor{log: c.log, offsets: y.sorted}, w.span.Start)
+	}
+}
+
+// addLists adds the index rows that some changes make. No two lists share a key, so their order means nothing.
+func (w *walker) addLists(c changes) {
+	for _, y := range slices.Backward(c.layers) {
+		for i, name := range y.names {
+			listed, start := y.listed[y.starts[i]:y.starts[i+1]], w.span.Start
+			if len(listed) == 0 || name < string(start[:min(len(name), len(start))]) || len(w.span.End) > 0 && name >= string(w.span.End) {
+				continue
+			}
+			start, within := bytes.CutPrefix(start, []byte(name))
+			if !within {
+				start = nil
+			}
+			w.addSorted(cursor{log: c.log, offsets: listed, name: name, number: i}, start)
 		}
+	}
+}
+
+// addSorted adds a cursor of changes, from the first whose own key is not before start.
+func (w *walker) addSorted(c cursor, start []byte) {
+	c.offsets = c.offsets[sort.Search(len(c.offsets), func(i int) bool { return bytes.Compare(c.log.key(c.offsets[i]), start) >= 0 }):]
+	if c.next() && !w.past(c.row.key) {
+		w.cursors = append(w.cursors, &c)
 	}
 }
 
@@ -164,9 +187,6 @@ func (w *walker) walk(visit func(*row) (more bool)) error {
 
 // hides tells whether the row has met an older one with its key.
 func (w *walker) hides() bool {
-	if c := w.first(); c.log != nil && c.log[c.offset+replacedByte] != 0 {
-		return true
-	}
 	for node := (len(w.losers) + w.winner.cursor) / 2; node > 0; node /= 2 {
 		if w.losers[node].lead == sameKey {
 			return true

@@ -16,18 +16,18 @@ const stallFactor = 4
 // that number. A replay takes about as long as the writes did, so it stays short.
 const rushFactor = 8
 
-// Write applies a batch and its progress at once, and copies both. Readers see them when it returns, but nothing need
+// Write applies a batch and its progress at once, and copies both. The batch must be reset before its next Write.
+// Readers see them when it returns, but nothing need
 // be on disk. It waits only if the disk has fallen far behind.
 func (s *Store) Write(b *Batch, at Progress) error {
-	if b.err != nil {
-		return b.err
-	}
-	if len(b.log) > maxBatchBytes {
-		return fmt.Errorf("a batch of %d bytes is above the store's limit of %d", len(b.log), maxBatchBytes)
+	if err := b.check(&s.Config); err != nil {
+		return err
 	}
 	m := s.active
-	added := m.with(b)
-	latest := m.expect(added.log, uint32(len(m.log)), s.isIndex)
+	added, err := m.with(b, &s.Config)
+	if err != nil {
+		return err
+	}
 	at.Record = bytes.Clone(at.Record)
 
 	s.mutex.Lock()
@@ -36,9 +36,7 @@ func (s *Store) Write(b *Batch, at Progress) error {
 		return s.failure
 	}
 	m.changes, m.at, s.dirty = added, at, true
-	for _, change := range latest {
-		m.index(change)
-	}
+	m.index()
 	due := (at.Size >= s.flushAt || len(m.log) >= s.tuning.flushBytes) && time.Since(s.rotated) >= s.tuning.flushGap && s.hasRoom()
 	s.mutex.Unlock()
 
@@ -72,11 +70,11 @@ func (s *Store) scheduleFlush() {
 
 // rotate begins to flush the active memtable. No other flush may be under way.
 func (s *Store) rotate() error {
-	full, empty := s.active, s.active.successor()
+	full, empty := s.active, s.active.successor(s.retired)
 	s.mutex.Lock()
 	s.active, s.frozen, s.dirty = empty, full, false
 	s.mutex.Unlock()
-	s.rotated = time.Now()
+	s.retired, s.rotated = full, time.Now()
 	s.scheduleFlush()
 	if s.tuning.byHand {
 		return s.flush(full)
@@ -104,16 +102,8 @@ func (s *Store) flush(m *memtable) error {
 		return err
 	}
 	defer older.release()
-	w, rows := writer{folder: s.folder}, walker{}
-	rows.addChanges(m.changes)
-	_ = rows.walk(func(r *row) bool { // Memory has no errors, and finish reports the writer's.
-		if !r.deleted || !rows.hides() || s.mayHold(older.runs, r.key) {
-			if w.add(r); w.full() {
-				_ = w.cut()
-			}
-		}
-		return w.err == nil
-	})
+	w := writer{folder: s.folder}
+	s.writeChanges(&w, m.changes, older.runs)
 	tables, err := s.finish(&w, false)
 	if err != nil {
 		return s.fail(fmt.Errorf("writing rows to %s: %w", s.Dir, err))
@@ -129,6 +119,38 @@ func (s *Store) flush(m *memtable) error {
 		}
 	}
 	return s.commit(e)
+}
+
+// writeChanges leaves any error in the writer.
+func (s *Store) writeChanges(w *writer, c changes, older []*run) {
+	add := func(r *row) bool {
+		if w.add(r); w.full() {
+			_ = w.cut()
+		}
+		return w.err == nil
+	}
+	var rows walker
+	var pastIndex []row // their postings must be known first
+	rows.addChanges(c)
+	s.lists.begin(c)
+	for rows.start(); rows.more() && w.err == nil; {
+		newest, count := rows.first().row, 0
+		for ; count == 0 || rows.isHidden(); count++ {
+			s.lists.note(rows.winner.cursor, c.log.postings(rows.first().offset))
+			rows.advance()
+		}
+		switch s.lists.endKey(newest.key); {
+		case newest.deleted && count > 1 && !s.mayHold(older, newest.key):
+		case s.IndexPrefix != 0 && newest.key[0] > s.IndexPrefix:
+			pastIndex = append(pastIndex, newest)
+		default:
+			add(&newest)
+		}
+	}
+	s.lists.rows(add)
+	for i := range pastIndex {
+		add(&pastIndex[i])
+	}
 }
 
 // skipFirstTier makes the run of a flush, and all runs in tier 0, runs of tier 1. A flush in a rush is about as large as
