@@ -122,16 +122,19 @@ func ParseHeader(entry []byte) (h Header, body []byte, err error) {
 
 // WritesRoot returns the Merkle root that the member signed, given the leaf hashes of the bodies of
 // the request's entries.
-func (s *Seal) WritesRoot(saved []merkle.Hash) merkle.Hash {
+func (s *Seal) WritesRoot(saved []merkle.Hash) merkle.Hash { return merkle.RootOf(s.BodyHashes(saved)) }
+
+// BodyHashes returns the leaves of that root, which are those of the entries and of the omitted writes. It may return saved itself.
+func (s *Seal) BodyHashes(saved []merkle.Hash) []merkle.Hash {
 	if len(s.Omitted) == 0 {
-		return merkle.RootOf(saved)
+		return saved
 	}
 	all := make([]merkle.Hash, 0, len(saved)+len(s.Omitted))
 	for _, o := range s.Omitted {
 		before := o.Index - len(all)
 		all, saved = append(append(all, saved[:before]...), o.Hash), saved[before:]
 	}
-	return merkle.RootOf(append(all, saved...))
+	return append(all, saved...)
 }
 
 // UnitLength returns how many entries, starting with first, are replicated, adopted and truncated

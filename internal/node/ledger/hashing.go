@@ -3,8 +3,8 @@ package ledger
 import (
 	"sync/atomic"
 
+	"tidewater.example/tidewater/internal/treehash"
 	"tidewater.example/tidewater/internal/wake"
-	"tidewater.example/tidewater/merkle"
 )
 
 // hashShare is the fewest entries that are left for another core at a time. A core is woken only for sharesPerWake
@@ -30,11 +30,13 @@ type unhashed struct {
 
 // hash makes the entries' leaves, and the nodes that those complete within their bundles.
 func (u unhashed) hash() {
+	hasher := treehash.New()
+	defer hasher.Release()
 	for position := u.First; position < u.End; position++ {
-		u.w.setLeaf(position, merkle.LeafHash(u.w.entry(position)))
+		u.w.setLeaf(position, hasher.Leaf(u.w.entry(position)))
 	}
 	for position := u.First; position < u.End; position++ {
-		u.w.complete(position, 0, u.w.height)
+		u.w.complete(hasher, position, 0, u.w.height)
 	}
 }
 
@@ -75,8 +77,10 @@ func (l *Ledger) Hash() {
 	unhashed{w, Span{from, min(h.handed.First, size)}}.hash()
 	unhashed{w, Span{h.handed.End, size}}.hash()
 	h.shares.Finish()
+	hasher := treehash.New()
+	defer hasher.Release()
 	for last := from | (1<<w.height - 1); last < size; last += 1 << w.height {
-		w.complete(last, w.height, allLevels)
+		w.complete(hasher, last, w.height, allLevels)
 	}
 	h.from.Store(0)
 }

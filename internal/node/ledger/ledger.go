@@ -21,6 +21,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/treehash"
 	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
 )
@@ -131,12 +132,13 @@ func (l *Ledger) Append(entries [][]byte, leaves []merkle.Hash) {
 
 // add leaves the tree alone if leaves is nil.
 func (l *Ledger) add(entries [][]byte, leaves []merkle.Hash) {
-	w, size := l.window.Load(), l.size.Load()
+	w, size, hasher := l.window.Load(), l.size.Load(), treehash.New()
+	defer hasher.Release()
 	for i, data := range entries {
 		if leaves == nil {
 			w = w.putUnhashed(size+uint64(i), data)
 		} else {
-			w = w.put(size+uint64(i), data, leaves[i])
+			w = w.put(hasher, size+uint64(i), data, leaves[i])
 		}
 		l.windowCost += cost(data)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/internal/treehash"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -61,8 +62,10 @@ func (s *Stretch) window(height int) (*window, error) {
 		return nil, errors.New("a stretch of history does not begin at a bundle, or has the wrong edge")
 	}
 	w := newWindow(height, s.First, s.Edge)
+	hasher := treehash.New()
+	defer hasher.Release()
 	for i, data := range s.Entries {
-		w = w.put(s.First+uint64(i), data, merkle.LeafHash(data))
+		w = w.put(hasher, s.First+uint64(i), data, hasher.Leaf(data))
 	}
 	for _, c := range s.Waypoints {
 		if c.Size <= s.First || c.Size > s.End() {

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/internal/treehash"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -61,10 +62,10 @@ func (w *window) Node(level int, index uint64) (merkle.Hash, error) {
 }
 
 // put sets the entry that follows the last one. It returns a new window if that needs a new bundle.
-func (w *window) put(position uint64, data []byte, leaf merkle.Hash) *window {
+func (w *window) put(hasher *treehash.Hasher, position uint64, data []byte, leaf merkle.Hash) *window {
 	w = w.putUnhashed(position, data)
 	w.setLeaf(position, leaf)
-	w.complete(position, 0, allLevels)
+	w.complete(hasher, position, 0, allLevels)
 	return w
 }
 
@@ -91,12 +92,12 @@ func (w *window) setLeaf(position uint64, leaf merkle.Hash) {
 const allLevels = 64
 
 // complete makes the nodes that end at a position, above a level at which it has its node, and up to the level top.
-func (w *window) complete(position uint64, level, top int) {
+func (w *window) complete(hasher *treehash.Hasher, position uint64, level, top int) {
 	b, slot := w.locate(position)
 	completed := b.nodes[nodesBefore(slot):]
 	for ; level < top && position>>level&1 == 1; level++ {
 		left, _ := w.Node(level, position>>level-1) // a left sibling is in the window or on its edge
-		completed[level+1] = merkle.NodeHash(left, completed[level])
+		completed[level+1] = hasher.Node(&left, &completed[level])
 	}
 }
 

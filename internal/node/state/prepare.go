@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/treehash"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
 )
@@ -94,7 +95,8 @@ func countEntries(units []*Unit) (count int) {
 
 // prepareUnits prepares units up to the first that is invalid.
 func (m *Machine) prepareUnits(units []*Unit, checkSignatures bool) *EntryError {
-	w, index := workspaces.Get().(*workspace), 0
+	w, index, hasher := workspaces.Get().(*workspace), 0, treehash.New()
+	defer hasher.Release()
 	m.begin(w, len(units), countEntries(units))
 	defer m.checkAndFetch(w, math.MaxInt)
 	for _, u := range units {
@@ -104,7 +106,7 @@ func (m *Machine) prepareUnits(units []*Unit, checkSignatures bool) *EntryError 
 		}
 		u.signed, u.trusted = w.add(writes), !checkSignatures
 		u.signed.trusted = u.trusted
-		if err := m.parseUnit(u); err != nil {
+		if err := m.parseUnit(hasher, u); err != nil {
 			return &EntryError{index + err.Index, err.Err}
 		}
 		index += len(u.Entries)
@@ -164,14 +166,14 @@ func splitUnits(first uint64, entries [][]byte) (units []*Unit, err error) {
 	return units, nil
 }
 
-func (m *Machine) parseUnit(u *Unit) *EntryError {
+func (m *Machine) parseUnit(hasher *treehash.Hasher, u *Unit) *EntryError {
 	for i, e := range u.Entries {
-		u.Leaves[i] = merkle.LeafHash(e)
+		u.Leaves[i] = hasher.Leaf(e)
 	}
 	var err error
 	switch u.Kind {
 	case entry.KindWrite:
-		return m.parseWrites(u)
+		return m.parseWrites(hasher, u)
 	case entry.KindRoot:
 		return m.parseRoot(u)
 	case entry.KindGenesis:
@@ -215,7 +217,7 @@ func (m *Machine) expectRootSignature(u *Unit) {
 	}
 }
 
-func (m *Machine) parseWrites(u *Unit) *EntryError {
+func (m *Machine) parseWrites(hasher *treehash.Hasher, u *Unit) *EntryError {
 	s := u.signed
 	var seal entry.Seal
 	for i, e := range u.Entries {
@@ -234,11 +236,11 @@ func (m *Machine) parseWrites(u *Unit) *EntryError {
 			return &EntryError{i, err}
 		}
 		if !u.trusted {
-			s.hashes[i] = merkle.LeafHash(body)
+			s.hashes[i] = hasher.Leaf(body)
 		}
 	}
 	if s.date = u.Time; !u.trusted {
-		m.expectSignature(s, seal.WritesRoot(s.hashes), seal.Signature)
+		m.expectSignature(s, hasher.Root(seal.BodyHashes(s.hashes)), seal.Signature)
 	}
 	s.findKey()
 	return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/treehash"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
 )
@@ -98,7 +99,8 @@ func (m *Machine) PrepareBatch(b *Batch) []*Request {
 	for i := range b.requests {
 		writes += len(b.requests[i].Bodies)
 	}
-	date := m.committed.Load().time
+	date, hasher := m.committed.Load().time, treehash.New()
+	defer hasher.Release()
 	m.begin(&b.workspace, len(b.requests), writes)
 	b.prepared = b.prepared[:0]
 	for i := range b.requests {
@@ -108,9 +110,9 @@ func (m *Machine) PrepareBatch(b *Batch) []*Request {
 		s.member, s.key, s.expiry, s.date = r.Member, r.Key, r.Expiry, date
 		for j, body := range r.Bodies {
 			s.writes[j].Write, s.writes[j].malformed = entry.ParseWrite(body)
-			s.hashes[j] = merkle.LeafHash(body)
+			s.hashes[j] = hasher.Leaf(body)
 		}
-		m.expectSignature(s, merkle.RootOf(s.hashes), r.Signature)
+		m.expectSignature(s, hasher.Root(s.hashes), r.Signature)
 		s.findKey()
 	}
 	m.checkAndFetch(&b.workspace, maxRowsAhead)
