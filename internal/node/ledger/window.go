@@ -29,6 +29,7 @@ type window struct {
 	first   uint64
 	edge    *[64]merkle.Hash // by level: the complete subtrees that make up the tree of size first
 	bundles []*bundle
+	spare   []bundle // for the next positions
 }
 
 // newWindow returns an empty window. edge is as merkle.Edge gives it, the largest subtree first.
@@ -71,17 +72,29 @@ func (w *window) put(hasher *treehash.Hasher, position uint64, data []byte, leaf
 
 func (w *window) putUnhashed(position uint64, data []byte) *window {
 	if (position-w.first)>>w.height == uint64(len(w.bundles)) {
-		above := bits.TrailingZeros64(position>>w.height + 1)
 		grown := *w
-		grown.bundles = append(w.bundles, &bundle{ // The old window never looks past its own length.
-			entries: make([][]byte, 1<<w.height),
-			nodes:   make([]merkle.Hash, 2<<w.height-1+above),
-		})
+		if len(grown.spare) == 0 {
+			grown.spare = newBundles(w.height, position>>w.height)
+		}
+		grown.bundles, grown.spare = append(w.bundles, &grown.spare[0]), grown.spare[1:] // The old window never looks past its own length.
 		w = &grown
 	}
 	b, slot := w.locate(position)
 	b.entries[slot] = data
 	return w
+}
+
+// newBundles makes the next few bundles together, from the one with this number on.
+func newBundles(height int, number uint64) []bundle {
+	const count = 15 // whose hashes nearly fill 32 KiB, the most that Go allocates without a lock
+	bundles, entries := make([]bundle, count), make([][]byte, count<<height)
+	nodes := make([]merkle.Hash, nodesBefore((number+count)<<height)-nodesBefore(number<<height))
+	for i := range bundles {
+		b, own := &bundles[i], nodesBefore((number+1)<<height)-nodesBefore(number<<height)
+		b.entries, b.nodes = entries[:1<<height:1<<height], nodes[:own:own]
+		entries, nodes, number = entries[1<<height:], nodes[own:], number+1
+	}
+	return bundles
 }
 
 func (w *window) setLeaf(position uint64, leaf merkle.Hash) {
