@@ -37,7 +37,7 @@ func (w *Writer) appendRecord(b []byte, from *Bundle) (_ []byte, lengths partLen
 	for _, data := range from.Entries {
 		size += len(data)
 	}
-	each, before := len(from.Entries), merkle.Nodes(w.tree)
+	each, before := len(from.Entries), merkle.Nodes(w.edge)
 	var roots []merkle.Hash
 	if size > heavyBytes {
 		each, before = each/quarters, nil

@@ -14,7 +14,8 @@ type Writer struct {
 	layout  Layout
 	to      io.Writer
 	name    Name
-	tree    Hashes
+	edge    *merkle.Edge // at the end so far
+	tree    Hashes       // the edge at the start, and each subtree of a page or more
 	rows    []row
 	pending []byte
 	flushed int64
@@ -31,7 +32,8 @@ func NewWriter(layout Layout, to io.Writer, first uint64, nodes merkle.Nodes) (w
 			return nil, err
 		}
 	}
-	return w, nil
+	w.edge, err = merkle.EdgeAt(w.tree, first)
+	return w, err
 }
 
 // End returns the position of the next bundle.
@@ -50,7 +52,11 @@ func (w *Writer) Add(b *Bundle) (pending int) {
 		w.pending, described.lengths = w.appendRecord(w.pending, b)
 	}
 	w.rows = append(w.rows, described)
-	w.tree.Join(Subtree{height, b.First >> height}, b.Root)
+	w.edge.AppendSubtree(height, b.Root, func(level int, index uint64, hash merkle.Hash) {
+		if level >= w.layout.PageHeight {
+			w.tree[Subtree{level, index}] = hash
+		}
+	})
 	w.name.End += 1 << height
 	return len(w.pending)
 }
@@ -68,6 +74,9 @@ func (w *Writer) Flush() error {
 
 // Finish writes the index, after at least one bundle. It returns the pack's name, and the root at its end.
 func (w *Writer) Finish() (Name, merkle.Hash, error) {
+	for s := range Cover(0, w.name.End) {
+		w.tree[s], _ = w.edge.Node(s.Level, s.Index) // Those are its subtrees.
+	}
 	for at, rows := w.name.First, w.rows; len(rows) > 0; {
 		_, end := w.layout.pageAround(w.name, at)
 		count := (end - at) >> w.layout.BundleHeight
@@ -78,6 +87,5 @@ func (w *Writer) Finish() (Name, merkle.Hash, error) {
 		return Name{}, merkle.Hash{}, err
 	}
 	w.sum.Sum(w.name.Hash[:0])
-	root, err := merkle.Root(w.tree, w.name.End)
-	return w.name, root, err
+	return w.name, w.edge.Root(), nil
 }
