@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -220,14 +221,20 @@ func (m *Machine) expectRootSignature(u *Unit) {
 func (m *Machine) parseWrites(hasher *treehash.Hasher, u *Unit) *EntryError {
 	s := u.signed
 	var seal entry.Seal
+	var continuing []byte // the header of all entries but the first
 	for i, e := range u.Entries {
-		header, body, err := entry.ParseHeader(e)
-		switch {
-		case err != nil:
-		case i == 0:
-			seal, u.Time, s.member, s.key, s.expiry = header.Seal, header.Time, header.Member, header.Seal.Key, header.Seal.Expiry
-		case header.Sealed || header.Time != u.Time || header.Member != s.member:
-			err = errors.New("the entry does not continue its request: its member or time differs, or it has a seal of its own")
+		var err error
+		body, continues := bytes.CutPrefix(e, continuing)
+		if i < 2 || !continues {
+			var header entry.Header
+			switch header, body, err = entry.ParseHeader(e); {
+			case err != nil:
+			case i == 0:
+				seal, u.Time, s.member, s.key, s.expiry = header.Seal, header.Time, header.Member, header.Seal.Key, header.Seal.Expiry
+			case header.Sealed || header.Time != u.Time || header.Member != s.member:
+				err = errors.New("the entry does not continue its request: its member or time differs, or it has a seal of its own")
+			}
+			continuing = e[:len(e)-len(body)]
 		}
 		if err == nil {
 			s.writes[i].Write, err = entry.ParseWrite(body)
