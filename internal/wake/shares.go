@@ -10,12 +10,13 @@ import (
 type Shares[T any] struct {
 	// Do does one share. Several calls may run at once.
 	Do func(T)
-	// Worth is how many shares are worth waking a core for. Until so many wait, only Help and Finish take any.
+	// Worth is how many shares are worth waking a core for. Another helper starts once so many wait for it and for each
+	// that has been started. Until then only those, Help and Finish take any.
 	Worth int
 
 	mutex   sync.Mutex
 	waiting []T
-	helpers int            // that have been started, and have not yet come for their first share
+	helpers int            // that have been started, and have not yet run out of shares
 	running sync.WaitGroup // shares that have left waiting, and are not done
 }
 
@@ -42,9 +43,9 @@ func (s *Shares[T]) Finish() {
 	s.running.Wait()
 }
 
-func (s *Shares[T]) work(arriving int) {
+func (s *Shares[T]) work(helpers int) {
 	s.mutex.Lock()
-	for s.helpers -= arriving; len(s.waiting) > 0; s.mutex.Lock() {
+	for ; len(s.waiting) > 0; s.mutex.Lock() {
 		share := s.waiting[0]
 		s.waiting = slices.Delete(s.waiting, 0, 1)
 		s.running.Add(1)
@@ -52,5 +53,6 @@ func (s *Shares[T]) work(arriving int) {
 		s.Do(share)
 		s.running.Done()
 	}
+	s.helpers -= helpers
 	s.mutex.Unlock()
 }

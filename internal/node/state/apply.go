@@ -28,6 +28,7 @@ func (m *Machine) Apply(u *Unit, tree Tree) error {
 			return err
 		}
 	}
+	m.digest.share = followerShare
 	err := m.atomically(u.signed, func() error { return m.applyUnit(u, tree) })
 	if err == nil {
 		if u.Kind == entry.KindWrite {

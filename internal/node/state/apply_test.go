@@ -165,7 +165,7 @@ func TestFollowerRejectsWhatALeaderMayNotWrite(t *testing.T) {
 	c.save("shipper1", issue(1, "bank1"))
 	request := func(writes ...entry.Write) *entry.Request { return c.people.Request("shipper1", never, writes...) }
 	var many []entry.Write
-	for number := range 3 * hashShare {
+	for number := range 3 * followerShare {
 		many = append(many, issue(2+number, "bank1"))
 	}
 	c.reject("do not allow", c.forge(request(append(many, transfer(1, 1, "bank2"))...), c.now)...)

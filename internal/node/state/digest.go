@@ -6,10 +6,11 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// hashShare is how many writes are left for another core at a time. That is about 30 microseconds of work, and
-// waking a core may cost as much, so one is woken only for sharesPerWake of them.
+// A share is how many writes are left for another core at a time. A leader's is about 25 microseconds of work, which its
+// workers take as they pass. A follower has only helpers, and waking one costs as much. One is woken for sharesPerWake.
 const (
-	hashShare     = 32
+	leaderShare   = 32
+	followerShare = 128
 	sharesPerWake = 2
 )
 
@@ -25,7 +26,8 @@ type digester struct {
 	log     *versionLog
 	tip     *point
 	handed  place // all before it is in the sum, or on its way
-	offered int   // writes since then
+	share   int
+	offered int // writes since then
 
 	shares wake.Shares[stretch]
 	mutex  sync.Mutex
@@ -34,7 +36,7 @@ type digester struct {
 
 // offer counts a write, and starts hashing the log's new versions if there are enough of them.
 func (d *digester) offer() {
-	if d.offered++; d.offered >= hashShare {
+	if d.offered++; d.offered >= d.share {
 		d.shares.Hand(d.next())
 	}
 }

@@ -147,7 +147,7 @@ func (m *Machine) Build(r *Request, now entry.Time) (*Unit, []Outcome) {
 // The results serve until the next call, but the bytes of the entries and the denials stay good.
 func (m *Machine) BuildFor(leader Leader, turn *Turn, r *Request, now entry.Time) (*Unit, []Outcome) {
 	s := r.signed
-	now = max(now, m.tip.time)
+	now, m.digest.share = max(now, m.tip.time), leaderShare
 	saved, onlyRepeats, metNotNow := 0, false, false
 	m.outcomes = slices.Grow(m.outcomes[:0], len(s.writes))[:len(s.writes)]
 	defer func() {
