@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,9 +22,6 @@ type diskStore struct {
 	pins    *pins
 
 	removing sync.WaitGroup
-
-	opened    time.Time
-	coldUntil atomic.Int64 // a time since then
 
 	// Scratch for write.
 	batch    rowstore.Batch
@@ -77,7 +72,7 @@ func openDiskStore(config Config, settings rowstore.Config) (*diskStore, error) 
 	if err != nil {
 		return nil, err
 	}
-	opened := &diskStore{config: config, failure: newFailure(), cache: cache, opened: time.Now()}
+	opened := &diskStore{config: config, failure: newFailure(), cache: cache}
 	settings.OnFailure = func(err error) { _ = opened.fail(err) }
 	if opened.rows, err = rowstore.Open(settings); err != nil {
 		cache.Close()
@@ -164,9 +159,11 @@ func (s *diskStore) add(row *rowChange) cacheNews {
 func (s *diskStore) tellCache() {
 	some, news := make([]rowcache.Change, 0, 64), s.news
 	for key, value := range s.batch.Rows {
-		if news[0] == cacheKeeps {
+		switch news[0] {
+		case cacheIgnores:
+		case cacheKeeps:
 			some = append(some, rowcache.Change{Key: key, Value: value})
-		} else if news[0] == cacheForgets {
+		case cacheForgets:
 			some = append(some, rowcache.Change{Key: key})
 		}
 		if news = news[1:]; len(some) == cap(some) || len(news) == 0 {

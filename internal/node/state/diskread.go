@@ -34,26 +34,17 @@ func (s *diskStore) load(keys [][]byte, found func(int, []byte)) error {
 	if len(missed.keys) == 0 {
 		return nil
 	}
-	began := time.Since(s.opened)
-	err := s.rows.Load(missed.keys, func(i int, value []byte) { found(missed.places[i], value) })
-	if now := time.Since(s.opened); now-began > slowLoad+time.Duration(len(missed.keys))*slowLoadPerKey {
-		s.coldUntil.Store(int64(now + coldFor))
-	}
-	return s.fail(err)
+	return s.fail(s.rows.Load(missed.keys, func(i int, value []byte) { found(missed.places[i], value) }))
 }
 
-// A load that takes longer than this has waited for the disk, and the next ones are expected to.
-const (
-	slowLoad       = 100 * time.Microsecond
-	slowLoadPerKey = 2 * time.Microsecond
-	coldFor        = 20 * time.Millisecond
-)
+// coldFor is how long after a look-up has gone to the disk the next ones are expected to.
+const coldFor = 20 * time.Millisecond
 
 // IsCold tells whether preparing a batch is likely to wait for the disk. Callers then do well to prepare
 // several at once. Any goroutine may call it.
 func (m *Machine) IsCold() bool {
 	s, onDisk := m.store.(*diskStore)
-	return onDisk && int64(time.Since(s.opened)) < s.coldUntil.Load()
+	return onDisk && s.rows.WentToDiskWithin(coldFor)
 }
 
 func (s *diskStore) get(key []byte) ([]byte, error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // lookupsAtOnce bounds the look-ups of a Load that are open, and the pages that it reads together. So it bounds its
@@ -76,6 +77,12 @@ func (s *Store) Load(keys [][]byte, found func(i int, value []byte)) error {
 func (s *Store) Get(key []byte) (value []byte, err error) {
 	err = s.Load([][]byte{key}, func(_ int, lent []byte) { value = slices.Clone(lent) })
 	return value, err
+}
+
+// WentToDiskWithin tells whether a look-up has had to wait for the disk of late.
+func (s *Store) WentToDiskWithin(d time.Duration) bool {
+	last := s.wentToDisk.Load()
+	return last != nil && time.Since(*last) < d
 }
 
 func (l *loader) recycle() {
@@ -228,8 +235,10 @@ func (l *loader) readSome(lookups []lookup) error {
 	if err := l.plan(lookups); err != nil {
 		return err
 	}
-	if err := readAll(l.requests, l.version.direct()); err != nil {
+	if waited, err := readAll(l.requests, l.version.direct()); err != nil {
 		return err
+	} else if waited {
+		l.version.store.wentToDisk.Store(new(time.Now()))
 	}
 	for i, k := range lookups[:len(l.requests)] {
 		r := &l.requests[i]

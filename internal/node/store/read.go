@@ -35,8 +35,8 @@ const (
 )
 
 // readAll issues reads together. Whatever the system's own way leaves undone or fails at is read the portable way,
-// which is also the one that reports errors.
-func readAll(requests []request, direct bool) error {
+// which is also the one that reports errors. waited is false if the page cache had them all.
+func readAll(requests []request, direct bool) (waited bool, err error) {
 	readNatively(requests, direct)
 	left := 0
 	for i := range requests {
@@ -45,7 +45,7 @@ func readAll(requests []request, direct bool) error {
 		}
 	}
 	if left == 0 {
-		return nil
+		return direct, nil
 	}
 	var next atomic.Int64
 	read := func() error {
@@ -62,9 +62,9 @@ func readAll(requests []request, direct bool) error {
 	for range min(left/readsPerReader, maxReaders) - 1 {
 		readers.Go(read)
 	}
-	err := read()
+	err = read()
 	if others := readers.Wait(); err == nil {
 		err = others
 	}
-	return err
+	return true, err
 }

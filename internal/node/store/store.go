@@ -15,8 +15,9 @@ import (
 // Store is safe for concurrent use, but only one goroutine at a time may call Write, Flush, Pin or Close.
 type Store struct {
 	*folder
-	remover remover
-	reads   atomic.Uint64
+	remover    remover
+	reads      atomic.Uint64
+	wentToDisk atomic.Pointer[time.Time] // when a look-up last did
 
 	ctx        context.Context // ends when the store fails or closes
 	stop       context.CancelFunc

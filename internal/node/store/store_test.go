@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -232,5 +233,19 @@ func TestALoadOfLargeRowsReadsFewAtOnce(t *testing.T) {
 	defer l.version.release()
 	if must(t, l.askRuns(l.unknown)); found != len(keys) {
 		t.Fatalf("%d of %d rows were found", found, len(keys))
+	}
+}
+
+func TestOnlyALookUpInATableGoesToTheDisk(t *testing.T) {
+	s := open(t, testConfig(vfs.NewMem())) // which has no page cache
+	defer s.Close()
+	var b Batch
+	b.Set(scatteredKey(0), []byte("row"))
+	must(t, s.Write(&b, progressAt(1)))
+	for _, flushed := range []bool{false, true} {
+		if readsPerKey(t, s, 0, 1, true); s.WentToDiskWithin(time.Hour) != flushed {
+			t.Errorf("the store is wrong about a look-up, with the row flushed: %v", flushed)
+		}
+		must(t, s.Flush())
 	}
 }
