@@ -18,7 +18,7 @@ import (
 //   - Numbers are normalized. The Document of an issue is the number alone, or empty to take File's.
 //   - Unless HasVersion or Ref is set, the client reads the present version, or draws a reference.
 //   - File gives the Commitment.
-//   - The version that it names gives the Surrenderer, and an amendment's Cap and Expiry if they are 0.
+//   - The version that it names gives the Surrenderer, the Holder to which an offer passes the bill, and an amendment's Cap and Expiry if they are 0.
 //   - The state gives the Bills of an honour or withdrawal, and the version of a presented bill if it is 0.
 //   - The state gives the Claim of a certificate, if it is the zero one.
 //   - An empty Drawing is a new number for a presentation, and otherwise the one drawing that fits.
@@ -222,6 +222,9 @@ func (c *Client) normalize(a *Action) (id string, err error) {
 		return "", errBothBases
 	case a.File == nil && a.Commitment == trade.Commitment{} && trade.NeedsCommitment(a.Op):
 		return "", errNoFile
+	}
+	if a.Op == trade.OpOffer && a.LapseMillis == 0 {
+		LapsingAfter(DefaultOfferTime)(a)
 	}
 	if a.Amount != (Amount{}) {
 		if a.Cap, err = a.Amount.Cap(); err != nil {

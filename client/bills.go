@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -13,6 +14,7 @@ import (
 type Bill struct {
 	Position uint64 `json:"position"`
 	trade.Bill
+	Lapsed bool `json:"offer_lapsed,omitempty"` // its offer is over by the nodes' clock, and locks nothing
 }
 
 // Bill reads a bill. If there is none, the error's rule is trade.RuleNotFound.
@@ -21,7 +23,7 @@ func (c *Client) Bill(ctx context.Context, read Read, id string) (*Bill, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Bill{at.Position, bill}, nil
+	return &Bill{at.Position, bill, !bill.Offer.IsZero() && bill.Offer.HasLapsed(c.network.presentTime(at.Time))}, nil
 }
 
 // CheckBill tells whether a file is a bill's live document, given the receipt of its issue. The bill is
@@ -58,19 +60,24 @@ func (c *Client) IssueBill(ctx context.Context, bill NewBill, options ...Option)
 }
 
 func (c *Client) fillBillEvent(ctx context.Context, a *Action, e *trade.Event) error {
-	needsHolder := (e.Op == trade.OpAcceptSurrender || e.Op == trade.OpRejectSurrender) && e.Surrenderer == ""
-	if a.HasVersion && !needsHolder {
+	answersSurrender := (e.Op == trade.OpAcceptSurrender || e.Op == trade.OpRejectSurrender) && e.Surrenderer == ""
+	lacksParty := answersSurrender || (e.Op == trade.OpTake || e.Op == trade.OpPaid) && e.Holder.IsZero()
+	if a.HasVersion && !lacksParty {
 		return nil
 	}
 	bill, err := c.Bill(ctx, Read{}, e.Document)
 	if err != nil {
 		return unread(a, err)
 	}
-	if err := buildOn(a, e, &bill.History, bill.Position); err != nil || !needsHolder {
+	if err := buildOn(a, e, &bill.History, bill.Position); err != nil || !lacksParty {
 		return err
 	}
-	e.Surrenderer = bill.Holder.Member
-	return c.ifRepeated(ctx, e, &bill.History, func(first trade.Event) { e.Surrenderer = first.Surrenderer })
+	if answersSurrender {
+		e.Surrenderer = bill.Holder.Member
+	} else if e.Op == trade.OpPaid || !bill.Offer.AgainstPayment {
+		e.Holder = cmp.Or(bill.Offer.To, bill.Holder) // With no offer, any party lets the rules say so.
+	}
+	return c.ifRepeated(ctx, e, &bill.History, func(first trade.Event) { e.Surrenderer, e.Holder = first.Surrenderer, first.Holder })
 }
 
 // Transfer gives a bill to a new holder.
@@ -98,7 +105,12 @@ func (c *Client) Surrender(ctx context.Context, id string, forAmendment bool, op
 	return c.Do(ctx, Action{Event: trade.Event{Op: trade.OpSurrender, Document: id, ForAmendment: forAmendment}}, options...)
 }
 
-// AcceptSurrender makes a surrendered bill accomplished, or void.
+// SurrenderForPaper hands a bill back to its carrier, for a paper bill to take its place.
+func (c *Client) SurrenderForPaper(ctx context.Context, id string, options ...Option) (*Done, error) {
+	return c.doEvent(ctx, trade.OpSurrenderForPaper, id, options)
+}
+
+// AcceptSurrender makes a surrendered bill accomplished, void or on paper.
 func (c *Client) AcceptSurrender(ctx context.Context, id string, options ...Option) (*Done, error) {
 	return c.doEvent(ctx, trade.OpAcceptSurrender, id, options)
 }

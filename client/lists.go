@@ -41,8 +41,9 @@ type Item struct {
 	Kind        trade.Kind     `json:"kind"`
 	ID          string         `json:"id"` // of a drawing, its credit's
 	Summary     string         `json:"summary"`
-	Expired     bool           `json:"expired,omitempty"` // of a credit, as in Credit
-	For         []string       `json:"for,omitempty"`     // the members, since succeeded, from whose lists it comes
+	Expired     bool           `json:"expired,omitempty"`      // of a credit, as in Credit
+	Lapsed      bool           `json:"offer_lapsed,omitempty"` // of a bill, as in Bill
+	For         []string       `json:"for,omitempty"`          // the members, since succeeded, from whose lists it comes
 	Bill        *trade.Bill    `json:"bill,omitempty"`
 	Credit      *trade.Credit  `json:"credit,omitempty"`
 	Drawing     *trade.Drawing `json:"drawing,omitempty"`
@@ -86,6 +87,9 @@ func pageOf(call *protocol.List, reply *protocol.ListReply, now entry.Time) (*Li
 		}
 		if item.Expired = item.Credit != nil && now > item.Credit.Expiry; item.Expired {
 			item.Summary += "; it has expired"
+		}
+		if item.Lapsed = item.Bill != nil && item.Bill.Offer.HasLapsed(now); item.Lapsed {
+			item.Summary += "; the offer has lapsed"
 		}
 		if item.Instruction != nil {
 			item.Instruction.Position = page.Position

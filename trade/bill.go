@@ -9,17 +9,26 @@ import (
 // BillState says what may happen to a bill next.
 type BillState byte
 
-// The states of a bill. Pledges and presentations are not states: such a bill is still active.
+// The states of a bill. Pledges, presentations and offers are not states: such a bill is still active.
 const (
 	Active BillState = 1 + iota
 	SurrenderedForDelivery
 	SurrenderedForAmendment
 	Accomplished // for good
 	Void         // until it is issued again
+	SurrenderedForPaper
+	OnPaper // for good: a paper bill has taken its place
 )
 
 func (s BillState) String() string {
-	return stateName(s, "active", "surrendered-for-delivery", "surrendered-for-amendment", "accomplished", "void")
+	return stateName(s, "active", "surrendered-for-delivery", "surrendered-for-amendment", "accomplished", "void", "surrendered-for-paper", "on-paper")
+}
+
+// Ended reports whether a bill in this state gives no claim to the goods.
+func (s BillState) Ended() bool { return s == Accomplished || s == Void || s == OnPaper }
+
+func (s BillState) surrendered() bool {
+	return s == SurrenderedForDelivery || s == SurrenderedForAmendment || s == SurrenderedForPaper
 }
 
 // MarshalText returns the state's name.
@@ -43,6 +52,7 @@ type Bill struct {
 	Pledged    bool       `json:"pledged"`           // to its holder
 	Credit     string     `json:"credit,omitempty"`  // with Drawing, the live drawing that locks it
 	Drawing    string     `json:"drawing,omitempty"` // see Credit
+	Offer      Offer      `json:"offer,omitzero"`
 	Commitment Commitment `json:"commitment"`
 	IssuedAt   uint64     `json:"issued_at"`      // the position of its latest issue
 	Paid       []Payment  `json:"paid,omitempty"` // the drawings honoured against it, also before a new issue
@@ -67,9 +77,9 @@ func DecodeBill(id string, value []byte) (Bill, error) {
 
 func (b *Bill) decode(id string, value []byte) error {
 	r := entry.NewReader(value)
-	b.ID, b.State = id, BillState(r.Below(uint64(Void)+1))
-	var paid bool
-	unpackFlags(&r, &b.Straight, &b.Named, &b.Pledged, &paid)
+	b.ID, b.State = id, BillState(r.Below(uint64(OnPaper)+1))
+	var paid, offered bool
+	unpackFlags(&r, &b.Straight, &b.Named, &b.Pledged, &paid, &offered)
 	b.Holder, b.Endorsee = readParty(&r), readParty(&r)
 	b.Credit, b.Drawing = readLock(&r)
 	if paid {
@@ -78,14 +88,20 @@ func (b *Bill) decode(id string, value []byte) error {
 			b.Paid[i] = Payment{r.Text(entry.MaxDocumentLength), readParty(&r)}
 		}
 	}
+	if offered {
+		b.Offer = readOffer(&r)
+	}
 	b.Commitment, b.IssuedAt = Commitment(r.Hash()), r.Uint()
 	b.History = readHistory(&r)
 	return r.Finish("bill row")
 }
 
+// offeredFlag is the bit of a row's flags that says that the bill has an offer.
+const offeredFlag = 1 << 4
+
 // appendFields appends all of the row before IssuedAt.
 func (b *Bill) appendFields(row []byte) []byte {
-	row = append(row, byte(b.State), packFlags(b.Straight, b.Named, b.Pledged, len(b.Paid) > 0))
+	row = append(row, byte(b.State), packFlags(b.Straight, b.Named, b.Pledged, len(b.Paid) > 0, !b.Offer.IsZero()))
 	row = appendLock(b.Endorsee.append(b.Holder.append(row)), b.Credit, b.Drawing)
 	if len(b.Paid) > 0 {
 		row = entry.AppendUint(row, uint64(len(b.Paid)))
@@ -93,7 +109,7 @@ func (b *Bill) appendFields(row []byte) []byte {
 			row = p.Beneficiary.append(entry.AppendBytes(row, p.Credit))
 		}
 	}
-	return append(row, b.Commitment[:]...)
+	return append(b.Offer.appendIfAny(row), b.Commitment[:]...)
 }
 
 // appendLock appends the drawing that locks a bill, or an empty credit if none does.
@@ -128,9 +144,7 @@ func unpackFlags(r *entry.Reader, flags ...*bool) {
 }
 
 // Surrendered reports whether the bill waits for its carrier.
-func (b *Bill) Surrendered() bool {
-	return b.State == SurrenderedForDelivery || b.State == SurrenderedForAmendment
-}
+func (b *Bill) Surrendered() bool { return b.State.surrendered() }
 
 // holderHasTitle reports whether the goods are due to the party that holds the bill.
 func (b *Bill) holderHasTitle() bool { return b.Endorsee.IsZero() || b.Endorsee == b.Holder }
@@ -158,6 +172,9 @@ func (b *Bill) Summary() string {
 	}
 	if b.Credit != "" {
 		text += fmt.Sprintf(", and locked by drawing %s of credit %s", b.Drawing, b.Credit)
+	}
+	if !b.Offer.IsZero() {
+		text += ", and offered " + b.Offer.Summary()
 	}
 	return text
 }

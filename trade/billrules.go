@@ -55,6 +55,12 @@ func (s *step) judgeBill(b *Bill) error {
 	}
 	s.noteBystander(b.Holder.Member)
 	s.noteBystander(b.Endorsee.Member)
+	if !b.Offer.IsZero() {
+		s.noteBystander(b.Offer.To.Member)
+	}
+	if s.event.Op == OpPaid { // A buyer that has left since it took the offer still gets what it has paid for.
+		return s.changeBill(b)
+	}
 	named := s.checkNamed(false, b.newTo(s.event.Holder), b.newTo(s.event.Endorsee))
 	if s.version1() && !isFinal(named) {
 		if named = s.checkNamed(false, s.event.Holder.Member, s.event.Endorsee.Member); isFinal(named) {
@@ -100,19 +106,25 @@ func (s *step) changeBill(b *Bill) error {
 		return s.issueBill(b)
 	case OpAcceptSurrender, OpRejectSurrender:
 		return b.decide(e)
+	case OpTake, OpDecline, OpRetract, OpPaid, OpUnwind:
+		return s.answerOffer(b)
 	case OpNoteBill:
 		if s.Member == Issuer(b.ID) || s.Member == b.Holder.Member || s.Member == b.Endorsee.Member || s.byInsurer() {
 			return nil
 		}
 		denial := b.refuse(RuleNotParty, "only its carrier, holder or endorsee, or an insurer, may add a note to a bill")
-		denial.Final = b.State == Accomplished // until then, the member may yet become a party
+		denial.Final = b.State.Ended() && b.State != Void // until then, the member may yet become a party
 		return denial
 	}
 	if err := b.checkInHand(s.Member); err != nil {
 		return err
 	}
-	if err := s.act(b); err != nil {
+	locked := s.checkNoOffer(b)
+	if err := worse(locked, s.act(b)); err != nil {
 		return err
+	}
+	if e.Op != OpOffer {
+		b.Offer = Offer{}
 	}
 	if !e.Holder.IsZero() {
 		b.Holder = e.Holder
@@ -142,11 +154,8 @@ func (s *step) act(b *Bill) error {
 	}
 	switch e.Op {
 	case OpEndorse:
-		if b.Straight || b.Named {
-			return b.refuse(RuleNotNegotiable, "only a to-order bill can be endorsed, and a named endorsement ends the chain")
-		}
-		if !b.holderHasTitle() {
-			return b.refuse(RuleNotEndorsee, "only a holder who is the endorsee may endorse a bill")
+		if err := b.checkEndorsable(); err != nil {
+			return err
 		}
 		b.Endorsee, b.Named = e.Endorsee, e.Named
 	case OpPledge:
@@ -156,13 +165,27 @@ func (s *step) act(b *Bill) error {
 			return b.refuse(RuleWrongState, "there is no pledge to release")
 		}
 		b.Pledged = false
-	case OpSurrender:
+	case OpOffer:
+		return s.offer(b)
+	case OpSurrender, OpSurrenderForPaper:
 		if needsTitle := !s.version1() || !e.ForAmendment; needsTitle && !b.holderHasTitle() {
 			return b.refuse(RuleNotEndorsee, "only a holder who is the endorsee or consignee may surrender a bill")
 		}
 		if b.State = SurrenderedForDelivery; e.ForAmendment {
 			b.State = SurrenderedForAmendment
+		} else if e.Op == OpSurrenderForPaper {
+			b.State = SurrenderedForPaper
 		}
+	}
+	return nil
+}
+
+func (b *Bill) checkEndorsable() error {
+	if b.Straight || b.Named {
+		return b.refuse(RuleNotNegotiable, "only a to-order bill can be endorsed, and a named endorsement ends the chain")
+	}
+	if !b.holderHasTitle() {
+		return b.refuse(RuleNotEndorsee, "only a holder who is the endorsee may endorse a bill")
 	}
 	return nil
 }
@@ -178,6 +201,8 @@ func (b *Bill) decide(e *Event) error {
 		b.State = Active
 	case b.State == SurrenderedForDelivery:
 		b.State = Accomplished
+	case b.State == SurrenderedForPaper:
+		b.State = OnPaper
 	default:
 		b.State = Void
 	}

@@ -7,7 +7,7 @@ import (
 	"tidewater.example/tidewater/rules"
 )
 
-// A bystander holds a bill, or has its title, when an event that does not name it touches the bill. The event belongs in
+// A bystander holds a bill, has its title or has been offered it, when an event that does not name it touches the bill. The event belongs in
 // its feed, but neither the entry nor a later state of the bill shows that. So from version 3 such an event leaves a
 // row with its bystanders' names, under its position. For earlier events a Witness works them out.
 

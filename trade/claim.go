@@ -19,11 +19,12 @@ type Claim struct {
 	Credit     string     `json:"credit,omitempty"` // with Drawing, the live drawing that locks it
 	Drawing    string     `json:"drawing,omitempty"`
 	Commitment Commitment `json:"commitment"`
+	Offer      Offer      `json:"offer,omitzero"` // which has lapsed if the entry is dated after its Until
 }
 
 // Claim returns the one claim that is true of the bill at its version.
 func (b *Bill) Claim() Claim {
-	return Claim{b.Version, b.State, b.Holder, b.Endorsee, b.Straight, b.Named, b.Pledged, b.Credit, b.Drawing, b.Commitment}
+	return Claim{b.Version, b.State, b.Holder, b.Endorsee, b.Straight, b.Named, b.Pledged, b.Credit, b.Drawing, b.Commitment, b.Offer}
 }
 
 func (c *Claim) summary(id string) string {
@@ -32,7 +33,7 @@ func (c *Claim) summary(id string) string {
 	}
 	b := Bill{
 		ID: id, State: c.State, Holder: c.Holder, Endorsee: c.Endorsee, Straight: c.Straight, Named: c.Named, Pledged: c.Pledged,
-		Credit: c.Credit, Drawing: c.Drawing, History: History{Version: c.Version},
+		Credit: c.Credit, Drawing: c.Drawing, Offer: c.Offer, History: History{Version: c.Version},
 	}
 	return b.Summary()
 }
@@ -41,22 +42,26 @@ func (c *Claim) append(b []byte) []byte {
 	if b = entry.AppendUint(b, c.Version); *c == (Claim{}) {
 		return b
 	}
-	b = c.Endorsee.append(c.Holder.append(append(b, byte(c.State), packFlags(c.Straight, c.Named, c.Pledged))))
-	return append(appendLock(b, c.Credit, c.Drawing), c.Commitment[:]...)
+	b = c.Endorsee.append(c.Holder.append(append(b, byte(c.State), packFlags(c.Straight, c.Named, c.Pledged, !c.Offer.IsZero()))))
+	return append(c.Offer.appendIfAny(appendLock(b, c.Credit, c.Drawing)), c.Commitment[:]...)
 }
 
 func readClaim(r *entry.Reader) (c Claim) {
 	if c.Version = r.Uint(); c.Version == 0 {
 		return c
 	}
-	c.State = BillState(r.Below(uint64(Void) + 1))
-	unpackFlags(r, &c.Straight, &c.Named, &c.Pledged)
+	c.State = BillState(r.Below(uint64(OnPaper) + 1))
+	var offered bool
+	unpackFlags(r, &c.Straight, &c.Named, &c.Pledged, &offered)
 	if c.Holder, c.Endorsee = readParty(r), readParty(r); c.State == 0 || c.Holder.IsZero() {
 		r.Failf("it claims that a bill has been issued, but names no state or no holder")
 	}
 	if c.Credit, c.Drawing = readLock(r); c.Credit != "" {
 		failOn(r, checkID(c.Credit))
 		failOn(r, checkNumber(c.Drawing))
+	}
+	if offered {
+		c.Offer = readOffer(r)
 	}
 	c.Commitment = Commitment(r.Hash())
 	return c

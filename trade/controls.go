@@ -35,14 +35,20 @@ func (e *Event) acts() []string {
 	if (e.Op == OpEndorse || e.Op == OpRelease) && !e.Holder.IsZero() {
 		names = append(names, EventName(OpTransfer))
 	}
+	if e.Offer.Endorse {
+		names = append(names, EventName(OpEndorse))
+	}
 	return names
 }
 
 // guardedAs returns the names under which an event may need approval. A demand for transfers covers every way in
-// which a holder can part with a bill, or one key could take the way that the member had forgotten.
+// which a holder can pass a bill to another, or one key could take the way that the member had forgotten.
 func (e *Event) guardedAs() []string {
-	if e.Op == OpPresent && len(e.Bills) > 0 {
+	switch {
+	case e.Op == OpOffer, e.Op == OpPaid, e.Op == OpPresent && len(e.Bills) > 0:
 		return append(e.acts(), EventName(OpTransfer))
+	case e.Op == OpSurrenderForPaper:
+		return append(e.acts(), EventName(OpSurrender))
 	}
 	return e.acts()
 }

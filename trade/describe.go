@@ -3,6 +3,7 @@ package trade
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"tidewater.example/tidewater/entry"
 )
@@ -49,6 +50,21 @@ func (e *Event) describe() string {
 			return "surrender " + subject + " for amendment"
 		}
 		return "surrender " + subject + " for delivery"
+	case OpSurrenderForPaper:
+		return "surrender " + subject + " for a switch to paper"
+	case OpOffer:
+		return fmt.Sprintf("offer %s %s, for %v", subject, e.Offer.words(), time.Duration(e.LapseMillis)*time.Millisecond)
+	case OpTake:
+		if e.Holder.IsZero() {
+			return "take the offer of " + subject + ", which stays with its holder until that says it has been paid"
+		}
+		return fmt.Sprintf("take %s, which passes to %v", subject, e.Holder)
+	case OpDecline, OpRetract:
+		return op.name + " the offer of " + subject
+	case OpPaid:
+		return fmt.Sprintf("say that %s has been paid for, so that it passes to %v", subject, e.Holder)
+	case OpUnwind:
+		return "agree to unwind the offer of " + subject + ", which ends once both sides have"
 	case OpAcceptSurrender, OpRejectSurrender:
 		return fmt.Sprintf("%s the surrender of %s by %s", op.name, subject, e.Surrenderer)
 	case OpNoteBill, OpNoteCredit:

@@ -37,6 +37,8 @@ type Event struct {
 	ForAmendment bool       `json:"for_amendment,omitempty"`
 	Surrenderer  string     `json:"surrenderer,omitempty"`
 	Claim        Claim      `json:"claim,omitzero"`
+	Offer        OfferTerms `json:"offer,omitzero"`
+	LapseMillis  uint64     `json:"lapses_after_ms,omitempty"` // from the offer's own ledger time
 
 	CreditParties
 	Expiry  entry.Time    `json:"expiry,omitempty"`
@@ -110,6 +112,9 @@ func (e Event) Write() entry.Write {
 	}
 	if f&hasClaim != 0 {
 		b = e.Claim.append(b)
+	}
+	if f&hasOffer != 0 {
+		b = entry.AppendUint(e.Offer.append(b), e.LapseMillis)
 	}
 	if f&hasFiled != 0 {
 		b = entry.AppendBytes(b, e.Filed)
@@ -187,6 +192,9 @@ func (e *Event) parse(w *entry.Write) error {
 	}
 	if f&hasClaim != 0 {
 		e.Claim = readClaim(&r)
+	}
+	if f&hasOffer != 0 {
+		e.Offer, e.LapseMillis = readOfferTerms(&r), readOfferTime(&r)
 	}
 	if f&hasFiled != 0 {
 		e.Filed = readFiled(&r, w.Document)

@@ -63,7 +63,7 @@ func (x *explorer) try(v *view, m move) (state, entry.Write, error) {
 	w := e.Write()
 	at, roster := rules.Context{Position: 2, Time: v.now(), Member: m.signer}, x.roster(v.members)
 	err := Apply(&next, at, roster, w)
-	if !v.version1 { // Version 2 differs only by the row for feeds, so all other laws are proved of it too.
+	if !v.version1 && !x.offers { // Version 2 differs only by the row for feeds, so all other laws are proved of it too.
 		earlier, second := v.state, *roster
 		second.ApplyVersion = 2
 		if errOf2 := Apply(&earlier, at, &second, w); earlier.rows != next.rows || fmt.Sprint(errOf2) != fmt.Sprint(err) {
@@ -78,6 +78,10 @@ func (x *explorer) change(s state, m move) state {
 	switch {
 	case m.change == timePasses && (len(x.credits) > 0 && s.ticks == 0 || s.ticks == 1 && slices.Contains(x.amendments, extended)):
 		s.ticks++
+	case m.change == lapses && s.rows[0] != "":
+		b, _ := DecodeBill("", []byte(s.rows[0]))
+		b.Offer.Until = 0
+		s.rows[0] = string(append(b.appendFields(nil), 0, 1, 1, 1, 3))
 	case m.change == rises:
 		s.version1 = false
 	case m.change == leaves && s.left == "":

@@ -22,6 +22,7 @@ type scene struct {
 	bills            int
 	parties          []Party // who may be given a bill
 	titles           bool    // bills may be other than blank, and be pledged and certified
+	offers           bool    // bills may be offered, and switched to paper
 	credits          []CreditParties
 	drawings         int           // of each credit
 	amendments       []CreditTerms // if there are any, credits may also be advised and cancelled
@@ -54,6 +55,9 @@ func scenes() []scene {
 		{name: "customers", members: few, bills: 1, parties: []Party{bank2a, bank2b}, credits: one(CreditParties{bank2a, "bank2", "", ""}), drawings: 2},
 		{name: "two credits", members: all, bills: 1, parties: []Party{exporter}, credits: one(plain, CreditParties{exporter, "", "bank2", ""}), drawings: 1},
 		{name: "back to back", members: all, bills: 1, parties: []Party{exporter, bank2a}, credits: resold, drawings: 1},
+		{name: "offers", members: few, leavers: few[1:3], bills: 1, parties: []Party{exporter, bank2a, bank2b}, titles: true, offers: true},
+		{name: "offers under a credit", members: few, bills: 1, parties: []Party{exporter, bank2}, offers: true, credits: resold[:1], drawings: 1},
+		{name: "offers and successors", members: few, leavers: few[:3], successors: few, bills: 1, parties: []Party{exporter, bank1, bank2}, offers: true},
 
 		{name: "a bill and successors", members: few, leavers: few, successors: few, bills: 1, parties: []Party{exporter, bank1, bank2a}, titles: true},
 		{name: "a credit and successors", members: all[:4], leavers: banks, successors: banks, credits: one(confirmed), drawings: 1, answers: true},
@@ -98,6 +102,7 @@ type change string
 
 const (
 	timePasses change = "time passes an expiry"
+	lapses     change = "the offer lapses"
 	leaves     change = "leaves"
 	succeeds   change = "is made the successor"
 	rises      change = "the newest version comes into force"
@@ -125,7 +130,7 @@ var rowKeys = [rowCount][]byte{BillKey(billIDs[0]), BillKey(billIDs[1]), CreditK
 	DrawingKey(creditIDs[0], "1"), DrawingKey(creditIDs[0], "2"), DrawingKey(creditIDs[1], "1"), DrawingKey(creditIDs[1], "2")}
 
 func (s *scene) moves() []move {
-	moves := []move{{change: timePasses}, {change: rises}}
+	moves := []move{{change: timePasses}, {change: rises}, {change: lapses}}
 	var lie func(*Claim)
 	add := func(row int, e Event, members []string, ops ...entry.Op) {
 		for _, e.Op = range ops {
@@ -162,6 +167,15 @@ func (s *scene) moves() []move {
 		}
 		for _, lot := range lots {
 			lots = append(lots, append(slices.Clone(lot), BillVersion{ID: id}))
+		}
+		if s.offers {
+			add(i, Event{Document: id}, s.members, OpTake, OpDecline, OpRetract, OpUnwind, OpSurrenderForPaper)
+			for _, to := range s.parties {
+				add(i, Event{Document: id, Holder: to}, s.members, OpTake, OpPaid)
+				for _, terms := range []OfferTerms{{to, false, false}, {to, s.titles, true}} {
+					add(i, Event{Document: id, Offer: terms, LapseMillis: 1}, s.members, OpOffer)
+				}
+			}
 		}
 		if !s.titles {
 			continue

@@ -32,6 +32,9 @@ func (m members) one(a, b string) bool {
 	return a == b || m.successor != "" && (a == m.left && b == m.successor || b == m.left && a == m.successor)
 }
 
+// notLapsed is the Until of every offer that is open. That of one which has lapsed is 0.
+const notLapsed = 100
+
 func (s *state) now() entry.Time { return entry.Time(10 + 10*s.ticks) }
 
 func (s *state) Get(key []byte) []byte {
@@ -77,7 +80,9 @@ func (x *explorer) look(s state) (v *view, raised uint8) {
 		case i < creditRow:
 			b := &v.bills[i]
 			mustDecode(rowKeys[i], b.decode(id, []byte(row)))
-			b.IssuedAt = 0
+			if b.IssuedAt = 0; b.Offer.Until != 0 {
+				b.Offer.Until = notLapsed
+			}
 			fields, h = append(b.appendFields(nil), 0), &b.History
 		case i < drawingRow:
 			c := &v.credits[i-creditRow]

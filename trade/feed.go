@@ -25,6 +25,9 @@ func eachMentioned(w entry.Write, visit func(member string)) {
 
 func (e *Event) eachMentioned(visit func(member string)) {
 	eachNamed(visit, Issuer(e.Document), e.For, e.Holder.Member, e.Endorsee.Member, e.Surrenderer, e.Claim.Holder.Member, e.Claim.Endorsee.Member)
+	if !e.Offer.IsZero() || !e.Claim.Offer.IsZero() {
+		eachNamed(visit, e.Offer.To.Member, e.Claim.Offer.To.Member)
+	}
 	e.eachParty(visit)
 	for _, bill := range e.Bills {
 		eachNamed(visit, Issuer(bill.ID))

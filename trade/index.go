@@ -68,12 +68,15 @@ func AppendListings(listings []Listing, key, value []byte) []Listing {
 	case KindBill:
 		// Nearly every write comes through here twice, so this reads only the start of the row.
 		r := entry.NewReader(value)
-		state, _, holder := BillState(r.Byte()), r.Byte(), r.Text(entry.MaxNameLength)
-		if state == Accomplished || state == Void {
+		state, flags, holder := BillState(r.Byte()), r.Byte(), r.Text(entry.MaxNameLength)
+		if state.Ended() {
 			break
 		}
-		if add(Held, holder); state == SurrenderedForDelivery || state == SurrenderedForAmendment {
+		if add(Held, holder); state.surrendered() {
 			add(Awaiting, issuer())
+		} else if flags&offeredFlag != 0 {
+			awaited := awaitedByOffer(value)
+			add(Awaiting, awaited[:]...)
 		}
 	case KindCredit:
 		var c Credit
@@ -98,6 +101,18 @@ func AppendListings(listings []Listing, key, value []byte) []Listing {
 		}
 	}
 	return listings
+}
+
+// awaitedByOffer returns the members for whom the offer in a bill's row waits, among empty names.
+func awaitedByOffer(row []byte) (members [2]string) {
+	b, _ := DecodeBill("", row)
+	if !b.Offer.Taken || b.Offer.HolderUnwinds {
+		members[0] = b.Offer.To.Member
+	}
+	if b.Offer.Taken {
+		members[1] = b.Holder.Member
+	}
+	return members
 }
 
 // awaited returns the members for whom a drawing waits, among empty names.

@@ -53,16 +53,19 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 			continue
 		}
 		byHolder, titled := m.who == b.Holder.Member, b.Endorsee.IsZero() || b.Endorsee == b.Holder
-		must(named(a.Holder.Member) && named("carrier"), "the holder or the carrier is not told of: "+OpName(m.Op))
+		ofOffer := OpTake <= m.Op && m.Op <= OpUnwind
+		passes := x.judgeOffer(b, a, m, must)
+		must(told(b.Offer.To.Member) && told(a.Offer.To.Member), "the recipient of an offer is not told of: "+OpName(m.Op))
+		must((named(a.Holder.Member) || ofOffer && !passes) && named("carrier"), "the holder or the carrier is not told of: "+OpName(m.Op))
 		must(told(b.Holder.Member), "the last holder is not told of: "+OpName(m.Op))
 		must(told(b.Endorsee.Member) && told(a.Endorsee.Member), "an endorsee is not told of: "+OpName(m.Op))
-		if endsVersion1Fault := x.rises && !titled && b.State != Active; !endsVersion1Fault {
+		if endsVersion1Fault := x.rises && !titled && b.State != Active; !endsVersion1Fault && !ofOffer {
 			must(named(b.Holder.Member), "under version 2, the last holder is not told of: "+OpName(m.Op))
 			changed := a.Endorsee != b.Endorsee || a.State != b.State
 			must(!changed || named(b.Endorsee.Member) && named(a.Endorsee.Member), "under version 2, an endorsee is not told that its title ends or begins")
 		}
 		paidFor := m.Op == OpHonour && b.Credit == m.Document && b.Drawing == m.Drawing
-		must(a.Holder.Member != before.left || slices.Contains([]string{b.Holder.Member, b.Endorsee.Member}, before.left) || paidFor, "a leaver is given a bill")
+		must(a.Holder.Member != before.left || slices.Contains([]string{b.Holder.Member, b.Endorsee.Member}, before.left) || paidFor || passes && b.Offer.Taken, "a leaver is given a bill")
 		if b.State == 0 || b.State == Void {
 			must(m.who == "carrier" && a.State == Active && !a.Pledged, "a bill is not issued by its carrier")
 			must(b.State == 0 || a.Holder == b.Holder || x.rises && !titled, "a new issue takes a bill from the party that surrendered it")
@@ -70,9 +73,10 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 			must(b.State == 0 || a.Endorsee == b.Endorsee, excuse+"a new issue may change the title")
 			continue
 		}
-		must(b.State != Accomplished, "an accomplished bill changes")
-		must(a.Holder == b.Holder || byHolder && b.State == Active && b.Credit == "" || paidFor, "possession passes without the holder")
-		must(a.Endorsee == b.Endorsee && a.Named == b.Named || byHolder && titled && !b.Straight && !b.Named && b.Credit == "", "title passes without its owner")
+		must(b.State != Accomplished && b.State != OnPaper, "a bill changes that is accomplished or on paper")
+		must(a.State != OnPaper || b.State == SurrenderedForPaper && m.who == "carrier", "a bill is switched to paper unasked")
+		must(a.Holder == b.Holder || byHolder && b.State == Active && b.Credit == "" || paidFor || passes, "possession passes without the holder")
+		must(a.Endorsee == b.Endorsee && a.Named == b.Named || (byHolder || passes && b.Offer.Endorse) && titled && !b.Straight && !b.Named && b.Credit == "", "title passes without its owner")
 		must(!a.Surrendered() || byHolder && titled && b.Credit == "", "a bill is surrendered without the party that has the title")
 		must(a.State != Void || b.State == SurrenderedForAmendment && m.who == "carrier", "a bill is voided unasked")
 		must(a.State != Accomplished || b.State == SurrenderedForDelivery && m.who == "carrier", "a bill is accomplished unasked")
@@ -155,6 +159,33 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 	if m.row >= drawingRow && !after.drawings[m.row-drawingRow].Live() {
 		after.refused[m.row-drawingRow] = 0
 	}
+}
+
+// judgeOffer holds a change of a bill to the laws of offers, and tells whether an offer has passed the bill on.
+func (x *explorer) judgeOffer(b, a Bill, m move, must law) (passes bool) {
+	o := b.Offer
+	byHolder, byRecipient := m.who == b.Holder.Member, m.who == o.To.Member
+	must(a.Offer.IsZero() || a.State == Active && !a.Pledged && a.Credit == "", "a bill that is not free is on offer")
+	if o.Until != notLapsed {
+		must(a.Offer.IsZero() || m.Op == OpOffer && byHolder, "an offer outlives its lapse, or is not the holder's")
+		return false
+	}
+	passes = a.Holder != b.Holder
+	must(a.State == Active && !a.Pledged && a.Credit == "" && (passes || a.Endorsee == b.Endorsee), "an offer does not lock its bill")
+	must(a.Offer.IsZero() || a.Offer.OfferTerms == o.OfferTerms && m.Op != OpOffer, "an open offer changes its terms")
+	must(a.Offer.IsZero() || (a.Offer.Taken == o.Taken || byRecipient && !o.Taken) && (a.Offer.HolderUnwinds == o.HolderUnwinds || byHolder) &&
+		(a.Offer.RecipientUnwinds == o.RecipientUnwinds || byRecipient), "one side of an offer speaks for the other")
+	switch {
+	case passes:
+		must(a.Holder == o.To && a.Offer.IsZero() && (!o.Endorse || a.Endorsee == o.To), "an offer gives something else than it said")
+		must(o.Taken || byRecipient, "an offer gives a bill without the recipient's consent")
+		must(!o.AgainstPayment || byHolder && m.Op == OpPaid, "a bill passes without the seller's word of payment")
+	case a.Offer.IsZero():
+		must(byHolder || byRecipient, "a stranger ends an offer")
+		must(!o.AgainstPayment || byRecipient || o.RecipientUnwinds, "a seller backs out alone")
+		must(!o.Taken || byHolder || o.HolderUnwinds, "a buyer backs out alone")
+	}
+	return passes
 }
 
 // bound returns the banks that have undertaken to answer a drawing.

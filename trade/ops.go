@@ -50,6 +50,13 @@ const (
 	OpRejectSurrender
 	OpNoteBill
 	OpCertify
+	OpOffer
+	OpTake
+	OpDecline
+	OpRetract
+	OpPaid
+	OpUnwind
+	OpSurrenderForPaper
 )
 
 // The events of a credit.
@@ -102,6 +109,7 @@ const (
 	hasShare
 	hasBills
 	hasClaim
+	hasOffer
 	hasFiled
 	hasValue
 )
@@ -138,6 +146,15 @@ var ops = [256]struct {
 	OpRejectSurrender: {KindBill, "reject", hasSurrenderer, onVersion | afterLeaving | byIssuer},
 	OpNoteBill:        {KindBill, "note", hasCommitment, onRef},
 	OpCertify:         {KindBill, "certify", hasClaim, onRef | sinceVersion2},
+
+	OpOffer:   {KindBill, "offer", hasOffer, onVersion | afterLeaving | sinceVersion4},
+	OpTake:    {KindBill, "take", mayHaveHolder, onVersion | finishes | sinceVersion4},
+	OpDecline: {KindBill, "decline", 0, onVersion | afterLeaving | sinceVersion4},
+	OpRetract: {KindBill, "retract", 0, onVersion | afterLeaving | sinceVersion4},
+	OpPaid:    {KindBill, "paid", hasHolder, onVersion | afterLeaving | sinceVersion4},
+	OpUnwind:  {KindBill, "unwind", 0, onVersion | afterLeaving | sinceVersion4},
+	// It has a name of its own, so that no carrier's program takes it for a surrender for delivery.
+	OpSurrenderForPaper: {KindBill, "surrender-for-paper", 0, onVersion | afterLeaving | sinceVersion4},
 
 	OpIssueCredit:     {KindCredit, "issue", hasCommitment | hasParties | hasLimits, onVersion | creates | byIssuer | byBank},
 	OpAdvise:          {KindCredit, "advise", 0, onVersion | byBank},

@@ -51,11 +51,12 @@ func (s *step) lockBill(named BillVersion, c *Credit, d *Drawing) error {
 	case !s.version1() && b.Holder != c.Beneficiary && !ownBank:
 		return b.refuse(RuleNotHolder, "a presented bill must be held by the beneficiary, "+c.Beneficiary.String()+", or by its bank in the bank's own name")
 	}
-	if err := s.checkUnpaid(&b, c); err != nil {
+	if err := worse(s.checkUnpaid(&b, c), s.checkNoOffer(&b)); err != nil {
 		return err
 	}
 	s.noteBystander(b.Endorsee.Member) // the holder is a party to the credit
-	b.Credit, b.Drawing = d.Credit, d.Number
+	s.noteBystander(b.Offer.To.Member)
+	b.Credit, b.Drawing, b.Offer = d.Credit, d.Number, Offer{}
 	s.saveBill(key, &b, true)
 	return nil
 }

@@ -70,7 +70,8 @@ func (x *explorer) judgeState(v *view, n *node, must law) {
 			must(!x.titles || i >= x.bills || member == v.left || can(member, i, OpCertify), "a member cannot certify the truth")
 			must((b.Credit != "") == (locks[i] == 1), "a bill's lock disagrees with the drawings")
 			must(listed(Held, member, i) == (live && member == b.Holder.Member), "the list of held bills is wrong")
-			must(listed(Awaiting, member, i) == (b.Surrendered() && member == "carrier"), "the list of surrendered bills is wrong")
+			answers := member == b.Offer.To.Member && (!b.Offer.Taken || b.Offer.HolderUnwinds) || member == b.Holder.Member && b.Offer.Taken
+			must(listed(Awaiting, member, i) == (b.Surrendered() && member == "carrier" || answers), "the list of surrendered and offered bills is wrong")
 			must(!live || member != b.Endorsee.Member || listed(Held, member, i), excuse+"a bill is in no list of an endorsee that does not hold it")
 		}
 		for i, c := range v.credits {
@@ -91,7 +92,7 @@ func (x *explorer) judgeEnds() {
 		for at, n := range x.nodes {
 			v, _ := x.look(n.state)
 			for i := range 2 {
-				for row, ended := range map[int]bool{i: v.bills[i].State == Accomplished, creditRow + i: v.credits[i].State > Open} {
+				for row, ended := range map[int]bool{i: v.bills[i].State == Accomplished || v.bills[i].State == OnPaper, creditRow + i: v.credits[i].State > Open} {
 					if ended || v.rows[row] == "" {
 						sets[at].SetBit(&sets[at], row, 1)
 					}

@@ -57,6 +57,10 @@ const (
 	RuleNeedsApproval    = "needs-approval"
 	RuleSameKey          = "same-key"
 	RuleFilerRevoked     = "filer-revoked"
+	RuleOffered          = "offered"
+	RuleOfferBinds       = "offer-binds"
+	RuleNotRecipient     = "not-recipient"
+	RuleLapsed           = "offer-lapsed"
 	// RuleOtherApproval is a node's answer, in place of RuleConflict, to a write that is saved but for its approval.
 	RuleOtherApproval = "other-approval"
 )

@@ -209,7 +209,7 @@ func FuzzApply(f *testing.F) {
 	for steps, step := range wholeTrade() {
 		f.Add(uint8(steps), uint8(slices.Index(everyone, step.who)), step.write.Body())
 	}
-	for _, write := range newInVersion2(f) {
+	for _, write := range append(newInVersion2(f), newInVersion4()...) {
 		f.Add(uint8(10), uint8(1), write.Body())
 	}
 	f.Fuzz(func(t *testing.T, steps, member uint8, body []byte) {
@@ -250,6 +250,9 @@ func FuzzRows(f *testing.F) {
 		}
 		_, _ = trade.DecodeRecord("key", value)
 		_, _ = trade.DecodePage(value)
+		if in, err := trade.DecodeInstruction("bank1/ID", value); err == nil {
+			_ = in.Summary()
+		}
 		for _, key := range [][]byte{trade.BillKey(billID), trade.CreditKey(creditID), trade.DrawingKey(creditID, "1")} {
 			trade.Index(key, value, func([]byte) {})
 		}

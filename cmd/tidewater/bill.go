@@ -25,20 +25,27 @@ func (a *app) billCommand() *cobra.Command {
 	release.partyFlag(&release.action.Holder, "to", "also transfer it to this holder")
 
 	surrender := a.event(trade.OpSurrender, "surrender ID", "Hand a bill back to its carrier")
-	purpose := surrender.Flags().String("for", "delivery", "delivery of the goods, or amendment of the bill")
+	purpose := surrender.Flags().String("for", "delivery", "delivery of the goods, amendment of the bill, or paper to take its place")
 	surrender.complete = func([]string) error {
-		if surrender.action.ForAmendment = *purpose == "amendment"; !surrender.action.ForAmendment && *purpose != "delivery" {
-			return wrongCall("--for is delivery or amendment, not %q", *purpose)
+		switch *purpose {
+		case "delivery":
+		case "amendment":
+			surrender.action.ForAmendment = true
+		case "paper":
+			surrender.action.Op = trade.OpSurrenderForPaper
+		default:
+			return wrongCall("--for is delivery, amendment or paper, not %q", *purpose)
 		}
 		return nil
 	}
 
 	cmd.AddCommand(a.billIssueCommand(), a.billPlanCommand(), transfer.Command, a.endorseCommand(), release.Command, surrender.Command,
 		a.event(trade.OpPledge, "pledge ID", "Take a bill that your bank holds as security").Command,
-		a.event(trade.OpAcceptSurrender, "accept ID", "Accept the surrender of your bill, which makes it accomplished or void").Command,
+		a.event(trade.OpAcceptSurrender, "accept ID", "Accept the surrender of your bill, which makes it accomplished, void or on-paper").Command,
 		a.event(trade.OpRejectSurrender, "reject ID", "Reject the surrender of your bill, which makes it active again").Command,
 		a.event(trade.OpCertify, "certify ID --receipt FILE", "Get a receipt that proves, offline, who holds a bill now, or that it has not been issued").Command,
 		a.noteCommand(trade.OpNoteBill), a.billShowCommand(), a.historyCommand(trade.KindBill), a.listCommand(trade.KindBill))
+	cmd.AddCommand(a.offerCommands()...)
 	return cmd
 }
 
@@ -76,7 +83,7 @@ func (a *app) billShowCommand() *cobra.Command {
 		Use:   "show (ID | --file FILE --proof RECEIPT)",
 		Short: "Show who holds a bill, or check that a file is its live document",
 		Long: "Show who holds a bill. With --file and --proof, also check that the file is its live document: the exit\n" +
-			"status is 1 if the file is another document, or is void or accomplished.",
+			"status is 1 if the file is another document, or is void, accomplished or on paper.",
 		Args: cobra.MaximumNArgs(1),
 	}
 	file := cmd.Flags().String("file", "", "the document that you were sent")
@@ -110,7 +117,7 @@ func (a *app) checkBill(ctx context.Context, c *client.Client, read client.Read,
 	if err != nil {
 		return err
 	}
-	live := state != trade.Void && state != trade.Accomplished
+	live := !state.Ended()
 	var result any = struct {
 		Live bool `json:"live"`
 		*client.Bill
@@ -137,6 +144,9 @@ func writeBill(w io.Writer, b *client.Bill) {
 	}
 	if b.Credit != "" {
 		fmt.Fprintf(w, "Locked\tby drawing %s of credit %s\n", b.Drawing, b.Credit)
+	}
+	if !b.Offer.IsZero() {
+		fmt.Fprintf(w, "Offered\t%s%s\n", b.Offer.Summary(), onlyIf(b.Lapsed, "; the offer has lapsed"))
 	}
 	for _, paid := range b.Paid {
 		fmt.Fprintf(w, "Paid for\tto %v, under credit %s\n", paid.Beneficiary, paid.Credit)

@@ -17,7 +17,7 @@ func (a *app) listCommand(kind trade.Kind) *cobra.Command {
 	query := client.ListQuery{List: trade.Held, Kind: kind, WithDrawings: true}
 	cmd := &cobra.Command{Use: "list", Args: cobra.NoArgs, Short: map[trade.Kind]string{
 		0:                "List the bills that you hold and your open credits, or all that awaits you",
-		trade.KindBill:   "List the bills that you hold, or the surrenders that await you",
+		trade.KindBill:   "List the bills that you hold, or the offers and surrenders that await you",
 		trade.KindCredit: "List the open credits to which you are a party, or the credits and drawings that await you",
 	}[kind]}
 	awaiting := cmd.Flags().Bool("awaiting", false, "list what waits for you to act")

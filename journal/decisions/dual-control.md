@@ -26,6 +26,7 @@ The id has 80 bits, which a dishonest clerk could make collide. That gains nothi
 **The clerk's repeat.** The saved write differs from the clerk's by its approval, so the node called the repeat a conflict. That would be a false "refused" for a transfer that
 had happened. The client could read the instruction after every conflict, but that would slow members without controls. The node already has both bodies in hand, so it
 now answers `other-approval`, and only then does the client read the instruction and ask for the receipt. Two checkers who approve at once are served in the same way.
+The race in `internal/lab/faults/rivals` then showed that this went too far: a clerk who approved its own instruction just after a checker had was told "saved", where a moment earlier it was refused. The client now keeps that refusal.
 
 **A loop of retries would undo a cancellation.** Callers repeat a write that is "not now". So an instruction has versions like any document, the automatic filing always names version 0,
 and only `renew` files it again.

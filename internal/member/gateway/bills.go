@@ -16,7 +16,8 @@ func billRoutes() []*route {
 		event[Versioned](trade.OpPledge, "pledgeBill", "Pledge a bill to your bank, which holds it."),
 		event[Release](trade.OpRelease, "releaseBill", "End a pledge."),
 		event[Surrender](trade.OpSurrender, "surrenderBill", "Hand a bill back to its carrier."),
-		event[Versioned](trade.OpAcceptSurrender, "acceptSurrender", "Make a surrendered bill accomplished, or void."),
+		event[Versioned](trade.OpSurrenderForPaper, "surrenderForPaper", "Hand a bill back to its carrier, for a paper bill to take its place."),
+		event[Versioned](trade.OpAcceptSurrender, "acceptSurrender", "Make a surrendered bill accomplished, void or on-paper."),
 		event[Versioned](trade.OpRejectSurrender, "rejectSurrender", "Make a surrendered bill active again."),
 		event[Note](trade.OpNoteBill, "noteBill", "Anchor a file in a bill's history."),
 		event[Certification](trade.OpCertify, "certifyBill", "Get a receipt that proves, offline, who holds a bill now, or that it has not been issued."),
@@ -97,7 +98,7 @@ type receiptText struct{ jsontext.Value }
 
 // CheckedBill says what a document is worth now.
 type CheckedBill struct {
-	Live  bool            `json:"live" doc:"The file is the bill's present document, and the bill is neither void nor accomplished."`
+	Live  bool            `json:"live" doc:"The file is the bill's present document, and the bill is not void, accomplished or on paper."`
 	State trade.BillState `json:"state" doc:"This file's: void also if its number has been issued again."`
 	Bill  *client.Bill    `json:"bill"`
 }
@@ -112,5 +113,5 @@ func (c *call) checkBill(in *BillCheck) (*CheckedBill, error) {
 		return nil, err
 	}
 	bill, state, err := c.Client.CheckBill(c.ctx, client.Read{}, file, issue)
-	return &CheckedBill{Live: state != trade.Void && state != trade.Accomplished, State: state, Bill: bill}, err
+	return &CheckedBill{Live: !state.Ended(), State: state, Bill: bill}, err
 }

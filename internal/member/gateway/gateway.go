@@ -84,7 +84,7 @@ type Gateway struct {
 }
 
 func allRoutes() []*route {
-	return slices.Concat(billRoutes(), creditRoutes(), recordRoutes(), instructionRoutes(), readRoutes(), feedRoutes(), governanceRoutes(), statusRoutes())
+	return slices.Concat(billRoutes(), offerRoutes(), creditRoutes(), recordRoutes(), instructionRoutes(), readRoutes(), feedRoutes(), governanceRoutes(), statusRoutes())
 }
 
 // New returns a gateway. The caller closes the client once Serve has returned.

@@ -31,6 +31,7 @@ func TestGateway(t *testing.T) {
 		w.governance(t)
 		w.proofsAndStatus(t)
 		w.dualControl(t)
+		w.offers(t)
 		for _, r := range allRoutes() {
 			if _, ok := succeeded.Load(r.path); !ok && r.media == "" {
 				t.Errorf("%s was never used", r.path)

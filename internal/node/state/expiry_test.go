@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -11,11 +12,22 @@ import (
 func TestCreditIsRefusedAsExpiredOnlyOnceTheLedgerHasPassedItsExpiry(t *testing.T) {
 	c := newChain(t, nil)
 	issue := trade.IssueCredit("bank1/LC", trade.CreditParties{Beneficiary: trade.Party{Member: "shipper1"}}, trade.CreditTerms{Expiry: c.now.Add(time.Second)})
+	c.refusesOnlyAfterARoot("bank1", issue, trade.RulePastExpiry)
+}
+
+func (c *chain) refusesOnlyAfterARoot(member string, late entry.Write, rule string) {
 	c.now = c.now.Add(2 * time.Second)
 	for _, final := range []bool{false, true} {
-		if denial := c.submit("bank1", issue)[0].Denial; denial == nil || denial.Rule != trade.RulePastExpiry || denial.Final != final {
-			t.Fatalf("got %+v, want final: %v", denial, final)
+		if denial := c.submit(member, late)[0].Denial; denial == nil || denial.Rule != rule || denial.Final != final {
+			c.t.Fatalf("got %+v, want final: %v", denial, final)
 		}
 		c.root(false)
 	}
+}
+
+func TestOfferIsRefusedAsLapsedOnlyOnceTheLedgerHasPassedItsLapse(t *testing.T) {
+	c, buyer := newChain(t, nil), trade.Party{Member: "bank2"}
+	c.submit("shipper1", trade.IssueBill("shipper1/B", 0, trade.BillTerms{Holder: trade.Party{Member: "shipper1"}}),
+		trade.Event{Op: trade.OpOffer, Document: "shipper1/B", Version: 1, Offer: trade.OfferTerms{To: buyer}, LapseMillis: 1000}.Write())
+	c.refusesOnlyAfterARoot("bank2", trade.Event{Op: trade.OpTake, Document: "shipper1/B", Version: 2, Holder: buyer}.Write(), trade.RuleLapsed)
 }

@@ -196,7 +196,7 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 	if denial == nil {
 		return outcome
 	}
-	if mayBeLate := authorized && (w.Op == governance.OpVote || w.Op == governance.OpWithdraw) || denial.Rule == trade.RulePastExpiry; mayBeLate && denial.Final {
+	if mayBeLate := authorized && (w.Op == governance.OpVote || w.Op == governance.OpWithdraw) || denial.Rule == trade.RulePastExpiry || denial.Rule == trade.RuleLapsed; mayBeLate && denial.Final {
 		if denial.Final = m.refusedAtTip(s, w); !denial.Final {
 			leader.AskRoot() // or on an idle ledger every repeat would be "not now" too
 		}
@@ -206,7 +206,7 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 	return outcome
 }
 
-// refusedAtTip tells whether the rules refuse a write at the ledger's own time. A proposal or a credit that
+// refusedAtTip tells whether the rules refuse a write at the ledger's own time. A proposal, credit or offer that
 // has run out only by this leader's clock may be open by the next one's.
 func (m *Machine) refusedAtTip(s *signed, w *write) bool {
 	defer m.txn.discard()

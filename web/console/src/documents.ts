@@ -1,8 +1,8 @@
-import type { Bill, Credit, CreditAtPosition, DrawingPage, Event, HistoryPage, RecordAtPosition, Roster } from "./api";
+import type { Bill, BillAtPosition, Credit, CreditAtPosition, DrawingPage, Event, HistoryPage, RecordAtPosition, Roster } from "./api";
 import { Failure, get } from "./api";
 import { address, badge, button, card, type Content, download, explain, facts, fill, form, h, link, notice, quiet, table } from "./dom";
 import { live, pager, placeOf, type Visit } from "./live";
-import { creditBadge, drawingState, stateBadge } from "./standing";
+import { creditBadge, drawingState, offerOf, stateBadge } from "./standing";
 import { capital, count, moment, percent, plural, sentence } from "./words";
 
 const kinds = { bill: "Bill of lading", credit: "Letter of credit", record: "Record" };
@@ -67,7 +67,7 @@ function shown(visit: Visit, kind: Kind, id: string): Content {
     return { state: state as unknown, history, drawings: page && { ...page, position: 0 } };
   }
   return live(visit, 3, load, ({ state, history, drawings }) => [
-    kind === "bill" && billCard(state as Bill),
+    kind === "bill" && billCard(state as BillAtPosition),
     kind === "credit" && creditCard(state as CreditAtPosition),
     kind === "record" && recordCard(state as RecordAtPosition),
     drawings && drawingsCard(visit, drawings),
@@ -80,7 +80,7 @@ const heading = (kind: Kind, id: string, state?: Content) =>
 
 const commitment = (hash: string) => quiet("Commitment to its content: ", h("code", "", hash));
 
-function billCard(bill: Bill): Content {
+function billCard(bill: BillAtPosition): Content {
   return card(
     "",
     heading("bill", bill.id, stateBadge(bill.state)),
@@ -90,6 +90,7 @@ function billCard(bill: Bill): Content {
       Form: bill.straight ? "Straight" : "To order",
       Pledged: bill.pledged ? `To ${bill.holder}` : "No",
       "Locked by": bill.credit && [`Drawing ${bill.drawing} of `, documentLink("credit", bill.credit)],
+      Offered: bill.offer && capital(offerOf(bill, bill.offer_lapsed) ?? ""),
       Version: count(bill.version),
     }),
     commitment(bill.commitment),

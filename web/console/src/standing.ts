@@ -1,7 +1,7 @@
 // How a bill, credit or drawing stands, in the same words on every page.
-import type { Credit, Drawing, Item } from "./api";
+import type { Bill, Credit, Drawing, Item } from "./api";
 import { badge, type Content, h, quiet, type Tone } from "./dom";
-import { stateName } from "./words";
+import { moment, stateName } from "./words";
 
 const tones: Record<string, Tone> = { active: "good", open: "good", honoured: "good", presented: "info", refused: "bad", void: "bad" };
 
@@ -9,6 +9,15 @@ export const stateBadge = (state: string) => badge(tones[state] ?? (state.starts
 
 /** creditBadge does not call a credit open once it has expired, as it stays until its issuer closes it. */
 export const creditBadge = (state: string, expired?: boolean) => (state === "open" && expired ? badge("warn", "Expired") : stateBadge(state));
+
+/** offerOf tells of a bill's offer, such as "to bank2 against payment, until …". */
+export function offerOf({ offer }: Bill, lapsed?: boolean): string | undefined {
+  if (!offer) return undefined;
+  const terms = [`to ${offer.to}`, offer.endorse && "with its title", offer.against_payment && "against payment"].filter(Boolean).join(" ");
+  const unwinder = offer.holder_unwinds ? "holder" : offer.recipient_unwinds && "recipient";
+  const end = `${lapsed ? "lapsed at" : "until"} ${moment(offer.until)}`;
+  return [terms, offer.taken && "taken", unwinder && `which the ${unwinder} agrees to unwind`, end].filter(Boolean).join(", ");
+}
 
 const by = (banks?: string[] | null) => (banks?.length ? ` by ${banks.join(" and ")}` : "");
 const issuerOf = (drawing: Drawing) => drawing.credit.split("/")[0] ?? "";
@@ -38,11 +47,19 @@ export function awaited(item: Item, member: string, under?: Credit): string[] {
   const names = item.credit || others.length === 0 ? [member, ...others] : others;
   const stepsOf = (name: string): string[] => {
     if (item.credit) return creditSteps(item.credit, !!item.expired, name);
-    if (!item.drawing) return ["Accept or reject its surrender"];
+    if (!item.drawing) return [billStep(item, name)];
     return under ? [drawingStep(item.drawing, under, name, member)] : [];
   };
   const steps = names.flatMap((name) => stepsOf(name).map((step) => (name === member ? step : `${step}, in the name of ${name}`)));
   return steps.length === 0 && item.expired ? ["Nothing, unless it is extended"] : steps;
+}
+
+function billStep({ bill, offer_lapsed }: Item, name: string): string {
+  if (!bill?.offer) return "Accept or reject its surrender";
+  const asHolder = bill.offer.taken && memberOf(bill.holder) === name;
+  if (offer_lapsed) return `Nothing, since its offer has lapsed. ${asHolder ? "Retract" : "Decline"} that to clear it from this list`;
+  if (!bill.offer.taken) return "Take or decline it";
+  return asHolder ? "Say when you have been paid, or unwind the offer" : "Unwind the offer, if you agree";
 }
 
 /** drawingStep follows trade/honourrules.go, so as not to offer an honour that it forbids. member acts in the name of bank. */

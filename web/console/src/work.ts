@@ -2,7 +2,7 @@ import { type Credit, get, type Item, type ListPage } from "./api";
 import { documentLink, titleOf } from "./documents";
 import { card, type Column, type Content, h, quiet, table } from "./dom";
 import { live, pager, placeOf, type Visit } from "./live";
-import { awaited, creditBadge, drawingState, stateBadge } from "./standing";
+import { awaited, creditBadge, drawingState, offerOf, stateBadge } from "./standing";
 import { capital, moment, percent } from "./words";
 
 export function workPage(visit: Visit): Content {
@@ -46,9 +46,9 @@ function columnsOf(credits: Credit[], awaiting?: string): Column<Item>[] {
   ];
 }
 
-function particulars({ bill, credit, drawing, summary }: Item): string {
+function particulars({ bill, credit, drawing, summary, offer_lapsed }: Item): string {
   const join = (...parts: (string | false | undefined)[]) => parts.filter(Boolean).join("; ");
-  if (bill) return join(`Held by ${bill.holder}`, titleOf(bill), bill.pledged && "pledged", bill.credit && `presented under ${bill.credit}`);
+  if (bill) return join(`Held by ${bill.holder}`, titleOf(bill), bill.pledged && "pledged", bill.credit && `presented under ${bill.credit}`, bill.offer && `offered ${offerOf(bill, offer_lapsed)}`);
   if (drawing) return `Drawing ${drawing.drawing} for ${percent(drawing.share)}, by ${drawing.presenter}`;
   if (!credit) return summary;
   const pending = credit.amendment && (credit.amendment.cancels ? "cancellation pending" : "amendment pending");

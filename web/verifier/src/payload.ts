@@ -116,16 +116,50 @@ const billIssue: Field = (reader, into) => {
   party(isStraight ? "consignee" : "endorsee", "(blank)")(reader, into);
 };
 
-const states = ["", "active", "surrendered for delivery", "surrendered for amendment", "accomplished", "void"];
+function readOfferTerms(reader: Reader): string {
+  const [to, flags] = [readParty(reader), reader.integer(3)];
+  demand(to, "malformed", "it names no recipient");
+  return `${to}${flags & 1 ? ", with the title" : ""}${flags & 2 ? ", against payment" : ""}`;
+}
+
+function readOffer(reader: Reader): string {
+  const [terms, until, flags] = [readOfferTerms(reader), new Date(reader.integer(lastMomentOf9999)), reader.integer(7)];
+  return `${terms}, until ${until.toJSON()}${flags & 1 ? " (taken)" : ""}`;
+}
+
+const taking: Field = (reader, into) => {
+  const taker = readParty(reader);
+  into.facts.push(
+    taker ? { name: "holder", value: taker } : { name: "waits for", value: "the holder's word of payment" },
+  );
+};
+
+const lapse = fact("lapses after", (reader) => {
+  const milliseconds = reader.integer(90 * 86_400_000);
+  demand(milliseconds > 0, "malformed", "the offer lasts no time");
+  return milliseconds % 3_600_000 === 0 ? `${milliseconds / 3_600_000} h` : `${milliseconds / 1000} s`;
+});
+
+const states = [
+  "",
+  "active",
+  "surrendered for delivery",
+  "surrendered for amendment",
+  "accomplished",
+  "void",
+  "surrendered for paper",
+  "on paper",
+];
 const claim: Field = (reader, into) => {
   const version = reader.uint();
   into.certified = "had not been issued";
   if (version === 0n) return;
-  const [state, flags] = [states[reader.integer(states.length - 1)], reader.integer(7)];
+  const [state, flags] = [states[reader.integer(states.length - 1)], reader.integer(15)];
   const [heldBy, endorsee] = [readParty(reader), readParty(reader)];
   demand(state && heldBy, "malformed", "it names no state or no holder");
   const credit = textThat((text) => text === "" || isId(text), reader, 200);
   const lock = credit && `drawing ${textThat(isNumber, reader, 100)} of credit ${credit}`;
+  const offer = flags & 8 ? readOffer(reader) : "";
   commitment(reader, into); // the bill's, whose salt is in the receipt of its issue
   into.certified = `was ${state}, and held by ${heldBy}`;
   const facts = {
@@ -135,6 +169,7 @@ const claim: Field = (reader, into) => {
     endorsement: flags & 2 ? "named" : "",
     pledged: flags & 4 ? "yes" : "",
     "locked by": lock,
+    "offered to": offer,
   };
   for (const [name, value] of Object.entries(facts)) if (value) into.facts.push({ name, value });
 };
@@ -164,6 +199,13 @@ const ops: Record<number, [event: string, ...fields: Field[]]> = {
   0x08: ["bill reject", surrenderer],
   0x09: ["bill note", commitment],
   0x0a: ["bill certify", claim],
+  0x0b: ["bill offer", fact("offered to", readOfferTerms), lapse],
+  0x0c: ["bill take", taking],
+  0x0d: ["bill decline"],
+  0x0e: ["bill retract"],
+  0x0f: ["bill paid", holder],
+  0x10: ["bill unwind"],
+  0x11: ["bill surrender-for-paper"],
   0x20: ["credit issue", commitment, somebody("beneficiary"), ...banks, expiry, share("cap")],
   0x21: ["credit advise"],
   0x22: ["credit confirm"],

@@ -54,10 +54,14 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
       list(64, (index) => concatBytes(name(`n${numbered(index)}`), name(), zeros(32))),
     );
   const lock = () => (random(2) > 0 ? concatBytes(id(), drawing()) : zeros(1));
-  const claim = () =>
-    random(4) > 0
-      ? concatBytes(uint(3), Uint8Array.of(mostly(1, 0, 5, 6), mostly(random(8), 8)), party(), party(), lock(), hash())
-      : zeros(1);
+  const offerTerms = () => concatBytes(party(), Uint8Array.of(mostly(random(4), 4)));
+  const offer = () => concatBytes(offerTerms(), uint(5, 253402300799999n), Uint8Array.of(mostly(random(8), 8)));
+  function claim(): Uint8Array {
+    if (random(4) === 0) return zeros(1);
+    const flags = random(16);
+    const head = [uint(3), Uint8Array.of(mostly(1, 0, 7, 8), mostly(flags, 16))];
+    return concatBytes(...head, party(), party(), lock(), flags & 8 ? offer() : zeros(0), hash());
+  }
   const inNameOf = () => (random(4) > 0 ? zeros(0) : concatBytes(Uint8Array.of(mostly(2, 1, 3)), name("bank2")));
   const approval = () =>
     random(4) > 0 ? zeros(0) : concatBytes(Uint8Array.of(mostly(3, 4)), keyNumber(), keyNumber(), uint(1));
@@ -73,6 +77,9 @@ function build(random: Random, commitment: Uint8Array, mostly: Mostly): Uint8Arr
     0x08: [name],
     0x09: [hash],
     0x0a: [claim],
+    0x0b: [offerTerms, () => encodeUint(mostly(1, 0, 7_776_000_000, 7_776_000_001))],
+    0x0c: [party],
+    0x0f: [party],
     0x20: [hash, party, name, name, name, limits],
     0x23: [hash, limits],
     0x27: [optionalHash, drawing, share, bills],

@@ -68,10 +68,11 @@ func (r *rig) issue() string {
 
 // A racer is one client's action on a bill, and its answer.
 type racer struct {
-	bill   string
-	client *client.Client
-	action client.Action
-	after  time.Duration
+	bill      string
+	client    *client.Client
+	action    client.Action
+	notBefore time.Time
+	insists   bool // it repeats a write that the rules call "not now"
 
 	done   *client.Done
 	denial *client.Error
@@ -84,13 +85,13 @@ func at(version uint64, e trade.Event) client.Action {
 
 // run repeats the action until the rules have answered it.
 func (a *racer) run(ctx context.Context) {
-	time.Sleep(a.after)
+	time.Sleep(time.Until(a.notBefore))
 	for action := a.action; ; {
 		var err error
 		a.done, err = a.client.Do(ctx, action)
 		a.denial, _ = errors.AsType[*client.Error](err)
 		failure, failed := errors.AsType[*client.ActionError](err)
-		if !failed || a.denial.Result == client.Refused || a.denial.Result == client.NotNow && a.denial.Position > 0 || ctx.Err() != nil {
+		if !failed || a.denial.Result == client.Refused || a.denial.Result == client.NotNow && a.denial.Position > 0 && !a.insists || ctx.Err() != nil {
 			return
 		}
 		action = failure.Again

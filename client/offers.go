@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/tidewater/trade"
+)
+
+// DefaultOfferTime is how long an offer lasts if its action does not say.
+const DefaultOfferTime = 24 * time.Hour
+
+// LapsingAfter makes an offer last this long from the moment that it is saved, up to trade.MaxOfferTime.
+func LapsingAfter(d time.Duration) Option {
+	return func(a *Action) {
+		if a.LapseMillis = uint64(d.Milliseconds()); a.LapseMillis == 0 {
+			a.LapseMillis-- // The rules refuse that, where 0 would pass for the default.
+		}
+	}
+}
+
+// Offer locks a bill until its recipient takes or declines it, or the offer lapses. The holder stays the same meanwhile.
+func (c *Client) Offer(ctx context.Context, id string, terms trade.OfferTerms, options ...Option) (*Done, error) {
+	return c.Do(ctx, Action{Event: trade.Event{Op: trade.OpOffer, Document: id, Offer: terms}}, options...)
+}
+
+// Take makes this member the holder of a bill that is offered to it. If the offer is against payment, it only binds
+// this member to the offer, and Done.Event.Holder is nobody.
+func (c *Client) Take(ctx context.Context, id string, options ...Option) (*Done, error) {
+	return c.doEvent(ctx, trade.OpTake, id, options)
+}
+
+// Decline ends an offer that this member has not taken.
+func (c *Client) Decline(ctx context.Context, id string, options ...Option) (*Done, error) {
+	return c.doEvent(ctx, trade.OpDecline, id, options)
+}
+
+// Retract ends this member's offer, unless that is against payment.
+func (c *Client) Retract(ctx context.Context, id string, options ...Option) (*Done, error) {
+	return c.doEvent(ctx, trade.OpRetract, id, options)
+}
+
+// Paid gives this member's word that it has been paid for a bill, which passes to the party that has taken its offer.
+func (c *Client) Paid(ctx context.Context, id string, options ...Option) (*Done, error) {
+	return c.doEvent(ctx, trade.OpPaid, id, options)
+}
+
+// Unwind agrees to end an offer against payment that has been taken. It ends once both sides have agreed.
+func (c *Client) Unwind(ctx context.Context, id string, options ...Option) (*Done, error) {
+	return c.doEvent(ctx, trade.OpUnwind, id, options)
+}

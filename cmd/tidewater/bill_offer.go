@@ -1,0 +1,35 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/trade"
+)
+
+func (a *app) offerCommands() []*cobra.Command {
+	offer := a.event(trade.OpOffer, "offer ID --to RECIPIENT", "Lock a bill that you hold, for another party to take")
+	terms := &offer.action.Offer
+	offer.partyFlag(&terms.To, "to", "who may take it")
+	require(offer.Command, "to")
+	offer.Flags().BoolVar(&terms.Endorse, "endorse", false, "pass the title with the bill, to the recipient's order")
+	offer.Flags().BoolVar(&terms.AgainstPayment, "against-payment", false, "keep the bill until you say 'bill paid'; you cannot retract such an offer")
+	lasts := offer.Flags().Duration("lapses-after", client.DefaultOfferTime, "how long the offer lasts, such as 90m or 72h")
+	offer.complete = func([]string) error {
+		if *lasts < time.Millisecond || *lasts > trade.MaxOfferTime {
+			return wrongCall("--lapses-after is from 1ms to %v", trade.MaxOfferTime)
+		}
+		client.LapsingAfter(*lasts)(&offer.action)
+		return nil
+	}
+	return []*cobra.Command{
+		offer.Command,
+		a.event(trade.OpTake, "take ID", "Take a bill that is offered to you; against payment, this binds you until the offer lapses").Command,
+		a.event(trade.OpDecline, "decline ID", "Turn down a bill that is offered to you").Command,
+		a.event(trade.OpRetract, "retract ID", "Take back your offer of a bill, unless it is against payment").Command,
+		a.event(trade.OpPaid, "paid ID", "Say that you have been paid, which gives the bill to the party that has taken your offer").Command,
+		a.event(trade.OpUnwind, "unwind ID", "Agree to end an offer against payment that has been taken; both sides must").Command,
+	}
+}

@@ -1,0 +1,120 @@
+package rivals
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/trade"
+)
+
+// An offer of bank1's to bank2, as it stands when a race begins.
+type offer struct {
+	bill                  string
+	version               uint64
+	until                 entry.Time
+	againstPayment, taken bool
+}
+
+// allows is the table of docs/trade.md, for the event that comes next.
+func (o offer) allows(e client.Event) bool {
+	lapsed := e.Time > o.until
+	switch e.Write.Op {
+	case trade.OpTake:
+		return !lapsed && !o.taken
+	case trade.OpPaid, trade.OpUnwind:
+		return !lapsed && o.taken
+	case trade.OpDecline:
+		return lapsed || !o.taken
+	case trade.OpRetract:
+		return lapsed || !o.againstPayment
+	}
+	return lapsed
+}
+
+var buyer = trade.Party{Member: "bank2"}
+
+func (r *rig) offer(bill string, lasts time.Duration, againstPayment, take bool) offer {
+	done := must(r.as("bank1").Offer(r.ctx, bill, trade.OfferTerms{To: buyer, AgainstPayment: againstPayment}, client.LapsingAfter(lasts)))
+	o := offer{bill: bill, version: 2, until: done.Time.Add(lasts), againstPayment: againstPayment}
+	if take {
+		taker := racer{client: r.as("bank2"), action: at(2, trade.Event{Op: trade.OpTake, Document: bill})}
+		if taker.run(r.ctx); taker.done != nil { // on a slow machine it may have lapsed already
+			o.version, o.taken = 3, true
+		}
+	}
+	return o
+}
+
+// rivalsOf returns the events that either side might send next. If the offer lapses soon, they come around that moment.
+func (r *rig) rivalsOf(o offer, lapses bool) (racers []*racer) {
+	add := func(member string, e trade.Event) *racer {
+		e.Document = o.bill
+		a := &racer{bill: o.bill, client: r.as(member), action: at(o.version, e), insists: lapses}
+		if racers = append(racers, a); lapses {
+			a.notBefore = o.until.UTC().Add(time.Duration(r.random.IntN(24)-16) * time.Millisecond)
+		}
+		return a
+	}
+	add("bank2", trade.Event{Op: trade.OpTake})
+	add("bank1", trade.Event{Op: trade.OpPaid, Holder: buyer})
+	if r.random.IntN(2) == 0 { // Otherwise only the lapse can beat the take or the word of payment.
+		add("bank2", trade.Event{Op: trade.OpDecline})
+		add("bank2", trade.Event{Op: trade.OpUnwind})
+		add("bank1", trade.Event{Op: trade.OpRetract})
+	}
+	for _, op := range []entry.Op{trade.OpPledge, trade.OpSurrender, trade.OpSurrenderForPaper} {
+		add("bank1", trade.Event{Op: op})
+	}
+	add("bank1", trade.Event{Op: trade.OpTransfer, Holder: trade.Party{Member: "bank3"}})
+	add("bank1", trade.Event{Op: trade.OpOffer, Offer: trade.OfferTerms{To: trade.Party{Member: "bank3"}}})
+	add("bank1", trade.Event{}).action = client.Action{Event: trade.Event{
+		Op: trade.OpPresent, Document: "bank3/L", Ref: o.bill, Share: 1, Bills: []trade.BillVersion{{ID: o.bill, Version: o.version}},
+	}}
+	return racers
+}
+
+func TestOffersAgainstTheirRivals(t *testing.T) {
+	r := newRig(t)
+	must(r.as("bank3").Write(r.ctx, trade.IssueCredit("bank3/L", trade.CreditParties{Beneficiary: trade.Party{Member: "bank1"}}, trade.CreditTerms{Expiry: trade.MaxExpiry, Cap: trade.Whole})))
+	winners := map[string]int{}
+	for _, moment := range moments {
+		var offers []offer
+		var racers []*racer
+		// Some outlast the race, some lapse under the next leader, and some while there is none.
+		for _, lasts := range []time.Duration{time.Hour, time.Hour, 900 * time.Millisecond, 700 * time.Millisecond, 150 * time.Millisecond, 60 * time.Millisecond} {
+			for kind := range 3 {
+				o := r.offer(r.issue(), lasts, kind > 0, kind > 1)
+				offers, racers = append(offers, o), append(racers, r.rivalsOf(o, lasts < time.Hour)...)
+			}
+		}
+		r.race(moment, racers)
+		for _, o := range offers {
+			won := r.checkOffer(o, racers)
+			winners[fmt.Sprint(won.Name, map[bool]string{true: " after the lapse"}[won.Time > o.until])]++
+		}
+	}
+	t.Log(winners)
+	r.audit()
+}
+
+// checkOffer requires that exactly one rival has won, that the offer allowed it at its ledger time, and that only it was told so.
+func (r *rig) checkOffer(o offer, racers []*racer) (won client.Event) {
+	events := r.history(trade.KindBill, o.bill)
+	if won = events[len(events)-1]; uint64(len(events)) != o.version+1 || !o.allows(won) {
+		r.Fatalf("after the offer %+v there are %d events, and the last is at %v: %s", o, len(events), won.Time, won.Description)
+	}
+	r.checkSaved(racers, o.bill, events)
+	for _, a := range racers {
+		if a.bill == o.bill && (a.done != nil) != (a.action.Op == won.Write.Op) {
+			r.Errorf("%s of %s got %v, where this has won: %s", trade.OpName(a.action.Op), o.bill, a.denial, won.Description)
+		}
+	}
+	bill := must(r.as("auditor1").Bill(r.ctx, client.Read{}, o.bill))
+	if passes := won.Write.Op == trade.OpPaid || won.Write.Op == trade.OpTake && !o.againstPayment; passes != (bill.Holder == buyer) {
+		r.Errorf("after %q, %s", won.Description, bill.Summary())
+	}
+	return won
+}

@@ -1,0 +1,33 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOffersAndPaper(t *testing.T) {
+	d := newDesk(t)
+	d.script(`
+		shipper1 0 bill issue --file samples/cover.txt --number B --holder bank1 --blank --receipt issue.json
+		bank2 1 bill take shipper1/B => not on offer
+		bank1 2 bill offer shipper1/B --to bank2 --lapses-after 0s => from 1ms
+		bank1 0 bill offer shipper1/B --to bank2 => for 24h0m0s
+		bank3 0 bill show shipper1/B => Holder   bank1; Offered  to bank2 until
+		bank3 0 bill certify shipper1/B => held by bank1; offered to bank2
+		bank1 3 bill transfer shipper1/B --to bank3 => locked while it is on offer
+		bank3 1 bill take shipper1/B => not offered to bank3
+		bank2 0 bill take shipper1/B => passes to bank2
+		bank2 0 bill take shipper1/B --version 2 => Already saved
+		bank2 0 bill offer shipper1/B --to bank3 --against-payment --lapses-after 1ms`)
+	time.Sleep(50 * time.Millisecond)
+	d.script(`
+		bank3 0 record put clock moves
+		bank3 0 bill list --awaiting => the offer has lapsed
+		bank3 1 bill take shipper1/B => the offer has lapsed
+		bank2 0 bill surrender shipper1/B --for paper => for a switch to paper
+		bank3 0 bill list --awaiting => 0 listed
+		shipper1 0 bill list --awaiting => surrendered-for-paper
+		shipper1 0 bill accept shipper1/B
+		bank2 1 bill show --file samples/cover.txt --proof issue.json => is on-paper
+		shipper1 1 bill issue --file samples/credit.txt --number B --holder bank2 --blank --version 6 => only once its bill is void`)
+}
