@@ -53,13 +53,25 @@ func (c *Client) findIfLate(ctx context.Context, done *Done) error {
 // findLate notes which of a span's events are of late drawings.
 func (c *Client) findLate(ctx context.Context, node string, span *Span) (err error) {
 	var events []Event
-	for event, err := range span.Events() {
-		if err == nil && event.Details.Drawing != "" { // the span's reader meets the error itself
+	for _, e := range span.Entries {
+		if !e.isOfCredit() {
+			continue
+		}
+		if event, err := e.Event(); err == nil && event.Details.Drawing != "" { // the span's reader meets the error itself
 			events = append(events, event)
 		}
 	}
 	span.late, err = c.lateAmong(ctx, Read{Node: node}, events)
 	return err
+}
+
+func (e Entry) isOfCredit() bool {
+	_, body, err := entry.ParseHeader(e.Bytes)
+	if err != nil {
+		return false
+	}
+	w, err := entry.ParseWrite(body)
+	return err == nil && w.Op < entry.FirstGovernanceOp && trade.KindOf(w.Op) == trade.KindCredit
 }
 
 func (e *Event) markLate(late map[uint64]bool) {

@@ -63,12 +63,16 @@ func (a *app) printError(err error) {
 
 // inert escapes control characters, so that text from the ledger cannot drive a terminal.
 func inert(text string) string {
+	acts := func(r rune) bool { return (r < ' ' || r > '~') && r != '\n' && r != '\t' && !unicode.IsGraphic(r) }
+	if !strings.ContainsFunc(text, acts) {
+		return text
+	}
 	var b strings.Builder
 	for _, r := range text {
-		if r == '\n' || r == '\t' || unicode.IsGraphic(r) {
-			b.WriteRune(r)
-		} else {
+		if acts(r) {
 			b.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
+		} else {
+			b.WriteRune(r)
 		}
 	}
 	return b.String()

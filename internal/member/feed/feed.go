@@ -3,11 +3,14 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"iter"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/ordered"
 )
 
 // Reader reads one feed.
@@ -52,48 +55,92 @@ func (r *Reader) Next() uint64 { return r.query.From }
 // CatchUp handles at least all that was saved before the call.
 func (r *Reader) CatchUp(ctx context.Context) error {
 	now, err := r.client.Get(ctx, client.Read{})
-	if err == nil {
-		err = r.client.CheckStart(ctx, r.query)
+	if err != nil {
+		return err
 	}
-	for err == nil && r.query.From <= now.Position {
-		var span *client.Span
-		if span, err = r.client.Entries(ctx, r.query); err == nil {
-			err = r.take(ctx, span)
+	if err := r.client.CheckStart(ctx, r.query); err != nil {
+		return err
+	}
+	return r.read(ctx, func(ctx context.Context, query client.Query) spans {
+		return func(yield func(*client.Span, error) bool) {
+			for query.From <= now.Position {
+				span, err := r.client.Entries(ctx, query)
+				if !yield(span, err) || err != nil {
+					return
+				}
+				query.From = span.Next
+			}
 		}
-	}
-	return err
+	})
 }
 
 // Follow handles events as they commit. The end of ctx is no error.
 func (r *Reader) Follow(ctx context.Context) error {
-	for span, err := range r.client.Spans(ctx, r.query) {
-		if err == nil {
-			err = r.take(ctx, span)
-		}
-		if ctx.Err() != nil {
-			return nil
-		}
+	if err := r.read(ctx, r.client.Spans); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+type spans = iter.Seq2[*client.Span, error]
+
+// spansAhead is how many spans are fetched and decoded while an earlier one is being handled.
+const spansAhead = 3
+
+// A page is a span, or the error in its place.
+type page struct {
+	span   *client.Span
+	events []client.Event
+	err    error
+}
+
+func (p page) decoded() page {
+	if p.err != nil {
+		return p
+	}
+	p.events = make([]client.Event, 0, len(p.span.Entries))
+	for event, err := range p.span.Events() {
 		if err != nil {
+			return page{err: err}
+		}
+		p.events = append(p.events, event)
+	}
+	return p
+}
+
+func (r *Reader) read(ctx context.Context, fetch func(context.Context, client.Query) spans) error {
+	fetching, stop := context.WithCancel(ctx)
+	defer stop()
+	fetched, era := fetch(fetching, r.query), r.era()
+	pages := func(yield func(page) bool) {
+		fetched(func(span *client.Span, err error) bool { return yield(page{span: span, err: err}) })
+	}
+	for p := range ordered.Map(pages, spansAhead, page.decoded) {
+		if r.era() != era { // what was fetched ahead may be void
+			stop()
+			return r.read(ctx, fetch)
+		}
+		if err := r.take(ctx, p); err != nil {
+			stop() // or the loop's end would wait for the next commit
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *Reader) take(ctx context.Context, span *client.Span) error {
-	var events []client.Event
-	for event, err := range span.Events() {
-		if err != nil {
+// era changes when the client takes up a recovery order.
+func (r *Reader) era() client.Cursor { return r.client.CursorAt(client.Query{}) }
+
+func (r *Reader) take(ctx context.Context, p page) error {
+	if err := cmp.Or(p.err, ctx.Err()); err != nil {
+		return err
+	}
+	if len(p.events) > 0 {
+		if err := r.Handle(ctx, p.events); err != nil {
 			return err
 		}
-		events = append(events, event)
 	}
-	if len(events) > 0 {
-		if err := r.Handle(ctx, events); err != nil {
-			return err
-		}
-	}
-	if r.query.From = span.Next; r.KeepCursor {
+	if r.query.From = p.span.Next; r.KeepCursor {
 		return nil
 	}
 	return r.StoreCursor()

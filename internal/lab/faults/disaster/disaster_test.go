@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/internal/member/feed"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
@@ -129,6 +130,37 @@ func TestOnlyAnExportIsLeft(t *testing.T) {
 	}
 	if void := r.judge(done, export); void == 0 {
 		t.Error("no receipt is void")
+	}
+}
+
+// The reader has fetched entries past the base while its handler was busy with an event within it.
+func TestAFeedHandsOnNothingThatIsKnownToBeVoid(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	dir, export := r.export(asItIs)
+	r.awaitWrites(100)
+	c := localnettest.Client(t, r.Network, "bank2")
+	reader, err := feed.Open(r.ctx, c, client.Query{From: export.Size() - 20, Limit: 20}, "")
+	r.must(err)
+	recovered, enough := false, errors.New("enough")
+	reader.Handle = func(_ context.Context, events []client.Event) error {
+		if !recovered {
+			before := c.CursorAt(client.Query{})
+			r.destroy(r.Nodes()...)
+			r.recover(dir)
+			r.await("the client has the order", func() bool { return c.CursorAt(client.Query{}) != before })
+			recovered = true
+			return nil
+		}
+		span, err := c.Entries(r.ctx, client.Query{From: events[0].Position, Limit: 1})
+		r.must(err)
+		if stands, _ := span.Entries[0].Event(); stands.Time != events[0].Time {
+			t.Errorf("the handler got the void event %+v", events[0])
+		}
+		return enough
+	}
+	if err := reader.Follow(r.ctx); !errors.Is(err, enough) {
+		t.Errorf("the feed ended with %v", err)
 	}
 }
 
