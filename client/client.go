@@ -58,6 +58,11 @@ type Options struct {
 	// WriterKey and GovernanceKey sign in place of the profile's keys, whose files are then not read. Each must be an Ed25519
 	// key that is safe for concurrent use, and that gives up by itself if its device hangs. The writer key signs for TLS too.
 	WriterKey, GovernanceKey crypto.Signer
+	// NewKeys is where AddProfile and a rotation make their key. The default is where the profile's writer key is.
+	NewKeys *KeyPlace
+	// Offline says that the governance key is on another machine. A call that needs it then gives the first receipt if its write
+	// has been saved, and otherwise an error that holds an *Unsigned, whose draft goes to that machine and then to SubmitDraft.
+	Offline bool
 	// ShareWith is another client of the same ledger in this process. A certificate that one of them
 	// has checked is not checked again by the other.
 	ShareWith *Client

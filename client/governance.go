@@ -77,6 +77,9 @@ func (c *Client) Propose(ctx context.Context, ref string, motion governance.Moti
 		}
 	}
 	saved, err = c.Write(ctx, write)
+	if unsigned, offline := errors.AsType[*Unsigned](err); offline {
+		unsigned.prove(cards)
+	}
 	unproved, denied := errors.AsType[*Error](err)
 	if !denied || unproved.Rule != governance.RuleUnprovedKeys || len(cards) == 0 {
 		return id, saved, err

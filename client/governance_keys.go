@@ -285,18 +285,26 @@ func (c *Client) hasAdded(ctx context.Context, key sig.PublicKey) (bool, error) 
 // The key is on disk before it is sent.
 func (c *Client) addPendingKey(ctx context.Context, p *Profile) (KeyChanged, error) {
 	pending := p.path(pendingKeyFile)
-	key, err := ensureKey(pending, sig.GenerateKey())
+	place, err := c.placeForNewKey()
 	if err != nil {
 		return KeyChanged{}, err
+	}
+	key, err := ensureKey(pending, func() (sig.Signer, error) { return place.NewKey(p.Name, "writer") })
+	if err != nil {
+		return KeyChanged{}, err
+	} else if c.options.NewKeys != nil && !place.holds(key) {
+		return KeyChanged{}, errorf(WrongCall, ruleProfile, "%s is another key, in %v, from a change that is unfinished: finish that first, by naming no place for the key", pending, placeOf(key))
 	}
 	number, saved, err := c.ensureAdded(ctx, key)
 	added := *p
 	added.WriterKey, added.WriterKeyNumber = key, number
 	switch {
-	case ResultOf(err) == WrongCall && hasRule(err, ruleKeyRevoked), err == nil && number == p.WriterKeyNumber:
-		// The key was revoked while the change lay unfinished, or is the very one to be replaced.
+	case ResultOf(err) == WrongCall && hasRule(err, ruleKeyRevoked), err == nil && number == p.WriterKeyNumber, place.HSM.Object != "" && hasRule(err, "key-taken"):
+		// The key was revoked while the change lay unfinished, or is the very one to be replaced, or is another old one in an HSM.
 		if err := p.dropPending(added.WriterKeyPath()); err != nil {
 			return KeyChanged{}, err
+		} else if place.HSM.Object != "" {
+			return KeyChanged{}, errorf(WrongCall, ruleProfile, "the ledger has had the key %q before: name a new one", place.HSM.Object)
 		}
 		return c.addPendingKey(ctx, p)
 	case ResultOf(err) == Refused:

@@ -129,7 +129,7 @@ func loadProfile(dir string, options Options) (*Profile, error) {
 			return nil, err
 		}
 	}
-	if options.WithoutGovernanceKey || options.GovernanceKey != nil {
+	if options.WithoutGovernanceKey || options.Offline || options.GovernanceKey != nil {
 		return p, nil
 	}
 	if p.GovernanceKey, err = readKey(p.GovernanceKeyPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {

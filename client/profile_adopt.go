@@ -30,11 +30,15 @@ func (c *Client) AdoptKeys(ctx context.Context) (*Profile, error) {
 	}
 	member, _ := roster.Member(p.Name)
 	writer, listed := member.Find(p.WriterKey.Public())
-	if !listed || p.GovernanceKey == nil || member.GovernanceKey().Public != p.GovernanceKey.Public() {
+	if !listed || p.GovernanceKey != nil && member.GovernanceKey().Public != p.GovernanceKey.Public() {
 		return nil, fmt.Errorf("the keys in %s are not those that the ledger has for %s", p.Dir, p.Name)
 	}
-	if p.GovernanceKeyNumber != member.GovernanceKey().Number || p.WriterKeyNumber != writer.Number {
-		p.WriterKeyNumber, p.GovernanceKeyNumber = writer.Number, member.GovernanceKey().Number
+	governing := member.GovernanceKey().Number
+	if p.GovernanceKey == nil { // its file may come back under the name that it had
+		governing = p.GovernanceKeyNumber
+	}
+	if p.GovernanceKeyNumber != governing || p.WriterKeyNumber != writer.Number {
+		p.WriterKeyNumber, p.GovernanceKeyNumber = writer.Number, governing
 		if err := p.save(); err != nil {
 			return nil, err
 		}
@@ -67,7 +71,9 @@ func removeCopy(spare, kept string) error {
 // checkAdopted refuses a change of keys that this client cannot sign, before that leaves anything in a folder.
 func (c *Client) checkAdopted(ctx context.Context) error {
 	p := c.profile
-	if p.GovernanceKey == nil {
+	if c.options.Offline { // a draft takes the key's number from the ledger
+		return nil
+	} else if p.GovernanceKey == nil {
 		return errorf(WrongCall, ruleProfile, "a change of keys needs the governance key, %s", p.GovernanceKeyPath())
 	}
 	roster, err := c.Roster(context.WithValue(ctx, forWrite{}, true), Read{})

@@ -140,5 +140,5 @@ func (f *flight) verify(reply *protocol.WriteReply, certificate *certified) ([]S
 // made tells whether this flight's request has made the entries that begin with a header. A proof does not show that, and a
 // node could otherwise pass off the old receipt of a bill that is void by now as that of a new issue.
 func (f *flight) made(first *entry.Header) bool {
-	return f.link.node.trusted || first.Sealed && first.Seal.Expiry == f.Expiry
+	return f.link.node.trusted || first.Sealed && first.Seal.Expiry == f.request.Expiry
 }

@@ -59,6 +59,10 @@ func errCannotSign(cause error) *Error {
 
 // sign makes the flight's request.
 func (f *flight) sign() (err error) {
+	if signed := f.Writes[0].Call.Owner.(*submission).signed; signed != nil {
+		f.request = *signed
+		return nil
+	}
 	c := f.writer.client
 	key, number := c.profile.WriterKey, c.profile.WriterKeyNumber
 	if f.Writes[0].Governing {

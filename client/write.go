@@ -40,16 +40,24 @@ type submission struct {
 	outbox.Call
 	ctx     context.Context
 	done    func(index int, saved *Saved, err error)
-	unwatch func() bool // guarded by writer.mu
+	signed  *entry.Request // of its one write, if that comes from a draft
+	unwatch func() bool    // guarded by writer.mu
 }
 
 // Write saves one write, and returns once it has verified the receipt. Concurrent writes share
 // signatures. The error is an *Error.
 func (c *Client) Write(ctx context.Context, write entry.Write) (*Saved, error) {
+	if c.options.Offline && write.Op >= entry.FirstGovernanceOp {
+		return c.draft(ctx, write)
+	}
+	return c.await(ctx, write, nil)
+}
+
+func (c *Client) await(ctx context.Context, write entry.Write, signed *entry.Request) (*Saved, error) {
 	var saved *Saved
 	var failure error
 	finished := make(chan struct{})
-	s := &submission{Call: outbox.Call{Attended: true}, ctx: ctx, done: func(_ int, s *Saved, err error) {
+	s := &submission{Call: outbox.Call{Attended: true}, ctx: ctx, signed: signed, done: func(_ int, s *Saved, err error) {
 		saved, failure = s, err
 		close(finished)
 	}}
@@ -84,7 +92,7 @@ func (c *Client) submit(s *submission, writes []entry.Write) {
 	for i := range writes {
 		start := len(bodies)
 		bodies = writes[i].Append(bodies)
-		if err := c.checkWrite(s.ctx, writes[i].Op >= entry.FirstGovernanceOp, len(bodies)-start); err != nil {
+		if err := c.checkWrite(s, writes[i].Op >= entry.FirstGovernanceOp, len(bodies)-start); err != nil {
 			s.done(i, nil, err)
 		} else {
 			s.Add(i, &writes[i], slices.Clip(bodies[start:]))
@@ -96,18 +104,18 @@ func (c *Client) submit(s *submission, writes []entry.Write) {
 }
 
 // checkWrite keeps a write that would spoil its whole request away from the others.
-func (c *Client) checkWrite(ctx context.Context, governing bool, size int) *Error {
+func (c *Client) checkWrite(s *submission, governing bool, size int) *Error {
 	switch {
 	case c.profile.Auditor:
 		return errorf(Refused, RuleForbidden, "%s is an auditor, which can only read", c.profile.Name)
-	case governing && c.profile.GovernanceKey == nil:
+	case governing && c.profile.GovernanceKey == nil && s.signed == nil:
 		return errorf(WrongCall, "no-key", "this needs the governance key of %s, which was not loaded from %s", c.profile.Name, c.profile.GovernanceKeyPath())
 	case !governing && c.profile.WriterKey == nil:
 		return errorf(WrongCall, "no-key", "this needs a writer key of %s", c.profile.Name)
 	case size > entry.MaxBodySize:
 		return errorf(Refused, "invalid", "the write has %d bytes; the limit is %d", size, entry.MaxBodySize)
-	case ctx.Err() != nil:
-		return gaveUp(ctx, errorf(NotNow, RuleNoAnswer, "the write was never sent"))
+	case s.ctx.Err() != nil:
+		return gaveUp(s.ctx, errorf(NotNow, RuleNoAnswer, "the write was never sent"))
 	}
 	return nil
 }

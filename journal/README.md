@@ -112,6 +112,8 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Credit](decisions/credit.md) | An entry node gives its client credit as it forwards writes, which replaced the client's guesses at a window. |
 | [What a write costs its client](decisions/client-cost.md) | The calling goroutine signs and writes to the socket itself, since waking a thread costs as much as a signature. |
 | [The outbox](decisions/outbox.md) | The SDK's write path is a pure package. It sends three requests in each wait, and gives old writes a lane of their own. |
+| [Keys in an HSM](decisions/keys-in-an-hsm.md) | A child program loads the vendor's module, and is replaced after any failure. Two requests may wait for the key, and the other writes gather meanwhile. |
+| [An offline governance key](decisions/offline-governance-key.md) | Any write of governance can travel as a file, and the signer reads only what follows from the bytes that it signs. |
 | [Reads that share a call](decisions/shared-gets.md) | Concurrent Gets of one client travel as one, which won back what the second node of a checked read had cost. |
 | [Requests that follow others](decisions/following.md) | The leader keeps a client's requests on one key in order, so a write no longer waits for the result of the one before. That wait had been the p99 between regions. |
 | [Repeating a write](decisions/repeating-a-write.md) | A command pins whatever it has filled in from the state, so its repeat is the same write and is saved once. |

@@ -81,15 +81,25 @@ const maxKeyFile = 64 << 10
 
 // ReadKeyFile reads a PKCS #8 key in PEM.
 func ReadKeyFile(path string) (*PrivateKey, error) {
+	text, err := ReadKeyText(path)
+	if err != nil {
+		return nil, err
+	}
+	return ParseKey(path, text)
+}
+
+// ReadKeyText returns as much of a file as is searched for a key.
+func ReadKeyText(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxKeyFile))
-	if err != nil {
-		return nil, err
-	}
+	return io.ReadAll(io.LimitReader(file, maxKeyFile))
+}
+
+// ParseKey is ReadKeyFile for a file that has been read.
+func ParseKey(path string, text []byte) (*PrivateKey, error) {
 	block, _ := pem.Decode(text)
 	if block == nil {
 		return nil, fmt.Errorf("%s is not a PEM file", path)
@@ -109,12 +119,15 @@ func MarshalKey(key *PrivateKey) []byte {
 }
 
 // WriteKeyFile stores a key that only its owner can read. It never overwrites a file, and leaves none if it fails.
-func WriteKeyFile(path string, key *PrivateKey) error {
+func WriteKeyFile(path string, key *PrivateKey) error { return WriteKeyText(path, MarshalKey(key)) }
+
+// WriteKeyText is WriteKeyFile for a file's content.
+func WriteKeyText(path string, text []byte) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(MarshalKey(key))
+	_, err = f.Write(text)
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}

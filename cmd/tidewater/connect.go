@@ -19,38 +19,65 @@ type (
 )
 
 // connected returns the body of a command that asks the network, as --as and within --timeout.
-func (a *app) connected(run connectedFunc) runFunc {
+func (a *app) connected(run connectedFunc) runFunc { return a.connectedWith(client.Options{}, run) }
+
+func (a *app) connectedWith(options client.Options, run connectedFunc) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
-		ctx, cancel := a.bounded(cmd)
-		defer cancel()
-		return a.using("", func(c *client.Client) error { return run(ctx, c, args) })
+		if options.Governing {
+			if _, err := a.governingProfile(); err != nil {
+				return err
+			}
+		}
+		return a.usingWith(options, func(c *client.Client) error {
+			ctx, cancel := a.bounded(cmd)
+			defer cancel()
+			return run(ctx, c, args)
+		})
 	}
 }
 
-// governing is connected under the governance key, which still works when the writer key is revoked or lost.
+// governing is connected under the governance key, which still works when the writer key is revoked or lost. It is for
+// commands that only read, so a profile whose governance key is offline uses its writer key.
 func (a *app) governing(run connectedFunc) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
-		dir, err := a.profile()
-		if err != nil {
-			return err
-		}
-		profile, err := client.LoadGoverningProfile(dir)
-		if err == nil {
-			err = founding.CheckGovernanceKey(profile)
-		}
-		if err != nil {
-			return wrongCall("%w", err)
-		}
-		ctx, cancel := a.bounded(cmd)
-		defer cancel()
-		return a.usingWith(client.Options{Governing: true}, func(c *client.Client) error { return run(ctx, c, args) })
+		_, err := a.governingProfile()
+		return a.connectedWith(client.Options{Governing: err == nil}, run)(cmd, args)
 	}
+}
+
+// governingProfile returns the profile that --as names, if that has its governance key.
+func (a *app) governingProfile() (*client.Profile, error) {
+	dir, err := a.profile()
+	if err != nil {
+		return nil, err
+	}
+	profile, err := client.LoadGoverningProfile(dir)
+	if err == nil {
+		err = founding.CheckGovernanceKey(profile)
+	}
+	if err != nil {
+		return nil, wrongCall("%w", err)
+	}
+	return profile, nil
 }
 
 // using runs work with a client for the profile that --as names, and turns its result into an exit status.
 // node is the one to read from, or empty for any.
 func (a *app) using(node string, work func(c *client.Client) error) error {
 	return a.usingWith(client.Options{Node: node}, work)
+}
+
+// writing is using for a write, whose work reports its own failures. If the key cannot sign, that work never begins.
+func (a *app) writing(cmd *cobra.Command, work func(c *client.Client) error) error {
+	begun := false
+	err := a.using("", func(c *client.Client) error {
+		begun = true
+		return work(c)
+	})
+	if !begun && client.ResultOf(err) == client.NotNow {
+		return a.failedWrite(cmd, err)
+	}
+	return err
 }
 
 func (a *app) usingWith(options client.Options, work func(c *client.Client) error) error {

@@ -66,7 +66,7 @@ func (a *app) event(op entry.Op, use, short string) *event {
 		if err := e.prepare(args); err != nil {
 			return err
 		}
-		return a.using("", func(c *client.Client) error {
+		return a.writing(cmd, func(c *client.Client) error {
 			ctx, cancel := a.bounded(cmd)
 			defer cancel()
 			return a.save(ctx, c, e)

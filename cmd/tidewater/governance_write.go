@@ -2,10 +2,12 @@ package main
 
 import (
 	"crypto/rand"
+	"errors"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/governance"
 )
 
 // governanceWrite is what the commands that write with the governance key have in common.
@@ -14,6 +16,8 @@ type governanceWrite struct {
 	takesRef     bool // otherwise the reference follows from the write
 	ref, receipt string
 	picked       []string // further flags that a repeat needs, as for commandLine
+	prepare      string
+	newKey       func() (*client.KeyPlace, error) // set by the commands that make a key, and go on once it is added
 }
 
 func (a *app) governanceWrite(cmd *cobra.Command, takesRef bool) *governanceWrite {
@@ -22,6 +26,8 @@ func (a *app) governanceWrite(cmd *cobra.Command, takesRef bool) *governanceWrit
 		cmd.Flags().StringVar(&w.ref, "ref", "", "a reference of yours under which the write is saved at most once (default: a new one)")
 	}
 	cmd.Flags().StringVar(&w.receipt, "receipt", "", "write the receipt to this `file`")
+	cmd.Flags().StringVar(&w.prepare, "prepare", "", "save nothing, and write a draft to this `file`, for a governance key that is offline: see 'tidewater draft'")
+	cmd.MarkFlagsMutuallyExclusive("prepare", "receipt")
 	return w
 }
 
@@ -34,12 +40,35 @@ func (w *governanceWrite) run(write connectedFunc) runFunc {
 		if w.takesRef && !cmd.Flags().Changed("ref") {
 			w.ref = rand.Text()
 		}
-		err := w.app.governing(write)(cmd, args)
+		options, err := w.options()
+		if err != nil {
+			return err
+		}
+		err = w.app.connectedWith(options, write)(cmd, args)
+		if unsigned, drafted := errors.AsType[*client.Unsigned](err); drafted {
+			return w.keepDraft(cmd, unsigned.Draft)
+		}
 		if err == nil || exitStatus(err) == exitWrongCall {
 			return err
 		}
 		return w.app.failedWrite(cmd, err, append(w.picked, "ref", w.ref)...)
 	}
+}
+
+func (w *governanceWrite) options() (options client.Options, err error) {
+	options.Governing, options.Offline = w.prepare == "", w.prepare != ""
+	if w.newKey != nil {
+		if options.NewKeys, err = w.newKey(); err != nil {
+			return options, err
+		}
+	}
+	_, err = readReplaced(w.prepare, "a draft", governance.ParseDraft)
+	return options, err
+}
+
+func (w *governanceWrite) keepDraft(cmd *cobra.Command, d *governance.Draft) error {
+	goOn := "\nOnce it has been submitted, go on with the change by running this again:\n\n  " + w.app.commandLine(cmd, w.picked...) + "\n"
+	return w.app.keepDraft(d, w.prepare, onlyIf(w.newKey != nil, goOn))
 }
 
 // keep passes on the result of a write, after storing its receipt if that was asked for.

@@ -62,7 +62,7 @@ func (a *app) commands() []*cobra.Command {
 		a.billCommand(), a.creditCommand(), a.recordCommand(), a.instructionCommand(), a.listCommand(0), a.feedCommand(),
 
 		// Governance.
-		a.proposeCommand(), a.voteCommand(), a.proposalCommand(), a.rosterCommand(), a.memberCommand(), a.foundCommand(), a.recoverCommand(),
+		a.proposeCommand(), a.voteCommand(), a.proposalCommand(), a.draftCommand(), a.rosterCommand(), a.memberCommand(), a.foundCommand(), a.recoverCommand(),
 
 		// Auditing.
 		a.verifyCommand(), a.receiptCommand(), a.anchorCommand(), a.consistencyCommand(), a.exportCommand(), a.auditCommand(), a.monitorCommand(), a.blameCommand(),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -59,8 +60,20 @@ func (a *app) memberCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "create FOLDER", Short: "Make a profile with new keys, and its card", Args: cobra.ExactArgs(1)}
 	name, class := cmd.Flags().String("name", "", "the organisation's name on the ledger"), classFlags(cmd)
 	saltFrom := cmd.Flags().String("salt-from", "", "when replacing a member's keys: its old `profile`, whose salt secret must be kept")
+	placeOfKeys, placeOfGovernanceKey := placeFlag(cmd, "hsm", "the keys", "files"), placeFlag(cmd, "governance-hsm", "the governance key", "as --hsm says")
+	cmd.MarkFlagsMutuallyExclusive("governance-hsm", "auditor")
 	require(cmd, "name")
-	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		writer, err := placeOfKeys()
+		if err != nil {
+			return err
+		}
+		governing, err := placeOfGovernanceKey()
+		if err != nil {
+			return err
+		}
+		writer = cmp.Or(writer, &client.KeyPlace{})
+		places := founding.Places{Writer: *writer, Governance: *cmp.Or(governing, writer)}
 		var old *founding.OldProfile
 		if *saltFrom != "" {
 			old = &founding.OldProfile{Dir: *saltFrom}
@@ -69,9 +82,9 @@ func (a *app) memberCreateCommand() *cobra.Command {
 			}
 		}
 		if *class == "" {
-			_, err = founding.NewAuditor(args[0], *name, old)
+			_, err = founding.NewAuditor(args[0], *name, places.Writer, old)
 		} else {
-			_, err = founding.NewMember(args[0], *name, governance.Class(*class), old)
+			_, err = founding.NewMember(args[0], *name, governance.Class(*class), places, old)
 		}
 		if err != nil {
 			return err

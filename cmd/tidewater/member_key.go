@@ -65,6 +65,7 @@ func (a *app) keyAddCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	write := a.governanceWrite(cmd, false)
+	write.newKey = placeFlag(cmd, "hsm", "the new key", "where this profile's writer key is")
 	cmd.RunE = write.run(func(ctx context.Context, c *client.Client, args []string) error {
 		change, err := c.AddProfile(ctx, args[0])
 		if err := write.keepKeyChange(change, err); err != nil {
@@ -89,6 +90,7 @@ func (a *app) keyRotateCommand() *cobra.Command {
 	}
 	old := cmd.Flags().Uint32("replace", 0, "the `number` of the key to replace, with which the command can be run again (default: the profile's present key)")
 	write := a.governanceWrite(cmd, false)
+	write.newKey = placeFlag(cmd, "hsm", "the new key", "where the old one is")
 	cmd.RunE = write.run(func(ctx context.Context, c *client.Client, _ []string) error {
 		if !cmd.Flags().Changed("replace") {
 			*old = c.Profile().KeyToRotate()
@@ -120,7 +122,7 @@ func (w *governanceWrite) keepKeyChange(change client.KeyChanged, err error) err
 		return nil
 	case lost:
 		return afterSaving{fmt.Errorf("the change of key is finished, but %w", err)}
-	case err != nil && change.Saved != nil:
+	case err != nil && change.Saved != nil && !errors.As(err, new(*client.Unsigned)):
 		return savedBut(change.Saved.Position, "the change of key is not finished", err)
 	}
 	_, err = w.keep(change.Saved, err)

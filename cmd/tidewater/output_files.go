@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/hsm"
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
@@ -104,7 +105,7 @@ func irreplaceable(path string, content []byte) string {
 		return "a recovery order"
 	} else if _, err := governance.ParseGenesis(content); err == nil {
 		return "a ledger's genesis"
-	} else if block, _ := pem.Decode(content); block != nil && strings.HasSuffix(block.Type, "PRIVATE KEY") {
+	} else if block, _ := pem.Decode(content); block != nil && (strings.HasSuffix(block.Type, "PRIVATE KEY") || block.Type == hsm.PEMType) {
 		return "a key"
 	} else if json.Unmarshal(entry.FileText(content), &settings) == nil && settings.SaltSecret != nil {
 		return "a profile's settings, with its salt secret"

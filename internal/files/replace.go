@@ -42,8 +42,11 @@ func CreateOnce(path string, content []byte) error {
 }
 
 // WriteKey is sig.WriteKeyFile, but root leaves the key to the owner of its folder.
-func WriteKey(path string, key *sig.PrivateKey) error {
-	if err := sig.WriteKeyFile(path, key); err != nil {
+func WriteKey(path string, key *sig.PrivateKey) error { return WriteKeyText(path, sig.MarshalKey(key)) }
+
+// WriteKeyText is WriteKey for a file's content.
+func WriteKeyText(path string, text []byte) error {
+	if err := sig.WriteKeyText(path, text); err != nil {
 		return err
 	}
 	leaveToOwner(path)

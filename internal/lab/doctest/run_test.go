@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
+	"tidewater.example/tidewater/internal/lab/softhsm"
 )
 
 // runnablePages are those that a reader can follow on one machine in seconds. The other pages' blocks are
@@ -30,6 +31,7 @@ var runnablePages = []string{
 	"docs/gateway.md",
 	"docs/governance.md",
 	"docs/history.md",
+	"docs/keys.md",
 	"docs/operations.md",
 	"docs/trade.md",
 	"docs/tutorial.md",
@@ -39,7 +41,7 @@ var runnablePages = []string{
 const prelude = `set -euo pipefail
 go() {
 	case "$*" in
-	"install ./cmd/tidewater" | "test "*) ;;
+	"install ./cmd/tidewater"* | "test "*) ;;
 	"run ./cmd/tidewater "*) tidewater "${@:3}" ;;
 	*) command go "$@" ;;
 	esac
@@ -115,6 +117,9 @@ func runScript(t *testing.T, folder, commands string) {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("this needs %s", tool)
 		}
+	}
+	if strings.Contains(commands, "softhsm2-util") {
+		softhsm.Need(t)
 	}
 	binary := localnettest.Binary(t)
 	root, err := filepath.Abs(checkout)

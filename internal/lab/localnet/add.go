@@ -36,7 +36,7 @@ func (n *Network) AddNode(name, owner, address string) (governance.Admission, er
 
 // AddMember makes the profile of a member that a vote can then admit.
 func (n *Network) AddMember(name string, class governance.Class) (governance.Card, error) {
-	card, err := founding.NewMember(n.path("members", name), name, class, nil)
+	card, err := founding.NewMember(n.path("members", name), name, class, founding.Places{}, nil)
 	if err != nil {
 		return governance.Card{}, err
 	}
@@ -45,7 +45,7 @@ func (n *Network) AddMember(name string, class governance.Class) (governance.Car
 
 // AddAuditor makes the profile of an auditor that a vote can then admit.
 func (n *Network) AddAuditor(name string) (governance.Auditor, error) {
-	card, err := founding.NewAuditor(n.path("auditors", name), name, nil)
+	card, err := founding.NewAuditor(n.path("auditors", name), name, client.KeyPlace{}, nil)
 	if err != nil {
 		return governance.Auditor{}, err
 	}

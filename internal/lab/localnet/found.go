@@ -66,11 +66,11 @@ func (n *Network) found(members []names.Member, nodes int) error {
 	err := inParallel(len(cards), func(i int) (err error) {
 		switch node := i - len(members); {
 		case node < 0:
-			cards[i], err = founding.NewMember(n.path("members", members[i].Name), members[i].Name, members[i].Class, nil)
+			cards[i], err = founding.NewMember(n.path("members", members[i].Name), members[i].Name, members[i].Class, founding.Places{}, nil)
 		case node < nodes:
 			cards[i], err = n.newNode(names.Node(node), members[node%len(members)].Name, "", nodes)
 		default:
-			cards[i], err = founding.NewAuditor(n.path("auditors", names.Auditor), names.Auditor, nil)
+			cards[i], err = founding.NewAuditor(n.path("auditors", names.Auditor), names.Auditor, client.KeyPlace{}, nil)
 		}
 		return err
 	})

@@ -33,6 +33,7 @@ type desk struct {
 	*testing.T
 	*localnet.Network
 	folder string
+	env    []string // more for its commands
 }
 
 func newDesk(t *testing.T) *desk {
@@ -67,6 +68,7 @@ func (d *desk) command(member, line string) *exec.Cmd {
 	cmd := exec.CommandContext(d.Context(), "bash", "-c", line)
 	cmd.Dir = d.folder
 	cmd.Env = append(os.Environ(), "TIDEWATER_AS="+d.Profile(member), "PATH="+filepath.Dir(localnettest.Binary(d.T))+":"+os.Getenv("PATH"))
+	cmd.Env = append(cmd.Env, d.env...)
 	return cmd
 }
 

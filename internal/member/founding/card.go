@@ -21,7 +21,6 @@ import (
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/platform"
-	"tidewater.example/tidewater/sig"
 )
 
 // CardFile is the name of the card in a profile or a node's folder.
@@ -65,37 +64,50 @@ type OldProfile struct {
 	SaltSecret []byte
 }
 
+// Places says where a member's keys are made. The zero value is files in its profile.
+type Places struct{ Writer, Governance client.KeyPlace }
+
 // NewMember makes a profile with new keys, and its card. old is nil for a member that has had no keys.
-func NewMember(dir, name string, class governance.Class, old *OldProfile) (Card, error) {
+func NewMember(dir, name string, class governance.Class, places Places, old *OldProfile) (Card, error) {
 	if !slices.Contains(governance.Classes, class) {
 		return Card{}, fmt.Errorf("%q is not a class of member: use bank, shipper or insurer", class)
 	}
-	p := &client.Profile{
-		Dir: dir, Name: name,
-		GovernanceKey: sig.GenerateKey(), GovernanceKeyNumber: governance.FirstGovernanceKey,
-		WriterKey: sig.GenerateKey(), WriterKeyNumber: governance.FirstWriterKey,
-	}
-	card, err := governance.NewCard(name, class, p.GovernanceKey, p.WriterKey)
-	if err != nil {
-		return Card{}, err
-	}
-	return createProfile(p, Card{Member: &card}, old)
+	p := &client.Profile{Dir: dir, Name: name, GovernanceKeyNumber: governance.FirstGovernanceKey, WriterKeyNumber: governance.FirstWriterKey}
+	return createProfile(p, places.Writer, old, func() (_ Card, err error) {
+		if p.GovernanceKey, err = places.Governance.NewKey(name, "governance"); err != nil {
+			return Card{}, err
+		} else if p.GovernanceKey.Public() == p.WriterKey.Public() {
+			return Card{}, errors.New("one key cannot be both the writer key and the governance key: name an object of its own for each")
+		}
+		card, err := governance.NewCard(name, class, p.GovernanceKey, p.WriterKey)
+		return Card{Member: &card}, err
+	})
 }
 
 // NewAuditor makes an auditor's profile, and its card.
-func NewAuditor(dir, name string, old *OldProfile) (Card, error) {
-	p := &client.Profile{Dir: dir, Name: name, Auditor: true, WriterKey: sig.GenerateKey()}
-	return createProfile(p, Card{Auditor: &governance.Auditor{Name: name, Key: p.WriterKey.Public()}}, old)
+func NewAuditor(dir, name string, place client.KeyPlace, old *OldProfile) (Card, error) {
+	p := &client.Profile{Dir: dir, Name: name, Auditor: true}
+	return createProfile(p, place, old, func() (Card, error) {
+		return Card{Auditor: &governance.Auditor{Name: name, Key: p.WriterKey.Public()}}, nil
+	})
 }
 
-func createProfile(p *client.Profile, card Card, old *OldProfile) (Card, error) {
+// createProfile makes the writer key, and then calls finish for any other key and the card. No key is made for a folder that is
+// in use, since it would be left behind in an HSM.
+func createProfile(p *client.Profile, place client.KeyPlace, old *OldProfile, finish func() (Card, error)) (Card, error) {
 	if err := entry.CheckName(p.Name); err != nil {
 		return Card{}, err
 	}
 	if old != nil {
 		p.SaltSecret = old.SaltSecret
 	}
-	return makeFolder(p.Dir, "profile", func() (Card, error) {
+	return makeFolder(p.Dir, "profile", func() (card Card, err error) {
+		if p.WriterKey, err = place.NewKey(p.Name, "writer"); err != nil {
+			return card, err
+		}
+		if card, err = finish(); err != nil {
+			return card, err
+		}
 		if err := client.CreateProfile(p, nil); err != nil || old == nil {
 			return card, err
 		}
@@ -150,5 +162,5 @@ func CheckGovernanceKey(p *client.Profile) error {
 	case p.Auditor:
 		return errors.New("an auditor has no governance key, and no vote")
 	}
-	return fmt.Errorf("this needs the governance key of %s, which is not at %s", p.Name, p.GovernanceKeyPath())
+	return fmt.Errorf("this needs the governance key of %s, which is not at %s; if it is kept offline, see 'tidewater draft --help'", p.Name, p.GovernanceKeyPath())
 }

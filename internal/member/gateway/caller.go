@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -64,7 +65,11 @@ func (c *call) signer() (*client.Client, error) {
 	}
 	other, err := c.signers.open(c.named.Profile, own, c.SignerOptions)
 	if err != nil {
-		return own, notNow("no-key", "the gateway cannot sign for the token of %s: %v", c.named.Name, err)
+		rule := "no-key"
+		if errors.Is(err, sig.ErrCannotSign) {
+			rule = client.RuleCannotSign
+		}
+		return own, notNow(rule, "the gateway cannot sign for the token of %s: %v", c.named.Name, err)
 	}
 	return other, nil
 }

@@ -21,22 +21,33 @@ func Binary(t testing.TB) string {
 	return Release(t, "")
 }
 
-var builds sync.Map // of code version to func() (string, error)
+var builds sync.Map // of program and code version to func() (string, error)
 
 // Release is Binary with another code version.
 func Release(t testing.TB, code string) string {
 	t.Helper()
-	once, _ := builds.LoadOrStore(code, sync.OnceValues(func() (string, error) { return build(code) }))
+	return built(t, "tidewater", code)
+}
+
+// Signer returns the path of a tidewater-pkcs11, beside Binary. It needs cgo.
+func Signer(t testing.TB) string {
+	t.Helper()
+	return built(t, "tidewater-pkcs11", "")
+}
+
+func built(t testing.TB, program, code string) string {
+	t.Helper()
+	once, _ := builds.LoadOrStore([2]string{program, code}, sync.OnceValues(func() (string, error) { return build(program, code) }))
 	path, err := once.(func() (string, error))()
 	if err != nil {
-		t.Fatalf("building tidewater: %v", err)
+		t.Fatalf("building %s: %v", program, err)
 	}
 	return path
 }
 
 // build keeps one binary for each checkout and version, which go build leaves alone if it is current.
 // So the tests of several packages share one link step, and no run leaves a copy behind.
-func build(code string) (string, error) {
+func build(program, code string) (string, error) {
 	root, err := checkout()
 	if err != nil {
 		return "", err
@@ -57,13 +68,13 @@ func build(code string) (string, error) {
 		return "", err
 	}
 	defer building.Close()
-	path := filepath.Join(dir, "tidewater")
+	path := filepath.Join(dir, program)
 	args := []string{"build", "-buildvcs=false", "-o", path}
 	if code != "" {
 		args = append(args, "-ldflags", "-X "+module+"/internal/version.Code="+code)
 	}
-	cmd := exec.Command("go", append(args, module+"/cmd/tidewater")...)
-	if !strings.Contains(os.Getenv("GOFLAGS"), "-race") { // which needs cgo
+	cmd := exec.Command("go", append(args, module+"/cmd/"+program)...)
+	if program == "tidewater" && !strings.Contains(os.Getenv("GOFLAGS"), "-race") { // which needs cgo
 		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 	}
 	if output, err := cmd.CombinedOutput(); err != nil {

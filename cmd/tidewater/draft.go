@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/member/audit"
+)
+
+func (a *app) draftCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "draft",
+		Short: "Read, sign and submit what --prepare has drafted for an offline governance key",
+		Example: `  tidewater vote 4f1c9a0be27d5583 yes --prepare vote.json --as server/
+  tidewater draft show vote.json                  # on the offline machine
+  tidewater draft sign vote.json --as vault/      # likewise
+  tidewater draft submit vote.json --as server/`,
+	}
+	cmd.AddCommand(a.draftShowCommand(), a.draftSignCommand(), a.draftSubmitCommand())
+	return cmd
+}
+
+func (a *app) draftShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "show FILE", Short: "Say what a draft does; this needs no network and no profile", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			d, err := audit.ReadFile(args[0], governance.ParseDraft)
+			if err != nil {
+				return err
+			}
+			return a.printDraft(d, args[0], "")
+		},
+	}
+}
+
+func (a *app) draftSignCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "sign FILE", Short: "Add your governance key's signature to a draft; this needs no network", Args: cobra.ExactArgs(1),
+		Long: "Add your governance key's signature to a draft. Read it with 'tidewater draft show' first, on the machine that signs.",
+		RunE: func(_ *cobra.Command, args []string) error {
+			signer, err := a.governingProfile()
+			if err != nil {
+				return err
+			}
+			genesis, err := governance.ReadGenesis(filepath.Join(signer.Dir, client.GenesisFile))
+			if err != nil {
+				return err
+			}
+			d, err := audit.ReadFile(args[0], governance.ParseDraft)
+			if err != nil {
+				return err
+			}
+			if err := d.Sign(genesis.ID(), signer.Name, signer.GovernanceKey, entry.TimeOf(time.Now())); err != nil {
+				return err
+			}
+			return a.keepDraft(d, args[0], "")
+		},
+	}
+}
+
+func (a *app) draftSubmitCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "submit FILE", Short: "Save a signed draft, from any profile of its member; sending it again is safe", Args: cobra.ExactArgs(1)}
+	receipt := cmd.Flags().String("receipt", "", "write the receipt to this `file`")
+	submit := a.connected(func(ctx context.Context, c *client.Client, args []string) error {
+		d, err := audit.ReadFile(args[0], governance.ParseDraft)
+		if err != nil {
+			return err
+		}
+		saved, err := c.SubmitDraft(ctx, d)
+		if err != nil {
+			return err
+		}
+		if err := keepReceipt(*receipt, saved.Receipt); err != nil {
+			return err
+		}
+		does, _ := d.Describe() // it has been parsed
+		return a.print(map[string]any{"position": saved.Position, "duplicate": saved.Duplicate, "does": does}, func(w io.Writer) {
+			fmt.Fprintf(w, "Saved at position %d%s:\n", saved.Position, onlyIf(saved.Duplicate, " already, and counted once"))
+			writeItems(w, does)
+		})
+	})
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := checkReceiptPath(*receipt, ""); err != nil {
+			return err
+		}
+		err := submit(cmd, args)
+		if err == nil || exitStatus(err) == exitWrongCall {
+			return err
+		}
+		return a.failedWrite(cmd, err)
+	}
+	return cmd
+}
+
+func (a *app) keepDraft(d *governance.Draft, path, afterwards string) error {
+	if err := writeOutput(path, governance.MarshalFile(d)); err != nil {
+		return err
+	}
+	return a.printDraft(d, path, afterwards)
+}
+
+func (a *app) printDraft(d *governance.Draft, path, afterwards string) error {
+	does, err := d.Describe()
+	if err != nil {
+		return err
+	}
+	signed := d.Signed()
+	return a.print(map[string]any{"file": path, "ledger": d.Ledger, "member": d.Member, "expiry": d.Expiry, "does": does, "signed": signed}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s is a draft in the name of %s, for ledger %v:\n", path, d.Member, d.Ledger)
+		writeItems(w, does)
+		if signed {
+			fmt.Fprintf(w, "It is signed. Until %v, save it with:\n\n  tidewater draft submit %s\n", d.Expiry, shellQuote(path))
+		} else {
+			fmt.Fprintf(w, "It is not signed, and can be used until %v. Where the governance key is, read it and then run:\n\n  tidewater draft sign %s\n", d.Expiry, shellQuote(path))
+		}
+		fmt.Fprint(w, afterwards)
+	})
+}
