@@ -179,6 +179,11 @@ func (w *world) checkMessage(p *process, to int, m *replica.Message) {
 	if (m.Confirmed || m.Kind == consensus.KindVote && !p.compares || m.Kind == consensus.KindAskVote) && !p.stamped {
 		fail("stamped-first", "%s sent a %v that counts before it had stamped its disk", p.name, m.Kind)
 	}
+	if m.Kind == consensus.KindAppend && m.Traits&consensus.Foraged != 0 {
+		if w.count("appends foraged"); m.Size+uint64(len(m.Entries)) > p.status.Commit {
+			fail("voters-only", "%s let %s forage entries that it has not committed", p.name, nameOf(to))
+		}
+	}
 	if m.Kind == consensus.KindAskDisown {
 		w.count("two stories proved")
 	}

@@ -270,3 +270,18 @@ func TestAFarLaggardThatCommitNeedsGetsAFullWindow(t *testing.T) {
 		s.expect(s.runUntil(trip+50*ms, func() bool { return s.node(2).status.Commit >= size }), "a commit in one round trip")
 	}, func(w *weather) { w.limits.WindowBytes = 256 << 10 })
 }
+
+func TestALaggardCatchesUpWhileThereIsNoLeader(t *testing.T) {
+	story(t, 4, func(s *stage) {
+		s.block(sentBy(1), sentTo(3), func(l letter) bool { return l.InStream() })
+		for range 100 {
+			s.offer(s.node(1), s.newRequest(100))
+			s.runFor(2 * ms)
+		}
+		s.settle()
+		s.kill(1)
+		s.runFor(400 * ms)
+		s.expect(s.leader() == 0 && s.node(3).status.Commit > 5000, "n3 has committed %d entries", s.node(3).status.Commit)
+		s.recover()
+	}, func(w *weather) { w.limits.WindowBytes = 64 << 10 })
+}

@@ -28,7 +28,7 @@ var hardCases = []string{
 	"answers: saved", "answers: used earlier", "answers: not now", "answers: not taken", "answers: unknown",
 }
 
-func TestSeeds(t *testing.T) { playSeeds(t, Run, hardCases...) }
+func TestSeeds(t *testing.T) { playSeeds(t, Run, append(hardCases, "appends foraged")...) }
 
 func TestInRegions(t *testing.T) {
 	playSeeds(t, RunInRegions, append(hardCases, "commits that a follower made first", "messages relayed", "answers from an excerpt")...)

@@ -65,7 +65,9 @@ type Core struct {
 	refusingSince time.Duration // when it first refused a date since its last commit; 0 if it has not
 
 	catchUp      catchUp
-	wantSnapshot bool // the owner has asked for a snapshot point, and no leader has been told yet
+	forage       forage
+	orders       []order // of the nodes that it supplies
+	wantSnapshot bool    // the owner has asked for a snapshot point, and no leader has been told yet
 	effects      Effects
 }
 
@@ -145,6 +147,10 @@ func (c *Core) Step(now Now, from string, m *Message) {
 	if m.Term > max(c.term, c.clock.highestTerm()) {
 		return
 	}
+	if m.Traits.has(Foraged) && m.Kind == KindAppend {
+		c.forage.keep(from, m, c.limits)
+		return
+	}
 	if m.Origin != "" {
 		from = m.Origin
 	}
@@ -164,6 +170,8 @@ func (c *Core) Step(now Now, from string, m *Message) {
 		}
 	case KindAskSnapshot:
 		c.onAskSnapshot()
+	case KindAskEntries:
+		c.onAskEntries(from, m)
 	case KindAskDisown:
 		c.onAskDisown(from, m)
 	case KindDisown:
@@ -191,8 +199,6 @@ func (c *Core) stepInTerm(from string, m *Message) {
 		c.onAck(from, m)
 	case KindSignatures:
 		c.onSignatures(m)
-	case KindAskEntries:
-		c.onAskEntries(from, m)
 	case KindAskVote:
 		c.onAskVote(from, m)
 	case KindVote:
@@ -234,16 +240,17 @@ func (c *Core) Ready(now Now) Effects {
 	if c.leading == nil {
 		c.endStillness()
 		c.takeHeld()
+		c.goOnForaging()
 		c.watchLag()
 		c.watchDispute()
 		c.acknowledge()
 		c.certify()
 		c.askSupplier()
-		c.supplyNeighbours()
 		c.watchLateness()
 		c.askDisownings()
 		c.watchLeader()
 	}
+	c.serveOrders()
 	if c.doubts() {
 		c.probe()
 	}

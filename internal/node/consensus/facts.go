@@ -51,7 +51,7 @@ func (c *Core) factsOf(p *progress) *placement.Voter {
 		Whole: p.whole, Reluctant: p.reluctant, SlowDisk: p.traits.has(SlowDisk), Idle: p.traits.has(Idle), Failed: p.traits.has(Failed),
 		Narrow: p.traits.has(Narrow), Wider: p.traits.has(Wider), Farther: p.traits.has(Farther),
 
-		Match: p.match, Stored: p.stored, MatchedAt: p.matchedAt, StoredAt: p.storedAt, KeepsPace: c.keepsPace(p),
+		Match: p.match, Stored: p.stored, MatchedAt: p.matchedAt, StoredAt: p.storedAt, LaggedAt: p.laggedAt, KeepsPace: c.keepsPace(p),
 		Unreadable: p.failedLoads > 0, EntriesLate: c.entriesLate(p), Delivered: p.delivered,
 
 		Reach: p.reach, Span: p.span, RoundTrip: p.link.roundTrip, PresentTrip: c.presentTrip(p.link),

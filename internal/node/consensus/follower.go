@@ -36,7 +36,6 @@ type following struct {
 	asking        asking
 	toil          toil
 	trial         trial
-	orders        []order // of the neighbours that it supplies
 	refusal       Refusal
 	stored        uint64 // as last reported
 	ackOwed       bool

@@ -127,6 +127,7 @@ func (c *Core) onPong(from string, m *Message) {
 	}
 	l.logTime = m.LogTime
 	c.heardLog(from, m)
+	c.considerForaging(from, m)
 	c.heardClock(from, m)
 	c.noteDelay(from, sample)
 	c.compareClocks()

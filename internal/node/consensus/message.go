@@ -167,7 +167,7 @@ func (m *Message) end() uint64 { return m.Size + uint64(len(m.Entries)) }
 // Prepare does the costly checks of a received message that need no place in the order, so any
 // goroutine may run it. It must come before Step; a second call does nothing. It goes by the roster
 // of the moment: if that turns out to be the wrong one, Step checks again. A certificate of at
-// most the committed size is of no use, and is not checked.
+// most the committed size is of no use, and is not checked. Nor are entries that end there.
 func (m *Message) Prepare(id entry.ID, preparer Preparer, committed uint64) {
 	if m.prepared {
 		return
@@ -179,7 +179,7 @@ func (m *Message) Prepare(id entry.ID, preparer Preparer, committed uint64) {
 			m.certifiedBy = roster
 		}
 	}
-	if len(m.Entries) > 0 {
+	if len(m.Entries) > 0 && m.end() > committed {
 		m.units, m.malformed = preparer.Prepare(m.Size, m.Entries)
 	}
 }

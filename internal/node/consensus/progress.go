@@ -75,6 +75,7 @@ type progress struct {
 	failedLoads int           // in a row
 	reachedAt   time.Duration // the latest time whose commit point it has reached; 0 if that is long past
 	behindAt    time.Duration // when it was last seen not to keep pace
+	laggedAt    time.Duration // and to lack committed entries
 	abreastAt   time.Duration // and not to trail
 }
 
@@ -184,6 +185,9 @@ func (c *Core) checkPace(p *progress) {
 	starved := p.next < c.commit && !p.spare && c.clock.since(p.sentAt) > slack || p.fetching && !p.spare || p.failedLoads > 0
 	if !c.up(p) || lags || starved || len(p.window) > 0 && c.clock.since(p.window[0].sentAt) > slack {
 		p.behindAt = c.clock.now
+	}
+	if p.match < c.commit {
+		p.laggedAt = c.clock.now
 	}
 	if !c.trails(p) || p.width.Crowded {
 		p.abreastAt = c.clock.now

@@ -71,13 +71,10 @@ func (c *Core) fetch(f Fetch) {
 // Fetched takes the answer to one of Effects.Fetch.
 func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
 	c.reading.endLoad(f.number)
-	if c.clock.advance(now); f.term != c.term {
-		return
-	}
-	if c.leading != nil {
-		c.leading.fetched(c.head(), f, loaded)
-	} else if c.following != nil {
+	if c.clock.advance(now); f.ordered {
 		c.supplyFetched(f, loaded)
+	} else if c.leading != nil && f.term == c.term {
+		c.leading.fetched(c.head(), f, loaded)
 	}
 }
 

@@ -138,40 +138,44 @@ func (f *following) heardSupplier(name string) {
 	}
 }
 
-// order is a neighbour's question, which waits until there is something to answer.
+// order is another node's question, which waits until there is something to answer.
 type order struct {
 	name     string
 	size     uint64
+	term     uint64 // whose leader has prompted it; 0 if the node forages
 	fetching bool
 }
 
+// lapsed tells whether the leader that has prompted an order is no longer this node's.
+func (c *Core) lapsed(o order) bool { return o.term != 0 && (o.term != c.term || c.following == nil) }
+
 func (c *Core) onAskEntries(from string, m *Message) {
-	f := c.following
-	if node, known := c.log.Roster().Directory().Node(from); f == nil || !known || node.Role == governance.Retired || m.Size == 0 {
+	o := order{name: from, size: m.Size, term: m.Term}
+	if m.Traits.has(Foraged) {
+		o.term = 0
+	}
+	if node, known := c.log.Roster().Directory().Node(from); c.lapsed(o) || !known || node.Role == governance.Retired || m.Size == 0 {
 		return
 	}
-	if i := f.orderOf(from); i < 0 {
-		f.orders = append(f.orders, order{name: from, size: m.Size})
+	if i := c.orderOf(from); i < 0 {
+		c.orders = append(c.orders, o)
 	} else {
-		f.orders[i].size = m.Size
+		c.orders[i].size, c.orders[i].term = o.size, o.term
 	}
 }
 
-func (f *following) orderOf(name string) int {
-	return slices.IndexFunc(f.orders, func(o order) bool { return o.name == name })
+func (c *Core) orderOf(name string) int {
+	return slices.IndexFunc(c.orders, func(o order) bool { return o.name == name })
 }
 
-// supplyNeighbours has the entries read that it has been asked for.
-func (c *Core) supplyNeighbours() {
-	if c.following == nil {
-		return
-	}
-	for i := range c.following.orders {
-		if o := &c.following.orders[i]; !o.fetching && o.size < c.commit {
+// serveOrders has the entries read that this node has been asked for.
+func (c *Core) serveOrders() {
+	for i := range c.orders {
+		if o := &c.orders[i]; !o.fetching && o.size < c.commit {
 			o.fetching = true
 			c.fetch(Fetch{
 				From: o.size, End: c.commit, MaxBytes: c.limits.MessageBytes,
-				follower: o.name, term: c.term, limits: c.limits, certificate: c.certificate,
+				follower: o.name, ordered: true, limits: c.limits, certificate: c.certificate,
 			})
 		}
 	}
@@ -179,18 +183,18 @@ func (c *Core) supplyNeighbours() {
 
 // supplyFetched answers an order. If the entries cannot be read it says nothing, and the leader soon takes over.
 func (c *Core) supplyFetched(fetch Fetch, loaded Loaded) {
-	f := c.following
-	i := f.orderOf(fetch.follower)
-	if i < 0 {
-		return
-	}
-	if f.orders = slices.Delete(f.orders, i, i+1); loaded.Err != nil {
+	i := c.orderOf(fetch.follower)
+	o := c.orders[i]
+	if c.orders = slices.Delete(c.orders, i, i+1); loaded.Err != nil || c.lapsed(o) {
 		return
 	}
 	var answer []*Message
 	end := fetch.From
 	for part := &loaded; part != nil; part = part.Next {
-		m := &Message{Kind: KindAppend, Origin: f.leader, Size: end, Tree: part.Before, Entries: part.Entries}
+		m := &Message{Kind: KindAppend, Size: end, Tree: part.Before, Entries: part.Entries, Traits: Said | Foraged}
+		if o.term != 0 {
+			m.Origin, m.Traits = c.following.leader, 0
+		}
 		end = m.end()
 		m.Certificate, answer = newestWithin(end, fetch.certificate, part.Waypoint), append(answer, m)
 	}

@@ -37,10 +37,9 @@ func (c *Core) trails(p *progress) bool {
 // hurryLaggards opens the windows of voters that are far behind, if the others are no quorum. Nothing commits until
 // they have caught up, and a window that only doubled in each round trip would leave their links mostly idle.
 func (c *Core) hurryLaggards() {
-	const farBehind = 4 * manyEntries
 	l := c.leading
 	present := func(p *progress) bool { return c.up(p) || p.heardAt == 0 && l.electors.has(p.name) }
-	lags := func(p *progress) bool { return p.next+farBehind < c.commit }
+	lags := func(p *progress) bool { return p.next+c.limits.longLag() < c.commit }
 	if quorum(l.roster, func(name string) bool { return name == c.name || present(l.byName[name]) && !lags(l.byName[name]) }) {
 		return
 	}

@@ -35,6 +35,9 @@ const (
 // entry, or for a pong the sender's, and the message has further fields.
 const Proved Traits = Wider
 
+// Foraged is the one trait of a request for entries that no leader has prompted, and of the appends that answer it, beside Said.
+const Foraged Traits = Fetching
+
 func (t Traits) has(trait Traits) bool { return t&trait != 0 }
 
 func (t Traits) when(holds bool) Traits {

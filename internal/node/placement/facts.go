@@ -93,6 +93,7 @@ type Voter struct {
 	// Its log.
 	Match, Stored       uint64
 	MatchedAt, StoredAt time.Duration // when each last rose
+	LaggedAt            time.Duration // when it last lacked committed entries
 	KeepsPace           bool
 	Unreadable          bool // the leader cannot read the entries that it needs next
 	EntriesLate         bool // they wait in its link, and not for its window

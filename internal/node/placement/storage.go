@@ -62,7 +62,7 @@ func stuckOnSlowDisks(f *Facts, m *Memory) Decision {
 	patience := f.ElectionTimeout + f.Reach
 	// One that catches up has much to store, and a new term would only set it back.
 	slow := func(v *Voter) bool {
-		return v.Up && v.SlowDisk && v.Stored < f.Awaited && (v.Match >= f.Commit || f.since(v.StoredAt) > 2*patience)
+		return v.Up && v.SlowDisk && v.Stored < f.Awaited && (f.since(v.LaggedAt) >= patience || f.since(v.StoredAt) > 2*patience)
 	}
 	if f.CommitWait < patience || !f.mayPass(m, ToUnstick) || len(those(f.Voters, slow)) == 0 ||
 		f.quorum(withLeader, func(v *Voter) bool { return v.Up && !slow(v) }) ||
