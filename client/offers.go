@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -17,6 +18,14 @@ func LapsingAfter(d time.Duration) Option {
 			a.LapseMillis-- // The rules refuse that, where 0 would pass for the default.
 		}
 	}
+}
+
+// OfferUntil returns the last moment of the offer that the action has made, or 0 if it is another event.
+func (d *Done) OfferUntil() entry.Time {
+	if d.Event.Op != trade.OpOffer {
+		return 0
+	}
+	return d.Time + entry.Time(d.Event.LapseMillis)
 }
 
 // Offer locks a bill until its recipient takes or declines it, or the offer lapses. The holder stays the same meanwhile.

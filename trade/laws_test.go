@@ -54,7 +54,7 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 		}
 		byHolder, titled := m.who == b.Holder.Member, b.Endorsee.IsZero() || b.Endorsee == b.Holder
 		ofOffer := OpTake <= m.Op && m.Op <= OpUnwind
-		passes := x.judgeOffer(b, a, m, must)
+		passes := x.judgeOffer(b, a, m, before.left, must)
 		must(told(b.Offer.To.Member) && told(a.Offer.To.Member), "the recipient of an offer is not told of: "+OpName(m.Op))
 		must((named(a.Holder.Member) || ofOffer && !passes) && named("carrier"), "the holder or the carrier is not told of: "+OpName(m.Op))
 		must(told(b.Holder.Member), "the last holder is not told of: "+OpName(m.Op))
@@ -162,10 +162,11 @@ func (x *explorer) judgeEvent(before, after *view, m move, w entry.Write, must l
 }
 
 // judgeOffer holds a change of a bill to the laws of offers, and tells whether an offer has passed the bill on.
-func (x *explorer) judgeOffer(b, a Bill, m move, must law) (passes bool) {
+func (x *explorer) judgeOffer(b, a Bill, m move, left string, must law) (passes bool) {
 	o := b.Offer
 	byHolder, byRecipient := m.who == b.Holder.Member, m.who == o.To.Member
 	must(a.Offer.IsZero() || a.State == Active && !a.Pledged && a.Credit == "", "a bill that is not free is on offer")
+	must(m.Op != OpOffer || b.newTo(a.Offer.To) != left || left == "", "a leaver is offered a bill")
 	if o.Until != notLapsed {
 		must(a.Offer.IsZero() || m.Op == OpOffer && byHolder, "an offer outlives its lapse, or is not the holder's")
 		return false

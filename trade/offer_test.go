@@ -22,6 +22,7 @@ var (
 
 func TestOfferLastsToItsLastMillisecond(t *testing.T) {
 	w := controlled(t)
+	w.signs(t, anyKey, "not now unknown-member", ofBill(trade.OpOffer, 1, trade.Event{Offer: trade.OfferTerms{To: party("nobody")}, LapseMillis: 1}))
 	w.signs(t, anyKey, "saved", ofBill(trade.OpOffer, 1, againstPayment))
 	w.time += 500
 	w.want(t, "saved", "bank2", ofBill(trade.OpTake, 2, trade.Event{}))

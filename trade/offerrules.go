@@ -34,7 +34,7 @@ func (s *step) offer(b *Bill) error {
 		}
 	}
 	b.Offer = Offer{OfferTerms: e.Offer, Until: min(s.sketcher.Now()+entry.Time(e.LapseMillis), MaxExpiry)}
-	return nil
+	return s.checkNamed(false, b.newTo(e.Offer.To))
 }
 
 // answerOffer applies an event that follows an offer. Either side may clear one that has lapsed from the bill, and so from the lists.

@@ -43,6 +43,7 @@ type eventResult struct {
 	Duplicate bool               `json:"duplicate"`
 	Void      bool               `json:"void,omitempty"` // the repeat of an issue whose bill has been voided since
 	Approval  *trade.Approval    `json:"approval,omitempty"`
+	Until     entry.Time         `json:"offer_until,omitempty"`
 }
 
 // event returns the command for an op, whose first argument is the document's id unless it issues one.
@@ -168,7 +169,7 @@ func resultOf(done *client.Done) eventResult {
 	if result.Late, result.Claim = done.Late, done.Event.Claim; result.Ref == "" {
 		result.Version = done.Event.Version + 1
 	}
-	if result.Approval = done.Event.Approval; done.File != nil {
+	if result.Approval, result.Until = done.Event.Approval, done.OfferUntil(); done.File != nil {
 		result.Checksum = &done.File.Checksum
 	}
 	return result

@@ -35,4 +35,5 @@ surrender for delivery, and release the goods. So it has its own op and name. It
 ## How it is checked
 
 Three new worlds in the search of every sequence of events hold offers to their laws, beside credits, leavers and successors. The search also proves that no refusal is saved later, and that no "not now" waits in vain.
+The search checks only the laws that we had thought of. Trying the commands found that an offer to a name that is no member was saved, and that is a law and a test now.
 On real nodes, `internal/lab/faults/rivals` sends up to eleven rival events for each offer around the moment of its lapse, and kills the leader.

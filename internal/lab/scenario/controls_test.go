@@ -65,6 +65,18 @@ func TestDualControl(t *testing.T) {
 		bank1 0 instruction approve --as checker --file samples/credit.txt --receipt credit.json ` + credit.Instruction + `
 		bank1 0 verify credit.json --file samples/credit.txt => filed by key 4, approved by key 3
 		bank1 0 instruction list => 0 listed
+		bank2 0 bill transfer shipper1/B --to bank5
+		bank5 0 member key add second
+		bank5 0 member controls --needs-approval all`)
+
+	// A member that has left can still pass on what it holds, and still needs two keys for that.
+	d.remove("--remove bank5")
+	last := d.file("bill transfer shipper1/B --to bank2 --as second")
+	d.script(`
+		bank5 3 instruction show ` + credit.Instruction + ` => has left
+		bank5 0 instruction list => ` + last.Instruction + `
+		bank5 0 instruction approve ` + last.Instruction + `
+		bank5 0 instruction history ` + last.Instruction + ` => 2 of 2 events
 		auditor1 0 export --out ledger
 		auditor1 0 audit ledger`)
 }

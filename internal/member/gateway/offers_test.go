@@ -9,15 +9,16 @@ import (
 func (w *world) offers(t *testing.T) {
 	issued := w.as("shipper1").ok(t, "/v1/bills/issue", object{"file": file("offered"), "number": "OFFERED", "holder": "bank3", "endorsee": "bank3"})
 	id, version := issued["id"].(string), 0
-	step := func(member, event string, fields ...object) {
+	step := func(member, event string, fields ...object) object {
 		version++
-		w.twice(t, member, "/v1/bills/"+event, at(id, version, fields...))
+		return w.twice(t, member, "/v1/bills/"+event, at(id, version, fields...))
 	}
 	plain, binding := object{"to": "shipper4:c7"}, object{"to": "shipper4:c7", "against_payment": true, "endorse": true, "lapses_after": "90m"}
 	for _, lasts := range []string{"soon", "0s", "-1h", "2161h"} {
 		w.as("bank3").send(t, "/v1/bills/offer", at(id, 1, plain, object{"lapses_after": lasts})).is(t, 400, "refused", "malformed", "")
 	}
-	step("bank3", "offer", plain)
+	until := step("bank3", "offer", plain)["offer_until"]
+	expect(t, w.as("bank3").ok(t, "/v1/bills/show?id="+id, nil), object{"holder": "bank3", "offer": object{"to": plain["to"], "until": until}})
 	w.as("bank3").send(t, "/v1/bills/pledge", at(id, 2)).is(t, 424, "not now", "offered", "on offer")
 	expect(t, w.as("shipper4").ok(t, "/v1/lists/awaiting", nil)["items"].([]any)[0].(object), object{"id": id})
 	step("bank3", "retract")

@@ -88,6 +88,7 @@ type Saved struct {
 	Late      bool               `json:"late,omitempty" doc:"The drawing was presented after its credit's expiry."`
 	Claim     trade.Claim        `json:"claim,omitzero" doc:"What was certified. Without it, that the bill has not been issued."`
 	Approval  *trade.Approval    `json:"approval,omitempty" doc:"The two keys that signed, if the write was filed for approval."`
+	Until     entry.Time         `json:"offer_until,omitempty" doc:"The last moment of the offer that this write has made."`
 	Checksum  *document.Checksum `json:"checksum,omitempty" doc:"The file's."`
 	Receipt   *receipt.Receipt   `json:"receipt" doc:"Keep it. With a file it holds the salt, which no node has."`
 }
@@ -147,7 +148,7 @@ func (c *call) save(a *client.Action) (*Saved, error) {
 		return nil, err
 	}
 	saved := savedOf(done.Saved, done.Event.Document, done.Receipt())
-	saved.Late, saved.Claim, saved.Approval = done.Late, done.Event.Claim, done.Event.Approval
+	saved.Late, saved.Claim, saved.Approval, saved.Until = done.Late, done.Event.Claim, done.Event.Approval, done.OfferUntil()
 	if saved.Drawing, saved.Void = done.Event.Drawing, done.Void; done.Event.Ref == "" {
 		saved.Version = done.Event.Version + 1
 	}

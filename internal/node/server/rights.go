@@ -81,7 +81,7 @@ func (c *session) turnAwayStranger(frame protocol.Frame) error {
 }
 
 // confine keeps a member that has left from following the others' trade. It still needs to pass on and
-// close what it holds, so it may read a bill or credit that it can name, its own lists and references, and the entries
+// close what it holds, so it may read a bill or credit that it can name, its own lists, instructions and references, and the entries
 // that concern it. A call that does not parse is left for dispatch to refuse.
 func (r *rights) confine(frame protocol.Frame) error {
 	allowed := true
@@ -89,7 +89,7 @@ func (r *rights) confine(frame protocol.Frame) error {
 	case protocol.KindGet:
 		call, _ := protocol.ParseGet(frame.Body)
 		allowed = !slices.ContainsFunc(call.Keys, func(key []byte) bool {
-			return len(key) > 0 && !bytes.HasPrefix(key, rules.AppendReferenceKey(nil, r.reader, "")) &&
+			return len(key) > 0 && !bytes.HasPrefix(key, rules.AppendReferenceKey(nil, r.reader, "")) && !bytes.HasPrefix(key, trade.Key(trade.KindInstruction, r.reader+"/")) &&
 				!slices.Contains([]byte{rules.BillPrefix, rules.CreditPrefix, rules.DrawingPrefix, rules.HistoryPrefix, rules.GovernancePrefix}, key[0])
 		})
 	case protocol.KindScan:
