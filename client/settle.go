@@ -151,6 +151,7 @@ func (f *flight) settle(reply *protocol.WriteReply, saved []Saved) {
 
 // deny rules on a write that a reply does not call saved. It had met the ledger at a size.
 func deny(result *protocol.Result, size uint64, expired, trusted bool) (outbox.Fate, finding) {
+	size = max(size, result.Position+1) // a refusal may name a later state
 	unknown := result.Outcome == protocol.Unknown
 	cutShort := unknown && result.Rule == protocol.RuleCutShort
 	fate := outbox.Fate{Step: outbox.Again, Harmless: !unknown || cutShort}

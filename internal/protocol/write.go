@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"math"
+
 	"slices"
 
 	"tidewater.example/tidewater/entry"
@@ -18,6 +20,9 @@ const (
 	NotNow                   // a rule denies it, after WriteReply.Size entries and the Saved results before it
 	Unknown                  // this node cannot tell, or the reply is full; send it again
 )
+
+// refusedLater is how Refused travels if it has a position of its own. Only a client that has said Hello is sent one.
+const refusedLater = Unknown + 1
 
 // The rules that come with Unknown, apart from that of a denial which another copy of the request may have escaped.
 const (
@@ -37,6 +42,7 @@ const (
 type Result struct {
 	Outcome Outcome
 	// For Saved and Duplicate. The entry is Header followed by the body that the client sent.
+	// For Refused, Position is 0 or else the last entry of the later state in which the node has found Rule.
 	Position uint64
 	Header   []byte
 	Path     []merkle.Hash // only for Duplicate
@@ -59,7 +65,11 @@ func (w *WriteReply) Append(b []byte) []byte {
 	b = entry.AppendUint(entry.AppendTime(entry.AppendUint(b, w.Size), w.Time), uint64(len(w.Results)))
 	for i := range w.Results {
 		result := &w.Results[i]
-		b = append(b, byte(result.Outcome))
+		if result.Outcome == Refused && result.Position > 0 {
+			b = entry.AppendUint(append(b, byte(refusedLater)), result.Position)
+		} else {
+			b = append(b, byte(result.Outcome))
+		}
 		if result.Outcome > Duplicate {
 			b = appendText(appendText(b, result.Rule), result.Reason)
 			continue
@@ -83,7 +93,11 @@ func ParseWriteReplyIn(room []Result, b []byte) (WriteReply, error) {
 	w.Results = slices.Grow(room, count)[:count]
 	for i := range w.Results {
 		result := &w.Results[i]
-		result.Outcome = Outcome(r.Below(uint64(Unknown) + 1))
+		if result.Outcome = Outcome(r.Below(uint64(refusedLater) + 1)); result.Outcome == refusedLater {
+			if result.Outcome, result.Position = Refused, r.Below(math.MaxInt64); result.Position == 0 {
+				r.Failf("a later refusal at position 0")
+			}
+		}
 		if result.Outcome > Duplicate {
 			result.Rule, result.Reason = r.Text(maxTextLength), r.Text(maxTextLength)
 			continue

@@ -153,3 +153,20 @@ func TestNoRefusalThatALeaderMadeUpIsTold(t *testing.T) {
 		s.delayForward = nil
 	})
 }
+
+func TestALaterConflictIsToldToAClientThatTakesItsPosition(t *testing.T) {
+	story(t, 3, func(s *stage) {
+		s.expectTold(s.call(s.node(1), s.newPut(0)), toldSaved)
+		view := s.node(1).state.View()
+		defer view.Release()
+		for _, c := range []struct {
+			takesLater bool
+			judgedAt   uint64
+			want       intake.Why
+		}{{true, 1, intake.Earlier}, {false, 1, intake.Unreached}, {true, view.Size() + 1, intake.Unreached}} {
+			b := &intake.Batch{TakesLater: c.takesLater, Verdict: intake.Verdict{Before: c.judgedAt}}
+			e := b.Review(view.DryRun(), s.newPut(0), 0, intake.Exception{Why: intake.Refused, Rule: "not-holder"})
+			s.expect(e.Why == c.want, "%+v gives %+v", c, e)
+		}
+	})
+}

@@ -27,6 +27,8 @@ const (
 type Batch struct {
 	Forward
 	Owner Owner
+	// TakesLater says that the client can be told a conflict under a later position than the verdict's. See Review.
+	TakesLater bool
 
 	// These are set once it is finished.
 	Verdict Verdict // with any fate but Judged it says nothing else

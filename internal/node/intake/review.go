@@ -18,6 +18,9 @@ func (e *Exception) Final() bool { return e.Why == Refused || e.Why == Earlier |
 // change with the state, though, and the reply names the position that the leader judged. So a node that finds another
 // rule in another state returns Unreached, and the client sends the write again. So does one that finds no refusal because
 // it trails, or cannot read a row.
+//
+// The usual case is that another write has used the version meanwhile. A client that takes later refusals is spared
+// that round trip: it is told the conflict, under the size of own.
 func (b *Batch) Review(own *state.DryRun, request *entry.Request, index int, claim Exception) Exception {
 	var found state.Outcome
 	var err error
@@ -29,7 +32,9 @@ func (b *Batch) Review(own *state.DryRun, request *entry.Request, index int, cla
 		found, err = own.Judge(request, index)
 	}
 	if e, denied := exceptionOf(claim.Write, found); denied && e.Final() {
-		if (e.Why != claim.Why || e.Rule != claim.Rule) && own.Size() != b.Verdict.met(claim.Write) {
+		met := b.Verdict.met(claim.Write)
+		usedSince := b.TakesLater && e.Why == Earlier && own.Size() > met
+		if (e.Why != claim.Why || e.Rule != claim.Rule) && own.Size() != met && !usedSince {
 			return Exception{Write: claim.Write, Why: Unreached}
 		}
 		return e

@@ -24,6 +24,7 @@ func (a *answerer) review(b *batch, request *entry.Request, index int, claim int
 		}
 		a.own = a.view.DryRun()
 	}
+	b.TakesLater = b.session.hello.Load() != nil
 	e := b.Review(a.own, request, index, claim)
 	if e.Why == intake.Disputed {
 		a.Metrics.disputed.Inc()
@@ -88,6 +89,11 @@ func (a *answerer) checkFinal(b *batch, request *entry.Request, index int, claim
 	default:
 		if claim.Why != intake.Earlier || claim.Position != e.Position {
 			result = a.compareEarlier(b.session, request.Member, request.Bodies[index], e.Position)
+		}
+		if claim.Why != intake.Earlier && b.TakesLater && result.Outcome == protocol.Refused {
+			result.Position = a.own.Size() - 1
+		} else if claim.Why != intake.Earlier && result.Outcome == protocol.NotNow { // that has no position of its own
+			return denial(&intake.Exception{Why: intake.Unreached}, b.Doubtful)
 		}
 		if result.Outcome == protocol.Refused && e.Reason != "" {
 			result.Reason += "; " + e.Reason

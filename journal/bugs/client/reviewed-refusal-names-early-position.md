@@ -20,3 +20,5 @@ The node now compares its size with the size that this very write met.
 **Test.** `TestNoRuleOfAnotherStateIsToldUnderTheVerdictsPosition`.
 
 **Cost.** Those few refusals take a second round trip. A leader that names a false rule for a write that is truly refused can now keep it "not now" on a busy ledger, as it can any write.
+
+**Later.** That second trip also held back the writes that followed on busy keys, and so [lengthened failovers](../../decisions/failover-of-twelve.md). A later conflict is now told at once, with a position of its own.
