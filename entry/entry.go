@@ -34,11 +34,12 @@ const (
 	KindHandover
 	KindElection
 	KindOrder
+	KindPledges
 )
 
 func (k Kind) String() string {
-	names := [...]string{"genesis", "write", "root", "transition", "handover", "election", "recovery order"}
-	if k < KindGenesis || k > KindOrder {
+	names := [...]string{"genesis", "write", "root", "transition", "handover", "election", "recovery order", "pledges"}
+	if k < KindGenesis || k > KindPledges {
 		return fmt.Sprintf("unknown kind %d", byte(k))
 	}
 	return names[k-KindGenesis]

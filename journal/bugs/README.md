@@ -9,6 +9,7 @@ The bugs that are open today are the [known issues](../../docs/known-issues.md).
 Elections, replication, changes of the voters and ledger time.
 
 - [A candidate changed its rank unseen, and split the vote](consensus/candidate-changes-its-rank.md)
+- [A dishonest leader stopped writes by beginning a transition early](consensus/early-transition-halts.md)
 - [A leader that cut-short voters had elected resigned before they could catch up](consensus/election-storm-never-sends-for-snapshot.md)
 - [An open proposal was called lapsed](consensus/entry-clock-lapses-proposal.md)
 - [A follower gave its own clock for ledger time](consensus/entry-clock-sets-expiry.md)

@@ -1,21 +1,19 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/internal/lab/known"
 )
 
 // beginTransitionEarly has n1 turn liar, and begin the transition from four voters to eight while the new nodes are down.
 // Then it leaves, and those start. The result tells whether writes go on.
-func (s *stage) beginTransitionEarly() bool {
+func (s *stage) beginTransitionEarly(before ...[]byte) bool {
 	s.kill(5, 6, 7, 8)
 	s.decide(1, 1, 2, 3, 4, 5, 6, 7, 8)
 	s.settle()
 	log := s.turnLiar()()
-	must(log.add(entry.Transition(*log.state.Roster().Target)))
+	must(log.add(append(before, entry.Transition(*log.state.Roster().Target))...))
 	s.tellStory(log, 0, 2, 3, 4)
 	s.kill(1)
 	s.restart(5, 6, 7, 8)
@@ -26,12 +24,16 @@ func (s *stage) beginTransitionEarly() bool {
 func TestALiarThatBeginsATransitionEarly(t *testing.T) {
 	t.Run("to nodes that have never counted", func(t *testing.T) {
 		story(t, 4, func(s *stage) {
-			known.Bug(t, "early-transition-halts", func() error {
-				if s.beginTransitionEarly() {
-					return nil
-				}
-				return errors.New("seven of eight nodes are up, and no write commits")
-			})
+			s.expect(s.beginTransitionEarly(), "writes go on")
+		})
+	})
+	t.Run("with forged pledges", func(t *testing.T) {
+		story(t, 4, func(s *stage) {
+			var pledges []entry.Signer
+			for _, name := range nodes(1, 5, 6, 7, 8).names() {
+				pledges = append(pledges, entry.Signer{Node: name, Signature: s.consortium.Node("n1").Key.Sign(entry.PledgeMessage(s.consortium.Genesis.ID()))})
+			}
+			s.expect(s.beginTransitionEarly(entry.Pledges(pledges)), "writes go on")
 		})
 	})
 	t.Run("and the members recover", func(t *testing.T) {

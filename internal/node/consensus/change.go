@@ -42,6 +42,9 @@ func (c *Core) beginTransition() {
 		}
 		if obstacle == "" {
 			l.waiting = ""
+			if pledgesNeeded(roster, &next) > 0 {
+				c.appendOwn(entry.Pledges(l.pledgesFor(c.config.Ledger, &next)))
+			}
 			c.eventf("beginning the transition to node set %d at position %d", next.Number, c.log.Size())
 			c.appendOwn(entry.Transition(next))
 			return
@@ -61,6 +64,9 @@ func (c *Core) obstacle(next *entry.NodeSet, ready func(name string) bool) strin
 	}
 	if len(late) > 0 {
 		return strings.Join(late, ", ") + " to start and catch up"
+	}
+	if len(c.leading.pledgesFor(c.config.Ledger, next)) < pledgesNeeded(roster, next) {
+		return "the new nodes to pledge that they are ready"
 	}
 	// Otherwise replacing nodes one by one could lose old entries.
 	whole := func(name string) bool {

@@ -52,6 +52,8 @@ func (m *Message) Append(b []byte) []byte {
 		for _, mark := range m.Marks {
 			b = mark.Append(b)
 		}
+	case KindPledge:
+		b = append(b, m.Signature[:]...)
 	case KindDisown:
 		b = m.Mark.Append(b)
 	case KindPrefix:
@@ -170,6 +172,8 @@ func Decode(b []byte) (*Message, error) {
 		for range r.Count(maxAskedMarks) {
 			m.Marks = append(m.Marks, r.Mark())
 		}
+	case KindPledge:
+		m.Signature = r.Signature()
 	case KindDisown:
 		m.Mark = r.Mark()
 	case KindPrefix:

@@ -209,6 +209,10 @@ func (c *Core) stepInTerm(from string, m *Message) {
 		c.onWeighed(from, m)
 	case KindPrefix:
 		c.onPrefix(m)
+	case KindPledge:
+		if c.leading != nil && c.leading.byName[from] != nil {
+			c.leading.byName[from].pledge = &m.Signature
+		}
 	case KindOust:
 		c.onOust()
 	case KindInvite:

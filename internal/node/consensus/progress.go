@@ -8,6 +8,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/sig"
 )
 
 // progress is the leader's record of another node. It can be stale or too hopeful without harm to
@@ -25,6 +26,7 @@ type progress struct {
 	round                 uint64        // the highest that it echoed while it counted
 	echoed                uint64        // the highest at all
 	confirmed, whole      bool
+	pledge                *sig.Signature // unchecked; nil if it has sent none
 	unreached             []string
 	reluctant, gone       bool
 	traits                Traits

@@ -131,6 +131,11 @@ func (c *Core) admit(unit Unit, relayed, anyDate bool) (Refusal, error) {
 	if most := 2 * c.limits.UncommittedBytes; parts.Root == nil && c.tail.unrooted > most { // It takes no election to send writes alone.
 		return RefusedInvalid, fmt.Errorf("no root entry has come in %d bytes of entries, which is twice what a leader may leave uncommitted", most)
 	}
+	if parts.Kind == entry.KindTransition {
+		if err := checkPledged(c.config.Ledger, c.log, parts.Entries[0]); err != nil {
+			return RefusedInvalid, err
+		}
+	}
 	if err := c.log.Append(unit); err != nil {
 		f.dispute.invalid = newInvalidEntry(c.log, parts.Leaves, err)
 		return RefusedInvalid, err

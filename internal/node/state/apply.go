@@ -105,6 +105,10 @@ func (m *Machine) applyUnit(u *Unit, tree Tree) (err error) {
 		}
 	case entry.KindTransition:
 		next.roster, err = m.applyTransition(u.Entries[0])
+	case entry.KindPledges: // consensus reads these
+		if !m.tip.roster.ProvesElections() {
+			err = errors.New("a pledges entry needs version 4 of the rules")
+		}
 	case entry.KindOrder:
 		err = m.applyOrder(u.Entries[0], tree, &next)
 	default:
