@@ -34,6 +34,10 @@ const (
 // Gone implements intake.Owner.
 func (*call) Gone() bool { return false }
 
+func (*call) left(*world) {}
+
+func (c *call) answered(w *world, p *process) { w.sawAnswer(p, c) }
+
 // newPut returns a write that no other equals, which builds on a version of the contested record.
 func (w *world) newPut(version uint64) *entry.Request {
 	return w.consortium.Request(w.consortium.Members[0].Name, forever, trade.PutRecord(contested, version, []byte(w.newReference()), true))
@@ -106,7 +110,7 @@ func (w *world) sawAnswer(p *process, c *call) {
 			exceptions = exceptions[1:]
 		}
 		if (answer == toldNotNow || answer == toldNotTaken) && !c.resent {
-			w.sawDenial(p, body, answer)
+			w.sawDenial(p.name, body, answer)
 		}
 		c.told = append(c.told, answer)
 		w.count("answers: " + string(answer))
@@ -181,8 +185,8 @@ func checkException(p *process, c *call, committed *record, version uint64, e *i
 	}
 }
 
-func (w *world) sawDenial(p *process, body string, answer told) {
-	w.neverSaved[body] = p.name + " said " + string(answer)
+func (w *world) sawDenial(teller, body string, answer told) {
+	w.neverSaved[body] = teller + " said " + string(answer)
 	for r := w.top; r != nil; r = r.parent {
 		w.checkNotDenied(r)
 	}

@@ -5,15 +5,14 @@ import (
 	"math"
 	"slices"
 
-	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/peer"
 	"tidewater.example/tidewater/internal/node/replica"
-	"tidewater.example/tidewater/internal/node/state"
 )
 
 // front is what the server adds to a replica: the desk that takes clients' writes, and the judge of forwarded ones.
 type front struct {
+	admitting
 	desk  *intake.Desk
 	judge intake.Judge
 	calls int // that the desk has taken and not finished
@@ -23,6 +22,13 @@ type front struct {
 	// The forwarded batches whose reads have hung, by number.
 	batchesRead uint64
 	unread      []uint64
+}
+
+// caller is the client of a batch at a desk.
+type caller interface {
+	intake.Owner
+	left(*world) // a copy has left for the leader
+	answered(*world, *process)
 }
 
 // runFront follows each of a replica's steps.
@@ -38,11 +44,17 @@ func (w *world) runFront(p *process, readsThrough uint64) {
 		if more = effects.More; len(effects.Send) > 0 {
 			w.forward(p.id, idOf(effects.To), &intake.Message{Forwards: effects.Send})
 		}
+		for _, b := range effects.Left {
+			b.Owner.(caller).left(w)
+		}
 		for _, b := range effects.Finished {
 			p.calls--
 			p.desk.Done(b)
-			w.sawAnswer(p, b.Owner.(*call))
+			b.Owner.(caller).answered(w, p)
 		}
+	}
+	if w.admit(p) {
+		w.wake(p, w.now+1)
 	}
 }
 
@@ -71,30 +83,16 @@ func (w *world) takeForwarded(p *process, now replica.Now, from string, frame []
 	}
 	p.desk.Hear(now.Elapsed, m)
 	if !p.readsHang || len(m.Forwards) == 0 {
-		w.judgeForwarded(p, now, from, m.Forwards)
+		w.enqueue(p, from, m.Forwards)
 		return
 	}
 	p.batchesRead++
 	number := p.batchesRead
 	p.unread = append(p.unread, number)
 	p.Preparing(p.unread[0])
-	w.afterRead(p, func(now replica.Now) {
+	w.afterRead(p, func(replica.Now) {
 		p.unread = slices.DeleteFunc(p.unread, func(other uint64) bool { return other == number })
 		p.Preparing(cmp.Or(p.unread...))
-		w.judgeForwarded(p, now, from, m.Forwards)
+		w.enqueue(p, from, m.Forwards)
 	})
-}
-
-func (w *world) judgeForwarded(p *process, now replica.Now, from string, forwards []intake.Forward) {
-	for _, f := range forwards {
-		var prepared []*state.Request
-		for _, encoded := range f.Requests {
-			request := new(entry.Request)
-			must(request.Parse(encoded))
-			prepared = append(prepared, p.state.PrepareRequest(request))
-		}
-		if p.judge.Hear(now, p.Replica, nil, from, &f, prepared) > 0 {
-			w.moment(proposed, p.id, idOf(from))
-		}
-	}
 }

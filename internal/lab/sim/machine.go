@@ -124,6 +124,7 @@ func (w *world) start(m *machine) {
 	must(err)
 	m.process, p.desk = p, intake.NewDesk(uint64(m.starts)<<32, p.ledger.RootAt)
 	p.named = map[uint64]intake.Point{}
+	w.startAdmitting(p)
 	p.tip = w.recordOf(p.ledger, p.ledger.Size())
 	p.synced, p.status = p.tip, p.Status()
 	w.logf("%s starts in term %d with %v, commit %d, trusted %v", m.name, p.status.Term, p.tip, p.status.Commit, config.Trusted)

@@ -34,6 +34,10 @@ type plantedBug struct {
 
 // plantedBugs each drop one rule. They are compiled through an overlay, so the product has no hooks.
 var plantedBugs = []plantedBug{
+	// The leader judges a request ahead of one that it follows.
+	{"after-ignored", []edit{inIntake("judge.go", "if !j.settled.hasAll(r.term, awaited) {", "if !j.settled.hasAll(r.term, awaited[:0]) {")}},
+	// New writes wait in one line with the backlog.
+	{"one-line", []edit{{"internal/node/admission/queue.go", "l := q.lineOf(name)", "l := q.lineOf(Line{Member: name.Member})"}}},
 	// A new leader takes a request for settled, though its log lacks that.
 	{"carried-unchecked", []edit{inIntake("judge.go", " && core.Holds(f.SettledAt.Size, f.SettledAt.Root)", "")}},
 	// An unconfirmed node's syncs advance the counter.

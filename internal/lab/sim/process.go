@@ -164,6 +164,7 @@ func (w *world) beginSync(p *process) {
 	}
 	p.syncing = true
 	delay := w.upTo(w.weather.syncDelay) + p.syncDelay
+	delay += w.costs.syncing * time.Duration(max(p.tip.size, p.synced.size)-p.synced.size)
 	if w.chance(w.weather.stall) {
 		delay += w.upTo(w.weather.outage)
 	}

@@ -96,6 +96,7 @@ func catch(run func()) (violation *Violation) {
 // world is the machines, the network between them, their clients, and the passing of time.
 type world struct {
 	weather    weather
+	costs      costs
 	random     *rand.Rand
 	consortium *governancetest.Consortium
 	machines   []*machine

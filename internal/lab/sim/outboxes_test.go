@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// senders are the members' clients in a run with outboxes.
+type senders struct {
+	*world
+	list []*sender
+}
+
+// runWithOutboxes plays a seed in which clients write through the SDK's outbox, writes cost processor time, and all nodes can be
+// down at once. When the faults are over, an outage leaves a backlog that takes seconds to drain.
+func runWithOutboxes(seed uint64, trace io.Writer) Result {
+	random := rand.New(rand.NewPCG(seed, 1))
+	s := &senders{world: newWorld(drawWeather(seed, random), random, trace)}
+	if seed/10%2 == 1 {
+		s.spread()
+	}
+	cost := oneOf(random, 0, ms, 8*ms)
+	s.costs, s.weather.length = costs{heft: 64, judging: cost, syncing: cost / 8}, min(s.weather.length, 5*time.Second)
+	s.weather.limits.UncommittedBytes = 0 // on a real node, admission keeps a backlog below that
+	for _, member := range s.consortium.Members[1:4] {
+		s.list = append(s.list, s.newSender(member.Name))
+	}
+	s.repeat(oneOf(random, 100*ms, 300*ms), func() bool {
+		for range oneOf(random, 1, 1, 3, 12) {
+			if !s.calm {
+				s.submit(s.list[0], s.chance(0.3), oneOf(random, 1, 1, 3), 0.7)
+			}
+		}
+		return !s.calm
+	})
+	s.after(s.upTo(2*s.weather.length), func() {
+		if length := s.upTo(3 * time.Second); !s.calm {
+			s.count("outages")
+			for _, m := range s.machines {
+				s.crashFor(m, length)
+			}
+		}
+	})
+	return s.play(func(*world) { s.demand() })
+}
+
+// submit makes a call of so many writes, of which a share go to busy keys.
+func (s *senders) submit(by *sender, timed bool, writes int, busy float64) {
+	keys := make([]string, writes)
+	for i := range keys {
+		if keys[i] = s.newReference(); s.chance(busy) {
+			keys[i] = fmt.Sprint("busy", s.random.IntN(3))
+		}
+	}
+	by.submit(timed, keys...)
+}
+
+func (s *senders) drained() bool {
+	return !slices.ContainsFunc(s.list, func(one *sender) bool { return one.box.Pending() > 0 })
+}
+
+func (s *senders) demand() {
+	s.demandProgress()
+	up := s.where(func(m *machine) bool { return m.process != nil })
+	if _, ok := s.pickCore(up); ok && s.counts["progress demanded"] > 0 {
+		s.await("live-outbox", s.drained)
+		if s.chance(0.3) {
+			s.demandDrain(up)
+		}
+	}
+	for _, one := range s.list {
+		one.checkOrder()
+	}
+}
+
+// demandDrain has a backlog pile up while all nodes are down. From the first commit on, no new write may wait for it,
+// and it must be gone about as soon as the leader's processors allow.
+func (s *senders) demandDrain(up set) {
+	const backlog, newWrites = 450, 20
+	s.count("drains")
+	for id := range up.ids() {
+		s.crash(s.machines[id], true)
+	}
+	s.runFor(100 * ms)
+	for i := range backlog / 3 {
+		s.submit(s.list[i%len(s.list)], false, 3, 0.02)
+	}
+	s.runFor(3 * time.Second)
+	for id := range up.ids() {
+		s.start(s.machines[id])
+	}
+	term := s.top.term
+	s.await("live-write", func() bool { return s.held.term > term })
+	back := s.now
+	for range newWrites {
+		s.submit(oneOf(s.random, s.list...), false, 1, 0.3)
+		s.runFor(100 * ms)
+	}
+	if limit := promisedWait + backlog*s.costs.judging*3/2; !s.runUntil(max(back+limit-s.now, promisedWait), s.drained) {
+		fail("live-outbox", "a backlog has taken over %v", limit)
+	}
+	for _, one := range s.list {
+		for _, write := range one.writes {
+			if wait := write.ended - write.began; write.began >= back && (wait > promisedWait || !write.saved) {
+				fail("two-seconds", "behind a backlog, %s on %s ended after %v; saved: %v", write.Ref, write.Document, wait, write.saved)
+			}
+		}
+	}
+}
+
+func TestWithOutboxes(t *testing.T) {
+	playSeeds(t, runWithOutboxes, "outages", "drains", "calls given up", "writes sent again", "batches that admission turned away",
+		"requests settled, old true, following true", "requests settled, old false, following true")
+}
