@@ -86,7 +86,9 @@ type Roster struct {
 	// Lost is the history whose loss the members have accepted, in order and with gaps between the spans.
 	Lost []Span `json:"lost,omitempty"`
 
-	index     map[string]int // of Members, by name: every request looks up its member
+	index map[string]int // of Members, by name: every request looks up its member
+	// guesses has a place in Members for each nameHint. The rules look up about six names for a write, and a right guess spares the map.
+	guesses   [256]uint8
 	directory *Directory
 }
 
@@ -112,7 +114,7 @@ func (r *Roster) Member(name string) (Member, bool) {
 
 // SetOf returns the set with only one member, or rules.Others if the name is no member's.
 func (r *Roster) SetOf(name string) rules.MemberSet {
-	if place, known := r.index[name]; known {
+	if place, known := r.placeOf(name); known {
 		return rules.MemberAt(place)
 	}
 	return rules.Others
@@ -175,8 +177,24 @@ func (r *Roster) begun() entry.NodeSet {
 	return r.Current
 }
 
+// nameHint mostly differs from one member to the next.
+func nameHint(name string) uint8 {
+	if name == "" {
+		return 0
+	}
+	return uint8(len(name))*61 + name[0]*19 + name[len(name)/2]*7 + name[len(name)-1]
+}
+
+func (r *Roster) placeOf(name string) (place int, known bool) {
+	if place = int(r.guesses[nameHint(name)]); place < len(r.Members) && r.Members[place].Name == name {
+		return place, true
+	}
+	place, known = r.index[name]
+	return place, known
+}
+
 func (r *Roster) member(name string) *Member {
-	if i, ok := r.index[name]; ok {
+	if i, ok := r.placeOf(name); ok {
 		return &r.Members[i]
 	}
 	return nil
@@ -200,7 +218,7 @@ func (r *Roster) draft() *Roster {
 func (r *Roster) seal() *Roster {
 	r.index = make(map[string]int, len(r.Members))
 	for i, m := range r.Members {
-		r.index[m.Name] = i
+		r.index[m.Name], r.guesses[nameHint(m.Name)] = i, uint8(i)
 	}
 	d := &Directory{Nodes: r.Nodes, Platforms: r.Platforms, Codes: r.Codes}
 	d.hash, d.hashOf = d.Hash(), d
