@@ -77,10 +77,8 @@ func (l *Ledger) Hash() {
 	unhashed{w, Span{from, min(h.handed.First, size)}}.hash()
 	unhashed{w, Span{h.handed.End, size}}.hash()
 	h.shares.Finish()
-	hasher := treehash.New()
-	defer hasher.Release()
 	for last := from | (1<<w.height - 1); last < size; last += 1 << w.height {
-		w.complete(hasher, last, w.height, allLevels)
+		w.complete(l.hasher, last, w.height, allLevels)
 	}
 	h.from.Store(0)
 }

@@ -56,6 +56,7 @@ type shared struct {
 	hashing     hashing
 
 	// The ordered goroutine alone uses these.
+	hasher         *treehash.Hasher
 	term           uint64
 	votedFor       string
 	windowCost     int
@@ -132,13 +133,12 @@ func (l *Ledger) Append(entries [][]byte, leaves []merkle.Hash) {
 
 // add leaves the tree alone if leaves is nil.
 func (l *Ledger) add(entries [][]byte, leaves []merkle.Hash) {
-	w, size, hasher := l.window.Load(), l.size.Load(), treehash.New()
-	defer hasher.Release()
+	w, size := l.window.Load(), l.size.Load()
 	for i, data := range entries {
 		if leaves == nil {
 			w = w.putUnhashed(size+uint64(i), data)
 		} else {
-			w = w.put(hasher, size+uint64(i), data, leaves[i])
+			w = w.put(l.hasher, size+uint64(i), data, leaves[i])
 		}
 		l.windowCost += cost(data)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/platform"
+	"tidewater.example/tidewater/internal/treehash"
 	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
 )
@@ -45,7 +46,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 
 func newLedger(fs vfs.FS, dir string, options Options) *Ledger {
 	l := &Ledger{shared: &shared{
-		options: options, bases: &baseFiles{}, due: wake.New(), closing: make(chan struct{}),
+		options: options, hasher: treehash.New(), bases: &baseFiles{}, due: wake.New(), closing: make(chan struct{}),
 		log: &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
 	}}
 	l.archive.fail, l.archive.draftName = l.fail, rand.Uint64

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/sig"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -17,6 +18,9 @@ const (
 func Weight(entries ...[]byte) (weight int) {
 	for _, e := range entries {
 		if weight++; len(e) <= lightEntryBytes+bytesPerWeight || entry.KindOf(e) != entry.KindWrite {
+			continue
+		}
+		if len(e) <= lightEntryBytes+bytesPerWeight+len(sig.Signature{}) && entry.UnitLength(e) > 0 { // It holds a signature.
 			continue
 		}
 		if _, body, err := entry.ParseHeader(e); err == nil && len(body) > lightEntryBytes && trade.NamesBills(entry.Op(body[0])) {

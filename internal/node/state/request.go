@@ -229,7 +229,7 @@ func (m *Machine) makeEntries(r *Request, outcomes []Outcome, now entry.Time) *U
 
 // entryBlockBytes is how much is allocated at a time for entries. The ledger keeps them for a while, and
 // lets go of them in order, so those that share a block go together.
-const entryBlockBytes = 32 << 10
+const entryBlockBytes = 28 << 10 // Go takes a lock for 32 KiB
 
 func (m *Machine) roomForEntry(size int) []byte {
 	if size > entryBlockBytes/8 {
