@@ -11,8 +11,10 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/ordered"
+	"tidewater.example/tidewater/internal/treehash"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/receipt"
 )
@@ -164,8 +166,33 @@ type replay struct {
 }
 
 type prepared struct {
-	units []*state.Unit
+	units []hashedUnit
 	err   error // it comes after the units
+}
+
+// hashedUnit is a unit with the largest whole subtrees that its entries make, so that few hashes are left to make in order.
+type hashedUnit struct {
+	*state.Unit
+	subtrees []hashedSubtree
+}
+
+type hashedSubtree struct {
+	level int
+	root  merkle.Hash
+}
+
+func hashUnits(first uint64, units []*state.Unit) []hashedUnit {
+	hasher := treehash.New()
+	defer hasher.Release()
+	hashed, subtrees := make([]hashedUnit, len(units)), make([]hashedSubtree, 0, len(units))
+	for i, u := range units {
+		start, end := len(subtrees), first+uint64(len(u.Leaves))
+		for s := range pack.Cover(first, end) {
+			subtrees = append(subtrees, hashedSubtree{s.Level, hasher.Root(u.Leaves[s.First()-first:][:1<<s.Level])})
+		}
+		hashed[i], first = hashedUnit{u, subtrees[start:]}, end
+	}
+	return hashed
 }
 
 func (r *replay) run(ctx context.Context) error {
@@ -242,22 +269,28 @@ func (r *replay) prepare(b batch) prepared {
 			err = cmp.Or(b.err, err) // a fault in a bundle has cut the request short
 		}
 	}
-	return prepared{units, cmp.Or(err, b.err)}
+	return prepared{hashUnits(b.first, units), cmp.Or(err, b.err)}
 }
 
-func (r *replay) apply(unit *state.Unit) error {
-	if err := r.machine.Apply(unit, &r.tree); err != nil {
+func (r *replay) apply(unit hashedUnit) error {
+	if err := r.machine.Apply(unit.Unit, &r.tree); err != nil {
 		if bad, ok := errors.AsType[*state.EntryError](err); ok {
 			return faultAt(r.tree.Size()+uint64(bad.Index), bad.Err)
 		}
 		return err
 	}
-	for i, leaf := range unit.Leaves {
-		r.tree.Append(leaf)
-		r.unrooted += len(unit.Entries[i])
+	for _, s := range unit.subtrees {
+		r.tree.AppendSubtree(s.level, s.root, func(int, uint64, merkle.Hash) {})
+	}
+	for _, e := range unit.Entries {
+		r.unrooted += len(e)
 	}
 	if last := r.tree.Size() - 1; r.unrooted > maxUnrootedBytes {
 		return &Fault{last, r.rooted, last, fmt.Errorf("no root entry comes in %d MiB of entries, which no leader allows", maxUnrootedBytes>>20)}
+	}
+	if unit.Kind == entry.KindWrite {
+		r.report.Writes, r.report.Requests = r.report.Writes+uint64(len(unit.Entries)), r.report.Requests+1
+		return nil
 	}
 	for _, e := range unit.Entries {
 		if err := r.count(e); err != nil {
