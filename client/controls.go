@@ -25,8 +25,8 @@ func (c *Client) passLimits(ctx context.Context, from, to uint32) error {
 	}
 	old, known := roster.Key(c.profile.Name, from)
 	fresh, _ := roster.Key(c.profile.Name, to)
-	if has := fresh.Limits.Spelled(); !known || len(has.Writes)+len(has.Approves) > 0 {
-		return nil // the member has no controls, or an earlier try has done this
+	if !known || old.Limits.OnlyReads() || !fresh.Limits.OnlyReads() {
+		return nil // there is nothing to move, or the member has no controls, or an earlier try has done this
 	}
 	change := governance.ControlChange{Keys: []governance.KeyLimits{{Key: to, Limits: old.Limits.Spelled()}}}
 	if !old.Revoked {

@@ -7,14 +7,16 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/trade"
 )
 
 // Unsigned is in the chain of the error that a client with Options.Offline gives in place of making a write of governance.
 type Unsigned struct {
-	Draft *governance.Draft
+	Draft *Draft
 
 	needsProofs bool // the rules in force demand those of a proposal's cards
 }
@@ -34,11 +36,7 @@ func (c *Client) draft(ctx context.Context, w entry.Write) (*Saved, error) {
 		}
 		return &Saved{Position: r.Position, Time: earlier.Time, Duplicate: true, header: r.Entry, path: r.Path, verifier: c.verifier, certificate: r.Certificate}, nil
 	}
-	read, err := c.Get(ctx, Read{}, governance.RosterKey)
-	if err != nil {
-		return nil, err
-	}
-	roster, err := governance.DecodeRoster(read.Values[0])
+	roster, now, err := c.rosterAndTime(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -46,10 +44,7 @@ func (c *Client) draft(ctx context.Context, w entry.Write) (*Saved, error) {
 	if !known || member.Left {
 		return nil, errorf(WrongCall, RuleForbidden, "%s is not a member, and so has no governance key", c.profile.Name)
 	}
-	d := &governance.Draft{
-		Format: governance.DraftFormat, Ledger: c.genesis.ID(), Member: member.Name, KeyNumber: member.GovernanceKey().Number, Key: member.GovernanceKey().Public,
-		Expiry: protocol.PlainExpiry(c.network.presentTime(read.Time).Add(governance.DraftLifetime)), Writes: []governance.DraftWrite{{Body: w.Body()}},
-	}
+	d := c.newDraft(member.GovernanceKey(), now, w)
 	if w.Op == governance.OpVote || w.Op == governance.OpWithdraw {
 		p, err := c.Proposal(ctx, Read{}, w.Document)
 		if err != nil {
@@ -65,24 +60,71 @@ func (c *Client) draft(ctx context.Context, w entry.Write) (*Saved, error) {
 	return nil, e
 }
 
+// DraftApproval returns the approval of an instruction that is waiting, for a writer key that is offline to sign. If file
+// is not nil, the instruction's write must commit to it.
+func (c *Client) DraftApproval(ctx context.Context, id string, keyNumber uint32, file *document.Document) (*Draft, error) {
+	in, err := c.Instruction(ctx, Read{}, id)
+	if err != nil {
+		return nil, err
+	}
+	roster, now, err := c.rosterAndTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The rules check all of this again. Checking now spares a trip to the key.
+	member, _ := roster.Member(c.profile.Name)
+	key, known := roster.Key(member.Name, keyNumber)
+	switch unfit := in.Details.CheckApprover(key.Limits, member.Controls); {
+	case trade.Issuer(in.ID) != member.Name || in.State != trade.InstructionWaiting:
+		return nil, errorf(WrongCall, trade.RuleWrongState, "only an instruction of %s that is waiting can be drafted: %s", c.profile.Name, in.Summary())
+	case !known || key.Revoked || key.Governance || keyNumber == in.FiledBy:
+		return nil, errorf(WrongCall, trade.RuleNotPermitted, "key %d is not a live writer key of %s, or is the one that filed the instruction", keyNumber, member.Name)
+	case unfit != nil:
+		return nil, errorf(WrongCall, trade.RuleNotPermitted, "key %d %v", keyNumber, unfit)
+	}
+	approved := Done{Event: in.Details, File: file}
+	if approved.Event.Approval = (&trade.Approval{FiledBy: in.FiledBy, ApprovedBy: keyNumber, Version: in.Version}); file != nil {
+		if err := approved.matchFile(c.profile.SaltSecret); err != nil {
+			return nil, err
+		}
+	}
+	return c.newDraft(key, now, approved.Event.Write()), nil
+}
+
+func (c *Client) rosterAndTime(ctx context.Context) (*governance.Roster, entry.Time, error) {
+	read, err := c.Get(ctx, Read{}, governance.RosterKey)
+	if err != nil {
+		return nil, 0, err
+	}
+	roster, err := governance.DecodeRoster(read.Values[0])
+	return roster, c.network.presentTime(read.Time), err
+}
+
+func (c *Client) newDraft(key governance.Key, now entry.Time, w entry.Write) *Draft {
+	return &Draft{
+		Format: DraftFormat, Ledger: c.genesis.ID(), Member: c.profile.Name, KeyNumber: key.Number, Key: key.Public,
+		Expiry: protocol.PlainExpiry(now.Add(DraftLifetime)), Writes: []DraftWrite{{Body: w.Body()}},
+	}
+}
+
 // prove puts the proofs of a proposal's cards before it, so that one trip to the key is enough.
 func (u *Unsigned) prove(cards []governance.Card) {
 	for _, card := range cards {
 		if u.needsProofs {
-			u.Draft.Writes = slices.Insert(u.Draft.Writes, 0, governance.DraftWrite{Body: governance.ProveCard(rand.Text(), card).Body()})
+			u.Draft.Writes = slices.Insert(u.Draft.Writes, 0, DraftWrite{Body: governance.ProveCard(rand.Text(), card).Body()})
 		}
 	}
 }
 
 // SubmitDraft saves a draft that has been signed, and returns the receipt of its act. It needs no governance key, and is safe to repeat.
-func (c *Client) SubmitDraft(ctx context.Context, d *governance.Draft) (saved *Saved, err error) {
+func (c *Client) SubmitDraft(ctx context.Context, d *Draft) (saved *Saved, err error) {
 	switch _, err := d.Describe(); {
 	case err != nil:
 		return nil, errorf(WrongCall, "invalid", "%v", err)
 	case d.Ledger != c.genesis.ID() || d.Member != c.profile.Name:
 		return nil, errorf(WrongCall, ruleProfile, "the draft is of %s on ledger %v: submit it with a profile of that member", d.Member, d.Ledger)
 	case !d.Signed():
-		return nil, errorf(WrongCall, "bad-signature", "the draft is not signed, or has been changed since: sign it where the governance key is")
+		return nil, errorf(WrongCall, "bad-signature", "the draft is not signed, or has been changed since: sign it where its key is")
 	}
 	// In a client of their own, no other write can come to share one of these requests.
 	alone, err := New(c.profile, c.genesis, c.options)
@@ -91,8 +133,11 @@ func (c *Client) SubmitDraft(ctx context.Context, d *governance.Draft) (saved *S
 	}
 	defer alone.Close()
 	for i := range d.Writes {
-		w, _ := entry.ParseWrite(d.Writes[i].Body) // Describe has parsed it
-		if saved, err = alone.await(ctx, w, d.Request(i)); err != nil {
+		w, _ := entry.ParseWrite(d.Writes[i].Body)                                                                   // Describe has parsed it
+		if saved, err = alone.await(ctx, w, d.Request(i)); d.IsApproval() && hasRule(err, trade.RuleOtherApproval) { // another key has been quicker
+			e, _ := trade.ParseEvent(w)
+			return c.followInstruction(ctx, &e, false)
+		} else if err != nil {
 			return nil, draftFailure(d, err)
 		}
 	}
@@ -101,7 +146,7 @@ func (c *Client) SubmitDraft(ctx context.Context, d *governance.Draft) (saved *S
 }
 
 // draftFailure corrects an error for a request that lives long, and that the client cannot sign again.
-func draftFailure(d *governance.Draft, err error) error {
+func draftFailure(d *Draft, err error) error {
 	cause, ok := errors.AsType[*Error](err)
 	if !ok {
 		return err

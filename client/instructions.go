@@ -136,8 +136,13 @@ func (c *Client) writeEvent(ctx context.Context, e *trade.Event, write entry.Wri
 	if err == nil || !hasRule(err, trade.RuleNeedsApproval) && !hasRule(err, trade.RuleOtherApproval) {
 		return saved, err
 	}
+	return c.followInstruction(ctx, e, hasRule(err, trade.RuleNeedsApproval))
+}
+
+// followInstruction files a write if that is needed, and otherwise takes it for saved. It answers by the write's instruction.
+func (c *Client) followInstruction(ctx context.Context, e *trade.Event, needed bool) (*Saved, error) {
 	e.Approval = nil
-	filing, needed := trade.FileInstruction(c.profile.Name, 0, e.Write()), hasRule(err, trade.RuleNeedsApproval)
+	filing := trade.FileInstruction(c.profile.Name, 0, e.Write())
 	if needed {
 		if _, err := c.Write(ctx, filing); err != nil {
 			return nil, err

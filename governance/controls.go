@@ -54,6 +54,9 @@ func (l *Limits) MayWrite(event string) bool { return l == nil || l.Writes.Has(e
 // MayApprove tells whether the limits let their holder approve an event that another has begun.
 func (l *Limits) MayApprove(event string) bool { return l == nil || l.Approves.Has(event) }
 
+// OnlyReads tells whether the limits allow no event at all.
+func (l *Limits) OnlyReads() bool { return l != nil && len(l.Writes)+len(l.Approves) == 0 }
+
 // Spelled returns the limits with nil spelled out.
 func (l *Limits) Spelled() Limits {
 	if l == nil {

@@ -13,12 +13,13 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/member/audit"
+	"tidewater.example/tidewater/sig"
 )
 
 func (a *app) draftCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "draft",
-		Short: "Read, sign and submit what --prepare has drafted for an offline governance key",
+		Short: "Read, sign and submit what --prepare has drafted for a key that is offline",
 		Example: `  tidewater vote 4f1c9a0be27d5583 yes --prepare vote.json --as server/
   tidewater draft show vote.json                  # on the offline machine
   tidewater draft sign vote.json --as vault/      # likewise
@@ -32,7 +33,7 @@ func (a *app) draftShowCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "show FILE", Short: "Say what a draft does; this needs no network and no profile", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			d, err := audit.ReadFile(args[0], governance.ParseDraft)
+			d, err := audit.ReadFile(args[0], client.ParseDraft)
 			if err != nil {
 				return err
 			}
@@ -43,10 +44,14 @@ func (a *app) draftShowCommand() *cobra.Command {
 
 func (a *app) draftSignCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "sign FILE", Short: "Add your governance key's signature to a draft; this needs no network", Args: cobra.ExactArgs(1),
+		Use: "sign FILE", Short: "Add your key's signature to a draft; this needs no network", Args: cobra.ExactArgs(1),
 		Long: "Add your governance key's signature to a draft. Read it with 'tidewater draft show' first, on the machine that signs.",
 		RunE: func(_ *cobra.Command, args []string) error {
-			signer, err := a.governingProfile()
+			d, err := audit.ReadFile(args[0], client.ParseDraft)
+			if err != nil {
+				return err
+			}
+			signer, key, err := a.signerOf(d)
 			if err != nil {
 				return err
 			}
@@ -54,11 +59,7 @@ func (a *app) draftSignCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			d, err := audit.ReadFile(args[0], governance.ParseDraft)
-			if err != nil {
-				return err
-			}
-			if err := d.Sign(genesis.ID(), signer.Name, signer.GovernanceKey, entry.TimeOf(time.Now())); err != nil {
+			if err := d.Sign(genesis.ID(), signer.Name, key, entry.TimeOf(time.Now())); err != nil {
 				return err
 			}
 			return a.keepDraft(d, args[0], "")
@@ -66,11 +67,27 @@ func (a *app) draftSignCommand() *cobra.Command {
 	}
 }
 
+// signerOf returns the profile that --as names, and its key of the kind that a draft needs.
+func (a *app) signerOf(d *client.Draft) (*client.Profile, sig.Signer, error) {
+	if d.IsApproval() {
+		profile, err := a.loadProfile()
+		if err != nil {
+			return nil, nil, err
+		}
+		return profile, profile.WriterKey, nil
+	}
+	profile, err := a.governingProfile()
+	if err != nil {
+		return nil, nil, err
+	}
+	return profile, profile.GovernanceKey, nil
+}
+
 func (a *app) draftSubmitCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "submit FILE", Short: "Save a signed draft, from any profile of its member; sending it again is safe", Args: cobra.ExactArgs(1)}
 	receipt := cmd.Flags().String("receipt", "", "write the receipt to this `file`")
 	submit := a.connected(func(ctx context.Context, c *client.Client, args []string) error {
-		d, err := audit.ReadFile(args[0], governance.ParseDraft)
+		d, err := audit.ReadFile(args[0], client.ParseDraft)
 		if err != nil {
 			return err
 		}
@@ -100,14 +117,14 @@ func (a *app) draftSubmitCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) keepDraft(d *governance.Draft, path, afterwards string) error {
+func (a *app) keepDraft(d *client.Draft, path, afterwards string) error {
 	if err := writeOutput(path, governance.MarshalFile(d)); err != nil {
 		return err
 	}
 	return a.printDraft(d, path, afterwards)
 }
 
-func (a *app) printDraft(d *governance.Draft, path, afterwards string) error {
+func (a *app) printDraft(d *client.Draft, path, afterwards string) error {
 	does, err := d.Describe()
 	if err != nil {
 		return err
@@ -119,7 +136,7 @@ func (a *app) printDraft(d *governance.Draft, path, afterwards string) error {
 		if signed {
 			fmt.Fprintf(w, "It is signed. Until %v, save it with:\n\n  tidewater draft submit %s\n", d.Expiry, shellQuote(path))
 		} else {
-			fmt.Fprintf(w, "It is not signed, and can be used until %v. Where the governance key is, read it and then run:\n\n  tidewater draft sign %s\n", d.Expiry, shellQuote(path))
+			fmt.Fprintf(w, "It is not signed, and can be used until %v. Where its key is, read it and then run:\n\n  tidewater draft sign %s\n", d.Expiry, shellQuote(path))
 		}
 		fmt.Fprint(w, afterwards)
 	})

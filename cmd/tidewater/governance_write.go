@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/governance"
 )
 
 // governanceWrite is what the commands that write with the governance key have in common.
@@ -62,11 +61,11 @@ func (w *governanceWrite) options() (options client.Options, err error) {
 			return options, err
 		}
 	}
-	_, err = readReplaced(w.prepare, "a draft", governance.ParseDraft)
+	_, err = readReplaced(w.prepare, "a draft", client.ParseDraft)
 	return options, err
 }
 
-func (w *governanceWrite) keepDraft(cmd *cobra.Command, d *governance.Draft) error {
+func (w *governanceWrite) keepDraft(cmd *cobra.Command, d *client.Draft) error {
 	goOn := "\nOnce it has been submitted, go on with the change by running this again:\n\n  " + w.app.commandLine(cmd, w.picked...) + "\n"
 	return w.app.keepDraft(d, w.prepare, onlyIf(w.newKey != nil, goOn))
 }

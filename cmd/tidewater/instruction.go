@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -17,12 +18,38 @@ func (a *app) instructionCommand() *cobra.Command {
 		Short: "List, approve and cancel the writes that wait for a second key",
 		Long:  "An instruction is a write that one of your keys has filed, because 'tidewater member controls' demands a second key's approval of it.",
 	}
-	approve := a.event(trade.OpApprove, "approve ID", "Save the write that another key has filed")
-	approve.fileFlag("approve only if the write commits to this document")
-	cmd.AddCommand(a.instructionListCommand(), a.instructionShowCommand(), approve.Command, a.historyCommand(trade.KindInstruction),
+	cmd.AddCommand(a.instructionListCommand(), a.instructionShowCommand(), a.approveCommand(), a.historyCommand(trade.KindInstruction),
 		a.event(trade.OpCancelInstruction, "cancel ID", "End an instruction, so that nobody can approve it").Command,
 		a.event(trade.OpFileInstruction, "renew ID", "File an instruction again, after it was cancelled or its key was revoked").Command)
 	return cmd
+}
+
+func (a *app) approveCommand() *cobra.Command {
+	e := a.event(trade.OpApprove, "approve ID", "Save the write that another key has filed")
+	e.fileFlag("approve only if the write commits to this document")
+	path := e.Flags().String("prepare", "", "save nothing, and write a draft to this `file`, for an approving key that is offline: see 'tidewater draft'")
+	key := e.Flags().Uint32("key", 0, "the `number` of the key that will sign that draft")
+	e.MarkFlagsRequiredTogether("prepare", "key")
+	e.MarkFlagsMutuallyExclusive("prepare", "receipt")
+	e.MarkFlagsMutuallyExclusive("prepare", "version")
+	approve := e.RunE
+	e.RunE = func(cmd *cobra.Command, args []string) error {
+		if *path == "" {
+			return approve(cmd, args)
+		}
+		_, unfit := readReplaced(*path, "a draft", client.ParseDraft)
+		if err := cmp.Or(unfit, e.prepare(args)); err != nil {
+			return err
+		}
+		return a.connected(func(ctx context.Context, c *client.Client, args []string) error {
+			d, err := c.DraftApproval(ctx, args[0], *key, e.action.File)
+			if err != nil {
+				return err
+			}
+			return a.keepDraft(d, *path, "")
+		})(cmd, args)
+	}
+	return e.Command
 }
 
 func (a *app) instructionListCommand() *cobra.Command {
@@ -44,6 +71,9 @@ func (a *app) instructionShowCommand() *cobra.Command {
 			fmt.Fprintf(w, "Instruction\t%s\nWrite\t%s\n", in.ID, in.Description)
 			if in.Details.Ref == "" {
 				fmt.Fprintf(w, "Builds on\tversion %d of %s\n", in.BuildsOn, in.Details.Document)
+			}
+			if in.Details.Op == trade.OpPutRecord {
+				fmt.Fprintf(w, "Value\t%q\n", in.Details.Value)
 			}
 			fmt.Fprintf(w, "Filed\tby key %d, at %v\n", in.FiledBy, in.FiledAt)
 			fmt.Fprintf(w, "State\t%v%s\n", in.State, onlyIf(in.State != trade.InstructionWaiting, fmt.Sprint(" by key ", in.EndedBy)))

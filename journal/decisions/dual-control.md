@@ -45,3 +45,18 @@ It begins with the first named token, so a gateway with none pays for no line. S
 
 The rules had already looked up the writer in the roster. They now test one pointer there. Rows, entries and the roster of a member without controls are the same bytes as before.
 An approved write reads its instruction's row in order, and not ahead, since finding that row's key ahead would mean parsing every write twice.
+
+We measured dual control and [offers](offers.md) together, on traffic that uses neither: 02074edd against the same commit with both changes taken out. The state's benchmarks ran
+alternately, 23 times each, with `-benchtime 1x -writes 30000 -bills 10000`, on 16 cores of a machine whose other cores were busy. The table gives medians and ranges, in ns for each write.
+
+| benchmark | without | with |
+|---|---|---|
+| `Drain/batches`, the leader's processor time | 8,612 (6,728 to 10,195) | 8,644 (7,777 to 10,950) |
+| the same, in order | 632 (358 to 878) | 625 (450 to 908) |
+| a follower's processor time | 5,318 (4,003 to 7,620) | 5,329 (4,179 to 7,082) |
+| the same, in order | 548 (452 to 686) | 565 (444 to 669) |
+| the same, ahead | 1,621 (1,425 to 2,003) | 1,821 (1,381 to 2,032) |
+| `Ahead`, which is parsing and the rules on one core | 662 (593 to 997) | 676 (602 to 1,140) |
+
+Every difference is inside the noise, so we also counted instructions of `trade`'s `BenchmarkApply` under Cachegrind. A record takes 113 more, an issue 198 and an endorsement 226.
+They are spread over a dozen tests of new fields, and fit the 14 ns of `Ahead`. That is about 0.3% of a follower's time for a write. It is work ahead, and not work in order.

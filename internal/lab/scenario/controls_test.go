@@ -75,7 +75,11 @@ func TestDualControl(t *testing.T) {
 	d.script(`
 		bank5 3 instruction show ` + credit.Instruction + ` => has left
 		bank5 0 instruction list => ` + last.Instruction + `
-		bank5 0 instruction approve ` + last.Instruction + `
+		bank5 2 instruction approve --as second --prepare d.json --key 2 ` + last.Instruction + ` => the one that filed
+		bank5 0 instruction approve --as second --prepare d.json --key 1 ` + last.Instruction + ` => transfer bill shipper1/B to bank2; not signed
+		bank5 1 draft sign d.json --as second => and this is key
+		bank5 0 draft sign d.json
+		bank5 0 draft submit d.json --as second => approved by key 1
 		bank5 0 instruction history ` + last.Instruction + ` => 2 of 2 events
 		auditor1 0 export --out ledger
 		auditor1 0 audit ledger`)

@@ -39,8 +39,8 @@ func TestAMemberGovernsWithItsKeyOffline(t *testing.T) {
 		bank1 0 member key list => this profile's
 		bank1 0 member key revoke 2 --prepare d.json`)
 
-	late := must(governance.ParseDraft([]byte(d.read("d.json"))))
-	late.Expiry = late.Expiry.Add(-2 * governance.DraftLifetime)
+	late := must(client.ParseDraft([]byte(d.read("d.json"))))
+	late.Expiry = late.Expiry.Add(-2 * client.DraftLifetime)
 	d.equal("signing long ago", late.Sign(late.Ledger, "bank1", must(client.LoadGoverningProfile(d.path("vault"))).GovernanceKey, late.Expiry), nil)
 	d.write("late.json", string(governance.MarshalFile(late)))
 	d.script(`

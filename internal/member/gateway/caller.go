@@ -32,7 +32,7 @@ func (t *NamedToken) scope() scope {
 	switch {
 	case t.Governs:
 		return governScope
-	case len(t.Writes)+len(t.Approves) > 0:
+	case !t.OnlyReads():
 		return writeScope
 	}
 	return readScope

@@ -42,6 +42,23 @@ test("a credit that expires on a quiet ledger is not shown as open", async () =>
   assert.equal(network.as<{ expired: boolean }>("bank1", "credit", "show", id).expired, true);
 });
 
+test("an offer shows its terms, and which side it awaits", async () => {
+  const offer = (number: string, from: string, ...flags: string[]) => {
+    network.as("shipper1", "bill", "issue", "--file", sample("cover.txt"), "--number", number, "--holder", from, "--blank");
+    network.as(from, "bill", "offer", `shipper1/${number}`, ...flags);
+  };
+  offer("GONE", "bank3", "--to", "bank1", "--lapses-after", "1ms");
+  offer("BUYING", "bank3", "--to", "bank1:c7");
+  offer("SELLING", "bank1", "--to", "bank3", "--against-payment");
+  network.as("bank3", "bill", "take", "shipper1/SELLING");
+  const page = await signIn(issuer, undefined, "#work");
+  assert.match(await awaitedRow(page, "GONE").innerText(), /lapsed at[^]*Nothing, since its offer has lapsed/);
+  assert.match(await awaitedRow(page, "BUYING").innerText(), /offered to bank1:c7, until[^]*Take or decline it/);
+  assert.match(await awaitedRow(page, "SELLING").innerText(), /against payment, taken[^]*Say when you have been paid/);
+  await follow(page, "shipper1/BUYING");
+  await page.getByText(/^To bank1:c7, until/).waitFor();
+});
+
 test("a drawing shows who has refused, disputed or reimbursed it, and what is awaited", async () => {
   const id = issue("DRAWN");
   const act = (member: string, event: string, drawing: string, ...flags: string[]) => network.as(member, "credit", event, id, "--drawing", drawing, ...flags);

@@ -1,14 +1,17 @@
-package governance
+package client
 
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/merkle"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/sig"
+	"tidewater.example/tidewater/trade"
 )
 
 // DraftLifetime is how long a draft has for its way to an offline key and back.
@@ -17,7 +20,7 @@ const DraftLifetime = 7 * 24 * time.Hour
 // DraftFormat names the form of a draft's file.
 const DraftFormat = "tidewater draft v1"
 
-// Draft is one act of governance as a file, which is signed where the governance key is and submitted from elsewhere.
+// Draft is one act of governance, or one approval, as a file, which is signed where its key is and submitted from elsewhere.
 // The machine that prepares it need not be honest: the file holds no description, and Describe derives one from the very
 // bytes that are signed.
 type Draft struct {
@@ -30,7 +33,7 @@ type Draft struct {
 	// Writes ends with the act. Before a proposal come the proofs of its cards. Each is a request of its own.
 	Writes []DraftWrite `json:"writes"`
 	// Subject is the proposal that a vote or a withdrawal names by its hash.
-	Subject *Subject `json:"subject,omitempty"`
+	Subject *governance.Subject `json:"subject,omitempty"`
 }
 
 // DraftWrite is a write's body, and its signature once it has one.
@@ -39,17 +42,10 @@ type DraftWrite struct {
 	Signature sig.Signature `json:"signature,omitzero"`
 }
 
-// Subject is all that a proposal's hash covers, but for the ledger.
-type Subject struct {
-	Proposer string `json:"proposer"`
-	Ref      string `json:"ref"`
-	Motion   Motion `json:"motion"`
-}
-
 // ParseDraft reads a draft's file, and refuses one that Describe cannot account for.
 func ParseDraft(file []byte) (*Draft, error) {
 	d := new(Draft)
-	if err := UnmarshalFile(entry.FileText(file), d); err != nil {
+	if err := governance.UnmarshalFile(entry.FileText(file), d); err != nil {
 		return nil, fmt.Errorf("it is not a draft that --prepare has written: %w", err)
 	}
 	if _, err := d.Describe(); err != nil {
@@ -68,7 +64,7 @@ func (d *Draft) Describe() (lines []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if i < len(d.Writes)-1 && w.Op != OpProveCard {
+		if i < len(d.Writes)-1 && w.Op != governance.OpProveCard {
 			return nil, errors.New("the draft holds more than one act")
 		}
 		more, err := d.describe(w)
@@ -77,45 +73,29 @@ func (d *Draft) Describe() (lines []string, err error) {
 		}
 		lines = append(lines, more...)
 	}
-	if slices.ContainsFunc(lines, func(line string) bool { return !isPlainText(line) }) {
+	if text := strings.Join(lines, " "); !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
 		return nil, errors.New("the draft holds control characters, which could hide what it does")
 	}
 	return lines, nil
 }
 
 func (d *Draft) describe(w entry.Write) ([]string, error) {
-	payload, err := parsePayload(w)
-	if err != nil {
-		return nil, err
+	e, err := trade.ParseEvent(w)
+	if err != nil || e.Approval == nil {
+		return governance.DescribeDrafted(d.Ledger, w, d.Subject)
 	}
-	say := sentences{Describe(w)}
-	var named merkle.Hash
-	switch payload := payload.(type) {
-	case *ballot:
-		named = payload.Proposal
-	case *withdrawal:
-		named = payload.Proposal
-	case *Motion:
-		return append(say, payload.describeNote()...), nil
-	default:
-		return say, nil
+	lines := []string{fmt.Sprintf("approve instruction %s: %s", trade.InstructionID(d.Member, e.FiledBody()), trade.Describe(w))}
+	if e.Commitment != (trade.Commitment{}) {
+		lines = append(lines, "its document has the commitment "+e.Commitment.String())
 	}
-	s := d.Subject
-	if s == nil || named != ProposalHash(d.Ledger, s.Proposer, s.Ref, s.Motion) || w.Document != ProposalID(named) {
-		return nil, errors.New("the draft has been altered: the proposal that it shows is not the one that its signature would be for")
+	if e.Op == trade.OpPutRecord {
+		lines = append(lines, fmt.Sprintf("its value is %q", e.Value))
 	}
-	for _, step := range s.Motion.Action.Describe() {
-		say.add("that proposal, by %s, is to %s", s.Proposer, step)
-	}
-	return append(say, s.Motion.describeNote()...), nil
+	return lines, nil
 }
 
-func (m Motion) describeNote() []string {
-	if m.Note == "" {
-		return nil
-	}
-	return []string{fmt.Sprintf("the proposer's note, which binds nobody, is %q", m.Note)}
-}
+// IsApproval tells whether a draft that Describe accepts is for a writer key to sign, and not the governance key.
+func (d *Draft) IsApproval() bool { return entry.Op(d.Writes[0].Body[0]) < entry.FirstGovernanceOp }
 
 // Request returns the request of one write.
 func (d *Draft) Request(index int) *entry.Request {
@@ -132,7 +112,7 @@ func (d *Draft) Sign(ledger entry.ID, member string, key sig.Signer, now entry.T
 	case d.Ledger != ledger:
 		return fmt.Errorf("the draft is for another ledger, %v", d.Ledger)
 	case d.Member != member || d.Key != key.Public():
-		return fmt.Errorf("the draft is for governance key %s of %s, and this is key %s of %s", KeyText(d.Key), d.Member, KeyText(key.Public()), member)
+		return fmt.Errorf("the draft is for key %s of %s, and this is key %s of %s", governance.KeyText(d.Key), d.Member, governance.KeyText(key.Public()), member)
 	case now > d.Expiry || d.Expiry > now.Add(DraftLifetime+24*time.Hour):
 		return fmt.Errorf("a draft lasts for 7 days, but this one ends at %v and this machine's clock says %v: prepare it again, or set the clock", d.Expiry, now)
 	}
