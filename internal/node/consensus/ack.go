@@ -8,7 +8,7 @@ func (c *Core) acknowledge() {
 	if f == nil {
 		return
 	}
-	c.endToil()
+	f.toil.end(&c.clock, c.timing.Heartbeat)
 	signed := c.signCheckpoints(f.leaderCommit)
 	// The leader's window follows this number, so holding it back is what slows the stream.
 	if stored := max(min(c.match(), c.disk.size), f.aside.end()); stored != f.stored && !c.log.Congested() {

@@ -99,7 +99,7 @@ func (c *Core) unreached() (names []string) {
 			continue
 		}
 		for _, v := range set.Voters {
-			if v.Name != c.name && (!c.inTouch(v.Name) || !c.hasAnswered(c.link(v.Name))) && !slices.Contains(names, v.Name) {
+			if v.Name != c.name && (!c.peers.inTouch(v.Name) || !c.peers.hasAnswered(c.peers.link(v.Name))) && !slices.Contains(names, v.Name) {
 				names = append(names, v.Name)
 			}
 		}

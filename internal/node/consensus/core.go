@@ -53,7 +53,7 @@ type Core struct {
 	disk      disk
 	reading   reading
 	reads     reads
-	links     map[string]*link
+	peers     peers
 	pingAt    time.Duration
 	pingedAt  time.Duration
 	pingedFor uint64        // the position of the last vote for a target whose nodes it has pinged
@@ -117,9 +117,10 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 		random: rand.New(rand.NewPCG(config.Seed, 0)),
 		term:   found.Term, votedFor: found.VotedFor,
 		commit: found.Commit, certificate: found.Certificate, committedRoster: found.Roster,
-		links: map[string]*link{}, near: map[string][]string{},
+		near: map[string][]string{},
 	}
 	c.clock = clock{reading: now, longestStep: 2 * c.timing.Heartbeat, ledgerTime: log.Time}
+	c.peers = peers{own: c.name, clock: &c.clock, timing: c.timing, links: map[string]*link{}}
 	offset := c.clock.offsetOf(now.Wall)
 	c.clock.wall = steadyWall{wait: c.timing.JumpWait, believed: offset, latest: offset}
 	c.clock.lastAgreed = c.clock.offsetOf(log.Time())
@@ -143,7 +144,7 @@ func New(config Config, log Log, found Recovered, now Now) *Core {
 // Step takes a message from an authenticated peer. It tolerates loss, repeats and reordering.
 func (c *Core) Step(now Now, from string, m *Message) {
 	c.clock.advance(now)
-	c.link(from).up = true
+	c.peers.link(from).up = true
 	if m.Term > max(c.term, c.clock.highestTerm()) {
 		return
 	}

@@ -47,7 +47,7 @@ func (c *Core) compareClocks() {
 		// The latest time that a majority of the set is known to have reached is the median once every clock is
 		// known; the median of only some could be a minority's. A follower judges by the later median of those
 		// that it knows, so that it refuses no date which a leader could fairly have chosen.
-		if offsets := c.knownOffsets(&set); len(offsets) > 0 {
+		if offsets := c.peers.knownOffsets(&set); len(offsets) > 0 {
 			early, late = min(early, offsets[max(0, len(offsets)-set.Majority())]), min(late, offsets[len(offsets)/2])
 			if len(offsets) < min(3, set.Majority()) {
 				late = min(late, k.lateMedian) // the later of two clocks is one voter's word
@@ -57,7 +57,7 @@ func (c *Core) compareClocks() {
 	if late == math.MaxInt64 {
 		return // it is no voter, and hears none
 	}
-	informed := quorum(roster, c.knowsClock)
+	informed := quorum(roster, c.peers.knowsClock)
 	if !informed {
 		early = min(early, k.earlyMedian) // so few clocks may slow time down, but not move it on
 	}
@@ -65,29 +65,6 @@ func (c *Core) compareClocks() {
 	if informed || c.leaps() {
 		c.watchLeap()
 	}
-}
-
-// knownOffsets returns the clocks that are known of a set's voters, the earliest first.
-func (c *Core) knownOffsets(set *entry.NodeSet) []entry.Time {
-	offsets := make([]entry.Time, 0, len(set.Voters))
-	for _, voter := range set.Voters {
-		if voter.Name == c.name {
-			offsets = append(offsets, c.clock.offsetOf(c.clock.reading.Wall))
-		} else if c.knowsClock(voter.Name) {
-			offsets = append(offsets, c.link(voter.Name).clockOffset)
-		}
-	}
-	slices.Sort(offsets)
-	return offsets
-}
-
-// knowsClock leaves out a node that is gone or silent: its clock may have been set since.
-func (c *Core) knowsClock(name string) bool {
-	if name == c.name {
-		return true
-	}
-	l := c.link(name)
-	return l.clockKnown && l.up && c.clock.since(l.clockAt) < 2*c.timing.Ping
 }
 
 // medianTime is the latest time that a majority is known to have reached.
@@ -121,7 +98,7 @@ func (c *Core) watchLeap() {
 // its leader's word, as far as its own clocks or an idle log bear that out.
 func (c *Core) Time(now Now) entry.Time {
 	c.clock.advance(now)
-	if l := c.links[c.leader()]; l != nil && c.leading == nil && l.median != 0 && c.knowsClock(c.leader()) {
+	if l := c.peers.links[c.leader()]; l != nil && c.leading == nil && l.median != 0 && c.peers.knowsClock(c.leader()) {
 		credible := max(c.clock.latestFair().Add(c.clock.reading.Elapsed), c.log.Time().Add(idleRootAfter)).Add(c.timing.MaxAhead)
 		return max(c.ledgerTime(), min(l.median.Add(c.clock.since(l.medianAt)), credible))
 	}
@@ -187,7 +164,7 @@ func (c *Core) secondHolder(date entry.Time) bool {
 	roster := c.log.Roster()
 	leader, listed := roster.Directory().Node(c.following.leader)
 	for name := range c.otherVoters() {
-		if holder, _ := roster.Directory().Node(name); listed && holder.Owner != leader.Owner && c.link(name).logTime >= date {
+		if holder, _ := roster.Directory().Node(name); listed && holder.Owner != leader.Owner && c.peers.link(name).logTime >= date {
 			return true
 		}
 	}

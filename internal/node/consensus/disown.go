@@ -110,7 +110,7 @@ func (c *Core) askDisownings() {
 		}
 	}
 	for name := range c.otherVoters() {
-		if !c.link(name).lacksMarks() {
+		if !c.peers.link(name).lacksMarks() {
 			c.send(name, m)
 		}
 	}

@@ -50,11 +50,11 @@ func (c *Core) watchDispute() {
 		return
 	}
 	d, now := &f.dispute, c.clock.now
-	if d.note(f.refusal != NotRefused || f.aside != nil && f.aside.needsCertificate, now, c.failAfter()+2*c.reach) {
+	if d.note(f.refusal != NotRefused || f.aside != nil && f.aside.needsCertificate, now, c.timing.failAfter()+2*c.reach) {
 		c.pingAt = now
 	}
 	if d.lasts && quorum(c.log.Roster(), func(name string) bool { return name == c.name || now < d.others[name] }) {
-		f.deafUntil = max(f.deafUntil, now+c.failAfter())
+		f.deafUntil = max(f.deafUntil, now+c.timing.failAfter())
 		c.loseLeader(f.leader, "most voters refuse its entries")
 	}
 }

@@ -130,7 +130,7 @@ func (c *Core) loseLeader(name, why string) {
 // watchCandidate ends the wait for a result once the node that this one voted for is out of touch. Should that
 // have won after all, those who hear it refuse their pre-votes.
 func (c *Core) watchCandidate() {
-	if c.following == nil && c.election.loyalUntil > 0 && c.votedFor != "" && !c.inTouch(c.votedFor) {
+	if c.following == nil && c.election.loyalUntil > 0 && c.votedFor != "" && !c.peers.inTouch(c.votedFor) {
 		c.election.loyalUntil = 0
 		c.standInTurn(c.votedFor)
 	}
@@ -146,7 +146,7 @@ func (c *Core) standInTurn(lost string) {
 		if name == c.name {
 			break
 		}
-		if l := c.link(name); name != lost && l.up && (lost == "" || l.roundTrip <= 2*c.link(lost).roundTrip+placement.ClearGain) {
+		if l := c.peers.link(name); name != lost && l.up && (lost == "" || l.roundTrip <= 2*c.peers.link(lost).roundTrip+placement.ClearGain) {
 			wait += c.timing.Stagger
 		}
 	}
@@ -174,13 +174,13 @@ func (c *Core) seekPreVotes() {
 func (c *Core) askPreVotes(invited bool) {
 	c.election.preVotes, c.election.remoteness = map[string]bool{c.name: true}, c.remoteness()
 	for name := range c.otherVoters() {
-		c.link(name).sharedLog = 0
+		c.peers.link(name).sharedLog = 0
 	}
 	c.askRest(invited)
 }
 
 func (c *Core) askRest(invited bool) {
-	if !quorum(c.log.Roster(), c.answersOnTime) {
+	if !quorum(c.log.Roster(), c.peers.answersOnTime) {
 		return // those who hear it would give way in vain
 	}
 	c.election.askedAt = c.clock.now
@@ -195,7 +195,7 @@ func (c *Core) askRest(invited bool) {
 
 // mayAsk leaves out a voter whose release cannot sign the vote that this node's log needs.
 func (c *Core) mayAsk(name string) bool {
-	return !c.log.Roster().ProvesElections() || !c.link(name).lacksMarks()
+	return !c.log.Roster().ProvesElections() || !c.peers.link(name).lacksMarks()
 }
 
 // supports goes by term and log alone. This node's log may not yet list the candidate as a voter, or
@@ -211,7 +211,7 @@ func (c *Core) onAskPreVote(from string, m *Message) {
 	} else {
 		c.loseLeader(from, "it is campaigning") // its resignation may have been lost with a connection
 	}
-	c.link(from).campaigned = true
+	c.peers.link(from).campaigned = true
 	loyal := c.leading != nil || c.clock.now < e.loyalUntil
 	asker := campaignOf(from, m)
 	refused, judged := loyal || c.shuns(from) || c.awaitsBetter(asker), asker
@@ -243,7 +243,7 @@ func (c *Core) onPreVote(from string, m *Message) {
 	e := &c.election
 	// A far voter's vote comes too late to say where its stream should begin. An heir's voters are still being fed.
 	if !e.invited && (c.role == PreCandidate && m.AskedTerm == c.term || c.role == Candidate && m.AskedTerm+1 == c.term) {
-		c.link(from).sharedLog = max(c.link(from).sharedLog, m.Size)
+		c.peers.link(from).sharedLog = max(c.peers.link(from).sharedLog, m.Size)
 	}
 	if c.role != PreCandidate && !e.invited || m.AskedTerm != c.term {
 		return
@@ -280,7 +280,7 @@ func (c *Core) stand() {
 	c.eventf("standing for election in term %d with %d entries", c.term, c.log.Size())
 	// No vote can come back before the request has left, so none is counted before its own is synced.
 	for name := range c.otherVoters() {
-		c.link(name).clockKnown = false
+		c.peers.link(name).clockKnown = false
 		ask := c.ownCampaign().ask(KindAskVote)
 		if ask.Nonce = c.config.Nonce; c.log.Roster().ProvesElections() {
 			ask.Traits, ask.Tree = Said|Proved, bid.Root
@@ -326,11 +326,8 @@ func (c *Core) ballotsLeft() {
 	if c.role == Candidate {
 		wait = c.rivalTime()
 	}
-	c.election.standAt, c.election.loyalUntil = c.clock.now+wait, c.clock.now+c.resultTime(c.ballotTrip())
+	c.election.standAt, c.election.loyalUntil = c.clock.now+wait, c.clock.now+c.timing.resultTime(c.ballotTrip())
 }
-
-// resultTime is how soon after its vote a voter should hear from the winner.
-func (c *Core) resultTime(trip time.Duration) time.Duration { return c.timing.ElectionTimeout/4 + trip }
 
 // onVote counts a vote even if the candidate has since gone back to pre-votes.
 func (c *Core) onVote(from string, m *Message) {
@@ -342,8 +339,8 @@ func (c *Core) onVote(from string, m *Message) {
 		c.eventf("ignoring a vote: %v", err)
 		return
 	}
-	c.heardClock(from, m)
-	if c.link(from).sharedLog = m.Size; !b.won() {
+	c.peers.heardClock(from, m)
+	if c.peers.link(from).sharedLog = m.Size; !b.won() {
 		return
 	}
 	if proof, err := b.prove(c.provableLog()); err != nil {

@@ -54,8 +54,8 @@ func (c *Core) factsOf(p *progress) *placement.Voter {
 		Match: p.match, Stored: p.stored, MatchedAt: p.matchedAt, StoredAt: p.storedAt, LaggedAt: p.laggedAt, KeepsPace: c.keepsPace(p),
 		Unreadable: p.failedLoads > 0, EntriesLate: c.entriesLate(p), Delivered: p.delivered,
 
-		Reach: p.reach, Span: p.span, RoundTrip: p.link.roundTrip, PresentTrip: c.presentTrip(p.link),
-		LongerBack: p.link.longerBack(), SlowBackSince: p.link.slowBackSince, Far: c.far(p.name), Shaky: c.shaky(p.name),
+		Reach: p.reach, Span: p.span, RoundTrip: p.link.roundTrip, PresentTrip: c.peers.presentTrip(p.link),
+		LongerBack: p.link.longerBack(), SlowBackSince: p.link.slowBackSince, Far: c.peers.far(p.name), Shaky: c.peers.shaky(p.name),
 		Crowded: p.width.Crowded, Lossy: p.width.Lossy,
 	}
 }
@@ -86,7 +86,7 @@ func (c *Core) sight() *placement.Sight {
 	t := &f.trial
 	s := &placement.Sight{
 		Timing: c.timing.ofPlacement(), Now: c.clock.now, Idle: c.idle(),
-		Silence: c.clock.since(c.election.heardAt), LongerBack: c.link(f.leader).longerBack(),
+		Silence: c.clock.since(c.election.heardAt), LongerBack: c.peers.link(f.leader).longerBack(),
 		FindsLate: c.findsLeaderLate(), QuorumLate: quorum(roster, c.saysLate),
 
 		Tried: t.rate > 0, TrialAge: c.clock.reading.Elapsed - t.beganAt, TrialRate: t.rate, TrialReceived: c.tail.appended - t.appended,

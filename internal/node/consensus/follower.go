@@ -93,7 +93,7 @@ func (c *Core) onAppend(from string, m *Message) {
 		c.following.asking.through, c.following.asking.at = m.Commit, c.clock.now
 	}
 	if len(m.Entries) > 0 {
-		c.beginToil(m)
+		c.following.toil.begin(m)
 	}
 	if !c.putOff(m) {
 		c.placeAppend(m)

@@ -22,7 +22,7 @@ type forage struct {
 func (c *Core) considerForaging(from string, pong *Message) {
 	roster, longLag := c.log.Roster(), c.limits.longLag()
 	if c.forage.supplier == "" && pong.Size > c.log.Size()+longLag && pong.Sound && c.leading == nil && c.doubts() &&
-		isVoter(roster, c.name) && !c.link(from).lacksMarks() && !c.farBehind(c.log.Size(), pong.Size) {
+		isVoter(roster, c.name) && !c.peers.link(from).lacksMarks() && !c.farBehind(c.log.Size(), pong.Size) {
 		c.forage = forage{asking: asking{supplier: from}, until: pong.Size - longLag, movingAt: c.clock.now}
 	}
 }
@@ -53,7 +53,7 @@ func (c *Core) goOnForaging() {
 		}
 	}
 	switch answered := f.size == 0 || f.through > 0 && size >= f.through; {
-	case size >= f.until || c.clock.since(f.movingAt) > c.failAfter():
+	case size >= f.until || c.clock.since(f.movingAt) > c.timing.failAfter():
 		*f = forage{}
 	case answered && c.disk.size >= f.size:
 		f.size, f.through = size, 0

@@ -19,25 +19,20 @@ type watch struct {
 // timeLeader pings the leader between the pings to all, while there are writes.
 func (c *Core) timeLeader() {
 	f := c.following
-	if f == nil || f.lost || c.standing.key == nil || c.clock.since(c.committedAt) > c.failAfter() {
+	if f == nil || f.lost || c.standing.key == nil || c.clock.since(c.committedAt) > c.timing.failAfter() {
 		return
 	}
-	if c.clock.due(max(f.watch.timeAt, c.pingedAt+c.doubtAfter())) {
-		f.watch.timeAt = c.clock.now + c.doubtAfter()
+	if c.clock.due(max(f.watch.timeAt, c.pingedAt+c.timing.doubtAfter())) {
+		f.watch.timeAt = c.clock.now + c.timing.doubtAfter()
 		c.sendPing(f.leader, entry.Nonce{})
 	}
-}
-
-// answersLate tells whether the last ping to a node, or one that is still out, has taken far longer than usual.
-func (c *Core) answersLate(name string) bool {
-	return !c.owesAtMost(name, c.suddenDelay()) || c.link(name).latestTrip > c.likelyTrip(name)+c.suddenDelay()
 }
 
 // leaderIsLate tells whether the leader's messages spend as long in its link as a silence that would cost it the lead. That
 // is more than a lost packet costs. A leader that is paused or busy answers late too, but its answer then comes at once.
 func (c *Core) leaderIsLate() bool {
 	f := c.following
-	return f != nil && c.link(f.leader).longerBack() >= c.timing.Silence-c.timing.Heartbeat && c.answersLate(f.leader)
+	return f != nil && c.peers.link(f.leader).longerBack() >= c.timing.Silence-c.timing.Heartbeat && c.peers.answersLate(f.leader)
 }
 
 // findsLeaderLate is what this node tells the others, who take it for a voter that could do without that leader.
@@ -46,9 +41,9 @@ func (c *Core) findsLeaderLate() bool {
 }
 
 func (c *Core) heardLate(from string, ping *Message) {
-	l := c.link(from)
+	l := c.peers.link(from)
 	if l.lateUntil = 0; ping.Traits.has(Late) && ping.Term == c.term {
-		l.lateUntil = c.clock.now + 2*c.doubtAfter()
+		l.lateUntil = c.clock.now + 2*c.timing.doubtAfter()
 	}
 }
 
@@ -56,7 +51,7 @@ func (c *Core) saysLate(name string) bool {
 	if name == c.name {
 		return c.findsLeaderLate()
 	}
-	return c.clock.now < c.link(name).lateUntil
+	return c.clock.now < c.peers.link(name).lateUntil
 }
 
 // watchLateness does what placement decides about a leader whose answers are late.
@@ -65,7 +60,7 @@ func (c *Core) watchLateness() {
 	if f == nil {
 		return
 	}
-	if f.watch.Measure(c.clock.now, c.tail.appended, c.timing.ofPlacement()); f.lost || !c.answersLate(f.leader) {
+	if f.watch.Measure(c.clock.now, c.tail.appended, c.timing.ofPlacement()); f.lost || !c.peers.answersLate(f.leader) {
 		return
 	}
 	var verdict placement.Verdict

@@ -5,55 +5,11 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
-	"tidewater.example/tidewater/governance"
 )
-
-// link is what a node knows of its connection to a peer, whatever the term.
-type link struct {
-	up         bool
-	shakyUntil time.Duration // after it has closed
-	release    governance.Release
-	greetedAt  time.Duration
-
-	// The round trip is the least of the latest samples: queues only ever add to the distance.
-	samples       [8]time.Duration
-	sampled       int
-	roundTrip     time.Duration // 0 until measured
-	answeredAt    time.Duration
-	latestTrip    time.Duration
-	recentTrip    time.Duration // the longest of the last few, fading
-	usualOffset   entry.Time    // clockOffset at the last prompt answer; a slow way back lowers it
-	slowBackSince time.Duration // since when answers have been slow on their way back; 0 if the last was not
-	owesPong      bool
-	owesSince     time.Duration // when the oldest unanswered ping left
-
-	startingUntil time.Duration // until then, its word that it is starting holds
-	logTime       entry.Time    // by its last pong; 0 if that did not say
-	campaigned    bool          // on this connection
-	lateUntil     time.Duration // until then, its word holds that its leader's messages come late
-
-	// What it has said since this node last stood.
-	sharedLog   uint64 // how much of this node's log it held at its vote or pre-vote; 0 if it gave neither
-	clockKnown  bool
-	clockOffset entry.Time
-	clockAt     time.Duration // when that was read
-
-	median   entry.Time // of the voters' clocks, by its last ping; 0 if that did not say
-	medianAt time.Duration
-}
-
-func (c *Core) link(name string) *link {
-	l := c.links[name]
-	if l == nil {
-		l = &link{}
-		c.links[name] = l
-	}
-	return l
-}
 
 // LinkUp reports a new connection to a peer. Messages on the last one may have been lost.
 func (c *Core) LinkUp(name string) {
-	l := c.link(name)
+	l := c.peers.link(name)
 	l.up, l.owesPong, l.campaigned = true, false, false
 	c.election.askedAt = 0 // links come back a moment apart, and a campaign may need the last
 	if c.pingAt = min(c.pingAt, c.clock.now+c.timing.Heartbeat); !c.standing.confirmed {
@@ -74,14 +30,9 @@ func (c *Core) LinkUp(name string) {
 // starts an election long before silence would.
 func (c *Core) LinkDown(now Now, name string) {
 	c.clock.advance(now)
-	l := c.link(name)
-	l.up, l.shakyUntil = false, c.clock.now+c.shakyTime()
+	l := c.peers.link(name)
+	l.up, l.shakyUntil = false, c.clock.now+c.timing.shakyTime()
 	c.loseLeader(name, "the connection closed")
-}
-
-func (c *Core) heardClock(name string, m *Message) {
-	l := c.link(name)
-	l.clockKnown, l.clockOffset, l.clockAt = true, c.clock.offsetOf(m.Clock.Add(c.clock.waited(m))), c.clock.now
 }
 
 // ping measures the links to the present and future voters, and reads their clocks. The leader measures every link.
@@ -100,7 +51,7 @@ func (c *Core) ping() {
 		return
 	}
 	for _, node := range roster.Directory().Nodes {
-		if l := c.link(node.Name); node.Name != c.name && l.up && (c.leading != nil || isOrWillBeVoter(roster, node.Name)) {
+		if l := c.peers.link(node.Name); node.Name != c.name && l.up && (c.leading != nil || isOrWillBeVoter(roster, node.Name)) {
 			c.sendPing(node.Name, c.config.Nonce)
 		}
 	}
@@ -108,7 +59,7 @@ func (c *Core) ping() {
 
 // sendPing leaves the nonce out if the answer is not to count for the distance.
 func (c *Core) sendPing(name string, nonce entry.Nonce) {
-	l := c.link(name)
+	l := c.peers.link(name)
 	if !l.owesPong {
 		l.owesPong, l.owesSince = true, c.clock.now
 	}
@@ -120,7 +71,7 @@ func (c *Core) sendPing(name string, nonce entry.Nonce) {
 }
 
 func (c *Core) onPong(from string, m *Message) {
-	l, sample := c.link(from), c.clock.since(m.SentAt)
+	l, sample := c.peers.link(from), c.clock.since(m.SentAt)
 	// A new leader would resign before so late an answer came, however steadily they come.
 	if sample < c.timing.ElectionTimeout+l.roundTrip {
 		l.owesPong = false
@@ -128,8 +79,8 @@ func (c *Core) onPong(from string, m *Message) {
 	l.logTime = m.LogTime
 	c.heardLog(from, m)
 	c.considerForaging(from, m)
-	c.heardClock(from, m)
-	c.noteDelay(from, sample)
+	c.peers.heardClock(from, m)
+	c.peers.noteDelay(from, sample)
 	c.compareClocks()
 	// An answer that sat out a partition or a pause says nothing of the distance, and would stretch
 	// every timer that allows for it.
@@ -161,17 +112,17 @@ func (c *Core) onPing(from string, m *Message) {
 	c.send(from, &Message{
 		Kind: KindPong, Nonce: m.Nonce, SentAt: sentAt, Clock: c.clock.reading.Wall, Starting: c.starting(),
 		LastTerm: c.log.Term(), Size: c.log.Size(), Sound: c.soundDisk(),
-		Traits: (Said | Proved).when(!c.link(from).lacksMarks() && c.log.Roster().ProvesElections()), LogTime: c.log.Time(),
+		Traits: (Said | Proved).when(!c.peers.link(from).lacksMarks() && c.log.Roster().ProvesElections()), LogTime: c.log.Time(),
 	})
 	if m.SentAt < c.timing.ElectionTimeout {
-		c.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault
+		c.peers.link(from).shakyUntil = 0 // it has only just started, so the connection was not at fault
 	}
-	c.heardClock(from, m)
+	c.peers.heardClock(from, m)
 	c.heardLate(from, m)
 	if f := c.following; f != nil && m.Term == c.term {
 		f.dispute.heard(from, m.Traits.has(Disputes), c.clock.now+2*c.timing.Ping)
 	}
-	c.link(from).median, c.link(from).medianAt = entry.Time(m.Size), c.clock.now
+	c.peers.link(from).median, c.peers.link(from).medianAt = entry.Time(m.Size), c.clock.now
 	c.compareClocks()
 	if m.Starting { // that spares a start the round trip of its own ping
 		c.heardStarting(from, true)
@@ -179,11 +130,6 @@ func (c *Core) onPing(from string, m *Message) {
 	if from == c.leader() {
 		c.probe()
 	}
-}
-
-// hasAnswered tells whether a link is up, and a ping has lately come back over it.
-func (c *Core) hasAnswered(l *link) bool {
-	return l.up && l.sampled > 0 && c.clock.since(l.answeredAt) < 3*c.timing.Ping
 }
 
 // measureReach works out the round trip to the nearest majority, which is what a commit would cost
@@ -194,7 +140,7 @@ func (c *Core) measureReach() {
 	for _, voter := range set.Voters {
 		if voter.Name == c.name {
 			trips = append(trips, 0)
-		} else if l := c.link(voter.Name); c.hasAnswered(l) {
+		} else if l := c.peers.link(voter.Name); c.peers.hasAnswered(l) {
 			trips = append(trips, l.roundTrip)
 		}
 	}
@@ -204,24 +150,10 @@ func (c *Core) measureReach() {
 	}
 	c.span = 0
 	for _, voter := range set.Voters {
-		l := c.link(voter.Name)
+		l := c.peers.link(voter.Name)
 		if c.span = max(c.span, l.roundTrip); l.sampled == 0 && voter.Name != c.name {
 			c.span = 0
 			return
 		}
 	}
-}
-
-// presentTrip is the round trip, allowing for a link that has just turned slow. Writes may wait for as long, and one
-// answer can be late by any time, so it allows for no more than the bound on a write has room for.
-func (c *Core) presentTrip(l *link) time.Duration {
-	if l.slowBackSince > 0 {
-		return min(l.latestTrip, c.failAfter())
-	}
-	return l.roundTrip
-}
-
-// longerBack is how much longer than usual the peer's last message was under way.
-func (l *link) longerBack() time.Duration {
-	return max(0, time.Duration(l.usualOffset-l.clockOffset)*time.Millisecond)
 }

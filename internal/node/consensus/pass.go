@@ -67,8 +67,8 @@ func (c *Core) passLead() {
 		}
 	case pass.able:
 		if size := c.log.Size(); l.sealed == size && (c.commit == size || !pass.Drains) {
-			trip := c.presentTrip(pass.heir.link)
-			pass.able, pass.retryAt, pass.standsBy = false, c.clock.now+c.timing.Heartbeat+trip, c.clock.now+c.catchUpTime()+trip
+			trip := c.peers.presentTrip(pass.heir.link)
+			pass.able, pass.retryAt, pass.standsBy = false, c.clock.now+c.timing.Heartbeat+trip, c.clock.now+c.timing.catchUpTime()+trip
 			c.send(pass.heir.name, &Message{Kind: KindTakeLead, Size: size})
 		}
 	case !c.clock.due(pass.retryAt):
@@ -77,15 +77,12 @@ func (c *Core) passLead() {
 	}
 }
 
-// catchUpTime is for how long an heir that was told to stand waits for the last of the log.
-func (c *Core) catchUpTime() time.Duration { return paceSlack * c.timing.Heartbeat }
-
 func (c *Core) inviteHeir() {
 	pass := c.leading.passing
 	if heirs := pass.Heirs(c.facts(), pass.size, c.clock.now >= pass.anyAt); len(heirs) > 0 {
 		pass.heir = c.leading.byName[heirs[pass.tries%len(heirs)]]
 		pass.tries++
-		pass.retryAt = c.clock.now + c.timing.Heartbeat + c.presentTrip(pass.heir.link) + pass.heir.reach
+		pass.retryAt = c.clock.now + c.timing.Heartbeat + c.peers.presentTrip(pass.heir.link) + pass.heir.reach
 		c.send(pass.heir.name, &Message{Kind: KindInvite})
 	}
 }
@@ -112,7 +109,7 @@ func (c *Core) onInvite(from string) {
 
 func (c *Core) onTakeLead(from string, m *Message) {
 	if e := &c.election; e.invited && c.following.leader == from {
-		e.takeAt, e.takeBy = m.Size, c.clock.now+c.catchUpTime()
+		e.takeAt, e.takeBy = m.Size, c.clock.now+c.timing.catchUpTime()
 		c.takeLead()
 	}
 }

@@ -105,7 +105,7 @@ func (c *Core) trackFollowers() {
 		}
 		voter, p := isVoter(roster, node.Name), known[node.Name]
 		if p == nil {
-			p = &progress{name: node.Name, link: c.link(node.Name), epoch: l.epoch, next: c.commit, behindAt: c.clock.now}
+			p = &progress{name: node.Name, link: c.peers.link(node.Name), epoch: l.epoch, next: c.commit, behindAt: c.clock.now}
 			if voter {
 				// Its vote says where to begin, which saves a round trip. Failing that, hope for the best.
 				p.next, p.countedAt = min(cmp.Or(p.link.sharedLog, l.began), l.began), c.clock.now
@@ -137,7 +137,7 @@ func (c *Core) onAck(from string, m *Message) {
 	p.heardAt, p.commit, p.reach, p.refusal = c.clock.now, m.Commit, m.Reach, m.Refusal
 	p.confirmed, p.whole, p.reluctant, p.gone = m.Confirmed, m.Whole, m.Reluctant, m.Retired
 	p.unreached, p.span, p.traits = m.Unreached, m.Span, m.Traits
-	c.heardClock(from, m)
+	c.peers.heardClock(from, m)
 	if m.Confirmed {
 		p.countedAt, p.round = c.clock.now, max(p.round, m.Round)
 	}

@@ -22,12 +22,10 @@ func (r region) has(name string) bool {
 	return slices.ContainsFunc(r, func(p *progress) bool { return p.name == name })
 }
 
-func (c *Core) far(name string) bool { return c.link(name).roundTrip >= leastFarTrip }
-
 // nearerThan returns the voters that are much nearer than the named node, if that is far.
 func (c *Core) nearerThan(name string) (near []string) {
 	for other := range c.otherVoters() {
-		if c.muchNearer(other, name) {
+		if c.peers.muchNearer(other, name) {
 			near = append(near, other)
 		}
 	}
@@ -39,17 +37,12 @@ func (c *Core) nearToTell(name string) []string {
 	near := c.nearerThan(name)
 	if roster := c.log.Roster(); roster.Target != nil {
 		for _, voter := range roster.Target.Voters {
-			if !isVoter(roster, voter.Name) && c.muchNearer(voter.Name, name) {
+			if !isVoter(roster, voter.Name) && c.peers.muchNearer(voter.Name, name) {
 				near = append(near, voter.Name)
 			}
 		}
 	}
 	return near
-}
-
-func (c *Core) muchNearer(name, than string) bool {
-	l := c.link(name)
-	return c.far(than) && c.hasAnswered(l) && l.roundTrip < c.link(than).roundTrip/nearFactor
 }
 
 // findRegions groups the far voters. Two share a region only if each says that the other is near.

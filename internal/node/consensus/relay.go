@@ -77,7 +77,7 @@ func (r *replicator) slowerThanNeighbour(p *progress) bool {
 // present tells whether a far follower is connected, and has been heard about as lately as its neighbours. When
 // all of them are silent, another relay would do no better. Early in a term it goes by the answers to pings.
 func (r *replicator) present(p *progress) bool {
-	return p.link.up && (p.heardAt > 0 || r.host.inTouch(p.name)) &&
+	return p.link.up && (p.heardAt > 0 || r.peers.inTouch(p.name)) &&
 		r.silentFor(p) <= patienceWith(p, r.silence())
 }
 

@@ -13,6 +13,7 @@ type replicator struct {
 	host    host
 	log     Log
 	clock   *clock
+	peers   *peers
 	timing  Timing
 	limits  Limits
 	term    uint64
@@ -47,12 +48,11 @@ type host interface {
 	fetch(f Fetch)
 	eventf(format string, args ...any)
 	treeAt(size uint64) (merkle.Hash, error)
-	inTouch(name string) bool
 	awaitsSnapshot(p *progress) bool
 }
 
 func (c *Core) newReplicator() replicator {
-	return replicator{host: c, log: c.log, clock: &c.clock, timing: c.timing, limits: c.limits, term: c.term, beganAt: c.clock.now, epoch: 1}
+	return replicator{host: c, log: c.log, clock: &c.clock, peers: &c.peers, timing: c.timing, limits: c.limits, term: c.term, beganAt: c.clock.now, epoch: 1}
 }
 
 func (c *Core) head() head {

@@ -32,7 +32,7 @@ func (c *Core) ownCampaign() campaign {
 
 // remoteness counts only for the first election after a leader is lost. Later it gives nobody a head start.
 func (c *Core) remoteness() uint64 {
-	l := c.links[c.election.lastLeader]
+	l := c.peers.links[c.election.lastLeader]
 	if l == nil || c.clock.since(c.election.heardAt) > 3*c.timing.ElectionTimeout {
 		return 0
 	}
@@ -89,7 +89,7 @@ func (c *Core) meetCandidate(other campaign) {
 
 // contends tells whether a rival may still stand.
 func (c *Core) contends(r *rival) bool {
-	return c.inTouch(r.name) && !c.shuns(r.name) && c.clock.since(r.heardAt) < c.timing.ElectionTimeout+c.syncTime()
+	return c.peers.inTouch(r.name) && !c.shuns(r.name) && c.clock.since(r.heardAt) < c.timing.ElectionTimeout+c.syncTime()
 }
 
 // rivalTime is how long a rival that can win needs to show it. It is worked out anew at each call, since a
@@ -136,7 +136,7 @@ func (c *Core) awaitsBetter(other campaign) bool {
 // from it though all are near to this node.
 func (c *Core) headStart(r *rival) time.Duration {
 	if r.stood {
-		return 2*c.resultTime(max(c.ballotTrip(), c.farTrip())) + c.syncTime()
+		return 2*c.timing.resultTime(max(c.ballotTrip(), c.timing.farTrip())) + c.syncTime()
 	}
 	return c.rivalTime()
 }
@@ -147,8 +147,8 @@ func (c *Core) headStart(r *rival) time.Duration {
 func (c *Core) ballotTrip() time.Duration {
 	trip := c.reach // which outlasts a short partition
 	count := func(name string) {
-		if c.inTouch(name) {
-			trip = max(trip, c.likelyTrip(name))
+		if c.peers.inTouch(name) {
+			trip = max(trip, c.peers.likelyTrip(name))
 		}
 	}
 	for name := range c.otherVoters() {

@@ -77,7 +77,7 @@ func (c *Core) shareSignatures(signatures []Signed) {
 }
 
 func (c *Core) audience() []string {
-	if leader := c.following.leader; c.far(leader) {
+	if leader := c.following.leader; c.peers.far(leader) {
 		return append(c.nearerThan(leader), c.shortOfQuorum()...)
 	}
 	return c.pastBusyLeader()
@@ -92,7 +92,7 @@ func (c *Core) pastBusyLeader() (names []string) {
 		return nil
 	}
 	for name := range c.otherVoters() {
-		if c.link(name).up && c.far(name) {
+		if c.peers.link(name).up && c.peers.far(name) {
 			names = append(names, name)
 		}
 	}
@@ -108,7 +108,7 @@ func (c *Core) shortOfQuorum() (names []string) {
 	leader, near := c.following.leader, c.nearerThan(c.following.leader)
 	beside := func(name, other string) bool { return name == other || slices.Contains(c.near[other], name) }
 	for name := range c.otherVoters() {
-		if c.link(name).up && !beside(name, leader) && !slices.Contains(near, name) &&
+		if c.peers.link(name).up && !beside(name, leader) && !slices.Contains(near, name) &&
 			!quorum(c.log.Roster(), func(signer string) bool { return beside(signer, leader) || beside(signer, name) }) {
 			names = append(names, name)
 		}

@@ -43,7 +43,7 @@ func (c *Core) watchLag() {
 		return
 	}
 	lag, far := f.leaderCommit-c.match(), c.farBehind(c.match(), f.leaderCommit)
-	if k.lag == 0 || c.clock.since(k.lagAt) >= 2*c.failAfter() {
+	if k.lag == 0 || c.clock.since(k.lagAt) >= 2*c.timing.failAfter() {
 		const leastGain = 64 // the share of SnapshotGap by which the lag must have shrunk
 		k.byLog = k.byLog && (k.lag == 0 || far && lag+c.limits.SnapshotGap/leastGain < k.lag)
 		k.lag, k.lagAt = lag, c.clock.now
@@ -66,7 +66,7 @@ func (c *Core) SnapshotArrives(now Now) {
 
 // fetchesSnapshot is false once the snapshot has long got nowhere, so that the log may serve after all.
 func (c *Core) fetchesSnapshot() bool {
-	return c.needsSnapshot() && c.clock.since(c.catchUp.movingAt) < 5*c.failAfter()
+	return c.needsSnapshot() && c.clock.since(c.catchUp.movingAt) < 5*c.timing.failAfter()
 }
 
 // farBehind tells whether a snapshot would beat the log. The state grows with the ledger, so the gap
@@ -94,5 +94,5 @@ func (c *Core) awaitsSnapshot(p *progress) bool {
 
 // maySign tells whether a follower counts or, until its first acknowledgement, at least answers pings.
 func (c *Core) maySign(p *progress) bool {
-	return c.answers(p) && (p.confirmed || p.heardAt == 0 && c.inTouch(p.name))
+	return c.answers(p) && (p.confirmed || p.heardAt == 0 && c.peers.inTouch(p.name))
 }

@@ -65,12 +65,12 @@ func (c *Core) noteLeader() {
 // heardStarting ends the wait for the others once so many of them are starting too that the rest are no
 // quorum, as after a wide loss of power.
 func (c *Core) heardStarting(from string, starting bool) {
-	l := c.link(from)
+	l := c.peers.link(from)
 	if l.startingUntil = 0; starting {
 		l.startingUntil = c.clock.now + c.timing.OwnDiskWait
 	}
 	if !c.standing.confirmed && !quorum(c.log.Roster(), func(name string) bool {
-		return name != c.name && c.clock.now >= c.link(name).startingUntil
+		return name != c.name && c.clock.now >= c.peers.link(name).startingUntil
 	}) {
 		c.standing.ownDiskAt = c.clock.now
 	}

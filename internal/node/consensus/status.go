@@ -56,7 +56,7 @@ func (c *Core) Status() Status {
 		Impaired:  c.leading == nil && (c.record.Impaired(c.clock.now) || c.storageHangs()),
 	}
 	s.Chosen, s.ChosenTerm = c.chosen()
-	if l := c.links[s.Chosen]; l != nil {
+	if l := c.peers.links[s.Chosen]; l != nil {
 		s.ChosenTrip = max(l.roundTrip, l.recentTrip)
 	}
 	if l := c.leading; l != nil {
@@ -83,7 +83,7 @@ func (c *Core) Peers() []PeerStatus {
 		if node.Name == c.name {
 			continue
 		}
-		l := c.link(node.Name)
+		l := c.peers.link(node.Name)
 		s := PeerStatus{Name: node.Name, Up: l.up, RoundTrip: l.roundTrip}
 		if c.leading != nil {
 			if p := c.leading.byName[node.Name]; p != nil {

@@ -93,7 +93,7 @@ func (c *Core) suppliersFor(p *progress) (able []*progress) {
 
 // neighboursOf has none for a follower that is near the leader, unless those share a relay to spare its uplink.
 func (c *Core) neighboursOf(p *progress) (neighbours []*progress) {
-	if !c.far(p.name) {
+	if !c.peers.far(p.name) {
 		return slices.DeleteFunc(slices.Clone(p.region), func(q *progress) bool { return q == p })
 	}
 	for _, name := range c.near[p.name] {

@@ -66,41 +66,41 @@ type toil struct {
 	busyAt time.Duration // the end of the last period of which that was over a third
 }
 
-// beginToil is for an append with entries.
-func (c *Core) beginToil(m *Message) {
-	if t := &c.following.toil; t.from <= t.until && m.Arrived > 0 {
+// begin is for an append with entries.
+func (t *toil) begin(m *Message) {
+	if t.from <= t.until && m.Arrived > 0 {
 		t.from = max(m.Arrived, t.until+1)
 	}
 }
 
-// endToil is for the end of each step.
-func (c *Core) endToil() {
-	t, now := &c.following.toil, c.clock.reading.Elapsed
+// end is for the end of each step.
+func (t *toil) end(k *clock, heartbeat time.Duration) {
+	now := k.reading.Elapsed
 	if t.from > t.until {
 		t.spent, t.until = t.spent+now-t.from, max(now, t.from)
 	}
-	if period := now - t.periodAt; period >= paceSlack*c.timing.Heartbeat {
+	if period := now - t.periodAt; period >= paceSlack*heartbeat {
 		if t.spent > period/3 {
-			t.busyAt = c.clock.now
+			t.busyAt = k.now
 		}
 		t.spent, t.periodAt = 0, now
 	}
 }
 
 func (c *Core) idle() bool {
-	return c.clock.since(c.following.toil.busyAt) > c.failAfter() && !c.shortOfTime()
+	return c.clock.since(c.following.toil.busyAt) > c.timing.failAfter() && !c.shortOfTime()
 }
 
 // farther tells whether every quorum without the leader needs a link whose last ping took clearly longer than its round trip.
 // That is the least of several samples, so it takes seconds to show a longer route.
 func (c *Core) farther() bool {
 	return !quorum(c.log.Roster(), func(name string) bool {
-		l := c.links[name]
-		return name != c.following.leader && (l == nil || !c.hasAnswered(l) || l.latestTrip <= l.roundTrip+c.timing.Heartbeat)
+		l := c.peers.links[name]
+		return name != c.following.leader && (l == nil || !c.peers.hasAnswered(l) || l.latestTrip <= l.roundTrip+c.timing.Heartbeat)
 	})
 }
 
 // shortOfTime tells whether this node has lately had to wait for a processor. Its links' goroutines have then waited too.
 func (c *Core) shortOfTime() bool {
-	return c.clock.lateAt > 0 && c.clock.since(c.clock.lateAt) < c.failAfter()
+	return c.clock.lateAt > 0 && c.clock.since(c.clock.lateAt) < c.timing.failAfter()
 }

@@ -34,7 +34,7 @@ func (c *Core) askForTrial(r *placement.TrialRequest) {
 	p.trialRate, p.triesUntil, p.decisive = uint64(r.Rate), now+c.timing.ElectionTimeout, r.Decisive
 	for _, q := range c.leading.followers {
 		if q.besideUntil = 0; slices.Contains(r.Site, q.name) {
-			q.besideUntil = now + 3*c.failAfter() // the request's way, the trial, and the time for which a pass counts
+			q.besideUntil = now + 3*c.timing.failAfter() // the request's way, the trial, and the time for which a pass counts
 		}
 	}
 	c.pingAt = now // which shows the voter how long this node's words wait
@@ -43,18 +43,18 @@ func (c *Core) askForTrial(r *placement.TrialRequest) {
 // beginTrial takes a heartbeat's request. Several heartbeats repeat each.
 func (c *Core) beginTrial(rate uint64, decisive bool) {
 	f := c.following
-	if rate == 0 || f.lost || f.trial.rate > 0 && c.clock.reading.Elapsed-f.trial.beganAt < c.failAfter() {
+	if rate == 0 || f.lost || f.trial.rate > 0 && c.clock.reading.Elapsed-f.trial.beganAt < c.timing.failAfter() {
 		return
 	}
 	c.pingAt = c.clock.now
 	c.ping() // ahead of the ballast
-	bytes := int(float64(min(rate, placement.MostTrialRate)) * placement.TrialFactor * c.failAfter().Seconds())
+	bytes := int(float64(min(rate, placement.MostTrialRate)) * placement.TrialFactor * c.timing.failAfter().Seconds())
 	f.trial = trial{
 		beganAt: c.clock.reading.Elapsed, decisive: decisive, rate: rate, appended: c.tail.appended,
 		ballast: ballast(min(bytes, trialPieces*maxBallast)), sent: map[string]int{}, weighed: map[string]int{},
 	}
 	open := func(name string) bool {
-		return name == c.name || name != f.leader && c.link(name).up
+		return name == c.name || name != f.leader && c.peers.link(name).up
 	}
 	// The way to the leader's neighbours is the one that is full.
 	elsewhere := func(name string) bool { return open(name) && !slices.Contains(c.near[f.leader], name) }
@@ -91,13 +91,13 @@ func (c *Core) onWeighed(from string, m *Message) {
 		return
 	}
 	switch t.weighed[from]++; {
-	case c.clock.reading.Elapsed-t.beganAt > c.failAfter():
+	case c.clock.reading.Elapsed-t.beganAt > c.timing.failAfter():
 		t.ballast = nil
 	case quorum(c.log.Roster(), func(name string) bool { return name == c.name || t.weighed[name] >= trialPieces }):
 		if t.ballast = nil; c.farther() { // the leader's links slow down for a moment on a longer route, as this node's would
 			return
 		}
-		t.passedUntil = c.clock.now + c.failAfter()
+		t.passedUntil = c.clock.now + c.timing.failAfter()
 		c.eventf("its links have passed the leader's trial, in %v", (c.clock.reading.Elapsed - t.beganAt).Round(time.Millisecond))
 		c.oweAck()
 	default:
@@ -109,8 +109,8 @@ func (c *Core) onWeighed(from string, m *Message) {
 // go on after all, it is followed again.
 func (c *Core) onOust() {
 	if f := c.following; f != nil {
-		f.beside = f.beside || !c.answersLate(f.leader) && quorum(c.log.Roster(), c.saysLate)
-		f.trial.passedUntil, f.deafUntil = 0, max(f.deafUntil, c.clock.now+c.failAfter())
+		f.beside = f.beside || !c.peers.answersLate(f.leader) && quorum(c.log.Roster(), c.saysLate)
+		f.trial.passedUntil, f.deafUntil = 0, max(f.deafUntil, c.clock.now+c.timing.failAfter())
 		c.leaveLeader("its links are too narrow for the load")
 	} else if c.leading != nil {
 		c.resignFor(placement.Ousted(c.facts()))
@@ -122,8 +122,8 @@ func (c *Core) onOust() {
 func (c *Core) leaveLeader(why string) {
 	f, e := c.following, &c.election
 	c.loseLeader(f.leader, why)
-	if c.answersLate(f.leader) { // its entries will go on coming for longer than a turn
-		f.stillness.until = c.clock.now + c.failAfter()
+	if c.peers.answersLate(f.leader) { // its entries will go on coming for longer than a turn
+		f.stillness.until = c.clock.now + c.timing.failAfter()
 	}
 	if f.beside {
 		f.beside, e.standAt = false, c.clock.now+c.timing.ofPlacement().LinksAbstention()

@@ -9,7 +9,7 @@ import (
 
 // Greeted reports what a peer runs. It comes before the LinkUp of the connection on which the peer said so.
 func (c *Core) Greeted(name string, release governance.Release) {
-	l := c.link(name)
+	l := c.peers.link(name)
 	l.release, l.greetedAt = release, c.clock.now
 }
 
@@ -23,7 +23,7 @@ func (c *Core) releaseOf(name string) governance.Release {
 	if name == c.name {
 		return c.config.Release
 	}
-	return c.link(name).release
+	return c.peers.link(name).release
 }
 
 // CheckVote returns why the leader must not append a vote that makes the roster at its tip into after, or nil.

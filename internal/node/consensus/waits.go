@@ -35,9 +35,6 @@ func (r *reading) endLoad(number uint64) {
 	r.loads = slices.DeleteFunc(r.loads, func(l load) bool { return l.number == number })
 }
 
-// failAfter is how long a leader may keep writes waiting.
-func (c *Core) failAfter() time.Duration { return c.timing.ofPlacement().FailAfter() }
-
 // batchWait is for how long the oldest batch has been stuck.
 func (c *Core) batchWait() time.Duration {
 	if c.reading.batch == 0 {
@@ -51,7 +48,7 @@ func (c *Core) loadWait() time.Duration {
 	if len(c.reading.loads) == 0 {
 		return 0
 	}
-	return max(0, c.clock.since(c.reading.loads[0].at)-5*c.failAfter())
+	return max(0, c.clock.since(c.reading.loads[0].at)-5*c.timing.failAfter())
 }
 
 // commitWait is for how long the leader's oldest uncommitted root entry has been out.
@@ -69,11 +66,11 @@ func (c *Core) storageLags() bool {
 
 // storageHangs tells whether a sync or a read has taken so long that clients had better go elsewhere.
 func (c *Core) storageHangs() bool {
-	return max(c.disk.waits(c.clock.now), c.batchWait()) > c.failAfter()
+	return max(c.disk.waits(c.clock.now), c.batchWait()) > c.timing.failAfter()
 }
 
 // stalled tells whether writes wait at this leader, and have got nowhere for longer than they should take in all.
 func (c *Core) stalled() bool {
-	limit := 2 * c.failAfter()
+	limit := 2 * c.timing.failAfter()
 	return max(c.batchWait(), c.commitWait(), c.clock.since(c.leading.relievedAt)) > limit || c.unsyncedFull() && c.disk.waits(c.clock.now) > limit
 }

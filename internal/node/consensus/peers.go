@@ -1,0 +1,165 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+)
+
+// peers is what a node has measured of the other nodes: whether they answer, how far they are, and what their clocks say.
+// It knows nothing of terms or of the log.
+type peers struct {
+	own    string // this node's name
+	clock  *clock
+	timing Timing
+	links  map[string]*link
+}
+
+// link is what a node knows of its connection to a peer, whatever the term.
+type link struct {
+	up         bool
+	shakyUntil time.Duration // after it has closed
+	release    governance.Release
+	greetedAt  time.Duration
+
+	// The round trip is the least of the latest samples: queues only ever add to the distance.
+	samples       [8]time.Duration
+	sampled       int
+	roundTrip     time.Duration // 0 until measured
+	answeredAt    time.Duration
+	latestTrip    time.Duration
+	recentTrip    time.Duration // the longest of the last few, fading
+	usualOffset   entry.Time    // clockOffset at the last prompt answer; a slow way back lowers it
+	slowBackSince time.Duration // since when answers have been slow on their way back; 0 if the last was not
+	owesPong      bool
+	owesSince     time.Duration // when the oldest unanswered ping left
+
+	startingUntil time.Duration // until then, its word that it is starting holds
+	logTime       entry.Time    // by its last pong; 0 if that did not say
+	campaigned    bool          // on this connection
+	lateUntil     time.Duration // until then, its word holds that its leader's messages come late
+
+	// What it has said since this node last stood.
+	sharedLog   uint64 // how much of this node's log it held at its vote or pre-vote; 0 if it gave neither
+	clockKnown  bool
+	clockOffset entry.Time
+	clockAt     time.Duration // when that was read
+
+	median   entry.Time // of the voters' clocks, by its last ping; 0 if that did not say
+	medianAt time.Duration
+}
+
+// longerBack is how much longer than usual the peer's last message was under way.
+func (l *link) longerBack() time.Duration {
+	return max(0, time.Duration(l.usualOffset-l.clockOffset)*time.Millisecond)
+}
+
+func (p *peers) link(name string) *link {
+	l := p.links[name]
+	if l == nil {
+		l = &link{}
+		p.links[name] = l
+	}
+	return l
+}
+
+// inTouch tells whether messages get to a node and back, for all that this one knows.
+func (p *peers) inTouch(name string) bool { return p.owesAtMost(name, p.timing.doubtAfter()) }
+
+// answersOnTime is inTouch with no benefit of the doubt. The first pings after a leader's last word are
+// only just due when it is given up.
+func (p *peers) answersOnTime(name string) bool { return p.owesAtMost(name, p.timing.Stagger) }
+
+func (p *peers) owesAtMost(name string, slack time.Duration) bool {
+	if name == p.own {
+		return true
+	}
+	l := p.link(name)
+	return l.up && (!l.owesPong || p.clock.since(l.owesSince) < p.likelyTrip(name)+slack)
+}
+
+// answersLate tells whether the last ping to a node, or one that is still out, has taken far longer than usual.
+func (p *peers) answersLate(name string) bool {
+	return !p.owesAtMost(name, p.timing.suddenDelay()) || p.link(name).latestTrip > p.likelyTrip(name)+p.timing.suddenDelay()
+}
+
+// hasAnswered tells whether a link is up, and a ping has lately come back over it.
+func (p *peers) hasAnswered(l *link) bool {
+	return l.up && l.sampled > 0 && p.clock.since(l.answeredAt) < 3*p.timing.Ping
+}
+
+// shaky tells whether the link to a node has closed of late, and so may close again.
+func (p *peers) shaky(name string) bool { return p.clock.now < p.link(name).shakyUntil }
+
+// dependable tells whether a voter should be able to help elect another. One that says it is starting may
+// be unconfirmed, unless it has campaigned.
+func (p *peers) dependable(name string) bool {
+	l := p.link(name)
+	return p.inTouch(name) && !p.shaky(name) && (l.campaigned || p.clock.now >= l.startingUntil)
+}
+
+// noteDelay takes the time that a ping's answer took.
+func (p *peers) noteDelay(name string, took time.Duration) {
+	l := p.link(name)
+	l.latestTrip, l.recentTrip = took, max(min(took, p.timing.failAfter()), l.recentTrip*3/4)
+	switch {
+	case took <= p.likelyTrip(name)+p.timing.suddenDelay():
+		l.usualOffset, l.slowBackSince = l.clockOffset, 0
+	case l.longerBack() < p.timing.suddenDelay()/2:
+		l.slowBackSince = 0
+	default:
+		l.slowBackSince = cmp.Or(l.slowBackSince, p.clock.now)
+	}
+}
+
+// likelyTrip is the round trip to a node. Until that is measured, it takes the node to be far.
+func (p *peers) likelyTrip(name string) time.Duration {
+	return cmp.Or(p.link(name).roundTrip, p.timing.farTrip())
+}
+
+// presentTrip is the round trip, allowing for a link that has just turned slow. Writes may wait for as long, and one
+// answer can be late by any time, so it allows for no more than the bound on a write has room for.
+func (p *peers) presentTrip(l *link) time.Duration {
+	if l.slowBackSince > 0 {
+		return min(l.latestTrip, p.timing.failAfter())
+	}
+	return l.roundTrip
+}
+
+func (p *peers) far(name string) bool { return p.link(name).roundTrip >= leastFarTrip }
+
+func (p *peers) muchNearer(name, than string) bool {
+	l := p.link(name)
+	return p.far(than) && p.hasAnswered(l) && l.roundTrip < p.link(than).roundTrip/nearFactor
+}
+
+func (p *peers) heardClock(name string, m *Message) {
+	l := p.link(name)
+	l.clockKnown, l.clockOffset, l.clockAt = true, p.clock.offsetOf(m.Clock.Add(p.clock.waited(m))), p.clock.now
+}
+
+// knowsClock leaves out a node that is gone or silent: its clock may have been set since.
+func (p *peers) knowsClock(name string) bool {
+	if name == p.own {
+		return true
+	}
+	l := p.link(name)
+	return l.clockKnown && l.up && p.clock.since(l.clockAt) < 2*p.timing.Ping
+}
+
+// knownOffsets returns the clocks that are known of a set's voters, the earliest first.
+func (p *peers) knownOffsets(set *entry.NodeSet) []entry.Time {
+	offsets := make([]entry.Time, 0, len(set.Voters))
+	for _, voter := range set.Voters {
+		if voter.Name == p.own {
+			offsets = append(offsets, p.clock.offsetOf(p.clock.reading.Wall))
+		} else if p.knowsClock(voter.Name) {
+			offsets = append(offsets, p.link(voter.Name).clockOffset)
+		}
+	}
+	slices.Sort(offsets)
+	return offsets
+}
