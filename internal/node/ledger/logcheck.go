@@ -34,11 +34,7 @@ func (l *Ledger) checkLog(bytes int64) error {
 	if err := l.checkBases(); err != nil {
 		return err
 	}
-	reader := &disk.Readback{FS: l.log.fs}
-	if bytes > logBytesPerInspection {
-		reader.Ahead = logBytesPerInspection
-	}
-	damaged, err := l.log.damagedAmong(l.framesDue(bytes), reader)
+	damaged, err := l.log.damagedAmong(l.framesDue(bytes))
 	if err != nil || len(damaged) == 0 {
 		return err
 	}
@@ -93,9 +89,11 @@ func (l *Ledger) framesDue(bytes int64) (due []*frame) {
 }
 
 // damagedAmong returns the frames that the disk does not hold.
-func (g *log) damagedAmong(frames []*frame, reader *disk.Readback) (damaged []*frame, err error) {
+func (g *log) damagedAmong(frames []*frame) (damaged []*frame, err error) {
 	var blocks []byte
-	for _, f := range frames {
+	reader := &disk.Readback{FS: g.fs}
+	for i, f := range frames {
+		reader.Ahead = adjoiningBytes(frames[i:])
 		blocks = slices.Grow(blocks[:0], int(f.place.length))[:f.place.length]
 		err := asDamage(reader.Read(f.place.file.name, f.place.file.File, blocks, f.place.offset))
 		if err != nil && !errors.Is(err, errDamaged) {
@@ -108,13 +106,26 @@ func (g *log) damagedAmong(frames []*frame, reader *disk.Readback) (damaged []*f
 	return damaged, nil
 }
 
+// adjoiningBytes returns how much of some frames one read should take. A read for each would hold up the log's syncs for
+// several rounds.
+func adjoiningBytes(frames []*frame) int {
+	run := frames[0].place
+	for _, next := range frames[1:] {
+		if next.place.file != run.file || next.place.offset != run.offset+run.length || run.length >= logBytesPerInspection {
+			break
+		}
+		run.length += next.place.length
+	}
+	return int(run.length)
+}
+
 // mendLog writes every damaged frame again. It looks afresh, and keeps the sync goroutine out meanwhile: a frame
 // that a truncation is erasing looks damaged too, and must not come back.
 func (l *Ledger) mendLog() error {
 	g := l.log
 	g.writing.Lock()
 	defer g.writing.Unlock()
-	damaged, err := g.damagedAmong(l.loggedFrames(), &disk.Readback{FS: g.fs, Ahead: logBytesPerInspection})
+	damaged, err := g.damagedAmong(l.loggedFrames())
 	if err != nil || len(damaged) == 0 {
 		return err
 	}
