@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"tidewater.example/tidewater/internal/node"
@@ -145,13 +144,6 @@ func (a *app) nodeMoveCommand() *cobra.Command {
 		return a.printf(map[string]any{"position": saved.Position}, "Saved at position %d: %s is at %s.", saved.Position, args[0], args[1])
 	})
 	return cmd
-}
-
-// Only init is sure to run on the main thread.
-func init() {
-	if i := slices.Index(os.Args, "node"); i > 0 && slices.Contains(os.Args[i:], "run") {
-		node.PrepareProcess()
-	}
 }
 
 func (a *app) nodeRunCommand() *cobra.Command {

@@ -6,10 +6,12 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/node/state"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/sig"
 )
 
@@ -19,6 +21,18 @@ const (
 	// workBytes is the heap for all but the state's cache. With the default cache it keeps a node under 2 GB.
 	workBytes = 850 << 20
 )
+
+// These belong to the process, in which a test may run several nodes.
+var (
+	cores   = runtime.GOMAXPROCS(0)
+	synced  = wake.New() // raised at each sync of the log
+	calming sync.Once
+)
+
+func (n *node) observeSync(took time.Duration) {
+	n.metrics.sync.Observe(took.Seconds())
+	synced.Raise()
+}
 
 // shareMemory divides the usable memory between the state's cache and the heap. Near the heap's limit the
 // collector never rests, so the limit must leave room for the part of the cache that lies there.
@@ -66,8 +80,9 @@ func (n *node) tuneRuntime() {
 	if settings.CacheBytes = cache; cache < wanted {
 		n.Log.Warn("the cache is cut to fit the process's memory limit", "cache_bytes", settings.CacheBytes, "wanted", wanted)
 	}
-	if settings.Threads > 0 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(settings.Threads)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(cmp.Or(max(0, settings.Threads), cores) + nappingThreads)
+		calming.Do(func() { go calmMonitor(synced) })
 	}
 	n.heap.size = uint64(min(heapBytes, heapLimit/2, debug.SetMemoryLimit(-1)/2))
 	n.heap.tend()
@@ -76,5 +91,4 @@ func (n *node) tuneRuntime() {
 		n.heapLimit = heapLimit
 	}
 	runtime.MemProfileRate = heapSampleBytes
-	_ = slackenTimers() // see PrepareProcess
 }
