@@ -16,8 +16,8 @@ const ControlsVersion = 4
 // AllEvents stands in a list of Events for every event, also for those of later versions.
 const AllEvents = "all"
 
-// maxEvents bounds a list, and with it what one member can add to the roster.
-const maxEvents = 48
+// These bound a list, in items and as text, so that one member can add at most about 20 KB to the roster. Every event fits.
+const maxEvents, maxEventsBytes = 48, 512
 
 // Events lists events of trade. An item is one event ("bill.transfer"), all those of a kind of document ("bill"),
 // or AllEvents. Package trade gives events their names, and enforces what this file records.
@@ -39,7 +39,7 @@ func (e Events) String() string {
 var eventPattern = regexp.MustCompile(`^[a-z]{1,8}(\.[a-z-]{1,24})?$`)
 
 func (e Events) isWellFormed() bool {
-	return len(e) <= maxEvents && !slices.ContainsFunc(e, func(item string) bool { return !eventPattern.MatchString(item) })
+	return len(e) <= maxEvents && len(e.String()) <= maxEventsBytes && !slices.ContainsFunc(e, func(item string) bool { return !eventPattern.MatchString(item) })
 }
 
 // Limits says what a writer key, or a gateway's token, may do besides reading. A nil *Limits allows everything.
@@ -119,7 +119,7 @@ func changeControls(tx rules.Txn, c rules.Context, r *Roster, document string, c
 	case document != "" || len(change.Lists()) == 0 || len(change.Keys) > MaxWriterKeys:
 		return nil, rules.Refuse("malformed", "a change of controls names no document, and sets what needs approval or the limits of 1 to %d keys", MaxWriterKeys)
 	case slices.ContainsFunc(change.Lists(), func(list Events) bool { return !list.isWellFormed() }):
-		return nil, rules.Refuse("malformed", "a list of events has at most %d items, each such as bill.transfer, bill or all", maxEvents)
+		return nil, rules.Refuse("malformed", "a list of events has at most %d items and %d characters, and each item is such as bill.transfer, bill or all", maxEvents, maxEventsBytes)
 	}
 	d := r.draft()
 	m := d.member(c.Member)
@@ -127,6 +127,11 @@ func changeControls(tx rules.Txn, c rules.Context, r *Roster, document string, c
 		return nil, rules.NotNow("unknown-member", "%s is not a member", c.Member)
 	}
 	m.Controls = cmp.Or(change.Controls, m.Controls, new(Controls))
+	for i := range m.Keys {
+		if m.Keys[i].Revoked { // its lists only take room
+			m.Keys[i].Limits = new(Limits)
+		}
+	}
 	for _, limited := range change.Keys {
 		i := slices.IndexFunc(m.Keys, func(k Key) bool { return k.Number == limited.Key })
 		switch {

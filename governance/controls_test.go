@@ -7,6 +7,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/sig"
+	"tidewater.example/tidewater/trade"
 )
 
 func limit(key uint32, writes ...string) governance.ControlChange {
@@ -42,6 +43,14 @@ func TestWrongChangesOfControls(t *testing.T) {
 	w.wantDenied(try(limit(2)), "unknown-key", "no key 2")
 	w.wantDenied(try(limit(1, "Bill transfer")), "malformed", "list of events")
 	w.wantDenied(try(limit(1, slices.Repeat([]string{"bill"}, 49)...)), "malformed", "at most 48")
+	w.wantDenied(try(limit(1, slices.Repeat([]string{"bill.transfer"}, 40)...)), "malformed", "512 characters")
+	var every []string
+	for op := range trade.OpPutRecord + 1 {
+		if trade.KindOf(op) != 0 {
+			every = append(every, trade.EventName(op))
+		}
+	}
+	w.must(try(limit(1, every...)))
 	earlier := *w.roster
 	earlier.ApplyVersion, w.roster = 3, &earlier
 	w.wantDenied(try(limit(1)), "apply-version", "version 4")

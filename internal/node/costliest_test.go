@@ -50,11 +50,60 @@ var costliest = []costly{
 				trade.IssueBill(id, version+5, trade.BillTerms{Commitment: commitment, Holder: trade.Party{Member: carrier}}),
 			}
 		})
-		for _, b := range s.bills(0) {
-			s.save(flooder, trade.Transfer(b.ID, largeVersion, trade.Party{Member: carrier}))
-		}
+		s.returnLargeBills()
 		return round
 	}, []entry.Op{trade.OpSurrender, trade.OpRejectSurrender, trade.OpAcceptSurrender, trade.OpIssueBill}, ""},
+
+	{"offers of large bills that come to nothing", flooder, func(s *stage) func(int) []entry.Write {
+		return s.onLargeBills(7, func(id string, version uint64, _ int) []entry.Write {
+			return inTurn(id, version, offer("a", false), trade.Event{Op: trade.OpDecline}, offer("a", false), trade.Event{Op: trade.OpRetract},
+				offer("a", true), trade.Event{Op: trade.OpTake}, trade.Event{Op: trade.OpUnwind})
+		})
+	}, []entry.Op{trade.OpOffer, trade.OpDecline, trade.OpRetract, trade.OpUnwind}, ""},
+
+	{"sales of large bills", flooder, func(s *stage) func(int) []entry.Write {
+		return s.onLargeBills(3, func(id string, version uint64, i int) []entry.Write {
+			sale := offer(fmt.Sprint(i), true)
+			return inTurn(id, version, sale, trade.Event{Op: trade.OpTake}, trade.Event{Op: trade.OpPaid, Holder: sale.Offer.To})
+		})
+	}, []entry.Op{trade.OpTake, trade.OpPaid}, ""},
+
+	{"switches of large bills to paper", carrier, func(s *stage) func(int) []entry.Write {
+		round := s.onLargeBills(2, func(id string, version uint64, _ int) []entry.Write {
+			return inTurn(id, version+1, trade.Event{Op: trade.OpSurrenderForPaper}, trade.Event{Op: trade.OpRejectSurrender, Surrenderer: carrier})
+		})
+		s.returnLargeBills()
+		return round
+	}, []entry.Op{trade.OpSurrenderForPaper}, ""},
+
+	{"large instructions", flooder, func(*stage) func(int) []entry.Write {
+		return func(i int) []entry.Write {
+			filing := trade.FileInstruction(flooder, 0, largeFiled(i).Write())
+			return []entry.Write{filing, trade.CancelInstruction(filing.Document, 1)}
+		}
+	}, []entry.Op{trade.OpFileInstruction, trade.OpCancelInstruction}, ""},
+
+	{"approvals of large writes that nobody has filed", flooder, func(*stage) func(int) []entry.Write {
+		return func(i int) []entry.Write {
+			e := largeFiled(i)
+			e.Approval = &trade.Approval{FiledBy: 2, ApprovedBy: 1, Version: 1}
+			return []entry.Write{e.Write()}
+		}
+	}, []entry.Op{trade.OpPutRecord}, trade.RuleNotFound},
+
+	{"the op that no entry has", flooder, func(*stage) func(int) []entry.Write {
+		return always(entry.Write{Op: trade.OpApprove, Document: flooder + "/ID"})
+	}, []entry.Op{trade.OpApprove}, trade.RuleMalformed},
+
+	{"long limits of every key", flooder, func(s *stage) func(int) []entry.Write {
+		var change governance.ControlChange
+		long := slices.Repeat([]string{"bill.event"}, 46)
+		for i := range governance.MaxWriterKeys - 1 {
+			s.save(flooder, governance.AddKey(governancetest.ProveKey(s.ledger, flooder, newKey(i))))
+			change.Keys = append(change.Keys, governance.KeyLimits{Key: uint32(2 + i), Limits: governance.Limits{Writes: long, Approves: long}})
+		}
+		return func(i int) []entry.Write { return []entry.Write{governance.ChangeControls(fmt.Sprint(i), change)} }
+	}, []entry.Op{governance.OpChangeControls}, ""},
 
 	{"notes on large bills", flooder, func(s *stage) func(int) []entry.Write {
 		return s.onLargeBills(0, func(id string, _ uint64, i int) []entry.Write {
@@ -241,6 +290,31 @@ func (s *stage) onLargeBills(versions int, round func(id string, version uint64,
 	return func(i int) []entry.Write {
 		return round(bills[i%len(bills)].ID, uint64(largeVersion+i/len(bills)*versions), i)
 	}
+}
+
+func (s *stage) returnLargeBills() {
+	for _, b := range s.bills(0) {
+		s.save(flooder, trade.Transfer(b.ID, largeVersion, trade.Party{Member: carrier}))
+	}
+}
+
+// inTurn makes events of one bill, each of which builds on the one before.
+func inTurn(id string, version uint64, events ...trade.Event) (writes []entry.Write) {
+	for i, e := range events {
+		e.Document, e.Version = id, version+uint64(i)
+		writes = append(writes, e.Write())
+	}
+	return writes
+}
+
+func offer(customer string, againstPayment bool) trade.Event {
+	terms := trade.OfferTerms{To: trade.Party{Member: flooder, Customer: customer}, AgainstPayment: againstPayment}
+	return trade.Event{Op: trade.OpOffer, Offer: terms, LapseMillis: 3_600_000}
+}
+
+// largeFiled is as large as it can be, if its instruction is to share a request.
+func largeFiled(i int) trade.Event {
+	return trade.Event{Op: trade.OpPutRecord, Document: "filed", Ref: fmt.Sprint(i), Value: make([]byte, entry.MaxBatchedBodySize-100)}
 }
 
 func creditID(i int) string {
