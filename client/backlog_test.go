@@ -17,7 +17,6 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/bubble"
-	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -67,19 +66,13 @@ func newWritesPassABacklogThatStaysWithTheClient(t *testing.T, prepare func(*fak
 				t.Errorf("a new write waited %v", wait)
 			}
 		}
-		// A flood of new writes gets most of the room, but does not stop the backlog.
+		// A flood of new writes is a backlog too, and the two share the room.
 		var flooded atomic.Int64
 		before := left.Load()
 		c.Submit(t.Context(), records(old + 30_000)[old+10:], func(int, *client.Saved, error) { flooded.Add(1) })
 		time.Sleep(time.Second)
 		fresh, drained := flooded.Load(), before-left.Load()
-		known.Bug(t, "backlog-gets-under-half", func() error {
-			if drained < rate*45/100 {
-				return fmt.Errorf("beside a flood, %d of the backlog were saved in a second", drained)
-			}
-			return nil
-		})
-		if fresh < rate*60/100 || drained < rate*15/100 || fresh+drained < rate*90/100 {
+		if fresh < rate*45/100 || drained < rate*45/100 {
 			t.Errorf("%d writes of a flood and %d of the backlog were saved in a second", fresh, drained)
 		}
 		time.Sleep(90_000 * time.Second / rate)
@@ -321,29 +314,26 @@ func TestAWriteThatMissesItsTurnStaysAheadOfTheBacklog(t *testing.T) {
 	})
 }
 
-func TestLaterWritesDoNotWaitForAShortOutagesBacklog(t *testing.T) {
+func TestAShortOutagesBacklogGetsAllTheRoomThatLaterWritesLeave(t *testing.T) {
 	const outage, every, load = 8 * time.Second, 100 * time.Millisecond, 1000
 	for pace, limit := range map[int]time.Duration{10: 400 * time.Millisecond, 3: time.Second} {
 		scenario(t, client.Options{Timeout: time.Hour}, func(t *testing.T, f *fakes, c *client.Client) {
 			f.elect("")
-			back, passed := time.Now().Add(outage), time.Duration(0)
-			later := record(int(outage.Seconds())*load + 100).Document
+			back, drained, backlog := time.Now().Add(outage), time.Duration(0), map[string]bool{}
+			for _, w := range records(int(outage.Seconds()) * load) {
+				backlog[w.Document] = true
+			}
 			f.giveCredit()
 			f.drainAt(pace*load, func(w entry.Write) {
-				if w.Document == later {
-					passed = time.Since(back)
+				if backlog[w.Document] {
+					drained = max(time.Since(back), f.queueEnd.Sub(back))
 				}
 			})
 			time.AfterFunc(outage, func() { f.elect("n2") })
-			if longest := offer(t, c, every, 110, int(outage/every)); longest > limit {
-				t.Errorf("at %d times the load, a later write waited %v", pace, longest)
+			longest := offer(t, c, every, 130, int(outage/every))
+			if f.change(func() {}); longest > limit || drained > outage/time.Duration(pace-1)+every {
+				t.Errorf("at %d times the load, a later write waited %v, and the backlog took %v", pace, longest, drained)
 			}
-			known.Bug(t, "short-backlog-shares-room", func() error {
-				if f.change(func() {}); passed < 300*time.Millisecond {
-					return fmt.Errorf("at %d times the load, a later write left after %v", pace, passed)
-				}
-				return nil
-			})
 		})
 	}
 }

@@ -144,6 +144,17 @@ func TestANewWriteTakesAlongOnlyTheOldOnesOnItsKey(t *testing.T) {
 	}
 }
 
+func TestANewWriteFollowsAnOldOneThatIsUnderWay(t *testing.T) {
+	r := newRig(200)
+	r.node.Follows = true
+	r.outage(50_000)
+	old := r.takeOff()[0]
+	r.submit(7)
+	if flights := r.takeOff(); len(flights) != 1 || flights[0].Old || !slices.Equal(flights[0].After, []*Flight{old}) {
+		t.Errorf("%d flights have left", len(flights))
+	}
+}
+
 func TestAChainThatIsCutShortGoesAgainInOneRequestHoweverItsAnswersCome(t *testing.T) {
 	r := newRig(1)
 	r.node.Follows = true

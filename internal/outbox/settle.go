@@ -125,7 +125,7 @@ func (o *Outbox) succeed(now time.Duration, f *Flight) {
 		wait = min(wait, l.window.path)
 	}
 	if l.pause = 0; !f.credited {
-		l.window.answered(f.cost(), f.flying, wait, now)
+		l.window.answered(f, wait, now)
 	}
 	if !f.Old {
 		o.pace.answered(wait)

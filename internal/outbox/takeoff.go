@@ -18,6 +18,9 @@ const lateAfter = 500 * time.Millisecond
 // mostFollowed is how often a write may follow others. Each "not now" in a chain of requests costs all the later ones a flight.
 const mostFollowed = 3
 
+// floodWindows is about how many windows of writes can leave while they are new.
+const floodWindows = 8
+
 // gatheredBytes is as far as batches are joined. A signature is nothing beside that, and on a narrow line a new write
 // may have to wait for a whole request.
 const gatheredBytes = 64 << 10
@@ -41,6 +44,7 @@ type Flight struct {
 	route     uint64 // of the outbox when it left
 	round     uint64 // of its lane then
 	flying    int    // in its lane then
+	beside    int    // in both lanes then, without itself
 	place     int    // in Outbox.flights, counted from 1; 0 once it has landed
 	checking  bool   // it is in no window: see Doubted
 }
@@ -62,14 +66,25 @@ func (o *Outbox) Due() time.Duration { return min(o.due(&o.fresh), o.due(&o.old)
 
 func (o *Outbox) due(l *lane) time.Duration {
 	switch {
-	case !o.routed || !l.open():
+	case !o.routed:
 		return Never
-	case l == &o.old && l.flying > 0 && o.fresh.writes > 0 && !o.fresh.open(): // new writes have left no room
+	case o.flooded():
+		if both := o.fresh.flying + o.old.flying; 2*l.flying > both || both >= max(o.fresh.window.size, 1) {
+			return Never
+		}
+		return l.pausedUntil
+	case !l.open() || l == &o.old && l.flying > 0 && o.fresh.writes > 0 && !o.fresh.open(): // or new writes have left no room
 		return Never
 	case l == &o.old:
 		return l.pausedUntil
 	}
 	return max(l.pausedUntil, o.pace.due(l.writes, o.config.MaxBatch, l.first().began))
+}
+
+// flooded tells whether so many new writes wait beside a backlog that they are one themselves. The two then share one window evenly,
+// or a bulk job would make its own earlier writes time out.
+func (o *Outbox) flooded() bool {
+	return o.fresh.cost > floodWindows*max(o.fresh.window.size, firstWindow) && o.old.writes > 0
 }
 
 // TakeOff appends the next flights, which are two at most. From here on their writes count as sent, and each must be
@@ -118,6 +133,9 @@ func (g *gathering) take(b *batch) bool {
 		if into = &g.following; !g.canFollow(b, ahead) {
 			g.putOff(b)
 			return true
+		} else if g.lane == &g.fresh && slices.ContainsFunc(ahead, func(other *batch) bool { return other.flight.Old }) {
+			g.hurry(g.now, b) // as the nodes will, in case those must go again
+			ahead = g.order.ahead(b)
 		}
 	}
 	if *into == nil {
@@ -136,7 +154,7 @@ func (g *gathering) take(b *batch) bool {
 // canFollow tells whether all that b waits for is under way, and should reach the leader before b does.
 func (g *gathering) canFollow(b *batch, ahead []*batch) bool {
 	return g.mayFollow && b.followed < mostFollowed && len(ahead) <= protocol.MaxAfter && !slices.ContainsFunc(ahead, func(other *batch) bool {
-		return !b.mayFollow(other) || other.flight.from != g.lane || other.flight.route != g.route
+		return !b.mayFollow(other) || g.lane == &g.old && !other.flight.Old || other.flight.route != g.route
 	})
 }
 
@@ -191,6 +209,7 @@ func (o *Outbox) launch(now time.Duration, ledgerTime entry.Time, f *Flight) {
 		earlier.followers = append(earlier.followers, f)
 	}
 	l := f.from
+	f.beside = o.fresh.flying + o.old.flying
 	o.flights, o.pace.flying, l.flying = append(o.flights, f), o.pace.flying+len(f.Writes), l.flying+f.cost()
 	f.Old, f.Pressed, f.Left = l == &o.old, l.pressed(), now
 	f.follows, f.round, f.flying, f.place = len(f.After) > 0, l.round, l.flying, len(o.flights)

@@ -41,14 +41,14 @@ func (w *window) holds(flying int) bool {
 	return w.shut
 }
 
-// answered adjusts the window to the wait for a receipt. flying is what was in flight when the request left.
-func (w *window) answered(cost, flying int, wait, now time.Duration) {
+// answered adjusts the window to the wait for a receipt.
+func (w *window) answered(f *Flight, wait, now time.Duration) {
 	if wait < w.unloaded {
 		w.unloaded = wait
-	} else if flying-cost < minWindow {
-		w.unloaded += (min(wait, time.Minute) - w.unloaded) * time.Duration(min(cost, minWindow)) / minWindow
+	} else if f.beside < minWindow {
+		w.unloaded += (min(wait, time.Minute) - w.unloaded) * time.Duration(min(f.cost(), minWindow)) / minWindow
 	}
-	w.scale(cost, flying, maxWindow, wait, w.explained(), now)
+	w.scale(f.cost(), f.flying, maxWindow, wait, w.explained(), now)
 }
 
 // explained is how long a receipt may take with no queue on its way.

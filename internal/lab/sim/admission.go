@@ -39,6 +39,10 @@ func (w *world) startAdmitting(p *process) {
 // enqueue puts forwarded batches in their lines.
 func (w *world) enqueue(p *process, from string, forwards []intake.Forward) {
 	for _, f := range forwards {
+		if f.Hurries != nil {
+			w.count("old batches hurried")
+			p.queue.Hurry(f.Line, func(old *arrival) bool { return old.from == from && f.Awaits(&old.Forward) })
+		}
 		if b := (arrival{f, from}); !p.queue.Offer(admission.Line{Member: f.Line, Old: f.Old}, f.Weight()*cmp.Or(w.costs.heft, 1), b) {
 			w.turnAway(p, &b)
 		}

@@ -114,5 +114,5 @@ func (s *senders) demandDrain(up set) {
 
 func TestWithOutboxes(t *testing.T) {
 	playSeeds(t, runWithOutboxes, "outages", "drains", "calls given up", "writes sent again", "batches that admission turned away",
-		"requests settled, old true, following true", "requests settled, old false, following true")
+		"old batches hurried", "requests settled, old true, following false", "requests settled, old false, following true")
 }

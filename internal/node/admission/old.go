@@ -10,18 +10,39 @@ const (
 	// None is taken while one has been uncommitted for this much longer than the round trip to a majority. It is a little
 	// more than a link queues, so that a narrow link stays full.
 	maxOldDelay = 250 * time.Millisecond
-	// maxOldTaken is how many may be uncommitted, beyond those that fill the round trip to a majority.
+	// maxOldTaken is how many may be uncommitted, beyond those that fill what new writes leave of the round trip to a majority.
 	maxOldTaken = 16 << 10
 	// A line of old writes that has had no turn for this long goes before a flood of new ones, which
 	// could otherwise take all of a narrow link, so that no other member's backlog would ever drain.
 	starvedAfter = 500 * time.Millisecond
+	// longestSearch bounds the time for which Hurry holds the queue's lock.
+	longestSearch = 1024
 )
+
+// Hurry moves those of a member's old batches that a new one awaits to the end of its line for new writes.
+func (q *Queue[T]) Hurry(member string, awaited func(*T) bool) {
+	now := q.now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	old, fresh := q.lineOf(Line{member, true}), q.lineOf(Line{member, false})
+	var before *Ticket[T]
+	for t, seen := old.waiting.first, 0; t != nil && seen < longestSearch && fresh.waitingWeight <= maxWaiting; seen++ {
+		next := t.next
+		if awaited(&t.Batch) {
+			t.since = now
+			q.push(fresh, q.pull(old, before))
+		} else {
+			before = t
+		}
+		t = next
+	}
+}
 
 // hasRoomForOld tells whether the pipeline takes more old writes.
 func (q *Queue[T]) hasRoomForOld(now time.Duration) bool {
 	reach, first := time.Duration(q.reach.Load()), q.old.taken.first
 	return first == nil || now-first.since < reach+maxOldDelay && q.old.unapplied.Load() < maxOldUnapplied &&
-		float64(q.old.weight) < maxOldTaken+drainPerSecond*reach.Seconds()
+		float64(q.old.weight) < maxOldTaken+max(0, drainPerSecond*reach.Seconds()-float64(q.fresh.weight))
 }
 
 // handicap is how much more than a line of old writes a line of new ones may have in the pipeline, and still go first.

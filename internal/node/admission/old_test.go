@@ -42,6 +42,34 @@ func TestANewWriteWaitsLittleBehindEverybodysBacklog(t *testing.T) {
 	}
 }
 
+func TestAnOldBatchThatANewOneAwaitsLeavesTheBacklog(t *testing.T) {
+	l := newLeader()
+	l.backlogs()
+	l.drain()
+	for _, name := range []string{"awaited", "old", "awaited"} {
+		l.Queue.Offer(Line{"bank1", true}, 1, name)
+	}
+	l.Hurry("bank1", func(name *string) bool { return *name == "awaited" })
+	l.Offer("bank1", 1, "new")
+	l.Queue.Offer(Line{"bank1", true}, 1, "old")
+	if got := l.take(100); len(got) != 3 || got[0].Batch != "awaited" || got[1].Batch != "awaited" || got[2].IsFirst() {
+		t.Errorf("%d batches are taken, or in the wrong order", len(got))
+	}
+}
+
+func TestOldWritesFillOnlyWhatNewOnesLeaveOfTheRoundTrip(t *testing.T) {
+	l := newLeader()
+	l.Moved(1, 0, 100*time.Millisecond)
+	for range 40 {
+		l.Offer("bank1", 1000, "new")
+	}
+	l.drain()
+	l.backlogs()
+	if l.drain(); l.old.weight > maxOldTaken+1000 {
+		t.Errorf("%d old writes are uncommitted beside %d new ones", l.old.weight, l.fresh.weight)
+	}
+}
+
 func TestOldWritesStopWhileOneIsLate(t *testing.T) {
 	l := newLeader()
 	l.backlogs()

@@ -73,10 +73,15 @@ func (f *fifo[T]) push(t *Ticket[T]) {
 	f.last = t
 }
 
-func (f *fifo[T]) pop() *Ticket[T] {
-	t := f.first
-	if f.first, t.next = t.next, nil; f.first == nil {
-		f.last = nil
+// popBehind removes the ticket behind another, or the first if that is nil.
+func (f *fifo[T]) popBehind(before *Ticket[T]) *Ticket[T] {
+	link := &f.first
+	if before != nil {
+		link = &before.next
+	}
+	t := *link
+	if *link, t.next = t.next, nil; *link == nil {
+		f.last = before
 	}
 	return t
 }
@@ -138,16 +143,28 @@ func (q *Queue[T]) Offer(name Line, weight int, batch T) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.lineOf(name)
-	t.line = l
 	if l.waitingWeight > maxWaiting {
 		return false
 	}
+	q.push(l, t)
+	return true
+}
+
+func (q *Queue[T]) push(l *line[T], t *Ticket[T]) {
 	if l.waiting.first == nil {
 		q.active, l.servedAt = append(q.active, l), t.since
 	}
 	l.waiting.push(t)
-	l.waitingWeight += weight
-	return true
+	t.line, l.waitingWeight = l, l.waitingWeight+t.weight
+}
+
+// pull takes out of a line the batch behind another, or the first if that is nil.
+func (q *Queue[T]) pull(l *line[T], before *Ticket[T]) *Ticket[T] {
+	t := l.waiting.popBehind(before)
+	if l.waitingWeight -= t.weight; l.waiting.first == nil {
+		q.active = slices.DeleteFunc(q.active, func(other *line[T]) bool { return other == l })
+	}
+	return t
 }
 
 func (q *Queue[T]) lineOf(name Line) *line[T] {
@@ -186,7 +203,7 @@ func (c *class[T]) dropCommitted(term, commit uint64) {
 		if end := t.end.Load(); end == 0 || end > commit+1 && t.term == term {
 			return
 		}
-		c.taken.pop()
+		c.taken.popBehind(nil)
 		t.line.taken, c.weight = t.line.taken-t.weight, c.weight-t.weight
 	}
 }
@@ -234,11 +251,8 @@ func (q *Queue[T]) overdue(t *Ticket[T], now time.Duration) bool {
 }
 
 func (q *Queue[T]) takeFrom(l *line[T], now time.Duration) *Ticket[T] {
-	t := l.waiting.pop()
+	t := q.pull(l, nil)
 	overdue := q.overdue(t, now)
-	if l.waitingWeight -= t.weight; l.waiting.first == nil {
-		q.active = slices.DeleteFunc(q.active, func(other *line[T]) bool { return other == l })
-	}
 	for len(l.underway) > 0 && !l.underway[0].unapplied() {
 		l.underway = l.underway[1:]
 	}

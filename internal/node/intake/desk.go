@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/node/replica"
+	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -39,7 +40,8 @@ type Batch struct {
 	Excerpt *Excerpt
 
 	line    *line
-	number  uint64 // rises with each that is offered
+	ids     protocol.RequestIDs // under which its line has indexed it
+	number  uint64              // rises with each that is offered
 	weight  int
 	ahead   int // the weight that waited in its line when it was offered
 	offered time.Duration
@@ -78,6 +80,7 @@ type Desk struct {
 	leader   string
 	chosenAt time.Duration // when that changed, or last had been lost
 	trip     time.Duration // to that node and back
+	newTook  time.Duration // for the last verdict on new writes
 	ledAt    time.Duration // when the node last knew a leader
 
 	// Since when it has had writes for the leader and no verdict, if it has, and how far commit has moved meanwhile.
@@ -107,12 +110,7 @@ func NewDesk(firstID uint64, rootAt func(size uint64) (merkle.Hash, error)) *Des
 
 // Offer takes a batch, or reports false if its line has too much waiting.
 func (d *Desk) Offer(now time.Duration, b *Batch) bool {
-	name := lineName{b.Line, b.Old}
-	l := d.byName[name]
-	if l == nil {
-		l = &line{old: b.Old}
-		d.lines, d.byName[name] = append(d.lines, l), l
-	}
+	l := d.lineOf(b)
 	free := maxHeld - d.held
 	if l.old {
 		free /= 4
@@ -128,11 +126,31 @@ func (d *Desk) Offer(now time.Duration, b *Batch) bool {
 	b.number, d.offers = d.offers, d.offers+1
 	l.waiting.push(b)
 	d.waiting++
+	if b.Old {
+		l.index(b)
+	} else if b.After != nil {
+		if old := d.byName[lineName{b.Line, true}]; old != nil && old.held > 0 {
+			d.hurry(now, old, b, b)
+		}
+	}
 	return true
 }
 
+func (d *Desk) lineOf(b *Batch) *line {
+	name := lineName{b.Line, b.Old}
+	l := d.byName[name]
+	if l == nil {
+		l = &line{old: b.Old, byRequest: map[protocol.RequestID]*Batch{}}
+		d.lines, d.byName[name] = append(d.lines, l), l
+	}
+	return l
+}
+
 // Done says that a finished batch has been answered. Until then it counts against its line.
-func (d *Desk) Done(b *Batch) { b.line.held, d.held = b.line.held-b.weight, d.held-b.weight }
+func (d *Desk) Done(b *Batch) {
+	b.line.unindex(b)
+	b.line.held, d.held = b.line.held-b.weight, d.held-b.weight
+}
 
 // Hear takes a message's verdicts and its excerpt.
 func (d *Desk) Hear(now time.Duration, m *Message) {
@@ -149,13 +167,16 @@ func (d *Desk) Hear(now time.Duration, m *Message) {
 			d.giveUpCopy(now, b)
 			continue
 		}
-		d.land(b)
+		if d.land(b); b.line.old {
+			b.line.fit(b, m.Verdicts[i].Fate != Judged || now-b.since > max(d.trip, d.newTook)+lateOldVerdict, d.trip)
+		} else {
+			d.newTook = now - b.since
+		}
 		if b.Verdict, b.at = m.Verdicts[i], m.At; b.Verdict.Fate == Judged {
 			d.judged.push(b)
 			d.judged.sortLast()
 			d.carry.note(now, b)
 			d.owedAt = 0
-			b.line.judged(b.weight, now-b.since, d.trip)
 		} else {
 			b.line.pausedUntil, b.crowded = now+retryAfter, b.Verdict.Fate == Busy
 			d.requeue(now, b)
@@ -178,7 +199,7 @@ func (d *Desk) recall(now time.Duration) {
 				d.giveUpCopy(now, p.batch)
 			}
 		}
-		l.pausedUntil, l.grown = 0, 0
+		l.pausedUntil, l.narrowed = 0, 0
 	}
 	d.chosenAt = now
 }
@@ -196,6 +217,10 @@ func (d *Desk) land(b *Batch) {
 }
 
 func (d *Desk) requeue(now time.Duration, b *Batch) {
+	if from := b.line; from.old != b.Old {
+		b.line = d.lineOf(b)
+		from.held, b.line.held = from.held-b.weight, b.line.held+b.weight
+	}
 	b.since, b.line.waitingWeight = now, b.line.waitingWeight+b.weight
 	b.line.waiting.putBack(b)
 	d.waiting++
@@ -362,7 +387,7 @@ func (d *Desk) forward(now time.Duration, old bool, room, sent int) int {
 		}
 		d.lastID++
 		b.ID, b.since, b.flying, l.flyingWeight = d.lastID, now, true, l.flyingWeight+b.weight
-		d.flying[b.ID] = b
+		d.flying[b.ID], l.used = b, l.flyingWeight
 		l.flying.push(b)
 		d.carry.mark(now, d.term, &b.Forward)
 		e.Send, e.Left, sent = append(e.Send, b.Forward), append(e.Left, b), sent+b.bytes()

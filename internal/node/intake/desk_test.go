@@ -219,7 +219,7 @@ func TestALateVerdictStopsTheLine(t *testing.T) {
 	s.status.ChosenTrip = 160 * time.Millisecond
 	b := s.offer("bank1", few)
 	s.expect(1)
-	s.now += s.status.ChosenTrip + lateVerdict
+	s.now += coldTrips*s.status.ChosenTrip + lateVerdict
 	s.offer("bank1", 1)
 	s.expect(0)
 	s.answer(b.ID, Judged, Point{Term: 1, Size: 90})

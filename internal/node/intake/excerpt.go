@@ -58,20 +58,40 @@ type Order struct {
 	claims      []claim
 }
 
-// Split parts the batches that have met earlier entries from the rest. Those entries may have to come from the disk,
-// and may fill an excerpt, and any member can repeat old writes. A part with no batch is nil.
-func (o *Order) Split() (fresh, repeats *Order) {
+const (
+	// repeatsTogether is how many earlier entries are sure to fit in an excerpt with their proofs, if they are small.
+	repeatsTogether = 256
+	// mostRepeatExcerpts bounds what one order may put on a link.
+	mostRepeatExcerpts = 8
+)
+
+// Split parts the batches that have met earlier entries from the rest, which are nil if there are none. Those entries may have
+// to come from the disk, and any member can repeat old writes. They may also fill several excerpts.
+func (o *Order) Split() (fresh *Order, repeats []*Order) {
+	met := repeatsTogether // by the last of repeats
 	for _, c := range o.claims {
-		part := &fresh
-		if slices.ContainsFunc(c.exceptions, func(e Exception) bool { return e.Why == Earlier }) {
-			part = &repeats
+		part, own := &fresh, c.repeats()
+		if met += own; own > 0 {
+			if met > repeatsTogether {
+				repeats, met = append(repeats, nil), own
+			}
+			part = &repeats[len(repeats)-1]
 		}
 		if *part == nil {
 			*part = &Order{To: o.To, certificate: o.certificate}
 		}
 		(*part).claims = append((*part).claims, c)
 	}
-	return fresh, repeats
+	return fresh, repeats[:min(len(repeats), mostRepeatExcerpts)]
+}
+
+func (c *claim) repeats() (count int) {
+	for _, e := range c.exceptions {
+		if e.Why == Earlier {
+			count++
+		}
+	}
+	return count
 }
 
 // Fill reads the excerpt. It leaves out any batch that the ledger cannot prove.

@@ -130,7 +130,7 @@ func TestRepeatsCrowdNoOtherBatchOutOfItsExcerpt(t *testing.T) {
 		certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: whole.Size()}}, claims: []claim{repeated, {id: 2, first: 1, end: 2}},
 	}
 	fresh, repeats := order.Split()
-	if e := fresh.Fill(whole).Excerpt; !slices.Equal(e.ids, []uint64{2}) || len(e.entries) > 0 || len(repeats.claims) != 1 {
+	if e := fresh.Fill(whole).Excerpt; !slices.Equal(e.ids, []uint64{2}) || len(e.entries) > 0 || len(repeats[0].claims) != 1 {
 		t.Errorf("the excerpt covers %v, with %d old entries", e.ids, len(e.entries))
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/protocol"
 )
 
 // All amounts are weights: see Forward.Weight.
@@ -14,12 +16,13 @@ const (
 	// A line's window is enough to fill the round trip to the leader at this rate, and some more.
 	windowPerSecond = 150_000
 	leastWindow     = 2048
-	// Once a verdict is this much later than the round trip explains, the leader has a queue of this
-	// member's writes. More would only lengthen it, so the rest wait here, and then with the client.
+	// Once a verdict is this much later than a few round trips, which a long link takes while it is cold, the leader has a
+	// queue of this member's writes. More would only lengthen it, so the rest wait here, and then with the client.
 	lateVerdict = 50 * time.Millisecond
+	coldTrips   = 3
 
-	// Old writes are meant to wait at the leader. Their window begins at leastWindow, grows while their verdicts
-	// are less late than this, and shrinks while they are later.
+	// Old writes are meant to wait at the leader, so that it never runs out of them. Their window grows while their verdicts
+	// take less than this beyond those of new writes, and shrinks while they take more.
 	lateOldVerdict = 250 * time.Millisecond
 
 	// A batch is turned away at once if it would have to wait longer than this to leave.
@@ -37,10 +40,12 @@ type lineName struct {
 // line is one member's new batches at a Desk, or its old ones.
 type line struct {
 	old                         bool
-	grown                       int  // by how much the window for old writes is over leastWindow
+	narrowed                    int  // by how much the window for old writes is under the widest
+	used                        int  // of that window, when a batch last left
 	waiting, flying             fifo // flying also has those that have landed behind one that has not
 	waitingWeight, flyingWeight int
-	held                        int // from Offer to Done
+	held                        int                           // from Offer to Done
+	byRequest                   map[protocol.RequestID]*Batch // the old ones among those
 	pausedUntil                 time.Duration
 }
 
@@ -57,27 +62,26 @@ func (l *line) expectedWait(now, since time.Duration) time.Duration {
 
 // mayFly tells whether the line's first waiting batch may leave for a leader that is so far away.
 func (l *line) mayFly(now, trip time.Duration) bool {
-	if l.waiting.empty() || now < l.pausedUntil {
+	switch {
+	case l.waiting.empty() || now < l.pausedUntil:
 		return false
-	}
-	if l.flyingWeight < few {
+	case l.old:
+		return l.flyingWeight < max(few, widest(trip)-l.narrowed)
+	case l.flyingWeight < few:
 		return true
 	}
-	if l.old {
-		return l.flyingWeight < leastWindow+l.grown
-	}
-	return l.flyingWeight < leastWindow+filling(trip) && now-l.flying.first().batch.since < trip+lateVerdict
+	return l.flyingWeight < widest(trip) && now-l.flying.first().batch.since < coldTrips*trip+lateVerdict
 }
 
-// filling returns the weight that fills a round trip.
-func filling(trip time.Duration) int { return int(windowPerSecond * trip.Seconds()) }
+// widest returns the most that a line may have in flight.
+func widest(trip time.Duration) int { return leastWindow + int(windowPerSecond*trip.Seconds()) }
 
-// judged fits the window for old writes to the time that a batch's verdict has taken.
-func (l *line) judged(weight int, took, trip time.Duration) {
-	if took < trip+lateOldVerdict {
-		l.grown = min(l.grown+2*weight, filling(trip))
+// fit adjusts the window for old writes to a batch's verdict. Over one round it triples or halves.
+func (l *line) fit(b *Batch, late bool, trip time.Duration) {
+	if late {
+		l.narrowed = min(max(l.narrowed, widest(trip)-l.used)+b.weight/2, widest(trip))
 	} else {
-		l.grown = max(min(l.grown, l.flyingWeight-leastWindow)-weight/2, 0)
+		l.narrowed = max(l.narrowed-2*b.weight, 0)
 	}
 }
 

@@ -28,6 +28,8 @@ type Forward struct {
 	// Settled is nil, or has a bit for each id of After. It is set if an earlier leader has settled that request in the log up to SettledAt.
 	Settled   []uint16
 	SettledAt Point
+	// Hurries has, in ascending order, the old copies from its node that After leads to. They count as new from now on.
+	Hurries []uint64
 }
 
 // oldSuffix ends the name of the line under which old writes travel. To a leader of release 0.3.0 that is just another line.
@@ -156,6 +158,10 @@ func (m *Message) Append(b []byte) []byte {
 				b = ids.Append(b)
 			}
 			if len(f.After) > 0 {
+				b = entry.AppendUint(b, uint64(len(f.Hurries)))
+				for _, id := range f.Hurries {
+					b = entry.AppendUint(b, id)
+				}
 				b = entry.AppendBool(b, f.Settled != nil)
 			}
 			if f.Settled != nil {
@@ -231,6 +237,12 @@ func Decode(b []byte) (*Message, error) {
 			f.Fences, f.After = r.Bool(), listOf[protocol.RequestIDs](&r, len(f.Requests))
 			for j := range f.After {
 				f.After[j] = protocol.ReadRequestIDs(&r)
+			}
+			if len(f.After) > 0 {
+				f.Hurries = listOf[uint64](&r, maxItems)
+			}
+			for j := range f.Hurries {
+				f.Hurries[j] = r.Uint()
 			}
 			if len(f.After) > 0 && r.Bool() {
 				f.SettledAt, f.Settled = readPoint(&r), make([]uint16, len(f.After))

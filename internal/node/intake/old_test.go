@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
 )
 
 func (s *stage) offerOld(line string, batches int) {
@@ -32,15 +35,46 @@ func TestANewWritePassesItsMembersOldOnes(t *testing.T) {
 
 func TestTheWindowForOldWritesFollowsTheirVerdicts(t *testing.T) {
 	s := newStage(t)
-	s.status.ChosenTrip = 100 * time.Millisecond
+	s.status.ChosenTrip = 40 * time.Millisecond
 	judge := func(after time.Duration, sent []Forward) {
 		s.now += after
 		for _, f := range slices.Clone(sent) {
 			s.answer(f.ID, Judged, Point{Term: 1, Size: 90})
 		}
 	}
-	s.offerOld("bank1", 14)
-	judge(s.status.ChosenTrip, s.expect(2).Send)
-	judge(s.status.ChosenTrip+lateOldVerdict, s.expect(6).Send)
-	s.expect(2)
+	first := widest(s.status.ChosenTrip)/1024 + 1
+	s.offerOld("bank1", first)
+	s.offer("bank1", 1)
+	judge(time.Second, s.expect(first+1).Send) // new writes are as late, as on a cold link
+	s.offer("bank1", 1)
+	judge(s.status.ChosenTrip, s.expect(1).Send)
+	s.offerOld("bank1", first)
+	judge(2*s.status.ChosenTrip+lateOldVerdict, s.expect(first).Send)
+	s.offerOld("bank1", first)
+	judge(s.status.ChosenTrip, s.expect(first / 2).Send[:1])
+	s.expect(3)
+}
+
+func TestOldRequestsBecomeNewOnceANewOneFollowsThem(t *testing.T) {
+	s := newStage(t)
+	var last protocol.RequestIDs
+	offer := func(old bool) {
+		request := entry.Request{Member: "bank1", Bodies: [][]byte{{1}}}
+		b := newBatch("bank1", 1024)
+		if b.Old, b.Requests = old, [][]byte{request.Append(nil)}; last != nil {
+			b.After = []protocol.RequestIDs{last}
+		}
+		last = protocol.RequestIDs{protocol.IDOf(&request.Signature, last)}
+		s.Offer(s.now, b)
+	}
+	s.offerOld("bank1", 1)
+	offer(true)
+	s.offerOld("bank1", 1)
+	offer(true)
+	atLeader := s.expect(2).Send[1].ID
+	offer(false)
+	m, err := Decode((&Message{Forwards: s.expect(2).Send}).Append(nil))
+	if err != nil || m.Forwards[0].Old || !slices.Equal(m.Forwards[0].Hurries, []uint64{atLeader}) || m.Forwards[1].Hurries != nil {
+		t.Errorf("the leader gets %+v (error: %v)", m, err)
+	}
 }

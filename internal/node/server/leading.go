@@ -31,7 +31,11 @@ type ticket = admission.Ticket[forwarded]
 // enqueue puts batches in their members' lines, and returns the verdicts of those that find no room. judgeWrites must follow.
 func (s *Server) enqueue(from string, forwards []intake.Forward) (busy []intake.Verdict) {
 	for i := range forwards {
-		if f := &forwards[i]; !s.queue.Offer(admission.Line{Member: f.Line, Old: f.Old}, f.Weight(), forwarded{Forward: *f, from: from}) {
+		f := &forwards[i]
+		if f.Hurries != nil {
+			s.queue.Hurry(f.Line, func(old *forwarded) bool { return old.from == from && f.Awaits(&old.Forward) })
+		}
+		if !s.queue.Offer(admission.Line{Member: f.Line, Old: f.Old}, f.Weight(), forwarded{Forward: *f, from: from}) {
 			busy = append(busy, intake.Verdict{ID: f.ID, Fate: intake.Busy})
 		}
 	}

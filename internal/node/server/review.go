@@ -82,6 +82,8 @@ func (a *answerer) checkFinal(b *batch, request *entry.Request, index int, claim
 	switch e := a.review(b, request, index, claim); {
 	case e.Why == intake.Disputed:
 		return protocol.Result{Outcome: protocol.Unknown, Rule: protocol.RuleDisputed, Reason: a.disputes()}
+	case e.Why == intake.Unreached && b.ShowsRival(a.ledger, request, index, claim):
+		return result
 	case e.Why != intake.Earlier:
 		return denial(&e, b.Doubtful)
 	case e.Position >= a.prover.Size: // it is too new to be proved in this reply

@@ -295,8 +295,9 @@ func (s *Server) fillOrders(ctx context.Context) {
 		select {
 		case order := <-s.orders:
 			fresh, repeats := order.Split()
-			if fill(fresh); repeats != nil && len(slow) < cap(slow) {
-				slow <- repeats
+			fill(fresh)
+			for _, part := range repeats[:min(len(repeats), cap(slow)-len(slow))] {
+				slow <- part
 			}
 		case <-ctx.Done():
 			return

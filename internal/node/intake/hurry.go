@@ -1,0 +1,75 @@
+package intake
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// A new write may follow an old one on its key that has left its client already. That one must then not wait for its turn in the
+// backlog. So an old batch becomes new as soon as a new one follows it, whether it waits at the desk or at the leader.
+
+// index lets later batches find an old one by its requests.
+func (l *line) index(b *Batch) {
+	var request entry.Request
+	for i, encoded := range b.Requests {
+		if request.Parse(encoded) == nil {
+			id := protocol.IDOf(&request.Signature, b.earlier(i))
+			b.ids, l.byRequest[id] = append(b.ids, id), b
+		}
+	}
+}
+
+func (l *line) unindex(b *Batch) {
+	for _, id := range b.ids {
+		if l.byRequest[id] == b {
+			delete(l.byRequest, id)
+		}
+	}
+	b.ids = nil
+}
+
+// hurry makes the batches of an old line new that b follows. The leader hears from next which of those it has already.
+func (d *Desk) hurry(now time.Duration, old *line, b, next *Batch) {
+	for _, id := range slices.Concat(b.After...) {
+		earlier := old.byRequest[id]
+		if earlier == nil {
+			continue
+		}
+		old.unindex(earlier)
+		switch earlier.Old = false; {
+		case earlier.flying && len(next.Hurries) < maxItems:
+			next.Hurries = append(next.Hurries, earlier.ID)
+			d.hurry(now, old, earlier, next)
+		case old.waiting.remove(earlier):
+			d.waiting, old.waitingWeight = d.waiting-1, old.waitingWeight-earlier.weight
+			d.requeue(now, earlier)
+			d.hurry(now, old, earlier, earlier)
+		}
+	}
+	if b == next {
+		slices.Sort(b.Hurries)
+	}
+}
+
+// remove reports false if a batch is not in a list that is in the order of offers.
+func (f *fifo) remove(b *Batch) bool {
+	if f.empty() {
+		return false
+	}
+	f.first() // which sorts it
+	i, found := slices.BinarySearchFunc(f.places[f.head:], b.number, func(p place, number uint64) int { return cmp.Compare(p.batch.number, number) })
+	if found {
+		f.places = slices.Delete(f.places, f.head+i, f.head+i+1)
+	}
+	return found
+}
+
+// Awaits tells whether an old copy from the same node must be judged before this one.
+func (f *Forward) Awaits(old *Forward) bool {
+	_, found := slices.BinarySearch(f.Hurries, old.ID)
+	return found
+}
