@@ -59,7 +59,7 @@ func (n *Node) readBackOnRequest(ctx context.Context) {
 // go on once that has been filled in, and passes over excused losses. Those that return later are read back as
 // they are stored.
 func (n *Node) readOn(ctx context.Context, position, end uint64) uint64 {
-	for position < end && n.yield(ctx, historyBytes) {
+	for bytes := n.pieceBytes(); position < end && n.yield(ctx, bytes); bytes = n.pieceBytes() {
 		left, lacking := []copies.Span{{First: position, End: end}}, n.takeStock()
 		held := append(copies.Without(left, lacking), copies.Span{First: end, End: end})[0]
 		if passed := []copies.Span{{First: position, End: held.First}}; len(copies.Without(passed, n.excused())) > 0 {
@@ -68,7 +68,7 @@ func (n *Node) readOn(ctx context.Context, position, end uint64) uint64 {
 		if position = held.First; position == end {
 			break
 		}
-		next, err := n.Ledger.Check(ledger.Span(held), historyBytes)
+		next, err := n.Ledger.Check(ledger.Span(held), bytes)
 		if err != nil {
 			break
 		}

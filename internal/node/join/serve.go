@@ -181,13 +181,17 @@ func (s *session) offer(size uint64) (*offer, error) {
 	return o, nil
 }
 
+// pieceBytes returns how much history to handle at once.
+func (n *Node) pieceBytes() int {
+	if n.pacer.idle() {
+		return idleHistoryBytes
+	}
+	return historyBytes
+}
+
 func (s *session) extract(q request) (h history, err error) {
 	h.size = min(q.size, s.Ledger.Committed())
-	bytes := historyBytes
-	if s.pacer.idle() {
-		bytes = idleHistoryBytes
-	}
-	if h.stretch, err = s.Ledger.Extract(q.span, bytes); err == nil {
+	if h.stretch, err = s.Ledger.Extract(q.span, s.pieceBytes()); err == nil {
 		h.proof, err = merkle.ProveConsistency(s.Ledger, h.stretch.End(), h.size)
 	}
 	return h, err

@@ -94,19 +94,24 @@ func TestRemotePacksServeAllAndAStartDoesNotReadThem(t *testing.T) {
 	}
 }
 
-func TestAnOldReceiptTakesTwoReadsOfLessThanAMegabyte(t *testing.T) {
-	d, b := newDriver(t, 1, vfs.NewMem(), Options{Inline: true, SegmentHeight: 13}), newMemoryBucket()
+// offloadNoise fills a segment of 8,192 entries with random bytes, and drops its pack.
+func (d *driver) offloadNoise(b *memoryBucket, length func(position int) int) {
 	for position := range 8300 {
-		data := make([]byte, map[int]int{3: entry.MaxSize}[position/32]|9)
+		data := make([]byte, length(position))
 		for i := range data {
 			data[i] = byte(d.random.Uint32())
 		}
 		d.Append([][]byte{data}, leafHashes([][]byte{data}))
 	}
 	d.commit(d.Size())
-	must(t, d.write())
+	must(d.t, d.write())
 	d.UseBucket(b)
-	must(t, d.Rely(b.upload(d)[0], always, unpaced))
+	must(d.t, d.Rely(b.upload(d)[0], always, unpaced))
+}
+
+func TestAnOldReceiptTakesTwoReadsOfLessThanAMegabyte(t *testing.T) {
+	d, b := newDriver(t, 1, vfs.NewMem(), Options{Inline: true, SegmentHeight: 13}), newMemoryBucket()
+	d.offloadNoise(b, func(position int) int { return map[int]int{3: entry.MaxSize}[position/32] | 9 })
 	for _, position := range []uint64{0, 100, 5000, 8191} {
 		d.reopenWith(b)
 		b.reads, b.bytes = 0, 0
@@ -265,4 +270,27 @@ func FuzzRemoteList(f *testing.F) {
 		d.reopen()
 		must(t, differs(d.Ledger, d.synced))
 	})
+}
+
+// A far bucket takes as long to answer as to send a megabyte.
+func TestALongReadingOfARemotePackTakesFewRequests(t *testing.T) {
+	d, b := newDriver(t, 1, vfs.NewMem(), Options{Inline: true, SegmentHeight: 13}), newMemoryBucket()
+	d.offloadNoise(b, func(int) int { return 1000 })
+	size := int(d.Segment(0).Remote.Size)
+	for name, read := range map[string]func(from uint64) (end uint64, err error){
+		"reading": func(from uint64) (uint64, error) {
+			_, err := d.Read(from, from+64, math.MaxInt)
+			return from + 64, err
+		},
+		"checking": func(from uint64) (uint64, error) { return d.Check(Span{from, 8192}, remoteSweepBytes) },
+	} {
+		d.reopenWith(b)
+		b.reads, b.bytes = 0, 0
+		for at, err := uint64(0), error(nil); at < 8192; must(t, err) {
+			at, err = read(at)
+		}
+		if b.reads > 13 || b.bytes > size+size/10 {
+			t.Errorf("%s %d bytes takes %d requests for %d", name, size, b.reads, b.bytes)
+		}
+	}
 }

@@ -12,9 +12,10 @@ import (
 
 const (
 	// A request to a bucket costs as much as many bytes do. So a reader of consecutive bundles asks for this much at
-	// once, and one of a whole pack for more.
-	remoteAheadBytes = 256 << 10
-	remoteSweepBytes = 2 << 20
+	// once, and for twice as much each time that it reads on, up to remoteStreamBytes. One of a whole pack asks for more.
+	remoteAheadBytes  = 256 << 10
+	remoteStreamBytes = 1 << 20
+	remoteSweepBytes  = 2 << 20
 	// remoteCached is how many pages, and how many pieces of records, stay in memory.
 	remoteCached = 32
 )
@@ -130,7 +131,7 @@ func (r remoteBytes) ReadAt(b []byte, offset int64) (int, error) {
 	})
 	if !kept {
 		piece = remotePiece{r.pack, offset, b}
-		if r.ahead > len(b) {
+		if r.ahead = r.aheadAt(offset); r.ahead > len(b) {
 			piece.data = make([]byte, min(int64(r.ahead), r.pack.Size-offset))
 		}
 		if err := r.fetch(piece); err != nil {
@@ -143,6 +144,17 @@ func (r remoteBytes) ReadAt(b []byte, offset int64) (int, error) {
 		}
 	}
 	return copy(b, piece.data[offset-piece.offset:]), nil
+}
+
+// aheadAt returns how much to read at least from an offset.
+func (r remoteBytes) aheadAt(offset int64) int {
+	last, goesOn := r.pieces.find(func(p remotePiece) bool {
+		return p.of == r.pack && p.offset < offset && offset <= p.offset+int64(len(p.data))
+	})
+	if r.ahead == 0 || !goesOn {
+		return r.ahead
+	}
+	return max(r.ahead, min(2*len(last.data), remoteStreamBytes))
 }
 
 func (r *remoteReader) fetch(piece remotePiece) error {
@@ -225,16 +237,20 @@ func (r *remoteReader) entry(position uint64) ([]byte, pack.Hashes, error) {
 	return r.open(&r.cache.pieces, 0).Entry(page, position)
 }
 
-// check is Ledger.Check within a remote pack.
+// check is Ledger.Check within a remote pack. It checks the bundles that one request gives, and at least one.
 func (r *remoteReader) check(span Span, maxBytes int) (end uint64, err error) {
-	fresh := r.sweepRemote(r.pack, remoteAheadBytes, func(int) error { return nil })
-	for end = span.First; end < min(span.End, r.pack.Name.End) && maxBytes > 0; end += r.bundleEntries() {
-		b, err := fresh.bundle(end)
+	fresh, room := r.sweepRemote(r.pack, min(maxBytes, remoteSweepBytes), func(int) error { return nil }), int64(maxBytes)
+	for end = span.First; end < min(span.End, r.pack.Name.End); end += r.bundleEntries() {
+		page, err := fresh.page(end)
+		if err == nil {
+			_, length := page.Extent(end, end+1)
+			if room -= length; room < 0 && end > span.First {
+				break
+			}
+			_, err = fresh.bundle(end)
+		}
 		if err != nil {
 			return span.First, r.away(err)
-		}
-		for _, data := range b.Entries {
-			maxBytes -= len(data)
 		}
 	}
 	return end, nil
