@@ -31,4 +31,7 @@ The target was a million entries a second on 16 cores, in 2 GB. The ledgers came
 So it is missed by a fifth, and only six cores are busy. Reading, decoding and proving the packs take 8% of the CPU, and the ordered goroutine waited for prepared entries for 0.6 s of 13.5. It waited 2.4 s for the one goroutine that writes rows to the store, and
 worked for the rest. Both are the node's own serial sections, so the audit gains whatever they do. The way past them is to audit several periods at once, each from its own snapshot, which `--since` and `--until` allow by hand.
 
+**The target was met later, with no change to the audit.** 20 million entries, of which 30% issue a bill outside the mix, came from SeaweedFS on 16 quiet cores, one run each. They took 21.6 s, and then 17.4 s once the store's writer had become cheaper.
+That is 1.14 million a second, in 1.7 GB. The writer and the ordered goroutine are then both over 90% busy. Half of the writer's time goes to the row cache, and a quarter of the other's to the tree, whose lower hashes the pages' check has computed once already.
+
 A ledger of lone writes has a signature for each entry, and checking those bounds it instead. That was not measured.

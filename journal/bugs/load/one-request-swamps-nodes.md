@@ -21,4 +21,8 @@ The worst is 1,000 writes of 100 bills of 15 KB each, or 3 GB. Such a unit is co
 so until then each new row must be held somewhere. Dropping the old values, which the store has too, would halve that and still leave it unbounded. A bound takes a place on the disk for uncommitted rows, which
 reads, the digest and a rollback would all have to know. That is a new mechanism in every write's path, and it was not built.
 
+We later tried a way round that mechanism. The log of versions lies in chunks of bytes, so such a unit's chunks can be mapped from a temporary file, and no reader need know. One request emptied 1,000 records of 64 KB, on a store on disk.
+The heap that stayed until the root entry fell from 63 MB to none, but its peak only from 91 MB to 45, and the unit took 231 ms in place of 75. The rest is the gathered rows, which grow with the unit too, as does the store's batch, since a store
+takes a whole unit or nothing. A full disk would also end the process with a signal and no message. So it was not kept.
+
 History that 0.2.0 stored keeps its waypoints.
