@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,11 +18,16 @@ import (
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/offload"
 	"tidewater.example/tidewater/internal/node/pack"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
 )
 
-// uploadsAhead is how many packs are on their way at once. Each is in memory.
-const uploadsAhead = 8
+const (
+	// uploadsAhead is how many packs are on their way at once. Each is in memory.
+	uploadsAhead = 8
+	// uploadAttempts outlast two minutes of a bucket's failure, since a run that fails must begin again.
+	uploadAttempts = 16
+)
 
 // uploader is a history that never touches the disk. It gathers each segment in memory, and sends its pack to the nodes'
 // buckets. A node's ledger writes each byte three times, and at a pace that spares its commits.
@@ -110,7 +116,7 @@ func (u *uploader) beginSegment() {
 			*made, full.Entries = pack.Object{Name: name, Size: int64(len(contents))}, nil
 			for _, b := range u.buckets {
 				if err == nil {
-					err = b.Write(u.ctx, bucket.PackKey(name), bytes.NewReader(contents), made.Size)
+					err = u.send(b, name, contents)
 				}
 			}
 			return err
@@ -118,6 +124,15 @@ func (u *uploader) beginSegment() {
 		u.feeds.CatchUp(u.ctx)
 	}
 	u.segment, u.bundleRoots = &ledger.Stretch{First: u.Size(), Edge: u.Hashes(), Entries: make([][]byte, 0, u.segmentEntries)}, nil
+}
+
+func (u *uploader) send(b *bucket.Bucket, name pack.Name, contents []byte) error {
+	for attempt := 1; ; attempt++ {
+		err := b.Write(u.ctx, bucket.PackKey(name), bytes.NewReader(contents), int64(len(contents)))
+		if err == nil || attempt == uploadAttempts || !wake.Sleep(u.ctx, time.Duration(attempt)*time.Second) {
+			return err
+		}
+	}
 }
 
 // packOf returns the pack of whole bundles, given their roots.

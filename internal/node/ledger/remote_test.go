@@ -286,8 +286,10 @@ func TestALongReadingOfARemotePackTakesFewRequests(t *testing.T) {
 	} {
 		d.reopenWith(b)
 		b.reads, b.bytes = 0, 0
-		for at, err := uint64(0), error(nil); at < 8192; must(t, err) {
-			at, err = read(at)
+		for at := uint64(0); at < 8192; {
+			end, err := read(at)
+			must(t, err)
+			at = end
 		}
 		if b.reads > 13 || b.bytes > size+size/10 {
 			t.Errorf("%s %d bytes takes %d requests for %d", name, size, b.reads, b.bytes)
