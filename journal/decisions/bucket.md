@@ -57,7 +57,7 @@ In the first run of `bad-buckets`, four uploads hung on a silent bucket and kept
 Four voters with 12 million entries each had a bucket on one SeaweedFS, with `keep_bytes` at 50 MB. Within 32 s of their start each had uploaded 45 packs of 691 MB, and had 43 MB left on its disk. A receipt for an old position took two reads, of 7.9 KB together.
 
 One of those buckets was deleted and made again under 5,000 writes a second, on a busy machine, and its node was killed after 15 s. The node was whole after 48 s, and had at most 177 MB of history on its disk. The longest write took 118 ms.
-That is only 14 MB a second, which matches the pace of merges: a node that fetches no faster than it drops never has the backlog that makes merges hurry. I let it hurry sooner, but the one run fell in a time when the disk was saturated, and showed no gain. So that change is not kept.
+That is only 14 MB a second, which matches the pace of merges: a node that fetches no faster than it drops never has the backlog that makes merges hurry. I let it hurry sooner, but the one run fell in a time when the disk was saturated, and showed no gain. [A later pair of runs](../measurements/a-ledger-of-400-gb.md#the-rehearsal) did, and the change is kept.
 
 In that second run the deletion met an upload, and SeaweedFS was left with an object that it listed at the right size and never gave back. The node kept its own copy, warned, and uploaded the pack again after five failed readings, which took 44 s.
 A check of the listing alone would have dropped it. The audit of that bucket then passed.
