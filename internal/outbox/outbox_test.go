@@ -256,3 +256,22 @@ func BenchmarkAWriteThroughTheOutbox(b *testing.B) {
 		}
 	}
 }
+
+func TestRecalledRequestsGoAgainAsAFew(t *testing.T) {
+	r := newRig(1000)
+	r.node.Follows = true
+	for i := range 500 {
+		r.now += 2 * time.Millisecond
+		r.submit(i%7, 100+i%11)
+		r.submit(1000 + i)
+		r.takeOff()
+	}
+	r.Route(r.now, true, func(*Flight) bool { return true })
+	flights, writes := r.takeOff(), 0
+	for _, f := range flights {
+		writes += len(f.Writes)
+	}
+	if len(flights) > 10 || writes != r.writes {
+		t.Errorf("%d of %d writes go again at once, in %d requests", writes, r.writes, len(flights))
+	}
+}

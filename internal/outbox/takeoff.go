@@ -25,6 +25,9 @@ const floodWindows = 8
 // may have to wait for a whole request.
 const gatheredBytes = 64 << 10
 
+// recalledBytes takes its place for recalled batches. It is what a new connection carries in its first round trip.
+const recalledBytes = 12 << 10
+
 // Flight is one attempt to have some writes saved, as one request. Its exported fields are set at takeoff, and the
 // Outbox does not change them.
 type Flight struct {
@@ -122,7 +125,10 @@ type gathering struct {
 
 // take moves the lane's first batch into a flight, or holds it, unless there is no room. It tells whether to go on.
 func (g *gathering) take(b *batch) bool {
-	if g.lane.remove(b); !b.unordered && (b.resent() || g.now-b.began > lateAfter) {
+	if g.lane.remove(b); b.recalled {
+		g.joinRecalled(b)
+	}
+	if !b.unordered && (b.resent() || g.now-b.began > lateAfter) {
 		g.order.takeAlong(b, g.lane)
 	}
 	if b.dropFinished(); len(b.Writes) == 0 {
@@ -149,6 +155,19 @@ func (g *gathering) take(b *batch) bool {
 	f.After = f.appendUnfollowed(f.After, ahead)
 	f.absorb(b)
 	return !f.resent() && len(f.Writes) < g.config.MaxBatch
+}
+
+// joinRecalled joins to b the recalled batches that are next in line. They go to another node, often over cold connections, and most
+// of the bytes of small requests are signatures and proofs. The result keeps b's rank, so it takes none that waits for a batch in between.
+func (g *gathering) joinRecalled(b *batch) {
+	for next := g.lane.first(); next != nil && next.recalled && next.rank > b.rank; next = g.lane.first() {
+		if b.bytes+next.bytes > recalledBytes || !b.hasRoomFor(next, g.config.MaxBatch) ||
+			slices.ContainsFunc(g.order.ahead(next), func(other *batch) bool { return other != b && other.rank >= b.rank }) {
+			return
+		}
+		g.lane.remove(next)
+		b.absorb(next)
+	}
 }
 
 // canFollow tells whether all that b waits for is under way, and should reach the leader before b does.
