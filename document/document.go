@@ -128,6 +128,8 @@ func (d *Document) commitment(salt []byte) trade.Commitment {
 var (
 	// ErrMismatch means that a write commits to another document than the one at hand.
 	ErrMismatch = errors.New("the file is not the document that the entry commits to")
+	// ErrNotLive means that a file was a bill's document, but gives no claim to the goods any more.
+	ErrNotLive = errors.New("the document is no longer live")
 	// ErrNotCompared means that a receipt offers nothing to compare a file with. The file may be the true one.
 	ErrNotCompared = errors.New("the file was not compared")
 	// ErrSaltInIssue is the ErrNotCompared of a bill's certification, which can be compared under the salt of the bill's issue.
@@ -140,7 +142,8 @@ func (d *Document) Verify(w entry.Write, salt []byte) error {
 	return err
 }
 
-// Match is Verify, and returns what the write commits to: the document itself, or its Transport.
+// Match is Verify, and returns what the write commits to: the document itself, or its Transport. No file matches the
+// certification of a bill that has ended.
 func (d *Document) Match(w entry.Write, salt []byte) (*Document, error) {
 	event, err := trade.ParseEvent(w)
 	certifies := err == nil && event.Op == trade.OpCertify
@@ -156,6 +159,8 @@ func (d *Document) Match(w entry.Write, salt []byte) (*Document, error) {
 		return nil, fmt.Errorf("%w, since the entry commits to no document: use the receipt of the document's issue", ErrNotCompared)
 	case len(salt) != sha256.Size:
 		return nil, fmt.Errorf("%w, since the receipt holds no salt: use the one that its writer got for the document, not one fetched by position", ErrNotCompared)
+	case certifies && event.Claim.State.Ended():
+		return nil, fmt.Errorf("%w: the entry certifies that bill %s was %v", ErrNotLive, event.Document, event.Claim.State)
 	case d.commitment(salt) == event.Commitment:
 		return d, nil
 	case d.Transport != nil && (event.Op == trade.OpIssueBill || certifies) && d.Transport.commitment(salt) == event.Commitment:

@@ -149,12 +149,16 @@ func formatOf(file []byte) string {
 	return head.Format
 }
 
-// decode looks at the format first, so that a file of another kind or release is named as such.
 func decode(file []byte, want string, into any) error {
 	limit := MaxFileSize
 	if want == anchorFormat || want == orderFormat {
 		limit = MaxAnchorSize
 	}
+	return DecodeFile(file, want, limit, into)
+}
+
+// DecodeFile reads a file of evidence strictly. It looks at the format first, so that a file of another kind or release is named as such.
+func DecodeFile(file []byte, want string, limit int, into any) error {
 	if len(file) > limit {
 		return fmt.Errorf("%w: it is larger than %d MiB", ErrMalformed, limit>>20)
 	}

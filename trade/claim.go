@@ -27,7 +27,8 @@ func (b *Bill) Claim() Claim {
 	return Claim{b.Version, b.State, b.Holder, b.Endorsee, b.Straight, b.Named, b.Pledged, b.Credit, b.Drawing, b.Commitment, b.Offer}
 }
 
-func (c *Claim) summary(id string) string {
+// Summary gives the claim in words.
+func (c *Claim) Summary(id string) string {
 	if c.Version == 0 {
 		return "bill " + id + " has not been issued"
 	}

@@ -70,7 +70,7 @@ func (e *Event) describe() string {
 	case OpNoteBill, OpNoteCredit:
 		return "add a note to " + subject
 	case OpCertify:
-		return "certify that " + e.Claim.summary(e.Document)
+		return "certify that " + e.Claim.Summary(e.Document)
 	case OpIssueCredit:
 		return fmt.Sprintf("issue %s in favour of %v, with a cap of %v and expiry %v", subject, e.Beneficiary, e.Cap, e.Expiry)
 	case OpAmend:

@@ -156,7 +156,7 @@ func (s *step) unlockBills(c *Credit, d *Drawing) error {
 			}
 		}
 		s.noteBystander(b.Endorsee.Member) // the holder is a party to the credit
-		b.Credit, b.Drawing = "", ""
+		b.lock("", "")
 		s.saveBill(key, &b, true)
 	}
 	return nil

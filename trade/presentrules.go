@@ -56,10 +56,13 @@ func (s *step) lockBill(named BillVersion, c *Credit, d *Drawing) error {
 	}
 	s.noteBystander(b.Endorsee.Member) // the holder is a party to the credit
 	s.noteBystander(b.Offer.To.Member)
-	b.Credit, b.Drawing, b.Offer = d.Credit, d.Number, Offer{}
+	b.lock(d.Credit, d.Number)
 	s.saveBill(key, &b, true)
 	return nil
 }
+
+// lock names the drawing that holds a bill, or none. Any offer has lapsed by then.
+func (b *Bill) lock(credit, drawing string) { b.Credit, b.Drawing, b.Offer = credit, drawing, Offer{} }
 
 // checkUnpaid requires that a bill has been paid for neither under this credit nor to its beneficiary.
 func (s *step) checkUnpaid(b *Bill, c *Credit) (denial error) {

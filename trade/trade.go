@@ -115,6 +115,7 @@ type step struct {
 	roster   *governance.Roster
 	write    *entry.Write
 	event    Event // set by admit
+	saved    bool  // the nodes have allowed the write, and the roster lists nobody: see Bill.Follow
 	// untilSuccession denies a write in another's name. The other rules still judge it, since they may refuse it for good.
 	untilSuccession error
 	bystanders      []byte // their row
@@ -175,7 +176,7 @@ func (s *step) admit() error {
 // checkNamed requires that each member to whom the write gives a part is one today.
 func (s *step) checkNamed(mustBeBank bool, names ...string) error {
 	for _, name := range names {
-		if name == "" {
+		if name == "" || s.saved {
 			continue
 		}
 		switch member, known := s.roster.Member(name); {

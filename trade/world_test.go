@@ -99,8 +99,25 @@ func (w *world) try(member string, write entry.Write) error {
 	err := trade.Apply(w, rules.Context{Position: w.position, Time: w.time, Member: member, Key: w.key}, w.roster, write)
 	if err == nil {
 		w.checkConcerned(write, concerned)
+		w.checkFollowed(member, write)
 	}
 	return err
+}
+
+// checkFollowed requires that a reader of receipts finds each bill as the rules have left it.
+func (w *world) checkFollowed(member string, write entry.Write) {
+	for key, row := range w.changes {
+		if key[0] != byte(trade.KindBill) || write.Op == trade.OpNoteBill {
+			continue
+		}
+		var followed trade.Bill
+		if write.Op != trade.OpIssueBill {
+			followed = must(trade.DecodeBill(key[1:], w.rows[key]))
+		}
+		if want, err := must(trade.DecodeBill(key[1:], row)), followed.Follow(member, w.time, write); err != nil || followed.Claim() != want.Claim() {
+			panic(fmt.Sprintf("after %s, %s, but a reader finds that %s: %v", trade.Describe(write), want.Summary(), followed.Summary(), err))
+		}
+	}
 }
 
 // checkConcerned compares the members that the rules have noted for a write with those that a feed would find.

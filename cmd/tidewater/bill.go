@@ -44,7 +44,7 @@ func (a *app) billCommand() *cobra.Command {
 		a.event(trade.OpAcceptSurrender, "accept ID", "Accept the surrender of your bill, which makes it accomplished, void or on-paper").Command,
 		a.event(trade.OpRejectSurrender, "reject ID", "Reject the surrender of your bill, which makes it active again").Command,
 		a.event(trade.OpCertify, "certify ID --receipt FILE", "Get a receipt that proves, offline, who holds a bill now, or that it has not been issued").Command,
-		a.noteCommand(trade.OpNoteBill), a.billShowCommand(), a.historyCommand(trade.KindBill), a.listCommand(trade.KindBill))
+		a.noteCommand(trade.OpNoteBill), a.billShowCommand(), a.billDossierCommand(), a.historyCommand(trade.KindBill), a.listCommand(trade.KindBill))
 	cmd.AddCommand(a.offerCommands()...)
 	return cmd
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/tidewater/dossier"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/hsm"
@@ -80,7 +81,7 @@ func writeOutput(path string, content []byte) error {
 
 // checkOutput refuses to put other content in the place of a key or of evidence.
 func checkOutput(path string, content []byte) error {
-	switch old, err := files.ReadAtMost(path, receipt.MaxFileSize); {
+	switch old, err := files.ReadAtMost(path, dossier.MaxFileSize); {
 	case errors.Is(err, fs.ErrNotExist), err == nil && bytes.Equal(old, content):
 	case isUnread(err):
 		return err
@@ -99,6 +100,8 @@ func irreplaceable(path string, content []byte) string {
 	}
 	if _, err := receipt.Parse(content); err == nil {
 		return "a receipt"
+	} else if dossier.Is(content) {
+		return "a dossier"
 	} else if anchor, err := receipt.ParseAnchor(content); err == nil && anchor.Certificate != nil {
 		return "an anchor"
 	} else if _, err := receipt.ParseOrder(content); err == nil {

@@ -4,10 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/dossier"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
 )
@@ -22,18 +26,22 @@ type verification struct {
 	export   *audit.Export
 	document *document.Document
 	salt     []byte // for the document, in place of the receipt's own
+	fresh    dossier.Freshness
 }
 
 func (a *app) verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "verify RECEIPT|FOLDER",
-		Short: "Check a receipt, or every *.json under a folder, offline",
-		Long: `Check a receipt, or every *.json under a folder, offline.
+		Use:   "verify RECEIPT|DOSSIER|FOLDER",
+		Short: "Check a receipt, a dossier, or every receipt under a folder, offline",
+		Long: `Check a receipt, a dossier, or every *.json under a folder as a receipt, offline.
 
 A valid receipt proves that its entry is in the ledger. It says nothing of later events.
 With --anchor, a receipt that is older than the anchor needs --proof or --ledger, or a fresh copy
-from 'tidewater receipt'.`,
-		Example: "  tidewater verify r.json --genesis net/genesis.json --file bill.json",
+from 'tidewater receipt'.
+
+A valid dossier, from 'tidewater bill dossier', proves that its document was a live bill, and who
+held it when. To know that it still is, demand a fresh certification with --ref or --max-age.`,
+		Example: "  tidewater verify r.json --genesis net/genesis.json --file bill.json\n  tidewater verify dossier.json --genesis net/genesis.json --ref NONCE --max-age 5m",
 		Args:    cobra.ExactArgs(1),
 	}
 	genesis, flags := a.genesisFlag(cmd), cmd.Flags()
@@ -42,6 +50,9 @@ from 'tidewater receipt'.`,
 	anchor := flags.String("anchor", "", "a checkpoint that you have pinned: an anchor or receipt `file`")
 	proof := flags.String("proof", "", "the `file` from 'tidewater consistency' that joins the receipt to the anchor")
 	ledger := flags.String("ledger", "", "check that the export in this `folder` holds the receipt, and the anchor")
+	ref := flags.String("ref", "", "demand a certification under this reference, a `nonce` that you have made up for this one check")
+	maxAge := flags.Duration("max-age", 0, "demand that the entry, or a dossier's certification, is no older than this by your clock")
+	extract := flags.String("extract", "", "write a valid dossier's document to this new `file`")
 	cmd.MarkFlagsMutuallyExclusive("proof", "ledger")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		info, err := os.Stat(args[0])
@@ -54,6 +65,8 @@ from 'tidewater receipt'.`,
 			return wrongCall("--salt-from needs --file")
 		case info.IsDir() && *file+*proof != "":
 			return wrongCall("--file and --proof go with one receipt, not a folder")
+		case flags.Changed("max-age") && *maxAge <= 0:
+			return wrongCall("--max-age must be above 0, such as 5m")
 		}
 		g, err := genesis()
 		if err != nil {
@@ -78,23 +91,41 @@ from 'tidewater receipt'.`,
 				return wrongCall("%s holds no salt: use the receipt that the bill's issuer got", *saltFrom)
 			}
 		}
-		if info.IsDir() {
+		v.fresh = dossier.Freshness{Ref: *ref, MaxAge: *maxAge, Now: entry.TimeOf(time.Now())}
+		if info.IsDir() && *extract == "" {
 			return a.verifyFolder(cmd, v, args[0])
 		}
-		r, err := readNamed(args[0], receipt.Parse)
-		if exitStatus(err) == exitWrongCall {
-			return err
-		}
-		result := v.verdict(args[0], r, err)
-		if result.unjudged != nil {
-			return result.unjudged
-		}
-		if !result.Valid {
-			return a.invalid(result, errors.New(result.Error))
-		}
-		return a.print(result, result.write)
+		return a.verifyFile(v, args[0], *extract)
 	}
 	return cmd
+}
+
+// verifyFile reads a receipt or a dossier once, since it may be a pipe.
+func (a *app) verifyFile(v *verification, path, extract string) error {
+	var r *receipt.Receipt
+	content, err := files.ReadAtMost(path, dossier.MaxFileSize)
+	v.fresh.Now = entry.TimeOf(time.Now()) // a pipe may have been slow
+	switch err = unreadableIsWrongCall(err); {
+	case exitStatus(err) == exitWrongCall:
+		return err
+	case err != nil:
+	case dossier.Is(content):
+		return a.verifyDossier(v, path, content, extract)
+	default:
+		if r, err = receipt.Parse(content); err != nil {
+			err = fmt.Errorf("%s: %w", path, err)
+		} else if extract != "" {
+			return wrongCall("%s is a receipt, and only a dossier holds a document to --extract", path)
+		}
+	}
+	result := v.verdict(path, r, err)
+	if result.unjudged != nil {
+		return result.unjudged
+	}
+	if !result.Valid {
+		return a.invalid(result, errors.New(result.Error))
+	}
+	return a.print(result, result.write)
 }
 
 func newVerification(genesis *trusted, anchorPath, ledger string) (v *verification, err error) {
@@ -169,6 +200,9 @@ func (v *verification) verdict(path string, r *receipt.Receipt, readErr error) v
 		if matched, err = v.document.Match(proved.Write, salt); errors.Is(err, document.ErrSaltInIssue) {
 			err = fmt.Errorf("%w: name that with --salt-from", err)
 		}
+	}
+	if err == nil {
+		err = v.fresh.Check(proved)
 	}
 	switch {
 	case err == nil:

@@ -13,6 +13,8 @@ import (
 	"tidewater.example/tidewater/trade"
 )
 
+const insideRequest = "  \tThat is the transport document inside this issuance request. The rest of the request is not proved.\n"
+
 // verdict is what verify says of one receipt.
 type verdict struct {
 	File  string `json:"file"`
@@ -113,7 +115,7 @@ func (v verdict) write(w io.Writer) {
 		fmt.Fprintf(w, "  document\tmatches, with checksum %v\n", v.Checksum)
 	}
 	if v.Inside {
-		fmt.Fprint(w, "  \tThat is the transport document inside this issuance request. The rest of the request is not proved.\n")
+		fmt.Fprint(w, insideRequest)
 	}
 	if v.InExport {
 		fmt.Fprint(w, "  export\tholds this entry and checkpoint\n")

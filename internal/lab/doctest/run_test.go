@@ -27,6 +27,7 @@ var runnablePages = []string{
 	"docs/bucket.md",
 	"docs/controls.md",
 	"docs/documents.md",
+	"docs/dossiers.md",
 	"docs/founding.md",
 	"docs/gateway.md",
 	"docs/governance.md",

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"tidewater.example/tidewater/dossier"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -17,6 +18,8 @@ func SizeLimit[T any]() int {
 	switch any((*T)(nil)).(type) {
 	case *receipt.Receipt, *receipt.Consistency:
 		return receipt.MaxFileSize
+	case *dossier.Dossier:
+		return dossier.MaxFileSize
 	}
 	return receipt.MaxAnchorSize
 }

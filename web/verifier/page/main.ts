@@ -1,6 +1,8 @@
 // Takes the files, and verifies again whenever one changes.
 
-import { type Inputs, Invalid, readGenesis, verify } from "../src/index.js";
+import { checkFresh } from "../src/fresh.js";
+import { type Inputs, Invalid, isDossier, readGenesis, verify, verifyDossier } from "../src/index.js";
+import { dossierSections } from "./dossier.js";
 import { element } from "./element.js";
 import { ledgerSection, provedSections, validVerdict, verdict } from "./report.js";
 import { Slot, Unreadable } from "./slot.js";
@@ -9,41 +11,55 @@ const result = document.getElementById("result")!;
 
 const slots = [
   new Slot("genesis", "Genesis", "genesis.json, from the founders. It is the one file that you trust.", refresh),
-  new Slot("receipt", "Receipt", "The receipt that you were sent.", refresh),
+  new Slot("receipt", "Receipt or dossier", "The file that you were sent. A dossier holds its own document.", refresh),
   new Slot("document", "Document (optional)", "The bill, credit or other file that came with it.", refresh),
   new Slot("anchor", "Anchor (optional)", "A checkpoint that you have pinned, or a receipt that you trust.", refresh),
   new Slot("proof", "Consistency proof (optional)", "Needed if the receipt is older than the anchor.", refresh),
   new Slot("order", "Recovery order (optional)", "Needed if the members have recovered the ledger.", refresh),
 ];
 
-const fingerprint = Object.assign(element("input", ""), { id: "fingerprint", type: "text", spellcheck: false });
-const hint = element("small", "", "Get it from a member that you trust, and not from the receipt's sender.");
-const fingerprintCard = element(
-  "section",
-  "typed",
-  element("label", "", element("strong", "", "The order's fingerprint"), hint, fingerprint),
+function textField(id: string, title: string, hint: string): HTMLInputElement {
+  const input = Object.assign(element("input", ""), { id, type: "text", spellcheck: false });
+  const label = element("label", "", element("strong", "", title), element("small", "", hint), input);
+  document.getElementById("files")!.append(element("section", "typed", label));
+  input.addEventListener("input", refresh);
+  return input;
+}
+
+const fingerprint = textField(
+  "fingerprint",
+  "The order's fingerprint",
+  "Get it from a member that you trust, and not from the receipt's sender.",
 );
-document.getElementById("files")!.append(fingerprintCard);
-fingerprint.addEventListener("input", refresh);
+const reference = textField(
+  "ref",
+  "Your reference (optional)",
+  "Make one up, and have the sender certify the bill under it. The answer then cannot be older.",
+);
+const minutes = textField("max-age", "Greatest age, in minutes (optional)", "By this computer's clock.");
 document.getElementById("files")!.addEventListener("submit", (event) => event.preventDefault());
 
 let latestRun = 0;
+
+/** Throws once the entry under the present verdict has grown too old. */
+let checkAge = () => {};
 
 /** The old verdict goes at once, and only the latest run may show one, so a verdict never outlives its files. */
 async function refresh(): Promise<void> {
   const run = ++latestRun;
   result.replaceChildren(verdict("busy", "Checking…", ""));
-  const sections = await judge().catch((error: unknown) => [rejection(error)]);
+  const sections = await judge(run).catch((error: unknown) => [rejection(error)]);
   if (run !== latestRun) return;
   result.replaceChildren(...sections);
   await watch(run);
 }
 
-/** Takes a run's verdict away once one of its files changes on the disk, of which no event tells. */
+/** Takes a run's verdict away once it is too old, or one of its files changes on the disk, of which no event tells. */
 async function watch(run: number): Promise<void> {
   try {
     while (run === latestRun) {
       await Promise.all(slots.map((slot) => slot.read(1)));
+      checkAge();
       await new Promise((resolve) => setTimeout(resolve, 500));
     }
   } catch (error) {
@@ -51,10 +67,12 @@ async function watch(run: number): Promise<void> {
   }
 }
 
-async function judge(): Promise<HTMLElement[]> {
+async function judge(run: number): Promise<HTMLElement[]> {
   const [genesisFile, receipt, document, anchor, proof, orderFile] = await Promise.all(
     slots.map((slot) => slot.read()),
   );
+  if (run !== latestRun) return [];
+  checkAge = () => {};
   const order = orderFile && { file: orderFile, fingerprint: fingerprint.value };
   if (!genesisFile) {
     return [verdict("waiting", `Add the genesis${receipt ? "" : " and a receipt"}`, "Nothing has been checked yet.")];
@@ -66,7 +84,30 @@ async function judge(): Promise<HTMLElement[]> {
       ledgerSection(genesis),
     ];
   }
-  return [...judgeReceipt({ ledger: genesis.ledger, receipt, document, anchor, proof, order }), ledgerSection(genesis)];
+  const ref = reference.value.trim() || undefined;
+  const maxAge = minutes.value.trim() ? Number(minutes.value) * 60_000 : undefined;
+  if (maxAge !== undefined && !(maxAge > 0)) {
+    return [verdict("undecided", "No verdict", "The greatest age must be a number above 0, such as 5.")];
+  }
+  const inputs = { ledger: genesis.ledger, receipt, document, anchor, proof, order, ref, maxAge };
+  return [...(isDossier(receipt) ? judgeDossier : judgeReceipt)(inputs), ledgerSection(genesis)];
+}
+
+function judgeDossier({ receipt, proof, ...inputs }: Inputs): HTMLElement[] {
+  if (proof)
+    return [verdict("undecided", "No verdict", "A dossier has many checkpoints, so remove the consistency proof.")];
+  try {
+    const finding = verifyDossier({ ...inputs, dossier: receipt });
+    checkAge = () => checkFresh(finding.last.entry, inputs);
+    return dossierSections(finding);
+  } catch (error) {
+    const isOld = error instanceof Invalid && error.reason === "needs-proof";
+    return [
+      isOld
+        ? verdict("undecided", "Not proved", "The dossier is older than the anchor. Ask for a new one.")
+        : rejection(error),
+    ];
+  }
 }
 
 function judgeReceipt(inputs: Inputs): HTMLElement[] {
@@ -74,6 +115,7 @@ function judgeReceipt(inputs: Inputs): HTMLElement[] {
   if (isProofUnused) inputs = { ...inputs, proof: undefined };
   try {
     const proved = verify(inputs);
+    checkAge = () => checkFresh(proved.entry, inputs);
     const lacksAnchor = () =>
       verdict(
         "undecided",
@@ -90,6 +132,8 @@ function judgeReceipt(inputs: Inputs): HTMLElement[] {
 /** A fault in the genesis, the anchor, the order or the proof says nothing against the receipt. */
 function headline({ reason, subject }: Invalid): [tone: "invalid" | "undecided", title: string] {
   if (reason === "document") return ["invalid", "The document does not match"];
+  if (reason === "not-live") return ["invalid", "Not valid: the document is no longer live"];
+  if (reason === "stale") return ["invalid", "Not valid: not fresh"];
   if (reason === "not-compared") return ["undecided", "The receipt is valid, but the document was not compared"];
   if (reason === "void" && subject === "the receipt") return ["invalid", "Void"];
   if (reason.startsWith("needs-") || subject === "the consistency proof") return ["undecided", "Not proved"];

@@ -1,10 +1,12 @@
 // Puts a verdict into words.
 
 import { hex } from "@scure/base";
+import { timeText } from "../src/fresh.js";
 import type { Entry, Genesis, Proved } from "../src/index.js";
 import { element } from "./element.js";
 
-type Row = [name: string, value: string];
+/** One line of a table. */
+export type Row = [name: string, value: string];
 
 /** The headline of the result. */
 export function verdict(tone: "busy" | "waiting" | "valid" | "invalid" | "undecided", title: string, detail: string) {
@@ -22,8 +24,13 @@ export function provedSections(proved: Proved): HTMLElement[] {
   return [
     section("What is proved", table([...entryRows(proved.entry), ...evidenceRows(proved)])),
     section("What is not proved", element("ul", "", ...limits(proved).map((limit) => element("li", "", limit)))),
-    section("Who signed", ...proved.sets.flatMap(signers), table([["checkpoint", checkpoint(proved)]])),
+    signedSection(proved),
   ];
+}
+
+/** The nodes that signed a receipt. */
+export function signedSection(proved: Proved): HTMLElement {
+  return section("Who signed", ...proved.sets.flatMap(signers), table([["checkpoint", checkpoint(proved)]]));
 }
 
 /** The ledger that the genesis founds. */
@@ -80,16 +87,15 @@ function entryRows(entry: Entry): Row[] {
   }
 }
 
-function approvalRow({ filedBy, approvedBy }: { filedBy: number; approvedBy: number }): Row {
+/** The two keys that signed an approved write. */
+export function approvalRow({ filedBy, approvedBy }: { filedBy: number; approvedBy: number }): Row {
   return ["dual control", `filed by key ${filedBy}, and approved by key ${approvedBy}`];
 }
 
-function ledgerTime(milliseconds: number): Row {
-  const stamp: string | null = new Date(milliseconds).toJSON();
-  return ["ledger time", stamp?.replace("T", " ").replace("Z", " UTC") ?? `${milliseconds} ms after 1970`];
-}
+const ledgerTime = (milliseconds: number): Row => ["ledger time", timeText(milliseconds)];
 
-function evidenceRows({ documentMatched, insideRequest, anchor, keptByOrder }: Proved): Row[] {
+/** What the document, the anchor and the recovery order add to a receipt. */
+export function evidenceRows({ documentMatched, insideRequest, anchor, keptByOrder }: Proved): Row[] {
   const rows: Row[] = [];
   const matched = insideRequest ? "the transport document inside your file" : "your file";
   if (documentMatched) rows.push(["document", `${matched} is the one that this entry recorded`]);
@@ -99,7 +105,8 @@ function evidenceRows({ documentMatched, insideRequest, anchor, keptByOrder }: P
   return rows;
 }
 
-function limits({ entry, documentMatched, hasSalt, insideRequest, anchor, size }: Proved): string[] {
+function limits(proved: Proved): string[] {
+  const { entry, documentMatched, hasSalt } = proved;
   const limits = [
     "What has happened since, such as who holds a bill today, or whether it is void. Ask a member to look that up.",
   ];
@@ -107,11 +114,17 @@ function limits({ entry, documentMatched, hasSalt, insideRequest, anchor, size }
     if (documentMatched) limits.push("That what the document says is true. The ledger never saw its contents.");
     else if (entry.certified)
       limits.push(
-        "Which file is the bill. Check it against the receipt of its issue, which must show the same commitment.",
+        "Which file is the bill. Ask for a dossier, or check it against the receipt of its issue, which must show the same commitment.",
       );
     else if (hasSalt) limits.push("Which file was recorded. Add the document to check that.");
     else limits.push("Which file was recorded. This receipt has no salt; ask for the one that the writer got.");
   }
+  return [...limits, ...nodeLimits(proved)];
+}
+
+/** What no receipt proves, in a dossier or alone. */
+export function nodeLimits({ entry, insideRequest, anchor, size }: Proved): string[] {
+  const limits = [];
   if (insideRequest) limits.push("The rest of the issuance request, such as to whom it says to issue the bill.");
   if (!anchor || anchor.size < size) {
     limits.push(
@@ -148,10 +161,12 @@ function checkpoint({ size, root }: Proved): string {
   return `${size} entries, with the root ${root}`;
 }
 
-function section(title: string, ...content: HTMLElement[]): HTMLElement {
+/** A part of the result. */
+export function section(title: string, ...content: HTMLElement[]): HTMLElement {
   return element("section", "", element("h3", "", title), ...content);
 }
 
-function table(rows: Row[]): HTMLElement {
+/** Names with their values. */
+export function table(rows: Row[]): HTMLElement {
   return element("dl", "", ...rows.flatMap(([name, value]) => [element("dt", "", name), element("dd", "", value)]));
 }

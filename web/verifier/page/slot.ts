@@ -1,4 +1,4 @@
-import { maxDocumentBytes } from "../src/index.js";
+import { maxDossierBytes } from "../src/index.js";
 import { element, visible } from "./element.js";
 
 /** Says that a chosen file is no longer what it was. A browser then refuses to read it until it is chosen again. */
@@ -35,7 +35,7 @@ export class Slot {
   }
 
   /** By default, reads one byte past the largest limit: enough to refuse a huge file without filling the memory. */
-  async read(most = maxDocumentBytes + 1): Promise<Uint8Array | undefined> {
+  async read(most = maxDossierBytes + 1): Promise<Uint8Array | undefined> {
     const file = this.file;
     try {
       // A slice of no bytes is never looked up on the disk, so an empty file is read whole.

@@ -16,7 +16,10 @@ export type Reason =
   | "fingerprint"
   | "void"
   | "not-compared"
-  | "document";
+  | "document"
+  | "history"
+  | "not-live"
+  | "stale";
 
 /** A rejection. Its message may quote the input, so show it only as text. */
 export class Invalid extends Error {

@@ -82,6 +82,7 @@ export function checkLineage(ledger: string, lineage: Lineage, pinned?: Lineage)
         demand(position > previous.position, "out-of-range", `it is not after position ${previous.position}`);
         return;
       }
+      if (known === link) return; // this very object has passed, for another receipt of its dossier
       const isJoint = certificate?.joint && certificate.set === previous.set.number;
       demand(isJoint, "lineage", "its certificate does not name both the old set and the new");
       demand(position > previous.position, "out-of-range", `it is not after position ${previous.position}`);

@@ -23,6 +23,10 @@ export interface Payload {
   approval?: { filedBy: number; approvedBy: number };
   /** What a certify event proves of its bill at that moment, such as "was active, and held by bank1". */
   certified?: string;
+  /** The same in parts, if the bill had been issued. */
+  claim?: { version: number; state: string; holder: string };
+  /** The bills that an event of a drawing changes, each with the version that it builds on. */
+  bills?: { id: string; version: number }[];
 }
 
 /** Reads one field of a payload into the result. */
@@ -94,14 +98,15 @@ const optionalCommitment: Field = (reader, into) => {
 const [holder, holderIfChanged] = [somebody("holder"), party("holder")];
 const surrenderer = fact("surrendered by", (reader) => reader.name());
 const drawing = fact("drawing", (reader) => textThat(isNumber, reader, 100));
-const bills = fact("bills", (reader) => {
+const bills: Field = (reader, into) => {
   const named = reader.list(100, () => ({ id: textThat(isId, reader, 200), version: reader.uint() }));
   checkAscending(
     named.map(({ id }) => id),
     "its bills",
   );
-  return named.map(({ id, version }) => `${id} (version ${version})`).join(", ");
-});
+  into.bills = named.map(({ id, version }) => ({ id, version: Number(version) }));
+  fact("bills", () => named.map(({ id, version }) => `${id} (version ${version})`).join(", "))(reader, into);
+};
 
 const endorsement: Field = (reader, into) => {
   const [endorsee, isNamed] = [readParty(reader), reader.bool()];
@@ -150,6 +155,10 @@ const states = [
   "surrendered for paper",
   "on paper",
 ];
+
+/** Reports whether a bill in this state gives no claim to the goods. */
+export const hasEnded = (state: string): boolean => ["accomplished", "void", "on paper"].includes(state);
+
 const claim: Field = (reader, into) => {
   const version = reader.uint();
   into.certified = "had not been issued";
@@ -162,6 +171,7 @@ const claim: Field = (reader, into) => {
   const offer = flags & 8 ? readOffer(reader) : "";
   commitment(reader, into); // the bill's, whose salt is in the receipt of its issue
   into.certified = `was ${state}, and held by ${heldBy}`;
+  into.claim = { version: Number(version), state, holder: heldBy };
   const facts = {
     "bill's version": `${version}`,
     kind: flags & 1 ? "straight" : "to order",

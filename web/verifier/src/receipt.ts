@@ -3,15 +3,17 @@ import { base64 } from "@scure/base";
 import { certificateShape, signersOf, type Signer } from "./certificate.js";
 import { checkDocument } from "./document.js";
 import { readEntry, type Entry } from "./entry.js";
+import { checkFresh, type Freshness } from "./fresh.js";
 import { demand, within } from "./invalid.js";
 import { checkCertificate, lineageShape } from "./lineage.js";
 import { checkOrder, orderShape } from "./order.js";
+import { hasEnded } from "./payload.js";
 import { bytes, integer, list, object, oneOf, optional, read, type Shape } from "./shape.js";
 import { checkConsistency, checkPath, type Tree } from "./tree.js";
 import { branch, holds, leadsToEdge, voidMessage } from "./void.js";
 
-/** What to verify. All but the ledger id and the fingerprint are the bytes of files. */
-export interface Inputs {
+/** What to verify. All but the ledger id, the fingerprint and the freshness are the bytes of files. */
+export interface Inputs extends Freshness {
   /** The trusted ledger id in hex, as {@link readGenesis} gives it. */
   ledger: string;
   receipt: Uint8Array;
@@ -52,12 +54,14 @@ export interface Proved {
 const receiptFormat = "tidewater receipt v1";
 const path = list(bytes(32));
 const certified = { certificate: certificateShape, lineage: lineageShape };
+
+/** The fields of a receipt that a dossier has for each of its entries. */
+export const inclusion = { position: integer, entry: bytes(), path, certificate: certificateShape };
+
 const receiptShape = object({
   format: oneOf(receiptFormat),
-  position: integer,
-  entry: bytes(),
-  path,
-  ...certified,
+  ...inclusion,
+  lineage: lineageShape,
   salt: optional(bytes()),
 });
 const anchorShape = object({ format: oneOf("tidewater anchor v1"), ...certified });
@@ -67,9 +71,29 @@ const anchorOrReceiptShape: Shape<Omit<ReturnType<typeof anchorShape>, "format">
   ((value as { format?: unknown } | null)?.format === receiptFormat ? receiptShape : anchorShape)(value, where);
 
 /** Returns what the receipt proves, or throws an {@link Invalid} that names the first rule to fail. */
-export function verify({ ledger, ...files }: Inputs): Proved {
+export function verify(files: Inputs): Proved {
   if (files.proof && !files.anchor) throw new TypeError("a consistency proof is of use only with an anchor");
   const receipt = within("the receipt", () => read(files.receipt, receiptShape, "receipt"));
+  const proved = receiptChecker(files)(receipt);
+  const write = proved.entry.kind === "write" ? proved.entry : undefined;
+  if (files.document && proved.hasSalt && write?.claim) {
+    demand(
+      !hasEnded(write.claim.state),
+      "not-live",
+      `the entry certifies that bill ${write.document} ${write.certified}`,
+    );
+  }
+  const matched =
+    files.document &&
+    within("the document", () => checkDocument(files.document!, receipt.salt, write?.commitment, write?.event));
+  checkFresh(proved.entry, files);
+  return { ...proved, documentMatched: files.document !== undefined, insideRequest: matched === "inside" };
+}
+
+type Receipt = Omit<ReturnType<typeof receiptShape>, "format" | "salt"> & { salt?: Uint8Array };
+
+/** Reads what the caller trusts, and returns the check of a receipt against that. */
+export function receiptChecker({ ledger, ...files }: Omit<Inputs, "receipt">): (receipt: Receipt) => Proved {
   const anchor =
     files.anchor && within("the anchor", () => read(files.anchor!, anchorOrReceiptShape, "anchor", "receipt"));
   const proof = files.proof && within("the consistency proof", () => read(files.proof!, proofShape, "consistency"));
@@ -88,36 +112,36 @@ export function verify({ ledger, ...files }: Inputs): Proved {
       else pinned = own;
     });
   }
-  const { certificate } = receipt;
-  const { own, endedBy } = within("the receipt", () => branch(ledger, receipt, pinned));
-  const sets = within("the receipt", () => {
-    const sets = checkCertificate(ledger, own, certificate);
-    checkPath(receipt.entry, receipt.position, receipt.path, certificate);
-    return sets;
-  });
-  const entry = within("the entry", () => readEntry(receipt.entry));
-  const keptByOrder = endedBy !== undefined && !holds(endedBy, certificate);
-  if (keptByOrder) {
-    within("the receipt", () => demand(leadsToEdge(receipt, endedBy), "void", voidMessage(endedBy, certificate, sets)));
-  }
-  const anchored = anchor && !keptByOrder ? compareWithAnchor(certificate, anchor.certificate, proof) : undefined;
+  return (receipt) => {
+    const { certificate } = receipt;
+    const { own, endedBy } = within("the receipt", () => branch(ledger, receipt, pinned));
+    const sets = within("the receipt", () => {
+      const sets = checkCertificate(ledger, own, certificate);
+      checkPath(receipt.entry, receipt.position, receipt.path, certificate);
+      return sets;
+    });
+    const entry = within("the entry", () => readEntry(receipt.entry));
+    const keptByOrder = endedBy !== undefined && !holds(endedBy, certificate);
+    if (keptByOrder) {
+      within("the receipt", () =>
+        demand(leadsToEdge(receipt, endedBy), "void", voidMessage(endedBy, certificate, sets)),
+      );
+    }
+    const anchored = anchor && !keptByOrder ? compareWithAnchor(certificate, anchor.certificate, proof) : undefined;
+    if (!endedBy) pinned = own; // so that the next receipt's links need no second check
 
-  const write = entry.kind === "write" ? entry : undefined;
-  const matched =
-    files.document &&
-    within("the document", () => checkDocument(files.document!, receipt.salt, write?.commitment, write?.event));
-
-  return {
-    position: receipt.position,
-    entry,
-    size: certificate.size,
-    root: base64.encode(certificate.root),
-    sets: sets.map((set) => ({ number: set.number, signers: signersOf(certificate, set) })),
-    hasSalt: receipt.salt?.length === 32,
-    documentMatched: files.document !== undefined,
-    insideRequest: matched === "inside",
-    anchor: anchored,
-    keptByOrder,
+    return {
+      position: receipt.position,
+      entry,
+      size: certificate.size,
+      root: base64.encode(certificate.root),
+      sets: sets.map((set) => ({ number: set.number, signers: signersOf(certificate, set) })),
+      hasSalt: receipt.salt?.length === 32,
+      documentMatched: false,
+      insideRequest: false,
+      anchor: anchored,
+      keptByOrder,
+    };
   };
 }
 

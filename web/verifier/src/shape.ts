@@ -7,6 +7,9 @@ import { checkTokens, encodingOf, parseExactly, quote } from "./json.js";
 /** The most that a genesis, receipt or proof may hold. */
 export const maxFileBytes = 16 << 20;
 
+/** The most that a dossier may hold, with its document. */
+export const maxDossierBytes = 128 << 20;
+
 /** The most that an anchor may hold, with the whole lineage. */
 export const maxAnchorBytes = 256 << 20;
 
@@ -18,21 +21,31 @@ function kindOf(value: unknown): string | undefined {
   const { format, charter } = (value ?? {}) as { format?: unknown; charter?: unknown };
   if (format === undefined) return charter ? "genesis" : undefined;
   return typeof format === "string"
-    ? /^tidewater (receipt|anchor|consistency|recovery order) v1$/.exec(format)?.[1]
+    ? /^tidewater (receipt|anchor|consistency|recovery order|dossier) v1$/.exec(format)?.[1]
     : undefined;
 }
 
-const holdsWholeLineage = (kind?: string) => kind === "anchor" || kind === "recovery order";
+const limits: Record<string, number> = {
+  anchor: maxAnchorBytes,
+  "recovery order": maxAnchorBytes,
+  dossier: maxDossierBytes,
+};
+const limitOf = (kind = "") => limits[kind] ?? maxFileBytes;
+
+/** Reports whether a file calls itself a dossier. It may be cut short, or too large. */
+export function isDossier(file: Uint8Array): boolean {
+  return /"format"\s*:\s*"tidewater dossier v1"/.test(new TextDecoder(encodingOf(file)).decode(file));
+}
 
 /** Reads a file of the given shape, which is of one of the given kinds. No number is ever rounded. */
 export function read<T>(file: Uint8Array, shape: Shape<T>, ...kinds: string[]): T {
   const fits = (limit: number) =>
     demand(file.length <= limit, "malformed", `the file is larger than ${limit >> 20} MiB`);
-  fits(kinds.some(holdsWholeLineage) ? maxAnchorBytes : maxFileBytes);
+  fits(Math.max(maxFileBytes, ...kinds.map(limitOf)));
   const text = textOf(file);
   const value = valueOf(text);
   const kind = kindOf(value);
-  if (!holdsWholeLineage(kind)) fits(maxFileBytes);
+  fits(limitOf(kind));
   demand(kind || "format" in value, "malformed", foreign);
   const name = kind === "anchor" ? "an anchor" : `a ${kind === "consistency" ? "consistency proof" : kind}`;
   demand(!kind || kinds.includes(kind), "malformed", `this file is ${name}. Check that each file is in its own place`);

@@ -7,8 +7,8 @@ import { cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:f
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { readGenesis, verify, type Inputs, type Proved } from "../src/index.js";
-import { checkLayout, choose, openPage } from "./browser.js";
+import { readGenesis, verify, verifyDossier, type Inputs, type Proved } from "../src/index.js";
+import { checkLayout, choose, openPage, result } from "./browser.js";
 import { documents } from "./documents.js";
 import { forge, signWithTorsion, write } from "./forge.js";
 import { outcome } from "./support.js";
@@ -106,6 +106,152 @@ test("the events of a trade", () => {
   play("bank1", `bill surrender ${bill}`, /^bill surrender; for delivery$/);
   play("shipper1", `bill accept ${bill}`, /^bill accept; surrendered by bank1$/);
   play("bank1", "record put clé värde --shared", /^record put; shared yes; value värde$/);
+});
+
+/** Has both verifiers judge a dossier, and returns the outcome on which they agree. */
+function judgeDossier(dossier: object, demand: { ref?: string; maxAge?: number } = {}) {
+  writeFileSync(path("judged.json"), JSON.stringify(dossier));
+  const flags = [
+    ...(demand.ref ? ["--ref", demand.ref] : []),
+    ...(demand.maxAge ? ["--max-age", `${demand.maxAge}ms`] : []),
+  ];
+  const { status, stdout } = attempt("bank1", "verify judged.json", ...flags);
+  const theirs = JSON.parse(stdout);
+  const verdict = outcome(() => {
+    const { state, certified, history } = verifyDossier({ ledger, dossier: file("judged.json"), ...demand });
+    const holders = (events: { holder: string }[]) => events.map(({ holder }) => holder);
+    assert.deepEqual(
+      [state.replaceAll(" ", "-"), certified, holders(history)],
+      [theirs.state, theirs.certified, holders(theirs.history)],
+    );
+  });
+  assert.equal(status, verdict === "valid" ? 0 : 1, stdout);
+  const causes: Record<string, RegExp> = { history: /not whole/, "not-live": /no longer live/, stale: /not fresh/ };
+  assert.match(theirs.error ?? "", causes[verdict] ?? /^/);
+  return verdict;
+}
+
+function pack(words: string, out: string) {
+  attempt("bank1", `bill dossier ${words} --out ${out}`);
+  return JSON.parse(file(out).toString());
+}
+
+test("both verifiers follow a dossier through every event of a bill", () => {
+  const [bill, credit] = ["shipper1/D-1", "bank1/LC-1"];
+  run("shipper1", "bill issue --file cover.txt --number D-1 --blank --holder shipper2 --receipt d-1.json");
+  const steps = `shipper2 credit present ${credit} --bill ${bill} --percent 1 --drawing E1
+    shipper2 credit withdraw ${credit} --drawing E1
+    shipper2 credit present ${credit} --bill ${bill} --percent 1 --drawing E2
+    bank2 credit honour ${credit} --drawing E2
+    bank2 bill pledge ${bill}
+    bank2 bill release ${bill} --to bank3:c-1
+    bank3 bill offer ${bill} --to bank4
+    bank4 bill decline ${bill}
+    bank3 bill offer ${bill} --to bank4
+    bank3 bill retract ${bill}
+    bank3 bill offer ${bill} --to bank4
+    bank4 bill take ${bill}
+    bank4 bill offer ${bill} --to bank5 --against-payment --endorse
+    bank5 bill take ${bill}
+    bank5 bill unwind ${bill}
+    bank4 bill paid ${bill}
+    bank5 bill endorse ${bill} --to bank1 --transfer
+    bank1 bill surrender ${bill}
+    shipper1 bill reject ${bill}
+    bank1 bill surrender ${bill} --for paper
+    shipper1 bill accept ${bill}`.split(/\n */);
+  for (const step of steps) run(step.split(" ")[0]!, step.replace(/\S+ /, ""));
+  const whole = pack("--file cover.txt --proof d-1.json", "d-1-dossier.json");
+  assert.equal(whole.history.length, steps.length + 1);
+  for (let length = 1; length <= steps.length; length++) {
+    assert.equal(judgeDossier({ ...whole, history: whole.history.slice(0, length) }), "valid");
+  }
+  assert.equal(judgeDossier(whole), "not-live");
+});
+
+test("no dossier passes a void, changed or stale document", async (t) => {
+  const bill = "shipper1/D-2";
+  run("shipper1", "bill issue --file cover.txt --number D-2 --blank --holder bank1 --receipt d-2.json");
+  run("bank1", `bill transfer ${bill} --to bank2`);
+  run("bank2", `bill transfer ${bill} --to bank3`);
+  const live = pack("--file cover.txt --proof d-2.json --ref first", "live.json");
+  run("bank3", `bill surrender ${bill} --for amendment`);
+  run("shipper1", `bill accept ${bill}`);
+  const voided = pack("--from live.json --ref second", "voided.json");
+  run("shipper1", "bill issue --file credit.txt --number D-2 --blank --holder bank3 --receipt d-2-again.json");
+  const next = pack("--file credit.txt --proof d-2-again.json --ref third", "next.json");
+  const other = pack("--from d-1-dossier.json --certify", "d-1-dossier.json");
+  const [issue, , third] = live.history;
+  const cases: Record<string, [want: string, dossier: object, demand?: object]> = {
+    "as it was packed": ["valid", live, { ref: "first", maxAge: 3_600_000 }],
+    "the next document": ["valid", next, { ref: "third" }],
+    "another nonce": ["stale", live, { ref: "third" }],
+    "too old": ["stale", live, { maxAge: 1 }],
+    "no certification": ["stale", { ...live, certification: undefined }, { maxAge: 3_600_000 }],
+    void: ["not-live", voided],
+    "void, with its last events cut off": ["history", { ...voided, history: live.history }, { ref: "second" }],
+    "void, beside its successor's certification": [
+      "not-live",
+      { ...live, certification: next.certification },
+      { ref: "third" },
+    ],
+    "void, and packed after its successor's issue": ["not-live", pack("--from live.json --certify", "voided.json")],
+    "void, in its successor's dossier": ["document", { ...next, document: live.document, salt: live.salt }],
+    "two histories joined": [
+      "history",
+      { ...voided, history: [...voided.history, ...next.history], certification: undefined },
+    ],
+    "a holder left out": ["history", { ...live, history: [issue, third] }],
+    "an event twice": ["history", { ...live, history: [...live.history, third] }],
+    "no issue": ["history", { ...live, history: live.history.slice(1) }],
+    "another bill's event": ["history", { ...live, history: [issue, other.history[1]], certification: undefined }],
+    "another bill's certification": ["history", { ...live, certification: other.certification }],
+    "a certification as an event": ["history", { ...live, history: [...live.history, live.certification] }],
+    "an event as the certification": ["history", { ...live, certification: third }],
+    "a forged event": ["path", { ...live, history: [issue, { ...third, position: third.position - 1 }] }],
+    "no history": ["malformed", { ...live, history: [] }],
+    "no salt": ["malformed", { ...live, salt: "" }],
+    "no document": ["document", { ...live, document: "" }],
+  };
+  for (const [name, [want, dossier, demand]] of Object.entries(cases)) {
+    await t.test(name, () => assert.equal(judgeDossier(dossier, demand), want));
+  }
+  await t.test("a void document beside a lone certification", () => {
+    const { certification, lineage, salt } = voided;
+    writeFileSync(
+      path("lone.json"),
+      JSON.stringify({ format: "tidewater receipt v1", ...certification, lineage, salt }),
+    );
+    assert.equal(
+      outcome(() => check("lone.json", { document: file("cover.txt"), ref: "second" })),
+      "not-live",
+    );
+    assert.equal(
+      outcome(() => check("lone.json", { ref: "first" })),
+      "stale",
+    );
+  });
+  await t.test("on the page", async (t) => {
+    const page = await openPage(t);
+    const shown = await choose(page, { genesis: path("net/genesis.json"), receipt: path("live.json") });
+    assert.match(
+      shown,
+      /^Valid: the live document.*bank3 held it.*bank1 \(bill issue.*bank2 \(bill transfer by bank1/s,
+    );
+    await checkLayout(page, "dossier");
+    const [download] = await Promise.all([page.waitForEvent("download"), page.click("#result a")]);
+    assert.deepEqual(readFileSync(await download.path()), file("cover.txt"));
+    await page.fill("#ref", "third");
+    assert.match(await result(page), /^Not valid: not fresh/);
+    await page.fill("#ref", "first");
+    await page.fill("#max-age", "an hour");
+    assert.match(await result(page), /^No verdict/);
+    await page.fill("#max-age", "60");
+    assert.match(await result(page), /^Valid: the live document/);
+    await page.evaluate("Date.now = () => new Date().getTime() + 3_600_000");
+    await page.waitForSelector(".verdict.invalid");
+    assert.match(await choose(page, { receipt: path("voided.json") }), /^Not valid: the document is no longer live/);
+  });
 });
 
 test("awkward documents get the same checksum, or the same refusal", async (t) => {

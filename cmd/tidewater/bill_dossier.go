@@ -1,0 +1,108 @@
+package main
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/dossier"
+	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/receipt"
+)
+
+type dossierFlags struct {
+	file, proof, from, out, ref string
+	certify                     bool
+}
+
+func (a *app) billDossierCommand() *cobra.Command {
+	var f dossierFlags
+	cmd := &cobra.Command{
+		Use:   "dossier (--file FILE --proof RECEIPT | --from DOSSIER) --out FILE",
+		Short: "Pack a bill's document, its salt and the receipts of its history into one file, which anyone can verify offline",
+		Long: "Pack a bill's document, its salt and the receipts of its history into one file, which 'tidewater verify' takes.\n" +
+			"Whoever gets the file can read the document. The exit status is 1 if the document is no longer live.",
+		Example: "  tidewater bill dossier --file bill.json --proof issue.json --out dossier.json\n  tidewater bill dossier --from dossier.json --ref NONCE --out dossier.json",
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.file, "file", "", "the bill's document, as a `file`")
+	flags.StringVar(&f.proof, "proof", "", "the `file` with the receipt of its issue, which has the salt")
+	flags.StringVar(&f.from, "from", "", "take both from the earlier dossier in this `file`")
+	flags.BoolVar(&f.certify, "certify", false, "add a new certification, which proves that the history is whole as of now")
+	flags.StringVar(&f.ref, "ref", "", "certify under this reference, such as a nonce that the dossier's reader gave you")
+	flags.StringVar(&f.out, "out", "", "the `file` to write")
+	require(cmd, "out")
+	cmd.MarkFlagsRequiredTogether("file", "proof")
+	cmd.MarkFlagsOneRequired("file", "from")
+	cmd.MarkFlagsMutuallyExclusive("file", "from")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		parts, err := f.parts()
+		if err != nil {
+			return err
+		}
+		if err := f.checkOut(parts); err != nil {
+			return err
+		}
+		return a.writing(cmd, func(c *client.Client) error {
+			ctx, cancel := a.bounded(cmd)
+			defer cancel()
+			d, finding, err := c.Dossier(ctx, parts)
+			if err != nil {
+				return a.failedWrite(cmd, err, "ref", parts.Ref)
+			}
+			return a.keepDossier(f.out, d, finding)
+		})
+	}
+	return cmd
+}
+
+func (f *dossierFlags) parts() (parts client.DossierParts, err error) {
+	if parts.Certify = f.certify || f.ref != ""; parts.Certify {
+		parts.Ref = cmp.Or(f.ref, rand.Text())
+	}
+	if earlier, err := readIfNamed(f.from, dossier.Parse); err != nil {
+		return parts, err
+	} else if earlier != nil {
+		parts.Document, parts.Issue = earlier.Document, earlier.Receipt(earlier.History[0])
+		return parts, nil
+	}
+	if parts.Document, err = files.ReadAtMost(f.file, document.MaxSize); err != nil {
+		return parts, unreadableIsWrongCall(err)
+	}
+	parts.Issue, err = readNamed(f.proof, receipt.Parse)
+	return parts, err
+}
+
+// checkOut lets a dossier replace only one of the same document. Any other may be its holder's only copy of a document and its salt.
+func (f *dossierFlags) checkOut(parts client.DossierParts) error {
+	old, err := readReplaced(f.out, "a dossier", dossier.Parse)
+	if old != nil && (string(old.Salt) != string(parts.Issue.Salt) || string(old.Document) != string(parts.Document)) {
+		return wrongCall("%s is the dossier of another document, and would be lost: name another file", f.out)
+	}
+	return err
+}
+
+func (a *app) keepDossier(path string, d *dossier.Dossier, finding *dossier.Finding) error {
+	content, err := d.Marshal()
+	if err != nil {
+		return err
+	}
+	if err := files.Replace(path, content, 0o600); err != nil {
+		return err
+	}
+	result := dossierVerdict{File: path, Valid: !finding.State.Ended(), Finding: finding}
+	if !result.Valid {
+		err = fmt.Errorf("%s is written, but %w: it is %v", path, document.ErrNotLive, finding.State)
+		result.Error = err.Error()
+	}
+	return cmp.Or(a.print(result, func(w io.Writer) {
+		result.write(w)
+		fmt.Fprintf(w, "Wrote %s. Whoever gets it can read the document.\n", path)
+	}), err)
+}

@@ -1,0 +1,44 @@
+package dossier
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/trade"
+)
+
+// ErrStale means that evidence is true, but may be older than its reader allows.
+var ErrStale = errors.New("it is not fresh")
+
+// clockSlack is how far a ledger's time may be ahead of its reader's clock.
+const clockSlack = time.Minute
+
+// Freshness is what a reader demands of a dossier's certification, or of a lone receipt. The zero value demands nothing.
+type Freshness struct {
+	// Ref is a reference that the reader has made up, and has not used before. A certification under it is later than that, whatever any clock says.
+	Ref string
+	// MaxAge is how long before Now the entry may have been saved.
+	MaxAge time.Duration
+	Now    entry.Time
+}
+
+// IsZero tells whether nothing is demanded.
+func (f Freshness) IsZero() bool { return f.Ref == "" && f.MaxAge == 0 }
+
+// Check holds a verified receipt to the demand. Any member can put any reference on a note or a record, so only a certification's counts.
+func (f Freshness) Check(p *receipt.Proved) error {
+	switch {
+	case f.Ref != "" && p.Write.Op != trade.OpCertify:
+		return fmt.Errorf("%w: only a certification answers to a reference, so ask for one under %q", ErrStale, f.Ref)
+	case f.Ref != "" && p.Write.Ref != f.Ref:
+		return fmt.Errorf("%w: the certification has the reference %q, so ask for one under %q", ErrStale, p.Write.Ref, f.Ref)
+	case f.MaxAge != 0 && p.Time < f.Now.Add(-f.MaxAge):
+		return fmt.Errorf("%w: it is dated %v, which is over %v ago, so ask for a new certification", ErrStale, p.Time, f.MaxAge)
+	case f.MaxAge != 0 && p.Time > f.Now.Add(clockSlack):
+		return fmt.Errorf("%w: it is dated %v, and this machine's clock says %v, so its age is unknown", ErrStale, p.Time, f.Now)
+	}
+	return nil
+}

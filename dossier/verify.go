@@ -1,0 +1,119 @@
+package dossier
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/tidewater/document"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/trade"
+)
+
+// ErrHistory means that a dossier's receipts are true, but are not the unbroken history of its document.
+var ErrHistory = errors.New("the history is not whole")
+
+// Finding is what a dossier proves.
+type Finding struct {
+	Ledger   entry.ID          `json:"ledger"`
+	Bill     string            `json:"bill"`
+	Checksum document.Checksum `json:"checksum"`
+	Inside   bool              `json:"inside_request,omitempty"` // only the transport document inside the file is proved
+	History  []Event           `json:"history"`
+
+	// The Claim is the document's state at Time, which is that of the certification, or else of the last event.
+	trade.Claim
+	Time      entry.Time `json:"time"`
+	Position  uint64     `json:"position"`
+	Certified bool       `json:"certified"`
+	Ref       string     `json:"ref,omitempty"` // of the certification
+}
+
+// Event is one change of the bill.
+type Event struct {
+	Position    uint64          `json:"position"`
+	Time        entry.Time      `json:"time"`
+	Member      string          `json:"member"`
+	Description string          `json:"description"`
+	Approval    *trade.Approval `json:"approval,omitempty"`
+	Holder      trade.Party     `json:"holder"` // afterwards
+}
+
+// Verify checks a dossier offline. check verifies one receipt, as a receipt.Trust does.
+//
+// It fails unless the document was live at the finding's time. With document.ErrNotLive and ErrStale, the finding is true all the same.
+func (d *Dossier) Verify(check func(*receipt.Receipt) (*receipt.Proved, error), fresh Freshness) (*Finding, error) {
+	if err := d.checkForm(); err != nil {
+		return nil, err
+	}
+	var f Finding
+	var bill trade.Bill
+	var last *receipt.Proved
+	for i, proof := range d.History {
+		var err error
+		if last, err = check(d.Receipt(proof)); err != nil {
+			return nil, fmt.Errorf("the receipt for position %d: %w", proof.Position, err)
+		}
+		if err := f.add(&bill, last); err != nil {
+			return nil, fmt.Errorf("%w at position %d: %w", ErrHistory, proof.Position, err)
+		}
+		if i == 0 {
+			if err := f.match(d, last.Write); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if d.Certification != nil {
+		var err error
+		if last, err = check(d.Receipt(*d.Certification)); err != nil {
+			return nil, fmt.Errorf("the certification: %w", err)
+		}
+		if err := f.certify(last); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrHistory, err)
+		}
+	}
+	if f.State.Ended() {
+		return &f, fmt.Errorf("%w: it was issued as bill %s, but at %v it was %v", document.ErrNotLive, f.Bill, f.Time, f.State)
+	}
+	if !f.Certified && !fresh.IsZero() {
+		return &f, fmt.Errorf("%w: it has no certification, so ask for one with 'tidewater bill dossier --ref'", ErrStale)
+	}
+	return &f, fresh.Check(last)
+}
+
+func (f *Finding) add(bill *trade.Bill, p *receipt.Proved) error {
+	if err := bill.Follow(p.Member, p.Time, p.Write); err != nil {
+		return err
+	}
+	event, _ := trade.ParseEvent(p.Write) // Follow has parsed it
+	f.Ledger, f.Bill, f.Claim, f.Time, f.Position = p.Ledger, bill.ID, bill.Claim(), p.Time, p.Position
+	f.History = append(f.History, Event{p.Position, p.Time, p.Member, trade.Describe(p.Write), event.Approval, bill.Holder})
+	return nil
+}
+
+func (f *Finding) match(d *Dossier, issue entry.Write) error {
+	file, err := document.Parse(d.Document)
+	if err != nil {
+		return fmt.Errorf("%w: %w", document.ErrMismatch, err)
+	}
+	matched, err := file.Match(issue, d.Salt)
+	if err == nil {
+		f.Checksum, f.Inside = matched.Checksum, matched != file
+	}
+	return err
+}
+
+// certify takes a certification, which is of a number. That may have passed to another document.
+func (f *Finding) certify(p *receipt.Proved) error {
+	event, err := trade.ParseEvent(p.Write)
+	switch claim := event.Claim; {
+	case err != nil || event.Op != trade.OpCertify || event.Document != f.Bill:
+		return fmt.Errorf("the entry at position %d is no certification of bill %s", p.Position, f.Bill)
+	case claim.Version > f.Version && claim.Commitment != f.Commitment:
+		f.State = trade.Void
+	case claim != f.Claim:
+		return fmt.Errorf("its events lead to version %d of bill %s, and not to what is certified of version %d", f.Version, f.Bill, claim.Version)
+	}
+	f.Certified, f.Ref, f.Time, f.Position = true, event.Ref, p.Time, p.Position
+	return nil
+}

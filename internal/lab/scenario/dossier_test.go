@@ -1,0 +1,53 @@
+package scenario
+
+import "testing"
+
+// web/verifier/test/network.test.ts holds both verifiers to one verdict on forged dossiers. This is about the commands.
+func TestADossierTravelsWithItsBill(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.write("bill.txt", "ten bales")
+	d.write("amended.txt", "nine bales")
+	d.script(`
+		shipper1 0 bill issue --file bill.txt --number B-1 --blank --holder bank1 --receipt issue.json
+		shipper1 1 bill dossier --file amended.txt --proof issue.json --out d.json => not the document
+		shipper1 2 bill dossier --file bill.txt --proof issue.json --out issue.json => would be lost
+		shipper1 0 bill dossier --file bill.txt --proof issue.json --out d.json => Valid, but not certified; bank1 held it
+		bank1 1 verify d.json --max-age 1h => it has no certification
+		bank1 1 verify <(head -c 999 d.json) => not valid JSON
+		bank1 0 verify <(iconv -t UTF-16 d.json)
+		bank1 2 verify d.json --extract amended.txt => would be lost
+		bank1 0 verify d.json --extract copy.txt
+		bank1 0 verify d.json --file copy.txt
+		bank1 1 verify d.json --file amended.txt => not the one that --file names
+		bank1 0 member key add checker
+		bank1 0 member key limit 2 --approves all
+		bank1 0 member controls --needs-approval bill.transfer
+		bank1 3 bill transfer shipper1/B-1 --to bank2
+		bank1 0 instruction approve $(tidewater instruction list | grep -o 'bank1/[A-Z0-9]*' | head -1) --as checker
+		insurer1 0 bill note shipper1/B-1 --file amended.txt --ref nonce-1 --receipt note.json
+		bank2 0 bill dossier --from d.json --ref nonce-1 --out d.json
+		bank5 0 verify <(cat d.json) --ref nonce-1 --max-age 1h => this was the live document of bill shipper1/B-1, and bank2 held it; approved
+		bank5 1 verify d.json --ref nonce-2 => has the reference "nonce-1"
+		bank5 1 verify note.json --ref nonce-1 => only a certification
+		bank5 2 verify d.json --max-age 0s
+		bank5 2 verify d.json --ref=
+		bank2 0 bill surrender shipper1/B-1 --for amendment
+		shipper1 0 bill accept shipper1/B-1
+		bank2 0 bill dossier --from d.json --ref nonce-1 --out then.json => bank2 held it
+		bank2 0 bill certify shipper1/B-1 --ref nonce-2 --receipt c.json
+		bank5 0 verify c.json --ref nonce-2 --max-age 1h => was void
+		bank5 1 verify c.json --ref nonce-1
+		bank5 1 verify c.json --ref nonce-2 --max-age 1ms => over 1ms ago
+		bank5 1 verify c.json --ref nonce-2 --file bill.txt --salt-from issue.json => no longer live
+		shipper1 0 bill issue --file amended.txt --number B-1 --blank --holder bank2 --receipt again.json
+		bank2 1 bill dossier --from d.json --certify --out void.json => but it is void
+		bank2 2 bill dossier --file amended.txt --proof again.json --out d.json => dossier of another document
+		bank2 2 bill dossier --file amended.txt --proof again.json --ref nonce-1 --out new.json => give a new one
+		bank5 0 anchor --out anchor.json
+		bank5 2 verify d.json --anchor anchor.json => older than the anchor
+		bank2 0 bill dossier --file amended.txt --proof again.json --certify --out new.json
+		bank5 0 verify new.json --anchor anchor.json
+		auditor1 0 export --out ledger
+		bank5 0 verify d.json --anchor anchor.json --ledger ledger`)
+}

@@ -1,0 +1,57 @@
+package trade
+
+import (
+	"cmp"
+	"fmt"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/rules"
+)
+
+// Follow changes a bill as a saved write has, for a reader that has the bill's receipts and no state. It begins with the zero Bill
+// and an issue, and then takes each event that used up a version, in order. It keeps the ID, and all that is in a Claim.
+//
+// It runs the rules that change a bill. It leaves out those that need the roster or a credit, which the nodes have applied.
+func (b *Bill) Follow(member string, at entry.Time, w entry.Write) (err error) {
+	// Version 1 allows the most, and no version changes a Claim in another way.
+	s := step{sketcher: new(rules.Sketcher), roster: &governance.Roster{ApplyVersion: 1}, write: &w, saved: true}
+	e := &s.event
+	if err := e.parse(&w); err != nil {
+		return err
+	}
+	s.Member = cmp.Or(e.For, member)
+	s.sketcher.Begin(at)
+	if (e.Op == OpIssueBill) != (b.Version == 0) {
+		return fmt.Errorf("a document's history has one issue, which comes first, and this is to %s", e.describe())
+	} else if e.Op == OpIssueBill {
+		b.ID = e.Document
+	}
+	version, changes := e.buildsOn(b.ID)
+	switch {
+	case !changes:
+		return fmt.Errorf("it is to %s, which does not change bill %s", e.describe(), b.ID)
+	case version != b.Version && e.Op != OpIssueBill:
+		return fmt.Errorf("it builds on version %d of bill %s, and the events before it lead to version %d", version, b.ID, b.Version)
+	case e.Op == OpPresent:
+		b.lock(e.Document, e.Drawing)
+	case KindOf(e.Op) == KindCredit:
+		if b.lock("", ""); e.Op == OpHonour {
+			err = s.payFor(b, nil)
+		}
+	default:
+		err = s.changeBill(b)
+	}
+	b.Version = version + 1
+	return err
+}
+
+// buildsOn returns the version of a bill that the event uses up, if it does.
+func (e *Event) buildsOn(id string) (version uint64, does bool) {
+	for _, named := range e.Bills {
+		if named.ID == id {
+			return named.Version, true
+		}
+	}
+	return e.Version, KindOf(e.Op) == KindBill && e.Document == id && e.Ref == ""
+}
