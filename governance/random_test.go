@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
 )
@@ -19,7 +20,7 @@ var seeds = flag.Uint64("seeds", 30, "random histories to play")
 
 func TestRandomHistoriesNeverHandControlToOneMember(t *testing.T) {
 	outcomes := map[governance.State]int{}
-	for seed := range *seeds {
+	for seed := range effort.Seeds(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w, random := newWorld(t, 6, 5), rand.New(rand.NewPCG(seed, 0))
 			var made []merkle.Hash

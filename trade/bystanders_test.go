@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/trade"
 )
@@ -126,7 +127,7 @@ func TestAWitnessDoesNotGuessAtAnEntryThatMayYetTurnUp(t *testing.T) {
 // Who had each bill is noted as each write is saved. The witness is asked at once, and again at the end.
 func TestFeedsAreTheSameUnderEveryVersion(t *testing.T) {
 	byWitness := 0
-	for seed := range *seeds {
+	for seed := range effort.Seeds(*seeds) {
 		r := newRun(t, seed, 1+int(seed%3), map[string]int{})
 		w, want := r.world, map[uint64][]string{}
 		check := func(position uint64, x *trade.Witness) {

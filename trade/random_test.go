@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -228,7 +229,7 @@ func (r *run) compare() {
 // Beside agreeing on what is saved and on every row, the rules must never allow what they once refused.
 func TestRulesAgreeWithNaiveTwin(t *testing.T) {
 	reached := map[string]int{}
-	for seed := range *seeds {
+	for seed := range effort.Seeds(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := newRun(t, seed, 1+int(seed%2), reached)
 			for range 2000 {

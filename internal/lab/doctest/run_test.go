@@ -132,7 +132,7 @@ func runScript(t *testing.T, folder, commands string) {
 		environment = append(environment, "NEXT_RELEASE="+localnettest.Release(t, "0.5.0"))
 	}
 
-	localnettest.TakeTurn(t)
+	localnettest.TakeTurnByDefault(t)
 
 	// A file, since a program left in the background would hold a pipe open.
 	transcript, err := os.Create(filepath.Join(t.TempDir(), "transcript"))

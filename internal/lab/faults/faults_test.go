@@ -5,9 +5,11 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/faults/load"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/lab/regions"
@@ -50,7 +52,10 @@ func TestShortForm(t *testing.T) {
 		{scenario: "reroute", rate: 400}, {scenario: "long-outage"}, {scenario: "lossy", packets: true}, {scenario: "narrow", packets: true},
 	} {
 		t.Run(short.scenario, func(t *testing.T) {
-			localnettest.TakeTurn(t)
+			if !slices.Contains([]string{"retire", "amnesia", "blackout", "turncoat"}, short.scenario) {
+				effort.Long(t)
+			}
+			localnettest.TakeTurnByDefault(t)
 			config := Config{
 				Config: load.Config{Seed: 1, Rate: cmp.Or(short.rate, 40), Batch: 1, Sessions: 2, Regions: short.regions}, Dir: t.TempDir(), Progress: t.Output(),
 				Scenario: short.scenario, Duration: max(time.Millisecond, short.duration, *duration), Voters: cmp.Or(short.voters, 5), NodeCommand: []string{self, "node"},

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 var (
@@ -62,7 +64,7 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...stri
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds && failures.Load() < int64(*failMax); i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < effort.Seeds(*seeds) && failures.Load() < int64(*failMax); i = next.Add(1) - 1 {
 				result := run(*from+i, nil)
 				if result.Violation != nil {
 					failures.Add(1)
@@ -92,7 +94,7 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...stri
 		t.Fatalf("replay a seed with: go test ./internal/lab/sim -run %s -story -v -from SEED", t.Name())
 	}
 	for _, what := range reached {
-		if counts[what] == 0 && *seeds >= 100 {
+		if counts[what] == 0 && effort.Seeds(*seeds) >= 100 {
 			t.Errorf("no seed reached: %s", what)
 		}
 	}

@@ -92,6 +92,7 @@ func machine(t *testing.T) (shell, *localnet.Network) {
 }
 
 func TestOrganisationsFoundAndJoinWithoutSharingSecrets(t *testing.T) {
+	localnettest.TakeTurnByDefault(t)
 	exchange := shell{t, t.TempDir()}
 	names, orgs, hosts := []string{"anchor", "beacon", "cargo", "delta"}, map[string]shell{}, map[string]*localnet.Network{}
 	founders := names[:3]
@@ -265,7 +266,7 @@ func TestAProfileWithoutAGenesisNamesTheNextStep(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
-	localnettest.TakeTurn(t)
+	localnettest.TakeTurnByDefault(t)
 	if verified := (shell{t, t.TempDir()}).field("verified", "demo"); verified != "5" {
 		t.Fatalf("it verified %s receipts", verified)
 	}

@@ -24,6 +24,7 @@ import (
 
 // TestGateway shares one network of real nodes, which its last part breaks.
 func TestGateway(t *testing.T) {
+	localnettest.TakeTurnByDefault(t)
 	w := &world{localnettest.Start(t, localnet.Options{Nodes: 3}), t, map[string]*served{}}
 	t.Run("every endpoint", func(t *testing.T) {
 		w.trade(t)

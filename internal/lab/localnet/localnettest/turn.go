@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 const (
@@ -25,12 +27,28 @@ var holders sync.Map // the names of this process's tests that have a turn
 //
 // Start and Create call it. A test that starts nodes in another way calls it first, before it sets any
 // deadline. One turn serves all the networks of a test and its subtests, so a test never waits for itself.
+//
+// Such a test counts as long, unless it has begun with TakeTurnByDefault.
 func TakeTurn(t testing.TB) {
+	t.Helper()
+	takeTurn(t, effort.Long)
+}
+
+// TakeTurnByDefault is TakeTurn for one of the few tests on real nodes that a plain 'go test' runs.
+func TakeTurnByDefault(t testing.TB) {
+	t.Helper()
+	takeTurn(t, effort.Medium)
+}
+
+func takeTurn(t testing.TB, skip func(testing.TB)) {
 	t.Helper()
 	for name := t.Name(); name != ""; name = name[:max(0, strings.LastIndex(name, "/"))] {
 		if _, held := holders.Load(name); held {
 			return
 		}
+	}
+	if _, benchmark := t.(*testing.B); !benchmark {
+		skip(t)
 	}
 	seat, err := awaitSeat(max(1, runtime.NumCPU()/coresPerNetwork))
 	if err != nil {
