@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/trade"
 )
@@ -103,6 +104,7 @@ func TestAnIdleNodeShowsThatTheVolumeOfItsStateHangs(t *testing.T) {
 }
 
 func TestALeaderWhoseReadsHangLosesTheLeadAndSaysWhy(t *testing.T) {
+	effort.Long(t)
 	met := false
 	for try := 0; try < 3 && !met && !t.Failed(); try++ { // A node that has the row in memory reads nothing, and so shows nothing.
 		t.Run(fmt.Sprint("network ", try), func(t *testing.T) { met = hangTheLeadersReads(t) })
