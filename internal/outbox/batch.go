@@ -17,7 +17,7 @@ type batch struct {
 	newSince  time.Duration // the same, or else when a new write last had to wait for it
 	lastFlown uint64        // the number of the last flight that has carried its writes, or 0
 	followed  int           // how many of those have followed others
-	recalled  bool          // its last flight was with a node that is lost
+	recalled  bool          // its last flight has failed as a whole, or was with a node that is lost
 	unordered bool          // it waits for no other batch, since a node has refused its writes
 	lane      *lane         // in which it waits, or nil
 	held      bool

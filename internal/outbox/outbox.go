@@ -114,7 +114,7 @@ func (o *Outbox) Route(now time.Duration, distant bool, lost func(*Flight) bool)
 	for _, f := range slices.Backward(o.flights) {
 		if lost(f) {
 			o.land(f)
-			o.enqueue(f.part(&batch{recalled: true}, f.Writes))
+			o.recall(f)
 		} else { // it takes no room at the next node
 			f.leaveWindow()
 		}

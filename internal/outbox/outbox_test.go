@@ -258,6 +258,21 @@ func BenchmarkAWriteThroughTheOutbox(b *testing.B) {
 }
 
 func TestRecalledRequestsGoAgainAsAFew(t *testing.T) {
+	requestsGoAgainAsAFew(t, func(r *rig) { r.Route(r.now, true, func(*Flight) bool { return true }) })
+}
+
+func TestRequestsThatOneNodeAfterAnotherHasDroppedGoAgainAsAFew(t *testing.T) {
+	requestsGoAgainAsAFew(t, func(r *rig) {
+		for range mostFollowed + 1 {
+			r.takeOff()
+			r.Unroute()
+			r.settle(Again, Pause, slices.Clone(r.flights)...)
+			r.Route(r.now, true, nil)
+		}
+	})
+}
+
+func requestsGoAgainAsAFew(t *testing.T, lose func(*rig)) {
 	r := newRig(1000)
 	r.node.Follows = true
 	for i := range 500 {
@@ -266,7 +281,7 @@ func TestRecalledRequestsGoAgainAsAFew(t *testing.T) {
 		r.submit(1000 + i)
 		r.takeOff()
 	}
-	r.Route(r.now, true, func(*Flight) bool { return true })
+	lose(r)
 	flights, writes := r.takeOff(), 0
 	for _, f := range flights {
 		writes += len(f.Writes)

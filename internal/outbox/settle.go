@@ -62,7 +62,11 @@ func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setb
 		}
 	}
 	o.requeue(f, repeats) // apart, or the leader would hold the others back for them
-	o.requeue(f, again)
+	if len(again) == len(f.Writes) && !f.unordered {
+		o.recall(f)
+	} else {
+		o.requeue(f, again)
+	}
 	if len(again) > 0 {
 		f.doomFollowers()
 	}
@@ -96,6 +100,15 @@ func (o *Outbox) requeue(f *Flight, writes []*Write) {
 	if len(writes) > 0 {
 		o.enqueue(f.part(new(batch), writes))
 	}
+}
+
+// recall queues another attempt at a whole flight. If a node or a leader has failed, that speaks against no chain.
+func (o *Outbox) recall(f *Flight) {
+	b := f.part(&batch{recalled: true}, f.Writes)
+	if f.route != o.route || !o.routed {
+		b.followed = 0
+	}
+	o.enqueue(b)
 }
 
 // part fills an empty batch with some writes of a flight.

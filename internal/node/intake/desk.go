@@ -113,7 +113,7 @@ func (d *Desk) Offer(now time.Duration, b *Batch) bool {
 	l := d.lineOf(b)
 	free := maxHeld - d.held
 	if l.old {
-		free /= 4
+		free /= 2
 	}
 	if l.held >= few && l.held > free {
 		return false

@@ -28,7 +28,7 @@ const (
 	// A batch is turned away at once if it would have to wait longer than this to leave.
 	maxWaitingTime = 300 * time.Millisecond
 	// maxHeld is for all lines together. Each may hold as much as is still free, so a few cannot take it all.
-	// A line of old writes may hold a quarter of that.
+	// A line of old writes may hold half of that.
 	maxHeld = 192 << 10
 )
 
