@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/softhsm"
 )
 
@@ -26,6 +27,7 @@ func signalProgram(t *testing.T, token *softhsm.Token, signal syscall.Signal) {
 }
 
 func TestAModuleThatCrashesOrHangsIsReplaced(t *testing.T) {
+	effort.Long(t)
 	token, key := newKey(t)
 	signalProgram(t, token, syscall.SIGKILL)
 	await(t, key, "signed")

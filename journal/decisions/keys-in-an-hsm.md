@@ -66,5 +66,8 @@ Each write is one HTTP request, at 25,000 a second. No write was unknown or wron
 | | HSM, at most 200 | 24,919 | 19.0 | 26.8 | 199 |
 | 3, of 60 s | HSM, at most 2,000 | 24,997 | 8.5 | 17.4 | 980 |
 
+One more run, of 22 s on 16 cores with SoftHSM at its own speed, had five faults in turn. It killed the child program, killed the leader, pulled the token for 1 s, killed the next leader meanwhile, and paused the child.
+The gateway saved 464,450 writes, turned 85,550 away, and gave no wrong answer. It was back at its full rate after the last fault with no restart. The longest wait was the 3 s that a hung module is given.
+
 A member with key files pays a few branches for each request. In three alternate runs of `bench` on that machine, the client took 88.0, 99.3 and 99.6 µs of processor time for a write before the change,
 and 99.2, 92.8 and 98.8 µs after it. The p99 was 110, 18 and 20 ms before, and 21, 34 and 16 ms after, which shows only the host's noise.
