@@ -100,7 +100,7 @@ func (w *network) checkDetours(now time.Duration) {
 		}
 	}
 	d := &w.detours
-	if entry := w.entry.Load(); entry != nil && entry.suspect != 0 { // its writes have waited for that long already
+	if entry := w.entry.Load(); entry != nil && entry.suspect != 0 && !entry.crowded() { // its writes have waited for that long already
 		d.stranded = strandedAfter
 	}
 	_, suffice := witnesses(detoured, nil)
@@ -121,7 +121,7 @@ func (w *network) checkDetours(now time.Duration) {
 
 // serves needs w.mu.
 func (w *network) serves(n *node) bool {
-	return n.usable() && !n.inDoubt && n.led() && !w.lags(n) && n.avoidUntil == 0 && n.suspect == 0
+	return n.usable() && !n.inDoubt && n.led() && !w.lags(n) && n.avoidUntil == 0 && (n.suspect == 0 || n.crowded() && n.silent <= longestCrowdWait)
 }
 
 // witnesses returns the detours that checked reads need beside the direct nodes, and tells whether the client then has all that it needs.

@@ -67,7 +67,7 @@ func (n *node) checkDoubt(struck bool) (closed bool) {
 	switch lively := slices.ContainsFunc(links, (*link).lively); {
 	case lively && n.spare != nil:
 		n.dropSpare()
-	case !lively && n.spare == nil && slices.ContainsFunc(links, func(l *link) bool { return l.overdue(n.strikes) }):
+	case !lively && n.spare == nil && slices.ContainsFunc(links, func(l *link) bool { return l.overdue(l.patience()) }):
 		n.openSpare(false, n.openEitherWay)
 	}
 	outrun := n.spare != nil && n.spare.link != nil && n.spare.link.answered.Load()
@@ -75,13 +75,41 @@ func (n *node) checkDoubt(struck bool) (closed bool) {
 		switch {
 		case outrun:
 			l.close(errOutrun)
-		case struck && l.overdue(n.strikes): // or the calls that are sent again would meet the next dead link
+		case struck && l.overdue(l.patience()): // or the calls that are sent again would meet the next dead link
 			l.close(errSilent(l.unanswered()))
 		case l.guide != nil && l.guide.gone() && l.overdue(0):
 			l.close(errSilent(l.unanswered()))
 		}
 	}
 	return outrun && len(links) > 0
+}
+
+// patience returns how often the time is doubled for which the link may be silent before it is replaced. One to a distant node on which
+// no caller waits, while a near node takes the writes, gets long. Its path may be full, and the handshakes of all clients would
+// then keep it so. It needs network.mu.
+func (l *link) patience() int {
+	const unneeded = 4
+	n := l.node
+	if entry := n.client.network.entry.Load(); entry == nil || entry.distant.Load() || entry.inDoubt || !n.distant.Load() || l.awaited() {
+		return n.strikes
+	}
+	return max(n.strikes, unneeded)
+}
+
+// awaited tells whether a call is open other than those by which the client watches the node.
+func (l *link) awaited() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, call := range l.calls {
+		switch call.waiter.(type) {
+		case ignored, probeCall:
+		default:
+			if !call.patient {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // overdue needs network.mu.

@@ -104,7 +104,7 @@ func (w *network) pickEntry(leader *node) *node {
 		}
 	}
 	if len(fit) == 0 {
-		if fit = spare; slices.Contains(spare, leader) {
+		if fit = spare; slices.Contains(spare, leader) && !slices.ContainsFunc(spare, (*node).crowded) {
 			return leader
 		}
 	}

@@ -33,6 +33,9 @@ type fitness struct {
 
 	line lineWatch
 
+	crowdedUntil time.Duration
+	askedOfCrowd bool
+
 	probing  bool
 	provedAt time.Duration // when the last probe that succeeded was sent
 	answerAt time.Duration // and when it did
@@ -72,8 +75,12 @@ func (w *network) checkFitness(n *node, now time.Duration, uploading bool) (chan
 	// The leader is never left for a stall, since the others would only forward to it.
 	if n.prompt.Swap(false) || idle || n == w.leader.Load() {
 		n.stalled, n.suspect = 0, 0
-	} else if n.stalled += tick; n.stalled > stallAfter+n.roundTrip && !n.stuck && !w.warmsUp(n, now) && !w.staysWith(n, now) {
-		changed = w.investigate(n, now) || changed
+		return changed
+	}
+	n.stalled += tick
+	crowded := n.stalled > stallAfter-2*tick && w.waitsInCrowd(n) // asked in time for the answer to count
+	if n.stalled > stallAfter+n.roundTrip && !n.stuck && !w.warmsUp(n, now) && !w.staysWith(n, now) {
+		changed = w.investigate(n, now, crowded) || changed
 	}
 	return changed
 }
@@ -118,7 +125,7 @@ func (w *network) staysWith(n *node, now time.Duration) bool {
 // investigate tells a node that is stuck from a ledger that is, as in an election: then no other node can
 // confirm a read either. And it tells one that lags from one that drains a backlog, whose answers are late too:
 // that one confirms a read as soon as the others. It reports whether it has found n stuck.
-func (w *network) investigate(n *node, now time.Duration) bool {
+func (w *network) investigate(n *node, now time.Duration, crowded bool) bool {
 	if n.suspect = cmp.Or(n.suspect, now); n.provedAt < n.suspect {
 		w.probe(n, now)
 	} else if n.silent <= stallAfter+n.roundTrip && n.answerAt-n.provedAt < stallAfter+w.path {
@@ -127,7 +134,7 @@ func (w *network) investigate(n *node, now time.Duration) bool {
 	}
 	for _, other := range w.nodes {
 		switch {
-		case other == n || !other.led():
+		case other == n || !other.led() || crowded && (other.distant.Load() || other.crowded()):
 		case other.provedAt < n.suspect:
 			w.probe(other, now)
 		case now-other.answerAt >= stallGrace:

@@ -360,7 +360,7 @@ func (l *link) bestTrip() time.Duration {
 
 // check runs once a tick. It pings a link that has been silent too long, and then closes it. It needs network.mu.
 func (l *link) check(sent upload) (pinged, closed bool) {
-	roundTrip, strikes := l.bestTrip(), l.node.strikes
+	roundTrip, strikes := l.bestTrip(), l.patience()
 	l.mu.Lock()
 	// Only what is ahead of the ping counts, since the system of a paused node goes on taking what comes later.
 	if l.pinged == 0 {

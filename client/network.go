@@ -18,11 +18,12 @@ import (
 
 // network is what the client knows of the nodes: who they are, which are up, and which leads.
 type network struct {
-	client  *Client
-	leader  atomic.Pointer[node]          // nil unless it is in reach itself
-	entry   atomic.Pointer[node]          // nil while no node that the client would use knows a leader
-	reader  atomic.Pointer[node]          // gets linearizable reads first; nil while entry is
-	changed atomic.Pointer[chan struct{}] // closed and replaced when a node comes or goes, or its outlook or fitness changes
+	crowdedUntil atomic.Int64 // a near node has lately found its path full
+	client       *Client
+	leader       atomic.Pointer[node]          // nil unless it is in reach itself
+	entry        atomic.Pointer[node]          // nil while no node that the client would use knows a leader
+	reader       atomic.Pointer[node]          // gets linearizable reads first; nil while entry is
+	changed      atomic.Pointer[chan struct{}] // closed and replaced when a node comes or goes, or its outlook or fitness changes
 
 	mu                sync.Mutex
 	nodes             map[string]*node

@@ -110,7 +110,7 @@ func (w *writer) prepare(n *node) {
 // widenFor dials until there are links for so many bytes in flight. It needs writer.mu.
 func (n *node) widenFor(load int, now time.Duration) {
 	s, open := &n.spread, len(n.openLinks())
-	for wanted := min(maxLinks, 1+load/linkShare); open+s.dials < wanted && s.dials < maxDials && now >= s.restAt; s.dials++ {
+	for wanted := min(maxLinks, 1+load/linkShare); open+s.dials < wanted && s.dials < n.client.network.mostDials(now) && now >= s.restAt; s.dials++ {
 		go n.widen()
 	}
 }

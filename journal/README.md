@@ -38,6 +38,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [Linking up when the processor is short](decisions/peer-links.md) | TLS handshakes take turns for the processor, and there is no back-off and no limit on open dials. |
 | [Links that stand loss and distance](decisions/lossy-links.md) | A long link spreads its frames with parity over many TCP connections under one rate limit, and does not use UDP. |
 | [Links that are too narrow](decisions/narrow-links.md) | The leader takes only the writes that its links to the best majority can carry, and gives up the lead if its own line is bad. |
+| [Datagrams, and a pacer that classifies nothing](decisions/datagrams.md) | Long links now send sealed UDP where it passes, cut their rate only while that helps, and tell clients to stay when the path is full. |
 | [The wait between regions](decisions/between-regions.md) | A link sends no parity while its path loses nothing, and links do not use BBR. |
 | [Compression between regions](decisions/compression-between-regions.md) | A long link compresses what is waiting, in segments that stand alone. |
 

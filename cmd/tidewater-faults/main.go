@@ -91,6 +91,7 @@ func regionsCommand() *cobra.Command {
 	flags.Float64Var(&config.Map.LossPercent, "loss", 0, "the `percent` of packets that are lost between regions, each way")
 	flags.Float64Var(&config.Map.Mbit, "mbit", 0, "what one region may send to another, in Mbit/s (default: no limit)")
 	flags.StringVar(&config.Map.TCP, "tcp", "reno", "the congestion control, out of net.ipv4.tcp_allowed_congestion_control")
+	flags.BoolVar(&config.Map.NoDatagrams, "no-datagrams", false, "drop the nodes' UDP between regions, so that links use TCP alone")
 	flags.IntVar(&config.ClientsIn, "clients-in", 0, "put all clients in this `region` (default: spread over all)")
 	return command
 }

@@ -17,6 +17,11 @@ func collectLinks(out chan<- prometheus.Metric, mesh *peer.Mesh) {
 		}
 		report("round_trip_seconds", "The least of the recent round trips to the peer.", prometheus.GaugeValue, path.RoundTrip.Seconds())
 		report("connections", "TCP connections to the peer.", prometheus.GaugeValue, float64(path.Connections))
+		datagrams := 0.0
+		if path.Datagrams {
+			datagrams = 1
+		}
+		report("datagrams", "1 if the link sends UDP datagrams, as a long one does where they pass.", prometheus.GaugeValue, datagrams)
 		report("full_seconds_total", "Time for which the link was too narrow for what this node had to send.", prometheus.CounterValue, path.Full.Seconds())
 		report("limit_bytes_per_second", "The rate that a long link allows itself; 0 on a short one.", prometheus.GaugeValue, float64(path.Limit))
 	}

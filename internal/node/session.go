@@ -81,6 +81,9 @@ func (s *session) run(stop context.Context) error {
 		end(nil)
 		return errors.Join(err, listener.Close())
 	}
+	if err := s.mesh.ListenForDatagrams(listener.Addr().String()); err != nil {
+		s.Log.Warn("links to far nodes will use TCP alone, which is slower on a narrow or lossy path; free the UDP port and start the node again", "reason", err)
+	}
 	n.current.Store(s)
 	defer n.current.Store(nil)
 	var parts sync.WaitGroup

@@ -6,6 +6,8 @@ import "tidewater.example/tidewater/entry"
 type Hello struct {
 	// Fences promises that the client sets fences, so that the leader may spare its requests the strict rule for stray copies.
 	Fences bool `json:"fences"`
+	// Crowding asks to be told in each Pulse if the node's link to its leader is full.
+	Crowding bool `json:"crowding,omitempty"`
 	// Clock is the time on the client's machine, or 0. A client that stays connected repeats the call every minute.
 	Clock entry.Time `json:"clock,omitempty"`
 }

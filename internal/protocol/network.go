@@ -50,15 +50,25 @@ type Pulse struct {
 	// Time is the node's best guess at the ledger time of a request that arrived now, not that of its last
 	// entry. Clients reckon expiries from their entry node's.
 	Time entry.Time
+	// Crowded says that the path between the node and its leader is full. Only a client that has asked in its Hello is told.
+	Crowded bool
 }
 
 // Append appends the reply.
-func (p *Pulse) Append(b []byte) []byte { return entry.AppendTime(p.append(b), p.Time) }
+func (p *Pulse) Append(b []byte) []byte {
+	if b = entry.AppendTime(p.append(b), p.Time); p.Crowded {
+		return append(b, 1)
+	}
+	return b
+}
 
 // ParsePulse parses the reply to a KindWatch call.
 func ParsePulse(b []byte) (Pulse, error) {
 	r := entry.NewReader(b)
 	p := Pulse{Outlook: readOutlook(&r), Time: r.Time()}
+	if r.Len() > 0 && b[len(b)-1] == 1 {
+		p.Crowded = r.Byte() == 1
+	}
 	return p, r.Finish("pulse")
 }
 

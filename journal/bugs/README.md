@@ -54,18 +54,18 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [Writes are late on a full link (partly fixed)](links/full-link.md)
 - [Jitter held a joiner to 0.5 MB a second](links/jitter-throttles-join.md)
 - [No link opened once enough nodes had come and gone](links/long-directory-opens-no-link.md)
-- [A longer route that also lost packets was throttled (partly fixed)](links/longer-lossy-route.md)
+- [A longer route that also lost packets was throttled](links/longer-lossy-route.md)
 - [A longer route all but stopped the ledger](links/longer-route.md)
 - [Needless resends counted as loss](links/needless-resends.md)
 - [A joiner does not give way to a constant queue (open)](links/no-way-for-a-standing-queue.md)
 - [One download on the line from the leader's region made another region's writes fail](links/one-download-stops-a-regions-writes.md)
 - [One stalled connection behind a proxy stopped all commits](links/one-strand-behind-proxy.md)
-- [A policer costs elections (open)](links/policer-costs-election.md)
+- [A policer costs elections](links/policer-costs-election.md)
 - [Slow or lossy links at a minority made writes late (partly fixed)](links/slow-links.md)
 - [A slow relay was kept](links/slow-relay-kept.md)
 - [Four small faults of links](links/small-stalls-of-links.md)
 - [Writes stayed stopped after a path was sound again](links/strands-stay-stuck.md)
-- [Nothing was saved on a far too narrow pipe (partly fixed)](links/too-narrow-stall.md)
+- [Nothing was saved on a far too narrow pipe (fixed where datagrams pass)](links/too-narrow-stall.md)
 
 ## Load
 

@@ -38,6 +38,7 @@ func TestShortForm(t *testing.T) {
 		office   bool
 		regions  time.Duration
 		packets  bool
+		strands  bool // no datagrams pass
 	}{
 		{scenario: "tail"}, {scenario: "retire"}, {scenario: "amnesia"}, {scenario: "blackout"},
 		{scenario: "mixed", duration: 20 * time.Second},
@@ -50,6 +51,7 @@ func TestShortForm(t *testing.T) {
 		{scenario: "dishonest", duration: 8 * time.Second, voters: 4}, {scenario: "turncoat", voters: 4},
 		{scenario: "failed-syncs", duration: 15 * time.Second},
 		{scenario: "reroute", rate: 400}, {scenario: "long-outage"}, {scenario: "lossy", packets: true}, {scenario: "narrow", packets: true},
+		{scenario: "lossy", packets: true, strands: true},
 	} {
 		t.Run(short.scenario, func(t *testing.T) {
 			if !slices.Contains([]string{"retire", "amnesia", "blackout", "turncoat"}, short.scenario) {
@@ -65,7 +67,8 @@ func TestShortForm(t *testing.T) {
 				if err := regions.Available(); err != nil {
 					t.Skip(err)
 				}
-				config.Map = &regions.Map{RoundTrips: []time.Duration{80 * time.Millisecond, 160 * time.Millisecond, 180 * time.Millisecond}, TCP: "reno"}
+				config.Map = threeRegions()
+				config.Map.NoDatagrams = short.strands
 			}
 			if short.office {
 				config.Office = localnettest.Binary(t)

@@ -31,6 +31,7 @@ const idleTime = 4 * time.Second
 func main() {
 	listen, dial := flag.String("listen", "", "address to receive on"), flag.String("dial", "", "address to send to")
 	mbit, span := flag.Float64("mbit", 37, "Mbit/s offered; what finds no room is left out"), flag.Duration("for", 12*time.Second, "length of the load")
+	udp := flag.Bool("udp", true, "send datagrams; without them the link uses its strands")
 	flag.Parse()
 	c, name := governancetest.New(1, 12, 3), "n1"
 	if *dial == "" {
@@ -44,6 +45,9 @@ func main() {
 	})
 	r := &recorder{mesh: mesh, answers: *dial == "", down: make(chan struct{}, 1)}
 	mesh.Handle(r)
+	if *udp {
+		must(0, mesh.ListenForDatagrams(*listen))
+	}
 	go mesh.Run(context.Background())
 	if r.answers {
 		go accept(mesh, must(net.Listen("tcp", *listen)))

@@ -30,7 +30,8 @@ func (n *Network) FreeAddress() (string, error) {
 		return "", err
 	}
 	for range 1000 {
-		port := strconv.Itoa(firstPort + rand.IntN(portCount))
+		number := firstPort + rand.IntN(portCount)
+		port := strconv.Itoa(number)
 		claim := filepath.Join(claimsDir(), port)
 		if err := os.Symlink(n.Dir, claim); errors.Is(err, fs.ErrExist) {
 			if _, err := os.Stat(claim); errors.Is(err, fs.ErrNotExist) {
@@ -41,7 +42,7 @@ func (n *Network) FreeAddress() (string, error) {
 			return "", err
 		}
 		address := net.JoinHostPort("127.0.0.1", port)
-		if n.hold(address) == nil {
+		if n.hold(address, number) == nil {
 			return address, nil
 		}
 		_ = os.Remove(claim)
@@ -49,10 +50,10 @@ func (n *Network) FreeAddress() (string, error) {
 	return "", fmt.Errorf("found no free loopback port from %d to %d", firstPort, firstPort+portCount-1)
 }
 
-// hold checks that nothing listens at an address, and takes the UDP port of the same number until the
+// hold checks that nothing listens at an address, and takes a UDP port that stands for it until the
 // network is closed or this process ends. Other users have other claims, but they all meet that port.
-func (n *Network) hold(address string) error {
-	token, err := net.ListenPacket("udp", address)
+func (n *Network) hold(address string, port int) error {
+	token, err := net.ListenPacket("udp", net.JoinHostPort("127.0.0.1", strconv.Itoa(port-portCount))) // the node needs that of the same number
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,10 @@ import (
 	"time"
 )
 
-const echoPeriod = 2 * time.Millisecond
+const (
+	echoPeriod      = 2 * time.Millisecond
+	echoPacketBytes = ipHeader + 8 + 8 // with the header of UDP, and a time
+)
 
 // Echo times bare round trips from one host to another until ctx ends. Beside a load, that is the load's
 // floor. It sends datagrams, so a lost one is left out and holds up no other.

@@ -18,7 +18,8 @@ type Map struct {
 	RoundTrips []time.Duration
 	Jitter     time.Duration // the most that is added to a round trip at random
 	Quality
-	TCP string // the congestion control in every namespace
+	NoDatagrams bool   // no UDP passes between regions, but for the echoes
+	TCP         string // the congestion control in every namespace
 }
 
 // Quality is what can change about the links between regions while they run.

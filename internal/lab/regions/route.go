@@ -117,6 +117,10 @@ func (n *Network) decide(from *host, p *packet, now time.Time) *host {
 		return from
 	}
 	if from.region != to.region {
+		const protocolUDP = 17
+		if n.NoDatagrams && p.bytes[9] == protocolUDP && p.size != echoPacketBytes {
+			return nil
+		}
 		var admitted bool
 		if p.due, admitted = n.pipes[from.region][to.region].admit(now, p.size, n.quality); !admitted || 100*rand.Float64() < n.quality.LossPercent {
 			return nil

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"tidewater.example/tidewater/internal/node/intake"
@@ -40,7 +39,7 @@ func (w *world) runFront(p *process, readsThrough uint64) {
 		w.forward(p.id, idOf(order.To), order.Fill(p.ledger))
 	}
 	for more := true; more; {
-		effects := p.desk.Ready(w.clockOf(p).Elapsed, &p.status, math.MaxInt)
+		effects := p.desk.Ready(w.clockOf(p).Elapsed, &p.status, w.forwardRoom(p))
 		if more = effects.More; len(effects.Send) > 0 {
 			w.forward(p.id, idOf(effects.To), &intake.Message{Forwards: effects.Send})
 		}
@@ -70,7 +69,10 @@ func (w *world) forward(from, to int, m *intake.Message) {
 	case from == to:
 		w.after(0, arrive)
 	case w.delayForward != nil && w.delayForward(from, m, arrive):
-	case !w.severed[from].has(to) && !w.chance(w.weather.loss):
+	case w.severed[from].has(to) || w.chance(w.weather.loss):
+	case w.endOf(from, to) != nil:
+		w.endOf(from, to).Send(int(peer.Forward), frame)
+	default:
 		w.after(w.travel(from, to, peer.Forward), arrive)
 	}
 }

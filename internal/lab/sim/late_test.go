@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -107,25 +106,16 @@ func TestAFollowerKnowsThePresentTripToItsLeader(t *testing.T) {
 
 // The leader's neighbours have had its entries, so they hold the longest logs.
 func TestLeadLeavesASiteWhoseLineLosesItsEntries(t *testing.T) {
-	for _, lossy := range []bool{false, true} {
-		t.Run(fmt.Sprint("its links say so: ", lossy), func(t *testing.T) {
-			story(t, 7, func(s *stage) {
-				s.tamper(func(l letter) { l.Reach = min(l.Reach, 80*ms) + 80*ms }, kind(consensus.KindAck)) // so the lead stays until then
-				twoRegions(s)
-				s.free = true
-				s.width = func(from, to int) replica.Width {
-					if lossy && from < 3 && to >= 3 {
-						return replica.Width{Rate: 1 << 20, Lossy: true}
-					}
-					return wide
-				}
-				s.block(sentBy(1, 2, 3), sentTo(farNodes...), hasEntries)
-				longestWait := s.load(10 * ms)
-				s.runFor(4 * time.Second)
-				s.expect(s.counts["elections"] == 2 && longestWait() < promisedWait, "the lead moved %d times, and a write waited %v", s.counts["elections"]-1, longestWait())
-			})
-		})
-	}
+	story(t, 7, func(s *stage) {
+		s.tamper(func(l letter) { l.Reach = min(l.Reach, 80*ms) + 80*ms }, kind(consensus.KindAck)) // so the lead stays until then
+		twoRegions(s)
+		s.free = true
+		s.narrowTo(wide)
+		s.block(sentBy(1, 2, 3), sentTo(farNodes...), hasEntries)
+		longestWait := s.load(10 * ms)
+		s.runFor(4 * time.Second)
+		s.expect(s.counts["elections"] == 2 && longestWait() < promisedWait, "the lead moved %d times, and a write waited %v", s.counts["elections"]-1, longestWait())
+	})
 }
 
 // n4 relays. Its links grow slower by steps, so it is never silent.

@@ -24,6 +24,7 @@ type network struct {
 	// twin is a clone of one machine. Those on its side of a split reach it in the original's place.
 	twin     *machine
 	twinSide set
+	wiring   *wiring // nil unless real links join the regions
 	// width says what a link takes. Without it, all take everything.
 	width func(from, to int) replica.Width
 	// line is the bytes of entries that a link carries in a second, or 0 for any, and freeAt when it has sent all so far.
@@ -66,6 +67,9 @@ func (w *world) post(from, to int, m *replica.Message) {
 	if m.InStream() {
 		lane = peer.Replicate
 	}
+	if w.sendByLine(l, lane) {
+		return
+	}
 	var queued time.Duration
 	if rate, free := w.line[from][to], &w.freeAt[from][to]; rate > 0 && (m.InStream() || w.oneLane) {
 		*free = max(*free, w.now) + time.Duration(len(m.Append(nil)))*time.Second/time.Duration(rate)
@@ -97,16 +101,21 @@ func (w *world) deliver(delay time.Duration, l letter) {
 		if p == nil || era != w.eraOf(l.from, l.to) {
 			return
 		}
-		m, err := replica.Decode(frame)
-		must(err)
-		m.Arrived = w.clockOf(p).Elapsed
-		w.input(p, func(now replica.Now) {
-			for _, e := range m.PassOn(nameOf(l.from)) {
-				w.count("messages relayed")
-				w.send(p, e)
-			}
-			p.Step(now, nameOf(l.from), m)
-		})
+		w.hand(p, l.from, frame)
+	})
+}
+
+// hand gives a process a message that has arrived.
+func (w *world) hand(p *process, from int, frame []byte) {
+	m, err := replica.Decode(frame)
+	must(err)
+	m.Arrived = w.clockOf(p).Elapsed
+	w.input(p, func(now replica.Now) {
+		for _, e := range m.PassOn(nameOf(from)) {
+			w.count("messages relayed")
+			w.send(p, e)
+		}
+		p.Step(now, nameOf(from), m)
 	})
 }
 

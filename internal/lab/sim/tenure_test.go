@@ -103,7 +103,7 @@ func TestLeadDoesNotGoBackToABadLine(t *testing.T) {
 		s.free = true
 		s.runFor(30 * time.Second)
 		s.expect(s.leader() == 1, "n%d leads at first", s.leader())
-		s.narrowTo(replica.Width{Rate: 1 << 20, Lossy: true}, 2, 3, 4, 5)
+		s.narrowTo(replica.Width{Rate: 1 << 20}, 2, 3, 4, 5)
 		s.block(sentBy(1), hasEntries)
 		s.load(10 * ms)
 		s.runFor(3 * time.Second)

@@ -51,19 +51,15 @@ func TestLeaderHasNoRoomWhileEntriesDoNotArrive(t *testing.T) {
 	})
 }
 
-func TestLeaderLeavesABadLineButNotACrowdedOne(t *testing.T) {
-	for name, width := range map[string]replica.Width{"bad": {Rate: 1 << 20, Lossy: true}, "crowded": {Rate: 1 << 20, Crowded: true}} {
-		t.Run(name, func(t *testing.T) {
-			steadyRelay(t, func(s *stage) {
-				s.narrowTo(width, farNodes...)
-				s.block(sentBy(1), sentTo(farNodes...), hasEntries)
-				s.load(10 * ms)
-				s.runFor(2 * time.Second)
-				old := s.node(1).status
-				s.expect(old.Leads == width.Crowded && old.Impaired == width.Lossy, "n1 is now %+v", old)
-			})
-		})
-	}
+func TestLeaderStaysOnACrowdedLine(t *testing.T) {
+	steadyRelay(t, func(s *stage) {
+		s.narrowTo(replica.Width{Rate: 1 << 20, Crowded: true}, farNodes...)
+		s.block(sentBy(1), sentTo(farNodes...), hasEntries)
+		s.load(10 * ms)
+		s.runFor(2 * time.Second)
+		old := s.node(1).status
+		s.expect(old.Leads && !old.Impaired, "n1 is now %+v", old)
+	})
 }
 
 func TestHeartbeatThatAResignationOvertookRevivesNobody(t *testing.T) {

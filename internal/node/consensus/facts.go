@@ -56,7 +56,7 @@ func (c *Core) factsOf(p *progress) *placement.Voter {
 
 		Reach: p.reach, Span: p.span, RoundTrip: p.link.roundTrip, PresentTrip: c.peers.presentTrip(p.link),
 		LongerBack: p.link.longerBack(), SlowBackSince: p.link.slowBackSince, Far: c.peers.far(p.name), Shaky: c.peers.shaky(p.name),
-		Crowded: p.width.Crowded, Lossy: p.width.Lossy,
+		Crowded: p.width.Crowded,
 	}
 }
 

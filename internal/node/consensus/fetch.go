@@ -26,7 +26,7 @@ type Fetch struct {
 // Rest returns the Fetch for the messages after one with these entries, and whether any is wanted.
 func (f Fetch) Rest(entries [][]byte) (rest Fetch, wanted bool) {
 	f.From, f.inFlight = f.From+uint64(len(entries)), f.inFlight+sizeOf(entries)
-	f.MaxBytes = f.limits.messageBytes(f.inFlight)
+	f.MaxBytes = f.limits.messageBytes(min(f.inFlight, f.limits.WindowBytes-f.inFlight))
 	return f, f.From < f.End && f.inFlight < f.limits.WindowBytes
 }
 
@@ -50,7 +50,7 @@ const lackingAfter = 3
 
 func (r *replicator) fetchFor(p *progress) {
 	f := Fetch{
-		From: p.next, End: r.commit, MaxBytes: r.limits.messageBytes(p.windowBytes),
+		From: p.next, End: r.commit, MaxBytes: p.fitting(r.limits.messageBytes(p.windowBytes)),
 		follower: p.name, term: r.term, epoch: p.epoch, inFlight: p.windowBytes, limits: r.limits,
 	}
 	f.limits.WindowBytes = r.windowFor(p)

@@ -148,7 +148,7 @@ func (r *replicator) sendRecent(p *progress, end uint64) bool {
 	if r.spares(p) { // only the last entry has a certificate
 		limit = r.limits.MessageBytes
 	}
-	entries, ok := r.log.Recent(p.next, end, limit)
+	entries, ok := r.log.Recent(p.next, end, p.fitting(limit))
 	after := p.next + uint64(len(entries))
 	if !ok || after < r.commit {
 		return false

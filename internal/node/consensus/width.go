@@ -19,8 +19,7 @@ const gaugeInterval = 2 * time.Millisecond
 type Width struct {
 	Room    int  // bytes that would not wait long
 	Rate    int  // the link's limit, in bytes a second
-	Lossy   bool // it loses many packets, and not for being full
-	Crowded bool // its path has lately overflowed
+	Crowded bool // its path has lately been full, in either direction
 }
 
 // narrow tells whether a certificate with each heartbeat would take a share of the link that matters.
@@ -107,6 +106,14 @@ func (c *Core) roomAhead(p *progress) int {
 // take another way, and go with more in one message.
 func (p *progress) laneFull() bool {
 	return p.width.Rate > 0 && len(p.window) > 0 && p.spent >= p.width.Room
+}
+
+// fitting bounds the size of a message by the room in a narrow lane. One of the full size could take it twenty seconds.
+func (p *progress) fitting(bytes int) int {
+	if p.width.narrow() {
+		return min(bytes, max(p.width.Room, firstPackets))
+	}
+	return bytes
 }
 
 // patienceWith lengthens the wait for a follower behind a path that overflows.

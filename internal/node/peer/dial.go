@@ -48,7 +48,7 @@ func (m *Mesh) startDials(ctx context.Context, running *sync.WaitGroup) {
 			wanted, end := context.WithCancel(ctx)
 			d.end = end
 			running.Go(func() {
-				won, err := m.reachNode(wanted, name, func(trip time.Duration) { m.startAhead(ctx, running, name, trip) })
+				won, err := m.reachNode(wanted, name)
 				if m.endDials(wanted, name, won, err) {
 					m.linkOver(ctx, name, won)
 				}
@@ -67,7 +67,6 @@ func (m *Mesh) endDials(ctx context.Context, name string, won secured, err error
 		r.dials.abandon()
 		if r.dials = (dials{}); wanted && err == nil {
 			r.dials.restUntil = time.Now().Add(redialAfter)
-			r.headStart.noteAnswered()
 		}
 	})
 	if err == nil && !wanted {
@@ -94,11 +93,11 @@ func (m *Mesh) noteFailure(name string, err error) {
 	}
 }
 
-// reachNode is reach for a node's link. connected is told the kernel's round trip.
-func (m *Mesh) reachNode(ctx context.Context, name string, connected func(trip time.Duration)) (secured, error) {
+// reachNode is reach for a node's link.
+func (m *Mesh) reachNode(ctx context.Context, name string) (secured, error) {
 	won, err := m.reach(ctx, route{
 		address: func() string { return m.address(name) }, protocol: transport.PeerProtocol,
-		connected: connected, silent: func(err error) { m.noteFailure(name, err) },
+		silent: func(err error) { m.noteFailure(name, err) },
 	})
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" { // as crypto/tls reports a peer's alert
 		return secured{}, fmt.Errorf("it refuses the handshake (%w); %s", alert.Err, upgradeStep)

@@ -31,16 +31,18 @@ func (l *link) signs() (own, woven uint64) {
 func (l *link) weighDoubt() {
 	d, limit := &l.doubt, doubtTicks
 	own, woven := l.signs()
-	if woven > 0 {
+	if l.braid.Mails() { // a firewall lets those through again by itself, and handshakes would add to a crowd
+		limit = silentTicks
+	} else if woven > 0 {
 		limit--
 	}
 	switch d.stirred = true; {
-	case own != d.own || l.silence.Load() < 0:
+	case own != d.own || l.silence.Load() < 0 || woven != d.woven && l.braid.Mails():
 		d.quiet = 0
 	case woven != d.woven:
 		d.quiet /= 2
 	default:
-		d.quiet, d.stirred = min(d.quiet+1, doubtTicks), false
+		d.quiet, d.stirred = min(d.quiet+1, max(limit, doubtTicks)), false
 	}
 	// The successor of a young link would pass for a dial that had crossed it. That of one which never worked would fare no better.
 	established := own > 0 && time.Since(l.began) > crossingTime

@@ -46,6 +46,8 @@ type greeting struct {
 	Knows knowledge `json:"knows"`
 	// Compresses says that the sender compresses a long link, if the other side says so too.
 	Compresses bool `json:"compresses,omitempty"`
+	// Datagrams says that the sender takes those of a long link, on the UDP port with the number of its TCP port.
+	Datagrams bool `json:"datagrams,omitempty"`
 
 	bulk bool // it came on a connection for a snapshot or history, and not on a link
 }
@@ -74,7 +76,7 @@ func (m *Mesh) greet(ctx context.Context, conn *tls.Conn, key sig.PublicKey) (gr
 	known := m.Register.known.Load()
 	ours := greeting{
 		Ledger: m.Register.id, Report: m.Report, Supports: governance.MaxApplyVersion, Instance: m.instance, Copies: m.copies(),
-		Knows: m.Register.knowledge(known), Compresses: true,
+		Knows: m.Register.knowledge(known), Compresses: true, Datagrams: m.socket != nil,
 	}
 	if known.short {
 		ours.Proof = known.proof

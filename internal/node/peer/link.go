@@ -30,8 +30,8 @@ const promptBytes = 1 << 10
 
 var errUnknownFrame = errors.New("it sent a frame of no known kind")
 
-// A link begins as one connection. If it proves long, strands are added and its frames move to a braid of
-// them, each direction by itself. The first connection stays, for pings and so that its closing is seen.
+// A link begins as one connection. If it proves long, its frames move to a braid of datagrams or strands,
+// each direction by itself. The first connection stays, for pings and so that its closing is seen.
 type link struct {
 	ctx      context.Context
 	close    context.CancelFunc
@@ -45,17 +45,18 @@ type link struct {
 	distance distance
 	traffic  atomic.Uint64 // bytes of frames on conn, both ways
 
-	braid  *braid.Braid
-	far    atomic.Bool // either side has said so
-	moving sync.Mutex  // keeps a frame from following its lane's kindMoved on conn
-	moved  [braid.Lanes]atomic.Bool
-	early  int // bytes, counted against earlyBytes
+	braid   *braid.Braid
+	mayMail bool        // both sides take datagrams
+	far     atomic.Bool // either side has said so
+	moving  sync.Mutex  // keeps a frame from following its lane's kindMoved on conn
+	moved   [braid.Lanes]atomic.Bool
+	early   int // bytes, counted against earlyBytes
 	// strandless is set if the last link to this node waited for strands in vain, so nothing waits for them now.
 	strandless bool
 	dialing    atomic.Int32 // strands
 	// dialAfter is the link's age before which no strand is dialled, since one has failed.
 	dialAfter atomic.Int64
-	woven     chan struct{} // closed at the first strand
+	woven     chan struct{} // closed once the braid has a way to try
 	weaving   sync.Once
 
 	frames  atomic.Uint64 // that have come on conn
@@ -66,8 +67,8 @@ type link struct {
 	braidBytes   uint64
 	braidSilence int
 	doubt        doubt
+	mailedAt     time.Time // the last tick at which it sent datagrams
 	lanes        [braid.Lanes]standstill
-	press        pressure
 	joined       bool                  // one of its ends was no voter at first
 	yields       bool                  // so its limit says little of the path
 	sentBytes    uint64                // at the last tick
@@ -247,9 +248,18 @@ func (l *link) read(handler Handler, deliverBraid func(Lane)) error {
 	}
 }
 
+// weave has the braid begin to send.
+func (l *link) weave() { l.weaving.Do(func() { close(l.woven) }) }
+
+// yield says whether the link gives way to others, as one does that no commit waits for.
+func (l *link) yield(yields bool) {
+	l.yields = yields
+	l.braid.Yield(yields)
+}
+
 // carry uses conn as a strand until it ends.
 func (l *link) carry(conn net.Conn) {
-	l.weaving.Do(func() { close(l.woven) })
+	l.weave()
 	if l.braid.Strands() >= leastStrands {
 		l.moveToBraid() // without waiting for the tick
 	}

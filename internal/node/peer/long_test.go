@@ -67,16 +67,13 @@ func (c *counter) Receive(_ string, lane Lane, frame []byte) error {
 func (c *counter) LinkUp(string)   { c.changes.Add(1) }
 func (c *counter) LinkDown(string) { c.changes.Add(1) }
 
-func newFarPair(t *testing.T) *farPair {
+func newFarPair(t *testing.T, prepare ...func(p *farPair, address, proxy string)) *farPair {
 	c := governancetest.New(1, 12, 3)
 	p := &farPair{got: &counter{t: t}}
 	p.one, p.heard = meshOf(t, c, c.Node("n1"))
 	p.two, _ = meshOf(t, c, c.Node("n2"))
 	p.two.Handle(p.got)
 	p.two.Dial = map[string]string{"n1": "no address", "n3": "no address"}
-	var running sync.WaitGroup
-	running.Go(func() { p.two.Run(t.Context()) })
-	t.Cleanup(running.Wait)
 	address, kill := listen(t, answer(p.two, func(ctx context.Context, conn *tls.Conn, key sig.PublicKey) {
 		if conn.ConnectionState().NegotiatedProtocol == transport.StrandProtocol {
 			if !p.refusing.Load() {
@@ -88,6 +85,12 @@ func newFarPair(t *testing.T) *farPair {
 	}))
 	proxy, _ := listen(t, func(ctx context.Context, near *net.TCPConn) { p.relay(ctx, &wire{Conn: near}, address) })
 	p.kill = kill
+	for _, prepare := range prepare {
+		prepare(p, address, proxy)
+	}
+	var running sync.WaitGroup
+	running.Go(func() { p.two.Run(t.Context()) })
+	t.Cleanup(running.Wait)
 	runAgainst(t, p.one, proxy)
 	p.heard.await(t, "n2 up")
 	return p

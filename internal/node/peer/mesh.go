@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/node/deathwatch"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/transport/datagram"
 	"tidewater.example/tidewater/internal/transport/hedge"
 	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/sig"
@@ -60,7 +61,6 @@ type Config struct {
 type remote struct {
 	links      []*link
 	dials      dials
-	headStart  headStart
 	strandless bool   // see link
 	fullTicks  uint64 // at which a lane had no room
 }
@@ -74,6 +74,7 @@ type Mesh struct {
 	turns     turns
 	dialer    hedge.Dialer
 	answering *tls.Config
+	socket    *datagram.Socket // or nil
 	sentBytes atomic.Uint64
 	strands   atomic.Int32 // of all links, open or being dialled
 	paging    sync.Map     // the TLS keys of the peers with which pages of a proof are being passed
@@ -149,6 +150,9 @@ func (m *Mesh) Linked() (names []string) {
 func (m *Mesh) Run(ctx context.Context) {
 	var dials sync.WaitGroup
 	defer dials.Wait()
+	if m.socket != nil {
+		dials.Go(func() { m.socket.Run(ctx) })
+	}
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for ticks := 0; ctx.Err() == nil; ticks++ {
@@ -181,7 +185,6 @@ func (m *Mesh) watchLinks(ping bool) {
 	directory := m.Register.Directory()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.setManners(directory)
 	m.shareLimits()
 	for _, r := range m.remotes {
 		for _, l := range r.links {
@@ -193,6 +196,7 @@ func (m *Mesh) watchLinks(ping bool) {
 				continue
 			}
 			l.admittedBy = directory
+			l.yield(!votes(directory, l.report.Node))
 			l.weighDoubt()
 			if l == carrier && l.full() {
 				r.fullTicks++
@@ -233,7 +237,11 @@ func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, theirs greeting, diall
 	l := newLink(ctx, conn, theirs)
 	l.id, l.dialled = linkID(conn), dialled
 	if !votes(m.Register.Directory(), theirs.Report.Node) {
-		l.giveWay()
+		l.yield(true)
+		l.early = earlyBytes * 7 / 8 // the first connection knows no limit, so it gets little
+	}
+	if m.socket != nil && theirs.Datagrams {
+		l.openChannel(m.socket, conn)
 	}
 	if dialled {
 		m.Watch.Hold(l.ctx, conn.NetConn().(syscall.Conn))
@@ -265,7 +273,6 @@ func (m *Mesh) add(l *link) {
 		r.links = slices.Insert(r.links, 0, l)
 	}
 	r.dials.abandon()
-	r.headStart.noteLinked()
 	first := len(r.links) == 1
 	delete(m.trouble, name)
 	m.mu.Unlock()

@@ -8,6 +8,7 @@ type Path struct {
 	// RoundTrip is that of the empty path. It is zero until the first ping is answered.
 	RoundTrip   time.Duration
 	Connections int
+	Datagrams   bool // it sends those, and its connections stand by
 	// Limit is the rate that a long link allows itself, in bytes a second with parity and headers. It is zero on a short one.
 	Limit int
 	// Full is for how long in all, since this node started, a lane has had little or no room.
@@ -24,15 +25,15 @@ func (m *Mesh) RoundTrip(to string) time.Duration {
 
 // Pace is how a long link fares. It is zero for a short one.
 type Pace struct {
-	Limit   int  // as in Path
-	Lossy   bool // it loses many packets, and not for being full
-	Crowded bool // its path has lately overflowed
+	Limit     int  // as in Path
+	Crowded   bool // its path has lately been full, in either direction
+	Datagrams bool // some have passed
 }
 
 // Pace returns that of the link to a node.
 func (m *Mesh) Pace(to string) Pace {
 	if l := m.linkTo(to); l != nil {
-		return Pace{Limit: l.limit(), Lossy: l.braid.Lossy(), Crowded: l.braid.Crowded()}
+		return Pace{Limit: l.limit(), Crowded: l.braid.Crowded(), Datagrams: l.braid.Mailed()}
 	}
 	return Pace{}
 }
@@ -46,7 +47,7 @@ func (m *Mesh) Paths() (paths []Path) {
 			continue
 		}
 		carrier := r.links[len(r.links)-1]
-		path := Path{Node: name, RoundTrip: carrier.distance.roundTrip(), Limit: carrier.limit(), Full: time.Duration(r.fullTicks) * tick}
+		path := Path{Node: name, RoundTrip: carrier.distance.roundTrip(), Datagrams: carrier.braid.Mails(), Limit: carrier.limit(), Full: time.Duration(r.fullTicks) * tick}
 		for _, l := range r.links {
 			path.Connections += 1 + l.braid.Strands()
 		}

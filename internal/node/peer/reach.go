@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/transport"
-	"tidewater.example/tidewater/internal/transport/braid"
 	"tidewater.example/tidewater/internal/transport/hedge"
 	"tidewater.example/tidewater/sig"
 )
@@ -28,9 +27,7 @@ type route struct {
 	address  func() string // asked for each attempt, since a node may move while it is silent
 	protocol string
 	pause    time.Duration // in place of redialAfter
-	// These are set for a link alone.
-	connected func(trip time.Duration)
-	silent    func(error) // an attempt has timed out
+	silent   func(error)   // an attempt has timed out; it is set for a link alone
 }
 
 // secured is a connection whose other end has proved to hold key.
@@ -48,9 +45,6 @@ func (m *Mesh) reach(ctx context.Context, to route) (secured, error) {
 		raw, err := m.connect(ctx, to.address())
 		if err != nil {
 			return s, err
-		}
-		if to.connected != nil {
-			to.connected(braid.KernelRoundTrip(raw))
 		}
 		queued.Add(1)
 		_ = raw.begin(ctx) // It fails only once ctx has ended, and then so does the handshake.

@@ -1,5 +1,7 @@
 package peer
 
+import "tidewater.example/tidewater/internal/transport/pace"
+
 // Each long link finds its own rate limit, but links share paths. At each tick the mesh corrects for that.
 // See journal/decisions/between-regions.md.
 
@@ -32,8 +34,9 @@ func (m *Mesh) shareLimits() {
 				busiest = other
 			}
 		}
-		if busiest.load > muchBusier*l.load && !l.full() {
-			l.braid.Adopt(busiest.braid.Limit())
+		unwarned := l.braid.Limit() >= pace.StartRate && muchBusier*busiest.braid.Limit() < pace.StartRate && busiest.braid.Crowded()
+		if busiest.load > muchBusier*l.load && !l.full() || unwarned {
+			l.braid.Adopt(busiest.braid)
 		}
 	}
 }

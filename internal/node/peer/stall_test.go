@@ -85,22 +85,3 @@ func TestSeedsAreAskedWhileVotersAreOutOfReach(t *testing.T) {
 		}
 	}
 }
-
-func TestOthersWaitOnlyASecondForALinkThatStaysFull(t *testing.T) {
-	var p pressure
-	waited := func(ticks int, full func(int) bool) (count int) {
-		for i := range ticks {
-			if p.note(full(i)) {
-				count++
-			}
-		}
-		return count
-	}
-	const second = int(time.Second / tick)
-	if got := waited(600, func(i int) bool { return i < 50 || i%10 > 0 }); got != second {
-		t.Errorf("they waited for %d ticks", got)
-	}
-	if got := waited(100, func(i int) bool { return i >= 50 }); got != second {
-		t.Errorf("after it had room, they waited for %d ticks", got)
-	}
-}

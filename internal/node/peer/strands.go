@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/daemon"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/transport/braid"
@@ -18,12 +19,15 @@ import (
 const (
 	// MaxStrands is the most that a node has on all its links together.
 	MaxStrands = 2048
-	// A new long link dials one strand for each tripPerStrand of its round trip, within these bounds. That
+	// A new long link that cannot send datagrams dials one strand for each tripPerStrand of its round trip, within these bounds. That
 	// is enough for a new leader to send at the peak rate in its first round trip, while more are dialled. Later it
 	// warms all that a braid can use, for the backlog of a failover.
 	tripPerStrand = 2500 * time.Microsecond
 	leastStrands  = 8
 	mostAtFirst   = 64
+	youth         = 2 * time.Second
+	// spareStrands take over at once if datagrams stop passing.
+	spareStrands = 4
 	// warmingStrands is how many a link that is up adds at each tick, if no traffic waits for them.
 	warmingStrands = 1
 	// A strand that is no longer needed is closed every so many ticks, which parity hides.
@@ -38,13 +42,15 @@ var strandBudget = sync.OnceValue(func() int { return min(MaxStrands, daemon.Fil
 
 // linkID is a secret of the two processes at the ends of conn. A strand shows it to join their link, so a
 // copy of a node cannot, though it has the node's keys.
-func linkID(conn *tls.Conn) [idSize]byte {
+func linkID(conn *tls.Conn) [idSize]byte { return [idSize]byte(secretOf(conn, "link", idSize)) }
+
+func secretOf(conn *tls.Conn, purpose string, size int) []byte {
 	state := conn.ConnectionState()
-	id, err := state.ExportKeyingMaterial("EXPERIMENTAL tidewater link", nil, idSize)
+	secret, err := state.ExportKeyingMaterial("EXPERIMENTAL tidewater "+purpose, nil, size)
 	if err != nil {
 		panic(fmt.Sprintf("exporting from a finished TLS 1.3 handshake: %v", err))
 	}
-	return [idSize]byte(id)
+	return secret
 }
 
 // tendStrands gives each long link the strands that it needs, and moves its frames to them.
@@ -53,7 +59,7 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 	defer m.mu.Unlock()
 	for name, r := range m.remotes {
 		for i, l := range r.links {
-			trip, carries := l.distance.roundTrip(), i == len(r.links)-1
+			carries := i == len(r.links)-1
 			if carries && l.distance.long() && !l.far.Swap(true) {
 				l.say(kindFar)
 			}
@@ -64,31 +70,50 @@ func (m *Mesh) tendStrands(running *sync.WaitGroup, shed bool) {
 			if have >= leastStrands && !l.braided() {
 				l.moveToBraid()
 			}
-			warm, young := leastStrands, m.young(l, name)
-			if carries {
-				warm = m.warmStrands(name, trip, young)
+			l.joined = l.joined || !m.betweenVoters(name)
+			if l.weave(); !l.dialled || l.awaitsDatagram() {
+				continue
 			}
-			if wanted := max(warm, l.braid.Wanted()); l.dialled && have <= wanted {
-				if l.braid.Crowded() { // its queue passes for distance, and handshakes would add to it
-					wanted = leastStrands
-				} else if l.braid.Tight() && !shed {
-					wanted = max(leastStrands, l.braid.Wanted())
-				} else if l.braid.Tight() || !young { // handshakes in a crowd would flood a narrow path
-					wanted = min(wanted, max(leastStrands, l.braid.Wanted(), have+int(l.dialing.Load())+warmingStrands))
-				}
-				m.dialStrands(running, l, wanted-have-int(l.dialing.Load())-r.headStart.dialing)
-			} else if l.dialled && shed {
+			keep, now := m.strandsFor(l, name, carries, shed)
+			if have > keep && shed {
 				l.braid.Shed()
 			}
+			m.dialStrands(running, l, now-have-int(l.dialing.Load()))
 		}
 	}
 }
 
+// strandsFor returns how many strands a link should come to have, and how many of them it may have or be dialling now.
+// Handshakes in a crowd would flood a narrow path. It needs m.mu.
+func (m *Mesh) strandsFor(l *link, name string, carries, slowTick bool) (keep, now int) {
+	busy, coming, young := l.braid.Wanted(), l.braid.Strands()+int(l.dialing.Load()), l.young()
+	if l.reliesOnDatagrams() {
+		if keep = max(spareStrands, busy); l.braid.Crowded() || !carries {
+			return keep, 0
+		} else if slowTick {
+			return keep, min(keep, max(busy, coming+1))
+		}
+		return keep, busy // the other side's datagrams may not pass
+	}
+	if keep = max(leastStrands, busy); carries {
+		keep = max(keep, m.warmStrands(name, l.distance.roundTrip(), young))
+	}
+	switch {
+	case l.braid.Crowded():
+		return keep, leastStrands
+	case !young:
+		return keep, min(keep, max(leastStrands, busy, coming+warmingStrands))
+	}
+	return keep, keep
+}
+
 // young tells whether a link may dial its strands all at once. One to a joiner never may, though that can come to vote
 // within a second: all of its links would do so in the same moment, and no commit waits for them. It needs m.mu.
-func (m *Mesh) young(l *link, name string) bool {
-	l.joined = l.joined || !m.betweenVoters(name)
-	return !l.joined && time.Since(l.began) <= headStartLife
+func (l *link) young() bool { return !l.joined && time.Since(l.began) <= youth }
+
+func votes(directory *governance.Directory, name string) bool {
+	node, _ := directory.Node(name)
+	return node.Role == governance.Voter
 }
 
 func (m *Mesh) betweenVoters(name string) bool {

@@ -25,7 +25,7 @@ type Mesh interface {
 
 func (p *Pipeline) width(to string) replica.Width {
 	pace := p.Mesh.Pace(to)
-	return replica.Width{Room: p.Mesh.Room(to, peer.Replicate), Rate: pace.Limit, Lossy: pace.Lossy, Crowded: pace.Crowded}
+	return replica.Width{Room: p.Mesh.Room(to, peer.Replicate), Rate: pace.Limit, Crowded: pace.Crowded}
 }
 
 func (p *Pipeline) send(envelopes []replica.Envelope) {

@@ -100,14 +100,14 @@ type Voter struct {
 	Delivered           int  // the bytes that it has acknowledged in this term
 
 	// Its links.
-	Reach, Span    time.Duration // as for the leader
-	RoundTrip      time.Duration // from the leader
-	PresentTrip    time.Duration // the same, allowing for a link that has just turned slow
-	LongerBack     time.Duration // how much longer than usual its last message was under way
-	SlowBackSince  time.Duration // since when its answers have been slow on their way back; 0 if the last was not
-	Far            bool
-	Shaky          bool // its link has closed of late
-	Crowded, Lossy bool // its path has lately overflowed, or loses many packets for another reason
+	Reach, Span   time.Duration // as for the leader
+	RoundTrip     time.Duration // from the leader
+	PresentTrip   time.Duration // the same, allowing for a link that has just turned slow
+	LongerBack    time.Duration // how much longer than usual its last message was under way
+	SlowBackSince time.Duration // since when its answers have been slow on their way back; 0 if the last was not
+	Far           bool
+	Shaky         bool // its link has closed of late
+	Crowded       bool // its path has lately been full
 }
 
 // test is a question about a voter.

@@ -21,7 +21,6 @@ type Memory struct {
 	nearest      string                // the voter that has been clearly nearer to a majority since nearestSince
 	nearestSince time.Duration
 	turnsOffered int // since the leader's tenure ended
-	soundBeats   int // heartbeats at which its links to a quorum were not lossy
 	held         held
 	lateness     lateness
 }
@@ -35,7 +34,7 @@ func (m Memory) Failed(cause Cause, now time.Duration, timing Timing) Memory {
 // rules are the grounds for a decision, the most urgent first.
 var rules = [...]func(*Facts, *Memory) Decision{
 	// The leader cannot commit, and no heir could get its whole log.
-	noQuorum, refused, entriesStuck, linksTurnedBad,
+	noQuorum, refused, entriesStuck,
 	// It has to go.
 	stopping, leaving,
 	// It commits too slowly, and another node would do better.

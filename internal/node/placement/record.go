@@ -9,7 +9,7 @@ type Blame int
 const (
 	NoBlame     Blame = iota
 	ItsStorage        // has failed the writes
-	ItsLinks          // lose too many packets
+	ItsLinks          // lose its entries
 	ItsLine           // is too narrow, and another voter's is not
 	ItsSite           // is behind the line that has cost its leader the lead
 	ItsOperator       // has asked it to give way

@@ -40,29 +40,17 @@ func entriesStuck(f *Facts, _ *Memory) Decision {
 		return Decision{}
 	}
 	return Decision{Resign: &Resignation{
-		Why: "its heartbeats reach the other voters, but its entries do not", Abstain: f.ElectionTimeout, Site: f.site(),
+		Why: "its heartbeats reach the other voters, but its entries do not", Abstain: f.ElectionTimeout, Site: f.site(), Blame: ItsLinks,
 	}}
 }
 
 // connected tells whether a voter answers the leader, and a majority answers it.
 func (v *Voter) connected() bool { return v.Answers && v.Reach > 0 }
 
-// linksTurnedBad is for when every quorum needs a link that has begun to lose so much that entries are stuck on it.
-// Another leader may well have sound links. One whose links were bad from the start stays, since all may be.
-func linksTurnedBad(f *Facts, m *Memory) Decision {
-	const provenBeats = 40
-	if f.quorum(withLeader, func(v *Voter) bool { return v.counts() && !v.Lossy }) {
-		m.soundBeats++
-	} else if m.soundBeats >= provenBeats && f.Full {
-		return Decision{Resign: &Resignation{Why: "its links lose too many packets", Abstain: f.LinksAbstention(), Site: f.site(), Blame: ItsLinks}}
-	}
-	return Decision{}
-}
-
 // site returns the voters that have had this leader's entries, if the others are a quorum. They hold the longest
 // logs, and would win and lead behind the same line.
 func (f *Facts) site() []string {
-	beyond := func(v *Voter) bool { return v.connected() && (v.Lossy || v.Match <= f.Commit) }
+	beyond := func(v *Voter) bool { return v.connected() && v.Match <= f.Commit }
 	if !f.quorum(withoutLeader, beyond) {
 		return nil
 	}

@@ -45,8 +45,13 @@ func (s *Server) followOutlook(ctx context.Context) {
 	}
 }
 
-func (s *Server) pulse() *protocol.Pulse {
-	return &protocol.Pulse{Outlook: s.outlook.Load().Outlook, Time: s.Pipeline.Time()}
+func (c *session) pulse() *protocol.Pulse {
+	pulse, hello := &protocol.Pulse{Outlook: c.outlook.Load().Outlook, Time: c.Pipeline.Time()}, c.hello.Load()
+	if hello != nil && hello.Crowding {
+		pace := c.Pipeline.Mesh.Pace(pulse.Leader)
+		pulse.Crowded = pace.Crowded && pace.Datagrams // on strands, a stall beyond a proxy looks the same
+	}
+	return pulse
 }
 
 // watch waits without a goroutine, since every client keeps one such call open at every node. That one is never

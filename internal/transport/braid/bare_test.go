@@ -8,13 +8,13 @@ import (
 
 func TestABareBlockGetsParityWhenItIsSentAgain(t *testing.T) {
 	want := randomBytes(rand.New(rand.NewPCG(1, 3)), 9*pieceBytes-7)
-	c, a := cutter{uncut: want}, assembler{}
+	c, a := cutter{lane: 1, uncut: want}, assembler{}
 	c.cutBare(0, bareBytes)
 	var got []byte
 	first := drain(&c, 0, shape{})
 	feed(t, &a, first[0], &got)
 	feed(t, &a, first[8], &got)
-	c.acknowledge(&progress{}, sentBefore(1), 1)
+	c.sendOverdue(&progress{}, sentBefore(1), 1)
 	second := drain(&c, 1, shape{})
 	for _, packet := range second[5:] { // four of the missing pieces are lost again
 		feed(t, &a, packet, &got)

@@ -1,10 +1,10 @@
 // Package braid carries frames over a long path that loses packets, without waiting for the lost ones.
 //
-// One TCP connection stops for a round trip at each loss, and then halves its rate. A braid deals its packets
-// out over many connections, its strands. Each lane's bytes are cut into pieces of one packet, which leave at
-// once. The pieces of a few milliseconds make a block, and parity follows them on other strands. So the other
-// side rebuilds what a stalled strand holds back, and a quiet lane pays for a few small packets only.
-// A path that loses nothing is spared all that: see bare.go.
+// One TCP connection stops for a round trip at each loss, and then halves its rate. A braid sends its packets in datagrams
+// (mail.go), and where those do not pass it deals them out over many connections, its strands (deal.go). Each lane's bytes
+// are cut into pieces of one packet, which leave at once. The pieces of a few milliseconds make a block, and parity follows
+// them. So the other side rebuilds what is lost or held back, and a quiet lane pays for a few small packets only.
+// A path that loses nothing is spared the parity: see bare.go.
 //
 // Within a lane, frames arrive in order and once, for as long as the braid is open. Strands may come and go.
 package braid
@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/internal/transport/pace"
 	"tidewater.example/tidewater/internal/transport/poll"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -41,12 +42,13 @@ var errBacklog = errors.New("too much is waiting to be sent to it")
 
 // Braid is safe for concurrent use.
 type Braid struct {
-	ctx   context.Context
-	fail  context.CancelCauseFunc
-	began time.Time
-	work  wake.Signal // for the sender
+	ctx  context.Context
+	fail context.CancelCauseFunc
+	now  func() time.Duration
+	work wake.Signal // for the sender
 
 	compresses bool
+	post       Post // nil if it sends no datagrams
 
 	changing sync.Mutex
 	strands  atomic.Pointer[[]*strand]
@@ -54,17 +56,18 @@ type Braid struct {
 	in       receiver
 	set      func() *poll.Set // that reads the strands
 
-	reported  atomic.Pointer[report] // the newest, until the sender takes it
-	pulse     atomic.Pointer[string] // the same
-	news      atomic.Bool            // shards have come since the last report left
-	wanted    atomic.Int64
-	limit     atomic.Int64
-	adopted   atomic.Int64 // a limit, until the sender takes it
-	lossy     atomic.Bool
-	manners   atomic.Int32
-	crowded   atomic.Bool
-	tight     atomic.Bool
-	sentBytes atomic.Uint64
+	reported    atomic.Pointer[report] // the newest, until the sender takes it
+	pulse       atomic.Pointer[string] // the same
+	news        atomic.Bool            // shards have come since the last report left
+	wanted      atomic.Int64
+	limit       atomic.Int64
+	adopted     atomic.Pointer[Braid] // until the sender takes it
+	yields      atomic.Bool
+	crowded     atomic.Bool
+	crowdedBack atomic.Bool
+	mails       atomic.Bool
+	mailed      atomic.Bool // a datagram has come
+	sentBytes   atomic.Uint64
 }
 
 // A queue holds a lane's frames until the sender takes them.
@@ -92,10 +95,11 @@ func (q *queue) take(rest, buffer []byte) []byte {
 
 // New returns a braid with no strands. It closes when ctx ends.
 func New(ctx context.Context) *Braid {
-	b := &Braid{began: time.Now(), work: wake.New()}
+	began := time.Now()
+	b := &Braid{now: func() time.Duration { return time.Since(began) }, work: wake.New()}
 	b.ctx, b.fail = context.WithCancelCause(ctx)
 	b.strands.Store(new([]*strand))
-	b.limit.Store(startRate)
+	b.limit.Store(pace.StartRate)
 	b.set = sync.OnceValue(b.startSet)
 	b.in.delay, b.in.pulse.filled = noDelay, wake.New()
 	for lane := range b.in.inboxes {
@@ -104,11 +108,18 @@ func New(ctx context.Context) *Braid {
 	return b
 }
 
-func (b *Braid) now() time.Duration { return time.Since(b.began) }
-
 // Run sends until the braid closes, and returns why it did. roundTrip is that of the empty path.
 func (b *Braid) Run(roundTrip time.Duration) error {
-	b.send(roundTrip)
+	s, timer := b.newSender(roundTrip), time.NewTimer(0)
+	defer timer.Stop()
+	for b.ctx.Err() == nil {
+		timer.Reset(s.sendDue() - b.now())
+		select {
+		case <-timer.C:
+		case <-b.work:
+		case <-b.ctx.Done():
+		}
+	}
 	return context.Cause(b.ctx)
 }
 
@@ -194,17 +205,14 @@ func (b *Braid) Wanted() int {
 // Limit returns the rate limit, in bytes a second with parity and headers.
 func (b *Braid) Limit() int { return int(b.limit.Load()) }
 
-// Adopt sets the limit to one that another braid has found on the same path. One that gives way does not rise to it.
-func (b *Braid) Adopt(limit int) { b.adopted.Store(int64(limit)) }
+// Adopt takes over what a busier braid has found out about the same path. One that gives way does not rise to its limit.
+func (b *Braid) Adopt(other *Braid) { b.adopted.Store(other) }
 
-// Lossy tells whether the path loses many packets although it has no queue.
-func (b *Braid) Lossy() bool { return b.lossy.Load() }
+// Yield says whether the braid takes only the room that others leave on its path.
+func (b *Braid) Yield(yields bool) { b.yields.Store(yields) }
 
-// Crowded tells whether the path has lately overflowed.
-func (b *Braid) Crowded() bool { return b.crowded.Load() }
-
-// Tight tells whether the path has lately shown a queue, in either direction.
-func (b *Braid) Tight() bool { return b.tight.Load() }
+// Crowded tells whether the path has lately been full, in either direction.
+func (b *Braid) Crowded() bool { return b.crowded.Load() || b.crowdedBack.Load() }
 
 // SentBytes returns how much has been sent, with parity and headers.
 func (b *Braid) SentBytes() uint64 { return b.sentBytes.Load() }

@@ -20,7 +20,7 @@ func randomBytes(r *rand.Rand, size int) []byte {
 // drain returns the packets that a cutter has for the given time.
 func drain(c *cutter, now time.Duration, s shape) (packets [][]byte) {
 	for c.prepare(now, s) <= now {
-		next := c.pop(1, now)
+		next := c.pop(now)
 		packets = append(packets, next.append(nil))
 	}
 	return packets
@@ -93,7 +93,8 @@ func TestALaneSurvivesLossRepeatsAndDisorder(t *testing.T) {
 				feed(t, &a, packet, &got)
 			}
 			if p := a.progress(uint64(len(got))); ms%10 == 0 {
-				c.acknowledge(&p, sentBefore(now-20*time.Millisecond), reportedBlocks)
+				c.acknowledge(&p)
+				c.sendOverdue(&p, sentBefore(now-20*time.Millisecond), reportedBlocks)
 			}
 			if ms > 5000 {
 				t.Fatalf("seed %d: stuck at %d bytes of %d", seed, len(got), len(want))
@@ -110,7 +111,7 @@ func TestALaneStopsAtItsWindow(t *testing.T) {
 	if drain(&c, 0, s); len(c.uncut) < 9*pieceBytes {
 		t.Fatalf("with nothing consumed, it sent %d bytes", c.cut)
 	}
-	c.acknowledge(&progress{consumed: c.cut}, sentBefore(0), reportedBlocks)
+	c.acknowledge(&progress{consumed: c.cut})
 	if drain(&c, time.Second, s); len(c.uncut) > 0 {
 		t.Fatalf("with all consumed, it holds back %d bytes", len(c.uncut))
 	}
@@ -159,9 +160,10 @@ func FuzzPackets(f *testing.F) {
 				if again, err := parseReport(r.append(nil)); err != nil || r != again {
 					t.Fatalf("%+v came back as %+v (%v)", r, again, err)
 				}
-				c.acknowledge(&r.lanes[1], sentBefore(r.echo), reportedBlocks)
+				c.acknowledge(&r.lanes[1])
+				c.sendOverdue(&r.lanes[1], sentBefore(r.echo), reportedBlocks)
 			}
-			if b.receive(packet) != nil {
+			if b.receive(packet, headerBytes) != nil {
 				return
 			}
 		}

@@ -2,6 +2,7 @@ package braid
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 )
 
@@ -15,7 +16,6 @@ const (
 	blockGathers = 5
 	fewPieces    = 8
 	longestBlock = 60 * time.Millisecond
-	repeatTime   = 50 * time.Millisecond
 	// A lane runs at most this far ahead of the other side's handler, and of the first block that it lacks.
 	windowBytes  = 16 << 20
 	windowBlocks = 4096
@@ -25,18 +25,19 @@ const (
 
 // A cutter turns one lane's bytes into shards, and keeps them until the other side has them.
 type cutter struct {
+	lane  int
 	uncut []byte
 	due   []leaving
 	// blocks are those from first on. The last may be open.
 	blocks        []*sentBlock
 	first         uint64
-	repeated      uint64 // the first block that repeat has yet to look at
 	open          *sentBlock
 	gatherUntil   time.Duration
 	cut, consumed uint64 // bytes
 }
 
 type sentBlock struct {
+	lane     int
 	number   uint64
 	bodies   [][]byte
 	data     int // zero while it is open
@@ -44,14 +45,16 @@ type sentBlock struct {
 	closesAt time.Duration // or closed
 	unsent   int
 	sentAt   time.Duration // of the latest shard
+	dealt    bool          // a shard of it is on a strand
 }
 
 func (b *sentBlock) bare() bool { return b.data == len(b.bodies) }
 
-// leaving is a shard that waits for a strand.
+// leaving is a shard that is to be sent.
 type leaving struct {
 	block *sentBlock
 	index int
+	spare bool // a second copy
 }
 
 // A shape says how blocks are to be made just now.
@@ -104,7 +107,7 @@ func (c *cutter) cutBare(now time.Duration, most int) (size int) {
 
 func (c *cutter) cutPiece(now time.Duration, size int, gather time.Duration) {
 	if c.open == nil {
-		c.open = &sentBlock{number: c.first + uint64(len(c.blocks)), openedAt: now}
+		c.open = &sentBlock{lane: c.lane, number: c.first + uint64(len(c.blocks)), openedAt: now}
 		c.blocks = append(c.blocks, c.open)
 	}
 	if size < pieceBytes {
@@ -130,22 +133,6 @@ func (c *cutter) close(parity int) {
 	c.queue(b, b.data, len(b.bodies))
 }
 
-// repeat sends each block a second time, repeatTime after the first, and returns when the next is due. A queue that
-// overflows drops packets in a run, which takes a block's parity with its pieces.
-func (c *cutter) repeat(now time.Duration) (wake time.Duration) {
-	for c.repeated = max(c.repeated, c.first); c.repeated-c.first < uint64(len(c.blocks)); c.repeated++ {
-		b := c.blocks[c.repeated-c.first]
-		due := b.closesAt + repeatTime
-		if b == c.open || now < due {
-			return max(due, now+gatherTime)
-		}
-		if now < due+repeatTime && b.unsent == 0 {
-			c.again(b)
-		}
-	}
-	return never
-}
-
 // again makes a block due once more. A bare one gets parity now, since the path has lost something.
 func (c *cutter) again(b *sentBlock) {
 	end := b.data + 1 // parity says where the block ends
@@ -153,6 +140,7 @@ func (c *cutter) again(b *sentBlock) {
 		b.bodies = append(b.bodies, parityOf(b.bodies, 1+b.data/3)...)
 		end = len(b.bodies)
 	}
+	b.dealt = false
 	c.queue(b, 0, end)
 }
 
@@ -167,13 +155,23 @@ func (c *cutter) owedSince() time.Duration {
 // queue makes a block's shards due, from one index up to another.
 func (c *cutter) queue(b *sentBlock, from, to int) {
 	for i := from; i < to; i++ {
-		c.due = append(c.due, leaving{b, i})
+		c.due = append(c.due, leaving{block: b, index: i})
 		b.unsent++
 	}
 }
 
+// queueInTurn makes a shard due before those of later blocks, which are of no use without it.
+func (c *cutter) queueInTurn(shard leaving) {
+	at := len(c.due)
+	for at > 0 && c.due[at-1].block.number > shard.block.number {
+		at--
+	}
+	c.due = slices.Insert(c.due, at, shard)
+	shard.block.unsent++
+}
+
 // pop returns the first shard that is due.
-func (c *cutter) pop(lane int, now time.Duration) shard {
+func (c *cutter) pop(now time.Duration) shard {
 	b, index := c.due[0].block, c.due[0].index
 	if len(c.due) == 1 {
 		c.due = c.due[:0]
@@ -181,22 +179,25 @@ func (c *cutter) pop(lane int, now time.Duration) shard {
 		c.due = c.due[1:]
 	}
 	b.unsent, b.sentAt = b.unsent-1, now
-	s := shard{lane: lane, stamp: now, block: b.number, index: index, body: b.bodies[index]}
+	s := shard{lane: c.lane, stamp: now, block: b.number, index: index, body: b.bodies[index]}
 	if b.data > 0 && index >= b.data || b.bare() && index == b.data-1 {
 		s.data, s.parity = b.data, len(b.bodies)-b.data
 	}
 	return s
 }
 
-// acknowledge forgets the blocks that have arrived, and sends again up to most of those that are overdue and have not.
-// TCP mends a lost packet by itself. This is for strands that have died, or are backing off for seconds.
-// It tells whether it has sent any again.
-func (c *cutter) acknowledge(p *progress, overdue func(*sentBlock) bool, most int) (missing bool) {
+// acknowledge forgets the blocks that have arrived.
+func (c *cutter) acknowledge(p *progress) {
 	for c.first < p.next && len(c.blocks) > 0 && c.blocks[0] != c.open {
 		c.blocks[0] = nil
 		c.blocks, c.first = c.blocks[1:], c.first+1
 	}
 	c.consumed = max(c.consumed, min(p.consumed, c.cut))
+}
+
+// sendOverdue sends again up to most of the blocks that are overdue and have not arrived, and tells whether there were any.
+// TCP mends a lost packet by itself. This is for strands that have died, or are backing off for seconds.
+func (c *cutter) sendOverdue(p *progress, overdue func(*sentBlock) bool, most int) (missing bool) {
 	for _, b := range c.blocks[:min(len(c.blocks), reportedBlocks)] {
 		if most > 0 && b != c.open && b.unsent == 0 && overdue(b) && !p.has(b.number) {
 			most, missing = most-1, true

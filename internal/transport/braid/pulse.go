@@ -6,8 +6,8 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// A path that overflows loses more than parity can mend, and a lane then stands still until TCP has sent the
-// missing packets again. That can take seconds, and the other side would take this one for dead. So the newest
+// A path that overflows loses more than parity can mend, and a lane then stands still until the missing
+// packets have been sent again. That can take seconds, and the other side would take this one for dead. So the newest
 // frame that shows it alive, the pulse, also rides on the next report. Any one report that arrives delivers it.
 
 const (

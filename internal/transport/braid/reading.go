@@ -58,7 +58,7 @@ func (b *Braid) readOn(in *bufio.Reader) bool {
 		if err != nil {
 			return errors.Is(err, poll.ErrNoInput)
 		}
-		if err := b.receive(packet[lengthSize:]); err != nil {
+		if err := b.receive(packet[lengthSize:], headerBytes); err != nil {
 			b.fail(err)
 			return false
 		}

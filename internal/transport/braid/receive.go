@@ -24,6 +24,7 @@ type receiver struct {
 	delay      time.Duration
 	fullDelay  time.Duration
 	received   uint64
+	datagrams  arrivalLog
 	newest     report
 	pulse      pulseBox
 }
@@ -37,9 +38,10 @@ type inbox struct {
 	filled   wake.Signal
 }
 
-func (b *Braid) receive(packet []byte) error {
-	if packet[0] == reportKind {
-		return b.receiveReport(packet)
+// receive takes a packet, which had header bytes before it on the wire.
+func (b *Braid) receive(packet []byte, header int) error {
+	if packet[0] >= mailedReportKind {
+		return b.receiveReport(packet, header)
 	}
 	s, err := parseShard(packet)
 	if err != nil {
@@ -49,7 +51,7 @@ func (b *Braid) receive(packet []byte) error {
 	b.in.mu.Lock()
 	defer b.in.mu.Unlock()
 	now := b.now()
-	b.in.note(now, s.stamp, len(packet))
+	b.in.note(now, s.stamp, len(packet), header)
 	b.tell()
 	box := &b.in.inboxes[s.lane]
 	if box.passed-box.consumed.Load() > 2*windowBytes {
@@ -61,14 +63,14 @@ func (b *Braid) receive(packet []byte) error {
 	})
 }
 
-func (b *Braid) receiveReport(packet []byte) error {
+func (b *Braid) receiveReport(packet []byte, header int) error {
 	r, err := parseReport(packet)
 	if err != nil {
 		return err
 	}
 	b.in.mu.Lock()
 	defer b.in.mu.Unlock()
-	b.in.note(b.now(), r.stamp, len(packet))
+	b.in.note(b.now(), r.stamp, len(packet), header)
 	if r.stamp > b.in.newest.stamp {
 		b.in.newest = r
 		b.in.takePulse(b.now(), r.pulse)
@@ -78,8 +80,8 @@ func (b *Braid) receiveReport(packet []byte) error {
 	return nil
 }
 
-func (r *receiver) note(now, stamp time.Duration, size int) {
-	r.received += uint64(lengthSize + size + headerBytes)
+func (r *receiver) note(now, stamp time.Duration, size, header int) {
+	r.received += uint64(lengthSize + size + header)
 	if stamp >= r.echo { // one that has been overtaken has waited for TCP, and not in the path's queue
 		r.delay, r.echo = min(r.delay, now-stamp), stamp
 		if size > pieceBytes && (r.fullDelay == 0 || now-stamp < r.fullDelay) {
@@ -98,7 +100,7 @@ func (b *Braid) tell() {
 func (b *Braid) report() report {
 	b.in.mu.Lock()
 	defer b.in.mu.Unlock()
-	r := report{stamp: b.now(), echo: b.in.echo, delay: b.in.delay, fullDelay: b.in.fullDelay, received: b.in.received}
+	r := report{echo: b.in.echo, delay: b.in.delay, fullDelay: b.in.fullDelay, received: b.in.received, datagrams: b.in.datagrams.report()}
 	for lane := range r.lanes {
 		r.lanes[lane] = b.in.assemblers[lane].progress(b.in.inboxes[lane].consumed.Load())
 	}

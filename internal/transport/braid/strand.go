@@ -12,15 +12,6 @@ import (
 // up to two minutes, so it would stay stuck long after its path has mended. A pause that the link outlasts causes fewer.
 const mostTimeouts = 3
 
-// reserved returns how many of the first strands a lane may not use. Reports have some to themselves, so that they
-// find one with no lost packet before them. The first lane has more, for when the others have filled every window.
-func reserved(lane, strands int) int {
-	if lane == 0 {
-		return min(6, strands/5)
-	}
-	return min(8, strands/4+1, strands/2)
-}
-
 // A strand is one connection of a braid. All from carries on belongs to the goroutine that sends.
 type strand struct {
 	conn    net.Conn
@@ -80,68 +71,4 @@ func (s *strand) plain() net.Conn {
 func (s *strand) close() {
 	_ = s.plain().Close()
 	s.closing.Do(func() { close(s.closed) })
-}
-
-// pick returns the next strand in turn on which a packet would leave at once, or nil. It avoids those that
-// carry the given block, if it can.
-func (s *sender) pick(now time.Duration, lane int, block *sentBlock) *strand {
-	strands := *s.braid.strands.Load()
-	first := reserved(lane, len(strands))
-	for _, shared := range []bool{false, true} {
-		for range strands {
-			s.turn = (s.turn + 1) % len(strands)
-			next := strands[s.turn]
-			if s.turn < first || now < next.restUntil || !shared && block != nil && next.carries[lane] == block {
-				continue
-			}
-			if s.ask(now, next).free {
-				return next
-			}
-			next.restUntil = now + s.pacer.roundTrip/32
-		}
-	}
-	return nil
-}
-
-// pickIdle is pick for a report. It prefers a strand with nothing in flight, since any of that may have been lost.
-// It takes them in turn, since one that has stalled beyond a proxy is always idle.
-func (s *sender) pickIdle(now time.Duration) *strand {
-	strands := *s.braid.strands.Load()
-	for range strands {
-		s.reportTurn = (s.reportTurn + 1) % len(strands)
-		if next := strands[s.reportTurn]; now >= next.restUntil && s.ask(now, next).idle {
-			return next
-		}
-	}
-	return s.pick(now, 0, nil)
-}
-
-func (s *sender) ask(now time.Duration, of *strand) tcpState {
-	tcp := askTCP(of.socket)
-	if tcp.timeouts >= mostTimeouts {
-		abort(of.socket)
-		tcp = tcpState{closed: true}
-	}
-	if tcp.closed { // perhaps by another, which its reader cannot see
-		of.close()
-		return tcp
-	}
-	s.proxied = tcp.roundTrip <= s.pacer.firstTrip/2 // the kernel sees neither the losses nor the window beyond a proxy
-	if of.rate = tcp.rate; tcp.paced {
-		s.pacedUntil = now + pacingMemory
-	}
-	s.pacer.resent(now, int(tcp.resent-min(tcp.resent, of.resent)), int(tcp.needless-min(tcp.needless, of.needless)))
-	of.resent, of.needless = max(tcp.resent, of.resent), max(tcp.needless, of.needless)
-	return tcp
-}
-
-func (b *Braid) losing() bool {
-	const several = 3
-	count := 0
-	for _, s := range *b.strands.Load() {
-		if askTCP(s.socket).missing {
-			count++
-		}
-	}
-	return count >= several
 }

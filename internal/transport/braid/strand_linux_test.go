@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const ms = time.Millisecond
+
 // connected returns the two ends of a connection on loopback.
 func connected(t *testing.T) (near, far *strand) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -47,7 +49,7 @@ func TestAStrandOnWhichTCPBacksOffIsReset(t *testing.T) {
 	if _, err := near.conn.Write(make([]byte, pieceBytes)); err != nil {
 		t.Fatal(err)
 	}
-	s, deadline := sender{pacer: newPacer(0, always)}, time.Now().Add(20*time.Second)
+	s, deadline := New(t.Context()).newSender(0).dealer, time.Now().Add(20*time.Second)
 	for !s.ask(0, near).closed {
 		if time.Sleep(10 * ms); time.Now().After(deadline) {
 			t.Fatal("the strand is kept")
@@ -60,14 +62,15 @@ func TestAStrandOnWhichTCPBacksOffIsReset(t *testing.T) {
 }
 
 func TestReportsTakeTheIdleStrandsInTurn(t *testing.T) {
-	s, used := sender{braid: New(t.Context()), pacer: newPacer(0, always)}, map[*strand]bool{}
+	s, used := New(t.Context()).newSender(0).dealer, map[*strand]bool{}
 	const count = 4
 	for range count {
 		near, _ := connected(t)
 		s.braid.change(func(strands []*strand) []*strand { return append(strands, near) })
 	}
 	for range count {
-		used[s.pickIdle(0)] = true
+		s.pickForReport(0)
+		used[s.to] = true
 	}
 	if len(used) != count {
 		t.Errorf("%d reports went on %d strands", count, len(used))
@@ -75,25 +78,25 @@ func TestReportsTakeTheIdleStrandsInTurn(t *testing.T) {
 }
 
 func TestAClosedStrandIsNotTakenForAProxy(t *testing.T) {
-	s := sender{braid: New(t.Context()), pacer: newPacer(0, always)}
+	s := New(t.Context()).newSender(0).dealer
 	dead, _ := connected(t)
 	live, _ := connected(t)
 	s.braid.change(func([]*strand) []*strand { return []*strand{live, dead, live} })
 	dead.close()
-	s.pacer.roundTrip = time.Microsecond
-	if to, _ := s.pickRoomy(0); to != live || s.proxied {
-		t.Errorf("it picked %p of %p, and proxied is %v", to, live, s.proxied)
+	if s.pickForBare(0); s.to != live || s.proxied {
+		t.Errorf("it picked %p of %p, and proxied is %v", s.to, live, s.proxied)
 	}
 }
 
 func TestABareBlockThatGoesMissingEndsACleanRecord(t *testing.T) {
-	s := sender{braid: New(t.Context()), pacer: newPacer(80*ms, always)}
-	s.pacer.record.sound = firstProof
+	s := New(t.Context()).newSender(80 * ms)
+	s.dealer.record.sound = firstProof
 	c := &s.cutters[1]
 	c.uncut = make([]byte, 100)
 	c.cutBare(0, bareBytes)
-	c.pop(1, 0)
-	if s.observe(time.Second, &report{echo: time.Second, delay: noDelay}); s.pacer.record.clean() || len(c.due) == 0 {
-		t.Errorf("the record is %+v, and %d shards are due", s.pacer.record, len(c.due))
+	c.pop(0)
+	c.blocks[0].dealt = true
+	if s.observe(time.Second, &report{echo: time.Second - ms, delay: noDelay}); s.dealer.record.clean() || len(c.due) == 0 {
+		t.Errorf("the record is %+v, and %d shards are due", s.dealer.record, len(c.due))
 	}
 }

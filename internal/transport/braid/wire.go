@@ -7,15 +7,18 @@ import (
 	"time"
 )
 
-// A strand carries packets, each a 2-byte length and then one of:
+// A strand or a datagram carries packets, each a 2-byte length and then one of:
 //
 //	shard:  lane, stamp, block, index, data, parity, body
 //	report: reportKind, stamp, echo, delay, fullDelay, received, wanted, then for each lane: next, consumed, whole; and last the pulse
 //
-// The kind and a shard's index and counts are single bytes, whole is a bitmap after its length in bytes, and the rest are varints.
+// Once a datagram has come, a report begins with mailedReportKind, and has crowded, newest, covered and missing before its pulse.
+// A length of zero ends a datagram, whose rest is padding.
+// The kind and a shard's index and counts are single bytes, whole and missing are bitmaps after their length in bytes, and the rest are varints.
 const (
-	reportKind = 0xff
-	lengthSize = 2
+	reportKind       = 0xff
+	mailedReportKind = 0xfe
+	lengthSize       = 2
 	// pieceBytes of a lane, with the headers of a shard, TLS, TCP and IPv6, fill a packet of 1,500 bytes.
 	pieceBytes     = 1380
 	maxPacketBytes = pieceBytes + 64
@@ -48,6 +51,8 @@ type report struct {
 	received  uint64        // bytes on the wire
 	wanted    uint64        // strands
 	lanes     [Lanes]progress
+	crowded   uint64 // 1 if its sender has lately cut its limit
+	datagrams arrivals
 	pulse     string // a frame, or none
 }
 
@@ -71,7 +76,11 @@ func (s *shard) append(b []byte) []byte {
 }
 
 func (r *report) append(b []byte) []byte {
-	b = append(b, reportKind)
+	kind := byte(reportKind)
+	if r.datagrams.newest > 0 {
+		kind = mailedReportKind
+	}
+	b = append(b, kind)
 	for _, t := range []time.Duration{r.stamp, r.echo, r.delay, r.fullDelay} {
 		b = appendTime(b, t)
 	}
@@ -79,6 +88,11 @@ func (r *report) append(b []byte) []byte {
 	for _, p := range r.lanes {
 		whole := bytes.TrimRight(p.whole[:], "\x00")
 		b = append(append(binary.AppendUvarint(binary.AppendUvarint(b, p.next), p.consumed), byte(len(whole))), whole...)
+	}
+	if d := r.datagrams; kind == mailedReportKind {
+		b = binary.AppendUvarint(b, r.crowded)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, d.newest), d.covered)
+		b = append(binary.AppendUvarint(b, uint64(len(d.missing))), d.missing...)
 	}
 	return append(b, r.pulse...)
 }
@@ -112,7 +126,13 @@ func parseReport(packet []byte) (report, error) {
 			copy(p.whole[:], f.take(size))
 		}
 	}
-	if r.pulse = string(f.rest); f.short || len(r.pulse) > maxPulseBytes || kind != reportKind {
+	if kind == mailedReportKind {
+		r.crowded, r.datagrams = f.number(), arrivals{newest: f.number(), covered: f.number()}
+		if size := f.number(); size > 0 {
+			r.datagrams.missing = string(f.take(int(min(size, maxPacketBytes))))
+		}
+	}
+	if r.pulse = string(f.rest); f.short || len(r.pulse) > maxPulseBytes || kind != reportKind && r.datagrams.newest == 0 {
 		return r, errMalformed
 	}
 	return r, nil

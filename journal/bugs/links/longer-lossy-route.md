@@ -1,4 +1,4 @@
-# A longer route that also lost packets was throttled (partly fixed)
+# A longer route that also lost packets was throttled
 
 **Found by** a review of the pacer, by a model.
 
@@ -50,3 +50,8 @@ So the plain test passes at 10% by its draw. The expected failure had only 15% w
 
 We had said that the throttle lasts up to a minute. **In this model it lasts as long as the route does.** In most of 20 runs of 400 s with 15% lost, the load was over 3 minutes behind at the end.
 With jitter and 3 to 10% lost, waits of over a second still came in the last minute of most runs, and the worst were 5 to 12 s. Only the throttle at 10% without jitter ended, within 3 s. No spell on real packets was that long.
+
+## With datagrams
+
+[A new pacer](../../decisions/datagrams.md) fixed it. It is attempt 4 made the only rule, and accepts its cost: a queue that others keep overflowing evenly passes for a route.
+`TestALongerRouteIsNotThrottled` plays all three cases of the expected failure, with 30 draws each, on whole links.

@@ -1,4 +1,4 @@
-# A policer costs elections (open)
+# A policer costs elections
 
 **Found by** a review of the pacer, by a model. The fault suite's `policed` now shows it on real packets.
 
@@ -25,3 +25,8 @@ None was kept. The first cures the policer, but trades that for the bound on a b
 
 **With seven voters at 2,000 writes/s,** three more runs on a very crowded machine each cost an election too. In the logs that we read, the first leader was not moved by the rule for a bad line,
 but by the trial of another voter's line, presumably because the policer lets its burst through. So removing that rule would not be enough.
+
+## With datagrams
+
+[Datagrams and a new pacer](../../decisions/datagrams.md) fixed it. A link now carries a bad line by itself, so the rule that took a policer for one is gone.
+The tests are `TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite` in the simulator, and `TestFullLinks` on real packets.

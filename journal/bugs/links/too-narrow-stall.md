@@ -1,4 +1,4 @@
-# Nothing was saved on a far too narrow pipe (partly fixed)
+# Nothing was saved on a far too narrow pipe (fixed where datagrams pass)
 
 **Found by** the fault suite's `narrow`, and traced by a model.
 
@@ -19,3 +19,8 @@ and clients' pings and the suite's echoes take half of the pipe. The script `too
 150 ms of entries in the links in place of 400, and the change of design that keeps clients and their pings off the path. A report could say which pieces of a block are missing, so that only those are sent again. That changes the format, and was not tried.
 
 The sender can tell that by itself, and [attempts 7 to 9](full-link.md#a-second-trace) tried it, and the cancelling of TCP's debt. Neither helped. That trace also has the sum for the wait, and one more cause that is fixed.
+
+## With datagrams
+
+[Datagrams](../../decisions/datagrams.md) have no debt. The tests are `TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite` in the simulator, and `TestFullLinks` on real packets.
+On strands the debt stays, and the attempts above have failed, so the script lives on as `narrow-without-datagrams`.

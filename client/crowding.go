@@ -1,0 +1,54 @@
+package client
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/protocol"
+)
+
+// A near node answers late when the path to its leader is full. The way past it to a distant node is most likely that same
+// path, and a write costs it several times as much that way, with handshakes on top. So a client that leaves makes it worse for
+// all, and soon all leave. The node knows when its link is full, and the client then leaves it only for a
+// neighbour whose link is not.
+
+// crowdMemory is for how long a node's word on that counts.
+const crowdMemory = 3 * time.Second
+
+// longestCrowdWait is for how long it excuses a node that answers no write at all.
+const longestCrowdWait = 4 * time.Second
+
+// crowded needs network.mu.
+func (n *node) crowded() bool { return n.client.elapsed() < n.crowdedUntil }
+
+// waitsInCrowd tells whether a near node that answers late has said that its path is full, and asks all near nodes again.
+// It needs w.mu.
+func (w *network) waitsInCrowd(n *node) bool {
+	for _, near := range w.nodes {
+		if links := near.openLinks(); len(links) > 0 && !near.distant.Load() && !near.askedOfCrowd && (near == n || n.crowded()) {
+			_, err := links[0].send(protocol.KindWatch, &protocol.Watch{}, openCall{waiter: crowdCall{near}})
+			near.askedOfCrowd = err == nil
+		}
+	}
+	return n.crowded() && n.silent <= longestCrowdWait
+}
+
+// mostDials returns how many links to a distant node may be opening at once.
+func (w *network) mostDials(now time.Duration) int {
+	if int64(now) < w.crowdedUntil.Load() {
+		return 1
+	}
+	return maxDials
+}
+
+type crowdCall struct{ node *node }
+
+func (c crowdCall) answered(a answer) {
+	n := c.node
+	pulse, err := protocol.ParsePulse(a.body)
+	n.client.network.mu.Lock()
+	defer n.client.network.mu.Unlock()
+	if n.askedOfCrowd = false; a.err == nil && err == nil && pulse.Crowded {
+		n.crowdedUntil = n.client.elapsed() + crowdMemory
+		n.client.network.crowdedUntil.Store(int64(n.crowdedUntil + stayFor))
+	}
+}

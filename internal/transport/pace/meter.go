@@ -1,0 +1,85 @@
+package pace
+
+import "time"
+
+// A Report is what the other side says of the packets that have reached it.
+type Report struct {
+	Stamp     time.Duration // when it left, by the other side's clock
+	Echo      time.Duration // the newest stamp that has come
+	Delay     time.Duration // the least of arrival less stamp since the last report; it includes the clocks' offset
+	FullDelay time.Duration // the same among full packets, or zero if none has come
+	Received  uint64        // bytes in all
+}
+
+// A sample is how a run of packets has fared.
+type sample struct {
+	from              time.Duration // they left after this
+	leaving, arriving time.Duration // how long they took to
+	allowed           time.Duration // how long they would have taken to leave at the limit
+	sent, arrived     float64       // bytes
+	squares           float64       // of the packets' sizes
+	delay             time.Duration // as in the last report
+}
+
+func (s sample) sentRate() float64    { return s.sent / s.leaving.Seconds() }
+func (s sample) arrivedRate() float64 { return s.arrived / s.arriving.Seconds() }
+
+// loss is negative if packets came that had been missing.
+func (s sample) loss() float64 { return 1 - s.arrived/s.sent }
+
+// packets returns how many packets of one size would tell as much. A few small ones beside large ones tell little.
+func (s sample) packets() float64 { return s.sent * s.sent / s.squares }
+
+// pressed tells whether the link sent about all that it was allowed to.
+func (s sample) pressed() bool { return s.allowed > s.leaving*4/5 }
+
+// then returns the sample of both runs together.
+func (s sample) then(next sample) sample {
+	return sample{
+		s.from, s.leaving + next.leaving, s.arriving + next.arriving, s.allowed + next.allowed,
+		s.sent + next.sent, s.arrived + next.arrived, s.squares + next.squares, next.delay,
+	}
+}
+
+// A meter matches reports with what had been sent.
+type meter struct {
+	total   mark
+	marks   []mark // of the packets that no report covers yet
+	settled mark   // where the last sample ended
+	report  Report // that ended it
+	covered mark   // by the newest report
+}
+
+// A mark holds the sums over a packet and all before it.
+type mark struct {
+	stamp, allowed time.Duration
+	bytes, squares uint64
+}
+
+func (m *meter) add(stamp time.Duration, bytes int, allowed time.Duration) {
+	const mostMarks = 1 << 16
+	t := &m.total
+	*t = mark{stamp, t.allowed + allowed, t.bytes + uint64(bytes), t.squares + uint64(bytes*bytes)}
+	if len(m.marks) < mostMarks {
+		m.marks = append(m.marks, *t)
+	}
+}
+
+// settle returns the sample that a report completes, if any.
+func (m *meter) settle(r Report) (s sample, ok bool) {
+	const leastBytes, leastTime, longestTime = 12 << 10, 40 * time.Millisecond, 180 * time.Millisecond
+	for len(m.marks) > 0 && m.marks[0].stamp <= r.Echo {
+		m.covered, m.marks = m.marks[0], m.marks[1:]
+	}
+	from, to, last := m.settled, m.covered, m.report
+	s = sample{
+		from: from.stamp, leaving: to.stamp - from.stamp, arriving: r.Stamp - last.Stamp, allowed: to.allowed - from.allowed,
+		sent: float64(to.bytes - from.bytes), arrived: float64(r.Received - last.Received), squares: float64(to.squares - from.squares),
+		delay: r.Delay,
+	}
+	if s.sent == 0 || last != (Report{}) && (s.arriving < leastTime || s.arriving < longestTime && s.sent < leastBytes) {
+		return s, false
+	}
+	m.settled, m.report = to, r
+	return s, last != Report{} && r.Received >= last.Received
+}
