@@ -28,8 +28,9 @@ import (
 const (
 	roundWrites    = 4096 // between root entries
 	roundRecords   = 64
-	roundsAhead    = 16   // being signed and prepared
-	recordVersions = 4096 // how often each large record is written
+	roundsAhead    = 16              // being signed and prepared
+	writesAhead    = 8 * roundWrites // events can build only on those that are saved
+	recordVersions = 4096            // how often each large record is written
 )
 
 // history is where the entries go.
@@ -176,16 +177,17 @@ func (w *writer) run(ctx context.Context) error {
 			<-r.ready
 		}
 	}()
-	var done, total uint64
+	var prepared, done, total uint64
 	for _, s := range streams {
 		total += s.total
 	}
 	for done < total && ctx.Err() == nil {
 		streams = slices.DeleteFunc(streams, func(s *stream) bool { return s.prepared == s.total })
-		if len(queue) < roundsAhead && len(streams) > 0 {
+		if len(queue) < roundsAhead && prepared-done < writesAhead && len(streams) > 0 {
 			s := slices.MinFunc(streams, func(a, b *stream) int { return cmp.Compare(a.share(), b.share()) })
 			count := min(s.perRound, s.total-s.prepared)
 			queue, s.prepared = append(queue, s.prepare(s.prepared, count)), s.prepared+count
+			prepared += count
 			continue
 		}
 		count, err := w.save(queue[0])
