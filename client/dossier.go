@@ -13,7 +13,7 @@ import (
 
 // DossierParts is what goes into a dossier, besides the bill's history.
 type DossierParts struct {
-	Document []byte
+	Document []byte           // or an issuance request that holds it, the rest of which is left out
 	Issue    *receipt.Receipt // of the document, with its salt
 	Certify  bool             // also save a certification, which is a write
 	Ref      string           // for that, such as the reader's nonce; the default is a new one
@@ -31,6 +31,9 @@ func (c *Client) Dossier(ctx context.Context, parts DossierParts) (*dossier.Doss
 		return nil, nil, err
 	}
 	d, version := &dossier.Dossier{Format: dossier.Format, Document: parts.Document, Salt: parts.Issue.Salt}, bill.Version
+	if issue, err := c.verifier.trust.Load().Verify(parts.Issue); err == nil && file.Transport != nil && file.Transport.Verify(issue.Write, d.Salt) == nil {
+		d.Document = document.TransportText(parts.Document)
+	}
 	if parts.Certify {
 		done, err := c.Certify(ctx, bill.ID, WithRef(parts.Ref))
 		if err == nil {

@@ -44,6 +44,11 @@ func ParseJSON(content []byte) (*Document, error) {
 	return describe(form, canonical.Span{Value: text})
 }
 
+// TransportText returns the text of a document's Transport, given the content from which that was parsed.
+func TransportText(request []byte) []byte {
+	return canonical.Span{Value: entry.FileText(request)}.Member("document").Value
+}
+
 func checkSyntax(text []byte) error {
 	if trimmed := bytes.TrimLeft(text, " \t\r\n"); len(trimmed) == 0 || trimmed[0] != '{' && trimmed[0] != '[' {
 		return errNoOpening

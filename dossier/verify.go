@@ -18,7 +18,6 @@ type Finding struct {
 	Ledger   entry.ID          `json:"ledger"`
 	Bill     string            `json:"bill"`
 	Checksum document.Checksum `json:"checksum"`
-	Inside   bool              `json:"inside_request,omitempty"` // only the transport document inside the file is proved
 	History  []Event           `json:"history"`
 
 	// The Claim is the document's state at Time, which is that of the certification, or else of the last event.
@@ -91,15 +90,17 @@ func (f *Finding) add(bill *trade.Bill, p *receipt.Proved) error {
 	return nil
 }
 
+// match takes no issuance request for the document inside it, since a sender could put any fields around that.
 func (f *Finding) match(d *Dossier, issue entry.Write) error {
 	file, err := document.Parse(d.Document)
 	if err != nil {
 		return fmt.Errorf("%w: %w", document.ErrMismatch, err)
 	}
 	matched, err := file.Match(issue, d.Salt)
-	if err == nil {
-		f.Checksum, f.Inside = matched.Checksum, matched != file
+	if err == nil && matched != file {
+		return fmt.Errorf("%w: it holds that document inside other fields, which nothing proves", document.ErrMismatch)
 	}
+	f.Checksum = file.Checksum
 	return err
 }
 

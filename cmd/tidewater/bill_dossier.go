@@ -79,10 +79,10 @@ func (f *dossierFlags) parts() (parts client.DossierParts, err error) {
 	return parts, err
 }
 
-// checkOut lets a dossier replace only one of the same document. Any other may be its holder's only copy of a document and its salt.
+// checkOut lets a dossier replace only one of the same document, and so of the same salt. Any other may be its holder's only copy of a document and its salt.
 func (f *dossierFlags) checkOut(parts client.DossierParts) error {
 	old, err := readReplaced(f.out, "a dossier", dossier.Parse)
-	if old != nil && (string(old.Salt) != string(parts.Issue.Salt) || string(old.Document) != string(parts.Document)) {
+	if old != nil && string(old.Salt) != string(parts.Issue.Salt) {
 		return wrongCall("%s is the dossier of another document, and would be lost: name another file", f.out)
 	}
 	return err

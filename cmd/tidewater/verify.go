@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/files"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/trade"
 )
 
 const noAnchorWarning = "No anchor was given, so this trusts that no retired set of nodes has signed a false history. Pin one with 'tidewater anchor'."
@@ -27,6 +28,7 @@ type verification struct {
 	document *document.Document
 	salt     []byte // for the document, in place of the receipt's own
 	fresh    dossier.Freshness
+	bill     string // only a dossier of this bill will do
 }
 
 func (a *app) verifyCommand() *cobra.Command {
@@ -40,8 +42,9 @@ With --anchor, a receipt that is older than the anchor needs --proof or --ledger
 from 'tidewater receipt'.
 
 A valid dossier, from 'tidewater bill dossier', proves that its document was a live bill, and who
-held it when. To know that it still is, demand a fresh certification with --ref or --max-age.`,
-		Example: "  tidewater verify r.json --genesis net/genesis.json --file bill.json\n  tidewater verify dossier.json --genesis net/genesis.json --ref NONCE --max-age 5m",
+held it when. To know that it still is, demand a fresh certification with --ref or --max-age.
+The sender chooses the file, so a script that goes by the exit status must also give --bill.`,
+		Example: "  tidewater verify r.json --genesis net/genesis.json --file bill.json\n  tidewater verify dossier.json --genesis net/genesis.json --bill shipper1/B-1 --ref NONCE",
 		Args:    cobra.ExactArgs(1),
 	}
 	genesis, flags := a.genesisFlag(cmd), cmd.Flags()
@@ -50,6 +53,7 @@ held it when. To know that it still is, demand a fresh certification with --ref 
 	anchor := flags.String("anchor", "", "a checkpoint that you have pinned: an anchor or receipt `file`")
 	proof := flags.String("proof", "", "the `file` from 'tidewater consistency' that joins the receipt to the anchor")
 	ledger := flags.String("ledger", "", "check that the export in this `folder` holds the receipt, and the anchor")
+	bill := flags.String("bill", "", "demand a dossier of the bill with this `id`, and refuse any other dossier or receipt")
 	ref := flags.String("ref", "", "demand a certification under this reference, a `nonce` that you have made up for this one check")
 	maxAge := flags.Duration("max-age", 0, "demand that the entry, or a dossier's certification, is no older than this by your clock")
 	extract := flags.String("extract", "", "write a valid dossier's document to this new `file`")
@@ -63,8 +67,8 @@ held it when. To know that it still is, demand a fresh certification with --ref 
 			return wrongCall("--proof needs --anchor")
 		case *saltFrom != "" && *file == "":
 			return wrongCall("--salt-from needs --file")
-		case info.IsDir() && *file+*proof != "":
-			return wrongCall("--file and --proof go with one receipt, not a folder")
+		case info.IsDir() && *file+*proof+*bill != "":
+			return wrongCall("--file, --proof and --bill go with one file, not a folder")
 		case flags.Changed("max-age") && *maxAge <= 0:
 			return wrongCall("--max-age must be above 0, such as 5m")
 		}
@@ -78,6 +82,11 @@ held it when. To know that it still is, demand a fresh certification with --ref 
 		}
 		if v.proof, err = readIfNamed(*proof, receipt.ParseConsistency); err != nil {
 			return err
+		}
+		if *bill != "" {
+			if v.bill, err = trade.NormalizeID(*bill); err != nil {
+				return wrongCall("--bill: %w", err)
+			}
 		}
 		if *file != "" {
 			if v.document, err = document.ReadToCheck(*file); err != nil {
@@ -114,6 +123,8 @@ func (a *app) verifyFile(v *verification, path, extract string) error {
 	default:
 		if r, err = receipt.Parse(content); err != nil {
 			err = fmt.Errorf("%s: %w", path, err)
+		} else if v.bill != "" {
+			err = fmt.Errorf("%s is no dossier of bill %s, but a lone receipt: ask for the file that 'tidewater bill dossier' writes", path, v.bill)
 		} else if extract != "" {
 			return wrongCall("%s is a receipt, and only a dossier holds a document to --extract", path)
 		}

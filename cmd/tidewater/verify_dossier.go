@@ -37,8 +37,12 @@ func (a *app) verifyDossier(v *verification, path string, content []byte, extrac
 		}
 		result.Finding, err = d.Verify(v.check, v.fresh)
 	}
-	if err == nil && v.document != nil && !hasChecksum(v.document, result.Checksum) {
+	if err == nil && v.document != nil && v.document.Checksum != result.Checksum {
 		result.Finding, err = nil, errors.New("the document in it is not the one that --file names")
+	}
+	if result.Finding != nil && v.bill != "" && v.bill != result.Bill {
+		err = fmt.Errorf("it is of bill %s, and you have asked about %s", result.Bill, v.bill)
+		result.Finding = nil
 	}
 	switch {
 	case err == nil:
@@ -59,10 +63,6 @@ func (a *app) verifyDossier(v *verification, path string, content []byte, extrac
 			fmt.Fprintln(w, noAnchorWarning)
 		}
 	}), err)
-}
-
-func hasChecksum(d *document.Document, sum document.Checksum) bool {
-	return d.Checksum == sum || d.Transport != nil && d.Transport.Checksum == sum
 }
 
 func extractDocument(path string, content []byte) error {
@@ -95,9 +95,6 @@ func (v dossierVerdict) write(w io.Writer) {
 		fmt.Fprintf(w, "  then\t%s%s\n", v.Summary(v.Bill), onlyIf(v.Offer.HasLapsed(v.Time), ", which offer had lapsed"))
 	}
 	fmt.Fprintf(w, "  ledger\t%v\n  checksum\t%v\n", v.Ledger, v.Checksum)
-	if v.Inside {
-		fmt.Fprint(w, insideRequest)
-	}
 	if v.Certified {
 		fmt.Fprintf(w, "  certified\tat %v, position %d, under the reference %q\n", v.Time, v.Position, v.Ref)
 	}

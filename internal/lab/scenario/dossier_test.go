@@ -51,3 +51,26 @@ func TestADossierTravelsWithItsBill(t *testing.T) {
 		auditor1 0 export --out ledger
 		bank5 0 verify d.json --anchor anchor.json --ledger ledger`)
 }
+
+// Anyone can put a true document inside fields of their own, in the form of an issuance request.
+func TestADossierHoldsOnlyWhatIsProved(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	const bill = `{"transportDocumentReference": "B-1", "goods": "sand"}`
+	d.write("bill.json", bill)
+	d.write("request.json", `{"document": `+bill+`}`)
+	d.write("forged.json", `{"TransportDocumentReference": "B-1", "goods": "gold", "document": `+bill+`}`)
+	d.script(`
+		shipper1 0 bill issue --file bill.json --number B-1 --blank --holder bank1 --receipt issue.json
+		shipper1 0 bill dossier --file request.json --proof issue.json --out d.json
+		bank1 0 bill dossier --file forged.json --proof issue.json --ref nonce --out d.json
+		bank5 0 verify d.json --file bill.json --extract bill.json
+		bank5 1 verify d.json --file forged.json => not the one that --file names
+		bank5 1 verify <(sed "s,\"document\": .*,\"document\": \"$(base64 <forged.json | tr -d '\n')\"," d.json) => not the document
+		bank5 0 verify d.json --bill shipper1/b-1 --ref nonce
+		bank5 1 verify d.json --bill shipper1/B-2 --ref nonce => it is of bill shipper1/B-1
+		bank1 0 bill certify shipper1/B-1 --ref nonce --receipt c.json
+		bank5 1 verify c.json --bill shipper1/B-1 --ref nonce => is no dossier
+		bank5 2 verify d.json --bill B-1
+		bank5 2 verify . --bill shipper1/B-1`)
+}

@@ -23,7 +23,7 @@ export function dossierSections(finding: Finding): HTMLElement[] {
   const limits = [
     `What has happened since ${time}. To know, make up a reference, ask for a dossier that is certified under it, and enter it here.`,
     "That what the document says is true. The ledger never saw its contents.",
-    ...nodeLimits({ ...last, insideRequest: finding.insideRequest }),
+    ...nodeLimits(last),
   ];
   return [
     headline,

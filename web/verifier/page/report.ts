@@ -3,6 +3,7 @@
 import { hex } from "@scure/base";
 import { timeText } from "../src/fresh.js";
 import type { Entry, Genesis, Proved } from "../src/index.js";
+import { hasEnded } from "../src/payload.js";
 import { element } from "./element.js";
 
 /** One line of a table. */
@@ -13,8 +14,12 @@ export function verdict(tone: "busy" | "waiting" | "valid" | "invalid" | "undeci
   return element("section", `verdict ${tone}`, element("h2", "", title), element("p", "", detail));
 }
 
-/** The headline for a valid receipt. */
-export function validVerdict({ documentMatched, position }: Proved): HTMLElement {
+/** The headline for a valid receipt. A true certification of a spent bill must not pass for a claim to the goods. */
+export function validVerdict({ documentMatched, position, entry }: Proved): HTMLElement {
+  if (entry.kind === "write" && entry.certified && (!entry.claim || hasEnded(entry.claim.state))) {
+    const detail = `It certifies that bill ${entry.document} ${entry.certified}.`;
+    return verdict("undecided", "Valid receipt, but of no live bill", detail);
+  }
   const title = documentMatched ? "Valid receipt, and the document matches" : "Valid receipt";
   return verdict("valid", title, `This entry is committed at position ${position} of the ledger below.`);
 }

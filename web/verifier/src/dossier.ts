@@ -19,8 +19,6 @@ export interface DossierInputs extends Omit<Inputs, "receipt" | "proof"> {
 export interface Finding {
   bill: string;
   document: Uint8Array;
-  /** Only the transport document inside the file is proved. */
-  insideRequest: boolean;
   /** Each change of the bill, with who held it afterwards. */
   history: { position: number; entry: Write; holder: string }[];
   /** Without a certification, later events may have been left out. */
@@ -58,7 +56,7 @@ export function verifyDossier(inputs: DossierInputs): Finding {
   demand(count > 0 && count <= maxEvents, "malformed", `a dossier has 1 to ${maxEvents} events, and this has ${count}`);
   const check = receiptChecker(inputs);
 
-  let [bill, last, insideRequest] = [undefined as Bill | undefined, undefined as Proved | undefined, false];
+  let [bill, last] = [undefined as Bill | undefined, undefined as Proved | undefined];
   const history = file.history.map((proof, index) => {
     last = check({ ...proof, lineage });
     const { entry, position } = last;
@@ -66,7 +64,7 @@ export function verifyDossier(inputs: DossierInputs): Finding {
     bill = within(`the event at position ${position}`, () => follow(bill, entry));
     for (const each of index === 0 ? [document, inputs.document] : []) {
       const matched = each && within("the document", () => checkDocument(each, salt, entry.commitment, entry.event));
-      insideRequest ||= matched === "inside";
+      demand(matched !== "inside", "document", "the file holds the document inside other fields, which nothing proves");
     }
     return { position, entry, holder: bill.holder };
   });
@@ -79,7 +77,7 @@ export function verifyDossier(inputs: DossierInputs): Finding {
   const certified = file.certification !== undefined;
   demand(certified || (inputs.ref ?? inputs.maxAge) === undefined, "stale", "it has no certification, so ask for one");
   checkFresh(entry, inputs);
-  return { bill: id, document, insideRequest, history, certified, last: last!, time: entry.time, state, holder };
+  return { bill: id, document, history, certified, last: last!, time: entry.time, state, holder };
 }
 
 const accepted: Record<string, string> = {

@@ -181,6 +181,11 @@ test("no dossier passes a void, changed or stale document", async (t) => {
   run("shipper1", "bill issue --file credit.txt --number D-2 --blank --holder bank3 --receipt d-2-again.json");
   const next = pack("--file credit.txt --proof d-2-again.json --ref third", "next.json");
   const other = pack("--from d-1-dossier.json --certify", "d-1-dossier.json");
+  const sand = { transportDocumentReference: "D-3", goods: "sand" };
+  writeFileSync(path("sand.json"), JSON.stringify({ document: sand }));
+  run("shipper1", "bill issue --file sand.json --number D-3 --blank --holder bank3 --receipt d-3.json");
+  const requested = pack("--file sand.json --proof d-3.json", "requested.json");
+  const gold = btoa(JSON.stringify({ TransportDocumentReference: "D-3", goods: "gold", document: sand }));
   const [issue, , third] = live.history;
   const cases: Record<string, [want: string, dossier: object, demand?: object]> = {
     "as it was packed": ["valid", live, { ref: "first", maxAge: 3_600_000 }],
@@ -209,6 +214,8 @@ test("no dossier passes a void, changed or stale document", async (t) => {
     "a certification as an event": ["history", { ...live, history: [...live.history, live.certification] }],
     "an event as the certification": ["history", { ...live, certification: third }],
     "a forged event": ["path", { ...live, history: [issue, { ...third, position: third.position - 1 }] }],
+    "packed from an issuance request": ["valid", requested],
+    "a forgery around the true document": ["document", { ...requested, document: gold }],
     "no history": ["malformed", { ...live, history: [] }],
     "no salt": ["malformed", { ...live, salt: "" }],
     "no document": ["document", { ...live, document: "" }],
@@ -251,6 +258,9 @@ test("no dossier passes a void, changed or stale document", async (t) => {
     await page.evaluate("Date.now = () => new Date().getTime() + 3_600_000");
     await page.waitForSelector(".verdict.invalid");
     assert.match(await choose(page, { receipt: path("voided.json") }), /^Not valid: the document is no longer live/);
+    await page.fill("#max-age", "");
+    await page.fill("#ref", "second");
+    assert.match(await choose(page, { receipt: path("lone.json") }), /^Valid receipt, but of no live bill.*void/s);
   });
 });
 
