@@ -36,6 +36,7 @@ func TestApprovalsAgainstTheirRivals(t *testing.T) {
 				transfer := trade.Event{Op: trade.OpTransfer, Document: bill, Version: 1, Holder: trade.Party{Member: to}}
 				filing := trade.FileInstruction("bank1", 0, transfer.Write())
 				must(clerk.Write(r.ctx, filing))
+				r.checkSameKey(clerk, transfer)
 				instructions[bill] = append(instructions[bill], filing.Document)
 				add(clerk, transfer)
 				for _, c := range append(checkers, clerk) {
@@ -50,6 +51,15 @@ func TestApprovalsAgainstTheirRivals(t *testing.T) {
 		}
 	}
 	r.audit()
+}
+
+// checkSameKey sends the nodes a clerk's approval of its own instruction, which Approve would refuse without asking them.
+func (r *rig) checkSameKey(clerk *client.Client, filed trade.Event) {
+	key := clerk.Profile().WriterKeyNumber
+	filed.Approval = &trade.Approval{FiledBy: key, ApprovedBy: key, Version: 1}
+	if _, err := clerk.Write(r.ctx, filed.Write()); err == nil || client.ResultOf(err) != client.Refused {
+		r.Fatalf("%q got %v, and not a refusal", trade.Describe(filed.Write()), err)
+	}
 }
 
 // checkApprovals requires that the bill has moved once, by two keys, under an instruction that nobody had cancelled,

@@ -2,11 +2,13 @@ package rivals
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -19,9 +21,9 @@ type offer struct {
 }
 
 // allows is the table of docs/trade.md, for the event that comes next.
-func (o offer) allows(e client.Event) bool {
-	lapsed := e.Time > o.until
-	switch e.Write.Op {
+func (o offer) allows(op entry.Op, at entry.Time) bool {
+	lapsed := at > o.until
+	switch op {
 	case trade.OpTake:
 		return !lapsed && !o.taken
 	case trade.OpPaid, trade.OpUnwind:
@@ -49,7 +51,8 @@ func (r *rig) offer(bill string, lasts time.Duration, againstPayment, take bool)
 }
 
 // rivalsOf returns the events that either side might send next. If the offer lapses soon, they come around that moment.
-func (r *rig) rivalsOf(o offer, lapses bool) (racers []*racer) {
+// Unless all are wanted, it may leave out those by which a side backs out.
+func (r *rig) rivalsOf(o offer, lapses, all bool) (racers []*racer) {
 	add := func(member string, e trade.Event) *racer {
 		e.Document = o.bill
 		a := &racer{bill: o.bill, client: r.as(member), action: at(o.version, e), insists: lapses}
@@ -60,7 +63,7 @@ func (r *rig) rivalsOf(o offer, lapses bool) (racers []*racer) {
 	}
 	add("bank2", trade.Event{Op: trade.OpTake})
 	add("bank1", trade.Event{Op: trade.OpPaid, Holder: buyer})
-	if r.random.IntN(2) == 0 { // Otherwise only the lapse can beat the take or the word of payment.
+	if all || r.random.IntN(2) == 0 { // Otherwise only the lapse can beat the take or the word of payment.
 		add("bank2", trade.Event{Op: trade.OpDecline})
 		add("bank2", trade.Event{Op: trade.OpUnwind})
 		add("bank1", trade.Event{Op: trade.OpRetract})
@@ -87,7 +90,7 @@ func TestOffersAgainstTheirRivals(t *testing.T) {
 		for _, lasts := range []time.Duration{time.Hour, time.Hour, 900 * time.Millisecond, 700 * time.Millisecond, 150 * time.Millisecond, 60 * time.Millisecond} {
 			for kind := range 3 {
 				o := r.offer(r.issue(), lasts, kind > 0, kind > 1)
-				offers, racers = append(offers, o), append(racers, r.rivalsOf(o, lasts < time.Hour)...)
+				offers, racers = append(offers, o), append(racers, r.rivalsOf(o, lasts < time.Hour, false)...)
 			}
 		}
 		r.race(moment, racers)
@@ -97,23 +100,54 @@ func TestOffersAgainstTheirRivals(t *testing.T) {
 		}
 	}
 	t.Log(winners)
+	r.raceForbidden()
 	r.audit()
+}
+
+// raceForbidden sends only what each kind of offer forbids, so that no lawful rival can win first and hide a wrong rule.
+func (r *rig) raceForbidden() {
+	var racers []*racer
+	for kind := range 3 {
+		o := r.offer(r.issue(), time.Hour, kind > 0, kind > 1)
+		racers = append(racers, slices.DeleteFunc(r.rivalsOf(o, false, true), func(a *racer) bool { return o.allows(a.action.Op, o.until) })...)
+	}
+	r.race(moments[1], racers)
+	for _, a := range racers {
+		if a.done != nil {
+			r.Errorf("its offer forbids it, but this is saved: %s", trade.Describe(a.done.Event.Write()))
+		}
+	}
+}
+
+// checkLapsed requires that an event which the offer allows is refused as too late only once ledger time has passed the lapse.
+func (r *rig) checkLapsed(o offer, a *racer) {
+	if a.bill != o.bill || a.done != nil || a.denial.Rule != trade.RuleLapsed || !o.allows(a.action.Op, o.until) {
+		return
+	}
+	auditor := r.as("auditor1")
+	if then := must(receipt.Verify(must(auditor.Receipt(r.ctx, a.denial.Position)), auditor.Genesis().ID())).Time; then <= o.until {
+		r.Errorf("at %v, %s of %s got: %v", then, trade.OpName(a.action.Op), o.bill, a.denial)
+	}
 }
 
 // checkOffer requires that exactly one rival has won, that the offer allowed it at its ledger time, and that only it was told so.
 func (r *rig) checkOffer(o offer, racers []*racer) (won client.Event) {
 	events := r.history(trade.KindBill, o.bill)
-	if won = events[len(events)-1]; uint64(len(events)) != o.version+1 || !o.allows(won) {
+	if won = events[len(events)-1]; uint64(len(events)) != o.version+1 || !o.allows(won.Write.Op, won.Time) {
 		r.Fatalf("after the offer %+v there are %d events, and the last is at %v: %s", o, len(events), won.Time, won.Description)
 	}
 	r.checkSaved(racers, o.bill, events)
 	for _, a := range racers {
+		r.checkLapsed(o, a)
 		if a.bill == o.bill && (a.done != nil) != (a.action.Op == won.Write.Op) {
 			r.Errorf("%s of %s got %v, where this has won: %s", trade.OpName(a.action.Op), o.bill, a.denial, won.Description)
 		}
 	}
 	bill := must(r.as("auditor1").Bill(r.ctx, client.Read{}, o.bill))
 	if passes := won.Write.Op == trade.OpPaid || won.Write.Op == trade.OpTake && !o.againstPayment; passes != (bill.Holder == buyer) {
+		r.Errorf("after %q, %s", won.Description, bill.Summary())
+	}
+	if stands := won.Write.Op == trade.OpUnwind || won.Write.Op == trade.OpTake && o.againstPayment; stands != (bill.Offer.To == buyer && bill.Offer.Taken) {
 		r.Errorf("after %q, %s", won.Description, bill.Summary())
 	}
 	return won
