@@ -158,6 +158,10 @@ func (a *app) keyAdoptCommand() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
+			if profile.GovernanceKey == nil {
+				return a.printf(map[string]any{"key": profile.WriterKeyNumber},
+					"This profile writes with key %d, and has no governance key. If you put that back as %s, run this command again.", profile.WriterKeyNumber, profile.GovernanceKeyPath())
+			}
 			return a.printf(map[string]any{"governance_key": profile.GovernanceKeyNumber, "key": profile.WriterKeyNumber},
 				"This profile votes with key %d, and writes with key %d.", profile.GovernanceKeyNumber, profile.WriterKeyNumber)
 		}),

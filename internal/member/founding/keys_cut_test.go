@@ -97,6 +97,9 @@ func TestAdoptingKeysAfterAnEarlyRotationOrAKill(t *testing.T) {
 	// Release 0.2.0 left this file after such a rotation.
 	s.must(os.WriteFile(filepath.Join(s.dir, "new", "writer-retiring.json"), []byte("1"), 0o600))
 	unadopted := s.open("new").Profile()
+	s.must(os.Rename(unadopted.GovernanceKeyPath(), filepath.Join(s.dir, "offline.key")))
+	s.run(0, "has no governance key", "member key adopt --as new")
+	s.must(os.Rename(filepath.Join(s.dir, "offline.key"), unadopted.GovernanceKeyPath()))
 	s.ok("member key adopt --as new")
 	for _, next := range []string{"adopt", "rotate"} { // after a kill that left the first copy
 		s.must(sig.WriteKeyFile(unadopted.GovernanceKeyPath(), unadopted.GovernanceKey.(*sig.PrivateKey)))
