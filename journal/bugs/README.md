@@ -283,6 +283,7 @@ Bills, credits, documents and bulk issue.
 - [Certifying bills of carriers that do not exist grew every node's memory for good](trade/certify-grows-memory.md)
 - [An issue that 0.2.0 had saved could not be repeated](trade/client-saved-issue-refused-after-upgrade.md)
 - [A document with a consignee and an endorsee was saved, and then refused](trade/consignee-and-endorsee.md)
+- [A dossier passed a forgery that held the true document](trade/dossier-passes-wrapped-forgery.md)
 - [A document in an envelope became the opposite kind of bill](trade/envelope-gets-wrong-kind.md)
 - [The order of an envelope's keys decided a bill's terms](trade/envelope-key-order-decides.md)
 - [A document in an envelope was issued under a number that contradicts it](trade/envelope-number-contradicts.md)
