@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -37,7 +36,25 @@ type scratch struct {
 	hashes []uint64
 }
 
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+// scratches has enough for a flush and two merges. A sync.Pool would drop them between two tables.
+var scratches = make(chan *scratch, 3)
+
+func newScratch() *scratch {
+	select {
+	case s := <-scratches:
+		return s
+	default:
+		return new(scratch)
+	}
+}
+
+func (s *scratch) release() {
+	s.hashes = s.hashes[:0]
+	select {
+	case scratches <- s:
+	default:
+	}
+}
 
 // full tells whether it is time to cut.
 func (w *writer) full() bool {
@@ -46,7 +63,7 @@ func (w *writer) full() bool {
 
 func (w *writer) add(r *row) {
 	if w.file == nil && w.err == nil {
-		w.scratch = scratches.Get().(*scratch)
+		w.scratch = newScratch()
 		w.info, w.block, w.written, w.started = tableInfo{id: random(), first: bytes.Clone(r.key)}, -1, 0, 0
 		if w.file, w.err = w.folder.FS.Create(w.folder.path(tableName(w.info.id)), vfs.WriteCategoryUnspecified); w.err != nil {
 			w.file = nil // It may have come as a nil *os.File.
@@ -117,8 +134,7 @@ func (w *writer) cut() error {
 		w.err = w.file.SyncData()
 	}
 	w.tables, w.err = append(w.tables, w.info), errors.Join(w.err, w.file.Close())
-	w.hashes = w.hashes[:0]
-	scratches.Put(w.scratch)
+	w.release()
 	w.file, w.fences, w.scratch = nil, fenceWriter{}, nil
 	return w.err
 }
