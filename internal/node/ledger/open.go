@@ -39,7 +39,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Ledger, error) {
 			}
 		})
 		l.background.Go(func() { l.repeat(l.Inspect, "the ledger's files could not be checked") })
-		l.background.Go(func() { l.repeat(l.tidy, "the archive's packs could not be merged") })
+		l.background.Go(func() { l.repeat(l.tidyOutOfStep(), "the archive's packs could not be merged") })
 	}
 	return l, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -39,6 +40,25 @@ func (l *Ledger) tidy() error {
 		if changed, err := l.tidyOnce(); !changed {
 			return err
 		}
+	}
+}
+
+// tidyOutOfStep returns the task that tidies in the background. A segment is whole on all nodes at once. So while the ledger is
+// busy the task lets a random number of its turns pass, and the nodes that merge at any moment are seldom a majority.
+func (l *Ledger) tidyOutOfStep() func() error {
+	const busyEntries, mostPassed = 2500, 14 // in one inspectPeriod, and turns
+	size, passing := l.Committed(), 0
+	return func() error {
+		before := size
+		if size, passing = l.Committed(), passing-1; size < before+busyEntries || !l.Whole() {
+			passing = 0
+		} else if passing < 0 && l.archive.segmentOf(size) > l.archive.segmentOf(before) {
+			passing = rand.N(mostPassed)
+		}
+		if passing > 0 && len(l.archive.catalog.untidySegments()) <= calmSegments {
+			return nil
+		}
+		return l.tidy()
 	}
 }
 
@@ -103,7 +123,7 @@ func (a *archive) tidy(segment uint64, options Options, pace func(int) error) (c
 	}
 	for _, f := range a.catalog.list(segment) {
 		if f != merged && f.isPack() && f.served.Load() && span.contains(f.span) {
-			if err := pace(archivePieceBytes); err != nil {
+			if err := pace(max(archivePieceBytes, int(f.size/2))); err != nil { // Freeing blocks can stall a disk too.
 				return true, err
 			} else if _, err := a.remove(f, merged); err != nil {
 				return true, err

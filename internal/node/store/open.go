@@ -19,7 +19,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{folder: f, remover: remover{folder: f, wake: make(chan struct{}, 1)}, pins: map[uint64]*version{}}
+	s := &Store{folder: f, flushEvery: f.tuning.drawFlushInterval(), remover: remover{folder: f, wake: make(chan struct{}, 1)}, pins: map[uint64]*version{}}
 	s.changed.L = &s.mutex
 	open := map[uint64]*table{}
 	if err := s.recover(names, open); err != nil {

@@ -3,10 +3,16 @@ package store
 import (
 	"context"
 	"sync"
+	"time"
 )
 
-// removeRate is slow since freeing gigabytes at once can stall a disk.
-const removeRate = 2 << 30
+// A disk that is told of freed blocks stalls while it frees them, and the log's syncs wait. So the files that are due are
+// removed at a pace that would take removeSpread for all, or for fewFiles if there are fewer, and never above removeRate.
+const (
+	removeSpread = 4 * time.Second
+	fewFiles     = 10
+	removeRate   = 2 << 30
+)
 
 // remover closes and removes the tables that no version lists, away from the readers that let go of them.
 // What it fails to remove, the next start does.
@@ -65,10 +71,17 @@ func (r *remover) removeOne() (size int) {
 	return size
 }
 
+func (r *remover) pause() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return removeSpread / time.Duration(max(fewFiles, len(r.tables)+len(r.names)))
+}
+
 func (r *remover) run(ctx context.Context) {
 	for p := (pace{ctx: ctx, bytesPerSecond: removeRate}); ctx.Err() == nil; {
 		if size := r.removeOne(); size > 0 {
 			_ = p.spend(size)
+			sleep(ctx, r.pause())
 			continue
 		}
 		select {

@@ -23,6 +23,7 @@ type Store struct {
 	stop       context.CancelFunc
 	background sync.WaitGroup
 
+	flushEvery       uint64    // entries
 	flushAt, stallAt uint64    // sizes; only the writer uses them
 	rotated          time.Time // when the last flush began
 	dirty            bool      // the active memtable has had a Write

@@ -58,14 +58,19 @@ func (s *Store) hasRoom() bool {
 	return s.frozen == nil && (max(runs[0], runs[1], runs[2]) < stallFactor*s.tuning.youngFanIn || s.tuning.byHand)
 }
 
-// scheduleFlush varies the interval. Nodes take the same writes, and would otherwise all flush and merge at the same
-// moment, so that no majority could avoid the busy ones.
-func (s *Store) scheduleFlush() {
-	size, usual := s.active.at.Size, s.tuning.flushEntries
-	s.flushAt, s.stallAt = size+usual, size+rushFactor*usual
-	if !s.tuning.byHand {
-		s.flushAt += rand.Uint64N(usual/2+1) - usual/4
+// drawFlushInterval gives each start its own number of entries between flushes. Nodes take the same writes, and would otherwise
+// all flush and merge at the same moment, so that no majority could avoid the busy ones. A draw for each flush would
+// even out over the flushes that make a merge.
+func (t *tuning) drawFlushInterval() uint64 {
+	if t.byHand {
+		return t.flushEntries
 	}
+	return t.flushEntries + rand.Uint64N(t.flushEntries/2+1) - t.flushEntries/4
+}
+
+func (s *Store) scheduleFlush() {
+	size := s.active.at.Size
+	s.flushAt, s.stallAt = size+s.flushEvery, size+rushFactor*s.tuning.flushEntries
 }
 
 // rotate begins to flush the active memtable. No other flush may be under way.
