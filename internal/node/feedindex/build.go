@@ -64,9 +64,22 @@ type Config struct {
 func (x *Index) Run(ctx context.Context) {
 	defer x.Close()
 	x.load(ctx)
-	for wake.Sleep(ctx, lookEvery/2+rand.N(lookEvery)) {
+	for x.pause(ctx) {
 		x.CatchUp(ctx)
 	}
+}
+
+// pause waits for the next look, and reports false if ctx has ended. It ends early once a segment's worth of entries has come,
+// since the state remembers the members of only a few segments.
+func (x *Index) pause(ctx context.Context) bool {
+	const steps = 10 // in lookEvery
+	enough := x.StateSize() + 1<<x.SegmentHeight
+	for range steps/2 + rand.N(steps) {
+		if !wake.Sleep(ctx, lookEvery/steps) || x.StateSize() >= enough {
+			break
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // load takes up the records of earlier runs, up to the first that is damaged.
