@@ -10,7 +10,7 @@ func TestEachShareIsDoneOnceWhenFinishReturns(t *testing.T) {
 	defer helpers.Wait()
 	for worth := range 4 {
 		done := make([]int, 3000)
-		shares := Shares[int]{Do: func(i int) { done[i]++ }, Worth: worth}
+		shares := NewShares(worth, func(i int) { done[i]++ })
 		for handed, count := 0, 1; handed+count <= len(done); handed, count = handed+count, count%17+1 {
 			for i := range count {
 				if shares.Hand(handed + i); i%5 == 0 {
@@ -24,5 +24,20 @@ func TestEachShareIsDoneOnceWhenFinishReturns(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestSharesThatNobodyTakesDoNotPileUp(t *testing.T) {
+	const count = 3 * maxWaitingShares
+	done := 0
+	shares := NewShares(count, func(int) { done++ })
+	for i := range count {
+		shares.Hand(i)
+	}
+	if done != count-maxWaitingShares {
+		t.Fatalf("%d shares wait", count-done)
+	}
+	if shares.Finish(); done != count {
+		t.Fatalf("%d of %d shares are done", done, count)
 	}
 }

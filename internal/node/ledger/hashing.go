@@ -19,7 +19,7 @@ const (
 type hashing struct {
 	from   atomic.Uint64 // the first position that has no hashes yet, or 0 if all have
 	handed Span          // whole bundles from there on
-	shares wake.Shares[unhashed]
+	shares *wake.Shares[unhashed]
 }
 
 // unhashed is some entries of a window.
@@ -47,7 +47,7 @@ func (l *Ledger) AppendUnhashed(entries [][]byte) {
 	if size := l.size.Load(); h.from.Load() == 0 {
 		h.from.Store(size)
 		h.handed.First = (size + inBundle) &^ inBundle
-		h.handed.End, h.shares.Do, h.shares.Worth = h.handed.First, unhashed.hash, sharesPerWake
+		h.handed.End = h.handed.First
 	}
 	l.add(entries, nil)
 	if end := l.size.Load() &^ inBundle; end >= h.handed.End+hashShare && !l.options.Inline {

@@ -49,6 +49,7 @@ func newLedger(fs vfs.FS, dir string, options Options) *Ledger {
 		options: options, hasher: treehash.New(), bases: &baseFiles{}, due: wake.New(), closing: make(chan struct{}),
 		log: &log{fs: fs, dir: dir, options: options}, archive: newArchive(fs, fs.PathJoin(dir, "archive"), options),
 	}}
+	l.hashing.shares = wake.NewShares(sharesPerWake, unhashed.hash)
 	l.archive.fail, l.archive.draftName = l.fail, rand.Uint64
 	return l
 }

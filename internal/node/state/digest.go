@@ -27,9 +27,10 @@ type digester struct {
 	tip     *point
 	handed  place // all before it is in the sum, or on its way
 	share   int
-	offered int // writes since then
+	since   uint64 // of the last stretch that was handed over
+	offered int    // writes since then
 
-	shares wake.Shares[stretch]
+	shares *wake.Shares[stretch]
 	mutex  sync.Mutex
 	sum    rowSum
 }
@@ -43,10 +44,8 @@ func (d *digester) offer() {
 
 // next returns the stretch that has not been handed over yet.
 func (d *digester) next() stretch {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
 	s := stretch{d.handed, d.log.end, d.tip.since}
-	d.sum.since, d.handed, d.offered = s.since, s.end, 0
+	d.since, d.handed, d.offered = s.since, s.end, 0
 	return s
 }
 
@@ -64,6 +63,7 @@ func (d *digester) settle() *rowSum {
 		d.add(d.next())
 	}
 	d.shares.Finish()
+	d.sum.since = d.since
 	return &d.sum
 }
 
@@ -71,8 +71,8 @@ func (d *digester) settle() *rowSum {
 func (d *digester) rewind(end place) {
 	if end < d.handed {
 		d.shares.Finish()
-		d.sum.subtract(new(d.differenceOf(stretch{end, d.handed, d.sum.since})))
-		d.handed, d.sum.since = end, d.tip.since
+		d.sum.subtract(new(d.differenceOf(stretch{end, d.handed, d.since})))
+		d.handed, d.since = end, d.tip.since
 	}
 }
 

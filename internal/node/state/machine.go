@@ -20,6 +20,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
 )
@@ -126,8 +127,8 @@ func newMachine(genesis *governance.Genesis, s store, at progress, f *failure, i
 	}
 	m.tipRoster.Store(m.tip.roster)
 	m.txn = txn{log: m.log, store: s, room: make([]byte, 0, roomBytes)}
-	m.digest = digester{log: m.log, tip: &m.tip, handed: m.log.end, sum: at.sum}
-	m.digest.shares.Do, m.digest.shares.Worth = m.digest.add, sharesPerWake
+	m.digest = digester{log: m.log, tip: &m.tip, handed: m.log.end, since: at.sum.since, sum: at.sum}
+	m.digest.shares = wake.NewShares(sharesPerWake, m.digest.add)
 	m.concerns = concerns{start: at.size, end: at.size, kept: keptConcerns}
 	if !inline {
 		m.concerns.ring = make([]rules.MemberSet, 0, keptConcerns) // so that no commit waits for a copy
