@@ -38,16 +38,18 @@ func (w *fenceWriter) appendTo(b []byte) []byte {
 // fences finds the blocks of a table.
 type fences struct {
 	lists, offsets []byte
-	// A search bisects eight bytes of each group's first key, those after the prefix that all share. They lie close
-	// together, where the keys themselves cost two cache misses a step.
+	// A search bisects 16 bytes of each group's first key, those after the prefix that all share. They lie close
+	// together, where the keys themselves cost two cache misses a step. Eight would often not reach past a member's name.
 	prefix []byte
-	digits []uint64
+	digits []digits
 }
 
-func digitsOf(rest []byte) uint64 {
-	var b [8]byte
+type digits struct{ high, low uint64 }
+
+func digitsOf(rest []byte) digits {
+	var b [16]byte
 	copy(b[:], rest)
-	return binary.BigEndian.Uint64(b[:])
+	return digits{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:])}
 }
 
 func parseFences(b []byte) (fences, bool) {
@@ -64,7 +66,7 @@ func parseFences(b []byte) (fences, bool) {
 			return fences{}, false
 		}
 	}
-	f.digits, f.prefix = make([]uint64, f.groups()-1), f.firstKey(f.groups()-1)
+	f.digits, f.prefix = make([]digits, f.groups()-1), f.firstKey(f.groups()-1)
 	for i := range f.digits {
 		f.prefix = f.prefix[:commonPrefix(f.prefix, f.firstKey(i+1))]
 	}
@@ -80,9 +82,12 @@ func (f *fences) groupOf(key []byte) int {
 	if !shares {
 		return max(0, bytes.Compare(key, f.prefix)) * len(f.digits)
 	}
-	digits := digitsOf(rest)
+	wanted := digitsOf(rest)
 	return sort.Search(len(f.digits), func(i int) bool {
-		return f.digits[i] > digits || f.digits[i] == digits && bytes.Compare(f.firstKey(i+1), key) > 0
+		if d := f.digits[i]; d != wanted {
+			return d.high > wanted.high || d.high == wanted.high && d.low > wanted.low
+		}
+		return bytes.Compare(f.firstKey(i+1), key) > 0
 	})
 }
 
