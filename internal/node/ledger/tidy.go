@@ -15,7 +15,7 @@ import (
 // Tidying merges the packs of each whole segment into a full one, and removes the files that others have made needless.
 const (
 	// tidyPause follows each archivePieceBytes that tidying reads. A merge reads all twice, so it goes at about 6 MB a
-	// second, and the peak load archives 4. All nodes merge at the same position, so a burst would hit a majority at once.
+	// second, and the peak load archives 4. Many nodes merge at once, so a burst could hit a majority.
 	tidyPause = 20 * time.Millisecond
 	// With more segments to tidy than calmSegments, as in a migration, the pause is briskPause.
 	calmSegments = 3
