@@ -70,7 +70,7 @@ func (x *Index) Run(ctx context.Context) {
 }
 
 // pause waits for the next look, and reports false if ctx has ended. It ends early once a segment's worth of entries has come,
-// since the state remembers the members of only a few segments.
+// since the state remembers the members of only its last million entries.
 func (x *Index) pause(ctx context.Context) bool {
 	const steps = 10 // in lookEvery
 	enough := x.StateSize() + 1<<x.SegmentHeight
