@@ -21,7 +21,7 @@ func (c *Core) facts() *placement.Facts {
 		CommitWait: c.commitWait(), Commit: c.commit, CommittedAt: c.committedAt, Uncommitted: c.tail.appended - c.tail.committed,
 
 		Whole: c.log.Whole(), BatchWait: c.batchWait(), LoadOverdue: c.loadWait() > 0, SyncTrails: c.disk.trails(now),
-		CongestedFor: now - l.relievedAt, ShortOfTime: c.shortOfTime(), Surging: c.inSurge(),
+		CongestedFor: now - l.relievedAt, ShortOfTime: c.shortOfTime(),
 
 		Reach: c.reach, Span: c.span, FarMajority: c.reach >= leastFarTrip, Full: c.room() == 0, Queued: c.commitWait() > c.reach+longestQueue,
 	}

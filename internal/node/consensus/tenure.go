@@ -24,8 +24,6 @@ func (c *Core) reconsiderLead() {
 		c.resignFor(d.Resign)
 	case d.Pass != nil:
 		c.beginPassing(d.Pass)
-	case d.CallOff && c.clock.due(l.passing.standsBy):
-		c.endPassing()
 	case d.Trial != nil:
 		c.askForTrial(d.Trial)
 	}

@@ -22,7 +22,7 @@ type Timing struct {
 	RootInterval time.Duration
 	// OwnDiskWait is how long a start waits for the others before it trusts its disk: 600 ms.
 	OwnDiskWait time.Duration
-	// SlowSync is how far a leader's storage may trail commit before it passes the lead: 250 ms.
+	// SlowSync is how long a sync may take before its node counts as a poor leader: 250 ms.
 	SlowSync time.Duration
 	// Ping separates the measurements of each link's round trip: 1 s.
 	Ping time.Duration

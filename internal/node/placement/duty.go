@@ -18,14 +18,10 @@ func stopping(f *Facts, _ *Memory) Decision {
 func leaving(f *Facts, _ *Memory) Decision {
 	// Writes that have waited for this leader's election go first, or they would sit out two. Those on a busy key need several round trips.
 	const settlingTrips = 8
-	switch {
-	case !f.Leaving:
-	case !f.hasHeir(anyone):
-		return Decision{CallOff: f.Passing == ToLeave}
-	case f.Passing.Terms().Failing == LeadOn && f.since(f.BeganAt) >= settlingTrips*f.Reach:
-		return f.pass(Pass{Cause: ToLeave, Why: "it is not in the new node set", suits: anyone})
+	if !f.Leaving || !f.hasHeir(anyone) || f.Passing.Terms().Failing != LeadOn || f.since(f.BeganAt) < settlingTrips*f.Reach {
+		return Decision{}
 	}
-	return Decision{}
+	return f.pass(Pass{Cause: ToLeave, Why: "it is not in the new node set", suits: anyone})
 }
 
 func awaitsElection(f *Facts, m *Memory) Decision {

@@ -57,7 +57,6 @@ type Facts struct {
 	SyncTrails   time.Duration // for how long the others have committed what it has not synced
 	CongestedFor time.Duration // for how long its state store has not kept up
 	ShortOfTime  bool          // it has lately had to wait for a processor
-	Surging      bool
 
 	// Its links.
 	Reach, Span time.Duration // the round trips to a majority, and to the farthest voter; 0 if unknown

@@ -7,10 +7,9 @@ import "time"
 
 // Decision is what a leader should do. At most one field is set, and none if it should lead on.
 type Decision struct {
-	Resign  *Resignation
-	Pass    *Pass // it replaces any attempt that is under way
-	CallOff bool  // the attempt that is under way can get nowhere
-	Trial   *TrialRequest
+	Resign *Resignation
+	Pass   *Pass // it replaces any attempt that is under way
+	Trial  *TrialRequest
 }
 
 func (d Decision) made() bool { return d != Decision{} }
@@ -40,7 +39,7 @@ var rules = [...]func(*Facts, *Memory) Decision{
 	// It commits too slowly, and another node would do better.
 	narrowLine, failedStorage, hungArchive, stuckOnSlowDisks, stuckOnHole, behindSlowLinks,
 	// Nothing is wrong with the writes.
-	awaitsElection, asked, laggingStorage, lacksHistory, fartherThanAnother, tenureOver,
+	awaitsElection, asked, lacksHistory, fartherThanAnother, tenureOver,
 }
 
 // Decide judges a leader. It is due at each heartbeat, and may be called in between. It changes neither argument.

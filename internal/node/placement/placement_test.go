@@ -96,3 +96,14 @@ func TestANarrowLineIsLeftOnlyAfterATrial(t *testing.T) {
 	}
 	t.Error("it still leads after a second")
 }
+
+// It would otherwise say "busy" for as long as its store hangs.
+func TestALeaderWhoseStoreDoesNotKeepUpGoes(t *testing.T) {
+	for congested, goes := range map[time.Duration]bool{900 * ms: false, 1100 * ms: true} {
+		f := sound()
+		f.CongestedFor = congested
+		if d, _ := Decide(f, Memory{}); d.made() != goes {
+			t.Errorf("after %v it decides %+v", congested, d)
+		}
+	}
+}

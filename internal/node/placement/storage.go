@@ -41,14 +41,6 @@ func hungArchive(f *Facts, m *Memory) Decision {
 	return f.pass(Pass{Cause: ToEscape, Why: "a follower waits for its reads", Blame: ItsStorage, suits: isAble})
 }
 
-// laggingStorage does not apply in a surge. The leader then has the most work, so its storage is the first to lag, whichever node it is.
-func laggingStorage(f *Facts, m *Memory) Decision {
-	if f.Surging || max(f.SyncTrails, f.CongestedFor) <= f.SlowSync || len(f.betterHeirs(m)) == 0 {
-		return Decision{}
-	}
-	return f.pass(Pass{Cause: ToImprove, Why: "its storage lags behind the others'", suits: anyone})
-}
-
 func lacksHistory(f *Facts, m *Memory) Decision {
 	if f.Whole || len(f.betterHeirs(m)) == 0 {
 		return Decision{}
