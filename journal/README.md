@@ -60,7 +60,8 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [A busy node is not a far one](decisions/busy-nodes.md) | Queues do not count as distance, and in a surge near followers pass the leader's entries on. |
 | [Twelve voters, stage by stage](decisions/twelve-voters.md) | Rounds are 2 ms apart under load, and more followers are fed at once, since the tail came from housekeeping. |
 | [Wake-ups](decisions/wake-ups.md) | A goroutine that sleeps in the kernel keeps Go's monitor thread slow. It **replaced** the timer slack, which had delayed every hand-off between goroutines. |
-| [A leader's failure with twelve voters](decisions/failover-of-twelve.md) | A voter that lags gets its whole window at once if commit needs it. |
+| [A leader's failure with twelve voters](decisions/failover-of-twelve.md) | Chains of requests survive an election, and a voter that lags catches up during one. |
+| [Who leads, in one function](decisions/placement.md) | One pure function has every ground for giving up the lead, and two rules that no test needed are gone. |
 | [One write, traced](decisions/round-traced.md) | A write passes between fewer goroutines, about two root entries are in flight, and the heap has a fixed size. |
 | [The cost of a write](decisions/cost-of-a-write.md) | Signatures use CIRCL's arithmetic and wider tables, the digest reuses one AES stream, and the rules of bills run ahead on other cores. |
 | [Sketches](decisions/sketches.md) | All rules of trade run ahead on any core, with blanks for the position, and the ordered goroutine only checks and places the result. |

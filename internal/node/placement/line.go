@@ -79,6 +79,9 @@ type lateness struct {
 // note tells whether entries have been late for long enough to measure the links.
 func (n *lateness) note(f *Facts, late bool) bool {
 	if !late {
+		if f.since(n.lastAt) > f.ratePeriod() { // a voter may pass because all lines are wide just now
+			n.decides = ""
+		}
 		if f.since(n.lastAt) > f.ElectionTimeout {
 			n.since = 0
 		}

@@ -107,3 +107,18 @@ func TestALeaderWhoseStoreDoesNotKeepUpGoes(t *testing.T) {
 		}
 	}
 }
+
+func TestATrialThatIsPassedWhileAllLinesAreWideDecidesNothing(t *testing.T) {
+	f := sound()
+	d, m := Decide(f, Memory{})
+	f.Queued, f.Uncommitted = true, 1<<20
+	for beat := range 20 {
+		f.Now += f.Heartbeat
+		for _, v := range f.Voters {
+			v.EntriesLate, v.Wider, v.Delivered = beat < 6 || beat >= 12, beat >= 8, v.Delivered+10_000
+		}
+		if d, m = Decide(f, m); d.Resign != nil {
+			t.Fatalf("it resigns at beat %d", beat)
+		}
+	}
+}
