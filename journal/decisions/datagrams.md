@@ -71,9 +71,25 @@ arrived again, and the pacer cut the strands for the datagrams' losses. With pac
 - **A busy machine's delays passed for queues,** and held a link at 1.5 Mbit/s on a pipe of 10. The threshold now follows how much the delay jumps to and fro. With jumps of 30 ms on 40 Mbit/s, a modelled link carries 16 to 21, where it carried 4 to 7. That is still only half.
 - **The leader gave its relay up before its link knew of the crowd,** and sent everything again, twice. A link now also calls the path crowded as soon as four of 32 datagrams fail to reach it.
 - **One message of 512 KiB went into a lane of 0.2 Mbit/s,** for a region that no commit needed. A message now fits the room of a narrow lane.
+- **A sender that woke late lost that time,** so on a busy machine a link sent 1.0 of its 1.6 Mbit/s, and its limit never had cause to rise. It now makes up for 15 ms. Its gain was lost in the noise of a load average of 100. So was that of a leader that keeps no third of the limit for parity, which lengthens its queue, and was not kept.
+- **On strands, a stall beyond a proxy passed for a loss.** Missing bytes now count there only while TCP misses packets too. This was found by reading, after a slow run on starved cores.
+
+## After a policer
+
+A policer delays no packet, so nothing shows that it has gone, and each of the links that share it finds the room by steps. The model had three links on 2 Mbit/s, 80 ms apart, and 16 seeds.
+
+| attempt | share dropped | ms until the limit has trebled: median, worst | kept |
+|---|---|---|---|
+| none | 32% | 1,070; 1,540 | |
+| No bold step after a loss is taken for usual on few packets, or late in a spell | 28 to 29% | 580 to 660; 1,700 to 1,900, but 2,470 at 160 ms | no |
+| A bold step after 350 ms with no loss | 34% | 630; 890, but a plain queue then drops 27% | no |
+| A change of design: know a policer by a cut that ends losses with no queue, and be bold only there | 24% | 510; 1,190, but a lone link then drops 33% | no |
+| No high loss is usual for 3 s after a cut has ended losses; a cut is over after 375 ms with no loss; each step adds 100 kbit/s | 24% | 900; 1,430 | yes |
+
+With seven voters at 2,000 writes/s on quiet cores, the worst new write of three runs waited 2.0, 3.0 and 5.6 s before the last row, and 1.9, 2.1 and 2.2 s with it. Those builds kept no third for parity. That stays open, as `slow-after-policer`.
 
 ## Costs
 
 A client whose only near node has a narrow line of its own now stays with it, and is told "busy", even if its own way to the others is wide.
 There are two carriers to keep, so the product has grown by about 550 lines, though the pacer is smaller. A network without UDP loses the head start, which is two or three round trips after a restart. A link no longer gives way to others who keep a pipe overflowing evenly with under 40% lost.
-A link that presses against a policer loses 12 to 15% of its packets, since the policer's burst looks like a path that has widened.
+A link that presses against a policer loses 12 to 24% of its packets, since the policer's burst looks like a path that has widened.

@@ -32,7 +32,7 @@ func (s *sender) stepBare(now time.Duration) (wake time.Duration) {
 		if !s.mayGoBare(c) || !c.mayCut() {
 			continue
 		}
-		if at := s.pacer.AllowedAt(); lane > 0 && at > now {
+		if at := s.pacer.AllowedAt(now); lane > 0 && at > now {
 			wake = max(at, now+gatherTime)
 			continue
 		}

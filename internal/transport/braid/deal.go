@@ -26,15 +26,16 @@ const (
 // A dealer is the carrier that deals packets out over the strands.
 type dealer struct {
 	*sender
-	record     record
-	firstTrip  time.Duration
-	to         *strand
-	packets    []byte // of the next write
-	turn       int    // among strands
-	reportTurn int    // the same, for reports
-	pacedUntil time.Duration
-	proxied    bool
-	usualBytes int // of a packet, lately
+	record      record
+	firstTrip   time.Duration
+	to          *strand
+	packets     []byte // of the next write
+	turn        int    // among strands
+	reportTurn  int    // the same, for reports
+	pacedUntil  time.Duration
+	proxied     bool
+	losingUntil time.Duration // TCP has lately missed a packet
+	usualBytes  int           // of a packet, lately
 	// The packets that were sent in the last round trip, and in the one that ends at tripEnds.
 	lastTrip, thisTrip int
 	tripEnds           time.Duration
@@ -197,6 +198,9 @@ func (d *dealer) ask(now time.Duration, of *strand) tcpState {
 	d.proxied = tcp.roundTrip <= d.firstTrip/2 // the kernel sees neither the losses nor the window beyond a proxy
 	if of.rate = tcp.rate; tcp.paced {
 		d.pacedUntil = now + pacingMemory
+	}
+	if tcp.missing || tcp.resent > of.resent {
+		d.losingUntil = now + time.Second
 	}
 	resent, crowded := int(tcp.resent-min(tcp.resent, of.resent)), d.pacer.Crowded(now)
 	if d.record.resent(now, resent, int(tcp.needless-min(tcp.needless, of.needless))); crowded {

@@ -217,7 +217,7 @@ func (s *sender) stepLane(now time.Duration, lane int) (wake time.Duration) {
 	if len(c.due) == 0 {
 		return wake
 	}
-	if at := s.pacer.AllowedAt(); lane > 0 && at > now { // the first lane counts against the limit, but never waits for it
+	if at := s.pacer.AllowedAt(now); lane > 0 && at > now { // the first lane counts against the limit, but never waits for it
 		return max(at, now+gatherTime)
 	}
 	if !s.carrier.pickForShard(now, c.due[0]) {
@@ -287,7 +287,8 @@ func (s *sender) observe(now time.Duration, r *report) {
 		return
 	}
 	if r.delay != noDelay {
-		s.pacer.Observe(now, pace.Report{Stamp: r.stamp, Echo: r.echo, Delay: r.delay, FullDelay: r.fullDelay, Received: r.received})
+		lossless := s.carrier == s.dealer && now >= s.dealer.losingUntil // a strand that stalls beyond a proxy says nothing of the width
+		s.pacer.Observe(now, pace.Report{Lossless: lossless, Stamp: r.stamp, Echo: r.echo, Delay: r.delay, FullDelay: r.fullDelay, Received: r.received})
 	}
 	s.toldOfCrowd = r.crowded > 0
 	for lane := range s.cutters {

@@ -58,7 +58,10 @@ func (p *Pacer) judgeCut(now time.Duration, s sample) {
 	d.stretch, d.least = d.stretch.then(s), min(d.least, s.delay)
 	loss, queued := d.stretch.loss(), s.delay-p.usual.delay.least > p.shortQueue()/2
 	switch {
-	case !queued && (loss < lossMargin && p.usual.loss < lossMargin || p.usual.ceased(loss)):
+	case !queued && (loss < lossMargin && p.usual.loss < lossMargin || p.usual.ceased(loss) || p.usual.soundFor > stretchTime*3/2):
+		if d.before.loss() > 3*lossMargin {
+			p.curedUntil = now + crowdMemory
+		}
 		p.endDip()
 	case d.stretch.arriving < stretchTime:
 	case loss > p.mostLoss()+1/math.Sqrt(d.stretch.packets()) || loss > lossMargin && d.lessened():
@@ -83,8 +86,9 @@ func (p *Pacer) judgeCut(now time.Duration, s sample) {
 }
 
 // mostLoss is lower on a very narrow path. Its few packets leave much to chance, and its losses are nearly always other senders' doing.
+// So are those of a path on which a cut has only just ended them.
 func (p *Pacer) mostLoss() float64 {
-	if p.passage.narrow(0) {
+	if p.passage.narrow(0) || p.cutAt < p.curedUntil {
 		return mostLoss / 8
 	}
 	return mostLoss

@@ -9,6 +9,8 @@ type Report struct {
 	Delay     time.Duration // the least of arrival less stamp since the last report; it includes the clocks' offset
 	FullDelay time.Duration // the same among full packets, or zero if none has come
 	Received  uint64        // bytes in all
+	// Lossless says that the bytes which are missing are only held up, as far as the carrier knows.
+	Lossless bool
 }
 
 // A sample is how a run of packets has fared.
@@ -17,6 +19,7 @@ type sample struct {
 	leaving, arriving time.Duration // how long they took to
 	allowed           time.Duration // how long they would have taken to leave at the limit
 	sent, arrived     float64       // bytes
+	lost              float64       // bytes; negative if packets came that had been missing
 	squares           float64       // of the packets' sizes
 	delay             time.Duration // as in the last report
 }
@@ -24,8 +27,7 @@ type sample struct {
 func (s sample) sentRate() float64    { return s.sent / s.leaving.Seconds() }
 func (s sample) arrivedRate() float64 { return s.arrived / s.arriving.Seconds() }
 
-// loss is negative if packets came that had been missing.
-func (s sample) loss() float64 { return 1 - s.arrived/s.sent }
+func (s sample) loss() float64 { return s.lost / s.sent }
 
 // packets returns how many packets of one size would tell as much. A few small ones beside large ones tell little.
 func (s sample) packets() float64 { return s.sent * s.sent / s.squares }
@@ -37,7 +39,7 @@ func (s sample) pressed() bool { return s.allowed > s.leaving*4/5 }
 func (s sample) then(next sample) sample {
 	return sample{
 		s.from, s.leaving + next.leaving, s.arriving + next.arriving, s.allowed + next.allowed,
-		s.sent + next.sent, s.arrived + next.arrived, s.squares + next.squares, next.delay,
+		s.sent + next.sent, s.arrived + next.arrived, s.lost + next.lost, s.squares + next.squares, next.delay,
 	}
 }
 
@@ -76,6 +78,9 @@ func (m *meter) settle(r Report) (s sample, ok bool) {
 		from: from.stamp, leaving: to.stamp - from.stamp, arriving: r.Stamp - last.Stamp, allowed: to.allowed - from.allowed,
 		sent: float64(to.bytes - from.bytes), arrived: float64(r.Received - last.Received), squares: float64(to.squares - from.squares),
 		delay: r.Delay,
+	}
+	if !r.Lossless {
+		s.lost = s.sent - s.arrived
 	}
 	if s.sent == 0 || last != (Report{}) && (s.arriving < leastTime || s.arriving < longestTime && s.sent < leastBytes) {
 		return s, false

@@ -21,6 +21,8 @@ const (
 	BurstTime = 5 * time.Millisecond
 	// mostDebt is for how long packets that did not wait for the limit can hold up those that do.
 	mostDebt = 100 * time.Millisecond
+	// mostCredit is how much a sender may make up for.
+	mostCredit = 15 * time.Millisecond
 	// A path is crowded for this long after a cut.
 	crowdMemory = 3 * time.Second
 	// A width that has caused no cut for this long is forgotten, and the limit drifts back to where it started.
@@ -54,11 +56,13 @@ type Pacer struct {
 	limit        float64
 	width        float64 // what the path took at the last cut, or zero
 	heedsFrom    time.Duration
+	curedUntil   time.Duration // a cut has lately ended heavy losses
 	cutAt        time.Duration
 	crowdedUntil time.Duration
 
 	paidUntil   time.Duration // when what has been sent will have left, at the limit
-	urgentUntil time.Duration // the same for urgent packets, at half the limit
+	heldUntil   time.Duration // when the last packet that had to wait was allowed to leave
+	urgentUntil time.Duration // as paidUntil, for urgent packets, at half the limit
 }
 
 // New returns a pacer for a path with the given round trip, which may be zero if that is not known yet.
@@ -72,7 +76,7 @@ func (p *Pacer) Limit() float64 { return p.limit }
 // Loss returns the share of bytes that the path loses even when the link does not fill it.
 func (p *Pacer) Loss() float64 { return p.usual.loss }
 
-// Crowded tells whether the limit has lately been cut.
+// Crowded tells whether the limit has lately been cut, or has held the link back ever since.
 func (p *Pacer) Crowded(now time.Duration) bool { return now < p.crowdedUntil }
 
 // Yield says whether the link gives way to others on its path. It then starts from a trickle, rises slowly, and cuts first.
@@ -95,8 +99,14 @@ func (p *Pacer) Adopt(now time.Duration, limit float64, crowded bool) {
 	}
 }
 
-// AllowedAt returns when the next packet may leave.
-func (p *Pacer) AllowedAt() time.Duration { return p.paidUntil - BurstTime }
+// AllowedAt returns when a packet that is ready may leave.
+func (p *Pacer) AllowedAt(now time.Duration) time.Duration {
+	at := p.paidUntil - BurstTime
+	if at > now {
+		p.heldUntil = at
+	}
+	return at
+}
 
 // Stamp returns the time that the next packet is to carry. No two carry the same.
 func (p *Pacer) Stamp(now time.Duration) time.Duration {
@@ -113,7 +123,11 @@ func (p *Pacer) Sent(now time.Duration, bytes int, urgent bool) {
 	} else if urgent {
 		p.urgentUntil = max(p.urgentUntil, now) + 2*cost
 	}
-	p.paidUntil = max(p.paidUntil, now) + cost
+	from := now
+	if now < p.heldUntil+mostDebt { // a busy machine wakes the sender late, which must not lower its rate
+		from -= mostCredit
+	}
+	p.paidUntil = max(p.paidUntil, from) + cost
 }
 
 // Charge counts bytes that TCP has sent again against the limit.
@@ -137,6 +151,9 @@ func (p *Pacer) Observe(now time.Duration, r Report) {
 	if !ok || s.from < p.heedsFrom {
 		return
 	}
+	if s.pressed() && p.Crowded(now) { // small steps can take longer than crowdMemory to reach the width again
+		p.crowdedUntil = max(p.crowdedUntil, now+crowdMemory/3)
+	}
 	p.jitter.note(s)
 	if p.usual.noteRun(s); p.dip != nil {
 		p.judgeCut(now, s)
@@ -151,11 +168,12 @@ func (p *Pacer) Observe(now time.Duration, r Report) {
 // small. The further the path has let the rate pass that width, the likelier it has widened.
 func (p *Pacer) rise(now time.Duration, s sample) {
 	const carefulGain, boldness = 1.1, 2
+	const fairStep = 100e3 / 8 // so that a link with a small share of a path catches up
 	passed, gain := min(s.sentRate(), s.arrivedRate()/(1-p.usual.loss), p.limit), p.gain
 	if p.passage.narrow(passed) {
 		gain = carefulGain
 	} else if p.width > leastRate && now-p.cutAt < widthMemory {
-		gain = min(gain, carefulGain+boldness*max(0, passed/p.width-1))
+		gain = min(gain, carefulGain+fairStep/p.width+boldness*max(0, passed/p.width-1))
 	} else if p.limit < p.start {
 		p.limit = min(p.start, p.limit*math.Pow(driftGain, s.arriving.Seconds()))
 	}

@@ -21,6 +21,7 @@ type usual struct {
 	loss  float64
 
 	sound    float64       // the latest packets in a row of which none was lost
+	soundFor time.Duration // how long those took
 	excess   float64       // packets lately lost beyond the usual share and its margin
 	wasLossy bool          // the last sample added to that
 	queue    time.Duration // that the last sample showed
@@ -29,8 +30,8 @@ type usual struct {
 
 // noteRun forgets a usual loss that has ceased.
 func (u *usual) noteRun(s sample) {
-	if u.sound += s.packets(); s.arrived < s.sent {
-		u.sound = 0
+	if u.sound, u.soundFor = u.sound+s.packets(), u.soundFor+s.arriving; s.lost > 0 {
+		u.sound, u.soundFor = 0, 0
 	} else if u.ceased(u.loss) {
 		u.loss = 0
 	}

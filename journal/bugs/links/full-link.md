@@ -189,3 +189,9 @@ Writes waited up to 16 s, or 38 s for a client of one node. With 0.3 of that loa
 **A joiner that is short of cores may not catch up** while the load lasts. This is open, and no fix was tried. In the run of 43.8 s it stayed about 60,000 entries behind for 90 s after the pipes had widened.
 The leader gave its supplier up five times in a row, each time within 2 s, and then fed it for 32 s itself. Another run showed a likely cause, in `askSupplier`: a joiner that has had no part of an answer
 for 250 ms asks again, and the supplier answers each question in full, with up to 8 MB. It sent the same entries four and five times, and the joiner took nothing new while it worked through them.
+
+## With datagrams
+
+[A change of design](../../decisions/datagrams.md) makes B and C hold on cores that are not starved, and A until its impossible round. `TestFullLinks` plays A and C.
+The script still plays all of A. In that round a far region has 1.6 Mbit/s, and the entries of 2,000 writes/s alone take 2.3 as measured, so it must fall behind. Its nodes say "busy" to what finds no room within 600 ms.
+At a load average of 100 on 16 cores, B still had a wait of 12.7 s beside a joiner. Two causes of that were then fixed, and it has not been run so again.
