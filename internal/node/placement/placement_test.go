@@ -110,7 +110,8 @@ func TestALeaderWhoseStoreDoesNotKeepUpGoes(t *testing.T) {
 
 func TestATrialThatIsPassedWhileAllLinesAreWideDecidesNothing(t *testing.T) {
 	f := sound()
-	d, m := Decide(f, Memory{})
+	var d Decision
+	_, m := Decide(f, Memory{})
 	f.Queued, f.Uncommitted = true, 1<<20
 	for beat := range 20 {
 		f.Now += f.Heartbeat
