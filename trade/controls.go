@@ -96,7 +96,7 @@ func (s *step) checkControls(others error) error {
 		return worse(s.notPermitted(s.signingKey, err), others)
 	}
 	if demanded := e.demanded(s.controls); others == nil && len(demanded) > 0 {
-		return rules.NotNow(RuleNeedsApproval, "%s demands that a second key approves %s", s.signer, strings.Join(demanded, " and "))
+		return rules.NotNow(RuleNeedsApproval, "%s demands that a second key approves %s, so the write must be filed as an instruction; upgrade a command or gateway that does not do that", s.signer, strings.Join(demanded, " and "))
 	}
 	return others
 }

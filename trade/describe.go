@@ -72,7 +72,7 @@ func (e *Event) describe() string {
 	case OpCertify:
 		return "certify that " + e.Claim.Summary(e.Document)
 	case OpIssueCredit:
-		return fmt.Sprintf("issue %s in favour of %v, with a cap of %v and expiry %v", subject, e.Beneficiary, e.Cap, e.Expiry)
+		return fmt.Sprintf("issue %s in favour of %v, with a cap of %v and expiry %v", subject, e.Beneficiary, e.Cap, e.Expiry) + e.describeBanks()
 	case OpAmend:
 		return fmt.Sprintf("propose to amend %s, with a cap of %v and expiry %v", subject, e.Cap, e.Expiry)
 	case OpCancel:
@@ -84,9 +84,22 @@ func (e *Event) describe() string {
 	case OpFileInstruction:
 		return fmt.Sprintf("file %s, which does nothing until a second key approves it: %s", subject, describeFiled(e.Filed))
 	case OpPutRecord:
+		if e.Shared {
+			return fmt.Sprintf("put record %q (%d bytes), as one that any member may write", e.Document, len(e.Value))
+		}
 		return fmt.Sprintf("put record %q (%d bytes)", e.Document, len(e.Value))
 	}
 	return op.name + " " + subject + transferred + describeBills(e.Bills)
+}
+
+// describeBanks leaves no bank out, since whoever approves a credit goes by these words, and those banks may honour under it.
+func (p *CreditParties) describeBanks() (text string) {
+	for _, part := range [...][2]string{{"nominated", p.Nominated}, {"advising", p.Advising}, {"confirming", p.Confirming}} {
+		if part[1] != "" {
+			text += fmt.Sprintf("; its %s bank is %s", part[0], part[1])
+		}
+	}
+	return text
 }
 
 func describeBills(bills []BillVersion) string {

@@ -61,7 +61,7 @@ func worldAfter(t testing.TB, steps int) *world {
 // Each line is an event, whose feeds show it beside its author's, and for whom something then waits.
 func TestWholeTrade(t *testing.T) {
 	want := `
-issue credit bank1/LC-1 in favour of shipper2, with a cap of 100% and expiry 1970-01-01T00:00:05.000Z [bank2 bank3 shipper2] [bank2 bank3]
+issue credit bank1/LC-1 in favour of shipper2, with a cap of 100% and expiry 1970-01-01T00:00:05.000Z; its nominated bank is bank2; its confirming bank is bank3 [bank2 bank3 shipper2] [bank2 bank3]
 advise credit bank1/LC-1 [bank1 bank3 shipper2] [bank3]
 confirm credit bank1/LC-1 [bank1 bank2 shipper2] []
 propose to amend credit bank1/LC-1, with a cap of 110% and expiry 1970-01-01T00:00:00.999Z [bank2 bank3 shipper2] [bank3 shipper2]

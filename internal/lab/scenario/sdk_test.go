@@ -22,7 +22,7 @@ func TestEveryEventThroughSDK(t *testing.T) {
 		}
 	}
 	const terms = ", with a cap of 100% and expiry "
-	saved("issue credit bank1/C in favour of shipper2" + terms + "9999-12-31T23:59:59.999Z")(issuer.IssueCredit(ctx, "c", trade.CreditParties{Beneficiary: party("shipper2"), Nominated: "bank2", Confirming: "bank2"}, client.Terms{File: file, Expiry: trade.MaxExpiry}))
+	saved("issue credit bank1/C in favour of shipper2" + terms + "9999-12-31T23:59:59.999Z; its nominated bank is bank2; its confirming bank is bank2")(issuer.IssueCredit(ctx, "c", trade.CreditParties{Beneficiary: party("shipper2"), Nominated: "bank2", Confirming: "bank2"}, client.Terms{File: file, Expiry: trade.MaxExpiry}))
 	saved("advise credit bank1/C")(bank.Advise(ctx, credit))
 	saved("propose to amend credit bank1/C" + terms + "9999-12-31T23:59:59.999Z")(issuer.Amend(ctx, credit, client.Terms{File: file}))
 	saved("accept the pending amendment or cancellation of credit bank1/C")(seller.AcceptAmendment(ctx, credit, client.AtVersion(3)))
@@ -50,6 +50,6 @@ func TestEveryEventThroughSDK(t *testing.T) {
 	saved("accept the pending amendment or cancellation of credit bank1/C")(bank.AcceptAmendment(ctx, credit))
 	saved("close credit bank1/C")(issuer.CloseCredit(ctx, credit))
 	saved("add a note to credit bank1/C")(seller.NoteCredit(ctx, credit, file))
-	saved(`put record "k" (1 bytes)`)(seller.PutRecord(ctx, "k", []byte("a"), client.Shared()))
+	saved(`put record "k" (1 bytes), as one that any member may write`)(seller.PutRecord(ctx, "k", []byte("a"), client.Shared()))
 	saved(`put record "k" (2 bytes)`)(bank.PutRecord(ctx, "k", []byte("bc"), client.AtVersion(1)))
 }
