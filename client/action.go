@@ -168,7 +168,7 @@ func (c *Client) doNormalized(ctx context.Context, a *Action, id string) (_ *Don
 	case trade.OpApprove, trade.OpCancelInstruction, trade.OpFileInstruction:
 		err = c.actOnInstruction(ctx, a, done)
 	default:
-		guessed := actsOnDrawing(e.Op) && !isNew && e.Drawing == ""
+		guessed := trade.ActsOnDrawing(e.Op) && !isNew && e.Drawing == ""
 		if err = notYet(c.fill(ctx, a, done, isNew)); err == nil {
 			done.Saved, err = c.send(ctx, a, e)
 		}
@@ -192,7 +192,7 @@ func (c *Client) send(ctx context.Context, a *Action, e *trade.Event) (*Saved, e
 // fill completes an event from the state. One that is not new may have been saved already.
 func (c *Client) fill(ctx context.Context, a *Action, done *Done, isNew bool) error {
 	switch e := &done.Event; {
-	case actsOnDrawing(e.Op):
+	case trade.ActsOnDrawing(e.Op):
 		return c.fillDrawing(ctx, a, done, isNew)
 	case e.Op == trade.OpIssueCredit, e.Ref != "", e.Op == trade.OpPutRecord:
 		return nil
@@ -209,10 +209,6 @@ func notYet(err error) error {
 		return softened(err)
 	}
 	return err
-}
-
-func actsOnDrawing(op entry.Op) bool {
-	return slices.Contains([]entry.Op{trade.OpHonour, trade.OpRefuse, trade.OpWithdraw, trade.OpSettle, trade.OpReimburse, trade.OpDispute}, op)
 }
 
 // normalize gives each number in an action its one spelling, and returns the id of its document.

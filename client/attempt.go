@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater/internal/files"
+	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -112,15 +113,21 @@ func (c *Client) savedUnder(ctx context.Context, ref string) (*Event, error) {
 	if length <= 0 {
 		return nil, badRow(fmt.Errorf("the row of reference %q names no position", ref))
 	}
+	saved, _, err := c.provedEvent(ctx, position)
+	return saved, err
+}
+
+// provedEvent returns the write at a position, and its verified receipt. If the entry is no write, the receipt comes with the error.
+func (c *Client) provedEvent(ctx context.Context, position uint64) (*Event, *receipt.Receipt, error) {
 	proof, err := c.Receipt(ctx, position)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	saved, err := Entry{Position: position, Bytes: proof.Entry}.Event()
 	if err != nil {
-		return nil, badRow(err)
+		return nil, proof, badRow(err)
 	}
-	return &saved, nil
+	return &saved, proof, nil
 }
 
 // eventOfReference returns the saved event that has used e's reference, for what its first copy had filled in.

@@ -47,6 +47,9 @@ type submission struct {
 // Write saves one write, and returns once it has verified the receipt. Concurrent writes share
 // signatures. The error is an *Error.
 func (c *Client) Write(ctx context.Context, write entry.Write) (*Saved, error) {
+	if ctx.Value(previewing{}) != nil {
+		return nil, &unsentError{write}
+	}
 	if c.options.Offline && write.Op >= entry.FirstGovernanceOp {
 		return c.draft(ctx, write)
 	}

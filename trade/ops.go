@@ -195,5 +195,8 @@ func NamesRef(op entry.Op) bool { return ops[op].traits&onRef != 0 }
 // NamesBills reports whether an op of a credit names bills, and may change them all.
 func NamesBills(op entry.Op) bool { return ops[op].fields&hasBills != 0 }
 
+// ActsOnDrawing reports whether an op is an event of a drawing that has been presented.
+func ActsOnDrawing(op entry.Op) bool { return ops[op].fields&hasDrawing != 0 && op != OpPresent }
+
 // NeedsCommitment reports whether an op always commits to a document.
 func NeedsCommitment(op entry.Op) bool { return ops[op].fields&hasCommitment != 0 }

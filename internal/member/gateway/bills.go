@@ -1,10 +1,7 @@
 package gateway
 
 import (
-	"github.com/go-json-experiment/json/jsontext"
-
 	"tidewater.example/tidewater/client"
-	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -25,7 +22,6 @@ func billRoutes() []*route {
 			return c.Client.Bill(c.ctx, in.read(), in.ID)
 		}),
 		history(trade.KindBill, "billHistory"),
-		post(readScope, "/v1/bills/check", "checkBill", "Is this file a bill's live document, and who holds it?", (*call).checkBill),
 	}
 }
 
@@ -85,33 +81,4 @@ type Certification struct {
 func (c *Certification) fill(a *client.Action) (*File, error) {
 	a.Document = c.ID
 	return nil, nil
-}
-
-// BillCheck is a document as a counterparty has handed it over.
-type BillCheck struct {
-	File    *File       `json:"file" doc:"The document."`
-	Receipt receiptText `json:"receipt" doc:"The receipt of its issue, with the salt."`
-}
-
-// receiptText is a receipt that only package receipt may parse.
-type receiptText struct{ jsontext.Value }
-
-// CheckedBill says what a document is worth now.
-type CheckedBill struct {
-	Live  bool            `json:"live" doc:"The file is the bill's present document, and the bill is not void, accomplished or on paper."`
-	State trade.BillState `json:"state" doc:"This file's: void also if its number has been issued again."`
-	Bill  *client.Bill    `json:"bill"`
-}
-
-func (c *call) checkBill(in *BillCheck) (*CheckedBill, error) {
-	issue, err := receipt.Parse(in.Receipt.Value)
-	if err != nil {
-		return nil, malformed("the receipt: %v", err)
-	}
-	file, err := in.File.parse()
-	if err != nil {
-		return nil, err
-	}
-	bill, state, err := c.Client.CheckBill(c.ctx, client.Read{}, file, issue)
-	return &CheckedBill{Live: !state.Ended(), State: state, Bill: bill}, err
 }

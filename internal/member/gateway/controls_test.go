@@ -42,6 +42,7 @@ func (w *world) dualControl(t *testing.T) {
 	g.send(t, "/v1/bills/transfer", transfer, bob...).is(t, 403, "refused", "scope", "bob may not write bill.transfer")
 	g.send(t, "/v1/bills/endorse", at(id, 1, object{"blank": true, "holder": "bank2"}), carol...).is(t, 403, "refused", "scope", "bill.transfer")
 	g.send(t, "/v1/bills/transfer", transfer, stray...).is(t, 503, "not now", "no-key", "not a profile of bank5")
+	g.offersOnly(t, "transfer *", "kind=bill&id="+id, alice...)
 	filed := g.send(t, "/v1/bills/transfer", transfer, alice...)
 	filed.is(t, 424, "not now", "awaiting-approval", "second key")
 	instruction := filed.body["instruction"].(string)
@@ -49,6 +50,8 @@ func (w *world) dualControl(t *testing.T) {
 
 	listed := w.as("bank5").ok(t, "/v1/instructions/list", nil)["items"].([]any)
 	expect(t, listed[0].(object)["instruction"].(object), object{"id": instruction, "event": "bill.transfer", "state": "waiting", "filed_by": 1, "version": 1})
+	g.offersOnly(t, "renew cancel", "kind=instruction&id="+instruction, alice...)
+	g.offersOnly(t, "cancel approve", "kind=instruction&id="+instruction, bob...)
 	g.send(t, "/v1/instructions/approve", at(instruction, 1), alice...).is(t, 422, "refused", "same-key", "another key")
 	for _, verb := range []string{"approve", "cancel", "renew"} {
 		g.send(t, "/v1/instructions/"+verb, at(instruction, 1), carol...).is(t, 403, "refused", "scope", "carol may not")
@@ -76,7 +79,7 @@ func (w *world) dualControl(t *testing.T) {
 		}
 	}
 	unlogged := serve(t, w.Network, "bank5", client.Options{}, func(c *Config) { c.Named, c.WriteLog = NamedTokensIn(dir), dir })
-	unlogged.send(t, "/v1/records/put", at("unlogged", 0, object{"value": []byte("v")})).is(t, 503, "not now", "write-log", "nothing was sent")
+	unlogged.exchange(t, "/v1/records/put", at("unlogged", 0, object{"value": []byte("v")})).is(t, 503, "not now", "write-log", "nothing was sent")
 	unlogged.send(t, "/v1/records/show?id=unlogged", nil).is(t, 404, "refused", "not-found", "")
 }
 

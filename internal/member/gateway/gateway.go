@@ -84,7 +84,13 @@ type Gateway struct {
 }
 
 func allRoutes() []*route {
-	return slices.Concat(billRoutes(), offerRoutes(), creditRoutes(), recordRoutes(), instructionRoutes(), readRoutes(), feedRoutes(), governanceRoutes(), statusRoutes())
+	routes := slices.Concat(billRoutes(), offerRoutes(), creditRoutes(), recordRoutes(), instructionRoutes(), evidenceRoutes(), readRoutes(), feedRoutes(), governanceRoutes(), statusRoutes())
+	for _, r := range routes {
+		if r.preview != nil {
+			routes = append(routes, r.preview)
+		}
+	}
+	return routes
 }
 
 // New returns a gateway. The caller closes the client once Serve has returned.

@@ -27,12 +27,14 @@ func TestGateway(t *testing.T) {
 	localnettest.TakeTurnByDefault(t)
 	w := &world{localnettest.Start(t, localnet.Options{Nodes: 3}), t, map[string]*served{}}
 	t.Run("every endpoint", func(t *testing.T) {
+		foretell(t)
 		w.trade(t)
 		w.otherEvents(t)
 		w.governance(t)
 		w.proofsAndStatus(t)
 		w.dualControl(t)
 		w.offers(t)
+		w.stepsAndEvidence(t)
 		for _, r := range allRoutes() {
 			if _, ok := succeeded.Load(r.path); !ok && r.media == "" {
 				t.Errorf("%s was never used", r.path)
@@ -225,6 +227,7 @@ func (w *world) proofsAndStatus(t *testing.T) {
 
 // A bill that has gone and come back is what a retry must not move a second time.
 func (w *world) retries(t *testing.T) {
+	foretell(t)
 	const bill = "shipper1/B-2"
 	bank := w.as("bank1")
 	w.as("shipper1").ok(t, "/v1/bills/issue", object{"blank": true, "file": file("bill 2"), "number": "B-2", "holder": "bank1"})

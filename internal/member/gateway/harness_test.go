@@ -124,8 +124,16 @@ func conforms(t testing.TB, schema *huma.Schema, value any) {
 	}
 }
 
-// send makes a request, and holds the answer to the OpenAPI document.
 func (s *served) send(t testing.TB, target string, body any, headers ...string) answer {
+	t.Helper()
+	if fields, ok := body.(object); ok && foretelling.Load() && s.routes[target].preview != nil {
+		return s.sendForetold(t, s.routes[target], fields, headers...)
+	}
+	return s.exchange(t, target, body, headers...)
+}
+
+// exchange makes a request, and holds the answer to the OpenAPI document.
+func (s *served) exchange(t testing.TB, target string, body any, headers ...string) answer {
 	t.Helper()
 	request := s.request(t, target, body, headers...)
 	response, err := http.DefaultClient.Do(request)
@@ -177,6 +185,8 @@ func expect(t testing.TB, got, want object) {
 		}
 	}
 }
+
+func jsonText(value any) string { return string(mustEncode(json.Marshal(value))) }
 
 func file(text string) object { return object{"base64": []byte(text)} }
 

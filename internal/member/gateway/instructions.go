@@ -6,8 +6,6 @@ import (
 )
 
 func instructionRoutes() []*route {
-	renew := event[OfInstruction](trade.OpFileInstruction, "renewInstruction", "File an instruction again, after it was cancelled or its key was revoked.")
-	renew.path = "/v1/instructions/renew"
 	return []*route{
 		get("/v1/instructions/list", "listInstructions", "Read a page of the writes that wait for a second key's approval.", func(c *call, in *memberPageQuery) (*client.ListPage, error) {
 			return c.Client.Instructions(c.ctx, in.read(), in.list())
@@ -18,7 +16,7 @@ func instructionRoutes() []*route {
 		history(trade.KindInstruction, "instructionHistory"),
 		event[InstructionApproval](trade.OpApprove, "approveInstruction", "Save the write that another key has filed. The answer is that write's."),
 		event[OfInstruction](trade.OpCancelInstruction, "cancelInstruction", "End an instruction, so that nobody can approve it."),
-		renew,
+		event[OfInstruction](trade.OpFileInstruction, "renewInstruction", "File an instruction again, after it was cancelled or its key was revoked."),
 	}
 }
 

@@ -65,7 +65,7 @@ func (m *meter) count(r *route, result string, began time.Time) {
 	wait := time.Since(began)
 	m.requests.WithLabelValues(r.name, result).Inc()
 	m.seconds.WithLabelValues(r.name).Observe(wait.Seconds())
-	if r.scope == readScope {
+	if !r.writes() {
 		return
 	}
 	m.mu.Lock()

@@ -75,7 +75,10 @@ func (r *route) describe(registry huma.Registry) *huma.Operation {
 		}},
 	}
 	if r.scope != readScope {
-		operation.Description, answer.Description = "Needs the "+r.scope.String()+" token.", "Saved."
+		operation.Description = "Needs the " + r.scope.String() + " token."
+	}
+	if r.writes() {
+		answer.Description = "Saved."
 	}
 	return operation
 }

@@ -15,7 +15,9 @@ type route struct {
 	scope        scope
 	key          keyUse
 	lane         lane
-	local        bool // it shows no state of the ledger, so it need not wait for the caller's position
+	local        bool   // it shows no state of the ledger, so it need not wait for the caller's position
+	dry          bool   // it saves nothing, although it needs a token that could
+	preview      *route // of an event
 	maxBody      int64
 	in, out      reflect.Type
 	media        string // of the response, if it is not JSON
@@ -54,6 +56,13 @@ func (r *route) locally() *route {
 	r.local = true
 	return r
 }
+
+func (r *route) dryly() *route {
+	r.dry = true
+	return r
+}
+
+func (r *route) writes() bool { return r.scope != readScope && !r.dry }
 
 // get returns a route whose query is an In.
 func get[In, Out any](path, name, summary string, serve func(*call, *In) (Out, error)) *route {

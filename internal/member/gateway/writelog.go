@@ -60,7 +60,7 @@ func (l *writeLog) close() error {
 
 // beginLog starts the call's line, if it is a write at a gateway that tells its callers apart.
 func (c *call) beginLog() {
-	if c.route.scope != readScope && c.Named.areInUse(c.began) {
+	if c.route.writes() && c.Named.areInUse(c.began) {
 		c.line = &logLine{Request: c.writeLog.requests.Add(1), Token: c.caller(), From: c.r.RemoteAddr, Operation: c.route.name}
 	}
 }

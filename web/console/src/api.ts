@@ -17,35 +17,43 @@ export class Failure extends Error {
   }
 }
 
-/** session tells of a "refused" event when the gateway does not take the token, which is then forgotten. */
+/** Unsendable says why the browser has made no call. */
+export class Unsendable extends Error {}
+
+/**
+ * session tells of a "refused" event when the gateway does not take the token, which is then forgotten,
+ * and of a "written" event when the dialog of a write that was sent has closed.
+ */
 export const session = new EventTarget();
 
 let position = 0;
 
-async function call<Answer>(target: string, init: RequestInit): Promise<Answer> {
+async function call<Answer>(target: string, seconds: number, init: RequestInit): Promise<Answer> {
   const token = sessionStorage.getItem(tokenKey);
   const headers = {
     Authorization: `Bearer ${token}`,
     "Content-Type": "application/json",
     "Tidewater-Position": String(position),
+    ...init.headers,
   };
-  const response = await fetch(target, { ...init, headers, signal: AbortSignal.timeout(30_000) });
+  const response = await fetch(target, { ...init, headers, signal: AbortSignal.timeout(seconds * 1000) });
   if (response.status === 401 && token === sessionStorage.getItem(tokenKey)) {
     forgetToken();
     session.dispatchEvent(new Event("refused"));
   }
   position = Math.max(position, Number(response.headers.get("Tidewater-Position")));
   const body: unknown = await response.json();
-  if (!response.ok) throw new Failure(body as Problem);
+  if (!response.ok) throw (body as Problem).result ? new Failure(body as Problem) : new Error("a proxy has answered");
   return body as Answer;
 }
 
 /** get reads from an endpoint. Parameters that are undefined are left out. */
 export function get<Answer>(path: string, query: Record<string, string | number | undefined> = {}): Promise<Answer> {
   const given = Object.entries(query).flatMap(([name, value]) => (value === undefined ? [] : [[name, String(value)]]));
-  return call(`v1/${path}?${new URLSearchParams(given)}`, {});
+  return call(`v1/${path}?${new URLSearchParams(given)}`, 30, {});
 }
 
-export function post<Answer>(path: string, body: object): Promise<Answer> {
-  return call(`v1/${path}`, { method: "POST", body: JSON.stringify(body) });
+/** post leaves time for a large document to arrive. ref is the write's Idempotency-Key. */
+export function post<Answer>(path: string, body: object, ref?: string): Promise<Answer> {
+  return call(`v1/${path}`, "file" in body ? 90 : 30, { method: "POST", body: JSON.stringify(body), headers: ref ? { "Idempotency-Key": ref } : {} });
 }

@@ -1,20 +1,15 @@
-import type { Bill, BillAtPosition, Credit, CreditAtPosition, DrawingPage, Event, HistoryPage, RecordAtPosition, Roster } from "./api";
+import type { BillAtPosition, CreditAtPosition, Drawing, DrawingPage, RecordAtPosition, Roster, Step } from "./api";
 import { Failure, get } from "./api";
-import { address, badge, button, card, type Content, download, explain, facts, fill, form, h, link, notice, quiet, table } from "./dom";
+import { waitingFor, waitingNotice } from "./approvals";
+import { address, button, card, type Content, explain, facts, fill, form, h, notice, quiet, table } from "./dom";
+import { reissueForm } from "./events";
+import { checkDocument } from "./evidence";
 import { live, pager, placeOf, type Visit } from "./live";
-import { creditBadge, drawingState, offerOf, stateBadge } from "./standing";
-import { capital, count, moment, percent, plural, sentence } from "./words";
-
-const kinds = { bill: "Bill of lading", credit: "Letter of credit", record: "Record" };
-type Kind = keyof typeof kinds;
-
-export const documentLink = (kind: Kind, id: string) => link(address("document", { kind, id }), id);
-
-export function titleOf(bill: Bill): string {
-  if (!bill.endorsee) return bill.straight ? "no consignee" : "in blank";
-  if (bill.straight) return `consigned to ${bill.endorsee}`;
-  return bill.named ? `endorsed to ${bill.endorsee} alone` : `to the order of ${bill.endorsee}`;
-}
+import { billFacts, creditFacts, documentLink, type Kind, kinds, pendingChange } from "./particulars";
+import { creditBadge, drawingState, stateBadge } from "./standing";
+import { barredSteps, loadSteps, stepButtons } from "./steps";
+import { historyLoader, timeline } from "./timeline";
+import { bytesOf, count, percent, plural, textOf } from "./words";
 
 export function documentPage(visit: Visit): Content {
   const kind = (Object.keys(kinds) as Kind[]).find((known) => known === visit.query.get("kind")) ?? "bill";
@@ -56,23 +51,32 @@ async function idsOf(kind: Kind, text: string): Promise<string[]> {
 }
 
 function shown(visit: Visit, kind: Kind, id: string): Content {
-  let history: HistoryPage | "lost" | undefined;
+  const loadHistory = historyLoader(visit, kind, id);
   async function load() {
     // The position moves with every write to the ledger, and would redraw the page for nothing.
-    const { position: _, ...state } = await get<{ position: number; events: number }>(`${kind}s/show`, { id });
-    if (typeof history !== "object" || history.total !== state.events) {
-      history = await get<HistoryPage>(`${kind}s/history`, { id, limit: 50, skip: placeOf(visit, "skip") }).catch(ifLost);
-    }
-    const page = kind === "credit" ? await get<DrawingPage>("credits/drawings", { id, limit: 25, after: placeOf(visit, "after") }) : undefined;
-    return { state: state as unknown, history, drawings: page && { ...page, position: 0 } };
+    const { position: _, ...state } = await get<{ position: number; events: number; id?: string }>(`${kind}s/show`, { id });
+    const [history, steps, drawings, waiting] = await Promise.all([
+      loadHistory(state.events),
+      kind === "record" ? [] : loadSteps(visit.about, { kind, id }),
+      kind === "credit" && loadDrawings(visit, id),
+      waitingFor(visit.about, kind, state.id ?? id),
+    ]);
+    return { state: state as unknown, history, steps, drawings, waiting };
   }
-  return live(visit, 3, load, ({ state, history, drawings }) => [
-    kind === "bill" && billCard(state as BillAtPosition),
-    kind === "credit" && creditCard(state as CreditAtPosition),
+  return live(visit, 3, load, ({ state, history, steps, drawings, waiting }) => [
+    waiting.map(waitingNotice),
+    kind === "bill" && billCard(visit, state as BillAtPosition, steps),
+    kind === "credit" && creditCard(visit, state as CreditAtPosition, steps),
     kind === "record" && recordCard(state as RecordAtPosition),
-    drawings && drawingsCard(visit, drawings),
+    drawings && drawingsCard(visit, drawings.rows, drawings.next),
     timeline(visit, history),
   ]);
+}
+
+async function loadDrawings(visit: Visit, id: string) {
+  const { drawings, next } = await get<DrawingPage>("credits/drawings", { id, limit: 25, after: placeOf(visit, "after") });
+  const withSteps = async (row: Drawing) => ({ ...row, steps: await loadSteps(visit.about, { kind: "credit", id, drawing: row.drawing }) });
+  return { rows: await Promise.all((drawings ?? []).map(withSteps)), next };
 }
 
 const heading = (kind: Kind, id: string, state?: Content) =>
@@ -80,61 +84,41 @@ const heading = (kind: Kind, id: string, state?: Content) =>
 
 const commitment = (hash: string) => quiet("Commitment to its content: ", h("code", "", hash));
 
-function billCard(bill: BillAtPosition): Content {
+/** basis is what a step builds on. A write is held to the version that the page has shown, if it names one. */
+const basis = (step: Step, { id, version }: { id: string; version: number }) => ({ given: step.names_version ? { id, version } : { id } });
+
+function billCard({ about }: Visit, bill: BillAtPosition, steps: Step[]): Content {
+  const reissue = { form: reissueForm, given: { number: bill.id.slice(bill.id.indexOf("/") + 1), version: bill.version } };
   return card(
     "",
     heading("bill", bill.id, stateBadge(bill.state)),
-    facts({
-      Holder: bill.holder,
-      Title: capital(titleOf(bill)),
-      Form: bill.straight ? "Straight" : "To order",
-      Pledged: bill.pledged ? `To ${bill.holder}` : "No",
-      "Locked by": bill.credit && [`Drawing ${bill.drawing} of `, documentLink("credit", bill.credit)],
-      Offered: bill.offer && capital(offerOf(bill, bill.offer_lapsed) ?? ""),
-      Version: count(bill.version),
-    }),
-    commitment(bill.commitment),
+    facts({ ...billFacts(bill, bill.offer_lapsed), Version: count(bill.version) }),
+    h("div", "row spread", commitment(bill.commitment), button("Check a document", "small", () => checkDocument(bill.id))),
+    stepButtons(about, steps, (step) => (step.event === "bill.issue" ? reissue : basis(step, bill))),
+    barredSteps(about, { kind: "bill", id: bill.id }),
   );
 }
 
-function pendingChange({ amendment }: Credit): Content {
-  if (!amendment) return null;
-  const { terms, beneficiary_accepted, confirmer_accepted } = amendment;
-  const words = [
-    terms && `It sets a cap of ${percent(terms.cap)} and an expiry of ${moment(terms.expiry)}.`,
-    beneficiary_accepted && "The beneficiary has accepted.",
-    confirmer_accepted && "The confirming bank has accepted.",
-    "Until it takes effect, the terms below bind.",
-  ];
-  return notice("warn", amendment.cancels ? "Its cancellation is pending." : "An amendment is pending.", words.filter(Boolean).join(" "));
-}
-
-const part = (bank: string | undefined, hasActed: boolean, act: string) => (bank ? `${bank}, which has ${hasActed ? "" : "not "}${act} it` : "None");
-
-function creditCard(credit: CreditAtPosition): Content {
+function creditCard({ about }: Visit, credit: CreditAtPosition, steps: Step[]): Content {
+  const [pending, ...terms] = pendingChange(credit);
   return card(
     "",
     heading("credit", credit.id, creditBadge(credit.state, credit.expired)),
-    pendingChange(credit),
-    facts({
-      Beneficiary: credit.beneficiary,
-      "Nominated bank": credit.nominated ?? "None",
-      "Advising bank": part(credit.advising ?? credit.nominated, credit.advised, "advised"),
-      "Confirming bank": part(credit.confirming ?? (credit.confirmed ? credit.nominated : undefined), credit.confirmed, "confirmed"),
-      Expiry: [moment(credit.expiry), credit.expired && " (expired)"],
-      Drawn: `${percent(credit.drawn)} of the original amount`,
-      Cap: percent(credit.cap),
-      Version: count(credit.version),
-    }),
+    pending && notice("warn", pending, [...terms, "Until it takes effect, the terms below bind."].join(" ")),
+    facts({ ...creditFacts(credit, credit.expired), Version: count(credit.version) }),
     commitment(credit.commitment),
+    stepButtons(about, steps, (step) => basis(step, credit)),
+    barredSteps(about, { kind: "credit", id: credit.id }),
   );
 }
 
-function drawingsCard(visit: Visit, { drawings, next }: DrawingPage): Content {
-  if (!drawings?.length) return null;
+function drawingsCard(visit: Visit, drawings: (Drawing & { steps: Step[] })[], next?: string): Content {
+  if (drawings.length === 0) return null;
+  const stepsOf = ({ credit: id, drawing, steps }: (typeof drawings)[0]) =>
+    h("div", { class: "under", "data-key": drawing }, stepButtons(visit.about, steps, () => ({ given: { id, drawing } }), "small"));
   const rows = table(drawings, [
     ["Drawing", (drawing) => [drawing.drawing, quiet(`by ${drawing.presenter}`)]],
-    ["State", drawingState],
+    ["State", (drawing) => [drawingState(drawing), stepsOf(drawing)]],
     ["Bills", (drawing) => drawing.bills?.map((bill) => h("p", "", documentLink("bill", bill.id)))],
     ["Share", (drawing) => percent(drawing.share), "number"],
   ]);
@@ -142,37 +126,12 @@ function drawingsCard(visit: Visit, { drawings, next }: DrawingPage): Content {
 }
 
 function recordCard(record: RecordAtPosition): Content {
-  const bytes = Uint8Array.from(atob(record.value ?? ""), (character) => character.charCodeAt(0));
+  const value = record.value ?? "";
   return card(
     "",
     heading("record", record.key),
-    facts({ Creator: record.creator, "Writable by": record.shared ? "Any member" : "Its creator", Size: plural(bytes.length, "byte"), Version: count(record.version) }),
+    facts({ Creator: record.creator, "Writable by": record.shared ? "Any member" : "Its creator", Size: plural(bytesOf(value).length, "byte"), Version: count(record.version) }),
     h("h3", "", "Its value, read as UTF-8"),
-    h("pre", "", new TextDecoder().decode(bytes)),
-  );
-}
-
-function timelineEntry({ position, time, member, description, receipt }: Event): Content {
-  const signers = receipt?.certificate.signers?.map((signer) => signer.node).join(", ");
-  return h(
-    "li",
-    { "data-key": String(position) },
-    h("div", "", h("p", "", h("strong", "", member), ": ", sentence(description)), quiet(`${moment(time)} · position ${count(position)} · signed by ${signers}`)),
-    h("div", "row", badge("good", "Receipt verified"), button("Download", "small", () => download(`receipt-${position}.json`, receipt))),
-  );
-}
-
-function ifLost(failure: unknown): "lost" {
-  if (failure instanceof Failure && failure.message.includes("have accepted the loss of")) return "lost";
-  throw failure;
-}
-
-function timeline(visit: Visit, history: HistoryPage | "lost"): Content {
-  if (history === "lost") return notice("warn", "Some of this document's history is lost.", "The members have accepted that loss. The state above is not affected.");
-  return card(
-    `Timeline: ${plural(history.total, "event")}`,
-    h("ol", "timeline", history.events?.map(timelineEntry)),
-    pager(visit, "skip", history.next),
-    quiet("Your gateway has checked each receipt against the genesis. A receipt proves a past event, not who holds the document today."),
+    h("pre", "", textOf(value)),
   );
 }

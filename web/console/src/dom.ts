@@ -1,6 +1,6 @@
 // The parts that pages are made of. A string only ever becomes a text node or an attribute's value, and
 // the gateway's content security policy forbids the ways to make markup of one.
-import { Failure } from "./api";
+import { Failure, Unsendable } from "./api";
 import { sentence } from "./words";
 
 export type Content = Node | string | false | null | undefined | Content[];
@@ -66,7 +66,7 @@ export const link = (href: string, ...content: Content[]) => h("a", { href }, co
 export const badge = (tone: Tone, text: string) => h("span", `badge ${tone}`, text);
 export const card = (title: string, ...content: Content[]) => h("section", "card stack", title && h("h2", "", title), content);
 export const quiet = (...content: Content[]) => h("p", "quiet", content);
-export const notice = (tone: Tone, lead: string, text = "") => h("p", `notice ${tone}`, h("strong", "", lead), " ", text);
+export const notice = (tone: Tone, lead: string, ...text: Content[]) => h("p", `notice ${tone}`, h("strong", "", lead), " ", text);
 
 /** facts lists named values, and leaves out those that are empty. */
 export function facts(values: Record<string, Content>): HTMLElement {
@@ -84,8 +84,13 @@ export function table<Row>(rows: Row[], columns: Column<Row>[]): HTMLElement {
 
 /** explain shows why a call failed. */
 export function explain(error: unknown): HTMLElement {
+  if (error instanceof Unsendable) return notice("bad", "Nothing was sent.", error.message);
   if (!(error instanceof Failure)) return notice("bad", "The gateway does not answer.");
-  const { status, result, detail } = error.problem;
+  const { status, result, detail, rule, instruction } = error.problem;
+  if (instruction) {
+    const open = link(address("approval", { id: instruction }), "Open the instruction");
+    return rule === "awaiting-approval" ? notice("info", "It awaits approval.", sentence(detail), " ", open) : notice("warn", "It was cancelled.", sentence(detail), " ", open);
+  }
   const lead = status === 404 ? "Not found." : { refused: "Refused.", "not now": "Not now.", unknown: "The outcome is not known." }[result];
   return notice(result === "refused" && status !== 404 ? "bad" : "warn", lead, sentence(detail));
 }

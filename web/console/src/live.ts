@@ -1,4 +1,4 @@
-import type { About } from "./api";
+import { type About, session } from "./api";
 import { type Content, explain, fill, h, link, markFocus, quiet } from "./dom";
 import { moment } from "./words";
 
@@ -53,12 +53,17 @@ export function live<Data>(visit: Visit, seconds: number, load: () => Promise<Da
   function comeBack(): void {
     if (document.hidden) return;
     if (drawn !== undefined && !trouble.hasChildNodes()) warn(quiet("Waiting for an answer…"));
+    refreshNow();
+  }
+
+  function refreshNow(): void {
     if (next === undefined) return;
     clearTimeout(next);
     void refresh();
   }
 
   document.addEventListener("visibilitychange", comeBack, { signal: visit.left });
+  session.addEventListener("written", refreshNow, { signal: visit.left });
   void refresh();
   return h("div", "stack", trouble, body);
 }

@@ -1,21 +1,25 @@
 // The frame of the console: signing in, and showing the page that the address names.
 import { type About, Failure, forgetToken, get, hasToken, keepToken, session } from "./api";
+import { approvalPage, approvalsPage } from "./approvals";
 import { documentPage } from "./documents";
 import { address, button, card, type Content, download, explain, fill, form, h, link, notice, quiet } from "./dom";
 import type { Visit } from "./live";
 import { networkPage } from "./network";
 import { proposalPage, proposalsPage } from "./proposals";
+import { unfinishedWrites } from "./signing";
 import { workPage } from "./work";
 
 const pages = new Map<string, (visit: Visit) => Content>([
   ["network", networkPage],
   ["work", workPage],
   ["document", documentPage],
+  ["approvals", approvalsPage],
+  ["approval", approvalPage],
   ["proposals", proposalsPage],
   ["proposal", proposalPage],
 ]);
 
-const tabs = { network: "Network", work: "Our documents", document: "Look up", proposals: "Proposals" };
+const tabs = { network: "Network", work: "Our documents", approvals: "Approvals", document: "Look up", proposals: "Proposals" };
 
 function header(...content: Content[]): Content {
   return h("header", "", h("div", "row", h("span", "brand", h("img", { src: "mark.svg", alt: "", width: "28", height: "28" }), "Tidewater"), content));
@@ -37,7 +41,7 @@ function footer(about: About): Content {
 
 function showConsole(about: About): void {
   const [nav, main] = [h("nav", ""), h("main", "stack")];
-  const who = h("div", "who row", h("strong", "", about.name), h("span", "", `${about.token} token`), button("Sign out", "", signOut));
+  const who = h("div", "who row", h("strong", "", about.name), h("span", "", about.limits ? about.caller : `${about.token} token`), button("Sign out", "", signOut));
   fill(document.body, header(nav, who), main, footer(about));
   let stay = new AbortController();
 
@@ -46,9 +50,9 @@ function showConsole(about: About): void {
     stay = new AbortController();
     const [named = "", ...query] = location.hash.slice(1).split("?");
     const name = pages.has(named) ? named : "network";
-    const offered = Object.entries(tabs).filter(([tab]) => tab !== "work" || !about.auditor);
+    const offered = Object.entries(tabs).filter(([tab]) => !about.auditor || (tab !== "work" && tab !== "approvals"));
     fill(nav, offered.map(([tab, label]) => h("a", { href: address(tab), "aria-current": tab.startsWith(name) ? "page" : "" }, label)));
-    fill(main, pages.get(name)?.({ about, query: new URLSearchParams(query.join("?")), left: stay.signal }));
+    fill(main, unfinishedWrites(about, stay.signal), pages.get(name)?.({ about, query: new URLSearchParams(query.join("?")), left: stay.signal }));
     document.title = `${main.querySelector("h1")?.textContent} · ${about.name} · Tidewater`;
   }
 
@@ -70,7 +74,7 @@ function showSignIn(trouble?: Content): void {
     void enter();
   };
   const fields = form("stack", submit, h("label", "", "Access token", token), h("button", "primary", "Sign in"));
-  const help = quiet("Ask whoever runs your organisation's gateway. The read token is enough for all but voting. It is kept until you close this tab.");
+  const help = quiet("Ask whoever runs your organisation's gateway. The token decides what you may write, approve or vote on. It is kept until you close this tab.");
   fill(document.body, header(), h("main", "", h("div", "sign-in", card("", h("h1", "", "Sign in"), trouble, fields, help))));
   token.focus();
 }

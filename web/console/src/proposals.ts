@@ -1,5 +1,6 @@
 import { type About, type Ballot, Failure, get, post, type Proposal, type ProposalPage, type Saved, type ShownProposal, type Vote } from "./api";
-import { address, badge, button, card, type Content, download, explain, fill, h, link, markFocus, notice, quiet, type Tone } from "./dom";
+import { Dialog } from "./dialog";
+import { address, badge, button, card, type Content, download, explain, fill, h, link, notice, quiet, type Tone } from "./dom";
 import { live, pager, placeOf, type Visit } from "./live";
 import { capital, count, moment, plural, sentence } from "./words";
 
@@ -114,11 +115,11 @@ function proposalCard(p: Proposal | ShownProposal, about: About): Content {
   );
 }
 
-// The dialog lies outside the page's live part, so that a redraw cannot move another proposal under the pointer.
 function confirmVote(p: Proposal, about: About, yes: boolean): void {
   const word = yes ? "yes" : "no";
   const outcome = h("div", { class: "stack", role: "status" });
-  const close = button("Cancel", "", () => dialog.close());
+  const dialog = new Dialog(`Vote ${word} on proposal ${p.proposal}?`);
+  const close = dialog.closer("Cancel");
   const cast = button(`Cast a ${word} vote`, "primary", async () => {
     cast.disabled = true;
     close.textContent = "Close";
@@ -134,13 +135,5 @@ function confirmVote(p: Proposal, about: About, yes: boolean): void {
       cast.disabled = false;
     }
   });
-  const content = [h("h2", "", `Vote ${word} on proposal ${p.proposal}?`), substance(p), h("p", "", `This is signed with the governance key of ${about.name}, and cannot be changed.`)];
-  const dialog = h("dialog", { class: "card", "aria-label": "Confirm your vote" }, h("div", "stack", content, outcome, h("div", "row", close, cast)));
-  const refocus = markFocus();
-  dialog.addEventListener("close", () => {
-    dialog.remove();
-    refocus();
-  });
-  document.body.append(dialog);
-  dialog.showModal();
+  dialog.show(substance(p), h("p", "", `This is signed with the governance key of ${about.name}, and cannot be changed.`), outcome, h("div", "row", close, cast));
 }

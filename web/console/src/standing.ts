@@ -1,9 +1,9 @@
 // How a bill, credit or drawing stands, in the same words on every page.
-import type { Bill, Credit, Drawing, Item } from "./api";
+import type { Bill, Credit, Drawing, Item, Step } from "./api";
 import { badge, type Content, h, quiet, type Tone } from "./dom";
 import { moment, stateName } from "./words";
 
-const tones: Record<string, Tone> = { active: "good", open: "good", honoured: "good", presented: "info", refused: "bad", void: "bad" };
+const tones: Record<string, Tone> = { active: "good", open: "good", honoured: "good", approved: "good", presented: "info", waiting: "info", refused: "bad", void: "bad" };
 
 export const stateBadge = (state: string) => badge(tones[state] ?? (state.startsWith("surrendered") ? "warn" : "plain"), stateName(state));
 
@@ -37,20 +37,32 @@ export function drawingState(drawing: Drawing): Content {
   return [badges.map((one) => one && h("p", "", one)), issuerOwes(drawing) && quiet("The issuer has yet to answer"), marks && quiet(marks)];
 }
 
+/** Duty is a step that is awaited, in words. If the rules bar its event, their reason is shown in its place. */
+type Duty = [words: string, event?: string];
+
+/** These rules stop the caller, and not the member that is awaited. */
+const callersOwn = ["scope", "not-permitted"];
+
 /**
  * awaited says what an item on a member's list of those awaiting it waits for, and in whose name.
- * For a drawing, under is its credit.
+ * judged has the gateway's answers for the item's events. For a drawing, under is its credit.
  */
-export function awaited(item: Item, member: string, under?: Credit): string[] {
+export function awaited(item: Item, member: string, judged: Step[], under?: Credit): string[] {
   const others = item.for ?? [];
   // A credit may wait for both the member and one that it has succeeded, each for a step of its own.
   const names = item.credit || others.length === 0 ? [member, ...others] : others;
-  const stepsOf = (name: string): string[] => {
-    if (item.credit) return creditSteps(item.credit, !!item.expired, name);
-    if (!item.drawing) return [billStep(item, name)];
-    return under ? [drawingStep(item.drawing, under, name, member)] : [];
+  const dutiesOf = (name: string): Duty[] => {
+    if (item.credit) return creditDuties(item.credit, !!item.expired, name);
+    if (!item.drawing) return [[billStep(item, name)]];
+    return under ? [drawingDuty(item.drawing, under, name)] : [];
   };
-  const steps = names.flatMap((name) => stepsOf(name).map((step) => (name === member ? step : `${step}, in the name of ${name}`)));
+  const inWords = (name: string, [words, event]: Duty) => {
+    const { reason, rule = "" } = judged.find((step) => step.event === event && (step.for ?? member) === name) ?? {};
+    const whose = name === member ? "" : `, in the name of ${name}`;
+    const cause = reason?.split(": ")[0]; // the rest is the document's state, which the row shows
+    return cause && !callersOwn.includes(rule) ? `You cannot ${event?.split(".")[1]} it now${whose}: ${cause}` : words + whose;
+  };
+  const steps = names.flatMap((name) => dutiesOf(name).map((duty) => inWords(name, duty)));
   return steps.length === 0 && item.expired ? ["Nothing, unless it is extended"] : steps;
 }
 
@@ -62,29 +74,23 @@ function billStep({ bill, offer_lapsed }: Item, name: string): string {
   return asHolder ? "Say when you have been paid, or unwind the offer" : "Unwind the offer, if you agree";
 }
 
-/** drawingStep follows trade/honourrules.go, so as not to offer an honour that it forbids. member acts in the name of bank. */
-function drawingStep(drawing: Drawing, credit: Credit, bank: string, member: string): string {
-  if (drawing.state === "honoured") return "Settle it";
+function drawingDuty(drawing: Drawing, credit: Credit, bank: string): Duty {
+  if (drawing.state === "honoured") return ["Settle it"];
   const isBound = bank === issuerOf(drawing) || (bank === confirmerOf(credit) && !drawing.late);
   const owesAnswer = drawing.state === "presented" || (isBound && !!drawing.refused_by?.length && !drawing.refused_by.includes(bank));
-  if (!owesAnswer) return "Withdraw it, or wait for a bank to honour it";
-  if ([bank, member].includes(drawing.presenter) && drawing.presenter !== memberOf(credit.beneficiary)) {
-    return "A bank cannot honour its own presentation. Wait for another bank, or withdraw it";
-  }
-  if (!isBound && bank !== member) return "A bank that has left honours only what it issued or confirmed. Leave it to the issuer, or refuse it";
-  return credit.drawn + drawing.share > credit.cap ? "An honour would pass the cap. Wait for an amendment, or refuse it" : "Honour or refuse it";
+  return owesAnswer ? ["Honour or refuse it", "credit.honour"] : ["Withdraw it, or wait for a bank to honour it"];
 }
 
 const memberOf = (party?: string) => party?.split(":")[0];
 const confirmerOf = ({ confirmed, confirming, nominated }: Credit) => (confirmed ? (confirming ?? nominated) : undefined);
 
-function creditSteps(credit: Credit, expired: boolean, name: string): string[] {
+function creditDuties(credit: Credit, expired: boolean, name: string): Duty[] {
   const { amendment, nominated, confirmed, confirming } = credit;
   const asBeneficiary = memberOf(credit.beneficiary) === name && !amendment?.beneficiary_accepted;
   const asConfirmer = confirmerOf(credit) === name && !amendment?.confirmer_accepted;
-  return [
-    !expired && !credit.advised && (credit.advising ?? nominated) === name && "Advise it",
-    !expired && !confirmed && confirming === name && "Confirm it, if you will",
-    amendment && (asBeneficiary || asConfirmer) && `Accept or reject its ${amendment.cancels ? "cancellation" : "amendment"}`,
-  ].filter((step) => typeof step === "string");
+  const duties: Duty[] = [];
+  if (!expired && !credit.advised && (credit.advising ?? nominated) === name) duties.push(["Advise it", "credit.advise"]);
+  if (!expired && !confirmed && confirming === name) duties.push(["Confirm it, if you will", "credit.confirm"]);
+  if (amendment && (asBeneficiary || asConfirmer)) duties.push([`Accept or reject its ${amendment.cancels ? "cancellation" : "amendment"}`]);
+  return duties;
 }

@@ -13,3 +13,6 @@ export const percent = (share: number) => `${(share / 1e7).toLocaleString("en-US
 
 const clock = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium", timeZone: "UTC" });
 export const moment = (milliseconds: number) => `${clock.format(milliseconds)} UTC`;
+
+export const bytesOf = (base64: string) => Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
+export const textOf = (base64: string) => new TextDecoder().decode(bytesOf(base64));

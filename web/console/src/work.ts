@@ -1,25 +1,35 @@
-import { type Credit, get, type Item, type ListPage } from "./api";
-import { documentLink, titleOf } from "./documents";
+import { type Credit, get, type Item, type ListPage, type Step } from "./api";
 import { card, type Column, type Content, h, quiet, table } from "./dom";
 import { live, pager, placeOf, type Visit } from "./live";
+import { documentLink, titleOf } from "./particulars";
 import { awaited, creditBadge, drawingState, offerOf, stateBadge } from "./standing";
+import { askSteps, loadSteps, stepButtons } from "./steps";
 import { capital, moment, percent } from "./words";
 
 export function workPage(visit: Visit): Content {
   const { name } = visit.about;
+  const issues = async () => (await Promise.all([loadSteps(visit.about, { kind: "bill" }), loadSteps(visit.about, { kind: "credit" })])).flat();
   return [
-    h("h1", "", "Our documents"),
+    h("div", "row spread", h("h1", "", "Our documents"), live(visit, 15, issues, (steps) => stepButtons(visit.about, steps, () => ({ given: {} }), "primary"))),
     list(visit, "awaiting", `Awaiting ${name}`, "Nothing is waiting."),
     list(visit, "held", `Bills that ${name} holds, and its open credits`, "There are none."),
     list(visit, "issued", `Bills that ${name} has issued`),
   ];
 }
 
+type Row = Item & { judged: Step[] };
+
+/** judge asks the rules about the events for which an item can be awaited, although they forbid them. */
+function judge({ id, drawing, credit, for: leavers }: Item): Promise<Step[]> | Step[] {
+  if (drawing) return askSteps({ kind: "credit", id, drawing: drawing.drawing, event: "credit.honour" });
+  return credit && leavers ? askSteps({ kind: "credit", id }) : [];
+}
+
 /** list shows one of the member's lists. With no words for an empty one, that is left out. */
 function list(visit: Visit, which: string, title: string, empty?: string): Content {
   async function load() {
     const page = await get<ListPage>(`lists/${which}`, { limit: 25, after: placeOf(visit, which) });
-    const items = page.items ?? [];
+    const items = await Promise.all((page.items ?? []).map(async (item): Promise<Row> => ({ ...item, judged: awaiting ? await judge(item) : [] })));
     const drawnOn = [...new Set(items.flatMap(({ drawing }) => (drawing ? [drawing.credit] : [])))];
     // The position moves with every write to the ledger, and would redraw the page for nothing.
     const credits = await Promise.all(drawnOn.map(async (id) => ({ ...(await get<Credit>("credits/show", { id })), position: 0 })));
@@ -34,9 +44,9 @@ function list(visit: Visit, which: string, title: string, empty?: string): Conte
 }
 
 /** columnsOf returns the columns of a list of documents, or else of what awaits a member. */
-function columnsOf(credits: Credit[], awaiting?: string): Column<Item>[] {
-  const steps = (item: Item, member: string) => awaited(item, member, credits.find(({ id }) => id === item.drawing?.credit));
-  const duties = (item: Item) =>
+function columnsOf(credits: Credit[], awaiting?: string): Column<Row>[] {
+  const steps = (item: Row, member: string) => awaited(item, member, item.judged, credits.find(({ id }) => id === item.drawing?.credit));
+  const duties = (item: Row) =>
     awaiting ? steps(item, awaiting).map((step) => h("p", "", h("strong", "", step))) : item.for && quiet(`In the name of ${item.for.join(" and ")}`);
   return [
     ["Kind", (item) => capital(item.kind), "optional"],

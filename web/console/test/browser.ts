@@ -1,6 +1,7 @@
 // Headless Chromium for the tests of one file. A test fails on any script error or dialog.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { join } from "node:path";
 import { after, afterEach, before } from "node:test";
 import { type Browser, chromium, type Page } from "playwright-core";
 import type { Gateway } from "./network";
@@ -38,12 +39,21 @@ export async function signIn(gateway: Gateway, token = gateway.token("read"), ha
 export const sees = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor();
 export const follow = (page: Page, name: string) => page.getByRole("link", { name, exact: true }).first().click();
 
+/** save presses a button that downloads a file, and returns the file's path in dir. */
+export async function save(page: Page, button: string, dir: string): Promise<string> {
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: button, exact: true }).last().click()]);
+  const path = join(dir, download.suggestedFilename());
+  await download.saveAs(path);
+  return path;
+}
+
 /** picture takes a wide and a narrow screenshot. Neither may scroll sideways, or hold an element made from data. */
 export async function picture(page: Page, name: string): Promise<void> {
   assert.equal(await page.locator(":is(main, dialog) :is(img, b, script)").count(), 0);
   for (const [shape, width] of [["narrow", 360], ["wide", 1200]] as const) {
     await page.setViewportSize({ width, height: 800 });
-    await page.screenshot({ path: `build/screenshots/${name}-${shape}.png`, fullPage: true });
+    await page.screenshot({ path: `build/screenshots/${name}-${shape}.png`, fullPage: (await page.locator("dialog").count()) === 0 });
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width, `${name} is wider than a ${shape} window`);
+    assert.ok(await page.evaluate(() => [...document.querySelectorAll("dialog")].every((open) => open.scrollWidth === open.clientWidth)), `${name}'s dialog scrolls sideways`);
   }
 }

@@ -3,11 +3,9 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { type Page } from "playwright-core";
 import * as api from "../build/api";
-import { browser, follow, picture, sees, signIn } from "./browser";
+import { browser, follow, picture, save, sees, signIn } from "./browser";
 import { type Gateway, Network, sample } from "./network";
 
 const markup = `<IMG SRC=X ONERROR=ALERT(1)>"'&AMP;?#`;
@@ -36,13 +34,6 @@ before(async () => {
 
 after(() => network?.close());
 
-async function save(page: Page, button: string): Promise<string> {
-  const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: button, exact: true }).last().click()]);
-  const path = join(network.dir, download.suggestedFilename());
-  await download.saveAs(path);
-  return path;
-}
-
 test("it shows nothing without a token, and forgets one at sign-out", async () => {
   const page = await signIn(plain, "a-guess");
   await sees(page, "not one of this gateway's tokens");
@@ -69,7 +60,7 @@ test("it leads from what awaits the member to a timeline whose receipts verify",
   await sees(page, "Timeline: 5 events");
   assert.equal(await page.locator("dd").first().textContent(), "bank1");
   await picture(page, "bill");
-  const [receipt, genesis] = [await save(page, "Download"), await save(page, "Download the genesis")];
+  const [receipt, genesis] = [await save(page, "Download", network.dir), await save(page, "Download the genesis", network.dir)];
   assert.equal(network.run<{ member: string }>("verify", receipt, "--genesis", genesis).member, "bank1");
 });
 
@@ -142,10 +133,10 @@ test("only the govern token of a governing gateway can vote", async () => {
   await page.getByRole("button", { name: "Vote yes" }).click();
   await picture(page, "vote");
   await page.getByRole("button", { name: "Cast a yes vote" }).click();
-  network.run("verify", await save(page, "Download the receipt"), "--genesis", network.path("genesis.json"));
+  network.run("verify", await save(page, "Download the receipt", network.dir), "--genesis", network.path("genesis.json"));
   await page.getByRole("button", { name: "Close" }).click();
   await sees(page, "7 of the 7 yes votes needed");
-  assert.equal(network.run<{ member: string }>("verify", await save(page, "Download its receipt"), "--genesis", network.path("genesis.json")).member, "bank1");
+  assert.equal(network.run<{ member: string }>("verify", await save(page, "Download its receipt", network.dir), "--genesis", network.path("genesis.json")).member, "bank1");
   await follow(page, `Proposal ${proposal}`);
   await sees(page, "Safe to switch off");
   await picture(page, "proposal-applied");

@@ -152,6 +152,7 @@ test("another member's vote leaves the focus where it is, and a refused vote is 
 
 test("a tally names the consent that it lacks, and a successor sees in whose name it is awaited", async () => {
   network.as("bank1", "credit", "issue", "--file", sample("credit.txt"), "--number", "LEFT", "--beneficiary", "shipper2", "--advising", "bank5", "--expiry", "2099-04-30");
+  network.as("shipper1", "bill", "issue", "--file", sample("cover.txt"), "--number", "LEFT", "--holder", "bank5", "--blank");
   const leaver = await network.gateway("bank5", "--governance");
   const id = propose("bank2", "member", "--remove", "bank5", "--successor", "bank5=bank1");
   vote(id, "bank2", "bank3", "bank4", "shipper1", "shipper2", "shipper3", "insurer1", "insurer2");
@@ -160,7 +161,11 @@ test("a tally names the consent that it lacks, and a successor sees in whose nam
   assert.doesNotMatch(await page.locator("main").innerText(), /8 of the 7/);
   vote(id, "bank1");
   await follow(page, "Our documents");
-  assert.match(await awaitedRow(page, "bank1/LEFT").innerText(), /Advise it, in the name of bank5/);
+  assert.match(await awaitedRow(page, "bank1/LEFT").innerText(), /You cannot advise it now, in the name of bank5: bank5 has left/);
+  const heir = await signIn(issuer, issuer.token("write"), "#document?kind=bill&id=shipper1/LEFT");
+  for (const name of ["Switch to paper, in the name of bank5", "Sign and send"]) await heir.getByRole("button", { name }).click();
+  await sees(heir, "its receipt has been verified");
+  assert.equal(network.as<{ state: string }>("bank1", "bill", "show", "shipper1/LEFT").state, "surrendered-for-paper");
   const left = await signIn(leaver, leaver.token("govern"), "#proposals");
   await sees(left, "govern token");
   await left.getByText("Loading…").waitFor({ state: "detached" });

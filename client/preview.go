@@ -1,0 +1,92 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/rules"
+	"tidewater.example/tidewater/trade"
+)
+
+// Preview is what an action would do to the ledger as it is at Position. It is no promise, since another write may come first.
+type Preview struct {
+	Position      uint64      `json:"position"`
+	Name          string      `json:"event"` // such as bill.transfer; of an approval, that of the write which it saves
+	Description   string      `json:"description"`
+	Details       trade.Event `json:"details"`
+	NeedsApproval bool        `json:"needs_approval"` // it would be filed, and have its effects only once a second key approves it
+	Duplicate     bool        `json:"duplicate"`      // it is saved already, so it would only fetch the receipt
+	Effects       []Effect    `json:"effects"`
+}
+
+// Effect is a bill, credit, drawing or instruction that a write changes. Before is nil if the write creates it.
+type Effect struct {
+	Before *Item `json:"before,omitempty"`
+	After  Item  `json:"after"`
+}
+
+// previewing marks the context of an action whose write must not be signed. Write returns it as an unsentError.
+type previewing struct{}
+
+type unsentError struct{ write entry.Write }
+
+func (*unsentError) Error() string { return "a preview sends nothing" }
+
+// Preview fills in an action as Do would, and runs the nodes' own rules on it, here. It signs and sends nothing. If the rules
+// would not save or file the write, the error is the one that Do would give. It leaves out the leader's search for the
+// faults of version 1, which reads old entries.
+func (c *Client) Preview(ctx context.Context, a Action, options ...Option) (*Preview, error) {
+	_, err := c.Do(context.WithValue(ctx, previewing{}, true), a, options...)
+	unsent, ok := errors.AsType[*unsentError](err)
+	if !ok {
+		return nil, errors.Unwrap(err)
+	}
+	write := unsent.write
+	if err := c.checkWrite(&submission{ctx: ctx}, false, len(write.Body())); err != nil {
+		return nil, err
+	}
+	event, err := trade.ParseEvent(write)
+	if err != nil {
+		return nil, errorf(Refused, trade.RuleMalformed, "%v", err)
+	}
+	ctx = context.WithValue(ctx, forWrite{}, true)
+	run, err := dryRunOf(ctx, c, write)
+	if err != nil {
+		return nil, err
+	}
+	p := &Preview{Position: run.position, Name: trade.EventName(write.Op), Description: trade.Describe(write), Details: event, NeedsApproval: run.needsApproval, Effects: []Effect{}}
+	if earlier, used := errors.AsType[rules.Earlier](run.verdict); used {
+		p.Duplicate, err = true, p.checkRepeats(ctx, c, earlier)
+	} else if denial, denied := errors.AsType[*rules.Denial](run.verdict); denied {
+		err = p.denied(denial)
+	} else if err = run.verdict; err == nil {
+		p.Effects, err = run.effects()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *Preview) denied(denial *rules.Denial) *Error {
+	e := &Error{Result: NotNow, Rule: denial.Rule, Reason: denial.Reason, Position: p.Position}
+	if denial.Final {
+		e.Result = Refused
+	}
+	return e
+}
+
+// checkRepeats requires that the entry which has used the write's version or reference is this same write.
+func (p *Preview) checkRepeats(ctx context.Context, c *Client, earlier rules.Earlier) error {
+	first, _, err := c.provedEvent(ctx, earlier.Position)
+	if err != nil {
+		return err
+	}
+	ours, theirs := p.Details.Approval, first.Details.Approval
+	if first.Member == c.profile.Name && bytes.Equal(first.Details.FiledBody(), p.Details.FiledBody()) && (ours == nil || theirs != nil && theirs.Version == ours.Version) {
+		return nil
+	}
+	return p.denied(rules.Refuse(trade.RuleConflict, "another write has used this version or reference: at position %d, %s wrote to %s", first.Position, first.Member, first.Description))
+}

@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"github.com/go-json-experiment/json/jsontext"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/dossier"
+	"tidewater.example/tidewater/receipt"
+	"tidewater.example/tidewater/trade"
+)
+
+// evidenceRoutes tie a document to the ledger. None writes.
+func evidenceRoutes() []*route {
+	return []*route{
+		post(readScope, "/v1/bills/check", "checkBill", "Is this file a bill's live document, and who holds it?", (*call).checkBill),
+		post(readScope, "/v1/bills/dossier", "packDossier", "Pack a bill's document with its salt and the receipts of its history.", (*call).packDossier).on(pageLane),
+		post(writeScope, "/v1/proofs/salted", "getSaltedReceipt", "Fetch the receipt of your member's write again, with the salt of its file.", (*call).saltedReceipt).on(receiptLane).dryly(),
+	}
+}
+
+// BillCheck is a document as a counterparty has handed it over.
+type BillCheck struct {
+	File    *File       `json:"file" doc:"The document, or its dossier in base64."`
+	Receipt receiptText `json:"receipt,omitzero" doc:"The receipt of its issue, with the salt. Leave it out if the file is a dossier."`
+}
+
+// receiptText is a receipt that only package receipt may parse.
+type receiptText struct{ jsontext.Value }
+
+// open returns the document and the receipt of its issue. Nothing else in a dossier is used, since the ledger has the history.
+func (b *BillCheck) open() (*File, *receipt.Receipt, error) {
+	if b.Receipt.Value != nil {
+		issue, err := receipt.Parse(b.Receipt.Value)
+		if err != nil {
+			return nil, nil, malformed("the receipt: %v", err)
+		}
+		return b.File, issue, nil
+	}
+	if !dossier.Is(b.File.Base64) {
+		return nil, nil, malformed(`"receipt" is missing. Give the receipt of the document's issue, with the salt, or give a dossier as the file`)
+	}
+	if isJSONOfTooManyValues(b.File.Base64) {
+		return nil, nil, errTooManyValues
+	}
+	d, err := dossier.Parse(b.File.Base64)
+	if err != nil {
+		return nil, nil, malformed("the dossier: %v", err)
+	}
+	return &File{Base64: d.Document}, d.Receipt(d.History[0]), nil
+}
+
+// CheckedBill says what a document is worth now.
+type CheckedBill struct {
+	Live  bool            `json:"live" doc:"The file is the bill's present document, and the bill is not void, accomplished or on paper."`
+	State trade.BillState `json:"state" doc:"This file's: void also if its number has been issued again."`
+	Bill  *client.Bill    `json:"bill"`
+}
+
+func (c *call) checkBill(in *BillCheck) (*CheckedBill, error) {
+	given, issue, err := in.open()
+	if err != nil {
+		return nil, err
+	}
+	file, err := given.parse()
+	if err != nil {
+		return nil, err
+	}
+	bill, state, err := c.Client.CheckBill(c.ctx, client.Read{}, file, issue)
+	return &CheckedBill{Live: !state.Ended(), State: state, Bill: bill}, err
+}
+
+func (c *call) packDossier(in *BillCheck) (*dossier.Dossier, error) {
+	file, issue, err := in.open()
+	if err == nil {
+		_, err = file.parse() // for the gateway's own limits
+	}
+	if err != nil {
+		return nil, err
+	}
+	parts := client.DossierParts{Document: file.Base64, Issue: issue}
+	if file.Base64 == nil {
+		parts.Document = file.JSON
+	}
+	packed, _, err := c.Client.Dossier(c.ctx, parts)
+	return packed, err
+}
+
+// SaltRequest names a write, and gives the file that it commits to.
+type SaltRequest struct {
+	Position uint64 `json:"position" doc:"The write's position."`
+	File     *File  `json:"file" doc:"Its document."`
+}
+
+// saltedReceipt gives a salt only to a token that could have got it by writing or approving the event.
+func (c *call) saltedReceipt(in *SaltRequest) (*receipt.Receipt, error) {
+	file, err := in.File.parse()
+	if err != nil {
+		return nil, err
+	}
+	salted, event, err := c.Client.SaltedReceipt(c.ctx, in.Position, file)
+	if err == nil && c.named != nil && event.CheckApprover(&c.named.Limits, nil) != nil {
+		err = c.outOfLimits(event.CheckWriter(&c.named.Limits))
+	}
+	return salted, err
+}

@@ -1,0 +1,47 @@
+// What ties a document's content to the ledger: the receipt that has its salt, and a bill's dossier.
+import { type CheckedBill, type Event, post, type Receipt } from "./api";
+import { Dialog } from "./dialog";
+import { button, type Content, download, explain, facts, fill, h, notice } from "./dom";
+import { file, receiptFile } from "./fields";
+import { billFacts, documentLink } from "./particulars";
+import { stateBadge } from "./standing";
+import { stateName } from "./words";
+
+export const saltAdvice = () =>
+  notice("info", "Keep this receipt with the document.", "It holds the salt, without which nobody can check the document. Give it only to those who may read that.");
+
+export function dossierButton(id: string, parts: object): Content {
+  const trouble = h("div", { class: "stack whole", role: "alert" });
+  const pack = () =>
+    post("bills/dossier", parts).then(
+      (dossier) => (fill(trouble), download(`dossier-${id.replace(/[^\w-]/g, "-")}.json`, dossier)),
+      (error: unknown) => fill(trouble, explain(error)),
+    );
+  return [button("Download the dossier", "", pack), trouble];
+}
+
+/** checkDocument asks whether a file is the live document of one bill, and offers its dossier. */
+export function checkDocument(id: string): void {
+  const dialog = new Dialog(`Check a document: ${id}`);
+  const fields = [file("The dossier, or the document", { required: true }), receiptFile("The receipt of its issue", { hint: "A dossier needs none." })];
+  void dialog.ask(fields, "Check", async (parts, back) => {
+    const { live, state, bill } = await post<CheckedBill>("bills/check", parts);
+    const again = [dialog.closer("Close"), button("Back", "", back)];
+    if (bill.id !== id) return dialog.show(notice("bad", "This is not the document of this bill."), h("p", "", "It belongs to ", documentLink("bill", bill.id)), h("div", "row", again));
+    dialog.show(
+      live ? notice("good", "This is the bill's live document.") : notice("bad", "This document is no longer live.", `It is ${stateName(state).toLowerCase()}.`),
+      live && facts({ State: stateBadge(state), ...billFacts(bill, bill.offer_lapsed) }),
+      h("div", "row", again, dossierButton(id, parts)),
+    );
+  });
+}
+
+/** recoverSalt fetches the receipt of one of the member's own events again, with the salt of its document. */
+export function recoverSalt({ position, kind, event, details }: Event): void {
+  const dialog = new Dialog("Get the receipt with its salt");
+  void dialog.ask([file("The event's document", { required: true, hint: "The salt follows from it, and from your member's secret." })], "Get the receipt", async (values) => {
+    const receipt = await post<Receipt>("proofs/salted", { ...values, position });
+    const save = button("Download the receipt", "primary", () => download(`receipt-${position}.json`, receipt));
+    dialog.show(saltAdvice(), h("div", "row", dialog.closer("Close"), save, kind === "bill" && event === "issue" && dossierButton(details?.document ?? "", { ...values, receipt })));
+  });
+}

@@ -1,0 +1,167 @@
+// One write's way from its form, through its preview and its signature, to its receipt.
+import { type About, Failure, post, type Preview, type Saved, session, Unsendable } from "./api";
+import { Dialog } from "./dialog";
+import { address, button, type Content, download, explain, fill, h, link, notice, quiet } from "./dom";
+import { effects } from "./effects";
+import { type EventForm, eventForms } from "./events";
+import { dossierButton, saltAdvice } from "./evidence";
+import { forget, keep, senderOf, unfinished, type Write } from "./unfinished";
+import { count, moment, sentence } from "./words";
+
+const randomText = () => Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+const buttons = (...content: Content[]) => h("div", "row", content);
+
+/** begin opens the form of an event. given is the part of its body that the page has fixed, such as the version that it shows. */
+export async function begin(about: About, event: string, { label, fields }: EventForm, given: Record<string, unknown>): Promise<void> {
+  const [path, subject] = [event.replace(".", "s/"), given.id ?? given.number];
+  const title = subject ? `${label}: ${given.drawing ? `drawing ${given.drawing} of ` : ""}${subject}` : label;
+  const dialog = new Dialog(title);
+  // A note or a drawing that is filled in again is a new write, so one whose end is not known comes first.
+  const isSame = ({ body, ...write }: Write) => write.path === path && !write.instruction && body.id === given.id && (!given.drawing || body.drawing === given.drawing);
+  const earlier = given.id ? (await unfinished(about)).find(isSame) : undefined;
+  if (earlier) return new Signing(about, dialog, earlier).resume();
+
+  async function review({ ref, ...values }: Record<string, unknown>, back?: () => void): Promise<void> {
+    const id = randomText();
+    await new Signing(about, dialog, { id, sender: senderOf(about), title, path, body: { ...values, ...given }, ref: String(ref ?? id) }).review(back);
+  }
+  if (fields.length > 0) return dialog.ask(fields, "Review", review);
+  dialog.show(quiet("Asking the gateway…"));
+  return review({}).catch((error: unknown) => dialog.show(explain(error), buttons(dialog.closer("Close"))));
+}
+
+/** unfinishedWrites lists the writes whose end their sender has not seen. */
+export function unfinishedWrites(about: About, left: AbortSignal): HTMLElement {
+  const list = h("div", "stack");
+  const row = (write: Write) => {
+    const lead = write.instruction ? "Filed for approval. Collect its receipt once it is approved." : "You have not seen how this write ended.";
+    const resume = button("Find out", "small", () => new Signing(about, new Dialog(write.title), write).resume());
+    return h("div", { class: `notice row spread ${write.instruction ? "info" : "warn"}`, "data-key": write.id }, h("p", "grow", h("strong", "", lead), " ", sentence(write.description ?? "")), resume);
+  };
+  const draw = async () => fill(list, (await unfinished(about)).map(row));
+  session.addEventListener("written", draw, { signal: left });
+  void draw();
+  return list;
+}
+
+class Signing {
+  /** unsettled is true while the write may be saved without its sender knowing, or owes its sender a salt. */
+  private unsettled = false;
+
+  constructor(
+    private readonly about: About,
+    private readonly dialog: Dialog,
+    private readonly write: Write,
+  ) {}
+
+  private readonly closed = async () => {
+    if (!this.unsettled) await Promise.allSettled([forget(this.write)]); // one that stays is only asked about again
+    session.dispatchEvent(new Event("written"));
+  };
+
+  /** resume finds out what has become of a stored write. It sends it unasked only to fetch its receipt. */
+  async resume(): Promise<void> {
+    this.unsettled = true;
+    this.dialog.element.addEventListener("close", this.closed);
+    this.dialog.show(quiet("Asking the gateway…"));
+    await this.review().catch((error: unknown) => this.showFailure(error, () => this.resume()));
+  }
+
+  async review(back?: () => void): Promise<void> {
+    const { about, dialog, write } = this;
+    const preview = await post<Preview>(`preview/${write.path}`, write.body, write.ref);
+    write.description = preview.description;
+    if (!dialog.element.open) return;
+    if (preview.duplicate) return this.send(preview);
+    const bills = preview.details.bills;
+    if (write.body.bills && bills) { // so that the bills which are presented are those that were shown
+      Object.assign(write.body, { bills: bills.map(({ id }) => id), bill_versions: bills.map(({ version }) => version) });
+    }
+    const caution = eventForms[preview.event]?.caution;
+    dialog.show(
+      this.unsettled && notice("warn", "You sent this before, and it is not saved so far.", "Sending it again is safe: it is saved once."),
+      this.description(),
+      preview.needs_approval && notice("info", "It needs a second key.", "Signing only files it. Nothing below happens until a colleague approves it."),
+      effects(preview),
+      caution && notice("warn", "Caution.", caution),
+      quiet(`Key ${about.key} of ${about.name} will sign this. Every member can read it, and it cannot be removed.`),
+      buttons(
+        dialog.closer(this.unsettled ? "Close" : "Cancel"),
+        back && button("Back", "", back),
+        this.unsettled && this.forgetter(),
+        button(preview.needs_approval ? "Sign and file" : "Sign and send", "primary", () => this.send(preview)),
+      ),
+    );
+  }
+
+  private description(): Content {
+    return h("p", "lead", sentence(this.write.description ?? ""));
+  }
+
+  private forgetter(): Content {
+    const { dialog } = this;
+    const confirm = () => {
+      this.unsettled = false;
+      dialog.element.close();
+    };
+    const warning = notice("warn", "This only removes it from this browser.", "It may still be saved or approved. Look at the document's timeline and at Approvals before you make the write anew.");
+    return button("Forget it…", "", () => dialog.show(this.description(), warning, buttons(dialog.closer("Keep it"), button("Forget it", "", confirm))));
+  }
+
+  private async send(preview: Preview): Promise<void> {
+    const { dialog, write } = this;
+    const wasUnsettled = this.unsettled;
+    this.unsettled = true;
+    dialog.element.addEventListener("close", this.closed);
+    dialog.show(this.description(), quiet("Waiting for the receipt…"));
+    try {
+      await keep(write).catch((cause: Error | null) => Promise.reject(new Unsendable(`This browser cannot store the write until its receipt comes (${cause?.message}). Let this site store data.`)));
+      const saved = await post<Saved>(write.path, write.body, write.ref);
+      this.unsettled = false;
+      this.showSaved(saved, preview);
+    } catch (error) {
+      this.unsettled = wasUnsettled || !(error instanceof Unsendable);
+      await this.showFailure(error, () => this.send(preview));
+    }
+  }
+
+  private showSaved(saved: Saved, { event, duplicate }: Preview): void {
+    const { position, receipt, id = "" } = saved;
+    const kind = event.split(".")[0] ?? "";
+    const hasPage = (kind === "bill" || kind === "credit") && this.write.body.id !== id;
+    this.dialog.show(
+      this.description(),
+      notice("good", duplicate ? "It was saved before, and only once." : "Saved.", `It is at position ${count(position)}, of ${moment(saved.time)}, and its receipt has been verified.`),
+      saved.void && notice("bad", "This bill has been voided since.", "It stays void."),
+      saved.late && notice("warn", "The drawing was presented after the credit's expiry."),
+      receipt.salt && saltAdvice(),
+      buttons(
+        this.dialog.closer("Close"),
+        button("Download the receipt", "primary", () => download(`receipt-${position}.json`, receipt)),
+        event === "bill.issue" && receipt.salt && dossierButton(id, { file: this.write.body.file, receipt }),
+        hasPage && link(address("document", { kind, id }), `Open the ${kind}`),
+      ),
+    );
+  }
+
+  private async showFailure(error: unknown, again: () => void): Promise<void> {
+    const { dialog, write } = this;
+    const problem = error instanceof Failure ? error.problem : undefined;
+    if (problem?.rule === "awaiting-approval") {
+      write.instruction = problem.instruction;
+      this.unsettled = "file" in write.body;
+      if (this.unsettled) await Promise.allSettled([keep(write)]); // it is stored already, and this only changes its wording
+      const collect = this.unsettled && quiet("This browser keeps the write and its document, so that you can collect the receipt with its salt afterwards.");
+      return dialog.show(this.description(), explain(error), collect, buttons(dialog.closer("Close"), this.unsettled && this.forgetter()));
+    }
+    // Only these answers hold for every copy of the write, and a browser or a proxy may have sent a copy unasked.
+    const isFinal = problem?.status === 409 || problem?.status === 422 || problem?.rule === "instruction-cancelled";
+    this.unsettled &&= !isFinal;
+    dialog.show(
+      this.description(),
+      explain(error),
+      this.unsettled ? notice("warn", "There is no final answer, so it may be saved.", "Trying again is safe: it is saved once. If you close this, the console will remind you of it.") : quiet("It is not saved."),
+      buttons(dialog.closer("Close"), this.unsettled && this.forgetter(), !isFinal && button("Try again", "primary", again)),
+    );
+  }
+}

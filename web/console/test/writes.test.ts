@@ -1,0 +1,297 @@
+// Clerks make every write of bills and credits in the console, on a real network.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import type { Page } from "playwright-core";
+import { eventForms } from "../src/events";
+import { follow, picture, save, sees, signIn } from "./browser";
+import { type Gateway, Network, sample } from "./network";
+
+let network: Network;
+let carrier: Gateway, seller: Gateway, issuer: Gateway, bank: Gateway;
+const written = new Set<string>();
+
+before(async () => {
+  network = new Network(3);
+  [carrier, seller, issuer, bank] = await Promise.all([network.gateway("shipper1"), network.gateway("shipper2"), network.gateway("bank1"), network.gateway("bank2")]);
+});
+
+after(() => network?.close());
+
+const at = (kind: string, id: string) => `#document?${new URLSearchParams({ kind, id })}`;
+const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
+const verify = (path: string, ...flags: string[]) => network.run<Record<string, unknown>>("verify", path, "--genesis", network.path("genesis.json"), ...flags);
+const show = (kind: string, id: string) => network.as<Record<string, unknown>>("bank1", kind, "show", id);
+const changes = async (page: Page) => (await page.locator("dialog tbody tr").allInnerTexts()).map((row) => row.trim().replace(/\s*[\t\n]\s*/g, " | "));
+
+async function clerk(gateway: Gateway, hash: string, token = gateway.token("write")): Promise<Page> {
+  const page = await signIn(gateway, token, hash);
+  page.on("response", (response) => response.ok() && written.add(new URL(response.url()).pathname));
+  return page;
+}
+
+function issue(number: string, holder: string): string {
+  network.as("shipper1", "bill", "issue", "--file", sample("cover.txt"), "--number", number, "--holder", holder, "--blank");
+  return `shipper1/${number}`;
+}
+
+/** fillIn gives each field, by the start of its label, a text, a choice, a file's path or a tick, and submits the form. */
+async function fillIn(page: Page, values: Record<string, string>): Promise<void> {
+  for (const [label, value] of Object.entries(values)) {
+    const field = page.locator("dialog").getByLabel(new RegExp(`^${label}`)).first();
+    const type = await field.evaluate((control: HTMLInputElement) => control.type);
+    await (type === "file" ? field.setInputFiles(value) : type === "checkbox" ? field.press("Space") : type === "select-one" ? field.selectOption(value) : field.fill(value));
+  }
+  await page.locator("dialog form button.primary").press("Enter");
+}
+
+/** act takes a step from its button to its receipt, with the keyboard. values is for a step that has a form. */
+async function act(page: Page, step: string, values?: Record<string, string>, row?: string): Promise<void> {
+  await (row ? page.getByRole("row").filter({ hasText: row }) : page).getByRole("button", { name: step, exact: true }).press("Enter");
+  if (values) await fillIn(page, values);
+  await page.getByRole("button", { name: /^Sign and/ }).press("Enter");
+  await sees(page, /^(Saved|It awaits approval)\.$/);
+  await dismiss(page);
+}
+
+async function dismiss(page: Page): Promise<void> {
+  await page.keyboard.press("Escape");
+  await page.locator("dialog").waitFor({ state: "detached" });
+}
+
+/** next is act on a page that has yet to learn of the last write. */
+async function next(page: Page, ...step: [string, Record<string, string>?, string?]): Promise<void> {
+  await page.evaluate(() => dispatchEvent(new Event("hashchange")));
+  await act(page, ...step);
+}
+
+async function offers(page: Page, ...steps: string[]): Promise<void> {
+  await page.reload();
+  await sees(page, /^Timeline/);
+  assert.deepEqual(await page.getByRole("group", { name: "Steps" }).getByRole("button").allTextContents(), steps);
+}
+
+test("a carrier issues a bill, and gets a receipt and a dossier that check its document", async () => {
+  const page = await clerk(carrier, "#work");
+  await press(page, "Issue a bill");
+  assert.equal(await page.getByRole("button", { name: "Issue a credit" }).count(), 0);
+  await fillIn(page, { "The bill's document": sample("bill.json") });
+  await sees(page, "first holder must be named");
+  await picture(page, "issue-form");
+  await fillIn(page, { "First holder": "shipper2", "Its customer": "<b>x</b>" });
+  await sees(page, "Issue bill shipper1/TWL-2027-000117 to shipper2:<b>x</b>");
+  await picture(page, "issue-preview");
+  assert.throws(() => show("bill", "shipper1/TWL-2027-000117"), /there is no bill/);
+  await press(page, "Sign and send");
+  const receipt = await save(page, "Download the receipt", network.dir);
+  await picture(page, "issue-saved");
+  verify(receipt, "--file", sample("bill.json"));
+  const dossier = await save(page, "Download the dossier", network.dir);
+  assert.equal(verify(dossier).holder, "shipper2:<b>x</b>");
+
+  await follow(page, "Open the bill");
+  await press(page, "With its salt…");
+  await fillIn(page, { "The event's document": sample("cover.txt") });
+  await sees(page, "commits to another document");
+  await fillIn(page, { "The event's document": sample("bill.json") });
+  verify(await save(page, "Download the receipt", network.dir), "--file", sample("bill.json"));
+
+  for (const [id, verdict] of [["shipper1/TWL-2027-000117", "This is the bill's live document."], [issue("OTHER", "bank1"), "This is not the document of this bill."]] as const) {
+    const reader = await signIn(seller, undefined, at("bill", id));
+    await press(reader, "Check a document");
+    await fillIn(reader, id.endsWith("OTHER") ? { "The dossier": sample("bill.json"), "The receipt": receipt } : { "The dossier": dossier });
+    await sees(reader, verdict);
+    await picture(reader, "check");
+    await offers(reader);
+  }
+});
+
+test("every step of a bill, each offered only where the ledger allows it", async () => {
+  const id = issue(`<IMG SRC=X ONERROR=ALERT(1)>/"&`, "bank1");
+  const [ship, one, two] = await Promise.all([clerk(carrier, at("bill", id)), clerk(issuer, at("bill", id)), clerk(bank, at("bill", id))]);
+  await offers(one, "Offer", "Transfer", "Endorse", "Pledge", "Surrender", "Switch to paper", "Add a note", "Certify");
+  await picture(one, "bill-steps");
+  await offers(two, "Certify");
+  await act(one, "Pledge");
+  await offers(one, "Endorse", "Release the pledge", "Add a note", "Certify");
+  await one.getByText("Why other steps").press("Enter");
+  await sees(one, "A pledged bill cannot be transferred");
+  await next(one, "Release the pledge", {});
+  await next(one, "Endorse", { "New endorsee": "bank1" });
+  await next(one, "Offer", { Recipient: "bank2" });
+  await next(one, "Retract the offer");
+  await next(one, "Offer", { Recipient: "bank2" });
+  await next(two, "Decline the offer");
+  const sale = { Recipient: "bank2", "Pass the title": "", "Against payment": "", Hours: "1.5" };
+  await next(one, "Offer", sale);
+  await next(two, "Take the offer");
+  await offers(one, "We have been paid", "Unwind the offer", "Add a note", "Certify");
+  for (const side of [one, two]) await next(side, "Unwind the offer");
+  await next(one, "Offer", sale);
+  await next(two, "Take the offer");
+  await next(one, "We have been paid");
+  await next(two, "Switch to paper");
+  await next(ship, "Reject the surrender");
+  await next(two, "Surrender", { Purpose: "For amendment" });
+  await next(ship, "Accept the surrender");
+  await next(ship, "Issue it again", { "The bill's document": sample("credit.txt"), "First holder": "bank2", Title: "In blank: whoever holds it" });
+  await next(two, "Transfer", { "New holder": "bank1", "Its customer": "c7" });
+  await next(one, "Add a note", { "The note's document": sample("cover.txt") });
+  await next(two, "Certify", { Reference: "nonce-1" });
+  const { holder, endorsee, state, version } = show("bill", id);
+  assert.deepEqual([holder, endorsee, state, version], ["bank1:c7", "", "active", 21]);
+  assert.equal(network.as<{ duplicate: boolean }>("bank2", "bill", "certify", id, "--ref", "nonce-1").duplicate, true);
+});
+
+test("every step of a credit", async () => {
+  const [id, bill] = ["bank1/LC-1", issue("GOODS", "shipper2")];
+  const one = await clerk(issuer, "#work");
+  const terms = sample("credit.txt");
+  await act(one, "Issue a credit", { "The credit's terms": terms, Number: "lc-1", Beneficiary: "shipper2", Nominated: "bank2", "Bank that": "bank2", "Last day": "2099-04-30", Tolerance: "5" });
+  await follow(one, id);
+  const [two, sells] = await Promise.all([clerk(bank, at("credit", id)), clerk(seller, at("credit", id))]);
+  await next(two, "Advise");
+  await next(two, "Confirm");
+  await next(two, "Add a note", { "The note's document": terms });
+  await next(sells, "Present a drawing", { "Amount drawn": "74115.00", "The credit's original": "148230.00", Bills: ` ${bill.toLowerCase()}\n${issue("CARGO", "shipper2")}\n`, "The drawing's number": "D-1" });
+  await next(sells, "Present a drawing", { "Or a percentage": "200", "The drawing's number": "D-2" });
+  await offers(two, "Present a drawing", "Add a note", "Honour", "Refuse", "Refuse");
+  await picture(two, "credit-steps");
+  await press(two, "Honour");
+  await fillIn(two, { "Or a percentage": "51" });
+  await sees(two, "The amount expected is 51%");
+  await fillIn(two, { "Or a percentage": "50" });
+  await sees(two, "Title stays: In blank");
+  assert.deepEqual((await changes(two)).slice(2), [
+    "Holder | shipper2 | bank2",
+    `Locked by | Drawing D-1 of ${id} | None`,
+    "State | Presented | Honoured by bank2",
+    "Drawn | 0% of the original amount | 50% of the original amount",
+  ]);
+  await picture(two, "honour-preview");
+  await press(two, "Sign and send");
+  await sees(two, /^Saved\.$/);
+  await dismiss(two);
+  await next(two, "Settle");
+  await next(one, "Dispute", {});
+  await next(one, "Reimburse");
+  await next(one, "Refuse", { "Your notice": terms }, "D-2");
+  await next(sells, "Withdraw");
+  await next(one, "Propose to cancel");
+  await next(sells, "Reject the change");
+  await next(one, "Amend", { "The new terms": terms, "New last day": "2001-01-01" });
+  for (const side of [sells, two]) await next(side, "Accept the change");
+  await next(one, "Close the credit");
+  const { state, drawn, cap } = show("credit", id);
+  assert.deepEqual([state, drawn, cap, show("bill", bill).holder], ["closed", 5e8, 105e7, "bank2"]);
+});
+
+test("a lost reply, a lost request, a reload and a double click each save once", async () => {
+  const id = "bank1/ONCE";
+  network.as("bank1", "credit", "issue", "--file", sample("credit.txt"), "--number", "ONCE", "--beneficiary", "shipper2", "--expiry", "2099-04-30");
+  const page = await clerk(seller, at("credit", id));
+  const present = async () => {
+    await press(page, "Present a drawing");
+    await fillIn(page, { "Or a percentage": "10", "The other documents": sample("cover.txt") });
+  };
+  const lose = async (what: "reply" | "request") => {
+    await page.route("**/v1/credits/present", async (route) => (what === "reply" && (await route.fetch()), route.abort()), { times: 1 });
+    await present();
+    await press(page, "Sign and send");
+    await sees(page, "It may be saved.");
+  };
+  const endsWith = async (drawings: number) => {
+    verify(await save(page, "Download the receipt", network.dir), "--file", sample("cover.txt"));
+    await dismiss(page);
+    assert.equal(show("credit", id).open_drawings, drawings);
+    await page.getByRole("button", { name: "Find out" }).waitFor({ state: "detached" });
+  };
+
+  await present();
+  await page.getByRole("button", { name: "Sign and send" }).dblclick({ delay: 60 });
+  await endsWith(1);
+  await lose("reply");
+  await picture(page, "lost-reply");
+  await press(page, "Try again");
+  await endsWith(2);
+  await lose("reply");
+  await page.reload();
+  await sees(page, "You have not seen how this write ended.");
+  await picture(page, "unfinished");
+  await press(page, "Present a drawing"); // as a clerk does who overlooks that
+  await sees(page, "It was saved before, and only once.");
+  await endsWith(3);
+  await lose("request");
+  await page.reload();
+  await press(page, "Find out");
+  await sees(page, "it is not saved so far");
+  assert.equal(show("credit", id).open_drawings, 3);
+  await press(page, "Sign and send");
+  await endsWith(4);
+});
+
+test("the keyboard alone signs nothing by accident, and a bill that has moved since its preview stays put", async () => {
+  const id = issue("MOVED", "bank1");
+  const page = await clerk(issuer, at("bill", id));
+  const type = async (...keys: string[]) => {
+    for (const key of keys) await page.keyboard.press(key);
+  };
+  await page.getByRole("button", { name: "Transfer" }).press("Enter");
+  await page.getByLabel("New holder").waitFor();
+  await type("Tab", "ArrowDown", "ArrowDown", "ArrowDown", "Tab", "7", "Enter");
+  await sees(page, `Transfer bill ${id} to bank3:7`);
+  await type("Enter", "Space");
+  network.as("bank1", "bill", "transfer", id, "--to", "bank1:another-customer");
+  await type("Tab", "Tab", "Tab", "Enter");
+  await sees(page, "It is not saved.");
+  await type("Escape");
+  await page.waitForFunction(() => document.activeElement?.textContent === "Transfer");
+  assert.equal(show("bill", id).holder, "bank1:another-customer");
+});
+
+test("a clerk files, and a checker reads, cancels and approves", async () => {
+  const profile = join(network.dir, "checker");
+  const as = <Result>(...args: string[]) => network.as<Result>("shipper3", ...args);
+  as("member", "key", "add", profile);
+  as("member", "controls", "--needs-approval", "bill.issue,bill.transfer");
+  const token = (...flags: string[]) => as<{ token: string }>("gateway", "token", "add", ...flags).token;
+  const gateway = await network.gateway("shipper3");
+  const alice = await clerk(gateway, at("bill", issue("DUAL", "shipper3")), token("alice", "--writes", "bill.issue,bill.transfer", "--approves", "bill"));
+  await offers(alice, "Transfer");
+  await act(alice, "Transfer", { "New holder": "bank2", "Its customer": "<b>7</b>" });
+  const bob = await clerk(gateway, "#approvals", token("bob", "--approves", "bill", "--profile", profile));
+  const transfer = "Transfer bill shipper1/DUAL to bank2:<b>7</b>.";
+  for (const text of [transfer, "Approves: bill"]) await sees(bob, text);
+  await picture(bob, "approvals");
+  await sees(alice, "Waiting for approval:");
+  for (const page of [alice, bob]) await follow(page, transfer);
+  await offers(alice, "Cancel the instruction", "File it again under my key");
+  await sees(alice, "another key must approve it");
+  await offers(bob, "Approve", "Cancel the instruction");
+  await picture(bob, "instruction");
+  await act(bob, "Cancel the instruction");
+  await next(alice, "File it again under my key");
+  assert.equal(show("bill", "shipper1/DUAL").holder, "shipper3");
+  await next(bob, "Approve");
+  assert.equal(show("bill", "shipper1/DUAL").holder, "bank2:<b>7</b>");
+
+  await follow(alice, "Our documents");
+  await act(alice, "Issue a bill", { "The bill's document": sample("bill.json"), "First holder": "bank1" });
+  await follow(bob, "Approvals");
+  await bob.getByRole("link", { name: /^Issue bill/ }).click();
+  await press(bob, "Approve");
+  await fillIn(bob, { "Your copy": sample("cover.txt") });
+  await sees(bob, "does not commit to this document");
+  await dismiss(bob);
+  await act(bob, "Approve", {});
+  await alice.reload();
+  await press(alice, "Find out");
+  verify(await save(alice, "Download the receipt", network.dir), "--file", sample("bill.json"));
+});
+
+test("the console has a form for each of the gateway's events, and each has been used", async () => {
+  const { paths } = (await (await fetch(`${issuer.url}/openapi.json`)).json()) as { paths: object };
+  const events = Object.keys(paths).flatMap((path) => /^\/v1\/preview\/((?!records).*)/.exec(path)?.slice(1) ?? []);
+  assert.deepEqual(Object.keys(eventForms).map((event) => event.replace(".", "s/")).sort(), events.sort());
+  assert.deepEqual(events.filter((path) => !written.has(`/v1/${path}`)), []);
+});
