@@ -25,8 +25,10 @@ type leadership struct {
 	sealed      uint64 // the end of the last root entry
 	sealedRoot  merkle.Hash
 	sealedAt    time.Duration
-	sealedBytes uint64 // of all that had been appended by then
-	shown       uint64 // the end of what voters get ahead of the next root entry
+	sealedBytes uint64        // of all that had been appended by then
+	shown       uint64        // the end of what voters get ahead of the next root entry
+	seen        uint64        // the log's size at grewAt
+	grewAt      time.Duration // when writes last came
 	rootAsked   bool
 	snapshot    bool          // the next root entry should be a snapshot point
 	snapshotAt  time.Duration // the earliest for the next

@@ -20,13 +20,25 @@ func (c *Core) seal() {
 	for _, p := range l.followers {
 		wanted = wanted || p.nonceWaits
 	}
+	if size := c.log.Size(); size > max(l.seen, l.sealed) {
+		l.seen, l.grewAt = size, c.clock.now
+	}
 	switch interval := c.rootInterval(); {
 	case !wanted:
-	case c.commit == l.sealed || c.clock.due(l.sealedAt+interval):
+	case c.commit == l.sealed || c.roundIsOver(interval):
 		c.appendRoot(nil)
 	case l.shown <= l.sealed && c.log.Size() >= l.sealed+showEntries && c.clock.since(l.sealedAt) >= interval*3/5 && len(l.regions) == 0:
 		l.shown = c.log.Size()
 	}
+}
+
+// roundIsOver tells whether the next root entry is due. Under load, writes are judged in lumps, several to a round, and a
+// root entry just before a lump would make all of that wait a whole round. So while lumps keep coming, the one that is
+// nearest to the end of the interval ends the round.
+func (c *Core) roundIsOver(interval time.Duration) bool {
+	l, early := c.leading, c.timing.RootInterval/5
+	end := l.sealedAt + interval
+	return l.grewAt >= end-early || c.clock.due(max(end, l.grewAt+3*early))
 }
 
 // AskRoot has the leader append a root entry soon, also if no write waits for one.
