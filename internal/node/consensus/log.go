@@ -152,13 +152,16 @@ func (c *Core) countUnrooted() {
 	c.tail.unrooted = uint64(sizeOf(entries))
 }
 
-// treeAt is Log.RootAt, without the hashing where the size is that of a checkpoint.
+// treeAt is Log.RootAt, without the hashing where the size is that of a checkpoint or of the whole log.
 func (c *Core) treeAt(size uint64) (merkle.Hash, error) {
 	if p := c.tail.at(size); p != nil {
 		return p.Root, nil
 	}
 	if c.certificate != nil && c.certificate.Size == size {
 		return c.certificate.Root, nil
+	}
+	if size == c.log.Size() {
+		return c.log.Root(), nil
 	}
 	return c.log.RootAt(size)
 }
