@@ -14,6 +14,10 @@ import (
 const (
 	// linkTurn is how long calls keep to one link, so that they and their answers share packets.
 	linkTurn = time.Millisecond
+	// nearTurn is that for writes to a near node, so that the answers of a whole commit share a packet and a certificate.
+	// Once nearShare bytes are in flight on that link, the work of checking them is worth sharing too.
+	nearTurn  = 16 * time.Millisecond
+	nearShare = 64 << 10
 	// distantTurn is that for writes to a distant node, where the answers of a turn also share a certificate.
 	distantTurn = 4 * time.Millisecond
 	linkShare   = 14 << 10 // bytes in flight: TCP's first window
@@ -44,7 +48,11 @@ func (n *node) pick() *link {
 	if len(links) == 1 {
 		return links[0]
 	}
-	return links[int64(n.client.elapsed()/linkTurn)%int64(len(links))]
+	return inTurn(links, n.client.elapsed(), linkTurn)
+}
+
+func inTurn(links []*link, now, turn time.Duration) *link {
+	return links[int64(now/turn)%int64(len(links))]
 }
 
 // fill dials one link at a time, so that a new entry node is not met by a storm of handshakes.
@@ -74,17 +82,20 @@ func (n *node) addLink() bool {
 // pickToWrite is pick for a write. At a distant node it takes the link that owes least, which is not one that has
 // just lost a packet. It returns nil too while all are overloaded and more are about to open. It needs writer.mu.
 func (n *node) pickToWrite(now time.Duration) *link {
-	l, s := n.pick(), &n.spread
-	if l == nil || !n.distant.Load() {
+	l, links, s := n.pick(), n.openLinks(), &n.spread
+	if l == nil || len(links) == 0 {
+		return nil
+	}
+	if !n.distant.Load() {
+		if steady := inTurn(links, now, nearTurn); steady.load < nearShare {
+			return steady
+		}
 		return l
 	}
 	if now < s.until && s.current.load < linkShare {
 		return s.current
 	}
-	links, load := n.openLinks(), 0
-	if len(links) == 0 {
-		return nil
-	}
+	load := 0
 	for _, l := range links {
 		load += l.load
 	}
