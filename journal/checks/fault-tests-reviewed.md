@@ -78,6 +78,21 @@ Its own restorations add cases or take away a grace, and nobody else has checked
 | e227854, the same file | **looser in one demand, which the system fails by design** | No remnant may outlast the holes, but only once the test has removed the note of a missed file. Until then [they stay on purpose](../bugs/storage/archive-put-back-destroys-later-writes.md). The demands on entries are unchanged. |
 | 5e9ce75, the story of disks cut short of a change of voters | replaced; as strict together | The expected failure is now a plain story, in which the script installs the snapshot. That a node fetches it by itself is left to `TestAMajorityLosesItsLogsBackPastAChangeOfVoters`, on real processes. |
 
+### Where the looser tests stand
+
+A later reading, by the author of the first row's fix. Nobody else has checked it.
+
+| test | now |
+|---|---|
+| `crowd_test.go`, 6ed923d | It has its old form, and [passes](../bugs/consensus/transition-leaves-voter-behind.md). |
+| `crowd_test.go`, d6e99a5 | The old limit of 12 s restated a constant of the product, and no promise. A voter needs 30 s to catch up on 10 s of a load that takes three quarters of its link, and writes go on meanwhile. The test now holds the wait to within a second either way. |
+| `sim/check.go`, 25e59cd and 943927e | The old rule is [wrong](loosened-tests.md#943927e): it would halt a majority that can be confirmed only by a leader whom it must first elect. |
+| `peer/mesh_test.go` | The old form demanded [the bug](../bugs/consensus/hung-node-folder-blocks-change.md), which was a greeting that waits for a disk. |
+| the paused rotation | The old form demanded that two rotations run at once, which [left a live key](../bugs/governance/paused-rotate-leaves-live-key.md). |
+| `ledger/putback_test.go`, e227854 | Its demand was about remnants, which went with [packs](../decisions/packs.md). |
+| 9d57b6d | The simulator now judges the wait of every admitted write, in `TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite`. On real packets only stalls are judged. |
+| `TestNoRuleIsNamedForAStateThatHasNotComeAbout` | The old form demanded a wrong answer. Its bound on time is still the known issue `dependent-denials-take-round-trips`. |
+
 ### One thread for a bubble
 
 The reasoning is right by the source of Go 1.26.8. `timer.unlockAndRun` uses `bubble.timers.raceCtx` for every timer of a bubble. `modify` and `maybeRunChan` call it on the caller's thread, with no lock of the bubble's.

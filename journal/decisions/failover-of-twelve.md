@@ -3,7 +3,7 @@
 This follows [failover.md](failover.md). **The goals** for the worst wait are 0.5 s when the leader is killed, 0.8 s when it goes silent, and 1.2 s when its region is cut off or the nodes are changing.
 One run of the fault suite had taken 2.29 s, with exactly seven voters left. Its first commit came 1.4 s after the election, and nobody knew why.
 
-**The election meets the goals in the simulator. Real processes have not met them,** and we have no run of the final code on a quiet machine.
+**The election meets the goals in the simulator. Real processes meet some of them.** [The last section](#at-peak-load) has the latest runs, and the table here the first ones.
 
 | worst wait, s | killed | silent | region cut off |
 |---|---|---|---|
@@ -46,4 +46,50 @@ The window is small at first so that uncommitted entries do not queue in a cold 
 So a laggard that commit needs now gets the whole window at once. In the simulator the first commit then takes one round trip.
 On crowded cores it took 1.12 and 0.53 s, against 1.05 and 0.70 without the change, so **no gain has been shown on real processes.**
 
-**Not built:** laggards could fetch from their neighbours while there is no leader. That would hide about 0.7 s more of their catching up.
+## At peak load
+
+We then ran 25,000 writes/s, and split each failure's waits by the client's region and by when the write was made. That showed at once what the worst wait alone had hidden.
+The new leader was elected after 0.18, 0.47 and 0.70 s, and the median write waited no longer than the distances explain. All the excess was in a fifth of the writes.
+
+The runs below had 16 cores of a crowded machine, and most kept their files in memory, since other work stalled the disk. One run on that disk, with syncs of 3.5 s, had waits of 16 s. Each pair of figures is from one run before and one after.
+
+| change | what it gained by itself |
+|---|---|
+| **Chains survive an election.** The entry node tells the new leader which earlier requests the last one had settled, and as of which root entry. It also sends batches again in their first order. | For writes from the farthest region that met the failure, the p90 fell from 556 to 406 ms (killed), from 1,061 to 749 (silent) and from 1,099 to 957 (region). |
+| **A later conflict is told at once.** Such a refusal had been cut short, which also held back the chain behind it. | In a calm run with 4 voters, requests that went again fell from 95 to 10. |
+| **Recalled requests are joined,** up to 12 KiB. A client whose region was cut off had sent hundreds of small ones again over cold connections. | Its worst saved write fell from 1.76 to 1.42 s, but its median rose from 1.13 to 1.33. A later run had 1.77 again, so the gain is not certain. |
+| **Laggards forage.** A voter that doubts its leader fetches committed entries from the first voter whose pong shows a much longer log. | With seven voters left and three 5 s behind, the first receipts came after 1.6 s, not 2.3. |
+| A voter that has only just caught up no longer passes for a slow disk. | That had cost an election in one of the first two rounds, and did in no later one. |
+
+The laggards' trace showed them idle for the first second, and then taking 130,000 entries a second over a cold link. A forager keeps its supplier through the election, and the new leader feeds it too. We did not have
+the vote name that supplier. It would save the second copy, but that copy warms the link that the next entries need.
+
+**Tried and dropped.**
+
+- Reading only as much for a laggard as its link had room for. The reads came so often that the window filled all the same.
+- Letting a client leave a region that is cut off with no grace. It then left 45 ms after the election, but its writes waited behind everyone's backlog, and the worst wait stayed.
+- We did not have the SDK send its chains again when it hears of a new leader. The farthest region hears that a round trip after its entry node has forwarded them.
+
+**Where it stands.** These are the worst waits of saved writes, in seconds, in every run that had all of these changes. One is from a machine of 32 cores with a real disk.
+Two more runs there had a host so starved that writes waited 6 to 11 s between the failures, and are left out.
+
+| fault | goal | runs |
+|---|---|---|
+| killed | 0.5 | 0.40, 0.40, 0.47, 0.71 |
+| silent | 0.8 | 0.74, 0.77, 0.88, 0.92 |
+| region cut off, clients elsewhere | 1.2 | 0.96, 0.97, 1.04, 1.05 |
+| region cut off, its own clients | 1.2 | 1.42, 1.47, 1.53, 1.77 |
+| killed as two voters retire | 1.2 | 0.45, 0.47, 0.54, 0.57, 0.83, 0.97 |
+| silent as two retire | 1.2 | 0.96, 1.01, 1.31, 1.35 |
+| region cut off as two retire, clients elsewhere | 1.2 | 1.12 to 1.20 in six |
+| the same, its own clients | 1.2 | 1.29 to 1.63 in six |
+| seven left, three 5 s behind (`--scenario bare-majority`) | 2 | 1.36, 1.62, 1.68, 1.95 |
+
+**What remains.**
+
+- A refusal from an untrusted node takes up to 0.4 s more than these, and so broke the 2 s in both runs of the last row (`refusals-after-failover`). The second node sends it to the leader again. It could judge it by its own state instead, which needs a new call.
+- The clients of a region that is cut off cannot do better than 1.1 s, since they learn of the election only afterwards, and each commit then takes 270 ms. The rest is one more commit, behind the backlog on the new leader's cold link.
+- In the two late runs of a silent leader, a retiring voter won, and passed the lead on. The late writes were from its region, just before it retired. We did not trace them further.
+
+**A paused leader on one site** had cost 448 to 935 ms on a busy host. On cores of its own it cost 366 to 454 ms in six runs, of which the election took 260 to 305.
+On the starved host, four runs had 372 to 526 ms and two had 3.2 and 4.6 s, though those elections too ended within 350 ms. So we put the long waits down to a backlog that such a host drains slowly, and not to the election.

@@ -28,7 +28,7 @@ is final for that request only, so it settles nothing.
 - The requests of a chain that was cut short come back in any order. They were held apart, and each then took a round trip of its own, so a change of leader cost up to 3.0 s. They now join the head of their chain. The same scenario then gave 1.56 s.
 - New writes went on following requests that were already bound to fail, so one failure doubled the waits on that key for good. A failure now marks all the flights behind it.
 
-A change of leader still costs a busy key one more round trip than other writes, since the new leader has settled nothing.
+A change of leader still cost a busy key more round trips than other writes, since the new leader had settled nothing. [Chains now survive it](failover-of-twelve.md#at-peak-load).
 
 ## The gain, by itself
 
