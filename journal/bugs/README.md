@@ -66,6 +66,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [Four small faults of links](links/small-stalls-of-links.md)
 - [Writes stayed stopped after a path was sound again](links/strands-stay-stuck.md)
 - [Nothing was saved on a far too narrow pipe (fixed where datagrams pass)](links/too-narrow-stall.md)
+- [A dishonest peer could fill a node's memory through a lane that it never opened](links/unread-lane-holds-packets.md)
 
 ## Load
 

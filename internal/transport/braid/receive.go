@@ -29,9 +29,10 @@ type receiver struct {
 	pulse      pulseBox
 }
 
-// An inbox holds the pieces of a lane that are in order, until its handler takes them.
+// An inbox holds the bytes of a lane that are in order, until its handler takes them. They are copied out of their
+// pieces, since a piece of one byte could keep a whole packet in memory.
 type inbox struct {
-	pieces   [][]byte
+	bytes    []byte
 	passed   uint64 // bytes
 	passedAt time.Duration
 	consumed atomic.Uint64
@@ -58,7 +59,7 @@ func (b *Braid) receive(packet []byte, header int) error {
 		return errOverrun
 	}
 	return b.in.assemblers[s.lane].add(s, func(piece []byte) {
-		box.pieces, box.passed, box.passedAt = append(box.pieces, piece), box.passed+uint64(len(piece)), now
+		box.bytes, box.passed, box.passedAt = append(box.bytes, piece...), box.passed+uint64(len(piece)), now
 		box.filled.Raise()
 	})
 }
@@ -140,28 +141,28 @@ func (b *Braid) Deliver(lane, maxFrame int, handle func(frame []byte) error) {
 
 // laneReader reads an inbox as a stream.
 type laneReader struct {
-	braid  *Braid
-	box    *inbox
-	pieces [][]byte
-	at     int
+	braid *Braid
+	box   *inbox
+	bytes []byte // taken from the inbox
+	at    int
 }
 
 func (r *laneReader) Read(p []byte) (int, error) {
-	for r.at == len(r.pieces) {
+	for r.at == len(r.bytes) {
+		if cap(r.bytes) > 2*maxRoom {
+			r.bytes, r.at = nil, 0
+		}
 		select {
 		case <-r.box.filled:
 		case <-r.braid.ctx.Done():
 			return 0, io.EOF
 		}
 		r.braid.in.mu.Lock()
-		r.pieces, r.box.pieces, r.at = r.box.pieces, r.pieces[:0], 0
+		r.bytes, r.box.bytes, r.at = r.box.bytes, r.bytes[:0], 0
 		r.braid.in.mu.Unlock()
 	}
-	n := copy(p, r.pieces[r.at])
-	if r.pieces[r.at] = r.pieces[r.at][n:]; len(r.pieces[r.at]) == 0 {
-		r.pieces[r.at] = nil
-		r.at++
-	}
+	n := copy(p, r.bytes[r.at:])
+	r.at += n
 	r.box.consumed.Add(uint64(n))
 	return n, nil
 }

@@ -26,10 +26,7 @@ func (s Stepped) Step() (wake time.Duration, err error) {
 // Take appends the bytes of a lane that have come in order. Each frame follows its length, in 4 bytes.
 func (s Stepped) Take(lane int, stream []byte) []byte {
 	box := &s.in.inboxes[lane]
-	for _, piece := range box.pieces {
-		stream = append(stream, piece...)
-	}
-	box.pieces = nil
+	stream, box.bytes = append(stream, box.bytes...), box.bytes[:0]
 	box.consumed.Store(box.passed)
 	return stream
 }
