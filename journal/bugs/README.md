@@ -61,6 +61,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [One download on the line from the leader's region made another region's writes fail](links/one-download-stops-a-regions-writes.md)
 - [One stalled connection behind a proxy stopped all commits](links/one-strand-behind-proxy.md)
 - [A policer costs elections](links/policer-costs-election.md)
+- [No datagrams passed to a machine's second address](links/second-address-gets-no-datagrams.md)
 - [Slow or lossy links at a minority made writes late (partly fixed)](links/slow-links.md)
 - [A slow relay was kept](links/slow-relay-kept.md)
 - [Four small faults of links](links/small-stalls-of-links.md)

@@ -18,6 +18,7 @@ func (m *Mesh) ListenForDatagrams(address string) (err error) {
 func (l *link) openChannel(socket *datagram.Socket, conn *tls.Conn) {
 	ends := datagram.Ends{
 		Secret: [datagram.SecretSize]byte(secretOf(conn, "datagrams", datagram.SecretSize)),
+		Local:  conn.LocalAddr().(*net.TCPAddr).AddrPort().Addr(),
 		Remote: conn.RemoteAddr().(*net.TCPAddr).AddrPort(), Dialled: l.dialled,
 	}
 	l.braid.Mail(socket.Open(l.ctx, ends, func(number uint64, payload []byte) {

@@ -27,7 +27,8 @@ const (
 // A Socket is one UDP port, with any number of channels. It is safe for concurrent use.
 type Socket struct {
 	conn     *net.UDPConn
-	channels sync.Map // by name
+	host     netip.Addr // on which it listens
+	channels sync.Map   // by name
 }
 
 // Listen opens the port, which stays open until Run returns.
@@ -36,7 +37,7 @@ func Listen(address string) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{conn: conn.(*net.UDPConn)}
+	s := &Socket{conn: conn.(*net.UDPConn), host: conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()}
 	_, _ = s.conn.SetReadBuffer(bufferBytes), s.conn.SetWriteBuffer(bufferBytes) // a smaller one loses packets, as a path may
 	return s, nil
 }
@@ -64,6 +65,7 @@ func (s *Socket) take(packet []byte, from netip.AddrPort) {
 // Ends describes the connection beside which a channel runs.
 type Ends struct {
 	Secret [SecretSize]byte // known to both ends alone, and used for no other channel
+	Local  netip.Addr
 	Remote netip.AddrPort
 	// Dialled says that this end made the connection. It sends to the port that it dialled. The other end answers to
 	// wherever its datagrams come from, so they pass an address translator.
@@ -73,6 +75,7 @@ type Ends struct {
 // A Channel carries the datagrams of one connection. They may be lost, repeated or reordered, but not forged or read.
 type Channel struct {
 	socket     *Socket
+	source     []byte // a control message that sets the address from which it sends, or nil
 	name       [nameSize]byte
 	seal, open keys
 	host       netip.Addr
@@ -86,7 +89,8 @@ type Channel struct {
 
 // Open starts a channel, which lasts until ctx ends. receive gets each payload, which it must not keep, and must not wait.
 func (s *Socket) Open(ctx context.Context, ends Ends, receive func(number uint64, payload []byte)) *Channel {
-	c := &Channel{socket: s, name: [nameSize]byte(ends.Secret[:]), host: ends.Remote.Addr().Unmap(), dialled: ends.Dialled, receive: receive}
+	s, source := s.sendingFrom(ctx, ends)
+	c := &Channel{socket: s, source: source, name: [nameSize]byte(ends.Secret[:]), host: ends.Remote.Addr().Unmap(), dialled: ends.Dialled, receive: receive}
 	c.seal.secret, c.open.secret = ends.Secret[nameSize:][:keySize], ends.Secret[nameSize+keySize:]
 	if ends.Dialled {
 		c.seal, c.open = c.open, c.seal
@@ -104,7 +108,7 @@ func (c *Channel) Send(payload []byte) (number uint64) {
 		c.packet = binary.AppendUvarint(append(c.packet[:0], c.name[:]...), c.sent)
 		key, nonce := c.seal.of(c.sent)
 		c.packet = key.Seal(c.packet, nonce, payload, nil)
-		_, _ = c.socket.conn.WriteToUDPAddrPort(c.packet, *to) // as good as lost on the way
+		_, _, _ = c.socket.conn.WriteMsgUDPAddrPort(c.packet, c.source, *to) // as good as lost on the way
 	}
 	return c.sent
 }

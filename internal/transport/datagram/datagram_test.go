@@ -29,8 +29,8 @@ func newTap(t testing.TB) *tap {
 	for i := range secret {
 		secret[i] = byte(i)
 	}
-	p.near = near.Open(t.Context(), Ends{secret, p.from, true}, func(uint64, []byte) { t.Error("a channel took its own datagram") })
-	p.far = p.farSocket.Open(t.Context(), Ends{secret, p.from, false}, func(number uint64, payload []byte) {
+	p.near = near.Open(t.Context(), Ends{secret, p.from.Addr(), p.from, true}, func(uint64, []byte) { t.Error("a channel took its own datagram") })
+	p.far = p.farSocket.Open(t.Context(), Ends{secret, p.from.Addr(), p.from, false}, func(number uint64, payload []byte) {
 		p.got, p.latestNumber = append(p.got, string(payload)), number
 	})
 	return p
