@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/client"
@@ -47,6 +48,7 @@ func withDevice(t *testing.T, story func(t *testing.T, f *fakes, c *client.Clien
 		d := &device{Signer: f.Member(f.member).Writer.Std(), turn: make(chan struct{}, 1)}
 		c := f.open("", client.Options{WriterKey: d})
 		save(t, c, record(-1))
+		synctest.Wait() // for the first handshakes, which need the key too
 		story(t, f, c, d)
 	})
 }
