@@ -110,12 +110,28 @@ func (w *network) checkDetours(now time.Duration) {
 			n.detourFailed = false
 		}
 	}
+	if len(direct) == 0 {
+		w.leaveForDetour(detoured, now)
+	}
 	if served {
 		if d.stranded, d.served = 0, d.served+tick; d.served >= detoursKept {
 			w.closeDetours(kept)
 		}
 	} else if d.stranded, d.served = d.stranded+tick, 0; d.stranded >= strandedAfter && !suffice && len(guides) > 0 && !w.client.options.NoDetours {
 		d.open(targets, guides, opening, now)
+	}
+}
+
+// leaveForDetour sends new writes by a detour as soon as one is open that is as near as a silent entry node. A node whose messages
+// do not reach the leader takes over a second to find that out, and says only "busy" meanwhile. It needs w.mu.
+func (w *network) leaveForDetour(detoured []*node, now time.Duration) {
+	entry := w.entry.Load()
+	if entry == nil || entry.detoured() || entry.suspect == 0 || entry.silent <= stallAfter || entry.avoidUntil != 0 {
+		return
+	}
+	if slices.ContainsFunc(detoured, func(n *node) bool { return nearAs(n, entry.roundTrip) }) {
+		entry.avoidUntil = now + avoidFor
+		w.update()
 	}
 }
 

@@ -20,6 +20,7 @@ var errOutrun = errors.New("it was silent, while a new connection was answered")
 // A spare is a link that is opened beside a node's present ones, or beside its dial. The node's own goroutine takes it over.
 type spare struct {
 	detour bool // the node is down, and is dialled directly meanwhile
+	guided bool // it was to replace a detour
 	cancel context.CancelFunc
 	done   chan struct{} // closed once link or err is set
 	link   *link
@@ -32,7 +33,7 @@ func (n *node) openSpare(detour bool, open func(context.Context) (*link, error))
 		return
 	}
 	ctx, cancel := context.WithCancel(n.life)
-	s := &spare{detour: detour, cancel: cancel, done: make(chan struct{})}
+	s := &spare{detour: detour, guided: n.detoured(), cancel: cancel, done: make(chan struct{})}
 	n.spare = s
 	n.client.background.Go(func() {
 		defer cancel()
@@ -63,6 +64,8 @@ func (n *node) checkDoubt(struck bool) (closed bool) {
 	links, was := n.openLinks(), n.inDoubt
 	if n.inDoubt = slices.ContainsFunc(links, func(l *link) bool { return l.overdue(0) }); n.inDoubt && !was {
 		n.challengePath()
+	} else if was && !n.inDoubt {
+		n.client.network.update()
 	}
 	switch lively := slices.ContainsFunc(links, (*link).lively); {
 	case lively && n.spare != nil:
@@ -115,11 +118,12 @@ func (l *link) awaited() bool {
 // overdue needs network.mu.
 func (l *link) overdue(strikes int) bool { return l.stillFor() >= (doubtAfter+l.bestTrip())<<strikes }
 
-// challengePath challenges every link that goes to the same machine first. It needs network.mu.
+// challengePath challenges every link that goes to the same machine first. If a caller waits for the node, it also challenges
+// those that would replace it. It needs network.mu.
 func (n *node) challengePath() {
-	first := cmp.Or(n.guide.Load(), n)
+	first, awaited := cmp.Or(n.guide.Load(), n), slices.ContainsFunc(n.openLinks(), (*link).awaited)
 	for _, other := range n.client.network.nodes {
-		if cmp.Or(other.guide.Load(), other) == first {
+		if cmp.Or(other.guide.Load(), other) == first || awaited {
 			other.challengeAll()
 		}
 	}

@@ -113,3 +113,12 @@ func TestStatusDoesNotGoByADeadConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientMovesToNoNodeThatItDoubtsAlready(t *testing.T) {
+	abroad(t, func(t *testing.T, f *fakes, c *client.Client) {
+		f.change(func() { f.onCall = func(call *fakeCall) bool { return call.node != "n3" } })
+		if _, wait := save(t, c, record(1)); wait > 550*time.Millisecond+farTrip {
+			t.Errorf("the write waited %v", wait)
+		}
+	})
+}

@@ -96,7 +96,7 @@ func (w *network) pickEntry(leader *node) *node {
 	var fit, spare []*node
 	for _, n := range w.nodes {
 		switch {
-		case !n.usable():
+		case !n.usable() || n.inDoubt && n != w.entry.Load():
 		case n.avoidUntil == 0 && !w.lost(n):
 			fit = append(fit, n)
 		case n.led() && !w.lags(n):

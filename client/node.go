@@ -117,6 +117,9 @@ func (n *node) firstLink() (*link, error) {
 	ctx, cancel := context.WithCancel(n.life)
 	defer cancel()
 	n.client.network.mu.Lock()
+	if s := n.spare; s != nil && s.guided && s.link == nil { // it may be hanging on a guide that has gone
+		n.dropSpare()
+	}
 	s := n.spare
 	if n.endDial = cancel; s != nil && s.detour && s.link == nil {
 		s = nil

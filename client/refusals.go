@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,15 +25,19 @@ type doubtedRefusal struct {
 	write    *outbox.Write
 	result   protocol.Result
 	position uint64 // as in Error
+	proved   *Error // or nil
 }
 
-// refusalsMatter is a request of so many writes, which some node has refused.
-type refusalsMatter int
+// refusalsMatter is a request whose writes some node has refused.
+type refusalsMatter struct {
+	client *Client
+	writes []*outbox.Write
+}
 
 func (m refusalsMatter) read(body []byte) (*protocol.WriteReply, error) {
 	reply, err := protocol.ParseWriteReply(body)
-	if err == nil && len(reply.Results) != int(m) {
-		err = fmt.Errorf("it has %d results for %d writes", len(reply.Results), m)
+	if err == nil && len(reply.Results) != len(m.writes) {
+		err = fmt.Errorf("it has %d results for %d writes", len(reply.Results), len(m.writes))
 	}
 	return &reply, err
 }
@@ -40,7 +45,7 @@ func (m refusalsMatter) read(body []byte) (*protocol.WriteReply, error) {
 // agree returns the results that two nodes share, and "unknown" for the rest. They must share one, and neither may
 // allow a write that the other refuses.
 func (m refusalsMatter) agree(_ context.Context, a, b word[*protocol.WriteReply]) (*protocol.WriteReply, error) {
-	shared, err := &protocol.WriteReply{Size: min(a.answer.Size, b.answer.Size), Results: make([]protocol.Result, m)}, errIncomparable
+	shared, err := &protocol.WriteReply{Size: min(a.answer.Size, b.answer.Size), Results: make([]protocol.Result, len(m.writes))}, errIncomparable
 	for i, one := range a.answer.Results {
 		switch other := b.answer.Results[i]; {
 		case meetsLoss(&one) && meetsLoss(&other):
@@ -51,6 +56,11 @@ func (m refusalsMatter) agree(_ context.Context, a, b word[*protocol.WriteReply]
 			return nil, errDiffer
 		case one.Outcome == protocol.Refused && one.Rule != other.Rule: // its version may have been used in between
 			shared.Results[i].Outcome = protocol.Unknown
+			if m.client.provedConflict(&other, m.writes[i].Body) != nil {
+				shared.Results[i].Rival, err = other.Rival, nil
+			} else if m.client.provedConflict(&one, m.writes[i].Body) != nil {
+				shared.Results[i].Rival, err = one.Rival, nil
+			}
 		default:
 			shared.Results[i], err = protocol.Result{Outcome: one.Outcome, Rule: one.Rule, Reason: sharedReason(&one, &other)}, nil
 		}
@@ -76,16 +86,19 @@ func sharedReason(a, b *protocol.Result) string {
 // askAgain sends a flight of refused writes through other members' nodes. It returns what has been agreed, or nil.
 func (f *flight) askAgain() *protocol.WriteReply {
 	c, first := f.writer.client, &protocol.WriteReply{Size: f.refusals[0].position + 1}
+	patience := f.Writes[0].Call.Began() + provedPatience - c.elapsed()
 	for _, d := range f.refusals {
-		first.Results = append(first.Results, d.result)
+		if first.Results = append(first.Results, d.result); d.proved == nil {
+			patience = refusalPatience
+		}
 	}
 	if f.sign() != nil {
 		return nil // the writes go again, and then meet that failure themselves
 	}
-	ctx, cancel := context.WithTimeout(c.life, refusalPatience)
+	ctx, cancel := context.WithTimeout(c.life, patience)
 	defer cancel()
 	q := question{kind: protocol.KindWrite, body: &f.request, fresh: true}
-	shared, err := agreed(ctx, c, q, refusalsMatter(len(f.Writes)), word[*protocol.WriteReply]{f.link, first})
+	shared, err := agreed(ctx, c, q, refusalsMatter{c, f.Writes}, word[*protocol.WriteReply]{f.link, first})
 	if err != nil {
 		return nil
 	}
@@ -135,7 +148,10 @@ func (f *flight) confirm(doubted *outbox.Flight) {
 	var r ruling
 	for i, d := range second.refusals {
 		var fate outbox.Fate
-		found := finding{cause: d.agreedRefusal(shared, i)}
+		found := finding{cause: cmp.Or(d.agreedRefusal(shared, i), d.proved)}
+		if found.cause == nil && shared != nil {
+			found.cause = f.writer.client.provedConflict(&shared.Results[i], d.write.Body)
+		}
 		switch {
 		case found.cause != nil && found.cause.Result == Refused:
 			fate.Step, found.judged, found.seen = outbox.Final, true, found.cause.Position+1

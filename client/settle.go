@@ -135,7 +135,12 @@ func (f *flight) settle(reply *protocol.WriteReply, saved []Saved) {
 			continue
 		}
 		if fates[i], findings[i] = deny(result, judged, expired, n.trusted); fates[i].Step == outbox.Doubted {
-			f.refusals = append(f.refusals, doubtedRefusal{f.Writes[i], *result, findings[i].cause.Position})
+			d := doubtedRefusal{f.Writes[i], *result, findings[i].cause.Position, n.client.provedConflict(result, f.Writes[i].Body)}
+			if d.proved != nil && n.client.elapsed() > d.write.Call.Began()+provedPatience {
+				fates[i].Step, findings[i].cause, findings[i].seen = outbox.Final, d.proved, d.proved.Position+1
+			} else {
+				f.refusals = append(f.refusals, d)
+			}
 		}
 		lacking, notNow = lacking || !fates[i].Harmless, notNow || result.Outcome == protocol.NotNow
 	}

@@ -75,6 +75,13 @@ func (v *verifier) intern(c *entry.Certificate) *certified {
 	return *slot
 }
 
+// recentOf returns the certificate that a node has lately sent for a size, or nil. It may be for another size.
+func (v *verifier) recentOf(size uint64) *certified {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.recent[size%uint64(len(v.recent))]
+}
+
 // parse is intern for the body of a frame. Every connection brings the same ones, so each is parsed once.
 func (v *verifier) parse(body []byte) (*certified, error) {
 	slot := &v.parsed[maphash.Bytes(hashSeed, body)%uint64(len(v.parsed))]

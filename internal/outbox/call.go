@@ -59,6 +59,9 @@ func (c *Call) Add(index int, write *entry.Write, body []byte) {
 	w.findPlaces(write)
 }
 
+// Began returns when the call was submitted.
+func (c *Call) Began() time.Duration { return c.began }
+
 // Finished tells whether all the writes of a submitted call have a result.
 func (c *Call) Finished() bool { return c.unfinished == 0 }
 

@@ -8,6 +8,8 @@ type Hello struct {
 	Fences bool `json:"fences"`
 	// Crowding asks to be told in each Pulse if the node's link to its leader is full.
 	Crowding bool `json:"crowding,omitempty"`
+	// Rivals asks for the proof of each conflict that one entry can show.
+	Rivals bool `json:"rivals,omitempty"`
 	// Clock is the time on the client's machine, or 0. A client that stays connected repeats the call every minute.
 	Clock entry.Time `json:"clock,omitempty"`
 }

@@ -44,6 +44,7 @@ var formats = []struct {
 }{
 	{&WriteReply{Size: 9, Time: 5, Proof: hashes, Results: []Result{
 		{Position: 3, Header: []byte("h")}, {Outcome: Duplicate, Position: 1, Header: []byte("g"), Path: hashes}, {Outcome: NotNow, Rule: "r", Reason: "why"},
+		{Outcome: Refused, Rule: "r", Rival: &Rival{Position: 2, Size: 9, Entry: []byte("e"), Path: hashes}},
 	}}, reparse(ParseWriteReply)},
 	{&Get{fresh, [][]byte{[]byte("a"), []byte("b")}}, reparse(ParseGet)},
 	{&GetReply{Size: 3, Time: 4, Values: [][]byte{nil, []byte("v")}}, reparse(ParseGetReply)},

@@ -24,6 +24,9 @@ const (
 // refusedLater is how Refused travels if it has a position of its own. Only a client that has said Hello is sent one.
 const refusedLater = Unknown + 1
 
+// withRival comes before a result that has a Rival. Only a client that has asked for those is sent one.
+const withRival = refusedLater + 1
+
 // The rules that come with Unknown, apart from that of a denial which another copy of the request may have escaped.
 const (
 	// RuleCutShort is for a write that the leader has not judged, or whose refusal the node cannot check yet. No copy that the node passed on has saved it.
@@ -48,6 +51,7 @@ type Result struct {
 	Path     []merkle.Hash // only for Duplicate
 	// For the other outcomes.
 	Rule, Reason string
+	Rival        *Rival // may come with a conflict
 }
 
 // WriteReply answers a request. Its proofs lead to the last certificate sent on the connection.
@@ -65,6 +69,9 @@ func (w *WriteReply) Append(b []byte) []byte {
 	b = entry.AppendUint(entry.AppendTime(entry.AppendUint(b, w.Size), w.Time), uint64(len(w.Results)))
 	for i := range w.Results {
 		result := &w.Results[i]
+		if result.Rival != nil {
+			b = result.Rival.append(append(b, byte(withRival)))
+		}
 		if result.Outcome == Refused && result.Position > 0 {
 			b = entry.AppendUint(append(b, byte(refusedLater)), result.Position)
 		} else {
@@ -93,7 +100,10 @@ func ParseWriteReplyIn(room []Result, b []byte) (WriteReply, error) {
 	w.Results = slices.Grow(room, count)[:count]
 	for i := range w.Results {
 		result := &w.Results[i]
-		if result.Outcome = Outcome(r.Below(uint64(refusedLater) + 1)); result.Outcome == refusedLater {
+		if result.Outcome = Outcome(r.Below(uint64(withRival) + 1)); result.Outcome == withRival {
+			result.Rival, result.Outcome = readRival(&r), Outcome(r.Below(uint64(withRival)))
+		}
+		if result.Outcome == refusedLater {
 			if result.Outcome, result.Position = Refused, r.Below(math.MaxInt64); result.Position == 0 {
 				r.Failf("a later refusal at position 0")
 			}

@@ -33,3 +33,12 @@ func (c *session) fences() bool {
 	hello := c.hello.Load()
 	return hello != nil && hello.Fences && c.roster.ApplyVersion >= 4
 }
+
+// getsRivals tells whether the client has asked for the entries behind its conflicts, and may read any entry.
+func (c *session) getsRivals() bool {
+	if hello := c.hello.Load(); hello == nil || !hello.Rivals {
+		return false
+	}
+	member, known := c.Pipeline.Committed().Roster.Member(c.party.Load().name)
+	return known && !member.Left
+}

@@ -85,12 +85,13 @@ func (a *answerer) compareEarlier(c *session, member string, body []byte, positi
 		reason := fmt.Sprintf("this write is saved at position %d, so fetch the receipt of that position; the entry differs from this copy only in the keys that approved it", position)
 		return protocol.Result{Outcome: protocol.NotNow, Rule: trade.RuleOtherApproval, Reason: reason}
 	}
-	used := fmt.Sprintf("version %d of %s", w.Version, w.Document)
-	if w.Ref != "" {
-		used = fmt.Sprintf("reference %q", w.Ref)
+	result := protocol.Result{Outcome: protocol.Refused, Rule: trade.RuleConflict, Reason: protocol.ConflictReason(header.Member, position, body)}
+	if c.getsRivals() && len(earlier) <= protocol.MaxRivalSize && protocol.AreRivals(earlier, member, body) {
+		if path, err := merkle.ProveInclusion(a.ledger, position, a.prover.Size); err == nil {
+			result.Rival = &protocol.Rival{Position: position, Size: a.prover.Size, Entry: bytes.Clone(earlier), Path: path}
+		}
 	}
-	reason := fmt.Sprintf("another write, by %s at position %d, has used %s", header.Member, position, used)
-	return protocol.Result{Outcome: protocol.Refused, Rule: trade.RuleConflict, Reason: reason}
+	return result
 }
 
 func (a *answerer) unread(c *session, position uint64, err error) protocol.Result {

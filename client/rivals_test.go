@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/trade"
+)
+
+// No second node answers, so only a true proof can end the write.
+func TestAConflictThatIsProvedWaitsLittleForASecondNode(t *testing.T) {
+	own, winner := trade.PutRecord("key", 3, []byte("own"), false), trade.PutRecord("key", 3, []byte("other"), false)
+	for name, test := range map[string]struct {
+		saved  entry.Write
+		forge  func(*protocol.Rival)
+		proved bool
+	}{
+		"a true rival":             {saved: winner, proved: true},
+		"the write itself":         {saved: own},
+		"another version":          {saved: trade.PutRecord("key", 2, nil, false)},
+		"an entry that is made up": {saved: winner, forge: func(r *protocol.Rival) { r.Entry = append(r.Entry[:len(r.Entry):len(r.Entry)], 0) }},
+		"an unknown certificate":   {saved: winner, forge: func(r *protocol.Rival) { r.Size++ }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			doubting(t, "n2", func(*busyRows) {}, func(t *testing.T, f *busyRows, c *client.Client) {
+				f.change(func() {
+					f.onWrite = func(call *fakeCall, q *entry.Request) {
+						if len(f.requests) > 1 {
+							return
+						}
+						position := f.append(append((&entry.Header{Time: f.now(), Member: q.Member}).Append(nil), test.saved.Body()...))
+						f.appendRoot()
+						rival := &protocol.Rival{Position: position, Size: f.tree.Size(), Entry: f.entries[position], Path: f.path(position)}
+						if test.forge != nil {
+							test.forge(rival)
+						}
+						result := protocol.Result{Outcome: protocol.Refused, Rule: "made-up", Reason: "made up", Rival: rival}
+						call.answer(&protocol.WriteReply{Size: f.tree.Size(), Time: f.now(), Results: []protocol.Result{result}}, f.certify(f.set))
+					}
+				})
+				began := time.Now()
+				_, err := c.Write(t.Context(), own)
+				if refused := client.ResultOf(err) == client.Refused; refused != test.proved || refused && time.Since(began) > time.Second {
+					t.Fatalf("after %v the write ends with %v", time.Since(began), err)
+				} else if refused {
+					wantError(t, err, client.Refused, trade.RuleConflict, false)
+				}
+			})
+		})
+	}
+}
