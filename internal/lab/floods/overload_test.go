@@ -17,12 +17,17 @@ import (
 	"tidewater.example/tidewater/internal/transport"
 )
 
-var overload = flag.Duration("overload", 0, "how long to offer twice the top rate; 0 skips that")
+var (
+	overload       = flag.Duration("overload", 0, "how long to offer twice the top rate; 0 skips that")
+	overloadVoters = flag.Int("overload-voters", 3, "the size of that network")
+)
 
 const (
 	// The top rate is measured while each member keeps probeWindow writes unanswered, after warmWrites have warmed the nodes up.
 	warmWrites  = 300_000
 	probeWindow = 2048
+	// Half of the requests that are turned away must hear so within this time.
+	atOnce = 100 * time.Millisecond
 )
 
 // The SDK would hold an overload back, so every member sends its requests itself, on a schedule that no answer changes.
@@ -33,7 +38,7 @@ func TestTwiceTheTopRate(t *testing.T) {
 	for _, size := range []int{1, 64} {
 		for name, kind := range map[string]protocol.Kind{"new": protocol.KindWrite, "old": protocol.KindOldWrite} {
 			t.Run(fmt.Sprint(size, "/", name), func(t *testing.T) {
-				s := &stage{Network: localnettest.Start(t, localnet.Options{Nodes: 3, Settings: func(s *nodedir.Settings) { s.Threads = 3 }})}
+				s := &stage{Network: localnettest.Start(t, localnet.Options{Nodes: *overloadVoters, Settings: func(s *nodedir.Settings) { s.Threads = 3 }})}
 				probe := func(writes int) float64 {
 					return float64(writes) / slices.Max(s.offer(t, load{kind: protocol.KindWrite, size: size, writes: writes, window: probeWindow}).savedAt).Seconds()
 				}
@@ -55,6 +60,9 @@ func TestTwiceTheTopRate(t *testing.T) {
 				}
 				t.Logf("the top rate is %.0f/s; at twice that, %.0f/s are saved in %d MB; receipts take %v, \"busy\" %v, and the SDK's writes up to %v",
 					top, rate, memory/1e6, got.saved, got.busy, longest.Round(time.Millisecond))
+				if slices.Sort(got.busy); len(got.busy) == 0 || got.busy[len(got.busy)/2] > atOnce {
+					t.Error(`it says "busy" late, or never`)
+				}
 				if now := must(c.Status(t.Context())).Term; rate < 0.9*top || memory > mostMemory || now != term {
 					t.Errorf("it saves too little, takes too much memory, or has gone from term %d to %d", term, now)
 				}
