@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The suite was written from the promises, apart from the system, whose code was
-read only for formats, to plant bugs and to diagnose failures. [docs/promises.md](../../docs/promises.md) has the checks, and this page the runs.
+read only for formats, to plant bugs and to diagnose failures. [docs/testing.md](../../docs/testing.md#the-checks) has the checks, and this page the runs.
 
 ## Choices
 
@@ -453,7 +453,7 @@ Both builds call themselves 0.1.0, so there was no vote on the code. No link fai
 ### In the simulator
 
 These tests of `internal/lab/sim` played seeds from 9,000,001 on `287a007`. None broke a rule of safety. Four seeds [broke the bound](#where-the-bound-breaks).
-The first three time about 60% of their seeds; in the rest a snapshot, a hole or a stalled disk allows [20 s](../../docs/protocol.md#the-simulator).
+The first three time about 60% of their seeds; in the rest a snapshot, a hole or a stalled disk allows [20 s](../../docs/testing.md#the-simulator).
 
 | test | faults | seeds | slowest write |
 |---|---|---|---|

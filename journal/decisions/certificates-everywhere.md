@@ -55,3 +55,19 @@ points. Root entries were also spaced by how long requests had queued. We remove
 The simulator catches all 13 variants of the rules for reads, certificates, relays and verdicts. Twelve have a script; a forward that is delivered twice
 is found by seed 15. Two were missed at first. A verdict that is released by size alone needs a node whose first commit in the new term jumps past that size.
 And a leader that never goes around a relay still healed, as long as it could change relays, so that bug now fixes the relay too.
+
+## Where signatures go, in 0.4.0
+
+- A voter's signature goes to the leader and, if the leader is far, to the voters near it. It also goes to the voters of third regions
+  that make no quorum with the leader's, if they are four at most.
+- From 10,000 writes a second, the leader's neighbours also send theirs straight to the far voters, if commit needs some of those and they are at most four.
+- The leader passes signatures on to a region, from when they make a quorum with that region's own voters until it has the certificate.
+- A signature names its term and size. A node keeps one that comes before its entries.
+
+So a receipt takes one round trip wherever the leader's region and the entry node's hold a majority between them.
+
+A follower may thus commit before the leader, and it signs nothing that it has committed. So its acknowledgements carry its certificate,
+about once a heartbeat, until the leader has caught up.
+
+The leader sends each certificate at once. Only where all nodes are near does a follower get just one in 8 ms, and then only
+if no write or read waits there.

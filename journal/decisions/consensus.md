@@ -136,3 +136,34 @@ An invited heir first stood at once, as in Raft. Seed 10867 had a leader outside
 only that leader. The heir ended the term, the old leader won the next, and picked the same heir: 80 terms with no
 handover. The model had not shown this because it picks at random. Random choice would cost a timeout for each bad
 pick, so the heir now needs pre-votes, which voters grant despite a live leader. It costs a round trip.
+
+## How a follower is fed, in 0.4.0
+
+Heartbeats, acknowledgements and signatures have a lane of their own, and overtake entries. So a heartbeat names no position. While a follower
+has not acknowledged all that it was sent, and no more is leaving or it has taken nothing for 100 ms, the leader sends an empty append with each heartbeat, which shows up any loss.
+
+Each step back begins a new *epoch*, and the rejection of an earlier epoch's append does not count. A gap therefore causes one resend, however
+many appends were in flight. A rejection may lower the leader's record of what a follower holds, since the node may
+have come back with less. That is harmless: only signatures commit.
+
+When a link comes back with over a thousand entries to send, the leader begins at what the follower last said that it had
+synced. A follower more than 16 ms late gets its entries gathered, for an eighth of its lateness and at most 50 ms, since it
+shares only a large message among its cores.
+
+A leader may lack what follows a follower's matching point, because it came from a snapshot. It then also shows the follower its root just past the hole,
+and goes on from there if the follower's own log has that root.
+
+A far follower's window starts at 1 MiB in each term and on each link, and grows to 8 MiB by what the follower has synced. So entries do not queue
+in a link that is still slow. It starts at 64 KiB for a node that is no voter, or that is so newly linked that its region is unknown. A voter that is over 4,096 entries behind gets the whole 8 MiB at once if commit needs it, unless its link is known to be narrow.
+A new leader begins each voter's stream where its vote or pre-vote said that its log ends.
+
+A follower that lags is fed from the ledger's files, and each read fills its window. The ledger keeps a certificate about every thousand entries, a
+*waypoint*, so the follower commits as it goes, in bounded memory. A message ends at a waypoint once it has 4,096 entries, or names about 16,000 bills, and waits at a follower whose store lags. It asks for a snapshot if
+
+- the leader lacks the entries,
+- or its changes fill its memory before a certificate comes, as in history that was filled in from an export and so has no waypoints,
+- or it lacks over a million entries and an eighth of the ledger. Just after a snapshot it keeps to the log instead, while that gains 8,000 entries a second on the leader.
+
+Its acknowledgements say that it is fetching one, until that has got nowhere for 5 s. Its feed slows to a trickle meanwhile, unless the other
+voters are too few, or a commit has waited 250 ms and a round trip. The leader marks no snapshot point during a transition. Where commit stands still, any node
+[pins its state](../../docs/state.md#snapshots) at its last certified root entry instead.

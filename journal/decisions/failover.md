@@ -188,3 +188,39 @@ With 160 runs of the simulator's test, not 20, the lead was *passed* in 8. It ha
 
 - A node's clock leaves out its own pause, so a ping that spanned one seemed 50 ms quicker, and the least of eight samples counts. Such a sample now never lowers the round trip. That left 2 of 200.
 - Jitter made a neighbour seem to be in another region. It must now be half as far as the majority. That left none of 400.
+
+## The rules and their timers, in 0.4.0
+
+| event | response |
+|---|---|
+| The leader's connection closes, or it resigns or campaigns | Voters campaign within milliseconds. Those that notice together go 10 ms apart, in a fixed order. One with a slow disk, or without the whole history, goes last. |
+| The leader is silent for 300 ms | The same. A voter that still hears the leader refuses pre-votes, so one bad link deposes nobody. A voter that has given its leader up sends it no acks. |
+| The leader has no connection to a quorum, or none answers for 500 ms | It resigns. It waits up to 300 ms longer for a voter whose pings show that its link has just turned slow. For 5 s it waits for one that has [elected it before its stamp](../../docs/protocol.md#coming-back), and is catching up. |
+| A commit has waited 1 s and a round trip for voters that answer but have taken no entry, and the others are a quorum | The leader resigns, and stays out of elections for 500 ms. The voters that have had its entries stay out for 2 s, if the rest are a quorum. |
+| Its own line is [too narrow](../../docs/protocol.md#a-leader-is-judged-by-its-results), and another voter's has proved wider | The same. |
+| The leader is silent for 100 ms, or as leader it hears no quorum for as long | The voter pings the others every 100 ms, not every second. So does a voter whose leader pings it. One whose answer is 100 ms overdue is *out of touch*, and answers that are 500 ms late do not end that. |
+| A voter's pings to a quorum are overdue | It asks for no pre-votes, so nobody gives way to it. |
+| A connection closes | The node at its other end is *shaky* for 1 s, or until it shows that it has restarted. If the other voters in touch are a quorum without the shaky, a voter gives those no pre-vote, and does not wait for them. One that says it is starting counts only once it has campaigned. |
+| A candidate falls out of touch | Its voters campaign as if it had been their leader. |
+
+### Choosing among campaigns
+
+| event | response |
+|---|---|
+| Campaigns overlap | They rank by log. With equal logs, the voter that was nearer to the lost leader comes first, for 1.5 s. Then a voter that stays comes before one that leaves, and then the lower name. Each request carries all of this, so every voter ranks them alike. A *turn* is 50 ms, a sync, and the round trip to the farthest voter or rival in touch. A voter that has met one campaign refuses a worse its pre-vote for a turn. |
+| A voter has its pre-votes, and rivals that are in touch | It stands once the worse have given it theirs, or after a turn. It waits two turns for a better. |
+| A voter with no leader grants a pre-vote, or is asked for one while it campaigns | It enters the asker's present term, and its own campaign goes on there at once. |
+| A voter that has given its leader up grants a pre-vote | For a turn it puts that leader's entries aside. Late ones would make its log longer than the candidate's, and void the vote. |
+| A candidate has not won after a turn | It asks for pre-votes again. Voters give none for 125 ms and a round trip after their vote, in case another has won. |
+| The vote is split all the same | A voter that has met a candidate refuses worse campaigns for twice that time, and at least 650 ms, since the candidate's other voters may be far. So only the better stands again, even if the two cannot hear each other. |
+
+This is the worst wait of a write in the simulator, in seconds. The regions are 80, 160 and 180 ms apart, and the leader is in the first.
+The time to work off the writes that have piled up comes on top.
+
+| the leader | 7 or 13 voters | while 3 of 7 retire |
+|---|---|---|
+| dies | 0.34 | 0.65 |
+| goes silent | 0.63 | 0.95 |
+| is cut off with its region | 0.96 | 1.21 |
+
+The last column is slower where the four voters that stay need all three regions for a majority.

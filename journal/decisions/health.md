@@ -66,3 +66,11 @@ The two took turns, on 32 cores with a load average near 60. The old limit was s
 |---|---|---|---|---|
 | 850 MiB | 772; 586; 581 | 893; 800; 817 | 109; 95; 81 | 2,442; 2,375; 2,754 |
 | 850 MiB and a quarter of the cache | 5; 6; 3 | 637; 587; 467 | 36; 18; 20 | 3,693; 3,704; 3,634 |
+
+## Retired nodes
+
+`status` waits 2 s for a retired node, and for any node that another node hears. The rest have 250 ms or more once most have answered.
+A retired node is `off` only if the connection to it fails outright. One that is silent, or turns the member away, is `not heard`.
+
+A node erases its signing key only once the certified proof of its retirement is in `directory.json`. If it has lost that file, it asks the other nodes for the proof at its start.
+If it cannot save the proof or erase the key, it goes on serving its history and tries again each second, and `status` names the cause.

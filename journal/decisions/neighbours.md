@@ -53,3 +53,13 @@ So a quarter of all packets are lost whatever the limit, and a block waits for T
 On separate machines at 25,000 writes/s, the pipes from A were cut from 100 to 20 Mbit/s for 10 s, once. There was no election, and about 4,000 writes a second were saved at the leader's node alone.
 About 500 of that node's batches waited over 2 s, nearly all in the first 7 s. That shaper lets bursts through, so the limit jumped to 24 and rose to 50 Mbit/s before the jumps grew rare.
 Whether the jumps made it worse was not measured. New writes then waited up to 3.8 s while the backlog drained through 100 Mbit/s.
+
+## The timers of a supplier, in 0.4.0
+
+A far node that cannot share its region's stream is fed by a neighbour, its *supplier*. That is a joiner, an observer, or a voter that is over
+32,768 entries behind its neighbours. So is such a voter beside the leader, if those share a relay. The leader names the supplier in its heartbeats, and sends that node no entries meanwhile.
+
+- The node asks its supplier for what follows its log, at most every 8 ms, and only once the answer before the last is synced.
+- A supplier gives only entries that it has committed, with their certificate. They go under the leader's term and name, and are taken as relayed ones are.
+- The leader takes a voter back as soon as that has reached its supplier's commit point.
+- If the node takes nothing for 500 ms, the leader feeds it for 1 s, and then names another neighbour. That time doubles with each failure, up to 32 s.

@@ -83,3 +83,14 @@ The plan expected 400 more lines, and there are 1,275 more. The special cases ar
 
 The index dies with its pack. If every node loses the same pack, a retired node or an export that ends inside it cannot be checked, where the old index would have proved all but its last bundle. And if every
 copy of a pack is cut short, what is left of it cannot be proved without an export.
+
+## The pace of merges and inspections
+
+positions, from a multiple of that number. Once the node holds all of a segment, it merges the segment's packs into one *full pack*. Before that, it
+merges neighbouring packs of under 1 MiB whenever a segment has more than 64 of those. A merge runs in the background at about 6 MB a second. It goes at 15 MB a second
+while more than three segments wait, and up to eight times as fast again while more than 256 short packs do, as in a join.
+On a busy ledger each node first waits a random time of up to 7 s, so that the nodes do not all merge at once. A merge begins only if the disk has room for twice its files and 32 MiB more. Otherwise the node logs that the merge waits, and goes on with the packs that it has.
+
+At each start a node reads one page of each pack's index, and checks it against the tree. While it runs it checks the files of 256 segments by name and size twice a second,
+and looks for new files. With more than 2,048 files it looks less often, about every 2 s for each year of history.
+If a file has been replaced, or a reader meets damage in it, the node reads all of it.

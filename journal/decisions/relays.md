@@ -52,3 +52,23 @@ The longest that a far follower's commit stands still, in the simulator at 80 ms
 - Voters of one region that are over 32,000 entries apart are fed separately until they meet.
 - The window is 8 MiB whatever the pipe. At 20 Mbit/s that is over 3 s of queue, so the leader also goes by the link's room: see [narrow-links](narrow-links.md).
 - Signatures and certificates cost the same at any rate from 500 writes/s on: some megabits a second for each region.
+
+## The rules and their timers, in 0.4.0
+
+- An append holds nothing that differs by follower. It goes to every voter of the region whose stream stands within its entries.
+  A voter that is a little behind its neighbours is first brought up to them, so a region that was cut off catches up on one copy.
+- Heartbeats and acknowledgements stay on the direct link. A relayed append does not show that the leader is alive.
+- A follower that would truncate, refuse or stop on a relayed append asks the leader for it directly.
+- An append may overtake others when the way changes. The follower keeps it until the gap has closed.
+- Appends are numbered, and each acknowledgement names the last that came directly. So the leader knows what a relay has had.
+
+| what the leader sees | what it does |
+|---|---|
+| The relay's connection closes, or it rejects an append. | It sends what the region has not acknowledged through another. |
+| The relay is silent for 125 ms while its neighbours answer, or it receives nothing for 500 ms. | The same. Both waits grow with the delay of the last entries, and double each time. |
+| The relay's acks are 125 ms longer under way than usual, and a neighbour's are not. | It sends new entries through that neighbour, and nothing again. |
+| 200 ms after its relay had an append, a follower still lacks it. | It sends that follower the rest again, through another. |
+| That happens twice to one follower within 10 s. | It feeds that follower directly for 10 s. |
+| A voter has two windows of entries that it has not synced. | The region goes on without it, and it gets a stream of its own, or a supplier. |
+
+Lateness that a whole region shares changes nothing. On a narrow link every relay would be late, and sending again would make it worse.

@@ -44,3 +44,17 @@ For the cut-off region's own clients, from samples taken eight times a second:
 | about 0.45 | All of that commits over the cold link from B to C, and the receipts return. |
 
 Sending to the standby node before it knows a leader might save the third part. It was not tried. So this gap has not had the three attempts that would close it as a miss.
+
+## The fault suite's waits past 2 s
+
+These are the runs behind the [known issues](../../docs/known-issues.md). The figures for outages at 25,000/s are of 0.2.0. There each voter had a machine of 8 cores, in three regions, and all clients shared one in the farthest.
+
+| cause | what happens |
+|---|---|
+| Too few cores. | Writes wait whenever the nodes and clients commit fewer than are offered, with or without a fault. With a whole network on one machine, waits were up to 13 s in `mixed` with 13 voters on 6 cores (1.3 s on 24), and 4 to 8 s in three runs with outages. At 25,000/s on 32 cores, a change of nodes while the leader fails gave 1.97 s with 7 voters, and 5.9 s with 13. |
+| An outage under load. | The writes that piled up drain at the network's top rate, less what new writes take. At 25,000/s they waited 2.9 to 3.5 s after blackouts of 0.8 and 4.7 s, and up to 3.8 s after their clients' region had been cut off for 8 s. |
+| An outage of a minute, at 25,000/s. | With the SDK's default timeout, writes waited 4.5 s. With clients that wait 90 s the backlog took 19 s, and new writes up to 9 s. |
+| A link that is full. | At 2,000/s on pipes of 10 Mbit/s, on one machine with this release, writes waited up to 16 s behind the backlog of a far too narrow spell, and on 2 cores they timed out. A few hundred waited up to 2.9 s beside a joiner, or just after such a pipe had widened. |
+| Some nodes on slow or lossy links, between regions. | Writes have waited up to 2.3 s, though the other nodes were a majority, and 4.2 s on crowded cores. A client whose near node turns narrow as an outage ends waits 1.8 s, and just over 2 s on crowded cores. |
+| A client loses all nodes but one, just as that one is cut off from the leader. | It must find its connections dead, then find that node stalled, and then open [detours](../../docs/forwarding.md#detours). Between regions, a few writes have waited 2.1 to 2.9 s. |
+| A leader whose own line turns narrow. | Writes wait until it has passed the lead: about 1.2 s on short links, 1.7 s on those of 160 ms, and up to 6 s on busy machines or if the first trial fails. |

@@ -7,6 +7,18 @@ import (
 	"tidewater.example/tidewater/entry"
 )
 
+// These are the formats of the ledger's own files; package pack has the archive's. A number in brackets is a fixed
+// width in bytes, and the rest is encoded as entries are. Each of the hashes follows its subtree's level and index.
+//
+//	log block  version (1), frame sequence (8), index (4), count (4), payload, checksum (4); 4,096 bytes in all
+//	frame      previous frame, term, vote, stamp, damaged flag, optional certificate, first position, entries
+//	base       version (1), length (4), generation, first frame needed, last frame synced, term, vote, stamp,
+//	           damaged flag, optional certificate, the last bundle so far with the tree's edge before it, holes,
+//	           hashes, checksum (4)
+//	roots      version (1), hashes, checksum (4)
+//	remote     version (1), the bucket's address, and for each remote pack its segment's number and hash, the hash
+//	           in its name, its size, and whether a read of it has failed; checksum (4)
+
 // format is the version tag of the log and of the roots. Version 1 means CRC-32C and SHA-256.
 const format = 1
 

@@ -4,7 +4,7 @@
 // them durable, with the election vote, the stamp and the newest certificate, in one write and one
 // sync on files that are used again and again. Once they are committed, a background task copies them
 // to a pack of the archive and moves the base, the point from which a restart replays the log. So only the log
-// is ever truncated, and only the archive can have holes. docs/storage.md gives the formats.
+// is ever truncated, and only the archive can have holes. codec.go gives the formats.
 //
 // Three kinds of goroutine use a Ledger, and each method says which it is for: the one ordered
 // goroutine, which never waits for the disk; the one sync goroutine; and any number of readers.

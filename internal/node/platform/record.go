@@ -21,7 +21,7 @@ type value struct {
 	last     Stamp  // until the first advance, sync 0 of the first start
 	founding bool   // it has stamped a founder's first disk, and counted no start since
 	reach    Reach  // at the last advance; zero if it is not known
-	votedIn  uint64
+	votedIn  uint64 // the term of a vote that no stamp covers, until the next advance
 	vouched  vouching
 
 	inherited    inheritance
