@@ -1,7 +1,7 @@
-// Package consensus decides the order of the ledger. It is Raft with three changes: a follower's
+// Package consensus decides the order of the ledger. It is Raft with four changes: a follower's
 // acknowledgement is its signature, so the round trip that commits also yields the proof; logs are
-// matched by Merkle root; and a node that starts counts for nothing until it is confirmed.
-// docs/protocol.md gives the rules and the reasons.
+// matched by Merkle root; a leader proves its election; and a node that starts counts for nothing
+// until it is confirmed. docs/protocol.md gives the rules and the reasons.
 //
 // The core is pure. It has no goroutine, reads no clock and waits for no disk or socket. Its owner
 // feeds it inputs (Step, Appended, Read, Synced, Fetched, LinkUp, LinkDown), and after every burst of
