@@ -7,9 +7,6 @@ import "time"
 const (
 	// maxOldUnapplied is for all members together. It is enough to prepare two full requests while a third is applied.
 	maxOldUnapplied = 3072
-	// None is taken while one has been uncommitted for this much longer than the round trip to a majority. It is a little
-	// more than a link queues, so that a narrow link stays full.
-	maxOldDelay = 250 * time.Millisecond
 	// maxOldTaken is how many may be uncommitted, beyond those that fill what new writes leave of the round trip to a majority.
 	maxOldTaken = 16 << 10
 	// A line of old writes that has had no turn for this long goes before a flood of new ones, which
@@ -41,7 +38,7 @@ func (q *Queue[T]) Hurry(member string, awaited func(*T) bool) {
 // hasRoomForOld tells whether the pipeline takes more old writes.
 func (q *Queue[T]) hasRoomForOld(now time.Duration) bool {
 	reach, first := time.Duration(q.reach.Load()), q.old.taken.first
-	return first == nil || now-first.since < reach+maxOldDelay && q.old.unapplied.Load() < maxOldUnapplied &&
+	return first == nil || now-first.since < reach+maxDelay && q.old.unapplied.Load() < maxOldUnapplied &&
 		float64(q.old.weight) < maxOldTaken+max(0, drainPerSecond*reach.Seconds()-float64(q.fresh.weight))
 }
 

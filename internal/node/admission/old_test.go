@@ -75,7 +75,7 @@ func TestOldWritesStopWhileOneIsLate(t *testing.T) {
 	l.backlogs()
 	tickets := l.take(1)
 	l.Applied(tickets[0], 1000)
-	if l.clock += maxOldDelay; l.drain()["old"] > 0 {
+	if l.clock += maxDelay; l.drain()["old"] > 0 {
 		t.Error("more are taken behind one that is late")
 	}
 	if l.Moved(1, 1000, 0); l.drain()["old"] == 0 {

@@ -31,6 +31,9 @@ const (
 	// When many are busy, twice theirs may come to this. With no more than its own share the busiest member fell
 	// behind while a fifth of the cores were idle.
 	maxShare = 8192
+	// The log is late once a write has been uncommitted for this much longer than the round trip to a majority. Each member then
+	// has only floodShare, and no old write is taken. It is a little more than a link queues, so that a narrow link stays full.
+	maxDelay = 250 * time.Millisecond
 	// Beyond that, all together may have what fills the round trip to a majority at the most that a leader
 	// can do, and what the rest of a commit's time takes at the peak rate. So neither distance nor a slow
 	// disk holds anyone back, while a flood, which only makes commits queue, does.
@@ -210,16 +213,16 @@ func (c *class[T]) dropCommitted(term, commit uint64) {
 
 // next picks the line with the least in the pipeline, among those that may go. Old writes come last.
 func (q *Queue[T]) next(now time.Duration) (best *line[T]) {
-	shared := 0.0
-	if first := q.fresh.taken.first; first != nil {
-		shared = drainPerSecond*time.Duration(q.reach.Load()).Seconds() + peakPerSecond*(now-first.since).Seconds()
+	shared, late := 0.0, false
+	if reach, first := time.Duration(q.reach.Load()), q.fresh.taken.first; first != nil {
+		shared, late = drainPerSecond*reach.Seconds()+peakPerSecond*(now-first.since).Seconds(), now-first.since >= reach+maxDelay
 	}
 	q.narrow = q.unapplied() >= q.room.Load()
 	roomForOld := q.hasRoomForOld(now)
 	for _, l := range q.active {
 		room := roomForOld
 		if !l.old {
-			room = l.taken < q.shareOf(l) || float64(q.fresh.weight) < shared
+			room = l.taken < q.shareOf(l, late) || float64(q.fresh.weight) < shared
 		}
 		room = room && !q.narrow && l.class.weight < maxTaken && l.unapplied.Load() < maxUnapplied && l.account.debt(now) <= holdDebt
 		if (room || q.overdue(l.waiting.first, now)) && (best == nil || q.rank(l, now) < q.rank(best, now)) {
@@ -239,8 +242,10 @@ func (q *Queue[T]) rank(l *line[T], now time.Duration) (rank int) {
 
 func (q *Queue[T]) unapplied() int64 { return q.fresh.unapplied.Load() + q.old.unapplied.Load() }
 
-func (q *Queue[T]) shareOf(l *line[T]) int {
-	if others := q.fresh.weight - l.taken; others > 0 {
+func (q *Queue[T]) shareOf(l *line[T], late bool) int {
+	if late {
+		return floodShare
+	} else if others := q.fresh.weight - l.taken; others > 0 {
 		return min(max(floodShare, 2*others), maxShare)
 	}
 	return ownShare

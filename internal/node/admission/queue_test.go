@@ -149,3 +149,21 @@ func TestNoTakerSleepsThroughRoom(t *testing.T) {
 		}
 	}
 }
+
+// The followers save 80,000 writes a second, and twelve members offer far more.
+func TestAnOverloadByAllMembersLeavesLittleInTheLog(t *testing.T) {
+	const perMillisecond, span = 80, 4 * time.Second
+	l := newLeader()
+	var commit uint64
+	for ; l.clock < span; l.clock += time.Millisecond {
+		commit = min(commit+perMillisecond, l.size)
+		l.Moved(1, commit, 0)
+		for member := range 12 {
+			l.Offer(string(rune('a'+member)), 16, "new")
+		}
+		l.drain()
+	}
+	if ahead := time.Duration(l.size-commit) * time.Millisecond / perMillisecond; ahead > 800*time.Millisecond || commit < 95*perMillisecond*uint64(span/time.Millisecond)/100 {
+		t.Errorf("%d writes were saved, and the log holds %v of work", commit, ahead)
+	}
+}

@@ -199,7 +199,7 @@ func (d *Desk) recall(now time.Duration) {
 				d.giveUpCopy(now, p.batch)
 			}
 		}
-		l.pausedUntil, l.narrowed = 0, 0
+		l.pausedUntil, l.window = 0, 0
 	}
 	d.chosenAt = now
 }

@@ -40,7 +40,7 @@ type lineName struct {
 // line is one member's new batches at a Desk, or its old ones.
 type line struct {
 	old                         bool
-	narrowed                    int  // by how much the window for old writes is under the widest
+	window                      int  // for old writes; 0 until a verdict has been late
 	used                        int  // of that window, when a batch last left
 	waiting, flying             fifo // flying also has those that have landed behind one that has not
 	waitingWeight, flyingWeight int
@@ -66,7 +66,7 @@ func (l *line) mayFly(now, trip time.Duration) bool {
 	case l.waiting.empty() || now < l.pausedUntil:
 		return false
 	case l.old:
-		return l.flyingWeight < max(few, widest(trip)-l.narrowed)
+		return l.flyingWeight < min(cmp.Or(l.window, widest(trip)), widest(trip))
 	case l.flyingWeight < few:
 		return true
 	}
@@ -79,9 +79,9 @@ func widest(trip time.Duration) int { return leastWindow + int(windowPerSecond*t
 // fit adjusts the window for old writes to a batch's verdict. Over one round it triples or halves.
 func (l *line) fit(b *Batch, late bool, trip time.Duration) {
 	if late {
-		l.narrowed = min(max(l.narrowed, widest(trip)-l.used)+b.weight/2, widest(trip))
-	} else {
-		l.narrowed = max(l.narrowed-2*b.weight, 0)
+		l.window = max(min(cmp.Or(l.window, l.used), l.used)-b.weight/2, few)
+	} else if l.window > 0 {
+		l.window = min(l.window+2*b.weight, widest(trip))
 	}
 }
 

@@ -50,6 +50,7 @@ func TestTheWindowForOldWritesFollowsTheirVerdicts(t *testing.T) {
 	judge(s.status.ChosenTrip, s.expect(1).Send)
 	s.offerOld("bank1", first)
 	judge(2*s.status.ChosenTrip+lateOldVerdict, s.expect(first).Send)
+	s.status.ChosenTrip -= 10 * time.Millisecond // which must not narrow it further
 	s.offerOld("bank1", first)
 	judge(s.status.ChosenTrip, s.expect(first / 2).Send[:1])
 	s.expect(3)
