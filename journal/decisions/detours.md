@@ -53,7 +53,7 @@ That was the documented limit of checked reads. A detour lifts it too, so a clie
 
 ## What is still late
 
-With 12 voters in regions 160 ms apart, at 300 writes/s on 14 cores of their own, that scenario still breaks the bound for a few writes in each run of 28 s. This is the known issue `detour-after-new-reach`.
+With 12 voters in regions 160 ms apart, at 300 writes/s on 14 cores of their own, that scenario still breaks the bound for a few writes in each run of 28 s. This was the known issue `detour-after-new-reach`, until [a later trace](backlog-at-the-peak.md#the-smaller-cases) closed it.
 Three waits add up in the traces. The client takes 0.5 s to find its old connections dead. Its one remaining node still names the leader, and takes 0.3 s to prove stalled. Then the detours
 must open and pass a probe, and a refusal needs a second commit through another node.
 

@@ -14,7 +14,7 @@ A counter showed that 0.6 to 1.2% of the benchmark's writes were held on one mac
 | **An unsigned condition that the leader checks** | A dishonest leader can ignore it, but it could already reorder such writes. |
 
 Only the last was built. [wire.md](../../docs/wire.md#after) has its rule. It is safe because a request that passes it lies behind the earlier ones in the same term's log, and so cannot commit without them.
-Any doubt only cuts the request short, and the client then holds its writes as before. It follows just once, so a stream of "not now" costs one wasted trip more than it used to, and no more.
+Any doubt only cuts the request short, and the client then holds its writes as before. It follows just once, so a stream of "not now" costs one wasted trip more than it used to, and no more. [That proved too few](backlog-at-the-peak.md).
 
 The leader's workers race, so a quick follower would often be judged first. It therefore waits for the batches that were taken from its line before it. We did not let it wait for a request that has yet to arrive:
 that needs a timer, and a member could keep batches in the pipeline with ids that never come.

@@ -12,4 +12,4 @@ But a majority was up, and writes took over 2 s.
 
 **Tried.** Nothing for this case itself. [full-link](../links/full-link.md#the-wait-of-90-s) traces the same overload, and has the attempts at another order of the backlog. [outage-backlog](outage-backlog.md) has those for a machine that is short of cores.
 
-**Tests.** The scripts `full-link` and `outage-backlog` are expected to fail. None overloads a disk.
+**Tests.** The scripts `full-link` and `peak-backlog` are expected to fail. None overloads a disk.

@@ -1,6 +1,6 @@
 # New writes were late behind an outage's backlog (partly fixed)
 
-**Found by** the fault suite, in the last full check of 0.2.0. A model traced it. **It is fixed only in part.**
+**Found by** the fault suite, in the last full check of 0.2.0. A model traced it. **It is fixed only in part.** [A later trace](../../decisions/backlog-at-the-peak.md) closed the cases below, and left `peak-backlog`.
 
 All runs had 7 voters, the clients and the suite on 6 cores of a machine whose other cores were busy. Its speed moved by half from one run to the next.
 
