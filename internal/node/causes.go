@@ -56,38 +56,48 @@ func (s *session) checkStanding(causes *protocol.Causes) {
 		causes.Add(protocol.CauseNoLeader, "it knows no leader; %s", s.describeLinks(directory))
 	}
 	listed, _ := directory.Node(s.home.Settings.Name)
+	leaderlessVoter, v, counter := standing.Leader == "" && listed.Role == governance.Voter, s.lastVitals(), s.home.Settings.Platform
 	switch {
 	case standing.Confirmed:
 		if standing.Leader != "" && s.lagging.Load() == s {
-			causes.Add(protocol.CauseBehind, "it is far behind leader %s, or that has no majority", standing.Leader)
+			causes.Add(protocol.CauseBehind, "it cannot answer up-to-date reads: either it is far behind leader %s, or the leader cannot reach a majority of the voters. "+
+				"Check that the other voters are up, and then check this node's network and processor load", standing.Leader)
 		}
-	case standing.Leader == "" && listed.Role == governance.Voter && s.lostCounter && s.emptyDisk:
-		causes.Add(protocol.CauseLostCounter, "its data folder is empty or damaged, and its platform counter in %s is missing or new. Nothing shows what it has signed, "+
-			"so it counts only once a majority commits without it. If the other voters are too few for that, stop it and put back the folder or the counter. "+
-			"If both are gone, the members must sign a recovery order", s.home.Settings.Platform)
-	case standing.Leader == "" && listed.Role == governance.Voter && s.lostCounter:
-		causes.Add(protocol.CauseLostCounter, "its platform counter in %s is missing or new, so it cannot tell whether its data folder is current, and counts only once a majority "+
-			"commits without it. If the other voters are too few for that, stop it and put the counter back. If the counter is gone and this is "+
-			"the data folder that it last ran with, run 'tidewater node vouch DIR --for disk'", s.home.Settings.Platform)
-	case standing.Leader == "" && listed.Role == governance.Voter && s.lastVitals().ByMark:
-		causes.Add(protocol.CauseOldDisk, "its data folder has lost entries that it may have signed, so it votes only for a node that has them, and counts once it has them again. "+
-			"Start the other voters, put back the folder that it last ran with if that exists, and empty no other")
-	case standing.Leader == "" && listed.Role == governance.Voter && s.lastVitals().CutShort:
-		causes.Add(protocol.CauseOldDisk, "its data folder is damaged or a little old, so it counts only once a majority commits without it, or once all voters are up "+
-			"and a sound one has all that it has lost. Start the others, put back the folder that it last ran with if that exists, and empty no other. "+
-			"If a voter is gone for good and the platform counter has not been restored, run 'tidewater node vouch DIR --for counter'. It has yet to hear from: %s", cmp.Or(strings.Join(s.lastVitals().Unheard, ", "), "nobody"))
-	case standing.Leader == "" && len(s.lastVitals().Unheard) > 0:
-		causes.Add(protocol.CauseUnconfirmed, "its data folder is from release 0.1.0, which does not say whose a folder is. "+
-			"It counts once a majority commits without it, or once it has compared its log with those of %s. "+
-			"If one of those is gone for good and this is the folder that it last ran with, run 'tidewater node vouch DIR --for disk'", strings.Join(s.lastVitals().Unheard, ", "))
-	case standing.Leader == "" && listed.Role == governance.Voter && s.lastVitals().OldDisk:
-		causes.Add(protocol.CauseOldDisk, "its data folder is empty, damaged, an old copy or another node's, so it counts only once a majority commits without it. "+
-			"If the other voters are too few for that, put back the folder that it last ran with, and empty no other. "+
-			"If that folder is gone and the platform counter has not been restored, run 'tidewater node vouch DIR --for counter'")
+	case leaderlessVoter && s.lostCounter && s.emptyDisk:
+		causes.Add(protocol.CauseLostCounter, "it cannot vote, because its data folder is empty or damaged and its platform counter in %s is missing or new. "+startTheOthers+
+			"If too few of them are left, stop this node and put back its latest data folder or its counter. "+
+			"If both are gone, the members must sign a recovery order: see 'tidewater recover --help'", counter)
+	case leaderlessVoter && s.lostCounter:
+		causes.Add(protocol.CauseLostCounter, "it cannot vote, because its platform counter in %s is missing or new, and only the counter shows that its data folder is up to date. "+startTheOthers+
+			"If too few of them are left, stop this node and put the counter back. If the counter is gone"+vouchForDisk, counter)
+	case leaderlessVoter && v.ByMark:
+		causes.Add(protocol.CauseOldDisk, "its data folder has lost entries that it may have signed, so it can only help to elect a voter that still has them. "+
+			"Start all other voters: this node rejoins by itself once it has fetched those entries. "+
+			"If you still have the folder that it last ran with, stop this node and put that folder back. Do not wipe any other node")
+	case leaderlessVoter && v.CutShort:
+		causes.Add(protocol.CauseOldDisk, "it cannot vote, because its data folder is damaged or lacks its newest entries. "+
+			"Start all other voters: this node rejoins by itself once they commit without it, or once it has heard from all of them and an undamaged one has those entries. "+
+			"Voters that it has yet to hear from: %s. If you still have the folder that it last ran with, stop this node and put that folder back. Do not wipe any other node. "+
+			"If a voter is gone for good"+vouchForCounter, cmp.Or(strings.Join(v.Unheard, ", "), "none"))
+	case standing.Leader == "" && len(v.Unheard) > 0:
+		causes.Add(protocol.CauseUnconfirmed, "it cannot vote yet, because its data folder is from release 0.1.0, which did not record which node a folder belongs to. "+
+			"Start all other voters: this node rejoins by itself once they commit without it, or once it has compared its entries with those of %s. "+
+			"If one of those nodes is gone for good"+vouchForDisk, strings.Join(v.Unheard, ", "))
+	case leaderlessVoter && v.OldDisk:
+		causes.Add(protocol.CauseOldDisk, "it cannot vote, because its data folder is empty, damaged, an old copy or another node's. "+startTheOthers+
+			"If too few of them are left, stop this node and put back the folder that it last ran with. Do not wipe any other node. "+
+			"If that folder is gone"+vouchForCounter)
 	default:
-		causes.Add(protocol.CauseUnconfirmed, "it is not yet confirmed since its start")
+		causes.Add(protocol.CauseUnconfirmed, "it has started, and has yet to confirm that its data is up to date. Wait for it to catch up")
 	}
 }
+
+// Advice that several causes share. To vouch falsely can lose saved writes, so it always comes last, and with its condition.
+const (
+	startTheOthers  = "Start all other voters: this node rejoins by itself once they commit without it. "
+	vouchForDisk    = ", and you are sure that this is the data folder that the node last ran with, stop the node and run 'tidewater node vouch DIR --for disk'"
+	vouchForCounter = ", and you are sure that this node's platform counter was not restored from a copy, stop the node and run 'tidewater node vouch DIR --for counter'"
+)
 
 // describeLinks names the voters to which the node has no link, and why.
 func (s *session) describeLinks(directory *governance.Directory) string {
