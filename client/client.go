@@ -58,6 +58,9 @@ type Options struct {
 	// WriterKey and GovernanceKey sign in place of the profile's keys, whose files are then not read. Each must be an Ed25519
 	// key that is safe for concurrent use, and that gives up by itself if its device hangs. The writer key signs for TLS too.
 	WriterKey, GovernanceKey crypto.Signer
+	// Signed is called after each attempt to sign a request, or to test the key, with a key that is outside the process.
+	// key is that key's number, and err is nil if it has signed. It may run on any goroutine, and must not block.
+	Signed func(key uint32, err error)
 	// NewKeys is where AddProfile and a rotation make their key. The default is where the profile's writer key is.
 	NewKeys *KeyPlace
 	// Offline says that the governance key is on another machine. A call that needs it then gives the first receipt if its write
@@ -135,7 +138,7 @@ func New(profile *Profile, genesis *governance.Genesis, options Options) (*Clien
 	if c.credential == nil {
 		return nil, fmt.Errorf("the profile of %s lacks the key to connect with", profile.Name)
 	}
-	if err := tryKey(c.credential); err != nil {
+	if err := c.tryCredential(); err != nil {
 		return nil, err
 	}
 	trust, err := installed.Trust(profile.Dir, genesis)

@@ -41,14 +41,26 @@ func (p *Profile) withSigners(options Options) (_ *Profile, err error) {
 	return &changed, nil
 }
 
-// tryKey fails unless a key can sign now. What it signs means nothing to a ledger.
-func tryKey(key sig.Signer) error {
-	if isOutside(key) {
-		if _, err := key.TrySign([]byte("tidewater test of a key v1\n")); err != nil {
-			return errCannotSign(err)
-		}
+// tryCredential fails unless the key that the client connects with can sign now. What it signs means nothing to a ledger.
+func (c *Client) tryCredential() error {
+	if !isOutside(c.credential) {
+		return nil
+	}
+	number := c.profile.WriterKeyNumber
+	if c.options.Governing {
+		number = c.profile.GovernanceKeyNumber
+	}
+	_, err := c.credential.TrySign([]byte("tidewater test of a key v1\n"))
+	if c.reportSigning(number, err); err != nil {
+		return errCannotSign(err)
 	}
 	return nil
+}
+
+func (c *Client) reportSigning(key uint32, err error) {
+	if c.options.Signed != nil {
+		c.options.Signed(key, err)
+	}
 }
 
 func errCannotSign(cause error) *Error {
@@ -78,7 +90,9 @@ func (f *flight) sign() (err error) {
 		return nil
 	}
 	defer time.AfterFunc(slowSignature, f.writer.blameKey).Stop()
-	return f.request.SignWith(ledger, key)
+	err = f.request.SignWith(ledger, key)
+	c.reportSigning(number, err)
+	return err
 }
 
 func (w *writer) blameKey() {

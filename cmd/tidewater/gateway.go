@@ -48,7 +48,11 @@ The gateway makes those that are missing. 'gateway token' makes tokens with name
 				_, err := os.Stdout.Write(gateway.OpenAPI())
 				return err
 			}
-			return a.usingWith(client.Options{WithoutGovernanceKey: !f.governance}, func(c *client.Client) error { return a.serveGateway(cmd, c, &f) })
+			log, flushLog := daemon.QueueLog(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+			defer flushLog()
+			keys := gateway.NewKeyLog(log)
+			options := client.Options{WithoutGovernanceKey: !f.governance, Signed: keys.Signed}
+			return a.usingWith(options, func(c *client.Client) error { return a.serveGateway(cmd, c, &f, log, keys) })
 		},
 	}
 	flags := cmd.Flags()
@@ -66,7 +70,7 @@ The gateway makes those that are missing. 'gateway token' makes tokens with name
 	return asDaemon(cmd)
 }
 
-func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags) error {
+func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags, log *slog.Logger, keys *gateway.KeyLog) error {
 	profile := c.Profile()
 	if f.governance {
 		if err := founding.CheckGovernanceKey(profile); err != nil {
@@ -90,10 +94,8 @@ func (a *app) serveGateway(cmd *cobra.Command, c *client.Client, f *gatewayFlags
 		return err
 	}
 	defer runtime.KeepAlive(gateway.TuneRuntime())
-	log, flushLog := daemon.QueueLog(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
-	defer flushLog()
 	return gateway.New(gateway.Config{
 		Client: c, Tokens: tokens, Hosts: f.hosts, Patience: a.timeout + time.Second, Log: log,
-		Named: gateway.NamedTokensIn(folder), SignerOptions: client.Options{Timeout: a.timeout}, WriteLog: cmp.Or(f.writeLog, filepath.Join(folder, "writes.log")),
+		Named: gateway.NamedTokensIn(folder), SignerOptions: client.Options{Timeout: a.timeout, Signed: keys.Signed}, WriteLog: cmp.Or(f.writeLog, filepath.Join(folder, "writes.log")),
 	}).Serve(cmd.Context(), listener)
 }

@@ -130,4 +130,5 @@ func TestAGatewayLosesNothingWhileItsTokenIsPulled(t *testing.T) {
 		d.equal("the saved writes of a caller", d.json("bank1", fmt.Sprint("record get k", caller), 0).Version, count)
 	}
 	d.shell("bank1", "grep "+softhsm.PIN+" gateway.log", 1)
+	d.shell("bank1", "cat gateway.log", 0, "a key cannot sign", "HSM token", "the key signs again")
 }
