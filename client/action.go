@@ -262,11 +262,11 @@ func (c *Client) issueID(a *Action) (string, error) {
 }
 
 // getDocument reads and decodes the row of a document that must exist.
-func getDocument[T any](ctx context.Context, c *Client, read Read, kind trade.Kind, id string, decode func(string, []byte) (T, error)) (state T, at *Values, err error) {
+func getDocument[T any](ctx context.Context, c *Client, read Read, kind trade.Kind, id string, decode func(string, []byte) (T, error), moreKeys ...[]byte) (state T, at *Values, err error) {
 	if id, err = normalizeID(kind, id); err != nil {
 		return state, nil, errorf(Refused, trade.RuleMalformed, "%v", err)
 	}
-	if at, err = c.Get(ctx, read, trade.Key(kind, id)); err != nil {
+	if at, err = c.Get(ctx, read, append([][]byte{trade.Key(kind, id)}, moreKeys...)...); err != nil {
 		return state, nil, err
 	}
 	if at.Values[0] == nil {

@@ -74,8 +74,9 @@ type Error struct {
 	MayBeSaved bool
 	Until      entry.Time // with MayBeSaved, the ledger time after which no such copy can be saved
 
-	Instruction string // the id under which the write is filed, if it needs a second key's approval
-	Node        string // the node whose answer this is, if it is no rule's answer and not the client's own
+	Instruction  string // the id under which the write is filed, if it needs a second key's approval
+	FilerRevoked bool   // a live key must renew that instruction before anybody can approve it
+	Node         string // the node whose answer this is, if it is no rule's answer and not the client's own
 
 	detail    protocol.Detail // of that node's failure
 	ended     error           // the context's error, if that ended the call

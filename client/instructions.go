@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tidewater.example/tidewater/document"
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -19,6 +21,23 @@ type Instruction struct {
 	Description string      `json:"description"`
 	Details     trade.Event `json:"details"`
 	BuildsOn    uint64      `json:"builds_on,omitempty"` // the version of its document, unless the write names a reference
+	// FilerRevoked says that the instruction is waiting, but that the key which filed it has been revoked. Nobody can
+	// approve it until a live key renews it. Client.Instruction and Client.Instructions set this.
+	FilerRevoked bool `json:"filer_revoked,omitempty"`
+}
+
+// checkFiler needs a roster that is no newer than the instruction, which may have been approved before a later revocation.
+func (in *Instruction) checkFiler(roster *governance.Roster) {
+	filer, _ := roster.Key(trade.Issuer(in.ID), in.FiledBy)
+	in.FilerRevoked = in.State == trade.InstructionWaiting && filer.Revoked
+}
+
+// Warning explains FilerRevoked in words. It is empty if that is not set.
+func (in *Instruction) Warning() string {
+	if !in.FilerRevoked {
+		return ""
+	}
+	return fmt.Sprintf("it can no longer be approved, since key %d has been revoked: renew it under a live key, or cancel it", in.FiledBy)
 }
 
 func decodeInstruction(id string, row []byte) (*Instruction, error) {
@@ -35,22 +54,45 @@ func decodeInstruction(id string, row []byte) (*Instruction, error) {
 
 // Instruction reads an instruction. If there is none, the error's rule is trade.RuleNotFound.
 func (c *Client) Instruction(ctx context.Context, read Read, id string) (*Instruction, error) {
-	in, at, err := getDocument(ctx, c, read, trade.KindInstruction, id, decodeInstruction)
+	in, at, err := getDocument(ctx, c, read, trade.KindInstruction, id, decodeInstruction, governance.RosterKey)
 	if err != nil {
 		return nil, err
 	}
+	roster, err := governance.DecodeRoster(at.Values[1])
+	if err != nil {
+		return nil, badRow(err)
+	}
 	in.Position = at.Position
+	in.checkFiler(roster)
 	return in, nil
 }
 
 // Instructions reads one page of a member's instructions that are waiting. It ignores the query's List and Kind.
 func (c *Client) Instructions(ctx context.Context, read Read, query ListQuery) (*ListPage, error) {
 	query.List, query.Kind = trade.Unapproved, trade.KindInstruction
-	page, err := c.List(ctx, read, query)
-	if err == nil { // nobody can approve those of a member that has a successor
-		page.Items = slices.DeleteFunc(page.Items, func(item Item) bool { return len(item.For) > 0 })
+	values, err := c.Get(ctx, read, governance.RosterKey) // before the page: see checkFiler
+	if err != nil {
+		return nil, err
 	}
-	return page, err
+	roster, err := governance.DecodeRoster(values.Values[0])
+	if err != nil {
+		return nil, badRow(err)
+	}
+	read.MinPosition = values.Position
+	page, err := c.List(ctx, read, query)
+	if err != nil {
+		return nil, err
+	}
+	// Nobody can approve the instructions of a member that has a successor.
+	page.Items = slices.DeleteFunc(page.Items, func(item Item) bool { return len(item.For) > 0 })
+	for i, item := range page.Items {
+		if in := item.Instruction; in != nil {
+			if in.checkFiler(roster); in.FilerRevoked {
+				page.Items[i].Summary += "; " + in.Warning()
+			}
+		}
+	}
+	return page, nil
 }
 
 // Approve saves the write of an instruction that another key has filed. If that has been approved already, it returns
@@ -165,7 +207,9 @@ func (in *Instruction) notApproved() *Error {
 	e := errorf(NotNow, RuleAwaitingApproval, "the write is filed as instruction %s, and is saved once a second key approves that", in.ID)
 	if in.State == trade.InstructionCancelled {
 		e = errorf(NotNow, RuleInstructionCancelled, "the write was filed as instruction %s, which key %d has cancelled; it is saved only if that is renewed and approved", in.ID, in.EndedBy)
+	} else if in.FilerRevoked {
+		e = errorf(NotNow, RuleAwaitingApproval, "key %d has filed the write as instruction %s, but %s", in.FiledBy, in.ID, in.Warning())
 	}
-	e.Position, e.Instruction = in.Position, in.ID
+	e.Position, e.Instruction, e.FilerRevoked = in.Position, in.ID, in.FilerRevoked
 	return e
 }

@@ -57,7 +57,11 @@ func (a *app) failedWrite(cmd *cobra.Command, err error, picked ...string) error
 		err = exitError{exitWrongCall, err}
 	} else if f.Result != client.Refused.String() {
 		if f.Repeat = a.commandLine(cmd, picked...); f.Rule == client.RuleAwaitingApproval {
-			err = fmt.Errorf("%w\nTo approve it, run with another key's profile:\n  tidewater instruction approve %s", err, f.Instruction)
+			next := "To approve it, run with another key's profile:\n  tidewater instruction approve"
+			if e, ok := errors.AsType[*client.Error](err); ok && e.FilerRevoked {
+				next = "To renew it, run:\n  tidewater instruction renew"
+			}
+			err = fmt.Errorf("%w\n%s %s", err, next, f.Instruction)
 		}
 		err = toRepeat(err, f.Repeat)
 	}

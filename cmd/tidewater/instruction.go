@@ -77,6 +77,9 @@ func (a *app) instructionShowCommand() *cobra.Command {
 			}
 			fmt.Fprintf(w, "Filed\tby key %d, at %v\n", in.FiledBy, in.FiledAt)
 			fmt.Fprintf(w, "State\t%v%s\n", in.State, onlyIf(in.State != trade.InstructionWaiting, fmt.Sprint(" by key ", in.EndedBy)))
+			if in.FilerRevoked {
+				fmt.Fprintf(w, "Warning\t%s\n", in.Warning())
+			}
 			writeVersion(w, &in.History, in.Position)
 		})
 	})

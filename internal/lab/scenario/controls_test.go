@@ -60,7 +60,15 @@ func TestDualControl(t *testing.T) {
 		bank1 0 member key rotate
 		bank1 0 member controls => 4 (this profile's)  credit
 		bank1 1 instruction approve ` + credit.Instruction + ` => has been revoked
-		bank1 0 instruction renew ` + credit.Instruction + `
+		bank1 0 instruction list => can no longer be approved; key 1 has been revoked; 1 listed
+		bank1 0 instruction show ` + credit.Instruction + ` => can no longer be approved`)
+	d.shell("bank1", credit.Repeat, 3, "awaiting-approval", "can no longer be approved", "tidewater instruction renew "+credit.Instruction)
+	const listsRevoked = `tidewater instruction list --json | grep -c '"filer_revoked":true'`
+	d.shell("bank1", listsRevoked, 0, "1")
+	d.shell("bank1", "tidewater instruction renew "+credit.Instruction, 0)
+	d.shell("bank1", listsRevoked, 1, "0")
+	d.shell("bank1", credit.Repeat, 3, "tidewater instruction approve")
+	d.script(`
 		bank1 1 instruction approve --as checker --file samples/cover.txt ` + credit.Instruction + ` => does not commit to this document
 		bank1 0 instruction approve --as checker --file samples/credit.txt --receipt credit.json ` + credit.Instruction + `
 		bank1 0 verify credit.json --file samples/credit.txt => filed by key 4, approved by key 3

@@ -14,13 +14,15 @@ const keyName = ({ about }: Visit, key: number) => `Key ${key}${key === about.ke
 export async function waitingFor(about: About, kind: string, document: string): Promise<Waiting[]> {
   const items = about.token === "write" ? (await get<ListPage>("instructions/list")).items : [];
   const isAbout = ({ event, details }: InstructionAtPosition) => event.startsWith(`${kind}.`) && details.document === document;
-  return (items ?? []).flatMap(({ id, instruction }) => (instruction && isAbout(instruction) ? [{ id, description: instruction.description }] : []));
+  return (items ?? []).flatMap(({ id, instruction }) => (instruction && isAbout(instruction) ? [{ id, description: instruction.description, filer_revoked: !!instruction.filer_revoked }] : []));
 }
 
-type Waiting = Pick<InstructionAtPosition, "id" | "description">;
+type Waiting = Pick<InstructionAtPosition, "id" | "description" | "filer_revoked">;
 
+const needsRenewal = "It can no longer be approved, since the key that filed it has been revoked. File it again, or cancel it.";
 const instructionLink = ({ id, description }: Waiting) => link(address("approval", { id }), sentence(description));
-export const waitingNotice = (waiting: Waiting) => notice("info", "Waiting for approval:", instructionLink(waiting));
+export const waitingNotice = (waiting: Waiting) =>
+  waiting.filer_revoked ? notice("warn", "Waiting to be filed again:", instructionLink(waiting), " ", needsRenewal) : notice("info", "Waiting for approval:", instructionLink(waiting));
 
 export function approvalsPage(visit: Visit): Content {
   async function load() {
@@ -32,7 +34,7 @@ export function approvalsPage(visit: Visit): Content {
     waiting.length === 0
       ? quiet("Nothing is waiting.")
       : table(waiting, [
-          ["Write", instructionLink],
+          ["Write", (instruction) => [instructionLink(instruction), instruction.filer_revoked && quiet(needsRenewal)]],
           ["Filed", ({ filed_by, filed_at }) => [keyName(visit, filed_by), quiet(moment(filed_at))], "third"],
         ]),
     pager(visit, "after", next),
