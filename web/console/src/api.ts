@@ -6,7 +6,7 @@ export type * from "../build/api/types.gen";
 // The token lasts as long as the tab. It is never a cookie, which a browser would send for other pages too.
 const tokenKey = "tidewater-token";
 
-export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
+export const presentToken = () => sessionStorage.getItem(tokenKey);
 export const keepToken = (token: string) => sessionStorage.setItem(tokenKey, token);
 export const forgetToken = () => sessionStorage.removeItem(tokenKey);
 
@@ -29,7 +29,7 @@ export const session = new EventTarget();
 let position = 0;
 
 async function call<Answer>(target: string, seconds: number, init: RequestInit): Promise<Answer> {
-  const token = sessionStorage.getItem(tokenKey);
+  const token = presentToken();
   const headers = {
     Authorization: `Bearer ${token}`,
     "Content-Type": "application/json",
@@ -37,7 +37,7 @@ async function call<Answer>(target: string, seconds: number, init: RequestInit):
     ...init.headers,
   };
   const response = await fetch(target, { ...init, headers, signal: AbortSignal.timeout(seconds * 1000) });
-  if (response.status === 401 && token === sessionStorage.getItem(tokenKey)) {
+  if (response.status === 401 && token === presentToken()) {
     forgetToken();
     session.dispatchEvent(new Event("refused"));
   }

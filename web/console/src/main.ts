@@ -1,5 +1,5 @@
 // The frame of the console: signing in, and showing the page that the address names.
-import { type About, Failure, forgetToken, get, hasToken, keepToken, session } from "./api";
+import { type About, Failure, forgetToken, get, keepToken, presentToken, session } from "./api";
 import { approvalPage, approvalsPage } from "./approvals";
 import { documentPage } from "./documents";
 import { address, button, card, type Content, download, explain, fill, form, h, link, notice, quiet } from "./dom";
@@ -88,5 +88,5 @@ async function enter(): Promise<void> {
   }
 }
 
-if (hasToken()) void enter();
+if (presentToken()) void enter();
 else showSignIn();

@@ -5,7 +5,7 @@ import { address, button, type Content, download, explain, fill, h, link, notice
 import { effects } from "./effects";
 import { type EventForm, eventForms } from "./events";
 import { dossierButton, saltAdvice } from "./evidence";
-import { forget, keep, senderOf, unfinished, type Write } from "./unfinished";
+import { forget, isReadable, keep, type Label, senderOf, unfinished, type Write } from "./unfinished";
 import { count, moment, sentence } from "./words";
 
 const randomText = () => Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
@@ -18,7 +18,7 @@ export async function begin(about: About, event: string, { label, fields }: Even
   const dialog = new Dialog(title);
   // A note or a drawing that is filled in again is a new write, so one whose end is not known comes first.
   const isSame = ({ body, ...write }: Write) => write.path === path && !write.instruction && body.id === given.id && (!given.drawing || body.drawing === given.drawing);
-  const earlier = given.id ? (await unfinished(about)).find(isSame) : undefined;
+  const earlier = given.id ? (await unfinished(about)).filter(isReadable).find(isSame) : undefined;
   if (earlier) return new Signing(about, dialog, earlier).resume();
 
   async function review({ ref, ...values }: Record<string, unknown>, back?: () => void): Promise<void> {
@@ -38,7 +38,12 @@ export function unfinishedWrites(about: About, left: AbortSignal): HTMLElement {
     const resume = button("Find out", "small", () => new Signing(about, new Dialog(write.title), write).resume());
     return h("div", { class: `notice row spread ${write.instruction ? "info" : "warn"}`, "data-key": write.id }, h("p", "grow", h("strong", "", lead), " ", sentence(write.description ?? "")), resume);
   };
-  const draw = async () => fill(list, (await unfinished(about)).map(row));
+  const unreadableRow = (label: Label) => {
+    const lead = h("strong", "", "A write under an earlier token of this name may have been saved.");
+    const text = h("p", "grow", lead, ` ${label.title}. Look at the document's timeline and at Approvals before you make it anew.`);
+    return h("div", { class: "notice row spread warn", "data-key": label.id }, text, button("Forget it", "small", () => forget(label).then(draw, draw)));
+  };
+  const draw = async (): Promise<void> => fill(list, (await unfinished(about)).map((write) => (isReadable(write) ? row(write) : unreadableRow(write))));
   session.addEventListener("written", draw, { signal: left });
   void draw();
   return list;
@@ -67,12 +72,13 @@ class Signing {
     await this.review().catch((error: unknown) => this.showFailure(error, () => this.resume()));
   }
 
-  async review(back?: () => void): Promise<void> {
+  /** review shows the preview. If the clerk has agreed to file the write, it sends it, unless that would now do more than file it. */
+  async review(back?: () => void, agreedToFile = false): Promise<void> {
     const { about, dialog, write } = this;
     const preview = await post<Preview>(`preview/${write.path}`, write.body, write.ref);
     write.description = preview.description;
     if (!dialog.element.open) return;
-    if (preview.duplicate) return this.send(preview);
+    if (preview.duplicate || (agreedToFile && preview.needs_approval)) return this.send(preview);
     const bills = preview.details.bills;
     if (write.body.bills && bills) { // so that the bills which are presented are those that were shown
       Object.assign(write.body, { bills: bills.map(({ id }) => id), bill_versions: bills.map(({ version }) => version) });
@@ -82,6 +88,7 @@ class Signing {
       this.unsettled && notice("warn", "You sent this before, and it is not saved so far.", "Sending it again is safe: it is saved once."),
       this.description(),
       preview.needs_approval && notice("info", "It needs a second key.", "Signing only files it. Nothing below happens until a colleague approves it."),
+      agreedToFile && notice("warn", "It no longer needs a second key.", "Your member's controls have changed. If you sign it now, it takes effect at once."),
       effects(preview),
       caution && notice("warn", "Caution.", caution),
       quiet(`Key ${about.key} of ${about.name} will sign this. Every member can read it, and it cannot be removed.`),
@@ -89,7 +96,7 @@ class Signing {
         dialog.closer(this.unsettled ? "Close" : "Cancel"),
         back && button("Back", "", back),
         this.unsettled && this.forgetter(),
-        button(preview.needs_approval ? "Sign and file" : "Sign and send", "primary", () => this.send(preview)),
+        button(preview.needs_approval ? "Sign and file" : "Sign and send", "primary", () => this.sign(preview)),
       ),
     );
   }
@@ -108,6 +115,12 @@ class Signing {
     return button("Forget it…", "", () => dialog.show(this.description(), warning, buttons(dialog.closer("Keep it"), button("Forget it", "", confirm))));
   }
 
+  private async sign(preview: Preview): Promise<void> {
+    if (!preview.needs_approval) return this.send(preview);
+    this.dialog.show(this.description(), quiet("Asking the gateway…"));
+    await this.review(undefined, true).catch((error: unknown) => this.showFailure(error, () => this.sign(preview)));
+  }
+
   private async send(preview: Preview): Promise<void> {
     const { dialog, write } = this;
     const wasUnsettled = this.unsettled;
@@ -115,13 +128,13 @@ class Signing {
     dialog.element.addEventListener("close", this.closed);
     dialog.show(this.description(), quiet("Waiting for the receipt…"));
     try {
-      await keep(write).catch((cause: Error | null) => Promise.reject(new Unsendable(`This browser cannot store the write until its receipt comes (${cause?.message}). Let this site store data.`)));
+      await keep(write);
       const saved = await post<Saved>(write.path, write.body, write.ref);
       this.unsettled = false;
       this.showSaved(saved, preview);
     } catch (error) {
       this.unsettled = wasUnsettled || !(error instanceof Unsendable);
-      await this.showFailure(error, () => this.send(preview));
+      await this.showFailure(error, () => this.sign(preview));
     }
   }
 

@@ -1,6 +1,7 @@
 // The browser stores each write before it is sent, until its sender has seen how it ended. So after a lost reply, a reload or
 // a crash, the very same request can be sent again, and the ledger saves that once. IndexedDB has room for its document.
-import type { About } from "./api";
+// That outlasts a sign-out, and whoever sits at the browser can read it. So a write is encrypted under its sender's token.
+import { type About, presentToken, Unsendable } from "./api";
 
 export interface Write {
   /** id names it in the store. */
@@ -16,6 +17,10 @@ export interface Write {
   /** instruction is set once it is known to await approval. */
   instruction?: string;
 }
+
+/** Label is what the store shows of a write without the token. */
+export type Label = Pick<Write, "id" | "sender" | "title">;
+type Stored = Label & { iv: Uint8Array<ArrayBuffer>; encrypted: ArrayBuffer };
 
 export const senderOf = ({ ledger, name, caller }: About) => `${ledger} ${name} ${caller}`;
 
@@ -34,8 +39,41 @@ async function inStore<Result>(mode: IDBTransactionMode, act: (store: IDBObjectS
   }).finally(() => database.close());
 }
 
-export const keep = (write: Write) => inStore("readwrite", (store) => store.put(write));
-export const forget = (write: Write) => inStore("readwrite", (store) => store.delete(write.id));
+const bytesOf = (text: string) => new TextEncoder().encode(text);
 
-/** unfinished finds none in a browser that stores nothing, since that has sent none. */
-export const unfinished = (about: About) => inStore<Write[]>("readonly", (store) => store.index("sender").getAll(senderOf(about))).catch((): Write[] => []);
+async function keyOf({ id }: Label): Promise<CryptoKey> {
+  const token = presentToken();
+  if (!token) throw new Error("you are signed out");
+  const secret = await crypto.subtle.importKey("raw", bytesOf(token), "HKDF", false, ["deriveKey"]);
+  const derivation = { name: "HKDF", hash: "SHA-256", salt: bytesOf(id), info: bytesOf("tidewater stored write") };
+  return crypto.subtle.deriveKey(derivation, secret, { name: "AES-GCM", length: 256 }, false, ["encrypt", "decrypt"]);
+}
+
+export async function keep(write: Write): Promise<void> {
+  if (!isSecureContext) throw new Unsendable("A browser can encrypt a write for its storage only under https, or at localhost. Open the console there.");
+  try {
+    const [{ id, sender, title }, iv] = [write, crypto.getRandomValues(new Uint8Array(12))];
+    const encrypted = await crypto.subtle.encrypt({ name: "AES-GCM", iv }, await keyOf(write), bytesOf(JSON.stringify(write)));
+    await inStore("readwrite", (store) => store.put({ id, sender, title, iv, encrypted } satisfies Stored));
+  } catch (cause) {
+    throw new Unsendable(`This browser cannot store the write until its receipt comes (${(cause as Error | null)?.message}). Let this site store data.`);
+  }
+}
+
+export const forget = ({ id }: Label) => inStore("readwrite", (store) => store.delete(id));
+
+async function decrypt(stored: Stored): Promise<Write> {
+  const plain = await crypto.subtle.decrypt({ name: "AES-GCM", iv: stored.iv }, await keyOf(stored), stored.encrypted);
+  return JSON.parse(new TextDecoder().decode(plain)) as Write;
+}
+
+/**
+ * unfinished gives only the label of a write that another token of the same name has stored.
+ * It finds none in a browser that stores nothing, since that has sent none.
+ */
+export async function unfinished(about: About): Promise<(Write | Label)[]> {
+  const all = await inStore<Stored[]>("readonly", (store) => store.index("sender").getAll(senderOf(about))).catch((): Stored[] => []);
+  return Promise.all(all.map((stored) => decrypt(stored).catch((): Label => stored)));
+}
+
+export const isReadable = (write: Write | Label): write is Write => "body" in write;

@@ -1,5 +1,6 @@
 // Clerks make every write of bills and credits in the console, on a real network.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
@@ -230,6 +231,42 @@ test("a lost reply, a lost request, a reload and a double click each save once",
   await endsWith(4);
 });
 
+test("the next clerk at a browser can neither read nor send a stored write", async () => {
+  network.as("bank1", "credit", "issue", "--file", sample("credit.txt"), "--number", "DESK", "--beneficiary", "shipper2", "--expiry", "2099-04-30");
+  const token = (...args: string[]) => network.as<{ token: string }>("shipper2", "gateway", "token", ...args).token;
+  const first = token("add", "desk", "--writes", "credit");
+  const page = await clerk(seller, at("credit", "bank1/DESK"), first);
+  const enter = async (secret: string) => {
+    await page.getByLabel("Access token").fill(secret);
+    await press(page, "Sign in");
+  };
+  await page.route("**/v1/credits/present", (route) => route.abort());
+  await press(page, "Present a drawing");
+  await fillIn(page, { "Or a percentage": "10", "The other documents": sample("cover.txt") });
+  await press(page, "Sign and send");
+  await sees(page, "It may be saved.");
+  await dismiss(page);
+  await press(page, "Sign out");
+  await enter(first);
+  await sees(page, "You have not seen how this write ended.");
+
+  const stored = await page.evaluate(async () => {
+    const resultOf = <Result>(request: IDBRequest<Result>) => new Promise<Result>((resolve) => (request.onsuccess = () => resolve(request.result)));
+    const rows = await resultOf((await resultOf(indexedDB.open("tidewater"))).transaction("writes").objectStore("writes").getAll());
+    return JSON.stringify(rows, (_, value: unknown) => (value instanceof ArrayBuffer ? new TextDecoder().decode(value) : value));
+  });
+  assert.match(stored, /DESK/);
+  assert.ok(!stored.includes(readFileSync(sample("cover.txt"), "base64")), "the browser's storage shows the document");
+
+  token("remove", "desk");
+  await sees(page, "The gateway no longer takes your token.");
+  await enter(token("add", "desk", "--writes", "credit"));
+  await sees(page, "A write under an earlier token of this name");
+  assert.equal(await page.getByRole("button", { name: "Find out" }).count(), 0);
+  await press(page, "Forget it");
+  await page.getByRole("button", { name: "Forget it" }).waitFor({ state: "detached" });
+});
+
 test("the keyboard alone signs nothing by accident, and a bill that has moved since its preview stays put", async () => {
   const id = issue("MOVED", "bank1");
   const page = await clerk(issuer, at("bill", id));
@@ -287,6 +324,23 @@ test("a clerk files, and a checker reads, cancels and approves", async () => {
   await alice.reload();
   await press(alice, "Find out");
   verify(await save(alice, "Download the receipt", network.dir), "--file", sample("bill.json"));
+});
+
+test("a clerk who agreed only to file a write is asked again if it needs no approval any more", async () => {
+  const demand = (events: string) => network.as("shipper4", "member", "controls", "--needs-approval", events);
+  network.as("shipper4", "member", "key", "add", join(network.dir, "second"));
+  demand("bill.transfer");
+  const id = issue("LIFTED", "shipper4");
+  const page = await clerk(await network.gateway("shipper4"), at("bill", id));
+  await press(page, "Transfer");
+  await fillIn(page, { "New holder": "bank2" });
+  await sees(page, "Signing only files it.");
+  demand("bill.issue");
+  await press(page, "Sign and file");
+  await sees(page, /It no longer needs a second key|^Saved/);
+  assert.equal(show("bill", id).holder, "shipper4");
+  await press(page, "Sign and send");
+  await sees(page, /^Saved\.$/);
 });
 
 test("the console has a form for each of the gateway's events, and each has been used", async () => {
