@@ -97,3 +97,19 @@ a second node, and a node at which any write waits was no spare for the next sec
 ## What is left
 
 A lying entry node can still answer "busy" or "not now" to the writes that enter there, and a lying leader can hold writes back or make a read stale. `status` and stale reads are one node's word.
+
+## The smaller answers, as of 0.4.0
+
+The manual lists the answers that a program meets most. These are the rest, and the finer points.
+
+| answer | rests on |
+|---|---|
+| A receipt, `Checkpoint`, `Directory`, and the entries of an unfiltered feed | A certificate. `Checkpoint` is as fresh as a linearizable read, unless a node is named. |
+| A refusal, a conflict too, and `lost-entry` | The client sends the refused writes through a second node, which must refuse them by the same rule. `Reason` keeps the clauses that both have given. If the refusal was made up, the write is saved. A conflict between two issues, transfers or small records comes with the proof of the entry that has won, so it waits for a second node only until it is 750 ms old. Each node [reviews the leader's refusal](../../docs/forwarding.md#refusals-are-reviewed) first. |
+| "Invalid", "forbidden", "not found" and an accepted loss | Two nodes say so, unless the call names its node. The positions in the message of a loss are one node's word; the roster has those that were voted. |
+| A request's expiry | The entry node's clock, but at most 10 minutes past the latest of these: this machine's clock, those of other members' nodes, and the time of a certified entry. |
+| That a saved write is no `Duplicate` | Its entries carry the expiry of this very request. That it is one is the node's word. |
+| A consistency proof between two sizes | Its caller checks it. So that one node cannot spoil every proof, the client takes the one on which two nodes agree within 1 s, or else the first. |
+| The session's position | A certificate, or two nodes. A stale read at an untrusted node costs a second call if the client has no certificate that reaches its position. |
+| A stale read, "not now" and "unknown" with their `Rule` and `Reason`, and an empty page of a feed past the session's position | One node's word. So take a `Rule` for a fact only if the result is `Refused`. |
+| `Status`, `CanWrite`, `Progress`, and the guard on votes | What each node says of itself. |

@@ -92,3 +92,28 @@ The writes' changes were not measured one by one. Not tried: flushing on the cal
 for a run of signatures, worth about 4 µs of 19 in a drain.
 
 The gateway was not changed. It takes 110 to 140 µs for a request, of which over half is net/http's own reading and writing and the Go runtime.
+
+## The timers, as of 0.4.0
+
+The manual gives only what a program can notice. These are all the cases.
+
+| what happens | what the client does |
+|---|---|
+| a new leader is elected | leaves the writes in flight with their node, which forwards them again. If that node was the old leader and has fallen silent, it resends at once. |
+| the entry node knows no leader while others do | moves on after 100 ms if that node has missed an election. Otherwise it adds a round trip to the farthest node, and 500 ms if most nodes have given that leader up. |
+| the entry node is silent, and only distant nodes have given up its leader | opens connections to the nearest of those during their election |
+| a write through a follower is 30 ms later than the distance explains | for 5 s, puts a linearizable read to that node and its neighbours every 150 ms. One that answers 30 ms sooner gets the new writes from then on. |
+| the entry node answers no write for 300 ms, or all of them late | asks every node for a linearizable read. It moves on if another succeeds, unless the entry node is only working through a backlog. It comes back after 2 s, once such a read is quick there too. |
+| a near entry node answers late, and says that its path to the leader is [full](../../docs/links.md#a-link-that-is-too-narrow) | leaves it only for a near node that does not say so, unless it answers no write for 4 s. For the next 13 s it opens only one connection at a time to a distant node. |
+| a connection is silent while it owes an answer | pings after 150 ms and a round trip; drops it 300 ms and two round trips later, and dials again. A slow commit causes no resend. Nor does a slow upload: while bytes ahead of the ping are leaving, that time does not count. The node also says every 100 ms that they are arriving, so a proxy may buffer them. |
+| a ping is unanswered for 100 ms and a round trip | pings all its other connections to that node, and dials a spare one beside them. If the node answers on the spare first, that replaces them all. Otherwise the spare is dropped. |
+| a distant node is silent, while no call needs it and a near node takes the writes | waits 16 times as long before it dials a spare or drops the connection, since many clients' handshakes can fill a narrow path |
+| a connection is closed or reset | pings all its other connections to that node at once |
+| a name's lookup, or one of its addresses, is silent for 250 ms | dials the address that the name had last, or its next one, and takes whichever answers |
+| a read that names no node is unanswered for 400 ms and a round trip | puts it to another node as well, and later to two more, and takes the first answer. At most 16 of a node's reads are doubled so. If the other node was much quicker, reads pass the late one over for 5 s. |
+| no node knows a leader | dials each node at least every 500 ms, unless a handshake has reached it and awaits its answer. While a call waits, it repeats such a handshake once, at one node at a time. |
+| no node that it can dial has served it for 250 ms | has one of them carry its connections to the other nodes, as [detours](../../docs/forwarding.md#detours) |
+| a node is busy | halves what it keeps in flight, and pauses for 2 to 250 ms; after 250 ms without "busy" it triples that each round trip |
+| the leader cuts a costly request short | pauses likewise, and sends the rest again in order |
+| a request expires | signs it again. Expiries come from ledger time, so the client's clock may be wrong. One is 30 s from the submission, or 20 s from the signing if that is later. |
+| an untrusted node names a leader that no other member's node has heard of, while they follow another | sends it no calls, for as long as that lasts |
