@@ -73,3 +73,10 @@ the handshakes starved the links, timed out together and were asked for again. W
 Now two open at once, the client stops once it has enough, and the guide waits 1.5 s before it dials again. Of eight runs at load averages of 52 to 159, four held, one waited 5.1 s, and three gave no verdict within the 40 s that they had.
 So it is not shown that the storm is gone on a machine as starved as that. One run with 7 voters in regions 80 ms apart, at a load average of 82, then had three late writes, of up to 2.6 s.
 Other work was saturating the disk during that run, and during the four of the eight that did not hold. On 14 cores of their own, four runs under the race detector waited 0.72 to 0.84 s.
+
+## The SDK's pace, as of 0.4.0
+
+- It asks for two detours at a time, to the nearest nodes that it cannot dial, and for one more every 250 ms, until those that serve are enough for a checked read.
+- It picks its entry node by the usual rules, but leaves one that has answered no write for 300 ms as soon as a detour is as near.
+- It asks again for those that have failed at most four times a second. While a guide is slow to finish its handshakes, it opens only two at a time.
+- A detour takes five round trips along its whole way to open, and a guide gives up after 3 s. It ends when the guide stops or reopens its stores, and the SDK then asks for another.
