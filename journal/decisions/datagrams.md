@@ -93,3 +93,23 @@ With seven voters at 2,000 writes/s on quiet cores, the worst new write of three
 A client whose only near node has a narrow line of its own now stays with it, and is told "busy", even if its own way to the others is wide.
 There are two carriers to keep, so the product has grown by about 550 lines, though the pacer is smaller. A network without UDP loses the head start, which is two or three round trips after a restart. A link no longer gives way to others who keep a pipe overflowing evenly with under 40% lost.
 A link that presses against a policer loses 12 to 24% of its packets, since the policer's burst looks like a path that has widened.
+
+## The thresholds
+
+These are the rules of the rate limit and of datagrams, as of 0.4.0.
+
+| what the link sees | what follows |
+|---|---|
+| Packets fare as usual. | The limit rises to 2.5 times what has arrived. Near a known width it rises by a tenth in each round trip. Five seconds after the last cut it drifts back up, unless full packets are slow enough to show the width. |
+| Twice in a row, 3% more than usual is lost, or there is a queue of 20 ms while the link sends all that it may. A link that sends less heeds only a queue of 80 ms that still grows. On a path that jitters, the queue must be longer. | The limit is cut to between 60% and 85% of what has just arrived. Both ends call the path *crowded* for 3 s. Meanwhile the leader waits four times as long before it gives up a relay, and does not pass the lead for its distance or for slow links. |
+| The cut has helped, but not enough, or over 40% is still lost. | The limit is cut again, down to 200 kbit/s. |
+| The cut has changed nothing for 250 ms. | That delay and that loss are now usual, and the limit rises again. Another sender's constant queue counts as such too. |
+| Full packets suddenly pass much sooner. | The path has widened, and the limit jumps to half of the width that they show. That takes about half a second. After a policer has gone, the limit needs 1 to 1.7 s. |
+| The limit is low. | Root entries come less often, down to ten a second. Small frames are gathered for up to 20 ms, and for 40 ms under 1.5 Mbit/s. |
+
+Control frames count toward the limit, but never wait for it. A quiet link takes the limit of one that is about as long and four times as busy, since it may have to take that one's place.
+A link to a joiner or an observer *gives way*: its limit starts at 1.5 Mbit/s, rises by at most a quarter in a round trip, and is halved at a queue of 8 ms.
+
+Blocks have parity for 32,768 datagrams after a loss, unless the path was only crowded.
+
+If datagrams stop arriving, four spare strands take over after a round trip and 200 ms, or after 700 ms on a link that is idle, crowded or very lossy. Nothing is lost. The link goes on probing, at least every 5 s, and goes back to datagrams once they pass.

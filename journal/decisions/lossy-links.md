@@ -102,3 +102,17 @@ machine a pair in one region passed for long, so a link that proves short is rep
 - For a pipe that suddenly narrows, and for loss of 30%, see [narrow-links](narrow-links.md).
 - A short link that is too narrow has one queue for all lanes.
 - Bulk transfer is one plain connection, outside the limit. It gives way only as one TCP stream does to many.
+
+## Strands and timers, as of 0.4.0
+
+| | |
+|---|---|
+| how many | A link between voters begins with one for each 2.5 ms of round trip, from 8 to 64, and adds ten a second up to 128. Any other keeps 8, and adds ten a second once both ends vote. Traffic raises that at once, to at most 128, until a minute after it ends. A crowded link adds none beyond 8. A node has at most 2,048 in all, or a quarter of its limit on open files. |
+| dealing | Packets take the strands in turn, and one goroutine reads them all. After 4,096 packets with none lost, all lanes leave together, in one write to the first strand that has room, with no parity. After a loss that takes 65,536 packets, and four times as many each further time. This needs Linux, and no proxy on the way. |
+| stalled strands | A strand is skipped while Linux reports a missing packet or a full window on it. A block that still has not arrived is sent again. After three of TCP's timeouts in a row the strand is reset, and a new one dialled. On a crowded path, what TCP sends again counts toward the limit. |
+
+A link is dropped when its first connection closes, when all its strands have closed, after 1.2 s of silence, after 2.4 s with no datagram and nothing on its strands, or when
+nothing that a lane has sent is known to arrive for 2.25 s and a round trip (8.25 s on a path that overflows).
+
+The round trip comes from the kernel, or from pings if a proxy hides the distance, which takes a second. A link that later proves short is replaced.
+While the leader feeds a distant joiner or observer, no more waits in that link than it carries in about 200 ms.
