@@ -55,11 +55,12 @@ type tableSet struct {
 }
 
 type keyTable struct {
-	*table   // of −A
-	base     *table
-	grade    *grade
-	samples  atomic.Uint32 // one use in 256
-	lastUsed atomic.Uint64 // a generation, so that cores seldom write to it
+	*table    // of −A
+	base      *table
+	grade     *grade
+	samples   atomic.Uint32 // one use in 256
+	lastUsed  atomic.Uint64 // a generation, so that cores seldom write to it
+	earnsFrom uint64        // the generation since which it has been earning a wide one; only add uses this
 }
 
 // lookup returns the tables for a key, or nil.
@@ -181,31 +182,40 @@ func (c *cache) next() (key PublicKey) {
 }
 
 // add builds a narrow table for a key that has none, and otherwise a wide one. If there are too many of that
-// grade, the one that has been idle longest goes.
+// grade, the one that has been idle longest goes. But a wide table stays if it was used while the key earned its own,
+// or busy keys would push each other out for ever.
 func (c *cache) add(key PublicKey, negated *edwards25519.Point) {
-	g, limit := narrow, c.limit
-	if c.lookup(key) != nil {
+	g, limit, held := narrow, c.limit, c.lookup(key)
+	if held != nil {
 		g, limit = wide, c.wideLimit
 	}
-	added := &keyTable{table: newTable(negated, g.keyWidth), base: g.base(), grade: g}
 	next := &tableSet{keys: map[PublicKey]*keyTable{}}
 	if set := c.tables.Load(); set != nil {
 		next.generation, next.keys = set.generation+1, maps.Clone(set.keys)
 	}
-	delete(next.keys, key)
-	idlest, since, held := PublicKey{}, uint64(math.MaxUint64), 0
-	for other, table := range next.keys {
+	defer c.tables.Store(next)
+	if idlest, lastUsed, count := next.idlest(g); count >= limit {
+		if held != nil && lastUsed >= held.earnsFrom {
+			held.earnsFrom = next.generation
+			return
+		}
+		delete(next.keys, idlest)
+	}
+	added := &keyTable{table: newTable(negated, g.keyWidth), base: g.base(), grade: g, earnsFrom: next.generation}
+	added.lastUsed.Store(next.generation)
+	next.keys[key] = added
+}
+
+// idlest returns the key of a grade that was used longest ago, when that was, and how many keys have that grade.
+func (s *tableSet) idlest(g *grade) (idlest PublicKey, lastUsed uint64, count int) {
+	lastUsed = math.MaxUint64
+	for key, table := range s.keys {
 		if table.grade != g {
 			continue
 		}
-		if held++; table.lastUsed.Load() < since {
-			idlest, since = other, table.lastUsed.Load()
+		if count++; table.lastUsed.Load() < lastUsed {
+			idlest, lastUsed = key, table.lastUsed.Load()
 		}
 	}
-	if held >= limit {
-		delete(next.keys, idlest)
-	}
-	added.lastUsed.Store(next.generation)
-	next.keys[key] = added
-	c.tables.Store(next)
+	return idlest, lastUsed, count
 }

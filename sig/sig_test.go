@@ -218,17 +218,24 @@ func TestBusyKeysGetWideTablesWhileThereIsRoom(t *testing.T) {
 	c := warmed(checks, narrow)
 	c.wideLimit = 2
 	c.wideAllowed.Store(true)
-	for _, table := range c.tables.Load().keys {
-		table.samples.Store(usesToWiden/256 - 1)
+	earnWide := func(checks []Check) (leftNarrow []Check) {
+		for _, table := range c.tables.Load().keys {
+			table.samples.Store(usesToWiden/256 - 1)
+		}
+		c.verifyAll(checks)
+		c.build()
+		c.building = true
+		keys := c.tables.Load().keys
+		return slices.DeleteFunc(slices.Clone(checks), func(c Check) bool { return keys[c.Key] == nil || keys[c.Key].grade == wide })
 	}
-	c.verifyAll(checks)
-	c.build()
+	third := earnWide(checks)
+	if len(third) == 0 || len(third) > len(checks)/2 {
+		t.Fatalf("with three busy keys, the cache holds %v", c.tables.Load().keys)
+	}
+	if left := earnWide(third); len(left) > 0 || len(c.tables.Load().keys) != 2 {
+		t.Fatalf("once two have been idle, the cache holds %v", c.tables.Load().keys)
+	}
 	runtime.GC() // which frees the tables that were replaced
-	keys := c.tables.Load().keys
-	if len(keys) != 2 || slices.ContainsFunc(slices.Collect(maps.Values(keys)), func(k *keyTable) bool { return k.grade != wide }) {
-		t.Fatalf("the cache holds %v", keys)
-	}
-	c.building = true
 	if c.verifyAll(checks); slices.ContainsFunc(checks, func(c Check) bool { return !c.OK }) {
 		t.Error("a valid signature failed")
 	}
