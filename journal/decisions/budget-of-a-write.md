@@ -70,6 +70,10 @@ We ran three voters of 8 threads each on 16 cores, at 520,000 to 600,000 writes/
 
 ## All together
 
+Twelve voters on 32 Zen 3 threads were offered 250,000 writes/s in batches of 64, for 8 s. In one pair of runs, 9fb2bc5 saved 215,000 a second at a p99 of 2,855 ms, and its nodes took 119 µs a write.
+With the changes in the table they saved 248,000 at 212 ms, and took 100 µs. That build also had other work on elections and rules.
+A later set of five runs, with one of 60 s, is void: its host withheld over half of the threads' time, and neither build passed 76,000.
+
 On 11 million cold bills with a cache of 100 MB, the state alone took 13.8 and 12.6 µs a write before, and 11.9 and 11.3 after, in alternating runs of `BenchmarkFollower`. Its rate is the disk's, and a third of that time is the kernel's reads.
 That includes one change for old ledgers: a search of the fences now bisects 16 bytes, since the first eight were the same for all bills.
 
@@ -84,6 +88,8 @@ Rows are still the largest part: 2.0 of 7.1 µs, from fetching to merging.
 | A file of unsorted changes in place of tiers 0 and 1 | Not built. We estimate 0.5 µs, for 260 MB more and 0.3 s more at each restart. |
 | Tables leave the page cache as they are written, and merges read past it | Flushes and merges went from 0.67 to 0.71 µs, in a run where new pages were cheap. Each list on a small ledger would also read the disk once for each new run. |
 | The row cache fetches three lines ahead and not five, and the log of versions has a quarter of its index | Fetching and the cache went from 0.99 to 1.19 µs, and placing from 0.30 to 0.26. |
+| Huge pages under the row cache, once more | Fetching and the cache went from 0.94 to 0.86 µs, and page faults from 0.05 to 0.14. |
+| Flushes every 1.4 s in a rush, in the same run | Merges went from 0.26 to 0.13 µs, since 180,000 writes/s then skip tier 0. Higher rates do so anyway. With both changes a node took 130 MB more. |
 | The rules trust the names in a stored bill | 0.89 against 0.89 µs. |
 | A digest of 512 bytes | Not built. The library only gives 1,024 at a time, and [the margin would be gone](a-cheaper-digest.md). |
 
