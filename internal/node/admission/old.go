@@ -5,7 +5,8 @@ import "time"
 // Old writes are those that a client sends out of its backlog. A member has a second line for them, which is served only
 // while no line of new writes can be. Nothing overtakes within the pipeline, so old writes may fill only a short stretch of it.
 const (
-	// maxOldUnapplied is for all members together. It is enough to prepare two full requests while a third is applied.
+	// maxOldUnapplied is for all members together, so the last backlog drains as fast as many.
+	// It is enough to prepare two full requests while a third is applied.
 	maxOldUnapplied = 3072
 	// maxOldTaken is how many may be uncommitted, beyond those that fill what new writes leave of the round trip to a majority.
 	maxOldTaken = 16 << 10

@@ -20,7 +20,7 @@ const (
 	maxWaitingTime = time.Second
 	// A batch waits less for room on the links, since it has a slow way before it.
 	maxNarrowTime = 400 * time.Millisecond
-	// A member gets no more while this much of its own is taken and not yet applied. That is a few
+	// A member gets no more new writes while this much of them is taken and not yet applied. That is a few
 	// milliseconds of work, and enough to prepare some batches while others are applied.
 	maxUnapplied = 512
 	// A member that writes alone may have this much uncommitted.
@@ -222,9 +222,9 @@ func (q *Queue[T]) next(now time.Duration) (best *line[T]) {
 	for _, l := range q.active {
 		room := roomForOld
 		if !l.old {
-			room = l.taken < q.shareOf(l, late) || float64(q.fresh.weight) < shared
+			room = (l.taken < q.shareOf(l, late) || float64(q.fresh.weight) < shared) && l.unapplied.Load() < maxUnapplied
 		}
-		room = room && !q.narrow && l.class.weight < maxTaken && l.unapplied.Load() < maxUnapplied && l.account.debt(now) <= holdDebt
+		room = room && !q.narrow && l.class.weight < maxTaken && l.account.debt(now) <= holdDebt
 		if (room || q.overdue(l.waiting.first, now)) && (best == nil || q.rank(l, now) < q.rank(best, now)) {
 			best = l
 		}
@@ -283,7 +283,7 @@ func (q *Queue[T]) Applied(t *Ticket[T], size uint64) {
 		q.room.Add(-int64(t.weight))
 	}
 	t.line.class.unapplied.Add(-int64(t.weight))
-	if left := t.line.unapplied.Add(-int64(t.weight)); size == 0 || left < maxUnapplied && left+int64(t.weight) >= maxUnapplied {
+	if left := t.line.unapplied.Add(-int64(t.weight)); size == 0 || t.line.old || left < maxUnapplied && left+int64(t.weight) >= maxUnapplied {
 		q.changed()
 	}
 }

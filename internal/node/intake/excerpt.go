@@ -56,13 +56,15 @@ type Order struct {
 	To          string
 	certificate *entry.Certificate
 	claims      []claim
+	later       bool // it is a part of repeats, and not the first
 }
 
 const (
 	// repeatsTogether is how many earlier entries are sure to fit in an excerpt with their proofs, if they are small.
 	repeatsTogether = 256
-	// mostRepeatExcerpts bounds what one order may put on a link.
-	mostRepeatExcerpts = 8
+	// These bound what one order may put on a link. Only its first excerpt of repeats has room for large entries.
+	mostRepeatExcerpts = 32
+	laterExcerptBytes  = 80 << 10
 )
 
 // Split parts the batches that have met earlier entries from the rest, which are nil if there are none. Those entries may have
@@ -78,7 +80,7 @@ func (o *Order) Split() (fresh *Order, repeats []*Order) {
 			part = &repeats[len(repeats)-1]
 		}
 		if *part == nil {
-			*part = &Order{To: o.To, certificate: o.certificate}
+			*part = &Order{To: o.To, certificate: o.certificate, later: own > 0 && len(repeats) > 1}
 		}
 		(*part).claims = append((*part).claims, c)
 	}
@@ -98,6 +100,9 @@ func (c *claim) repeats() (count int) {
 func (o *Order) Fill(ledger Ledger) *Message {
 	e := &Excerpt{Certificate: o.certificate, nodes: map[subtree]merkle.Hash{}, entries: map[uint64][]byte{}}
 	c := copier{from: ledger, to: e}
+	if o.later {
+		c.bytes = maxExcerptBytes - laterExcerptBytes
+	}
 	c.prover = merkle.Prover{Nodes: &c, Size: o.certificate.Size}
 	for i := range o.claims {
 		if c.copyFor(&o.claims[i]) {

@@ -66,7 +66,7 @@ func (l *line) mayFly(now, trip time.Duration) bool {
 	case l.waiting.empty() || now < l.pausedUntil:
 		return false
 	case l.old:
-		return l.flyingWeight < min(cmp.Or(l.window, widest(trip)), widest(trip))
+		return l.flyingWeight < min(cmp.Or(l.window, maxHeld), widestOld(trip))
 	case l.flyingWeight < few:
 		return true
 	}
@@ -76,12 +76,15 @@ func (l *line) mayFly(now, trip time.Duration) bool {
 // widest returns the most that a line may have in flight.
 func widest(trip time.Duration) int { return leastWindow + int(windowPerSecond*trip.Seconds()) }
 
+// widestOld is that for old writes. The largest backlog ends last, and must then keep the leader busy by itself.
+func widestOld(trip time.Duration) int { return widest(trip) + 3*leastWindow }
+
 // fit adjusts the window for old writes to a batch's verdict. Over one round it triples or halves.
 func (l *line) fit(b *Batch, late bool, trip time.Duration) {
 	if late {
 		l.window = max(min(cmp.Or(l.window, l.used), l.used)-b.weight/2, few)
 	} else if l.window > 0 {
-		l.window = min(l.window+2*b.weight, widest(trip))
+		l.window = min(l.window+2*b.weight, widestOld(trip))
 	}
 }
 

@@ -21,13 +21,13 @@ func (s *stage) offerOld(line string, batches int) {
 
 func TestANewWritePassesItsMembersOldOnes(t *testing.T) {
 	s := newStage(t)
-	s.offerOld("bank1", 8)
+	s.offerOld("bank1", 12)
 	s.offer("bank1", 1)
 	if s.room = 1; s.expect(1).Send[0].Old {
 		t.Fatal("on a narrow link the old writes go first")
 	}
 	s.room = 1 << 20
-	s.expect(leastWindow / 1024)
+	s.expect(widestOld(0) / 1024)
 	s.now += time.Second
 	s.offer("bank1", 1)
 	s.expect(1)
@@ -42,7 +42,7 @@ func TestTheWindowForOldWritesFollowsTheirVerdicts(t *testing.T) {
 			s.answer(f.ID, Judged, Point{Term: 1, Size: 90})
 		}
 	}
-	first := widest(s.status.ChosenTrip)/1024 + 1
+	first := widestOld(s.status.ChosenTrip)/1024 + 1
 	s.offerOld("bank1", first)
 	s.offer("bank1", 1)
 	judge(time.Second, s.expect(first+1).Send) // new writes are as late, as on a cold link
@@ -68,11 +68,12 @@ func TestOldRequestsBecomeNewOnceANewOneFollowsThem(t *testing.T) {
 		last = protocol.RequestIDs{protocol.IDOf(&request.Signature, last)}
 		s.Offer(s.now, b)
 	}
-	s.offerOld("bank1", 1)
+	ahead := widestOld(0)/1024 - 1
+	s.offerOld("bank1", ahead)
 	offer(true)
 	s.offerOld("bank1", 1)
 	offer(true)
-	atLeader := s.expect(2).Send[1].ID
+	atLeader := s.expect(ahead + 1).Send[ahead].ID
 	offer(false)
 	m, err := Decode((&Message{Forwards: s.expect(2).Send}).Append(nil))
 	if err != nil || m.Forwards[0].Old || !slices.Equal(m.Forwards[0].Hurries, []uint64{atLeader}) || m.Forwards[1].Hurries != nil {
