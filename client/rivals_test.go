@@ -52,3 +52,11 @@ func TestAConflictThatIsProvedWaitsLittleForASecondNode(t *testing.T) {
 		})
 	}
 }
+
+func TestARealNodeProvesAConflictToAClientThatReachesNoOther(t *testing.T) {
+	r := startRig(t)
+	c := r.openAs(r.profile("insurer1"), client.Options{Ephemeral: true, NoDetours: true, Dial: only(r.lagging)})
+	must(c.Write(t.Context(), trade.PutRecord("key", 0, []byte("first"), false)))
+	_, err := c.Write(t.Context(), trade.PutRecord("key", 0, []byte("second"), false))
+	wantError(t, err, client.Refused, trade.RuleConflict, false)
+}

@@ -28,7 +28,8 @@ and runs of one build differ by 0.7 s. So the traces, and not these figures, sho
 | The leader put 49,000 old writes beside 42,000 new ones on a cold link. | Old writes fill only what new ones leave of the round trip. | 2.33 | 1.81 |
 | A large request waited for more than the 16 that it may follow, or had used up its three chances as the nodes died. Which of the two was not told apart. | Requests that have failed whole are joined, and the loss of a node uses up no chance. | | |
 | The far node held 36,000 old writes, said "busy", and its client paused. | A line of old writes may hold half of what is free, not a quarter. | 2.21; 2.37 on datagrams | |
-| Only 20 to 24 writes were still late. All that we looked at were conflicts that a second node had to confirm, some twice. | A conflict comes with the entry that has won, and its proof. | 2.02, 1.90 | |
+| Only 20 to 24 writes were still late. All that we looked at were conflicts that a second node had to confirm, some twice. | A conflict comes with the entry that has won, and its proof. | 2.02, 1.90, 2.17, 1.80 | |
+| The largest backlog ended alone, at 100,000 writes a second. The first repeats overflowed eight excerpts. | One line of old writes may use the leader's whole room for them, and repeats get up to 32 excerpts. The gain is within the noise. | 1.90, 1.93 with the first; 1.77, 1.94 with both | |
 
 ## With twelve voters
 
@@ -90,6 +91,7 @@ Twelve busy members could have 96,000 writes uncommitted. Each now keeps only it
 | 64 in a request, before | 285,000/s | 100% | 7 ms | 0.53 and 0.86 s |
 | each alone, before | 92,000/s | 98% | 8 ms | 1.39 and 2.23 s |
 | each alone, after | 86,000/s | 105% | 6 ms | 0.73 and 1.10 s |
+| the same, marked as old | 86,000/s | 91% | 6 ms | 0.63 and 1.17 s |
 
 The leader stayed in each.
 
@@ -99,13 +101,13 @@ Each is now a case of `TestBacklogsAndDetours`, with the seed and load of its sc
 
 | case | worst wait, s |
 |---|---|
-| a region is cut off, with 13 voters | 1.33 |
+| a region is cut off, with 13 voters | 1.33, 1.19 |
 | 52,000 writes, each signed alone, with an outage of 12 s in place of 60 | 1.51 |
 | [detours](detours.md), before | 2.16, 2.18 |
 | a client moves to no node whose ping is overdue | 2.26 |
 | and leaves a silent node once a near detour is open | 2.83, 2.12; only conflicts were late |
 | and conflicts prove themselves, and doubt spreads from any node that a caller waits for | 3.04, 1.86 |
-| and a node that was reached by a detour is dialled without waiting for its dead guide | 1.81, 1.81 |
+| and a node that was reached by a detour is dialled without waiting for its dead guide | 1.81, 1.81, 1.87 |
 
 Four more runs of detours waited 3.5 to 10.5 s, and one of an outage 7.7 s. By a mistake they shared their cores with much other work. Clients that are starved of processor time still wait as [they did](../checks/detours-tested.md).
 
@@ -119,4 +121,4 @@ But a client that sends such a write again by itself cannot be told from a calle
 Every forwarded batch now passes the real admission. With no costs set, 40 seeds kept their fingerprints. `TestWithOutboxes` adds clients on the real outbox, processor time and outages. A few hundred writes reach the real limits, since each counts
 as 64 at admission and as 10 KB in the outbox. A seed costs about 0.15 s. The entry node's windows are not scaled, so those seeds do not reach them.
 
-Its first 150 seeds had one failure, in which new writes were told "busy" behind a backlog. That seed had drawn a limit of 2,000 uncommitted bytes, where a node has 16 MiB, so these seeds no longer draw that limit. 1,000 seeds then passed.
+Its first 150 seeds had one failure, in which new writes were told "busy" behind a backlog. That seed had drawn a limit of 2,000 uncommitted bytes, where a node has 16 MiB, so these seeds no longer draw that limit. 6,000 seeds then passed. They catch a leader that ignores `After`, and one that keeps old and new writes in one line, within 60 seeds.

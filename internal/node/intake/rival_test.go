@@ -17,6 +17,9 @@ func TestAnExcerptProvesOnlyTrueConflicts(t *testing.T) {
 		header := (&entry.Request{Member: member, Bodies: [][]byte{w.Body()}}).Header(1, nil)
 		return append(header.Append(nil), w.Body()...)
 	}
+	approved := func(by uint32) entry.Write {
+		return trade.Event{Op: trade.OpTransfer, Document: "shipper1/B1", Version: 3, Holder: trade.Party{Member: "bank2"}, Approval: &trade.Approval{FiledBy: 1, ApprovedBy: by, Version: 1}}.Write()
+	}
 	for name, test := range map[string]struct {
 		by                   string
 		saved, own           entry.Write
@@ -26,6 +29,7 @@ func TestAnExcerptProvesOnlyTrueConflicts(t *testing.T) {
 		"the same reference":          {by: "bank1", saved: add("r", "a"), own: add("r", "b"), rival: true},
 		"another member's reference":  {by: "bank2", saved: add("r", "a"), own: add("r", "b")},
 		"the very write":              {by: "bank1", saved: put("k", 3, "a"), own: put("k", 3, "a")},
+		"it under another approval":   {by: "bank1", saved: approved(2), own: approved(3)},
 		"another version":             {by: "bank1", saved: put("k", 2, "a"), own: put("k", 3, "b")},
 		"another key":                 {by: "bank1", saved: put("j", 3, "a"), own: put("k", 3, "b")},
 		"a bill of the record's name": {by: "bank1", saved: trade.Transfer("k", 3, trade.Party{Member: "bank2"}), own: put("k", 3, "b")},
