@@ -7,9 +7,10 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// The requests on a busy key follow each other in an endless chain. A new leader has settled none of them, so it would cut
-// the whole chain short, and each client would learn that only a commit later. So the entry node tells it which requests the
-// last leader had settled, and as of which root entry. In a log that holds that entry they are settled still.
+// A client's requests on a busy document or record follow each other in an endless chain.
+// A new leader has settled none of them, so it would cut the whole chain short, and each client would learn that only a commit later.
+// So the entry node tells it which requests the last leader had settled, and as of which root entry.
+// In a log that holds that entry they are settled still.
 
 // carry is what a Desk remembers of its verdicts for the next leader.
 type carry struct {
@@ -27,7 +28,7 @@ type settledBy struct {
 // note takes a batch that has just been judged.
 func (c *carry) note(now time.Duration, b *Batch) {
 	if b.at.Term > c.latest.at.Term {
-		c.latest, c.before, c.beforeUntil = c.before, c.latest, now+patience
+		c.latest, c.before, c.beforeUntil = c.before, c.latest, now+batchTimeout
 	}
 	if b.at.before(c.latest.at) {
 		return // a leader's verdicts come in order
@@ -43,14 +44,14 @@ func (c *carry) note(now time.Duration, b *Batch) {
 			own++
 		}
 		if !leavesOpen(len(c.request.Bodies), exceptions[:own]) {
-			c.latest.add(b.at.Term, protocol.IDOf(&c.request.Signature, b.earlier(i)))
+			c.latest.add(b.at.Term, protocol.IDOf(&c.request.Signature, b.follows(i)))
 		}
 		exceptions = exceptions[own:]
 	}
 }
 
-// mark fills in Settled and SettledAt, for a copy that goes to the leader of a term.
-func (c *carry) mark(now time.Duration, term uint64, f *Forward) {
+// markSettled fills in Settled and SettledAt, for a copy that goes to the leader of a term.
+func (c *carry) markSettled(now time.Duration, term uint64, f *Forward) {
 	f.Settled, f.SettledAt = nil, Point{}
 	last := &c.latest
 	if last.at.Term >= term && now < c.beforeUntil {
@@ -72,17 +73,17 @@ func (c *carry) mark(now time.Duration, term uint64, f *Forward) {
 	}
 }
 
-// earlier returns the requests that one of the batch follows.
-func (f *Forward) earlier(request int) protocol.RequestIDs {
+// follows returns the earlier requests that one of the batch's requests follows.
+func (f *Forward) follows(request int) protocol.RequestIDs {
 	if request < len(f.After) {
 		return f.After[request]
 	}
 	return nil
 }
 
-// unsettled is earlier, less those that are settled in a log that holds SettledAt.
+// unsettled returns what follows does, but for the requests that are settled in a log that holds SettledAt.
 func (f *Forward) unsettled(request int) (ids protocol.RequestIDs) {
-	for bit, id := range f.earlier(request) {
+	for bit, id := range f.follows(request) {
 		if f.Settled[request]&(1<<bit) == 0 {
 			ids = append(ids, id)
 		}

@@ -10,16 +10,17 @@ import (
 const (
 	// orderEvery spaces the excerpts for one node, since each repeats a certificate and the top of the tree.
 	orderEvery = 8 * time.Millisecond
-	// maxClaims bounds what is kept for one node. It is more than a Desk has judged and unanswered in large batches.
-	maxClaims = maxItems
+	// maxOwedVerdicts bounds what is kept for one node. It is more than a Desk has judged and unanswered in large batches.
+	maxOwedVerdicts = maxItems
 )
 
 // debt is the verdicts that a node may still need an Excerpt for, in the order in which they left.
 type debt struct {
-	to     string
-	claims []claim
+	to       string
+	verdicts []sentVerdict
 }
 
+// owe remembers a verdict that has left, in case its node turns out to need an Excerpt.
 func (j *Judge) owe(r *ruling, at Point) {
 	if j.debtsTerm != at.Term {
 		j.debts, j.debtsTerm = nil, at.Term
@@ -28,8 +29,8 @@ func (j *Judge) owe(r *ruling, at Point) {
 	if i < 0 {
 		i, j.debts = len(j.debts), append(j.debts, debt{to: r.from})
 	}
-	if d := &j.debts[i]; len(d.claims) < maxClaims {
-		d.claims = append(d.claims, claim{id: r.ID, first: r.Before, end: r.size, size: at.Size, exceptions: r.Exceptions})
+	if d := &j.debts[i]; len(d.verdicts) < maxOwedVerdicts {
+		d.verdicts = append(d.verdicts, sentVerdict{id: r.ID, first: r.Before, end: r.size, size: at.Size, exceptions: r.Exceptions})
 	}
 }
 
@@ -49,18 +50,18 @@ func (j *Judge) Orders(now time.Duration, core *replica.Replica, status *replica
 		if d.to == status.Leader {
 			commit = status.Commit
 		}
-		d.claims = slices.Delete(d.claims, 0, d.through(commit))
+		d.verdicts = slices.Delete(d.verdicts, 0, d.through(commit))
 		if due := d.through(status.Certificate.Size); trails && due > 0 {
-			orders = append(orders, Order{To: d.to, certificate: status.Certificate, claims: slices.Clone(d.claims[:due])})
-			d.claims = slices.Delete(d.claims, 0, due)
+			orders = append(orders, Order{To: d.to, certificate: status.Certificate, verdicts: slices.Clone(d.verdicts[:due])})
+			d.verdicts = slices.Delete(d.verdicts, 0, due)
 		}
 	}
 	return orders
 }
 
-// through counts the claims that a log of that size settles.
+// through counts the verdicts whose root entries lie within a log of that size.
 func (d *debt) through(size uint64) (count int) {
-	for count < len(d.claims) && d.claims[count].size <= size {
+	for count < len(d.verdicts) && d.verdicts[count].size <= size {
 		count++
 	}
 	return count

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// patience is how long a batch waits for a leader to take it, or for its verdict beyond two round trips.
+	// batchTimeout is how long a batch waits for a leader to take it. A copy waits this long, plus two round trips, for its verdict.
 	// A leader turns away what has waited there for half of this, so a later verdict has been lost.
-	patience = 2 * time.Second
-	// narrowPatience takes its place while the leader or the link to it is full, so that a batch that does get in is saved in time.
-	narrowPatience = 600 * time.Millisecond
+	batchTimeout = 2 * time.Second
+	// crowdedTimeout is the wait for a leader to take a batch while the leader or the link to it is full, so that a batch that does get in is saved in time.
+	crowdedTimeout = 600 * time.Millisecond
 	// retryAfter spaces the copies of a batch that the leader turns away.
 	retryAfter = 5 * time.Millisecond
 	// sweepInterval spaces the looks at every line's deadlines while batches leave as they come.
@@ -24,17 +24,17 @@ const (
 	maxSendBytes = 256 << 10
 )
 
-// Batch is requests that one client has sent together. Its owner sets Line, Old, Writes, Requests and Owner.
+// Batch is requests that one client has sent together. The caller of Offer sets Line, Old, Writes, Requests and Owner.
 type Batch struct {
 	Forward
 	Owner Owner
-	// TakesLater says that the client can be told a conflict under a later position than the verdict's. See Review.
+	// TakesLater says that the client accepts a conflict with a write that was saved after the leader judged this batch. See Review.
 	TakesLater bool
 
 	// These are set once it is finished.
 	Verdict Verdict // with any fate but Judged it says nothing else
 	// Doubtful says that some copy has had no verdict that holds, and may have been saved or be saved yet.
-	// Only a write's refusal, or its entry, then covers all copies.
+	// The client may then be told "saved" or "refused", which are true of every copy, but not "busy" or "not now".
 	Doubtful bool
 	// Excerpt, if not nil, shows that the verdict holds, though this node has yet to commit that far.
 	Excerpt *Excerpt
@@ -47,8 +47,8 @@ type Batch struct {
 	offered time.Duration
 	since   time.Duration // when it began to wait or to fly
 	flying  bool
-	crowded bool // the leader has had no room for its last copy
-	at      Point
+	crowded bool  // the leader has had no room for its last copy
+	at      Point // the root entry that its verdict names
 }
 
 // Owner is a batch's client.
@@ -57,7 +57,7 @@ type Owner interface {
 	Gone() bool
 }
 
-// Desk is the side of the node that a client talks to. It is not safe for concurrent use.
+// Desk holds an entry node's batches until it can tell what became of them. It is not safe for concurrent use.
 type Desk struct {
 	rootAt func(size uint64) (merkle.Hash, error)
 	lastID uint64
@@ -75,22 +75,22 @@ type Desk struct {
 	// excerpts are those that have come since the last Ready.
 	excerpts []*Excerpt
 
-	// Whom it forwards to.
+	// Whom it forwards to, which is Status.Chosen: the leader or, during an election, the candidate that this node supports.
 	term     uint64
 	leader   string
-	chosenAt time.Duration // when that changed, or last had been lost
+	chosenAt time.Duration // when that node last changed, or there last was none
 	trip     time.Duration // to that node and back
-	newTook  time.Duration // for the last verdict on new writes
+	newTook  time.Duration // how long the last verdict on new writes took
 	ledAt    time.Duration // when the node last knew a leader
 
-	// Since when it has had writes for the leader and no verdict, if it has, and how far commit has moved meanwhile.
-	owedAt, committedAt time.Duration
-	commit              uint64
+	// For Unanswered: since when batches have waited with none judged (0 if none waits), and when commit last moved.
+	unansweredSince, committedAt time.Duration
+	commit                       uint64
 
 	effects Effects
 }
 
-// Effects is the work owed to a Desk. It is valid until the next call of any method.
+// Effects is the work that a Desk's caller must do. It is valid until the next call of any method.
 type Effects struct {
 	To   string
 	Send []Forward
@@ -98,7 +98,7 @@ type Effects struct {
 	More bool
 	// Finished batches have their Verdict. If it is Judged, it holds as of their Excerpt or else the status's commit point. Each must be given to Done.
 	Finished []*Batch
-	// Left are the batches that Send has copies of.
+	// Left are the batches that have just left their lines. Send has their copies.
 	Left []*Batch
 }
 
@@ -115,7 +115,7 @@ func (d *Desk) Offer(now time.Duration, b *Batch) bool {
 	if l.old {
 		free /= 2
 	}
-	if l.held >= few && l.held > free {
+	if l.held >= minAllowance && l.held > free {
 		return false
 	}
 	if l.expectedWait(now, d.chosenAt) > maxWaitingTime {
@@ -162,13 +162,14 @@ func (d *Desk) Hear(now time.Duration, m *Message) {
 		if b == nil {
 			continue // a copy that has been given up
 		}
-		if m.Verdicts[i].Fate == Judged && m.At.Term > d.term { // no later term might ever show it to be false
+		if m.Verdicts[i].Fate == Judged && m.At.Term > d.term {
+			// A false verdict is dropped once a later term commits. One that names a term far ahead would stay for ever.
 			b.line.pausedUntil = now + retryAfter
 			d.giveUpCopy(now, b)
 			continue
 		}
 		if d.land(b); b.line.old {
-			b.line.fit(b, m.Verdicts[i].Fate != Judged || now-b.since > max(d.trip, d.newTook)+lateOldVerdict, d.trip)
+			b.line.adjustOldWindow(b, m.Verdicts[i].Fate != Judged || now-b.since > max(d.trip, d.newTook)+lateOldVerdict, d.trip)
 		} else {
 			d.newTook = now - b.since
 		}
@@ -176,7 +177,7 @@ func (d *Desk) Hear(now time.Duration, m *Message) {
 			d.judged.push(b)
 			d.judged.sortLast()
 			d.carry.note(now, b)
-			d.owedAt = 0
+			d.unansweredSince = 0
 		} else {
 			b.line.pausedUntil, b.crowded = now+retryAfter, b.Verdict.Fate == Busy
 			d.requeue(now, b)
@@ -194,7 +195,7 @@ func (d *Desk) Relinked(now time.Duration, name string) {
 // recall gives up every copy in flight, so that its batch is sent again.
 func (d *Desk) recall(now time.Duration) {
 	for _, l := range d.lines {
-		for _, p := range slices.Backward(l.flying.places[l.flying.head:]) { // the list shrinks only when its first lands
+		for _, p := range slices.Backward(l.flying.slots[l.flying.head:]) { // the list shrinks only when its first lands
 			if !p.landed() {
 				d.giveUpCopy(now, p.batch)
 			}
@@ -210,6 +211,7 @@ func (d *Desk) giveUpCopy(now time.Duration, b *Batch) {
 	d.requeue(now, b)
 }
 
+// land ends the flight of a batch's copy.
 func (d *Desk) land(b *Batch) {
 	delete(d.flying, b.ID)
 	b.flying, b.line.flyingWeight = false, b.line.flyingWeight-b.weight
@@ -277,23 +279,23 @@ func (d *Desk) watchAnswers(now time.Duration, status *replica.Status) {
 		d.commit, d.committedAt = status.Commit, now
 	}
 	if len(d.flying)+d.waiting == 0 || status.Leader == "" {
-		d.owedAt = 0
-	} else if d.owedAt == 0 {
-		d.owedAt = now
+		d.unansweredSince = 0
+	} else if d.unansweredSince == 0 {
+		d.unansweredSince = now
 	}
 }
 
 // Unanswered tells for how long others' writes have gone on committing while none of this desk's was judged.
 func (d *Desk) Unanswered() time.Duration {
-	if d.owedAt == 0 {
+	if d.unansweredSince == 0 {
 		return 0
 	}
-	return max(0, d.committedAt-d.owedAt)
+	return max(0, d.committedAt-d.unansweredSince)
 }
 
 // release finishes the batches whose root entry has committed, and sends again those whose entry never will.
 func (d *Desk) release(now time.Duration, status *replica.Status) {
-	var known Point // that has been found to hold
+	var known Point // the last root entry that was found in the committed log
 	for !d.judged.empty() {
 		b := d.judged.first().batch
 		reached := status.Commit >= b.at.Size && status.Certificate != nil && status.Certificate.Size == status.Commit
@@ -301,7 +303,7 @@ func (d *Desk) release(now time.Duration, status *replica.Status) {
 		case reached && (b.at == known || d.holds(b.at, status)):
 			known = b.at
 			d.finish(d.judged.pop(), Judged)
-		case reached || status.CommitTerm > b.at.Term || now-d.ledAt > patience:
+		case reached || status.CommitTerm > b.at.Term || now-d.ledAt > batchTimeout:
 			b.Doubtful = true
 			d.requeue(now, d.judged.pop())
 		default:
@@ -310,13 +312,13 @@ func (d *Desk) release(now time.Duration, status *replica.Status) {
 	}
 }
 
-// releaseBy finishes the batches that an excerpt covers. A client asks this node for any set that it does not
-// know, so the excerpt's certificate must name the same ones as this node's own.
+// releaseBy finishes the batches that an excerpt covers. A client asks this node for any set of voters that it does not
+// know, so the excerpt's certificate must name the same sets as this node's own.
 func (d *Desk) releaseBy(e *Excerpt, own *entry.Certificate) {
 	if own == nil || own.Set != e.Certificate.Set || own.Joint != e.Certificate.Joint {
 		return
 	}
-	for range len(d.judged.places) - d.judged.head {
+	for range len(d.judged.slots) - d.judged.head {
 		if next := d.judged.pop(); e.covers(next) {
 			next.Excerpt = e
 			d.finish(next, Judged)
@@ -326,7 +328,7 @@ func (d *Desk) releaseBy(e *Excerpt, own *entry.Certificate) {
 	}
 }
 
-// holds tells whether the committed log, which is long enough, has a root entry. Its term would not show that: a leader
+// holds tells whether the committed log, which is long enough, has this very root entry. To compare terms is not enough: a leader
 // that is dishonest or cloned may have had another entry of that term certified.
 func (d *Desk) holds(at Point, status *replica.Status) bool {
 	if status.Certificate.Size == at.Size {
@@ -338,13 +340,13 @@ func (d *Desk) holds(at Point, status *replica.Status) bool {
 
 // expire gives up a line's copies that have had no verdict, and its batches that no leader has taken.
 func (d *Desk) expire(now time.Duration, status *replica.Status, l *line, room int) {
-	for !l.flying.empty() && now-l.flying.first().batch.since > patience+2*status.ChosenTrip {
+	for !l.flying.empty() && now-l.flying.first().batch.since > batchTimeout+2*status.ChosenTrip {
 		d.giveUpCopy(now, l.flying.first().batch)
 	}
 	for !l.waiting.empty() {
 		b := l.waiting.first().batch
-		crowdedOut := (b.crowded || room <= 0) && now-max(b.offered, d.chosenAt) > narrowPatience
-		if now-b.offered <= patience && !crowdedOut && !b.Owner.Gone() {
+		crowdedOut := (b.crowded || room <= 0) && now-max(b.offered, d.chosenAt) > crowdedTimeout
+		if now-b.offered <= batchTimeout && !crowdedOut && !b.Owner.Gone() {
 			return
 		}
 		d.dequeue(l)
@@ -389,7 +391,7 @@ func (d *Desk) forward(now time.Duration, old bool, room, sent int) int {
 		b.ID, b.since, b.flying, l.flyingWeight = d.lastID, now, true, l.flyingWeight+b.weight
 		d.flying[b.ID], l.used = b, l.flyingWeight
 		l.flying.push(b)
-		d.carry.mark(now, d.term, &b.Forward)
+		d.carry.markSettled(now, d.term, &b.Forward)
 		e.Send, e.Left, sent = append(e.Send, b.Forward), append(e.Left, b), sent+b.bytes()
 	}
 	return sent

@@ -126,7 +126,7 @@ func TestACopyWithNoVerdictIsSentAgainAndLeavesDoubt(t *testing.T) {
 			s.answer(old, Judged, Point{Term: 1, Size: 2})
 			s.answer(second.ID, Busy, Point{})
 			s.expect(0)
-			s.now += patience + time.Millisecond
+			s.now += batchTimeout + time.Millisecond
 			s.expect(0, Unknown, Unknown)
 		})
 	}
@@ -141,12 +141,12 @@ func TestWhatNoLeaderHasTakenIsNotSaved(t *testing.T) {
 	s.now += retryAfter
 	s.expect(1)
 	s.answer(b.ID, Busy, Point{})
-	s.now += patience
+	s.now += batchTimeout
 	s.expect(0, Busy)
 
 	s.follow("", 1)
 	s.offer("bank1", 1)
-	s.now += patience
+	s.now += batchTimeout
 	s.expect(0)
 	s.now += time.Millisecond
 	s.expect(0, NoLeader)
@@ -217,7 +217,7 @@ func TestLinesTakeTurnsOnANarrowLink(t *testing.T) {
 func TestALateVerdictStopsTheLine(t *testing.T) {
 	s := newStage(t)
 	s.status.ChosenTrip = 160 * time.Millisecond
-	b := s.offer("bank1", few)
+	b := s.offer("bank1", minAllowance)
 	s.expect(1)
 	s.now += coldTrips*s.status.ChosenTrip + lateVerdict
 	s.offer("bank1", 1)

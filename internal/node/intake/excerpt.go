@@ -13,7 +13,7 @@ import (
 )
 
 // An entry node proves writes from its own ledger, so it must first have applied all that comes before them. After
-// an outage that is everybody's backlog, over cold links. So while it trails, the leader sends it the few hashes that
+// an outage that is everybody's backlog, over links that have yet to reach their speed. So while it trails, the leader sends it the few hashes that
 // join its own batches to a certificate. It makes those batches' entries itself, from the requests that it has kept.
 
 // An Excerpt takes no further batch past either of these. The rest wait for the entry node's own ledger.
@@ -33,7 +33,7 @@ type Excerpt struct {
 	Certificate *entry.Certificate
 	ids         []uint64 // ascending; the copies whose verdicts hold as of Certificate
 	nodes       map[subtree]merkle.Hash
-	entries     map[uint64][]byte // that writes have met, by position
+	entries     map[uint64][]byte // by position: the earlier entries that have used these writes' versions or references
 }
 
 type subtree struct {
@@ -45,17 +45,17 @@ func (a subtree) compare(b subtree) int {
 	return cmp.Or(a.level-b.level, cmp.Compare(a.index, b.index))
 }
 
-// claim is a verdict that has left, and the size of the log at the root entry that it named.
-type claim struct {
+// sentVerdict is a verdict that has left, and the size of the log at the root entry that it named.
+type sentVerdict struct {
 	id, first, end, size uint64
 	exceptions           []Exception
 }
 
-// Order asks a Judge's owner for an Excerpt, which may take reads of the disk.
+// Order describes an Excerpt that the leader should send, unasked. The Judge's caller fills it, since that may read the disk.
 type Order struct {
 	To          string
 	certificate *entry.Certificate
-	claims      []claim
+	verdicts    []sentVerdict
 	later       bool // it is a part of repeats, and not the first
 }
 
@@ -67,11 +67,11 @@ const (
 	laterExcerptBytes  = 80 << 10
 )
 
-// Split parts the batches that have met earlier entries from the rest, which are nil if there are none. Those entries may have
+// Split separates the batches with an Earlier exception from the fresh ones, which may be nil. The earlier entries may have
 // to come from the disk, and any member can repeat old writes. They may also fill several excerpts.
 func (o *Order) Split() (fresh *Order, repeats []*Order) {
 	met := repeatsTogether // by the last of repeats
-	for _, c := range o.claims {
+	for _, c := range o.verdicts {
 		part, own := &fresh, c.repeats()
 		if met += own; own > 0 {
 			if met > repeatsTogether {
@@ -82,12 +82,12 @@ func (o *Order) Split() (fresh *Order, repeats []*Order) {
 		if *part == nil {
 			*part = &Order{To: o.To, certificate: o.certificate, later: own > 0 && len(repeats) > 1}
 		}
-		(*part).claims = append((*part).claims, c)
+		(*part).verdicts = append((*part).verdicts, c)
 	}
 	return fresh, repeats[:min(len(repeats), mostRepeatExcerpts)]
 }
 
-func (c *claim) repeats() (count int) {
+func (c *sentVerdict) repeats() (count int) {
 	for _, e := range c.exceptions {
 		if e.Why == Earlier {
 			count++
@@ -104,9 +104,9 @@ func (o *Order) Fill(ledger Ledger) *Message {
 		c.bytes = maxExcerptBytes - laterExcerptBytes
 	}
 	c.prover = merkle.Prover{Nodes: &c, Size: o.certificate.Size}
-	for i := range o.claims {
-		if c.copyFor(&o.claims[i]) {
-			e.ids = append(e.ids, o.claims[i].id)
+	for i := range o.verdicts {
+		if c.copyFor(&o.verdicts[i]) {
+			e.ids = append(e.ids, o.verdicts[i].id)
 		}
 	}
 	slices.Sort(e.ids)
@@ -137,8 +137,8 @@ func (c *copier) prove(first, end uint64) bool {
 	return err == nil
 }
 
-func (c *copier) copyFor(claim *claim) bool {
-	for _, e := range claim.exceptions {
+func (c *copier) copyFor(sent *sentVerdict) bool {
+	for _, e := range sent.exceptions {
 		if e.Why != Earlier {
 			continue
 		}
@@ -148,7 +148,7 @@ func (c *copier) copyFor(claim *claim) bool {
 		}
 		c.to.entries[e.Position], c.bytes = slices.Clone(earlier), c.bytes+len(earlier) // or it would keep its bundle alive
 	}
-	return claim.first == claim.end || c.prove(claim.first, claim.end)
+	return sent.first == sent.end || c.prove(sent.first, sent.end)
 }
 
 func (e *Excerpt) covers(b *Batch) bool {

@@ -56,7 +56,7 @@ func (l *wholeLedger) excerptOf(t *testing.T, batches ...*Batch) *Excerpt {
 	order := Order{certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: l.Size(), Root: l.Root()}}}
 	for _, b := range batches {
 		v := &b.Verdict
-		order.claims = append(order.claims, claim{id: b.ID, first: v.Before, end: v.Before + uint64(b.Writes-len(v.Exceptions)), exceptions: v.Exceptions})
+		order.verdicts = append(order.verdicts, sentVerdict{id: b.ID, first: v.Before, end: v.Before + uint64(b.Writes-len(v.Exceptions)), exceptions: v.Exceptions})
 	}
 	m, err := Decode(order.Fill(l).Append(nil))
 	if err != nil {
@@ -121,16 +121,16 @@ func TestABatchThatMetManyLargeEntriesWaitsForTheNodesOwnLedger(t *testing.T) {
 }
 
 func TestRepeatsCrowdNoOtherBatchOutOfItsExcerpt(t *testing.T) {
-	whole, repeated := new(wholeLedger), claim{id: 1}
+	whole, repeated := new(wholeLedger), sentVerdict{id: 1}
 	for range 2 * maxExcerptBytes / entry.MaxSize {
 		repeated.exceptions = append(repeated.exceptions, Exception{Why: Earlier, Position: whole.Size()})
 		whole.add(make([]byte, entry.MaxSize))
 	}
 	order := Order{
-		certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: whole.Size()}}, claims: []claim{repeated, {id: 2, first: 1, end: 2}},
+		certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: whole.Size()}}, verdicts: []sentVerdict{repeated, {id: 2, first: 1, end: 2}},
 	}
 	fresh, repeats := order.Split()
-	if e := fresh.Fill(whole).Excerpt; !slices.Equal(e.ids, []uint64{2}) || len(e.entries) > 0 || len(repeats[0].claims) != 1 {
+	if e := fresh.Fill(whole).Excerpt; !slices.Equal(e.ids, []uint64{2}) || len(e.entries) > 0 || len(repeats[0].verdicts) != 1 {
 		t.Errorf("the excerpt covers %v, with %d old entries", e.ids, len(e.entries))
 	}
 }
@@ -162,7 +162,7 @@ func TestAnExcerptFinishesOnlyTheJudgedCopiesThatItNames(t *testing.T) {
 func TestAnExcerptKeepsNoBundleAlive(t *testing.T) {
 	whole := new(wholeLedger)
 	whole.add([]byte("earlier"))
-	order := Order{certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: 1}}, claims: []claim{{exceptions: []Exception{{Why: Earlier}}}}}
+	order := Order{certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: 1}}, verdicts: []sentVerdict{{exceptions: []Exception{{Why: Earlier}}}}}
 	excerpt := order.Fill(whole).Excerpt
 	if clear(whole.entries[0]); string(excerpt.entries[0]) != "earlier" {
 		t.Error("the excerpt's entry is part of the bundle")

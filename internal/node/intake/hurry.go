@@ -9,7 +9,7 @@ import (
 	"tidewater.example/tidewater/internal/protocol"
 )
 
-// A new write may follow an old one on its key that has left its client already. That one must then not wait for its turn in the
+// A new write may follow an old write on the same document or record, and would then wait behind the whole
 // backlog. So an old batch becomes new as soon as a new one follows it, whether it waits at the desk or at the leader.
 
 // index lets later batches find an old one by its requests.
@@ -17,7 +17,7 @@ func (l *line) index(b *Batch) {
 	var request entry.Request
 	for i, encoded := range b.Requests {
 		if request.Parse(encoded) == nil {
-			id := protocol.IDOf(&request.Signature, b.earlier(i))
+			id := protocol.IDOf(&request.Signature, b.follows(i))
 			b.ids, l.byRequest[id] = append(b.ids, id), b
 		}
 	}
@@ -61,9 +61,9 @@ func (f *fifo) remove(b *Batch) bool {
 		return false
 	}
 	f.first() // which sorts it
-	i, found := slices.BinarySearchFunc(f.places[f.head:], b.number, func(p place, number uint64) int { return cmp.Compare(p.batch.number, number) })
+	i, found := slices.BinarySearchFunc(f.slots[f.head:], b.number, func(p slot, number uint64) int { return cmp.Compare(p.batch.number, number) })
 	if found {
-		f.places = slices.Delete(f.places, f.head+i, f.head+i+1)
+		f.slots = slices.Delete(f.slots, f.head+i, f.head+i+1)
 	}
 	return found
 }

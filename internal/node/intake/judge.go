@@ -11,10 +11,11 @@ import (
 
 // Judge is the leader's side. It belongs to the goroutine that runs the replica.
 //
-// A verdict rests on the log that its batch met, which may yet be dropped. A denial is also a read of that
-// log, which is stale if this leader has been deposed unawares. So a verdict names a root entry that was
-// appended after it was reached: if that commits, a majority held that log, and still followed this leader.
-// If no root entry is due, it names the last one, and first waits for a round as a read does.
+// A batch is judged against the leader's whole log, whose uncommitted end may yet be dropped. That log may also be
+// stale, if this leader has been replaced without knowing it. So a verdict names a root entry that was appended after the
+// batch was judged. If that entry commits, a majority held that log, and still followed this leader.
+// If no further root entry is due, the verdict names the last one, and first waits until a majority has confirmed the
+// leader, as a linearizable read does.
 type Judge struct {
 	waiting []ruling // by ascending size
 	out     []Envelope
@@ -39,10 +40,10 @@ type ruling struct {
 	from   string
 	term   uint64
 	size   uint64 // of the log after the batch
-	ticket uint64 // of a read, if the log then ended with a root entry
+	ticket uint64 // of the read that confirms this leader, or 0 if a root entry will do that
 }
 
-// Hear runs a batch from a node against the log's tip, as far as its turn reaches. It returns the size of the
+// Hear runs a batch from a node against the log's tip, until the time that turn allows is used up. It returns the size of the
 // log that the batch has left, or 0 if it was turned away.
 func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, from string, f *Forward, requests []*state.Request) (size uint64) {
 	r := ruling{Verdict: Verdict{ID: f.ID, Time: core.Time(now)}, from: from}
@@ -57,14 +58,14 @@ func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, f
 	r.term, r.Before, r.size = status.Term, status.Size, status.Size
 	place, carried := 0, f.Settled != nil && core.Holds(f.SettledAt.Size, f.SettledAt.Root)
 	for i, request := range requests {
-		before, awaited := len(r.Exceptions), f.earlier(i)
+		before, awaited := len(r.Exceptions), f.follows(i)
 		if carried {
 			awaited = f.unsettled(i)
 		}
 		if !j.settled.hasAll(r.term, awaited) {
 			r.exceptAll(request, Exception{Write: place, Why: Unreached})
 		} else if r.judge(core, turn, request, place); !leavesOpen(len(request.Bodies), r.Exceptions[before:]) {
-			j.settled.add(r.term, protocol.IDOf(&request.Signature, f.earlier(i)))
+			j.settled.add(r.term, protocol.IDOf(&request.Signature, f.follows(i)))
 		}
 		place += len(request.Bodies)
 	}
@@ -130,7 +131,7 @@ func (j *Judge) Ready(status *replica.Status, readsThrough uint64) []Envelope {
 			}
 			continue
 		}
-		if rounded := r.ticket > 0 && r.ticket <= readsThrough; at.Size <= r.size && !rounded {
+		if stillLeads := r.ticket > 0 && r.ticket <= readsThrough; at.Size <= r.size && !stillLeads {
 			break
 		}
 		j.send(r.from, r.Verdict, at)

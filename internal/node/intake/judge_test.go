@@ -33,8 +33,8 @@ func TestALeaderVouchesForNoVerdictOfAnEarlierTerm(t *testing.T) {
 	var j Judge
 	j.owe(&ruling{Verdict: Verdict{ID: 1}, from: "n2"}, Point{Term: 1, Size: 7})
 	j.owe(&ruling{Verdict: Verdict{ID: 2}, from: "n2"}, Point{Term: 3, Size: 9})
-	if claims := j.debts[0].claims; len(claims) != 1 || claims[0].id != 2 {
-		t.Errorf("in term 3 it keeps %+v", claims)
+	if verdicts := j.debts[0].verdicts; len(verdicts) != 1 || verdicts[0].id != 2 {
+		t.Errorf("in term 3 it keeps %+v", verdicts)
 	}
 	certificate := &entry.Certificate{Checkpoint: entry.Checkpoint{Size: 20}}
 	if orders := j.Orders(0, nil, &replica.Status{Term: 5, Leads: true, Certificate: certificate}); len(orders)+len(j.debts) > 0 {

@@ -11,9 +11,9 @@ import (
 // All amounts are weights: see Forward.Weight.
 const (
 	// A line may always have this much in flight, or held, so that a quiet member waits for nobody.
-	few = 64
+	minAllowance = 64
 
-	// A line's window is enough to fill the round trip to the leader at this rate, and some more.
+	// A line's window is the most that it may have in flight: leastWindow, plus one round trip to the leader at this rate.
 	windowPerSecond = 150_000
 	leastWindow     = 2048
 	// Once a verdict is this much later than a few round trips, which a long link takes while it is cold, the leader has a
@@ -37,7 +37,7 @@ type lineName struct {
 	old    bool
 }
 
-// line is one member's new batches at a Desk, or its old ones.
+// line is the queue of one member's new batches at a Desk, or of its old ones.
 type line struct {
 	old                         bool
 	window                      int  // for old writes; 0 until a verdict has been late
@@ -60,31 +60,31 @@ func (l *line) expectedWait(now, since time.Duration) time.Duration {
 	return (now - max(first.since, since)) * time.Duration(max(l.waitingWeight, ahead)) / time.Duration(ahead)
 }
 
-// mayFly tells whether the line's first waiting batch may leave for a leader that is so far away.
+// mayFly tells whether the line's first waiting batch may leave, given the round trip to the leader.
 func (l *line) mayFly(now, trip time.Duration) bool {
 	switch {
 	case l.waiting.empty() || now < l.pausedUntil:
 		return false
 	case l.old:
-		return l.flyingWeight < min(cmp.Or(l.window, maxHeld), widestOld(trip))
-	case l.flyingWeight < few:
+		return l.flyingWeight < min(cmp.Or(l.window, maxHeld), maxOldWindow(trip))
+	case l.flyingWeight < minAllowance:
 		return true
 	}
-	return l.flyingWeight < widest(trip) && now-l.flying.first().batch.since < coldTrips*trip+lateVerdict
+	return l.flyingWeight < maxWindow(trip) && now-l.flying.first().batch.since < coldTrips*trip+lateVerdict
 }
 
-// widest returns the most that a line may have in flight.
-func widest(trip time.Duration) int { return leastWindow + int(windowPerSecond*trip.Seconds()) }
+// maxWindow returns the most that a line may have in flight.
+func maxWindow(trip time.Duration) int { return leastWindow + int(windowPerSecond*trip.Seconds()) }
 
-// widestOld is that for old writes. The largest backlog ends last, and must then keep the leader busy by itself.
-func widestOld(trip time.Duration) int { return widest(trip) + 3*leastWindow }
+// maxOldWindow is maxWindow for old writes. The largest backlog ends last, and must then keep the leader busy by itself.
+func maxOldWindow(trip time.Duration) int { return maxWindow(trip) + 3*leastWindow }
 
-// fit adjusts the window for old writes to a batch's verdict. Over one round it triples or halves.
-func (l *line) fit(b *Batch, late bool, trip time.Duration) {
+// adjustOldWindow takes in one verdict on old writes. A whole window of timely verdicts triples the window, and one of late verdicts halves it.
+func (l *line) adjustOldWindow(b *Batch, late bool, trip time.Duration) {
 	if late {
-		l.window = max(min(cmp.Or(l.window, l.used), l.used)-b.weight/2, few)
+		l.window = max(min(cmp.Or(l.window, l.used), l.used)-b.weight/2, minAllowance)
 	} else if l.window > 0 {
-		l.window = min(l.window+2*b.weight, widestOld(trip))
+		l.window = min(l.window+2*b.weight, maxOldWindow(trip))
 	}
 }
 
@@ -95,57 +95,57 @@ func (l *line) dropLanded() {
 	}
 }
 
-// place is a batch in a list. In one of batches in flight, it stands for one copy.
-type place struct {
+// slot is a batch in a list. In a list of batches in flight, it stands for one copy.
+type slot struct {
 	batch *Batch
 	id    uint64
 }
 
-func (p place) landed() bool { return !p.batch.flying || p.batch.ID != p.id }
+func (p slot) landed() bool { return !p.batch.flying || p.batch.ID != p.id }
 
 type fifo struct {
-	places []place
-	head   int
-	mixed  bool // some have been put back since the list was last in order
+	slots []slot
+	head  int
+	mixed bool // some have been put back since the list was last in order
 }
 
-func (f *fifo) empty() bool { return f.head == len(f.places) }
+func (f *fifo) empty() bool { return f.head == len(f.slots) }
 
-func (f *fifo) first() place {
+func (f *fifo) first() slot {
 	if f.mixed {
 		f.mixed = false
-		slices.SortFunc(f.places[f.head:], func(a, b place) int { return cmp.Compare(a.batch.number, b.batch.number) })
+		slices.SortFunc(f.slots[f.head:], func(a, b slot) int { return cmp.Compare(a.batch.number, b.batch.number) })
 	}
-	return f.places[f.head]
+	return f.slots[f.head]
 }
 
 func (f *fifo) push(b *Batch) {
-	if f.head > 0 && len(f.places) == cap(f.places) && f.head >= len(f.places)/2 {
-		f.places, f.head = slices.Delete(f.places, 0, f.head), 0
+	if f.head > 0 && len(f.slots) == cap(f.slots) && f.head >= len(f.slots)/2 {
+		f.slots, f.head = slices.Delete(f.slots, 0, f.head), 0
 	}
-	f.places = append(f.places, place{b, b.ID})
+	f.slots = append(f.slots, slot{b, b.ID})
 }
 
 func (f *fifo) pop() *Batch {
 	b := f.first().batch
-	f.places[f.head] = place{}
+	f.slots[f.head] = slot{}
 	f.head++
 	return b
 }
 
 // sortLast moves the last batch before those whose root entries come later. A false verdict may name one that never comes.
 func (f *fifo) sortLast() {
-	for i := len(f.places) - 1; i > f.head && f.places[i].batch.at.before(f.places[i-1].batch.at); i-- {
-		f.places[i-1], f.places[i] = f.places[i], f.places[i-1]
+	for i := len(f.slots) - 1; i > f.head && f.slots[i].batch.at.before(f.slots[i-1].batch.at); i-- {
+		f.slots[i-1], f.slots[i] = f.slots[i], f.slots[i-1]
 	}
 }
 
 // putBack returns a batch to its place in the order of offers, since a request that overtook one that it follows would be cut short.
 func (f *fifo) putBack(b *Batch) {
 	if f.head == 0 {
-		f.head = len(f.places) + 1 // so that a run of these moves the rest seldom
-		f.places = slices.Insert(f.places, 0, make([]place, f.head)...)
+		f.head = len(f.slots) + 1 // so that a run of these moves the rest seldom
+		f.slots = slices.Insert(f.slots, 0, make([]slot, f.head)...)
 	}
 	f.head, f.mixed = f.head-1, true
-	f.places[f.head] = place{b, b.ID}
+	f.slots[f.head] = slot{b, b.ID}
 }

@@ -1,8 +1,3 @@
-// Package intake lets any node take writes. A Desk, at the node that a client talks to, forwards the
-// client's requests to the leader and keeps them until it can tell what became of them. The leader's Judge
-// runs them against its log, and answers with verdicts. docs/forwarding.md gives the rules and the reasons.
-//
-// Both are pure: they have no goroutine, read no clock and wait for nothing, so the simulator runs them too.
 package intake
 
 import (
@@ -21,14 +16,14 @@ type Forward struct {
 	Line     string   // whose line it waits in
 	Old      bool     // its writes come out of a client's backlog, and wait apart from that line's new ones
 	Writes   int      // in all its requests
-	Requests [][]byte // each an encoded entry.Request, whose signature nobody has checked yet
-	Fences   bool     // its client has said that it sets fences
+	Requests [][]byte // each an encoded entry.Request, whose signature the leader must check
+	Fences   bool     // its client stops its own late copies: see "Stray copies" in docs/wire.md
 	// After has, for each request, the earlier ones that it follows. It may be shorter than Requests.
 	After []protocol.RequestIDs
 	// Settled is nil, or has a bit for each id of After. It is set if an earlier leader has settled that request in the log up to SettledAt.
 	Settled   []uint16
 	SettledAt Point
-	// Hurries has, in ascending order, the old copies from its node that After leads to. They count as new from now on.
+	// Hurries has, in ascending order, the IDs of the old copies in flight that this one follows, directly or not. They count as new from now on.
 	Hurries []uint64
 }
 
@@ -81,7 +76,7 @@ const (
 type Verdict struct {
 	ID         uint64
 	Fate       Fate
-	Before     uint64     // the size of the log that the batch met
+	Before     uint64     // the size of the log just before the batch was judged
 	Time       entry.Time // the ledger time then, which is the date of its entries
 	Exceptions []Exception
 }
@@ -96,7 +91,7 @@ const (
 	Earlier              // the entry at Position has used its version or reference; only that entry tells if it is this very write
 	Invalid              // its whole request is wrongly signed
 	Unreached            // the batch's turn ended before it, so no rule has seen it
-	Disputed             // the leader has ended it for good, and the entry node finds no ground for that; only Review says so
+	Disputed             // Review finds no ground for the leader's refusal, so the client is told "unknown"
 )
 
 // nowhere is a position that no ledger has. Unreached travels as Earlier at this position, as nodes of release 0.3.0 expect.

@@ -5,10 +5,10 @@ import "testing"
 func TestABatchBehindAFullLinkIsSoonGivenBack(t *testing.T) {
 	s := newStage(t)
 	b := s.offer("bank1", 1)
-	if e := s.Ready(s.now+narrowPatience, &s.status, 0); len(e.Finished)+len(e.Send) > 0 {
+	if e := s.Ready(s.now+crowdedTimeout, &s.status, 0); len(e.Finished)+len(e.Send) > 0 {
 		t.Fatalf("too soon: %+v", e)
 	}
-	if e := s.Ready(s.now+narrowPatience+1, &s.status, 0); len(e.Finished) != 1 || b.Verdict.Fate != Busy {
+	if e := s.Ready(s.now+crowdedTimeout+1, &s.status, 0); len(e.Finished) != 1 || b.Verdict.Fate != Busy {
 		t.Fatalf("its fate is %v after %+v", b.Verdict.Fate, e)
 	}
 }

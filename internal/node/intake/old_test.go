@@ -27,7 +27,7 @@ func TestANewWritePassesItsMembersOldOnes(t *testing.T) {
 		t.Fatal("on a narrow link the old writes go first")
 	}
 	s.room = 1 << 20
-	s.expect(widestOld(0) / 1024)
+	s.expect(maxOldWindow(0) / 1024)
 	s.now += time.Second
 	s.offer("bank1", 1)
 	s.expect(1)
@@ -42,7 +42,7 @@ func TestTheWindowForOldWritesFollowsTheirVerdicts(t *testing.T) {
 			s.answer(f.ID, Judged, Point{Term: 1, Size: 90})
 		}
 	}
-	first := widestOld(s.status.ChosenTrip)/1024 + 1
+	first := maxOldWindow(s.status.ChosenTrip)/1024 + 1
 	s.offerOld("bank1", first)
 	s.offer("bank1", 1)
 	judge(time.Second, s.expect(first+1).Send) // new writes are as late, as on a cold link
@@ -68,7 +68,7 @@ func TestOldRequestsBecomeNewOnceANewOneFollowsThem(t *testing.T) {
 		last = protocol.RequestIDs{protocol.IDOf(&request.Signature, last)}
 		s.Offer(s.now, b)
 	}
-	ahead := widestOld(0)/1024 - 1
+	ahead := maxOldWindow(0)/1024 - 1
 	s.offerOld("bank1", ahead)
 	offer(true)
 	s.offerOld("bank1", 1)

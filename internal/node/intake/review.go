@@ -8,7 +8,7 @@ import (
 )
 
 // Final tells whether the exception may end a write for good. Nothing but the leader's word stands behind it, so
-// it is told only as Review returns it. Only an entry that is the very write proves itself.
+// it must pass Review before the client is told. Only a duplicate needs no review, since its receipt proves it.
 func (e *Exception) Final() bool { return e.Why == Refused || e.Why == Earlier || e.Why == Invalid }
 
 // Review checks a final exception of a finished batch against this node's own committed state, and returns the one to tell.
@@ -19,8 +19,8 @@ func (e *Exception) Final() bool { return e.Why == Refused || e.Why == Earlier |
 // rule in another state returns Unreached, and the client sends the write again. So does one that finds no refusal because
 // it trails, or cannot read a row.
 //
-// The usual case is that another write has used the version meanwhile. A client that takes later refusals is spared
-// that round trip: it is told the conflict, under the size of own.
+// The usual case is that another write has used the version meanwhile. With TakesLater the client is spared
+// that round trip: it is told the conflict, as of this node's own position.
 func (b *Batch) Review(own *state.DryRun, request *entry.Request, index int, claim Exception) Exception {
 	var found state.Outcome
 	var err error
@@ -32,7 +32,7 @@ func (b *Batch) Review(own *state.DryRun, request *entry.Request, index int, cla
 		found, err = own.Judge(request, index)
 	}
 	if e, denied := exceptionOf(claim.Write, found); denied && e.Final() {
-		met := b.Verdict.met(claim.Write)
+		met := b.Verdict.sizeBefore(claim.Write)
 		usedSince := b.TakesLater && e.Why == Earlier && own.Size() > met
 		if (e.Why != claim.Why || e.Rule != claim.Rule) && own.Size() != met && !usedSince {
 			return Exception{Write: claim.Write, Why: Unreached}
@@ -45,8 +45,8 @@ func (b *Batch) Review(own *state.DryRun, request *entry.Request, index int, cla
 	return Exception{Write: claim.Write, Why: Disputed}
 }
 
-// met returns the size of the log that a write of the batch met, with the entries of the writes before it.
-func (v *Verdict) met(write int) uint64 {
+// sizeBefore returns the size of the log just before one write of the batch was judged.
+func (v *Verdict) sizeBefore(write int) uint64 {
 	denied, _ := slices.BinarySearchFunc(v.Exceptions, write, func(e Exception, write int) int { return e.Write - write })
 	return v.Before + uint64(write-denied)
 }

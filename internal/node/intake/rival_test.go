@@ -60,11 +60,11 @@ func TestABacklogWithManyRepeatsGetsExcerptsForAllOfThem(t *testing.T) {
 	}
 	order := Order{certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: whole.Size()}}}
 	for id := range uint64(batches) {
-		c := claim{id: id}
+		c := sentVerdict{id: id}
 		for i := range uint64(each) {
 			c.exceptions = append(c.exceptions, Exception{Why: Earlier, Position: i*batches + id})
 		}
-		order.claims = append(order.claims, c)
+		order.verdicts = append(order.verdicts, c)
 	}
 	_, parts := order.Split()
 	covered := 0
