@@ -113,3 +113,8 @@ A link to a joiner or an observer *gives way*: its limit starts at 1.5 Mbit/s, r
 Blocks have parity for 32,768 datagrams after a loss, unless the path was only crowded.
 
 If datagrams stop arriving, four spare strands take over after a round trip and 200 ms, or after 700 ms on a link that is idle, crowded or very lossy. Nothing is lost. The link goes on probing, at least every 5 s, and goes back to datagrams once they pass.
+
+## A needless election that the simulator found
+
+With two strains in a row, about one seed in 30 costs an election. Another voter's line passes its trial while all pipes are wide for a moment, and the leader's is late again by the time that is known.
+No fix was tried. The random seeds have one strain each, and `trial-in-a-wide-moment` has this case.

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/effort"
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/lab/lines"
 	"tidewater.example/tidewater/trade"
 )
@@ -64,17 +65,22 @@ func drawLine(r *rand.Rand) lines.Quality {
 	return lines.Quality{Width: oneOf(r, 1, 1, 2.0) * lines.Mbit, Queue: oneOf(r, 50*ms, 50*ms, 200*ms), Policed: r.IntN(3) == 0, Loss: oneOf(r, 0, 0, 0.01)}
 }
 
+// leadOnLines starts the network with n1 leading, under a load.
+func (s *stage) leadOnLines() *taking {
+	s.layLines()
+	s.found()
+	s.elect(1)
+	s.runFor(2 * time.Second)
+	s.free = true
+	return s.takeWhatFits()
+}
+
 // runOnLines lets the pipes die for a moment, and later strains them. No node fails.
 func runOnLines(seed uint64, trace io.Writer) Result {
 	r := rand.New(rand.NewPCG(seed, 2))
 	s := newStage(oneOf(r, 5, 7), r, trace, func(w *weather) { w.machines = w.plan[0].size() })
 	return s.result(catch(func() {
-		s.layLines()
-		s.found()
-		s.elect(1)
-		s.runFor(2 * time.Second)
-		s.free = true
-		load := s.takeWhatFits()
+		load := s.leadOnLines()
 		s.runFor(500 * ms)
 		s.setPipes(lines.Quality{Loss: 1})
 		s.runFor(s.upTo(250 * ms))
@@ -94,6 +100,27 @@ func runOnLines(seed uint64, trace io.Writer) Result {
 
 func TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite(t *testing.T) {
 	playFewSeeds(t, runOnLines)
+}
+
+// Another voter's line passes its trial while the pipes are wide, and the leader's is late again by the time that is known.
+func TestPipesThatAreWideForAMomentCostNoElection(t *testing.T) {
+	effort.Medium(t)
+	t.Parallel()
+	narrow := lines.Quality{Width: lines.Mbit, Queue: 200 * ms}
+	known.Bug(t, "trial-in-a-wide-moment", func() error {
+		for wide := 600 * ms; wide < 1500*ms; wide += 100 * ms {
+			s := newStage(7, rand.New(rand.NewPCG(1, 2)), nil, func(w *weather) { w.machines = 7 })
+			s.leadOnLines()
+			for _, q := range []lines.Quality{{}, {}, narrow, {}, narrow, narrow, narrow} {
+				s.setPipes(q)
+				s.runFor(wide)
+			}
+			if s.counts["elections"] > 1 {
+				return fmt.Errorf("%v of wide pipes cost an election", wide)
+			}
+		}
+		return nil
+	})
 }
 
 // Every fault of the other seeds strikes, while pipes between regions come and go. They mend with the rest.
