@@ -119,6 +119,9 @@ func (t *tail) at(size uint64) *checkpoint {
 func (c *Core) Appended(unit Parts) {
 	bytes := uint64(sizeOf(unit.Entries))
 	c.tail.appended, c.tail.unrooted = c.tail.appended+bytes, c.tail.unrooted+bytes
+	if c.leading != nil {
+		c.leading.requests++
+	}
 	if unit.Root != nil {
 		c.tail.unrooted = 0
 		c.tail.add(RootEnd{Size: c.log.Size(), Tree: c.log.Root(), Root: unit.Root, Roster: c.log.Roster()}, c.clock.now)

@@ -6,14 +6,20 @@ import (
 	"tidewater.example/tidewater/entry"
 )
 
-// showEntries is how many entries are worth a message of their own.
-const showEntries = 8
+const (
+	// loadedEntries in one round show that the leader is under load.
+	loadedEntries = 8
+	// showWork is how much checking is worth a message of its own, which wakes every follower. An entry counts
+	// as one, and a request's signature as signatureWork. See journal/decisions/the-peak.md.
+	showWork      = 96
+	signatureWork = 3
+)
 
 // seal appends a root entry if anything waits for one: at once if none is in flight, and otherwise at
 // a steady pace. Waiting for the one in flight would cost a long link a second round trip.
 //
-// Where all voters are near, they are shown the first three fifths of a round before its root entry. They check
-// those while the rest gathers, which takes about as long. See journal/decisions/round-traced.md.
+// Where all voters are near, they are shown the first three fifths of a round before its root entry, if that is much
+// work. They check those while the rest gathers. See journal/decisions/round-traced.md.
 func (c *Core) seal() {
 	l := c.leading
 	wanted := c.log.Size() > l.sealed || l.rootAsked || c.snapshotDue() || between(c.log.Time(), c.rootDate()) > idleRootAfter
@@ -27,7 +33,7 @@ func (c *Core) seal() {
 	case !wanted:
 	case c.commit == l.sealed || c.roundIsOver(interval):
 		c.appendRoot(nil)
-	case l.shown <= l.sealed && c.log.Size() >= l.sealed+showEntries && c.clock.since(l.sealedAt) >= interval*3/5 && len(l.regions) == 0:
+	case l.shown <= l.sealed && c.log.Size()-l.sealed+signatureWork*l.requests >= showWork && c.clock.since(l.sealedAt) >= interval*3/5 && len(l.regions) == 0:
 		l.shown = c.log.Size()
 	}
 }
@@ -55,7 +61,7 @@ func (c *Core) rootInterval() time.Duration {
 	switch far := c.reach >= leastFarTrip; {
 	case far && gathered < fewEntries: // a round would take more of the links than its writes do
 		return max(interval, 2*least, min(8*least, c.reach/10))
-	case far || gathered >= showEntries: // one that followed sooner would queue behind the syncs of the last
+	case far || gathered >= loadedEntries: // one that followed sooner would queue behind the syncs of the last
 		return max(interval, 2*least, min(4*least, c.reach/20))
 	}
 	return interval
@@ -86,7 +92,7 @@ func (c *Core) appendRoot(proof *entry.Election) {
 	root.Signature = c.standing.key.Sign(root.Message(c.config.Ledger, position))
 	c.appendOwn(append(unit, root.Entry())...)
 	l.sealed, l.sealedAt, l.sealedBytes = c.log.Size(), c.clock.now, c.tail.appended
-	l.rootAsked = false
+	l.rootAsked, l.requests = false, 0
 	l.sealedRoot, _ = c.treeAt(l.sealed) // the tail has it
 	c.disk.dirty = true
 }
