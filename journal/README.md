@@ -60,6 +60,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [One commit round](decisions/round.md) | The log and the counter are written directly, and near followers that commit does not need get entries later, as spares. |
 | [A busy node is not a far one](decisions/busy-nodes.md) | Queues do not count as distance, and in a surge near followers pass the leader's entries on. |
 | [Twelve voters, stage by stage](decisions/twelve-voters.md) | Rounds are 2 ms apart under load, and more followers are fed at once, since the tail came from housekeeping. |
+| [The peak, a third time](decisions/the-peak.md) | A round ends with a beat, and followers see it early only if it is much work. It accounts for the missed goals part by part, also between regions. |
 | [Wake-ups](decisions/wake-ups.md) | A goroutine that sleeps in the kernel keeps Go's monitor thread slow. It **replaced** the timer slack, which had delayed every hand-off between goroutines. |
 | [A leader's failure with twelve voters](decisions/failover-of-twelve.md) | Chains of requests survive an election, and a voter that lags catches up during one. |
 | [Who leads, in one function](decisions/placement.md) | One pure function has every ground for giving up the lead, and two rules that no test needed are gone. |

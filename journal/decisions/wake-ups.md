@@ -36,3 +36,6 @@ Variants took turns every 250 ms within a run, as in [twelve-voters.md](twelve-v
 | | slack of 1 µs alone | 5.54 | 8.3 | 380 |
 | | the sleeper, and slack of 1 µs | 5.51 | 8.7 | 345 |
 | | the holder of the replica runs four more bursts before it passes them on | 5.58 | 8.6 | 385 |
+
+The Zen 5 was noisy, and its gain in the p99 did not show again. On a quiet Zen 3 the change saved 18 µs, and 0.07 ms in the p50: see [the-peak.md](the-peak.md#what-was-kept).
+A saturated node has no spare thread, so its monitor runs at full speed, now without the slack. One pair of short runs put that at 3% of its CPU.
