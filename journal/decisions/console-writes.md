@@ -32,12 +32,7 @@ A version or a reference makes a request safe to repeat, so the browser only has
 A stored write is never sent again unasked, since the clerk may no longer want it a day later. Its preview tells whether it was saved. A first version forgot a write after any "not now" that
 said no copy was in flight. But a browser repeats a request by itself when a kept connection breaks, so only 200, 409, 422 and an instruction's own state now end the doubt.
 
-The first version stored a write in the clear, under its token's name. The next clerk could read its document with the browser's tools, and a new token of the same name was offered it to send.
-Dropping it at sign-out would lose the reference, and a closed tab never signs out. So it is encrypted under a key that is derived from the token. The cost is that a replaced token cannot open it.
-Its title therefore stays readable, for a warning.
-
-"Sign and file" promises that nothing happens until a colleague approves. But a write does not say whether it expects to be filed, so one that was signed after the controls had been lifted moved its bill at once.
-The console now previews such a write again as the button is pressed. That leaves the moment between two calls. Closing that too would need a flag in the write, and so a rule.
+A stored write is [encrypted under its token](../bugs/back-office/console-stores-in-the-clear.md).
 
 ## The salt
 
