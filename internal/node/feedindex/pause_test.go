@@ -2,12 +2,13 @@ package feedindex
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 func TestTheIndexLooksAgainOnceASegmentHasCome(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const perMillisecond = 600
 		began := time.Now()
 		x := &Index{Config: Config{SegmentHeight: 16, StateSize: func() uint64 { return uint64(time.Since(began).Milliseconds()) * perMillisecond }}}
