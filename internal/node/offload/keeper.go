@@ -26,7 +26,8 @@ import (
 )
 
 const (
-	workers = 4
+	// Each job waits for one request at a time, so a join is as fast as they are many.
+	workers = 8
 	// A plan follows the last after planPause, or when a job ends. Planning takes one part in planShare of the time at most.
 	planPause = 250 * time.Millisecond
 	planShare = 20

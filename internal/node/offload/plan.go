@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxExcess is how many whole segments may wait to be dropped before the node stops fetching more.
-	maxExcess = workers
+	maxExcess = 4
 	// A disk is nearly full with less than a tenth of it free, and less than lowBytes.
 	lowBytes = 16 << 30
 )
