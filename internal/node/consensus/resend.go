@@ -76,6 +76,8 @@ func (r *replicator) restartAt(p *progress, size uint64) {
 // relinked is for a new connection to a follower. Messages on the last one may have been lost.
 func (r *replicator) relinked(p *progress) {
 	p.beatDue, p.probeDue, p.certified, p.carried = true, true, p.commit, 0
+	// It may be back from installing a snapshot, and must get to say so before it is sent for another.
+	p.failedLoads = min(p.failedLoads, 1)
 	if len(p.window) > 0 && p.heardAt > 0 && r.log.Size()-p.next >= manyEntries {
 		// What was in flight is probably lost, and the follower would check all that came after
 		// the gap before it rejected it.
