@@ -274,13 +274,21 @@ func FuzzRemoteList(f *testing.F) {
 
 // A far bucket takes as long to answer as to send a megabyte.
 func TestALongReadingOfARemotePackTakesFewRequests(t *testing.T) {
+	checkLongReading(t, func(int) int { return 1000 })
+}
+
+func TestALongReadingFetchesLargeBundlesOnce(t *testing.T) {
+	checkLongReading(t, func(position int) int { return map[int]int{3: 64_000}[position/32%64] | 9 })
+}
+
+func checkLongReading(t *testing.T, length func(position int) int) {
 	d, b := newDriver(t, 1, vfs.NewMem(), Options{Inline: true, SegmentHeight: 13}), newMemoryBucket()
-	d.offloadNoise(b, func(int) int { return 1000 })
+	d.offloadNoise(b, length)
 	size := int(d.Segment(0).Remote.Size)
 	for name, read := range map[string]func(from uint64) (end uint64, err error){
 		"reading": func(from uint64) (uint64, error) {
-			_, err := d.Read(from, from+64, math.MaxInt)
-			return from + 64, err
+			_, err := d.Read(from, from+16, math.MaxInt)
+			return from + 16, err
 		},
 		"checking": func(from uint64) (uint64, error) { return d.Check(Span{from, 8192}, remoteSweepBytes) },
 	} {

@@ -129,41 +129,47 @@ func (r remoteBytes) ReadAt(b []byte, offset int64) (int, error) {
 	piece, kept := r.pieces.find(func(p remotePiece) bool {
 		return p.of == r.pack && p.offset <= offset && end <= p.offset+int64(len(p.data))
 	})
-	if !kept {
-		piece = remotePiece{r.pack, offset, b}
-		if r.ahead = r.aheadAt(offset); r.ahead > len(b) {
-			piece.data = make([]byte, min(int64(r.ahead), r.pack.Size-offset))
-		}
-		if err := r.fetch(piece); err != nil {
-			return 0, err
-		} else if r.ahead > len(b) {
-			if r.pace != nil {
-				r.pieces.clear()
-			}
-			r.pieces.add(piece)
-		}
+	if kept {
+		return copy(b, piece.data[offset-piece.offset:]), nil
+	} else if r.ahead == 0 {
+		return r.fetch(b, offset)
 	}
-	return copy(b, piece.data[offset-piece.offset:]), nil
+	data, err := r.readAhead(len(b), offset)
+	return copy(b, data), err
 }
 
-// aheadAt returns how much to read at least from an offset.
-func (r remoteBytes) aheadAt(offset int64) int {
-	last, goesOn := r.pieces.find(func(p remotePiece) bool {
+// readAhead returns a new piece of at least some length, and keeps it.
+func (r remoteBytes) readAhead(length int, offset int64) ([]byte, error) {
+	var begun []byte
+	if last, goesOn := r.pieces.find(func(p remotePiece) bool {
 		return p.of == r.pack && p.offset < offset && offset <= p.offset+int64(len(p.data))
-	})
-	if r.ahead == 0 || !goesOn {
-		return r.ahead
+	}); goesOn {
+		length, begun = max(length, min(2*len(last.data), remoteStreamBytes)), last.data[offset-last.offset:]
 	}
-	return max(r.ahead, min(2*len(last.data), remoteStreamBytes))
-}
-
-func (r *remoteReader) fetch(piece remotePiece) error {
-	if r.pace != nil {
-		if err := r.pace(len(piece.data)); err != nil {
-			return err
+	data := make([]byte, min(int64(max(length, len(begun)+r.ahead)), r.pack.Size-offset))
+	if had := copy(data, begun); had < len(data) {
+		if _, err := r.fetch(data[had:], offset+int64(had)); err != nil {
+			return nil, err
 		}
 	}
-	return r.remotes.bucket.ReadPack(r.pack.Name, piece.data, piece.offset)
+	if r.pace != nil {
+		r.pieces.clear()
+	}
+	r.pieces.add(remotePiece{r.pack, offset, data})
+	return data, nil
+}
+
+func (r *remoteReader) fetch(b []byte, offset int64) (n int, err error) {
+	if r.pace != nil {
+		err = r.pace(len(b))
+	}
+	if err == nil {
+		err = r.remotes.bucket.ReadPack(r.pack.Name, b, offset)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return len(b), nil
 }
 
 func (r *remoteReader) subtree() Subtree {
@@ -237,19 +243,20 @@ func (r *remoteReader) entry(position uint64) ([]byte, pack.Hashes, error) {
 	return r.open(&r.cache.pieces, 0).Entry(page, position)
 }
 
-// check is Ledger.Check within a remote pack. It checks the bundles that one request gives, and at least one.
+// check is Ledger.Check within a remote pack. It gets its bundles with one request.
 func (r *remoteReader) check(span Span, maxBytes int) (end uint64, err error) {
-	fresh, room := r.sweepRemote(r.pack, min(maxBytes, remoteSweepBytes), func(int) error { return nil }), int64(maxBytes)
-	for end = span.First; end < min(span.End, r.pack.Name.End); end += r.bundleEntries() {
+	fresh, bytes := r.sweepRemote(r.pack, min(maxBytes, remoteSweepBytes), func(int) error { return nil }), 0
+	for end = span.First; end < min(span.End, r.pack.Name.End) && bytes < fresh.ahead; end += r.bundleEntries() {
 		page, err := fresh.page(end)
-		if err == nil {
-			_, length := page.Extent(end, end+1)
-			if room -= length; room < 0 && end > span.First {
-				break
-			}
-			_, err = fresh.bundle(end)
-		}
 		if err != nil {
+			return span.First, r.away(err)
+		}
+		_, length := page.Extent(end, end+1)
+		bytes += int(length)
+	}
+	fresh.ahead = bytes
+	for at := span.First; at < end; at += r.bundleEntries() {
+		if _, err := fresh.bundle(at); err != nil {
 			return span.First, r.away(err)
 		}
 	}
