@@ -81,7 +81,7 @@ func (n *Node) fill(ctx context.Context) {
 	for stalled, before := 0, n.wantedEntries(); before > 0; before = n.wantedEntries() {
 		err := n.fillPass(ctx, stalled)
 		if stalled++; n.wantedEntries() < before {
-			stalled = 0
+			stalled, complainedAt = 0, time.Now()
 		} else if time.Since(complainedAt) >= complainEvery {
 			n.Log.Warn("no peer has given the missing history yet; start a node that holds it, retired or not, or give this one an export",
 				"entries", copies.Describe(n.Wanted()), "last", err)
