@@ -80,6 +80,7 @@ func drawWeather(seed uint64, r *rand.Rand) weather {
 	if seed/uint64(len(plans))%3 == 0 {
 		w.limits.SurgeRate = 2000 // so that surges come and go with a few writes
 	}
+	w.limits.ShowWork = 11 // so that a few writes leave ahead of their root entry
 	for _, m := range []moment{voted, elected, confirmed, transition, handover} {
 		w.aim[m] = oneOf(r, 0, 0, 0.15, 0.6)
 	}

@@ -52,6 +52,9 @@ type Limits struct {
 	SnapshotGap uint64
 	// SurgeRate is the growth of the log, in bytes a second, from which a node is in a surge: 5 MiB. The peak load is about half of that.
 	SurgeRate int
+	// ShowWork is how much checking, in entries, is worth waking the followers for before the root entry: 96.
+	// See journal/decisions/the-peak.md.
+	ShowWork uint64
 }
 
 func (l Limits) withDefaults() Limits {
@@ -61,5 +64,6 @@ func (l Limits) withDefaults() Limits {
 		UncommittedBytes: cmp.Or(l.UncommittedBytes, 16<<20),
 		SnapshotGap:      cmp.Or(l.SnapshotGap, 1<<20),
 		SurgeRate:        cmp.Or(l.SurgeRate, 5<<20),
+		ShowWork:         cmp.Or(l.ShowWork, 96),
 	}
 }

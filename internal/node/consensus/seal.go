@@ -9,9 +9,7 @@ import (
 const (
 	// loadedEntries in one round show that the leader is under load.
 	loadedEntries = 8
-	// showWork is how much checking is worth a message of its own, which wakes every follower. An entry counts
-	// as one, and a request's signature as signatureWork. See journal/decisions/the-peak.md.
-	showWork      = 96
+	// signatureWork is how many entries a follower checks in the time of one signature.
 	signatureWork = 3
 )
 
@@ -33,7 +31,7 @@ func (c *Core) seal() {
 	case !wanted:
 	case c.commit == l.sealed || c.roundIsOver(interval):
 		c.appendRoot(nil)
-	case l.shown <= l.sealed && c.log.Size()-l.sealed+signatureWork*l.requests >= showWork && c.clock.since(l.sealedAt) >= interval*3/5 && len(l.regions) == 0:
+	case l.shown <= l.sealed && c.log.Size()-l.sealed+signatureWork*l.requests >= c.limits.ShowWork && c.clock.since(l.sealedAt) >= interval*3/5 && len(l.regions) == 0:
 		l.shown = c.log.Size()
 	}
 }
