@@ -34,12 +34,12 @@ const (
 	KindHandover
 	KindElection
 	KindOrder
-	KindPledges
+	KindEnlistments
 )
 
 func (k Kind) String() string {
-	names := [...]string{"genesis", "write", "root", "transition", "handover", "election", "recovery order", "pledges"}
-	if k < KindGenesis || k > KindPledges {
+	names := [...]string{"genesis", "write", "root", "transition", "handover", "election", "recovery order", "enlistments"}
+	if k < KindGenesis || k > KindEnlistments {
 		return fmt.Sprintf("unknown kind %d", byte(k))
 	}
 	return names[k-KindGenesis]

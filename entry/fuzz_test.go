@@ -19,7 +19,7 @@ func FuzzFormats(f *testing.F) {
 	f.Add((&entry.Root{Term: 1, Leader: "n1", Nonces: []entry.Nonce{{1}}}).Entry())
 	f.Add(entry.Genesis([]byte("{}")))
 	f.Add(entry.Transition(set))
-	f.Add(entry.Pledges([]entry.Signer{{Node: "n1"}}))
+	f.Add(entry.Enlistments([]entry.Signer{{Node: "n1"}}))
 	f.Add(entry.Handover(entry.Link{Set: set, Path: []merkle.Hash{{}}, Certificate: &entry.Certificate{Signers: []entry.Signer{{Node: "n1"}}}}))
 	root := entry.SignedRoot{Position: 3, Root: &entry.Root{Term: 1, Leader: "n1"}}
 	f.Add(entry.TwoStories{First: root, Second: root, Path: []merkle.Hash{{}}}.Append(nil))
@@ -55,8 +55,8 @@ func FuzzFormats(f *testing.F) {
 		if next, err := entry.ParseTransition(data); err == nil {
 			same("transition entry", entry.Transition(next))
 		}
-		if pledges, err := entry.ParsePledges(data); err == nil {
-			same("pledges entry", entry.Pledges(pledges))
+		if enlistments, err := entry.ParseEnlistments(data); err == nil {
+			same("enlistments entry", entry.Enlistments(enlistments))
 		}
 		if election, err := entry.ParseElection(data); err == nil {
 			same("election entry", election.Entry())

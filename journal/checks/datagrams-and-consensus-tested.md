@@ -53,3 +53,5 @@ Each run had 45 s, seed 77 and 0.1% loss. None showed a fork, a loss, or a write
 ## Not tested
 
 IPv6, twelve voters, rates over 5,000 writes/s, a node that withholds its signature, and a dishonest supplier of a foraging voter were not run. The placement package was not read, and ran only as part of the above.
+
+The entry was called "pledges" during this check. Since a bank pledges a bill, it is now called "enlistments".

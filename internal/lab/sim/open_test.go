@@ -27,13 +27,13 @@ func TestALiarThatBeginsATransitionEarly(t *testing.T) {
 			s.expect(s.beginTransitionEarly(), "writes go on")
 		})
 	})
-	t.Run("with forged pledges", func(t *testing.T) {
+	t.Run("with forged enlistments", func(t *testing.T) {
 		story(t, 4, func(s *stage) {
-			var pledges []entry.Signer
+			var enlistments []entry.Signer
 			for _, name := range nodes(1, 5, 6, 7, 8).names() {
-				pledges = append(pledges, entry.Signer{Node: name, Signature: s.consortium.Node("n1").Key.Sign(entry.PledgeMessage(s.consortium.Genesis.ID()))})
+				enlistments = append(enlistments, entry.Signer{Node: name, Signature: s.consortium.Node("n1").Key.Sign(entry.EnlistmentMessage(s.consortium.Genesis.ID()))})
 			}
-			s.expect(s.beginTransitionEarly(entry.Pledges(pledges)), "writes go on")
+			s.expect(s.beginTransitionEarly(entry.Enlistments(enlistments)), "writes go on")
 		})
 	})
 	t.Run("and the members recover", func(t *testing.T) {

@@ -42,8 +42,8 @@ func (c *Core) beginTransition() {
 		}
 		if obstacle == "" {
 			l.waiting = ""
-			if pledgesNeeded(roster, &next) > 0 {
-				c.appendOwn(entry.Pledges(l.pledgesFor(c.config.Ledger, &next)))
+			if enlistmentsNeeded(roster, &next) > 0 {
+				c.appendOwn(entry.Enlistments(l.enlistmentsFor(c.config.Ledger, &next)))
 			}
 			c.eventf("beginning the transition to node set %d at position %d", next.Number, c.log.Size())
 			c.appendOwn(entry.Transition(next))
@@ -65,8 +65,8 @@ func (c *Core) obstacle(next *entry.NodeSet, ready func(name string) bool) strin
 	if len(late) > 0 {
 		return strings.Join(late, ", ") + " to start and catch up"
 	}
-	if len(c.leading.pledgesFor(c.config.Ledger, next)) < pledgesNeeded(roster, next) {
-		return "the new nodes to pledge that they are ready"
+	if len(c.leading.enlistmentsFor(c.config.Ledger, next)) < enlistmentsNeeded(roster, next) {
+		return "the new nodes to sign that they are ready"
 	}
 	// Otherwise replacing nodes one by one could lose old entries.
 	whole := func(name string) bool {

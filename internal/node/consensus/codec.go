@@ -52,7 +52,7 @@ func (m *Message) Append(b []byte) []byte {
 		for _, mark := range m.Marks {
 			b = mark.Append(b)
 		}
-	case KindPledge:
+	case KindEnlistment:
 		b = append(b, m.Signature[:]...)
 	case KindDisown:
 		b = m.Mark.Append(b)
@@ -172,7 +172,7 @@ func Decode(b []byte) (*Message, error) {
 		for range r.Count(maxAskedMarks) {
 			m.Marks = append(m.Marks, r.Mark())
 		}
-	case KindPledge:
+	case KindEnlistment:
 		m.Signature = r.Signature()
 	case KindDisown:
 		m.Mark = r.Mark()

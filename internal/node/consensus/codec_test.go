@@ -63,7 +63,7 @@ func sampleMessages() []*Message {
 		{Kind: KindVote, Traits: Said | Proved, Mark: mark, Signature: sig.Signature{2}},
 		{Kind: KindPong, Traits: Said | Proved, LogTime: 5},
 		{Kind: KindDisown, Term: 2, Mark: mark},
-		{Kind: KindPledge, Term: 2, Signature: [64]byte{1}},
+		{Kind: KindEnlistment, Term: 2, Signature: [64]byte{1}},
 		{Kind: KindAskDisown, Marks: []entry.Mark{mark, mark}, Stories: &entry.TwoStories{
 			First: entry.SignedRoot{Position: 1, Root: root}, Second: entry.SignedRoot{Position: 2, Root: root}, Path: []merkle.Hash{{1}},
 		}},

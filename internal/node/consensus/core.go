@@ -210,9 +210,9 @@ func (c *Core) stepInTerm(from string, m *Message) {
 		c.onWeighed(from, m)
 	case KindPrefix:
 		c.onPrefix(m)
-	case KindPledge:
+	case KindEnlistment:
 		if c.leading != nil && c.leading.byName[from] != nil {
-			c.leading.byName[from].pledge = &m.Signature
+			c.leading.byName[from].enlistment = &m.Signature
 		}
 	case KindOust:
 		c.onOust()

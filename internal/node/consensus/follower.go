@@ -115,7 +115,7 @@ func (c *Core) heardDirectly(m *Message) {
 		f.leaderLacks, f.leaderStalls, f.beside = m.Lacking, m.Traits.has(Stalled), m.Traits.has(Beside)
 		f.watch.excused = m.Traits.has(Excused)
 		f.heardSupplier(m.Supplier)
-		c.pledge()
+		c.enlist()
 		if decisive := m.Traits.has(Decisive); !decisive || !f.watch.PastOnset(c.clock.now, c.timing.ofPlacement()) {
 			c.beginTrial(m.Trial, decisive)
 		}

@@ -40,14 +40,14 @@ const (
 	KindPrefix     // this is how the certified ledger begins
 	KindAskDisown  // a leader has told two stories; which of my checkpoints does your log lack?
 	KindDisown     // this one, and I will never sign it
-	KindPledge     // I am ready to be a voter
+	KindEnlistment // I am ready to be a voter
 )
 
 func (k Kind) String() string {
 	names := [...]string{
 		"append", "ack", "ask-pre-vote", "pre-vote", "ask-vote", "vote", "outdated", "invite", "can-lead",
 		"take-lead", "resign", "ask-read", "read-index", "ask-snapshot", "ping", "pong", "signatures", "ask-entries",
-		"ballast", "weighed", "oust", "prefix", "ask-disown", "disown", "pledge",
+		"ballast", "weighed", "oust", "prefix", "ask-disown", "disown", "enlistment",
 	}
 	if k < KindAppend || int(k-KindAppend) >= len(names) {
 		return fmt.Sprintf("unknown kind %d", byte(k))
@@ -138,7 +138,7 @@ type Message struct {
 	Mark      entry.Mark        // PreVote, Vote: the voter's, if they are Proved. Disown: the lowest checkpoint that it disowns
 	MarkEntry *entry.Root       // PreVote: the root entry at Mark, if it has that
 	LogTime   entry.Time        // Pong, if it is Proved: the date of the sender's last entry
-	Signature sig.Signature     // Vote, Pledge
+	Signature sig.Signature     // Vote, Enlistment
 	Stories   *entry.TwoStories // AskDisown
 	Marks     []entry.Mark      // AskDisown: the sender's last checkpoints, the lowest first
 

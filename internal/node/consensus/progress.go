@@ -26,7 +26,7 @@ type progress struct {
 	round                 uint64        // the highest that it echoed while it counted
 	echoed                uint64        // the highest at all
 	confirmed, whole      bool
-	pledge                *sig.Signature // unchecked; nil if it has sent none
+	enlistment            *sig.Signature // unchecked; nil if it has sent none
 	unreached             []string
 	reluctant, gone       bool
 	traits                Traits

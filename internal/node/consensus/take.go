@@ -132,7 +132,7 @@ func (c *Core) admit(unit Unit, relayed, anyDate bool) (Refusal, error) {
 		return RefusedInvalid, fmt.Errorf("no root entry has come in %d bytes of entries, which is twice what a leader may leave uncommitted", most)
 	}
 	if parts.Kind == entry.KindTransition {
-		if err := checkPledged(c.config.Ledger, c.log, parts.Entries[0]); err != nil {
+		if err := checkEnlisted(c.config.Ledger, c.log, parts.Entries[0]); err != nil {
 			return RefusedInvalid, err
 		}
 	}

@@ -105,9 +105,9 @@ func (m *Machine) applyUnit(u *Unit, tree Tree) (err error) {
 		}
 	case entry.KindTransition:
 		next.roster, err = m.applyTransition(u.Entries[0])
-	case entry.KindPledges: // consensus reads these
+	case entry.KindEnlistments: // consensus reads these
 		if !m.tip.roster.ProvesElections() {
-			err = errors.New("a pledges entry needs version 4 of the rules")
+			err = errors.New("an enlistments entry needs version 4 of the rules")
 		}
 	case entry.KindOrder:
 		err = m.applyOrder(u.Entries[0], tree, &next)

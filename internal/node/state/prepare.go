@@ -183,8 +183,8 @@ func (m *Machine) parseUnit(hasher *treehash.Hasher, u *Unit) *EntryError {
 		_, err = entry.ParseTransition(u.Entries[0])
 	case entry.KindHandover:
 		_, err = entry.ParseHandover(u.Entries[0])
-	case entry.KindPledges:
-		_, err = entry.ParsePledges(u.Entries[0])
+	case entry.KindEnlistments:
+		_, err = entry.ParseEnlistments(u.Entries[0])
 	case entry.KindOrder:
 		_, err = entry.ParseOrder(u.Entries[0])
 	default:

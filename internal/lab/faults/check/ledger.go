@@ -114,8 +114,8 @@ func (c *run) readEntry(position uint64, data []byte) error {
 	case entry.KindElection:
 		_, err := entry.ParseElection(data)
 		return err
-	case entry.KindPledges:
-		_, err := entry.ParsePledges(data)
+	case entry.KindEnlistments:
+		_, err := entry.ParseEnlistments(data)
 		return err
 	case entry.KindTransition:
 		return c.readTransition(position, data)
