@@ -44,6 +44,9 @@ These are single runs on 32 threads, which the nodes share with the clients and 
 | 60 s, the default timeout | 2.44 | 1.33 |
 | the same at 100 Mbit/s | 3.01 | 1.90 |
 
+Those runs lack the last row of the table above, and the change for overload below. Five runs of the final code all had a starved host, whose threads waited 216 to 329 s for it, and **all broke the bound.**
+Every write took 6.29 and 6.09 s with clients that wait, and 3.32 and 3.24 s with the default timeout. New writes at 100 Mbit/s took 5.60 s. So on one machine the second target has little slack, and needs every thread.
+
 ### Where the 2 s go
 
 | s | |
@@ -102,7 +105,7 @@ Each is now a case of `TestBacklogsAndDetours`, with the seed and load of its sc
 | case | worst wait, s |
 |---|---|
 | a region is cut off, with 13 voters | 1.33, 1.19 |
-| 52,000 writes, each signed alone, with an outage of 12 s in place of 60 | 1.51 |
+| 52,000 writes, each signed alone | 1.51 after 12 s; 1.25 after the full 60 s, on 32 threads |
 | [detours](detours.md), before | 2.16, 2.18 |
 | a client moves to no node whose ping is overdue | 2.26 |
 | and leaves a silent node once a near detour is open | 2.83, 2.12; only conflicts were late |
