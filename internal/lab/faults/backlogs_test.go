@@ -2,14 +2,23 @@ package faults
 
 import (
 	"cmp"
+	"flag"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/faults/check"
 	"tidewater.example/tidewater/internal/lab/faults/load"
 	"tidewater.example/tidewater/internal/lab/regions"
 )
+
+var crowdedCores = flag.Bool("faults.crowded", false, "play the backlogs below the peak, and judge no promise about time")
+
+func aboutTime(promise check.Promise) bool {
+	return promise == check.TwoSeconds || promise == check.ValidWritesSaved || promise == check.Recovers
+}
 
 // These failed in 0.3.0. They take about 6 minutes, one after another. Those at the peak need 32 idle threads, and the others 16.
 func TestBacklogsAndDetours(t *testing.T) {
@@ -17,8 +26,8 @@ func TestBacklogsAndDetours(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := regions.Available(); err != nil || !*idleCores {
-		t.Skipf("it needs -faults.idle, and real packets (error: %v)", err)
+	if err := regions.Available(); err != nil || !*idleCores && !*crowdedCores {
+		t.Skipf("it needs -faults.idle or -faults.crowded, and real packets (error: %v)", err)
 	}
 	peak := load.Config{Seed: 1, Rate: 25_000, Batch: client.DefaultBatch}
 	for name, config := range map[string]Config{
@@ -34,12 +43,24 @@ func TestBacklogsAndDetours(t *testing.T) {
 			RoundTrips: threeRegions().RoundTrips, TCP: "reno", Quality: regions.Quality{Mbit: 100},
 		}},
 	} {
+		if *crowdedCores && config.Rate == peak.Rate {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			config.Batch, config.Sessions, config.Duration = cmp.Or(config.Batch, 1), 8, cmp.Or(config.Duration, time.Second)
 			config.Dir, config.Progress, config.NodeCommand = t.TempDir(), t.Output(), []string{self, "node"}
 			report, err := Run(t.Context(), config)
-			if t.Log(report); err != nil || len(report.Violations) > 0 || len(report.Faults) == 0 {
-				t.Errorf("the run failed, or did nothing (error: %v)", err)
+			if err != nil && *crowdedCores {
+				t.Skipf("it could not be set up: %v", err)
+			} else if err != nil {
+				t.Fatal(err)
+			}
+			broken := report.Broken()
+			if *crowdedCores {
+				broken = slices.DeleteFunc(broken, aboutTime)
+			}
+			if t.Log(report); len(broken) > 0 || len(report.Faults) == 0 {
+				t.Errorf("the run broke %v, or did nothing", broken)
 			}
 		})
 	}

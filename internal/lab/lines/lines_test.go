@@ -120,8 +120,7 @@ func TestALongerRouteIsNotThrottled(t *testing.T) {
 			r.run(300 * ms)
 			r.set(q)
 			held := 0 // the most bytes that have waited for the limit
-			// Most draws end once the limit is far past the load again, which spares time.
-			for r.now < 2*second || r.now < 10*second && (seed < 2 || float64(f.near.Limit()) < 5*f.offered) {
+			for end := r.now + 10*second; r.now < end; {
 				r.run(10 * ms)
 				held = max(held, f.near.Unsent(1))
 			}
@@ -205,19 +204,21 @@ func TestALinkThatGivesWayFindsTheRoomWithoutFillingTheQueue(t *testing.T) {
 	})
 }
 
-// This is all that a link sees of another sender's constant queue, too.
+// A longer way there is all that a link sees of another sender's constant queue, too.
 func TestAJoinerIsNotHeldBackByARouteThatGrowsLongerOneWay(t *testing.T) {
 	t.Parallel()
-	r := newRig(1, Quality{Delay: 8 * ms})
-	f := r.flow(8*Mbit, false)
-	f.near.Yield(true)
-	r.run(3 * second)
-	f.restart()
-	r.there.Delay = 30 * ms
-	r.run(3 * second)
-	f.offered *= 3
-	r.run(4 * second)
-	expect(t, f.wait(1) < second && f.behind() < second, f)
+	for _, back := range []time.Duration{8 * ms, 30 * ms} {
+		r := newRig(1, Quality{Delay: 8 * ms})
+		f := r.flow(8*Mbit, false)
+		f.near.Yield(true)
+		r.run(3 * second)
+		f.restart()
+		r.there.Delay, r.back.Delay = 30*ms, back
+		r.run(3 * second)
+		f.offered *= 3
+		r.run(7 * second)
+		expect(t, f.wait(1) < second && f.behind() < second, f)
+	}
 }
 
 // Three links share a path that changes at random. Nothing may be lost, no link may flood a path that has stood for a

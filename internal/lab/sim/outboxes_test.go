@@ -17,7 +17,11 @@ type senders struct {
 
 // runWithOutboxes plays a seed in which clients write through the SDK's outbox, writes cost processor time, and all nodes can be
 // down at once. When the faults are over, an outage leaves a backlog that takes seconds to drain.
-func runWithOutboxes(seed uint64, trace io.Writer) Result {
+func runWithOutboxes(seed uint64, trace io.Writer) Result { return playOutboxes(seed, trace, 0) }
+
+// playOutboxes has the leader say "busy" past so many uncommitted bytes, if that is not 0. The log's room then
+// bounds a drain, and not the processors, so none is timed.
+func playOutboxes(seed uint64, trace io.Writer, uncommittedBytes uint64) Result {
 	random := rand.New(rand.NewPCG(seed, 1))
 	s := &senders{world: newWorld(drawWeather(seed, random), random, trace)}
 	if seed/10%2 == 1 {
@@ -25,7 +29,7 @@ func runWithOutboxes(seed uint64, trace io.Writer) Result {
 	}
 	cost := oneOf(random, 0, ms, 8*ms)
 	s.costs, s.weather.length = costs{heft: 64, judging: cost, syncing: cost / 8}, min(s.weather.length, 5*time.Second)
-	s.weather.limits.UncommittedBytes = 0 // on a real node, admission keeps a backlog below that
+	s.weather.limits.UncommittedBytes = uncommittedBytes
 	for _, member := range s.consortium.Members[1:4] {
 		s.list = append(s.list, s.newSender(member.Name))
 	}
@@ -68,7 +72,7 @@ func (s *senders) demand() {
 	up := s.where(func(m *machine) bool { return m.process != nil })
 	if _, ok := s.pickCore(up); ok && s.counts["progress demanded"] > 0 {
 		s.await("live-outbox", s.drained)
-		if s.chance(0.3) {
+		if s.weather.limits.UncommittedBytes == 0 && s.chance(0.3) {
 			s.demandDrain(up)
 		}
 	}
@@ -110,6 +114,10 @@ func (s *senders) demandDrain(up set) {
 			}
 		}
 	}
+}
+
+func TestOutboxesBesideAFullLog(t *testing.T) {
+	playFewSeeds(t, func(seed uint64, trace io.Writer) Result { return playOutboxes(seed, trace, 2000) })
 }
 
 func TestWithOutboxes(t *testing.T) {
