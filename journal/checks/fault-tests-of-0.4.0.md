@@ -154,3 +154,71 @@ No rate, duration, seed or bound of the fault suite was changed. The search foun
 ### Logic that is written twice
 
 A search for repeated runs of six lines found 108 pairs with a new side. They are imports, lists of constants, the verifier's built page, one benchmark, and two calls of one function with their checks. None was worth merging.
+
+## The changes since 9fb2bc5
+
+A fourth model, which wrote none of them, read every change to the fault suite, the simulator, the known issues, the tests of links, the SDK's timed tests and `.ci/run`.
+Unless it says otherwise, its runs had 16 cores of a machine whose load average was 40 to 75 on 32. **Nobody else has checked its repairs.** It did not run the planted bugs.
+
+### Known issues that had left the list
+
+| issue | its old form | held in CI by |
+|---|---|---|
+| `early-transition-halts`, `follower-stuck-after-false-leader`, `transition-leaves-voter-behind` | It passes. | The same story or seed, as a plain test |
+| `narrow-leader-little-wider`, `slow-clocks-and-old-log` | It passes. But each old line said more than its story, and the rest stays, with no test: a line that is [under twice as wide](../bugs/consensus/narrow-leader-little-wider.md), and [a tail after a quiet spell](../bugs/consensus/slow-clocks-and-old-log.md). | The same story, as a plain test |
+| `backlog-gets-under-half` | It passes. | The same check, as a plain test |
+| `longer-lossy-route` | Its model went with the old pacer. On whole links, its routes pass in all 30 draws at each of 4%, 7%, 10%, 15% and 3% with jitter. The worst wait is 0.69 s. | `TestALongerRouteIsNotThrottled` |
+| `policer-costs-election` | It cannot run, since nothing tells a bad line any more. | The simulator's seeds on lines, of which some draw a policer. On real packets **no test of CI** has one, but for the script of `slow-after-policer`. |
+| `outage-backlog`, `cut-off-region`, `detour-after-new-reach` | With the scripts' seeds and loads, the worst waits were 1.35, 1.17 and 1.83 s. | **Nothing holds them to 2 s,** since that needs idle cores. `TestBacklogsAndDetours` does so when it is run by hand. |
+| `too-narrow-stall` | **It failed in one run of three:** two nodes logged that an entry had waited 2 s. No run had a stall. | The script and its line are back. |
+| `short-backlog-shares-room` | **It is not fixed, and its check is rightly gone.** That demanded that a new write wait 300 ms behind a backlog, and the manual promises the opposite. | The new test has the same bounds on later writes, and one on the backlog's end. |
+
+### Looser
+
+| test | what had happened | now |
+|---|---|---|
+| `TestLeaderLeavesABadLineButNotACrowdedOne` | Its first half went with the rule. No test had a leader whose line alone is bad. | `TestALeadersBadLineHoldsNoWriteUp` has that on whole links. **[The system fails it](../bugs/links/leader-stays-on-bad-line.md) with 70% lost.** It demands the bound, and not a resignation. |
+| The pacer's tests of shares and queues | Paths of 20 to 1,000 Mbit/s for 60 s had become at most 10 Mbit/s for 15 s. The wide path and the one beside a transfer were gone. The bad line lost 28% of 0.8 Mbit/s over 80 ms, and not 30% of 2 over 160. | `TestALinkKeepsItsShareAndAShortQueueForAMinute` has the old figures, and passes. |
+| `TestALongerRouteIsNotThrottled`, and a joiner's longer route | Most draws ended after 2 s. A joiner's route no longer grew both ways. | Each has its 10 s again, and passes. |
+| Three scripts that became `TestBacklogsAndDetours` | CI no longer ran them. It had failed if one broke any promise but those about time. | CI plays them again, by that rule. |
+| `TestFullLinks` | It reads only the leaders' logs, and CI does not run it. | The old script runs beside it. |
+| `TestWithOutboxes`, which is new | After a seed had failed, none drew a log that is full at 2,000 bytes. Later it no longer had to reach an old request that follows another. | It must reach that again. With the small log, 2 seeds of 600 fail, both by the time of a drain, whose limit allows only for processors. `TestOutboxesBesideAFullLog` has that log without the timed drain. **No test times new writes behind a backlog that fills the real 16 MiB,** which large records could do. |
+| The seeds on lines, which are new | They had two strains, and failed. They now have one. | **Not restored.** With two, seed 3 of the first 60 has a write of 2.12 s. The line of `too-narrow-stall` now says so, and `trial-in-a-wide-moment` has the election that they found. |
+| `TestABacklogLeavesAtOnce`, which is new | Its limit rose from 1.1 to 1.5 s before it was committed. | **Not restored.** The far and lossy path takes 1.11 s. The limit is no promise. |
+| `TestAQueueThatOverflowsIsNotTakenForALongerRoute` | It is gone. | **Not restored.** Its path had no limit, grew longer and lost 20%, so it demanded the bug `longer-lossy-route`. The cost is that a voter's link no longer gives way on a pipe that others overflow evenly. |
+| `TestNewWritesPassABacklogThatStaysWithTheClient` | The flood must get 45% of the room, where it had to get 60%. | **Not restored,** since the backlog has the 45% of 0.3.0 again, and both cannot hold. Together they still need 90%. |
+
+### As strict
+
+| change | why |
+|---|---|
+| A plain `go test` skips long tests and most seeds. | `.ci/run` exports `TIDEWATER_TEST_ALL` before its first step, and every such skip and count gives way to it. Its steps and packages are the same. |
+| The races of rivals, 1416d07f | It only adds checks. The old races draw the same random numbers, and the new one comes last. `checkLapsed` rightly leaves out events that the offer never allowed. Both tests passed in one run. |
+| The simulator's admission, the outages' report, the checker's new kind of entry, `KillLeaderDuring`, and `withDevice` | No assertion changed. The last waits for its set-up to end. |
+| The seeds set `ShowWork` to 11, a8fe4e8d. | No draw was added, and it keeps a rule within their reach. |
+| Two stories of a bad line lose the hint `Lossy`. | The leader must now find out without it. |
+| The pacer's tests of jumps, weather, trials and needless resends; the head start of strands; the waiting of joiners' links | Each looked inside a mechanism that is gone. No test in simulated time has strands now. |
+| `intake`'s tests of a late verdict and of the window for old writes | They restate rules that were changed on purpose. The bounds on clients' waits are the same. |
+| `new-issue-reads-every-move` | Its old case is a plain check, and the expected failure has moved to the next call. |
+
+### The older looser tests
+
+The review read each row of [their table](fault-tests-reviewed.md#where-the-looser-tests-stand) against its test or its bug's page.
+
+| row | verdict |
+|---|---|
+| 6ed923d | Right. The story has its 3 s, and passes. |
+| d6e99a5 | Right. The manual promises that a change finishes, and gives no 12 s. |
+| 25e59cd and 943927e, the greeting, the paused rotation, and the rule for a state to come | Right. Each old form demands a halt, a live key or a wrong answer. |
+| e227854 | Right. Remnants are now only read from old archives, and `TestAnOldCopyOfAnOldArchiveFileCostsNoLaterEntry` keeps the demand on entries. |
+| 9d57b6d | **Only partly settled.** No system can save every write in 2 s on a pipe that carries a fraction of them. But the wait of an admitted write is judged only in the eased seeds above, and can still pass 2 s. |
+
+### Three checks that the second record relaxed
+
+[That record](record-after-the-outbox.md#findings) changed its driver after three failures. None hides a loss or a wrong answer, but each excuse is wider than the manual's.
+
+| excuse | verdict |
+|---|---|
+| A client whose only node runs 0.3.0 may end as `unconfirmed`. | Right: the changelog's upgrade steps say so. They say it only of another member's node, and the driver excuses a member's own too. |
+| A vote's `would-halt` is not replayed. | Right: the leader gives that answer, and the rules do not. But nothing took the check's place, so a leader that declined sound votes for a while would pass. |
+| A retiring node is no guide. | Right for a node that has retired, though the manual said so only after the failure. **The driver excuses too much.** Three kinds of node count only while they are in the working majority, when no detour is needed: one that is to retire, from before that is proposed; an observer, which never is; and every node in an upgrade. So the record does not show that their detours keep the bound. |

@@ -80,7 +80,7 @@ Its own restorations add cases or take away a grace, and nobody else has checked
 
 ### Where the looser tests stand
 
-A later reading, by the author of the first row's fix. Nobody else has checked it.
+A later reading, by the author of the first row's fix. [Another model has checked it](fault-tests-of-0.4.0.md#the-older-looser-tests).
 
 | test | now |
 |---|---|
@@ -90,7 +90,7 @@ A later reading, by the author of the first row's fix. Nobody else has checked i
 | `peer/mesh_test.go` | The old form demanded [the bug](../bugs/consensus/hung-node-folder-blocks-change.md), which was a greeting that waits for a disk. |
 | the paused rotation | The old form demanded that two rotations run at once, which [left a live key](../bugs/governance/paused-rotate-leaves-live-key.md). |
 | `ledger/putback_test.go`, e227854 | Its demand was about remnants, which went with [packs](../decisions/packs.md). |
-| 9d57b6d | The simulator now judges the wait of every admitted write, in `TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite`. On real packets only stalls are judged. |
+| 9d57b6d | The simulator now judges the wait of every admitted write, in `TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite`. On real packets only stalls are judged. The rest is still the known issue `too-narrow-stall`. |
 | `TestNoRuleIsNamedForAStateThatHasNotComeAbout` | The old form demanded a wrong answer. Its bound on time is still the known issue `dependent-denials-take-round-trips`. |
 
 ### One thread for a bubble

@@ -122,5 +122,6 @@ func TestOutboxesBesideAFullLog(t *testing.T) {
 
 func TestWithOutboxes(t *testing.T) {
 	playSeeds(t, runWithOutboxes, "outages", "drains", "calls given up", "writes sent again", "batches that admission turned away",
-		"old batches hurried", "requests settled, old true, following false", "requests settled, old false, following true")
+		"old batches hurried", "requests settled, old true, following false", "requests settled, old true, following true",
+		"requests settled, old false, following true")
 }

@@ -24,3 +24,5 @@ The sender can tell that by itself, and [attempts 7 to 9](full-link.md#a-second-
 
 [Datagrams](../../decisions/datagrams.md) have no debt. The tests are `TestNarrowLossyAndPolicedLinesCostNoElectionAndNoLateWrite` in the simulator, and `TestFullLinks` on real packets.
 On strands the debt stays, and the attempts above have failed, so the script lives on as `narrow-without-datagrams`.
+
+With datagrams no stall has been seen. But the old script also fails if any node logs that an entry has waited 2 s, which a review saw in one run of three. So that script stays too.
