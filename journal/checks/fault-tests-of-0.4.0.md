@@ -165,7 +165,7 @@ Unless it says otherwise, its runs had 16 cores of a machine whose load average 
 | issue | its old form | held in CI by |
 |---|---|---|
 | `early-transition-halts`, `follower-stuck-after-false-leader`, `transition-leaves-voter-behind` | It passes. | The same story or seed, as a plain test |
-| `narrow-leader-little-wider`, `slow-clocks-and-old-log` | It passes. But each old line said more than its story, and the rest stays, with no test: a line that is [under twice as wide](../bugs/consensus/narrow-leader-little-wider.md), and [a tail after a quiet spell](../bugs/consensus/slow-clocks-and-old-log.md). | The same story, as a plain test |
+| `narrow-leader-little-wider`, `slow-clocks-and-old-log` | It passes. But each old line said more than its story, and **the rest is not fixed.** A write still waits 4.2 s if [the others' lines](../bugs/consensus/narrow-leader-little-wider.md) carry 110 KB/s and not 150, and 5.7 s [after a quiet spell](../bugs/consensus/slow-clocks-and-old-log.md). | The same story, as a plain test. Both lines are back for the rest, each with an expected failure. |
 | `backlog-gets-under-half` | It passes. | The same check, as a plain test |
 | `longer-lossy-route` | Its model went with the old pacer. On whole links, its routes pass in all 30 draws at each of 4%, 7%, 10%, 15% and 3% with jitter. The worst wait is 0.69 s. | `TestALongerRouteIsNotThrottled` |
 | `policer-costs-election` | It cannot run, since nothing tells a bad line any more. | The simulator's seeds on lines, of which some draw a policer. On real packets **no test of CI** has one, but for the script of `slow-after-policer`. |

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 )
 
@@ -278,21 +280,42 @@ func TestVotersThatStartWithSlowClocksTakeAnInheritedTailInTime(t *testing.T) {
 	})
 }
 
+// startWithSlowClocksAndAnOldLog has n4 and n5 miss so many saved writes, and then a tail that only n3 is left with.
+func (s *stage) startWithSlowClocksAndAnOldLog(saved int) {
+	s.save(1)
+	s.settle()
+	s.kill(4, 5)
+	s.setClocks(20 * time.Minute) // so long have they been down
+	s.runFor(2 * time.Second)
+	for range saved {
+		s.save(1)
+	}
+	s.block(sentTo(2), hasEntries)
+	s.write(1)
+	s.settle()
+	s.kill(1, 2)
+	s.free, s.machine(4).skew, s.machine(5).skew = true, -time.Hour, -time.Hour
+	s.restart(4, 5)
+}
+
 func TestVotersThatStartWithSlowClocksAndAnOldLogTakeAnInheritedTailInTime(t *testing.T) {
 	story(t, 5, func(s *stage) {
-		s.save(1)
-		s.settle()
-		s.kill(4, 5)
-		s.setClocks(20 * time.Minute) // so long have they been down
-		s.runFor(2 * time.Second)
-		s.save(1)
-		s.block(sentTo(2), hasEntries)
-		s.write(1)
-		s.settle()
-		s.kill(1, 2)
-		s.free, s.machine(4).skew, s.machine(5).skew = true, -time.Hour, -time.Hour
-		s.restart(4, 5)
+		s.startWithSlowClocksAndAnOldLog(1)
 		s.expect(s.writesWithin(promisedWait), "a write commits")
+	}, longWrong)
+}
+
+func TestSuchVotersTakeATailThatFollowsAQuietSpellInTime(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		s.startWithSlowClocksAndAnOldLog(0)
+		began := s.now
+		s.expect(s.writesWithin(4*promisedWait), "a write commits in the end")
+		known.Bug(t, "slow-clocks-and-old-log", func() error {
+			if wait := s.now - began; wait > promisedWait {
+				return fmt.Errorf("the first write commits after %v", wait)
+			}
+			return nil
+		})
 	}, longWrong)
 }
 

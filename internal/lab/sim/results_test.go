@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -547,6 +548,21 @@ func TestCandidateKeepsTheRankThatItHasToldItsRivals(t *testing.T) {
 		s.release(held)
 		s.until("n2 stands", func() bool { return len(asked.caught) > 0 })
 		s.expect(rank > 0 && asked.caught[0].Remoteness == rank, "it said %d, and stood with %d", rank, asked.caught[0].Remoteness)
+	})
+}
+
+// The others' lines would carry the load, but do not pass the trial.
+func TestLeaderLeavesANarrowLineForOnesThatJustCarryTheLoad(t *testing.T) {
+	story(t, 5, func(s *stage) {
+		apart(s, 20*ms)
+		s.narrowLines(110_000, 2, 3, 4, 5)
+		s.narrowLines(40_000, 1)
+		known.Bug(t, "narrow-leader-little-wider", func() error {
+			if worst := s.heavyLoad(10 * time.Second); worst > promisedWait {
+				return fmt.Errorf("a write waited %v", worst)
+			}
+			return nil
+		})
 	})
 }
 

@@ -18,3 +18,4 @@ It demands twice the leader's rate, and at least 128 KiB. Each piece now has its
 **Test.** `TestLeaderLeavesANarrowLineForOnesThatAreALittleWider`. The tests that forbid an election pass unchanged.
 
 **What remains.** A line that is less than twice as wide does not draw the lead. That margin is on purpose: a leader sends more than entries, so an equal line would pass a trial without it.
+Nor does one under 128 KiB/s, even if it would carry the load. So the known issue stays, with `TestLeaderLeavesANarrowLineForOnesThatJustCarryTheLoad`.

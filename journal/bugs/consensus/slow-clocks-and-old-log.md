@@ -15,3 +15,4 @@ A leader cannot restart its followers, so it cannot use this to walk ledger time
 **Test.** `TestVotersThatStartWithSlowClocksAndAnOldLogTakeAnInheritedTailInTime` demands a commit within 2 s.
 
 **What remains.** The wait of 5 s still applies if the tail is over 10 minutes past the last certified entry too, as for the first write after a quiet spell. Nothing then tells a true date from a false one, and most of the running voters' clocks are wrong.
+So the known issue stays, with `TestSuchVotersTakeATailThatFollowsAQuietSpellInTime`.
