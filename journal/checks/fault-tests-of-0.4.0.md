@@ -222,3 +222,6 @@ The review read each row of [their table](fault-tests-reviewed.md#where-the-loos
 | A client whose only node runs 0.3.0 may end as `unconfirmed`. | Right: the changelog's upgrade steps say so. They say it only of another member's node, and the driver excuses a member's own too. |
 | A vote's `would-halt` is not replayed. | Right: the leader gives that answer, and the rules do not. But nothing took the check's place, so a leader that declined sound votes for a while would pass. |
 | A retiring node is no guide. | Right for a node that has retired, though the manual said so only after the failure. **The driver excuses too much.** Three kinds of node count only while they are in the working majority, when no detour is needed: one that is to retire, from before that is proposed; an observer, which never is; and every node in an upgrade. So the record does not show that their detours keep the bound. |
+
+The next record's driver narrows those excuses. The review read its other changes after a failed run, and each is right: a conflict from one node counts if the ledger has the rival that it names,
+a feed must hold a bill that is offered to its member, and `offer-lapsed` and `other-approval` may be "not now". The manual had left that case out of a feed, and now has it.
