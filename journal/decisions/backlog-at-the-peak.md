@@ -45,7 +45,7 @@ These are single runs on 32 threads, which the nodes share with the clients and 
 | the same at 100 Mbit/s | 3.01 | 1.90 |
 
 Those runs lack the last row of the table above, and the change for overload below. Five runs of the final code all had a starved host, whose threads waited 216 to 329 s for it, and **all broke the bound.**
-Every write took 6.29 and 6.09 s with clients that wait, and 3.32 and 3.24 s with the default timeout. New writes at 100 Mbit/s took 5.60 s. So on one machine the second target has little slack, and needs every thread.
+Every write took 6.29 and 6.09 s with clients that wait, and 3.32 and 3.24 s with the default timeout. New writes at 100 Mbit/s took 5.60 s. With three voters that got about four crowded threads, they took 2.37 s. So on one machine the second target has little slack, and needs every thread.
 
 ### Where the 2 s go
 
@@ -114,7 +114,7 @@ Each is now a case of `TestBacklogsAndDetours`, with the seed and load of its sc
 
 Four more runs of detours waited 3.5 to 10.5 s, and one of an outage 7.7 s. By a mistake they shared their cores with much other work. Clients that are starved of processor time still wait as [they did](../checks/detours-tested.md).
 
-On the full link of `narrow --seed 420015 --duration 25s`, new writes waited 3.49 s before the links used datagrams, then 2.95 s, and 1.94 s once the window for old writes no longer followed the round trip.
+On the full link of `narrow --seed 420015 --duration 25s`, new writes waited 3.49 s before the links used datagrams, then 2.95 s, and 1.94 s once the window for old writes no longer followed the round trip. The final code gave 1.30 s.
 
 `dependent-denials-take-round-trips` stays. [Three designs](../bugs/load/passed-over-for-a-state-to-come.md) have each given a wrong result. We weighed a fourth, in which every node remembers the writes that a saved request has left out.
 But a client that sends such a write again by itself cannot be told from a caller who tries anew. It was not built.
