@@ -45,7 +45,7 @@ func (m refusalsMatter) read(body []byte) (*protocol.WriteReply, error) {
 // agree returns the results that two nodes share, and "unknown" for the rest. They must share one, and neither may
 // allow a write that the other refuses.
 func (m refusalsMatter) agree(_ context.Context, a, b word[*protocol.WriteReply]) (*protocol.WriteReply, error) {
-	shared, err := &protocol.WriteReply{Size: min(a.answer.Size, b.answer.Size), Results: make([]protocol.Result, len(m.writes))}, errIncomparable
+	shared, err := &protocol.WriteReply{Results: make([]protocol.Result, len(m.writes))}, errIncomparable
 	for i, one := range a.answer.Results {
 		switch other := b.answer.Results[i]; {
 		case meetsLoss(&one) && meetsLoss(&other):
@@ -63,9 +63,15 @@ func (m refusalsMatter) agree(_ context.Context, a, b word[*protocol.WriteReply]
 			}
 		default:
 			shared.Results[i], err = protocol.Result{Outcome: one.Outcome, Rule: one.Rule, Reason: sharedReason(&one, &other)}, nil
+			shared.Results[i].Position = min(judgedAt(a.answer, i), judgedAt(b.answer, i))
 		}
 	}
 	return shared, err
+}
+
+// judgedAt returns the last position of the state in which a node has found a result's rule.
+func judgedAt(reply *protocol.WriteReply, index int) uint64 {
+	return max(max(reply.Size, 1)-1, reply.Results[index].Position)
 }
 
 // sharedReason returns the clauses with which two reasons both begin. A reason ends with the document's present state,
@@ -121,7 +127,7 @@ func (d *doubtedRefusal) agreedRefusal(shared *protocol.WriteReply, index int) *
 	}
 	e := &Error{Result: Refused, Rule: strings.Clone(r.Rule), Reason: strings.Clone(r.Reason), Position: d.position}
 	if r.Rule != d.result.Rule { // other nodes have judged it later
-		e.Position = max(e.Position, max(shared.Size, 1)-1)
+		e.Position = max(e.Position, r.Position)
 	}
 	if e = e.unjudged(); e.Result == NotNow {
 		return nil

@@ -22,3 +22,7 @@ The node now compares its size with the size that this very write met.
 **Cost.** Those few refusals take a second round trip. A leader that names a false rule for a write that is truly refused can now keep it "not now" on a busy ledger, as it can any write.
 
 **Later.** That second trip also held back the writes that followed on busy keys, and so [lengthened failovers](../../decisions/failover-of-twelve.md). A later conflict is now told at once, with a position of its own.
+
+**It came back with that change,** in 7 of 20,916 refusals of an independent record. The first node refused by one rule, and two other nodes then agreed on a conflict.
+The SDK took their rule, but the size of their replies in place of the conflict's own position. So the session did not cover the winning entry either, and a stale read could have missed it.
+The SDK now takes the lower of the two nodes' positions, which one liar cannot raise. The test is `TestAConflictThatOnlyLaterNodesFindNamesTheirPosition`.
