@@ -72,7 +72,17 @@ We ran three voters of 8 threads each on 16 cores, at 520,000 to 600,000 writes/
 
 Twelve voters on 32 Zen 3 threads were offered 250,000 writes/s in batches of 64, for 8 s. In one pair of runs, 9fb2bc5 saved 215,000 a second at a p99 of 2,855 ms, and its nodes took 119 µs a write.
 With the changes in the table they saved 248,000 at 212 ms, and took 100 µs. That build also had other work on elections and rules.
-A later set of five runs, with one of 60 s, is void: its host withheld over half of the threads' time, and neither build passed 76,000.
+A later set of five runs, with one of 60 s, is void: its host withheld over half of the threads' time, and neither build passed 76,000. We repeated it, in this order. d6d48f77 has all of this page's changes, and others.
+
+| build | offered | saved a second | p50 and p99, ms | nodes' µs a write | writes left unknown | seconds waited for the host |
+|---|---|---|---|---|---|---|
+| 9fb2bc5 | 300,000 for 6 s | 171,000 | 2,080; 6,558 | 139 | 79,040 | 15 |
+| d6d48f77 | the same | 236,000 | 253; 3,348 | 101 | 0 | 11 |
+| 9fb2bc5 | the same | 201,000 | 643; 6,287 | 118 | 0 | 7 |
+| d6d48f77 | the same | 258,000 | 138; 1,702 | 96 | 0 | 0.3 |
+| d6d48f77 | 235,000 for 60 s | 225,000 | 98; 5,890 | 113 | 121,094 | 1 |
+
+**So 235,000 writes/s are reached for seconds, and are not held for a minute.** No answer was wrong, and the largest node took 1 GB. We did not profile the long run. Its store passes 1 GiB and its older tiers are merged, which the short profiles above miss.
 
 On 11 million cold bills with a cache of 100 MB, the state alone took 13.8 and 12.6 µs a write before, and 11.9 and 11.3 after, in alternating runs of `BenchmarkFollower`. Its rate is the disk's, and a third of that time is the kernel's reads.
 That includes one change for old ledgers: a search of the fences now bisects 16 bytes, since the first eight were the same for all bills.
