@@ -25,3 +25,8 @@ of the time of some machines away. Each row is one run of 12 or 15 s on a new le
 
 The ordered goroutine was no longer the limit. By the leader's profile it was 46% busy at 150,000 single writes/s, and 61% at 391,000 batched ones, which is 3.1 and 1.6 µs a write.
 The leader still did about half as much again as a follower. With single writes a quarter of its time went to signatures, and a sixth to system calls.
+
+## The second question
+
+One machine of 32 threads runs out of processors while twelve voters drain an outage's backlog, so it cannot show whether that takes under 2 s. Nor can it show which rate holds for 60 s with 8 cores
+for each voter, or a failover's wait without the nodes' crowding in it. The same twelve voters and three generators answer these.
