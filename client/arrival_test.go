@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/internal/transport"
 )
 
 func TestANodeSaysThatAnUploadIsArriving(t *testing.T) {
+	effort.Long(t)
 	r := startRig(t)
 	secured, _, err := transport.Dial(t.Context(), r.Address(r.leader), transport.ClientProtocol, r.profile("bank1").WriterKey)
 	r.check(err)

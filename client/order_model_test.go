@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -24,6 +25,7 @@ var orderSeeds = flag.Int("order-seeds", 32, "how many seeds the model of order 
 // The real client writes to the real state machine through nodes that lose, delay, double and cut its requests. Then every
 // result is held against the ledger. A seed fixes the writes and the draws of faults, but not the client's own lots.
 func TestOrderAndResultsHoldThroughEveryFault(t *testing.T) {
+	effort.Long(t)
 	for seed := range uint64(*orderSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/sig"
@@ -207,6 +208,7 @@ func (e *explorer) changeNodes(m *moment) {
 }
 
 func TestEveryOrderOfProposals(t *testing.T) {
+	effort.Long(t)
 	c := governancetest.New(1, 4, 4) // bank1, bank2, shipper1 and insurer1 own n1 to n4
 	admit := governance.Action{Members: governance.MemberChange{Admit: []governance.Card{c.NewMember("bank3", governance.Bank).Card}}}
 	n5, n6, n7 := c.NewNode("n5", "bank1").Admission, c.NewNode("n6", "shipper1").Admission, c.NewNode("n7", "bank3").Admission
@@ -260,6 +262,7 @@ func TestEveryOrderOfProposalsAcrossARiseOfVersion(t *testing.T) {
 
 // Each member votes by itself, so every set of members gets its chance at each way round a stricter rule.
 func TestEveryOrderOfProposalsUnderUnequalRules(t *testing.T) {
+	effort.Medium(t)
 	two := governance.Rule{Count: 2, LapseSeconds: 3600}
 	for name, strict := range map[string]governance.Rule{
 		"count": {Count: 3}, "share": {MoreThan: governance.Fraction{Numerator: 1, Denominator: 2}},

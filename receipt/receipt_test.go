@@ -14,6 +14,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/receipt"
 )
 
@@ -53,6 +54,7 @@ func flipEach(v reflect.Value, path string, try func(path string)) {
 }
 
 func TestEveryBitCounts(t *testing.T) {
+	effort.Long(t)
 	s := tell(1)
 	id, trust := s.Genesis.ID(), must(s.receipt(0, s.last).Anchor().Verify(s.Genesis.ID()))
 	r, flips := s.receipt(s.late, s.last), 0

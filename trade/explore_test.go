@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/rules"
 )
 
@@ -230,6 +231,7 @@ func (x *explorer) judgeDenials() {
 // TestEverySequenceOfEvents runs the real rules over every state of some small worlds, and prints the
 // shortest trace to each kind of violation of the laws. The manual must explain each that is excused.
 func TestEverySequenceOfEvents(t *testing.T) {
+	effort.Long(t)
 	manual, err := os.ReadFile("../docs/trade.md")
 	if err != nil {
 		t.Fatal(err)

@@ -4,12 +4,15 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"testing"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 // Ledgers hold entries of these versions, so what they do to a write can never change. Each digest covers the rows and
 // the counts of each outcome after 60,000 random events, as commit 37537ab gave them. If you change how the events are drawn,
 // take the new digests from a checkout of that commit with the same change, and never from the rules at hand.
 func TestReleasedVersionsOfTheRulesAreFrozen(t *testing.T) {
+	effort.Medium(t)
 	for version, want := range map[int]string{
 		1: "18775ed2deb17309aa35f8a82f2a0d3a",
 		2: "8c715ad096732b71fb856805e33993b6",

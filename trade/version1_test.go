@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -14,6 +15,7 @@ import (
 // saved, and every row and index row. If it changes, old ledgers no longer replay, or else run.draw has
 // changed: then take it again from that release.
 func TestVersion1LeavesTheBytesThatItAlwaysHas(t *testing.T) {
+	effort.Long(t)
 	const released = "b5b24ab270f9e5967139917680f626f8014eeb94d0404082d04f53a6e57783ec"
 	digest := sha256.New()
 	for seed := range uint64(150) {

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node/state"
@@ -96,6 +97,7 @@ func stageInMemory(t *testing.T, people *governancetest.Consortium) (*stage, *st
 }
 
 func TestNoRequestOutlastsItsTurn(t *testing.T) {
+	effort.Medium(t)
 	// A turn's bytes, and those of the one write that may pass its end.
 	const maxChanged = 8 << 20
 	people := governancetest.New(1, 12, 3)

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/internal/node/platform"
@@ -28,6 +29,7 @@ func TestACounterOf030KeepsItsTrustAndItsReach(t *testing.T) {
 }
 
 func TestDisksOf010WaitForAVoterThatIsGoneUntilTheirOperatorsVouch(t *testing.T) {
+	effort.Long(t)
 	n := revive(t, "testdata/networks/0.1.0.tar.gz", "0.2.0")
 	check(t, n.Start("n1", "n2"))
 	must(n.Await(n.ctx, func(status *client.Status) bool {

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 // This is the upgrade with a pause, as docs/upgrading.md gives it, with both mistakes that an operator can make on the way.
 func TestANetworkOlderThan030IsRefusedAsPeersAndUpgradesWithAPause(t *testing.T) {
+	effort.Long(t)
 	for _, release := range []string{"0.1.0", "0.2.0"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()

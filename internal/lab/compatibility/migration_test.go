@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/state"
 	"tidewater.example/tidewater/internal/version"
@@ -86,6 +87,7 @@ func TestANodeThatJoinedUnder010HasTheOthersRows(t *testing.T) {
 
 // Each stored network has accepted the release after its own, which this build passes for.
 func TestANetworkThatWasKilledUnderLoadStartsOnItsOwnStores(t *testing.T) {
+	effort.Long(t)
 	for release, next := range map[string]string{"0.1.0": "0.2.0", "0.2.0": "0.3.0", "0.3.0": "0.4.0"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/audit"
 	"tidewater.example/tidewater/internal/node/datadir"
@@ -34,6 +35,7 @@ type stored struct {
 func (s stored) path(name string) string { return filepath.Join(s.dir, name) }
 
 func TestEveryStoredLedgerOpensWhole(t *testing.T) {
+	effort.Medium(t)
 	paths := must(filepath.Glob("testdata/*.tar.gz"))
 	if len(paths) == 0 {
 		t.Fatal("testdata has no stored ledger")

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/client"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/receipt"
 	"tidewater.example/tidewater/trade"
@@ -59,6 +60,7 @@ func orders(done, left []string) (all [][]string) {
 
 // Whatever the order, the upgrade can be finished, and every write that was saved on the way is then on every node.
 func TestEveryOrderOfAnUpgrade(t *testing.T) {
+	effort.Long(t)
 	for i, order := range orders(nil, []string{"vote", "start", "kill", "back", "restore"}) {
 		if !*everyOrder && i%23 != 2 {
 			continue
@@ -77,6 +79,7 @@ func TestEveryOrderOfAnUpgrade(t *testing.T) {
 
 // The counter and the data folder each keep 0.3.0 out, whatever is done to the other.
 func TestRelease030StartsOnNothingThatThisOneHasUsed(t *testing.T) {
+	effort.Long(t)
 	t.Parallel()
 	u := beginUpgrade(t, 0)
 	u.vote()
@@ -110,6 +113,7 @@ func TestRelease030StartsOnNothingThatThisOneHasUsed(t *testing.T) {
 
 // The kills above seldom fall between the two renames of the fence, so this test makes what such a kill leaves.
 func TestAStartOf030InTheMiddleOfTheFenceCostsTheNodeNothing(t *testing.T) {
+	effort.Long(t)
 	t.Parallel()
 	u := beginUpgrade(t, 0)
 	u.vote()

@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/internal/lab/bench/load"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node/nodedir"
 	"tidewater.example/tidewater/receipt"
@@ -32,6 +33,7 @@ const (
 // The nodes go from the real 0.3.0 to this build one at a time, and the members then raise the rules. All the while the
 // load generator of 0.3.0 writes, and checks each answer against its model, and so do clients on this build's SDK.
 func TestANetworkOf030IsUpgradedUnderLoad(t *testing.T) {
+	effort.Long(t)
 	old := earlier(t, "0.3.0")
 	n := revive(t, stored030, next)
 	n.startAll(old)
@@ -150,6 +152,7 @@ func (n revived) tradeOn(binary, number string) {
 
 // A node whose counter is lost, or that has never run, has as much to lose by the fence as any other.
 func TestUntilItsReleaseIsAcceptedANodeChangesNothing(t *testing.T) {
+	effort.Long(t)
 	t.Parallel()
 	old := earlier(t, "0.3.0")
 	n := revive(t, stored030, next)

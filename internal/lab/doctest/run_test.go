@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/lab/softhsm"
 )
@@ -51,6 +52,7 @@ set -x
 `
 
 func TestShellBlocksRun(t *testing.T) {
+	effort.Medium(t)
 	for _, name := range runnablePages {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

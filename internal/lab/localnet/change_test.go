@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node/nodedir"
@@ -140,6 +141,7 @@ func TestCredentialsAndAddressesChangeUnderLoad(t *testing.T) {
 }
 
 func TestRollingUpgradeFailsNoWrite(t *testing.T) {
+	effort.Long(t)
 	const next = "0.1.1-test"
 	release := localnettest.Release(t, next)
 	network := localnettest.Start(t, localnet.Options{Nodes: 5})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -181,6 +182,7 @@ func TestBug22NoCredentialOfANodeExpires(t *testing.T) {
 
 // A vote retires three of seven under load, and a fault strikes at each step of the change.
 func TestThreeOfSevenRetireWhileTheLeaderFails(t *testing.T) {
+	effort.Medium(t)
 	target := []int{4, 5, 6, 7}
 	some := func(s *stage, passes func(*process) bool) bool {
 		return s.where(func(m *machine) bool { return m.process != nil && passes(m.process) }) != 0

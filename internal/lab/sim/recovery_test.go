@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/installed"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/member/recovery"
 	"tidewater.example/tidewater/internal/member/recovery/pool"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -145,6 +146,7 @@ func (w *world) loseMajority() {
 }
 
 func TestSeedsWithARecovery(t *testing.T) {
+	effort.Medium(t)
 	playSeeds(t, func(seed uint64, trace io.Writer) Result {
 		random := rand.New(rand.NewPCG(seed, 1))
 		weather := drawWeather(seed, random)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
@@ -229,6 +230,7 @@ func (s *stage) heavyLoad(length time.Duration) (worst time.Duration) {
 }
 
 func TestLeaderWithANarrowLineOfItsOwnResigns(t *testing.T) {
+	effort.Medium(t)
 	for _, oneWay := range []time.Duration{0, 20 * ms, 80 * ms} {
 		t.Run(oneWay.String(), func(t *testing.T) {
 			story(t, 5, func(s *stage) {
@@ -351,6 +353,7 @@ func (s *stage) lengthen(by time.Duration, ends set) {
 }
 
 func TestLongerRoutesCauseNoElection(t *testing.T) {
+	effort.Medium(t)
 	for name, c := range map[string]struct {
 		ends set
 		by   time.Duration
@@ -378,6 +381,7 @@ func TestLongerRoutesCauseNoElection(t *testing.T) {
 
 // The leader's links are busy with their backlog, and take two seconds to find the new room.
 func TestLinesThatWidenLastAtTheLeaderCauseNoElection(t *testing.T) {
+	effort.Medium(t)
 	for _, oneLane := range []bool{false, true} {
 		t.Run(fmt.Sprint("one lane: ", oneLane), func(t *testing.T) {
 			story(t, 5, func(s *stage) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -41,6 +42,7 @@ func TestFarJoinerIsFedByANeighbour(t *testing.T) {
 }
 
 func TestJoinerOutlastsItsSupplier(t *testing.T) {
+	effort.Long(t)
 	for _, c := range []struct {
 		name  string
 		fault func(s *stage)
@@ -75,6 +77,7 @@ func TestSuppliedJoinerBecomesAVoterUnderLoad(t *testing.T) {
 }
 
 func TestVoterThatIsFarBehindCatchesUpFromANeighbour(t *testing.T) {
+	effort.Long(t)
 	steadyRelay(t, func(s *stage) {
 		s.kill(5)
 		for range 80 {
@@ -91,6 +94,7 @@ func TestVoterThatIsFarBehindCatchesUpFromANeighbour(t *testing.T) {
 }
 
 func TestLeadersNeighbourThatIsFarBehindSparesItsUplinkToo(t *testing.T) {
+	effort.Long(t)
 	steadyRelay(t, func(s *stage) {
 		s.kill(3)
 		for range 80 {
@@ -132,6 +136,7 @@ func TestLeaderFeedsAJoinerOnlyWhatItsLaneTakes(t *testing.T) {
 
 // On a slow link the leader's own stream needs more than a second to get anywhere.
 func TestLeaderKeepsAJoinerLongerEachTimeThatASupplierFails(t *testing.T) {
+	effort.Medium(t)
 	farJoiner(t, func(s *stage) {
 		asks := s.block(kind(consensus.KindAskEntries))
 		s.runFor(5500 * ms)

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 )
 
@@ -22,6 +23,7 @@ func storyAtBothVersions(t *testing.T, founders int, script func(s *stage), chan
 func stayAtVersion3(w *world) { w.consortium = founding{w.weather.plan[0].size(), true}.consortium() }
 
 func TestSeedsAtVersion3(t *testing.T) {
+	effort.Long(t)
 	for name, change := range map[string]func(*world){
 		"plain": func(*world) {}, "in regions": (*world).spread, "harsher": harsher,
 		"cut short": cutAllShort, "put back": putWholeDisksBack, "moved disks": upgradeMovedDisks,

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -98,6 +99,7 @@ func TestLeadMovesNearerToTheFarthestRegionAndStillGoesRound(t *testing.T) {
 
 // n1 is alone in the most central region.
 func TestLeadDoesNotGoBackToABadLine(t *testing.T) {
+	effort.Long(t)
 	story(t, 5, func(s *stage) {
 		place(s, []int{0, 1, 1, 2, 2}, func(a, b int) time.Duration { return []time.Duration{40 * ms, 80 * ms, 90 * ms}[a+b-1] })
 		s.free = true

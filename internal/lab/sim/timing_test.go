@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -13,6 +14,7 @@ import (
 // These run on simulated time with the default timing, so they are exact on any machine.
 
 func TestLongestWaitWhenANodeFails(t *testing.T) {
+	effort.Long(t)
 	for _, c := range []struct {
 		name      string
 		fault     func(s *stage)

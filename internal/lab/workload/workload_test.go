@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/rules"
 	"tidewater.example/tidewater/trade"
 )
@@ -57,6 +58,7 @@ func (w *world) play(step *Step) {
 }
 
 func TestTrafficIsValidInAnyOrderAndHasTheStatedMix(t *testing.T) {
+	effort.Medium(t)
 	const steps = 600_000
 	w, random := newWorld(t, 20_000), rand.New(rand.NewPCG(1, 1))
 	ops, members, contested := map[entry.Op]float64{}, make([]int, 12), 0

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 )
 
@@ -52,6 +53,7 @@ func (l *ledger) checkGaps(t *testing.T, dir string) {
 }
 
 func TestAnExportGoesOnPastLostRangesAndFillsThemLater(t *testing.T) {
+	effort.Long(t)
 	cases := [][]uint64{{0, 1}, {0, 512}, {1, 1024}, {256, 512}, {255, 257}, {700, 1499}, {32, 64, 96, 1100}}
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 6 {

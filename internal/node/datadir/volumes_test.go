@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
@@ -315,6 +316,7 @@ func TestAVolumeThatIsEmptiedWhileItIsOpenIsNotWaitedFor(t *testing.T) {
 }
 
 func TestNoPowerCutDuringAnOpeningMakesTheNextWait(t *testing.T) {
+	effort.Long(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, part := range []string{"", "/ledger", "/ledger/archive", "/state"} {
 		config, _ := setUp(t)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 )
@@ -35,6 +36,7 @@ func checkCrash(t *testing.T, fs vfs.FS, pictures ...picture) {
 }
 
 func TestCrashAtEveryDiskOperation(t *testing.T) {
+	effort.Medium(t)
 	for seed := range *crashSeeds {
 		random, memory := rand.New(rand.NewPCG(seed, 2)), vfs.NewCrashableMem()
 		d := &driver{t: t, random: random, options: Tiny()}

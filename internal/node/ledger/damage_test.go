@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/pack"
 	"tidewater.example/tidewater/internal/node/platform"
@@ -69,6 +70,7 @@ func crashedWithTail(t testing.TB) (*driver, *vfs.MemFS) {
 // Whatever happens to one file, the ledger opens and answers nothing wrongly. It has all that was
 // synced or says that it has not, and a peer's copy makes its history whole.
 func TestDamageToAnyFile(t *testing.T) {
+	effort.Medium(t)
 	d, memory := crashedWithTail(t)
 	outcomes := map[string]int{}
 	damageEachFile(t, memory, harms(13), func(fs vfs.FS, file string) error {

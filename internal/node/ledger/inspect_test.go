@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 	"tidewater.example/tidewater/internal/node/pack"
@@ -36,6 +37,7 @@ func twins(t *testing.T, size uint64) (d, peer *driver, fs *disktest.BadPages) {
 }
 
 func TestALostFileIsOneHole(t *testing.T) {
+	effort.Long(t)
 	for name, harm := range map[string]func(fs *disktest.BadPages, path string) error{
 		"removed":   func(_ *disktest.BadPages, path string) error { return os.Remove(path) },
 		"emptied":   func(_ *disktest.BadPages, path string) error { return os.Truncate(path, 0) },

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 )
@@ -108,6 +109,7 @@ func powerLoss(t *testing.T, memory *vfs.MemFS, random *rand.Rand) vfs.FS {
 }
 
 func TestPowerMayFailAtEveryDiskOperation(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	h, memory, crashes := newStory(1), vfs.NewCrashableMem(), 0
 	losses := rand.New(rand.NewPCG(1, 2))

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 // model is the naive twin of a store.
@@ -264,6 +266,7 @@ func comparePins(t testing.TB, s *Store, pins map[uint64]model) {
 }
 
 func TestAStoreAgreesWithAMap(t *testing.T) {
+	effort.Long(t)
 	t.Parallel()
 	resumed := map[int]bool{}
 	for seed := range uint64(12) {

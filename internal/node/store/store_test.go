@@ -11,10 +11,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 // Every Write gives all rows its size as their value, so a reader that sees two values has seen part of a Write.
 func TestReadersSeeWholeWritesWhileTheStoreFlushesAndMerges(t *testing.T) {
+	effort.Long(t)
 	t.Parallel()
 	config := testConfig(nil)
 	config.Dir, config.tuning.byHand, config.tuning.cachedBytes = t.TempDir(), false, 0
