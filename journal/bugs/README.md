@@ -53,7 +53,7 @@ Connections between nodes, and lines that are long, narrow or lossy.
 - [A sound strand was dropped on a link that only the other side had found long](links/early-strand-dropped.md)
 - [Writes are late on a full link (partly fixed)](links/full-link.md)
 - [Jitter held a joiner to 0.5 MB a second](links/jitter-throttles-join.md)
-- [A firewall that thins out only UDP stalls writes (open)](links/limit-on-datagrams-alone.md)
+- [A firewall that thins out only UDP stalled writes](links/limit-on-datagrams-alone.md)
 - [No link opened once enough nodes had come and gone](links/long-directory-opens-no-link.md)
 - [A longer route that also lost packets was throttled](links/longer-lossy-route.md)
 - [A longer route all but stopped the ledger](links/longer-route.md)

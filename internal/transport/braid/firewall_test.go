@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"net"
 	"sync"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/bubble"
-	"tidewater.example/tidewater/internal/lab/known"
 )
 
 const (
@@ -106,12 +104,15 @@ func TestALinkKeepsToDatagramsOnALossyLine(t *testing.T) {
 }
 
 func TestAFirewallThatAllowsTooFewDatagrams(t *testing.T) {
-	known.Bug(t, "limit-on-datagrams-alone", func() error {
-		for _, rate := range []float64{10e3, 20e3, 40e3} {
-			if worst, _ := behindFirewall(t, limitedTo(rate)); worst > 2*time.Second {
-				return fmt.Errorf("at %.0f bytes a second a frame waited %v, although the strands had room", rate, worst)
-			}
+	for _, rate := range []float64{10e3, 20e3, 40e3, 150e3} {
+		if worst, _ := behindFirewall(t, limitedTo(rate)); worst > 2*time.Second {
+			t.Errorf("at %.0f bytes a second a frame waited %v, although the strands had room", rate, worst)
 		}
-		return nil
-	})
+	}
+}
+
+func TestAFirewallThatBeginsToDropLargeDatagrams(t *testing.T) {
+	if worst, _ := behindFirewall(t, func(size int) bool { return size <= 576 }); worst > time.Second {
+		t.Errorf("a frame waited %v", worst)
+	}
 }

@@ -44,6 +44,7 @@ type mailer struct {
 	passesUntil time.Duration // zero until one has come from the other side
 	largeLost   int           // in a row
 	probeAt     time.Duration
+	shunning    shunning
 }
 
 type datagram struct {
@@ -117,7 +118,7 @@ func (m *mailer) probe(now time.Duration) (wake time.Duration) {
 
 // observe sends again what was in the datagrams that a report shows to be lost.
 func (m *mailer) observe(now time.Duration, r *report) {
-	passed := false
+	passed, lost := false, false
 	for ; len(m.unreported) > 0 && m.unreported[0].number <= r.datagrams.newest; m.unreported = m.unreported[1:] {
 		d := m.unreported[0]
 		came, known := r.datagrams.has(d.number)
@@ -127,13 +128,17 @@ func (m *mailer) observe(now time.Duration, r *report) {
 		if m.unreported[0] = (datagram{}); known {
 			m.noteFate(d, came)
 		}
-		passed = passed || came
+		passed, lost = passed || came, lost || known && !came
 		for _, shard := range d.shards {
 			if !came && !r.lanes[shard.block.lane].has(shard.block.number) {
 				m.again(shard)
 			}
 		}
 	}
+	if m.judgeBallast(now); lost && m.shunning.lostBefore && now >= m.shunning.until {
+		m.tryStrand(now)
+	}
+	m.shunning.lostBefore = lost
 	if passed && m.largeLost < mostLargeLost {
 		m.passesUntil = now + m.patience()
 	}
@@ -165,6 +170,11 @@ func (m *mailer) again(shard leaving) {
 }
 
 func (m *mailer) noteFate(d datagram, came bool) {
+	if len(d.shards) > 0 {
+		if m.shunning.fates <<= 1; !came {
+			m.shunning.fates |= 1
+		}
+	}
 	if !came {
 		m.waryUntil = d.number + waryDatagrams
 	}

@@ -41,6 +41,9 @@ type inbox struct {
 
 // receive takes a packet, which had header bytes before it on the wire.
 func (b *Braid) receive(packet []byte, header int) error {
+	if packet[0] == ballastKind {
+		return nil
+	}
 	if packet[0] >= mailedReportKind {
 		return b.receiveReport(packet, header)
 	}

@@ -117,7 +117,7 @@ func (s *sender) chooseCarrier(now time.Duration) (wake time.Duration) {
 	if s.mailer == nil {
 		return never
 	}
-	mails := s.mailer.passes(now) || s.mailer.passesUntil > 0 && s.braid.Strands() == 0
+	mails := s.mailer.passes(now) && now >= s.mailer.shunning.until || s.mailer.passesUntil > 0 && s.braid.Strands() == 0
 	if mails != (s.carrier == s.mailer) {
 		s.carrier.flush(now)
 		if mails {
@@ -125,6 +125,7 @@ func (s *sender) chooseCarrier(now time.Duration) (wake time.Duration) {
 		} else {
 			s.carrier = s.dealer
 			s.mailer.giveUp()
+			s.dealer.record.sound = max(s.dealer.record.sound, firstProof) // on a few strands, parity would be most of what they carry
 		}
 		s.pacer.Disregard(now)
 		s.braid.mails.Store(mails)

@@ -13,11 +13,13 @@ import (
 //	report: reportKind, stamp, echo, delay, fullDelay, received, wanted, then for each lane: next, consumed, whole; and last the pulse
 //
 // Once a datagram has come, a report begins with mailedReportKind, and has crowded, newest, covered and missing before its pulse.
+// A packet of ballastKind means nothing. Only a side that has sent datagrams gets any.
 // A length of zero ends a datagram, whose rest is padding.
 // The kind and a shard's index and counts are single bytes, whole and missing are bitmaps after their length in bytes, and the rest are varints.
 const (
 	reportKind       = 0xff
 	mailedReportKind = 0xfe
+	ballastKind      = 0xfd
 	lengthSize       = 2
 	// pieceBytes of a lane, with the headers of a shard, TLS, TCP and IPv6, fill a packet of 1,500 bytes.
 	pieceBytes     = 1380

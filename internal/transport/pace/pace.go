@@ -57,6 +57,8 @@ type Pacer struct {
 	width        float64 // what the path took at the last cut, or zero
 	heedsFrom    time.Duration
 	curedUntil   time.Duration // a cut has lately ended heavy losses
+	lastQueue    time.Duration // that a report has shown
+	queuedUntil  time.Duration
 	cutAt        time.Duration
 	crowdedUntil time.Duration
 
@@ -142,11 +144,28 @@ func (p *Pacer) cost(bytes int) time.Duration {
 // Disregard has the pacer take no notice of how the packets that have left so far fare.
 func (p *Pacer) Disregard(now time.Duration) { p.heedsFrom = now }
 
+// Restart drops all that cuts have shown, and disregards the packets that have left so far.
+func (p *Pacer) Restart(now time.Duration) {
+	p.limit, p.width, p.dip, p.usual = max(p.limit, p.start), 0, nil, usual{delay: p.usual.delay}
+	p.paidUntil, p.crowdedUntil, p.heedsFrom = now, 0, now
+}
+
+// CutSince tells whether the limit has been cut after the given time.
+func (p *Pacer) CutSince(then time.Duration) bool { return p.cutAt > then }
+
+// Queued tells whether packets have just met a queue, or a very narrow pipe.
+func (p *Pacer) Queued(now time.Duration) bool { return now < p.queuedUntil || p.passage.narrow(0) }
+
 // Observe takes the other side's reports, in order.
 func (p *Pacer) Observe(now time.Duration, r Report) {
 	p.usual.delay.note(now, r.Delay, delayMemory)
 	p.trip.note(now, r, p.usual.delay.least)
 	p.widen(now, r)
+	queue := r.Delay - p.passage.empty.least
+	if min(queue, p.lastQueue) > equal.queue { // one long delay may be a pause
+		p.queuedUntil = now + 2*stretchTime
+	}
+	p.lastQueue = queue
 	s, ok := p.meter.settle(r)
 	if !ok || s.from < p.heedsFrom {
 		return

@@ -16,3 +16,5 @@ Each row has six seeds with three voters and six with seven. It has not been tri
 **Likely cause.** This was read from the code, and not traced. A link calls such a path crowded. The leader then waits four times as long for a voter, starts that wait anew whenever an entry gets through, and does not pass the lead for slow links.
 
 **Test.** `TestALeadersBadLineHoldsNoWriteUp` holds 28% to the bound, and expects 70% to fail.
+
+One fix was tried: a link that still loses over 40% after a cut, with no queue, does not count as crowded. The leader still stayed in 3 of 12 seeds, so it was not kept.
