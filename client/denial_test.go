@@ -62,28 +62,46 @@ func TestOnlyARefusalOfARecalledCopyEndsItsWrite(t *testing.T) {
 	}
 }
 
-// The version is used only after the leader has judged every copy, so the size of each reply is too early.
+// The first node refuses by another rule, just before the version is used.
 func TestAConflictThatOnlyLaterNodesFindNamesTheirPosition(t *testing.T) {
-	doubting(t, "n2", nil, func(t *testing.T, f *busyRows, c *client.Client) {
-		var judged, used uint64
-		f.change(func() {
-			judged = f.tree.Size()
-			f.appendRoot()
-			f.appendRoot()
-			used = f.tree.Size() - 1
-			f.onWrite = func(call *fakeCall, _ *entry.Request) {
-				result := map[string]protocol.Result{
-					"n2": {Outcome: protocol.Refused, Rule: trade.RuleNotHolder},
-					"n1": {Outcome: protocol.Refused, Rule: trade.RuleConflict, Position: used},
-					"n3": {Outcome: protocol.Refused, Rule: trade.RuleConflict, Position: 1 << 40}, // a lie, which must not enter the session
-				}[call.node]
-				call.answer(&protocol.WriteReply{Size: judged, Time: f.now(), Results: []protocol.Result{result}}, f.certify(f.set))
-			}
+	for name, test := range map[string]struct {
+		trusted  []string
+		reviewed bool // the leader had judged the second copy too early as well
+	}{
+		"two nodes, in their reviews":   {reviewed: true},
+		"two nodes":                     {},
+		"a trusted node, in its review": {trusted: []string{"n1"}, reviewed: true},
+		"a trusted node":                {trusted: []string{"n1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			doubting(t, "n2", func(f *busyRows) { f.trusted = test.trusted }, func(t *testing.T, f *busyRows, c *client.Client) {
+				var used uint64
+				f.change(func() {
+					judged := f.tree.Size()
+					f.appendRoot()
+					f.appendRoot()
+					used = f.tree.Size() - 1
+					f.onWrite = func(call *fakeCall, _ *entry.Request) {
+						size, result := judged, protocol.Result{Outcome: protocol.Refused, Rule: trade.RuleConflict}
+						switch {
+						case call.node == "n2":
+							result.Rule = trade.RuleNotHolder
+						case call.node == "n3":
+							result.Position = 1 << 40 // a lie, which must not enter the session
+						case test.reviewed:
+							result.Position = used
+						default:
+							size = used + 1
+						}
+						call.answer(&protocol.WriteReply{Size: size, Time: f.now(), Results: []protocol.Result{result}}, f.certify(f.set))
+					}
+				})
+				_, err := c.Write(t.Context(), record(1))
+				wantError(t, err, client.Refused, trade.RuleConflict, false)
+				if failure, _ := errors.AsType[*client.Error](err); failure.Position != used || c.Position() != used {
+					t.Errorf("a conflict that holds from position %d is as of %d, and the session is at %d", used, failure.Position, c.Position())
+				}
+			})
 		})
-		_, err := c.Write(t.Context(), record(1))
-		wantError(t, err, client.Refused, trade.RuleConflict, false)
-		if failure, _ := errors.AsType[*client.Error](err); failure.Position != used || c.Position() != used {
-			t.Errorf("a conflict that holds from position %d is as of %d, and the session is at %d", used, failure.Position, c.Position())
-		}
-	})
+	}
 }

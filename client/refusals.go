@@ -127,7 +127,7 @@ func (d *doubtedRefusal) agreedRefusal(shared *protocol.WriteReply, index int) *
 	}
 	e := &Error{Result: Refused, Rule: strings.Clone(r.Rule), Reason: strings.Clone(r.Reason), Position: d.position}
 	if r.Rule != d.result.Rule { // other nodes have judged it later
-		e.Position = max(e.Position, r.Position)
+		e.Position = max(e.Position, judgedAt(shared, index))
 	}
 	if e = e.unjudged(); e.Result == NotNow {
 		return nil

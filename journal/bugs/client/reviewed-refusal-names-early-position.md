@@ -26,3 +26,4 @@ The node now compares its size with the size that this very write met.
 **It came back with that change,** in 7 of 20,916 refusals of an independent record. The first node refused by one rule, and two other nodes then agreed on a conflict.
 The SDK took their rule, but the size of their replies in place of the conflict's own position. So the session did not cover the winning entry either, and a stale read could have missed it.
 The SDK now takes the lower of the two nodes' positions, which one liar cannot raise. The test is `TestAConflictThatOnlyLaterNodesFindNamesTheirPosition`.
+The first form of this fix forgot that a trusted node settles the matter alone, with a reply of its own. It made the bug twenty times as frequent, as the next run showed.
