@@ -74,3 +74,8 @@ These are all the runs, at b48a58d, on a machine whose other 8 cores were busy. 
 | R 46: 430078 | 8 | 1.37 |
 
 So the 13 s of 430016 was want of cores. R 49 has not been run at its own rate of 25,000/s.
+
+## With the new pacer
+
+The script's nodes are behind proxies, so their links use strands and not [datagrams](../../decisions/datagrams.md). On 16 shared cores it held at a load average of about 20, with a worst wait of 1.5 s.
+An earlier build gave 6.4 s at 75. At 150, the old pacer and the new both gave 18 s, side by side. So the want of cores stays open.
