@@ -157,7 +157,7 @@ A search for repeated runs of six lines found 108 pairs with a new side. They ar
 
 ## The changes since 9fb2bc5
 
-A fourth model, which wrote none of them, read every change to the fault suite, the simulator, the known issues, the tests of links, the SDK's timed tests and `.ci/run`.
+A fourth model, which wrote none of them, read every change to the fault suite, the simulator, the known issues, the tests of links, the SDK's timed tests and `.ci/run`, up to 7a26691d.
 Unless it says otherwise, its runs had 16 cores of a machine whose load average was 40 to 75 on 32. **Nobody else has checked its repairs.** It did not run the planted bugs.
 
 ### Known issues that had left the list
@@ -195,7 +195,9 @@ Unless it says otherwise, its runs had 16 cores of a machine whose load average 
 | A plain `go test` skips long tests and most seeds. | `.ci/run` exports `TIDEWATER_TEST_ALL` before its first step, and every such skip and count gives way to it. Its steps and packages are the same. |
 | The races of rivals, 1416d07f | It only adds checks. The old races draw the same random numbers, and the new one comes last. `checkLapsed` rightly leaves out events that the offer never allowed. Both tests passed in one run. |
 | The simulator's admission, the outages' report, the checker's new kind of entry, `KillLeaderDuring`, and `withDevice` | No assertion changed. The last waits for its set-up to end. |
-| The seeds set `ShowWork` to 11, a8fe4e8d. | No draw was added, and it keeps a rule within their reach. |
+| The seeds set `ShowWork` to 11, a8fe4e8d. | No draw was added, and it keeps a rule within their reach. No seed has the real 96. |
+| The store's model, and `TestADeletedRowLeavesNothingBehind` | Index rows now come only as postings of a row, so both make them that way. The seeds, lengths and assertions are the same. The model no longer adds an index row twice, or deletes one that is absent. |
+| `limit-on-datagrams-alone` is a plain test. | It has the same rates and limit, and two more cases. It passes, on a modelled firewall. |
 | Two stories of a bad line lose the hint `Lossy`. | The leader must now find out without it. |
 | The pacer's tests of jumps, weather, trials and needless resends; the head start of strands; the waiting of joiners' links | Each looked inside a mechanism that is gone. No test in simulated time has strands now. |
 | `intake`'s tests of a late verdict and of the window for old writes | They restate rules that were changed on purpose. The bounds on clients' waits are the same. |
