@@ -90,6 +90,10 @@ func (x *Index) load(ctx context.Context) {
 	for more := true; more && ctx.Err() == nil; {
 		more = x.loadNext()
 	}
+	x.takeUpPacks()
+	for number := range x.StateSize() >> x.SegmentHeight {
+		x.takeUp(number)
+	}
 }
 
 // CatchUp indexes the segments that are due. It is for a caller that does not Run the index, and will Close it.
@@ -98,6 +102,8 @@ func (x *Index) CatchUp(ctx context.Context) {
 	for number := range x.StateSize() >> x.SegmentHeight {
 		first, end := number<<x.SegmentHeight, (number+1)<<x.SegmentHeight
 		if x.segment(number) != nil || slices.ContainsFunc(holes, func(hole ledger.Span) bool { return hole.First < end && first < hole.End }) {
+			continue
+		} else if x.takeUp(number) {
 			continue
 		}
 		drafts, err := x.build(ctx, first, end)

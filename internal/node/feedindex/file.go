@@ -124,7 +124,7 @@ func (x *Index) Close() {
 	}
 }
 
-// loadNext takes up a record of an earlier run if it fits the ledger, and tells whether there was one.
+// loadNext reads a record of an earlier run, and tells whether there was one.
 func (x *Index) loadNext() bool {
 	length := x.read(x.end, lengthBytes)
 	if length == nil || binary.LittleEndian.Uint32(length) > maxRecordBytes {
@@ -135,11 +135,7 @@ func (x *Index) loadNext() bool {
 	if r == nil {
 		return false
 	}
-	if x.end = r.layOut(x.end, len(sealed)); r.number < x.StateSize()>>x.SegmentHeight {
-		if root, err := x.Ledger.Node(x.SegmentHeight, r.number); err == nil && root == r.root {
-			x.set(r.number, r)
-		}
-	}
+	x.end, x.stored[r.number] = r.layOut(x.end, len(sealed)), r
 	return true
 }
 

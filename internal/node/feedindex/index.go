@@ -21,6 +21,9 @@ import (
 // defaultSegmentHeight makes a segment of 65,536 entries. Two billion entries then take 1 MB of memory for each member.
 const defaultSegmentHeight = 16
 
+// packHeight makes a full pack of four segments.
+const packHeight = 2
+
 // Index is safe for concurrent use. A nil Index knows nothing.
 type Index struct {
 	Config
@@ -30,8 +33,9 @@ type Index struct {
 	closed   bool
 
 	// Only the task changes these, and it sets the file before it adds a segment.
-	file vfs.File
-	end  int64 // where the next record goes
+	file   vfs.File
+	end    int64              // where the next record goes
+	stored map[uint64]*record // those of earlier runs that have yet to be compared with the ledger
 }
 
 // New returns an index that knows nothing until it runs.
@@ -39,7 +43,7 @@ func New(config Config) *Index {
 	if config.SegmentHeight == 0 {
 		config.SegmentHeight = defaultSegmentHeight
 	}
-	return &Index{Config: config}
+	return &Index{Config: config, stored: map[uint64]*record{}}
 }
 
 // segment returns the record of a segment, or nil if it is not indexed.

@@ -26,6 +26,7 @@ type history struct {
 	rare      []uint64
 	holes     []ledger.Span
 	reads     int
+	awayBelow int // the level below which no hash can be read
 	rows      map[string][]byte
 	members   []string
 	witness   func() *trade.Witness
@@ -55,6 +56,9 @@ func (h *history) Read(from, end uint64, _ int) ([][]byte, error) {
 func (h *history) Missing() []ledger.Span { return h.holes }
 
 func (h *history) Node(level int, index uint64) (merkle.Hash, error) {
+	if level < h.awayBelow {
+		return merkle.Hash{}, ledger.ErrMissing
+	}
 	var tree merkle.Edge
 	for _, e := range h.entries[index<<level : (index+1)<<level] {
 		tree.Append(merkle.LeafHash(e))
@@ -323,5 +327,20 @@ func TestARecordOfAnEarlierReleaseIsNotTakenUp(t *testing.T) {
 	sealed := (&record{}).encode()
 	if parseRecord(sealed) == nil || parseRecord(disk.Seal(sealed[:len(sealed)-disk.ChecksumBytes], 0, 0)) != nil {
 		t.Error("lists that leave out certificates would serve feeds")
+	}
+}
+
+// The roots of segments lie in the bucket, and only those of whole packs on the disk.
+func TestAStartWhileTheBucketIsDownKeepsTheIndex(t *testing.T) {
+	h, fs := newHistory(1), vfs.NewMem()
+	h.index(t, fs)
+	h.awayBelow = 10 + packHeight
+	x := h.index(t, fs)
+	if x.segment(7) == nil || x.segment(8) != nil {
+		t.Error("it must take up the segments of whole packs, and only those")
+	}
+	h.awayBelow = 0
+	if x.CatchUp(t.Context()); x.segment(8) == nil || h.reads > 0 {
+		t.Errorf("it lacks a segment, or has read the ledger %d times", h.reads)
 	}
 }
