@@ -52,7 +52,7 @@ func (p *Pipeline) Receive(from string, lane peer.Lane, frame []byte) error {
 	message.Arrived = time.Since(p.Clock.Began)
 	p.send(message.PassOn(from))
 	if prepared := p.prepareEarly(message); prepared != nil || message.InStream() && (len(message.Onward) > 0 || len(message.Entries) > manyEntries || p.passed.busy()) {
-		p.passed.add(p.stopped, func() {
+		p.passed.addMessage(p.stopped, len(frame), func() {
 			if prepared != nil {
 				<-prepared
 			}

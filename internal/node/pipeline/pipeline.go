@@ -92,7 +92,8 @@ func New(config Config) *Pipeline {
 		Config: config, NeedSnapshot: wake.New(),
 		fatal: make(chan error, 1), stopped: make(chan struct{}), linked: map[string]bool{},
 	}
-	p.disk, p.passed.queue = &disk{Pipeline: p, due: wake.New()}, make(chan func(), maxPassedOn)
+	p.disk = &disk{Pipeline: p, due: wake.New()}
+	p.passed.open()
 	p.early = make(chan func())
 	p.turn.changed.L, p.turn.passed = &p.turn.mu, make(chan struct{}, 1)
 	p.turn.alarm = time.AfterFunc(time.Hour, p.wake)
