@@ -3,10 +3,12 @@ package pipeline
 import (
 	"testing"
 	"testing/synctest"
+
+	"tidewater.example/tidewater/internal/lab/bubble"
 )
 
 func TestAppendsThatWaitAreBoundedInBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const links, each, bytes = 3, 1000, 512 << 10
 		q, stopped, taken := new(passedOn), make(chan struct{}), 0
 		defer close(stopped)
