@@ -1,6 +1,9 @@
 package client
 
-import "tidewater.example/tidewater/entry"
+import (
+	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/receipt"
+)
 
 // OpenCalls returns how many calls the client still holds, on all its links.
 func (c *Client) OpenCalls() (count int) {
@@ -21,3 +24,6 @@ var IsLost = isLost
 
 // PresentTime returns the time by which the client calls a credit expired, or a proposal lapsed.
 func (c *Client) PresentTime() entry.Time { return c.network.presentTime(0) }
+
+// TakeUp is what the client does with a recovery order that it finds in its profile.
+func (c *Client) TakeUp(trust *receipt.Trust) { c.takeUp(trust) }

@@ -66,7 +66,7 @@ func (f *flight) conclude(saved []Saved, reply *protocol.WriteReply, err error) 
 }
 
 // verify proves every write that a reply calls saved. Each leaf is hashed from the client's own copy of
-// the body, so a node cannot pass off another write, nor another member's.
+// the body, so a node cannot pass off another write, nor another member's. It leaves no denial at a position that is not certified.
 func (f *flight) verify(reply *protocol.WriteReply, certificate *certified) ([]Saved, error) {
 	if len(reply.Results) != len(f.Writes) {
 		return nil, fmt.Errorf("it has %d results for %d writes", len(reply.Results), len(f.Writes))
@@ -96,6 +96,8 @@ func (f *flight) verify(reply *protocol.WriteReply, certificate *certified) ([]S
 			if reply.Size > certificate.Size {
 				return nil, fmt.Errorf("it denies a write at size %d, with a certificate for %d", reply.Size, certificate.Size)
 			}
+			// An honest node's state may be ahead of its certificate too, but the entry that has won is not.
+			result.Position = min(result.Position, certificate.Size-1)
 			continue
 		}
 		header, rest, err := entry.ParseHeader(result.Header)

@@ -68,7 +68,7 @@ func (w *network) relist(directory *governance.Directory, position uint64) {
 	defer w.caching.Unlock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.proof = nil
+	w.proof, w.certifiedClock = nil, 0
 	w.list(directory, position)
 }
 

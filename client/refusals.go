@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/internal/outbox"
 	"tidewater.example/tidewater/internal/protocol"
+	"tidewater.example/tidewater/receipt"
 )
 
 // A refusal ends a write for good, so one from a node that the profile does not trust needs a second member's node to
@@ -136,7 +137,8 @@ func (d *doubtedRefusal) agreedRefusal(shared *protocol.WriteReply, index int) *
 }
 
 // confirm finishes the refused writes of a flight, or sends them again. Its other writes have had their results.
-func (f *flight) confirm(doubted *outbox.Flight) {
+// order is the client's Order when they were refused.
+func (f *flight) confirm(doubted *outbox.Flight, order *receipt.Trust) {
 	second := &flight{Flight: doubted, writer: f.writer, link: f.link}
 	for _, d := range f.refusals { // but for those that had been given up
 		if next := len(second.refusals); next < len(doubted.Writes) && d.write == doubted.Writes[next] {
@@ -159,6 +161,8 @@ func (f *flight) confirm(doubted *outbox.Flight) {
 			found.cause = f.writer.client.provedConflict(&shared.Results[i], d.write.Body)
 		}
 		switch {
+		case f.writer.client.Order() != order:
+			fate.Step, found.cause = outbox.Again, errorf(NotNow, RuleUnconfirmed, "the ledger has been recovered since node %s refused the write", refuser.name)
 		case found.cause != nil && found.cause.Result == Refused:
 			fate.Step, found.judged, found.seen = outbox.Final, true, found.cause.Position+1
 		case found.cause != nil: // a wrong call, or a lost entry that may be this write

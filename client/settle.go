@@ -105,7 +105,8 @@ func (f *flight) carryOut(r ruling) {
 	crowded := w.box.Flying() > 0
 	w.mu.Unlock()
 	if doubted != nil {
-		c.background.Go(func() { f.confirm(doubted) })
+		order := c.Order()
+		c.background.Go(func() { f.confirm(doubted, order) })
 	}
 	if crowded {
 		c.session.store(certified) // which covers the replies that follow, so that they need not wait for the profile

@@ -197,6 +197,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | [A drill of recovery and of buckets](checks/recovery-and-buckets-drilled.md) | Both runbooks followed on real processes, with mistakes and faults, and four bugs that were found. |
 | [Keys in an HSM, dual control, offers and dossiers, tested from outside](checks/controls-offers-and-dossiers-tested.md) | Attempts to get round each, a record of a gateway's callers under faults, and bugs planted for the races of rivals. |
 | [Faster storage, the bucket's runbook and the console, tested from outside](checks/faster-storage-and-console-tested.md) | Rows, lists and feeds compared after kills and on other processors, what misled in the runbook, and two bugs of the console. |
+| [Proved conflicts, the order of writes and the sleeping goroutine, reviewed](checks/refusals-and-order-reviewed.md) | Four bugs of the client, and what an idle node costs. |
 | [Fault tests that had become easier](checks/loosened-tests.md) | A review of eight changes to tests between 0.1.0 and 0.2.0, and what was restored. |
 | [Changes to the fault tests since 0.2.0](checks/fault-tests-reviewed.md) | A verdict on whether each later change left its test as strict. |
 | [The fault tests of 0.4.0](checks/fault-tests-of-0.4.0.md) | Whether each changed test is as strict, those that were restored, and the test that replaces each old script. |

@@ -290,3 +290,25 @@ func requestsGoAgainAsAFew(t *testing.T, lose func(*rig)) {
 		t.Errorf("%d of %d writes go again at once, in %d requests", writes, r.writes, len(flights))
 	}
 }
+
+// A write whose refusal no second node has confirmed goes again out of turn.
+func TestARecalledWriteKeepsItsTurnBesideOneThatWasRefused(t *testing.T) {
+	r := newRig(200)
+	r.node.Follows = true
+	send := func(key int) *Flight {
+		r.submit(key)
+		r.now += 10 * time.Millisecond
+		return r.takeOff()[0]
+	}
+	first, second, refused := send(0), send(0), send(1)
+	r.settle(Again, NoSetback, r.Settle(r.now, refused, []Fate{{Step: Doubted}}, NoSetback))
+	r.now += 10 * time.Millisecond
+	r.takeOff()
+	r.Route(r.now, false, func(f *Flight) bool { return f != first })
+	r.now += 10 * time.Millisecond
+	for _, f := range r.takeOff() {
+		if slices.Contains(f.Writes, second.Writes[0]) && !slices.Contains(f.After, first) {
+			t.Error("the second write on a key has left by itself, while the first is under way")
+		}
+	}
+}

@@ -161,7 +161,7 @@ func (g *gathering) take(b *batch) bool {
 // of the bytes of small requests are signatures and proofs. The result keeps b's rank, so it takes none that waits for a batch in between.
 func (g *gathering) joinRecalled(b *batch) {
 	for next := g.lane.first(); next != nil && next.recalled && next.rank > b.rank; next = g.lane.first() {
-		if b.bytes+next.bytes > recalledBytes || !b.hasRoomFor(next, g.config.MaxBatch) ||
+		if b.unordered != next.unordered || b.bytes+next.bytes > recalledBytes || !b.hasRoomFor(next, g.config.MaxBatch) ||
 			slices.ContainsFunc(g.order.ahead(next), func(other *batch) bool { return other != b && other.rank >= b.rank }) {
 			return
 		}

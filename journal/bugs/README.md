@@ -257,6 +257,9 @@ The SDK's results, repeats, order, sessions and choice of a node.
 - [After an outage a client stays with a near node whose line is narrow](client/slow-near-node-after-outage.md)
 - [A refusal ended as "unconfirmed" just after nodes had restarted](client/refusal-unconfirmed-after-restarts.md)
 - [A client with a slow clock waited 3 s for its first write](client/slow-clock-and-hanging-dials.md)
+- [One lying node could block a client's session for good](client/refusal-position-blocks-session.md)
+- [A client went by void entries after it had taken up a recovery order](client/void-facts-outlive-recovery.md)
+- [After a failover, a write could pass an earlier one on its key](client/joined-request-loses-its-turn.md)
 - [Later writes passed earlier ones on one key](client/submit-passes-same-key.md)
 - [Behind a deep buffer, the client took its upload for a silent node](client/upload-behind-deep-buffer.md)
 - [The client took its own upload for a silent node](client/upload-taken-for-silence.md)
