@@ -46,10 +46,10 @@ func dishonest(l *local, round int) {
 
 // liar stands between a node and its links, and carries out a plot with the node's key. No release holds this code.
 type liar struct {
-	pipeline.Mesh
 	dir string
 
 	mutex    sync.Mutex
+	mesh     pipeline.Mesh // the newest; a node makes another whenever it reopens its stores
 	plot     *plot
 	home     *nodedir.Node
 	told     entry.SignedRoot // the entry that it has picked; Root is nil until then
@@ -60,8 +60,13 @@ type liar struct {
 func (l *liar) wrap(mesh pipeline.Mesh) pipeline.Mesh {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.Mesh = mesh
-	return l
+	l.mesh = mesh
+	return twistedMesh{mesh, l}
+}
+
+type twistedMesh struct {
+	pipeline.Mesh
+	*liar
 }
 
 func (l *liar) begin(p *plot) (err error) {
@@ -73,7 +78,7 @@ func (l *liar) begin(p *plot) (err error) {
 }
 
 // Send passes a frame on, unless the plot has other plans for it.
-func (l *liar) Send(to string, lane peer.Lane, build func([]byte) []byte) {
+func (l twistedMesh) Send(to string, lane peer.Lane, build func([]byte) []byte) {
 	l.mutex.Lock()
 	plotting, mesh := l.plot != nil && !l.plot.Obliges, l.Mesh
 	l.mutex.Unlock()
@@ -140,7 +145,7 @@ func (l *liar) rival(term uint64) []byte {
 
 func (l *liar) usurp() {
 	l.mutex.Lock()
-	term, audience, mesh := l.told.Root.Term+1, slices.Clone(l.audience), l.Mesh
+	term, audience, mesh := l.told.Root.Term+1, slices.Clone(l.audience), l.mesh
 	m := consensus.Message{Kind: consensus.KindAppend, Term: term, Size: l.told.Position, Tree: l.told.Root.Tree, Entries: [][]byte{l.rival(term)}}
 	l.mutex.Unlock()
 	for began := time.Now(); time.Since(began) < usurpTime; time.Sleep(usurpTime / 5) {

@@ -41,7 +41,7 @@ func (l *liar) listen(node peer.Handler) peer.Handler { return listener{node, l}
 // Receive passes a frame on to the node, unless the liar answers in its place.
 func (l listener) Receive(from string, lane peer.Lane, frame []byte) error {
 	l.mutex.Lock()
-	obliges, mesh := l.plot != nil && l.plot.Obliges, l.Mesh
+	obliges, mesh := l.plot != nil && l.plot.Obliges, l.mesh
 	l.mutex.Unlock()
 	if !obliges || lane == peer.Forward {
 		return l.Handler.Receive(from, lane, frame)
