@@ -30,3 +30,31 @@ The leader still did about half as much again as a follower. With single writes 
 
 One machine of 32 threads runs out of processors while twelve voters drain an outage's backlog, so it cannot show whether that takes under 2 s. Nor can it show which rate holds for 60 s with 8 cores
 for each voter, or a failover's wait without the nodes' crowding in it. The same twelve voters and three generators answer these.
+
+## At 7a26691d
+
+The machines were as before. The hosts took up to 28% of a machine's time, and mostly under 10%. Each row is one run, and no answer was wrong. 0.3.0 did not run beside it.
+
+| round trips | offered | for | saved a second | p50; p99 for each generator, ms | busy: leader; followers |
+|---|---|---|---|---|---|
+| 1 ms | 150,000, each signed alone | 60 s | all | 28 to 30; 94, 94, 101 | 71%; 30 to 38% |
+| | 250,000, each signed alone | 15 s | 142,000 | 206,859 timed out | 64%; 36 to 48% |
+| | 400,000 in batches of 64 | 60 s | all | 23; 115, 109, 156 | 57%; 34 to 44% |
+| 80, 160, 180 ms | 25,000, shared | 60 s | all | 95, 101, 179; 125, 137, 216 | about 24%; 10 to 20% |
+
+The first row holds, with nothing to spare. The third does not, by its p99; the leader took 1.3 GB in it. With single writes the leader does twice a follower's work, because all
+clients enter there, and it tops out with cores idle. It was not profiled. Between regions the p99 is 45, 57 and 56 ms over the round trip, against
+19 to 23 [on one machine](../decisions/the-peak.md). The leader's machine lost 17% of its time, which may or may not account for that.
+
+The faults ran between the regions, at 25,000 writes/s with shared signatures, one after another on one ledger. An outage kills every node, and its waits count from when the seventh has opened its stores.
+
+| fault | worst client, s | target |
+|---|---|---|
+| the leader is killed, three times | 0.52 at worst | 0.5 |
+| it is stopped, three times | 0.70, 0.85, 0.70 | 0.8 |
+| every write of a 10 s outage, with a timeout of 30 s | 2.12, 2.50, 2.21 | 2 |
+| a new write after those | 1.41, 1.26, 1.13 | 2 |
+| a new write after an outage of 60 s, at 100 Mbit/s | 1.37 | 2 |
+
+The benchmark reports whole seconds, so "a new write" leaves out those of the second in which the majority came back. After the long outage that second's last write, old or new, ended at 3.3 s.
+A leader stood 0.47 s after each short outage, and the nodes opened their stores up to 0.4 s apart.
