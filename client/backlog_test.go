@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -39,6 +40,7 @@ func (f *fakes) drainAt(rate int, seen func(entry.Write)) (longest *time.Duratio
 }
 
 func TestNewWritesPassABacklogThatStaysWithTheClient(t *testing.T) {
+	effort.Medium(t)
 	newWritesPassABacklogThatStaysWithTheClient(t, func(*fakes) {})
 	newWritesPassABacklogThatStaysWithTheClient(t, (*fakes).giveCredit)
 }

@@ -8,10 +8,13 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 // The test runs itself in a process of its own, which stops while a visit to the folder is under way.
 func TestAPausedProgramStillReadsTheProfilesSession(t *testing.T) {
+	effort.Long(t)
 	const variable = "TIDEWATER_TEST_PAUSED_PROFILE"
 	if dir := os.Getenv(variable); dir != "" {
 		readAfterAPause(t, dir)

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 func sessionIn(t *testing.T, dir string) *session {
@@ -34,6 +36,7 @@ func TestEveryReadOfAProgramSeesWhatAnotherHasShown(t *testing.T) {
 }
 
 func TestAProfileThatHangsHoldsUpNoCallForLong(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	s := sessionIn(t, t.TempDir())
 	pipe := s.folder.Load().name(7) // opening it waits for a reader

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/merkle"
 )
 
@@ -18,6 +19,7 @@ func released(c *governance.Charter) { c.ApplyVersion, c.Codes[0].Apply = 0, 1 }
 
 // The hash is the one that code version 0.1.0 gives. If it differs, ledgers of that release no longer replay.
 func TestVersion1WritesTheRowsThatItAlwaysDid(t *testing.T) {
+	effort.Medium(t)
 	wantRows(t, released, 1, "9e4b9068a3b0fe6bfe7240558a2998e9ef851918b6ff658a32f58837c6a391ec")
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/hsm"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/softhsm"
 )
 
@@ -93,6 +94,7 @@ func TestEachSlipIsNamed(t *testing.T) {
 }
 
 func TestAPulledTokenAndAWrongPINAreSurvived(t *testing.T) {
+	effort.Medium(t)
 	token, key := newKey(t)
 	await(t, key, "signed")
 	token.Pull()

@@ -12,6 +12,8 @@ import (
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 	"github.com/transparency-dev/merkle/testonly"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 func must[T any](v T, err error) T {
@@ -130,6 +132,7 @@ func checkRange(t *testing.T, tree *Tree, first, end, size uint64) {
 }
 
 func TestRanges(t *testing.T) {
+	effort.Medium(t)
 	tree, _ := twins(5000)
 	for size := range uint64(35) {
 		for end := range size + 1 {

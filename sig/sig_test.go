@@ -17,6 +17,8 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 var rounds = flag.Int("rounds", 2000, "random cases in each comparison")
@@ -61,6 +63,7 @@ func compare(t *testing.T, checks []Check) (valid int) {
 }
 
 func TestAgreesWithTheStandardLibrary(t *testing.T) {
+	effort.Medium(t)
 	checks, random := traffic(5, *rounds), rand.New(rand.NewPCG(1, 2))
 	for i := 1; i < len(checks); i += 2 {
 		c := &checks[i]

@@ -9,10 +9,12 @@ import (
 
 	"github.com/miekg/pkcs11"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/softhsm"
 )
 
 func TestANewKeyCannotLeaveItsToken(t *testing.T) {
+	effort.Long(t)
 	soft := softhsm.New(t)
 	soft.Setenv()
 	token, err := logIn(softhsm.Module, soft.URI.Token, softhsm.PIN)

@@ -97,7 +97,7 @@ func stageInMemory(t *testing.T, people *governancetest.Consortium) (*stage, *st
 }
 
 func TestNoRequestOutlastsItsTurn(t *testing.T) {
-	effort.Medium(t)
+	effort.Long(t)
 	// A turn's bytes, and those of the one write that may pass its end.
 	const maxChanged = 8 << 20
 	people := governancetest.New(1, 12, 3)

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/node/nodedir"
@@ -60,6 +61,7 @@ func allPages(t *testing.T) []string {
 }
 
 func TestCommandsAndFlagsExist(t *testing.T) {
+	effort.Long(t)
 	helps := map[string]string{}
 	help := func(words []string) string {
 		command := strings.Join(words, " ")

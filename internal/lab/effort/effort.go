@@ -39,11 +39,8 @@ func Medium(t testing.TB) {
 
 // Seeds returns how many of a test's seeds to play. A flag named -seeds is taken at its word.
 func Seeds[N int | uint64](all N) N {
-	switch {
-	case Full() || given("seeds"):
+	if Full() || given("seeds") {
 		return all
-	case testing.Short():
-		return max(1, all/50)
 	}
 	return max(1, all/10)
 }

@@ -54,7 +54,7 @@ func TestShortForm(t *testing.T) {
 		{scenario: "lossy", packets: true, strands: true},
 	} {
 		t.Run(short.scenario, func(t *testing.T) {
-			if !slices.Contains([]string{"retire", "amnesia", "blackout", "turncoat"}, short.scenario) {
+			if !slices.Contains([]string{"retire", "blackout", "turncoat"}, short.scenario) {
 				effort.Long(t)
 			}
 			localnettest.TakeTurnByDefault(t)

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/faults/record"
 )
 
@@ -71,6 +72,7 @@ func TestADowntimeLiesWithinARunOfFailures(t *testing.T) {
 }
 
 func TestProbingTellsAClosedPortFromALostTry(t *testing.T) {
+	effort.Medium(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

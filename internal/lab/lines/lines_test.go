@@ -142,6 +142,7 @@ func TestADelayThatComesAndGoesThrottlesNothing(t *testing.T) {
 }
 
 func TestABadLineCarriesALightLoad(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		r := newRig(seed, Quality{Delay: 40 * ms})
@@ -206,6 +207,7 @@ func TestALinkThatGivesWayFindsTheRoomWithoutFillingTheQueue(t *testing.T) {
 
 // A longer way there is all that a link sees of another sender's constant queue, too.
 func TestAJoinerIsNotHeldBackByARouteThatGrowsLongerOneWay(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	for _, back := range []time.Duration{8 * ms, 30 * ms} {
 		r := newRig(1, Quality{Delay: 8 * ms})

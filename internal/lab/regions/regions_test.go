@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 const ms = time.Millisecond
@@ -87,6 +89,7 @@ func TestBadMapsAreRefused(t *testing.T) {
 }
 
 func TestDistanceCutsAndLoss(t *testing.T) {
+	effort.Medium(t)
 	n, _ := start(t, Map{RoundTrips: []time.Duration{30 * ms}})
 	for name, impose := range map[string]func() func(){
 		"cut":  func() func() { return n.Impose("b", "a", Condition{Cut: true}) },

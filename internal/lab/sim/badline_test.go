@@ -30,7 +30,7 @@ func leadOnABadLine(loss float64) error {
 }
 
 func TestALeadersBadLineHoldsNoWriteUp(t *testing.T) {
-	effort.Medium(t)
+	effort.Long(t)
 	t.Parallel()
 	if err := leadOnABadLine(0.28); err != nil {
 		t.Error(err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/merkle"
 )
@@ -43,6 +44,7 @@ func TestAClaimedCommitPointLetsNoFalseDatePass(t *testing.T) {
 }
 
 func TestVotersGiveUpALeaderThatKeepsSendingAFalseDate(t *testing.T) {
+	effort.Medium(t)
 	story(t, 5, func(s *stage) {
 		s.free = true
 		s.machine(1).skew = 20 * time.Hour

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -79,6 +80,7 @@ func trailBehindACrowdedPath(t *testing.T, longFor time.Duration) {
 
 // On a full path a second copy, for the second that a ping takes, is what makes it overflow.
 func TestNewVoterSharesItsRegionsCopyAtOnce(t *testing.T) {
+	effort.Medium(t)
 	withFarSpare(t, func(s *stage) {
 		s.load(5 * ms)
 		late := s.block(sentBy(8), kind(consensus.KindAck))
@@ -94,6 +96,7 @@ func TestNewVoterSharesItsRegionsCopyAtOnce(t *testing.T) {
 
 // No excerpt is of use to it once the set has changed, and its clients would wait until it had caught up.
 func TestTransitionWaitsAWhileForAVoterThatTrailsBehindANarrowLink(t *testing.T) {
+	effort.Medium(t)
 	story(t, 7, func(s *stage) {
 		transitions := s.voteBesideATrailingVoter(11 * time.Second)
 		s.runFor(29 * time.Second)
@@ -127,6 +130,7 @@ func (s *stage) voteBesideATrailingVoter(longFor time.Duration) *filter {
 
 // It takes a unit in each round trip, which is less than the load.
 func TestNodeThatCatchesUpOnALimitedLinkGoesOnAnsweringItsClients(t *testing.T) {
+	effort.Medium(t)
 	story(t, 7, func(s *stage) {
 		place(s, []int{0, 0, 0, 0, 0, 0, 1}, func(int, int) time.Duration { return 40 * ms })
 		s.runFor(11 * time.Second)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -165,6 +166,7 @@ func TestLeavingLeaderFirstServesTheWritesThatWaitedForItsElection(t *testing.T)
 
 // If it took writes again, the heir would end its term with too short a log to win the next.
 func TestLeaderWaitsForAnHeirThatItInvitedLate(t *testing.T) {
+	effort.Medium(t)
 	storyAtBothVersions(t, 7, func(s *stage) {
 		threeRegions(s, 180*ms)
 		s.load(10 * ms)

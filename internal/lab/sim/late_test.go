@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 	"tidewater.example/tidewater/internal/node/replica"
 )
@@ -74,6 +75,7 @@ func TestLeaderWhoseLinksTakeNothingResignsThoughFewEntriesWait(t *testing.T) {
 
 // Its links are cold, and take two seconds to carry the load.
 func TestANewLeaderDoesNotResignForColdLinks(t *testing.T) {
+	effort.Medium(t)
 	story(t, 5, func(s *stage) {
 		apart(s, 20*ms)
 		s.elect(2)

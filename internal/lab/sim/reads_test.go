@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 )
 
@@ -115,6 +116,7 @@ func TestReadIndexThatIsDroppedHoldsUpNoRead(t *testing.T) {
 }
 
 func TestReadsBehindAStalledCommitDoNotPileUp(t *testing.T) {
+	effort.Medium(t)
 	storyAtBothVersions(t, 7, func(s *stage) {
 		unheard := s.aheadOfTheLeader()
 		for range 6000 {

@@ -244,6 +244,7 @@ func TestLeaderWithANarrowLineOfItsOwnResigns(t *testing.T) {
 }
 
 func TestLeaderWhoseWordsWaitBehindItsEntriesIsOusted(t *testing.T) {
+	effort.Medium(t)
 	story(t, 5, func(s *stage) {
 		apart(s, 0)
 		s.narrowLines(30_000, 1)
@@ -293,6 +294,7 @@ func TestLeaderThatOneVoterAloneOustsIsFollowedAgain(t *testing.T) {
 }
 
 func TestLinesThatAreAllNarrowCauseNoElection(t *testing.T) {
+	effort.Medium(t)
 	story(t, 5, func(s *stage) {
 		apart(s, 20*ms)
 		s.narrowLines(30_000, 1, 2, 3, 4, 5)
@@ -312,6 +314,7 @@ func TestLinesThatAreAllNarrowCauseNoElection(t *testing.T) {
 }
 
 func TestLinesThatAllWidenDuringATrialCauseNoElection(t *testing.T) {
+	effort.Long(t)
 	story(t, 5, func(s *stage) {
 		apart(s, 20*ms)
 		began, narrow, rate := s.now, 10_000, 10_000
@@ -420,6 +423,7 @@ func TestAFirstTrialDecidesThoughItsRequestWaitedInThePath(t *testing.T) {
 }
 
 func TestLeaderWhoseLineAloneStaysNarrowResigns(t *testing.T) {
+	effort.Medium(t)
 	story(t, 5, func(s *stage) {
 		apart(s, 20*ms)
 		s.narrowLines(30_000, 1)
@@ -461,6 +465,7 @@ func TestLeaderThatHesitatesDuringATrialIsNotOusted(t *testing.T) {
 
 // Ballast passes every link at once, and entries pass none.
 func TestTrialsThatMisleadCostTwoElectionsAtMost(t *testing.T) {
+	effort.Medium(t)
 	story(t, 5, func(s *stage) {
 		apart(s, 20*ms)
 		s.narrowLines(30_000, 1, 2, 3, 4, 5)
@@ -557,6 +562,7 @@ func TestCandidateKeepsTheRankThatItHasToldItsRivals(t *testing.T) {
 
 // The others' lines would carry the load, but do not pass the trial.
 func TestLeaderLeavesANarrowLineForOnesThatJustCarryTheLoad(t *testing.T) {
+	effort.Medium(t)
 	story(t, 5, func(s *stage) {
 		apart(s, 20*ms)
 		s.narrowLines(110_000, 2, 3, 4, 5)
@@ -572,6 +578,7 @@ func TestLeaderLeavesANarrowLineForOnesThatJustCarryTheLoad(t *testing.T) {
 
 // The others' lines carry the load, but are not four times as wide.
 func TestLeaderLeavesANarrowLineForOnesThatAreALittleWider(t *testing.T) {
+	effort.Medium(t)
 	story(t, 5, func(s *stage) {
 		apart(s, 20*ms)
 		s.narrowLines(150_000, 2, 3, 4, 5)

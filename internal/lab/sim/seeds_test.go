@@ -47,6 +47,7 @@ func TestHardSeedsInRegions(t *testing.T) {
 }
 
 func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...string) {
+	effort.Medium(t)
 	if *trace {
 		if v := run(*from, os.Stdout).Violation; v != nil {
 			t.Fatal(v)
@@ -101,6 +102,7 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, reached ...stri
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	effort.Medium(t)
 	for seed := range uint64(len(plans)) {
 		first, second := Run(seed, nil), Run(seed, nil)
 		if first.Fingerprint != second.Fingerprint || !maps.Equal(first.Counts, second.Counts) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 )
 
@@ -57,6 +58,7 @@ func TestSparesCommitSoonAfterTheLeader(t *testing.T) {
 }
 
 func TestOneSilentFollowerCostsNoWaitBesideSpares(t *testing.T) {
+	effort.Medium(t)
 	storyWithSpares(t, func(s *stage) {
 		s.pause(s.machine(2), time.Second)
 		s.expectCommitsEvery(4 * ms)
@@ -80,6 +82,7 @@ func TestSparesStepInAtOnceWhenLinksClose(t *testing.T) {
 }
 
 func TestFollowersWithSlowDisksBecomeTheSpares(t *testing.T) {
+	effort.Medium(t)
 	storyWithSpares(t, func(s *stage) {
 		s.machine(2).syncDelay, s.machine(3).syncDelay = 4*ms, 4*ms
 		s.runFor(400 * ms) // at first commit stalls, and everyone is fed
@@ -88,6 +91,7 @@ func TestFollowersWithSlowDisksBecomeTheSpares(t *testing.T) {
 }
 
 func TestFollowerWithClientsIsNoSpare(t *testing.T) {
+	effort.Medium(t)
 	storyWithSpares(t, func(s *stage) {
 		s.put(7, 0)
 		s.runFor(100 * ms)
@@ -111,6 +115,7 @@ func TestRefusalsLeaveASpareOne(t *testing.T) {
 }
 
 func TestALoneReadLeavesASpareOne(t *testing.T) {
+	effort.Medium(t)
 	storyWithSpares(t, func(s *stage) {
 		s.read(s.node(7))
 		s.expectSpares(6, 7)

@@ -34,6 +34,7 @@ func farJoiner(t *testing.T, script func(s *stage)) {
 }
 
 func TestFarJoinerIsFedByANeighbour(t *testing.T) {
+	effort.Medium(t)
 	farJoiner(t, func(s *stage) {
 		crossed, lag := s.record(sentBy(1, 2, 3), sentTo(8), hasEntries), s.longestLag(8)
 		s.runFor(2 * time.Second)
@@ -125,6 +126,7 @@ func TestJoinerWithNoNeighbourGetsPastARoundThatFillsItsFirstWindow(t *testing.T
 
 // What waits in a joiner's lane still crosses the pipe after a neighbour has taken over again.
 func TestLeaderFeedsAJoinerOnlyWhatItsLaneTakes(t *testing.T) {
+	effort.Medium(t)
 	farJoiner(t, func(s *stage) {
 		s.narrowTo(replica.Width{Rate: 1.5e6 / 8}, 8)
 		s.block(kind(consensus.KindAskEntries))
@@ -136,7 +138,7 @@ func TestLeaderFeedsAJoinerOnlyWhatItsLaneTakes(t *testing.T) {
 
 // On a slow link the leader's own stream needs more than a second to get anywhere.
 func TestLeaderKeepsAJoinerLongerEachTimeThatASupplierFails(t *testing.T) {
-	effort.Medium(t)
+	effort.Long(t)
 	farJoiner(t, func(s *stage) {
 		asks := s.block(kind(consensus.KindAskEntries))
 		s.runFor(5500 * ms)

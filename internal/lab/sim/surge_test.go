@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/replica"
 )
 
@@ -44,6 +45,7 @@ func TestALeadersOwnQueueIsNoDistance(t *testing.T) {
 }
 
 func TestQueuesInTheLinksOfASurgeAreNoDistance(t *testing.T) {
+	effort.Medium(t)
 	story(t, 5, func(s *stage) {
 		apart(s, 0)
 		s.load(20 * ms)

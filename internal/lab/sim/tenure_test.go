@@ -83,6 +83,7 @@ func TestWritesGoOnWhileNoHeirHasItsPreVotes(t *testing.T) {
 
 // n1 and n2 are as near to a majority as the others, but farther from n6 and n7.
 func TestLeadMovesNearerToTheFarthestRegionAndStillGoesRound(t *testing.T) {
+	effort.Medium(t)
 	const tenure = time.Minute
 	story(t, 7, func(s *stage) {
 		place(s, []int{0, 0, 1, 1, 1, 2, 2}, func(a, b int) time.Duration { return []time.Duration{40 * ms, 90 * ms, 80 * ms}[a+b-1] })

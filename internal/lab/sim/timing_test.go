@@ -223,6 +223,7 @@ func TestVoterWithoutALeaderLearnsTheTermFromAPreVote(t *testing.T) {
 }
 
 func TestLeaderThatLosesItsLongLinksGivesWayAtOnce(t *testing.T) {
+	effort.Medium(t)
 	story(t, 7, func(s *stage) {
 		threeRegions(s, 180*ms)
 		longestWait := s.load(10 * ms)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 )
 
@@ -118,6 +119,7 @@ func (s *stage) fallFarBehindAgain() (missed *filter) {
 }
 
 func TestNodeThatBeganWithASnapshotGetsTheLogAtFullSpeed(t *testing.T) {
+	effort.Medium(t)
 	story(t, 3, func(s *stage) {
 		s.fallFarBehindAgain().lifted = true
 		s.runFor(500 * ms)
@@ -126,6 +128,7 @@ func TestNodeThatBeganWithASnapshotGetsTheLogAtFullSpeed(t *testing.T) {
 }
 
 func TestNodeTakesASecondSnapshotIfItsLagGrows(t *testing.T) {
+	effort.Medium(t)
 	story(t, 3, func(s *stage) {
 		s.fallFarBehindAgain().lifted = true
 		s.line[0][2] = 5000

@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/consensus"
 )
 
 // These stories are about what a leader must not waste while a backlog drains.
 
 func TestLeadersNeighboursShareOneCopy(t *testing.T) {
+	effort.Medium(t)
 	steadyRelay(t, func(s *stage) {
 		sent, before := 0, s.node(1).status.Size
 		s.tamper(func(l letter) { sent += len(l.Entries) }, sentBy(1), sentTo(2, 3), func(l letter) bool { return !relayed(l) })
@@ -26,6 +28,7 @@ func TestLeadersNeighboursShareOneCopy(t *testing.T) {
 }
 
 func TestNewLeaderOpensAFarWindowAsItsLinkWarms(t *testing.T) {
+	effort.Medium(t)
 	const window = 256 << 10
 	steadyRelay(t, func(s *stage) {
 		s.kill(1)

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 func flip(dir, name string, offset int) {
@@ -48,6 +49,7 @@ func onlyCopy(t *testing.T) (*ledger, string) {
 }
 
 func TestNoDamageButToAnEntryCostsAnExportItsOnlyCopy(t *testing.T) {
+	effort.Medium(t)
 	l, dir := onlyCopy(t)
 	sound, random := contents(dir), rand.New(rand.NewPCG(3, 4))
 	l.holdsAllBut(t, dir, lose(320, 352), "with no damage")
@@ -76,6 +78,7 @@ func TestNoDamageButToAnEntryCostsAnExportItsOnlyCopy(t *testing.T) {
 }
 
 func TestAnExportGivesUpOnlyTheLostEntryThatIsDamaged(t *testing.T) {
+	effort.Medium(t)
 	for _, position := range []uint64{0, 200, 319, 353, 512, 799} {
 		l, dir := onlyCopy(t)
 		name := tileAt(bundleLevel, position/tileWidth, l.size()).path()

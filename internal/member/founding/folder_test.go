@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/client"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/localnet/localnettest"
 	"tidewater.example/tidewater/internal/member/founding"
 	"tidewater.example/tidewater/internal/node/nodedir"
@@ -63,6 +64,7 @@ func (s shell) wantCardOfItsKeys() {
 }
 
 func TestACreateThatIsKilledHasFinishedOrCanBeRepeated(t *testing.T) {
+	effort.Medium(t)
 	for _, line := range []string{createMember, createAuditor, createNode} {
 		for files := 1; files <= 6; files++ {
 			s := shell{t, t.TempDir()}

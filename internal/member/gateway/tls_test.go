@@ -11,9 +11,12 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 func TestARenewedCertificateIsServed(t *testing.T) {
+	effort.Medium(t)
 	certificateFile, keyFile := filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
 	renew := func() []byte {
 		public, private, err := ed25519.GenerateKey(nil)

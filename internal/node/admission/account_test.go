@@ -3,6 +3,8 @@ package admission
 import (
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 // work judges, for a span, whatever the queue lets through of some members' single writes, and returns the time that each got.
@@ -31,6 +33,7 @@ func (l *leader) work(span time.Duration, costs map[string]time.Duration) (got m
 }
 
 func TestCostlyBatchesGetOnlyAShareOfTheTime(t *testing.T) {
+	effort.Medium(t)
 	const span = 10 * time.Second
 	got, _ := newLeader().work(span, map[string]time.Duration{"costly": 20 * time.Millisecond, "plain": 2 * time.Microsecond})
 	if share := span / shareOfTime; got["costly"] < share*9/10 || got["costly"] > share*11/10 || got["plain"] == 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -51,6 +52,7 @@ func survivesRemoval(t *testing.T, dir string, job func(*datadir.Data)) {
 }
 
 func TestWhatMemoryHoldsOfARemovedLedgerIsStoredAgain(t *testing.T) {
+	effort.Medium(t)
 	for _, pattern := range []string{"ledger/archive", "ledger", "ledger/[0-9a]*", "ledger/archive/*"} {
 		for _, noticed := range []bool{false, true} {
 			t.Run(fmt.Sprint(pattern, " noticed ", noticed), func(t *testing.T) {
@@ -70,6 +72,7 @@ func TestWhatMemoryHoldsOfARemovedLedgerIsStoredAgain(t *testing.T) {
 }
 
 func TestAFolderThatIsMadeAgainOrLiesBehindALinkGetsWhatMemoryHolds(t *testing.T) {
+	effort.Medium(t)
 	for _, part := range []string{"ledger", "ledger/archive"} {
 		for _, c := range []struct{ linked, madeAgain bool }{{false, true}, {true, false}, {true, true}} {
 			t.Run(fmt.Sprintf("%s %+v", part, c), func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/datadir"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -70,6 +71,7 @@ func unmark(t *testing.T, dir string) {
 }
 
 func TestAnotherLedgersVolumeIsRefusedAndLeftAsItIs(t *testing.T) {
+	effort.Medium(t)
 	for _, c := range []struct {
 		part         string
 		ours, theirs int
@@ -133,6 +135,7 @@ func openOn(t *testing.T, c datadir.Config, volumes []string) (*datadir.Data, er
 }
 
 func TestVolumesThatHaveTradedPartsAreRefused(t *testing.T) {
+	effort.Medium(t)
 	parts := datadir.Parts()
 	for _, marked := range []bool{true, false} {
 		for i := range parts {

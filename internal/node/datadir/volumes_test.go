@@ -107,6 +107,7 @@ func (m mounts) Rename(from, to string) error {
 }
 
 func TestAVolumeBehindALinkIsWaitedFor(t *testing.T) {
+	effort.Medium(t)
 	for _, part := range []string{"", "/ledger", "/ledger/archive", "/state"} {
 		for _, below := range []string{"", "/n 1"} {
 			config, _ := setUp(t)
@@ -215,6 +216,7 @@ func backUp(t *testing.T, config datadir.Config, part string) string {
 }
 
 func TestALateVolumeIsWaitedFor(t *testing.T) {
+	effort.Medium(t)
 	for _, part := range datadir.Parts() {
 		config := bound(t, part)
 		unbound := config
@@ -368,6 +370,7 @@ func TestAnEmptyArchiveOnAVolumeIsWaitedForAtTheUpgrade(t *testing.T) {
 }
 
 func TestAMountThatOnlyASandboxHasIsNotWaitedFor(t *testing.T) {
+	effort.Medium(t)
 	for _, part := range datadir.Parts() {
 		for _, linked := range []bool{false, true} {
 			outside := onDisk(t, part)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 )
@@ -46,6 +47,7 @@ func TestAGapIsPatchedByTheSourceThatIsRight(t *testing.T) {
 }
 
 func TestAGapIsGivenUpOnlyWhileTheOthersCommit(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	gapped, source := newGapped(t, map[string]quirks{"bad": falseHistory})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -49,6 +50,7 @@ func TestARestartedJoinerResumesItsSnapshotThoughThereIsANewerOne(t *testing.T) 
 }
 
 func TestARestartedJoinerStartsOverIfItsSnapshotIsGone(t *testing.T) {
+	effort.Long(t)
 	source, snapshot := newSource(t, 1)
 	joiner := cutShort(t, source, newNetwork(t, source, map[string]quirks{"b": {}}))
 	for range 3 {

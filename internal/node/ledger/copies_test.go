@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 	"tidewater.example/tidewater/internal/node/pack"
@@ -126,6 +127,7 @@ func TestAnOldCopyOfTheArchiveCostsNoLaterEntry(t *testing.T) {
 }
 
 func TestAWriteInTheMiddleOfACopyCostsNoEntry(t *testing.T) {
+	effort.Medium(t)
 	for _, removed := range []bool{false, true} {
 		for _, more := range []uint64{8, 90} {
 			for cut := 0; cut < 1500; cut += 211 {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 	"tidewater.example/tidewater/internal/node/pack"
@@ -46,6 +47,7 @@ type walk struct {
 // The ledger itself never makes the last copy of a bundle disappear. And when every file has been put back, it serves
 // each bundle that any disk holds, with no help but for those that were destroyed.
 func TestARandomWalkLosesNothingThatAnyDiskHolds(t *testing.T) {
+	effort.Medium(t)
 	reached := map[string]int{}
 	for seed := range *walkSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/internal/bucket"
 	"tidewater.example/tidewater/internal/copies"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/faults/badbucket"
 	"tidewater.example/tidewater/internal/node/ledger"
 	"tidewater.example/tidewater/internal/node/platform"
@@ -104,6 +105,7 @@ func (r *rig) settleAt(remote int) {
 }
 
 func TestOnlyWhatIsPlentifulAndSpareIsDropped(t *testing.T) {
+	effort.Medium(t)
 	r := newRig(t, badbucket.Condition{})
 	r.await("the uploads", func() bool { return r.Status().Packs == fullPacks })
 	r.settleAt(0)
@@ -115,6 +117,7 @@ func TestOnlyWhatIsPlentifulAndSpareIsDropped(t *testing.T) {
 }
 
 func TestANodeTakesItsPacksBackFromABucketThatIsAnothersCopy(t *testing.T) {
+	effort.Long(t)
 	r := newRig(t, badbucket.Condition{})
 	r.othersHold.Store(math.MaxUint64)
 	r.settleAt(fullPacks)
@@ -134,6 +137,7 @@ func TestANodeTakesItsPacksBackFromABucketThatIsAnothersCopy(t *testing.T) {
 }
 
 func TestNothingIsDroppedThatTheBucketDoesNotGiveBack(t *testing.T) {
+	effort.Long(t)
 	for _, condition := range []badbucket.Condition{{Forget: 1}, {Corrupt: 1}} {
 		r := newRig(t, condition)
 		r.othersHold.Store(math.MaxUint64)
@@ -151,6 +155,7 @@ func TestNothingIsDroppedThatTheBucketDoesNotGiveBack(t *testing.T) {
 }
 
 func TestAPackThatRottedSinceItsUploadIsUploadedAgainBeforeItIsDropped(t *testing.T) {
+	effort.Medium(t)
 	r := newRig(t, badbucket.Condition{})
 	r.await("the uploads", func() bool { return r.Status().Packs == fullPacks })
 	r.bucket.Flip(r.bucket.Packs()[0], 0)
@@ -162,6 +167,7 @@ func TestAPackThatRottedSinceItsUploadIsUploadedAgainBeforeItIsDropped(t *testin
 }
 
 func TestPlentifulHistoryIsFetchedNoFasterThanItIsDropped(t *testing.T) {
+	effort.Medium(t)
 	r := newRig(t, badbucket.Condition{})
 	r.othersHold.Store(32)
 	r.settleAt(1)

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 // newMailingPair returns a far pair whose proxy also passes datagrams of up to largest bytes.
@@ -37,6 +39,7 @@ func newMailingPair(t *testing.T, largest *atomic.Int32) *farPair {
 }
 
 func TestALinkLosesNothingAsItsDatagramsStopAndPassAgain(t *testing.T) {
+	effort.Long(t)
 	const all, small, none = 1500, 1000, 0
 	var largest atomic.Int32
 	largest.Store(all)
@@ -59,6 +62,7 @@ func TestALinkLosesNothingAsItsDatagramsStopAndPassAgain(t *testing.T) {
 }
 
 func TestALinkWhoseDatagramsNeverPassUsesStrands(t *testing.T) {
+	effort.Medium(t)
 	p := newMailingPair(t, new(atomic.Int32))
 	eventually(t, "a braid", p.braided)
 	for n := range uint32(100) {

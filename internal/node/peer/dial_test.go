@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 func TestAStalledHandshakeHoldsNoTurnAndGetsCompany(t *testing.T) {
@@ -36,6 +37,7 @@ func TestAStalledHandshakeHoldsNoTurnAndGetsCompany(t *testing.T) {
 }
 
 func TestADialThatWaitsForTheProcessorGetsNoCompany(t *testing.T) {
+	effort.Medium(t)
 	c := governancetest.New(1, 12, 3)
 	one, heard := meshOf(t, c, c.Node("n1"))
 	two, _ := meshOf(t, c, c.Node("n2"))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/sig"
 )
@@ -167,6 +168,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 }
 
 func TestALongLinkLosesNothingAsItsStrandsComeStallAndDie(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	p, n := newFarPair(t), uint32(0)
 	more := func(count int) {
@@ -208,6 +210,7 @@ func TestASlowHandlerHoldsUpOnlyItsOwnLaneOfALongLink(t *testing.T) {
 }
 
 func TestALinkWhoseStrandsAllStallIsDropped(t *testing.T) {
+	effort.Long(t)
 	t.Parallel()
 	p := newFarPair(t)
 	eventually(t, "a braid", p.braided)
@@ -220,6 +223,7 @@ func TestALinkWhoseStrandsAllStallIsDropped(t *testing.T) {
 }
 
 func TestALinkThatProvesShortGoesBackToOneConnection(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	p := newFarPair(t)
 	eventually(t, "a braid", p.braided)
@@ -236,6 +240,7 @@ func TestALinkThatProvesShortGoesBackToOneConnection(t *testing.T) {
 }
 
 func TestABacklogWaitsForStrandsAndControlDoesNot(t *testing.T) {
+	effort.Long(t)
 	t.Parallel()
 	p := newFarPair(t)
 	p.refusing.Store(true)

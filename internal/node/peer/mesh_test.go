@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance"
 	"tidewater.example/tidewater/governance/governancetest"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/merkle"
 	"tidewater.example/tidewater/sig"
@@ -112,6 +113,7 @@ func TestFramesTravelAndAClosedLinkIsNoticed(t *testing.T) {
 }
 
 func TestASilentLinkIsDroppedAndDialledAgain(t *testing.T) {
+	effort.Medium(t)
 	c := governancetest.New(1, 12, 3)
 	one, heard := meshOf(t, c, c.Node("n1"))
 	two, _ := meshOf(t, c, c.Node("n2"))

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/entry"
 	"tidewater.example/tidewater/governance/governancetest"
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/admission"
 	"tidewater.example/tidewater/internal/node/intake"
 	"tidewater.example/tidewater/internal/node/ledger"
@@ -134,6 +135,7 @@ func shrinking() (writes []entry.Write) {
 }
 
 func TestNoPaddingPaysForAWholeTurn(t *testing.T) {
+	effort.Medium(t)
 	const room = entry.MaxWrites - largeRecords
 	malformed := slices.Repeat([]entry.Write{{Op: trade.OpTransfer, Document: "bank1/B", Payload: make([]byte, 400)}}, room)
 	var valid []entry.Write

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/entry"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/lab/known"
 	"tidewater.example/tidewater/internal/protocol"
 	"tidewater.example/tidewater/trade"
@@ -78,6 +79,7 @@ func TestOnlyARequestBehindAFenceWaitsForItsRepeats(t *testing.T) {
 }
 
 func TestAFenceHoldsUpOnlyTheRepeatsOfItsOwnWrites(t *testing.T) {
+	effort.Medium(t)
 	c, expiry := newChain(t, nil), protocol.PlainExpiry(startTime+100_000)
 	add := func(number int) entry.Write { return trade.AppendRecord("k", fmt.Sprint(number), nil, false) }
 	c.expect(c.submitUntil(expiry, add(0)), "saved 1")

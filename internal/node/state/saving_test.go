@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater/internal/lab/bubble"
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/trade"
 )
 
@@ -70,6 +71,7 @@ const largeValue = 64_000
 
 // Few entries and few new bytes can stand for a long replay.
 func TestReplacingLargeRowsSavesTheState(t *testing.T) {
+	effort.Medium(t)
 	bubble.Run(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		c := newChain(t, disk)

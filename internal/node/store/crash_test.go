@@ -154,6 +154,7 @@ func TestPowerMayFailAfterARestart(t *testing.T) {
 }
 
 func TestAFullDiskIsNotDamageAndLosesNothing(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	for failAt := range 220 {
 		h, memory, operations := newStory(3), vfs.NewMem(), 0

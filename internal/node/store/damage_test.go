@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater.example/tidewater/internal/lab/effort"
 	"tidewater.example/tidewater/internal/node/disk"
 	"tidewater.example/tidewater/internal/node/disk/disktest"
 )
@@ -109,6 +110,7 @@ func overwrite(t *testing.T, fs vfs.FS, path string, data []byte, offset int) {
 }
 
 func TestDamageToAnyPageIsNoticedAndNeverServed(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	intact, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(6, 6))
 	rows, paths := aged(t, testConfig(intact))
@@ -131,6 +133,7 @@ func TestDamageToAnyPageIsNoticedAndNeverServed(t *testing.T) {
 }
 
 func TestFilesCutShortOnARealDiskAreDamage(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	for _, cachedBytes := range []uint64{0, 1 << 30} {
 		config := testConfig(vfs.Default)

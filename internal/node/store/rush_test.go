@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 func TestAFlushInARushWaitsForMoreEntriesButNotForEver(t *testing.T) {
@@ -27,6 +29,7 @@ func TestAFlushInARushWaitsForMoreEntriesButNotForEver(t *testing.T) {
 
 // Large flushes meet tier 0 empty, with some runs, and in the middle of a merge.
 func TestRunsKeepTheirOrderWhenFlushesSkipATier(t *testing.T) {
+	effort.Medium(t)
 	t.Parallel()
 	for _, byHand := range []bool{true, false} {
 		config := testConfig(vfs.NewMem())

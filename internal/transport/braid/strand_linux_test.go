@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 const ms = time.Millisecond
@@ -31,6 +33,7 @@ func connected(t *testing.T) (near, far *strand) {
 }
 
 func TestAStrandOnWhichTCPBacksOffIsReset(t *testing.T) {
+	effort.Medium(t)
 	near, far := connected(t)
 	const longestPacket = 200 // a reset passes, and a piece does not
 	filter := []unix.SockFilter{

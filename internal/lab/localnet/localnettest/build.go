@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"tidewater.example/tidewater/internal/lab/effort"
 )
 
 const module = "tidewater.example/tidewater"
@@ -37,6 +39,7 @@ func Signer(t testing.TB) string {
 
 func built(t testing.TB, program, code string) string {
 	t.Helper()
+	effort.Medium(t)
 	once, _ := builds.LoadOrStore([2]string{program, code}, sync.OnceValues(func() (string, error) { return build(program, code) }))
 	path, err := once.(func() (string, error))()
 	if err != nil {

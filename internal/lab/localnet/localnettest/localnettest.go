@@ -32,10 +32,10 @@ var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(
 // failed test shows the end of each node's log.
 func Create(t testing.TB, options localnet.Options) *localnet.Network {
 	t.Helper()
+	TakeTurn(t)
 	if options.Binary == "" && options.Command == nil {
 		options.Binary = Binary(t)
 	}
-	TakeTurn(t)
 	network, err := localnet.Create(filepath.Join(t.TempDir(), "net"), options)
 	if err != nil {
 		t.Fatal(err)
