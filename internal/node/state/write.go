@@ -197,7 +197,10 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 		return outcome
 	}
 	if mayBeLate := authorized && (w.Op == governance.OpVote || w.Op == governance.OpWithdraw) || denial.Rule == trade.RulePastExpiry || denial.Rule == trade.RuleLapsed; mayBeLate && denial.Final {
-		if denial.Final = m.refusedAtTip(s, w); !denial.Final {
+		if refusal := m.refusalAtTip(s, w); refusal != nil {
+			outcome.Denial = refusal
+		} else {
+			denial.Final = false
 			leader.AskRoot() // or on an idle ledger every repeat would be "not now" too
 		}
 	} else if denial.Rule == ruleExpired && !denial.Final {
@@ -206,13 +209,15 @@ func (m *Machine) buildWrite(leader Leader, turn *Turn, r *Request, key *governa
 	return outcome
 }
 
-// refusedAtTip tells whether the rules refuse a write at the ledger's own time. A proposal, credit or offer that
+// refusalAtTip returns the rules' refusal of a write at the ledger's own time, or nil. A proposal, credit or offer that
 // has run out only by this leader's clock may be open by the next one's.
-func (m *Machine) refusedAtTip(s *signed, w *write) bool {
+func (m *Machine) refusalAtTip(s *signed, w *write) *rules.Denial {
 	defer m.txn.discard()
 	_, err := m.runRules(rules.Context{Ledger: m.id, Position: m.tip.size, Time: m.tip.time, Member: s.member, Key: s.key}, w)
-	denial, denied := errors.AsType[*rules.Denial](err)
-	return denied && denial.Final
+	if denial, denied := errors.AsType[*rules.Denial](err); denied && denial.Final {
+		return denial
+	}
+	return nil
 }
 
 func outcomeOf(err error) Outcome {

@@ -27,3 +27,6 @@ The node now compares its size with the size that this very write met.
 The SDK took their rule, but the size of their replies in place of the conflict's own position. So the session did not cover the winning entry either, and a stale read could have missed it.
 The SDK now takes the lower of the two nodes' positions, which one liar cannot raise. The test is `TestAConflictThatOnlyLaterNodesFindNamesTheirPosition`.
 The first form of this fix forgot that a trusted node settles the matter alone, with a reply of its own. It made the bug twenty times as frequent, as the next run showed.
+
+**The leader had a like fault with time.** A `paid` on an offer that nobody had taken was refused as `offer-lapsed`, although only the leader's clock had passed the lapse. That showed once.
+The leader had checked that the write was refused at ledger time too, but kept the later rule. It now gives the refusal of ledger time. The test is `TestARefusalNamesNoLapseThatOnlyTheLeadersClockHasPassed`.
