@@ -62,7 +62,7 @@ No request under a live key waited over 0.6 s. Those under a revoked key waited 
 2. **One refusal named a lapse that only the leader's clock had passed.** The write was refused at ledger time too, by another rule. The same page has the fix. All three fixes are the tester's own.
 3. **With 12 voters, calls waited over 2 s in four runs.** None of this is fixed, and only the last case has a test, `peak-backlog`.
    - In runs 12 and 17 a firewall forgot all connections, under 2 s after an election or a narrow path. Commits were back within 1 s. One far node took 1.5 s or more to replace its link to the leader, for a reason that was not found.
-     Clients of that region waited up to 2.35 s. In run 12 the late writes had been saved before the fault, and their client's new writes were answered 1.3 s before them. With that fault alone, in run 16, the bound held.
+     Clients of that region waited up to 2.35 s. In run 12 the late writes had already reached the leader, and their client's new writes were answered 1.3 s before them. With that fault alone, in run 16, the bound held.
    - Later in run 17 three leaders were lost within 1.8 s. Linearizable reads through one far node waited through all three elections.
    - In run 20 two leaders were killed within 0.6 s, and some routes then grew longer. Commits were back after 1.2 s, but chains of writes on one key from the far region took 3.05 s to drain.
    - Later in run 20 the leader's own links gained 185 ms each way, and 0.8 s after that a firewall forgot all connections. The next leader was elected only 2.4 s after the second fault, and clients of every region were late.
