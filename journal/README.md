@@ -215,6 +215,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | page | what it holds |
 |---|---|
 | [Three regions on separate machines](measurements/regions-measured.md) | The setting of the runs between regions, and every run. |
+| [Twelve voters on one machine](measurements/twelve-on-one-machine.md) | The peak, the top rate, a lone write and a failed leader, beside 0.3.0. |
 | [Twelve voters on separate machines](measurements/twelve-machines.md) | The top rate and the wait between regions, beside 0.3.0. |
 | [Failures between three regions](measurements/failures-measured.md) | The worst waits there when the leader, a region or all nodes fail. |
 | [An old ledger on real nodes](measurements/an-old-ledger.md) | The first long run on 100 million entries, in which three nodes shared a disk and missed the peak. |
