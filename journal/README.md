@@ -163,6 +163,7 @@ A new page needs a line here or in the index of bugs. `go test ./internal/lab/do
 | page | what it decided |
 |---|---|
 | [The gateway](decisions/gateway.md) | A gateway keeps no state, so every write must name its version or reference, and can be retried through any other. |
+| [Quick tests](decisions/quick-tests.md) | A plain `go test` leaves most tests on real nodes, and nine tenths of the seeds, to CI. |
 | [The other interfaces, timed](decisions/other-interfaces.md) | Every interface beside 0.3.0. The feed was the worst, and now reads ahead of its handler. |
 | [The feed's cursor](decisions/feed.md) | A cursor names its ledger, and moves only on evidence that the events were handled. |
 | [Locks and replacements](decisions/files-of-other-people.md) | One package locks and replaces the files of members and auditors, and works on shares that have no modes or cannot sync a folder. |

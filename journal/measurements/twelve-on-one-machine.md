@@ -131,3 +131,17 @@ The host was starved during one run of each release, which gave the waits of ove
 | writes saved a second in an overload: `--rate 300000 --batch 64 --duration 10s` | 158,000 (138,000–190,000) | 109,000 (93,000–115,000) |
 
 The last row is no rate that holds, since writes timed out in both releases.
+
+## Beside 9fb2bc5
+
+The p99 of 12.7 ms is longer than the 9.6 that 9fb2bc5 had on another host, so the two builds took turns on one, for 12 s at 25,000 writes/s. The host was starved in four of the six runs.
+The two quiet ones show no regression, but one pair proves little.
+
+| build, in the order of the runs | threads' wait for the host, s | shared: p99; CPU | signed alone: p99; CPU |
+|---|---|---|---|
+| 9fb2bc5 | 1 | 13.9; 416 | 14.9; 485 |
+| 9c3a380a | 253 | 70; 326 | 1,124; 482 |
+| 9fb2bc5 | 522 | 281; 334 | 1,611; 484 |
+| 9c3a380a | 558 | 80; 359 | 4,211; 519 |
+| 9fb2bc5 | 166 | 44; 384 | 20; 486 |
+| 9c3a380a | 0 | 8.7; 319 | 11.4; 427 |
