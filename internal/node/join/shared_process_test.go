@@ -32,6 +32,10 @@ func loseFirstEntries(t *testing.T) *cluster {
 	c.write(1)
 	c.write(100)
 	c.writeBulk(700)
+	for _, name := range c.Nodes() { // A node that lags still has the first bundle in its window, and would mend the others.
+		_, err := c.writer.Get(c.context(), client.Read{Node: name})
+		c.must(err)
+	}
 	c.spoil(100, c.Nodes()...)
 	for _, name := range c.Nodes() {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
