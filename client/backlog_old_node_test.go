@@ -22,14 +22,14 @@ func TestABacklogOnASlowNetworkKeepsNoNewWriteWaiting(t *testing.T) {
 			f.drainAt(share, func(entry.Write) {})
 			f.change(func() {
 				f.onCall = func(call *fakeCall) bool {
-					if call.Kind == protocol.KindCredit {
+					if call.Kind == protocol.KindClearance {
 						room := time.Until(*f.queueEnd) - 2048*time.Second/share
 						time.AfterFunc(room, func() { f.change(func() { call.reply(protocol.Raw(nil)) }) })
 					}
 					if call.Kind >= protocol.KindHello {
 						call.fail(protocol.CodeInvalid)
 					}
-					return call.Kind == protocol.KindCredit || call.Kind >= protocol.KindHello
+					return call.Kind == protocol.KindClearance || call.Kind >= protocol.KindHello
 				}
 			})
 			c := f.open("", client.Options{Timeout: time.Hour, MaxBatch: 20})

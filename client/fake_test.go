@@ -251,7 +251,7 @@ func (f *fakes) handle(call *fakeCall) {
 		} else {
 			call.answer(f.save(request))
 		}
-	case protocol.KindCredit:
+	case protocol.KindClearance:
 		if f.queueEnd == nil {
 			call.fail(protocol.CodeInvalid)
 		} else { // a node passes writes on until the leader has 50 ms of work

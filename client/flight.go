@@ -28,7 +28,7 @@ func (f *flight) wireBytes() int { return 600 + f.Bytes() }
 
 // send signs flights, and sends them together.
 func send(run []*outbox.Flight) {
-	var owed credit
+	var owed clearance
 	for i, next := range run {
 		f, kind := next.Owner.(*flight), protocol.KindWrite
 		if f.unsignable = cmp.Or(f.sign(), f.awaitEarlier()); f.unsignable != nil {
@@ -40,13 +40,13 @@ func send(run []*outbox.Flight) {
 		if f.Old && f.link.node.greeted() {
 			kind = protocol.KindOldWrite
 		}
-		// At a node of release 0.3.0 new writes queue behind old ones. There the backlog's window goes by receipts, and not by credit.
+		// At a node of release 0.3.0 new writes queue behind old ones. There the backlog's window goes by receipts, and not by clearance.
 		if f.Pressed && (!f.Old || kind == protocol.KindOldWrite) {
 			owed = append(owed, f)
 		}
 		kind, body := f.call(kind)
 		if owed != nil && (i+1 == len(run) || run[i+1].Old != f.Old || run[i+1].Owner.(*flight).link != f.link) {
-			_, _ = f.link.queue(protocol.KindCredit, protocol.Raw(nil), openCall{waiter: owed})
+			_, _ = f.link.queue(protocol.KindClearance, protocol.Raw(nil), openCall{waiter: owed})
 			owed = nil
 		}
 		_, err := f.link.queue(kind, body, openCall{waiter: f})
@@ -91,10 +91,10 @@ func (n *node) greeted() bool {
 	return len(links) > 0 && links[0].greeted.Load()
 }
 
-// credit is a call that a node answers once it has passed some flights on. It comes before the last of them.
-type credit []*flight
+// clearance is a call that a node answers once it has passed some flights on. It comes before the last of them.
+type clearance []*flight
 
-func (c credit) answered(a answer) {
+func (c clearance) answered(a answer) {
 	w := c[0].writer
 	if a.err != nil {
 		return
@@ -103,7 +103,7 @@ func (c credit) answered(a answer) {
 	defer w.mu.Unlock()
 	now := w.client.elapsed()
 	for _, f := range c {
-		w.box.Credited(now, f.Flight, f.link.roundTrip)
+		w.box.Cleared(now, f.Flight, f.link.roundTrip)
 	}
 	w.rouse()
 }

@@ -120,7 +120,7 @@ func TestWritesThatANodeNeverAnswersAreLetGo(t *testing.T) {
 		before := c.OpenCalls()
 		f.change(func() {
 			f.onCall = func(call *fakeCall) bool {
-				return call.node == "n2" && (call.Kind == protocol.KindWrite || call.Kind == protocol.KindCredit)
+				return call.node == "n2" && (call.Kind == protocol.KindWrite || call.Kind == protocol.KindClearance)
 			}
 		})
 		for i := range 20 {

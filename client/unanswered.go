@@ -45,7 +45,7 @@ func (l *link) oldFlights() map[uint64][]*flight {
 		switch waiter := call.waiter.(type) {
 		case *flight:
 			old[number] = []*flight{waiter}
-		case credit:
+		case clearance:
 			old[number] = waiter
 		}
 	}

@@ -86,16 +86,16 @@ func TestWhatCallsMayCostANode(t *testing.T) {
 	})
 	t.Run("credit belongs to the next write", func(t *testing.T) {
 		c := dial(t, address, key)
-		first := c.call(1, protocol.KindCredit, protocol.Raw(nil))
+		first := c.call(1, protocol.KindClearance, protocol.Raw(nil))
 		if _, before := c.ping(); before > 0 {
 			t.Fatal("it came with no write")
 		}
-		second := c.call(1, protocol.KindCredit, protocol.Raw(nil))
+		second := c.call(1, protocol.KindClearance, protocol.Raw(nil))
 		c.await(first)
 		c.call(1, protocol.KindWrite, protocol.Raw("malformed"))
 		c.await(second)
 		c.ping()
-		third := c.call(1, protocol.KindCredit, protocol.Raw(nil))
+		third := c.call(1, protocol.KindClearance, protocol.Raw(nil))
 		c.call(1, protocol.KindWrite, &entry.Request{Member: "bank1", Bodies: [][]byte{trade.AppendRecord("key", "ref", nil, false).Body()}})
 		if answer, before := c.await(third); answer.Kind != protocol.KindReply || before > 0 {
 			t.Errorf("it got %q after %d others", answer.Body, before)

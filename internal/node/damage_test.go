@@ -151,7 +151,7 @@ func (w *ward) archive() {
 		w.write(500, 400)
 	}
 	for _, name := range w.Nodes() {
-		w.await(name+" to have a pack", func() bool { return packtest.Reach(w.DataDir(name), 0) > 0 })
+		w.await(name+" to have a pack", func() bool { return packtest.PackedUntil(w.DataDir(name), 0) > 0 })
 	}
 }
 
@@ -216,7 +216,7 @@ func TestEveryIndexAndArchiveDamagedInAnotherPlace(t *testing.T) {
 	w := newWard(t)
 	w.archive()
 	for _, name := range w.Nodes() { // A follower may not have archived the bundles that are to be hit.
-		w.await(name+" to archive", func() bool { return packtest.Reach(w.DataDir(name), 0) >= 9*32 })
+		w.await(name+" to archive", func() bool { return packtest.PackedUntil(w.DataDir(name), 0) >= 9*32 })
 	}
 	w.must(w.Kill(w.Nodes()...))
 	for i, name := range w.Nodes() {

@@ -26,7 +26,7 @@ const (
 
 // seeksState tells whether the state is so far behind the ledger that it should come from peers.
 func (s *session) seeksState() bool {
-	return !s.soughtState && s.data.State.Size() == 0 && s.data.Ledger.Committed() > cmp.Or(s.Limits.SnapshotGap, longReplay)
+	return !s.soughtState && s.data.State.Size() == 0 && s.data.Ledger.Committed() > cmp.Or(s.Limits.SnapshotLag, longReplay)
 }
 
 // mend is a session with no replica, for stores from which none can start. It gets from peers the

@@ -23,12 +23,12 @@ type vitals struct {
 	consensus.Health
 	of         *session
 	at         time.Time
-	relievedAt time.Time // when the state store was last seen to keep up
-	waiting    []mark    // oldest first
+	relievedAt time.Time    // when the state store was last seen to keep up
+	waiting    []sizeSample // oldest first
 }
 
-// mark says that the log had this size at that time, and that so much has not been seen to commit.
-type mark struct {
+// sizeSample says that the log had this size at that time, and that so much has not been seen to commit.
+type sizeSample struct {
 	size uint64
 	at   time.Time
 }
@@ -41,11 +41,11 @@ func (v *vitals) next(health consensus.Health, now time.Time) *vitals {
 	if health.Congested {
 		next.relievedAt = v.relievedAt
 	}
-	next.waiting = slices.DeleteFunc(append(slices.Clone(v.waiting), mark{health.Size, now}), func(m mark) bool {
+	next.waiting = slices.DeleteFunc(append(slices.Clone(v.waiting), sizeSample{health.Size, now}), func(m sizeSample) bool {
 		return m.size <= health.Commit || m.size > health.Size // committed, or dropped by a later leader
 	})
-	// The log stops growing soon after commit does, so this bounds the marks.
-	next.waiting = slices.CompactFunc(next.waiting, func(a, b mark) bool { return a.size == b.size })
+	// The log stops growing soon after commit does, so this bounds the samples.
+	next.waiting = slices.CompactFunc(next.waiting, func(a, b sizeSample) bool { return a.size == b.size })
 	return next
 }
 

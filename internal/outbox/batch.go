@@ -12,7 +12,7 @@ type batch struct {
 	Writes []*Write
 
 	bytes     int
-	rank      uint64        // see order
+	rank      uint64        // see precedence
 	began     time.Duration // when its first write was submitted
 	newSince  time.Duration // the same, or else when a new write last had to wait for it
 	lastFlown uint64        // the number of the last flight that has carried its writes, or 0
@@ -21,8 +21,8 @@ type batch struct {
 	unordered bool          // it waits for no other batch, since a node has refused its writes
 	lane      *lane         // in which it waits, or nil
 	held      bool
-	stirred   bool    // it is in order.stirred
-	visit     uint64  // the last of order.visits that has met it
+	stirred   bool    // it is in precedence.stirred
+	visit     uint64  // the last of precedence.visits that has met it
 	flight    *Flight // of which it is part, while that is under way
 
 	oneWrite [1]*Write // room for the usual case

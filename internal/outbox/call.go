@@ -38,8 +38,8 @@ type Write struct {
 	unanswered int        // copies that were sent, and of which no node has said that they made no entry
 	until      entry.Time // the latest expiry of any copy
 	batch      *batch     // that has it now
-	places     []place    // none once it holds no later write back
-	ownPlaces  [2]place
+	touches    []touch    // none once it holds no later write back
+	ownTouches [2]touch
 }
 
 // Rebuff is what nodes have said against the requests that began with a write, without judging them.
@@ -56,7 +56,7 @@ func (c *Call) Add(index int, write *entry.Write, body []byte) {
 	c.Writes = c.Writes[:len(c.Writes)+1]
 	w := &c.Writes[len(c.Writes)-1]
 	w.Call, w.Index, w.Body, w.Governing = c, index, body, write.Op >= entry.FirstGovernanceOp
-	w.findPlaces(write)
+	w.findTouches(write)
 }
 
 // Began returns when the call was submitted.
@@ -78,7 +78,7 @@ func (o *Outbox) finish(w *Write, certain bool) bool {
 	if w.finished = true; !certain && w.unanswered > 0 {
 		o.strays.note(w)
 	}
-	o.order.leave(w)
+	o.precedence.leave(w)
 	o.pending -= w.cost()
 	o.pace.unfinished--
 	if w.Call.unfinished--; w.Call.unfinished == 0 {

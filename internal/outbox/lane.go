@@ -17,7 +17,7 @@ type lane struct {
 	queue        queue
 	writes, cost int // of the batches that wait
 	window       window
-	flying       int // the cost of the flights that have had no credit
+	flying       int // the cost of the flights that have had no clearance
 
 	round       uint64 // all setbacks of one round count as one
 	pause       time.Duration
@@ -65,7 +65,7 @@ func (l *lane) dropDead() {
 // open tells whether the lane has a batch, and room for it in the window.
 func (l *lane) open() bool { return l.writes > 0 && !l.window.holds(l.flying) }
 
-// pressed tells whether the window may soon hold writes back. Until then, credit is not worth its packets.
+// pressed tells whether the window may soon hold writes back. Until then, clearance is not worth its packets.
 func (l *lane) pressed() bool { return 4*(l.flying+l.cost) >= 3*l.window.size }
 
 // reset starts anew, at another node or under another leader.

@@ -45,7 +45,7 @@ type Outbox struct {
 
 	fresh, old lane
 	oldBefore  time.Duration // a batch is old if it has been new since before this
-	order      order
+	precedence precedence
 	strays     strays
 	pace       pace
 	flights    []*Flight // in no order
@@ -57,7 +57,7 @@ type Outbox struct {
 
 // New returns an empty Outbox, from which nothing leaves until Route is called.
 func New(config Config) *Outbox {
-	return &Outbox{config: config, old: lane{window: window{gentle: true}}, order: order{last: map[uint64]*place{}}}
+	return &Outbox{config: config, old: lane{window: window{gentle: true}}, precedence: precedence{last: map[uint64]*touch{}}}
 }
 
 // Submit takes all the writes of a call, or none if the outbox is full.
@@ -78,11 +78,11 @@ func (o *Outbox) Submit(now time.Duration, c *Call) (taken bool) {
 			b = new(batch)
 		}
 		if len(b.Writes) == 0 {
-			b.rank, b.began, b.newSince = o.order.rankUnsent(), now, now
+			b.rank, b.began, b.newSince = o.precedence.rankUnsent(), now, now
 			b.Writes = slices.Grow(b.oneWrite[:0], min(len(c.Writes)-i, o.config.MaxBatch))
 		}
 		b.add(w)
-		o.order.enter(w)
+		o.precedence.enter(w)
 		o.pending += w.cost()
 	}
 	o.enqueue(b)

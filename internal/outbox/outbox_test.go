@@ -243,8 +243,8 @@ func TestWritesThatAreGivenUpInAnOutageLeaveNothingBehind(t *testing.T) {
 	for key := range 10_000 {
 		r.Abandon(r.submit(key%7), func(*Write) {})
 	}
-	if queued := len(r.fresh.queue); queued > 4 || r.Pending() != 0 || len(r.order.last) != 0 {
-		t.Errorf("%d batches are queued, at a cost of %d, in %d lines", queued, r.Pending(), len(r.order.last))
+	if queued := len(r.fresh.queue); queued > 4 || r.Pending() != 0 || len(r.precedence.last) != 0 {
+		t.Errorf("%d batches are queued, at a cost of %d, in %d lines", queued, r.Pending(), len(r.precedence.last))
 	}
 }
 

@@ -52,7 +52,7 @@ func (o *Outbox) Settle(now time.Duration, f *Flight, fates []Fate, setback Setb
 		case step == Doubted:
 			doubts = append(doubts, w)
 		case step == UsedUp:
-			o.order.leave(w)
+			o.precedence.leave(w)
 			repeats = append(repeats, w)
 		default:
 			again = append(again, w)
@@ -137,7 +137,7 @@ func (o *Outbox) succeed(now time.Duration, f *Flight) {
 	if o.resumedAt > 0 && f.Left < o.resumedAt+l.window.path {
 		wait = min(wait, l.window.path)
 	}
-	if l.pause = 0; !f.credited {
+	if l.pause = 0; !f.cleared {
 		l.window.answered(f, wait, now)
 	}
 	if !f.Old {
@@ -154,9 +154,9 @@ func (o *Outbox) backOff(now time.Duration, f *Flight, setback Setback) {
 	l.pausedUntil = now + l.pause/2 + time.Duration(o.config.Random.Int64N(int64(l.pause/2)))
 }
 
-// Credited says that a node, which is a round trip away, has passed a flight on to the leader. It then leaves its window.
-func (o *Outbox) Credited(now time.Duration, f *Flight, roundTrip time.Duration) {
+// Cleared says that a node, which is a round trip away, has passed a flight on to the leader. It then leaves its window.
+func (o *Outbox) Cleared(now time.Duration, f *Flight, roundTrip time.Duration) {
 	if l := f.from; !f.Landed() && f.leaveWindow() && f.round == l.round {
-		l.window.credited(f.cost(), f.flying, now-f.Left, roundTrip, now)
+		l.window.cleared(f.cost(), f.flying, now-f.Left, roundTrip, now)
 	}
 }

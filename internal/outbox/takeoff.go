@@ -35,7 +35,7 @@ type Flight struct {
 	Expiry  entry.Time
 	Old     bool      // it comes from the backlog
 	After   []*Flight // that it follows; the owner may clear this
-	Pressed bool      // credit for it would let other writes leave sooner
+	Pressed bool      // clearance for it would let other writes leave sooner
 	Left    time.Duration
 	Owner   any
 
@@ -43,12 +43,12 @@ type Flight struct {
 	follows   bool
 	followers []*Flight
 	doomed    bool   // the leader will cut it short, since one that it follows has failed
-	credited  bool   // it no longer counts in its lane's flying
+	cleared   bool   // it no longer counts in its lane's flying
 	route     uint64 // of the outbox when it left
 	round     uint64 // of its lane then
 	flying    int    // in its lane then
 	beside    int    // in both lanes then, without itself
-	place     int    // in Outbox.flights, counted from 1; 0 once it has landed
+	index     int    // in Outbox.flights, counted from 1; 0 once it has landed
 	checking  bool   // it is in no window: see Doubted
 }
 
@@ -56,7 +56,7 @@ type Flight struct {
 func (f *Flight) Bytes() int { return f.bytes }
 
 // Landed tells whether the flight no longer counts as under way.
-func (f *Flight) Landed() bool { return f.place == 0 }
+func (f *Flight) Landed() bool { return f.index == 0 }
 
 // Node is what a takeoff needs to know of the node that takes the writes.
 type Node struct {
@@ -129,19 +129,19 @@ func (g *gathering) take(b *batch) bool {
 		g.joinRecalled(b)
 	}
 	if !b.unordered && (b.resent() || g.now-b.began > lateAfter) {
-		g.order.takeAlong(b, g.lane)
+		g.precedence.takeAlong(b, g.lane)
 	}
 	if b.dropFinished(); len(b.Writes) == 0 {
 		return true
 	}
-	ahead, into := g.order.ahead(b), &g.free
+	ahead, into := g.precedence.ahead(b), &g.free
 	if len(ahead) > 1 || len(ahead) == 1 && (g.free == nil || ahead[0] != &g.free.batch) {
 		if into = &g.following; !g.canFollow(b, ahead) {
 			g.putOff(b)
 			return true
 		} else if g.lane == &g.fresh && slices.ContainsFunc(ahead, func(other *batch) bool { return other.flight.Old }) {
 			g.hurry(g.now, b) // as the nodes will, in case those must go again
-			ahead = g.order.ahead(b)
+			ahead = g.precedence.ahead(b)
 		}
 	}
 	if *into == nil {
@@ -162,7 +162,7 @@ func (g *gathering) take(b *batch) bool {
 func (g *gathering) joinRecalled(b *batch) {
 	for next := g.lane.first(); next != nil && next.recalled && next.rank > b.rank; next = g.lane.first() {
 		if b.unordered != next.unordered || b.bytes+next.bytes > recalledBytes || !b.hasRoomFor(next, g.config.MaxBatch) ||
-			slices.ContainsFunc(g.order.ahead(next), func(other *batch) bool { return other != b && other.rank >= b.rank }) {
+			slices.ContainsFunc(g.precedence.ahead(next), func(other *batch) bool { return other != b && other.rank >= b.rank }) {
 			return
 		}
 		g.lane.remove(next)
@@ -190,7 +190,7 @@ func (g *gathering) putOff(b *batch) {
 			return
 		}
 	}
-	hold(b, g.order.ahead(b))
+	hold(b, g.precedence.ahead(b))
 }
 
 // fits tells whether a flight that has writes can take a batch too. One that is sent again travels as it is, since the
@@ -212,12 +212,12 @@ func (f *Flight) appendUnfollowed(flights []*Flight, batches []*batch) []*Flight
 }
 
 func (o *Outbox) launch(now time.Duration, ledgerTime entry.Time, f *Flight) {
-	number := o.order.rankFlown()
+	number := o.precedence.rankFlown()
 	if !f.resent() {
 		f.rank = number
 	}
 	f.lastFlown, f.followed = number, f.followed+min(len(f.After), 1)
-	o.order.stirBehind(&f.batch)
+	o.precedence.stirBehind(&f.batch)
 	// The expiry runs from when the writes were submitted. The oldest are still left two thirds of a lifetime.
 	wanted := ledgerTime.Add(protocol.RequestLifetime - min(now-f.began, protocol.RequestLifetime/3))
 	f.Expiry = o.strays.expiry(f.Writes, wanted, ledgerTime)
@@ -231,7 +231,7 @@ func (o *Outbox) launch(now time.Duration, ledgerTime entry.Time, f *Flight) {
 	f.beside = o.fresh.flying + o.old.flying
 	o.flights, o.pace.flying, l.flying = append(o.flights, f), o.pace.flying+len(f.Writes), l.flying+f.cost()
 	f.Old, f.Pressed, f.Left = l == &o.old, l.pressed(), now
-	f.follows, f.round, f.flying, f.place = len(f.After) > 0, l.round, l.flying, len(o.flights)
+	f.follows, f.round, f.flying, f.index = len(f.After) > 0, l.round, l.flying, len(o.flights)
 	if !f.Old {
 		o.pace.left(now)
 	}
@@ -244,10 +244,10 @@ func (o *Outbox) land(f *Flight) bool {
 	}
 	last := len(o.flights) - 1
 	moved := o.flights[last]
-	o.flights[f.place-1], moved.place = moved, f.place
+	o.flights[f.index-1], moved.index = moved, f.index
 	o.flights[last], o.flights = nil, o.flights[:last]
-	f.place, f.flight, o.pace.flying = 0, nil, o.pace.flying-len(f.Writes)
-	if !f.credited {
+	f.index, f.flight, o.pace.flying = 0, nil, o.pace.flying-len(f.Writes)
+	if !f.cleared {
 		f.from.flying -= f.cost()
 	}
 	o.config.Landed(f)
@@ -256,9 +256,9 @@ func (o *Outbox) land(f *Flight) bool {
 
 // leaveWindow reports false if a flight that is under way has left it already.
 func (f *Flight) leaveWindow() bool {
-	if f.credited {
+	if f.cleared {
 		return false
 	}
-	f.credited, f.from.flying = true, f.from.flying-f.cost()
+	f.cleared, f.from.flying = true, f.from.flying-f.cost()
 	return true
 }

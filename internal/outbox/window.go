@@ -17,7 +17,7 @@ const (
 // window is how much cost a lane keeps in flight without a word from its node. So a backlog stays with the
 // client, where new writes can pass it and a change of node does not send it twice.
 //
-// That word is a receipt or, while writes are queued here, credit: the node says that it has passed a write on to
+// That word is a receipt or, while writes are queued here, clearance: the node says that it has passed a write on to
 // the leader. Receipts alone cannot tell a queue from cold links or slow disks, which a narrower window does not
 // cure.
 type window struct {
@@ -54,9 +54,9 @@ func (w *window) answered(f *Flight, wait, now time.Duration) {
 // explained is how long a receipt may take with no queue on its way.
 func (w *window) explained() time.Duration { return min(max(w.path, w.unloaded)*3/2, longestPath) }
 
-// credited adjusts it to the wait for credit, from a node that is a round trip away. A node passes writes on at
-// once until the leader has enough, so quick credit is no reason to grow far.
-func (w *window) credited(cost, flying int, wait, roundTrip, now time.Duration) {
+// cleared adjusts it to the wait for clearance, from a node that is a round trip away. A node passes writes on at
+// once until the leader has enough, so quick clearance is no reason to grow far.
+func (w *window) cleared(cost, flying int, wait, roundTrip, now time.Duration) {
 	w.scale(cost, flying, max(w.size, spanning(4*roundTrip)), wait, roundTrip*3/2, now)
 }
 

@@ -49,14 +49,14 @@ const (
 	KindStatus                      // no body; JSON: Status
 	_                               // this number and the next are not used again
 	_
-	KindAbridge  // no bodies; asks for the answers to writes on this connection to be abridged
-	KindEvents   // Events, EventsReply
-	KindCredit   // no bodies; is answered once the next write on this connection no longer waits at the node
-	KindList     // List, ListReply
-	KindHello    // JSON: Hello, no body
-	KindAt       // At, and the reply to the call inside it
-	KindOldWrite // as KindWrite, for writes out of a backlog, which get only the room that new ones leave
-	KindAfter    // After, WriteReply
+	KindAbridge   // no bodies; asks for the answers to writes on this connection to be abridged
+	KindEvents    // Events, EventsReply
+	KindClearance // no bodies; is answered once the next write on this connection no longer waits at the node
+	KindList      // List, ListReply
+	KindHello     // JSON: Hello, no body
+	KindAt        // At, and the reply to the call inside it
+	KindOldWrite  // as KindWrite, for writes out of a backlog, which get only the room that new ones leave
+	KindAfter     // After, WriteReply
 )
 
 // What a node sends.

@@ -72,7 +72,7 @@ func newNodes(l *local, _ int) {
 // decay removes a pack, or cuts off its index, on each of a minority, and makes a page unreadable on every other voter.
 func decay(l *local, _ int) {
 	l.grow()
-	unpacked := func(name string) bool { return packtest.Reach(l.DataDir(name), 0) < 256 }
+	unpacked := func(name string) bool { return packtest.PackedUntil(l.DataDir(name), 0) < 256 }
 	if !await(20*time.Millisecond, func() bool { return !slices.ContainsFunc(l.voters, unpacked) }) { // A first pack takes seconds.
 		l.Incident("some voter has no pack to damage")
 	}
@@ -114,7 +114,7 @@ func (l *local) removeFile(name, pattern string, kill bool, spot float64) {
 	l.revive(name)
 	restored := func() bool { // Other packs may take its place.
 		info, err := os.Stat(path)
-		return (err != nil || info.Size() == size) && packtest.Reach(l.DataDir(name), lost.First) >= lost.End && !l.unready(name)
+		return (err != nil || info.Size() == size) && packtest.PackedUntil(l.DataDir(name), lost.First) >= lost.End && !l.unready(name)
 	}
 	if !await(20*time.Millisecond, restored) {
 		l.Incident("%s has not got %s back", name, path)

@@ -64,7 +64,7 @@ func RunNode(dir string) int {
 	clock := func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
 	options := node.Options{FS: drive, Clock: clock, Log: log, Links: operator.wrap, Listener: operator.listen}
 	if os.Getenv(agedVariable) != "" {
-		options.FS, options.Limits.SnapshotGap = pages, 100
+		options.FS, options.Limits.SnapshotLag = pages, 100
 	}
 	if os.Getenv(smallPacksVariable) != "" {
 		options.Ledger.SegmentHeight, options.Ledger.RecentBytes = smallPackHeight, 8<<10

@@ -102,7 +102,7 @@ var inputs = []input{
 	{kind: protocol.KindStatus, name: "plain", body: empty},
 	{kind: protocol.KindHello, name: "plain", body: func(*flooder, *rand.Rand) protocol.Body { return protocol.JSON(protocol.Hello{Fences: true}) }},
 	{kind: protocol.KindAbridge, name: "plain", body: empty},
-	{kind: protocol.KindCredit, name: "with no write", waits: true, body: empty},
+	{kind: protocol.KindClearance, name: "with no write", waits: true, body: empty},
 }
 
 func empty(*flooder, *rand.Rand) protocol.Body { return protocol.Raw(nil) }

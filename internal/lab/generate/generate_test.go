@@ -116,7 +116,7 @@ func TestALedgerIsGeneratedIntoASharedBucket(t *testing.T) {
 			t.Errorf("%v gives %v: %s", args, err, output)
 		}
 	}
-	if reach := packtest.Reach(network.DataDir("n3"), 0); reach != 0 {
+	if reach := packtest.PackedUntil(network.DataDir("n3"), 0); reach != 0 {
 		t.Errorf("the disk has the first %d entries", reach)
 	}
 }

@@ -35,7 +35,7 @@ func (w *world) runFront(p *process, readsThrough uint64) {
 	for _, e := range p.judge.Ready(&p.status, readsThrough) {
 		w.forward(p.id, idOf(e.To), &e.Message)
 	}
-	for _, order := range p.judge.Orders(w.clockOf(p).Elapsed, p.Replica, &p.status) {
+	for _, order := range p.judge.DueExcerpts(w.clockOf(p).Elapsed, p.Replica, &p.status) {
 		w.forward(p.id, idOf(order.To), order.Fill(p.ledger))
 	}
 	for more := true; more; {

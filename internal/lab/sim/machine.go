@@ -113,9 +113,9 @@ func (w *world) start(m *machine) {
 	config.Release, config.Installed = p.release, m.order
 	config.FromSnapshot, m.installed = m.installed, false
 	if m.unproven {
-		config.Trusted, config.Unproven, config.Lost = false, true, platform.Reach{}
+		config.Trusted, config.Unproven, config.Lost = false, true, platform.Extent{}
 	}
-	p.compares = config.Unproven || config.Lost != platform.Reach{}
+	p.compares = config.Unproven || config.Lost != platform.Extent{}
 	if !m.erased {
 		config.Key = w.consortium.Node(m.name).Key
 	}

@@ -262,7 +262,7 @@ var plantedBugs = []plantedBug{
 	}},
 	// A signature that came before its entries goes into a certificate unchecked.
 	{"early-unchecked", []edit{
-		inCore("signatures.go", "endorsement{Signer: signer})\n\t}\n\tdelete", "endorsement{Signer: signer, checked: true})\n\t}\n\tdelete"),
+		inCore("signatures.go", "tallied{Signer: signer})\n\t}\n\tdelete", "tallied{Signer: signer, checked: true})\n\t}\n\tdelete"),
 	}},
 	// A node whose disk may be another's goes by the first voter that it hears.
 	{"compare-with-one", []edit{

@@ -269,5 +269,5 @@ func TestJoinerFarBehindStartsFromASnapshot(t *testing.T) {
 		s.expect(s.counts["snapshots installed"] == 1, "it took one snapshot, not %d", s.counts["snapshots installed"])
 		s.kill(1)
 		s.recover(first)
-	}, func(w *weather) { w.limits.SnapshotGap, w.limits.MessageBytes, w.limits.WindowBytes = 40, 1, 1 })
+	}, func(w *weather) { w.limits.SnapshotLag, w.limits.MessageBytes, w.limits.WindowBytes = 40, 1, 1 })
 }

@@ -147,7 +147,7 @@ func (f *flight) String() string {
 func (*flight) Gone() bool { return false }
 
 func (f *flight) left(w *world) {
-	f.sender.box.Credited(w.now, f.sent, ms/2)
+	f.sender.box.Cleared(w.now, f.sent, ms/2)
 	f.sender.takeOff()
 }
 

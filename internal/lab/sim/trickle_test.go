@@ -9,7 +9,7 @@ import (
 )
 
 // farBehindAt40 makes a node prefer a snapshot to the log that longHistory writes.
-func farBehindAt40(w *weather) { w.limits.SnapshotGap, w.limits.MessageBytes = 40, 1 }
+func farBehindAt40(w *weather) { w.limits.SnapshotLag, w.limits.MessageBytes = 40, 1 }
 
 // longHistory commits over 100 entries. No snapshot follows, so the log alone can bring a node back.
 func (s *stage) longHistory() {

@@ -62,7 +62,7 @@ func drawWeather(seed uint64, r *rand.Rand) weather {
 		length: oneOf(r, 2000*ms, 3000*ms, 5000*ms, 10000*ms) + time.Duration(r.Int64N(int64(time.Second))),
 		limits: replica.Limits{
 			MessageBytes: oneOf(r, 1, 400, 0), WindowBytes: oneOf(r, 1000, 0),
-			UncommittedBytes: oneOf[uint64](r, 2000, 0), SnapshotGap: oneOf[uint64](r, 12, 0, 0),
+			UncommittedBytes: oneOf[uint64](r, 2000, 0), SnapshotLag: oneOf[uint64](r, 12, 0, 0),
 		},
 		delay: oneOf(r, ms, 10*ms, 50*ms), syncDelay: oneOf(r, ms, 10*ms, 50*ms),
 		late: oneOf(r, 0, 0.01, 0.1), stall: oneOf(r, 0, 0, 0.03),

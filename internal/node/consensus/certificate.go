@@ -9,9 +9,9 @@ import (
 	"tidewater.example/tidewater/sig"
 )
 
-// endorsement is a voter's signature in a tally. Many are never needed, so each is
+// tallied is a voter's signature in a tally. Many are never needed, so each is
 // checked only when it is likely to go into a certificate.
-type endorsement struct {
+type tallied struct {
 	entry.Signer
 	checked bool
 	passed  bool // the leader has considered it for the far regions
@@ -33,16 +33,16 @@ func (c *Core) signCheckpoints(above uint64) (signed []*checkpoint) {
 			signature := c.standing.key.Sign(p.Text(c.config.Ledger))
 			p.own, c.standing.hasSigned = &signature, true
 			signed = append(signed, p)
-			c.endorse(p, endorsement{Signer: entry.Signer{Node: c.name, Signature: signature}, checked: true})
+			c.addToTally(p, tallied{Signer: entry.Signer{Node: c.name, Signature: signature}, checked: true})
 		}
 	}
 	t.considered = through
 	return signed
 }
 
-// endorse adds a signature to a tally. Each checkpoint goes by the sets that it names.
-func (c *Core) endorse(p *checkpoint, e endorsement) {
-	if !isVoter(p.roster, e.Node) || p.endorsedBy(e.Node) {
+// addToTally adds a signature to a tally. Each checkpoint goes by the sets that it names.
+func (c *Core) addToTally(p *checkpoint, e tallied) {
+	if !isVoter(p.roster, e.Node) || p.signedBy(e.Node) {
 		return
 	}
 	if e.checked {
@@ -51,7 +51,7 @@ func (c *Core) endorse(p *checkpoint, e endorsement) {
 		p.tally = append(p.tally, e)
 	}
 	t := &c.tallying
-	if p.Size > t.ripe && len(p.tally) >= p.roster.Current.Majority() && quorum(p.roster, p.endorsedBy) {
+	if p.Size > t.ripe && len(p.tally) >= p.roster.Current.Majority() && quorum(p.roster, p.signedBy) {
 		t.ripe = p.Size
 	}
 	if l := c.leading; l != nil && len(l.regions) > 0 && !slices.Contains(l.grown, p) {
@@ -59,8 +59,8 @@ func (c *Core) endorse(p *checkpoint, e endorsement) {
 	}
 }
 
-func (p *checkpoint) endorsedBy(name string) bool {
-	return slices.ContainsFunc(p.tally, func(e endorsement) bool { return e.Node == name })
+func (p *checkpoint) signedBy(name string) bool {
+	return slices.ContainsFunc(p.tally, func(e tallied) bool { return e.Node == name })
 }
 
 // certify commits the newest checkpoint that has enough signatures. Every node does that, not only the leader.
@@ -68,7 +68,7 @@ func (c *Core) certify() {
 	ripe := c.tail.checkpoints[:c.tail.through(c.tallying.ripe)]
 	c.tallying.ripe = 0
 	for _, p := range slices.Backward(ripe) {
-		for quorum(p.roster, p.endorsedBy) {
+		for quorum(p.roster, p.signedBy) {
 			if certificate := c.assemble(p); certificate != nil {
 				c.commitTo(p, certificate)
 				return
@@ -81,7 +81,7 @@ func (c *Core) certify() {
 // checkAhead checks the signatures that the next commit has so far, so that it will wait only for the check of its last.
 func (c *Core) checkAhead() {
 	if len(c.tail.checkpoints) > 0 {
-		c.checkEndorsements(c.tail.checkpoints[0], func(string) bool { return true })
+		c.checkTally(c.tail.checkpoints[0], func(string) bool { return true })
 	}
 }
 
@@ -99,15 +99,15 @@ func (c *Core) assemble(p *checkpoint) *entry.Certificate {
 			}
 		}
 	}
-	if !c.checkEndorsements(p, chosen) {
+	if !c.checkTally(p, chosen) {
 		return nil
 	}
 	slices.SortFunc(certificate.Signers, func(a, b entry.Signer) int { return strings.Compare(a.Node, b.Node) })
 	return certificate
 }
 
-// checkEndorsements tells whether the signatures of the chosen voters all hold. It removes the bad ones from the tally.
-func (c *Core) checkEndorsements(p *checkpoint, chosen func(name string) bool) bool {
+// checkTally tells whether the signatures of the chosen voters all hold. It removes the bad ones from the tally.
+func (c *Core) checkTally(p *checkpoint, chosen func(name string) bool) bool {
 	var checks []sig.Check
 	var places []int
 	var text []byte

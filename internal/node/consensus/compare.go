@@ -25,15 +25,15 @@ import (
 // has kept, and counts once its log covers that.
 
 // compares tells whether the node may be confirmed by a comparison.
-func (c *Core) compares() bool { return c.config.Unproven || c.config.Lost != Reach{} }
+func (c *Core) compares() bool { return c.config.Unproven || c.config.Lost != Extent{} }
 
 // comparison is what a node with such a disk has learned from the other voters.
 type comparison struct {
-	sound    map[string]bool // by each voter that has answered
-	term     uint64          // the highest
-	best     campaign        // the best log
-	fence    uint64          // the term from which answers count; 0 until all have answered once
-	complete bool
+	sound      map[string]bool // by each voter that has answered
+	term       uint64          // the highest
+	best       campaign        // the best log
+	countsFrom uint64          // the term from which answers count; 0 until all have answered once
+	complete   bool
 }
 
 // soundDisk tells whether nothing shows this node's disk to be empty, damaged or old.
@@ -45,7 +45,7 @@ func (c *Core) heardLog(from string, m *Message) {
 	if !c.compares() || c.config.ByMark || m.Nonce != c.config.Nonce || k.sound[from] {
 		return
 	}
-	if m.Term < k.fence {
+	if m.Term < k.countsFrom {
 		c.sayOutdated(from)
 		return
 	}
@@ -90,11 +90,11 @@ func (c *Core) confirmByComparison() {
 			return
 		}
 		by, k.best = "the mark in its platform counter", campaign{lastTerm: lost.LastTerm, size: cmp.Or(lost.MarkSize, lost.Size)}
-	} else if k.fence == 0 {
+	} else if k.countsFrom == 0 {
 		// A new term would depose a leader, who may well confirm this node without that.
 		if c.leader() == "" && c.clock.due(c.standing.ownDiskAt) {
-			k.fence, k.sound, k.best = max(k.term, c.term)+1, nil, campaign{lastTerm: c.config.Lost.LastTerm, size: c.config.Lost.Size}
-			c.enterTerm(k.fence)
+			k.countsFrom, k.sound, k.best = max(k.term, c.term)+1, nil, campaign{lastTerm: c.config.Lost.LastTerm, size: c.config.Lost.Size}
+			c.enterTerm(k.countsFrom)
 		}
 		return
 	}

@@ -27,7 +27,7 @@ type Config struct {
 	// Unproven says that the disk would be trusted, if it were known to be this node's own.
 	Unproven bool
 	// Lost is how far the node had got, if its disk has lost its last frames.
-	Lost Reach
+	Lost Extent
 	// ByMark says that Lost alone may be gone by, since nothing suggests that the platform counter has been restored.
 	ByMark bool
 	// VotedIn is the term of a vote that the platform counter knows of, and this disk may not.
@@ -47,9 +47,9 @@ type Limits struct {
 	WindowBytes int
 	// UncommittedBytes bounds the leader's log past the commit point: 16 MiB.
 	UncommittedBytes uint64
-	// SnapshotGap is how many entries a node must lack to prefer a snapshot: about a million. They
+	// SnapshotLag is how many entries a node must lack to prefer a snapshot: about a million. They
 	// must also be an eighth of the ledger.
-	SnapshotGap uint64
+	SnapshotLag uint64
 	// SurgeRate is the growth of the log, in bytes a second, from which a node is in a surge: 5 MiB. The peak load is about half of that.
 	SurgeRate int
 	// ShowWork is how much checking, in entries, is worth waking the followers for before the root entry: 96.
@@ -62,7 +62,7 @@ func (l Limits) withDefaults() Limits {
 		MessageBytes:     cmp.Or(l.MessageBytes, 512<<10),
 		WindowBytes:      cmp.Or(l.WindowBytes, 8<<20),
 		UncommittedBytes: cmp.Or(l.UncommittedBytes, 16<<20),
-		SnapshotGap:      cmp.Or(l.SnapshotGap, 1<<20),
+		SnapshotLag:      cmp.Or(l.SnapshotLag, 1<<20),
 		SurgeRate:        cmp.Or(l.SurgeRate, 5<<20),
 		ShowWork:         cmp.Or(l.ShowWork, 96),
 	}

@@ -66,8 +66,8 @@ type Core struct {
 
 	catchUp      catchUp
 	forage       forage
-	orders       []order // of the nodes that it supplies
-	wantSnapshot bool    // the owner has asked for a snapshot point, and no leader has been told yet
+	questions    []question // of the nodes that it supplies
+	wantSnapshot bool       // the owner has asked for a snapshot point, and no leader has been told yet
 	effects      Effects
 }
 
@@ -255,7 +255,7 @@ func (c *Core) Ready(now Now) Effects {
 		c.askDisownings()
 		c.watchLeader()
 	}
-	c.serveOrders()
+	c.serveQuestions()
 	if c.doubts() {
 		c.probe()
 	}

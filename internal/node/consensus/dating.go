@@ -14,10 +14,10 @@ import (
 // agree, and only once they have kept to that for a while.
 
 const (
-	// An idle leader dates a root entry this often, so a longer gap in the log means that it could not commit.
+	// An idle leader dates a root entry this often, so a longer pause in the log means that it could not commit.
 	idleRootAfter = time.Hour
-	// A gap that is longer than this is a leap. The network may have been off, or its clocks may be wrong.
-	longestGap = 24 * time.Hour
+	// A pause that is longer than this is a leap. The network may have been off, or its clocks may be wrong.
+	longestPause = 24 * time.Hour
 	// The wait for a leap is in seconds, and grows with the square of its length: an outage of a month is
 	// plausible, and one of a year is not.
 	month             = 30 * 24 * time.Hour
@@ -27,9 +27,9 @@ const (
 	undatedBefore = entry.Time(120 * month / time.Millisecond)
 )
 
-// leap is the wait before ledger time crosses a long gap. Every node counts it, so that a new leader need not begin anew.
+// leap is the wait before ledger time crosses a long pause. Every node counts it, so that a new leader need not begin anew.
 type leap struct {
-	from   entry.Time // the log's time, which stays while the wait lasts; 0 if there is no gap
+	from   entry.Time // the log's time, which stays while the wait lasts; 0 if there is no pause
 	seenAt time.Duration
 	wait   time.Duration // what is left of it
 	logged bool
@@ -70,26 +70,26 @@ func (c *Core) compareClocks() {
 // medianTime is the latest time that a majority is known to have reached.
 func (c *Core) medianTime() entry.Time { return c.clock.earlyMedian.Add(c.clock.reading.Elapsed) }
 
-// gap is how far the voters' clocks are past the log.
-func (c *Core) gap() time.Duration { return between(c.log.Time(), c.medianTime()) }
+// undated is how far the voters' clocks are past the log.
+func (c *Core) undated() time.Duration { return between(c.log.Time(), c.medianTime()) }
 
-func (c *Core) leaps() bool { return c.gap() > longestGap && c.log.Time() >= undatedBefore }
+func (c *Core) leaps() bool { return c.undated() > longestPause && c.log.Time() >= undatedBefore }
 
 func (c *Core) watchLeap() {
-	l, gap := &c.clock.leap, c.gap()
+	l, undated := &c.clock.leap, c.undated()
 	if !c.leaps() {
 		*l = leap{}
 		return
 	}
-	if l.from != c.log.Time() { // a node that was only behind has waited for another gap than this
+	if l.from != c.log.Time() { // a node that was only behind has waited for another pause than this
 		*l = leap{from: c.log.Time(), seenAt: c.clock.now}
 	}
-	months := float64(gap) / float64(month)
+	months := float64(undated) / float64(month)
 	wait := min(c.timing.JumpWait, time.Duration(max(leastLeapWait, leapWaitForAMonth*months*months))*time.Second)
 	l.wait = max(0, wait-c.clock.since(l.seenAt))
 	if c.leading != nil && l.wait > 0 && !l.logged {
 		l.logged = true
-		c.eventf("the clocks are %v past the last entry: taking no writes for %v, in case they are wrong", gap.Round(time.Hour), l.wait.Round(time.Second))
+		c.eventf("the clocks are %v past the last entry: taking no writes for %v, in case they are wrong", undated.Round(time.Hour), l.wait.Round(time.Second))
 	}
 }
 
@@ -175,7 +175,7 @@ func (c *Core) secondHolder(date entry.Time) bool {
 type ClockHealth struct {
 	Jump        time.Duration // of this node's clock, which it does not yet believe
 	PastMembers time.Duration // how far its clock is ahead of the members', which it goes by meanwhile
-	Leap        time.Duration // unless it follows a leader, the gap that ledger time has yet to cross
+	Leap        time.Duration // unless it follows a leader, the pause that ledger time has yet to cross
 	LeapWait    time.Duration // until it does
 	LedgerAhead time.Duration // of this node's clock
 }
@@ -183,7 +183,7 @@ type ClockHealth struct {
 func (c *Core) clockHealth() ClockHealth {
 	h := ClockHealth{Jump: c.clock.wall.doubted(), PastMembers: c.clock.check.held}
 	if wait := c.clock.leap.wait; wait > 0 && (c.leading != nil || c.leader() == "") { // a follower may just be behind
-		h.Leap, h.LeapWait = c.gap(), wait
+		h.Leap, h.LeapWait = c.undated(), wait
 	}
 	if ahead := between(c.clock.reading.Wall, c.log.Time()); ahead > c.timing.MaxAhead {
 		h.LedgerAhead = ahead

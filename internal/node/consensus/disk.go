@@ -51,7 +51,7 @@ func (c *Core) flush() {
 	// whole at its next start.
 	stamped := c.standing.confirmed
 	d.pending = append(d.pending, pendingSync{
-		sequence: c.log.Flush(stamped, len(d.held) > 0, c.ownReach()), term: c.term, size: c.log.Size(), bytes: c.tail.appended,
+		sequence: c.log.Flush(stamped, len(d.held) > 0, c.ownExtent()), term: c.term, size: c.log.Size(), bytes: c.tail.appended,
 		stamped: stamped, retired: c.standing.key == nil, held: d.held, startedAt: c.clock.now,
 	})
 	d.dirty, d.certificateWaits, d.held = false, false, nil

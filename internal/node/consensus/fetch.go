@@ -16,7 +16,7 @@ type Fetch struct {
 
 	number      uint64
 	follower    string
-	ordered     bool // this node reads as that follower's supplier
+	supplied    bool // this node reads as that follower's supplier
 	term, epoch uint64
 	inFlight    int // bytes before the first message
 	limits      Limits

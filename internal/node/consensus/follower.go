@@ -31,7 +31,7 @@ type following struct {
 	received      uint64 // the highest number of an append that came directly
 	rejected      uint64 // the highest epoch in which an append did not fit
 	direct        bool   // it has rejected a relayed append, which it must have from the leader itself
-	gap           gap
+	early         earlyAppends
 	stillness     stillness
 	asking        asking
 	toil          toil
@@ -103,7 +103,7 @@ func (c *Core) onAppend(from string, m *Message) {
 func (c *Core) placeAppend(m *Message) {
 	if received := c.received(); !c.keepEarly(m) {
 		if c.takeAppend(m); c.received() > received {
-			c.closeGap()
+			c.takeEarlyAppends()
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (c *Core) goOnForaging() {
 			}
 		}
 		if f.parts, f.bytes = nil, 0; c.log.Size() > size {
-			c.closeGap()
+			c.takeEarlyAppends()
 			size, f.movingAt = c.log.Size(), c.clock.now
 		}
 	}

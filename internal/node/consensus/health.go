@@ -25,7 +25,7 @@ type Health struct {
 // Health takes a wait of more than patience for a stall.
 func (c *Core) Health(patience time.Duration) Health {
 	h := Health{
-		Size: c.log.Size(), Commit: c.commit, OldDisk: !c.config.Trusted && !c.config.Unproven, CutShort: c.config.Lost != Reach{},
+		Size: c.log.Size(), Commit: c.commit, OldDisk: !c.config.Trusted && !c.config.Unproven, CutShort: c.config.Lost != Extent{},
 		Congested: c.log.Congested() && !c.log.Overfull(),
 		ReadWait:  max(c.batchWait(), c.loadWait()), LeaderStalls: c.following != nil && !c.following.lost && c.following.leaderStalls,
 		Refusing: c.following != nil && c.following.refusal != NotRefused, Unheard: c.unheard(), ByMark: c.config.ByMark, Clock: c.clockHealth(),

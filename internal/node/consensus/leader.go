@@ -37,7 +37,7 @@ type leadership struct {
 
 	roundAt     time.Duration // when the last round for reads began
 	heartbeatAt time.Duration
-	commits     []commitMark // at the latest heartbeats, the oldest first
+	commits     []commitSample // at the latest heartbeats, the oldest first
 	asks        []ask
 
 	electors   *ballots

@@ -55,7 +55,7 @@ type Log interface {
 	// Flush starts a sync of all changes so far. If stamped, the sync also stamps the disk, and is
 	// not done until the platform counter has advanced. If a vote waits for it, it is not done until
 	// the counter knows of that, by a stamp or without. The counter keeps reach with the stamp. Sequence numbers rise.
-	Flush(stamped, votes bool, reach Reach) (sequence uint64)
+	Flush(stamped, votes bool, extent Extent) (sequence uint64)
 }
 
 // RootEnd is a log that ends with a root entry.
@@ -74,7 +74,7 @@ type checkpoint struct {
 	bytes  uint64             // tail.appended as of this entry
 	at     time.Duration      // when it was appended here
 	own    *sig.Signature
-	tally  []endorsement
+	tally  []tallied
 }
 
 // tail indexes the log past the commit point.

@@ -13,8 +13,8 @@ import (
 // certified snapshot, or once enough voters have disowned it (disown.go). So the mark holds every certified checkpoint
 // that the node has signed. The platform counter keeps a copy, for when the log is lost.
 
-// Reach is how far a node has got: its term, the end of its log, and its mark, whose term is LastTerm.
-type Reach struct {
+// Extent is how far a node has got: its term, the end of its log, and its mark, whose term is LastTerm.
+type Extent struct {
 	Term           uint64
 	LastTerm, Size uint64
 	MarkSize       uint64
@@ -22,14 +22,14 @@ type Reach struct {
 	Switched       bool // it has committed the vote for proved elections
 }
 
-func (r Reach) mark() entry.Mark {
+func (r Extent) mark() entry.Mark {
 	return entry.Mark{Term: r.LastTerm, Size: r.MarkSize, Root: r.MarkRoot}
 }
 
-func (c *Core) ownReach() Reach {
+func (c *Core) ownExtent() Extent {
 	size := c.sealedSize()
 	root, _ := c.treeAt(size) // the tree always has the end of its last root entry
-	return Reach{c.term, c.log.Term(), c.log.Size(), size, root, c.committedRoster.ProvesElections()}
+	return Extent{c.term, c.log.Term(), c.log.Size(), size, root, c.committedRoster.ProvesElections()}
 }
 
 // mark returns the mark that this node votes by.
@@ -37,7 +37,7 @@ func (c *Core) mark() entry.Mark {
 	if lost := c.config.Lost; !c.standing.confirmed && lost.MarkSize > 0 {
 		return lost.mark()
 	}
-	return c.ownReach().mark()
+	return c.ownExtent().mark()
 }
 
 // entryAt returns the root entry with which a mark ends, or nil if that is not at hand.

@@ -46,7 +46,7 @@ type progress struct {
 	epoch       uint64
 	next        uint64
 	nextTree    merkle.Hash // the root at next; zero if not at hand
-	window      []flight
+	window      []sentAppend
 	windowBytes int
 	carried     int // bytes that it has synced on this link, up to a full window
 	sentRound   uint64
@@ -81,8 +81,8 @@ type progress struct {
 	abreastAt   time.Duration // and not to trail
 }
 
-// flight is one append that its follower has yet to sync.
-type flight struct {
+// sentAppend is one append that its follower has yet to sync.
+type sentAppend struct {
 	end    uint64
 	bytes  int
 	sentAt time.Duration
@@ -161,8 +161,8 @@ func (c *Core) up(p *progress) bool {
 // once it has kept pace for as long again, which lets it close what was left of the gap.
 const paceSlack = 4
 
-// commitMark is the leader's commit point at a heartbeat.
-type commitMark struct {
+// commitSample is the leader's commit point at a heartbeat.
+type commitSample struct {
 	size uint64
 	at   time.Duration
 }
@@ -170,8 +170,8 @@ type commitMark struct {
 // noteCommit keeps marks for longer than any follower may trail.
 func (c *Core) noteCommit() {
 	l := c.leading
-	l.commits = slices.DeleteFunc(l.commits, func(m commitMark) bool { return c.clock.since(m.at) > 2*c.timing.ElectionTimeout })
-	l.commits = append(l.commits, commitMark{c.commit, c.clock.now})
+	l.commits = slices.DeleteFunc(l.commits, func(m commitSample) bool { return c.clock.since(m.at) > 2*c.timing.ElectionTimeout })
+	l.commits = append(l.commits, commitSample{c.commit, c.clock.now})
 }
 
 // checkPace goes by what a follower has reached, and by how its stream flows.

@@ -12,8 +12,8 @@ const (
 	// A follower takes what is sent to its region until it has this many windows in flight. Otherwise the
 	// voters' windows would open at different moments, and each would be sent its own copy.
 	windowsWhileSharing = 2
-	// joinGap is by how many entries a follower may trail a neighbour, and be brought up to it before both go on.
-	joinGap = 32 * manyEntries
+	// joinLag is by how many entries a follower may trail a neighbour, and be brought up to it before both go on.
+	joinLag = 32 * manyEntries
 )
 
 // PassOn returns what the receiver of a message must send at once, before it checks or applies anything.
@@ -99,7 +99,7 @@ func (r *replicator) hindmost(p *progress) *progress {
 	last := p
 	for _, q := range p.region {
 		behind := q.next < last.next || q.next == last.next && q.fetching
-		if behind && q.next+joinGap >= p.next && r.shares(q) && r.present(q) {
+		if behind && q.next+joinLag >= p.next && r.shares(q) && r.present(q) {
 			last = q
 		}
 	}

@@ -171,7 +171,7 @@ func (r *replicator) sendRecent(p *progress, end uint64) bool {
 // sendEntries feeds a follower, and with it the neighbours whose streams stand within the same entries.
 func (r *replicator) sendEntries(p *progress, loaded Loaded) {
 	m := &Message{Size: p.next, Tree: loaded.Before, Entries: loaded.Entries, Certificate: loaded.Waypoint}
-	sent := flight{end: m.end(), bytes: sizeOf(m.Entries), sentAt: r.clock.now, tree: loaded.After}
+	sent := sentAppend{end: m.end(), bytes: sizeOf(m.Entries), sentAt: r.clock.now, tree: loaded.After}
 	whole := entry.UnitLength(m.Entries[0]) > 0 // a follower may have claimed to stand within a unit, and the others would refuse that
 	party := partyOf(p, func(q *progress) bool { return whole && m.Size <= q.next && q.next < sent.end && r.shares(q) })
 	for _, q := range party {

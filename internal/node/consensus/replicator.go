@@ -71,7 +71,7 @@ func (c *Core) fetch(f Fetch) {
 // Fetched takes the answer to one of Effects.Fetch.
 func (c *Core) Fetched(now Now, f Fetch, loaded Loaded) {
 	c.reading.endLoad(f.number)
-	if c.clock.advance(now); f.ordered {
+	if c.clock.advance(now); f.supplied {
 		c.supplyFetched(f, loaded)
 	} else if c.leading != nil && f.term == c.term {
 		c.leading.fetched(c.head(), f, loaded)

@@ -45,8 +45,8 @@ type suspicion struct {
 func (p *progress) owedByRelay() bool { return p.match < p.viaEnd }
 
 // oldestOwed returns the first append that a follower has not acknowledged, or nil.
-func (p *progress) oldestOwed() *flight {
-	if i := slices.IndexFunc(p.window, func(f flight) bool { return f.end > p.match }); i >= 0 {
+func (p *progress) oldestOwed() *sentAppend {
+	if i := slices.IndexFunc(p.window, func(f sentAppend) bool { return f.end > p.match }); i >= 0 {
 		return &p.window[i]
 	}
 	return nil
@@ -90,7 +90,7 @@ func (r *replicator) watchRelay(p *progress) {
 // They may no longer be in its region.
 func (r *replicator) restartBehind(relay *progress) {
 	for _, q := range r.followers {
-		if slices.ContainsFunc(q.window, func(f flight) bool {
+		if slices.ContainsFunc(q.window, func(f sentAppend) bool {
 			return f.via == relay && f.end > q.match && f.number > relay.received
 		}) {
 			relay.failedAt = r.clock.now
@@ -118,7 +118,7 @@ func (r *replicator) missed(p *progress) bool {
 
 // suspects tells whether to give up an append that has not reached its relay: that is silent, or takes nothing,
 // while the follower answers.
-func (r *replicator) suspects(p *progress, f *flight) bool {
+func (r *replicator) suspects(p *progress, f *sentAppend) bool {
 	s, relay := &r.suspicion, f.via
 	if r.clock.since(s.at) > routeMemory*r.timing.ElectionTimeout {
 		s.count = 0

@@ -31,7 +31,7 @@ func (c *Core) takeSignature(size uint64, signer entry.Signer) {
 		return
 	}
 	if p := c.tail.at(size); p != nil && p.root.Term == c.term {
-		c.endorse(p, endorsement{Signer: signer})
+		c.addToTally(p, tallied{Signer: signer})
 		return
 	}
 	t := &c.tallying
@@ -50,7 +50,7 @@ func (c *Core) takeEarly(p *checkpoint) {
 		return
 	}
 	for _, signer := range t.early[p.Size] {
-		c.endorse(p, endorsement{Signer: signer})
+		c.addToTally(p, tallied{Signer: signer})
 	}
 	delete(t.early, p.Size)
 }
@@ -147,7 +147,7 @@ func (c *Core) passSignatures() {
 func (p *checkpoint) newsFor(r region, news []Signed) []Signed {
 	enough := func(withNew bool) bool {
 		return quorum(p.roster, func(name string) bool {
-			return r.has(name) || slices.ContainsFunc(p.tally, func(e endorsement) bool { return e.Node == name && (withNew || e.passed) })
+			return r.has(name) || slices.ContainsFunc(p.tally, func(e tallied) bool { return e.Node == name && (withNew || e.passed) })
 		})
 	}
 	if !enough(true) {

@@ -44,8 +44,8 @@ func (c *Core) watchLag() {
 	}
 	lag, far := f.leaderCommit-c.match(), c.farBehind(c.match(), f.leaderCommit)
 	if k.lag == 0 || c.clock.since(k.lagAt) >= 2*c.timing.failAfter() {
-		const leastGain = 64 // the share of SnapshotGap by which the lag must have shrunk
-		k.byLog = k.byLog && (k.lag == 0 || far && lag+c.limits.SnapshotGap/leastGain < k.lag)
+		const leastGain = 64 // the share of SnapshotLag by which the lag must have shrunk
+		k.byLog = k.byLog && (k.lag == 0 || far && lag+c.limits.SnapshotLag/leastGain < k.lag)
 		k.lag, k.lagAt = lag, c.clock.now
 	}
 	// History without waypoints may hold more changes than fit in memory before the next certificate.
@@ -72,7 +72,7 @@ func (c *Core) fetchesSnapshot() bool {
 // farBehind tells whether a snapshot would beat the log. The state grows with the ledger, so the gap
 // must be a good part of that too.
 func (c *Core) farBehind(size, commit uint64) bool {
-	return commit > size && commit-size > max(c.limits.SnapshotGap, commit/8)
+	return commit > size && commit-size > max(c.limits.SnapshotLag, commit/8)
 }
 
 // awaitsSnapshot tells whether a follower says that it is fetching a snapshot, and commit moves without it. Its

@@ -83,7 +83,7 @@ func (c *Core) suppliersFor(p *progress) (able []*progress) {
 		if !q.voter || !q.whole || !c.up(q) || q.supplied() {
 			continue
 		}
-		outOfReach := p.next+joinGap < q.next && p.next < q.commit
+		outOfReach := p.next+joinLag < q.next && p.next < q.commit
 		if q == p.supply.supplier || outOfReach || !p.voter && p.next <= q.next {
 			able = append(able, q)
 		}
@@ -138,61 +138,63 @@ func (f *following) heardSupplier(name string) {
 	}
 }
 
-// order is another node's question, which waits until there is something to answer.
-type order struct {
+// question is another node's request for entries, which waits until there is something to answer.
+type question struct {
 	name     string
 	size     uint64
 	term     uint64 // whose leader has prompted it; 0 if the node forages
 	fetching bool
 }
 
-// lapsed tells whether the leader that has prompted an order is no longer this node's.
-func (c *Core) lapsed(o order) bool { return o.term != 0 && (o.term != c.term || c.following == nil) }
+// lapsed tells whether the leader that has prompted a question is no longer this node's.
+func (c *Core) lapsed(asked question) bool {
+	return asked.term != 0 && (asked.term != c.term || c.following == nil)
+}
 
 func (c *Core) onAskEntries(from string, m *Message) {
-	o := order{name: from, size: m.Size, term: m.Term}
+	asked := question{name: from, size: m.Size, term: m.Term}
 	if m.Traits.has(Foraged) {
-		o.term = 0
+		asked.term = 0
 	}
-	if node, known := c.log.Roster().Directory().Node(from); c.lapsed(o) || !known || node.Role == governance.Retired || m.Size == 0 {
+	if node, known := c.log.Roster().Directory().Node(from); c.lapsed(asked) || !known || node.Role == governance.Retired || m.Size == 0 {
 		return
 	}
-	if i := c.orderOf(from); i < 0 {
-		c.orders = append(c.orders, o)
+	if i := c.questionOf(from); i < 0 {
+		c.questions = append(c.questions, asked)
 	} else {
-		c.orders[i].size, c.orders[i].term = o.size, o.term
+		c.questions[i].size, c.questions[i].term = asked.size, asked.term
 	}
 }
 
-func (c *Core) orderOf(name string) int {
-	return slices.IndexFunc(c.orders, func(o order) bool { return o.name == name })
+func (c *Core) questionOf(name string) int {
+	return slices.IndexFunc(c.questions, func(asked question) bool { return asked.name == name })
 }
 
-// serveOrders has the entries read that this node has been asked for.
-func (c *Core) serveOrders() {
-	for i := range c.orders {
-		if o := &c.orders[i]; !o.fetching && o.size < c.commit {
-			o.fetching = true
+// serveQuestions has the entries read that this node has been asked for.
+func (c *Core) serveQuestions() {
+	for i := range c.questions {
+		if asked := &c.questions[i]; !asked.fetching && asked.size < c.commit {
+			asked.fetching = true
 			c.fetch(Fetch{
-				From: o.size, End: c.commit, MaxBytes: c.limits.MessageBytes,
-				follower: o.name, ordered: true, limits: c.limits, certificate: c.certificate,
+				From: asked.size, End: c.commit, MaxBytes: c.limits.MessageBytes,
+				follower: asked.name, supplied: true, limits: c.limits, certificate: c.certificate,
 			})
 		}
 	}
 }
 
-// supplyFetched answers an order. If the entries cannot be read it says nothing, and the leader soon takes over.
+// supplyFetched answers a question. If the entries cannot be read it says nothing, and the leader soon takes over.
 func (c *Core) supplyFetched(fetch Fetch, loaded Loaded) {
-	i := c.orderOf(fetch.follower)
-	o := c.orders[i]
-	if c.orders = slices.Delete(c.orders, i, i+1); loaded.Err != nil || c.lapsed(o) {
+	i := c.questionOf(fetch.follower)
+	asked := c.questions[i]
+	if c.questions = slices.Delete(c.questions, i, i+1); loaded.Err != nil || c.lapsed(asked) {
 		return
 	}
 	var answer []*Message
 	end := fetch.From
 	for part := &loaded; part != nil; part = part.Next {
 		m := &Message{Kind: KindAppend, Size: end, Tree: part.Before, Entries: part.Entries, Traits: Said | Foraged}
-		if o.term != 0 {
+		if asked.term != 0 {
 			m.Origin, m.Traits = c.following.leader, 0
 		}
 		end = m.end()

@@ -78,7 +78,7 @@ func (c *Core) takeUnit(position uint64, unit Unit, relayed bool) bool {
 			return false
 		}
 		if position < c.sealedSize() {
-			f.aside = &aside{from: position, mark: c.ownReach().mark()}
+			f.aside = &aside{from: position, mark: c.ownExtent().mark()}
 			return c.putAside(unit, relayed)
 		}
 		c.truncate(position)

@@ -25,13 +25,13 @@ func (c *Core) Trails(name string) (commit uint64, trails bool) {
 
 // trails tells whether committed entries have yet to leave for a follower, or are late, or wait for a cold link.
 func (c *Core) trails(p *progress) bool {
-	const firstFlight = 128 << 10
+	const firstBurst = 128 << 10
 	if p.match >= c.commit || p.spare {
 		return false
 	}
 	f := p.oldestOwed()
 	return p.next < c.commit || f != nil && c.clock.since(f.sentAt) > p.link.roundTrip+c.timing.Heartbeat ||
-		p.link.roundTrip >= leastFarTrip && p.carried < c.limits.WindowBytes && p.windowBytes > firstFlight+p.carried
+		p.link.roundTrip >= leastFarTrip && p.carried < c.limits.WindowBytes && p.windowBytes > firstBurst+p.carried
 }
 
 // hurryLaggards opens the windows of voters that are far behind, if the others are no quorum. Nothing commits until

@@ -445,7 +445,7 @@ func TestACopyThatNoLabelGivesAwayIsWaitedForIfItIsBehindTheCounter(t *testing.T
 			data, err := datadir.Open(config)
 			must(t, err)
 			must(t, errors.Join(data.Ledger.Write(data.Ledger.Cut(platform.Stamp{Start: start, Sync: 1})), data.Close()))
-			must(t, config.Counter.Advance(platform.Stamp{Start: start, Sync: 1 + c.syncsBehind}, platform.Reach{}))
+			must(t, config.Counter.Advance(platform.Stamp{Start: start, Sync: 1 + c.syncsBehind}, platform.Extent{}))
 			if c.upgrade {
 				markAs030(t, config, part+"\n"+part+"=\n")
 			}

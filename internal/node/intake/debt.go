@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// orderEvery spaces the excerpts for one node, since each repeats a certificate and the top of the tree.
-	orderEvery = 8 * time.Millisecond
+	// excerptEvery spaces the excerpts for one node, since each repeats a certificate and the top of the tree.
+	excerptEvery = 8 * time.Millisecond
 	// maxOwedVerdicts bounds what is kept for one node. It is more than a Desk has judged and unanswered in large batches.
 	maxOwedVerdicts = maxItems
 )
@@ -34,16 +34,16 @@ func (j *Judge) owe(r *ruling, at Point) {
 	}
 }
 
-// Orders returns the excerpts that are due. Call it after Ready, with the same status. A leader only appends, so
+// DueExcerpts returns the excerpts that are due. Call it after Ready, with the same status. A leader only appends, so
 // once it has committed a verdict's size within the same term, it has committed that very root entry.
-func (j *Judge) Orders(now time.Duration, core *replica.Replica, status *replica.Status) (orders []Order) {
+func (j *Judge) DueExcerpts(now time.Duration, core *replica.Replica, status *replica.Status) (excerpts []DueExcerpt) {
 	if !status.Leads || status.Term != j.debtsTerm {
 		j.debts = nil
 	}
-	if now < j.ordersAt || status.Certificate == nil {
+	if now < j.excerptsAt || status.Certificate == nil {
 		return nil
 	}
-	j.ordersAt = now + orderEvery
+	j.excerptsAt = now + excerptEvery
 	for i := range j.debts {
 		d := &j.debts[i]
 		commit, trails := core.Trails(d.to)
@@ -52,11 +52,11 @@ func (j *Judge) Orders(now time.Duration, core *replica.Replica, status *replica
 		}
 		d.verdicts = slices.Delete(d.verdicts, 0, d.through(commit))
 		if due := d.through(status.Certificate.Size); trails && due > 0 {
-			orders = append(orders, Order{To: d.to, certificate: status.Certificate, verdicts: slices.Clone(d.verdicts[:due])})
+			excerpts = append(excerpts, DueExcerpt{To: d.to, certificate: status.Certificate, verdicts: slices.Clone(d.verdicts[:due])})
 			d.verdicts = slices.Delete(d.verdicts, 0, due)
 		}
 	}
-	return orders
+	return excerpts
 }
 
 // through counts the verdicts whose root entries lie within a log of that size.

@@ -51,8 +51,8 @@ type sentVerdict struct {
 	exceptions           []Exception
 }
 
-// Order describes an Excerpt that the leader should send, unasked. The Judge's caller fills it, since that may read the disk.
-type Order struct {
+// DueExcerpt describes an Excerpt that the leader should send, unasked. The Judge's caller fills it, since that may read the disk.
+type DueExcerpt struct {
 	To          string
 	certificate *entry.Certificate
 	verdicts    []sentVerdict
@@ -62,14 +62,14 @@ type Order struct {
 const (
 	// repeatsTogether is how many earlier entries are sure to fit in an excerpt with their proofs, if they are small.
 	repeatsTogether = 256
-	// These bound what one order may put on a link. Only its first excerpt of repeats has room for large entries.
+	// These bound what one DueExcerpt may put on a link. Only its first excerpt of repeats has room for large entries.
 	mostRepeatExcerpts = 32
 	laterExcerptBytes  = 80 << 10
 )
 
 // Split separates the batches with an Earlier exception from the fresh ones, which may be nil. The earlier entries may have
 // to come from the disk, and any member can repeat old writes. They may also fill several excerpts.
-func (o *Order) Split() (fresh *Order, repeats []*Order) {
+func (o *DueExcerpt) Split() (fresh *DueExcerpt, repeats []*DueExcerpt) {
 	met := repeatsTogether // by the last of repeats
 	for _, c := range o.verdicts {
 		part, own := &fresh, c.repeats()
@@ -80,7 +80,7 @@ func (o *Order) Split() (fresh *Order, repeats []*Order) {
 			part = &repeats[len(repeats)-1]
 		}
 		if *part == nil {
-			*part = &Order{To: o.To, certificate: o.certificate, later: own > 0 && len(repeats) > 1}
+			*part = &DueExcerpt{To: o.To, certificate: o.certificate, later: own > 0 && len(repeats) > 1}
 		}
 		(*part).verdicts = append((*part).verdicts, c)
 	}
@@ -97,7 +97,7 @@ func (c *sentVerdict) repeats() (count int) {
 }
 
 // Fill reads the excerpt. It leaves out any batch that the ledger cannot prove.
-func (o *Order) Fill(ledger Ledger) *Message {
+func (o *DueExcerpt) Fill(ledger Ledger) *Message {
 	e := &Excerpt{Certificate: o.certificate, nodes: map[subtree]merkle.Hash{}, entries: map[uint64][]byte{}}
 	c := copier{from: ledger, to: e}
 	if o.later {
@@ -160,18 +160,18 @@ func (e *Excerpt) covers(b *Batch) bool {
 func (e *Excerpt) LedgerFor(b *Batch) (Ledger, error) {
 	l := &batchLedger{Excerpt: e, first: b.Verdict.Before, hashed: map[subtree]merkle.Hash{}}
 	var request entry.Request
-	place, exceptions := 0, b.Verdict.Exceptions
+	first, exceptions := 0, b.Verdict.Exceptions
 	for _, encoded := range b.Requests {
 		if err := request.Parse(encoded); err != nil {
 			return nil, err
 		}
 		var omitted []entry.Omitted
-		for ; len(exceptions) > 0 && exceptions[0].Write < place+len(request.Bodies); exceptions = exceptions[1:] {
-			index := max(0, exceptions[0].Write-place)
+		for ; len(exceptions) > 0 && exceptions[0].Write < first+len(request.Bodies); exceptions = exceptions[1:] {
+			index := max(0, exceptions[0].Write-first)
 			omitted = append(omitted, entry.Omitted{Index: index, Hash: merkle.LeafHash(request.Bodies[index])})
 		}
 		l.add(&request, request.Header(b.Verdict.Time, omitted))
-		place += len(request.Bodies)
+		first += len(request.Bodies)
 	}
 	if len(l.own) > 0 {
 		if root, err := merkle.Root(l, e.Certificate.Size); err != nil || root != e.Certificate.Root {

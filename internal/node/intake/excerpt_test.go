@@ -53,12 +53,12 @@ func (l *wholeLedger) judge(random *rand.Rand, id uint64) *Batch {
 // excerptOf returns the excerpt for some batches, as an entry node gets it.
 func (l *wholeLedger) excerptOf(t *testing.T, batches ...*Batch) *Excerpt {
 	t.Helper()
-	order := Order{certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: l.Size(), Root: l.Root()}}}
+	due := DueExcerpt{certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: l.Size(), Root: l.Root()}}}
 	for _, b := range batches {
 		v := &b.Verdict
-		order.verdicts = append(order.verdicts, sentVerdict{id: b.ID, first: v.Before, end: v.Before + uint64(b.Writes-len(v.Exceptions)), exceptions: v.Exceptions})
+		due.verdicts = append(due.verdicts, sentVerdict{id: b.ID, first: v.Before, end: v.Before + uint64(b.Writes-len(v.Exceptions)), exceptions: v.Exceptions})
 	}
-	m, err := Decode(order.Fill(l).Append(nil))
+	m, err := Decode(due.Fill(l).Append(nil))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -126,10 +126,10 @@ func TestRepeatsCrowdNoOtherBatchOutOfItsExcerpt(t *testing.T) {
 		repeated.exceptions = append(repeated.exceptions, Exception{Why: Earlier, Position: whole.Size()})
 		whole.add(make([]byte, entry.MaxSize))
 	}
-	order := Order{
+	due := DueExcerpt{
 		certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: whole.Size()}}, verdicts: []sentVerdict{repeated, {id: 2, first: 1, end: 2}},
 	}
-	fresh, repeats := order.Split()
+	fresh, repeats := due.Split()
 	if e := fresh.Fill(whole).Excerpt; !slices.Equal(e.ids, []uint64{2}) || len(e.entries) > 0 || len(repeats[0].verdicts) != 1 {
 		t.Errorf("the excerpt covers %v, with %d old entries", e.ids, len(e.entries))
 	}
@@ -162,8 +162,8 @@ func TestAnExcerptFinishesOnlyTheJudgedCopiesThatItNames(t *testing.T) {
 func TestAnExcerptKeepsNoBundleAlive(t *testing.T) {
 	whole := new(wholeLedger)
 	whole.add([]byte("earlier"))
-	order := Order{certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: 1}}, verdicts: []sentVerdict{{exceptions: []Exception{{Why: Earlier}}}}}
-	excerpt := order.Fill(whole).Excerpt
+	due := DueExcerpt{certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: 1}}, verdicts: []sentVerdict{{exceptions: []Exception{{Why: Earlier}}}}}
+	excerpt := due.Fill(whole).Excerpt
 	if clear(whole.entries[0]); string(excerpt.entries[0]) != "earlier" {
 		t.Error("the excerpt's entry is part of the bundle")
 	}

@@ -21,9 +21,9 @@ type Judge struct {
 	out     []Envelope
 	settled settled
 
-	debts     []debt // in the order of their first verdict, so that a seed replays exactly
-	debtsTerm uint64
-	ordersAt  time.Duration
+	debts      []debt // in the order of their first verdict, so that a seed replays exactly
+	debtsTerm  uint64
+	excerptsAt time.Duration
 }
 
 // Envelope is a message and its addressee.
@@ -56,20 +56,20 @@ func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, f
 	}
 	status := core.Status()
 	r.term, r.Before, r.size = status.Term, status.Size, status.Size
-	place, carried := 0, f.Settled != nil && core.Holds(f.SettledAt.Size, f.SettledAt.Root)
+	index, carried := 0, f.Settled != nil && core.Holds(f.SettledAt.Size, f.SettledAt.Root)
 	for i, request := range requests {
 		before, awaited := len(r.Exceptions), f.follows(i)
 		if carried {
 			awaited = f.unsettled(i)
 		}
 		if !j.settled.hasAll(r.term, awaited) {
-			r.exceptAll(request, Exception{Write: place, Why: Unreached})
-		} else if r.judge(core, turn, request, place); !leavesOpen(len(request.Bodies), r.Exceptions[before:]) {
+			r.exceptAll(request, Exception{Write: index, Why: Unreached})
+		} else if r.judge(core, turn, request, index); !leavesOpen(len(request.Bodies), r.Exceptions[before:]) {
 			j.settled.add(r.term, protocol.IDOf(&request.Signature, f.follows(i)))
 		}
-		place += len(request.Bodies)
+		index += len(request.Bodies)
 	}
-	r.size += uint64(place - len(r.Exceptions))
+	r.size += uint64(index - len(r.Exceptions))
 	if r.size == status.Sealed {
 		r.ticket = core.Read(now)
 	}
@@ -79,14 +79,14 @@ func (j *Judge) Hear(now replica.Now, core *replica.Replica, turn *state.Turn, f
 }
 
 // judge runs one request, whose first write has the given place in the batch.
-func (r *ruling) judge(core *replica.Replica, turn *state.Turn, request *state.Request, place int) {
+func (r *ruling) judge(core *replica.Replica, turn *state.Turn, request *state.Request, index int) {
 	if denial := request.Denial(); denial != nil {
-		r.exceptAll(request, Exception{Write: place, Why: Invalid, Reason: denial.Reason})
+		r.exceptAll(request, Exception{Write: index, Why: Invalid, Reason: denial.Reason})
 		return
 	}
 	_, outcomes := core.Judge(turn, request)
 	for i, outcome := range outcomes {
-		if e, denied := exceptionOf(place+i, outcome); denied {
+		if e, denied := exceptionOf(index+i, outcome); denied {
 			r.Exceptions = append(r.Exceptions, e)
 		}
 	}

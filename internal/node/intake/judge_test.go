@@ -37,8 +37,8 @@ func TestALeaderVouchesForNoVerdictOfAnEarlierTerm(t *testing.T) {
 		t.Errorf("in term 3 it keeps %+v", verdicts)
 	}
 	certificate := &entry.Certificate{Checkpoint: entry.Checkpoint{Size: 20}}
-	if orders := j.Orders(0, nil, &replica.Status{Term: 5, Leads: true, Certificate: certificate}); len(orders)+len(j.debts) > 0 {
-		t.Errorf("in term 5 it orders %+v, and keeps %+v", orders, j.debts)
+	if excerpts := j.DueExcerpts(0, nil, &replica.Status{Term: 5, Leads: true, Certificate: certificate}); len(excerpts)+len(j.debts) > 0 {
+		t.Errorf("in term 5 it orders %+v, and keeps %+v", excerpts, j.debts)
 	}
 }
 

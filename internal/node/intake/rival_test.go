@@ -58,15 +58,15 @@ func TestABacklogWithManyRepeatsGetsExcerptsForAllOfThem(t *testing.T) {
 	for i := range batches * each {
 		whole.add(slices.Repeat(entry.AppendUint(nil, uint64(1000+i)), 100))
 	}
-	order := Order{certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: whole.Size()}}}
+	due := DueExcerpt{certificate: &entry.Certificate{Checkpoint: entry.Checkpoint{Size: whole.Size()}}}
 	for id := range uint64(batches) {
 		c := sentVerdict{id: id}
 		for i := range uint64(each) {
 			c.exceptions = append(c.exceptions, Exception{Why: Earlier, Position: i*batches + id})
 		}
-		order.verdicts = append(order.verdicts, c)
+		due.verdicts = append(due.verdicts, c)
 	}
-	_, parts := order.Split()
+	_, parts := due.Split()
 	covered := 0
 	for _, part := range parts {
 		covered += len(part.Fill(whole).Excerpt.ids)

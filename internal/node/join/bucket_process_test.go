@@ -60,7 +60,7 @@ func (c *cluster) awaitEach(done func(client.NodeStatus) bool, names ...string) 
 func (c *cluster) awaitDropped(names ...string) {
 	c.t.Helper()
 	c.awaitEach(func(n client.NodeStatus) bool {
-		return n.Whole && n.Bucket.Up && n.Bucket.Packs == fullPacks && n.Bucket.Remote == fullPacks && packtest.Reach(c.DataDir(n.Name), 0) == 0
+		return n.Whole && n.Bucket.Up && n.Bucket.Packs == fullPacks && n.Bucket.Remote == fullPacks && packtest.PackedUntil(c.DataDir(n.Name), 0) == 0
 	}, names...)
 }
 
@@ -124,7 +124,7 @@ func TestOldHistoryLivesInRealBuckets(t *testing.T) {
 	c.must(c.Stop("n3"))
 	c.setBucket("n3", &nodedir.Bucket{Settings: buckets[2]})
 	c.must(c.Start("n3"))
-	c.eventually("the packs", func() bool { return packtest.Reach(c.DataDir("n3"), 0) >= fullPacks<<smallPackHeight })
+	c.eventually("the packs", func() bool { return packtest.PackedUntil(c.DataDir("n3"), 0) >= fullPacks<<smallPackHeight })
 }
 
 func TestASharedBucketIsTheCopyOfOneNode(t *testing.T) {
@@ -134,7 +134,7 @@ func TestASharedBucketIsTheCopyOfOneNode(t *testing.T) {
 	c.awaitDropped("n1", "n3", "n4")
 	c.awaitEach(func(n client.NodeStatus) bool { return n.Causes.Has(protocol.CauseBucketShared) }, "n1", "n2")
 	c.awaitEach(func(n client.NodeStatus) bool {
-		return n.Whole && n.Bucket.Remote == 0 && packtest.Reach(c.DataDir("n2"), 0) >= fullPacks<<smallPackHeight
+		return n.Whole && n.Bucket.Remote == 0 && packtest.PackedUntil(c.DataDir("n2"), 0) >= fullPacks<<smallPackHeight
 	}, "n2")
 }
 

@@ -258,7 +258,7 @@ func TestARemovedFileIsOneHoleAndComesBackAtOnce(t *testing.T) {
 		}
 		c.must(errors.Join(os.Remove(packtest.Records(c.DataDir("n1"))[0].Path), c.Up(c.context())))
 		c.awaitLog("n1", "the history is whole", times+1)
-		if reach := packtest.Reach(c.DataDir("n1"), 0); reach < 2950 {
+		if reach := packtest.PackedUntil(c.DataDir("n1"), 0); reach < 2950 {
 			t.Fatalf("n1 calls its history whole, and its packs end at %d", reach)
 		}
 		c.checkHolds("n1")

@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	options := node.Options{Limits: replica.Limits{SnapshotGap: 500, MessageBytes: 4 << 10}}
+	options := node.Options{Limits: replica.Limits{SnapshotLag: 500, MessageBytes: 4 << 10}}
 	if os.Getenv(smallPacksVariable) != "" {
 		options.Ledger.SegmentHeight = smallPackHeight
 	}

@@ -103,8 +103,8 @@ type Batch struct {
 	Certified uint64 // the size of the newest certificate that is on disk once this batch is; 0 if none
 
 	// The owner sets these, for Count.
-	Reach platform.Reach
-	Votes bool // a vote waits for this batch
+	Extent platform.Extent
+	Votes  bool // a vote waits for this batch
 
 	entries     [][]byte // they end at Size, and replace whatever an earlier batch had there
 	term        uint64
@@ -116,7 +116,7 @@ type Batch struct {
 func Count(counter *platform.Counter, written ...*Batch) error {
 	for _, b := range slices.Backward(written) {
 		if b.Stamp != (platform.Stamp{}) {
-			return counter.Advance(b.Stamp, b.Reach)
+			return counter.Advance(b.Stamp, b.Extent)
 		}
 		if b.Votes {
 			return counter.NoteVote(b.term) // No earlier one is stamped, or this would be too.

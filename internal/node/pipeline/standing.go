@@ -12,12 +12,12 @@ import (
 
 // Standing is the node's place in the network. It changes rarely, and is replaced whole.
 type Standing struct {
-	place
+	standingFacts
 	// Outdated is closed when there is a newer Standing.
 	Outdated chan struct{}
 }
 
-type place struct {
+type standingFacts struct {
 	Term      uint64
 	Leader    string // empty if unknown
 	Leads     bool
@@ -75,13 +75,13 @@ func (p *Pipeline) publish(now replica.Now) {
 		}
 	}
 	p.saveBeyondHoles()
-	here := place{
+	here := standingFacts{
 		Term: status.Term, Leader: status.Leader, Leads: status.Leads, Passing: status.Passing, Impaired: status.Impaired,
 		Campaigns: status.Campaigns, Serves: status.Confirmed && !status.Retired,
 		Confirmed: status.Confirmed, Alone: len(p.linked) == 0, Directory: committed.Roster.Directory().Hash(),
 	}
-	if old := p.Standing(); old == nil || old.place != here {
-		if p.standing.Store(&Standing{place: here, Outdated: make(chan struct{})}); old != nil {
+	if old := p.Standing(); old == nil || old.standingFacts != here {
+		if p.standing.Store(&Standing{standingFacts: here, Outdated: make(chan struct{})}); old != nil {
 			close(old.Outdated)
 		}
 	}

@@ -28,9 +28,9 @@ func (s Stamp) Before(other Stamp) bool {
 // startBits is the room for starts below the random part of a start number.
 const startBits = 20
 
-// Reach is how far a node had got at a stamp. All that it has voted for or signed lies within the reach that its
+// Extent is how far a node had got at a stamp. All that it has voted for or signed lies within the extent that its
 // counter keeps, so a node that has lost some of its log knows how much it lacks. Its vote in Term counts as spent.
-type Reach struct {
+type Extent struct {
 	Term           uint64
 	LastTerm, Size uint64 // of its log
 	// The mark is the last checkpoint that the node may have signed. Its term is LastTerm. Release 0.3.0 kept none.
@@ -154,14 +154,14 @@ func (c *Counter) Begin() (start uint64, err error) {
 
 // Advance moves the counter to a stamp that is already on the node's disk. It is durable when Advance
 // returns. A stamp that is not ahead, such as the zero stamp, costs nothing. A failure is final.
-func (c *Counter) Advance(stamp Stamp, reach Reach) error {
+func (c *Counter) Advance(stamp Stamp, extent Extent) error {
 	if !c.last.Before(stamp) {
 		c.saving.Lock()
 		defer c.saving.Unlock()
 		return c.failed
 	}
 	return c.change(func() error {
-		c.last, c.reach = stamp, reach
+		c.last, c.extent = stamp, extent
 		c.votedIn, c.vouched, c.inherited = 0, vouching{}, inheritance{}
 		return nil
 	})
@@ -188,7 +188,7 @@ func (c *Counter) Disown() error {
 	if err != nil {
 		return err
 	}
-	return c.Advance(Stamp{Start: start, Sync: 1}, Reach{})
+	return c.Advance(Stamp{Start: start, Sync: 1}, Extent{})
 }
 
 // Close releases the counter's file.

@@ -42,7 +42,7 @@ func check(t testing.TB, errs ...error) {
 
 func advance(t testing.TB, c *Counter, stamp Stamp) {
 	t.Helper()
-	if err := c.Advance(stamp, Reach{}); err != nil {
+	if err := c.Advance(stamp, Extent{}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -119,9 +119,9 @@ func TestCounterFailureIsFinal(t *testing.T) {
 	var failure error
 	c, start, _ := beginCounter(t, disktest.BeforeChanges(vfs.NewMem(), func() error { return failure }))
 	failure = syscall.EIO
-	first := c.Advance(Stamp{start, 1}, Reach{})
+	first := c.Advance(Stamp{start, 1}, Extent{})
 	failure = nil
-	for _, err := range []error{first, c.Advance(Stamp{start, 1}, Reach{}), c.Advance(Stamp{start, 2}, Reach{})} {
+	for _, err := range []error{first, c.Advance(Stamp{start, 1}, Extent{}), c.Advance(Stamp{start, 2}, Extent{})} {
 		if !errors.Is(err, syscall.EIO) {
 			t.Fatalf("got %v", err)
 		}
@@ -147,9 +147,9 @@ func TestAVoteWithoutAStampIsKeptUntilTheNextAdvance(t *testing.T) {
 }
 
 func TestTheMarkAndTheVoteOutlastStartsAndFlippedBits(t *testing.T) {
-	fs, reach := vfs.NewMem(), Reach{Term: 9, LastTerm: 8, Size: 72, MarkSize: 70, MarkRoot: merkle.Hash{1, 2}, Switched: true}
+	fs, extent := vfs.NewMem(), Extent{Term: 9, LastTerm: 8, Size: 72, MarkSize: 70, MarkRoot: merkle.Hash{1, 2}, Switched: true}
 	c, start, _ := beginCounter(t, fs)
-	check(t, c.Advance(Stamp{start, 1}, reach))
+	check(t, c.Advance(Stamp{start, 1}, extent))
 	c, _, _ = beginCounter(t, fs)
 	check(t, c.NoteVote(10))
 	data, err := disk.ReadFile(fs, counterPath)
@@ -157,7 +157,7 @@ func TestTheMarkAndTheVoteOutlastStartsAndFlippedBits(t *testing.T) {
 	for at := range data {
 		flipped := slices.Clone(data)
 		flipped[at] ^= 1
-		if read := decode(flipped, c.place); read != c.value || read.reach != reach || read.votedIn != 10 {
+		if read := decode(flipped, c.place); read != c.value || read.extent != extent || read.votedIn != 10 {
 			t.Fatalf("with byte %d flipped it reads %+v", at, read)
 		}
 	}

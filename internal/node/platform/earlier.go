@@ -35,7 +35,7 @@ type voteNote struct {
 	Last Stamp
 }
 
-type reachNote struct{ Term, LastTerm, Size uint64 }
+type extentNote struct{ Term, LastTerm, Size uint64 }
 
 func decodeEarlier(data []byte, place uint64) (v value) {
 	for _, offset := range [...]int{0, earlierRecordBytes, counterPageBytes, counterPageBytes + earlierRecordBytes} {
@@ -51,8 +51,8 @@ func decodeEarlier(data []byte, place uint64) (v value) {
 		if vote, ok := unseal[voteNote](data, notes+voteNoteOffset, place+v.writes); ok {
 			v.votedIn, v.last = vote.Term, vote.Last
 		}
-		if reach, ok := unseal[reachNote](data, notes+reachNoteOffset, place+v.writes); ok {
-			v.reach = Reach{Term: reach.Term, LastTerm: reach.LastTerm, Size: reach.Size}
+		if extent, ok := unseal[extentNote](data, notes+reachNoteOffset, place+v.writes); ok {
+			v.extent = Extent{Term: extent.Term, LastTerm: extent.LastTerm, Size: extent.Size}
 		}
 	}
 	return v

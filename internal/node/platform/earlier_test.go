@@ -17,7 +17,7 @@ const firstPath = "platform/n1.counter"
 var homePath = "platform/" + owner.folderName()
 
 // earlierPages returns a counter's file in format 1. The compatibility tests have files that the releases themselves wrote.
-func earlierPages(place uint64, r earlierRecord, vote voteNote, reach reachNote) []byte {
+func earlierPages(place uint64, r earlierRecord, vote voteNote, extent extentNote) []byte {
 	data := make([]byte, 2*counterPageBytes)
 	put := func(offset int, place uint64, v any) {
 		encoded, _ := binary.Append(nil, binary.LittleEndian, v)
@@ -27,7 +27,7 @@ func earlierPages(place uint64, r earlierRecord, vote voteNote, reach reachNote)
 	if vote != (voteNote{}) {
 		put(voteNoteOffset, place+r.Writes, vote)
 	}
-	put(reachNoteOffset, place+r.Writes, reach)
+	put(reachNoteOffset, place+r.Writes, extent)
 	return data
 }
 
@@ -41,7 +41,7 @@ func platformWith(t *testing.T, files map[string][]byte) *vfs.MemFS {
 }
 
 func firstPages(start uint64, last Stamp) []byte {
-	return earlierPages(0, earlierRecord{1, 9, start, last}, voteNote{}, reachNote{})
+	return earlierPages(0, earlierRecord{1, 9, start, last}, voteNote{}, extentNote{})
 }
 
 // beginUpgraded starts a node of a ledger that release 0.1.0 can have run.
@@ -60,7 +60,7 @@ func isFolder(fs vfs.FS, path string) bool {
 }
 
 func TestAnEarlierCounterIsLeftAloneUntilItIsClaimed(t *testing.T) {
-	own := earlierPages(owner.place(), earlierRecord{1, 9, 7, Stamp{7, 50}}, voteNote{}, reachNote{})
+	own := earlierPages(owner.place(), earlierRecord{1, 9, 7, Stamp{7, 50}}, voteNote{}, extentNote{})
 	fs := platformWith(t, map[string][]byte{homePath: own, firstPath: firstPages(3, Stamp{3, 50})})
 	before := fs.String()
 	c, err := openCounter(fs, "platform", owner, firstPath)
@@ -71,12 +71,12 @@ func TestAnEarlierCounterIsLeftAloneUntilItIsClaimed(t *testing.T) {
 }
 
 func TestTheCounterOfTheLastReleaseIsTakenOverWhateverPowerCutComesBetween(t *testing.T) {
-	own, reach := Stamp{7, 50}, Reach{Term: 4, LastTerm: 4, Size: 900}
-	memory := platformWith(t, map[string][]byte{homePath: earlierPages(owner.place(), earlierRecord{1, 9, 8, Stamp{8, 1}}, voteNote{5, own}, reachNote{4, 4, 900})})
+	own, extent := Stamp{7, 50}, Extent{Term: 4, LastTerm: 4, Size: 900}
+	memory := platformWith(t, map[string][]byte{homePath: earlierPages(owner.place(), earlierRecord{1, 9, 8, Stamp{8, 1}}, voteNote{5, own}, extentNote{4, 4, 900})})
 	random := rand.New(rand.NewPCG(1, 1))
 	expect := func(fs vfs.FS) {
 		c, _ := beginUpgraded(t, fs)
-		if !c.Trusts(own) || c.Trusts(Stamp{7, 49}) || c.VotedIn() != 5 || c.Lost(Stamp{}, true) != reach || !isFolder(fs, homePath) {
+		if !c.Trusts(own) || c.Trusts(Stamp{7, 49}) || c.VotedIn() != 5 || c.Lost(Stamp{}, true) != extent || !isFolder(fs, homePath) {
 			t.Fatalf("the counter is %+v, in\n%s", c.value, fs)
 		}
 	}
@@ -102,14 +102,14 @@ func TestACounterThatWasBegunInTheMiddleOfTheMoveCountsOnlyIfTheNodeHasSignedOrV
 		pages   []byte
 		trusted bool
 	}{
-		"started": {earlierPages(owner.place(), earlierRecord{1, 2, again + 1, Stamp{Start: again}}, voteNote{}, reachNote{}), true},
-		"voted":   {earlierPages(owner.place(), earlierRecord{1, 2, again, Stamp{Start: again}}, voteNote{5, Stamp{Start: again}}, reachNote{}), false},
-		"signed":  {earlierPages(owner.place(), earlierRecord{1, 2, again, Stamp{again, 1}}, voteNote{}, reachNote{}), false},
+		"started": {earlierPages(owner.place(), earlierRecord{1, 2, again + 1, Stamp{Start: again}}, voteNote{}, extentNote{}), true},
+		"voted":   {earlierPages(owner.place(), earlierRecord{1, 2, again, Stamp{Start: again}}, voteNote{5, Stamp{Start: again}}, extentNote{}), false},
+		"signed":  {earlierPages(owner.place(), earlierRecord{1, 2, again, Stamp{again, 1}}, voteNote{}, extentNote{}), false},
 		"damaged": {bytes.Repeat([]byte{7}, 100), false},
 	} {
 		fs := platformWith(t, map[string][]byte{homePath: c.pages})
 		check(t, disk.MakeDir(fs, homePath+".moving"))
-		check(t, disk.ReplaceFile(fs, homePath+".moving/"+valueFile, earlierPages(owner.place(), earlierRecord{1, 9, 7, own}, voteNote{}, reachNote{})))
+		check(t, disk.ReplaceFile(fs, homePath+".moving/"+valueFile, earlierPages(owner.place(), earlierRecord{1, 9, 7, own}, voteNote{}, extentNote{})))
 		for range 2 {
 			if counter, _ := beginUpgraded(t, fs); counter.Trusts(own) != c.trusted {
 				t.Errorf("after a counter that has %s, this one is %+v", name, counter.value)
@@ -127,7 +127,7 @@ func TestNoDiskOfTheFirstReleaseIsTrusted(t *testing.T) {
 				{3, 50}: true, {3, 82}: true, {4, 1}: true, {5, 32}: true,
 				{}: false, {3, 49}: false, {3, 83}: false, {2, 50}: false, {4, 33}: false, {6, 1}: false,
 			} {
-				if c.Trusts(stamp) || c.MayOwn(stamp) != want || c.Lost(stamp, true) != (Reach{}) {
+				if c.Trusts(stamp) || c.MayOwn(stamp) != want || c.Lost(stamp, true) != (Extent{}) {
 					t.Fatalf("%v is trusted: %t, in doubt: %t", stamp, c.Trusts(stamp), c.MayOwn(stamp))
 				}
 			}
@@ -160,9 +160,9 @@ func TestBesideACounterOfTheFirstReleaseEveryEarlierStampIsInDoubt(t *testing.T)
 		fs := vfs.NewMem()
 		c, start := beginUpgraded(t, fs)
 		own := Stamp{start, 9}
-		check(t, c.Advance(own, Reach{Term: 1, LastTerm: 1, Size: 9}), disk.ReplaceFile(fs, firstPath, first))
+		check(t, c.Advance(own, Extent{Term: 1, LastTerm: 1, Size: 9}), disk.ReplaceFile(fs, firstPath, first))
 		for range 2 {
-			if c, start = beginUpgraded(t, fs); c.Trusts(own) || !c.MayOwn(own) || c.Trusts(Stamp{3, 50}) || c.Lost(Stamp{}, true) != (Reach{}) {
+			if c, start = beginUpgraded(t, fs); c.Trusts(own) || !c.MayOwn(own) || c.Trusts(Stamp{3, 50}) || c.Lost(Stamp{}, true) != (Extent{}) {
 				t.Errorf("beside a %s counter this one is %+v", name, c.value)
 			}
 		}

@@ -23,9 +23,9 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 			c, err := OpenNodeCounter(vfs.Default, genesis, home)
 			check(t, err)
 			start, err := c.Begin()
-			check(t, err, c.Advance(Stamp{start, 1}, Reach{}))
+			check(t, err, c.Advance(Stamp{start, 1}, Extent{}))
 			old, err := os.ReadFile(path)
-			check(t, err, c.Advance(Stamp{start, 2}, Reach{}))
+			check(t, err, c.Advance(Stamp{start, 2}, Extent{}))
 
 			switch harm {
 			case "replaced by an old copy":
@@ -44,7 +44,7 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 			last := Stamp{start, 2}
 			if harm != "removed while idle" {
 				last.Sync++
-				if err := c.Advance(last, Reach{}); (err != nil) != (harm == "in a replaced folder") {
+				if err := c.Advance(last, Extent{}); (err != nil) != (harm == "in a replaced folder") {
 					t.Fatalf("advancing gives %v", err)
 				}
 			}
@@ -65,9 +65,9 @@ func TestACounterWhoseFileIsRemovedOrReplacedIsWrittenAgain(t *testing.T) {
 
 func FuzzCounterFile(f *testing.F) {
 	var page [counterPageBytes]byte
-	(&value{writes: 2, start: 7, votedIn: 3, reach: Reach{Term: 3, LastTerm: 2, Size: 50}}).encode(&page, 0)
+	(&value{writes: 2, start: 7, votedIn: 3, extent: Extent{Term: 3, LastTerm: 2, Size: 50}}).encode(&page, 0)
 	f.Add(page[:400])
-	f.Add(earlierPages(0, earlierRecord{1, 2, 7, Stamp{6, 1}}, voteNote{3, Stamp{5, 1}}, reachNote{3, 2, 50})[:400])
+	f.Add(earlierPages(0, earlierRecord{1, 2, 7, Stamp{6, 1}}, voteNote{3, Stamp{5, 1}}, extentNote{3, 2, 50})[:400])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var page [counterPageBytes]byte
 		read, again := decode(data, 0), make([]byte, 2*counterPageBytes)
@@ -85,7 +85,7 @@ func TestAStartAfterAFailedSyncLeavesTheLastSyncedPageAlone(t *testing.T) {
 	c, start, _ := beginCounter(t, fs)
 	advance(t, c, Stamp{start, 1})
 	advance(t, c, Stamp{start, 2})
-	if refuse = true; c.Advance(Stamp{start, 3}, Reach{}) == nil {
+	if refuse = true; c.Advance(Stamp{start, 3}, Extent{}) == nil {
 		t.Fatal("the sync did not fail")
 	}
 	refuse, garble = false, true // the power fails during the next start's first write
@@ -108,7 +108,7 @@ func TestANewCounterLeavesTheTrueOneThatComesBack(t *testing.T) {
 		return c, start
 	}
 	c, start := begin()
-	check(t, c.Advance(Stamp{start, 1}, Reach{}), c.Close(), os.Rename(dir, dir+".true"))
+	check(t, c.Advance(Stamp{start, 1}, Extent{}), c.Close(), os.Rename(dir, dir+".true"))
 	c, _ = begin()
 	check(t, os.Rename(dir, dir+".wrong"), os.Rename(dir+".true", dir))
 	_ = c.Close() // It looks at its name once more.

@@ -21,16 +21,16 @@ func (c *Counter) MayOwn(stamp Stamp) bool {
 // lastSyncs is how many syncs one frame of the log can hold.
 const lastSyncs = 32
 
-// Lost returns the reach of the last advance if a disk has lost its last frames, and otherwise the zero one. Such a disk
+// Lost returns the extent of the last advance if a disk has lost its last frames, and otherwise the zero one. Such a disk
 // has a log that is damaged or missing, or a stamp just before that advance.
 //
-// An empty disk or an older one has been replaced or restored, and so may the counter have been. It gets the reach only
+// An empty disk or an older one has been replaced or restored, and so may the counter have been. It gets the extent only
 // if the operator has vouched for the counter.
-func (c *Counter) Lost(stamp Stamp, damaged bool) Reach {
+func (c *Counter) Lost(stamp Stamp, damaged bool) Extent {
 	if c.last.Start > c.doubtedUntil && !c.Trusts(stamp) && (damaged || c.justBefore(stamp) || c.vouched.Counter) {
-		return c.reach
+		return c.extent
 	}
-	return Reach{}
+	return Extent{}
 }
 
 func (c *Counter) justBefore(stamp Stamp) bool {
@@ -61,7 +61,7 @@ type vouching struct {
 var (
 	ErrDiskIsOld   = errors.New("the platform counter shows that this is not the data folder that the node last ran with")
 	ErrNeverSynced = errors.New("the data folder is empty or damaged, so it does not hold all that the node has signed")
-	ErrNoReach     = errors.New("the platform counter does not know how far the node had got, since it is new, lost, a copy's, or of an old release")
+	ErrNoExtent    = errors.New("the platform counter does not know how far the node had got, since it is new, lost, a copy's, or of an old release")
 )
 
 // VouchForDisk takes the operator's word that the disk with this stamp is the one that the node last ran with.
@@ -82,8 +82,8 @@ func (c *Counter) VouchForDisk(stamp Stamp) error {
 // VouchForCounter takes the operator's word that the counter has not been restored from a copy.
 func (c *Counter) VouchForCounter() error {
 	return c.change(func() error {
-		if c.reach == (Reach{}) || c.last.Start <= c.doubtedUntil {
-			return ErrNoReach
+		if c.extent == (Extent{}) || c.last.Start <= c.doubtedUntil {
+			return ErrNoExtent
 		}
 		c.vouched.Counter = true
 		return nil

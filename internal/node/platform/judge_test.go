@@ -9,31 +9,31 @@ import (
 	"tidewater.example/tidewater/entry"
 )
 
-func TestOnlyADiskThatIsCutShortIsToldItsReach(t *testing.T) {
-	fs, reach := vfs.NewMem(), Reach{Term: 5, LastTerm: 4, Size: 900}
+func TestOnlyADiskThatIsCutShortIsToldItsExtent(t *testing.T) {
+	fs, extent := vfs.NewMem(), Extent{Term: 5, LastTerm: 4, Size: 900}
 	c, start, _ := beginCounter(t, fs)
-	check(t, c.Advance(Stamp{start, 100}, reach))
+	check(t, c.Advance(Stamp{start, 100}, extent))
 	beginCounter(t, fs) // a start that stamped nothing
 	c, now, _ := beginCounter(t, fs)
 	expect := func(told map[Stamp]bool) {
 		t.Helper()
 		for stamp, want := range told {
-			if got := c.Lost(stamp, false); (got == reach) != want || !want && got != (Reach{}) {
+			if got := c.Lost(stamp, false); (got == extent) != want || !want && got != (Extent{}) {
 				t.Errorf("a disk with stamp %v is told %v", stamp, got)
 			}
 		}
 	}
 	expect(map[Stamp]bool{{start, 99}: true, {start, 68}: true, {start, 67}: false, {start, 100}: false, {start - 1, 99}: false, {}: false})
-	if c.Lost(Stamp{}, true) != reach {
+	if c.Lost(Stamp{}, true) != extent {
 		t.Error("a damaged disk is not told")
 	}
 
-	check(t, c.Advance(Stamp{now, 1}, reach))
+	check(t, c.Advance(Stamp{now, 1}, extent))
 	c, _, _ = beginCounter(t, fs)
 	expect(map[Stamp]bool{{start, 100}: true, {start - 1<<startBits, 100}: false, {}: false})
 
 	check(t, c.Disown())
-	if c, _, _ = beginCounter(t, fs); c.Lost(Stamp{}, true) != (Reach{}) {
+	if c, _, _ = beginCounter(t, fs); c.Lost(Stamp{}, true) != (Extent{}) {
 		t.Error("the counter of a copy still tells its reach")
 	}
 }
@@ -79,28 +79,28 @@ func TestADisownedCounterTrustsOnlyLaterDisks(t *testing.T) {
 }
 
 func TestAnOperatorVouchesOnlyWhereTheCounterCannotTell(t *testing.T) {
-	fs, reach := vfs.NewMem(), Reach{Term: 5, LastTerm: 4, Size: 900}
+	fs, extent := vfs.NewMem(), Extent{Term: 5, LastTerm: 4, Size: 900}
 	c, start, _ := beginCounter(t, fs)
 	old, own := Stamp{start, 1}, Stamp{start, 100}
-	check(t, c.Advance(own, reach))
+	check(t, c.Advance(own, extent))
 	c, _, _ = beginCounter(t, fs)
 	if err := c.VouchForDisk(old); !errors.Is(err, ErrDiskIsOld) {
 		t.Errorf("vouching for an old disk gives %v", err)
 	}
 	check(t, c.VouchForCounter())
 	c, start, _ = beginCounter(t, fs)
-	if c.Trusts(old) || c.Lost(old, false) != reach || c.Lost(Stamp{}, false) != reach || c.Lost(own, false) != (Reach{}) {
+	if c.Trusts(old) || c.Lost(old, false) != extent || c.Lost(Stamp{}, false) != extent || c.Lost(own, false) != (Extent{}) {
 		t.Error("an old or empty disk must learn what it lacks, and stay untrusted")
 	}
 	own = Stamp{start, 100}
-	check(t, c.Advance(own, reach))
-	if c, _, _ = beginCounter(t, fs); c.Vouched() || c.Lost(Stamp{}, false) != (Reach{}) {
+	check(t, c.Advance(own, extent))
+	if c, _, _ = beginCounter(t, fs); c.Vouched() || c.Lost(Stamp{}, false) != (Extent{}) {
 		t.Error("the operator's word outlasts an advance")
 	}
 
 	check(t, fs.RemoveAll(c.home))
 	c, _, _ = beginCounter(t, fs)
-	if !c.Blank() || !errors.Is(c.VouchForCounter(), ErrNoReach) || !errors.Is(c.VouchForDisk(Stamp{}), ErrNeverSynced) {
+	if !c.Blank() || !errors.Is(c.VouchForCounter(), ErrNoExtent) || !errors.Is(c.VouchForDisk(Stamp{}), ErrNeverSynced) {
 		t.Error("a lost counter takes a word for itself, or for an empty disk")
 	}
 	check(t, c.VouchForDisk(own))

@@ -20,7 +20,7 @@ type value struct {
 	start    uint64 // 0 until the first
 	last     Stamp  // until the first advance, sync 0 of the first start
 	founding bool   // it has stamped a founder's first disk, and counted no start since
-	reach    Reach  // at the last advance; zero if it is not known
+	extent   Extent // at the last advance; zero if it is not known
 	votedIn  uint64 // the term of a vote that no stamp covers, until the next advance
 	vouched  vouching
 
@@ -34,7 +34,7 @@ type record struct {
 	Writes, Start uint64
 	Last          Stamp
 	Founding      bool
-	Reach         Reach
+	Extent        Extent
 	VotedIn       uint64
 	Vouched       vouching
 	Inherited     inheritance
@@ -43,7 +43,7 @@ type record struct {
 
 // encode fills a page with the value, and returns where in the file that page goes.
 func (v *value) encode(page *[counterPageBytes]byte, place uint64) (offset int64) {
-	r := record{counterFormat, v.writes, v.start, v.last, v.founding, v.reach, v.votedIn, v.vouched, v.inherited, v.doubtedUntil}
+	r := record{counterFormat, v.writes, v.start, v.last, v.founding, v.extent, v.votedIn, v.vouched, v.inherited, v.doubtedUntil}
 	encoded, _ := binary.Append(page[:0], binary.LittleEndian, &r) // its size is fixed
 	copy(page[secondRecord:], disk.Seal(encoded, 0, place))
 	return int64(v.writes%2) * counterPageBytes
@@ -53,7 +53,7 @@ func (v *value) encode(page *[counterPageBytes]byte, place uint64) (offset int64
 func decode(data []byte, place uint64) (v value) {
 	for _, offset := range [...]int{0, secondRecord, counterPageBytes, counterPageBytes + secondRecord} {
 		if r, ok := unseal[record](data, offset, place); ok && r.Format == counterFormat && r.Writes > v.writes {
-			v = value{r.Writes, r.Start, r.Last, r.Founding, r.Reach, r.VotedIn, r.Vouched, r.Inherited, r.DoubtedUntil}
+			v = value{r.Writes, r.Start, r.Last, r.Founding, r.Extent, r.VotedIn, r.Vouched, r.Inherited, r.DoubtedUntil}
 		}
 	}
 	if v.writes == 0 {

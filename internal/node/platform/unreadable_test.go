@@ -25,7 +25,7 @@ func TestACounterThatCannotBeReadCountsAsLost(t *testing.T) {
 				}
 			}
 			stamps = []Stamp{{start, 1}, {start, 2}}
-			if err != nil || counter.Advance(stamps[0], Reach{}) != nil || counter.Advance(stamps[1], Reach{}) != nil {
+			if err != nil || counter.Advance(stamps[0], Extent{}) != nil || counter.Advance(stamps[1], Extent{}) != nil {
 				t.Fatalf("the counter does not advance: %v", err)
 			}
 			return trusted, stamps

@@ -154,14 +154,14 @@ func (l *log) Commit(certificate *entry.Certificate) {
 
 func (l *log) SetVote(term uint64, votedFor string) { l.ledger.SetVote(term, votedFor) }
 
-func (l *log) Flush(stamped, votes bool, reach consensus.Reach) uint64 {
+func (l *log) Flush(stamped, votes bool, extent consensus.Extent) uint64 {
 	var stamp platform.Stamp
 	if stamped {
 		l.stamp.Sync++
 		stamp = l.stamp
 	}
 	l.cut = l.ledger.Cut(stamp)
-	l.cut.Reach, l.cut.Votes = platform.Reach(reach), votes
+	l.cut.Extent, l.cut.Votes = platform.Extent(extent), votes
 	l.unsynced = append(l.unsynced, l.cut)
 	return l.cut.Sequence
 }

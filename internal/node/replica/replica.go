@@ -67,7 +67,7 @@ type Config struct {
 	// Unproven says that the stamp may be this node's own, or another's.
 	Unproven bool
 	// Lost is the counter's reach, if the ledger has lost its last frames.
-	Lost platform.Reach
+	Lost platform.Extent
 	// Vouched says that the operator has declared that the counter is not restored.
 	Vouched bool
 	// VotedIn is the term of the vote that the platform counter has noted, or 0.
@@ -108,7 +108,7 @@ func Open(config Config, now Now) (*Replica, error) {
 	core := consensus.New(consensus.Config{
 		Name: config.Name, Key: config.Key, Ledger: id, Nonce: config.Nonce, Seed: config.Seed,
 		Trusted: config.Trusted && !config.Ledger.Damaged(), Unproven: config.Unproven && !config.Trusted && !config.Ledger.Damaged(),
-		Lost: consensus.Reach(config.Lost), ByMark: config.Lost != platform.Reach{} && (config.Vouched || config.Lost.Switched && (config.Ledger.Damaged() || config.Ledger.AwaitsLog())),
+		Lost: consensus.Extent(config.Lost), ByMark: config.Lost != platform.Extent{} && (config.Vouched || config.Lost.Switched && (config.Ledger.Damaged() || config.Ledger.AwaitsLog())),
 		VotedIn: config.VotedIn, FromSnapshot: config.FromSnapshot, Release: config.Release, Timing: config.Timing, Limits: config.Limits,
 	}, l, found, now)
 	return &Replica{Core: core, id: id, log: l}, nil

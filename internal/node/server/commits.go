@@ -17,12 +17,12 @@ type commits struct {
 	newest func() *pipeline.Committed
 	added  wake.Signal
 
-	mu    sync.Mutex
-	marks []*mark // by ascending size
+	mu      sync.Mutex
+	awaited []*awaitedSize // by ascending size
 }
 
-// mark is a size that calls wait for.
-type mark struct {
+// awaitedSize is a size that calls wait for.
+type awaitedSize struct {
 	size    uint64
 	waiters int
 	reached chan struct{}
@@ -52,28 +52,28 @@ func (w *commits) await(ctx context.Context, size uint64, deadline time.Time) *p
 	}
 }
 
-func (w *commits) find(size uint64) (place int, found bool) {
-	return slices.BinarySearchFunc(w.marks, size, func(m *mark, size uint64) int { return cmp.Compare(m.size, size) })
+func (w *commits) find(size uint64) (i int, found bool) {
+	return slices.BinarySearchFunc(w.awaited, size, func(m *awaitedSize, size uint64) int { return cmp.Compare(m.size, size) })
 }
 
-func (w *commits) join(size uint64) *mark {
+func (w *commits) join(size uint64) *awaitedSize {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	place, found := w.find(size)
+	i, found := w.find(size)
 	if !found {
-		w.marks = slices.Insert(w.marks, place, &mark{size: size, reached: make(chan struct{})})
+		w.awaited = slices.Insert(w.awaited, i, &awaitedSize{size: size, reached: make(chan struct{})})
 		w.added.Raise()
 	}
-	w.marks[place].waiters++
-	return w.marks[place]
+	w.awaited[i].waiters++
+	return w.awaited[i]
 }
 
-func (w *commits) leave(m *mark) {
+func (w *commits) leave(m *awaitedSize) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	m.waiters--
-	if place, found := w.find(m.size); found && w.marks[place] == m && m.waiters == 0 {
-		w.marks = slices.Delete(w.marks, place, place+1)
+	if i, found := w.find(m.size); found && w.awaited[i] == m && m.waiters == 0 {
+		w.awaited = slices.Delete(w.awaited, i, i+1)
 	}
 }
 
@@ -97,9 +97,9 @@ func (w *commits) release(c *pipeline.Committed) (left bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	due := 0
-	for ; due < len(w.marks) && reaches(c, w.marks[due].size); due++ {
-		close(w.marks[due].reached)
+	for ; due < len(w.awaited) && reaches(c, w.awaited[due].size); due++ {
+		close(w.awaited[due].reached)
 	}
-	w.marks = slices.Delete(w.marks, 0, due)
-	return len(w.marks) > 0
+	w.awaited = slices.Delete(w.awaited, 0, due)
+	return len(w.awaited) > 0
 }

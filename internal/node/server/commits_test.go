@@ -52,8 +52,8 @@ func TestACommitWakesOnlyTheCallsThatWaitForIt(t *testing.T) {
 			t.Error("a call did not end at its deadline")
 		}
 		quit()
-		if synctest.Wait(); dropped.Load() != 800 || len(w.marks) != 0 {
-			t.Errorf("%d calls of callers that have gone ended, and %d sizes are still awaited", dropped.Load(), len(w.marks))
+		if synctest.Wait(); dropped.Load() != 800 || len(w.awaited) != 0 {
+			t.Errorf("%d calls of callers that have gone ended, and %d sizes are still awaited", dropped.Load(), len(w.awaited))
 		}
 	})
 }

@@ -63,7 +63,7 @@ func (c *session) turnAwayStranger(frame protocol.Frame) error {
 	})
 	switch {
 	case revoked, frame.Kind == protocol.KindWrite, frame.Kind == protocol.KindOldWrite, frame.Kind == protocol.KindAfter,
-		frame.Kind == protocol.KindCredit, frame.Kind == protocol.KindAbridge:
+		frame.Kind == protocol.KindClearance, frame.Kind == protocol.KindAbridge:
 		return c.unknownKey()
 	case c.open.Load() >= maxOpenStrangerCalls/2: // the rest are for Watch and Directory
 		return protocol.Failf(protocol.CodeBusy, "node %s is still finding out whether this connection's key is known", c.Name)

@@ -55,7 +55,7 @@ type Server struct {
 	seats     seats
 	lanes     lanes
 	commits   commits
-	orders    chan intake.Order
+	orders    chan intake.DueExcerpt
 	reads     openReads
 	workers   sync.WaitGroup
 	crew      wake.Crew // reads, judges and answers
@@ -69,7 +69,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	s := &Server{
 		Config: config, stopped: ctx.Done(),
 		repeats: repeats{lines: map[admission.Line][]*batch{}},
-		orders:  make(chan intake.Order, maxOrders),
+		orders:  make(chan intake.DueExcerpt, maxOrders),
 		lanes:   newLanes(threads),
 		seats:   seats{limit: config.MaxConnections, byKey: map[sig.PublicKey]*list.List{}},
 		commits: commits{newest: config.Pipeline.Committed, added: wake.New()},
@@ -114,12 +114,12 @@ type session struct {
 	abridger protocol.Abridger // guarded by the connection's lock
 
 	// Only read uses these.
-	rights             // by which calls are admitted
-	batch    *batch    // of writes that have yet to go to the desk
-	credit   uint64    // the Credit call that awaits the next write, or 0
-	gets     []getCall // that have yet to begin
-	hungUp   bool
-	arriving time.Duration // see noteArrival; 0 if the input has ended with a whole frame
+	rights              // by which calls are admitted
+	batch     *batch    // of writes that have yet to go to the desk
+	clearance uint64    // the Clearance call that awaits the next write, or 0
+	gets      []getCall // that have yet to begin
+	hungUp    bool
+	arriving  time.Duration // see noteArrival; 0 if the input has ended with a whole frame
 
 	mu          sync.Mutex         // keeps a certificate and the reply that cites it together
 	certificate *entry.Certificate // the last one sent
@@ -213,10 +213,10 @@ func (c *session) dispatch(frame protocol.Frame) {
 		err = c.turnAwayStranger(frame)
 	case kind == protocol.KindWrite, kind == protocol.KindOldWrite, kind == protocol.KindAfter:
 		if err = c.write(frame); err != nil {
-			c.awaitCredit(0)
+			c.awaitClearance(0)
 		}
-	case kind == protocol.KindCredit:
-		c.awaitCredit(frame.Call)
+	case kind == protocol.KindClearance:
+		c.awaitClearance(frame.Call)
 	case kind == protocol.KindAbridge:
 		c.abridged.Store(true)
 		c.reply(frame.Call, protocol.Raw(nil), nil)

@@ -29,16 +29,16 @@ const (
 // batch is write calls that came together on one connection.
 type batch struct {
 	intake.Batch
-	session   *session
-	calls     []writeCall // one for each request
-	credits   []uint64    // the Credit calls that await its leaving; guarded by the desk, once that has it
-	bytes     int
-	arrived   time.Duration
-	committed *pipeline.Committed // as of which its verdict holds
-	next      *batch              // that is answered with it
-	corks     bool                // its answerer has corked the connection
-	readUntil time.Time           // after which no earlier entry is read for it
-	late      bool                // that had passed before its answer began
+	session    *session
+	calls      []writeCall // one for each request
+	clearances []uint64    // the Clearance calls that await its leaving; guarded by the desk, once that has it
+	bytes      int
+	arrived    time.Duration
+	committed  *pipeline.Committed // as of which its verdict holds
+	next       *batch              // that is answered with it
+	corks      bool                // its answerer has corked the connection
+	readUntil  time.Time           // after which no earlier entry is read for it
+	late       bool                // that had passed before its answer began
 
 	// Room for the usual case.
 	oneCall    [1]writeCall
@@ -103,8 +103,8 @@ func (c *session) write(frame protocol.Frame) error {
 		c.batch = b
 	}
 	b := c.batch
-	if c.credit != 0 {
-		b.credits, c.credit = append(b.credits, c.credit), 0
+	if c.clearance != 0 {
+		b.clearances, c.clearance = append(b.clearances, c.clearance), 0
 	}
 	if earlier != nil {
 		b.After = append(append(b.After, make([]protocol.RequestIDs, len(b.Requests)-len(b.After))...), earlier)
@@ -128,24 +128,24 @@ func (c *session) unwrapAfter(frame protocol.Frame) (protocol.Frame, protocol.Re
 	return protocol.Frame{Kind: after.Kind, Call: frame.Call, Body: after.Request}, after.Earlier, err
 }
 
-// awaitCredit notes a Credit call, which belongs to the next write. An earlier one that has found none is over.
-func (c *session) awaitCredit(call uint64) {
-	if c.credit != 0 {
-		c.reply(c.credit, protocol.Raw(nil), nil)
+// awaitClearance notes a Clearance call, which belongs to the next write. An earlier one that has found none is over.
+func (c *session) awaitClearance(call uint64) {
+	if c.clearance != 0 {
+		c.reply(c.clearance, protocol.Raw(nil), nil)
 	}
-	c.credit = call
+	c.clearance = call
 }
 
-func (b *batch) returnCredit() {
-	for _, call := range b.credits {
+func (b *batch) giveClearance() {
+	for _, call := range b.clearances {
 		b.session.reply(call, protocol.Raw(nil), nil)
 	}
-	b.credits = nil
+	b.clearances = nil
 }
 
-func returnCredit(batches []*intake.Batch) {
+func giveClearance(batches []*intake.Batch) {
 	for _, b := range batches {
-		b.Owner.(*batch).returnCredit()
+		b.Owner.(*batch).giveClearance()
 	}
 }
 
@@ -162,7 +162,7 @@ func (c *session) moveWrites() {
 		c.arrived()
 	} else {
 		b.fail(errBusy)
-		b.returnCredit()
+		b.giveClearance()
 	}
 }
 
@@ -192,8 +192,8 @@ func (s *Server) workDesk(tell func(now time.Duration)) (enqueued bool) {
 			room = s.Pipeline.Mesh.Room(to, peer.Forward)
 		}
 		effects := d.Ready(now, &d.status, room)
-		returnCredit(effects.Left)
-		returnCredit(effects.Finished)
+		giveClearance(effects.Left)
+		giveClearance(effects.Finished)
 		s.answerLater(effects.Finished, d.committed)
 		if more = effects.More; len(effects.Send) == 0 {
 			continue
@@ -269,7 +269,7 @@ func (s *Server) Stepped(now replica.Now, status *replica.Status, readsThrough u
 	for _, envelope := range s.judge.Ready(status, readsThrough) {
 		s.sendVerdicts(envelope.To, &envelope.Message)
 	}
-	for _, order := range s.judge.Orders(now.Elapsed, s.Pipeline.Replica, status) {
+	for _, order := range s.judge.DueExcerpts(now.Elapsed, s.Pipeline.Replica, status) {
 		select {
 		case s.orders <- order:
 		default: // that node answers from its own ledger, later
@@ -279,12 +279,12 @@ func (s *Server) Stepped(now replica.Now, status *replica.Status, readsThrough u
 
 // fillOrders sends excerpts to the nodes that trail. Those for repeats may wait for the disk, so they go apart.
 func (s *Server) fillOrders(ctx context.Context) {
-	fill := func(order *intake.Order) {
+	fill := func(order *intake.DueExcerpt) {
 		if order != nil && ctx.Err() == nil {
 			s.sendVerdicts(order.To, order.Fill(s.Pipeline.Ledger))
 		}
 	}
-	slow := make(chan *intake.Order, maxOrders)
+	slow := make(chan *intake.DueExcerpt, maxOrders)
 	defer close(slow)
 	s.workers.Go(func() {
 		for order := range slow {

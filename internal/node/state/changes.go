@@ -8,9 +8,9 @@ import (
 // netChanges is what a stretch of the log does to the rows, all told. A value that the stretch both sets
 // and replaces is left out, so a hot row is hashed and stored only once. The bytes are the log's.
 type netChanges struct {
-	rows []struct{ first, last place } // of its versions
+	rows []struct{ first, last address } // of its versions
 	// For each version: its place, and its row's index in rows.
-	places  []place
+	places  []address
 	indexes []int32
 }
 
@@ -18,7 +18,7 @@ type netChanges struct {
 const pieceVersions = 512
 
 // inPieces yields the changes of a stretch that begins no earlier than the store's state. A row comes once for each piece that changes it.
-func (c *netChanges) inPieces(l *versionLog, from, end place) iter.Seq[rowChange] {
+func (c *netChanges) inPieces(l *versionLog, from, end address) iter.Seq[rowChange] {
 	return func(yield func(rowChange) bool) {
 		for at := from; at < end; {
 			at = c.gather(l, at, end)
@@ -32,7 +32,7 @@ func (c *netChanges) inPieces(l *versionLog, from, end place) iter.Seq[rowChange
 }
 
 // gather replaces the changes with those of a stretch's first piece, and returns where that ends.
-func (c *netChanges) gather(l *versionLog, from, end place) place {
+func (c *netChanges) gather(l *versionLog, from, end address) address {
 	c.rows, c.places, c.indexes = c.rows[:0], c.places[:0], c.indexes[:0]
 	touched := from
 	for p, v := range l.between(from, end) {
@@ -47,7 +47,7 @@ func (c *netChanges) gather(l *versionLog, from, end place) place {
 			index = c.indexes[older]
 			c.rows[index].last = p
 		} else {
-			c.rows = append(c.rows, struct{ first, last place }{p, p})
+			c.rows = append(c.rows, struct{ first, last address }{p, p})
 		}
 		c.places = append(c.places, p)
 		c.indexes = append(c.indexes, index)

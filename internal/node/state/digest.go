@@ -16,7 +16,7 @@ const (
 
 // stretch is a part of the log.
 type stretch struct {
-	from, end place
+	from, end address
 	since     uint64 // the position of the switch to version 4, as of its end or later
 }
 
@@ -25,7 +25,7 @@ type stretch struct {
 type digester struct {
 	log     *versionLog
 	tip     *point
-	handed  place // all before it is in the sum, or on its way
+	handed  address // all before it is in the sum, or on its way
 	share   int
 	since   uint64 // of the last stretch that was handed over
 	offered int    // writes since then
@@ -68,7 +68,7 @@ func (d *digester) settle() *rowSum {
 }
 
 // rewind takes the versions from a place on out of the sum. The tip must be back at that place already.
-func (d *digester) rewind(end place) {
+func (d *digester) rewind(end address) {
 	if end < d.handed {
 		d.shares.Finish()
 		d.sum.subtract(new(d.differenceOf(stretch{end, d.handed, d.since})))

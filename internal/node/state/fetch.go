@@ -15,8 +15,8 @@ const fetchBytesPerRow = 512
 // gives each of them as it is at the tip, however many entries have been applied or undone meanwhile.
 type fetchedRows struct {
 	log     *versionLog
-	since   place  // the store was at or past this
-	rewinds uint64 // that the log had had
+	since   address // the store was at or past this
+	rewinds uint64  // that the log had had
 	rows    []fetchedRow
 	slots   []int32 // a hash table of indexes into rows, plus one
 	bytes   []byte
@@ -31,8 +31,8 @@ type fetchedRows struct {
 // fetchedRow gives its key and value as parts of fetchedRows.bytes.
 type fetchedRow struct {
 	hash                   uint64
-	head                   place // of its bucket, when it was fetched
-	version                place // that it was taken from, or 0 for the store
+	head                   address // of its bucket, when it was fetched
+	version                address // that it was taken from, or 0 for the store
 	key, value             int
 	keyLength, valueLength int32
 	size                   int32 // also if it is not loaded
@@ -77,7 +77,7 @@ func (f *fetchedRows) find(hash uint64, key []byte) (value []byte, loaded bool) 
 
 // isCurrent tells whether a row that was loaded is the same at the tip.
 func (f *fetchedRows) isCurrent(row *fetchedRow) bool {
-	head := place(f.log.head(row.hash).Load())
+	head := address(f.log.head(row.hash).Load())
 	if f.rewinds != f.log.rewinds {
 		return row.version == 0 && f.log.search(head, row.hash, f.keyOf(row), f.since) == 0
 	}
@@ -101,7 +101,7 @@ func (m *Machine) fetch(f *fetchedRows) {
 		row := &f.rows[i]
 		key := f.keyOf(row)
 		if slot := f.slot(row.hash, key); *slot == 0 {
-			*slot, row.loaded, row.head = int32(i+1), false, place(m.log.head(row.hash).Load())
+			*slot, row.loaded, row.head = int32(i+1), false, address(m.log.head(row.hash).Load())
 			if row.version = m.log.search(row.head, row.hash, key, f.since); row.version == 0 {
 				f.keys, f.indexes = append(f.keys, key), append(f.indexes, int32(i))
 			} else {

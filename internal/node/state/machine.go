@@ -78,8 +78,8 @@ type point struct {
 	term   uint64
 	leader string
 	roster *governance.Roster
-	end    place // of the log of versions
-	bytes  int64 // of all changes since the machine was opened
+	end    address // of the log of versions
+	bytes  int64   // of all changes since the machine was opened
 	// switchedAt is the row at governance.SwitchKey, or 0 if there is none.
 	switchedAt uint64
 	// since is the position of the switch to version 4, or notSwitched. Unlike that row it stays for good.

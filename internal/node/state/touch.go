@@ -57,12 +57,12 @@ func (f *fetchedRows) touchBuckets() (sum uint64) {
 // touch fetches the next few versions from a place on, short of end, and returns how far it has come.
 //
 //go:noinline
-func (l *versionLog) touch(from, end place) place {
+func (l *versionLog) touch(from, end address) address {
 	const ahead = 4 << 10
 	versions := l.at(from)
-	versions = versions[:min(place(len(versions)), ahead, end-from)]
+	versions = versions[:min(address(len(versions)), ahead, end-from)]
 	runtime.KeepAlive(touchArray(versions))
-	return from + place(len(versions))
+	return from + address(len(versions))
 }
 
 func touchArray[T any](array []T) (sum uint64) {

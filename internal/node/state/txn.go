@@ -26,7 +26,7 @@ type txn struct {
 type touchedRow struct {
 	hash                 uint64
 	key, previous, value []byte
-	older                place // of the version that holds previous, or 0
+	older                address // of the version that holds previous, or 0
 	changed              bool
 }
 
@@ -101,7 +101,7 @@ func (t *txn) touch(key []byte) *touchedRow {
 	return &t.rows[len(t.rows)-1]
 }
 
-func (t *txn) read(hash uint64, key []byte) (value []byte, at place) {
+func (t *txn) read(hash uint64, key []byte) (value []byte, at address) {
 	if row := t.gathered.find(key); row != nil {
 		return row.value, 0
 	}

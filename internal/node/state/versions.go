@@ -10,16 +10,16 @@ import (
 	"sync/atomic"
 )
 
-// place says where a version lies: the number of its chunk, then its offset there. Later versions have
-// higher places, and none has place 0.
-type place uint64
+// address says where a version lies: the number of its chunk, then its offset there. Later versions have
+// higher addresses, and none has address 0.
+type address uint64
 
 const offsetBits = 26
 
-func (p place) chunk() uint64 { return uint64(p >> offsetBits) }
-func (p place) offset() int   { return int(p & (1<<offsetBits - 1)) }
+func (p address) chunk() uint64 { return uint64(p >> offsetBits) }
+func (p address) offset() int   { return int(p & (1<<offsetBits - 1)) }
 
-func startOf(chunk uint64) place { return place(chunk << offsetBits) }
+func startOf(chunk uint64) address { return address(chunk << offsetBits) }
 
 // version is one change of one row, as it lies in the log:
 //
@@ -35,10 +35,10 @@ var littleEndian = binary.LittleEndian
 
 // next leads on through the versions in this one's bucket. It passes over the one just before, if that is
 // of the same row, so that a hot row does not make the way long for others.
-func (v version) next() place { return place(littleEndian.Uint64(v)) }
+func (v version) next() address { return address(littleEndian.Uint64(v)) }
 
 // older is the row's version before this one. It may be 0 if the store had that when this one was made.
-func (v version) older() place { return place(littleEndian.Uint64(v[8:])) }
+func (v version) older() address { return address(littleEndian.Uint64(v[8:])) }
 
 func (v version) hash() uint64     { return littleEndian.Uint64(v[16:]) }
 func (v version) length(i int) int { return int(littleEndian.Uint32(v[24+4*i:])) }
@@ -83,7 +83,7 @@ var (
 // holds no pointers for the collector to follow.
 //
 // The index gives the newest version in each bucket, and each version the one before. A search ends at
-// a place that the store is known to have passed, so nothing is ever taken out of the index.
+// an address that the store is known to have passed, so nothing is ever taken out of the index.
 //
 // Only the ordered goroutine changes the log. Others may read it from the end of any batch that they
 // hold. To read past the commit they must also hold rewinding.
@@ -92,20 +92,20 @@ type versionLog struct {
 	seed    maphash.Seed
 	index   []indexLine
 	chunks  atomic.Pointer[chunkList]
-	rewinds uint64 // how many there have been; after one, a place may hold another version
+	rewinds uint64 // how many there have been; after one, an address may hold another version
 
 	_         [cacheLine]byte // each reader writes to the lock, and only reads what is above
 	rewinding sync.RWMutex
 
 	_     [cacheLine]byte
-	end   place
+	end   address
 	last  []byte // the last chunk, from end on
 	spare [][]byte
 }
 
 // indexLine is one cache line of buckets.
 type indexLine struct {
-	heads [7]atomic.Uint64 // places
+	heads [7]atomic.Uint64 // addresses
 	claim uint64           // is only ever written, see claimBuckets
 }
 
@@ -131,20 +131,20 @@ func (l *versionLog) head(hash uint64) *atomic.Uint64 {
 	return &line.heads[hash>>48*uint64(len(line.heads))>>16]
 }
 
-func (l *versionLog) at(p place) version {
+func (l *versionLog) at(p address) version {
 	list := l.chunks.Load()
 	return list.chunks[p.chunk()-list.first][p.offset():]
 }
 
 // floor is where the log begins.
-func (l *versionLog) floor() place { return startOf(l.chunks.Load().first) }
+func (l *versionLog) floor() address { return startOf(l.chunks.Load().first) }
 
-// newest returns a row's last version from a place on, or 0.
-func (l *versionLog) newest(hash uint64, key []byte, from place) place {
-	return l.search(place(l.head(hash).Load()), hash, key, from)
+// newest returns a row's last version from an address on, or 0.
+func (l *versionLog) newest(hash uint64, key []byte, from address) address {
+	return l.search(address(l.head(hash).Load()), hash, key, from)
 }
 
-func (l *versionLog) search(p place, hash uint64, key []byte, from place) place {
+func (l *versionLog) search(p address, hash uint64, key []byte, from address) address {
 	for p >= from {
 		v := l.at(p)
 		if v.is(hash, key) {
@@ -156,8 +156,8 @@ func (l *versionLog) search(p place, hash uint64, key []byte, from place) place 
 }
 
 // valueAt returns a copy of a row as it was when the log ended at end, if the row has a version from
-// the place from on, which must not be past end. Any goroutine may call it.
-func (l *versionLog) valueAt(key []byte, from, end place) (value []byte, found bool) {
+// the address from on, which must not be past end. Any goroutine may call it.
+func (l *versionLog) valueAt(key []byte, from, end address) (value []byte, found bool) {
 	l.rewinding.RLock()
 	defer l.rewinding.RUnlock()
 	hash := l.hash(key)
@@ -186,9 +186,9 @@ func (l *versionLog) begin(size int) version {
 
 // finish adds the version that begin has returned, once its key and its value have been appended. older is the
 // place of previous, or 0. It returns the version's size.
-func (l *versionLog) finish(v version, keyLength int, hash uint64, previous []byte, older place) int64 {
+func (l *versionLog) finish(v version, keyLength int, hash uint64, previous []byte, older address) int64 {
 	head := l.head(hash)
-	next := place(head.Load())
+	next := address(head.Load())
 	if next == older && next != 0 {
 		next = l.at(next).next()
 	}
@@ -201,7 +201,7 @@ func (l *versionLog) finish(v version, keyLength int, hash uint64, previous []by
 	littleEndian.PutUint32(h[32:], uint32(len(previous)))
 	size := len(append(v, previous...))
 	head.Store(uint64(l.end))
-	l.end, l.last = l.end+place(size), l.last[size:]
+	l.end, l.last = l.end+address(size), l.last[size:]
 	return int64(size)
 }
 
@@ -224,7 +224,7 @@ func (l *versionLog) addChunk(size int) {
 }
 
 // trim lets go of the chunks that are long in the store, and lie before all that anyone holds.
-func (l *versionLog) trim(held, stored place) {
+func (l *versionLog) trim(held, stored address) {
 	list := l.chunks.Load()
 	if first := min(held.chunk(), max(stored.chunk(), l.keptChunks)-l.keptChunks); first > list.first {
 		l.chunks.Store(&chunkList{first, list.chunks[first-list.first:]})
@@ -242,14 +242,14 @@ func (l *versionLog) recycle(chunks [][]byte) {
 }
 
 // between yields the versions from one end that the log has had to a later one.
-func (l *versionLog) between(from, end place) iter.Seq2[place, version] {
-	return func(yield func(place, version) bool) {
+func (l *versionLog) between(from, end address) iter.Seq2[address, version] {
+	return func(yield func(address, version) bool) {
 		for p := from; p < end; {
 			switch v := l.at(p); {
 			case v.length(0) == 0:
 				p = startOf(p.chunk() + 1)
 			case yield(p, v):
-				p += place(v.size())
+				p += address(v.size())
 			default:
 				return
 			}
@@ -257,8 +257,8 @@ func (l *versionLog) between(from, end place) iter.Seq2[place, version] {
 	}
 }
 
-// rewind forgets the versions from a place on.
-func (l *versionLog) rewind(end place) {
+// rewind forgets the versions from an address on.
+func (l *versionLog) rewind(end address) {
 	if end == l.end {
 		return
 	}

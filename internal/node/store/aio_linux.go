@@ -48,8 +48,8 @@ type job struct {
 	ended    sync.WaitGroup
 }
 
-// flight is a read that the kernel has.
-type flight struct {
+// kernelRead is a read that the kernel has.
+type kernelRead struct {
 	job     *job
 	request *request
 }
@@ -63,8 +63,8 @@ type queue struct {
 	// Only the goroutine that serves uses the rest.
 	context     uintptr // 0 once it has failed
 	jobs        []*job  // oldest first
-	flights     [queueDepth]flight
-	spare       []uint64            // indexes into flights
+	kernelReads [queueDepth]kernelRead
+	spare       []uint64            // indexes into kernelReads
 	controls    [queueDepth]control // the kernel copies one when it is submitted
 	pointers    [queueDepth]*control
 	completions [queueDepth]completion
@@ -123,7 +123,7 @@ func (q *queue) submit() {
 	for _, j := range q.jobs {
 		for ; j.next < len(j.requests) && len(q.spare) > 0; j.next, count = j.next+1, count+1 {
 			r, index := &j.requests[j.next], q.spare[len(q.spare)-1]
-			q.flights[index], q.spare = flight{j, r}, q.spare[:len(q.spare)-1]
+			q.kernelReads[index], q.spare = kernelRead{j, r}, q.spare[:len(q.spare)-1]
 			q.controls[count] = control{
 				request: index, fd: uint32(r.table.native.direct), offset: int64(r.page) * pageBytes,
 				address: uint64(uintptr(unsafe.Pointer(&r.into[0]))), length: uint64(len(r.into)),
@@ -151,7 +151,7 @@ func (q *queue) await(least int) {
 	} else if errno != unix.EINTR {
 		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) // which waits for the reads; all later ones are refused
 		q.context = 0
-		for index, f := range q.flights {
+		for index, f := range q.kernelReads {
 			if f.job != nil {
 				q.end(uint64(index), -1)
 			}
@@ -160,8 +160,8 @@ func (q *queue) await(least int) {
 }
 
 func (q *queue) end(index uint64, result int64) {
-	f := q.flights[index]
-	q.flights[index], q.spare = flight{}, append(q.spare, index)
+	f := q.kernelReads[index]
+	q.kernelReads[index], q.spare = kernelRead{}, append(q.spare, index)
 	f.request.done = result == int64(len(f.request.into))
 	f.job.left--
 	f.job.ended.Done()

@@ -40,7 +40,7 @@ type row struct {
 	deleted    bool
 }
 
-// Blocks and fences are both lists of ascending items. An item is three varints (the length of the prefix that its key
+// Blocks and separators are both lists of ascending items. An item is three varints (the length of the prefix that its key
 // shares with the one before, the length of the rest, and twice the value's length plus one if deleted), the rest of
 // the key, and the value.
 

@@ -14,7 +14,7 @@ import (
 
 func FuzzManifest(f *testing.F) {
 	sealed := (&manifest{secret{1, 2}, progressAt(3), []runInfo{{runState{2, true, []byte("k")}, []tableInfo{
-		{id: 9, pages: 1, fenceBytes: 20, hasIndex: true, first: []byte("a"), last: []byte("b")},
+		{id: 9, pages: 1, separatorBytes: 20, hasIndex: true, first: []byte("a"), last: []byte("b")},
 	}}}}).encode()
 	f.Add(sealed[1 : len(sealed)-disk.ChecksumBytes])
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -54,15 +54,15 @@ type hidden struct{ vfs.File }
 
 func (hidden) Fd() uintptr { return vfs.InvalidFd }
 
-func FuzzFences(f *testing.F) {
-	var w fenceWriter
+func FuzzSeparators(f *testing.F) {
+	var w separatorWriter
 	for i := range 40 {
 		w.add([]byte{'k', byte(i)}, i+i/30, 1+i/29%2)
 	}
 	f.Add(w.appendTo(nil), []byte("k\x1f"))
 	f.Fuzz(func(t *testing.T, b, key []byte) {
-		if parsed, ok := parseFences(b); ok {
-			page, pages, err := (&table{fences: parsed, tableInfo: tableInfo{pages: 50}}).find(key)
+		if parsed, ok := parseSeparators(b); ok {
+			page, pages, err := (&table{separators: parsed, tableInfo: tableInfo{pages: 50}}).find(key)
 			if err == nil && (page < 0 || pages < 1 || page+pages > 50) {
 				t.Fatalf("%d pages from %d on", pages, page)
 			}

@@ -30,15 +30,15 @@ type runState struct {
 	from    []byte // unless empty, a merge is using it up, and has taken over the keys before this one
 }
 
-// tableInfo describes a file: pages of blocks, then sealed fences, then perhaps a sealed filter.
+// tableInfo describes a file: pages of blocks, then sealed separators, then perhaps a sealed filter.
 type tableInfo struct {
-	id                             uint64
-	pages, fenceBytes, filterBytes int
-	hasIndex                       bool // some of its rows are index rows
-	first, last                    []byte
+	id                                 uint64
+	pages, separatorBytes, filterBytes int
+	hasIndex                           bool // some of its rows are index rows
+	first, last                        []byte
 }
 
-func (t *tableInfo) filterOffset() int { return roundUp(t.fenceBytes, 8) }
+func (t *tableInfo) filterOffset() int { return roundUp(t.separatorBytes, 8) }
 
 func (t *tableInfo) summaryBytes() int { return t.filterOffset() + t.filterBytes }
 
@@ -59,7 +59,7 @@ func (m *manifest) encode() []byte {
 	for _, r := range m.runs {
 		b = entry.AppendUint(entry.AppendBytes(appendFlag(append(b, byte(r.tier)), r.growing), r.from), uint64(len(r.tables)))
 		for _, t := range r.tables {
-			for _, n := range [...]uint64{t.id, uint64(t.pages), uint64(t.fenceBytes), uint64(t.filterBytes)} {
+			for _, n := range [...]uint64{t.id, uint64(t.pages), uint64(t.separatorBytes), uint64(t.filterBytes)} {
 				b = binary.AppendUvarint(b, n)
 			}
 			b = entry.AppendBytes(entry.AppendBytes(appendFlag(b, t.hasIndex), t.first), t.last)
@@ -85,10 +85,10 @@ func decodeManifest(b []byte) (m manifest, err error) {
 		var previous []byte
 		for tables := bounded(len(b)); tables > 0 && r.Err() == nil; tables-- {
 			t := tableInfo{
-				id: r.Uint(), pages: bounded(1 << 18), fenceBytes: bounded(1 << 30), filterBytes: bounded(1 << 28),
+				id: r.Uint(), pages: bounded(1 << 18), separatorBytes: bounded(1 << 30), filterBytes: bounded(1 << 28),
 				hasIndex: bounded(1) == 1, first: r.Bytes(MaxKeyBytes), last: r.Bytes(MaxKeyBytes),
 			}
-			if t.pages == 0 || t.fenceBytes == 0 || bytes.Compare(previous, t.first) >= 0 || bytes.Compare(t.first, t.last) > 0 {
+			if t.pages == 0 || t.separatorBytes == 0 || bytes.Compare(previous, t.first) >= 0 || bytes.Compare(t.first, t.last) > 0 {
 				r.Failf("table %x is empty or out of order", t.id)
 			}
 			run.tables, previous = append(run.tables, t), t.last

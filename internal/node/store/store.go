@@ -49,7 +49,7 @@ type Stats struct {
 	Reads        uint64 // blocks, for look-ups
 	WrittenBytes uint64
 	DiskBytes    uint64 // without what only pins and views keep
-	MemoryBytes  uint64 // of the filters and fences of those files
+	MemoryBytes  uint64 // of the filters and separators of those files
 	Runs         int
 }
 

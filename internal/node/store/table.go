@@ -10,10 +10,10 @@ import (
 	"tidewater.example/tidewater/internal/node/disk"
 )
 
-// table is an open file that never changes. Its summary, the fences and the filter, stays in memory.
+// table is an open file that never changes. Its summary, the separators and the filter, stays in memory.
 type table struct {
-	filter filter
-	fences fences
+	filter     filter
+	separators separators
 	tableInfo
 	tableFile
 	summary []byte
@@ -28,12 +28,12 @@ func (f *folder) openTable(info tableInfo, tier int, filtered bool) (*table, err
 		return nil, readFailure(path, err)
 	}
 	t := &table{tableInfo: info, tableFile: newTableFile(path, file)}
-	size := info.fenceBytes
+	size := info.separatorBytes
 	if filtered = filtered && info.filterBytes > 0; filtered {
 		size = info.summaryBytes()
 	}
 	if t.summary, err = allocate(tier, roundUp(size, pageBytes)); err == nil {
-		t.fences, t.filter, err = t.readSummary(t.summary, filtered)
+		t.separators, t.filter, err = t.readSummary(t.summary, filtered)
 	}
 	if err != nil {
 		t.close()
@@ -42,13 +42,13 @@ func (f *folder) openTable(info tableInfo, tier int, filtered bool) (*table, err
 	return t, nil
 }
 
-func (t *table) readSummary(into []byte, filtered bool) (fences fences, filter filter, err error) {
+func (t *table) readSummary(into []byte, filtered bool) (separators separators, filter filter, err error) {
 	if err := t.readPages(into, t.pages, true); err != nil {
-		return fences, filter, err
+		return separators, filter, err
 	}
-	b, ok := disk.Unseal(into[:t.fenceBytes], t.place(t.pages))
+	b, ok := disk.Unseal(into[:t.separatorBytes], t.place(t.pages))
 	if ok {
-		fences, ok = parseFences(b)
+		separators, ok = parseSeparators(b)
 	}
 	if ok && filtered {
 		if b, ok = disk.Unseal(into[t.filterOffset():t.summaryBytes()], t.place(t.pages+1)); ok {
@@ -58,7 +58,7 @@ func (t *table) readSummary(into []byte, filtered bool) (fences fences, filter f
 	if !ok {
 		err = t.damage(t.pages)
 	}
-	return fences, filter, err
+	return separators, filter, err
 }
 
 // hold adds a user, unless the table has lost its last one.
@@ -91,7 +91,7 @@ func (t *table) damage(page int) error {
 
 // find returns the only block that can hold a key.
 func (t *table) find(key []byte) (page, pages int, err error) {
-	if page, pages = t.fences.find(key); pages == 0 || page+pages > t.pages {
+	if page, pages = t.separators.find(key); pages == 0 || page+pages > t.pages {
 		return 0, 0, t.damage(t.pages)
 	}
 	return page, pages, nil

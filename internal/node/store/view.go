@@ -69,14 +69,14 @@ func (v *View) Ranges(size uint64, limit int) []Range {
 	return ranges
 }
 
-// samples returns, in order, keys from the fences with the bytes that follow each, several for a range of some size.
+// samples returns, in order, keys from the separators with the bytes that follow each, several for a range of some size.
 func (v *View) samples(size uint64) (samples []Range, total uint64) {
-	step := int(max(1, min(size/(16*fenceGroup*pageBytes), 1<<20)))
+	step := int(max(1, min(size/(16*separatorGroup*pageBytes), 1<<20)))
 	for _, r := range v.version.runs {
 		for _, t := range r.tables {
-			groups := t.fences.groups()
+			groups := t.separators.groups()
 			for i := 0; i < groups; i += step {
-				if key := t.fences.firstKey(i); len(key) > 0 && !v.version.store.isIndex(key) && bytes.Compare(key, r.from) >= 0 {
+				if key := t.separators.firstKey(i); len(key) > 0 && !v.version.store.isIndex(key) && bytes.Compare(key, r.from) >= 0 {
 					weight := uint64(t.pages * pageBytes / groups * min(step, groups-i))
 					samples, total = append(samples, Range{Start: key, Bytes: weight}), total+weight
 				}

@@ -27,7 +27,7 @@ type writer struct {
 	*scratch             // nil between tables
 	block            int // where the open block begins in the buffer, or -1
 	written, started int64
-	fences           fenceWriter
+	separators       separatorWriter
 }
 
 // scratch is memory that one table leaves to the next.
@@ -79,7 +79,7 @@ func (w *writer) add(r *row) {
 		w.endBlock()
 		w.block = len(w.buffer)
 		w.buffer = appendItem(append(slices.Grow(w.buffer, pageBytes), make([]byte, blockHead)...), *r, 0)
-		w.fences.add(r.key[:shared+1], w.info.pages, roundUp(len(w.buffer)-w.block, pageBytes)/pageBytes)
+		w.separators.add(r.key[:shared+1], w.info.pages, roundUp(len(w.buffer)-w.block, pageBytes)/pageBytes)
 	}
 	w.info.last = w.info.last[:shared]
 	w.info.last = append(w.info.last, r.key[shared:]...)
@@ -135,14 +135,14 @@ func (w *writer) cut() error {
 	}
 	w.tables, w.err = append(w.tables, w.info), errors.Join(w.err, w.file.Close())
 	w.release()
-	w.file, w.fences, w.scratch = nil, fenceWriter{}, nil
+	w.file, w.separators, w.scratch = nil, separatorWriter{}, nil
 	return w.err
 }
 
 func (w *writer) appendSummary() (err error) {
 	start := len(w.buffer)
-	b := disk.Seal(w.fences.appendTo(w.buffer), start, w.info.place(w.info.pages))
-	w.info.fenceBytes = len(b) - start
+	b := disk.Seal(w.separators.appendTo(w.buffer), start, w.info.place(w.info.pages))
+	w.info.separatorBytes = len(b) - start
 	if len(w.hashes) > 0 {
 		b = padded(b, 8)
 		start = len(b)

@@ -84,14 +84,14 @@ func behindFirewall(t *testing.T, passes func(size int) bool) (worst time.Durati
 
 // limitedTo passes so many bytes a second, with a burst of three datagrams.
 func limitedTo(rate float64) func(size int) bool {
-	var credit float64
+	var allowance float64
 	var last time.Time
 	return func(size int) bool {
-		credit, last = min(credit+rate*time.Since(last).Seconds(), 3*datagramBytes), time.Now()
-		if credit < float64(size) {
+		allowance, last = min(allowance+rate*time.Since(last).Seconds(), 3*datagramBytes), time.Now()
+		if allowance < float64(size) {
 			return false
 		}
-		credit -= float64(size)
+		allowance -= float64(size)
 		return true
 	}
 }

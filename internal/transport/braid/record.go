@@ -8,22 +8,22 @@ const (
 	firstProof   = 1 << 12
 	laterProof   = 1 << 16
 	longestProof = 1 << 24
-	// doubtTime is enough to hear, on every strand, which resends were needless.
-	doubtTime = 3 * time.Second
+	// resendRunTime is enough to hear, on every strand, which resends were needless.
+	resendRunTime = 3 * time.Second
 	// The share that is lost is that of about so many packets.
 	sharePackets = 4000
 )
 
 // A record is what TCP has shown of a path's losses.
 type record struct {
-	sound int // packets since the last loss
-	proof int // how many it takes, if more than firstProof
-	doubt doubt
-	share float64 // of packets that are lost
+	sound   int // packets since the last loss
+	proof   int // how many it takes, if more than firstProof
+	resends resendRun
+	share   float64 // of packets that are lost
 }
 
-// A doubt is a run of resends that may yet all prove needless, as after a pause.
-type doubt struct {
+// A resendRun is a run of resends that may yet all prove needless, as after a pause.
+type resendRun struct {
 	packets      int
 	until        time.Duration
 	sound, proof int // before the first
@@ -43,10 +43,10 @@ func (r *record) lost() {
 // resent counts TCP's resends as a loss, and takes that back if the other side gets them all twice.
 func (r *record) resent(now time.Duration, packets, needless int) {
 	r.share = max(0, r.share+float64(packets-needless)/sharePackets)
-	d := &r.doubt
+	d := &r.resends
 	if packets > 0 {
 		if d.packets == 0 || now >= d.until {
-			*d = doubt{until: now + doubtTime, sound: r.sound, proof: r.proof}
+			*d = resendRun{until: now + resendRunTime, sound: r.sound, proof: r.proof}
 		}
 		d.packets += packets
 		r.lost()

@@ -45,33 +45,33 @@ func (s sample) then(next sample) sample {
 
 // A meter matches reports with what had been sent.
 type meter struct {
-	total   mark
-	marks   []mark // of the packets that no report covers yet
-	settled mark   // where the last sample ended
-	report  Report // that ended it
-	covered mark   // by the newest report
+	total   totals
+	running []totals // of the packets that no report covers yet
+	settled totals   // where the last sample ended
+	report  Report   // that ended it
+	covered totals   // by the newest report
 }
 
-// A mark holds the sums over a packet and all before it.
-type mark struct {
+// totals holds the sums over a packet and all before it.
+type totals struct {
 	stamp, allowed time.Duration
 	bytes, squares uint64
 }
 
 func (m *meter) add(stamp time.Duration, bytes int, allowed time.Duration) {
-	const mostMarks = 1 << 16
+	const mostRunning = 1 << 16
 	t := &m.total
-	*t = mark{stamp, t.allowed + allowed, t.bytes + uint64(bytes), t.squares + uint64(bytes*bytes)}
-	if len(m.marks) < mostMarks {
-		m.marks = append(m.marks, *t)
+	*t = totals{stamp, t.allowed + allowed, t.bytes + uint64(bytes), t.squares + uint64(bytes*bytes)}
+	if len(m.running) < mostRunning {
+		m.running = append(m.running, *t)
 	}
 }
 
 // settle returns the sample that a report completes, if any.
 func (m *meter) settle(r Report) (s sample, ok bool) {
 	const leastBytes, leastTime, longestTime = 12 << 10, 40 * time.Millisecond, 180 * time.Millisecond
-	for len(m.marks) > 0 && m.marks[0].stamp <= r.Echo {
-		m.covered, m.marks = m.marks[0], m.marks[1:]
+	for len(m.running) > 0 && m.running[0].stamp <= r.Echo {
+		m.covered, m.running = m.running[0], m.running[1:]
 	}
 	from, to, last := m.settled, m.covered, m.report
 	s = sample{

@@ -21,8 +21,8 @@ const (
 	BurstTime = 5 * time.Millisecond
 	// mostDebt is for how long packets that did not wait for the limit can hold up those that do.
 	mostDebt = 100 * time.Millisecond
-	// mostCredit is how much a sender may make up for.
-	mostCredit = 15 * time.Millisecond
+	// mostArrears is how much a sender may make up for.
+	mostArrears = 15 * time.Millisecond
 	// A path is crowded for this long after a cut.
 	crowdMemory = 3 * time.Second
 	// A width that has caused no cut for this long is forgotten, and the limit drifts back to where it started.
@@ -127,7 +127,7 @@ func (p *Pacer) Sent(now time.Duration, bytes int, urgent bool) {
 	}
 	from := now
 	if now < p.heldUntil+mostDebt { // a busy machine wakes the sender late, which must not lower its rate
-		from -= mostCredit
+		from -= mostArrears
 	}
 	p.paidUntil = max(p.paidUntil, from) + cost
 }

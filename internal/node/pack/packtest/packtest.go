@@ -30,8 +30,8 @@ func Names(dataDir string) map[string]pack.Name {
 	return names
 }
 
-// Reach returns how far the packs of a data folder go on from a position without a break, by their names.
-func Reach(dataDir string, from uint64) uint64 {
+// PackedUntil returns how far the packs of a data folder go on from a position without a break, by their names.
+func PackedUntil(dataDir string, from uint64) uint64 {
 	for names, moved := Names(dataDir), true; moved; {
 		moved = false
 		for _, name := range names {

@@ -11,8 +11,8 @@ import "slices"
 // maxEarlyAppends is seconds of them.
 const maxEarlyAppends = 8192
 
-// gap is the appends that wait for earlier ones.
-type gap struct {
+// earlyAppends is the appends that wait for earlier ones.
+type earlyAppends struct {
 	appends []*Message // by ascending Size
 	bytes   int
 	relayed bool // some append of this term has come through a relay
@@ -23,22 +23,22 @@ type gap struct {
 // a gap is the leader's wrong guess, and it must hear of that at once.
 func (c *Core) keepEarly(m *Message) bool {
 	f := c.following
-	g := &f.gap
-	g.relayed = g.relayed || m.Origin != ""
+	early := &f.early
+	early.relayed = early.relayed || m.Origin != ""
 	if c.awaitsStore(m) {
-		g.held = true
-	} else if !g.relayed && !g.held || m.Probe || c.reaches(m) || f.matched == 0 {
+		early.held = true
+	} else if !early.relayed && !early.held || m.Probe || c.reaches(m) || f.matched == 0 {
 		return false
 	}
-	if len(g.appends) == maxEarlyAppends || g.bytes > (windowsWhileSharing+1)*max(c.limits.WindowBytes, c.limits.MessageBytes) {
-		g.appends, g.bytes = nil, 0
+	if len(early.appends) == maxEarlyAppends || early.bytes > (windowsWhileSharing+1)*max(c.limits.WindowBytes, c.limits.MessageBytes) {
+		early.appends, early.bytes = nil, 0
 		return false
 	}
-	i := len(g.appends)
-	for i > 0 && g.appends[i-1].Size > m.Size {
+	i := len(early.appends)
+	for i > 0 && early.appends[i-1].Size > m.Size {
 		i--
 	}
-	g.appends, g.bytes = slices.Insert(g.appends, i, m), g.bytes+sizeOf(m.Entries)
+	early.appends, early.bytes = slices.Insert(early.appends, i, m), early.bytes+sizeOf(m.Entries)
 	return true
 }
 
@@ -53,23 +53,23 @@ func (c *Core) awaitsStore(m *Message) bool {
 		c.certificate != nil && c.certificate.Size == size && c.log.Congested()
 }
 
-// closeGap takes the appends that now fit. It is for when the log has grown. With no relay, one that does not fit is
+// takeEarlyAppends takes those that now fit. It is for when the log has grown. With no relay, one that does not fit is
 // taken too, and so rejected.
-func (c *Core) closeGap() {
-	g := &c.following.gap
-	for g.held = false; len(g.appends) > 0 && (c.reaches(g.appends[0]) || !g.relayed); {
-		m := g.appends[0]
-		if g.held = c.awaitsStore(m); g.held {
+func (c *Core) takeEarlyAppends() {
+	early := &c.following.early
+	for early.held = false; len(early.appends) > 0 && (c.reaches(early.appends[0]) || !early.relayed); {
+		m := early.appends[0]
+		if early.held = c.awaitsStore(m); early.held {
 			return
 		}
-		g.appends[0], g.appends, g.bytes = nil, g.appends[1:], g.bytes-sizeOf(m.Entries)
+		early.appends[0], early.appends, early.bytes = nil, early.appends[1:], early.bytes-sizeOf(m.Entries)
 		c.takeAppend(m)
 	}
 }
 
 // takeHeld takes the appends that have waited for the store, as far as it has room.
 func (c *Core) takeHeld() {
-	if f := c.following; f != nil && f.gap.held && c.clock.now >= f.stillness.until {
-		c.closeGap()
+	if f := c.following; f != nil && f.early.held && c.clock.now >= f.stillness.until {
+		c.takeEarlyAppends()
 	}
 }

@@ -20,25 +20,25 @@ import (
 //
 // A batch that can do none of these is held. If a chain of requests is cut short, the rest follow its head again as that leaves.
 
-// order has, for each subject, the line of the unfinished writes that touch it.
+// precedence has, for each subject, the line of the unfinished writes that touch it.
 //
 // It also ranks the batches, so that each waits only for batches of lower rank, and so none waits for itself. Those that
 // have flown rank by their first flight, and all the others after them, by their submission.
-type order struct {
-	last          map[uint64]*place
+type precedence struct {
+	last          map[uint64]*touch
 	flown, unsent uint64   // ranks that have been given out
 	stirred       []*batch // held ones, ahead of which something has moved
 	visits        uint64
 	found         []*batch // room for the result of ahead
 }
 
-func (o *order) rankFlown() uint64  { o.flown++; return o.flown }
-func (o *order) rankUnsent() uint64 { o.unsent++; return 1<<62 + o.unsent }
+func (o *precedence) rankFlown() uint64  { o.flown++; return o.flown }
+func (o *precedence) rankUnsent() uint64 { o.unsent++; return 1<<62 + o.unsent }
 
-// place is a write's in the line of one subject.
-type place struct {
+// touch is one write in the line of one subject.
+type touch struct {
 	subject       uint64 // a hash, so a rare collision only keeps an order that did not matter
-	before, after *place
+	before, after *touch
 	write         *Write
 }
 
@@ -47,24 +47,24 @@ var (
 	keyRoom  = sync.Pool{New: func() any { return new([2 * entry.MaxDocumentLength]byte) }}
 )
 
-// findPlaces gives a write a place for each row and reference that it touches.
-func (w *Write) findPlaces(write *entry.Write) {
-	if w.places = w.ownPlaces[:0]; w.Governing {
-		w.places = append(w.places, place{}) // proposals and votes keep their order among themselves
+// findTouches gives a write a touch for each of its rows and references.
+func (w *Write) findTouches(write *entry.Write) {
+	if w.touches = w.ownTouches[:0]; w.Governing {
+		w.touches = append(w.touches, touch{}) // proposals and votes keep their order among themselves
 		return
 	}
 	room := keyRoom.Get().(*[2 * entry.MaxDocumentLength]byte)
 	defer keyRoom.Put(room)
-	trade.Keys(room[:0], *write, func(key []byte) { w.places = append(w.places, place{subject: maphash.Bytes(hashSeed, key)}) })
+	trade.Keys(room[:0], *write, func(key []byte) { w.touches = append(w.touches, touch{subject: maphash.Bytes(hashSeed, key)}) })
 	if write.Ref != "" {
-		w.places = append(w.places, place{subject: maphash.String(hashSeed, write.Ref)})
+		w.touches = append(w.touches, touch{subject: maphash.String(hashSeed, write.Ref)})
 	}
 }
 
 // enter puts a write at the end of its lines.
-func (o *order) enter(w *Write) {
-	for i := range w.places {
-		at := &w.places[i]
+func (o *precedence) enter(w *Write) {
+	for i := range w.touches {
+		at := &w.touches[i]
 		if at.write, at.before = w, o.last[at.subject]; at.before != nil {
 			at.before.after = at
 		}
@@ -73,10 +73,10 @@ func (o *order) enter(w *Write) {
 }
 
 // leave takes a write that this client will save no more out of its lines.
-func (o *order) leave(w *Write) {
+func (o *precedence) leave(w *Write) {
 	o.stir(w.batch)
-	for i := range w.places {
-		at := &w.places[i]
+	for i := range w.touches {
+		at := &w.touches[i]
 		before, after := at.before, at.after
 		if at.before, at.after = nil, nil; before != nil {
 			before.after = after
@@ -91,20 +91,20 @@ func (o *order) leave(w *Write) {
 			delete(o.last, at.subject)
 		}
 	}
-	w.places = nil
+	w.touches = nil
 }
 
-func (o *order) stir(b *batch) {
+func (o *precedence) stir(b *batch) {
 	if b.held && !b.stirred {
 		b.stirred, o.stirred = true, append(o.stirred, b)
 	}
 }
 
 // stirBehind stirs the batches that wait for b.
-func (o *order) stirBehind(b *batch) {
+func (o *precedence) stirBehind(b *batch) {
 	for _, w := range b.Writes {
-		for i := range w.places {
-			if after := w.places[i].after; after != nil {
+		for i := range w.touches {
+			if after := w.touches[i].after; after != nil {
 				o.stir(after.write.batch)
 			}
 		}
@@ -112,15 +112,15 @@ func (o *order) stirBehind(b *batch) {
 }
 
 // ahead returns the other batches that have the write just before one of b's. The result is valid until the next call.
-func (o *order) ahead(b *batch) []*batch {
+func (o *precedence) ahead(b *batch) []*batch {
 	clear(o.found)
 	if o.found, o.visits = o.found[:0], o.visits+1; b.unordered {
 		return nil
 	}
 	b.visit = o.visits
 	for _, w := range b.Writes {
-		for i := range w.places {
-			if before := w.places[i].before; before != nil && before.write.batch.visit != o.visits {
+		for i := range w.touches {
+			if before := w.touches[i].before; before != nil && before.write.batch.visit != o.visits {
 				before.write.batch.visit, o.found = o.visits, append(o.found, before.write.batch)
 			}
 		}
@@ -146,23 +146,23 @@ func hold(b *batch, ahead []*batch) {
 
 // release queues the held batches that wait for nothing any more, or only for flights that they may follow.
 func (o *Outbox) release() {
-	for _, b := range o.order.stirred {
-		if b.stirred = false; b.held && !slices.ContainsFunc(o.order.ahead(b), func(other *batch) bool { return !b.mayFollow(other) }) {
+	for _, b := range o.precedence.stirred {
+		if b.stirred = false; b.held && !slices.ContainsFunc(o.precedence.ahead(b), func(other *batch) bool { return !b.mayFollow(other) }) {
 			b.held = false
-			o.order.takeAlong(b, nil)
+			o.precedence.takeAlong(b, nil)
 			o.enqueue(b)
 		}
 	}
-	clear(o.order.stirred)
-	o.order.stirred = o.order.stirred[:0]
+	clear(o.precedence.stirred)
+	o.precedence.stirred = o.precedence.stirred[:0]
 }
 
 // takeAlong joins to b the batches that wait for nothing else, and are held, to be sent again, or in a given lane. So a pile on one key
 // leaves in few requests, and so does a chain that was cut short, in whatever order its requests have come back.
-func (o *order) takeAlong(b *batch, from *lane) {
+func (o *precedence) takeAlong(b *batch, from *lane) {
 	var passed *batch                    // the last that could not join
 	for i := 0; i < len(b.Writes); i++ { //nolint:intrange // b grows meanwhile
-		for _, at := range b.Writes[i].places {
+		for _, at := range b.Writes[i].touches {
 			if at.after == nil {
 				continue
 			}
@@ -184,7 +184,7 @@ func (o *order) takeAlong(b *batch, from *lane) {
 // is walked about once a second.
 func (o *Outbox) hurry(now time.Duration, waiting *batch) {
 	for open := []*batch{waiting}; len(open) > 0; open = open[1:] {
-		for _, b := range o.order.ahead(open[0]) {
+		for _, b := range o.precedence.ahead(open[0]) {
 			if now-b.newSince < newFor/2 {
 				continue
 			}

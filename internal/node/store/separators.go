@@ -6,37 +6,37 @@ import (
 	"sort"
 )
 
-// A block's fence is the shortest key that parts it from the block before. Fences come in groups, so that a search can
-// bisect their first keys. A fence's value is the block's first page and its number of pages, or empty if block n is
+// A block's separator is the shortest key that parts it from the block before. Separators come in groups, so that a search can
+// bisect their first keys. A separator's value is the block's first page and its number of pages, or empty if block n is
 // just page n.
 
-const fenceGroup = 16
+const separatorGroup = 16
 
-// fenceWriter gathers the fences of a table.
-type fenceWriter struct {
+// separatorWriter gathers the separators of a table.
+type separatorWriter struct {
 	lists, offsets, last []byte
 	blocks               int
 }
 
-func (w *fenceWriter) add(fence []byte, page, pages int) {
-	if w.blocks%fenceGroup == 0 {
+func (w *separatorWriter) add(separator []byte, page, pages int) {
+	if w.blocks%separatorGroup == 0 {
 		w.offsets, w.last = binary.LittleEndian.AppendUint32(w.offsets, uint32(len(w.lists))), w.last[:0]
 	}
 	var where []byte
 	if page != w.blocks || pages != 1 {
 		where = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(page)), uint32(pages))
 	}
-	w.lists = appendItem(w.lists, row{key: fence, value: where}, commonPrefix(fence, w.last))
-	w.last, w.blocks = append(w.last[:0], fence...), w.blocks+1
+	w.lists = appendItem(w.lists, row{key: separator, value: where}, commonPrefix(separator, w.last))
+	w.last, w.blocks = append(w.last[:0], separator...), w.blocks+1
 }
 
 // appendTo appends the groups, the offset of each, and their total length.
-func (w *fenceWriter) appendTo(b []byte) []byte {
+func (w *separatorWriter) appendTo(b []byte) []byte {
 	return binary.LittleEndian.AppendUint32(append(append(b, w.lists...), w.offsets...), uint32(len(w.lists)))
 }
 
-// fences finds the blocks of a table.
-type fences struct {
+// separators finds the blocks of a table.
+type separators struct {
 	lists, offsets []byte
 	// A search bisects 16 bytes of each group's first key, those after the prefix that all share. They lie close
 	// together, where the keys themselves cost two cache misses a step. Eight would often not reach past a member's name.
@@ -52,18 +52,18 @@ func digitsOf(rest []byte) digits {
 	return digits{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:])}
 }
 
-func parseFences(b []byte) (fences, bool) {
+func parseSeparators(b []byte) (separators, bool) {
 	if len(b) < 8 {
-		return fences{}, false
+		return separators{}, false
 	}
 	split := int(binary.LittleEndian.Uint32(b[len(b)-4:]))
 	if split > len(b)-8 || (len(b)-split)%4 != 0 {
-		return fences{}, false
+		return separators{}, false
 	}
-	f := fences{lists: b[:split], offsets: b[split:]}
+	f := separators{lists: b[:split], offsets: b[split:]}
 	for i := range f.groups() {
 		if f.offset(i) >= f.offset(i+1) || f.offset(i+1) > split || itemAt(f.group(i), 0).end() > len(f.group(i)) {
-			return fences{}, false
+			return separators{}, false
 		}
 	}
 	f.digits, f.prefix = make([]digits, f.groups()-1), f.firstKey(f.groups()-1)
@@ -77,7 +77,7 @@ func parseFences(b []byte) (fences, bool) {
 }
 
 // groupOf returns the last group whose first key is at most key, or else the first.
-func (f *fences) groupOf(key []byte) int {
+func (f *separators) groupOf(key []byte) int {
 	rest, shares := bytes.CutPrefix(key, f.prefix)
 	if !shares {
 		return max(0, bytes.Compare(key, f.prefix)) * len(f.digits)
@@ -91,29 +91,29 @@ func (f *fences) groupOf(key []byte) int {
 	})
 }
 
-func (f *fences) groups() int { return len(f.offsets)/4 - 1 }
+func (f *separators) groups() int { return len(f.offsets)/4 - 1 }
 
-func (f *fences) offset(i int) int { return int(binary.LittleEndian.Uint32(f.offsets[4*i:])) }
+func (f *separators) offset(i int) int { return int(binary.LittleEndian.Uint32(f.offsets[4*i:])) }
 
-func (f *fences) group(i int) []byte { return f.lists[f.offset(i):f.offset(i+1)] }
+func (f *separators) group(i int) []byte { return f.lists[f.offset(i):f.offset(i+1)] }
 
-func (f *fences) firstKey(group int) []byte {
+func (f *separators) firstKey(group int) []byte {
 	list := f.group(group)
 	first := itemAt(list, 0)
 	return list[first.rest:first.value]
 }
 
-// find returns the only block that can hold a key. It has no pages if the fences are malformed.
-func (f *fences) find(key []byte) (page, pages int) {
+// find returns the only block that can hold a key. It has no pages if the separators are malformed.
+func (f *separators) find(key []byte) (page, pages int) {
 	group := f.groupOf(key)
 	list := f.group(group)
-	count, fence, _ := seek(list, key)
+	count, separator, _ := seek(list, key)
 	if count == 0 {
-		count, fence = 1, itemAt(list, 0)
+		count, separator = 1, itemAt(list, 0)
 	}
-	switch where := list[fence.value:fence.end()]; {
+	switch where := list[separator.value:separator.end()]; {
 	case count > 0 && len(where) == 0:
-		return group*fenceGroup + count - 1, 1
+		return group*separatorGroup + count - 1, 1
 	case len(where) == 8:
 		return int(binary.LittleEndian.Uint32(where)), int(binary.LittleEndian.Uint32(where[4:]))
 	}

@@ -20,23 +20,23 @@ import (
 	"tidewater.example/tidewater/internal/transport"
 )
 
-// creditor is a follower's server with one client. It is also the link to the leader.
-type creditor struct {
+// clearanceAsker is a follower's server with one client. It is also the link to the leader.
+type clearanceAsker struct {
 	pipeline.Mesh
 	*session
-	t       *testing.T
-	room    int
-	sent    []intake.Forward
-	credits chan uint64 // the calls that have been answered
+	t          *testing.T
+	room       int
+	sent       []intake.Forward
+	clearances chan uint64 // the calls that have been answered
 }
 
-func (c *creditor) Room(string, peer.Lane) int { return c.room }
+func (c *clearanceAsker) Room(string, peer.Lane) int { return c.room }
 
-func (c *creditor) Send(_ string, _ peer.Lane, build func([]byte) []byte) {
+func (c *clearanceAsker) Send(_ string, _ peer.Lane, build func([]byte) []byte) {
 	c.sent = append(c.sent, must(intake.Decode(build(nil))).Forwards...)
 }
 
-func withCreditor(t *testing.T, test func(*creditor)) {
+func withClearanceAsker(t *testing.T, test func(*clearanceAsker)) {
 	bubble.Run(t, func(t *testing.T) {
 		empty := must(ledger.Open(vfs.NewMem(), "ledger", ledger.Options{Inline: true}))
 		defer empty.Close()
@@ -45,14 +45,14 @@ func withCreditor(t *testing.T, test func(*creditor)) {
 		defer node.Close()
 		defer client.Close()
 		s := serverOf(empty)
-		c := &creditor{t: t, session: &session{Server: s, ctx: t.Context(), conn: &hub.Conn{Conn: node}}, room: 1 << 20, credits: make(chan uint64, 16)}
+		c := &clearanceAsker{t: t, session: &session{Server: s, ctx: t.Context(), conn: &hub.Conn{Conn: node}}, room: 1 << 20, clearances: make(chan uint64, 16)}
 		s.Name, s.Pipeline.Mesh, s.Pipeline.Clock.Began = "n2", c, time.Now()
 		s.arrived = func() { s.workDesk(func(time.Duration) {}) }
 		s.desk.status = replica.Status{Term: 1, Leader: "n1", Chosen: "n1", ChosenTerm: 1}
 		go func() {
 			for data, err := client.ReadFrame(); err == nil; data, err = client.ReadFrame() {
 				if frame := must(protocol.ParseFrame(data)); frame.Kind == protocol.KindReply {
-					c.credits <- frame.Call
+					c.clearances <- frame.Call
 				}
 			}
 		}()
@@ -60,33 +60,33 @@ func withCreditor(t *testing.T, test func(*creditor)) {
 	})
 }
 
-// offer hands the desk a batch of so many writes, with a call for credit.
-func (c *creditor) offer(credit uint64, writes int) {
-	c.batch = &batch{session: c.session, credits: []uint64{credit}}
+// offer hands the desk a batch of so many writes, with a call for clearance.
+func (c *clearanceAsker) offer(clearance uint64, writes int) {
+	c.batch = &batch{session: c.session, clearances: []uint64{clearance}}
 	c.batch.Line, c.batch.Writes, c.batch.Owner = "bank1", writes, c.batch
 	c.moveWrites()
 }
 
-func (c *creditor) wait(d time.Duration) {
+func (c *clearanceAsker) wait(d time.Duration) {
 	time.Sleep(d)
 	c.atDesk(func(time.Duration) {})
 }
 
-func (c *creditor) expect(when string, want ...uint64) {
+func (c *clearanceAsker) expect(when string, want ...uint64) {
 	c.t.Helper()
 	var got []uint64
-	for synctest.Wait(); len(c.credits) > 0; {
-		got = append(got, <-c.credits)
+	for synctest.Wait(); len(c.clearances) > 0; {
+		got = append(got, <-c.clearances)
 	}
 	if !slices.Equal(got, want) {
-		c.t.Errorf("%s, the calls %v got credit, not %v", when, got, want)
+		c.t.Errorf("%s, the calls %v got clearance, not %v", when, got, want)
 	}
 }
 
-func TestCreditComesOnceAsABatchLeavesForTheLeader(t *testing.T) {
-	withCreditor(t, func(c *creditor) {
-		for credit := range uint64(3) {
-			c.offer(credit+1, intake.MaxBatchWrites)
+func TestClearanceComesOnceAsABatchLeavesForTheLeader(t *testing.T) {
+	withClearanceAsker(t, func(c *clearanceAsker) {
+		for clearance := range uint64(3) {
+			c.offer(clearance+1, intake.MaxBatchWrites)
 		}
 		c.expect("while the leader has enough of this member's", 1, 2)
 		c.sendVerdicts(c.Name, &intake.Message{Verdicts: []intake.Verdict{{ID: c.sent[0].ID}}, At: intake.Point{Term: 1, Size: 9}})
@@ -98,8 +98,8 @@ func TestCreditComesOnceAsABatchLeavesForTheLeader(t *testing.T) {
 	})
 }
 
-func TestABatchThatIsTurnedAwayReturnsItsCredit(t *testing.T) {
-	withCreditor(t, func(c *creditor) {
+func TestABatchThatIsTurnedAwayGivesItsClearance(t *testing.T) {
+	withClearanceAsker(t, func(c *clearanceAsker) {
 		c.room = 0
 		c.offer(1, 1)
 		c.wait(400 * time.Millisecond)

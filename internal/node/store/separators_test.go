@@ -8,7 +8,7 @@ import (
 )
 
 // The keys have two letters, so they share long prefixes and often tie in the digits.
-func TestFencesAgreeWithABisection(t *testing.T) {
+func TestSeparatorsAgreeWithABisection(t *testing.T) {
 	random := rand.New(rand.NewPCG(7, 7))
 	for range 300 {
 		prefix := strings.Repeat("p", random.IntN(12))
@@ -25,13 +25,13 @@ func TestFencesAgreeWithABisection(t *testing.T) {
 		}
 		slices.Sort(keys)
 		keys = slices.Compact(keys)
-		var w fenceWriter
+		var w separatorWriter
 		starts := []int{0}
 		for i, key := range keys {
 			starts = append(starts, starts[i]+1+random.IntN(100)/99)
 			w.add([]byte(key), starts[i], starts[i+1]-starts[i])
 		}
-		f, ok := parseFences(w.appendTo(nil))
+		f, ok := parseSeparators(w.appendTo(nil))
 		for _, key := range append([]string{"", "a", "q", prefix, word(), word(), word(), word()}, keys...) {
 			block, equal := slices.BinarySearch(keys, key)
 			if !equal {
